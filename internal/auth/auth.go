@@ -1,0 +1,44 @@
+// Package auth holds the client access keys and what each may do. Every interface enforces it.
+package auth
+
+import "github.com/loxbridge/ringcache/internal/object"
+
+// Access is the level of a grant. A higher level includes the lower ones.
+type Access int
+
+// The access levels.
+const (
+	Read Access = iota + 1
+	Write
+)
+
+// Grant gives access to every path that starts with Prefix. An empty Prefix covers every bucket.
+type Grant struct {
+	Prefix object.Path
+	Access Access
+}
+
+// Key is one access key.
+type Key struct {
+	ID     string
+	Secret string
+	Grants []Grant
+}
+
+// NewUnrestrictedKey returns a key with write access to every bucket.
+func NewUnrestrictedKey(id, secret string) *Key {
+	return &Key{ID: id, Secret: secret, Grants: []Grant{{Access: Write}}}
+}
+
+// Allows reports whether k has the given access to path. For a prefix, it reports access to everything under it.
+func (k *Key) Allows(access Access, path object.Path) bool {
+	for _, grant := range k.Grants {
+		if grant.Access >= access && path.HasPrefix(grant.Prefix) {
+			return true
+		}
+	}
+	return false
+}
+
+// Keyring maps access key IDs to keys. It is immutable once in use.
+type Keyring map[string]*Key

@@ -1,0 +1,117 @@
+// Package native is the native protocol: the calls that a worker serves to clients, gateways and other workers.
+package native
+
+import (
+	"context"
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
+)
+
+// BlockSize is the unit of caching and placement.
+const BlockSize = 1 << 20
+
+// Service is one worker, local or remote. A call that must reach a path's owner or a section's holder returns
+// object.ErrNotOwner from any other worker. During a takeover or a lapsed lease, calls wait until ctx ends.
+//
+// Strings in arguments may alias the caller's request buffer: an implementation clones what it keeps after returning.
+type Service interface {
+	ReadService
+	MetadataService
+	// Writer and Catalog are served by any worker. Writer is write-through.
+	object.Writer
+	object.Catalog
+}
+
+// ReadService serves metadata and bytes of objects.
+type ReadService interface {
+	// Stat goes to the owner of the path. It returns object.ErrNotFound for an absent path.
+	Stat(ctx context.Context, request StatRequest) (object.Info, error)
+	// Read goes to the owner of the path. It returns object.ErrNotFound for an absent path.
+	Read(ctx context.Context, request ReadRequest) (ReadResult, error)
+	// ReadBlock is served by any worker: one that is not the block's holder copies the block from the holder.
+	// It returns object.ErrVersionChanged, after a sync of the path, if the version is neither cached nor in the store.
+	ReadBlock(ctx context.Context, request BlockRequest) (Buffer, error)
+}
+
+// MetadataService serves the ring, listings and syncs.
+type MetadataService interface {
+	GetRing(ctx context.Context) (ring.Document, error)
+	// List goes to the owner of listing.HashRequest(request). Only the last page of a listing can be empty.
+	List(ctx context.Context, request object.ListRequest) (object.ListPage, error)
+	// Sync goes to the owner of path. isRemoval is false only after a write-through that is not a delete.
+	Sync(ctx context.Context, path object.Path, isRemoval bool) error
+	// SyncPrefix goes to the owner of prefix.Hash().
+	SyncPrefix(ctx context.Context, prefix object.Path) error
+	// Peek goes to the owner of path and returns its last known version, however old, without a store request.
+	// The result is a guess for the condition of a mutation, and is never shown to a client.
+	Peek(ctx context.Context, path object.Path) (version object.Fingerprint, isKnown bool, err error)
+}
+
+// CachedService answers hits in memory without blocking or allocating, so that a connection's read loop can call it.
+// If ok is false the caller makes the call of ReadService instead. now is a clock reading taken after the request
+// arrived. An absent path gives ok and a fingerprint that does not exist.
+type CachedService interface {
+	TryStat(request StatRequest, now clock.Time) (info object.Info, ok bool)
+	TryRead(request ReadRequest, now clock.Time) (result ReadResult, ok bool)
+	TryReadBlock(request BlockRequest) (data Buffer, ok bool)
+}
+
+// StatRequest is the argument of ReadService.Stat.
+type StatRequest struct {
+	Path            object.Path
+	NeedsAttributes bool
+}
+
+// ReadRequest is the argument of ReadService.Read.
+type ReadRequest struct {
+	StatRequest
+	Range object.Range
+}
+
+// ReadResult is the current version with the bytes of the requested range that lie in block 0. Data is empty if the
+// range starts after block 0 or is not satisfiable. The caller reads the other bytes with ReadBlock.
+type ReadResult struct {
+	object.Info
+	Data Buffer
+}
+
+// BlockRequest asks for Length bytes at Offset of one version. They lie within one block.
+type BlockRequest struct {
+	Path           object.Path
+	Version        object.Fingerprint
+	Offset, Length int64
+	// ReadAhead is how many bytes after this request the caller expects to read next.
+	ReadAhead int64
+}
+
+// HashBlock returns the placement hash of a block. Block 0 lives with the path's owner.
+func HashBlock(path object.Path, blockIndex int64) uint64 {
+	if blockIndex == 0 {
+		return path.Hash()
+	}
+	var key [16]byte
+	binary.LittleEndian.PutUint64(key[:], path.Hash())
+	binary.LittleEndian.PutUint64(key[8:], uint64(blockIndex))
+	return xxhash.Sum64(key[:])
+}
+
+// Buffer is read-only bytes that stay valid until Release.
+type Buffer struct {
+	Bytes []byte
+	// IsHot tells the caller to spread further requests for these bytes over the workers.
+	IsHot bool
+	// Owner is nil if the garbage collector owns Bytes.
+	Owner interface{ Release() }
+}
+
+// Release returns the bytes to their owner. It is called once.
+func (b Buffer) Release() {
+	if b.Owner != nil {
+		b.Owner.Release()
+	}
+}

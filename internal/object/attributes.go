@@ -1,0 +1,63 @@
+package object
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Attributes holds the headers stored with an object (content-type, cache-control, x-amz-meta-*, ...), which a LIST
+// does not return. The encoding is one "name: value\r\n" line per header, with lowercase names in sorted order, so the
+// value is comparable and can be copied into an HTTP response as it is.
+type Attributes string
+
+// NewAttributes encodes headers. It rejects a name or value that is not valid in an HTTP header.
+func NewAttributes(headers map[string]string) (Attributes, error) {
+	lowercased := make(map[string]string, len(headers))
+	for name, value := range headers {
+		if name == "" || strings.ContainsFunc(name, isInvalidInName) || strings.ContainsFunc(value, isInvalidInValue) {
+			return "", ErrInvalidArgument.Withf("attribute %q with value %q is not a valid HTTP header", name, value)
+		}
+		lowercased[strings.ToLower(name)] = value
+	}
+	var encoded strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(lowercased)) {
+		encoded.WriteString(name + ": " + lowercased[name] + "\r\n")
+	}
+	return Attributes(encoded.String()), nil
+}
+
+func isInvalidInName(r rune) bool {
+	return r <= ' ' || r >= 0x7f || strings.ContainsRune(`"(),/:;<=>?@[\]{}`, r)
+}
+
+func isInvalidInValue(r rune) bool { return r < ' ' && r != '\t' || r == 0x7f }
+
+// All iterates over names and values.
+func (a Attributes) All() iter.Seq2[string, string] {
+	return func(yield func(name, value string) bool) {
+		for line := range strings.Lines(string(a)) {
+			name, value, _ := strings.Cut(strings.TrimSuffix(line, "\r\n"), ": ")
+			if !yield(name, value) {
+				return
+			}
+		}
+	}
+}
+
+// Get returns the value of the lowercase name, or "".
+func (a Attributes) Get(name string) string {
+	for candidate, value := range a.All() {
+		if candidate == name {
+			return value
+		}
+	}
+	return ""
+}
+
+// Info is the metadata of one version.
+type Info struct {
+	Fingerprint
+	Attributes Attributes
+}

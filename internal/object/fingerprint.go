@@ -1,0 +1,126 @@
+package object
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"strconv"
+	"strings"
+)
+
+// ETag is a comparable entity tag without its quotes. The zero value means no ETag.
+// S3's two usual forms, 32 lowercase hexadecimal digits with or without "-partCount", take no heap memory.
+type ETag struct {
+	Digest [16]byte
+	// Form is 0 for an opaque or empty ETag, 1 for a plain digest, and 1 + partCount for a multipart digest.
+	Form uint16
+	// Opaque is the text of an ETag whose Form is 0.
+	Opaque string
+}
+
+// ParseETag accepts any text, quoted or not. The result does not alias text.
+func ParseETag(text string) ETag {
+	if len(text) >= 2 && text[0] == '"' && text[len(text)-1] == '"' {
+		text = text[1 : len(text)-1]
+	}
+	if etag, ok := parseDigestETag(text); ok {
+		return etag
+	}
+	return ETag{Opaque: strings.Clone(text)}
+}
+
+var hexValues = func() (values [256]byte) {
+	for i := range values {
+		values[i] = byte(strings.IndexByte("0123456789abcdef", byte(i)))
+	}
+	return values
+}()
+
+func parseDigestETag(text string) (etag ETag, ok bool) {
+	if len(text) < 32 {
+		return etag, false
+	}
+	var combined byte
+	for i := range etag.Digest {
+		high, low := hexValues[text[2*i]], hexValues[text[2*i+1]]
+		combined |= high | low
+		etag.Digest[i] = high<<4 | low
+	}
+	etag.Form = 1
+	if suffix := text[32:]; suffix != "" {
+		partCount, err := strconv.ParseUint(suffix[1:], 10, 15)
+		if err != nil || suffix[0] != '-' || suffix[1] == '0' {
+			return etag, false
+		}
+		etag.Form += uint16(partCount)
+	}
+	return etag, combined < 16
+}
+
+// IsZero reports whether e is no ETag.
+func (e ETag) IsZero() bool { return e.Form == 0 && e.Opaque == "" }
+
+// AppendUnquoted appends the text that ParseETag received, without quotes.
+func (e ETag) AppendUnquoted(buffer []byte) []byte {
+	if e.Form == 0 {
+		return append(buffer, e.Opaque...)
+	}
+	buffer = hex.AppendEncode(buffer, e.Digest[:])
+	if e.Form > 1 {
+		buffer = strconv.AppendUint(append(buffer, '-'), uint64(e.Form-1), 10)
+	}
+	return buffer
+}
+
+// String returns the text without quotes.
+func (e ETag) String() string { return string(e.AppendUnquoted(nil)) }
+
+// Quoted returns the form used in HTTP headers.
+func (e ETag) Quoted() string { return `"` + e.String() + `"` }
+
+// Fingerprint identifies a version of a path. The zero value is the version "absent".
+type Fingerprint struct {
+	ETag ETag
+	Size int64
+	// LastModified is in Unix seconds, truncated.
+	LastModified int64
+}
+
+// Exists reports whether f is not the version "absent".
+func (f Fingerprint) Exists() bool { return !f.ETag.IsZero() }
+
+// fingerprintHeaderSize covers the ETag form, the size and Last-Modified.
+const fingerprintHeaderSize = 2 + 8 + 8
+
+// AppendFingerprint appends the binary encoding of f. It is part of the native protocol's format.
+func AppendFingerprint(buffer []byte, f Fingerprint) []byte {
+	buffer = binary.LittleEndian.AppendUint16(buffer, f.ETag.Form)
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(f.Size))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(f.LastModified))
+	if f.ETag.Form != 0 {
+		return append(buffer, f.ETag.Digest[:]...)
+	}
+	return append(binary.LittleEndian.AppendUint16(buffer, uint16(len(f.ETag.Opaque))), f.ETag.Opaque...)
+}
+
+// DecodeFingerprint decodes into f and returns the remaining bytes. ok is false if data is truncated.
+func DecodeFingerprint(data []byte, f *Fingerprint) (rest []byte, ok bool) {
+	if len(data) < fingerprintHeaderSize+2 {
+		return nil, false
+	}
+	f.ETag = ETag{Form: binary.LittleEndian.Uint16(data)}
+	f.Size, f.LastModified = int64(binary.LittleEndian.Uint64(data[2:])), int64(binary.LittleEndian.Uint64(data[10:]))
+	data = data[fingerprintHeaderSize:]
+	if f.ETag.Form != 0 {
+		if len(data) < len(f.ETag.Digest) {
+			return nil, false
+		}
+		f.ETag.Digest = [16]byte(data)
+		return data[len(f.ETag.Digest):], true
+	}
+	end := 2 + int(binary.LittleEndian.Uint16(data))
+	if len(data) < end {
+		return nil, false
+	}
+	f.ETag.Opaque = string(data[2:end])
+	return data[end:], true
+}

@@ -1,0 +1,39 @@
+// Package worker runs the protocol's state machines over real sockets, disks and the store.
+package worker
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// Config is the configuration of a worker.
+type Config struct {
+	// ID fixes the ring position. If it is empty, the worker generates one and keeps it in DataDirectory.
+	ID     string
+	Weight int
+
+	// StoreEndpoint is the store's URL. If it is empty, the AWS configuration chain selects the endpoint.
+	StoreEndpoint string
+	// Control is the prefix, ending in a slash, that holds the ring document. Clients cannot reach it.
+	Control object.Path
+
+	// NativeAddress serves the native and peer protocols, and AdminAddress serves metrics and health checks.
+	NativeAddress, S3Address, AdminAddress string
+	// AdvertiseHost replaces the host of the listen addresses in the ring document.
+	AdvertiseHost string
+
+	DataDirectory string
+	// MemoryLimit covers entries, views, blocks and buffers. A DiskLimit of 0 disables the disk tier.
+	MemoryLimit, DiskLimit int64
+	// StalenessBound is the longest that a direct write stays invisible. It is equal on every worker.
+	StalenessBound time.Duration
+
+	Keys auth.Keyring
+	// ServerTLS, if it is not nil, protects the S3, native and peer listeners. ClientTLS dials peers.
+	ServerTLS, ClientTLS *tls.Config
+	Logger               *slog.Logger
+}
