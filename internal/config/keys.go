@@ -1,0 +1,96 @@
+package config
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	awsconfig "github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
+
+	"github.com/loxbridge/ringcache/internal/auth"
+)
+
+type keyRecord struct {
+	ID        string   `toml:"id"`
+	Secret    string   `toml:"secret"`
+	ReadOnly  []string `toml:"read-only"`
+	ReadWrite []string `toml:"read-write"`
+}
+
+// LoadKeyring reads the access keys file. If path is empty, the only key is the result of LoadCredentials, with write
+// access to every bucket.
+func LoadKeyring(ctx context.Context, path string) (auth.Keyring, error) {
+	if path == "" {
+		id, secret, err := LoadCredentials(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("--keys-file is not set: %w", err)
+		}
+		return auth.Keyring{id: auth.NewUnrestrictedKey(id, secret)}, nil
+	}
+	var document struct {
+		Keys []keyRecord `toml:"key"`
+	}
+	if err := decodeFile(path, &document); err != nil {
+		return nil, err
+	}
+	if len(document.Keys) == 0 {
+		return nil, fmt.Errorf("%s: the file has no [[key]] table", path)
+	}
+	keyring := auth.Keyring{}
+	for index, record := range document.Keys {
+		key, err := parseKey(record)
+		if err == nil && keyring[key.ID] != nil {
+			err = errors.New("an earlier key has the same id")
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: key %d (id %q): %w", path, index+1, record.ID, err)
+		}
+		keyring[key.ID] = key
+	}
+	return keyring, nil
+}
+
+func parseKey(record keyRecord) (*auth.Key, error) {
+	switch {
+	case record.ID == "" || strings.ContainsFunc(record.ID, func(r rune) bool { return r <= ' ' || r > '~' || r == '/' || r == ',' }):
+		return nil, errors.New("id must be printable ASCII without spaces, slashes or commas")
+	case record.Secret == "" || record.Secret != strings.TrimSpace(record.Secret):
+		return nil, errors.New("secret is empty, or starts or ends with white space")
+	case len(record.ReadOnly)+len(record.ReadWrite) == 0:
+		return nil, errors.New("the key has neither read-only nor read-write grants")
+	}
+	key := &auth.Key{ID: record.ID, Secret: record.Secret}
+	for index, text := range append(record.ReadOnly, record.ReadWrite...) {
+		grant := auth.Grant{Access: auth.Read}
+		if index >= len(record.ReadOnly) {
+			grant.Access = auth.Write
+		}
+		if text != "*" {
+			if strings.Contains(text, "*") {
+				return nil, fmt.Errorf("grant %q has a wildcard: a grant is s3://BUCKET, s3://BUCKET/PREFIX or \"*\" alone", text)
+			}
+			var err error
+			if grant.Prefix, err = ParseRemotePath(text); err != nil {
+				return nil, err
+			}
+		}
+		key.Grants = append(key.Grants, grant)
+	}
+	return key, nil
+}
+
+// LoadCredentials returns the access key in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or in the AWS profile.
+// It never asks the instance metadata service, whose temporary keys no worker knows.
+func LoadCredentials(ctx context.Context) (id, secret string, err error) {
+	awsConfig, err := awsconfig.LoadDefaultConfig(ctx, awsconfig.WithEC2IMDSClientEnableState(imds.ClientDisabled))
+	if err != nil {
+		return "", "", err
+	}
+	credentials, err := awsConfig.Credentials.Retrieve(ctx)
+	if err != nil {
+		return "", "", errors.New("no access key: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE")
+	}
+	return credentials.AccessKeyID, credentials.SecretAccessKey, nil
+}

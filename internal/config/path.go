@@ -1,0 +1,31 @@
+package config
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+const remoteScheme = "s3://"
+
+// IsRemotePath reports whether text starts with s3://, in any letter case.
+func IsRemotePath(text string) bool {
+	return len(text) >= len(remoteScheme) && strings.EqualFold(text[:len(remoteScheme)], remoteScheme)
+}
+
+// ParseRemotePath parses s3://BUCKET or s3://BUCKET/KEY. The key is taken as it is, with no unescaping or cleaning.
+func ParseRemotePath(text string) (object.Path, error) {
+	if !IsRemotePath(text) {
+		return "", fmt.Errorf("remote path %q is not valid: expected s3://BUCKET/KEY", text)
+	}
+	bucket, key, _ := strings.Cut(text[len(remoteScheme):], "/")
+	path := object.NewPath(bucket, key)
+	if err := path.ValidatePrefix(); err != nil {
+		return "", fmt.Errorf("remote path %q: %w", text, err)
+	}
+	return path, nil
+}
+
+// FormatRemotePath is the inverse of ParseRemotePath.
+func FormatRemotePath(path object.Path) string { return remoteScheme + string(path) }
