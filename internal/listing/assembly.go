@@ -1,0 +1,141 @@
+package listing
+
+import (
+	"sort"
+	"strings"
+	"unsafe"
+
+	"github.com/loxbridge/ringcache/internal/metadata"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
+)
+
+const sampleKeyCount = 16
+
+// assembleView turns the finished lanes into a view and its shares, then installs it.
+func (h *Holder) assembleView(o *opening) {
+	a, s := o.attempt, o.section
+	v := &view{section: s, startedAt: a.startedAt}
+	v.ViewInfo = metadata.ViewInfo{Section: metadata.Section{Query: s.Query, Start: s.start}, IsServed: s.isServed}
+	lanes := a.lanes
+	for i, l := range lanes {
+		if metadata.IsEarlierEnd(l.listedEnd, l.end) {
+			// The lanes after an unfinished one are not contiguous with it.
+			l.end, lanes = l.listedEnd, lanes[:i+1]
+			break
+		}
+	}
+	last := lanes[len(lanes)-1]
+	last.end = strings.Clone(h.chooseEnd(o, last))
+	v.End = last.end
+	maxEntryCount := 2 * h.GetMaxSectionPages() * h.config.PageSize
+	var shares []object.Entries
+	h.host.Compute(func() {
+		v.concatenateLanes(lanes, maxEntryCount)
+		v.chooseKeys(h.config.PageSize)
+		if shares = v.splitShares(a.ring); !v.IsServed {
+			v.entries, v.offsets = nil, nil
+		}
+	}, func() {
+		if o.attempt == a {
+			a.lanes = nil
+			h.installView(o, v, shares)
+		}
+	})
+}
+
+// chooseEnd aligns the view's end with the sections that exist, so that they keep forming one chain.
+func (h *Holder) chooseEnd(o *opening, last *lane) string {
+	s, end := o.section, last.end
+	if !o.isRefresh && metadata.IsEarlierEnd(o.end, end) {
+		end = o.end // a coordinator has set a limit since the LIST started
+	}
+	watches := h.owner.GetWatches(s.Query)
+	watches = watches[sort.Search(len(watches), func(i int) bool { return watches[i].Start > s.start }):]
+	isPeerSection := func(w *metadata.Watch) bool { return w.IsServed == s.isServed }
+	switch {
+	case o.isRefresh && !s.isServed && end == o.end:
+		// The last page usually passes the end key. It replaces the small sections that it covers entirely.
+		for _, w := range watches {
+			if end == "" || w.Start > end {
+				break
+			}
+			if isPeerSection(w) && metadata.IsEarlierEnd(end, w.End) && !metadata.IsEarlierEnd(last.listedEnd, w.End) {
+				h.network.CountEvent("section_absorbed")
+				end = w.End
+			}
+		}
+	case o.isRefresh, s.isServed && (s.start == "" || last.listedEnd == ""):
+		// A listing that fits one view, or its first page, is never shortened by another client's start-after.
+	default:
+		for _, w := range watches {
+			if !metadata.IsEarlierEnd(w.Start, end) {
+				break
+			}
+			if isPeerSection(w) && (s.isServed || IsFreshWatch(w, h.network, h.config.MaxStaleness)) {
+				return w.Start
+			}
+		}
+	}
+	return end
+}
+
+// concatenateLanes copies each lane's entries up to its end. A section that has grown past maxEntryCount is halved.
+func (v *view) concatenateLanes(lanes []*lane, maxEntryCount int) {
+	var parts []object.Entries
+	var entry object.Entry
+	byteCount := 0
+	for _, l := range lanes {
+		for _, page := range l.pages {
+			rest := page
+			for next, ok := rest.DecodeFirst(&entry); ok && metadata.IsAtMost(entry.Key, l.end); next, ok = rest.DecodeFirst(&entry) {
+				v.offsets = append(v.offsets, uint32(byteCount))
+				byteCount, rest = byteCount+len(rest)-len(next), next
+			}
+			parts = append(parts, page[:len(page)-len(rest)])
+		}
+	}
+	v.entryCount, v.offsets = len(v.offsets), append(v.offsets, uint32(byteCount))
+	v.entries = make(object.Entries, 0, byteCount)
+	for _, part := range parts {
+		v.entries = append(v.entries, part...)
+	}
+	if v.entryCount > maxEntryCount {
+		v.entryCount = maxEntryCount / 2
+		v.End, v.offsets = strings.Clone(v.getKey(v.entryCount-1)), v.offsets[:v.entryCount+1]
+		v.entries = v.entries[:v.offsets[v.entryCount]]
+	}
+}
+
+func (v *view) chooseKeys(pageSize int) {
+	v.pageCount = max(1, (v.entryCount+pageSize-1)/pageSize)
+	for count := lanePages * pageSize; count < v.entryCount; count += lanePages * pageSize {
+		v.laneEnds = append(v.laneEnds, strings.Clone(v.getKey(count-1)))
+	}
+	for i, count := 0, min(sampleKeyCount, v.entryCount); i < count; i++ {
+		v.sampleKeys = append(v.sampleKeys, strings.Clone(v.getKey(i*(v.entryCount-1)/max(count-1, 1))))
+	}
+}
+
+// splitShares returns, for each member, the keys that it owns and every common prefix.
+func (v *view) splitShares(members *ring.Ring) []object.Entries {
+	shares := make([]object.Entries, len(members.Members))
+	for i := range shares {
+		shares[i] = make(object.Entries, 0, len(v.entries)/len(shares)*9/8)
+	}
+	path := []byte(v.GetPath(""))
+	bucketLength, index := len(path), 0
+	for entry := range v.entries.All() {
+		encoded := v.entries[v.offsets[index]:v.offsets[index+1]]
+		if index++; entry.IsPrefix() {
+			for i := range shares {
+				shares[i] = append(shares[i], encoded...)
+			}
+			continue
+		}
+		path = append(path[:bucketLength], entry.Key...)
+		owner := members.GetOwnerIndex(object.Path(unsafe.String(&path[0], len(path))).Hash())
+		shares[owner] = append(shares[owner], encoded...)
+	}
+	return shares
+}

@@ -1,0 +1,228 @@
+package listing
+
+import (
+	"container/list"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/metadata"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/peer"
+	"github.com/loxbridge/ringcache/internal/ring"
+)
+
+// Host makes the holder's store requests and runs its long computations. Each callback runs once, in a later event.
+type Host interface {
+	// List reads one store page. After cancel, done can receive any error.
+	List(request object.ListRequest, done func(object.ListPage, error)) (cancel func())
+	// Compute runs work, which touches no shared state, without blocking other events.
+	Compute(work, done func())
+}
+
+// Config is the configuration of a Holder.
+type Config struct {
+	MaxStaleness time.Duration
+	// PageSize is the number of entries in a full store page.
+	PageSize int
+	// MemoryLimit bounds the served views, in bytes.
+	MemoryLimit int64
+}
+
+// Holder holds the views of one worker. It is not safe for concurrent use.
+type Holder struct {
+	config  Config
+	network *peer.Network
+	owner   *metadata.Owner
+	host    Host
+	// OnDemand receives a section whose paths are worth keeping fresh by range sync, and that this holder does not cover.
+	OnDemand func(section metadata.Section, pageCount int)
+
+	sections     map[sectionKey]*section
+	views        map[uint64]*view // by sequence, from the install on
+	lastSequence uint64
+	// recency has every section, least recently used first.
+	recency list.List
+	bytes   int64
+	scans   map[metadata.Query]*scan
+}
+
+type sectionKey struct {
+	metadata.Query
+	start    string
+	isServed bool
+}
+
+// section is the successive views that start at one key. The current view is served while the next is opened.
+type section struct {
+	sectionKey
+	element *list.Element
+	current *view
+	opening *opening
+	// passCount counts the requests for the section's first page, over all its views.
+	passCount int
+}
+
+// NewHolder returns a Holder without views, and registers its calls on network.
+func NewHolder(config Config, network *peer.Network, owner *metadata.Owner, host Host) *Holder {
+	h := &Holder{
+		config: config, network: network, owner: owner, host: host,
+		OnDemand: func(metadata.Section, int) {},
+		sections: map[sectionKey]*section{}, views: map[uint64]*view{}, scans: map[metadata.Query]*scan{},
+	}
+	metadata.RevokeMethod.Handle(network, h.handleRevoke)
+	OpenMethod.Handle(network, h.handleOpen)
+	pageMethod.Handle(network, h.handlePage)
+	progressMethod.Handle(network, h.handleProgress)
+	return h
+}
+
+// Methods lists this package's calls, for decoding.
+var Methods = []peer.Descriptor{OpenMethod, pageMethod, progressMethod}
+
+// GetMaxSectionPages returns the size of a full section in store pages. It grows with the ring, because every worker
+// handles every install, and it is small in a small ring, because lookups wait while a worker merges its share.
+func (h *Holder) GetMaxSectionPages() int {
+	if h.network.Ring == nil {
+		return lanePages
+	}
+	return min(max(len(h.network.Ring.Members)/2, 1), 16) * lanePages
+}
+
+// Stats describes the size of a Holder.
+type Stats struct {
+	ViewCount int
+	Bytes     int64
+}
+
+// GetStats returns the current sizes.
+func (h *Holder) GetStats() Stats { return Stats{len(h.views), h.bytes} }
+
+func (h *Holder) getSection(key sectionKey) *section {
+	s := h.sections[key]
+	if s == nil {
+		key.Prefix = key.Prefix.Clone()
+		s = &section{sectionKey: key}
+		s.element, h.sections[key] = h.recency.PushBack(s), s
+	}
+	return s
+}
+
+// getSections returns a copy of the list of sections, in a reproducible order.
+func (h *Holder) getSections() []*section {
+	sections := make([]*section, 0, len(h.sections))
+	for element := h.recency.Front(); element != nil; element = element.Next() {
+		sections = append(sections, element.Value.(*section))
+	}
+	return sections
+}
+
+func (h *Holder) removeIfEmpty(s *section) {
+	if s.current == nil && s.opening == nil && h.sections[s.sectionKey] == s {
+		delete(h.sections, s.sectionKey)
+		h.recency.Remove(s.element)
+	}
+}
+
+// dropView stops serving v. That is safe at any time, and needs no agreement.
+func (h *Holder) dropView(v *view) {
+	if v == nil || h.views[v.ID.Sequence] != v {
+		return
+	}
+	delete(h.views, v.ID.Sequence)
+	h.bytes -= v.countBytes()
+	v.entries, v.offsets = nil, nil
+	if v.section.current == v {
+		v.section.current = nil
+		h.removeIfEmpty(v.section)
+	}
+}
+
+func (h *Holder) enforceMemoryLimit(kept *section) {
+	for element := h.recency.Front(); element != nil && h.bytes > h.config.MemoryLimit; {
+		s := element.Value.(*section)
+		if element = element.Next(); s.isServed && s.current != nil && s != kept {
+			h.network.CountEvent("view_evicted")
+			h.dropView(s.current)
+		}
+	}
+}
+
+// handleRevoke applies a revocation at once, in any state of the view: an install reply can be waiting for it.
+func (h *Holder) handleRevoke(_ peer.Address, request *metadata.RevokeRequest, reply func(*peer.Empty, error)) {
+	if v := h.views[request.Sequence]; v != nil {
+		if v.addDirty(&request.Names); v.dirty.IsAll && v.section.current == v {
+			if h.isWorthRefreshing(v) {
+				h.refreshView(v)
+			}
+			h.dropView(v)
+		}
+	}
+	reply(&peer.Empty{}, nil)
+}
+
+// AdoptEpoch restarts the openings in flight, whose clock bounds belong to the previous ring, and gives the watches of
+// the served views to the joining workers. It calls acknowledge once they have answered.
+func (h *Holder) AdoptEpoch(previous, current *ring.Ring, hasSkipped bool, acknowledge func()) {
+	var transferred []*view
+	var request metadata.TransferRequest
+	for _, s := range h.getSections() {
+		if s.opening != nil {
+			h.retryOpening(s.opening, object.ErrNotOwner)
+		}
+		if v := s.current; v == nil || !s.isServed {
+			continue
+		} else if hasSkipped || v.lacksWatchOfDeparted(current) {
+			h.network.CountEvent("view_dropped_on_epoch")
+			h.dropView(v)
+		} else {
+			transferred, request.Views = append(transferred, v), append(request.Views, v.ViewInfo)
+		}
+	}
+	var joiners []ring.Incarnation
+	for i := 0; len(transferred) > 0 && i < len(current.Members); i++ {
+		if incarnation := current.Members[i].Incarnation; previous.FindMember(incarnation) == nil {
+			joiners = append(joiners, incarnation)
+		}
+	}
+	finish := peer.Join(len(joiners)+1, func(error) { acknowledge() })
+	for _, joiner := range joiners {
+		for _, v := range transferred {
+			v.withoutWatch = append(v.withoutWatch, joiner)
+		}
+		metadata.TransferMethod.Call(h.network, joiner, &request, h.network.Now().Add(transferTimeout), func(_ *peer.Empty, err error) {
+			for _, v := range transferred {
+				if v.confirmWatch(joiner); err != nil {
+					h.dropView(v)
+				}
+			}
+			finish(nil)
+			h.network.NotifyChange()
+		})
+	}
+	finish(nil)
+}
+
+// transferTimeout is short because the epoch's settlement waits for it, and a failure costs only the views.
+const transferTimeout = 500 * time.Millisecond
+
+// SettleEpoch refreshes a view at once if its LISTs are fewer than the misses that the paths' new owner would have
+// before the view's next refresh.
+func (h *Holder) SettleEpoch() {
+	if !h.network.IsSettled() {
+		return
+	}
+	for _, s := range h.getSections() {
+		if v := s.current; v != nil && v.Epoch < h.network.Ring.Epoch && v.demand > v.pageCount*len(h.network.Ring.Members) {
+			h.network.CountEvent("view_refreshed_early")
+			h.refreshView(v)
+		}
+	}
+}
+
+// Stop fails the waiting requests. The network is already stopped.
+func (h *Holder) Stop() {
+	for _, s := range h.getSections() {
+		if h.dropView(s.current); s.opening != nil {
+			h.finishOpening(s.opening, object.ErrNotOwner)
+		}
+	}
+}

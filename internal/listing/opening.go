@@ -1,0 +1,259 @@
+package listing
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/metadata"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/peer"
+	"github.com/loxbridge/ringcache/internal/ring"
+)
+
+// lanePages is the number of store pages that a refresh lists one after another. A longer section has several lanes.
+const lanePages = 4
+
+// The oldest clock samples that an opening accepts. An old sample makes recent writes dirty, and shortens the view's life.
+const (
+	foregroundSampleAge = time.Second
+	backgroundSampleAge = 5 * time.Second
+)
+
+// opening is the creation of a view: clock bounds, LISTs, then an install on every worker.
+type opening struct {
+	section *section
+	// end is the end key of a refresh, and otherwise the key that the view must not pass.
+	end       string
+	laneEnds  []string
+	pageLimit int // per lane
+	isRefresh bool
+	deadline  clock.Time
+	waiters   []func(error)
+	// attempt is nil during the pause before a retry. Callbacks of any other attempt are ignored.
+	attempt      *attempt
+	failureCount int
+}
+
+type attempt struct {
+	ring      *ring.Ring
+	startedAt clock.Time
+	bounds    []clock.Time // by member index
+	lanes     []*lane
+	view      *view
+}
+
+// lane is a sequence of store pages from a start key on.
+type lane struct {
+	end   string
+	pages []object.Entries
+	// listedEnd is the last key listed, or "" once the store has no more. A lane that is done has a valid listedEnd.
+	listedEnd string
+	isDone    bool
+	cancel    func()
+}
+
+func (h *Holder) startOpening(o *opening) {
+	o.section.opening, o.deadline = o, h.network.NewDeadline()
+	h.startAttempt(o)
+}
+
+func (h *Holder) startAttempt(o *opening) {
+	a := &attempt{}
+	o.attempt = a
+	sampleAge := foregroundSampleAge
+	if o.isRefresh || !o.section.isServed {
+		sampleAge = backgroundSampleAge
+	}
+	h.network.GetClockBounds(sampleAge, o.deadline, func(bounds []clock.Time, err error) {
+		if o.attempt != a {
+			return
+		}
+		if err != nil {
+			h.retryOpening(o, err)
+			return
+		}
+		a.ring, a.startedAt, a.bounds = h.network.Ring, h.network.Now(), bounds
+		start := o.section.start
+		for _, end := range append(slices.Clone(o.laneEnds), o.end) {
+			l := &lane{end: end}
+			a.lanes = append(a.lanes, l)
+			h.listPage(o, l, object.ListRequest{Prefix: o.section.Prefix, Delimiter: o.section.Delimiter, StartAfter: start, MaxKeys: h.config.PageSize})
+			start = end
+		}
+	})
+}
+
+func (h *Holder) listPage(o *opening, l *lane, request object.ListRequest) {
+	a := o.attempt
+	l.cancel = h.host.List(request, func(page object.ListPage, err error) {
+		if o.attempt != a {
+			return
+		}
+		if l.cancel = nil; err != nil {
+			h.finishOpening(o, err)
+			return
+		}
+		if page.Count > 0 {
+			l.pages, l.listedEnd = append(l.pages, page.Entries), getLastKey(page.Entries)
+		}
+		// A truncated page proves absence only up to its last entry, so a lane cannot stop before it has one.
+		isOverdue := h.network.Now().Sub(a.startedAt) > h.config.MaxStaleness/4
+		canStop := len(l.pages) > 0 && (isOverdue || len(l.pages) >= o.pageLimit || !metadata.IsEarlierEnd(l.listedEnd, l.end))
+		if page.NextToken == "" {
+			l.listedEnd = ""
+		} else if !canStop {
+			request.Token = page.NextToken
+			h.listPage(o, l, request)
+			return
+		}
+		if l.isDone = true; !slices.ContainsFunc(a.lanes, func(other *lane) bool { return !other.isDone }) {
+			h.assembleView(o)
+		}
+	})
+}
+
+func getLastKey(entries object.Entries) (key string) {
+	for entry := range entries.All() {
+		key = entry.Key
+	}
+	return key
+}
+
+// installView sends every member its share. The view is registered first, so that no revocation is lost.
+func (h *Holder) installView(o *opening, v *view, shares []object.Entries) {
+	a := o.attempt
+	h.lastSequence++
+	v.ID, v.Epoch = metadata.ViewID{Holder: h.network.Self.Incarnation, Sequence: h.lastSequence}, a.ring.Epoch
+	a.view, h.views[v.ID.Sequence] = v, v
+	h.bytes += v.countBytes()
+	deadline, pendingCount := a.startedAt.Add(h.config.MaxStaleness), len(shares)
+	for i, share := range shares {
+		request := &metadata.InstallRequest{ViewInfo: v.ViewInfo, StartedAt: a.bounds[i], Share: share}
+		metadata.InstallMethod.Call(h.network, a.ring.Members[i].Incarnation, request, deadline, func(reply *metadata.InstallReply, err error) {
+			if o.attempt != a {
+				return
+			}
+			if err == nil {
+				v.addDirty(&reply.Dirty)
+				v.demand += reply.Demand
+				if pendingCount--; v.dirty.IsAll {
+					err = metadata.ErrViewSuperseded
+				}
+			}
+			if err != nil {
+				h.retryOpening(o, err)
+			} else if pendingCount == 0 {
+				h.publishView(o, v)
+			}
+		})
+	}
+}
+
+func (h *Holder) publishView(o *opening, v *view) {
+	s := o.section
+	h.dropView(s.current)
+	s.current, o.attempt.view = v, nil
+	h.scheduleRefresh(v, o.isRefresh)
+	h.enforceMemoryLimit(s)
+	if o.isRefresh && !s.isServed && metadata.IsEarlierEnd(v.End, o.end) {
+		h.OnDemand(metadata.Section{Query: v.Query, Start: v.End, End: o.end}, h.GetMaxSectionPages())
+	}
+	h.finishOpening(o, nil)
+}
+
+func (h *Holder) abortAttempt(o *opening) {
+	a := o.attempt
+	if o.attempt = nil; a == nil {
+		return
+	}
+	h.dropView(a.view)
+	for _, l := range a.lanes {
+		if l.cancel != nil {
+			l.cancel()
+		}
+	}
+}
+
+// retryOpening starts over after a failure of the cluster, as opposed to one of the store, which its client has retried.
+func (h *Holder) retryOpening(o *opening, err error) {
+	if o.attempt == nil {
+		return
+	}
+	h.abortAttempt(o)
+	hasNoMemory := errors.Is(err, metadata.ErrNoMemory)
+	if h.network.IsStopped() || h.network.Now() >= o.deadline || hasNoMemory && (!o.section.isServed || len(o.waiters) == 0) {
+		h.finishOpening(o, err)
+		return
+	}
+	h.network.CountEvent("view_retried")
+	delay := peer.RetryDelay << min(o.failureCount, 4)
+	if o.failureCount++; hasNoMemory {
+		delay = h.config.MaxStaleness / 8
+	} else if errors.Is(err, metadata.ErrViewSuperseded) {
+		h.network.ForgetClocks()
+	}
+	h.network.AfterFunc(delay, func() {
+		if o.section.opening == o {
+			h.startAttempt(o)
+		}
+	})
+}
+
+func (h *Holder) finishOpening(o *opening, err error) {
+	h.abortAttempt(o)
+	o.section.opening = nil
+	h.removeIfEmpty(o.section)
+	if errors.Is(err, metadata.ErrViewSuperseded) || errors.Is(err, metadata.ErrNoMemory) {
+		err = object.ErrThrottled.Withf("%s", object.ToError(err).Message)
+	}
+	for _, waiter := range o.waiters {
+		waiter(err)
+	}
+}
+
+// OpenRequest asks a holder for a view that starts at Start, and ends at End or after PageLimit store pages.
+type OpenRequest struct {
+	metadata.Section
+	IsServed  bool
+	PageLimit int
+}
+
+// Hash returns the placement hash of the section.
+func (r *OpenRequest) Hash() uint64 { return hashSection(r.Prefix, r.Delimiter, r.Start) }
+
+// OpenReply describes an installed view. It can end after the request's End, if the holder had it already.
+type OpenReply struct {
+	End                           string
+	EntryCount, PageCount, Demand int
+	// SampleKeys are evenly spaced keys of the view, from its first to its last.
+	SampleKeys []string
+}
+
+// OpenMethod goes from the coordinator of a read-ahead or a range sync to a holder.
+var OpenMethod = peer.Method[OpenRequest, OpenReply]{Name: "open"}
+
+func (h *Holder) handleOpen(_ peer.Address, request *OpenRequest, reply func(*OpenReply, error)) {
+	s := h.getSection(sectionKey{request.Query, request.Start, request.IsServed})
+	describeView := func(err error) {
+		if v := s.current; err == nil && v != nil {
+			reply(&OpenReply{v.End, v.entryCount, v.pageCount, v.demand, v.sampleKeys}, nil)
+		} else if err == nil {
+			reply(nil, object.ErrUnavailable.Withf("the view was dropped"))
+		} else {
+			reply(nil, err)
+		}
+	}
+	switch v := s.current; {
+	case v != nil && h.network.Now() < v.refreshAt && (v.IsServed || v.Epoch == h.network.Ring.Epoch):
+		describeView(nil)
+	case s.opening != nil:
+		if !s.opening.isRefresh && metadata.IsEarlierEnd(request.End, s.opening.end) {
+			s.opening.end = request.End
+		}
+		s.opening.waiters = append(s.opening.waiters, describeView)
+	default:
+		h.startOpening(&opening{section: s, end: request.End, pageLimit: request.PageLimit, waiters: []func(error){describeView}})
+	}
+}

@@ -1,0 +1,163 @@
+package listing
+
+import (
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/loxbridge/ringcache/internal/metadata"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/peer"
+)
+
+// resolution builds one page from a snapshot of a view, and from the owners' answers for its dirty names. The answers
+// are never kept, because no owner would revoke them.
+type resolution struct {
+	*pageRead
+	viewEnd string
+	// The page shows the names in (After, end].
+	end string
+	// listed is the view's entries in the page, and dirty is the names that supersede them.
+	listed   object.Entries
+	dirty    metadata.Names
+	resolved []object.Entry
+}
+
+func (h *Holder) resolvePage(v *view, r *pageRead) {
+	if v.End != "" && r.After >= v.End {
+		// The section was created again with an earlier end than the one that the token came from.
+		r.done(&pageReply{NextStart: v.End, NextAfter: r.After}, nil)
+		return
+	}
+	p := &resolution{pageRead: r, viewEnd: v.End, end: v.End}
+	first := v.countKeysUpTo(r.After)
+	last := min(first+r.MaxKeys, v.entryCount)
+	if last < v.entryCount {
+		p.end = v.getKey(last - 1)
+	}
+	p.listed = v.entries[v.offsets[first]:v.offsets[last]:v.offsets[last]]
+	if p.selectDirty(&v.dirty); p.dirty.IsEmpty() {
+		p.reply(p.listed, last-first)
+		return
+	}
+	h.network.CountEvent("page_resolved")
+	keysByOwner := map[int][]string{}
+	for _, key := range p.dirty.Keys {
+		owner := h.network.Ring.GetOwnerIndex(r.GetPath(key).Hash())
+		keysByOwner[owner] = append(keysByOwner[owner], key)
+	}
+	finish := peer.Join(len(keysByOwner)+len(p.dirty.Prefixes), p.mergeAndReply)
+	for _, owner := range slices.Sorted(maps.Keys(keysByOwner)) {
+		h.resolveKeys(p, owner, keysByOwner[owner], finish)
+	}
+	for _, prefix := range p.dirty.Prefixes {
+		h.resolvePrefix(p, prefix, finish)
+	}
+}
+
+// selectDirty copies the dirty names in the page, and shortens the page so that it has at most MaxKeys dirty keys.
+func (p *resolution) selectDirty(dirty *metadata.Names) {
+	for _, key := range dirty.Keys[sort.SearchStrings(dirty.Keys, p.After+"\x00"):] {
+		if !metadata.IsAtMost(key, p.end) {
+			break
+		}
+		if len(p.dirty.Keys) == p.MaxKeys {
+			p.end = p.dirty.Keys[p.MaxKeys-1]
+			break
+		}
+		if !dirty.HasPrefix(key) {
+			p.dirty.Keys = append(p.dirty.Keys, key)
+		}
+	}
+	page := metadata.Section{Query: p.Query, Start: p.After, End: p.end}
+	for _, prefix := range dirty.Prefixes {
+		if page.OverlapsPrefix(p.GetPath(prefix)) {
+			p.dirty.Prefixes = append(p.dirty.Prefixes, prefix)
+		}
+	}
+}
+
+func (h *Holder) resolveKeys(p *resolution, owner int, keys []string, done func(error)) {
+	request := &metadata.StatRequest{Paths: make([]object.Path, len(keys))}
+	for i, key := range keys {
+		request.Paths[i] = p.GetPath(key)
+	}
+	metadata.StatMethod.Call(h.network, h.network.Ring.Members[owner].Incarnation, request, p.deadline, func(reply *metadata.StatReply, err error) {
+		for i := 0; err == nil && i < len(keys); i++ {
+			if reply.Versions[i].Exists() {
+				p.resolved = append(p.resolved, object.Entry{Key: keys[i], Fingerprint: reply.Versions[i]})
+			}
+		}
+		done(err)
+	})
+}
+
+// resolvePrefix lists a common prefix for one key, or a synced prefix for its part of the page.
+func (h *Holder) resolvePrefix(p *resolution, prefix string, done func(error)) {
+	request := pageRequest{Query: metadata.Query{Prefix: p.GetPath(prefix)}, MaxKeys: 1}
+	_, isCommonPrefix := p.GetName(prefix)
+	if isCommonPrefix {
+		h.network.CountEvent("common_prefix_resolved")
+	} else {
+		h.network.CountEvent("synced_prefix_resolved")
+		if request.Delimiter, request.MaxKeys = p.Delimiter, p.MaxKeys; strings.HasPrefix(p.After, prefix) {
+			request.SectionStart, request.After = p.After, p.After
+			h.joinExistingSection(&request)
+		}
+	}
+	h.readNonemptyPage(request, p.deadline, func(reply *pageReply, err error) {
+		switch {
+		case err != nil || reply.Count == 0:
+		case isCommonPrefix:
+			p.resolved = append(p.resolved, object.Entry{Key: prefix})
+		default:
+			for entry := range reply.Entries.All() {
+				p.resolved = append(p.resolved, *entry)
+			}
+			if metadata.IsEarlierEnd(reply.NextAfter, p.end) {
+				p.end = reply.NextAfter
+			}
+		}
+		done(err)
+	})
+}
+
+func (p *resolution) mergeAndReply(err error) {
+	if err != nil {
+		p.done(nil, err)
+		return
+	}
+	slices.SortFunc(p.resolved, func(a, b object.Entry) int { return strings.Compare(a.Key, b.Key) })
+	entries, count, lastKey := make(object.Entries, 0, len(p.listed)+128*len(p.resolved)), 0, ""
+	appendEntry := func(entry *object.Entry) {
+		switch {
+		case !metadata.IsAtMost(entry.Key, p.end):
+		case count == p.MaxKeys:
+			p.end = lastKey
+		default:
+			entries, count, lastKey = entries.Append(entry.Key, entry.Fingerprint), count+1, entry.Key
+		}
+	}
+	resolved := p.resolved
+	for entry := range p.listed.All() {
+		for ; len(resolved) > 0 && resolved[0].Key < entry.Key; resolved = resolved[1:] {
+			appendEntry(&resolved[0])
+		}
+		if !p.dirty.HasKey(entry.Key) {
+			appendEntry(entry)
+		}
+	}
+	for i := range resolved {
+		appendEntry(&resolved[i])
+	}
+	p.reply(entries, count)
+}
+
+func (p *resolution) reply(entries object.Entries, count int) {
+	reply := &pageReply{Entries: entries, Count: count, NextStart: p.SectionStart, NextAfter: p.end}
+	if p.end == p.viewEnd {
+		reply.NextStart = p.viewEnd
+	}
+	p.done(reply, nil)
+}

@@ -1,0 +1,73 @@
+package listing
+
+import (
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/metadata"
+	"github.com/loxbridge/ringcache/internal/peer"
+	"github.com/loxbridge/ringcache/internal/readahead"
+)
+
+// progressRequest tells the coordinator of a listing that a client has reached the section at Start.
+type progressRequest struct {
+	metadata.Query
+	Start string
+	// IsStalled means that the client waits for the section's view.
+	IsStalled bool
+}
+
+var progressMethod = peer.Method[progressRequest, peer.Empty]{Name: "progress"}
+
+// scan is the read-ahead of one listing. Its coordinator is the holder of the listing's first section.
+type scan struct {
+	planner    *readahead.Planner
+	progressAt clock.Time
+}
+
+// reportProgress reports nothing for the first section, so a client that wants one page costs one LIST.
+func (h *Holder) reportProgress(s *section, isStalled bool) {
+	if s.start != "" {
+		request := &progressRequest{s.Query, s.start, isStalled}
+		progressMethod.CallOwner(h.network, hashSection(s.Prefix, s.Delimiter, ""), request, h.network.NewDeadline(), func(*peer.Empty, error) {})
+	}
+}
+
+func (h *Holder) handleProgress(_ peer.Address, request *progressRequest, reply func(*peer.Empty, error)) {
+	reply(&peer.Empty{}, nil)
+	s := h.scans[request.Query]
+	if s == nil {
+		if !request.IsStalled {
+			return
+		}
+		s = &scan{planner: readahead.NewPlanner(readahead.Config{Lifetime: h.config.MaxStaleness, SectionPages: lanePages})}
+		h.scans[request.Query] = s
+		defer h.expireScan(request.Query, s)
+	}
+	s.progressAt = h.network.Now()
+	s.planner.RecordProgress(request.Start, request.IsStalled, s.progressAt)
+	h.advanceScan(request.Query, s)
+}
+
+func (h *Holder) expireScan(query metadata.Query, s *scan) {
+	if remaining := h.config.MaxStaleness - h.network.Now().Sub(s.progressAt); remaining > 0 {
+		h.network.AfterFunc(remaining, func() { h.expireScan(query, s) })
+	} else {
+		delete(h.scans, query)
+	}
+}
+
+func (h *Holder) advanceScan(query metadata.Query, s *scan) {
+	for _, task := range s.planner.PlanTasks(h.network.Now()) {
+		h.network.CountEvent("section_read_ahead")
+		request := &OpenRequest{metadata.Section{Query: query, Start: task.Start, End: task.End}, true, task.PageLimit}
+		OpenMethod.CallOwner(h.network, request.Hash(), request, h.network.NewDeadline(), func(reply *OpenReply, err error) {
+			if err != nil {
+				s.planner.RecordFailure(task)
+				return
+			}
+			s.planner.RecordResult(task, readahead.Result{End: reply.End, EntryCount: reply.EntryCount, PageCount: reply.PageCount, SampleKeys: reply.SampleKeys}, h.network.Now())
+			if h.scans[query] == s {
+				h.advanceScan(query, s)
+			}
+		})
+	}
+}

@@ -1,0 +1,123 @@
+package listing
+
+import (
+	"encoding/binary"
+	"slices"
+	"sort"
+	"time"
+	"unsafe"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/metadata"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/peer"
+	"github.com/loxbridge/ringcache/internal/ring"
+)
+
+// view is one immutable LIST result, with the names that owners have revoked in it since.
+type view struct {
+	metadata.ViewInfo
+	section *section
+	// startedAt is on the holder's clock, and precedes the first LIST.
+	startedAt, refreshAt clock.Time
+	// entries and offsets are nil in a range-sync view. offsets has one element more than there are entries.
+	entries object.Entries
+	offsets []uint32
+	// laneEnds are the keys at which a refresh splits the section, and sampleKeys guide the read-ahead.
+	laneEnds, sampleKeys  []string
+	entryCount, pageCount int
+	// demand is the number of paths in the section that were requested in the period before the install.
+	demand int
+
+	dirty metadata.Names
+	// unresolvedCost estimates the store requests that the names revoked since the last page would take.
+	unresolvedCost int
+	// withoutWatch lists the members that joined after the install and have not confirmed the watch.
+	withoutWatch []ring.Incarnation
+	// isUsed is true once a request that did not open the view has read it.
+	isUsed, hasReportedProgress bool
+}
+
+func (v *view) countBytes() int64 { return int64(cap(v.entries) + 4*cap(v.offsets)) }
+
+func (v *view) getKey(index int) string {
+	entry := v.entries[v.offsets[index]:]
+	return unsafe.String(&entry[2], binary.LittleEndian.Uint16(entry))
+}
+
+// countKeysUpTo returns the number of entries whose key is at most key.
+func (v *view) countKeysUpTo(key string) int {
+	return sort.Search(v.entryCount, func(i int) bool { return v.getKey(i) > key })
+}
+
+// prefixCost is the cost of resolving a dirty prefix, which takes a LIST and an install, in units of one HEAD.
+const prefixCost = 32
+
+func computeCost(names *metadata.Names) int { return len(names.Keys) + prefixCost*len(names.Prefixes) }
+
+func (v *view) addDirty(names *metadata.Names) {
+	v.dirty.AddAll(names)
+	v.unresolvedCost += computeCost(names)
+}
+
+func (v *view) confirmWatch(member ring.Incarnation) {
+	v.withoutWatch = slices.DeleteFunc(v.withoutWatch, func(other ring.Incarnation) bool { return other == member })
+}
+
+// lacksWatchOfDeparted reports whether a member has left without the watch. It can have changed a path in the section
+// and revoked nothing.
+func (v *view) lacksWatchOfDeparted(current *ring.Ring) bool {
+	return slices.ContainsFunc(v.withoutWatch, func(member ring.Incarnation) bool { return current.FindMember(member) == nil })
+}
+
+// scheduleRefresh sets the timers of a view that has just been installed. The refresh starts as late as it can, since
+// the period sets the store's load, with room for taking twice as long as this view did.
+func (h *Holder) scheduleRefresh(v *view, isRefresh bool) {
+	now, staleness := h.network.Now(), h.config.MaxStaleness
+	lead := min(2*now.Sub(v.startedAt)+staleness/20, staleness/2)
+	if !isRefresh {
+		// Sections that were opened in one burst are spread out, or they would queue at each refresh.
+		lead += staleness / 8 * time.Duration(hashSection(v.Prefix, v.Delimiter, v.Start)>>8%256) / 256
+	}
+	v.refreshAt = v.startedAt.Add(staleness - lead)
+	h.network.AfterFunc(max(0, v.refreshAt.Sub(now)), func() { h.handleRefreshTime(v) })
+	h.network.AfterFunc(max(0, v.startedAt.Add(staleness).Sub(now)), func() { h.dropView(v) })
+}
+
+// hasDemand reports whether revalidating the view's paths one by one would take more requests than listing them.
+func (v *view) hasDemand() bool { return v.demand > v.pageCount }
+
+func (h *Holder) isWorthRefreshing(v *view) bool {
+	if v.IsServed {
+		// One pass over a large listing uses each view once, and must not list everything a second time.
+		return v.isUsed && v.section.passCount > 1
+	}
+	isReplacement := func(w *metadata.Watch) bool {
+		return !w.IsServed && w.Start < v.Start && !metadata.IsEarlierEnd(w.End, v.End) && w.StartedAt > v.startedAt
+	}
+	return v.hasDemand() && h.owner.FindWatch(v.Query, v.Start, isReplacement) == nil
+}
+
+func (h *Holder) handleRefreshTime(v *view) {
+	switch {
+	case v.section.current != v:
+	case h.isWorthRefreshing(v):
+		h.refreshView(v)
+	case v.IsServed && v.hasDemand():
+		h.OnDemand(v.Section, v.pageCount)
+	}
+}
+
+// refreshView opens the successor of v, with the same end key, unless the section is being opened already.
+func (h *Holder) refreshView(v *view) *opening {
+	if v.section.opening == nil {
+		h.network.CountEvent("view_refreshed")
+		h.startOpening(&opening{section: v.section, end: v.End, laneEnds: v.laneEnds, pageLimit: h.GetMaxSectionPages() + 1, isRefresh: true})
+	}
+	return v.section.opening
+}
+
+// IsFreshWatch reports whether w is a range-sync view that its holder has refreshed in time, or is not yet due to.
+func IsFreshWatch(w *metadata.Watch, network *peer.Network, maxStaleness time.Duration) bool {
+	return !w.IsServed && network.Ring.FindMember(w.ID.Holder) != nil && network.Now().Sub(w.StartedAt) < maxStaleness-maxStaleness/32
+}

@@ -1,0 +1,271 @@
+package metadata
+
+import (
+	"math/bits"
+	"strings"
+	"time"
+	"unsafe"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/peer"
+)
+
+// InstallRequest gives one worker its part of a view.
+type InstallRequest struct {
+	ViewInfo
+	// StartedAt is a lower bound on the start of the view's first LIST, on the receiver's clock.
+	StartedAt clock.Time
+	// Share has the listed keys that the receiver owns, and every common prefix.
+	Share object.Entries
+}
+
+// InstallReply acknowledges an install.
+type InstallReply struct {
+	// Dirty has the names whose listed version the worker dropped.
+	Dirty Names
+	// Demand is the number of the worker's paths in the section that were requested within MaxStaleness.
+	Demand int
+}
+
+// InstallMethod goes from a holder to every worker.
+var InstallMethod = peer.Method[InstallRequest, InstallReply]{Name: "install", IsBulk: true, IsUrgent: true}
+
+// The reasons to reject an install.
+var (
+	// ErrViewSuperseded means that the LIST started before a takeover or a prefix sync, or too long ago.
+	ErrViewSuperseded = &object.Error{Code: "ViewSuperseded", Status: 503, Message: "the listing is older than a takeover, a prefix sync or the staleness bound"}
+	// ErrNoMemory means that the view's entries would leave no room for misses.
+	ErrNoMemory = &object.Error{Code: "MetadataMemoryFull", Status: 503, Message: "a worker has no memory for the entries of the listing"}
+)
+
+// The shares of the memory limit above which views are rejected, in percent.
+const (
+	rangeSyncMemoryPercent = 80
+	servedMemoryPercent    = 90
+)
+
+// minQueuedAge is the age from which a store request is assumed to be waiting in the rate limiter.
+const minQueuedAge = 150 * time.Millisecond
+
+func (o *Owner) handleInstall(_ peer.Address, request *InstallRequest, reply func(*InstallReply, error)) {
+	o.network.WaitForEpoch(request.Epoch, o.network.NewDeadline(), func(err error) {
+		w, demand := o.watches.byView[request.ID], 0
+		if err == nil && w == nil {
+			w, demand, err = o.applyInstall(request)
+		}
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		o.replyAfterRevocations(request.Epoch, w.overlaps, func(err error) {
+			result := &InstallReply{Demand: demand}
+			result.Dirty.AddAll(&w.dirty)
+			reply(result, err)
+		})
+	})
+}
+
+// installation is the state of one install, which is a single event.
+type installation struct {
+	*Owner
+	watch    *Watch
+	now      clock.Time
+	demand   int
+	answered []*flight // whose path the view has answered
+}
+
+func (o *Owner) applyInstall(request *InstallRequest) (*Watch, int, error) {
+	now := o.network.Now()
+	w := &Watch{ViewInfo: request.ViewInfo, StartedAt: request.StartedAt, installedAt: now}
+	for _, record := range o.syncs.getRecordsSince(w.StartedAt) {
+		if record.isPrefix && w.OverlapsPrefix(record.path) {
+			names := getSyncedNames(&w.Section, record.path)
+			w.dirty.AddAll(&names)
+		}
+	}
+	switch {
+	case w.dirty.IsAll, w.StartedAt <= o.ownership.takeoverAt, now.Sub(w.StartedAt) >= o.config.MaxStaleness:
+		o.network.CountEvent("install_superseded")
+		return nil, 0, ErrViewSuperseded
+	case o.isAbovePercent(servedMemoryPercent), !w.IsServed && o.isAbovePercent(rangeSyncMemoryPercent):
+		o.network.CountEvent("install_without_memory")
+		return nil, 0, ErrNoMemory
+	}
+	i := &installation{Owner: o, watch: w, now: now}
+	i.visitEarlierWatches()
+	i.mergeShare(request.Share)
+	i.markRemovalsUnderListedPrefixes()
+	o.addWatch(w)
+	o.sendRevocations()
+	for _, f := range i.answered {
+		o.network.CountEvent("miss_answered_by_install")
+		o.abortFlight(f)
+	}
+	return w, i.demand, nil
+}
+
+// visitEarlierWatches revokes the overlapping views that this worker has inherited paths in. It does not know what
+// they show for those paths, so it cannot tell which of them the new view contradicts.
+func (i *installation) visitEarlierWatches() {
+	if i.now.Sub(i.ownership.takeoverAt) < i.retention {
+		i.watches.visitOverlapping(i.watch.Prefix, func(other *Watch) {
+			if other.IsServed && !other.dirty.IsAll && other.installedAt < i.ownership.takeoverAt && other.overlaps(&i.watch.Section) {
+				i.network.CountEvent("inherited_view_revoked")
+				i.revokeNames(other, Names{IsAll: true})
+			}
+		})
+	}
+	if previous := i.FindWatch(i.watch.Query, i.watch.Start, func(*Watch) bool { return true }); previous != nil {
+		i.demand += bits.OnesCount64(previous.absentHashes.Load())
+	}
+}
+
+// mergeShare joins the share with the entries in the section. An entry that the share omits is observed absent.
+func (i *installation) mergeShare(share object.Entries) {
+	w := i.watch
+	bucket := w.GetPath("")
+	var listed object.Entry
+	var unmatched []object.Entry // the table cannot grow while it is traversed
+	rest, hasListed := share.DecodeFirst(&listed)
+	advance := func() {
+		if listed.IsPrefix() {
+			w.listedPrefixes = append(w.listedPrefixes, strings.Clone(listed.Key))
+		}
+		rest, hasListed = rest.DecodeFirst(&listed)
+	}
+	skipUnmatched := func() {
+		if !listed.IsPrefix() {
+			unmatched = append(unmatched, listed)
+		}
+		advance()
+	}
+	for start := max(w.Prefix, w.GetPath(w.Start)); start != ""; {
+		from := start
+		start = ""
+		i.table.ascend(from, func(_ reference, e *entry) bool {
+			path := e.getPath()
+			if !path.HasPrefix(w.Prefix) {
+				return false
+			}
+			name, isPrefix := w.GetName(string(path[len(bucket):]))
+			if !IsAtMost(name, w.End) {
+				return false
+			}
+			for hasListed && listed.Key < name {
+				skipUnmatched()
+			}
+			isListed := hasListed && listed.Key == name
+			switch {
+			case isPrefix && (isListed || name <= w.Start):
+				start = getPrefixEnd(w.GetPath(name))
+				return false
+			case isListed:
+				i.mergeListed(path, e, listed.Fingerprint)
+				advance()
+			case name > w.Start:
+				i.mergeOmitted(path, e)
+			}
+			return true
+		})
+	}
+	for hasListed {
+		skipUnmatched()
+	}
+	buffer := []byte(bucket)
+	for index := range unmatched {
+		buffer = append(buffer[:len(bucket)], unmatched[index].Key...)
+		i.mergeListed(object.Path(unsafe.String(&buffer[0], len(buffer))), nil, unmatched[index].Fingerprint)
+	}
+}
+
+// getPrefixEnd returns the least path that is greater than every path starting with prefix.
+func getPrefixEnd(prefix object.Path) object.Path {
+	end := []byte(prefix)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return object.Path(end)
+}
+
+func (i *installation) mergeOmitted(path object.Path, e *entry) {
+	// A record that is not current belongs to a waiting request, or is garbage.
+	if i.isCurrent(e, i.now) || i.isRequested(e) && i.ownership.getOwnedSince(path.Hash()) != 0 {
+		i.mergeListed(path, e, object.Fingerprint{})
+	}
+}
+
+func (i *installation) isRequested(e *entry) bool {
+	return e != nil && e.wasAccessedSince(i.now.Add(-i.config.MaxStaleness))
+}
+
+func (i *installation) mergeListed(path object.Path, e *entry, version object.Fingerprint) {
+	w := i.watch
+	isRequested := i.isRequested(e)
+	if isRequested {
+		i.demand++
+	}
+	if len(w.dirty.Prefixes) > 0 && w.dirty.HasPrefix(path.Key()) {
+		return
+	}
+	if i.merge(path, e, version, w.StartedAt, i.now) == nil {
+		w.dirty.add(w.GetName(path.Key()))
+	} else if !isRequested && !version.Exists() {
+		e.floor = 0 // the new watch says the same, so refreshes need not keep the entry of a deleted path forever
+	} else if isRequested && len(i.flights) > 0 {
+		if f := i.flights[path]; f != nil && i.now.Sub(f.startedAt) > minQueuedAge {
+			i.answered = append(i.answered, f)
+		}
+	}
+}
+
+// markRemovalsUnderListedPrefixes marks the common prefixes that can have become empty since the LIST started.
+func (i *installation) markRemovalsUnderListedPrefixes() {
+	w := i.watch
+	if len(w.listedPrefixes) == 0 {
+		return
+	}
+	for _, record := range i.syncs.getRecordsSince(w.StartedAt) {
+		if !record.isPrefix && record.path.HasPrefix(w.Prefix) {
+			if name, isPrefix := w.GetName(record.path.Key()); isPrefix && w.isListedPrefix(name) {
+				i.network.CountEvent("removal_during_list")
+				w.dirty.add(name, true)
+			}
+		}
+	}
+}
+
+func (o *Owner) addWatch(w *Watch) {
+	o.watches.add(w)
+	o.network.AfterFunc(o.retention, func() {
+		o.watches.remove(w)
+		if o.finishRevocations(func(r *revocation) bool { return r.watch == w }) {
+			o.network.CountEvent("revocation_expired")
+		}
+	})
+}
+
+// TransferRequest gives a joining worker the watches of the views that a holder serves.
+type TransferRequest struct {
+	Views []ViewInfo
+}
+
+// TransferMethod goes from a holder to a joining worker. An error means that the holder must drop the views.
+var TransferMethod = peer.Method[TransferRequest, peer.Empty]{Name: "transfer", IsBulk: true}
+
+func (o *Owner) handleTransfer(_ peer.Address, request *TransferRequest, reply func(*peer.Empty, error)) {
+	// After a takeover this worker can have changed a path without revoking it in these views.
+	if o.network.Settled != nil {
+		o.network.CountEvent("transfer_rejected")
+		reply(nil, ErrViewSuperseded)
+		return
+	}
+	for _, view := range request.Views {
+		if o.watches.byView[view.ID] == nil {
+			o.network.CountEvent("watch_transferred")
+			o.addWatch(&Watch{ViewInfo: view, installedAt: o.network.Now()})
+		}
+	}
+	reply(&peer.Empty{}, nil)
+}

@@ -1,0 +1,88 @@
+package metadata
+
+import (
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/ring"
+)
+
+// ownership records since when this worker has owned each path without interruption. Entries of lost paths are not
+// deleted on a ring change, which would stall a worker with millions of them: an entry counts only if its floor is
+// later than the start of the current ownership.
+type ownership struct {
+	self ring.Incarnation
+	// epochs are consecutive, and end with the current one.
+	epochs []epochRecord
+	// changedAt is the time of the latest adoption or settlement. An entry with a later floor is owned.
+	changedAt clock.Time
+	// takeoverAt is the latest settlement that can have given this worker new paths.
+	takeoverAt clock.Time
+}
+
+type epochRecord struct {
+	ring      *ring.Ring
+	settledAt clock.Time // 0 until settled
+	// keepsPositions is true if every ring position of the previous epoch remains, so this worker gains no path.
+	keepsPositions bool
+}
+
+func keepsPositions(previous, current *ring.Ring, self ring.Incarnation) bool {
+	weights := make(map[string]int, len(current.Members))
+	for _, member := range current.Members {
+		weights[member.ID] = member.Weight
+	}
+	for _, member := range previous.Members {
+		if weight, ok := weights[member.ID]; !ok || weight != member.Weight {
+			return false
+		}
+	}
+	return previous.FindMember(self) != nil
+}
+
+func (o *ownership) adoptEpoch(current *ring.Ring, hasSkipped bool, now clock.Time) {
+	record := epochRecord{ring: current}
+	if hasSkipped {
+		o.epochs = nil
+	} else {
+		record.keepsPositions = keepsPositions(o.epochs[len(o.epochs)-1].ring, current, o.self)
+	}
+	o.epochs, o.changedAt = append(o.epochs, record), now
+}
+
+func (o *ownership) settleEpoch(epoch uint64, now clock.Time) {
+	hasGained := false
+	for i := range o.epochs {
+		record := &o.epochs[i]
+		hasGained = record.settledAt == 0 && (hasGained || !record.keepsPositions)
+		if record.ring.Epoch == epoch {
+			if record.settledAt, o.changedAt = now, now; hasGained {
+				o.takeoverAt = now
+			}
+			return
+		}
+	}
+}
+
+// forgetBefore drops the epochs that precede one settled before horizon. No entry or watch is that old.
+func (o *ownership) forgetBefore(horizon clock.Time) {
+	for i := len(o.epochs) - 1; i > 0; i-- {
+		if settledAt := o.epochs[i].settledAt; settledAt != 0 && settledAt < horizon {
+			o.epochs = o.epochs[i:]
+			return
+		}
+	}
+}
+
+// getOwnedSince returns the time at which this worker took over hash, or 0 if it does not own it yet or any more.
+func (o *ownership) getOwnedSince(hash uint64) (since clock.Time) {
+	isImplied := false
+	for i := len(o.epochs) - 1; i >= 0; i-- {
+		record := &o.epochs[i]
+		if !isImplied && record.ring.GetOwner(hash).Incarnation != o.self {
+			break
+		}
+		if isImplied = record.keepsPositions; record.settledAt != 0 {
+			since = record.settledAt
+		}
+	}
+	return since
+}

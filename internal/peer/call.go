@@ -1,0 +1,279 @@
+package peer
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
+)
+
+// A call is a request that is retransmitted until it is answered, directly and through a third worker in turn.
+// A lost reply makes the handler run again, so every handler is idempotent.
+
+// Address identifies the sender or the target of an envelope.
+type Address struct {
+	Incarnation ring.Incarnation
+	HostPort    string
+}
+
+// Kind says what an envelope carries.
+type Kind uint8
+
+// The kinds of envelope. KindProgress answers a retransmission of a request that is still being served.
+const (
+	KindRequest Kind = iota
+	KindReply
+	KindProgress
+)
+
+// Envelope is one message between workers.
+type Envelope struct {
+	From, To Address
+	// Via is the relay, if its Incarnation is not 0.
+	Via Address
+	// Epoch is the sender's current epoch, and SentAt is on the sender's clock.
+	Epoch     uint64
+	IsSettled bool
+	SentAt    clock.Time
+	Kind      Kind
+	Method    string
+	CallID    uint64
+	// IsBulk selects the connection for large bodies, so that they do not delay revocations.
+	IsBulk bool
+	Error  *object.Error
+	Body   any `cbor:"-"`
+}
+
+// Method describes one kind of call.
+type Method[Request, Reply any] struct {
+	Name   string
+	IsBulk bool
+	// IsUrgent makes a silent target count as slow for failure detection.
+	IsUrgent bool
+}
+
+const (
+	firstRetransmissionDelay = 250 * time.Millisecond
+	maxRetransmissionDelay   = time.Second
+	slowThreshold            = time.Second
+)
+
+type call struct {
+	request           Envelope
+	isUrgent          bool
+	deadline, heardAt clock.Time
+	attemptCount      int
+	done              func(any, error)
+}
+
+type servingKey struct {
+	from   ring.Incarnation
+	callID uint64
+}
+
+// Handle registers the handler of m. The handler calls reply exactly once, now or in a later event.
+func (m Method[Request, Reply]) Handle(n *Network, handler func(from Address, request *Request, reply func(*Reply, error))) {
+	n.handlers[m.Name] = func(envelope *Envelope, reply func(any, error)) {
+		handler(envelope.From, envelope.Body.(*Request), func(body *Reply, err error) { reply(body, err) })
+	}
+}
+
+// Call sends request to a worker, which can be this one. done runs once, in a later event. Its error is
+// object.ErrNotOwner if the target is not in the ring or leaves it, and ErrTimeout after deadline.
+func (m Method[Request, Reply]) Call(n *Network, to ring.Incarnation, request *Request, deadline clock.Time, done func(*Reply, error)) {
+	n.lastCallID++
+	c := &call{isUrgent: m.IsUrgent, deadline: deadline, heardAt: n.Now()}
+	c.request = Envelope{To: Address{Incarnation: to}, Method: m.Name, CallID: n.lastCallID, IsBulk: m.IsBulk, Body: request}
+	c.done = func(body any, err error) {
+		reply, _ := body.(*Reply)
+		done(reply, err)
+	}
+	n.calls[n.lastCallID] = c
+	if !n.canReach(to) {
+		n.failCallLater(c)
+		return
+	}
+	c.request.To.HostPort = n.Ring.FindMember(to).Address
+	n.transmit(c)
+}
+
+// CallOwner is Call to the owner of hash in the current ring.
+func (m Method[Request, Reply]) CallOwner(n *Network, hash uint64, request *Request, deadline clock.Time, done func(*Reply, error)) {
+	var owner ring.Incarnation
+	if n.Ring != nil {
+		owner = n.Ring.GetOwner(hash).Incarnation
+	}
+	m.Call(n, owner, request, deadline, done)
+}
+
+// NewBody returns a new value to decode the body of an envelope of m into.
+func (m Method[Request, Reply]) NewBody(kind Kind) any {
+	if kind == KindRequest {
+		return new(Request)
+	}
+	return new(Reply)
+}
+
+// GetName returns m.Name.
+func (m Method[Request, Reply]) GetName() string { return m.Name }
+
+// Descriptor is a Method of any types, for decoding.
+type Descriptor interface {
+	GetName() string
+	NewBody(kind Kind) any
+}
+
+// Empty is the body of a request or reply without fields.
+type Empty struct{}
+
+func (n *Network) canReach(to ring.Incarnation) bool {
+	return !n.isStopped && n.Ring != nil && n.Ring.FindMember(to) != nil
+}
+
+func (n *Network) failCallLater(c *call) {
+	n.AfterFunc(0, func() { n.finishCall(c, nil, object.ErrNotOwner) })
+}
+
+func (n *Network) finishCall(c *call, body any, err error) {
+	if n.calls[c.request.CallID] != c {
+		return
+	}
+	done := c.done
+	delete(n.calls, c.request.CallID)
+	c.request.Body, c.done = nil, nil
+	done(body, err)
+}
+
+func (n *Network) abortCalls() {
+	for _, id := range slices.Sorted(maps.Keys(n.calls)) {
+		if c := n.calls[id]; !n.canReach(c.request.To.Incarnation) {
+			n.failCallLater(c)
+		}
+	}
+}
+
+func (n *Network) transmit(c *call) {
+	envelope := c.request
+	if c.attemptCount%2 == 1 {
+		envelope.Via = n.chooseRelay(c)
+	}
+	n.send(&envelope)
+	if envelope.To.Incarnation == n.Self.Incarnation {
+		return
+	}
+	delay := min(firstRetransmissionDelay<<min(c.attemptCount, 2), maxRetransmissionDelay)
+	c.attemptCount++
+	n.AfterFunc(delay, func() {
+		if c.done == nil {
+			return
+		}
+		now := n.Now()
+		if now >= c.deadline {
+			n.finishCall(c, nil, ErrTimeout)
+			return
+		}
+		// A progress reply arrives once per retransmission, so only a longer silence is slowness.
+		if c.isUrgent && now.Sub(c.heardAt) > slowThreshold+maxRetransmissionDelay/2 {
+			n.membership.ReportSlow(c.request.To.Incarnation)
+		}
+		n.CountEvent("call_retransmitted")
+		n.transmit(c)
+	})
+}
+
+// chooseRelay returns a different third worker for each attempt, or the zero Address in a ring of two.
+func (n *Network) chooseRelay(c *call) Address {
+	members := n.Ring.Members
+	for offset := range min(len(members), 3) {
+		member := &members[(c.request.CallID+uint64(c.attemptCount/2+offset))%uint64(len(members))]
+		if member.Incarnation != n.Self.Incarnation && member.Incarnation != c.request.To.Incarnation {
+			return Address{member.Incarnation, member.Address}
+		}
+	}
+	return Address{}
+}
+
+func (n *Network) send(envelope *Envelope) {
+	envelope.From, envelope.SentAt = Address{n.Self.Incarnation, n.Self.Address}, n.Now()
+	if n.Ring != nil {
+		envelope.Epoch, envelope.IsSettled = n.Ring.Epoch, n.IsSettled()
+	}
+	switch {
+	case envelope.To.Incarnation == n.Self.Incarnation:
+		n.AfterFunc(0, func() { n.HandleEnvelope(envelope) })
+	case envelope.Via.Incarnation != 0:
+		n.sendTo(envelope.Via, envelope)
+	default:
+		n.sendTo(envelope.To, envelope)
+	}
+}
+
+func (n *Network) sendTo(hop Address, envelope *Envelope) {
+	n.SendPeer(ring.Member{Incarnation: hop.Incarnation, Address: hop.HostPort}, envelope)
+}
+
+// HandleEnvelope receives one message.
+func (n *Network) HandleEnvelope(envelope *Envelope) {
+	if n.isStopped {
+		return
+	}
+	if envelope.To.Incarnation != n.Self.Incarnation {
+		if envelope.Via.Incarnation == n.Self.Incarnation {
+			n.CountEvent("call_relayed")
+			n.sendTo(envelope.To, envelope)
+		}
+		return
+	}
+	if n.Ring == nil || envelope.Epoch > n.Ring.Epoch {
+		n.membership.NoteEpoch(envelope.Epoch)
+	}
+	n.recordClockSample(envelope)
+	if envelope.Kind == KindRequest {
+		n.serveRequest(envelope)
+		return
+	}
+	c := n.calls[envelope.CallID]
+	switch {
+	case c == nil || c.request.To.Incarnation != envelope.From.Incarnation:
+	case envelope.Kind == KindProgress:
+		c.heardAt = n.Now()
+	case envelope.Error != nil:
+		n.finishCall(c, nil, envelope.Error)
+	default:
+		n.finishCall(c, envelope.Body, nil)
+	}
+}
+
+func (n *Network) serveRequest(request *Envelope) {
+	key := servingKey{request.From.Incarnation, request.CallID}
+	header := Envelope{To: request.From, Via: request.Via, Kind: KindProgress, Method: request.Method, CallID: request.CallID}
+	_, isServing := n.serving[key]
+	if n.serving[key] = request.Via; isServing {
+		n.send(&header)
+		return
+	}
+	header.Kind, header.IsBulk = KindReply, request.IsBulk
+	n.handlers[request.Method](request, func(body any, err error) {
+		if header.Via, header.Error = n.serving[key], object.ToError(err); err == nil {
+			header.Body = body
+		}
+		delete(n.serving, key)
+		n.send(&header)
+	})
+}
+
+// Join returns a function to call count times, where count is at least 1. The last call passes the first error to done.
+func Join(count int, done func(error)) func(error) {
+	var firstError error
+	return func(err error) {
+		if firstError == nil {
+			firstError = err
+		}
+		if count--; count == 0 {
+			done(firstError)
+		}
+	}
+}

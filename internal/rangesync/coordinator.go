@@ -1,0 +1,156 @@
+package rangesync
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/listing"
+	"github.com/loxbridge/ringcache/internal/metadata"
+	"github.com/loxbridge/ringcache/internal/peer"
+)
+
+const (
+	// A probe is one LIST at a sample, paid for by misses. Each probe that finds a sparse range doubles the price, so
+	// that sparse reads pay a negligible overhead, and a dense one resets it.
+	minProbePrice = 4
+	maxProbePrice = 1024
+	// denseFactor is the requested paths per page from which a range is continued. Its holder keeps it from 1 on.
+	denseFactor = 2
+	// maxOpeningCount LISTs of 200 ms in flight take about a third of a prefix's request budget.
+	maxOpeningCount = 256
+)
+
+// coordinator decides which ranges of one top prefix to open. The ranges that are open are in the owner's watches, so
+// a new coordinator needs nothing from the old one.
+type coordinator struct {
+	*Syncer
+	query              metadata.Query
+	credit, probePrice int
+	openings           []*listing.OpenRequest // sorted by Start
+	reportedAt         clock.Time
+	checkedEpoch       uint64
+}
+
+func (s *Syncer) handleReport(_ peer.Address, r *report, reply func(*peer.Empty, error)) {
+	if reply(&peer.Empty{}, nil); s.network.Ring == nil {
+		return
+	}
+	c := s.coordinators[r.Prefix]
+	if c == nil {
+		c = &coordinator{Syncer: s, query: metadata.Query{Prefix: r.Prefix}, probePrice: 2 * minProbePrice}
+		if r.Prefix.Key() == "" {
+			c.query.Delimiter = "/" // keys with a slash belong to other top prefixes
+		}
+		s.coordinators[r.Prefix] = c
+		defer c.expire()
+	}
+	c.reportedAt = s.network.Now()
+	c.reopenOrphans()
+	if r.PageCount > 0 {
+		c.continueAt(r.Start, r.PageCount)
+	}
+	for _, key := range r.Samples {
+		start, isUncovered := c.chooseStart(key)
+		if !isUncovered {
+			continue
+		}
+		if c.credit = min(c.credit+r.MissCount/len(r.Samples), 2*maxProbePrice); c.credit >= c.probePrice && len(c.openings) < maxOpeningCount {
+			s.network.CountEvent("range_probed")
+			c.credit -= c.probePrice
+			c.open(start, "", 1)
+		}
+	}
+}
+
+func (c *coordinator) expire() {
+	if remaining := c.maxStaleness - c.network.Now().Sub(c.reportedAt); remaining > 0 {
+		c.network.AfterFunc(remaining, c.expire)
+	} else {
+		delete(c.coordinators, c.query.Prefix)
+	}
+}
+
+// reopenOrphans gives new holders to the sections whose holder has left, once per epoch.
+func (c *coordinator) reopenOrphans() {
+	if c.checkedEpoch == c.network.Ring.Epoch {
+		return
+	}
+	c.checkedEpoch = c.network.Ring.Epoch
+	for _, w := range slices.Backward(c.owner.GetWatches(c.query)) {
+		if !w.IsServed && c.network.Ring.FindMember(w.ID.Holder) == nil && c.findCover(w.Start) == nil && c.findOpening(w.Start, 0) == nil {
+			c.network.CountEvent("range_reopened")
+			c.open(w.Start, w.End, c.holder.GetMaxSectionPages()+1)
+		}
+	}
+}
+
+// findCover returns a fresh range-sync view that has the keys just after the key after.
+func (c *coordinator) findCover(after string) *metadata.Watch {
+	return c.owner.FindWatch(c.query, after, func(w *metadata.Watch) bool { return listing.IsFreshWatch(w, c.network, c.maxStaleness) })
+}
+
+// findOpening returns the opening that starts at start if offset is 0, or the first after start if it is 1.
+func (c *coordinator) findOpening(start string, offset int) *listing.OpenRequest {
+	index, isFound := c.searchOpenings(start)
+	if isFound {
+		index += offset
+	}
+	if index == len(c.openings) || offset == 0 && !isFound {
+		return nil
+	}
+	return c.openings[index]
+}
+
+func (c *coordinator) searchOpenings(start string) (index int, isFound bool) {
+	return slices.BinarySearchFunc(c.openings, start, func(o *listing.OpenRequest, start string) int { return strings.Compare(o.Start, start) })
+}
+
+// chooseStart returns the start of a probe for key: that of its directory if no view has it yet, else a key just before it.
+func (c *coordinator) chooseStart(key string) (start string, isUncovered bool) {
+	if c.findCover(key) != nil {
+		return "", false
+	}
+	directory := key[:strings.LastIndexByte(key, '/')+1]
+	for _, candidate := range []string{directory, strings.ToValidUTF8(key[:len(key)-1], ""), key} {
+		if candidate = c.normalizeStart(candidate); c.findCover(candidate) == nil && c.findOpening(candidate, 0) == nil {
+			return candidate, true
+		}
+	}
+	return "", false
+}
+
+func (c *coordinator) normalizeStart(start string) string {
+	if start <= c.query.Prefix.Key() {
+		return ""
+	}
+	return start
+}
+
+// continueAt opens the keys after start, which follow a dense range, unless a view has them.
+func (c *coordinator) continueAt(start string, pageLimit int) {
+	if start = c.normalizeStart(start); c.findCover(start) == nil && c.findOpening(start, 0) == nil {
+		c.open(start, "", min(pageLimit, c.holder.GetMaxSectionPages()))
+	}
+}
+
+func (c *coordinator) open(start, end string, pageLimit int) {
+	if next := c.findOpening(start, 1); next != nil && metadata.IsEarlierEnd(next.Start, end) {
+		end = next.Start
+	}
+	request := &listing.OpenRequest{Section: metadata.Section{Query: c.query, Start: start, End: end}, PageLimit: pageLimit}
+	index, _ := c.searchOpenings(start)
+	c.openings = slices.Insert(c.openings, index, request)
+	listing.OpenMethod.CallOwner(c.network, request.Hash(), request, c.network.NewDeadline(), func(reply *listing.OpenReply, err error) {
+		index, _ := c.searchOpenings(start)
+		c.openings = slices.Delete(c.openings, index, index+1)
+		if err != nil || reply.Demand < denseFactor*reply.PageCount {
+			c.probePrice = min(2*c.probePrice, maxProbePrice)
+			return
+		}
+		c.network.CountEvent("range_dense")
+		if c.probePrice = minProbePrice; reply.End != "" {
+			c.continueAt(reply.End, 4*reply.PageCount)
+		}
+	})
+}

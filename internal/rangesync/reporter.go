@@ -1,0 +1,95 @@
+// Package rangesync keeps densely requested key ranges fresh by LIST, one request per 1,000 paths, instead of one HEAD
+// per path. It is a state machine without I/O, and affects only speed: the owners merge its views like any other.
+//
+// Owners report samples of their misses to the coordinator of the path's top prefix. The coordinator has a view opened
+// at a sample, and the install returns the exact number of requested paths in its range. A dense view is continued
+// with the next range, and its holder refreshes it for as long as the demand lasts. So the samples are the split keys
+// of a parallel listing, and the directory structure does not matter.
+package rangesync
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/listing"
+	"github.com/loxbridge/ringcache/internal/metadata"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/peer"
+)
+
+const (
+	reportInterval = 100 * time.Millisecond
+	maxSampleCount = 8
+)
+
+// report goes from an owner or a holder to the coordinator of Prefix, which is a top prefix.
+type report struct {
+	Prefix    object.Path
+	MissCount int
+	// Samples are keys of the misses.
+	Samples []string
+	// PageCount, if it is not 0, says that so many pages of keys after Start are known to be dense.
+	Start     string
+	PageCount int
+}
+
+var reportMethod = peer.Method[report, peer.Empty]{Name: "demand"}
+
+// Methods lists this package's calls, for decoding.
+var Methods = []peer.Descriptor{reportMethod}
+
+// Syncer is the range sync of one worker: the reporter of its misses, and the coordinator of some prefixes.
+type Syncer struct {
+	network      *peer.Network
+	owner        *metadata.Owner
+	holder       *listing.Holder
+	maxStaleness time.Duration
+	random       *rand.Rand
+
+	unsent       map[object.Path]*report
+	unsentOrder  []*report
+	coordinators map[object.Path]*coordinator
+}
+
+// Start connects a Syncer to the misses of owner and the demand of holder.
+func Start(network *peer.Network, owner *metadata.Owner, holder *listing.Holder, maxStaleness time.Duration) {
+	s := &Syncer{
+		network: network, owner: owner, holder: holder, maxStaleness: maxStaleness,
+		random: rand.New(rand.NewPCG(uint64(network.Self.Incarnation), 0)),
+		unsent: map[object.Path]*report{}, coordinators: map[object.Path]*coordinator{},
+	}
+	owner.OnMiss, holder.OnDemand = s.recordMiss, s.reportDenseSection
+	reportMethod.Handle(network, s.handleReport)
+}
+
+func (s *Syncer) recordMiss(path object.Path) {
+	r := s.unsent[path.TopPrefix()]
+	if r == nil {
+		r = &report{Prefix: path.TopPrefix()}
+		if s.unsent[r.Prefix], s.unsentOrder = r, append(s.unsentOrder, r); len(s.unsentOrder) == 1 {
+			s.network.AfterFunc(reportInterval, s.sendReports)
+		}
+	}
+	if r.MissCount++; len(r.Samples) < maxSampleCount {
+		r.Samples = append(r.Samples, path.Key())
+	} else if index := s.random.IntN(r.MissCount); index < maxSampleCount {
+		r.Samples[index] = path.Key()
+	}
+}
+
+func (s *Syncer) sendReports() {
+	for _, r := range s.unsentOrder {
+		s.sendReport(r)
+	}
+	clear(s.unsent)
+	s.unsentOrder = nil
+}
+
+func (s *Syncer) sendReport(r *report) {
+	reportMethod.CallOwner(s.network, r.Prefix.Hash(), r, s.network.Now().Add(time.Second), func(*peer.Empty, error) {})
+}
+
+func (s *Syncer) reportDenseSection(section metadata.Section, pageCount int) {
+	start := max(section.Start, section.Prefix.Key())
+	s.sendReport(&report{Prefix: section.GetPath(start).TopPrefix(), Start: start, PageCount: pageCount})
+}

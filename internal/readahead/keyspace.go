@@ -1,0 +1,82 @@
+package readahead
+
+import (
+	"math/big"
+	"slices"
+	"strings"
+)
+
+// keySpace maps keys to integers in order, so that a range of keys can be divided. Each position of a key is a digit
+// whose alphabet is learned from the keys seen, which makes the mapping close to linear for counters, hashes and dates.
+type keySpace struct {
+	seen, alphabets [][]byte // by position, sorted
+}
+
+// characterClasses are the alphabets that a position is assumed to use once it has shown one of their characters.
+// A letter that has never varied is taken to be a constant instead.
+var characterClasses = []string{"0123456789", "abcdef", "abcdefghijklmnopqrstuvwxyz", "ABCDEF", "ABCDEFGHIJKLMNOPQRSTUVWXYZ"}
+
+func (k *keySpace) learn(key string) {
+	for len(k.seen) < len(key) {
+		k.seen, k.alphabets = append(k.seen, nil), append(k.alphabets, nil)
+	}
+	for position, character := range []byte(key) {
+		index, isFound := slices.BinarySearch(k.seen[position], character)
+		if isFound {
+			continue
+		}
+		seen := slices.Insert(k.seen[position], index, character)
+		alphabet := slices.Clone(seen)
+		for _, member := range seen {
+			class := slices.IndexFunc(characterClasses, func(class string) bool { return strings.IndexByte(class, member) >= 0 })
+			if class == 0 || class > 0 && len(seen) > 1 {
+				alphabet = append(alphabet, characterClasses[class]...)
+			}
+		}
+		slices.Sort(alphabet)
+		k.seen[position], k.alphabets[position] = seen, slices.Compact(alphabet)
+	}
+}
+
+// toNumber returns the number of key. The empty key, an unbounded end, is past every other.
+func (k *keySpace) toNumber(key string) *big.Int {
+	number, operand := new(big.Int), new(big.Int)
+	isExact := key != ""
+	if !isExact {
+		number.SetInt64(1)
+	}
+	for position, alphabet := range k.alphabets {
+		digit := 0
+		if isExact && position < len(key) {
+			digit, isExact = slices.BinarySearch(alphabet, key[position])
+		}
+		number.Mul(number, operand.SetInt64(int64(len(alphabet))))
+		number.Add(number, operand.SetInt64(int64(digit)))
+	}
+	return number
+}
+
+// toKey returns the key of a number that is less than that of the empty key. S3 accepts only UTF-8 in start-after.
+func (k *keySpace) toKey(number *big.Int) string {
+	key := make([]byte, len(k.alphabets))
+	rest, digit, radix := new(big.Int).Set(number), new(big.Int), new(big.Int)
+	for position, alphabet := range slices.Backward(k.alphabets) {
+		rest.QuoRem(rest, radix.SetInt64(int64(len(alphabet))), digit)
+		key[position] = alphabet[digit.Int64()]
+	}
+	return strings.ToValidUTF8(string(key), "")
+}
+
+// measure returns the distance from the key start to the key end.
+func (k *keySpace) measure(start, end string) *big.Float {
+	return new(big.Float).SetInt(new(big.Int).Sub(k.toNumber(end), k.toNumber(start)))
+}
+
+// advance returns the key at factor times distance after start, or "" if that is past every key.
+func (k *keySpace) advance(start string, distance *big.Float, factor float64) string {
+	offset, _ := new(big.Float).Mul(distance, big.NewFloat(factor)).Int(nil)
+	if offset.Add(offset, k.toNumber(start)); offset.Cmp(k.toNumber("")) >= 0 {
+		return ""
+	}
+	return k.toKey(offset)
+}

@@ -1,0 +1,246 @@
+// Package readahead decides which ranges of a large listing to list in parallel, ahead of its clients. The store has
+// no call that splits a key range, so the planner guesses split keys from the keys that it has seen.
+package readahead
+
+import (
+	"math"
+	"math/big"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/metadata"
+)
+
+const (
+	// maxTaskCount LISTs of 200 ms in flight take about a third of a prefix's request budget.
+	maxTaskCount = 256
+	maxWindow    = 1 << 14
+	// minSplitWindow is the window from which a listing is long enough to be worth the LISTs that find nothing.
+	minSplitWindow = 8
+	// stallInterval is the longest time between two stalls of a client that the store is holding up.
+	stallInterval = 1500 * time.Millisecond
+)
+
+// Config is the configuration of a Planner.
+type Config struct {
+	// Lifetime is how long a listed range can be served.
+	Lifetime time.Duration
+	// SectionPages is the most store pages that one task lists.
+	SectionPages int
+}
+
+// Task asks for a view from Start to End, of at most PageLimit store pages. An empty End is unbounded.
+type Task struct {
+	Start, End string
+	PageLimit  int
+}
+
+// Result describes the view that a Task has produced.
+type Result struct {
+	End                   string
+	EntryCount, PageCount int
+	// SampleKeys are evenly spaced keys of the view, from its first to its last.
+	SampleKeys []string
+}
+
+type spanState int
+
+const (
+	unlisted spanState = iota
+	opening
+	listed
+)
+
+// span is the keys from start to the start of the next span.
+type span struct {
+	start     string
+	state     spanState
+	pageCount int
+	listedAt  clock.Time
+	// density is set on an unlisted span that continues a listed one, until the span is opened.
+	density *density
+	// emptyCount is the number of consecutive splits that found no key after the split key.
+	emptyCount int
+}
+
+// density says that the keys from firstKey to lastKey fill pageCount store pages.
+type density struct {
+	firstKey, lastKey string
+	pageCount         float64
+}
+
+// Planner is the read-ahead of one listing. It is not safe for concurrent use.
+type Planner struct {
+	config Config
+	spans  []*span // sorted, and contiguous up to the end of the key space
+	keys   keySpace
+	// position is the section that a client reached last, and window is the number of pages to have listed from there on.
+	position  string
+	window    int
+	stalledAt clock.Time
+
+	taskCount, usefulPageCount, emptyTaskCount int
+}
+
+// NewPlanner returns a Planner that plans nothing until a client stalls.
+func NewPlanner(config Config) *Planner {
+	return &Planner{config: config, spans: []*span{{}}}
+}
+
+func (p *Planner) findIndex(key string) int {
+	return sort.Search(len(p.spans), func(i int) bool { return p.spans[i].start > key }) - 1
+}
+
+func (p *Planner) getEnd(index int) string {
+	if index+1 < len(p.spans) {
+		return p.spans[index+1].start
+	}
+	return ""
+}
+
+// RecordProgress records that a client has reached the section at start. The window doubles only while clients wait
+// for the store, so it stays small for a client that is slower than the store, and for one that stops early.
+func (p *Planner) RecordProgress(start string, isStalled bool, now clock.Time) {
+	p.position = start
+	if !isStalled {
+		return
+	}
+	if now.Sub(p.stalledAt) < stallInterval {
+		p.window = min(2*p.window, maxWindow)
+	}
+	p.window, p.stalledAt = max(p.window, 1), now
+	index := p.findIndex(start)
+	switch s := p.spans[index]; {
+	case s.state == opening:
+	case s.start != start:
+		p.spans = slices.Insert(p.spans, index+1, &span{start: start})
+	case now.Sub(s.listedAt) > stallInterval: // the view is gone, as opposed to this report being late
+		s.state = unlisted
+	}
+}
+
+// PlanTasks returns the tasks to start now. The caller reports each with RecordResult or RecordFailure.
+func (p *Planner) PlanTasks(now clock.Time) (tasks []Task) {
+	first := p.findIndex(p.position)
+	spareCount := p.countSpare(first, now)
+	for index, pageCount := first, 0; index < len(p.spans) && pageCount < p.window && p.taskCount < maxTaskCount; index++ {
+		s := p.spans[index]
+		if s.state == unlisted {
+			if s.density != nil && spareCount > 0 && p.window >= minSplitWindow {
+				spareCount -= p.splitSpan(index, spareCount)
+			}
+			// Short tasks return their span sooner, to be split again.
+			if s.pageCount = min(p.config.SectionPages, p.window); spareCount > p.taskCount && p.window >= minSplitWindow {
+				s.pageCount = 1
+			}
+			s.state, s.density = opening, nil
+			p.taskCount++
+			tasks = append(tasks, Task{s.start, p.getEnd(index), s.pageCount})
+		}
+		pageCount += s.pageCount
+	}
+	return tasks
+}
+
+// countSpare marks the expired spans in the window as unlisted, and returns how many more spans could be opened.
+func (p *Planner) countSpare(first int, now clock.Time) int {
+	pageCount, unlistedCount := 0, 0
+	for _, s := range p.spans[first:] {
+		if s.state == listed && now.Sub(s.listedAt) > p.config.Lifetime {
+			s.state = unlisted
+		}
+		if s.state == unlisted {
+			unlistedCount++
+		}
+		if pageCount += max(s.pageCount, 1); pageCount >= p.window {
+			return 0
+		}
+	}
+	return min((p.window-pageCount)/2, maxTaskCount-p.taskCount-unlistedCount)
+}
+
+// splitSpan divides an unlisted span at up to limit keys, and returns their number.
+func (p *Planner) splitSpan(index, limit int) (count int) {
+	s, end := p.spans[index], p.getEnd(index)
+	previous := s.start
+	for _, key := range p.chooseSplitKeys(s, end) {
+		if count < limit && key > previous && metadata.IsEarlierEnd(key, end) {
+			count, previous = count+1, key
+			p.spans = slices.Insert(p.spans, index+count, &span{start: key})
+		}
+	}
+	return count
+}
+
+func (p *Planner) chooseSplitKeys(s *span, end string) (keys []string) {
+	if end == "" {
+		// Multiples of the distance covered so far find the end of a dense run, and then the runs after it.
+		covered := p.keys.measure(p.spans[1].start, s.start)
+		for _, factor := range []float64{1, 3, 7, 15, 31} {
+			keys = append(keys, p.keys.advance(s.start, covered, factor))
+		}
+		return keys
+	}
+	distance, sampleDistance := p.keys.measure(s.start, end), p.keys.measure(s.density.firstKey, s.density.lastKey)
+	if sampleDistance.Sign() <= 0 || p.emptyTaskCount > 64+p.usefulPageCount/4 {
+		return nil
+	}
+	ratio, _ := new(big.Float).Quo(distance, sampleDistance).Float64()
+	pageCount := min(ratio*s.density.pageCount, math.MaxFloat32)
+	if pageCount < 1.5*float64(p.config.SectionPages) {
+		return nil
+	}
+	if s.emptyCount > 0 {
+		// The keys end well before the span does, at an unknown order of magnitude.
+		reach := max(math.Pow(pageCount, 1/math.Exp2(float64(s.emptyCount-1)))/2, float64(p.config.SectionPages))
+		return []string{p.keys.advance(s.start, sampleDistance, reach/s.density.pageCount)}
+	}
+	partCount := min(math.Ceil(pageCount/float64(2*p.config.SectionPages))+1, 4)
+	for part := 1.0; part < partCount; part++ {
+		keys = append(keys, p.keys.advance(s.start, distance, part/partCount))
+	}
+	return keys
+}
+
+// RecordFailure returns the range of task to the plan.
+func (p *Planner) RecordFailure(task Task) {
+	p.taskCount--
+	p.spans[p.findIndex(task.Start)].state = unlisted
+}
+
+// RecordResult records the view of task.
+func (p *Planner) RecordResult(task Task, result Result, now clock.Time) {
+	p.taskCount--
+	index := p.findIndex(task.Start)
+	s := p.spans[index]
+	s.state, s.pageCount, s.listedAt = listed, result.PageCount, now
+	for _, key := range result.SampleKeys {
+		p.keys.learn(key)
+	}
+	if result.EntryCount == 0 {
+		p.emptyTaskCount++
+		p.recordEmptySpan(index)
+	} else {
+		p.usefulPageCount += result.PageCount
+	}
+	// A view that its holder had already can pass the task's end.
+	for index+1 < len(p.spans) && p.spans[index+1].state != opening && !metadata.IsEarlierEnd(result.End, p.getEnd(index+1)) {
+		p.spans = slices.Delete(p.spans, index+1, index+2)
+	}
+	if metadata.IsEarlierEnd(result.End, p.getEnd(index)) {
+		rest := &span{start: result.End, emptyCount: s.emptyCount}
+		if count := len(result.SampleKeys); count > 1 {
+			rest.density = &density{result.SampleKeys[0], result.SampleKeys[count-1], float64(result.PageCount)}
+		}
+		p.spans = slices.Insert(p.spans, index+1, rest)
+	}
+}
+
+// recordEmptySpan tells the unfinished span before an empty one that its keys end early.
+func (p *Planner) recordEmptySpan(index int) {
+	if previous := p.spans[index-1]; previous.state != listed {
+		previous.emptyCount++
+	}
+}
