@@ -103,17 +103,16 @@ func (p *Planner) getEnd(index int) string {
 // RecordProgress records that a client has reached the section at start. The window doubles only while clients wait
 // for the store, so it stays small for a client that is slower than the store, and for one that stops early.
 func (p *Planner) RecordProgress(start string, isStalled bool, now clock.Time) {
+	if isStalled {
+		if now.Sub(p.stalledAt) < stallInterval {
+			p.window = min(2*p.window, maxWindow)
+		}
+		p.window, p.stalledAt = max(p.window, 1), now
+	}
 	p.position = start
-	if !isStalled {
-		return
-	}
-	if now.Sub(p.stalledAt) < stallInterval {
-		p.window = min(2*p.window, maxWindow)
-	}
-	p.window, p.stalledAt = max(p.window, 1), now
 	index := p.findIndex(start)
 	switch s := p.spans[index]; {
-	case s.state == opening:
+	case s.state == opening, s.state == listed && !isStalled:
 	case s.start != start:
 		p.spans = slices.Insert(p.spans, index+1, &span{start: start})
 	case now.Sub(s.listedAt) > stallInterval: // the view is gone, as opposed to this report being late
