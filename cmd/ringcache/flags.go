@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 
 	"github.com/spf13/cobra"
 
+	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/config"
 )
 
@@ -45,4 +47,33 @@ func (f *clientFlags) loadSettings(ctx context.Context) (settings clientSettings
 		settings.tls, err = config.LoadClientTLS(f.authorityPath)
 	}
 	return settings, err
+}
+
+// serverFlags holds the flags of every subcommand that authenticates clients.
+type serverFlags struct {
+	keysPath, certificatePath, privateKeyPath string
+}
+
+func addServerFlags(command *cobra.Command) *serverFlags {
+	f := &serverFlags{}
+	flags := command.Flags()
+	flags.StringVar(&f.keysPath, "keys-file", "", "TOML `file` of client access keys (default: the AWS_ACCESS_KEY_ID pair, with full access)")
+	flags.StringVar(&f.certificatePath, "tls-cert", "", "PEM `file` of the certificate chain; turns on TLS")
+	flags.StringVar(&f.privateKeyPath, "tls-key", "", "PEM `file` of the certificate's private key")
+	return f
+}
+
+func (f *serverFlags) load(ctx context.Context) (auth.Keyring, *tls.Config, error) {
+	keys, err := config.LoadKeyring(ctx, f.keysPath)
+	if err != nil {
+		return nil, nil, err
+	}
+	serverTLS, err := config.LoadServerTLS(f.certificatePath, f.privateKeyPath)
+	return keys, serverTLS, err
+}
+
+// isWildcardAddress reports whether the host:port listens on every interface.
+func isWildcardAddress(address string) bool {
+	host, _, err := net.SplitHostPort(address)
+	return err == nil && (host == "" || net.ParseIP(host).IsUnspecified())
 }

@@ -1,0 +1,99 @@
+//go:build ignore
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/worker"
+)
+
+func init() { registerCommand(newWorkerCommand) }
+
+type workerFlags struct {
+	config                 worker.Config
+	server                 *serverFlags
+	control, authorityPath string
+	memoryLimit, diskLimit config.ByteSize
+}
+
+func newWorkerCommand() *cobra.Command {
+	f := &workerFlags{diskLimit: 10 << 30}
+	command := &cobra.Command{
+		Use:   "worker",
+		Short: "Run one worker",
+		Long:  "Run one worker. Credentials for the store come from the standard AWS chain. SIGTERM drains the worker.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := f.completeConfig(command.Context()); err != nil {
+				return err
+			}
+			return worker.Run(command.Context(), f.config)
+		},
+	}
+	f.server = addServerFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&f.control, "control", "", "s3://BUCKET/PREFIX `path` of the ring document, equal on every worker (required)")
+	flags.StringVar(&f.config.StoreEndpoint, "store-endpoint", "", "`URL` of the store (default: from the AWS configuration)")
+	flags.StringVar(&f.config.DataDirectory, "data-dir", "", "`directory` of the disk tier and the worker's ID (required)")
+	flags.StringVar(&f.config.ID, "id", "", "stable `name` that fixes the ring position (default: generated and kept in --data-dir)")
+	flags.IntVar(&f.config.Weight, "weight", 1, fmt.Sprintf("relative share of the ring, 1 to %d", ring.MaxWeight))
+	flags.StringVar(&f.config.S3Address, "s3-listen", "127.0.0.1:9410", "`host:port` of the S3 endpoint")
+	flags.StringVar(&f.config.NativeAddress, "native-listen", "127.0.0.1:9411", "`host:port` of the native and peer protocols")
+	flags.StringVar(&f.config.AdminAddress, "admin-listen", "127.0.0.1:9412", "`host:port` of /healthz, /readyz, /metrics and /debug/pprof")
+	flags.StringVar(&f.config.AdvertiseHost, "advertise-host", "", "`host` at which peers and clients reach this worker (default: that of --native-listen)")
+	flags.Var(&f.memoryLimit, "memory-limit", "memory for metadata, blocks and buffers (default: half the machine's or the cgroup's)")
+	flags.Var(&f.diskLimit, "disk-limit", "size of the disk tier; 0 disables it")
+	flags.DurationVar(&f.config.StalenessBound, "staleness-bound", defaultStalenessBound, "longest time that a direct write to the store stays invisible, equal on every worker")
+	flags.StringVar(&f.authorityPath, "tls-ca", "", "PEM `file` of the authorities that signed the workers' certificates")
+	return command
+}
+
+func (f *workerFlags) completeConfig(ctx context.Context) (err error) {
+	c := &f.config
+	if f.memoryLimit == 0 {
+		total, err := getMachineMemory()
+		if err != nil {
+			return err
+		}
+		f.memoryLimit = total / 2
+	}
+	switch {
+	case f.control == "":
+		return errors.New("--control is not set: expected s3://BUCKET/PREFIX, the location of the ring document")
+	case c.DataDirectory == "":
+		return errors.New("--data-dir is not set")
+	case c.Weight < 1 || c.Weight > ring.MaxWeight:
+		return fmt.Errorf("--weight is %d, expected 1 to %d", c.Weight, ring.MaxWeight)
+	case f.memoryLimit < minMemoryLimit:
+		return fmt.Errorf("--memory-limit is %s, expected at least %s", f.memoryLimit, config.ByteSize(minMemoryLimit))
+	case c.StalenessBound <= 0:
+		return fmt.Errorf("--staleness-bound is %s, expected a positive duration", c.StalenessBound)
+	case c.AdvertiseHost == "" && isWildcardAddress(c.NativeAddress):
+		return fmt.Errorf("--native-listen %s names no host that peers can dial: set --advertise-host", c.NativeAddress)
+	case f.authorityPath != "" && f.server.certificatePath == "":
+		return errors.New("--tls-ca is set without --tls-cert and --tls-key")
+	}
+	if c.Control, err = config.ParseRemotePath(f.control); err != nil {
+		return fmt.Errorf("--control: %w", err)
+	}
+	if !strings.HasSuffix(string(c.Control), "/") {
+		c.Control += "/"
+	}
+	c.MemoryLimit, c.DiskLimit, c.Logger = int64(f.memoryLimit), int64(f.diskLimit), slog.Default()
+	if c.Keys, c.ServerTLS, err = f.server.load(ctx); err != nil {
+		return err
+	}
+	if c.ServerTLS != nil {
+		c.ClientTLS, err = config.LoadClientTLS(f.authorityPath)
+	}
+	return err
+}

@@ -1,0 +1,266 @@
+// Package localcluster runs the store emulator and workers as child processes on loopback.
+package localcluster
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// The names that every local cluster uses.
+const (
+	DefaultBucket = "sample"
+	ControlBucket = "ringcache-control"
+	Region        = "us-east-1"
+)
+
+// Options configures a Cluster.
+type Options struct {
+	// Binary is the path of the ringcache executable.
+	Binary        string
+	WorkerCount   int
+	DataDirectory string
+	// BasePort is the emulator's port, and worker i uses three ports from BasePort + 10(i+1). 0 selects free ports.
+	BasePort int
+	// Bucket defaults to DefaultBucket.
+	Bucket string
+	// Datasets are specifications of procedural datasets. If there are none, the cluster uses those of the previous
+	// cluster in DataDirectory, or DefaultDatasets in a new directory.
+	Datasets, DefaultDatasets []string
+	// ExternalStore replaces the emulator. It must already have Bucket and ControlBucket.
+	ExternalStore *ExternalStore
+	// EmulatorArguments and WorkerArguments follow the cluster's own flags, so they override them.
+	EmulatorArguments, WorkerArguments []string
+	// Environment holds NAME=value pairs for every process.
+	Environment []string
+	// ConfigureWorker, if it is not nil, may change a worker before its first start.
+	ConfigureWorker func(cluster *Cluster, worker *Worker)
+}
+
+// ExternalStore is an S3 server that the caller runs.
+type ExternalStore struct {
+	Endpoint, AccessKeyID, Secret string
+}
+
+// Worker is one worker process. Its addresses stay the same across restarts.
+type Worker struct {
+	*Process
+	Index         int
+	DataDirectory string
+	// NativeAddress is a host:port. S3Endpoint and AdminEndpoint are URLs.
+	NativeAddress, S3Endpoint, AdminEndpoint string
+}
+
+// Cluster is a running store and its workers.
+type Cluster struct {
+	// Emulator is nil with an external store.
+	Emulator              *Process
+	Workers               []*Worker
+	StoreEndpoint, Bucket string
+	// AccessKeyID and Secret are valid for the store and the workers.
+	AccessKeyID, Secret string
+	Datasets            []string
+
+	options Options
+	mu      sync.Mutex // guards locks and the writing of cluster.env
+	locks   []io.Closer
+}
+
+// Start returns once every worker serves and cluster.env is written. ctx bounds only the start.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	if options.WorkerCount < 1 {
+		return nil, fmt.Errorf("--workers is %d, expected at least 1", options.WorkerCount)
+	}
+	if lastPort := options.BasePort + portStride*(options.WorkerCount+1); options.BasePort < 0 || lastPort > 1<<16 {
+		return nil, fmt.Errorf("--base-port %d with --workers %d needs ports outside 1 to 65535", options.BasePort, options.WorkerCount)
+	}
+	c := &Cluster{options: options, Bucket: cmp.Or(options.Bucket, DefaultBucket)}
+	if err := c.start(ctx); err != nil {
+		c.Kill()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) start(ctx context.Context) error {
+	state, err := c.openDataDirectory()
+	if err != nil {
+		return err
+	}
+	if store := c.options.ExternalStore; store != nil {
+		c.StoreEndpoint, c.AccessKeyID, c.Secret = store.Endpoint, store.AccessKeyID, store.Secret
+	} else if err := c.startEmulator(ctx, state); err != nil {
+		return err
+	}
+	for range c.options.WorkerCount {
+		if _, err := c.AddWorker(); err != nil {
+			return err
+		}
+	}
+	if err := c.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	return c.WriteEnvironment()
+}
+
+// NewProcess returns a ringcache process, not yet started, that has the cluster's credentials and log directory.
+func (c *Cluster) NewProcess(name string, arguments ...string) *Process {
+	return &Process{
+		Name:        name,
+		Binary:      c.options.Binary,
+		Arguments:   arguments,
+		Environment: append(c.getCredentialEnvironment(), c.options.Environment...),
+		LogPath:     filepath.Join(c.options.DataDirectory, "logs", name+".log"),
+	}
+}
+
+func (c *Cluster) startEmulator(ctx context.Context, state savedState) error {
+	port, err := c.allocatePorts(0)
+	if err != nil {
+		return err
+	}
+	if len(c.options.Datasets) > 0 {
+		state.Datasets = c.options.Datasets
+	}
+	c.StoreEndpoint, c.AccessKeyID, c.Secret, c.Datasets = "http://"+formatAddress(port), state.AccessKeyID, state.Secret, state.Datasets
+	arguments := []string{"emulator", "--listen", formatAddress(port), "--data-dir", filepath.Join(c.options.DataDirectory, "store"),
+		"--bucket", c.Bucket, "--bucket", ControlBucket, "--control-bucket", ControlBucket}
+	for _, dataset := range c.Datasets {
+		arguments = append(arguments, "--dataset", dataset)
+	}
+	c.Emulator = c.NewProcess("emulator", append(arguments, c.options.EmulatorArguments...)...)
+	c.Emulator.ReadyURL = c.StoreEndpoint + "/_emulator/stats"
+	if err := c.Emulator.Restart(ctx); err != nil {
+		return err
+	}
+	return c.saveState(state)
+}
+
+// AddWorker starts one more worker and does not wait until it is ready. It must not run beside another method of c.
+func (c *Cluster) AddWorker() (*Worker, error) {
+	index := len(c.Workers)
+	port, err := c.allocatePorts(index + 1)
+	if err != nil {
+		return nil, err
+	}
+	name := fmt.Sprintf("worker-%d", index)
+	worker := &Worker{
+		Index:         index,
+		DataDirectory: filepath.Join(c.options.DataDirectory, name),
+		S3Endpoint:    "http://" + formatAddress(port),
+		NativeAddress: formatAddress(port + 1),
+		AdminEndpoint: "http://" + formatAddress(port+2),
+	}
+	worker.Process = c.NewProcess(name, slices.Concat([]string{"worker", "--id", name, "--data-dir", worker.DataDirectory,
+		"--store-endpoint", c.StoreEndpoint, "--control", "s3://" + ControlBucket + "/",
+		"--s3-listen", formatAddress(port), "--native-listen", worker.NativeAddress, "--admin-listen", formatAddress(port + 2),
+	}, c.options.WorkerArguments)...)
+	worker.ReadyURL = worker.AdminEndpoint + "/readyz"
+	if c.options.ConfigureWorker != nil {
+		c.options.ConfigureWorker(c, worker)
+	}
+	c.Workers = append(c.Workers, worker)
+	return worker, worker.Start()
+}
+
+// WaitUntilReady waits until every worker is ready, and fails if one is not running.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, worker := range c.Workers {
+		group.Go(func() error { return worker.WaitUntilReady(ctx) })
+	}
+	return group.Wait()
+}
+
+func (c *Cluster) mapWorkers(getField func(*Worker) string) []string {
+	fields := make([]string, len(c.Workers))
+	for index, worker := range c.Workers {
+		fields[index] = getField(worker)
+	}
+	return fields
+}
+
+// NativeAddresses returns the native host:port of every worker.
+func (c *Cluster) NativeAddresses() []string {
+	return c.mapWorkers(func(w *Worker) string { return w.NativeAddress })
+}
+
+// S3Endpoints returns the S3 URL of every worker.
+func (c *Cluster) S3Endpoints() []string {
+	return c.mapWorkers(func(w *Worker) string { return w.S3Endpoint })
+}
+
+// Processes returns the workers' processes, then the emulator's.
+func (c *Cluster) Processes() []*Process {
+	var processes []*Process
+	for _, worker := range c.Workers {
+		processes = append(processes, worker.Process)
+	}
+	if c.Emulator != nil {
+		processes = append(processes, c.Emulator)
+	}
+	return processes
+}
+
+// Supervise restarts each process restartDelay after it exits and rewrites cluster.env, until ctx ends.
+func (c *Cluster) Supervise(ctx context.Context, restartDelay time.Duration, logger *slog.Logger) {
+	var group sync.WaitGroup
+	for _, process := range c.Processes() {
+		group.Go(func() {
+			for {
+				select {
+				case <-ctx.Done():
+					return
+				case <-process.Exited():
+				}
+				logger.Warn("process exited", "name", process.Name, "error", process.Wait(), "restart_delay", restartDelay, "log", process.LogPath)
+				select {
+				case <-ctx.Done():
+					return
+				case <-time.After(restartDelay):
+				}
+				err := process.Restart(ctx)
+				if err == nil {
+					err = c.WriteEnvironment()
+				}
+				if err == nil {
+					logger.Info("process restarted", "name", process.Name, "pid", process.PID())
+				} else if ctx.Err() == nil {
+					logger.Error("restart failed", "name", process.Name, "error", err)
+				}
+			}
+		})
+	}
+	group.Wait()
+}
+
+// Stop drains the workers until ctx ends, then kills every process. The emulator has synced what it acknowledged.
+func (c *Cluster) Stop(ctx context.Context) {
+	var group sync.WaitGroup
+	for _, worker := range c.Workers {
+		group.Go(func() { _ = worker.Stop(ctx) })
+	}
+	group.Wait()
+	c.Kill()
+}
+
+// Kill kills every process and releases the ports and the data directory.
+func (c *Cluster) Kill() {
+	for _, process := range c.Processes() {
+		process.Kill()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, lock := range c.locks {
+		_ = lock.Close()
+	}
+	c.locks = nil
+}
