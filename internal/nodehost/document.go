@@ -1,0 +1,121 @@
+package nodehost
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
+)
+
+// The objects under the control prefix.
+const (
+	documentName   = "ring.json"
+	peerSecretName = "peer-secret"
+)
+
+// documentTimeout is shorter than the store lease, whose renewal is useless once it is that late.
+const documentTimeout = 5 * time.Second
+
+// DocumentStore reads and writes the objects under the control prefix, with one attempt per call.
+type DocumentStore struct {
+	backend    object.Backend
+	control    object.Path
+	logger     *slog.Logger
+	logLimit   rate.Sometimes
+	peerSecret string
+}
+
+// OpenDocumentStore reads the cluster's peer secret, which the first worker creates. Whoever can read the control
+// prefix can join the cluster, and nobody else.
+func OpenDocumentStore(ctx context.Context, backend object.Backend, control object.Path, logger *slog.Logger) (*DocumentStore, error) {
+	d := &DocumentStore{backend: backend, control: control, logger: logger, logLimit: rate.Sometimes{Interval: 10 * time.Second}}
+	secret, _, err := d.readObject(ctx, peerSecretName, object.ETag{})
+	if errors.Is(err, object.ErrNotFound) {
+		secret = []byte(rand.Text())
+		if _, err = d.writeObject(ctx, peerSecretName, secret, object.ETag{}); errors.Is(err, object.ErrPreconditionFailed) {
+			secret, _, err = d.readObject(ctx, peerSecretName, object.ETag{})
+		}
+	}
+	if err == nil && len(secret) == 0 {
+		err = object.ErrInvalidArgument.Withf("the object is empty")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read s3://%s%s: %w", control, peerSecretName, err)
+	}
+	d.peerSecret = string(secret)
+	return d, nil
+}
+
+// PeerSecret returns the secret of the peer protocol.
+func (d *DocumentStore) PeerSecret() string { return d.peerSecret }
+
+func (d *DocumentStore) readObject(ctx context.Context, name object.Path, knownETag object.ETag) ([]byte, object.ETag, error) {
+	ctx, cancel := context.WithTimeout(ctx, documentTimeout)
+	defer cancel()
+	var options object.GetOptions
+	if !knownETag.IsZero() {
+		options.Conditions.IfNoneMatch = knownETag.Quoted()
+	}
+	result, err := d.backend.Get(ctx, d.control+name, options)
+	if err != nil {
+		return nil, object.ETag{}, err
+	}
+	defer result.Body.Close()
+	data, err := io.ReadAll(result.Body)
+	return data, result.ETag, err
+}
+
+func (d *DocumentStore) writeObject(ctx context.Context, name object.Path, data []byte, expectedETag object.ETag) (object.ETag, error) {
+	ctx, cancel := context.WithTimeout(ctx, documentTimeout)
+	defer cancel()
+	conditions := object.WriteConditions{IfNoneMatch: "*"}
+	if !expectedETag.IsZero() {
+		conditions = object.WriteConditions{IfMatch: expectedETag.Quoted()}
+	}
+	return d.backend.Put(ctx, d.control+name, object.Body{Reader: bytes.NewReader(data), Size: int64(len(data))}, object.PutOptions{Conditions: conditions})
+}
+
+func (d *DocumentStore) get(ctx context.Context, knownETag object.ETag) (document ring.Document, etag object.ETag, err error) {
+	data, etag, err := d.readObject(ctx, documentName, knownETag)
+	if err == nil {
+		err = json.Unmarshal(data, &document)
+	}
+	if err == nil && document.FormatVersion != ring.FormatVersion {
+		err = fmt.Errorf("format_version is %d, expected %d", document.FormatVersion, ring.FormatVersion)
+	}
+	d.logFailure("cannot read the ring document", err, object.ErrNotModified, object.ErrNotFound)
+	return document, etag, err
+}
+
+func (d *DocumentStore) put(ctx context.Context, document ring.Document, expectedETag object.ETag) (etag object.ETag, err error) {
+	if expectedETag.IsZero() {
+		// If the whole control prefix was deleted, a worker that starts later must still find the secret in use.
+		_, err = d.writeObject(ctx, peerSecretName, []byte(d.peerSecret), object.ETag{})
+		d.logFailure("cannot restore the peer secret", err, object.ErrPreconditionFailed, object.ErrConflict)
+	}
+	data, err := json.Marshal(document)
+	if err == nil {
+		etag, err = d.writeObject(ctx, documentName, data, expectedETag)
+	}
+	d.logFailure("cannot write the ring document", err, object.ErrPreconditionFailed, object.ErrConflict)
+	return etag, err
+}
+
+func (d *DocumentStore) logFailure(message string, err error, expected ...error) {
+	for _, candidate := range append(expected, nil, context.Canceled) {
+		if errors.Is(err, candidate) {
+			return
+		}
+	}
+	d.logLimit.Do(func() { d.logger.Warn(message, "control", d.control, "error", err) })
+}

@@ -1,0 +1,92 @@
+package nodehost
+
+import (
+	"context"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
+)
+
+// TryLookup returns the version of path if it can be shown without waiting. now is a clock reading taken after the
+// request arrived. It does not allocate.
+func (r *Runtime) TryLookup(path object.Path, now clock.Time) (version object.Fingerprint, ok bool) {
+	r.mutex.RLock()
+	// The leases must hold at a time when the state was what it is now, so an older reading does not count.
+	version, ok = r.node.Owner.TryLookup(path, max(now, r.lastTime))
+	r.mutex.RUnlock()
+	return version, ok
+}
+
+// await starts a request as one event, and waits for its callback.
+func await[Result any](ctx context.Context, r *Runtime, start func(done func(Result, error))) (Result, error) {
+	type outcome struct {
+		result Result
+		err    error
+	}
+	outcomes := make(chan outcome, 1)
+	r.runEvent(func() { start(func(result Result, err error) { outcomes <- outcome{result, err} }) })
+	var zero Result
+	select {
+	case o := <-outcomes:
+		return o.result, o.err
+	case <-ctx.Done():
+		return zero, ctx.Err()
+	case <-r.ctx.Done():
+		return zero, object.ErrNotOwner
+	}
+}
+
+func awaitError(ctx context.Context, r *Runtime, start func(done func(error))) error {
+	_, err := await(ctx, r, func(done func(struct{}, error)) { start(func(err error) { done(struct{}{}, err) }) })
+	return err
+}
+
+// Lookup returns the version of path, as metadata.Owner.Lookup does.
+func (r *Runtime) Lookup(ctx context.Context, path object.Path, hint any) (version object.Fingerprint, payload any, err error) {
+	if version, ok := r.TryLookup(path, clock.Now()); ok {
+		return version, nil, nil
+	}
+	type answer struct {
+		version object.Fingerprint
+		payload any
+	}
+	result, err := await(ctx, r, func(done func(answer, error)) {
+		r.node.Owner.Lookup(path.Clone(), hint, func(version object.Fingerprint, payload any, err error) { done(answer{version, payload}, err) })
+	})
+	return result.version, result.payload, err
+}
+
+// List implements native.MetadataService.
+func (r *Runtime) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
+	return await(ctx, r, func(done func(object.ListPage, error)) { r.node.Holder.List(request, done) })
+}
+
+// Sync implements native.MetadataService.
+func (r *Runtime) Sync(ctx context.Context, path object.Path, isRemoval bool) error {
+	return awaitError(ctx, r, func(done func(error)) { r.node.Owner.Sync(path.Clone(), isRemoval, done) })
+}
+
+// SyncPrefix implements native.MetadataService.
+func (r *Runtime) SyncPrefix(ctx context.Context, prefix object.Path) error {
+	return awaitError(ctx, r, func(done func(error)) { r.node.Owner.SyncPrefix(prefix, done) })
+}
+
+// Peek implements native.MetadataService.
+func (r *Runtime) Peek(_ context.Context, path object.Path) (version object.Fingerprint, isKnown bool, err error) {
+	r.runEvent(func() {
+		status := r.node.Owner.Peek(path)
+		version, isKnown = status.Version, status.IsKnown
+	})
+	return version, isKnown, nil
+}
+
+// GetRing implements native.MetadataService.
+func (r *Runtime) GetRing(context.Context) (ring.Document, error) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if network := r.node.Network; network.Ring != nil && !network.IsStopped() {
+		return network.Ring.Document, nil
+	}
+	return ring.Document{}, object.ErrUnavailable.Withf("the worker is not a member of a ring")
+}

@@ -1,0 +1,215 @@
+// Package nodehost runs a node.Node over real time, the store and peer connections, and gives it a blocking API.
+//
+// One lock serializes the node's events, and hits take it shared. Nothing blocks while it is held: store requests run
+// on their own goroutines, and messages are encoded and queued after it is released.
+package nodehost
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/node"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
+)
+
+// Config is the configuration of a Runtime.
+type Config struct {
+	// Node is the configuration of every incarnation. The Runtime sets the incarnation and the seed.
+	Node node.Config
+	// Document is the ring document.
+	Document *DocumentStore
+	// Observe reads the version of a path from the store, and List reads one page.
+	Observe func(ctx context.Context, path object.Path, hint any) (version object.Fingerprint, payload any, err error)
+	List    func(ctx context.Context, request object.ListRequest) (object.ListPage, error)
+	// Send queues a message without blocking, and can lose it.
+	Send func(address string, lane uint8, payload []byte)
+	// OnRing receives each adopted epoch. It must not block or call the Runtime.
+	OnRing func(*ring.Ring)
+	Logger *slog.Logger
+}
+
+// Runtime runs one incarnation after another, until it is drained or closed.
+type Runtime struct {
+	config Config
+	// ctx ends the store requests when the Runtime is closed.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	group   sync.WaitGroup
+	drained chan struct{}
+
+	mutex sync.RWMutex // guards the node and the fields below
+	node  *node.Node
+	// lastTime is the latest time given to the node. The node's state is as of that time.
+	lastTime clock.Time
+	// deferred holds the events that are due when the current one ends, and outbox the messages to send after them.
+	deferred             []func()
+	outbox               []outgoingMessage
+	eventCounts          map[string]uint64
+	isDraining, isClosed bool
+}
+
+// New returns a Runtime that answers object.ErrNotOwner or waits until Start has joined the ring.
+func New(config Config) *Runtime {
+	r := &Runtime{config: config, drained: make(chan struct{}), eventCounts: map[string]uint64{}}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.createNode()
+	return r
+}
+
+func (r *Runtime) createNode() {
+	config := r.config.Node
+	config.Membership.Self.Incarnation, config.Membership.Seed = ring.Incarnation(rand.Uint64()|1), rand.Uint64()
+	r.node = node.New(config, (*host)(r))
+}
+
+// Start joins the ring.
+func (r *Runtime) Start() { r.runEvent(func() { r.node.Membership.Start() }) }
+
+// Drain leaves the ring, and returns once the other workers have taken over, or ctx ends.
+func (r *Runtime) Drain(ctx context.Context) error {
+	r.runEvent(func() {
+		if !r.isDraining {
+			r.isDraining = true
+			r.node.Membership.Drain()
+		}
+	})
+	select {
+	case <-r.drained:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Close stops all events and waits for the store requests.
+func (r *Runtime) Close() {
+	r.runEvent(func() { r.isClosed = true })
+	r.cancel()
+	r.group.Wait()
+}
+
+func (r *Runtime) runEvent(event func()) {
+	r.mutex.Lock()
+	if r.isClosed {
+		r.mutex.Unlock()
+		return
+	}
+	event()
+	for i := 0; i < len(r.deferred); i++ {
+		r.deferred[i]()
+	}
+	clear(r.deferred)
+	outbox := r.outbox
+	r.deferred, r.outbox = r.deferred[:0], nil
+	r.mutex.Unlock()
+	for _, message := range outbox {
+		r.sendMessage(message)
+	}
+}
+
+// Inspect calls read with the current node, as one event. read must not block or keep the node.
+func (r *Runtime) Inspect(read func(*node.Node)) { r.runEvent(func() { read(r.node) }) }
+
+// GetEventCounts returns how often each named branch of the protocol has run.
+func (r *Runtime) GetEventCounts() map[string]uint64 {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return maps.Clone(r.eventCounts)
+}
+
+// IsServing reports whether the worker holds its leases in a settled epoch, and is not draining.
+func (r *Runtime) IsServing() bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return !r.isDraining && r.node.Network.Settled != nil && r.node.Network.HoldsLeases(clock.Now())
+}
+
+// host is the node.Host of every incarnation. Its methods run during events.
+type host Runtime
+
+func (h *host) Now() clock.Time {
+	h.lastTime = max(clock.Now(), h.lastTime+1)
+	return h.lastTime
+}
+
+func (h *host) AfterFunc(delay time.Duration, callback func()) {
+	if delay <= 0 {
+		h.deferred = append(h.deferred, callback)
+	} else {
+		time.AfterFunc(delay, func() { (*Runtime)(h).runEvent(callback) })
+	}
+}
+
+func (h *host) CountEvent(name string) { h.eventCounts[name]++ }
+
+// storeTimeout bounds a store request with its retries and its wait in the rate limiter.
+const storeTimeout = 20 * time.Second
+
+// startTask runs work on its own goroutine, then the function that it returns as an event.
+func (h *host) startTask(work func(context.Context) (done func())) (cancel func()) {
+	ctx, cancel := context.WithTimeout(h.ctx, storeTimeout)
+	h.group.Go(func() {
+		defer cancel()
+		(*Runtime)(h).runEvent(work(ctx))
+	})
+	return cancel
+}
+
+func (h *host) Observe(path object.Path, hint any, done func(object.Fingerprint, any, error)) func() {
+	return h.startTask(func(ctx context.Context) func() {
+		version, payload, err := h.config.Observe(ctx, path, hint)
+		return func() { done(version, payload, err) }
+	})
+}
+
+func (h *host) List(request object.ListRequest, done func(object.ListPage, error)) func() {
+	return h.startTask(func(ctx context.Context) func() {
+		page, err := h.config.List(ctx, request)
+		return func() { done(page, err) }
+	})
+}
+
+func (h *host) Compute(work, done func()) {
+	h.group.Go(func() {
+		work()
+		(*Runtime)(h).runEvent(done)
+	})
+}
+
+func (h *host) GetDocument(knownETag object.ETag, done func(ring.Document, object.ETag, error)) {
+	h.startTask(func(ctx context.Context) func() {
+		document, etag, err := h.config.Document.get(ctx, knownETag)
+		return func() { done(document, etag, err) }
+	})
+}
+
+func (h *host) PutDocument(document ring.Document, expectedETag object.ETag, done func(object.ETag, error)) {
+	h.startTask(func(ctx context.Context) func() {
+		etag, err := h.config.Document.put(ctx, document, expectedETag)
+		return func() { done(etag, err) }
+	})
+}
+
+func (h *host) HandleRing(current *ring.Ring) {
+	h.config.OnRing(current)
+	h.group.Go(func() {
+		h.config.Logger.Info("adopted a ring epoch", "epoch", current.Epoch, "members", len(current.Members))
+	})
+}
+
+func (h *host) HandleRemoved() {
+	if h.isDraining {
+		close(h.drained)
+		return
+	}
+	h.group.Go(func() { h.config.Logger.Warn("removed from the ring; joining again without metadata") })
+	h.eventCounts["incarnation_ended"]++
+	(*Runtime)(h).createNode()
+	h.AfterFunc(0, h.node.Membership.Start)
+}

@@ -1,0 +1,108 @@
+package worker
+
+import (
+	"context"
+	"slices"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// hiddenStore is the store without the control prefix. Every client request reaches the store through it, so no key,
+// whatever its grants, can read the peer secret or change the ring document.
+type hiddenStore struct {
+	object.Backend
+	control object.Path
+}
+
+func checkOutside(control object.Path, paths ...object.Path) error {
+	for _, path := range paths {
+		if path.HasPrefix(control) {
+			return object.ErrAccessDenied.Withf("s3://%s is the cluster's control location", control)
+		}
+	}
+	return nil
+}
+
+func (s hiddenStore) Head(ctx context.Context, path object.Path) (object.Info, error) {
+	if err := checkOutside(s.control, path); err != nil {
+		return object.Info{}, err
+	}
+	return s.Backend.Head(ctx, path)
+}
+
+func (s hiddenStore) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
+	if err := checkOutside(s.control, request.Prefix); err != nil {
+		return object.ListPage{}, err
+	}
+	page, err := s.Backend.List(ctx, request)
+	if err != nil || !s.control.HasPrefix(request.Prefix) {
+		return page, err
+	}
+	visible := object.ListPage{NextToken: page.NextToken}
+	for entry := range page.Entries.All() {
+		if !object.NewPath(s.control.Bucket(), entry.Key).HasPrefix(s.control) {
+			visible.Entries, visible.Count = visible.Entries.Append(entry.Key, entry.Fingerprint), visible.Count+1
+		}
+	}
+	return visible, nil
+}
+
+func (s hiddenStore) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
+	if err := checkOutside(s.control, path); err != nil {
+		return object.ETag{}, err
+	}
+	return s.Backend.Put(ctx, path, body, options)
+}
+
+func (s hiddenStore) Copy(ctx context.Context, path object.Path, source object.CopySource, options object.CopyOptions) (object.Fingerprint, error) {
+	if err := checkOutside(s.control, path, source.Path); err != nil {
+		return object.Fingerprint{}, err
+	}
+	return s.Backend.Copy(ctx, path, source, options)
+}
+
+func (s hiddenStore) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
+	if err := checkOutside(s.control, path); err != nil {
+		return err
+	}
+	return s.Backend.Delete(ctx, path, conditions)
+}
+
+// CreateUpload guards the other multipart calls too, which need an upload of the same path.
+func (s hiddenStore) CreateUpload(ctx context.Context, path object.Path, attributes object.Attributes) (string, error) {
+	if err := checkOutside(s.control, path); err != nil {
+		return "", err
+	}
+	return s.Backend.CreateUpload(ctx, path, attributes)
+}
+
+func (s hiddenStore) UploadPartCopy(ctx context.Context, upload object.Upload, partNumber int, source object.CopySource) (object.Fingerprint, error) {
+	if err := checkOutside(s.control, source.Path); err != nil {
+		return object.Fingerprint{}, err
+	}
+	return s.Backend.UploadPartCopy(ctx, upload, partNumber, source)
+}
+
+func (s hiddenStore) CompleteUpload(ctx context.Context, upload object.Upload, parts []object.Part, conditions object.WriteConditions) (object.ETag, error) {
+	if err := checkOutside(s.control, upload.Path); err != nil {
+		return object.ETag{}, err
+	}
+	return s.Backend.CompleteUpload(ctx, upload, parts, conditions)
+}
+
+func (s hiddenStore) ListUploads(ctx context.Context, prefix object.Path) ([]object.PendingUpload, error) {
+	uploads, err := s.Backend.ListUploads(ctx, prefix)
+	return slices.DeleteFunc(uploads, func(upload object.PendingUpload) bool { return upload.Path.HasPrefix(s.control) }), err
+}
+
+func (s hiddenStore) ListBuckets(ctx context.Context) ([]object.Bucket, error) {
+	buckets, err := s.Backend.ListBuckets(ctx)
+	return slices.DeleteFunc(buckets, func(bucket object.Bucket) bool { return object.NewPath(bucket.Name, "") == s.control }), err
+}
+
+func (s hiddenStore) DeleteBucket(ctx context.Context, bucket string) error {
+	if bucket == s.control.Bucket() {
+		return checkOutside(s.control, s.control)
+	}
+	return s.Backend.DeleteBucket(ctx, bucket)
+}
