@@ -42,3 +42,14 @@ func (k *Key) Allows(access Access, path object.Path) bool {
 
 // Keyring maps access key IDs to keys. It is immutable once in use.
 type Keyring map[string]*Key
+
+// AllowsBucket reports whether k has access to any path in bucket, and so may learn that the bucket exists.
+func (k *Key) AllowsBucket(bucket string) bool {
+	root := object.NewPath(bucket, "")
+	for _, grant := range k.Grants {
+		if grant.Prefix.HasPrefix(root) || root.HasPrefix(grant.Prefix) {
+			return true
+		}
+	}
+	return false
+}

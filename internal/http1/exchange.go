@@ -1,0 +1,217 @@
+package http1
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strconv"
+	"sync"
+	"time"
+)
+
+const (
+	initialInputSize = 4 << 10
+	// maxCopiedSize is the most body bytes that are copied behind the header instead of being passed to writev.
+	maxCopiedSize  = 16 << 10
+	copyBufferSize = 256 << 10
+)
+
+var (
+	errBodyTooLong = errors.New("response body exceeds its Content-Length")
+
+	exchangePool   = sync.Pool{New: func() any { return &Exchange{input: make([]byte, 0, initialInputSize)} }}
+	copyBufferPool = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
+)
+
+// Exchange is one request and its response. It is valid until the handler returns.
+//
+// A response is StartResponse, any appends to Output, EndHeader, and then the body through Write or ReadFrom.
+type Exchange struct {
+	Request
+	// ReceivedAt is when the head was complete. It is also the response's Date.
+	ReceivedAt time.Time
+	// Output holds the response bytes that are not yet sent. Handlers append "name: value\r\n" lines to it.
+	Output []byte
+
+	connection   *Connection
+	descriptor   int
+	input        []byte
+	consumedSize int
+	body         *body
+
+	// remainingSize is the rest of the response's Content-Length. It is -1 before EndHeader.
+	remainingSize                     int64
+	hasSent, isStreaming, needsLinger bool
+	writeError                        error
+	vectorArray                       [2][]byte
+	vector                            net.Buffers
+}
+
+func (e *Exchange) begin(connection *Connection, descriptor int) {
+	e.connection, e.descriptor, e.ReceivedAt = connection, descriptor, time.Now()
+	e.Output, e.remainingSize, e.writeError = e.Output[:0], -1, nil
+	e.hasSent, e.isStreaming, e.needsLinger = false, false, false
+	if e.expectsContinue && !e.hasBody() {
+		// botocore misreads the next response on a connection where an empty upload got no 100 Continue.
+		_, e.writeError = io.WriteString(connection.stream, continueResponse)
+	}
+}
+
+// finish sends the rest of the response, and reports whether the connection can carry another request.
+func (e *Exchange) finish() bool {
+	e.detachBody()
+	if e.isStreaming && !e.isHTTP10 {
+		e.Output = append(e.Output, "0\r\n\r\n"...)
+	}
+	isComplete := e.flush(nil) == nil && e.remainingSize == 0
+	e.connection, e.body = nil, nil
+	return isComplete && !e.isLast
+}
+
+// Abort closes the connection without sending anything more.
+func (e *Exchange) Abort() { e.writeError = net.ErrClosed }
+
+// HasSent reports whether a part of the response has been sent. Until then, StartResponse can replace the response.
+func (e *Exchange) HasSent() bool { return e.hasSent }
+
+// StartResponse writes the status line and Date. The request body can no longer be read.
+func (e *Exchange) StartResponse(status int) {
+	e.detachBody()
+	e.remainingSize, e.isStreaming = -1, false
+	if status == http.StatusOK {
+		e.Output = append(e.Output[:0], "HTTP/1.1 200 OK"...)
+	} else {
+		e.Output = strconv.AppendInt(append(e.Output[:0], "HTTP/1.1 "...), int64(status), 10)
+		e.Output = append(append(e.Output, ' '), http.StatusText(status)...)
+	}
+	e.Output = append(AppendDate(append(e.Output, "\r\nDate: "...), e.ReceivedAt.Unix()), "\r\n"...)
+	if e.isLast = e.isLast || e.connection.server.isDraining.Load(); e.isLast {
+		e.Output = append(e.Output, "Connection: close\r\n"...)
+	}
+}
+
+// AddHeader appends a header line. The caller has checked that value has no line break.
+func (e *Exchange) AddHeader(name, value string) {
+	e.Output = append(append(append(append(e.Output, name...), ": "...), value...), "\r\n"...)
+}
+
+// EndHeader writes Content-Length and ends the header. The response to a HEAD request then takes no body.
+func (e *Exchange) EndHeader(contentLength int64) {
+	e.Output = append(strconv.AppendInt(append(e.Output, "Content-Length: "...), contentLength, 10), "\r\n\r\n"...)
+	if e.remainingSize = contentLength; e.Method == http.MethodHead {
+		e.remainingSize = 0
+	}
+}
+
+// EndHeaderWithoutBody ends the header of a 204 or 304 response.
+func (e *Exchange) EndHeaderWithoutBody() {
+	e.Output, e.remainingSize = append(e.Output, "\r\n"...), 0
+}
+
+// SendBody ends the header and sends content as the whole body, or as the last part after SendPart.
+func (e *Exchange) SendBody(content []byte) {
+	if e.isStreaming {
+		_ = e.SendPart(content) // finish sees the error.
+		return
+	}
+	if e.EndHeader(int64(len(content))); e.remainingSize > 0 {
+		_, _ = e.Write(content) // finish sees the error.
+	}
+}
+
+// SendPart sends a part of a body whose length is unknown. The first call ends the header.
+func (e *Exchange) SendPart(content []byte) error {
+	if !e.isStreaming {
+		if !e.isHTTP10 {
+			e.AddHeader("Transfer-Encoding", "chunked")
+		}
+		e.EndHeaderWithoutBody()
+		e.isStreaming = true
+	}
+	if e.isHTTP10 || len(content) == 0 {
+		return e.flush(content)
+	}
+	e.Output = append(strconv.AppendInt(e.Output, int64(len(content)), 16), "\r\n"...)
+	err := e.flush(content)
+	e.Output = append(e.Output, "\r\n"...)
+	return err
+}
+
+// Write writes body bytes after EndHeader. It does not keep content.
+func (e *Exchange) Write(content []byte) (int, error) {
+	if int64(len(content)) > e.remainingSize {
+		return 0, errBodyTooLong
+	}
+	e.remainingSize -= int64(len(content))
+	if len(e.Output)+len(content) <= maxCopiedSize {
+		e.Output = append(e.Output, content...)
+	} else if err := e.flush(content); err != nil {
+		return 0, err
+	}
+	return len(content), nil
+}
+
+// ReadFrom writes body bytes after EndHeader. An io.LimitedReader over an os.File is sent with sendfile.
+func (e *Exchange) ReadFrom(source io.Reader) (int64, error) {
+	if limited, ok := source.(*io.LimitedReader); ok && e.connection.server.TLS == nil && limited.N > maxCopiedSize {
+		if _, isFile := limited.R.(*os.File); isFile && limited.N <= e.remainingSize {
+			return e.sendFile(limited)
+		}
+	}
+	buffer := copyBufferPool.Get().(*[copyBufferSize]byte)
+	defer copyBufferPool.Put(buffer)
+	return io.CopyBuffer(struct{ io.Writer }{e}, struct{ io.Reader }{source}, buffer[:])
+}
+
+func (e *Exchange) sendFile(source *io.LimitedReader) (sentSize int64, err error) {
+	defer e.connection.clearTimeout()
+	for size := int64(1); e.flush(nil) == nil && source.N > 0 && size > 0; {
+		e.connection.setTimeout(e.connection.server.Timeouts.Transfer)
+		size, e.writeError = e.connection.socket.ReadFrom(io.LimitReader(source.R, min(source.N, transferUnit)))
+		sentSize, source.N, e.remainingSize = sentSize+size, source.N-size, e.remainingSize-size
+	}
+	return sentSize, e.writeError
+}
+
+// flush sends Output and then content.
+func (e *Exchange) flush(content []byte) error {
+	output := e.Output
+	e.Output = e.Output[:0]
+	if e.writeError != nil || len(output)+len(content) == 0 {
+		return e.writeError
+	}
+	e.hasSent = true
+	if len(content) == 0 && e.descriptor >= 0 {
+		sentSize, _ := sendNonblocking(e.descriptor, output) // The write below reports an error or waits for space.
+		if output = output[sentSize:]; len(output) == 0 {
+			return nil
+		}
+	}
+	for e.writeError == nil && len(output)+len(content) > 0 {
+		e.connection.setTimeout(e.connection.server.Timeouts.Transfer)
+		unitSize := min(len(content), transferUnit)
+		e.vectorArray = [2][]byte{output, content[:unitSize]}
+		e.vector = e.vectorArray[:]
+		_, e.writeError = e.vector.WriteTo(e.connection.stream)
+		output, content = nil, content[unitSize:]
+	}
+	e.vectorArray = [2][]byte{}
+	e.connection.clearTimeout()
+	return e.writeError
+}
+
+// AppendDate appends a Unix time in the format of HTTP headers. It is several times faster than time.AppendFormat.
+func AppendDate(buffer []byte, unixSeconds int64) []byte {
+	instant := time.Unix(unixSeconds, 0).UTC()
+	year, month, day := instant.Date()
+	hour, minute, second := instant.Clock()
+	weekdayName, monthName := instant.Weekday().String(), month.String()
+	return append(buffer, weekdayName[0], weekdayName[1], weekdayName[2], ',', ' ', getDigit(day/10), getDigit(day), ' ',
+		monthName[0], monthName[1], monthName[2], ' ', getDigit(year/1000), getDigit(year/100), getDigit(year/10), getDigit(year), ' ',
+		getDigit(hour/10), getDigit(hour), ':', getDigit(minute/10), getDigit(minute), ':', getDigit(second/10), getDigit(second),
+		' ', 'G', 'M', 'T')
+}
+
+func getDigit(value int) byte { return '0' + byte(uint(value)%10) }

@@ -1,0 +1,25 @@
+package http1
+
+import (
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const pollHangup = unix.POLLRDHUP
+
+// transferNonblocking makes a system call that cannot block, so it does not notify the Go scheduler.
+func transferNonblocking(trap uintptr, descriptor int, buffer []byte, flags uintptr) (int, syscall.Errno) {
+	address := unsafe.Pointer(unsafe.SliceData(buffer))
+	size, _, errno := syscall.RawSyscall6(trap, uintptr(descriptor), uintptr(address), uintptr(len(buffer)), flags, 0, 0)
+	return max(int(size), 0), errno
+}
+
+func receiveNonblocking(descriptor int, buffer []byte) (int, syscall.Errno) {
+	return transferNonblocking(unix.SYS_RECVFROM, descriptor, buffer, 0)
+}
+
+func sendNonblocking(descriptor int, buffer []byte) (int, syscall.Errno) {
+	return transferNonblocking(unix.SYS_SENDTO, descriptor, buffer, unix.MSG_NOSIGNAL)
+}

@@ -1,0 +1,228 @@
+package s3api
+
+import (
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// MaxMetadataSize is S3's limit on the names and values of an object's user metadata, in bytes.
+const MaxMetadataSize = 2048
+
+const metadataPrefix = "x-amz-meta-"
+
+// standardAttributes are the headers, other than user metadata, that are stored with an object.
+var standardAttributes = []string{"cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires"}
+
+// unsupportedHeaders maps the prefix of a header name, after "x-amz-", to the values that ask for the default behavior.
+var unsupportedHeaders = []struct {
+	prefix        string
+	defaultValues []string
+}{
+	{"acl", []string{"private", "bucket-owner-full-control"}},
+	{"bucket-object-lock-enabled", []string{"false", "False"}},
+	{"copy-source-server-side-encryption", nil},
+	{"expected-bucket-owner", nil},
+	{"grant-", nil},
+	{"if-match-", nil},
+	{"mfa", nil},
+	{"object-lock-", nil},
+	{"object-ownership", []string{"BucketOwnerEnforced"}},
+	{"rename-source", nil},
+	{"server-side-encryption", nil},
+	{"source-expected-bucket-owner", nil},
+	{"storage-class", []string{"STANDARD"}},
+	{"tagging", []string{"COPY", "REPLACE"}}, // the values of x-amz-tagging-directive
+	{"website-redirect-location", nil},
+	{"write-offset-bytes", nil},
+}
+
+// CheckHeaders returns ErrNotImplemented if a header asks for a feature that the endpoint does not have.
+func (r *Request) CheckHeaders() error {
+	for _, header := range r.Headers {
+		name, isAmazon := strings.CutPrefix(header.Name, "x-amz-")
+		if !isAmazon || name == "date" || name == "content-sha256" || header.Value == "" {
+			continue
+		}
+		for _, unsupported := range unsupportedHeaders {
+			if strings.HasPrefix(name, unsupported.prefix) && !slices.Contains(unsupported.defaultValues, header.Value) {
+				return object.ErrNotImplemented.Withf("header %s asks for functionality that is not implemented", header.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// ParseAttributes returns the headers to store with an object.
+func (r *Request) ParseAttributes() (object.Attributes, error) {
+	headers, metadataSize := map[string]string{}, 0
+	for _, header := range r.Headers {
+		name, value := header.Name, header.Value
+		switch {
+		case strings.HasPrefix(name, metadataPrefix):
+			metadataSize += len(name) - len(metadataPrefix) + len(value)
+		case name == "content-encoding":
+			codings := strings.Split(value, ",")
+			codings = slices.DeleteFunc(codings, func(coding string) bool { return strings.TrimSpace(coding) == "aws-chunked" })
+			if value = strings.TrimSpace(strings.Join(codings, ",")); value == "" {
+				continue
+			}
+		case value == "" || !slices.Contains(standardAttributes, name):
+			continue
+		}
+		if earlier, isRepeated := headers[name]; isRepeated {
+			value = earlier + "," + value
+		}
+		headers[name] = value
+	}
+	if metadataSize > MaxMetadataSize {
+		return "", ErrMetadataTooLarge.Withf("user metadata has %d bytes, the limit is %d", metadataSize, MaxMetadataSize)
+	}
+	return object.NewAttributes(headers)
+}
+
+// ParseResponseOverrides returns the headers that the response-* parameters of a read replace.
+func (r *Request) ParseResponseOverrides() (object.Attributes, error) {
+	var headers map[string]string
+	for _, parameter := range r.Query {
+		if name, ok := strings.CutPrefix(parameter.Name, "response-"); ok && slices.Contains(standardAttributes, name) {
+			if headers == nil {
+				headers = map[string]string{}
+			}
+			headers[name] = parameter.Value
+		}
+	}
+	if headers == nil {
+		return "", nil
+	}
+	return object.NewAttributes(headers)
+}
+
+// ParseRange parses a Range header. As on S3, a malformed value or several ranges select the whole object.
+func ParseRange(header string) object.Range {
+	specification, hasUnit := strings.CutPrefix(header, "bytes=")
+	firstText, lastText, hasDash := strings.Cut(specification, "-")
+	if !hasUnit || !hasDash {
+		return object.Range{}
+	}
+	first, hasFirst := parseOffset(firstText)
+	last, hasLast := parseOffset(lastText)
+	switch {
+	case firstText == "" && hasLast:
+		return object.Range{IsSet: true, IsSuffix: true, Length: last}
+	case hasFirst && lastText == "":
+		return object.Range{IsSet: true, Offset: first, Length: -1}
+	case hasFirst && hasLast && first <= last:
+		return object.Range{IsSet: true, Offset: first, Length: last - first + 1}
+	}
+	return object.Range{}
+}
+
+// parseOffset parses decimal digits. It saturates far above any object size, so that sums of offsets cannot overflow.
+func parseOffset(text string) (offset int64, ok bool) {
+	for i := range len(text) {
+		if text[i] < '0' || text[i] > '9' {
+			return 0, false
+		}
+		offset = min(offset*10+int64(text[i]-'0'), math.MaxInt64/16)
+	}
+	return offset, text != ""
+}
+
+// ParseReadConditions reads the If-* headers whose names follow prefix. As on S3, an invalid date is ignored, and so is
+// an If-Modified-Since after now.
+func (r *Request) ParseReadConditions(prefix string, now time.Time) (conditions object.ReadConditions) {
+	for _, header := range r.Headers {
+		name, ok := strings.CutPrefix(header.Name, prefix)
+		if !ok {
+			continue
+		}
+		switch name {
+		case "if-match":
+			conditions.IfMatch = r.joinList(conditions.IfMatch, header.Value)
+		case "if-none-match":
+			conditions.IfNoneMatch = r.joinList(conditions.IfNoneMatch, header.Value)
+		case "if-unmodified-since":
+			conditions.IfUnmodifiedSince = ParseDate(header.Value)
+		case "if-modified-since":
+			if since := ParseDate(header.Value); since <= now.Unix() {
+				conditions.IfModifiedSince = since
+			}
+		}
+	}
+	return conditions
+}
+
+func (r *Request) joinList(list, element string) string {
+	if list == "" {
+		return element
+	}
+	return r.concatenate(list, ",", element)
+}
+
+// ParseDate returns an HTTP date in Unix seconds, at least 1, or 0 if it is not valid.
+func ParseDate(text string) int64 {
+	instant, err := http.ParseTime(text)
+	if err != nil {
+		if instant, err = time.Parse(time.RFC1123Z, text); err != nil {
+			return 0
+		}
+	}
+	return max(instant.Unix(), 1)
+}
+
+// ParseWriteConditions reads the conditions on the destination of a mutation.
+func (r *Request) ParseWriteConditions() object.WriteConditions {
+	conditions := r.ParseReadConditions("", time.Time{})
+	return object.WriteConditions{IfMatch: conditions.IfMatch, IfNoneMatch: conditions.IfNoneMatch}
+}
+
+// ParseCopySource reads the x-amz-copy-source headers.
+func (r *Request) ParseCopySource(now time.Time) (source object.CopySource, err error) {
+	header := r.Headers.Get("x-amz-copy-source")
+	escapedPath, versionID, hasVersion := strings.Cut(header, "?versionId=")
+	if hasVersion {
+		if err := CheckVersionID(versionID); err != nil {
+			return source, err
+		}
+	}
+	path, err := url.PathUnescape(escapedPath)
+	source.Path = object.Path(strings.TrimPrefix(path, "/"))
+	if err != nil || source.Path.Key() == "" {
+		return source, object.ErrInvalidArgument.Withf("x-amz-copy-source is %q, expected a URL-encoded bucket/key", header)
+	}
+	source.Conditions = r.ParseReadConditions("x-amz-copy-source-", now)
+	if text, ok := r.Headers.Lookup("x-amz-copy-source-range"); ok {
+		if source.Range = ParseRange(text); source.Range.IsSuffix || source.Range.Length <= 0 {
+			return source, object.ErrInvalidArgument.Withf("x-amz-copy-source-range is %q, expected bytes=first-last", text)
+		}
+	}
+	return source, validatePath(source.Path)
+}
+
+// CheckVersionID accepts only the ID that S3 gives the objects of an unversioned bucket.
+func CheckVersionID(versionID string) error {
+	if versionID != "null" {
+		return object.ErrNotImplemented.Withf(`versionId is %q, but only the current version ("null") is served`, versionID)
+	}
+	return nil
+}
+
+// ParseInteger returns the query parameter name, which must be from minimum to maximum, or defaultValue if it is absent.
+func (r *Request) ParseInteger(name string, defaultValue, minimum, maximum int) (int, error) {
+	text, isPresent := r.Query.Lookup(name)
+	if !isPresent {
+		return defaultValue, nil
+	}
+	value, err := strconv.Atoi(text)
+	if err != nil || value < minimum || value > maximum {
+		return 0, object.ErrInvalidArgument.Withf("%s is %q, expected an integer from %d to %d", name, text, minimum, maximum)
+	}
+	return value, nil
+}

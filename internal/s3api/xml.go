@@ -1,0 +1,191 @@
+package s3api
+
+import (
+	"encoding/xml"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// The limits of S3 on request documents.
+const (
+	MaxPartNumber     = 10000
+	MaxDeleteKeyCount = 1000
+)
+
+// Document is an XML response under construction. encoding/xml would replace the control characters of a key, and
+// encodes a listing too slowly.
+type Document struct {
+	Bytes []byte
+	// EncodesKeys selects encoding-type=url for AddKey.
+	EncodesKeys bool
+}
+
+// Start resets d and opens the root element.
+func (d *Document) Start(root string) {
+	d.Bytes, d.EncodesKeys = append(append(append(d.Bytes[:0], xml.Header...), '<'), root...), false
+	if root != "Error" {
+		d.Bytes = append(d.Bytes, ` xmlns="http://s3.amazonaws.com/doc/2006-03-01/"`...)
+	}
+	d.Bytes = append(d.Bytes, '>')
+}
+
+// Open appends a start tag.
+func (d *Document) Open(name string) { d.Bytes = append(append(append(d.Bytes, '<'), name...), '>') }
+
+// Close appends an end tag.
+func (d *Document) Close(name string) {
+	d.Bytes = append(append(append(d.Bytes, "</"...), name...), '>')
+}
+
+// AddText appends an element with escaped text.
+func (d *Document) AddText(name, text string) {
+	d.Open(name)
+	d.AppendText(text)
+	d.Close(name)
+}
+
+// AppendText appends escaped text to the open element.
+func (d *Document) AppendText(text string) { d.Bytes = appendXMLText(d.Bytes, text) }
+
+// AddKey appends an element that holds a key or a part of one.
+func (d *Document) AddKey(name, key string) {
+	d.Open(name)
+	d.Bytes = d.appendKey(d.Bytes, key)
+	d.Close(name)
+}
+
+// AddInteger appends an element with a decimal number.
+func (d *Document) AddInteger(name string, value int64) {
+	d.AddText(name, strconv.FormatInt(value, 10))
+}
+
+// AddBoolean appends an element with "true" or "false".
+func (d *Document) AddBoolean(name string, value bool) { d.AddText(name, strconv.FormatBool(value)) }
+
+// AddTime appends an element with a time given in Unix seconds.
+func (d *Document) AddTime(name string, unixSeconds int64) {
+	d.Open(name)
+	d.Bytes = appendTime(d.Bytes, unixSeconds)
+	d.Close(name)
+}
+
+// AddVersion appends LastModified and ETag.
+func (d *Document) AddVersion(version object.Fingerprint) {
+	d.AddTime("LastModified", version.LastModified)
+	d.AddText("ETag", version.ETag.Quoted())
+}
+
+// AddEntryFields appends the elements of one object in a listing.
+func (d *Document) AddEntryFields(entry *object.Entry) {
+	buffer := d.appendKey(append(d.Bytes, "<Key>"...), entry.Key)
+	buffer = appendTime(append(buffer, "</Key><LastModified>"...), entry.LastModified)
+	buffer = append(buffer, "</LastModified><ETag>&quot;"...)
+	if entry.ETag.Form == 0 {
+		buffer = appendXMLText(buffer, entry.ETag.Opaque)
+	} else {
+		buffer = entry.ETag.AppendUnquoted(buffer)
+	}
+	buffer = strconv.AppendInt(append(buffer, "&quot;</ETag><Size>"...), entry.Size, 10)
+	d.Bytes = append(buffer, "</Size><StorageClass>STANDARD</StorageClass>"...)
+}
+
+func (d *Document) appendKey(buffer []byte, key string) []byte {
+	if d.EncodesKeys {
+		return appendEscaped(buffer, key, true)
+	}
+	return appendXMLText(buffer, key)
+}
+
+// xmlEscapes has the replacement of each byte that needs one. Control characters become references, as on S3.
+var xmlEscapes, needsXMLEscape = func() (escapes [256]string, needsEscape [256]bool) {
+	for c := range 0x20 {
+		escapes[c] = "&#x" + strconv.FormatInt(int64(c), 16) + ";"
+	}
+	escapes['&'], escapes['<'], escapes['>'], escapes['"'] = "&amp;", "&lt;", "&gt;", "&quot;"
+	for c, escape := range escapes {
+		needsEscape[c] = escape != ""
+	}
+	return escapes, needsEscape
+}()
+
+func appendXMLText(buffer []byte, text string) []byte {
+	start := 0
+	for i := range len(text) {
+		if needsXMLEscape[text[i]] {
+			buffer = append(append(buffer, text[start:i]...), xmlEscapes[text[i]]...)
+			start = i + 1
+		}
+	}
+	return append(buffer, text[start:]...)
+}
+
+func appendTime(buffer []byte, unixSeconds int64) []byte {
+	buffer = time.Unix(unixSeconds, 0).UTC().AppendFormat(buffer, time.RFC3339)
+	return append(buffer[:len(buffer)-1], ".000Z"...)
+}
+
+// DeleteRequest is the body of DeleteObjects.
+type DeleteRequest struct {
+	XMLName xml.Name `xml:"Delete"`
+	Quiet   bool
+	Objects []DeleteTarget `xml:"Object"`
+}
+
+// DeleteTarget is one key of DeleteObjects, with its optional conditions.
+type DeleteTarget struct {
+	Key, ETag, LastModifiedTime, Size string
+	VersionID                         string `xml:"VersionId"`
+}
+
+// decodeDocument reads body to its end, so that its checksums are verified.
+func decodeDocument(body io.Reader, document any) error {
+	content, err := io.ReadAll(body)
+	if err != nil {
+		return err
+	}
+	if err := xml.Unmarshal(content, document); err != nil {
+		return ErrMalformedXML.Withf("the XML body is not valid: %v", err)
+	}
+	return nil
+}
+
+// ParseDeleteRequest decodes the body of DeleteObjects.
+func ParseDeleteRequest(body io.Reader) (request DeleteRequest, err error) {
+	if err := decodeDocument(body, &request); err != nil {
+		return request, err
+	}
+	if keyCount := len(request.Objects); keyCount == 0 || keyCount > MaxDeleteKeyCount {
+		return request, ErrMalformedXML.Withf("the request has %d keys, expected 1 to %d", keyCount, MaxDeleteKeyCount)
+	}
+	return request, nil
+}
+
+// ParseCompleteRequest decodes the body of CompleteMultipartUpload.
+func ParseCompleteRequest(body io.Reader) ([]object.Part, error) {
+	var request struct {
+		Parts []struct {
+			PartNumber int
+			ETag       string
+		} `xml:"Part"`
+	}
+	if err := decodeDocument(body, &request); err != nil {
+		return nil, err
+	}
+	if len(request.Parts) == 0 {
+		return nil, ErrMalformedXML.Withf("the request has no parts")
+	}
+	var parts []object.Part
+	for i, part := range request.Parts {
+		switch {
+		case part.PartNumber < 1 || part.PartNumber > MaxPartNumber:
+			return nil, object.ErrInvalidArgument.Withf("PartNumber is %d, expected 1 to %d", part.PartNumber, MaxPartNumber)
+		case i > 0 && part.PartNumber <= parts[i-1].Number:
+			return nil, ErrInvalidPartOrder
+		}
+		parts = append(parts, object.Part{Number: part.PartNumber, Fingerprint: object.Fingerprint{ETag: object.ParseETag(part.ETag)}})
+	}
+	return parts, nil
+}
