@@ -12,8 +12,15 @@ import (
 	"github.com/loxbridge/ringcache/internal/ring"
 )
 
-// BlockSize is the unit of caching and placement.
+// BlockSize is the unit of caching.
 const BlockSize = 1 << 20
+
+// A run is BlocksPerRun consecutive blocks, aligned to RunSize. It is the unit of placement, so that its holder can
+// fetch all of it with one store request.
+const (
+	BlocksPerRun = 8
+	RunSize      = BlocksPerRun * BlockSize
+)
 
 // Service is one worker, local or remote. A call that must reach a path's owner or a section's holder returns
 // object.ErrNotOwner from any other worker. During a takeover or a lapsed lease, calls wait until ctx ends.
@@ -85,18 +92,22 @@ type BlockRequest struct {
 	Path           object.Path
 	Version        object.Fingerprint
 	Offset, Length int64
-	// ReadAhead is how many bytes after this request the caller expects to read next.
-	ReadAhead int64
+	// ReadBehind and ReadAhead are how many bytes before and after this request the caller also reads. On a miss, the
+	// holder fetches those that lie in the same run with the same store request. A Length of 0 starts that fetch and
+	// returns at once.
+	ReadBehind, ReadAhead int64
+	// IsForwarded marks a worker's request to the holder, which is never forwarded again.
+	IsForwarded bool
 }
 
-// HashBlock returns the placement hash of a block. Block 0 lives with the path's owner.
+// HashBlock returns the placement hash of a block. The first run lives with the path's owner.
 func HashBlock(path object.Path, blockIndex int64) uint64 {
-	if blockIndex == 0 {
+	if blockIndex < BlocksPerRun {
 		return path.Hash()
 	}
 	var key [16]byte
 	binary.LittleEndian.PutUint64(key[:], path.Hash())
-	binary.LittleEndian.PutUint64(key[8:], uint64(blockIndex))
+	binary.LittleEndian.PutUint64(key[8:], uint64(blockIndex/BlocksPerRun))
 	return xxhash.Sum64(key[:])
 }
 
