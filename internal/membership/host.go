@@ -28,7 +28,7 @@ type Listener interface {
 	HandleEpoch(current *ring.Ring, hasSkipped bool, acknowledge func())
 	// HandleSettled reports that an adopted epoch is settled. It can be older than the current epoch.
 	HandleSettled(settled *ring.Ring)
-	// HandleLeaseRenewed reports that LeaseExpiry has increased.
+	// HandleLeaseRenewed reports that LeaseExpiry may have changed. It decreases when a grantor or this worker leaves.
 	HandleLeaseRenewed()
 	// HandleRemoved reports that this incarnation has ended: it was removed, has drained, or saw another cluster id.
 	// The Machine does nothing afterwards.

@@ -1,48 +1,226 @@
 package membership
 
 import (
+	"cmp"
+	"math/rand/v2"
+	"time"
+
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/ring"
 )
 
-// Config configures a Machine.
+// The invariant: once an epoch is settled at any worker, no worker holds both leases under an earlier epoch.
+// It rests on poll.go (store lease), heartbeat.go (peer lease) and settlement.go. Everything else decides only which
+// document is written next, and so affects speed and never safety.
+
+// The default durations.
+const (
+	DefaultStoreLease = 10 * time.Second
+	DefaultPeerLease  = time.Second
+)
+
+const (
+	pollsPerStoreLease = 5
+	// Failure detection counts ticks, not time, so a worker that was paused does not find its peers silent.
+	ticksPerPeerLease = 5
+	// drainTimeoutTicks bounds a drain that no coordinator completes.
+	drainTimeoutTicks = 25
+	// departureTicks bounds how long a drained worker keeps acknowledging.
+	departureTicks = 6
+)
+
+// Config configures a Machine. Every worker of a cluster must use the same durations.
 type Config struct {
 	Self ring.Member
+	// Seed must differ between incarnations: it yields the cluster id of a new document.
 	Seed uint64
+	// StoreLease defaults to DefaultStoreLease. The document is polled five times per StoreLease.
+	StoreLease time.Duration
+	// PeerLease defaults to DefaultPeerLease. Heartbeats and failure detection scale with it.
+	PeerLease time.Duration
 }
+
+// Phase is the stage of an incarnation's lifetime.
+type Phase uint8
+
+// The phases, in order. PhaseDeparted has no leases and still acknowledges epochs.
+const (
+	PhaseJoining Phase = iota
+	PhaseMember
+	PhaseDeparted
+	PhaseEnded
+)
+
+func (p Phase) String() string { return [...]string{"joining", "member", "departed", "ended"}[p] }
 
 // Status describes a Machine to operators.
 type Status struct {
-	Epoch        uint64
-	SettledEpoch uint64
+	Phase               Phase
+	IsDraining          bool
+	ClusterID           string
+	Epoch, SettledEpoch uint64
+	MemberCount         int
+	// The remaining durations are 0 for a lapsed lease. A sole member needs no peer lease.
+	StoreLeaseRemaining, PeerLeaseRemaining time.Duration
+	// Suspects are the addresses of the members that do not answer this worker.
+	Suspects []string
+	// StoreError is the error of the last poll, and WriteError that of the last put that lost no race.
+	StoreError, WriteError error
+	// EndReason says why the incarnation has left the ring.
+	EndReason string
 }
 
 // Machine is the membership state of one incarnation.
-type Machine struct{}
+type Machine struct {
+	config   Config
+	host     Host
+	listener Listener
+	random   *rand.Rand
+
+	phase     Phase
+	tickCount int
+	onTick    func()
+	// current is the latest document read. While joining, it does not have this incarnation as a member.
+	current     *ring.Ring
+	leaseExpiry clock.Time
+	isDraining  bool
+	// endTick is the tick at which a draining or departed incarnation ends, or 0.
+	endTick   int
+	endReason string
+
+	pollState
+	heartbeatState
+	detectionState
+	proposalState
+	joinState
+	settlementState
+}
 
 // New returns a Machine that does nothing until Start.
-func New(config Config, host Host, listener Listener) *Machine { return &Machine{} }
+func New(config Config, host Host, listener Listener) *Machine {
+	config.StoreLease = cmp.Or(config.StoreLease, DefaultStoreLease)
+	config.PeerLease = cmp.Or(config.PeerLease, DefaultPeerLease)
+	m := &Machine{config: config, host: host, listener: listener}
+	m.random = rand.New(rand.NewPCG(config.Seed, uint64(config.Self.Incarnation)))
+	m.onTick = m.runTick
+	return m
+}
 
-// Start joins the ring.
-func (m *Machine) Start() {}
+// Start joins the ring, and creates the ring document if there is none.
+func (m *Machine) Start() {
+	m.poll()
+	m.host.AfterFunc(m.addJitter(m.getTickInterval()), m.onTick)
+}
 
-// HandleMessage processes a message from a peer.
-func (m *Machine) HandleMessage(message *Message) {}
+// LeaseExpiry returns the time until which this worker holds both leases under its current epoch, or 0.
+func (m *Machine) LeaseExpiry() clock.Time { return m.leaseExpiry }
 
-// LeaseExpiry returns the time until which both leases hold.
-func (m *Machine) LeaseExpiry() clock.Time { return 0 }
-
-// NoteEpoch reports that a peer is at epoch.
-func (m *Machine) NoteEpoch(epoch uint64) {}
-
-// ReportRefused reports that a peer refused a connection.
-func (m *Machine) ReportRefused(peer ring.Incarnation) {}
-
-// ReportSlow reports that a peer missed a deadline.
-func (m *Machine) ReportSlow(peer ring.Incarnation) {}
-
-// Drain leaves the ring.
-func (m *Machine) Drain() {}
+// Drain leaves the ring so that the next epoch settles early. The listener's HandleRemoved reports the end, within
+// about five peer leases even if the store is unreachable.
+func (m *Machine) Drain() {
+	if m.isDraining || m.phase >= PhaseDeparted {
+		return
+	}
+	m.isDraining = true
+	if m.phase == PhaseJoining {
+		m.end("drained before joining")
+		return
+	}
+	m.endTick = m.tickCount + drainTimeoutTicks
+	m.sendReport()
+}
 
 // GetStatus returns the current state.
-func (m *Machine) GetStatus() Status { return Status{} }
+func (m *Machine) GetStatus() Status {
+	now := m.host.Now()
+	status := Status{
+		Phase: m.phase, IsDraining: m.isDraining, SettledEpoch: m.settledEpoch, EndReason: m.endReason,
+		StoreError: m.pollError, WriteError: m.writeError,
+		StoreLeaseRemaining: max(m.storeLeaseExpiry.Sub(now), 0), PeerLeaseRemaining: max(m.peerLeaseExpiry.Sub(now), 0),
+	}
+	if m.current != nil {
+		status.ClusterID, status.Epoch, status.MemberCount = m.current.ClusterID, m.current.Epoch, len(m.current.Members)
+	}
+	for _, peer := range m.probed {
+		if peer.isSuspect() {
+			status.Suspects = append(status.Suspects, peer.Address)
+		}
+	}
+	return status
+}
+
+func (m *Machine) getTickInterval() time.Duration { return m.config.PeerLease / ticksPerPeerLease }
+
+// addJitter returns a random duration from three quarters of duration to duration.
+func (m *Machine) addJitter(duration time.Duration) time.Duration {
+	return duration - time.Duration(m.random.Int64N(int64(duration/4)+1))
+}
+
+func (m *Machine) runTick() {
+	if m.phase == PhaseEnded {
+		return
+	}
+	m.tickCount++
+	if m.endTick != 0 && m.tickCount >= m.endTick {
+		m.end("the drain timed out")
+		return
+	}
+	m.host.AfterFunc(m.getTickInterval(), m.onTick)
+	m.pollIfDue()
+	switch m.phase {
+	case PhaseJoining:
+		m.advanceJoin()
+	case PhaseMember:
+		m.sendHeartbeats()
+		m.drainIfStoreIsUnreachable()
+		m.sendReport()
+		m.investigate()
+		m.propose()
+	case PhaseDeparted, PhaseEnded:
+	}
+	m.repeatAnnouncements()
+}
+
+// updateLease recomputes LeaseExpiry and tells the listener of a change.
+func (m *Machine) updateLease() {
+	if previous := m.leaseExpiry; m.computeLease() != previous {
+		m.listener.HandleLeaseRenewed()
+	}
+}
+
+func (m *Machine) computeLease() clock.Time {
+	switch {
+	case m.phase != PhaseMember:
+		m.leaseExpiry = 0
+	case len(m.current.Members) == 1:
+		m.leaseExpiry = m.storeLeaseExpiry
+	default:
+		m.leaseExpiry = min(m.storeLeaseExpiry, m.peerLeaseExpiry)
+	}
+	return m.leaseExpiry
+}
+
+// depart gives up the leases for good, because removalEpoch does not have this incarnation as a member.
+// A drained worker stays until that epoch is settled, since its acknowledgment can be lost.
+func (m *Machine) depart(removalEpoch uint64) {
+	if m.phase >= PhaseDeparted {
+		return
+	}
+	m.phase, m.removalEpoch, m.endTick = PhaseDeparted, removalEpoch, m.tickCount+departureTicks
+	m.updateLease()
+	m.acknowledgeDeparture()
+	if !m.isDraining {
+		m.end("removed from the ring by another worker")
+		return
+	}
+	m.endReason = cmp.Or(m.endReason, "drained")
+	m.markSettled(m.settledEpoch)
+}
+
+func (m *Machine) end(reason string) {
+	if m.phase == PhaseEnded {
+		return
+	}
+	m.phase, m.leaseExpiry, m.endReason = PhaseEnded, 0, cmp.Or(m.endReason, reason)
+	m.listener.HandleRemoved()
+}

@@ -32,12 +32,14 @@ type Member struct {
 	Weight    int    `json:"weight"`
 }
 
-// Document is the ring document. It changes only by conditional put, and each change increments Epoch.
+// Document is the ring document. It changes only by conditional put, and each change of Members increments Epoch.
 type Document struct {
 	FormatVersion int      `json:"format_version"`
 	ClusterID     string   `json:"cluster_id"`
 	Epoch         uint64   `json:"epoch"`
 	Members       []Member `json:"members"`
+	// LivenessProbe is odd while a joiner that reaches no member asks, through the store, whether any is alive.
+	LivenessProbe uint64 `json:"liveness_probe,omitempty"`
 }
 
 // Ring is an immutable Document with its placement.

@@ -1,0 +1,153 @@
+package membership
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/ring"
+)
+
+const (
+	// heartbeatTargetCount successors that answer get a heartbeat in each tick, so one crash lapses no other lease.
+	heartbeatTargetCount = 3
+	// After relayThreshold unanswered heartbeats, a contact is also probed through relays, and one more successor is used.
+	relayThreshold = 2
+)
+
+// contact is what this worker knows of another member of its epoch.
+type contact struct {
+	Endpoint
+	// leaseExpiry ends the lease that the contact granted, and grantExpiry the one that it was granted.
+	leaseExpiry, grantExpiry clock.Time
+	// probeCount is the number of consecutive ticks with a heartbeat since the last reply.
+	// directProbeCount ignores relayed replies.
+	probeCount, directProbeCount int
+	probedTick, answeredTick     int
+	hasAnswered, lacksStore      bool
+	suspicion
+}
+
+type heartbeatState struct {
+	contacts map[ring.Incarnation]*contact
+	// successors are the other members in cyclic order of incarnation, which is random, starting after this worker.
+	// firstIndex is the index of the lowest incarnation, or len(successors) if that is this worker's.
+	successors []*contact
+	firstIndex int
+	// reachableSuccessors answered directly in the last ticks, and probed got a heartbeat in this tick.
+	reachableSuccessors, probed []*contact
+	peerLeaseExpiry             clock.Time
+	// removedGrantExpiry ends the last lease granted to a worker that is no longer a member.
+	removedGrantExpiry clock.Time
+}
+
+// rebuildContacts keeps the contacts of the current members. A lease from any other worker stops counting.
+func (m *Machine) rebuildContacts() {
+	self := m.config.Self.Incarnation
+	isRemoved := func(peer *contact) bool { return m.current.FindMember(peer.Incarnation) == nil }
+	if m.contacts == nil {
+		m.contacts = make(map[ring.Incarnation]*contact)
+	}
+	m.peerLeaseExpiry = 0
+	for _, peer := range m.successors {
+		if isRemoved(peer) {
+			m.removedGrantExpiry = max(m.removedGrantExpiry, peer.grantExpiry)
+			delete(m.contacts, peer.Incarnation)
+			continue
+		}
+		m.peerLeaseExpiry = max(m.peerLeaseExpiry, peer.leaseExpiry)
+	}
+	for _, list := range []*[]*contact{&m.successors, &m.reachableSuccessors, &m.probed, &m.watched, &m.slowPeers} {
+		*list = slices.DeleteFunc(*list, isRemoved)
+	}
+	for index := range m.current.Members {
+		if member := &m.current.Members[index]; member.Incarnation != self && m.contacts[member.Incarnation] == nil {
+			peer := &contact{Endpoint: getEndpoint(member), probedTick: -1}
+			m.contacts[member.Incarnation], m.successors = peer, append(m.successors, peer)
+		}
+	}
+	slices.SortFunc(m.successors, func(a, b *contact) int { return cmp.Compare(a.Incarnation-self, b.Incarnation-self) })
+	if m.firstIndex = slices.IndexFunc(m.successors, func(peer *contact) bool { return peer.Incarnation < self }); m.firstIndex < 0 {
+		m.firstIndex = len(m.successors)
+	}
+}
+
+func (m *Machine) sendHeartbeats() {
+	m.probed = m.probed[:0]
+	responsiveCount := 0
+	reachable := m.reachableSuccessors[:0]
+	for _, peer := range m.successors {
+		if peer.hasAnswered && peer.directProbeCount < relayThreshold {
+			reachable = append(reachable, peer)
+		}
+		if m.probe(peer); peer.probeCount <= relayThreshold {
+			if responsiveCount++; responsiveCount == heartbeatTargetCount {
+				break
+			}
+		}
+	}
+	m.reachableSuccessors = reachable
+	m.probeWatched()
+}
+
+// probe sends peer the heartbeat of this tick, unless it has been sent.
+func (m *Machine) probe(peer *contact) {
+	if peer.probedTick == m.tickCount {
+		return
+	}
+	if peer.probedTick < m.tickCount-1 {
+		peer.probeCount, peer.directProbeCount = 0, 0
+	}
+	peer.probedTick = m.tickCount
+	peer.probeCount++
+	peer.directProbeCount++
+	m.probed = append(m.probed, peer)
+	heartbeat := Message{Kind: KindHeartbeat, HeartbeatAt: m.host.Now()}
+	m.send(peer.Endpoint, nil, heartbeat)
+	if peer.directProbeCount > relayThreshold || peer.isWatched {
+		m.sendThroughRelays(peer.Endpoint, heartbeat)
+	}
+}
+
+// renewPeerLeaseIfShort spares a new member, or one whose grantors have left, the wait for the next tick.
+func (m *Machine) renewPeerLeaseIfShort() {
+	now := m.host.Now()
+	if m.phase != PhaseMember || m.peerLeaseExpiry.Sub(now) > m.config.PeerLease/2 {
+		return
+	}
+	for _, peer := range m.successors[:min(len(m.successors), heartbeatTargetCount)] {
+		m.send(peer.Endpoint, nil, Message{Kind: KindHeartbeat, HeartbeatAt: now})
+	}
+}
+
+func (m *Machine) handleHeartbeat(message *Message) {
+	now := m.host.Now()
+	reply := Message{Kind: KindHeartbeatReply, HeartbeatAt: message.HeartbeatAt, LacksStore: !m.hasStore(now)}
+	if m.phase == PhaseDeparted || m.phase == PhaseJoining && reply.LacksStore {
+		// A joiner that cannot read its epoch cannot drain either. Its silence gets it removed.
+		return
+	}
+	// A worker that is not a member gets no lease, and learns from the reply's header that its epoch is old.
+	if peer := m.contacts[message.From.Incarnation]; peer != nil {
+		peer.grantExpiry = now.Add(clock.AddDrift(m.config.PeerLease))
+		reply.IsGranted = true
+	}
+	m.send(message.From, message.Via, reply)
+}
+
+func (m *Machine) handleHeartbeatReply(message *Message) {
+	peer := m.contacts[message.From.Incarnation]
+	if peer == nil || m.phase != PhaseMember {
+		return
+	}
+	peer.probeCount, peer.answeredTick, peer.hasAnswered, peer.lacksStore = 0, m.tickCount, true, message.LacksStore
+	peer.isRefusing, peer.isSilenceConfirmed, peer.isRefusalConfirmed = false, false, false
+	if message.Via == nil {
+		peer.directProbeCount = 0
+	}
+	if message.IsGranted {
+		peer.leaseExpiry = max(peer.leaseExpiry, message.HeartbeatAt.Add(m.config.PeerLease))
+		m.peerLeaseExpiry = max(m.peerLeaseExpiry, peer.leaseExpiry)
+		m.updateLease()
+	}
+}
