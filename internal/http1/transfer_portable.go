@@ -1,13 +1,13 @@
+//go:build !linux || race
+
 package http1
 
 import (
 	"errors"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 )
 
-const pollHangup = unix.POLLHUP
+// The race detector learns the order of socket I/O from package syscall, so race builds use these functions too.
 
 func convertResult(size int, err error) (int, syscall.Errno) {
 	errno, _ := errors.AsType[syscall.Errno](err)

@@ -1,3 +1,5 @@
+//go:build !race
+
 package http1
 
 import (
@@ -6,8 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 )
-
-const pollHangup = unix.POLLRDHUP
 
 // transferNonblocking makes a system call that cannot block, so it does not notify the Go scheduler.
 func transferNonblocking(trap uintptr, descriptor int, buffer []byte, flags uintptr) (int, syscall.Errno) {
