@@ -1,0 +1,115 @@
+package emulator
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"strings"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// backend is the storage as S3 clients see it: with latency, bandwidth limits and faults.
+// A mutation clones its arguments, because FaultApplyLate uses them after the request's buffer is reused.
+type backend struct{ *Emulator }
+
+func (b backend) Head(ctx context.Context, path object.Path) (object.Info, error) {
+	return runRequest(b.newRequest(ctx, path), func() (object.Info, error) { return b.storage.Head(ctx, path) })
+}
+
+func (b backend) Get(ctx context.Context, path object.Path, options object.GetOptions) (object.GetResult, error) {
+	r := b.newRequest(ctx, path)
+	options.Conditions = filterConditions(r, options.Conditions)
+	result, err := runRequest(r, func() (object.GetResult, error) { return b.storage.Get(ctx, path, options) })
+	switch {
+	case err == nil:
+		result.Body = &responseBody{Closer: result.Body, source: b.paceStream(result.Body), request: r, length: result.Length}
+	case result.Body != nil:
+		_ = result.Body.Close() // The response is lost, and err says so.
+		result.Body = nil
+	}
+	return result, err
+}
+
+func (r request) cloneWriteConditions(conditions object.WriteConditions) object.WriteConditions {
+	return filterConditions(r, object.WriteConditions{IfMatch: strings.Clone(conditions.IfMatch), IfNoneMatch: strings.Clone(conditions.IfNoneMatch)})
+}
+
+func (r request) clonePutOptions(options object.PutOptions) object.PutOptions {
+	return object.PutOptions{Attributes: object.Attributes(strings.Clone(string(options.Attributes))), Conditions: r.cloneWriteConditions(options.Conditions)}
+}
+
+func (b backend) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
+	r := b.newRequest(ctx, path)
+	path, options, body.Reader = path.Clone(), r.clonePutOptions(options), b.paceStream(body.Reader)
+	if r.faults.find(FaultApplyLate) != nil {
+		content, err := io.ReadAll(body)
+		if err != nil {
+			return object.ETag{}, err
+		}
+		body.Reader = bytes.NewReader(content)
+	}
+	return runRequest(r, func() (object.ETag, error) { return b.storage.Put(ctx, path, body, options) })
+}
+
+func (b backend) Copy(ctx context.Context, path object.Path, source object.CopySource, options object.CopyOptions) (object.Fingerprint, error) {
+	r := b.newRequest(ctx, path)
+	path, source.Path, options.PutOptions = path.Clone(), source.Path.Clone(), r.clonePutOptions(options.PutOptions)
+	source.Conditions.IfMatch, source.Conditions.IfNoneMatch = strings.Clone(source.Conditions.IfMatch), strings.Clone(source.Conditions.IfNoneMatch)
+	return runRequest(r, func() (object.Fingerprint, error) { return b.storage.Copy(ctx, path, source, options) })
+}
+
+func (b backend) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
+	r := b.newRequest(ctx, path)
+	path, conditions = path.Clone(), r.cloneWriteConditions(conditions)
+	return r.run(func() error { return b.storage.Delete(ctx, path, conditions) })
+}
+
+func (b backend) CreateUpload(ctx context.Context, path object.Path, attributes object.Attributes) (string, error) {
+	return runRequest(b.newRequest(ctx, path), func() (string, error) { return b.storage.CreateUpload(ctx, path, attributes) })
+}
+
+func (b backend) UploadPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
+	body.Reader = b.paceStream(body.Reader)
+	return runRequest(b.newRequest(ctx, upload.Path), func() (object.ETag, error) { return b.storage.UploadPart(ctx, upload, partNumber, body) })
+}
+
+func (b backend) UploadPartCopy(ctx context.Context, upload object.Upload, partNumber int, source object.CopySource) (object.Fingerprint, error) {
+	return runRequest(b.newRequest(ctx, upload.Path), func() (object.Fingerprint, error) {
+		return b.storage.UploadPartCopy(ctx, upload, partNumber, source)
+	})
+}
+
+func (b backend) CompleteUpload(ctx context.Context, upload object.Upload, parts []object.Part, conditions object.WriteConditions) (object.ETag, error) {
+	r := b.newRequest(ctx, upload.Path)
+	upload, conditions = object.Upload{Path: upload.Path.Clone(), ID: strings.Clone(upload.ID)}, r.cloneWriteConditions(conditions)
+	return runRequest(r, func() (object.ETag, error) { return b.storage.CompleteUpload(ctx, upload, parts, conditions) })
+}
+
+func (b backend) AbortUpload(ctx context.Context, upload object.Upload) error {
+	return b.newRequest(ctx, upload.Path).run(func() error { return b.storage.AbortUpload(ctx, upload) })
+}
+
+func (b backend) ListBuckets(ctx context.Context) ([]object.Bucket, error) {
+	return runRequest(b.newRequest(ctx, ""), func() ([]object.Bucket, error) { return b.storage.ListBuckets(ctx) })
+}
+
+func (b backend) HeadBucket(ctx context.Context, bucket string) error {
+	return b.newRequest(ctx, object.NewPath(bucket, "")).run(func() error { return b.storage.HeadBucket(ctx, bucket) })
+}
+
+func (b backend) CreateBucket(ctx context.Context, bucket string) error {
+	return b.newRequest(ctx, object.NewPath(bucket, "")).run(func() error { return b.storage.CreateBucket(ctx, bucket) })
+}
+
+func (b backend) DeleteBucket(ctx context.Context, bucket string) error {
+	return b.newRequest(ctx, object.NewPath(bucket, "")).run(func() error { return b.storage.DeleteBucket(ctx, bucket) })
+}
+
+func (b backend) ListUploads(ctx context.Context, prefix object.Path) ([]object.PendingUpload, error) {
+	return runRequest(b.newRequest(ctx, prefix), func() ([]object.PendingUpload, error) { return b.storage.ListUploads(ctx, prefix) })
+}
+
+func (b backend) ListParts(ctx context.Context, upload object.Upload) ([]object.Part, error) {
+	return runRequest(b.newRequest(ctx, upload.Path), func() ([]object.Part, error) { return b.storage.ListParts(ctx, upload) })
+}

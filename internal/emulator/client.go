@@ -1,0 +1,126 @@
+package emulator
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/dataset"
+)
+
+const faultPollInterval = 2 * time.Millisecond
+
+// Client calls the control endpoints of an emulator.
+type Client struct {
+	endpoint, accessKeyID, secret string
+}
+
+// NewClient returns a client of the emulator at the URL endpoint. GetStats needs no credentials.
+func NewClient(endpoint, accessKeyID, secret string) *Client {
+	return &Client{strings.TrimSuffix(endpoint, "/"), accessKeyID, secret}
+}
+
+// call sends input, unless it is nil, and decodes the response into output, unless it is nil.
+func (c *Client) call(ctx context.Context, method, path string, input, output any) error {
+	var body bytes.Buffer
+	if input != nil {
+		if err := json.NewEncoder(&body).Encode(input); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.endpoint+controlPath+path, &body)
+	if err != nil {
+		return err
+	}
+	if path != "stats" { // Callers request stats to find out whether an endpoint is an emulator at all.
+		request.SetBasicAuth(c.accessKeyID, c.secret)
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	switch {
+	case err != nil:
+		return err
+	case response.StatusCode != http.StatusOK:
+		return fmt.Errorf("%s %s: %s: %.500s", method, request.URL, response.Status, bytes.TrimSpace(content))
+	case output == nil:
+		return nil
+	}
+	return json.Unmarshal(content, output)
+}
+
+// GetStats returns the counts since the emulator started.
+func (c *Client) GetStats(ctx context.Context) (stats Stats, err error) {
+	err = c.call(ctx, http.MethodGet, "stats", nil, &stats)
+	return stats, err
+}
+
+// GetSettings returns the current limits.
+func (c *Client) GetSettings(ctx context.Context) (settings Settings, err error) {
+	err = c.call(ctx, http.MethodGet, "settings", nil, &settings)
+	return settings, err
+}
+
+// SetSettings replaces every limit until the emulator restarts. The zero Settings lift them all.
+func (c *Client) SetSettings(ctx context.Context, settings Settings) error {
+	return c.call(ctx, http.MethodPut, "settings", settings, nil)
+}
+
+// AddDataset durably adds a dataset, or replaces the one with the same bucket and prefix. To a cache it is a direct write.
+func (c *Client) AddDataset(ctx context.Context, spec dataset.Spec) error {
+	return c.call(ctx, http.MethodPost, "datasets", spec, nil)
+}
+
+// ListDatasets returns every dataset.
+func (c *Client) ListDatasets(ctx context.Context) (specs []dataset.Spec, err error) {
+	err = c.call(ctx, http.MethodGet, "datasets", nil, &specs)
+	return specs, err
+}
+
+// AddFault installs fault until it is removed or the emulator restarts.
+func (c *Client) AddFault(ctx context.Context, fault Fault) (id int64, err error) {
+	err = c.call(ctx, http.MethodPost, "faults", fault, &id)
+	return id, err
+}
+
+// ListFaults returns the installed faults.
+func (c *Client) ListFaults(ctx context.Context) (faults []FaultStatus, err error) {
+	err = c.call(ctx, http.MethodGet, "faults", nil, &faults)
+	return faults, err
+}
+
+// WaitForFault returns once the fault has taken effect on triggerCount requests.
+func (c *Client) WaitForFault(ctx context.Context, id, triggerCount int64) error {
+	for ; ; time.Sleep(faultPollInterval) {
+		faults, err := c.ListFaults(ctx)
+		if err != nil {
+			return fmt.Errorf("wait for fault %d to trigger %d times: %w", id, triggerCount, err)
+		}
+		index := slices.IndexFunc(faults, func(fault FaultStatus) bool { return fault.ID == id })
+		if index < 0 {
+			return fmt.Errorf("no fault has ID %d", id)
+		}
+		if faults[index].TriggerCount >= triggerCount {
+			return nil
+		}
+	}
+}
+
+// RemoveFault removes a fault and releases what it holds. It returns after the fault's late writes are applied.
+func (c *Client) RemoveFault(ctx context.Context, id int64) error {
+	return c.call(ctx, http.MethodDelete, fmt.Sprintf("faults/%d", id), nil, nil)
+}
+
+// ClearFaults removes every fault, as RemoveFault does.
+func (c *Client) ClearFaults(ctx context.Context) error {
+	return c.call(ctx, http.MethodDelete, "faults", nil, nil)
+}

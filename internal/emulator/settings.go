@@ -1,0 +1,81 @@
+package emulator
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/pflag"
+)
+
+// Settings are the emulated performance limits. A zero field disables its limit.
+type Settings struct {
+	// Latency is the median time to the first byte. About 1% of requests take 3 to 9 times as long.
+	Latency time.Duration `json:"latency_ns"`
+	// ListLatency is added for a listing page of 1,000 entries, and in proportion for a shorter one.
+	ListLatency time.Duration `json:"list_latency_ns"`
+	// Bandwidth is the bytes per second of one request's body, in either direction.
+	Bandwidth int64 `json:"bandwidth"`
+	// RequestRate is the requests per second on one first path segment, above which the answer is 503 SlowDown.
+	// An idle prefix accepts a burst of one second's requests.
+	RequestRate int `json:"request_rate"`
+}
+
+// DefaultSettings returns limits like those of Amazon S3.
+func DefaultSettings() Settings {
+	return Settings{Latency: 20 * time.Millisecond, ListLatency: 180 * time.Millisecond, Bandwidth: 90e6, RequestRate: 3500}
+}
+
+func (s Settings) validate() error {
+	if s.Latency < 0 || s.ListLatency < 0 || s.Bandwidth < 0 || s.RequestRate < 0 {
+		return fmt.Errorf("settings %+v have a negative value", s)
+	}
+	return nil
+}
+
+// sampleRequestDelay returns the part of the latency before a request takes effect: 40% of the median.
+func (s Settings) sampleRequestDelay() time.Duration {
+	return time.Duration(float64(s.Latency) * (0.2 + 0.4*rand.Float64()))
+}
+
+// sampleResponseDelay returns the rest of the latency: log-normal, with a rare long tail.
+func (s Settings) sampleResponseDelay() time.Duration {
+	if s.Latency == 0 {
+		return 0
+	}
+	factor := 0.58 * math.Exp(0.4*rand.NormFloat64())
+	if rand.IntN(100) == 0 {
+		factor = 2.6 + 6*rand.Float64()
+	}
+	return time.Duration(float64(s.Latency) * factor)
+}
+
+// AddFlags binds one flag to each field of s, whose current values are the defaults.
+func (s *Settings) AddFlags(flags *pflag.FlagSet) {
+	flags.DurationVar(&s.Latency, "store-latency", s.Latency, "median time to the emulator's first byte (0 disables)")
+	flags.DurationVar(&s.ListLatency, "store-list-latency", s.ListLatency, "additional time for a listing page of 1,000 keys (0 disables)")
+	flags.Var((*bandwidthValue)(&s.Bandwidth), "store-bandwidth", "bytes per second of one stream (0 disables)")
+	flags.IntVar(&s.RequestRate, "store-request-rate", s.RequestRate, "requests per second per prefix before 503 SlowDown (0 disables)")
+}
+
+// Arguments returns the command-line flags that select s.
+func (s Settings) Arguments() (arguments []string) {
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	s.AddFlags(flags)
+	flags.VisitAll(func(flag *pflag.Flag) { arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String()) })
+	return arguments
+}
+
+type bandwidthValue int64
+
+func (b *bandwidthValue) Type() string   { return "size" }
+func (b *bandwidthValue) String() string { return strconv.FormatInt(int64(*b), 10) }
+
+func (b *bandwidthValue) Set(text string) error {
+	size, err := humanize.ParseBytes(text)
+	*b = bandwidthValue(size)
+	return err
+}
