@@ -1,0 +1,163 @@
+// Package store is the client of the backing S3 store. It adds what the cache needs to the AWS SDK: an adaptive rate
+// limit per prefix, retries of reads, validated listings, and errors that say whether a mutation may have been applied.
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"regexp"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+const (
+	defaultRegion      = "us-east-1"
+	maxIdleConnections = 4096
+	dialTimeout        = 3 * time.Second
+	// idleConnectionTimeout is below S3's 20 s: a mutation sent on a connection that the store is closing has an
+	// unknown outcome.
+	idleConnectionTimeout = 15 * time.Second
+	defaultReadTimeout    = 2 * time.Second
+)
+
+// Config selects the store. Empty strings are filled from the standard AWS configuration chain.
+type Config struct {
+	// Endpoint is an http or https URL. A custom endpoint is addressed path-style.
+	Endpoint, Region             string
+	AccessKeyID, SecretAccessKey string
+	// IsUnlimited disables the rate limiter.
+	IsUnlimited bool
+	// IsSingleAttempt disables the retries of reads. Mutations are never retried.
+	IsSingleAttempt bool
+	// ReadTimeout is how long the first attempt of a read may make no progress. It doubles with each timeout.
+	// The default is 2 s. With IsSingleAttempt, only the context limits a read.
+	ReadTimeout time.Duration
+}
+
+// Client is an object.Backend over an S3 endpoint. A mutation is sent once: object.ErrInternal means that its outcome
+// is unknown, and any other error proves that it was not applied.
+type Client struct {
+	config      Config
+	sdk         *s3.Client
+	transport   *http.Transport
+	limiter     *limiter
+	retryBudget *retryBudget
+	counters    counters
+}
+
+var _ object.Backend = (*Client)(nil)
+
+// New returns a client. It sends no request.
+func New(ctx context.Context, settings Config) (*Client, error) {
+	baseClient := awshttp.NewBuildableClient()
+	loadOptions := []func(*config.LoadOptions) error{config.WithHTTPClient(baseClient), config.WithRegion(settings.Region)}
+	if settings.AccessKeyID != "" {
+		provider := credentials.NewStaticCredentialsProvider(settings.AccessKeyID, settings.SecretAccessKey, "")
+		loadOptions = append(loadOptions, config.WithCredentialsProvider(provider))
+	}
+	awsConfig, err := config.LoadDefaultConfig(ctx, loadOptions...)
+	if err != nil {
+		return nil, fmt.Errorf("load the AWS configuration: %w", err)
+	}
+	options := s3.NewFromConfig(awsConfig).Options()
+	if settings.Endpoint != "" {
+		endpoint, err := url.Parse(settings.Endpoint)
+		if err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+			return nil, fmt.Errorf("store endpoint %q is not a URL that starts with http:// or https://", settings.Endpoint)
+		}
+		options.BaseEndpoint = &settings.Endpoint
+	}
+	options.Region = cmp.Or(options.Region, defaultRegion)
+	options.UsePathStyle = options.BaseEndpoint != nil
+	options.Retryer, options.RetryMaxAttempts = aws.NopRetryer{}, 0
+	options.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
+	options.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
+	options.ContinueHeaderThresholdBytes = -1
+	options.DisableS3ExpressSessionAuth = aws.Bool(true)
+	// The loaded client has the certificates of AWS_CA_BUNDLE.
+	if loaded, ok := awsConfig.HTTPClient.(*awshttp.BuildableClient); ok {
+		baseClient = loaded
+	}
+	return newClient(settings, options, configureTransport(baseClient.GetTransport())), nil
+}
+
+// configureTransport selects HTTP/1.1, on which net/http resends a mutation only if it has written none of it.
+func configureTransport(transport *http.Transport) *http.Transport {
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetHTTP1(true)
+	transport.ForceAttemptHTTP2, transport.TLSNextProto = false, nil
+	if transport.TLSClientConfig != nil {
+		transport.TLSClientConfig.NextProtos = nil
+	}
+	transport.DialContext = (&net.Dialer{Timeout: dialTimeout}).DialContext
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost, transport.MaxConnsPerHost = maxIdleConnections, maxIdleConnections, 0
+	transport.IdleConnTimeout = idleConnectionTimeout
+	transport.DisableCompression = true
+	transport.ReadBufferSize, transport.WriteBufferSize = 8<<10, 8<<10
+	return transport
+}
+
+func newClient(settings Config, options s3.Options, transport *http.Transport) *Client {
+	settings.ReadTimeout = cmp.Or(settings.ReadTimeout, defaultReadTimeout)
+	options.HTTPClient = smithyhttp.ClientDoFunc(transport.RoundTrip) // follows no redirect
+	return &Client{config: settings, sdk: s3.New(options), transport: transport, limiter: newLimiter(), retryBudget: newRetryBudget()}
+}
+
+// NewControlClient returns a client of the same store with its own connections, no rate limit and no retries.
+func (c *Client) NewControlClient() *Client {
+	settings := c.config
+	settings.IsUnlimited, settings.IsSingleAttempt = true, true
+	return newClient(settings, c.sdk.Options(), configureTransport(c.transport.Clone()))
+}
+
+// SetMemberCount tells the rate limiter how many workers share the store's limit.
+func (c *Client) SetMemberCount(count int) { c.limiter.setMemberCount(count) }
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// bucketPattern excludes ARNs, which the SDK would send to another host, and "..", which a store might resolve.
+var bucketPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+
+func validatePrefix(prefix object.Path) error {
+	if err := prefix.ValidatePrefix(); err != nil {
+		return err
+	}
+	if !bucketPattern.MatchString(prefix.Bucket()) {
+		return object.ErrInvalidBucketName.Withf("bucket name %q is not valid", prefix.Bucket())
+	}
+	return nil
+}
+
+func validatePath(path object.Path) error { return cmp.Or(validatePrefix(path), path.Validate()) }
+
+// splitPath returns the Bucket and Key fields of an SDK input.
+func splitPath(path object.Path) (bucket, key *string) {
+	return aws.String(path.Bucket()), aws.String(path.Key())
+}
+
+func getOptionalString(value string) *string {
+	if value == "" {
+		return nil
+	}
+	return &value
+}
+
+func getOptionalTime(unixSeconds int64) *time.Time {
+	if unixSeconds == 0 {
+		return nil
+	}
+	return aws.Time(time.Unix(unixSeconds, 0))
+}

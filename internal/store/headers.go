@@ -1,0 +1,88 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// isAttribute reports whether a lowercase header name is stored with an object.
+func isAttribute(name string) bool {
+	switch name {
+	case "cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires",
+		"x-amz-website-redirect-location":
+		return true
+	}
+	return strings.HasPrefix(name, "x-amz-meta-")
+}
+
+// validateAttributes keeps a client from sending headers such as x-amz-copy-source under the worker's credentials.
+func validateAttributes(attributes object.Attributes) error {
+	for name := range attributes.All() {
+		if !isAttribute(name) {
+			return object.ErrInvalidArgument.Withf("header %q is not an object attribute", name)
+		}
+	}
+	return nil
+}
+
+// withAttributes sends attributes byte for byte, which the SDK's typed fields do not, and no default Content-Type.
+func withAttributes(attributes object.Attributes) func(*s3.Options) {
+	setHeaders := middleware.BuildMiddlewareFunc("SetAttributes", func(ctx context.Context, in middleware.BuildInput, next middleware.BuildHandler) (middleware.BuildOutput, middleware.Metadata, error) {
+		header := in.Request.(*smithyhttp.Request).Header
+		header.Del("Content-Type")
+		for name, value := range attributes.All() {
+			header.Set(name, value)
+		}
+		return next.HandleBuild(ctx, in)
+	})
+	return s3.WithAPIOptions(func(stack *middleware.Stack) error { return stack.Build.Add(setHeaders, middleware.After) })
+}
+
+// parseInfo reads the metadata of a HEAD or GET response for an object of the given size.
+func parseInfo(header http.Header, size int64) (object.Info, error) {
+	version := object.Fingerprint{ETag: object.ParseETag(header.Get("Etag")), Size: size}
+	lastModified, err := http.ParseTime(header.Get("Last-Modified"))
+	if err != nil || !version.Exists() || size < 0 {
+		return object.Info{}, fmt.Errorf("response has ETag %q, Last-Modified %q and size %d, expected all three",
+			header.Get("Etag"), header.Get("Last-Modified"), size)
+	}
+	version.LastModified = lastModified.Unix()
+	values := make(map[string]string, 2)
+	for name, value := range header {
+		if name = strings.ToLower(name); isAttribute(name) {
+			values[name] = strings.Join(value, ",")
+		}
+	}
+	attributes, err := object.NewAttributes(values)
+	return object.Info{Fingerprint: version, Attributes: attributes}, err
+}
+
+// parseDate returns the Date header in Unix seconds, or 0.
+func parseDate(header http.Header) int64 {
+	date, err := http.ParseTime(header.Get("Date"))
+	if err != nil {
+		return 0
+	}
+	return date.Unix()
+}
+
+// formatRange returns the Range header for r, or nil for the whole object.
+func formatRange(r object.Range) *string {
+	switch {
+	case !r.IsSet:
+		return nil
+	case r.IsSuffix:
+		return new(fmt.Sprintf("bytes=-%d", r.Length))
+	case r.Length < 0 || r.Offset+r.Length < 0:
+		return new(fmt.Sprintf("bytes=%d-", r.Offset))
+	}
+	return new(fmt.Sprintf("bytes=%d-%d", r.Offset, r.Offset+max(r.Length, 1)-1))
+}

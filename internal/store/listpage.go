@@ -1,0 +1,232 @@
+package store
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// errListOrder marks a listing that is not in byte order. A cache would take a key that it skips as absent.
+var errListOrder = errors.New("LIST response is not in byte order")
+
+// listParser turns a ListObjectsV2 response into an object.ListPage. Its buffers are reused between pages.
+type listParser struct {
+	xmlScanner
+	// keys and prefixes hold the names as sent, since EncodingType can follow them.
+	keys, prefixes        []object.Entry
+	isTruncated, keyCount string
+	nextToken             string
+	isURLEncoded          bool
+	// lastTimeText and lastTimeValue cache the previous LastModified.
+	lastTimeText  string
+	lastTimeValue int64
+	decodedNames  []byte
+}
+
+var listParsers = sync.Pool{New: func() any { return new(listParser) }}
+
+// parseListPage returns a page that does not alias document.
+func parseListPage(document []byte, request object.ListRequest) (object.ListPage, error) {
+	p := listParsers.Get().(*listParser)
+	defer listParsers.Put(p)
+	*p = listParser{xmlScanner: xmlScanner{rest: asString(document)}, keys: p.keys[:0], prefixes: p.prefixes[:0], decodedNames: p.decodedNames[:0]}
+	p.readResult()
+	p.decodeNames(p.keys)
+	p.decodeNames(p.prefixes)
+	if p.err != nil {
+		return object.ListPage{}, fmt.Errorf("LIST response is malformed: %w", p.err)
+	}
+	page := object.ListPage{Count: len(p.keys) + len(p.prefixes)}
+	switch {
+	case p.isTruncated == "true" && p.nextToken != "" && p.nextToken != request.Token:
+		page.NextToken = p.nextToken
+	case p.isTruncated != "false":
+		return object.ListPage{}, fmt.Errorf("LIST response has IsTruncated %q and no new continuation token", p.isTruncated)
+	}
+	// Some stores leave common prefixes out of KeyCount.
+	if count, err := strconv.Atoi(p.keyCount); err == nil && count > page.Count || page.Count > request.MaxKeys {
+		return object.ListPage{}, fmt.Errorf("LIST response has %d entries, with KeyCount %q and max-keys %d", page.Count, p.keyCount, request.MaxKeys)
+	}
+	return page, p.mergeEntries(&page, request)
+}
+
+func (p *listParser) readResult() {
+	p.skipDeclaration()
+	root, _ := p.readChild(element{})
+	if root.name != "ListBucketResult" {
+		p.failf("root element is %q, expected ListBucketResult", root.name)
+	}
+	for child, ok := p.readChild(root); ok; child, ok = p.readChild(root) {
+		switch child.name {
+		case "Contents":
+			p.readObject(child)
+		case "CommonPrefixes":
+			p.readCommonPrefixes(child)
+		case "IsTruncated":
+			p.isTruncated = p.readRawText(child)
+		case "KeyCount":
+			p.keyCount = p.readRawText(child)
+		case "NextContinuationToken":
+			p.nextToken = strings.Clone(p.readText(child))
+		case "EncodingType":
+			p.isURLEncoded = p.readText(child) == "url"
+		case "Error":
+			p.failf("it holds an Error element")
+		default:
+			p.skipElement(child, 1)
+		}
+	}
+	if p.skipSpace(); p.rest != "" {
+		p.failSyntax("the end of the document")
+	}
+}
+
+func (p *listParser) readCommonPrefixes(parent element) {
+	for child, ok := p.readChild(parent); ok; child, ok = p.readChild(parent) {
+		if child.name == "Prefix" {
+			p.prefixes = append(p.prefixes, object.Entry{Key: p.readRawText(child)})
+		} else {
+			p.skipElement(child, 2)
+		}
+	}
+}
+
+func (p *listParser) readObject(parent element) {
+	entry, hasTime := object.Entry{Fingerprint: object.Fingerprint{Size: -1}}, false
+	for child, ok := p.readChild(parent); ok; child, ok = p.readChild(parent) {
+		switch child.name {
+		case "Key":
+			entry.Key = p.readRawText(child)
+		case "ETag":
+			entry.ETag = p.parseETag(p.readRawText(child))
+		case "Size":
+			size, err := strconv.ParseInt(p.readRawText(child), 10, 64)
+			if entry.Size = size; err != nil {
+				entry.Size = -1
+			}
+		case "LastModified":
+			entry.LastModified, hasTime = p.parseTime(p.readRawText(child))
+		default:
+			p.skipElement(child, 2)
+		}
+	}
+	if !entry.Exists() || entry.Size < 0 || !hasTime || len(entry.ETag.Opaque) > object.MaxKeyLength {
+		p.failf("key %q lacks a valid ETag, Size or LastModified", entry.Key)
+	}
+	p.keys = append(p.keys, entry)
+}
+
+func (p *listParser) parseETag(text string) object.ETag {
+	for _, quote := range [...]string{"&quot;", "&#34;"} {
+		if len(text) > 2*len(quote) && strings.HasPrefix(text, quote) && strings.HasSuffix(text, quote) {
+			if etag := object.ParseETag(text[len(quote) : len(text)-len(quote)]); etag.Form != 0 && text[len(quote)] != '"' {
+				return etag
+			}
+		}
+	}
+	return object.ParseETag(p.resolveReferences(text))
+}
+
+// parseTime truncates an RFC 3339 time to Unix seconds.
+func (p *listParser) parseTime(text string) (unixSeconds int64, ok bool) {
+	if text == p.lastTimeText && text != "" {
+		return p.lastTimeValue, true
+	}
+	parsed, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return 0, false
+	}
+	p.lastTimeText, p.lastTimeValue = text, parsed.Unix()
+	return p.lastTimeValue, true
+}
+
+// decodeNames resolves XML references and, if the store says that it applied it, URL encoding.
+func (p *listParser) decodeNames(entries []object.Entry) {
+	for i := range entries {
+		name := entries[i].Key
+		if strings.IndexByte(name, '&') >= 0 {
+			name = strings.Clone(p.resolveReferences(name))
+		}
+		if p.isURLEncoded && (strings.IndexByte(name, '%') >= 0 || strings.IndexByte(name, '+') >= 0) {
+			name = p.decodeURL(name)
+		}
+		entries[i].Key = name
+	}
+}
+
+// decodeURL is url.QueryUnescape without an allocation for each name.
+func (p *listParser) decodeURL(name string) string {
+	start := len(p.decodedNames)
+	for i := 0; i < len(name); i++ {
+		character := [1]byte{name[i]}
+		switch name[i] {
+		case '+':
+			character[0] = ' '
+		case '%':
+			if count, _ := hex.Decode(character[:], []byte(name[i+1:min(i+3, len(name))])); count != 1 {
+				p.failf("name %q has an invalid URL escape", name)
+			}
+			i += 2
+		}
+		p.decodedNames = append(p.decodedNames, character[0])
+	}
+	return asString(p.decodedNames[start:])
+}
+
+// mergeEntries merges keys and common prefixes, and checks each name against the request.
+func (p *listParser) mergeEntries(page *object.ListPage, request object.ListRequest) error {
+	size, overhead := 0, len(object.Entries(nil).Append("", object.Fingerprint{ETag: object.ETag{Form: 1}}))
+	for _, entries := range [][]object.Entry{p.keys, p.prefixes} {
+		for i := range entries {
+			size += overhead + len(entries[i].Key)
+		}
+	}
+	page.Entries = slices.Grow(page.Entries, size)
+	keys, prefixes, prefix, previous := p.keys, p.prefixes, request.Prefix.Key(), ""
+	for len(keys)+len(prefixes) > 0 {
+		var entry *object.Entry
+		if len(prefixes) == 0 || len(keys) > 0 && keys[0].Key < prefixes[0].Key {
+			entry, keys = &keys[0], keys[1:]
+		} else {
+			entry, prefixes = &prefixes[0], prefixes[1:]
+		}
+		if err := validateName(entry, prefix, request.Delimiter); err != nil {
+			return err
+		}
+		if entry.Key <= previous {
+			return fmt.Errorf("%w: %q follows %q", errListOrder, entry.Key, previous)
+		}
+		previous = entry.Key
+		switch {
+		case entry.Key > request.StartAfter:
+			page.Entries = page.Entries.Append(entry.Key, entry.Fingerprint)
+		case entry.IsPrefix() && strings.HasPrefix(request.StartAfter, entry.Key):
+			page.Count-- // S3 omits the common prefix that contains start-after, and some other stores list it
+		default:
+			return fmt.Errorf("%w: %q is not after start-after %q", errListOrder, entry.Key, request.StartAfter)
+		}
+	}
+	return nil
+}
+
+func validateName(entry *object.Entry, prefix, delimiter string) error {
+	suffix, isUnderPrefix := strings.CutPrefix(entry.Key, prefix)
+	if !isUnderPrefix || len(entry.Key) > object.MaxKeyLength {
+		return fmt.Errorf("LIST response has %q, expected a name of at most %d bytes under the prefix %q", entry.Key, object.MaxKeyLength, prefix)
+	}
+	index := -1
+	if delimiter != "" {
+		index = strings.Index(suffix, delimiter)
+	}
+	if entry.IsPrefix() != (index >= 0) || index >= 0 && index+len(delimiter) != len(suffix) {
+		return fmt.Errorf("LIST response does not group %q by the delimiter %q under the prefix %q", entry.Key, delimiter, prefix)
+	}
+	return nil
+}

@@ -1,0 +1,92 @@
+package store
+
+import "math"
+
+// Tuning of the pacer. Times are in seconds and rates in requests per second.
+const (
+	// assumedPrefixLimit is S3's documented limit for one prefix. It only sets the starting rate.
+	assumedPrefixLimit = 3500
+	// decreaseFraction is the share of the rate that one 503 removes.
+	decreaseFraction = 0.05
+	// Within decreaseWindow, a series of 503s at most halves the rate: they were in flight together.
+	decreaseWindow = 0.1
+	// requestsPerCycle is how many requests a worker sends between a 503 and the return to the rate that caused it.
+	requestsPerCycle = 400
+	minCycleDuration = 1.0
+	// A rate far below the worker's share recovers within slowCycleDuration, whatever requestsPerCycle says.
+	slowCycleDuration = 5.0
+	// fastWindow and slowWindow are the time constants of the two averages of the sending rate.
+	fastWindow, slowWindow = 0.25, 1.5
+	minBurst               = 8
+)
+
+// pacer is the token bucket of one prefix at one worker, without clock or lock.
+//
+// Workers do not coordinate. Each lowers its rate on a 503 and then follows a cubic curve, as TCP CUBIC does: back to
+// the earlier rate after one cycle, flat around it, then ever faster. A cycle is a number of requests instead of a
+// time, so the throttled fraction is about the same at 3 workers as at 300. The rate is also capped at the worker's
+// share or twice its recent sending rate, which makes it double quickly, not jump, while the store has room.
+type pacer struct {
+	share     float64
+	tokens    float64
+	updatedAt float64
+	// fastRate and slowRate are exponential moving averages of the sending rate.
+	fastRate, slowRate float64
+	// baseRate is the rate set by the last 503, at throttledAt. It is 0 before the first.
+	baseRate, throttledAt float64
+	// The current decreaseWindow ends at windowEnd, and does not go below windowFloor.
+	windowEnd, windowFloor float64
+}
+
+func newPacer(now, share float64) pacer {
+	return pacer{share: share, updatedAt: now, tokens: math.Inf(1)}
+}
+
+// getRate returns the permitted rate, and whether it still follows from a 503.
+func (p *pacer) getRate() (rate float64, isBackingOff bool) {
+	rate = max(p.share, 2*p.fastRate)
+	if p.baseRate == 0 {
+		return rate, false
+	}
+	cycle := max(minCycleDuration, min(requestsPerCycle/p.baseRate, max(slowCycleDuration, requestsPerCycle/p.share)))
+	phase := (p.updatedAt-p.throttledAt)/cycle - 1
+	curve := p.baseRate * math.Exp(decreaseFraction*(phase*phase*phase+1))
+	return min(rate, curve), curve < rate
+}
+
+func (p *pacer) advance(now float64) (rate float64) {
+	elapsed := max(now-p.updatedAt, 0)
+	p.updatedAt += elapsed
+	p.fastRate *= math.Exp(-elapsed / fastWindow)
+	p.slowRate *= math.Exp(-elapsed / slowWindow)
+	rate, isBackingOff := p.getRate()
+	burst := max(minBurst, rate/4)
+	if isBackingOff {
+		burst = 2 + rate/100
+	}
+	p.tokens = min(p.tokens+elapsed*rate, burst)
+	return rate
+}
+
+// takeToken takes a token and returns 0, or returns the delay until the next one.
+func (p *pacer) takeToken(now float64) (delay float64) {
+	rate := p.advance(now)
+	if p.tokens < 1 {
+		return (1 - p.tokens) / rate
+	}
+	p.tokens--
+	p.fastRate += 1 / fastWindow
+	p.slowRate += 1 / slowWindow
+	return 0
+}
+
+func (p *pacer) recordThrottle(now float64) {
+	// A rate that the worker has not sustained was never accepted by the store.
+	rate := p.advance(now)
+	rate = min(rate, max(p.slowRate, min(p.share, p.fastRate)))
+	if now >= p.windowEnd {
+		p.windowEnd, p.windowFloor = now+decreaseWindow, rate/2
+	}
+	p.baseRate = max(rate*(1-decreaseFraction), p.windowFloor, p.share/100, 1)
+	p.throttledAt, p.tokens = now, min(p.tokens, 1)
+}

@@ -1,0 +1,230 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+const (
+	probeAttemptCount   = 8
+	probeCleanupTimeout = 5 * time.Second
+	// mismatchedETag is the ETag of no probe object.
+	mismatchedETag = `"00000000000000000000000000000000"`
+)
+
+// ErrUnsupportedStore means that the store lacks a behavior that the cache cannot work without.
+var ErrUnsupportedStore = errors.New("the store is not supported")
+
+// Capabilities lists the optional conditions that a store lacks. The zero value is a store that supports them all.
+type Capabilities struct {
+	IgnoresDeleteConditions, IgnoresCopyConditions, IgnoresCompleteConditions bool
+}
+
+// Warnings describes each missing capability to an operator.
+func (c Capabilities) Warnings() (warnings []string) {
+	for i, isIgnored := range []bool{c.IgnoresDeleteConditions, c.IgnoresCopyConditions, c.IgnoresCompleteConditions} {
+		if name := operationNames[[]operation{operationDelete, operationCopy, operationCompleteUpload}[i]]; isIgnored {
+			warnings = append(warnings, fmt.Sprintf("the store does not enforce conditions on %s: a client that sends one gets 501, "+
+				"and a failed %s may be applied late, as it may without the cache", name, name))
+		}
+	}
+	return warnings
+}
+
+// Probe tests the store with about 30 requests on its own keys under controlPrefix, and deletes them afterwards.
+// It returns ErrUnsupportedStore unless the store has conditional PUT, If-Match on GET and listings in byte order.
+func Probe(ctx context.Context, backend object.Backend, controlPrefix object.Path) (capabilities Capabilities, err error) {
+	checks := []func(*prober) error{
+		(*prober).checkConditionalPut,
+		(*prober).checkListOrder,
+		func(p *prober) error { return p.checkDelete(&capabilities.IgnoresDeleteConditions) },
+		func(p *prober) error { return p.checkCopy(&capabilities.IgnoresCopyConditions) },
+		func(p *prober) error { return p.checkComplete(&capabilities.IgnoresCompleteConditions) },
+	}
+	var group errgroup.Group
+	for _, check := range checks {
+		group.Go(func() error { return runCheck(ctx, backend, controlPrefix, check) })
+	}
+	if err := group.Wait(); err != nil {
+		return Capabilities{}, fmt.Errorf("probe the store under %q: %w", controlPrefix, err)
+	}
+	return capabilities, nil
+}
+
+// runCheck repeats a check after a server error, each time under a new prefix, where no earlier write can land late.
+func runCheck(ctx context.Context, backend object.Backend, controlPrefix object.Path, check func(*prober) error) error {
+	for attemptIndex := 0; ; attemptIndex++ {
+		p := &prober{ctx: ctx, backend: backend, prefix: controlPrefix + object.Path("probe/"+rand.Text()+"/")}
+		err := check(p)
+		p.deleteObjects()
+		isTransient := errors.Is(err, object.ErrThrottled) || errors.Is(err, object.ErrUnavailable) || errors.Is(err, object.ErrInternal)
+		if !isTransient || attemptIndex == probeAttemptCount-1 || WaitBeforeRetry(ctx, attemptIndex+2) != nil {
+			return err
+		}
+	}
+}
+
+type prober struct {
+	ctx     context.Context
+	backend object.Backend
+	prefix  object.Path
+	// written holds the paths that may exist.
+	written []object.Path
+}
+
+func (p *prober) deleteObjects() {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(p.ctx), probeCleanupTimeout)
+	defer cancel()
+	var group errgroup.Group
+	slices.Sort(p.written)
+	for _, path := range slices.Compact(p.written) {
+		group.Go(func() error { return p.backend.Delete(ctx, path, object.WriteConditions{}) })
+	}
+	_ = group.Wait() // a leftover probe object is harmless
+}
+
+func newProbeBody() object.Body {
+	text := rand.Text()
+	return object.Body{Reader: strings.NewReader(text), Size: int64(len(text))}
+}
+
+func (p *prober) put(name string, conditions object.WriteConditions) (object.Path, object.ETag, error) {
+	path := p.prefix + object.Path(name)
+	p.written = append(p.written, path)
+	etag, err := p.backend.Put(p.ctx, path, newProbeBody(), object.PutOptions{Conditions: conditions})
+	return path, etag, err
+}
+
+// isConditionIgnored interprets the result of a request whose condition is false.
+func isConditionIgnored(result error) (isIgnored bool, err error) {
+	switch {
+	case result == nil, errors.Is(result, object.ErrNotImplemented):
+		return true, nil
+	case errors.Is(result, object.ErrPreconditionFailed), errors.Is(result, object.ErrNotFound), errors.Is(result, object.ErrConflict):
+		return false, nil
+	}
+	return false, result
+}
+
+func requireRejection(feature string, result error) error {
+	isIgnored, err := isConditionIgnored(result)
+	if isIgnored {
+		return fmt.Errorf("%w: it does not enforce %s", ErrUnsupportedStore, feature)
+	}
+	return err
+}
+
+// falseConditions do not hold for an existing object.
+var falseConditions = []object.WriteConditions{{IfMatch: mismatchedETag}, {IfNoneMatch: "*"}}
+
+func (p *prober) checkConditionalPut() error {
+	_, _, err := p.put("object", object.WriteConditions{IfMatch: mismatchedETag})
+	if err := requireRejection("If-Match on PUT of an absent key", err); err != nil {
+		return err
+	}
+	path, etag, err := p.put("object", object.WriteConditions{IfNoneMatch: "*"})
+	if err != nil {
+		return err
+	}
+	for _, conditions := range falseConditions {
+		_, _, err := p.put("object", conditions)
+		if err := requireRejection(fmt.Sprintf("the PUT condition %+v", conditions), err); err != nil {
+			return err
+		}
+	}
+	if _, _, err := p.put("object", object.WriteConditions{IfMatch: etag.Quoted()}); err != nil {
+		return err
+	}
+	result, err := p.backend.Get(p.ctx, path, object.GetOptions{Range: object.Range{IsSet: true, Length: 1}, Conditions: object.ReadConditions{IfMatch: etag.Quoted()}})
+	if err == nil {
+		_ = result.Body.Close() // the response is already a failure
+	}
+	return requireRejection("If-Match on GET", err)
+}
+
+// checkListOrder uses names that a store which walks directories lists in another order than by bytes.
+func (p *prober) checkListOrder() error {
+	names := []string{"a-b", "a/b", "a0"}
+	for _, name := range names {
+		if _, _, err := p.put(name, object.WriteConditions{}); err != nil {
+			return err
+		}
+	}
+	for startAfter, expected := range map[string][]string{"": names, "a.b": names[1:]} {
+		request := object.ListRequest{Prefix: p.prefix, MaxKeys: object.StorePageSize}
+		if startAfter != "" {
+			request.StartAfter = p.prefix.Key() + startAfter
+		}
+		var listed []string
+		for entry, err := range ListAll(p.ctx, p.backend, request) {
+			if err != nil && strings.Contains(err.Error(), errListOrder.Error()) {
+				return fmt.Errorf("%w: %s", ErrUnsupportedStore, err.Error())
+			} else if err != nil {
+				return err
+			}
+			listed = append(listed, strings.TrimPrefix(entry.Key, p.prefix.Key()))
+		}
+		if !slices.Equal(listed, expected) {
+			return fmt.Errorf("%w: LIST with start-after %q returned %q, expected %q", ErrUnsupportedStore, startAfter, listed, expected)
+		}
+	}
+	return nil
+}
+
+func (p *prober) checkDelete(isIgnored *bool) error {
+	path, _, err := p.put("object", object.WriteConditions{})
+	if err == nil {
+		*isIgnored, err = isConditionIgnored(p.backend.Delete(p.ctx, path, object.WriteConditions{IfMatch: mismatchedETag}))
+	}
+	return err
+}
+
+// checkFalseConditions calls send with each false condition until the store ignores one.
+func checkFalseConditions(isIgnored *bool, send func(object.WriteConditions) error) (err error) {
+	for _, conditions := range falseConditions {
+		if *isIgnored, err = isConditionIgnored(send(conditions)); *isIgnored || err != nil {
+			break
+		}
+	}
+	return err
+}
+
+func (p *prober) checkCopy(isIgnored *bool) error {
+	source, _, sourceErr := p.put("source", object.WriteConditions{})
+	path, _, err := p.put("object", object.WriteConditions{})
+	if err := errors.Join(sourceErr, err); err != nil {
+		return err
+	}
+	return checkFalseConditions(isIgnored, func(conditions object.WriteConditions) error {
+		_, err := p.backend.Copy(p.ctx, path, object.CopySource{Path: source}, object.CopyOptions{PutOptions: object.PutOptions{Conditions: conditions}})
+		return err
+	})
+}
+
+func (p *prober) checkComplete(isIgnored *bool) (err error) {
+	var upload object.Upload
+	if upload.Path, _, err = p.put("object", object.WriteConditions{}); err != nil {
+		return err
+	}
+	if upload.ID, err = p.backend.CreateUpload(p.ctx, upload.Path, ""); err != nil {
+		return err
+	}
+	defer func() { _ = p.backend.AbortUpload(p.ctx, upload) }() // fails if a condition was ignored
+	part := object.Part{Number: 1}
+	if part.ETag, err = p.backend.UploadPart(p.ctx, upload, part.Number, newProbeBody()); err != nil {
+		return err
+	}
+	return checkFalseConditions(isIgnored, func(conditions object.WriteConditions) error {
+		_, err := p.backend.CompleteUpload(p.ctx, upload, []object.Part{part}, conditions)
+		return err
+	})
+}

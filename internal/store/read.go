@@ -1,0 +1,193 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// Timing dates a response, object.ErrNotFound included.
+type Timing struct {
+	// StartedAt is a time just before the attempt that was answered, after any wait for the rate limiter.
+	StartedAt clock.Time
+	// Date is the Date header of a successful HEAD or GET in Unix seconds, or 0.
+	Date int64
+}
+
+func getRawResponse(metadata middleware.Metadata) *http.Response {
+	return awsmiddleware.GetRawResponse(metadata).(*smithyhttp.Response).Response
+}
+
+// Head implements object.Reader.
+func (c *Client) Head(ctx context.Context, path object.Path) (object.Info, error) {
+	info, _, err := c.ObserveHead(ctx, path)
+	return info, err
+}
+
+// ObserveHead is Head with the timing of the response.
+func (c *Client) ObserveHead(ctx context.Context, path object.Path) (info object.Info, timing Timing, err error) {
+	if err := validatePath(path); err != nil {
+		return info, timing, err
+	}
+	input := new(s3.HeadObjectInput)
+	input.Bucket, input.Key = splitPath(path)
+	timing.StartedAt, err = c.sendRead(ctx, operationHead, path, func(current *attempt) error {
+		output, err := c.sdk.HeadObject(current.ctx, input)
+		if err != nil {
+			return err
+		}
+		response := getRawResponse(output.ResultMetadata)
+		timing.Date = parseDate(response.Header)
+		info, err = parseInfo(response.Header, response.ContentLength)
+		return err
+	})
+	return info, timing, err
+}
+
+// Get implements object.Reader.
+func (c *Client) Get(ctx context.Context, path object.Path, options object.GetOptions) (object.GetResult, error) {
+	result, _, err := c.ObserveGet(ctx, path, options)
+	return result, err
+}
+
+// ObserveGet is Get with the timing of the response. A body that is cut or stalls continues with a ranged GET of the
+// same ETag, and fails with object.ErrVersionChanged if that is gone.
+func (c *Client) ObserveGet(ctx context.Context, path object.Path, options object.GetOptions) (object.GetResult, Timing, error) {
+	if err := validatePath(path); err != nil {
+		return object.GetResult{}, Timing{}, err
+	}
+	body := &resumingBody{client: c, ctx: ctx, path: path.Clone()}
+	result, timing, err := body.open(options)
+	if err == nil {
+		body.etag, body.offset, body.end = result.ETag, result.Offset, result.Offset+result.Length
+		result.Body = body
+	}
+	return result, timing, err
+}
+
+// resumingBody is the body of a GET.
+type resumingBody struct {
+	client      *Client
+	ctx         context.Context
+	path        object.Path
+	etag        object.ETag
+	offset, end int64 // the bytes that remain
+	// current and stream are the attempt in progress and its body.
+	current *attempt
+	stream  io.ReadCloser
+	// failureCount counts the streams that failed since the last byte.
+	failureCount int
+	err          error
+}
+
+func (b *resumingBody) open(options object.GetOptions) (result object.GetResult, timing Timing, err error) {
+	conditions := options.Conditions
+	input := &s3.GetObjectInput{
+		Range:   formatRange(options.Range),
+		IfMatch: getOptionalString(conditions.IfMatch), IfUnmodifiedSince: getOptionalTime(conditions.IfUnmodifiedSince),
+		IfNoneMatch: getOptionalString(conditions.IfNoneMatch), IfModifiedSince: getOptionalTime(conditions.IfModifiedSince),
+	}
+	input.Bucket, input.Key = splitPath(b.path)
+	timing.StartedAt, err = b.client.sendRead(b.ctx, operationGet, b.path, func(current *attempt) error {
+		output, err := b.client.sdk.GetObject(current.ctx, input)
+		if err != nil {
+			if response := getResponse(err); response != nil && response.StatusCode == http.StatusNotModified {
+				result.Info, _ = parseInfo(response.Header, 0) // a 304 need not describe the object
+			}
+			return err
+		}
+		response := getRawResponse(output.ResultMetadata)
+		if result, err = parseGetResponse(response, options); err != nil {
+			return errors.Join(err, output.Body.Close())
+		}
+		timing.Date = parseDate(response.Header)
+		b.current, b.stream, current.isStreaming = current, output.Body, true
+		return nil
+	})
+	return result, timing, err
+}
+
+// errConditionIgnored is how the probe learns that the store does not support If-Match on GET.
+var errConditionIgnored = object.ErrNotImplemented.Withf("the store ignored If-Match on GET")
+
+// parseGetResponse rejects a response with another version or range than options asked for.
+func parseGetResponse(response *http.Response, options object.GetOptions) (result object.GetResult, err error) {
+	size, contentRange := response.ContentLength, response.Header.Get("Content-Range")
+	if response.StatusCode == http.StatusPartialContent && response.ContentLength != 0 {
+		first, rest, _ := strings.Cut(strings.TrimPrefix(contentRange, "bytes "), "-")
+		_, total, _ := strings.Cut(rest, "/")
+		offset, offsetErr := strconv.ParseInt(first, 10, 64)
+		if size, err = strconv.ParseInt(total, 10, 64); err != nil || offsetErr != nil {
+			return result, fmt.Errorf("response has the malformed Content-Range %q", contentRange)
+		}
+		result.Offset = offset
+	}
+	if result.Info, err = parseInfo(response.Header, size); err != nil {
+		return result, err
+	}
+	if ifMatch := options.Conditions.IfMatch; ifMatch != "" && !object.MatchETag(ifMatch, result.ETag) {
+		return object.GetResult{}, errConditionIgnored
+	}
+	offset, length, err := options.Range.Resolve(size)
+	if err != nil {
+		return result, err
+	}
+	if result.Offset != offset || response.ContentLength != length && length != 0 {
+		return result, fmt.Errorf("response has %d bytes at offset %d, expected %d at offset %d", response.ContentLength, result.Offset, length, offset)
+	}
+	result.Length = length
+	return result, nil
+}
+
+func (b *resumingBody) Read(buffer []byte) (int, error) {
+	for b.err == nil && b.offset < b.end {
+		b.current.watchdog.Reset(b.current.timeout << b.failureCount)
+		count, err := b.stream.Read(buffer[:min(int64(len(buffer)), b.end-b.offset)])
+		b.current.watchdog.Stop()
+		if count > 0 || err == nil {
+			b.offset, b.failureCount = b.offset+int64(count), 0
+			b.client.counters.readBytes.Add(int64(count))
+			return count, nil
+		}
+		b.err = b.resume(err)
+	}
+	if b.err == nil {
+		return 0, io.EOF
+	}
+	return 0, b.err
+}
+
+func (b *resumingBody) resume(cause error) error {
+	_ = b.Close() // the stream has already failed
+	b.failureCount++
+	if b.client.config.IsSingleAttempt || b.failureCount == maxFailedAttempts || b.ctx.Err() != nil || !b.client.retryBudget.addTokens(-1) {
+		return object.ErrUnavailable.Withf("store: GET body ended at offset %d, expected %d: %v", b.offset, b.end, cause)
+	}
+	b.client.counters.retried.Add(1)
+	_, _, err := b.open(object.GetOptions{
+		Range:      object.Range{IsSet: true, Offset: b.offset, Length: b.end - b.offset},
+		Conditions: object.ReadConditions{IfMatch: b.etag.Quoted()},
+	})
+	if errors.Is(err, object.ErrPreconditionFailed) || errors.Is(err, object.ErrNotFound) || errors.Is(err, object.ErrInvalidRange) {
+		return object.ErrVersionChanged
+	}
+	return err
+}
+
+func (b *resumingBody) Close() error {
+	b.err = http.ErrBodyReadAfterClose
+	defer b.current.finish()
+	return b.stream.Close()
+}

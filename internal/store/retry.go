@@ -1,0 +1,158 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+const (
+	maxFailedAttempts    = 4
+	maxThrottledAttempts = 12
+	firstRetryDelay      = 25 * time.Millisecond
+	maxRetryDelay        = time.Second
+
+	retryBudgetCapacity  = 200
+	retryBudgetPerSecond = 10
+	retryBudgetPerAnswer = 0.5
+)
+
+var errTimeout = errors.New("the request made no progress within its timeout")
+
+// retryBudget bounds retries to a fraction of the answered requests, so that an outage does not multiply the load.
+type retryBudget struct {
+	mutex     sync.Mutex
+	tokens    float64
+	updatedAt time.Time
+}
+
+func newRetryBudget() *retryBudget {
+	return &retryBudget{tokens: retryBudgetCapacity, updatedAt: time.Now()}
+}
+
+// addTokens reports whether the balance covers a negative count.
+func (b *retryBudget) addTokens(count float64) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	now := time.Now()
+	b.tokens = min(b.tokens+now.Sub(b.updatedAt).Seconds()*retryBudgetPerSecond, retryBudgetCapacity)
+	b.updatedAt = now
+	if b.tokens+count < 0 {
+		return false
+	}
+	b.tokens += count
+	return true
+}
+
+// attempt is one HTTP request, which is cancelled when its watchdog timer fires.
+type attempt struct {
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	watchdog  *time.Timer
+	timeout   time.Duration
+	startedAt clock.Time
+	// isStreaming is set by a request whose response body outlives the call. The body then calls finish.
+	isStreaming bool
+}
+
+func (a *attempt) finish() {
+	a.watchdog.Stop()
+	a.cancel(nil)
+}
+
+// sendOnce waits for the rate limiter and calls send. The attempt is nil if send was not called.
+func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, timeout time.Duration, send func(*attempt) error) (*attempt, *object.Error) {
+	var bucket *prefixLimiter
+	if !c.config.IsUnlimited {
+		bucket = c.limiter.getPrefix(path.TopPrefix())
+		if err := bucket.acquire(ctx, getPriority(ctx)); err != nil {
+			return nil, object.ToError(err)
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, object.ToError(err)
+	}
+	current := &attempt{timeout: timeout, startedAt: clock.Now()}
+	current.ctx, current.cancel = context.WithCancelCause(ctx)
+	current.watchdog = time.AfterFunc(timeout, func() { current.cancel(errTimeout) })
+	c.counters.requests[op].Add(1)
+	err := send(current)
+	current.watchdog.Stop()
+	if !current.isStreaming {
+		current.finish()
+	}
+	if err == nil {
+		c.retryBudget.addTokens(retryBudgetPerAnswer)
+		return current, nil
+	}
+	verdict := convertError(err)
+	switch {
+	case verdict.Is(object.ErrThrottled):
+		c.counters.throttled.Add(1)
+		if bucket != nil {
+			bucket.recordThrottle()
+		}
+	case !verdict.Is(object.ErrInternal):
+		c.retryBudget.addTokens(retryBudgetPerAnswer)
+	case ctx.Err() == nil:
+		c.counters.failed.Add(1)
+		if current.hasTimedOut() {
+			verdict = object.ErrInternal.Withf("store: %s made no progress for %v", operationNames[op], timeout)
+		}
+	}
+	return current, verdict
+}
+
+func (a *attempt) hasTimedOut() bool { return errors.Is(context.Cause(a.ctx), errTimeout) }
+
+// sendRead sends an idempotent request until the store gives a verdict, and returns the start of the last attempt.
+func (c *Client) sendRead(ctx context.Context, op operation, path object.Path, send func(*attempt) error) (clock.Time, error) {
+	timeout := c.config.ReadTimeout
+	if c.config.IsSingleAttempt {
+		timeout = maxServerSideDuration
+	}
+	for failedCount, throttledCount := 0, 0; ; {
+		current, verdict := c.sendOnce(ctx, op, path, timeout, send)
+		switch {
+		case current == nil:
+			return 0, verdict
+		case verdict == nil:
+			return current.startedAt, nil
+		case verdict.Is(object.ErrThrottled):
+			// The rate limiter paces these retries, so they need no budget.
+			if throttledCount++; c.config.IsSingleAttempt || throttledCount == maxThrottledAttempts {
+				return 0, verdict
+			}
+		case verdict.Is(object.ErrInternal):
+			failedCount++
+			if c.config.IsSingleAttempt || failedCount == maxFailedAttempts || ctx.Err() != nil || !c.retryBudget.addTokens(-1) {
+				return 0, object.ErrUnavailable.Withf("%s", verdict.Message)
+			}
+			if current.hasTimedOut() {
+				timeout *= 2
+			}
+		default:
+			return current.startedAt, verdict
+		}
+		if err := WaitBeforeRetry(ctx, 2*failedCount+throttledCount-1); err != nil {
+			return 0, err
+		}
+		c.counters.retried.Add(1)
+	}
+}
+
+// WaitBeforeRetry sleeps for a random delay of up to 25 ms, doubled exponent times and capped at 1 s.
+func WaitBeforeRetry(ctx context.Context, exponent int) error {
+	limit := min(firstRetryDelay<<min(exponent, 10), maxRetryDelay)
+	select {
+	case <-time.After(limit/2 + rand.N(limit/2)):
+		return nil
+	case <-ctx.Done():
+		return object.ToError(ctx.Err())
+	}
+}

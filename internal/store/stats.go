@@ -1,0 +1,98 @@
+package store
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+type operation int
+
+const (
+	operationHead operation = iota
+	operationGet
+	operationList
+	operationPut
+	operationCopy
+	operationDelete
+	operationCreateUpload
+	operationUploadPart
+	operationUploadPartCopy
+	operationCompleteUpload
+	operationAbortUpload
+	operationListUploads
+	operationListParts
+	operationListBuckets
+	operationHeadBucket
+	operationCreateBucket
+	operationDeleteBucket
+)
+
+var operationNames = [...]string{
+	"HeadObject", "GetObject", "ListObjectsV2", "PutObject", "CopyObject", "DeleteObject", "CreateMultipartUpload",
+	"UploadPart", "UploadPartCopy", "CompleteMultipartUpload", "AbortMultipartUpload", "ListMultipartUploads",
+	"ListParts", "ListBuckets", "HeadBucket", "CreateBucket", "DeleteBucket",
+}
+
+type counters struct {
+	requests                                            [len(operationNames)]atomic.Int64
+	throttled, failed, retried, readBytes, writtenBytes atomic.Int64
+}
+
+// Stats holds the counts since New. Every attempt is a request.
+type Stats struct {
+	// Requests is keyed by S3 operation name.
+	Requests  map[string]int64 `json:"requests"`
+	Throttled int64            `json:"throttled"`
+	// Failed counts transport errors, timeouts, malformed responses and server errors other than throttling.
+	Failed       int64 `json:"failed"`
+	Retried      int64 `json:"retried"`
+	ReadBytes    int64 `json:"read_bytes"`
+	WrittenBytes int64 `json:"written_bytes"`
+	// Queued is the number of requests that now wait for the rate limiter.
+	Queued int64 `json:"queued"`
+}
+
+// Stats returns the current counts.
+func (c *Client) Stats() Stats {
+	stats := Stats{
+		Requests: map[string]int64{}, Throttled: c.counters.throttled.Load(), Failed: c.counters.failed.Load(),
+		Retried: c.counters.retried.Load(), ReadBytes: c.counters.readBytes.Load(), WrittenBytes: c.counters.writtenBytes.Load(),
+		Queued: c.limiter.queuedCount.Load(),
+	}
+	for op, name := range operationNames {
+		stats.Requests[name] = c.counters.requests[op].Load()
+	}
+	return stats
+}
+
+var (
+	requestsMetric  = prometheus.NewDesc("ringcache_store_requests_total", "Requests sent to the store.", []string{"operation"}, nil)
+	throttledMetric = prometheus.NewDesc("ringcache_store_throttled_total", "Requests that the store throttled.", nil, nil)
+	failedMetric    = prometheus.NewDesc("ringcache_store_failed_total", "Store requests that ended in a transport error, timeout or server error.", nil, nil)
+	retriedMetric   = prometheus.NewDesc("ringcache_store_retries_total", "Store reads that were sent again.", nil, nil)
+	bytesMetric     = prometheus.NewDesc("ringcache_store_bytes_total", "Object bytes transferred to and from the store.", []string{"direction"}, nil)
+	queuedMetric    = prometheus.NewDesc("ringcache_store_queued_requests", "Requests that wait for the rate limiter.", nil, nil)
+)
+
+// Describe implements prometheus.Collector.
+func (c *Client) Describe(descriptions chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(c, descriptions)
+}
+
+// Collect implements prometheus.Collector.
+func (c *Client) Collect(metrics chan<- prometheus.Metric) {
+	emitCounter := func(description *prometheus.Desc, value int64, labels ...string) {
+		metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(value), labels...)
+	}
+	stats := c.Stats()
+	for name, count := range stats.Requests {
+		emitCounter(requestsMetric, count, name)
+	}
+	emitCounter(throttledMetric, stats.Throttled)
+	emitCounter(failedMetric, stats.Failed)
+	emitCounter(retriedMetric, stats.Retried)
+	emitCounter(bytesMetric, stats.ReadBytes, "read")
+	emitCounter(bytesMetric, stats.WrittenBytes, "written")
+	metrics <- prometheus.MustNewConstMetric(queuedMetric, prometheus.GaugeValue, float64(stats.Queued))
+}

@@ -1,0 +1,101 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// ErrIncompleteBody is the error of an upload whose body does not have its declared size.
+var ErrIncompleteBody = &object.Error{Code: "IncompleteBody", Status: http.StatusBadRequest, Message: "the body does not have the declared size"}
+
+// uploadReader hands a body to the HTTP transport. It withholds the last bytes until the source has returned io.EOF,
+// so the store cannot commit a body whose checksum turns out wrong.
+type uploadReader struct {
+	current *attempt
+	// mutex orders Read, which the transport can call after the response has arrived, with stop.
+	mutex     sync.Mutex
+	source    io.Reader
+	remaining int64
+	sourceErr error
+	isStopped bool
+}
+
+func (r *uploadReader) Read(buffer []byte) (int, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case r.remaining == 0:
+		return 0, io.EOF
+	case r.isStopped || r.sourceErr != nil:
+		return 0, io.ErrClosedPipe
+	}
+	r.current.watchdog.Stop() // a slow source is not a slow store
+	defer r.current.watchdog.Reset(r.current.timeout)
+	count, err := ReadBody(r.source, buffer, r.remaining)
+	r.remaining, r.sourceErr = r.remaining-int64(count), err
+	return count, err
+}
+
+// ReadBody reads once from a body that must have exactly remaining more bytes. It returns the last bytes only after
+// the body has returned io.EOF, never returns io.EOF itself, and returns no bytes with an error.
+func ReadBody(body io.Reader, buffer []byte, remaining int64) (count int, err error) {
+	if remaining > 0 {
+		count, err = body.Read(buffer[:min(int64(len(buffer)), remaining)])
+	}
+	isComplete := int64(count) == remaining
+	if isComplete && err == nil && body != nil {
+		if _, err = io.ReadFull(body, make([]byte, 1)); err == nil {
+			return 0, ErrIncompleteBody.Withf("the body is longer than its declared size")
+		}
+	}
+	if err == nil || isComplete && err == io.EOF { //nolint:errorlint // a wrapped io.EOF is a failure
+		return count, nil
+	}
+	// A body that failed was not applied, so the error must not read as an unknown outcome.
+	if typed, ok := errors.AsType[*object.Error](err); ok && !typed.Is(object.ErrInternal) {
+		return 0, typed
+	}
+	return 0, ErrIncompleteBody.Withf("the body ended with %d bytes left: %v", remaining-int64(count), err)
+}
+
+// stop ends the use of the source, and reports whether the store can have received the whole body.
+func (r *uploadReader) stop() (isSent bool, sourceErr error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isStopped = true
+	return r.remaining == 0, r.sourceErr
+}
+
+// sendBody sends a mutation with a body. send returns the ETag of the response.
+func (c *Client) sendBody(ctx context.Context, op operation, path object.Path, body object.Body, send func(context.Context, *uploadReader) (*string, error)) (etag object.ETag, err error) {
+	if body.Size < 0 {
+		return etag, object.ErrInvalidArgument.Withf("body size is %d, expected 0 or more", body.Size)
+	}
+	if body.Size == 0 {
+		if _, err := ReadBody(body.Reader, nil, 0); err != nil {
+			return etag, err
+		}
+	}
+	err = c.sendMutation(ctx, op, path, mutationTimeout, func(current *attempt) error {
+		reader := &uploadReader{current: current, source: body.Reader, remaining: body.Size}
+		etagText, err := send(current.ctx, reader)
+		isSent, sourceErr := reader.stop()
+		switch {
+		case sourceErr != nil:
+			return sourceErr
+		case err != nil && !isSent && convertError(err).Is(object.ErrInternal):
+			return object.ErrUnavailable.Withf("store: the upload was interrupted: %v", err)
+		case err != nil:
+			return err
+		}
+		c.counters.writtenBytes.Add(body.Size)
+		etag, err = parseResultETag(etagText)
+		return err
+	})
+	return etag, err
+}

@@ -1,0 +1,234 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http/httptrace"
+	"sync/atomic"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/encoding/httpbinding"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+const (
+	// mutationTimeout is how long a mutation may make no progress.
+	mutationTimeout = 30 * time.Second
+	// maxServerSideDuration bounds a copy or the completion of an upload, which show no progress while they run.
+	maxServerSideDuration = 15 * time.Minute
+)
+
+var (
+	errMissingResult = errors.New("the response has no result")
+	// withUnsignedPayload lets the SDK stream a body that it cannot read twice.
+	withUnsignedPayload = s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
+)
+
+// sendMutation sends one attempt. An attempt that never had a connection was not applied.
+func (c *Client) sendMutation(ctx context.Context, op operation, path object.Path, timeout time.Duration, send func(*attempt) error) error {
+	if err := validatePrefix(path); err != nil {
+		return err
+	}
+	var hasConnected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnected.Store(true) }})
+	_, verdict := c.sendOnce(ctx, op, path, timeout, send)
+	switch {
+	case verdict == nil:
+		return nil
+	case verdict.Is(object.ErrInternal) && !hasConnected.Load():
+		return object.ErrUnavailable.Withf("%s", verdict.Message)
+	}
+	return verdict
+}
+
+// parseResultETag fails for a 200 response without its result, which proves nothing.
+func parseResultETag(text *string) (object.ETag, error) {
+	etag := object.ParseETag(aws.ToString(text))
+	if etag.IsZero() {
+		return etag, errMissingResult
+	}
+	return etag, nil
+}
+
+// Put implements object.Writer.
+func (c *Client) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
+	if err := cmp.Or(path.Validate(), validateAttributes(options.Attributes)); err != nil {
+		return object.ETag{}, err
+	}
+	input := &s3.PutObjectInput{
+		ContentLength: &body.Size,
+		IfMatch:       getOptionalString(options.Conditions.IfMatch), IfNoneMatch: getOptionalString(options.Conditions.IfNoneMatch),
+	}
+	input.Bucket, input.Key = splitPath(path)
+	return c.sendBody(ctx, operationPut, path, body, func(ctx context.Context, reader *uploadReader) (*string, error) {
+		input.Body = reader
+		output, err := c.sdk.PutObject(ctx, input, withUnsignedPayload, withAttributes(options.Attributes))
+		if err != nil {
+			return nil, err
+		}
+		return output.ETag, nil
+	})
+}
+
+// UploadPart implements object.Writer.
+func (c *Client) UploadPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
+	if err := validateUpload(upload); err != nil {
+		return object.ETag{}, err
+	}
+	input := &s3.UploadPartInput{UploadId: &upload.ID, PartNumber: aws.Int32(int32(partNumber)), ContentLength: &body.Size}
+	input.Bucket, input.Key = splitPath(upload.Path)
+	return c.sendBody(ctx, operationUploadPart, upload.Path, body, func(ctx context.Context, reader *uploadReader) (*string, error) {
+		input.Body = reader
+		output, err := c.sdk.UploadPart(ctx, input, withUnsignedPayload)
+		if err != nil {
+			return nil, err
+		}
+		return output.ETag, nil
+	})
+}
+
+// validateUpload rejects an empty ID, with which a store could take the request for a plain PUT or DELETE.
+func validateUpload(upload object.Upload) error {
+	if upload.ID == "" {
+		return object.ErrNoSuchUpload.Withf("the upload ID is empty")
+	}
+	return validatePath(upload.Path)
+}
+
+func formatCopySource(path object.Path) *string {
+	return new(httpbinding.EscapePath(string(path), false))
+}
+
+func parseCopyResult(etagText *string, lastModified *time.Time) (object.Fingerprint, error) {
+	etag, err := parseResultETag(etagText)
+	return object.Fingerprint{ETag: etag, LastModified: max(aws.ToTime(lastModified).Unix(), 0)}, err
+}
+
+// Copy implements object.Writer.
+func (c *Client) Copy(ctx context.Context, path object.Path, source object.CopySource, options object.CopyOptions) (version object.Fingerprint, err error) {
+	if err := cmp.Or(path.Validate(), validatePath(source.Path), validateAttributes(options.Attributes)); err != nil {
+		return version, err
+	}
+	conditions := source.Conditions
+	input := &s3.CopyObjectInput{
+		CopySource:        formatCopySource(source.Path),
+		CopySourceIfMatch: getOptionalString(conditions.IfMatch), CopySourceIfUnmodifiedSince: getOptionalTime(conditions.IfUnmodifiedSince),
+		CopySourceIfNoneMatch: getOptionalString(conditions.IfNoneMatch), CopySourceIfModifiedSince: getOptionalTime(conditions.IfModifiedSince),
+		IfMatch: getOptionalString(options.Conditions.IfMatch), IfNoneMatch: getOptionalString(options.Conditions.IfNoneMatch),
+	}
+	input.Bucket, input.Key = splitPath(path)
+	var attributes object.Attributes
+	if options.ReplaceAttributes {
+		input.MetadataDirective, attributes = types.MetadataDirectiveReplace, options.Attributes
+	}
+	err = c.sendMutation(ctx, operationCopy, path, maxServerSideDuration, func(current *attempt) error {
+		output, err := c.sdk.CopyObject(current.ctx, input, withAttributes(attributes))
+		if err != nil || output.CopyObjectResult == nil {
+			return cmp.Or(err, errMissingResult)
+		}
+		version, err = parseCopyResult(output.CopyObjectResult.ETag, output.CopyObjectResult.LastModified)
+		return err
+	})
+	return version, err
+}
+
+// UploadPartCopy implements object.Writer.
+func (c *Client) UploadPartCopy(ctx context.Context, upload object.Upload, partNumber int, source object.CopySource) (version object.Fingerprint, err error) {
+	if err := cmp.Or(validateUpload(upload), validatePath(source.Path)); err != nil {
+		return version, err
+	}
+	conditions := source.Conditions
+	input := &s3.UploadPartCopyInput{
+		UploadId: &upload.ID, PartNumber: aws.Int32(int32(partNumber)),
+		CopySource: formatCopySource(source.Path), CopySourceRange: formatRange(source.Range),
+		CopySourceIfMatch: getOptionalString(conditions.IfMatch), CopySourceIfUnmodifiedSince: getOptionalTime(conditions.IfUnmodifiedSince),
+		CopySourceIfNoneMatch: getOptionalString(conditions.IfNoneMatch), CopySourceIfModifiedSince: getOptionalTime(conditions.IfModifiedSince),
+	}
+	input.Bucket, input.Key = splitPath(upload.Path)
+	err = c.sendMutation(ctx, operationUploadPartCopy, upload.Path, maxServerSideDuration, func(current *attempt) error {
+		output, err := c.sdk.UploadPartCopy(current.ctx, input)
+		if err != nil || output.CopyPartResult == nil {
+			return cmp.Or(err, errMissingResult)
+		}
+		version, err = parseCopyResult(output.CopyPartResult.ETag, output.CopyPartResult.LastModified)
+		return err
+	})
+	return version, err
+}
+
+// Delete implements object.Writer.
+func (c *Client) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
+	if err := path.Validate(); err != nil {
+		return err
+	}
+	if conditions.IfNoneMatch != "" {
+		return object.ErrNotImplemented.Withf("DELETE does not support If-None-Match")
+	}
+	input := &s3.DeleteObjectInput{IfMatch: getOptionalString(conditions.IfMatch)}
+	input.Bucket, input.Key = splitPath(path)
+	return c.sendMutation(ctx, operationDelete, path, mutationTimeout, func(current *attempt) error {
+		_, err := c.sdk.DeleteObject(current.ctx, input)
+		return err
+	})
+}
+
+// CreateUpload implements object.Writer.
+func (c *Client) CreateUpload(ctx context.Context, path object.Path, attributes object.Attributes) (uploadID string, err error) {
+	if err := cmp.Or(path.Validate(), validateAttributes(attributes)); err != nil {
+		return "", err
+	}
+	input := new(s3.CreateMultipartUploadInput)
+	input.Bucket, input.Key = splitPath(path)
+	err = c.sendMutation(ctx, operationCreateUpload, path, mutationTimeout, func(current *attempt) error {
+		output, err := c.sdk.CreateMultipartUpload(current.ctx, input, withAttributes(attributes))
+		if err != nil || aws.ToString(output.UploadId) == "" {
+			return cmp.Or(err, errMissingResult)
+		}
+		uploadID = *output.UploadId
+		return nil
+	})
+	return uploadID, err
+}
+
+// CompleteUpload implements object.Writer.
+func (c *Client) CompleteUpload(ctx context.Context, upload object.Upload, parts []object.Part, conditions object.WriteConditions) (etag object.ETag, err error) {
+	if err := validateUpload(upload); err != nil {
+		return etag, err
+	}
+	completed := make([]types.CompletedPart, len(parts))
+	for i, part := range parts {
+		completed[i] = types.CompletedPart{PartNumber: aws.Int32(int32(part.Number)), ETag: aws.String(part.ETag.Quoted())}
+	}
+	input := &s3.CompleteMultipartUploadInput{
+		UploadId: &upload.ID, MultipartUpload: &types.CompletedMultipartUpload{Parts: completed},
+		IfMatch: getOptionalString(conditions.IfMatch), IfNoneMatch: getOptionalString(conditions.IfNoneMatch),
+	}
+	input.Bucket, input.Key = splitPath(upload.Path)
+	err = c.sendMutation(ctx, operationCompleteUpload, upload.Path, maxServerSideDuration, func(current *attempt) error {
+		output, err := c.sdk.CompleteMultipartUpload(current.ctx, input)
+		if err == nil {
+			etag, err = parseResultETag(output.ETag)
+		}
+		return err
+	})
+	return etag, err
+}
+
+// AbortUpload implements object.Writer.
+func (c *Client) AbortUpload(ctx context.Context, upload object.Upload) error {
+	if err := validateUpload(upload); err != nil {
+		return err
+	}
+	input := &s3.AbortMultipartUploadInput{UploadId: &upload.ID}
+	input.Bucket, input.Key = splitPath(upload.Path)
+	return c.sendMutation(ctx, operationAbortUpload, upload.Path, mutationTimeout, func(current *attempt) error {
+		_, err := c.sdk.AbortMultipartUpload(current.ctx, input)
+		return err
+	})
+}

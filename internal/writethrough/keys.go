@@ -1,0 +1,74 @@
+package writethrough
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// maxGenerationSize is half of the number of paths whose last written ETag is remembered.
+const maxGenerationSize = 16384
+
+// keyTable queues the writers of each path, so that they do not invalidate each other's conditions, and remembers the
+// ETags that they wrote. Neither affects correctness.
+type keyTable struct {
+	mutex sync.Mutex
+	locks map[object.Path]*keyLock
+	// current and previous are two generations. A zero ETag is a deleted path.
+	current, previous map[object.Path]object.ETag
+}
+
+type keyLock struct {
+	// semaphore has capacity 1. Go serves blocked senders in order.
+	semaphore      chan struct{}
+	referenceCount int
+}
+
+// lock waits for the earlier writers of path, which must not alias a request buffer. The lock is released after
+// maxDuration at the latest, so that a hung store request does not block the path. unlock is idempotent.
+func (t *keyTable) lock(ctx context.Context, path object.Path, maxDuration time.Duration) (unlock func(), hasWaited bool) {
+	t.mutex.Lock()
+	entry, hasWaited := t.locks[path]
+	if !hasWaited {
+		entry = &keyLock{semaphore: make(chan struct{}, 1)}
+		t.locks[path] = entry
+	}
+	entry.referenceCount++
+	t.mutex.Unlock()
+	dereference := func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if entry.referenceCount--; entry.referenceCount == 0 {
+			delete(t.locks, path)
+		}
+	}
+	select {
+	case entry.semaphore <- struct{}{}:
+		release := sync.OnceFunc(func() { <-entry.semaphore; dereference() })
+		timer := time.AfterFunc(maxDuration, release)
+		return func() { timer.Stop(); release() }, hasWaited
+	case <-ctx.Done():
+		dereference()
+		return func() {}, hasWaited
+	}
+}
+
+func (t *keyTable) setETag(path object.Path, etag object.ETag) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.current) >= maxGenerationSize || t.current == nil {
+		t.previous, t.current = t.current, map[object.Path]object.ETag{}
+	}
+	t.current[path] = etag
+}
+
+func (t *keyTable) getETag(path object.Path) (etag object.ETag, isKnown bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if etag, isKnown = t.current[path]; !isKnown {
+		etag, isKnown = t.previous[path]
+	}
+	return etag, isKnown
+}

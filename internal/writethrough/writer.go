@@ -1,0 +1,282 @@
+// Package writethrough writes to the store, syncs the path at its owner, and only then acknowledges.
+package writethrough
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/store"
+)
+
+const (
+	// peekTimeout keeps a slow owner from delaying the upload: the result is only a guess.
+	peekTimeout = 50 * time.Millisecond
+	// syncTimeout outlasts a takeover and the expiry of an unreachable holder's view.
+	syncTimeout = 45 * time.Second
+	// sendWindow is how long after its body has arrived a mutation may still be sent or resent. It is the common read
+	// timeout of S3 clients, and also covers a client that has gone without closing its connection.
+	sendWindow = 60 * time.Second
+	// From costlyResendSize on, a wasted upload costs several times as much as a HEAD.
+	costlyResendSize = 8 << 20
+	// A writer holds its path's lock for at most baseLockDuration plus lockDurationPerByte, which is 20 MB/s.
+	baseLockDuration, lockDurationPerByte = time.Second, 50 * time.Nanosecond
+)
+
+// Store is the part of the store client that write-through uses. A mutation's object.ErrInternal is an unknown outcome.
+type Store interface {
+	object.Writer
+	Head(ctx context.Context, path object.Path) (object.Info, error)
+	HeadBucket(ctx context.Context, bucket string) error
+}
+
+// Metadata reaches the owner of a path, as native.MetadataService does.
+type Metadata interface {
+	Peek(ctx context.Context, path object.Path) (version object.Fingerprint, isKnown bool, err error)
+	Sync(ctx context.Context, path object.Path, isRemoval bool) error
+}
+
+// Config is the configuration of a Writer.
+type Config struct {
+	Store        Store
+	Metadata     Metadata
+	Capabilities store.Capabilities
+	// SpoolDirectory holds the bodies that exceed SpoolMemoryLimit bytes in total. The default is the system's.
+	SpoolDirectory   string
+	SpoolMemoryLimit int64
+}
+
+// Writer is an object.Writer whose acknowledged writes are in the store and visible on every worker.
+type Writer struct {
+	config      Config
+	spoolMemory *semaphore.Weighted
+	keys        keyTable
+}
+
+var _ object.Writer = (*Writer)(nil)
+
+// New returns a Writer, and creates the spool directory.
+func New(config Config) (*Writer, error) {
+	if config.SpoolDirectory != "" {
+		if err := os.MkdirAll(config.SpoolDirectory, 0o700); err != nil {
+			return nil, fmt.Errorf("create the spool directory: %w", err)
+		}
+	}
+	return &Writer{config: config, spoolMemory: semaphore.NewWeighted(config.SpoolMemoryLimit), keys: keyTable{locks: map[object.Path]*keyLock{}}}, nil
+}
+
+// mutation is one write-through in progress.
+type mutation struct {
+	Machine
+	path object.Path
+	// body is empty for a mutation without one.
+	body *spool
+	send func(object.WriteConditions) (object.ETag, error)
+
+	// unlock is nil until the mutation has waited for its path's lock.
+	unlock   func()
+	deadline clock.Time
+	etag     object.ETag
+}
+
+// run drives the machine of m to its reply.
+func (w *Writer) run(ctx context.Context, m *mutation) (object.ETag, error) {
+	if err := m.path.Validate(); err != nil {
+		return object.ETag{}, err
+	}
+	m.path = m.path.Clone()
+	if m.body == nil {
+		m.body = new(spool)
+	}
+	m.deadline = clock.Now().Add(sendWindow)
+	for action := m.Start(); ; {
+		if action.Backoff > 0 {
+			_ = store.WaitBeforeRetry(ctx, action.Backoff-1) // the step sees that ctx has ended
+		}
+		switch action.Step {
+		case StepGuess:
+			action = m.HandleGuess(w.guessVersion(ctx, m))
+		case StepHead:
+			action = m.HandleHead(w.headVersion(ctx, m))
+		case StepSend:
+			action = m.HandleResponse(w.sendMutation(ctx, m, action.Conditions))
+		case StepSync:
+			if m.unlock != nil {
+				m.unlock()
+			}
+			syncCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), syncTimeout)
+			action = m.HandleSync(w.config.Metadata.Sync(syncCtx, m.path, action.IsRemoval))
+			cancel()
+		case StepReply:
+			return m.etag, action.Err
+		}
+	}
+}
+
+// lockPath queues m behind the other writers of its path. A body that is still arriving never holds the lock.
+func (w *Writer) lockPath(ctx context.Context, m *mutation) (hasWaited bool) {
+	if m.unlock == nil && m.body.isComplete() {
+		m.unlock, hasWaited = w.keys.lock(ctx, m.path, baseLockDuration+time.Duration(m.body.body.Size)*lockDurationPerByte)
+	}
+	return hasWaited
+}
+
+func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETag, isKnown bool) {
+	// After a wait, the previous writer's ETag is newer than the owner's.
+	if !w.lockPath(ctx, m) {
+		peekCtx, cancel := context.WithTimeout(ctx, peekTimeout)
+		defer cancel()
+		if version, isKnown, err := w.config.Metadata.Peek(peekCtx, m.path); isKnown && err == nil {
+			return version.ETag, true
+		}
+	}
+	return w.keys.getETag(m.path)
+}
+
+func (w *Writer) headVersion(ctx context.Context, m *mutation) (object.ETag, error) {
+	if m.rejectionCount > 0 && !m.body.isComplete() {
+		m.body.fill()
+		m.deadline = clock.Now().Add(sendWindow)
+	}
+	if m.rejectionCount > 0 && m.unlock != nil && m.body.body.Size > maxEagerSize {
+		m.unlock() // the rejected upload has used up the lock's duration
+		m.unlock = nil
+	}
+	w.lockPath(ctx, m)
+	info, err := w.config.Store.Head(ctx, m.path)
+	if m.Kind == KindDelete && errors.Is(err, object.ErrNotFound) {
+		// A HEAD does not tell a missing key from a missing bucket, and no DELETE follows that would.
+		if bucketErr := w.config.Store.HeadBucket(ctx, m.path.Bucket()); errors.Is(bucketErr, object.ErrNoSuchBucket) {
+			err = bucketErr
+		}
+	}
+	return info.ETag, err
+}
+
+func (w *Writer) sendMutation(ctx context.Context, m *mutation, conditions object.WriteConditions) (err error) {
+	if err := ctx.Err(); err != nil {
+		return object.ErrUnavailable.Withf("the client stopped waiting: %v", err)
+	}
+	if clock.Now() > m.deadline {
+		return object.ErrUnavailable.Withf("the write could not be applied within %v", sendWindow)
+	}
+	m.etag, err = m.send(conditions)
+	if m.body.body.Size > maxEagerSize && m.rejectionCount == 0 {
+		m.deadline = clock.Now().Add(sendWindow)
+	}
+	if err == nil {
+		w.keys.setETag(m.path, m.etag)
+	}
+	return err
+}
+
+// Put implements object.Writer.
+func (w *Writer) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
+	spooled, err := w.newSpool(body)
+	if err != nil {
+		return object.ETag{}, err
+	}
+	defer spooled.release()
+	machine := Machine{Kind: KindPut, Conditions: options.Conditions, IsResendCostly: body.Size >= costlyResendSize}
+	return w.run(ctx, &mutation{Machine: machine, path: path, body: spooled, send: func(conditions object.WriteConditions) (object.ETag, error) {
+		body, err := spooled.open()
+		if err != nil {
+			return object.ETag{}, err
+		}
+		return w.config.Store.Put(ctx, path, body, object.PutOptions{Attributes: options.Attributes, Conditions: conditions})
+	}})
+}
+
+// sourceError hides a copy source's 404 or 412 from the machine, which would take it for the destination's.
+type sourceError struct{ cause error }
+
+func (e sourceError) Error() string { return e.cause.Error() }
+
+// Copy implements object.Writer.
+func (w *Writer) Copy(ctx context.Context, path object.Path, source object.CopySource, options object.CopyOptions) (version object.Fingerprint, err error) {
+	machine := Machine{Kind: KindPut, Conditions: options.Conditions, IsUnconditional: w.config.Capabilities.IgnoresCopyConditions}
+	_, err = w.run(ctx, &mutation{Machine: machine, path: path, send: func(conditions object.WriteConditions) (_ object.ETag, err error) {
+		options.Conditions = conditions
+		version, err = w.config.Store.Copy(ctx, path, source, options)
+		if errors.Is(err, object.ErrNotFound) || errors.Is(err, object.ErrPreconditionFailed) && source.Conditions != (object.ReadConditions{}) {
+			info, headErr := w.config.Store.Head(ctx, source.Path)
+			if headErr != nil {
+				err = sourceError{headErr}
+			} else if source.Conditions.Check(info.Fingerprint) != nil {
+				err = sourceError{object.ErrPreconditionFailed}
+			}
+		}
+		return version.ETag, err
+	}})
+	if failure, ok := errors.AsType[sourceError](err); ok {
+		err = failure.cause
+	}
+	return version, err
+}
+
+// Delete implements object.Writer.
+func (w *Writer) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
+	machine := Machine{Kind: KindDelete, Conditions: conditions, IsUnconditional: w.config.Capabilities.IgnoresDeleteConditions}
+	_, err := w.run(ctx, &mutation{Machine: machine, path: path, send: func(conditions object.WriteConditions) (object.ETag, error) {
+		return object.ETag{}, w.config.Store.Delete(ctx, path, conditions)
+	}})
+	return err
+}
+
+// CompleteUpload implements object.Writer.
+func (w *Writer) CompleteUpload(ctx context.Context, upload object.Upload, parts []object.Part, conditions object.WriteConditions) (object.ETag, error) {
+	machine := Machine{Kind: KindComplete, Conditions: conditions, IsUnconditional: w.config.Capabilities.IgnoresCompleteConditions}
+	return w.run(ctx, &mutation{Machine: machine, path: upload.Path, send: func(conditions object.WriteConditions) (object.ETag, error) {
+		return w.config.Store.CompleteUpload(ctx, upload, parts, conditions)
+	}})
+}
+
+// retryThrottled repeats a request that changes no visible object while the store throttles it.
+func retryThrottled[Result any](ctx context.Context, send func() (Result, error)) (Result, error) {
+	for throttleCount := 0; ; throttleCount++ {
+		result, err := send()
+		if !errors.Is(err, object.ErrThrottled) || throttleCount == maxThrottleCount || store.WaitBeforeRetry(ctx, throttleCount) != nil {
+			return result, err
+		}
+	}
+}
+
+// CreateUpload implements object.Writer.
+func (w *Writer) CreateUpload(ctx context.Context, path object.Path, attributes object.Attributes) (string, error) {
+	return retryThrottled(ctx, func() (string, error) { return w.config.Store.CreateUpload(ctx, path, attributes) })
+}
+
+// UploadPart implements object.Writer.
+func (w *Writer) UploadPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
+	spooled, err := w.newSpool(body)
+	if err != nil {
+		return object.ETag{}, err
+	}
+	defer spooled.release()
+	return retryThrottled(ctx, func() (object.ETag, error) {
+		body, err := spooled.open()
+		if err != nil {
+			return object.ETag{}, err
+		}
+		return w.config.Store.UploadPart(ctx, upload, partNumber, body)
+	})
+}
+
+// UploadPartCopy implements object.Writer.
+func (w *Writer) UploadPartCopy(ctx context.Context, upload object.Upload, partNumber int, source object.CopySource) (object.Fingerprint, error) {
+	return retryThrottled(ctx, func() (object.Fingerprint, error) {
+		return w.config.Store.UploadPartCopy(ctx, upload, partNumber, source)
+	})
+}
+
+// AbortUpload implements object.Writer.
+func (w *Writer) AbortUpload(ctx context.Context, upload object.Upload) error {
+	_, err := retryThrottled(ctx, func() (struct{}, error) { return struct{}{}, w.config.Store.AbortUpload(ctx, upload) })
+	return err
+}
