@@ -163,7 +163,7 @@ func (h *Holder) handleRevoke(_ peer.Address, request *metadata.RevokeRequest, r
 // the served views to the joining workers. It calls acknowledge once they have answered.
 func (h *Holder) AdoptEpoch(previous, current *ring.Ring, hasSkipped bool, acknowledge func()) {
 	var transferred []*view
-	var request metadata.TransferRequest
+	request := metadata.TransferRequest{MaxStaleness: h.config.MaxStaleness}
 	for _, s := range h.getSections() {
 		if s.opening != nil {
 			h.retryOpening(s.opening, object.ErrNotOwner)

@@ -130,7 +130,7 @@ func (h *Holder) installView(o *opening, v *view, shares []object.Entries) {
 	h.bytes += v.countBytes()
 	deadline, pendingCount := a.startedAt.Add(h.config.MaxStaleness), len(shares)
 	for i, share := range shares {
-		request := &metadata.InstallRequest{ViewInfo: v.ViewInfo, StartedAt: a.bounds[i], Share: share}
+		request := &metadata.InstallRequest{ViewInfo: v.ViewInfo, StartedAt: a.bounds[i], MaxStaleness: h.config.MaxStaleness, Share: share}
 		metadata.InstallMethod.Call(h.network, a.ring.Members[i].Incarnation, request, deadline, func(reply *metadata.InstallReply, err error) {
 			if o.attempt != a {
 				return
@@ -183,7 +183,8 @@ func (h *Holder) retryOpening(o *opening, err error) {
 	}
 	h.abortAttempt(o)
 	hasNoMemory := errors.Is(err, metadata.ErrNoMemory)
-	if h.network.IsStopped() || h.network.Now() >= o.deadline || hasNoMemory && (!o.section.isServed || len(o.waiters) == 0) {
+	isFinal := errors.Is(err, metadata.ErrStalenessMismatch) || h.network.IsStopped() || h.network.Now() >= o.deadline
+	if isFinal || hasNoMemory && (!o.section.isServed || len(o.waiters) == 0) {
 		h.finishOpening(o, err)
 		return
 	}

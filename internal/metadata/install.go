@@ -16,6 +16,8 @@ type InstallRequest struct {
 	ViewInfo
 	// StartedAt is a lower bound on the start of the view's first LIST, on the receiver's clock.
 	StartedAt clock.Time
+	// MaxStaleness is the holder's. A watch must outlive its view, so a worker rejects any other value than its own.
+	MaxStaleness time.Duration
 	// Share has the listed keys that the receiver owns, and every common prefix.
 	Share object.Entries
 }
@@ -37,6 +39,8 @@ var (
 	ErrViewSuperseded = &object.Error{Code: "ViewSuperseded", Status: 503, Message: "the listing is older than a takeover, a prefix sync or the staleness bound"}
 	// ErrNoMemory means that the view's entries would leave no room for misses.
 	ErrNoMemory = &object.Error{Code: "MetadataMemoryFull", Status: 503, Message: "a worker has no memory for the entries of the listing"}
+	// ErrStalenessMismatch means that the holder and the worker are configured differently.
+	ErrStalenessMismatch = &object.Error{Code: "StalenessBoundMismatch", Status: 503, Message: "listings are unavailable while the workers have different staleness bounds"}
 )
 
 // The shares of the memory limit above which views are rejected, in percent.
@@ -85,6 +89,8 @@ func (o *Owner) applyInstall(request *InstallRequest) (*Watch, int, error) {
 		}
 	}
 	switch {
+	case request.MaxStaleness != o.config.MaxStaleness:
+		return nil, 0, ErrStalenessMismatch
 	case w.dirty.IsAll, w.StartedAt <= o.ownership.takeoverAt, now.Sub(w.StartedAt) >= o.config.MaxStaleness:
 		o.network.CountEvent("install_superseded")
 		return nil, 0, ErrViewSuperseded
@@ -248,7 +254,8 @@ func (o *Owner) addWatch(w *Watch) {
 
 // TransferRequest gives a joining worker the watches of the views that a holder serves.
 type TransferRequest struct {
-	Views []ViewInfo
+	Views        []ViewInfo
+	MaxStaleness time.Duration
 }
 
 // TransferMethod goes from a holder to a joining worker. An error means that the holder must drop the views.
@@ -256,7 +263,7 @@ var TransferMethod = peer.Method[TransferRequest, peer.Empty]{Name: "transfer", 
 
 func (o *Owner) handleTransfer(_ peer.Address, request *TransferRequest, reply func(*peer.Empty, error)) {
 	// After a takeover this worker can have changed a path without revoking it in these views.
-	if o.network.Settled != nil {
+	if o.network.Settled != nil || request.MaxStaleness != o.config.MaxStaleness {
 		o.network.CountEvent("transfer_rejected")
 		reply(nil, ErrViewSuperseded)
 		return

@@ -32,10 +32,12 @@ type outgoingMessage struct {
 }
 
 func (h *host) SendMembership(to ring.Member, message *membership.Message) {
+	h.messageCounts["membership"]++
 	h.outbox = append(h.outbox, outgoingMessage{to.Address, membershipLane, []any{message}})
 }
 
 func (h *host) SendPeer(to ring.Member, envelope *peer.Envelope) {
+	h.messageCounts[envelope.Method]++
 	message := outgoingMessage{to.Address, controlLane, []any{envelope}}
 	if envelope.IsBulk {
 		message.lane = bulkLane

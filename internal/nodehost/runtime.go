@@ -7,7 +7,6 @@ package nodehost
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -48,15 +47,15 @@ type Runtime struct {
 	// lastTime is the latest time given to the node. The node's state is as of that time.
 	lastTime clock.Time
 	// deferred holds the events that are due when the current one ends, and outbox the messages to send after them.
-	deferred             []func()
-	outbox               []outgoingMessage
-	eventCounts          map[string]uint64
-	isDraining, isClosed bool
+	deferred                   []func()
+	outbox                     []outgoingMessage
+	eventCounts, messageCounts map[string]uint64
+	isDraining, isClosed       bool
 }
 
 // New returns a Runtime that answers object.ErrNotOwner or waits until Start has joined the ring.
 func New(config Config) *Runtime {
-	r := &Runtime{config: config, drained: make(chan struct{}), eventCounts: map[string]uint64{}}
+	r := &Runtime{config: config, drained: make(chan struct{}), eventCounts: map[string]uint64{}, messageCounts: map[string]uint64{}}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.createNode()
 	return r
@@ -115,13 +114,6 @@ func (r *Runtime) runEvent(event func()) {
 
 // Inspect calls read with the current node, as one event. read must not block or keep the node.
 func (r *Runtime) Inspect(read func(*node.Node)) { r.runEvent(func() { read(r.node) }) }
-
-// GetEventCounts returns how often each named branch of the protocol has run.
-func (r *Runtime) GetEventCounts() map[string]uint64 {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return maps.Clone(r.eventCounts)
-}
 
 // IsServing reports whether the worker holds its leases in a settled epoch, and is not draining.
 func (r *Runtime) IsServing() bool {

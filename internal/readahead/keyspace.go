@@ -16,6 +16,9 @@ type keySpace struct {
 // A letter that has never varied is taken to be a constant instead.
 var characterClasses = []string{"0123456789", "abcdef", "abcdefghijklmnopqrstuvwxyz", "ABCDEF", "ABCDEFGHIJKLMNOPQRSTUVWXYZ"}
 
+// maxVariableCount bounds the positions with more than one character, so that a distance always fits a float64.
+const maxVariableCount = 100
+
 func (k *keySpace) learn(key string) {
 	for len(k.seen) < len(key) {
 		k.seen, k.alphabets = append(k.seen, nil), append(k.alphabets, nil)
@@ -35,6 +38,16 @@ func (k *keySpace) learn(key string) {
 		}
 		slices.Sort(alphabet)
 		k.seen[position], k.alphabets[position] = seen, slices.Compact(alphabet)
+	}
+	variableCount := 0
+	for position, alphabet := range k.alphabets {
+		if len(alphabet) > 1 {
+			variableCount++
+		}
+		if variableCount == maxVariableCount {
+			k.seen, k.alphabets = k.seen[:position], k.alphabets[:position]
+			break
+		}
 	}
 }
 
@@ -68,15 +81,13 @@ func (k *keySpace) toKey(number *big.Int) string {
 }
 
 // measure returns the distance from the key start to the key end.
-func (k *keySpace) measure(start, end string) *big.Float {
-	return new(big.Float).SetInt(new(big.Int).Sub(k.toNumber(end), k.toNumber(start)))
+func (k *keySpace) measure(start, end string) float64 {
+	distance, _ := new(big.Int).Sub(k.toNumber(end), k.toNumber(start)).Float64()
+	return distance
 }
 
-// advance returns the key at factor times distance after start, or "" if that is past every key.
-func (k *keySpace) advance(start string, distance *big.Float, factor float64) string {
-	offset, _ := new(big.Float).Mul(distance, big.NewFloat(factor)).Int(nil)
-	if offset.Add(offset, k.toNumber(start)); offset.Cmp(k.toNumber("")) >= 0 {
-		return ""
-	}
-	return k.toKey(offset)
+// advance returns the key at distance after start. distance is less than that from start to the empty key.
+func (k *keySpace) advance(start string, distance float64) string {
+	offset, _ := big.NewFloat(distance).Int(nil)
+	return k.toKey(offset.Add(offset, k.toNumber(start)))
 }

@@ -3,8 +3,6 @@
 package readahead
 
 import (
-	"math"
-	"math/big"
 	"slices"
 	"sort"
 	"time"
@@ -14,11 +12,13 @@ import (
 )
 
 const (
-	// maxTaskCount LISTs of 200 ms in flight take about a third of a prefix's request budget.
-	maxTaskCount = 256
+	// maxTaskCount LISTs of 200 ms in flight take under half of a prefix's request budget.
+	maxTaskCount = 320
 	maxWindow    = 1 << 14
 	// minSplitWindow is the window from which a listing is long enough to be worth the LISTs that find nothing.
 	minSplitWindow = 8
+	// fastGrowthWindow is the window from which a stall doubles it. Below, a stall adds half.
+	fastGrowthWindow = 64
 	// stallInterval is the longest time between two stalls of a client that the store is holding up.
 	stallInterval = 1500 * time.Millisecond
 )
@@ -59,29 +59,22 @@ type span struct {
 	state     spanState
 	pageCount int
 	listedAt  clock.Time
-	// density is set on an unlisted span that continues a listed one, until the span is opened.
-	density *density
-	// emptyCount is the number of consecutive splits that found no key after the split key.
-	emptyCount int
-}
-
-// density says that the keys from firstKey to lastKey fill pageCount store pages.
-type density struct {
-	firstKey, lastKey string
-	pageCount         float64
+	// run is the run that the span's first keys are expected to continue. canSplit is true if they are known to.
+	run      run
+	canSplit bool
 }
 
 // Planner is the read-ahead of one listing. It is not safe for concurrent use.
 type Planner struct {
 	config Config
 	spans  []*span // sorted, and contiguous up to the end of the key space
-	keys   keySpace
+	splitter
 	// position is the section that a client reached last, and window is the number of pages to have listed from there on.
 	position  string
 	window    int
 	stalledAt clock.Time
 
-	taskCount, usefulPageCount, emptyTaskCount int
+	taskCount int
 }
 
 // NewPlanner returns a Planner that plans nothing until a client stalls.
@@ -100,11 +93,15 @@ func (p *Planner) getEnd(index int) string {
 	return ""
 }
 
-// RecordProgress records that a client has reached the section at start. The window doubles only while clients wait
+// RecordProgress records that a client has reached the section at start. The window grows only while clients wait
 // for the store, so it stays small for a client that is slower than the store, and for one that stops early.
 func (p *Planner) RecordProgress(start string, isStalled bool, now clock.Time) {
 	if isStalled {
-		if now.Sub(p.stalledAt) < stallInterval {
+		switch {
+		case now.Sub(p.stalledAt) >= stallInterval:
+		case p.window < fastGrowthWindow:
+			p.window += max(p.window/2, 1)
+		default:
 			p.window = min(2*p.window, maxWindow)
 		}
 		p.window, p.stalledAt = max(p.window, 1), now
@@ -127,14 +124,14 @@ func (p *Planner) PlanTasks(now clock.Time) (tasks []Task) {
 	for index, pageCount := first, 0; index < len(p.spans) && pageCount < p.window && p.taskCount < maxTaskCount; index++ {
 		s := p.spans[index]
 		if s.state == unlisted {
-			if s.density != nil && spareCount > 0 && p.window >= minSplitWindow {
+			if s.canSplit && spareCount > 0 && p.window >= minSplitWindow {
 				spareCount -= p.splitSpan(index, spareCount)
 			}
-			// Short tasks return their span sooner, to be split again.
-			if s.pageCount = min(p.config.SectionPages, p.window); spareCount > p.taskCount && p.window >= minSplitWindow {
+			// While clients wait and tasks are few, short tasks return their span sooner, to be split again.
+			if s.pageCount = p.config.SectionPages; now.Sub(p.stalledAt) < stallInterval && p.taskCount < maxTaskCount/2 {
 				s.pageCount = 1
 			}
-			s.state, s.density = opening, nil
+			s.state, s.canSplit = opening, false
 			p.taskCount++
 			tasks = append(tasks, Task{s.start, p.getEnd(index), s.pageCount})
 		}
@@ -161,46 +158,14 @@ func (p *Planner) countSpare(first int, now clock.Time) int {
 }
 
 // splitSpan divides an unlisted span at up to limit keys, and returns their number.
-func (p *Planner) splitSpan(index, limit int) (count int) {
-	s, end := p.spans[index], p.getEnd(index)
-	previous := s.start
-	for _, key := range p.chooseSplitKeys(s, end) {
-		if count < limit && key > previous && metadata.IsEarlierEnd(key, end) {
-			count, previous = count+1, key
-			p.spans = slices.Insert(p.spans, index+count, &span{start: key})
-		}
+func (p *Planner) splitSpan(index, limit int) int {
+	s := p.spans[index]
+	keys := p.chooseSplitKeys(s.run, s.start, p.getEnd(index), p.config.SectionPages)
+	keys = keys[max(0, len(keys)-limit):]
+	for i, key := range keys {
+		p.spans = slices.Insert(p.spans, index+1+i, &span{start: key, run: s.run})
 	}
-	return count
-}
-
-func (p *Planner) chooseSplitKeys(s *span, end string) (keys []string) {
-	if end == "" {
-		// Multiples of the distance covered so far find the end of a dense run, and then the runs after it.
-		covered := p.keys.measure(p.spans[1].start, s.start)
-		for _, factor := range []float64{1, 3, 7, 15, 31} {
-			keys = append(keys, p.keys.advance(s.start, covered, factor))
-		}
-		return keys
-	}
-	distance, sampleDistance := p.keys.measure(s.start, end), p.keys.measure(s.density.firstKey, s.density.lastKey)
-	if sampleDistance.Sign() <= 0 || p.emptyTaskCount > 64+p.usefulPageCount/4 {
-		return nil
-	}
-	ratio, _ := new(big.Float).Quo(distance, sampleDistance).Float64()
-	pageCount := min(ratio*s.density.pageCount, math.MaxFloat32)
-	if pageCount < 1.5*float64(p.config.SectionPages) {
-		return nil
-	}
-	if s.emptyCount > 0 {
-		// The keys end well before the span does, at an unknown order of magnitude.
-		reach := max(math.Pow(pageCount, 1/math.Exp2(float64(s.emptyCount-1)))/2, float64(p.config.SectionPages))
-		return []string{p.keys.advance(s.start, sampleDistance, reach/s.density.pageCount)}
-	}
-	partCount := min(math.Ceil(pageCount/float64(2*p.config.SectionPages))+1, 4)
-	for part := 1.0; part < partCount; part++ {
-		keys = append(keys, p.keys.advance(s.start, distance, part/partCount))
-	}
-	return keys
+	return len(keys)
 }
 
 // RecordFailure returns the range of task to the plan.
@@ -215,31 +180,12 @@ func (p *Planner) RecordResult(task Task, result Result, now clock.Time) {
 	index := p.findIndex(task.Start)
 	s := p.spans[index]
 	s.state, s.pageCount, s.listedAt = listed, result.PageCount, now
-	for _, key := range result.SampleKeys {
-		p.keys.learn(key)
-	}
-	if result.EntryCount == 0 {
-		p.emptyTaskCount++
-		p.recordEmptySpan(index)
-	} else {
-		p.usefulPageCount += result.PageCount
-	}
+	continued := p.learnResult(s.run, task.Start, result)
 	// A view that its holder had already can pass the task's end.
 	for index+1 < len(p.spans) && p.spans[index+1].state != opening && !metadata.IsEarlierEnd(result.End, p.getEnd(index+1)) {
 		p.spans = slices.Delete(p.spans, index+1, index+2)
 	}
 	if metadata.IsEarlierEnd(result.End, p.getEnd(index)) {
-		rest := &span{start: result.End, emptyCount: s.emptyCount}
-		if count := len(result.SampleKeys); count > 1 {
-			rest.density = &density{result.SampleKeys[0], result.SampleKeys[count-1], float64(result.PageCount)}
-		}
-		p.spans = slices.Insert(p.spans, index+1, rest)
-	}
-}
-
-// recordEmptySpan tells the unfinished span before an empty one that its keys end early.
-func (p *Planner) recordEmptySpan(index int) {
-	if previous := p.spans[index-1]; previous.state != listed {
-		previous.emptyCount++
+		p.spans = slices.Insert(p.spans, index+1, &span{start: result.End, run: continued, canSplit: continued.firstKey != ""})
 	}
 }
