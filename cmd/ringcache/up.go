@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -44,7 +45,7 @@ func newUpCommand() *cobra.Command {
 	flags.IntVar(&f.options.WorkerCount, "workers", 3, "worker `count`")
 	flags.StringVar(&f.options.DataDirectory, "data-dir", ".ringcache", "`directory` of all state; a later run finds the same objects")
 	flags.IntVar(&f.options.BasePort, "base-port", 9400, "first `port`; the cluster uses 10 ports per process from here")
-	flags.StringArrayVar(&f.options.Datasets, "dataset", nil, "procedural dataset `spec`, such as prefix=big/,count=5000000,size=4KiB; repeatable (default: those of the previous run, or a sample)")
+	flags.StringArrayVar(&f.options.Datasets, "dataset", nil, "procedural dataset `spec`, such as prefix=big/,count=5000000,size=4KiB; repeatable (default: a sample, in a new --data-dir)")
 	flags.DurationVar(&f.restartDelay, "restart-delay", 5*time.Second, "delay before a process that exited is restarted")
 	flags.DurationVar(&f.stalenessBound, "staleness-bound", defaultStalenessBound, "longest time that a direct write to the store stays invisible")
 	flags.Var(&f.memoryLimit, "memory-limit", "memory of each worker (default: an equal share of half the machine's, at most 8GiB)")
@@ -156,5 +157,5 @@ In another terminal, try:
   aws s3 ls s3://%[7]s/
 
 Ctrl-C stops the cluster.`, len(cluster.Workers), cluster.Workers[0].S3Endpoint, cluster.StoreEndpoint,
-		strings.Join(cluster.Datasets, "\n            "), shellescape.Quote(cluster.EnvironmentPath()), program, cluster.Bucket)
+		cmp.Or(strings.Join(cluster.Datasets, "\n            "), "those of earlier runs"), shellescape.Quote(cluster.EnvironmentPath()), program, cluster.Bucket)
 }

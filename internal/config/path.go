@@ -29,3 +29,8 @@ func ParseRemotePath(text string) (object.Path, error) {
 
 // FormatRemotePath is the inverse of ParseRemotePath.
 func FormatRemotePath(path object.Path) string { return remoteScheme + string(path) }
+
+// ToDirectory returns path with a trailing slash.
+func ToDirectory(path object.Path) object.Path {
+	return object.Path(strings.TrimSuffix(string(path), "/") + "/")
+}

@@ -32,8 +32,8 @@ type Options struct {
 	BasePort int
 	// Bucket defaults to DefaultBucket.
 	Bucket string
-	// Datasets are specifications of procedural datasets. If there are none, the cluster uses those of the previous
-	// cluster in DataDirectory, or DefaultDatasets in a new directory.
+	// Datasets are specifications of procedural datasets. They are added to those of earlier clusters in
+	// DataDirectory. If there are none, a new directory gets DefaultDatasets.
 	Datasets, DefaultDatasets []string
 	// ExternalStore replaces the emulator. It must already have Bucket and ControlBucket.
 	ExternalStore *ExternalStore
@@ -127,12 +127,12 @@ func (c *Cluster) startEmulator(ctx context.Context, state savedState) error {
 	if err != nil {
 		return err
 	}
-	if len(c.options.Datasets) > 0 {
-		state.Datasets = c.options.Datasets
+	if c.Datasets = c.options.Datasets; len(c.Datasets) == 0 && state.isNew {
+		c.Datasets = c.options.DefaultDatasets
 	}
-	c.StoreEndpoint, c.AccessKeyID, c.Secret, c.Datasets = "http://"+formatAddress(port), state.AccessKeyID, state.Secret, state.Datasets
-	arguments := []string{"emulator", "--listen", formatAddress(port), "--data-dir", filepath.Join(c.options.DataDirectory, "store"),
-		"--bucket", c.Bucket, "--bucket", ControlBucket, "--control-bucket", ControlBucket}
+	c.StoreEndpoint, c.AccessKeyID, c.Secret = "http://"+formatAddress(port), state.AccessKeyID, state.Secret
+	arguments := []string{"emulator", "--address", formatAddress(port), "--data-dir", filepath.Join(c.options.DataDirectory, "store"),
+		"--bucket", c.Bucket, "--control", ControlBucket + "/"}
 	for _, dataset := range c.Datasets {
 		arguments = append(arguments, "--dataset", dataset)
 	}

@@ -18,9 +18,9 @@ import (
 
 // savedState is what a later cluster on the same data directory reuses.
 type savedState struct {
-	AccessKeyID string   `json:"access_key_id"`
-	Secret      string   `json:"secret"`
-	Datasets    []string `json:"datasets"`
+	AccessKeyID string `json:"access_key_id"`
+	Secret      string `json:"secret"`
+	isNew       bool
 }
 
 func (c *Cluster) getStatePath() string {
@@ -51,7 +51,7 @@ func (c *Cluster) openDataDirectory() (state savedState, err error) {
 	}
 	data, err := os.ReadFile(c.getStatePath())
 	if errors.Is(err, fs.ErrNotExist) {
-		return savedState{AccessKeyID: "ringcache", Secret: rand.Text(), Datasets: c.options.DefaultDatasets}, nil
+		return savedState{AccessKeyID: "ringcache", Secret: rand.Text(), isNew: true}, nil
 	}
 	if err == nil {
 		err = json.Unmarshal(data, &state)
