@@ -3,11 +3,10 @@ package dataset
 import (
 	"errors"
 	"fmt"
-	"math"
 	"strconv"
 	"strings"
 
-	"github.com/dustin/go-humanize"
+	"github.com/loxbridge/ringcache/internal/config"
 )
 
 // Naming selects how file names are distributed over the key space.
@@ -79,8 +78,8 @@ func (s *Spec) setOption(name, value string) (err error) {
 		s.Count, err = parseInteger(value)
 	case "size":
 		minimum, maximum, isRange := strings.Cut(value, "-")
-		if s.MinSize, err = parseSize(minimum); err == nil && isRange {
-			s.MaxSize, err = parseSize(maximum)
+		if s.MinSize, err = config.ParseByteSize(minimum); err == nil && isRange {
+			s.MaxSize, err = config.ParseByteSize(maximum)
 		}
 	case "fanout":
 		s.FanOut, err = parseInteger(value)
@@ -102,14 +101,6 @@ func parseInteger(text string) (int64, error) {
 		return 0, fmt.Errorf("value %q is not a 64-bit integer", text)
 	}
 	return value, nil
-}
-
-func parseSize(text string) (int64, error) {
-	size, err := humanize.ParseBytes(strings.TrimSpace(text))
-	if err != nil || size > math.MaxInt64 {
-		return 0, fmt.Errorf("value %q is not a size such as 512, 4KiB or 10MB", text)
-	}
-	return int64(size), nil
 }
 
 // String returns the text form, which ParseSpec accepts.

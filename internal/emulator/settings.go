@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"strconv"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
+
+	"github.com/loxbridge/ringcache/internal/config"
 )
 
 // Settings are the emulated performance limits. A zero field disables its limit.
@@ -57,7 +57,7 @@ func (s Settings) sampleResponseDelay() time.Duration {
 func (s *Settings) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&s.Latency, "store-latency", s.Latency, "median time to the emulator's first byte (0 disables)")
 	flags.DurationVar(&s.ListLatency, "store-list-latency", s.ListLatency, "additional time for a listing page of 1,000 keys (0 disables)")
-	flags.Var((*bandwidthValue)(&s.Bandwidth), "store-bandwidth", "bytes per second of one stream (0 disables)")
+	flags.Var((*config.ByteSize)(&s.Bandwidth), "store-bandwidth", "bytes per second of one stream (0 disables)")
 	flags.IntVar(&s.RequestRate, "store-request-rate", s.RequestRate, "requests per second per prefix before 503 SlowDown (0 disables)")
 }
 
@@ -67,15 +67,4 @@ func (s Settings) Arguments() (arguments []string) {
 	s.AddFlags(flags)
 	flags.VisitAll(func(flag *pflag.Flag) { arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String()) })
 	return arguments
-}
-
-type bandwidthValue int64
-
-func (b *bandwidthValue) Type() string   { return "size" }
-func (b *bandwidthValue) String() string { return strconv.FormatInt(int64(*b), 10) }
-
-func (b *bandwidthValue) Set(text string) error {
-	size, err := humanize.ParseBytes(text)
-	*b = bandwidthValue(size)
-	return err
 }
