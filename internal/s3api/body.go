@@ -2,8 +2,8 @@ package s3api
 
 import (
 	"bytes"
-	"crypto/md5"  //nolint:gosec // Content-MD5 is part of the protocol.
-	"crypto/sha1" //nolint:gosec // So is x-amz-checksum-sha1.
+	"crypto/md5"
+	"crypto/sha1"
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/base64"
@@ -78,7 +78,7 @@ func NewBody(request *Request, identity *Identity, source io.Reader, contentLeng
 		if err != nil || len(expected) != md5.Size {
 			return nil, ErrInvalidDigest
 		}
-		b.checks = append(b.checks, digestCheck{md5.New(), expected, ErrBadDigest.Withf("Content-MD5 does not match the body")}) //nolint:gosec // See the import.
+		b.checks = append(b.checks, digestCheck{md5.New(), expected, ErrBadDigest.Withf("Content-MD5 does not match the body")})
 	}
 	if err := b.addChecksumCheck(request.Headers); err != nil {
 		return nil, err

@@ -192,7 +192,7 @@ func (r *Request) ParseCopySource(now time.Time) (source object.CopySource, err 
 			return source, err
 		}
 	}
-	path, err := url.PathUnescape(escapedPath)
+	path, err := url.QueryUnescape(escapedPath) // S3 reads "+" as a space here, and s5cmd relies on it.
 	source.Path = object.Path(strings.TrimPrefix(path, "/"))
 	if err != nil || source.Path.Key() == "" {
 		return source, object.ErrInvalidArgument.Withf("x-amz-copy-source is %q, expected a URL-encoded bucket/key", header)

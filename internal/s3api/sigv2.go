@@ -2,7 +2,7 @@ package s3api
 
 import (
 	"crypto/hmac"
-	"crypto/sha1" //nolint:gosec // SigV2 is defined with HMAC-SHA1.
+	"crypto/sha1"
 	"encoding/base64"
 	"maps"
 	"slices"

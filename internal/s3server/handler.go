@@ -235,7 +235,7 @@ func (c *call) sendError(err error) {
 	if status == http.StatusOK {
 		document.Bytes = bytes.Replace(document.Bytes, []byte("\n"), []byte("\n        "), 1)
 	}
-	requestID := fmt.Sprintf("%016X", rand.Uint64()) //nolint:gosec // It only links a response to a log line.
+	requestID := fmt.Sprintf("%016X", rand.Uint64())
 	c.exchange.AddHeader("x-amz-request-id", requestID)
 	c.server.config.Logger.Debug("S3 request failed", "operation", c.operation, "request_id", requestID, "error", err)
 	addErrorFields(document, failure)
