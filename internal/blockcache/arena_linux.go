@@ -1,0 +1,43 @@
+package blockcache
+
+import (
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// arena is a mapped memory file. Only the pages that were written take memory.
+type arena struct {
+	bytes []byte
+	file  *os.File
+}
+
+func newArena(size int) (*arena, error) {
+	descriptor, err := unix.MemfdCreate("ringcache-blocks", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("memfd_create: %w", err)
+	}
+	a := &arena{file: os.NewFile(uintptr(descriptor), "ringcache-blocks")}
+	if err = a.file.Truncate(int64(size)); err == nil {
+		a.bytes, err = unix.Mmap(descriptor, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_NORESERVE)
+	}
+	if err != nil {
+		a.file.Close()
+		return nil, fmt.Errorf("map %d bytes: %w", size, err)
+	}
+	return a, nil
+}
+
+// discard returns whole pages to the kernel. A socket that still references one after sendfile keeps the old page, and
+// the next write to this range gets a new one, so bytes in flight never change.
+func (a *arena) discard(offset, length int) {
+	if err := unix.Madvise(a.bytes[offset:offset+length], unix.MADV_REMOVE); err != nil {
+		panic(fmt.Sprintf("blockcache: madvise(MADV_REMOVE) of %d bytes at offset %d: %v", length, offset, err))
+	}
+}
+
+func (a *arena) close() {
+	_ = unix.Munmap(a.bytes) // fails only for a range that is not mapped
+	a.file.Close()
+}

@@ -1,0 +1,266 @@
+// Package blockcache caches immutable blocks in a memory tier over a disk tier.
+//
+// Blocks are identified by path, index, ETag and size, so the cache needs no invalidation and any block can be dropped
+// at any time. Every block is offered to both tiers when it is fetched.
+package blockcache
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+const (
+	maxDiskWriters = 8
+	// diskWriteTimeout is how long a block waits for a slow disk before it is left out of the disk tier.
+	diskWriteTimeout = time.Second
+)
+
+// Config is the configuration of a Cache.
+type Config struct {
+	// MemoryLimit covers the memory tier and the indexes of both tiers. SetMemoryLimit cannot exceed it.
+	MemoryLimit int64
+	// DiskLimit covers the files in Directory. 0 disables the disk tier.
+	DiskLimit int64
+	Directory string
+	Logger    *slog.Logger
+}
+
+// Cache is safe for concurrent use.
+type Cache struct {
+	config Config
+	arena  *arena
+	memory *tier
+	disk   *tier // nil if disabled
+
+	diskWriters        chan struct{}
+	diskErrorCount     atomic.Int64
+	diskErrorLog       rate.Sometimes
+	recentPartialReads [4096]atomic.Uint64
+	// internedAttributes lets a hit return attributes that outlive its buffer without an allocation.
+	internedAttributes [1024]atomic.Pointer[object.Attributes]
+}
+
+// Open loads the disk tier. If the directory is unusable, it logs the error and tries again with each write.
+func Open(config Config) (*Cache, error) {
+	if config.MemoryLimit <= 0 || config.DiskLimit < 0 {
+		return nil, fmt.Errorf("block cache: memory limit %d must be positive and disk limit %d must not be negative", config.MemoryLimit, config.DiskLimit)
+	}
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	arena, err := newArena(countSlots(config.MemoryLimit, memorySegmentCapacity) * memorySegmentCapacity)
+	if err != nil {
+		return nil, fmt.Errorf("block cache: %w", err)
+	}
+	c := &Cache{config: config, arena: arena, diskWriters: make(chan struct{}, maxDiskWriters)}
+	c.diskErrorLog.Interval = 10 * time.Second
+	c.memory = newTier(&memoryMedium{arena}, config.MemoryLimit, memorySegmentCapacity)
+	c.memory.getExternalBytes = c.getIndexBytes
+	if config.DiskLimit > 0 {
+		medium := &diskMedium{directory: config.Directory}
+		c.disk = newTier(medium, config.DiskLimit, getDiskSegmentCapacity(config.DiskLimit))
+		c.SetMemoryLimit(config.MemoryLimit)
+		if err := medium.loadSegments(c.disk, func(Key) bool { return false }); err != nil {
+			c.reportDiskError(err)
+		}
+	}
+	return c, nil
+}
+
+// Close frees the memory tier and keeps the files. No other call may run during or after it.
+// If a Hit is not yet released, the memory stays mapped.
+func (c *Cache) Close() {
+	if c.disk != nil {
+		for _, s := range c.disk.segments {
+			s.file.Close()
+		}
+	}
+	for len(c.memory.segments) > 0 {
+		c.memory.evictLocked(c.memory.segments[0], nil)
+	}
+	if c.memory.chargedBytes.Load() == 0 {
+		c.arena.close()
+	}
+}
+
+// getIndexBytes returns the memory in use besides the memory tier's segments and their entries.
+func (c *Cache) getIndexBytes() int64 {
+	byteCount := c.memory.history.memoryBytes.Load()
+	if c.disk != nil {
+		byteCount += c.disk.entryCount.Load()*indexEntryMemory + c.disk.history.memoryBytes.Load()
+	}
+	return byteCount
+}
+
+// SetMemoryLimit evicts down to limit before it returns, except for bytes that a Hit references.
+// The disk tier's index and history get at most three quarters of limit.
+func (c *Cache) SetMemoryLimit(limit int64) {
+	const maxHistoryBytesPerEntry = 48
+	limit = min(limit, c.config.MemoryLimit)
+	c.memory.limit.Store(limit)
+	if c.disk != nil {
+		c.disk.entryLimit.Store(max(limit, 0) / 4 * 3 / (indexEntryMemory + maxHistoryBytesPerEntry))
+		if c.disk.entryCount.Load() > c.disk.entryLimit.Load() {
+			c.disk.trim()
+		}
+	}
+	c.memory.trim()
+}
+
+// Hit is a range of a cached block. Data is read-only, and valid until Owner.Release is called.
+type Hit struct {
+	Data   []byte
+	Owner  interface{ Release() }
+	header record
+}
+
+// TryGet returns length bytes at offset of a block, clamped to its end, if the memory tier has it with the ETag and size
+// of version. It neither blocks nor allocates.
+func (c *Cache) TryGet(key Key, version object.Fingerprint, offset, length int) (Hit, bool) {
+	hash := key.hash()
+	e, s, hasAged := c.memory.acquire(hash, true)
+	if s == nil {
+		return Hit{}, false
+	}
+	whole := record(s.memory[e.offset : e.offset+e.size])
+	if whole.key() != key || !whole.hasContent(version) {
+		s.Release()
+		return Hit{}, false
+	}
+	if hasAged && c.disk != nil {
+		// Otherwise the disk tier would see the busiest blocks as idle, and a restart would lose them.
+		c.disk.updateEntry(hash, func(e *entry) bool {
+			e.tick, e.hitCount = c.disk.tick.Load(), min(e.hitCount+1, maxHitCount)
+			return true
+		})
+	}
+	data := whole[whole.headerSize():]
+	end := min(offset+length, len(data))
+	return Hit{Data: data[min(offset, end):end:end], Owner: s, header: whole}, true
+}
+
+// GetFromDisk is TryGet for the disk tier. It verifies the bytes that it returns.
+func (c *Cache) GetFromDisk(key Key, version object.Fingerprint, offset, length int) (Hit, bool) {
+	return c.readFromDisk(key, offset, length, true, func(r record) bool { return r.hasContent(version) })
+}
+
+// GetAttributes returns the attributes stored with hit, if they are those of version. They outlive hit.
+func (c *Cache) GetAttributes(hit Hit, version object.Fingerprint) (object.Attributes, bool) {
+	if !hit.header.hasAttributes() || hit.header.lastModified() != version.LastModified {
+		return "", false
+	}
+	encoded := hit.header.attributes()
+	slot := &c.internedAttributes[xxhash.Sum64(encoded)%uint64(len(c.internedAttributes))]
+	if interned := slot.Load(); interned != nil && string(*interned) == string(encoded) {
+		return *interned, true
+	}
+	attributes := object.Attributes(encoded)
+	slot.Store(&attributes)
+	return attributes, true
+}
+
+// Peek returns the version that either tier holds for key. It does not count as an access.
+func (c *Cache) Peek(key Key) (version object.Fingerprint, ok bool) {
+	if e, s, _ := c.memory.acquire(key.hash(), false); s != nil {
+		defer s.Release()
+		if whole := c.memory.medium.readRecord(s, e); whole.key() == key {
+			return whole.decodeVersion()
+		}
+	}
+	hit, ok := c.readFromDisk(key, 0, 0, false, func(record) bool { return true })
+	if !ok {
+		return version, false
+	}
+	defer hit.Owner.Release()
+	return hit.header.decodeVersion()
+}
+
+// Put offers a copy of block to the memory tier, calls onReadable if it is not nil, and offers the block to the disk
+// tier. It replaces any other version of the block's key.
+func (c *Cache) Put(block *Block, admission Admission, onReadable func()) {
+	header, hash := encodeHeader(block), block.hash()
+	if header != nil {
+		memoryAdmission := admission
+		if c.disk != nil {
+			memoryAdmission = AdmitByPolicy
+		}
+		if c.memory.put(hash, header, block.Data, memoryAdmission, false) != nil {
+			c.memory.updateEntry(hash, func(*entry) bool { return false }) // Peek must not find an older version
+		}
+	}
+	if onReadable != nil {
+		onReadable()
+	}
+	if header != nil && c.disk != nil {
+		c.putOnDisk(hash, header, block.Data, admission)
+	}
+}
+
+func (c *Cache) putOnDisk(hash uint64, header record, data []byte, admission Admission) {
+	select {
+	case c.diskWriters <- struct{}{}:
+		defer func() { <-c.diskWriters }()
+	case <-time.After(diskWriteTimeout):
+		c.reportDiskError(fmt.Errorf("%d writes have not ended after %v", maxDiskWriters, diskWriteTimeout))
+		return
+	}
+	err := c.disk.put(hash, header, data, admission, false)
+	if err == nil || errors.Is(err, errNoSpace) {
+		return
+	}
+	c.reportDiskError(err)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EMFILE) {
+		c.disk.mu.Lock()
+		defer c.disk.mu.Unlock()
+		c.disk.evictOneLocked(false)
+	}
+}
+
+func (c *Cache) reportDiskError(err error) {
+	c.diskErrorCount.Add(1)
+	c.diskErrorLog.Do(func() {
+		c.config.Logger.Warn("disk tier error; the affected blocks are fetched again", "directory", c.config.Directory, "error", err)
+	})
+}
+
+// TierStats describes one tier.
+type TierStats struct {
+	UsedBytes     int64 `json:"used_bytes"`
+	LimitBytes    int64 `json:"limit_bytes"`
+	PinnedBytes   int64 `json:"pinned_bytes"`
+	BlockCount    int64 `json:"block_count"`
+	EvictionCount int64 `json:"eviction_count"`
+	// RejectionCount counts the blocks that the admission policy rejected.
+	RejectionCount int64 `json:"rejection_count"`
+}
+
+// Stats describes a Cache. Memory.UsedBytes includes the indexes of both tiers.
+type Stats struct {
+	Memory         TierStats `json:"memory"`
+	Disk           TierStats `json:"disk"`
+	DiskErrorCount int64     `json:"disk_error_count"`
+}
+
+// GetStats returns current sizes, and counts since Open.
+func (c *Cache) GetStats() Stats {
+	return Stats{Memory: c.memory.getStats(), Disk: c.disk.getStats(), DiskErrorCount: c.diskErrorCount.Load()}
+}
+
+func (t *tier) getStats() TierStats {
+	if t == nil {
+		return TierStats{}
+	}
+	return TierStats{
+		UsedBytes: t.chargedBytes.Load() + t.getExternalBytes(), LimitBytes: t.limit.Load(), PinnedBytes: t.pinnedBytes.Load(),
+		BlockCount: t.entryCount.Load(), EvictionCount: t.evictionCount.Load(), RejectionCount: t.rejectionCount.Load(),
+	}
+}

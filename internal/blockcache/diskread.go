@@ -1,0 +1,110 @@
+package blockcache
+
+import (
+	"fmt"
+	"math/bits"
+	"sync"
+)
+
+const (
+	// A record of at most wholeReadSize bytes is always read whole.
+	wholeReadSize = 64 << 10
+	// headerReadSize covers most headers.
+	headerReadSize = 1 << 10
+	// A pooled buffer has a power of two bytes, plus bufferSlack for a header.
+	bufferSlack, minBufferShift = 2 << 10, 12
+)
+
+// pooledBuffer receives disk reads.
+type pooledBuffer struct {
+	bytes []byte
+	pool  *sync.Pool
+}
+
+var bufferPools [10]sync.Pool
+
+func getBuffer(size int) *pooledBuffer {
+	class := bits.Len(uint(max(size-bufferSlack-1, 0) >> minBufferShift))
+	if buffer, ok := bufferPools[class].Get().(*pooledBuffer); ok {
+		return buffer
+	}
+	return &pooledBuffer{make([]byte, min(1<<(class+minBufferShift)+bufferSlack, maxRecordSize)), &bufferPools[class]}
+}
+
+// Release returns the buffer to its pool.
+func (b *pooledBuffer) Release() { b.pool.Put(b) }
+
+// readFromDisk returns the verified header of the record for key, and length bytes of its data at offset, clamped to
+// the data. It returns false for a record that accept refuses. It removes a record that is damaged.
+func (c *Cache) readFromDisk(key Key, offset, length int, isAccess bool, accept func(record) bool) (Hit, bool) {
+	if c.disk == nil {
+		return Hit{}, false
+	}
+	hash := key.hash()
+	e, s, _ := c.disk.acquire(hash, isAccess)
+	if s == nil {
+		return Hit{}, false
+	}
+	defer s.Release()
+	// A block that is read in pieces is read whole, and offered to the memory tier, on the second piece.
+	isWhole := isAccess && (e.size <= wholeReadSize || length > int(e.size)/2 ||
+		c.recentPartialReads[hash%uint64(len(c.recentPartialReads))].Swap(hash) == hash && c.memory.offer(hash, int(e.size)))
+	bufferSize := int(e.size)
+	if !isWhole {
+		bufferSize = min(bufferSize, maxHeaderSize+length+2*chunkSize)
+	}
+	buffer := getBuffer(bufferSize)
+	hit, err := readRange(s, e, buffer.bytes[:bufferSize], offset, length, isWhole, func(r record) bool { return r.key() == key && accept(r) })
+	if err != nil {
+		c.disk.remove(hash, e)
+		c.reportDiskError(err)
+	}
+	if hit.header == nil {
+		buffer.Release()
+		return Hit{}, false
+	}
+	if isWhole {
+		// An error leaves the block on disk only.
+		_ = c.memory.put(hash, hit.header, buffer.bytes[len(hit.header):e.size], admitOrSkip, false)
+	}
+	hit.Owner = buffer
+	return hit, true
+}
+
+// readRange returns the zero Hit if accept refuses the header.
+func readRange(s *segment, e entry, buffer []byte, offset, length int, isWhole bool, accept func(record) bool) (Hit, error) {
+	header := record(buffer)
+	if !isWhole {
+		header = header[:min(len(header), headerReadSize)]
+	}
+	_, err := s.file.ReadAt(header, int64(e.offset))
+	if err == nil && len(header) >= fixedHeaderSize && header.headerSize() > len(header) {
+		header = buffer[:min(len(buffer), maxHeaderSize)]
+		_, err = s.file.ReadAt(header, int64(e.offset))
+	}
+	if err != nil {
+		return Hit{}, err
+	}
+	if !header.verifyHeader(int(e.size)) || header.headerSize() > maxHeaderSize {
+		return Hit{}, fmt.Errorf("record header at offset %d of %s is damaged", e.offset, s.file.Name())
+	}
+	if header = header[:header.headerSize()]; !accept(header) {
+		return Hit{}, nil
+	}
+	offset, end := min(offset, header.dataLength()), min(offset+length, header.dataLength())
+	chunksOffset, chunks := 0, buffer[len(header):]
+	if !isWhole {
+		if offset == end {
+			return Hit{header: header}, nil
+		}
+		chunksOffset = offset / chunkSize * chunkSize
+		chunks = chunks[:min(countChunks(end)*chunkSize, header.dataLength())-chunksOffset]
+		if _, err := s.file.ReadAt(chunks, int64(e.offset)+int64(len(header)+chunksOffset)); err != nil {
+			return Hit{}, err
+		}
+	}
+	if !header.verifyChunks(chunks, chunksOffset) {
+		return Hit{}, fmt.Errorf("record data at offset %d of %s is damaged", e.offset, s.file.Name())
+	}
+	return Hit{Data: chunks[offset-chunksOffset : end-chunksOffset], header: header}, nil
+}

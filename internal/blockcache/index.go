@@ -1,0 +1,141 @@
+package blockcache
+
+import (
+	"maps"
+	"sync"
+)
+
+const (
+	shardCount = 256
+	// indexEntryMemory is the most heap memory that one entry takes: a map slot at the lowest load factor, and its hash
+	// in segment.hashes.
+	indexEntryMemory = 84
+	maxHitCount      = 15
+	// An entry is frequent from frequentHitCount hits on.
+	frequentHitCount = 2
+)
+
+// entry locates a record. It has no pointers, so the garbage collector does not scan the index.
+type entry struct {
+	slot         uint32 // of the segment
+	offset, size uint32
+	tick         uint32 // of the last access
+	hitCount     uint8
+	isPinned     bool
+}
+
+func (e entry) isFrequent() bool { return e.hitCount >= frequentHitCount }
+
+func (e entry) hasLocation(other entry) bool { return e.slot == other.slot && e.offset == other.offset }
+
+// shard is one part of a tier's index. While a segment has an entry in a shard, the tier holds a reference to it.
+type shard struct {
+	mu        sync.Mutex
+	entries   map[uint64]entry
+	peakCount int
+	_         [40]byte // fills the cache line
+}
+
+func (t *tier) getShard(hash uint64) *shard { return &t.shards[hash%shardCount] }
+
+// acquire returns the entry for hash with a reference to its segment, or a nil segment.
+// If isAccess is true it records a hit, and hasAged reports whether the previous access was in an earlier tick.
+func (t *tier) acquire(hash uint64, isAccess bool) (found entry, owner *segment, hasAged bool) {
+	shard := t.getShard(hash)
+	shard.mu.Lock()
+	found, ok := shard.entries[hash]
+	if !ok {
+		shard.mu.Unlock()
+		return entry{}, nil, false
+	}
+	owner = t.slots[found.slot].Load()
+	owner.referenceCount.Add(1)
+	if tick := t.tick.Load(); isAccess && (found.tick != tick || found.hitCount < maxHitCount) {
+		hasAged = found.tick != tick
+		t.recordHit(owner, &found, tick)
+		shard.entries[hash] = found
+	}
+	shard.mu.Unlock()
+	return found, owner, hasAged
+}
+
+func (t *tier) recordHit(owner *segment, e *entry, tick uint32) {
+	size := int64(e.size)
+	if e.tick != tick {
+		owner.tickSum.Add(size * (int64(tick) - int64(e.tick)))
+		e.tick = tick
+	}
+	if e.hitCount < maxHitCount {
+		if e.hitCount++; e.hitCount == frequentHitCount {
+			owner.frequentBytes.Add(size)
+			t.frequentBytes.Add(size)
+		}
+	}
+}
+
+// account adds e to the totals of its segment and tier if sign is 1, and subtracts it if sign is -1.
+func (t *tier) account(e entry, sign int64) {
+	owner, size := t.slots[e.slot].Load(), sign*int64(e.size)
+	t.entryCount.Add(sign)
+	owner.liveBytes.Add(size)
+	owner.tickSum.Add(size * int64(e.tick))
+	if e.isFrequent() {
+		owner.frequentBytes.Add(size)
+		t.frequentBytes.Add(size)
+	}
+	if e.isPinned {
+		owner.pinnedBytes.Add(size)
+		t.pinnedBytes.Add(size)
+	}
+}
+
+// publish makes e, a record in owner, the entry for hash. It returns the segment of the entry that it replaced, if any.
+func (t *tier) publish(hash uint64, e entry, owner *segment) (replaced *segment) {
+	shard := t.getShard(hash)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	if owner.isEvicted.Load() {
+		return nil
+	}
+	if old, ok := shard.entries[hash]; ok {
+		t.account(old, -1)
+		replaced = t.slots[old.slot].Load()
+	} else if shard.entries == nil {
+		shard.entries = make(map[uint64]entry)
+	}
+	shard.entries[hash] = e
+	shard.peakCount = max(shard.peakCount, len(shard.entries))
+	t.account(e, 1)
+	return replaced
+}
+
+// updateEntry calls update with the entry for hash, if there is one, and removes the entry if update returns false.
+func (t *tier) updateEntry(hash uint64, update func(e *entry) (isKept bool)) {
+	shard := t.getShard(hash)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	old, ok := shard.entries[hash]
+	if !ok {
+		return
+	}
+	updated := old
+	if update(&updated) {
+		if updated != old {
+			t.account(updated, 1)
+			t.account(old, -1)
+			shard.entries[hash] = updated
+		}
+		return
+	}
+	t.account(old, -1)
+	delete(shard.entries, hash)
+	if len(shard.entries) < shard.peakCount/2 {
+		// A map keeps the memory of deleted entries, and so does maps.Clone.
+		shard.entries, shard.peakCount = maps.Collect(maps.All(shard.entries)), len(shard.entries)
+	}
+}
+
+// remove deletes the entry for hash if it still has the location of e.
+func (t *tier) remove(hash uint64, e entry) {
+	t.updateEntry(hash, func(current *entry) bool { return !current.hasLocation(e) })
+}

@@ -1,0 +1,247 @@
+package blockcache
+
+import (
+	"cmp"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+)
+
+// The policy has three rules (journal/eviction-policy.md).
+//
+//  1. A block with no history is admitted, so that a new working set is cached on its first pass.
+//  2. Any other block is admitted only on its third access since the victim's last one. In shuffled epochs no block is
+//     read three times between two reads of another, so the cached part of a dataset stays in place and all of it hits.
+//  3. The victim is the least recently used segment of a sample. Frequent entries are exempt while they take no more
+//     than a quarter of the tier, so that one scan does not flush them.
+const (
+	ticksPerCapacity = 64
+	sampleSize       = 32
+	// historyTicks is how long an access is remembered, and protectionTicks how long an idle frequent entry is exempt.
+	historyTicks    = 64 * ticksPerCapacity
+	protectionTicks = 8 * ticksPerCapacity
+	// The window is larger while it receives large blocks, because it must hold their read-ahead.
+	smallWindowDivisor, largeWindowDivisor = 128, 16
+	largeWindowTicks                       = 4 * ticksPerCapacity
+	largeBlockSize                         = MaxBlockSize / 4
+)
+
+// Admission selects how a block enters a full tier.
+type Admission int
+
+const (
+	// AdmitByPolicy keeps a block that the policy rejects for a short time only.
+	AdmitByPolicy Admission = iota
+	// AdmitAlways bypasses the policy.
+	AdmitAlways
+	// admitOrSkip does not store a block that the policy rejects.
+	admitOrSkip
+)
+
+// policy is guarded by tier.mu.
+type policy struct {
+	history        history
+	bytesInTick    int64
+	largeWindowEnd uint32
+	// victimTick is the last access of the least recently used segment, as sampled in the current tick.
+	victimTick uint32
+}
+
+func (t *tier) getWindowLimitLocked() int64 {
+	if t.tick.Load() < t.largeWindowEnd {
+		return t.limit.Load() / largeWindowDivisor
+	}
+	return t.limit.Load() / smallWindowDivisor
+}
+
+func (t *tier) advanceClockLocked(size int) {
+	if t.bytesInTick += int64(size); t.bytesInTick < t.limit.Load()/ticksPerCapacity {
+		return
+	}
+	t.bytesInTick = 0
+	t.tick.Add(1)
+	if victim := t.sampleVictimLocked(false); victim != nil {
+		t.victimTick = uint32(victim.getMeanTick() + 0.5)
+	}
+}
+
+// admitLocked selects the stream of a missed block. isProven means that the block may displace frequent entries.
+func (t *tier) admitLocked(hash uint64, size int, admission Admission) (selected stream, isProven bool) {
+	t.advanceClockLocked(size)
+	if admission == AdmitAlways {
+		return mainStream, true
+	}
+	if isAdmitted, isProven := t.judgeLocked(hash, size); isAdmitted {
+		return mainStream, isProven
+	}
+	tick := t.tick.Load()
+	t.history.recordAccess(hash, tick)
+	if size >= largeBlockSize && admission != admitOrSkip {
+		t.largeWindowEnd = tick + largeWindowTicks
+	}
+	return windowStream, false
+}
+
+func (t *tier) judgeLocked(hash uint64, size int) (isAdmitted, isProven bool) {
+	mainLimit := t.getUsableBytes() - t.getWindowLimitLocked() - int64(t.segmentCapacity)
+	if t.chargedBytes.Load()-t.windowBytes+int64(size) < mainLimit && t.entryCount.Load() < t.entryLimit.Load()/8*7 {
+		return true, false
+	}
+	tick := t.tick.Load()
+	last, beforeLast := t.history.getAccesses(hash, tick)
+	if last == 0 || tick-last > historyTicks {
+		return true, false
+	}
+	return beforeLast > t.victimTick, true
+}
+
+// offer reports whether a block would be admitted. If not, it counts as a rejected access.
+func (t *tier) offer(hash uint64, size int) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	isAdmitted, _ := t.judgeLocked(hash, size)
+	if !isAdmitted {
+		t.admitLocked(hash, size, admitOrSkip)
+	}
+	return isAdmitted
+}
+
+func (s *segment) getMeanTick() float64 {
+	return float64(s.tickSum.Load()) / float64(max(s.liveBytes.Load(), 1))
+}
+
+// sampleVictimLocked returns nil if every segment is pinned. It prefers segments that are old or mostly garbage.
+func (t *tier) sampleVictimLocked(isProtecting bool) (victim *segment) {
+	now, bestScore := float64(t.tick.Load()), 0.0
+	for i := 0; i < len(t.segments) && (i < sampleSize || victim == nil); i++ {
+		s := t.segments[i]
+		if len(t.segments) > sampleSize {
+			s = t.segments[rand.IntN(len(t.segments))]
+		}
+		length, frequentBytes := float64(max(s.length, 1)), float64(s.frequentBytes.Load())
+		if float64(s.pinnedBytes.Load()) > length*7/8 {
+			continue
+		}
+		idleTicks := max(now-s.getMeanTick(), 0)
+		score := (idleTicks + 2 - frequentBytes/length) * length / float64(max(s.liveBytes.Load(), 1))
+		isBeingWritten := t.open[s.stream] == s || s.liveBytes.Load() == 0 && s.referenceCount.Load() > 1
+		if isBeingWritten || isProtecting && frequentBytes > length/2 && idleTicks < protectionTicks {
+			score = min(score/protectionTicks/2, 0.5) // below the score of any other segment
+		}
+		if score > bestScore {
+			victim, bestScore = s, score
+		}
+	}
+	return victim
+}
+
+// evictOneLocked reports whether it found a segment to evict.
+func (t *tier) evictOneLocked(isProven bool) bool {
+	t.history.resize(t.entryCount.Load(), t.limit.Load(), t.entryLimit.Load())
+	isProtecting := !isProven && t.frequentBytes.Load() <= t.limit.Load()/4
+	var victim *segment
+	if len(t.window) > 1 && t.windowBytes > t.getWindowLimitLocked() && t.window[0].pinnedBytes.Load() == 0 {
+		victim = t.window[0]
+	} else if victim = t.sampleVictimLocked(isProtecting); victim == nil {
+		return false
+	}
+	now := t.tick.Load()
+	recentTick := (victim.getMeanTick() + float64(now)) / 2
+	t.evictLocked(victim, func(entries []hashedEntry) []hashedEntry {
+		entries = slices.DeleteFunc(entries, func(e hashedEntry) bool {
+			isProtected := isProtecting && e.isFrequent() && now-e.tick < protectionTicks
+			isRecent := e.hitCount > 0 && float64(e.tick) > recentTick
+			return !e.isPinned && (victim.stream == windowStream || !isProtected && !isRecent)
+		})
+		slices.SortFunc(entries, func(a, b hashedEntry) int { return cmp.Compare(b.hitCount, a.hitCount) })
+		// Copying at most half of a segment bounds the write amplification at two.
+		remainingBytes := victim.length/2 - int(victim.pinnedBytes.Load())
+		return slices.DeleteFunc(entries, func(e hashedEntry) bool {
+			if !e.isPinned {
+				remainingBytes -= int(e.size)
+			}
+			return !e.isPinned && remainingBytes < 0
+		})
+	})
+	return true
+}
+
+// history remembers the last two accesses of blocks that are not cached, in a set-associative table.
+// A slot holds a 24-bit tag and two ticks modulo 2^20.
+type history struct {
+	buckets     [][historyWays]uint64
+	memoryBytes atomic.Int64
+}
+
+const (
+	historyWays = 8
+	tickBits    = 20
+	tickMask    = 1<<tickBits - 1
+	tagShift    = 2 * tickBits
+)
+
+// resize gives the table three to six slots for each entry of the tier, and more where entries are large.
+func (h *history) resize(entryCount, limit, entryLimit int64) {
+	slotCount := max(3*entryCount, min(limit>>14, entryLimit>>4, 1<<20), historyWays)
+	bucketCount := 1 << bits.Len64(uint64(slotCount/historyWays-1))
+	if bucketCount <= len(h.buckets) && bucketCount > len(h.buckets)/4 {
+		return
+	}
+	// A bucket is selected by the low bits of the hash, so repeating the table keeps every slot reachable.
+	buckets := make([][historyWays]uint64, bucketCount)
+	for start := 0; len(h.buckets) > 0 && start < bucketCount; start += len(h.buckets) {
+		copy(buckets[start:], h.buckets)
+	}
+	h.buckets = buckets
+	h.memoryBytes.Store(int64(bucketCount) * historyWays * 8)
+}
+
+// findSlot returns the slot of hash, or else the slot of its bucket that is unused or was accessed longest before now.
+func (h *history) findSlot(hash uint64, now uint32) (slot *uint64, isFound bool) {
+	bucket := &h.buckets[hash&uint64(len(h.buckets)-1)]
+	longestAge := int64(-1 << tickBits)
+	for i, value := range bucket {
+		if value == 0 {
+			return &bucket[i], false
+		}
+		if value>>tagShift == hash>>tagShift {
+			return &bucket[i], true
+		}
+		// The shifts extend the sign: an evicted entry's tick can be earlier than those in the bucket.
+		if age := int64((uint64(now)-value)<<(64-tickBits)) >> (64 - tickBits); age > longestAge {
+			slot, longestAge = &bucket[i], age
+		}
+	}
+	return slot, false
+}
+
+// getAccesses returns 0 for an access that is not remembered.
+func (h *history) getAccesses(hash uint64, now uint32) (last, beforeLast uint32) {
+	if len(h.buckets) == 0 {
+		return 0, 0
+	}
+	slot, isFound := h.findSlot(hash, now)
+	if !isFound {
+		return 0, 0
+	}
+	expandTick := func(truncated uint64) uint32 {
+		if truncated &= tickMask; truncated == 0 {
+			return 0
+		}
+		return now - (now-uint32(truncated))&tickMask
+	}
+	return expandTick(*slot), expandTick(*slot >> tickBits)
+}
+
+func (h *history) recordAccess(hash uint64, tick uint32) {
+	if len(h.buckets) == 0 {
+		return
+	}
+	slot, isFound := h.findSlot(hash, tick)
+	var previous uint64
+	if isFound {
+		previous = *slot & tickMask
+	}
+	*slot = hash>>tagShift<<tagShift | previous<<tickBits | uint64(tick)&tickMask
+}

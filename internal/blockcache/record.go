@@ -1,0 +1,153 @@
+package blockcache
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"math/bits"
+	"unsafe"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// Both tiers store a block as one record. Integers are little-endian.
+//
+//	 0  uint32  CRC32C of the rest of the header
+//	 4  uint32  data length
+//	 8  int32   block index
+//	12  uint16  path length
+//	14  uint16  content ID length
+//	16  uint16  attributes length, or noAttributes
+//	18  int64   Last-Modified
+//	26          path, content ID, attributes, one CRC32C for each chunk of the data (the header ends here), data
+//
+// The content ID is the encoded ETag and size.
+const (
+	fixedHeaderSize = 26
+	noAttributes    = 0xffff
+	maxHeaderSize   = 16 << 10
+	chunkSize       = 16 << 10
+	maxRecordSize   = maxHeaderSize + MaxBlockSize
+)
+
+// MaxBlockSize is the limit on the length of Block.Data.
+const MaxBlockSize = 1 << 20
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+// Key names a block. The cache holds at most one version for each key.
+type Key struct {
+	Path  object.Path
+	Index int64
+}
+
+// hash is stable across processes, because the disk index is rebuilt from keys. A lookup compares the whole key, so a
+// collision only makes two keys replace each other.
+func (k Key) hash() uint64 {
+	high, low := bits.Mul64(uint64(k.Index), 0x9e3779b97f4a7c15)
+	return k.Path.Hash() ^ high ^ low
+}
+
+// Block is one block of one version, with that version's attributes if they are known.
+type Block struct {
+	Key
+	Info          object.Info
+	HasAttributes bool
+	Data          []byte
+}
+
+func appendContentID(buffer []byte, version object.Fingerprint) []byte {
+	version.LastModified = 0
+	return object.AppendFingerprint(buffer, version)
+}
+
+func countChunks(dataLength int) int { return (dataLength + chunkSize - 1) / chunkSize }
+
+// encodeHeader omits attributes that do not fit. It returns nil if the block still exceeds the format's limits.
+func encodeHeader(block *Block) record {
+	contentID := appendContentID(nil, block.Info.Fingerprint)
+	size := fixedHeaderSize + len(block.Path) + len(contentID) + 4*countChunks(len(block.Data))
+	if size > maxHeaderSize || len(block.Data) > MaxBlockSize {
+		return nil
+	}
+	attributes, attributesLength := object.Attributes(""), noAttributes
+	if block.HasAttributes && size+len(block.Info.Attributes) <= maxHeaderSize {
+		attributes, attributesLength = block.Info.Attributes, len(block.Info.Attributes)
+	}
+	header := make([]byte, 4, size+len(attributes))
+	header = binary.LittleEndian.AppendUint32(header, uint32(len(block.Data)))
+	header = binary.LittleEndian.AppendUint32(header, uint32(block.Index))
+	header = binary.LittleEndian.AppendUint16(header, uint16(len(block.Path)))
+	header = binary.LittleEndian.AppendUint16(header, uint16(len(contentID)))
+	header = binary.LittleEndian.AppendUint16(header, uint16(attributesLength))
+	header = binary.LittleEndian.AppendUint64(header, uint64(block.Info.LastModified))
+	header = append(append(append(header, block.Path...), contentID...), attributes...)
+	for start := 0; start < len(block.Data); start += chunkSize {
+		header = binary.LittleEndian.AppendUint32(header, computeChecksum(block.Data[start:min(start+chunkSize, len(block.Data))]))
+	}
+	binary.LittleEndian.PutUint32(header, computeChecksum(header[4:]))
+	return header
+}
+
+// record is the bytes of a record from its start. Its methods need a complete header, except where noted.
+type record []byte
+
+func (r record) dataLength() int     { return int(binary.LittleEndian.Uint32(r[4:])) }
+func (r record) lastModified() int64 { return int64(binary.LittleEndian.Uint64(r[18:])) }
+func (r record) hasAttributes() bool { return binary.LittleEndian.Uint16(r[16:]) != noAttributes }
+func (r record) pathEnd() int        { return fixedHeaderSize + int(binary.LittleEndian.Uint16(r[12:])) }
+func (r record) contentIDEnd() int   { return r.pathEnd() + int(binary.LittleEndian.Uint16(r[14:])) }
+func (r record) contentID() []byte   { return r[r.pathEnd():r.contentIDEnd()] }
+func (r record) attributes() []byte  { return r[r.contentIDEnd():r.attributesEnd()] }
+
+func (r record) attributesEnd() int {
+	if !r.hasAttributes() {
+		return r.contentIDEnd()
+	}
+	return r.contentIDEnd() + int(binary.LittleEndian.Uint16(r[16:]))
+}
+
+// headerSize needs only the fixed part of the header.
+func (r record) headerSize() int { return r.attributesEnd() + 4*countChunks(r.dataLength()) }
+
+// key returns a key whose path aliases r.
+func (r record) key() Key {
+	return Key{aliasPath(r[fixedHeaderSize:r.pathEnd()]), int64(int32(binary.LittleEndian.Uint32(r[8:])))}
+}
+
+func aliasPath(path []byte) object.Path {
+	return object.Path(unsafe.String(unsafe.SliceData(path), len(path)))
+}
+
+// hasContent reports whether the record has the ETag and size of version.
+func (r record) hasContent(version object.Fingerprint) bool {
+	var buffer [128]byte
+	return bytes.Equal(r.contentID(), appendContentID(buffer[:0], version))
+}
+
+func (r record) decodeVersion() (version object.Fingerprint, ok bool) {
+	_, ok = object.DecodeFingerprint(r.contentID(), &version)
+	version.LastModified = r.lastModified()
+	return version, ok
+}
+
+// verifyHeader accepts any bytes. It reports whether they start with the intact header of a record of recordSize bytes.
+func (r record) verifyHeader(recordSize int) bool {
+	if len(r) < fixedHeaderSize || r.headerSize() > len(r) || r.headerSize()+r.dataLength() != recordSize {
+		return false
+	}
+	return binary.LittleEndian.Uint32(r) == computeChecksum(r[4:r.headerSize()])
+}
+
+// verifyChunks reports whether chunks, which starts at the chunk-aligned dataOffset, is intact.
+func (r record) verifyChunks(chunks []byte, dataOffset int) bool {
+	checksums := r[r.attributesEnd()+dataOffset/chunkSize*4:]
+	for start := 0; start < len(chunks); start, checksums = start+chunkSize, checksums[4:] {
+		if binary.LittleEndian.Uint32(checksums) != computeChecksum(chunks[start:min(start+chunkSize, len(chunks))]) {
+			return false
+		}
+	}
+	return true
+}
