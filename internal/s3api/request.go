@@ -66,11 +66,8 @@ func (r *Request) Parse(head *http1.Request, domains []string) (err error) {
 
 // validatePath also keeps out bucket names, such as "..", that would change the meaning of a URL sent to the store.
 func validatePath(path object.Path) error {
-	bucket := path.Bucket()
-	for i := range len(bucket) {
-		if !isUnreserved[bucket[i]] || bucket[0] == '.' {
-			return object.ErrInvalidBucketName.Withf("bucket name %q is not valid", bucket)
-		}
+	if bucket := path.Bucket(); queryEscaper.findEscaped(bucket) < len(bucket) || strings.HasPrefix(bucket, ".") {
+		return object.ErrInvalidBucketName.Withf("bucket name %q is not valid", bucket)
 	}
 	return path.ValidatePrefix()
 }
@@ -136,33 +133,4 @@ func (r *Request) hoistParameters() {
 			r.Headers = append(r.Headers, http1.Header{Name: name, Value: parameter.Value})
 		}
 	}
-}
-
-const upperHexDigits = "0123456789ABCDEF"
-
-// hexValues maps a hexadecimal digit to its value, and any other byte to 255.
-var hexValues = func() (values [256]byte) {
-	for i := range values {
-		values[i] = byte(max(strings.IndexByte(upperHexDigits, byte(i)), strings.IndexByte("0123456789abcdef", byte(i))))
-	}
-	return values
-}()
-
-var isUnreserved = func() (table [256]bool) {
-	for _, c := range []byte("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-._~") {
-		table[c] = true
-	}
-	return table
-}()
-
-// appendEscaped percent-encodes every byte but the unreserved ones and, if keepsSlash, the slash.
-func appendEscaped(buffer []byte, text string, keepsSlash bool) []byte {
-	start := 0
-	for i := range len(text) {
-		if c := text[i]; !isUnreserved[c] && (c != '/' || !keepsSlash) {
-			buffer = append(append(buffer, text[start:i]...), '%', upperHexDigits[c>>4], upperHexDigits[c&15])
-			start = i + 1
-		}
-	}
-	return append(buffer, text[start:]...)
 }

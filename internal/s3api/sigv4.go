@@ -200,7 +200,7 @@ func (v *Verifier) verifyV4(request *Request, fields *signatureV4, now time.Time
 	if !v.matchesRequest(key, request, request.rawPath, fields, scope) {
 		// Most clients sign the path as they send it. The others sign its canonical encoding.
 		path, _ := request.unescape(request.rawPath, '+') // Parse has checked the encoding.
-		if !v.matchesRequest(key, request, string(appendEscaped(nil, path, true)), fields, scope) {
+		if !v.matchesRequest(key, request, string(pathEscaper.appendEscaped(nil, path)), fields, scope) {
 			return Identity{}, ErrSignatureMismatch
 		}
 	}
@@ -272,7 +272,7 @@ func (v *Verifier) matchesRequest(key *signingKey, request *Request, path string
 func (v *Verifier) appendCanonicalQuery(canonical []byte, request *Request) []byte {
 	escape := func(text string) string {
 		start := len(request.arena)
-		request.arena = appendEscaped(request.arena, text, false)
+		request.arena = queryEscaper.appendEscaped(request.arena, text)
 		return request.getArenaString(start)
 	}
 	v.parameters = v.parameters[:0]

@@ -21,6 +21,10 @@ type Document struct {
 	Bytes []byte
 	// EncodesKeys selects encoding-type=url for AddKey.
 	EncodesKeys bool
+
+	// dayText is "2006-01-02T" for the day that begins at dayStart.
+	dayText  []byte
+	dayStart int64
 }
 
 // Start resets d and opens the root element.
@@ -48,7 +52,7 @@ func (d *Document) AddText(name, text string) {
 }
 
 // AppendText appends escaped text to the open element.
-func (d *Document) AppendText(text string) { d.Bytes = appendXMLText(d.Bytes, text) }
+func (d *Document) AppendText(text string) { d.Bytes = xmlEscaper.appendEscaped(d.Bytes, text) }
 
 // AddKey appends an element that holds a key or a part of one.
 func (d *Document) AddKey(name, key string) {
@@ -68,7 +72,7 @@ func (d *Document) AddBoolean(name string, value bool) { d.AddText(name, strconv
 // AddTime appends an element with a time given in Unix seconds.
 func (d *Document) AddTime(name string, unixSeconds int64) {
 	d.Open(name)
-	d.Bytes = appendTime(d.Bytes, unixSeconds)
+	d.Bytes = d.appendTime(d.Bytes, unixSeconds)
 	d.Close(name)
 }
 
@@ -81,10 +85,10 @@ func (d *Document) AddVersion(version object.Fingerprint) {
 // AddEntryFields appends the elements of one object in a listing.
 func (d *Document) AddEntryFields(entry *object.Entry) {
 	buffer := d.appendKey(append(d.Bytes, "<Key>"...), entry.Key)
-	buffer = appendTime(append(buffer, "</Key><LastModified>"...), entry.LastModified)
+	buffer = d.appendTime(append(buffer, "</Key><LastModified>"...), entry.LastModified)
 	buffer = append(buffer, "</LastModified><ETag>&quot;"...)
 	if entry.ETag.Form == 0 {
-		buffer = appendXMLText(buffer, entry.ETag.Opaque)
+		buffer = xmlEscaper.appendEscaped(buffer, entry.ETag.Opaque)
 	} else {
 		buffer = entry.ETag.AppendUnquoted(buffer)
 	}
@@ -94,37 +98,24 @@ func (d *Document) AddEntryFields(entry *object.Entry) {
 
 func (d *Document) appendKey(buffer []byte, key string) []byte {
 	if d.EncodesKeys {
-		return appendEscaped(buffer, key, true)
+		return pathEscaper.appendEscaped(buffer, key)
 	}
-	return appendXMLText(buffer, key)
+	return xmlEscaper.appendEscaped(buffer, key)
 }
 
-// xmlEscapes has the replacement of each byte that needs one. Control characters become references, as on S3.
-var xmlEscapes, needsXMLEscape = func() (escapes [256]string, needsEscape [256]bool) {
-	for c := range 0x20 {
-		escapes[c] = "&#x" + strconv.FormatInt(int64(c), 16) + ";"
-	}
-	escapes['&'], escapes['<'], escapes['>'], escapes['"'] = "&amp;", "&lt;", "&gt;", "&quot;"
-	for c, escape := range escapes {
-		needsEscape[c] = escape != ""
-	}
-	return escapes, needsEscape
-}()
+const secondsPerDay = 24 * 60 * 60
 
-func appendXMLText(buffer []byte, text string) []byte {
-	start := 0
-	for i := range len(text) {
-		if needsXMLEscape[text[i]] {
-			buffer = append(append(buffer, text[start:i]...), xmlEscapes[text[i]]...)
-			start = i + 1
-		}
+// appendTime formats the date only when it differs from the previous one, which is rare within a listing.
+func (d *Document) appendTime(buffer []byte, unixSeconds int64) []byte {
+	if unixSeconds < d.dayStart || unixSeconds >= d.dayStart+secondsPerDay || d.dayText == nil {
+		midnight := time.Unix(unixSeconds, 0).UTC().Truncate(secondsPerDay * time.Second)
+		d.dayStart, d.dayText = midnight.Unix(), midnight.AppendFormat(d.dayText[:0], time.RFC3339)
+		d.dayText = d.dayText[:len(d.dayText)-len("00:00:00Z")]
 	}
-	return append(buffer, text[start:]...)
-}
-
-func appendTime(buffer []byte, unixSeconds int64) []byte {
-	buffer = time.Unix(unixSeconds, 0).UTC().AppendFormat(buffer, time.RFC3339)
-	return append(buffer[:len(buffer)-1], ".000Z"...)
+	seconds := uint32(unixSeconds - d.dayStart)
+	hour, minute, second := byte(seconds/3600), byte(seconds/60%60), byte(seconds%60)
+	return append(append(buffer, d.dayText...), '0'+hour/10, '0'+hour%10, ':', '0'+minute/10, '0'+minute%10, ':',
+		'0'+second/10, '0'+second%10, '.', '0', '0', '0', 'Z')
 }
 
 // DeleteRequest is the body of DeleteObjects.
