@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/emulator"
 	"github.com/loxbridge/ringcache/internal/localcluster"
 )
 
@@ -30,11 +31,12 @@ func init() { registerCommand(newUpCommand) }
 type upFlags struct {
 	options                      localcluster.Options
 	restartDelay, stalenessBound time.Duration
+	store                        emulator.Settings
 	memoryLimit, diskLimit       config.ByteSize
 }
 
 func newUpCommand() *cobra.Command {
-	f := &upFlags{options: localcluster.Options{DefaultDatasets: sampleDatasets}}
+	f := &upFlags{options: localcluster.Options{DefaultDatasets: sampleDatasets}, store: emulator.DefaultSettings()}
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Run a store emulator and workers on this machine",
@@ -50,6 +52,7 @@ func newUpCommand() *cobra.Command {
 	flags.DurationVar(&f.stalenessBound, "staleness-bound", defaultStalenessBound, "longest time that a direct write to the store stays invisible")
 	flags.Var(&f.memoryLimit, "memory-limit", "memory of each worker (default: an equal share of half the machine's, at most 8GiB)")
 	flags.Var(&f.diskLimit, "disk-limit", "disk tier of each worker; 0 disables it (default: an equal share of half the free space, at most 4GiB)")
+	f.store.AddFlags(flags)
 	flags.StringArrayVar(&f.options.WorkerArguments, "worker-flag", nil, "`flag` passed to every worker, such as --log-level=debug; repeatable")
 	flags.StringArrayVar(&f.options.EmulatorArguments, "emulator-flag", nil, "`flag` passed to the emulator; repeatable")
 	return command
@@ -86,6 +89,7 @@ func (f *upFlags) completeOptions(command *cobra.Command) (err error) {
 	}
 	options.WorkerArguments = append([]string{"--memory-limit=" + f.memoryLimit.String(), "--disk-limit=" + f.diskLimit.String(),
 		"--staleness-bound=" + f.stalenessBound.String()}, options.WorkerArguments...)
+	options.EmulatorArguments = append(f.store.Arguments(), options.EmulatorArguments...)
 	if options.WorkerCount > runtime.NumCPU() && os.Getenv("GOMAXPROCS") == "" {
 		// Idle scheduler threads of many runtimes would spin on the few cores.
 		options.ConfigureWorker = func(_ *localcluster.Cluster, worker *localcluster.Worker) {

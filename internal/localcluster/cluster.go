@@ -131,8 +131,8 @@ func (c *Cluster) startEmulator(ctx context.Context, state savedState) error {
 		c.Datasets = c.options.DefaultDatasets
 	}
 	c.StoreEndpoint, c.AccessKeyID, c.Secret = "http://"+formatAddress(port), state.AccessKeyID, state.Secret
-	arguments := []string{"emulator", "--address", formatAddress(port), "--data-dir", filepath.Join(c.options.DataDirectory, "store"),
-		"--bucket", c.Bucket, "--control", ControlBucket + "/"}
+	arguments := []string{"emulator", "--listen", formatAddress(port), "--data-dir", filepath.Join(c.options.DataDirectory, "store"),
+		"--bucket", c.Bucket, "--bucket", ControlBucket, "--control-bucket", ControlBucket}
 	for _, dataset := range c.Datasets {
 		arguments = append(arguments, "--dataset", dataset)
 	}
