@@ -1,0 +1,153 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+)
+
+// Lane selects the connections of a call, so that no small response waits behind bulk data.
+type Lane int
+
+// The lanes of a Client.
+const (
+	SmallLane Lane = iota
+	BulkLane
+	laneCount
+)
+
+const (
+	connectionsPerLane = 4
+	maxIdleStreams     = 64
+)
+
+// spillThresholds holds, for each lane, the number of calls in flight at which the next connection is used.
+var spillThresholds = [laneCount]int32{SmallLane: 128, BulkLane: 1}
+
+var errClientClosed = errors.New("the client is closed")
+
+// Client calls one server. It connects on demand and closes idle connections, so an unused Client holds no resources.
+type Client struct {
+	address string
+	config  DialConfig
+	onStall func()
+	lanes   [laneCount][connectionsPerLane]atomic.Pointer[connection]
+
+	mutex         sync.Mutex
+	isClosed      bool
+	idleStreams   []*connection
+	activeStreams map[*connection]struct{}
+}
+
+// NewClient returns a client of address. onStall, if it is not nil, is called every 200 ms while a call has been in
+// flight for about half a second. It must not block.
+func NewClient(address string, config DialConfig, onStall func()) *Client {
+	return &Client{address: address, config: config, onStall: onStall}
+}
+
+// Call sends call and waits for its response. The server's error is an *object.Error.
+func (c *Client) Call(ctx context.Context, lane Lane, call *Call) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	var best *connection
+	for index := range c.lanes[lane] {
+		slot := &c.lanes[lane][index]
+		candidate := slot.Load()
+		if candidate == nil || candidate.hasFailed() {
+			if candidate = c.replaceConnection(slot, candidate); candidate == nil {
+				return &disconnectError{c.address, errClientClosed}
+			}
+		}
+		if best == nil || candidate.callCount.Load() < best.callCount.Load() {
+			best = candidate
+		}
+		if best.callCount.Load() < spillThresholds[lane] {
+			break
+		}
+	}
+	return best.roundTrip(ctx, call)
+}
+
+// replaceConnection returns nil if c is closed.
+func (c *Client) replaceConnection(slot *atomic.Pointer[connection], previous *connection) *connection {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return nil
+	}
+	if slot.Load() == previous {
+		slot.Store(newConnection(c.address, c.config, c.onStall, nil))
+	}
+	return slot.Load()
+}
+
+// Stream sends call with body, which may be nil. It reads body only after the server has accepted the call, and
+// returns an error of body unchanged. object.ErrInternal means that the outcome is unknown. ErrDisconnected,
+// ErrOverloaded and ctx.Err() mean that the server did not get the end of the body.
+func (c *Client) Stream(ctx context.Context, call *Call, body io.Reader) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	stream := c.acquireStream()
+	if stream == nil {
+		return &disconnectError{c.address, errClientClosed}
+	}
+	defer c.releaseStream(stream)
+	return stream.runStream(ctx, call, body)
+}
+
+func (c *Client) acquireStream() (stream *connection) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return nil
+	}
+	for stream == nil || stream.hasFailed() {
+		last := len(c.idleStreams) - 1
+		if last < 0 {
+			stream = newConnection(c.address, c.config, c.onStall, nil)
+			break
+		}
+		stream, c.idleStreams = c.idleStreams[last], c.idleStreams[:last]
+	}
+	if c.activeStreams == nil {
+		c.activeStreams = map[*connection]struct{}{}
+	}
+	c.activeStreams[stream] = struct{}{}
+	return stream
+}
+
+func (c *Client) releaseStream(stream *connection) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.activeStreams, stream)
+	if c.isClosed || len(c.idleStreams) >= maxIdleStreams {
+		stream.fail(errIdle)
+	} else if !stream.hasFailed() {
+		c.idleStreams = append(c.idleStreams, stream)
+	}
+}
+
+// Close fails the calls in flight with ErrDisconnected. Streams that the server has accepted run to their end, because
+// a draining worker leaves the ring before it has finished them.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+	for lane := range c.lanes {
+		for index := range c.lanes[lane] {
+			if open := c.lanes[lane][index].Load(); open != nil {
+				open.fail(errClientClosed)
+			}
+		}
+	}
+	for _, stream := range c.idleStreams {
+		stream.fail(errClientClosed)
+	}
+	for stream := range c.activeStreams {
+		stream.abortUnlessContinued(errClientClosed)
+	}
+}

@@ -1,0 +1,330 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+const (
+	clientReadBufferSize = 256 << 10
+	// maxQueuedBytes limits the frames that wait for a connection's writer.
+	maxQueuedBytes = 2 * MaxMessageSize
+	// The watchdog counts ticks instead of reading a clock, so a pause of this process is not taken for a silent server.
+	tickInterval = 200 * time.Millisecond
+	// A call has stalled once stallTicks have passed since it started.
+	stallTicks = 3
+	// silenceTicks (10 s) without a byte from a server that has calls in flight close the connection.
+	silenceTicks = 50
+	idleTimeout  = 2 * time.Minute
+	// cancelTimeout is how long a cancelled call waits for the rest of its response before it closes the connection.
+	cancelTimeout = time.Second
+)
+
+var (
+	errSilent    = errors.New("no byte received for 10 s")
+	errIdle      = errors.New("idle connection closed")
+	errCancelled = errors.New("a cancelled call closed the connection")
+)
+
+// connection is the client's side of one connection. It accepts frames while it is still connecting, and is never
+// reused after a failure.
+type connection struct {
+	address string
+	onStall func() // may be nil
+	ctx     context.Context
+	cancel  context.CancelFunc
+	wake    chan struct{}
+
+	callCount atomic.Int32
+	readCount atomic.Uint32
+	// isReceiving is true while the data of a claimed call is being read.
+	isReceiving atomic.Bool
+	// lastBatchSize is the number of responses that arrived in the previous read.
+	lastBatchSize atomic.Int32
+
+	mutex  sync.Mutex
+	stream net.Conn // nil while connecting
+	err    error
+	calls  map[uint32]*Call
+	nextID uint32
+	queued []byte
+	// isWriting gives one goroutine the write side of stream, and spare. It is true while connecting.
+	isWriting bool
+	spare     []byte
+	// isContinued is true from the continue frame of a stream until the connection is reused.
+	isContinued bool
+
+	watchdog           *time.Timer
+	isTicking, wasUsed bool
+	tick, lastReadTick uint32
+	readCountAtTick    uint32
+}
+
+// newConnection connects in the background. onConnect, if it is not nil, gets the result of the attempt.
+func newConnection(address string, config DialConfig, onStall func(), onConnect func(net.Conn, error)) *connection {
+	c := &connection{address: address, onStall: onStall, wake: make(chan struct{}, 1), calls: map[uint32]*Call{}, isWriting: true}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.watchdog = time.AfterFunc(idleTimeout, c.checkProgress)
+	go func() {
+		stream, err := dial(c.ctx, address, config)
+		if onConnect != nil {
+			onConnect(stream, err)
+		}
+		if err != nil {
+			c.fail(err)
+			return
+		}
+		c.run(stream)
+	}()
+	return c
+}
+
+func (c *connection) run(stream net.Conn) {
+	defer getSocket(stream).Close()
+	c.mutex.Lock()
+	c.stream = stream
+	c.mutex.Unlock()
+	go func() { c.fail(c.readResponses()) }()
+	for c.ctx.Err() == nil {
+		for c.writeQueued() {
+		}
+		select {
+		case <-c.wake:
+			runtime.Gosched() // lets the callers that are already runnable join the batch
+		case <-c.ctx.Done():
+		}
+	}
+}
+
+func (c *connection) hasFailed() bool { return c.ctx.Err() != nil }
+
+// fail closes the connection and completes its calls.
+func (c *connection) fail(cause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.failLocked(cause)
+}
+
+func (c *connection) failLocked(cause error) {
+	if c.err != nil {
+		return
+	}
+	c.err = &disconnectError{c.address, cause}
+	if _, isVerdict := errors.AsType[*object.Error](cause); isVerdict {
+		c.err = cause
+	}
+	c.cancel()
+	c.watchdog.Stop()
+	if c.stream != nil {
+		getSocket(c.stream).Close()
+	}
+	for _, call := range c.calls {
+		call.complete(c.err)
+	}
+	c.calls, c.queued = nil, nil
+}
+
+// writeQueued writes the queued frames once, for the goroutine that holds isWriting. If more have been queued
+// meanwhile it returns true, and otherwise it gives up isWriting.
+func (c *connection) writeQueued() (hasMore bool) {
+	c.mutex.Lock()
+	frames := c.queued
+	c.queued, c.spare = c.spare[:0], nil
+	c.mutex.Unlock()
+	if len(frames) > 0 {
+		if _, err := c.stream.Write(frames); err != nil {
+			c.fail(err)
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if cap(frames) <= clientReadBufferSize {
+		c.spare = frames
+	}
+	c.isWriting = len(c.queued) > 0
+	return c.isWriting
+}
+
+// sendAndUnlock queues a frame and releases mutex. A lone caller writes the frame itself, which saves a goroutine
+// switch. Concurrent callers leave it to the writer goroutine, which batches them.
+func (c *connection) sendAndUnlock(frame header, payload []byte, isAlone bool) {
+	frame.dataSize = uint32(len(payload))
+	c.queued = append(frame.append(c.queued), payload...)
+	wasWriting := c.isWriting
+	c.isWriting, c.wasUsed = true, true
+	c.mutex.Unlock()
+	if !wasWriting && (!isAlone || c.writeQueued()) {
+		select {
+		case c.wake <- struct{}{}:
+		default: // the writer goroutine has ended
+		}
+	}
+}
+
+func (c *connection) startCall(call *Call, frameType frameType) error {
+	if len(call.Request) > MaxRequestSize {
+		return object.ErrInvalidArgument.Withf("request has %d bytes, the limit is %d", len(call.Request), MaxRequestSize)
+	}
+	c.mutex.Lock()
+	if err := c.err; err != nil || len(c.calls) >= maxCallsPerConnection || len(c.queued) > maxQueuedBytes {
+		c.mutex.Unlock()
+		if err == nil {
+			return ErrOverloaded
+		}
+		return err
+	}
+	for c.nextID++; c.calls[c.nextID] != nil; c.nextID++ {
+	}
+	call.id, call.startTick, c.isContinued = c.nextID, c.tick, false
+	c.calls[call.id] = call
+	c.callCount.Store(int32(len(c.calls)))
+	if !c.isTicking {
+		c.isTicking, c.lastReadTick = true, c.tick
+		c.watchdog.Reset(tickInterval)
+	}
+	isAlone := len(c.calls) == 1 && c.lastBatchSize.Load() <= 1 && len(call.Request) <= maxSmallRequestSize
+	c.sendAndUnlock(header{frameType: frameType, callID: call.id, method: call.Method}, call.Request, isAlone)
+	return nil
+}
+
+// claimCall removes a call from the table. Whoever gets it completes it.
+func (c *connection) claimCall(id uint32) *Call {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	call := c.calls[id]
+	delete(c.calls, id)
+	c.callCount.Store(int32(len(c.calls)))
+	return call
+}
+
+func (c *connection) roundTrip(ctx context.Context, call *Call) error {
+	if err := c.startCall(call, frameRequest); err != nil {
+		return err
+	}
+	if cancelled := ctx.Done(); cancelled == nil {
+		<-call.done
+	} else {
+		select {
+		case <-call.done:
+		case <-cancelled:
+			c.abandonCall(call)
+			return ctx.Err()
+		}
+	}
+	return call.err
+}
+
+// abandonCall returns once the read loop can no longer touch call or its Destination.
+func (c *connection) abandonCall(call *Call) {
+	if c.claimCall(call.id) != nil {
+		c.mutex.Lock()
+		c.sendAndUnlock(header{frameType: frameCancel, callID: call.id}, nil, false)
+		return
+	}
+	defer time.AfterFunc(cancelTimeout, func() { c.fail(errCancelled) }).Stop()
+	<-call.done
+}
+
+// Read counts the reads of the stream, for the watchdog.
+func (c *connection) Read(destination []byte) (int, error) {
+	count, err := c.stream.Read(destination)
+	c.readCount.Add(1)
+	return count, err
+}
+
+func (c *connection) readResponses() error {
+	reader := frameReader{source: c, maxBufferSize: clientReadBufferSize}
+	for batchSize := int32(0); ; {
+		frame, err := reader.readHeader()
+		if err != nil {
+			return err
+		}
+		switch {
+		case frame == header{frameType: frameHeartbeat}:
+		case frame == header{frameType: frameContinue, callID: frame.callID}:
+			c.continueStream(frame.callID)
+		case frame.frameType >= frameResponse && frame.frameType <= frameOverloaded && frame.dataSize <= MaxResponseSize:
+			batchSize++
+			if len(reader.getBuffered()) <= int(frame.headSize)+int(frame.dataSize) {
+				c.lastBatchSize.Store(batchSize)
+				batchSize = 0
+			}
+			if err := c.readResponse(&reader, frame); err != nil {
+				return err
+			}
+		default:
+			return frame.newProtocolError()
+		}
+	}
+}
+
+func (c *connection) readResponse(reader *frameReader, frame header) error {
+	head, err := reader.take(int(frame.headSize))
+	if err != nil {
+		return err
+	}
+	call := c.claimCall(frame.callID)
+	if call == nil {
+		return reader.discard(int(frame.dataSize))
+	}
+	call.Head = append(call.Head[:0], head...)
+	call.allocateData(int(frame.dataSize))
+	c.isReceiving.Store(true)
+	err = reader.readFull(call.Data)
+	c.isReceiving.Store(false)
+	switch {
+	case err != nil:
+		call.complete(&disconnectError{c.address, err})
+	case frame.frameType == frameError:
+		call.complete(decodeError(call.Head))
+	case frame.frameType == frameOverloaded:
+		call.complete(ErrOverloaded)
+	default:
+		call.complete(nil)
+	}
+	return err
+}
+
+// checkProgress is the watchdog. It ticks while the connection is in use, and otherwise waits for idleTimeout.
+func (c *connection) checkProgress() {
+	c.mutex.Lock()
+	c.tick++
+	isWaiting := len(c.calls) > 0 || c.isReceiving.Load()
+	if readCount := c.readCount.Load(); readCount != c.readCountAtTick || !isWaiting {
+		c.readCountAtTick, c.lastReadTick = readCount, c.tick
+	}
+	hasStalled := c.isReceiving.Load() && c.tick-c.lastReadTick >= stallTicks
+	for _, call := range c.calls {
+		hasStalled = hasStalled || c.tick-call.startTick >= stallTicks && !c.isContinued
+	}
+	var cause error
+	switch {
+	case c.err != nil:
+	case c.tick-c.lastReadTick >= silenceTicks:
+		cause = errSilent
+	case isWaiting || c.isTicking && c.wasUsed:
+		c.watchdog.Reset(tickInterval)
+	case c.isTicking || c.wasUsed:
+		c.isTicking = false
+		c.watchdog.Reset(idleTimeout)
+	default:
+		cause = errIdle
+	}
+	c.wasUsed = false
+	c.mutex.Unlock()
+	if cause != nil {
+		c.fail(cause)
+	}
+	if hasStalled && c.onStall != nil {
+		c.onStall()
+	}
+}

@@ -1,0 +1,52 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"errors"
+	"strings"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// overloadError marks a request that a limit of the transport refused, as opposed to one that the store throttled.
+type overloadError struct{}
+
+var errOverloadCause = object.ErrThrottled.Withf("the worker is overloaded")
+
+func (overloadError) Error() string { return errOverloadCause.Error() }
+func (overloadError) Unwrap() error { return errOverloadCause }
+
+// ErrOverloaded means that a request was shed and may be sent again. It wraps object.ErrThrottled.
+var ErrOverloaded error = overloadError{}
+
+// ErrDisconnected means that a call got no response, or that a stream failed before its end frame. Errors that match it
+// also match object.ErrUnavailable.
+var ErrDisconnected = errors.New("rpc: disconnected")
+
+type disconnectError struct {
+	address string
+	cause   error
+}
+
+func (e *disconnectError) Error() string        { return e.Unwrap().Error() }
+func (e *disconnectError) Is(target error) bool { return target == ErrDisconnected }
+func (e *disconnectError) Unwrap() error {
+	return object.ErrUnavailable.Withf("worker %s is unreachable: %v", e.address, e.cause)
+}
+
+const maxErrorTextSize = 8 << 10
+
+// appendError encodes err as its HTTP status, its code, a space and its message.
+func appendError(buffer []byte, err error) []byte {
+	typed := object.ToError(err)
+	text := typed.Code + " " + typed.Message
+	return append(binary.LittleEndian.AppendUint16(buffer, uint16(typed.Status)), text[:min(len(text), maxErrorTextSize)]...)
+}
+
+func decodeError(data []byte) error {
+	if len(data) < 2 {
+		return object.ErrInternal.Withf("error frame has %d bytes, expected at least 2", len(data))
+	}
+	code, message, _ := strings.Cut(string(data[2:]), " ")
+	return &object.Error{Code: code, Status: int(binary.LittleEndian.Uint16(data)), Message: message}
+}

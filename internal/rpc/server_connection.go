@@ -1,0 +1,248 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+)
+
+const (
+	serverReadBufferSize = 64 << 10
+	// maxSmallRequestSize is the largest request that is parsed in the read buffer and is not charged to MaxBufferedBytes.
+	maxSmallRequestSize = 8 << 10
+	// maxCopiedDataSize is the largest response data that is copied into a batch. Larger data goes out by writev.
+	maxCopiedDataSize = 32 << 10
+	// A batch is flushed at batchFlushSize, so that one more frame always fits in batchBufferSize.
+	batchFlushSize  = 128 << 10
+	batchBufferSize = 256 << 10
+	// readTimeout is how long a client may pause within a large frame or a body.
+	readTimeout = time.Minute
+)
+
+// serverConnection is one accepted connection. Its read loop answers hits itself, so a client that stops reading
+// blocks the loop and is no longer read from.
+type serverConnection struct {
+	server *Server
+	stream net.Conn
+
+	// The read loop owns these fields.
+	reader  frameReader
+	request Request
+	reply   Reply
+	batch   *Buffer // nil while empty
+
+	inlineCalls, sentBytes, unsentBytes atomic.Int64
+	// writeSequence is odd during a write.
+	writeSequence atomic.Uint64
+	// The server's sweep owns these fields.
+	sweptSequence uint64
+	stalledFor    time.Duration
+
+	writeMutex sync.Mutex // is taken before mutex
+	vector     net.Buffers
+	vectorData [2][]byte
+
+	mutex   sync.Mutex
+	cancels map[uint32]context.CancelFunc // of the calls in Handler.Serve; nil after close
+	queued  []byte                        // frames of other goroutines that wait for writeMutex
+}
+
+func newServerConnection(server *Server, stream net.Conn) *serverConnection {
+	if server.config.TLS != nil {
+		stream = tls.Server(stream, server.config.TLS)
+	}
+	return &serverConnection{
+		server:  server,
+		stream:  stream,
+		reader:  frameReader{source: stream, maxBufferSize: serverReadBufferSize},
+		cancels: map[uint32]context.CancelFunc{},
+	}
+}
+
+// close closes the socket before it cancels the calls, so a client sees a disconnect and not a cancelled call's error.
+func (c *serverConnection) close() {
+	getSocket(c.stream).Close()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, cancel := range c.cancels {
+		cancel()
+	}
+	c.cancels = nil
+}
+
+func (c *serverConnection) addStats(stats *Stats) {
+	stats.InlineCalls += c.inlineCalls.Load()
+	stats.SentBytes += c.sentBytes.Load()
+}
+
+func (c *serverConnection) serve(status byte) (err error) {
+	_ = c.stream.SetDeadline(time.Now().Add(handshakeTimeout)) // fails only if the stream is closed, as the next read does
+	if c.request.Caller, err = authenticateClient(c.stream, &c.server.config, status); err != nil {
+		c.server.failedHandshakes.Add(1)
+		return err
+	}
+	_ = c.stream.SetDeadline(time.Time{})
+	for {
+		if err := c.serveFrame(); err != nil {
+			return err
+		}
+		c.serveBufferedRequests()
+	}
+}
+
+// serveBufferedRequests serves the complete request frames at the front of the read buffer, and flushes the responses.
+func (c *serverConnection) serveBufferedRequests() {
+	for buffered := c.reader.getBuffered(); len(buffered) >= headerSize; buffered = c.reader.getBuffered() {
+		frame := decodeHeader(buffered)
+		if frame.frameType != frameRequest || frame.headSize != 0 || int(frame.dataSize) > min(len(buffered)-headerSize, maxSmallRequestSize) {
+			break
+		}
+		c.reader.start += headerSize + int(frame.dataSize)
+		c.serveRequest(frame, buffered[headerSize:headerSize+frame.dataSize])
+	}
+	c.flushBatch(nil)
+}
+
+// serveFrame blocks until it has read and dispatched one frame of any type.
+func (c *serverConnection) serveFrame() error {
+	frame, err := c.reader.readHeader()
+	if err != nil {
+		return err
+	}
+	size := int(frame.dataSize)
+	switch {
+	case frame.headSize != 0:
+	case frame.frameType == frameRequest && size <= maxSmallRequestSize:
+		payload, err := c.reader.take(size)
+		if err == nil {
+			c.serveRequest(frame, payload)
+		}
+		return err
+	case (frame.frameType == frameRequest || frame.frameType == frameStream) && size <= MaxRequestSize:
+		return c.serveLargeRequest(frame)
+	case frame.frameType == frameMessage && size <= MaxMessageSize && c.request.IsFromPeer() && c.server.config.OnPeerMessage != nil:
+		payload, err := c.readPayload(size)
+		if err == nil {
+			c.server.config.OnPeerMessage(payload)
+		}
+		return err
+	case frame.frameType == frameCancel && size == 0:
+		c.cancelCall(frame.callID)
+		return nil
+	case (frame.frameType == frameChunk || frame.frameType == frameEnd) && size <= maxChunkSize:
+		return c.reader.discard(size) // the rest of a body whose handler has returned
+	}
+	return frame.newProtocolError()
+}
+
+func (c *serverConnection) readPayload(size int) ([]byte, error) {
+	if size > len(c.reader.getBuffered()) {
+		defer c.limitReadTime()()
+	}
+	payload := make([]byte, size)
+	return payload, c.reader.readFull(payload)
+}
+
+// limitReadTime applies readTimeout until the returned function is called.
+func (c *serverConnection) limitReadTime() func() {
+	_ = c.stream.SetReadDeadline(time.Now().Add(readTimeout)) // fails only if the stream is closed, as the next read does
+	return func() { _ = c.stream.SetReadDeadline(time.Time{}) }
+}
+
+func (c *serverConnection) serveRequest(frame header, payload []byte) {
+	if c.request.Now == 0 {
+		c.request.Now = clock.Now()
+	}
+	c.request.Method, c.request.Payload = frame.method, payload
+	if !c.server.handler.TryServe(&c.request, &c.reply) {
+		c.startCall(frame, bytes.Clone(payload), nil, 0)
+		return
+	}
+	c.inlineCalls.Add(1)
+	c.appendToBatch(header{frameType: frameResponse, callID: frame.callID}, c.reply.Head, c.reply.Data)
+	c.reply.release()
+}
+
+// serveLargeRequest starts a stream or a call with a large payload. It lends the reader to a stream until its body ends.
+func (c *serverConnection) serveLargeRequest(frame header) error {
+	size := int64(frame.dataSize)
+	if c.server.bufferedBytes.Add(size) > c.server.config.MaxBufferedBytes && size > maxSmallRequestSize {
+		c.server.bufferedBytes.Add(-size)
+		c.shedCall(frame)
+		return c.reader.discard(int(size))
+	}
+	payload, err := c.readPayload(int(size))
+	if err != nil {
+		c.server.bufferedBytes.Add(-size)
+		return err
+	}
+	c.request.Now = clock.Now()
+	if frame.frameType == frameRequest {
+		c.startCall(frame, payload, nil, size)
+		return nil
+	}
+	body := &requestBody{connection: c, callID: frame.callID, released: make(chan struct{})}
+	if !c.startCall(frame, payload, body, size) {
+		return nil
+	}
+	<-body.released
+	c.request.Now = 0
+	return body.finish()
+}
+
+func (c *serverConnection) shedCall(frame header) {
+	c.server.shedCalls.Add(1)
+	c.appendToBatch(header{frameType: frameOverloaded, callID: frame.callID}, nil, nil)
+}
+
+// startCall runs Handler.Serve on a new goroutine, or sheds the call. Either way it refunds chargedBytes.
+func (c *serverConnection) startCall(frame header, payload []byte, body *requestBody, chargedBytes int64) bool {
+	server := c.server
+	refund := func() {
+		server.inFlight.Add(-1)
+		server.bufferedBytes.Add(-chargedBytes)
+	}
+	c.mutex.Lock()
+	if server.inFlight.Add(1) > int64(server.config.MaxInFlight) || c.cancels == nil || len(c.cancels) >= maxCallsPerConnection || c.cancels[frame.callID] != nil {
+		c.mutex.Unlock()
+		refund()
+		c.shedCall(frame)
+		return false
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	c.cancels[frame.callID] = cancel
+	c.mutex.Unlock()
+
+	request := &Request{Caller: c.request.Caller, Method: frame.method, Payload: payload, Now: c.request.Now}
+	if body != nil {
+		request.Body = body
+	}
+	server.tasks.Go(func() {
+		defer refund()
+		var reply Reply
+		err := server.handler.Serve(ctx, request, &reply)
+		cancel()
+		c.sendResult(frame, &reply, err)
+		c.mutex.Lock()
+		delete(c.cancels, frame.callID)
+		c.mutex.Unlock()
+		if body != nil {
+			body.release()
+		}
+	})
+	return true
+}
+
+func (c *serverConnection) cancelCall(callID uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if cancel := c.cancels[callID]; cancel != nil {
+		cancel()
+	}
+}

@@ -1,0 +1,132 @@
+package rpc
+
+import (
+	"errors"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// appendFrame appends the header, head and, if it is small, data. It returns the data that it did not append.
+func appendFrame(buffer []byte, frame header, head, data []byte) (extended, uncopied []byte) {
+	frame.headSize, frame.dataSize = uint16(len(head)), uint32(len(data))
+	buffer = append(frame.append(buffer), head...)
+	if len(data) > maxCopiedDataSize {
+		return buffer, data
+	}
+	return append(buffer, data...), nil
+}
+
+// appendToBatch queues a frame of the read loop. It no longer refers to head and data when it returns.
+func (c *serverConnection) appendToBatch(frame header, head, data []byte) {
+	if c.batch == nil {
+		c.batch = NewBuffer(batchBufferSize)
+		c.batch.Bytes = c.batch.Bytes[:0]
+	}
+	c.batch.Bytes, data = appendFrame(c.batch.Bytes, frame, head, data)
+	if data != nil || len(c.batch.Bytes) > batchFlushSize {
+		c.flushBatch(data)
+	}
+}
+
+// flushBatch writes the read loop's frames and then data, and discards the batch's clock reading.
+func (c *serverConnection) flushBatch(data []byte) {
+	c.request.Now = 0
+	if c.batch == nil {
+		return
+	}
+	c.writeMutex.Lock()
+	c.writeLocked(c.batch.Bytes, data)
+	c.writeMutex.Unlock()
+	c.batch.Release()
+	c.batch = nil
+}
+
+// sendResult sends the result of Handler.Serve. A large response that would wait behind another while the server is
+// over MaxBufferedBytes is shed, which is safe because only streams mutate.
+func (c *serverConnection) sendResult(request header, reply *Reply, err error) {
+	frame := header{frameType: frameResponse, callID: request.callID}
+	if err == nil && (len(reply.Head) > maxHeadSize || len(reply.Data) > MaxResponseSize) {
+		err = object.ErrInternal.Withf("response has %d bytes of head and %d of data, the limits are %d and %d", len(reply.Head), len(reply.Data), maxHeadSize, MaxResponseSize)
+	}
+	if size := int64(len(reply.Data)); err == nil && size > 0 {
+		isWaiting := c.unsentBytes.Add(size) > size
+		defer c.unsentBytes.Add(-size)
+		if isWaiting && request.frameType == frameRequest {
+			if c.server.bufferedBytes.Add(size) > c.server.config.MaxBufferedBytes && size > 1<<minBufferShift {
+				c.server.bufferedBytes.Add(-size)
+				c.server.shedCalls.Add(1)
+				err = ErrOverloaded
+			} else {
+				defer c.server.bufferedBytes.Add(-size)
+			}
+		}
+	}
+	if err != nil {
+		reply.release()
+		if frame.frameType = frameOverloaded; !errors.Is(err, ErrOverloaded) {
+			frame.frameType, reply.Head = frameError, appendError(nil, err)
+		}
+	}
+	c.send(frame, reply.Head, reply.Data)
+	reply.release()
+}
+
+// send writes a frame from outside the read loop. Small frames that arrive during a write share the next one.
+func (c *serverConnection) send(frame header, head, data []byte) {
+	var frames []byte
+	if len(data) > maxCopiedDataSize {
+		frames, data = appendFrame(nil, frame, head, data)
+	} else {
+		c.mutex.Lock()
+		c.queued, data = appendFrame(c.queued, frame, head, data)
+		c.mutex.Unlock()
+	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if frames == nil {
+		c.mutex.Lock()
+		frames, c.queued = c.queued, nil
+		c.mutex.Unlock()
+	}
+	if frames != nil {
+		c.writeLocked(frames, data)
+	}
+}
+
+// writeLocked writes frames and data, and closes the connection if that fails.
+func (c *serverConnection) writeLocked(frames, data []byte) {
+	var err error
+	c.writeSequence.Add(1)
+	if data == nil {
+		_, err = c.stream.Write(frames)
+	} else {
+		c.vector = append(c.vectorData[:0], frames, data)
+		_, err = c.vector.WriteTo(c.stream)
+	}
+	c.writeSequence.Add(1)
+	c.sentBytes.Add(int64(len(frames) + len(data)))
+	if err != nil {
+		c.close()
+	}
+}
+
+// checkProgress runs once per sweepInterval. It closes the connection if one write has blocked for WriteTimeout, and
+// sends a heartbeat if calls are in flight and nothing was written, so that the client can tell slow from silent.
+func (c *serverConnection) checkProgress() {
+	sequence := c.writeSequence.Load()
+	switch {
+	case sequence != c.sweptSequence:
+		c.sweptSequence, c.stalledFor = sequence, 0
+	case sequence%2 == 1:
+		if c.stalledFor += sweepInterval; c.stalledFor >= c.server.config.WriteTimeout {
+			c.server.stalledConnections.Add(1)
+			c.close()
+		}
+	default:
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if len(c.cancels) > 0 {
+			c.server.tasks.Go(func() { c.send(header{frameType: frameHeartbeat}, nil, nil) })
+		}
+	}
+}
