@@ -42,6 +42,8 @@ type Request struct {
 	Now clock.Time
 	// Body is nil unless the call is a stream. The first Read tells the client to send it.
 	Body io.Reader
+	// AfterReply, if Handler.Serve sets it, runs once the response has been written.
+	AfterReply func()
 }
 
 // IsFromPeer reports whether the caller proved the peer secret.

@@ -229,6 +229,9 @@ func (c *serverConnection) startCall(frame header, payload []byte, body *request
 		err := server.handler.Serve(ctx, request, &reply)
 		cancel()
 		c.sendResult(frame, &reply, err)
+		if request.AfterReply != nil {
+			request.AfterReply()
+		}
 		c.mutex.Lock()
 		delete(c.cancels, frame.callID)
 		c.mutex.Unlock()

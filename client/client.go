@@ -1,0 +1,123 @@
+// Package client is the Go client of a ringcache cluster. It speaks the native protocol, sends each request straight to
+// the worker that owns it, and follows ring changes. It caches no metadata and no data.
+//
+// A Client is safe for concurrent use, and is fastest when shared: concurrent calls share system calls on both sides.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/router"
+	"github.com/loxbridge/ringcache/internal/rpc"
+)
+
+// Config is the configuration of a Client.
+type Config struct {
+	// Endpoints are the native addresses (host:port) of some workers. One reachable worker is enough.
+	Endpoints                    []string
+	AccessKeyID, SecretAccessKey string
+	// TLS is nil for plain TCP.
+	TLS *tls.Config
+	// ReadAheadBytes (default 128 MiB) is the memory that all sequential reads together hold ahead of their readers.
+	ReadAheadBytes int64
+	// RetryTimeout (default 30 s) is how long a request is sent again while its worker is unreachable.
+	RetryTimeout time.Duration
+}
+
+// ConfigFromEnvironment reads RINGCACHE_ENDPOINTS (comma-separated), AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+func ConfigFromEnvironment() Config {
+	return Config{
+		Endpoints:       strings.Fields(strings.ReplaceAll(os.Getenv("RINGCACHE_ENDPOINTS"), ",", " ")),
+		AccessKeyID:     strings.TrimSpace(os.Getenv("AWS_ACCESS_KEY_ID")),
+		SecretAccessKey: strings.TrimSpace(os.Getenv("AWS_SECRET_ACCESS_KEY")),
+	}
+}
+
+func (c *Config) validate() error {
+	switch {
+	case len(c.Endpoints) == 0:
+		return errors.New("no endpoint: set RINGCACHE_ENDPOINTS or Config.Endpoints")
+	case c.AccessKeyID == "" || c.SecretAccessKey == "":
+		return errors.New("no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or Config.AccessKeyID and Config.SecretAccessKey")
+	case c.ReadAheadBytes < 0 || c.RetryTimeout < 0:
+		return fmt.Errorf("ReadAheadBytes is %d and RetryTimeout is %v, expected neither to be negative", c.ReadAheadBytes, c.RetryTimeout)
+	}
+	for _, endpoint := range c.Endpoints {
+		if _, _, err := net.SplitHostPort(endpoint); err != nil || strings.Contains(endpoint, "/") {
+			return fmt.Errorf("endpoint %q is not host:port, the native address of a worker", endpoint)
+		}
+	}
+	return nil
+}
+
+// Client is a connection to a cluster. It connects to each worker on first use.
+type Client struct {
+	router *router.Router
+}
+
+// Dial fetches the ring from one of config.Endpoints. ctx limits only that.
+func Dial(ctx context.Context, config Config) (*Client, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	routes, err := router.Dial(ctx, config.Endpoints, router.Config{
+		Dial:           rpc.DialConfig{KeyID: config.AccessKeyID, Secret: config.SecretAccessKey, TLS: config.TLS},
+		ReadAheadBytes: config.ReadAheadBytes, RetryTimeout: config.RetryTimeout,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Client{routes}, nil
+}
+
+// Close closes the connections. Calls in flight fail, except writes that a worker has accepted. It returns nil.
+func (c *Client) Close() error {
+	c.router.Close()
+	return nil
+}
+
+// Stat returns the current version of path, or ErrNotFound.
+func (c *Client) Stat(ctx context.Context, path Path) (Version, error) {
+	return c.router.Stat(ctx, path)
+}
+
+// Head is Stat with the object's attributes. A listing does not have those, so Head can cost a store request where
+// Stat does not.
+func (c *Client) Head(ctx context.Context, path Path) (Info, error) { return c.router.Head(ctx, path) }
+
+// StatBatch returns the current version of each path. For an absent path, Version.Exists is false.
+func (c *Client) StatBatch(ctx context.Context, paths []Path) ([]Version, error) {
+	return c.router.StatBatch(ctx, paths)
+}
+
+// ReadInto reads the current version of path into buffer, and returns the byte count and that version. A negative
+// offset counts from the end, or starts at byte 0 of a shorter object. The count is less than len(buffer) only at the
+// end of the object, which is not an error.
+//
+// Bytes within the first MiB take one round trip and no allocation.
+func (c *Client) ReadInto(ctx context.Context, path Path, buffer []byte, offset int64) (int, Version, error) {
+	return c.router.ReadInto(ctx, path, buffer, offset)
+}
+
+// ReadFile returns all bytes of the current version of path.
+func (c *Client) ReadFile(ctx context.Context, path Path) ([]byte, error) {
+	return c.router.ReadAll(ctx, path)
+}
+
+// Sync makes a direct write of path to the store visible to every client.
+func (c *Client) Sync(ctx context.Context, path Path) error { return c.router.Sync(ctx, path) }
+
+// SyncPrefix is Sync for every path that starts with prefix.
+func (c *Client) SyncPrefix(ctx context.Context, prefix Path) error {
+	return c.router.SyncPrefix(ctx, prefix)
+}
+
+// ListBuckets returns the buckets in which the access key has a grant.
+func (c *Client) ListBuckets(ctx context.Context) ([]Bucket, error) { return c.router.ListBuckets(ctx) }

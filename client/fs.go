@@ -1,0 +1,198 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// FS is a read-only view of the objects under a prefix, in which slashes separate directories. It implements fs.FS,
+// fs.StatFS, fs.ReadFileFS, fs.ReadDirFS and fs.SubFS. Open returns a *File for a file.
+//
+// A key that is not valid for fs.ValidPath, such as "a//b" or "a/../b", is left out. If a name is both an object and a
+// common prefix, the object hides the directory.
+type FS struct {
+	client *Client
+	ctx    context.Context
+	root   Path // ends in a slash
+}
+
+// FS returns the file system whose root is prefix, such as "bucket" or "bucket/dir". ctx applies to all its calls.
+func (c *Client) FS(ctx context.Context, prefix Path) *FS {
+	return &FS{c, ctx, Path(strings.TrimSuffix(string(prefix), "/") + "/")}
+}
+
+// toPathError wraps err, or the error of package fs that corresponds to it.
+func toPathError(operation, name string, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, ErrNotFound), errors.Is(err, ErrNoSuchBucket), errors.Is(err, object.ErrKeyTooLong):
+		err = fs.ErrNotExist
+	case errors.Is(err, ErrAccessDenied):
+		err = fs.ErrPermission
+	}
+	return &fs.PathError{Op: operation, Path: name, Err: err}
+}
+
+func (f *FS) getPrefix(name string) Path {
+	if name == "." {
+		return f.root
+	}
+	return f.root + Path(name) + "/"
+}
+
+func (f *FS) findFile(name string) (*fileInfo, error) {
+	if !fs.ValidPath(name) {
+		return nil, fs.ErrInvalid
+	}
+	info := &fileInfo{name: path.Base(name)}
+	if name == "." {
+		return info, nil
+	}
+	version, err := f.client.Stat(f.ctx, f.root+Path(name))
+	if !errors.Is(err, ErrNotFound) {
+		info.version = version
+		return info, err
+	}
+	for _, err := range f.client.List(f.ctx, f.getPrefix(name), ListOptions{Delimiter: "/", PageSize: 1}) {
+		return info, err
+	}
+	return nil, fs.ErrNotExist
+}
+
+// Stat implements fs.StatFS. The result's Sys is the Version.
+func (f *FS) Stat(name string) (fs.FileInfo, error) {
+	info, err := f.findFile(name)
+	if err != nil {
+		return nil, toPathError("stat", name, err)
+	}
+	return info, nil
+}
+
+// Open implements fs.FS.
+func (f *FS) Open(name string) (fs.File, error) {
+	info, err := f.findFile(name)
+	if err != nil {
+		return nil, toPathError("open", name, err)
+	}
+	if info.IsDir() {
+		return &directory{fs: f, name: name, info: info}, nil
+	}
+	return f.client.OpenVersion(f.ctx, f.root+Path(name), info.version), nil
+}
+
+// ReadFile implements fs.ReadFileFS.
+func (f *FS) ReadFile(name string) (data []byte, err error) {
+	switch {
+	case !fs.ValidPath(name):
+		err = fs.ErrInvalid
+	case name == ".":
+		err = syscall.EISDIR
+	default:
+		data, err = f.client.ReadFile(f.ctx, f.root+Path(name))
+	}
+	return data, toPathError("read", name, err)
+}
+
+// ReadDir implements fs.ReadDirFS.
+func (f *FS) ReadDir(name string) ([]fs.DirEntry, error) {
+	if !fs.ValidPath(name) {
+		return nil, toPathError("readdir", name, fs.ErrInvalid)
+	}
+	prefix := f.getPrefix(name)
+	prefixLength, exists := len(prefix.Key()), name == "."
+	var entries []fs.DirEntry
+	for entry, err := range f.client.List(f.ctx, prefix, ListOptions{Delimiter: "/"}) {
+		if err != nil {
+			return nil, toPathError("readdir", name, err)
+		}
+		exists = true
+		if child := strings.TrimSuffix(entry.Key[prefixLength:], "/"); child != "." && fs.ValidPath(child) {
+			entries = append(entries, &fileInfo{child, entry.Fingerprint})
+		}
+	}
+	if !exists {
+		_, err := f.findFile(name)
+		if err == nil {
+			err = syscall.ENOTDIR
+		}
+		return nil, toPathError("readdir", name, err)
+	}
+	// Keys sort "a.b" before "a/", and names sort "a" before "a.b". The stable sort keeps object "a" before prefix "a/".
+	slices.SortStableFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
+	return slices.CompactFunc(entries, func(a, b fs.DirEntry) bool { return a.Name() == b.Name() }), nil
+}
+
+// Sub implements fs.SubFS.
+func (f *FS) Sub(name string) (fs.FS, error) {
+	if !fs.ValidPath(name) {
+		return nil, toPathError("sub", name, fs.ErrInvalid)
+	}
+	return &FS{f.client, f.ctx, f.getPrefix(name)}, nil
+}
+
+// directory is an open directory. The first ReadDir lists all of it.
+type directory struct {
+	fs       *FS
+	name     string
+	info     *fileInfo
+	isListed bool
+	entries  []fs.DirEntry
+}
+
+func (d *directory) Stat() (fs.FileInfo, error) { return d.info, nil }
+func (d *directory) Read([]byte) (int, error)   { return 0, toPathError("read", d.name, syscall.EISDIR) }
+func (d *directory) Close() error               { return nil }
+
+func (d *directory) ReadDir(count int) (entries []fs.DirEntry, err error) {
+	if !d.isListed {
+		if d.entries, err = d.fs.ReadDir(d.name); err != nil {
+			return nil, err
+		}
+		d.isListed = true
+	}
+	if count > 0 && len(d.entries) == 0 {
+		return nil, io.EOF
+	}
+	if count <= 0 || count > len(d.entries) {
+		count = len(d.entries)
+	}
+	entries, d.entries = d.entries[:count:count], d.entries[count:]
+	return entries, nil
+}
+
+// fileInfo is an fs.FileInfo and an fs.DirEntry. A directory has a zero version.
+type fileInfo struct {
+	name    string
+	version Version
+}
+
+func (i *fileInfo) Name() string               { return i.name }
+func (i *fileInfo) Size() int64                { return i.version.Size }
+func (i *fileInfo) IsDir() bool                { return !i.version.Exists() }
+func (i *fileInfo) Sys() any                   { return i.version }
+func (i *fileInfo) Type() fs.FileMode          { return i.Mode().Type() }
+func (i *fileInfo) Info() (fs.FileInfo, error) { return i, nil }
+
+func (i *fileInfo) Mode() fs.FileMode {
+	if i.IsDir() {
+		return fs.ModeDir | 0o555
+	}
+	return 0o444
+}
+
+func (i *fileInfo) ModTime() time.Time {
+	if i.IsDir() {
+		return time.Time{}
+	}
+	return time.Unix(i.version.LastModified, 0)
+}

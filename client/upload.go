@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/router"
+)
+
+const (
+	// Parts start at firstPartSize and double every partsPerSize, so maxPartCount parts hold S3's largest object.
+	firstPartSize = 8 << 20
+	partsPerSize  = 1000
+	maxPartCount  = 10000
+	// maxBytesInFlight limits the parts being sent. A larger part is sent alone.
+	maxBytesInFlight = 256 << 20
+	abortTimeout     = 10 * time.Second
+)
+
+// upload is a multipart upload whose parts are sent in parallel. The first part creates it in the store.
+type upload struct {
+	router  *router.Router
+	path    Path
+	options PutOptions
+	// ctx ends, with the error as its cause, when a part fails.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	budget *semaphore.Weighted
+	tasks  sync.WaitGroup
+	id     string
+	parts  []*object.Part
+}
+
+func (c *Client) newUpload(ctx context.Context, path Path, options PutOptions) *upload {
+	u := &upload{router: c.router, path: path, options: options, budget: semaphore.NewWeighted(maxBytesInFlight)}
+	u.ctx, u.cancel = context.WithCancelCause(ctx)
+	return u
+}
+
+func (u *upload) getNextPartSize() int { return firstPartSize << (len(u.parts) / partsPerSize) }
+
+// sendPart calls onDone once it no longer uses data.
+func (u *upload) sendPart(data []byte, onDone func()) {
+	u.startPart(int64(len(data)), onDone, func(upload object.Upload, number int) (ETag, error) {
+		return u.router.UploadPart(u.ctx, upload, number, newBody(data))
+	})
+}
+
+func (u *upload) copyPart(source object.CopySource) {
+	u.startPart(firstPartSize, func() {}, func(upload object.Upload, number int) (ETag, error) {
+		version, err := u.router.UploadPartCopy(u.ctx, upload, number, source)
+		return version.ETag, err
+	})
+}
+
+// startPart blocks until the part's cost fits in the budget. A failure ends u.ctx.
+func (u *upload) startPart(cost int64, onDone func(), send func(upload object.Upload, number int) (ETag, error)) {
+	part := &object.Part{Number: len(u.parts) + 1}
+	if u.parts = append(u.parts, part); part.Number == 1 {
+		u.runStep(func() (err error) {
+			u.id, err = u.router.CreateUpload(u.ctx, u.path, u.options.Attributes)
+			return err
+		})
+	}
+	cost = min(cost, maxBytesInFlight)
+	if u.budget.Acquire(u.ctx, cost) != nil {
+		return
+	}
+	u.tasks.Go(func() {
+		defer u.budget.Release(cost)
+		defer onDone()
+		u.runStep(func() (err error) {
+			part.ETag, err = send(object.Upload{Path: u.path, ID: u.id}, part.Number)
+			return err
+		})
+	})
+}
+
+func (u *upload) runStep(step func() error) {
+	if err := retryIdempotent(u.ctx, step); err != nil {
+		u.cancel(err)
+	}
+}
+
+// complete waits for the parts and commits them, or aborts the upload.
+func (u *upload) complete() (etag ETag, err error) {
+	defer u.cancel(nil)
+	u.tasks.Wait()
+	if err = context.Cause(u.ctx); err == nil {
+		parts := make([]object.Part, len(u.parts))
+		for index, part := range u.parts {
+			parts[index] = *part
+		}
+		etag, err = u.router.CompleteUpload(u.ctx, object.Upload{Path: u.path, ID: u.id}, parts, u.options.Conditions)
+	}
+	if err != nil {
+		u.abort(err)
+	}
+	return etag, err
+}
+
+func (u *upload) abort(cause error) {
+	u.cancel(cause)
+	u.tasks.Wait()
+	if u.id != "" {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(u.ctx), abortTimeout)
+		defer cancel()
+		// The caller needs cause, not this error. If the abort fails, the parts stay in the store, invisible.
+		_ = u.router.AbortUpload(ctx, object.Upload{Path: u.path, ID: u.id})
+	}
+}

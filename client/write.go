@@ -1,0 +1,207 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// maxCopySize is S3's limit on the source of one copy request.
+const maxCopySize = 5 << 30
+
+// Put writes data to path. When it returns nil, the store holds the object and every client sees it.
+func (c *Client) Put(ctx context.Context, path Path, data []byte, options PutOptions) (ETag, error) {
+	if len(data) <= firstPartSize {
+		return c.router.Put(ctx, path, newBody(data), options)
+	}
+	parts := c.newUpload(ctx, path, options)
+	for len(data) > 0 && parts.ctx.Err() == nil {
+		size := min(len(data), parts.getNextPartSize())
+		parts.sendPart(data[:size], func() {})
+		data = data[size:]
+	}
+	return parts.complete()
+}
+
+func newBody(data []byte) object.Body {
+	return object.Body{Reader: bytes.NewReader(data), Size: int64(len(data))}
+}
+
+// Delete removes path. An absent path is not an error.
+func (c *Client) Delete(ctx context.Context, path Path) error {
+	return c.DeleteIf(ctx, path, WriteConditions{})
+}
+
+// DeleteIf is Delete with conditions.
+func (c *Client) DeleteIf(ctx context.Context, path Path, conditions WriteConditions) error {
+	return c.router.Delete(ctx, path, conditions)
+}
+
+// Copy copies source, with its attributes, to destination within the store. The result's Size may be unset.
+func (c *Client) Copy(ctx context.Context, destination, source Path) (Version, error) {
+	// The stat only selects the method: the store decides whether the source exists.
+	if version, err := c.Stat(ctx, source); err != nil || version.Size <= maxCopySize {
+		return c.router.Copy(ctx, destination, object.CopySource{Path: source}, object.CopyOptions{})
+	}
+	if err := c.Sync(ctx, source); err != nil {
+		return Version{}, err
+	}
+	info, err := c.Head(ctx, source)
+	if err != nil {
+		return Version{}, err
+	}
+	parts := c.newUpload(ctx, destination, PutOptions{Attributes: info.Attributes})
+	partSize := max(256<<20, (info.Size+maxPartCount-1)/maxPartCount)
+	for offset := int64(0); offset < info.Size; offset += partSize {
+		parts.copyPart(object.CopySource{
+			Path: source, Conditions: object.ReadConditions{IfMatch: info.ETag.Quoted()},
+			Range: object.Range{IsSet: true, Offset: offset, Length: min(partSize, info.Size-offset)},
+		})
+	}
+	etag, err := parts.complete()
+	if err != nil {
+		return Version{}, err
+	}
+	return Version{ETag: etag, Size: info.Size}, nil
+}
+
+// Writer writes one object. Nothing is visible before Close has succeeded. It is not safe for concurrent use.
+type Writer struct {
+	upload *upload
+	buffer []byte
+	// freeBuffers holds the buffers of parts that have been sent.
+	freeBuffers chan []byte
+	etag        ETag
+	err         error // final
+}
+
+// Create returns a writer of path. An object over 8 MiB is sent as a multipart upload, with up to 256 MiB in flight.
+// The caller calls Close or Abort.
+func (c *Client) Create(ctx context.Context, path Path, options PutOptions) *Writer {
+	return &Writer{upload: c.newUpload(ctx, path, options), freeBuffers: make(chan []byte, maxBytesInFlight/firstPartSize), err: path.Validate()}
+}
+
+// reserve returns free space at the end of buffer. It sends the buffer as a part if that is full.
+func (w *Writer) reserve() ([]byte, error) {
+	if w.err == nil && len(w.buffer) == w.upload.getNextPartSize() {
+		w.sendBuffer()
+	}
+	if w.err == nil && w.upload.ctx.Err() != nil {
+		w.fail(context.Cause(w.upload.ctx))
+	}
+	if w.err != nil {
+		return nil, w.err
+	}
+	partSize := w.upload.getNextPartSize()
+	if len(w.buffer) == cap(w.buffer) {
+		capacity := partSize
+		if len(w.upload.parts) == 0 {
+			capacity = min(max(8*cap(w.buffer), 16<<10), partSize)
+		}
+		w.buffer = append(make([]byte, 0, capacity), w.buffer...)
+	}
+	return w.buffer[len(w.buffer):cap(w.buffer)], nil
+}
+
+func (w *Writer) sendBuffer() {
+	sent := w.buffer
+	w.upload.sendPart(sent, func() {
+		select {
+		case w.freeBuffers <- sent[:0]:
+		default:
+		}
+	})
+	select {
+	case w.buffer = <-w.freeBuffers:
+	default:
+		w.buffer = nil
+	}
+}
+
+// Write implements io.Writer.
+func (w *Writer) Write(data []byte) (total int, err error) {
+	for total < len(data) {
+		space, err := w.reserve()
+		if err != nil {
+			return total, err
+		}
+		count := copy(space, data[total:])
+		w.buffer, total = w.buffer[:len(w.buffer)+count], total+count
+	}
+	return total, w.err
+}
+
+// ReadFrom implements io.ReaderFrom. An error of reader aborts the write, so that Close cannot store a truncated object.
+func (w *Writer) ReadFrom(reader io.Reader) (total int64, err error) {
+	for {
+		space, err := w.reserve()
+		if err != nil {
+			return total, err
+		}
+		count, err := reader.Read(space)
+		w.buffer, total = w.buffer[:len(w.buffer)+count], total+int64(count)
+		if err == io.EOF {
+			return total, nil
+		}
+		if err != nil {
+			w.fail(err)
+			return total, err
+		}
+	}
+}
+
+// Close stores the object. When it returns nil, the store holds the object and every client sees it.
+func (w *Writer) Close() (err error) {
+	if w.err != nil {
+		return w.err
+	}
+	if len(w.upload.parts) == 0 {
+		w.etag, err = w.upload.router.Put(w.upload.ctx, w.upload.path, newBody(w.buffer), w.upload.options)
+		w.upload.cancel(nil)
+	} else {
+		if len(w.buffer) > 0 {
+			w.sendBuffer()
+		}
+		w.etag, err = w.upload.complete()
+	}
+	if w.buffer, w.freeBuffers, w.err = nil, nil, err; err == nil {
+		w.err = fs.ErrClosed
+	}
+	return err
+}
+
+// Abort discards what was written. After Close it does nothing, so it can be deferred.
+func (w *Writer) Abort() {
+	if w.err == nil {
+		w.fail(fs.ErrClosed)
+	}
+}
+
+func (w *Writer) fail(cause error) {
+	w.upload.abort(cause)
+	w.buffer, w.err = nil, cause
+}
+
+// ETag returns the ETag of the object once Close has succeeded.
+func (w *Writer) ETag() ETag { return w.etag }
+
+// retryIdempotent repeats a step of an upload that has no visible effect, even if its outcome is unknown.
+func retryIdempotent(ctx context.Context, step func() error) error {
+	for backoff := 50 * time.Millisecond; ; backoff *= 2 {
+		err := step()
+		if backoff > time.Second || !errors.Is(err, ErrInternal) && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrThrottled) {
+			return err
+		}
+		select {
+		case <-time.After(backoff + rand.N(backoff)):
+		case <-ctx.Done():
+			return err
+		}
+	}
+}

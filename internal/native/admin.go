@@ -1,0 +1,55 @@
+package native
+
+import (
+	"context"
+
+	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/rpc"
+)
+
+// PeerOnly is the access level of an admin call that only other workers may make.
+const PeerOnly auth.Access = -1
+
+type adminHandler struct {
+	access auth.Access
+	serve  func(ctx context.Context, caller *auth.Key, payload []byte) (any, error)
+}
+
+// RegisterAdmin adds a CBOR call to server, before Serve. With auth.Read every key may call it, and serve checks the
+// paths that it touches against caller. With auth.Write the key needs write access to every bucket.
+// The call must be idempotent, because its response can be lost or shed.
+func RegisterAdmin[Request, Response any](server *Server, name string, access auth.Access, serve func(ctx context.Context, caller *auth.Key, request Request) (Response, error)) {
+	server.adminHandlers[name] = adminHandler{access, func(ctx context.Context, caller *auth.Key, payload []byte) (any, error) {
+		var request Request
+		if err := decodeCBORRequest(payload, &request); err != nil {
+			return nil, err
+		}
+		return serve(ctx, caller, request)
+	}}
+}
+
+func (h *handler) serveAdmin(ctx context.Context, request *rpc.Request, reply *rpc.Reply) error {
+	d := decoder{data: request.Payload}
+	name := d.readString()
+	admin, ok := h.adminHandlers[name]
+	switch {
+	case !ok:
+		return object.ErrNotImplemented.Withf("admin call %.64q is unknown", name)
+	case admin.access == PeerOnly && !request.IsFromPeer(), admin.access == auth.Write && !request.Caller.Allows(auth.Write, ""):
+		return object.ErrAccessDenied.Withf("access key ID %q may not make admin call %q", request.Caller.ID, name)
+	}
+	response, err := admin.serve(ctx, request.Caller, d.data)
+	if err == nil {
+		reply.Data, err = cborEncoder.Marshal(response)
+	}
+	return err
+}
+
+// CallAdmin makes a call that the worker added with RegisterAdmin. The request is limited to rpc.MaxRequestSize.
+func CallAdmin[Response any](ctx context.Context, remote *Remote, name string, request any) (response Response, err error) {
+	call := rpc.NewCall(methodAdmin)
+	call.Request = appendString(call.Request, name)
+	err = exchangeCBOR(call, request, &response, func() error { return remote.client.Call(ctx, rpc.BulkLane, call) })
+	return response, err
+}

@@ -1,0 +1,215 @@
+package native
+
+import (
+	"encoding/binary"
+	"unsafe"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// The methods. Those before methodGetRing have the hand-written encodings in this file, and the others use CBOR.
+// The numbers and encodings are part of rpc.FormatVersion.
+const (
+	methodStat uint8 = iota
+	methodRead
+	methodReadBlock
+	methodList
+	methodGetRing
+	methodSync
+	methodSyncPrefix
+	methodPeek
+	methodListBuckets
+	methodHeadBucket
+	methodListUploads
+	methodListParts
+	methodAdmin
+	// The methods from methodPut on are mutations, and are sent as streams.
+	methodPut
+	methodCopy
+	methodDelete
+	methodCreateUpload
+	methodUploadPart
+	methodUploadPartCopy
+	methodCompleteUpload
+	methodAbortUpload
+	methodCreateBucket
+	methodDeleteBucket
+	methodCount
+)
+
+var methodNames = [methodCount]string{
+	"Stat", "Read", "ReadBlock", "List", "GetRing", "Sync", "SyncPrefix", "Peek", "ListBuckets", "HeadBucket", "ListUploads",
+	"ListParts", "Admin", "Put", "Copy", "Delete", "CreateUpload", "UploadPart", "UploadPartCopy", "CompleteUpload",
+	"AbortUpload", "CreateBucket", "DeleteBucket",
+}
+
+// MaxListKeys is the most entries in one page. A server lowers a larger ListRequest.MaxKeys to it.
+const MaxListKeys = 16000
+
+// MaxSmallSize is the most bytes of an object that a cache hit returns on rpc.SmallLane.
+const MaxSmallSize = 128 << 10
+
+type flags uint8
+
+// The flags of requests.
+const (
+	flagNeedsAttributes flags = 1 << iota
+	flagRangeIsSet
+	flagRangeIsSuffix
+	flagIsRelayed
+	flagOnSmallLane
+	flagIsForwarded
+)
+
+// The flags of responses.
+const (
+	flagIsPathHot flags = 1 << iota
+	flagIsDataHot
+	flagNeedsBulkLane
+)
+
+func (f flags) has(flag flags) bool { return f&flag != 0 }
+
+func setIf(condition bool, flag flags) flags {
+	if condition {
+		return flag
+	}
+	return 0
+}
+
+var errMalformed = object.ErrInvalidArgument.Withf("the payload is malformed")
+
+// decoder reads a payload. After it has run out of bytes, it returns zero values and isTruncated is true.
+type decoder struct {
+	data        []byte
+	isTruncated bool
+}
+
+func (d *decoder) readBytes(size int) []byte {
+	if size < 0 || size > len(d.data) {
+		d.data, d.isTruncated = nil, true
+		return make([]byte, 8)
+	}
+	value := d.data[:size]
+	d.data = d.data[size:]
+	return value
+}
+
+func (d *decoder) readFlags() flags { return flags(d.readBytes(1)[0]) }
+
+func (d *decoder) readInt() int64 { return int64(binary.LittleEndian.Uint64(d.readBytes(8))) }
+
+// readString returns a string that aliases the payload.
+func (d *decoder) readString() string {
+	value := d.readBytes(int(binary.LittleEndian.Uint32(d.readBytes(4))))
+	return unsafe.String(unsafe.SliceData(value), len(value))
+}
+
+func (d *decoder) readFingerprint(fingerprint *object.Fingerprint) {
+	rest, ok := object.DecodeFingerprint(d.data, fingerprint)
+	d.data, d.isTruncated = rest, d.isTruncated || !ok
+}
+
+func (d *decoder) finish() error {
+	if d.isTruncated || len(d.data) > 0 {
+		return errMalformed
+	}
+	return nil
+}
+
+func appendInt(buffer []byte, value int64) []byte {
+	return binary.LittleEndian.AppendUint64(buffer, uint64(value))
+}
+
+func appendString(buffer []byte, value string) []byte {
+	return append(binary.LittleEndian.AppendUint32(buffer, uint32(len(value))), value...)
+}
+
+func appendLookup(buffer []byte, lookup *Lookup, extra flags) []byte {
+	bits := extra | setIf(lookup.NeedsAttributes, flagNeedsAttributes) | setIf(lookup.IsRelayed, flagIsRelayed) |
+		setIf(lookup.Range.IsSet, flagRangeIsSet) | setIf(lookup.Range.IsSuffix, flagRangeIsSuffix)
+	buffer = appendString(append(buffer, byte(bits)), string(lookup.Path))
+	if lookup.Range.IsSet {
+		buffer = appendInt(appendInt(buffer, lookup.Range.Offset), lookup.Range.Length)
+	}
+	return buffer
+}
+
+func decodeLookup(method uint8, payload []byte, lookup *Lookup) (flags, error) {
+	d := decoder{data: payload}
+	bits := d.readFlags()
+	lookup.Path = object.Path(d.readString())
+	lookup.IsStat, lookup.NeedsAttributes, lookup.IsRelayed = method == methodStat, bits.has(flagNeedsAttributes), bits.has(flagIsRelayed)
+	if bits.has(flagRangeIsSet) {
+		lookup.Range = object.Range{IsSet: true, IsSuffix: bits.has(flagRangeIsSuffix), Offset: d.readInt(), Length: d.readInt()}
+	}
+	return bits, d.finish()
+}
+
+// appendInfo encodes the head of the response to a Lookup. An absent path has a fingerprint that does not exist.
+func appendInfo(buffer []byte, bits flags, info *object.Info) []byte {
+	return append(object.AppendFingerprint(append(buffer, byte(bits)), info.Fingerprint), info.Attributes...)
+}
+
+func decodeInfo(head []byte, info *object.Info) (flags, error) {
+	d := decoder{data: head}
+	bits := d.readFlags()
+	d.readFingerprint(&info.Fingerprint)
+	info.Attributes = object.Attributes(d.readBytes(len(d.data)))
+	return bits, d.finish()
+}
+
+func appendBlockRequest(buffer []byte, request *BlockRequest) []byte {
+	buffer = appendString(append(buffer, byte(setIf(request.IsForwarded, flagIsForwarded))), string(request.Path))
+	buffer = appendInt(appendInt(object.AppendFingerprint(buffer, request.Version), request.Offset), request.Length)
+	return appendInt(appendInt(buffer, request.ReadBehind), request.ReadAhead)
+}
+
+func decodeBlockRequest(payload []byte, request *BlockRequest) error {
+	d := decoder{data: payload}
+	request.IsForwarded, request.Path = d.readFlags().has(flagIsForwarded), object.Path(d.readString())
+	d.readFingerprint(&request.Version)
+	request.Offset, request.Length, request.ReadBehind, request.ReadAhead = d.readInt(), d.readInt(), d.readInt(), d.readInt()
+	if err := d.finish(); err != nil {
+		return err
+	}
+	size, offset, length := request.Version.Size, request.Offset, request.Length
+	if !request.Version.Exists() || offset < 0 || offset >= size || length < 0 || length > min(size-offset, BlockSize-offset%BlockSize) {
+		return object.ErrInvalidArgument.Withf("%d bytes at offset %d are not within one block of an existing version of %d bytes", length, offset, size)
+	}
+	request.ReadBehind, request.ReadAhead = min(max(request.ReadBehind, 0), offset), min(max(request.ReadAhead, 0), size-offset-length)
+	return nil
+}
+
+func appendListRequest(buffer []byte, request *object.ListRequest) []byte {
+	for _, text := range [...]string{string(request.Prefix), request.Delimiter, request.StartAfter, request.Token} {
+		buffer = appendString(buffer, text)
+	}
+	return appendInt(buffer, int64(request.MaxKeys))
+}
+
+func decodeListRequest(payload []byte) (object.ListRequest, error) {
+	d := decoder{data: payload}
+	request := object.ListRequest{
+		Prefix: object.Path(d.readString()), Delimiter: d.readString(), StartAfter: d.readString(), Token: d.readString(),
+		MaxKeys: int(min(d.readInt(), MaxListKeys)),
+	}
+	if err := d.finish(); err != nil {
+		return request, err
+	}
+	if request.MaxKeys < 1 || len(request.Delimiter) > object.MaxKeyLength {
+		return request, object.ErrInvalidArgument.Withf("page size is %d and the delimiter has %d bytes, expected at least 1 and at most %d", request.MaxKeys, len(request.Delimiter), object.MaxKeyLength)
+	}
+	return request, nil
+}
+
+// appendPageHead encodes the head of a page. Its entries are the data of the response.
+func appendPageHead(buffer []byte, page *object.ListPage) []byte {
+	return append(appendInt(buffer, int64(page.Count)), page.NextToken...)
+}
+
+func decodePage(head, data []byte) (object.ListPage, error) {
+	d := decoder{data: head}
+	page := object.ListPage{Entries: data, Count: int(d.readInt()), NextToken: string(d.readBytes(len(d.data)))}
+	return page, d.finish()
+}

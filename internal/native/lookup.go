@@ -1,0 +1,60 @@
+package native
+
+import (
+	"context"
+	"errors"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// Lookup is a Stat or a Read, with the options that only the protocol and the router use.
+type Lookup struct {
+	ReadRequest
+	IsStat bool
+	// IsRelayed asks any worker to pass the request to the owner, combined with others for the same path.
+	IsRelayed bool
+}
+
+// LookupResult is the result of a Lookup. An absent path has a fingerprint that does not exist.
+type LookupResult struct {
+	ReadResult
+	// IsPathHot tells the caller that this path makes up much of its owner's load, and to relay requests for it.
+	IsPathHot bool
+}
+
+// Relay serves relayed lookups. A worker's router implements it.
+type Relay interface {
+	RelayLookup(ctx context.Context, lookup Lookup) (LookupResult, error)
+}
+
+// TryOn answers l from cached, as CachedService does.
+func (l *Lookup) TryOn(cached CachedService, now clock.Time) (result ReadResult, ok bool) {
+	if l.IsStat {
+		result.Info, ok = cached.TryStat(l.StatRequest, now)
+		return result, ok
+	}
+	return cached.TryRead(l.ReadRequest, now)
+}
+
+// CallOn answers l from service. An absent path is not an error.
+func (l *Lookup) CallOn(ctx context.Context, service ReadService) (result ReadResult, err error) {
+	if l.IsStat {
+		result.Info, err = service.Stat(ctx, l.StatRequest)
+	} else {
+		result, err = service.Read(ctx, l.ReadRequest)
+	}
+	if errors.Is(err, object.ErrNotFound) {
+		return ReadResult{}, nil
+	}
+	return result, err
+}
+
+// CountFirstBlockBytes returns the number of bytes of byteRange that lie in block 0 of an object of the given size.
+func CountFirstBlockBytes(byteRange object.Range, size int64) int64 {
+	offset, length, err := byteRange.Resolve(size)
+	if err != nil {
+		return 0
+	}
+	return max(min(length, BlockSize-offset), 0)
+}

@@ -1,0 +1,150 @@
+package native
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/rpc"
+)
+
+// largeReadStreak is how many large reads in a row send the next read of unknown size straight to the bulk lane.
+const largeReadStreak = 4
+
+// Remote is the Service of another process. It connects on demand. Its errors are the worker's, ctx.Err(),
+// rpc.ErrDisconnected or rpc.ErrOverloaded. A mutation returns object.ErrInternal if its outcome is unknown.
+type Remote struct {
+	client         *rpc.Client
+	largeReadCount atomic.Int32
+}
+
+var _ Service = (*Remote)(nil)
+
+// NewRemote returns the Service of the worker at address.
+func NewRemote(address string, config rpc.DialConfig) *Remote {
+	return WrapClient(rpc.NewClient(address, config, nil))
+}
+
+// WrapClient returns the Service that client reaches.
+func WrapClient(client *rpc.Client) *Remote { return &Remote{client: client} }
+
+// Close fails the calls in flight, except mutations that the worker has accepted.
+func (r *Remote) Close() { r.client.Close() }
+
+// Lookup makes a Stat or a Read. The data goes to destination if it fits.
+//
+// The size of the data is usually unknown, so a read starts on the small lane and the worker redirects a large hit to
+// the bulk lane.
+func (r *Remote) Lookup(ctx context.Context, lookup *Lookup, destination []byte, result *LookupResult) error {
+	mayBeLarge := !lookup.IsStat && (!lookup.Range.IsSet || lookup.Range.Length < 0 || lookup.Range.Length > MaxSmallSize)
+	if !mayBeLarge {
+		_, err := r.lookupOnLane(ctx, rpc.SmallLane, lookup, destination, result)
+		return err
+	}
+	streak, lane := r.largeReadCount.Load(), rpc.SmallLane
+	if streak >= largeReadStreak {
+		lane = rpc.BulkLane
+	}
+	needsBulkLane, err := r.lookupOnLane(ctx, lane, lookup, destination, result)
+	if needsBulkLane {
+		_, err = r.lookupOnLane(ctx, rpc.BulkLane, lookup, destination, result)
+	}
+	if isLarge := len(result.Data.Bytes) > MaxSmallSize; isLarge && streak < largeReadStreak {
+		r.largeReadCount.Add(1)
+	} else if !isLarge && streak > 0 {
+		r.largeReadCount.Store(0)
+	}
+	return err
+}
+
+func (r *Remote) lookupOnLane(ctx context.Context, lane rpc.Lane, lookup *Lookup, destination []byte, result *LookupResult) (needsBulkLane bool, err error) {
+	call := rpc.NewCall(methodRead)
+	defer call.Release()
+	if lookup.IsStat {
+		call.Method = methodStat
+	}
+	call.Request = appendLookup(call.Request, lookup, setIf(lane == rpc.SmallLane, flagOnSmallLane))
+	call.Destination, call.IsDataPooled = destination, true
+	if err := r.client.Call(ctx, lane, call); err != nil {
+		return false, err
+	}
+	bits, err := decodeInfo(call.Head, &result.Info)
+	if err != nil || bits.has(flagNeedsBulkLane) && lane == rpc.SmallLane {
+		return err == nil, err
+	}
+	var expectedSize int64
+	if !lookup.IsStat {
+		expectedSize = CountFirstBlockBytes(lookup.Range, result.Size)
+	}
+	result.IsPathHot = bits.has(flagIsPathHot)
+	result.Data, err = takeData(call, bits, expectedSize)
+	return false, err
+}
+
+func takeData(call *rpc.Call, bits flags, expectedSize int64) (Buffer, error) {
+	if int64(len(call.Data)) != expectedSize {
+		return Buffer{}, object.ErrInternal.Withf("the worker returned %d bytes, expected %d", len(call.Data), expectedSize)
+	}
+	data := Buffer{Bytes: call.Data, IsHot: bits.has(flagIsDataHot)}
+	if call.Buffer != nil {
+		data.Owner = call.Buffer
+	}
+	return data, nil
+}
+
+// Stat implements ReadService.
+func (r *Remote) Stat(ctx context.Context, request StatRequest) (object.Info, error) {
+	result, err := r.lookupExisting(ctx, Lookup{ReadRequest: ReadRequest{StatRequest: request}, IsStat: true})
+	return result.Info, err
+}
+
+// Read implements ReadService.
+func (r *Remote) Read(ctx context.Context, request ReadRequest) (ReadResult, error) {
+	return r.lookupExisting(ctx, Lookup{ReadRequest: request})
+}
+
+func (r *Remote) lookupExisting(ctx context.Context, lookup Lookup) (ReadResult, error) {
+	var result LookupResult
+	if err := r.Lookup(ctx, &lookup, nil, &result); err != nil {
+		return ReadResult{}, err
+	}
+	if !result.Exists() {
+		return ReadResult{}, object.ErrNotFound
+	}
+	return result.ReadResult, nil
+}
+
+// ReadBlock implements ReadService.
+func (r *Remote) ReadBlock(ctx context.Context, request BlockRequest) (Buffer, error) {
+	return r.ReadBlockInto(ctx, &request, nil)
+}
+
+// ReadBlockInto is ReadBlock. The data goes to destination if it fits.
+func (r *Remote) ReadBlockInto(ctx context.Context, request *BlockRequest, destination []byte) (Buffer, error) {
+	call := rpc.NewCall(methodReadBlock)
+	defer call.Release()
+	call.Request, call.Destination, call.IsDataPooled = appendBlockRequest(call.Request, request), destination, true
+	if err := r.client.Call(ctx, selectLane(request.Length > MaxSmallSize), call); err != nil {
+		return Buffer{}, err
+	}
+	d := decoder{data: call.Head}
+	return takeData(call, d.readFlags(), request.Length)
+}
+
+// List implements MetadataService.
+func (r *Remote) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
+	call := rpc.NewCall(methodList)
+	defer call.Release()
+	call.Request = appendListRequest(call.Request, &request)
+	if err := r.client.Call(ctx, selectLane(request.MaxKeys > object.StorePageSize), call); err != nil {
+		return object.ListPage{}, err
+	}
+	return decodePage(call.Head, call.Data)
+}
+
+func selectLane(isLarge bool) rpc.Lane {
+	if isLarge {
+		return rpc.BulkLane
+	}
+	return rpc.SmallLane
+}

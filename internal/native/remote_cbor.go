@@ -1,0 +1,167 @@
+package native
+
+import (
+	"context"
+	"io"
+	"strings"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/rpc"
+)
+
+// exchangeCBOR appends request to call, runs send, decodes the data into response and releases call.
+func exchangeCBOR(call *rpc.Call, request, response any, send func() error) error {
+	defer call.Release()
+	payload, err := cborEncoder.Marshal(request)
+	if err != nil {
+		return err
+	}
+	call.Request = append(call.Request, payload...)
+	if err := send(); err != nil {
+		return err
+	}
+	return cborResponseDecoder.Unmarshal(call.Data, response)
+}
+
+func (r *Remote) query(ctx context.Context, method uint8, in arguments) (out results, err error) {
+	call := rpc.NewCall(method)
+	lane := selectLane(method == methodListUploads || method == methodListParts)
+	err = exchangeCBOR(call, &in, &out, func() error { return r.client.Call(ctx, lane, call) })
+	return out, err
+}
+
+func (r *Remote) mutate(ctx context.Context, method uint8, in arguments, body io.Reader) (out results, err error) {
+	call := rpc.NewCall(method)
+	err = exchangeCBOR(call, &in, &out, func() error { return r.client.Stream(ctx, call, body) })
+	return out, err
+}
+
+// GetRing implements MetadataService.
+func (r *Remote) GetRing(ctx context.Context) (ring.Document, error) {
+	return r.GetRingAfter(ctx, "", 0)
+}
+
+// GetRingAfter is GetRing, but omits the members if the worker's ring is not newer than epoch of the same cluster.
+func (r *Remote) GetRingAfter(ctx context.Context, clusterID string, epoch uint64) (ring.Document, error) {
+	out, err := r.query(ctx, methodGetRing, arguments{ClusterID: clusterID, Epoch: epoch})
+	return out.Ring, err
+}
+
+// Sync implements MetadataService.
+func (r *Remote) Sync(ctx context.Context, path object.Path, isRemoval bool) error {
+	_, err := r.query(ctx, methodSync, arguments{Path: path, IsRemoval: isRemoval})
+	return err
+}
+
+// SyncPrefix implements MetadataService.
+func (r *Remote) SyncPrefix(ctx context.Context, prefix object.Path) error {
+	_, err := r.query(ctx, methodSyncPrefix, arguments{Path: prefix})
+	return err
+}
+
+// Peek implements MetadataService. Only a peer may call it.
+func (r *Remote) Peek(ctx context.Context, path object.Path) (object.Fingerprint, bool, error) {
+	out, err := r.query(ctx, methodPeek, arguments{Path: path})
+	return out.Version, out.IsKnown, err
+}
+
+// Put implements object.Writer.
+func (r *Remote) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
+	out, err := r.mutate(ctx, methodPut, arguments{Path: path, Size: body.Size, Options: object.CopyOptions{PutOptions: options}}, body.Reader)
+	return out.Version.ETag, err
+}
+
+// Copy implements object.Writer.
+func (r *Remote) Copy(ctx context.Context, path object.Path, source object.CopySource, options object.CopyOptions) (object.Fingerprint, error) {
+	out, err := r.mutate(ctx, methodCopy, arguments{Path: path, Source: source, Options: options}, nil)
+	return out.Version, err
+}
+
+// Delete implements object.Writer.
+func (r *Remote) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
+	in := arguments{Path: path}
+	in.Options.Conditions = conditions
+	_, err := r.mutate(ctx, methodDelete, in, nil)
+	return err
+}
+
+// CreateUpload implements object.Writer.
+func (r *Remote) CreateUpload(ctx context.Context, path object.Path, attributes object.Attributes) (string, error) {
+	in := arguments{Path: path}
+	in.Options.Attributes = attributes
+	out, err := r.mutate(ctx, methodCreateUpload, in, nil)
+	return out.UploadID, err
+}
+
+// UploadPart implements object.Writer.
+func (r *Remote) UploadPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
+	out, err := r.mutate(ctx, methodUploadPart, arguments{Path: upload.Path, UploadID: upload.ID, PartNumber: partNumber, Size: body.Size}, body.Reader)
+	return out.Version.ETag, err
+}
+
+// UploadPartCopy implements object.Writer.
+func (r *Remote) UploadPartCopy(ctx context.Context, upload object.Upload, partNumber int, source object.CopySource) (object.Fingerprint, error) {
+	out, err := r.mutate(ctx, methodUploadPartCopy, arguments{Path: upload.Path, UploadID: upload.ID, PartNumber: partNumber, Source: source}, nil)
+	return out.Version, err
+}
+
+// CompleteUpload implements object.Writer.
+func (r *Remote) CompleteUpload(ctx context.Context, upload object.Upload, parts []object.Part, conditions object.WriteConditions) (object.ETag, error) {
+	in := arguments{Path: upload.Path, UploadID: upload.ID, Parts: parts}
+	in.Options.Conditions = conditions
+	out, err := r.mutate(ctx, methodCompleteUpload, in, nil)
+	return out.Version.ETag, err
+}
+
+// AbortUpload implements object.Writer.
+func (r *Remote) AbortUpload(ctx context.Context, upload object.Upload) error {
+	_, err := r.mutate(ctx, methodAbortUpload, arguments{Path: upload.Path, UploadID: upload.ID}, nil)
+	return err
+}
+
+// ListBuckets implements object.Catalog. It returns the buckets in which the caller has a grant.
+func (r *Remote) ListBuckets(ctx context.Context) ([]object.Bucket, error) {
+	out, err := r.query(ctx, methodListBuckets, arguments{})
+	return out.Buckets, err
+}
+
+// HeadBucket implements object.Catalog.
+func (r *Remote) HeadBucket(ctx context.Context, bucket string) error {
+	return r.callOnBucket(ctx, methodHeadBucket, bucket)
+}
+
+// CreateBucket implements object.Catalog.
+func (r *Remote) CreateBucket(ctx context.Context, bucket string) error {
+	return r.callOnBucket(ctx, methodCreateBucket, bucket)
+}
+
+// DeleteBucket implements object.Catalog.
+func (r *Remote) DeleteBucket(ctx context.Context, bucket string) error {
+	return r.callOnBucket(ctx, methodDeleteBucket, bucket)
+}
+
+func (r *Remote) callOnBucket(ctx context.Context, method uint8, bucket string) (err error) {
+	in := arguments{Path: object.NewPath(bucket, "")}
+	switch {
+	case strings.Contains(bucket, "/"):
+		err = object.ErrInvalidBucketName.Withf("bucket name %q contains a slash", bucket)
+	case method >= methodPut:
+		_, err = r.mutate(ctx, method, in, nil)
+	default:
+		_, err = r.query(ctx, method, in)
+	}
+	return err
+}
+
+// ListUploads implements object.Catalog.
+func (r *Remote) ListUploads(ctx context.Context, prefix object.Path) ([]object.PendingUpload, error) {
+	out, err := r.query(ctx, methodListUploads, arguments{Path: prefix})
+	return out.Uploads, err
+}
+
+// ListParts implements object.Catalog.
+func (r *Remote) ListParts(ctx context.Context, upload object.Upload) ([]object.Part, error) {
+	out, err := r.query(ctx, methodListParts, arguments{Path: upload.Path, UploadID: upload.ID})
+	return out.Parts, err
+}

@@ -1,0 +1,114 @@
+package native
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/rpc"
+)
+
+// ReadTimeout is the longest that a worker holds a stat, a read or a page, for a lease or for the store.
+const ReadTimeout = time.Minute
+
+// ErrDraining means that the worker did nothing, and that another worker must get the mutation.
+var ErrDraining = &object.Error{Code: "Draining", Status: 503, Message: "the worker is draining and accepts no mutation"}
+
+// ServerConfig is the configuration of a Server.
+type ServerConfig struct {
+	Service Service
+	Cached  CachedService
+	// Relay is the worker's router. If it is nil, relayed lookups are served like others.
+	Relay Relay
+	Keys  auth.Keyring
+	// PeerSecret authenticates other workers, which may make every call. If it is empty, no peer is accepted.
+	PeerSecret string
+	TLS        *tls.Config
+	// OnPeerMessage runs in the read loop of the sender's lane, and owns payload.
+	OnPeerMessage func(payload []byte)
+	rpc.Limits
+	Logger *slog.Logger
+}
+
+// Server serves a worker over the native protocol.
+type Server struct {
+	config        ServerConfig
+	transport     *rpc.Server
+	adminHandlers map[string]adminHandler
+	hotPaths      hotPathDetector
+
+	callCounts, errorCounts [methodCount]atomic.Int64
+
+	drainMutex sync.RWMutex
+	isDraining bool
+	mutations  sync.WaitGroup
+}
+
+// NewServer returns a server that runs until Close.
+func NewServer(config ServerConfig) *Server {
+	s := &Server{config: config, adminHandlers: map[string]adminHandler{}}
+	s.transport = rpc.NewServer(rpc.ServerConfig{
+		Keys: config.Keys, PeerSecret: config.PeerSecret, TLS: config.TLS, OnPeerMessage: config.OnPeerMessage,
+		Limits: config.Limits, Logger: config.Logger,
+	}, (*handler)(s))
+	return s
+}
+
+// Serve accepts plain TCP connections until Close, and then returns nil.
+func (s *Server) Serve(listener net.Listener) error { return s.transport.Serve(listener) }
+
+// Drain refuses new mutations with ErrDraining, and waits until the accepted ones have been answered.
+// Reads and peer messages continue.
+func (s *Server) Drain(ctx context.Context) error {
+	s.drainMutex.Lock()
+	s.isDraining = true
+	s.drainMutex.Unlock()
+	drained := make(chan struct{})
+	go func() {
+		s.mutations.Wait()
+		close(drained)
+	}()
+	select {
+	case <-drained:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// admitMutation counts a mutation until its response has been written.
+func (s *Server) admitMutation(request *rpc.Request) error {
+	s.drainMutex.RLock()
+	defer s.drainMutex.RUnlock()
+	if s.isDraining {
+		return ErrDraining
+	}
+	s.mutations.Add(1)
+	request.AfterReply = s.mutations.Done
+	return nil
+}
+
+// Close closes the listeners and connections, cancels the calls in flight and waits for them.
+func (s *Server) Close() { s.transport.Close() }
+
+// Stats holds the gauges of a Server and its counts since it started.
+type Stats struct {
+	rpc.Stats
+	// Calls and Errors are by method name. They leave out the hits, which InlineCalls counts.
+	Calls, Errors map[string]int64
+}
+
+// GetStats returns the current counters.
+func (s *Server) GetStats() Stats {
+	stats := Stats{Stats: s.transport.GetStats(), Calls: map[string]int64{}, Errors: map[string]int64{}}
+	for method, name := range methodNames {
+		stats.Calls[name], stats.Errors[name] = s.callCounts[method].Load(), s.errorCounts[method].Load()
+	}
+	return stats
+}

@@ -1,0 +1,163 @@
+package native
+
+import (
+	"context"
+
+	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/rpc"
+)
+
+// handler is a Server as an rpc.Handler.
+type handler Server
+
+// TryServe answers hits. It leaves every error to Serve, which parses the request again.
+func (h *handler) TryServe(request *rpc.Request, reply *rpc.Reply) bool {
+	switch request.Method {
+	case methodStat, methodRead:
+		var lookup Lookup
+		bits, err := parseLookup(request, &lookup)
+		if err != nil {
+			return false
+		}
+		result, ok := lookup.TryOn(h.config.Cached, request.Now)
+		if !ok {
+			return false
+		}
+		responseBits := setIf(h.hotPaths.recordLookup(lookup.Path, request.Now), flagIsPathHot)
+		if bits.has(flagOnSmallLane) && len(result.Data.Bytes) > MaxSmallSize {
+			result.Data.Release()
+			result.Data, responseBits = Buffer{}, responseBits|flagNeedsBulkLane
+		}
+		setLookupReply(reply, &result, responseBits)
+		return true
+	case methodReadBlock:
+		var block BlockRequest
+		if parseBlockRequest(request, &block) != nil || block.Length == 0 {
+			return false
+		}
+		data, ok := h.config.Cached.TryReadBlock(block)
+		if ok {
+			setBlockReply(reply, data)
+		}
+		return ok
+	}
+	return false
+}
+
+// Serve answers everything else.
+func (h *handler) Serve(ctx context.Context, request *rpc.Request, reply *rpc.Reply) (err error) {
+	switch {
+	case request.Method >= methodCount:
+		return object.ErrNotImplemented.Withf("method %d is unknown", request.Method)
+	case (request.Method >= methodPut) != (request.Body != nil):
+		err = errMalformed.Withf("method %s has the wrong frame type", methodNames[request.Method])
+	case request.Method < methodGetRing:
+		err = h.serveRead(ctx, request, reply)
+	case request.Method == methodAdmin:
+		err = h.serveAdmin(ctx, request, reply)
+	default:
+		err = h.serveCBOR(ctx, request, reply)
+	}
+	if h.callCounts[request.Method].Add(1); err != nil {
+		h.errorCounts[request.Method].Add(1)
+	}
+	return err
+}
+
+func (h *handler) serveRead(ctx context.Context, request *rpc.Request, reply *rpc.Reply) error {
+	ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
+	defer cancel()
+	switch request.Method {
+	case methodList:
+		return h.serveList(ctx, request, reply)
+	case methodReadBlock:
+		return h.serveBlock(ctx, request, reply)
+	}
+	var lookup Lookup
+	var result LookupResult
+	_, err := parseLookup(request, &lookup)
+	switch {
+	case err != nil:
+	case lookup.IsRelayed && h.config.Relay != nil:
+		result, err = h.config.Relay.RelayLookup(ctx, lookup)
+	default:
+		// A miss sends its data on the lane of the request: asking again would count as a second use of the block.
+		result.ReadResult, err = lookup.CallOn(ctx, h.config.Service)
+	}
+	if err == nil {
+		setLookupReply(reply, &result.ReadResult, setIf(result.IsPathHot, flagIsPathHot))
+	}
+	return err
+}
+
+func (h *handler) serveBlock(ctx context.Context, request *rpc.Request, reply *rpc.Reply) error {
+	var block BlockRequest
+	if err := parseBlockRequest(request, &block); err != nil {
+		return err
+	}
+	data, err := h.config.Service.ReadBlock(ctx, block)
+	if err == nil {
+		setBlockReply(reply, data)
+	}
+	return err
+}
+
+func (h *handler) serveList(ctx context.Context, request *rpc.Request, reply *rpc.Reply) error {
+	listRequest, err := decodeListRequest(request.Payload)
+	if err != nil {
+		return err
+	}
+	if err := authorizePrefix(request.Caller, auth.Read, listRequest.Prefix); err != nil {
+		return err
+	}
+	page, err := h.config.Service.List(ctx, listRequest)
+	reply.Head, reply.Data = appendPageHead(reply.Head, &page), page.Entries
+	return err
+}
+
+func parseLookup(request *rpc.Request, lookup *Lookup) (flags, error) {
+	bits, err := decodeLookup(request.Method, request.Payload, lookup)
+	if err != nil {
+		return 0, err
+	}
+	return bits, authorizeObject(request.Caller, auth.Read, lookup.Path)
+}
+
+func parseBlockRequest(request *rpc.Request, block *BlockRequest) error {
+	if err := decodeBlockRequest(request.Payload, block); err != nil {
+		return err
+	}
+	block.IsForwarded = block.IsForwarded && request.IsFromPeer()
+	return authorizeObject(request.Caller, auth.Read, block.Path)
+}
+
+func setLookupReply(reply *rpc.Reply, result *ReadResult, bits flags) {
+	reply.Head = appendInfo(reply.Head, bits|setIf(result.Data.IsHot, flagIsDataHot), &result.Info)
+	reply.Data, reply.Owner = result.Data.Bytes, result.Data.Owner
+}
+
+func setBlockReply(reply *rpc.Reply, data Buffer) {
+	reply.Head, reply.Data, reply.Owner = append(reply.Head, byte(setIf(data.IsHot, flagIsDataHot))), data.Bytes, data.Owner
+}
+
+func authorizeObject(caller *auth.Key, access auth.Access, path object.Path) error {
+	if err := path.Validate(); err != nil {
+		return err
+	}
+	return checkAccess(caller.Allows(access, path), caller, path)
+}
+
+func authorizePrefix(caller *auth.Key, access auth.Access, prefix object.Path) error {
+	if err := prefix.ValidatePrefix(); err != nil {
+		return err
+	}
+	return checkAccess(caller.Allows(access, prefix), caller, prefix)
+}
+
+func checkAccess(isAllowed bool, caller *auth.Key, path object.Path) error {
+	if isAllowed {
+		return nil
+	}
+	return object.ErrAccessDenied.Withf("access key ID %q has no grant for this operation on %q", caller.ID, path)
+}

@@ -1,0 +1,128 @@
+package router
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
+)
+
+const (
+	// minMembersToRelay is the smallest ring in which hot paths are relayed. In a smaller one, a path with a fifth
+	// of all requests leaves its owner within 1.6 times the mean load, and the extra hop costs more than it saves.
+	minMembersToRelay = 5
+	// minSpreadSize is the smallest read of a hot block 0 that is worth a second round trip to spare its owner.
+	minSpreadSize = 32 << 10
+)
+
+// lookup makes a stat or a read. The data may or may not be in destination.
+func (r *Router) lookup(ctx context.Context, lookup *native.Lookup, destination []byte, result *native.LookupResult) (err error) {
+	hash := lookup.Path.Hash()
+	if !r.hotPaths.contains(hash) {
+		return r.lookupAtOwner(ctx, hash, lookup, destination, result)
+	}
+	if r.local != nil {
+		*result, err = r.RelayLookup(ctx, *lookup)
+		return err
+	}
+	relayed := *lookup
+	relayed.IsRelayed = true
+	if relay := r.selectRandomTarget(); relay != nil && relay.remote.Lookup(ctx, &relayed, destination, result) == nil {
+		return nil
+	}
+	return r.lookupAtOwner(ctx, hash, lookup, destination, result)
+}
+
+// selectRandomTarget returns nil if it drew a suspected worker.
+func (r *Router) selectRandomTarget() *target {
+	if targets := r.table.Load().targets; len(targets) > 0 {
+		if worker := targets[rand.N(len(targets))]; worker.suspectedAt.Load() == 0 || !worker.isSuspected() {
+			return worker
+		}
+	}
+	return nil
+}
+
+func (r *Router) lookupAtOwner(ctx context.Context, hash uint64, lookup *native.Lookup, destination []byte, result *native.LookupResult) error {
+	err := r.callOwner(ctx, hash, func(worker *target) (err error) {
+		if worker.remote != nil {
+			return worker.remote.Lookup(ctx, lookup, destination, result)
+		}
+		var ok bool
+		if result.ReadResult, ok = lookup.TryOn(r.local.Cached, clock.Now()); !ok {
+			ctx, cancel := worker.limitLocalWait(ctx)
+			defer cancel()
+			result.ReadResult, err = lookup.CallOn(ctx, worker.service)
+		}
+		return err
+	})
+	if result.IsPathHot && len(r.table.Load().targets) >= minMembersToRelay {
+		r.hotPaths.add(hash)
+	}
+	if result.Data.IsHot && len(result.Data.Bytes) >= minSpreadSize {
+		r.hotBlocks.add(hash)
+	}
+	return err
+}
+
+// ReadBlock reads from the block's holder, and follows ring changes.
+func (r *Router) ReadBlock(ctx context.Context, request native.BlockRequest) (native.Buffer, error) {
+	return r.readAtHolder(ctx, &request, nil)
+}
+
+// ReadBlockFrom makes one attempt on member.
+func (r *Router) ReadBlockFrom(ctx context.Context, member ring.Member, request native.BlockRequest) (native.Buffer, error) {
+	return r.readFromTarget(ctx, r.getTarget(member.Address), &request, nil)
+}
+
+func (r *Router) readAtHolder(ctx context.Context, request *native.BlockRequest, destination []byte) (data native.Buffer, err error) {
+	err = r.callOwner(ctx, native.HashBlock(request.Path, request.Offset/native.BlockSize), func(worker *target) (err error) {
+		data, err = r.readFromTarget(ctx, worker, request, destination)
+		return err
+	})
+	return data, err
+}
+
+func (r *Router) readFromTarget(ctx context.Context, worker *target, request *native.BlockRequest, destination []byte) (native.Buffer, error) {
+	if worker.remote != nil {
+		return worker.remote.ReadBlockInto(ctx, request, destination)
+	}
+	if request.Length > 0 {
+		if data, ok := r.local.Cached.TryReadBlock(*request); ok {
+			return data, nil
+		}
+	}
+	ctx, cancel := worker.limitLocalWait(ctx)
+	defer cancel()
+	return worker.service.ReadBlock(ctx, *request)
+}
+
+// hashHotBlock returns the key of a block in Router.hotBlocks. That of block 0 is the path's hash.
+func hashHotBlock(path object.Path, offset int64) uint64 {
+	return path.Hash() + uint64(offset/native.BlockSize)*0x9e3779b97f4a7c15
+}
+
+// readBlockSpread reads a hot block from the local or a random worker, which keeps a copy, and others from their holder.
+// The data may or may not be in destination.
+func (r *Router) readBlockSpread(ctx context.Context, request *native.BlockRequest, destination []byte) (native.Buffer, error) {
+	hash := hashHotBlock(request.Path, request.Offset)
+	if r.hotBlocks.contains(hash) {
+		worker := r.selectRandomTarget()
+		if r.local != nil {
+			worker = &target{service: r.local.Service}
+		}
+		if worker != nil {
+			if data, err := r.readFromTarget(ctx, worker, request, destination); err == nil {
+				return data, nil
+			}
+		}
+	}
+	data, err := r.readAtHolder(ctx, request, destination)
+	if data.IsHot {
+		r.hotBlocks.add(hash)
+	}
+	return data, err
+}

@@ -1,0 +1,110 @@
+package router
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/loxbridge/ringcache/internal/listing"
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// batchConcurrency is the number of stats of one batch in flight. The transport coalesces them into few writes.
+const batchConcurrency = 256
+
+// Head implements object.Reader.
+func (r *Router) Head(ctx context.Context, path object.Path) (object.Info, error) {
+	return r.statExisting(ctx, native.StatRequest{Path: path, NeedsAttributes: true})
+}
+
+// Stat is Head without the attributes, so a listing alone can answer it.
+func (r *Router) Stat(ctx context.Context, path object.Path) (object.Fingerprint, error) {
+	info, err := r.statExisting(ctx, native.StatRequest{Path: path})
+	return info.Fingerprint, err
+}
+
+func (r *Router) statExisting(ctx context.Context, request native.StatRequest) (object.Info, error) {
+	var result native.LookupResult
+	if err := r.lookup(ctx, &native.Lookup{ReadRequest: native.ReadRequest{StatRequest: request}, IsStat: true}, nil, &result); err != nil {
+		return object.Info{}, err
+	}
+	if !result.Exists() {
+		return object.Info{}, object.ErrNotFound
+	}
+	return result.Info, nil
+}
+
+// StatBatch returns the version of each path. That of an absent path is zero.
+func (r *Router) StatBatch(ctx context.Context, paths []object.Path) ([]object.Fingerprint, error) {
+	versions := make([]object.Fingerprint, len(paths))
+	err := runInParallel(ctx, len(paths), batchConcurrency, func(ctx context.Context, index int) error {
+		lookup, result := native.Lookup{IsStat: true}, native.LookupResult{}
+		lookup.Path = paths[index]
+		err := r.lookup(ctx, &lookup, nil, &result)
+		versions[index] = result.Fingerprint
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return versions, nil
+}
+
+// runInParallel runs task for each index below count, in order of index, and stops at the first error.
+func runInParallel(ctx context.Context, count, concurrency int, task func(ctx context.Context, index int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	var started atomic.Int64
+	for range min(count, concurrency) {
+		group.Go(func() error {
+			for index := int(started.Add(1)) - 1; index < count; index = int(started.Add(1)) - 1 {
+				if err := task(ctx, index); err != nil {
+					started.Store(int64(count))
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// List implements object.Reader. A page has at most native.MaxListKeys entries.
+func (r *Router) List(ctx context.Context, request object.ListRequest) (page object.ListPage, err error) {
+	hash, err := listing.HashRequest(request)
+	if err != nil {
+		return page, err
+	}
+	err = r.callOwner(ctx, hash, func(worker *target) (err error) {
+		ctx, cancel := worker.limitLocalWait(ctx)
+		defer cancel()
+		page, err = worker.service.List(ctx, request)
+		return err
+	})
+	return page, err
+}
+
+// Sync implements object.Syncer.
+func (r *Router) Sync(ctx context.Context, path object.Path) error {
+	return r.SyncPath(ctx, path, true)
+}
+
+// SyncPath is native.MetadataService.Sync on the owner of path.
+func (r *Router) SyncPath(ctx context.Context, path object.Path, isRemoval bool) error {
+	return r.callOwner(ctx, path.Hash(), func(worker *target) error { return worker.service.Sync(ctx, path, isRemoval) })
+}
+
+// SyncPrefix implements object.Syncer.
+func (r *Router) SyncPrefix(ctx context.Context, prefix object.Path) error {
+	return r.callOwner(ctx, prefix.Hash(), func(worker *target) error { return worker.service.SyncPrefix(ctx, prefix) })
+}
+
+// Peek is native.MetadataService.Peek on the owner of path.
+func (r *Router) Peek(ctx context.Context, path object.Path) (version object.Fingerprint, isKnown bool, err error) {
+	err = r.callOwner(ctx, path.Hash(), func(worker *target) (err error) {
+		version, isKnown, err = worker.service.Peek(ctx, path)
+		return err
+	})
+	return version, isKnown, err
+}

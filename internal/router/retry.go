@@ -1,0 +1,124 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/rpc"
+)
+
+const (
+	minBackoff = 2 * time.Millisecond
+	// maxBackoff can be long, because a ring change ends the wait.
+	maxBackoff = 200 * time.Millisecond
+	// overloadTimeout covers a takeover, during which held requests can fill a worker's limit on calls in flight.
+	overloadTimeout = 2 * time.Second
+)
+
+var (
+	errEmptyRing = object.ErrNotOwner.Withf("the ring has no member")
+	errClosed    = object.ErrUnavailable.Withf("the client is closed")
+)
+
+// retrier holds the state of one request across its attempts.
+type retrier struct {
+	failureCount int
+	firstFailure time.Time
+}
+
+func isRoutingError(err error) bool {
+	return errors.Is(err, rpc.ErrDisconnected) || errors.Is(err, object.ErrNotOwner) || errors.Is(err, native.ErrDraining)
+}
+
+// waitToRetry returns nil once the attempt that failed with err may be repeated, or else the request's final error.
+func (r *Router) waitToRetry(ctx context.Context, state *retrier, routes *table, worker *target, err error) error {
+	timeout := r.config.RetryTimeout
+	switch {
+	case errors.Is(err, rpc.ErrOverloaded):
+		timeout = min(timeout, overloadTimeout)
+	case errors.Is(err, rpc.ErrDisconnected):
+		r.suspect(worker)
+	case isRoutingError(err):
+		r.requestRefresh()
+	default:
+		return err
+	}
+	if state.failureCount++; state.failureCount == 1 {
+		state.firstFailure = time.Now()
+	} else if time.Since(state.firstFailure) >= timeout {
+		return hideRoutingError(err)
+	}
+	backoff := min(minBackoff<<min(state.failureCount-1, 16), maxBackoff)
+	select {
+	case <-time.After(backoff/2 + rand.N(backoff/2)):
+	case <-routes.replaced:
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-r.ctx.Done():
+		return errClosed
+	}
+	return nil
+}
+
+// hideRoutingError turns an error that only the router understands into a plain object.ErrUnavailable.
+func hideRoutingError(err error) error {
+	if isRoutingError(err) {
+		return object.ErrUnavailable.Withf("%s", object.ToError(err).Message)
+	}
+	return err
+}
+
+// callOwner runs an idempotent call on the owner of hash until it gets an answer.
+func (r *Router) callOwner(ctx context.Context, hash uint64, call func(worker *target) error) error {
+	for state := (retrier{}); ; {
+		routes := r.table.Load()
+		worker, err := routes.getOwner(hash), error(errEmptyRing)
+		if worker != nil {
+			if err = call(worker); err == nil {
+				return nil
+			}
+		}
+		if err = r.waitToRetry(ctx, &state, routes, worker, err); err != nil {
+			return err
+		}
+	}
+}
+
+// callAny runs a call that any worker serves. It starts at the owner of hash, or at the local worker if isLocalFirst,
+// and moves to the next member after each attempt that is proven not applied. rewind, if it is not nil, prepares
+// another attempt and reports whether one is possible.
+func (r *Router) callAny(ctx context.Context, hash uint64, isLocalFirst bool, rewind func() bool, call func(service native.Service) error) error {
+	if isLocalFirst && r.local != nil {
+		return hideRoutingError(call(r.local.Service))
+	}
+	for state := (retrier{}); ; {
+		routes := r.table.Load()
+		worker, err := routes.getOwner(hash), error(errEmptyRing)
+		if worker != nil {
+			if state.failureCount > 0 {
+				worker = routes.targets[routes.RankMembers(hash)[state.failureCount%len(routes.targets)]]
+			}
+			if err = call(worker.service); err == nil {
+				return nil
+			}
+		}
+		if rewind != nil && !rewind() {
+			return hideRoutingError(err)
+		}
+		if err = r.waitToRetry(ctx, &state, routes, worker, err); err != nil {
+			return err
+		}
+	}
+}
+
+// limitLocalWait gives a call to the local worker the timeout that a remote worker applies itself.
+func (t *target) limitLocalWait(ctx context.Context) (context.Context, context.CancelFunc) {
+	if t.remote != nil {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, native.ReadTimeout)
+}

@@ -1,0 +1,236 @@
+package router
+
+import (
+	"context"
+	"io"
+	"io/fs"
+	"sync"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// A stream reads ahead in two ways. Blocks in flight hide the round trip to the workers, and are charged to the
+// router's budget. Prefetch requests, which start a holder's fetch of a run and return no bytes, hide the store.
+const (
+	maxBlocksAhead = 8
+	maxRunsAhead   = 32
+	// slowWait is the wait for one block that is taken for a store request, and doubles the runs ahead.
+	slowWait = 5 * time.Millisecond
+	// unbudgetedSize is how much a stream reads at a time when the budget is spent, so that it always progresses.
+	unbudgetedSize = 128 << 10
+	// idleInterval without a read makes a stream give its blocks in flight back to the budget.
+	idleInterval = 2 * time.Second
+)
+
+// Stream reads one version sequentially, with read-ahead. It is not safe for concurrent use.
+type Stream struct {
+	router *Router
+	ctx    context.Context
+	cancel context.CancelFunc
+	span   span
+	// isEndKnown is false if the reader may stop anywhere, in which case read-ahead grows with the bytes read.
+	isEndKnown bool
+
+	current      native.Buffer // the unread bytes of the current block
+	currentCost  int64
+	runsAhead    int64
+	prefetchedTo int64
+	err          error
+
+	mutex       sync.Mutex // orders the idle timer and the reader
+	pending     []*blockFuture
+	requestedTo int64
+	hasRead     bool // since the idle timer last ran
+	idleTimer   *time.Timer
+}
+
+// blockFuture is a block in flight. cost is the part of the budget that it holds.
+type blockFuture struct {
+	offset, cost int64
+	done         chan struct{}
+	data         native.Buffer
+	err          error
+}
+
+// NewStream returns a reader of version from offset to its end. Its read-ahead starts small.
+func (r *Router) NewStream(ctx context.Context, path object.Path, version object.Fingerprint, offset int64) *Stream {
+	return r.newStream(ctx, span{path, version, offset, max(version.Size, offset)}, native.Buffer{}, false)
+}
+
+// newStream takes ownership of first, the first bytes of selected.
+func (r *Router) newStream(ctx context.Context, selected span, first native.Buffer, isEndKnown bool) *Stream {
+	selected.path = selected.path.Clone()
+	s := &Stream{router: r, span: selected, isEndKnown: isEndKnown, current: first, requestedTo: selected.start + int64(len(first.Bytes))}
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	r.streamCount.Add(1)
+	if isEndKnown {
+		s.runsAhead = 2
+	}
+	return s
+}
+
+// fill makes current nonempty, or returns the stream's final error.
+func (s *Stream) fill() error {
+	if len(s.current.Bytes) > 0 || s.err != nil {
+		return s.err
+	}
+	s.releaseCurrent()
+	next := s.takeNextBlock()
+	if next == nil {
+		s.err = io.EOF
+		return s.err
+	}
+	select {
+	case <-next.done:
+	default:
+		s.prefetchRuns(next.offset)
+		start := time.Now()
+		if <-next.done; time.Since(start) > slowWait {
+			s.runsAhead = min(max(2*s.runsAhead, 1), maxRunsAhead)
+		}
+	}
+	s.current, s.currentCost, s.err = next.data, next.cost, next.err
+	if s.err == nil {
+		s.prefetchRuns(next.offset)
+	}
+	return s.err
+}
+
+func (s *Stream) releaseCurrent() {
+	s.current.Release()
+	s.router.readAheadBudget.Release(s.currentCost)
+	s.current, s.currentCost = native.Buffer{}, 0
+}
+
+// getHorizon returns how far the stream may read ahead of position.
+func (s *Stream) getHorizon(position int64) int64 {
+	if s.isEndKnown {
+		return s.span.end
+	}
+	return min(s.span.end, position+max(4*(position-s.span.start), unbudgetedSize))
+}
+
+// takeNextBlock requests blocks up to this stream's share of the budget, and returns the first, or nil at the end.
+func (s *Stream) takeNextBlock() *blockFuture {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	position := s.requestedTo
+	if len(s.pending) > 0 {
+		position = s.pending[0].offset
+	}
+	visible := s.span
+	visible.end = s.getHorizon(position)
+	share := s.router.config.ReadAheadBytes / native.BlockSize / s.router.streamCount.Load()
+	for s.requestedTo < visible.end && int64(len(s.pending)) < min(max(share, 1), maxBlocksAhead) {
+		request := visible.newRequest(s.requestedTo, native.BlockSize)
+		cost := request.Length
+		if !s.router.readAheadBudget.TryAcquire(cost) {
+			if len(s.pending) > 0 {
+				break
+			}
+			request, cost = visible.newRequest(s.requestedTo, unbudgetedSize), 0
+		}
+		future := &blockFuture{offset: request.Offset, cost: cost, done: make(chan struct{})}
+		s.pending, s.requestedTo = append(s.pending, future), request.Offset+request.Length
+		go func() {
+			defer close(future.done)
+			future.data, future.err = s.router.readBlockSpread(s.ctx, &request, nil)
+		}()
+	}
+	if len(s.pending) == 0 {
+		return nil
+	}
+	next := s.pending[0]
+	s.pending, s.hasRead = s.pending[1:], true
+	if s.idleTimer == nil && len(s.pending) > 0 {
+		s.idleTimer = time.AfterFunc(idleInterval, s.dropPendingIfIdle)
+	}
+	return next
+}
+
+// prefetchRuns asks the holders of the runs after position to fetch them.
+func (s *Stream) prefetchRuns(position int64) {
+	nextRun := (position/native.RunSize + 1) * native.RunSize
+	limit := min(s.getHorizon(position), nextRun+s.runsAhead*native.RunSize)
+	for s.prefetchedTo = max(s.prefetchedTo, nextRun); s.prefetchedTo < limit; s.prefetchedTo += native.RunSize {
+		request := s.span.newRequest(s.prefetchedTo, 0)
+		go func() {
+			// A failure costs only time: the read of the block itself reports it.
+			if data, err := s.router.readAtHolder(s.ctx, &request, nil); err == nil {
+				data.Release()
+			}
+		}()
+	}
+}
+
+func (s *Stream) dropPendingIfIdle() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.hasRead && len(s.pending) > 0 {
+		s.hasRead = false
+		s.idleTimer.Reset(idleInterval)
+		return
+	}
+	s.dropPendingLocked()
+}
+
+func (s *Stream) dropPendingLocked() {
+	if s.idleTimer != nil {
+		s.idleTimer.Stop()
+		s.idleTimer = nil
+	}
+	dropped := s.pending
+	if len(dropped) == 0 {
+		return
+	}
+	s.pending, s.requestedTo = nil, dropped[0].offset
+	go func() {
+		for _, future := range dropped {
+			<-future.done
+			future.data.Release()
+			s.router.readAheadBudget.Release(future.cost)
+		}
+	}()
+}
+
+// Read implements io.Reader.
+func (s *Stream) Read(destination []byte) (int, error) {
+	if err := s.fill(); err != nil {
+		return 0, err
+	}
+	count := copy(destination, s.current.Bytes)
+	s.current.Bytes = s.current.Bytes[count:]
+	return count, nil
+}
+
+// WriteTo implements io.WriterTo.
+func (s *Stream) WriteTo(writer io.Writer) (total int64, err error) {
+	s.isEndKnown, s.runsAhead = true, max(s.runsAhead, 2)
+	for s.fill() == nil {
+		count, err := writer.Write(s.current.Bytes)
+		s.current.Bytes = s.current.Bytes[count:]
+		if total += int64(count); err != nil {
+			return total, err
+		}
+	}
+	if s.err == io.EOF {
+		return total, nil
+	}
+	return total, s.err
+}
+
+// Close cancels the requests in flight and releases the buffers. It returns nil.
+func (s *Stream) Close() error {
+	if s.err != fs.ErrClosed {
+		s.err = fs.ErrClosed
+		s.cancel()
+		s.releaseCurrent()
+		s.router.streamCount.Add(-1)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.dropPendingLocked()
+	}
+	return nil
+}

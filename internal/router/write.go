@@ -1,0 +1,142 @@
+package router
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// A mutation that changes a path goes to the path's owner, which queues the writers of one key and syncs locally.
+// Every other call goes to the local worker, or else to a random one.
+
+func callOnPath[Result any](ctx context.Context, r *Router, path object.Path, rewind func() bool, call func(native.Service) (Result, error)) (result Result, err error) {
+	err = r.callAny(ctx, path.Hash(), false, rewind, func(service native.Service) (err error) {
+		result, err = call(service)
+		return err
+	})
+	return result, err
+}
+
+func callAnywhere[Result any](ctx context.Context, r *Router, rewind func() bool, call func(native.Service) (Result, error)) (result Result, err error) {
+	err = r.callAny(ctx, rand.Uint64(), true, rewind, func(service native.Service) (err error) {
+		result, err = call(service)
+		return err
+	})
+	return result, err
+}
+
+// trackedReader counts the bytes read, so that a body can be sent again if it is unread or can seek.
+type trackedReader struct {
+	source    io.Reader
+	readCount int64
+	hasFailed bool
+}
+
+func (t *trackedReader) Read(destination []byte) (int, error) {
+	count, err := t.source.Read(destination)
+	t.readCount += int64(count)
+	t.hasFailed = t.hasFailed || err != nil && err != io.EOF
+	return count, err
+}
+
+func (t *trackedReader) rewind() bool {
+	if t.hasFailed || t.readCount == 0 {
+		return !t.hasFailed
+	}
+	seeker, ok := t.source.(io.Seeker)
+	if !ok {
+		return false
+	}
+	_, err := seeker.Seek(-t.readCount, io.SeekCurrent)
+	t.readCount = 0
+	return err == nil
+}
+
+// Put implements object.Writer.
+func (r *Router) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
+	reader := &trackedReader{source: body.Reader}
+	return callOnPath(ctx, r, path, reader.rewind, func(service native.Service) (object.ETag, error) {
+		return service.Put(ctx, path, object.Body{Reader: reader, Size: body.Size}, options)
+	})
+}
+
+// Copy implements object.Writer.
+func (r *Router) Copy(ctx context.Context, path object.Path, source object.CopySource, options object.CopyOptions) (object.Fingerprint, error) {
+	return callOnPath(ctx, r, path, nil, func(service native.Service) (object.Fingerprint, error) {
+		return service.Copy(ctx, path, source, options)
+	})
+}
+
+// Delete implements object.Writer.
+func (r *Router) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
+	return r.callAny(ctx, path.Hash(), false, nil, func(service native.Service) error { return service.Delete(ctx, path, conditions) })
+}
+
+// CreateUpload implements object.Writer.
+func (r *Router) CreateUpload(ctx context.Context, path object.Path, attributes object.Attributes) (string, error) {
+	return callAnywhere(ctx, r, nil, func(service native.Service) (string, error) { return service.CreateUpload(ctx, path, attributes) })
+}
+
+// UploadPart implements object.Writer.
+func (r *Router) UploadPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
+	reader := &trackedReader{source: body.Reader}
+	return callAnywhere(ctx, r, reader.rewind, func(service native.Service) (object.ETag, error) {
+		return service.UploadPart(ctx, upload, partNumber, object.Body{Reader: reader, Size: body.Size})
+	})
+}
+
+// UploadPartCopy implements object.Writer.
+func (r *Router) UploadPartCopy(ctx context.Context, upload object.Upload, partNumber int, source object.CopySource) (object.Fingerprint, error) {
+	return callAnywhere(ctx, r, nil, func(service native.Service) (object.Fingerprint, error) {
+		return service.UploadPartCopy(ctx, upload, partNumber, source)
+	})
+}
+
+// CompleteUpload implements object.Writer.
+func (r *Router) CompleteUpload(ctx context.Context, upload object.Upload, parts []object.Part, conditions object.WriteConditions) (object.ETag, error) {
+	return callOnPath(ctx, r, upload.Path, nil, func(service native.Service) (object.ETag, error) {
+		return service.CompleteUpload(ctx, upload, parts, conditions)
+	})
+}
+
+func (r *Router) runAnywhere(ctx context.Context, call func(native.Service) error) error {
+	return r.callAny(ctx, rand.Uint64(), true, nil, call)
+}
+
+// AbortUpload implements object.Writer.
+func (r *Router) AbortUpload(ctx context.Context, upload object.Upload) error {
+	return r.runAnywhere(ctx, func(service native.Service) error { return service.AbortUpload(ctx, upload) })
+}
+
+// ListBuckets implements object.Catalog.
+func (r *Router) ListBuckets(ctx context.Context) ([]object.Bucket, error) {
+	return callAnywhere(ctx, r, nil, func(service native.Service) ([]object.Bucket, error) { return service.ListBuckets(ctx) })
+}
+
+// HeadBucket implements object.Catalog.
+func (r *Router) HeadBucket(ctx context.Context, bucket string) error {
+	return r.runAnywhere(ctx, func(service native.Service) error { return service.HeadBucket(ctx, bucket) })
+}
+
+// CreateBucket implements object.Catalog.
+func (r *Router) CreateBucket(ctx context.Context, bucket string) error {
+	return r.runAnywhere(ctx, func(service native.Service) error { return service.CreateBucket(ctx, bucket) })
+}
+
+// DeleteBucket implements object.Catalog.
+func (r *Router) DeleteBucket(ctx context.Context, bucket string) error {
+	return r.runAnywhere(ctx, func(service native.Service) error { return service.DeleteBucket(ctx, bucket) })
+}
+
+// ListUploads implements object.Catalog.
+func (r *Router) ListUploads(ctx context.Context, prefix object.Path) ([]object.PendingUpload, error) {
+	return callAnywhere(ctx, r, nil, func(service native.Service) ([]object.PendingUpload, error) { return service.ListUploads(ctx, prefix) })
+}
+
+// ListParts implements object.Catalog.
+func (r *Router) ListParts(ctx context.Context, upload object.Upload) ([]object.Part, error) {
+	return callAnywhere(ctx, r, nil, func(service native.Service) ([]object.Part, error) { return service.ListParts(ctx, upload) })
+}
