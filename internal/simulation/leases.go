@@ -1,0 +1,87 @@
+package simulation
+
+import (
+	"cmp"
+
+	"github.com/loxbridge/ringcache/internal/ring"
+)
+
+// epochRank orders the epochs of all the ring documents of a run.
+type epochRank struct {
+	// generation counts the documents that were created before this one.
+	generation int
+	epoch      uint64
+}
+
+func (r epochRank) compare(other epochRank) int {
+	return cmp.Or(cmp.Compare(r.generation, other.generation), cmp.Compare(r.epoch, other.epoch))
+}
+
+// leaseRecord caches what checkLeases last saw of an incarnation.
+type leaseRecord struct {
+	ring, settled *ring.Ring
+	rank          epochRank
+}
+
+func (s *simulation) rankEpoch(r *ring.Ring) epochRank {
+	return epochRank{s.store.generations[r.ClusterID], r.Epoch}
+}
+
+// checkLeases runs after each event of p. It checks that no worker holds its leases under an epoch below a settled one.
+func (s *simulation) checkLeases(p *process) {
+	if settled := p.node.Network.Settled; settled != p.leases.settled {
+		p.leases.settled = settled
+		if rank := s.rankEpoch(settled); rank.compare(s.settledRank) > 0 {
+			s.settledRank = rank
+			s.recordSettlement(p, settled)
+			for _, w := range s.workers {
+				if w.process != nil {
+					s.checkEpoch(w.process)
+				}
+			}
+		}
+	}
+	s.checkEpoch(p)
+}
+
+func (s *simulation) recordSettlement(p *process, settled *ring.Ring) {
+	s.tracef("epoch %d is settled at %s", settled.Epoch, p.id)
+	if s.now-s.store.epochTimes[s.settledRank] < s.config.node.Membership.StoreLease {
+		s.count("epoch_settled_early")
+	} else {
+		s.count("epoch_settled_by_timeout")
+	}
+}
+
+func (s *simulation) checkEpoch(p *process) {
+	current := p.node.Network.Ring
+	if current == nil || p.hasExited {
+		return
+	}
+	if current != p.leases.ring {
+		p.leases.ring, p.leases.rank = current, s.rankEpoch(current)
+	}
+	if p.leases.rank.compare(s.settledRank) < 0 && p.holdsLeases() {
+		s.failf("lease invariant: %s holds its leases under epoch %+v, and epoch %+v is settled", p.id, p.leases.rank, s.settledRank)
+	}
+}
+
+func (p *process) holdsLeases() bool { return p.node.Network.HoldsLeases(p.clock.convert(p.s.now)) }
+
+// isConverged reports whether the ring is exactly the running workers, and each of them serves.
+func (s *simulation) isConverged() bool {
+	document, runningCount := s.store.document, 0
+	if document == nil {
+		return false
+	}
+	for _, w := range s.workers {
+		if p := w.process; p != nil {
+			network := p.node.Network
+			if !network.IsSettled() || network.Ring.Epoch != document.Epoch || network.Ring.ClusterID != document.ClusterID || !p.holdsLeases() || p.isDraining {
+				return false
+			}
+			runningCount++
+		}
+	}
+	return runningCount == len(document.Members)
+}

@@ -1,0 +1,145 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// The oracle checks each reply against the store's true order of versions, which no outside checker can know. It
+// times a request from its arrival at a worker to the reply, as if clients had no latency.
+
+// version is one state of a key in the store.
+type version struct {
+	object.Fingerprint
+	writtenAt time.Duration
+	// A request that arrives after requiredAt must see this version or a later one. syncedAt is the same for the
+	// existence of common prefixes: only an explicit sync, a delete or the staleness bound lowers it.
+	requiredAt, syncedAt time.Duration
+}
+
+// keyHistory is every version of one key, starting with its absence.
+type keyHistory struct {
+	key      string
+	path     object.Path
+	versions []version
+}
+
+func (k *keyHistory) getLatest() object.Fingerprint { return k.versions[len(k.versions)-1].Fingerprint }
+
+// findOldest returns the index of the last version whose time, given by getTime, is before arrivedAt.
+func (k *keyHistory) findOldest(arrivedAt time.Duration, getTime func(*version) time.Duration) int {
+	index := len(k.versions) - 1
+	for index > 0 && getTime(&k.versions[index]) >= arrivedAt {
+		index--
+	}
+	return index
+}
+
+func getWrittenAt(v *version) time.Duration  { return v.writtenAt }
+func getRequiredAt(v *version) time.Duration { return v.requiredAt }
+func getSyncedAt(v *version) time.Duration   { return v.syncedAt }
+
+// checkShown checks P2, P3 and P5 for a reply that shows k as shown. Of equal versions it assumes the oldest allowed.
+func (s *simulation) checkShown(k *keyHistory, shown object.Fingerprint, arrivedAt time.Duration, operation string) {
+	oldest := k.findOldest(arrivedAt, getRequiredAt)
+	for index := oldest; index < len(k.versions); index++ {
+		if v := &k.versions[index]; v.Fingerprint == shown {
+			v.requiredAt = min(v.requiredAt, s.now)
+			return
+		}
+	}
+	promise := "P2"
+	if v := k.versions[oldest]; v.requiredAt == v.writtenAt+s.config.node.StalenessBound {
+		promise = "P3"
+	}
+	s.failf("%s: a %s that arrived at %v shows %q as %s%s", promise, operation, arrivedAt, k.key, describeVersion(shown), k.describe())
+}
+
+// recordSync records the acknowledgment of a sync.
+func (s *simulation) recordSync(k *keyHistory, arrivedAt time.Duration, isRemoval bool) {
+	v := &k.versions[k.findOldest(arrivedAt, getWrittenAt)]
+	if v.requiredAt = min(v.requiredAt, s.now); isRemoval {
+		v.syncedAt = min(v.syncedAt, s.now)
+	}
+}
+
+// listingPosition is how far one paginated listing has come.
+type listingPosition struct {
+	request object.ListRequest
+	// lastName is the last name returned, or the start-after key.
+	lastName string
+	// gapSince is the arrival of the request that returned lastName, or 0. A name between two pages is shown absent by
+	// either request.
+	gapSince time.Duration
+}
+
+// checkPage checks one page, and advances position.
+func (s *simulation) checkPage(position *listingPosition, page object.ListPage, arrivedAt time.Duration) {
+	request, prefix := position.request, position.request.Prefix.Key()
+	var entries []object.Entry
+	for entry := range page.Entries.All() {
+		entries = append(entries, *entry)
+	}
+	if len(entries) != page.Count || page.Count > request.MaxKeys || page.Count == 0 && page.NextToken != "" {
+		s.failf("P5: the page of %+v has %d entries, Count %d and NextToken %q", request, len(entries), page.Count, page.NextToken)
+		return
+	}
+	absentSince := arrivedAt
+	if position.gapSince != 0 {
+		absentSince = position.gapSince
+	}
+	for keys := s.store.getKeysUnder(prefix); len(keys) > 0 && (len(entries) > 0 || page.NextToken == ""); {
+		name, isPrefix := getListedName(keys[0].key, prefix, request.Delimiter)
+		count := 1
+		for isPrefix && count < len(keys) && strings.HasPrefix(keys[count].key, name) {
+			count++
+		}
+		group := keys[:count]
+		switch keys = keys[count:]; {
+		case name <= position.lastName:
+		case len(entries) == 0 || entries[0].Key != name:
+			for _, k := range group {
+				s.checkShown(k, object.Fingerprint{}, absentSince, "listing")
+			}
+		case isPrefix == entries[0].IsPrefix():
+			if isPrefix {
+				s.checkListedPrefix(name, group, arrivedAt)
+			} else {
+				s.checkShown(group[0], entries[0].Fingerprint, arrivedAt, "listing")
+			}
+			entries, absentSince, position.lastName = entries[1:], arrivedAt, name
+		}
+	}
+	if len(entries) > 0 {
+		s.failure = fmt.Errorf("P5: the page of %+v has %q, which is out of order, repeated or was never stored", request, entries[0].Key)
+	}
+	position.request.Token, position.gapSince = page.NextToken, arrivedAt
+}
+
+// checkListedPrefix checks that a common prefix is gone once the removal of its last key was acknowledged or is stale.
+func (s *simulation) checkListedPrefix(name string, keys []*keyHistory, arrivedAt time.Duration) {
+	var timelines strings.Builder
+	for _, k := range keys {
+		for _, v := range k.versions[k.findOldest(arrivedAt, getSyncedAt):] {
+			if v.Exists() {
+				return
+			}
+		}
+	}
+	for _, k := range keys {
+		timelines.WriteString(k.describe())
+	}
+	s.failf("P2: a listing that arrived at %v shows the empty common prefix %q%s", arrivedAt, name, timelines.String())
+}
+
+// describe returns the last versions of k as a timeline.
+func (k *keyHistory) describe() string {
+	var text strings.Builder
+	for _, v := range k.versions[max(len(k.versions)-6, 0):] {
+		fmt.Fprintf(&text, "\n  %q: %s written at %v, required from %v", k.key, describeVersion(v.Fingerprint), v.writtenAt, v.requiredAt)
+	}
+	return text.String()
+}

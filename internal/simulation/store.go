@@ -1,0 +1,267 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"errors"
+	"sort"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
+)
+
+const bucket = "bucket"
+
+type storeOperation int
+
+const (
+	storeNone storeOperation = iota
+	storeHead
+	storeList
+	storeMutation
+	storeGetDocument
+	storePutDocument
+	storeOperationCount
+)
+
+// store is a strongly consistent object store that remembers every version, and holds the ring document.
+type store struct {
+	// keys are all that the run can write, in byte order.
+	keys         []*keyHistory
+	contentCount uint64
+	// wallClockOffset gives Last-Modified, which is the only wall clock that the protocol ever sees.
+	wallClockOffset time.Duration
+	// lateWriteChance is the probability that a write fails with an unknown outcome and is applied later.
+	lateWriteChance float64
+
+	document     *ring.Document
+	documentETag object.ETag
+	generations  map[string]int
+	epochTimes   map[epochRank]time.Duration
+}
+
+// searchKeys returns the keys from the first that is at least key on.
+func (s *store) searchKeys(key string) []*keyHistory {
+	return s.keys[sort.Search(len(s.keys), func(i int) bool { return s.keys[i].key >= key }):]
+}
+
+// getKeysUnder returns the keys that start with prefix.
+func (s *store) getKeysUnder(prefix string) []*keyHistory {
+	keys := s.searchKeys(prefix)
+	return keys[:sort.Search(len(keys), func(i int) bool { return !strings.HasPrefix(keys[i].key, prefix) })]
+}
+
+func (s *store) newETag() object.ETag {
+	if s.contentCount++; s.contentCount%8 == 0 {
+		return object.ETag{Opaque: "opaque-" + strconv.FormatUint(s.contentCount, 10)}
+	}
+	etag := object.ETag{Form: 1}
+	binary.BigEndian.PutUint64(etag.Digest[8:], s.contentCount)
+	return etag
+}
+
+// drawContent returns the ETag of a new object. In some runs it repeats, as it does when the same bytes are written.
+func (s *simulation) drawContent(k *keyHistory) object.ETag {
+	if earlier := pick(s.random, k.versions...); s.drawChance(s.config.repeatChance) && earlier.Exists() {
+		return earlier.ETag
+	}
+	return s.store.newETag()
+}
+
+// writeObject stores content, or deletes the object if that is zero.
+func (s *simulation) writeObject(k *keyHistory, content object.ETag) {
+	var fingerprint object.Fingerprint
+	if !content.IsZero() {
+		lastModified := 1_800_000_000 + int64((s.now+s.store.wallClockOffset)/time.Second)
+		fingerprint = object.Fingerprint{ETag: content, Size: int64(content.Digest[15]), LastModified: lastModified}
+	}
+	staleAt := s.now + s.config.node.StalenessBound
+	k.versions = append(k.versions, version{Fingerprint: fingerprint, writtenAt: s.now, requiredAt: staleAt, syncedAt: staleAt})
+	if s.trace != nil {
+		s.tracef("store: %q becomes %s", k.key, describeVersion(fingerprint))
+	}
+}
+
+// getListedName returns the name that key is listed under, and whether that is a common prefix. The checks do not
+// share this with the code that they test.
+func getListedName(key, prefix, delimiter string) (name string, isPrefix bool) {
+	if directory, _, isFound := strings.Cut(key[len(prefix):], delimiter); isFound && delimiter != "" {
+		return prefix + directory + delimiter, true
+	}
+	return key, false
+}
+
+// listObjects returns one page, which can be short or empty, as those of real stores are.
+func (s *simulation) listObjects(request object.ListRequest) (page object.ListPage) {
+	after, limit, prefix := request.StartAfter, request.MaxKeys, request.Prefix.Key()
+	if request.Token != "" {
+		after = request.Token[1:]
+	}
+	if s.drawChance(s.config.shortPageChance) {
+		limit = s.random.IntN(limit + 1)
+	}
+	keys := s.store.getKeysUnder(prefix)
+	for _, k := range keys[sort.Search(len(keys), func(i int) bool { return keys[i].key > after }):] {
+		fingerprint := k.getLatest()
+		name, isPrefix := getListedName(k.key, prefix, request.Delimiter)
+		if !fingerprint.Exists() || name <= after {
+			continue
+		}
+		if page.Count == limit {
+			page.NextToken = ">" + after
+			break
+		}
+		if isPrefix {
+			fingerprint = object.Fingerprint{}
+		}
+		page.Entries, page.Count, after = page.Entries.Append(name, fingerprint), page.Count+1, name
+	}
+	return page
+}
+
+// storeTimeout is the worker's limit on a store request with its retries.
+const storeTimeout = 20 * time.Second
+
+// callStore makes one request. apply runs at the store, at most once, and returns the request's error.
+func (p *process) callStore(operation storeOperation, path object.Path, apply func() error, done func(error)) {
+	s := p.s
+	if p.hasExited {
+		return
+	}
+	s.traffic.storeRequests[operation]++
+	latency := s.config.storeLatency
+	if operation == storeList {
+		latency = s.config.listLatency
+	}
+	fail := func(err error, delay time.Duration) { s.schedule(p, delay, func() { done(err) }) }
+	loseResponse := func(linkEffect) { fail(object.ErrInternal, s.drawScaledDuration(3*time.Second)) }
+	serve := func() {
+		err := apply()
+		s.transmit(transit{to: p.worker, storeOperation: operation, path: path}, s.drawDuration(0, latency), func() { p.runEvent(func() { done(err) }) }, loseResponse)
+	}
+	if (operation == storeMutation || operation == storePutDocument) && s.drawChance(s.store.lateWriteChance) {
+		s.schedule(nil, s.drawScaledDuration(s.config.node.StalenessBound), func() {
+			if apply() == nil {
+				s.count("write_applied_late")
+			}
+		})
+		loseResponse(effectDrop)
+		return
+	}
+	s.transmit(transit{from: p.worker, storeOperation: operation, path: path}, s.drawDuration(0, latency), serve, func(effect linkEffect) {
+		if effect == effectRefuse {
+			fail(object.ErrThrottled, latency)
+		} else {
+			loseResponse(effect)
+		}
+	})
+}
+
+// readStore is callStore with the retries of the store client.
+func (p *process) readStore(operation storeOperation, path object.Path, apply func() error, done func(error)) {
+	deadline := p.s.now + storeTimeout
+	var handleResult func(error)
+	handleResult = func(err error) {
+		if err != nil && p.s.now < deadline && p.s.drawChance(0.8) {
+			p.AfterFunc(p.s.drawScaledDuration(time.Second), func() { p.callStore(operation, path, apply, handleResult) })
+		} else {
+			done(err)
+		}
+	}
+	p.callStore(operation, path, apply, handleResult)
+}
+
+// Observe implements metadata.Store. With a hint it is a GET, and its payload stands for the body.
+func (p *process) Observe(path object.Path, hint any, done func(object.Fingerprint, any, error)) (cancel func()) {
+	var fingerprint object.Fingerprint
+	p.readStore(storeHead, path, func() error {
+		fingerprint = p.s.store.searchKeys(path.Key())[0].getLatest()
+		return nil
+	}, func(err error) {
+		if p.s.trace != nil {
+			p.s.tracef("%s: HEAD %q returns %s, %v", p.id, path.Key(), describeVersion(fingerprint), err)
+		}
+		switch {
+		case err != nil:
+			done(object.Fingerprint{}, nil, err)
+		case hint != nil:
+			done(fingerprint, fingerprint, nil)
+		default:
+			done(fingerprint, nil, nil)
+		}
+	})
+	return func() {}
+}
+
+// List implements listing.Host.
+func (p *process) List(request object.ListRequest, done func(object.ListPage, error)) (cancel func()) {
+	var page object.ListPage
+	p.readStore(storeList, request.Prefix, func() error {
+		if page = p.s.listObjects(request); p.s.trace != nil {
+			p.s.tracef("store: LIST %+v of %s reads %s", request, p.id, describeEntries(page.Entries))
+		}
+		return nil
+	}, func(err error) {
+		if err != nil {
+			page = object.ListPage{}
+		}
+		done(page, err)
+	})
+	return func() {}
+}
+
+// GetDocument implements membership.Host.
+func (p *process) GetDocument(knownETag object.ETag, done func(ring.Document, object.ETag, error)) {
+	var document ring.Document
+	var etag object.ETag
+	p.callStore(storeGetDocument, "", func() error {
+		switch stored := &p.s.store; {
+		case stored.document == nil:
+			return object.ErrNotFound
+		case stored.documentETag == knownETag:
+			return object.ErrNotModified
+		default:
+			document, etag = *stored.document, stored.documentETag
+			return nil
+		}
+	}, func(err error) { done(document, etag, err) })
+}
+
+// PutDocument implements membership.Host.
+func (p *process) PutDocument(document ring.Document, expectedETag object.ETag, done func(object.ETag, error)) {
+	s, etag := p.s, p.s.store.newETag()
+	p.callStore(storePutDocument, "", func() error {
+		switch {
+		case s.store.document == nil && !expectedETag.IsZero():
+			return object.ErrNotFound
+		case s.store.documentETag != expectedETag:
+			s.count("ring_put_rejected")
+			return object.ErrPreconditionFailed
+		}
+		s.writeDocument(p, document, etag)
+		return nil
+	}, func(err error) {
+		if errors.Is(err, object.ErrInternal) {
+			s.count("ring_put_unknown")
+		}
+		done(etag, err)
+	})
+}
+
+func (s *simulation) writeDocument(writer *process, document ring.Document, etag object.ETag) {
+	if s.store.document == nil {
+		s.store.generations[document.ClusterID] = len(s.store.generations) + 1
+	}
+	if s.store.document != nil && s.store.document.Epoch == document.Epoch {
+		s.count("liveness_probe")
+	} else {
+		s.store.epochTimes[epochRank{s.store.generations[document.ClusterID], document.Epoch}] = s.now
+	}
+	if s.store.document, s.store.documentETag = &document, etag; s.trace != nil {
+		s.tracef("store: %s writes %s", writer.id, describeDocument(&document))
+	}
+}
+
+func (s *simulation) deleteDocument() { s.store.document, s.store.documentETag = nil, object.ETag{} }

@@ -1,0 +1,245 @@
+package simulation
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// keySegments make keys whose byte order differs from their directory order ("d-" < "d/" < "d0"), directory markers,
+// and delimiters of two bytes.
+var keySegments = []string{"a", "b", "c", "d/", "d/", "d/", "e/", "e/", "d", "d0", "-", "--", "/", "z"}
+
+// maxKeyLength keeps every entry in one size class of the arena, so that a small memory limit has room for them.
+const maxKeyLength = 8
+
+// addKeys creates the histories of keys, all absent.
+func (s *simulation) addKeys(keys ...string) {
+	for _, key := range keys {
+		s.store.keys = append(s.store.keys, &keyHistory{key: key, path: object.NewPath(bucket, key), versions: make([]version, 1, 8)})
+	}
+	slices.SortFunc(s.store.keys, func(a, b *keyHistory) int { return strings.Compare(a.key, b.key) })
+}
+
+func (s *simulation) createKeys() {
+	keys := map[string]bool{}
+	for len(keys) < s.config.keyCount {
+		var key string
+		for range 1 + s.random.IntN(4) {
+			key += pick(s.random, keySegments...)
+		}
+		keys[key[:min(len(key), maxKeyLength)]] = true
+	}
+	s.addKeys(slices.Sorted(maps.Keys(keys))...)
+	for _, k := range s.store.keys {
+		if !s.drawChance(s.config.deleteChance) {
+			s.writeObject(k, s.store.newETag())
+			k.versions[1].requiredAt, k.versions[1].syncedAt = 0, 0
+		}
+	}
+	s.focus = s.store.keys[0]
+	for range s.config.queryCount {
+		s.queries = append(s.queries, s.drawQuery())
+	}
+}
+
+// drawKey favors one key at a time, because a race needs several requests for the same key.
+func (s *simulation) drawKey() *keyHistory {
+	if s.drawChance(0.03) {
+		s.focus = pick(s.random, s.store.keys...)
+	}
+	if s.drawChance(s.config.focusChance) {
+		return s.focus
+	}
+	return pick(s.random, s.store.keys...)
+}
+
+// drawPrefix returns a prefix of a key: usually a directory, and otherwise any length.
+func (s *simulation) drawPrefix() string {
+	key := s.drawKey().key
+	prefix := key[:s.random.IntN(len(key)+1)]
+	if s.drawChance(0.7) {
+		return prefix[:strings.LastIndexByte(prefix, '/')+1]
+	}
+	return prefix
+}
+
+func (s *simulation) drawQuery() object.ListRequest {
+	return object.ListRequest{Prefix: object.NewPath(bucket, s.drawPrefix()), Delimiter: pick(s.random, "", "", "", "/", "/", "/", "/", "-", "--", "d/")}
+}
+
+// client sends one request at a time.
+type client struct {
+	router
+	// startedAt is the start of the request in progress, and name describes it.
+	startedAt time.Duration
+	name      string
+	isBusy    bool
+}
+
+// maxActionWeights bound the weights that a seed gives to the actions of startAction.
+var maxActionWeights = []int{30, 2, 20, 12, 12, 4, 3}
+
+// startAction starts a random action, which ends by calling finishAction.
+func (c *client) startAction() {
+	actions := [...]func(){c.statKey, c.scanKeys, c.listPrefix, c.writeThrough, c.writeDirectly, c.syncKey, c.syncPrefix}
+	c.isBusy = true
+	actions[pickWeighted(c.s.random, c.s.config.actionWeights)]()
+}
+
+func (s *simulation) startClients() {
+	for range s.config.clientCount {
+		c := &client{router: router{s: s}}
+		s.clients = append(s.clients, c)
+		c.finishAction()
+	}
+}
+
+func (c *client) finishAction() {
+	s := c.s
+	c.isBusy = false
+	s.schedule(nil, s.drawScaledDuration(s.config.thinkTime), func() {
+		if !s.areClientsStopped {
+			c.startAction()
+		}
+	})
+}
+
+// send routes o, and calls next if it succeeds. During faults a client gives up soon, so that the load goes on.
+// After them it insists, and the run fails unless the request succeeds within the bound.
+func (c *client) send(o operation, next func()) {
+	s := c.s
+	c.name, c.startedAt = o.name+" of "+string(o.path), s.now
+	deadline, mustSucceed := s.now+s.drawScaledDuration(5*time.Second), s.now >= s.faultsEndAt
+	if s.isCalm {
+		deadline = s.now + s.config.calmBound
+	} else if mustSucceed {
+		deadline = max(s.now+s.config.calmBound, s.faultsEndAt+s.config.recoveryBound)
+	}
+	c.route(o, deadline, func(err error) {
+		switch {
+		case mustSucceed && s.now >= deadline:
+			s.failf("stuck: a %s that started at %v has not succeeded; the last error is %v", c.name, c.startedAt, err)
+		case err != nil:
+			c.finishAction()
+		default:
+			next()
+		}
+	})
+}
+
+func (c *client) statKey() { c.send(c.s.newStat(c.s.drawKey(), c.s.drawChance(0.5)), c.finishAction) }
+
+// scanKeys reads a run of neighboring keys, as a training epoch does. That starts range sync.
+func (c *client) scanKeys() {
+	keys := c.s.store.keys[c.s.random.IntN(len(c.s.store.keys)):]
+	var statNext func()
+	statNext = func() {
+		if len(keys) == 0 || c.s.areClientsStopped {
+			c.finishAction()
+			return
+		}
+		k := keys[0]
+		keys = keys[1:]
+		c.send(c.s.newStat(k, false), statNext)
+	}
+	statNext()
+}
+
+func (c *client) listPrefix() {
+	s := c.s
+	request := pick(s.random, s.queries...)
+	if s.drawChance(0.05) {
+		request = s.drawQuery()
+	}
+	if request.MaxKeys = pick(s.random, 1, 2, 3, 5, 1000, 1000); s.drawChance(0.15) {
+		request.StartAfter = s.drawKey().key
+		request.StartAfter = request.StartAfter[:1+s.random.IntN(len(request.StartAfter))]
+	}
+	c.readPages(listingPosition{request: request, lastName: request.StartAfter}, pick(s.random, 1, 3, 8, 100))
+}
+
+func (c *client) readPages(position listingPosition, pageLimit int) {
+	s, next := c.s, new(listingPosition)
+	c.send(s.newPageRead(position, next), func() {
+		if next.request.Token == "" || pageLimit == 1 || s.areClientsStopped {
+			c.finishAction()
+			return
+		}
+		following := *next
+		s.schedule(nil, s.drawScaledDuration(s.config.thinkTime/8), func() { c.readPages(following, pageLimit-1) })
+	})
+}
+
+// drawWrite returns a key and its new content, which is zero for a delete.
+func (s *simulation) drawWrite() (k *keyHistory, content object.ETag) {
+	if k = s.drawKey(); !s.drawChance(s.config.deleteChance) {
+		content = s.drawContent(k)
+	}
+	return k, content
+}
+
+func (c *client) writeDirectly() {
+	c.s.writeObject(c.s.drawWrite())
+	c.finishAction()
+}
+
+// writeThrough sends one mutation, to the owner or to any worker. A client never repeats it.
+func (c *client) writeThrough() {
+	s := c.s
+	k, content := s.drawWrite()
+	var conditions object.WriteConditions
+	if latest := k.getLatest(); s.drawChance(0.15) && latest.Exists() {
+		conditions.IfMatch = latest.ETag.Quoted()
+	} else if s.drawChance(0.1) && !content.IsZero() {
+		conditions.IfNoneMatch = "*"
+	}
+	target := c.findOwner(k.path.Hash())
+	if target == nil || s.drawChance(0.3) {
+		target = pick(s.random, s.workers...)
+	}
+	timeout, isFinished := s.drawDuration(time.Second/4, 3*time.Second), false
+	mustSucceed := s.isCalm && target.process != nil
+	if mustSucceed {
+		timeout = s.config.calmBound
+	}
+	finish := func(err error) {
+		if isFinished {
+			return
+		}
+		isRejected := conditions != object.WriteConditions{} && (errors.Is(err, object.ErrPreconditionFailed) || errors.Is(err, object.ErrNotFound))
+		if isFinished = true; mustSucceed && err != nil && !isRejected {
+			s.failf("stuck: a write of %q failed in a healthy cluster: %v", k.key, err)
+		}
+		c.finishAction()
+	}
+	c.name, c.startedAt = "write of "+k.key, s.now
+	s.callWorker(target, s.newMutation(k, content, conditions, s.now+timeout), finish)
+	s.schedule(nil, timeout, func() { finish(errConnection) })
+}
+
+// syncKey usually follows a direct write, as it does in a pipeline.
+func (c *client) syncKey() {
+	k, content := c.s.drawWrite()
+	if c.s.drawChance(0.7) {
+		c.s.writeObject(k, content)
+	}
+	c.send(c.s.newSync(k, true), c.finishAction)
+}
+
+func (c *client) syncPrefix() {
+	s := c.s
+	prefix := s.drawPrefix()
+	for range s.random.IntN(3) {
+		k, content := pick(s.random, s.store.getKeysUnder(prefix)...), object.ETag{}
+		if !s.drawChance(s.config.deleteChance) {
+			content = s.drawContent(k)
+		}
+		s.writeObject(k, content)
+	}
+	c.send(s.newPrefixSync(prefix), c.finishAction)
+}
