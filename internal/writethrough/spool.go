@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/valyala/bytebufferpool"
 
@@ -40,6 +41,7 @@ func (w *Writer) newSpool(body object.Body) (*spool, error) {
 	s := &spool{body: body, release: func() {}}
 	if body.Size <= maxMemorySpoolSize && w.spoolMemory.TryAcquire(body.Size) {
 		s.memory = spoolBuffers.Get()
+		s.memory.B = slices.Grow(s.memory.B, int(body.Size))
 		s.release = func() { spoolBuffers.Put(s.memory); w.spoolMemory.Release(body.Size) }
 	} else if s.file, s.spoolErr = os.CreateTemp(w.config.SpoolDirectory, "upload-"); s.spoolErr == nil {
 		s.spoolErr = os.Remove(s.file.Name()) // so that a crash leaves nothing behind

@@ -1,0 +1,217 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+const (
+	// never is later than every time, and adding a duration to it does not overflow.
+	never = time.Duration(math.MaxInt64 / 2)
+	// retainedVersionCount versions outlive their use, so that a violation can say why one may not be shown.
+	retainedVersionCount = 16
+	// timelineWriteCount bounds the later writes in a timeline.
+	timelineWriteCount = 4
+)
+
+// deadline is the time after which a request that starts may not show a version, with the event that proves it.
+type deadline struct {
+	at    time.Duration
+	proof Event
+}
+
+func (d *deadline) lower(at time.Duration, proof Event) {
+	if at < d.at {
+		*d = deadline{at, proof}
+	}
+}
+
+// versionState is what is known about one write. Every time is an upper bound, and only decreases.
+type versionState struct {
+	write Event
+	// By appliedAt the store had applied the write. By visibleAt the cache showed it or a newer one.
+	appliedAt, visibleAt time.Duration
+	// firstShow is the first request that can only have shown this write.
+	firstShow Event
+	// overwritten binds the store, and the cache one staleness bound later. superseded binds the cache.
+	overwritten, superseded deadline
+	// retired is superseded by an acknowledgment or a sync only. It binds directories, which have no version to show.
+	retired deadline
+}
+
+// pathHistory holds the versions of one path in the order in which their writes started.
+//
+// Write A precedes write B if A was applied before B started, or if A was visible before a request that showed B
+// started. Once B is known to be visible, no request that starts later may show A.
+type pathHistory struct {
+	path           object.Path
+	stalenessBound time.Duration
+	versions       []*versionState
+	pruneThreshold int
+}
+
+func newPathHistory(path object.Path, stalenessBound time.Duration) *pathHistory {
+	h := &pathHistory{path: path, stalenessBound: stalenessBound, pruneThreshold: 2 * retainedVersionCount}
+	initial := h.addVersion(Event{Kind: KindInitial})
+	initial.appliedAt, initial.visibleAt = 0, 0
+	return h
+}
+
+func (h *pathHistory) addVersion(write Event) *versionState {
+	state := &versionState{write: write, appliedAt: never, visibleAt: never}
+	state.overwritten.at, state.superseded.at, state.retired.at = never, never, never
+	h.versions = append(h.versions, state)
+	return state
+}
+
+// getExpiry returns the time after which a request that starts may not show state, not even as a directory.
+func (h *pathHistory) getExpiry(state *versionState) time.Duration {
+	return min(state.retired.at, state.overwritten.at+h.stalenessBound)
+}
+
+// prune drops the versions that no request that started at oldestStart or later may show.
+func (h *pathHistory) prune(oldestStart time.Duration) {
+	if len(h.versions) < h.pruneThreshold {
+		return
+	}
+	firstRetained := h.versions[max(len(h.versions)-retainedVersionCount, 0)].write.Start
+	h.versions = slices.DeleteFunc(h.versions, func(state *versionState) bool {
+		return state.write.Start < firstRetained && h.getExpiry(state) < oldestStart
+	})
+	h.pruneThreshold = len(h.versions) + retainedVersionCount
+}
+
+func (h *pathHistory) acknowledge(written *versionState) {
+	write := written.write
+	written.appliedAt = min(written.appliedAt, write.End)
+	if write.Kind == KindWrite {
+		written.visibleAt = min(written.visibleAt, write.End)
+	}
+	for _, earlier := range h.versions {
+		if earlier.appliedAt < write.Start {
+			earlier.overwritten.lower(write.End, write)
+			if write.Kind == KindWrite {
+				earlier.superseded.lower(write.End, write)
+				earlier.retired.lower(write.End, write)
+			}
+		}
+	}
+}
+
+func (h *pathHistory) reject(rejected *versionState) *Violation {
+	h.versions = slices.DeleteFunc(h.versions, func(state *versionState) bool { return state == rejected })
+	if rejected.appliedAt == never {
+		return nil
+	}
+	summary := fmt.Sprintf("%v was shown, but its write failed with an error that says it was not applied", rejected.write.Version)
+	return &Violation{Promise: P5, Path: h.path, Summary: summary, Timeline: []Event{rejected.write, rejected.firstShow}}
+}
+
+func (h *pathHistory) sync(event Event) {
+	for _, state := range h.versions {
+		if state.appliedAt < event.Start {
+			state.visibleAt = min(state.visibleAt, event.End)
+		}
+		if state.overwritten.at < event.Start {
+			state.superseded.lower(event.End, event)
+			state.retired.lower(event.End, event)
+		}
+	}
+}
+
+func (h *pathHistory) canShow(state *versionState, shown Event) bool {
+	if shown.Kind == KindStoreRead {
+		return state.write.Version == shown.Version && shown.Start < state.overwritten.at
+	}
+	return state.write.Version == shown.Version && shown.Start < min(state.superseded.at, h.getExpiry(state))
+}
+
+// show handles a request that showed a version. Several writes can have that version, as every delete does.
+func (h *pathHistory) show(shown Event) *Violation {
+	var first *versionState
+	candidateCount := 0
+	for _, state := range h.versions {
+		if h.canShow(state, shown) {
+			first = cmp.Or(first, state)
+			candidateCount++
+		}
+	}
+	if first == nil {
+		return h.explain(shown)
+	}
+	appliedAt, visibleAt := shown.End, shown.End
+	if candidateCount == 1 {
+		if first.firstShow.End == 0 {
+			first.firstShow = shown
+		}
+		if first.appliedAt = min(first.appliedAt, shown.End); shown.Kind != KindStoreRead {
+			first.visibleAt = min(first.visibleAt, shown.End)
+		}
+		appliedAt, visibleAt = first.appliedAt, first.visibleAt
+	}
+	// Only a write that precedes every candidate is known to be replaced.
+	for _, other := range h.versions {
+		switch {
+		case h.canShow(other, shown):
+		case shown.Kind == KindStoreRead:
+			if other.appliedAt < shown.Start {
+				other.overwritten.lower(appliedAt, shown)
+			}
+		case other.appliedAt < first.write.Start, min(other.visibleAt, other.appliedAt+h.stalenessBound) < shown.Start:
+			other.overwritten.lower(appliedAt, shown)
+			other.superseded.lower(visibleAt, shown)
+		}
+	}
+	return nil
+}
+
+// canExist reports whether a request that started at start may list a directory because of this path.
+func (h *pathHistory) canExist(start time.Duration) bool {
+	return slices.ContainsFunc(h.versions, func(state *versionState) bool {
+		return state.write.Version != Absent && start < h.getExpiry(state)
+	})
+}
+
+// explain describes why no write justifies shown, starting from the last write of its version.
+func (h *pathHistory) explain(shown Event) *Violation {
+	violation := &Violation{Promise: P5, Path: h.path, Timeline: []Event{shown}}
+	index := len(h.versions) - 1
+	for index >= 0 && h.versions[index].write.Version != shown.Version {
+		index--
+	}
+	if index < 0 {
+		violation.Summary = fmt.Sprintf("%v was shown, which was never written or was replaced long ago", shown.Version)
+		index = max(len(h.versions)-timelineWriteCount, 0)
+	} else {
+		var proof Event
+		violation.Promise, violation.Summary, proof = h.findCause(h.versions[index], shown)
+		violation.Timeline = append(violation.Timeline, proof)
+	}
+	for _, state := range h.versions[index:min(index+1+timelineWriteCount, len(h.versions))] {
+		violation.Timeline = append(violation.Timeline, state.write)
+	}
+	slices.SortFunc(violation.Timeline, func(a, b Event) int { return cmp.Compare(a.Start, b.Start) })
+	violation.Timeline = slices.CompactFunc(violation.Timeline, func(a, b Event) bool { return a.Start == b.Start && a.Kind == b.Kind })
+	return violation
+}
+
+func (h *pathHistory) findCause(stale *versionState, shown Event) (promise Promise, summary string, proof Event) {
+	proof = stale.superseded.proof
+	switch {
+	case shown.Kind == KindStoreRead:
+		return P1, fmt.Sprintf("the store holds %v after a later write was acknowledged or shown", shown.Version), stale.overwritten.proof
+	case shown.Start < stale.superseded.at:
+		summary = fmt.Sprintf("%v was shown %v after the store replaced it", shown.Version, (shown.Start - stale.overwritten.at).Round(time.Millisecond))
+		return P3, summary, stale.overwritten.proof
+	case proof.Kind == KindSync || proof.Kind == KindPrefixSync:
+		return P3, fmt.Sprintf("%v was shown although the store had replaced it before a sync", shown.Version), proof
+	case proof.Kind == KindWrite || proof.Kind == KindAcknowledgment:
+		return P2, fmt.Sprintf("%v was shown after a later write was acknowledged", shown.Version), proof
+	}
+	return P2, fmt.Sprintf("%v was shown after the newer %v had been shown", shown.Version, proof.Version), proof
+}

@@ -1,0 +1,75 @@
+package history
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// Promise names one of the cache's promises.
+type Promise string
+
+// The promises.
+const (
+	P1 Promise = "P1" // an acknowledged write is in the store
+	P2 Promise = "P2" // no path goes back to a version older than one acknowledged or shown
+	P3 Promise = "P3" // a direct write is visible within the staleness bound, or after a sync
+	P4 Promise = "P4" // a read returns the bytes of the version that its metadata names
+	P5 Promise = "P5" // no answer is guessed or mixed
+)
+
+// Kind is the kind of an Event.
+type Kind string
+
+// The kinds of event.
+const (
+	KindInitial        Kind = "initial state"
+	KindWrite          Kind = "write-through"
+	KindDirectWrite    Kind = "store write"
+	KindAcknowledgment Kind = "acknowledgment"
+	KindSync           Kind = "sync"
+	KindPrefixSync     Kind = "prefix sync"
+	KindRead           Kind = "read"
+	KindList           Kind = "listing"
+	KindStoreRead      Kind = "store read"
+
+	kindListedDirectory Kind = "listing has the directory"
+)
+
+// Event is one request.
+type Event struct {
+	Start, End time.Duration
+	Client     string
+	Kind       Kind
+	Version    Version
+}
+
+func (e Event) String() string {
+	end, result := fmt.Sprintf("%.6f", e.End.Seconds()), " "+e.Version.String()
+	if e.End == never {
+		end = "unknown"
+	}
+	if e.Kind == KindSync || e.Kind == KindPrefixSync || e.Kind == KindAcknowledgment || e.Kind == kindListedDirectory {
+		result = ""
+	}
+	return fmt.Sprintf("%11.6f to %11s s  %-20s %s%s", e.Start.Seconds(), end, e.Client, e.Kind, result)
+}
+
+// Violation is a broken promise, with the requests on one path that prove it.
+type Violation struct {
+	Promise  Promise
+	Path     object.Path
+	Summary  string
+	Timeline []Event
+}
+
+func (v Violation) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s violated on %q: %s", v.Promise, v.Path, v.Summary)
+	for _, event := range v.Timeline {
+		text.WriteString("\n  " + event.String())
+	}
+	return text.String()
+}
