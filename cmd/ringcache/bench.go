@@ -1,0 +1,148 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/loxbridge/ringcache/internal/bench"
+	"github.com/loxbridge/ringcache/internal/bench/meter"
+	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/localcluster"
+)
+
+func init() { registerCommand(newBenchCommand) }
+
+func newBenchCommand() *cobra.Command {
+	command := newScenarioCommand(bench.Scenarios[0])
+	command.Use, command.Short = "bench", "Benchmark a cluster, verifying every answer"
+	command.Long = command.Short + ".\n\nWithout a subcommand it runs the mix. It needs the store emulator, to which it adds its datasets."
+	for _, scenario := range bench.Scenarios {
+		command.AddCommand(newScenarioCommand(scenario))
+	}
+	command.AddCommand(newMergeCommand(), newCompareCommand())
+	return command
+}
+
+func newScenarioCommand(scenario *bench.Scenario) *cobra.Command {
+	command := &cobra.Command{Use: scenario.Name, Short: scenario.Summary, Args: cobra.NoArgs}
+	options, environment, flags := scenario.Defaults, bench.Environment{}, command.Flags()
+	connection := addClientFlags(command)
+	addScenarioFlags(flags, &options)
+	flags.StringVar(&options.Protocol, "protocol", options.Protocol, "`protocol` of the clients: native, s3 or both")
+	flags.StringSliceVar(&environment.S3Endpoints, "s3-endpoints", nil, "`URLs` of the S3 servers under test")
+	flags.StringVar(&environment.StoreEndpoint, "store-endpoint", "", "`URL` of the store emulator")
+	flags.StringVar(&environment.Bucket, "bucket", "", "`bucket` for the datasets")
+	flags.IntSliceVar(&environment.WorkerPIDs, "worker-pids", nil, "process `IDs` whose CPU time is counted, with their children's")
+	flags.StringSliceVar(&environment.AdminEndpoints, "admin-endpoints", nil, "workers' admin `URLs`, for their CPU time if there are no --worker-pids")
+	flags.DurationVar(&environment.StalenessBound, "staleness-bound", 30*time.Second, "age from which an invisible direct write is a wrong answer")
+	flags.BoolVar(&environment.IsTTLCache, "ttl-cache", false, "the server promises only the staleness bound, so all writes go straight to the store")
+	flags.StringVar(&options.RunID, "run-id", "", "`name` in the datasets' prefixes (default: a new one)")
+	if scenario.IsShardable {
+		flags.IntVar(&options.ShardIndex, "shard-index", 0, "index of this generator process, from 0")
+		flags.IntVar(&options.ShardCount, "shard-count", 1, "number of generator processes, which share --files, --rate and --clients")
+		flags.TimeVar(&options.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 `time` at which the ramp starts, after every warm-up")
+	}
+	if options.Fault != "" {
+		flags.StringVar(&options.Fault, "fault", options.Fault, "what to do to the last worker: kill, pause, or a shell `command`")
+	}
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		environment.NativeEndpoints, environment.Region = connection.endpoints, cmp.Or(os.Getenv("AWS_REGION"), localcluster.Region)
+		if environment.StoreEndpoint != "" { // Otherwise the missing endpoint is the clearer error.
+			if environment.AccessKeyID, environment.SecretAccessKey, err = config.LoadCredentials(command.Context()); err != nil {
+				return err
+			}
+		}
+		if connection.usesTLS || connection.authorityPath != "" {
+			if environment.TLS, err = config.LoadClientTLS(connection.authorityPath); err != nil {
+				return err
+			}
+		}
+		var printErr error
+		err = bench.Run(command.Context(), scenario, environment, options, func(report *meter.Report) {
+			printErr = cmp.Or(printErr, printReport(command, report))
+		})
+		return errors.Join(err, printErr)
+	}
+	return command
+}
+
+// addScenarioFlags adds the flags that size a scenario, with the values in options as defaults.
+func addScenarioFlags(flags *pflag.FlagSet, options *bench.Options) {
+	flags.Int64Var(&options.Seed, "seed", options.Seed, "seed of the data and of the order of operations")
+	flags.Int64Var(&options.Files, "files", options.Files, "number of files in the working set")
+	flags.Int64Var(&options.DatasetFiles, "dataset-files", options.DatasetFiles, "number of files in the dataset, if it is larger than the working set")
+	flags.Var((*config.ByteSize)(&options.FileSize), "file-size", "size of a file; in the mix, of the largest small file")
+	flags.Int64Var(&options.FanOut, "fanout", options.FanOut, "entries per directory, or 0 for one flat directory")
+	flags.StringVar((*string)(&options.Naming), "naming", string(options.Naming), "`kind` of file names: sequential, hashed or clustered")
+	flags.Float64Var(&options.Rate, "rate", options.Rate, "operations per second, or 0 for a closed loop")
+	flags.Float64Var(&options.WriteRate, "write-rate", options.WriteRate, "writes per second, in addition to --rate")
+	flags.IntVar(&options.Clients, "clients", options.Clients, "number of concurrent clients; over S3, each has a connection")
+	flags.IntVar(&options.CallersPerConnection, "callers-per-connection", options.CallersPerConnection, "number of clients that share native connections")
+	flags.IntVar(&options.Attempts, "attempts", options.Attempts, "most attempts of an S3 request that is answered with 503 SlowDown")
+	flags.BoolVar(&options.IsWarm, "warm-up", options.IsWarm, "load the working set first, with the store's throttle lifted")
+	flags.DurationVar(&options.Ramp, "ramp", options.Ramp, "time under load before the measurement")
+	flags.DurationVar(&options.Duration, "duration", options.Duration, "length of the measurement")
+	flags.DurationVar(&options.SearchStep, "search-step", 0, "search from --rate, in steps of this length, for the highest rate that keeps p99 under 5 ms")
+}
+
+func printReport(command *cobra.Command, report *meter.Report) error {
+	return printResult(command, report, "%s", report.FormatTable())
+}
+
+func newMergeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "merge FILE...",
+		Short: "Merge the --json output of the shards of one run",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) (err error) {
+			var merged []*meter.Report
+			for _, path := range paths {
+				if merged, err = mergeReportFile(merged, path); err != nil {
+					return fmt.Errorf("%s: %w", path, err)
+				}
+			}
+			for _, report := range merged {
+				if report.GeneratorCount < len(paths) {
+					err = errors.Join(err, fmt.Errorf("report %s is in %d of the %d files", report.Name, report.GeneratorCount, len(paths)))
+				}
+				if report.WrongAnswers > 0 {
+					err = errors.Join(err, fmt.Errorf("report %s has %d wrong answers", report.Name, report.WrongAnswers))
+				}
+				err = errors.Join(err, printReport(command, report))
+			}
+			return err
+		},
+	}
+}
+
+// mergeReportFile merges each report in the file into the element of merged with its name, or appends it.
+func mergeReportFile(merged []*meter.Report, path string) ([]*meter.Report, error) {
+	text, err := config.ReadTextFile(path)
+	if err != nil {
+		return nil, err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	for count := 0; ; count++ {
+		report := new(meter.Report)
+		if err := decoder.Decode(report); errors.Is(err, io.EOF) && count > 0 {
+			return merged, nil
+		} else if err != nil || report.Name == "" {
+			return nil, fmt.Errorf("value %d is not a report written with --json: %w", count+1, cmp.Or(err, errors.New("it has no name")))
+		}
+		index := slices.IndexFunc(merged, func(other *meter.Report) bool { return other.Name == report.Name })
+		if index < 0 {
+			index, merged = len(merged), append(merged, &meter.Report{Name: report.Name, Target: report.Target, StartedAt: report.StartedAt})
+		}
+		merged[index].Merge(report)
+	}
+}

@@ -1,0 +1,205 @@
+package bench
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/loxbridge/ringcache/internal/bench/meter"
+	"github.com/loxbridge/ringcache/internal/bench/target"
+	"github.com/loxbridge/ringcache/internal/emulator"
+	"github.com/loxbridge/ringcache/internal/emulator/emulatortest"
+)
+
+// startStore returns an environment in which the server under test is the bare store.
+func startStore(t *testing.T) (*emulatortest.Server, Environment) {
+	store := emulatortest.Start(t)
+	return store, Environment{
+		S3Endpoints: []string{store.Endpoint}, StoreEndpoint: store.Endpoint, Bucket: store.Bucket, StalenessBound: 100 * time.Millisecond,
+		AccessKeyID: emulatortest.AccessKeyID, SecretAccessKey: emulatortest.SecretAccessKey, Region: emulatortest.Region,
+	}
+}
+
+// getSmallOptions scales a scenario down to about a second.
+func getSmallOptions(scenario *Scenario) Options {
+	o := scenario.Defaults
+	o.Protocol, o.Files, o.FileSize, o.Clients = ProtocolS3, min(o.Files, 200), min(o.FileSize, 2*mebibyte), min(o.Clients, 8)
+	o.Rate, o.WriteRate, o.Ramp, o.Duration = min(o.Rate, 300), min(o.WriteRate*4, 40), 0, time.Second
+	if o.FileSize >= mebibyte {
+		o.Files = min(o.Files, 4)
+	}
+	return o
+}
+
+func runAndCollect(t *testing.T, scenario *Scenario, environment Environment, options Options) (reports []*meter.Report, err error) {
+	err = Run(t.Context(), scenario, environment, options, func(report *meter.Report) { reports = append(reports, report) })
+	return reports, err
+}
+
+func TestMixOnTheBareStoreIsRightAndRestoresTheThrottle(t *testing.T) {
+	t.Parallel()
+	store, environment := startStore(t)
+	settings := emulator.Settings{RequestRate: 100_000}
+	if err := store.SetSettings(t.Context(), settings); err != nil {
+		t.Fatal(err)
+	}
+	reports, err := runAndCollect(t, Scenarios[0], environment, getSmallOptions(Scenarios[0]))
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := reports[0]
+	for _, operation := range []meter.Operation{meter.Stat, meter.ReadSmall, meter.List, meter.Probe} {
+		if report.GetCounts(operation).Count == 0 {
+			t.Errorf("the report has no %v", operation)
+		}
+	}
+	if s := report.Summary; s.Errors != 0 || s.StorePerThousand < 900 || s.StorePerThousand > 1100 || report.StoreSettings != settings {
+		t.Errorf("expected no error, one store request per operation and the throttle restored:\n%s", report.FormatTable())
+	}
+}
+
+// startProxy puts a proxy in front of the store, which passes each response to a GET or HEAD through change.
+func startProxy(t *testing.T, environment *Environment, change func(response *http.Response, body []byte) []byte) {
+	storeURL, _ := url.Parse(environment.StoreEndpoint)
+	proxy := httputil.NewSingleHostReverseProxy(storeURL)
+	proxy.ModifyResponse = func(response *http.Response) error {
+		body, err := io.ReadAll(response.Body)
+		response.Body.Close()
+		if method := response.Request.Method; method == http.MethodGet || method == http.MethodHead {
+			body = change(response, body)
+		}
+		if response.Request.URL.Query().Has("list-type") {
+			response.Header.Del("Content-Length")
+			response.ContentLength = -1
+		}
+		response.Body = io.NopCloser(bytes.NewReader(body))
+		return err
+	}
+	server := httptest.NewServer(proxy)
+	t.Cleanup(server.Close)
+	environment.S3Endpoints = []string{server.URL}
+}
+
+// newEndlessCache returns a change that repeats the first response to each HEAD whose path contains part.
+func newEndlessCache(part string) func(*http.Response, []byte) []byte {
+	var firstResponses sync.Map
+	return func(response *http.Response, body []byte) []byte {
+		if path := response.Request.URL.Path; response.Request.Method == http.MethodHead && strings.Contains(path, part) {
+			first, _ := firstResponses.LoadOrStore(path, &http.Response{StatusCode: response.StatusCode, Header: response.Header.Clone()})
+			response.StatusCode, response.Header = first.(*http.Response).StatusCode, first.(*http.Response).Header.Clone()
+		}
+		return body
+	}
+}
+
+func TestMixDetectsEachKindOfWrongAnswer(t *testing.T) {
+	t.Parallel()
+	lastEntry := regexp.MustCompile(`<Contents><Key>[^<]*9</Key>.*?</Contents>`)
+	for name, test := range map[string]struct {
+		change   func(*http.Response, []byte) []byte
+		expected string
+	}{
+		"none": {func(_ *http.Response, body []byte) []byte { return body }, ""},
+		"last byte of a range": {func(response *http.Response, body []byte) []byte {
+			if response.StatusCode == http.StatusPartialContent {
+				body[len(body)-1]++
+			}
+			return body
+		}, "byte at offset"},
+		"modification time": {func(response *http.Response, body []byte) []byte {
+			response.Header.Set("Last-Modified", "Mon, 01 Jan 2024 00:00:01 GMT")
+			return body
+		}, "modified 1704067201"},
+		"omitted entry":       {func(_ *http.Response, body []byte) []byte { return lastEntry.ReplaceAll(body, nil) }, "listing of"},
+		"repeated entry":      {func(_ *http.Response, body []byte) []byte { return lastEntry.ReplaceAll(body, []byte("$0$0")) }, "listing of"},
+		"stale direct write":  {newEndlessCache("-small/"), "was required"},
+		"stale write-through": {newEndlessCache("-checkpoints/"), "was required"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, environment := startStore(t)
+			startProxy(t, &environment, test.change)
+			options := getSmallOptions(Scenarios[0])
+			options.IsWarm, options.Duration = false, 3*time.Second
+			reports, err := runAndCollect(t, Scenarios[0], environment, options)
+			if test.expected == "" && err == nil && reports[0].Summary.Errors == 0 {
+				return
+			}
+			if !errors.Is(err, target.ErrWrongAnswer) || !slices.ContainsFunc(reports[0].Messages, func(m string) bool { return strings.Contains(m, test.expected) }) {
+				t.Fatalf("error is %v, expected a wrong answer that mentions %q; reports: %+v", err, test.expected, reports)
+			}
+		})
+	}
+}
+
+func TestShardsVerifyEachOthersWritesAndMerge(t *testing.T) {
+	t.Parallel()
+	_, environment := startStore(t)
+	options := getSmallOptions(Scenarios[0])
+	options.IsWarm, options.ShardCount, options.RunID, options.StartAt = false, 2, "shared", time.Now().Add(2*time.Second)
+	options.Duration = 2 * time.Second
+	encoded := make([][]byte, options.ShardCount)
+	var group errgroup.Group
+	for index := range encoded {
+		group.Go(func() error {
+			shardOptions := options
+			shardOptions.ShardIndex = index
+			reports, err := runAndCollect(t, Scenarios[0], environment, shardOptions)
+			if err == nil {
+				encoded[index], err = json.Marshal(reports[0])
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	var merged meter.Report
+	var expectedCount, expectedFirstSecond int64
+	var expectedMax float64
+	for _, text := range encoded {
+		var report meter.Report
+		if err := json.Unmarshal(text, &report); err != nil {
+			t.Fatal(err)
+		}
+		expectedCount, expectedFirstSecond = expectedCount+report.Summary.Operations, expectedFirstSecond+report.Series[0].Operations
+		expectedMax = max(expectedMax, report.GetCounts(meter.Stat).Max)
+		merged.Merge(&report)
+	}
+	if merged.Summary.Operations != expectedCount || merged.Series[0].Operations != expectedFirstSecond || merged.GetCounts(meter.Stat).Max != expectedMax ||
+		merged.OfferedRate != options.Rate || merged.ClientCount != options.Clients || merged.Summary.StorePerThousand == 0 {
+		t.Errorf("expected %d operations, %d in the first second and a slowest stat of %v ms:\n%s", expectedCount, expectedFirstSecond, expectedMax, merged.FormatTable())
+	}
+}
+
+func TestRunNamesTheInvalidOption(t *testing.T) {
+	_, environment := startStore(t)
+	for flag, change := range map[string]func(*Options){
+		"--protocol":    func(o *Options) { o.Protocol = "http" },
+		"--endpoints":   func(o *Options) { o.Protocol = ProtocolNative },
+		"--files":       func(o *Options) { o.Files = 0 },
+		"--rate":        func(o *Options) { o.Rate = -1 },
+		"--shard-index": func(o *Options) { o.ShardIndex = 1 },
+		"--run-id":      func(o *Options) { o.ShardCount = 2 },
+		"--start-at":    func(o *Options) { o.StartAt, o.IsWarm = time.Unix(1, 0), false },
+	} {
+		options := getSmallOptions(Scenarios[0])
+		change(&options)
+		if _, err := runAndCollect(t, Scenarios[0], environment, options); err == nil || !strings.Contains(err.Error(), flag) {
+			t.Errorf("error is %v, expected it to name %s", err, flag)
+		}
+	}
+}
