@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/rpc"
+)
+
+func (f *clientFlags) connect(ctx context.Context) (*client.Client, error) {
+	settings, err := f.loadSettings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return client.Dial(ctx, client.Config{
+		Endpoints: settings.endpoints, AccessKeyID: settings.accessKeyID, SecretAccessKey: settings.secret, TLS: settings.tls,
+	})
+}
+
+// runWithClient adds the client flags to command, and makes it call run with a connected client.
+func runWithClient(command *cobra.Command, run func(c *client.Client, arguments []string) error) *cobra.Command {
+	flags := addClientFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		c, err := flags.connect(command.Context())
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		return run(c, arguments)
+	}
+	return command
+}
+
+// runWithRemotePaths is runWithClient for a command whose arguments are all remote paths.
+func runWithRemotePaths(command *cobra.Command, run func(c *client.Client, paths []object.Path) error) *cobra.Command {
+	var paths []object.Path
+	command.PreRunE = func(_ *cobra.Command, arguments []string) (err error) {
+		paths, err = parseRemotePaths(arguments)
+		return err
+	}
+	return runWithClient(command, func(c *client.Client, _ []string) error { return run(c, paths) })
+}
+
+func parseRemotePaths(arguments []string) ([]object.Path, error) {
+	paths := make([]object.Path, len(arguments))
+	for index, argument := range arguments {
+		var err error
+		if paths[index], err = config.ParseRemotePath(argument); err != nil {
+			return nil, err
+		}
+	}
+	return paths, nil
+}
+
+func (s clientSettings) getDialConfig() rpc.DialConfig {
+	return rpc.DialConfig{KeyID: s.accessKeyID, Secret: s.secret, TLS: s.tls}
+}

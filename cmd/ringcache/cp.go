@@ -1,0 +1,103 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+	"github.com/vbauerster/mpb/v8"
+	"github.com/vbauerster/mpb/v8/decor"
+
+	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/transfer"
+)
+
+func init() { registerCommand(newCpCommand) }
+
+func newCpCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "cp SOURCE... DESTINATION",
+		Short: "Copy files to, from or within the store",
+		Long: "Copy files to, from or within the store. Remote paths are s3://BUCKET/KEY, and - is standard input or output.\n" +
+			"With --recursive, the contents of each SOURCE directory go under DESTINATION.",
+		Args: cobra.MinimumNArgs(2),
+	}
+	isRecursive := command.Flags().BoolP("recursive", "r", false, "copy directories")
+	parallelism := addParallelFlag(command)
+	return runWithClient(command, func(c *client.Client, arguments []string) error {
+		sources, destination := arguments[:len(arguments)-1], arguments[len(arguments)-1]
+		switch {
+		case *isRecursive && slices.Contains(arguments, "-"):
+			return errors.New("--recursive cannot be used with standard input or output")
+		case destination == "-":
+			paths, err := parseRemotePaths(sources)
+			if err != nil {
+				return err
+			}
+			return writeObjects(command, c, paths)
+		case !config.IsRemotePath(destination) && slices.ContainsFunc(sources, func(s string) bool { return !config.IsRemotePath(s) }):
+			return errors.New("SOURCE and DESTINATION are both local: expected s3://BUCKET/KEY for one of them")
+		case len(sources) > 1 && !strings.HasSuffix(destination, "/"):
+			destination += "/"
+		}
+		return runBatch(command, c, *parallelism, "copied", func(batch *transfer.Batch) {
+			for _, source := range sources {
+				batch.Copy(source, destination, *isRecursive)
+			}
+		})
+	})
+}
+
+func addParallelFlag(command *cobra.Command) *int {
+	return command.Flags().Int("parallel", 64, "`count` of small objects in flight; a large object counts as 16")
+}
+
+// runBatch runs the tasks that submit adds, with a progress bar on a terminal, and prints each failure and a summary.
+func runBatch(command *cobra.Command, c *client.Client, parallelism int, verb string, submit func(*transfer.Batch)) error {
+	if parallelism < 1 {
+		return fmt.Errorf("--parallel is %d, expected at least 1", parallelism)
+	}
+	startedAt, errorOutput := time.Now(), command.ErrOrStderr()
+	batch := transfer.NewBatch(command.Context(), c, parallelism, func(err error) { printError(errorOutput, err) })
+	stopProgress := func() {}
+	if info, err := os.Stderr.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 && !isJSONOutput(command) {
+		progress := mpb.New(mpb.WithOutput(os.Stderr))
+		errorOutput, stopProgress = progress, showProgress(progress, batch, startedAt)
+	}
+	submit(batch)
+	err := batch.Wait()
+	stopProgress()
+	totals, elapsed := batch.GetTotals(), time.Since(startedAt)
+	if err != nil && totals.DoneCount == 0 && !isJSONOutput(command) {
+		return err
+	}
+	record := map[string]any{"objects": totals.DoneCount, "bytes": totals.DoneBytes, "failures": totals.FailureCount, "seconds": elapsed.Seconds()}
+	return errors.Join(err, printResult(command, record, "%s %s (%s) in %s", verb, english.Plural(int(totals.DoneCount), "object", ""),
+		humanize.IBytes(uint64(totals.DoneBytes)), elapsed.Round(time.Millisecond)))
+}
+
+func showProgress(progress *mpb.Progress, batch *transfer.Batch, startedAt time.Time) (stop func()) {
+	bar := progress.AddBar(0, mpb.BarRemoveOnComplete(), mpb.AppendDecorators(decor.Any(func(decor.Statistics) string {
+		totals := batch.GetTotals()
+		return fmt.Sprintf("%d/%d objects  %s/%s  %s/s", totals.DoneCount, totals.FoundCount, humanize.IBytes(uint64(totals.DoneBytes)),
+			humanize.IBytes(uint64(totals.FoundBytes)), humanize.IBytes(uint64(float64(totals.DoneBytes)/time.Since(startedAt).Seconds())))
+	})))
+	go func() {
+		for ; !bar.Aborted(); time.Sleep(100 * time.Millisecond) {
+			totals := batch.GetTotals()
+			bar.SetTotal(totals.FoundBytes, false)
+			bar.SetCurrent(totals.DoneBytes)
+		}
+	}()
+	return func() {
+		bar.Abort(true)
+		progress.Wait()
+	}
+}

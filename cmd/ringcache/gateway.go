@@ -1,0 +1,83 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/loxbridge/ringcache/internal/admin"
+	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/router"
+	"github.com/loxbridge/ringcache/internal/s3server"
+)
+
+const gatewayShutdownTimeout = 30 * time.Second
+
+func init() { registerCommand(newGatewayCommand) }
+
+type gatewayFlags struct {
+	client                *clientFlags
+	server                *serverFlags
+	address, adminAddress string
+	readAheadLimit        config.ByteSize
+}
+
+func newGatewayCommand() *cobra.Command {
+	f := &gatewayFlags{readAheadLimit: 256 << 20}
+	command := &cobra.Command{
+		Use:   "gateway",
+		Short: "Serve S3 on a client's host, routing each request to the worker that holds the data",
+		Long: "Serve S3 on a client's host, routing each request to the worker that holds the data.\n" +
+			"The gateway reaches the workers with its own access key, so a request needs the grants of both that key and the caller's.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return f.run(command.Context()) },
+	}
+	f.client, f.server = addClientFlags(command), addServerFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&f.address, "listen", "127.0.0.1:9390", "`host:port` of the S3 endpoint")
+	flags.StringVar(&f.adminAddress, "admin-listen", "", "`host:port` of /healthz, /readyz, /metrics and /debug/pprof (default: none)")
+	flags.Var(&f.readAheadLimit, "read-ahead-limit", "memory for the read-ahead of all responses")
+	return command
+}
+
+func (f *gatewayFlags) run(ctx context.Context) error {
+	settings, err := f.client.loadSettings(ctx)
+	if err != nil {
+		return err
+	}
+	keys, serverTLS, err := f.server.load(ctx)
+	if err != nil {
+		return err
+	}
+	backend, err := router.Dial(ctx, settings.endpoints, router.Config{Dial: settings.getDialConfig(), ReadAheadBytes: int64(f.readAheadLimit)})
+	if err != nil {
+		return err
+	}
+	defer backend.Close()
+	listener, err := net.Listen("tcp", f.address)
+	if err != nil {
+		return err
+	}
+	server := s3server.New(s3server.Config{Backend: backend, Keys: keys, Domains: f.server.domains, TLS: serverTLS, Logger: slog.Default()})
+	defer server.Close()
+	failures := make(chan error, 2)
+	go func() { failures <- server.Serve(listener) }()
+	if f.adminAddress != "" {
+		adminServer := admin.NewHTTPServer(func() bool { return ctx.Err() == nil }, server)
+		adminServer.Addr = f.adminAddress
+		defer adminServer.Close()
+		go func() { failures <- adminServer.ListenAndServe() }()
+	}
+	slog.Info("gateway started", "s3", listener.Addr().String(), "workers", len(backend.Ring().Members))
+	select {
+	case err := <-failures:
+		return err
+	case <-ctx.Done():
+	}
+	shutdownContext, cancel := context.WithTimeout(context.Background(), gatewayShutdownTimeout)
+	defer cancel()
+	return server.Shutdown(shutdownContext)
+}

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/fuse"
+)
+
+func init() { registerCommand(newMountCommand) }
+
+func newMountCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "mount s3://BUCKET/PREFIX DIRECTORY",
+		Short: "Mount a prefix as a file system, until SIGINT or SIGTERM",
+		Args:  cobra.ExactArgs(2),
+	}
+	var mount fuse.Config
+	flags := command.Flags()
+	flags.StringVar(&mount.SpoolDirectory, "spool-dir", os.TempDir(), "`directory` that holds files while they are open for writing")
+	flags.DurationVar(&mount.Timeout, "timeout", 30*time.Second, "time after which a lookup, read or listing fails with EIO")
+	flags.BoolVar(&mount.AllowsOtherUsers, "allow-other", false, "give every local user the access of the key")
+	flags.BoolVar(&mount.IsReadOnly, "read-only", false, "mount read-only")
+	return runWithClient(command, func(c *client.Client, arguments []string) error {
+		prefix, err := config.ParseRemotePath(arguments[0])
+		if err != nil {
+			return err
+		}
+		mount.Client, mount.Prefix, mount.MountPoint, mount.Logger = c, config.ToDirectory(prefix), arguments[1], slog.Default()
+		return fuse.Serve(command.Context(), mount, func() {
+			slog.Info("mounted", "prefix", config.FormatRemotePath(mount.Prefix), "directory", mount.MountPoint)
+		})
+	})
+}

@@ -1,0 +1,24 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/transfer"
+)
+
+func init() { registerCommand(newRmCommand) }
+
+func newRmCommand() *cobra.Command {
+	command := &cobra.Command{Use: "rm s3://BUCKET/KEY...", Short: "Delete objects", Args: cobra.MinimumNArgs(1)}
+	isRecursive := command.Flags().BoolP("recursive", "r", false, "delete every object under each path, taken as a directory")
+	parallelism := addParallelFlag(command)
+	return runWithRemotePaths(command, func(c *client.Client, paths []object.Path) error {
+		return runBatch(command, c, *parallelism, "deleted", func(batch *transfer.Batch) {
+			for _, path := range paths {
+				batch.Delete(path, *isRecursive)
+			}
+		})
+	})
+}

@@ -1,0 +1,135 @@
+package fuse
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	gofuse "github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// directoryStream is an open directory. It holds one page of the listing, however large the directory is.
+type directoryStream struct {
+	mu     sync.Mutex
+	path   object.Path
+	next   func() (gofuse.DirEntry, error, bool) // nil until the first read
+	stop   func()
+	cancel context.CancelFunc
+	// window holds the entries from offset on that have been listed. The kernel asks again for those that did not fit
+	// into the caller's buffer.
+	window []gofuse.DirEntry
+	offset uint64
+}
+
+func (s *directoryStream) reset() {
+	if s.next != nil {
+		s.cancel()
+		s.stop()
+	}
+	s.next, s.window, s.offset = nil, nil, 0
+}
+
+func isValidName(name string) bool {
+	return name != "" && name != "." && name != ".." && len(name) <= maxNameLength && !strings.Contains(name, "\x00")
+}
+
+// listEntries yields each name in directory once. An object hides a directory of the same name, as in resolve.
+func (f *fileSystem) listEntries(ctx context.Context, directory object.Path) iter.Seq2[gofuse.DirEntry, error] {
+	return func(yield func(gofuse.DirEntry, error) bool) {
+		yieldName := func(name string, version object.Fingerprint) bool {
+			entry := gofuse.DirEntry{Name: strings.TrimSuffix(name, "/"), Mode: syscall.S_IFREG, Ino: computeInodeNumber(directory+object.Path(name), version)}
+			if entry.Name != name {
+				entry.Mode = syscall.S_IFDIR
+			}
+			return yield(entry, nil)
+		}
+		localNames, names := map[string]bool{}, []string{"./", "../"}
+		for _, d := range f.drafts.findUnder(directory) {
+			if relativePath, ok := strings.CutPrefix(string(f.drafts.getPath(d)), string(directory)); ok {
+				if name, _, _ := strings.Cut(relativePath, "/"); !localNames[name] {
+					localNames[name], names = true, append(names, strings.SplitAfter(relativePath, "/")[0])
+				}
+			}
+		}
+		for _, name := range names {
+			if !yieldName(name, object.Fingerprint{}) {
+				return
+			}
+		}
+		// Only keys that start with "a" sort between "a" and "a/", so only the files whose names are prefixes of the
+		// current name can still hide a directory.
+		var fileNames []string
+		for entry, err := range f.Client.List(ctx, directory, client.ListOptions{Delimiter: "/"}) {
+			if err != nil {
+				yield(gofuse.DirEntry{}, err)
+				return
+			}
+			name := entry.Key[len(directory.Key()):]
+			baseName := strings.TrimSuffix(name, "/")
+			fileNames = slices.DeleteFunc(fileNames, func(fileName string) bool { return !strings.HasPrefix(name, fileName) })
+			if !isValidName(baseName) || localNames[baseName] || slices.Contains(fileNames, baseName) {
+				continue
+			}
+			if !entry.IsPrefix() {
+				fileNames = append(fileNames, name)
+			}
+			if !yieldName(name, entry.Fingerprint) {
+				return
+			}
+		}
+	}
+}
+
+func (f *fileSystem) OpenDir(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.OpenOut) gofuse.Status {
+	_, path := f.nodes.get(in.NodeId)
+	status := f.checkDirectory(path)
+	if status.Ok() {
+		*out = gofuse.OpenOut{Fh: f.directories.add(&directoryStream{path: path})}
+	}
+	return status
+}
+
+func (f *fileSystem) ReadDir(_ <-chan struct{}, in *gofuse.ReadIn, out *gofuse.DirEntryList) gofuse.Status {
+	s := f.directories.get(in.Fh)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.next == nil || in.Offset == 0 || in.Offset < s.offset {
+		s.reset()
+		ctx, cancel := context.WithCancel(context.Background())
+		s.next, s.stop = iter.Pull2(f.listEntries(ctx, s.path))
+		s.cancel = cancel
+	}
+	defer time.AfterFunc(f.Timeout, s.cancel).Stop()
+	for index := 0; ; index++ {
+		if index == len(s.window) {
+			entry, err, ok := s.next()
+			if err != nil {
+				s.reset()
+			}
+			if !ok || err != nil {
+				return f.toStatus("readdir", s.path, err)
+			}
+			s.window = append(s.window, entry)
+		}
+		if s.offset < in.Offset {
+			s.window, s.offset, index = s.window[1:], s.offset+1, index-1
+			continue
+		}
+		s.window[index].Off = s.offset + uint64(index) + 1
+		if !out.AddDirEntry(s.window[index]) {
+			return gofuse.OK
+		}
+	}
+}
+
+func (f *fileSystem) ReleaseDir(in *gofuse.ReleaseIn) { f.directories.remove(in.Fh).reset() }
+
+// FsyncDir has nothing to do: each change of a directory was stored before it returned.
+func (f *fileSystem) FsyncDir(<-chan struct{}, *gofuse.FsyncIn) gofuse.Status { return gofuse.OK }

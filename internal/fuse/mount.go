@@ -1,0 +1,180 @@
+package fuse
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	gofuse "github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// readAheadSize is how far the kernel reads ahead of a sequential reader, in parallel requests.
+const readAheadSize = 8 << 20
+
+// Config is the configuration of a mount.
+type Config struct {
+	Client *client.Client
+	// Prefix is the root directory. It ends in a slash.
+	Prefix     object.Path
+	MountPoint string
+	// SpoolDirectory holds the content of files that are open for writing.
+	SpoolDirectory string
+	// Timeout bounds each request other than an upload or a copy. A request that exceeds it fails with EIO.
+	Timeout time.Duration
+	// AllowsOtherUsers gives every local user the access of the client's key.
+	AllowsOtherUsers bool
+	IsReadOnly       bool
+	Logger           *slog.Logger
+}
+
+// Serve mounts the file system, calls onMounted, and serves until ctx ends or the file system is unmounted.
+func Serve(ctx context.Context, config Config, onMounted func()) (err error) {
+	if config.MountPoint, err = filepath.Abs(config.MountPoint); err != nil {
+		return err
+	}
+	if err := checkConfig(ctx, config); err != nil {
+		return err
+	}
+	if err := prepareMountPoint(config.MountPoint); err != nil {
+		return err
+	}
+	f := &fileSystem{
+		RawFileSystem: gofuse.NewDefaultRawFileSystem(),
+		Config:        config,
+		owner:         *gofuse.CurrentOwner(),
+		mountedAt:     time.Now().Unix(),
+		nodes:         newNodeTable(config.Prefix),
+		drafts:        draftTable{replacements: map[replacementKey]*draft{}},
+	}
+	server, err := gofuse.NewServer(f, config.MountPoint, newMountOptions(config))
+	if err != nil {
+		return fmt.Errorf("mount on %s (it needs /dev/fuse, and root or fusermount3): %w", config.MountPoint, err)
+	}
+	unmounted := make(chan struct{})
+	go func() {
+		server.Serve()
+		close(unmounted)
+	}()
+	if err := server.WaitMount(); err != nil {
+		return errors.Join(err, detachMount(config.MountPoint))
+	}
+	if err := setReadAhead(config.MountPoint); err != nil {
+		config.Logger.Info("the kernel's read-ahead stays at its default, which slows large reads; only root can raise it", "error", err)
+	}
+	onMounted()
+	select {
+	case <-unmounted:
+		return nil
+	case <-ctx.Done():
+	}
+	if err := detachMount(config.MountPoint); err != nil {
+		return err
+	}
+	// Files that are still open keep working for a while, so that a checkpoint in progress can finish.
+	for deadline := time.Now().Add(config.Timeout); ; {
+		select {
+		case <-unmounted:
+			return nil
+		case <-time.After(100 * time.Millisecond):
+		}
+		if len(f.drafts.filter(func(d *draft) bool { return d.isDirty.Load() })) == 0 {
+			return nil
+		} else if time.Now().After(deadline) {
+			return errors.New("unmounted with files open for writing: their content since the last close or fsync is not stored")
+		}
+	}
+}
+
+func newMountOptions(config Config) *gofuse.MountOptions {
+	options := &gofuse.MountOptions{
+		FsName:      "ringcache",
+		Name:        "ringcache",
+		DirectMount: true,
+		AllowOther:  config.AllowsOtherUsers,
+		MaxWrite:    preferredIOSize,
+		// Reads ahead and releases are background requests, and the default of 12 would stall parallel readers.
+		MaxBackground:            256,
+		ExplicitDataCacheControl: true,
+		DisableXAttrs:            true,
+		DisableReadDirPlus:       true, // Its attributes are useless to a kernel that may not cache entries.
+		DisableSplice:            true,
+		ExtraCapabilities:        gofuse.CAP_ATOMIC_O_TRUNC,
+		Logger:                   slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}
+	if config.IsReadOnly {
+		options.Options = []string{"ro"}
+	}
+	return options
+}
+
+// checkConfig reports a wrong bucket, key or spool directory now rather than at the first use.
+func checkConfig(ctx context.Context, config Config) error {
+	if config.Timeout <= 0 {
+		return fmt.Errorf("--timeout is %s, expected a positive duration", config.Timeout)
+	}
+	if !config.IsReadOnly {
+		spool, err := createSpool(config.SpoolDirectory)
+		if err != nil {
+			return fmt.Errorf("--spool-dir: %w", err)
+		}
+		_ = spool.Close()
+	}
+	ctx, cancel := context.WithTimeout(ctx, config.Timeout)
+	defer cancel()
+	for _, err := range config.Client.List(ctx, config.Prefix, client.ListOptions{Delimiter: "/", PageSize: 1}) {
+		if err != nil {
+			return fmt.Errorf("list s3://%s: %w", config.Prefix, err)
+		}
+		break
+	}
+	return nil
+}
+
+// prepareMountPoint detaches the mount of a process that died, and refuses to cover a live one.
+func prepareMountPoint(mountPoint string) error {
+	const fuseMagic = 0x65735546
+	var status unix.Statfs_t
+	err := unix.Statfs(mountPoint, &status)
+	switch {
+	case errors.Is(err, syscall.ENOTCONN), errors.Is(err, syscall.ECONNABORTED):
+		return detachMount(mountPoint)
+	case err != nil:
+		return fmt.Errorf("mount point %s: %w", mountPoint, err)
+	case status.Type == fuseMagic && status.Blocks == reportedBlockCount:
+		return fmt.Errorf("mount point %s is already served by ringcache", mountPoint)
+	}
+	return nil
+}
+
+// detachMount removes the mount from the directory tree even if it is busy.
+func detachMount(mountPoint string) error {
+	const detachFlag = 2 // MNT_DETACH
+	if unix.Unmount(mountPoint, detachFlag) == nil {
+		return nil
+	}
+	if output, err := exec.Command("fusermount3", "-u", "-z", mountPoint).CombinedOutput(); err != nil {
+		return fmt.Errorf("unmount %s: %w: %s", mountPoint, err, output)
+	}
+	return nil
+}
+
+// setReadAhead raises this mount's read-ahead, which FUSE itself cannot negotiate above 128 KiB.
+func setReadAhead(mountPoint string) error {
+	var status unix.Stat_t
+	if err := unix.Stat(mountPoint, &status); err != nil {
+		return err
+	}
+	device := uint64(status.Dev) //nolint:unconvert // The type differs between platforms.
+	setting := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(device), unix.Minor(device))
+	return os.WriteFile(setting, fmt.Append(nil, readAheadSize>>10), 0)
+}

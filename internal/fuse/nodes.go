@@ -1,0 +1,209 @@
+package fuse
+
+import (
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	gofuse "github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+type nodeKind uint8
+
+const (
+	// A directoryNode is a prefix. Its path ends in a slash.
+	directoryNode nodeKind = iota
+	// A versionNode is one version of an object. Its attributes and pages never change.
+	versionNode
+	// A draftNode is a file that is open for writing. It shares no pages with any version.
+	draftNode
+)
+
+// node is one kernel inode.
+type node struct {
+	id      uint64
+	kind    nodeKind
+	version object.Fingerprint // of a versionNode
+	draft   *draft             // of a draftNode
+	// isRetained keeps a directory from vanishing when this mount removes its last file.
+	isRetained atomic.Bool
+
+	// The fields below are guarded by nodeTable.mu.
+	path        object.Path
+	lookupCount uint64
+}
+
+// nodeKey names a directory, with the zero version, or one version of an object.
+type nodeKey struct {
+	path    object.Path
+	version object.Fingerprint
+}
+
+// nodeTable holds the inodes that the kernel references.
+type nodeTable struct {
+	mu     sync.RWMutex
+	lastID uint64
+	byID   map[uint64]*node
+	byKey  map[nodeKey]*node
+}
+
+func newNodeTable(root object.Path) *nodeTable {
+	t := &nodeTable{lastID: gofuse.FUSE_ROOT_ID - 1, byID: map[uint64]*node{}, byKey: map[nodeKey]*node{}}
+	t.reference(nodeKey{path: root})
+	return t
+}
+
+// get returns the node and its current path.
+func (t *nodeTable) get(id uint64) (*node, object.Path) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	n := t.byID[id]
+	return n, n.path
+}
+
+// reference counts one lookup of the directory or version, and adds its node if the kernel has none.
+func (t *nodeTable) reference(key nodeKey) *node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n := t.byKey[key]
+	if n == nil {
+		n = &node{path: key.path, version: key.version}
+		if key.version.Exists() {
+			n.kind = versionNode
+		}
+		t.byKey[key] = n
+	}
+	t.referenceLocked(n)
+	return n
+}
+
+// referenceDraft counts one lookup of the draft's node.
+func (t *nodeTable) referenceDraft(d *draft) *node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.referenceLocked(&d.node)
+	return &d.node
+}
+
+func (t *nodeTable) referenceLocked(n *node) {
+	if n.id == 0 {
+		t.lastID++
+		n.id = t.lastID
+	}
+	if n.lookupCount++; n.lookupCount == 1 {
+		t.byID[n.id] = n
+	}
+}
+
+func (t *nodeTable) forget(id, lookupCount uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n := t.byID[id]
+	if n == nil || id == gofuse.FUSE_ROOT_ID {
+		return
+	}
+	if n.lookupCount -= min(lookupCount, n.lookupCount); n.lookupCount == 0 {
+		delete(t.byID, id)
+		t.unlinkLocked(n)
+	}
+}
+
+func (t *nodeTable) unlinkLocked(n *node) {
+	if key := (nodeKey{n.path, n.version}); t.byKey[key] == n {
+		delete(t.byKey, key)
+	}
+}
+
+// unlinkDirectory makes the next lookup of the directory return a new node, since the kernel marks a removed one dead.
+func (t *nodeTable) unlinkDirectory(path object.Path) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.byKey, nodeKey{path: path})
+}
+
+// retainDirectories marks the directories above path.
+func (t *nodeTable) retainDirectories(path object.Path) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for index := range len(path) - 1 {
+		if path[index] != '/' {
+			continue
+		}
+		if n := t.byKey[nodeKey{path: path[:index+1]}]; n != nil {
+			n.isRetained.Store(true)
+		}
+	}
+}
+
+func (t *nodeTable) isRetained(directory object.Path) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	n := t.byKey[nodeKey{path: directory}]
+	return n != nil && n.isRetained.Load()
+}
+
+// moveDirectories follows the kernel, which keeps the directory entries under a renamed directory.
+func (t *nodeTable) moveDirectories(source, destination object.Path) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.byKey, nodeKey{path: destination})
+	for _, n := range t.byID {
+		if n.kind == directoryNode && n.path.HasPrefix(source) {
+			t.unlinkLocked(n)
+			n.path = destination + n.path[len(source):]
+			t.byKey[nodeKey{path: n.path}] = n
+		}
+	}
+}
+
+// lastHandle makes handles unique across tables.
+var lastHandle atomic.Uint64
+
+// handleTable maps file handles to open files or directories.
+type handleTable[T any] struct{ values sync.Map }
+
+func (t *handleTable[T]) add(value *T) uint64 {
+	id := lastHandle.Add(1)
+	t.values.Store(id, value)
+	return id
+}
+
+// get returns nil for an unknown handle.
+func (t *handleTable[T]) get(id uint64) *T {
+	value, _ := t.values.Load(id)
+	typed, _ := value.(*T)
+	return typed
+}
+
+func (t *handleTable[T]) remove(id uint64) *T {
+	defer t.values.Delete(id)
+	return t.get(id)
+}
+
+// computeInodeNumber gives each version its own number, as if every write replaced the file by a rename.
+func computeInodeNumber(path object.Path, version object.Fingerprint) uint64 {
+	var buffer [64]byte
+	return (path.Hash() ^ xxhash.Sum64(object.AppendFingerprint(buffer[:0], version))) | 1<<1
+}
+
+func (f *fileSystem) fillAttributes(n *node, path object.Path, out *gofuse.Attr) {
+	mode, size, modifiedAt := uint32(syscall.S_IFREG|0o644), n.version.Size, n.version.LastModified
+	switch n.kind {
+	case directoryNode:
+		mode, modifiedAt = syscall.S_IFDIR|0o755, f.mountedAt
+	case draftNode:
+		size, modifiedAt = n.draft.size.Load(), time.Now().Unix()
+	}
+	*out = gofuse.Attr{
+		Ino: computeInodeNumber(path, n.version), Mode: mode, Nlink: 1, Owner: f.owner,
+		Size: uint64(size), Blocks: uint64(size+511) / 512, Blksize: preferredIOSize,
+		Atime: uint64(modifiedAt), Mtime: uint64(modifiedAt), Ctime: uint64(modifiedAt),
+	}
+	if n.kind == draftNode {
+		out.Ino += n.id << 2
+	}
+}
