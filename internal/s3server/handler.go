@@ -239,14 +239,20 @@ func (c *call) sendError(err error) {
 	c.exchange.AddHeader("x-amz-request-id", requestID)
 	c.server.config.Logger.Debug("S3 request failed", "operation", c.operation, "request_id", requestID, "error", err)
 	addErrorFields(document, failure)
+	if errors.Is(failure, object.ErrPreconditionFailed) && c.request.ParseWriteConditions() == (object.WriteConditions{IfNoneMatch: "*"}) {
+		document.AddText("Condition", "If-None-Match") // s3fs raises FileExistsError only with this element.
+	}
 	document.AddText("RequestId", requestID)
 	c.endDocument("Error")
 }
 
 func addErrorFields(document *s3api.Document, failure *object.Error) {
-	code := failure.Code
-	if errors.Is(failure, object.ErrVersionChanged) || errors.Is(failure, object.ErrNotOwner) {
+	code, message := failure.Code, failure.Message
+	switch code {
+	case object.ErrVersionChanged.Code, object.ErrNotOwner.Code:
 		code = object.ErrUnavailable.Code // S3 clients know to retry this one.
+	case object.ErrPreconditionFailed.Code:
+		message = "At least one of the pre-conditions you specified did not hold" // s3fs matches S3's text.
 	}
 	document.AddText("Code", code)
 	// A client can always parse the message, because it has only what XML 1.0 can hold.
@@ -255,5 +261,5 @@ func addErrorFields(document *s3api.Document, failure *object.Error) {
 			return '?'
 		}
 		return r
-	}, failure.Message))
+	}, message))
 }
