@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"strings"
+	"unsafe"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -109,7 +110,7 @@ func (s *Storage) listPage(tx *bolt.Tx, request object.ListRequest) (page object
 			page.Entries = append(make(object.Entries, 0, maxKeys*len(page.Entries)), page.Entries...)
 		}
 		lastName = append(lastName[:0], path[keyOffset:]...)
-		page.Entries, page.Count = page.Entries.Append(string(lastName), version), page.Count+1
+		page.Entries, page.Count = page.Entries.Append(unsafe.String(unsafe.SliceData(lastName), len(lastName)), version), page.Count+1
 	}
 	return page, nil
 }
