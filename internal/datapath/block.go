@@ -1,0 +1,256 @@
+package datapath
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/loxbridge/ringcache/internal/blockcache"
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/store"
+)
+
+var (
+	errTooManyFlights = object.ErrThrottled.Withf("%d fetches are already in progress on this worker", maxFlightCount)
+	// errLookAgain ends a flight that fetched nothing, because the block is cached or was not needed.
+	errLookAgain = errors.New("datapath: look for the block again")
+)
+
+type flightKey struct {
+	path object.Path
+	// version has no Last-Modified, except in the key of a probe for attributes.
+	version    object.Fingerprint
+	blockIndex int64
+	// isFromPeer keeps a forwarded request from waiting for a copy, so that two workers whose rings differ never wait
+	// for each other.
+	isFromPeer bool
+}
+
+func newBlockKey(path object.Path, version object.Fingerprint, blockIndex int64) flightKey {
+	version.LastModified = 0
+	return flightKey{path: path, version: version, blockIndex: blockIndex}
+}
+
+// flight is the shared fetch of one block. Its other fields may be read once done is closed.
+// It stays in Service.flights until both tiers have been offered the block.
+type flight struct {
+	key      flightKey
+	done     chan struct{}
+	data     []byte
+	response *response // nil for a copy from a peer
+	err      error
+}
+
+func (f *flight) wait(ctx context.Context) error {
+	select {
+	case <-f.done:
+		return f.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// addFlightLocked replaces any other flight of key, which still ends by itself.
+func (s *Service) addFlightLocked(key flightKey) *flight {
+	f := &flight{key: key, done: make(chan struct{})}
+	s.flights[key] = f
+	return f
+}
+
+func (s *Service) removeFlight(f *flight) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.flights[f.key] == f {
+		delete(s.flights, f.key)
+	}
+}
+
+// failFlights ends flights with err. If the version has left the store, it syncs the path first.
+func (s *Service) failFlights(ctx context.Context, flights []*flight, err error) {
+	if len(flights) > 0 && errors.Is(err, object.ErrVersionChanged) && !flights[0].key.isFromPeer {
+		err = s.syncChangedPath(ctx, flights[0].key.path)
+	}
+	for _, f := range flights {
+		f.err = err
+		s.removeFlight(f)
+		close(f.done)
+	}
+}
+
+// syncChangedPath returns object.ErrVersionChanged once path is synced.
+func (s *Service) syncChangedPath(ctx context.Context, path object.Path) error {
+	s.counters.versionChangeCount.Add(1)
+	if err := s.cluster.Sync(ctx, path); err != nil {
+		return object.ErrUnavailable.Withf("the object changed in the store, and its sync failed: %v", err)
+	}
+	return object.ErrVersionChanged
+}
+
+// ReadBlock implements native.ReadService.
+func (s *Service) ReadBlock(ctx context.Context, request native.BlockRequest) (native.Buffer, error) {
+	if !isInOneBlock(&request) {
+		return native.Buffer{}, object.ErrInvalidArgument.Withf("%d bytes at offset %d are not within one block of an object of %d bytes",
+			request.Length, request.Offset, request.Version.Size)
+	}
+	if request.Length == 0 {
+		_, _ = s.joinFlight(&request, blockcache.AdmitByPolicy) // a prefetch is only a hint
+		return native.Buffer{}, nil
+	}
+	data, _, err := s.readBlock(ctx, &request, func(blockcache.Hit) {})
+	return data, err
+}
+
+// readBlock calls onHit if the bytes are cached, and otherwise returns the flight that fetched them.
+func (s *Service) readBlock(ctx context.Context, request *native.BlockRequest, onHit func(blockcache.Hit)) (native.Buffer, *flight, error) {
+	key, offset := blockcache.Key{Path: request.Path, Index: request.Offset / native.BlockSize}, request.Offset%native.BlockSize
+	for {
+		if hit, from, ok := s.findBlock(key, request.Version, offset, request.Length); ok {
+			onHit(hit)
+			return s.serveHit(hit, from, request.Path, request.Version, key.Index), nil, nil
+		}
+		f, err := s.joinFlight(request, blockcache.AdmitByPolicy)
+		if err == nil {
+			err = f.wait(ctx)
+		}
+		if err == nil {
+			return s.serveFetched(f, offset, request.Length), f, nil
+		}
+		if !errors.Is(err, errLookAgain) {
+			return native.Buffer{}, nil, err
+		}
+	}
+}
+
+func (s *Service) serveFetched(f *flight, offset, length int64) native.Buffer {
+	from := sourceStore
+	if f.key.isFromPeer {
+		from = sourcePeer
+	}
+	s.counters.countRead(from, int(length))
+	return native.Buffer{Bytes: f.data[offset : offset+length : offset+length]}
+}
+
+// joinFlight returns the flight of the requested block. A new one also claims the neighboring blocks of its run that
+// no other flight has, so that concurrent requests for them share one store request.
+func (s *Service) joinFlight(request *native.BlockRequest, admission blockcache.Admission) (*flight, error) {
+	index := request.Offset / native.BlockSize
+	key := newBlockKey(request.Path, request.Version, index)
+	var holder *ring.Member
+	if !request.IsForwarded && request.Length > 0 {
+		holder = s.getRemoteHolder(request.Path, index)
+		key.isFromPeer = holder != nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if existing := s.flights[key]; existing != nil {
+		return existing, nil
+	}
+	if s.ctx.Err() != nil {
+		return nil, errClosed
+	}
+	if len(s.flights) >= maxFlightCount || request.Length == 0 && len(s.flights) >= maxFlightCount/4 {
+		return nil, errTooManyFlights
+	}
+	owned := *request
+	owned.Path = request.Path.Clone()
+	key.path = owned.Path
+	if holder != nil {
+		f := s.addFlightLocked(key)
+		return f, s.startTaskLocked(func(ctx context.Context) { s.copyFromHolder(ctx, *holder, owned, f) })
+	}
+	isUnclaimed := func(index int64) bool {
+		key.blockIndex = index
+		return s.flights[key] == nil
+	}
+	runEnd := getRunEnd(index)
+	lowest := max(runEnd-native.BlocksPerRun, (owned.Offset-min(max(owned.ReadBehind, 0), owned.Offset))/native.BlockSize)
+	first := index
+	for first > lowest && isUnclaimed(first-1) {
+		first--
+	}
+	var claimed []*flight
+	for next := first; next < min(runEnd, countBlocks(owned.Version.Size)) && isUnclaimed(next); next++ {
+		claimed = append(claimed, s.addFlightLocked(key))
+	}
+	return claimed[index-first], s.startTaskLocked(func(ctx context.Context) {
+		if needed := s.releaseUnneeded(ctx, &owned, claimed); len(needed) > 0 {
+			s.fetchBlocks(ctx, &owned, needed, admission)
+		}
+	})
+}
+
+// releaseUnneeded ends the claimed flights that the store request will not cover, and returns the others.
+// Looking in the cache after the claim, not before, is what makes the store serve each block once.
+func (s *Service) releaseUnneeded(ctx context.Context, request *native.BlockRequest, claimed []*flight) []*flight {
+	index, base := request.Offset/native.BlockSize, claimed[0].key.blockIndex
+	runEnd := min(getRunEnd(index), countBlocks(request.Version.Size))
+	runStart := index / native.BlocksPerRun * native.BlocksPerRun
+	limit := countBlocks(request.Offset + max(request.Length, 1) + min(max(request.ReadAhead, 0), native.RunSize))
+	var isCached [native.BlocksPerRun]bool
+	for other := runStart; other < runEnd; other++ {
+		if isCached[other-runStart] = s.isCached(request.Path, request.Version, other); isCached[other-runStart] {
+			limit = runEnd // the second miss in a run predicts more
+		}
+	}
+	first, end := index, index
+	for end < min(limit, base+int64(len(claimed))) && !isCached[end-runStart] {
+		end++
+	}
+	for end > index && first > base && !isCached[first-1-runStart] {
+		first--
+	}
+	s.failFlights(ctx, claimed[:first-base], errLookAgain)
+	s.failFlights(ctx, claimed[end-base:], errLookAgain)
+	return claimed[first-base : end-base]
+}
+
+// fetchBlocks completes flights, which are consecutive, with one store request.
+func (s *Service) fetchBlocks(ctx context.Context, request *native.BlockRequest, flights []*flight, admission blockcache.Admission) {
+	if request.Length == 0 {
+		ctx = store.WithPriority(ctx, store.PriorityPrefetch)
+	}
+	result, timing, err := s.store.ObserveGet(ctx, request.Path, object.GetOptions{
+		Range:      object.Range{IsSet: true, Offset: flights[0].key.blockIndex * native.BlockSize, Length: int64(len(flights)) * native.BlockSize},
+		Conditions: object.ReadConditions{IfMatch: request.Version.ETag.Quoted()},
+	})
+	switch {
+	case errors.Is(err, object.ErrPreconditionFailed), errors.Is(err, object.ErrNotFound), errors.Is(err, object.ErrInvalidRange):
+		err = object.ErrVersionChanged
+	case err == nil:
+		defer result.Body.Close()
+		// Another Last-Modified is no error: the same bytes were written again.
+		if err = object.ErrVersionChanged; hasSameContent(result.Fingerprint, request.Version) {
+			flights, err = s.receiveBlocks(ctx, result.Body, flights, newResponse(result.Info, timing), admission, false)
+		}
+	}
+	s.failFlights(ctx, flights, err)
+}
+
+// receiveBlocks completes flights in order from body. On an error it returns those that remain.
+func (s *Service) receiveBlocks(ctx context.Context, body io.Reader, flights []*flight, from *response, admission blockcache.Admission, isHandover bool) ([]*flight, error) {
+	for i, f := range flights {
+		length := getBlockLength(from.info.Size, f.key.blockIndex)
+		if err := s.fetchMemory.Acquire(ctx, length); err != nil {
+			return flights[i:], err
+		}
+		data := make([]byte, length)
+		if _, err := io.ReadFull(body, data); err != nil {
+			s.fetchMemory.Release(length)
+			return flights[i:], err
+		}
+		s.counters.fetchedBytes.Add(length)
+		block := blockcache.Block{Key: blockcache.Key{Path: f.key.path, Index: f.key.blockIndex}, Info: from.info, Data: data}
+		block.HasAttributes = from.isFinal && block.Index == 0
+		f.data, f.response, flights[i] = data, from, nil
+		if isHandover && s.handOver(ctx, &block) {
+			close(f.done)
+		} else {
+			s.cache.Put(&block, admission, func() { close(f.done) })
+		}
+		s.removeFlight(f)
+		s.fetchMemory.Release(length)
+	}
+	return nil, nil
+}
