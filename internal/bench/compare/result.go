@@ -24,6 +24,8 @@ type Row struct {
 	// Rates count entries in a listing scenario, and else operations.
 	PerSecond        Samples `json:"per_second"`
 	PerCPUSecond     Samples `json:"per_cpu_second"`
+	// A server that uses fewer cores than it was given is limited by the store or by the generator.
+	ServerCores Samples `json:"server_cores_used"`
 	SmallP99         Samples `json:"small_p99_ms"`
 	StorePerThousand Samples `json:"store_requests_per_1000"`
 	Errors           int64   `json:"errors"`
@@ -57,6 +59,7 @@ func (r *Result) addReport(report *meter.Report, countsEntries bool) {
 	}
 	row.PerSecond, row.PerCPUSecond = append(row.PerSecond, rate), append(row.PerCPUSecond, meter.Divide(rate, summary.WorkerCores))
 	row.SmallP99, row.StorePerThousand = append(row.SmallP99, summary.SmallP99), append(row.StorePerThousand, summary.StorePerThousand)
+	row.ServerCores = append(row.ServerCores, summary.WorkerCores)
 	row.Errors, row.WrongAnswers = row.Errors+summary.Errors, row.WrongAnswers+report.WrongAnswers
 }
 
@@ -78,10 +81,10 @@ func (r *Result) FormatTable() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "server cores %s, generator cores %s, congestion control %s; median [range]\n\n", r.ServerCores, r.GeneratorCores, r.CongestionControl)
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "report\tserver\tper s\tto best peer\tper CPU-second\tto best peer\tsmall p99 ms\tstore per 1,000\terrors\twrong")
+	fmt.Fprintln(table, "report\tserver\tper s\tto best peer\tper CPU-second\tto best peer\tcores\tsmall p99 ms\tstore per 1,000\terrors\twrong")
 	for _, row := range r.Rows {
-		fmt.Fprintf(table, "%s\t%s\t%v\t%.2f\t%v\t%.2f\t%v\t%v\t%d\t%d\n", row.Name, row.Server, row.PerSecond, row.PerSecondRatio,
-			row.PerCPUSecond, row.PerCPUSecondRatio, row.SmallP99, row.StorePerThousand, row.Errors, row.WrongAnswers)
+		fmt.Fprintf(table, "%s\t%s\t%v\t%.2f\t%v\t%.2f\t%.1f\t%v\t%v\t%d\t%d\n", row.Name, row.Server, row.PerSecond, row.PerSecondRatio,
+			row.PerCPUSecond, row.PerCPUSecondRatio, row.ServerCores.getMedian(), row.SmallP99, row.StorePerThousand, row.Errors, row.WrongAnswers)
 	}
 	table.Flush()
 	return text.String()
