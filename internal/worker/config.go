@@ -25,6 +25,8 @@ type Config struct {
 	NativeAddress, S3Address, AdminAddress string
 	// AdvertiseHost replaces the host of the listen addresses in the ring document.
 	AdvertiseHost string
+	// S3Domains are the host names whose subdomains are buckets.
+	S3Domains []string
 
 	DataDirectory string
 	// MemoryLimit covers entries, views, blocks and buffers. A DiskLimit of 0 disables the disk tier.

@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/store"
 )
 
 // hiddenStore is the store without the control prefix. Every client request reaches the store through it, so no key,
 // whatever its grants, can read the peer secret or change the ring document.
 type hiddenStore struct {
-	object.Backend
+	*store.Client
 	control object.Path
 }
 
@@ -27,14 +28,28 @@ func (s hiddenStore) Head(ctx context.Context, path object.Path) (object.Info, e
 	if err := checkOutside(s.control, path); err != nil {
 		return object.Info{}, err
 	}
-	return s.Backend.Head(ctx, path)
+	return s.Client.Head(ctx, path)
+}
+
+func (s hiddenStore) ObserveHead(ctx context.Context, path object.Path) (object.Info, store.Timing, error) {
+	if err := checkOutside(s.control, path); err != nil {
+		return object.Info{}, store.Timing{}, err
+	}
+	return s.Client.ObserveHead(ctx, path)
+}
+
+func (s hiddenStore) ObserveGet(ctx context.Context, path object.Path, options object.GetOptions) (object.GetResult, store.Timing, error) {
+	if err := checkOutside(s.control, path); err != nil {
+		return object.GetResult{}, store.Timing{}, err
+	}
+	return s.Client.ObserveGet(ctx, path, options)
 }
 
 func (s hiddenStore) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
 	if err := checkOutside(s.control, request.Prefix); err != nil {
 		return object.ListPage{}, err
 	}
-	page, err := s.Backend.List(ctx, request)
+	page, err := s.Client.List(ctx, request)
 	if err != nil || !s.control.HasPrefix(request.Prefix) {
 		return page, err
 	}
@@ -51,21 +66,21 @@ func (s hiddenStore) Put(ctx context.Context, path object.Path, body object.Body
 	if err := checkOutside(s.control, path); err != nil {
 		return object.ETag{}, err
 	}
-	return s.Backend.Put(ctx, path, body, options)
+	return s.Client.Put(ctx, path, body, options)
 }
 
 func (s hiddenStore) Copy(ctx context.Context, path object.Path, source object.CopySource, options object.CopyOptions) (object.Fingerprint, error) {
 	if err := checkOutside(s.control, path, source.Path); err != nil {
 		return object.Fingerprint{}, err
 	}
-	return s.Backend.Copy(ctx, path, source, options)
+	return s.Client.Copy(ctx, path, source, options)
 }
 
 func (s hiddenStore) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
 	if err := checkOutside(s.control, path); err != nil {
 		return err
 	}
-	return s.Backend.Delete(ctx, path, conditions)
+	return s.Client.Delete(ctx, path, conditions)
 }
 
 // CreateUpload guards the other multipart calls too, which need an upload of the same path.
@@ -73,30 +88,30 @@ func (s hiddenStore) CreateUpload(ctx context.Context, path object.Path, attribu
 	if err := checkOutside(s.control, path); err != nil {
 		return "", err
 	}
-	return s.Backend.CreateUpload(ctx, path, attributes)
+	return s.Client.CreateUpload(ctx, path, attributes)
 }
 
 func (s hiddenStore) UploadPartCopy(ctx context.Context, upload object.Upload, partNumber int, source object.CopySource) (object.Fingerprint, error) {
 	if err := checkOutside(s.control, source.Path); err != nil {
 		return object.Fingerprint{}, err
 	}
-	return s.Backend.UploadPartCopy(ctx, upload, partNumber, source)
+	return s.Client.UploadPartCopy(ctx, upload, partNumber, source)
 }
 
 func (s hiddenStore) CompleteUpload(ctx context.Context, upload object.Upload, parts []object.Part, conditions object.WriteConditions) (object.ETag, error) {
 	if err := checkOutside(s.control, upload.Path); err != nil {
 		return object.ETag{}, err
 	}
-	return s.Backend.CompleteUpload(ctx, upload, parts, conditions)
+	return s.Client.CompleteUpload(ctx, upload, parts, conditions)
 }
 
 func (s hiddenStore) ListUploads(ctx context.Context, prefix object.Path) ([]object.PendingUpload, error) {
-	uploads, err := s.Backend.ListUploads(ctx, prefix)
+	uploads, err := s.Client.ListUploads(ctx, prefix)
 	return slices.DeleteFunc(uploads, func(upload object.PendingUpload) bool { return upload.Path.HasPrefix(s.control) }), err
 }
 
 func (s hiddenStore) ListBuckets(ctx context.Context) ([]object.Bucket, error) {
-	buckets, err := s.Backend.ListBuckets(ctx)
+	buckets, err := s.Client.ListBuckets(ctx)
 	return slices.DeleteFunc(buckets, func(bucket object.Bucket) bool { return object.NewPath(bucket.Name, "") == s.control }), err
 }
 
@@ -104,5 +119,5 @@ func (s hiddenStore) DeleteBucket(ctx context.Context, bucket string) error {
 	if bucket == s.control.Bucket() {
 		return checkOutside(s.control, s.control)
 	}
-	return s.Backend.DeleteBucket(ctx, bucket)
+	return s.Client.DeleteBucket(ctx, bucket)
 }

@@ -1,0 +1,49 @@
+package worker
+
+import (
+	"context"
+	"runtime/debug"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/node"
+)
+
+// memoryBudget divides the worker's memory limit, in bytes.
+type memoryBudget struct {
+	total int64
+	// fetches, readAhead and spool bound the buffers of store reads, of S3 responses and of uploads.
+	fetches, readAhead, spool int64
+	// cacheable is shared: entries and views take what they need, up to their limits, and the memory tier has the rest.
+	cacheable, entries, views int64
+}
+
+// maxBufferBudget is enough for each kind of buffer to fill a 100 Gbit/s link at the store's latency.
+const maxBufferBudget = 1 << 30
+
+func newMemoryBudget(total int64) memoryBudget {
+	buffer := min(total/16, maxBufferBudget)
+	// The rest is for the runtime, connections and garbage.
+	cacheable := total - 3*buffer - min(total/4, 64<<20+total/16)
+	return memoryBudget{total, buffer, buffer, buffer, cacheable, cacheable / 2, cacheable / 4}
+}
+
+const balanceInterval = 250 * time.Millisecond
+
+// balanceMemory shrinks the memory tier, which is outside the Go heap, as metadata grows, and gives the heap the rest.
+func (w *worker) balanceMemory(ctx context.Context) {
+	ticker := time.NewTicker(balanceInterval)
+	defer ticker.Stop()
+	for {
+		var metadataBytes int64
+		w.runtime.Inspect(func(n *node.Node) { metadataBytes = n.Owner.GetStats().Bytes + n.Holder.GetStats().Bytes })
+		// An eighth more covers the garbage of refreshes, and growth until the next tick.
+		blockLimit := max(w.budget.cacheable-metadataBytes*9/8, w.budget.cacheable/8)
+		w.cache.SetMemoryLimit(blockLimit)
+		debug.SetMemoryLimit(w.budget.total - blockLimit - w.budget.total/32)
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}

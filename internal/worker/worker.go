@@ -1,0 +1,249 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/loxbridge/ringcache/internal/blockcache"
+	"github.com/loxbridge/ringcache/internal/datapath"
+	"github.com/loxbridge/ringcache/internal/membership"
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/node"
+	"github.com/loxbridge/ringcache/internal/nodehost"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/router"
+	"github.com/loxbridge/ringcache/internal/rpc"
+	"github.com/loxbridge/ringcache/internal/s3server"
+	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/writethrough"
+)
+
+const (
+	// requestTimeout covers the longest takeover, a store lease, and the store's retries after it.
+	requestTimeout = 30 * time.Second
+	// drainTimeout bounds each step of a drain.
+	drainTimeout = 20 * time.Second
+)
+
+// worker is the running parts of one worker process.
+type worker struct {
+	config Config
+	budget memoryBudget
+	self   ring.Member
+	// closers release the parts, last first.
+	closers []func()
+
+	nativeListener, s3Listener, adminListener net.Listener
+
+	store        *store.Client
+	capabilities store.Capabilities
+	document     *nodehost.DocumentStore
+	cache        *blockcache.Cache
+	runtime      *nodehost.Runtime
+	reads        *datapath.Service
+	router       *router.Router
+	nativeServer *native.Server
+	s3Server     *s3server.Server
+}
+
+// service is the worker's native.Service.
+type service struct {
+	native.ReadService
+	native.CachedService
+	native.MetadataService
+	object.Writer
+	object.Catalog
+}
+
+// Run runs a worker until ctx ends, and then drains it.
+func Run(ctx context.Context, config Config) error {
+	w := &worker{config: config, budget: newMemoryBudget(config.MemoryLimit)}
+	defer w.close()
+	for _, step := range []func(context.Context) error{w.openDataDirectory, w.listen, w.connectStore, w.assemble} {
+		if err := step(ctx); ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return w.serve(ctx)
+}
+
+func (w *worker) close() {
+	for i := len(w.closers) - 1; i >= 0; i-- {
+		w.closers[i]()
+	}
+}
+
+func (w *worker) listen(ctx context.Context) error {
+	var errs []error
+	listen := func(address string) net.Listener {
+		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+		if errs = append(errs, err); err == nil {
+			w.closers = append(w.closers, func() { _ = listener.Close() })
+		}
+		return listener
+	}
+	w.nativeListener, w.s3Listener, w.adminListener = listen(w.config.NativeAddress), listen(w.config.S3Address), listen(w.config.AdminAddress)
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	w.self.Address, w.self.S3Address, w.self.Weight = w.getAdvertisedAddress(w.nativeListener), w.getAdvertisedAddress(w.s3Listener), w.config.Weight
+	return nil
+}
+
+func (w *worker) getAdvertisedAddress(listener net.Listener) string {
+	if w.config.AdvertiseHost == "" {
+		return listener.Addr().String()
+	}
+	return net.JoinHostPort(w.config.AdvertiseHost, fmt.Sprint(listener.Addr().(*net.TCPAddr).Port))
+}
+
+// connectStore waits for a store that is unreachable, and refuses one that cannot keep the promises.
+func (w *worker) connectStore(ctx context.Context) (err error) {
+	if w.store, err = store.New(ctx, store.Config{Endpoint: w.config.StoreEndpoint}); err != nil {
+		return err
+	}
+	control := w.store.NewControlClient()
+	w.closers = append(w.closers, w.store.Close, control.Close)
+	for {
+		if w.capabilities, err = store.Probe(ctx, w.store, w.config.Control); err == nil {
+			w.document, err = nodehost.OpenDocumentStore(ctx, control, w.config.Control, w.config.Logger)
+		}
+		if failure, ok := errors.AsType[*object.Error](err); !ok || failure.Status < 500 && !errors.Is(err, object.ErrConflict) || errors.Is(err, object.ErrNotImplemented) {
+			break
+		}
+		w.config.Logger.Warn("the store is not ready; trying again", "error", err)
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(time.Second):
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("check the store at s3://%s: %w", w.config.Control, err)
+	}
+	for _, warning := range w.capabilities.Warnings() {
+		w.config.Logger.Warn(warning)
+	}
+	return nil
+}
+
+// assemble connects the parts. The router and the service refer to each other, so the service is filled in last.
+func (w *worker) assemble(context.Context) (err error) {
+	config, visible := &w.config, hiddenStore{w.store, w.config.Control}
+	w.cache, err = blockcache.Open(blockcache.Config{
+		MemoryLimit: w.budget.cacheable, DiskLimit: config.DiskLimit, Directory: filepath.Join(config.DataDirectory, "blocks"), Logger: config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	local, dial := &service{}, rpc.DialConfig{Secret: w.document.PeerSecret(), TLS: config.ClientTLS}
+	w.router = router.NewLocal(router.Config{Dial: dial, ReadAheadBytes: w.budget.readAhead}, router.Local{Address: w.self.Address, Service: local, Cached: local})
+	messenger := rpc.NewMessenger(dial, func(address string) { w.runtime.HandleRefused(address) })
+	w.runtime = nodehost.New(nodehost.Config{
+		Node: node.Config{
+			Membership: membership.Config{Self: w.self}, StalenessBound: config.StalenessBound, RequestTimeout: requestTimeout,
+			EntryMemoryLimit: w.budget.entries, ViewMemoryLimit: w.budget.views, StorePageSize: object.StorePageSize,
+		},
+		Document: w.document,
+		Observe: func(ctx context.Context, path object.Path, hint any) (object.Fingerprint, any, error) {
+			return w.reads.Observe(ctx, path, hint)
+		},
+		List: func(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
+			return visible.List(store.WithPriority(ctx, store.PriorityView), request)
+		},
+		Send: func(address string, lane uint8, payload []byte) { messenger.Send(address, lane, payload) },
+		OnRing: func(current *ring.Ring) {
+			w.forgetDepartedPeers(messenger, w.router.Ring(), current)
+			w.router.SetRing(current)
+			w.store.SetMemberCount(len(current.Members))
+		},
+		Logger: config.Logger,
+	})
+	w.reads = datapath.New(datapath.Config{
+		Cache: w.cache, Store: visible, Owner: w.runtime, Cluster: datapath.NewCluster(w.router, w.self.Address), FetchMemoryLimit: w.budget.fetches,
+	})
+	w.closers = append(w.closers, w.cache.Close, w.router.Close, messenger.Close, w.reads.Close, w.runtime.Close)
+	writer, err := writethrough.New(writethrough.Config{
+		Store: visible, Metadata: routedMetadata{w.router}, Capabilities: w.capabilities,
+		SpoolDirectory: filepath.Join(config.DataDirectory, "spool"), SpoolMemoryLimit: w.budget.spool,
+	})
+	if err != nil {
+		return err
+	}
+	*local = service{w.reads, w.reads, w.runtime, writer, visible}
+	w.nativeServer = native.NewServer(native.ServerConfig{
+		Service: local, Cached: local, Relay: w.router, Keys: config.Keys, PeerSecret: dial.Secret, TLS: config.ServerTLS,
+		OnPeerMessage: w.runtime.HandleMessage, Logger: config.Logger,
+	})
+	w.reads.Register(w.nativeServer)
+	w.s3Server = s3server.New(s3server.Config{Backend: w.router, Keys: config.Keys, Domains: config.S3Domains, TLS: config.ServerTLS, Logger: config.Logger})
+	return nil
+}
+
+// forgetDepartedPeers closes the connections to workers that have left, once a draining one no longer needs them.
+func (w *worker) forgetDepartedPeers(messenger *rpc.Messenger, previous, current *ring.Ring) {
+	for i := 0; previous != nil && i < len(previous.Members); i++ {
+		if departed := previous.Members[i]; current.FindMember(departed.Incarnation) == nil {
+			time.AfterFunc(drainTimeout, func() {
+				if !slices.ContainsFunc(w.router.Ring().Members, func(member ring.Member) bool { return member.Address == departed.Address }) {
+					messenger.Forget(departed.Address)
+				}
+			})
+		}
+	}
+}
+
+// routedMetadata gives write-through the owner of a path, wherever it is.
+type routedMetadata struct{ *router.Router }
+
+func (m routedMetadata) Sync(ctx context.Context, path object.Path, isRemoval bool) error {
+	return m.SyncPath(ctx, path, isRemoval)
+}
+
+func (w *worker) serve(ctx context.Context) error {
+	adminServer := w.newAdminServer()
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, serve := range []func() error{
+		func() error { return w.nativeServer.Serve(w.nativeListener) },
+		func() error { return w.s3Server.Serve(w.s3Listener) },
+		func() error { return adminServer.Serve(w.adminListener) },
+	} {
+		group.Go(func() error {
+			if err := serve(); groupContext.Err() == nil {
+				return fmt.Errorf("a listener has stopped: %w", err)
+			}
+			return nil
+		})
+	}
+	group.Go(func() error { w.balanceMemory(groupContext); return nil })
+	w.runtime.Start()
+	w.config.Logger.Info("worker started", "id", w.self.ID, "native", w.self.Address, "s3", w.self.S3Address, "admin", w.adminListener.Addr().String())
+	<-groupContext.Done()
+	w.drain()
+	_ = adminServer.Close()
+	w.s3Server.Close()
+	w.nativeServer.Close()
+	return group.Wait()
+}
+
+// drain finishes the accepted requests that need the ring, then hands this worker's paths to the others.
+func (w *worker) drain() {
+	w.config.Logger.Info("draining")
+	for _, step := range []func(context.Context) error{w.s3Server.Shutdown, w.nativeServer.Drain, w.runtime.Drain} {
+		ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+		if err := step(ctx); err != nil {
+			w.config.Logger.Warn("a step of the drain did not finish", "error", err)
+		}
+		cancel()
+	}
+}
