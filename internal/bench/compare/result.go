@@ -22,10 +22,10 @@ type Row struct {
 	Name   string `json:"name"`
 	Server string `json:"server"`
 	// Rates count entries in a listing scenario, and else operations.
-	PerSecond        Samples `json:"per_second"`
-	PerCPUSecond     Samples `json:"per_cpu_second"`
+	PerSecond    Samples `json:"per_second"`
+	PerCPUSecond Samples `json:"per_cpu_second"`
 	// A server that uses fewer cores than it was given is limited by the store or by the generator.
-	ServerCores Samples `json:"server_cores_used"`
+	ServerCores      Samples `json:"server_cores_used"`
 	SmallP99         Samples `json:"small_p99_ms"`
 	StorePerThousand Samples `json:"store_requests_per_1000"`
 	Errors           int64   `json:"errors"`
