@@ -25,6 +25,8 @@ type contact struct {
 	probeCount, directProbeCount int
 	probedTick, answeredTick     int
 	hasAnswered, lacksStore      bool
+	// relay passed on the last relayed message from the contact.
+	relay ring.Incarnation
 	suspicion
 }
 

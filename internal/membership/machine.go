@@ -27,6 +27,8 @@ const (
 	drainTimeoutTicks = 25
 	// departureTicks bounds how long a drained worker keeps acknowledging.
 	departureTicks = 6
+	// maxFlapCount caps the delay before a join at 64 poll intervals.
+	maxFlapCount = 7
 )
 
 // Config configures a Machine. Every worker of a cluster must use the same durations.
@@ -38,6 +40,9 @@ type Config struct {
 	StoreLease time.Duration
 	// PeerLease defaults to DefaultPeerLease. Heartbeats and failure detection scale with it.
 	PeerLease time.Duration
+	// FlapCount is the Status.FlapCount of the previous incarnation in this process. Each one doubles the delay before
+	// the join, so that a worker which keeps getting removed disturbs the ring less and less often.
+	FlapCount int
 }
 
 // Phase is the stage of an incarnation's lifetime.
@@ -68,6 +73,8 @@ type Status struct {
 	StoreError, WriteError error
 	// EndReason says why the incarnation has left the ring.
 	EndReason string
+	// FlapCount is the number of consecutive incarnations, up to this one, that were removed soon after they joined.
+	FlapCount int
 }
 
 // Machine is the membership state of one incarnation.
@@ -87,6 +94,9 @@ type Machine struct {
 	// endTick is the tick at which a draining or departed incarnation ends, or 0.
 	endTick   int
 	endReason string
+	// joinedAt is when the incarnation became a member. stalledAt is the end of its latest pause of over a peer lease.
+	joinedAt, lastTickAt, stalledAt clock.Time
+	flapCount                       int
 
 	pollState
 	heartbeatState
@@ -108,8 +118,16 @@ func New(config Config, host Host, listener Listener) *Machine {
 
 // Start joins the ring, and creates the ring document if there is none.
 func (m *Machine) Start() {
-	m.poll()
-	m.host.AfterFunc(m.addJitter(m.getTickInterval()), m.onTick)
+	var delay time.Duration
+	if m.config.FlapCount > 0 {
+		delay = m.getPollInterval() << (min(m.config.FlapCount, maxFlapCount) - 1)
+	}
+	m.host.AfterFunc(delay, func() {
+		if m.phase == PhaseJoining {
+			m.poll()
+			m.host.AfterFunc(m.addJitter(m.getTickInterval()), m.onTick)
+		}
+	})
 }
 
 // LeaseExpiry returns the time until which this worker holds both leases under its current epoch, or 0.
@@ -135,7 +153,7 @@ func (m *Machine) GetStatus() Status {
 	now := m.host.Now()
 	status := Status{
 		Phase: m.phase, IsDraining: m.isDraining, SettledEpoch: m.settledEpoch, EndReason: m.endReason,
-		StoreError: m.pollError, WriteError: m.writeError,
+		StoreError: m.pollError, WriteError: m.writeError, FlapCount: m.flapCount,
 		StoreLeaseRemaining: max(m.storeLeaseExpiry.Sub(now), 0), PeerLeaseRemaining: max(m.peerLeaseExpiry.Sub(now), 0),
 	}
 	if m.current != nil {
@@ -161,6 +179,7 @@ func (m *Machine) runTick() {
 		return
 	}
 	m.tickCount++
+	m.noteStall()
 	if m.endTick != 0 && m.tickCount >= m.endTick {
 		m.end("the drain timed out")
 		return
@@ -210,11 +229,28 @@ func (m *Machine) depart(removalEpoch uint64) {
 	m.updateLease()
 	m.acknowledgeDeparture()
 	if !m.isDraining {
+		m.countFlap()
 		m.end("removed from the ring by another worker")
 		return
 	}
 	m.endReason = cmp.Or(m.endReason, "drained")
 	m.markSettled(m.settledEpoch)
+}
+
+func (m *Machine) noteStall() {
+	now := m.host.Now()
+	if m.lastTickAt != 0 && now.Sub(m.lastTickAt) > m.config.PeerLease {
+		m.stalledAt = now
+	}
+	m.lastTickAt = now
+}
+
+// countFlap counts a removal soon after the join, unless a pause explains it: a pause is over once the worker runs.
+func (m *Machine) countFlap() {
+	m.noteStall()
+	if m.stalledAt <= m.joinedAt && (m.joinedAt == 0 || m.lastTickAt.Sub(m.joinedAt) < 2*m.config.StoreLease) {
+		m.flapCount = m.config.FlapCount + 1
+	}
 }
 
 func (m *Machine) end(reason string) {

@@ -106,15 +106,28 @@ func (m *Machine) transmit(nextHop Endpoint, message *Message) {
 	m.host.SendMembership(ring.Member{Incarnation: nextHop.Incarnation, Address: nextHop.Address}, message)
 }
 
-// sendThroughRelays sends message through one successor that answers directly and through one random member.
+// A coordinator tries coordinatorRelayCount members as relays in each tick, since a removal rests on its probes.
+const coordinatorRelayCount = 8
+
+// sendThroughRelays sends message through the relay that last worked, or else a successor that answers directly, and
+// through other members in turn.
 func (m *Machine) sendThroughRelays(to Endpoint, message Message) {
-	for _, relays := range [][]*contact{m.reachableSuccessors, m.successors} {
-		if len(relays) == 0 {
-			continue
-		}
-		if relay := relays[m.random.IntN(len(relays))]; relay.Incarnation != to.Incarnation {
+	sendThrough := func(relay *contact) {
+		if relay.Incarnation != to.Incarnation {
 			m.send(to, &relay.Endpoint, message)
 		}
+	}
+	if peer := m.contacts[to.Incarnation]; peer != nil && m.contacts[peer.relay] != nil {
+		sendThrough(m.contacts[peer.relay])
+	} else if len(m.reachableSuccessors) > 0 {
+		sendThrough(m.reachableSuccessors[m.random.IntN(len(m.reachableSuccessors))])
+	}
+	count := 1
+	if message.Kind == KindHeartbeat && m.isInvestigating() {
+		count = coordinatorRelayCount
+	}
+	for offset := range min(count, len(m.successors)) {
+		sendThrough(m.successors[(m.tickCount*count+offset)%len(m.successors)])
 	}
 }
 
@@ -128,6 +141,9 @@ func (m *Machine) HandleMessage(message *Message) {
 			m.transmit(message.To, message)
 		}
 		return
+	}
+	if message.Via != nil && m.contacts[message.From.Incarnation] != nil {
+		m.contacts[message.From.Incarnation].relay = message.Via.Incarnation
 	}
 	m.NoteEpoch(message.Epoch)
 	if m.markSettled(message.SettledEpoch); m.phase == PhaseEnded {

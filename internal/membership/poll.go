@@ -143,7 +143,9 @@ func (m *Machine) adoptEpoch(previous *ring.Ring) {
 		return
 	}
 	hasSkipped := m.phase == PhaseJoining || !isConsecutive
-	m.phase = PhaseMember
+	if m.phase == PhaseJoining {
+		m.phase, m.joinedAt = PhaseMember, m.epochSeenAt
+	}
 	m.rebuildContacts()
 	m.pruneJoiners(isConsecutive)
 	m.minorityTicks = 0

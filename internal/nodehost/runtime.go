@@ -64,6 +64,9 @@ func New(config Config) *Runtime {
 func (r *Runtime) createNode() {
 	config := r.config.Node
 	config.Membership.Self.Incarnation, config.Membership.Seed = ring.Incarnation(rand.Uint64()|1), rand.Uint64()
+	if r.node != nil {
+		config.Membership.FlapCount = r.node.Membership.GetStatus().FlapCount
+	}
 	r.node = node.New(config, (*host)(r))
 }
 

@@ -69,12 +69,14 @@ func (s *simulation) checkEpoch(p *process) {
 func (p *process) holdsLeases() bool { return p.node.Network.HoldsLeases(p.clock.convert(p.s.now)) }
 
 // isConverged reports whether the ring is exactly the running workers, and each of them serves.
-func (s *simulation) isConverged() bool {
+func (s *simulation) isConverged() bool { return s.isConvergedAmong(s.workers) }
+
+func (s *simulation) isConvergedAmong(workers []*worker) bool {
 	document, runningCount := s.store.document, 0
 	if document == nil {
 		return false
 	}
-	for _, w := range s.workers {
+	for _, w := range workers {
 		if p := w.process; p != nil {
 			network := p.node.Network
 			if !network.IsSettled() || network.Ring.Epoch != document.Epoch || network.Ring.ClusterID != document.ClusterID || !p.holdsLeases() || p.isDraining {

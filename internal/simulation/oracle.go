@@ -114,7 +114,7 @@ func (s *simulation) checkPage(position *listingPosition, page object.ListPage, 
 		}
 	}
 	if len(entries) > 0 {
-		s.failure = fmt.Errorf("P5: the page of %+v has %q, which is out of order, repeated or was never stored", request, entries[0].Key)
+		s.failf("P5: the page of %+v has %q, which is out of order, repeated or was never stored", request, entries[0].Key)
 	}
 	position.request.Token, position.gapSince = page.NextToken, arrivedAt
 }

@@ -1,0 +1,273 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// These tests cover what failure detection promises beyond safety. Their limits are in simulated time, so they do not
+// depend on the machine.
+
+const seedsPerSize = 12
+
+// runScenario runs scenario on several seeds for each size of ring, and logs the longest of the times that it returns.
+func runScenario(t *testing.T, workerCounts []int, scenario func(s *script) time.Duration) {
+	t.Helper()
+	t.Parallel()
+	for _, workerCount := range workerCounts {
+		t.Run(fmt.Sprintf("%d workers", workerCount), func(t *testing.T) {
+			var times []time.Duration
+			for seed := range uint64(seedsPerSize) {
+				times = append(times, scenario(startScript(t, seed, newProductionConfig(workerCount))))
+			}
+			t.Logf("from %v to %v", slices.Min(times), slices.Max(times))
+		})
+	}
+}
+
+// drawVictim returns the usual coordinator half of the time, since its failure is the slowest to handle.
+func (s *script) drawVictim() *worker {
+	victim := pick(s.random, s.workers...)
+	if s.drawChance(0.5) {
+		for _, w := range s.workers {
+			if w.process.node.Network.Self.Incarnation < victim.process.node.Network.Self.Incarnation {
+				victim = w
+			}
+		}
+	}
+	return victim
+}
+
+// expectEpochCount runs action, and fails the test unless that takes exactly expected epochs.
+func (s *script) expectEpochCount(expected uint64, action func() time.Duration) time.Duration {
+	s.t.Helper()
+	before := s.getEpoch()
+	elapsed := action()
+	if actual := s.getEpoch() - before; actual != expected {
+		s.t.Fatalf("%d epochs were written, expected %d; the ring is %s", actual, expected, describeDocument(s.store.document))
+	}
+	return elapsed
+}
+
+// keepLeases makes the run fail if the lease of any of workers lapses from now on.
+func (s *script) keepLeases(workers ...*worker) {
+	for _, w := range workers {
+		if w.process != nil && !w.process.holdsLeases() {
+			s.failf("the leases of %s have lapsed", w.id)
+		}
+	}
+	s.schedule(nil, 10*time.Millisecond, func() { s.keepLeases(workers...) })
+}
+
+func (s *script) waitWithoutEpoch(duration time.Duration) time.Duration {
+	s.t.Helper()
+	return s.expectEpochCount(0, func() time.Duration {
+		s.wait(duration)
+		return 0
+	})
+}
+
+func TestCrashIsTakenOverInAboutOneSecond(t *testing.T) {
+	runScenario(t, []int{2, 3, 5, 20}, func(s *script) time.Duration {
+		if s.crash(false, s.drawVictim()); len(s.workers) > 2 {
+			s.keepLeases(s.workers...)
+		}
+		return s.expectEpochCount(1, func() time.Duration { return s.waitUntil("the others take over", 1200*time.Millisecond, s.isConverged) })
+	})
+}
+
+func TestSilentWorkerIsTakenOver(t *testing.T) {
+	runScenario(t, []int{2, 3, 5, 20}, func(s *script) time.Duration {
+		victim := s.drawVictim()
+		resume := s.pause(victim)
+		elapsed := s.waitUntil("the others take over", 2500*time.Millisecond, func() bool { return s.isSettledWithout(victim) })
+		s.wait(15 * time.Second)
+		resume()
+		s.expectEpochCount(1, func() time.Duration { return s.waitUntil("the worker rejoins", time.Second, s.isConverged) })
+		return elapsed
+	})
+}
+
+func TestDrainSettlesEarly(t *testing.T) {
+	runScenario(t, []int{2, 3, 20}, func(s *script) time.Duration {
+		victim := s.drawVictim()
+		victim.process.drain()
+		return s.expectEpochCount(1, func() time.Duration {
+			return s.waitUntil("the worker exits", 400*time.Millisecond, func() bool { return victim.process == nil && s.isConverged() })
+		})
+	})
+}
+
+func TestRestartReplacesIncarnationInOneEpoch(t *testing.T) {
+	runScenario(t, []int{2, 3, 20}, func(s *script) time.Duration {
+		victim := s.drawVictim()
+		s.crash(false, victim)
+		s.startProcess(victim)
+		return s.expectEpochCount(1, func() time.Duration { return s.waitUntil("the worker serves", 1300*time.Millisecond, s.isConverged) })
+	})
+}
+
+func TestShortStoreOutageLapsesNoLease(t *testing.T) {
+	runScenario(t, []int{1, 2, 8}, func(s *script) time.Duration {
+		s.keepLeases(s.workers...)
+		repair := s.disturb(pick(s.random, effectDrop, effectHold, effectRefuse), matchStore())
+		s.waitWithoutEpoch(5 * time.Second)
+		repair()
+		return s.waitWithoutEpoch(15 * time.Second)
+	})
+}
+
+func TestLongStoreOutageRemovesNobody(t *testing.T) {
+	runScenario(t, []int{2, 8}, func(s *script) time.Duration {
+		repair := s.disturb(pick(s.random, effectDrop, effectHold, effectRefuse), matchStore())
+		s.waitWithoutEpoch(25 * time.Second)
+		repair()
+		elapsed := s.waitUntil("the leases return", 1500*time.Millisecond, s.isConverged)
+		s.waitWithoutEpoch(10 * time.Second)
+		return elapsed
+	})
+}
+
+// Under full CPU load, each worker stalls again and again for up to 800 ms.
+func TestStallsRemoveNobody(t *testing.T) {
+	runScenario(t, []int{2, 3, 8}, func(s *script) time.Duration {
+		var stall func(w *worker)
+		stall = func(w *worker) {
+			duration := s.drawDuration(0, 800*time.Millisecond)
+			s.pauseWorker(w, duration)
+			s.schedule(nil, duration+s.drawDuration(5*time.Millisecond, 300*time.Millisecond), func() { stall(w) })
+		}
+		for _, w := range s.workers {
+			stall(w)
+		}
+		return s.waitWithoutEpoch(2 * time.Minute)
+	})
+}
+
+func TestPauseOfAllWorkersRemovesNobody(t *testing.T) {
+	runScenario(t, []int{2, 8}, func(s *script) time.Duration {
+		for _, w := range s.workers {
+			s.pauseWorker(w, 20*time.Second)
+		}
+		return s.waitWithoutEpoch(30 * time.Second)
+	})
+}
+
+func TestWorkerThatReachesOnePeerRemovesNobody(t *testing.T) {
+	runScenario(t, []int{3, 5, 12}, func(s *script) time.Duration {
+		victim := s.drawVictim()
+		relay := s.workers[(victim.index+1)%len(s.workers)]
+		s.disturb(pick(s.random, effectDrop, effectRefuse), func(t *transit) bool { return matchCut(victim)(t) && t.from != relay && t.to != relay })
+		return s.waitWithoutEpoch(time.Minute)
+	})
+}
+
+func TestMinorityIsRemovedAndStaysOut(t *testing.T) {
+	runScenario(t, []int{3, 5, 12}, func(s *script) time.Duration {
+		minority := s.workers[:1+s.random.IntN((len(s.workers)-1)/2)]
+		isOneWay := s.drawChance(0.3)
+		repair := s.disturb(pick(s.random, effectDrop, effectRefuse), func(t *transit) bool {
+			return matchCut(minority...)(t) && (!isOneWay || slices.Contains(minority, t.to))
+		})
+		elapsed := s.waitUntil("the majority takes over", 15*time.Second, func() bool { return s.isSettledWithout(minority...) })
+		s.waitWithoutEpoch(time.Minute)
+		repair()
+		s.waitUntil("the minority rejoins", 2*time.Second, s.isConverged)
+		return elapsed
+	})
+}
+
+func TestPartitionedPairDoesNotFlap(t *testing.T) {
+	runScenario(t, []int{2}, func(s *script) time.Duration {
+		s.disturb(pick(s.random, effectDrop, effectRefuse), matchCut(s.workers[0]))
+		elapsed := s.waitUntil("one worker serves alone", 2500*time.Millisecond, func() bool {
+			return s.isSettledWithout(s.workers[0]) || s.isSettledWithout(s.workers[1])
+		})
+		s.waitWithoutEpoch(time.Minute)
+		return elapsed
+	})
+}
+
+func TestSurvivorsOfMassFailureRecover(t *testing.T) {
+	runScenario(t, []int{3, 20}, func(s *script) time.Duration {
+		s.crash(s.drawChance(0.5), s.workers[1+len(s.workers)/10:]...)
+		return s.waitUntil("the survivors take over", 25*time.Second, s.isConverged)
+	})
+}
+
+func TestWholeClusterRestarts(t *testing.T) {
+	runScenario(t, []int{1, 2, 20}, func(s *script) time.Duration {
+		s.crash(s.drawChance(0.5), s.workers...)
+		if s.drawChance(0.5) {
+			for _, w := range s.workers {
+				s.assignAddress(w)
+			}
+		}
+		s.startWorkers(s.workers)
+		return s.waitUntil("the workers serve", 13*time.Second, s.isConverged)
+	})
+}
+
+func TestNewWorkersReplaceDeadRing(t *testing.T) {
+	runScenario(t, []int{1, 20}, func(s *script) time.Duration {
+		s.crash(true, s.workers...)
+		for range s.config.workerCount {
+			s.startProcess(s.addWorker())
+		}
+		return s.waitUntil("the new workers serve", 18*time.Second, s.isConverged)
+	})
+}
+
+func TestDeletedDocumentIsRecreated(t *testing.T) {
+	runScenario(t, []int{1, 2, 20}, func(s *script) time.Duration {
+		s.deleteDocument()
+		return s.waitUntil("the workers serve", 15*time.Second, s.isConverged)
+	})
+}
+
+func TestWorkerWithoutStoreDrainsItself(t *testing.T) {
+	runScenario(t, []int{2, 3, 20}, func(s *script) time.Duration {
+		victim := s.drawVictim()
+		repair := s.disturb(pick(s.random, effectDrop, effectHold, effectRefuse), matchStore(victim))
+		elapsed := s.waitUntil("the others take over", 9*time.Second, func() bool { return s.isSettledWithout(victim) })
+		s.expectBranch("ended: the store is unreachable from this worker")
+		s.waitWithoutEpoch(20 * time.Second)
+		repair()
+		s.waitUntil("the worker rejoins", 2*time.Second, s.isConverged)
+		return elapsed
+	})
+}
+
+// reportSlow makes each reporter report each of slowWorkers once a second.
+func (s *script) reportSlow(reporters, slowWorkers []*worker) {
+	for _, reporter := range reporters {
+		for _, slow := range slowWorkers {
+			reporter.process.node.Membership.ReportSlow(slow.process.node.Network.Self.Incarnation)
+		}
+	}
+	s.schedule(nil, time.Second, func() { s.reportSlow(reporters, slowWorkers) })
+}
+
+func TestSlowWorkerIsRemovedAndDoesNotFlap(t *testing.T) {
+	runScenario(t, []int{2, 3, 8}, func(s *script) time.Duration {
+		s.reportSlow(s.workers[1:min(3, len(s.workers))], s.workers[:1])
+		s.waitWithoutEpoch(4 * time.Second)
+		elapsed := s.waitUntil("the slow worker is removed", 3*time.Second, func() bool { return s.isSettledWithout(s.workers[0]) })
+		s.waitWithoutEpoch(20 * time.Second)
+		s.waitUntil("the slow worker tries again", 15*time.Second, s.isConverged)
+		return 4*time.Second + elapsed
+	})
+}
+
+func TestOneReporterOrGeneralSlownessRemovesNobody(t *testing.T) {
+	runScenario(t, []int{3, 8}, func(s *script) time.Duration {
+		if s.drawChance(0.5) {
+			s.reportSlow(s.workers[:1], s.workers[1:2])
+		} else {
+			s.reportSlow(s.workers, s.workers)
+		}
+		return s.waitWithoutEpoch(20 * time.Second)
+	})
+}
