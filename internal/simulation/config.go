@@ -23,6 +23,8 @@ type config struct {
 	thinkTime                               time.Duration
 	actionWeights                           []int
 	deleteChance, focusChance, repeatChance float64
+	// probeChance is the probability that a version which is shown for the first time, or has become stale, is probed.
+	probeChance float64
 
 	faultDuration, faultInterval time.Duration
 	faultWeights                 []int
@@ -66,7 +68,7 @@ func drawConfig(random *rand.Rand) config {
 		c.workerCount = 9 + random.IntN(maxWorkerCount-8)
 	}
 	if random.IntN(16) != 0 {
-		c.node.Membership.StoreLease = pick(random, 2500*millisecond, 4*time.Second)
+		c.node.Membership.StoreLease = pick(random, 1500*millisecond, 2500*millisecond, 4*time.Second)
 		c.node.StalenessBound = pick(random, 2*time.Second, 4*time.Second, 8*time.Second)
 	}
 	storeLease, staleness := c.node.Membership.StoreLease, c.node.StalenessBound
@@ -82,6 +84,8 @@ func drawConfig(random *rand.Rand) config {
 	c.actionWeights[0]++
 	c.deleteChance, c.focusChance, c.repeatChance = pick(random, 0.2, 0.5, 0.7), pick(random, 0, 0.5, 0.9), pick(random, 0, 0, 0.3)
 
+	c.probeChance = pick(random, 0, 0.2, 0.6)
+
 	maxFaultWeights := make([]int, len(faultKinds))
 	for index, kind := range faultKinds {
 		maxFaultWeights[index] = kind.maxWeight
@@ -89,7 +93,8 @@ func drawConfig(random *rand.Rand) config {
 	c.faultWeights = drawWeights(random, maxFaultWeights, pick(random, 0.3, 0.6, 0.8))
 	c.faultInterval = c.faultDuration / time.Duration(pick(random, 2, 5, 10, 20))
 	c.hasMemoryPressure, c.checksIdleState = random.IntN(10) == 0, random.IntN(16) == 0
-	// The slowest recovery: a request's timeout, then a dead ring is detected, settles by timeout, and its views expire.
-	c.recoveryBound, c.calmBound = c.node.RequestTimeout+3*storeLease+staleness, 10*time.Second
+	// The slowest recovery: a worker backs off for as long as it has flapped, detects a dead ring, settles by timeout,
+	// and waits for the ring's views to expire.
+	c.recoveryBound, c.calmBound = max(c.node.RequestTimeout, c.faultDuration)+3*storeLease+staleness, 10*time.Second
 	return c
 }

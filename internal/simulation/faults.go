@@ -3,6 +3,8 @@ package simulation
 import (
 	"slices"
 	"time"
+
+	"github.com/loxbridge/ringcache/internal/membership"
 )
 
 // faultKind is one way to disturb the cluster. inject starts the fault, and makes it end within duration.
@@ -20,6 +22,7 @@ var faultKinds = []faultKind{
 	{"join", 8, func(s *simulation, _ time.Duration) { s.joinWorker() }},
 	{"drain", 8, func(s *simulation, duration time.Duration) { s.drainWorker(s.drawWorker(), duration) }},
 	{"ring_change_chain", 6, (*simulation).changeRingRepeatedly},
+	{"missed_epochs", 6, (*simulation).hideEpochs},
 	{"isolation", 8, (*simulation).isolateWorker},
 	{"partition", 6, (*simulation).partitionWorkers},
 	{"partial_partition", 6, (*simulation).cutRandomLinks},
@@ -148,6 +151,21 @@ func (s *simulation) changeRingRepeatedly(duration time.Duration) {
 		})
 		delay += s.drawDuration(0, 1500*time.Millisecond)
 	}
+}
+
+// hideEpochs keeps one worker from polling, and from being removed, while another joins, takes over and leaves.
+func (s *simulation) hideEpochs(duration time.Duration) {
+	victim, storeLease := s.drawWorker(), s.config.node.Membership.StoreLease
+	visitDuration := storeLease + s.drawDuration(time.Second/4, 2*time.Second)
+	s.disturbLinks(visitDuration+s.drawDuration(0, 1500*time.Millisecond), pick(s.random, effectDrop, effectHold), func(t *transit) bool {
+		return t.from == victim && (t.storeOperation == storeGetDocument || t.message != nil && t.message.Kind == membership.KindReport)
+	})
+	visitor := s.joinWorker()
+	s.schedule(nil, visitDuration, func() {
+		if s.now < s.faultsEndAt {
+			s.drainWorker(visitor, duration+2*time.Second)
+		}
+	})
 }
 
 func (s *simulation) disturbLinks(duration time.Duration, effect linkEffect, matches func(*transit) bool) {

@@ -232,8 +232,8 @@ func TestWorkerWithoutStoreDrainsItself(t *testing.T) {
 		victim := s.drawVictim()
 		repair := s.disturb(pick(s.random, effectDrop, effectHold, effectRefuse), matchStore(victim))
 		elapsed := s.waitUntil("the others take over", 9*time.Second, func() bool { return s.isSettledWithout(victim) })
-		s.expectBranch("ended: the store is unreachable from this worker")
 		s.waitWithoutEpoch(20 * time.Second)
+		s.expectBranch("ended: the store is unreachable from this worker")
 		repair()
 		s.waitUntil("the worker rejoins", 2*time.Second, s.isConverged)
 		return elapsed
@@ -250,13 +250,16 @@ func (s *script) reportSlow(reporters, slowWorkers []*worker) {
 	s.schedule(nil, time.Second, func() { s.reportSlow(reporters, slowWorkers) })
 }
 
-func TestSlowWorkerIsRemovedAndDoesNotFlap(t *testing.T) {
+func TestSlowWorkerIsRemovedAndBacksOff(t *testing.T) {
 	runScenario(t, []int{2, 3, 8}, func(s *script) time.Duration {
 		s.reportSlow(s.workers[1:min(3, len(s.workers))], s.workers[:1])
 		s.waitWithoutEpoch(4 * time.Second)
 		elapsed := s.waitUntil("the slow worker is removed", 3*time.Second, func() bool { return s.isSettledWithout(s.workers[0]) })
-		s.waitWithoutEpoch(20 * time.Second)
-		s.waitUntil("the slow worker tries again", 15*time.Second, s.isConverged)
+		s.wait(3 * time.Minute)
+		epoch := s.getEpoch()
+		if s.wait(2 * time.Minute); s.getEpoch() > epoch+2 {
+			s.t.Fatalf("a worker that stays slow causes %d epochs in 2 minutes, expected at most 2", s.getEpoch()-epoch)
+		}
 		return 4*time.Second + elapsed
 	})
 }

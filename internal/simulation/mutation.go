@@ -119,7 +119,7 @@ func (m *mutation) finish(err error) {
 			index = oldest + offset
 		}
 		v := &m.k.versions[index]
-		if v.requiredAt = min(v.requiredAt, s.now); m.content.IsZero() {
+		if s.requireVersion(m.k, v); m.content.IsZero() {
 			v.syncedAt = min(v.syncedAt, s.now)
 		}
 	})

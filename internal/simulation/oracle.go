@@ -47,7 +47,7 @@ func (s *simulation) checkShown(k *keyHistory, shown object.Fingerprint, arrived
 	oldest := k.findOldest(arrivedAt, getRequiredAt)
 	for index := oldest; index < len(k.versions); index++ {
 		if v := &k.versions[index]; v.Fingerprint == shown {
-			v.requiredAt = min(v.requiredAt, s.now)
+			s.requireVersion(k, v)
 			return
 		}
 	}
@@ -58,10 +58,20 @@ func (s *simulation) checkShown(k *keyHistory, shown object.Fingerprint, arrived
 	s.failf("%s: a %s that arrived at %v shows %q as %s%s", promise, operation, arrivedAt, k.key, describeVersion(shown), k.describe())
 }
 
+// requireVersion records that v has been shown or acknowledged. The first time is when an older copy is likeliest to
+// remain somewhere, so some runs look for one at once.
+func (s *simulation) requireVersion(k *keyHistory, v *version) {
+	if s.now < v.requiredAt {
+		if v.requiredAt = s.now; s.drawChance(s.config.probeChance) {
+			s.probeKey(k)
+		}
+	}
+}
+
 // recordSync records the acknowledgment of a sync.
 func (s *simulation) recordSync(k *keyHistory, arrivedAt time.Duration, isRemoval bool) {
 	v := &k.versions[k.findOldest(arrivedAt, getWrittenAt)]
-	if v.requiredAt = min(v.requiredAt, s.now); isRemoval {
+	if s.requireVersion(k, v); isRemoval {
 		v.syncedAt = min(v.syncedAt, s.now)
 	}
 }

@@ -143,6 +143,10 @@ func (s *simulation) newPageRead(position listingPosition, next *listingPosition
 	}}
 }
 
+func (s *simulation) newFirstPage(request object.ListRequest) operation {
+	return s.newPageRead(listingPosition{request: request, lastName: request.StartAfter}, new(listingPosition))
+}
+
 // router sends requests to their owners. It keeps its ring until a request fails, however old that ring is.
 type router struct {
 	s    *simulation

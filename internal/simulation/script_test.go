@@ -268,10 +268,6 @@ func (s *script) stat(keys ...*keyHistory) {
 	}
 }
 
-func (s *script) newFirstPage(request object.ListRequest) operation {
-	return s.newPageRead(listingPosition{request: request, lastName: request.StartAfter}, new(listingPosition))
-}
-
 // list reads every page of a listing.
 func (s *script) list(request object.ListRequest) {
 	s.t.Helper()

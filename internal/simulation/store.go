@@ -79,6 +79,9 @@ func (s *simulation) writeObject(k *keyHistory, content object.ETag) {
 	}
 	staleAt := s.now + s.config.node.StalenessBound
 	k.versions = append(k.versions, version{Fingerprint: fingerprint, writtenAt: s.now, requiredAt: staleAt, syncedAt: staleAt})
+	if len(s.clients) > 0 && s.drawChance(s.config.probeChance/2) {
+		s.schedule(nil, s.config.node.StalenessBound, func() { s.probeKey(k) })
+	}
 	if s.trace != nil {
 		s.tracef("store: %q becomes %s", k.key, describeVersion(fingerprint))
 	}

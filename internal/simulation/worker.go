@@ -82,6 +82,9 @@ func (p *process) startIncarnation() {
 		// The entries of a run fit one chunk of the arena, which takes 32 KiB, and a watch takes 512 bytes.
 		config.EntryMemoryLimit, config.ViewMemoryLimit = 34<<10+s.random.Int64N(16<<10), s.random.Int64N(600)
 	}
+	if p.node != nil {
+		config.Membership.FlapCount = p.node.Membership.GetStatus().FlapCount
+	}
 	p.node, p.leases = node.New(config, p), leaseRecord{}
 	s.tracef("%s starts incarnation %x", p.id, config.Membership.Self.Incarnation)
 	s.schedule(p, 0, p.node.Membership.Start)

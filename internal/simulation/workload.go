@@ -175,6 +175,26 @@ func (c *client) readPages(position listingPosition, pageLimit int) {
 	})
 }
 
+// probeKey asks for k, by stat or by listing, at every worker that takes itself for the owner. It awaits no reply.
+func (s *simulation) probeKey(k *keyHistory) {
+	if s.areClientsStopped {
+		return
+	}
+	o := s.newStat(k, false)
+	if request := pick(s.random, s.queries...); k.path.HasPrefix(request.Prefix) && s.drawChance(0.7) {
+		request.MaxKeys = object.StorePageSize
+		o = s.newFirstPage(request)
+	}
+	delay := pick(s.random, 0, 0, s.drawScaledDuration(time.Second))
+	s.schedule(nil, delay, func() {
+		for _, w := range s.workers {
+			if w.process != nil && !s.areClientsStopped && !w.process.node.Network.IsOwnedElsewhere(o.hash) {
+				s.callWorker(w, o, func(error) {})
+			}
+		}
+	})
+}
+
 // drawWrite returns a key and its new content, which is zero for a delete.
 func (s *simulation) drawWrite() (k *keyHistory, content object.ETag) {
 	if k = s.drawKey(); !s.drawChance(s.config.deleteChance) {
