@@ -1,0 +1,29 @@
+package native
+
+import "github.com/loxbridge/ringcache/internal/object"
+
+// IsMutation reports whether method is sent as a stream.
+func IsMutation(method uint8) bool { return method >= methodPut }
+
+// EncodeSampleRequests returns a well-formed payload for each method.
+func EncodeSampleRequests(path object.Path, version object.Fingerprint) map[uint8][]byte {
+	lookup := Lookup{ReadRequest: ReadRequest{StatRequest{Path: path}, object.Range{IsSet: true, Offset: 1, Length: 100}}}
+	payloads := map[uint8][]byte{
+		methodStat:      appendLookup(nil, &lookup, 0),
+		methodRead:      appendLookup(nil, &lookup, flagOnSmallLane),
+		methodReadBlock: appendBlockRequest(nil, &BlockRequest{Path: path, Version: version, Length: version.Size}),
+		methodList:      appendListRequest(nil, &object.ListRequest{Prefix: path, MaxKeys: 10}),
+	}
+	for method := methodGetRing; method < methodCount; method++ {
+		payloads[method] = mustSucceed(cborEncoder.Marshal(arguments{Path: path, PartNumber: 1, Source: object.CopySource{Path: path}, Parts: []object.Part{{Number: 1}}}))
+	}
+	return payloads
+}
+
+// DecodeAsEveryResponse runs the client's decoders, which must not panic.
+func DecodeAsEveryResponse(payload []byte) {
+	_, _ = decodeInfo(payload, new(object.Info))
+	page, _ := decodePage(payload, payload)
+	for range page.Entries.All() {
+	}
+}

@@ -1,0 +1,40 @@
+package rpc
+
+import (
+	"io"
+	"net"
+)
+
+// DialRaw returns an authenticated connection on which a test writes frames itself.
+var DialRaw = dial
+
+// AppendRequest appends a request frame.
+func AppendRequest(buffer []byte, callID uint32, method uint8, payload []byte) []byte {
+	return append(header{frameType: frameRequest, callID: callID, method: method, dataSize: uint32(len(payload))}.append(buffer), payload...)
+}
+
+// AppendStream appends the frames of a stream with one chunk.
+func AppendStream(buffer []byte, callID uint32, method uint8, body []byte) []byte {
+	buffer = header{frameType: frameStream, callID: callID, method: method}.append(buffer)
+	buffer = append(header{frameType: frameChunk, callID: callID, dataSize: uint32(len(body))}.append(buffer), body...)
+	return header{frameType: frameEnd, callID: callID}.append(buffer)
+}
+
+// AppendResponse appends a response frame.
+func AppendResponse(buffer []byte, callID uint32, head, data []byte) []byte {
+	buffer, _ = appendFrame(buffer, header{frameType: frameResponse, callID: callID}, head, data)
+	return buffer
+}
+
+// ServeFrames authenticates one client, waits for its first frame, sends frames and closes the connection.
+func ServeFrames(listener net.Listener, secret string, frames []byte) {
+	connection, err := listener.Accept()
+	if err != nil {
+		return
+	}
+	defer connection.Close()
+	if _, err := authenticateClient(connection, &ServerConfig{PeerSecret: secret}, statusOK); err == nil {
+		_, _ = io.ReadFull(connection, make([]byte, headerSize))
+		_, _ = connection.Write(frames)
+	}
+}
