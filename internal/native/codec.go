@@ -2,6 +2,7 @@ package native
 
 import (
 	"encoding/binary"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/loxbridge/ringcache/internal/object"
@@ -151,11 +152,20 @@ func appendInfo(buffer []byte, bits flags, info *object.Info) []byte {
 	return append(object.AppendFingerprint(append(buffer, byte(bits)), info.Fingerprint), info.Attributes...)
 }
 
-func decodeInfo(head []byte, info *object.Info) (flags, error) {
+// decodeInfo keeps the attributes that it decoded last in recent. Most objects of a dataset have the same, so it rarely
+// allocates.
+func decodeInfo(head []byte, info *object.Info, recent *atomic.Pointer[object.Attributes]) (flags, error) {
 	d := decoder{data: head}
 	bits := d.readFlags()
 	d.readFingerprint(&info.Fingerprint)
-	info.Attributes = object.Attributes(d.readBytes(len(d.data)))
+	if encoded := d.readBytes(len(d.data)); len(encoded) == 0 {
+		info.Attributes = ""
+	} else if last := recent.Load(); last != nil && string(*last) == string(encoded) {
+		info.Attributes = *last
+	} else {
+		info.Attributes = object.Attributes(encoded)
+		recent.Store(new(info.Attributes))
+	}
 	return bits, d.finish()
 }
 

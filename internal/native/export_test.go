@@ -22,7 +22,7 @@ func EncodeSampleRequests(path object.Path, version object.Fingerprint) map[uint
 
 // DecodeAsEveryResponse runs the client's decoders, which must not panic.
 func DecodeAsEveryResponse(payload []byte) {
-	_, _ = decodeInfo(payload, new(object.Info))
+	_, _ = decodeInfo(payload, new(object.Info), &new(Remote).recentAttributes)
 	page, _ := decodePage(payload, payload)
 	for range page.Entries.All() {
 	}

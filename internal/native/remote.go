@@ -14,8 +14,9 @@ const largeReadStreak = 4
 // Remote is the Service of another process. It connects on demand. Its errors are the worker's, ctx.Err(),
 // rpc.ErrDisconnected or rpc.ErrOverloaded. A mutation returns object.ErrInternal if its outcome is unknown.
 type Remote struct {
-	client         *rpc.Client
-	largeReadCount atomic.Int32
+	client           *rpc.Client
+	largeReadCount   atomic.Int32
+	recentAttributes atomic.Pointer[object.Attributes]
 }
 
 var _ Service = (*Remote)(nil)
@@ -68,7 +69,7 @@ func (r *Remote) lookupOnLane(ctx context.Context, lane rpc.Lane, lookup *Lookup
 	if err := r.client.Call(ctx, lane, call); err != nil {
 		return false, err
 	}
-	bits, err := decodeInfo(call.Head, &result.Info)
+	bits, err := decodeInfo(call.Head, &result.Info, &r.recentAttributes)
 	if err != nil || bits.has(flagNeedsBulkLane) && lane == rpc.SmallLane {
 		return err == nil, err
 	}

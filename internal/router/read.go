@@ -24,13 +24,15 @@ type span struct {
 	path       object.Path
 	version    object.Fingerprint
 	start, end int64
+	// lookahead is how many bytes after end the caller is expected to read next.
+	lookahead int64
 }
 
 // newRequest returns the request for at most maxLength bytes at offset, within one block.
 func (s *span) newRequest(offset, maxLength int64) native.BlockRequest {
 	length := min(s.end-offset, native.BlockSize-offset%native.BlockSize, maxLength)
 	return native.BlockRequest{
-		Path: s.path, Version: s.version, Offset: offset, Length: length, ReadBehind: offset - s.start, ReadAhead: s.end - offset - length,
+		Path: s.path, Version: s.version, Offset: offset, Length: length, ReadBehind: offset - s.start, ReadAhead: s.end + s.lookahead - offset - length,
 	}
 }
 
@@ -85,7 +87,7 @@ func (r *Router) getOnce(ctx context.Context, path object.Path, options *object.
 		first.Data.Release()
 		return result, err
 	}
-	selected := span{path, first.Fingerprint, result.Offset, result.Offset + result.Length}
+	selected := span{path: path, version: first.Fingerprint, start: result.Offset, end: result.Offset + result.Length}
 	if block := selected.newRequest(selected.start, native.BlockSize); len(first.Data.Bytes) == 0 && block.Length > 0 && block.ReadAhead == 0 {
 		first.Data.Release()
 		if first.Data, err = r.readBlockSpread(ctx, &block, nil); err != nil {
@@ -139,7 +141,7 @@ func (r *Router) readCurrent(ctx context.Context, request native.ReadRequest, bu
 			data = make([]byte, length)
 		}
 		count := moveData(data, first.Data)
-		err := r.readSpan(ctx, span{request.Path, first.Fingerprint, start, start + int64(len(data))}, int64(count), data)
+		err := r.readSpan(ctx, span{path: request.Path, version: first.Fingerprint, start: start, end: start + int64(len(data))}, int64(count), data)
 		if err == nil {
 			return data, first.Fingerprint, nil
 		}
@@ -158,21 +160,6 @@ func moveData(destination []byte, data native.Buffer) int {
 	}
 	data.Release()
 	return count
-}
-
-// ReadAt reads version into buffer as io.ReaderAt does. It returns object.ErrVersionChanged if version is gone.
-func (r *Router) ReadAt(ctx context.Context, path object.Path, version object.Fingerprint, buffer []byte, offset int64) (int, error) {
-	if offset < 0 {
-		return 0, object.ErrInvalidArgument.Withf("offset %d is negative", offset)
-	}
-	length := max(min(int64(len(buffer)), version.Size-offset), 0)
-	if err := r.readSpan(ctx, span{path, version, offset, offset + length}, 0, buffer); err != nil {
-		return 0, err
-	}
-	if int(length) < len(buffer) {
-		return int(length), io.EOF
-	}
-	return int(length), nil
 }
 
 // readSpan reads selected into buffer, except its first skippedBytes.

@@ -15,9 +15,6 @@ import (
 // router's budget. Prefetch requests, which start a holder's fetch of a run and return no bytes, hide the store.
 const (
 	maxBlocksAhead = 8
-	maxRunsAhead   = 32
-	// slowWait is the wait for one block that is taken for a store request, and doubles the runs ahead.
-	slowWait = 5 * time.Millisecond
 	// unbudgetedSize is how much a stream reads at a time when the budget is spent, so that it always progresses.
 	unbudgetedSize = 128 << 10
 	// idleInterval without a read makes a stream give its blocks in flight back to the budget.
@@ -33,11 +30,10 @@ type Stream struct {
 	// isEndKnown is false if the reader may stop anywhere, in which case read-ahead grows with the bytes read.
 	isEndKnown bool
 
-	current      native.Buffer // the unread bytes of the current block
-	currentCost  int64
-	runsAhead    int64
-	prefetchedTo int64
-	err          error
+	current     native.Buffer // the unread bytes of the current block
+	currentCost int64
+	prefetcher  prefetcher
+	err         error
 
 	mutex       sync.Mutex // orders the idle timer and the reader
 	pending     []*blockFuture
@@ -56,7 +52,7 @@ type blockFuture struct {
 
 // NewStream returns a reader of version from offset to its end. Its read-ahead starts small.
 func (r *Router) NewStream(ctx context.Context, path object.Path, version object.Fingerprint, offset int64) *Stream {
-	return r.newStream(ctx, span{path, version, offset, max(version.Size, offset)}, native.Buffer{}, false)
+	return r.newStream(ctx, span{path: path, version: version, start: offset, end: max(version.Size, offset)}, native.Buffer{}, false)
 }
 
 // newStream takes ownership of first, the first bytes of selected.
@@ -65,9 +61,6 @@ func (r *Router) newStream(ctx context.Context, selected span, first native.Buff
 	s := &Stream{router: r, span: selected, isEndKnown: isEndKnown, current: first, requestedTo: selected.start + int64(len(first.Bytes))}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	r.streamCount.Add(1)
-	if isEndKnown {
-		s.runsAhead = 2
-	}
 	return s
 }
 
@@ -87,9 +80,8 @@ func (s *Stream) fill() error {
 	default:
 		s.prefetchRuns(next.offset)
 		start := time.Now()
-		if <-next.done; time.Since(start) > slowWait {
-			s.runsAhead = min(max(2*s.runsAhead, 1), maxRunsAhead)
-		}
+		<-next.done
+		s.prefetcher.recordWait(time.Since(start))
 	}
 	s.current, s.currentCost, s.err = next.data, next.cost, next.err
 	if s.err == nil {
@@ -109,7 +101,7 @@ func (s *Stream) getHorizon(position int64) int64 {
 	if s.isEndKnown {
 		return s.span.end
 	}
-	return min(s.span.end, position+max(4*(position-s.span.start), unbudgetedSize))
+	return getSequenceHorizon(position, position-s.span.start, s.span.end)
 }
 
 // takeNextBlock requests blocks up to this stream's share of the budget, and returns the first, or nil at the end.
@@ -150,19 +142,8 @@ func (s *Stream) takeNextBlock() *blockFuture {
 	return next
 }
 
-// prefetchRuns asks the holders of the runs after position to fetch them.
 func (s *Stream) prefetchRuns(position int64) {
-	nextRun := (position/native.RunSize + 1) * native.RunSize
-	limit := min(s.getHorizon(position), nextRun+s.runsAhead*native.RunSize)
-	for s.prefetchedTo = max(s.prefetchedTo, nextRun); s.prefetchedTo < limit; s.prefetchedTo += native.RunSize {
-		request := s.span.newRequest(s.prefetchedTo, 0)
-		go func() {
-			// A failure costs only time: the read of the block itself reports it.
-			if data, err := s.router.readAtHolder(s.ctx, &request, nil); err == nil {
-				data.Release()
-			}
-		}()
-	}
+	s.prefetcher.prefetchRuns(s.ctx, s.router, s.span, position, s.getHorizon(position))
 }
 
 func (s *Stream) dropPendingIfIdle() {
@@ -207,7 +188,7 @@ func (s *Stream) Read(destination []byte) (int, error) {
 
 // WriteTo implements io.WriterTo.
 func (s *Stream) WriteTo(writer io.Writer) (total int64, err error) {
-	s.isEndKnown, s.runsAhead = true, max(s.runsAhead, 2)
+	s.isEndKnown = true
 	for s.fill() == nil {
 		count, err := writer.Write(s.current.Bytes)
 		s.current.Bytes = s.current.Bytes[count:]
