@@ -40,8 +40,8 @@ var checksumAlgorithms = map[string]func() hash.Hash{
 	"xxhash64":  func() hash.Hash { return xxhash.New() },
 }
 
-// IsChecksumHeader reports whether the lowercase name is that of a header whose value is a checksum.
-func IsChecksumHeader(name string) bool {
+// isChecksumHeader reports whether the lowercase name is that of a header whose value is a checksum.
+func isChecksumHeader(name string) bool {
 	suffix, ok := strings.CutPrefix(name, checksumPrefix)
 	return ok && suffix != "algorithm" && suffix != "mode" && suffix != "type"
 }
@@ -80,8 +80,11 @@ func NewBody(request *Request, identity *Identity, source io.Reader, contentLeng
 		}
 		b.checks = append(b.checks, digestCheck{md5.New(), expected, ErrBadDigest.Withf("Content-MD5 does not match the body")})
 	}
-	if err := b.addChecksumCheck(request.Headers); err != nil {
-		return nil, err
+	// The checksum of CompleteMultipartUpload describes the assembled object, not the body.
+	if _, hasUploadID := request.Query.Lookup("uploadId"); !hasUploadID || request.Method != "POST" {
+		if err := b.addChecksumCheck(request.Headers); err != nil {
+			return nil, err
+		}
 	}
 	if b.Size < 0 {
 		return nil, ErrMissingContentLength
@@ -117,12 +120,12 @@ func (b *Body) addChecksumCheck(headers http1.Headers) error {
 		isTrailer := header.Name == "x-amz-trailer"
 		if isTrailer {
 			header.Name = strings.ToLower(header.Value)
-		} else if !IsChecksumHeader(header.Name) {
+		} else if !isChecksumHeader(header.Name) {
 			continue
 		}
 		newHash := checksumAlgorithms[strings.TrimPrefix(header.Name, checksumPrefix)]
 		switch {
-		case newHash == nil || !IsChecksumHeader(header.Name):
+		case newHash == nil || !isChecksumHeader(header.Name):
 			return object.ErrNotImplemented.Withf("checksum %q is not implemented", header.Name)
 		case b.checksum.Name != "":
 			return ErrInvalidRequest.Withf("the request has both %s and %s, expected one checksum", b.checksum.Name, header.Name)

@@ -122,12 +122,14 @@ func FuzzEntryEncoding(f *testing.F) {
 func FuzzRequestDocuments(f *testing.F) {
 	f.Add([]byte("<Delete><Quiet>true</Quiet><Object><Key> a </Key></Object></Delete>"))
 	f.Add([]byte("<Delete>" + strings.Repeat("<Object/>", MaxDeleteKeyCount+1) + "</Delete>"))
-	f.Add([]byte("<C><Part><PartNumber>2</PartNumber></Part><Part><PartNumber>2</PartNumber></Part></C>"))
+	f.Add([]byte("<C><Part><PartNumber>2</PartNumber><ChecksumCRC32>AAAAAA==</ChecksumCRC32></Part><Part><PartNumber>2</PartNumber></Part></C>"))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if request, err := ParseDeleteRequest(bytes.NewReader(content)); err == nil && (len(request.Objects) == 0 || len(request.Objects) > MaxDeleteKeyCount) {
 			t.Fatalf("%d keys were accepted", len(request.Objects))
 		}
-		parts, _ := ParseCompleteRequest(bytes.NewReader(content))
+		request, _ := ParseCompleteRequest(bytes.NewReader(content))
+		parts := request.Parts
+		_ = request.Verify(http1.Headers{{Name: "x-amz-checksum-crc32"}}, func() ([]object.Part, error) { return parts, nil })
 		for i, part := range parts {
 			if part.Number < 1 || part.Number > MaxPartNumber || i > 0 && part.Number <= parts[i-1].Number {
 				t.Fatalf("part number %d at index %d was accepted", part.Number, i)

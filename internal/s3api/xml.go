@@ -153,30 +153,3 @@ func ParseDeleteRequest(body io.Reader) (request DeleteRequest, err error) {
 	}
 	return request, nil
 }
-
-// ParseCompleteRequest decodes the body of CompleteMultipartUpload.
-func ParseCompleteRequest(body io.Reader) ([]object.Part, error) {
-	var request struct {
-		Parts []struct {
-			PartNumber int
-			ETag       string
-		} `xml:"Part"`
-	}
-	if err := decodeDocument(body, &request); err != nil {
-		return nil, err
-	}
-	if len(request.Parts) == 0 {
-		return nil, ErrMalformedXML.Withf("the request has no parts")
-	}
-	var parts []object.Part
-	for i, part := range request.Parts {
-		switch {
-		case part.PartNumber < 1 || part.PartNumber > MaxPartNumber:
-			return nil, object.ErrInvalidArgument.Withf("PartNumber is %d, expected 1 to %d", part.PartNumber, MaxPartNumber)
-		case i > 0 && part.PartNumber <= parts[i-1].Number:
-			return nil, ErrInvalidPartOrder
-		}
-		parts = append(parts, object.Part{Number: part.PartNumber, Fingerprint: object.Fingerprint{ETag: object.ParseETag(part.ETag)}})
-	}
-	return parts, nil
-}

@@ -78,21 +78,18 @@ func (c *call) completeUpload(path object.Path) error {
 	if err != nil {
 		return err
 	}
-	for _, header := range c.request.Headers {
-		// Here these headers describe the assembled object, whose bytes the endpoint does not see.
-		if s3api.IsChecksumHeader(header.Name) || header.Name == "x-amz-mp-object-size" {
-			return object.ErrNotImplemented.Withf("%s on CompleteMultipartUpload is not implemented; send a checksum with each part", header.Name)
-		}
-	}
-	var parts []object.Part
+	var request s3api.CompleteRequest
 	err = c.withDocument(func(body *s3api.Body) (err error) {
-		parts, err = s3api.ParseCompleteRequest(body)
+		request, err = s3api.ParseCompleteRequest(body)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	etag, err := c.backend.CompleteUpload(c.ctx, upload, parts, c.request.ParseWriteConditions())
+	if err := request.Verify(c.request.Headers, func() ([]object.Part, error) { return c.backend.ListParts(c.ctx, upload) }); err != nil {
+		return err
+	}
+	etag, err := c.backend.CompleteUpload(c.ctx, upload, request.Parts, c.request.ParseWriteConditions())
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,7 @@
+//go:build realclients || allclients
+
+package clients
+
+func init() {
+	scripts = append(scripts, "aws.sh", "boto3_client.py", "pyarrow_client.py", "rclone.sh", "s5cmd.sh")
+}
