@@ -1,7 +1,6 @@
 package s3api
 
 import (
-	"bytes"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/xml"
@@ -125,8 +124,9 @@ func (r *CompleteRequest) verifyChecksum(header http1.Header, sizes []int64) err
 			wholeCRC = polynomial.shiftCRC(wholeCRC, sizes[i]) ^ binary.BigEndian.Uint64(append(make([]byte, 8-len(digest)), digest...))
 		}
 	}
-	expected, _ := base64.StdEncoding.DecodeString(strings.TrimSuffix(header.Value, "-"+strconv.Itoa(len(r.Parts))))
-	if bytes.Equal(expected, composite.Sum(nil)) || isCRC && bytes.Equal(expected, binary.BigEndian.AppendUint64(nil, wholeCRC)[8-composite.Size():]) {
+	encode := base64.StdEncoding.EncodeToString
+	if strings.TrimSuffix(header.Value, "-"+strconv.Itoa(len(r.Parts))) == encode(composite.Sum(nil)) ||
+		isCRC && header.Value == encode(binary.BigEndian.AppendUint64(nil, wholeCRC)[8-composite.Size():]) {
 		return nil
 	}
 	return ErrBadDigest.Withf("%s does not match the checksums of the parts", header.Name)
