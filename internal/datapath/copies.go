@@ -14,21 +14,13 @@ import (
 // maxConcurrentCopies bounds the busy blocks that are being sent to their next holders.
 const maxConcurrentCopies = 4
 
-// BlockCopy is a block that one worker sends to another. Path and Attributes are bytes, since they need not be UTF-8.
-type BlockCopy struct {
-	Path, Version, Attributes []byte
-	Index                     int64
-	HasAttributes             bool
-	Data                      []byte
-}
+// BlockCopy is a block that one worker sends to another.
+type BlockCopy = blockcache.Block
 
 func (s *Service) sendBlock(ctx context.Context, member ring.Member, block *blockcache.Block) bool {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	err := s.cluster.SendBlock(ctx, member, BlockCopy{
-		Path: []byte(block.Path), Version: object.AppendFingerprint(nil, block.Info.Fingerprint), Index: block.Index,
-		Attributes: []byte(block.Info.Attributes), HasAttributes: block.HasAttributes, Data: block.Data,
-	})
+	err := s.cluster.SendBlock(ctx, member, *block)
 	if err == nil {
 		s.counters.sentBlockCount.Add(1)
 	}
@@ -36,15 +28,12 @@ func (s *Service) sendBlock(ctx context.Context, member ring.Member, block *bloc
 }
 
 // AcceptBlock caches a block from another worker. Only peers may reach it.
-func (s *Service) AcceptBlock(received BlockCopy) error {
-	block := blockcache.Block{Key: blockcache.Key{Path: object.Path(received.Path), Index: received.Index}, HasAttributes: received.HasAttributes, Data: received.Data}
-	block.Info.Attributes = object.Attributes(received.Attributes)
-	_, ok := object.DecodeFingerprint(received.Version, &block.Info.Fingerprint)
+func (s *Service) AcceptBlock(block BlockCopy) error {
 	expectedLength := int64(0)
 	if block.Index != attributesIndex {
 		expectedLength = getBlockLength(block.Info.Size, block.Index)
 	}
-	if !ok || block.Info.Size > maxObjectSize || block.Index < attributesIndex || block.Index >= countBlocks(block.Info.Size) || int64(len(block.Data)) != expectedLength {
+	if block.Info.Size > maxObjectSize || block.Index < attributesIndex || block.Index >= countBlocks(block.Info.Size) || int64(len(block.Data)) != expectedLength {
 		return object.ErrInvalidArgument.Withf("%d bytes are not block %d of an object of %d bytes", len(block.Data), block.Index, block.Info.Size)
 	}
 	// Finding the block counts as an access, which keeps a copy cached while its holder keeps sending it.
