@@ -19,9 +19,10 @@ import (
 )
 
 const (
-	maxDiskWriters = 8
-	// diskWriteTimeout is how long a block waits for a slow disk before it is left out of the disk tier.
-	diskWriteTimeout = time.Second
+	// Each disk operation in progress takes a thread, and a read takes a buffer.
+	maxDiskWriters, maxDiskReaders = 8, 64
+	// diskQueueTimeout is how long an operation waits for its turn before it counts as a miss or is left out.
+	diskQueueTimeout = time.Second
 )
 
 // Config is the configuration of a Cache.
@@ -31,7 +32,9 @@ type Config struct {
 	// DiskLimit covers the files in Directory. 0 disables the disk tier.
 	DiskLimit int64
 	Directory string
-	Logger    *slog.Logger
+	// PinnedPrefixes is the initial argument of SetPinnedPrefixes.
+	PinnedPrefixes []object.Path
+	Logger         *slog.Logger
 }
 
 // Cache is safe for concurrent use.
@@ -41,10 +44,11 @@ type Cache struct {
 	memory *tier
 	disk   *tier // nil if disabled
 
-	diskWriters        chan struct{}
-	diskErrorCount     atomic.Int64
-	diskErrorLog       rate.Sometimes
-	recentPartialReads [4096]atomic.Uint64
+	pinnedPrefixes           atomic.Pointer[[]object.Path]
+	diskWriters, diskReaders chan struct{}
+	diskErrorCount           atomic.Int64
+	diskErrorLog             rate.Sometimes
+	recentPartialReads       [4096]atomic.Uint64
 	// internedAttributes lets a hit return attributes that outlive its buffer without an allocation.
 	internedAttributes [1024]atomic.Pointer[object.Attributes]
 }
@@ -61,7 +65,8 @@ func Open(config Config) (*Cache, error) {
 	if err != nil {
 		return nil, fmt.Errorf("block cache: %w", err)
 	}
-	c := &Cache{config: config, arena: arena, diskWriters: make(chan struct{}, maxDiskWriters)}
+	c := &Cache{config: config, arena: arena, diskWriters: make(chan struct{}, maxDiskWriters), diskReaders: make(chan struct{}, maxDiskReaders)}
+	c.setPinnedPrefixes(config.PinnedPrefixes)
 	c.diskErrorLog.Interval = 10 * time.Second
 	c.memory = newTier(&memoryMedium{arena}, config.MemoryLimit, memorySegmentCapacity)
 	c.memory.getExternalBytes = c.getIndexBytes
@@ -69,7 +74,7 @@ func Open(config Config) (*Cache, error) {
 		medium := &diskMedium{directory: config.Directory}
 		c.disk = newTier(medium, config.DiskLimit, getDiskSegmentCapacity(config.DiskLimit))
 		c.SetMemoryLimit(config.MemoryLimit)
-		if err := medium.loadSegments(c.disk, func(Key) bool { return false }); err != nil {
+		if err := medium.loadSegments(c.disk, c.shouldPin); err != nil {
 			c.reportDiskError(err)
 		}
 	}
@@ -187,33 +192,51 @@ func (c *Cache) Peek(key Key) (version object.Fingerprint, ok bool) {
 // Put offers a copy of block to the memory tier, calls onReadable if it is not nil, and offers the block to the disk
 // tier. It replaces any other version of the block's key.
 func (c *Cache) Put(block *Block, admission Admission, onReadable func()) {
-	header, hash := encodeHeader(block), block.hash()
+	header := encodeHeader(block)
 	if header != nil {
-		memoryAdmission := admission
-		if c.disk != nil {
-			memoryAdmission = AdmitByPolicy
-		}
-		if c.memory.put(hash, header, block.Data, memoryAdmission, false) != nil {
-			c.memory.updateEntry(hash, func(*entry) bool { return false }) // Peek must not find an older version
-		}
+		c.putInMemory(header, block.Data, admission)
 	}
 	if onReadable != nil {
 		onReadable()
 	}
 	if header != nil && c.disk != nil {
-		c.putOnDisk(hash, header, block.Data, admission)
+		c.putOnDisk(header, block.Data, admission)
 	}
 }
 
-func (c *Cache) putOnDisk(hash uint64, header record, data []byte, admission Admission) {
+func (c *Cache) putInMemory(header record, data []byte, admission Admission) {
+	key := header.key()
+	if c.disk != nil && admission == AdmitAlways {
+		admission = AdmitByPolicy
+	}
+	if c.memory.put(key.hash(), header, data, admission, c.shouldPin(c.memory, key, len(header)+len(data))) != nil {
+		c.memory.updateEntry(key.hash(), func(*entry) bool { return false }) // Peek must not find an older version
+	}
+}
+
+// enterDisk takes one of slots. It fails if the disk is so slow that the store is the better source.
+func (c *Cache) enterDisk(slots chan struct{}) bool {
 	select {
-	case c.diskWriters <- struct{}{}:
-		defer func() { <-c.diskWriters }()
-	case <-time.After(diskWriteTimeout):
-		c.reportDiskError(fmt.Errorf("%d writes have not ended after %v", maxDiskWriters, diskWriteTimeout))
+	case slots <- struct{}{}:
+		return true
+	default:
+	}
+	select {
+	case slots <- struct{}{}:
+		return true
+	case <-time.After(diskQueueTimeout):
+		c.reportDiskError(fmt.Errorf("%d operations have kept another waiting for %v", cap(slots), diskQueueTimeout))
+		return false
+	}
+}
+
+func (c *Cache) putOnDisk(header record, data []byte, admission Admission) {
+	if !c.enterDisk(c.diskWriters) {
 		return
 	}
-	err := c.disk.put(hash, header, data, admission, false)
+	defer func() { <-c.diskWriters }()
+	key := header.key()
+	err := c.disk.put(key.hash(), header, data, admission, c.shouldPin(c.disk, key, len(header)+len(data)))
 	if err == nil || errors.Is(err, errNoSpace) {
 		return
 	}

@@ -143,7 +143,7 @@ func (d *diskMedium) readRecord(s *segment, e entry) record {
 }
 
 // loadSegments adds the segments in the directory to t, oldest first, and deletes those that it cannot use.
-func (d *diskMedium) loadSegments(t *tier, isPinned func(Key) bool) error {
+func (d *diskMedium) loadSegments(t *tier, shouldPin func(t *tier, key Key, size int) bool) error {
 	if err := os.MkdirAll(d.directory, 0o700); err != nil {
 		return err
 	}
@@ -160,7 +160,7 @@ func (d *diskMedium) loadSegments(t *tier, isPinned func(Key) bool) error {
 			continue
 		}
 		d.lastNumber.Store(number)
-		if name := d.getSegmentName(number); d.loadSegmentLocked(t, name, isPinned) != nil {
+		if name := d.getSegmentName(number); d.loadSegmentLocked(t, name, shouldPin) != nil {
 			removeSegmentFiles(name)
 		}
 		t.makeRoomLocked(0, true)
@@ -168,7 +168,7 @@ func (d *diskMedium) loadSegments(t *tier, isPinned func(Key) bool) error {
 	return nil
 }
 
-func (d *diskMedium) loadSegmentLocked(t *tier, name string, isPinned func(Key) bool) error {
+func (d *diskMedium) loadSegmentLocked(t *tier, name string, shouldPin func(t *tier, key Key, size int) bool) error {
 	index, err := os.ReadFile(name + indexSuffix)
 	if err != nil {
 		return err
@@ -194,7 +194,7 @@ func (d *diskMedium) loadSegmentLocked(t *tier, name string, isPinned func(Key) 
 		}
 		t.chargeLocked(s, getRowOverhead(key))
 		if int64(e.offset)+int64(e.size) <= status.Size() {
-			e.isPinned = isPinned(key)
+			e.isPinned = shouldPin(t, key, int(e.size))
 			s.hashes = append(s.hashes, hash)
 			t.publish(hash, e, s)
 		}

@@ -46,6 +46,10 @@ func (c *Cache) readFromDisk(key Key, offset, length int, isAccess bool, accept 
 		return Hit{}, false
 	}
 	defer s.Release()
+	if !c.enterDisk(c.diskReaders) {
+		return Hit{}, false
+	}
+	defer func() { <-c.diskReaders }()
 	// A block that is read in pieces is read whole, and offered to the memory tier, on the second piece.
 	isWhole := isAccess && (e.size <= wholeReadSize || length > int(e.size)/2 ||
 		c.recentPartialReads[hash%uint64(len(c.recentPartialReads))].Swap(hash) == hash && c.memory.offer(hash, int(e.size)))
@@ -64,8 +68,7 @@ func (c *Cache) readFromDisk(key Key, offset, length int, isAccess bool, accept 
 		return Hit{}, false
 	}
 	if isWhole {
-		// An error leaves the block on disk only.
-		_ = c.memory.put(hash, hit.header, buffer.bytes[len(hit.header):e.size], admitOrSkip, false)
+		c.putInMemory(hit.header, buffer.bytes[len(hit.header):e.size], admitOrSkip)
 	}
 	hit.Owner = buffer
 	return hit, true

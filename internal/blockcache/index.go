@@ -59,6 +59,14 @@ func (t *tier) acquire(hash uint64, isAccess bool) (found entry, owner *segment,
 	return found, owner, hasAged
 }
 
+func (t *tier) find(hash uint64) (entry, bool) {
+	shard := t.getShard(hash)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	e, ok := shard.entries[hash]
+	return e, ok
+}
+
 func (t *tier) recordHit(owner *segment, e *entry, tick uint32) {
 	size := int64(e.size)
 	if e.tick != tick {
@@ -86,6 +94,7 @@ func (t *tier) account(e entry, sign int64) {
 	if e.isPinned {
 		owner.pinnedBytes.Add(size)
 		t.pinnedBytes.Add(size)
+		t.pinnedCount.Add(sign)
 	}
 }
 

@@ -28,9 +28,10 @@ type tier struct {
 	entryLimit       atomic.Int64
 
 	// chargedBytes includes evicted segments that readers still reference.
-	chargedBytes                           atomic.Int64
-	entryCount, frequentBytes, pinnedBytes atomic.Int64
-	evictionCount, rejectionCount          atomic.Int64
+	chargedBytes                  atomic.Int64
+	entryCount, frequentBytes     atomic.Int64
+	pinnedCount, pinnedBytes      atomic.Int64
+	evictionCount, rejectionCount atomic.Int64
 
 	slotsMu   sync.Mutex
 	freeSlots []uint32
@@ -77,8 +78,9 @@ const segmentOverhead = 8 << 10
 var errNoSpace = errors.New("blockcache: every segment is pinned or referenced")
 
 type segment struct {
-	tier *tier
-	slot uint32
+	tier   *tier
+	slot   uint32
+	stream stream
 	// memory is set in the memory tier. file and name are set in the disk tier.
 	memory []byte
 	file   *os.File
@@ -90,7 +92,6 @@ type segment struct {
 	liveBytes, tickSum, frequentBytes, pinnedBytes atomic.Int64
 
 	// Guarded by tier.mu.
-	stream       stream
 	position     int // in tier.segments
 	length       int
 	chargedBytes int64
@@ -263,11 +264,13 @@ func (t *tier) makeRoomLocked(byteCount int64, isProven bool) bool {
 	return true
 }
 
-// trim evicts until the tier is within its limits.
+// trim evicts until the tier is within its limits. Pinned segments go last.
 func (t *tier) trim() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.makeRoomLocked(0, true)
+	for !t.makeRoomLocked(0, true) && len(t.segments) > 0 && t.sampleVictimLocked(false) == nil {
+		t.evictLocked(t.segments[0], nil)
+	}
 }
 
 type hashedEntry struct {
@@ -339,14 +342,4 @@ func (t *tier) moveLocked(source *segment, survivor hashedEntry) {
 		}
 		return true
 	})
-}
-
-// acquireSegments returns a reference to every segment.
-func (t *tier) acquireSegments() []*segment {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, s := range t.segments {
-		s.referenceCount.Add(1)
-	}
-	return slices.Clone(t.segments)
 }

@@ -1,0 +1,218 @@
+package blockcache
+
+import (
+	"context"
+	"slices"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// Pins apply to the lowest tier: the disk tier, or the memory tier if there is none.
+const (
+	// MaxPinnedPercent of that tier can be pinned. Further blocks under a pinned prefix are cached like any other.
+	MaxPinnedPercent = 75
+	// pinnedEntryOverhead approximates what a record takes besides its own bytes.
+	pinnedEntryOverhead = 256
+)
+
+// Residence describes a block that Walk found.
+type Residence struct {
+	// Key aliases the cache's memory, and is valid only during the callback.
+	Key
+	DataLength                     int
+	IsInMemory, IsOnDisk, IsPinned bool
+}
+
+func (c *Cache) getLowestTier() *tier {
+	if c.disk != nil {
+		return c.disk
+	}
+	return c.memory
+}
+
+// walk calls visit for each record that is in the index. finish, if not nil, runs after the records of each segment.
+func (t *tier) walk(ctx context.Context, match func(Key) bool, visit func(key Key, e entry, dataLength int), finish func(*segment)) error {
+	t.mu.Lock()
+	segments := slices.Clone(t.segments)
+	t.mu.Unlock()
+	for _, s := range segments {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if !t.acquireSegment(s) {
+			continue
+		}
+		t.medium.visitRecords(s, func(key Key, written entry, dataLength int) {
+			if !match(key) {
+				return
+			}
+			if e, ok := t.find(key.hash()); ok && e.hasLocation(written) {
+				visit(key, e, dataLength)
+			}
+		})
+		if finish != nil {
+			finish(s)
+		}
+		s.Release()
+	}
+	return nil
+}
+
+func (t *tier) acquireSegment(s *segment) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if s.isEvicted.Load() {
+		return false
+	}
+	s.referenceCount.Add(1)
+	return true
+}
+
+// Walk calls visit once for each cached block that match accepts. It takes time in proportion to the whole cache, and
+// can miss a block that is written or moved meanwhile.
+func (c *Cache) Walk(ctx context.Context, match func(Key) bool, visit func(Residence)) error {
+	if c.disk != nil {
+		err := c.disk.walk(ctx, match, func(key Key, e entry, dataLength int) {
+			_, isInMemory := c.memory.find(key.hash())
+			visit(Residence{Key: key, DataLength: dataLength, IsInMemory: isInMemory, IsOnDisk: true, IsPinned: e.isPinned})
+		}, nil)
+		if err != nil {
+			return err
+		}
+	}
+	return c.memory.walk(ctx, match, func(key Key, e entry, dataLength int) {
+		if c.disk != nil {
+			if _, isOnDisk := c.disk.find(key.hash()); isOnDisk {
+				return
+			}
+		}
+		visit(Residence{Key: key, DataLength: dataLength, IsInMemory: true, IsPinned: e.isPinned})
+	}, nil)
+}
+
+// Evict removes the blocks that match accepts from both tiers, unless they are under a pinned prefix. It calls visit
+// once for each, with IsPinned set if it stays.
+func (c *Cache) Evict(ctx context.Context, match func(Key) bool, visit func(Residence)) error {
+	for _, t := range []*tier{c.disk, c.memory} {
+		if t == nil {
+			continue
+		}
+		var rows []byte
+		hasRemoved := false
+		err := t.walk(ctx, match, func(key Key, e entry, dataLength int) {
+			hash, isPinned := key.hash(), c.isPinned(key)
+			if !isPinned {
+				t.remove(hash, e)
+				if hasRemoved = true; t == c.disk {
+					rows = encodeRow(rows, key, entry{offset: e.offset}, 0)
+				}
+			}
+			// A block that both tiers have is reported with the memory tier.
+			if _, isInMemory := c.memory.find(hash); t == c.memory || !isInMemory {
+				visit(Residence{Key: key, DataLength: dataLength, IsPinned: isPinned})
+			}
+		}, func(s *segment) {
+			if len(rows) > 0 {
+				if err := appendRows(s, rows); err != nil {
+					c.reportDiskError(err)
+				}
+			}
+			if hasRemoved {
+				t.retire(s)
+			}
+			rows, hasRemoved = rows[:0], false
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// setPinnedPrefixes keeps a sorted list in which no prefix starts with another, so that a search finds the only match.
+func (c *Cache) setPinnedPrefixes(prefixes []object.Path) {
+	var outermost []object.Path
+	for _, prefix := range slices.Sorted(slices.Values(prefixes)) {
+		if len(outermost) == 0 || !prefix.HasPrefix(outermost[len(outermost)-1]) {
+			outermost = append(outermost, prefix)
+		}
+	}
+	c.pinnedPrefixes.Store(&outermost)
+}
+
+func (c *Cache) isPinned(key Key) bool {
+	prefixes := *c.pinnedPrefixes.Load()
+	position, isFound := slices.BinarySearch(prefixes, key.Path)
+	return isFound || position > 0 && key.Path.HasPrefix(prefixes[position-1])
+}
+
+// shouldPin reports whether a record of size bytes for key is to be pinned in t.
+func (c *Cache) shouldPin(t *tier, key Key, size int) bool {
+	pinnedCount := t.pinnedCount.Load()
+	return t == c.getLowestTier() && c.isPinned(key) && pinnedCount < t.entryLimit.Load()*MaxPinnedPercent/100 &&
+		t.pinnedBytes.Load()+pinnedCount*pinnedEntryOverhead+int64(size) <= t.limit.Load()/100*MaxPinnedPercent
+}
+
+// SetPinnedPrefixes exempts the present and future blocks under prefixes from eviction, and no others.
+// Calls must not overlap.
+func (c *Cache) SetPinnedPrefixes(ctx context.Context, prefixes []object.Path) error {
+	c.setPinnedPrefixes(prefixes)
+	t := c.getLowestTier()
+	return t.walk(ctx, func(Key) bool { return true }, func(key Key, _ entry, _ int) { c.updatePin(t, key, false) }, nil)
+}
+
+func (c *Cache) updatePin(t *tier, key Key, isAccess bool) {
+	t.updateEntry(key.hash(), func(e *entry) bool {
+		if e.isPinned = e.isPinned && c.isPinned(key) || c.shouldPin(t, key, int(e.size)); isAccess {
+			e.tick = t.tick.Load()
+		}
+		return true
+	})
+}
+
+// Retain makes a cached block a recently used resident of the lowest tier, whatever the admission policy decided.
+// It reports whether the block is cached.
+func (c *Cache) Retain(key Key, version object.Fingerprint) bool {
+	t := c.getLowestTier()
+	if isResident, _ := c.CheckResident(key, version); isResident {
+		c.updatePin(t, key, true)
+		return true
+	}
+	hit, ok := c.TryGet(key, version, 0, MaxBlockSize)
+	if !ok {
+		if hit, ok = c.GetFromDisk(key, version, 0, MaxBlockSize); !ok {
+			return false
+		}
+	}
+	defer hit.Owner.Release()
+	if header := hit.header[:hit.header.headerSize()]; t == c.disk {
+		c.putOnDisk(header, hit.Data, AdmitAlways)
+	} else {
+		c.putInMemory(header, hit.Data, AdmitAlways)
+	}
+	return true
+}
+
+// CheckResident reports whether the lowest tier has admitted a block, and whether the block is under a pinned prefix
+// but exceeds the limit on pinned bytes. It does not count as an access.
+func (c *Cache) CheckResident(key Key, version object.Fingerprint) (isResident, isPinRefused bool) {
+	t := c.getLowestTier()
+	e, s, _ := t.acquire(key.hash(), false)
+	if s == nil {
+		return false, false
+	}
+	defer s.Release()
+	if s.stream == windowStream {
+		return false, false
+	}
+	isPinRefused = !e.isPinned && c.isPinned(key)
+	if t == c.memory {
+		whole := t.medium.readRecord(s, e)
+		return whole.key() == key && whole.hasContent(version), isPinRefused
+	}
+	hit, ok := c.readFromDisk(key, 0, 0, false, func(r record) bool { return r.hasContent(version) })
+	if ok {
+		hit.Owner.Release()
+	}
+	return ok, isPinRefused
+}
