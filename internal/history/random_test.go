@@ -87,7 +87,7 @@ func TestCorrectHistoriesPass(t *testing.T) {
 
 func TestRegressingCacheIsCaught(t *testing.T) {
 	for seed := range uint64(200) {
-		if _, count := runRandomHistory(seed, 2000, true).Violations(); count == 0 {
+		if _, count := runRandomHistory(seed, 6000, true).Violations(); count == 0 {
 			t.Errorf("seed %d: no violation was found", seed)
 		}
 	}

@@ -24,10 +24,7 @@ type listParser struct {
 	isTruncated, keyCount string
 	nextToken             string
 	isURLEncoded          bool
-	// lastTimeText and lastTimeValue cache the previous LastModified.
-	lastTimeText  string
-	lastTimeValue int64
-	decodedNames  []byte
+	decodedNames          []byte
 }
 
 var listParsers = sync.Pool{New: func() any { return new(listParser) }}
@@ -66,7 +63,9 @@ func (p *listParser) readResult() {
 	for child, ok := p.readChild(root); ok; child, ok = p.readChild(root) {
 		switch child.name {
 		case "Contents":
-			p.readObject(child)
+			for p.readObject(child); p.consume("<Contents>"); {
+				p.readObject(element{name: "Contents"})
+			}
 		case "CommonPrefixes":
 			p.readCommonPrefixes(child)
 		case "IsTruncated":
@@ -99,28 +98,36 @@ func (p *listParser) readCommonPrefixes(parent element) {
 }
 
 func (p *listParser) readObject(parent element) {
-	entry, hasTime := object.Entry{Fingerprint: object.Fingerprint{Size: -1}}, false
+	var key, lastModified, etag, size string
+	if !parent.isEmpty {
+		// Most stores send exactly these fields in this order, which is faster to match than to tokenize.
+		key, lastModified = p.readField("<Key>", "</Key>"), p.readField("<LastModified>", "</LastModified>")
+		etag, size = p.readField("<ETag>", "</ETag>"), p.readField("<Size>", "</Size>")
+		p.consume("<StorageClass>STANDARD</StorageClass>")
+		parent.isEmpty = p.consume("</Contents>")
+	}
 	for child, ok := p.readChild(parent); ok; child, ok = p.readChild(parent) {
 		switch child.name {
 		case "Key":
-			entry.Key = p.readRawText(child)
-		case "ETag":
-			entry.ETag = p.parseETag(p.readRawText(child))
-		case "Size":
-			size, err := strconv.ParseInt(p.readRawText(child), 10, 64)
-			if entry.Size = size; err != nil {
-				entry.Size = -1
-			}
+			key = p.readRawText(child)
 		case "LastModified":
-			entry.LastModified, hasTime = p.parseTime(p.readRawText(child))
+			lastModified = p.readRawText(child)
+		case "ETag":
+			etag = p.readRawText(child)
+		case "Size":
+			size = p.readRawText(child)
 		default:
 			p.skipElement(child, 2)
 		}
 	}
-	if !entry.Exists() || entry.Size < 0 || !hasTime || len(entry.ETag.Opaque) > object.MaxKeyLength {
-		p.failf("key %q lacks a valid ETag, Size or LastModified", entry.Key)
+	p.keys = append(p.keys, object.Entry{Key: key})
+	entry := &p.keys[len(p.keys)-1]
+	parsedTime, timeErr := time.Parse(time.RFC3339, lastModified)
+	parsedSize, sizeErr := strconv.Atoi(size)
+	entry.ETag, entry.Size, entry.LastModified = p.parseETag(etag), int64(parsedSize), parsedTime.Unix()
+	if !entry.Exists() || len(entry.ETag.Opaque) > object.MaxKeyLength || entry.Size < 0 || sizeErr != nil || timeErr != nil {
+		p.failf("key %q lacks a valid ETag, Size or LastModified", key)
 	}
-	p.keys = append(p.keys, entry)
 }
 
 func (p *listParser) parseETag(text string) object.ETag {
@@ -132,19 +139,6 @@ func (p *listParser) parseETag(text string) object.ETag {
 		}
 	}
 	return object.ParseETag(p.resolveReferences(text))
-}
-
-// parseTime truncates an RFC 3339 time to Unix seconds.
-func (p *listParser) parseTime(text string) (unixSeconds int64, ok bool) {
-	if text == p.lastTimeText && text != "" {
-		return p.lastTimeValue, true
-	}
-	parsed, err := time.Parse(time.RFC3339, text)
-	if err != nil {
-		return 0, false
-	}
-	p.lastTimeText, p.lastTimeValue = text, parsed.Unix()
-	return p.lastTimeValue, true
 }
 
 // decodeNames resolves XML references and, if the store says that it applied it, URL encoding.

@@ -12,12 +12,10 @@ const (
 	decreaseWindow = 0.1
 	// requestsPerCycle is how many requests a worker sends between a 503 and the return to the rate that caused it.
 	requestsPerCycle = 400
-	minCycleDuration = 1.0
-	// A rate far below the worker's share recovers within slowCycleDuration, whatever requestsPerCycle says.
-	slowCycleDuration = 5.0
+	minCycleDuration = 2.0
 	// fastWindow and slowWindow are the time constants of the two averages of the sending rate.
-	fastWindow, slowWindow = 0.25, 1.5
-	minBurst               = 8
+	fastWindow, slowWindow = 0.25, 1.2
+	minBurst               = 4
 )
 
 // pacer is the token bucket of one prefix at one worker, without clock or lock.
@@ -34,8 +32,9 @@ type pacer struct {
 	fastRate, slowRate float64
 	// baseRate is the rate set by the last 503, at throttledAt. It is 0 before the first.
 	baseRate, throttledAt float64
-	// The current decreaseWindow ends at windowEnd, and does not go below windowFloor.
-	windowEnd, windowFloor float64
+	cycle                 float64
+	// The current decreaseWindow ends at windowEnd. peakRate is the sustained rate at its start.
+	windowEnd, peakRate float64
 }
 
 func newPacer(now, share float64) pacer {
@@ -48,9 +47,12 @@ func (p *pacer) getRate() (rate float64, isBackingOff bool) {
 	if p.baseRate == 0 {
 		return rate, false
 	}
-	cycle := max(minCycleDuration, min(requestsPerCycle/p.baseRate, max(slowCycleDuration, requestsPerCycle/p.share)))
-	phase := (p.updatedAt-p.throttledAt)/cycle - 1
-	curve := p.baseRate * math.Exp(decreaseFraction*(phase*phase*phase+1))
+	phase := (p.updatedAt-p.throttledAt)/p.cycle - 1
+	steepness := decreaseFraction
+	if phase < 0 {
+		steepness = math.Log(p.peakRate / p.baseRate)
+	}
+	curve := p.peakRate * math.Exp(steepness*phase*phase*phase)
 	return min(rate, curve), curve < rate
 }
 
@@ -82,11 +84,18 @@ func (p *pacer) takeToken(now float64) (delay float64) {
 
 func (p *pacer) recordThrottle(now float64) {
 	// A rate that the worker has not sustained was never accepted by the store.
-	rate := p.advance(now)
+	p.advance(now)
+	rate, wasBackingOff := p.getRate()
 	rate = min(rate, max(p.slowRate, min(p.share, p.fastRate)))
+	minRate := max(p.share/50, 1)
 	if now >= p.windowEnd {
-		p.windowEnd, p.windowFloor = now+decreaseWindow, rate/2
+		p.windowEnd, p.peakRate = now+decreaseWindow, max(rate, minRate)
 	}
-	p.baseRate = max(rate*(1-decreaseFraction), p.windowFloor, p.share/100, 1)
+	p.baseRate = max(rate*(1-decreaseFraction), p.peakRate/2, minRate)
+	requestCount := float64(requestsPerCycle)
+	if !wasBackingOff && p.baseRate > p.share {
+		requestCount /= 4 // the average of a rate that was doubling is a poor estimate
+	}
+	p.cycle = max(minCycleDuration, requestCount/max(p.baseRate, p.share))
 	p.throttledAt, p.tokens = now, min(p.tokens, 1)
 }

@@ -1,0 +1,71 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// newExhaustedPrefix returns a prefix without tokens.
+func newExhaustedPrefix() *prefixLimiter {
+	prefixes := newLimiter()
+	prefixes.setMemberCount(300)
+	prefix := prefixes.getPrefix("b/p/")
+	prefix.pacer.tokens = 0
+	return prefix
+}
+
+func TestPrioritiesShareTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		prefix := newExhaustedPrefix()
+		admitted := make(chan Priority, 300)
+		var group sync.WaitGroup
+		for i := range cap(admitted) {
+			group.Go(func() {
+				if priority := Priority(i) % priorityCount; prefix.acquire(t.Context(), priority) == nil {
+					admitted <- priority
+				}
+			})
+		}
+		var counts [priorityCount]int
+		for range 2 * prefetchInterval {
+			counts[<-admitted]++
+		}
+		group.Wait()
+		if expected := [...]int{16, 14, 2}; counts != expected {
+			t.Errorf("admitted %v views, foreground and prefetch requests, expected %v", counts, expected)
+		}
+	})
+}
+
+func TestCancelledRequestLeavesTheQueueAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		prefix, start := newExhaustedPrefix(), time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		err := prefix.acquire(ctx, PriorityForeground)
+		if !errors.Is(err, context.DeadlineExceeded) || time.Since(start) != time.Millisecond || prefix.selectQueue() != nil {
+			t.Errorf("acquire returned %v after %v, expected a timeout after 1ms and empty queues", err, time.Since(start))
+		}
+	})
+}
+
+func TestPrefixStateIsBounded(t *testing.T) {
+	prefixes := newLimiter()
+	busy := prefixes.getPrefix("b/busy/")
+	for i := range 5 * maxPrefixCount {
+		prefixes.getPrefix(object.Path(fmt.Sprintf("b/%d/", i)))
+		if i%100 == 0 && prefixes.getPrefix("b/busy/") != busy {
+			t.Fatal("the state of a busy prefix was dropped")
+		}
+	}
+	if count := len(prefixes.current) + len(prefixes.previous); count > maxPrefixCount {
+		t.Errorf("%d prefixes have state, expected at most %d", count, maxPrefixCount)
+	}
+}
