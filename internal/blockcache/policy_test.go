@@ -119,8 +119,12 @@ func replayOnLRU(capacity int, warmup, measured []int) (hitRate float64) {
 
 func TestZipfTrafficMatchesLRUAndSurvivesAScan(t *testing.T) {
 	runTraces(t, func(t *testing.T, r *trace) {
+		// Until every block has a history, first accesses are preferred to repeated ones, which costs two points.
 		warmup, measured := r.drawZipf(20*r.capacity), r.drawZipf(4*r.capacity)
 		r.replay(warmup)
+		expectHitRate(t, "Zipf while warming up", r.replay(measured), replayOnLRU(r.capacity, warmup, measured)-0.025)
+		r.replay(r.drawZipf(100 * r.capacity))
+		measured = r.drawZipf(4 * r.capacity)
 		before := r.replay(measured)
 		expectHitRate(t, "Zipf", before, replayOnLRU(r.capacity, warmup, measured)-0.01)
 		r.replayEpochs(1, 3, 1)
