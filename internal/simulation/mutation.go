@@ -36,7 +36,7 @@ func (s *simulation) newMutation(k *keyHistory, content object.ETag, conditions 
 	if content.IsZero() {
 		m.Kind, name = writethrough.KindDelete, "delete"
 	}
-	return operation{name, k.path, k.path.Hash(), func(p *process, reply func(error, func(time.Duration))) {
+	return operation{name: name, path: k.path, hash: k.path.Hash(), serve: func(p *process, reply func(error, func(time.Duration))) {
 		m.process, m.reply = p, reply
 		m.perform(m.Start())
 	}}

@@ -137,7 +137,7 @@ func (p *process) receiveMessage(message *membership.Message) {
 		return
 	}
 	if p.s.trace != nil && message.Kind > membership.KindHeartbeatReply {
-		p.s.tracef("%s receives %+v", p.id, *message)
+		p.s.tracef("%s receives %s", p.id, describeMessage(message))
 	}
 	p.node.Membership.HandleMessage(message)
 	p.s.checkLeases(p)

@@ -86,6 +86,10 @@ type listingPosition struct {
 	gapSince time.Duration
 }
 
+func newListingPosition(request object.ListRequest) listingPosition {
+	return listingPosition{request: request, lastName: request.StartAfter}
+}
+
 // checkPage checks one page, and advances position.
 func (s *simulation) checkPage(position *listingPosition, page object.ListPage, arrivedAt time.Duration) {
 	request, prefix := position.request, position.request.Prefix.Key()

@@ -27,6 +27,15 @@ type operation struct {
 	path  object.Path
 	hash  uint64
 	serve serveFunc
+	// reply is the latest successful reply to a stat or a listing.
+	reply *readReply
+}
+
+type readReply struct {
+	version object.Fingerprint
+	page    object.ListPage
+	// next is the position after page.
+	next listingPosition
 }
 
 // errConnection is a refused or reset connection.
@@ -80,13 +89,14 @@ func (p *process) serveRequest(r *request, o operation, done func(error)) {
 
 // newStat returns a stat, or with isRead a read, whose body must be that of the version shown.
 func (s *simulation) newStat(k *keyHistory, isRead bool) operation {
-	return operation{"stat", k.path, k.path.Hash(), func(p *process, reply func(error, func(time.Duration))) {
+	result := new(readReply)
+	return operation{name: "stat", path: k.path, hash: k.path.Hash(), reply: result, serve: func(p *process, reply func(error, func(time.Duration))) {
 		finish := func(shown object.Fingerprint, body any, err error) {
 			reply(err, func(arrivedAt time.Duration) {
 				if s.checkShown(k, shown, arrivedAt, "stat"); body != nil && body != any(shown) {
 					s.failf("P4: a read of %q shows %s with the body of %+v", k.key, describeVersion(shown), body)
 				}
-				if s.trace != nil {
+				if result.version = shown; s.trace != nil {
 					s.tracef("  shows %s", describeVersion(shown))
 				}
 			})
@@ -104,7 +114,7 @@ func (s *simulation) newStat(k *keyHistory, isRead bool) operation {
 }
 
 func (s *simulation) newSync(k *keyHistory, isRemoval bool) operation {
-	return operation{"sync", k.path, k.path.Hash(), func(p *process, reply func(error, func(time.Duration))) {
+	return operation{name: "sync", path: k.path, hash: k.path.Hash(), serve: func(p *process, reply func(error, func(time.Duration))) {
 		p.node.Owner.Sync(k.path, isRemoval, func(err error) {
 			reply(err, func(arrivedAt time.Duration) { s.recordSync(k, arrivedAt, isRemoval) })
 		})
@@ -113,7 +123,7 @@ func (s *simulation) newSync(k *keyHistory, isRemoval bool) operation {
 
 func (s *simulation) newPrefixSync(prefix string) operation {
 	path := object.NewPath(bucket, prefix)
-	return operation{"prefix sync", path, path.Hash(), func(p *process, reply func(error, func(time.Duration))) {
+	return operation{name: "prefix sync", path: path, hash: path.Hash(), serve: func(p *process, reply func(error, func(time.Duration))) {
 		p.node.Owner.SyncPrefix(path, func(err error) {
 			reply(err, func(arrivedAt time.Duration) {
 				for _, k := range s.store.getKeysUnder(prefix) {
@@ -124,27 +134,28 @@ func (s *simulation) newPrefixSync(prefix string) operation {
 	}}
 }
 
-// newPageRead returns the request for the page after position. Each reply stores the position that follows it in next.
-func (s *simulation) newPageRead(position listingPosition, next *listingPosition) operation {
+// newPageRead returns the request for the page after position.
+func (s *simulation) newPageRead(position listingPosition) operation {
 	hash, err := listing.HashRequest(position.request)
 	if err != nil {
 		s.failf("P5: the continuation token of %+v is rejected: %v", position.request, err)
 	}
-	return operation{"listing", position.request.Prefix, hash, func(p *process, reply func(error, func(time.Duration))) {
+	result := new(readReply)
+	return operation{name: "listing", path: position.request.Prefix, hash: hash, reply: result, serve: func(p *process, reply func(error, func(time.Duration))) {
 		p.node.Holder.List(position.request, func(page object.ListPage, err error) {
 			reply(err, func(arrivedAt time.Duration) {
 				if s.trace != nil {
 					s.tracef("  %+v shows %s", position, describeEntries(page.Entries))
 				}
-				*next = position
-				s.checkPage(next, page, arrivedAt)
+				result.page, result.next = page, position
+				s.checkPage(&result.next, page, arrivedAt)
 			})
 		})
 	}}
 }
 
 func (s *simulation) newFirstPage(request object.ListRequest) operation {
-	return s.newPageRead(listingPosition{request: request, lastName: request.StartAfter}, new(listingPosition))
+	return s.newPageRead(newListingPosition(request))
 }
 
 // router sends requests to their owners. It keeps its ring until a request fails, however old that ring is.

@@ -200,11 +200,11 @@ func newQuery(prefix, delimiter string) object.ListRequest {
 	return object.ListRequest{Prefix: object.NewPath(bucket, prefix), Delimiter: delimiter, MaxKeys: object.StorePageSize}
 }
 
-// findDirectoryHeldBy returns a prefix whose recursive listing is held by holder, whichever other workers are members.
+// findDirectoryHeldBy returns an unused prefix whose recursive listing is held by holder, whichever other workers are members.
 func (s *script) findDirectoryHeldBy(holder *worker) string {
 	for index := 0; ; index++ {
 		prefix := fmt.Sprintf("d%d/", index)
-		if hash, _ := listing.HashRequest(newQuery(prefix, "")); findOwner(hash, s.workers...) == holder {
+		if hash, _ := listing.HashRequest(newQuery(prefix, "")); findOwner(hash, s.workers...) == holder && len(s.store.getKeysUnder(prefix)) == 0 {
 			return prefix
 		}
 	}
@@ -268,14 +268,25 @@ func (s *script) stat(keys ...*keyHistory) {
 	}
 }
 
-// list reads every page of a listing.
+// readPage returns the position after the page that follows position.
+func (s *script) readPage(position listingPosition) listingPosition {
+	s.t.Helper()
+	o := s.newPageRead(position)
+	s.finish(s.start(o))
+	return o.reply.next
+}
+
+// finishListing reads every page after position.
+func (s *script) finishListing(position listingPosition) {
+	s.t.Helper()
+	for position = s.readPage(position); position.request.Token != ""; {
+		position = s.readPage(position)
+	}
+}
+
 func (s *script) list(request object.ListRequest) {
 	s.t.Helper()
-	for position := (listingPosition{request: request, lastName: request.StartAfter}); ; {
-		if s.finish(s.start(s.newPageRead(position, &position))); position.request.Token == "" {
-			return
-		}
-	}
+	s.finishListing(newListingPosition(request))
 }
 
 // startWrite starts a write-through of content, or a delete if that is zero, at the key's owner.

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/history"
 	"github.com/loxbridge/ringcache/internal/membership"
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -63,6 +64,7 @@ type simulation struct {
 	isCalm, areClientsStopped bool
 
 	settledRank  epochRank
+	history      *history.Checker
 	traffic      traffic
 	checkedCount int
 	branchCounts map[string]int
@@ -75,6 +77,7 @@ func newSimulation(random *rand.Rand, c config, trace io.Writer) *simulation {
 		store: store{generations: map[string]int{}, epochTimes: map[epochRank]time.Duration{}},
 	}
 	s.random = random
+	s.history = history.NewChecker(history.Config{StalenessBound: c.node.StalenessBound, Now: func() time.Duration { return s.now }})
 	for range c.workerCount {
 		s.addWorker()
 	}
@@ -106,6 +109,7 @@ func RunSeed(seed uint64, trace io.Writer) (result Result) {
 	s.tracef("%+v", s.config)
 	s.runFaults()
 	s.runRecovery()
+	s.checkHistory()
 	if s.config.checksIdleState {
 		s.checkIdleState()
 	}

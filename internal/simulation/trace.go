@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/loxbridge/ringcache/internal/membership"
 	"github.com/loxbridge/ringcache/internal/metadata"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/peer"
@@ -46,6 +47,13 @@ func describeDocument(document *ring.Document) string {
 		text += fmt.Sprintf(" %s/%04x", member.ID, uint64(member.Incarnation)>>48)
 	}
 	return text
+}
+
+func describeMessage(message *membership.Message) string {
+	kind := [...]string{"heartbeat", "heartbeat reply", "join", "join reply", "report", "announcement", "acknowledgment", "settlement"}[message.Kind]
+	return fmt.Sprintf("%s from %s to %s: relayed %t, epoch %d, settled %d, subject %d, suspects %x, leaving %t, grant %v", kind,
+		message.From.Address, message.To.Address, message.Via != nil, message.Epoch, message.SettledEpoch, message.SubjectEpoch,
+		message.Suspects, message.IsLeaving, message.GrantRemaining)
 }
 
 func describeEnvelope(envelope *peer.Envelope) string {

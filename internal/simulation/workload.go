@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/history"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -37,7 +38,7 @@ func (s *simulation) createKeys() {
 	s.addKeys(slices.Sorted(maps.Keys(keys))...)
 	for _, k := range s.store.keys {
 		if !s.drawChance(s.config.deleteChance) {
-			s.writeObject(k, s.store.newETag())
+			s.writeDirectly(k, s.store.newETag())
 			k.versions[1].requiredAt, k.versions[1].syncedAt = 0, 0
 		}
 	}
@@ -75,10 +76,7 @@ func (s *simulation) drawQuery() object.ListRequest {
 // client sends one request at a time.
 type client struct {
 	router
-	// startedAt is the start of the request in progress, and name describes it.
-	startedAt time.Duration
-	name      string
-	isBusy    bool
+	isBusy bool
 }
 
 // maxActionWeights bound the weights that a seed gives to the actions of startAction.
@@ -109,11 +107,10 @@ func (c *client) finishAction() {
 	})
 }
 
-// send routes o, and calls next if it succeeds. During faults a client gives up soon, so that the load goes on.
-// After them it insists, and the run fails unless the request succeeds within the bound.
-func (c *client) send(o operation, next func()) {
-	s := c.s
-	c.name, c.startedAt = o.name+" of "+string(o.path), s.now
+// send routes o, and calls done with whether it succeeded. During faults a client gives up soon, so that the load goes
+// on. After them it insists, and the run fails unless the request succeeds within the bound.
+func (c *client) send(o operation, done func(hasSucceeded bool)) {
+	s, startedAt := c.s, c.s.now
 	deadline, mustSucceed := s.now+s.drawScaledDuration(5*time.Second), s.now >= s.faultsEndAt
 	if s.isCalm {
 		deadline = s.now + s.config.calmBound
@@ -121,18 +118,33 @@ func (c *client) send(o operation, next func()) {
 		deadline = max(s.now+s.config.calmBound, s.faultsEndAt+s.config.recoveryBound)
 	}
 	c.route(o, deadline, func(err error) {
-		switch {
-		case mustSucceed && s.now >= deadline:
-			s.failf("stuck: a %s that started at %v has not succeeded; the last error is %v", c.name, c.startedAt, err)
-		case err != nil:
-			c.finishAction()
-		default:
+		if mustSucceed && s.now >= deadline {
+			s.failf("stuck: a %s of %q that started at %v has not succeeded; the last error is %v", o.name, o.path, startedAt, err)
+		}
+		done(err == nil)
+	})
+}
+
+// sendRecorded sends a stat or a sync. If that succeeds, end records the reply in the history.
+func (c *client) sendRecorded(o operation, end func(history.Request), next func()) {
+	request := c.s.history.Begin(clientName)
+	c.send(o, func(hasSucceeded bool) {
+		if hasSucceeded {
+			end(request)
 			next()
+		} else {
+			request.Abandon()
+			c.finishAction()
 		}
 	})
 }
 
-func (c *client) statKey() { c.send(c.s.newStat(c.s.drawKey(), c.s.drawChance(0.5)), c.finishAction) }
+func (c *client) sendStat(k *keyHistory, next func()) {
+	o := c.s.newStat(k, c.s.drawChance(0.5))
+	c.sendRecorded(o, func(request history.Request) { request.EndRead(k.path, toHistoryVersion(o.reply.version.ETag)) }, next)
+}
+
+func (c *client) statKey() { c.sendStat(c.s.drawKey(), c.finishAction) }
 
 // scanKeys reads a run of neighboring keys, as a training epoch does. That starts range sync.
 func (c *client) scanKeys() {
@@ -145,7 +157,7 @@ func (c *client) scanKeys() {
 		}
 		k := keys[0]
 		keys = keys[1:]
-		c.send(c.s.newStat(k, false), statNext)
+		c.sendStat(k, statNext)
 	}
 	statNext()
 }
@@ -160,18 +172,26 @@ func (c *client) listPrefix() {
 		request.StartAfter = s.drawKey().key
 		request.StartAfter = request.StartAfter[:1+s.random.IntN(len(request.StartAfter))]
 	}
-	c.readPages(listingPosition{request: request, lastName: request.StartAfter}, pick(s.random, 1, 3, 8, 100))
+	record := s.history.BeginListing(clientName, request.Prefix, request.Delimiter, request.StartAfter)
+	c.readPages(newListingPosition(request), pick(s.random, 1, 3, 8, 100), record)
 }
 
-func (c *client) readPages(position listingPosition, pageLimit int) {
-	s, next := c.s, new(listingPosition)
-	c.send(s.newPageRead(position, next), func() {
-		if next.request.Token == "" || pageLimit == 1 || s.areClientsStopped {
+func (c *client) readPages(position listingPosition, pageLimit int, record *history.Listing) {
+	s, o := c.s, c.s.newPageRead(position)
+	c.send(o, func(hasSucceeded bool) {
+		reply := *o.reply
+		if hasSucceeded {
+			record.EndPage(toHistoryEntries(reply.page), reply.page.NextToken == "")
+		}
+		if !hasSucceeded || reply.page.NextToken == "" || pageLimit == 1 || s.areClientsStopped {
+			record.Close()
 			c.finishAction()
 			return
 		}
-		following := *next
-		s.schedule(nil, s.drawScaledDuration(s.config.thinkTime/8), func() { c.readPages(following, pageLimit-1) })
+		s.schedule(nil, s.drawScaledDuration(s.config.thinkTime/8), func() {
+			record.BeginPage()
+			c.readPages(reply.next, pageLimit-1, record)
+		})
 	})
 }
 
@@ -204,7 +224,7 @@ func (s *simulation) drawWrite() (k *keyHistory, content object.ETag) {
 }
 
 func (c *client) writeDirectly() {
-	c.s.writeObject(c.s.drawWrite())
+	c.s.writeDirectly(c.s.drawWrite())
 	c.finishAction()
 }
 
@@ -227,17 +247,18 @@ func (c *client) writeThrough() {
 	if mustSucceed {
 		timeout = s.config.calmBound
 	}
+	record := s.history.BeginWrite(clientName, k.path, toHistoryVersion(content), false)
 	finish := func(err error) {
 		if isFinished {
 			return
 		}
+		record.End(toHistoryOutcome(err))
 		isRejected := conditions != object.WriteConditions{} && (errors.Is(err, object.ErrPreconditionFailed) || errors.Is(err, object.ErrNotFound))
 		if isFinished = true; mustSucceed && err != nil && !isRejected {
 			s.failf("stuck: a write of %q failed in a healthy cluster: %v", k.key, err)
 		}
 		c.finishAction()
 	}
-	c.name, c.startedAt = "write of "+k.key, s.now
 	s.callWorker(target, s.newMutation(k, content, conditions, s.now+timeout), finish)
 	s.schedule(nil, timeout, func() { finish(errConnection) })
 }
@@ -246,9 +267,9 @@ func (c *client) writeThrough() {
 func (c *client) syncKey() {
 	k, content := c.s.drawWrite()
 	if c.s.drawChance(0.7) {
-		c.s.writeObject(k, content)
+		c.s.writeDirectly(k, content)
 	}
-	c.send(c.s.newSync(k, true), c.finishAction)
+	c.sendRecorded(c.s.newSync(k, true), func(request history.Request) { request.EndSync(k.path) }, c.finishAction)
 }
 
 func (c *client) syncPrefix() {
@@ -259,7 +280,8 @@ func (c *client) syncPrefix() {
 		if !s.drawChance(s.config.deleteChance) {
 			content = s.drawContent(k)
 		}
-		s.writeObject(k, content)
+		s.writeDirectly(k, content)
 	}
-	c.send(s.newPrefixSync(prefix), c.finishAction)
+	o := s.newPrefixSync(prefix)
+	c.sendRecorded(o, func(request history.Request) { request.EndPrefixSync(o.path) }, c.finishAction)
 }

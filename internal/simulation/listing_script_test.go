@@ -1,0 +1,251 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// Each script forces one interleaving, or one load, that broke a draft of the rules for common prefixes, sections or
+// range sync.
+
+func newPagedScript(t *testing.T, storePageSize int) *script {
+	t.Helper()
+	c := newProductionConfig(3)
+	c.node.StorePageSize = storePageSize
+	return startScript(t, 1, c)
+}
+
+// addObjects stores count objects under prefix.
+func (s *script) addObjects(prefix string, count int) []*keyHistory {
+	names := make([]string, count)
+	for index := range names {
+		names[index] = fmt.Sprintf("%s%06d", prefix, index)
+	}
+	s.addKeys(names...)
+	keys := append([]*keyHistory(nil), s.store.getKeysUnder(prefix)...)
+	s.putDirectly(keys...)
+	for _, k := range keys {
+		k.versions[1].requiredAt = s.now // no worker has seen the key absent
+	}
+	return keys
+}
+
+func TestScriptListedDirectoryDoesNotHideItsFiles(t *testing.T) {
+	s := newScript(t, 3)
+	keys := s.addObjects("d/", 4)
+	s.list(newQuery("", "/"))
+	s.stat(keys...)
+}
+
+func TestScriptSectionBoundaryDoesNotHideFiles(t *testing.T) {
+	s := newPagedScript(t, 1)
+	keys := s.addObjects("d/", 4)
+	s.addObjects("e", 2)
+	s.list(newQuery("", "/")) // the first section ends at "d/"
+	request := newQuery("", "/")
+	request.StartAfter = keys[1].key
+	s.list(request)
+	s.stat(keys...)
+}
+
+func TestScriptDeleteOfLastFileRemovesDirectory(t *testing.T) {
+	s := newScript(t, 3)
+	during, after := s.addObjects("d/", 1)[0], s.addObjects("e/", 1)[0]
+	release := s.startHeld(s.newFirstPage(newQuery("", "/")), storeList)
+	s.deleteThrough(during)
+	release()
+	s.list(newQuery("", "/"))
+	s.deleteThrough(after)
+	s.list(newQuery("", "/"))
+	s.expectBranch("removal_during_list")
+}
+
+func TestScriptOmittedDirectoryHidesItsFiles(t *testing.T) {
+	s := newScript(t, 3)
+	k := s.addObjects("d/e/", 1)[0]
+	s.stat(k)
+	s.deleteDirectly(k)
+	s.list(newQuery("", "/"))
+	s.stat(k)
+	s.putThrough(k)
+	s.list(newQuery("", "/"))
+	s.expectBranch("common_prefix_resolved")
+}
+
+func TestScriptEmptySectionDoesNotHideDirectory(t *testing.T) {
+	s := newPagedScript(t, 1)
+	keys := s.addObjects("d/", 2)
+	s.list(newQuery("", "/"))
+	s.list(newQuery("d/", ""))
+	s.deleteThrough(keys[0])
+	s.list(newQuery("", "/"))
+	s.list(newQuery("d/", ""))
+	s.expectBranch("empty_page_skipped")
+}
+
+func TestScriptTokenOutlivesItsSection(t *testing.T) {
+	s := newPagedScript(t, 4)
+	s.addObjects("d/m", 8)
+	position := listingPosition{request: newQuery("d/", "")}
+	position.request.MaxKeys = 3
+	position = s.readPage(position)
+	s.addObjects("d/a", 8) // the first section will end before the token's last key
+	s.wait(31 * time.Second)
+	s.finishListing(position)
+	s.expectBranch("empty_page_skipped")
+}
+
+func TestScriptPrefixSyncRevealsUnknownKeys(t *testing.T) {
+	s := newScript(t, 3)
+	s.addObjects("d/a", 2)
+	added := s.addKey("d/b1")
+	queries := []string{"", "d/", "d/b"}
+	for _, syncedPrefix := range []string{"d/", "d/b", "d", ""} {
+		for _, prefix := range queries {
+			s.list(newQuery(prefix, "/"))
+			s.list(newQuery(prefix, ""))
+		}
+		s.putDirectly(added)
+		s.finish(s.start(s.newPrefixSync(syncedPrefix)))
+		s.stat(added)
+	}
+	s.expectBranch("synced_prefix_resolved")
+}
+
+func TestScriptInstallDuringPrefixSyncKeepsItsEntries(t *testing.T) {
+	s := newViewScript(t)
+	s.putDirectly(s.k)
+	s.list(s.query)
+	release := s.hold(matchRequest("revoke", s.holder))
+	sync := s.start(s.newPrefixSync(s.directory))
+	s.expectWaiting(sync, settleTime)
+	page := s.start(s.newFirstPage(newQuery("", "")))
+	s.wait(settleTime)
+	release()
+	s.finish(sync, page)
+	s.stat(s.k)
+}
+
+func TestScriptSyncsOfSubdirectoriesDoNotStarveParent(t *testing.T) {
+	s := newScript(t, 3)
+	s.config.listLatency = 2 * time.Second
+	s.addObjects("d/", 2)
+	s.addObjects("e/", 2)
+	s.addObjects("f", 2)
+	for index := range 100 {
+		s.schedule(nil, time.Duration(index)*settleTime, func() { s.start(s.newPrefixSync([]string{"d/", "e/"}[index%2])) })
+	}
+	s.wait(time.Second)
+	s.config.listLatency = 300 * time.Millisecond
+	if elapsed := s.finish(s.start(s.newFirstPage(newQuery("", "/")))); elapsed > 5*time.Second {
+		t.Fatalf("the listing took %v under steady syncs", elapsed)
+	}
+}
+
+func TestScriptManyJobsSyncAndListOneDirectory(t *testing.T) {
+	s := newScript(t, 5)
+	s.addObjects("d/", 3)
+	const jobCount = 3000
+	var slowest time.Duration
+	finishedCount := 0
+	for index := range jobCount {
+		s.schedule(nil, time.Duration(index)*10*time.Second/jobCount, func() {
+			r, startedAt := &router{s: s.simulation, ring: s.getRing()}, s.now
+			r.route(s.newPrefixSync("d/"), s.now+time.Minute, func(error) {
+				r.route(s.newFirstPage(newQuery("d/", "")), s.now+time.Minute, func(error) {
+					slowest, finishedCount = max(slowest, s.now-startedAt), finishedCount+1
+				})
+			})
+		})
+	}
+	s.waitUntil("every job has finished", 15*time.Second, func() bool { return finishedCount == jobCount })
+	if listCount := s.traffic.storeRequests[storeList]; listCount > 30 || slowest > 3*time.Second {
+		t.Fatalf("the jobs took %d LISTs and up to %v, expected at most 30 and 3s", listCount, slowest)
+	}
+}
+
+func TestScriptWriteHeavyDirectoryIsListed(t *testing.T) {
+	s := newScript(t, 3)
+	keys := s.addObjects("d/", 500)
+	for index := range 3000 {
+		s.schedule(nil, time.Duration(index)*time.Millisecond, func() { s.startWrite(keys[index%len(keys)], s.store.newETag()) })
+	}
+	for end := s.now + 3*time.Second; s.now < end; s.wait(100 * time.Millisecond) {
+		if elapsed := s.finish(s.start(s.newFirstPage(newQuery("d/", "")))); elapsed > time.Second {
+			t.Fatalf("a page took %v under 1,000 writes per second", elapsed)
+		}
+	}
+}
+
+func TestScriptFirstPageCostsOneList(t *testing.T) {
+	s := newPagedScript(t, 10)
+	s.addObjects("d/", 1000)
+	s.finish(s.start(s.newFirstPage(newQuery("d/", ""))))
+	if s.wait(time.Minute); s.traffic.storeRequests[storeList] != 1 {
+		t.Fatalf("one page cost %d LISTs", s.traffic.storeRequests[storeList])
+	}
+}
+
+func TestScriptSlowListPagesStillInstall(t *testing.T) {
+	s := newPagedScript(t, 2)
+	s.addObjects("d/", 16)
+	s.config.listLatency = 6 * time.Second // up to 12 s per page
+	s.list(newQuery("d/", ""))
+	s.list(newQuery("d/", ""))
+}
+
+// readShuffled reads random keys at a fixed rate, and returns the number of HEADs and LISTs that this took.
+func (s *script) readShuffled(keys []*keyHistory, interval, duration time.Duration) (headCount, listCount int) {
+	before := s.traffic.storeRequests
+	for end := s.now + duration; s.now < end; s.wait(interval) {
+		k := pick(s.random, keys...)
+		s.startAt(s.workersByAddress[s.workers[0].process.node.Network.Ring.GetOwner(k.path.Hash()).Address], s.newStat(k, false))
+	}
+	return s.traffic.storeRequests[storeHead] - before[storeHead], s.traffic.storeRequests[storeList] - before[storeList]
+}
+
+func TestScriptRangeSyncReplacesHeadsAndSurvivesCrash(t *testing.T) {
+	s := newPagedScript(t, 50)
+	keys := s.addObjects("d/", 3000)
+	const pageCount = 60
+	s.readShuffled(keys, 5*time.Millisecond, time.Minute)
+	expectSteadyState := func() {
+		t.Helper()
+		if headCount, listCount := s.readShuffled(keys, 5*time.Millisecond, time.Minute); headCount > 120 || listCount > 5*pageCount {
+			t.Fatalf("12,000 reads of %d pages took %d HEADs and %d LISTs", pageCount, headCount, listCount)
+		}
+	}
+	expectSteadyState()
+	s.crash(false, s.workers[1])
+	s.readShuffled(keys, 5*time.Millisecond, 30*time.Second)
+	expectSteadyState()
+}
+
+func TestScriptHotFileRefreshesNoRange(t *testing.T) {
+	s := newPagedScript(t, 50)
+	keys := s.addObjects("d/", 3000)
+	if headCount, listCount := s.readShuffled(keys[1500:1501], 20*time.Millisecond, 3*time.Minute); headCount+listCount > 10 {
+		t.Fatalf("one hot file took %d HEADs and %d LISTs in 3 minutes", headCount, listCount)
+	}
+}
+
+func TestScriptViewsLeaveMemoryForMisses(t *testing.T) {
+	c := newProductionConfig(1)
+	c.node.EntryMemoryLimit, c.node.StorePageSize = 1<<20, 200
+	s := startScript(t, 1, c)
+	keys, others := s.addObjects("d/", 30_000), s.addObjects("e/", 20)
+	position := listingPosition{request: newQuery("d/", "")}
+	for s.branchCounts["install_without_memory"] == 0 && position.lastName != keys[len(keys)-1].key {
+		o := s.newPageRead(position)
+		page := s.start(o)
+		s.waitUntil("the page is read or refused", time.Minute, func() bool { return page.isDone || s.branchCounts["install_without_memory"] > 0 })
+		position = o.reply.next
+	}
+	s.expectBranch("install_without_memory")
+	for _, k := range others {
+		if elapsed := s.finish(s.start(s.newStat(k, false))); elapsed > 100*time.Millisecond {
+			t.Fatalf("a miss took %v while a listing filled the memory", elapsed)
+		}
+	}
+}
