@@ -8,6 +8,7 @@ import (
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/config"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/router"
 	"github.com/loxbridge/ringcache/internal/rpc"
 )
 
@@ -58,4 +59,9 @@ func parseRemotePaths(arguments []string) ([]object.Path, error) {
 
 func (s clientSettings) getDialConfig() rpc.DialConfig {
 	return rpc.DialConfig{KeyID: s.accessKeyID, Secret: s.secret, TLS: s.tls}
+}
+
+// dialRouter connects below the public client. A readAheadBytes of 0 selects the default.
+func (s clientSettings) dialRouter(ctx context.Context, readAheadBytes int64) (*router.Router, error) {
+	return router.Dial(ctx, s.endpoints, router.Config{Dial: s.getDialConfig(), ReadAheadBytes: readAheadBytes})
 }

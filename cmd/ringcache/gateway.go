@@ -10,7 +10,6 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/admin"
 	"github.com/loxbridge/ringcache/internal/config"
-	"github.com/loxbridge/ringcache/internal/router"
 	"github.com/loxbridge/ringcache/internal/s3server"
 )
 
@@ -52,7 +51,7 @@ func (f *gatewayFlags) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	backend, err := router.Dial(ctx, settings.endpoints, router.Config{Dial: settings.getDialConfig(), ReadAheadBytes: int64(f.readAheadLimit)})
+	backend, err := settings.dialRouter(ctx, int64(f.readAheadLimit))
 	if err != nil {
 		return err
 	}

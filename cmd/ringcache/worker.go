@@ -87,7 +87,7 @@ func (f *workerFlags) completeConfig(ctx context.Context) (err error) {
 		c.Control += "/"
 	}
 	c.MemoryLimit, c.DiskLimit, c.Logger = int64(f.memoryLimit), int64(f.diskLimit), slog.Default()
-	c.S3Domains = f.server.domains
+	c.S3Domains, c.Version = f.server.domains, getVersion()
 	if c.Keys, c.ServerTLS, err = f.server.load(ctx); err != nil {
 		return err
 	}

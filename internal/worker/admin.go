@@ -1,28 +1,40 @@
 package worker
 
 import (
+	"context"
 	"net/http"
-	"net/http/pprof"
+	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/loxbridge/ringcache/internal/admin"
 )
 
-func (w *worker) newAdminServer() *http.Server {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), w.store, w.reads, w.s3Server, w.runtime)
-	mux := http.NewServeMux()
-	mux.HandleFunc("/healthz", func(http.ResponseWriter, *http.Request) {})
-	mux.HandleFunc("/readyz", func(response http.ResponseWriter, _ *http.Request) {
-		if !w.runtime.IsServing() {
-			http.Error(response, "not serving", http.StatusServiceUnavailable)
-		}
+// newAdminServer registers the status and drain calls, and returns the server of health checks and metrics, and a
+// function that drains the worker once.
+func (w *worker) newAdminServer() (server *http.Server, drain func() error) {
+	operator := &admin.Worker{
+		ID: w.self.ID, Version: w.config.Version, StalenessBound: w.config.StalenessBound, StartedAt: time.Now(),
+		Runtime: w.runtime, Store: w.store, Reads: w.reads, Server: w.nativeServer,
+	}
+	operator.Drain = sync.OnceValue(func() error {
+		operator.IsDraining.Store(true)
+		return w.drain()
 	})
-	mux.Handle("/metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	return &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	operator.Register()
+	return admin.NewHTTPServer(operator.IsReady, operator, w.store, w.reads, w.s3Server, w.runtime), operator.Drain
+}
+
+// drain finishes the accepted requests that need the ring, then hands this worker's paths to the others.
+// It fails only if the worker may still be in the ring.
+func (w *worker) drain() (err error) {
+	w.config.Logger.Info("draining")
+	for _, step := range []func(context.Context) error{w.s3Server.Shutdown, w.nativeServer.Drain, w.runtime.Drain} {
+		ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+		if err = step(ctx); err != nil {
+			w.config.Logger.Warn("a step of the drain did not finish", "error", err)
+		}
+		cancel()
+	}
+	w.config.Logger.Info("drained")
+	return err
 }

@@ -211,7 +211,7 @@ func (m routedMetadata) Sync(ctx context.Context, path object.Path, isRemoval bo
 }
 
 func (w *worker) serve(ctx context.Context) error {
-	adminServer := w.newAdminServer()
+	adminServer, drain := w.newAdminServer()
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, serve := range []func() error{
 		func() error { return w.nativeServer.Serve(w.nativeListener) },
@@ -219,7 +219,7 @@ func (w *worker) serve(ctx context.Context) error {
 		func() error { return adminServer.Serve(w.adminListener) },
 	} {
 		group.Go(func() error {
-			if err := serve(); groupContext.Err() == nil {
+			if err := serve(); err != nil && groupContext.Err() == nil {
 				return fmt.Errorf("a listener has stopped: %w", err)
 			}
 			return nil
@@ -229,21 +229,9 @@ func (w *worker) serve(ctx context.Context) error {
 	w.runtime.Start()
 	w.config.Logger.Info("worker started", "id", w.self.ID, "native", w.self.Address, "s3", w.self.S3Address, "admin", w.adminListener.Addr().String())
 	<-groupContext.Done()
-	w.drain()
+	_ = drain() // It logs its failures.
 	_ = adminServer.Close()
 	w.s3Server.Close()
 	w.nativeServer.Close()
 	return group.Wait()
-}
-
-// drain finishes the accepted requests that need the ring, then hands this worker's paths to the others.
-func (w *worker) drain() {
-	w.config.Logger.Info("draining")
-	for _, step := range []func(context.Context) error{w.s3Server.Shutdown, w.nativeServer.Drain, w.runtime.Drain} {
-		ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
-		if err := step(ctx); err != nil {
-			w.config.Logger.Warn("a step of the drain did not finish", "error", err)
-		}
-		cancel()
-	}
 }

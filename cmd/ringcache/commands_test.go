@@ -1,0 +1,155 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/dataset"
+	"github.com/loxbridge/ringcache/internal/emulator"
+	"github.com/loxbridge/ringcache/internal/localcluster"
+	"github.com/loxbridge/ringcache/internal/localcluster/clustertest"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/store"
+)
+
+var fastStoreArguments = emulator.Settings{}.Arguments()
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireContains(t *testing.T, text string, expected ...string) {
+	t.Helper()
+	for _, part := range expected {
+		if !strings.Contains(text, part) {
+			t.Fatalf("expected %q in:\n%s", part, text)
+		}
+	}
+}
+
+func waitUntil(t *testing.T, description string, isDone func() bool) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	for !isDone() {
+		if ctx.Err() != nil {
+			t.Fatalf("timeout waiting until %s", description)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// newS3Client returns a client that sends each request once.
+func newS3Client(t *testing.T, endpoint, accessKeyID, secret string) *store.Client {
+	c, err := store.New(t.Context(), store.Config{
+		Endpoint: endpoint, Region: localcluster.Region, AccessKeyID: accessKeyID, SecretAccessKey: secret, IsUnlimited: true, IsSingleAttempt: true,
+	})
+	requireNoError(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
+func putObject(t *testing.T, backend object.Writer, path object.Path, content string) error {
+	_, err := backend.Put(t.Context(), path, object.Body{Reader: strings.NewReader(content), Size: int64(len(content))}, object.PutOptions{})
+	return err
+}
+
+func runFailingCommand(t *testing.T, cluster *localcluster.Cluster, arguments ...string) string {
+	t.Helper()
+	output, err := clustertest.NewCommand(t, cluster, arguments...).CombinedOutput()
+	if err == nil {
+		t.Fatalf("ringcache %q succeeded, expected a failure:\n%s", arguments, output)
+	}
+	return string(output)
+}
+
+func readTree(t *testing.T, root string) map[string]string {
+	files := map[string]string{}
+	requireNoError(t, fs.WalkDir(os.DirFS(root), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			content, readErr := os.ReadFile(filepath.Join(root, name))
+			files[name], err = string(content), readErr
+		}
+		return err
+	}))
+	return files
+}
+
+func TestClientCommands(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: fastStoreArguments})
+	direct := newS3Client(t, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
+	run := func(t *testing.T, arguments ...string) string {
+		t.Helper()
+		return clustertest.RunCommand(t, cluster, arguments...)
+	}
+
+	t.Run("tree round trip", func(t *testing.T) {
+		source, output := t.TempDir(), t.TempDir()
+		expected := map[string]string{"empty": "", "a b/ü%20+.json": "{}", "deep/er/large": string(dataset.Generate(1, 20<<20+7))}
+		for name, content := range expected {
+			requireNoError(t, os.MkdirAll(filepath.Dir(filepath.Join(source, name)), 0o777))
+			requireNoError(t, os.WriteFile(filepath.Join(source, name), []byte(content), 0o666))
+		}
+		requireContains(t, run(t, "cp", "-r", source, "s3://sample/tree"), "copied 3 objects")
+		run(t, "cp", "-r", "s3://sample/tree", "s3://sample/tree-copy")
+		requireContains(t, run(t, "cp", "-r", "--json", "s3://sample/tree-copy", output), `"objects":3`)
+		if !maps.Equal(readTree(t, output), expected) {
+			t.Error("the downloaded tree differs from the uploaded one")
+		}
+		requireContains(t, run(t, "ls", "s3://sample/tree/"), "DIR  deep/\n", " 0  empty\n")
+		var record objectRecord
+		requireNoError(t, json.Unmarshal([]byte(run(t, "stat", "--json", "s3://sample/tree/a b/ü%20+.json")), &record))
+		if record.Size != 2 || record.Attributes["content-type"] != "application/json" {
+			t.Errorf("stat printed %+v", record)
+		}
+		requireContains(t, runFailingCommand(t, cluster, "rm", "s3://sample/tree"), "--recursive")
+		requireContains(t, run(t, "rm", "-r", "s3://sample/tree"), "deleted 3 objects")
+		if listing := run(t, "ls", "-r", "s3://sample/tree"); strings.Count(listing, "\n") != 3 || strings.Count(listing, " tree-copy/") != 3 {
+			t.Errorf("expected only the 3 objects of tree-copy, got:\n%s", listing)
+		}
+	})
+
+	t.Run("standard streams and sync", func(t *testing.T) {
+		upload := clustertest.NewCommand(t, cluster, "cp", "-", "s3://sample/note")
+		upload.Stdin = bytes.NewBufferString("first")
+		requireNoError(t, upload.Run())
+		requireContains(t, run(t, "cat", "s3://sample/note"), "first")
+		requireNoError(t, putObject(t, direct, "sample/note", "second"))
+		run(t, "sync", "s3://sample/note")
+		requireContains(t, run(t, "cp", "s3://sample/note", "-"), "second")
+		requireContains(t, runFailingCommand(t, cluster, "cat", "s3://sample/absent"), "s3://sample/absent", "NoSuchKey")
+	})
+
+	t.Run("unsafe keys", func(t *testing.T) {
+		for _, key := range []string{"../escaped", "/absolute", "a//b", "a/./b", "link/escaped", "ok", "line\nbreak\u009b"} {
+			requireNoError(t, putObject(t, direct, object.Path("sample/unsafe/"+key), "x"))
+		}
+		parent := t.TempDir()
+		output := filepath.Join(parent, "output")
+		requireNoError(t, os.Mkdir(output, 0o777))
+		requireNoError(t, os.Symlink(parent, filepath.Join(output, "link")))
+		requireContains(t, runFailingCommand(t, cluster, "cp", "-r", "s3://sample/unsafe", output), "5 failed, 2 succeeded")
+		if actual, expected := readTree(t, parent), map[string]string{"output/ok": "x", "output/line\nbreak\u009b": "x"}; !maps.Equal(actual, expected) {
+			t.Errorf("the download wrote %q, expected %q", actual, expected)
+		}
+		requireContains(t, run(t, "ls", "s3://sample/unsafe/"), `"line\nbreak\u009b"`)
+	})
+
+	t.Run("rm covers a recent direct write", func(t *testing.T) {
+		run(t, "ls", "-r", "s3://sample/recent/")
+		requireNoError(t, putObject(t, direct, "sample/recent/file", "x"))
+		requireContains(t, run(t, "rm", "-r", "s3://sample/recent"), "deleted 1 object")
+	})
+}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/loxbridge/ringcache/internal/localcluster/clustertest"
+)
+
+// hasExited also accepts a zombie, since a container's first process may never reap one.
+func hasExited(pid int) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	return syscall.Kill(pid, 0) != nil || strings.Contains(string(status), ") Z ")
+}
+
+func TestUp(t *testing.T) {
+	t.Parallel()
+	binary, directory := clustertest.BuildBinary(t), filepath.Join(t.TempDir(), "data directory")
+	environmentPath := filepath.Join(directory, "cluster.env")
+	arguments := append([]string{"up", "--workers=2", "--base-port=0", "--restart-delay=10ms", "--memory-limit=256MiB", "--data-dir", directory}, fastStoreArguments...)
+	startUp := func(extraArguments ...string) *exec.Cmd {
+		up := exec.CommandContext(t.Context(), binary, append(arguments, extraArguments...)...)
+		up.Stderr = t.Output()
+		output, err := up.StdoutPipe()
+		requireNoError(t, err)
+		requireNoError(t, up.Start())
+		t.Cleanup(func() { _ = up.Wait() })
+		_, err = output.Read(make([]byte, 4096)) // up prints once cluster.env is written.
+		requireNoError(t, err)
+		return up
+	}
+	runShell := func(script string) string {
+		output, err := exec.Command("sh", "-ec", `. "$1"; ringcache=$2; `+script, "sh", environmentPath, binary).CombinedOutput()
+		if err != nil {
+			t.Fatalf("%s: %v\n%s", script, err, output)
+		}
+		return strings.TrimSpace(string(output))
+	}
+	getPIDs := func() (pids []int) {
+		for text := range strings.SplitSeq(runShell(`echo $RINGCACHE_WORKER_PIDS,$RINGCACHE_STORE_PID`), ",") {
+			pid, err := strconv.Atoi(text)
+			requireNoError(t, err)
+			pids = append(pids, pid)
+		}
+		return pids
+	}
+
+	up := startUp("--dataset=prefix=few/,count=7,size=1KiB")
+	runShell(`echo kept | "$ringcache" cp - s3://$RINGCACHE_BUCKET/file`)
+	output, _ := exec.Command(binary, arguments...).CombinedOutput()
+	requireContains(t, string(output), "in use by another cluster")
+
+	killed := getPIDs()[0]
+	requireNoError(t, syscall.Kill(killed, syscall.SIGKILL))
+	waitUntil(t, "cluster.env names the restarted worker", func() bool { return getPIDs()[0] != killed })
+
+	pids := getPIDs()
+	requireNoError(t, up.Process.Signal(syscall.SIGTERM))
+	requireNoError(t, up.Wait())
+	for _, pid := range pids {
+		if !hasExited(pid) {
+			t.Errorf("process %d outlived up", pid)
+		}
+	}
+
+	up = startUp()
+	requireContains(t, runShell(`"$ringcache" cat s3://$RINGCACHE_BUCKET/file; "$ringcache" ls s3://$RINGCACHE_BUCKET/few/ | wc -l`), "kept\n7")
+	pids = getPIDs()
+	requireNoError(t, syscall.Kill(pids[0], syscall.SIGSTOP))
+	requireNoError(t, up.Process.Kill())
+	for _, pid := range pids {
+		waitUntil(t, fmt.Sprint("process ", pid, " has exited with up"), func() bool { return hasExited(pid) })
+	}
+}

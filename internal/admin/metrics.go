@@ -1,0 +1,39 @@
+package admin
+
+import "github.com/prometheus/client_golang/prometheus"
+
+// Describe implements prometheus.Collector.
+func (w *Worker) Describe(descriptions chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(w, descriptions)
+}
+
+// Collect implements prometheus.Collector.
+func (w *Worker) Collect(metrics chan<- prometheus.Metric) {
+	const counter, gauge = prometheus.CounterValue, prometheus.GaugeValue
+	send := func(name, help string, kind prometheus.ValueType, value float64, labels prometheus.Labels) {
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("ringcache_"+name, help, nil, labels), kind, value)
+	}
+	status, calls := w.getStatus(), w.Server.GetStats()
+	serving := 0.0
+	if status.State == StateServing {
+		serving = 1
+	}
+	send("worker_info", "Always 1.", gauge, 1, prometheus.Labels{"id": w.ID, "version": w.Version})
+	send("serving", "1 while the worker holds its leases and is not draining.", gauge, serving, nil)
+	send("ring_members", "Members of the worker's epoch.", gauge, float64(status.MemberCount), nil)
+	send("ring_suspects", "Members that do not answer this worker.", gauge, float64(len(status.Suspects)), nil)
+	for lease, seconds := range map[string]float64{"store": status.StoreLeaseSeconds, "peer": status.PeerLeaseSeconds} {
+		send("lease_remaining_seconds", "Time until a lease lapses.", gauge, seconds, prometheus.Labels{"lease": lease})
+	}
+	for method, count := range calls.Calls {
+		labels := prometheus.Labels{"method": method}
+		send("native_calls_total", "Native calls other than hits in memory.", counter, float64(count), labels)
+		send("native_errors_total", "Native calls that returned an error.", counter, float64(calls.Errors[method]), labels)
+	}
+	send("native_hits_total", "Native calls answered from memory in the connection's read loop.", counter, float64(calls.InlineCalls), nil)
+	send("native_shed_calls_total", "Native calls refused because of overload.", counter, float64(calls.ShedCalls), nil)
+	send("native_failed_handshakes_total", "Native connections that did not authenticate.", counter, float64(calls.FailedHandshakes), nil)
+	send("native_sent_bytes_total", "Bytes sent on native connections.", counter, float64(calls.SentBytes), nil)
+	send("native_connections", "Open native and peer connections.", gauge, float64(calls.Connections), nil)
+	send("native_active_calls", "Native calls in progress.", gauge, float64(calls.InFlight), nil)
+}
