@@ -34,13 +34,25 @@ type Session struct {
 	Bucket  string
 	// Name identifies the backend in failure messages.
 	Name string
+	ctx  context.Context
 }
 
 // Path returns the path of key.
 func (s Session) Path(key string) object.Path { return object.NewPath(s.Bucket, key) }
 
-// Context returns the context of the test.
-func (s Session) Context() context.Context { return s.T.Context() }
+// Context returns the context of the session's requests, which is the test's by default.
+func (s Session) Context() context.Context {
+	if s.ctx == nil {
+		return s.T.Context()
+	}
+	return s.ctx
+}
+
+// WithContext returns a session whose requests use ctx.
+func (s Session) WithContext(ctx context.Context) Session {
+	s.ctx = ctx
+	return s
+}
 
 // ExpectError fails the test unless err is expected, which may be nil.
 func (s Session) ExpectError(description string, err, expected error) {

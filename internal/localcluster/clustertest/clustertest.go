@@ -35,7 +35,7 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 		_ = filepath.WalkDir(filepath.Join(root, directory), func(string, fs.DirEntry, error) error { return nil })
 	}
 	binary, arguments := filepath.Join(root, "bin", "ringcache-test"), []string{"build", "-buildvcs=false"}
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if IsRaceEnabled() {
 		binary, arguments = binary+"-race", append(arguments, "-race")
 	}
 	if err := os.MkdirAll(filepath.Dir(binary), 0o755); err != nil {
@@ -57,6 +57,12 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	}
 	return binary, nil
 })
+
+// IsRaceEnabled reports whether the test, and so every process that it starts, has the race detector.
+func IsRaceEnabled() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
 
 // BuildBinary returns the path of the ringcache executable. It is built once, with the race detector if the test is.
 func BuildBinary(t testing.TB) string {

@@ -1,0 +1,128 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/loxbridge/ringcache/internal/dataset"
+	"github.com/loxbridge/ringcache/internal/emulator"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/storetest"
+)
+
+var listingCases = []testCase{
+	{"P5/FailedListingIsNotRemembered", checkFailedListingIsNotRemembered},
+	{"P5/EmptyAndShortPages", checkEmptyAndShortPages},
+	{"P5/ByteOrder", func(f *fixture) { checkByteOrder(f, false) }},
+	{"P5/UnorderedStore", func(f *fixture) { checkByteOrder(f, true) }},
+	{"P5/ControlCharactersInKeys", checkControlCharactersInKeys},
+	{"P5/ListedDirectoryKeepsItsFiles", checkListedDirectoryKeepsItsFiles},
+	{"P5/PageOfDeletedKeysIsNotEmpty", checkPageOfDeletedKeys},
+}
+
+// statDataset returns an error unless one batch stat shows every object of d.
+func (f *fixture) statDataset(d *dataset.Dataset) error {
+	paths := make([]object.Path, d.Count)
+	for index := range d.Count {
+		paths[index] = d.Path(index)
+	}
+	versions, err := f.router.StatBatch(f.ctx, paths)
+	for index := int64(0); index < d.Count && err == nil; index++ {
+		if versions[index] != d.Fingerprint(index) {
+			err = fmt.Errorf("stat of %s shows %+v, expected %+v", paths[index], versions[index], d.Fingerprint(index))
+		}
+	}
+	return err
+}
+
+func checkFailedListingIsNotRemembered(f *fixture) {
+	d := f.addDataset("prefix=d/,count=5000,size=10")
+	request := f.store.NewListRequest("d/", "/")
+	failure := f.inject(emulator.Fault{Kind: emulator.FaultError, Skip: 2}, "ListObjectsV2")
+	if entries, err := f.workers[0].TryList(request); err == nil {
+		f.T.Fatalf("the listing succeeded with %d entries although the store served only two pages", len(entries))
+	}
+	failure.Remove()
+	f.check(f.statDataset(d))
+	f.workers[1].ExpectNames(request, getKeys(d)...)
+}
+
+func checkEmptyAndShortPages(f *fixture) {
+	d := f.addDataset("prefix=d/,count=3000,size=10")
+	var faults []storetest.InjectedFault
+	for _, fault := range []emulator.Fault{{Count: 2}, {Count: 1, Limit: 7}, {Skip: 1, Count: 2}, {Skip: 1, Count: 1, Limit: 300}} {
+		fault.Kind = emulator.FaultShortPage
+		faults = append(faults, f.inject(fault))
+	}
+	f.workers[0].ExpectNames(f.store.NewListRequest("d/", "/"), getKeys(d)...)
+	for _, fault := range faults {
+		fault.Wait(1)
+	}
+	f.check(f.statDataset(d))
+}
+
+func checkByteOrder(f *fixture, isStoreUnordered bool) {
+	keys := []string{"p/foo/x", "p/foo.conda", "p/foo-1", "p/foo0"}
+	for _, key := range keys {
+		f.store.Put(key, "content")
+	}
+	if isStoreUnordered {
+		f.inject(emulator.Fault{Kind: emulator.FaultUnorderedListing})
+	}
+	expected := []string{"p/foo-1", "p/foo.conda", "p/foo/", "p/foo0"}
+	entries, err := f.workers[0].TryList(object.ListRequest{Prefix: f.store.Path("p/"), Delimiter: "/", MaxKeys: 1})
+	if names := storetest.GetNames(entries); !slices.Equal(names, expected) && (err == nil || !isStoreUnordered) {
+		f.T.Fatalf("the listing is %q with error %v, expected %q", names, err, expected)
+	}
+	for _, key := range keys {
+		f.workers[1].ExpectContent(key, "content")
+	}
+}
+
+func checkControlCharactersInKeys(f *fixture) {
+	keys := []string{"d/\x03", "d/\n", "d/\r", "d/ +", "d/%0A", "d/&", "d/../up", "d/./here", "d//", "d/<", "d/ok"}
+	for _, key := range keys {
+		f.store.Put(key, "content of "+key)
+	}
+	for _, cache := range f.caches {
+		cache.ExpectNames(object.ListRequest{Prefix: cache.Path("d/"), MaxKeys: 2}, keys...)
+		for _, key := range keys {
+			cache.ExpectContent(key, "content of "+key)
+		}
+	}
+}
+
+// checkListedDirectoryKeepsItsFiles lists directories whose pages, and so sections, end on common prefixes.
+func checkListedDirectoryKeepsItsFiles(f *fixture) {
+	d := f.addDataset("prefix=d/,count=9000000,size=10,fanout=3000")
+	entries := f.workers[0].List(f.store.NewListRequest("d/", "/"))
+	if len(entries) != 3000 {
+		f.T.Fatalf("the listing has %d entries, expected 3000 directories", len(entries))
+	}
+	for _, directoryIndex := range []int64{0, 998, 999, 1000, 1999, 2000, 2999} {
+		for _, index := range []int64{directoryIndex * 3000, directoryIndex*3000 + 2999} {
+			if version := f.stat(d.Key(index)); version != d.Fingerprint(index) {
+				f.T.Errorf("stat of %s shows %+v, expected %+v", d.Key(index), version, d.Fingerprint(index))
+			}
+		}
+	}
+}
+
+// checkPageOfDeletedKeys asks for one key, as clients do to test for a directory, after the cached first keys are gone.
+func checkPageOfDeletedKeys(f *fixture) {
+	d := f.addDataset("prefix=d/,count=1001,size=10")
+	request := object.ListRequest{Prefix: f.store.Path("d/"), MaxKeys: 1}
+	f.native.ExpectNames(f.store.NewListRequest("d/", ""), getKeys(d)...)
+	var err error
+	for index := range d.Count - 1 {
+		err = errors.Join(err, f.native.TryDelete(d.Key(index), unconditional))
+	}
+	f.check(err)
+	for _, cache := range f.caches {
+		page, err := cache.Backend.List(f.ctx, request)
+		if names := page.Entries; err != nil || page.Count != 1 || !slices.Equal(names, object.Entries(nil).Append(d.Key(1000), d.Fingerprint(1000))) {
+			f.T.Fatalf("%s: the first page is %q with error %v, expected %s", cache.Name, names, err, d.Key(1000))
+		}
+	}
+}
