@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -48,7 +49,25 @@ func (r *run) addFiles(ctx context.Context, name string, spec dataset.Spec) (*fi
 	if err != nil {
 		return nil, err
 	}
-	return &fileSet{dataset: files, count: spec.Count}, r.emulator.AddDataset(ctx, spec)
+	if err := r.emulator.AddDataset(ctx, spec); err != nil {
+		return nil, err
+	}
+	return &fileSet{dataset: files, count: spec.Count}, r.syncPrefix(ctx, object.NewPath(spec.Bucket, spec.Prefix))
+}
+
+// syncPrefix makes a new dataset visible: after a recent listing of the bucket, a cluster may show it as absent.
+func (r *run) syncPrefix(ctx context.Context, prefix object.Path) error {
+	if r.IsTTLCache || r.Protocol == ProtocolS3 && *r.s3Endpoints[0] == *r.storeURL {
+		return nil
+	}
+	callers, err := r.newCallers(ctx, 1, 1)
+	if err == nil {
+		err = callers[0].session.SyncPrefix(ctx, prefix)
+	}
+	if err != nil {
+		return fmt.Errorf("sync of %s (a cache other than ringcache needs --ttl-cache): %w", prefix, err)
+	}
+	return nil
 }
 
 func (r *run) getPrefix(name string) string { return "bench-" + r.RunID + "-" + name + "/" }

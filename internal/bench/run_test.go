@@ -88,7 +88,11 @@ func startProxy(t *testing.T, environment *Environment, change func(response *ht
 		response.Body = io.NopCloser(bytes.NewReader(body))
 		return err
 	}
-	server := httptest.NewServer(proxy)
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if !request.URL.Query().Has("sync") {
+			proxy.ServeHTTP(response, request)
+		}
+	}))
 	t.Cleanup(server.Close)
 	environment.S3Endpoints = []string{server.URL}
 }

@@ -57,3 +57,7 @@ func (s nativeSession) Put(ctx context.Context, path object.Path, content []byte
 func (s nativeSession) Delete(ctx context.Context, path object.Path) error {
 	return s.client.Delete(ctx, path)
 }
+
+func (s nativeSession) SyncPrefix(ctx context.Context, prefix object.Path) error {
+	return s.client.SyncPrefix(ctx, prefix)
+}

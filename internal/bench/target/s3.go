@@ -276,3 +276,8 @@ func (s *s3Session) Delete(ctx context.Context, path object.Path) error {
 	_, err := s.send(ctx, &s3Request{method: http.MethodDelete, path: string(path)})
 	return err
 }
+
+func (s *s3Session) SyncPrefix(ctx context.Context, prefix object.Path) error {
+	_, err := s.send(ctx, &s3Request{method: http.MethodPost, path: prefix.Bucket(), query: "prefix=" + escapeParameter(prefix.Key()) + "&sync="})
+	return err
+}

@@ -24,6 +24,8 @@ type Session interface {
 	List(ctx context.Context, prefix object.Path, delimiter string, visit func(*object.Entry) bool) error
 	Put(ctx context.Context, path object.Path, content []byte) (object.ETag, error)
 	Delete(ctx context.Context, path object.Path) error
+	// SyncPrefix is ringcache's own call.
+	SyncPrefix(ctx context.Context, prefix object.Path) error
 	Close()
 }
 
