@@ -1,6 +1,7 @@
 import os
 import unittest
 
+import pyarrow.parquet
 import s3fs
 
 root = os.environ["RINGCACHE_BUCKET"] + "/s3fs"
@@ -23,6 +24,10 @@ with reader.open(root + "/directory/second", cache_type="none") as file:
     writer.pipe(root + "/directory/second", content[::-1])
     with unittest.TestCase().assertRaises(s3fs.utils.FileExpired):
         file.read(1000)
+
+table = pyarrow.table({"value": range(1000)})
+pyarrow.parquet.write_table(table, root + "/table.parquet", filesystem=writer)
+assert pyarrow.parquet.read_table(root + "/table.parquet", filesystem=reader) == table
 
 writer.rm(root, recursive=True)
 assert not reader.exists(root)
