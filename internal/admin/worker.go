@@ -120,7 +120,7 @@ func (w *Worker) getPathStatus(_ context.Context, caller *auth.Key, key []byte) 
 		return status, object.ErrAccessDenied.Withf("access key ID %q may not read %q", caller.ID, path)
 	}
 	w.Runtime.Inspect(func(n *node.Node) {
-		known := n.Owner.Peek(path)
+		known := n.Owner.Peek(path, n.Network.Now())
 		status = PathStatus{IsKnown: known.IsKnown, Version: object.AppendFingerprint(nil, known.Version), Age: known.Age}
 	})
 	return status, nil

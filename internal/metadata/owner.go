@@ -32,7 +32,7 @@ type Config struct {
 	MemoryLimit int64
 }
 
-// Owner holds the metadata of one worker. TryLookup may run concurrently with itself; nothing else is safe for
+// Owner holds the metadata of one worker. TryLookup and Peek may run concurrently with each other; nothing else is safe for
 // concurrent use.
 type Owner struct {
 	config  Config
@@ -206,8 +206,7 @@ type PathStatus struct {
 }
 
 // Peek returns the status of path without a store request. The version can be stale, and is never shown to a client.
-func (o *Owner) Peek(path object.Path) PathStatus {
-	now := o.network.Now()
+func (o *Owner) Peek(path object.Path, now clock.Time) PathStatus {
 	if state := o.getState(path, o.table.find(path, path.Hash()), now); state.isKnown {
 		return PathStatus{state.version, true, now.Sub(state.confirmedAt)}
 	}

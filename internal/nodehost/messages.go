@@ -62,9 +62,9 @@ func (r *Runtime) sendMessage(message outgoingMessage) {
 func (r *Runtime) HandleMessage(payload []byte) {
 	switch message, err := decodeMessage(payload); message := message.(type) {
 	case *membership.Message:
-		r.runEvent(func() { r.node.Membership.HandleMessage(message) })
+		r.queue.push(urgent, func() { r.node.Membership.HandleMessage(message) })
 	case *peer.Envelope:
-		r.runEvent(func() { r.node.Network.HandleEnvelope(message) })
+		r.queue.push(shared, func() { r.node.Network.HandleEnvelope(message) })
 	default:
 		r.config.Logger.Error("discarded a peer message", "error", err)
 	}
@@ -101,7 +101,7 @@ func decodeMessage(payload []byte) (any, error) {
 
 // HandleRefused receives the address of a peer that has refused a connection.
 func (r *Runtime) HandleRefused(address string) {
-	r.runEvent(func() {
+	r.queue.push(urgent, func() {
 		if current := r.node.Network.Ring; current != nil {
 			if index := slices.IndexFunc(current.Members, func(member ring.Member) bool { return member.Address == address }); index >= 0 {
 				r.node.Membership.ReportRefused(current.Members[index].Incarnation)

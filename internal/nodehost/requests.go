@@ -2,6 +2,7 @@ package nodehost
 
 import (
 	"context"
+	"strings"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -18,14 +19,15 @@ func (r *Runtime) TryLookup(path object.Path, now clock.Time) (version object.Fi
 	return version, ok
 }
 
-// await starts a request as one event, and waits for its callback.
+// await starts a request as one event, and waits for its callback. The event can run after await has returned, so start
+// must not refer to the caller's request buffer.
 func await[Result any](ctx context.Context, r *Runtime, start func(done func(Result, error))) (Result, error) {
 	type outcome struct {
 		result Result
 		err    error
 	}
 	outcomes := make(chan outcome, 1)
-	r.runEvent(func() { start(func(result Result, err error) { outcomes <- outcome{result, err} }) })
+	r.queue.push(routine, func() { start(func(result Result, err error) { outcomes <- outcome{result, err} }) })
 	var zero Result
 	select {
 	case o := <-outcomes:
@@ -51,34 +53,38 @@ func (r *Runtime) Lookup(ctx context.Context, path object.Path, hint any) (versi
 		version object.Fingerprint
 		payload any
 	}
+	owned := path.Clone()
 	result, err := await(ctx, r, func(done func(answer, error)) {
-		r.node.Owner.Lookup(path.Clone(), hint, func(version object.Fingerprint, payload any, err error) { done(answer{version, payload}, err) })
+		r.node.Owner.Lookup(owned, hint, func(version object.Fingerprint, payload any, err error) { done(answer{version, payload}, err) })
 	})
 	return result.version, result.payload, err
 }
 
 // List implements native.MetadataService.
 func (r *Runtime) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
+	request.Prefix, request.Delimiter = request.Prefix.Clone(), strings.Clone(request.Delimiter)
+	request.StartAfter, request.Token = strings.Clone(request.StartAfter), strings.Clone(request.Token)
 	return await(ctx, r, func(done func(object.ListPage, error)) { r.node.Holder.List(request, done) })
 }
 
 // Sync implements native.MetadataService.
 func (r *Runtime) Sync(ctx context.Context, path object.Path, isRemoval bool) error {
-	return awaitError(ctx, r, func(done func(error)) { r.node.Owner.Sync(path.Clone(), isRemoval, done) })
+	owned := path.Clone()
+	return awaitError(ctx, r, func(done func(error)) { r.node.Owner.Sync(owned, isRemoval, done) })
 }
 
 // SyncPrefix implements native.MetadataService.
 func (r *Runtime) SyncPrefix(ctx context.Context, prefix object.Path) error {
-	return awaitError(ctx, r, func(done func(error)) { r.node.Owner.SyncPrefix(prefix, done) })
+	owned := prefix.Clone()
+	return awaitError(ctx, r, func(done func(error)) { r.node.Owner.SyncPrefix(owned, done) })
 }
 
 // Peek implements native.MetadataService.
 func (r *Runtime) Peek(_ context.Context, path object.Path) (version object.Fingerprint, isKnown bool, err error) {
-	r.runEvent(func() {
-		status := r.node.Owner.Peek(path)
-		version, isKnown = status.Version, status.IsKnown
-	})
-	return version, isKnown, nil
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	status := r.node.Owner.Peek(path, max(clock.Now(), r.lastTime))
+	return status.Version, status.IsKnown, nil
 }
 
 // GetRing implements native.MetadataService.

@@ -1,7 +1,8 @@
 // Package nodehost runs a node.Node over real time, the store and peer connections, and gives it a blocking API.
 //
-// One lock serializes the node's events, and hits take it shared. Nothing blocks while it is held: store requests run
-// on their own goroutines, and messages are encoded and queued after it is released.
+// One goroutine runs the node's events, in batches under a lock that hits take shared. If each request took the lock
+// itself, a heartbeat would wait behind thousands of misses, each of which must be scheduled before it can release it.
+// Nothing blocks while the lock is held: store requests run on their own goroutines, and messages are encoded afterwards.
 package nodehost
 
 import (
@@ -41,23 +42,25 @@ type Runtime struct {
 	cancel  context.CancelFunc
 	group   sync.WaitGroup
 	drained chan struct{}
+	queue   eventQueue
 
 	mutex sync.RWMutex // guards the node and the fields below
 	node  *node.Node
 	// lastTime is the latest time given to the node. The node's state is as of that time.
 	lastTime clock.Time
-	// deferred holds the events that are due when the current one ends, and outbox the messages to send after them.
-	deferred                   []func()
+	// outbox holds the messages to send after the current batch.
 	outbox                     []outgoingMessage
 	eventCounts, messageCounts map[string]uint64
-	isDraining, isClosed       bool
+	isDraining                 bool
 }
 
 // New returns a Runtime that answers object.ErrNotOwner or waits until Start has joined the ring.
 func New(config Config) *Runtime {
 	r := &Runtime{config: config, drained: make(chan struct{}), eventCounts: map[string]uint64{}, messageCounts: map[string]uint64{}}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.queue.ready = make(chan struct{}, 1)
 	r.createNode()
+	r.group.Go(r.runEvents)
 	return r
 }
 
@@ -71,11 +74,11 @@ func (r *Runtime) createNode() {
 }
 
 // Start joins the ring.
-func (r *Runtime) Start() { r.runEvent(func() { r.node.Membership.Start() }) }
+func (r *Runtime) Start() { r.queue.push(urgent, func() { r.node.Membership.Start() }) }
 
 // Drain leaves the ring, and returns once the other workers have taken over, or ctx ends.
 func (r *Runtime) Drain(ctx context.Context) error {
-	r.runEvent(func() {
+	r.queue.push(urgent, func() {
 		if !r.isDraining {
 			r.isDraining = true
 			r.node.Membership.Drain()
@@ -91,32 +94,48 @@ func (r *Runtime) Drain(ctx context.Context) error {
 
 // Close stops all events and waits for the store requests.
 func (r *Runtime) Close() {
-	r.runEvent(func() { r.isClosed = true })
 	r.cancel()
 	r.group.Wait()
 }
 
-func (r *Runtime) runEvent(event func()) {
-	r.mutex.Lock()
-	if r.isClosed {
-		r.mutex.Unlock()
-		return
-	}
-	event()
-	for i := 0; i < len(r.deferred); i++ {
-		r.deferred[i]()
-	}
-	clear(r.deferred)
-	outbox := r.outbox
-	r.deferred, r.outbox = r.deferred[:0], nil
-	r.mutex.Unlock()
-	for _, message := range outbox {
-		r.sendMessage(message)
+// maxBatchTime is how long hits wait for the lock, unless one event takes longer.
+const maxBatchTime = 200 * time.Microsecond
+
+func (r *Runtime) runEvents() {
+	for r.ctx.Err() == nil {
+		if event := r.queue.pop(); event != nil {
+			r.runBatch(event)
+			continue
+		}
+		select {
+		case <-r.queue.ready:
+		case <-r.ctx.Done():
+		}
 	}
 }
 
-// Inspect calls read with the current node, as one event. read must not block or keep the node.
-func (r *Runtime) Inspect(read func(*node.Node)) { r.runEvent(func() { read(r.node) }) }
+func (r *Runtime) runBatch(first func()) {
+	r.mutex.Lock()
+	startedAt := time.Now()
+	for event := first; event != nil; event = r.queue.pop() {
+		if event(); time.Since(startedAt) > maxBatchTime {
+			break
+		}
+	}
+	r.mutex.Unlock()
+	for _, message := range r.outbox {
+		r.sendMessage(message)
+	}
+	clear(r.outbox)
+	r.outbox = r.outbox[:0]
+}
+
+// Inspect calls read with the current node, as one event. read must not block, send or keep the node.
+func (r *Runtime) Inspect(read func(*node.Node)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	read(r.node)
+}
 
 // IsServing reports whether the worker holds its leases in a settled epoch, and is not draining.
 func (r *Runtime) IsServing() bool {
@@ -135,9 +154,9 @@ func (h *host) Now() clock.Time {
 
 func (h *host) AfterFunc(delay time.Duration, callback func()) {
 	if delay <= 0 {
-		h.deferred = append(h.deferred, callback)
+		h.queue.push(shared, callback)
 	} else {
-		time.AfterFunc(delay, func() { (*Runtime)(h).runEvent(callback) })
+		time.AfterFunc(delay, func() { h.queue.push(urgent, callback) })
 	}
 }
 
@@ -147,24 +166,24 @@ func (h *host) CountEvent(name string) { h.eventCounts[name]++ }
 const storeTimeout = 20 * time.Second
 
 // startTask runs work on its own goroutine, then the function that it returns as an event.
-func (h *host) startTask(work func(context.Context) (done func())) (cancel func()) {
+func (h *host) startTask(level priority, work func(context.Context) (done func())) (cancel func()) {
 	ctx, cancel := context.WithTimeout(h.ctx, storeTimeout)
 	h.group.Go(func() {
 		defer cancel()
-		(*Runtime)(h).runEvent(work(ctx))
+		h.queue.push(level, work(ctx))
 	})
 	return cancel
 }
 
 func (h *host) Observe(path object.Path, hint any, done func(object.Fingerprint, any, error)) func() {
-	return h.startTask(func(ctx context.Context) func() {
+	return h.startTask(routine, func(ctx context.Context) func() {
 		version, payload, err := h.config.Observe(ctx, path, hint)
 		return func() { done(version, payload, err) }
 	})
 }
 
 func (h *host) List(request object.ListRequest, done func(object.ListPage, error)) func() {
-	return h.startTask(func(ctx context.Context) func() {
+	return h.startTask(shared, func(ctx context.Context) func() {
 		page, err := h.config.List(ctx, request)
 		return func() { done(page, err) }
 	})
@@ -173,19 +192,19 @@ func (h *host) List(request object.ListRequest, done func(object.ListPage, error
 func (h *host) Compute(work, done func()) {
 	h.group.Go(func() {
 		work()
-		(*Runtime)(h).runEvent(done)
+		h.queue.push(shared, done)
 	})
 }
 
 func (h *host) GetDocument(knownETag object.ETag, done func(ring.Document, object.ETag, error)) {
-	h.startTask(func(ctx context.Context) func() {
+	h.startTask(urgent, func(ctx context.Context) func() {
 		document, etag, err := h.config.Document.get(ctx, knownETag)
 		return func() { done(document, etag, err) }
 	})
 }
 
 func (h *host) PutDocument(document ring.Document, expectedETag object.ETag, done func(object.ETag, error)) {
-	h.startTask(func(ctx context.Context) func() {
+	h.startTask(urgent, func(ctx context.Context) func() {
 		etag, err := h.config.Document.put(ctx, document, expectedETag)
 		return func() { done(etag, err) }
 	})

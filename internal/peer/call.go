@@ -62,11 +62,13 @@ const (
 )
 
 type call struct {
-	request           Envelope
-	isUrgent          bool
-	deadline, heardAt clock.Time
-	attemptCount      int
-	done              func(any, error)
+	request  Envelope
+	isUrgent bool
+	deadline clock.Time
+	// probedAt is the time of the first retransmission that the target has not answered, or 0.
+	probedAt     clock.Time
+	attemptCount int
+	done         func(any, error)
 }
 
 type servingKey struct {
@@ -85,7 +87,7 @@ func (m Method[Request, Reply]) Handle(n *Network, handler func(from Address, re
 // object.ErrNotOwner if the target is not in the ring or leaves it, and ErrTimeout after deadline.
 func (m Method[Request, Reply]) Call(n *Network, to ring.Incarnation, request *Request, deadline clock.Time, done func(*Reply, error)) {
 	n.lastCallID++
-	c := &call{isUrgent: m.IsUrgent, deadline: deadline, heardAt: n.Now()}
+	c := &call{isUrgent: m.IsUrgent, deadline: deadline}
 	c.request = Envelope{To: Address{Incarnation: to}, Method: m.Name, CallID: n.lastCallID, IsBulk: m.IsBulk, Body: request}
 	c.done = func(body any, err error) {
 		reply, _ := body.(*Reply)
@@ -164,23 +166,30 @@ func (n *Network) transmit(c *call) {
 	if envelope.To.Incarnation == n.Self.Incarnation {
 		return
 	}
-	delay := min(firstRetransmissionDelay<<min(c.attemptCount, 2), maxRetransmissionDelay)
 	c.attemptCount++
-	n.AfterFunc(delay, func() {
-		if c.done == nil {
-			return
-		}
+	n.scheduleRetransmission(c, n.Now())
+}
+
+func (n *Network) scheduleRetransmission(c *call, sentAt clock.Time) {
+	scheduledAt := n.Now()
+	n.AfterFunc(min(firstRetransmissionDelay<<min(c.attemptCount-1, 2), maxRetransmissionDelay), func() {
 		now := n.Now()
-		if now >= c.deadline {
+		switch {
+		case c.done == nil:
+		case now >= c.deadline:
 			n.finishCall(c, nil, ErrTimeout)
-			return
+		case n.repliedAt[c.request.To.Incarnation] > scheduledAt && now.Sub(sentAt) < maxRetransmissionDelay:
+			// The link works and the target is busy, so a copy would only add to its backlog.
+			n.scheduleRetransmission(c, sentAt)
+		default:
+			if c.probedAt == 0 {
+				c.probedAt = now
+			} else if c.isUrgent && now.Sub(c.probedAt) >= slowThreshold {
+				n.membership.ReportSlow(c.request.To.Incarnation)
+			}
+			n.CountEvent("call_retransmitted")
+			n.transmit(c)
 		}
-		// A progress reply arrives once per retransmission, so only a longer silence is slowness.
-		if c.isUrgent && now.Sub(c.heardAt) > slowThreshold+maxRetransmissionDelay/2 {
-			n.membership.ReportSlow(c.request.To.Incarnation)
-		}
-		n.CountEvent("call_retransmitted")
-		n.transmit(c)
 	})
 }
 
@@ -235,11 +244,14 @@ func (n *Network) HandleEnvelope(envelope *Envelope) {
 		n.serveRequest(envelope)
 		return
 	}
+	if envelope.Via.Incarnation == 0 {
+		n.repliedAt[envelope.From.Incarnation] = n.Now()
+	}
 	c := n.calls[envelope.CallID]
 	switch {
 	case c == nil || c.request.To.Incarnation != envelope.From.Incarnation:
 	case envelope.Kind == KindProgress:
-		c.heardAt = n.Now()
+		c.probedAt = 0
 	case envelope.Error != nil:
 		n.finishCall(c, nil, envelope.Error)
 	default:

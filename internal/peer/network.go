@@ -47,7 +47,8 @@ type Network struct {
 	handlers   map[string]func(*Envelope, func(any, error))
 	lastCallID uint64
 	calls      map[uint64]*call
-	serving    map[servingKey]Address // requests in progress, with the relay of their latest copy
+	serving    map[servingKey]Address          // requests in progress, with the relay of their latest copy
+	repliedAt  map[ring.Incarnation]clock.Time // the latest reply that took no relay
 	clocks     clocks
 }
 
@@ -55,10 +56,11 @@ type Network struct {
 func NewNetwork(self ring.Member, host Host, membership Membership, requestTimeout time.Duration) *Network {
 	n := &Network{
 		Host: host, Self: self, RequestTimeout: requestTimeout, membership: membership,
-		handlers: map[string]func(*Envelope, func(any, error)){},
-		calls:    map[uint64]*call{},
-		serving:  map[servingKey]Address{},
-		clocks:   clocks{samples: map[ring.Incarnation]*clockSample{}},
+		handlers:  map[string]func(*Envelope, func(any, error)){},
+		calls:     map[uint64]*call{},
+		serving:   map[servingKey]Address{},
+		repliedAt: map[ring.Incarnation]clock.Time{},
+		clocks:    clocks{samples: map[ring.Incarnation]*clockSample{}},
 	}
 	n.registerPing()
 	return n
@@ -128,6 +130,7 @@ func (n *Network) WaitForEpoch(epoch uint64, deadline clock.Time, done func(erro
 func (n *Network) AdoptEpoch(current *ring.Ring) {
 	n.Ring = current
 	clear(n.clocks.samples)
+	clear(n.repliedAt)
 	n.abortCalls()
 }
 

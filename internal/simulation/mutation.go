@@ -51,7 +51,7 @@ func (m *mutation) perform(action writethrough.Action) {
 	}
 	switch action.Step {
 	case writethrough.StepGuess:
-		status := p.node.Owner.Peek(m.k.path)
+		status := p.node.Owner.Peek(m.k.path, p.Now())
 		m.perform(m.HandleGuess(status.Version.ETag, status.IsKnown))
 	case writethrough.StepHead:
 		p.Observe(m.k.path, nil, func(fingerprint object.Fingerprint, _ any, err error) {
