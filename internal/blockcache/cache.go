@@ -44,7 +44,7 @@ type Cache struct {
 	memory *tier
 	disk   *tier // nil if disabled
 
-	pinnedPrefixes           atomic.Pointer[[]object.Path]
+	pinnedPrefixes           atomic.Pointer[PrefixSet]
 	diskWriters, diskReaders chan struct{}
 	diskErrorCount           atomic.Int64
 	diskErrorLog             rate.Sometimes
@@ -66,7 +66,7 @@ func Open(config Config) (*Cache, error) {
 		return nil, fmt.Errorf("block cache: %w", err)
 	}
 	c := &Cache{config: config, arena: arena, diskWriters: make(chan struct{}, maxDiskWriters), diskReaders: make(chan struct{}, maxDiskReaders)}
-	c.setPinnedPrefixes(config.PinnedPrefixes)
+	c.pinnedPrefixes.Store(new(NewPrefixSet(config.PinnedPrefixes)))
 	c.diskErrorLog.Interval = 10 * time.Second
 	c.memory = newTier(&memoryMedium{arena}, config.MemoryLimit, memorySegmentCapacity)
 	c.memory.getExternalBytes = c.getIndexBytes

@@ -42,6 +42,7 @@ const (
 // policy is guarded by tier.mu.
 type policy struct {
 	history        history
+	sampler        rand.PCG
 	bytesInTick    int64
 	largeWindowEnd uint32
 	// victimTick is the last access of the least recently used segment, as sampled in the current tick.
@@ -117,7 +118,7 @@ func (t *tier) sampleVictimLocked(isProtecting bool) (victim *segment) {
 	for i := 0; i < len(t.segments) && (i < sampleSize || victim == nil); i++ {
 		s := t.segments[i]
 		if len(t.segments) > sampleSize {
-			s = t.segments[rand.IntN(len(t.segments))]
+			s = t.segments[t.sampler.Uint64()%uint64(len(t.segments))]
 		}
 		length, frequentBytes := float64(max(s.length, 1)), float64(s.frequentBytes.Load())
 		if float64(s.pinnedBytes.Load()) > length*7/8 {

@@ -117,16 +117,20 @@ func replayOnLRU(capacity int, warmup, measured []int) (hitRate float64) {
 	return float64(hitCount) / float64(len(measured))
 }
 
-func TestZipfTrafficMatchesLRUAndSurvivesAScan(t *testing.T) {
+func TestZipfTrafficBeatsLRUInSteadyState(t *testing.T) {
+	r := newTrace(4096, mebibyte)
+	warmup, measured := r.drawZipf(120*r.capacity), r.drawZipf(8*r.capacity)
+	r.replay(warmup)
+	expectHitRate(t, "Zipf", r.replay(measured), replayOnLRU(r.capacity, warmup, measured))
+}
+
+func TestZipfTrafficIsNearLRUAndSurvivesAScan(t *testing.T) {
 	runTraces(t, func(t *testing.T, r *trace) {
 		// Until every block has a history, first accesses are preferred to repeated ones, which costs two points.
 		warmup, measured := r.drawZipf(20*r.capacity), r.drawZipf(4*r.capacity)
 		r.replay(warmup)
-		expectHitRate(t, "Zipf while warming up", r.replay(measured), replayOnLRU(r.capacity, warmup, measured)-0.025)
-		r.replay(r.drawZipf(100 * r.capacity))
-		measured = r.drawZipf(4 * r.capacity)
 		before := r.replay(measured)
-		expectHitRate(t, "Zipf", before, replayOnLRU(r.capacity, warmup, measured)-0.01)
+		expectHitRate(t, "Zipf while warming up", before, replayOnLRU(r.capacity, warmup, measured)-0.025)
 		r.replayEpochs(1, 3, 1)
 		expectHitRate(t, "Zipf right after a scan", r.replay(r.drawZipf(r.capacity/20)), 0.75*before)
 	})

@@ -129,22 +129,26 @@ func (c *Cache) Evict(ctx context.Context, match func(Key) bool, visit func(Resi
 	return nil
 }
 
-// setPinnedPrefixes keeps a sorted list in which no prefix starts with another, so that a search finds the only match.
-func (c *Cache) setPinnedPrefixes(prefixes []object.Path) {
-	var outermost []object.Path
+// PrefixSet is a sorted list in which no prefix starts with another, so that a search finds the only possible match.
+type PrefixSet []object.Path
+
+// NewPrefixSet accepts prefixes in any order.
+func NewPrefixSet(prefixes []object.Path) (set PrefixSet) {
 	for _, prefix := range slices.Sorted(slices.Values(prefixes)) {
-		if len(outermost) == 0 || !prefix.HasPrefix(outermost[len(outermost)-1]) {
-			outermost = append(outermost, prefix)
+		if len(set) == 0 || !prefix.HasPrefix(set[len(set)-1]) {
+			set = append(set, prefix)
 		}
 	}
-	c.pinnedPrefixes.Store(&outermost)
+	return set
 }
 
-func (c *Cache) isPinned(key Key) bool {
-	prefixes := *c.pinnedPrefixes.Load()
-	position, isFound := slices.BinarySearch(prefixes, key.Path)
-	return isFound || position > 0 && key.Path.HasPrefix(prefixes[position-1])
+// Matches reports whether path starts with one of the prefixes.
+func (s PrefixSet) Matches(path object.Path) bool {
+	position, isFound := slices.BinarySearch(s, path)
+	return isFound || position > 0 && path.HasPrefix(s[position-1])
 }
+
+func (c *Cache) isPinned(key Key) bool { return c.pinnedPrefixes.Load().Matches(key.Path) }
 
 // shouldPin reports whether a record of size bytes for key is to be pinned in t.
 func (c *Cache) shouldPin(t *tier, key Key, size int) bool {
@@ -156,7 +160,7 @@ func (c *Cache) shouldPin(t *tier, key Key, size int) bool {
 // SetPinnedPrefixes exempts the present and future blocks under prefixes from eviction, and no others.
 // Calls must not overlap.
 func (c *Cache) SetPinnedPrefixes(ctx context.Context, prefixes []object.Path) error {
-	c.setPinnedPrefixes(prefixes)
+	c.pinnedPrefixes.Store(new(NewPrefixSet(prefixes)))
 	t := c.getLowestTier()
 	return t.walk(ctx, func(Key) bool { return true }, func(key Key, _ entry, _ int) { c.updatePin(t, key, false) }, nil)
 }

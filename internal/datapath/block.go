@@ -36,8 +36,10 @@ func newBlockKey(path object.Path, version object.Fingerprint, blockIndex int64)
 // flight is the shared fetch of one block. Its other fields may be read once done is closed.
 // It stays in Service.flights until both tiers have been offered the block.
 type flight struct {
-	key      flightKey
-	done     chan struct{}
+	key  flightKey
+	done chan struct{}
+	// removed is closed when the flight leaves Service.flights.
+	removed  chan struct{}
 	data     []byte
 	response *response // nil for a copy from a peer
 	err      error
@@ -54,7 +56,7 @@ func (f *flight) wait(ctx context.Context) error {
 
 // addFlightLocked replaces any other flight of key, which still ends by itself.
 func (s *Service) addFlightLocked(key flightKey) *flight {
-	f := &flight{key: key, done: make(chan struct{})}
+	f := &flight{key: key, done: make(chan struct{}), removed: make(chan struct{})}
 	s.flights[key] = f
 	return f
 }
@@ -62,7 +64,7 @@ func (s *Service) addFlightLocked(key flightKey) *flight {
 func (s *Service) removeFlight(f *flight) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.flights[f.key] == f {
+	if close(f.removed); s.flights[f.key] == f {
 		delete(s.flights, f.key)
 	}
 }

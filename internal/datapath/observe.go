@@ -218,6 +218,7 @@ func (s *Service) receiveObservedBody(ctx context.Context, cancel context.Cancel
 		for _, f := range flights {
 			f.err = err
 			close(f.done)
+			close(f.removed)
 		}
 	}
 	return observed, err

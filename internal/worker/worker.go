@@ -18,6 +18,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/node"
 	"github.com/loxbridge/ringcache/internal/nodehost"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/preload"
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/router"
 	"github.com/loxbridge/ringcache/internal/rpc"
@@ -140,8 +141,10 @@ func (w *worker) connectStore(ctx context.Context) (err error) {
 // assemble connects the parts. The router and the service refer to each other, so the service is filled in last.
 func (w *worker) assemble(context.Context) (err error) {
 	config, visible := &w.config, hiddenStore{w.store, w.config.Control}
+	pins := preload.LoadPins(filepath.Join(config.DataDirectory, "pins.json"), config.Logger)
 	w.cache, err = blockcache.Open(blockcache.Config{
 		MemoryLimit: w.budget.cacheable, DiskLimit: config.DiskLimit, Directory: filepath.Join(config.DataDirectory, "blocks"), Logger: config.Logger,
+		PinnedPrefixes: pins.GetPrefixes(),
 	})
 	if err != nil {
 		return err
@@ -186,6 +189,7 @@ func (w *worker) assemble(context.Context) (err error) {
 		OnPeerMessage: w.runtime.HandleMessage, Logger: config.Logger,
 	})
 	w.reads.Register(w.nativeServer)
+	w.closers = append(w.closers, preload.StartService(w.nativeServer, w.reads, w.cache, w.router, pins).Close)
 	w.s3Server = s3server.New(s3server.Config{Backend: w.router, Keys: config.Keys, Domains: config.S3Domains, TLS: config.ServerTLS, Logger: config.Logger})
 	return nil
 }
