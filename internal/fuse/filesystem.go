@@ -229,10 +229,11 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *gofuse.ReadIn, buffer []byte) (
 		defer cancel()
 		count, err = f.readers.get(in.Fh).ReadAtContext(ctx, buffer[:in.Size], int64(in.Offset))
 	}
-	if err == io.EOF {
-		err = nil
+	if err != nil && err != io.EOF {
+		// go-fuse drops the status if there is a result, and the kernel takes a short read for the end of the file.
+		return nil, f.toStatus("read", path, err)
 	}
-	return gofuse.ReadResultData(buffer[:count]), f.toStatus("read", path, err)
+	return gofuse.ReadResultData(buffer[:count]), gofuse.OK
 }
 
 func (f *fileSystem) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {
