@@ -48,6 +48,7 @@ type connection struct {
 	isReceiving atomic.Bool
 	// lastBatchSize is the number of responses that arrived in the previous read.
 	lastBatchSize atomic.Int32
+	batchSize     int32 // of the current read; the read loop owns it
 
 	mutex  sync.Mutex
 	stream net.Conn // nil while connecting
@@ -241,30 +242,44 @@ func (c *connection) Read(destination []byte) (int, error) {
 	return count, err
 }
 
-func (c *connection) readResponses() error {
-	reader := frameReader{source: c, maxBufferSize: clientReadBufferSize}
-	for batchSize := int32(0); ; {
-		frame, err := reader.readHeader()
-		if err != nil {
-			return err
+func (c *connection) readResponses() (err error) {
+	reader := &frameReader{source: c, maxBufferSize: clientReadBufferSize}
+	readBuffered := func() bool {
+		c.readCount.Add(1)
+		for _, isComplete := reader.peekFrame(); isComplete && err == nil; _, isComplete = reader.peekFrame() {
+			err = c.readFrame(reader)
 		}
-		switch {
-		case frame == header{frameType: frameHeartbeat}:
-		case frame == header{frameType: frameContinue, callID: frame.callID}:
-			c.continueStream(frame.callID)
-		case frame.frameType >= frameResponse && frame.frameType <= frameOverloaded && frame.dataSize <= MaxResponseSize:
-			batchSize++
-			if len(reader.getBuffered()) <= int(frame.headSize)+int(frame.dataSize) {
-				c.lastBatchSize.Store(batchSize)
-				batchSize = 0
-			}
-			if err := c.readResponse(&reader, frame); err != nil {
-				return err
-			}
-		default:
-			return frame.newProtocolError()
+		// While calls are in flight, the blocking path reads: it notices a disconnect without a further write.
+		return err == nil && c.callCount.Load() == 0
+	}
+	for err == nil {
+		if readErr := reader.readBatches(c.stream, readBuffered); readErr != nil {
+			return readErr
+		}
+		if err == nil {
+			err = c.readFrame(reader)
 		}
 	}
+	return err
+}
+
+func (c *connection) readFrame(reader *frameReader) error {
+	frame, err := reader.readHeader()
+	switch {
+	case err != nil:
+	case frame == header{frameType: frameHeartbeat}:
+	case frame == header{frameType: frameContinue, callID: frame.callID}:
+		c.continueStream(frame.callID)
+	case frame.frameType >= frameResponse && frame.frameType <= frameOverloaded && frame.dataSize <= MaxResponseSize:
+		if c.batchSize++; len(reader.getBuffered()) <= int(frame.headSize)+int(frame.dataSize) {
+			c.lastBatchSize.Store(c.batchSize)
+			c.batchSize = 0
+		}
+		return c.readResponse(reader, frame)
+	default:
+		return frame.newProtocolError()
+	}
+	return err
 }
 
 func (c *connection) readResponse(reader *frameReader, frame header) error {

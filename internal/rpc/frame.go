@@ -13,6 +13,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
+
+	"github.com/loxbridge/ringcache/internal/rawsocket"
 )
 
 // FormatVersion is the version of the handshake, the frames and the payloads. Both sides must have the same.
@@ -78,10 +81,11 @@ const initialReadBufferSize = 2 << 10
 // frameReader is a buffered reader whose buffer starts small and doubles, up to maxBufferSize, whenever a read fills
 // it. A mostly idle connection therefore holds 2 KiB.
 type frameReader struct {
-	source        io.Reader
-	maxBufferSize int
-	buffer        []byte
-	start, end    int
+	source          io.Reader
+	maxBufferSize   int
+	buffer          []byte
+	start, end      int
+	processBuffered func() bool
 }
 
 func (r *frameReader) getBuffered() []byte { return r.buffer[r.start:r.end] }
@@ -110,6 +114,35 @@ func (r *frameReader) take(size int) ([]byte, error) {
 	}
 	r.start += size
 	return r.buffer[r.start-size : r.start], nil
+}
+
+// readBatches is the fast path of a read loop. It calls processBuffered after each read, for as long as that returns
+// true and leaves the buffer empty. The caller then reads one frame by the methods that block.
+func (r *frameReader) readBatches(stream net.Conn, processBuffered func() bool) error {
+	socket, isPlain := stream.(*rawsocket.Conn)
+	if r.processBuffered = processBuffered; r.Consume(0) && isPlain {
+		return socket.ReadWhile(r)
+	}
+	return nil
+}
+
+// GetSpace implements rawsocket.Consumer.
+func (r *frameReader) GetSpace() []byte { return r.reserve(0) }
+
+// Consume implements rawsocket.Consumer.
+func (r *frameReader) Consume(count int) bool {
+	r.end += count
+	return r.processBuffered() && r.start == r.end
+}
+
+// peekFrame returns the header of the first buffered frame. ok is true if all of that frame is buffered.
+func (r *frameReader) peekFrame() (frame header, ok bool) {
+	buffered := r.getBuffered()
+	if len(buffered) < headerSize {
+		return header{}, false
+	}
+	frame = decodeHeader(buffered)
+	return frame, headerSize+int(frame.headSize)+int(frame.dataSize) <= len(buffered)
 }
 
 func (r *frameReader) readHeader() (header, error) {

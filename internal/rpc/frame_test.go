@@ -69,7 +69,7 @@ func FuzzServer(f *testing.F) {
 		connection, err := dial()
 		check(t, err)
 		// The server may close first, so these calls may fail. The reset avoids a port in TIME_WAIT for each input.
-		_ = connection.(*net.TCPConn).SetLinger(0)
+		_ = connection.(interface{ SetLinger(int) error }).SetLinger(0)
 		_, _ = connection.Write(input)
 		_ = connection.SetReadDeadline(time.Now().Add(2 * time.Millisecond))
 		_, _ = io.Copy(io.Discard, connection)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/rawsocket"
 )
 
 // The handshake:
@@ -95,11 +96,12 @@ func dial(ctx context.Context, address string, config DialConfig) (net.Conn, err
 		return nil, object.ErrInvalidArgument.Withf("access key ID has %d bytes, the limit is %d", len(config.KeyID), math.MaxUint8)
 	}
 	dialer := net.Dialer{Timeout: connectTimeout}
-	socket, err := dialer.DialContext(ctx, "tcp", address)
+	connection, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	connection := socket
+	socket := rawsocket.Wrap(connection.(*net.TCPConn))
+	connection = socket
 	if config.TLS != nil {
 		tlsConfig := config.TLS.Clone()
 		if tlsConfig.ServerName == "" {
@@ -196,9 +198,9 @@ func authenticateClient(connection net.Conn, config *ServerConfig, status byte) 
 }
 
 // getSocket returns the TCP connection under connection. Closing it never blocks, unlike closing a TLS session.
-func getSocket(connection net.Conn) net.Conn {
+func getSocket(connection net.Conn) *rawsocket.Conn {
 	if session, ok := connection.(*tls.Conn); ok {
-		return session.NetConn()
+		connection = session.NetConn()
 	}
-	return connection
+	return connection.(*rawsocket.Conn)
 }

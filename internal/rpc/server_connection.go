@@ -88,25 +88,27 @@ func (c *serverConnection) serve(status byte) (err error) {
 		return err
 	}
 	_ = c.stream.SetDeadline(time.Time{})
-	for {
-		if err := c.serveFrame(); err != nil {
-			return err
+	for serveBuffered := c.serveBufferedRequests; err == nil; {
+		if err = c.reader.readBatches(c.stream, serveBuffered); err == nil {
+			err = c.serveFrame()
 		}
-		c.serveBufferedRequests()
 	}
+	return err
 }
 
 // serveBufferedRequests serves the complete request frames at the front of the read buffer, and flushes the responses.
-func (c *serverConnection) serveBufferedRequests() {
-	for buffered := c.reader.getBuffered(); len(buffered) >= headerSize; buffered = c.reader.getBuffered() {
-		frame := decodeHeader(buffered)
-		if frame.frameType != frameRequest || frame.headSize != 0 || int(frame.dataSize) > min(len(buffered)-headerSize, maxSmallRequestSize) {
-			break
+// Each request leads to a response or a heartbeat, so a disconnect that the fast path missed is noticed within 2 s.
+func (c *serverConnection) serveBufferedRequests() bool {
+	for {
+		frame, isComplete := c.reader.peekFrame()
+		if !isComplete || frame.frameType != frameRequest || frame.headSize != 0 || frame.dataSize > maxSmallRequestSize {
+			c.flushBatch(nil)
+			return true
 		}
-		c.reader.start += headerSize + int(frame.dataSize)
-		c.serveRequest(frame, buffered[headerSize:headerSize+frame.dataSize])
+		payload := c.reader.getBuffered()[headerSize:][:frame.dataSize]
+		c.reader.start += headerSize + len(payload)
+		c.serveRequest(frame, payload)
 	}
-	c.flushBatch(nil)
 }
 
 // serveFrame blocks until it has read and dispatched one frame of any type.

@@ -8,4 +8,4 @@ import (
 )
 
 // setAcknowledgmentTimeout does nothing: only Linux has TCP_USER_TIMEOUT.
-func setAcknowledgmentTimeout(net.Conn, time.Duration) {}
+func setAcknowledgmentTimeout(*net.TCPConn, time.Duration) {}
