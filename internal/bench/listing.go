@@ -136,12 +136,15 @@ func runListings(ctx context.Context, r *run) error {
 			return err
 		}
 		for _, naming := range []dataset.Naming{dataset.Sequential, dataset.Hashed, dataset.Clustered} {
-			if name := string(naming); err == nil && (r.Naming == "" || r.Naming == naming) {
-				err = r.listNewDirectory(ctx, callers, name, naming, false, name+"-cold", name+"-warm")
+			if r.Naming != "" && r.Naming != naming {
+				continue
 			}
-		}
-		if err != nil || r.Naming != "" {
-			return err
+			name := string(naming)
+			if err := r.listNewDirectory(ctx, callers, name, naming, false, name+"-cold", name+"-warm"); err != nil || r.Naming != "" {
+				return err
+			}
+			// The refresh of this directory must not count as LISTs of the next.
+			sleepUntil(ctx, getElapsed()+r.Ramp)
 		}
 		return r.listNewDirectory(ctx, callers, "subdirectories", dataset.Hashed, true, "subdirectories-cold", "subdirectories-warm")
 	})

@@ -104,7 +104,10 @@ var Scenarios = []*Scenario{
 	},
 	{
 		Name: "listing", Summary: "One client lists a huge directory: one page, cold and warm, for each kind of name", IsListing: true,
-		Defaults: newDefaults(func(o *Options) { o.Files, o.Clients, o.Rate, o.Duration = 5_000_000, 1, 1000, time.Minute }), run: runListings,
+		Defaults: newDefaults(func(o *Options) {
+			o.Files, o.Clients, o.Rate, o.Ramp, o.Duration = 5_000_000, 1, 1000, 45*time.Second, time.Minute
+		}),
+		run: runListings,
 	},
 	{
 		Name: "stampede", Summary: "Many clients list one cold, huge directory at once", IsListing: true,
