@@ -40,10 +40,11 @@ const (
 
 // Event is one request.
 type Event struct {
-	Start, End time.Duration
-	Client     string
-	Kind       Kind
-	Version    Version
+	Start   time.Duration `json:"start_ns"`
+	End     time.Duration `json:"end_ns"`
+	Client  string        `json:"client"`
+	Kind    Kind          `json:"kind"`
+	Version Version       `json:"version"`
 }
 
 func (e Event) String() string {
@@ -59,10 +60,10 @@ func (e Event) String() string {
 
 // Violation is a broken promise, with the requests on one path that prove it.
 type Violation struct {
-	Promise  Promise
-	Path     object.Path
-	Summary  string
-	Timeline []Event
+	Promise  Promise     `json:"promise"`
+	Path     object.Path `json:"path"`
+	Summary  string      `json:"summary"`
+	Timeline []Event     `json:"timeline"`
 }
 
 func (v Violation) String() string {

@@ -5,6 +5,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
@@ -37,6 +38,10 @@ type Config struct {
 	// Endpoint is an http or https URL. A custom endpoint is addressed path-style.
 	Endpoint, Region             string
 	AccessKeyID, SecretAccessKey string
+	// Profile names a profile of the shared AWS files, whose credentials then precede the environment's.
+	Profile string
+	// TLS, if it is not nil, replaces the default TLS configuration.
+	TLS *tls.Config
 	// IsUnlimited disables the rate limiter.
 	IsUnlimited bool
 	// IsSingleAttempt disables the retries of reads. Mutations are never retried.
@@ -62,7 +67,7 @@ var _ object.Backend = (*Client)(nil)
 // New returns a client. It sends no request.
 func New(ctx context.Context, settings Config) (*Client, error) {
 	baseClient := awshttp.NewBuildableClient()
-	loadOptions := []func(*config.LoadOptions) error{config.WithHTTPClient(baseClient), config.WithRegion(settings.Region)}
+	loadOptions := []func(*config.LoadOptions) error{config.WithHTTPClient(baseClient), config.WithRegion(settings.Region), config.WithSharedConfigProfile(settings.Profile)}
 	if settings.AccessKeyID != "" {
 		provider := credentials.NewStaticCredentialsProvider(settings.AccessKeyID, settings.SecretAccessKey, "")
 		loadOptions = append(loadOptions, config.WithCredentialsProvider(provider))
@@ -90,7 +95,11 @@ func New(ctx context.Context, settings Config) (*Client, error) {
 	if loaded, ok := awsConfig.HTTPClient.(*awshttp.BuildableClient); ok {
 		baseClient = loaded
 	}
-	return newClient(settings, options, configureTransport(baseClient.GetTransport())), nil
+	transport := baseClient.GetTransport()
+	if settings.TLS != nil {
+		transport.TLSClientConfig = settings.TLS.Clone()
+	}
+	return newClient(settings, options, configureTransport(transport)), nil
 }
 
 // configureTransport selects HTTP/1.1, on which net/http resends a mutation only if it has written none of it.

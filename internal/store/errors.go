@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 
 	"github.com/aws/smithy-go"
@@ -9,6 +10,16 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
+
+// ErrInvalidResponse accompanies object.ErrUnavailable when a complete response to a read contradicted its request.
+var ErrInvalidResponse = errors.New("invalid response")
+
+func markInvalid(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrInvalidResponse, err)
+}
 
 // getResponse returns the HTTP response behind an SDK error, or nil.
 func getResponse(err error) *http.Response {

@@ -35,15 +35,21 @@ func validateAttributes(attributes object.Attributes) error {
 
 // withAttributes sends attributes byte for byte, which the SDK's typed fields do not, and no default Content-Type.
 func withAttributes(attributes object.Attributes) func(*s3.Options) {
-	setHeaders := middleware.BuildMiddlewareFunc("SetAttributes", func(ctx context.Context, in middleware.BuildInput, next middleware.BuildHandler) (middleware.BuildOutput, middleware.Metadata, error) {
-		header := in.Request.(*smithyhttp.Request).Header
-		header.Del("Content-Type")
+	return withRequestChange(func(request *smithyhttp.Request) {
+		request.Header.Del("Content-Type")
 		for name, value := range attributes.All() {
-			header.Set(name, value)
+			request.Header.Set(name, value)
 		}
+	})
+}
+
+// withRequestChange changes a request before the SDK signs it.
+func withRequestChange(change func(*smithyhttp.Request)) func(*s3.Options) {
+	step := middleware.BuildMiddlewareFunc("ChangeRequest", func(ctx context.Context, in middleware.BuildInput, next middleware.BuildHandler) (middleware.BuildOutput, middleware.Metadata, error) {
+		change(in.Request.(*smithyhttp.Request))
 		return next.HandleBuild(ctx, in)
 	})
-	return s3.WithAPIOptions(func(stack *middleware.Stack) error { return stack.Build.Add(setHeaders, middleware.After) })
+	return s3.WithAPIOptions(func(stack *middleware.Stack) error { return stack.Build.Add(step, middleware.After) })
 }
 
 // parseInfo reads the metadata of a HEAD or GET response for an object of the given size.

@@ -72,7 +72,8 @@ func readListPage(body io.ReadCloser, request object.ListRequest) (object.ListPa
 	if _, err := buffer.ReadFrom(io.LimitReader(body, maxListResponseSize)); err != nil {
 		return object.ListPage{}, err
 	}
-	return parseListPage(buffer.Bytes(), request)
+	page, err := parseListPage(buffer.Bytes(), request)
+	return page, markInvalid(err)
 }
 
 // ListAll iterates over every page of a listing. An error is the last element.

@@ -166,7 +166,7 @@ func (p *prober) checkListOrder() error {
 		}
 		var listed []string
 		for entry, err := range ListAll(p.ctx, p.backend, request) {
-			if err != nil && strings.Contains(err.Error(), errListOrder.Error()) {
+			if errors.Is(err, errListOrder) {
 				return fmt.Errorf("%w: %s", ErrUnsupportedStore, err.Error())
 			} else if err != nil {
 				return err

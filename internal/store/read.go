@@ -51,7 +51,7 @@ func (c *Client) ObserveHead(ctx context.Context, path object.Path) (info object
 		response := getRawResponse(output.ResultMetadata)
 		timing.Date = parseDate(response.Header)
 		info, err = parseInfo(response.Header, response.ContentLength)
-		return err
+		return markInvalid(err)
 	})
 	return info, timing, err
 }
@@ -110,7 +110,7 @@ func (b *resumingBody) open(options object.GetOptions) (result object.GetResult,
 		}
 		response := getRawResponse(output.ResultMetadata)
 		if result, err = parseGetResponse(response, options); err != nil {
-			return errors.Join(err, output.Body.Close())
+			return errors.Join(markInvalid(err), output.Body.Close())
 		}
 		timing.Date = parseDate(response.Header)
 		b.current, b.stream, current.isStreaming = current, output.Body, true

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -58,6 +59,7 @@ type attempt struct {
 	startedAt clock.Time
 	// isStreaming is set by a request whose response body outlives the call. The body then calls finish.
 	isStreaming bool
+	err         error
 }
 
 func (a *attempt) finish() {
@@ -81,16 +83,16 @@ func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, t
 	current.ctx, current.cancel = context.WithCancelCause(ctx)
 	current.watchdog = time.AfterFunc(timeout, func() { current.cancel(errTimeout) })
 	c.counters.requests[op].Add(1)
-	err := send(current)
+	current.err = send(current)
 	current.watchdog.Stop()
 	if !current.isStreaming {
 		current.finish()
 	}
-	if err == nil {
+	if current.err == nil {
 		c.retryBudget.addTokens(retryBudgetPerAnswer)
 		return current, nil
 	}
-	verdict := convertError(err)
+	verdict := convertError(current.err)
 	switch {
 	case verdict.Is(object.ErrThrottled):
 		c.counters.throttled.Add(1)
@@ -131,6 +133,9 @@ func (c *Client) sendRead(ctx context.Context, op operation, path object.Path, s
 		case verdict.Is(object.ErrInternal):
 			failedCount++
 			if c.config.IsSingleAttempt || failedCount == maxFailedAttempts || ctx.Err() != nil || !c.retryBudget.addTokens(-1) {
+				if errors.Is(current.err, ErrInvalidResponse) {
+					return 0, fmt.Errorf("%w: %w", object.ErrUnavailable, current.err)
+				}
 				return 0, object.ErrUnavailable.Withf("%s", verdict.Message)
 			}
 			if current.hasTimedOut() {

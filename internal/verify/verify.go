@@ -1,0 +1,174 @@
+// Package verify drives a running cluster with reads, listings, syncs and writes from both sides, and checks every
+// answer against the cache's promises. One process records everything, so the workers can be on any machines.
+package verify
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/history"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/store"
+)
+
+const (
+	// requestTimeout is longer than any wait inside a worker.
+	requestTimeout = 60 * time.Second
+	// setupConcurrency is the number of parallel requests outside the workload.
+	setupConcurrency  = 32
+	setupAttemptCount = 8
+	// delayAfterError keeps a client of a dead endpoint from spinning.
+	delayAfterError = 20 * time.Millisecond
+)
+
+// Config is the configuration of a Session.
+type Config struct {
+	// Store reaches the backing store directly.
+	Store   object.Backend
+	Targets []Target
+	// Prefix gets a new, randomly named directory. A session writes and deletes nothing outside that.
+	Prefix         object.Path
+	StalenessBound time.Duration
+	// ReaderCount and WriterCount are the concurrent clients of each target. The store gets WriterCount writers too.
+	ReaderCount, WriterCount int
+	// OnResult, if it is not nil, is called concurrently after each operation of the workload.
+	OnResult func(Result)
+}
+
+// Session is one run of the workload, on its own keys.
+type Session struct {
+	config   Config
+	root     object.Path
+	keys     keyspace
+	direct   Target
+	checker  *history.Checker
+	contents contentTable
+
+	stopClients context.CancelFunc
+	clients     sync.WaitGroup
+
+	mutex  sync.Mutex
+	report Report
+}
+
+// Start creates the keys and starts the clients, which run until Stop. If ctx ends, requests in flight are cancelled.
+func Start(ctx context.Context, config Config) (*Session, error) {
+	start := clock.Now()
+	s := &Session{
+		config: config, root: config.Prefix + object.Path(rand.Text()[:10]+"/"),
+		direct:  Target{Name: "store", Reader: config.Store, Writer: config.Store, isStore: true},
+		checker: history.NewChecker(history.Config{StalenessBound: config.StalenessBound, Now: func() time.Duration { return clock.Now().Sub(start) }}),
+	}
+	s.keys = newKeyspace(s.root + "keys/")
+	if err := s.populate(ctx); err != nil {
+		return nil, errors.Join(fmt.Errorf("create the keys under s3://%s: %w", s.root, err), s.deleteKeys(ctx))
+	}
+	running, stop := context.WithCancel(ctx)
+	s.stopClients = stop
+	startClients := func(target Target, count int, role string, step func(*client, context.Context) Result) {
+		for index := range count {
+			c := &client{Session: s, target: target, name: fmt.Sprintf("%s/%s%d", target.Name, role, index)}
+			s.clients.Go(func() { c.runSteps(ctx, running, step) })
+		}
+	}
+	for _, target := range config.Targets {
+		startClients(target, config.ReaderCount, "r", (*client).readRandomKey)
+		if target.Writer != nil {
+			startClients(target, config.WriterCount, "w", (*client).writeRandomKey)
+		}
+	}
+	startClients(s.direct, config.WriterCount, "w", (*client).writeRandomKey)
+	startClients(s.direct, 1, "r", (*client).auditRandomKey)
+	s.clients.Go(func() { s.writeQuietKeys(ctx, running) })
+	return s, nil
+}
+
+// runInParallel calls run for each element, and repeats a call that fails.
+func runInParallel[Element any](ctx context.Context, elements []Element, run func(context.Context, Element) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(setupConcurrency)
+	for _, element := range elements {
+		group.Go(func() (err error) {
+			for attemptIndex := range setupAttemptCount {
+				requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+				err = run(requestCtx, element)
+				cancel()
+				if err == nil || object.ToError(err).Status < 500 || store.WaitBeforeRetry(ctx, attemptIndex) != nil {
+					break
+				}
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (s *Session) populate(ctx context.Context) error {
+	if err := s.contents.detectETagScheme(ctx, s.config.Store, s.root+"etag-scheme"); err != nil {
+		return err
+	}
+	writer := &client{Session: s, target: s.direct, name: "setup"}
+	if err := runInParallel(ctx, s.keys.all, func(ctx context.Context, k key) error { return writer.put(ctx, k, object.WriteConditions{}) }); err != nil {
+		return err
+	}
+	// The cache can hold a listing of a parent directory from before the keys existed.
+	for _, target := range s.config.Targets {
+		if target.Syncer != nil {
+			syncer := &client{Session: s, target: target, name: "setup"}
+			return runInParallel(ctx, []object.Path{s.root}, syncer.syncPrefix)
+		}
+	}
+	return nil
+}
+
+// Stop waits for the requests in flight, checks every key in the store and through every target, and deletes the keys.
+// The report is valid even with an error.
+func (s *Session) Stop(ctx context.Context) (Report, error) {
+	s.stopClients()
+	s.clients.Wait()
+	var errs []error
+	for _, target := range append([]Target{s.direct}, s.config.Targets...) {
+		auditor := &client{Session: s, target: target, name: target.Name + "/audit"}
+		err := runInParallel(ctx, s.keys.all, func(ctx context.Context, k key) error { return auditor.stat(ctx, k) })
+		if err != nil && ctx.Err() == nil {
+			errs = append(errs, fmt.Errorf("final check through %s: %w", target.Name, err))
+		}
+	}
+	s.report.CheckedCount = s.checker.CheckedCount()
+	s.report.Violations, s.report.ViolationCount = s.checker.Violations()
+	return s.report, errors.Join(append(errs, s.deleteKeys(ctx))...)
+}
+
+// deleteKeys deletes the session's objects and uploads, even if ctx has ended.
+func (s *Session) deleteKeys(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+	defer cancel()
+	var paths []object.Path
+	uploads, err := s.config.Store.ListUploads(ctx, s.root)
+	for entry, listErr := range store.ListAll(ctx, s.config.Store, object.ListRequest{Prefix: s.root, MaxKeys: object.StorePageSize}) {
+		if err = errors.Join(err, listErr); listErr == nil {
+			paths = append(paths, object.NewPath(s.root.Bucket(), entry.Key))
+		}
+	}
+	err = errors.Join(err,
+		runInParallel(ctx, paths, func(ctx context.Context, path object.Path) error {
+			return s.config.Store.Delete(ctx, path, object.WriteConditions{})
+		}),
+		runInParallel(ctx, uploads, func(ctx context.Context, pending object.PendingUpload) error {
+			if err := s.config.Store.AbortUpload(ctx, pending.Upload); !errors.Is(err, object.ErrNoSuchUpload) {
+				return err
+			}
+			return nil
+		}))
+	if err != nil {
+		return fmt.Errorf("delete s3://%s: %w", s.root, err)
+	}
+	return nil
+}
