@@ -106,7 +106,9 @@ func (m *Machine) probe(peer *contact) {
 	m.probed = append(m.probed, peer)
 	heartbeat := Message{Kind: KindHeartbeat, HeartbeatAt: m.host.Now()}
 	m.send(peer.Endpoint, nil, heartbeat)
-	if peer.directProbeCount > relayThreshold || peer.isWatched {
+	// A relay that is refused watches the peer too. If every watcher used relays at once, all workers would soon
+	// watch every crashed one.
+	if peer.directProbeCount > relayThreshold || peer.isWatched && m.isInvestigating() {
 		m.sendThroughRelays(peer.Endpoint, heartbeat)
 	}
 }

@@ -62,9 +62,10 @@ func (m *Machine) advanceJoin() {
 	isPredecessor := func(member ring.Member) bool { return member.ID == m.config.Self.ID }
 	others := slices.DeleteFunc(slices.Clone(m.current.Members), isPredecessor)
 	if len(others) > 0 {
-		// All joiners try the same sequence: the newest member, which is the likeliest to be alive, then the oldest.
+		// All joiners try the same sequence, so that one member has all their requests: the oldest member, which
+		// stays the same while others join, then the newest, which is the likeliest to be alive.
 		index := m.attemptCount / 2 % len(others)
-		if m.attemptCount%2 == 0 {
+		if m.attemptCount%2 == 1 {
 			index = len(others) - 1 - index
 		}
 		m.attemptCount++

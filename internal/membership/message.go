@@ -136,6 +136,8 @@ func (m *Machine) HandleMessage(message *Message) {
 	if m.phase == PhaseEnded || m.current == nil || message.ClusterID != m.current.ClusterID {
 		return
 	}
+	// Even a message for an earlier incarnation at this address tells a joiner that the ring has changed.
+	m.NoteEpoch(message.Epoch)
 	if self := m.config.Self.Incarnation; message.To.Incarnation != self {
 		if message.Via != nil && message.Via.Incarnation == self && message.To.Address != m.config.Self.Address {
 			m.transmit(message.To, message)
@@ -145,7 +147,6 @@ func (m *Machine) HandleMessage(message *Message) {
 	if message.Via != nil && m.contacts[message.From.Incarnation] != nil {
 		m.contacts[message.From.Incarnation].relay = message.Via.Incarnation
 	}
-	m.NoteEpoch(message.Epoch)
 	if m.markSettled(message.SettledEpoch); m.phase == PhaseEnded {
 		return
 	}

@@ -24,6 +24,7 @@ type round struct {
 	// grantExpiry ends the last lease that an acknowledging worker granted to a removed one.
 	grantExpiry clock.Time
 	hasTimer    bool
+	tickCount   int
 }
 
 type participant struct {
@@ -96,9 +97,12 @@ func (m *Machine) announce(r *round, usesRelays bool) {
 	}
 }
 
+// repeatAnnouncements slows down after a peer lease, since the workers still missing by then have usually failed.
 func (m *Machine) repeatAnnouncements() {
 	for _, r := range m.rounds {
-		m.announce(r, true)
+		if r.tickCount++; r.tickCount < ticksPerPeerLease || r.tickCount%ticksPerPeerLease == 0 {
+			m.announce(r, true)
+		}
 	}
 }
 
