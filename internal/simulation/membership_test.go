@@ -274,3 +274,17 @@ func TestOneReporterOrGeneralSlownessRemovesNobody(t *testing.T) {
 		return s.waitWithoutEpoch(20 * time.Second)
 	})
 }
+
+func TestWholeClusterDrainsAndRestarts(t *testing.T) {
+	runScenario(t, []int{1, 2, 20}, func(s *script) time.Duration {
+		for _, w := range s.workers {
+			w.process.drain()
+		}
+		elapsed := s.waitUntil("every worker exits", 3*time.Second, func() bool {
+			return !slices.ContainsFunc(s.workers, func(w *worker) bool { return w.process != nil })
+		})
+		s.startWorkers(s.workers)
+		s.waitUntil("the workers serve", 12*time.Second, s.isConverged)
+		return elapsed
+	})
+}
