@@ -3,16 +3,11 @@ package main
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
-	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
-	"github.com/vbauerster/mpb/v8"
-	"github.com/vbauerster/mpb/v8/decor"
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/config"
@@ -66,11 +61,7 @@ func runBatch(command *cobra.Command, c *client.Client, parallelism int, verb st
 	}
 	startedAt, errorOutput := time.Now(), command.ErrOrStderr()
 	batch := transfer.NewBatch(command.Context(), c, parallelism, func(err error) { printError(errorOutput, err) })
-	stopProgress := func() {}
-	if info, err := os.Stderr.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 && !isJSONOutput(command) {
-		progress := mpb.New(mpb.WithOutput(os.Stderr))
-		errorOutput, stopProgress = progress, showProgress(progress, batch, startedAt)
-	}
+	errorOutput, stopProgress := startProgress(command, batch.GetTotals)
 	submit(batch)
 	err := batch.Wait()
 	stopProgress()
@@ -79,25 +70,5 @@ func runBatch(command *cobra.Command, c *client.Client, parallelism int, verb st
 		return err
 	}
 	record := map[string]any{"objects": totals.DoneCount, "bytes": totals.DoneBytes, "failures": totals.FailureCount, "seconds": elapsed.Seconds()}
-	return errors.Join(err, printResult(command, record, "%s %s (%s) in %s", verb, english.Plural(int(totals.DoneCount), "object", ""),
-		humanize.IBytes(uint64(totals.DoneBytes)), elapsed.Round(time.Millisecond)))
-}
-
-func showProgress(progress *mpb.Progress, batch *transfer.Batch, startedAt time.Time) (stop func()) {
-	bar := progress.AddBar(0, mpb.BarRemoveOnComplete(), mpb.AppendDecorators(decor.Any(func(decor.Statistics) string {
-		totals := batch.GetTotals()
-		return fmt.Sprintf("%d/%d objects  %s/%s  %s/s", totals.DoneCount, totals.FoundCount, humanize.IBytes(uint64(totals.DoneBytes)),
-			humanize.IBytes(uint64(totals.FoundBytes)), humanize.IBytes(uint64(float64(totals.DoneBytes)/time.Since(startedAt).Seconds())))
-	})))
-	go func() {
-		for ; !bar.Aborted(); time.Sleep(100 * time.Millisecond) {
-			totals := batch.GetTotals()
-			bar.SetTotal(totals.FoundBytes, false)
-			bar.SetCurrent(totals.DoneBytes)
-		}
-	}()
-	return func() {
-		bar.Abort(true)
-		progress.Wait()
-	}
+	return errors.Join(err, printResult(command, record, "%s %s in %s", verb, formatAmount(totals.DoneCount, totals.DoneBytes), elapsed.Round(time.Millisecond)))
 }

@@ -29,7 +29,6 @@ const (
 
 // Progress counts what one pass of a Loader has found so far, and how much of that is cached.
 type Progress struct {
-	IsChecking                                   bool
 	FoundCount, FoundBytes, DoneCount, DoneBytes int64
 	// FailureCount is the number of objects that either pass has reported.
 	FailureCount int64
@@ -42,7 +41,8 @@ type Loader struct {
 	// OnFailure is called once for each object that is not cached, one call at a time.
 	OnFailure func(path object.Path, err error)
 
-	current atomic.Pointer[pass]
+	current      atomic.Pointer[pass]
+	failureCount atomic.Int64
 
 	mu     sync.Mutex
 	failed map[object.Path]bool
@@ -74,11 +74,9 @@ type task struct {
 // GetProgress may be called during Load.
 func (l *Loader) GetProgress() (progress Progress) {
 	if p := l.current.Load(); p != nil {
-		progress = Progress{p.isChecking, p.foundCount.Load(), p.foundBytes.Load(), p.doneCount.Load(), p.doneBytes.Load(), 0}
+		progress = Progress{p.foundCount.Load(), p.foundBytes.Load(), p.doneCount.Load(), p.doneBytes.Load(), 0}
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	progress.FailureCount = int64(len(l.failed))
+	progress.FailureCount = l.failureCount.Load()
 	return progress
 }
 
@@ -263,6 +261,7 @@ func (l *Loader) reportFailure(path object.Path, err error) {
 	}
 	if !l.failed[path] {
 		l.failed[path] = true
+		l.failureCount.Add(1)
 		l.OnFailure(path, err)
 	}
 }
