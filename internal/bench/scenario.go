@@ -124,6 +124,21 @@ var Scenarios = []*Scenario{
 		run: runWorkerDeath,
 	},
 	{
+		Name: "write-overlap", Summary: "Write-throughs are acknowledged while a store LIST of their directory is held", NeedsCluster: true,
+		Defaults: newDefaults(func(o *Options) { o.Files, o.Clients, o.Duration = 100_000, 128, 10*time.Minute }), run: runWriteOverlap,
+	},
+	{
+		Name: "busy-directory", Summary: "A directory under write-throughs is listed from the cache and from the store", NeedsCluster: true, IsListing: true,
+		Defaults: newDefaults(func(o *Options) {
+			o.Files, o.Rate, o.WriteRate, o.Clients, o.Ramp, o.Duration = 5000, 20, 1000, 256, 10*time.Second, 35*time.Second
+		}),
+		run: runBusyDirectory,
+	},
+	{
+		Name: "write-latency", Summary: "Write-throughs alternate with direct writes, to new, cached and uncached paths", NeedsCluster: true,
+		Defaults: newDefaults(func(o *Options) { o.Rate, o.Clients, o.Duration = 400, 64, 20*time.Second }), run: runWriteLatency,
+	},
+	{
 		Name: "memory", Summary: "Bytes per entry, GC time and resident memory, at the rate and at ten times the rate", NeedsCluster: true,
 		Defaults: newDefaults(func(o *Options) { o.Files, o.Rate, o.Duration = 7_000_000, 50_000, time.Minute }), run: runMemory,
 	},

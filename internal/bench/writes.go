@@ -95,11 +95,23 @@ func (w *writer) runStep(c *caller, operation meter.Operation, request func() me
 func (w *writer) writeNext(c *caller, sequence int64) meter.Outcome {
 	stream, random := w.streams[sequence%int64(len(w.streams))], newDraw(^w.run.shardSeed, sequence)
 	m := stream.files[random.nextBelow(int64(len(stream.files)))]
+	w.runStep(c, meter.Probe, func() meter.Outcome { return c.statFile(m.getFile()) })
+	switch requiredAt, isAcknowledged := w.writeGeneration(c, m, stream.isWriteThrough); {
+	case isAcknowledged && stream.isWriteThrough:
+		w.runStep(c, meter.ReadFirst, func() meter.Outcome { return c.readFile(m.getFile()) })
+	case isAcknowledged:
+		w.probes <- probe{m, requiredAt}
+	}
+	return meter.Outcome{Operation: meter.Unrecorded}
+}
+
+// writeGeneration writes the next version of m, and returns the time from which every request must show it.
+func (w *writer) writeGeneration(c *caller, m *mutableFile, isWriteThrough bool) (requiredAt time.Duration, isAcknowledged bool) {
 	m.writeMu.Lock()
 	defer m.writeMu.Unlock()
 	generation := m.getNextGeneration()
 	if m.hasUnknownOutcome || generation > maxGeneration {
-		return meter.Outcome{Operation: meter.Unrecorded}
+		return 0, false
 	}
 	var content []byte
 	var etag object.ETag
@@ -108,11 +120,9 @@ func (w *writer) writeNext(c *caller, sequence int64) meter.Outcome {
 		etag = object.ETag{Digest: md5.Sum(content), Form: 1}
 	}
 	session, operation, delay := c.store, meter.WriteDirect, w.run.StalenessBound
-	if stream.isWriteThrough {
+	if isWriteThrough {
 		session, operation, delay = c.session, meter.WriteThrough, 0
 	}
-
-	w.runStep(c, meter.Probe, func() meter.Outcome { return c.statFile(m.getFile()) })
 	m.beginWrite(etag)
 	w.runStep(c, operation, func() meter.Outcome {
 		err := applyWrite(c.ctx, session, m.path, content, etag)
@@ -120,16 +130,11 @@ func (w *writer) writeNext(c *caller, sequence int64) meter.Outcome {
 		return meter.Outcome{ByteCount: int64(len(content)), Err: err}
 	})
 	if m.hasUnknownOutcome {
-		return meter.Outcome{Operation: meter.Unrecorded}
+		return 0, false
 	}
-	requiredAt := getElapsed() + delay
+	requiredAt = getElapsed() + delay
 	m.require(generation, requiredAt)
-	if stream.isWriteThrough {
-		w.runStep(c, meter.ReadFirst, func() meter.Outcome { return c.readFile(m.getFile()) })
-	} else {
-		w.probes <- probe{m, requiredAt}
-	}
-	return meter.Outcome{Operation: meter.Unrecorded}
+	return requiredAt, true
 }
 
 // applyWrite deletes path if expected is zero.

@@ -7,14 +7,16 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/dataset"
 )
 
-const faultPollInterval = 2 * time.Millisecond
+const faultPollInterval = 5 * time.Millisecond
+
+// controlClient keeps enough connections for hundreds of concurrent WaitForFault calls.
+var controlClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024, IdleConnTimeout: 10 * time.Second}}
 
 // Client calls the control endpoints of an emulator.
 type Client struct {
@@ -41,7 +43,7 @@ func (c *Client) call(ctx context.Context, method, path string, input, output an
 	if path != "stats" { // Callers request stats to find out whether an endpoint is an emulator at all.
 		request.SetBasicAuth(c.accessKeyID, c.secret)
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := controlClient.Do(request)
 	if err != nil {
 		return err
 	}
@@ -98,18 +100,20 @@ func (c *Client) ListFaults(ctx context.Context) (faults []FaultStatus, err erro
 	return faults, err
 }
 
+// GetFault returns one installed fault.
+func (c *Client) GetFault(ctx context.Context, id int64) (fault FaultStatus, err error) {
+	err = c.call(ctx, http.MethodGet, fmt.Sprintf("faults/%d", id), nil, &fault)
+	return fault, err
+}
+
 // WaitForFault returns once the fault has taken effect on triggerCount requests.
 func (c *Client) WaitForFault(ctx context.Context, id, triggerCount int64) error {
 	for ; ; time.Sleep(faultPollInterval) {
-		faults, err := c.ListFaults(ctx)
+		fault, err := c.GetFault(ctx, id)
 		if err != nil {
 			return fmt.Errorf("wait for fault %d to trigger %d times: %w", id, triggerCount, err)
 		}
-		index := slices.IndexFunc(faults, func(fault FaultStatus) bool { return fault.ID == id })
-		if index < 0 {
-			return fmt.Errorf("no fault has ID %d", id)
-		}
-		if faults[index].TriggerCount >= triggerCount {
+		if fault.TriggerCount >= triggerCount {
 			return nil
 		}
 	}

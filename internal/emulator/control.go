@@ -42,7 +42,8 @@ func (e *Emulator) newControlHandler() http.Handler {
 	handle("POST", "datasets", e.handleAddDataset)
 	handle("GET", "faults", func(*http.Request) (any, error) { return e.faults.list(), nil })
 	handle("POST", "faults", e.handleAddFault)
-	handle("DELETE", "faults/{id}", e.handleRemoveFault)
+	handle("GET", "faults/{id}", handleFault(e.faults.find))
+	handle("DELETE", "faults/{id}", handleFault(e.faults.remove))
 	handle("DELETE", "faults", func(*http.Request) (any, error) {
 		e.faults.removeAll()
 		return e.faults.list(), nil
@@ -98,9 +99,14 @@ func (e *Emulator) handleAddFault(request *http.Request) (any, error) {
 	return e.faults.add(fault)
 }
 
-func (e *Emulator) handleRemoveFault(request *http.Request) (any, error) {
-	if id, err := strconv.ParseInt(request.PathValue("id"), 10, 64); err != nil || !e.faults.remove(id) {
-		return nil, fmt.Errorf("no fault has ID %q", request.PathValue("id"))
+// handleFault calls find with the fault ID in the URL.
+func handleFault(find func(id int64) *activeFault) controlFunc {
+	return func(request *http.Request) (any, error) {
+		id, _ := strconv.ParseInt(request.PathValue("id"), 10, 64) // No fault has the ID 0.
+		fault := find(id)
+		if fault == nil {
+			return nil, fmt.Errorf("no fault has ID %q", request.PathValue("id"))
+		}
+		return fault.getStatus(), nil
 	}
-	return e.faults.list(), nil
 }

@@ -136,6 +136,10 @@ func (f *activeFault) claimRequest(operation s3server.Operation, path object.Pat
 	return ordinal > 0 && (f.Count == 0 || ordinal <= f.Count)
 }
 
+func (f *activeFault) getStatus() FaultStatus {
+	return FaultStatus{f.id, f.Fault, f.triggerCount.Load()}
+}
+
 // hold returns true when the hold ends, or false if cancelled is closed first.
 func (f *activeFault) hold(cancelled <-chan struct{}) bool {
 	var timeout <-chan time.Time
@@ -191,13 +195,27 @@ func (t *faultTable) add(fault Fault) (id int64, err error) {
 	return active.id, nil
 }
 
-// remove releases the fault's holds, waits for its late writes, and reports whether it was installed.
-func (t *faultTable) remove(id int64) bool {
+func (t *faultTable) findIndexLocked(id int64) int {
+	return slices.IndexFunc(t.faults, func(fault *activeFault) bool { return fault.id == id })
+}
+
+// find returns nil if no fault has the ID.
+func (t *faultTable) find(id int64) *activeFault {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if index := t.findIndexLocked(id); index >= 0 {
+		return t.faults[index]
+	}
+	return nil
+}
+
+// remove releases the fault's holds and waits for its late writes. It returns nil if no fault has the ID.
+func (t *faultTable) remove(id int64) *activeFault {
 	t.mutex.Lock()
-	index := slices.IndexFunc(t.faults, func(fault *activeFault) bool { return fault.id == id })
+	index := t.findIndexLocked(id)
 	if index < 0 {
 		t.mutex.Unlock()
-		return false
+		return nil
 	}
 	fault := t.faults[index]
 	t.faults = slices.Delete(t.faults, index, index+1)
@@ -205,7 +223,7 @@ func (t *faultTable) remove(id int64) bool {
 	close(fault.removed)
 	fault.lateWrites.Lock()
 	defer fault.lateWrites.Unlock()
-	return true
+	return fault
 }
 
 func (t *faultTable) removeAll() {
@@ -219,7 +237,7 @@ func (t *faultTable) list() []FaultStatus {
 	defer t.mutex.RUnlock()
 	statuses := []FaultStatus{}
 	for _, fault := range t.faults {
-		statuses = append(statuses, FaultStatus{fault.id, fault.Fault, fault.triggerCount.Load()})
+		statuses = append(statuses, fault.getStatus())
 	}
 	return statuses
 }

@@ -1,0 +1,204 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/loxbridge/ringcache/internal/bench/meter"
+	"github.com/loxbridge/ringcache/internal/dataset"
+	"github.com/loxbridge/ringcache/internal/emulator"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+const (
+	// Each round of write-overlap overwrites or deletes every file of one cold directory, and creates a few more.
+	overlapFileCount, overlapCreateCount = 6, 2
+	// maxOverlapFiles sizes the dataset, of which a run uses only as much as it needs.
+	maxOverlapFiles = overlapFileCount * 1_000_000
+)
+
+// overlapRun counts the write-throughs that were sent and acknowledged while the store held the response to a LIST
+// that had already read their directory.
+type overlapRun struct {
+	writer
+	files *fileSet
+	// listers has, for each caller, the one that sends its held listing.
+	listers      []*caller
+	overlapCount atomic.Int64
+}
+
+// runWriteOverlap runs until Options.Files overlaps are counted.
+func runWriteOverlap(ctx context.Context, r *run) (err error) {
+	o := &overlapRun{writer: writer{run: r}}
+	if o.files, err = r.addFiles(ctx, "overlap", dataset.Spec{Count: maxOverlapFiles, MinSize: r.FileSize, FanOut: overlapFileCount}); err != nil {
+		return err
+	}
+	if o.listers, err = r.newCallers(ctx, r.Clients, r.CallersPerConnection); err != nil {
+		return err
+	}
+	loadCtx, stopLoad := context.WithCancel(ctx)
+	defer stopLoad()
+	rounds, err := r.newLoad(ctx, func(c *caller, sequence int64) meter.Outcome {
+		outcome := o.runRound(c, sequence)
+		if o.overlapCount.Load() >= r.Files {
+			stopLoad()
+		}
+		return outcome
+	})
+	if err != nil {
+		return err
+	}
+	report, err := r.measure(ctx, "", r.Clients, func() { rounds.runClosedLoop(loadCtx, maxOverlapFiles/overlapFileCount, getElapsed()+r.Duration) })
+	if err != nil {
+		return err
+	}
+	report.SetFigure("overlaps", float64(o.overlapCount.Load()))
+	r.emit(report)
+	return nil
+}
+
+// newDirectory returns the directory of a round, whose files are all extras so that no state outlives the round.
+func (o *overlapRun) newDirectory(round int64) *directory {
+	first := o.files.getFile(round * overlapFileCount).path
+	d := &directory{files: o.files, delimiter: "/", prefix: first[:len(first)-len(fmt.Sprint(maxOverlapFiles-1))]}
+	for index := range int64(overlapFileCount) {
+		existing := o.files.getFile(round*overlapFileCount + index)
+		d.extras = append(d.extras, newMutableFile(existing.path, existing.expected, false, true))
+	}
+	for index := range overlapCreateCount {
+		d.extras = append(d.extras, newMutableFile(d.prefix+object.Path(fmt.Sprint("new-", index)), object.Fingerprint{Size: o.run.FileSize}, false, true))
+	}
+	return d
+}
+
+func (o *overlapRun) runRound(c *caller, round int64) meter.Outcome {
+	d := o.newDirectory(round)
+	if err := o.writeDuringHeldListing(c, d); err != nil {
+		return meter.Outcome{Operation: meter.List, Err: err}
+	}
+	o.runStep(c, meter.List, func() meter.Outcome { return c.listDirectory(d, nil) })
+	for _, m := range d.extras {
+		o.runStep(c, meter.Probe, func() meter.Outcome { return c.statFile(m.getFile()) })
+	}
+	return meter.Outcome{Operation: meter.Unrecorded}
+}
+
+func (o *overlapRun) writeDuringHeldListing(c *caller, d *directory) (err error) {
+	store, lister := o.run.emulator, o.listers[c.index]
+	id, err := store.AddFault(c.ctx, emulator.Fault{Kind: emulator.FaultHoldResponse, Operations: []string{"ListObjectsV2"}, Prefix: d.prefix})
+	if err != nil {
+		return err
+	}
+	listingCtx, endListing := context.WithCancel(c.ctx)
+	waitForListing := startTask(c.ctx, func(context.Context) {
+		defer endListing()
+		o.runStep(lister, meter.Probe, func() meter.Outcome { return lister.listDirectory(d, nil) })
+	})
+	defer func() {
+		err = errors.Join(err, store.RemoveFault(context.WithoutCancel(c.ctx), id))
+		waitForListing()
+	}()
+	if store.WaitForFault(listingCtx, id, 1) != nil {
+		return nil // The listing has ended without a LIST to hold.
+	}
+	var acknowledgedCount int64
+	for _, m := range d.extras {
+		if _, isAcknowledged := o.writeGeneration(c, m, true); isAcknowledged {
+			acknowledgedCount++
+		}
+	}
+	// After a second LIST, the cache has stopped waiting for the first, and the round does not count.
+	fault, err := store.GetFault(c.ctx, id)
+	if fault.TriggerCount == 1 && listingCtx.Err() == nil {
+		o.overlapCount.Add(acknowledgedCount)
+	}
+	return err
+}
+
+// newWriteLoad returns a load whose callers can also write directly.
+func (r *run) newWriteLoad(ctx context.Context, write func(w *writer, c *caller, sequence int64)) (*load, error) {
+	w := &writer{run: r}
+	writes, err := r.newLoad(ctx, func(c *caller, sequence int64) meter.Outcome {
+		write(w, c, sequence)
+		return meter.Outcome{Operation: meter.Unrecorded}
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range writes.callers {
+		c.store = r.newStoreSession()
+	}
+	return writes, nil
+}
+
+func runBusyDirectory(ctx context.Context, r *run) error {
+	files, err := r.addFiles(ctx, "busy", dataset.Spec{Count: r.Files, MinSize: r.FileSize})
+	if err != nil {
+		return err
+	}
+	r.addMutables(files, 1)
+	d := files.getDirectory()
+	writes, writesErr := r.newWriteLoad(ctx, func(w *writer, c *caller, sequence int64) {
+		random := newDraw(r.shardSeed, sequence)
+		w.writeGeneration(c, files.mutables[random.nextBelow(files.count)], true)
+	})
+	cached, cachedErr := r.newLoad(ctx, func(c *caller, _ int64) meter.Outcome { return c.listDirectory(d, nil) })
+	// The store's listings are not checked: what the store shows first is no lower bound for the cache.
+	direct, directErr := r.newWriteLoad(ctx, func(w *writer, c *caller, _ int64) {
+		w.runStep(c, meter.List, func() (outcome meter.Outcome) {
+			outcome.Err = c.store.List(c.ctx, d.prefix, d.delimiter, func(*object.Entry) bool { outcome.EntryCount++; return true })
+			return outcome
+		})
+	})
+	if err := errors.Join(writesErr, cachedErr, directErr); err != nil {
+		return err
+	}
+	if r.WriteRate > 0 {
+		defer writes.runInBackground(ctx, r.WriteRate)()
+	}
+	cached.runUntil(ctx, r.Rate, getElapsed()+r.Ramp)
+	fromCache, cachedErr := r.measureLoad(ctx, "cache", cached, r.Rate, r.Duration)
+	fromStore, directErr := r.measureLoad(ctx, "store", direct, r.Rate, r.Duration)
+	if err := errors.Join(cachedErr, directErr); err != nil {
+		return err
+	}
+	fromCache.SetFigure("list_speedup_p50", meter.Divide(fromStore.GetCounts(meter.List).P50, fromCache.GetCounts(meter.List).P50))
+	fromCache.SetFigure("list_speedup_p99", meter.Divide(fromStore.GetCounts(meter.List).P99, fromCache.GetCounts(meter.List).P99))
+	r.emit(fromCache)
+	r.emit(fromStore)
+	return nil
+}
+
+func runWriteLatency(ctx context.Context, r *run) error {
+	for _, phase := range []string{"new", "cached", "uncached"} {
+		files, err := r.addFiles(ctx, phase, dataset.Spec{Count: dataset.MaxCount, MinSize: r.FileSize})
+		if err != nil {
+			return err
+		}
+		writes, err := r.newWriteLoad(ctx, func(w *writer, c *caller, sequence int64) {
+			// The paths are far apart, so that range sync does not cache them.
+			f := files.getFile(sequence * 100_003 % files.count)
+			switch phase {
+			case "new":
+				f.path, f.expected = f.path+".new", object.Fingerprint{Size: r.FileSize}
+			case "cached":
+				w.runStep(c, meter.Probe, func() meter.Outcome { return c.statFile(f) })
+			}
+			m := newMutableFile(f.path, f.expected, false, true)
+			w.writeGeneration(c, m, sequence%2 == 0)
+			w.runStep(c, meter.Probe, func() meter.Outcome { return c.statFile(m.getFile()) })
+		})
+		if err != nil {
+			return err
+		}
+		report, err := r.measureLoad(ctx, phase, writes, r.Rate, r.Duration)
+		if err != nil {
+			return err
+		}
+		report.SetFigure("write_overhead_p50_ms", report.GetCounts(meter.WriteThrough).P50-report.GetCounts(meter.WriteDirect).P50)
+		r.emit(report)
+	}
+	return nil
+}
