@@ -112,7 +112,8 @@ var Scenarios = []*Scenario{
 	{
 		Name: "stampede", Summary: "Many clients list one cold, huge directory at once", IsListing: true,
 		Defaults: newDefaults(func(o *Options) {
-			o.Files, o.Clients, o.CallersPerConnection, o.Rate, o.Duration = 5_000_000, 3000, 1, 1000, 15*time.Minute
+			// Stats in this process would wait behind thousands of runnable listings, and time the generator.
+			o.Files, o.Clients, o.CallersPerConnection, o.Rate, o.Duration = 5_000_000, 3000, 1, 0, 30*time.Minute
 		}),
 		run: runStampede,
 	},
