@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/loxbridge/ringcache/internal/rawsocket"
 )
 
 // Connection is one client connection.
@@ -86,7 +88,7 @@ func (c *Connection) serve() {
 	c.handler = c.server.NewHandler(c)
 	c.idleSince.Store(c.server.tick.Load() + 1)
 	if c.server.TLS != nil {
-		c.stream = tls.Server(c.socket, c.server.TLS)
+		c.stream = tls.Server(rawsocket.Wrap(c.socket), c.server.TLS)
 	}
 	for !c.isDone && c.ctx.Err() == nil {
 		if c.server.TLS != nil {
@@ -138,7 +140,7 @@ func (c *Connection) serveReadable(descriptor uintptr) bool {
 			return false
 		}
 		space := c.getInputSpace()
-		size, errno := receiveNonblocking(int(descriptor), space)
+		size, errno := rawsocket.Receive(int(descriptor), space)
 		c.exchange.input = c.exchange.input[:len(c.exchange.input)+size]
 		c.isDone = size == 0 && errno != syscall.EAGAIN && errno != syscall.EINTR
 		isDrained = size < len(space) && errno != syscall.EINTR

@@ -5,10 +5,11 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/loxbridge/ringcache/internal/rawsocket"
 )
 
 const (
@@ -153,26 +154,11 @@ func (e *Exchange) Write(content []byte) (int, error) {
 	return len(content), nil
 }
 
-// ReadFrom writes body bytes after EndHeader. An io.LimitedReader over an os.File is sent with sendfile.
+// ReadFrom writes body bytes after EndHeader, through a pooled buffer.
 func (e *Exchange) ReadFrom(source io.Reader) (int64, error) {
-	if limited, ok := source.(*io.LimitedReader); ok && e.connection.server.TLS == nil && limited.N > maxCopiedSize {
-		if _, isFile := limited.R.(*os.File); isFile && limited.N <= e.remainingSize {
-			return e.sendFile(limited)
-		}
-	}
 	buffer := copyBufferPool.Get().(*[copyBufferSize]byte)
 	defer copyBufferPool.Put(buffer)
 	return io.CopyBuffer(struct{ io.Writer }{e}, struct{ io.Reader }{source}, buffer[:])
-}
-
-func (e *Exchange) sendFile(source *io.LimitedReader) (sentSize int64, err error) {
-	defer e.connection.clearTimeout()
-	for size := int64(1); e.flush(nil) == nil && source.N > 0 && size > 0; {
-		e.connection.setTimeout(e.connection.server.Timeouts.Transfer)
-		size, e.writeError = e.connection.socket.ReadFrom(io.LimitReader(source.R, min(source.N, transferUnit)))
-		sentSize, source.N, e.remainingSize = sentSize+size, source.N-size, e.remainingSize-size
-	}
-	return sentSize, e.writeError
 }
 
 // flush sends Output and then content.
@@ -184,7 +170,7 @@ func (e *Exchange) flush(content []byte) error {
 	}
 	e.hasSent = true
 	if len(content) == 0 && e.descriptor >= 0 {
-		sentSize, _ := sendNonblocking(e.descriptor, output) // The write below reports an error or waits for space.
+		sentSize, _ := rawsocket.Send(e.descriptor, output) // The write below reports an error or waits for space.
 		if output = output[sentSize:]; len(output) == 0 {
 			return nil
 		}

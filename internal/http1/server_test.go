@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -297,8 +296,6 @@ func TestResponseInterruptsABodyReadOnAnotherGoroutine(t *testing.T) {
 func TestResponseBodies(t *testing.T) {
 	content := make([]byte, 3*transferUnit+5)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
-	filePath := filepath.Join(t.TempDir(), "content")
-	requireNoError(t, os.WriteFile(filePath, append(content, "unsent"...), 0o600))
 	runOnBothTransports(t, func(t *testing.T, transport func(*Server)) {
 		server := startServer(t, func(exchange *Exchange) {
 			exchange.StartResponse(200)
@@ -314,10 +311,6 @@ func TestResponseBodies(t *testing.T) {
 				_, _ = exchange.Write(content[10:])
 			case "/reader":
 				_, _ = exchange.ReadFrom(bytes.NewReader(content))
-			case "/file":
-				file, _ := os.Open(filePath)
-				defer file.Close()
-				_, _ = io.CopyN(exchange, file, int64(len(content)))
 			case "/short":
 				_, _ = exchange.Write(content[:10])
 			case "/panic":
@@ -327,7 +320,7 @@ func TestResponseBodies(t *testing.T) {
 		server.sendRequest("GET /panic HTTP/1.1\r\n\r\n").expectClose()
 		server.sendRequest("GET /parts HTTP/1.0\r\n\r\n").expectResponse(200, string(content))
 		client := server.sendRequest("")
-		for _, target := range []string{"/parts", "/memory", "/reader", "/file"} {
+		for _, target := range []string{"/parts", "/memory", "/reader"} {
 			client.sendText("GET " + target + " HTTP/1.1\r\n\r\n")
 			client.expectResponse(200, string(content))
 		}
