@@ -2,6 +2,7 @@ package membership
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -109,6 +110,10 @@ func (m *Machine) applyDocument(document ring.Document, etag object.ETag, starte
 	}
 	previous := m.current
 	if previous != nil && (document.Epoch < previous.Epoch || document.Epoch == previous.Epoch && document.LivenessProbe < previous.LivenessProbe) {
+		// Either the response was overtaken, or someone has restored an old document.
+		if document.Epoch < previous.Epoch && startedAt > m.epochSeenAt {
+			m.pollError = fmt.Errorf("the ring document has gone back from epoch %d to %d: delete it to start a new ring", previous.Epoch, document.Epoch)
+		}
 		return
 	}
 	m.etag, m.pollError, m.missingCount = etag, nil, 0

@@ -256,6 +256,21 @@ func TestScriptJoinerRevokesTransferredWatch(t *testing.T) {
 	}
 }
 
+func TestScriptOlderDocumentRenewsNothing(t *testing.T) {
+	s := newScript(t, 3)
+	old, etag := s.store.document, s.store.documentETag
+	s.workers[0].process.drain()
+	s.waitUntilSettledWithout(s.workers[0])
+	s.wait(time.Second)
+	s.store.document, s.store.documentETag = old, etag
+	s.wait(11 * time.Second)
+	if p := s.workers[1].process; p.holdsLeases() || p.node.Membership.GetStatus().StoreError == nil {
+		t.Fatalf("expected lapsed leases and an error%s", s.describeWorkers())
+	}
+	s.deleteDocument()
+	s.waitUntilSettledWithout()
+}
+
 func TestScriptRingPutWithUnknownOutcomeIsReadBack(t *testing.T) {
 	s := newScript(t, 3)
 	s.disturb(effectDrop, matchResponse(storePutDocument))

@@ -96,6 +96,24 @@ func TestScriptTokenOutlivesItsSection(t *testing.T) {
 	s.expectBranch("empty_page_skipped")
 }
 
+func TestScriptSectionsGrowAcrossRefreshes(t *testing.T) {
+	s := newPagedScript(t, 1)
+	s.config.listLatency = 10 * time.Millisecond
+	keys := s.addObjects("d/", 24)
+	for round := range 12 {
+		// A section that grows slowly gains lanes instead of ending early, until it is large enough to be halved.
+		for index := 0; index < len(keys); index += 4 {
+			s.putDirectly(s.addKey(fmt.Sprintf("%s-%02d", keys[index].key, round)))
+		}
+		for range 8 {
+			s.list(newQuery("d/", ""))
+			s.wait(4 * time.Second)
+		}
+	}
+	s.stat(s.store.keys...)
+	s.expectBranch("view_refreshed")
+}
+
 func TestScriptPrefixSyncRevealsUnknownKeys(t *testing.T) {
 	s := newScript(t, 3)
 	s.addObjects("d/a", 2)
@@ -248,4 +266,8 @@ func TestScriptViewsLeaveMemoryForMisses(t *testing.T) {
 			t.Fatalf("a miss took %v while a listing filled the memory", elapsed)
 		}
 	}
+	s.finishListing(newListingPosition(newQuery("d/01", ""))) // waits for evictions, and sees none of a live entry
+	s.stat(keys[0], keys[15_000], keys[19_999])
+	s.checkIdleState()
+	s.wait(0)
 }

@@ -95,7 +95,7 @@ func (p *process) exit() {
 	if p.hasExited {
 		return
 	}
-	p.hasExited, p.worker.process = true, nil
+	p.hasExited, p.process = true, nil
 	for _, r := range p.requests {
 		p.s.schedule(nil, p.s.drawLatency(), r.reset)
 	}

@@ -13,7 +13,7 @@ import (
 
 // keySegments make keys whose byte order differs from their directory order ("d-" < "d/" < "d0"), directory markers,
 // and delimiters of two bytes.
-var keySegments = []string{"a", "b", "c", "d/", "d/", "d/", "e/", "e/", "d", "d0", "-", "--", "/", "z"}
+var keySegments = []string{"a", "b", "c", "d/", "d/", "d/", "e/", "e/", "d", "d0", "-", "--", "/", "z", "\xff"}
 
 // maxKeyLength keeps every entry in one size class of the arena, so that a small memory limit has room for them.
 const maxKeyLength = 8
@@ -70,7 +70,7 @@ func (s *simulation) drawPrefix() string {
 }
 
 func (s *simulation) drawQuery() object.ListRequest {
-	return object.ListRequest{Prefix: object.NewPath(bucket, s.drawPrefix()), Delimiter: pick(s.random, "", "", "", "/", "/", "/", "/", "-", "--", "d/")}
+	return object.ListRequest{Prefix: object.NewPath(bucket, s.drawPrefix()), Delimiter: pick(s.random, "", "", "", "/", "/", "/", "/", "-", "--", "d/", "\xff")}
 }
 
 // client sends one request at a time.
@@ -80,11 +80,11 @@ type client struct {
 }
 
 // maxActionWeights bound the weights that a seed gives to the actions of startAction.
-var maxActionWeights = []int{30, 2, 20, 12, 12, 4, 3}
+var maxActionWeights = []int{30, 2, 20, 12, 12, 4, 3, 1}
 
 // startAction starts a random action, which ends by calling finishAction.
 func (c *client) startAction() {
-	actions := [...]func(){c.statKey, c.scanKeys, c.listPrefix, c.writeThrough, c.writeDirectly, c.syncKey, c.syncPrefix}
+	actions := [...]func(){c.statKey, c.scanKeys, c.listPrefix, c.writeThrough, c.writeDirectly, c.syncKey, c.syncPrefix, c.rewritePrefix}
 	c.isBusy = true
 	actions[pickWeighted(c.s.random, c.s.config.actionWeights)]()
 }
@@ -225,6 +225,20 @@ func (s *simulation) drawWrite() (k *keyHistory, content object.ETag) {
 
 func (c *client) writeDirectly() {
 	c.s.writeDirectly(c.s.drawWrite())
+	c.finishAction()
+}
+
+// rewritePrefix fills or empties a directory directly, so that sections outgrow their limits or become empty.
+func (c *client) rewritePrefix() {
+	s := c.s
+	isDelete := s.drawChance(0.4)
+	for _, k := range s.store.getKeysUnder(s.drawPrefix()) {
+		if isDelete && k.getLatest().Exists() {
+			s.writeDirectly(k, object.ETag{})
+		} else if !isDelete && !k.getLatest().Exists() {
+			s.writeDirectly(k, s.drawContent(k))
+		}
+	}
 	c.finishAction()
 }
 
