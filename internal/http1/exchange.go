@@ -42,7 +42,7 @@ type Exchange struct {
 	consumedSize int
 	body         *body
 
-	// remainingSize is the rest of the response's Content-Length. It is -1 before EndHeader.
+	// remainingSize is the rest of the response's Content-Length. It is -1 while that is unknown.
 	remainingSize                     int64
 	hasSent, isStreaming, needsLinger bool
 	writeError                        error
@@ -63,9 +63,6 @@ func (e *Exchange) begin(connection *Connection, descriptor int) {
 // finish sends the rest of the response, and reports whether the connection can carry another request.
 func (e *Exchange) finish() bool {
 	e.detachBody()
-	if e.isStreaming && !e.isHTTP10 {
-		e.Output = append(e.Output, "0\r\n\r\n"...)
-	}
 	isComplete := e.flush(nil) == nil && e.remainingSize == 0
 	e.connection, e.body = nil, nil
 	return isComplete && !e.isLast
@@ -111,33 +108,45 @@ func (e *Exchange) EndHeaderWithoutBody() {
 	e.Output, e.remainingSize = append(e.Output, "\r\n"...), 0
 }
 
-// SendBody ends the header and sends content as the whole body, or as the last part after SendPart.
+// SendBody ends the header and sends content as the whole body, or as the last part after SendPart. It may write to the
+// spare capacity of content.
 func (e *Exchange) SendBody(content []byte) {
-	if e.isStreaming {
-		_ = e.SendPart(content) // finish sees the error.
-		return
-	}
-	if e.EndHeader(int64(len(content))); e.remainingSize > 0 {
-		_, _ = e.Write(content) // finish sees the error.
+	switch {
+	case !e.isStreaming:
+		if e.EndHeader(int64(len(content))); e.remainingSize > 0 {
+			_, _ = e.Write(content) // finish sees the error.
+		}
+	case e.isHTTP10:
+		e.remainingSize = 0
+		_ = e.flush(content)
+	default:
+		e.remainingSize = 0
+		_ = e.flush(append(e.frameChunk(content), "0\r\n\r\n"...))
 	}
 }
 
-// SendPart sends a part of a body whose length is unknown. The first call ends the header.
+// SendPart sends a part of a body whose length is unknown. The first call ends the header, and SendBody ends the body.
+// It may write to the spare capacity of content.
 func (e *Exchange) SendPart(content []byte) error {
-	if !e.isStreaming {
-		if !e.isHTTP10 {
-			e.AddHeader("Transfer-Encoding", "chunked")
-		}
-		e.EndHeaderWithoutBody()
-		e.isStreaming = true
+	if !e.isStreaming && !e.isHTTP10 {
+		e.AddHeader("Transfer-Encoding", "chunked")
 	}
-	if e.isHTTP10 || len(content) == 0 {
+	if !e.isStreaming {
+		e.Output, e.isStreaming = append(e.Output, "\r\n"...), true
+	}
+	if e.isHTTP10 {
 		return e.flush(content)
 	}
+	return e.flush(e.frameChunk(content))
+}
+
+// frameChunk appends the size line of a chunk to Output, and returns the rest of the chunk.
+func (e *Exchange) frameChunk(content []byte) []byte {
+	if len(content) == 0 {
+		return content
+	}
 	e.Output = append(strconv.AppendInt(e.Output, int64(len(content)), 16), "\r\n"...)
-	err := e.flush(content)
-	e.Output = append(e.Output, "\r\n"...)
-	return err
+	return append(content, "\r\n"...)
 }
 
 // Write writes body bytes after EndHeader. It does not keep content.

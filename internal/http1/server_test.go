@@ -300,8 +300,8 @@ func TestResponseBodies(t *testing.T) {
 		server := startServer(t, func(exchange *Exchange) {
 			exchange.StartResponse(200)
 			if exchange.Target == "/parts" {
-				_ = exchange.SendPart(content[:10])
-				exchange.SendBody(content[10:])
+				_ = exchange.SendPart(bytes.Clone(content[:10]))
+				exchange.SendBody(bytes.Clone(content[10:]))
 				return
 			}
 			exchange.EndHeader(int64(len(content)))

@@ -197,7 +197,7 @@ func (c *call) startDocument(status int, root string) *s3api.Document {
 }
 
 // documentPartSize bounds the memory that a client holds by not reading a long document.
-const documentPartSize = 64 << 10
+const documentPartSize = 128 << 10
 
 // flushDocument sends the text so far if there is enough. It reports whether the connection still accepts output.
 func (c *call) flushDocument() bool {
