@@ -7,12 +7,21 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/dataset"
 	"github.com/loxbridge/ringcache/internal/emulator"
+	"github.com/loxbridge/ringcache/internal/localcluster/clustertest"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/storetest"
 )
 
 var listingCases = []testCase{
-	{"P5/FailedListingIsNotRemembered", checkFailedListingIsNotRemembered},
+	{"P5/FailedListingIsNotRemembered", func(f *fixture) {
+		checkFailureIsNotRemembered(f, func() error {
+			_, err := f.workers[0].TryList(f.store.NewListRequest("d/", "/"))
+			return err
+		})
+	}},
+	{"P5/FailedPreloadIsNotRemembered", func(f *fixture) {
+		checkFailureIsNotRemembered(f, clustertest.NewCommand(f.T, f.cluster, "preload", "s3://"+string(f.store.Path("d/"))).Run)
+	}},
 	{"P5/EmptyAndShortPages", checkEmptyAndShortPages},
 	{"P5/ByteOrder", func(f *fixture) { checkByteOrder(f, false) }},
 	{"P5/UnorderedStore", func(f *fixture) { checkByteOrder(f, true) }},
@@ -36,16 +45,16 @@ func (f *fixture) statDataset(d *dataset.Dataset) error {
 	return err
 }
 
-func checkFailedListingIsNotRemembered(f *fixture) {
+func checkFailureIsNotRemembered(f *fixture, listDirectory func() error) {
 	d := f.addDataset("prefix=d/,count=5000,size=10")
-	request := f.store.NewListRequest("d/", "/")
 	failure := f.inject(emulator.Fault{Kind: emulator.FaultError, Skip: 2}, "ListObjectsV2")
-	if entries, err := f.workers[0].TryList(request); err == nil {
-		f.T.Fatalf("the listing succeeded with %d entries although the store served only two pages", len(entries))
+	if listDirectory() == nil {
+		f.T.Fatal("the call succeeded although the store served only two of five pages")
 	}
+	failure.Wait(1)
 	failure.Remove()
 	f.check(f.statDataset(d))
-	f.workers[1].ExpectNames(request, getKeys(d)...)
+	f.workers[1].ExpectNames(f.store.NewListRequest("d/", "/"), getKeys(d)...)
 }
 
 func checkEmptyAndShortPages(f *fixture) {

@@ -39,8 +39,11 @@ func checkManyReaders(f *fixture) {
 				cache = f.workers[0]
 			}
 			entries, err := cache.TryList(cache.NewListRequest("d/", "/"))
-			if err != nil || !slices.Equal(storetest.GetNames(entries), keys) {
-				return fmt.Errorf("%s listed %d keys with error %v, expected %d", cache.Name, len(entries), err, len(keys))
+			if err != nil {
+				return fmt.Errorf("%s LIST failed after %d keys: %w", cache.Name, len(entries), err)
+			}
+			if !slices.Equal(storetest.GetNames(entries), keys) {
+				return fmt.Errorf("%s listed %d keys, expected the dataset's %d", cache.Name, len(entries), len(keys))
 			}
 			return f.statDataset(d)
 		})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/dataset"
 	"github.com/loxbridge/ringcache/internal/emulator"
+	"github.com/loxbridge/ringcache/internal/localcluster/clustertest"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/storetest"
 )
@@ -72,14 +73,17 @@ func checkOverwriteAfterCutBody(f *fixture) {
 	expectObject(f.workers[1], replacement, 0)
 }
 
-// checkFooterMatchesItsHeaders reads the end of an object whose cached metadata is stale and whose end is not cached.
+// checkFooterMatchesItsHeaders reads the end of an object whose cached metadata is stale and whose blocks are evicted.
 func checkFooterMatchesItsHeaders(f *fixture) {
 	footer := object.Range{IsSet: true, IsSuffix: true, Length: 8}
 	for _, cache := range f.caches {
 		for _, isPinned := range []bool{false, true} {
 			prefix := cache.Name + map[bool]string{true: "-pinned"}[isPinned] + "/"
 			key := f.addDataset("prefix=%s,count=1,size=20MiB,seed=1", prefix).Key(0)
-			original, options := cache.Head(key), object.GetOptions{Range: footer}
+			original, _, err := cache.TryGet(key, object.GetOptions{})
+			f.check(err)
+			clustertest.RunCommand(f.T, f.cluster, "evict", "s3://"+string(cache.Path(prefix)))
+			options := object.GetOptions{Range: footer}
 			replacement := f.addDataset("prefix=%s,count=1,size=24MiB,seed=2", prefix).Fingerprint(0)
 			if isPinned {
 				options.Conditions.IfMatch = original.ETag.Quoted()
