@@ -13,10 +13,10 @@ import (
 
 // Result is the outcome of one operation. An absent key, a false condition and a replaced version are not errors.
 type Result struct {
-	Target    string
-	Operation Operation
-	Class     KeyClass
-	Start     time.Time
+	Target, Client string
+	Operation      Operation
+	Class          KeyClass
+	Start          time.Time
 	// Duration is that of the slowest request, for a listing.
 	Duration time.Duration
 	Err      error

@@ -119,7 +119,7 @@ func (c *client) runSteps(ctx, running context.Context, step func(*client, conte
 		start := time.Now()
 		result := step(c, requestCtx)
 		cancel()
-		if result.Target, result.Start = c.target.Name, start; result.Duration == 0 {
+		if result.Target, result.Client, result.Start = c.target.Name, c.name, start; result.Duration == 0 {
 			result.Duration = time.Since(start)
 		}
 		if errors.Is(result.Err, store.ErrInvalidResponse) && !c.target.isStore {

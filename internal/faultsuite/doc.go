@@ -1,0 +1,8 @@
+// Package faultsuite tests a cluster of real processes under faults, while internal/verify checks every answer.
+// It has only tests, and runs on Linux.
+//
+// By default each fault runs once under light load. The long run adds benchmark load, repeats the faults, and also
+// checks delays, removals of healthy workers, and growth of goroutines, descriptors and memory:
+//
+//	go test ./internal/faultsuite -run TestLongRun -v -timeout 1h -long 30m
+package faultsuite

@@ -1,0 +1,184 @@
+package faultsuite
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/emulator"
+	"github.com/loxbridge/ringcache/internal/localcluster"
+	"github.com/loxbridge/ringcache/internal/localcluster/clustertest"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/router"
+	"github.com/loxbridge/ringcache/internal/rpc"
+	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/verify"
+)
+
+const (
+	// proxyHost is a second loopback address. Workers advertise it, so peers and native clients pass through a proxy.
+	proxyHost                   = "127.0.0.2"
+	documentPath    object.Path = localcluster.ControlBucket + "/ring.json"
+	recoveryTimeout             = 90 * time.Second
+)
+
+type harnessOptions struct {
+	workerCount, readerCount int
+	stalenessBound           time.Duration
+	// readInterval is a reader's pause after each operation.
+	readInterval time.Duration
+}
+
+// harness is a cluster behind proxies, with the clients of internal/verify.
+type harness struct {
+	*localcluster.Cluster
+	t        *testing.T
+	network  network
+	control  *emulator.Client
+	workload verify.Config
+	// peerProxies holds each worker's listener on proxyHost.
+	peerProxies map[int]net.Listener
+
+	mutex  sync.Mutex
+	window *window
+}
+
+func (h *harness) check(err error) {
+	h.t.Helper()
+	if err != nil {
+		h.t.Fatal(err)
+	}
+}
+
+func (h *harness) listen(address string) net.Listener {
+	listener, err := net.Listen("tcp", address)
+	h.check(err)
+	h.t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+func (h *harness) openPeerProxy(worker *localcluster.Worker) {
+	_, port, _ := net.SplitHostPort(worker.NativeAddress)
+	h.peerProxies[worker.Index] = h.listen(net.JoinHostPort(proxyHost, port))
+	go h.network.serveProxy(h.peerProxies[worker.Index], worker.Index, worker.NativeAddress, h.network.findDialer)
+}
+
+func startHarness(t *testing.T, options harnessOptions) *harness {
+	h := &harness{t: t, peerProxies: map[int]net.Listener{}}
+	h.network.getWorkerPIDs = func() (pids []int) {
+		for _, worker := range h.Workers {
+			pids = append(pids, worker.PID())
+		}
+		return pids
+	}
+	h.Cluster = clustertest.Start(t, localcluster.Options{
+		WorkerCount: options.workerCount, WorkerArguments: []string{"--advertise-host", proxyHost, "--staleness-bound", options.stalenessBound.String()},
+		ConfigureWorker: func(cluster *localcluster.Cluster, worker *localcluster.Worker) {
+			h.openPeerProxy(worker)
+			storeProxy := h.listen(proxyHost + ":0")
+			go h.network.serveProxy(storeProxy, storeNode, strings.TrimPrefix(cluster.StoreEndpoint, "http://"), func(net.Conn) int { return worker.Index })
+			worker.Arguments = append(worker.Arguments, "--store-endpoint", "http://"+storeProxy.Addr().String())
+		},
+	})
+	h.control = emulator.NewClient(h.StoreEndpoint, h.AccessKeyID, h.Secret)
+	config := store.Config{Endpoint: h.StoreEndpoint, AccessKeyID: h.AccessKeyID, SecretAccessKey: h.Secret, IsUnlimited: true}
+	direct, err := store.New(t.Context(), config)
+	h.check(err)
+	routes, err := router.Dial(t.Context(), h.NativeAddresses(), router.Config{Dial: rpc.DialConfig{KeyID: h.AccessKeyID, Secret: h.Secret}})
+	h.check(err)
+	t.Cleanup(routes.Close)
+	h.workload = verify.Config{
+		Store: direct, Targets: []verify.Target{verify.NewNativeTarget(routes)}, Prefix: object.NewPath(h.Bucket, "verify/"),
+		StalenessBound: options.stalenessBound, ReaderCount: options.readerCount, WriterCount: 2,
+		OnResult: func(result verify.Result) { h.recordResult(result); time.Sleep(options.readInterval) },
+	}
+	for _, worker := range h.Workers {
+		config.Endpoint = worker.S3Endpoint
+		target, err := verify.NewS3Target(t.Context(), config)
+		h.check(err)
+		target.Name = worker.Name
+		h.workload.Targets = append(h.workload.Targets, target)
+	}
+	return h
+}
+
+// kill also closes the worker's proxy, so that its address refuses connections.
+func (h *harness) kill(worker *localcluster.Worker) {
+	_ = h.peerProxies[worker.Index].Close()
+	worker.Kill()
+}
+
+func (h *harness) start(worker *localcluster.Worker) {
+	h.check(worker.Start())
+	h.openPeerProxy(worker)
+}
+
+func (h *harness) waitUntil(description string, condition func() bool) {
+	h.t.Helper()
+	for start := time.Now(); !condition(); time.Sleep(50 * time.Millisecond) {
+		if time.Since(start) > recoveryTimeout {
+			h.t.Fatalf("waited %v for %s", recoveryTimeout, description)
+		}
+	}
+}
+
+// readIncarnations returns the members of the ring document by ID, or nil if it cannot be read.
+func (h *harness) readIncarnations() map[string]ring.Incarnation {
+	result, err := h.workload.Store.Get(h.t.Context(), documentPath, object.GetOptions{})
+	if err != nil {
+		return nil
+	}
+	defer result.Body.Close()
+	var document ring.Document
+	if json.NewDecoder(result.Body).Decode(&document) != nil {
+		return nil
+	}
+	incarnations := map[string]ring.Incarnation{}
+	for _, member := range document.Members {
+		incarnations[member.ID] = member.Incarnation
+	}
+	return incarnations
+}
+
+// waitForRecovery waits until every worker is a member and ready, and every target completes reads and writes.
+func (h *harness) waitForRecovery() {
+	h.t.Helper()
+	h.waitUntil("a ring with every worker", func() bool { return len(h.readIncarnations()) == len(h.Workers) })
+	ctx, cancel := context.WithTimeout(h.t.Context(), recoveryTimeout)
+	defer cancel()
+	h.check(h.WaitUntilReady(ctx))
+	recoveredAt := time.Now()
+	h.waitUntil("every client to finish the operation that the fault overlapped", func() bool {
+		return h.getWindow().hasProgressSince(recoveredAt, h.workload)
+	})
+}
+
+// runSession injects each fault once under one session's load, and fails the test on a violation.
+func (h *harness) runSession(faults []fault, victim func() *localcluster.Worker, onFault func(fault, *window)) verify.Report {
+	h.openWindow(nil)
+	session, err := verify.Start(h.t.Context(), h.workload)
+	h.check(err)
+	var report verify.Report
+	func() {
+		defer func() { // also after t.Fatal, since a violation can explain it
+			report, err = session.Stop(h.t.Context())
+			if err != nil || report.ViolationCount > 0 {
+				h.t.Errorf("error: %v\n%v", err, report)
+			}
+		}()
+		time.Sleep(warmUpDuration)
+		for _, f := range faults {
+			before, current := h.readIncarnations(), h.openWindow(victim())
+			f.inject(h, current.victim)
+			h.waitForRecovery()
+			current.close(before, h.readIncarnations())
+			onFault(f, current)
+		}
+	}()
+	return report
+}
