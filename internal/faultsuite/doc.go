@@ -2,7 +2,8 @@
 // It has only tests, and runs on Linux.
 //
 // By default each fault runs once under light load. The long run adds benchmark load, repeats the faults, and also
-// checks delays, removals of healthy workers, and growth of goroutines, descriptors and memory:
+// checks delays, removals of healthy workers, and growth of goroutines, descriptors and memory. It mounts a tmpfs,
+// so it needs root:
 //
 //	go test ./internal/faultsuite -run TestLongRun -v -timeout 1h -long 30m
 package faultsuite

@@ -46,8 +46,11 @@ var workerFaults = []fault{
 	}},
 	{name: "old disk", maxReadDelay: crashDelayLimit, inject: (*harness).restoreOldDisk},
 	{name: "corrupt disk", maxReadDelay: crashDelayLimit, inject: (*harness).corruptDisk},
-	{name: "full disk", maxReadDelay: crashDelayLimit, inject: (*harness).fillDisk},
+	{name: "failing disk writes", maxReadDelay: crashDelayLimit, inject: (*harness).limitFileSize},
 }
+
+// privilegedFaults need root, so only the long run has them.
+var privilegedFaults = []fault{{name: "full disk", maxReadDelay: crashDelayLimit, inject: (*harness).restartOnFullDisk}}
 
 var networkFaults = []fault{
 	newPartition("isolated worker", longFault, silenceDelayLimit, func(victim, from, to int) bool { return from == victim || to == victim }),
@@ -166,16 +169,26 @@ func (h *harness) corruptDisk(victim *localcluster.Worker) {
 	h.restart(victim, corrupt)
 }
 
-// fillDisk makes the worker's file writes fail from its start, through a file size limit that still fits its log.
-func (h *harness) fillDisk(victim *localcluster.Worker) {
-	h.kill(victim)
+// limitFileSize makes a running worker's file writes fail, through a size limit that still fits its log. A worker
+// cannot start under this limit, which also applies to the memory file of its block cache.
+func (h *harness) limitFileSize(victim *localcluster.Worker) {
 	log, err := os.Stat(victim.LogPath)
 	h.check(err)
-	h.start(victim)
-	limit := unix.Rlimit{Cur: uint64(log.Size()) + 32<<10, Max: unix.RLIM_INFINITY}
+	limit := unix.Rlimit{Cur: uint64(log.Size()) + 16<<10, Max: unix.RLIM_INFINITY}
 	h.check(unix.Prlimit(victim.PID(), unix.RLIMIT_FSIZE, &limit, nil))
-	h.waitForRecovery()
-	time.Sleep(2 * time.Second)
+	time.Sleep(shortFault)
 	limit.Cur = limit.Max
 	h.check(unix.Prlimit(victim.PID(), unix.RLIMIT_FSIZE, &limit, nil))
+}
+
+// restartOnFullDisk restarts the worker on a tmpfs without a free block, and then on its own disk again.
+func (h *harness) restartOnFullDisk(victim *localcluster.Worker) {
+	unmount := func() error { return unix.Unmount(victim.DataDirectory, unix.MNT_DETACH) }
+	h.restart(victim, func() {
+		h.check(unix.Mount("tmpfs", victim.DataDirectory, "tmpfs", 0, "size=64k"))
+		h.t.Cleanup(func() { _ = unmount() }) // fails unless the test ended early
+		h.check(os.WriteFile(filepath.Join(victim.DataDirectory, "filler"), make([]byte, 64<<10), 0o600))
+	})
+	time.Sleep(shortFault)
+	h.restart(victim, func() { h.check(unmount()) })
 }

@@ -58,7 +58,7 @@ func TestLongRun(t *testing.T) {
 	}
 	h := startHarness(t, harnessOptions{workerCount: 5, readerCount: *readerCount, stalenessBound: 30 * time.Second})
 	var repeated, final []fault
-	for _, f := range slices.Concat(workerFaults, networkFaults, storeFaults, ringFaults) {
+	for _, f := range slices.Concat(workerFaults, privilegedFaults, networkFaults, storeFaults, ringFaults) {
 		if isSelected := regexp.MustCompile(*faultPattern).MatchString(f.name); isSelected && f.killsEveryWorker {
 			final = append(final, f)
 		} else if isSelected {
@@ -75,7 +75,7 @@ func TestLongRun(t *testing.T) {
 		}
 		total.Add(h.runSession(faults, pickVictim, h.checkImpact))
 		samples = append(samples, h.sampleResources())
-		t.Logf("%d requests checked; worker 0 has %.0f", total.CheckedCount, samples[len(samples)-1])
+		t.Logf("%d requests checked; worker 0 has %.4v", total.CheckedCount, samples[len(samples)-1])
 	}
 	total.Add(h.runSession(final, pickVictim, h.checkImpact))
 	waitForBenchmark()

@@ -91,6 +91,7 @@ func New(ctx context.Context, settings Config) (*Client, error) {
 	options.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 	options.ContinueHeaderThresholdBytes = -1
 	options.DisableS3ExpressSessionAuth = aws.Bool(true)
+	options.APIOptions = append(options.APIOptions, removeUnusedMiddleware)
 	// The loaded client has the certificates of AWS_CA_BUNDLE.
 	if loaded, ok := awsConfig.HTTPClient.(*awshttp.BuildableClient); ok {
 		baseClient = loaded

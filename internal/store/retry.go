@@ -83,6 +83,7 @@ func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, t
 	current.ctx, current.cancel = context.WithCancelCause(ctx)
 	current.watchdog = time.AfterFunc(timeout, func() { current.cancel(errTimeout) })
 	c.counters.requests[op].Add(1)
+	growStack(int(op))
 	current.err = send(current)
 	current.watchdog.Stop()
 	if !current.isStreaming {
