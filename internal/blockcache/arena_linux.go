@@ -29,8 +29,7 @@ func newArena(size int) (*arena, error) {
 	return a, nil
 }
 
-// discard returns whole pages to the kernel. A socket that still references one after sendfile keeps the old page, and
-// the next write to this range gets a new one, so bytes in flight never change.
+// discard returns whole pages to the kernel.
 func (a *arena) discard(offset, length int) {
 	if err := unix.Madvise(a.bytes[offset:offset+length], unix.MADV_REMOVE); err != nil {
 		panic(fmt.Sprintf("blockcache: madvise(MADV_REMOVE) of %d bytes at offset %d: %v", length, offset, err))

@@ -68,11 +68,12 @@ func Open(config Config) (*Cache, error) {
 	c := &Cache{config: config, arena: arena, diskWriters: make(chan struct{}, maxDiskWriters), diskReaders: make(chan struct{}, maxDiskReaders)}
 	c.pinnedPrefixes.Store(new(NewPrefixSet(config.PinnedPrefixes)))
 	c.diskErrorLog.Interval = 10 * time.Second
-	c.memory = newTier(&memoryMedium{arena}, config.MemoryLimit, memorySegmentCapacity)
-	c.memory.getExternalBytes = c.getIndexBytes
+	memory := newMemoryMedium(arena, config.MemoryLimit)
+	c.memory = newTier(memory, config.MemoryLimit, memorySegmentCapacity, memorySegmentCapacity/4)
+	c.memory.getExternalBytes = func() int64 { return c.getIndexBytes() + int64(memory.spareLimit)*memorySegmentCapacity }
 	if config.DiskLimit > 0 {
 		medium := &diskMedium{directory: config.Directory}
-		c.disk = newTier(medium, config.DiskLimit, getDiskSegmentCapacity(config.DiskLimit))
+		c.disk = newTier(medium, config.DiskLimit, getDiskSegmentCapacity(config.DiskLimit), maxRecordSize)
 		c.SetMemoryLimit(config.MemoryLimit)
 		if err := medium.loadSegments(c.disk, c.shouldPin); err != nil {
 			c.reportDiskError(err)

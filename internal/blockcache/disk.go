@@ -39,14 +39,14 @@ type diskMedium struct {
 
 // getDiskSegmentCapacity trades the granularity of eviction against the number of open files.
 func getDiskSegmentCapacity(limit int64) int {
-	return int(min(max(min(limit/512, 64<<20), limit/16384, maxRecordSize), 1<<30))
+	return int(min(max(min(limit/128, 64<<20), limit/16384, maxRecordSize), 1<<30))
 }
 
 func (d *diskMedium) getSegmentName(number uint64) string {
 	return filepath.Join(d.directory, fmt.Sprintf("%016x", number))
 }
 
-func (d *diskMedium) createSegment(s *segment) (err error) {
+func (d *diskMedium) createSegment(s *segment, _ int) (err error) {
 	s.name = d.getSegmentName(d.lastNumber.Add(1))
 	if err = os.MkdirAll(d.directory, 0o700); err != nil {
 		return err

@@ -1,14 +1,37 @@
 package blockcache
 
+import (
+	"slices"
+	"sync"
+)
+
 // memorySegmentCapacity is a multiple of the page size on every platform.
 const memorySegmentCapacity = MaxBlockSize + 64<<10
 
 // memoryMedium keeps segments outside the Go heap, each at a fixed offset of one sparse arena.
 type memoryMedium struct {
 	arena *arena
+
+	// spareSlots are up to spareLimit free slots that still have the pages of a full block, oldest first. Reusing pages
+	// costs a tenth of returning them to the kernel and faulting new ones in.
+	mu         sync.Mutex
+	spareSlots []uint32
+	spareLimit int
 }
 
-func (m *memoryMedium) createSegment(s *segment) error {
+// newMemoryMedium keeps spare slots in at most 1/128 of limit.
+func newMemoryMedium(arena *arena, limit int64) *memoryMedium {
+	return &memoryMedium{arena: arena, spareLimit: int(min(limit/128/memorySegmentCapacity, 16))}
+}
+
+func (m *memoryMedium) createSegment(s *segment, firstRecordSize int) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if position := slices.Index(m.spareSlots, s.slot); position >= 0 {
+		if m.spareSlots = slices.Delete(m.spareSlots, position, position+1); firstRecordSize < MaxBlockSize {
+			m.discardSlot(s.slot)
+		}
+	}
 	s.memory = m.arena.bytes[int(s.slot)*memorySegmentCapacity:][:memorySegmentCapacity]
 	return nil
 }
@@ -44,7 +67,20 @@ func (m *memoryMedium) visitRecords(s *segment, visit func(key Key, e entry, dat
 }
 
 func (m *memoryMedium) destroySegment(s *segment) {
-	m.arena.discard(int(s.slot)*memorySegmentCapacity, memorySegmentCapacity)
+	if s.length < MaxBlockSize || s.length > MaxBlockSize+segmentOverhead/2 {
+		m.discardSlot(s.slot)
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.spareSlots = append(m.spareSlots, s.slot); len(m.spareSlots) > m.spareLimit {
+		m.discardSlot(m.spareSlots[0])
+		m.spareSlots = slices.Delete(m.spareSlots, 0, 1)
+	}
+}
+
+func (m *memoryMedium) discardSlot(slot uint32) {
+	m.arena.discard(int(slot)*memorySegmentCapacity, memorySegmentCapacity)
 }
 
 func (m *memoryMedium) getRecordOverhead(record) int64 { return indexEntryMemory }

@@ -13,7 +13,7 @@ type discardingMedium struct {
 	header record
 }
 
-func (*discardingMedium) createSegment(*segment) error                    { return nil }
+func (*discardingMedium) createSegment(*segment, int) error               { return nil }
 func (*discardingMedium) destroySegment(*segment)                         {}
 func (*discardingMedium) writeRecord(*segment, int, record, []byte) error { return nil }
 func (m *discardingMedium) readRecord(*segment, entry) record             { return m.header }
@@ -31,7 +31,7 @@ func newTrace(capacity, blockSize int) *trace {
 	block := newBlock(newKey("a-directory-name-that-makes-the-key-60-bytes-long", 0), newVersion(1, blockSize))
 	block.Info.Attributes, block.HasAttributes = "content-type: application/octet-stream\r\n", true
 	header := encodeHeader(block)
-	t := newTier(&discardingMedium{header: header}, int64(capacity*blockSize), memorySegmentCapacity)
+	t := newTier(&discardingMedium{header: header}, int64(capacity*blockSize), memorySegmentCapacity, memorySegmentCapacity/4)
 	t.getExternalBytes = t.history.memoryBytes.Load
 	return &trace{t, header, block.Data, capacity, rand.New(rand.NewPCG(1, 2))}
 }

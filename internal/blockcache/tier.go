@@ -22,6 +22,8 @@ type tier struct {
 	medium medium
 	// segmentCapacity is the most record bytes in a segment.
 	segmentCapacity int
+	// A record above largeRecordSize, at least a quarter of segmentCapacity, gets a segment of its own.
+	largeRecordSize int
 	// getExternalBytes returns what counts toward limit besides the segments.
 	getExternalBytes func() int64
 	limit            atomic.Int64
@@ -60,7 +62,7 @@ const (
 
 // medium stores the bytes of segments.
 type medium interface {
-	createSegment(s *segment) error
+	createSegment(s *segment, firstRecordSize int) error
 	// writeRecord may run concurrently for different offsets.
 	writeRecord(s *segment, offset int, header record, data []byte) error
 	// readRecord returns a whole record with an intact header, or nil.
@@ -109,8 +111,8 @@ func (s *segment) Release() {
 	t.freeSlot(s.slot)
 }
 
-func newTier(medium medium, limit int64, segmentCapacity int) *tier {
-	t := &tier{medium: medium, segmentCapacity: segmentCapacity, getExternalBytes: func() int64 { return 0 }}
+func newTier(medium medium, limit int64, segmentCapacity, largeRecordSize int) *tier {
+	t := &tier{medium: medium, segmentCapacity: segmentCapacity, largeRecordSize: largeRecordSize, getExternalBytes: func() int64 { return 0 }}
 	t.slots = make([]atomic.Pointer[segment], countSlots(limit, segmentCapacity))
 	t.limit.Store(limit)
 	t.entryLimit.Store(limit)
@@ -118,7 +120,7 @@ func newTier(medium medium, limit int64, segmentCapacity int) *tier {
 	return t
 }
 
-// countSlots relies on reserve, which fills every closed segment to at least a quarter.
+// countSlots relies on reserveLocked, which fills segments to at least a quarter on average.
 func countSlots(limit int64, segmentCapacity int) int {
 	return int(limit/int64(segmentCapacity/4)) + 2*int(streamCount)
 }
@@ -176,12 +178,12 @@ func (t *tier) chargeLocked(s *segment, byteCount int64) {
 	}
 }
 
-// reserveLocked returns space for a record, and a reference to its segment. A large record gets a segment of its own.
+// reserveLocked returns space for a record, and a reference to its segment.
 func (t *tier) reserveLocked(stream stream, hash uint64, header record) (s *segment, offset int, err error) {
 	size := len(header) + header.dataLength()
-	isLarge := size > t.segmentCapacity/4
+	isLarge := size > t.largeRecordSize
 	if s = t.open[stream]; isLarge || s == nil || s.length+size > t.segmentCapacity {
-		if s, err = t.addSegmentLocked(stream, t.medium.createSegment); err != nil {
+		if s, err = t.addSegmentLocked(stream, func(s *segment) error { return t.medium.createSegment(s, size) }); err != nil {
 			return nil, 0, err
 		}
 		if !isLarge {

@@ -176,7 +176,8 @@ func (s *Service) joinFlight(request *native.BlockRequest, admission blockcache.
 	for next := first; next < min(runEnd, countBlocks(owned.Version.Size)) && isUnclaimed(next); next++ {
 		claimed = append(claimed, s.addFlightLocked(key))
 	}
-	return claimed[index-first], s.startTaskLocked(func(ctx context.Context) {
+	requested := claimed[index-first]
+	return requested, s.startTaskLocked(func(ctx context.Context) {
 		if needed := s.releaseUnneeded(ctx, &owned, claimed); len(needed) > 0 {
 			s.fetchBlocks(ctx, &owned, needed, admission)
 		}
@@ -245,6 +246,7 @@ func (s *Service) receiveBlocks(ctx context.Context, body io.Reader, flights []*
 		s.counters.fetchedBytes.Add(length)
 		block := blockcache.Block{Key: blockcache.Key{Path: f.key.path, Index: f.key.blockIndex}, Info: from.info, Data: data}
 		block.HasAttributes = from.isFinal && block.Index == 0
+		// Clearing flights[i] lets the garbage collector free each block before the rest of the run has arrived.
 		f.data, f.response, flights[i] = data, from, nil
 		if isHandover && s.handOver(ctx, &block) {
 			close(f.done)

@@ -38,8 +38,19 @@ func callMembers(ctx context.Context, members []ring.Member, call func(ctx conte
 	return group.Wait()
 }
 
+// errUnreachable is rpc.ErrDisconnected in a form that can be a result, and can cross the protocol.
+var errUnreachable = &object.Error{Code: "WorkerUnreachable", Status: 503}
+
+func toObjectError(err error) *object.Error {
+	if errors.Is(err, rpc.ErrDisconnected) {
+		return errUnreachable.Withf("%v", err)
+	}
+	return object.ToError(err)
+}
+
 func isRetryable(err error) bool {
-	return errors.Is(err, rpc.ErrDisconnected) || errors.Is(err, rpc.ErrOverloaded) || errors.Is(err, object.ErrNotOwner) || errors.Is(err, object.ErrThrottled)
+	return errors.Is(err, rpc.ErrDisconnected) || errors.Is(err, errUnreachable) || errors.Is(err, rpc.ErrOverloaded) ||
+		errors.Is(err, object.ErrNotOwner) || errors.Is(err, object.ErrThrottled)
 }
 
 // waitForNewRing waits for retryInterval, and then asks one member for the ring.

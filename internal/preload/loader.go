@@ -210,7 +210,7 @@ func (p *pass) sendTasks(ctx context.Context, tasks []task) []loadResult {
 				err = fmt.Errorf("worker %s returned %d results, expected %d", address, len(received), len(sent))
 			}
 			for i, position := range sent {
-				if results[position].Error = object.ToError(err); err == nil {
+				if results[position].Error = toObjectError(err); err == nil {
 					results[position] = received[i]
 				}
 			}

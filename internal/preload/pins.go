@@ -163,7 +163,11 @@ func (s *Service) servePin(ctx context.Context, caller *auth.Key, request pinReq
 		}
 	}
 	exchangeWithAll := func() error {
-		return callMembers(ctx, s.workers.Ring().Members, func(ctx context.Context, _ int, address string) error { return s.exchangePins(ctx, address) })
+		err := callMembers(ctx, s.workers.Ring().Members, func(ctx context.Context, _ int, address string) error { return s.exchangePins(ctx, address) })
+		if err != nil {
+			return toObjectError(err)
+		}
+		return nil
 	}
 	// The new rules must outrank every rule that any worker has.
 	if err := exchangeWithAll(); err != nil {
