@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"math/bits"
+	"slices"
 	"strings"
 	"time"
 	"unsafe"
@@ -99,7 +100,8 @@ func (o *Owner) applyInstall(request *InstallRequest) (*Watch, int, error) {
 		return nil, 0, ErrNoMemory
 	}
 	i := &installation{Owner: o, watch: w, now: now}
-	i.visitEarlierWatches()
+	i.revokeInheritedViews()
+	i.countAbsentDemand()
 	i.mergeShare(request.Share)
 	i.markRemovalsUnderListedPrefixes()
 	o.addWatch(w)
@@ -111,17 +113,33 @@ func (o *Owner) applyInstall(request *InstallRequest) (*Watch, int, error) {
 	return w, i.demand, nil
 }
 
-// visitEarlierWatches revokes the overlapping views that this worker has inherited paths in. It does not know what
+// revokeInheritedViews revokes the overlapping views that this worker has inherited paths in. It does not know what
 // they show for those paths, so it cannot tell which of them the new view contradicts.
-func (i *installation) visitEarlierWatches() {
-	if i.now.Sub(i.ownership.takeoverAt) < i.retention {
-		i.watches.visitOverlapping(i.watch.Prefix, func(other *Watch) {
-			if other.IsServed && !other.dirty.IsAll && other.installedAt < i.ownership.takeoverAt && other.overlaps(&i.watch.Section) {
-				i.network.CountEvent("inherited_view_revoked")
-				i.revokeNames(other, Names{IsAll: true})
-			}
-		})
-	}
+func (i *installation) revokeInheritedViews() {
+	i.inherited = slices.DeleteFunc(i.inherited, func(other *Watch) bool {
+		if other.dirty.IsAll || i.now.Sub(other.installedAt) >= i.retention {
+			return true
+		}
+		if other.overlaps(&i.watch.Section) {
+			i.network.CountEvent("inherited_view_revoked")
+			i.revokeNames(other, Names{IsAll: true})
+		}
+		return false
+	})
+}
+
+// inheritWatches runs at a takeover.
+func (o *Owner) inheritWatches() {
+	o.inherited = nil
+	o.watches.visitAll(func(w *Watch) {
+		if w.IsServed {
+			o.inherited = append(o.inherited, w)
+		}
+	})
+}
+
+// countAbsentDemand counts the absent paths that the section's previous watch has answered, which have no entries.
+func (i *installation) countAbsentDemand() {
 	if previous := i.FindWatch(i.watch.Query, i.watch.Start, func(*Watch) bool { return true }); previous != nil {
 		i.demand += bits.OnesCount64(previous.absentHashes.Load())
 	}

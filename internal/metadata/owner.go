@@ -46,6 +46,7 @@ type Owner struct {
 	table       *table
 	ownership   ownership
 	watches     watchIndex
+	inherited   []*Watch // of served views, from before the latest takeover
 	flights     map[object.Path]*flight
 	revocations revocations
 	syncs       syncLog
@@ -84,7 +85,10 @@ func (o *Owner) AdoptEpoch(current *ring.Ring, hasSkipped bool) {
 
 // SettleEpoch takes over the paths that settled gives to this worker, and ends the revocations of holders outside it.
 func (o *Owner) SettleEpoch(settled *ring.Ring) {
-	o.ownership.settleEpoch(settled.Epoch, o.network.Now())
+	now := o.network.Now()
+	if o.ownership.settleEpoch(settled.Epoch, now); o.ownership.takeoverAt == now {
+		o.inheritWatches()
+	}
 	o.network.AfterFunc(o.retention, func() { o.ownership.forgetBefore(o.network.Now().Add(-o.retention)) })
 	o.finishFencedRevocations()
 }

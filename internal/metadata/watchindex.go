@@ -162,6 +162,17 @@ func (x *watchIndex) visitOverlapping(prefix object.Path, visit func(*Watch)) {
 	})
 }
 
+func (x *watchIndex) visitAll(visit func(*Watch)) {
+	x.prefixes.Scan(func(prefix object.Path) bool {
+		for _, group := range x.byPrefix.values[prefix] {
+			for _, w := range group.watches {
+				visit(w)
+			}
+		}
+		return true
+	})
+}
+
 // GetWatches returns the watches of query, sorted by Start. Every worker has a watch of every view, so this is the
 // cluster's map of sections. The result is valid until the next event.
 func (o *Owner) GetWatches(query Query) []*Watch {

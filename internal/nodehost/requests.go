@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/metadata"
+	"github.com/loxbridge/ringcache/internal/node"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
 )
@@ -12,7 +14,9 @@ import (
 // TryLookup returns the version of path if it can be shown without waiting. now is a clock reading taken after the
 // request arrived. It does not allocate.
 func (r *Runtime) TryLookup(path object.Path, now clock.Time) (version object.Fingerprint, ok bool) {
-	r.mutex.RLock()
+	if !r.tryLockShared() {
+		return version, false
+	}
 	// The leases must hold at a time when the state was what it is now, so an older reading does not count.
 	version, ok = r.node.Owner.TryLookup(path, max(now, r.lastTime))
 	r.mutex.RUnlock()
@@ -81,18 +85,20 @@ func (r *Runtime) SyncPrefix(ctx context.Context, prefix object.Path) error {
 
 // Peek implements native.MetadataService.
 func (r *Runtime) Peek(_ context.Context, path object.Path) (version object.Fingerprint, isKnown bool, err error) {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	status := r.node.Owner.Peek(path, max(clock.Now(), r.lastTime))
+	var status metadata.PathStatus
+	if r.tryLockShared() {
+		status = r.node.Owner.Peek(path, max(clock.Now(), r.lastTime))
+		r.mutex.RUnlock()
+	} else {
+		r.Inspect(func(n *node.Node) { status = n.Owner.Peek(path, n.Network.Now()) })
+	}
 	return status.Version, status.IsKnown, nil
 }
 
 // GetRing implements native.MetadataService.
 func (r *Runtime) GetRing(context.Context) (ring.Document, error) {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	if network := r.node.Network; network.Ring != nil && !network.IsStopped() {
-		return network.Ring.Document, nil
+	if document := r.document.Load(); document != nil {
+		return *document, nil
 	}
 	return ring.Document{}, object.ErrUnavailable.Withf("the worker is not a member of a ring")
 }

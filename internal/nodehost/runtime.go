@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -43,6 +44,11 @@ type Runtime struct {
 	group   sync.WaitGroup
 	drained chan struct{}
 	queue   eventQueue
+	// stopped is closed after the last event, and *batchEnded after the latest batch.
+	stopped    chan struct{}
+	batchEnded atomic.Pointer[chan struct{}]
+	// document is the current epoch, or nil between incarnations.
+	document atomic.Pointer[ring.Document]
 
 	mutex sync.RWMutex // guards the node and the fields below
 	node  *node.Node
@@ -56,7 +62,7 @@ type Runtime struct {
 
 // New returns a Runtime that answers object.ErrNotOwner or waits until Start has joined the ring.
 func New(config Config) *Runtime {
-	r := &Runtime{config: config, drained: make(chan struct{}), eventCounts: map[string]uint64{}, messageCounts: map[string]uint64{}}
+	r := &Runtime{config: config, drained: make(chan struct{}), stopped: make(chan struct{}), eventCounts: map[string]uint64{}, messageCounts: map[string]uint64{}}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.queue.ready = make(chan struct{}, 1)
 	r.createNode()
@@ -102,6 +108,7 @@ func (r *Runtime) Close() {
 const maxBatchTime = 200 * time.Microsecond
 
 func (r *Runtime) runEvents() {
+	defer close(r.stopped)
 	for r.ctx.Err() == nil {
 		if event := r.queue.pop(); event != nil {
 			r.runBatch(event)
@@ -115,6 +122,8 @@ func (r *Runtime) runEvents() {
 }
 
 func (r *Runtime) runBatch(first func()) {
+	ended := make(chan struct{})
+	r.batchEnded.Store(&ended)
 	r.mutex.Lock()
 	startedAt := time.Now()
 	for event := first; event != nil; event = r.queue.pop() {
@@ -123,6 +132,7 @@ func (r *Runtime) runBatch(first func()) {
 		}
 	}
 	r.mutex.Unlock()
+	close(ended)
 	for _, message := range r.outbox {
 		r.sendMessage(message)
 	}
@@ -130,18 +140,35 @@ func (r *Runtime) runBatch(first func()) {
 	r.outbox = r.outbox[:0]
 }
 
-// Inspect calls read with the current node, as one event. read must not block, send or keep the node.
+// tryLockShared takes the lock shared, now or after the current batch. It never queues on the lock: a reader that is
+// granted it while it waits for a processor would stall the events for as long as the scheduler's backlog.
+func (r *Runtime) tryLockShared() bool {
+	if r.mutex.TryRLock() {
+		return true
+	}
+	<-*r.batchEnded.Load()
+	return r.mutex.TryRLock()
+}
+
+// Inspect calls read with the current node, as one event, unless the Runtime is closed. read must not block or keep the node.
 func (r *Runtime) Inspect(read func(*node.Node)) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	read(r.node)
+	done := make(chan struct{})
+	r.queue.push(urgent, func() {
+		read(r.node)
+		close(done)
+	})
+	select {
+	case <-done:
+	case <-r.stopped:
+	}
 }
 
 // IsServing reports whether the worker holds its leases in a settled epoch, and is not draining.
-func (r *Runtime) IsServing() bool {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return !r.isDraining && r.node.Network.Settled != nil && r.node.Network.HoldsLeases(clock.Now())
+func (r *Runtime) IsServing() (isServing bool) {
+	r.Inspect(func(n *node.Node) {
+		isServing = !r.isDraining && n.Network.Settled != nil && n.Network.HoldsLeases(n.Network.Now())
+	})
+	return isServing
 }
 
 // host is the node.Host of every incarnation. Its methods run during events.
@@ -211,6 +238,7 @@ func (h *host) PutDocument(document ring.Document, expectedETag object.ETag, don
 }
 
 func (h *host) HandleRing(current *ring.Ring) {
+	h.document.Store(&current.Document)
 	h.config.OnRing(current)
 	h.group.Go(func() {
 		h.config.Logger.Info("adopted a ring epoch", "epoch", current.Epoch, "members", len(current.Members))
@@ -218,7 +246,7 @@ func (h *host) HandleRing(current *ring.Ring) {
 }
 
 func (h *host) HandleRemoved() {
-	if h.isDraining {
+	if h.document.Store(nil); h.isDraining {
 		close(h.drained)
 		return
 	}

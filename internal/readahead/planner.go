@@ -19,8 +19,8 @@ const (
 	minSplitWindow = 8
 	// fastGrowthWindow is the window from which a stall doubles it. Below, a stall adds half.
 	fastGrowthWindow = 64
-	// stallInterval is the longest time between two stalls of a client that the store is holding up.
-	stallInterval = 1500 * time.Millisecond
+	// stallInterval is the longest time from the end of a stall to the next one, for a client that the store is holding up.
+	stallInterval = time.Second
 )
 
 // Config is the configuration of a Planner.
@@ -70,8 +70,10 @@ type Planner struct {
 	spans  []*span // sorted, and contiguous up to the end of the key space
 	splitter
 	// position is the section that a client reached last, and window is the number of pages to have listed from there on.
-	position  string
-	window    int
+	position string
+	window   int
+	// isStalled is true if that client had to wait. stalledAt is the latest time at which a client was waiting.
+	isStalled bool
 	stalledAt clock.Time
 
 	taskCount int
@@ -106,7 +108,7 @@ func (p *Planner) RecordProgress(start string, isStalled bool, now clock.Time) {
 		}
 		p.window, p.stalledAt = max(p.window, 1), now
 	}
-	p.position = start
+	p.position, p.isStalled = start, isStalled
 	index := p.findIndex(start)
 	switch s := p.spans[index]; {
 	case s.state == opening, s.state == listed && !isStalled:
@@ -128,7 +130,7 @@ func (p *Planner) PlanTasks(now clock.Time) (tasks []Task) {
 				spareCount -= p.splitSpan(index, spareCount)
 			}
 			// While clients wait and tasks are few, short tasks return their span sooner, to be split again.
-			if s.pageCount = p.config.SectionPages; now.Sub(p.stalledAt) < stallInterval && p.taskCount < maxTaskCount/2 {
+			if s.pageCount = p.config.SectionPages; (p.isStalled || now.Sub(p.stalledAt) < stallInterval) && p.taskCount < maxTaskCount/2 {
 				s.pageCount = 1
 			}
 			s.state, s.canSplit = opening, false
@@ -179,7 +181,9 @@ func (p *Planner) RecordResult(task Task, result Result, now clock.Time) {
 	p.taskCount--
 	index := p.findIndex(task.Start)
 	s := p.spans[index]
-	s.state, s.pageCount, s.listedAt = listed, result.PageCount, now
+	if s.state, s.pageCount, s.listedAt = listed, result.PageCount, now; p.isStalled && task.Start == p.position {
+		p.stalledAt = now
+	}
 	continued := p.learnResult(s.run, task.Start, result)
 	// A view that its holder had already can pass the task's end.
 	for index+1 < len(p.spans) && p.spans[index+1].state != opening && !metadata.IsEarlierEnd(result.End, p.getEnd(index+1)) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/dataset"
 	"github.com/loxbridge/ringcache/internal/metadata"
 )
 
@@ -34,6 +35,8 @@ type listingModel struct {
 	events    []modelEvent
 	views     map[string]*modelView
 	listCount int
+	// slowdown multiplies the store's latency.
+	slowdown time.Duration
 }
 
 type modelView struct {
@@ -54,7 +57,7 @@ func (m *listingModel) open(task Task, done func(Result)) {
 		view = &modelView{}
 		m.views[task.Start] = view
 		latency := m.list(task, &view.result)
-		m.schedule(latency, func() {
+		m.schedule(latency*m.slowdown, func() {
 			view.isInstalled = true
 			for _, waiter := range view.waiters {
 				waiter()
@@ -92,6 +95,12 @@ func (m *listingModel) list(task Task, result *Result) (latency time.Duration) {
 func (m *listingModel) runTasks() {
 	for _, task := range m.planner.PlanTasks(m.now) {
 		m.open(task, func(result Result) {
+			if keys := result.SampleKeys; len(keys) > 16 {
+				result.SampleKeys = make([]string, 16)
+				for i := range result.SampleKeys {
+					result.SampleKeys[i] = keys[i*(len(keys)-1)/15]
+				}
+			}
 			m.planner.RecordResult(task, result, m.now)
 			m.runTasks()
 		})
@@ -131,7 +140,7 @@ func newListingModel(makeKey func(index int, random *rand.Rand) string) *listing
 	}
 	slices.Sort(keys)
 	planner := NewPlanner(Config{Lifetime: time.Hour, SectionPages: 4})
-	return &listingModel{keys: slices.Compact(keys), planner: planner, now: clock.Time(time.Hour), views: map[string]*modelView{}}
+	return &listingModel{keys: slices.Compact(keys), planner: planner, now: clock.Time(time.Hour), views: map[string]*modelView{}, slowdown: 1}
 }
 
 func makeClusteredNaming(clusterCount int) func(int, *rand.Rand) string {
@@ -141,10 +150,20 @@ func makeClusteredNaming(clusterCount int) func(int, *rand.Rand) string {
 	}
 }
 
+func makeDatasetNaming(naming dataset.Naming) func(int, *rand.Rand) string {
+	files, err := dataset.New(dataset.Spec{Prefix: "data/", Count: modelKeyCount * 50, Naming: naming, KeyLength: 60})
+	if err != nil {
+		panic(err)
+	}
+	return func(index int, _ *rand.Rand) string { return files.Key(int64(index) * 50) }
+}
+
 var namings = map[string]func(int, *rand.Rand) string{
-	"sequential": func(i int, _ *rand.Rand) string { return fmt.Sprintf("data/part-%012d.parquet", i*50) },
-	"unpadded":   func(i int, _ *rand.Rand) string { return fmt.Sprintf("data/image_%d.jpg", i) },
-	"hashed":     func(_ int, r *rand.Rand) string { return fmt.Sprintf("data/%016x", r.Uint64()) },
+	"growing clusters": makeDatasetNaming(dataset.Clustered),
+	"spread":           makeDatasetNaming(dataset.Hashed),
+	"sequential":       func(i int, _ *rand.Rand) string { return fmt.Sprintf("data/part-%012d.parquet", i*50) },
+	"unpadded":         func(i int, _ *rand.Rand) string { return fmt.Sprintf("data/image_%d.jpg", i) },
+	"hashed":           func(_ int, r *rand.Rand) string { return fmt.Sprintf("data/%016x", r.Uint64()) },
 	"dates": func(i int, r *rand.Rand) string {
 		return "data/" + time.Unix(1.6e9+int64(i)*900, 0).UTC().Format("2006-01-02T15") + fmt.Sprintf("-%08x", r.Uint32())
 	},
@@ -162,12 +181,12 @@ func TestFastClientGetsParallelListing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			m := newListingModel(naming)
 			keys, elapsed := m.read(modelKeyCount, 200*time.Microsecond)
-			t.Logf("%s: %d LISTs, %v of virtual time", name, m.listCount, elapsed)
+			t.Logf("%s: %d LISTs, %d views, %v of virtual time", name, m.listCount, len(m.views), elapsed)
 			if !slices.Equal(keys, m.keys) {
 				t.Fatalf("the client read %d keys, expected the %d in the store", len(keys), len(m.keys))
 			}
-			if m.listCount > 7500 || elapsed > 15*time.Second {
-				t.Errorf("the listing took %d LISTs and %v, expected at most 7,500 and 15 s", m.listCount, elapsed)
+			if m.listCount > 7500 || elapsed > 20*time.Second {
+				t.Errorf("the listing took %d LISTs and %v, expected at most 7,500 and 20 s", m.listCount, elapsed)
 			}
 		})
 	}
@@ -183,5 +202,13 @@ func TestReadAheadIsBoundedByUse(t *testing.T) {
 		if m.listCount > test.maxListCount {
 			t.Errorf("%d pages at %v each took %d LISTs, expected at most %d", test.pageCount, test.pageTime, m.listCount, test.maxListCount)
 		}
+	}
+}
+
+func TestWindowGrowsWhenTheStoreIsSlow(t *testing.T) {
+	m := newListingModel(namings["growing clusters"])
+	m.slowdown = 10
+	if _, elapsed := m.read(modelKeyCount, time.Millisecond); elapsed > 150*time.Second {
+		t.Errorf("the listing took %v at ten times the latency, expected at most 150 s", elapsed)
 	}
 }
