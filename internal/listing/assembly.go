@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"slices"
 	"sort"
 	"strings"
 	"unsafe"
@@ -34,7 +35,9 @@ func (h *Holder) assembleView(o *opening) {
 		v.concatenateLanes(lanes, maxEntryCount)
 		v.chooseKeys(h.config.PageSize)
 		if shares = v.splitShares(a.ring); !v.IsServed {
-			v.entries, v.offsets = nil, nil
+			if v.entries, v.offsets = nil, nil; o.isRefresh {
+				v.RefreshedEntryCount = max(v.entryCount, 1)
+			}
 		}
 	}, func() {
 		if o.attempt == a {
@@ -50,34 +53,54 @@ func (h *Holder) chooseEnd(o *opening, last *lane) string {
 	if !o.isRefresh && metadata.IsEarlierEnd(o.end, end) {
 		end = o.end // a coordinator has set a limit since the LIST started
 	}
-	watches := h.owner.GetWatches(s.Query)
-	watches = watches[sort.Search(len(watches), func(i int) bool { return watches[i].Start > s.start }):]
-	isPeerSection := func(w *metadata.Watch) bool { return w.IsServed == s.isServed }
-	switch {
-	case o.isRefresh && !s.isServed && end == o.end:
-		// The last page usually passes the end key. It replaces the small sections that it covers entirely.
-		for _, w := range watches {
-			if end == "" || w.Start > end {
-				break
-			}
-			if isPeerSection(w) && metadata.IsEarlierEnd(end, w.End) && !metadata.IsEarlierEnd(last.listedEnd, w.End) {
-				h.network.CountEvent("section_absorbed")
-				end = w.End
-			}
+	// A listing that fits one view, or its first page, is never shortened by another client's start-after.
+	if o.isRefresh || s.isServed && (s.start == "" || last.listedEnd == "") {
+		return end
+	}
+	for _, w := range h.getWatchesAfter(s) {
+		if !metadata.IsEarlierEnd(w.Start, end) {
+			break
 		}
-	case o.isRefresh, s.isServed && (s.start == "" || last.listedEnd == ""):
-		// A listing that fits one view, or its first page, is never shortened by another client's start-after.
-	default:
-		for _, w := range watches {
-			if !metadata.IsEarlierEnd(w.Start, end) {
-				break
-			}
-			if isPeerSection(w) && (s.isServed || IsFreshWatch(w, h.network, h.config.MaxStaleness)) {
-				return w.Start
-			}
+		if s.isServed && w.IsServed || !s.isServed && IsFreshWatch(w, h.network, h.config.MaxStaleness) {
+			return w.Start
 		}
 	}
 	return end
+}
+
+func (h *Holder) getWatchesAfter(s *section) []*metadata.Watch {
+	watches := h.owner.GetWatches(s.Query)
+	return watches[sort.Search(len(watches), func(i int) bool { return watches[i].Start > s.start }):]
+}
+
+// planRangeRefresh returns the ends of the lanes that refresh the range-sync view v. Probes leave many short sections,
+// each of which wastes part of its last page, so a refresh also takes in the dense sections that follow, while they fit.
+// Their holders then find them replaced. Two neighbors can grow at once and overlap; the first then gives way.
+func (h *Holder) planRangeRefresh(v *view) (laneEnds []string, end string) {
+	end, room := v.End, h.GetMaxSectionPages()*h.config.PageSize-v.entryCount
+	var following []*metadata.Watch // the latest of each section
+	for _, w := range h.getWatchesAfter(v.section) {
+		if last := len(following) - 1; len(following) > 2*h.GetMaxSectionPages() {
+			break
+		} else if w.RefreshedEntryCount == 0 || !IsFreshWatch(w, h.network, h.config.MaxStaleness) {
+			continue
+		} else if last < 0 || following[last].Start != w.Start {
+			following = append(following, w)
+		} else if w.StartedAt > following[last].StartedAt {
+			following[last] = w
+		}
+	}
+	for _, w := range following {
+		switch {
+		case metadata.IsEarlierEnd(end, w.Start) || !metadata.IsEarlierEnd(end, w.End):
+		case w.RefreshedEntryCount <= room:
+			h.network.CountEvent("section_absorbed")
+			end, room = w.End, room-w.RefreshedEntryCount
+		default:
+			end, room = w.Start, 0
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(v.laneEnds), func(key string) bool { return !metadata.IsEarlierEnd(key, end) }), end
 }
 
 // concatenateLanes copies each lane's entries up to its end. A section that has grown past maxEntryCount is halved.

@@ -84,7 +84,7 @@ func (h *Holder) GetMaxSectionPages() int {
 	if h.network.Ring == nil {
 		return lanePages
 	}
-	return min(max(len(h.network.Ring.Members)/2, 1), 16) * lanePages
+	return min(max(len(h.network.Ring.Members)*2/3, 1), 16) * lanePages
 }
 
 // Stats describes the size of a Holder.
@@ -211,7 +211,7 @@ func (h *Holder) SettleEpoch() {
 		return
 	}
 	for _, s := range h.getSections() {
-		if v := s.current; v != nil && v.Epoch < h.network.Ring.Epoch && v.demand > v.pageCount*len(h.network.Ring.Members) {
+		if v := s.current; v != nil && v.Epoch < h.network.Ring.Epoch && v.demand > v.pageCount*len(h.network.Ring.Members) && h.isWorthRefreshing(v) {
 			h.network.CountEvent("view_refreshed_early")
 			h.refreshView(v)
 		}

@@ -108,11 +108,15 @@ func (h *Holder) handleRefreshTime(v *view) {
 	}
 }
 
-// refreshView opens the successor of v, with the same end key, unless the section is being opened already.
+// refreshView opens the successor of v, unless the section is being opened already.
 func (h *Holder) refreshView(v *view) *opening {
 	if v.section.opening == nil {
 		h.network.CountEvent("view_refreshed")
-		h.startOpening(&opening{section: v.section, end: v.End, laneEnds: v.laneEnds, pageLimit: h.GetMaxSectionPages() + 1, isRefresh: true})
+		o := &opening{section: v.section, end: v.End, laneEnds: v.laneEnds, pageLimit: h.GetMaxSectionPages() + 1, isRefresh: true}
+		if !v.IsServed {
+			o.laneEnds, o.end = h.planRangeRefresh(v)
+		}
+		h.startOpening(o)
 	}
 	return v.section.opening
 }

@@ -26,6 +26,8 @@ type ViewInfo struct {
 	Epoch uint64
 	// IsServed is false for a range-sync view. No client sees such a view, so it needs no revocations.
 	IsServed bool
+	// RefreshedEntryCount is the size of a range-sync view whose demand has lasted to a refresh, and otherwise 0.
+	RefreshedEntryCount int
 }
 
 // Watch is a worker's record of an installed view. It outlives the view, because it is also the floor of the paths in
