@@ -292,6 +292,20 @@ func TestScriptSuspendedOwnerKeepsOrder(t *testing.T) {
 	s.expectBranch("observation_dropped")
 }
 
+func TestScriptSlowResponsesAgeFromTheirRequests(t *testing.T) {
+	s := newViewScript(t)
+	unlisted := s.addKey("k")
+	releaseHead := s.startHeld(s.newStat(unlisted, false), storeHead)
+	releaseList := s.startHeld(s.newFirstPage(s.query), storeList)
+	s.putDirectly(s.k, unlisted)
+	s.wait(2 * time.Second)
+	releaseHead()
+	releaseList()
+	s.wait(28100 * time.Millisecond)
+	s.list(s.query)
+	s.stat(unlisted, s.k)
+}
+
 func TestScriptStaleViewIsNotServedAfterPause(t *testing.T) {
 	s := newScript(t, 1)
 	k := s.addKey("k")

@@ -4,6 +4,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -13,8 +14,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
-	"strings"
 )
 
 func main() {
@@ -60,18 +61,20 @@ func (r removal) writeOverlay(directory string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if count := strings.Count(string(source), r.original); count != 1 {
-		return "", fmt.Errorf("%s has %d occurrences of %q, expected 1", r.file, count, r.original)
+	for edit := range slices.Chunk(r.edits, 2) {
+		if count := bytes.Count(source, []byte(edit[0])); count != 1 {
+			return "", fmt.Errorf("%s has %d occurrences of %q, expected 1", r.file, count, edit[0])
+		}
+		source = bytes.Replace(source, []byte(edit[0]), []byte(edit[1]), 1)
 	}
 	modified, overlayPath := filepath.Join(directory, "modified.go"), filepath.Join(directory, "overlay.json")
 	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {original: modified}})
-	return overlayPath, errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600),
-		os.WriteFile(modified, []byte(strings.Replace(string(source), r.original, r.replacement, 1)), 0o600))
+	return overlayPath, errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600), os.WriteFile(modified, source, 0o600))
 }
 
 var (
 	failedSeedPattern = regexp.MustCompile(`(?m)^seed (\d+): at \S+ ([^:\n]+)`)
-	failedTestPattern = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
+	failedTestPattern = regexp.MustCompile(`(?m)^--- FAIL: TestScript`)
 )
 
 func (r removal) check(directory string, sweepArguments []string) error {
@@ -85,17 +88,14 @@ func (r removal) check(directory string, sweepArguments []string) error {
 	}
 	// Both commands are expected to fail, so only their output counts.
 	testOutput, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-run", "^TestScript", "./internal/simulation").Output()
-	var tests []string
-	for _, match := range failedTestPattern.FindAllSubmatch(testOutput, -1) {
-		tests = append(tests, strings.TrimPrefix(string(match[1]), "TestScript"))
-	}
+	failedTestCount := len(failedTestPattern.FindAll(testOutput, -1))
 	sweepOutput, _ := exec.Command(binary, sweepArguments...).Output()
 	seed, check := "none", ""
 	if match := failedSeedPattern.FindSubmatch(sweepOutput); match != nil {
 		seed, check = string(match[1]), string(match[2])
 	}
-	fmt.Printf("| %s | %s | %s | %s |\n", r.name, seed, check, strings.Join(tests, ", "))
-	if seed == "none" && len(tests) == 0 {
+	fmt.Printf("| %s | %s | %s | %d |\n", r.name, seed, check, failedTestCount)
+	if seed == "none" && failedTestCount == 0 {
 		return errors.New("no seed and no scripted test fails without this rule")
 	}
 	return nil
