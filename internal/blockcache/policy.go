@@ -115,9 +115,14 @@ func (s *segment) getMeanTick() float64 {
 // sampleVictimLocked returns nil if every segment is pinned. It prefers segments that are old or mostly garbage.
 func (t *tier) sampleVictimLocked(isProtecting bool) (victim *segment) {
 	now, bestScore := float64(t.tick.Load()), 0.0
-	for i := 0; i < len(t.segments) && (i < sampleSize || victim == nil); i++ {
-		s := t.segments[i]
-		if len(t.segments) > sampleSize {
+	randomCount := 0
+	if len(t.segments) > sampleSize {
+		randomCount = sampleSize
+	}
+	// After the random sample, every segment is tried in order until one is not pinned.
+	for i := -randomCount; i < len(t.segments) && (i < 0 || randomCount == 0 || victim == nil); i++ {
+		s := t.segments[max(i, 0)]
+		if i < 0 {
 			s = t.segments[t.sampler.Uint64()%uint64(len(t.segments))]
 		}
 		length, frequentBytes := float64(max(s.length, 1)), float64(s.frequentBytes.Load())
