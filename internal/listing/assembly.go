@@ -77,7 +77,8 @@ func (h *Holder) getWatchesAfter(s *section) []*metadata.Watch {
 // each of which wastes part of its last page, so a refresh also takes in the dense sections that follow, while they fit.
 // Their holders then find them replaced. Two neighbors can grow at once and overlap; the first then gives way.
 func (h *Holder) planRangeRefresh(v *view) (laneEnds []string, end string) {
-	end, room := v.End, h.GetMaxSectionPages()*h.config.PageSize-v.entryCount
+	laneEnds, end = slices.Clone(v.laneEnds), v.End
+	room := h.GetMaxSectionPages()*h.config.PageSize - v.entryCount
 	var following []*metadata.Watch // the latest of each section
 	for _, w := range h.getWatchesAfter(v.section) {
 		if last := len(following) - 1; len(following) > 2*h.GetMaxSectionPages() {
@@ -93,14 +94,14 @@ func (h *Holder) planRangeRefresh(v *view) (laneEnds []string, end string) {
 	for _, w := range following {
 		switch {
 		case metadata.IsEarlierEnd(end, w.Start) || !metadata.IsEarlierEnd(end, w.End):
-		case w.RefreshedEntryCount <= room:
+		case w.RefreshedEntryCount <= min(room, 2*lanePages*h.config.PageSize): // it becomes one lane
 			h.network.CountEvent("section_absorbed")
-			end, room = w.End, room-w.RefreshedEntryCount
+			laneEnds, end, room = append(laneEnds, end), w.End, room-w.RefreshedEntryCount
 		default:
 			end, room = w.Start, 0
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(v.laneEnds), func(key string) bool { return !metadata.IsEarlierEnd(key, end) }), end
+	return slices.DeleteFunc(laneEnds, func(key string) bool { return !metadata.IsEarlierEnd(key, end) }), end
 }
 
 // concatenateLanes copies each lane's entries up to its end. A section that has grown past maxEntryCount is halved.

@@ -147,17 +147,24 @@ func (h *Holder) enforceMemoryLimit(kept *section) {
 }
 
 // handleRevoke applies a revocation at once, in any state of the view: an install reply can be waiting for it.
-func (h *Holder) handleRevoke(_ peer.Address, request *metadata.RevokeRequest, reply func(*peer.Empty, error)) {
+func (h *Holder) handleRevoke(from peer.Address, request *metadata.RevokeRequest, reply func(*peer.Empty, error)) {
 	if v := h.views[request.Sequence]; v != nil {
 		if v.addDirty(&request.Names); v.dirty.IsAll && v.section.current == v {
 			if h.isWorthRefreshing(v) {
 				h.refreshView(v)
 			}
 			h.dropView(v)
+		} else if len(request.Names.Keys) > 0 && v.readAt != 0 && h.network.Now().Sub(v.readAt) < busyInterval {
+			h.network.CountEvent("dirty_keys_prefetched")
+			h.statKeys(v.Query, from.Incarnation, request.Names.Keys, h.network.NewDeadline(), func(*metadata.StatReply, error) {})
 		}
 	}
 	reply(&peer.Empty{}, nil)
 }
+
+// busyInterval is the time since its last page within which a view is expected to be read again. The owner of a revoked
+// key is then asked for it at once, so that the next page finds the HEAD done.
+const busyInterval = 500 * time.Millisecond
 
 // AdoptEpoch restarts the openings in flight, whose clock bounds belong to the previous ring, and gives the watches of
 // the served views to the joining workers. It calls acknowledge once they have answered.

@@ -164,10 +164,10 @@ func (h *Holder) recordUse(v *view, r *pageRead, now clock.Time) {
 	if r.After == v.Start {
 		v.section.passCount++
 	}
-	if !v.hasReportedProgress && !r.hasWaited {
+	if v.readAt == 0 && !r.hasWaited {
 		h.reportProgress(v.section, false)
 	}
-	v.hasReportedProgress, v.isUsed = true, v.isUsed || !r.hasWaited
+	v.readAt, v.isUsed = now, v.isUsed || !r.hasWaited
 	if computeCost(&v.dirty) >= refreshCost || now >= v.refreshAt && h.isWorthRefreshing(v) {
 		h.refreshView(v)
 	}

@@ -6,9 +6,11 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/metadata"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/peer"
+	"github.com/loxbridge/ringcache/internal/ring"
 )
 
 // resolution builds one page from a snapshot of a view, and from the owners' answers for its dirty names. The answers
@@ -78,12 +80,16 @@ func (p *resolution) selectDirty(dirty *metadata.Names) {
 	}
 }
 
-func (h *Holder) resolveKeys(p *resolution, owner int, keys []string, done func(error)) {
+func (h *Holder) statKeys(query metadata.Query, owner ring.Incarnation, keys []string, deadline clock.Time, done func(*metadata.StatReply, error)) {
 	request := &metadata.StatRequest{Paths: make([]object.Path, len(keys))}
 	for i, key := range keys {
-		request.Paths[i] = p.GetPath(key)
+		request.Paths[i] = query.GetPath(key)
 	}
-	metadata.StatMethod.Call(h.network, h.network.Ring.Members[owner].Incarnation, request, p.deadline, func(reply *metadata.StatReply, err error) {
+	metadata.StatMethod.Call(h.network, owner, request, deadline, done)
+}
+
+func (h *Holder) resolveKeys(p *resolution, owner int, keys []string, done func(error)) {
+	h.statKeys(p.Query, h.network.Ring.Members[owner].Incarnation, keys, p.deadline, func(reply *metadata.StatReply, err error) {
 		for i := 0; err == nil && i < len(keys); i++ {
 			if reply.Versions[i].Exists() {
 				p.resolved = append(p.resolved, object.Entry{Key: keys[i], Fingerprint: reply.Versions[i]})

@@ -34,8 +34,9 @@ type view struct {
 	unresolvedCost int
 	// withoutWatch lists the members that joined after the install and have not confirmed the watch.
 	withoutWatch []ring.Incarnation
+	readAt       clock.Time // of the latest page
 	// isUsed is true once a request that did not open the view has read it.
-	isUsed, hasReportedProgress bool
+	isUsed bool
 }
 
 func (v *view) countBytes() int64 { return int64(cap(v.entries) + 4*cap(v.offsets)) }
