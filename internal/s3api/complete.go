@@ -34,7 +34,7 @@ func ParseCompleteRequest(body io.Reader) (request CompleteRequest, err error) {
 			} `xml:",any"`
 		} `xml:"Part"`
 	}
-	if err := decodeDocument(body, &document); err != nil {
+	if err := decodeDocument(body, &document, MaxPartNumber); err != nil {
 		return request, err
 	}
 	if len(document.Parts) == 0 {

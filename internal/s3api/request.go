@@ -123,7 +123,7 @@ func (r *Request) unescape(text string, plusReplacement byte) (string, error) {
 	return r.getArenaString(start), nil
 }
 
-// hoistParameters adds to the headers those that a presigned URL carries in its query.
+// hoistParameters adds to the headers those that a presigned URL carries in its query. S3 accepts them in any request.
 func (r *Request) hoistParameters() {
 	for _, parameter := range r.Query {
 		name := strings.ToLower(parameter.Name)

@@ -104,7 +104,7 @@ type signatureV4 struct {
 	validity                                                     time.Duration
 }
 
-// Authenticate checks the signature of request, if it has one. It adds the headers in a presigned URL to request.
+// Authenticate checks the signature of request, if it has one. It adds the x-amz-* parameters to the headers.
 func (v *Verifier) Authenticate(request *Request, now time.Time) (Identity, error) {
 	authorization, hasHeader := request.Headers.Lookup("authorization")
 	_, isPresignedV4 := request.Query.Lookup("X-Amz-Algorithm")
@@ -210,9 +210,7 @@ func (v *Verifier) verifyV4(request *Request, fields *signatureV4, now time.Time
 		}
 		v.signingKeys[strings.Clone(fields.credential)] = key
 	}
-	if fields.isPresigned {
-		request.hoistParameters()
-	}
+	request.hoistParameters()
 	return Identity{key.owner, key, fields.payloadHash, fields.timestamp, scope, fields.signature}, nil
 }
 

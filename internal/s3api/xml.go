@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"bytes"
 	"encoding/xml"
 	"io"
 	"strconv"
@@ -131,11 +132,17 @@ type DeleteTarget struct {
 	VersionID                         string `xml:"VersionId"`
 }
 
+// maxTagsPerItem bounds the tags of one key or part, and so the memory that a document of empty elements decodes to.
+const maxTagsPerItem = 16
+
 // decodeDocument reads body to its end, so that its checksums are verified.
-func decodeDocument(body io.Reader, document any) error {
+func decodeDocument(body io.Reader, document any, maxItemCount int) error {
 	content, err := io.ReadAll(body)
 	if err != nil {
 		return err
+	}
+	if bytes.Count(content, []byte("<")) > maxItemCount*maxTagsPerItem {
+		return ErrMalformedXML.Withf("the XML body has too many elements for at most %d items", maxItemCount)
 	}
 	if err := xml.Unmarshal(content, document); err != nil {
 		return ErrMalformedXML.Withf("the XML body is not valid: %v", err)
@@ -145,7 +152,7 @@ func decodeDocument(body io.Reader, document any) error {
 
 // ParseDeleteRequest decodes the body of DeleteObjects.
 func ParseDeleteRequest(body io.Reader) (request DeleteRequest, err error) {
-	if err := decodeDocument(body, &request); err != nil {
+	if err := decodeDocument(body, &request, MaxDeleteKeyCount); err != nil {
 		return request, err
 	}
 	if keyCount := len(request.Objects); keyCount == 0 || keyCount > MaxDeleteKeyCount {

@@ -120,9 +120,12 @@ type testServer struct {
 	address string
 }
 
-func startServer(t testing.TB, config Config) *testServer {
+func startServer(t testing.TB, config Config, options ...func(*Server)) *testServer {
 	config.Keys = auth.Keyring{adminKey.ID: adminKey, scopedKey.ID: scopedKey}
 	server, listener := New(config), must(net.Listen("tcp", "127.0.0.1:0"))
+	for _, option := range options {
+		option(server)
+	}
 	go func() { must(0, server.Serve(listener)) }()
 	t.Cleanup(func() { server.Close() })
 	return &testServer{server, listener.Addr().String()}

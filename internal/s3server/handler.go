@@ -1,12 +1,8 @@
 package s3server
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
-	"net/http"
 	"strings"
 	"time"
 
@@ -68,11 +64,13 @@ type call struct {
 	// status is 0 if the request got no response.
 	status                 int
 	receivedSize, sentSize int64
+	hasSentWhitespace      bool
 }
 
 func (h *handler) startCall(exchange *http1.Exchange) *call {
 	c := h.server.calls.Get().(*call)
 	c.exchange, c.operation, c.status, c.receivedSize, c.sentSize = exchange, Unknown, 0, 0, 0
+	c.hasSentWhitespace = false
 	return c
 }
 
@@ -173,93 +171,4 @@ func (c *call) checkAccess(access auth.Access, path object.Path) error {
 		return object.ErrAccessDenied.Withf("access key %s may not use %s on %q", c.identity.Key.ID, c.operation, path)
 	}
 	return nil
-}
-
-func (c *call) startResponse(status int) {
-	c.status = status
-	c.exchange.StartResponse(status)
-}
-
-func (c *call) sendEmpty(status int) {
-	if c.startResponse(status); status == http.StatusNoContent {
-		c.exchange.EndHeaderWithoutBody()
-	} else {
-		c.exchange.EndHeader(0)
-	}
-}
-
-// startDocument starts an XML response. Headers can be added until the document is sent.
-func (c *call) startDocument(status int, root string) *s3api.Document {
-	c.startResponse(status)
-	c.exchange.AddHeader("Content-Type", "application/xml")
-	c.document.Start(root)
-	return &c.document
-}
-
-// documentPartSize bounds the memory that a client holds by not reading a long document.
-const documentPartSize = 128 << 10
-
-// flushDocument sends the text so far if there is enough. It reports whether the connection still accepts output.
-func (c *call) flushDocument() bool {
-	if len(c.document.Bytes) < documentPartSize {
-		return true
-	}
-	err := c.exchange.SendPart(c.document.Bytes)
-	c.sentSize += int64(len(c.document.Bytes))
-	c.document.Bytes = c.document.Bytes[:0]
-	return err == nil
-}
-
-func (c *call) endDocument(root string) {
-	c.document.Close(root)
-	c.sentSize += int64(len(c.document.Bytes))
-	c.exchange.SendBody(c.document.Bytes)
-}
-
-func (c *call) sendError(err error) {
-	if c.exchange.HasSent() || errors.Is(err, ErrDropConnection) {
-		c.status = 0
-		c.exchange.Abort()
-		return
-	}
-	failure := object.ToError(err)
-	status := failure.Status
-	if errors.Is(err, ErrErrorInBody) {
-		status = http.StatusOK
-	}
-	if c.exchange.Method == http.MethodHead {
-		c.sendEmpty(failure.Status)
-		return
-	}
-	document := c.startDocument(status, "Error")
-	if status == http.StatusOK {
-		document.Bytes = bytes.Replace(document.Bytes, []byte("\n"), []byte("\n        "), 1)
-	}
-	requestID := fmt.Sprintf("%016X", rand.Uint64())
-	c.exchange.AddHeader("x-amz-request-id", requestID)
-	c.server.config.Logger.Debug("S3 request failed", "operation", c.operation, "request_id", requestID, "error", err)
-	addErrorFields(document, failure)
-	if errors.Is(failure, object.ErrPreconditionFailed) && c.request.ParseWriteConditions() == (object.WriteConditions{IfNoneMatch: "*"}) {
-		document.AddText("Condition", "If-None-Match") // s3fs raises FileExistsError only with this element.
-	}
-	document.AddText("RequestId", requestID)
-	c.endDocument("Error")
-}
-
-func addErrorFields(document *s3api.Document, failure *object.Error) {
-	code, message := failure.Code, failure.Message
-	switch code {
-	case object.ErrVersionChanged.Code, object.ErrNotOwner.Code:
-		code = object.ErrUnavailable.Code // S3 clients know to retry this one.
-	case object.ErrPreconditionFailed.Code:
-		message = "At least one of the pre-conditions you specified did not hold" // s3fs matches S3's text.
-	}
-	document.AddText("Code", code)
-	// A client can always parse the message, because it has only what XML 1.0 can hold.
-	document.AddText("Message", strings.Map(func(r rune) rune {
-		if r < ' ' || r == 0xfffe || r == 0xffff {
-			return '?'
-		}
-		return r
-	}, message))
 }

@@ -69,7 +69,9 @@ func (c *call) uploadPartCopy(path object.Path) error {
 	if err != nil {
 		return err
 	}
-	version, err := c.backend.UploadPartCopy(c.ctx, upload, partNumber, source)
+	version, err := runWithKeepAlive(c, func() (object.Fingerprint, error) {
+		return c.backend.UploadPartCopy(c.ctx, upload, partNumber, source)
+	})
 	return c.sendCopyResult("CopyPartResult", version, err)
 }
 
@@ -89,7 +91,9 @@ func (c *call) completeUpload(path object.Path) error {
 	if err := request.Verify(c.request.Headers, func() ([]object.Part, error) { return c.backend.ListParts(c.ctx, upload) }); err != nil {
 		return err
 	}
-	etag, err := c.backend.CompleteUpload(c.ctx, upload, request.Parts, c.request.ParseWriteConditions())
+	etag, err := runWithKeepAlive(c, func() (object.ETag, error) {
+		return c.backend.CompleteUpload(c.ctx, upload, request.Parts, c.request.ParseWriteConditions())
+	})
 	if err != nil {
 		return err
 	}

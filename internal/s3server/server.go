@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -23,7 +24,8 @@ type Server struct {
 	syncer object.Syncer // nil if the backend has no cache
 	http   http1.Server
 
-	calls sync.Pool
+	keepAliveInterval time.Duration
+	calls             sync.Pool
 	// documentBudget bounds the memory of XML request bodies, in bytes.
 	documentBudget *semaphore.Weighted
 	activeCount    atomic.Int64
@@ -37,7 +39,7 @@ func New(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.MaxActiveRequests = cmp.Or(config.MaxActiveRequests, DefaultMaxActiveRequests)
 	config.Domains = append([]string{"localhost"}, config.Domains...)
-	s := &Server{config: config, documentBudget: semaphore.NewWeighted(documentBudgetSize)}
+	s := &Server{config: config, keepAliveInterval: defaultKeepAliveInterval, documentBudget: semaphore.NewWeighted(documentBudgetSize)}
 	s.syncer, _ = config.Backend.(object.Syncer)
 	s.calls.New = func() any {
 		return &call{server: s, backend: config.Backend, verifier: s3api.Verifier{Keys: config.Keys}}

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -64,6 +66,7 @@ func TestUnsupportedRequestsChangeNothing(t *testing.T) {
 		{"GET /bucket/key?partNumber=1", "", "NotImplemented"},
 		{"PATCH /bucket/key", "", "MethodNotAllowed"},
 		{"PUT /bucket/key", "x-amz-server-side-encryption: aws:kms", "NotImplemented"},
+		{"PUT /bucket/key?X-Amz-Tagging=a", "", "NotImplemented"},
 		{"PUT /bucket/key", "x-amz-tagging: a=b", "NotImplemented"},
 		{"PUT /bucket/key", "x-amz-acl: public-read", "NotImplemented"},
 		{"PUT /bucket/key", "x-amz-storage-class: GLACIER", "NotImplemented"},
@@ -158,6 +161,28 @@ func TestFailedBodyIsNeverASuccess(t *testing.T) {
 	expectText(t, "excess bytes", server.sendRequest(adminKey, "GET /bucket/-0123456789a", ""), "status 500")
 }
 
+type slowCopyBackend struct {
+	recordingBackend
+	results chan error
+}
+
+func (b *slowCopyBackend) Copy(context.Context, object.Path, object.CopySource, object.CopyOptions) (object.Fingerprint, error) {
+	return testInfo.Fingerprint, <-b.results
+}
+
+func TestSlowCopySendsWhitespaceFirst(t *testing.T) {
+	backend := &slowCopyBackend{results: make(chan error)}
+	server := startServer(t, Config{Backend: backend}, func(server *Server) { server.keepAliveInterval = time.Millisecond })
+	for root, result := range map[string]error{"CopyObjectResult": nil, "Error": object.ErrNotFound} {
+		response := must(http.DefaultClient.Do(server.newRequest(adminKey, "PUT /bucket/a", "", "x-amz-copy-source: bucket/b")))
+		backend.results <- result
+		text := string(must(io.ReadAll(response.Body)))
+		if response.Body.Close(); !regexp.MustCompile(`^<\?xml[^>]*>\n +<` + root + `.*</` + root + `>$`).MatchString(text) {
+			t.Errorf("received %s and %q, expected whitespace and the element %s", response.Status, text, root)
+		}
+	}
+}
+
 func TestHooks(t *testing.T) {
 	server := startServer(t, Config{
 		Backend: &recordingBackend{},
@@ -172,7 +197,7 @@ func TestHooks(t *testing.T) {
 	})
 	expectText(t, "route", server.sendRequest(nil, "POST /_test/a", "text"), "status 202", "Method: POST", "body:text;")
 	expectText(t, "drop", server.sendRequest(adminKey, "PUT /bucket/drop", "text"), "no response")
-	expectText(t, "error in body", server.sendRequest(adminKey, "POST /bucket/body?uploadId=a", ""), "status 200", "  <Error><Code>InternalError<")
+	expectText(t, "error in body", server.sendRequest(adminKey, "POST /bucket/body?uploadId=a", ""), "status 200", "?>\n <Error><Code>InternalError<")
 	expectText(t, "operation", server.sendRequest(adminKey, "GET /bucket?list-type=2&prefix=name", ""), "ListObjectsV2 ListObjectsV2?<")
 }
 

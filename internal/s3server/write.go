@@ -20,7 +20,9 @@ const (
 	// maxDocumentSize is the limit on an XML request body. It holds 1,000 keys of 1,024 bytes, or 10,000 parts.
 	maxDocumentSize    = 4 << 20
 	documentBudgetSize = 64 << 20
-	deleteConcurrency  = 32
+	// maxUnbudgetedSize keeps small documents from queueing behind slow clients.
+	maxUnbudgetedSize = 16 << 10
+	deleteConcurrency = 32
 )
 
 // sendOutcome sends an empty response if err is nil, and returns err.
@@ -53,7 +55,7 @@ func (c *call) withDocument(use func(body *s3api.Body) error) error {
 	if err != nil {
 		return err
 	}
-	if body.Size > documentPartSize { // Small documents do not queue behind slow clients.
+	if body.Size > maxUnbudgetedSize {
 		if err := c.server.documentBudget.Acquire(c.ctx, body.Size); err != nil {
 			return err
 		}
@@ -121,7 +123,9 @@ func (c *call) copyObject(path object.Path) error {
 	default:
 		return object.ErrInvalidArgument.Withf("x-amz-metadata-directive is %q, expected COPY or REPLACE", directive)
 	}
-	version, err := c.backend.Copy(c.ctx, path, source, options)
+	version, err := runWithKeepAlive(c, func() (object.Fingerprint, error) {
+		return c.backend.Copy(c.ctx, path, source, options)
+	})
 	return c.sendCopyResult("CopyObjectResult", version, err)
 }
 
