@@ -29,6 +29,8 @@ type opening struct {
 	laneEnds  []string
 	pageLimit int // per lane
 	isRefresh bool
+	// isAwaited is true once a page request waits for the view.
+	isAwaited bool
 	deadline  clock.Time
 	waiters   []func(error)
 	// attempt is nil during the pause before a retry. Callbacks of any other attempt are ignored.
@@ -130,7 +132,7 @@ func (h *Holder) installView(o *opening, v *view, shares []object.Entries) {
 	h.bytes += v.countBytes()
 	deadline, pendingCount := a.startedAt.Add(h.config.MaxStaleness), len(shares)
 	for i, share := range shares {
-		request := &metadata.InstallRequest{ViewInfo: v.ViewInfo, StartedAt: a.bounds[i], MaxStaleness: h.config.MaxStaleness, Share: share}
+		request := &metadata.InstallRequest{ViewInfo: v.ViewInfo, StartedAt: a.bounds[i], MaxStaleness: h.config.MaxStaleness, Share: share, IsAwaited: o.isAwaited}
 		metadata.InstallMethod.Call(h.network, a.ring.Members[i].Incarnation, request, deadline, func(reply *metadata.InstallReply, err error) {
 			if o.attempt != a {
 				return
@@ -184,7 +186,7 @@ func (h *Holder) retryOpening(o *opening, err error) {
 	h.abortAttempt(o)
 	hasNoMemory := errors.Is(err, metadata.ErrNoMemory)
 	isFinal := errors.Is(err, metadata.ErrStalenessMismatch) || h.network.IsStopped() || h.network.Now() >= o.deadline
-	if isFinal || hasNoMemory && (!o.section.isServed || len(o.waiters) == 0) {
+	if isFinal || hasNoMemory && !o.isAwaited {
 		h.finishOpening(o, err)
 		return
 	}

@@ -21,6 +21,8 @@ type InstallRequest struct {
 	MaxStaleness time.Duration
 	// Share has the listed keys that the receiver owns, and every common prefix.
 	Share object.Entries
+	// IsAwaited is true if a client waits for the view, as opposed to a read-ahead, a refresh or a range sync.
+	IsAwaited bool
 }
 
 // InstallReply acknowledges an install.
@@ -46,8 +48,8 @@ var (
 
 // The shares of the memory limit above which views are rejected, in percent.
 const (
-	rangeSyncMemoryPercent = 80
-	servedMemoryPercent    = 90
+	backgroundMemoryPercent = 80
+	awaitedMemoryPercent    = 90
 )
 
 // minQueuedAge is the age from which a store request is assumed to be waiting in the rate limiter.
@@ -95,7 +97,7 @@ func (o *Owner) applyInstall(request *InstallRequest) (*Watch, int, error) {
 	case w.dirty.IsAll, w.StartedAt <= o.ownership.takeoverAt, now.Sub(w.StartedAt) >= o.config.MaxStaleness:
 		o.network.CountEvent("install_superseded")
 		return nil, 0, ErrViewSuperseded
-	case o.isAbovePercent(servedMemoryPercent), !w.IsServed && o.isAbovePercent(rangeSyncMemoryPercent):
+	case o.isAbovePercent(awaitedMemoryPercent), !request.IsAwaited && o.isAbovePercent(backgroundMemoryPercent):
 		o.network.CountEvent("install_without_memory")
 		return nil, 0, ErrNoMemory
 	}

@@ -17,7 +17,11 @@ const (
 func (o *Owner) startSweep() {
 	if !o.isSweeping {
 		o.isSweeping = true
-		o.network.AfterFunc(o.retention/2, func() { o.sweep("") })
+		delay := o.retention / 2
+		if o.isAbovePercent(backgroundMemoryPercent) {
+			delay = o.retention / 8 // views are being rejected until entries are evicted
+		}
+		o.network.AfterFunc(delay, func() { o.sweep("") })
 	}
 }
 

@@ -266,7 +266,10 @@ func TestScriptViewsLeaveMemoryForMisses(t *testing.T) {
 			t.Fatalf("a miss took %v while a listing filled the memory", elapsed)
 		}
 	}
-	s.finishListing(newListingPosition(newQuery("d/01", ""))) // waits for evictions, and sees none of a live entry
+	// This listing waits for evictions. The read-ahead of the abandoned one must not take the memory that they free.
+	startedAt := s.now
+	s.list(newQuery("d/01", ""))
+	t.Logf("the second listing took %v", s.now-startedAt)
 	s.stat(keys[0], keys[15_000], keys[19_999])
 	s.checkIdleState()
 	s.wait(0)
