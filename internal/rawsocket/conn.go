@@ -24,10 +24,10 @@ type Conn struct {
 
 // transfer holds the arguments and results of a callback of syscall.RawConn, so that calling it allocates no closure.
 type transfer struct {
-	buffer   []byte
-	count    int
-	errno    syscall.Errno
-	callback func(descriptor uintptr) bool
+	head, buffer []byte
+	count        int
+	errno        syscall.Errno
+	callback     func(descriptor uintptr) bool
 }
 
 // Wrap takes ownership of socket.
@@ -38,20 +38,27 @@ func Wrap(socket *net.TCPConn) *Conn {
 		c.read.count, c.read.errno = Receive(int(descriptor), c.read.buffer)
 		return c.read.errno != syscall.EAGAIN
 	}
-	c.write.callback = func(descriptor uintptr) bool {
-		for t, count := &c.write, 0; t.count < len(t.buffer); t.count += count {
-			if count, t.errno = Send(int(descriptor), t.buffer[t.count:]); t.errno != 0 {
-				return t.errno != syscall.EAGAIN
-			}
-		}
-		return true
-	}
+	c.write.callback = c.write.sendRest
 	return c
+}
+
+func (t *transfer) sendRest(descriptor uintptr) bool {
+	for count := 0; t.count < len(t.head)+len(t.buffer); t.count += count {
+		if t.count < len(t.head) {
+			count, t.errno = sendPair(int(descriptor), t.head[t.count:], t.buffer)
+		} else {
+			count, t.errno = Send(int(descriptor), t.buffer[t.count-len(t.head):])
+		}
+		if t.errno != 0 {
+			return t.errno != syscall.EAGAIN
+		}
+	}
+	return true
 }
 
 func (t *transfer) finish(operation string, err error) (int, error) {
 	count, errno := t.count, t.errno
-	t.buffer, t.count, t.errno = nil, 0, 0
+	t.head, t.buffer, t.count, t.errno = nil, nil, 0, 0
 	if err == nil && errno != 0 {
 		err = os.NewSyscallError(operation, errno)
 	}
@@ -67,10 +74,13 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (c *Conn) Write(buffer []byte) (int, error) {
+func (c *Conn) Write(buffer []byte) (int, error) { return c.WritePair(nil, buffer) }
+
+// WritePair writes head and then buffer, without copying them together.
+func (c *Conn) WritePair(head, buffer []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	c.write.buffer = buffer
+	c.write.head, c.write.buffer = head, buffer
 	return c.write.finish("write", c.raw.Write(c.write.callback))
 }
 

@@ -23,3 +23,6 @@ func Receive(descriptor int, buffer []byte) (int, syscall.Errno) {
 func Send(descriptor int, buffer []byte) (int, syscall.Errno) {
 	return convertResult(syscall.Write(descriptor, buffer))
 }
+
+// sendPair writes only head. The caller sends data as it does the rest of any partial write.
+func sendPair(descriptor int, head, _ []byte) (int, syscall.Errno) { return Send(descriptor, head) }

@@ -178,3 +178,13 @@ func (r *frameReader) discard(size int) error {
 	_, err := io.CopyN(io.Discard, r, int64(size))
 	return err
 }
+
+// writeFrames writes frames and then data, the uncopied end of the last frame, which may be nil.
+func writeFrames(stream net.Conn, frames, data []byte) (err error) {
+	if socket, isPlain := stream.(*rawsocket.Conn); isPlain && len(data) > 0 {
+		_, err = socket.WritePair(frames, data)
+	} else if _, err = stream.Write(frames); err == nil && len(data) > 0 {
+		_, err = stream.Write(data)
+	}
+	return err
+}

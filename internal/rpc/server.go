@@ -29,7 +29,8 @@ const (
 	// maxCallsPerConnection limits the calls in flight on one connection, on both sides.
 	maxCallsPerConnection = 4096
 	// maxRefusals limits the connections past MaxConnections that are being told so. Further ones are closed at once.
-	maxRefusals = 256
+	maxRefusals       = 256
+	maxIdleGoroutines = 64
 	// sweepInterval is the period of heartbeats and of the check for stalled readers.
 	sweepInterval = time.Second
 )
@@ -113,6 +114,9 @@ type Server struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	tasks   sync.WaitGroup
+	// idleGoroutines passes a task to a goroutine that has finished another.
+	idleGoroutines chan func()
+	idleCount      atomic.Int32
 
 	inFlight, bufferedBytes                         atomic.Int64
 	shedCalls, failedHandshakes, stalledConnections atomic.Int64
@@ -129,7 +133,7 @@ func NewServer(config ServerConfig, handler Handler) *Server {
 	config.MaxBufferedBytes = cmp.Or(config.MaxBufferedBytes, DefaultMaxBufferedBytes)
 	config.WriteTimeout = cmp.Or(config.WriteTimeout, 15*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	s := &Server{config: config, handler: handler, connections: map[*serverConnection]struct{}{}}
+	s := &Server{config: config, handler: handler, connections: map[*serverConnection]struct{}{}, idleGoroutines: make(chan func())}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.tasks.Go(s.sweepConnections)
 	return s
@@ -181,6 +185,29 @@ func (s *Server) startConnection(socket net.Conn) {
 		delete(s.connections, connection)
 		connection.addStats(&s.closedStats)
 	})
+}
+
+// startTask runs task on another goroutine. It reuses one if it can, because growing a new goroutine's stack costs
+// more than serving a cached page.
+func (s *Server) startTask(task func()) {
+	select {
+	case s.idleGoroutines <- task:
+	default:
+		s.tasks.Go(func() {
+			for next := task; next != nil; {
+				if next(); s.idleCount.Add(1) > maxIdleGoroutines {
+					next = nil
+				} else {
+					select {
+					case next = <-s.idleGoroutines:
+					case <-s.ctx.Done():
+						next = nil
+					}
+				}
+				s.idleCount.Add(-1)
+			}
+		})
+	}
 }
 
 func (s *Server) sweepConnections() {

@@ -45,8 +45,6 @@ type serverConnection struct {
 	stalledFor    time.Duration
 
 	writeMutex sync.Mutex // is taken before mutex
-	vector     net.Buffers
-	vectorData [2][]byte
 
 	mutex   sync.Mutex
 	cancels map[uint32]context.CancelFunc // of the calls in Handler.Serve; nil after close
@@ -225,7 +223,7 @@ func (c *serverConnection) startCall(frame header, payload []byte, body *request
 	if body != nil {
 		request.Body = body
 	}
-	server.tasks.Go(func() {
+	server.startTask(func() {
 		defer refund()
 		var reply Reply
 		err := server.handler.Serve(ctx, request, &reply)

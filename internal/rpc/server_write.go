@@ -95,14 +95,8 @@ func (c *serverConnection) send(frame header, head, data []byte) {
 
 // writeLocked writes frames and data, and closes the connection if that fails.
 func (c *serverConnection) writeLocked(frames, data []byte) {
-	var err error
 	c.writeSequence.Add(1)
-	if data == nil {
-		_, err = c.stream.Write(frames)
-	} else {
-		c.vector = append(c.vectorData[:0], frames, data)
-		_, err = c.vector.WriteTo(c.stream)
-	}
+	err := writeFrames(c.stream, frames, data)
 	c.writeSequence.Add(1)
 	c.sentBytes.Add(int64(len(frames) + len(data)))
 	if err != nil {

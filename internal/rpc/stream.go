@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -88,7 +87,7 @@ func (w *chunkWriter) Write(data []byte) (count int, err error) {
 		chunk := data[count:min(len(data), count+maxChunkSize)]
 		if err = errAnswered; len(w.call.done) == 0 {
 			frame := header{frameType: frameChunk, callID: w.call.id, dataSize: uint32(len(chunk))}
-			_, err = (&net.Buffers{frame.append(nil), chunk}).WriteTo(w.connection.stream)
+			err = writeFrames(w.connection.stream, frame.append(nil), chunk)
 		}
 		if err != nil {
 			w.hasFailed = true
