@@ -11,6 +11,9 @@ import (
 // largeReadStreak is how many large reads in a row send the next read of unknown size straight to the bulk lane.
 const largeReadStreak = 4
 
+// maxSmallPageKeys keeps a page on the small lane within MaxSmallSize, even with the longest keys.
+const maxSmallPageKeys = 100
+
 // Remote is the Service of another process. It connects on demand. Its errors are the worker's, ctx.Err(),
 // rpc.ErrDisconnected or rpc.ErrOverloaded. A mutation returns object.ErrInternal if its outcome is unknown.
 type Remote struct {
@@ -137,7 +140,7 @@ func (r *Remote) List(ctx context.Context, request object.ListRequest) (object.L
 	call := rpc.NewCall(methodList)
 	defer call.Release()
 	call.Request = appendListRequest(call.Request, &request)
-	if err := r.client.Call(ctx, selectLane(request.MaxKeys > object.StorePageSize), call); err != nil {
+	if err := r.client.Call(ctx, selectLane(request.MaxKeys > maxSmallPageKeys), call); err != nil {
 		return object.ListPage{}, err
 	}
 	return decodePage(call.Head, call.Data)

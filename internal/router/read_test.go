@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/loxbridge/ringcache/internal/dataset"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/nativetest"
@@ -234,4 +236,24 @@ func TestOnlyConsecutiveReadsPrefetch(t *testing.T) {
 	}
 	readBlocks(1, 0, 2, 4, 3, 5)
 	waitUntil(t, "both later runs are prefetched", func() bool { return prefetchCount.Load() == 2 && hintCount.Load() > 0 })
+}
+
+func TestCongestionSlowsReadersWithoutFailingThem(t *testing.T) {
+	cluster := nativetest.Start(t, 1, func(_ *nativetest.Worker, config *native.ServerConfig) { config.MaxBufferedBytes = 1 })
+	storeObject(t, cluster, 1, native.BlockSize)
+	routes, worker := dialCluster(t, cluster, router.Config{}), cluster.Workers[0]
+	heldCount, release := holdMethod(worker, "Read")
+	var readers errgroup.Group
+	for range 50 {
+		readers.Go(func() error {
+			data, err := routes.ReadAll(t.Context(), testPath)
+			return errors.Join(err, dataset.Verify(data, 1, 0))
+		})
+	}
+	waitUntil(t, "every read has its response", func() bool { return heldCount.Load() == 50 })
+	worker.Proxy.SetSilent(true)
+	close(release)
+	waitUntil(t, "responses are shed", func() bool { return worker.Server.GetStats().ShedCalls > 0 })
+	worker.Proxy.SetSilent(false)
+	check(t, readers.Wait())
 }

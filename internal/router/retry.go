@@ -38,6 +38,7 @@ func isRoutingError(err error) bool {
 func (r *Router) waitToRetry(ctx context.Context, state *retrier, routes *table, worker *target, err error) error {
 	timeout := r.config.RetryTimeout
 	switch {
+	case errors.Is(err, rpc.ErrCongested):
 	case errors.Is(err, rpc.ErrOverloaded):
 		timeout = min(timeout, overloadTimeout)
 	case errors.Is(err, rpc.ErrDisconnected):

@@ -20,7 +20,9 @@ const (
 
 const (
 	connectionsPerLane = 4
-	maxIdleStreams     = 64
+	// maxCallsPerLane stays under the server's limit, which also counts calls that the client has abandoned.
+	maxCallsPerLane = connectionsPerLane * maxCallsPerConnection * 7 / 8
+	maxIdleStreams  = 64
 )
 
 // spillThresholds holds, for each lane, the number of calls in flight at which the next connection is used.
@@ -34,6 +36,8 @@ type Client struct {
 	config  DialConfig
 	onStall func()
 	lanes   [laneCount][connectionsPerLane]atomic.Pointer[connection]
+	// permits holds one value for each call in flight.
+	permits [laneCount]chan struct{}
 
 	mutex         sync.Mutex
 	isClosed      bool
@@ -44,20 +48,35 @@ type Client struct {
 // NewClient returns a client of address. onStall, if it is not nil, is called every 200 ms while a call has been in
 // flight for about half a second. It must not block.
 func NewClient(address string, config DialConfig, onStall func()) *Client {
-	return &Client{address: address, config: config, onStall: onStall}
+	c := &Client{address: address, config: config, onStall: onStall}
+	for lane := range c.permits {
+		c.permits[lane] = make(chan struct{}, maxCallsPerLane)
+	}
+	return c
 }
 
-// Call sends call and waits for its response. The server's error is an *object.Error.
+// Call sends call and waits for its response. While the lane is full, it first waits for its turn.
+// The server's error is an *object.Error.
 func (c *Client) Call(ctx context.Context, lane Lane, call *Call) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	select {
+	case c.permits[lane] <- struct{}{}:
+	default: // a select with one case is several times cheaper
+		select {
+		case c.permits[lane] <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	defer func() { <-c.permits[lane] }()
 	var best *connection
 	for index := range c.lanes[lane] {
 		slot := &c.lanes[lane][index]
 		candidate := slot.Load()
 		if candidate == nil || candidate.hasFailed() {
-			if candidate = c.replaceConnection(slot, candidate); candidate == nil {
+			if candidate = c.replaceConnection(lane, slot, candidate); candidate == nil {
 				return &disconnectError{c.address, errClientClosed}
 			}
 		}
@@ -72,14 +91,14 @@ func (c *Client) Call(ctx context.Context, lane Lane, call *Call) error {
 }
 
 // replaceConnection returns nil if c is closed.
-func (c *Client) replaceConnection(slot *atomic.Pointer[connection], previous *connection) *connection {
+func (c *Client) replaceConnection(lane Lane, slot *atomic.Pointer[connection], previous *connection) *connection {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed {
 		return nil
 	}
 	if slot.Load() == previous {
-		slot.Store(newConnection(c.address, c.config, c.onStall, nil))
+		slot.Store(newConnection(c.address, c.config, lane == SmallLane, c.onStall, nil))
 	}
 	return slot.Load()
 }
@@ -108,7 +127,7 @@ func (c *Client) acquireStream() (stream *connection) {
 	for stream == nil || stream.hasFailed() {
 		last := len(c.idleStreams) - 1
 		if last < 0 {
-			stream = newConnection(c.address, c.config, c.onStall, nil)
+			stream = newConnection(c.address, c.config, false, c.onStall, nil)
 			break
 		}
 		stream, c.idleStreams = c.idleStreams[last], c.idleStreams[:last]

@@ -46,19 +46,13 @@ type connection struct {
 	readCount atomic.Uint32
 	// isReceiving is true while the data of a claimed call is being read.
 	isReceiving atomic.Bool
-	// lastBatchSize is the number of responses that arrived in the previous read.
-	lastBatchSize atomic.Int32
-	batchSize     int32 // of the current read; the read loop owns it
 
 	mutex  sync.Mutex
 	stream net.Conn // nil while connecting
 	err    error
 	calls  map[uint32]*Call
 	nextID uint32
-	queued []byte
-	// isWriting gives one goroutine the write side of stream, and spare. It is true while connecting.
-	isWriting bool
-	spare     []byte
+	outbox
 	// isContinued is true from the continue frame of a stream until the connection is reused.
 	isContinued bool
 
@@ -69,8 +63,8 @@ type connection struct {
 }
 
 // newConnection connects in the background. onConnect, if it is not nil, gets the result of the attempt.
-func newConnection(address string, config DialConfig, onStall func(), onConnect func(net.Conn, error)) *connection {
-	c := &connection{address: address, onStall: onStall, wake: make(chan struct{}, 1), calls: map[uint32]*Call{}, isWriting: true}
+func newConnection(address string, config DialConfig, canPace bool, onStall func(), onConnect func(net.Conn, error)) *connection {
+	c := &connection{address: address, onStall: onStall, wake: make(chan struct{}, 1), calls: map[uint32]*Call{}, outbox: outbox{isWriting: true, canPace: canPace}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -134,49 +128,12 @@ func (c *connection) failLocked(cause error) {
 	c.calls, c.queued = nil, nil
 }
 
-// writeQueued writes the queued frames once, for the goroutine that holds isWriting. If more have been queued
-// meanwhile it returns true, and otherwise it gives up isWriting.
-func (c *connection) writeQueued() (hasMore bool) {
-	c.mutex.Lock()
-	frames := c.queued
-	c.queued, c.spare = c.spare[:0], nil
-	c.mutex.Unlock()
-	if len(frames) > 0 {
-		if _, err := c.stream.Write(frames); err != nil {
-			c.fail(err)
-		}
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if cap(frames) <= clientReadBufferSize {
-		c.spare = frames
-	}
-	c.isWriting = len(c.queued) > 0
-	return c.isWriting
-}
-
-// sendAndUnlock queues a frame and releases mutex. A lone caller writes the frame itself, which saves a goroutine
-// switch. Concurrent callers leave it to the writer goroutine, which batches them.
-func (c *connection) sendAndUnlock(frame header, payload []byte, isAlone bool) {
-	frame.dataSize = uint32(len(payload))
-	c.queued = append(frame.append(c.queued), payload...)
-	wasWriting := c.isWriting
-	c.isWriting, c.wasUsed = true, true
-	c.mutex.Unlock()
-	if !wasWriting && (!isAlone || c.writeQueued()) {
-		select {
-		case c.wake <- struct{}{}:
-		default: // the writer goroutine has ended
-		}
-	}
-}
-
 func (c *connection) startCall(call *Call, frameType frameType) error {
 	if len(call.Request) > MaxRequestSize {
 		return object.ErrInvalidArgument.Withf("request has %d bytes, the limit is %d", len(call.Request), MaxRequestSize)
 	}
 	c.mutex.Lock()
-	if err := c.err; err != nil || len(c.calls) >= maxCallsPerConnection || len(c.queued) > maxQueuedBytes {
+	if err := c.err; err != nil || len(c.queued) > maxQueuedBytes {
 		c.mutex.Unlock()
 		if err == nil {
 			return ErrOverloaded
@@ -192,7 +149,7 @@ func (c *connection) startCall(call *Call, frameType frameType) error {
 		c.isTicking, c.lastReadTick = true, c.tick
 		c.watchdog.Reset(tickInterval)
 	}
-	isAlone := len(c.calls) == 1 && c.lastBatchSize.Load() <= 1 && len(call.Request) <= maxSmallRequestSize
+	isAlone := (len(c.calls) == 1 || c.canPace) && c.lastFrameCount <= 1 && len(call.Request) <= maxSmallRequestSize
 	c.sendAndUnlock(header{frameType: frameType, callID: call.id, method: call.Method}, call.Request, isAlone)
 	return nil
 }
@@ -233,80 +190,6 @@ func (c *connection) abandonCall(call *Call) {
 	}
 	defer time.AfterFunc(cancelTimeout, func() { c.fail(errCancelled) }).Stop()
 	<-call.done
-}
-
-// Read counts the reads of the stream, for the watchdog.
-func (c *connection) Read(destination []byte) (int, error) {
-	count, err := c.stream.Read(destination)
-	c.readCount.Add(1)
-	return count, err
-}
-
-func (c *connection) readResponses() (err error) {
-	reader := &frameReader{source: c, maxBufferSize: clientReadBufferSize}
-	readBuffered := func() bool {
-		c.readCount.Add(1)
-		for _, isComplete := reader.peekFrame(); isComplete && err == nil; _, isComplete = reader.peekFrame() {
-			err = c.readFrame(reader)
-		}
-		// While calls are in flight, the blocking path reads: it notices a disconnect without a further write.
-		return err == nil && c.callCount.Load() == 0
-	}
-	for err == nil {
-		if readErr := reader.readBatches(c.stream, readBuffered); readErr != nil {
-			return readErr
-		}
-		if err == nil {
-			err = c.readFrame(reader)
-		}
-	}
-	return err
-}
-
-func (c *connection) readFrame(reader *frameReader) error {
-	frame, err := reader.readHeader()
-	switch {
-	case err != nil:
-	case frame == header{frameType: frameHeartbeat}:
-	case frame == header{frameType: frameContinue, callID: frame.callID}:
-		c.continueStream(frame.callID)
-	case frame.frameType >= frameResponse && frame.frameType <= frameOverloaded && frame.dataSize <= MaxResponseSize:
-		if c.batchSize++; len(reader.getBuffered()) <= int(frame.headSize)+int(frame.dataSize) {
-			c.lastBatchSize.Store(c.batchSize)
-			c.batchSize = 0
-		}
-		return c.readResponse(reader, frame)
-	default:
-		return frame.newProtocolError()
-	}
-	return err
-}
-
-func (c *connection) readResponse(reader *frameReader, frame header) error {
-	head, err := reader.take(int(frame.headSize))
-	if err != nil {
-		return err
-	}
-	call := c.claimCall(frame.callID)
-	if call == nil {
-		return reader.discard(int(frame.dataSize))
-	}
-	call.Head = append(call.Head[:0], head...)
-	call.allocateData(int(frame.dataSize))
-	c.isReceiving.Store(true)
-	err = reader.readFull(call.Data)
-	c.isReceiving.Store(false)
-	switch {
-	case err != nil:
-		call.complete(&disconnectError{c.address, err})
-	case frame.frameType == frameError:
-		call.complete(decodeError(call.Head))
-	case frame.frameType == frameOverloaded:
-		call.complete(ErrOverloaded)
-	default:
-		call.complete(nil)
-	}
-	return err
 }
 
 // checkProgress is the watchdog. It ticks while the connection is in use, and otherwise waits for idleTimeout.

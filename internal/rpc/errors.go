@@ -3,6 +3,7 @@ package rpc
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/loxbridge/ringcache/internal/object"
@@ -18,6 +19,10 @@ func (overloadError) Unwrap() error { return errOverloadCause }
 
 // ErrOverloaded means that a request was shed and may be sent again. It wraps object.ErrThrottled.
 var ErrOverloaded error = overloadError{}
+
+// ErrCongested is the ErrOverloaded of a response that was dropped because the caller has asked for more bytes than its
+// connection has carried yet. The caller is making progress, and only has to slow down.
+var ErrCongested = fmt.Errorf("responses are queued on the connection: %w", ErrOverloaded)
 
 // ErrDisconnected means that a call got no response, or that a stream failed before its end frame. Errors that match it
 // also match object.ErrUnavailable.

@@ -38,3 +38,9 @@ func ServeFrames(listener net.Listener, secret string, frames []byte) {
 		_, _ = connection.Write(frames)
 	}
 }
+
+// MaxCallsPerLane is the number of calls that a client sends on one lane before it makes callers wait.
+const MaxCallsPerLane = maxCallsPerLane
+
+// IsSmallLaneFull reports whether a further call would wait.
+func (c *Client) IsSmallLaneFull() bool { return len(c.permits[SmallLane]) == maxCallsPerLane }

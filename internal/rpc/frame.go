@@ -41,9 +41,12 @@ const (
 	frameMessage
 	frameResponse
 	frameError
+	frameCongested
 	frameOverloaded
 	frameContinue
 	frameHeartbeat
+	framePing
+	framePong
 )
 
 const headerSize = 12

@@ -63,7 +63,7 @@ func (m *Messenger) getConnection(key laneKey) *connection {
 	defer m.mutex.Unlock()
 	lane, ok := m.lanes[key]
 	if m.lanes != nil && (!ok || lane.hasFailed() && time.Since(lane.dialedAt) >= redialInterval) {
-		lane = messageLane{dialedAt: time.Now(), connection: newConnection(key.address, m.config, nil, func(stream net.Conn, err error) {
+		lane = messageLane{dialedAt: time.Now(), connection: newConnection(key.address, m.config, false, nil, func(stream net.Conn, err error) {
 			if err == nil {
 				setAcknowledgmentTimeout(getSocket(stream).TCPConn, acknowledgmentTimeout)
 			} else if errors.Is(err, syscall.ECONNREFUSED) && m.onRefused != nil {

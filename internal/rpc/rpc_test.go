@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/dataset"
 	"github.com/loxbridge/ringcache/internal/native/nativetest"
@@ -235,4 +237,18 @@ func TestMessengerReportsRefusal(t *testing.T) {
 		messenger.Send(address, 0, nil)
 		return refusalCount.Load() >= 2
 	})
+}
+
+func TestCallersPastTheLimitOfAClientWait(t *testing.T) {
+	_, upstream := startServer(t, rpc.ServerConfig{})
+	proxy := nativetest.StartProxy(t, upstream)
+	proxy.SetSilent(true)
+	client := newClient(t, proxy.Address, user)
+	var callers errgroup.Group
+	for range rpc.MaxCallsPerLane + 100 {
+		callers.Go(func() error { return callMethod(t.Context(), client, methodEchoInline, nil) })
+	}
+	waitUntil(t, "the lane is full", client.IsSmallLaneFull)
+	proxy.SetSilent(false)
+	check(t, callers.Wait())
 }

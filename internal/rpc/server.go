@@ -26,7 +26,7 @@ const (
 )
 
 const (
-	// maxCallsPerConnection limits the calls in flight on one connection, on both sides.
+	// maxCallsPerConnection limits the calls in Handler.Serve for one connection.
 	maxCallsPerConnection = 4096
 	// maxRefusals limits the connections past MaxConnections that are being told so. Further ones are closed at once.
 	maxRefusals       = 256

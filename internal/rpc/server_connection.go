@@ -99,7 +99,7 @@ func (c *serverConnection) serve(status byte) (err error) {
 func (c *serverConnection) serveBufferedRequests() bool {
 	for {
 		frame, isComplete := c.reader.peekFrame()
-		if !isComplete || frame.frameType != frameRequest || frame.headSize != 0 || frame.dataSize > maxSmallRequestSize {
+		if !isComplete || !frame.isServedInline() {
 			c.flushBatch(nil)
 			return true
 		}
@@ -107,6 +107,10 @@ func (c *serverConnection) serveBufferedRequests() bool {
 		c.reader.start += headerSize + len(payload)
 		c.serveRequest(frame, payload)
 	}
+}
+
+func (h header) isServedInline() bool {
+	return h.frameType == frameRequest && h.headSize == 0 && h.dataSize <= maxSmallRequestSize || h == header{frameType: framePing}
 }
 
 // serveFrame blocks until it has read and dispatched one frame of any type.
@@ -118,7 +122,7 @@ func (c *serverConnection) serveFrame() error {
 	size := int(frame.dataSize)
 	switch {
 	case frame.headSize != 0:
-	case frame.frameType == frameRequest && size <= maxSmallRequestSize:
+	case frame.isServedInline():
 		payload, err := c.reader.take(size)
 		if err == nil {
 			c.serveRequest(frame, payload)
@@ -156,6 +160,10 @@ func (c *serverConnection) limitReadTime() func() {
 }
 
 func (c *serverConnection) serveRequest(frame header, payload []byte) {
+	if frame.frameType == framePing {
+		c.appendToBatch(header{frameType: framePong}, nil, nil)
+		return
+	}
 	if c.request.Now == 0 {
 		c.request.Now = clock.Now()
 	}

@@ -55,7 +55,7 @@ func (c *serverConnection) sendResult(request header, reply *Reply, err error) {
 			if c.server.bufferedBytes.Add(size) > c.server.config.MaxBufferedBytes && size > 1<<minBufferShift {
 				c.server.bufferedBytes.Add(-size)
 				c.server.shedCalls.Add(1)
-				err = ErrOverloaded
+				err = ErrCongested
 			} else {
 				defer c.server.bufferedBytes.Add(-size)
 			}
@@ -63,7 +63,12 @@ func (c *serverConnection) sendResult(request header, reply *Reply, err error) {
 	}
 	if err != nil {
 		reply.release()
-		if frame.frameType = frameOverloaded; !errors.Is(err, ErrOverloaded) {
+		switch {
+		case errors.Is(err, ErrCongested):
+			frame.frameType = frameCongested
+		case errors.Is(err, ErrOverloaded):
+			frame.frameType = frameOverloaded
+		default:
 			frame.frameType, reply.Head = frameError, appendError(nil, err)
 		}
 	}

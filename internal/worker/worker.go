@@ -186,7 +186,7 @@ func (w *worker) assemble(context.Context) (err error) {
 	*local = service{w.reads, w.reads, w.runtime, writer, visible}
 	w.nativeServer = native.NewServer(native.ServerConfig{
 		Service: local, Cached: local, Relay: w.router, Keys: config.Keys, PeerSecret: dial.Secret, TLS: config.ServerTLS,
-		OnPeerMessage: w.runtime.HandleMessage, Logger: config.Logger,
+		OnPeerMessage: w.runtime.HandleMessage, Limits: rpc.Limits{MaxBufferedBytes: w.budget.total / 8}, Logger: config.Logger,
 	})
 	w.reads.Register(w.nativeServer)
 	w.closers = append(w.closers, preload.StartService(w.nativeServer, w.reads, w.cache, w.router, pins).Close)
