@@ -239,8 +239,8 @@ func TestStalledClientsAreDisconnected(t *testing.T) {
 		idle.expectResponse(200, "")
 		idle.expectClose()
 		partial.expectClose()
-		receiveValue(t, failures)
-		receiveValue(t, failures)
+		_ = receiveValue(t, failures)
+		_ = receiveValue(t, failures)
 	})
 }
 

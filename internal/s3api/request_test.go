@@ -88,6 +88,7 @@ func TestParseAttributes(t *testing.T) {
 func FuzzEntryEncoding(f *testing.F) {
 	f.Add("a<b>&\"'\r\n\t +%é]]>", "opaque<&>", uint32(1700000000))
 	f.Add("\x01\xff", "0123456789abcdef0123456789abcdef-2", uint32(0))
+	f.Add("key", "0123456789abcdeff0e1d2c3b4a59687", uint32(86399))
 	isText := func(text string) bool {
 		return utf8.ValidString(text) && !strings.ContainsFunc(text, func(r rune) bool {
 			return r < ' ' && !strings.ContainsRune("\r\n\t", r) || r == 0xfffe || r == 0xffff
