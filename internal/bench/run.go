@@ -37,6 +37,7 @@ type run struct {
 
 	emulator    *emulator.Client
 	monitor     meter.Monitor
+	firstEpoch  int64
 	s3Endpoints []*url.URL
 	storeURL    *url.URL
 	closers     []func()
@@ -72,6 +73,7 @@ func Run(ctx context.Context, scenario *Scenario, environment Environment, optio
 	if r.ShardIndex == 0 {
 		r.monitor = meter.Monitor{GetStoreStats: r.emulator.GetStats, GetUsage: r.getUsage}
 	}
+	r.firstEpoch = r.getRingEpoch(ctx)
 	defer r.closeSessions()
 	if err := errors.Join(scenario.run(ctx, r), ctx.Err()); err != nil {
 		return err
@@ -104,6 +106,14 @@ func (r *run) getUsage(ctx context.Context) []meter.Usage {
 		return meter.ReadProcessUsage(r.WorkerPIDs)
 	}
 	return meter.ScrapeUsage(ctx, r.AdminEndpoints)
+}
+
+// getRingEpoch returns the first worker's epoch, or 0 if it is not known.
+func (r *run) getRingEpoch(ctx context.Context) int64 {
+	if r.ShardIndex != 0 || len(r.AdminEndpoints) == 0 {
+		return 0
+	}
+	return int64(meter.ScrapeMetrics(ctx, r.AdminEndpoints[:1])[0]["ringcache_ring_epoch"])
 }
 
 func (r *run) newS3Session(endpoint *url.URL, attempts int) target.Session {
@@ -201,6 +211,7 @@ func (r *run) measure(ctx context.Context, phase string, clientCount int, body f
 		return nil, err
 	}
 	report.Name, report.Target, report.ClientCount = r.name, r.Protocol, clientCount
+	report.RingChanges = max(r.getRingEpoch(ctx)-r.firstEpoch, 0)
 	if phase != "" {
 		report.Name += "/" + phase
 	}

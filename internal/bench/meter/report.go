@@ -21,6 +21,8 @@ type Report struct {
 	Unsent      int64   `json:"unsent"`
 	// WrongAnswers counts from the previous report, or from the start of the run, so it includes the warm-up.
 	WrongAnswers int64 `json:"wrong_answers"`
+	// RingChanges counts the ring's epochs since the start of the run. A change can empty a worker that was warm.
+	RingChanges int64 `json:"ring_changes"`
 	// Messages holds the first wrong answers and errors.
 	Messages []string `json:"messages,omitempty"`
 
@@ -133,6 +135,7 @@ func (r *Report) Merge(other *Report) {
 	r.OfferedRate += other.OfferedRate
 	r.Unsent += other.Unsent
 	r.WrongAnswers += other.WrongAnswers
+	r.RingChanges = max(r.RingChanges, other.RingChanges)
 	r.Messages = append(r.Messages, other.Messages...)
 	r.GeneratorCPUSeconds += other.GeneratorCPUSeconds
 	if other.StoreRequests != nil {

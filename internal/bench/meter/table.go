@@ -54,6 +54,9 @@ func (r *Report) writeSummary(table *tabwriter.Writer) {
 	for _, name := range slices.Sorted(maps.Keys(r.Figures)) {
 		fmt.Fprintf(table, "%s\t%s\n", name, FormatNumber(r.Figures[name]))
 	}
+	if r.RingChanges > 0 {
+		fmt.Fprintf(table, "ring changes since the run started\t%d\n", r.RingChanges)
+	}
 	fmt.Fprintf(table, "errors, unsent, wrong answers\t%d, %d, %d\n", s.Errors, r.Unsent, r.WrongAnswers)
 }
 
