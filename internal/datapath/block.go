@@ -97,11 +97,22 @@ func (s *Service) ReadBlock(ctx context.Context, request native.BlockRequest) (n
 			request.Length, request.Offset, request.Version.Size)
 	}
 	if request.Length == 0 {
-		_, _ = s.joinFlight(&request, blockcache.AdmitByPolicy) // a prefetch is only a hint
+		s.startPrefetch(&request)
 		return native.Buffer{}, nil
 	}
 	data, _, err := s.readBlock(ctx, &request, func(blockcache.Hit) {})
 	return data, err
+}
+
+// startPrefetch does nothing if too many prefetches are in progress, or if their blocks are being evicted unread.
+func (s *Service) startPrefetch(request *native.BlockRequest) {
+	if s.speculation.isPaused() || !s.speculation.prefetchSlots.TryAcquire(1) {
+		return
+	}
+	release := func() { s.speculation.prefetchSlots.Release(1) }
+	if _, isStarted, _ := s.joinFlight(request, blockcache.AdmitByPolicy, release); !isStarted {
+		release()
+	}
 }
 
 // readBlock calls onHit if the bytes are cached, and otherwise returns the flight that fetched them.
@@ -112,7 +123,7 @@ func (s *Service) readBlock(ctx context.Context, request *native.BlockRequest, o
 			onHit(hit)
 			return s.serveHit(hit, from, request.Path, request.Version, key.Index), nil, nil
 		}
-		f, err := s.joinFlight(request, blockcache.AdmitByPolicy)
+		f, _, err := s.joinFlight(request, blockcache.AdmitByPolicy, func() {})
 		if err == nil {
 			err = f.wait(ctx)
 		}
@@ -131,12 +142,14 @@ func (s *Service) serveFetched(f *flight, offset, length int64) native.Buffer {
 		from = sourcePeer
 	}
 	s.counters.countRead(from, int(length))
+	s.speculation.recordRead(hashBlockVersion(f.key.path, f.key.version, f.key.blockIndex))
 	return native.Buffer{Bytes: f.data[offset : offset+length : offset+length]}
 }
 
 // joinFlight returns the flight of the requested block. A new one also claims the neighboring blocks of its run that
 // no other flight has, so that concurrent requests for them share one store request.
-func (s *Service) joinFlight(request *native.BlockRequest, admission blockcache.Admission) (*flight, error) {
+// If it starts a fetch from the store, onEnd runs after the last block of that fetch.
+func (s *Service) joinFlight(request *native.BlockRequest, admission blockcache.Admission, onEnd func()) (_ *flight, isStarted bool, _ error) {
 	index := request.Offset / native.BlockSize
 	key := newBlockKey(request.Path, request.Version, index)
 	var holder *ring.Member
@@ -147,20 +160,20 @@ func (s *Service) joinFlight(request *native.BlockRequest, admission blockcache.
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if existing := s.flights[key]; existing != nil {
-		return existing, nil
+		return existing, false, nil
 	}
 	if s.ctx.Err() != nil {
-		return nil, errClosed
+		return nil, false, errClosed
 	}
-	if len(s.flights) >= maxFlightCount || request.Length == 0 && len(s.flights) >= maxFlightCount/4 {
-		return nil, errTooManyFlights
+	if len(s.flights) >= maxFlightCount {
+		return nil, false, errTooManyFlights
 	}
 	owned := *request
 	owned.Path = request.Path.Clone()
 	key.path = owned.Path
 	if holder != nil {
 		f := s.addFlightLocked(key)
-		return f, s.startTaskLocked(func(ctx context.Context) { s.copyFromHolder(ctx, *holder, owned, f) })
+		return f, false, s.startTaskLocked(func(ctx context.Context) { s.copyFromHolder(ctx, *holder, owned, f) })
 	}
 	isUnclaimed := func(index int64) bool {
 		key.blockIndex = index
@@ -177,8 +190,9 @@ func (s *Service) joinFlight(request *native.BlockRequest, admission blockcache.
 		claimed = append(claimed, s.addFlightLocked(key))
 	}
 	requested := claimed[index-first]
-	return requested, s.startTaskLocked(func(ctx context.Context) {
-		if needed := s.releaseUnneeded(ctx, &owned, claimed); len(needed) > 0 {
+	return requested, true, s.startTaskLocked(func(ctx context.Context) {
+		defer onEnd()
+		if needed := s.releaseUnneeded(ctx, &owned, claimed, admission); len(needed) > 0 {
 			s.fetchBlocks(ctx, &owned, needed, admission)
 		}
 	})
@@ -186,7 +200,7 @@ func (s *Service) joinFlight(request *native.BlockRequest, admission blockcache.
 
 // releaseUnneeded ends the claimed flights that the store request will not cover, and returns the others.
 // Looking in the cache after the claim, not before, is what makes the store serve each block once.
-func (s *Service) releaseUnneeded(ctx context.Context, request *native.BlockRequest, claimed []*flight) []*flight {
+func (s *Service) releaseUnneeded(ctx context.Context, request *native.BlockRequest, claimed []*flight, admission blockcache.Admission) []*flight {
 	index, base := request.Offset/native.BlockSize, claimed[0].key.blockIndex
 	runEnd := min(getRunEnd(index), countBlocks(request.Version.Size))
 	runStart := index / native.BlocksPerRun * native.BlocksPerRun
@@ -197,11 +211,16 @@ func (s *Service) releaseUnneeded(ctx context.Context, request *native.BlockRequ
 			limit = runEnd // the second miss in a run predicts more
 		}
 	}
+	blockLimit := int64(native.BlocksPerRun)
+	if !isCached[index-runStart] && admission == blockcache.AdmitByPolicy {
+		s.speculation.recordMiss(hashBlockVersion(request.Path, request.Version, index))
+		blockLimit = s.speculation.getFetchBlockLimit()
+	}
 	first, end := index, index
-	for end < min(limit, base+int64(len(claimed))) && !isCached[end-runStart] {
+	for end < min(limit, index+blockLimit, base+int64(len(claimed))) && !isCached[end-runStart] {
 		end++
 	}
-	for end > index && first > base && !isCached[first-1-runStart] {
+	for end > index && end-first < blockLimit && first > base && !isCached[first-1-runStart] {
 		first--
 	}
 	s.failFlights(ctx, claimed[:first-base], errLookAgain)
@@ -248,6 +267,9 @@ func (s *Service) receiveBlocks(ctx context.Context, body io.Reader, flights []*
 		block.HasAttributes = from.isFinal && block.Index == 0
 		// Clearing flights[i] lets the garbage collector free each block before the rest of the run has arrived.
 		f.data, f.response, flights[i] = data, from, nil
+		if block.Index > 0 && admission == blockcache.AdmitByPolicy && !isHandover {
+			s.speculation.recordUnread(hashBlockVersion(block.Path, from.info.Fingerprint, block.Index))
+		}
 		if isHandover && s.handOver(ctx, &block) {
 			close(f.done)
 		} else {

@@ -1,7 +1,6 @@
 package datapath
 
 import (
-	"encoding/binary"
 	"math/rand/v2"
 	"sync/atomic"
 
@@ -65,7 +64,10 @@ func (h heat) addSample(tag, weight uint16, period uint8) heat {
 
 // recordRequest counts a hit, and reports whether the block is hot.
 func (s *Service) recordRequest(path object.Path, version object.Fingerprint, blockIndex int64, byteCount int) (isHot bool) {
-	hash := (path.Hash() + uint64(blockIndex) + binary.LittleEndian.Uint64(version.ETag.Digest[:])) * 0x9e3779b97f4a7c15
+	hash := hashBlockVersion(path, version, blockIndex)
+	if blockIndex > 0 {
+		s.speculation.recordRead(hash)
+	}
 	slot, tag := &s.heat[hash>>50], uint16(hash>>32)
 	old := decodeHeat(slot.Load())
 	if rand.Uint32()%sampleInterval != 0 {

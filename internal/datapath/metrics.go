@@ -46,7 +46,9 @@ type Stats struct {
 	FromPeer   SourceStats `json:"from_peer"`
 	FromStore  SourceStats `json:"from_store"`
 
-	FetchedBytes       int64 `json:"fetched_bytes"`
+	FetchedBytes int64 `json:"fetched_bytes"`
+	// WastedBlockCount counts blocks that were fetched ahead, evicted unread and then needed.
+	WastedBlockCount   int64 `json:"wasted_block_count"`
 	VersionChangeCount int64 `json:"version_change_count"`
 	RestartCount       int64 `json:"restart_count"`
 	SentBlockCount     int64 `json:"sent_block_count"`
@@ -65,7 +67,7 @@ func (s *Service) GetStats() Stats {
 	}
 	return Stats{
 		FromMemory: totals[sourceMemory], FromDisk: totals[sourceDisk], FromPeer: totals[sourcePeer], FromStore: totals[sourceStore],
-		FetchedBytes: s.counters.fetchedBytes.Load(), VersionChangeCount: s.counters.versionChangeCount.Load(),
+		WastedBlockCount: s.speculation.wastedCount.Load(), FetchedBytes: s.counters.fetchedBytes.Load(), VersionChangeCount: s.counters.versionChangeCount.Load(),
 		RestartCount: s.counters.restartCount.Load(), SentBlockCount: s.counters.sentBlockCount.Load(), Cache: s.cache.GetStats(),
 	}
 }
@@ -98,6 +100,7 @@ func (s *Service) Collect(metrics chan<- prometheus.Metric) {
 	}
 	send("cache_disk_errors_total", "Failed or damaged reads and writes of the disk tier.", counter, stats.Cache.DiskErrorCount, nil)
 	send("block_fetched_bytes_total", "Bytes of blocks fetched from the store.", counter, stats.FetchedBytes, nil)
+	send("block_wasted_fetches_total", "Blocks fetched ahead, evicted unread and then needed.", counter, stats.WastedBlockCount, nil)
 	send("block_version_changes_total", "Fetches that found another version in the store.", counter, stats.VersionChangeCount, nil)
 	send("read_restarts_total", "Stats and reads restarted on a new version.", counter, stats.RestartCount, nil)
 	send("block_copies_sent_total", "Blocks sent to their holder or next holder.", counter, stats.SentBlockCount, nil)

@@ -129,7 +129,7 @@ func (s *Service) observeByHead(ctx context.Context, path object.Path) (*respons
 // selectObservedRange returns the whole blocks to GET when the size is unknown, or false if a HEAD is better.
 func (s *Service) selectObservedRange(path object.Path, selected object.Range) (object.Range, bool) {
 	if !selected.IsSet {
-		return object.Range{IsSet: true, Length: native.RunSize}, true
+		return object.Range{IsSet: true, Length: s.speculation.getFetchBlockLimit() * native.BlockSize}, true
 	}
 	if selected.IsSuffix {
 		// Wherever the range starts, this suffix includes the start of that block.
@@ -139,7 +139,7 @@ func (s *Service) selectObservedRange(path object.Path, selected object.Range) (
 		return object.Range{}, false
 	}
 	first := selected.Offset / native.BlockSize
-	end := getRunEnd(first)
+	end := min(getRunEnd(first), first+s.speculation.getFetchBlockLimit())
 	if selected.Length > 0 {
 		end = min(end, countBlocks(selected.Offset+min(selected.Length, native.RunSize)))
 	}
@@ -161,7 +161,10 @@ func (s *Service) observeByGet(ctx context.Context, path object.Path, needed *de
 	bodyCtx, cancelBody := context.WithTimeout(s.ctx, fetchTimeout)
 	detach := context.AfterFunc(ctx, cancelBody)
 	result, timing, err := s.store.ObserveGet(bodyCtx, path, options)
-	detach()
+	if !detach() && err == nil {
+		result.Body.Close()
+		err = ctx.Err()
+	}
 	if err == nil {
 		return s.receiveObservedBody(bodyCtx, cancelBody, path, result, timing)
 	}

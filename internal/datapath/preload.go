@@ -96,7 +96,7 @@ func (s *Service) loadBlock(ctx context.Context, run *Run, index int64) error {
 			return nil
 		}
 		var err error
-		if f, err = s.joinFlight(&request, blockcache.AdmitAlways); err != nil {
+		if f, _, err = s.joinFlight(&request, blockcache.AdmitAlways, func() {}); err != nil {
 			return err
 		}
 	}

@@ -219,6 +219,31 @@ func TestSecondMissInARunFetchesTheRest(t *testing.T) {
 	c.expectRequests("small ranges in every block", 2, 0)
 }
 
+func TestReadAheadPausesOnceItsBlocksAreEvictedUnread(t *testing.T) {
+	c := startCluster(t, 1)
+	path, version := c.put("object", 1, 2*native.RunSize)
+	service := c.getHolder(path, 0)
+	readBlock := func(index, length int64) {
+		data, err := service.ReadBlock(t.Context(), native.BlockRequest{Path: path, Version: version, Offset: index * block, Length: length, ReadAhead: native.RunSize})
+		if data.Release(); err != nil {
+			t.Fatal(err)
+		}
+		storetest.WaitUntil(t, "the fetch has ended", func() bool {
+			service.mu.Lock()
+			defer service.mu.Unlock()
+			return len(service.flights) == 0
+		})
+	}
+	readBlock(0, 0)
+	service.cache.SetMemoryLimit(0)
+	service.cache.SetMemoryLimit(math.MaxInt64)
+	readBlock(1, 1)
+	readBlock(native.BlocksPerRun, 0)
+	if stats := service.GetStats(); stats.FetchedBytes != native.RunSize+pausedFetchBlocks*block || stats.WastedBlockCount != 1 {
+		t.Errorf("stats = %+v, expected one run, one short fetch and no second prefetch", stats)
+	}
+}
+
 func TestCancelledRequestDoesNotFailTheSharedFetch(t *testing.T) {
 	c := startCluster(t, 1)
 	path, version := c.put("object", 1, 1000)

@@ -7,6 +7,7 @@ package datapath
 
 import (
 	"context"
+	"encoding/binary"
 	"sync"
 	"time"
 
@@ -28,7 +29,7 @@ const (
 	fetchTimeout = time.Minute
 	// peerTimeout limits a call to another worker for which the store is an alternative.
 	peerTimeout = 1500 * time.Millisecond
-	// Above maxFlightCount, misses are refused. Prefetches are dropped above a quarter of it.
+	// Above maxFlightCount, misses are refused.
 	maxFlightCount = 32 << 10
 )
 
@@ -79,6 +80,7 @@ type Service struct {
 	fetchMemory *semaphore.Weighted
 	copySlots   *semaphore.Weighted
 	heat        heatTable
+	speculation speculation
 	counters    counters
 
 	// ctx ends with Close, which then waits for background.
@@ -100,6 +102,7 @@ func New(config Config) *Service {
 		flights:     make(map[flightKey]*flight),
 		contentions: make(map[object.Path]*contention),
 	}
+	s.speculation.prefetchSlots = newPrefetchSlots(config.FetchMemoryLimit)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -154,6 +157,11 @@ func getBlockLength(size, blockIndex int64) int64 {
 // getRunEnd returns the index after the last block in the run of blockIndex.
 func getRunEnd(blockIndex int64) int64 {
 	return (blockIndex/native.BlocksPerRun + 1) * native.BlocksPerRun
+}
+
+// hashBlockVersion is for lossy tables. Its high bits are the best mixed.
+func hashBlockVersion(path object.Path, version object.Fingerprint, blockIndex int64) uint64 {
+	return (path.Hash() + uint64(blockIndex) + binary.LittleEndian.Uint64(version.ETag.Digest[:])) * 0x9e3779b97f4a7c15
 }
 
 func hasSameContent(a, b object.Fingerprint) bool { return a.ETag == b.ETag && a.Size == b.Size }
