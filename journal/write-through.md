@@ -1,0 +1,30 @@
+# Conditional writes at the latency of plain ones
+
+Every mutation carries a condition, so that a late one cannot undo a later write. That costs a HEAD before each write, a
+body that can be sent twice, and starvation when writers compete. The request counts below are those of `TestOutcomes`.
+
+## The condition
+
+| Option | New key | Known key | Overwrite of an unknown key |
+|---|---|---|---|
+| HEAD first | 2 requests | 2 | 2 |
+| Guess: the owner's entry, else this worker's last write, else absent (kept) | 1 | 1 | 3 |
+
+From 8 MiB on, an unknown key gets the HEAD first: a wasted upload takes about 90 ms there, and a HEAD 20 ms.
+A copy's 404 or 412 can be the source's or the destination's, so the source is checked before the copy is sent again.
+
+## The body
+
+Spooling a body before sending it would add the client's upload time to the store's. Bodies over 256 KiB stream to the
+store while they are spooled, and the last bytes are withheld until the client's checksum has been verified. A full spool
+disk therefore fails only a write that must be resent.
+
+## Contention
+
+Backoff alone is unfair: the winner knows the new ETag at once, while a loser needs a HEAD, by the end of which the
+winner has written again. Two ways out were rejected on paper. Acknowledging the loser as "overwritten at once" is
+linearizable, but the store never held it. Dropping the condition after some attempts reopens the late overwrite.
+
+Mutations go to the path's owner instead, which queues them. The queue's lock expires after 1 s plus the body at 20 MB/s,
+and a body that is still arriving never holds it, so neither a hung store request nor a stalled client blocks a key.
+The cost is that one key takes one write per store round trip.
