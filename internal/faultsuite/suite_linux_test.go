@@ -67,7 +67,7 @@ func TestLongRun(t *testing.T) {
 	}
 	end, waitForBenchmark, pickVictim := time.Now().Add(*longDuration), h.startBenchmark(), h.newVictimRotation()
 	var total verify.Report
-	var samples []map[string]float64
+	var samples []map[string]int64
 	for index := 0; len(repeated) > 0 && time.Now().Before(end); {
 		faults := make([]fault, faultsPerSession)
 		for i := range faults {
@@ -75,7 +75,7 @@ func TestLongRun(t *testing.T) {
 		}
 		total.Add(h.runSession(faults, pickVictim, h.checkImpact))
 		samples = append(samples, h.sampleResources())
-		t.Logf("%d requests checked; worker 0 has %.4v", total.CheckedCount, samples[len(samples)-1])
+		t.Logf("%d requests checked; worker 0 has %v", total.CheckedCount, samples[len(samples)-1])
 	}
 	total.Add(h.runSession(final, pickVictim, h.checkImpact))
 	waitForBenchmark()
@@ -122,16 +122,17 @@ func (h *harness) startBenchmark() (wait func()) {
 
 var resourcePattern = regexp.MustCompile(`(?m)^(go_goroutines|process_open_fds|process_resident_memory_bytes|go_memstats_heap_inuse_bytes) (\S+)$`)
 
-func (h *harness) sampleResources() map[string]float64 {
+func (h *harness) sampleResources() map[string]int64 {
 	response, err := http.Get(h.Workers[0].AdminEndpoint + "/metrics")
 	h.check(err)
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)
 	h.check(err)
-	sample := map[string]float64{}
+	sample := map[string]int64{}
 	for _, match := range resourcePattern.FindAllStringSubmatch(string(metrics), -1) {
-		sample[match[1]], err = strconv.ParseFloat(match[2], 64)
+		value, err := strconv.ParseFloat(match[2], 64)
 		h.check(err)
+		sample[match[1]] = int64(value)
 	}
 	if len(sample) != 4 {
 		h.t.Fatalf("worker 0 reports %v, expected four resources", sample)
@@ -140,16 +141,16 @@ func (h *harness) sampleResources() map[string]float64 {
 }
 
 // checkGrowth compares minima, which a leak raises and a burst does not. The first sample precedes a full cache.
-func (h *harness) checkGrowth(samples []map[string]float64) {
+func (h *harness) checkGrowth(samples []map[string]int64) {
 	third := (len(samples) - 1) / 3
 	if third < 2 {
 		h.t.Logf("%d sessions are too few to judge the growth of resources", len(samples))
 		return
 	}
 	for name := range samples[0] {
-		compare := func(a, b map[string]float64) int { return cmp.Compare(a[name], b[name]) }
+		compare := func(a, b map[string]int64) int { return cmp.Compare(a[name], b[name]) }
 		early, late := slices.MinFunc(samples[1:1+third], compare)[name], slices.MinFunc(samples[len(samples)-third:], compare)[name]
-		if h.t.Logf("%s: %.0f early, %.0f late", name, early, late); late > maxGrowthFactor*early {
+		if h.t.Logf("%s: %d early, %d late", name, early, late); float64(late) > maxGrowthFactor*float64(early) {
 			h.t.Errorf("%s grew by more than a factor of %v", name, maxGrowthFactor)
 		}
 	}

@@ -36,7 +36,8 @@ type Config struct {
 	// Prefix gets a new, randomly named directory. A session writes and deletes nothing outside that.
 	Prefix         object.Path
 	StalenessBound time.Duration
-	// ReaderCount and WriterCount are the concurrent clients of each target. The store gets WriterCount writers too.
+	// ReaderCount and WriterCount are the concurrent clients of each target, beside one that reads only stable keys.
+	// The store gets WriterCount writers too.
 	ReaderCount, WriterCount int
 	// OnResult, if it is not nil, is called concurrently after each operation of the workload.
 	OnResult func(Result)
@@ -80,6 +81,7 @@ func Start(ctx context.Context, config Config) (*Session, error) {
 	}
 	for _, target := range config.Targets {
 		startClients(target, config.ReaderCount, "r", (*client).readRandomKey)
+		startClients(target, 1, "s", (*client).readStableKey)
 		if target.Writer != nil {
 			startClients(target, config.WriterCount, "w", (*client).writeRandomKey)
 		}

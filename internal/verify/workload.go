@@ -153,6 +153,11 @@ func (c *client) readRandomKey(ctx context.Context) Result {
 	return Result{Operation: OperationGet, Class: k.class, Err: c.get(ctx, k)}
 }
 
+// readStableKey keeps reading from the cache while every other reader waits for the store.
+func (c *client) readStableKey(ctx context.Context) Result {
+	return Result{Operation: OperationGet, Class: ClassStable, Err: c.get(ctx, pickElement(c.keys.byClass[ClassStable]...))}
+}
+
 func (c *client) auditRandomKey(ctx context.Context) Result {
 	k := c.keys.pickKey(20, ClassHot)
 	return Result{Operation: "store head", Class: k.class, Err: c.head(ctx, k)}
