@@ -22,7 +22,8 @@ therefore writes unique contents, and takes new keys every two minutes, since *a
 ## Faults on real processes
 
 Partitions go through TCP proxies that hold bytes back, so the suite needs no privileges. Workers advertise a second
-loopback address, and the proxy finds a connection's sender through `/proc`. A killed worker's proxy must close its
+loopback address, and the proxy asks the kernel which process holds the other end of a connection.
+It first read `/proc/net/tcp` for that when a partition began, which stalled the healthy links too and added up to 3 s to the delays measured. A killed worker's proxy must close its
 listener, or peers never see a refused connection.
 
 A file size limit was the first model of a full disk. A worker cannot start under it, because it also limits the memory

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -107,8 +108,17 @@ func pause(process *localcluster.Process, duration time.Duration) {
 
 func newPartition(name string, duration, maxReadDelay time.Duration, isBlocked func(victim, from, to int) bool) fault {
 	return fault{name: name, maxReadDelay: maxReadDelay, inject: func(h *harness, victim *localcluster.Worker) {
-		defer h.network.partition(func(from, to int) bool { return isBlocked(victim.Index, from, to) })()
-		time.Sleep(duration)
+		var hasBlocked atomic.Bool
+		defer h.network.partition(func(from, to int) bool {
+			if !isBlocked(victim.Index, from, to) {
+				return false
+			}
+			hasBlocked.Store(true)
+			return true
+		})()
+		if time.Sleep(duration); !hasBlocked.Load() {
+			h.t.Errorf("%s: no connection was blocked", name)
+		}
 	}}
 }
 

@@ -46,6 +46,8 @@ type harness struct {
 
 	mutex  sync.Mutex
 	window *window
+	// proxiedWorkers is Workers, but safe to read while the cluster starts.
+	proxiedWorkers []*localcluster.Worker
 }
 
 func (h *harness) check(err error) {
@@ -71,7 +73,9 @@ func (h *harness) openPeerProxy(worker *localcluster.Worker) {
 func startHarness(t *testing.T, options harnessOptions) *harness {
 	h := &harness{t: t, peerProxies: map[int]net.Listener{}}
 	h.network.getWorkerPIDs = func() (pids []int) {
-		for _, worker := range h.Workers {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		for _, worker := range h.proxiedWorkers {
 			pids = append(pids, worker.PID())
 		}
 		return pids
@@ -79,6 +83,9 @@ func startHarness(t *testing.T, options harnessOptions) *harness {
 	h.Cluster = clustertest.Start(t, localcluster.Options{
 		WorkerCount: options.workerCount, WorkerArguments: []string{"--advertise-host", proxyHost, "--staleness-bound", options.stalenessBound.String()},
 		ConfigureWorker: func(cluster *localcluster.Cluster, worker *localcluster.Worker) {
+			h.mutex.Lock()
+			h.proxiedWorkers = append(h.proxiedWorkers, worker)
+			h.mutex.Unlock()
 			h.openPeerProxy(worker)
 			storeProxy := h.listen(proxyHost + ":0")
 			go h.network.serveProxy(storeProxy, storeNode, strings.TrimPrefix(cluster.StoreEndpoint, "http://"), func(net.Conn) int { return worker.Index })

@@ -1,12 +1,15 @@
 package faultsuite
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // Nodes are worker indexes, or one of these.
@@ -47,22 +50,49 @@ func (n *network) waitForLink(getFrom, getTo func() int) {
 	}
 }
 
-// findDialer returns the worker that holds the other end of an accepted loopback connection, or clientNode.
-func (n *network) findDialer(accepted net.Conn) int {
-	formatAddress := func(address net.Addr) string {
-		parsed := address.(*net.TCPAddr).AddrPort()
-		ip := parsed.Addr().As4()
-		return fmt.Sprintf("%02X%02X%02X%02X:%04X", ip[3], ip[2], ip[1], ip[0], parsed.Port())
+// getPeerInode asks the kernel for the socket at the other end of a loopback connection. Reading /proc/net/tcp instead
+// takes seconds on a busy machine.
+func getPeerInode(accepted net.Conn) (uint32, error) {
+	socket, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+	if err != nil {
+		return 0, err
 	}
-	table, _ := os.ReadFile("/proc/net/tcp")
-	_, row, _ := strings.Cut(string(table), formatAddress(accepted.RemoteAddr())+" "+formatAddress(accepted.LocalAddr()))
-	row, _, _ = strings.Cut(row, "\n")
-	const inodeColumn = 6
-	fields := strings.Fields(row)
+	defer unix.Close(socket)
+	// The offsets are those of nlmsghdr followed by inet_diag_req_v2, and in the reply by inet_diag_msg.
+	source, destination := accepted.RemoteAddr().(*net.TCPAddr), accepted.LocalAddr().(*net.TCPAddr)
+	request, reply := make([]byte, 72), make([]byte, 1024)
+	binary.NativeEndian.PutUint32(request, uint32(len(request)))
+	binary.NativeEndian.PutUint16(request[4:], unix.SOCK_DIAG_BY_FAMILY)
+	binary.NativeEndian.PutUint16(request[6:], unix.NLM_F_REQUEST)
+	request[16], request[17] = unix.AF_INET, unix.IPPROTO_TCP
+	binary.BigEndian.PutUint16(request[24:], uint16(source.Port))
+	binary.BigEndian.PutUint16(request[26:], uint16(destination.Port))
+	copy(request[28:], source.IP.To4())
+	copy(request[44:], destination.IP.To4())
+	binary.NativeEndian.PutUint64(request[64:], math.MaxUint64) // any cookie
+	if _, err := unix.Write(socket, request); err != nil {
+		return 0, err
+	}
+	if _, err := unix.Read(socket, reply); err != nil {
+		return 0, err
+	}
+	if binary.NativeEndian.Uint16(reply[4:]) == unix.NLMSG_ERROR {
+		return 0, unix.Errno(-int32(binary.NativeEndian.Uint32(reply[16:])))
+	}
+	return binary.NativeEndian.Uint32(reply[84:]), nil
+}
+
+// findDialer returns the worker that holds the other end of an accepted connection, or clientNode.
+func (n *network) findDialer(accepted net.Conn) int {
+	inode, err := getPeerInode(accepted)
+	if err != nil {
+		return clientNode // the connection has ended
+	}
+	expected := fmt.Sprintf("socket:[%d]", inode)
 	for index, pid := range n.getWorkerPIDs() {
 		descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
 		for _, descriptor := range descriptors {
-			if target, _ := os.Readlink(descriptor); len(fields) > inodeColumn && target == "socket:["+fields[inodeColumn]+"]" {
+			if target, _ := os.Readlink(descriptor); target == expected {
 				return index
 			}
 		}
@@ -85,6 +115,7 @@ func (n *network) serveProxy(listener net.Listener, node int, address string, fi
 			}
 			defer upstream.Close()
 			getDialer, getNode := sync.OnceValue(func() int { return findDialer(accepted) }), func() int { return node }
+			go getDialer() // now, so that the start of a partition does not stall the other links
 			go n.forward(upstream, accepted, getDialer, getNode)
 			n.forward(accepted, upstream, getNode, getDialer)
 		}()
