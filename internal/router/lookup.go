@@ -62,7 +62,7 @@ func (r *Router) lookupAtOwner(ctx context.Context, hash uint64, lookup *native.
 	if result.IsPathHot && len(r.table.Load().targets) >= minMembersToRelay {
 		r.hotPaths.add(hash)
 	}
-	if result.Data.IsHot && len(result.Data.Bytes) >= minSpreadSize {
+	if result.Data.IsHot && len(result.Data.Bytes) >= minSpreadSize && len(r.table.Load().targets) > 1 {
 		r.hotBlocks.add(hash)
 	}
 	return err

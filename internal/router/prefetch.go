@@ -13,6 +13,9 @@ import (
 const (
 	minRunsAhead = 2
 	maxRunsAhead = 64
+	// Prefetched runs take space in the workers' caches, where they would evict each other unread if every stream had
+	// its full window. All streams together prefetch at most prefetchFactor times Config.ReadAheadBytes.
+	prefetchFactor = 4
 	// slowWait is the wait for one block that is taken for a store request, and doubles the runs ahead.
 	slowWait = 5 * time.Millisecond
 	// reorderTolerance is how far from the end of earlier reads a read may start and still continue their sequence.
@@ -36,7 +39,8 @@ func (p *prefetcher) recordWait(wait time.Duration) {
 // prefetchRuns covers the runs of selected that start after position and before horizon.
 func (p *prefetcher) prefetchRuns(ctx context.Context, r *Router, selected span, position, horizon int64) {
 	nextRun := (position/native.RunSize + 1) * native.RunSize
-	limit := min(horizon, nextRun+max(p.runsAhead, minRunsAhead)*native.RunSize)
+	share := r.getShareOfBudget() * prefetchFactor / native.RunSize
+	limit := min(horizon, nextRun+min(max(p.runsAhead, minRunsAhead), share)*native.RunSize)
 	for p.prefetchedTo = max(p.prefetchedTo, nextRun); p.prefetchedTo < limit; p.prefetchedTo += native.RunSize {
 		request := selected.newRequest(p.prefetchedTo, 0)
 		go func() {
@@ -48,6 +52,11 @@ func (p *prefetcher) prefetchRuns(ctx context.Context, r *Router, selected span,
 			}
 		}()
 	}
+}
+
+// getShareOfBudget divides Config.ReadAheadBytes among the streams that are being read.
+func (r *Router) getShareOfBudget() int64 {
+	return r.config.ReadAheadBytes / max(r.activeStreamCount.Load(), 1)
 }
 
 // getSequenceHorizon returns how far to fetch ahead of a reader that may stop at any time, and has read readCount

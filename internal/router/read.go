@@ -13,6 +13,9 @@ import (
 const (
 	// maxRestarts limits how often a read starts over because the version changed before any byte was returned.
 	maxRestarts = 8
+	// maxAwaitedSize is the longest range that Get reads in full before it returns, so that an overwrite restarts the
+	// read instead of cutting the body.
+	maxAwaitedSize = 4 << 20
 	// readAtConcurrency is the number of blocks of one ReadAt in flight: enough to keep 16 runs on their way.
 	readAtConcurrency = 16 * native.BlocksPerRun
 )
@@ -99,7 +102,12 @@ func (r *Router) getOnce(ctx context.Context, path object.Path, options *object.
 		return result, nil
 	}
 	stream := r.newStream(ctx, selected, first.Data, true)
-	if err := stream.fill(); err != nil {
+	if result.Length <= maxAwaitedSize {
+		err = stream.awaitWindow()
+	} else {
+		err = stream.fill()
+	}
+	if err != nil {
 		stream.Close()
 		return object.GetResult{}, err
 	}

@@ -69,7 +69,7 @@ func TestOverwriteIsNeverSpliced(t *testing.T) {
 	cluster := nativetest.Start(t, 3)
 	routes := dialCluster(t, cluster, router.Config{})
 	overwriteAfterNextRead := func() {
-		storeObject(t, cluster, 1, 3<<20)
+		storeObject(t, cluster, 1, 5<<20)
 		var once sync.Once
 		cluster.SetHook(func(context.Context, string, any) error {
 			once.Do(func() { storeObject(t, cluster, 2, 4<<20) })
@@ -90,6 +90,12 @@ func TestOverwriteIsNeverSpliced(t *testing.T) {
 	}
 
 	overwriteAfterNextRead()
+	data, err = getAll(t.Context(), routes, object.GetOptions{Range: object.Range{IsSet: true, Length: 3 << 20}})
+	if err != nil || !bytes.Equal(data, dataset.Generate(2, 3<<20)) {
+		t.Errorf("Get of 3 MiB returned %d bytes and %v, expected the new version's", len(data), err)
+	}
+
+	overwriteAfterNextRead()
 	data, err = getAll(t.Context(), routes, object.GetOptions{})
 	if !errors.Is(err, object.ErrVersionChanged) || dataset.Verify(data, 1, 0) != nil {
 		t.Errorf("the body returned %d bytes and %v, expected only old bytes and ErrVersionChanged", len(data), err)
@@ -103,10 +109,12 @@ func TestStalledStreamsShareOneBudget(t *testing.T) {
 	worker := cluster.Workers[0]
 	routes := router.NewLocal(router.Config{ReadAheadBytes: budget}, router.Local{Address: worker.Member.Address, Service: worker, Cached: worker})
 	routes.SetRing(cluster.Ring())
-	var requestedBytes atomic.Int64
+	var requestedBytes, prefetchedBytes atomic.Int64
 	worker.SetHook(func(_ context.Context, _ string, argument any) error {
 		if block, ok := argument.(native.BlockRequest); ok {
-			requestedBytes.Add(block.Length)
+			if requestedBytes.Add(block.Length); block.Length == 0 {
+				prefetchedBytes.Add(native.RunSize)
+			}
 		}
 		return nil
 	})
@@ -121,6 +129,9 @@ func TestStalledStreamsShareOneBudget(t *testing.T) {
 		t.Errorf("%d stalled streams requested %d bytes, expected at most %d", streamCount, requestedBytes.Load(), limit)
 	}
 	waitUntil(t, "idle streams hold one buffer each", func() bool { return worker.OpenBuffers.Load() == streamCount })
+	if prefetchedBytes.Load() > streamCount/2*native.RunSize {
+		t.Errorf("%d streams prefetched %d bytes, expected most of them to prefetch nothing", streamCount, prefetchedBytes.Load())
+	}
 	for _, body := range []io.Reader{bodies[0], bodies[streamCount-1]} {
 		count, err := io.Copy(&dataset.Verifier{Seed: 1, Offset: native.BlockSize}, body)
 		if err != nil || count != 15<<20 {

@@ -65,8 +65,12 @@ func (r *Router) waitToRetry(ctx context.Context, state *retrier, routes *table,
 	return nil
 }
 
-// hideRoutingError turns an error that only the router understands into a plain object.ErrUnavailable.
+// hideRoutingError turns an error that tells a router to send a request again into a plain S3 error. If a worker passed
+// one on from a step of a mutation, its client's router would take the whole mutation for not applied.
 func hideRoutingError(err error) error {
+	if errors.Is(err, rpc.ErrOverloaded) {
+		return object.ToError(err)
+	}
 	if isRoutingError(err) {
 		return object.ErrUnavailable.Withf("%s", object.ToError(err).Message)
 	}

@@ -54,12 +54,12 @@ type Router struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
-	refreshRequests chan struct{}
-	hotPaths        hotSet
-	hotBlocks       hotSet
-	combiner        combiner
-	readAheadBudget *semaphore.Weighted
-	streamCount     atomic.Int64
+	refreshRequests   chan struct{}
+	hotPaths          hotSet
+	hotBlocks         hotSet
+	combiner          combiner
+	readAheadBudget   *semaphore.Weighted
+	activeStreamCount atomic.Int64
 
 	mutex   sync.Mutex
 	targets map[string]*target // by address: the members, the seeds, and addresses passed to GetRemote

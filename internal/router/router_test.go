@@ -16,11 +16,12 @@ import (
 	"github.com/loxbridge/ringcache/internal/native/nativetest"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/router"
+	"github.com/loxbridge/ringcache/internal/storetest"
 )
 
 const testPath object.Path = "test/file"
 
-var check, waitUntil = nativetest.Check, nativetest.WaitUntil
+var check, waitUntil = nativetest.Check, storetest.WaitUntil
 
 func dialCluster(t *testing.T, cluster *nativetest.Cluster, config router.Config) *router.Router {
 	config.Dial = nativetest.Unrestricted

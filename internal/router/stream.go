@@ -17,7 +17,7 @@ const (
 	maxBlocksAhead = 8
 	// unbudgetedSize is how much a stream reads at a time when the budget is spent, so that it always progresses.
 	unbudgetedSize = 128 << 10
-	// idleInterval without a read makes a stream give its blocks in flight back to the budget.
+	// idleInterval without a read makes a stream give up its blocks in flight and its share of the budget.
 	idleInterval = 2 * time.Second
 )
 
@@ -38,8 +38,8 @@ type Stream struct {
 	mutex       sync.Mutex // orders the idle timer and the reader
 	pending     []*blockFuture
 	requestedTo int64
-	hasRead     bool // since the idle timer last ran
-	idleTimer   *time.Timer
+	hasRead     bool        // since the idle timer last ran
+	idleTimer   *time.Timer // nil unless the stream counts as active
 }
 
 // blockFuture is a block in flight. cost is the part of the budget that it holds.
@@ -60,7 +60,6 @@ func (r *Router) newStream(ctx context.Context, selected span, first native.Buff
 	selected.path = selected.path.Clone()
 	s := &Stream{router: r, span: selected, isEndKnown: isEndKnown, current: first, requestedTo: selected.start + int64(len(first.Bytes))}
 	s.ctx, s.cancel = context.WithCancel(ctx)
-	r.streamCount.Add(1)
 	return s
 }
 
@@ -104,17 +103,45 @@ func (s *Stream) getHorizon(position int64) int64 {
 	return getSequenceHorizon(position, position-s.span.start, s.span.end)
 }
 
-// takeNextBlock requests blocks up to this stream's share of the budget, and returns the first, or nil at the end.
+// awaitWindow waits for as many blocks as the stream may hold, and returns the first error.
+func (s *Stream) awaitWindow() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.requestBlocksLocked()
+	for _, future := range s.pending {
+		if <-future.done; future.err != nil {
+			return future.err
+		}
+	}
+	return nil
+}
+
+// takeNextBlock returns nil at the end.
 func (s *Stream) takeNextBlock() *blockFuture {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.requestBlocksLocked(); len(s.pending) == 0 {
+		return nil
+	}
+	next := s.pending[0]
+	s.pending = s.pending[1:]
+	return next
+}
+
+// requestBlocksLocked requests blocks up to this stream's share of the budget.
+func (s *Stream) requestBlocksLocked() {
+	s.hasRead = true
 	position := s.requestedTo
 	if len(s.pending) > 0 {
 		position = s.pending[0].offset
 	}
 	visible := s.span
 	visible.end = s.getHorizon(position)
-	share := s.router.config.ReadAheadBytes / native.BlockSize / s.router.streamCount.Load()
+	if s.idleTimer == nil {
+		s.idleTimer = time.AfterFunc(idleInterval, s.dropPendingIfIdle)
+		s.router.activeStreamCount.Add(1)
+	}
+	share := s.router.getShareOfBudget() / native.BlockSize
 	for s.requestedTo < visible.end && int64(len(s.pending)) < min(max(share, 1), maxBlocksAhead) {
 		request := visible.newRequest(s.requestedTo, native.BlockSize)
 		cost := request.Length
@@ -131,15 +158,6 @@ func (s *Stream) takeNextBlock() *blockFuture {
 			future.data, future.err = s.router.readBlockSpread(s.ctx, &request, nil)
 		}()
 	}
-	if len(s.pending) == 0 {
-		return nil
-	}
-	next := s.pending[0]
-	s.pending, s.hasRead = s.pending[1:], true
-	if s.idleTimer == nil && len(s.pending) > 0 {
-		s.idleTimer = time.AfterFunc(idleInterval, s.dropPendingIfIdle)
-	}
-	return next
 }
 
 func (s *Stream) prefetchRuns(position int64) {
@@ -149,7 +167,7 @@ func (s *Stream) prefetchRuns(position int64) {
 func (s *Stream) dropPendingIfIdle() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.hasRead && len(s.pending) > 0 {
+	if s.hasRead && s.idleTimer != nil {
 		s.hasRead = false
 		s.idleTimer.Reset(idleInterval)
 		return
@@ -161,6 +179,7 @@ func (s *Stream) dropPendingLocked() {
 	if s.idleTimer != nil {
 		s.idleTimer.Stop()
 		s.idleTimer = nil
+		s.router.activeStreamCount.Add(-1)
 	}
 	dropped := s.pending
 	if len(dropped) == 0 {
@@ -208,7 +227,6 @@ func (s *Stream) Close() error {
 		s.err = fs.ErrClosed
 		s.cancel()
 		s.releaseCurrent()
-		s.router.streamCount.Add(-1)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.dropPendingLocked()

@@ -21,6 +21,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/native/nativetest"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/rpc"
+	"github.com/loxbridge/ringcache/internal/storetest"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 )
 
 var (
-	check, waitUntil = nativetest.Check, nativetest.WaitUntil
+	check, waitUntil = nativetest.Check, storetest.WaitUntil
 	user, peer       = nativetest.Unrestricted, nativetest.Peer
 	largeData        = make([]byte, 1<<20)
 )

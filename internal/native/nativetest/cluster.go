@@ -108,16 +108,6 @@ func Check(t testing.TB, err error) {
 	}
 }
 
-// WaitUntil fails the test unless condition becomes true within 20 s.
-func WaitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for start := time.Now(); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Since(start) > 20*time.Second {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
-
 // Listen returns a loopback listener that is closed when the test ends.
 func Listen(t testing.TB) net.Listener {
 	t.Helper()
