@@ -21,9 +21,11 @@ func newMountCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(2),
 	}
 	var mount fuse.Config
+	directReadSize := config.ByteSize(64 << 20)
 	flags := command.Flags()
 	flags.StringVar(&mount.SpoolDirectory, "spool-dir", os.TempDir(), "`directory` that holds files while they are open for writing")
 	flags.DurationVar(&mount.Timeout, "timeout", 30*time.Second, "time after which a lookup, read or listing fails with EIO")
+	flags.Var(&directReadSize, "direct-read-size", "file size from which reads bypass the page cache; 0 means never")
 	flags.BoolVar(&mount.AllowsOtherUsers, "allow-other", false, "give every local user the access of the key")
 	flags.BoolVar(&mount.IsReadOnly, "read-only", false, "mount read-only")
 	return runWithClient(command, func(c *client.Client, arguments []string) error {
@@ -32,6 +34,7 @@ func newMountCommand() *cobra.Command {
 			return err
 		}
 		mount.Client, mount.Prefix, mount.MountPoint, mount.Logger = c, config.ToDirectory(prefix), arguments[1], slog.Default()
+		mount.DirectReadSize = int64(directReadSize)
 		return fuse.Serve(command.Context(), mount, func() {
 			slog.Info("mounted", "prefix", config.FormatRemotePath(mount.Prefix), "directory", mount.MountPoint)
 		})

@@ -12,7 +12,6 @@ package fuse
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
 	"syscall"
 	"time"
@@ -38,12 +37,13 @@ const (
 type fileSystem struct {
 	gofuse.RawFileSystem
 	Config
-	owner     gofuse.Owner
-	mountedAt int64
+	owner             gofuse.Owner
+	mountedAt         int64
+	canMapDirectFiles bool
 
 	nodes       *nodeTable
 	drafts      draftTable
-	readers     handleTable[client.File]
+	readers     handleTable[reader]
 	writers     handleTable[draft]
 	directories handleTable[directoryStream]
 }
@@ -211,34 +211,13 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Open
 		f.drafts.cancelReplacement(f.drafts.getPath(n.draft), in.Pid)
 		return statusStale
 	}
-	*out = gofuse.OpenOut{
-		Fh:        f.readers.add(f.Client.OpenVersion(context.Background(), path, n.version)),
-		OpenFlags: gofuse.FOPEN_KEEP_CACHE | gofuse.FOPEN_NOFLUSH,
-	}
+	f.openForReading(path, n.version, out)
 	return gofuse.OK
-}
-
-func (f *fileSystem) Read(_ <-chan struct{}, in *gofuse.ReadIn, buffer []byte) (gofuse.ReadResult, gofuse.Status) {
-	n, path := f.nodes.get(in.NodeId)
-	var count int
-	var err error
-	if n.kind == draftNode {
-		count, err = f.readDraft(n.draft, buffer[:in.Size], int64(in.Offset))
-	} else {
-		ctx, cancel := f.newRequestContext()
-		defer cancel()
-		count, err = f.readers.get(in.Fh).ReadAtContext(ctx, buffer[:in.Size], int64(in.Offset))
-	}
-	if err != nil && err != io.EOF {
-		// go-fuse drops the status if there is a result, and the kernel takes a short read for the end of the file.
-		return nil, f.toStatus("read", path, err)
-	}
-	return gofuse.ReadResultData(buffer[:count]), gofuse.OK
 }
 
 func (f *fileSystem) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {
 	if reader := f.readers.remove(in.Fh); reader != nil {
-		_ = reader.Close()
+		reader.close()
 	} else if d := f.writers.remove(in.Fh); d != nil {
 		f.releaseDraft(d)
 	}

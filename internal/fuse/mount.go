@@ -31,6 +31,8 @@ type Config struct {
 	SpoolDirectory string
 	// Timeout bounds each request other than an upload or a copy. A request that exceeds it fails with EIO.
 	Timeout time.Duration
+	// DirectReadSize is the file size from which read(2) bypasses the page cache. 0 means never.
+	DirectReadSize int64
 	// AllowsOtherUsers gives every local user the access of the client's key.
 	AllowsOtherUsers bool
 	IsReadOnly       bool
@@ -108,7 +110,7 @@ func newMountOptions(config Config) *gofuse.MountOptions {
 		DisableXAttrs:            true,
 		DisableReadDirPlus:       true, // Its attributes are useless to a kernel that may not cache entries.
 		DisableSplice:            true,
-		ExtraCapabilities:        gofuse.CAP_ATOMIC_O_TRUNC,
+		ExtraCapabilities:        gofuse.CAP_ATOMIC_O_TRUNC | gofuse.CAP_DIRECT_IO_ALLOW_MMAP,
 		Logger:                   slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}
 	if config.IsReadOnly {
