@@ -65,19 +65,29 @@ func (f *File) ReadAtContext(ctx context.Context, buffer []byte, offset int64) (
 
 // Read implements io.Reader. After an error, the next call tries again at the same offset.
 func (f *File) Read(buffer []byte) (int, error) {
-	count, err := f.consumeStream(func(stream *router.Stream) (int64, error) {
+	count, err := f.consumeStream(false, func(stream *router.Stream) (int64, error) {
 		count, err := stream.Read(buffer)
 		return int64(count), err
 	})
 	return int(count), err
 }
 
-// WriteTo implements io.WriterTo.
-func (f *File) WriteTo(writer io.Writer) (int64, error) {
-	return f.consumeStream(func(stream *router.Stream) (int64, error) { return stream.WriteTo(writer) })
+// ReadSlice is Read without a copy. It returns at most maxLength bytes of the read-ahead buffer, which are read-only and
+// valid until the next call of Read, ReadSlice, WriteTo, Seek or Close.
+func (f *File) ReadSlice(maxLength int) (data []byte, err error) {
+	_, err = f.consumeStream(true, func(stream *router.Stream) (int64, error) {
+		data, err = stream.ReadSlice(max(maxLength, 0))
+		return int64(len(data)), err
+	})
+	return data, err
 }
 
-func (f *File) consumeStream(consume func(*router.Stream) (int64, error)) (int64, error) {
+// WriteTo implements io.WriterTo.
+func (f *File) WriteTo(writer io.Writer) (int64, error) {
+	return f.consumeStream(false, func(stream *router.Stream) (int64, error) { return stream.WriteTo(writer) })
+}
+
+func (f *File) consumeStream(keepsBuffer bool, consume func(*router.Stream) (int64, error)) (int64, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isClosed.Load() {
@@ -87,7 +97,7 @@ func (f *File) consumeStream(consume func(*router.Stream) (int64, error)) (int64
 		f.stream = f.router.NewStream(f.ctx, f.path, f.version, f.offset)
 	}
 	count, err := consume(f.stream)
-	if f.offset += count; err != nil || f.offset >= f.version.Size {
+	if f.offset += count; err != nil || f.offset >= f.version.Size && !keepsBuffer {
 		f.closeStream()
 	}
 	return count, err

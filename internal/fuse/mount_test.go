@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -116,13 +117,14 @@ func TestMount(t *testing.T) {
 		EmulatorArguments: emulator.Settings{}.Arguments(), Datasets: []string{"prefix=many/,count=5000,size=16"},
 	})
 	f := fixture{T: t, cluster: cluster, client: clustertest.Dial(t, cluster)}
-	f.mount, f.root = clustertest.StartMount(t, cluster, "s3://"+cluster.Bucket, "--timeout=5s")
+	f.mount, f.root = clustertest.StartMount(t, cluster, "s3://"+cluster.Bucket, "--timeout=5s", "--direct-read-size=48MiB")
 	for _, test := range []struct {
 		name string
 		run  func(fixture)
 	}{
 		{"open and stat see acknowledged writes", testFreshness},
 		{"an open file reads one version", testPinnedVersion},
+		{"large files bypass the page cache", testDirectReads},
 		{"concurrent writers and readers", testConcurrentAccess},
 		{"close and fsync store the file", testDurability},
 		{"an inherited descriptor publishes nothing", testInheritedDescriptor},
@@ -173,11 +175,40 @@ func testPinnedVersion(f fixture) {
 	if !bytes.Equal(mapping[:4096], first[:4096]) {
 		f.Fatal("the overwrite changed the mapping")
 	}
+	clustertest.RunCommand(f, f.cluster, "evict", "s3://sample/pinned")
 	content, err := io.ReadAll(reader)
-	f.checkError(err, syscall.ESTALE) // No worker has cached the end of the first version.
+	f.checkError(err, syscall.ESTALE)
 	if len(content) == 0 || !bytes.HasPrefix(first, content) {
 		f.Fatalf("the %d bytes read before ESTALE are not a prefix of the first version", len(content))
 	}
+}
+
+func testDirectReads(f fixture) {
+	expected := dataset.Generate(3, 100<<20+5)
+	f.put("direct", expected)
+	stale := f.open("direct", os.O_RDONLY)
+	file, random := f.open("direct", os.O_RDONLY), rand.New(rand.NewPCG(1, 1))
+	const readSize = 20 << 20
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, readSize, syscall.PROT_READ, syscall.MAP_SHARED)
+	f.check(err)
+	defer func() { f.check(syscall.Munmap(mapping)) }()
+	if !bytes.Equal(mapping, expected[:readSize]) {
+		f.Fatal("the mapping differs from the object")
+	}
+	buffer := make([]byte, 3<<20)
+	for offset := 0; offset < len(expected); {
+		count, err := file.ReadAt(buffer[:1+random.IntN(len(buffer)>>random.IntN(10))], int64(offset))
+		if err != nil && err != io.EOF || count == 0 || !bytes.Equal(buffer[:count], expected[offset:offset+count]) {
+			f.Fatalf("the %d bytes at offset %d differ from the object: %v", count, offset, err)
+		}
+		if offset += count; random.IntN(20) == 0 {
+			offset -= random.IntN(min(offset, 1<<20))
+		}
+	}
+	f.put("direct", nil)
+	clustertest.RunCommand(f, f.cluster, "evict", "s3://sample/direct")
+	_, err = io.ReadAll(stale)
+	f.checkError(err, syscall.ESTALE)
 }
 
 func testConcurrentAccess(f fixture) {

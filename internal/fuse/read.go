@@ -40,56 +40,80 @@ func (f *fileSystem) Init(server *gofuse.Server) {
 
 func (f *fileSystem) Read(_ <-chan struct{}, in *gofuse.ReadIn, buffer []byte) (gofuse.ReadResult, gofuse.Status) {
 	n, path := f.nodes.get(in.NodeId)
-	var count int
+	var result gofuse.ReadResult
 	var err error
 	if n.kind == draftNode {
-		count, err = f.readDraft(n.draft, buffer[:in.Size], int64(in.Offset))
+		var count int
+		if count, err = f.readDraft(n.draft, buffer[:in.Size], int64(in.Offset)); err == io.EOF {
+			err = nil
+		}
+		result = gofuse.ReadResultData(buffer[:count])
 	} else {
 		// Only a direct read names its process. The others fill pages, for mmap too.
-		count, err = f.readVersion(f.readers.get(in.Fh), buffer[:in.Size], int64(in.Offset), in.ReadFlags&gofuse.READ_LOCKOWNER != 0)
+		result, err = f.readVersion(f.readers.get(in.Fh), buffer[:in.Size], int64(in.Offset), in.ReadFlags&gofuse.READ_LOCKOWNER != 0)
 	}
-	if err != nil && err != io.EOF {
+	if err != nil {
 		// go-fuse drops the status if there is a result, and the kernel takes a short read for the end of the file.
 		return nil, f.toStatus("read", path, err)
 	}
-	return gofuse.ReadResultData(buffer[:count]), gofuse.OK
+	return result, gofuse.OK
 }
 
-// readVersion fills buffer, or reads to the end of the version, or fails.
-func (f *fileSystem) readVersion(r *reader, buffer []byte, offset int64, isDirect bool) (int, error) {
+// readVersion returns len(buffer) bytes, or those up to the end of the version, or an error.
+func (f *fileSystem) readVersion(r *reader, buffer []byte, offset int64, isDirect bool) (gofuse.ReadResult, error) {
 	if buffer = buffer[:max(0, min(int64(len(buffer)), r.file.Version().Size-offset))]; len(buffer) == 0 {
-		return 0, nil
+		return gofuse.ReadResultData(nil), nil
 	}
-	if isDirect && r.mu.TryLock() {
+	if isDirect {
+		r.mu.Lock()
 		isContiguous := offset == r.nextOffset
-		r.nextOffset = offset + int64(len(buffer))
-		if isContiguous {
-			defer r.mu.Unlock()
-			return f.readStreamLocked(r, buffer, offset)
+		if r.nextOffset = offset + int64(len(buffer)); isContiguous {
+			data, err := f.readStreamLocked(r, buffer, offset)
+			if err == nil {
+				return &streamResult{gofuse.ReadResultData(data), data, r}, nil
+			}
+			r.closeStreamLocked()
+			r.mu.Unlock()
+			return nil, err
 		}
 		r.closeStreamLocked()
 		r.mu.Unlock()
 	}
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
-	return r.file.ReadAtContext(ctx, buffer, offset)
+	_, err := r.file.ReadAtContext(ctx, buffer, offset)
+	return gofuse.ReadResultData(buffer), err
 }
 
-func (f *fileSystem) readStreamLocked(r *reader, buffer []byte, offset int64) (count int, err error) {
+// readStreamLocked returns the stream's own bytes, and uses buffer only for a read that spans two blocks.
+func (f *fileSystem) readStreamLocked(r *reader, buffer []byte, offset int64) ([]byte, error) {
 	if r.stream == nil {
 		ctx, cancel := context.WithCancel(context.Background())
 		r.stream, r.cancelStream = f.Client.OpenVersion(ctx, r.path, r.file.Version()), cancel
-		_, err = r.stream.Seek(offset, io.SeekStart)
+		if _, err := r.stream.Seek(offset, io.SeekStart); err != nil {
+			return nil, err
+		}
 	}
-	timer := time.AfterFunc(f.Timeout, r.cancelStream)
-	if err == nil {
-		count, err = io.ReadFull(r.stream, buffer)
+	defer time.AfterFunc(f.Timeout, r.cancelStream).Stop()
+	data, err := r.stream.ReadSlice(len(buffer))
+	if err != nil || len(data) == len(buffer) {
+		return data, err
 	}
-	if !timer.Stop() || err != nil {
-		r.closeStreamLocked()
-	}
-	return count, err
+	_, err = io.ReadFull(r.stream, buffer[copy(buffer, data):])
+	return buffer, err
 }
+
+// streamResult holds the reader's lock until the kernel has copied the stream's bytes.
+type streamResult struct {
+	gofuse.ReadResult
+	data   []byte
+	reader *reader
+}
+
+// Slices makes go-fuse call Done after it has written the reply rather than before.
+func (s *streamResult) Slices() ([][]byte, gofuse.Status) { return [][]byte{s.data}, gofuse.OK }
+
+func (s *streamResult) Done() { s.reader.mu.Unlock() }
 
 func (r *reader) closeStreamLocked() {
 	if r.stream != nil {

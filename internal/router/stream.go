@@ -197,12 +197,18 @@ func (s *Stream) dropPendingLocked() {
 
 // Read implements io.Reader.
 func (s *Stream) Read(destination []byte) (int, error) {
+	data, err := s.ReadSlice(len(destination))
+	return copy(destination, data), err
+}
+
+// ReadSlice returns at most maxLength of the next bytes. They are valid until the next call of a method of s.
+func (s *Stream) ReadSlice(maxLength int) ([]byte, error) {
 	if err := s.fill(); err != nil {
-		return 0, err
+		return nil, err
 	}
-	count := copy(destination, s.current.Bytes)
-	s.current.Bytes = s.current.Bytes[count:]
-	return count, nil
+	data := s.current.Bytes[:min(maxLength, len(s.current.Bytes))]
+	s.current.Bytes = s.current.Bytes[len(data):]
+	return data, nil
 }
 
 // WriteTo implements io.WriterTo.

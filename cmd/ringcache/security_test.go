@@ -1,0 +1,136 @@
+package main
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/localcluster"
+	"github.com/loxbridge/ringcache/internal/localcluster/clustertest"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+const testKeys = `
+[[key]]
+id = "operator"
+secret = "operator-secret"
+read-write = ["*"]
+
+[[key]]
+id = "trainer"
+secret = "trainer-secret"
+read-only = ["s3://sample/data/"]
+read-write = ["s3://sample/runs/"]
+`
+
+func writeTemporaryFile(t *testing.T, content []byte) string {
+	path := filepath.Join(t.TempDir(), "file")
+	requireNoError(t, os.WriteFile(path, content, 0o600))
+	return path
+}
+
+// createCertificate writes a self-signed certificate for 127.0.0.1, and its key.
+func createCertificate(t *testing.T) (certificatePath, keyPath string) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	requireNoError(t, err)
+	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	requireNoError(t, err)
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	requireNoError(t, err)
+	return writeTemporaryFile(t, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})),
+		writeTemporaryFile(t, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}))
+}
+
+func TestTLSAndAccessKeys(t *testing.T) {
+	certificatePath, keyPath := createCertificate(t)
+	serverArguments := []string{"--tls-cert", certificatePath, "--tls-key", keyPath, "--tls-ca", certificatePath,
+		"--keys-file", writeTemporaryFile(t, []byte(testKeys)), "--log-level=debug"}
+	cluster := clustertest.Start(t, localcluster.Options{WorkerArguments: serverArguments, EmulatorArguments: fastStoreArguments})
+	direct := newS3Client(t, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
+	requireNoError(t, errors.Join(putObject(t, direct, "sample/data/file", "data"), putObject(t, direct, "sample/private/file", "private")))
+
+	storeSecret := cluster.Secret
+	requireContains(t, runFailingCommand(t, cluster, "ls", "--tls-ca", certificatePath), "ringcache:") // The store's key is no client key.
+	cluster.AccessKeyID, cluster.Secret = "operator", "operator-secret"
+	requireContains(t, runFailingCommand(t, cluster, "ls"), "TLS")
+	requireContains(t, runFailingCommand(t, cluster, "ls", "--tls"), "certificate")
+	requireContains(t, clustertest.RunCommand(t, cluster, "cat", "--tls-ca", certificatePath, "s3://sample/private/file"), "private")
+	gatewayAddress := clustertest.StartGateway(t, cluster, serverArguments...)
+
+	checkDenied := func(t *testing.T, operation string, err error) {
+		t.Helper()
+		if !errors.Is(err, object.ErrAccessDenied) {
+			t.Errorf("%s: got %v, expected AccessDenied", operation, err)
+		}
+	}
+	t.Setenv("AWS_CA_BUNDLE", certificatePath)
+	for name, address := range map[string]string{"worker": strings.TrimPrefix(cluster.Workers[0].S3Endpoint, "http://"), "gateway": gatewayAddress} {
+		t.Run("S3 on the "+name, func(t *testing.T) {
+			c, ctx := newS3Client(t, "https://"+address, "trainer", "trainer-secret"), t.Context()
+			for index := range 10 { // Paths of every owner.
+				requireNoError(t, putObject(t, c, object.Path(fmt.Sprint("sample/runs/", index)), "x"))
+			}
+			_, err := c.Copy(ctx, "sample/runs/copy", object.CopySource{Path: "sample/data/file"}, object.CopyOptions{})
+			requireNoError(t, err)
+			_, err = c.Copy(ctx, "sample/runs/copy", object.CopySource{Path: "sample/private/file"}, object.CopyOptions{})
+			checkDenied(t, "copy", err)
+			_, err = c.Get(ctx, "sample/private/file", object.GetOptions{})
+			checkDenied(t, "get", err)
+			_, err = c.List(ctx, object.ListRequest{Prefix: "sample/private/", MaxKeys: 10})
+			checkDenied(t, "list", err)
+			checkDenied(t, "put", putObject(t, c, "sample/data/file", "x"))
+			checkDenied(t, "delete", c.Delete(ctx, "sample/data/file", object.WriteConditions{}))
+		})
+	}
+
+	t.Run("native", func(t *testing.T) {
+		clientTLS, err := config.LoadClientTLS(certificatePath)
+		requireNoError(t, err)
+		c, err := client.Dial(t.Context(), client.Config{Endpoints: cluster.NativeAddresses(), AccessKeyID: "trainer", SecretAccessKey: "trainer-secret", TLS: clientTLS})
+		requireNoError(t, err)
+		defer c.Close()
+		version, err := c.Stat(t.Context(), "sample/data/file")
+		requireNoError(t, err)
+		_, err = c.OpenVersion(t.Context(), "sample/private/file", version).ReadAt(make([]byte, 1), 0)
+		checkDenied(t, "read", err)
+		_, err = c.Copy(t.Context(), "sample/runs/copy", "sample/private/file")
+		checkDenied(t, "copy", err)
+		checkDenied(t, "delete", c.Delete(t.Context(), "sample/data/file"))
+
+		cluster.AccessKeyID, cluster.Secret = "trainer", "trainer-secret"
+		for _, arguments := range [][]string{{"drain", "worker-0"}, {"status", "s3://sample/private/file"}, {"status", "s3://sample/private/"}, {"ls", "s3://sample/private/"}} {
+			requireContains(t, runFailingCommand(t, cluster, append(arguments, "--tls-ca", certificatePath)...), "AccessDenied")
+		}
+	})
+
+	t.Run("no secret in arguments, logs or metrics", func(t *testing.T) {
+		for _, worker := range cluster.Workers {
+			response, err := http.Get(worker.AdminEndpoint + "/metrics")
+			requireNoError(t, err)
+			metrics, err := io.ReadAll(response.Body)
+			requireNoError(t, errors.Join(err, response.Body.Close()))
+			requireContains(t, string(metrics), "ringcache_")
+			text := string(metrics) + worker.ReadLogTail(1<<30) + strings.Join(worker.Arguments, " ")
+			for _, secret := range []string{storeSecret, "operator-secret", "trainer-secret"} {
+				if strings.Contains(text, secret) {
+					t.Errorf("%s shows the secret %q", worker.Name, secret)
+				}
+			}
+		}
+	})
+}
