@@ -272,11 +272,16 @@ type Stats struct {
 	Memory         TierStats `json:"memory"`
 	Disk           TierStats `json:"disk"`
 	DiskErrorCount int64     `json:"disk_error_count"`
+	// HeapBytes is the part of Memory.UsedBytes that is in the Go heap.
+	HeapBytes int64 `json:"heap_bytes"`
 }
 
 // GetStats returns current sizes, and counts since Open.
 func (c *Cache) GetStats() Stats {
-	return Stats{Memory: c.memory.getStats(), Disk: c.disk.getStats(), DiskErrorCount: c.diskErrorCount.Load()}
+	return Stats{
+		Memory: c.memory.getStats(), Disk: c.disk.getStats(), DiskErrorCount: c.diskErrorCount.Load(),
+		HeapBytes: c.getIndexBytes() + c.memory.entryCount.Load()*indexEntryMemory,
+	}
 }
 
 func (t *tier) getStats() TierStats {
