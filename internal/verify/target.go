@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/router"
@@ -52,8 +53,12 @@ type mountReader struct {
 	prefix    object.Path
 }
 
-func (m mountReader) Get(_ context.Context, path object.Path, options object.GetOptions) (result object.GetResult, err error) {
-	data, err := os.ReadFile(filepath.Join(m.directory, string(path[len(m.prefix):])))
+func (m mountReader) Get(ctx context.Context, path object.Path, options object.GetOptions) (result object.GetResult, err error) {
+	name := filepath.Join(m.directory, string(path[len(m.prefix):]))
+	data, err := os.ReadFile(name)
+	for errors.Is(err, syscall.ESTALE) && ctx.Err() == nil { // the open version was replaced
+		data, err = os.ReadFile(name)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return result, object.ErrNotFound
 	} else if err != nil {

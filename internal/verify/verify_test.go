@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -55,9 +56,22 @@ func (deleteLosingCache) Delete(context.Context, object.Path, object.WriteCondit
 	return nil
 }
 
+// opaqueETagStore returns an ETag that is no MD5 digest for the sample that Start writes first.
+type opaqueETagStore struct{ object.Backend }
+
+func (s opaqueETagStore) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
+	etag, err := s.Backend.Put(ctx, path, body, options)
+	if strings.HasSuffix(string(path), "etag-scheme") {
+		etag = object.ParseETag("opaque")
+	}
+	return etag, err
+}
+
+func keepBackend(backend object.Backend) object.Backend { return backend }
+
 // runSession runs until isDone returns true, and requires an empty store afterwards.
-func runSession(t *testing.T, wrap func(object.Backend) object.Backend, isDone func(violations []history.Violation, resultCount int64) bool) Report {
-	backend := emulatortest.Start(t).Store
+func runSession(t *testing.T, wrapStore, wrap func(object.Backend) object.Backend, isDone func(violations []history.Violation, resultCount int64) bool) Report {
+	backend := wrapStore(emulatortest.Start(t).Store)
 	cache := wrap(backend)
 	var resultCount atomic.Int64
 	session, err := Start(t.Context(), Config{
@@ -85,9 +99,11 @@ func runSession(t *testing.T, wrap func(object.Backend) object.Backend, isDone f
 }
 
 func TestTheStoreItselfPasses(t *testing.T) {
-	report := runSession(t, func(b object.Backend) object.Backend { return b }, func(_ []history.Violation, writeCount int64) bool { return writeCount > 200 })
-	if report.ViolationCount > 0 || report.ErrorCount() > 0 || report.Operations[OperationList].Count == 0 {
-		t.Errorf("expected listings, no violation and no error:\n%v", report)
+	for _, wrapStore := range []func(object.Backend) object.Backend{keepBackend, func(b object.Backend) object.Backend { return opaqueETagStore{b} }} {
+		report := runSession(t, wrapStore, keepBackend, func(_ []history.Violation, writeCount int64) bool { return writeCount > 200 })
+		if report.ViolationCount > 0 || report.ErrorCount() > 0 || report.Operations[OperationList].Count == 0 {
+			t.Errorf("expected listings, no violation and no error:\n%v", report)
+		}
 	}
 }
 
@@ -102,7 +118,7 @@ func TestBrokenCachesAreCaught(t *testing.T) {
 		"lost delete":       {func(b object.Backend) object.Backend { return deleteLosingCache{b} }, []history.Promise{history.P1, history.P2}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			report := runSession(t, test.wrap, func(violations []history.Violation, _ int64) bool { return len(violations) > 0 })
+			report := runSession(t, keepBackend, test.wrap, func(violations []history.Violation, _ int64) bool { return len(violations) > 0 })
 			if report.ViolationCount == 0 || !slices.Contains(test.expected, report.Violations[0].Promise) {
 				t.Errorf("expected a violation of one of %v:\n%v", test.expected, report)
 			}
