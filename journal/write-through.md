@@ -9,6 +9,11 @@ body that can be sent twice, and starvation when writers compete. The request co
 |---|---|---|---|
 | HEAD first | 2 requests | 2 | 2 |
 | Guess: the owner's entry, else this worker's last write, else absent (kept) | 1 | 1 | 3 |
+| Send the HEAD beside the guessed write (not built) | 2 | 1 | 3, in two round trips |
+
+Rewriting a dataset that nobody had read paid the three round trips for every file, 45 ms more than the store. So a counter
+per prefix tracks whether unknown keys have existed lately, and if most have, the HEAD comes first: 2 requests instead of 3.
+One round trip is not possible there without dropping the condition.
 
 From 8 MiB on, an unknown key gets the HEAD first: a wasted upload takes about 90 ms there, and a HEAD 20 ms.
 A copy's 404 or 412 can be the source's or the destination's, so the source is checked before the copy is sent again.
@@ -17,7 +22,8 @@ A copy's 404 or 412 can be the source's or the destination's, so the source is c
 
 Spooling a body before sending it would add the client's upload time to the store's. Bodies over 256 KiB stream to the
 store while they are spooled, and the last bytes are withheld until the client's checksum has been verified. A full spool
-disk therefore fails only a write that must be resent.
+disk therefore fails only a write that must be resent. A 200 MiB PUT took 2.56 to 2.63 s through the cache and 2.43 to
+2.54 s straight to the store (three alternating runs, on a shared machine).
 
 ## Contention
 
@@ -27,4 +33,5 @@ linearizable, but the store never held it. Dropping the condition after some att
 
 Mutations go to the path's owner instead, which queues them. The queue's lock expires after 1 s plus the body at 20 MB/s,
 and a body that is still arriving never holds it, so neither a hung store request nor a stalled client blocks a key.
-The cost is that one key takes one write per store round trip.
+The cost is that one key takes one write per store round trip: 48 writers of one key through three workers all succeeded,
+in 1.38 s at the median and 1.50 s at most.

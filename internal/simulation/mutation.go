@@ -31,7 +31,7 @@ type mutation struct {
 
 func (s *simulation) newMutation(k *keyHistory, content object.ETag, conditions object.WriteConditions, abandonedAt time.Duration) operation {
 	m := &mutation{s: s, k: k, content: content, abandonedAt: abandonedAt}
-	m.Machine = writethrough.Machine{Kind: writethrough.KindPut, Conditions: conditions, IsResendCostly: s.drawChance(0.2)}
+	m.Machine = writethrough.Machine{Kind: writethrough.KindPut, Conditions: conditions, PrefersHead: s.drawChance(0.2)}
 	name := "put"
 	if content.IsZero() {
 		m.Kind, name = writethrough.KindDelete, "delete"

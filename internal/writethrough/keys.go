@@ -11,6 +11,8 @@ import (
 // maxGenerationSize is half of the number of paths whose last written ETag is remembered.
 const maxGenerationSize = 16384
 
+const maxOverwriteScore = 5
+
 // keyTable queues the writers of each path, so that they do not invalidate each other's conditions, and remembers the
 // ETags that they wrote. Neither affects correctness.
 type keyTable struct {
@@ -18,6 +20,9 @@ type keyTable struct {
 	locks map[object.Path]*keyLock
 	// current and previous are two generations. A zero ETag is a deleted path.
 	current, previous map[object.Path]object.ETag
+	// overwriteScores holds a saturating counter for each hash of a top-level prefix. It rises when a write finds that a
+	// path of unknown version exists, and falls when it does not.
+	overwriteScores [256]int8
 }
 
 type keyLock struct {
@@ -52,6 +57,24 @@ func (t *keyTable) lock(ctx context.Context, path object.Path, maxDuration time.
 	case <-ctx.Done():
 		dereference()
 		return func() {}, hasWaited
+	}
+}
+
+// isOverwriteLikely reports whether most unknown paths near path have existed lately. A HEAD before the write then
+// costs two requests, where guessing that the path is absent would cost three.
+func (t *keyTable) isOverwriteLikely(path object.Path) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.overwriteScores[uint8(path.TopPrefix().Hash())] > maxOverwriteScore/2
+}
+
+func (t *keyTable) recordUnknownPath(path object.Path, hasExisted bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if score := &t.overwriteScores[uint8(path.TopPrefix().Hash())]; hasExisted {
+		*score = min(*score+1, maxOverwriteScore)
+	} else {
+		*score = max(*score-1, 0)
 	}
 }
 

@@ -61,8 +61,8 @@ type Machine struct {
 	Conditions object.WriteConditions
 	// IsUnconditional says that the store ignores conditions on this kind of mutation.
 	IsUnconditional bool
-	// IsResendCostly makes an unknown version cost a HEAD instead of a possibly wasted upload.
-	IsResendCostly bool
+	// PrefersHead makes an unknown version cost a HEAD instead of a possibly wasted upload.
+	PrefersHead bool
 
 	sent                          object.WriteConditions
 	rejectionCount, throttleCount int
@@ -102,7 +102,7 @@ func (m *Machine) sendIfVersion(etag object.ETag) Action {
 
 // HandleGuess takes the last known ETag, which is zero for an absent or unknown path.
 func (m *Machine) HandleGuess(etag object.ETag, isKnown bool) Action {
-	if m.Kind == KindDelete && etag.IsZero() || m.IsResendCostly && !isKnown {
+	if m.Kind == KindDelete && etag.IsZero() || m.PrefersHead && !isKnown {
 		return Action{Step: StepHead}
 	}
 	return m.sendIfVersion(etag)

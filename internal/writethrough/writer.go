@@ -83,6 +83,8 @@ type mutation struct {
 	unlock   func()
 	deadline clock.Time
 	etag     object.ETag
+	// wasUnknown is true if there was no version to guess.
+	wasUnknown bool
 }
 
 // run drives the machine of m to its reply.
@@ -136,7 +138,10 @@ func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETa
 			return version.ETag, true
 		}
 	}
-	return w.keys.getETag(m.path)
+	if etag, isKnown = w.keys.getETag(m.path); !isKnown && m.Kind != KindDelete {
+		m.wasUnknown, m.PrefersHead = true, m.PrefersHead || w.keys.isOverwriteLikely(m.path)
+	}
+	return etag, isKnown
 }
 
 func (w *Writer) headVersion(ctx context.Context, m *mutation) (object.ETag, error) {
@@ -172,6 +177,9 @@ func (w *Writer) sendMutation(ctx context.Context, m *mutation, conditions objec
 	}
 	if err == nil {
 		w.keys.setETag(m.path, m.etag)
+		if m.wasUnknown {
+			w.keys.recordUnknownPath(m.path, conditions.IfMatch != "")
+		}
 	}
 	return err
 }
@@ -183,7 +191,7 @@ func (w *Writer) Put(ctx context.Context, path object.Path, body object.Body, op
 		return object.ETag{}, err
 	}
 	defer spooled.release()
-	machine := Machine{Kind: KindPut, Conditions: options.Conditions, IsResendCostly: body.Size >= costlyResendSize}
+	machine := Machine{Kind: KindPut, Conditions: options.Conditions, PrefersHead: body.Size >= costlyResendSize}
 	return w.run(ctx, &mutation{Machine: machine, path: path, body: spooled, send: func(conditions object.WriteConditions) (object.ETag, error) {
 		body, err := spooled.open()
 		if err != nil {

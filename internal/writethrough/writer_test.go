@@ -174,6 +174,26 @@ func TestOutcomes(t *testing.T) {
 	}
 }
 
+func TestGuessAdaptsToOverwrites(t *testing.T) {
+	f := newFixture(t, emulatortest.Start(t, "prefix=d/,count=20,size=1KiB"))
+	page, _ := f.server.Store.List(t.Context(), object.ListRequest{Prefix: "test/d/", MaxKeys: 20})
+	// The first three writes of each kind follow the earlier guess.
+	for _, test := range []struct {
+		suffix           string
+		expectedRequests int64
+	}{{"", 3*3 + 17*2}, {"-new", 3*2 + 17*1}} {
+		before, _ := f.server.GetStats(t.Context())
+		for entry := range page.Entries.All() {
+			if _, err := f.Put(t.Context(), object.NewPath("test", entry.Key+test.suffix), newBody(nil), object.PutOptions{}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if after, _ := f.server.GetStats(t.Context()); after.SumRequests()-before.SumRequests() != test.expectedRequests {
+			t.Errorf("suffix %q: %d requests, expected %d", test.suffix, after.SumRequests()-before.SumRequests(), test.expectedRequests)
+		}
+	}
+}
+
 // cancellingStore disconnects the client during the revalidation.
 type cancellingStore struct {
 	Store
