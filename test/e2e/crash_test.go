@@ -222,7 +222,8 @@ func checkDamagedDiskTier(f *fixture) {
 		return f.GetStats().BytesServed - before
 	}
 	readDataset()
-	for round, isStopped := range []bool{false, true} {
+	// The running workers come last: one whose open file is deleted may go on writing to it, and leave none to damage.
+	for round, isStopped := range []bool{true, false} {
 		for _, worker := range f.cluster.Workers {
 			if isStopped {
 				f.check(worker.Stop(f.ctx))
