@@ -113,7 +113,8 @@ func TestTLSAndAccessKeys(t *testing.T) {
 		checkDenied(t, "delete", c.Delete(t.Context(), "sample/data/file"))
 
 		cluster.AccessKeyID, cluster.Secret = "trainer", "trainer-secret"
-		for _, arguments := range [][]string{{"drain", "worker-0"}, {"status", "s3://sample/private/file"}, {"status", "s3://sample/private/"}, {"ls", "s3://sample/private/"}} {
+		for _, arguments := range [][]string{{"drain", "worker-0"}, {"status", "s3://sample/private/file"}, {"status", "s3://sample/private/"}, {"ls", "s3://sample/private/"},
+			{"preload", "s3://sample/private/file"}, {"preload", "s3://sample/private/"}, {"evict", "s3://sample/data/"}, {"pin", "s3://sample/data/"}, {"unpin", "s3://sample/data/"}} {
 			requireContains(t, runFailingCommand(t, cluster, append(arguments, "--tls-ca", certificatePath)...), "AccessDenied")
 		}
 	})
