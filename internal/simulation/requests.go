@@ -174,8 +174,10 @@ const (
 
 // findOwner returns the machine at the owner's address, or nil.
 func (r *router) findOwner(hash uint64) *worker {
-	if r.ring == nil {
-		if p := pick(r.s.random, r.s.workers...).process; p != nil && !p.node.Network.IsStopped() {
+	// Like a real client, it asks one endpoint after another for a ring.
+	workers := r.s.workers
+	for offset, first := 0, r.s.random.IntN(len(workers)); r.ring == nil && offset < len(workers); offset++ {
+		if p := workers[(first+offset)%len(workers)].process; p != nil && !p.node.Network.IsStopped() {
 			r.ring = p.node.Network.Ring
 		}
 	}

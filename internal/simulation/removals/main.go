@@ -39,6 +39,10 @@ func checkRules(pattern string, sweepArguments ...string) error {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(directory) }()
+	// A test or seed that fails anyway would seem to catch every removal.
+	if output, err := exec.Command("go", "test", "-run", "^TestScript", "./internal/simulation").CombinedOutput(); err != nil {
+		return fmt.Errorf("the scripted tests fail with every rule in place: %w\n%s", err, output)
+	}
 	var failures []error
 	fmt.Println("| Rule removed | First failing seed | Check | Failing scripted tests |\n|---|---|---|---|")
 	for _, r := range removals {
@@ -93,6 +97,9 @@ func (r removal) check(directory string, sweepArguments []string) error {
 	seed, check := "none", ""
 	if match := failedSeedPattern.FindSubmatch(sweepOutput); match != nil {
 		seed, check = string(match[1]), string(match[2])
+		if err := exec.Command("go", "run", "./internal/simulation/simulate", "-replay", seed).Run(); err != nil {
+			return fmt.Errorf("seed %s also fails with the rule in place: %w", seed, err)
+		}
 	}
 	fmt.Printf("| %s | %s | %s | %d |\n", r.name, seed, check, failedTestCount)
 	if seed == "none" && failedTestCount == 0 {
