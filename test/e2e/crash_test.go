@@ -14,7 +14,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/emulator"
 	"github.com/loxbridge/ringcache/internal/localcluster"
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/storetest"
 )
 
@@ -140,19 +139,11 @@ func checkPausedOwner(f *fixture) {
 func checkListingAcrossFailure(f *fixture, pageSize int, fail func()) {
 	defer f.restoreCluster()
 	d := f.addDataset("prefix=d/,count=300000,size=10,naming=hashed")
-	var index int64
-	for entry, err := range store.ListAll(f.ctx, f.workers[0].Backend, object.ListRequest{Prefix: f.store.Path("d/"), Delimiter: "/", MaxKeys: pageSize}) {
-		f.check(err)
-		if index == d.Count || entry.Key != d.Key(index) || entry.Fingerprint != d.Fingerprint(index) {
-			f.T.Fatalf("entry %d is %+v, which is not the dataset's", index, entry)
-		}
-		if index++; index == 50_000 {
+	f.check(listDataset(f.workers[0], d, pageSize, func(entryCount int64) {
+		if entryCount == 50_000 {
 			fail()
 		}
-	}
-	if index != d.Count {
-		f.T.Fatalf("the listing ended after %d entries, expected %d", index, d.Count)
-	}
+	}))
 }
 
 func checkReadResumesAfterKill(f *fixture, isOverwritten bool) {

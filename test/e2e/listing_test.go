@@ -9,6 +9,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/emulator"
 	"github.com/loxbridge/ringcache/internal/localcluster/clustertest"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/storetest"
 )
 
@@ -30,19 +31,47 @@ var listingCases = []testCase{
 	{"P5/PageOfDeletedKeysIsNotEmpty", checkPageOfDeletedKeys},
 }
 
-// statDataset returns an error unless one batch stat shows every object of d.
+// statDataset returns an error unless batch stats show every object of d.
 func (f *fixture) statDataset(d *dataset.Dataset) error {
-	paths := make([]object.Path, d.Count)
-	for index := range d.Count {
-		paths[index] = d.Path(index)
-	}
-	versions, err := f.router.StatBatch(f.ctx, paths)
-	for index := int64(0); index < d.Count && err == nil; index++ {
-		if versions[index] != d.Fingerprint(index) {
-			err = fmt.Errorf("stat of %s shows %+v, expected %+v", paths[index], versions[index], d.Fingerprint(index))
+	const batchSize = 250
+	paths := make([]object.Path, 0, batchSize)
+	for first := int64(0); first < d.Count; first += batchSize {
+		paths = paths[:0]
+		for index := first; index < min(first+batchSize, d.Count); index++ {
+			paths = append(paths, d.Path(index))
+		}
+		versions, err := f.router.StatBatch(f.ctx, paths)
+		if err != nil {
+			return err
+		}
+		for offset, path := range paths {
+			if expected := d.Fingerprint(first + int64(offset)); versions[offset] != expected {
+				return fmt.Errorf("stat of %s shows %+v, expected %+v", path, versions[offset], expected)
+			}
 		}
 	}
-	return err
+	return nil
+}
+
+// listDataset returns an error unless a listing shows every object of the flat dataset d once and in order.
+// It calls visit after each entry.
+func listDataset(cache storetest.Session, d *dataset.Dataset, pageSize int, visit func(entryCount int64)) error {
+	var index int64
+	var key []byte
+	for entry, err := range store.ListAll(cache.Context(), cache.Backend, object.ListRequest{Prefix: cache.Path(d.Prefix), Delimiter: "/", MaxKeys: pageSize}) {
+		if err != nil {
+			return fmt.Errorf("%s: LIST failed after %d entries: %w", cache.Name, index, err)
+		}
+		if key = d.AppendKey(key[:0], min(index, d.Count-1)); index == d.Count || entry.Key != string(key) || entry.Fingerprint != d.Fingerprint(index) {
+			return fmt.Errorf("%s: entry %d is %q with ETag %q, which is not the dataset's", cache.Name, index, entry.Key, entry.ETag)
+		}
+		index++
+		visit(index)
+	}
+	if index != d.Count {
+		return fmt.Errorf("%s: the listing ended after %d entries, expected %d", cache.Name, index, d.Count)
+	}
+	return nil
 }
 
 func checkFailureIsNotRemembered(f *fixture, listDirectory func() error) {

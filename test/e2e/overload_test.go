@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"net/http"
-	"slices"
 	"testing"
 
 	"github.com/prometheus/common/expfmt"
@@ -27,7 +26,7 @@ func TestOverload(t *testing.T) {
 func checkManyReaders(f *fixture) {
 	const clientCount = 1000
 	d := f.addDataset("prefix=d/,count=5000,size=10")
-	keys, before := getKeys(d), f.GetStats()
+	before := f.GetStats()
 	f.SetSettings(emulator.Settings{RequestRate: 100})
 	defer f.SetSettings(emulator.Settings{})
 	throttle := f.inject(emulator.Fault{Kind: emulator.FaultError, Status: 503, Count: 3})
@@ -38,12 +37,8 @@ func checkManyReaders(f *fixture) {
 			if index%10 == 0 {
 				cache = f.workers[0]
 			}
-			entries, err := cache.TryList(cache.NewListRequest("d/", "/"))
-			if err != nil {
-				return fmt.Errorf("%s LIST failed after %d keys: %w", cache.Name, len(entries), err)
-			}
-			if !slices.Equal(storetest.GetNames(entries), keys) {
-				return fmt.Errorf("%s listed %d keys, expected the dataset's %d", cache.Name, len(entries), len(keys))
+			if err := listDataset(cache, d, object.StorePageSize, func(int64) {}); err != nil {
+				return err
 			}
 			return f.statDataset(d)
 		})
