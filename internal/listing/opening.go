@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -29,8 +30,8 @@ type opening struct {
 	laneEnds  []string
 	pageLimit int // per lane
 	isRefresh bool
-	// isAwaited is true once a page request waits for the view.
-	isAwaited bool
+	// awaitedAt is when a page request first waited for the view, or 0.
+	awaitedAt clock.Time
 	deadline  clock.Time
 	waiters   []func(error)
 	// attempt is nil during the pause before a retry. Callbacks of any other attempt are ignored.
@@ -101,8 +102,7 @@ func (h *Holder) listPage(o *opening, l *lane, request object.ListRequest) {
 			l.pages, l.listedEnd = append(l.pages, page.Entries), getLastKey(page.Entries)
 		}
 		// A truncated page proves absence only up to its last entry, so a lane cannot stop before it has one.
-		isOverdue := h.network.Now().Sub(a.startedAt) > h.config.MaxStaleness/4
-		canStop := len(l.pages) > 0 && (isOverdue || len(l.pages) >= o.pageLimit || !metadata.IsEarlierEnd(l.listedEnd, l.end))
+		canStop := len(l.pages) > 0 && (h.isOverdue(o) || len(l.pages) >= o.pageLimit || !metadata.IsEarlierEnd(l.listedEnd, l.end))
 		if page.NextToken == "" {
 			l.listedEnd = ""
 		} else if !canStop {
@@ -114,6 +114,18 @@ func (h *Holder) listPage(o *opening, l *lane, request object.ListRequest) {
 			h.assembleView(o)
 		}
 	})
+}
+
+// isOverdue reports whether the view must end at what has been listed. That happens sooner if a client waits, and then
+// holds for every later attempt, so that a long section which syncs keep superseding cannot starve a page.
+func (h *Holder) isOverdue(o *opening) bool {
+	now := h.network.Now()
+	return now.Sub(o.attempt.startedAt) > h.config.MaxStaleness/4 || o.awaitedAt != 0 && now.Sub(o.awaitedAt) > h.config.MaxStaleness/16
+}
+
+// await adds a page request to the waiters.
+func (o *opening) await(now clock.Time, waiter func(error)) {
+	o.waiters, o.awaitedAt = append(o.waiters, waiter), cmp.Or(o.awaitedAt, now)
 }
 
 func getLastKey(entries object.Entries) (key string) {
@@ -132,7 +144,7 @@ func (h *Holder) installView(o *opening, v *view, shares []object.Entries) {
 	h.bytes += v.countBytes()
 	deadline, pendingCount := a.startedAt.Add(h.config.MaxStaleness), len(shares)
 	for i, share := range shares {
-		request := &metadata.InstallRequest{ViewInfo: v.ViewInfo, StartedAt: a.bounds[i], MaxStaleness: h.config.MaxStaleness, Share: share, IsAwaited: o.isAwaited}
+		request := &metadata.InstallRequest{ViewInfo: v.ViewInfo, StartedAt: a.bounds[i], MaxStaleness: h.config.MaxStaleness, Share: share, IsAwaited: o.awaitedAt != 0}
 		metadata.InstallMethod.Call(h.network, a.ring.Members[i].Incarnation, request, deadline, func(reply *metadata.InstallReply, err error) {
 			if o.attempt != a {
 				return
@@ -186,7 +198,7 @@ func (h *Holder) retryOpening(o *opening, err error) {
 	h.abortAttempt(o)
 	hasNoMemory := errors.Is(err, metadata.ErrNoMemory)
 	isFinal := errors.Is(err, metadata.ErrStalenessMismatch) || h.network.IsStopped() || h.network.Now() >= o.deadline
-	if isFinal || hasNoMemory && !o.isAwaited {
+	if isFinal || hasNoMemory && o.awaitedAt == 0 {
 		h.finishOpening(o, err)
 		return
 	}

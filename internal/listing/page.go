@@ -129,16 +129,16 @@ func (h *Holder) servePage(r *pageRead) {
 			h.reportProgress(s, true)
 		}
 		if s.opening == nil {
-			h.startOpening(&opening{section: s, pageLimit: 1, isAwaited: true, waiters: []func(error){h.resumePage(r)}})
+			h.startOpening(&opening{section: s, pageLimit: 1, awaitedAt: now, waiters: []func(error){h.resumePage(r)}})
 		} else {
-			s.opening.waiters, s.opening.isAwaited = append(s.opening.waiters, h.resumePage(r)), true
+			s.opening.await(now, h.resumePage(r))
 		}
 	case len(v.withoutWatch) > 0:
 		h.network.WaitForChange(func() { h.servePage(r) })
 	case v.unresolvedCost >= waitCost && !r.hasWaited:
 		h.network.CountEvent("page_waited_for_refresh")
 		if o := h.refreshView(v); o != nil {
-			o.waiters, o.isAwaited = append(o.waiters, h.resumePage(r)), true
+			o.await(now, h.resumePage(r))
 		} else {
 			h.resumePage(r)(nil)
 		}

@@ -161,6 +161,26 @@ func TestScriptSyncsOfSubdirectoriesDoNotStarveParent(t *testing.T) {
 	}
 }
 
+func TestScriptPageDoesNotWaitForLongRefresh(t *testing.T) {
+	c := newProductionConfig(12)
+	c.node.StorePageSize = 1
+	s := startScript(t, 1, c)
+	s.addObjects("d/a", 1)
+	for range 3 {
+		s.list(newQuery("d/", ""))
+	}
+	// The refresh of the grown section takes several seconds, and each sync makes it start over.
+	s.addObjects("d/b", 60)
+	s.finish(s.start(s.newPrefixSync("d/")))
+	for index := range 60 {
+		s.schedule(nil, time.Duration(index)*time.Second, func() { s.start(s.newPrefixSync("d/")) })
+	}
+	if elapsed := s.finish(s.start(s.newFirstPage(newQuery("d/", "")))); elapsed > 4*time.Second {
+		t.Fatalf("the first page took %v, expected at most 4s", elapsed)
+	}
+	s.expectBranch("install_superseded")
+}
+
 func TestScriptManyJobsSyncAndListOneDirectory(t *testing.T) {
 	s := newScript(t, 5)
 	s.addObjects("d/", 3)
