@@ -45,7 +45,8 @@ func (c *Client) List(ctx context.Context, prefix Path, options ListOptions) ite
 			if request.Token = page.NextToken; !isFirst && request.Token != "" {
 				prefetched = c.prefetchPage(ctx, request)
 			}
-			for rest, ok := page.Entries, true; len(rest) > 0; {
+			for rest := page.Entries; len(rest) > 0; {
+				var ok bool
 				if rest, ok = rest.DecodeFirst(&entry); !ok {
 					yield(nil, object.ErrInternal.Withf("a page of the listing of %q is malformed", prefix))
 					return

@@ -146,7 +146,7 @@ func (w *Writer) ReadFrom(reader io.Reader) (total int64, err error) {
 		}
 		count, err := reader.Read(space)
 		w.buffer, total = w.buffer[:len(w.buffer)+count], total+int64(count)
-		if err == io.EOF {
+		if err == io.EOF { //nolint:errorlint // a wrapped EOF is a failure of reader
 			return total, nil
 		}
 		if err != nil {

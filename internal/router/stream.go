@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 	"sync"
@@ -221,7 +222,7 @@ func (s *Stream) WriteTo(writer io.Writer) (total int64, err error) {
 			return total, err
 		}
 	}
-	if s.err == io.EOF {
+	if s.err == io.EOF { //nolint:errorlint // a wrapped EOF is a failed read of a block
 		return total, nil
 	}
 	return total, s.err
@@ -229,7 +230,7 @@ func (s *Stream) WriteTo(writer io.Writer) (total int64, err error) {
 
 // Close cancels the requests in flight and releases the buffers. It returns nil.
 func (s *Stream) Close() error {
-	if s.err != fs.ErrClosed {
+	if !errors.Is(s.err, fs.ErrClosed) {
 		s.err = fs.ErrClosed
 		s.cancel()
 		s.releaseCurrent()

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"io"
 	"sync"
 
@@ -27,10 +28,10 @@ func (b *requestBody) release() { b.releaseOnce.Do(func() { close(b.released) })
 func (b *requestBody) finish() error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	switch b.err {
-	case io.EOF:
+	switch {
+	case errors.Is(b.err, io.EOF):
 		return nil
-	case nil:
+	case b.err == nil:
 		b.err = io.ErrClosedPipe
 		return b.connection.reader.discard(b.remaining)
 	}
