@@ -62,11 +62,11 @@ const (
 	flagIsForwarded
 )
 
-// The flags of responses.
+// The flags of responses. The low bits hold a Heat.
 const (
-	flagIsPathHot flags = 1 << iota
-	flagIsDataHot
-	flagNeedsBulkLane
+	heatMask          flags = 3
+	flagIsDataHot     flags = 4
+	flagNeedsBulkLane flags = 8
 )
 
 func (f flags) has(flag flags) bool { return f&flag != 0 }

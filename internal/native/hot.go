@@ -9,21 +9,40 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/rpc"
 )
 
+// The detector measures cost, not requests. A lookup costs one unit, and the system calls of its batch cost batchCost.
+// Relaying a path saves the batches that hold nothing else, so only those are charged to it. A path that travels in
+// batches with others is cheap for its owner, and relaying it would cost the cluster more than it saves.
 const (
-	// One lookup in samplingPeriod is sampled, and a verdict takes windowSize samples.
-	samplingPeriod = 32
-	windowSize     = 64
-	// A path is hot if it has hotShare of a worker's lookups and hotRate of them a second. Below that share, the
-	// worker has at most 1 / (1 - hotShare) times the load of the others.
-	hotShare = 0.35
-	hotRate  = 1000
+	batchCost = 8
+	// One unit in samplingPeriod is sampled, and a verdict takes windowSize samples.
+	samplingPeriod = 128
+	windowSize     = 128
+	// A path is hot if it has hotShare of the cost and hotRate units a second. Below that share, the worker has at
+	// most 1 / (1 - hotShare) times the load of the others.
+	hotShare = 0.45
+	hotRate  = 1000 * (1 + batchCost)
+	// At heavyRate, a hot path takes about a fifth of a core.
+	heavyRate = 10 * hotRate
 	// verdictLifetime ends a verdict when traffic has become too light to fill a window.
 	verdictLifetime = time.Second
 )
 
-// hotPathDetector finds the one path, if any, that makes up much of a worker's lookups.
+// Heat is how much of its owner's work a path causes.
+type Heat uint8
+
+// The levels of heat.
+const (
+	NotHot Heat = iota
+	// Hot is a large share of the owner's work.
+	Hot
+	// Heavy is Hot at a rate that takes a noticeable part of a core.
+	Heavy
+)
+
+// hotPathDetector finds the one path, if any, that makes up much of the cost of a worker's lookups.
 type hotPathDetector struct {
 	verdict atomic.Pointer[hotVerdict]
 
@@ -36,16 +55,24 @@ type hotPathDetector struct {
 type hotVerdict struct {
 	hash      uint64
 	expiresAt clock.Time
+	heat      Heat
 }
 
-// recordLookup counts a lookup of path and reports whether path is hot.
-func (d *hotPathDetector) recordLookup(path object.Path, now clock.Time) bool {
-	if rand.Uint32()%samplingPeriod == 0 && d.mutex.TryLock() {
-		d.addSample(path.Hash(), now)
+// recordLookup counts a lookup of path and returns its heat.
+func (d *hotPathDetector) recordLookup(path object.Path, request *rpc.Request) Heat {
+	now := request.Now
+	if unit := rand.Uint32() % samplingPeriod; (unit == 0 || request.IsFirst && unit <= batchCost) && d.mutex.TryLock() {
+		if unit == 0 || request.IsLast {
+			d.addSample(path.Hash(), now)
+		} else {
+			d.addSample(rand.Uint64(), now) // the cost of a shared batch, which matches no path
+		}
 		d.mutex.Unlock()
 	}
-	verdict := d.verdict.Load()
-	return verdict != nil && now < verdict.expiresAt && verdict.hash == path.Hash()
+	if verdict := d.verdict.Load(); verdict != nil && now < verdict.expiresAt && verdict.hash == path.Hash() {
+		return verdict.heat
+	}
+	return NotHot
 }
 
 func (d *hotPathDetector) addSample(hash uint64, now clock.Time) {
@@ -58,11 +85,18 @@ func (d *hotPathDetector) addSample(hash uint64, now clock.Time) {
 	}
 	d.sampleCount = 0
 	slices.Sort(d.hashes[:])
-	minCount := max(hotShare*windowSize, hotRate*now.Sub(d.windowStart).Seconds()/samplingPeriod)
-	for first, last := 0, int(minCount); last < windowSize; first, last = first+1, last+1 {
-		if hash := d.hashes[first]; hash == d.hashes[last] {
-			if previous := d.verdict.Load(); previous == nil || previous.hash != hash || previous.expiresAt.Sub(now) < verdictLifetime/2 {
-				d.verdict.Store(&hotVerdict{hash, now.Add(verdictLifetime)})
+	// A path with over a third of the sorted samples covers one of these two positions.
+	for _, hash := range [...]uint64{d.hashes[windowSize/3], d.hashes[2*windowSize/3]} {
+		first, _ := slices.BinarySearch(d.hashes[:], hash)
+		end, _ := slices.BinarySearch(d.hashes[:], hash+1)
+		count := float64(end - first)
+		if rate := count * samplingPeriod / max(now.Sub(d.windowStart), 1).Seconds(); count >= hotShare*windowSize && rate >= hotRate {
+			heat := Hot
+			if rate >= heavyRate {
+				heat = Heavy
+			}
+			if old := d.verdict.Load(); old == nil || old.hash != hash || old.heat != heat || old.expiresAt.Sub(now) < verdictLifetime/2 {
+				d.verdict.Store(&hotVerdict{hash, now.Add(verdictLifetime), heat})
 			}
 			return
 		}

@@ -19,8 +19,8 @@ type Lookup struct {
 // LookupResult is the result of a Lookup. An absent path has a fingerprint that does not exist.
 type LookupResult struct {
 	ReadResult
-	// IsPathHot tells the caller that this path makes up much of its owner's load, and to relay requests for it.
-	IsPathHot bool
+	// Heat tells the caller whether to relay further requests for the path.
+	Heat Heat
 }
 
 // Relay serves relayed lookups. A worker's router implements it.

@@ -80,7 +80,7 @@ func (r *Remote) lookupOnLane(ctx context.Context, lane rpc.Lane, lookup *Lookup
 	if !lookup.IsStat {
 		expectedSize = CountFirstBlockBytes(lookup.Range, result.Size)
 	}
-	result.IsPathHot = bits.has(flagIsPathHot)
+	result.Heat = Heat(bits & heatMask)
 	result.Data, err = takeData(call, bits, expectedSize)
 	return false, err
 }

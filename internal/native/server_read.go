@@ -24,7 +24,7 @@ func (h *handler) TryServe(request *rpc.Request, reply *rpc.Reply) bool {
 		if !ok {
 			return false
 		}
-		responseBits := setIf(h.hotPaths.recordLookup(lookup.Path, request.Now), flagIsPathHot)
+		responseBits := flags(h.hotPaths.recordLookup(lookup.Path, request))
 		if bits.has(flagOnSmallLane) && len(result.Data.Bytes) > MaxSmallSize {
 			result.Data.Release()
 			result.Data, responseBits = Buffer{}, responseBits|flagNeedsBulkLane
@@ -86,7 +86,7 @@ func (h *handler) serveRead(ctx context.Context, request *rpc.Request, reply *rp
 		result.ReadResult, err = lookup.CallOn(ctx, h.config.Service)
 	}
 	if err == nil {
-		setLookupReply(reply, &result.ReadResult, setIf(result.IsPathHot, flagIsPathHot))
+		setLookupReply(reply, &result.ReadResult, flags(result.Heat))
 	}
 	return err
 }

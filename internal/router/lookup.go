@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// minMembersToRelay is the smallest ring in which hot paths are relayed. In a smaller one, a path with a fifth
-	// of all requests leaves its owner within 1.6 times the mean load, and the extra hop costs more than it saves.
-	minMembersToRelay = 5
+	// A relayed lookup costs the cluster several direct ones, so a path is relayed only where its owner would otherwise
+	// have twice the mean load. With a fifth of all requests on one path, that takes 5 workers if the path is heavy,
+	// and 10 at lower rates, where every worker's CPU time is mostly thread wake-ups. See journal/hot-paths.md.
+	minMembersToRelayHeavy = 5
+	minMembersToRelayHot   = 10
 	// minSpreadSize is the smallest read of a hot block 0 that is worth a second round trip to spare its owner.
 	minSpreadSize = 32 << 10
 )
@@ -59,10 +61,11 @@ func (r *Router) lookupAtOwner(ctx context.Context, hash uint64, lookup *native.
 		}
 		return err
 	})
-	if result.IsPathHot && len(r.table.Load().targets) >= minMembersToRelay {
+	memberCount := len(r.table.Load().targets)
+	if result.Heat == native.Heavy && memberCount >= minMembersToRelayHeavy || result.Heat == native.Hot && memberCount >= minMembersToRelayHot {
 		r.hotPaths.add(hash)
 	}
-	if result.Data.IsHot && len(result.Data.Bytes) >= minSpreadSize && len(r.table.Load().targets) > 1 {
+	if result.Data.IsHot && len(result.Data.Bytes) >= minSpreadSize && memberCount > 1 {
 		r.hotBlocks.add(hash)
 	}
 	return err

@@ -162,7 +162,7 @@ func TestHotBlockIsSpread(t *testing.T) {
 
 func TestHotPathIsRelayed(t *testing.T) {
 	var relays []*router.Router
-	cluster := nativetest.Start(t, 5, func(worker *nativetest.Worker, config *native.ServerConfig) {
+	cluster := nativetest.Start(t, 10, func(worker *nativetest.Worker, config *native.ServerConfig) {
 		relays = append(relays, newLocalRouter(t, worker))
 		config.Relay = relays[len(relays)-1]
 	})

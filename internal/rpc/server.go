@@ -42,6 +42,8 @@ type Request struct {
 	Payload []byte
 	// Now is a clock reading taken after the request arrived.
 	Now clock.Time
+	// IsFirst and IsLast give the position of the request among those that arrived in one read.
+	IsFirst, IsLast bool
 	// Body is nil unless the call is a stream. The first Read tells the client to send it.
 	Body io.Reader
 	// AfterReply, if Handler.Serve sets it, runs once the response has been written.

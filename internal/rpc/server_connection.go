@@ -164,9 +164,10 @@ func (c *serverConnection) serveRequest(frame header, payload []byte) {
 		c.appendToBatch(header{frameType: framePong}, nil, nil)
 		return
 	}
-	if c.request.Now == 0 {
+	if c.request.IsFirst = c.request.Now == 0; c.request.IsFirst {
 		c.request.Now = clock.Now()
 	}
+	c.request.IsLast = len(c.reader.getBuffered()) <= headerSize // at most a ping follows
 	c.request.Method, c.request.Payload = frame.method, payload
 	if !c.server.handler.TryServe(&c.request, &c.reply) {
 		c.startCall(frame, bytes.Clone(payload), nil, 0)
