@@ -27,12 +27,17 @@ func newMemoryBudget(total int64) memoryBudget {
 	return memoryBudget{total, buffer, buffer, buffer, cacheable, cacheable / 2, cacheable / 4}
 }
 
-const balanceInterval = 250 * time.Millisecond
+const (
+	balanceInterval = 250 * time.Millisecond
+	executableSize  = 32 << 20
+)
 
 // balanceMemory shrinks the memory tier, which is outside the Go heap, as metadata grows, and gives the heap the rest.
 func (w *worker) balanceMemory(ctx context.Context) {
 	// Most of the heap is buffers of fetches. The memory limit, not the live heap, should decide when they are collected.
 	debug.SetGCPercent(400)
+	// The executable is resident too, and the heap can overshoot its limit during a collection.
+	unmanagedBytes := min(w.budget.total/16, executableSize) + w.budget.total/32
 	ticker := time.NewTicker(balanceInterval)
 	defer ticker.Stop()
 	for {
@@ -41,7 +46,7 @@ func (w *worker) balanceMemory(ctx context.Context) {
 		// An eighth more covers the garbage of refreshes, and growth until the next tick.
 		blockLimit := max(w.budget.cacheable-metadataBytes*9/8, w.budget.cacheable/8)
 		w.cache.SetMemoryLimit(blockLimit)
-		debug.SetMemoryLimit(w.budget.total - blockLimit + w.cache.GetStats().HeapBytes - w.budget.total/32)
+		debug.SetMemoryLimit(w.budget.total - blockLimit + w.cache.GetStats().HeapBytes - unmanagedBytes)
 		select {
 		case <-ctx.Done():
 			return
