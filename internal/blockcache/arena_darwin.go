@@ -2,7 +2,6 @@ package blockcache
 
 import (
 	"fmt"
-	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,10 +9,9 @@ import (
 // arena is an anonymous mapping. Only the pages that were written take memory.
 type arena struct {
 	bytes []byte
-	file  *os.File // always nil: macOS has no memory files
 }
 
-func newArena(size int) (*arena, error) {
+func newArena(size int, _ func(offset, length int) bool) (*arena, error) {
 	bytes, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		return nil, fmt.Errorf("map %d bytes: %w", size, err)

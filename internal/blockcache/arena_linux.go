@@ -5,15 +5,19 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/loxbridge/ringcache/internal/zerocopy"
 )
 
 // arena is a mapped memory file. Only the pages that were written take memory.
 type arena struct {
-	bytes []byte
-	file  *os.File
+	bytes      []byte
+	file       *os.File
+	unregister func()
 }
 
-func newArena(size int) (*arena, error) {
+// newArena lets sockets send by reference the ranges for which claim returns true.
+func newArena(size int, claim func(offset, length int) bool) (*arena, error) {
 	descriptor, err := unix.MemfdCreate("ringcache-blocks", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("memfd_create: %w", err)
@@ -26,10 +30,14 @@ func newArena(size int) (*arena, error) {
 		a.file.Close()
 		return nil, fmt.Errorf("map %d bytes: %w", size, err)
 	}
+	// Discarding a part of a huge page that a socket references would zero it in place.
+	_ = unix.Madvise(a.bytes, unix.MADV_NOHUGEPAGE) // fails only if the kernel has no huge pages
+	a.unregister = zerocopy.Register(&zerocopy.Mapping{Bytes: a.bytes, Descriptor: descriptor, Claim: claim})
 	return a, nil
 }
 
-// discard returns whole pages to the kernel.
+// discard returns whole pages to the kernel. A socket that references one keeps it, and the next write to this range
+// gets a new page, so bytes in flight never change.
 func (a *arena) discard(offset, length int) {
 	if err := unix.Madvise(a.bytes[offset:offset+length], unix.MADV_REMOVE); err != nil {
 		panic(fmt.Sprintf("blockcache: madvise(MADV_REMOVE) of %d bytes at offset %d: %v", length, offset, err))
@@ -37,6 +45,7 @@ func (a *arena) discard(offset, length int) {
 }
 
 func (a *arena) close() {
+	a.unregister()
 	_ = unix.Munmap(a.bytes) // fails only for a range that is not mapped
 	a.file.Close()
 }

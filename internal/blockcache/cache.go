@@ -61,14 +61,13 @@ func Open(config Config) (*Cache, error) {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	arena, err := newArena(countSlots(config.MemoryLimit, memorySegmentCapacity) * memorySegmentCapacity)
+	memory, err := newMemoryMedium(config.MemoryLimit)
 	if err != nil {
 		return nil, fmt.Errorf("block cache: %w", err)
 	}
-	c := &Cache{config: config, arena: arena, diskWriters: make(chan struct{}, maxDiskWriters), diskReaders: make(chan struct{}, maxDiskReaders)}
+	c := &Cache{config: config, arena: memory.arena, diskWriters: make(chan struct{}, maxDiskWriters), diskReaders: make(chan struct{}, maxDiskReaders)}
 	c.pinnedPrefixes.Store(new(NewPrefixSet(config.PinnedPrefixes)))
 	c.diskErrorLog.Interval = 10 * time.Second
-	memory := newMemoryMedium(arena, config.MemoryLimit)
 	c.memory = newTier(memory, config.MemoryLimit, memorySegmentCapacity, memorySegmentCapacity/4)
 	c.memory.getExternalBytes = func() int64 { return c.getIndexBytes() + int64(memory.spareLimit)*memorySegmentCapacity }
 	if config.DiskLimit > 0 {

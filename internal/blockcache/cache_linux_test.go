@@ -1,13 +1,18 @@
 package blockcache
 
 import (
+	"io"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/loxbridge/ringcache/internal/dataset"
+	"github.com/loxbridge/ringcache/internal/zerocopy"
 )
 
 func TestLowerLimitReturnsPagesToTheKernel(t *testing.T) {
@@ -22,6 +27,47 @@ func TestLowerLimitReturnsPagesToTheKernel(t *testing.T) {
 		if resident := status.Sys().(*syscall.Stat_t).Blocks * 512; resident > limit || resident < limit*3/4 {
 			t.Errorf("%d bytes are resident under a limit of %d", resident, limit)
 		}
+	}
+}
+
+func TestBytesInASocketOutliveTheReuseOfTheirSlot(t *testing.T) {
+	const sentLength = 128 * kibibyte
+	expectNoError := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	expectNoError(err)
+	defer listener.Close()
+	sender, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	expectNoError(err)
+	defer sender.Close()
+	receiver, err := listener.Accept()
+	expectNoError(err)
+	defer receiver.Close()
+	socket, err := sender.SyscallConn()
+	expectNoError(err)
+
+	cache, key, version := openCache(t, Config{MemoryLimit: 512 * mebibyte}), newKey("sent", 0), newVersion(1, mebibyte)
+	cache.Put(newBlock(key, version), AdmitByPolicy, nil)
+	hit, _ := cache.TryGet(key, version, 0, sentLength)
+	for isHandled := false; !isHandled; {
+		_, isHandled, err = zerocopy.TryWrite(socket, []byte("head"), hit.Data)
+		expectNoError(err)
+	}
+	hit.Owner.Release()
+	expectNoError(cache.Evict(t.Context(), func(Key) bool { return true }, func(Residence) {}))
+	if putBlocks(cache, "other", 1, mebibyte); dataset.Verify(hit.Data[4096:], getSeed(key, version), 4096) == nil {
+		t.Fatal("the slot was not reused")
+	}
+
+	received := make([]byte, len("head")+sentLength)
+	_, err = io.ReadFull(receiver, received)
+	expectNoError(err)
+	if err := dataset.Verify(received[len("head"):], getSeed(key, version), 0); err != nil || string(received[:len("head")]) != "head" {
+		t.Errorf("the received bytes are not those that were sent: %v", err)
 	}
 }
 

@@ -3,14 +3,21 @@ package blockcache
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // memorySegmentCapacity is a multiple of the page size on every platform.
 const memorySegmentCapacity = MaxBlockSize + 64<<10
 
+// zeroCopyThreshold is how many bytes of a segment are copied to sockets before the rest are sent by reference. That
+// rules out the reuse of its pages, which is worth about as much as those copies.
+const zeroCopyThreshold = 4 * MaxBlockSize
+
 // memoryMedium keeps segments outside the Go heap, each at a fixed offset of one sparse arena.
 type memoryMedium struct {
 	arena *arena
+	// sentBytes counts, for each slot, the bytes of large writes to sockets since the segment was created.
+	sentBytes []atomic.Int64
 
 	// spareSlots are up to spareLimit free slots that still have the pages of a full block, oldest first. Reusing pages
 	// costs a tenth of returning them to the kernel and faulting new ones in.
@@ -20,8 +27,13 @@ type memoryMedium struct {
 }
 
 // newMemoryMedium keeps spare slots in at most 1/128 of limit.
-func newMemoryMedium(arena *arena, limit int64) *memoryMedium {
-	return &memoryMedium{arena: arena, spareLimit: int(min(limit/128/memorySegmentCapacity, 16))}
+func newMemoryMedium(limit int64) (m *memoryMedium, err error) {
+	slotCount := countSlots(limit, memorySegmentCapacity)
+	m = &memoryMedium{sentBytes: make([]atomic.Int64, slotCount), spareLimit: int(min(limit/128/memorySegmentCapacity, 16))}
+	m.arena, err = newArena(slotCount*memorySegmentCapacity, func(offset, length int) bool {
+		return m.sentBytes[offset/memorySegmentCapacity].Add(int64(length)) > zeroCopyThreshold
+	})
+	return m, err
 }
 
 func (m *memoryMedium) createSegment(s *segment, firstRecordSize int) error {
@@ -67,7 +79,8 @@ func (m *memoryMedium) visitRecords(s *segment, visit func(key Key, e entry, dat
 }
 
 func (m *memoryMedium) destroySegment(s *segment) {
-	if s.length < MaxBlockSize || s.length > MaxBlockSize+segmentOverhead/2 {
+	isSentByReference := m.sentBytes[s.slot].Swap(0) > zeroCopyThreshold
+	if isSentByReference || s.length < MaxBlockSize || s.length > MaxBlockSize+segmentOverhead/2 {
 		m.discardSlot(s.slot)
 		return
 	}

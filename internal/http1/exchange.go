@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/rawsocket"
+	"github.com/loxbridge/ringcache/internal/zerocopy"
 )
 
 const (
@@ -187,9 +188,15 @@ func (e *Exchange) flush(content []byte) error {
 	for e.writeError == nil && len(output)+len(content) > 0 {
 		e.connection.setTimeout(e.connection.server.Timeouts.Transfer)
 		unitSize := min(len(content), transferUnit)
-		e.vectorArray = [2][]byte{output, content[:unitSize]}
-		e.vector = e.vectorArray[:]
-		_, e.writeError = e.vector.WriteTo(e.connection.stream)
+		isSent := false
+		if e.connection.server.TLS == nil {
+			_, isSent, e.writeError = zerocopy.TryWrite(e.connection.raw, output, content[:unitSize])
+		}
+		if !isSent {
+			e.vectorArray = [2][]byte{output, content[:unitSize]}
+			e.vector = e.vectorArray[:]
+			_, e.writeError = e.vector.WriteTo(e.connection.stream)
+		}
 		output, content = nil, content[unitSize:]
 	}
 	e.vectorArray = [2][]byte{}

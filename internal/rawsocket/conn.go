@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/loxbridge/ringcache/internal/zerocopy"
 )
 
 // Conn is a TCP connection. One goroutine at a time may read from it.
@@ -80,6 +82,9 @@ func (c *Conn) Write(buffer []byte) (int, error) { return c.WritePair(nil, buffe
 func (c *Conn) WritePair(head, buffer []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
+	if count, isHandled, err := zerocopy.TryWrite(c.raw, head, buffer); isHandled {
+		return count, err
+	}
 	c.write.head, c.write.buffer = head, buffer
 	return c.write.finish("write", c.raw.Write(c.write.callback))
 }

@@ -1,0 +1,63 @@
+// Package zerocopy sends bytes that lie in a mapped memory file with sendfile, so that the kernel does not copy them.
+// The layers between a cache and a socket pass plain byte slices, and the socket's writer recognizes them by address.
+package zerocopy
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"unsafe"
+)
+
+// minSize is the smallest write for which the saved copy outweighs the second system call.
+const minSize = 128 << 10
+
+// Mapping is a file and its mapping from offset 0.
+type Mapping struct {
+	Bytes      []byte
+	Descriptor int
+	// Claim reports whether to send a range by reference. A socket keeps such pages for an unknown time after the write
+	// has returned, so their owner may then remove them from the file, and must never overwrite them.
+	Claim func(offset, length int) bool
+}
+
+var (
+	mappings      atomic.Pointer[[]*Mapping]
+	mappingsMutex sync.Mutex // orders the writers of mappings
+)
+
+func getMappings() []*Mapping {
+	if current := mappings.Load(); current != nil {
+		return *current
+	}
+	return nil
+}
+
+// Register makes TryWrite recognize the bytes of mapping until unregister is called.
+func Register(mapping *Mapping) (unregister func()) {
+	mappingsMutex.Lock()
+	defer mappingsMutex.Unlock()
+	mappings.Store(new(append(slices.Clone(getMappings()), mapping)))
+	return func() {
+		mappingsMutex.Lock()
+		defer mappingsMutex.Unlock()
+		mappings.Store(new(slices.DeleteFunc(slices.Clone(getMappings()), func(other *Mapping) bool { return other == mapping })))
+	}
+}
+
+// TryWrite writes head and then data to a TCP socket without TLS, if data can be sent by reference.
+// Otherwise it writes nothing, and isHandled is false.
+func TryWrite(socket syscall.RawConn, head, data []byte) (count int, isHandled bool, err error) {
+	if len(data) < minSize {
+		return 0, false, nil
+	}
+	for _, mapping := range getMappings() {
+		offset := uintptr(unsafe.Pointer(&data[0])) - uintptr(unsafe.Pointer(&mapping.Bytes[0]))
+		if offset < uintptr(len(mapping.Bytes)) && mapping.Claim(int(offset), len(data)) {
+			count, err = sendFile(socket, head, mapping.Descriptor, int64(offset), len(data))
+			return count, true, err
+		}
+	}
+	return 0, false, nil
+}
