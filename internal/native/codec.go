@@ -15,6 +15,7 @@ const (
 	methodRead
 	methodReadBlock
 	methodList
+	methodStatHits
 	methodGetRing
 	methodSync
 	methodSyncPrefix
@@ -38,8 +39,11 @@ const (
 	methodCount
 )
 
+// relayBit, added to a method that must reach an owner, asks any worker to pass the call on.
+const relayBit uint8 = 0x80
+
 var methodNames = [methodCount]string{
-	"Stat", "Read", "ReadBlock", "List", "GetRing", "Sync", "SyncPrefix", "Peek", "ListBuckets", "HeadBucket", "ListUploads",
+	"Stat", "Read", "ReadBlock", "List", "StatHits", "GetRing", "Sync", "SyncPrefix", "Peek", "ListBuckets", "HeadBucket", "ListUploads",
 	"ListParts", "Admin", "Put", "Copy", "Delete", "CreateUpload", "UploadPart", "UploadPartCopy", "CompleteUpload",
 	"AbortUpload", "CreateBucket", "DeleteBucket",
 }
@@ -57,7 +61,6 @@ const (
 	flagNeedsAttributes flags = 1 << iota
 	flagRangeIsSet
 	flagRangeIsSuffix
-	flagIsRelayed
 	flagOnSmallLane
 	flagIsForwarded
 )
@@ -127,7 +130,7 @@ func appendString(buffer []byte, value string) []byte {
 }
 
 func appendLookup(buffer []byte, lookup *Lookup, extra flags) []byte {
-	bits := extra | setIf(lookup.NeedsAttributes, flagNeedsAttributes) | setIf(lookup.IsRelayed, flagIsRelayed) |
+	bits := extra | setIf(lookup.NeedsAttributes, flagNeedsAttributes) |
 		setIf(lookup.Range.IsSet, flagRangeIsSet) | setIf(lookup.Range.IsSuffix, flagRangeIsSuffix)
 	buffer = appendString(append(buffer, byte(bits)), string(lookup.Path))
 	if lookup.Range.IsSet {
@@ -140,7 +143,7 @@ func decodeLookup(method uint8, payload []byte, lookup *Lookup) (flags, error) {
 	d := decoder{data: payload}
 	bits := d.readFlags()
 	lookup.Path = object.Path(d.readString())
-	lookup.IsStat, lookup.NeedsAttributes, lookup.IsRelayed = method == methodStat, bits.has(flagNeedsAttributes), bits.has(flagIsRelayed)
+	lookup.IsStat, lookup.NeedsAttributes = method == methodStat, bits.has(flagNeedsAttributes)
 	if bits.has(flagRangeIsSet) {
 		lookup.Range = object.Range{IsSet: true, IsSuffix: bits.has(flagRangeIsSuffix), Offset: d.readInt(), Length: d.readInt()}
 	}

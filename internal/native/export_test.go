@@ -3,7 +3,7 @@ package native
 import "github.com/loxbridge/ringcache/internal/object"
 
 // IsMutation reports whether method is sent as a stream.
-func IsMutation(method uint8) bool { return method >= methodPut }
+func IsMutation(method uint8) bool { return method&^relayBit >= methodPut }
 
 // EncodeSampleRequests returns a well-formed payload for each method.
 func EncodeSampleRequests(path object.Path, version object.Fingerprint) map[uint8][]byte {
@@ -12,6 +12,7 @@ func EncodeSampleRequests(path object.Path, version object.Fingerprint) map[uint
 		methodStat:      appendLookup(nil, &lookup, 0),
 		methodRead:      appendLookup(nil, &lookup, flagOnSmallLane),
 		methodReadBlock: appendBlockRequest(nil, &BlockRequest{Path: path, Version: version, Length: version.Size}),
+		methodStatHits:  appendString(appendString(nil, string(path)), "test/k"),
 		methodList:      appendListRequest(nil, &object.ListRequest{Prefix: path, MaxKeys: 10}),
 	}
 	for method := methodGetRing; method < methodCount; method++ {

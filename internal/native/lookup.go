@@ -8,12 +8,10 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// Lookup is a Stat or a Read, with the options that only the protocol and the router use.
+// Lookup is a Stat or a Read.
 type Lookup struct {
 	ReadRequest
 	IsStat bool
-	// IsRelayed asks any worker to pass the request to the owner, combined with others for the same path.
-	IsRelayed bool
 }
 
 // LookupResult is the result of a Lookup. An absent path has a fingerprint that does not exist.
@@ -21,11 +19,6 @@ type LookupResult struct {
 	ReadResult
 	// Heat tells the caller whether to relay further requests for the path.
 	Heat Heat
-}
-
-// Relay serves relayed lookups. A worker's router implements it.
-type Relay interface {
-	RelayLookup(ctx context.Context, lookup Lookup) (LookupResult, error)
 }
 
 // TryOn answers l from cached, as CachedService does.

@@ -18,6 +18,7 @@ const maxSmallPageKeys = 100
 // rpc.ErrDisconnected or rpc.ErrOverloaded. A mutation returns object.ErrInternal if its outcome is unknown.
 type Remote struct {
 	client           *rpc.Client
+	methodBits       uint8
 	largeReadCount   atomic.Int32
 	recentAttributes atomic.Pointer[object.Attributes]
 }
@@ -62,10 +63,10 @@ func (r *Remote) Lookup(ctx context.Context, lookup *Lookup, destination []byte,
 }
 
 func (r *Remote) lookupOnLane(ctx context.Context, lane rpc.Lane, lookup *Lookup, destination []byte, result *LookupResult) (needsBulkLane bool, err error) {
-	call := rpc.NewCall(methodRead)
+	call := rpc.NewCall(methodRead | r.methodBits)
 	defer call.Release()
 	if lookup.IsStat {
-		call.Method = methodStat
+		call.Method = methodStat | r.methodBits
 	}
 	call.Request = appendLookup(call.Request, lookup, setIf(lane == rpc.SmallLane, flagOnSmallLane))
 	call.Destination, call.IsDataPooled = destination, true
@@ -137,7 +138,7 @@ func (r *Remote) ReadBlockInto(ctx context.Context, request *BlockRequest, desti
 
 // List implements MetadataService.
 func (r *Remote) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
-	call := rpc.NewCall(methodList)
+	call := rpc.NewCall(methodList | r.methodBits)
 	defer call.Release()
 	call.Request = appendListRequest(call.Request, &request)
 	if err := r.client.Call(ctx, selectLane(request.MaxKeys > maxSmallPageKeys), call); err != nil {

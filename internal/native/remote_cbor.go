@@ -25,7 +25,7 @@ func exchangeCBOR(call *rpc.Call, request, response any, send func() error) erro
 }
 
 func (r *Remote) query(ctx context.Context, method uint8, in arguments) (out results, err error) {
-	call := rpc.NewCall(method)
+	call := rpc.NewCall(method | r.methodBits)
 	lane := selectLane(method == methodListUploads || method == methodListParts)
 	err = exchangeCBOR(call, &in, &out, func() error { return r.client.Call(ctx, lane, call) })
 	return out, err

@@ -24,7 +24,7 @@ var ErrDraining = &object.Error{Code: "Draining", Status: 503, Message: "the wor
 type ServerConfig struct {
 	Service Service
 	Cached  CachedService
-	// Relay is the worker's router. If it is nil, relayed lookups are served like others.
+	// Relay is the worker's router. If it is nil, relayed calls are served like others.
 	Relay Relay
 	Keys  auth.Keyring
 	// PeerSecret authenticates other workers, which may make every call. If it is empty, no peer is accepted.

@@ -84,7 +84,7 @@ func validateArguments(method uint8, in *arguments) error {
 }
 
 func (h *handler) serveQuery(ctx context.Context, request *rpc.Request, in *arguments) (out results, err error) {
-	service := h.config.Service
+	service := h.getService(ctx)
 	switch request.Method {
 	case methodGetRing:
 		if out.Ring, err = service.GetRing(ctx); out.Ring.ClusterID == in.ClusterID && out.Ring.Epoch <= in.Epoch {

@@ -31,6 +31,9 @@ func (h *handler) TryServe(request *rpc.Request, reply *rpc.Reply) bool {
 		}
 		setLookupReply(reply, &result, responseBits)
 		return true
+	case methodStatHits:
+		h.serveStatHits(request, reply)
+		return true
 	case methodReadBlock:
 		var block BlockRequest
 		if parseBlockRequest(request, &block) != nil || block.Length == 0 {
@@ -47,11 +50,15 @@ func (h *handler) TryServe(request *rpc.Request, reply *rpc.Reply) bool {
 
 // Serve answers everything else.
 func (h *handler) Serve(ctx context.Context, request *rpc.Request, reply *rpc.Reply) (err error) {
-	switch {
+	if request.Method&relayBit != 0 && h.config.Relay != nil {
+		ctx = context.WithValue(ctx, relayedKey{}, true)
+	}
+	switch request.Method &^= relayBit; {
 	case request.Method >= methodCount:
 		return object.ErrNotImplemented.Withf("method %d is unknown", request.Method)
 	case (request.Method >= methodPut) != (request.Body != nil):
 		err = errMalformed.Withf("method %s has the wrong frame type", methodNames[request.Method])
+	case request.Method == methodStatHits: // too large for the read loop: no path is a hit
 	case request.Method < methodGetRing:
 		err = h.serveRead(ctx, request, reply)
 	case request.Method == methodAdmin:
@@ -79,7 +86,7 @@ func (h *handler) serveRead(ctx context.Context, request *rpc.Request, reply *rp
 	_, err := parseLookup(request, &lookup)
 	switch {
 	case err != nil:
-	case lookup.IsRelayed && h.config.Relay != nil:
+	case IsRelayed(ctx):
 		result, err = h.config.Relay.RelayLookup(ctx, lookup)
 	default:
 		// A miss sends its data on the lane of the request: asking again would count as a second use of the block.
@@ -111,7 +118,7 @@ func (h *handler) serveList(ctx context.Context, request *rpc.Request, reply *rp
 	if err := authorizePrefix(request.Caller, auth.Read, listRequest.Prefix); err != nil {
 		return err
 	}
-	page, err := h.config.Service.List(ctx, listRequest)
+	page, err := h.getService(ctx).List(ctx, listRequest)
 	reply.Head, reply.Data = appendPageHead(reply.Head, &page), page.Entries
 	return err
 }

@@ -37,6 +37,11 @@ func TestEveryCallIsAuthorized(t *testing.T) {
 		check(t, cluster.CachePath(ctx, path))
 		info, err := cluster.Store.Head(ctx, path)
 		check(t, err)
+		isHit := false
+		check(t, remote.StatHits(ctx, []object.Path{path}, func(int, object.Fingerprint) { isHit = true }))
+		if isHit != (granted >= auth.Read) {
+			t.Errorf("StatHits of %q with access level %d: hit is %v", path, granted, isHit)
+		}
 		stat, upload, source := native.StatRequest{Path: path}, object.Upload{Path: path, ID: "id"}, object.CopySource{Path: path}
 		for required, results := range map[auth.Access]map[string]error{
 			auth.Read: {

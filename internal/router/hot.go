@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
 )
 
 const (
@@ -58,24 +59,26 @@ func newRound() *round {
 	return next
 }
 
-// RelayLookup implements native.Relay.
+// RelayLookup implements native.Relay. A shared request is one attempt: if it fails, each caller retries by itself.
 func (r *Router) RelayLookup(ctx context.Context, lookup native.Lookup) (result native.LookupResult, err error) {
-	lookup.IsRelayed = false
 	hash := lookup.Path.Hash()
-	if owner := r.table.Load().getOwner(hash); owner != nil && owner.remote == nil {
+	var shared *round
+	if r.getRemoteOwner(hash) != nil {
+		shared = r.joinRound(lookup)
+		select {
+		case <-shared.done:
+		case <-ctx.Done():
+			shared.Release()
+			return result, ctx.Err()
+		}
+		if shared.err != nil {
+			shared.Release()
+			shared = nil
+		}
+	}
+	if shared == nil {
 		err = r.lookupAtOwner(ctx, hash, &lookup, nil, &result)
 		return result, err
-	}
-	shared := r.joinRound(lookup)
-	select {
-	case <-shared.done:
-	case <-ctx.Done():
-		shared.Release()
-		return result, ctx.Err()
-	}
-	if shared.err != nil {
-		shared.Release()
-		return result, shared.err
 	}
 	if result = shared.result; len(result.Data.Bytes) > 0 {
 		result.Data.Owner = shared
@@ -84,6 +87,14 @@ func (r *Router) RelayLookup(ctx context.Context, lookup native.Lookup) (result 
 		shared.Release()
 	}
 	return result, nil
+}
+
+// getRemoteOwner returns nil unless the owner of hash is another, reachable worker.
+func (r *Router) getRemoteOwner(hash uint64) *native.Remote {
+	if owner := r.table.Load().getOwner(hash); owner != nil && r.isReachable(owner) {
+		return owner.remote
+	}
+	return nil
 }
 
 func (r *Router) joinRound(lookup native.Lookup) *round {
@@ -110,7 +121,11 @@ func (r *Router) joinRound(lookup native.Lookup) *round {
 func (r *Router) sendRounds(lookup native.Lookup) {
 	for shared := r.combiner.takeRound(lookup); shared != nil; shared = r.combiner.takeRound(lookup) {
 		sentAt := time.Now()
-		shared.err = r.lookupAtOwner(r.ctx, lookup.Path.Hash(), &lookup, nil, &shared.result)
+		if owner := r.getRemoteOwner(lookup.Path.Hash()); owner == nil {
+			shared.err = object.ErrNotOwner
+		} else {
+			shared.err = owner.Lookup(r.ctx, &lookup, nil, &shared.result)
+		}
 		isFinished := shared.references.Load() <= 2 && r.combiner.removeIfIdle(lookup)
 		close(shared.done)
 		shared.Release()

@@ -30,18 +30,16 @@ func (r *Router) lookup(ctx context.Context, lookup *native.Lookup, destination 
 		*result, err = r.RelayLookup(ctx, *lookup)
 		return err
 	}
-	relayed := *lookup
-	relayed.IsRelayed = true
-	if relay := r.selectRandomTarget(); relay != nil && relay.remote.Lookup(ctx, &relayed, destination, result) == nil {
+	if worker := r.selectRandomTarget(); worker != nil && worker.relay.remote.Lookup(ctx, lookup, destination, result) == nil {
 		return nil
 	}
 	return r.lookupAtOwner(ctx, hash, lookup, destination, result)
 }
 
-// selectRandomTarget returns nil if it drew a suspected worker.
+// selectRandomTarget returns nil if it drew an unreachable or suspected worker.
 func (r *Router) selectRandomTarget() *target {
 	if targets := r.table.Load().targets; len(targets) > 0 {
-		if worker := targets[rand.N(len(targets))]; worker.suspectedAt.Load() == 0 || !worker.isSuspected() {
+		if worker := targets[rand.N(len(targets))]; r.isReachable(worker) && (worker.suspectedAt.Load() == 0 || !worker.isSuspected()) {
 			return worker
 		}
 	}

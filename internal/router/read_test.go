@@ -161,27 +161,23 @@ func TestHotBlockIsSpread(t *testing.T) {
 }
 
 func TestHotPathIsRelayed(t *testing.T) {
-	var relays []*router.Router
-	cluster := nativetest.Start(t, 10, func(worker *nativetest.Worker, config *native.ServerConfig) {
-		relays = append(relays, newLocalRouter(t, worker))
-		config.Relay = relays[len(relays)-1]
-	})
-	for _, relay := range relays {
-		relay.SetRing(cluster.Ring())
-	}
+	cluster := startRelayingCluster(t, 10)
 	etag := storeObject(t, cluster, 1, 100)
 	check(t, cluster.CachePath(t.Context(), testPath))
 	routes, owner := dialCluster(t, cluster, router.Config{}), cluster.GetOwner(testPath.Hash())
-	paths := make([]object.Path, 2000)
-	for index := range paths {
-		paths[index] = testPath
-	}
 	for _, worker := range cluster.Workers {
 		waitUntil(t, "every other worker relays the path", func() bool {
-			versions, err := routes.StatBatch(t.Context(), paths)
-			if check(t, err); versions[len(paths)-1].ETag != etag {
-				t.Fatalf("StatBatch returned %+v, expected ETag %s", versions[len(paths)-1], etag)
+			var callers errgroup.Group
+			for range 2000 {
+				callers.Go(func() error {
+					version, err := routes.Stat(t.Context(), testPath)
+					if err == nil && version.ETag != etag {
+						t.Errorf("Stat returned %+v, expected ETag %s", version, etag)
+					}
+					return err
+				})
 			}
+			check(t, callers.Wait())
 			return worker == owner || worker.Server.GetStats().Calls["Stat"] > 0
 		})
 	}
@@ -197,7 +193,7 @@ func TestRelayNeverJoinsARequestInFlight(t *testing.T) {
 	var callers sync.WaitGroup
 	startCaller := func(seed uint64) {
 		callers.Go(func() {
-			lookup := native.Lookup{IsRelayed: true}
+			lookup := native.Lookup{}
 			lookup.Path = testPath
 			result, err := relay.RelayLookup(t.Context(), lookup)
 			if err != nil || !bytes.Equal(result.Data.Bytes, dataset.Generate(seed, 100)) {

@@ -42,6 +42,7 @@ func (r *Router) waitToRetry(ctx context.Context, state *retrier, routes *table,
 	case errors.Is(err, rpc.ErrOverloaded):
 		timeout = min(timeout, overloadTimeout)
 	case errors.Is(err, rpc.ErrDisconnected):
+		worker.isUnreachable.Store(worker.remote != nil)
 		r.suspect(worker)
 	case isRoutingError(err):
 		r.requestRefresh()
@@ -81,9 +82,10 @@ func hideRoutingError(err error) error {
 func (r *Router) callOwner(ctx context.Context, hash uint64, call func(worker *target) error) error {
 	for state := (retrier{}); ; {
 		routes := r.table.Load()
-		worker, err := routes.getOwner(hash), error(errEmptyRing)
-		if worker != nil {
-			if err = call(worker); err == nil {
+		worker, called := r.selectRoute(ctx, routes, hash)
+		var err error = errEmptyRing
+		if called != nil {
+			if err = call(called); err == nil {
 				return nil
 			}
 		}
@@ -102,11 +104,8 @@ func (r *Router) callAny(ctx context.Context, hash uint64, isLocalFirst bool, re
 	}
 	for state := (retrier{}); ; {
 		routes := r.table.Load()
-		worker, err := routes.getOwner(hash), error(errEmptyRing)
+		worker, err := r.selectAny(routes, hash, state.failureCount), error(errEmptyRing)
 		if worker != nil {
-			if state.failureCount > 0 {
-				worker = routes.targets[routes.RankMembers(hash)[state.failureCount%len(routes.targets)]]
-			}
 			if err = call(worker.service); err == nil {
 				return nil
 			}

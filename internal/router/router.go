@@ -77,6 +77,10 @@ type target struct {
 	remote  *native.Remote // nil for the local worker
 	// suspectedAt is the time, in Unix nanoseconds, of the last disconnect or stalled call.
 	suspectedAt atomic.Int64
+	// isUnreachable is true from a disconnect until a probe succeeds.
+	isUnreachable, isProbing atomic.Bool
+	// relay is the same worker as a relay, for calls that other workers own. It is nil for the local worker.
+	relay *target
 }
 
 // table is an immutable ring with a target for each member.
@@ -161,7 +165,8 @@ func (r *Router) getTargetLocked(address string) *target {
 		worker.service = r.local.Service
 	} else {
 		worker.remote = native.WrapClient(rpc.NewClient(address, r.config.Dial, func() { r.suspect(worker) }))
-		worker.service = worker.remote
+		relayed := worker.remote.NewRelayed()
+		worker.service, worker.relay = worker.remote, &target{service: relayed, remote: relayed}
 	}
 	if r.targets[address] = worker; r.ctx.Err() != nil {
 		worker.close()

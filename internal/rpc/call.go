@@ -36,7 +36,7 @@ func NewCall(method uint8) *Call {
 
 // Release returns c to the pool.
 func (c *Call) Release() {
-	if cap(c.Request) <= maxSmallRequestSize {
+	if cap(c.Request) <= MaxInlineRequestSize {
 		*c = Call{Request: c.Request[:0], Head: c.Head[:0], done: c.done}
 		callPool.Put(c)
 	}

@@ -20,15 +20,19 @@ const (
 	tickInterval = 200 * time.Millisecond
 	// A call has stalled once stallTicks have passed since it started.
 	stallTicks = 3
-	// silenceTicks (10 s) without a byte from a server that has calls in flight close the connection.
-	silenceTicks = 50
-	idleTimeout  = 2 * time.Minute
+	// A server with calls in flight sends a byte at least every 500 ms. After silenceTicks without one, the connection
+	// is closed, so that the calls can take another route. A new connection may be in a storm of handshakes, and an
+	// accepted stream cannot be sent again, so those get longer.
+	silenceTicks           = 7
+	connectingSilenceTicks = 12
+	continuedSilenceTicks  = 50
+	idleTimeout            = 2 * time.Minute
 	// cancelTimeout is how long a cancelled call waits for the rest of its response before it closes the connection.
 	cancelTimeout = time.Second
 )
 
 var (
-	errSilent    = errors.New("no byte received for 10 s")
+	errSilent    = errors.New("it has stopped answering")
 	errIdle      = errors.New("idle connection closed")
 	errCancelled = errors.New("a cancelled call closed the connection")
 )
@@ -86,7 +90,7 @@ func newConnection(address string, config DialConfig, canPace bool, onStall func
 func (c *connection) run(stream net.Conn) {
 	defer getSocket(stream).Close()
 	c.mutex.Lock()
-	c.stream = stream
+	c.stream, c.lastReadTick = stream, c.tick
 	c.mutex.Unlock()
 	go func() { c.fail(c.readResponses()) }()
 	for c.ctx.Err() == nil {
@@ -149,7 +153,7 @@ func (c *connection) startCall(call *Call, frameType frameType) error {
 		c.isTicking, c.lastReadTick = true, c.tick
 		c.watchdog.Reset(tickInterval)
 	}
-	isAlone := (len(c.calls) == 1 || c.canPace) && c.lastFrameCount <= 1 && len(call.Request) <= maxSmallRequestSize
+	isAlone := (len(c.calls) == 1 || c.canPace) && c.lastFrameCount <= 1 && len(call.Request) <= MaxInlineRequestSize
 	c.sendAndUnlock(header{frameType: frameType, callID: call.id, method: call.Method}, call.Request, isAlone)
 	return nil
 }
@@ -192,6 +196,16 @@ func (c *connection) abandonCall(call *Call) {
 	<-call.done
 }
 
+func (c *connection) getSilenceLimit() uint32 {
+	switch {
+	case c.stream == nil:
+		return connectingSilenceTicks
+	case c.isContinued:
+		return continuedSilenceTicks
+	}
+	return silenceTicks
+}
+
 // checkProgress is the watchdog. It ticks while the connection is in use, and otherwise waits for idleTimeout.
 func (c *connection) checkProgress() {
 	c.mutex.Lock()
@@ -207,7 +221,7 @@ func (c *connection) checkProgress() {
 	var cause error
 	switch {
 	case c.err != nil:
-	case c.tick-c.lastReadTick >= silenceTicks:
+	case c.tick-c.lastReadTick >= c.getSilenceLimit():
 		cause = errSilent
 	case isWaiting || c.isTicking && c.wasUsed:
 		c.watchdog.Reset(tickInterval)

@@ -58,7 +58,7 @@ func FuzzServer(f *testing.F) {
 	f.Add(true, rpc.AppendRequest(nil, 1, methodEcho, make([]byte, 9000)))
 	f.Add(true, bytes.Repeat([]byte{0xff}, 12))
 	f.Add(false, []byte("GET / HTTP/1.1\r\nHost: localhost\r\n\r\n"))
-	f.Add(false, append([]byte("RNGC\x01\x03"), make([]byte, 60)...))
+	f.Add(false, append([]byte("RNGC\x02\x03"), make([]byte, 60)...))
 	server, address := startServer(f, rpc.ServerConfig{OnPeerMessage: func([]byte) {}})
 	client := newClient(f, address, user)
 	f.Fuzz(func(t *testing.T, isAuthenticated bool, input []byte) {

@@ -32,7 +32,7 @@ const (
 	maxRefusals       = 256
 	maxIdleGoroutines = 64
 	// sweepInterval is the period of heartbeats and of the check for stalled readers.
-	sweepInterval = time.Second
+	sweepInterval = 250 * time.Millisecond
 )
 
 // Request is one call, as a Handler sees it.

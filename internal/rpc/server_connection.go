@@ -14,8 +14,8 @@ import (
 
 const (
 	serverReadBufferSize = 64 << 10
-	// maxSmallRequestSize is the largest request that is parsed in the read buffer and is not charged to MaxBufferedBytes.
-	maxSmallRequestSize = 8 << 10
+	// MaxInlineRequestSize is the largest request that Handler.TryServe gets. It is not charged to MaxBufferedBytes.
+	MaxInlineRequestSize = 8 << 10
 	// maxCopiedDataSize is the largest response data that is copied into a batch. Larger data goes out by writev.
 	maxCopiedDataSize = 32 << 10
 	// A batch is flushed at batchFlushSize, so that one more frame always fits in batchBufferSize.
@@ -38,6 +38,7 @@ type serverConnection struct {
 	batch   *Buffer // nil while empty
 
 	inlineCalls, sentBytes, unsentBytes atomic.Int64
+	isReadingPayload                    atomic.Bool
 	// writeSequence is odd during a write.
 	writeSequence atomic.Uint64
 	// The server's sweep owns these fields.
@@ -95,7 +96,7 @@ func (c *serverConnection) serve(status byte) (err error) {
 }
 
 // serveBufferedRequests serves the complete request frames at the front of the read buffer, and flushes the responses.
-// Each request leads to a response or a heartbeat, so a disconnect that the fast path missed is noticed within 2 s.
+// Each request leads to a response or a heartbeat, so a disconnect that the fast path missed is noticed within 500 ms.
 func (c *serverConnection) serveBufferedRequests() bool {
 	for {
 		frame, isComplete := c.reader.peekFrame()
@@ -110,7 +111,7 @@ func (c *serverConnection) serveBufferedRequests() bool {
 }
 
 func (h header) isServedInline() bool {
-	return h.frameType == frameRequest && h.headSize == 0 && h.dataSize <= maxSmallRequestSize || h == header{frameType: framePing}
+	return h.frameType == frameRequest && h.headSize == 0 && h.dataSize <= MaxInlineRequestSize || h == header{frameType: framePing}
 }
 
 // serveFrame blocks until it has read and dispatched one frame of any type.
@@ -148,6 +149,8 @@ func (c *serverConnection) serveFrame() error {
 func (c *serverConnection) readPayload(size int) ([]byte, error) {
 	if size > len(c.reader.getBuffered()) {
 		defer c.limitReadTime()()
+		c.isReadingPayload.Store(true)
+		defer c.isReadingPayload.Store(false)
 	}
 	payload := make([]byte, size)
 	return payload, c.reader.readFull(payload)
@@ -181,7 +184,7 @@ func (c *serverConnection) serveRequest(frame header, payload []byte) {
 // serveLargeRequest starts a stream or a call with a large payload. It lends the reader to a stream until its body ends.
 func (c *serverConnection) serveLargeRequest(frame header) error {
 	size := int64(frame.dataSize)
-	if c.server.bufferedBytes.Add(size) > c.server.config.MaxBufferedBytes && size > maxSmallRequestSize {
+	if c.server.bufferedBytes.Add(size) > c.server.config.MaxBufferedBytes && size > MaxInlineRequestSize {
 		c.server.bufferedBytes.Add(-size)
 		c.shedCall(frame)
 		return c.reader.discard(int(size))

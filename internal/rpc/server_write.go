@@ -124,7 +124,7 @@ func (c *serverConnection) checkProgress() {
 	default:
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if len(c.cancels) > 0 {
+		if len(c.cancels) > 0 || c.isReadingPayload.Load() {
 			c.server.tasks.Go(func() { c.send(header{frameType: frameHeartbeat}, nil, nil) })
 		}
 	}

@@ -119,8 +119,8 @@ func Listen(t testing.TB) net.Listener {
 
 // Proxy forwards TCP connections, and can go silent as a paused process does.
 type Proxy struct {
-	Address  string
-	isSilent atomic.Bool
+	Address, Upstream string
+	isSilent          atomic.Bool
 
 	mutex    sync.Mutex
 	recorded []byte
@@ -129,7 +129,7 @@ type Proxy struct {
 // StartProxy forwards to upstream until the test ends.
 func StartProxy(t testing.TB, upstream string) *Proxy {
 	listener := Listen(t)
-	p := &Proxy{Address: listener.Addr().String()}
+	p := &Proxy{Address: listener.Addr().String(), Upstream: upstream}
 	t.Cleanup(func() { p.SetSilent(false) })
 	go func() {
 		for {

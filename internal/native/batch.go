@@ -1,0 +1,59 @@
+package native
+
+import (
+	"context"
+
+	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/rpc"
+)
+
+// maxBatchHeadSize ends a response early, which only long opaque ETags can cause.
+const maxBatchHeadSize = 32 << 10
+
+// CountBatchPaths returns how many of paths, at least one, fit in a call of Remote.StatHits.
+func CountBatchPaths(paths []object.Path) int {
+	size := 0
+	for count, path := range paths {
+		if size += 4 + len(path); size > rpc.MaxInlineRequestSize {
+			return max(count, 1)
+		}
+	}
+	return len(paths)
+}
+
+// StatHits calls onHit with the index and version of each path that the worker answers from memory. The caller stats
+// the others one by one, which also reports their errors.
+func (r *Remote) StatHits(ctx context.Context, paths []object.Path, onHit func(index int, version object.Fingerprint)) error {
+	call := rpc.NewCall(methodStatHits)
+	defer call.Release()
+	for _, path := range paths {
+		call.Request = appendString(call.Request, string(path))
+	}
+	if err := r.client.Call(ctx, rpc.SmallLane, call); err != nil {
+		return err
+	}
+	d := decoder{data: call.Head}
+	for index := 0; index < len(paths) && len(d.data) > 0; index++ {
+		if d.readFlags() != 0 {
+			var version object.Fingerprint
+			if d.readFingerprint(&version); !d.isTruncated {
+				onHit(index, version)
+			}
+		}
+	}
+	return d.finish()
+}
+
+// serveStatHits appends, for each path, a zero byte, or a one and a fingerprint.
+func (h *handler) serveStatHits(request *rpc.Request, reply *rpc.Reply) {
+	for d := (decoder{data: request.Payload}); len(d.data) > 0 && len(reply.Head) < maxBatchHeadSize; {
+		path, info, isHit := object.Path(d.readString()), object.Info{}, false
+		if !d.isTruncated && authorizeObject(request.Caller, auth.Read, path) == nil {
+			info, isHit = h.config.Cached.TryStat(StatRequest{Path: path}, request.Now)
+		}
+		if reply.Head = append(reply.Head, byte(setIf(isHit, 1))); isHit {
+			reply.Head = object.AppendFingerprint(reply.Head, info.Fingerprint)
+		}
+	}
+}

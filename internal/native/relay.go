@@ -1,0 +1,55 @@
+package native
+
+import (
+	"context"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// Relay passes calls on to their owner, for a caller that cannot reach the owner or must spare it.
+// A worker's router implements it.
+type Relay interface {
+	// RelayLookup combines concurrent lookups of one path.
+	RelayLookup(ctx context.Context, lookup Lookup) (LookupResult, error)
+	List(ctx context.Context, request object.ListRequest) (object.ListPage, error)
+	SyncPath(ctx context.Context, path object.Path, isRemoval bool) error
+	SyncPrefix(ctx context.Context, prefix object.Path) error
+	Peek(ctx context.Context, path object.Path) (version object.Fingerprint, isKnown bool, err error)
+}
+
+type relayedKey struct{}
+
+// IsRelayed reports whether ctx belongs to a call that was relayed. Such a call is not relayed again.
+func IsRelayed(ctx context.Context) bool { return ctx.Value(relayedKey{}) != nil }
+
+// relayedService is a worker whose calls to an owner go through its Relay.
+type relayedService struct {
+	Service
+	relay Relay
+}
+
+func (s relayedService) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
+	return s.relay.List(ctx, request)
+}
+
+func (s relayedService) Sync(ctx context.Context, path object.Path, isRemoval bool) error {
+	return s.relay.SyncPath(ctx, path, isRemoval)
+}
+
+func (s relayedService) SyncPrefix(ctx context.Context, prefix object.Path) error {
+	return s.relay.SyncPrefix(ctx, prefix)
+}
+
+func (s relayedService) Peek(ctx context.Context, path object.Path) (object.Fingerprint, bool, error) {
+	return s.relay.Peek(ctx, path)
+}
+
+func (h *handler) getService(ctx context.Context) Service {
+	if IsRelayed(ctx) {
+		return relayedService{h.config.Service, h.config.Relay}
+	}
+	return h.config.Service
+}
+
+// NewRelayed returns a Remote on the same connections, whose worker passes calls on to their owner.
+func (r *Remote) NewRelayed() *Remote { return &Remote{client: r.client, methodBits: relayBit} }

@@ -1,0 +1,66 @@
+package router
+
+import (
+	"context"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/native"
+)
+
+// A worker can be unreachable from here and still be in the ring, because one link is broken. Until a probe gets
+// through, its reads go through another member, and its mutations to another member.
+
+const probeInterval = 200 * time.Millisecond
+
+// isReachable reports whether worker may be called. If not, it makes sure that a probe is on its way.
+func (r *Router) isReachable(worker *target) bool {
+	if !worker.isUnreachable.Load() {
+		return true
+	}
+	if worker.isProbing.CompareAndSwap(false, true) {
+		r.suspect(worker)
+		go func() {
+			defer worker.isProbing.Store(false)
+			ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
+			defer cancel()
+			known := r.Ring()
+			if _, err := worker.remote.GetRingAfter(ctx, known.ClusterID, known.Epoch); err == nil {
+				worker.isUnreachable.Store(false)
+			} else {
+				time.Sleep(probeInterval)
+			}
+		}()
+	}
+	return false
+}
+
+// selectRoute returns the worker to connect to for the owner of hash, and the target to call: the owner itself, or a
+// relay if the owner is unreachable. Both are nil if the ring is empty.
+func (r *Router) selectRoute(ctx context.Context, routes *table, hash uint64) (worker, called *target) {
+	owner := routes.getOwner(hash)
+	if owner == nil || r.isReachable(owner) || native.IsRelayed(ctx) {
+		return owner, owner
+	}
+	// The next member in rank inherits the path if the owner has crashed.
+	for _, index := range routes.RankMembers(hash) {
+		if worker := routes.targets[index]; worker.relay != nil && r.isReachable(worker) {
+			return worker, worker.relay
+		}
+	}
+	return owner, owner
+}
+
+// selectAny returns the first reachable member in the rank of hash after skipping skipCount, or nil if the ring is empty.
+func (r *Router) selectAny(routes *table, hash uint64, skipCount int) *target {
+	owner := routes.getOwner(hash)
+	if owner == nil || skipCount == 0 && r.isReachable(owner) {
+		return owner
+	}
+	ranks := routes.RankMembers(hash)
+	for rank := range ranks {
+		if worker := routes.targets[ranks[(skipCount+rank)%len(ranks)]]; r.isReachable(worker) {
+			return worker
+		}
+	}
+	return routes.targets[ranks[skipCount%len(ranks)]]
+}
