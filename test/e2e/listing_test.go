@@ -1,9 +1,10 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/internal/dataset"
 	"github.com/loxbridge/ringcache/internal/emulator"
@@ -152,11 +153,12 @@ func checkPageOfDeletedKeys(f *fixture) {
 	d := f.addDataset("prefix=d/,count=1001,size=10")
 	request := object.ListRequest{Prefix: f.store.Path("d/"), MaxKeys: 1}
 	f.native.ExpectNames(f.store.NewListRequest("d/", ""), getKeys(d)...)
-	var err error
+	var deletes errgroup.Group
+	deletes.SetLimit(32)
 	for index := range d.Count - 1 {
-		err = errors.Join(err, f.native.TryDelete(d.Key(index), unconditional))
+		deletes.Go(func() error { return f.native.TryDelete(d.Key(index), unconditional) })
 	}
-	f.check(err)
+	f.check(deletes.Wait())
 	for _, cache := range f.caches {
 		page, err := cache.Backend.List(f.ctx, request)
 		if names := page.Entries; err != nil || page.Count != 1 || !slices.Equal(names, object.Entries(nil).Append(d.Key(1000), d.Fingerprint(1000))) {
