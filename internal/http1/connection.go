@@ -19,7 +19,7 @@ import (
 type Connection struct {
 	server     *Server
 	handler    Handler
-	socket     *net.TCPConn
+	socket     *rawsocket.Conn
 	raw        syscall.RawConn
 	stream     net.Conn // socket, or TLS over it
 	ctx        context.Context
@@ -83,12 +83,12 @@ func (c *Connection) interrupt() {
 }
 
 func (c *Connection) serve() {
-	defer c.socket.Close()
+	defer c.socket.TCPConn.Close()
 	defer c.cancel()
 	c.handler = c.server.NewHandler(c)
 	c.idleSince.Store(c.server.tick.Load() + 1)
 	if c.server.TLS != nil {
-		c.stream = tls.Server(rawsocket.Wrap(c.socket), c.server.TLS)
+		c.stream = tls.Server(c.socket, c.server.TLS)
 	}
 	for !c.isDone && c.ctx.Err() == nil {
 		if c.server.TLS != nil {
@@ -97,7 +97,7 @@ func (c *Connection) serve() {
 			return
 		}
 		if !c.isDone {
-			c.serveRequest(-1)
+			c.serveRequest()
 		}
 	}
 	if c.exchange != nil && c.exchange.needsLinger && c.ctx.Err() == nil {
@@ -125,7 +125,7 @@ func (c *Connection) serveReadable(descriptor uintptr) bool {
 			if request := &c.exchange.Request; request.hasBody() || request.Method != "GET" && request.Method != "HEAD" {
 				return true
 			}
-			if c.serveRequest(int(descriptor)); c.isDone {
+			if c.serveRequest(); c.isDone {
 				break
 			}
 		}
@@ -181,15 +181,14 @@ func (c *Connection) parseHead() bool {
 		return false
 	}
 	e.Request = Request{Method: e.Method, isLast: true}
-	e.begin(c, -1)
+	e.begin(c)
 	c.handler.Reject(e, err)
 	e.finish()
 	c.isDone, e.needsLinger = true, true
 	return false
 }
 
-// serveRequest runs the handler. descriptor is the socket's if the caller holds a reference to it, or -1.
-func (c *Connection) serveRequest(descriptor int) {
+func (c *Connection) serveRequest() {
 	defer func() {
 		if value := recover(); value != nil {
 			c.server.Logger.Error("panic in an HTTP handler", "value", value, "stack", string(debug.Stack()))
@@ -200,12 +199,21 @@ func (c *Connection) serveRequest(descriptor int) {
 	e := c.exchange
 	c.idleSince.Store(0)
 	c.clearTimeout()
-	e.begin(c, descriptor)
+	e.begin(c)
 	c.handler.Serve(e)
 	c.isDone = !e.finish()
 	e.input = e.input[:copy(e.input, e.input[e.consumedSize:])]
 	c.setTimeout(c.server.Timeouts.Idle)
 	c.idleSince.Store(c.server.tick.Load() + 1)
+}
+
+func (c *Connection) writePair(head, content []byte) (err error) {
+	if c.server.TLS == nil {
+		_, err = c.socket.WritePair(head, content)
+	} else if _, err = c.stream.Write(head); err == nil {
+		_, err = c.stream.Write(content)
+	}
+	return err
 }
 
 func (c *Connection) linger() {

@@ -8,9 +8,6 @@ import (
 	"strconv"
 	"sync"
 	"time"
-
-	"github.com/loxbridge/ringcache/internal/rawsocket"
-	"github.com/loxbridge/ringcache/internal/zerocopy"
 )
 
 const (
@@ -38,7 +35,6 @@ type Exchange struct {
 	Output []byte
 
 	connection   *Connection
-	descriptor   int
 	input        []byte
 	consumedSize int
 	body         *body
@@ -47,12 +43,10 @@ type Exchange struct {
 	remainingSize                     int64
 	hasSent, isStreaming, needsLinger bool
 	writeError                        error
-	vectorArray                       [2][]byte
-	vector                            net.Buffers
 }
 
-func (e *Exchange) begin(connection *Connection, descriptor int) {
-	e.connection, e.descriptor, e.ReceivedAt = connection, descriptor, time.Now()
+func (e *Exchange) begin(connection *Connection) {
+	e.connection, e.ReceivedAt = connection, time.Now()
 	e.Output, e.remainingSize, e.writeError = e.Output[:0], -1, nil
 	e.hasSent, e.isStreaming, e.needsLinger = false, false, false
 	if e.expectsContinue && !e.hasBody() {
@@ -179,27 +173,12 @@ func (e *Exchange) flush(content []byte) error {
 		return e.writeError
 	}
 	e.hasSent = true
-	if len(content) == 0 && e.descriptor >= 0 {
-		sentSize, _ := rawsocket.Send(e.descriptor, output) // The write below reports an error or waits for space.
-		if output = output[sentSize:]; len(output) == 0 {
-			return nil
-		}
-	}
 	for e.writeError == nil && len(output)+len(content) > 0 {
 		e.connection.setTimeout(e.connection.server.Timeouts.Transfer)
 		unitSize := min(len(content), transferUnit)
-		isSent := false
-		if e.connection.server.TLS == nil {
-			_, isSent, e.writeError = zerocopy.TryWrite(e.connection.raw, output, content[:unitSize])
-		}
-		if !isSent {
-			e.vectorArray = [2][]byte{output, content[:unitSize]}
-			e.vector = e.vectorArray[:]
-			_, e.writeError = e.vector.WriteTo(e.connection.stream)
-		}
+		e.writeError = e.connection.writePair(output, content[:unitSize])
 		output, content = nil, content[unitSize:]
 	}
-	e.vectorArray = [2][]byte{}
 	e.connection.clearTimeout()
 	return e.writeError
 }

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/loxbridge/ringcache/internal/rawsocket"
 )
 
 // Handler serves the requests of one connection, one at a time.
@@ -97,7 +99,8 @@ func (s *Server) startConnection(socket *net.TCPConn) {
 		socket.Close()
 		return
 	}
-	connection := &Connection{server: s, socket: socket, raw: raw, stream: socket}
+	connection := &Connection{server: s, socket: rawsocket.Wrap(socket), raw: raw}
+	connection.stream = connection.socket
 	connection.ctx, connection.cancel = context.WithCancel(context.Background())
 	connection.isRejected = len(s.connections) >= s.MaxConnections
 	connection.setTimeout(s.Timeouts.Head)
