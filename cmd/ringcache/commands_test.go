@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -113,6 +114,14 @@ func TestClientCommands(t *testing.T) {
 		requireNoError(t, json.Unmarshal([]byte(run(t, "stat", "--json", "s3://sample/tree/a b/ü%20+.json")), &record))
 		if record.Size != 2 || record.Attributes["content-type"] != "application/json" {
 			t.Errorf("stat printed %+v", record)
+		}
+		for line := range strings.Lines(run(t, "ls", "-r", "--json", "s3://sample/tree/")) {
+			var listed, stated objectRecord
+			requireNoError(t, json.Unmarshal([]byte(line), &listed))
+			requireNoError(t, json.Unmarshal([]byte(run(t, "stat", "--json", listed.Path)), &stated))
+			if stated.Attributes = nil; !reflect.DeepEqual(listed, stated) {
+				t.Errorf("ls printed %+v and stat %+v", listed, stated)
+			}
 		}
 		requireContains(t, runFailingCommand(t, cluster, "rm", "s3://sample/tree"), "--recursive")
 		requireContains(t, run(t, "rm", "-r", "s3://sample/tree"), "deleted 3 objects")

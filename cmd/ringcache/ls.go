@@ -50,7 +50,9 @@ func printListing(command *cobra.Command, c *client.Client, prefix object.Path, 
 		if err != nil {
 			return errors.Join(output.Flush(), wrapPathError(prefix, err))
 		}
-		if isJSON {
+		if isJSON && !entry.IsPrefix() && isPlainText(prefix.Bucket()) && isPlainText(entry.Key) && entry.ETag.Opaque == "" {
+			_, err = output.Write(appendPlainRecord(output.AvailableBuffer(), prefix.Bucket(), entry))
+		} else if isJSON {
 			err = encoder.Encode(newObjectRecord(object.NewPath(prefix.Bucket(), entry.Key), entry.Fingerprint))
 		} else if name := entry.Key[directoryLength:]; name != "" {
 			_, err = output.Write(appendListingLine(output.AvailableBuffer(), name, entry.Fingerprint))
@@ -60,6 +62,15 @@ func printListing(command *cobra.Command, c *client.Client, prefix object.Path, 
 		}
 	}
 	return output.Flush()
+}
+
+// appendPlainRecord appends what encoding/json makes of an objectRecord that needs no escaping, in a fraction of the time.
+func appendPlainRecord(line []byte, bucket string, entry *object.Entry) []byte {
+	line = append(append(append(append(line, `{"path":"s3://`...), bucket...), '/'), entry.Key...)
+	line = strconv.AppendInt(append(line, `","size":`...), entry.Size, 10)
+	line = entry.ETag.AppendUnquoted(append(line, `,"etag":"`...))
+	line = time.Unix(entry.LastModified, 0).UTC().AppendFormat(append(line, `","last_modified":"`...), time.RFC3339)
+	return append(line, "\"}\n"...)
 }
 
 // appendListingLine avoids fmt for files, which would cost more than fetching the entry.

@@ -35,8 +35,21 @@ func printError(output io.Writer, err error) {
 	}
 }
 
+// isPlainText reports whether text is printable ASCII without quotes or backslashes.
+func isPlainText(text string) bool {
+	for i := range len(text) {
+		if c := text[i]; c < ' ' || c > '~' || c == '"' || c == '\\' {
+			return false
+		}
+	}
+	return true
+}
+
 // quoteIfUnsafe returns text as a Go string literal if it could control a terminal, span lines or pass for a literal.
 func quoteIfUnsafe(text string) string {
+	if isPlainText(text) {
+		return text
+	}
 	if strings.HasPrefix(text, `"`) || strings.ContainsFunc(text, func(r rune) bool { return r == utf8.RuneError || !strconv.IsPrint(r) }) {
 		return strconv.Quote(text)
 	}

@@ -127,6 +127,7 @@ func TestMount(t *testing.T) {
 		{"large files bypass the page cache", testDirectReads},
 		{"concurrent writers and readers", testConcurrentAccess},
 		{"close and fsync store the file", testDurability},
+		{"close stores writes to a mapping", testMappedWrites},
 		{"an inherited descriptor publishes nothing", testInheritedDescriptor},
 		{"conflicting writers", testConflicts},
 		{"temporary file and rename", testRename},
@@ -257,6 +258,20 @@ func testDurability(f fixture) {
 	f.check(os.Remove(f.getPath("unlinked")))
 	f.check(file.Close())
 	f.checkAbsent("unlinked")
+}
+
+func testMappedWrites(f fixture) {
+	file := f.open("mapped", os.O_RDWR|os.O_CREATE)
+	f.check(file.Truncate(5))
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, 5, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	if errors.Is(err, syscall.ENODEV) {
+		f.Skip("the kernel is older than Linux 6.6")
+	}
+	f.check(err)
+	defer func() { f.check(syscall.Munmap(mapping)) }()
+	copy(mapping, "pages")
+	f.check(file.Close())
+	f.checkContent("mapped", "pages")
 }
 
 func testInheritedDescriptor(f fixture) {

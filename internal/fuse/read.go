@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"context"
+	"errors"
 	"io"
 	"sync"
 	"time"
@@ -44,7 +45,7 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *gofuse.ReadIn, buffer []byte) (
 	var err error
 	if n.kind == draftNode {
 		var count int
-		if count, err = f.readDraft(n.draft, buffer[:in.Size], int64(in.Offset)); err == io.EOF {
+		if count, err = f.readDraft(n.draft, buffer[:in.Size], int64(in.Offset)); errors.Is(err, io.EOF) {
 			err = nil
 		}
 		result = gofuse.ReadResultData(buffer[:count])

@@ -110,7 +110,8 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (
 	d := f.writers.get(in.Fh)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !slices.Contains(d.lockOwners, in.LockOwner) {
+	// The write-back of a mapped page names no process.
+	if in.WriteFlags&gofuse.WRITE_LOCKOWNER != 0 && !slices.Contains(d.lockOwners, in.LockOwner) {
 		d.lockOwners = append(d.lockOwners, in.LockOwner)
 	}
 	err := f.changeDraftLocked(d, func() error {
