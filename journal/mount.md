@@ -1,0 +1,71 @@
+# The mount
+
+## Problem
+
+Every `open` and `stat` must see each acknowledged write, and an open file must read one version, through `mmap` too.
+The kernel keeps one size and one set of pages per inode, and caches names. A data loader also needs the page cache and
+few round trips: one FUSE round trip costs 0.1 to 0.3 ms on the test machine, more than a cached stat in the cluster.
+
+## Inodes
+
+| Option | Outcome |
+|---|---|
+| One inode per path, pages dropped when the version changes | Rejected on paper. A reader of the old version and one of the new share pages, and the size changes under the first. |
+| Direct I/O for everything | Rejected on paper. `mmap` still goes through shared pages, and a second epoch pays a round trip per read. |
+| One inode per (path, fingerprint) | Chosen. Its attributes and pages are immutable, so they are cached without limit, and only the name is looked up each time. A cached open is LOOKUP, OPEN and an asynchronous RELEASE. |
+
+Writers break the chosen option: `open(O_TRUNC)` reaches the version's inode, and the kernel zeroes its size for every
+reader. The open is therefore answered with ESTALE. The kernel repeats the lookup once, and that thread's lookup gets a
+private inode.
+
+Directory names are cached for a minute, or each path component would cost a stat and a listing. That is safe because a
+directory is only a step towards a key; `stat` and `opendir` on it still ask the cluster.
+
+## Writes
+
+A streamed multipart upload would overlap the transfer with the writing and need no disk. It cannot serve a seek back
+(zip and HDF5 headers), an `fsync` followed by more writes, or a rename before `close`. Files are spooled instead; the
+streamed variant was not built.
+
+FUSE sends FLUSH at every `close`, including that of a forked loader process which merely inherited the descriptor. An
+upload then would publish half a checkpoint, so only a process that has written, or the opener, triggers one.
+
+## Large reads
+
+Figures are GB/s for 4 files of 1 GiB cached in the workers, read in 1 MiB calls with a CRC32C, dropping pages after each
+file. Runs alternate. The machine had 32 shared cores and a load average of 40 to 100, so only the ratios mean much.
+
+| Option | 1 reader | 4 readers | 8 KiB calls |
+|---|---|---|---|
+| Page cache, kernel read-ahead raised to 8 MiB, first series | 0.80, 0.72, 0.68 | 2.0 | 0.70 |
+| Direct I/O from the client's stream, first series | 0.96, 0.94, 0.85 | 3.2 | 0.07 |
+| Page cache, second series | 0.96, 0.95, 0.69 | 2.2 | |
+| Direct I/O with no copy in the mount, second series | 1.11, 1.08, 1.11 | 3.6 | |
+
+With the page cache, the reading thread is the limit: it spent 5.4 s of 5.9 s in the kernel, which allocates and inserts
+4 KiB pages in that thread. With direct I/O, the limit is one synchronous round trip and one kernel copy per MiB. Removing
+the copy in the mount took 12% off its CPU profile; its gain in throughput is within the noise between the series.
+
+Direct I/O is the default from 64 MiB, since Python sizes its buffer from `st_blksize` (1 MiB) and such files are seldom
+read twice on one host. `--direct-read-size 0` selects the page cache.
+
+## Against rclone mount
+
+A shuffled epoch over 20,000 cached files of 16 to 128 KiB, 8 threads, alternating runs at a load average of 130.
+rclone 1.73.3 ran with `--dir-cache-time 30s --vfs-cache-mode full --use-server-modtime --vfs-fast-fingerprint
+--no-checksum --s3-no-head-object` and its cache in memory. Both returned the same checksum.
+
+| | Files per second |
+|---|---|
+| ringcache | 8,495, 9,322, 6,683 |
+| rclone | 2,143, 2,375, 1,649 |
+
+The first comparison showed 30 to 40 times, and was wrong. It used a procedural dataset, whose ETags have the multipart
+form, and rclone sent the store a HEAD at nearly every open. With objects uploaded by PUT it sends none.
+
+## Faults found
+
+- A failed read looked like the end of the file. go-fuse replaces the error status when the handler also returns a result,
+  and the kernel truncates the inode after a short read. The test with concurrent writers read empty files.
+- Allowing `mmap` on direct files also allowed it on files open for writing. Their write-back names no process, so
+  `close` did not recognize the writer and returned before the upload. Found by reading the code.
