@@ -1,0 +1,44 @@
+# Hot paths
+
+Only a path's owner may say which version is current, so a key with a fifth of all requests gives its owner
+0.8 + 0.2 N times the mean request count in a ring of N. The goal is that no worker uses twice the mean CPU.
+
+## The mechanism
+
+The owner flags a hot path in its responses. For 5 s a client then sends requests for it to a random worker, which
+combines them into one request to the owner. A caller joins only a request that has not been sent: the answer to one in
+flight may predate a write that was acknowledged before the caller arrived.
+
+- **Combining needs a pause.** With a round trip of 100 µs, requests overlap only above 10,000 a second on each relay. A
+  relay with concurrent callers therefore waits 1 ms between requests. A lone sequential caller never waits.
+- **No hysteresis was needed.** Clients return to the owner when their 5 s end, and it flags the path again if it must.
+- **Bytes are separate.** A hot block of 32 KiB or more is read from a copy on any worker, after a stat at the owner.
+
+## What was measured
+
+`ringcache bench hot-key`, with relaying compiled out and in, alternately, three runs each. The machine was shared, at a
+load average of 80 to 170.
+
+| Ring and load | Busiest worker / mean, direct | Relayed | Cores of all workers, direct | Relayed |
+|---|---|---|---|---|
+| 8 workers, 40,000/s, 256 callers per connection | 1.08, 1.25, 1.21 | 1.02, 1.03, 1.07 | 1.02, 1.29, 1.45 | 1.64, 1.61, 2.11 |
+| 8 workers, 30,000/s, 1 caller per connection | 1.77, 1.70, 1.63 | 1.18, 1.02, 1.03 | 1.89, 2.01, 1.81 | 2.95, 2.15, 1.96 |
+| 16 workers, 21,000 to 25,000/s (generator-bound), 4 callers per connection | 2.22, 2.19, 2.11 | 1.45, 1.41, 1.48 | 1.62, 1.59, 1.80 | 2.12, 2.20, 2.44 |
+
+**The wrong guess.** The first detector counted requests, and relayed any path with 35% of an owner's. In the first row
+that met the goal and was a loss: the cluster used half as much CPU again, and even the owner used more than before.
+A worker pays per batch and per thread wake-up, not per request, so the imbalance in CPU is far below that in requests,
+while a relayed request wakes threads on two workers.
+
+Two changes followed:
+
+1. The detector samples cost. A batch costs 8 lookups, and is charged to a path only if it holds nothing else, since only
+   such a batch disappears when the path is relayed. This alone was not enough: at moderate rates nearly all batches
+   are single, and the second row still relayed.
+2. The verdict has two levels. Above about 10,000 unbatched requests a second, rings of 5 or more relay. Below that, only
+   rings of 10 or more do, because up to 8 workers the direct figure stayed under 2. The third row is this final rule.
+
+## Left open
+
+The detector reports one path per worker. The pause is 1 ms at any ring size, so in a ring of 300 the owner of a key
+that is hot everywhere can still get 300,000 requests a second. That size was not measured.
