@@ -230,6 +230,14 @@ func (s *Service) releaseUnneeded(ctx context.Context, request *native.BlockRequ
 
 // fetchBlocks completes flights, which are consecutive, with one store request.
 func (s *Service) fetchBlocks(ctx context.Context, request *native.BlockRequest, flights []*flight, admission blockcache.Admission) {
+	// A preload has a bound of its own.
+	if len(flights) > 1 && admission == blockcache.AdmitByPolicy {
+		if err := s.streamSlots.Acquire(ctx, 1); err != nil {
+			s.failFlights(ctx, flights, err)
+			return
+		}
+		defer s.streamSlots.Release(1)
+	}
 	if request.Length == 0 {
 		ctx = store.WithPriority(ctx, store.PriorityPrefetch)
 	}

@@ -185,6 +185,10 @@ func (s *Service) observeByGet(ctx context.Context, path object.Path, needed *de
 func (s *Service) receiveObservedBody(ctx context.Context, cancel context.CancelFunc, path object.Path, result object.GetResult, timing store.Timing) (*response, error) {
 	observed := newResponse(result.Info, timing)
 	first, end := countBlocks(result.Offset), countBlocks(result.Offset+result.Length)
+	hasStreamSlot := end-first > 1 && s.streamSlots.TryAcquire(1)
+	if !hasStreamSlot {
+		end = min(end, first+1) // the other blocks are fetched when they are requested
+	}
 	if first > 0 || end == 0 {
 		s.keepAttributes(path, observed)
 	}
@@ -206,6 +210,9 @@ func (s *Service) receiveObservedBody(ctx context.Context, cancel context.Cancel
 	err := s.startTaskLocked(func(context.Context) {
 		defer cancel()
 		defer result.Body.Close()
+		if hasStreamSlot {
+			defer s.streamSlots.Release(1)
+		}
 		_, err := io.CopyN(io.Discard, result.Body, min(first*native.BlockSize-result.Offset, result.Length))
 		if err == nil {
 			flights, err = s.receiveBlocks(ctx, result.Body, flights, bodyResponse, blockcache.AdmitByPolicy, handover != nil)

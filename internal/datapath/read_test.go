@@ -244,6 +244,22 @@ func TestReadAheadPausesOnceItsBlocksAreEvictedUnread(t *testing.T) {
 	}
 }
 
+func TestColdReadWithoutAStreamSlotTakesOnlyItsFirstBlock(t *testing.T) {
+	c := startCluster(t, 1)
+	path, _ := c.put("object", 1, native.RunSize)
+	service := c.getHolder(path, 0)
+	if !service.streamSlots.TryAcquire(minStreamSlots) {
+		t.Fatal("an idle service has no stream slots")
+	}
+	result, err := service.Read(t.Context(), native.ReadRequest{StatRequest: native.StatRequest{Path: path}})
+	if err != nil || len(result.Data.Bytes) != block {
+		t.Fatalf("read %d bytes: %v", len(result.Data.Bytes), err)
+	}
+	service.streamSlots.Release(minStreamSlots)
+	c.expectRead(path, object.Range{}, 1)
+	c.expectRequests("the first block, then the rest of the run", 2, 0)
+}
+
 func TestCancelledRequestDoesNotFailTheSharedFetch(t *testing.T) {
 	c := startCluster(t, 1)
 	path, version := c.put("object", 1, 1000)

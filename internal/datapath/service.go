@@ -31,6 +31,7 @@ const (
 	peerTimeout = 1500 * time.Millisecond
 	// Above maxFlightCount, misses are refused.
 	maxFlightCount = 32 << 10
+	minStreamSlots = 32
 )
 
 // Store is the backing store.
@@ -78,6 +79,9 @@ type Service struct {
 	cluster Cluster
 
 	fetchMemory *semaphore.Weighted
+	// streamSlots bounds the store responses of several blocks. Beyond what fetchMemory can receive at once, they would
+	// only fill socket buffers, which no budget covers, and all end late.
+	streamSlots *semaphore.Weighted
 	copySlots   *semaphore.Weighted
 	heat        heatTable
 	speculation speculation
@@ -95,14 +99,16 @@ type Service struct {
 
 // New returns a Service. It does not own the cache.
 func New(config Config) *Service {
+	streamCount := max(config.FetchMemoryLimit/native.BlockSize, minStreamSlots)
 	s := &Service{
 		cache: config.Cache, store: config.Store, owner: config.Owner, cluster: config.Cluster,
 		fetchMemory: semaphore.NewWeighted(max(config.FetchMemoryLimit, native.BlockSize)),
+		streamSlots: semaphore.NewWeighted(streamCount),
 		copySlots:   semaphore.NewWeighted(maxConcurrentCopies),
 		flights:     make(map[flightKey]*flight),
 		contentions: make(map[object.Path]*contention),
 	}
-	s.speculation.prefetchSlots = newPrefetchSlots(config.FetchMemoryLimit)
+	s.speculation.prefetchSlots = semaphore.NewWeighted(streamCount / 2)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }

@@ -15,7 +15,6 @@ const (
 	speculationPause = 5 * time.Second
 	// pausedFetchBlocks is the most blocks of one fetch during a pause.
 	pausedFetchBlocks = 2
-	minPrefetchSlots  = 16
 )
 
 // speculation limits the fetching of blocks that no request waits for yet. With more readers than the cache has room
@@ -24,13 +23,9 @@ type speculation struct {
 	// unread has the hashes of blocks that were fetched ahead and not yet read. A collision forgets one.
 	unread      [1 << 12]atomic.Uint64
 	pausedUntil atomic.Int64
-	// prefetchSlots leaves half of the fetch memory to the fetches that requests wait for.
+	// prefetchSlots leaves half of Service.streamSlots to the fetches that requests wait for.
 	prefetchSlots *semaphore.Weighted
 	wastedCount   atomic.Int64
-}
-
-func newPrefetchSlots(fetchMemoryLimit int64) *semaphore.Weighted {
-	return semaphore.NewWeighted(max(fetchMemoryLimit/native.BlockSize/2, minPrefetchSlots))
 }
 
 func (s *speculation) recordUnread(hash uint64) { s.unread[hash>>52].Store(hash) }
