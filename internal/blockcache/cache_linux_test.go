@@ -49,6 +49,9 @@ func TestBytesInASocketOutliveTheReuseOfTheirSlot(t *testing.T) {
 	defer receiver.Close()
 	socket, err := sender.SyscallConn()
 	expectNoError(err)
+	expectNoError(socket.Control(func(descriptor uintptr) {
+		expectNoError(unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"))
+	}))
 
 	cache, key, version := openCache(t, Config{MemoryLimit: 512 * mebibyte}), newKey("sent", 0), newVersion(1, mebibyte)
 	cache.Put(newBlock(key, version), AdmitByPolicy, nil)

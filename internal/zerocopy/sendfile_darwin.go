@@ -5,5 +5,8 @@ import (
 	"syscall"
 )
 
-// sendFile is never reached: macOS has no memory files to register.
+// Neither function is reached: macOS has no memory files to register.
+
+func isPaced(syscall.RawConn) bool { return false }
+
 func sendFile(syscall.RawConn, []byte, int, int64, int) (int, error) { return 0, errors.ErrUnsupported }

@@ -4,10 +4,22 @@ import (
 	"cmp"
 	"io"
 	"os"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 )
+
+// isPaced reports whether socket uses BBR, under which sending by reference costs more CPU than a copy
+// (journal/large-reads.md).
+func isPaced(socket syscall.RawConn) bool {
+	var name string
+	// If either call fails, so does the write.
+	_ = socket.Control(func(descriptor uintptr) {
+		name, _ = unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+	})
+	return strings.HasPrefix(name, "bbr")
+}
 
 func sendFile(socket syscall.RawConn, head []byte, file int, offset int64, length int) (total int, err error) {
 	waitErr := socket.Write(func(descriptor uintptr) (isDone bool) {

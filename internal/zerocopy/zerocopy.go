@@ -54,7 +54,7 @@ func TryWrite(socket syscall.RawConn, head, data []byte) (count int, isHandled b
 	}
 	for _, mapping := range getMappings() {
 		offset := uintptr(unsafe.Pointer(&data[0])) - uintptr(unsafe.Pointer(&mapping.Bytes[0]))
-		if offset < uintptr(len(mapping.Bytes)) && mapping.Claim(int(offset), len(data)) {
+		if offset < uintptr(len(mapping.Bytes)) && !isPaced(socket) && mapping.Claim(int(offset), len(data)) {
 			count, err = sendFile(socket, head, mapping.Descriptor, int64(offset), len(data))
 			return count, true, err
 		}
