@@ -19,7 +19,8 @@ const (
 	// suspicionPeriod is how long a worker is not asked for the ring after a disconnect or a stalled call.
 	suspicionPeriod = time.Second
 	// seedDelay is how long Dial waits for one seed before it also asks the next.
-	seedDelay = 200 * time.Millisecond
+	seedDelay       = 200 * time.Millisecond
+	maxSeedAttempts = 4
 )
 
 // Dial fetches the ring from the first of seeds, which are native addresses, to answer. It fails if all of them fail.
@@ -47,7 +48,7 @@ func (r *Router) fetchFirstRing(ctx context.Context) error {
 	for startedCount := 0; len(failures) < len(r.seeds); {
 		if startedCount < len(r.seeds) {
 			seed := r.getTarget(r.seeds[startedCount])
-			r.tasks.Go(func() { results <- r.fetchRing(ctx, seed) })
+			r.tasks.Go(func() { results <- r.fetchRingFromSeed(ctx, seed) })
 			startedCount++
 		}
 		select {
@@ -63,6 +64,21 @@ func (r *Router) fetchFirstRing(ctx context.Context) error {
 		}
 	}
 	return errors.Join(failures...)
+}
+
+// fetchRingFromSeed tries again while seed is busy, as it is when thousands of clients start at once.
+func (r *Router) fetchRingFromSeed(ctx context.Context, seed *target) error {
+	for attempt := 1; ; attempt++ {
+		err := r.fetchRing(ctx, seed)
+		if attempt == maxSeedAttempts || !errors.Is(err, rpc.ErrHandshakeTimeout) && !errors.Is(err, rpc.ErrOverloaded) {
+			return err
+		}
+		select {
+		case <-time.After(rand.N(seedDelay)):
+		case <-ctx.Done():
+			return err
+		}
+	}
 }
 
 func (r *Router) fetchRing(ctx context.Context, source *target) error {

@@ -234,3 +234,20 @@ func TestBodyErrorAbortsPut(t *testing.T) {
 		}
 	}
 }
+
+func TestDialWaitsForBusySeed(t *testing.T) {
+	t.Parallel()
+	cluster := nativetest.Start(t, 1)
+	seed := cluster.Workers[0]
+	seed.Proxy.SetSilent(true)
+	done := runInBackground(func() error {
+		routes, err := router.Dial(t.Context(), cluster.GetAddresses(), router.Config{Dial: nativetest.Unrestricted})
+		if err == nil {
+			routes.Close()
+		}
+		return err
+	})
+	waitUntil(t, "the client has connected again", func() bool { return seed.Server.GetStats().Connections == 2 })
+	seed.Proxy.SetSilent(false)
+	check(t, <-done)
+}

@@ -222,7 +222,9 @@ func (c *connection) checkProgress() {
 	switch {
 	case c.err != nil:
 	case c.tick-c.lastReadTick >= c.getSilenceLimit():
-		cause = errSilent
+		if cause = errSilent; c.stream == nil {
+			cause = ErrHandshakeTimeout
+		}
 	case isWaiting || c.isTicking && c.wasUsed:
 		c.watchdog.Reset(tickInterval)
 	case c.isTicking || c.wasUsed:

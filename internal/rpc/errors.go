@@ -28,13 +28,20 @@ var ErrCongested = fmt.Errorf("responses are queued on the connection: %w", ErrO
 // also match object.ErrUnavailable.
 var ErrDisconnected = errors.New("rpc: disconnected")
 
+// ErrHandshakeTimeout is the ErrDisconnected of a server that is busy, is paused or speaks another protocol.
+var ErrHandshakeTimeout = errors.New("no handshake in time (" + handshakeHint + ")")
+
+const handshakeHint = "is this the native port, with equal TLS settings on both sides?"
+
 type disconnectError struct {
 	address string
 	cause   error
 }
 
-func (e *disconnectError) Error() string        { return e.Unwrap().Error() }
-func (e *disconnectError) Is(target error) bool { return target == ErrDisconnected }
+func (e *disconnectError) Error() string { return e.Unwrap().Error() }
+func (e *disconnectError) Is(target error) bool {
+	return target == ErrDisconnected || target == ErrHandshakeTimeout && errors.Is(e.cause, target)
+}
 func (e *disconnectError) Unwrap() error {
 	return object.ErrUnavailable.Withf("worker %s is unreachable: %v", e.address, e.cause)
 }

@@ -65,10 +65,10 @@ func newHello(argument byte) []byte {
 func readHello(connection net.Conn) ([]byte, error) {
 	hello := make([]byte, helloSize)
 	if _, err := io.ReadFull(connection, hello); err != nil {
-		return nil, fmt.Errorf("no handshake (is this the native port, with equal TLS settings on both sides?): %w", err)
+		return nil, fmt.Errorf("no handshake (%s): %w", handshakeHint, err)
 	}
 	if string(hello[:len(magic)]) != magic {
-		return nil, fmt.Errorf("handshake starts with %q, expected %q (is this the native port, with equal TLS settings on both sides?)", hello[:len(magic)], magic)
+		return nil, fmt.Errorf("handshake starts with %q, expected %q (%s)", hello[:len(magic)], magic, handshakeHint)
 	}
 	return hello, nil
 }
