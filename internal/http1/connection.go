@@ -208,7 +208,9 @@ func (c *Connection) serveRequest() {
 }
 
 func (c *Connection) writePair(head, content []byte) (err error) {
-	if c.server.TLS == nil {
+	if len(content) == 0 {
+		_, err = c.stream.Write(head)
+	} else if c.server.TLS == nil {
 		_, err = c.socket.WritePair(head, content)
 	} else if _, err = c.stream.Write(head); err == nil {
 		_, err = c.stream.Write(content)
