@@ -1,7 +1,6 @@
 package listing
 
 import (
-	"slices"
 	"sort"
 	"strings"
 	"unsafe"
@@ -30,6 +29,9 @@ func (h *Holder) assembleView(o *opening) {
 	last.end = strings.Clone(h.chooseEnd(o, last))
 	v.End = last.end
 	maxEntryCount := 2 * h.GetMaxSectionPages() * h.config.PageSize
+	if !s.isServed {
+		a.ring = h.network.Ring
+	}
 	var shares []object.Entries
 	h.host.Compute(func() {
 		v.concatenateLanes(lanes, maxEntryCount)
@@ -71,37 +73,6 @@ func (h *Holder) chooseEnd(o *opening, last *lane) string {
 func (h *Holder) getWatchesAfter(s *section) []*metadata.Watch {
 	watches := h.owner.GetWatches(s.Query)
 	return watches[sort.Search(len(watches), func(i int) bool { return watches[i].Start > s.start }):]
-}
-
-// planRangeRefresh returns the ends of the lanes that refresh the range-sync view v. Probes leave many short sections,
-// each of which wastes part of its last page, so a refresh also takes in the dense sections that follow, while they fit.
-// Their holders then find them replaced. Two neighbors can grow at once and overlap; the first then gives way.
-func (h *Holder) planRangeRefresh(v *view) (laneEnds []string, end string) {
-	laneEnds, end = slices.Clone(v.laneEnds), v.End
-	room := h.GetMaxSectionPages()*h.config.PageSize - v.entryCount
-	var following []*metadata.Watch // the latest of each section
-	for _, w := range h.getWatchesAfter(v.section) {
-		if last := len(following) - 1; len(following) > 2*h.GetMaxSectionPages() {
-			break
-		} else if w.RefreshedEntryCount == 0 || !IsFreshWatch(w, h.network, h.config.MaxStaleness) {
-			continue
-		} else if last < 0 || following[last].Start != w.Start {
-			following = append(following, w)
-		} else if w.StartedAt > following[last].StartedAt {
-			following[last] = w
-		}
-	}
-	for _, w := range following {
-		switch {
-		case metadata.IsEarlierEnd(end, w.Start) || !metadata.IsEarlierEnd(end, w.End):
-		case w.RefreshedEntryCount <= min(room, 2*lanePages*h.config.PageSize): // it becomes one lane
-			h.network.CountEvent("section_absorbed")
-			laneEnds, end, room = append(laneEnds, end), w.End, room-w.RefreshedEntryCount
-		default:
-			end, room = w.Start, 0
-		}
-	}
-	return slices.DeleteFunc(laneEnds, func(key string) bool { return !metadata.IsEarlierEnd(key, end) }), end
 }
 
 // concatenateLanes copies each lane's entries up to its end. A section that has grown past maxEntryCount is halved.

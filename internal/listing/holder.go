@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/metadata"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/peer"
@@ -36,12 +37,14 @@ type Holder struct {
 	// OnDemand receives a section whose paths are worth keeping fresh by range sync, and that this holder does not cover.
 	OnDemand func(section metadata.Section, pageCount int)
 
-	sections     map[sectionKey]*section
-	views        map[uint64]*view // by sequence, from the install on
-	lastSequence uint64
+	sections           map[sectionKey]*section
+	views              map[uint64]*view // by sequence, from the install on
+	lastSequence       uint64
+	nextEarlyRefreshAt clock.Time
 	// recency has every section, least recently used first.
 	recency list.List
 	bytes   int64
+	pacers  map[object.Path]*pacer // by top prefix
 	scans   map[metadata.Query]*scan
 }
 
@@ -66,8 +69,9 @@ func NewHolder(config Config, network *peer.Network, owner *metadata.Owner, host
 	h := &Holder{
 		config: config, network: network, owner: owner, host: host,
 		OnDemand: func(metadata.Section, int) {},
-		sections: map[sectionKey]*section{}, views: map[uint64]*view{}, scans: map[metadata.Query]*scan{},
+		sections: map[sectionKey]*section{}, views: map[uint64]*view{}, scans: map[metadata.Query]*scan{}, pacers: map[object.Path]*pacer{},
 	}
+	owner.OnSynced = h.refreshAfterSync
 	metadata.RevokeMethod.Handle(network, h.handleRevoke)
 	OpenMethod.Handle(network, h.handleOpen)
 	pageMethod.Handle(network, h.handlePage)
@@ -166,13 +170,13 @@ func (h *Holder) handleRevoke(from peer.Address, request *metadata.RevokeRequest
 // key is then asked for it at once, so that the next page finds the HEAD done.
 const busyInterval = 500 * time.Millisecond
 
-// AdoptEpoch restarts the openings in flight, whose clock bounds belong to the previous ring, and gives the watches of
+// AdoptEpoch restarts the openings of served views, whose clock bounds belong to the previous ring, and gives the watches of
 // the served views to the joining workers. It calls acknowledge once they have answered.
 func (h *Holder) AdoptEpoch(previous, current *ring.Ring, hasSkipped bool, acknowledge func()) {
 	var transferred []*view
 	request := metadata.TransferRequest{MaxStaleness: h.config.MaxStaleness}
 	for _, s := range h.getSections() {
-		if s.opening != nil {
+		if s.opening != nil && s.isServed {
 			h.retryOpening(s.opening, object.ErrNotOwner)
 		}
 		if v := s.current; v == nil || !s.isServed {
@@ -212,16 +216,27 @@ func (h *Holder) AdoptEpoch(previous, current *ring.Ring, hasSkipped bool, ackno
 const transferTimeout = 500 * time.Millisecond
 
 // SettleEpoch refreshes a view at once if its LISTs are fewer than the misses that the paths' new owner would have
-// before the view's next refresh.
+// before the view's next refresh. A ring that keeps changing causes one such pass in a quarter of a period at most.
 func (h *Holder) SettleEpoch() {
-	if !h.network.IsSettled() {
+	now := h.network.Now()
+	if !h.network.IsSettled() || now < h.nextEarlyRefreshAt {
 		return
 	}
 	for _, s := range h.getSections() {
-		if v := s.current; v != nil && v.Epoch < h.network.Ring.Epoch && v.demand > v.pageCount*len(h.network.Ring.Members) && h.isWorthRefreshing(v) {
+		if v := s.current; v != nil && v.demand > v.pageCount*len(h.network.Ring.Members) && h.isWorthRefreshing(v) {
 			h.network.CountEvent("view_refreshed_early")
-			h.refreshView(v)
+			h.nextEarlyRefreshAt = now.Add(h.config.MaxStaleness / 4)
+			// The pause lets the LIST start after the takeover on the other workers too.
+			h.network.AfterFunc(settlementSpread, func() { h.refreshIfCurrent(v) })
 		}
+	}
+}
+
+const settlementSpread = 50 * time.Millisecond
+
+func (h *Holder) refreshIfCurrent(v *view) {
+	if v.section.current == v {
+		h.refreshView(v)
 	}
 }
 

@@ -37,6 +37,9 @@ type opening struct {
 	// attempt is nil during the pause before a retry. Callbacks of any other attempt are ignored.
 	attempt      *attempt
 	failureCount int
+	// A range-sync opening waits in a queue from queuedAt, and holds lanes of pacer once it has left it.
+	queuedAt clock.Time
+	pacer    *pacer
 }
 
 type attempt struct {
@@ -58,15 +61,22 @@ type lane struct {
 }
 
 func (h *Holder) startOpening(o *opening) {
-	o.section.opening, o.deadline = o, h.network.NewDeadline()
-	h.startAttempt(o)
+	if o.section.opening, o.deadline = o, h.network.NewDeadline(); o.section.isServed {
+		h.startAttempt(o)
+	} else {
+		h.queueRangeOpening(o)
+	}
 }
 
 func (h *Holder) startAttempt(o *opening) {
 	a := &attempt{}
 	o.attempt = a
+	if !o.section.isServed {
+		h.startLanes(o)
+		return
+	}
 	sampleAge := foregroundSampleAge
-	if o.isRefresh || !o.section.isServed {
+	if o.isRefresh {
 		sampleAge = backgroundSampleAge
 	}
 	h.network.GetClockBounds(sampleAge, o.deadline, func(bounds []clock.Time, err error) {
@@ -77,15 +87,20 @@ func (h *Holder) startAttempt(o *opening) {
 			h.retryOpening(o, err)
 			return
 		}
-		a.ring, a.startedAt, a.bounds = h.network.Ring, h.network.Now(), bounds
-		start := o.section.start
-		for _, end := range append(slices.Clone(o.laneEnds), o.end) {
-			l := &lane{end: end}
-			a.lanes = append(a.lanes, l)
-			h.listPage(o, l, object.ListRequest{Prefix: o.section.Prefix, Delimiter: o.section.Delimiter, StartAfter: start, MaxKeys: h.config.PageSize})
-			start = end
-		}
+		a.ring, a.bounds = h.network.Ring, bounds
+		h.startLanes(o)
 	})
+}
+
+func (h *Holder) startLanes(o *opening) {
+	a, start := o.attempt, o.section.start
+	a.startedAt = h.network.Now()
+	for _, end := range append(slices.Clone(o.laneEnds), o.end) {
+		l := &lane{end: end}
+		a.lanes = append(a.lanes, l)
+		h.listPage(o, l, object.ListRequest{Prefix: o.section.Prefix, Delimiter: o.section.Delimiter, StartAfter: start, MaxKeys: h.config.PageSize})
+		start = end
+	}
 }
 
 func (h *Holder) listPage(o *opening, l *lane, request object.ListRequest) {
@@ -141,7 +156,10 @@ func (h *Holder) installView(o *opening, v *view, shares []object.Entries) {
 	h.lastSequence++
 	v.ID, v.Epoch = metadata.ViewID{Holder: h.network.Self.Incarnation, Sequence: h.lastSequence}, a.ring.Epoch
 	a.view, h.views[v.ID.Sequence] = v, v
-	h.bytes += v.countBytes()
+	if h.bytes += v.countBytes(); !v.IsServed {
+		h.installRangeView(o, v, shares)
+		return
+	}
 	deadline, pendingCount := a.startedAt.Add(h.config.MaxStaleness), len(shares)
 	for i, share := range shares {
 		request := &metadata.InstallRequest{ViewInfo: v.ViewInfo, StartedAt: a.bounds[i], MaxStaleness: h.config.MaxStaleness, Share: share, IsAwaited: o.awaitedAt != 0}
@@ -169,7 +187,7 @@ func (h *Holder) publishView(o *opening, v *view) {
 	s := o.section
 	h.dropView(s.current)
 	s.current, o.attempt.view = v, nil
-	h.scheduleRefresh(v, o.isRefresh)
+	h.scheduleRefresh(v, o)
 	h.enforceMemoryLimit(s)
 	if o.isRefresh && !s.isServed && metadata.IsEarlierEnd(v.End, o.end) {
 		h.OnDemand(metadata.Section{Query: v.Query, Start: v.End, End: o.end}, h.GetMaxSectionPages())
@@ -219,6 +237,7 @@ func (h *Holder) retryOpening(o *opening, err error) {
 func (h *Holder) finishOpening(o *opening, err error) {
 	h.abortAttempt(o)
 	o.section.opening = nil
+	h.releaseLanes(o)
 	h.removeIfEmpty(o.section)
 	if errors.Is(err, metadata.ErrViewSuperseded) || errors.Is(err, metadata.ErrNoMemory) {
 		err = object.ErrThrottled.Withf("%s", object.ToError(err).Message)
@@ -247,9 +266,13 @@ type OpenReply struct {
 }
 
 // OpenMethod goes from the coordinator of a read-ahead or a range sync to a holder.
-var OpenMethod = peer.Method[OpenRequest, OpenReply]{Name: "open"}
+var OpenMethod = peer.Method[OpenRequest, OpenReply]{Name: "open", IsBackground: true}
 
 func (h *Holder) handleOpen(_ peer.Address, request *OpenRequest, reply func(*OpenReply, error)) {
+	if h.network.Ring == nil {
+		reply(nil, object.ErrNotOwner)
+		return
+	}
 	s := h.getSection(sectionKey{request.Query, request.Start, request.IsServed})
 	describeView := func(err error) {
 		if v := s.current; err == nil && v != nil {
@@ -261,7 +284,7 @@ func (h *Holder) handleOpen(_ peer.Address, request *OpenRequest, reply func(*Op
 		}
 	}
 	switch v := s.current; {
-	case v != nil && h.network.Now() < v.refreshAt && (v.IsServed || v.Epoch == h.network.Ring.Epoch):
+	case v != nil && h.network.Now() < v.refreshAt:
 		describeView(nil)
 	case s.opening != nil:
 		if !s.opening.isRefresh && metadata.IsEarlierEnd(request.End, s.opening.end) {

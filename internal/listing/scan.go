@@ -27,7 +27,7 @@ type scan struct {
 func (h *Holder) reportProgress(s *section, isStalled bool) {
 	if s.start != "" {
 		request := &progressRequest{s.Query, s.start, isStalled}
-		progressMethod.CallOwner(h.network, hashSection(s.Prefix, s.Delimiter, ""), request, h.network.NewDeadline(), func(*peer.Empty, error) {})
+		progressMethod.NotifyOwner(h.network, hashSection(s.Prefix, s.Delimiter, ""), request)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/metadata"
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/peer"
 	"github.com/loxbridge/ringcache/internal/ring"
 )
 
@@ -73,10 +72,13 @@ func (v *view) lacksWatchOfDeparted(current *ring.Ring) bool {
 
 // scheduleRefresh sets the timers of a view that has just been installed. The refresh starts as late as it can, since
 // the period sets the store's load, with room for taking twice as long as this view did.
-func (h *Holder) scheduleRefresh(v *view, isRefresh bool) {
+func (h *Holder) scheduleRefresh(v *view, o *opening) {
 	now, staleness := h.network.Now(), h.config.MaxStaleness
-	lead := min(2*now.Sub(v.startedAt)+staleness/20, staleness/2)
-	if !isRefresh {
+	lead := 2*now.Sub(v.startedAt) + staleness/20
+	if o.queuedAt != 0 {
+		lead += v.startedAt.Sub(o.queuedAt) // once only: more would shorten the period, and lengthen the queue
+	}
+	if lead = min(lead, staleness/2); !o.isRefresh {
 		// Sections that were opened in one burst are spread out, or they would queue at each refresh.
 		lead += staleness / 8 * time.Duration(hashSection(v.Prefix, v.Delimiter, v.Start)>>8%256) / 256
 	}
@@ -120,9 +122,4 @@ func (h *Holder) refreshView(v *view) *opening {
 		h.startOpening(o)
 	}
 	return v.section.opening
-}
-
-// IsFreshWatch reports whether w is a range-sync view that its holder has refreshed in time, or is not yet due to.
-func IsFreshWatch(w *metadata.Watch, network *peer.Network, maxStaleness time.Duration) bool {
-	return !w.IsServed && network.Ring.FindMember(w.ID.Holder) != nil && network.Now().Sub(w.StartedAt) < maxStaleness-maxStaleness/32
 }

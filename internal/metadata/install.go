@@ -36,6 +36,11 @@ type InstallReply struct {
 // InstallMethod goes from a holder to every worker.
 var InstallMethod = peer.Method[InstallRequest, InstallReply]{Name: "install", IsBulk: true, IsUrgent: true}
 
+// RangeInstallMethod is InstallMethod for a range-sync view. No client sees such a view, so each worker's install stands
+// alone: it needs no settled epoch, no lease and no other worker, and applies to the paths that it can. So range sync
+// goes on while the ring changes or a worker is slow.
+var RangeInstallMethod = peer.Method[InstallRequest, InstallReply]{Name: "install-range", IsBulk: true, IsBackground: true}
+
 // The reasons to reject an install.
 var (
 	// ErrViewSuperseded means that the LIST started before a takeover or a prefix sync, or too long ago.
@@ -73,18 +78,37 @@ func (o *Owner) handleInstall(_ peer.Address, request *InstallRequest, reply fun
 	})
 }
 
+func (o *Owner) handleRangeInstall(from peer.Address, request *InstallRequest, reply func(*InstallReply, error)) {
+	isAhead := o.network.Ring == nil || o.network.Ring.Epoch < request.Epoch
+	switch {
+	case o.network.IsStopped():
+		reply(nil, object.ErrNotOwner)
+	case isAhead && o.network.Now().Sub(request.StartedAt) < o.config.MaxStaleness:
+		o.network.WaitForChange(func() { o.handleRangeInstall(from, request, reply) })
+	case o.watches.byView[request.ID] != nil:
+		reply(&InstallReply{}, nil)
+	default:
+		_, demand, err := o.applyInstall(request)
+		reply(&InstallReply{Demand: demand}, err)
+	}
+}
+
 // installation is the state of one install, which is a single event.
 type installation struct {
 	*Owner
-	watch    *Watch
-	now      clock.Time
-	demand   int
-	answered []*flight // whose path the view has answered
+	watch  *Watch
+	now    clock.Time
+	demand int
+	// isPartial is true if the worker can own paths that the watch does not apply to, or can have lost some of its share.
+	isPartial bool
+	answered  []*flight // whose path the view has answered
 }
 
 func (o *Owner) applyInstall(request *InstallRequest) (*Watch, int, error) {
 	now := o.network.Now()
-	w := &Watch{ViewInfo: request.ViewInfo, StartedAt: request.StartedAt, installedAt: now}
+	epochEnd, hasSeenEpoch := o.ownership.getEpochEnd(request.Epoch, now)
+	w := &Watch{ViewInfo: request.ViewInfo, StartedAt: request.StartedAt, installedAt: now, ownedBefore: min(request.StartedAt, epochEnd)}
+	isPartial := w.StartedAt <= o.ownership.takeoverAt || epochEnd != now || !o.network.IsSettled()
 	for _, record := range o.syncs.getRecordsSince(w.StartedAt) {
 		if record.isPrefix && w.OverlapsPrefix(record.path) {
 			names := getSyncedNames(&w.Section, record.path)
@@ -94,14 +118,14 @@ func (o *Owner) applyInstall(request *InstallRequest) (*Watch, int, error) {
 	switch {
 	case request.MaxStaleness != o.config.MaxStaleness:
 		return nil, 0, ErrStalenessMismatch
-	case w.dirty.IsAll, w.StartedAt <= o.ownership.takeoverAt, now.Sub(w.StartedAt) >= o.config.MaxStaleness:
+	case w.dirty.IsAll, !hasSeenEpoch, w.IsServed && w.StartedAt <= o.ownership.takeoverAt, now.Sub(w.StartedAt) >= o.config.MaxStaleness:
 		o.network.CountEvent("install_superseded")
 		return nil, 0, ErrViewSuperseded
 	case o.isAbovePercent(awaitedMemoryPercent), !request.IsAwaited && o.isAbovePercent(backgroundMemoryPercent):
 		o.network.CountEvent("install_without_memory")
 		return nil, 0, ErrNoMemory
 	}
-	i := &installation{Owner: o, watch: w, now: now}
+	i := &installation{Owner: o, watch: w, now: now, isPartial: isPartial}
 	i.revokeInheritedViews()
 	i.countAbsentDemand()
 	i.mergeShare(request.Share)
@@ -231,6 +255,12 @@ func (i *installation) mergeListed(path object.Path, e *entry, version object.Fi
 	isRequested := i.isRequested(e)
 	if isRequested {
 		i.demand++
+	}
+	if i.isPartial {
+		if since := i.ownership.getOwnedSince(path.Hash()); since == 0 || since >= w.ownedBefore {
+			i.network.CountEvent("install_skipped_path")
+			return
+		}
 	}
 	if len(w.dirty.Prefixes) > 0 && w.dirty.HasPrefix(path.Key()) {
 		return

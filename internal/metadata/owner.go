@@ -42,6 +42,8 @@ type Owner struct {
 	retention time.Duration
 	// OnMiss receives the path of each store request.
 	OnMiss func(object.Path)
+	// OnSynced receives each view of this worker that a prefix sync supersedes as a whole.
+	OnSynced func(ViewID)
 
 	table       *table
 	ownership   ownership
@@ -60,6 +62,7 @@ func NewOwner(config Config, network *peer.Network, store Store) *Owner {
 	o := &Owner{
 		config: config, network: network, store: store, retention: clock.AddDrift(config.MaxStaleness),
 		OnMiss:      func(object.Path) {},
+		OnSynced:    func(ViewID) {},
 		table:       newTable(),
 		ownership:   ownership{self: network.Self.Incarnation},
 		watches:     watchIndex{byView: map[ViewID]*Watch{}},
@@ -68,6 +71,7 @@ func NewOwner(config Config, network *peer.Network, store Store) *Owner {
 		rounds:      map[object.Path]*syncRounds{},
 	}
 	InstallMethod.Handle(network, o.handleInstall)
+	RangeInstallMethod.Handle(network, o.handleRangeInstall)
 	TransferMethod.Handle(network, o.handleTransfer)
 	StatMethod.Handle(network, o.handleStat)
 	syncPrefixMethod.Handle(network, o.handleSyncPrefix)
@@ -75,7 +79,7 @@ func NewOwner(config Config, network *peer.Network, store Store) *Owner {
 }
 
 // Methods lists this package's calls, for decoding.
-var Methods = []peer.Descriptor{InstallMethod, TransferMethod, RevokeMethod, StatMethod, syncPrefixMethod}
+var Methods = []peer.Descriptor{InstallMethod, RangeInstallMethod, TransferMethod, RevokeMethod, StatMethod, syncPrefixMethod}
 
 // AdoptEpoch gives up the paths that current places elsewhere, or all paths if an epoch was skipped.
 func (o *Owner) AdoptEpoch(current *ring.Ring, hasSkipped bool) {
@@ -133,7 +137,7 @@ func (o *Owner) getState(path object.Path, e *entry, now clock.Time) pathState {
 			return
 		}
 		state.floor = max(state.floor, w.installedAt)
-		if ownedSince != 0 && ownedSince < w.installedAt && w.StartedAt > state.confirmedAt && !w.dirty.HasKey(key) {
+		if ownedSince != 0 && ownedSince < w.ownedBefore && w.StartedAt > state.confirmedAt && !w.dirty.HasKey(key) {
 			state.isKnown, state.confirmedAt, state.evidence = true, w.StartedAt, w
 		}
 	})

@@ -1,6 +1,8 @@
 package metadata
 
 import (
+	"slices"
+
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/ring"
 )
@@ -20,6 +22,7 @@ type ownership struct {
 
 type epochRecord struct {
 	ring      *ring.Ring
+	adoptedAt clock.Time
 	settledAt clock.Time // 0 until settled
 	// keepsPositions is true if every ring position of the previous epoch remains, so this worker gains no path.
 	keepsPositions bool
@@ -39,7 +42,7 @@ func keepsPositions(previous, current *ring.Ring, self ring.Incarnation) bool {
 }
 
 func (o *ownership) adoptEpoch(current *ring.Ring, hasSkipped bool, now clock.Time) {
-	record := epochRecord{ring: current}
+	record := epochRecord{ring: current, adoptedAt: now}
 	if hasSkipped {
 		o.epochs = nil
 	} else {
@@ -70,6 +73,19 @@ func (o *ownership) forgetBefore(horizon clock.Time) {
 			return
 		}
 	}
+}
+
+// getEpochEnd returns the time at which this worker left epoch, or now. A path that it has owned since before then
+// was its own in that epoch. ok is false if the worker has skipped the epoch.
+func (o *ownership) getEpochEnd(epoch uint64, now clock.Time) (end clock.Time, ok bool) {
+	end = now
+	for _, record := range slices.Backward(o.epochs) {
+		if record.ring.Epoch == epoch {
+			return end, true
+		}
+		end = record.adoptedAt
+	}
+	return 0, false
 }
 
 // getOwnedSince returns the time at which this worker took over hash, or 0 if it does not own it yet or any more.

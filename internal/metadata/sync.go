@@ -122,7 +122,11 @@ func (o *Owner) handleSyncPrefix(_ peer.Address, request *syncPrefixRequest, rep
 			return
 		}
 		o.logSync(syncRecord{path: request.Prefix, isPrefix: true, time: o.network.Now()})
-		o.watches.visitOverlapping(request.Prefix, func(w *Watch) { o.revokeNames(w, getSyncedNames(&w.Section, request.Prefix)) })
+		o.watches.visitOverlapping(request.Prefix, func(w *Watch) {
+			if o.revokeNames(w, getSyncedNames(&w.Section, request.Prefix)); w.ID.Holder == o.network.Self.Incarnation && w.IsSynced() {
+				o.OnSynced(w.ID)
+			}
+		})
 		o.sendRevocations()
 		// A bound from an older sample could place this worker's next LIST before the sync on another worker.
 		o.network.ForgetClocks()

@@ -3,6 +3,7 @@ package metadata
 import (
 	"slices"
 	"sort"
+	"strings"
 	"sync/atomic"
 
 	"github.com/tidwall/btree"
@@ -37,12 +38,22 @@ type Watch struct {
 	// StartedAt is a lower bound on the start of the view's first LIST. It is 0 if the watch was transferred to this
 	// worker when it joined: such a watch says nothing about versions, and exists only to be revoked.
 	StartedAt, installedAt clock.Time
-	listedPrefixes         []string // sorted
-	dirty                  Names
+	// ownedBefore limits the watch to the paths that this worker has owned since before then. It says nothing about
+	// the others, which its share lacked or whose previous owner can have shown a later version.
+	ownedBefore    clock.Time
+	listedPrefixes []string // sorted
+	dirty          Names
 	// unsent holds the revocations of the current event, which go out as one call.
 	unsent *revocation
 	// absentHashes has a bit for each distinct absent path that the watch has answered, as a measure of demand.
 	absentHashes atomic.Uint64
+}
+
+// IsSynced reports whether a prefix sync has superseded the whole view.
+func (w *Watch) IsSynced() bool {
+	return w.dirty.IsAll || w.End != "" && slices.ContainsFunc(w.dirty.Prefixes, func(prefix string) bool {
+		return strings.HasPrefix(w.Start, prefix) && strings.HasPrefix(w.End, prefix)
+	})
 }
 
 func (w *Watch) isListedPrefix(name string) bool {

@@ -40,7 +40,7 @@ type Envelope struct {
 	SentAt    clock.Time
 	Kind      Kind
 	Method    string
-	CallID    uint64
+	CallID    uint64 // 0 if the sender expects no reply
 	// IsBulk selects the connection for large bodies, so that they do not delay revocations.
 	IsBulk bool
 	Error  *object.Error
@@ -53,18 +53,21 @@ type Method[Request, Reply any] struct {
 	IsBulk bool
 	// IsUrgent makes a silent target count as slow for failure detection.
 	IsUrgent bool
+	// IsBackground makes retransmissions rare, because no request waits for the call and a copy adds to an overload.
+	IsBackground bool
 }
 
 const (
-	firstRetransmissionDelay = 250 * time.Millisecond
-	maxRetransmissionDelay   = time.Second
-	slowThreshold            = time.Second
+	firstRetransmissionDelay      = 250 * time.Millisecond
+	maxRetransmissionDelay        = time.Second
+	backgroundRetransmissionDelay = 3 * time.Second
+	slowThreshold                 = time.Second
 )
 
 type call struct {
-	request  Envelope
-	isUrgent bool
-	deadline clock.Time
+	request                Envelope
+	isUrgent, isBackground bool
+	deadline               clock.Time
 	// probedAt is the time of the first retransmission that the target has not answered, or 0.
 	probedAt     clock.Time
 	attemptCount int
@@ -87,7 +90,7 @@ func (m Method[Request, Reply]) Handle(n *Network, handler func(from Address, re
 // object.ErrNotOwner if the target is not in the ring or leaves it, and ErrTimeout after deadline.
 func (m Method[Request, Reply]) Call(n *Network, to ring.Incarnation, request *Request, deadline clock.Time, done func(*Reply, error)) {
 	n.lastCallID++
-	c := &call{isUrgent: m.IsUrgent, deadline: deadline}
+	c := &call{isUrgent: m.IsUrgent, isBackground: m.IsBackground, deadline: deadline}
 	c.request = Envelope{To: Address{Incarnation: to}, Method: m.Name, CallID: n.lastCallID, IsBulk: m.IsBulk, Body: request}
 	c.done = func(body any, err error) {
 		reply, _ := body.(*Reply)
@@ -109,6 +112,14 @@ func (m Method[Request, Reply]) CallOwner(n *Network, hash uint64, request *Requ
 		owner = n.Ring.GetOwner(hash).Incarnation
 	}
 	m.Call(n, owner, request, deadline, done)
+}
+
+// NotifyOwner sends request to the owner of hash once, and expects no reply.
+func (m Method[Request, Reply]) NotifyOwner(n *Network, hash uint64, request *Request) {
+	if n.Ring != nil && !n.isStopped {
+		owner := n.Ring.GetOwner(hash)
+		n.send(&Envelope{To: Address{owner.Incarnation, owner.Address}, Method: m.Name, Body: request})
+	}
 }
 
 // NewBody returns a new value to decode the body of an envelope of m into.
@@ -171,8 +182,11 @@ func (n *Network) transmit(c *call) {
 }
 
 func (n *Network) scheduleRetransmission(c *call, sentAt clock.Time) {
-	scheduledAt := n.Now()
-	n.AfterFunc(min(firstRetransmissionDelay<<min(c.attemptCount-1, 2), maxRetransmissionDelay), func() {
+	scheduledAt, delay := n.Now(), min(firstRetransmissionDelay<<min(c.attemptCount-1, 2), maxRetransmissionDelay)
+	if c.isBackground {
+		delay = backgroundRetransmissionDelay
+	}
+	n.AfterFunc(delay, func() {
 		now := n.Now()
 		switch {
 		case c.done == nil:
@@ -260,6 +274,10 @@ func (n *Network) HandleEnvelope(envelope *Envelope) {
 }
 
 func (n *Network) serveRequest(request *Envelope) {
+	if request.CallID == 0 {
+		n.handlers[request.Method](request, func(any, error) {})
+		return
+	}
 	key := servingKey{request.From.Incarnation, request.CallID}
 	header := Envelope{To: request.From, Via: request.Via, Kind: KindProgress, Method: request.Method, CallID: request.CallID}
 	_, isServing := n.serving[key]

@@ -8,46 +8,90 @@ import (
 	"github.com/loxbridge/ringcache/internal/ring"
 )
 
-// clockSample is a timestamp that a peer sent while the current epoch was settled there, so a bound derived from it
-// is never earlier than that peer's latest takeover.
+// clockSample is a timestamp from a peer. A bound derived from it for a later time follows the peer's settlement of
+// settledEpoch, and so its takeover in that epoch.
 type clockSample struct {
 	sentAt, receivedAt clock.Time
+	settledEpoch       uint64
 }
 
-func (s *clockSample) computeBound(now clock.Time) clock.Time {
-	return s.sentAt.Add(clock.SubtractDrift(now.Sub(s.receivedAt)))
+// computeBound returns a lower bound on the peer's clock at the local time at.
+func (s *clockSample) computeBound(at clock.Time) clock.Time {
+	if at < s.receivedAt {
+		return s.sentAt.Add(-clock.AddDrift(s.receivedAt.Sub(at)))
+	}
+	return s.sentAt.Add(clock.SubtractDrift(at.Sub(s.receivedAt)))
 }
 
 type clocks struct {
 	samples map[ring.Incarnation]*clockSample
 	// waiters share the round of pings in flight. It is nil between rounds.
 	waiters []func(error)
+	// memberWaiters share the ping of one member.
+	memberWaiters map[ring.Incarnation][]func()
 }
 
 type pingRequest struct {
+	// Epoch, if it is not 0, delays the reply until that epoch is settled.
 	Epoch uint64
 }
 
-var pingMethod = Method[pingRequest, Empty]{Name: "ping", IsUrgent: true}
+var (
+	pingMethod  = Method[pingRequest, Empty]{Name: "ping", IsUrgent: true}
+	clockMethod = Method[pingRequest, Empty]{Name: pingMethod.Name, IsBackground: true}
+)
 
 // Methods lists this package's calls, for decoding.
 var Methods = []Descriptor{pingMethod}
 
 func (n *Network) registerPing() {
 	pingMethod.Handle(n, func(_ Address, request *pingRequest, reply func(*Empty, error)) {
+		if request.Epoch == 0 {
+			reply(&Empty{}, nil)
+			return
+		}
 		n.WaitForEpoch(request.Epoch, n.NewDeadline(), func(err error) { reply(&Empty{}, err) })
 	})
 }
 
 func (n *Network) recordClockSample(envelope *Envelope) {
-	if !envelope.IsSettled || n.Ring == nil || envelope.Epoch != n.Ring.Epoch {
+	if !n.canReach(envelope.From.Incarnation) {
 		return
 	}
-	now := n.Now()
-	if sample := n.clocks.samples[envelope.From.Incarnation]; sample == nil {
-		n.clocks.samples[envelope.From.Incarnation] = &clockSample{envelope.SentAt, now}
+	now, sample := n.Now(), n.clocks.samples[envelope.From.Incarnation]
+	if sample == nil {
+		sample = &clockSample{sentAt: envelope.SentAt, receivedAt: now}
+		n.clocks.samples[envelope.From.Incarnation] = sample
 	} else if envelope.SentAt > sample.computeBound(now) {
-		*sample = clockSample{envelope.SentAt, now}
+		sample.sentAt, sample.receivedAt = envelope.SentAt, now
+	}
+	if envelope.IsSettled {
+		sample.settledEpoch = max(sample.settledEpoch, envelope.Epoch)
+	}
+}
+
+// GetClockBound calls done with a lower bound on member's clock at the local time at, which is in the past. It pings
+// member first if its sample is older than maxAge.
+func (n *Network) GetClockBound(member ring.Incarnation, at clock.Time, maxAge time.Duration, done func(clock.Time, error)) {
+	report := func() {
+		if sample := n.clocks.samples[member]; sample != nil {
+			done(sample.computeBound(at), nil)
+		} else {
+			done(0, ErrTimeout)
+		}
+	}
+	if member == n.Self.Incarnation {
+		done(at, nil)
+	} else if sample := n.clocks.samples[member]; sample != nil && at.Sub(sample.receivedAt) < maxAge {
+		report()
+	} else if n.clocks.memberWaiters[member] = append(n.clocks.memberWaiters[member], report); len(n.clocks.memberWaiters[member]) == 1 {
+		clockMethod.Call(n, member, &pingRequest{}, n.Now().Add(maxAge/4), func(*Empty, error) {
+			waiters := n.clocks.memberWaiters[member]
+			delete(n.clocks.memberWaiters, member)
+			for _, waiter := range waiters {
+				waiter()
+			}
+		})
 	}
 }
 
@@ -89,7 +133,7 @@ func (n *Network) computeClockBounds(oldest clock.Time) (bounds []clock.Time, mi
 		incarnation := n.Ring.Members[i].Incarnation
 		if sample := n.clocks.samples[incarnation]; incarnation == n.Self.Incarnation {
 			bounds[i] = now
-		} else if sample != nil && sample.receivedAt >= oldest {
+		} else if sample != nil && sample.receivedAt >= oldest && sample.settledEpoch == n.Ring.Epoch {
 			bounds[i] = sample.computeBound(now)
 		} else {
 			missing = append(missing, incarnation)

@@ -3,6 +3,7 @@
 package peer
 
 import (
+	"maps"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -60,7 +61,7 @@ func NewNetwork(self ring.Member, host Host, membership Membership, requestTimeo
 		calls:     map[uint64]*call{},
 		serving:   map[servingKey]Address{},
 		repliedAt: map[ring.Incarnation]clock.Time{},
-		clocks:    clocks{samples: map[ring.Incarnation]*clockSample{}},
+		clocks:    clocks{samples: map[ring.Incarnation]*clockSample{}, memberWaiters: map[ring.Incarnation][]func(){}},
 	}
 	n.registerPing()
 	return n
@@ -129,7 +130,7 @@ func (n *Network) WaitForEpoch(epoch uint64, deadline clock.Time, done func(erro
 // AdoptEpoch makes current the ring, and fails the calls to workers that have left it.
 func (n *Network) AdoptEpoch(current *ring.Ring) {
 	n.Ring = current
-	clear(n.clocks.samples)
+	maps.DeleteFunc(n.clocks.samples, func(member ring.Incarnation, _ *clockSample) bool { return current.FindMember(member) == nil })
 	clear(n.repliedAt)
 	n.abortCalls()
 }

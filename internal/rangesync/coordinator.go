@@ -17,7 +17,9 @@ const (
 	maxProbePrice = 1024
 	// denseFactor is the requested paths per page from which a range is continued. Its holder keeps it from 1 on.
 	denseFactor = 2
-	// maxOpeningCount LISTs of 200 ms in flight take about a third of a prefix's request budget.
+	// The number of openings in flight grows with each dense result, and shrinks with each sparse one. Every opening is
+	// a broadcast, and every probe starts a section, so few long sections are cheaper than many short ones.
+	minOpeningCount = 4
 	maxOpeningCount = 256
 )
 
@@ -27,6 +29,7 @@ type coordinator struct {
 	*Syncer
 	query              metadata.Query
 	credit, probePrice int
+	openingLimit       int
 	openings           []*listing.OpenRequest // sorted by Start
 	reportedAt         clock.Time
 	checkedEpoch       uint64
@@ -38,7 +41,7 @@ func (s *Syncer) handleReport(_ peer.Address, r *report, reply func(*peer.Empty,
 	}
 	c := s.coordinators[r.Prefix]
 	if c == nil {
-		c = &coordinator{Syncer: s, query: metadata.Query{Prefix: r.Prefix}, probePrice: 2 * minProbePrice}
+		c = &coordinator{Syncer: s, query: metadata.Query{Prefix: r.Prefix}, probePrice: 2 * minProbePrice, openingLimit: minOpeningCount}
 		if r.Prefix.Key() == "" {
 			c.query.Delimiter = "/" // keys with a slash belong to other top prefixes
 		}
@@ -55,10 +58,10 @@ func (s *Syncer) handleReport(_ peer.Address, r *report, reply func(*peer.Empty,
 		if !isUncovered {
 			continue
 		}
-		if c.credit = min(c.credit+r.MissCount/len(r.Samples), 2*maxProbePrice); c.credit >= c.probePrice && len(c.openings) < maxOpeningCount {
+		if c.credit = min(c.credit+r.MissCount/len(r.Samples), 2*maxProbePrice); c.credit >= c.probePrice && len(c.openings) < c.openingLimit {
 			s.network.CountEvent("range_probed")
 			c.credit -= c.probePrice
-			c.open(start, "", 1)
+			c.open(start, "", max(1, c.holder.GetMaxSectionPages()*c.openingLimit/maxOpeningCount/2))
 		}
 	}
 }
@@ -145,11 +148,11 @@ func (c *coordinator) open(start, end string, pageLimit int) {
 		index, _ := c.searchOpenings(start)
 		c.openings = slices.Delete(c.openings, index, index+1)
 		if err != nil || reply.Demand < denseFactor*reply.PageCount {
-			c.probePrice = min(2*c.probePrice, maxProbePrice)
+			c.probePrice, c.openingLimit = min(2*c.probePrice, maxProbePrice), max(c.openingLimit-1, minOpeningCount)
 			return
 		}
 		c.network.CountEvent("range_dense")
-		if c.probePrice = minProbePrice; reply.End != "" {
+		if c.probePrice, c.openingLimit = minProbePrice, min(c.openingLimit+2, maxOpeningCount); reply.End != "" {
 			c.continueAt(reply.End, 4*reply.PageCount)
 		}
 	})

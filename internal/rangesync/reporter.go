@@ -18,7 +18,9 @@ import (
 )
 
 const (
-	reportInterval = 100 * time.Millisecond
+	minReportInterval = 100 * time.Millisecond
+	// reportSpacing is the mean time between the reports that a coordinator receives in a large ring.
+	reportSpacing  = 2 * time.Millisecond
 	maxSampleCount = 8
 )
 
@@ -67,7 +69,7 @@ func (s *Syncer) recordMiss(path object.Path) {
 	if r == nil {
 		r = &report{Prefix: path.TopPrefix()}
 		if s.unsent[r.Prefix], s.unsentOrder = r, append(s.unsentOrder, r); len(s.unsentOrder) == 1 {
-			s.network.AfterFunc(reportInterval, s.sendReports)
+			s.network.AfterFunc(max(minReportInterval, time.Duration(len(s.network.Ring.Members))*reportSpacing), s.sendReports)
 		}
 	}
 	if r.MissCount++; len(r.Samples) < maxSampleCount {
@@ -86,7 +88,7 @@ func (s *Syncer) sendReports() {
 }
 
 func (s *Syncer) sendReport(r *report) {
-	reportMethod.CallOwner(s.network, r.Prefix.Hash(), r, s.network.Now().Add(time.Second), func(*peer.Empty, error) {})
+	reportMethod.NotifyOwner(s.network, r.Prefix.Hash(), r)
 }
 
 func (s *Syncer) reportDenseSection(section metadata.Section, pageCount int) {

@@ -1,0 +1,130 @@
+package listing
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/metadata"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/peer"
+)
+
+// clusterLaneCount LISTs of 200 ms in flight take about half of a prefix's request budget.
+const clusterLaneCount = 360
+
+// pacer admits the range-sync openings of one top prefix. If they queued in the rate limiter instead, each view would
+// be old before its first LIST, and be refreshed sooner, which lengthens that queue.
+type pacer struct {
+	prefix    object.Path
+	laneCount int
+	queue     []*opening
+}
+
+func (h *Holder) queueRangeOpening(o *opening) {
+	p := h.pacers[o.section.Prefix]
+	if p == nil {
+		p = &pacer{prefix: o.section.Prefix}
+		h.pacers[p.prefix] = p
+	}
+	o.queuedAt, p.queue = h.network.Now(), append(p.queue, o)
+	h.admitOpenings(p)
+}
+
+func (h *Holder) admitOpenings(p *pacer) {
+	for len(p.queue) > 0 && p.laneCount < max(clusterLaneCount/len(h.network.Ring.Members), 2*lanePages) && !h.network.IsStopped() {
+		o := p.queue[0]
+		p.queue[0], p.queue = nil, p.queue[1:]
+		o.pacer, p.laneCount = p, p.laneCount+len(o.laneEnds)+1
+		h.startAttempt(o)
+	}
+	if p.laneCount == 0 {
+		delete(h.pacers, p.prefix)
+	}
+}
+
+func (h *Holder) releaseLanes(o *opening) {
+	if p := o.pacer; p != nil {
+		o.pacer, p.laneCount = nil, p.laneCount-len(o.laneEnds)-1
+		h.admitOpenings(p)
+	}
+}
+
+// installRangeView sends every member its share, and waits for the demand of the slowest only briefly. A member that
+// misses its install loses nothing but a period of freshness.
+func (h *Holder) installRangeView(o *opening, v *view, shares []object.Entries) {
+	a, staleness := o.attempt, h.config.MaxStaleness
+	pendingCount := len(shares)
+	publish := func() {
+		if o.attempt == a {
+			h.publishView(o, v)
+		}
+	}
+	handleReply := func(reply *metadata.InstallReply, err error) {
+		if pendingCount--; err == nil {
+			v.demand += reply.Demand
+		}
+		if o.attempt == a && errors.Is(err, metadata.ErrNoMemory) {
+			h.finishOpening(o, err)
+		} else if pendingCount == 0 {
+			publish()
+		}
+	}
+	h.network.AfterFunc(staleness/16, publish)
+	for i, share := range shares {
+		member := a.ring.Members[i].Incarnation
+		h.network.GetClockBound(member, a.startedAt, staleness, func(bound clock.Time, err error) {
+			if err != nil {
+				handleReply(nil, err)
+				return
+			}
+			request := &metadata.InstallRequest{ViewInfo: v.ViewInfo, StartedAt: bound, MaxStaleness: staleness, Share: share}
+			metadata.RangeInstallMethod.Call(h.network, member, request, h.network.Now().Add(staleness/4), handleReply)
+		})
+	}
+}
+
+// refreshAfterSync lists a range again that a prefix sync has made unknown, before its misses reach the store.
+func (h *Holder) refreshAfterSync(id metadata.ViewID) {
+	if v := h.views[id.Sequence]; v != nil && !v.IsServed && v.hasDemand() {
+		h.network.CountEvent("range_refreshed_after_sync")
+		h.network.AfterFunc(settlementSpread, func() { h.refreshIfCurrent(v) })
+	}
+}
+
+// planRangeRefresh returns the ends of the lanes that refresh the range-sync view v. Probes leave many short sections,
+// each of which wastes part of its last page, so a refresh also takes in the dense sections that follow, while they fit.
+// Their holders then find them replaced. Two neighbors can grow at once and overlap; the first then gives way.
+func (h *Holder) planRangeRefresh(v *view) (laneEnds []string, end string) {
+	laneEnds, end = slices.Clone(v.laneEnds), v.End
+	room := h.GetMaxSectionPages()*h.config.PageSize - v.entryCount
+	var following []*metadata.Watch // the latest of each section
+	for _, w := range h.getWatchesAfter(v.section) {
+		if last := len(following) - 1; len(following) > 2*h.GetMaxSectionPages() {
+			break
+		} else if w.RefreshedEntryCount == 0 || !IsFreshWatch(w, h.network, h.config.MaxStaleness) {
+			continue
+		} else if last < 0 || following[last].Start != w.Start {
+			following = append(following, w)
+		} else if w.StartedAt > following[last].StartedAt {
+			following[last] = w
+		}
+	}
+	for _, w := range following {
+		switch {
+		case metadata.IsEarlierEnd(end, w.Start) || !metadata.IsEarlierEnd(end, w.End):
+		case w.RefreshedEntryCount <= min(room, 2*lanePages*h.config.PageSize): // it becomes one lane
+			h.network.CountEvent("section_absorbed")
+			laneEnds, end, room = append(laneEnds, end), w.End, room-w.RefreshedEntryCount
+		default:
+			end, room = w.Start, 0
+		}
+	}
+	return slices.DeleteFunc(laneEnds, func(key string) bool { return !metadata.IsEarlierEnd(key, end) }), end
+}
+
+// IsFreshWatch reports whether w is a range-sync view that its holder has refreshed in time, or is not yet due to.
+func IsFreshWatch(w *metadata.Watch, network *peer.Network, maxStaleness time.Duration) bool {
+	return !w.IsServed && !w.IsSynced() && network.Ring.FindMember(w.ID.Holder) != nil && network.Now().Sub(w.StartedAt) < maxStaleness-maxStaleness/32
+}
