@@ -12,7 +12,8 @@ body that can be sent twice, and starvation when writers compete. The request co
 | Send the HEAD beside the guessed write (not built) | 2 | 1 | 3, in two round trips |
 
 Rewriting a dataset that nobody had read paid the three round trips for every file, 45 ms more than the store. So a counter
-per prefix tracks whether unknown keys have existed lately, and if most have, the HEAD comes first: 2 requests instead of 3.
+per prefix tracks whether unknown keys have existed lately, and if most have, the HEAD comes first: 2 requests instead of 3,
+and 24 ms more than the store (`ringcache bench write-latency`, one run).
 One round trip is not possible there without dropping the condition.
 
 From 8 MiB on, an unknown key gets the HEAD first: a wasted upload takes about 90 ms there, and a HEAD 20 ms.
