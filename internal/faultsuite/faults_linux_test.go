@@ -60,7 +60,7 @@ var networkFaults = []fault{
 	}),
 	newPartition("worker cannot send", shortFault, silenceDelayLimit, func(victim, from, to int) bool { return from == victim && to >= 0 }),
 	newPartition("worker cannot receive", shortFault, silenceDelayLimit, func(victim, from, to int) bool { return to == victim && from >= 0 }),
-	newPartition("one broken link", shortFault, 0, func(victim, from, to int) bool { return from == victim && to == 0 || from == 0 && to == victim }),
+	newPartition("one broken link", shortFault, silenceDelayLimit, func(victim, from, to int) bool { return from == victim && to == 0 || from == 0 && to == victim }),
 	newPartition("worker cut off from store", longFault, 0, func(victim, from, to int) bool { return from == victim && to == storeNode }),
 }
 

@@ -109,7 +109,8 @@ func (h *harness) startBenchmark() (wait func()) {
 	return func() {
 		exitErr := process.Wait() // failed requests are expected, and make the exit status nonzero
 		var result struct {
-			WrongAnswers int64 `json:"wrong_answers"`
+			WrongAnswers int64    `json:"wrong_answers"`
+			Failures     []string `json:"messages"`
 			Summary      struct{ Operations, Errors int64 }
 		}
 		_, line, _ := strings.Cut(process.ReadLogTail(maxLogSize), "\n{")
