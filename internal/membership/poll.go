@@ -27,7 +27,7 @@ type pollState struct {
 	epochSeenAt clock.Time
 }
 
-// missingLimit is the number of consecutive 404 responses after which a member gives up its cluster.
+// missingLimit is the number of consecutive 404 responses after which a worker gives up its cluster.
 const missingLimit = 2
 
 func (m *Machine) getPollInterval() time.Duration { return m.config.StoreLease / pollsPerStoreLease }
@@ -89,7 +89,7 @@ func (m *Machine) poll() {
 }
 
 func (m *Machine) handleMissingDocument() {
-	if m.phase == PhaseJoining {
+	if m.current == nil {
 		m.createDocument()
 	} else if m.missingCount++; m.missingCount >= missingLimit {
 		m.end("the ring document was deleted")
@@ -99,14 +99,11 @@ func (m *Machine) handleMissingDocument() {
 // applyDocument processes a document that the store held at some time after startedAt.
 func (m *Machine) applyDocument(document ring.Document, etag object.ETag, startedAt clock.Time) {
 	if m.current != nil && document.ClusterID != m.current.ClusterID {
-		if startedAt < m.readStartedAt {
-			return
-		}
-		if m.phase != PhaseJoining {
+		// A joiner ends too: it may be in the old ring unawares, and calls to it name an epoch but no cluster.
+		if startedAt >= m.readStartedAt {
 			m.end("the ring document has another cluster id")
-			return
 		}
-		m.current, m.settlementState, m.proposal = nil, settlementState{}, nil
+		return
 	}
 	previous := m.current
 	if previous != nil && (document.Epoch < previous.Epoch || document.Epoch == previous.Epoch && document.LivenessProbe < previous.LivenessProbe) {

@@ -45,9 +45,9 @@ type settlementState struct {
 
 // startSettlementTimeout settles the current epoch once every store lease on an earlier one has expired.
 func (m *Machine) startSettlementTimeout() {
-	clusterID, epoch := m.current.ClusterID, m.current.Epoch
+	epoch := m.current.Epoch
 	m.host.AfterFunc(clock.AddDrift(m.config.StoreLease), func() {
-		if m.phase != PhaseEnded && m.current.ClusterID == clusterID {
+		if m.phase != PhaseEnded {
 			m.markSettled(epoch)
 		}
 	})

@@ -271,6 +271,22 @@ func TestScriptOlderDocumentRenewsNothing(t *testing.T) {
 	s.waitUntilSettledWithout()
 }
 
+func TestScriptIncarnationBelongsToOneCluster(t *testing.T) {
+	s := newScript(t, 2)
+	joiner := s.addWorker()
+	s.startProcess(joiner)
+	first := joiner.process.node
+	s.waitUntil("the joiner reads the ring", time.Second, func() bool { return first.Membership.GetStatus().Epoch != 0 })
+	release := s.hold(matchStore(joiner))
+	s.waitUntil("the joiner is added", time.Second, func() bool { return s.isMember(joiner) })
+	s.wait(100 * time.Millisecond)
+	s.deleteDocument()
+	release()
+	if s.waitUntilSettledWithout(); joiner.process.node == first {
+		t.Fatal("one incarnation was a member of two clusters")
+	}
+}
+
 func TestScriptRingPutWithUnknownOutcomeIsReadBack(t *testing.T) {
 	s := newScript(t, 3)
 	s.disturb(effectDrop, matchResponse(storePutDocument))
