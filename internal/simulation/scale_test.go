@@ -128,7 +128,7 @@ func TestScaleOfMessagesPerOperation(t *testing.T) {
 				startedAt := s.now
 				step.action()
 				elapsed = s.now - startedAt
-				s.wait(settleTime)
+				s.wait(settleTime + time.Duration(workerCount)*2*time.Millisecond) // includes the demand report of a miss
 			})
 			t.Logf("%-26s %5d peer messages, %d store requests, %v", step.name, c.peerCount, c.objectRequestCount, elapsed)
 			if limit := step.maxCount + step.maxPerWorker*workerCount; c.peerCount > limit {
