@@ -31,3 +31,9 @@ One 1 KiB GET on a new goroutine, client and emulator on one core, three alterna
 The endpoint cache was **removed**: the SDK writes to the authentication options inside a resolved endpoint, and the race
 detector caught it. Signing requests and sending them with `net/http` directly would avoid the rest of the SDK's cost. It
 was not built, because the SDK is what makes other stores, regions and credential sources work unchanged.
+
+## The retry budget
+
+Every retry first drew on one budget. In the fault suite a 5 s store pause then failed about 1% of the benchmark's reads:
+all misses timed out together after 2 s, and only the first 200 could retry. Retries after a timeout now need no budget,
+since their timeouts double.

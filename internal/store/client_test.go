@@ -10,6 +10,8 @@ import (
 	"testing/iotest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/dataset"
 	"github.com/loxbridge/ringcache/internal/emulator"
@@ -97,6 +99,22 @@ func TestReadsAreRetried(t *testing.T) {
 				t.Errorf("listed %d keys, expected 2500", count)
 			}
 		})
+	}
+}
+
+func TestStorePauseDoesNotExhaustTheRetryBudget(t *testing.T) {
+	const readCount = 400
+	server, client := startStore(t, emulator.Fault{Kind: emulator.FaultHoldRequest, Count: readCount})
+	putObject(t, server.Store, testPath, nil, "")
+	var group errgroup.Group
+	for range readCount {
+		group.Go(func() error {
+			_, err := client.Head(t.Context(), testPath)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -172,7 +172,7 @@ func (b *resumingBody) Read(buffer []byte) (int, error) {
 func (b *resumingBody) resume(cause error) error {
 	_ = b.Close() // the stream has already failed
 	b.failureCount++
-	if b.client.config.IsSingleAttempt || b.failureCount == maxFailedAttempts || b.ctx.Err() != nil || !b.client.retryBudget.addTokens(-1) {
+	if !b.client.canRetry(b.ctx, b.current, b.failureCount) {
 		return object.ErrUnavailable.Withf("store: GET body ended at offset %d, expected %d: %v", b.offset, b.end, cause)
 	}
 	b.client.counters.retried.Add(1)

@@ -113,6 +113,12 @@ func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, t
 
 func (a *attempt) hasTimedOut() bool { return errors.Is(context.Cause(a.ctx), errTimeout) }
 
+// canRetry reports whether a read may continue after its failedCount-th failure. A timeout needs no budget: the
+// doubling timeouts space its retries, and a short store pause would otherwise fail every read at once.
+func (c *Client) canRetry(ctx context.Context, failed *attempt, failedCount int) bool {
+	return !c.config.IsSingleAttempt && failedCount < maxFailedAttempts && ctx.Err() == nil && (failed.hasTimedOut() || c.retryBudget.addTokens(-1))
+}
+
 // sendRead sends an idempotent request until the store gives a verdict, and returns the start of the last attempt.
 func (c *Client) sendRead(ctx context.Context, op operation, path object.Path, send func(*attempt) error) (clock.Time, error) {
 	timeout := c.config.ReadTimeout
@@ -133,7 +139,7 @@ func (c *Client) sendRead(ctx context.Context, op operation, path object.Path, s
 			}
 		case verdict.Is(object.ErrInternal):
 			failedCount++
-			if c.config.IsSingleAttempt || failedCount == maxFailedAttempts || ctx.Err() != nil || !c.retryBudget.addTokens(-1) {
+			if !c.canRetry(ctx, current, failedCount) {
 				if errors.Is(current.err, ErrInvalidResponse) {
 					return 0, fmt.Errorf("%w: %w", object.ErrUnavailable, current.err)
 				}
