@@ -33,7 +33,7 @@ upload then would publish half a checkpoint, so only a process that has written,
 ## Large reads
 
 Figures are GB/s for 4 files of 1 GiB cached in the workers, read in 1 MiB calls with a CRC32C, dropping pages after each
-file. Runs alternate. The machine had 32 shared cores and a load average of 40 to 100, so only the ratios mean much.
+file. Runs alternate. The machine had 32 shared cores and a load average of 40 to 110, so only the ratios mean much.
 
 | Option | 1 reader | 4 readers | 8 KiB calls |
 |---|---|---|---|
@@ -41,6 +41,8 @@ file. Runs alternate. The machine had 32 shared cores and a load average of 40 t
 | Direct I/O from the client's stream, first series | 0.96, 0.94, 0.85 | 3.2 | 0.07 |
 | Page cache, second series | 0.96, 0.95, 0.69 | 2.2 | |
 | Direct I/O with no copy in the mount, second series | 1.11, 1.08, 1.11 | 3.6 | |
+| Page cache, third series | 0.74, 0.30, 0.32 | | |
+| Direct I/O with no copy in the mount, third series | 0.88, 0.93, 0.82 | 2.1, 1.9, 1.8 | |
 
 With the page cache, the reading thread is the limit: it spent 5.4 s of 5.9 s in the kernel, which allocates and inserts
 4 KiB pages in that thread. With direct I/O, the limit is one synchronous round trip and one kernel copy per MiB. Removing
