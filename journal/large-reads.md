@@ -70,6 +70,14 @@ off for the mapping, because the kernel zeroes in place a part of a referenced h
 With 32 and then 320 readers of 8 MiB files, resident memory peaked at 476 and 484 MiB under a limit of 512 MiB. It was 521
 MiB until the executable's own pages were taken out of the heap's share.
 
+## A file larger than the cache, read again
+
+`ringcache cat` of a cold 10 GiB file on 3 workers with 1.5 GiB of disk each took 6.7 s (18 store streams' worth) and
+1,280 GETs. The second and third reads took 25 and 28 s and 2,200 GETs. Their blocks had a history, so they went to the
+window, which was smaller than the read-ahead, and the pause above then applied most of the time. Now such a loss first
+grows the window, up to a quarter of the tier. On busier cores, the first read then took 21 s and 1,280 GETs, and the
+next three 16 to 18 s and 980 to 1,026 GETs.
+
 ## A file that changes faster than a store request
 
 An observation's attributes answer only requests that arrived before it started. After a sync, the first of N restarted
@@ -88,3 +96,9 @@ Restarted readers therefore share the path's recent responses and compare them w
 
 It can exceed fio because it reads every block, so the kernel's read-ahead is never wasted. A tier much larger than the
 page cache was not measured.
+
+## Preload
+
+On 3 workers and the emulator's default limits, 50,000 files of 4 KiB take 13.8 to 14.2 s, which is the store's 3,500
+requests a second, and 0.75 s when they are already cached. Two files of 1 GiB take 1.5 to 1.7 s. With those 50,000 files
+cached, `status` of the prefix takes 0.1 s and `evict` 0.2 s.

@@ -23,8 +23,10 @@ const (
 	protectionTicks = 8 * ticksPerCapacity
 	// The window is larger while it receives large blocks, because it must hold their read-ahead.
 	smallWindowDivisor, largeWindowDivisor = 128, 16
-	largeWindowTicks                       = 4 * ticksPerCapacity
-	largeBlockSize                         = MaxBlockSize / 4
+	// GrowWindow stops at 1/maxWindowDivisor of the tier, and the growth decays over about windowDecayTicks.
+	maxWindowDivisor, windowDecayTicks = 4, 16 * ticksPerCapacity
+	largeWindowTicks                   = 4 * ticksPerCapacity
+	largeBlockSize                     = MaxBlockSize / 4
 )
 
 // Admission selects how a block enters a full tier.
@@ -45,22 +47,39 @@ type policy struct {
 	sampler        rand.PCG
 	bytesInTick    int64
 	largeWindowEnd uint32
+	windowGrowth   int64
 	// victimTick is the last access of the least recently used segment, as sampled in the current tick.
 	victimTick uint32
 }
 
 func (t *tier) getWindowLimitLocked() int64 {
 	if t.tick.Load() < t.largeWindowEnd {
-		return t.limit.Load() / largeWindowDivisor
+		return t.limit.Load()/largeWindowDivisor + t.windowGrowth
 	}
 	return t.limit.Load() / smallWindowDivisor
+}
+
+// GrowWindow gives the blocks that the policy rejected more time in the lowest tier. Call it when one was evicted before
+// its first read. It returns false if the window cannot grow, or is not in use and so was not the cause.
+func (c *Cache) GrowWindow() bool {
+	t := c.getLowestTier()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.tick.Load() >= t.largeWindowEnd || t.getWindowLimitLocked() >= t.limit.Load()/maxWindowDivisor {
+		return false
+	}
+	// Until the window has filled its present limit, more losses are to be expected and say nothing new.
+	if t.windowBytes+2*int64(t.segmentCapacity) >= t.getWindowLimitLocked() {
+		t.windowGrowth += t.limit.Load() / largeWindowDivisor / 2
+	}
+	return true
 }
 
 func (t *tier) advanceClockLocked(size int) {
 	if t.bytesInTick += int64(size); t.bytesInTick < t.limit.Load()/ticksPerCapacity {
 		return
 	}
-	t.bytesInTick = 0
+	t.bytesInTick, t.windowGrowth = 0, t.windowGrowth-t.windowGrowth/windowDecayTicks
 	t.tick.Add(1)
 	if victim := t.sampleVictimLocked(false); victim != nil {
 		t.victimTick = uint32(victim.getMeanTick() + 0.5)

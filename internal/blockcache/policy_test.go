@@ -135,3 +135,23 @@ func TestZipfTrafficIsNearLRUAndSurvivesAScan(t *testing.T) {
 		expectHitRate(t, "Zipf right after a scan", r.replay(r.drawZipf(r.capacity/20)), 0.75*before)
 	})
 }
+
+func TestWindowGrowsUntilItHoldsTheReadAhead(t *testing.T) {
+	r := newTrace(1024, mebibyte)
+	cache, distance, lostCount := &Cache{memory: r.tier}, r.capacity/8, 0
+	if cache.GrowWindow() {
+		t.Error("a window that is not in use grew")
+	}
+	for range 3 {
+		lostCount = 0
+		for number := range 4 * r.capacity {
+			if r.replay([]int{number + distance}); r.replay([]int{number}) == 0 && number >= distance {
+				lostCount++
+				cache.GrowWindow()
+			}
+		}
+	}
+	if lostCount > r.capacity/8 {
+		t.Errorf("%d of %d blocks were evicted between their prefetch and their read", lostCount, 4*r.capacity)
+	}
+}

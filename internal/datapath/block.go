@@ -213,7 +213,7 @@ func (s *Service) releaseUnneeded(ctx context.Context, request *native.BlockRequ
 	}
 	blockLimit := int64(native.BlocksPerRun)
 	if !isCached[index-runStart] && admission == blockcache.AdmitByPolicy {
-		s.speculation.recordMiss(hashBlockVersion(request.Path, request.Version, index))
+		s.speculation.recordMiss(hashBlockVersion(request.Path, request.Version, index), s.cache)
 		blockLimit = s.speculation.getFetchBlockLimit()
 	}
 	first, end := index, index

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/loxbridge/ringcache/internal/blockcache"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
 )
@@ -36,10 +37,12 @@ func (s *speculation) recordRead(hash uint64) bool {
 	return slot.Load() == hash && slot.CompareAndSwap(hash, 0)
 }
 
-// recordMiss is called for a block that is not cached.
-func (s *speculation) recordMiss(hash uint64) {
-	if s.recordRead(hash) {
-		s.wastedCount.Add(1)
+// recordMiss is called for a block that is not cached. It pauses only if cache cannot make more room for read-ahead.
+func (s *speculation) recordMiss(hash uint64, cache *blockcache.Cache) {
+	if !s.recordRead(hash) {
+		return
+	}
+	if s.wastedCount.Add(1); !cache.GrowWindow() {
 		s.pausedUntil.Store(int64(clock.Now().Add(speculationPause)))
 	}
 }
