@@ -42,6 +42,9 @@ figures are from a prototype in which any response ended the wait.
 That prototype made the server answer every batch of misses with an empty frame, a wasted write for a lone caller.
 The explicit ping is sent only under concurrency. A timer was not an option: Go's are no finer than 1 ms in an idle process.
 
+Letting the writer yield until its batch stopped growing raised the 4 KiB reads per write only from 9.4, 9.9, 9.2 to
+9.9, 9.9, 10.6, and was not kept.
+
 ## Listings: two changes without a measurable gain
 
 A profile of cached listings showed a tenth each for the monitor thread, woken by `writev`, and for growing the stack of
@@ -62,3 +65,25 @@ admitted and fetch it again. So up to 1 MiB from the disk or the store can prece
 With one caller per connection, 72% of the worker's time was inside system calls before the first change above, mostly the
 loopback delivery of the response. With 16 callers and 4 KiB reads, 41% is system calls, and about 40% is cache misses in the
 block index, the entry table and the block itself. The transport's own code is a few percent.
+
+## Against the targets
+
+Three runs each, on cores shared with other jobs (load average 60 to 160). Ratios are per worker CPU-second.
+
+| Work | Command (`ringcache bench ...`) | Result | Target |
+|---|---|---|---|
+| Stat, 16 callers per connection | `compare stat --server-cores 2 --files 30000` | 10.4x nginx (294,000 to 353,000) | 8x |
+| 4 KiB read, 16 callers | `compare read-small`, the same | 4.5x (129,000 to 146,000) | 5x: missed |
+| Stat and 4 KiB read, 1 caller | `--callers-per-connection 1 --files 10000` | 1.42x and 1.35x | 1.3x |
+| S3 HEAD through 8 workers, against 1, both on 4 cores | `stat --protocol s3 --clients 512` | 0.55, 0.43, 0.44 | 0.7: missed |
+| Cached listing, entries | `list --files 100000` | 13.1, 15.0, 12.4 million | 20 million: missed |
+| Cold 10 GiB read, against 90 MB/s | `cold-file --file-size 10GiB` | 8.3x, 7.8x, 17x | 10x |
+| Cold 10 GiB write, store in tmpfs | the same | 5.1x, 9.1x, 13.7x | 10x |
+| Stat p99 at 20,000/s, 128 and 15,000 connections | `stat --clients N --callers-per-connection 1` | 5.6 and 6.6 ms; 5.5 and 8.7 ms (two pairs) | equal |
+| 4 KiB reads offered at twice the closed-loop rate, 1 core | `read-small --clients 4096 --rate R` | 57%, 76%, 77% of that rate | 90%: missed |
+
+- Through 8 workers, the native hop is about 35% of the profile, which alone caps the ratio near 0.65. The rest of the gap is
+  the S3 work itself, which cost more with 8 processes on 4 cores, probably through CPU cache misses.
+- The cold file followed the CPU that the processes got: the workers had 2.3, 1.7 and 3.4 cores during the three reads.
+- At twice the rate the worker had only 0.6 to 0.85 of its core, so that row does not show whether it or the generator
+  was the limit. Hits are never shed: they wait in the client.
