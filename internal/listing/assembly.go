@@ -55,6 +55,18 @@ func (h *Holder) chooseEnd(o *opening, last *lane) string {
 	if !o.isRefresh && metadata.IsEarlierEnd(o.end, end) {
 		end = o.end // a coordinator has set a limit since the LIST started
 	}
+	// A client that waits gets at least one entry. Otherwise it would pay one LIST after another for each empty
+	// section that the read-ahead's guesses have left behind.
+	var first object.Entry
+	if o.awaitedAt != 0 && !o.isRefresh {
+		if len(last.pages) > 0 {
+			last.pages[0].DecodeFirst(&first)
+		}
+		if metadata.IsEarlierEnd(end, first.Key) {
+			h.network.CountEvent("empty_section_extended")
+			end = last.listedEnd
+		}
+	}
 	// A listing that fits one view, or its first page, is never shortened by another client's start-after.
 	if o.isRefresh || s.isServed && (s.start == "" || last.listedEnd == "") {
 		return end
@@ -63,7 +75,7 @@ func (h *Holder) chooseEnd(o *opening, last *lane) string {
 		if !metadata.IsEarlierEnd(w.Start, end) {
 			break
 		}
-		if s.isServed && w.IsServed || !s.isServed && IsFreshWatch(w, h.network, h.config.MaxStaleness) {
+		if s.isServed && w.IsServed && w.Start >= first.Key || !s.isServed && IsFreshWatch(w, h.network, h.config.MaxStaleness) {
 			return w.Start
 		}
 	}

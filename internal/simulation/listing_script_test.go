@@ -84,6 +84,22 @@ func TestScriptEmptySectionDoesNotHideDirectory(t *testing.T) {
 	s.expectBranch("empty_page_skipped")
 }
 
+func TestScriptPageSkipsEmptySectionsInOneList(t *testing.T) {
+	s := newPagedScript(t, 1)
+	first, emptied := s.addObjects("d/a", 1), s.addObjects("d/m", 40)
+	s.addObjects("d/z", 3)
+	s.list(newQuery("d/", ""))
+	for _, k := range emptied {
+		s.deleteDirectly(k)
+	}
+	s.finish(s.start(s.newPrefixSync("d/"))) // drops the views; their watches still mark the old sections
+	s.stat(first...)
+	position, startedAt := s.readPage(newListingPosition(newQuery("d/", ""))), s.now
+	if s.readPage(position); s.now-startedAt > 2*s.config.listLatency+settleTime {
+		t.Fatalf("the page after the emptied range took %v", s.now-startedAt)
+	}
+}
+
 func TestScriptTokenOutlivesItsSection(t *testing.T) {
 	s := newPagedScript(t, 4)
 	s.addObjects("d/m", 8)
