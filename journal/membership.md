@@ -39,7 +39,7 @@ slow without rejoining, so the test now demands a low rate of epochs instead.
 
 ## Results
 
-`go test ./internal/simulation -run Scale -v -ring-sizes 8,300,1000`, one seed. Time until every worker serves:
+`go test ./internal/simulation -run Scale -v -ring-sizes 8,300,1000` at commit 8c41889, one seed. Time until every worker serves:
 
 | Step | 8 | 300 | 1,000 | Epochs / puts / links at 1,000 |
 |---|---|---|---|---|
