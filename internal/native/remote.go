@@ -88,7 +88,8 @@ func (r *Remote) lookupOnLane(ctx context.Context, lane rpc.Lane, lookup *Lookup
 
 func takeData(call *rpc.Call, bits flags, expectedSize int64) (Buffer, error) {
 	if int64(len(call.Data)) != expectedSize {
-		return Buffer{}, object.ErrInternal.Withf("the worker returned %d bytes, expected %d", len(call.Data), expectedSize)
+		return Buffer{}, object.ErrInternal.Withf("the worker returned %d bytes, expected %d: method %s, request %x, response head %.64x",
+			len(call.Data), expectedSize, methodNames[call.Method&^relayBit], call.Request, call.Head)
 	}
 	data := Buffer{Bytes: call.Data, IsHot: bits.has(flagIsDataHot)}
 	if call.Buffer != nil {
