@@ -71,6 +71,11 @@ func (h *Holder) chooseEnd(o *opening, last *lane) string {
 	if o.isRefresh || s.isServed && (s.start == "" || last.listedEnd == "") {
 		return end
 	}
+	return h.limitToNextSection(s, end)
+}
+
+// limitToNextSection returns end, or the start of an earlier section that follows s.
+func (h *Holder) limitToNextSection(s *section, end string) string {
 	for _, w := range h.getWatchesAfter(s) {
 		if !metadata.IsEarlierEnd(w.Start, end) {
 			break
@@ -116,8 +121,8 @@ func (v *view) concatenateLanes(lanes []*lane, maxEntryCount int) {
 
 func (v *view) chooseKeys(pageSize int) {
 	v.pageCount = max(1, (v.entryCount+pageSize-1)/pageSize)
-	for count := lanePages * pageSize; count < v.entryCount; count += lanePages * pageSize {
-		v.laneEnds = append(v.laneEnds, strings.Clone(v.getKey(count-1)))
+	for count := pageSize; count < v.entryCount; count += pageSize {
+		v.pageEnds = append(v.pageEnds, strings.Clone(v.getKey(count-1)))
 	}
 	for i, count := 0, min(sampleKeyCount, v.entryCount); i < count; i++ {
 		v.sampleKeys = append(v.sampleKeys, strings.Clone(v.getKey(i*(v.entryCount-1)/max(count-1, 1))))

@@ -88,7 +88,7 @@ func (h *Holder) GetMaxSectionPages() int {
 	if h.network.Ring == nil {
 		return lanePages
 	}
-	return min(max(len(h.network.Ring.Members)*2/3, 1), 16) * lanePages
+	return min(max(len(h.network.Ring.Members)*2/3, 1), 8) * lanePages
 }
 
 // Stats describes the size of a Holder.

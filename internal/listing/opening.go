@@ -116,6 +116,9 @@ func (h *Holder) listPage(o *opening, l *lane, request object.ListRequest) {
 		if page.Count > 0 {
 			l.pages, l.listedEnd = append(l.pages, page.Entries), getLastKey(page.Entries)
 		}
+		if !o.isRefresh && !o.section.isServed {
+			l.end = h.limitToNextSection(o.section, l.end)
+		}
 		// A truncated page proves absence only up to its last entry, so a lane cannot stop before it has one.
 		canStop := len(l.pages) > 0 && (h.isOverdue(o) || len(l.pages) >= o.pageLimit || !metadata.IsEarlierEnd(l.listedEnd, l.end))
 		if page.NextToken == "" {
@@ -135,7 +138,11 @@ func (h *Holder) listPage(o *opening, l *lane, request object.ListRequest) {
 // holds for every later attempt, so that a long section which syncs keep superseding cannot starve a page.
 func (h *Holder) isOverdue(o *opening) bool {
 	now := h.network.Now()
-	return now.Sub(o.attempt.startedAt) > h.config.MaxStaleness/4 || o.awaitedAt != 0 && now.Sub(o.awaitedAt) > h.config.MaxStaleness/16
+	limit := h.config.MaxStaleness / 4
+	if len(o.laneEnds) > 0 && !o.section.isServed {
+		limit *= 2 // ending a lane early discards the lanes after it
+	}
+	return now.Sub(o.attempt.startedAt) > limit || o.awaitedAt != 0 && now.Sub(o.awaitedAt) > h.config.MaxStaleness/16
 }
 
 // await adds a page request to the waiters.
@@ -263,6 +270,9 @@ type OpenReply struct {
 	EntryCount, PageCount, Demand int
 	// SampleKeys are evenly spaced keys of the view, from its first to its last.
 	SampleKeys []string
+	// HasUnusedEnd is true if no path in the last pages of a range-sync view was requested.
+	HasUnusedEnd bool
+	Age          time.Duration
 }
 
 // OpenMethod goes from the coordinator of a read-ahead or a range sync to a holder.
@@ -276,7 +286,7 @@ func (h *Holder) handleOpen(_ peer.Address, request *OpenRequest, reply func(*Op
 	s := h.getSection(sectionKey{request.Query, request.Start, request.IsServed})
 	describeView := func(err error) {
 		if v := s.current; err == nil && v != nil {
-			reply(&OpenReply{v.End, v.entryCount, v.pageCount, v.demand, v.sampleKeys}, nil)
+			reply(&OpenReply{v.End, v.entryCount, v.pageCount, v.demand, v.sampleKeys, v.getDemandEnd() != v.End, h.network.Now().Sub(v.startedAt)}, nil)
 		} else if err == nil {
 			reply(nil, object.ErrUnavailable.Withf("the view was dropped"))
 		} else {
@@ -284,7 +294,7 @@ func (h *Holder) handleOpen(_ peer.Address, request *OpenRequest, reply func(*Op
 		}
 	}
 	switch v := s.current; {
-	case v != nil && h.network.Now() < v.refreshAt:
+	case v != nil && h.network.Now() < v.refreshAt && (!v.IsServed || h.network.Now().Sub(v.startedAt) < h.getReadAheadLifetime()):
 		describeView(nil)
 	case s.opening != nil:
 		if !s.opening.isRefresh && metadata.IsEarlierEnd(request.End, s.opening.end) {

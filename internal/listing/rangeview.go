@@ -3,6 +3,7 @@ package listing
 import (
 	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -63,7 +64,7 @@ func (h *Holder) installRangeView(o *opening, v *view, shares []object.Entries) 
 	}
 	handleReply := func(reply *metadata.InstallReply, err error) {
 		if pendingCount--; err == nil {
-			v.demand += reply.Demand
+			v.demand, v.lastRequestedKey = v.demand+reply.Demand, max(v.lastRequestedKey, reply.LastRequestedKey)
 		}
 		if o.attempt == a && errors.Is(err, metadata.ErrNoMemory) {
 			h.finishOpening(o, err)
@@ -93,11 +94,22 @@ func (h *Holder) refreshAfterSync(id metadata.ViewID) {
 	}
 }
 
+// getDemandEnd returns the end of a range-sync view without its last pages, if chance does not explain that none of
+// their paths was requested.
+func (v *view) getDemandEnd() string {
+	// An empty stretch that would hold 8 requests at the view's density has a probability of 0.03%.
+	index := sort.SearchStrings(v.pageEnds, v.lastRequestedKey)
+	if index += (8*(index+1) + v.demand) / (v.demand + 1); v.lastRequestedKey != "" && index < len(v.pageEnds) {
+		return v.pageEnds[index]
+	}
+	return v.End
+}
+
 // planRangeRefresh returns the ends of the lanes that refresh the range-sync view v. Probes leave many short sections,
 // each of which wastes part of its last page, so a refresh also takes in the dense sections that follow, while they fit.
 // Their holders then find them replaced. Two neighbors can grow at once and overlap; the first then gives way.
 func (h *Holder) planRangeRefresh(v *view) (laneEnds []string, end string) {
-	laneEnds, end = slices.Clone(v.laneEnds), v.End
+	laneEnds, end = v.getLaneEnds(), v.getDemandEnd()
 	room := h.GetMaxSectionPages()*h.config.PageSize - v.entryCount
 	var following []*metadata.Watch // the latest of each section
 	for _, w := range h.getWatchesAfter(v.section) {

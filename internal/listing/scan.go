@@ -1,6 +1,8 @@
 package listing
 
 import (
+	"time"
+
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/metadata"
 	"github.com/loxbridge/ringcache/internal/peer"
@@ -23,6 +25,10 @@ type scan struct {
 	progressAt clock.Time
 }
 
+// getReadAheadLifetime returns the age from which a section ahead of a client is listed again. Otherwise a client that
+// follows an earlier pass at the distance of the staleness bound finds each section expired as it arrives.
+func (h *Holder) getReadAheadLifetime() time.Duration { return h.config.MaxStaleness * 3 / 4 }
+
 // reportProgress reports nothing for the first section, so a client that wants one page costs one LIST.
 func (h *Holder) reportProgress(s *section, isStalled bool) {
 	if s.start != "" {
@@ -38,7 +44,7 @@ func (h *Holder) handleProgress(_ peer.Address, request *progressRequest, reply 
 		if !request.IsStalled {
 			return
 		}
-		s = &scan{planner: readahead.NewPlanner(readahead.Config{Lifetime: h.config.MaxStaleness, SectionPages: lanePages})}
+		s = &scan{planner: readahead.NewPlanner(readahead.Config{Lifetime: h.getReadAheadLifetime(), SectionPages: lanePages})}
 		h.scans[request.Query] = s
 		defer h.expireScan(request.Query, s)
 	}
@@ -64,7 +70,7 @@ func (h *Holder) advanceScan(query metadata.Query, s *scan) {
 				s.planner.RecordFailure(task)
 				return
 			}
-			s.planner.RecordResult(task, readahead.Result{End: reply.End, EntryCount: reply.EntryCount, PageCount: reply.PageCount, SampleKeys: reply.SampleKeys}, h.network.Now())
+			s.planner.RecordResult(task, readahead.Result{End: reply.End, EntryCount: reply.EntryCount, PageCount: reply.PageCount, SampleKeys: reply.SampleKeys, Age: reply.Age}, h.network.Now())
 			if h.scans[query] == s {
 				h.advanceScan(query, s)
 			}

@@ -22,11 +22,12 @@ type view struct {
 	// entries and offsets are nil in a range-sync view. offsets has one element more than there are entries.
 	entries object.Entries
 	offsets []uint32
-	// laneEnds are the keys at which a refresh splits the section, and sampleKeys guide the read-ahead.
-	laneEnds, sampleKeys  []string
+	// pageEnds has the last key of each store page but the last, and sampleKeys guide the read-ahead.
+	pageEnds, sampleKeys  []string
 	entryCount, pageCount int
 	// demand is the number of paths in the section that were requested in the period before the install.
-	demand int
+	demand           int
+	lastRequestedKey string
 
 	dirty metadata.Names
 	// unresolvedCost estimates the store requests that the names revoked since the last page would take.
@@ -48,6 +49,14 @@ func (v *view) getKey(index int) string {
 // countKeysUpTo returns the number of entries whose key is at most key.
 func (v *view) countKeysUpTo(key string) int {
 	return sort.Search(v.entryCount, func(i int) bool { return v.getKey(i) > key })
+}
+
+// getLaneEnds returns the keys at which a refresh splits the section.
+func (v *view) getLaneEnds() (keys []string) {
+	for i := lanePages - 1; i < len(v.pageEnds); i += lanePages {
+		keys = append(keys, v.pageEnds[i])
+	}
+	return keys
 }
 
 // prefixCost is the cost of resolving a dirty prefix, which takes a LIST and an install, in units of one HEAD.
@@ -115,7 +124,7 @@ func (h *Holder) handleRefreshTime(v *view) {
 func (h *Holder) refreshView(v *view) *opening {
 	if v.section.opening == nil {
 		h.network.CountEvent("view_refreshed")
-		o := &opening{section: v.section, end: v.End, laneEnds: v.laneEnds, pageLimit: h.GetMaxSectionPages() + 1, isRefresh: true}
+		o := &opening{section: v.section, end: v.End, laneEnds: v.getLaneEnds(), pageLimit: h.GetMaxSectionPages() + 1, isRefresh: true}
 		if !v.IsServed {
 			o.laneEnds, o.end = h.planRangeRefresh(v)
 		}

@@ -31,6 +31,8 @@ type InstallReply struct {
 	Dirty Names
 	// Demand is the number of the worker's paths in the section that were requested within MaxStaleness.
 	Demand int
+	// LastRequestedKey is the greatest of their keys.
+	LastRequestedKey string
 }
 
 // InstallMethod goes from a holder to every worker.
@@ -62,16 +64,15 @@ const minQueuedAge = 150 * time.Millisecond
 
 func (o *Owner) handleInstall(_ peer.Address, request *InstallRequest, reply func(*InstallReply, error)) {
 	o.network.WaitForEpoch(request.Epoch, o.network.NewDeadline(), func(err error) {
-		w, demand := o.watches.byView[request.ID], 0
+		w, result := o.watches.byView[request.ID], &InstallReply{}
 		if err == nil && w == nil {
-			w, demand, err = o.applyInstall(request)
+			w, err = o.applyInstall(request, result)
 		}
 		if err != nil {
 			reply(nil, err)
 			return
 		}
 		o.replyAfterRevocations(request.Epoch, w.overlaps, func(err error) {
-			result := &InstallReply{Demand: demand}
 			result.Dirty.AddAll(&w.dirty)
 			reply(result, err)
 		})
@@ -88,23 +89,25 @@ func (o *Owner) handleRangeInstall(from peer.Address, request *InstallRequest, r
 	case o.watches.byView[request.ID] != nil:
 		reply(&InstallReply{}, nil)
 	default:
-		_, demand, err := o.applyInstall(request)
-		reply(&InstallReply{Demand: demand}, err)
+		result := &InstallReply{}
+		_, err := o.applyInstall(request, result)
+		reply(result, err)
 	}
 }
 
 // installation is the state of one install, which is a single event.
 type installation struct {
 	*Owner
-	watch  *Watch
-	now    clock.Time
-	demand int
+	watch         *Watch
+	now           clock.Time
+	demand        int
+	lastRequested object.Path
 	// isPartial is true if the worker can own paths that the watch does not apply to, or can have lost some of its share.
 	isPartial bool
 	answered  []*flight // whose path the view has answered
 }
 
-func (o *Owner) applyInstall(request *InstallRequest) (*Watch, int, error) {
+func (o *Owner) applyInstall(request *InstallRequest, result *InstallReply) (*Watch, error) {
 	now := o.network.Now()
 	epochEnd, hasSeenEpoch := o.ownership.getEpochEnd(request.Epoch, now)
 	w := &Watch{ViewInfo: request.ViewInfo, StartedAt: request.StartedAt, installedAt: now, ownedBefore: min(request.StartedAt, epochEnd)}
@@ -117,13 +120,13 @@ func (o *Owner) applyInstall(request *InstallRequest) (*Watch, int, error) {
 	}
 	switch {
 	case request.MaxStaleness != o.config.MaxStaleness:
-		return nil, 0, ErrStalenessMismatch
+		return nil, ErrStalenessMismatch
 	case w.dirty.IsAll, !hasSeenEpoch, w.IsServed && w.StartedAt <= o.ownership.takeoverAt, now.Sub(w.StartedAt) >= o.config.MaxStaleness:
 		o.network.CountEvent("install_superseded")
-		return nil, 0, ErrViewSuperseded
+		return nil, ErrViewSuperseded
 	case o.isAbovePercent(awaitedMemoryPercent), !request.IsAwaited && o.isAbovePercent(backgroundMemoryPercent):
 		o.network.CountEvent("install_without_memory")
-		return nil, 0, ErrNoMemory
+		return nil, ErrNoMemory
 	}
 	i := &installation{Owner: o, watch: w, now: now, isPartial: isPartial}
 	i.revokeInheritedViews()
@@ -136,7 +139,8 @@ func (o *Owner) applyInstall(request *InstallRequest) (*Watch, int, error) {
 		o.network.CountEvent("miss_answered_by_install")
 		o.abortFlight(f)
 	}
-	return w, i.demand, nil
+	result.Demand, result.LastRequestedKey = i.demand, strings.Clone(i.lastRequested.Key())
+	return w, nil
 }
 
 // revokeInheritedViews revokes the overlapping views that this worker has inherited paths in. It does not know what
@@ -254,7 +258,7 @@ func (i *installation) mergeListed(path object.Path, e *entry, version object.Fi
 	w := i.watch
 	isRequested := i.isRequested(e)
 	if isRequested {
-		i.demand++
+		i.demand, i.lastRequested = i.demand+1, path
 	}
 	if i.isPartial {
 		if since := i.ownership.getOwnedSince(path.Hash()); since == 0 || since >= w.ownedBefore {

@@ -152,7 +152,7 @@ func (c *coordinator) open(start, end string, pageLimit int) {
 			return
 		}
 		c.network.CountEvent("range_dense")
-		if c.probePrice, c.openingLimit = minProbePrice, min(c.openingLimit+2, maxOpeningCount); reply.End != "" {
+		if c.probePrice, c.openingLimit = minProbePrice, min(c.openingLimit+2, maxOpeningCount); reply.End != "" && !reply.HasUnusedEnd {
 			c.continueAt(reply.End, 4*reply.PageCount)
 		}
 	})

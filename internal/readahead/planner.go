@@ -25,7 +25,7 @@ const (
 
 // Config is the configuration of a Planner.
 type Config struct {
-	// Lifetime is how long a listed range can be served.
+	// Lifetime is the age from which a listed range is listed again.
 	Lifetime time.Duration
 	// SectionPages is the most store pages that one task lists.
 	SectionPages int
@@ -43,6 +43,8 @@ type Result struct {
 	EntryCount, PageCount int
 	// SampleKeys are evenly spaced keys of the view, from its first to its last.
 	SampleKeys []string
+	// Age is the time since the view's first LIST.
+	Age time.Duration
 }
 
 type spanState int
@@ -114,7 +116,7 @@ func (p *Planner) RecordProgress(start string, isStalled bool, now clock.Time) {
 	case s.state == opening, s.state == listed && !isStalled:
 	case s.start != start:
 		p.spans = slices.Insert(p.spans, index+1, &span{start: start})
-	case now.Sub(s.listedAt) > stallInterval: // the view is gone, as opposed to this report being late
+	case now.Sub(s.listedAt) > stallInterval: // the view is probably gone, as opposed to this report being late
 		s.state = unlisted
 	}
 }
@@ -181,7 +183,7 @@ func (p *Planner) RecordResult(task Task, result Result, now clock.Time) {
 	p.taskCount--
 	index := p.findIndex(task.Start)
 	s := p.spans[index]
-	if s.state, s.pageCount, s.listedAt = listed, result.PageCount, now; p.isStalled && task.Start == p.position {
+	if s.state, s.pageCount, s.listedAt = listed, result.PageCount, now.Add(-result.Age); p.isStalled && task.Start == p.position {
 		p.stalledAt = now
 	}
 	continued := p.learnResult(s.run, task.Start, result)

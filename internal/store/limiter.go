@@ -101,6 +101,10 @@ type prefixLimiter struct {
 func (p *prefixLimiter) acquire(ctx context.Context, priority Priority) error {
 	p.mutex.Lock()
 	p.pacer.share = p.parent.getShare()
+	if priority == PriorityView && p.pacer.takeViewToken(p.parent.getSeconds()) {
+		p.mutex.Unlock()
+		return nil
+	}
 	if !p.isDispatching {
 		delay := p.pacer.takeToken(p.parent.getSeconds())
 		if delay == 0 {
@@ -167,8 +171,11 @@ func (p *prefixLimiter) selectQueue() *list.List {
 	return nil
 }
 
-func (p *prefixLimiter) recordThrottle() {
+func (p *prefixLimiter) recordThrottle(priority Priority) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if priority == PriorityView {
+		p.pacer.viewTokens *= 1 - viewDecreaseFraction
+	}
 	p.pacer.recordThrottle(p.parent.getSeconds())
 }

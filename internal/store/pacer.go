@@ -15,7 +15,11 @@ const (
 	minCycleDuration = 2.0
 	// fastWindow and slowWindow are the time constants of the two averages of the sending rate.
 	fastWindow, slowWindow = 0.25, 1.2
-	minBurst               = 4
+	// A holder lists a whole section at once, which in a large ring is many seconds of its share. So views also have a
+	// bucket of their own, of two full sections, and the other requests back off from the 503s that it causes.
+	viewBurst            = 128
+	viewDecreaseFraction = 0.2
+	minBurst             = 4
 )
 
 // pacer is the token bucket of one prefix at one worker, without clock or lock.
@@ -25,9 +29,10 @@ const (
 // time, so the throttled fraction is about the same at 3 workers as at 300. The rate is also capped at the worker's
 // share or twice its recent sending rate, which makes it double quickly, not jump, while the store has room.
 type pacer struct {
-	share     float64
-	tokens    float64
-	updatedAt float64
+	share      float64
+	tokens     float64
+	viewTokens float64
+	updatedAt  float64
 	// fastRate and slowRate are exponential moving averages of the sending rate.
 	fastRate, slowRate float64
 	// baseRate is the rate set by the last 503, at throttledAt. It is 0 before the first.
@@ -38,7 +43,7 @@ type pacer struct {
 }
 
 func newPacer(now, share float64) pacer {
-	return pacer{share: share, updatedAt: now, tokens: math.Inf(1)}
+	return pacer{share: share, updatedAt: now, tokens: math.Inf(1), viewTokens: viewBurst}
 }
 
 // getRate returns the permitted rate, and whether it still follows from a 503.
@@ -67,7 +72,18 @@ func (p *pacer) advance(now float64) (rate float64) {
 		burst = 2 + rate/100
 	}
 	p.tokens = min(p.tokens+elapsed*rate, burst)
+	p.viewTokens = min(p.viewTokens+elapsed*min(rate, p.share)/2, viewBurst)
 	return rate
+}
+
+// takeViewToken takes a token from the views' own bucket, if it has one. In a small ring the worker's share is larger
+// than that bucket, and is used alone.
+func (p *pacer) takeViewToken(now float64) bool {
+	if p.advance(now); p.viewTokens < 1 || p.share > viewBurst {
+		return false
+	}
+	p.viewTokens--
+	return true
 }
 
 // takeToken takes a token and returns 0, or returns the delay until the next one.

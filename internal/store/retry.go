@@ -98,7 +98,7 @@ func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, t
 	case verdict.Is(object.ErrThrottled):
 		c.counters.throttled.Add(1)
 		if bucket != nil {
-			bucket.recordThrottle()
+			bucket.recordThrottle(getPriority(ctx))
 		}
 	case !verdict.Is(object.ErrInternal):
 		c.retryBudget.addTokens(retryBudgetPerAnswer)
