@@ -17,7 +17,7 @@ func newExhaustedPrefix() *prefixLimiter {
 	prefixes := newLimiter()
 	prefixes.setMemberCount(300)
 	prefix := prefixes.getPrefix("b/p/")
-	prefix.pacer.tokens = 0
+	prefix.pacer.tokens, prefix.pacer.viewTokens = 0, 0
 	return prefix
 }
 
@@ -40,6 +40,21 @@ func TestPrioritiesShareTheRate(t *testing.T) {
 		group.Wait()
 		if expected := [...]int{16, 14, 2}; counts != expected {
 			t.Errorf("admitted %v views, foreground and prefetch requests, expected %v", counts, expected)
+		}
+	})
+}
+
+func TestSectionIsListedInOneBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		prefix, start := newExhaustedPrefix(), time.Now()
+		prefix.pacer.viewTokens = viewBurst
+		for range viewBurst {
+			if err := prefix.acquire(t.Context(), PriorityView); err != nil || time.Since(start) > 0 {
+				t.Fatalf("acquire returned %v after %v, expected no wait", err, time.Since(start))
+			}
+		}
+		if err := prefix.acquire(t.Context(), PriorityView); err != nil || time.Since(start) == 0 {
+			t.Errorf("acquire returned %v at once after the burst, expected a wait", err)
 		}
 	})
 }
