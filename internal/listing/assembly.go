@@ -71,16 +71,16 @@ func (h *Holder) chooseEnd(o *opening, last *lane) string {
 	if o.isRefresh || s.isServed && (s.start == "" || last.listedEnd == "") {
 		return end
 	}
-	return h.limitToNextSection(s, end)
+	return h.limitToNextSection(s, first.Key, end)
 }
 
-// limitToNextSection returns end, or the start of an earlier section that follows s.
-func (h *Holder) limitToNextSection(s *section, end string) string {
+// limitToNextSection returns end, or the start of an earlier section that follows s and starts at minEnd or later.
+func (h *Holder) limitToNextSection(s *section, minEnd, end string) string {
 	for _, w := range h.getWatchesAfter(s) {
 		if !metadata.IsEarlierEnd(w.Start, end) {
 			break
 		}
-		if s.isServed && w.IsServed && w.Start >= first.Key || !s.isServed && IsFreshWatch(w, h.network, h.config.MaxStaleness) {
+		if s.isServed && w.IsServed && w.Start >= minEnd || !s.isServed && IsFreshWatch(w, h.network, h.config.MaxStaleness) {
 			return w.Start
 		}
 	}

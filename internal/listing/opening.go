@@ -117,7 +117,7 @@ func (h *Holder) listPage(o *opening, l *lane, request object.ListRequest) {
 			l.pages, l.listedEnd = append(l.pages, page.Entries), getLastKey(page.Entries)
 		}
 		if !o.isRefresh && !o.section.isServed {
-			l.end = h.limitToNextSection(o.section, l.end)
+			l.end = h.limitToNextSection(o.section, "", l.end)
 		}
 		// A truncated page proves absence only up to its last entry, so a lane cannot stop before it has one.
 		canStop := len(l.pages) > 0 && (h.isOverdue(o) || len(l.pages) >= o.pageLimit || !metadata.IsEarlierEnd(l.listedEnd, l.end))
