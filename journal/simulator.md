@@ -26,6 +26,7 @@ removals showed that 6,000 seeds missed about a quarter of the rules. The faults
 | A page joined the refresh of a grown section, which lists for up to 7.5 s and starts over after each prefix sync | 3 seeds in 120,000; 22 s in a script | A view ends early once a client has waited a sixteenth of the staleness bound |
 | A joiner that was added to a ring unawares joined the next cluster under the same incarnation, and got the old ring's calls | 2 seeds in 166,000, by the idle check | Another cluster id ends a joiner's incarnation too |
 | A cold view was cut at the next old section's start even if that left it empty, so one page paid a LIST for each of a dozen empty sections | 2 seeds in 109,000: over 10 s | A view that a client waits for has at least one entry |
+| A start-after key joined a section that was created again with an earlier end, and the page then listed every section up to the key | 1 seed in 206,000: over 10 s | The next section starts at the key |
 
 One failure was the simulator's: a client drew only dead workers for 10 s. That seed then seemed to catch eight
 removals, so the removals now check that their seed passes with the rule in place.

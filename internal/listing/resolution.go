@@ -29,7 +29,8 @@ type resolution struct {
 func (h *Holder) resolvePage(v *view, r *pageRead) {
 	if v.End != "" && r.After >= v.End {
 		// The section was created again with an earlier end than the one that the token came from.
-		r.done(&pageReply{NextStart: v.End, NextAfter: r.After}, nil)
+		// Following the sections from there could take many LISTs, one after another.
+		r.done(&pageReply{NextStart: r.After, NextAfter: r.After}, nil)
 		return
 	}
 	p := &resolution{pageRead: r, viewEnd: v.End, end: v.End}

@@ -100,6 +100,19 @@ func TestScriptPageSkipsEmptySectionsInOneList(t *testing.T) {
 	}
 }
 
+func TestScriptPageJumpsToKeyBeyondItsSection(t *testing.T) {
+	s := newPagedScript(t, 2)
+	last := s.addObjects("d/z", 2)
+	request := newQuery("d/", "")
+	s.list(request) // one view, whose watch covers every later start-after key
+	s.addObjects("d/a", 60)
+	s.finish(s.start(s.newPrefixSync("d/")))
+	request.StartAfter = last[0].key
+	if elapsed := s.finish(s.start(s.newFirstPage(request))); elapsed > 4*s.config.listLatency+settleTime {
+		t.Fatalf("the page took %v, expected at most two LISTs", elapsed)
+	}
+}
+
 func TestScriptTokenOutlivesItsSection(t *testing.T) {
 	s := newPagedScript(t, 4)
 	s.addObjects("d/m", 8)
