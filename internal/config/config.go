@@ -20,8 +20,8 @@ import (
 // FileFlag is the name of the flag that holds the path of the configuration file.
 const FileFlag = "config"
 
-// GetVariableName returns the environment variable that sets the flag: RINGCACHE_DATA_DIR for data-dir.
-func GetVariableName(flagName string) string {
+// getVariableName returns the environment variable that sets the flag: RINGCACHE_DATA_DIR for data-dir.
+func getVariableName(flagName string) string {
 	return "RINGCACHE_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
 }
 
@@ -31,7 +31,7 @@ func Apply(command *cobra.Command) error {
 	flags := command.Flags()
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
-		name := GetVariableName(flag.Name)
+		name := getVariableName(flag.Name)
 		if value := os.Getenv(name); value != "" && !flag.Changed {
 			if err := flags.Set(flag.Name, value); err != nil {
 				errs = append(errs, fmt.Errorf("environment variable %s: %w", name, err))

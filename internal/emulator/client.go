@@ -94,12 +94,6 @@ func (c *Client) AddFault(ctx context.Context, fault Fault) (id int64, err error
 	return id, err
 }
 
-// ListFaults returns the installed faults.
-func (c *Client) ListFaults(ctx context.Context) (faults []FaultStatus, err error) {
-	err = c.call(ctx, http.MethodGet, "faults", nil, &faults)
-	return faults, err
-}
-
 // GetFault returns one installed fault.
 func (c *Client) GetFault(ctx context.Context, id int64) (fault FaultStatus, err error) {
 	err = c.call(ctx, http.MethodGet, fmt.Sprintf("faults/%d", id), nil, &fault)

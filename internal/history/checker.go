@@ -182,12 +182,6 @@ func (r Request) EndPrefixSync(prefix object.Path) {
 	})
 }
 
-// EndAcknowledgment ends a write-through for a caller that sees inside the store. Such a caller reports the mutation
-// with RecordStoreWrite, and calls Begin right after it.
-func (r Request) EndAcknowledgment(path object.Path) {
-	r.end(KindAcknowledgment, Absent, func(event Event) { r.checker.getPathLocked(path).sync(event) })
-}
-
 // Outcome is what a writer learned.
 type Outcome int
 

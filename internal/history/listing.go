@@ -152,7 +152,7 @@ func (l *Listing) checkDirectoryLocked(directory object.Path, page Event) {
 	if last != nil {
 		violation.Promise, violation.Timeline = P3, []Event{last.write, last.overwritten.proof}
 		if proof := last.retired.proof; last.retired.at < page.Start {
-			if proof.Kind == KindWrite || proof.Kind == KindAcknowledgment {
+			if proof.Kind == KindWrite {
 				violation.Promise = P2
 			}
 			violation.Timeline = slices.Compact(append(violation.Timeline, proof))

@@ -210,7 +210,7 @@ func (h *pathHistory) findCause(stale *versionState, shown Event) (promise Promi
 		return P3, summary, stale.overwritten.proof
 	case proof.Kind == KindSync || proof.Kind == KindPrefixSync:
 		return P3, fmt.Sprintf("%v was shown although the store had replaced it before a sync", shown.Version), proof
-	case proof.Kind == KindWrite || proof.Kind == KindAcknowledgment:
+	case proof.Kind == KindWrite:
 		return P2, fmt.Sprintf("%v was shown after a later write was acknowledged", shown.Version), proof
 	}
 	return P2, fmt.Sprintf("%v was shown after the newer %v had been shown", shown.Version, proof.Version), proof

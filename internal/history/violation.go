@@ -25,15 +25,14 @@ type Kind string
 
 // The kinds of event.
 const (
-	KindInitial        Kind = "initial state"
-	KindWrite          Kind = "write-through"
-	KindDirectWrite    Kind = "store write"
-	KindAcknowledgment Kind = "acknowledgment"
-	KindSync           Kind = "sync"
-	KindPrefixSync     Kind = "prefix sync"
-	KindRead           Kind = "read"
-	KindList           Kind = "listing"
-	KindStoreRead      Kind = "store read"
+	KindInitial     Kind = "initial state"
+	KindWrite       Kind = "write-through"
+	KindDirectWrite Kind = "store write"
+	KindSync        Kind = "sync"
+	KindPrefixSync  Kind = "prefix sync"
+	KindRead        Kind = "read"
+	KindList        Kind = "listing"
+	KindStoreRead   Kind = "store read"
 
 	kindListedDirectory Kind = "listing has the directory"
 )
@@ -52,7 +51,7 @@ func (e Event) String() string {
 	if e.End == never {
 		end = "unknown"
 	}
-	if e.Kind == KindSync || e.Kind == KindPrefixSync || e.Kind == KindAcknowledgment || e.Kind == kindListedDirectory {
+	if e.Kind == KindSync || e.Kind == KindPrefixSync || e.Kind == kindListedDirectory {
 		result = ""
 	}
 	return fmt.Sprintf("%11.6f to %11s s  %-20s %s%s", e.Start.Seconds(), end, e.Client, e.Kind, result)

@@ -61,12 +61,3 @@ func Start(t testing.TB, datasets ...string) *Server {
 	endpoint := "http://" + listener.Addr().String()
 	return &Server{Client: emulator.NewClient(endpoint, AccessKeyID, SecretAccessKey), Endpoint: endpoint, Bucket: Bucket, Store: instance.Storage()}
 }
-
-// SetEnvironment points the AWS configuration chain at s until the test ends. It cannot be used in a parallel test.
-func (s *Server) SetEnvironment(t testing.TB) {
-	t.Setenv("AWS_ACCESS_KEY_ID", AccessKeyID)
-	t.Setenv("AWS_SECRET_ACCESS_KEY", SecretAccessKey)
-	t.Setenv("AWS_REGION", Region)
-	t.Setenv("AWS_ENDPOINT_URL", s.Endpoint)
-	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
-}
