@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -198,9 +199,7 @@ func retryIdempotent(ctx context.Context, step func() error) error {
 		if backoff > time.Second || !errors.Is(err, ErrInternal) && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrThrottled) {
 			return err
 		}
-		select {
-		case <-time.After(backoff + rand.N(backoff)):
-		case <-ctx.Done():
+		if clock.Sleep(ctx, backoff+rand.N(backoff)) != nil {
 			return err
 		}
 	}

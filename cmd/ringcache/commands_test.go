@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"io/fs"
 	"maps"
@@ -11,7 +10,6 @@ import (
 	"reflect"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/loxbridge/ringcache/internal/dataset"
 	"github.com/loxbridge/ringcache/internal/emulator"
@@ -36,18 +34,6 @@ func requireContains(t *testing.T, text string, expected ...string) {
 		if !strings.Contains(text, part) {
 			t.Fatalf("expected %q in:\n%s", part, text)
 		}
-	}
-}
-
-func waitUntil(t *testing.T, description string, isDone func() bool) {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	for !isDone() {
-		if ctx.Err() != nil {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-		time.Sleep(20 * time.Millisecond)
 	}
 }
 

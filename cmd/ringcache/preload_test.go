@@ -66,7 +66,7 @@ func TestPreloadPinAndEvict(t *testing.T) {
 	requireNoError(t, os.Remove(filepath.Join(restarted.DataDirectory, "pins.json")))
 	requireNoError(t, restarted.Start())
 	requireNoError(t, restarted.WaitUntilReady(t.Context()))
-	waitUntil(t, "every block is pinned again", func() bool { return strings.Contains(run("status", "s3://sample/data/"), "pinned 61 MiB") })
+	storetest.WaitUntil(t, "every block is pinned again", func() bool { return strings.Contains(run("status", "s3://sample/data/"), "pinned 61 MiB") })
 	run("cp", "-r", "s3://sample/data/", t.TempDir())
 	expectFetchedBytes("a read after other traffic and a restart", 0)
 

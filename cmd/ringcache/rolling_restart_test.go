@@ -15,6 +15,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/localcluster"
 	"github.com/loxbridge/ringcache/internal/localcluster/clustertest"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/storetest"
 )
 
 // accessMethod is one way for a job to reach the cluster. None of its functions retries.
@@ -120,7 +121,7 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 	waitForProgress := func() {
 		for _, count := range iterationCounts {
 			target := count.Load() + 2
-			waitUntil(t, "every caller has progressed", func() bool { return count.Load() >= target })
+			storetest.WaitUntil(t, "every caller has progressed", func() bool { return count.Load() >= target })
 		}
 	}
 	for _, usesCommand := range []bool{false, true} {

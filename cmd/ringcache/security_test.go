@@ -1,21 +1,14 @@
 package main
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/config"
@@ -43,33 +36,19 @@ func writeTemporaryFile(t *testing.T, content []byte) string {
 	return path
 }
 
-// createCertificate writes a self-signed certificate for 127.0.0.1, and its key.
-func createCertificate(t *testing.T) (certificatePath, keyPath string) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	requireNoError(t, err)
-	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	requireNoError(t, err)
-	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	requireNoError(t, err)
-	return writeTemporaryFile(t, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})),
-		writeTemporaryFile(t, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}))
-}
-
 func TestTLSAndAccessKeys(t *testing.T) {
-	certificatePath, keyPath := createCertificate(t)
-	serverArguments := []string{"--tls-cert", certificatePath, "--tls-key", keyPath, "--tls-ca", certificatePath,
-		"--keys-file", writeTemporaryFile(t, []byte(testKeys)), "--log-level=debug"}
+	authorityPath, serverArguments := clustertest.WriteCertificates(t)
+	serverArguments = append(serverArguments, "--keys-file", writeTemporaryFile(t, []byte(testKeys)), "--log-level=debug")
 	cluster := clustertest.Start(t, localcluster.Options{WorkerArguments: serverArguments, EmulatorArguments: fastStoreArguments})
 	direct := newS3Client(t, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
 	requireNoError(t, errors.Join(putObject(t, direct, "sample/data/file", "data"), putObject(t, direct, "sample/private/file", "private")))
 
 	storeSecret := cluster.Secret
-	requireContains(t, runFailingCommand(t, cluster, "ls", "--tls-ca", certificatePath), "ringcache:") // The store's key is no client key.
+	requireContains(t, runFailingCommand(t, cluster, "ls", "--tls-ca", authorityPath), "ringcache:") // The store's key is no client key.
 	cluster.AccessKeyID, cluster.Secret = "operator", "operator-secret"
 	requireContains(t, runFailingCommand(t, cluster, "ls"), "TLS")
 	requireContains(t, runFailingCommand(t, cluster, "ls", "--tls"), "certificate")
-	requireContains(t, clustertest.RunCommand(t, cluster, "cat", "--tls-ca", certificatePath, "s3://sample/private/file"), "private")
+	requireContains(t, clustertest.RunCommand(t, cluster, "cat", "--tls-ca", authorityPath, "s3://sample/private/file"), "private")
 	gatewayAddress := clustertest.StartGateway(t, cluster, serverArguments...)
 
 	checkDenied := func(t *testing.T, operation string, err error) {
@@ -78,7 +57,7 @@ func TestTLSAndAccessKeys(t *testing.T) {
 			t.Errorf("%s: got %v, expected AccessDenied", operation, err)
 		}
 	}
-	t.Setenv("AWS_CA_BUNDLE", certificatePath)
+	t.Setenv("AWS_CA_BUNDLE", authorityPath)
 	for name, address := range map[string]string{"worker": strings.TrimPrefix(cluster.Workers[0].S3Endpoint, "http://"), "gateway": gatewayAddress} {
 		t.Run("S3 on the "+name, func(t *testing.T) {
 			c, ctx := newS3Client(t, "https://"+address, "trainer", "trainer-secret"), t.Context()
@@ -99,7 +78,7 @@ func TestTLSAndAccessKeys(t *testing.T) {
 	}
 
 	t.Run("native", func(t *testing.T) {
-		clientTLS, err := config.LoadClientTLS(certificatePath)
+		clientTLS, err := config.LoadClientTLS(authorityPath)
 		requireNoError(t, err)
 		c, err := client.Dial(t.Context(), client.Config{Endpoints: cluster.NativeAddresses(), AccessKeyID: "trainer", SecretAccessKey: "trainer-secret", TLS: clientTLS})
 		requireNoError(t, err)
@@ -115,7 +94,7 @@ func TestTLSAndAccessKeys(t *testing.T) {
 		cluster.AccessKeyID, cluster.Secret = "trainer", "trainer-secret"
 		for _, arguments := range [][]string{{"drain", "worker-0"}, {"status", "s3://sample/private/file"}, {"status", "s3://sample/private/"}, {"ls", "s3://sample/private/"},
 			{"preload", "s3://sample/private/file"}, {"preload", "s3://sample/private/"}, {"evict", "s3://sample/data/"}, {"pin", "s3://sample/data/"}, {"unpin", "s3://sample/data/"}} {
-			requireContains(t, runFailingCommand(t, cluster, append(arguments, "--tls-ca", certificatePath)...), "AccessDenied")
+			requireContains(t, runFailingCommand(t, cluster, append(arguments, "--tls-ca", authorityPath)...), "AccessDenied")
 		}
 	})
 

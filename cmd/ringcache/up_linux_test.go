@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/localcluster/clustertest"
+	"github.com/loxbridge/ringcache/internal/storetest"
 )
 
 // hasExited also accepts a zombie, since a container's first process may never reap one.
@@ -58,7 +59,7 @@ func TestUp(t *testing.T) {
 
 	killed := getPIDs()[0]
 	requireNoError(t, syscall.Kill(killed, syscall.SIGKILL))
-	waitUntil(t, "cluster.env names the restarted worker", func() bool { return getPIDs()[0] != killed })
+	storetest.WaitUntil(t, "cluster.env names the restarted worker", func() bool { return getPIDs()[0] != killed })
 
 	pids := getPIDs()
 	requireNoError(t, up.Process.Signal(syscall.SIGTERM))
@@ -75,6 +76,6 @@ func TestUp(t *testing.T) {
 	requireNoError(t, syscall.Kill(pids[0], syscall.SIGSTOP))
 	requireNoError(t, up.Process.Kill())
 	for _, pid := range pids {
-		waitUntil(t, fmt.Sprint("process ", pid, " has exited with up"), func() bool { return hasExited(pid) })
+		storetest.WaitUntil(t, fmt.Sprint("process ", pid, " has exited with up"), func() bool { return hasExited(pid) })
 	}
 }

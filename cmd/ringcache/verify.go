@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/config"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/router"
@@ -123,10 +124,7 @@ func (f *verifyFlags) runSessions(ctx context.Context) (total verify.Report, err
 			return total, startErr
 		}
 		slog.Info("verifying", "prefix", f.config.Prefix, "duration", f.duration/sessionCount, "checked", total.CheckedCount)
-		select {
-		case <-time.After(f.duration / sessionCount):
-		case <-ctx.Done():
-		}
+		_ = clock.Sleep(ctx, f.duration/sessionCount) // ctx.Err() is reported below
 		report, stopErr := session.Stop(ctx)
 		total.Add(report)
 		err = errors.Join(stopErr, ctx.Err())

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/loxbridge/ringcache/internal/bench/meter"
+	"github.com/loxbridge/ringcache/internal/clock"
 )
 
 // ratePerScheduler is the most operations per second that one goroutine hands to callers.
@@ -97,10 +98,7 @@ func sleepUntil(ctx context.Context, dueAt time.Duration) {
 			timeout := unix.NsecToTimeval(remaining.Nanoseconds())
 			_, _ = unix.Select(0, nil, nil, nil, &timeout) // After EINTR the loop sleeps again.
 		default:
-			select {
-			case <-time.After(remaining - 2*time.Millisecond):
-			case <-ctx.Done():
-			}
+			_ = clock.Sleep(ctx, remaining-2*time.Millisecond)
 		}
 	}
 }

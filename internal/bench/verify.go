@@ -3,14 +3,13 @@ package bench
 import (
 	"context"
 	"fmt"
-	"math/bits"
-	"sync"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/bench/meter"
 	"github.com/loxbridge/ringcache/internal/bench/target"
 	"github.com/loxbridge/ringcache/internal/dataset"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/rpc"
 )
 
 // lateRereadAge is the age from which a cache that revalidates path by path must ask the store.
@@ -26,20 +25,6 @@ type caller struct {
 	// startedAt is no later than the start of the current operation's request.
 	startedAt time.Duration
 }
-
-// bufferPools holds buffers by the logarithm of their size.
-var bufferPools [64]sync.Pool
-
-func acquireBuffer(length int64) *[]byte {
-	class := bits.Len64(uint64(length - 1))
-	if buffer, ok := bufferPools[class].Get().(*[]byte); ok {
-		return buffer
-	}
-	buffer := make([]byte, 1<<class)
-	return &buffer
-}
-
-func releaseBuffer(buffer *[]byte) { bufferPools[bits.Len(uint(len(*buffer)-1))].Put(buffer) }
 
 // checkVersion returns the generation shown, which is 0 for an immutable file.
 func (c *caller) checkVersion(f *file, shown object.Fingerprint) (generation int, err error) {
@@ -88,9 +73,9 @@ func (c *caller) readRange(f file, selected object.Range) meter.Outcome {
 	if !selected.IsSet && f.mutable != nil {
 		capacity += maxGeneration
 	}
-	buffer := acquireBuffer(capacity)
-	defer releaseBuffer(buffer)
-	length, shown, err := c.session.Read(c.ctx, f.path, selected, (*buffer)[:capacity])
+	buffer := rpc.NewBuffer(int(capacity))
+	defer buffer.Release()
+	length, shown, err := c.session.Read(c.ctx, f.path, selected, buffer.Bytes)
 	generation := 0
 	if err == nil {
 		generation, err = c.checkVersion(&f, shown)
@@ -102,7 +87,7 @@ func (c *caller) readRange(f file, selected object.Range) meter.Outcome {
 				outcome.Operation, outcome.IsLateReread = meter.ReadFirst, false
 			}
 		}
-		err = checkContent(f.path, (*buffer)[:length], seed, shown.Size, selected)
+		err = checkContent(f.path, buffer.Bytes[:length], seed, shown.Size, selected)
 	}
 	outcome.ByteCount, outcome.Err = int64(length), err
 	return outcome

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/loxbridge/ringcache/internal/clock"
 )
 
 // The names that every local cluster uses.
@@ -222,10 +224,8 @@ func (c *Cluster) Supervise(ctx context.Context, restartDelay time.Duration, log
 				case <-process.Exited():
 				}
 				logger.Warn("process exited", "name", process.Name, "error", process.Wait(), "restart_delay", restartDelay, "log", process.LogPath)
-				select {
-				case <-ctx.Done():
+				if clock.Sleep(ctx, restartDelay) != nil {
 					return
-				case <-time.After(restartDelay):
 				}
 				err := process.Restart(ctx)
 				if err == nil {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
@@ -55,10 +56,8 @@ func isRetryable(err error) bool {
 
 // waitForNewRing waits for retryInterval, and then asks one member for the ring.
 func waitForNewRing(ctx context.Context, workers *router.Router) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(retryInterval):
+	if err := clock.Sleep(ctx, retryInterval); err != nil {
+		return err
 	}
 	known := workers.Ring()
 	ctx, cancel := context.WithTimeout(ctx, retryInterval)

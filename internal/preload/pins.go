@@ -17,6 +17,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -136,12 +137,7 @@ func (s *Service) exchangePins(ctx context.Context, address string) error {
 }
 
 func (s *Service) exchangePinsPeriodically(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pinExchangeInterval):
-		}
+	for clock.Sleep(ctx, pinExchangeInterval) == nil {
 		if members := s.workers.Ring().Members; len(members) > 1 {
 			exchangeCtx, cancel := context.WithTimeout(ctx, 5*pinExchangeInterval)
 			_ = s.exchangePins(exchangeCtx, members[rand.N(len(members))].Address) // a later exchange makes up for it

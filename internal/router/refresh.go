@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/rpc"
@@ -73,9 +74,7 @@ func (r *Router) fetchRingFromSeed(ctx context.Context, seed *target) error {
 		if attempt == maxSeedAttempts || !errors.Is(err, rpc.ErrHandshakeTimeout) && !errors.Is(err, rpc.ErrOverloaded) {
 			return err
 		}
-		select {
-		case <-time.After(rand.N(seedDelay)):
-		case <-ctx.Done():
+		if clock.Sleep(ctx, rand.N(seedDelay)) != nil {
 			return err
 		}
 	}
@@ -133,10 +132,7 @@ func (r *Router) refreshOnRequest() {
 				asked.suspectedAt.Store(time.Now().UnixNano())
 			}
 		})
-		select {
-		case <-time.After(refreshInterval):
-		case <-r.ctx.Done():
-		}
+		_ = clock.Sleep(r.ctx, refreshInterval)
 	}
 }
 

@@ -161,10 +161,8 @@ func (c *Client) sendRead(ctx context.Context, op operation, path object.Path, s
 // WaitBeforeRetry sleeps for a random delay of up to 25 ms, doubled exponent times and capped at 1 s.
 func WaitBeforeRetry(ctx context.Context, exponent int) error {
 	limit := min(firstRetryDelay<<min(exponent, 10), maxRetryDelay)
-	select {
-	case <-time.After(limit/2 + rand.N(limit/2)):
-		return nil
-	case <-ctx.Done():
-		return object.ToError(ctx.Err())
+	if err := clock.Sleep(ctx, limit/2+rand.N(limit/2)); err != nil {
+		return object.ToError(err)
 	}
+	return nil
 }

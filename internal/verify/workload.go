@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/history"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
@@ -105,13 +106,6 @@ type client struct {
 	name   string
 }
 
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-}
-
 // runSteps repeats step while running lasts. Only the end of ctx cancels a step.
 func (c *client) runSteps(ctx, running context.Context, step func(*client, context.Context) Result) {
 	for running.Err() == nil {
@@ -129,9 +123,9 @@ func (c *client) runSteps(ctx, running context.Context, step func(*client, conte
 			c.recordResult(result)
 		}
 		if !result.Operation.IsRead() {
-			sleep(running, rand.N(2*writeInterval))
+			_ = clock.Sleep(running, rand.N(2*writeInterval))
 		} else if result.Err != nil {
-			sleep(running, delayAfterError)
+			_ = clock.Sleep(running, delayAfterError)
 		}
 	}
 }
@@ -191,7 +185,7 @@ func (c *client) writeRandomKey(ctx context.Context) (result Result) {
 // writeQuietKeys changes each quiet key about once per staleness bound.
 func (s *Session) writeQuietKeys(ctx, running context.Context) {
 	writer, keys := &client{Session: s, target: s.direct, name: "store/quiet"}, s.keys.byClass[ClassQuiet]
-	for ; running.Err() == nil; sleep(running, s.config.StalenessBound/time.Duration(len(keys))) {
+	for ; running.Err() == nil; _ = clock.Sleep(running, s.config.StalenessBound/time.Duration(len(keys))) {
 		// The checker has recorded the outcome.
 		if k := pickElement(keys...); rand.IntN(3) == 0 {
 			_ = writer.delete(ctx, k)

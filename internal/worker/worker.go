@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/internal/blockcache"
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/datapath"
 	"github.com/loxbridge/ringcache/internal/membership"
 	"github.com/loxbridge/ringcache/internal/native"
@@ -123,10 +124,8 @@ func (w *worker) connectStore(ctx context.Context) (err error) {
 			break
 		}
 		w.config.Logger.Warn("the store is not ready; trying again", "error", err)
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(time.Second):
+		if err := clock.Sleep(ctx, time.Second); err != nil {
+			return err
 		}
 	}
 	if err != nil {
