@@ -71,7 +71,7 @@ func (r *Router) fetchFirstRing(ctx context.Context) error {
 func (r *Router) fetchRingFromSeed(ctx context.Context, seed *target) error {
 	for attempt := 1; ; attempt++ {
 		err := r.fetchRing(ctx, seed)
-		if attempt == maxSeedAttempts || !errors.Is(err, rpc.ErrHandshakeTimeout) && !errors.Is(err, rpc.ErrOverloaded) {
+		if attempt == maxSeedAttempts || !errors.Is(err, rpc.ErrTimeout) && !errors.Is(err, rpc.ErrOverloaded) {
 			return err
 		}
 		if clock.Sleep(ctx, rand.N(seedDelay)) != nil {

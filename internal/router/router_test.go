@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/dataset"
+	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/nativetest"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/router"
@@ -237,17 +239,26 @@ func TestBodyErrorAbortsPut(t *testing.T) {
 
 func TestDialWaitsForBusySeed(t *testing.T) {
 	t.Parallel()
-	cluster := nativetest.Start(t, 1)
-	seed := cluster.Workers[0]
-	seed.Proxy.SetSilent(true)
-	done := runInBackground(func() error {
-		routes, err := router.Dial(t.Context(), cluster.GetAddresses(), router.Config{Dial: nativetest.Unrestricted})
-		if err == nil {
-			routes.Close()
-		}
-		return err
-	})
-	waitUntil(t, "the client has connected again", func() bool { return seed.Server.GetStats().Connections == 2 })
-	seed.Proxy.SetSilent(false)
-	check(t, <-done)
+	for name, makeSilent := range map[string]func(*nativetest.Worker, *native.ServerConfig){
+		"before the handshake": func(seed *nativetest.Worker, _ *native.ServerConfig) { seed.Proxy.SetSilent(true) },
+		"after the handshake": func(seed *nativetest.Worker, _ *native.ServerConfig) {
+			seed.OnGetRing = sync.OnceFunc(func() { seed.Proxy.SetSilent(true) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := nativetest.Start(t, 1, makeSilent)
+			seed := cluster.Workers[0]
+			done := runInBackground(func() error {
+				routes, err := router.Dial(t.Context(), cluster.GetAddresses(), router.Config{Dial: nativetest.Unrestricted})
+				if err == nil {
+					routes.Close()
+				}
+				return err
+			})
+			waitUntil(t, "the client has connected again", func() bool { return seed.Server.GetStats().Connections >= 2 })
+			seed.Proxy.SetSilent(false)
+			check(t, <-done)
+		})
+	}
 }

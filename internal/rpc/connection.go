@@ -223,7 +223,7 @@ func (c *connection) checkProgress() {
 	case c.err != nil:
 	case c.tick-c.lastReadTick >= c.getSilenceLimit():
 		if cause = errSilent; c.stream == nil {
-			cause = ErrHandshakeTimeout
+			cause = errHandshakeTimeout
 		}
 	case isWaiting || c.isTicking && c.wasUsed:
 		c.watchdog.Reset(tickInterval)

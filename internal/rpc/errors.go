@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 
 	"github.com/loxbridge/ringcache/internal/object"
@@ -28,8 +29,11 @@ var ErrCongested = fmt.Errorf("responses are queued on the connection: %w", ErrO
 // also match object.ErrUnavailable.
 var ErrDisconnected = errors.New("rpc: disconnected")
 
-// ErrHandshakeTimeout is the ErrDisconnected of a server that is busy, is paused or speaks another protocol.
-var ErrHandshakeTimeout = errors.New("no handshake in time (" + handshakeHint + ")")
+// ErrTimeout is the ErrDisconnected of a server that did not accept, finish the handshake or answer in time. It is busy,
+// paused or cut off, or speaks another protocol.
+var ErrTimeout = errors.New("rpc: timeout")
+
+var errHandshakeTimeout = errors.New("no handshake in time (" + handshakeHint + ")")
 
 const handshakeHint = "is this the native port, with equal TLS settings on both sides?"
 
@@ -40,7 +44,11 @@ type disconnectError struct {
 
 func (e *disconnectError) Error() string { return e.Unwrap().Error() }
 func (e *disconnectError) Is(target error) bool {
-	return target == ErrDisconnected || target == ErrHandshakeTimeout && errors.Is(e.cause, target)
+	if target == ErrTimeout {
+		failure, isNetworkError := errors.AsType[net.Error](e.cause)
+		return isNetworkError && failure.Timeout() || errors.Is(e.cause, errHandshakeTimeout) || errors.Is(e.cause, errSilent)
+	}
+	return target == ErrDisconnected
 }
 func (e *disconnectError) Unwrap() error {
 	return object.ErrUnavailable.Withf("worker %s is unreachable: %v", e.address, e.cause)

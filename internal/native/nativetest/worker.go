@@ -31,6 +31,8 @@ type Worker struct {
 	AreBlocksHot atomic.Bool
 	// OpenBuffers counts the buffers that have not been released.
 	OpenBuffers atomic.Int64
+	// OnGetRing, if it is set before the worker serves, runs in each GetRing.
+	OnGetRing func()
 
 	cluster *Cluster
 	hook    atomic.Pointer[Hook]
@@ -173,6 +175,9 @@ func (w *Worker) readRange(ctx context.Context, path object.Path, version object
 
 // GetRing implements native.MetadataService.
 func (w *Worker) GetRing(context.Context) (ring.Document, error) {
+	if w.OnGetRing != nil {
+		w.OnGetRing()
+	}
 	return w.cluster.Ring().Document, nil
 }
 
