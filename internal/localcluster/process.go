@@ -120,8 +120,14 @@ func (p *Process) Signal(signal syscall.Signal) {
 	}
 }
 
-// Pause sends SIGSTOP.
-func (p *Process) Pause() { p.Signal(syscall.SIGSTOP) }
+// Pause sends SIGSTOP and waits until it has taken effect. On a busy machine, a process can still answer requests
+// after the signal was sent.
+func (p *Process) Pause() {
+	p.Signal(syscall.SIGSTOP)
+	if p.IsRunning() {
+		waitUntilStopped(p.PID())
+	}
+}
 
 // Resume sends SIGCONT.
 func (p *Process) Resume() { p.Signal(syscall.SIGCONT) }
