@@ -22,6 +22,7 @@ func hasExited(pid int) bool {
 
 func TestUp(t *testing.T) {
 	t.Parallel()
+	clustertest.AcquireSlot(t)
 	binary, directory := clustertest.BuildBinary(t), filepath.Join(t.TempDir(), "data directory")
 	environmentPath := filepath.Join(directory, "cluster.env")
 	arguments := append([]string{"up", "--workers=2", "--base-port=0", "--restart-delay=10ms", "--memory-limit=256MiB", "--data-dir", directory}, fastStoreArguments...)

@@ -32,6 +32,8 @@ import (
 const (
 	// caseTimeout ends a case whose request hangs.
 	caseTimeout = 3 * time.Minute
+	// casesPerCore limits the cases that share a cluster at one time.
+	casesPerCore = 8
 	// deliveryDelay lets a request or a disconnect reach a worker, where no event shows its arrival. A correct cluster
 	// passes with any value.
 	deliveryDelay = 200 * time.Millisecond
@@ -73,11 +75,16 @@ func runInOrder(t *testing.T, cluster *localcluster.Cluster, cases ...testCase) 
 	}
 }
 
-// runConcurrently runs cases that affect only their own buckets. They mostly wait, so -parallel does not limit them.
+// runConcurrently runs cases that affect only their own buckets. They mostly wait, so -parallel would be too low a limit.
 func runConcurrently(t *testing.T, cluster *localcluster.Cluster, cases ...testCase) {
 	var group sync.WaitGroup
+	permits := make(chan struct{}, casesPerCore*clustertest.GetCoreBudget())
 	for _, c := range cases {
-		group.Go(func() { runInOrder(t, cluster, c) })
+		permits <- struct{}{}
+		group.Go(func() {
+			defer func() { <-permits }()
+			runInOrder(t, cluster, c)
+		})
 	}
 	group.Wait()
 }

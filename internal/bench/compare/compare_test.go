@@ -13,6 +13,7 @@ import (
 
 // A peer whose configuration did not cache would make every comparison look better than it is.
 func TestPeersServeTheMixFromTheirCaches(t *testing.T) {
+	clustertest.AcquireSlot(t)
 	config := Config{
 		Scenario: bench.Scenarios[0], Options: bench.Scenarios[0].Defaults, Servers: []string{ServerNginx, ServerVarnish, ServerStore}, Rounds: 1,
 		Binary: clustertest.BuildBinary(t), WorkerCount: 1, CacheSize: 512 << 20, DataDirectory: t.TempDir(), PeerDirectory: t.TempDir(),

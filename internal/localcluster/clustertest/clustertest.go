@@ -74,10 +74,11 @@ func BuildBinary(t testing.TB) string {
 	return binary
 }
 
-// Start starts a cluster that is killed when the test ends. The defaults are 3 workers with 512 MiB of memory and
-// 256 MiB of disk each, free ports and a temporary directory.
+// Start acquires a slot and starts a cluster that is killed when the test ends. The defaults are 3 workers with 512 MiB
+// of memory and 256 MiB of disk each, free ports and a temporary directory.
 func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
+	AcquireSlot(t)
 	options.Binary = cmp.Or(options.Binary, BuildBinary(t))
 	options.WorkerCount = cmp.Or(options.WorkerCount, 3)
 	options.DataDirectory = cmp.Or(options.DataDirectory, t.TempDir())
