@@ -1,0 +1,118 @@
+package main
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+)
+
+const testBound = 30
+
+func newWrite(start, end time.Duration, etag string, isDirect bool, result outcome) write {
+	return write{interval: interval{start, end}, etag: etag, isDirect: isDirect, outcome: result}
+}
+
+func newObservation(start, end time.Duration, version int32) observation {
+	return observation{interval: interval{start, end}, version: version, source: new("test")}
+}
+
+func getPromises(violations []violation) (promises []string) {
+	for _, v := range violations {
+		promises = append(promises, v.promise)
+	}
+	return promises
+}
+
+func TestFindViolations(t *testing.T) {
+	put, directPut := newWrite(10, 20, "b", false, applied), newWrite(10, 20, "b", true, applied)
+	remove, directRemove := newWrite(10, 20, "", false, applied), newWrite(10, 20, "", true, applied)
+	fromStore := newObservation(21, 22, 1)
+	fromStore.isFromStore = true
+	type observations = []observation
+	// Version 1 is acknowledged at time 2, and second is version 2.
+	for name, c := range map[string]struct {
+		second       write
+		syncs        []interval
+		observations observations
+		expected     []string
+	}{
+		"old version during a write":        {put, nil, observations{newObservation(19, 25, 1), newObservation(12, 19, 2)}, nil},
+		"old version after a write":         {put, nil, observations{newObservation(21, 22, 1)}, []string{"P2"}},
+		"absent after a write":              {put, nil, observations{newObservation(21, 22, absent)}, []string{"P2"}},
+		"present after a delete":            {remove, nil, observations{newObservation(21, 22, 1)}, []string{"P2"}},
+		"write missing from the store":      {put, nil, observations{fromStore}, []string{"P1"}},
+		"old version after the new":         {directPut, nil, observations{newObservation(21, 22, 2), newObservation(23, 24, 1)}, []string{"P2"}},
+		"old version after absent":          {directRemove, nil, observations{newObservation(21, 22, absent), newObservation(23, 24, 1)}, []string{"P2"}},
+		"stale within the bound":            {directPut, nil, observations{newObservation(50, 60, 1)}, nil},
+		"stale past the bound":              {directPut, nil, observations{newObservation(51, 52, 1)}, []string{"P3"}},
+		"stale after a sync":                {directPut, []interval{{21, 22}}, observations{newObservation(23, 24, 1)}, []string{"P3"}},
+		"stale after an overlapping sync":   {directPut, []interval{{19, 22}}, observations{newObservation(23, 24, 1)}, nil},
+		"version before its write":          {put, nil, observations{newObservation(5, 6, 2)}, []string{"P5"}},
+		"rejected write shown":              {newWrite(10, 20, "b", false, rejected), nil, observations{newObservation(21, 22, 2)}, []string{"P5"}},
+		"unknown write applied late":        {newWrite(10, 20, "b", false, unknown), nil, observations{newObservation(90, 91, 1), newObservation(92, 93, 2)}, nil},
+		"unknown write undone":              {newWrite(10, 20, "b", false, unknown), nil, observations{newObservation(90, 91, 2), newObservation(92, 93, 1)}, []string{"P2"}},
+		"directory omitted":                 {put, nil, observations{newObservation(21, 22, directoryOmitted)}, []string{"P2"}},
+		"directory after its last delete":   {remove, nil, observations{newObservation(21, 22, directoryListed)}, []string{"P2"}},
+		"directory after a direct deletion": {directRemove, nil, observations{newObservation(21, 22, absent), newObservation(23, 24, directoryListed)}, nil},
+	} {
+		h := history{[]write{{outcome: applied}, newWrite(1, 2, "a", false, applied), c.second}, c.syncs, c.observations}
+		if violations := h.findViolations(testBound); !slices.Equal(getPromises(violations), c.expected) {
+			t.Errorf("%s: violations are %v, expected %v", name, violations, c.expected)
+		}
+	}
+}
+
+func newWrittenKey(name string) *key {
+	k := newKey(name)
+	k.writes, k.indexByETag["a"] = append(k.writes, write{interval: interval{1, 2}, etag: "a", size: 100, seed: 7, outcome: applied}), 1
+	return k
+}
+
+func TestRecordAnswer(t *testing.T) {
+	data := generateContent(7, 0, 100)
+	for name, c := range map[string]struct {
+		answer   answer
+		expected []string
+	}{
+		"range":          {answer{etag: "a", size: 100, data: data[13:], offset: 13, requestedLength: 500, seedText: "7", hasAttributes: true}, nil},
+		"cut short":      {answer{etag: "a", size: 100, data: data[:50], requestedLength: 100, readError: io.ErrUnexpectedEOF}, nil},
+		"truncated":      {answer{etag: "a", size: 100, data: data[:50], requestedLength: 100}, []string{"P4"}},
+		"spliced":        {answer{etag: "a", size: 100, data: slices.Concat(data[:50], generateContent(8, 50, 50)), requestedLength: 100}, []string{"P4"}},
+		"wrong offset":   {answer{etag: "a", size: 100, data: data[8:16], requestedLength: 8}, []string{"P4"}},
+		"wrong size":     {answer{etag: "a", size: 99}, []string{"P4"}},
+		"wrong metadata": {answer{etag: "a", size: 100, seedText: "8", hasAttributes: true}, []string{"P4"}},
+		"unknown ETag":   {answer{etag: "b", size: 100}, []string{"P5"}},
+	} {
+		var r recorder
+		if r.recordAnswer(newWrittenKey("k"), newObservation(3, 4, 0), &c.answer); !slices.Equal(getPromises(r.violations), c.expected) {
+			t.Errorf("%s: violations are %v, expected %v", name, r.violations, c.expected)
+		}
+	}
+}
+
+func TestRecordPage(t *testing.T) {
+	for name, c := range map[string]struct {
+		names    []string
+		isLast   bool
+		expected []string
+	}{
+		"complete":          {[]string{"p/a", "p/b/", "p/c"}, true, nil},
+		"truncated":         {[]string{"p/a"}, false, nil},
+		"last key omitted":  {[]string{"p/a", "p/b/"}, true, []string{"P2"}},
+		"directory omitted": {[]string{"p/a", "p/c"}, false, []string{"P2"}},
+		"key repeated":      {[]string{"p/a", "p/b/", "p/c", "p/c"}, true, []string{"P5"}},
+		"empty":             {nil, false, []string{"listing"}},
+	} {
+		var r recorder
+		keys := []*key{newWrittenKey("p/a"), newWrittenKey("p/b/file"), newWrittenKey("p/c")}
+		answers := slices.Repeat([]answer{{etag: "a", size: 100}}, len(c.names))
+		r.recordPage("p/", keys, &page{interval: interval{3, 4}, previousStart: 3, delimiter: "/", names: c.names, answers: answers, isLast: c.isLast}, new("test"))
+		for _, k := range keys {
+			r.violations = append(r.violations, k.findViolations(testBound)...)
+		}
+		if !slices.Equal(getPromises(r.violations), c.expected) {
+			t.Errorf("%s: violations are %v, expected %v", name, r.violations, c.expected)
+		}
+	}
+}

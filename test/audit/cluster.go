@@ -1,0 +1,130 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// cluster is a run of `ringcache up`.
+type cluster struct {
+	command   *exec.Cmd
+	directory string
+	// eventCounts has the protocol events of each worker process, by process ID and event.
+	eventCounts map[[2]string]float64
+}
+
+func startCluster(ctx context.Context, binary, directory string, arguments ...string) (*cluster, error) {
+	c := &cluster{directory: directory, eventCounts: map[[2]string]float64{}}
+	c.command = exec.Command(binary, append([]string{"up", "--data-dir", directory, "--restart-delay", "2s", "--memory-limit", "256MiB", "--disk-limit", "256MiB"}, arguments...)...)
+	c.command.Env, c.command.Stderr = append(os.Environ(), "AWS_EC2_METADATA_DISABLED=true"), os.Stderr
+	if err := c.command.Start(); err != nil {
+		return nil, err
+	}
+	for deadline := getTime() + time.Minute; c.getVariable("RINGCACHE_ENDPOINTS") == ""; time.Sleep(100 * time.Millisecond) {
+		if ctx.Err() != nil || getTime() > deadline {
+			return nil, errors.Join(errors.New("ringcache up did not write cluster.env"), c.stopProcesses())
+		}
+	}
+	return c, nil
+}
+
+func (c *cluster) stopProcesses() error {
+	return errors.Join(c.command.Process.Signal(syscall.SIGTERM), c.command.Wait())
+}
+
+// getVariable returns the current value of name in cluster.env, or "".
+func (c *cluster) getVariable(name string) string {
+	text, _ := os.ReadFile(filepath.Join(c.directory, "cluster.env")) // absent until the cluster serves
+	_, rest, _ := strings.Cut(string(text), "export "+name+"=")
+	value, _, _ := strings.Cut(rest, "\n")
+	return strings.Trim(value, `'"`)
+}
+
+func (c *cluster) getList(name string) []string { return strings.Split(c.getVariable(name), ",") }
+
+// sendSignal signals a process of the cluster. The ID in cluster.env can be that of a process which has exited.
+func (c *cluster) sendSignal(processID string, signal syscall.Signal) {
+	status, _ := os.ReadFile("/proc/" + processID + "/status")
+	id, err := strconv.Atoi(processID)
+	if err != nil || !strings.Contains(string(status), fmt.Sprintf("\nPPid:\t%d\n", c.command.Process.Pid)) || syscall.Kill(id, signal) != nil {
+		log.Printf("process %s has exited, so it did not get the signal %q", processID, signal)
+	}
+}
+
+func (c *cluster) collectEventCounts() {
+	processIDs, httpClient := c.getList("RINGCACHE_WORKER_PIDS"), http.Client{Timeout: time.Second}
+	for index, url := range c.getList("RINGCACHE_ADMIN_ENDPOINTS") {
+		response, err := httpClient.Get(url + "/metrics")
+		if err != nil {
+			continue // the worker is restarting
+		}
+		for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+			if rest, ok := strings.CutPrefix(lines.Text(), `ringcache_protocol_events_total{event="`); ok {
+				event, count, _ := strings.Cut(rest, `"} `)
+				c.eventCounts[[2]string{processIDs[index], event}], _ = strconv.ParseFloat(count, 64)
+			}
+		}
+		response.Body.Close()
+	}
+}
+
+func sleepFor(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+// injectFaults repeats a schedule of faults on random workers until ctx ends. The leases are 1 s and 10 s.
+func (c *cluster) injectFaults(ctx context.Context) {
+	var workers []string
+	pauseProcess := func(processID string, duration time.Duration) {
+		c.sendSignal(processID, syscall.SIGSTOP)
+		sleepFor(ctx, duration)
+		c.sendSignal(processID, syscall.SIGCONT)
+	}
+	killWorkers := func(count int) {
+		for _, processID := range workers[:count] {
+			c.sendSignal(processID, syscall.SIGKILL)
+		}
+	}
+	faults := []struct {
+		name         string
+		inject       func()
+		recoveryTime time.Duration
+	}{
+		{"none, so that entries reach the staleness bound", func() {}, 36 * time.Second},
+		{"kill a worker", func() { killWorkers(1) }, 7 * time.Second},
+		{"pause a worker past its peer lease", func() { pauseProcess(workers[0], 2500*time.Millisecond) }, 5 * time.Second},
+		{"pause a worker for about its peer lease", func() { pauseProcess(workers[0], 800*time.Millisecond+rand.N(time.Second)) }, 4 * time.Second},
+		{"pause a worker past its store lease", func() { pauseProcess(workers[0], 12*time.Second) }, 6 * time.Second},
+		{"terminate a worker", func() { c.sendSignal(workers[0], syscall.SIGTERM) }, 7 * time.Second},
+		{"kill a worker while the store is paused", func() { killWorkers(1); pauseProcess(c.getVariable("RINGCACHE_STORE_PID"), 4*time.Second) }, 8 * time.Second},
+		{"pause a worker while another rejoins", func() { killWorkers(1); sleepFor(ctx, 2*time.Second); pauseProcess(workers[1], 3*time.Second) }, 13 * time.Second},
+		{"pause the store past the store lease", func() { pauseProcess(c.getVariable("RINGCACHE_STORE_PID"), 12*time.Second) }, 6 * time.Second},
+		{"kill a worker", func() { killWorkers(1) }, 6 * time.Second},
+		{"kill two workers", func() { killWorkers(2) }, 16 * time.Second},
+		{"kill every worker", func() { killWorkers(len(workers)) }, 20 * time.Second},
+	}
+	for index := 0; ctx.Err() == nil; index++ {
+		fault := faults[index%len(faults)]
+		workers = c.getList("RINGCACHE_WORKER_PIDS")
+		rand.Shuffle(len(workers), func(i, j int) { workers[i], workers[j] = workers[j], workers[i] })
+		log.Printf("%.1f s: fault: %s", getTime().Seconds(), fault.name)
+		fault.inject()
+		sleepFor(ctx, fault.recoveryTime)
+		c.collectEventCounts()
+	}
+}

@@ -1,0 +1,141 @@
+// Command audit checks the promises of docs/consistency.md from outside, on a cluster that it starts and injects faults
+// into. It shares no code with `ringcache verify` or the fault suite. It needs Linux:
+//
+//	go run ./test/audit
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"maps"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/loxbridge/ringcache/client"
+)
+
+var (
+	duration       = flag.Duration("duration", 170*time.Second, "length of the load; the default is one pass of the fault schedule")
+	basePort       = flag.String("base-port", "0", "first port of the cluster; 0 picks free ports")
+	workerCount    = flag.String("workers", "4", "worker count, at least 2")
+	stalenessBound = flag.Duration("staleness-bound", 30*time.Second, "the cluster's staleness bound")
+)
+
+// requiredEvents are the protocol events without which a run has not tested range sync or revocations.
+var requiredEvents = []string{"range_probed", "revocation", "observation_dropped"}
+
+func main() {
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	directory, err := os.MkdirTemp("", "ringcache-audit-")
+	if err != nil {
+		log.Fatal(err)
+	}
+	if err := runAudit(ctx, directory); err != nil {
+		log.Fatalf("FAILED: %v (the cluster's logs are under %s)", err, directory)
+	}
+	if err := os.RemoveAll(directory); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runAudit(ctx context.Context, directory string) (err error) {
+	binary := filepath.Join(directory, "ringcache")
+	if output, err := exec.CommandContext(ctx, "go", "build", "-o", binary, "github.com/loxbridge/ringcache/cmd/ringcache").CombinedOutput(); err != nil {
+		return fmt.Errorf("go build: %w: %s", err, output)
+	}
+	c, err := startCluster(ctx, binary, filepath.Join(directory, "cluster"), "--base-port", *basePort, "--workers", *workerCount, "--staleness-bound", stalenessBound.String())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, c.stopProcesses()) }()
+	w, err := connectWorkload(ctx, c)
+	if err != nil {
+		return err
+	}
+	defer w.native.Close()
+	w.seedStore(ctx)
+	loadContext, cancel := context.WithTimeout(ctx, *duration)
+	defer cancel()
+	faultsDone := make(chan struct{})
+	go func() {
+		c.injectFaults(loadContext)
+		close(faultsDone)
+	}()
+	w.runClients(loadContext)
+	<-faultsDone
+	if err = w.readFinalState(ctx); err != nil {
+		err = fmt.Errorf("read after the last fault: %w", err)
+	}
+	return errors.Join(err, reportResults(w, c))
+}
+
+func connectWorkload(ctx context.Context, c *cluster) (*workload, error) {
+	accessKeyID, secret := c.getVariable("AWS_ACCESS_KEY_ID"), c.getVariable("AWS_SECRET_ACCESS_KEY")
+	native, err := client.Dial(ctx, client.Config{Endpoints: c.getList("RINGCACHE_ENDPOINTS"), AccessKeyID: accessKeyID, SecretAccessKey: secret})
+	if err != nil {
+		return nil, err
+	}
+	w := &workload{recorder: recorder{counts: map[string]int{}, errorCounts: map[string]int{}}, groups: newGroups(), native: nativeEndpoint{native}}
+	w.endpoints = map[string]endpoint{"native": w.native}
+	for index, url := range c.getList("RINGCACHE_S3_ENDPOINTS") {
+		if w.endpoints[fmt.Sprintf("s3 worker %d", index)], err = newS3Endpoint(url, accessKeyID, secret); err != nil {
+			return nil, err
+		}
+	}
+	w.store, err = newS3Endpoint(c.getVariable("RINGCACHE_STORE_ENDPOINT"), accessKeyID, secret)
+	return w, err
+}
+
+func printCounts(title string, counts map[string]int) {
+	fmt.Println(title)
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Printf("%12d %s\n", counts[name], name)
+	}
+}
+
+func reportResults(w *workload, c *cluster) error {
+	totals, eventCounts := map[string]int{}, map[string]int{}
+	for _, g := range w.groups {
+		for _, k := range g.keys {
+			totals["observations"] += len(k.observations)
+			for _, record := range k.writes[1:] {
+				totals["writes "+[]string{"with an unknown outcome", "applied", "rejected"}[record.outcome]]++
+			}
+			for _, v := range k.findViolations(*stalenessBound) {
+				w.addViolation(v.promise, "%s: %s", k.name, v.detail)
+			}
+			// The same record against a bound that is too short shows that it can reveal a stale answer.
+			totals["answers that would violate 3/4 of the staleness bound"] += len(k.findViolations(*stalenessBound * 3 / 4))
+		}
+	}
+	for processEvent, count := range c.eventCounts {
+		eventCounts[processEvent[1]] += int(count)
+	}
+	printCounts("Protocol events", eventCounts)
+	printCounts("Requests", w.counts)
+	printCounts("Errors", w.errorCounts)
+	printCounts("Totals", totals)
+	for _, v := range w.violations[:min(len(w.violations), 40)] {
+		fmt.Printf("%s violated: %s\n", v.promise, v.detail)
+	}
+	if len(w.violations) > 0 {
+		return fmt.Errorf("%d violations", len(w.violations))
+	}
+	for _, event := range requiredEvents {
+		if eventCounts[event] == 0 {
+			return fmt.Errorf("the workload caused no %s event", event)
+		}
+	}
+	fmt.Println("No violation of P1 to P5.")
+	return nil
+}

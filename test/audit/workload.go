@@ -1,0 +1,290 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/md5"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/loxbridge/ringcache/client"
+)
+
+const (
+	requestTimeout = 45 * time.Second
+	// shortTimeout keeps half of the readers going while a paused worker blocks the others, and tests cancellation.
+	shortTimeout = 250 * time.Millisecond
+)
+
+// group is the keys under one top-level prefix, and their traffic. The counts are per endpoint.
+type group struct {
+	prefix           string
+	keyCount         int
+	minSize, maxSize int64
+	// activeCount, if it is not 0, limits writes to that many keys at a time.
+	activeCount, readerCount, writerCount int
+	readDelay, listDelay                  time.Duration // a group whose listDelay is 0 is never listed
+	pageSize                              int
+
+	keys []*key
+	// recentKeys are the latest keys written. Half of the reads go to them.
+	recentKeys  [32]atomic.Pointer[key]
+	recentCount atomic.Uint32
+}
+
+func newGroups() []*group {
+	groups := []*group{
+		{prefix: "dense/", keyCount: 8000, minSize: 16, maxSize: 2000, readerCount: 12, writerCount: 4, readDelay: 2 * time.Millisecond},
+		{prefix: "wide/", keyCount: 6000, minSize: 16, maxSize: 2000, readerCount: 4, writerCount: 1, readDelay: 3 * time.Millisecond, listDelay: 3 * time.Second, pageSize: 1000},
+		{prefix: "tree/", keyCount: 120, minSize: 16, maxSize: 2000, readerCount: 2, writerCount: 1, readDelay: 3 * time.Millisecond, listDelay: 40 * time.Millisecond, pageSize: 40},
+		{prefix: "hot/", keyCount: 200, minSize: 16, maxSize: 100_000, activeCount: 3, readerCount: 8, writerCount: 1, readDelay: time.Millisecond / 2},
+		{prefix: "large/", keyCount: 40, minSize: 1 << 20, maxSize: 11 << 20, activeCount: 4, readerCount: 2, writerCount: 1, readDelay: 80 * time.Millisecond},
+	}
+	for _, g := range groups {
+		for index := range g.keyCount {
+			name := fmt.Sprintf("%s%04d", g.prefix, index)
+			if g.listDelay != 0 && index%3 == 0 {
+				name += "/file"
+			}
+			g.keys = append(g.keys, newKey(name))
+		}
+		for index := range g.recentKeys {
+			g.recentKeys[index].Store(g.keys[0])
+		}
+	}
+	return groups
+}
+
+func (g *group) chooseReadKey() *key {
+	if rand.N(2) == 0 || g.activeCount > 0 {
+		return g.recentKeys[rand.N(len(g.recentKeys))].Load()
+	}
+	return g.keys[rand.N(len(g.keys))]
+}
+
+func (g *group) chooseWriteKey() *key {
+	if g.activeCount == 0 {
+		return g.chooseReadKey()
+	}
+	active := slices.DeleteFunc(slices.Clone(g.keys), func(k *key) bool { return k.isRetired.Load() })
+	if len(active) == 0 {
+		return g.keys[0]
+	}
+	return active[rand.N(min(g.activeCount, len(active)))]
+}
+
+type workload struct {
+	recorder
+	groups []*group
+	store  s3Endpoint
+	native nativeEndpoint
+	// endpoints has the native client and each worker's S3 endpoint, by name.
+	endpoints map[string]endpoint
+}
+
+// seedStore writes nine keys in ten straight to the store.
+func (w *workload) seedStore(ctx context.Context) {
+	var writers errgroup.Group
+	writers.SetLimit(48)
+	for _, g := range w.groups {
+		for index, k := range g.keys {
+			if index%10 != 9 && g.activeCount == 0 {
+				writers.Go(func() error { w.writeKey(ctx, g, k, "store", w.store, "put"); return nil })
+			}
+		}
+	}
+	_ = writers.Wait() // the outcomes are in the histories
+}
+
+// runClients returns when ctx has ended and every request has returned.
+func (w *workload) runClients(ctx context.Context) {
+	var clients sync.WaitGroup
+	startClient := func(delay, timeout time.Duration, sendRequest func(context.Context)) {
+		clients.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(rand.N(2 * delay)) {
+				requestContext, cancel := context.WithTimeout(context.Background(), timeout)
+				sendRequest(requestContext)
+				cancel()
+			}
+		})
+	}
+	operations := []string{"put", "put", "put", "delete", "delete", "copy", "multipart"}
+	for _, g := range w.groups {
+		startWriters := func(name string, e endpoint) {
+			for range g.writerCount {
+				startClient(10*g.readDelay, requestTimeout, func(ctx context.Context) {
+					w.writeKey(ctx, g, g.chooseWriteKey(), name, e, operations[rand.N(len(operations))])
+				})
+			}
+		}
+		startWriters("store", w.store)
+		startWriters("store", w.store)
+		for name, e := range w.endpoints {
+			startWriters(name, e)
+			readerCount := g.readerCount
+			if e == w.native {
+				readerCount *= 3
+			}
+			for index := range readerCount {
+				startClient(g.readDelay, []time.Duration{requestTimeout, shortTimeout}[index%2], func(ctx context.Context) { _ = w.readKey(ctx, g, g.chooseReadKey(), &name, e) })
+			}
+			if source := name + " list"; g.listDelay != 0 {
+				startClient(g.listDelay, requestTimeout, func(ctx context.Context) { w.listGroup(ctx, g, &source, e) })
+			}
+		}
+		startClient(50*time.Millisecond, requestTimeout, func(ctx context.Context) { w.statBatch(ctx, g) })
+		startClient(4*time.Second, requestTimeout, func(ctx context.Context) { w.syncPrefix(ctx, g) })
+	}
+	clients.Wait()
+}
+
+func (w *workload) readKey(ctx context.Context, g *group, k *key, source *string, e endpoint) error {
+	offset, length, start := rand.N(g.minSize), 1+rand.N(g.maxSize), getTime()
+	operation, a, err := e.readKey(ctx, k.name, offset, length)
+	o := observation{interval: interval{start, getTime()}, source: source}
+	if w.countRequest(getInterfaceName(*source)+operation, cmp.Or(err, a.readError)); err == nil {
+		w.recordAnswer(k, o, &a)
+	}
+	return err
+}
+
+// getInterfaceName returns the first word of an endpoint's name, and a space.
+func getInterfaceName(name string) string {
+	word, _, _ := strings.Cut(name, " ")
+	return word + " "
+}
+
+func (w *workload) statBatch(ctx context.Context, g *group) {
+	source, keys, paths := "native stat batch", make([]*key, 32), make([]client.Path, 32)
+	for index := range keys {
+		keys[index] = g.chooseReadKey()
+		paths[index] = client.NewPath(bucket, keys[index].name)
+	}
+	start := getTime()
+	versions, err := w.native.StatBatch(ctx, paths)
+	o := observation{interval: interval{start, getTime()}, source: &source}
+	if w.countRequest(source, err); err == nil {
+		for index, k := range keys {
+			a := newAnswer(versions[index])
+			w.recordAnswer(k, o, &a)
+		}
+	}
+}
+
+func (w *workload) listGroup(ctx context.Context, g *group, source *string, e endpoint) {
+	err := e.listPages(ctx, g.prefix, []string{"", "/"}[rand.N(2)], g.pageSize, func(p *page) { w.recordPage(g.prefix, g.keys, p, source) })
+	w.countRequest(getInterfaceName(*source)+"list", err)
+}
+
+// syncPrefix syncs some of a group's first keys. Only the staleness bound reveals a direct write to the others.
+func (w *workload) syncPrefix(ctx context.Context, g *group) {
+	prefix, start := g.prefix+[]string{"0", "00", "000"}[rand.N(3)], getTime()
+	err := w.native.SyncPrefix(ctx, client.NewPath(bucket, prefix))
+	during := interval{start, getTime()}
+	w.countRequest("native sync prefix", err)
+	for _, k := range g.keys {
+		if err == nil && strings.HasPrefix(k.name, prefix) {
+			k.addSync(during)
+		}
+	}
+}
+
+func computeMultipartETag(data []byte) string {
+	var digests []byte
+	for part := range slices.Chunk(data, partSize) {
+		digest := md5.Sum(part)
+		digests = append(digests, digest[:]...)
+	}
+	return fmt.Sprintf("%x-%d", md5.Sum(digests), len(digests)/md5.Size)
+}
+
+// prepareWrite makes the requests that precede a mutation, and returns the function that sends it.
+func prepareWrite(ctx context.Context, name string, e endpoint, operation string, record *write) (send func() error, err error) {
+	if operation == "delete" {
+		return func() error { return e.deleteObject(ctx, name) }, nil
+	}
+	data := generateContent(record.seed, 0, record.size)
+	if s3, ok := e.(s3Endpoint); ok && operation == "multipart" {
+		record.etag = computeMultipartETag(data)
+		return s3.uploadParts(ctx, name, data, record.seed)
+	}
+	if record.etag = fmt.Sprintf("%x", md5.Sum(data)); operation == "copy" {
+		sourceName := fmt.Sprintf("sources/%d", record.seed)
+		return func() error { return e.copyObject(ctx, name, sourceName) }, e.putObject(ctx, sourceName, data, record.seed)
+	}
+	return func() error { return e.putObject(ctx, name, data, record.seed) }, nil
+}
+
+func (w *workload) writeKey(ctx context.Context, g *group, k *key, endpointName string, e endpoint, operation string) {
+	if !k.writeMutex.TryLock() {
+		return
+	}
+	record := write{seed: rand.Uint64(), size: g.minSize + rand.N(g.maxSize-g.minSize), isDirect: e == w.store}
+	if e == w.native {
+		record.size = min(record.size, 8<<20) // above this the client chooses the parts, and so the ETag
+		operation = strings.Replace(operation, "multipart", "put", 1)
+	}
+	send, err := prepareWrite(ctx, k.name, e, operation, &record)
+	if err != nil {
+		w.countRequest(getInterfaceName(endpointName)+operation, err)
+		k.writeMutex.Unlock()
+		return
+	}
+	g.recentKeys[g.recentCount.Add(1)%uint32(len(g.recentKeys))].Store(k)
+	record.start = getTime()
+	k.mutex.Lock()
+	index := len(k.writes)
+	k.writes, k.indexByETag[record.etag] = append(k.writes, record), index
+	k.mutex.Unlock()
+
+	err = send()
+	record.end, record.outcome = getTime(), classifyOutcome(err)
+	k.mutex.Lock()
+	k.writes[index] = record
+	k.mutex.Unlock()
+	if w.countRequest(getInterfaceName(endpointName)+operation, err); record.outcome == unknown {
+		k.isRetired.Store(true)
+		return
+	}
+	if !record.isDirect {
+		w.readFromStore(ctx, k)
+	}
+	k.writeMutex.Unlock()
+	if start := getTime(); record.isDirect && rand.N(4) == 0 {
+		err := w.native.Sync(ctx, client.NewPath(bucket, k.name))
+		if w.countRequest("native sync path", err); err == nil {
+			k.addSync(interval{start, getTime()})
+		}
+	}
+}
+
+func (w *workload) readFromStore(ctx context.Context, k *key) {
+	source, start := "store head", getTime()
+	a, err := w.store.headObject(ctx, k.name)
+	if w.countRequest(source, err); err == nil {
+		w.recordAnswer(k, observation{interval: interval{start, getTime()}, isFromStore: true, source: &source}, &a)
+	}
+}
+
+// readFinalState reads every key from the store and through the cache, which must have recovered.
+func (w *workload) readFinalState(ctx context.Context) error {
+	var readers errgroup.Group
+	readers.SetLimit(64)
+	source := "native final"
+	for _, g := range w.groups {
+		for _, k := range g.keys {
+			readers.Go(func() error {
+				w.readFromStore(ctx, k)
+				return w.readKey(ctx, g, k, &source, w.native)
+			})
+		}
+	}
+	return readers.Wait()
+}
