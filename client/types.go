@@ -22,7 +22,7 @@ type (
 	Bucket = object.Bucket
 	// PutOptions has the fields Attributes and Conditions.
 	PutOptions = object.PutOptions
-	// WriteConditions has the fields IfMatch (an ETag's text) and IfNoneMatch (only "*"). The store judges them.
+	// WriteConditions has the fields IfMatch (an ETag's text) and IfNoneMatch (only "*"). The store evaluates them.
 	WriteConditions = object.WriteConditions
 	// Error is an error of a worker or the store, with the fields Code (S3's), Status (HTTP's) and Message.
 	Error = object.Error

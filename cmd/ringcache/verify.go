@@ -19,7 +19,7 @@ import (
 )
 
 // sessionBoundCount is the length of a session in staleness bounds. A long run takes new keys for each session,
-// because a delete with an unknown outcome excuses its key's absence from then on.
+// because a delete with an unknown outcome makes its key's absence valid from then on.
 const sessionBoundCount = 4
 
 func init() { registerCommand(newVerifyCommand) }

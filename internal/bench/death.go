@@ -29,7 +29,7 @@ const (
 // statEpochs returns the workload of shuffled epochs of stats.
 func (r *run) statEpochs(files *fileSet) workload {
 	return func(c *caller, sequence int64) meter.Outcome {
-		return c.statFile(files.getFile(shuffle(r.shardSeed, sequence, files.count)))
+		return c.statFile(files.getFile(getShuffledIndex(r.shardSeed, sequence, files.count)))
 	}
 }
 

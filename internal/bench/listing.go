@@ -32,7 +32,7 @@ func (r *run) startOtherStats(ctx context.Context) (stop func(), err error) {
 		return nil, err
 	}
 	l := &load{run: r, callers: callers, workload: func(c *caller, sequence int64) meter.Outcome {
-		return c.statFile(files.getFile(shuffle(r.shardSeed, sequence, files.count)))
+		return c.statFile(files.getFile(getShuffledIndex(r.shardSeed, sequence, files.count)))
 	}}
 	return l.runInBackground(ctx, r.Rate), nil
 }

@@ -14,7 +14,7 @@ func TestShuffleVisitsEveryFileOncePerEpoch(t *testing.T) {
 		for epoch := range int64(2) {
 			isSeen := make([]bool, count)
 			for offset := range count {
-				position := shuffle(7, epoch*count+offset, count)
+				position := getShuffledIndex(7, epoch*count+offset, count)
 				if isSeen[position] {
 					t.Fatalf("count %d, epoch %d: position %d occurs twice", count, epoch, position)
 				}

@@ -78,7 +78,7 @@ func runListHits(ctx context.Context, r *run) error {
 // readEpochs returns the workload of shuffled epochs over files.
 func (r *run) readEpochs(files *fileSet) workload {
 	return func(c *caller, sequence int64) meter.Outcome {
-		return c.readFile(files.getFile(shuffle(r.shardSeed, sequence, files.count)))
+		return c.readFile(files.getFile(getShuffledIndex(r.shardSeed, sequence, files.count)))
 	}
 }
 

@@ -124,7 +124,7 @@ func (m *mix) runOperation(c *caller, sequence int64) meter.Outcome {
 		return m.runQueryStep(c, sequence/operationsPerQueryStep)
 	}
 	sequence -= sequence/operationsPerQueryStep + 1
-	position := shuffle(m.seed, sequence, m.small.count+m.medium.count)
+	position := getShuffledIndex(m.seed, sequence, m.small.count+m.medium.count)
 	if position < m.small.count {
 		return m.accessFile(c, m.small.getFile(position))
 	}

@@ -83,8 +83,8 @@ func (m *mutableFile) getNextGeneration() int {
 	return len(m.versions)
 }
 
-// require makes generation the oldest right answer for requests that start after requiredAt.
-func (m *mutableFile) require(generation int, requiredAt time.Duration) {
+// requireGeneration makes generation the oldest right answer for requests that start after requiredAt.
+func (m *mutableFile) requireGeneration(generation int, requiredAt time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.versions[generation].requiredAt = min(m.versions[generation].requiredAt, requiredAt)
@@ -98,7 +98,7 @@ func (m *mutableFile) markRead(generation int) (isFirst bool) {
 	return isFirst
 }
 
-// check judges the version shown to a request that started at startedAt and has just ended.
+// check validates the version shown to a request that started at startedAt and has just ended.
 func (m *mutableFile) check(shown object.Fingerprint, startedAt time.Duration) (generation int, err error) {
 	if m.isForeign && !shown.Exists() {
 		return 0, nil

@@ -27,7 +27,7 @@ func newWrittenFile(isForeign, isMonotonic bool) (*mutableFile, []object.Fingerp
 			}
 			if !isForeign {
 				m.beginWrite(shown[generation].ETag)
-				m.require(generation, time.Duration(generation)*time.Hour)
+				m.requireGeneration(generation, time.Duration(generation)*time.Hour)
 			}
 		}
 		return m, shown

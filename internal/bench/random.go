@@ -51,9 +51,9 @@ func (z zipf) nextRank(d *draw) int64 {
 	return min(int64(math.Pow(1+z.span*d.nextFraction(), 1/zipfComplement))-1, z.count-1)
 }
 
-// shuffle returns element sequence of an endless series of epochs, each a new permutation of [0, count). The
+// getShuffledIndex returns element sequence of an endless series of epochs, each a new permutation of [0, count). The
 // permutation is a Feistel network that is applied until the value is in range, so it needs no memory.
-func shuffle(seed uint64, sequence, count int64) int64 {
+func getShuffledIndex(seed uint64, sequence, count int64) int64 {
 	key := hashPair(seed, uint64(sequence/count))
 	halfWidth := (bits.Len64(uint64(count-1)) + 1) / 2
 	mask := uint64(1)<<halfWidth - 1

@@ -24,7 +24,7 @@ func runRangeSync(ctx context.Context, r *run) error {
 		if sequence%missingInterval != 0 {
 			return readNext(c, sequence)
 		}
-		return c.statMissing(files.getFile(shuffle(r.shardSeed, sequence, files.count)))
+		return c.statMissing(files.getFile(getShuffledIndex(r.shardSeed, sequence, files.count)))
 	}
 	report, err := r.measureLoad(ctx, "missing", l, r.Rate, r.Duration/6)
 	if err != nil {

@@ -85,7 +85,7 @@ func (r *run) warmFiles(ctx context.Context, files *fileSet, access func(*caller
 	})()
 	(&load{run: r, callers: callers, workload: func(c *caller, sequence int64) meter.Outcome {
 		defer doneCount.Add(1)
-		f := files.getFile(first + shuffle(^r.shardSeed, sequence, count))
+		f := files.getFile(first + getShuffledIndex(^r.shardSeed, sequence, count))
 		for attempt := 1; ; attempt++ {
 			outcome := access(c, f)
 			if outcome.Err == nil || errors.Is(outcome.Err, target.ErrWrongAnswer) {

@@ -133,7 +133,7 @@ func (w *writer) writeGeneration(c *caller, m *mutableFile, isWriteThrough bool)
 		return 0, false
 	}
 	requiredAt = getElapsed() + delay
-	m.require(generation, requiredAt)
+	m.requireGeneration(generation, requiredAt)
 	return requiredAt, true
 }
 

@@ -225,14 +225,14 @@ func TestPinnedBlocksOutliveOtherTrafficAndRestart(t *testing.T) {
 	}
 }
 
-func TestPinsLeaveRoomAndYieldToTheMemoryLimit(t *testing.T) {
+func TestPinsLeaveCapacityAndYieldToTheMemoryLimit(t *testing.T) {
 	cache := openCache(t, Config{MemoryLimit: 64 * mebibyte, PinnedPrefixes: []object.Path{"bucket/pinned/"}})
 	putBlocks(cache, "pinned", 100, mebibyte)
 	if _, isPinRefused := cache.CheckResident(newKey("pinned", 99), newVersion(1, mebibyte)); !isPinRefused {
 		t.Error("a block over the limit on pinned bytes is not reported")
 	}
 	if putBlocks(cache, "other", 5, mebibyte); countHits(t, cache, "other", 5, mebibyte) != 5 {
-		t.Error("pins leave no room for other blocks")
+		t.Error("pins leave no capacity for other blocks")
 	}
 	if cache.SetMemoryLimit(16 * mebibyte); cache.GetStats().Memory.UsedBytes > 16*mebibyte {
 		t.Errorf("stats = %+v", cache.GetStats())

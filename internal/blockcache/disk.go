@@ -163,7 +163,7 @@ func (d *diskMedium) loadSegments(t *tier, shouldPin func(t *tier, key Key, size
 		if name := d.getSegmentName(number); d.loadSegmentLocked(t, name, shouldPin) != nil {
 			removeSegmentFiles(name)
 		}
-		t.makeRoomLocked(0, true)
+		t.evictUntilFitsLocked(0, true)
 	}
 	return nil
 }

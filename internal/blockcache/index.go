@@ -81,8 +81,8 @@ func (t *tier) recordHit(owner *segment, e *entry, tick uint32) {
 	}
 }
 
-// account adds e to the totals of its segment and tier if sign is 1, and subtracts it if sign is -1.
-func (t *tier) account(e entry, sign int64) {
+// updateUsage adds e to the totals of its segment and tier if sign is 1, and subtracts it if sign is -1.
+func (t *tier) updateUsage(e entry, sign int64) {
 	owner, size := t.slots[e.slot].Load(), sign*int64(e.size)
 	t.entryCount.Add(sign)
 	owner.liveBytes.Add(size)
@@ -107,14 +107,14 @@ func (t *tier) publish(hash uint64, e entry, owner *segment) (replaced *segment)
 		return nil
 	}
 	if old, ok := shard.entries[hash]; ok {
-		t.account(old, -1)
+		t.updateUsage(old, -1)
 		replaced = t.slots[old.slot].Load()
 	} else if shard.entries == nil {
 		shard.entries = make(map[uint64]entry)
 	}
 	shard.entries[hash] = e
 	shard.peakCount = max(shard.peakCount, len(shard.entries))
-	t.account(e, 1)
+	t.updateUsage(e, 1)
 	return replaced
 }
 
@@ -130,13 +130,13 @@ func (t *tier) updateEntry(hash uint64, update func(e *entry) (isKept bool)) {
 	updated := old
 	if update(&updated) {
 		if updated != old {
-			t.account(updated, 1)
-			t.account(old, -1)
+			t.updateUsage(updated, 1)
+			t.updateUsage(old, -1)
 			shard.entries[hash] = updated
 		}
 		return
 	}
-	t.account(old, -1)
+	t.updateUsage(old, -1)
 	delete(shard.entries, hash)
 	if len(shard.entries) < shard.peakCount/2 {
 		// A map keeps the memory of deleted entries, and so does maps.Clone.

@@ -92,7 +92,7 @@ func (t *tier) admitLocked(hash uint64, size int, admission Admission) (selected
 	if admission == AdmitAlways {
 		return mainStream, true
 	}
-	if isAdmitted, isProven := t.judgeLocked(hash, size); isAdmitted {
+	if isAdmitted, isProven := t.decideAdmissionLocked(hash, size); isAdmitted {
 		return mainStream, isProven
 	}
 	tick := t.tick.Load()
@@ -103,7 +103,7 @@ func (t *tier) admitLocked(hash uint64, size int, admission Admission) (selected
 	return windowStream, false
 }
 
-func (t *tier) judgeLocked(hash uint64, size int) (isAdmitted, isProven bool) {
+func (t *tier) decideAdmissionLocked(hash uint64, size int) (isAdmitted, isProven bool) {
 	mainLimit := t.getUsableBytes() - t.getWindowLimitLocked() - int64(t.segmentCapacity)
 	if t.chargedBytes.Load()-t.windowBytes+int64(size) < mainLimit && t.entryCount.Load() < t.entryLimit.Load()/8*7 {
 		return true, false
@@ -120,7 +120,7 @@ func (t *tier) judgeLocked(hash uint64, size int) (isAdmitted, isProven bool) {
 func (t *tier) offer(hash uint64, size int) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	isAdmitted, _ := t.judgeLocked(hash, size)
+	isAdmitted, _ := t.decideAdmissionLocked(hash, size)
 	if !isAdmitted {
 		t.admitLocked(hash, size, admitOrSkip)
 	}

@@ -213,7 +213,7 @@ func (t *tier) put(hash uint64, header record, data []byte, admission Admission,
 			return nil
 		}
 	}
-	if !t.makeRoomLocked(int64(size)+t.medium.getRecordOverhead(header)+segmentOverhead, isProven) {
+	if !t.evictUntilFitsLocked(int64(size)+t.medium.getRecordOverhead(header)+segmentOverhead, isProven) {
 		t.mu.Unlock()
 		return errNoSpace
 	}
@@ -251,16 +251,16 @@ func (t *tier) getUsableBytes() int64 {
 	return t.limit.Load() - t.getExternalBytes() - int64(t.segmentCapacity)
 }
 
-func (t *tier) makeRoomLocked(byteCount int64, isProven bool) bool {
+func (t *tier) evictUntilFitsLocked(byteCount int64, isProven bool) bool {
 	// An evicted segment that a reader references frees nothing yet, so one insertion evicts only a few.
-	const maxFruitlessEvictions = 8
-	for fruitlessCount := 0; t.chargedBytes.Load()+byteCount > t.getUsableBytes() || t.entryCount.Load() > t.entryLimit.Load(); {
+	const maxIneffectiveEvictions = 8
+	for ineffectiveCount := 0; t.chargedBytes.Load()+byteCount > t.getUsableBytes() || t.entryCount.Load() > t.entryLimit.Load(); {
 		before := t.chargedBytes.Load()
-		if fruitlessCount == maxFruitlessEvictions || !t.evictOneLocked(isProven) {
+		if ineffectiveCount == maxIneffectiveEvictions || !t.evictOneLocked(isProven) {
 			return false
 		}
-		if fruitlessCount++; t.chargedBytes.Load() < before {
-			fruitlessCount = 0
+		if ineffectiveCount++; t.chargedBytes.Load() < before {
+			ineffectiveCount = 0
 		}
 	}
 	return true
@@ -270,7 +270,7 @@ func (t *tier) makeRoomLocked(byteCount int64, isProven bool) bool {
 func (t *tier) trim() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for !t.makeRoomLocked(0, true) && len(t.segments) > 0 && t.sampleVictimLocked(false) == nil {
+	for !t.evictUntilFitsLocked(0, true) && len(t.segments) > 0 && t.sampleVictimLocked(false) == nil {
 		t.evictLocked(t.segments[0], nil)
 	}
 }

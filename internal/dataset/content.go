@@ -26,7 +26,7 @@ var getContentTables = sync.OnceValue(func() *contentTables {
 	var tables contentTables
 	for tableIndex := range tables {
 		for offset := 0; offset < len(tables[tableIndex]); offset += 8 {
-			binary.LittleEndian.PutUint64(tables[tableIndex][offset:], mix(uint64(tableIndex)<<32+uint64(offset)))
+			binary.LittleEndian.PutUint64(tables[tableIndex][offset:], mixBits(uint64(tableIndex)<<32+uint64(offset)))
 		}
 	}
 	return &tables
@@ -34,9 +34,9 @@ var getContentTables = sync.OnceValue(func() *contentTables {
 
 // Fill writes to buffer the bytes at offset of the unbounded content that seed defines.
 func Fill(buffer []byte, seed uint64, offset int64) {
-	tables, base := getContentTables(), mix(seed)
+	tables, base := getContentTables(), mixBits(seed)
 	for len(buffer) > 0 {
-		windows, start := mix(base+uint64(offset/contentBlockSize)), int(offset%contentBlockSize)
+		windows, start := mixBits(base+uint64(offset/contentBlockSize)), int(offset%contentBlockSize)
 		length := min(len(buffer), contentBlockSize-start)
 		first, second := tables[0][int(uint16(windows))+start:], tables[1][int(uint16(windows>>16))+start:]
 		subtle.XORBytes(buffer, first[:length], second[:length])

@@ -48,7 +48,7 @@ func New(spec Spec) (*Dataset, error) {
 	d := &Dataset{
 		Spec:           spec,
 		nameSeed:       nameSeed,
-		contentSeed:    mix(nameSeed + mix(uint64(spec.Seed))),
+		contentSeed:    mixBits(nameSeed + mixBits(uint64(spec.Seed))),
 		directoryWidth: len(strconv.FormatInt(spec.FanOut-1, 10)),
 		indexWidth:     len(strconv.FormatInt(spec.Count-1, 10)),
 		clusterCount:   computeCluster(spec.Count-1) + 1,
@@ -109,7 +109,7 @@ func computeCluster(index int64) uint64 { return uint64(math.Cbrt(float64(index)
 func (d *Dataset) appendSpreadName(buffer []byte, index, count uint64) []byte {
 	stride := math.MaxUint64 / count
 	var value [8]byte
-	binary.BigEndian.PutUint64(value[:], index*stride+mix(d.nameSeed+index)%stride)
+	binary.BigEndian.PutUint64(value[:], index*stride+mixBits(d.nameSeed+index)%stride)
 	return hex.AppendEncode(buffer, value[:])
 }
 
@@ -147,25 +147,25 @@ func (d *Dataset) Search(key string) (index int64, found bool) {
 // Fingerprint returns the version of the object at index. Its ETag has the multipart form, "digest-1", which tells
 // clients that it is not the MD5 of the content.
 func (d *Dataset) Fingerprint(index int64) object.Fingerprint {
-	seed := mix(d.contentSeed + uint64(index))
+	seed := mixBits(d.contentSeed + uint64(index))
 	size := d.MinSize
 	if d.MaxSize > d.MinSize {
-		size += int64(mix(seed+1) % uint64(d.MaxSize-d.MinSize+1))
+		size += int64(mixBits(seed+1) % uint64(d.MaxSize-d.MinSize+1))
 	}
 	etag := object.ETag{Form: 2}
 	binary.BigEndian.PutUint64(etag.Digest[:], seed)
-	binary.BigEndian.PutUint64(etag.Digest[8:], mix(seed))
+	binary.BigEndian.PutUint64(etag.Digest[8:], mixBits(seed))
 	return object.Fingerprint{ETag: etag, Size: size, LastModified: LastModified}
 }
 
 // SeedFromETag returns the content seed of a procedural object. ok is false for the ETag of any other object.
 func SeedFromETag(etag object.ETag) (seed uint64, ok bool) {
 	seed = binary.BigEndian.Uint64(etag.Digest[:])
-	return seed, etag.Form == 2 && binary.BigEndian.Uint64(etag.Digest[8:]) == mix(seed)
+	return seed, etag.Form == 2 && binary.BigEndian.Uint64(etag.Digest[8:]) == mixBits(seed)
 }
 
-// mix is the output function of SplitMix64, a bijection.
-func mix(value uint64) uint64 {
+// mixBits is the output function of SplitMix64, a bijection.
+func mixBits(value uint64) uint64 {
 	value += 0x9e3779b97f4a7c15
 	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
 	value = (value ^ value>>27) * 0x94d049bb133111eb

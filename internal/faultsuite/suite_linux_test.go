@@ -32,7 +32,7 @@ const (
 	maxGrowthFactor = 1.5
 )
 
-// newVictimRotation spares worker 0, whose resources the long run follows.
+// newVictimRotation skips worker 0, whose resources the long run follows.
 func (h *harness) newVictimRotation() func() *localcluster.Worker {
 	count := 0
 	return func() *localcluster.Worker {
@@ -145,7 +145,7 @@ func (h *harness) sampleResources() map[string]int64 {
 func (h *harness) checkGrowth(samples []map[string]int64) {
 	third := (len(samples) - 1) / 3
 	if third < 2 {
-		h.t.Logf("%d sessions are too few to judge the growth of resources", len(samples))
+		h.t.Logf("%d sessions are too few to measure the growth of resources", len(samples))
 		return
 	}
 	for name := range samples[0] {

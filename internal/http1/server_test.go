@@ -230,10 +230,10 @@ func TestStalledClientsAreDisconnected(t *testing.T) {
 		}, transport, func(server *Server) { server.Timeouts = Timeouts{time.Second, time.Second, time.Second} })
 		idle, partial := server.sendRequest("GET /idle HTTP/1.1\r\n\r\n"), server.sendRequest("GET / HTTP/1.1\r\n")
 		server.sendRequest("GET /unread HTTP/1.1\r\n\r\n")
-		trickling := server.sendRequest("PUT / HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n")
+		slowSender := server.sendRequest("PUT / HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n")
 		go func() {
 			for err := error(nil); err == nil; time.Sleep(50 * time.Millisecond) {
-				_, err = trickling.Write([]byte{0})
+				_, err = slowSender.Write([]byte{0})
 			}
 		}()
 		idle.expectResponse(200, "")

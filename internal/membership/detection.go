@@ -196,9 +196,9 @@ func (m *Machine) isInvestigating() bool {
 	return m.investigationEndTick != 0 && m.tickCount <= m.investigationEndTick
 }
 
-// investigate probes every member while a suspect does not answer. That finds the majority, and finds in one pass
+// probeAllMembers probes every member while a suspect does not answer. That finds the majority, and finds in one pass
 // all the workers that failed together.
-func (m *Machine) investigate() {
+func (m *Machine) probeAllMembers() {
 	if !m.isInvestigating() || !slices.ContainsFunc(m.watched, func(peer *contact) bool { return peer.probeCount > 1 }) {
 		m.minorityTicks = 0
 		return

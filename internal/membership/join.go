@@ -25,9 +25,9 @@ const (
 )
 
 type joinState struct {
-	// sponsor is the member that has answered, in sponsorTick.
-	sponsor      *Endpoint
-	sponsorTick  int
+	// contact is the member that has answered, in contactTick.
+	contact      *Endpoint
+	contactTick  int
 	attemptCount int
 	// fallbackTick is when the joiner turns to the store if no member has answered.
 	fallbackTick int
@@ -38,9 +38,9 @@ type joinState struct {
 
 // restartJoin asks to join the epoch after the current one.
 func (m *Machine) restartJoin() {
-	m.joinState = joinState{sponsor: m.sponsor, sponsorTick: m.sponsorTick}
-	if m.sponsor != nil && m.current.FindMember(m.sponsor.Incarnation) == nil {
-		m.sponsor = nil
+	m.joinState = joinState{contact: m.contact, contactTick: m.contactTick}
+	if m.contact != nil && m.current.FindMember(m.contact.Incarnation) == nil {
+		m.contact = nil
 	}
 	m.postponeFallback(unansweredJoinTicks)
 	m.advanceJoin()
@@ -54,11 +54,11 @@ func (m *Machine) advanceJoin() {
 	if m.current == nil {
 		return
 	}
-	if m.sponsor != nil && m.tickCount-m.sponsorTick <= joinReplyTicks {
-		m.send(*m.sponsor, nil, Message{Kind: KindJoin, Joiner: &m.config.Self})
+	if m.contact != nil && m.tickCount-m.contactTick <= joinReplyTicks {
+		m.send(*m.contact, nil, Message{Kind: KindJoin, Joiner: &m.config.Self})
 		return
 	}
-	m.sponsor = nil
+	m.contact = nil
 	isPredecessor := func(member ring.Member) bool { return member.ID == m.config.Self.ID }
 	others := slices.DeleteFunc(slices.Clone(m.current.Members), isPredecessor)
 	if len(others) > 0 {
@@ -102,11 +102,11 @@ func (m *Machine) handleJoinReply(message *Message) {
 	}
 	m.postponeFallback(joinReplyTicks + unansweredJoinTicks)
 	m.openProbeTicks = 0
-	if m.sponsor == nil {
-		m.sponsor, m.sponsorTick = &message.From, m.tickCount
+	if m.contact == nil {
+		m.contact, m.contactTick = &message.From, m.tickCount
 		m.advanceJoin()
-	} else if m.sponsor.Incarnation == message.From.Incarnation {
-		m.sponsorTick = m.tickCount
+	} else if m.contact.Incarnation == message.From.Incarnation {
+		m.contactTick = m.tickCount
 	}
 }
 

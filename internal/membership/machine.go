@@ -193,7 +193,7 @@ func (m *Machine) runTick() {
 		m.sendHeartbeats()
 		m.drainIfStoreIsUnreachable()
 		m.sendReport()
-		m.investigate()
+		m.probeAllMembers()
 		m.propose()
 	case PhaseDeparted, PhaseEnded:
 	}
@@ -219,9 +219,9 @@ func (m *Machine) computeLease() clock.Time {
 	return m.leaseExpiry
 }
 
-// depart gives up the leases for good, because removalEpoch does not have this incarnation as a member.
+// handleRemoval gives up the leases for good, because removalEpoch does not have this incarnation as a member.
 // A drained worker stays until that epoch is settled, since its acknowledgment can be lost.
-func (m *Machine) depart(removalEpoch uint64) {
+func (m *Machine) handleRemoval(removalEpoch uint64) {
 	if m.phase >= PhaseDeparted {
 		return
 	}

@@ -137,7 +137,7 @@ func (m *Machine) adoptEpoch(previous *ring.Ring) {
 	m.startRoundIfProposed(current.Document)
 	if current.FindMember(m.config.Self.Incarnation) == nil {
 		if m.phase == PhaseMember {
-			m.depart(current.Epoch)
+			m.handleRemoval(current.Epoch)
 			return
 		}
 		m.acknowledge(current.Epoch)

@@ -113,7 +113,7 @@ func (m *Machine) handleAnnouncement(message *Message) {
 	}), message)
 	if message.IsRemoved && message.SubjectEpoch > m.current.Epoch {
 		// Giving up the leases is always safe, so this needs no poll. A worker without the store leaves this way.
-		m.depart(message.SubjectEpoch)
+		m.handleRemoval(message.SubjectEpoch)
 	}
 	m.NoteEpoch(message.SubjectEpoch)
 	m.acknowledge(m.acknowledgedEpoch)

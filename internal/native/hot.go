@@ -17,7 +17,7 @@ import (
 // batches with others is cheap for its owner, and relaying it would cost the cluster more than it saves.
 const (
 	batchCost = 8
-	// One unit in samplingPeriod is sampled, and a verdict takes windowSize samples.
+	// One unit in samplingPeriod is sampled, and a classification takes windowSize samples.
 	samplingPeriod = 128
 	windowSize     = 128
 	// A path is hot if it has hotShare of the cost and hotRate units a second. Below that share, the worker has at
@@ -26,8 +26,8 @@ const (
 	hotRate  = 1000 * (1 + batchCost)
 	// At heavyRate, a hot path takes about a fifth of a core.
 	heavyRate = 10 * hotRate
-	// verdictLifetime ends a verdict when traffic has become too light to fill a window.
-	verdictLifetime = time.Second
+	// classificationLifetime ends a classification when traffic has become too light to fill a window.
+	classificationLifetime = time.Second
 )
 
 // Heat is how much of its owner's work a path causes.
@@ -44,7 +44,7 @@ const (
 
 // hotPathDetector finds the one path, if any, that makes up much of the cost of a worker's lookups.
 type hotPathDetector struct {
-	verdict atomic.Pointer[hotVerdict]
+	classification atomic.Pointer[hotClassification]
 
 	mutex       sync.Mutex
 	hashes      [windowSize]uint64
@@ -52,7 +52,7 @@ type hotPathDetector struct {
 	windowStart clock.Time
 }
 
-type hotVerdict struct {
+type hotClassification struct {
 	hash      uint64
 	expiresAt clock.Time
 	heat      Heat
@@ -69,8 +69,8 @@ func (d *hotPathDetector) recordLookup(path object.Path, request *rpc.Request) H
 		}
 		d.mutex.Unlock()
 	}
-	if verdict := d.verdict.Load(); verdict != nil && now < verdict.expiresAt && verdict.hash == path.Hash() {
-		return verdict.heat
+	if classification := d.classification.Load(); classification != nil && now < classification.expiresAt && classification.hash == path.Hash() {
+		return classification.heat
 	}
 	return NotHot
 }
@@ -95,11 +95,11 @@ func (d *hotPathDetector) addSample(hash uint64, now clock.Time) {
 			if rate >= heavyRate {
 				heat = Heavy
 			}
-			if old := d.verdict.Load(); old == nil || old.hash != hash || old.heat != heat || old.expiresAt.Sub(now) < verdictLifetime/2 {
-				d.verdict.Store(&hotVerdict{hash, now.Add(verdictLifetime), heat})
+			if old := d.classification.Load(); old == nil || old.hash != hash || old.heat != heat || old.expiresAt.Sub(now) < classificationLifetime/2 {
+				d.classification.Store(&hotClassification{hash, now.Add(classificationLifetime), heat})
 			}
 			return
 		}
 	}
-	d.verdict.Store(nil)
+	d.classification.Store(nil)
 }

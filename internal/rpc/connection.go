@@ -118,7 +118,7 @@ func (c *connection) failLocked(cause error) {
 		return
 	}
 	c.err = &disconnectError{c.address, cause}
-	if _, isVerdict := errors.AsType[*object.Error](cause); isVerdict {
+	if _, isRejection := errors.AsType[*object.Error](cause); isRejection {
 		c.err = cause
 	}
 	c.cancel()

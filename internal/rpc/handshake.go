@@ -90,7 +90,7 @@ func computeProofs(connection net.Conn, secret string, transcript []byte) (clien
 	return computeProof("client"), computeProof("server"), nil
 }
 
-// dial connects and authenticates. An *object.Error is a verdict that another attempt would repeat, or ErrOverloaded.
+// dial connects and authenticates. An *object.Error is a rejection that another attempt would repeat, or ErrOverloaded.
 func dial(ctx context.Context, address string, config DialConfig) (net.Conn, error) {
 	if len(config.KeyID) > math.MaxUint8 {
 		return nil, object.ErrInvalidArgument.Withf("access key ID has %d bytes, the limit is %d", len(config.KeyID), math.MaxUint8)
@@ -144,13 +144,13 @@ func authenticateToServer(connection net.Conn, config DialConfig) error {
 	if _, err := connection.Write(clientProof); err != nil {
 		return err
 	}
-	verdict := make([]byte, 1+sha256.Size)
-	switch _, err := io.ReadFull(connection, verdict); {
+	result := make([]byte, 1+sha256.Size)
+	switch _, err := io.ReadFull(connection, result); {
 	case err != nil:
 		return err
-	case verdict[0] != statusOK:
+	case result[0] != statusOK:
 		return object.ErrAccessDenied.Withf("worker %s rejected access key ID %q or its secret", connection.RemoteAddr(), config.KeyID)
-	case !hmac.Equal(verdict[1:], serverProof):
+	case !hmac.Equal(result[1:], serverProof):
 		return object.ErrAccessDenied.Withf("server %s did not prove that it has the secret", connection.RemoteAddr())
 	}
 	return nil

@@ -148,7 +148,7 @@ func TestClientRejectsServerWithoutTheSecret(t *testing.T) {
 	go func() {
 		if connection, err := listener.Accept(); err == nil {
 			defer connection.Close()
-			// A hello with status OK, then a verdict with status OK and a proof of zeros.
+			// A hello with status OK, then a result with status OK and a proof of zeros.
 			_, _ = connection.Write(append([]byte{'R', 'N', 'G', 'C', rpc.FormatVersion}, make([]byte, 1+16+1+32)...))
 			_, _ = io.Copy(io.Discard, connection)
 		}
@@ -204,9 +204,9 @@ func TestMessages(t *testing.T) {
 			<-unblock
 		}
 	}})
-	intruder := rpc.NewMessenger(user, nil)
-	defer intruder.Close()
-	intruder.Send(address, 0, []byte("from a client key"))
+	unauthorized := rpc.NewMessenger(user, nil)
+	defer unauthorized.Close()
+	unauthorized.Send(address, 0, []byte("from a client key"))
 
 	messenger := rpc.NewMessenger(peer, nil)
 	defer messenger.Close()

@@ -30,8 +30,8 @@ type config struct {
 	faultWeights                 []int
 	hasMemoryPressure            bool
 	// recoveryBound is the time from the end of the faults by which the ring has converged and every request succeeds.
-	// calmBound is the time within which a request succeeds after that.
-	recoveryBound, calmBound time.Duration
+	// healthyRequestBound is the time within which a request succeeds after that.
+	recoveryBound, healthyRequestBound time.Duration
 	// checksIdleState makes the run end with a check that an idle cluster frees its state and only polls.
 	checksIdleState bool
 }
@@ -95,6 +95,6 @@ func drawConfig(random *rand.Rand) config {
 	c.hasMemoryPressure, c.checksIdleState = random.IntN(10) == 0, random.IntN(16) == 0
 	// The slowest recovery: a worker backs off for as long as it has flapped, detects a dead ring, settles by timeout,
 	// and waits for the ring's views to expire.
-	c.recoveryBound, c.calmBound = max(c.node.RequestTimeout, c.faultDuration)+3*storeLease+staleness, 10*time.Second
+	c.recoveryBound, c.healthyRequestBound = max(c.node.RequestTimeout, c.faultDuration)+3*storeLease+staleness, 10*time.Second
 	return c
 }

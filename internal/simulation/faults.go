@@ -7,7 +7,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/membership"
 )
 
-// faultKind is one way to disturb the cluster. inject starts the fault, and makes it end within duration.
+// faultKind is one kind of failure. inject starts the fault, and makes it end within duration.
 type faultKind struct {
 	name      string
 	maxWeight int
@@ -26,9 +26,9 @@ var faultKinds = []faultKind{
 	{"isolation", 8, (*simulation).isolateWorker},
 	{"partition", 6, (*simulation).partitionWorkers},
 	{"partial_partition", 6, (*simulation).cutRandomLinks},
-	{"unreliable_messages", 10, (*simulation).disturbMessages},
-	{"one_call_kind", 8, (*simulation).disturbOneMethod},
-	{"store", 12, (*simulation).disturbStore},
+	{"unreliable_messages", 10, (*simulation).injectMessageFault},
+	{"one_call_kind", 8, (*simulation).injectMethodFault},
+	{"store", 12, (*simulation).injectStoreFault},
 	{"late_writes", 4, (*simulation).applyWritesLate},
 	{"wall_clock_step", 2, func(s *simulation, _ time.Duration) { s.store.wallClockOffset = s.drawDuration(-time.Hour, time.Hour) }},
 	{"document_deleted", 1, func(s *simulation, _ time.Duration) { s.deleteDocument() }},
@@ -157,7 +157,7 @@ func (s *simulation) changeRingRepeatedly(duration time.Duration) {
 func (s *simulation) hideEpochs(duration time.Duration) {
 	victim, storeLease := s.drawWorker(), s.config.node.Membership.StoreLease
 	visitDuration := storeLease + s.drawDuration(time.Second/4, 2*time.Second)
-	s.disturbLinks(visitDuration+s.drawDuration(0, 1500*time.Millisecond), pick(s.random, effectDrop, effectHold), func(t *transit) bool {
+	s.injectLinkFault(visitDuration+s.drawDuration(0, 1500*time.Millisecond), pick(s.random, effectDrop, effectHold), func(t *transit) bool {
 		return t.from == victim && (t.storeOperation == storeGetDocument || t.message != nil && t.message.Kind == membership.KindReport)
 	})
 	visitor := s.joinWorker()
@@ -168,7 +168,7 @@ func (s *simulation) hideEpochs(duration time.Duration) {
 	})
 }
 
-func (s *simulation) disturbLinks(duration time.Duration, effect linkEffect, matches func(*transit) bool) {
+func (s *simulation) injectLinkFault(duration time.Duration, effect linkEffect, matches func(*transit) bool) {
 	fault := s.addLinkFault(&linkFault{matches: matches, effect: effect, maxDelay: s.drawScaledDuration(8*time.Second) + s.drawDuration(0, time.Second)})
 	s.tracef("  with effect %d and delays up to %v", effect, fault.maxDelay)
 	s.endFaultAfter(duration, func() { s.removeLinkFault(fault) })
@@ -189,7 +189,7 @@ func (s *simulation) cutBetween(side uint64, cutsStore bool, duration time.Durat
 	}
 	s.tracef("  cuts %b, outbound %t, inbound %t, store %t", side, cutsOutbound, cutsInbound, cutsStore)
 	isInside := func(w *worker) bool { return w != nil && side>>w.index&1 != 0 }
-	s.disturbLinks(duration, s.drawCutEffect(), func(t *transit) bool {
+	s.injectLinkFault(duration, s.drawCutEffect(), func(t *transit) bool {
 		return (cutsStore || t.storeOperation == storeNone) && isInside(t.from) != isInside(t.to) &&
 			(cutsOutbound && isInside(t.from) || cutsInbound && isInside(t.to))
 	})
@@ -208,31 +208,31 @@ func (s *simulation) cutRandomLinks(duration time.Duration) {
 	for index := range s.workers {
 		targets[index] = s.random.Uint64() & pick(s.random, s.random.Uint64(), ^uint64(0), 0)
 	}
-	s.disturbLinks(duration, s.drawCutEffect(), func(t *transit) bool {
+	s.injectLinkFault(duration, s.drawCutEffect(), func(t *transit) bool {
 		return t.storeOperation == storeNone && targets[t.from.index]>>t.to.index&1 != 0
 	})
 }
 
-func (s *simulation) disturbMessages(duration time.Duration) {
+func (s *simulation) injectMessageFault(duration time.Duration) {
 	share, effect := pick(s.random, 0.02, 0.1, 0.5), pick(s.random, effectDrop, effectDelay, effectDelay, effectDuplicate)
 	s.count([]string{effectDrop: "fault_loss", effectDelay: "fault_delay", effectDuplicate: "fault_duplication"}[effect])
-	s.disturbLinks(duration, effect, func(t *transit) bool { return t.storeOperation == storeNone && s.drawChance(share) })
+	s.injectLinkFault(duration, effect, func(t *transit) bool { return t.storeOperation == storeNone && s.drawChance(share) })
 }
 
-// disturbOneMethod holds back one kind of message while the workers stay healthy, which opens the narrowest races.
-func (s *simulation) disturbOneMethod(duration time.Duration) {
+// injectMethodFault holds back one kind of message while the workers stay healthy, which opens the narrowest races.
+func (s *simulation) injectMethodFault(duration time.Duration) {
 	method := pick(s.random, "install", "install", "install-range", "revoke", "revoke", "transfer", "sync-prefix", "ping", "")
 	kind, victim := s.random.IntN(8), pick(s.random, nil, s.drawWorker())
 	s.tracef("  of method %q or membership kind %d", method, kind)
-	s.disturbLinks(duration, pick(s.random, effectDrop, effectHold, effectDelay), func(t *transit) bool {
+	s.injectLinkFault(duration, pick(s.random, effectDrop, effectHold, effectDelay), func(t *transit) bool {
 		return (victim == nil || t.from == victim || t.to == victim) &&
 			(t.envelope != nil && t.envelope.Method == method || t.message != nil && method == "" && int(t.message.Kind) == kind)
 	})
 }
 
-// disturbStore is an outage, throttling, slowness or lost responses: for all requests or one kind, and for all workers
+// injectStoreFault is an outage, throttling, slowness or lost responses: for all requests or one kind, and for all workers
 // or one.
-func (s *simulation) disturbStore(duration time.Duration) {
+func (s *simulation) injectStoreFault(duration time.Duration) {
 	effect, share := s.drawCutEffect(), pick(s.random, 0.3, 1, 1)
 	operation := pick(s.random, storeNone, storeNone, storeHead, storeList, storeMutation, storeGetDocument, storePutDocument)
 	victim, isResponse := pick(s.random, nil, s.drawWorker()), s.drawChance(0.5) && effect != effectRefuse
@@ -245,7 +245,7 @@ func (s *simulation) disturbStore(duration time.Duration) {
 		s.count("fault_store_outage")
 	}
 	s.tracef("  of operation %d, responses %t, one worker %t", operation, isResponse, victim != nil)
-	s.disturbLinks(duration, effect, func(t *transit) bool {
+	s.injectLinkFault(duration, effect, func(t *transit) bool {
 		return t.storeOperation != storeNone && (operation == storeNone || t.storeOperation == operation) && (t.from == nil) == isResponse &&
 			(victim == nil || t.from == victim || t.to == victim) && s.drawChance(share)
 	})

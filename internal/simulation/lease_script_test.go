@@ -7,15 +7,15 @@ import (
 	"github.com/loxbridge/ringcache/internal/membership"
 )
 
-// Each script forces one interleaving that broke a draft of the lease rules. The lease invariant and the oracle judge
+// Each script forces one interleaving that broke a draft of the lease rules. The lease invariant and the oracle check
 // it; the script itself checks that the interleaving took place.
 
-// startTwin starts a worker with the ID of w on another machine. Its join removes w at once.
-func (s *script) startTwin(w *worker) *worker {
-	twin := s.addWorker()
-	twin.id = w.id
-	s.startProcess(twin)
-	return twin
+// startReplacement starts a worker with the ID of w on another machine. Its join removes w at once.
+func (s *script) startReplacement(w *worker) *worker {
+	replacement := s.addWorker()
+	replacement.id = w.id
+	s.startProcess(replacement)
+	return replacement
 }
 
 func (s *script) waitUntilSettledWithout(excluded ...*worker) time.Duration {
@@ -44,14 +44,14 @@ func newDriftingScript(t *testing.T, workerCount int) *script {
 	return s
 }
 
-func TestScriptNewDocumentOutwaitsSlowClock(t *testing.T) {
+func TestScriptNewDocumentWaitsForSlowClock(t *testing.T) {
 	s := newDriftingScript(t, 2)
 	old, successor := s.workers[0], s.workers[1]
 	s.startProcess(old)
 	s.waitUntilSettledWithout()
 	s.waitForPoll()
 	s.wait(s.config.storeLatency)
-	s.disturb(effectDrop, matchStore(old))
+	s.applyEffect(effectDrop, matchStore(old))
 	s.deleteDocument()
 	s.startProcess(successor)
 	if elapsed := s.waitUntilSettledWithout(old); elapsed > 10300*time.Millisecond {
@@ -75,11 +75,11 @@ func TestScriptSecondEpochWaitsForFirst(t *testing.T) {
 func TestScriptSoleMemberIsReplacedByTimeout(t *testing.T) {
 	s := newScript(t, 1)
 	old := s.workers[0]
-	s.disturb(effectDrop, matchCut(old))
+	s.applyEffect(effectDrop, matchCut(old))
 	release := s.hold(func(t *transit) bool { return t.storeOperation == storePutDocument && t.from != nil })
-	s.startTwin(old)
+	s.startReplacement(old)
 	s.wait(11 * time.Second) // the successor has now seen the epoch settled
-	s.disturb(effectDrop, matchStore(old))
+	s.applyEffect(effectDrop, matchStore(old))
 	release()
 	if elapsed := s.waitUntilSettledWithout(old); elapsed < 10*time.Second {
 		t.Fatalf("a sole member was replaced in %v, expected a store lease", elapsed)
@@ -89,14 +89,14 @@ func TestScriptSoleMemberIsReplacedByTimeout(t *testing.T) {
 func TestScriptPeerLeaseEndsWhenGrantorLeaves(t *testing.T) {
 	s := newScript(t, 3)
 	holder, grantor := s.workers[0], s.workers[1]
-	s.disturb(effectDrop, func(t *transit) bool {
+	s.applyEffect(effectDrop, func(t *transit) bool {
 		return matchKind(membership.KindHeartbeat)(t) && t.message.To.Address == s.workers[2].address && t.from.index < 3
 	})
 	s.wait(850 * time.Millisecond)
 	grantor.process.drain()
 	s.waitUntil("the grantor has left", 300*time.Millisecond, func() bool { return grantor.process == nil })
 	s.isolate(holder)
-	s.startTwin(holder)
+	s.startReplacement(holder)
 	if elapsed := s.waitUntilSettledWithout(holder); elapsed > 600*time.Millisecond {
 		t.Fatalf("the removal took %v, so the last lease of the grantor had expired anyway", elapsed)
 	}
@@ -109,11 +109,11 @@ func TestScriptGrantOfDrainedWorkerCounts(t *testing.T) {
 		coordinator, other = other, coordinator
 	}
 	// While puts fail, the drain and the join pile up, and then share one epoch.
-	repair := s.disturb(effectRefuse, func(t *transit) bool { return t.storeOperation == storePutDocument })
-	s.startTwin(other)
+	repair := s.applyEffect(effectRefuse, func(t *transit) bool { return t.storeOperation == storePutDocument })
+	s.startReplacement(other)
 	coordinator.process.drain()
 	s.wait(500 * time.Millisecond)
-	s.disturb(effectDrop, func(t *transit) bool {
+	s.applyEffect(effectDrop, func(t *transit) bool {
 		return matchStore(other)(t) || matchKind(membership.KindAnnouncement)(t) && t.to == other
 	})
 	repair()
@@ -130,7 +130,7 @@ func TestScriptDelayedJoinDoesNotRestoreRemovedWorker(t *testing.T) {
 	s.waitUntilSettledWithout(joiner)
 	release()
 	s.wait(200 * time.Millisecond)
-	s.disturb(effectDrop, matchStore(joiner))
+	s.applyEffect(effectDrop, matchStore(joiner))
 	repair()
 	s.waitWithoutEpoch(2 * time.Second)
 	if s.isMember(joiner) {
@@ -289,7 +289,7 @@ func TestScriptIncarnationBelongsToOneCluster(t *testing.T) {
 
 func TestScriptRingPutWithUnknownOutcomeIsReadBack(t *testing.T) {
 	s := newScript(t, 3)
-	s.disturb(effectDrop, matchResponse(storePutDocument))
+	s.applyEffect(effectDrop, matchResponse(storePutDocument))
 	s.startProcess(s.addWorker())
 	s.expectEpochCount(1, func() time.Duration { return s.waitUntil("the epoch settles early", 4*time.Second, s.isConverged) })
 }

@@ -112,7 +112,7 @@ func TestRestartReplacesIncarnationInOneEpoch(t *testing.T) {
 func TestShortStoreOutageLapsesNoLease(t *testing.T) {
 	runScenario(t, []int{1, 2, 8}, func(s *script) time.Duration {
 		s.keepLeases(s.workers...)
-		repair := s.disturb(pick(s.random, effectDrop, effectHold, effectRefuse), matchStore())
+		repair := s.applyEffect(pick(s.random, effectDrop, effectHold, effectRefuse), matchStore())
 		s.waitWithoutEpoch(5 * time.Second)
 		repair()
 		return s.waitWithoutEpoch(15 * time.Second)
@@ -121,7 +121,7 @@ func TestShortStoreOutageLapsesNoLease(t *testing.T) {
 
 func TestLongStoreOutageRemovesNobody(t *testing.T) {
 	runScenario(t, []int{2, 8}, func(s *script) time.Duration {
-		repair := s.disturb(pick(s.random, effectDrop, effectHold, effectRefuse), matchStore())
+		repair := s.applyEffect(pick(s.random, effectDrop, effectHold, effectRefuse), matchStore())
 		s.waitWithoutEpoch(25 * time.Second)
 		repair()
 		elapsed := s.waitUntil("the leases return", 1500*time.Millisecond, s.isConverged)
@@ -159,7 +159,7 @@ func TestWorkerThatReachesOnePeerRemovesNobody(t *testing.T) {
 	runScenario(t, []int{3, 5, 12}, func(s *script) time.Duration {
 		victim := s.drawVictim()
 		relay := s.workers[(victim.index+1)%len(s.workers)]
-		s.disturb(pick(s.random, effectDrop, effectRefuse), func(t *transit) bool { return matchCut(victim)(t) && t.from != relay && t.to != relay })
+		s.applyEffect(pick(s.random, effectDrop, effectRefuse), func(t *transit) bool { return matchCut(victim)(t) && t.from != relay && t.to != relay })
 		return s.waitWithoutEpoch(time.Minute)
 	})
 }
@@ -168,7 +168,7 @@ func TestMinorityIsRemovedAndStaysOut(t *testing.T) {
 	runScenario(t, []int{3, 5, 12}, func(s *script) time.Duration {
 		minority := s.workers[:1+s.random.IntN((len(s.workers)-1)/2)]
 		isOneWay := s.drawChance(0.3)
-		repair := s.disturb(pick(s.random, effectDrop, effectRefuse), func(t *transit) bool {
+		repair := s.applyEffect(pick(s.random, effectDrop, effectRefuse), func(t *transit) bool {
 			return matchCut(minority...)(t) && (!isOneWay || slices.Contains(minority, t.to))
 		})
 		elapsed := s.waitUntil("the majority takes over", 15*time.Second, func() bool { return s.isSettledWithout(minority...) })
@@ -181,7 +181,7 @@ func TestMinorityIsRemovedAndStaysOut(t *testing.T) {
 
 func TestPartitionedPairDoesNotFlap(t *testing.T) {
 	runScenario(t, []int{2}, func(s *script) time.Duration {
-		s.disturb(pick(s.random, effectDrop, effectRefuse), matchCut(s.workers[0]))
+		s.applyEffect(pick(s.random, effectDrop, effectRefuse), matchCut(s.workers[0]))
 		elapsed := s.waitUntil("one worker serves alone", 2500*time.Millisecond, func() bool {
 			return s.isSettledWithout(s.workers[0]) || s.isSettledWithout(s.workers[1])
 		})
@@ -230,7 +230,7 @@ func TestDeletedDocumentIsRecreated(t *testing.T) {
 func TestWorkerWithoutStoreDrainsItself(t *testing.T) {
 	runScenario(t, []int{2, 3, 20}, func(s *script) time.Duration {
 		victim := s.drawVictim()
-		repair := s.disturb(pick(s.random, effectDrop, effectHold, effectRefuse), matchStore(victim))
+		repair := s.applyEffect(pick(s.random, effectDrop, effectHold, effectRefuse), matchStore(victim))
 		elapsed := s.waitUntil("the others take over", 9*time.Second, func() bool { return s.isSettledWithout(victim) })
 		s.waitWithoutEpoch(20 * time.Second)
 		s.expectBranch("ended: the store is unreachable from this worker")

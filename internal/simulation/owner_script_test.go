@@ -8,7 +8,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// Each script forces one interleaving that broke a draft of the rules for entries, views or writes. The oracle judges
+// Each script forces one interleaving that broke a draft of the rules for entries, views or writes. The oracle checks
 // every reply.
 
 // viewScript has one key, and the listing of its directory, whose holder is not the key's owner.
@@ -136,7 +136,7 @@ func TestScriptRevocationOvertakesInstallReply(t *testing.T) {
 	s := newViewScript(t)
 	s.putDirectly(s.k)
 	release := s.holdFirst(matchReply("install", s.owner))
-	repair := s.disturb(effectDrop, matchReply("install", s.owner))
+	repair := s.applyEffect(effectDrop, matchReply("install", s.owner))
 	page := s.start(s.newFirstPage(s.query))
 	s.expectWaiting(page, settleTime)
 	s.putThrough(s.k)
@@ -342,7 +342,7 @@ func TestScriptAbandonedWriteDoesNotOverwriteLaterOne(t *testing.T) {
 func TestScriptWriteWithLostResponseIsNotResent(t *testing.T) {
 	s := newViewScript(t)
 	s.stat(s.k)
-	repair := s.disturb(effectDrop, matchResponse(storeMutation))
+	repair := s.applyEffect(effectDrop, matchResponse(storeMutation))
 	write := s.startWrite(s.k, s.store.newETag())
 	s.waitUntil("the write lands", time.Second, func() bool { return s.k.getLatest().Exists() })
 	repair()
@@ -375,7 +375,7 @@ func TestScriptSkippedDeleteSyncs(t *testing.T) {
 
 func TestScriptBrokenLinkToHolderIsRelayed(t *testing.T) {
 	s := newViewScript(t)
-	s.disturb(effectDrop, func(t *transit) bool {
+	s.applyEffect(effectDrop, func(t *transit) bool {
 		return t.from == s.owner && t.to == s.holder || t.from == s.holder && t.to == s.owner
 	})
 	s.list(s.query)

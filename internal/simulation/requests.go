@@ -202,7 +202,7 @@ func (r *router) route(o operation, deadline time.Duration, done func(error)) {
 				s.schedule(r.process, 0, func() { done(err) })
 				return
 			}
-			if typed, ok := errors.AsType[*object.Error](err); ok && s.isCalm && !errors.Is(err, object.ErrNotOwner) {
+			if typed, ok := errors.AsType[*object.Error](err); ok && s.hasRecovered && !errors.Is(err, object.ErrNotOwner) {
 				s.failf("a %s of %q failed in a healthy cluster: %v", o.name, o.path, typed)
 			}
 			r.ring = nil

@@ -102,8 +102,8 @@ func (s *script) pause(w *worker) (resume func()) {
 	return w.process.resume
 }
 
-// disturb applies effect to the matching transits until repair is called.
-func (s *script) disturb(effect linkEffect, matches func(*transit) bool) (repair func()) {
+// applyEffect applies effect to the matching transits until repair is called.
+func (s *script) applyEffect(effect linkEffect, matches func(*transit) bool) (repair func()) {
 	fault := s.addLinkFault(&linkFault{matches: matches, effect: effect, maxDelay: time.Second})
 	return func() { s.removeLinkFault(fault) }
 }
@@ -164,7 +164,7 @@ func matchReply(method string, w *worker) func(*transit) bool {
 
 // isolate cuts workers off from the others and from the store. Clients still reach them.
 func (s *script) isolate(workers ...*worker) (repair func()) {
-	return s.disturb(effectDrop, func(t *transit) bool { return matchCut(workers...)(t) || matchStore(workers...)(t) })
+	return s.applyEffect(effectDrop, func(t *transit) bool { return matchCut(workers...)(t) || matchStore(workers...)(t) })
 }
 
 func findOwner(hash uint64, workers ...*worker) *worker {

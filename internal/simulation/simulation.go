@@ -60,8 +60,8 @@ type simulation struct {
 	focus   *keyHistory
 
 	faultsEndAt time.Duration
-	// isCalm is true once the cluster has recovered from the faults.
-	isCalm, areClientsStopped bool
+	// hasRecovered is true once the cluster has recovered from the faults.
+	hasRecovered, areClientsStopped bool
 
 	settledRank  epochRank
 	history      *history.Checker
@@ -146,26 +146,26 @@ func (s *simulation) runRecovery() {
 	if s.runUntil(s.now+time.Second, nil); !slices.ContainsFunc(s.workers, isRunning) {
 		s.startProcess(s.addWorker())
 	}
-	// Delayed messages and writes can still change the ring, so calm begins once it has been converged for a while.
+	// Delayed messages and writes can still change the ring, so it must stay converged for a while.
 	deadline := s.faultsEndAt + s.config.recoveryBound
 	s.config.thinkTime *= 4
 	for convergedCount := 0; convergedCount < 8 && s.failure == nil; {
 		if s.runUntil(s.now+time.Second/4, nil); s.isConverged() && !s.hasRequestFrom(s.faultsEndAt+time.Second) {
 			convergedCount++
 		} else if convergedCount = 0; s.now > deadline {
-			s.failf("stuck: the cluster has not recovered %v after the faults ended%s", s.config.recoveryBound, s.describeWorkers())
+			s.failf("no progress: the cluster has not recovered %v after the faults ended%s", s.config.recoveryBound, s.describeWorkers())
 		}
 	}
-	s.tracef("the cluster is calm")
-	s.isCalm = true
+	s.tracef("the cluster has recovered")
+	s.hasRecovered = true
 	s.config.thinkTime /= 4
 	s.runUntil(s.now+s.config.thinkTime/2, nil)
 	s.areClientsStopped = true
 	isFinished := func() bool {
 		return !slices.ContainsFunc(s.clients, func(c *client) bool { return c.isBusy }) && !s.hasRequestFrom(s.now)
 	}
-	if !s.runUntil(s.now+s.config.calmBound, isFinished) {
-		s.failf("stuck: requests are unanswered %v after the last one started%s", s.config.calmBound, s.describeWorkers())
+	if !s.runUntil(s.now+s.config.healthyRequestBound, isFinished) {
+		s.failf("no progress: requests are unanswered %v after the last one started%s", s.config.healthyRequestBound, s.describeWorkers())
 	}
 }
 

@@ -112,14 +112,14 @@ func (c *client) finishAction() {
 func (c *client) send(o operation, done func(hasSucceeded bool)) {
 	s, startedAt := c.s, c.s.now
 	deadline, mustSucceed := s.now+s.drawScaledDuration(5*time.Second), s.now >= s.faultsEndAt
-	if s.isCalm {
-		deadline = s.now + s.config.calmBound
+	if s.hasRecovered {
+		deadline = s.now + s.config.healthyRequestBound
 	} else if mustSucceed {
-		deadline = max(s.now+s.config.calmBound, s.faultsEndAt+s.config.recoveryBound)
+		deadline = max(s.now+s.config.healthyRequestBound, s.faultsEndAt+s.config.recoveryBound)
 	}
 	c.route(o, deadline, func(err error) {
 		if mustSucceed && s.now >= deadline {
-			s.failf("stuck: a %s of %q that started at %v has not succeeded; the last error is %v", o.name, o.path, startedAt, err)
+			s.failf("no progress: a %s of %q that started at %v has not succeeded; the last error is %v", o.name, o.path, startedAt, err)
 		}
 		done(err == nil)
 	})
@@ -257,9 +257,9 @@ func (c *client) writeThrough() {
 		target = pick(s.random, s.workers...)
 	}
 	timeout, isFinished := s.drawDuration(time.Second/4, 3*time.Second), false
-	mustSucceed := s.isCalm && target.process != nil
+	mustSucceed := s.hasRecovered && target.process != nil
 	if mustSucceed {
-		timeout = s.config.calmBound
+		timeout = s.config.healthyRequestBound
 	}
 	record := s.history.BeginWrite(clientName, k.path, toHistoryVersion(content), false)
 	finish := func(err error) {
@@ -269,7 +269,7 @@ func (c *client) writeThrough() {
 		record.End(toHistoryOutcome(err))
 		isRejected := conditions != object.WriteConditions{} && (errors.Is(err, object.ErrPreconditionFailed) || errors.Is(err, object.ErrNotFound))
 		if isFinished = true; mustSucceed && err != nil && !isRejected {
-			s.failf("stuck: a write of %q failed in a healthy cluster: %v", k.key, err)
+			s.failf("no progress: a write of %q failed in a healthy cluster: %v", k.key, err)
 		}
 		c.finishAction()
 	}

@@ -30,7 +30,7 @@ func getResponse(err error) *http.Response {
 	return nil
 }
 
-// convertError maps an SDK error to the store's verdict on the request. It returns object.ErrInternal if there is
+// convertError maps an SDK error to the store's definite answer to the request. It returns object.ErrInternal if there is
 // none: after a transport error, a malformed response, or a server error other than throttling.
 func convertError(err error) *object.Error {
 	if typed, ok := errors.AsType[*object.Error](err); ok {

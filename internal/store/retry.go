@@ -93,22 +93,22 @@ func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, t
 		c.retryBudget.addTokens(retryBudgetPerAnswer)
 		return current, nil
 	}
-	verdict := convertError(current.err)
+	failure := convertError(current.err)
 	switch {
-	case verdict.Is(object.ErrThrottled):
+	case failure.Is(object.ErrThrottled):
 		c.counters.throttled.Add(1)
 		if bucket != nil {
 			bucket.recordThrottle(getPriority(ctx))
 		}
-	case !verdict.Is(object.ErrInternal):
+	case !failure.Is(object.ErrInternal):
 		c.retryBudget.addTokens(retryBudgetPerAnswer)
 	case ctx.Err() == nil:
 		c.counters.failed.Add(1)
 		if current.hasTimedOut() {
-			verdict = object.ErrInternal.Withf("store: %s made no progress for %v", operationNames[op], timeout)
+			failure = object.ErrInternal.Withf("store: %s made no progress for %v", operationNames[op], timeout)
 		}
 	}
-	return current, verdict
+	return current, failure
 }
 
 func (a *attempt) hasTimedOut() bool { return errors.Is(context.Cause(a.ctx), errTimeout) }
@@ -119,37 +119,37 @@ func (c *Client) canRetry(ctx context.Context, failed *attempt, failedCount int)
 	return !c.config.IsSingleAttempt && failedCount < maxFailedAttempts && ctx.Err() == nil && (failed.hasTimedOut() || c.retryBudget.addTokens(-1))
 }
 
-// sendRead sends an idempotent request until the store gives a verdict, and returns the start of the last attempt.
+// sendRead sends an idempotent request until the store gives a definite answer, and returns the start of the last attempt.
 func (c *Client) sendRead(ctx context.Context, op operation, path object.Path, send func(*attempt) error) (clock.Time, error) {
 	timeout := c.config.ReadTimeout
 	if c.config.IsSingleAttempt {
 		timeout = maxServerSideDuration
 	}
 	for failedCount, throttledCount := 0, 0; ; {
-		current, verdict := c.sendOnce(ctx, op, path, timeout, send)
+		current, failure := c.sendOnce(ctx, op, path, timeout, send)
 		switch {
 		case current == nil:
-			return 0, verdict
-		case verdict == nil:
+			return 0, failure
+		case failure == nil:
 			return current.startedAt, nil
-		case verdict.Is(object.ErrThrottled):
+		case failure.Is(object.ErrThrottled):
 			// The rate limiter paces these retries, so they need no budget.
 			if throttledCount++; c.config.IsSingleAttempt || throttledCount == maxThrottledAttempts {
-				return 0, verdict
+				return 0, failure
 			}
-		case verdict.Is(object.ErrInternal):
+		case failure.Is(object.ErrInternal):
 			failedCount++
 			if !c.canRetry(ctx, current, failedCount) {
 				if errors.Is(current.err, ErrInvalidResponse) {
 					return 0, fmt.Errorf("%w: %w", object.ErrUnavailable, current.err)
 				}
-				return 0, object.ErrUnavailable.Withf("%s", verdict.Message)
+				return 0, object.ErrUnavailable.Withf("%s", failure.Message)
 			}
 			if current.hasTimedOut() {
 				timeout *= 2
 			}
 		default:
-			return current.startedAt, verdict
+			return current.startedAt, failure
 		}
 		if err := WaitBeforeRetry(ctx, 2*failedCount+throttledCount-1); err != nil {
 			return 0, err

@@ -37,14 +37,14 @@ func (c *Client) sendMutation(ctx context.Context, op operation, path object.Pat
 	}
 	var hasConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnected.Store(true) }})
-	_, verdict := c.sendOnce(ctx, op, path, timeout, send)
+	_, failure := c.sendOnce(ctx, op, path, timeout, send)
 	switch {
-	case verdict == nil:
+	case failure == nil:
 		return nil
-	case verdict.Is(object.ErrInternal) && !hasConnected.Load():
-		return object.ErrUnavailable.Withf("%s", verdict.Message)
+	case failure.Is(object.ErrInternal) && !hasConnected.Load():
+		return object.ErrUnavailable.Withf("%s", failure.Message)
 	}
-	return verdict
+	return failure
 }
 
 // parseResultETag fails for a 200 response without its result, which proves nothing.

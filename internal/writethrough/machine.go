@@ -57,7 +57,7 @@ const (
 // acknowledged write. A mutation is resent only after a response that proves it was not applied.
 type Machine struct {
 	Kind Kind
-	// Conditions are the client's. The store judges them.
+	// Conditions are the client's. The store evaluates them.
 	Conditions object.WriteConditions
 	// IsUnconditional says that the store ignores conditions on this kind of mutation.
 	IsUnconditional bool

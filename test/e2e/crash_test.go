@@ -20,7 +20,7 @@ import (
 func TestProcessFailures(t *testing.T) {
 	runInOrder(t, startCluster(t, 3, "--memory-limit=128MiB"),
 		testCase{"P1/OwnerKilledAfterAcknowledgment", checkOwnerKilledAfterAcknowledgment},
-		testCase{"P1/PausedWriterSparesLaterWrite", checkPausedWriter},
+		testCase{"P1/PausedWriterPreservesLaterWrite", checkPausedWriter},
 		testCase{"P2/PausedOwnerShowsNoOldVersion", checkPausedOwner},
 		testCase{"P5/ListingAcrossPause", func(f *fixture) { checkListingAcrossFailure(f, 1000, f.cluster.Workers[1].Pause) }},
 		testCase{"P5/ListingAcrossKill", func(f *fixture) { checkListingAcrossFailure(f, 333, f.cluster.Workers[2].Kill) }},

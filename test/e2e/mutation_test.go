@@ -17,7 +17,7 @@ var mutationCases = []testCase{
 	{"P1/ErrorInBodyIsNoSuccess", func(f *fixture) { checkFailedCommit(f, emulator.FaultErrorInBody) }},
 	{"P1/DroppedRequestIsNoSuccess", func(f *fixture) { checkFailedCommit(f, emulator.FaultDropRequest) }},
 	{"P1/LostResponseIsNoPreconditionFailure", checkLostResponseOfConditionalPut},
-	{"P1/LateMutationSparesLaterWrite", checkLateMutationSparesLaterWrite},
+	{"P1/LateMutationPreservesLaterWrite", checkLateMutationPreservesLaterWrite},
 	{"P1/AbandonedPutIsNotResent", checkAbandonedPutIsNotResent},
 	{"P1/ResentPutKeepsItsBody", checkResentPutKeepsItsBody},
 	{"P1/ConcurrentWritersAllSucceed", checkConcurrentWriters},
@@ -25,7 +25,7 @@ var mutationCases = []testCase{
 	{"P2/LostResponseIsNotAppliedTwice", checkLostResponseIsNotAppliedTwice},
 	{"P2/DeleteOfCachedAbsenceReachesStore", checkDeleteOfCachedAbsence},
 	{"P2/SkippedDeleteSyncs", checkSkippedDeleteSyncs},
-	{"P2/StoreJudgesClientCondition", checkStoreJudgesClientCondition},
+	{"P2/StoreEvaluatesClientCondition", checkStoreEvaluatesClientCondition},
 	{"P2/AttributesDoNotGoBack", checkAttributesDoNotGoBack},
 	{"P3/AttributesOfOneSecondAreNotKept", checkAttributesOfOneSecond},
 }
@@ -79,8 +79,8 @@ func checkLostResponseIsNotAppliedTwice(f *fixture) {
 	f.expectVersion("d/key", etag)
 }
 
-// checkLateMutationSparesLaterWrite lets each kind of failed mutation reach the store after a later acknowledged write.
-func checkLateMutationSparesLaterWrite(f *fixture) {
+// checkLateMutationPreservesLaterWrite lets each kind of failed mutation reach the store after a later acknowledged write.
+func checkLateMutationPreservesLaterWrite(f *fixture) {
 	f.addCachedFiles()
 	cache := f.workers[0]
 	for key, mutate := range map[string]func(key string) error{
@@ -179,7 +179,7 @@ func checkSkippedDeleteSyncs(f *fixture) {
 	f.expectVersion("d/0", absent)
 }
 
-func checkStoreJudgesClientCondition(f *fixture) {
+func checkStoreEvaluatesClientCondition(f *fixture) {
 	d := f.addCachedFiles()
 	etag := f.store.Put("d/0", "direct")
 	_, err := f.workers[0].TryPut("d/0", "rejected", object.WriteConditions{IfMatch: d.Fingerprint(0).ETag.Quoted()})

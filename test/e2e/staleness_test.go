@@ -30,10 +30,10 @@ func TestShortStalenessBound(t *testing.T) {
 	for _, c := range changes[:3] {
 		cases = append(cases,
 			testCase{"P2/ListingFollowsStatAfterDirect" + c.name, func(f *fixture) {
-				checkFirstSighting(f, c, func() object.ETag { return f.workers[0].Head(c.key).ETag })
+				checkFirstObservation(f, c, func() object.ETag { return f.workers[0].Head(c.key).ETag })
 			}},
 			testCase{"P2/StatFollowsListingAfterDirect" + c.name, func(f *fixture) {
-				checkFirstSighting(f, c, func() object.ETag { return findETag(f.workers[0].List(f.store.NewListRequest("d", "")), c.key) })
+				checkFirstObservation(f, c, func() object.ETag { return findETag(f.workers[0].List(f.store.NewListRequest("d", "")), c.key) })
 			}})
 	}
 	for name, fault := range map[string]emulator.Fault{
@@ -93,8 +93,8 @@ func checkDirectDeleteAfterWriteThrough(f *fixture) {
 	f.expectVersion("d/new", absent)
 }
 
-// checkFirstSighting requires every interface to show a direct change as soon as observe has.
-func checkFirstSighting(f *fixture, c change, observe func() object.ETag) {
+// checkFirstObservation requires every interface to show a direct change as soon as observe has.
+func checkFirstObservation(f *fixture, c change, observe func() object.ETag) {
 	f.addCachedFiles()
 	etag := c.apply(f.store, c.key)
 	storetest.WaitUntil(f.T, "the direct write is shown", func() bool { return observe() == etag })

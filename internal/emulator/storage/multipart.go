@@ -19,7 +19,7 @@ import (
 const (
 	minPartSize   = 5 << 20
 	maxPartNumber = 10_000
-	// highestRank is the rank of a PUT, copy or DELETE, which outranks every upload in progress.
+	// highestRank is the rank of a PUT, copy or DELETE, which supersedes every upload in progress.
 	highestRank = math.MaxUint64
 )
 
@@ -27,9 +27,9 @@ const (
 const (
 	pathWritten byte = 1 << iota
 	pathDeleted
-	// uploadOutranked means that a write that started later has been applied. As on S3, an unconditional Complete then
+	// uploadSuperseded means that a write that started later has been applied. As on S3, an unconditional Complete then
 	// succeeds, and its object never becomes visible.
-	uploadOutranked
+	uploadSuperseded
 )
 
 type uploadRecord struct {
@@ -102,7 +102,7 @@ func (t *transaction) notifyUploads(path object.Path, isDelete bool, rank uint64
 			upload.events |= pathDeleted
 		}
 		if rank > upload.rank {
-			upload.events |= uploadOutranked
+			upload.events |= uploadSuperseded
 		}
 		t.putUpload(upload)
 	}
@@ -218,7 +218,7 @@ func (s *Storage) CompleteUpload(_ context.Context, upload object.Upload, parts 
 			return object.ErrConflict
 		}
 		etag, next.Attributes, next.LastModified = next.ETag, pending.attributes, pending.initiatedAt
-		if pending.events&uploadOutranked != 0 {
+		if pending.events&uploadSuperseded != 0 {
 			tx.deleteUpload(upload, nil)
 			return nil
 		}

@@ -98,7 +98,7 @@ func completeAttributes(attributes object.Attributes) (object.Attributes, error)
 	return object.NewAttributes(headers)
 }
 
-// checkWrite judges the conditions of a PUT, a copy or a Complete, and returns the version that it would replace.
+// checkWrite evaluates the conditions of a PUT, a copy or a Complete, and returns the version that it would replace.
 func (s *Storage) checkWrite(tx *bolt.Tx, path object.Path, conditions object.WriteConditions) (record, error) {
 	if conditions.IfMatch == "*" || conditions.IfNoneMatch != "" && (conditions.IfNoneMatch != "*" || conditions.IfMatch != "") {
 		return record{}, object.ErrNotImplemented.Withf("If-Match is %q and If-None-Match is %q, expected either If-Match with an ETag or If-None-Match: *",
