@@ -2,7 +2,9 @@ package worker
 
 import (
 	"context"
+	slashpath "path"
 	"slices"
+	"strings"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
@@ -15,9 +17,19 @@ type hiddenStore struct {
 	control object.Path
 }
 
+// resolvePath removes empty, "." and ".." segments, as a store on a file system or behind a proxy can.
+func resolvePath(path object.Path) object.Path {
+	resolved := slashpath.Clean(string(path))
+	if strings.HasSuffix(string(path), "/") {
+		resolved += "/"
+	}
+	return object.Path(resolved)
+}
+
+// checkOutside denies the paths under control, and those that a store could resolve to one.
 func checkOutside(control object.Path, paths ...object.Path) error {
 	for _, path := range paths {
-		if path.HasPrefix(control) {
+		if path.HasPrefix(control) || resolvePath(path).HasPrefix(resolvePath(control)) {
 			return object.ErrAccessDenied.Withf("s3://%s is the cluster's control location", control)
 		}
 	}

@@ -1,0 +1,55 @@
+package worker
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/loxbridge/ringcache/internal/emulator/emulatortest"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/storetest"
+)
+
+func TestControlPrefixIsHidden(t *testing.T) {
+	ctx, server := t.Context(), emulatortest.Start(t)
+	client := storetest.Dial(t, server.Endpoint, emulatortest.AccessKeyID, emulatortest.SecretAccessKey)
+	direct := storetest.Session{T: t, Backend: client, Bucket: "shared", Name: "store"}
+	direct.ExpectError("CreateBucket", client.CreateBucket(ctx, direct.Bucket), nil)
+	visibleKeys := []string{"ops//a", "ops/ring", "ops/ring-2/a"}
+	for _, key := range append(visibleKeys, "ops/ring/peer-secret") {
+		direct.Put(key, "content")
+	}
+	hidden := hiddenStore{client, "shared/ops/ring/"}
+
+	// A store on a file system, such as versitygw, resolves some of these to the same object.
+	for _, path := range []object.Path{
+		"shared/ops/ring/peer-secret", "shared//ops/ring/peer-secret", "shared/ops//ring/peer-secret",
+		"shared/./ops/ring/peer-secret", "shared/a/../ops/ring/peer-secret", "other/../shared/ops/ring/peer-secret", "shared/ops/ring/../a",
+	} {
+		errs, source := map[string]error{}, object.CopySource{Path: path}
+		_, errs["Head"] = hidden.Head(ctx, path)
+		_, _, errs["ObserveHead"] = hidden.ObserveHead(ctx, path)
+		_, _, errs["ObserveGet"] = hidden.ObserveGet(ctx, path, object.GetOptions{})
+		_, errs["List"] = hidden.List(ctx, object.ListRequest{Prefix: path[:len(path)-1], MaxKeys: 1})
+		_, errs["Put"] = hidden.Put(ctx, path, object.Body{Reader: strings.NewReader("a"), Size: 1}, object.PutOptions{})
+		_, errs["Copy from"] = hidden.Copy(ctx, "shared/copy", source, object.CopyOptions{})
+		_, errs["Copy to"] = hidden.Copy(ctx, path, object.CopySource{Path: "shared/ops/ring"}, object.CopyOptions{})
+		_, errs["CreateUpload"] = hidden.CreateUpload(ctx, path, "")
+		_, errs["UploadPartCopy"] = hidden.UploadPartCopy(ctx, object.Upload{Path: "shared/copy", ID: "1"}, 1, source)
+		_, errs["CompleteUpload"] = hidden.CompleteUpload(ctx, object.Upload{Path: path, ID: "1"}, nil, object.WriteConditions{})
+		errs["Delete"] = hidden.Delete(ctx, path, object.WriteConditions{})
+		for operation, err := range errs {
+			if !errors.Is(err, object.ErrAccessDenied) {
+				t.Errorf("%s %q returned %v, expected AccessDenied", operation, path, err)
+			}
+		}
+	}
+
+	session := storetest.Session{T: t, Backend: hidden, Bucket: direct.Bucket, Name: "hidden"}
+	session.ExpectNames(session.NewListRequest("", ""), visibleKeys...)
+	session.ExpectNames(session.NewListRequest("ops/ring", "/"), "ops/ring", "ops/ring-2/")
+	for _, key := range visibleKeys {
+		_, err := hidden.Head(ctx, direct.Path(key))
+		session.ExpectError("Head "+key, err, nil)
+	}
+}
