@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/blockcache"
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -33,7 +34,9 @@ type response struct {
 }
 
 func newResponse(info object.Info, timing store.Timing) *response {
-	return &response{info: info, startedAt: timing.StartedAt, hasAttributes: true, isFinal: timing.Date >= info.LastModified+attributesSettleSeconds}
+	// The store can have read the object at the start of the request, and dated the response at its end.
+	date := timing.Date - int64(clock.Now().Sub(timing.StartedAt)/time.Second)
+	return &response{info: info, startedAt: timing.StartedAt, hasAttributes: true, isFinal: date >= info.LastModified+attributesSettleSeconds}
 }
 
 // hasAttributesFor reports whether r, which may be nil, answers a request for version that arrived at arrivedAt.

@@ -132,6 +132,35 @@ func TestAttributesOfARecentWriteAreNotKeptOrSharedWithLaterRequests(t *testing.
 	}
 }
 
+func TestAttributesOfADelayedResponseAreNotKept(t *testing.T) {
+	c := startCluster(t, 1)
+	c.dateOffset.Store(attributesSettleSeconds)
+	for attempt := 0; ; attempt++ {
+		key := fmt.Sprint("object-", attempt)
+		path, first := c.putContent(key, []byte("content"), newAttributes(1))
+		c.setVersion(path, first)
+		stat := func() (object.Info, error) {
+			return c.getHolder(path, 0).Stat(t.Context(), native.StatRequest{Path: path, NeedsAttributes: true})
+		}
+		held := c.holdResponse("HeadObject")
+		waitForEarly := storetest.Start(stat)
+		held.Wait(1)
+		_, second := c.putContent(key, []byte("content"), newAttributes(2))
+		// A store that dates a response when it sends it can have this Date after a delay of one second.
+		time.Sleep(time.Second)
+		held.Remove()
+		if _, err := waitForEarly(); err != nil {
+			t.Fatal(err)
+		}
+		if first == second {
+			if late, err := stat(); err != nil || late.Attributes != newAttributes(2) {
+				t.Errorf("attributes after the second write are %q (%v), expected %q", late.Attributes, err, newAttributes(2))
+			}
+			return
+		}
+	}
+}
+
 func TestChangedVersionIsSyncedAndNeverSpliced(t *testing.T) {
 	c := startCluster(t, 3)
 	changes := map[string]func(path object.Path){
