@@ -51,7 +51,8 @@ func parseListPage(document []byte, request object.ListRequest) (object.ListPage
 	if count, err := strconv.Atoi(p.keyCount); err == nil && count > page.Count || page.Count > request.MaxKeys {
 		return object.ListPage{}, fmt.Errorf("LIST response has %d entries, with KeyCount %q and max-keys %d", page.Count, p.keyCount, request.MaxKeys)
 	}
-	return page, p.mergeEntries(&page, request)
+	err := p.mergeEntries(&page, request)
+	return page, err
 }
 
 func (p *listParser) readResult() {
@@ -102,7 +103,12 @@ func (p *listParser) readObject(parent element) {
 	if !parent.isEmpty {
 		// Most stores send exactly these fields in this order, which is faster to match than to tokenize.
 		key, lastModified = p.readField("<Key>", "</Key>"), p.readField("<LastModified>", "</LastModified>")
-		etag, size = p.readField("<ETag>", "</ETag>"), p.readField("<Size>", "</Size>")
+		if etag, size = p.readField("<ETag>", "</ETag>"), p.readField("<Size>", "</Size>"); size == "" {
+			// Amazon S3 gives every new object a checksum.
+			p.readField("<ChecksumAlgorithm>", "</ChecksumAlgorithm>")
+			p.readField("<ChecksumType>", "</ChecksumType>")
+			size = p.readField("<Size>", "</Size>")
+		}
 		p.consume("<StorageClass>STANDARD</StorageClass>")
 		parent.isEmpty = p.consume("</Contents>")
 	}

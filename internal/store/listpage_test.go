@@ -127,6 +127,24 @@ func FuzzParseListPage(f *testing.F) {
 	})
 }
 
+// checksumElements follow the ETag of an object on Amazon S3.
+const checksumElements = "<ChecksumAlgorithm>CRC64NVME</ChecksumAlgorithm><ChecksumType>FULL_OBJECT</ChecksumType>"
+
+func TestOptionalElementsOfAnObjectAreSkipped(t *testing.T) {
+	request := object.ListRequest{Prefix: "b/", Delimiter: "/", MaxKeys: 1000}
+	expected, err := parseListPage([]byte(validPage), request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const restoreStatus = "<RestoreStatus><IsRestoreInProgress>false</IsRestoreInProgress></RestoreStatus>"
+	for _, elements := range []string{checksumElements, "<ChecksumAlgorithm>CRC32</ChecksumAlgorithm>" + checksumElements, restoreStatus} {
+		page, err := parseListPage([]byte(strings.ReplaceAll(validPage, "</ETag>", "</ETag>"+elements)), request)
+		if err != nil || !slices.Equal(page.Entries, expected.Entries) {
+			t.Errorf("page with %s has entries %v and error %v, expected %v", elements, getEntries(page), err, getEntries(expected))
+		}
+	}
+}
+
 func BenchmarkParseListPage(b *testing.B) {
 	var elements strings.Builder
 	for i := range object.StorePageSize {
@@ -137,6 +155,14 @@ func BenchmarkParseListPage(b *testing.B) {
 	b.Run("scanner", func(b *testing.B) {
 		for b.Loop() {
 			if _, err := parseListPage(document, object.ListRequest{Prefix: "b/datasets/", MaxKeys: 1000}); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+	withChecksums := []byte(strings.ReplaceAll(string(document), "</ETag>", "</ETag>"+checksumElements))
+	b.Run("scanner-with-checksums", func(b *testing.B) {
+		for b.Loop() {
+			if _, err := parseListPage(withChecksums, object.ListRequest{Prefix: "b/datasets/", MaxKeys: 1000}); err != nil {
 				b.Fatal(err)
 			}
 		}
