@@ -62,6 +62,7 @@ func (c *Client) HeadBucket(ctx context.Context, bucket string) error {
 
 // CreateBucket implements object.Catalog.
 func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
+	c.regions.byBucket.Delete(bucket) // an earlier bucket of this name may have been elsewhere
 	input := &s3.CreateBucketInput{Bucket: &bucket}
 	if region := c.sdk.Options().Region; region != defaultRegion {
 		input.CreateBucketConfiguration = &types.CreateBucketConfiguration{LocationConstraint: types.BucketLocationConstraint(region)}

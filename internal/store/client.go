@@ -31,11 +31,15 @@ const (
 	// unknown outcome.
 	idleConnectionTimeout = 15 * time.Second
 	defaultReadTimeout    = 2 * time.Second
+	// credentialsExpiryWindow renews temporary credentials early. For a web identity or an assumed role, the SDK would
+	// sign with them up to the instant at which the store starts to reject them.
+	credentialsExpiryWindow = time.Minute
 )
 
 // Config selects the store. Empty strings are filled from the standard AWS configuration chain.
 type Config struct {
-	// Endpoint is an http or https URL. A custom endpoint is addressed path-style.
+	// Endpoint is an http or https URL. A custom endpoint is addressed path-style. Region is that of new buckets, and
+	// the first one tried for the others.
 	Endpoint, Region             string
 	AccessKeyID, SecretAccessKey string
 	// Profile names a profile of the shared AWS files, whose credentials then precede the environment's.
@@ -56,6 +60,7 @@ type Config struct {
 type Client struct {
 	config      Config
 	sdk         *s3.Client
+	regions     *regionResolver
 	transport   *http.Transport
 	limiter     *limiter
 	retryBudget *retryBudget
@@ -67,7 +72,12 @@ var _ object.Backend = (*Client)(nil)
 // New returns a client. It sends no request.
 func New(ctx context.Context, settings Config) (*Client, error) {
 	baseClient := awshttp.NewBuildableClient()
-	loadOptions := []func(*config.LoadOptions) error{config.WithHTTPClient(baseClient), config.WithRegion(settings.Region), config.WithSharedConfigProfile(settings.Profile)}
+	loadOptions := []func(*config.LoadOptions) error{
+		config.WithHTTPClient(baseClient), config.WithRegion(settings.Region), config.WithSharedConfigProfile(settings.Profile),
+		config.WithCredentialsCacheOptions(func(options *aws.CredentialsCacheOptions) {
+			options.ExpiryWindow = max(options.ExpiryWindow, credentialsExpiryWindow)
+		}),
+	}
 	if settings.AccessKeyID != "" {
 		provider := credentials.NewStaticCredentialsProvider(settings.AccessKeyID, settings.SecretAccessKey, "")
 		loadOptions = append(loadOptions, config.WithCredentialsProvider(provider))
@@ -85,6 +95,7 @@ func New(ctx context.Context, settings Config) (*Client, error) {
 		options.BaseEndpoint = &settings.Endpoint
 	}
 	options.Region = cmp.Or(options.Region, defaultRegion)
+	options.EndpointResolverV2 = &regionResolver{EndpointResolverV2: options.EndpointResolverV2}
 	options.UsePathStyle = options.BaseEndpoint != nil
 	options.Retryer, options.RetryMaxAttempts = aws.NopRetryer{}, 0
 	options.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
@@ -122,7 +133,10 @@ func configureTransport(transport *http.Transport) *http.Transport {
 func newClient(settings Config, options s3.Options, transport *http.Transport) *Client {
 	settings.ReadTimeout = cmp.Or(settings.ReadTimeout, defaultReadTimeout)
 	options.HTTPClient = smithyhttp.ClientDoFunc(transport.RoundTrip) // follows no redirect
-	return &Client{config: settings, sdk: s3.New(options), transport: transport, limiter: newLimiter(), retryBudget: newRetryBudget()}
+	return &Client{
+		config: settings, sdk: s3.New(options), regions: options.EndpointResolverV2.(*regionResolver), transport: transport,
+		limiter: newLimiter(), retryBudget: newRetryBudget(),
+	}
 }
 
 // NewControlClient returns a client of the same store with its own connections, no rate limit and no retries.

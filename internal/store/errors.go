@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
 
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
@@ -19,6 +21,18 @@ func markInvalid(err error) error {
 		return nil
 	}
 	return fmt.Errorf("%w: %w", ErrInvalidResponse, err)
+}
+
+// embeddedErrorStatuses holds the rejections that S3 can send in the body of a 200 response, once a copy or the
+// completion of an upload has taken long. The SDK reports every such response with status 500.
+var embeddedErrorStatuses = map[string]int{
+	object.ErrPreconditionFailed.Code: http.StatusPreconditionFailed,
+	object.ErrConflict.Code:           http.StatusConflict,
+	object.ErrNotFound.Code:           http.StatusNotFound,
+	object.ErrNoSuchUpload.Code:       http.StatusNotFound,
+	"EntityTooSmall":                  http.StatusBadRequest,
+	"InvalidPart":                     http.StatusBadRequest,
+	"InvalidPartOrder":                http.StatusBadRequest,
 }
 
 // getResponse returns the HTTP response behind an SDK error, or nil.
@@ -44,7 +58,20 @@ func convertError(err error) *object.Error {
 	status, code := response.StatusCode, apiError.ErrorCode()
 	// A HEAD response has no body, so the SDK derives the code from the status.
 	isHead := response.Request != nil && response.Request.Method == http.MethodHead
+	if status == http.StatusInternalServerError {
+		status = cmp.Or(embeddedErrorStatuses[code], status)
+	}
+	_, isThrottleCode := retry.DefaultThrottleErrorCodes[code] // such as that of KMS, which arrives with status 400
 	switch {
+	case status == http.StatusBadRequest && isThrottleCode:
+		return object.ErrThrottled
+	case status == http.StatusBadRequest && (code == "ExpiredToken" || code == "TokenRefreshRequired" || code == "RequestTimeout"):
+		// These concern this process's request. A client of the cache would take them for a fault of its own.
+		return object.ErrUnavailable.Withf("store answered %d %s: %s", status, code, apiError.ErrorMessage())
+	case status == http.StatusTemporaryRedirect:
+		return object.ErrUnavailable.Withf("store redirected the request, as S3 does for a new bucket")
+	case status == http.StatusMovedPermanently:
+		return object.ErrInvalidArgument.Withf("the store endpoint does not serve this bucket, whose region is %q", response.Header.Get(bucketRegionHeader))
 	case status == http.StatusTooManyRequests, status == http.StatusServiceUnavailable && (isHead || code == object.ErrThrottled.Code):
 		return object.ErrThrottled
 	case status == http.StatusNotModified:

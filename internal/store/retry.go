@@ -95,6 +95,9 @@ func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, t
 	}
 	failure := convertError(current.err)
 	switch {
+	case c.regions.learnRegion(path.Bucket(), getResponse(current.err)):
+		// Like a throttled request, it was not applied and its caller sends it again. The rate limit stays as it is.
+		failure = object.ErrThrottled.Withf("bucket %q is in another region, to which the next request goes", path.Bucket())
 	case failure.Is(object.ErrThrottled):
 		c.counters.throttled.Add(1)
 		if bucket != nil {

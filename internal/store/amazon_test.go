@@ -1,0 +1,236 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// The tests in this file cover behaviors of Amazon S3 that the emulator does not have.
+
+const (
+	amazonPath object.Path = "bucket/key"
+	amazonETag             = `"0123456789abcdef0123456789abcdef"`
+)
+
+// isolateConfiguration keeps the SDK from using the configuration of the machine that runs the test.
+func isolateConfiguration(t *testing.T) {
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") || strings.HasSuffix(strings.ToUpper(name), "_PROXY") {
+			t.Setenv(name, "")
+		}
+	}
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	t.Setenv("AWS_CONFIG_FILE", os.DevNull)
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.DevNull)
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+}
+
+// connectToMock returns a client whose every connection, whatever its host name, goes to a local server with handler.
+func connectToMock(t *testing.T, settings Config, handler http.HandlerFunc) *Client {
+	server := httptest.NewTLSServer(handler)
+	t.Cleanup(server.Close)
+	settings.TLS = &tls.Config{RootCAs: server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "example.com"}
+	client, err := New(t.Context(), settings)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(client.Close)
+	client.transport.Proxy = nil
+	client.transport.DialContext = func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, server.Listener.Addr().String())
+	}
+	return client
+}
+
+func sendObjectHeaders(response http.ResponseWriter) {
+	response.Header().Set("ETag", amazonETag)
+	response.Header().Set("Last-Modified", "Tue, 01 Dec 2026 00:00:00 GMT")
+	response.Header().Set("Content-Length", "0")
+}
+
+func sendError(response http.ResponseWriter, status int, code string) {
+	response.WriteHeader(status)
+	fmt.Fprintf(response, "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n  \n<Error><Code>%s</Code><Message>text</Message></Error>", code)
+}
+
+func putText(ctx context.Context, client *Client, path object.Path, text string) error {
+	_, err := client.Put(ctx, path, object.Body{Reader: strings.NewReader(text), Size: int64(len(text))}, object.PutOptions{})
+	return err
+}
+
+func TestRequestsFollowTheRegionOfTheirBucket(t *testing.T) {
+	isolateConfiguration(t)
+	var mutex sync.Mutex
+	var requests []string
+	client := connectToMock(t, Config{}, func(response http.ResponseWriter, request *http.Request) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		requests = append(requests, request.Method+" "+request.Host+" "+getSigningRegion(request))
+		region, _, _ := strings.Cut(request.Host, ".") // each bucket has the name of its region
+		if response.Header().Set(bucketRegionHeader, region); request.Host != region+".s3."+region+".amazonaws.com" {
+			sendError(response, http.StatusMovedPermanently, "PermanentRedirect")
+			return
+		}
+		sendObjectHeaders(response)
+	})
+	for _, path := range []object.Path{"eu-west-1/a", "eu-west-1/b", "us-east-1/a"} {
+		if _, err := client.Head(t.Context(), path); err != nil {
+			t.Errorf("HEAD of %s returned %v", path, err)
+		}
+	}
+	if err := putText(t.Context(), client, "us-west-2/a", "x"); !errors.Is(err, object.ErrThrottled) {
+		t.Errorf("first PUT returned %v, expected an error on which a write is sent again", err)
+	}
+	if err := putText(t.Context(), client, "us-west-2/a", "x"); err != nil {
+		t.Errorf("second PUT returned %v", err)
+	}
+	expected := []string{
+		"HEAD eu-west-1.s3.us-east-1.amazonaws.com us-east-1",
+		"HEAD eu-west-1.s3.eu-west-1.amazonaws.com eu-west-1",
+		"HEAD eu-west-1.s3.eu-west-1.amazonaws.com eu-west-1",
+		"HEAD us-east-1.s3.us-east-1.amazonaws.com us-east-1",
+		"PUT us-west-2.s3.us-east-1.amazonaws.com us-east-1",
+		"PUT us-west-2.s3.us-west-2.amazonaws.com us-west-2",
+	}
+	if !slices.Equal(requests, expected) {
+		t.Errorf("requests are %q, expected %q", requests, expected)
+	}
+	if count := client.counters.throttled.Load(); count != 0 {
+		t.Errorf("%d requests count as throttled, expected 0", count)
+	}
+}
+
+func TestFixedEndpointIsSignedForTheRegionThatItNames(t *testing.T) {
+	isolateConfiguration(t)
+	client := connectToMock(t, Config{Endpoint: "https://example.com"}, func(response http.ResponseWriter, request *http.Request) {
+		switch region := strings.Split(request.URL.Path, "/")[1]; {
+		case region != "eu-west-1":
+			response.Header().Set(bucketRegionHeader, region)
+			sendError(response, http.StatusMovedPermanently, "PermanentRedirect")
+		case getSigningRegion(request) != region:
+			response.Header().Set(bucketRegionHeader, region)
+			sendError(response, http.StatusBadRequest, "AuthorizationHeaderMalformed")
+		default:
+			sendObjectHeaders(response)
+		}
+	})
+	if _, err := client.Head(t.Context(), "eu-west-1/key"); err != nil {
+		t.Errorf("HEAD in the endpoint's region returned %v", err)
+	}
+	// A redirect that reached a client of the cache would make it change its own region.
+	if _, err := client.Head(t.Context(), "us-west-2/key"); !errors.Is(err, object.ErrInvalidArgument) || !strings.Contains(err.Error(), "us-west-2") {
+		t.Errorf("HEAD in another region returned %v, expected InvalidArgument with the region", err)
+	}
+}
+
+func TestErrorsOfAmazonS3(t *testing.T) {
+	isolateConfiguration(t)
+	for _, test := range []struct {
+		status   int
+		code     string
+		expected *object.Error
+	}{
+		{http.StatusOK, "PreconditionFailed", object.ErrPreconditionFailed},
+		{http.StatusOK, "ConditionalRequestConflict", object.ErrConflict},
+		{http.StatusOK, "NoSuchKey", object.ErrNotFound},
+		{http.StatusOK, "InvalidPart", &object.Error{Code: "InvalidPart", Status: http.StatusBadRequest}},
+		{http.StatusOK, "InternalError", object.ErrInternal},
+		{http.StatusOK, "SlowDown", object.ErrInternal},
+		{http.StatusTemporaryRedirect, "TemporaryRedirect", object.ErrUnavailable},
+		{http.StatusBadRequest, "ExpiredToken", object.ErrUnavailable},
+		{http.StatusBadRequest, "RequestTimeout", object.ErrUnavailable},
+		{http.StatusBadRequest, "ThrottlingException", object.ErrThrottled},
+		{http.StatusForbidden, "AccessDenied", object.ErrAccessDenied},
+	} {
+		client := connectToMock(t, Config{IsUnlimited: true}, func(response http.ResponseWriter, _ *http.Request) { sendError(response, test.status, test.code) })
+		_, completeErr := client.CompleteUpload(t.Context(), object.Upload{Path: amazonPath, ID: "id"}, []object.Part{{Number: 1}}, object.WriteConditions{IfNoneMatch: "*"})
+		_, copyErr := client.Copy(t.Context(), amazonPath, object.CopySource{Path: "bucket/source"}, object.CopyOptions{})
+		for _, err := range []error{completeErr, copyErr} {
+			if !errors.Is(err, test.expected) || object.ToError(err).Status != test.expected.Status {
+				t.Errorf("response %d %s returned %#v, expected %d %s", test.status, test.code, err, test.expected.Status, test.expected.Code)
+			}
+		}
+	}
+}
+
+// Without s3:ListBucket, S3 answers 403 for an absent key. That must not be cached as an absence.
+func TestDeniedReadIsNotAnAbsence(t *testing.T) {
+	isolateConfiguration(t)
+	client := connectToMock(t, Config{}, func(response http.ResponseWriter, _ *http.Request) {
+		sendError(response, http.StatusForbidden, "AccessDenied")
+	})
+	_, headErr := client.Head(t.Context(), amazonPath)
+	_, getErr := client.Get(t.Context(), amazonPath, object.GetOptions{})
+	if !errors.Is(headErr, object.ErrAccessDenied) || !errors.Is(getErr, object.ErrAccessDenied) {
+		t.Errorf("HEAD returned %v and GET %v, expected AccessDenied", headErr, getErr)
+	}
+}
+
+// S3 answers 501 to a chunked transfer encoding, and takes a path as it is.
+func TestUploadsHaveALengthAndTheirExactPath(t *testing.T) {
+	isolateConfiguration(t)
+	t.Setenv("AWS_SESSION_TOKEN", "token")
+	received := make(chan string, 1)
+	client := connectToMock(t, Config{Region: "eu-west-1"}, func(response http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		received <- fmt.Sprint(request.Host, request.URL.EscapedPath(), " ", request.Header["Content-Length"], request.TransferEncoding,
+			request.Header["Content-Encoding"], request.Header["X-Amz-Security-Token"], " ", string(body))
+		sendObjectHeaders(response)
+	})
+	for _, test := range []struct{ path, body, expected string }{
+		{"bucket/a//../b c+", "", "bucket.s3.eu-west-1.amazonaws.com/a//../b%20c%2B [0] [] [] [token] "},
+		{"bucket//a", "text", "bucket.s3.eu-west-1.amazonaws.com//a [4] [] [] [token] text"},
+		{"with.dot/./a", "text", "s3.eu-west-1.amazonaws.com/with.dot/./a [4] [] [] [token] text"},
+	} {
+		if err := putText(t.Context(), client, object.Path(test.path), test.body); err != nil {
+			t.Fatal(err)
+		}
+		if request := <-received; request != test.expected {
+			t.Errorf("PUT of %q arrived as %q, expected %q", test.path, request, test.expected)
+		}
+	}
+}
+
+func TestTemporaryCredentialsAreRenewedBeforeTheyExpire(t *testing.T) {
+	isolateConfiguration(t)
+	directory := t.TempDir()
+	configFile, credentialsFile := filepath.Join(directory, "config"), filepath.Join(directory, "credentials.json")
+	t.Setenv("AWS_ACCESS_KEY_ID", "")
+	t.Setenv("AWS_CONFIG_FILE", configFile)
+	if err := os.WriteFile(configFile, fmt.Appendf(nil, "[default]\ncredential_process = cat %q\n", credentialsFile), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	tokens := make(chan string, 1)
+	client := connectToMock(t, Config{ReadTimeout: time.Minute}, func(response http.ResponseWriter, request *http.Request) {
+		tokens <- request.Header.Get("X-Amz-Security-Token")
+		sendObjectHeaders(response)
+	})
+	expiration := time.Now().Add(credentialsExpiryWindow / 2).Format(time.RFC3339)
+	for _, expected := range []string{"first", "second"} {
+		document := fmt.Appendf(nil, `{"Version":1,"AccessKeyId":"test","SecretAccessKey":"test","SessionToken":%q,"Expiration":%q}`, expected, expiration)
+		writeErr := os.WriteFile(credentialsFile, document, 0o600)
+		if _, err := client.Head(t.Context(), amazonPath); cmp.Or(writeErr, err) != nil {
+			t.Fatal(writeErr, err)
+		}
+		if token := <-tokens; token != expected {
+			t.Errorf("session token is %q, expected %q", token, expected)
+		}
+	}
+}
