@@ -68,7 +68,7 @@ func TestEveryCountedBranchIsRequired(t *testing.T) {
 
 // A state machine that read a real clock would be exposed to steps of the wall clock, and would not replay.
 func TestStateMachinesUseNoClockOrIO(t *testing.T) {
-	pattern := regexp.MustCompile(`\b(time\.(Now|Since|Until|After|AfterFunc|Sleep|NewTimer|NewTicker)|clock\.Now)\(|(?m)^\s*go \w`)
+	pattern := regexp.MustCompile(`\b(time\.(Now|Since|Until|After|AfterFunc|Sleep|NewTimer|NewTicker)|clock\.(Now|Sleep))\(|(?m)^\s*go \w`)
 	for file, source := range readStateMachines(t) {
 		if match := pattern.FindString(source); match != "" {
 			t.Errorf("%s contains %q", file, match)
@@ -78,7 +78,7 @@ func TestStateMachinesUseNoClockOrIO(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, imported := range parsed.Imports {
-			if slices.Contains([]string{`"os"`, `"net"`, `"net/http"`, `"crypto/rand"`, `"hash/maphash"`}, imported.Path.Value) {
+			if slices.Contains([]string{`"os"`, `"net"`, `"net/http"`, `"sync"`, `"context"`, `"crypto/rand"`, `"hash/maphash"`}, imported.Path.Value) {
 				t.Errorf("%s imports %s", file, imported.Path.Value)
 			}
 		}
