@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -135,9 +136,12 @@ func (e s3Endpoint) putObject(ctx context.Context, name string, data []byte, see
 func (e s3Endpoint) uploadParts(ctx context.Context, name string, data []byte, seed uint64) (func() error, error) {
 	uploadID, err := e.NewMultipartUpload(ctx, bucket, name, getPutOptions(seed))
 	var parts []minio.CompletePart
-	for ; err == nil && len(data) > 0; data = data[min(partSize, len(data)):] {
+	for partData := range slices.Chunk(data, partSize) {
+		if err != nil {
+			break
+		}
 		var part minio.ObjectPart
-		part, err = e.PutObjectPart(ctx, bucket, name, uploadID, len(parts)+1, bytes.NewReader(data), int64(min(partSize, len(data))), minio.PutObjectPartOptions{DisableContentSha256: true})
+		part, err = e.PutObjectPart(ctx, bucket, name, uploadID, len(parts)+1, bytes.NewReader(partData), int64(len(partData)), minio.PutObjectPartOptions{DisableContentSha256: true})
 		parts = append(parts, minio.CompletePart{PartNumber: len(parts) + 1, ETag: part.ETag})
 	}
 	return func() error {

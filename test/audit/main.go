@@ -29,8 +29,9 @@ var (
 	stalenessBound = flag.Duration("staleness-bound", 30*time.Second, "the cluster's staleness bound")
 )
 
-// requiredEvents are the protocol events without which a run has not tested range sync or revocations.
-var requiredEvents = []string{"range_probed", "revocation", "observation_dropped"}
+// requiredEvents are the protocol events without which a run has not tested range sync across a ring
+// change, read-ahead or revocations.
+var requiredEvents = []string{"range_dense", "install_skipped_path", "section_read_ahead", "revocation", "observation_dropped"}
 
 func main() {
 	flag.Parse()

@@ -78,7 +78,7 @@ type recorder struct {
 }
 
 // variablePattern matches the parts of an error message that differ between requests.
-var variablePattern = regexp.MustCompile(`\w+ "http[^"]*"|[0-9][0-9a-f.:]*`)
+var variablePattern = regexp.MustCompile(`\w+ "http[^"]*"|http://\S*|[0-9][0-9a-f.:]*`)
 
 func (r *recorder) countRequest(operation string, err error) {
 	r.mutex.Lock()
