@@ -30,8 +30,8 @@ whose watch says the same.
 ## One lock
 
 Sharding the state machine would let installs and hits run in parallel, but an install must be one step over all of a
-range. Instead the steps are kept short: a section is 4 pages in a small ring and grows to 64 with the ring, so a worker's
-share is about 2,000 entries at most; splitting a view into shares runs outside the lock; the sweep takes 4,096 entries a step.
+range. Instead the steps are kept short: a section is 4 pages in the smallest ring and grows to 32 with the ring, so a
+worker's share is 4,000 entries at most; splitting a view into shares runs outside the lock; the sweep takes 4,096 entries a step.
 
 One clock reading serves a batch of hits. It is taken before the state is read, which alone would be unsafe: a pause
 between the two could pair an old lease check with a newer state. The lookup therefore uses the later of that reading and

@@ -33,3 +33,15 @@ instead of listing 5,000 pages that would expire unread.
 
 Sections of 1 to 4 pages land on different workers, so 3,000 clients that page through one listing already spread over
 the ring, and a page is a slice of the view's bytes, with nothing to encode.
+
+## Later findings
+
+- On a loaded machine a clustered listing decayed to 30 LISTs a second. The model did not show it until its store was made
+  ten times slower: the window grew only if two stalls *began* within 1.5 s, so one long stall stopped the growth. The
+  interval now runs from the end of a stall.
+- Listing short spans as one section of up to 8 pages halved the number of views (2,610 to 1,372 for hashed names), which
+  a warm pass pays for in round trips, but took the cold pass from 8.4 s to 14.4 s. Not kept.
+- A pass that followed an earlier one at about 30 s found each section expired as it arrived, and took 2 to 3 times as long
+  as a cold pass. Read-ahead now lists a section again from three quarters of its life.
+- In a directory under 1,000 writes a second each page waited for the slowest of about 50 HEADs. A holder now asks for a
+  revoked key at once if the view was read in the last half second.

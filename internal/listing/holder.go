@@ -37,10 +37,10 @@ type Holder struct {
 	// OnDemand receives a section whose paths are worth keeping fresh by range sync, and that this holder does not cover.
 	OnDemand func(section metadata.Section, pageCount int)
 
-	sections           map[sectionKey]*section
-	views              map[uint64]*view // by sequence, from the install on
-	lastSequence       uint64
-	nextEarlyRefreshAt clock.Time
+	sections       map[sectionKey]*section
+	views          map[uint64]*view // by sequence, from the install on
+	lastSequence   uint64
+	earlyRefreshAt clock.Time // the latest that is scheduled
 	// recency has every section, least recently used first.
 	recency list.List
 	bytes   int64
@@ -215,23 +215,26 @@ func (h *Holder) AdoptEpoch(previous, current *ring.Ring, hasSkipped bool, ackno
 // transferTimeout is short because the epoch's settlement waits for it, and a failure costs only the views.
 const transferTimeout = 500 * time.Millisecond
 
-// SettleEpoch refreshes a view at once if its LISTs are fewer than the misses that the paths' new owner would have
-// before the view's next refresh. A ring that keeps changing causes one such pass in a quarter of a period at most.
+// SettleEpoch schedules the early refresh. A ring that keeps changing causes one in a quarter of a period at most.
 func (h *Holder) SettleEpoch() {
-	now := h.network.Now()
-	if !h.network.IsSettled() || now < h.nextEarlyRefreshAt {
-		return
+	if now := h.network.Now(); h.network.IsSettled() && now >= h.earlyRefreshAt {
+		h.earlyRefreshAt = max(now.Add(settlementSpread), h.earlyRefreshAt.Add(h.config.MaxStaleness/4))
+		h.network.AfterFunc(h.earlyRefreshAt.Sub(now), h.refreshMovedPaths)
 	}
+}
+
+// refreshMovedPaths refreshes each view whose LISTs are fewer than the misses that the paths' new owner would have
+// before the view's next refresh.
+func (h *Holder) refreshMovedPaths() {
 	for _, s := range h.getSections() {
 		if v := s.current; v != nil && v.demand > v.pageCount*len(h.network.Ring.Members) && h.isWorthRefreshing(v) {
 			h.network.CountEvent("view_refreshed_early")
-			h.nextEarlyRefreshAt = now.Add(h.config.MaxStaleness / 4)
-			// The pause lets the LIST start after the takeover on the other workers too.
-			h.network.AfterFunc(settlementSpread, func() { h.refreshIfCurrent(v) })
+			h.refreshView(v)
 		}
 	}
 }
 
+// settlementSpread lets a LIST start after a takeover or a prefix sync on the other workers too.
 const settlementSpread = 50 * time.Millisecond
 
 func (h *Holder) refreshIfCurrent(v *view) {

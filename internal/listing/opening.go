@@ -29,7 +29,8 @@ type opening struct {
 	end       string
 	laneEnds  []string
 	pageLimit int // per lane
-	isRefresh bool
+	// isOnSchedule is true for a refresh that no revocation, sync or ring change has brought forward.
+	isRefresh, isOnSchedule bool
 	// awaitedAt is when a page request first waited for the view, or 0.
 	awaitedAt clock.Time
 	deadline  clock.Time

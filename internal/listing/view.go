@@ -87,10 +87,15 @@ func (h *Holder) scheduleRefresh(v *view, o *opening) {
 	if o.queuedAt != 0 {
 		lead += v.startedAt.Sub(o.queuedAt) // once only: more would shorten the period, and lengthen the queue
 	}
-	if lead = min(lead, staleness/2); !o.isRefresh {
-		// Sections that were opened in one burst are spread out, or they would queue at each refresh.
-		lead += staleness / 8 * time.Duration(hashSection(v.Prefix, v.Delimiter, v.Start)>>8%256) / 256
+	if !o.isOnSchedule {
+		// Sections that were listed in one burst are spread out, or every refresh would be a burst too.
+		spread := staleness / 2
+		if v.IsServed {
+			spread = staleness / 8
+		}
+		lead += spread * time.Duration(hashSection(v.Prefix, v.Delimiter, v.Start)>>8%256) / 256
 	}
+	lead = min(lead, staleness*2/3)
 	v.refreshAt = v.startedAt.Add(staleness - lead)
 	h.network.AfterFunc(max(0, v.refreshAt.Sub(now)), func() { h.handleRefreshTime(v) })
 	h.network.AfterFunc(max(0, v.startedAt.Add(staleness).Sub(now)), func() { h.dropView(v) })
@@ -125,6 +130,7 @@ func (h *Holder) refreshView(v *view) *opening {
 	if v.section.opening == nil {
 		h.network.CountEvent("view_refreshed")
 		o := &opening{section: v.section, end: v.End, laneEnds: v.getLaneEnds(), pageLimit: h.GetMaxSectionPages() + 1, isRefresh: true}
+		o.isOnSchedule = h.network.Now() >= v.refreshAt
 		if !v.IsServed {
 			o.laneEnds, o.end = h.planRangeRefresh(v)
 		}

@@ -40,7 +40,7 @@ type Config struct {
 	StoreLease time.Duration
 	// PeerLease defaults to DefaultPeerLease. Heartbeats and failure detection scale with it.
 	PeerLease time.Duration
-	// FlapCount is the Status.FlapCount of the previous incarnation in this process. Each one doubles the delay before
+	// FlapCount is the Status.FlapCount of the previous incarnation in this process. Every two double the delay before
 	// the join, so that a worker which keeps getting removed disturbs the ring less and less often.
 	FlapCount int
 }
@@ -73,7 +73,8 @@ type Status struct {
 	StoreError, WriteError error
 	// EndReason says why the incarnation has left the ring.
 	EndReason string
-	// FlapCount is the number of consecutive incarnations, up to this one, that were removed soon after they joined.
+	// FlapCount counts the consecutive incarnations, up to this one, that were removed soon after they joined: 1 for
+	// each that had paused, and 2 for each other.
 	FlapCount int
 }
 
@@ -119,8 +120,8 @@ func New(config Config, host Host, listener Listener) *Machine {
 // Start joins the ring, and creates the ring document if there is none.
 func (m *Machine) Start() {
 	var delay time.Duration
-	if m.config.FlapCount > 0 {
-		delay = m.getPollInterval() << (min(m.config.FlapCount, maxFlapCount) - 1)
+	if m.config.FlapCount > 1 {
+		delay = m.getPollInterval() << (min(m.config.FlapCount/2, maxFlapCount) - 1)
 	}
 	m.host.AfterFunc(delay, func() {
 		if m.phase == PhaseJoining {
@@ -153,8 +154,11 @@ func (m *Machine) GetStatus() Status {
 	now := m.host.Now()
 	status := Status{
 		Phase: m.phase, IsDraining: m.isDraining, SettledEpoch: m.settledEpoch, EndReason: m.endReason,
-		StoreError: m.pollError, WriteError: m.writeError, FlapCount: m.flapCount,
+		StoreError: m.pollError, FlapCount: m.flapCount,
 		StoreLeaseRemaining: max(m.storeLeaseExpiry.Sub(now), 0), PeerLeaseRemaining: max(m.peerLeaseExpiry.Sub(now), 0),
+	}
+	if now.Sub(m.writeErrorAt) < m.config.StoreLease { // a put that is still needed is repeated sooner
+		status.WriteError = m.writeError
 	}
 	if m.current != nil {
 		status.ClusterID, status.Epoch, status.MemberCount = m.current.ClusterID, m.current.Epoch, len(m.current.Members)
@@ -245,11 +249,14 @@ func (m *Machine) noteStall() {
 	m.lastTickAt = now
 }
 
-// countFlap counts a removal soon after the join, unless a pause explains it: a pause is over once the worker runs.
+// countFlap counts a removal soon after the join. One that a pause explains counts half, and a single one delays no join,
+// because a pause is over once the worker runs. A machine that keeps stalling still backs off.
 func (m *Machine) countFlap() {
 	m.noteStall()
-	if m.stalledAt <= m.joinedAt && (m.joinedAt == 0 || m.lastTickAt.Sub(m.joinedAt) < 2*m.config.StoreLease) {
-		m.flapCount = m.config.FlapCount + 1
+	if m.joinedAt == 0 || m.lastTickAt.Sub(m.joinedAt) < 2*m.config.StoreLease {
+		if m.flapCount = m.config.FlapCount + 1; m.stalledAt <= m.joinedAt {
+			m.flapCount++
+		}
 	}
 }
 

@@ -24,8 +24,9 @@ type proposalState struct {
 	// proposal is kept after an unknown outcome, until a poll shows whether it was written.
 	proposal *proposal
 	// nextWriteAt delays a put while another is in flight or has just failed.
-	nextWriteAt clock.Time
-	writeError  error
+	nextWriteAt  clock.Time
+	writeError   error
+	writeErrorAt clock.Time
 	// joiners have not been members of any epoch up to the current one since they asked.
 	joiners        []ring.Member
 	isRemovingSelf bool
@@ -103,7 +104,7 @@ func (m *Machine) write(document ring.Document, expectedETag object.ETag) {
 			return
 		}
 		if !errors.Is(err, object.ErrPreconditionFailed) && !errors.Is(err, object.ErrConflict) {
-			m.writeError = err
+			m.writeError, m.writeErrorAt = err, m.host.Now()
 		}
 		m.nextWriteAt = m.host.Now().Add(m.addJitter(m.getTickInterval()))
 		if m.phase != PhaseDeparted {

@@ -250,7 +250,10 @@ func (h *host) HandleRemoved() {
 		close(h.drained)
 		return
 	}
-	h.group.Go(func() { h.config.Logger.Warn("removed from the ring; joining again without metadata") })
+	reason := h.node.Membership.GetStatus().EndReason
+	h.group.Go(func() {
+		h.config.Logger.Warn("removed from the ring; joining again without metadata", "reason", reason)
+	})
 	h.eventCounts["incarnation_ended"]++
 	(*Runtime)(h).createNode()
 	h.AfterFunc(0, h.node.Membership.Start)

@@ -288,3 +288,19 @@ func TestWholeClusterDrainsAndRestarts(t *testing.T) {
 		return elapsed
 	})
 }
+
+func TestWorkerThatKeepsStallingBacksOff(t *testing.T) {
+	s := newScript(t, 8)
+	stall := func(duration time.Duration) {
+		for end := s.now + duration; s.now < end; s.wait(3 * time.Second) {
+			resume := s.pause(s.workers[0])
+			s.wait(3 * time.Second)
+			resume()
+		}
+	}
+	stall(5 * time.Minute)
+	epoch := s.getEpoch()
+	if stall(2 * time.Minute); s.getEpoch() > epoch+4 {
+		t.Fatalf("a worker that stalls every 6 s causes %d epochs in 2 minutes, expected at most 4", s.getEpoch()-epoch)
+	}
+}

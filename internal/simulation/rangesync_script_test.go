@@ -1,0 +1,53 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+const rangeReadInterval = 5 * time.Millisecond
+
+// startRangeSync returns a cluster that keeps the first denseCount of 6,000 keys, in pages of 50, fresh by range sync.
+func startRangeSync(t *testing.T, denseCount int) (*script, []*keyHistory) {
+	t.Helper()
+	s := newPagedScript(t, 50)
+	keys := s.addObjects("d/", 6000)[:denseCount]
+	s.readShuffled(keys, rangeReadInterval, 2*time.Minute)
+	return s, keys
+}
+
+func TestScriptRangeSyncGoesOnWithoutOneWorker(t *testing.T) {
+	s, keys := startRangeSync(t, 3000)
+	// The other workers' installs must not depend on the one that receives none.
+	s.hold(matchRequest("install-range", s.workers[0]))
+	var others []*keyHistory
+	for _, k := range keys {
+		if findOwner(k.path.Hash(), s.workers...) != s.workers[0] {
+			others = append(others, k)
+		}
+	}
+	if headCount, _ := s.readShuffled(others, rangeReadInterval, 2*time.Minute); headCount > 240 {
+		t.Fatalf("24,000 reads took %d HEADs, expected at most 1%%", headCount)
+	}
+}
+
+func TestScriptRangeSyncResumesAfterPrefixSync(t *testing.T) {
+	s, keys := startRangeSync(t, 3000)
+	s.finish(s.start(s.newPrefixSync("d/")))
+	s.wait(3 * time.Second)
+	if headCount, _ := s.readShuffled(keys, rangeReadInterval, 20*time.Second); headCount > 40 {
+		t.Fatalf("4,000 reads after a prefix sync took %d HEADs, expected at most 1%%", headCount)
+	}
+}
+
+func TestScriptRangeSyncEndsWithItsDemand(t *testing.T) {
+	s, keys := startRangeSync(t, 1000)
+	// The 20 pages in use take 5 passes at most in 2 minutes, and each section can waste part of a page.
+	if _, listCount := s.readShuffled(keys, rangeReadInterval, 2*time.Minute); listCount > 5*30 {
+		t.Fatalf("20 pages in use took %d LISTs in 2 minutes, expected at most 150", listCount)
+	}
+	s.wait(90 * time.Second)
+	if _, listCount := s.readShuffled(keys[:1], time.Minute, time.Minute); listCount > 0 {
+		t.Fatalf("an idle range took %d LISTs, expected none", listCount)
+	}
+}
