@@ -40,7 +40,7 @@ func runZipfHits(ctx context.Context, r *run, warmFile func(*caller, file) meter
 		random := newDraw(r.shardSeed, sequence)
 		f := files.getFile(popularity.nextRank(&random))
 		return access(c, f, random)
-	}, files.getStreams(), nil)
+	}, files.getStreams())
 	return err
 }
 
@@ -71,7 +71,7 @@ func runListHits(ctx context.Context, r *run) error {
 		}
 		(&load{run: r, callers: callers, workload: listAll}).runClosedLoop(ctx, 1, never)
 	}
-	_, err = r.runSteadyLoad(ctx, listAll, nil, nil)
+	_, err = r.runSteadyLoad(ctx, listAll, nil)
 	return err
 }
 

@@ -56,7 +56,7 @@ func runMix(ctx context.Context, r *run, isMetadataOnly bool) error {
 	if err != nil {
 		return err
 	}
-	_, err = r.runSteadyLoad(ctx, m.runOperation, m.getStreams(r), nil)
+	_, err = r.runSteadyLoad(ctx, m.runOperation, m.getStreams(r))
 	return err
 }
 

@@ -15,7 +15,7 @@ func runRangeSync(ctx context.Context, r *run) error {
 		return err
 	}
 	readNext := r.readEpochs(files)
-	l, err := r.runSteadyLoad(ctx, readNext, files.getStreams(), nil)
+	l, err := r.runSteadyLoad(ctx, readNext, files.getStreams())
 	if err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func runSparseReads(ctx context.Context, r *run) error {
 		outcome := readNext(c, sequence)
 		outcome.Operation = meter.ReadFirst
 		return outcome
-	}, files.getStreams(), nil)
+	}, files.getStreams())
 	return err
 }
 

@@ -29,7 +29,7 @@ func runHotKey(ctx context.Context, r *run) error {
 			return c.statFile(f)
 		}
 		return c.readFile(f)
-	}, files.getStreams(), nil)
+	}, files.getStreams())
 	return err
 }
 

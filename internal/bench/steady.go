@@ -122,8 +122,7 @@ func (r *run) startLoad(ctx context.Context, operation workload, streams []write
 }
 
 // runSteadyLoad ramps up and emits one report at the rate of the options, or at the rate that a search finds.
-// addFigures may be nil.
-func (r *run) runSteadyLoad(ctx context.Context, operation workload, streams []writeStream, addFigures func(*meter.Report)) (*load, error) {
+func (r *run) runSteadyLoad(ctx context.Context, operation workload, streams []writeStream) (*load, error) {
 	l, stopWrites, err := r.startLoad(ctx, operation, streams)
 	if err != nil {
 		return nil, err
@@ -139,9 +138,6 @@ func (r *run) runSteadyLoad(ctx context.Context, operation workload, streams []w
 	}
 	if err != nil {
 		return nil, err
-	}
-	if addFigures != nil {
-		addFigures(report)
 	}
 	r.emit(report)
 	return l, nil

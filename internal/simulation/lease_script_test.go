@@ -11,11 +11,10 @@ import (
 // it; the script itself checks that the interleaving took place.
 
 // startReplacement starts a worker with the ID of w on another machine. Its join removes w at once.
-func (s *script) startReplacement(w *worker) *worker {
+func (s *script) startReplacement(w *worker) {
 	replacement := s.addWorker()
 	replacement.id = w.id
 	s.startProcess(replacement)
-	return replacement
 }
 
 func (s *script) waitUntilSettledWithout(excluded ...*worker) time.Duration {
