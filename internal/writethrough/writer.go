@@ -174,6 +174,11 @@ func (w *Writer) sendMutation(ctx context.Context, m *mutation, conditions objec
 	m.etag, err = m.send(conditions)
 	if m.body.body.Size > maxEagerSize && m.rejectionCount == 0 {
 		m.deadline = clock.Now().Add(sendWindow)
+		// A store that rejects a condition early closes the connection, and the reset can overtake its response. The
+		// upload was not applied either way, and the HEAD that follows a rejection corrects a wrong guess.
+		if errors.Is(err, object.ErrUnavailable) && m.choosesCondition() && m.body.sourceErr == nil {
+			return object.ErrPreconditionFailed
+		}
 	}
 	if err == nil {
 		w.keys.setETag(m.path, m.etag)

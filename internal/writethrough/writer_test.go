@@ -239,6 +239,35 @@ func TestSpooledBodiesAreResent(t *testing.T) {
 	}
 }
 
+// resettingStore loses the response to a PUT whose condition is false, or to every PUT if isBroken.
+type resettingStore struct {
+	Store
+	isBroken bool
+}
+
+func (s resettingStore) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (etag object.ETag, err error) {
+	if !s.isBroken {
+		etag, err = s.Store.Put(ctx, path, body, options)
+	}
+	if s.isBroken || errors.Is(err, object.ErrPreconditionFailed) {
+		return etag, object.ErrUnavailable.Withf("connection reset by peer")
+	}
+	return etag, err
+}
+
+func TestInterruptedUploadIsResentOnce(t *testing.T) {
+	f, data := newFixture(t, emulatortest.Start(t)), strings.Repeat("a", 2<<20)
+	_ = f.putDirectly("old")
+	f.config.Store = resettingStore{f.server.Store, true}
+	if err := f.put(data); !errors.Is(err, object.ErrUnavailable) || f.readStored() != "old" {
+		t.Errorf("PUT to a broken store returned %v, expected ErrUnavailable and no change", err)
+	}
+	f.config.Store = resettingStore{f.server.Store, false}
+	if err := f.put(data); err != nil || f.readStored() != data {
+		t.Errorf("PUT with a wrong guess returned %v, and the store has %d bytes", err, len(f.readStored()))
+	}
+}
+
 func TestUnusableSpoolDirectoryOnlyPreventsAResend(t *testing.T) {
 	f := newFixture(t, emulatortest.Start(t))
 	f.config.SpoolDirectory += "/missing"
