@@ -1,6 +1,9 @@
 package nodehost
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // priority orders the events that wait for the node.
 type priority int
@@ -21,8 +24,9 @@ type eventQueue struct {
 	events [priorityCount][]func()
 	// ready has an element if an event was pushed since the consumer last received from it.
 	ready chan struct{}
-	// takeCount makes the priorities below urgent alternate, so that neither starves.
-	takeCount int
+	// routineCredit is how much longer shared events have run than routine ones, within maxCredit. The two share time,
+	// not turns: an install takes a thousand times as long as a lookup. Only the consumer uses it.
+	routineCredit time.Duration
 }
 
 func (q *eventQueue) push(level priority, event func()) {
@@ -35,20 +39,32 @@ func (q *eventQueue) push(level priority, event func()) {
 	}
 }
 
+const maxCredit = 5 * time.Millisecond
+
+// recordRunTime charges the duration of an event to its priority.
+func (q *eventQueue) recordRunTime(level priority, duration time.Duration) {
+	switch level {
+	case shared:
+		q.routineCredit = min(max(q.routineCredit, 0)+duration, maxCredit)
+	case routine:
+		q.routineCredit -= duration
+	}
+}
+
 // pop returns the next event, or nil.
-func (q *eventQueue) pop() func() {
+func (q *eventQueue) pop() (func(), priority) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	order := [...]priority{urgent, shared, routine}
-	if q.takeCount++; q.takeCount%2 == 0 {
+	if q.routineCredit > 0 {
 		order[1], order[2] = routine, shared
 	}
 	for _, level := range order {
 		if events := q.events[level]; len(events) > 0 {
 			event := events[0]
 			events[0], q.events[level] = nil, events[1:]
-			return event
+			return event, level
 		}
 	}
-	return nil
+	return nil, routine
 }

@@ -110,8 +110,8 @@ const maxBatchTime = 200 * time.Microsecond
 func (r *Runtime) runEvents() {
 	defer close(r.stopped)
 	for r.ctx.Err() == nil {
-		if event := r.queue.pop(); event != nil {
-			r.runBatch(event)
+		if event, level := r.queue.pop(); event != nil {
+			r.runBatch(event, level)
 			continue
 		}
 		select {
@@ -121,13 +121,16 @@ func (r *Runtime) runEvents() {
 	}
 }
 
-func (r *Runtime) runBatch(first func()) {
+func (r *Runtime) runBatch(event func(), level priority) {
 	ended := make(chan struct{})
 	r.batchEnded.Store(&ended)
 	r.mutex.Lock()
 	startedAt := time.Now()
-	for event := first; event != nil; event = r.queue.pop() {
-		if event(); time.Since(startedAt) > maxBatchTime {
+	for elapsed := time.Duration(0); event != nil; event, level = r.queue.pop() {
+		event()
+		duration := time.Since(startedAt) - elapsed
+		r.queue.recordRunTime(level, duration)
+		if elapsed += duration; elapsed > maxBatchTime {
 			break
 		}
 	}

@@ -1,0 +1,26 @@
+package nodehost
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestLookupsDoNotWaitForOneInstallEach(t *testing.T) {
+	queue := eventQueue{ready: make(chan struct{}, 1)}
+	for level, count := range [priorityCount]int{urgent: 1, shared: 3, routine: 150} {
+		for range count {
+			queue.push(priority(level), func() {})
+		}
+	}
+	durations := [priorityCount]time.Duration{shared: time.Millisecond, routine: 10 * time.Microsecond}
+	var order []priority
+	for event, level := queue.pop(); event != nil; event, level = queue.pop() {
+		queue.recordRunTime(level, durations[level])
+		order = append(order, level)
+	}
+	lookups := slices.Repeat([]priority{routine}, 50)
+	if expected := slices.Concat([]priority{urgent, shared}, lookups, lookups, []priority{shared}, lookups, []priority{shared}); !slices.Equal(order, expected) {
+		t.Errorf("the events ran in the order %v, expected %v", order, expected)
+	}
+}
