@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -42,6 +43,20 @@ func startCluster(ctx context.Context, binary, directory string, arguments ...st
 
 func (c *cluster) stopProcesses() error {
 	return errors.Join(c.command.Process.Signal(syscall.SIGTERM), c.command.Wait())
+}
+
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
+
+// checkLogs reports the crashes that a restart has hidden, and the data races of a build with GOFLAGS=-race.
+func (c *cluster) checkLogs() error {
+	paths, err := filepath.Glob(filepath.Join(c.directory, "logs", "*.log"))
+	for _, path := range paths {
+		text, readError := os.ReadFile(path)
+		if err = errors.Join(err, readError); crashPattern.Match(text) {
+			err = errors.Join(err, fmt.Errorf("%s has %q", path, crashPattern.Find(text)))
+		}
+	}
+	return err
 }
 
 // getVariable returns the current value of name in cluster.env, or "".

@@ -58,7 +58,7 @@ func runAudit(ctx context.Context, directory string) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, c.stopProcesses()) }()
+	defer func() { err = errors.Join(err, c.stopProcesses(), c.checkLogs()) }()
 	w, err := connectWorkload(ctx, c)
 	if err != nil {
 		return err
