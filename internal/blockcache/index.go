@@ -1,13 +1,14 @@
 package blockcache
 
 import (
-	"maps"
 	"sync"
+
+	"github.com/loxbridge/ringcache/internal/hashtable"
 )
 
 const (
 	shardCount = 256
-	// indexEntryMemory is the most heap memory that one entry takes: a map slot at the lowest load factor, and its hash
+	// indexEntryMemory is the most heap memory that one entry takes: a table slot at the lowest load factor, and its hash
 	// in segment.hashes.
 	indexEntryMemory = 84
 	maxHitCount      = 15
@@ -30,10 +31,25 @@ func (e entry) hasLocation(other entry) bool { return e.slot == other.slot && e.
 
 // shard is one part of a tier's index. While a segment has an entry in a shard, the tier holds a reference to it.
 type shard struct {
-	mu        sync.Mutex
-	entries   map[uint64]entry
-	peakCount int
-	_         [40]byte // fills the cache line
+	mu      sync.Mutex
+	entries hashtable.Table[indexValue]
+	_       [24]byte // fills the cache line
+}
+
+// indexValue is an entry with the half of its hash that the table does not keep.
+type indexValue struct {
+	lowHash uint32
+	entry
+}
+
+// findLocked returns the entry for hash, or nil. The pointer is valid until an insertion or a removal.
+func (s *shard) findLocked(hash uint64) *entry {
+	for value := range s.entries.GetCandidates(hash) {
+		if value.lowHash == uint32(hash) {
+			return &value.entry
+		}
+	}
+	return nil
 }
 
 func (t *tier) getShard(hash uint64) *shard { return &t.shards[hash%shardCount] }
@@ -43,17 +59,18 @@ func (t *tier) getShard(hash uint64) *shard { return &t.shards[hash%shardCount] 
 func (t *tier) acquire(hash uint64, isAccess bool) (found entry, owner *segment, hasAged bool) {
 	shard := t.getShard(hash)
 	shard.mu.Lock()
-	found, ok := shard.entries[hash]
-	if !ok {
+	e := shard.findLocked(hash)
+	if e == nil {
 		shard.mu.Unlock()
 		return entry{}, nil, false
 	}
+	found = *e
 	owner = t.slots[found.slot].Load()
 	owner.referenceCount.Add(1)
 	if tick := t.tick.Load(); isAccess && (found.tick != tick || found.hitCount < maxHitCount) {
 		hasAged = found.tick != tick
 		t.recordHit(owner, &found, tick)
-		shard.entries[hash] = found
+		*e = found
 	}
 	shard.mu.Unlock()
 	return found, owner, hasAged
@@ -63,8 +80,10 @@ func (t *tier) find(hash uint64) (entry, bool) {
 	shard := t.getShard(hash)
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	e, ok := shard.entries[hash]
-	return e, ok
+	if e := shard.findLocked(hash); e != nil {
+		return *e, true
+	}
+	return entry{}, false
 }
 
 func (t *tier) recordHit(owner *segment, e *entry, tick uint32) {
@@ -106,14 +125,12 @@ func (t *tier) publish(hash uint64, e entry, owner *segment) (replaced *segment)
 	if owner.isEvicted.Load() {
 		return nil
 	}
-	if old, ok := shard.entries[hash]; ok {
-		t.updateUsage(old, -1)
-		replaced = t.slots[old.slot].Load()
-	} else if shard.entries == nil {
-		shard.entries = make(map[uint64]entry)
+	if old := shard.findLocked(hash); old != nil {
+		t.updateUsage(*old, -1)
+		replaced, *old = t.slots[old.slot].Load(), e
+	} else {
+		shard.entries.Insert(hash, indexValue{uint32(hash), e})
 	}
-	shard.entries[hash] = e
-	shard.peakCount = max(shard.peakCount, len(shard.entries))
 	t.updateUsage(e, 1)
 	return replaced
 }
@@ -123,25 +140,21 @@ func (t *tier) updateEntry(hash uint64, update func(e *entry) (isKept bool)) {
 	shard := t.getShard(hash)
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	old, ok := shard.entries[hash]
-	if !ok {
+	current := shard.findLocked(hash)
+	if current == nil {
 		return
 	}
-	updated := old
+	old, updated := *current, *current
 	if update(&updated) {
 		if updated != old {
 			t.updateUsage(updated, 1)
 			t.updateUsage(old, -1)
-			shard.entries[hash] = updated
+			*current = updated
 		}
 		return
 	}
 	t.updateUsage(old, -1)
-	delete(shard.entries, hash)
-	if len(shard.entries) < shard.peakCount/2 {
-		// A map keeps the memory of deleted entries, and so does maps.Clone.
-		shard.entries, shard.peakCount = maps.Collect(maps.All(shard.entries)), len(shard.entries)
-	}
+	shard.entries.Remove(hash, indexValue{uint32(hash), old})
 }
 
 // remove deletes the entry for hash if it still has the location of e.

@@ -102,8 +102,8 @@ func (t *table) countBytes() int64 {
 }
 
 func (t *table) find(path object.Path, hash uint64) *entry {
-	for r := range t.index.getCandidates(hash) {
-		if e := t.getEntry(r); e.getPath() == path {
+	for r := range t.index.getShard(hash).GetCandidates(hash) {
+		if e := t.getEntry(*r); e.getPath() == path {
 			return e
 		}
 	}

@@ -1,0 +1,58 @@
+package hashtable
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+func hasValue(table *Table[int], hash uint64, expected int) bool {
+	for value := range table.GetCandidates(hash) {
+		if *value == expected {
+			return true
+		}
+	}
+	return false
+}
+
+func TestTableMatchesModel(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var table Table[int]
+	model := map[int]uint64{}
+	for step := range 200_000 {
+		// Few distinct hashes force equal tags, and the phases make the table grow and shrink.
+		value, isGrowing := random.IntN(2000), step/20_000%2 == 0
+		hash := uint64(value%700) << 32
+		_, isPresent := model[value]
+		table.Prefetch(hash)
+		if hasValue(&table, hash, value) != isPresent {
+			t.Fatalf("step %d: value %d has presence %t, expected %t", step, value, !isPresent, isPresent)
+		}
+		if isPresent && (!isGrowing || random.IntN(4) == 0) {
+			table.Remove(hash, value)
+			delete(model, value)
+		} else if !isPresent && isGrowing {
+			table.Insert(hash, value)
+			model[value] = hash
+		}
+		if len(table.slots) > len(model)*5/2+8 {
+			t.Fatalf("step %d: %d slots hold %d values, expected a load of at least 40%%", step, len(table.slots), len(model))
+		}
+	}
+}
+
+func TestHashesFromOneRangeDoNotCluster(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	var table Table[int]
+	for value := range 10_000 {
+		table.Insert(random.Uint64()>>6, value)
+	}
+	distanceSum := 0
+	for index, s := range table.slots {
+		if s.tag != 0 {
+			distanceSum += (index - table.getHome(s.tag) + len(table.slots)) % len(table.slots)
+		}
+	}
+	if mean := distanceSum / table.usedCount; mean > 3 {
+		t.Fatalf("mean probe distance is %d, expected at most 3", mean)
+	}
+}
