@@ -11,6 +11,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/blockcache"
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/cpucache"
 	"github.com/loxbridge/ringcache/internal/dataset"
 	"github.com/loxbridge/ringcache/internal/emulator"
 	"github.com/loxbridge/ringcache/internal/emulator/emulatortest"
@@ -90,6 +91,8 @@ func (c *testCluster) getEntry(path object.Path) *testEntry {
 	defer c.mu.RUnlock()
 	return c.entries[path]
 }
+
+func (c *testCluster) Prefetch(cpucache.Batch) {}
 
 func (c *testCluster) TryLookup(path object.Path, _ clock.Time) (object.Fingerprint, bool) {
 	if entry := c.getEntry(path); entry != nil {

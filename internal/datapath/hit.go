@@ -3,9 +3,21 @@ package datapath
 import (
 	"github.com/loxbridge/ringcache/internal/blockcache"
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/cpucache"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 )
+
+// Prefetch implements native.CachedService. The index slots of both tables load together, and then what they refer to.
+func (s *Service) Prefetch(paths, firstBlocks cpucache.Batch) {
+	for _, hash := range firstBlocks.GetHashes() {
+		s.cache.PrefetchIndex(hash)
+	}
+	s.owner.Prefetch(paths)
+	for _, hash := range firstBlocks.GetHashes() {
+		s.cache.PrefetchRecord(hash)
+	}
+}
 
 // TryStat implements native.CachedService.
 func (s *Service) TryStat(request native.StatRequest, now clock.Time) (info object.Info, ok bool) {

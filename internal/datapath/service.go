@@ -15,6 +15,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/blockcache"
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/cpucache"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
@@ -42,6 +43,8 @@ type Store interface {
 
 // Owner is this worker's metadata owner. An absent path has a version that does not exist.
 type Owner interface {
+	// Prefetch starts loading the entries for the path hashes into the CPU cache.
+	Prefetch(paths cpucache.Batch)
 	// TryLookup neither blocks nor allocates.
 	TryLookup(path object.Path, now clock.Time) (version object.Fingerprint, ok bool)
 	// Lookup passes hint to Service.Observe if it needs a store request. It returns the payload of that observation

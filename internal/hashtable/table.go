@@ -21,9 +21,8 @@ type slot[Value comparable] struct {
 	value Value
 }
 
-// getTag mixes the upper half of hash. Its top bits alone would cluster, because they also select
-// the worker that owns a path. A tag of 0 marks an empty slot.
-func getTag(hash uint64) uint32 { return max(uint32(hash>>32)*0x9e3779b1, 1) }
+// getTag returns the upper half of hash, but never 0, which marks an empty slot.
+func getTag(hash uint64) uint32 { return max(uint32(hash>>32), 1) }
 
 // getHome returns the first index to probe for tag.
 func (t *Table[Value]) getHome(tag uint32) int { return int(uint64(tag) * uint64(len(t.slots)) >> 32) }

@@ -35,7 +35,8 @@ type chunk struct {
 func (c *chunk) hasRoom() bool { return (c.liveCount+1)*c.recordWords <= chunkWordCount }
 
 func (a *arena) getPointer(r reference) unsafe.Pointer {
-	return unsafe.Pointer(&a.words[r>>chunkWordShift][r%chunkWordCount])
+	// Indexing the array would check its pointer for nil by loading the first word, which is another CPU cache miss.
+	return unsafe.Add(unsafe.Pointer(a.words[r>>chunkWordShift]), r%chunkWordCount*wordSize)
 }
 
 // allocate returns a zeroed record of at least byteCount bytes.

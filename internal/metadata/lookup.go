@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/cpucache"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/peer"
 )
@@ -50,6 +51,19 @@ func (o *Owner) TryLookup(path object.Path, now clock.Time) (version object.Fing
 	}
 	recordAccess(e, &state, hash, now)
 	return state.version, true
+}
+
+// Prefetch starts loading the entries for pathHashes into the CPU cache. It may run concurrently with TryLookup.
+func (o *Owner) Prefetch(pathHashes []uint64) {
+	const typicalPathLength = 64
+	for _, hash := range pathHashes {
+		o.table.index.getShard(hash).Prefetch(hash)
+	}
+	for _, hash := range pathHashes {
+		for r := range o.table.index.getShard(hash).GetCandidates(hash) {
+			cpucache.Prefetch(o.table.arena.getPointer(*r), entryHeaderSize+typicalPathLength)
+		}
+	}
 }
 
 func recordAccess(e *entry, state *pathState, hash uint64, now clock.Time) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/cpucache"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -23,6 +24,26 @@ type LookupResult struct {
 
 // TryOn answers l from cached, as CachedService does.
 func (l *Lookup) TryOn(cached CachedService, now clock.Time) (result ReadResult, ok bool) {
+	if l.readsFirstBlock() {
+		var paths, firstBlocks cpucache.Batch
+		l.addTo(&paths, &firstBlocks)
+		cached.Prefetch(paths, firstBlocks)
+	}
+	return l.tryOn(cached, now)
+}
+
+func (l *Lookup) readsFirstBlock() bool { return !l.IsStat || l.NeedsAttributes }
+
+// addTo adds l to the arguments of CachedService.Prefetch.
+func (l *Lookup) addTo(paths, firstBlocks *cpucache.Batch) {
+	hash := l.Path.Hash()
+	if paths.Add(hash); l.readsFirstBlock() {
+		firstBlocks.Add(hash)
+	}
+}
+
+// tryOn is TryOn for a lookup that has been prefetched.
+func (l *Lookup) tryOn(cached CachedService, now clock.Time) (result ReadResult, ok bool) {
 	if l.IsStat {
 		result.Info, ok = cached.TryStat(l.StatRequest, now)
 		return result, ok

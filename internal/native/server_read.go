@@ -4,12 +4,35 @@ import (
 	"context"
 
 	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/cpucache"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/rpc"
 )
 
 // handler is a Server as an rpc.Handler.
 type handler Server
+
+// Prefetch implements rpc.Prefetcher.
+func (h *handler) Prefetch(requests rpc.BufferedRequests) (requestCount int) {
+	var paths, firstBlocks cpucache.Batch
+	for ; requestCount < cpucache.BatchSize; requestCount++ {
+		method, payload, ok := requests.TakeNext()
+		if !ok {
+			break
+		}
+		if method == methodStat || method == methodRead {
+			var lookup Lookup
+			if _, err := decodeLookup(method, payload, &lookup); err == nil {
+				lookup.addTo(&paths, &firstBlocks)
+			}
+		}
+	}
+	// A lone stat has no independent CPU cache misses to overlap.
+	if len(paths.GetHashes())+len(firstBlocks.GetHashes()) > 1 {
+		h.config.Cached.Prefetch(paths, firstBlocks)
+	}
+	return requestCount
+}
 
 // TryServe answers hits. It leaves every error to Serve, which parses the request again.
 func (h *handler) TryServe(request *rpc.Request, reply *rpc.Reply) bool {
@@ -20,7 +43,7 @@ func (h *handler) TryServe(request *rpc.Request, reply *rpc.Reply) bool {
 		if err != nil {
 			return false
 		}
-		result, ok := lookup.TryOn(h.config.Cached, request.Now)
+		result, ok := lookup.tryOn(h.config.Cached, request.Now)
 		if !ok {
 			return false
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/cpucache"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
 )
@@ -63,6 +64,8 @@ type MetadataService interface {
 // If ok is false the caller makes the call of ReadService instead. now is a clock reading taken after the request
 // arrived. An absent path gives ok and a fingerprint that does not exist.
 type CachedService interface {
+	// Prefetch starts loading into the CPU cache the entries of paths, and block 0 of firstBlocks. Both hold path hashes.
+	Prefetch(paths, firstBlocks cpucache.Batch)
 	TryStat(request StatRequest, now clock.Time) (info object.Info, ok bool)
 	TryRead(request ReadRequest, now clock.Time) (result ReadResult, ok bool)
 	TryReadBlock(request BlockRequest) (data Buffer, ok bool)

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/cpucache"
 	"github.com/loxbridge/ringcache/internal/metadata"
 	"github.com/loxbridge/ringcache/internal/node"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -21,6 +22,14 @@ func (r *Runtime) TryLookup(path object.Path, now clock.Time) (version object.Fi
 	version, ok = r.node.Owner.TryLookup(path, max(now, r.lastTime))
 	r.mutex.RUnlock()
 	return version, ok
+}
+
+// Prefetch starts loading the entries for the path hashes into the CPU cache, unless an event is running.
+func (r *Runtime) Prefetch(paths cpucache.Batch) {
+	if r.mutex.TryRLock() {
+		r.node.Owner.Prefetch(paths.GetHashes())
+		r.mutex.RUnlock()
+	}
 }
 
 // await starts a request as one event, and waits for its callback. The event can run after await has returned, so start

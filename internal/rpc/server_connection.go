@@ -98,15 +98,17 @@ func (c *serverConnection) serve(status byte) (err error) {
 // serveBufferedRequests serves the complete request frames at the front of the read buffer, and flushes the responses.
 // Each request leads to a response or a heartbeat, so a disconnect that the fast path missed is noticed within 500 ms.
 func (c *serverConnection) serveBufferedRequests() bool {
-	for {
+	prefetcher, _ := c.server.handler.(Prefetcher)
+	for prefetchedCount := 0; ; prefetchedCount-- {
 		frame, isComplete := c.reader.peekFrame()
 		if !isComplete || !frame.isServedInline() {
 			c.flushBatch(nil)
 			return true
 		}
-		payload := c.reader.getBuffered()[headerSize:][:frame.dataSize]
-		c.reader.start += headerSize + len(payload)
-		c.serveRequest(frame, payload)
+		if prefetchedCount <= 0 && prefetcher != nil && frame.frameType == frameRequest {
+			prefetchedCount = prefetcher.Prefetch(BufferedRequests{c.reader})
+		}
+		c.serveRequest(frame, c.reader.takePeeked(frame))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/cpucache"
 	"github.com/loxbridge/ringcache/internal/emulator/storage"
 	"github.com/loxbridge/ringcache/internal/listing"
 	"github.com/loxbridge/ringcache/internal/native"
@@ -230,3 +231,6 @@ func (w *Worker) Put(ctx context.Context, path object.Path, body object.Body, op
 func (w *Worker) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
 	return w.runHook(ctx, "Delete", path, w.Storage.Delete(ctx, path, conditions))
 }
+
+// Prefetch implements native.CachedService.
+func (w *Worker) Prefetch(_, _ cpucache.Batch) {}

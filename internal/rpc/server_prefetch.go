@@ -1,0 +1,28 @@
+package rpc
+
+// Prefetcher is a Handler that loads the memory for several requests at once, before TryServe gets them one by one.
+type Prefetcher interface {
+	// Prefetch runs in the read loop. It returns the number of requests that it took, and gets the rest later.
+	Prefetch(requests BufferedRequests) int
+}
+
+// BufferedRequests are the frames in a connection's read buffer. They are not validated or authorized.
+type BufferedRequests struct {
+	reader frameReader
+}
+
+// TakeNext returns the next request that TryServe will get. It stops at a frame that is incomplete or of another type.
+func (b *BufferedRequests) TakeNext() (method uint8, payload []byte, ok bool) {
+	frame, isComplete := b.reader.peekFrame()
+	if !isComplete || frame.frameType != frameRequest || !frame.isServedInline() {
+		return 0, nil, false
+	}
+	return frame.method, b.reader.takePeeked(frame), true
+}
+
+// takePeeked consumes a complete frame that has no head, and returns its payload.
+func (r *frameReader) takePeeked(frame header) []byte {
+	payload := r.getBuffered()[headerSize:][:frame.dataSize]
+	r.start += headerSize + len(payload)
+	return payload
+}
