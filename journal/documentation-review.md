@@ -61,6 +61,12 @@ Reading found no path to it in: the pooling, cancellation and failure of calls a
 bulk lane; relayed lookups; shed responses; prefetch requests of length 0; the release of pooled buffers; the reference
 counts and clamping of both tiers; and an absent version with a leftover size. `sendfile` was not yet in that build.
 
-The one attempt to reproduce it, `go test ./internal/faultsuite -run LongRun -long 4m -faults 'pause past both' -readers 8
--bench-rate 0`, checked 910,770 requests without a failed read. The message now has the method, the request and the head
-of the response. An empty head would point at the call, and a valid one at the worker's cache.
+Two runs of `go test ./internal/faultsuite -run LongRun -long 4m -bench-rate 0` did not reproduce it:
+
+| Further flags | Build | Requests checked |
+|---|---|---|
+| `-faults 'pause past both' -readers 8` | Unchanged | 910,770 |
+| `-faults 'pause\|kill -9\|empty disk\|link\|cannot' -readers 12` | With temporary panics on a double release, a leftover completion of a call and an empty hit | 676,384 |
+
+The message now has the method, the request and the head of the response. An empty head would point at the call, and a
+valid one at the worker's cache.

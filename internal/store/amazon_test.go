@@ -24,8 +24,8 @@ import (
 // The tests in this file cover behaviors of Amazon S3 that the emulator does not have.
 
 const (
-	amazonPath object.Path = "bucket/key"
-	amazonETag             = `"0123456789abcdef0123456789abcdef"`
+	amazonPath = object.Path("bucket/key")
+	amazonETag = `"0123456789abcdef0123456789abcdef"`
 )
 
 // isolateConfiguration keeps the SDK from using the configuration of the machine that runs the test.
