@@ -10,6 +10,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/emulator"
 	"github.com/loxbridge/ringcache/internal/localcluster"
 	"github.com/loxbridge/ringcache/internal/localcluster/clustertest"
+	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/storetest"
 )
 
@@ -26,8 +27,13 @@ func TestPreloadPinAndEvict(t *testing.T) {
 	expectFetchedBytes := func(description string, expected int64) {
 		t.Helper()
 		served := control.GetStats().BytesServed
-		if served-countedBytes != expected {
-			t.Errorf("%s fetched %d bytes, expected %d", description, served-countedBytes, expected)
+		// The store also counts a response that a worker timed out on and requested again.
+		var retryCount int64
+		for _, worker := range cluster.Workers {
+			retryCount += int64(clustertest.GetMetric(t, worker, "ringcache_store_retries_total"))
+		}
+		if excess := served - countedBytes - expected; excess < 0 || excess > min(retryCount*native.RunSize, expected) {
+			t.Errorf("%s fetched %d bytes with %d retries, expected %d", description, served-countedBytes, retryCount, expected)
 		}
 		countedBytes = served
 	}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"flag"
-	"io"
-	"net/http"
 	"regexp"
 	"slices"
 	"strconv"
@@ -121,22 +119,10 @@ func (h *harness) startBenchmark() (wait func()) {
 	}
 }
 
-var resourcePattern = regexp.MustCompile(`(?m)^(go_goroutines|process_open_fds|process_resident_memory_bytes|go_memstats_heap_inuse_bytes) (\S+)$`)
-
 func (h *harness) sampleResources() map[string]int64 {
-	response, err := http.Get(h.Workers[0].AdminEndpoint + "/metrics")
-	h.check(err)
-	defer response.Body.Close()
-	metrics, err := io.ReadAll(response.Body)
-	h.check(err)
 	sample := map[string]int64{}
-	for _, match := range resourcePattern.FindAllStringSubmatch(string(metrics), -1) {
-		value, err := strconv.ParseFloat(match[2], 64)
-		h.check(err)
-		sample[match[1]] = int64(value)
-	}
-	if len(sample) != 4 {
-		h.t.Fatalf("worker 0 reports %v, expected four resources", sample)
+	for _, name := range []string{"go_goroutines", "process_open_fds", "process_resident_memory_bytes", "go_memstats_heap_inuse_bytes"} {
+		sample[name] = int64(clustertest.GetMetric(h.t, h.Workers[0], name))
 	}
 	return sample
 }

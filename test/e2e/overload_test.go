@@ -2,11 +2,8 @@ package e2e
 
 import (
 	"fmt"
-	"net/http"
 	"testing"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/internal/emulator"
@@ -52,15 +49,7 @@ func checkManyReaders(f *fixture) {
 
 func (f *fixture) getGauge(name string) float64 {
 	f.T.Helper()
-	response, err := http.Get(f.cluster.Workers[0].AdminEndpoint + "/metrics")
-	f.check(err)
-	defer response.Body.Close()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
-	if err != nil || families[name] == nil {
-		f.T.Fatalf("the worker has no metric %s: %v", name, err)
-	}
-	return families[name].Metric[0].GetGauge().GetValue()
+	return clustertest.GetMetric(f.T, f.cluster.Workers[0], name)
 }
 
 func checkStalledReaders(f *fixture) {
