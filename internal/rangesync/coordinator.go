@@ -51,7 +51,7 @@ func (s *Syncer) handleReport(_ peer.Address, r *report, reply func(*peer.Empty,
 	c.reportedAt = s.network.Now()
 	c.reopenOrphans()
 	if r.PageCount > 0 {
-		c.continueAt(r.Start, r.PageCount)
+		c.continueAt(c.normalizeStart(r.Start), r.PageCount)
 	}
 	for _, key := range r.Samples {
 		start, isUncovered := c.chooseStart(key)
@@ -123,6 +123,8 @@ func (c *coordinator) chooseStart(key string) (start string, isUncovered bool) {
 	return "", false
 }
 
+// normalizeStart maps a key that is not after the prefix to the start of the first section. The end of a section is
+// never normalized: one that ends at the key equal to the prefix would be continued with itself.
 func (c *coordinator) normalizeStart(start string) string {
 	if start <= c.query.Prefix.Key() {
 		return ""
@@ -132,7 +134,7 @@ func (c *coordinator) normalizeStart(start string) string {
 
 // continueAt opens the keys after start, which follow a dense range, unless a view has them.
 func (c *coordinator) continueAt(start string, pageLimit int) {
-	if start = c.normalizeStart(start); c.findCover(start) == nil && c.findOpening(start, 0) == nil {
+	if c.findCover(start) == nil && c.findOpening(start, 0) == nil {
 		c.open(start, "", min(pageLimit, c.holder.GetMaxSectionPages()))
 	}
 }
