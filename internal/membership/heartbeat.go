@@ -41,11 +41,14 @@ type heartbeatState struct {
 	peerLeaseExpiry             clock.Time
 	// removedGrantExpiry ends the last lease granted to a worker that is no longer a member.
 	removedGrantExpiry clock.Time
+	// repliedTick is the last tick with a heartbeat reply or a new epoch.
+	repliedTick int
 }
 
 // rebuildContacts keeps the contacts of the current members. A lease from any other worker stops counting.
 func (m *Machine) rebuildContacts() {
 	self := m.config.Self.Incarnation
+	m.repliedTick = m.tickCount
 	isRemoved := func(peer *contact) bool { return m.current.FindMember(peer.Incarnation) == nil }
 	if m.contacts == nil {
 		m.contacts = make(map[ring.Incarnation]*contact)
@@ -104,7 +107,7 @@ func (m *Machine) probe(peer *contact) {
 	peer.probeCount++
 	peer.directProbeCount++
 	m.probed = append(m.probed, peer)
-	heartbeat := Message{Kind: KindHeartbeat, HeartbeatAt: m.host.Now()}
+	heartbeat := Message{Kind: KindHeartbeat, HeartbeatAt: m.host.Now(), DeclinesLease: m.receivesNoReplies()}
 	m.send(peer.Endpoint, nil, heartbeat)
 	// A relay that is refused watches the peer too. If every watcher used relays at once, all workers would soon
 	// watch every crashed one.
@@ -112,6 +115,10 @@ func (m *Machine) probe(peer *contact) {
 		m.sendThroughRelays(peer.Endpoint, heartbeat)
 	}
 }
+
+// receivesNoReplies reports whether no heartbeat has been answered for most of a peer lease. Such a worker declines
+// further leases: it would not receive them either, and each would delay the takeover of its paths.
+func (m *Machine) receivesNoReplies() bool { return m.tickCount-m.repliedTick >= ticksPerPeerLease }
 
 // renewPeerLeaseIfShort spares a new member, or one whose grantors have left, the wait for the next tick.
 func (m *Machine) renewPeerLeaseIfShort() {
@@ -132,7 +139,7 @@ func (m *Machine) handleHeartbeat(message *Message) {
 		return
 	}
 	// A worker that is not a member gets no lease, and learns from the reply's header that its epoch is old.
-	if peer := m.contacts[message.From.Incarnation]; peer != nil {
+	if peer := m.contacts[message.From.Incarnation]; peer != nil && !message.DeclinesLease {
 		peer.grantExpiry = now.Add(clock.AddDrift(m.config.PeerLease))
 		reply.IsGranted = true
 	}
@@ -148,6 +155,10 @@ func (m *Machine) handleHeartbeatReply(message *Message) {
 	peer.isRefusing, peer.isSilenceConfirmed, peer.isRefusalConfirmed = false, false, false
 	if message.Via == nil {
 		peer.directProbeCount = 0
+	}
+	hasDeclined := m.receivesNoReplies()
+	if m.repliedTick = m.tickCount; hasDeclined && !message.IsGranted {
+		m.renewPeerLeaseIfShort()
 	}
 	if message.IsGranted {
 		peer.leaseExpiry = max(peer.leaseExpiry, message.HeartbeatAt.Add(m.config.PeerLease))

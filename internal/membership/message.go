@@ -65,6 +65,8 @@ type Message struct {
 
 	// HeartbeatAt is the send time of a heartbeat on its sender's clock. The reply repeats it.
 	HeartbeatAt clock.Time `cbor:"8,keyasint,omitempty"`
+	// DeclinesLease makes a heartbeat only a probe.
+	DeclinesLease bool `cbor:"17,keyasint,omitempty"`
 	// IsGranted makes a heartbeat reply a peer lease.
 	IsGranted bool `cbor:"9,keyasint,omitempty"`
 	// LacksStore is set in a heartbeat reply if the sender's polls fail.

@@ -304,3 +304,11 @@ func TestWorkerThatKeepsStallingBacksOff(t *testing.T) {
 		t.Fatalf("a worker that stalls every 6 s causes %d epochs in 2 minutes, expected at most 4", s.getEpoch()-epoch)
 	}
 }
+
+func TestWorkerThatCannotReceiveIsTakenOverLikeASilentOne(t *testing.T) {
+	runScenario(t, []int{3, 5, 20}, func(s *script) time.Duration {
+		victim := s.drawVictim()
+		s.hold(func(t *transit) bool { return t.from != nil && t.to == victim })
+		return s.waitUntil("the others take over", 2300*time.Millisecond, func() bool { return s.isSettledWithout(victim) })
+	})
+}

@@ -3,6 +3,9 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/metadata"
 )
 
 const rangeReadInterval = 5 * time.Millisecond
@@ -49,5 +52,29 @@ func TestScriptRangeSyncEndsWithItsDemand(t *testing.T) {
 	s.wait(90 * time.Second)
 	if _, listCount := s.readShuffled(keys[:1], time.Minute, time.Minute); listCount > 0 {
 		t.Fatalf("an idle range took %d LISTs, expected none", listCount)
+	}
+}
+
+// A holder that has missed an epoch splits the shares by the old ring, so its silence about a moved key means nothing.
+func TestScriptRangeInstallOfEarlierEpochSaysNothingOfGainedPaths(t *testing.T) {
+	s := newScript(t, 3)
+	departed, heir, holder := s.workers[0], s.workers[1], s.workers[2]
+	k := s.addKeyOwnedBy("d/", departed, heir)
+	s.putDirectly(k)
+	epoch := s.getEpoch()
+	s.crash(false, departed)
+	s.waitUntilSettledWithout(departed)
+	s.wait(time.Second)
+	request := &metadata.InstallRequest{StartedAt: heir.process.Now(), MaxStaleness: clock.SubtractDrift(s.config.node.StalenessBound)}
+	request.Epoch, request.Prefix = epoch, k.path.TopPrefix()
+	install := new(call)
+	holder.process.runEvent(func() {
+		network := holder.process.node.Network
+		metadata.RangeInstallMethod.Call(network, heir.process.node.Network.Self.Incarnation, request, network.NewDeadline(),
+			func(_ *metadata.InstallReply, err error) { install.isDone, install.err = true, err })
+	})
+	s.finish(install)
+	if version, ok := heir.process.node.Owner.TryLookup(k.path, heir.process.Now()); ok && !version.Exists() {
+		t.Fatalf("the heir shows %s absent, expected it unknown", k.path)
 	}
 }
