@@ -56,8 +56,9 @@ An idle worker sends 30 messages a second over 6 links and polls 0.55 times a se
 each used 1.3 to 1.5% of a core over 30 idle seconds, on a machine that was shared and overloaded.
 
 Over 12 seeds per size, for rings of up to 20 (`go test ./internal/simulation -v`): a crash is taken over in 0.84 to
-1.04 s, and a pause in 1.63 to 1.84 s. A worker that can send but not receive takes up to 2.72 s, because its successors
-keep granting it leases until the new epoch reaches them. A worker without the store leaves after 4.3 to 7.9 s, before
+1.04 s, and a pause in 1.63 to 1.84 s. A worker that can send but not receive took up to 2.72 s, because its successors
+kept granting it leases, and on real processes reads waited past 3 s in most injections. It now declines leases while no
+heartbeat is answered, and takes 1.67 to 1.83 s. A worker without the store leaves after 4.3 to 7.9 s, before
 its lease lapses. A deleted document costs 11 to 13 s, new workers replace a dead ring in 16 s, and the survivors of a
 90% failure serve after 16 to 18.4 s.
 

@@ -35,6 +35,9 @@ Each line is one run on separate machines unless it says otherwise.
 Found by reading, not by a run: after a prefix sync the coordinator still took the superseded views as cover, so the whole
 dataset would have missed until the next refresh. Holders now refresh those ranges at once.
 
+A preload test once fetched one object twice. By reading, not by a reproduction: an install cancelled every store request
+older than 150 ms for the paths that it answered, also the GET of a cold read, which was then repeated. It now leaves those.
+
 Refreshes came in waves of 40 to 760 LISTs a second, because sections opened together stay together. The first refresh
 after a burst is now spread over half a period. Its gain was not measured by itself.
 

@@ -17,7 +17,12 @@ const maxReadAttempts = 16
 type demand struct {
 	needsAttributes, needsData bool
 	selected                   object.Range
+	// isCold is true if no version of the needed bytes was cached when the request missed.
+	isCold bool
 }
+
+// FetchesData implements metadata.FetchHint.
+func (d *demand) FetchesData() bool { return d.isCold }
 
 // Stat implements native.ReadService.
 func (s *Service) Stat(ctx context.Context, request native.StatRequest) (object.Info, error) {
@@ -64,7 +69,9 @@ func (r *reader) attemptRead(ctx context.Context, isFirst bool) (result native.R
 	}
 	if !isKnown {
 		var payload any
-		if result.Fingerprint, payload, err = r.owner.Lookup(ctx, r.path, r.demand); err != nil {
+		hint := *r.demand
+		hint.isCold = hint.needsData && !r.findCachedVersion(r.path, hint.selected).Exists()
+		if result.Fingerprint, payload, err = r.owner.Lookup(ctx, r.path, &hint); err != nil {
 			return native.ReadResult{}, err
 		}
 		if observed, _ = payload.(*response); observed == nil && r.contention != nil {

@@ -274,7 +274,7 @@ func (i *installation) mergeListed(path object.Path, e *entry, version object.Fi
 	} else if !isRequested && !version.Exists() {
 		e.floor = 0 // the new watch says the same, so refreshes need not keep the entry of a deleted path forever
 	} else if isRequested && len(i.flights) > 0 {
-		if f := i.flights[path]; f != nil && i.now.Sub(f.startedAt) > minQueuedAge {
+		if f := i.flights[path]; f != nil && !f.fetchesData && i.now.Sub(f.startedAt) > minQueuedAge {
 			i.answered = append(i.answered, f)
 		}
 	}

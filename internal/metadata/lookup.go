@@ -20,12 +20,17 @@ type flight struct {
 	startedAt clock.Time
 	cancel    func()
 	waiters   []*lookup
+	// fetchesData means that the request is needed whatever an install says, so cancelling it would only repeat it.
+	fetchesData bool
 
 	version object.Fingerprint
 	payload any
 	// isDropped means that the result was not merged, and that the path was synced so that it can be shown regardless.
 	isDropped bool
 }
+
+// FetchHint is a hint that can say whether its store request also fetches bytes that the lookup's caller needs.
+type FetchHint interface{ FetchesData() bool }
 
 // LookupCallback receives a version, which is the zero value for an absent path. payload is that of a store request
 // which started after the lookup arrived and observed this version, or nil.
@@ -161,6 +166,9 @@ func (o *Owner) joinFlight(l *lookup, e *entry, now clock.Time) {
 
 func (o *Owner) startFlight(path object.Path, hint any) *flight {
 	f := &flight{path: path.Clone(), startedAt: o.network.Now()}
+	if fetch, ok := hint.(FetchHint); ok {
+		f.fetchesData = fetch.FetchesData()
+	}
 	o.flights[f.path] = f
 	f.cancel = o.store.Observe(f.path, hint, func(version object.Fingerprint, payload any, err error) {
 		if o.flights[f.path] == f {

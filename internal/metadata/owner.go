@@ -20,7 +20,7 @@ import (
 // Store makes the owner's store requests.
 type Store interface {
 	// Observe reads the current version of path from the store, and calls done once, in a later event. hint and
-	// payload pass through the owner unread; a nil hint asks for a HEAD. After cancel, done can receive any error.
+	// payload pass through the owner; a nil hint asks for a HEAD. After cancel, done can receive any error.
 	Observe(path object.Path, hint any, done func(version object.Fingerprint, payload any, err error)) (cancel func())
 }
 

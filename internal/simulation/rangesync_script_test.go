@@ -6,6 +6,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/metadata"
+	"github.com/loxbridge/ringcache/internal/object"
 )
 
 const rangeReadInterval = 5 * time.Millisecond
@@ -76,5 +77,25 @@ func TestScriptRangeInstallOfEarlierEpochSaysNothingOfGainedPaths(t *testing.T) 
 	s.finish(install)
 	if version, ok := heir.process.node.Owner.TryLookup(k.path, heir.process.Now()); ok && !version.Exists() {
 		t.Fatalf("the heir shows %s absent, expected it unknown", k.path)
+	}
+}
+
+type fetchHint bool
+
+func (h fetchHint) FetchesData() bool { return bool(h) }
+
+func TestScriptInstallCancelsOnlyTheStoreRequestsThatItReplaces(t *testing.T) {
+	for _, fetchesData := range []bool{false, true} {
+		s := newScript(t, 1)
+		k, p, isAnswered := s.addKey("d/k"), s.workers[0].process, false
+		s.putDirectly(k)
+		s.holdFirst(matchResponse(storeHead))
+		p.runEvent(func() {
+			p.node.Owner.Lookup(k.path, fetchHint(fetchesData), func(object.Fingerprint, any, error) { isAnswered = true })
+		})
+		s.wait(300 * time.Millisecond)
+		if s.list(newQuery("d/", "")); isAnswered == fetchesData {
+			t.Errorf("with fetchesData=%t the install answered the lookup: %t, expected %t", fetchesData, isAnswered, !fetchesData)
+		}
 	}
 }
