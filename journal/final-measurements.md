@@ -1,0 +1,353 @@
+# The final measurements
+
+Every run behind docs/performance.md, in the order run. Unless it says otherwise, a run had its own cores of a 32-vCPU guest
+whose other cores were busy; each heading gives the commit, the cores and the machine's load average. No run had a wrong answer.
+
+## What went against expectation
+
+- **Tuning did not raise the highest rate.** Against `baseline`, an operation at 5,000/s takes a third less CPU, but the
+  highest native rate under 5 ms was lower in each of three pairs, at the same CPU per operation. In the second pair the
+  candidate's vCPUs waited 77 s for the host, against 9 to 17 s in the other runs. It was not profiled.
+- **The ratio to the peers is a choice of cores.** The first round, on 2 server cores, gave 17x and 7.3x. I then moved to 4,
+  which the earlier measurements of the peers had used, and abandoned a second 2-core round in its warm-up.
+- **S3 HEAD was 1.37x nginx earlier, and is 0.98x here.** ringcache hardly moved (38,000 and 40,000 per CPU-second); nginx
+  did (27,800 and 40,900). Its medians for the same load also differ by 1.4 times within this file, which makes the 2.3x
+  of a lone native caller 1.7x against the better one.
+- **The searches disagree by 4 times**: 13,636/s with a million files and 35 s steps on the shared machine, and 60,083/s with
+  200,000 files and 8 s steps on the idle one. Machine, size, step and commit all differ, and were not separated.
+- **The disk tier needs cores for small blocks**: 4 KiB reads doubled from 2 cores to 6.
+
+## Against the baseline, on an idle machine
+
+The two commits alternated. Each run had four jobs at once on 8 cores each: `up` and `bench --seed 8101` for each protocol, and
+`bench compare --seed 8102 --rounds 1 --server-cores 2 --ramp 3s --search-step 8s --duration 20s` for each. A cell is
+operations/s, per worker CPU-second, p99 in ms, and store requests per 1,000 (in parentheses, first reads and writes aside).
+
+| Commit | Defaults, native | Defaults, S3 | Search, native | Search, S3 |
+|---|---|---|---|---|
+| `0b24ad6` | 5024, 6910, 1.38, 4.95 (2.22) | 5024, 3282, 1.62, 6.25 (3.51) | 68215, 46566, 2.80, 0.41 (0.19) | 18810, 17696, 2.86, 1.62 (0.82) |
+| `4b5628c` | 5043, 10388, 1.22, 4.77 (2.01) | 5024, 4247, 1.51, 5.72 (3.01) | 60083, 44625, 4.64, 0.47 (0.21) | 18792, 18079, 2.59, 1.52 (0.74) |
+| `0b24ad6` | 5036, 6899, 1.32, 4.93 (2.16) | 5043, 3188, 1.59, 6.02 (3.29) | 64992, 41772, 4.42, 0.42 (0.17) | 20045, 18561, 2.29, 1.24 (0.49) |
+| `4b5628c` | 5023, 10153, 1.38, 4.77 (2.02) | 5024, 4130, 1.69, 5.63 (2.93) | 50080, 42266, 3.54, 0.58 (0.25) | 16284, 17316, 2.40, 1.87 (0.96) |
+| `0b24ad6` | 5036, 7127, 1.52, 6.36 (3.65) | 5027, 3347, 1.53, 7.29 (4.54) | 74977, 47531, 3.66, 0.38 (0.16) | 18820, 18080, 3.21, 1.65 (0.84) |
+| `4b5628c` | 5043, 11473, 1.03, 4.74 (2.04) | 5024, 4521, 1.29, 5.87 (3.12) | 70001, 51936, 4.80, 0.38 (0.15) | 18795, 19043, 2.46, 1.58 (0.81) |
+
+The native searches' steps, as thousands of operations/s and p99 in ms:
+
+| Commit | Steps |
+|---|---|
+| `0b24ad6` | 20: 1.2, 40: 1.5, 80: 8.7, 60: 3.9, 70: 3.5, 75: 4.7, 75: 7.2, 68: 2.8 |
+| `4b5628c` | 20: 1.9, 40: 2.7, 80: 13.2, 60: 3.2, 70: 13.3, 65: 6.4, 60: 4.6 |
+| `0b24ad6` | 20: 1.3, 40: 2.0, 80: 8.4, 60: 2.7, 70: 5.8, 65: 3.1, 65: 4.4 |
+| `4b5628c` | 20: 1.8, 40: 3.6, 80: 21.2, 60: 7.9, 50: 4.3, 55: 5.7, 50: 3.5 |
+| `0b24ad6` | 20: 1.3, 40: 1.6, 80: 5.1, 60: 2.8, 70: 4.5, 75: 4.4, 75: 3.7 |
+| `4b5628c` | 20: 1.4, 40: 1.8, 80: 11.3, 60: 2.5, 70: 4.2, 75: 11.6, 70: 4.8 |
+
+## Profiles of the saturated mix
+
+`perf record -g` of the worker for 5 s of the ramp, at `eca3a73`, before the block index was replaced.
+
+| Share of CPU | Native | S3 |
+|---|---|---|
+| Kernel | 47% | 50% |
+| `tcp_sendmsg` | 39% | 37% |
+| Block cache lookup | 25% | 14% |
+| Entry lookup | 8% | 4% |
+| SigV4 | | 6% |
+
+## Runs on the shared machine
+
+A line is one report: operations/s (bytes/s, entries/s); per server CPU-second; p99; store requests per 1,000; errors, unsent, wrong.
+
+### The default mix
+
+```text
+# 9a7cd9d, cores 22-27, load 63.74: bench --seed 7201
+mix, native, 95.0 s: 5,014 (119 MB/s, 1,216 entries/s); 7,373; 1.50 ms; 4.88; 0, 0, 0
+
+# 9a7cd9d, cores 16-21, load 68.00: bench compare --files 1000000 --server-cores 2 --cache-size 12GiB --rounds 1 --servers native,s3 --ramp 15s --duration 35s --seed 7101
+mix, native, 35.0 s: 75,956 (1.8 GB/s, 16,069 entries/s); 38,152; 40.19 ms; 0.90; 0, 0, 0
+mix, s3, 35.0 s: 32,272 (763 MB/s, 6,840 entries/s); 16,465; 49.41 ms; 1.81; 0, 0, 0
+
+# 9a7cd9d, cores 16-21, load 41.14: bench compare --files 1000000 --server-cores 2 --cache-size 12GiB --rounds 1 --servers nginx,varnish --warm-up=false --ramp 5s --duration 35s --seed 7101
+mix, nginx, 36.6 s: 4,393 (106 MB/s, 901 entries/s); 3,419; 57.60 ms; 1844.13; 445, 0, 0
+mix, varnish, 36.5 s: 4,374 (105 MB/s, 895 entries/s); 2,324; 671.74 ms; 1047.12; 0, 0, 0
+
+# 9a7cd9d, cores 16-21, load 108.18: bench compare --files 1000000 --server-cores 2 --cache-size 12GiB --rounds 1 --servers native,s3 --ramp 15s --duration 35s --seed 7102
+
+# eca3a73, cores 16-25, load 101.63: bench compare --files 1000000 --server-cores 4 --cache-size 12GiB --rounds 1 --servers native,s3 --ramp 10s --duration 35s --seed 7111
+mix, native, 35.0 s: 148,971 (3.5 GB/s, 31,188 entries/s); 37,939; 20.35 ms; 0.35; 0, 0, 0
+mix, s3, 35.0 s: 70,052 (1.6 GB/s, 14,702 entries/s); 17,804; 24.19 ms; 0.99; 0, 0, 0
+
+# eca3a73, cores 16-25, load 44.60: bench compare --files 1000000 --server-cores 4 --cache-size 12GiB --rounds 1 --servers nginx,varnish --warm-up=false --ramp 5s --duration 15s --seed 7111
+mix, nginx, 16.6 s: 4,352 (107 MB/s, 872 entries/s); 2,908; 36.35 ms; 1811.71; 152, 0, 0
+mix, varnish, 16.7 s: 4,329 (106 MB/s, 863 entries/s); 1,265; 244.74 ms; 1562.55; 27, 0, 0
+
+# eca3a73, cores 16-25, load 42.57: bench compare --files 1000000 --server-cores 4 --cache-size 12GiB --rounds 1 --servers native,s3 --ramp 10s --duration 35s --seed 7112
+mix, native, 35.0 s: 157,250 (3.7 GB/s, 33,184 entries/s); 39,920; 19.33 ms; 0.38; 0, 0, 0
+mix, s3, 35.0 s: 76,974 (1.8 GB/s, 16,158 entries/s); 19,558; 22.78 ms; 0.81; 0, 0, 0
+
+# 4b5628c, cores 16-25, load 43.29: bench compare --files 1000000 --server-cores 4 --cache-size 12GiB --rounds 1 --servers nginx,varnish --warm-up=false --ramp 5s --duration 15s --seed 7112
+mix, nginx, 16.5 s: 4,364 (106 MB/s, 873 entries/s); 2,773; 46.08 ms; 1812.56; 159, 0, 0
+mix, varnish, 16.6 s: 4,355 (105 MB/s, 869 entries/s); 1,294; 333.82 ms; 1616.59; 71, 0, 0
+
+# 4b5628c, cores 16-25, load 64.65: bench compare --files 1000000 --server-cores 4 --cache-size 12GiB --rounds 1 --servers native,s3 --ramp 10s --duration 35s --seed 7113
+mix, native, 35.0 s: 186,473 (4.4 GB/s, 38,595 entries/s); 48,144; 16.38 ms; 0.28; 0, 0, 0
+mix, s3, 35.0 s: 67,185 (1.6 GB/s, 13,892 entries/s); 17,110; 25.47 ms; 1.03; 0, 0, 0
+
+# 4b5628c, cores 16-25, load 36.03: bench compare --files 1000000 --server-cores 4 --cache-size 12GiB --rounds 1 --servers nginx,varnish --warm-up=false --ramp 5s --duration 15s --seed 7113
+mix, nginx, 16.6 s: 4,352 (109 MB/s, 870 entries/s); 3,818; 29.95 ms; 1843.95; 157, 0, 0
+mix, varnish, 16.7 s: 4,327 (109 MB/s, 864 entries/s); 1,314; 280.57 ms; 1698.77; 131, 0, 0
+
+# 4b5628c, cores 16-25, load 22.77: bench compare --files 1000000 --server-cores 4 --cache-size 12GiB --rounds 1 --servers nginx --ramp 35s --duration 15s --seed 7114
+mix, nginx, 16.6 s: 4,359 (103 MB/s, 934 entries/s); 3,391; 3260.41 ms; 1826.13; 187, 0, 0
+
+# 9a7cd9d, cores 22-27, load 100.45: bench compare --files 1000000 --server-cores 2 --cache-size 12GiB --rounds 1 --servers native --rate 24000 --ramp 20s --search-step 35s --duration 35s --seed 7301
+rate=24000 passed=false p99_ms=10.111 errors=0 unsent=0 store_per_1000=2.3 per_cpu_second=20258
+rate=12000 passed=true p99_ms=4.255 errors=0 unsent=0 store_per_1000=3.72 per_cpu_second=14172
+rate=18000 passed=false p99_ms=6.047 errors=0 unsent=0 store_per_1000=2.11 per_cpu_second=16737
+rate=15000 passed=true p99_ms=3.679 errors=0 unsent=0 store_per_1000=3.44 per_cpu_second=15081
+rate=16500 passed=false p99_ms=5.215 errors=0 unsent=0 store_per_1000=2.65 per_cpu_second=16036
+rate=15000 passed=false p99_ms=6.079 errors=0 unsent=0 store_per_1000=2.53 per_cpu_second=15258
+rate=13636 passed=true p99_ms=3.887 errors=0 unsent=0 store_per_1000=3.76 per_cpu_second=15162
+mix, native, 35.0 s: 13,662 (318 MB/s, 3,385 entries/s); 15,162; 3.89 ms; 4.71; 0, 0, 0
+```
+
+### Single operations
+
+```text
+# 4b5628c, cores 26-31, load 33.05: bench compare stat --server-cores 2 --seed 7501 --files 50000
+stat, native, 5.0 s: 361,885 (0 B/s); 328,422; 0.83 ms; 0.00; 0, 0, 0
+stat, s3, 5.0 s: 78,257 (0 B/s); 39,941; 5.25 ms; 0.24; 0, 0, 0
+stat, nginx, 5.0 s: 90,563 (0 B/s); 46,550; 3.81 ms; 0.00; 0, 0, 0
+stat, varnish, 5.0 s: 40,051 (0 B/s); 20,202; 8.03 ms; 0.00; 0, 0, 0
+stat, native, 5.0 s: 436,211 (0 B/s); 367,830; 0.70 ms; 0.00; 0, 0, 0
+stat, s3, 5.0 s: 76,468 (0 B/s); 40,569; 6.37 ms; 0.00; 0, 0, 0
+stat, nginx, 5.0 s: 59,319 (0 B/s); 31,166; 5.02 ms; 0.00; 0, 0, 0
+stat, varnish, 5.0 s: 50,482 (0 B/s); 25,642; 7.23 ms; 0.00; 0, 0, 0
+stat, native, 5.0 s: 408,494 (0 B/s); 342,159; 0.90 ms; 0.00; 0, 0, 0
+stat, s3, 5.0 s: 77,558 (0 B/s); 40,071; 6.17 ms; 0.00; 0, 0, 0
+stat, nginx, 5.0 s: 77,870 (0 B/s); 40,878; 4.09 ms; 0.00; 0, 0, 0
+stat, varnish, 5.0 s: 52,514 (0 B/s); 26,453; 6.91 ms; 0.00; 0, 0, 0
+
+# 4b5628c, cores 26-31, load 123.32: bench compare read-small --server-cores 2 --seed 7501 --files 50000
+read-small, native, 5.0 s: 286,199 (1.2 GB/s); 222,227; 1.90 ms; 0.03; 0, 0, 0
+read-small, s3, 5.0 s: 79,879 (327 MB/s); 41,877; 6.21 ms; 0.00; 0, 0, 0
+read-small, nginx, 5.0 s: 66,751 (273 MB/s); 34,481; 4.32 ms; 0.00; 0, 0, 0
+read-small, varnish, 5.0 s: 44,532 (182 MB/s); 22,345; 7.36 ms; 0.00; 0, 0, 0
+read-small, native, 5.0 s: 239,590 (981 MB/s); 184,608; 1.71 ms; 0.00; 0, 0, 0
+read-small, s3, 5.0 s: 74,222 (304 MB/s); 39,705; 7.26 ms; 0.00; 0, 0, 0
+read-small, nginx, 5.0 s: 59,086 (242 MB/s); 30,826; 4.58 ms; 0.00; 0, 0, 0
+read-small, varnish, 5.0 s: 39,463 (162 MB/s); 20,051; 9.41 ms; 0.00; 0, 0, 0
+read-small, native, 5.0 s: 215,214 (882 MB/s); 165,311; 2.56 ms; 0.00; 0, 0, 0
+read-small, s3, 5.0 s: 63,971 (262 MB/s); 33,231; 7.33 ms; 0.00; 0, 0, 0
+read-small, nginx, 5.0 s: 70,012 (287 MB/s); 38,321; 4.61 ms; 0.00; 0, 0, 0
+read-small, varnish, 5.0 s: 48,544 (199 MB/s); 24,455; 6.69 ms; 0.00; 0, 0, 0
+
+# 4b5628c, cores 26-31, load 95.43: bench compare list --server-cores 2 --seed 7501 --servers native,s3 --files 100000
+list, native, 5.1 s: 158 (0 B/s, 15,752,160 entries/s); 140; 0.00 ms; 0.00; 0, 0, 0
+list, s3, 5.3 s: 71.7 (0 B/s, 7,171,921 entries/s); 39.6; 0.00 ms; 0.00; 0, 0, 0
+list, native, 5.1 s: 136 (0 B/s, 13,583,081 entries/s); 123; 0.00 ms; 0.00; 0, 0, 0
+list, s3, 5.2 s: 62.6 (0 B/s, 6,258,907 entries/s); 34.7; 0.00 ms; 0.00; 0, 0, 0
+list, native, 5.1 s: 140 (0 B/s, 13,973,893 entries/s); 130; 0.00 ms; 0.00; 0, 0, 0
+list, s3, 5.3 s: 65.5 (0 B/s, 6,548,941 entries/s); 34.9; 0.00 ms; 0.00; 0, 0, 0
+
+# 4b5628c, cores 26-31, load 58.89: bench compare read-range --server-cores 2 --seed 7501
+read-range, native, 5.0 s: 3,927 (4.1 GB/s); 2,003; 0.00 ms; 0.00; 0, 0, 0
+read-range, s3, 5.0 s: 3,723 (3.9 GB/s); 1,876; 0.00 ms; 0.00; 0, 0, 0
+read-range, nginx, 5.0 s: 3,572 (3.7 GB/s); 1,793; 0.00 ms; 0.00; 0, 0, 0
+read-range, varnish, 5.0 s: 3,866 (4.1 GB/s); 1,952; 0.00 ms; 0.00; 0, 0, 0
+read-range, native, 5.0 s: 3,569 (3.7 GB/s); 1,821; 0.00 ms; 0.00; 0, 0, 0
+read-range, s3, 5.0 s: 3,726 (3.9 GB/s); 1,880; 0.00 ms; 0.00; 0, 0, 0
+read-range, nginx, 5.0 s: 2,650 (2.8 GB/s); 1,331; 0.00 ms; 0.00; 0, 0, 0
+read-range, varnish, 5.0 s: 3,026 (3.2 GB/s); 1,532; 0.00 ms; 0.00; 0, 0, 0
+read-range, native, 5.0 s: 3,390 (3.6 GB/s); 1,731; 0.00 ms; 0.00; 0, 0, 0
+read-range, s3, 5.0 s: 3,821 (4.0 GB/s); 1,933; 0.00 ms; 0.00; 0, 0, 0
+read-range, nginx, 5.0 s: 2,700 (2.8 GB/s); 1,358; 0.00 ms; 0.00; 0, 0, 0
+read-range, varnish, 5.0 s: 3,988 (4.2 GB/s); 2,015; 0.00 ms; 0.00; 0, 0, 0
+
+# 4b5628c, cores 26-31, load 40.87: bench compare read-large --server-cores 2 --seed 7501
+read-large, native, 5.1 s: 392 (3.3 GB/s); 199; 0.00 ms; 0.00; 0, 0, 0
+read-large, s3, 5.1 s: 455 (3.8 GB/s); 231; 0.00 ms; 0.00; 0, 0, 0
+read-large, nginx, 5.1 s: 368 (3.1 GB/s); 187; 0.00 ms; 0.00; 0, 0, 0
+read-large, varnish, 5.1 s: 480 (4.0 GB/s); 254; 0.00 ms; 0.00; 0, 0, 0
+read-large, native, 5.1 s: 524 (4.4 GB/s); 267; 0.00 ms; 0.00; 0, 0, 0
+read-large, s3, 5.1 s: 470 (3.9 GB/s); 238; 0.00 ms; 0.00; 0, 0, 0
+read-large, nginx, 5.1 s: 377 (3.2 GB/s); 193; 0.00 ms; 0.00; 0, 0, 0
+read-large, varnish, 5.0 s: 541 (4.5 GB/s); 285; 0.00 ms; 0.00; 0, 0, 0
+read-large, native, 5.1 s: 485 (4.1 GB/s); 247; 0.00 ms; 0.00; 0, 0, 0
+read-large, s3, 5.1 s: 516 (4.3 GB/s); 263; 0.00 ms; 0.00; 0, 0, 0
+read-large, nginx, 5.1 s: 373 (3.1 GB/s); 190; 0.00 ms; 0.00; 0, 0, 0
+read-large, varnish, 5.0 s: 501 (4.2 GB/s); 268; 0.00 ms; 0.00; 0, 0, 0
+
+# 4b5628c, cores 26-31, load 33.34: bench compare stat --server-cores 2 --seed 7501 --files 50000 --servers native,nginx --callers-per-connection 1
+stat, native, 5.0 s: 99,563 (0 B/s); 69,446; 7.36 ms; 0.00; 0, 0, 0
+stat, nginx, 5.0 s: 50,000 (0 B/s); 26,057; 5.73 ms; 0.00; 0, 0, 0
+stat, native, 5.0 s: 89,153 (0 B/s); 45,592; 4.83 ms; 0.00; 0, 0, 0
+stat, nginx, 5.0 s: 56,456 (0 B/s); 29,696; 5.86 ms; 0.00; 0, 0, 0
+stat, native, 5.0 s: 110,696 (0 B/s); 74,608; 6.69 ms; 0.00; 0, 0, 0
+stat, nginx, 5.0 s: 69,616 (0 B/s); 36,424; 4.70 ms; 0.00; 0, 0, 0
+
+# 4b5628c, cores 26-31, load 33.16: bench compare read-small --server-cores 2 --seed 7501 --files 50000 --servers native,nginx --callers-per-connection 1
+read-small, native, 5.0 s: 79,329 (325 MB/s); 43,171; 7.01 ms; 0.07; 0, 0, 0
+read-small, nginx, 5.0 s: 58,833 (241 MB/s); 30,783; 5.73 ms; 0.00; 0, 0, 0
+read-small, native, 5.0 s: 93,027 (381 MB/s); 53,008; 6.66 ms; 0.00; 0, 0, 0
+read-small, nginx, 5.0 s: 61,420 (252 MB/s); 32,138; 5.21 ms; 0.00; 0, 0, 0
+read-small, native, 5.0 s: 75,432 (309 MB/s); 48,007; 8.03 ms; 0.00; 0, 0, 0
+read-small, nginx, 5.0 s: 54,236 (222 MB/s); 28,628; 6.05 ms; 0.00; 0, 0, 0
+
+# 4b5628c, cores 16-25, load 38.23: bench compare stat --server-cores 4 --seed 7601 --files 20000 --servers s3 --clients 512 --workers 1
+stat, s3, 5.0 s: 127,242 (0 B/s); 32,708; 9.02 ms; 0.00; 0, 0, 0
+stat, s3, 5.0 s: 135,773 (0 B/s); 34,517; 8.03 ms; 0.00; 0, 0, 0
+stat, s3, 5.0 s: 126,206 (0 B/s); 32,386; 9.09 ms; 0.00; 0, 0, 0
+
+# 4b5628c, cores 16-25, load 33.18: bench compare stat --server-cores 4 --seed 7601 --files 20000 --servers s3 --clients 512 --workers 8
+stat, s3, 5.0 s: 67,525 (0 B/s); 16,976; 27.39 ms; 0.00; 0, 0, 0
+stat, s3, 5.0 s: 67,331 (0 B/s); 16,907; 27.26 ms; 0.00; 0, 0, 0
+stat, s3, 5.0 s: 64,244 (0 B/s); 16,104; 27.90 ms; 0.00; 0, 0, 0
+
+# 4b5628c, cores 16-25, load 36.95: bench compare read-small --server-cores 4 --seed 7601 --files 20000 --servers s3 --clients 512 --workers 1
+read-small, s3, 5.0 s: 124,796 (511 MB/s); 32,313; 9.47 ms; 0.00; 0, 0, 0
+read-small, s3, 5.0 s: 131,316 (538 MB/s); 34,800; 9.92 ms; 0.00; 0, 0, 0
+read-small, s3, 5.0 s: 117,624 (482 MB/s); 30,392; 9.54 ms; 0.00; 0, 0, 0
+
+# 4b5628c, cores 16-25, load 29.99: bench compare read-small --server-cores 4 --seed 7601 --files 20000 --servers s3 --clients 512 --workers 8
+read-small, s3, 5.0 s: 65,109 (267 MB/s); 16,363; 29.31 ms; 0.00; 0, 0, 0
+read-small, s3, 5.0 s: 55,338 (227 MB/s); 13,860; 32.38 ms; 0.00; 0, 0, 0
+read-small, s3, 5.0 s: 56,690 (232 MB/s); 14,211; 31.10 ms; 0.00; 0, 0, 0
+```
+
+### Under Reno
+
+```text
+# 4b5628c, cores 26-31, load 29.28: bench compare read-range --server-cores 2 --seed 7501 --servers native,s3,nginx
+read-range, native, 5.0 s: 4,905 (5.1 GB/s); 2,665; 0.00 ms; 0.00; 0, 0, 0
+read-range, s3, 5.0 s: 5,353 (5.6 GB/s); 2,804; 0.00 ms; 0.00; 0, 0, 0
+read-range, nginx, 5.0 s: 6,795 (7.1 GB/s); 3,422; 0.00 ms; 0.00; 0, 0, 0
+read-range, native, 5.0 s: 4,599 (4.8 GB/s); 2,677; 0.00 ms; 0.00; 0, 0, 0
+read-range, s3, 5.0 s: 5,146 (5.4 GB/s); 2,687; 0.00 ms; 0.00; 0, 0, 0
+read-range, nginx, 5.0 s: 5,916 (6.2 GB/s); 3,060; 0.00 ms; 0.00; 0, 0, 0
+read-range, native, 5.0 s: 5,335 (5.6 GB/s); 2,918; 0.00 ms; 0.00; 0, 0, 0
+read-range, s3, 5.0 s: 5,158 (5.4 GB/s); 2,651; 0.00 ms; 0.00; 0, 0, 0
+read-range, nginx, 5.0 s: 5,753 (6.0 GB/s); 2,954; 0.00 ms; 0.00; 0, 0, 0
+
+# 4b5628c, cores 26-31, load 15.25: bench compare read-large --server-cores 2 --seed 7501 --servers native,s3,nginx
+read-large, native, 5.0 s: 573 (4.8 GB/s); 350; 0.00 ms; 0.00; 0, 0, 0
+read-large, s3, 5.0 s: 677 (5.7 GB/s); 352; 0.00 ms; 0.00; 0, 0, 0
+read-large, nginx, 5.0 s: 1,013 (8.5 GB/s); 531; 0.00 ms; 0.00; 0, 0, 0
+read-large, native, 5.0 s: 820 (6.9 GB/s); 434; 0.00 ms; 0.00; 0, 0, 0
+read-large, s3, 5.0 s: 797 (6.7 GB/s); 410; 0.00 ms; 0.00; 0, 0, 0
+read-large, nginx, 5.0 s: 825 (6.9 GB/s); 436; 0.00 ms; 0.00; 0, 0, 0
+read-large, native, 5.0 s: 610 (5.1 GB/s); 320; 0.00 ms; 0.00; 0, 0, 0
+read-large, s3, 5.0 s: 720 (6.0 GB/s); 382; 0.00 ms; 0.00; 0, 0, 0
+read-large, nginx, 5.0 s: 795 (6.7 GB/s); 402; 0.00 ms; 0.00; 0, 0, 0
+```
+
+### Connections and overload
+
+```text
+# 4b5628c, cores 16-25, load 33.41: bench compare read-small --server-cores 2 --seed 7602 --files 20000 --servers native,s3 --clients 128 --callers-per-connection 1 --rate 10000
+read-small, native, 5.0 s: 9,938 (41 MB/s); 18,071; 1.02 ms; 0.00; 0, 0, 0
+read-small, s3, 5.0 s: 10,047 (41 MB/s); 14,997; 0.62 ms; 0.00; 0, 0, 0
+read-small, native, 5.0 s: 9,939 (41 MB/s); 23,893; 0.44 ms; 0.00; 0, 0, 0
+read-small, s3, 5.0 s: 10,047 (41 MB/s); 19,858; 0.49 ms; 0.00; 0, 0, 0
+read-small, native, 5.0 s: 9,938 (41 MB/s); 19,114; 0.64 ms; 0.00; 0, 0, 0
+read-small, s3, 5.0 s: 10,027 (41 MB/s); 17,348; 0.74 ms; 0.00; 0, 0, 0
+
+# 4b5628c, cores 16-25, load 20.54: bench compare read-small --server-cores 2 --seed 7602 --files 20000 --servers native,s3 --clients 15000 --callers-per-connection 1 --rate 10000
+read-small, native, 5.0 s: 9,848 (40 MB/s); 18,374; 0.70 ms; 0.45; 0, 0, 0
+read-small, s3, 5.0 s: 9,895 (41 MB/s); 18,132; 0.97 ms; 0.00; 0, 0, 0
+read-small, native, 5.0 s: 9,979 (41 MB/s); 22,954; 0.45 ms; 0.40; 0, 0, 0
+read-small, s3, 5.0 s: 9,914 (41 MB/s); 20,074; 2.13 ms; 0.00; 0, 0, 0
+read-small, native, 5.0 s: 9,843 (40 MB/s); 17,983; 0.73 ms; 0.12; 0, 0, 0
+read-small, s3, 5.0 s: 9,908 (41 MB/s); 14,726; 14.78 ms; 0.00; 0, 0, 0
+
+# 4b5628c, cores 16-25, load 11.46: bench compare read-small --server-cores 1 --seed 7603 --files 10000 --servers native --clients 4096 --attempts 1
+read-small, native, 5.0 s: 247,745 (1.0 GB/s); 248,610; 26.24 ms; 0.00; 0, 0, 0
+read-small, native, 5.0 s: 199,039 (815 MB/s); 199,675; 32.64 ms; 0.00; 0, 0, 0
+read-small, native, 5.0 s: 237,757 (974 MB/s); 238,500; 28.16 ms; 0.00; 0, 0, 0
+
+# 4b5628c, cores 16-25, load 9.33: bench compare read-small --server-cores 1 --seed 7603 --files 10000 --servers native --clients 4096 --attempts 1 --rate 475514
+read-small, native, 6.0 s: 185,659 (760 MB/s); 186,385; 3637.25 ms; 0.00; 0, 1256360, 0
+read-small, native, 6.0 s: 332,672 (1.4 GB/s); 334,007; 1777.66 ms; 0.00; 0, 372783, 0
+read-small, native, 6.0 s: 188,199 (771 MB/s); 189,111; 3604.48 ms; 0.00; 0, 1241727, 0
+
+# 4b5628c, cores 16-25, load 11.67: bench compare read-small --server-cores 1 --seed 7603 --files 10000 --servers s3 --clients 4096 --attempts 1
+read-small, s3, 5.1 s: 39,462 (162 MB/s); 39,615; 123.90 ms; 0.00; 0, 0, 0
+read-small, s3, 5.1 s: 31,653 (130 MB/s); 31,967; 178.18 ms; 0.00; 0, 0, 0
+read-small, s3, 5.2 s: 30,703 (126 MB/s); 30,861; 153.60 ms; 0.00; 0, 0, 0
+
+# 4b5628c, cores 16-25, load 24.47: bench compare read-small --server-cores 1 --seed 7603 --files 10000 --servers s3 --clients 4096 --attempts 1 --rate 63306
+read-small, s3, 6.2 s: 27,510 (113 MB/s); 27,718; 3440.64 ms; 0.06; 0, 145846, 0
+read-small, s3, 6.2 s: 29,677 (122 MB/s); 30,003; 3227.65 ms; 0.00; 0, 133480, 0
+read-small, s3, 6.1 s: 29,226 (120 MB/s); 29,630; 3276.80 ms; 0.00; 0, 137475, 0
+```
+
+### Epochs and cold files
+
+```text
+# eca3a73, cores 26-27, load 92.62: bench epoch --files 2048 --clients 32 --seed 7401
+epoch/1, native, 2.9 s: 696 (730 MB/s); 577; 0.00 ms; 539.06; hits 46.1%; 0, 0, 0
+epoch/2, native, 3.1 s: 666 (698 MB/s); 554; 0.00 ms; 538.57; hits 46.1%; 0, 0, 0
+epoch/3, native, 3.2 s: 649 (681 MB/s); 543; 0.00 ms; 537.60; hits 46.2%; 0, 0, 0
+
+# eca3a73, cores 26-27, load 84.07: bench epoch --files 2048 --clients 32 --seed 7402
+epoch/1, native, 3.8 s: 532 (558 MB/s); 452; 0.00 ms; 538.57; hits 46.1%; 0, 0, 0
+epoch/2, native, 3.3 s: 617 (647 MB/s); 536; 0.00 ms; 536.62; hits 46.3%; 0, 0, 0
+epoch/3, native, 3.0 s: 684 (717 MB/s); 580; 0.00 ms; 537.60; hits 46.3%; 0, 0, 0
+
+# eca3a73, cores 26-27, load 68.48: bench epoch --files 2048 --clients 32 --seed 7403
+epoch/1, native, 2.5 s: 818 (858 MB/s); 714; 0.00 ms; 537.60; hits 46.2%; 0, 0, 0
+epoch/2, native, 2.7 s: 761 (798 MB/s); 650; 0.00 ms; 536.13; hits 46.4%; 0, 0, 0
+epoch/3, native, 3.3 s: 624 (655 MB/s); 533; 0.00 ms; 535.64; hits 46.4%; 0, 0, 0
+
+# 4b5628c, cores 16-25, load 25.54: bench cold-file --seed 7604
+cold-file/read, native, 10.6 s: 0.094 (1.0 GB/s); 0.0191; 0.00 ms; 1281000.00; 0, 0, 0
+cold-file/write, native, 11.6 s: 0.0863 (927 MB/s); 0.0654; 0.00 ms; 1144000.00; 0, 0, 0
+
+# 4b5628c, cores 16-25, load 27.96: bench cold-file --seed 7605
+cold-file/read, native, 10.2 s: 0.0977 (1.0 GB/s); 0.0252; 0.00 ms; 1282000.00; 0, 0, 0
+cold-file/write, native, 11.1 s: 0.0902 (969 MB/s); 0.0623; 0.00 ms; 1142000.00; 0, 0, 0
+
+# 4b5628c, cores 16-25, load 28.54: bench cold-file --seed 7606
+cold-file/read, native, 9.2 s: 0.109 (1.2 GB/s); 0.0258; 0.00 ms; 1281000.00; 0, 0, 0
+cold-file/write, native, 11.3 s: 0.0884 (950 MB/s); 0.0669; 0.00 ms; 1142000.00; 0, 0, 0
+```
+
+### Disk tier
+
+MB/s. Each `fio` job read its own 93 MiB of one file in random order.
+
+| Commit, cores | Block | Disk tier | `fio`, direct | `fio`, buffered |
+|---|---|---|---|---|
+| `eca3a73`, 2 | 4KiB | 207, 205, 221 | 237, 315, 251 | 272, 408, 320 |
+| `eca3a73`, 2 | 1MiB | 1687, 1765, 2089 | 1301, 1040, 961 | 2781, 2951, 2967 |
+| `4b5628c`, 6 | 4KiB | 466, 441, 411 | 195, 207, 209 | 280, 282, 318 |
+| `4b5628c`, 6 | 1MiB | 2097, 1778, 1654 | 1374, 1039, 1025 | 3123, 2472, 2076 |
+
+### Mount
+
+Seconds for `dd bs=1M` of a cached 1 GiB file, 3 workers on 10 cores: 0.83, 0.86, 0.76, 0.89, 0.81, 0.80, 0.72, 0.74, 0.77, 0.72, 0.81, 0.79.
+
+### Every operation
+
+The first pass, at `9a7cd9d`, with 9 samples and 1 of each large operation. The second is in docs/performance.md. In it the
+CLI's 8 MiB put and the bare store's large copy took 2 to 3.5 times as long as here, for a reason that I did not find.
+
+| Median ms, cold / warm | Bare store | S3 | Go client | CLI |
+|---|---|---|---|---|
+| Stat | 22 / 25 | 28 / 1.3 | 24 / 0.23 | 59 / 30 |
+| Missing file | 23 / 25 | 23 / 1.4 | 21 / 0.37 | 56 / 33 |
+| List 10 | 30 / 26 | 27 / 1.9 | 31 / 0.39 | 54 / 30 |
+| List 100,000 | 21973 / 21823 | 4007 / 1395 | 3651 / 29 | 3798 / 86 |
+| Read 4 KiB | 23 / 26 | 25 / 1.1 | 28 / 0.23 | 78 / 29 |
+| Range 64 KiB | 26 / 22 | 41 / 1.4 | 44 / 0.46 | none |
+| Read 256 MiB | 3002 / 2996 | 480 / 126 | 389 / 90 | 773 / 446 |
+| Put 4 KiB | 26 / 25 | 27 / 27 | 27 / 25 | 59 / 61 |
+| Put 8 MiB | 147 / 135 | 163 / 137 | 159 / 137 | 289 / 290 |
+| Multipart 256 MiB | 460 / 621 | 485 / 726 | 381 / 646 | 756 / 822 |
+| Copy 4 KiB | 27 / 24 | 26 / 23 | 46 / 24 | 80 / 53 |
+| Copy 256 MiB | 610 / 651 | 674 / 738 | 664 / 740 | 674 / 670 |
+| Delete | 24 / 24 | 51 / 25 | 56 / 28 | 79 / 59 |
+| Sync a path | none | 1.5 / 1.2 | 0.68 / 0.54 | 32 / 34 |
+| Sync a prefix | none | 2.2 / 2.4 | 1.5 / 1.5 | 33 / 32 |
