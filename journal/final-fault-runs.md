@@ -1,0 +1,43 @@
+# The fault runs after the last fixes
+
+Each run had its own 8-core virtual machine. `ba523df` is the last change to the product. Two fixes lie between it and
+`4b5628c`: a worker that receives nothing declines leases, and an install does not cancel a cold GET.
+
+## One machine
+
+`go test ./internal/faultsuite -run TestLongRun -v -timeout 1h -long LENGTH`. Every run **failed**, only on delay limits.
+None had a violation, a wrong benchmark answer or a healthy worker removed.
+
+| Commit | Length | Faults | Checked requests + benchmark operations | One crash: slowest request, slowest cached read | Pause or partition: the same | Injections over a limit |
+|---|---|---|---|---|---|---|
+| `4b5628c` | 30 min | 205 | 9.4 + 9.0 million | 2.24 s, 1.78 s | 3.49 s, 2.96 s | 10 |
+| `4b5628c` | 30 min | 199 | 7.0 + 9.0 million | 2.55 s, 1.81 s | 3.37 s, 2.96 s | 23 |
+| `4b5628c`, 8 readers | 30 min | 211 | 8.2 + 9.0 million | 2.07 s, 1.56 s | 3.24 s, 3.01 s | 6 |
+| `4b5628c`, `-race`, 4 readers | 20 min | | No race reported | 2.56 s, 1.56 s | 3.88 s, 3.11 s | 19 |
+| `ba523df` | 18 min | 127 | 6.1 + 5.4 million | 2.07 s, 1.75 s | 2.42 s, 2.05 s | 2 |
+| `ba523df` | 18 min | 127 | 7.1 + 5.4 million | 2.00 s, 1.48 s | 2.46 s, 2.02 s | 1 |
+| `ba523df` | 18 min | 127 | 5.8 + 5.4 million | 2.24 s, 1.68 s | 2.56 s, 2.04 s | 2 |
+
+No read failed under a single crash, pause or partition. A 5 s pause of the store delayed cached reads by 0.46 s at most.
+Resident memory stayed within 2% outside the race build. Goroutines and descriptors were flat in the 30-minute runs; one
+18-minute run ended with 477 goroutines against 288, which is inside the test's limit.
+
+**Still missed:** in 5 of 126 crashes on the final code, a request took 2.00 to 2.24 s against a limit of 2 s. Cached reads
+stay under it, and the slow requests that were examined are cold listings. The likely cause is that one waits for the takeover
+and then lists, and that a restart's second epoch starts it over.
+
+## Five worker machines
+
+`ringcache verify --duration 9m --allow-errors` and the default mix at 3,000/s, at `c670b5d`, through full and one-way
+partitions, a 2 against 3 split, a pause, wall clocks stepped by 7 and 9 minutes, and power loss of one worker, of all, and
+twice of the store: 2,984,215 requests checked, 0 violations, 9,903 errors, and no wrong benchmark answer.
+
+An earlier run at `4b5628c` checked 2,225,506 requests with 0 violations, and then stopped: the store lost power during the
+clean-up between two rounds, which `verify` does not retry.
+
+## Simulator and audit
+
+At `ba523df`, seeds 1 to 1,000,000 passed, with 307 million checked replies. `go run ./test/audit` found no violation in
+3,172,627 observations.
+
+The one-off error "the worker returned 0 bytes" appeared in none of these runs. Its cause is unknown.
