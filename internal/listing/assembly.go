@@ -37,6 +37,7 @@ func (h *Holder) assembleView(o *opening) {
 		v.concatenateLanes(lanes, maxEntryCount)
 		v.chooseKeys(h.config.PageSize)
 		if shares = v.splitShares(a.ring); !v.IsServed {
+			v.standbyCopies = v.splitStandbyCopies(a.ring)
 			if v.entries, v.offsets = nil, nil; o.isRefresh {
 				v.RefreshedEntryCount = max(v.entryCount, 1)
 			}
@@ -122,7 +123,7 @@ func (v *view) concatenateLanes(lanes []*lane, maxEntryCount int) {
 func (v *view) chooseKeys(pageSize int) {
 	v.pageCount = max(1, (v.entryCount+pageSize-1)/pageSize)
 	for count := pageSize; count < v.entryCount; count += pageSize {
-		v.pageEnds = append(v.pageEnds, strings.Clone(v.getKey(count-1)))
+		v.PageEnds = append(v.PageEnds, strings.Clone(v.getKey(count-1)))
 	}
 	for i, count := 0, min(sampleKeyCount, v.entryCount); i < count; i++ {
 		v.sampleKeys = append(v.sampleKeys, strings.Clone(v.getKey(i*(v.entryCount-1)/max(count-1, 1))))

@@ -71,8 +71,7 @@ func NewHolder(config Config, network *peer.Network, owner *metadata.Owner, host
 		OnDemand: func(metadata.Section, int) {},
 		sections: map[sectionKey]*section{}, views: map[uint64]*view{}, scans: map[metadata.Query]*scan{}, pacers: map[object.Path]*pacer{},
 	}
-	owner.OnSynced = h.refreshAfterSync
-	metadata.RevokeMethod.Handle(network, h.handleRevoke)
+	owner.OnSynced, owner.OnRevoked = h.refreshAfterSync, h.handleRevoke
 	OpenMethod.Handle(network, h.handleOpen)
 	pageMethod.Handle(network, h.handlePage)
 	progressMethod.Handle(network, h.handleProgress)
@@ -151,7 +150,7 @@ func (h *Holder) enforceMemoryLimit(kept *section) {
 }
 
 // handleRevoke applies a revocation at once, in any state of the view: an install reply can be waiting for it.
-func (h *Holder) handleRevoke(from peer.Address, request *metadata.RevokeRequest, reply func(*peer.Empty, error)) {
+func (h *Holder) handleRevoke(from peer.Address, request *metadata.RevokeRequest) {
 	if v := h.views[request.Sequence]; v != nil {
 		if v.addDirty(&request.Names); v.dirty.IsAll && v.section.current == v {
 			if h.isWorthRefreshing(v) {
@@ -163,7 +162,6 @@ func (h *Holder) handleRevoke(from peer.Address, request *metadata.RevokeRequest
 			h.statKeys(v.Query, from.Incarnation, request.Names.Keys, h.network.NewDeadline(), func(*metadata.StatReply, error) {})
 		}
 	}
-	reply(&peer.Empty{}, nil)
 }
 
 // busyInterval is the time since its last page within which a view is expected to be read again. The owner of a revoked
@@ -173,6 +171,7 @@ const busyInterval = 500 * time.Millisecond
 // AdoptEpoch restarts the openings of served views, whose clock bounds belong to the previous ring, and gives the watches of
 // the served views to the joining workers. It calls acknowledge once they have answered.
 func (h *Holder) AdoptEpoch(previous, current *ring.Ring, hasSkipped bool, acknowledge func()) {
+	h.adoptOrphanedSections(previous, current)
 	var transferred []*view
 	request := metadata.TransferRequest{MaxStaleness: h.config.MaxStaleness}
 	for _, s := range h.getSections() {
@@ -223,14 +222,20 @@ func (h *Holder) SettleEpoch() {
 	}
 }
 
-// refreshMovedPaths refreshes each view whose LISTs are fewer than the misses that the paths' new owner would have
-// before the view's next refresh.
 func (h *Holder) refreshMovedPaths() {
 	for _, s := range h.getSections() {
-		if v := s.current; v != nil && v.demand > v.pageCount*len(h.network.Ring.Members) && h.isWorthRefreshing(v) {
-			h.network.CountEvent("view_refreshed_early")
-			h.refreshView(v)
+		if s.current != nil {
+			h.refreshEarly(s.current)
 		}
+	}
+}
+
+// refreshEarly refreshes v if its LISTs are fewer than the misses that the moved paths would have before its next refresh.
+func (h *Holder) refreshEarly(v *view) {
+	current := h.network.Ring
+	if v.section.current == v && !v.isCoveredByStandby(current) && v.demand > v.pageCount*len(current.Members) && h.isWorthRefreshing(v) {
+		h.network.CountEvent("view_refreshed_early")
+		h.refreshView(v)
 	}
 }
 

@@ -52,20 +52,26 @@ func (h *Holder) releaseLanes(o *opening) {
 	}
 }
 
-// installRangeView sends every member its share, and waits for the demand of the slowest only briefly. A member that
-// misses its install loses nothing but a period of freshness.
+// installRangeView sends every member its share, and waits for the slowest only briefly. A member that misses its
+// install loses nothing but a period of freshness.
 func (h *Holder) installRangeView(o *opening, v *view, shares []object.Entries) {
 	a, staleness := o.attempt, h.config.MaxStaleness
-	pendingCount := len(shares)
+	pendingCount, replies, hasRingChanged := len(shares), make([]*metadata.InstallReply, len(shares)), false
 	publish := func() {
-		if o.attempt == a {
-			h.publishView(o, v)
+		if o.attempt != a {
+			return
+		}
+		h.sendStandbyCopies(v, a.ring, replies)
+		// The early refresh after a settlement passes over an opening in progress. Repeating only scheduled ones bounds the LISTs.
+		if h.publishView(o, v); hasRingChanged && o.isOnSchedule && h.network.IsSettled() {
+			h.network.AfterFunc(settlementSpread, func() { h.refreshEarly(v) })
 		}
 	}
-	handleReply := func(reply *metadata.InstallReply, err error) {
+	handleReply := func(index int, reply *metadata.InstallReply, err error) {
 		if pendingCount--; err == nil {
-			v.demand, v.lastRequestedKey = v.demand+reply.Demand, max(v.lastRequestedKey, reply.LastRequestedKey)
+			replies[index], v.demand, v.lastRequestedKey = reply, v.demand+reply.Demand, max(v.lastRequestedKey, reply.LastRequestedKey)
 		}
+		hasRingChanged = hasRingChanged || err == nil && reply.IsPartial || errors.Is(err, object.ErrNotOwner)
 		if o.attempt == a && errors.Is(err, metadata.ErrNoMemory) {
 			h.finishOpening(o, err)
 		} else if pendingCount == 0 {
@@ -74,14 +80,14 @@ func (h *Holder) installRangeView(o *opening, v *view, shares []object.Entries) 
 	}
 	h.network.AfterFunc(staleness/16, publish)
 	for i, share := range shares {
-		member := a.ring.Members[i].Incarnation
+		member, done := a.ring.Members[i].Incarnation, func(reply *metadata.InstallReply, err error) { handleReply(i, reply, err) }
+		request := &metadata.InstallRequest{ViewInfo: v.ViewInfo, MaxStaleness: staleness, Share: share, HasStandby: v.standbyCopies != nil}
 		h.network.GetClockBound(member, a.startedAt, staleness, func(bound clock.Time, err error) {
-			if err != nil {
-				handleReply(nil, err)
-				return
+			if request.StartedAt = bound; err != nil {
+				done(nil, err)
+			} else {
+				metadata.RangeInstallMethod.Call(h.network, member, request, h.network.Now().Add(staleness/4), done)
 			}
-			request := &metadata.InstallRequest{ViewInfo: v.ViewInfo, StartedAt: bound, MaxStaleness: staleness, Share: share}
-			metadata.RangeInstallMethod.Call(h.network, member, request, h.network.Now().Add(staleness/4), handleReply)
 		})
 	}
 }
@@ -98,9 +104,9 @@ func (h *Holder) refreshAfterSync(id metadata.ViewID) {
 // their paths was requested.
 func (v *view) getDemandEnd() string {
 	// An empty stretch that would hold 8 requests at the view's density has a probability of 0.03%.
-	index := sort.SearchStrings(v.pageEnds, v.lastRequestedKey)
-	if index += (8*(index+1) + v.demand) / (v.demand + 1); v.lastRequestedKey != "" && index < len(v.pageEnds) {
-		return v.pageEnds[index]
+	index := sort.SearchStrings(v.PageEnds, v.lastRequestedKey)
+	if index += (8*(index+1) + v.demand) / (v.demand + 1); v.lastRequestedKey != "" && index < len(v.PageEnds) {
+		return v.PageEnds[index]
 	}
 	return v.End
 }
@@ -138,5 +144,5 @@ func (h *Holder) planRangeRefresh(v *view) (laneEnds []string, end string) {
 
 // IsFreshWatch reports whether w is a range-sync view that its holder has refreshed in time, or is not yet due to.
 func IsFreshWatch(w *metadata.Watch, network *peer.Network, maxStaleness time.Duration) bool {
-	return !w.IsServed && !w.IsSynced() && network.Ring.FindMember(w.ID.Holder) != nil && network.Now().Sub(w.StartedAt) < maxStaleness-maxStaleness/32
+	return !w.IsServed && !w.IsSynced() && network.Now().Sub(w.StartedAt) < maxStaleness-maxStaleness/32
 }

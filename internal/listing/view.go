@@ -22,8 +22,11 @@ type view struct {
 	// entries and offsets are nil in a range-sync view. offsets has one element more than there are entries.
 	entries object.Entries
 	offsets []uint32
-	// pageEnds has the last key of each store page but the last, and sampleKeys guide the read-ahead.
-	pageEnds, sampleKeys  []string
+	// sampleKeys guide the read-ahead.
+	sampleKeys []string
+	// standbyCopies are kept until a range-sync view is published. standbyRing is set once every member has its copy.
+	standbyCopies         []*metadata.StandbyRequest
+	standbyRing           *ring.Ring
 	entryCount, pageCount int
 	// demand is the number of paths in the section that were requested in the period before the install.
 	demand           int
@@ -53,8 +56,8 @@ func (v *view) countKeysUpTo(key string) int {
 
 // getLaneEnds returns the keys at which a refresh splits the section.
 func (v *view) getLaneEnds() (keys []string) {
-	for i := lanePages - 1; i < len(v.pageEnds); i += lanePages {
-		keys = append(keys, v.pageEnds[i])
+	for i := lanePages - 1; i < len(v.PageEnds); i += lanePages {
+		keys = append(keys, v.PageEnds[i])
 	}
 	return keys
 }
@@ -97,6 +100,11 @@ func (h *Holder) scheduleRefresh(v *view, o *opening) {
 	}
 	lead = min(lead, staleness*2/3)
 	v.refreshAt = v.startedAt.Add(staleness - lead)
+	h.startTimers(v)
+}
+
+func (h *Holder) startTimers(v *view) {
+	now, staleness := h.network.Now(), h.config.MaxStaleness
 	h.network.AfterFunc(max(0, v.refreshAt.Sub(now)), func() { h.handleRefreshTime(v) })
 	h.network.AfterFunc(max(0, v.startedAt.Add(staleness).Sub(now)), func() { h.dropView(v) })
 }
@@ -110,7 +118,7 @@ func (h *Holder) isWorthRefreshing(v *view) bool {
 		return v.isUsed && v.section.passCount > 1
 	}
 	isReplacement := func(w *metadata.Watch) bool {
-		return !w.IsServed && w.Start < v.Start && !metadata.IsEarlierEnd(w.End, v.End) && w.StartedAt > v.startedAt
+		return !w.IsServed && w.Start <= v.Start && !metadata.IsEarlierEnd(w.End, v.End) && w.StartedAt > v.startedAt
 	}
 	return v.hasDemand() && h.owner.FindWatch(v.Query, v.Start, isReplacement) == nil
 }

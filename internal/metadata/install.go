@@ -23,6 +23,8 @@ type InstallRequest struct {
 	Share object.Entries
 	// IsAwaited is true if a client waits for the view, as opposed to a read-ahead, a refresh or a range sync.
 	IsAwaited bool
+	// HasStandby is true if the holder can send standby copies of the view.
+	HasStandby bool
 }
 
 // InstallReply acknowledges an install.
@@ -33,6 +35,10 @@ type InstallReply struct {
 	Demand int
 	// LastRequestedKey is the greatest of their keys.
 	LastRequestedKey string
+	// IsPartial means that a ring change kept a range-sync view from applying to all paths that the worker owns.
+	IsPartial bool
+	// RevokesStandby means that the worker will revoke its paths in the view's standby copies.
+	RevokesStandby bool
 }
 
 // InstallMethod goes from a holder to every worker.
@@ -90,7 +96,10 @@ func (o *Owner) handleRangeInstall(from peer.Address, request *InstallRequest, r
 		reply(&InstallReply{}, nil)
 	default:
 		result := &InstallReply{}
-		_, err := o.applyInstall(request, result)
+		w, err := o.applyInstall(request, result)
+		if err == nil {
+			result.Dirty.AddAll(&w.dirty)
+		}
 		reply(result, err)
 	}
 }
@@ -133,6 +142,9 @@ func (o *Owner) applyInstall(request *InstallRequest, result *InstallReply) (*Wa
 	i.countAbsentDemand()
 	i.mergeShare(request.Share)
 	i.markRemovalsUnderListedPrefixes()
+	if result.IsPartial = isPartial; request.HasStandby && !isPartial {
+		w.standbyRing, result.RevokesStandby = o.network.Ring, true
+	}
 	o.addWatch(w)
 	o.sendRevocations()
 	for _, f := range i.answered {
@@ -244,9 +256,13 @@ func getPrefixEnd(prefix object.Path) object.Path {
 }
 
 func (i *installation) mergeOmitted(path object.Path, e *entry) {
-	// A record that is not current belongs to a waiting request, or is garbage.
-	if i.isCurrent(e, i.now) || i.isRequested(e) && i.ownership.getOwnedSince(path.Hash()) != 0 {
+	// A record that is not current belongs to a waiting request, is kept for a handover, or is garbage.
+	switch isCurrent := i.isCurrent(e, i.now); {
+	case !isCurrent && i.ownership.getOwnedSince(path.Hash()) == 0:
+	case isCurrent || i.isRequested(e):
 		i.mergeListed(path, e, object.Fingerprint{})
+	case i.getRecordedVersion(e).Exists():
+		i.forgetVersion(path, e) // the new watch shows the path absent
 	}
 }
 
@@ -300,6 +316,7 @@ func (o *Owner) addWatch(w *Watch) {
 	o.watches.add(w)
 	o.network.AfterFunc(o.retention, func() {
 		o.watches.remove(w)
+		o.standbyBytes -= w.standby.countBytes()
 		if o.finishRevocations(func(r *revocation) bool { return r.watch == w }) {
 			o.network.CountEvent("revocation_expired")
 		}

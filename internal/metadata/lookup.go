@@ -154,6 +154,11 @@ func (o *Owner) joinFlight(l *lookup, e *entry, now clock.Time) {
 		o.network.WaitForChange(func() { o.serveLookup(l) })
 		return
 	}
+	if f == nil && o.adoptStandbyVersion(l.path, now) {
+		o.network.CountEvent("standby_adopted")
+		o.serveLookup(l)
+		return
+	}
 	if e == nil {
 		// A record whose floor is 0 is not an entry. It lets an install count this request as demand.
 		e = o.insertEntry(l.path)
@@ -165,11 +170,18 @@ func (o *Owner) joinFlight(l *lookup, e *entry, now clock.Time) {
 }
 
 func (o *Owner) startFlight(path object.Path, hint any) *flight {
-	f := &flight{path: path.Clone(), startedAt: o.network.Now()}
+	f := &flight{path: path.Clone(), startedAt: o.network.Now(), cancel: func() {}}
 	if fetch, ok := hint.(FetchHint); ok {
 		f.fetchesData = fetch.FetchesData()
 	}
-	o.flights[f.path] = f
+	if o.flights[f.path] = f; !o.requestHandover(f, func() { o.observePath(f, hint) }) {
+		o.observePath(f, hint)
+	}
+	return f
+}
+
+func (o *Owner) observePath(f *flight, hint any) {
+	f.startedAt = o.network.Now()
 	f.cancel = o.store.Observe(f.path, hint, func(version object.Fingerprint, payload any, err error) {
 		if o.flights[f.path] == f {
 			f.version, f.payload = version, payload
@@ -177,7 +189,6 @@ func (o *Owner) startFlight(path object.Path, hint any) *flight {
 		}
 	})
 	o.OnMiss(f.path)
-	return f
 }
 
 func (o *Owner) finishFlight(f *flight, err error) {

@@ -5,6 +5,7 @@
 //   - Only the owner changes the version shown for a path, and only to an observation that started after the entry's
 //     floor. ETags and modification times do not order versions; the owner's clock does.
 //   - Before the owner shows a new version, every served view that could show another has acknowledged a revocation.
+//     So has the path's heir, if it has a standby copy.
 //   - An entry outlives every watch that was installed before its floor, so that "no entry under a clean watch" means absent.
 package metadata
 
@@ -44,6 +45,8 @@ type Owner struct {
 	OnMiss func(object.Path)
 	// OnSynced receives each view of this worker that a prefix sync supersedes as a whole.
 	OnSynced func(ViewID)
+	// OnRevoked receives the names that an owner revokes in a view of this worker.
+	OnRevoked func(owner peer.Address, request *RevokeRequest)
 
 	table       *table
 	ownership   ownership
@@ -54,6 +57,11 @@ type Owner struct {
 	syncs       syncLog
 	rounds      map[object.Path]*syncRounds
 	isSweeping  bool
+
+	revokedByOwners map[ViewID]*Names // in this worker's standby copies
+	standbyBytes    int64
+	offers          map[ring.Incarnation]bool
+	handoverCredit  int
 }
 
 // NewOwner returns an Owner without entries, and registers its calls on network.
@@ -67,22 +75,35 @@ func NewOwner(config Config, network *peer.Network, store Store) *Owner {
 		ownership:   ownership{self: network.Self.Incarnation},
 		watches:     watchIndex{byView: map[ViewID]*Watch{}},
 		flights:     map[object.Path]*flight{},
-		revocations: revocations{byPath: map[object.Path][]*revocation{}},
+		revocations: revocations{byPath: map[object.Path][]*revocation{}, unsentByCopy: map[copyID]*revocation{}},
 		rounds:      map[object.Path]*syncRounds{},
+
+		revokedByOwners: map[ViewID]*Names{},
+		offers:          map[ring.Incarnation]bool{},
+		handoverCredit:  maxHandoverCredit,
 	}
 	InstallMethod.Handle(network, o.handleInstall)
 	RangeInstallMethod.Handle(network, o.handleRangeInstall)
 	TransferMethod.Handle(network, o.handleTransfer)
+	StandbyMethod.Handle(network, o.handleStandby)
+	offerMethod.Handle(network, o.handleOffer)
+	handoverMethod.Handle(network, o.handleHandover)
+	revokeMethod.Handle(network, o.handleRevoke)
 	StatMethod.Handle(network, o.handleStat)
 	syncPrefixMethod.Handle(network, o.handleSyncPrefix)
 	return o
 }
 
 // Methods lists this package's calls, for decoding.
-var Methods = []peer.Descriptor{InstallMethod, RangeInstallMethod, TransferMethod, RevokeMethod, StatMethod, syncPrefixMethod}
+var Methods = []peer.Descriptor{
+	InstallMethod, RangeInstallMethod, TransferMethod, StandbyMethod, offerMethod, handoverMethod, revokeMethod, StatMethod, syncPrefixMethod,
+}
 
 // AdoptEpoch gives up the paths that current places elsewhere, or all paths if an epoch was skipped.
-func (o *Owner) AdoptEpoch(current *ring.Ring, hasSkipped bool) {
+func (o *Owner) AdoptEpoch(previous, current *ring.Ring, hasSkipped bool) {
+	if !hasSkipped {
+		o.offerHandover(previous, current)
+	}
 	o.ownership.adoptEpoch(current, hasSkipped, o.network.Now())
 	o.abortLostFlights()
 }
@@ -110,6 +131,8 @@ type pathState struct {
 	confirmedAt, floor clock.Time
 	// evidence is the watch that shows the path absent, if there is no entry.
 	evidence *Watch
+	// isWatched is true if a view can have shown the path, which has no entry, absent during this ownership.
+	isWatched bool
 }
 
 // isCurrent reports whether e is an entry that no loss of ownership, prefix sync or expiry has superseded.
@@ -130,14 +153,19 @@ func (o *Owner) getState(path object.Path, e *entry, now clock.Time) pathState {
 	if o.isCurrent(e, now) {
 		return pathState{version: o.table.getVersion(e), isKnown: e.state != stateUnknown, confirmedAt: e.confirmedAt, floor: e.floor}
 	}
-	ownedSince, key := o.ownership.getOwnedSince(path.Hash()), path.Key()
+	return o.getStateWithoutEntry(path, o.ownership.getOwnedSince(path.Hash()))
+}
+
+func (o *Owner) getStateWithoutEntry(path object.Path, ownedSince clock.Time) pathState {
+	key := path.Key()
 	state := pathState{floor: max(ownedSince, o.syncs.getRangeFloor(path))}
 	o.watches.visitCovering(path, func(w *Watch, name string, isPrefix bool) {
 		if isPrefix && w.isListedPrefix(name) {
 			return
 		}
 		state.floor = max(state.floor, w.installedAt)
-		if ownedSince != 0 && ownedSince < w.ownedBefore && w.StartedAt > state.confirmedAt && !w.dirty.HasKey(key) {
+		isApplicable := ownedSince != 0 && ownedSince < w.ownedBefore
+		if state.isWatched = state.isWatched || isApplicable; isApplicable && w.StartedAt > state.confirmedAt && !w.dirty.HasKey(key) {
 			state.isKnown, state.confirmedAt, state.evidence = true, w.StartedAt, w
 		}
 	})
@@ -164,12 +192,35 @@ func (o *Owner) merge(path object.Path, e *entry, version object.Fingerprint, st
 		o.network.CountEvent("observation_dropped")
 		return nil
 	}
+	return o.setEntry(path, e, version, startedAt, now)
+}
+
+// setEntry stores a version in e, which is the path's record in the table or nil. The caller sends the revocations.
+func (o *Owner) setEntry(path object.Path, e *entry, version object.Fingerprint, startedAt, now clock.Time) *entry {
 	if e == nil {
 		e = o.insertEntry(path)
+	}
+	// The record, current or not, has the version of the standby copies, so a prefix sync does not revoke every path.
+	if version != o.getRecordedVersion(e) {
+		o.revokeStandbyCopies(path)
 	}
 	o.table.setVersion(e, version)
 	e.confirmedAt, e.floor, e.isRefreshing = startedAt, now, false
 	return e
+}
+
+// getRecordedVersion returns the last version that was stored in e, or the zero value.
+func (o *Owner) getRecordedVersion(e *entry) (version object.Fingerprint) {
+	if e.state != stateUnknown {
+		version = o.table.getVersion(e)
+	}
+	return version
+}
+
+// forgetVersion makes the record of an owned path unknown. The caller sends the revocations.
+func (o *Owner) forgetVersion(path object.Path, e *entry) {
+	o.revokeStandbyCopies(path)
+	o.table.setUnknown(e)
 }
 
 func (o *Owner) insertEntry(path object.Path) *entry {
@@ -187,7 +238,8 @@ func (o *Owner) findOrInsertEntry(path object.Path) *entry {
 // Stats describes the size of an Owner.
 type Stats struct {
 	EntryCount, WatchCount, FlightCount int
-	Bytes                               int64
+	// Bytes is the memory of the entries and watches, and StandbyBytes that of the standby copies.
+	Bytes, StandbyBytes int64
 }
 
 // watchBytes is the approximate size of a watch with its index records and timer.
@@ -196,7 +248,7 @@ const watchBytes = 512
 // GetStats returns the current sizes.
 func (o *Owner) GetStats() Stats {
 	watchCount := len(o.watches.byView)
-	return Stats{o.table.countEntries(), watchCount, len(o.flights), o.table.countBytes() + int64(watchCount)*watchBytes}
+	return Stats{o.table.countEntries(), watchCount, len(o.flights), o.table.countBytes() + int64(watchCount)*watchBytes, o.standbyBytes}
 }
 
 // isAbovePercent reports whether the entries take more than percent of the memory limit.

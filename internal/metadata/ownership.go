@@ -88,11 +88,23 @@ func (o *ownership) getEpochEnd(epoch uint64, now clock.Time) (end clock.Time, o
 	return 0, false
 }
 
+// findEpoch returns the index of epoch in epochs, or -1.
+func (o *ownership) findEpoch(epoch uint64) int {
+	return slices.IndexFunc(o.epochs, func(record epochRecord) bool { return record.ring.Epoch == epoch })
+}
+
 // getOwnedSince returns the time at which this worker took over hash, or 0 if it does not own it yet or any more.
-func (o *ownership) getOwnedSince(hash uint64) (since clock.Time) {
+func (o *ownership) getOwnedSince(hash uint64) clock.Time {
+	_, since := o.getTenure(hash, len(o.epochs)-1)
+	return since
+}
+
+// getTenure describes the run of epochs that ends at lastIndex and in which hash is placed on this worker. firstIndex is
+// greater than lastIndex if the run is empty. since is its first settlement, or 0.
+func (o *ownership) getTenure(hash uint64, lastIndex int) (firstIndex int, since clock.Time) {
 	isImplied := false
-	for i := len(o.epochs) - 1; i >= 0; i-- {
-		record := &o.epochs[i]
+	for firstIndex = lastIndex + 1; firstIndex > 0; firstIndex-- {
+		record := &o.epochs[firstIndex-1]
 		if !isImplied && record.ring.GetOwner(hash).Incarnation != o.self {
 			break
 		}
@@ -100,5 +112,15 @@ func (o *ownership) getOwnedSince(hash uint64) (since clock.Time) {
 			since = record.settledAt
 		}
 	}
-	return since
+	return firstIndex, since
+}
+
+// hasOneOwner reports whether this worker has seen the epochs from first to last, and all place hash on one incarnation.
+func (o *ownership) hasOneOwner(hash, first, last uint64) bool {
+	firstIndex, lastIndex := o.findEpoch(first), o.findEpoch(last)
+	if firstIndex < 0 || lastIndex < firstIndex {
+		return false
+	}
+	owner := o.epochs[firstIndex].ring.GetOwner(hash).Incarnation
+	return !slices.ContainsFunc(o.epochs[firstIndex+1:lastIndex+1], func(record epochRecord) bool { return record.ring.GetOwner(hash).Incarnation != owner })
 }

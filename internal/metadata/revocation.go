@@ -5,27 +5,45 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/peer"
+	"github.com/loxbridge/ringcache/internal/ring"
 )
 
-// RevokeRequest tells a holder to resolve Names at their owners from now on.
+// RevokeRequest withdraws Names from the receiver's view with Sequence, or from its standby copy of the view Standby.
 type RevokeRequest struct {
 	Sequence uint64
+	Standby  ViewID
 	Names    Names
 }
 
-// RevokeMethod goes from an owner to the holder of a view.
-var RevokeMethod = peer.Method[RevokeRequest, peer.Empty]{Name: "revoke", IsUrgent: true}
+var revokeMethod = peer.Method[RevokeRequest, peer.Empty]{Name: "revoke", IsUrgent: true}
 
-// revocation is one unacknowledged RevokeRequest. It ends when the holder acknowledges it, the watch expires, or an
-// epoch without the holder is settled. It never ends on a timeout, because the holder could still serve the view.
+func (o *Owner) handleRevoke(from peer.Address, request *RevokeRequest, reply func(*peer.Empty, error)) {
+	if request.Sequence != 0 {
+		o.OnRevoked(from, request)
+	} else {
+		o.recordStandbyRevocation(request.Standby, &request.Names)
+	}
+	reply(&peer.Empty{}, nil)
+}
+
+// copyID names a served view at its holder, or the standby copy of a range-sync view at one heir.
+type copyID struct {
+	watch  *Watch
+	target ring.Incarnation
+}
+
+// revocation is one unacknowledged RevokeRequest. It ends when the target acknowledges it, the watch expires, or an
+// epoch without the target is settled. It never ends on a timeout, because the target could still use its copy.
 type revocation struct {
-	watch   *Watch
+	copyID
 	names   Names
 	waiters []func(error)
 }
 
 type revocations struct {
+	// unsent has the revocations of the current event, one for each copy.
 	pending, unsent []*revocation
+	unsentByCopy    map[copyID]*revocation
 	// byPath indexes the keys of the pending revocations, and ranged lists those that have more than keys.
 	byPath map[object.Path][]*revocation
 	ranged []*revocation
@@ -53,9 +71,9 @@ func (r *revocations) find(path object.Path) *revocation {
 // prefix only a removal matters, because only a removal can make the prefix disappear.
 func (o *Owner) revokePath(path object.Path, isRemoval bool) {
 	o.watches.visitCovering(path, func(w *Watch, name string, isPrefix bool) {
-		// In a range-sync view the path needs no mark either: its entry outlives the watch.
+		// In a range-sync view the path needs no mark: its entry outlives the watch.
 		if w.IsServed && (isRemoval || !isPrefix || !w.isListedPrefix(name)) && w.dirty.add(name, isPrefix) {
-			o.getUnsentNames(w).add(name, isPrefix)
+			o.getUnsentNames(w, w.ID.Holder).add(name, isPrefix)
 		}
 	})
 }
@@ -66,23 +84,24 @@ func (o *Owner) revokeNames(w *Watch, names Names) {
 		return
 	}
 	if w.dirty.AddAll(&names); w.IsServed {
-		o.getUnsentNames(w).AddAll(&names)
+		o.getUnsentNames(w, w.ID.Holder).AddAll(&names)
 	}
 }
 
-func (o *Owner) getUnsentNames(w *Watch) *Names {
-	if w.unsent == nil {
-		w.unsent = &revocation{watch: w}
-		o.revocations.unsent = append(o.revocations.unsent, w.unsent)
+func (o *Owner) getUnsentNames(w *Watch, target ring.Incarnation) *Names {
+	r := o.revocations.unsentByCopy[copyID{w, target}]
+	if r == nil {
+		r = &revocation{copyID: copyID{w, target}}
+		o.revocations.unsent, o.revocations.unsentByCopy[r.copyID] = append(o.revocations.unsent, r), r
 	}
-	return &w.unsent.names
+	return &r.names
 }
 
 // sendRevocations ends every event that can revoke.
 func (o *Owner) sendRevocations() {
 	for _, r := range o.revocations.unsent {
 		w := r.watch
-		if w.unsent = nil; o.isFenced(w) {
+		if delete(o.revocations.unsentByCopy, r.copyID); o.isFenced(r) {
 			continue
 		}
 		o.network.CountEvent("revocation")
@@ -94,8 +113,11 @@ func (o *Owner) sendRevocations() {
 		if r.names.IsAll || len(r.names.Prefixes) > 0 {
 			o.revocations.ranged = append(o.revocations.ranged, r)
 		}
-		request := &RevokeRequest{w.ID.Sequence, r.names}
-		RevokeMethod.Call(o.network, w.ID.Holder, request, w.installedAt.Add(o.retention), func(_ *peer.Empty, err error) {
+		request := &RevokeRequest{Standby: w.ID, Names: r.names}
+		if w.IsServed {
+			request = &RevokeRequest{Sequence: w.ID.Sequence, Names: r.names}
+		}
+		revokeMethod.Call(o.network, r.target, request, w.installedAt.Add(o.retention), func(_ *peer.Empty, err error) {
 			if err == nil {
 				o.finishRevocations(func(other *revocation) bool { return other == r })
 			}
@@ -104,14 +126,14 @@ func (o *Owner) sendRevocations() {
 	o.revocations.unsent = nil
 }
 
-// isFenced reports whether the holder of w can no longer serve the view, or this worker can no longer reply.
-func (o *Owner) isFenced(w *Watch) bool {
+// isFenced reports whether the target of r can no longer use its copy, or this worker can no longer reply.
+func (o *Owner) isFenced(r *revocation) bool {
 	settled := o.network.Settled
-	return o.network.IsStopped() || settled != nil && settled.Epoch > w.Epoch && settled.FindMember(w.ID.Holder) == nil
+	return o.network.IsStopped() || settled != nil && settled.Epoch > r.watch.Epoch && settled.FindMember(r.target) == nil
 }
 
 func (o *Owner) finishFencedRevocations() {
-	if o.finishRevocations(func(r *revocation) bool { return o.isFenced(r.watch) }) {
+	if o.finishRevocations(o.isFenced) {
 		o.network.CountEvent("revocation_fenced")
 	}
 }

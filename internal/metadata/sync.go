@@ -69,7 +69,7 @@ func (o *Owner) trimSyncLog() {
 // syncEntry makes the version of an owned path unknown. The caller sends the revocations.
 func (o *Owner) syncEntry(path object.Path, isRemoval bool) {
 	e := o.findOrInsertEntry(path)
-	o.table.setUnknown(e)
+	o.forgetVersion(path, e)
 	if e.floor = o.network.Now(); isRemoval {
 		o.logSync(syncRecord{path: path, time: e.floor})
 	}

@@ -29,6 +29,8 @@ type ViewInfo struct {
 	IsServed bool
 	// RefreshedEntryCount is the size of a range-sync view whose demand has lasted to a refresh, and otherwise 0.
 	RefreshedEntryCount int
+	// PageEnds has the last key of each store page but the last, at which a refresh can split the section.
+	PageEnds []string
 }
 
 // Watch is a worker's record of an installed view. It outlives the view, because it is also the floor of the paths in
@@ -43,8 +45,10 @@ type Watch struct {
 	ownedBefore    clock.Time
 	listedPrefixes []string // sorted
 	dirty          Names
-	// unsent holds the revocations of the current event, which go out as one call.
-	unsent *revocation
+	// standbyRing is the ring of the install if this worker has confirmed the whole view for standby copies, or nil.
+	standbyRing    *ring.Ring
+	standby        *standbyCopy
+	revokedAtHeirs Names
 	// absentHashes has a bit for each distinct absent path that the watch has answered, as a measure of demand.
 	absentHashes atomic.Uint64
 }
@@ -194,6 +198,9 @@ func (o *Owner) GetWatches(query Query) []*Watch {
 	}
 	return nil
 }
+
+// VisitWatches calls visit for every watch, in a reproducible order.
+func (o *Owner) VisitWatches(visit func(*Watch)) { o.watches.visitAll(visit) }
 
 // FindWatch returns the accepted watch of query with the latest install among those whose section continues after the
 // name after, or nil.

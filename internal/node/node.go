@@ -79,7 +79,7 @@ func (n *listener) HandleEpoch(current *ring.Ring, hasSkipped bool, acknowledge 
 	n.host.HandleRing(current)
 	// The holder goes first: no callback may serve a view before it knows which members lack the watch.
 	n.Holder.AdoptEpoch(previous, current, hasSkipped, func() { n.host.AfterFunc(0, acknowledge) })
-	n.Owner.AdoptEpoch(current, hasSkipped)
+	n.Owner.AdoptEpoch(previous, current, hasSkipped)
 	n.Network.NotifyChange()
 }
 

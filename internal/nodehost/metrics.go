@@ -25,6 +25,7 @@ func newGauge(name, help string, read func(*node.Node) int64) gauge {
 var gauges = []gauge{
 	newGauge("ringcache_entries", "Metadata entries held as an owner.", func(n *node.Node) int64 { return int64(n.Owner.GetStats().EntryCount) }),
 	newGauge("ringcache_entry_bytes", "Memory of the entries and watches.", func(n *node.Node) int64 { return n.Owner.GetStats().Bytes }),
+	newGauge("ringcache_standby_bytes", "Memory of the standby copies of other workers' entries.", func(n *node.Node) int64 { return n.Owner.GetStats().StandbyBytes }),
 	newGauge("ringcache_watches", "Views of the cluster that this worker watches.", func(n *node.Node) int64 { return int64(n.Owner.GetStats().WatchCount) }),
 	newGauge("ringcache_metadata_misses_waiting", "Paths that wait for the store.", func(n *node.Node) int64 { return int64(n.Owner.GetStats().FlightCount) }),
 	newGauge("ringcache_views", "Views held, for listings and for range sync.", func(n *node.Node) int64 { return int64(n.Holder.GetStats().ViewCount) }),

@@ -32,7 +32,6 @@ type coordinator struct {
 	openingLimit       int
 	openings           []*listing.OpenRequest // sorted by Start
 	reportedAt         clock.Time
-	checkedEpoch       uint64
 }
 
 func (s *Syncer) handleReport(_ peer.Address, r *report, reply func(*peer.Empty, error)) {
@@ -49,7 +48,6 @@ func (s *Syncer) handleReport(_ peer.Address, r *report, reply func(*peer.Empty,
 		defer c.expire()
 	}
 	c.reportedAt = s.network.Now()
-	c.reopenOrphans()
 	if r.PageCount > 0 {
 		c.continueAt(c.normalizeStart(r.Start), r.PageCount)
 	}
@@ -71,20 +69,6 @@ func (c *coordinator) expire() {
 		c.network.AfterFunc(remaining, c.expire)
 	} else {
 		delete(c.coordinators, c.query.Prefix)
-	}
-}
-
-// reopenOrphans gives new holders to the sections whose holder has left, once per epoch.
-func (c *coordinator) reopenOrphans() {
-	if c.checkedEpoch == c.network.Ring.Epoch {
-		return
-	}
-	c.checkedEpoch = c.network.Ring.Epoch
-	for _, w := range slices.Backward(c.owner.GetWatches(c.query)) {
-		if !w.IsServed && c.network.Ring.FindMember(w.ID.Holder) == nil && c.findCover(w.Start) == nil && c.findOpening(w.Start, 0) == nil {
-			c.network.CountEvent("range_reopened")
-			c.open(w.Start, w.End, c.holder.GetMaxSectionPages()+1)
-		}
 	}
 }
 

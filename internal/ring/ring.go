@@ -83,6 +83,19 @@ func (r *Ring) GetOwnerIndex(hash uint64) int {
 	return int(r.memberBySeed[bestSeed])
 }
 
+// GetOwnerAndHeirIndexes returns the indexes in Members of the first and the second choice for hash. The ring has two
+// members or more.
+func (r *Ring) GetOwnerAndHeirIndexes(hash uint64) (owner, heir int) {
+	owner = r.GetOwnerIndex(hash)
+	var bestScore uint64
+	for i, seed := range r.seeds {
+		if score := computeScore(hash, seed); score >= bestScore && int(r.memberBySeed[i]) != owner {
+			bestScore, heir = score, int(r.memberBySeed[i])
+		}
+	}
+	return owner, heir
+}
+
 // GetOwner returns the owner of hash, or nil if the ring is empty.
 func (r *Ring) GetOwner(hash uint64) *Member {
 	if index := r.GetOwnerIndex(hash); index >= 0 {

@@ -25,6 +25,8 @@ type config struct {
 	deleteChance, focusChance, repeatChance float64
 	// probeChance is the probability that a version which is shown for the first time, or has become stale, is probed.
 	probeChance float64
+	// hasEpochReader adds a client that only scans keys, which keeps range sync and its standby copies going.
+	hasEpochReader bool
 
 	faultDuration, faultInterval time.Duration
 	faultWeights                 []int
@@ -84,7 +86,7 @@ func drawConfig(random *rand.Rand) config {
 	c.actionWeights[0]++
 	c.deleteChance, c.focusChance, c.repeatChance = pick(random, 0.2, 0.5, 0.7), pick(random, 0, 0.5, 0.9), pick(random, 0, 0, 0.3)
 
-	c.probeChance = pick(random, 0, 0.2, 0.6)
+	c.probeChance, c.hasEpochReader = pick(random, 0, 0.2, 0.6), random.IntN(3) == 0
 
 	maxFaultWeights := make([]int, len(faultKinds))
 	for index, kind := range faultKinds {

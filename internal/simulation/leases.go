@@ -31,6 +31,7 @@ func (s *simulation) rankEpoch(r *ring.Ring) epochRank {
 func (s *simulation) checkLeases(p *process) {
 	if settled := p.node.Network.Settled; settled != p.leases.settled {
 		p.leases.settled = settled
+		s.probeTakeover(p)
 		if rank := s.rankEpoch(settled); rank.compare(s.settledRank) > 0 {
 			s.settledRank = rank
 			s.recordSettlement(p, settled)

@@ -203,7 +203,7 @@ func (s *simulation) checkIdleState() {
 	for _, w := range s.workers {
 		if p := w.process; p != nil {
 			owner, holder := p.node.Owner.GetStats(), p.node.Holder.GetStats()
-			if owner.EntryCount+owner.WatchCount+owner.FlightCount+holder.ViewCount != 0 || holder.Bytes != 0 {
+			if owner.EntryCount+owner.WatchCount+owner.FlightCount+holder.ViewCount != 0 || holder.Bytes+owner.StandbyBytes != 0 {
 				s.failf("%s keeps state while idle: %+v, %+v", w.id, owner, holder)
 			}
 		}

@@ -76,7 +76,8 @@ func (s *simulation) drawQuery() object.ListRequest {
 // client sends one request at a time.
 type client struct {
 	router
-	isBusy bool
+	isBusy        bool
+	isEpochReader bool
 }
 
 // maxActionWeights bound the weights that a seed gives to the actions of startAction.
@@ -85,13 +86,16 @@ var maxActionWeights = []int{30, 2, 20, 12, 12, 4, 3, 1}
 // startAction starts a random action, which ends by calling finishAction.
 func (c *client) startAction() {
 	actions := [...]func(){c.statKey, c.scanKeys, c.listPrefix, c.writeThrough, c.writeDirectly, c.syncKey, c.syncPrefix, c.rewritePrefix}
-	c.isBusy = true
+	if c.isBusy = true; c.isEpochReader {
+		c.scanKeys()
+		return
+	}
 	actions[pickWeighted(c.s.random, c.s.config.actionWeights)]()
 }
 
 func (s *simulation) startClients() {
-	for range s.config.clientCount {
-		c := &client{router: router{s: s}}
+	for index := range s.config.clientCount {
+		c := &client{router: router{s: s}, isEpochReader: index == 0 && s.config.hasEpochReader}
 		s.clients = append(s.clients, c)
 		c.finishAction()
 	}
@@ -213,6 +217,15 @@ func (s *simulation) probeKey(k *keyHistory) {
 			}
 		}
 	})
+}
+
+// probeTakeover looks at the keys of p, which has just settled an epoch, before a view has given it their entries.
+func (s *simulation) probeTakeover(p *process) {
+	for _, k := range s.store.keys {
+		if s.config.hasEpochReader && !s.areClientsStopped && !p.node.Network.IsOwnedElsewhere(k.path.Hash()) && s.drawChance(0.7) {
+			s.callWorker(p.worker, s.newStat(k, false), func(error) {})
+		}
+	}
 }
 
 // drawWrite returns a key and its new content, which is zero for a delete.

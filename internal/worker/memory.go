@@ -13,7 +13,7 @@ type memoryBudget struct {
 	total int64
 	// fetches, readAhead and spool bound the buffers of store reads, of S3 responses and of uploads.
 	fetches, readAhead, spool int64
-	// cacheable is shared: entries and views take what they need, up to their limits, and the memory tier has the rest.
+	// cacheable is shared: entries, their standby copies and views take what they need, up to their limits, and the memory tier has the rest.
 	cacheable, entries, views int64
 }
 
@@ -42,7 +42,10 @@ func (w *worker) balanceMemory(ctx context.Context) {
 	defer ticker.Stop()
 	for {
 		var metadataBytes int64
-		w.runtime.Inspect(func(n *node.Node) { metadataBytes = n.Owner.GetStats().Bytes + n.Holder.GetStats().Bytes })
+		w.runtime.Inspect(func(n *node.Node) {
+			owner := n.Owner.GetStats()
+			metadataBytes = owner.Bytes + owner.StandbyBytes + n.Holder.GetStats().Bytes
+		})
 		// An eighth more covers the garbage of refreshes, and growth until the next tick.
 		blockLimit := max(w.budget.cacheable-metadataBytes*9/8, w.budget.cacheable/8)
 		w.cache.SetMemoryLimit(blockLimit)
