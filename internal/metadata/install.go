@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unsafe"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -192,17 +191,19 @@ func (i *installation) mergeShare(share object.Entries) {
 	w := i.watch
 	bucket := w.GetPath("")
 	var listed object.Entry
-	var unmatched []object.Entry // the table cannot grow while it is traversed
+	var unmatched []uint32 // offsets in share; the table cannot grow while it is traversed
+	offset := 0            // of listed
 	rest, hasListed := share.DecodeFirst(&listed)
 	advance := func() {
 		if listed.IsPrefix() {
 			w.listedPrefixes = append(w.listedPrefixes, strings.Clone(listed.Key))
 		}
+		offset = len(share) - len(rest)
 		rest, hasListed = rest.DecodeFirst(&listed)
 	}
 	skipUnmatched := func() {
 		if !listed.IsPrefix() {
-			unmatched = append(unmatched, listed)
+			unmatched = append(unmatched, uint32(offset))
 		}
 		advance()
 	}
@@ -238,11 +239,7 @@ func (i *installation) mergeShare(share object.Entries) {
 	for hasListed {
 		skipUnmatched()
 	}
-	buffer := []byte(bucket)
-	for index := range unmatched {
-		buffer = append(buffer[:len(bucket)], unmatched[index].Key...)
-		i.mergeListed(object.Path(unsafe.String(&buffer[0], len(buffer))), nil, unmatched[index].Fingerprint)
-	}
+	i.mergeUnmatched(share, unmatched)
 }
 
 // getPrefixEnd returns the least path that is greater than every path starting with prefix.

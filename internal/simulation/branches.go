@@ -7,7 +7,7 @@ var protocolBranches = []string{
 	"call_relayed", "call_retransmitted", "common_prefix_resolved", "dirty_keys_prefetched",
 	"dropped_result_returned", "empty_page_skipped",
 	"empty_section_extended",
-	"entries_evicted", "entry_refreshed", "inherited_view_revoked", "install_skipped_path", "install_superseded", "install_without_memory",
+	"entries_bulk_inserted", "entries_evicted", "entry_refreshed", "inherited_view_revoked", "install_skipped_path", "install_superseded", "install_without_memory",
 	"miss_answered_by_install", "miss_waited_for_memory", "observation_dropped", "observation_too_old", "page_resolved",
 	"page_waited_for_refresh", "prefix_sync_repeated", "range_dense", "range_probed", "range_adopted",
 	"removal_during_list", "revocation", "revocation_expired", "revocation_fenced", "section_absorbed",
