@@ -3,6 +3,7 @@ package hashtable
 
 import (
 	"iter"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/loxbridge/ringcache/internal/cpucache"
@@ -10,7 +11,8 @@ import (
 
 // Table is a multimap from hashes to values, with linear probing. It keeps only the upper half of a hash, so the caller
 // tells candidates apart. The load stays between 40% and 80%,
-// except in a table of a few slots. Read methods may run concurrently with each other.
+// except in a table of a few slots. Read methods may run concurrently with each other, and with Insert on a copy of the
+// Table: that fills an empty slot atomically, or leaves the old slots for new ones.
 type Table[Value comparable] struct {
 	slots     []slot[Value]
 	usedCount int
@@ -54,8 +56,8 @@ func (t *Table[Value]) GetCandidates(hash uint64) iter.Seq[*Value] {
 			return
 		}
 		tag := getTag(hash)
-		for i := t.getHome(tag); t.slots[i].tag != 0; i = t.getNext(i) {
-			if t.slots[i].tag == tag && !yield(&t.slots[i].value) {
+		for i := t.getHome(tag); ; i = t.getNext(i) {
+			if found := atomic.LoadUint32(&t.slots[i].tag); found == 0 || found == tag && !yield(&t.slots[i].value) {
 				return
 			}
 		}
@@ -67,15 +69,18 @@ func (t *Table[Value]) Insert(hash uint64, value Value) {
 	if t.usedCount++; t.usedCount*5 > len(t.slots)*4 {
 		t.resize()
 	}
-	t.storeSlot(slot[Value]{getTag(hash), value})
+	tag := getTag(hash)
+	s := t.findEmptySlot(tag)
+	s.value = value
+	atomic.StoreUint32(&s.tag, tag)
 }
 
-func (t *Table[Value]) storeSlot(s slot[Value]) {
-	i := t.getHome(s.tag)
+func (t *Table[Value]) findEmptySlot(tag uint32) *slot[Value] {
+	i := t.getHome(tag)
 	for t.slots[i].tag != 0 {
 		i = t.getNext(i)
 	}
-	t.slots[i] = s
+	return &t.slots[i]
 }
 
 // resize sets the load to about 57%.
@@ -84,7 +89,7 @@ func (t *Table[Value]) resize() {
 	t.slots = make([]slot[Value], t.usedCount*7/4+4)
 	for _, s := range old {
 		if s.tag != 0 {
-			t.storeSlot(s)
+			*t.findEmptySlot(s.tag) = s
 		}
 	}
 }

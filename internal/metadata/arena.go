@@ -1,6 +1,9 @@
 package metadata
 
-import "unsafe"
+import (
+	"sync/atomic"
+	"unsafe"
+)
 
 // reference addresses a record in an arena, in words: a chunk index, then an offset. It can address 32 GiB.
 type reference uint32
@@ -17,7 +20,8 @@ const maxArenaBytes = 30 << 30
 // arena allocates small records in memory that the garbage collector does not scan. A chunk holds records of one size,
 // and is released when its last record is freed.
 type arena struct {
-	words  []*[chunkWordCount]uint64 // by chunk index; index 0 is unused
+	// words is by chunk index; index 0 is unused. getPointer may run concurrently with allocate.
+	words  atomic.Pointer[[]*[chunkWordCount]uint64]
 	chunks []chunk
 	// openChunks lists the chunks with room, by record size in words.
 	openChunks    map[int32][]int32
@@ -34,9 +38,11 @@ type chunk struct {
 
 func (c *chunk) hasRoom() bool { return (c.liveCount+1)*c.recordWords <= chunkWordCount }
 
+func (a *arena) getWords() []*[chunkWordCount]uint64 { return *a.words.Load() }
+
 func (a *arena) getPointer(r reference) unsafe.Pointer {
 	// Indexing the array would check its pointer for nil by loading the first word, which is another CPU cache miss.
-	return unsafe.Add(unsafe.Pointer(a.words[r>>chunkWordShift]), r%chunkWordCount*wordSize)
+	return unsafe.Add(unsafe.Pointer(a.getWords()[r>>chunkWordShift]), r%chunkWordCount*wordSize)
 }
 
 // allocate returns a zeroed record of at least byteCount bytes.
@@ -47,7 +53,7 @@ func (a *arena) allocate(byteCount int) reference {
 	}
 	open := a.openChunks[recordWords]
 	index := open[len(open)-1]
-	c, words := &a.chunks[index], a.words[index]
+	c, words := &a.chunks[index], a.getWords()[index]
 	offset := c.freeOffset
 	if offset == c.unusedOffset {
 		c.unusedOffset += recordWords
@@ -68,26 +74,28 @@ func (a *arena) free(r reference) {
 	if !c.hasRoom() {
 		a.openChunk(index)
 	}
-	a.words[index][offset], c.freeOffset = uint64(c.freeOffset), offset
+	a.getWords()[index][offset], c.freeOffset = uint64(c.freeOffset), offset
 	if c.liveCount--; c.liveCount == 0 {
 		a.closeChunk(index)
-		a.words[index] = nil
+		a.getWords()[index] = nil
 		a.unusedIndexes = append(a.unusedIndexes, index)
 		a.byteCount -= chunkWordCount * wordSize
 	}
 }
 
 func (a *arena) addChunk(recordWords int32) {
-	if a.words == nil {
-		a.words, a.chunks, a.openChunks = make([]*[chunkWordCount]uint64, 1), make([]chunk, 1), map[int32][]int32{}
+	if a.chunks == nil {
+		a.words.Store(new(make([]*[chunkWordCount]uint64, 1)))
+		a.chunks, a.openChunks = make([]chunk, 1), map[int32][]int32{}
 	}
-	index := int32(len(a.words))
+	index := int32(len(a.chunks))
 	if last := len(a.unusedIndexes) - 1; last >= 0 {
 		index, a.unusedIndexes = a.unusedIndexes[last], a.unusedIndexes[:last]
 	} else {
-		a.words, a.chunks = append(a.words, nil), append(a.chunks, chunk{})
+		a.words.Store(new(append(a.getWords(), nil)))
+		a.chunks = append(a.chunks, chunk{})
 	}
-	a.words[index], a.chunks[index] = new([chunkWordCount]uint64), chunk{recordWords: recordWords}
+	a.getWords()[index], a.chunks[index] = new([chunkWordCount]uint64), chunk{recordWords: recordWords}
 	a.byteCount += chunkWordCount * wordSize
 	a.openChunk(index)
 }

@@ -28,14 +28,11 @@ func (i *installation) mergeUnmatched(share object.Entries, offsets []uint32) {
 		return
 	}
 	i.network.CountEvent("entries_bulk_inserted")
-	i.startSweep()
-	batch := insertBatch{table: i.table}
 	for _, offset := range offsets {
-		e := batch.insert(decodePath(offset))
+		e := i.insertEntry(decodePath(offset))
 		i.table.setVersion(e, listed.Fingerprint)
 		e.confirmedAt, e.floor = w.StartedAt, i.now
 	}
-	batch.flush()
 }
 
 // isUncontested reports whether merge would accept the view's version of every path from first to last that has no

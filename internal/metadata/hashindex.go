@@ -1,6 +1,9 @@
 package metadata
 
-import "github.com/loxbridge/ringcache/internal/hashtable"
+import (
+	"github.com/loxbridge/ringcache/internal/cpucache"
+	"github.com/loxbridge/ringcache/internal/hashtable"
+)
 
 // hashIndex maps hashes to references. Shards resize one at a time, so a resize moves 1/256 of the entries and never
 // stalls lookups for long.
@@ -16,6 +19,21 @@ func (h *hashIndex) insert(hash uint64, r reference) {
 	h.byteCount -= shard.CountBytes()
 	shard.Insert(hash, r)
 	h.byteCount += shard.CountBytes()
+}
+
+type indexInsertion struct {
+	hash uint64
+	r    reference
+}
+
+// insertAll is insert with overlapping CPU cache misses.
+func (h *hashIndex) insertAll(insertions []indexInsertion) {
+	for i, insertion := range insertions {
+		if ahead := i + cpucache.BatchSize; ahead < len(insertions) {
+			h.getShard(insertions[ahead].hash).Prefetch(insertions[ahead].hash)
+		}
+		h.insert(insertion.hash, insertion.r)
+	}
 }
 
 // remove deletes a reference that is in the index.

@@ -139,7 +139,7 @@ func (o *Owner) applyInstall(request *InstallRequest, result *InstallReply) (*Wa
 	i := &installation{Owner: o, watch: w, now: now, isPartial: isPartial}
 	i.revokeInheritedViews()
 	i.countAbsentDemand()
-	i.mergeShare(request.Share)
+	i.mergeBesideHits(request.Share)
 	i.markRemovalsUnderListedPrefixes()
 	if result.IsPartial = isPartial; request.HasStandby && !isPartial {
 		w.standbyRing, result.RevokesStandby = o.network.Ring, true

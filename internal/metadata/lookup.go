@@ -50,6 +50,9 @@ type lookup struct {
 func (o *Owner) TryLookup(path object.Path, now clock.Time) (version object.Fingerprint, ok bool) {
 	hash := path.Hash()
 	e := o.table.find(path, hash)
+	if o.mustWaitForMerge(path, e, now) {
+		return version, false
+	}
 	state := o.getState(path, e, now)
 	if !o.isFresh(&state, now) || !o.network.HoldsLeases(now) || o.revocations.find(path) != nil || o.needsRefresh(e, &state, hash, now) {
 		return version, false

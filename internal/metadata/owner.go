@@ -18,11 +18,13 @@ import (
 	"github.com/loxbridge/ringcache/internal/ring"
 )
 
-// Store makes the owner's store requests.
+// Store makes the owner's store requests, and admits hits during its long steps.
 type Store interface {
 	// Observe reads the current version of path from the store, and calls done once, in a later event. hint and
 	// payload pass through the owner; a nil hint asks for a HEAD. After cancel, done can receive any error.
 	Observe(path object.Path, hint any, done func(version object.Fingerprint, payload any, err error)) (cancel func())
+	// RunBesideHits calls work within the current event. Meanwhile TryLookup and Prefetch may run on other goroutines.
+	RunBesideHits(work func())
 }
 
 // Config is the configuration of an Owner.

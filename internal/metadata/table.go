@@ -8,7 +8,6 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/loxbridge/ringcache/internal/clock"
-	"github.com/loxbridge/ringcache/internal/cpucache"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -71,6 +70,9 @@ type table struct {
 	pivot   object.Path // the path of pivotReference
 	// spilled holds the fingerprints that do not fit a header: opaque ETags, and times outside 1970 to 2106.
 	spilled map[*entry]object.Fingerprint
+	// merging is the section of the running merge, or nil. unindexed has the records that it has inserted.
+	merging   *Section
+	unindexed []indexInsertion
 }
 
 // pivotReference stands for table.pivot in B-tree searches. The arena never returns it.
@@ -113,48 +115,16 @@ func (t *table) find(path object.Path, hash uint64) *entry {
 
 // insert adds an entry with an unknown version. path must not have one.
 func (t *table) insert(path object.Path, hash uint64) *entry {
-	r := t.addRecord(path)
-	t.index.insert(hash, r)
-	return t.getEntry(r)
-}
-
-// addRecord adds an entry to the arena and the ordered index. The caller adds it to the hash index.
-func (t *table) addRecord(path object.Path) reference {
 	r := t.arena.allocate(entryHeaderSize + len(path))
 	e := t.getEntry(r)
 	e.pathLength = uint16(len(path))
 	copy(unsafe.Slice(unsafe.StringData(string(e.getPath())), len(path)), path)
-	t.ordered.SetHint(r, &t.hint)
-	return r
-}
-
-// insertBatch inserts many entries. It delays their insertion into the hash index until the slots have been
-// prefetched, so find must not run before flush.
-type insertBatch struct {
-	table      *table
-	hashes     [cpucache.BatchSize]uint64
-	references [cpucache.BatchSize]reference
-	count      int
-}
-
-// insert is table.insert.
-func (b *insertBatch) insert(path object.Path) *entry {
-	if b.count == len(b.hashes) {
-		b.flush()
+	if t.ordered.SetHint(r, &t.hint); t.merging != nil {
+		t.unindexed = append(t.unindexed, indexInsertion{hash, r})
+	} else {
+		t.index.insert(hash, r)
 	}
-	hash := path.Hash()
-	b.table.index.getShard(hash).Prefetch(hash)
-	r := b.table.addRecord(path)
-	b.hashes[b.count], b.references[b.count] = hash, r
-	b.count++
-	return b.table.getEntry(r)
-}
-
-func (b *insertBatch) flush() {
-	for i := range b.count {
-		b.table.index.insert(b.hashes[i], b.references[i])
-	}
-	b.count = 0
+	return e
 }
 
 func (t *table) remove(r reference) {

@@ -1,7 +1,6 @@
 package nodehost
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 	"slices"
@@ -49,7 +48,9 @@ func (h *host) SendPeer(to ring.Member, envelope *peer.Envelope) {
 }
 
 func (r *Runtime) sendMessage(message outgoingMessage) {
-	payload := bytes.NewBuffer(append(make([]byte, 0, 512), message.lane))
+	payload := &r.encoded
+	payload.Reset()
+	payload.WriteByte(message.lane)
 	for _, value := range message.values {
 		if err := cbor.MarshalToBuffer(value, payload); err != nil {
 			panic(fmt.Sprintf("nodehost: encode %T: %v", value, err))

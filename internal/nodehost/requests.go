@@ -19,7 +19,7 @@ func (r *Runtime) TryLookup(path object.Path, now clock.Time) (version object.Fi
 		return version, false
 	}
 	// The leases must hold at a time when the state was what it is now, so an older reading does not count.
-	version, ok = r.node.Owner.TryLookup(path, max(now, r.lastTime))
+	version, ok = r.node.Owner.TryLookup(path, max(now, r.unlockedAt))
 	r.mutex.RUnlock()
 	return version, ok
 }
@@ -95,10 +95,14 @@ func (r *Runtime) SyncPrefix(ctx context.Context, prefix object.Path) error {
 // Peek implements native.MetadataService.
 func (r *Runtime) Peek(_ context.Context, path object.Path) (version object.Fingerprint, isKnown bool, err error) {
 	var status metadata.PathStatus
+	isRead := false
 	if r.tryLockShared() {
-		status = r.node.Owner.Peek(path, max(clock.Now(), r.lastTime))
+		if isRead = !r.node.Owner.IsMerging(); isRead {
+			status = r.node.Owner.Peek(path, max(clock.Now(), r.unlockedAt))
+		}
 		r.mutex.RUnlock()
-	} else {
+	}
+	if !isRead {
 		r.Inspect(func(n *node.Node) { status = n.Owner.Peek(path, n.Network.Now()) })
 	}
 	return status.Version, status.IsKnown, nil

@@ -6,6 +6,7 @@
 package nodehost
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -28,7 +29,7 @@ type Config struct {
 	// Observe reads the version of a path from the store, and List reads one page.
 	Observe func(ctx context.Context, path object.Path, hint any) (version object.Fingerprint, payload any, err error)
 	List    func(ctx context.Context, request object.ListRequest) (object.ListPage, error)
-	// Send queues a message without blocking, and can lose it.
+	// Send queues a copy of a message without blocking, and can lose it.
 	Send func(address string, lane uint8, payload []byte)
 	// OnRing receives each adopted epoch. It must not block or call the Runtime.
 	OnRing func(*ring.Ring)
@@ -44,20 +45,22 @@ type Runtime struct {
 	group   sync.WaitGroup
 	drained chan struct{}
 	queue   eventQueue
-	// stopped is closed after the last event, and *batchEnded after the latest batch.
-	stopped    chan struct{}
-	batchEnded atomic.Pointer[chan struct{}]
+	// stopped is closed after the last event, and *unlocked when the latest exclusive hold of the lock ends.
+	stopped  chan struct{}
+	unlocked atomic.Pointer[chan struct{}]
 	// document is the current epoch, or nil between incarnations.
 	document atomic.Pointer[ring.Document]
 
 	mutex sync.RWMutex // guards the node and the fields below
 	node  *node.Node
-	// lastTime is the latest time given to the node. The node's state is as of that time.
-	lastTime clock.Time
+	// lastTime is the latest time given to the node. unlockedAt is its value when the lock was last released: the
+	// state that hits read is as of that time.
+	lastTime, unlockedAt clock.Time
 	// outbox holds the messages to send after the current batch.
 	outbox                     []outgoingMessage
 	eventCounts, messageCounts map[string]uint64
 	isDraining                 bool
+	encoded                    bytes.Buffer // of the message being sent
 }
 
 // New returns a Runtime that answers object.ErrNotOwner or waits until Start has joined the ring.
@@ -122,9 +125,7 @@ func (r *Runtime) runEvents() {
 }
 
 func (r *Runtime) runBatch(event func(), level priority) {
-	ended := make(chan struct{})
-	r.batchEnded.Store(&ended)
-	r.mutex.Lock()
+	r.lockExclusive()
 	startedAt := time.Now()
 	for elapsed := time.Duration(0); event != nil; event, level = r.queue.pop() {
 		event()
@@ -134,13 +135,23 @@ func (r *Runtime) runBatch(event func(), level priority) {
 			break
 		}
 	}
-	r.mutex.Unlock()
-	close(ended)
+	r.unlockExclusive()
 	for _, message := range r.outbox {
 		r.sendMessage(message)
 	}
 	clear(r.outbox)
 	r.outbox = r.outbox[:0]
+}
+
+func (r *Runtime) lockExclusive() {
+	r.unlocked.Store(new(make(chan struct{})))
+	r.mutex.Lock()
+}
+
+func (r *Runtime) unlockExclusive() {
+	r.unlockedAt = r.lastTime
+	r.mutex.Unlock()
+	close(*r.unlocked.Load())
 }
 
 // tryLockShared takes the lock shared, now or after the current batch. It never queues on the lock: a reader that is
@@ -149,7 +160,7 @@ func (r *Runtime) tryLockShared() bool {
 	if r.mutex.TryRLock() {
 		return true
 	}
-	<-*r.batchEnded.Load()
+	<-*r.unlocked.Load()
 	return r.mutex.TryRLock()
 }
 
@@ -188,6 +199,12 @@ func (h *host) AfterFunc(delay time.Duration, callback func()) {
 	} else {
 		time.AfterFunc(delay, func() { h.queue.push(urgent, callback) })
 	}
+}
+
+func (h *host) RunBesideHits(work func()) {
+	(*Runtime)(h).unlockExclusive()
+	work()
+	(*Runtime)(h).lockExclusive()
 }
 
 func (h *host) CountEvent(name string) { h.eventCounts[name]++ }

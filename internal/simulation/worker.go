@@ -162,6 +162,18 @@ func (p *process) Compute(work, done func()) {
 	})
 }
 
+// RunBesideHits looks up a key after work, when the merge has changed the most and has sent no revocation yet.
+func (p *process) RunBesideHits(work func()) {
+	work()
+	if s := p.s; !s.areClientsStopped && s.drawChance(s.config.probeChance) {
+		k := s.drawKey()
+		if shown, ok := p.node.Owner.TryLookup(k.path, p.clock.read(s.now)); ok {
+			s.count("hit_during_merge")
+			s.checkShown(k, shown, s.now, "stat")
+		}
+	}
+}
+
 func (p *process) CountEvent(name string) {
 	if p.s.count(name); p.s.trace != nil {
 		p.s.tracef("%s: %s", p.id, name)

@@ -165,6 +165,10 @@ var removals = []removal{
 	// Views and pages.
 	removeRule("A view dates from its first LIST", "listing/assembly.go",
 		"startedAt: a.startedAt}", "startedAt: h.network.Now()}"),
+	removeRule("A hit in the section of a running merge waits for it", "metadata/concurrentmerge.go",
+		"section.HasName(name) {", "false && section.HasName(name) {"),
+	removeRule("New entries under a watch are merged one by one", "metadata/bulkinsert.go",
+		" && !i.watches.mayCover(first, last)", ""),
 	removeRule("An install dates from the first LIST", "metadata/install.go",
 		"StartedAt: request.StartedAt,", "StartedAt: now,"),
 	removeRule("The bound on a LIST's start allows for drift", "peer/clocks.go",
