@@ -97,6 +97,7 @@ func (f *fileSystem) readStreamLocked(r *reader, buffer []byte, offset int64) ([
 	}
 	defer time.AfterFunc(f.Timeout, r.cancelStream).Stop()
 	data, err := r.stream.ReadSlice(len(buffer))
+	adviseHugePages(data)
 	if err != nil || len(data) == len(buffer) {
 		return data, err
 	}

@@ -15,7 +15,10 @@ import (
 // A stream reads ahead in two ways. Blocks in flight hide the round trip to the workers, and are charged to the
 // router's budget. Prefetch requests, which start a holder's fetch of a run and return no bytes, hide the store.
 const (
-	maxBlocksAhead = 8
+	// maxBlocksAhead is two runs, so that a second holder sends while the first one's run is read.
+	maxBlocksAhead = 2 * native.BlocksPerRun
+	// A window is refilled once 1/refillDivisor of it is free, so that most reads wake no other thread.
+	refillDivisor = 4
 	// unbudgetedSize is how much a stream reads at a time when the budget is spent, so that it always progresses.
 	unbudgetedSize = 128 << 10
 	// idleInterval without a read makes a stream give up its blocks in flight and its share of the budget.
@@ -142,8 +145,11 @@ func (s *Stream) requestBlocksLocked() {
 		s.idleTimer = time.AfterFunc(idleInterval, s.dropPendingIfIdle)
 		s.router.activeStreamCount.Add(1)
 	}
-	share := s.router.getShareOfBudget() / native.BlockSize
-	for s.requestedTo < visible.end && int64(len(s.pending)) < min(max(share, 1), maxBlocksAhead) {
+	windowSize := int(min(max(s.router.getShareOfBudget()/native.BlockSize, 1), maxBlocksAhead))
+	if len(s.pending) > windowSize-windowSize/refillDivisor {
+		return
+	}
+	for s.requestedTo < visible.end && len(s.pending) < windowSize {
 		request := visible.newRequest(s.requestedTo, native.BlockSize)
 		cost := request.Length
 		if !s.router.readAheadBudget.TryAcquire(cost) {
