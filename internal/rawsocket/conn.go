@@ -22,6 +22,7 @@ type Conn struct {
 	read, write transfer
 	writeMutex  sync.Mutex
 	isClosed    atomic.Bool
+	zeroCopy    zerocopy.Writer
 }
 
 // transfer holds the arguments and results of a callback of syscall.RawConn, so that calling it allocates no closure.
@@ -36,6 +37,7 @@ type transfer struct {
 func Wrap(socket *net.TCPConn) *Conn {
 	c := &Conn{TCPConn: socket}
 	c.raw, _ = socket.SyscallConn() // fails only for a nil connection
+	c.zeroCopy.Socket = c.raw
 	c.read.callback = func(descriptor uintptr) bool {
 		c.read.count, c.read.errno = Receive(int(descriptor), c.read.buffer)
 		return c.read.errno != syscall.EAGAIN
@@ -43,6 +45,9 @@ func Wrap(socket *net.TCPConn) *Conn {
 	c.write.callback = c.write.sendRest
 	return c
 }
+
+// GetRaw is SyscallConn without an allocation.
+func (c *Conn) GetRaw() syscall.RawConn { return c.raw }
 
 func (t *transfer) sendRest(descriptor uintptr) bool {
 	for count := 0; t.count < len(t.head)+len(t.buffer); t.count += count {
@@ -82,7 +87,7 @@ func (c *Conn) Write(buffer []byte) (int, error) { return c.WritePair(nil, buffe
 func (c *Conn) WritePair(head, buffer []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	if count, isHandled, err := zerocopy.TryWrite(c.raw, head, buffer); isHandled {
+	if count, isHandled, err := c.zeroCopy.TryWrite(head, buffer); isHandled {
 		return count, err
 	}
 	c.write.head, c.write.buffer = head, buffer

@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,21 +22,27 @@ func isPaced(socket syscall.RawConn) bool {
 	return strings.HasPrefix(name, "bbr")
 }
 
+// sendFile makes raw system calls, as package rawsocket does: the socket is nonblocking, and the file is in memory.
 func sendFile(socket syscall.RawConn, head []byte, file int, offset int64, length int) (total int, err error) {
 	waitErr := socket.Write(func(descriptor uintptr) (isDone bool) {
 		for err == nil && total < len(head)+length {
-			var count int
+			var count uintptr
+			var errno syscall.Errno
 			if total < len(head) {
-				count, err = unix.SendmsgN(int(descriptor), head[total:], nil, nil, unix.MSG_MORE|unix.MSG_NOSIGNAL)
-			} else if count, err = unix.Sendfile(int(descriptor), file, &offset, len(head)+length-total); count == 0 && err == nil {
-				err = io.ErrUnexpectedEOF
+				count, _, errno = syscall.RawSyscall6(unix.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(&head[total])), uintptr(len(head)-total), unix.MSG_MORE|unix.MSG_NOSIGNAL, 0, 0)
+			} else {
+				count, _, errno = syscall.RawSyscall6(unix.SYS_SENDFILE, descriptor, uintptr(file), uintptr(unsafe.Pointer(&offset)), uintptr(len(head)+length-total), 0, 0)
 			}
-			switch total += max(count, 0); err { //nolint:errorlint // system calls return a bare Errno
-			case unix.EAGAIN:
-				err = nil
+			switch {
+			case errno == unix.EAGAIN:
 				return false
-			case unix.EINTR:
-				err = nil
+			case errno == unix.EINTR:
+			case errno != 0:
+				err = errno
+			case count == 0:
+				err = io.ErrUnexpectedEOF
+			default:
+				total += int(count)
 			}
 		}
 		return true

@@ -46,16 +46,28 @@ func Register(mapping *Mapping) (unregister func()) {
 	}
 }
 
-// TryWrite writes head and then data to a TCP socket without TLS, if data can be sent by reference.
-// Otherwise it writes nothing, and isHandled is false.
-func TryWrite(socket syscall.RawConn, head, data []byte) (count int, isHandled bool, err error) {
+// Writer writes to one TCP socket without TLS. It serves one goroutine at a time.
+type Writer struct {
+	Socket syscall.RawConn
+	// isPaced is valid once isProbed. The probe is an ordinary system call, which wakes the scheduler's monitor thread.
+	isProbed, isPaced bool
+}
+
+// TryWrite writes head and then data, if data can be sent by reference. Otherwise it writes nothing, and isHandled is false.
+func (w *Writer) TryWrite(head, data []byte) (count int, isHandled bool, err error) {
 	if len(data) < minSize {
+		return 0, false, nil
+	}
+	if !w.isProbed {
+		w.isProbed, w.isPaced = true, isPaced(w.Socket)
+	}
+	if w.isPaced {
 		return 0, false, nil
 	}
 	for _, mapping := range getMappings() {
 		offset := uintptr(unsafe.Pointer(&data[0])) - uintptr(unsafe.Pointer(&mapping.Bytes[0]))
-		if offset < uintptr(len(mapping.Bytes)) && !isPaced(socket) && mapping.Claim(int(offset), len(data)) {
-			count, err = sendFile(socket, head, mapping.Descriptor, int64(offset), len(data))
+		if offset < uintptr(len(mapping.Bytes)) && mapping.Claim(int(offset), len(data)) {
+			count, err = sendFile(w.Socket, head, mapping.Descriptor, int64(offset), len(data))
 			return count, true, err
 		}
 	}
