@@ -47,8 +47,9 @@ func (l *load) runUntil(ctx context.Context, rate float64, endAt time.Duration) 
 	var unsent atomic.Int64
 	schedulerCount := min(int(rate/ratePerScheduler)+1, len(l.callers))
 	for index := range schedulerCount {
-		// The channel is unbuffered, and its receivers are served in turn, so every caller is used.
-		schedule := make(chan time.Duration)
+		// Idle callers receive in turn, so every caller is used. The buffer fills only while all are busy, and then
+		// spares each operation a switch to the scheduler, which would otherwise limit the rate.
+		schedule := make(chan time.Duration, len(l.callers)/schedulerCount)
 		for callerIndex := index; callerIndex < len(l.callers); callerIndex += schedulerCount {
 			group.Go(func() {
 				for scheduledAt := range schedule {

@@ -130,7 +130,11 @@ func (r *run) runSteadyLoad(ctx context.Context, operation workload, streams []w
 	defer stopWrites()
 	var report *meter.Report
 	if r.SearchStep == 0 {
+		shedBefore := r.countShedCalls(ctx)
 		report, err = r.measureLoad(ctx, "", l, r.Rate, r.Duration)
+		if shedCount := r.countShedCalls(ctx) - shedBefore; err == nil && shedCount > 0 {
+			report.SetFigure("shed_native_calls", shedCount)
+		}
 	} else {
 		report, err = searchRate(r.Rate, r.SearchStep, r.Duration, func(rate float64, duration time.Duration) (*meter.Report, error) {
 			return r.measureLoad(ctx, "", l, rate, duration)
@@ -141,6 +145,17 @@ func (r *run) runSteadyLoad(ctx context.Context, operation workload, streams []w
 	}
 	r.emit(report)
 	return l, nil
+}
+
+// countShedCalls returns the native calls that the workers have refused. The client sends those again by itself.
+func (r *run) countShedCalls(ctx context.Context) (count float64) {
+	if r.ShardIndex != 0 || r.Protocol == ProtocolS3 {
+		return 0
+	}
+	for _, metrics := range meter.ScrapeMetrics(ctx, r.AdminEndpoints) {
+		count += metrics["ringcache_native_shed_calls_total"]
+	}
+	return count
 }
 
 func isWithinTargets(report *meter.Report) bool {

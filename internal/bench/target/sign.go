@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"hash"
+	"strings"
 	"time"
 )
 
@@ -13,57 +14,63 @@ const (
 	unsignedPayload = "UNSIGNED-PAYLOAD"
 )
 
-// signer writes SigV4 request heads without allocating. The SDK's signer costs more CPU than a cached request costs
-// the server. Everything that depends only on the time is rebuilt once a second.
+// signer writes SigV4 request heads. The SDK's signer costs more CPU than a cached request costs the server. This one
+// allocates only when the date changes: with thousands of sessions, the generator's garbage collections would count as latency.
 type signer struct {
 	config *S3Config
 	host   string
-	second int64
 
-	mac                                          hash.Hash
-	canonicalSuffix, stringToSignPrefix, headers string
-	scratch                                      []byte
+	second             int64
+	scope              string
+	mac                hash.Hash
+	timestamp, scratch []byte
 }
 
 func (s *signer) setTime(now time.Time) {
 	if s.second == now.Unix() {
 		return
 	}
-	s.second = now.Unix()
-	timestamp := now.UTC().Format("20060102T150405Z")
-	scope := timestamp[:8] + "/" + s.config.Region + "/s3/aws4_request"
+	s.second, s.timestamp = now.Unix(), now.UTC().AppendFormat(s.timestamp[:0], "20060102T150405Z")
+	if s.mac != nil && s.scope[:8] == string(s.timestamp[:8]) {
+		return
+	}
+	s.scope = string(s.timestamp[:8]) + "/" + s.config.Region + "/s3/aws4_request"
 	s.mac = hmac.New(sha256.New, []byte("AWS4"+s.config.SecretAccessKey))
-	for _, part := range []string{timestamp[:8], s.config.Region, "s3", "aws4_request"} {
+	for part := range strings.SplitSeq(s.scope, "/") {
 		s.mac.Write([]byte(part))
 		s.mac = hmac.New(sha256.New, s.mac.Sum(nil))
 	}
-	s.canonicalSuffix = "\nhost:" + s.host + "\nx-amz-content-sha256:" + unsignedPayload + "\nx-amz-date:" + timestamp +
-		"\n\n" + signedHeaders + "\n" + unsignedPayload
-	s.stringToSignPrefix = "AWS4-HMAC-SHA256\n" + timestamp + "\n" + scope + "\n"
-	s.headers = " HTTP/1.1\r\nHost: " + s.host + "\r\nX-Amz-Content-Sha256: " + unsignedPayload + "\r\nX-Amz-Date: " + timestamp +
-		"\r\nAuthorization: AWS4-HMAC-SHA256 Credential=" + s.config.AccessKeyID + "/" + scope +
-		", SignedHeaders=" + signedHeaders + ", Signature="
 }
 
 // appendHead appends the request line and the signed headers. query must be in canonical form.
 func (s *signer) appendHead(head []byte, now time.Time, method, path, query string) []byte {
 	s.setTime(now)
-	head = append(append(head, method...), " /"...)
+	head = appendAll(head, method, " /")
 	pathStart := len(head) - 1
 	head = appendEscaped(head, path, true)
 
-	text := append(append(s.scratch[:0], method...), '\n')
-	text = append(append(append(append(text, head[pathStart:]...), '\n'), query...), s.canonicalSuffix...)
+	timestamp := aliasString(s.timestamp)
+	text := appendAll(s.scratch[:0], method, "\n", aliasString(head[pathStart:]), "\n", query, "\nhost:", s.host,
+		"\nx-amz-content-sha256:"+unsignedPayload+"\nx-amz-date:", timestamp, "\n\n"+signedHeaders+"\n"+unsignedPayload)
 	digest := sha256.Sum256(text)
-	text = hex.AppendEncode(append(text[:0], s.stringToSignPrefix...), digest[:])
+	text = hex.AppendEncode(appendAll(text[:0], "AWS4-HMAC-SHA256\n", timestamp, "\n", s.scope, "\n"), digest[:])
 	s.mac.Reset()
 	s.mac.Write(text)
 	s.scratch = s.mac.Sum(text[:0])
 
 	if query != "" {
-		head = append(append(head, '?'), query...)
+		head = appendAll(head, "?", query)
 	}
-	return append(hex.AppendEncode(append(head, s.headers...), s.scratch), "\r\n"...)
+	head = appendAll(head, " HTTP/1.1\r\nHost: ", s.host, "\r\nX-Amz-Content-Sha256: "+unsignedPayload+"\r\nX-Amz-Date: ", timestamp,
+		"\r\nAuthorization: AWS4-HMAC-SHA256 Credential=", s.config.AccessKeyID, "/", s.scope, ", SignedHeaders="+signedHeaders+", Signature=")
+	return append(hex.AppendEncode(head, s.scratch), "\r\n"...)
+}
+
+func appendAll(buffer []byte, texts ...string) []byte {
+	for _, text := range texts {
+		buffer = append(buffer, text...)
+	}
+	return buffer
 }
 
 // appendEscaped applies SigV4's URI encoding.
