@@ -10,6 +10,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/admin"
 	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/overload"
 	"github.com/loxbridge/ringcache/internal/s3server"
 )
 
@@ -60,7 +61,9 @@ func (f *gatewayFlags) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	server := s3server.New(s3server.Config{Backend: backend, Keys: keys, Domains: f.server.domains, TLS: serverTLS, Logger: slog.Default()})
+	server := s3server.New(s3server.Config{
+		Backend: backend, Keys: keys, Domains: f.server.domains, TLS: serverTLS, Overload: overload.NewController(overload.DefaultMaxDelay), Logger: slog.Default(),
+	})
 	defer server.Close()
 	failures := make(chan error, 2)
 	go func() { failures <- server.Serve(listener) }()

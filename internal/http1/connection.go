@@ -40,6 +40,9 @@ type Connection struct {
 // Context is cancelled when the client disconnects, within two ticks or at once after Exchange.WatchDisconnect.
 func (c *Connection) Context() context.Context { return c.ctx }
 
+// GetRaw returns the socket.
+func (c *Connection) GetRaw() syscall.RawConn { return c.raw }
+
 // CheckDisconnect asks the kernel whether the client has disconnected, and cancels Context if so.
 func (c *Connection) CheckDisconnect() {
 	if c.raw.Control(func(descriptor uintptr) { c.cancelOnHangup(descriptor) }) != nil {

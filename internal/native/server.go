@@ -11,6 +11,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/overload"
 	"github.com/loxbridge/ringcache/internal/rpc"
 )
 
@@ -32,6 +33,9 @@ type ServerConfig struct {
 	TLS        *tls.Config
 	// OnPeerMessage runs in the read loop of the sender's lane, and owns payload.
 	OnPeerMessage func(payload []byte)
+	// Overload, if it is not nil, refuses late stats and reads. It spares the later blocks of a read, listings and
+	// mutations, whose refusal would waste work already done.
+	Overload *overload.Controller
 	rpc.Limits
 	Logger *slog.Logger
 }
@@ -55,7 +59,7 @@ func NewServer(config ServerConfig) *Server {
 	s := &Server{config: config, adminHandlers: map[string]adminHandler{}}
 	s.transport = rpc.NewServer(rpc.ServerConfig{
 		Keys: config.Keys, PeerSecret: config.PeerSecret, TLS: config.TLS, OnPeerMessage: config.OnPeerMessage,
-		Limits: config.Limits, Logger: config.Logger,
+		Overload: config.Overload, SheddableMethods: []uint8{methodStat, methodRead}, Limits: config.Limits, Logger: config.Logger,
 	}, (*handler)(s))
 	return s
 }

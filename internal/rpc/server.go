@@ -15,6 +15,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/overload"
 	"github.com/loxbridge/ringcache/internal/rawsocket"
 )
 
@@ -97,6 +98,9 @@ type ServerConfig struct {
 	TLS        *tls.Config
 	// OnPeerMessage runs in the read loop of the sender's lane, and owns payload.
 	OnPeerMessage func(payload []byte)
+	// Overload, if it is not nil, refuses late calls of SheddableMethods with ErrOverloaded.
+	Overload         *overload.Controller
+	SheddableMethods []uint8
 	Limits
 	Logger *slog.Logger
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,8 @@ type serverConnection struct {
 	request Request
 	reply   Reply
 	batch   *Buffer // nil while empty
+	// idleSince is when the loop last finished its buffered requests.
+	idleSince time.Time
 
 	inlineCalls, sentBytes, unsentBytes atomic.Int64
 	isReadingPayload                    atomic.Bool
@@ -99,17 +102,30 @@ func (c *serverConnection) serve(status byte) (err error) {
 // Each request leads to a response or a heartbeat, so a disconnect that the fast path missed is noticed within 500 ms.
 func (c *serverConnection) serveBufferedRequests() bool {
 	prefetcher, _ := c.server.handler.(Prefetcher)
+	isRefusing := c.shouldRefuseBuffered()
 	for prefetchedCount := 0; ; prefetchedCount-- {
 		frame, isComplete := c.reader.peekFrame()
 		if !isComplete || !frame.isServedInline() {
 			c.flushBatch(nil)
+			c.idleSince = time.Now()
 			return true
+		}
+		if isRefusing && frame.frameType == frameRequest && slices.Contains(c.server.config.SheddableMethods, frame.method) {
+			c.reader.takePeeked(frame)
+			c.shedCall(frame)
+			continue
 		}
 		if prefetchedCount <= 0 && prefetcher != nil && frame.frameType == frameRequest {
 			prefetchedCount = prefetcher.Prefetch(BufferedRequests{c.reader})
 		}
 		c.serveRequest(frame, c.reader.takePeeked(frame))
 	}
+}
+
+// shouldRefuseBuffered reports whether the read buffer starts with a request, and the server is too busy for it.
+func (c *serverConnection) shouldRefuseBuffered() bool {
+	frame, _ := c.reader.peekFrame()
+	return frame.frameType == frameRequest && c.server.config.Overload.ShouldRefuse(getSocket(c.stream).GetRaw(), c.idleSince, time.Now())
 }
 
 func (h header) isServedInline() bool {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/overload"
 )
 
 // Config is the configuration of a Server. Only Backend and Keys are required.
@@ -29,6 +30,8 @@ type Config struct {
 	MaxConnections int
 	// MaxActiveRequests defaults to DefaultMaxActiveRequests. Further requests get 503 SlowDown.
 	MaxActiveRequests int
+	// Overload, if it is not nil, gives late HeadObject and GetObject requests 503 SlowDown.
+	Overload *overload.Controller
 	// Routes maps a URL path prefix, such as "/_emulator/", to a handler that needs no signature.
 	// The response is buffered.
 	Routes map[string]http.Handler

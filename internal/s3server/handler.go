@@ -14,11 +14,15 @@ import (
 
 var anonymousKey = &auth.Key{ID: "anonymous", Grants: []auth.Grant{{Access: auth.Read}}}
 
+var errOverloaded = object.ErrThrottled.Withf("the server is overloaded")
+
 // handler serves one connection.
 type handler struct {
 	server     *Server
 	connection *http1.Connection
 	statistics *statistics
+	// idleSince is when the previous request ended.
+	idleSince time.Time
 	// contexts are immutable and created on first use, so a request allocates none.
 	contexts [OperationCount]*operationContext
 }
@@ -78,7 +82,9 @@ func (h *handler) finishCall(c *call, err error) {
 	if err != nil {
 		c.sendError(err)
 	}
-	h.statistics.record(c, time.Since(c.exchange.ReceivedAt))
+	duration := time.Since(c.exchange.ReceivedAt)
+	h.statistics.record(c, duration)
+	h.idleSince = c.exchange.ReceivedAt.Add(duration)
 	c.ctx, c.exchange = nil, nil
 	h.server.calls.Put(c)
 }
@@ -117,6 +123,13 @@ func (h *handler) runCall(c *call) (err error) {
 	config, request := &h.server.config, &c.request
 	if err := request.Parse(&c.exchange.Request, config.Domains); err != nil {
 		return err
+	}
+	// The signature is not verified first, because a refusal has to cost less than a hit.
+	if config.Overload.ShouldRefuse(h.connection.GetRaw(), h.idleSince, c.exchange.ReceivedAt) {
+		if operation, _ := findOperation(request); operation == HeadObject || operation == GetObject {
+			c.operation = operation
+			return errOverloaded
+		}
 	}
 	if c.identity, err = c.verifier.Authenticate(request, c.exchange.ReceivedAt); err != nil {
 		return err

@@ -19,6 +19,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/node"
 	"github.com/loxbridge/ringcache/internal/nodehost"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/overload"
 	"github.com/loxbridge/ringcache/internal/preload"
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/router"
@@ -183,13 +184,14 @@ func (w *worker) assemble(context.Context) (err error) {
 		return err
 	}
 	*local = service{w.reads, w.reads, w.runtime, writer, visible}
+	overloadController := overload.NewController(overload.DefaultMaxDelay)
 	w.nativeServer = native.NewServer(native.ServerConfig{
 		Service: local, Cached: local, Relay: w.router, Keys: config.Keys, PeerSecret: dial.Secret, TLS: config.ServerTLS,
-		OnPeerMessage: w.runtime.HandleMessage, Limits: rpc.Limits{MaxBufferedBytes: w.budget.total / 8}, Logger: config.Logger,
+		OnPeerMessage: w.runtime.HandleMessage, Overload: overloadController, Limits: rpc.Limits{MaxBufferedBytes: w.budget.total / 8}, Logger: config.Logger,
 	})
 	w.reads.Register(w.nativeServer)
 	w.closers = append(w.closers, preload.StartService(w.nativeServer, w.reads, w.cache, w.router, pins).Close)
-	w.s3Server = s3server.New(s3server.Config{Backend: w.router, Keys: config.Keys, Domains: config.S3Domains, TLS: config.ServerTLS, Logger: config.Logger})
+	w.s3Server = s3server.New(s3server.Config{Backend: w.router, Keys: config.Keys, Domains: config.S3Domains, TLS: config.ServerTLS, Overload: overloadController, Logger: config.Logger})
 	return nil
 }
 

@@ -1,0 +1,28 @@
+package rpc_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/loxbridge/ringcache/internal/overload"
+	"github.com/loxbridge/ringcache/internal/rpc"
+)
+
+func TestOverloadRefusesOnlySheddableMethods(t *testing.T) {
+	// With a negative bound every request is late.
+	server, address := startServer(t, rpc.ServerConfig{Overload: overload.NewController(-1), SheddableMethods: []uint8{methodEchoInline}})
+	client := newClient(t, address, user)
+	waitUntil(t, "a hit is refused", func() bool {
+		err := callMethod(t.Context(), client, methodEchoInline, []byte("hit"))
+		if err != nil && !errors.Is(err, rpc.ErrOverloaded) {
+			t.Fatalf("error is %v, expected nil or ErrOverloaded", err)
+		}
+		return err != nil
+	})
+	for range 200 {
+		check(t, callMethod(t.Context(), client, methodEcho, []byte("other")))
+	}
+	if shedCount := server.GetStats().ShedCalls; shedCount != 1 {
+		t.Errorf("ShedCalls is %d, expected 1", shedCount)
+	}
+}
