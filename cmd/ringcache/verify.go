@@ -22,6 +22,9 @@ import (
 // because a delete with an unknown outcome makes its key's absence valid from then on.
 const sessionBoundCount = 4
 
+// outageTimeout is the longest outage that a run with --allow-errors waits for before, between and after its sessions.
+const outageTimeout = 10 * time.Minute
+
 func init() { registerCommand(newVerifyCommand) }
 
 type verifyFlags struct {
@@ -65,12 +68,12 @@ func newVerifyCommand() *cobra.Command {
 	flags.StringVar(&f.storeEndpoint, "store-endpoint", "", "`URL` of the store, for direct writes (required)")
 	flags.StringVar(&f.storeProfile, "store-profile", "", "AWS `profile` with the store's credentials")
 	flags.StringSliceVar(&f.s3Endpoints, "s3-endpoints", nil, "`URLs` of workers' and gateways' S3 endpoints")
-	flags.StringVar(&f.mountDirectory, "mount-dir", "", "`directory` at which the root of the bucket is mounted, to read through it too")
+	flags.StringVar(&f.mountDirectory, "mount-dir", "", "`directory` at which the root of the bucket is mounted, to use it too")
 	flags.DurationVar(&f.duration, "duration", 75*time.Second, "length of the run; it must exceed --staleness-bound to test that bound")
 	flags.DurationVar(&f.config.StalenessBound, "staleness-bound", defaultStalenessBound, "age from which an invisible direct write is a violation")
 	flags.IntVar(&f.config.ReaderCount, "readers", 16, "concurrent readers of each S3 endpoint, of the native client and of the mount")
-	flags.IntVar(&f.config.WriterCount, "writers", 2, "concurrent writers of each S3 endpoint, of the native client and of the store")
-	flags.BoolVar(&f.allowsErrors, "allow-errors", false, "exit with 0 although requests failed, as they may under faults")
+	flags.IntVar(&f.config.WriterCount, "writers", 2, "concurrent writers of each S3 endpoint, of the native client, of the mount and of the store")
+	flags.BoolVar(&f.allowsErrors, "allow-errors", false, "exit with 0 although requests failed, as they may under faults, and wait up to 10 minutes for an outage outside the workload")
 	return command
 }
 
@@ -89,6 +92,9 @@ func (f *verifyFlags) completeConfig(ctx context.Context, arguments []string) (e
 			return err
 		}
 		c.Prefix = object.Path(strings.TrimSuffix(string(c.Prefix), "/") + "/")
+	}
+	if f.allowsErrors {
+		c.OutageTimeout = outageTimeout
 	}
 	settings, err := f.client.loadSettings(ctx)
 	if err != nil {

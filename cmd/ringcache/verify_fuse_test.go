@@ -4,6 +4,8 @@ package main
 
 import (
 	"bytes"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,4 +48,11 @@ func TestVerifyThroughGatewayAndMountUnderFaults(t *testing.T) {
 	err := verify.Wait()
 	t.Log(&output)
 	requireNoError(t, err)
+	for _, operation := range []string{"mount readdir", "mount write", "mount rename", "mount unlink"} {
+		var count, errorCount int
+		_, row, _ := strings.Cut(output.String(), "\n"+operation+" ")
+		if _, err := fmt.Sscan(row, &count, &errorCount); err != nil || count <= errorCount {
+			t.Errorf("%d of %d operations %q failed (%v), expected some to succeed", errorCount, count, operation, err)
+		}
+	}
 }

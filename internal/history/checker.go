@@ -25,9 +25,15 @@ type Version uint64
 // Absent is the version of a path that does not exist, which every path has at first.
 const Absent Version = 0
 
+// Present is the version of a listed file whose listing has only names, as on a mount. No write has it.
+const Present Version = 1<<64 - 1
+
 func (v Version) String() string {
-	if v == Absent {
+	switch v {
+	case Absent:
 		return "absent"
+	case Present:
+		return "present"
 	}
 	return fmt.Sprintf("v%d", uint64(v))
 }

@@ -12,11 +12,14 @@ import (
 const stalenessBound = 30 * time.Second
 
 func parseVersion(text string) Version {
+	if text == "*" {
+		return Present
+	}
 	version, _ := strconv.ParseUint(text, 10, 64)
 	return Version(version)
 }
 
-// runScript runs commands separated by semicolons. Keys are in the bucket b, and version 0 is absent.
+// runScript runs commands separated by semicolons. Keys are in the bucket b, version 0 is absent, and * is Present.
 //
 //	put|direct|read|store KEY VERSION, sync KEY, syncprefix PREFIX, wait SECONDS: one whole request
 //	begin; end KEY VERSION: a read that overlaps other requests
@@ -115,6 +118,10 @@ func TestScripts(t *testing.T) {
 		{"listing has an old version", P2, "put a 1; put a 2; list - - -; last a=1"},
 		{"listing after stat showed absent", P2, "put a 1; direct a 0; read a 0; list - - -; last a=1"},
 		{"stat after listing showed absent", P2, "put a 1; direct a 0; list - - -; last; read a 1"},
+		{"name of a file", "", "put a 1; put a 2; direct a 0; beginput b 3; list - - -; last a=* b=*"},
+		{"name of a deleted file", P2, "put a 1; put a 0; list - - -; last a=*"},
+		{"name of a file deleted past the bound", P3, "put a 1; direct a 0; wait 30; list - - -; last a=*"},
+		{"name of a file that was never written", P5, "list - - -; last a=*"},
 		{"listing invents a key", P5, "list - - -; last a=1"},
 		{"listing out of order", P5, "put a 1; put b 2; list - - -; last b=2 a=1"},
 		{"entry repeated on the next page", P5, "put a 1; list - - -; page a=1; next; last a=1"},

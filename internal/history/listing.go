@@ -79,9 +79,14 @@ func (l *Listing) EndPage(entries []Entry, isLast bool) {
 		l.checkOmittedPathsLocked(entries, isLast, page)
 		for _, entry := range entries {
 			path, shown := object.NewPath(l.prefix.Bucket(), entry.Name), page
-			if shown.Version = entry.Version; entry.Version == Absent {
+			switch shown.Version = entry.Version; entry.Version {
+			case Absent:
 				l.checkDirectoryLocked(path, page)
-			} else {
+			case Present:
+				if violation := c.getPathLocked(path).checkPresence(shown); violation != nil {
+					c.reportLocked(*violation)
+				}
+			default:
 				c.showLocked(path, shown)
 			}
 		}

@@ -170,6 +170,19 @@ func (h *pathHistory) show(shown Event) *Violation {
 	return nil
 }
 
+// checkPresence handles a request that showed that the path exists, but not its version.
+func (h *pathHistory) checkPresence(shown Event) *Violation {
+	lastWritten := shown
+	for _, state := range h.versions {
+		if state.write.Version != Absent {
+			if lastWritten.Version = state.write.Version; h.canShow(state, lastWritten) {
+				return nil
+			}
+		}
+	}
+	return h.explain(lastWritten)
+}
+
 // canExist reports whether a request that started at start may list a directory because of this path.
 func (h *pathHistory) canExist(start time.Duration) bool {
 	return slices.ContainsFunc(h.versions, func(state *versionState) bool {

@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"crypto/md5"
+	"io"
 	"math/rand/v2"
 	"strconv"
 	"sync"
@@ -19,11 +20,14 @@ const (
 	// Large objects span several blocks, and some two block holders.
 	minLargeSize, maxLargeSize = 1<<20 + 1, 10 << 20
 	// unknownVersion stands for a fingerprint that no write of the session has.
-	unknownVersion   history.Version = 1 << 62
-	versionAttribute                 = "x-amz-meta-version"
+	unknownVersion history.Version = 1 << 62
+	// filePartSize is the size of the parts in which a mount uploads a larger file.
+	filePartSize     = 8 << 20
+	versionAttribute = "x-amz-meta-version"
 )
 
-// content is the bytes and attributes of a write. Its version is also the seed of its bytes.
+// content is the bytes and attributes of a write. Its version is also the seed of its bytes. An odd version
+// is written through a mount, and has no attributes.
 type content struct {
 	version history.Version
 	size    int64
@@ -33,7 +37,24 @@ func (c content) getBody() object.Body {
 	return object.Body{Reader: dataset.NewReader(uint64(c.version), c.size), Size: c.size}
 }
 
-func (c content) getAttributeValue() string { return strconv.FormatUint(uint64(c.version), 10) }
+func (c content) getAttributeValue() string {
+	if c.version%2 == 1 {
+		return ""
+	}
+	return strconv.FormatUint(uint64(c.version), 10)
+}
+
+// computeMultipartETag returns the ETag of an upload of c in parts of partSize.
+func (c content) computeMultipartETag(partSize int64) object.ETag {
+	var digests []byte
+	body := c.getBody().Reader
+	for offset := int64(0); offset < c.size; offset += partSize {
+		digest := md5.New()
+		_, _ = io.Copy(digest, io.LimitReader(body, partSize)) // Neither side can fail.
+		digests = digest.Sum(digests)
+	}
+	return object.ETag{Digest: md5.Sum(digests), Form: uint16(1 + len(digests)/md5.Size)}
+}
 
 func (c content) getAttributes() object.Attributes {
 	return object.Attributes(versionAttribute + ": " + c.getAttributeValue() + "\r\n")
@@ -55,22 +76,31 @@ func (t *contentTable) detectETagScheme(ctx context.Context, writer object.Write
 	return err
 }
 
-func (t *contentTable) create(class KeyClass) content {
+func (t *contentTable) create(class KeyClass) content { return t.createWithParity(class, 0) }
+
+// createFile is create for a write through a mount.
+func (t *contentTable) createFile(class KeyClass) content { return t.createWithParity(class, 1) }
+
+func (t *contentTable) createWithParity(class KeyClass, parity int64) content {
 	created := content{size: minSmallSize + rand.Int64N(maxSmallSize-minSmallSize)}
 	if class == ClassLarge {
 		created.size = minLargeSize + rand.Int64N(maxLargeSize-minLargeSize)
 	}
 	if t.hasOpaqueETags {
+		created.size += (created.size + parity) % 2
 		created.version = history.Version(created.size)
 		return created
 	}
 	if class != ClassLarge && rand.IntN(2) == 0 {
 		created.size = commonSize
 	}
-	created.version = history.Version(t.lastVersion.Add(1))
+	created.version = history.Version(t.lastVersion.Add(2)) + history.Version(parity)
 	etag := dataset.ComputeETag(uint64(created.version), created.size)
 	t.byETag.Store(etag, created)
 	t.byETag.Store(object.ETag{Digest: md5.Sum(etag.Digest[:]), Form: 2}, created) // as an upload of one part
+	if parity == 1 && created.size > filePartSize {
+		t.byETag.Store(created.computeMultipartETag(filePartSize), created)
+	}
 	return created
 }
 

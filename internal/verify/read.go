@@ -36,7 +36,7 @@ func (c *client) endRead(request history.Request, k key, fingerprint object.Fing
 }
 
 func (c *client) checkAttributes(k key, shown content, attributes object.Attributes) {
-	if actual := attributes.Get(versionAttribute); shown.size > 0 && actual != shown.getAttributeValue() && !c.target.isMount {
+	if actual := attributes.Get(versionAttribute); shown.size > 0 && actual != shown.getAttributeValue() && c.target.mount == nil {
 		c.checker.ReportViolation(history.P4, k.path, "%s got %v with the attributes of version %q", c.name, shown.version, actual)
 	}
 }

@@ -7,10 +7,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/history"
@@ -22,8 +24,8 @@ const (
 	// requestTimeout is longer than any wait inside a worker.
 	requestTimeout = 60 * time.Second
 	// setupConcurrency is the number of parallel requests outside the workload.
-	setupConcurrency  = 32
-	setupAttemptCount = 8
+	setupConcurrency = 32
+	minAttemptCount  = 8
 	// delayAfterError keeps a client of a dead endpoint from spinning.
 	delayAfterError = 20 * time.Millisecond
 )
@@ -39,6 +41,8 @@ type Config struct {
 	// ReaderCount and WriterCount are the concurrent clients of each target, beside one that reads only stable keys.
 	// The store gets WriterCount writers too.
 	ReaderCount, WriterCount int
+	// OutageTimeout is how long the creation, final check and deletion of the keys wait for the store or a target.
+	OutageTimeout time.Duration
 	// OnResult, if it is not nil, is called concurrently after each operation of the workload.
 	OnResult func(Result)
 }
@@ -54,6 +58,7 @@ type Session struct {
 
 	stopClients context.CancelFunc
 	clients     sync.WaitGroup
+	outageLog   rate.Sometimes
 
 	mutex  sync.Mutex
 	report Report
@@ -63,7 +68,8 @@ type Session struct {
 func Start(ctx context.Context, config Config) (*Session, error) {
 	start := clock.Now()
 	s := &Session{
-		config: config, root: config.Prefix + object.Path(rand.Text()[:10]+"/"),
+		outageLog: rate.Sometimes{Interval: 10 * time.Second},
+		config:    config, root: config.Prefix + object.Path(rand.Text()[:10]+"/"),
 		direct:  Target{Name: "store", Reader: config.Store, Writer: config.Store, isStore: true},
 		checker: history.NewChecker(history.Config{StalenessBound: config.StalenessBound, Now: func() time.Duration { return clock.Now().Sub(start) }}),
 	}
@@ -84,6 +90,8 @@ func Start(ctx context.Context, config Config) (*Session, error) {
 		startClients(target, 1, "s", (*client).readStableKey)
 		if target.Writer != nil {
 			startClients(target, config.WriterCount, "w", (*client).writeRandomKey)
+		} else if target.mount != nil {
+			startClients(target, config.WriterCount, "w", (*client).writeRandomFile)
 		}
 	}
 	startClients(s.direct, config.WriterCount, "w", (*client).writeRandomKey)
@@ -92,39 +100,52 @@ func Start(ctx context.Context, config Config) (*Session, error) {
 	return s, nil
 }
 
-// runInParallel calls run for each element, and repeats a call that fails.
-func runInParallel[Element any](ctx context.Context, elements []Element, run func(context.Context, Element) error) error {
+// retry repeats a request outside the workload that fails with a server error, through Config.OutageTimeout.
+func (s *Session) retry(ctx context.Context, send func(context.Context) error) error {
+	deadline := clock.Now().Add(s.config.OutageTimeout)
+	for attemptCount := 1; ; attemptCount++ {
+		requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+		err := send(requestCtx)
+		cancel()
+		if err == nil || object.ToError(err).Status < 500 || attemptCount >= minAttemptCount && clock.Now() > deadline {
+			return err
+		}
+		if attemptCount == minAttemptCount {
+			s.outageLog.Do(func() {
+				slog.Warn("waiting for the store or the cluster", "timeout", s.config.OutageTimeout, "error", err)
+			})
+		}
+		if store.WaitBeforeRetry(ctx, attemptCount-1) != nil {
+			return err
+		}
+	}
+}
+
+// runInParallel calls run for each element, with retries.
+func runInParallel[Element any](ctx context.Context, s *Session, elements []Element, run func(context.Context, Element) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(setupConcurrency)
 	for _, element := range elements {
-		group.Go(func() (err error) {
-			for attemptIndex := range setupAttemptCount {
-				requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
-				err = run(requestCtx, element)
-				cancel()
-				if err == nil || object.ToError(err).Status < 500 || store.WaitBeforeRetry(ctx, attemptIndex) != nil {
-					break
-				}
-			}
-			return err
-		})
+		group.Go(func() error { return s.retry(ctx, func(ctx context.Context) error { return run(ctx, element) }) })
 	}
 	return group.Wait()
 }
 
 func (s *Session) populate(ctx context.Context) error {
-	if err := s.contents.detectETagScheme(ctx, s.config.Store, s.root+"etag-scheme"); err != nil {
+	if err := s.retry(ctx, func(ctx context.Context) error {
+		return s.contents.detectETagScheme(ctx, s.config.Store, s.root+"etag-scheme")
+	}); err != nil {
 		return err
 	}
 	writer := &client{Session: s, target: s.direct, name: "setup"}
-	if err := runInParallel(ctx, s.keys.all, func(ctx context.Context, k key) error { return writer.put(ctx, k, object.WriteConditions{}) }); err != nil {
+	if err := runInParallel(ctx, s, s.keys.all, func(ctx context.Context, k key) error { return writer.put(ctx, k, object.WriteConditions{}) }); err != nil {
 		return err
 	}
 	// The cache can hold a listing of a parent directory from before the keys existed.
 	for _, target := range s.config.Targets {
 		if target.Syncer != nil {
 			syncer := &client{Session: s, target: target, name: "setup"}
-			return runInParallel(ctx, []object.Path{s.root}, syncer.syncPrefix)
+			return runInParallel(ctx, s, []object.Path{s.root}, syncer.syncPrefix)
 		}
 	}
 	return nil
@@ -138,7 +159,7 @@ func (s *Session) Stop(ctx context.Context) (Report, error) {
 	var errs []error
 	for _, target := range append([]Target{s.direct}, s.config.Targets...) {
 		auditor := &client{Session: s, target: target, name: target.Name + "/audit"}
-		err := runInParallel(ctx, s.keys.all, func(ctx context.Context, k key) error { return auditor.stat(ctx, k) })
+		err := runInParallel(ctx, s, s.keys.all, func(ctx context.Context, k key) error { return auditor.stat(ctx, k) })
 		if err != nil && ctx.Err() == nil {
 			errs = append(errs, fmt.Errorf("final check through %s: %w", target.Name, err))
 		}
@@ -148,22 +169,29 @@ func (s *Session) Stop(ctx context.Context) (Report, error) {
 	return s.report, errors.Join(append(errs, s.deleteKeys(ctx))...)
 }
 
-// deleteKeys deletes the session's objects and uploads, even if ctx has ended.
-func (s *Session) deleteKeys(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+// deleteKeys deletes the session's objects and uploads. It continues for requestTimeout after parent has ended.
+func (s *Session) deleteKeys(parent context.Context) error {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
 	defer cancel()
+	defer context.AfterFunc(parent, func() { time.AfterFunc(requestTimeout, cancel) })()
+	var uploads []object.PendingUpload
 	var paths []object.Path
-	uploads, err := s.config.Store.ListUploads(ctx, s.root)
-	for entry, listErr := range store.ListAll(ctx, s.config.Store, object.ListRequest{Prefix: s.root, MaxKeys: object.StorePageSize}) {
-		if err = errors.Join(err, listErr); listErr == nil {
+	err := s.retry(ctx, func(ctx context.Context) (err error) {
+		paths = nil
+		for entry, err := range store.ListAll(ctx, s.config.Store, object.ListRequest{Prefix: s.root, MaxKeys: object.StorePageSize}) {
+			if err != nil {
+				return err
+			}
 			paths = append(paths, object.NewPath(s.root.Bucket(), entry.Key))
 		}
-	}
+		uploads, err = s.config.Store.ListUploads(ctx, s.root)
+		return err
+	})
 	err = errors.Join(err,
-		runInParallel(ctx, paths, func(ctx context.Context, path object.Path) error {
+		runInParallel(ctx, s, paths, func(ctx context.Context, path object.Path) error {
 			return s.config.Store.Delete(ctx, path, object.WriteConditions{})
 		}),
-		runInParallel(ctx, uploads, func(ctx context.Context, pending object.PendingUpload) error {
+		runInParallel(ctx, s, uploads, func(ctx context.Context, pending object.PendingUpload) error {
 			if err := s.config.Store.AbortUpload(ctx, pending.Upload); !errors.Is(err, object.ErrNoSuchUpload) {
 				return err
 			}

@@ -125,3 +125,37 @@ func TestBrokenCachesAreCaught(t *testing.T) {
 		})
 	}
 }
+
+// interruptedStore fails the requests with which a session starts and ends, as often as failureCount says.
+type interruptedStore struct {
+	object.Backend
+	failureCount atomic.Int64
+}
+
+func (s *interruptedStore) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
+	if strings.HasSuffix(string(path), "etag-scheme") && s.failureCount.Add(-1) >= 0 {
+		return object.ETag{}, object.ErrUnavailable
+	}
+	return s.Backend.Put(ctx, path, body, options)
+}
+
+func (s *interruptedStore) ListUploads(ctx context.Context, prefix object.Path) ([]object.PendingUpload, error) {
+	if s.failureCount.Add(-1) >= 0 {
+		return nil, object.ErrUnavailable
+	}
+	return s.Backend.ListUploads(ctx, prefix)
+}
+
+func TestOutageBetweenSessionsIsAwaited(t *testing.T) {
+	t.Parallel()
+	backend := &interruptedStore{Backend: emulatortest.Start(t).Store}
+	backend.failureCount.Store(minAttemptCount + 1)
+	session, err := Start(t.Context(), Config{Store: backend, Prefix: emulatortest.Bucket + "/v/", StalenessBound: time.Second, OutageTimeout: time.Minute})
+	if err != nil {
+		t.Fatalf("Start returned %v, expected it to wait for the store", err)
+	}
+	backend.failureCount.Store(2)
+	if _, err := session.Stop(t.Context()); err != nil {
+		t.Errorf("Stop returned %v, expected it to wait for the store", err)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -40,11 +41,13 @@ const (
 	OperationGet        Operation = "get"
 	OperationPinnedRead Operation = "pinned read"
 	OperationList       Operation = "list"
+	// OperationReadDirectory is a listing through a mount.
+	OperationReadDirectory Operation = "mount readdir"
 )
 
 // IsRead reports whether o is a stat, read or listing through the cache.
 func (o Operation) IsRead() bool {
-	return o == OperationStat || o == OperationHead || o == OperationGet || o == OperationPinnedRead || o == OperationList
+	return o == OperationStat || o == OperationHead || o == OperationGet || o == OperationPinnedRead || o == OperationList || o == OperationReadDirectory
 }
 
 // writeInterval is the mean pause of a writer. It leaves a hot key unchanged for long enough to be read from the cache.
@@ -133,7 +136,9 @@ func (c *client) runSteps(ctx, running context.Context, step func(*client, conte
 func (c *client) readRandomKey(ctx context.Context) Result {
 	k := c.keys.pickKey(200, ClassHot, ClassWide, ClassWide, ClassQuiet, ClassQuiet, ClassStable, ClassStable, ClassStable)
 	switch choice := rand.IntN(100); {
-	case c.target.isMount:
+	case choice < 4 && c.target.mount != nil:
+		return Result{Operation: OperationReadDirectory, Class: k.class, Err: c.readDirectory(ctx, k)}
+	case c.target.mount != nil:
 	case choice < 4:
 		duration, err := c.list(ctx, k)
 		return Result{Operation: OperationList, Class: k.class, Duration: duration, Err: err}
@@ -180,6 +185,19 @@ func (c *client) writeRandomKey(ctx context.Context) (result Result) {
 		result.Operation = "store " + result.Operation
 	}
 	return result
+}
+
+func (c *client) writeRandomFile(context.Context) Result {
+	k := c.keys.pickKey(60, ClassHot, ClassHot, ClassWide)
+	switch choice := rand.IntN(100); {
+	case choice < 45:
+		return Result{Operation: "mount write", Class: k.class, Err: c.putFile(k, os.O_TRUNC)}
+	case choice < 50:
+		return Result{Operation: "mount exclusive write", Class: k.class, Err: c.putFile(k, os.O_EXCL)}
+	case choice < 70:
+		return Result{Operation: "mount rename", Class: k.class, Err: c.renameFile(k)}
+	}
+	return Result{Operation: "mount unlink", Class: k.class, Err: c.unlinkFile(k)}
 }
 
 // writeQuietKeys changes each quiet key about once per staleness bound.
