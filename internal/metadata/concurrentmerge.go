@@ -9,7 +9,8 @@ import (
 // the install, which therefore remains one step:
 //   - The merge writes the entries in its section, the ordered index, spilled fingerprints, the dirty names of watches
 //     and unsent revocations. New records enter the hash index last, so the merge must not call table.find.
-//   - A concurrent hit reads none of those. It needs a current entry outside the section, with an inline fingerprint.
+//   - A concurrent hit reads none of those. Its path is outside the section, and has a standby copy or a current entry
+//     with an inline fingerprint.
 
 // mergeBesideHits is mergeShare while TryLookup and Prefetch can run.
 func (i *installation) mergeBesideHits(share object.Entries) {
@@ -28,14 +29,14 @@ func (o *Owner) IsMerging() bool { return o.table.merging != nil }
 
 // mustWaitForMerge reports whether a running merge can be writing what a lookup of path, whose record is e or nil, reads.
 func (o *Owner) mustWaitForMerge(path object.Path, e *entry, now clock.Time) bool {
+	return o.IsMerging() && (o.isInMergingSection(path) || !o.isCurrent(e, now) || e.state != stateInline)
+}
+
+func (o *Owner) isInMergingSection(path object.Path) bool {
 	section := o.table.merging
-	if section == nil {
+	if section == nil || !path.HasPrefix(section.Prefix) {
 		return false
 	}
-	if path.HasPrefix(section.Prefix) {
-		if name, _ := section.GetName(path.Key()); section.HasName(name) {
-			return true
-		}
-	}
-	return !o.isCurrent(e, now) || e.state != stateInline
+	name, _ := section.GetName(path.Key())
+	return section.HasName(name)
 }

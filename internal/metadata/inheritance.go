@@ -29,7 +29,7 @@ func (o *Owner) findPreviousVersion(path object.Path, epoch uint64) (found previ
 		if e.state != stateUnknown && e.floor > o.syncs.getRangeFloor(path) {
 			return previousVersion{o.table.getVersion(e), e.confirmedAt}
 		}
-	} else if !o.getStateWithoutEntry(path, since).isWatched {
+	} else if !o.isWatchedSince(path, since) {
 		found = o.findStandbyVersion(path, o.ownership.epochs[firstIndex].ring.Epoch-1)
 	}
 	if found.confirmedAt <= o.syncs.getRangeFloor(path) {
@@ -38,34 +38,86 @@ func (o *Owner) findPreviousVersion(path object.Path, epoch uint64) (found previ
 	return found
 }
 
-// canAdopt reports whether this worker has shown and synced nothing about the owned path since a recent takeover.
+// isWatchedSince reports whether a view can have shown path absent during the tenure that began at since.
+func (o *Owner) isWatchedSince(path object.Path, since clock.Time) (isWatched bool) {
+	o.watches.visitCovering(path, func(w *Watch, name string, isPrefix bool) {
+		isWatched = isWatched || w.appliesSince(since) && (!isPrefix || !w.isListedPrefix(name))
+	})
+	return isWatched
+}
+
+// canAdopt reports whether this worker has observed and synced nothing about the owned path since a recent takeover.
 // If so, it returns the last epoch before the takeover.
 func (o *Owner) canAdopt(path object.Path, now clock.Time) (epoch uint64, ok bool) {
+	if now.Sub(o.ownership.takeoverAt) >= o.config.MaxStaleness {
+		return 0, false
+	}
 	hash := path.Hash()
 	firstIndex, since := o.ownership.getTenure(hash, len(o.ownership.epochs)-1)
 	if since == 0 || now.Sub(since) >= o.config.MaxStaleness {
 		return 0, false
 	}
-	e := o.table.find(path, hash)
-	return o.ownership.epochs[firstIndex].ring.Epoch - 1, (e == nil || e.floor < since) && !o.getStateWithoutEntry(path, since).isWatched
+	if e := o.table.find(path, hash); e != nil && e.floor >= since || o.isWatchedSince(path, since) {
+		return 0, false
+	}
+	return o.ownership.epochs[firstIndex].ring.Epoch - 1, true
 }
 
-// adoptVersion makes previous the entry of a path for which canAdopt holds, unless it is expired or synced.
-func (o *Owner) adoptVersion(path object.Path, previous previousVersion, now clock.Time) bool {
-	if previous.confirmedAt <= o.syncs.getRangeFloor(path) || now.Sub(previous.confirmedAt) >= o.config.MaxStaleness {
-		return false
+func (o *Owner) isUsable(path object.Path, previous previousVersion, now clock.Time) bool {
+	return previous.confirmedAt > o.syncs.getRangeFloor(path) && now.Sub(previous.confirmedAt) < o.config.MaxStaleness
+}
+
+// findInheritedVersion returns the previous version of an owned path from this worker's own standby copies.
+func (o *Owner) findInheritedVersion(path object.Path, now clock.Time) (previous previousVersion, ok bool) {
+	if epoch, ok := o.canAdopt(path, now); ok {
+		previous = o.findStandbyVersion(path, epoch)
 	}
+	return previous, o.isUsable(path, previous, now)
+}
+
+// isInServedView reports whether a listing can show path.
+func (o *Owner) isInServedView(path object.Path) (isServed bool) {
+	o.watches.visitCovering(path, func(w *Watch, name string, isPrefix bool) {
+		isServed = isServed || w.IsServed && (!isPrefix || !w.isListedPrefix(name))
+	})
+	return isServed
+}
+
+// tryInheritedLookup is TryLookup for a path without an entry. It changes nothing, so a failure causes no burst of
+// events: the refreshes insert the entries. It can run during a merge of another section.
+func (o *Owner) tryInheritedLookup(path object.Path, now clock.Time) (version object.Fingerprint, ok bool) {
+	if o.isInMergingSection(path) {
+		return version, false
+	}
+	previous, ok := o.findInheritedVersion(path, now)
+	if !ok || o.isInServedView(path) || !o.network.HoldsLeases(now) {
+		return version, false
+	}
+	return previous.version, true
+}
+
+// adoptVersion makes previous the entry of a path for which canAdopt holds.
+func (o *Owner) adoptVersion(path object.Path, previous previousVersion, now clock.Time) {
 	// The previous owner can have failed while it revoked an older version in a view.
 	o.revokePath(path, false)
 	o.setEntry(path, o.table.find(path, path.Hash()), previous.version, previous.confirmedAt, now)
 	o.sendRevocations()
-	return true
 }
 
-// adoptStandbyVersion reports whether it has given path an entry from this worker's own records.
-func (o *Owner) adoptStandbyVersion(path object.Path, now clock.Time) bool {
-	epoch, ok := o.canAdopt(path, now)
-	return ok && o.adoptVersion(path, o.findPreviousVersion(path, epoch), now)
+// serveInheritedVersion reports whether it has served l from a standby copy.
+func (o *Owner) serveInheritedVersion(l *lookup, now clock.Time) bool {
+	previous, ok := o.findInheritedVersion(l.path, now)
+	switch {
+	case !ok:
+	case o.isInServedView(l.path):
+		o.network.CountEvent("standby_adopted")
+		o.adoptVersion(l.path, previous, now)
+		o.serveLookup(l)
+	default:
+		o.network.CountEvent("standby_served")
+		l.done(previous.version, nil, nil)
+	}
+	return ok
 }
 
 type handoverRequest struct {
@@ -133,9 +185,13 @@ func (o *Owner) requestHandover(f *flight, observe func()) bool {
 		if o.flights[f.path] != f {
 			return
 		}
+		var previous previousVersion
+		if err == nil && reply.IsKnown {
+			previous = previousVersion{reply.Version, f.startedAt.Add(-clock.AddDrift(reply.Age))}
+		}
 		now := o.network.Now()
-		if _, ok := o.canAdopt(f.path, now); ok && err == nil && reply.IsKnown &&
-			o.adoptVersion(f.path, previousVersion{reply.Version, f.startedAt.Add(-clock.AddDrift(reply.Age))}, now) {
+		if _, ok := o.canAdopt(f.path, now); ok && o.isUsable(f.path, previous, now) {
+			o.adoptVersion(f.path, previous, now)
 			o.network.CountEvent("version_handed_over")
 			o.handoverCredit = min(o.handoverCredit+handoverReward, maxHandoverCredit)
 			o.abortFlight(f)

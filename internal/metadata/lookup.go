@@ -51,9 +51,12 @@ func (o *Owner) TryLookup(path object.Path, now clock.Time) (version object.Fing
 	hash := path.Hash()
 	e := o.table.find(path, hash)
 	if o.mustWaitForMerge(path, e, now) {
-		return version, false
+		return o.tryInheritedLookup(path, now)
 	}
 	state := o.getState(path, e, now)
+	if !state.isKnown {
+		return o.tryInheritedLookup(path, now)
+	}
 	if !o.isFresh(&state, now) || !o.network.HoldsLeases(now) || o.revocations.find(path) != nil || o.needsRefresh(e, &state, hash, now) {
 		return version, false
 	}
@@ -139,7 +142,7 @@ func (o *Owner) serveLookup(l *lookup) {
 			payload = l.observed.payload
 		}
 		l.done(state.version, payload, nil)
-	default:
+	case !o.serveInheritedVersion(l, now):
 		o.joinFlight(l, e, now)
 	}
 }
@@ -155,11 +158,6 @@ func (o *Owner) joinFlight(l *lookup, e *entry, now clock.Time) {
 	if e == nil && o.isAbovePercent(100) {
 		o.network.CountEvent("miss_waited_for_memory")
 		o.network.WaitForChange(func() { o.serveLookup(l) })
-		return
-	}
-	if f == nil && o.adoptStandbyVersion(l.path, now) {
-		o.network.CountEvent("standby_adopted")
-		o.serveLookup(l)
 		return
 	}
 	if e == nil {

@@ -133,8 +133,6 @@ type pathState struct {
 	confirmedAt, floor clock.Time
 	// evidence is the watch that shows the path absent, if there is no entry.
 	evidence *Watch
-	// isWatched is true if a view can have shown the path, which has no entry, absent during this ownership.
-	isWatched bool
 }
 
 // isCurrent reports whether e is an entry that no loss of ownership, prefix sync or expiry has superseded.
@@ -155,19 +153,14 @@ func (o *Owner) getState(path object.Path, e *entry, now clock.Time) pathState {
 	if o.isCurrent(e, now) {
 		return pathState{version: o.table.getVersion(e), isKnown: e.state != stateUnknown, confirmedAt: e.confirmedAt, floor: e.floor}
 	}
-	return o.getStateWithoutEntry(path, o.ownership.getOwnedSince(path.Hash()))
-}
-
-func (o *Owner) getStateWithoutEntry(path object.Path, ownedSince clock.Time) pathState {
-	key := path.Key()
+	ownedSince, key := o.ownership.getOwnedSince(path.Hash()), path.Key()
 	state := pathState{floor: max(ownedSince, o.syncs.getRangeFloor(path))}
 	o.watches.visitCovering(path, func(w *Watch, name string, isPrefix bool) {
 		if isPrefix && w.isListedPrefix(name) {
 			return
 		}
 		state.floor = max(state.floor, w.installedAt)
-		isApplicable := ownedSince != 0 && ownedSince < w.ownedBefore
-		if state.isWatched = state.isWatched || isApplicable; isApplicable && w.StartedAt > state.confirmedAt && !w.dirty.HasKey(key) {
+		if w.appliesSince(ownedSince) && w.StartedAt > state.confirmedAt && !w.dirty.HasKey(key) {
 			state.isKnown, state.confirmedAt, state.evidence = true, w.StartedAt, w
 		}
 	})

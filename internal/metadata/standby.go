@@ -68,7 +68,7 @@ func (c *standbyCopy) getVersion(key string) object.Fingerprint {
 
 func (o *Owner) handleStandby(_ peer.Address, request *StandbyRequest, reply func(*peer.Empty, error)) {
 	switch w := o.watches.byView[request.ID]; {
-	case w == nil || w.standbyRing == nil:
+	case w == nil || w.standbyRing != o.network.Ring: // after a takeover, a new copy could change an answer
 		reply(nil, ErrViewSuperseded)
 		return
 	case w.standby != nil:
@@ -124,11 +124,12 @@ func (o *Owner) recordStandbyRevocation(id ViewID, names *Names) {
 	o.revokedByOwners[id].AddAll(names)
 }
 
-// findStandbyVersion returns the latest standby copy of path that is valid at the end of epoch, or a zero previousVersion.
+// findStandbyVersion returns the version of path in the standby copies that are valid at the end of epoch, or a zero
+// previousVersion. They must agree: revocations can still arrive, and the result must not change to an older version.
 func (o *Owner) findStandbyVersion(path object.Path, epoch uint64) (found previousVersion) {
-	hash := path.Hash()
+	hash, isAmbiguous := path.Hash(), false
 	o.watches.visitCovering(path, func(w *Watch, key string, isPrefix bool) {
-		if w.standby == nil || isPrefix || w.StartedAt <= found.confirmedAt {
+		if w.standby == nil || isPrefix {
 			return
 		}
 		owner, heir := w.getOwnerAndHeir(hash)
@@ -137,8 +138,13 @@ func (o *Owner) findStandbyVersion(path object.Path, epoch uint64) (found previo
 		case heir != o.network.Self.Incarnation, slices.Contains(w.standby.Excluded, owner):
 		case w.standby.Dirty.HasKey(key), revoked != nil && revoked.HasKey(key):
 		case o.ownership.hasOneOwner(hash, w.Epoch, epoch): // no other owner would have revoked the copy
-			found = previousVersion{w.standby.getVersion(key), w.StartedAt}
+			version := w.standby.getVersion(key)
+			isAmbiguous = isAmbiguous || found.confirmedAt != 0 && version != found.version
+			found = previousVersion{version, max(found.confirmedAt, w.StartedAt)}
 		}
 	})
+	if isAmbiguous {
+		return previousVersion{}
+	}
 	return found
 }

@@ -60,6 +60,11 @@ func (w *Watch) IsSynced() bool {
 	})
 }
 
+// appliesSince reports whether the watch says anything about a path that this worker has owned since ownedSince.
+func (w *Watch) appliesSince(ownedSince clock.Time) bool {
+	return ownedSince != 0 && ownedSince < w.ownedBefore
+}
+
 func (w *Watch) isListedPrefix(name string) bool {
 	_, isFound := slices.BinarySearch(w.listedPrefixes, name)
 	return isFound

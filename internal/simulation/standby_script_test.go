@@ -231,6 +231,29 @@ func TestScriptAdoptionRevokesServedView(t *testing.T) {
 	s.list(newQuery(s.directory, ""))
 }
 
+// The owner's revocation of the first copy arrives only after the takeover.
+func TestScriptStandbyCopiesThatDisagreeAnswerNothing(t *testing.T) {
+	s := newStandbyScript(t)
+	s.openRangeView("")
+	s.putDirectly(s.key)
+	release := s.hold(matchRequest("revoke", s.heir))
+	s.openRangeView(s.directory)
+	s.crashOwner()
+	s.expectStoreRequests(1, s.key)
+	release()
+	s.stat(s.key)
+}
+
+func TestScriptStandbyCopyAfterTakeoverIsRejected(t *testing.T) {
+	s := newStandbyScript(t)
+	release := s.hold(matchRequest("standby", s.heir))
+	s.openRangeView("")
+	s.crashOwner()
+	release()
+	s.wait(100 * time.Millisecond)
+	s.expectStoreRequests(1, s.key)
+}
+
 func TestScriptCrashCostsRangeSyncNoBurst(t *testing.T) {
 	s, keys := startRangeSync(t, 3000)
 	_, steadyListCount := s.readShuffled(keys, rangeReadInterval, time.Minute)
