@@ -70,7 +70,7 @@ func (h *Holder) startOpening(o *opening) {
 }
 
 func (h *Holder) startAttempt(o *opening) {
-	a := &attempt{}
+	a := &attempt{ring: h.network.Ring}
 	o.attempt = a
 	if !o.section.isServed {
 		h.startLanes(o)
@@ -221,6 +221,7 @@ func (h *Holder) retryOpening(o *opening, err error) {
 	if o.attempt == nil {
 		return
 	}
+	startedIn := o.attempt.ring
 	h.abortAttempt(o)
 	hasNoMemory := errors.Is(err, metadata.ErrNoMemory)
 	isFinal := errors.Is(err, metadata.ErrStalenessMismatch) || h.network.IsStopped() || h.network.Now() >= o.deadline
@@ -229,14 +230,26 @@ func (h *Holder) retryOpening(o *opening, err error) {
 		return
 	}
 	h.network.CountEvent("view_retried")
-	delay := peer.RetryDelay << min(o.failureCount, 4)
-	if o.failureCount++; hasNoMemory {
+	var delay time.Duration
+	// An attempt in a new epoch waits for its settlement, so it needs no backoff.
+	if h.network.Ring != startedIn {
+		o.failureCount = 0
+	} else {
+		delay = peer.RetryDelay << min(o.failureCount, 4)
+		o.failureCount++
+	}
+	if hasNoMemory {
 		delay = h.config.MaxStaleness / 8
 	} else if errors.Is(err, metadata.ErrViewSuperseded) {
 		h.network.ForgetClocks()
 	}
 	h.network.AfterFunc(delay, func() {
-		if o.section.opening == o {
+		switch s := o.section; {
+		case s.opening != o:
+		case s.isServed && h.network.IsOwnedElsewhere(hashSection(s.Prefix, s.Delimiter, s.start)):
+			// The waiters would be sent to the new holder after this view's LIST, and wait for another.
+			h.finishOpening(o, object.ErrNotOwner)
+		default:
 			h.startAttempt(o)
 		}
 	})

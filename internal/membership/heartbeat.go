@@ -50,6 +50,7 @@ func (m *Machine) rebuildContacts() {
 	self := m.config.Self.Incarnation
 	m.repliedTick = m.tickCount
 	isRemoved := func(peer *contact) bool { return m.current.FindMember(peer.Incarnation) == nil }
+	m.hasRemovedMember = slices.ContainsFunc(m.successors, isRemoved)
 	if m.contacts == nil {
 		m.contacts = make(map[ring.Incarnation]*contact)
 	}

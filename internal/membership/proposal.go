@@ -30,6 +30,8 @@ type proposalState struct {
 	// joiners have not been members of any epoch up to the current one since they asked.
 	joiners        []ring.Member
 	isRemovingSelf bool
+	// hasRemovedMember is true if the current epoch lacks a member of the one that this worker had before.
+	hasRemovedMember bool
 }
 
 // propose writes one epoch with all the pending joins and removals, if it is time for one.
@@ -48,7 +50,7 @@ func (m *Machine) propose() {
 		spacing = max(spacing, m.config.PeerLease)
 	}
 	if now.Sub(m.epochSeenAt) >= spacing {
-		if removals := m.findRemovals(); len(removals) > 0 || len(m.joiners) > 0 {
+		if removals := m.findRemovals(); len(removals) > 0 || len(m.joiners) > 0 && !m.isRecoveringFromTakeover(now) {
 			m.writeEpoch(m.joiners, func(member ring.Member) bool { return removals[member.Incarnation] })
 			return
 		}
@@ -56,6 +58,12 @@ func (m *Machine) propose() {
 	if isProbeOpen {
 		m.advanceLivenessProbe()
 	}
+}
+
+// isRecoveringFromTakeover reports whether an epoch that removed a member has settled within the last peer lease. A join
+// restarts every listing in progress, so it waits until the requests that the takeover has delayed are answered.
+func (m *Machine) isRecoveringFromTakeover(now clock.Time) bool {
+	return m.hasRemovedMember && m.settledEpoch >= m.current.Epoch && now.Sub(m.settledAt) < m.config.PeerLease
 }
 
 // writeEpoch appends joiners to the members. A joiner replaces the member with its ID.

@@ -34,6 +34,8 @@ type participant struct {
 
 type settlementState struct {
 	settledEpoch, acknowledgedEpoch uint64
+	// settledAt is when the latest adopted epoch that is settled was reported to the listener.
+	settledAt clock.Time
 	// removalEpoch is an epoch without this incarnation, once it has departed.
 	removalEpoch uint64
 	// unsettledRings have been adopted and not yet reported as settled, oldest first.
@@ -59,7 +61,7 @@ func (m *Machine) markSettled(epoch uint64) {
 	m.settledEpoch = max(m.settledEpoch, epoch)
 	for m.phase == PhaseMember && len(m.unsettledRings) > 0 && m.unsettledRings[0].Epoch <= m.settledEpoch {
 		settled := m.unsettledRings[0]
-		m.unsettledRings = m.unsettledRings[1:]
+		m.unsettledRings, m.settledAt = m.unsettledRings[1:], m.host.Now()
 		m.listener.HandleSettled(settled)
 		m.renewPeerLeaseIfShort()
 	}

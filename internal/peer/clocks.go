@@ -123,7 +123,14 @@ func (n *Network) GetClockBounds(maxAge time.Duration, deadline clock.Time, done
 			}
 		})
 	}
-	attempt(nil)
+	if n.IsSettled() {
+		attempt(nil)
+	} else if _, missing := n.computeClockBounds(oldest); len(missing) == 0 {
+		attempt(nil)
+	} else {
+		// Each member then answers as it settles the epoch, before the requests that the takeover has delayed queue up.
+		n.pingMembers(missing, deadline, attempt)
+	}
 }
 
 func (n *Network) computeClockBounds(oldest clock.Time) (bounds []clock.Time, missing []ring.Incarnation) {
