@@ -155,6 +155,9 @@ func writeWorkerTable(output io.Writer, records []workerRecord) error {
 		if r.RingError != "" {
 			notes = append(notes, r.ID+" cannot use the ring document: "+r.RingError)
 		}
+		if r.JoinError != "" {
+			notes = append(notes, r.Address+" cannot join the ring: "+r.JoinError)
+		}
 		if len(r.Suspects) > 0 {
 			notes = append(notes, r.ID+" gets no answer from "+strings.Join(r.Suspects, ", "))
 		}

@@ -55,7 +55,9 @@ type Status struct {
 	PeerLeaseSeconds      float64  `json:"peer_lease_seconds"`
 	Suspects              []string `json:"suspects,omitempty"`
 	// RingError is the latest failure to read or write the ring document.
-	RingError  string         `json:"ring_error,omitempty"`
+	RingError string `json:"ring_error,omitempty"`
+	// JoinError says why a joining worker stays out of the ring.
+	JoinError  string         `json:"join_error,omitempty"`
 	EntryCount int            `json:"entry_count"`
 	ViewCount  int            `json:"view_count"`
 	Reads      datapath.Stats `json:"reads"`
@@ -95,6 +97,9 @@ func (w *Worker) getStatus() Status {
 	status.StoreLeaseSeconds, status.PeerLeaseSeconds = member.StoreLeaseRemaining.Seconds(), member.PeerLeaseRemaining.Seconds()
 	if err := errors.Join(member.StoreError, member.WriteError); err != nil {
 		status.RingError = err.Error()
+	}
+	if member.JoinError != nil {
+		status.JoinError = member.JoinError.Error()
 	}
 	switch {
 	case member.Phase == membership.PhaseEnded:

@@ -148,6 +148,10 @@ func (m *Machine) handleHeartbeat(message *Message) {
 }
 
 func (m *Machine) handleHeartbeatReply(message *Message) {
+	if m.phase == PhaseJoining {
+		m.handlePredecessorReply(message)
+		return
+	}
 	peer := m.contacts[message.From.Incarnation]
 	if peer == nil || m.phase != PhaseMember {
 		return

@@ -54,13 +54,17 @@ func (m *Machine) advanceJoin() {
 	if m.current == nil {
 		return
 	}
+	others := slices.DeleteFunc(slices.Clone(m.current.Members), m.isPredecessor)
+	mustWait := m.probePredecessor(others)
 	if m.contact != nil && m.tickCount-m.contactTick <= joinReplyTicks {
-		m.send(*m.contact, nil, Message{Kind: KindJoin, Joiner: &m.config.Self})
+		request := Message{Kind: KindJoin}
+		if !mustWait {
+			request.Joiner = &m.config.Self
+		}
+		m.send(*m.contact, nil, request)
 		return
 	}
 	m.contact = nil
-	isPredecessor := func(member ring.Member) bool { return member.ID == m.config.Self.ID }
-	others := slices.DeleteFunc(slices.Clone(m.current.Members), isPredecessor)
 	if len(others) > 0 {
 		// All joiners try the same sequence, so that one member has all their requests: the oldest member, which
 		// stays the same while others join, then the newest, which is the likeliest to be alive.
@@ -75,9 +79,9 @@ func (m *Machine) advanceJoin() {
 	isRingDead := m.watchLivenessProbe(m.hasStore(now))
 	isFallbackDue := m.tickCount >= m.fallbackTick
 	switch {
-	case now < m.nextWriteAt || !m.hasStore(now):
+	case mustWait || now < m.nextWriteAt || !m.hasStore(now):
 	case len(others) == 0, isFallbackDue && len(others) < len(m.current.Members):
-		m.writeEpoch([]ring.Member{m.config.Self}, isPredecessor)
+		m.writeEpoch([]ring.Member{m.config.Self}, m.isPredecessor)
 	case isRingDead:
 		m.writeEpoch([]ring.Member{m.config.Self}, func(ring.Member) bool { return true })
 	case isFallbackDue && m.current.LivenessProbe%2 == 0:

@@ -43,6 +43,8 @@ type Config struct {
 	// FlapCount is the Status.FlapCount of the previous incarnation in this process. Every two double the delay before
 	// the join, so that a worker which keeps getting removed disturbs the ring less and less often.
 	FlapCount int
+	// OnJoinError, if it is not nil, receives Status.JoinError every ten peer leases while there is one.
+	OnJoinError func(error)
 }
 
 // Phase is the stage of an incarnation's lifetime.
@@ -71,6 +73,8 @@ type Status struct {
 	Suspects []string
 	// StoreError is the error of the last poll, and WriteError that of the last put that lost no race.
 	StoreError, WriteError error
+	// JoinError is not nil while another running worker has this worker's ID, which keeps this one out of the ring.
+	JoinError error
 	// EndReason says why the incarnation has left the ring.
 	EndReason string
 	// FlapCount counts the consecutive incarnations, up to this one, that were removed soon after they joined: 1 for
@@ -104,6 +108,7 @@ type Machine struct {
 	detectionState
 	proposalState
 	joinState
+	predecessorState
 	settlementState
 }
 
@@ -159,6 +164,9 @@ func (m *Machine) GetStatus() Status {
 	}
 	if now.Sub(m.writeErrorAt) < m.config.StoreLease { // a put that is still needed is repeated sooner
 		status.WriteError = m.writeError
+	}
+	if m.phase == PhaseJoining {
+		status.JoinError = m.joinError
 	}
 	if m.current != nil {
 		status.ClusterID, status.Epoch, status.MemberCount = m.current.ClusterID, m.current.Epoch, len(m.current.Members)

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -310,5 +311,46 @@ func TestWorkerThatCannotReceiveIsTakenOverLikeASilentOne(t *testing.T) {
 		victim := s.drawVictim()
 		s.hold(func(t *transit) bool { return t.from != nil && t.to == victim })
 		return s.waitUntil("the others take over", 2300*time.Millisecond, func() bool { return s.isSettledWithout(victim) })
+	})
+}
+
+func TestSecondWorkerWithOneIDWaitsForTheFirst(t *testing.T) {
+	runScenario(t, []int{1, 2, 5, 20}, func(s *script) time.Duration {
+		first, second := s.drawVictim(), s.addWorker()
+		if second.id = first.id; len(s.workers) > 2 && s.drawChance(0.5) {
+			s.applyEffect(effectDrop, func(t *transit) bool { return t.from == first && t.to == second || t.from == second && t.to == first })
+		}
+		s.startProcess(second)
+		s.waitWithoutEpoch(time.Minute)
+		if err := second.process.node.Membership.GetStatus().JoinError; err == nil || !strings.Contains(err.Error(), first.address) {
+			s.t.Fatalf("JoinError is %v, expected an error that names %s", err, first.address)
+		}
+		s.crash(s.drawChance(0.5), first)
+		return s.waitUntil("the second worker serves", 15*time.Second, s.isConverged)
+	})
+}
+
+func TestWorkersThatStartTogetherWithOneIDDoNotFlap(t *testing.T) {
+	runScenario(t, []int{1, 5}, func(s *script) time.Duration {
+		pair := []*worker{s.addWorker(), s.addWorker()}
+		pair[1].id = pair[0].id
+		s.startWorkers(pair)
+		s.wait(15 * time.Second)
+		if s.waitWithoutEpoch(time.Minute); !s.isSettledWithout(pair[0]) && !s.isSettledWithout(pair[1]) {
+			s.t.Fatalf("the ring is %s, expected one of the two workers to serve", describeDocument(s.store.document))
+		}
+		return 0
+	})
+}
+
+func TestJoinWaitsAPeerLeaseAfterATakeover(t *testing.T) {
+	runScenario(t, []int{3, 5, 20}, func(s *script) time.Duration {
+		victim := s.drawVictim()
+		s.crash(false, victim)
+		s.waitUntil("the worker is removed", time.Second, func() bool { return !s.isMember(victim) })
+		s.startProcess(victim)
+		s.waitUntil("the others take over", time.Second, func() bool { return s.isSettledWithout(victim) })
+		s.waitWithoutEpoch(900 * time.Millisecond)
+		return s.waitUntil("the worker serves", 700*time.Millisecond, s.isConverged)
 	})
 }

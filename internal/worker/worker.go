@@ -154,7 +154,8 @@ func (w *worker) assemble(context.Context) (err error) {
 	messenger := rpc.NewMessenger(dial, func(address string) { w.runtime.HandleRefused(address) })
 	w.runtime = nodehost.New(nodehost.Config{
 		Node: node.Config{
-			Membership: membership.Config{Self: w.self}, StalenessBound: config.StalenessBound, RequestTimeout: requestTimeout,
+			Membership:     membership.Config{Self: w.self, OnJoinError: func(err error) { config.Logger.Error("cannot join the ring", "error", err) }},
+			StalenessBound: config.StalenessBound, RequestTimeout: requestTimeout,
 			EntryMemoryLimit: w.budget.entries, ViewMemoryLimit: w.budget.views, StorePageSize: object.StorePageSize,
 		},
 		Document: w.document,
