@@ -72,6 +72,7 @@ func NewHolder(config Config, network *peer.Network, owner *metadata.Owner, host
 		sections: map[sectionKey]*section{}, views: map[uint64]*view{}, scans: map[metadata.Query]*scan{}, pacers: map[object.Path]*pacer{},
 	}
 	owner.OnSynced, owner.OnRevoked = h.refreshAfterSync, h.handleRevoke
+	owner.OnPrefixSynced = h.restartSupersededOpenings
 	OpenMethod.Handle(network, h.handleOpen)
 	pageMethod.Handle(network, h.handlePage)
 	progressMethod.Handle(network, h.handleProgress)

@@ -255,6 +255,16 @@ func (h *Holder) retryOpening(o *opening, err error) {
 	})
 }
 
+// restartSupersededOpenings does not let a client wait for a LIST whose install a sync of prefix has made certain to fail.
+func (h *Holder) restartSupersededOpenings(prefix object.Path) {
+	for _, s := range h.getSections() {
+		if o := s.opening; o != nil && s.isServed && o.awaitedAt != 0 && o.attempt != nil && o.attempt.lanes != nil && s.Prefix.HasPrefix(prefix) {
+			h.network.CountEvent("list_superseded")
+			h.retryOpening(o, metadata.ErrViewSuperseded)
+		}
+	}
+}
+
 func (h *Holder) finishOpening(o *opening, err error) {
 	h.abortAttempt(o)
 	o.section.opening = nil

@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"sort"
@@ -45,15 +46,8 @@ func (h *Holder) resolvePage(v *view, r *pageRead) {
 		return
 	}
 	h.network.CountEvent("page_resolved")
-	keysByOwner := map[int][]string{}
-	for _, key := range p.dirty.Keys {
-		owner := h.network.Ring.GetOwnerIndex(r.GetPath(key).Hash())
-		keysByOwner[owner] = append(keysByOwner[owner], key)
-	}
-	finish := peer.Join(len(keysByOwner)+len(p.dirty.Prefixes), p.mergeAndReply)
-	for _, owner := range slices.Sorted(maps.Keys(keysByOwner)) {
-		h.resolveKeys(p, owner, keysByOwner[owner], finish)
-	}
+	finish := peer.Join(1+len(p.dirty.Prefixes), p.mergeAndReply)
+	h.resolveKeys(p, p.dirty.Keys, finish)
 	for _, prefix := range p.dirty.Prefixes {
 		h.resolvePrefix(p, prefix, finish)
 	}
@@ -89,8 +83,26 @@ func (h *Holder) statKeys(query metadata.Query, owner ring.Incarnation, keys []s
 	metadata.StatMethod.Call(h.network, owner, request, deadline, done)
 }
 
-func (h *Holder) resolveKeys(p *resolution, owner int, keys []string, done func(error)) {
+func (h *Holder) resolveKeys(p *resolution, keys []string, done func(error)) {
+	keysByOwner := map[int][]string{}
+	for _, key := range keys {
+		owner := h.network.Ring.GetOwnerIndex(p.GetPath(key).Hash())
+		keysByOwner[owner] = append(keysByOwner[owner], key)
+	}
+	finish := peer.Join(len(keysByOwner)+1, done)
+	for _, owner := range slices.Sorted(maps.Keys(keysByOwner)) {
+		h.resolveKeysAtOwner(p, owner, keysByOwner[owner], finish)
+	}
+	finish(nil)
+}
+
+func (h *Holder) resolveKeysAtOwner(p *resolution, owner int, keys []string, done func(error)) {
 	h.statKeys(p.Query, h.network.Ring.Members[owner].Incarnation, keys, p.deadline, func(reply *metadata.StatReply, err error) {
+		if errors.Is(err, object.ErrNotOwner) && !h.network.IsStopped() && h.network.Now() < p.deadline {
+			// Failing the page would discard its other answers, and only after the slowest of them.
+			h.network.AfterFunc(peer.RetryDelay, func() { h.resolveKeys(p, keys, done) })
+			return
+		}
 		for i := 0; err == nil && i < len(keys); i++ {
 			if reply.Versions[i].Exists() {
 				p.resolved = append(p.resolved, object.Entry{Key: keys[i], Fingerprint: reply.Versions[i]})

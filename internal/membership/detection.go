@@ -16,7 +16,7 @@ import (
 // The thresholds, in ticks. A probeCount of n means no reply for n-1 ticks.
 const (
 	reportThreshold = 4
-	silentThreshold = 9
+	silentThreshold = 8
 	// The coordinator's own probeCount at which it accepts another worker's evidence.
 	confirmedSilentThreshold  = 5
 	confirmedRefusalThreshold = 3

@@ -3,6 +3,7 @@ package membership
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/ring"
@@ -13,6 +14,10 @@ const (
 	heartbeatTargetCount = 3
 	// After relayThreshold unanswered heartbeats, a contact is also probed through relays, and one more successor is used.
 	relayThreshold = 2
+	// The takeover after a crash waits for the last peer lease, so a worker asks for one of shortLeaseTicks. Once a
+	// renewal has come too late for that, it asks for the full Config.PeerLease during the next fullLeaseTicks.
+	shortLeaseTicks = 3
+	fullLeaseTicks  = 25
 )
 
 // contact is what this worker knows of another member of its epoch.
@@ -43,6 +48,10 @@ type heartbeatState struct {
 	removedGrantExpiry clock.Time
 	// repliedTick is the last tick with a heartbeat reply or a new epoch.
 	repliedTick int
+	// renewedAt is the send time of the latest heartbeat that was granted a lease.
+	renewedAt clock.Time
+	// shortLeaseTick is the first tick in which heartbeats ask for a short lease again.
+	shortLeaseTick int
 }
 
 // rebuildContacts keeps the contacts of the current members. A lease from any other worker stops counting.
@@ -50,7 +59,6 @@ func (m *Machine) rebuildContacts() {
 	self := m.config.Self.Incarnation
 	m.repliedTick = m.tickCount
 	isRemoved := func(peer *contact) bool { return m.current.FindMember(peer.Incarnation) == nil }
-	m.hasRemovedMember = slices.ContainsFunc(m.successors, isRemoved)
 	if m.contacts == nil {
 		m.contacts = make(map[ring.Incarnation]*contact)
 	}
@@ -108,7 +116,8 @@ func (m *Machine) probe(peer *contact) {
 	peer.probeCount++
 	peer.directProbeCount++
 	m.probed = append(m.probed, peer)
-	heartbeat := Message{Kind: KindHeartbeat, HeartbeatAt: m.host.Now(), DeclinesLease: m.receivesNoReplies()}
+	heartbeat := m.newHeartbeat(m.host.Now())
+	heartbeat.DeclinesLease = m.receivesNoReplies()
 	m.send(peer.Endpoint, nil, heartbeat)
 	// A relay that is refused watches the peer too. If every watcher used relays at once, all workers would soon
 	// watch every crashed one.
@@ -117,6 +126,16 @@ func (m *Machine) probe(peer *contact) {
 	}
 }
 
+func (m *Machine) newHeartbeat(now clock.Time) Message {
+	heartbeat := Message{Kind: KindHeartbeat, HeartbeatAt: now}
+	if m.tickCount >= m.shortLeaseTick {
+		heartbeat.LeaseReduction = m.config.PeerLease - m.getShortLease()
+	}
+	return heartbeat
+}
+
+func (m *Machine) getShortLease() time.Duration { return shortLeaseTicks * m.getTickInterval() }
+
 // receivesNoReplies reports whether no heartbeat has been answered for most of a peer lease. Such a worker declines
 // further leases: it would not receive them either, and each would delay the takeover of its paths.
 func (m *Machine) receivesNoReplies() bool { return m.tickCount-m.repliedTick >= ticksPerPeerLease }
@@ -124,24 +143,24 @@ func (m *Machine) receivesNoReplies() bool { return m.tickCount-m.repliedTick >=
 // renewPeerLeaseIfShort spares a new member, or one whose grantors have left, the wait for the next tick.
 func (m *Machine) renewPeerLeaseIfShort() {
 	now := m.host.Now()
-	if m.phase != PhaseMember || m.peerLeaseExpiry.Sub(now) > m.config.PeerLease/2 {
+	if m.phase != PhaseMember || m.peerLeaseExpiry.Sub(now) > m.getShortLease()/2 {
 		return
 	}
 	for _, peer := range m.successors[:min(len(m.successors), heartbeatTargetCount)] {
-		m.send(peer.Endpoint, nil, Message{Kind: KindHeartbeat, HeartbeatAt: now})
+		m.send(peer.Endpoint, nil, m.newHeartbeat(now))
 	}
 }
 
 func (m *Machine) handleHeartbeat(message *Message) {
 	now := m.host.Now()
-	reply := Message{Kind: KindHeartbeatReply, HeartbeatAt: message.HeartbeatAt, LacksStore: !m.hasStore(now)}
+	reply := Message{Kind: KindHeartbeatReply, HeartbeatAt: message.HeartbeatAt, LeaseReduction: message.LeaseReduction, LacksStore: !m.hasStore(now)}
 	if m.phase == PhaseDeparted || m.phase == PhaseJoining && reply.LacksStore {
 		// A joiner that cannot read its epoch cannot drain either. Its silence gets it removed.
 		return
 	}
 	// A worker that is not a member gets no lease, and learns from the reply's header that its epoch is old.
 	if peer := m.contacts[message.From.Incarnation]; peer != nil && !message.DeclinesLease {
-		peer.grantExpiry = now.Add(clock.AddDrift(m.config.PeerLease))
+		peer.grantExpiry = max(peer.grantExpiry, now.Add(clock.AddDrift(m.config.PeerLease-message.LeaseReduction)))
 		reply.IsGranted = true
 	}
 	m.send(message.From, message.Via, reply)
@@ -166,7 +185,11 @@ func (m *Machine) handleHeartbeatReply(message *Message) {
 		m.renewPeerLeaseIfShort()
 	}
 	if message.IsGranted {
-		peer.leaseExpiry = max(peer.leaseExpiry, message.HeartbeatAt.Add(m.config.PeerLease))
+		if m.renewedAt != 0 && m.host.Now().Sub(m.renewedAt) >= m.getShortLease() {
+			m.shortLeaseTick = m.tickCount + fullLeaseTicks
+		}
+		m.renewedAt = max(m.renewedAt, message.HeartbeatAt)
+		peer.leaseExpiry = max(peer.leaseExpiry, message.HeartbeatAt.Add(m.config.PeerLease-message.LeaseReduction))
 		m.peerLeaseExpiry = max(m.peerLeaseExpiry, peer.leaseExpiry)
 		m.updateLease()
 	}

@@ -38,7 +38,7 @@ type Config struct {
 	Seed uint64
 	// StoreLease defaults to DefaultStoreLease. The document is polled five times per StoreLease.
 	StoreLease time.Duration
-	// PeerLease defaults to DefaultPeerLease. Heartbeats and failure detection scale with it.
+	// PeerLease is the longest peer lease, and defaults to DefaultPeerLease. Heartbeats and failure detection scale with it.
 	PeerLease time.Duration
 	// FlapCount is the Status.FlapCount of the previous incarnation in this process. Every two double the delay before
 	// the join, so that a worker which keeps getting removed disturbs the ring less and less often.

@@ -67,6 +67,8 @@ type Message struct {
 	HeartbeatAt clock.Time `cbor:"8,keyasint,omitempty"`
 	// DeclinesLease makes a heartbeat only a probe.
 	DeclinesLease bool `cbor:"17,keyasint,omitempty"`
+	// LeaseReduction is how much shorter than Config.PeerLease the requested lease is. The reply repeats it.
+	LeaseReduction time.Duration `cbor:"18,keyasint,omitempty"`
 	// IsGranted makes a heartbeat reply a peer lease.
 	IsGranted bool `cbor:"9,keyasint,omitempty"`
 	// LacksStore is set in a heartbeat reply if the sender's polls fail.
@@ -82,6 +84,8 @@ type Message struct {
 	SubjectEpoch uint64 `cbor:"14,keyasint,omitempty"`
 	// IsRemoved tells the target of an announcement that it is not a member of SubjectEpoch.
 	IsRemoved bool `cbor:"15,keyasint,omitempty"`
+	// RemovesFailedMember is set in the announcement of an epoch that omits a member which did not ask to leave.
+	RemovesFailedMember bool `cbor:"19,keyasint,omitempty"`
 	// GrantRemaining is how long the peer leases that an acknowledging worker granted to removed members still last.
 	GrantRemaining time.Duration `cbor:"16,keyasint,omitempty"`
 }

@@ -30,8 +30,6 @@ type proposalState struct {
 	// joiners have not been members of any epoch up to the current one since they asked.
 	joiners        []ring.Member
 	isRemovingSelf bool
-	// hasRemovedMember is true if the current epoch lacks a member of the one that this worker had before.
-	hasRemovedMember bool
 }
 
 // propose writes one epoch with all the pending joins and removals, if it is time for one.
@@ -60,10 +58,10 @@ func (m *Machine) propose() {
 	}
 }
 
-// isRecoveringFromTakeover reports whether an epoch that removed a member has settled within the last peer lease. A join
+// isRecoveringFromTakeover reports whether an epoch that removed a failed member has settled within the last peer lease. A join
 // restarts every listing in progress, so it waits until the requests that the takeover has delayed are answered.
 func (m *Machine) isRecoveringFromTakeover(now clock.Time) bool {
-	return m.hasRemovedMember && m.settledEpoch >= m.current.Epoch && now.Sub(m.settledAt) < m.config.PeerLease
+	return m.takeoverEpoch == m.current.Epoch && m.settledEpoch >= m.current.Epoch && now.Sub(m.settledAt) < m.config.PeerLease
 }
 
 // writeEpoch appends joiners to the members. A joiner replaces the member with its ID.

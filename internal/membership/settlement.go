@@ -21,6 +21,8 @@ type round struct {
 	pending map[ring.Incarnation]int
 	// hadPeerLeases is true if the old ring had at least two members.
 	hadPeerLeases bool
+	// removesFailedMember is true if the new ring omits a member that did not ask to leave.
+	removesFailedMember bool
 	// grantExpiry ends the last lease that an acknowledging worker granted to a removed one.
 	grantExpiry clock.Time
 	hasTimer    bool
@@ -36,6 +38,8 @@ type settlementState struct {
 	settledEpoch, acknowledgedEpoch uint64
 	// settledAt is when the latest adopted epoch that is settled was reported to the listener.
 	settledAt clock.Time
+	// takeoverEpoch is the latest announced epoch that removes a failed member.
+	takeoverEpoch uint64
 	// removalEpoch is an epoch without this incarnation, once it has departed.
 	removalEpoch uint64
 	// unsettledRings have been adopted and not yet reported as settled, oldest first.
@@ -84,6 +88,10 @@ func (m *Machine) startRound(previous *ring.Ring, next ring.Document) {
 			}
 		}
 	}
+	r.removesFailedMember = slices.ContainsFunc(r.participants, func(p participant) bool {
+		peer := m.contacts[p.Incarnation]
+		return p.isRemoved && p.Incarnation != m.config.Self.Incarnation && (peer == nil || peer.removalTick == 0)
+	})
 	m.rounds = append(m.rounds, r)
 	m.announce(r, false)
 }
@@ -91,7 +99,7 @@ func (m *Machine) startRound(previous *ring.Ring, next ring.Document) {
 func (m *Machine) announce(r *round, usesRelays bool) {
 	for _, p := range r.participants {
 		if _, isPending := r.pending[p.Incarnation]; isPending {
-			announcement := Message{Kind: KindAnnouncement, SubjectEpoch: r.epoch, IsRemoved: p.isRemoved}
+			announcement := Message{Kind: KindAnnouncement, SubjectEpoch: r.epoch, IsRemoved: p.isRemoved, RemovesFailedMember: r.removesFailedMember}
 			if m.send(p.Endpoint, nil, announcement); usesRelays && p.Incarnation != m.config.Self.Incarnation {
 				m.sendThroughRelays(p.Endpoint, announcement)
 			}
@@ -113,6 +121,9 @@ func (m *Machine) handleAnnouncement(message *Message) {
 		isSameRoute := other.SubjectEpoch == message.SubjectEpoch && (other.Via == nil) == (message.Via == nil)
 		return isSameRoute || other.SubjectEpoch <= m.settledEpoch
 	}), message)
+	if message.RemovesFailedMember {
+		m.takeoverEpoch = max(m.takeoverEpoch, message.SubjectEpoch)
+	}
 	if message.IsRemoved && message.SubjectEpoch > m.current.Epoch {
 		// Giving up the leases is always safe, so this needs no poll. A worker without the store leaves this way.
 		m.handleRemoval(message.SubjectEpoch)

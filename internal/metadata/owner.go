@@ -47,6 +47,8 @@ type Owner struct {
 	OnMiss func(object.Path)
 	// OnSynced receives each view of this worker that a prefix sync supersedes as a whole.
 	OnSynced func(ViewID)
+	// OnPrefixSynced receives the prefix of each prefix sync that this worker has applied.
+	OnPrefixSynced func(object.Path)
 	// OnRevoked receives the names that an owner revokes in a view of this worker.
 	OnRevoked func(owner peer.Address, request *RevokeRequest)
 
@@ -71,14 +73,15 @@ func NewOwner(config Config, network *peer.Network, store Store) *Owner {
 	config.MemoryLimit = min(config.MemoryLimit, maxArenaBytes)
 	o := &Owner{
 		config: config, network: network, store: store, retention: clock.AddDrift(config.MaxStaleness),
-		OnMiss:      func(object.Path) {},
-		OnSynced:    func(ViewID) {},
-		table:       newTable(),
-		ownership:   ownership{self: network.Self.Incarnation},
-		watches:     watchIndex{byView: map[ViewID]*Watch{}},
-		flights:     map[object.Path]*flight{},
-		revocations: revocations{byPath: map[object.Path][]*revocation{}, unsentByCopy: map[copyID]*revocation{}},
-		rounds:      map[object.Path]*syncRounds{},
+		OnMiss:         func(object.Path) {},
+		OnSynced:       func(ViewID) {},
+		OnPrefixSynced: func(object.Path) {},
+		table:          newTable(),
+		ownership:      ownership{self: network.Self.Incarnation},
+		watches:        watchIndex{byView: map[ViewID]*Watch{}},
+		flights:        map[object.Path]*flight{},
+		revocations:    revocations{byPath: map[object.Path][]*revocation{}, unsentByCopy: map[copyID]*revocation{}},
+		rounds:         map[object.Path]*syncRounds{},
 
 		revokedByOwners: map[ViewID]*Names{},
 		offers:          map[ring.Incarnation]bool{},

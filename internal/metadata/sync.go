@@ -130,6 +130,7 @@ func (o *Owner) handleSyncPrefix(_ peer.Address, request *syncPrefixRequest, rep
 		o.sendRevocations()
 		// A bound from an older sample could place this worker's next LIST before the sync on another worker.
 		o.network.ForgetClocks()
+		o.OnPrefixSynced(request.Prefix)
 		o.replyAfterRevocations(request.Epoch, func(s *Section) bool { return s.OverlapsPrefix(request.Prefix) }, done)
 	})
 }

@@ -8,7 +8,7 @@ var protocolBranches = []string{
 	"dropped_result_returned", "empty_page_skipped",
 	"empty_section_extended",
 	"entries_bulk_inserted", "entries_evicted", "entry_refreshed", "inherited_view_revoked", "install_skipped_path", "install_superseded", "install_without_memory",
-	"miss_answered_by_install", "miss_waited_for_memory", "observation_dropped", "observation_too_old", "page_resolved",
+	"list_superseded", "miss_answered_by_install", "miss_waited_for_memory", "observation_dropped", "observation_too_old", "page_resolved",
 	"page_waited_for_refresh", "prefix_sync_repeated", "range_dense", "range_probed", "range_adopted",
 	"removal_during_list", "revocation", "revocation_expired", "revocation_fenced", "section_absorbed",
 	"section_read_ahead", "synced_prefix_resolved", "transfer_rejected", "view_dropped_on_epoch", "view_evicted",

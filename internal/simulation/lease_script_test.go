@@ -10,11 +10,22 @@ import (
 // Each script forces one interleaving that broke a draft of the lease rules. The lease invariant and the oracle check
 // it; the script itself checks that the interleaving took place.
 
-// startReplacement starts a worker with the ID of w on another machine. Its join removes w at once.
+// startReplacement starts a worker with the ID of w on another machine. Its probes of w are lost, so its join removes w.
 func (s *script) startReplacement(w *worker) {
 	replacement := s.addWorker()
 	replacement.id = w.id
+	s.applyEffect(effectDrop, func(t *transit) bool {
+		return matchKind(membership.KindHeartbeat)(t) && t.from == replacement && t.message.To.Address == w.address
+	})
 	s.startProcess(replacement)
+}
+
+// prepareReplacement is startReplacement for a worker that has finished its probes, and asks to join after release.
+func (s *script) prepareReplacement(w *worker) (release func()) {
+	release = s.applyEffect(effectDrop, func(t *transit) bool { return t.message != nil && t.message.Joiner != nil })
+	s.startReplacement(w)
+	s.wait(1500 * time.Millisecond)
+	return release
 }
 
 func (s *script) waitUntilSettledWithout(excluded ...*worker) time.Duration {
@@ -88,6 +99,8 @@ func TestScriptSoleMemberIsReplacedByTimeout(t *testing.T) {
 func TestScriptPeerLeaseEndsWhenGrantorLeaves(t *testing.T) {
 	s := newScript(t, 3)
 	holder, grantor := s.workers[0], s.workers[1]
+	s.applyEffect(effectDrop, func(t *transit) bool { return matchKind(membership.KindJoin)(t) && t.to == grantor })
+	release := s.prepareReplacement(holder)
 	s.applyEffect(effectDrop, func(t *transit) bool {
 		return matchKind(membership.KindHeartbeat)(t) && t.message.To.Address == s.workers[2].address && t.from.index < 3
 	})
@@ -95,8 +108,8 @@ func TestScriptPeerLeaseEndsWhenGrantorLeaves(t *testing.T) {
 	grantor.process.drain()
 	s.waitUntil("the grantor has left", 300*time.Millisecond, func() bool { return grantor.process == nil })
 	s.isolate(holder)
-	s.startReplacement(holder)
-	if elapsed := s.waitUntilSettledWithout(holder); elapsed > 600*time.Millisecond {
+	release()
+	if elapsed := s.waitUntilSettledWithout(holder); elapsed > 350*time.Millisecond {
 		t.Fatalf("the removal took %v, so the last lease of the grantor had expired anyway", elapsed)
 	}
 }
@@ -107,9 +120,10 @@ func TestScriptGrantOfDrainedWorkerCounts(t *testing.T) {
 	if coordinator.process.node.Network.Self.Incarnation > other.process.node.Network.Self.Incarnation {
 		coordinator, other = other, coordinator
 	}
+	release := s.prepareReplacement(other)
 	// While puts fail, the drain and the join pile up, and then share one epoch.
 	repair := s.applyEffect(effectRefuse, func(t *transit) bool { return t.storeOperation == storePutDocument })
-	s.startReplacement(other)
+	release()
 	coordinator.process.drain()
 	s.wait(500 * time.Millisecond)
 	s.applyEffect(effectDrop, func(t *transit) bool {

@@ -207,7 +207,7 @@ func TestScriptPageDoesNotWaitForLongRefresh(t *testing.T) {
 	if elapsed := s.finish(s.start(s.newFirstPage(newQuery("d/", "")))); elapsed > 4*time.Second {
 		t.Fatalf("the first page took %v, expected at most 4s", elapsed)
 	}
-	s.expectBranch("install_superseded")
+	s.expectBranch("list_superseded")
 }
 
 func TestScriptManyJobsSyncAndListOneDirectory(t *testing.T) {
