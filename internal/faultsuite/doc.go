@@ -6,4 +6,8 @@
 // so it needs root:
 //
 //	go test ./internal/faultsuite -run TestLongRun -v -timeout 1h -long 30m
+//
+// Another run injects no fault, saturates every core, and checks that the ring does not change:
+//
+//	go test ./internal/faultsuite -run TestFullLoad -v -timeout 1h -full-load 30m
 package faultsuite

@@ -11,6 +11,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/emulator"
 	"github.com/loxbridge/ringcache/internal/localcluster"
+	"github.com/loxbridge/ringcache/internal/localcluster/clustertest"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -21,6 +22,7 @@ const (
 	shortFault, longFault = 4 * time.Second, 12 * time.Second
 	crashDelayLimit       = 2 * time.Second
 	silenceDelayLimit     = 3 * time.Second
+	diskErrorMetric       = "ringcache_cache_disk_errors_total"
 )
 
 // fault is one failure and its repair.
@@ -50,7 +52,7 @@ var workerFaults = []fault{
 	{name: "failing disk writes", maxReadDelay: crashDelayLimit, inject: (*harness).limitFileSize},
 }
 
-// privilegedFaults need root, so only the long run has them.
+// privilegedFaults need root.
 var privilegedFaults = []fault{{name: "full disk", maxReadDelay: crashDelayLimit, inject: (*harness).restartOnFullDisk}}
 
 var networkFaults = []fault{
@@ -200,5 +202,6 @@ func (h *harness) restartOnFullDisk(victim *localcluster.Worker) {
 		h.check(os.WriteFile(filepath.Join(victim.DataDirectory, "filler"), make([]byte, 64<<10), 0o600))
 	})
 	time.Sleep(shortFault)
+	h.waitUntil("a write to the full disk to fail", func() bool { return clustertest.GetMetric(h.t, victim, diskErrorMetric) > 0 })
 	h.restart(victim, func() { h.check(unmount()) })
 }

@@ -134,15 +134,20 @@ func (h *harness) waitUntil(description string, condition func() bool) {
 	}
 }
 
-// readIncarnations returns the members of the ring document by ID, or nil if it cannot be read.
-func (h *harness) readIncarnations() map[string]ring.Incarnation {
+func (h *harness) readDocument() (document ring.Document, err error) {
 	result, err := h.workload.Store.Get(h.t.Context(), documentPath, object.GetOptions{})
 	if err != nil {
-		return nil
+		return document, err
 	}
 	defer result.Body.Close()
-	var document ring.Document
-	if json.NewDecoder(result.Body).Decode(&document) != nil {
+	err = json.NewDecoder(result.Body).Decode(&document)
+	return document, err
+}
+
+// readIncarnations returns the members of the ring document by ID, or nil if it cannot be read.
+func (h *harness) readIncarnations() map[string]ring.Incarnation {
+	document, err := h.readDocument()
+	if err != nil {
 		return nil
 	}
 	incarnations := map[string]ring.Incarnation{}

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/loxbridge/ringcache/internal/localcluster"
 	"github.com/loxbridge/ringcache/internal/localcluster/clustertest"
 	"github.com/loxbridge/ringcache/internal/verify"
@@ -39,8 +41,20 @@ func (h *harness) newVictimRotation() func() *localcluster.Worker {
 	}
 }
 
+// canMount reports whether this process has the privilege that privilegedFaults need.
+func canMount(t *testing.T) bool {
+	directory := t.TempDir()
+	return unix.Mount("tmpfs", directory, "tmpfs", 0, "") == nil && unix.Unmount(directory, unix.MNT_DETACH) == nil
+}
+
 func TestFaults(t *testing.T) {
-	for name, faults := range map[string][]fault{"workers and store": slices.Concat(workerFaults, storeFaults), "network and ring": slices.Concat(networkFaults, ringFaults)} {
+	groups := map[string][]fault{"workers and store": slices.Concat(workerFaults, storeFaults), "network and ring": slices.Concat(networkFaults, ringFaults)}
+	if canMount(t) {
+		groups["workers and store"] = slices.Concat(workerFaults, privilegedFaults, storeFaults)
+	} else {
+		t.Log("no worker starts on a full disk, because mounting a tmpfs needs root")
+	}
+	for name, faults := range groups {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			h := startHarness(t, harnessOptions{workerCount: 3, readerCount: 2, stalenessBound: 8 * time.Second, readInterval: 10 * time.Millisecond})
@@ -63,7 +77,10 @@ func TestLongRun(t *testing.T) {
 			repeated = append(repeated, f)
 		}
 	}
-	end, waitForBenchmark, pickVictim := time.Now().Add(*longDuration), h.startBenchmark(), h.newVictimRotation()
+	end, waitForBenchmark, pickVictim := time.Now().Add(*longDuration), func() {}, h.newVictimRotation()
+	if *benchRate > 0 {
+		waitForBenchmark = h.startBenchmark(*longDuration, *benchRate)
+	}
 	var total verify.Report
 	var samples []map[string]int64
 	for index := 0; len(repeated) > 0 && time.Now().Before(end); {
@@ -95,12 +112,10 @@ func (h *harness) checkImpact(f fault, w *window) {
 }
 
 // startBenchmark starts the benchmark mix, which checks its own answers, and returns once it has warmed up.
-func (h *harness) startBenchmark() (wait func()) {
-	if *benchRate == 0 {
-		return func() {}
-	}
+// A rate of 0 is a closed loop.
+func (h *harness) startBenchmark(duration time.Duration, rate int) (wait func()) {
 	process := clustertest.NewProcess(h.t, h.Cluster, "bench", "bench", "mix", "--json", "--files=50000", "--ramp=0s",
-		"--rate", strconv.Itoa(*benchRate), "--duration", longDuration.String())
+		"--rate", strconv.Itoa(rate), "--duration", duration.String())
 	h.check(process.Start())
 	const maxLogSize = 1 << 24
 	h.waitUntil("the benchmark's warm-up", func() bool { return strings.Contains(process.ReadLogTail(maxLogSize), "applying load") })
