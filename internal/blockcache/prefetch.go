@@ -17,11 +17,20 @@ func (c *Cache) PrefetchIndex(pathHash uint64) {
 	shard.mu.Unlock()
 }
 
-// PrefetchRecord starts loading the record of that block, if the memory tier has it. It does not count as an access.
+// PrefetchRecord starts loading the record of that block, or else the path's record with a negative index, if the
+// memory tier has one. It does not count as an access.
 func (c *Cache) PrefetchRecord(pathHash uint64) {
 	const pageSize = 4096
-	e, ok := c.memory.find(pathHash)
-	if !ok {
+	var e entry
+	shard := c.memory.getShard(pathHash)
+	shard.mu.Lock()
+	for value := range shard.entries.GetCandidates(pathHash) {
+		if e = value.entry; value.lowHash == uint32(pathHash) {
+			break
+		}
+	}
+	shard.mu.Unlock()
+	if e.size == 0 {
 		return
 	}
 	cpucache.PrefetchValue(c.memory.slots[e.slot].Load())

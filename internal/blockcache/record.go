@@ -45,7 +45,12 @@ type Key struct {
 
 // hash is stable across processes, because the disk index is rebuilt from keys. A lookup compares the whole key, so a
 // collision only makes two keys replace each other.
+//
+// A negative index changes neither the shard nor the slot of block 0, so one prefetch covers both.
 func (k Key) hash() uint64 {
+	if k.Index < 0 {
+		return k.Path.Hash() ^ uint64(uint32(k.Index*shardCount))
+	}
 	high, low := bits.Mul64(uint64(k.Index), 0x9e3779b97f4a7c15)
 	return k.Path.Hash() ^ high ^ low
 }

@@ -35,6 +35,9 @@ type Connection struct {
 	// exchange is nil while no input is buffered.
 	exchange *Exchange
 	isDone   bool
+	// descriptor is the socket while isInsideRead, during which it cannot be closed.
+	descriptor   int
+	isInsideRead bool
 }
 
 // Context is cancelled when the client disconnects, within two ticks or at once after Exchange.WatchDisconnect.
@@ -123,6 +126,8 @@ func (c *Connection) readHead() {
 // Staying inside one RawConn.Read saves the read that ends in EAGAIN: the poller is edge-triggered and forgets no edge
 // during the call, so after a short read it is safe to wait without reading again.
 func (c *Connection) serveReadable(descriptor uintptr) bool {
+	c.descriptor, c.isInsideRead = int(descriptor), true
+	defer func() { c.isInsideRead = false }()
 	for isDrained := false; ; {
 		for c.parseHead() {
 			if request := &c.exchange.Request; request.hasBody() || request.Method != "GET" && request.Method != "HEAD" {
@@ -211,6 +216,13 @@ func (c *Connection) serveRequest() {
 }
 
 func (c *Connection) writePair(head, content []byte) (err error) {
+	if len(content) == 0 && c.isInsideRead {
+		// Nearly every small response fits in the socket's buffer. The write below waits, or reports the error.
+		count, _ := rawsocket.Send(c.descriptor, head)
+		if head = head[count:]; len(head) == 0 {
+			return nil
+		}
+	}
 	if len(content) == 0 {
 		_, err = c.stream.Write(head)
 	} else if c.server.TLS == nil {

@@ -38,6 +38,9 @@ type Exchange struct {
 	input        []byte
 	consumedSize int
 	body         *body
+	// dateLine is the Date header for dateSecond.
+	dateLine   []byte
+	dateSecond int64
 
 	// remainingSize is the rest of the response's Content-Length. It is -1 while that is unknown.
 	remainingSize                     int64
@@ -79,7 +82,10 @@ func (e *Exchange) StartResponse(status int) {
 		e.Output = strconv.AppendInt(append(e.Output[:0], "HTTP/1.1 "...), int64(status), 10)
 		e.Output = append(append(e.Output, ' '), http.StatusText(status)...)
 	}
-	e.Output = append(AppendDate(append(e.Output, "\r\nDate: "...), e.ReceivedAt.Unix()), "\r\n"...)
+	if second := e.ReceivedAt.Unix(); second != e.dateSecond {
+		e.dateLine, e.dateSecond = append(AppendDate(append(e.dateLine[:0], "\r\nDate: "...), second), "\r\n"...), second
+	}
+	e.Output = append(e.Output, e.dateLine...)
 	if e.isLast = e.isLast || e.connection.server.isDraining.Load(); e.isLast {
 		e.Output = append(e.Output, "Connection: close\r\n"...)
 	}

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -92,6 +93,7 @@ type Verifier struct {
 	signingKeys map[string]*signingKey // by credential
 	buffer      []byte
 	parameters  http1.Headers
+	signedNames []string
 	// lastTimestamp is the text of lastTime.
 	lastTimestamp []byte
 	lastTime      time.Time
@@ -135,13 +137,13 @@ func parseAuthorization(authorization string, headers http1.Headers) (fields sig
 		return fields, ErrInvalidRequest.Withf("the authorization mechanism is not supported; use %s", algorithmV4)
 	}
 	for field := range strings.SplitSeq(rest, ",") {
-		switch name, value, _ := strings.Cut(strings.TrimSpace(field), "="); name {
-		case "Credential":
-			fields.credential = value
-		case "SignedHeaders":
-			fields.signedHeaders = value
-		case "Signature":
-			fields.signature = value
+		switch field = strings.TrimSpace(field); {
+		case strings.HasPrefix(field, "Credential="):
+			fields.credential = field[len("Credential="):]
+		case strings.HasPrefix(field, "SignedHeaders="):
+			fields.signedHeaders = field[len("SignedHeaders="):]
+		case strings.HasPrefix(field, "Signature="):
+			fields.signature = field[len("Signature="):]
 		}
 	}
 	if fields.credential == "" || fields.signedHeaders == "" || fields.signature == "" {
@@ -194,7 +196,8 @@ func (v *Verifier) verifyV4(request *Request, fields *signatureV4, now time.Time
 		}
 		key = newSigningKey(owner, scope)
 	}
-	if err := checkSignedHeaders(request.Headers, fields.signedHeaders); err != nil {
+	v.signedNames = slices.AppendSeq(v.signedNames[:0], strings.SplitSeq(fields.signedHeaders, ";"))
+	if err := checkSignedHeaders(request.Headers, v.signedNames); err != nil {
 		return Identity{}, err
 	}
 	if !v.matchesRequest(key, request, request.rawPath, fields, scope) {
@@ -233,41 +236,36 @@ func (v *Verifier) checkTime(fields *signatureV4, now time.Time) error {
 
 // checkSignedHeaders requires a signature over Host and every x-amz-* header. Otherwise the holder of a presigned PUT
 // could add x-amz-copy-source and read any object of the signer.
-func checkSignedHeaders(headers http1.Headers, signedHeaders string) error {
+func checkSignedHeaders(headers http1.Headers, signedNames []string) error {
 	for i := range headers {
 		name := headers[i].Name
-		if (name == "host" || strings.HasPrefix(name, "x-amz-") && name != "x-amz-content-sha256") && !containsName(signedHeaders, name) {
+		if (name == "host" || strings.HasPrefix(name, "x-amz-") && name != "x-amz-content-sha256") && !slices.Contains(signedNames, name) {
 			return object.ErrAccessDenied.Withf("header %s is not signed", name)
 		}
 	}
 	return nil
 }
 
-func containsName(list, name string) bool {
-	for candidate := range strings.SplitSeq(list, ";") {
-		if candidate == name {
-			return true
-		}
-	}
-	return false
-}
-
 func (v *Verifier) matchesRequest(key *signingKey, request *Request, path string, fields *signatureV4, scope string) bool {
 	canonical := append(append(append(append(v.buffer[:0], request.Method...), '\n'), path...), '\n')
 	canonical = append(v.appendCanonicalQuery(canonical, request), '\n')
-	previousName := ""
-	for name := range strings.SplitSeq(fields.signedHeaders, ";") {
+	previousName, headersStart := "", len(canonical)
+	for _, name := range v.signedNames {
 		if name <= previousName { // A repeated name would let a small request expand to a large canonical form.
 			return false
 		}
 		canonical, previousName = appendCanonicalHeader(canonical, request.Headers, name), name
 	}
+	canonical = collapseWhitespace(canonical, headersStart)
 	canonical = append(append(append(append(canonical, '\n'), fields.signedHeaders...), '\n'), fields.payloadHash...)
 	v.buffer = slices.Grow(canonical, 256)
 	return key.matches(v.buffer, fields.signature, sha256.Sum256(canonical), algorithmV4, fields.timestamp, scope)
 }
 
 func (v *Verifier) appendCanonicalQuery(canonical []byte, request *Request) []byte {
+	if len(request.Query) == 0 {
+		return canonical
+	}
 	escape := func(text string) string {
 		start := len(request.arena)
 		request.arena = queryEscaper.appendEscaped(request.arena, text)
@@ -289,19 +287,30 @@ func (v *Verifier) appendCanonicalQuery(canonical []byte, request *Request) []by
 	return canonical
 }
 
-// appendCanonicalHeader appends "name:values\n", with each run of whitespace reduced to one space.
+// appendCanonicalHeader appends "name:values\n".
 func appendCanonicalHeader(canonical []byte, headers http1.Headers, name string) []byte {
 	canonical = append(append(canonical, name...), ':')
 	separator := ""
 	for i := range headers {
-		if headers[i].Name != name {
-			continue
+		if headers[i].Name == name {
+			canonical, separator = append(append(canonical, separator...), headers[i].Value...), ","
 		}
-		value := headers[i].Value
-		if strings.Contains(value, "  ") || strings.IndexByte(value, '\t') >= 0 {
-			value = strings.Join(strings.FieldsFunc(value, func(r rune) bool { return r == ' ' || r == '\t' }), " ")
-		}
-		canonical, separator = append(append(canonical, separator...), value...), ","
 	}
 	return append(canonical, '\n')
+}
+
+// collapseWhitespace reduces each run of spaces and tabs in text[start:] to one space, in place.
+func collapseWhitespace(text []byte, start int) []byte {
+	if bytes.IndexByte(text[start:], ' ') < 0 && bytes.IndexByte(text[start:], '\t') < 0 {
+		return text
+	}
+	collapsed := text[:start]
+	for _, c := range text[start:] {
+		if c != ' ' && c != '\t' {
+			collapsed = append(collapsed, c)
+		} else if len(collapsed) == start || collapsed[len(collapsed)-1] != ' ' {
+			collapsed = append(collapsed, ' ')
+		}
+	}
+	return collapsed
 }

@@ -20,7 +20,6 @@ var errOverloaded = object.ErrThrottled.Withf("the server is overloaded")
 type handler struct {
 	server     *Server
 	connection *http1.Connection
-	statistics *statistics
 	// idleSince is when the previous request ended.
 	idleSince time.Time
 	// contexts are immutable and created on first use, so a request allocates none.
@@ -28,7 +27,7 @@ type handler struct {
 }
 
 func (s *Server) newHandler(connection *http1.Connection) http1.Handler {
-	return &handler{server: s, connection: connection, statistics: &s.shards[s.nextShard.Add(1)%statisticsShardCount]}
+	return &handler{server: s, connection: connection}
 }
 
 // operationContext is the context of every request of one operation on one connection.
@@ -55,11 +54,13 @@ func (c *operationContext) Err() error {
 
 // call is the state of one request. It is pooled for its buffers.
 type call struct {
-	server   *Server
-	backend  object.Backend
-	verifier s3api.Verifier
-	request  s3api.Request
-	document s3api.Document
+	server  *Server
+	backend object.Backend
+	// statistics belongs to the call because the pool keeps a call on one core, and a connection moves between cores.
+	statistics *statistics
+	verifier   s3api.Verifier
+	request    s3api.Request
+	document   s3api.Document
 
 	ctx       context.Context
 	exchange  *http1.Exchange
@@ -83,7 +84,7 @@ func (h *handler) finishCall(c *call, err error) {
 		c.sendError(err)
 	}
 	duration := time.Since(c.exchange.ReceivedAt)
-	h.statistics.record(c, duration)
+	c.statistics.record(c, duration)
 	h.idleSince = c.exchange.ReceivedAt.Add(duration)
 	c.ctx, c.exchange = nil, nil
 	h.server.calls.Put(c)
@@ -104,11 +105,8 @@ func (h *handler) Reject(exchange *http1.Exchange, err error) {
 // Serve implements http1.Handler.
 func (h *handler) Serve(exchange *http1.Exchange) {
 	config := &h.server.config
-	for prefix, route := range config.Routes {
-		if strings.HasPrefix(exchange.Target, prefix) {
-			serveRoute(h.connection.Context(), exchange, route)
-			return
-		}
+	if len(config.Routes) > 0 && h.tryRoutes(exchange) {
+		return
 	}
 	c := h.startCall(exchange)
 	defer h.server.activeCount.Add(-1)
@@ -117,6 +115,16 @@ func (h *handler) Serve(exchange *http1.Exchange) {
 		return
 	}
 	h.finishCall(c, h.runCall(c))
+}
+
+func (h *handler) tryRoutes(exchange *http1.Exchange) (isServed bool) {
+	for prefix, route := range h.server.config.Routes {
+		if strings.HasPrefix(exchange.Target, prefix) {
+			serveRoute(h.connection.Context(), exchange, route)
+			return true
+		}
+	}
+	return false
 }
 
 func (h *handler) runCall(c *call) (err error) {

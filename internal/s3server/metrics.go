@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// statisticsShardCount keeps connections on different cores from writing to one cache line.
+	// statisticsShardCount keeps requests on different cores from writing to one cache line.
 	statisticsShardCount = 32
 	// Latency bucket i counts the requests below 2^(firstBucketExponent+i) ns: 33 µs to 69 s. The last has the rest.
 	firstBucketExponent = 15

@@ -42,7 +42,8 @@ func New(config Config) *Server {
 	s := &Server{config: config, keepAliveInterval: defaultKeepAliveInterval, documentBudget: semaphore.NewWeighted(documentBudgetSize)}
 	s.syncer, _ = config.Backend.(object.Syncer)
 	s.calls.New = func() any {
-		return &call{server: s, backend: config.Backend, verifier: s3api.Verifier{Keys: config.Keys}}
+		shard := &s.shards[s.nextShard.Add(1)%statisticsShardCount]
+		return &call{server: s, backend: config.Backend, statistics: shard, verifier: s3api.Verifier{Keys: config.Keys}}
 	}
 	s.http = http1.Server{
 		NewHandler:     s.newHandler,
