@@ -159,11 +159,11 @@ func (o *Owner) getState(path object.Path, e *entry, now clock.Time) pathState {
 	ownedSince, key := o.ownership.getOwnedSince(path.Hash()), path.Key()
 	state := pathState{floor: max(ownedSince, o.syncs.getRangeFloor(path))}
 	o.watches.visitCovering(path, func(w *Watch, name string, isPrefix bool) {
-		if isPrefix && w.isListedPrefix(name) {
+		if !w.appliesSince(ownedSince) || isPrefix && w.isListedPrefix(name) {
 			return
 		}
 		state.floor = max(state.floor, w.installedAt)
-		if w.appliesSince(ownedSince) && w.StartedAt > state.confirmedAt && !w.dirty.HasKey(key) {
+		if w.StartedAt > state.confirmedAt && !w.dirty.HasKey(key) {
 			state.isKnown, state.confirmedAt, state.evidence = true, w.StartedAt, w
 		}
 	})

@@ -1,0 +1,64 @@
+# Standby copies: a worker's death without a burst of store requests
+
+## Problem
+
+With 21 million files in use on 3 workers at 50,000 stats a second, killing one worker delayed reads by up to 17 s. A moved
+path was unknown until its range was listed again, and 21,000 LISTs take 6 s even at a prefix's whole request limit. No
+scheduling of store requests can meet 2 s, so the design's "no metadata replicas" had to go.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Serve range-sync views, and answer an inherited path from the holder's copy | Rejected on paper. The dead worker also holds 1/N of the views: 7,000 LISTs, or 4 s, in a ring of 3. It would also make range sync wait for the slowest worker again. |
+| Each owner sends its entries to their heirs | Rejected on paper: N² messages per view, 90,000 at 300 workers. |
+| The heir merges a second share into its table | Rejected on paper: twice the memory and merge time, and every miss would need a revocation, because the heir cannot know what the owner dropped. |
+| The holder sends each heir an encoded copy once the owners have confirmed the view | Built. 2N more messages per view, no merge, and a revocation only when a covered path changes. |
+
+For a join or a restart the previous owner is alive, or the heir has a copy, and either is the path's second choice. So the
+joiner asks that worker once per miss.
+
+## Why it is safe
+
+- A copy is sent only after the owner's install. It lacks the paths that the owner dropped, and those of owners that did not
+  confirm. From then on the owner revokes a path at its heir before it shows another version, by the rules of any revocation.
+- Only that owner has promised this, so a copy counts only if no other incarnation has owned the path since.
+- The new owner uses a previous version only while it has no entry and no view of its own for the path, and not after a
+  prefix sync. The version keeps its age.
+- A hit in a copy leaves no entry, so the answer must not change to an older one by itself. Copies are not accepted after
+  their epoch, late revocations only remove copies, and the remaining ones must agree.
+- The dead owner can have left a served view unrevoked. A path in such a view becomes an entry, which revokes it.
+
+Found on paper, before any run:
+
+| Hole | Fix |
+|---|---|
+| Revoking whenever the *state* changes would revoke every path after a prefix sync | Revoke when the version in the *record* changes, current or not |
+| After a prefix sync that reached only the owner, a new view shows a deleted path absent without a merge | An omission clears the stale record, and revokes |
+| A new owner's view shows a path absent under an omitted prefix; a sibling's write then makes the prefix dirty, and the path looks untouched | Any view of this tenure forbids adoption, dirty or not |
+
+## Runs
+
+`ringcache bench worker-death --rate 50000`, kill, with emulator, generator and workers on 8 cores of a busy machine.
+
+| Change | Files | Slowest read | p99 back after | HEADs in 60 s |
+|---|---|---|---|---|
+| Before (an idle machine) | 21 million | 17 s | 36 s | 54,000 |
+| Copies; each moved path adopted as an entry by an event | 21 million | 42 s | Never | 168,000 |
+| The same | 9 million | 3.4 s | 24 s | 2,667 |
+| Hits answered from the copy, without an event | 9 million | 1.9 s | 6 s | 3,930 |
+
+The wrong guess was that adopting on first use would be cheap. It is 18 µs, but the goroutine, the event and the unbatched
+reply around it make it over 100 µs, and the survivors were saturated. Late refreshes then turned that into misses.
+
+Most of the remaining HEADs had another cause. A view that was in flight at the takeover says nothing about moved paths, but
+its watch raised their floor, so the next view's observations were dropped (4,865 on one worker). Only a watch that applies
+to a path is its floor now.
+
+Sections whose holder died used to be reopened all at once, when the coordinator saw a miss. With copies there is no miss,
+and no need for a burst: a survivor adopts each section from its watch, and refreshes it when it is due.
+
+## Cost
+
+A copy takes 66 to 76 bytes per 60-byte key, overlapping generations included, beside the entry's 147. The first write to a
+path in a range-synced section waits for one round trip to its heir.
