@@ -2,8 +2,11 @@ package faultsuite
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +57,9 @@ var workerFaults = []fault{
 
 // privilegedFaults need root.
 var privilegedFaults = []fault{{name: "full disk", maxReadDelay: crashDelayLimit, inject: (*harness).restartOnFullDisk}}
+
+// operatorFaults are errors of configuration, which the long run leaves out because load does not affect them.
+var operatorFaults = []fault{{name: "second worker with one ID", inject: (*harness).startDuplicate}}
 
 var networkFaults = []fault{
 	newPartition("isolated worker", longFault, silenceDelayLimit, func(victim, from, to int) bool { return from == victim || to == victim }),
@@ -204,4 +210,28 @@ func (h *harness) restartOnFullDisk(victim *localcluster.Worker) {
 	time.Sleep(shortFault)
 	h.waitUntil("a write to the full disk to fail", func() bool { return clustertest.GetMetric(h.t, victim, diskErrorMetric) > 0 })
 	h.restart(victim, func() { h.check(unmount()) })
+}
+
+// startDuplicate runs a second worker with the victim's ID until it has reported the conflict.
+func (h *harness) startDuplicate(victim *localcluster.Worker) {
+	before := h.readIncarnations()
+	arguments := slices.Concat(victim.Arguments, []string{"--data-dir", h.t.TempDir(), "--advertise-host", "127.0.0.1"})
+	var address string
+	for _, flag := range []string{"--s3-listen", "--admin-listen", "--native-listen"} {
+		var err error
+		address, err = h.ReserveAddress()
+		h.check(err)
+		arguments = append(arguments, flag, address)
+	}
+	duplicate := clustertest.NewProcess(h.t, h.Cluster, "duplicate", arguments...)
+	h.check(duplicate.Start())
+	defer duplicate.Kill()
+	h.waitUntil("the second worker's error", func() bool { return strings.Contains(duplicate.ReadLogTail(4096), "is in use by the running worker") })
+	expected := fmt.Sprintf("%s cannot join the ring: worker ID %q is in use", address, victim.Name)
+	if status := clustertest.RunCommand(h.t, h.Cluster, "status", "--endpoints", address+","+victim.NativeAddress); !strings.Contains(status, expected) {
+		h.t.Errorf("the status is:\n%s\nexpected it to contain: %s", status, expected)
+	}
+	if time.Sleep(time.Second); h.readIncarnations()[victim.Name] != before[victim.Name] {
+		h.t.Errorf("the second worker has replaced %s", victim.Name)
+	}
 }

@@ -48,7 +48,7 @@ func canMount(t *testing.T) bool {
 }
 
 func TestFaults(t *testing.T) {
-	groups := map[string][]fault{"workers and store": slices.Concat(workerFaults, storeFaults), "network and ring": slices.Concat(networkFaults, ringFaults)}
+	groups := map[string][]fault{"workers and store": slices.Concat(workerFaults, storeFaults), "network and ring": slices.Concat(operatorFaults, networkFaults, ringFaults)}
 	if canMount(t) {
 		groups["workers and store"] = slices.Concat(workerFaults, privilegedFaults, storeFaults)
 	} else {

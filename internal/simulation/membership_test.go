@@ -70,12 +70,12 @@ func (s *script) waitWithoutEpoch(duration time.Duration) time.Duration {
 	})
 }
 
-func TestCrashIsTakenOverInAboutOneSecond(t *testing.T) {
+func TestCrashIsTakenOverInUnderOneSecond(t *testing.T) {
 	runScenario(t, []int{2, 3, 5, 20}, func(s *script) time.Duration {
 		if s.crash(false, s.drawVictim()); len(s.workers) > 2 {
 			s.keepLeases(s.workers...)
 		}
-		return s.expectEpochCount(1, func() time.Duration { return s.waitUntil("the others take over", 1200*time.Millisecond, s.isConverged) })
+		return s.expectEpochCount(1, func() time.Duration { return s.waitUntil("the others take over", 800*time.Millisecond, s.isConverged) })
 	})
 }
 
@@ -83,7 +83,7 @@ func TestSilentWorkerIsTakenOver(t *testing.T) {
 	runScenario(t, []int{2, 3, 5, 20}, func(s *script) time.Duration {
 		victim := s.drawVictim()
 		resume := s.pause(victim)
-		elapsed := s.waitUntil("the others take over", 2500*time.Millisecond, func() bool { return s.isSettledWithout(victim) })
+		elapsed := s.waitUntil("the others take over", 1800*time.Millisecond, func() bool { return s.isSettledWithout(victim) })
 		s.wait(15 * time.Second)
 		resume()
 		s.expectEpochCount(1, func() time.Duration { return s.waitUntil("the worker rejoins", time.Second, s.isConverged) })
