@@ -76,7 +76,22 @@ Peer messages per operation, from the same command:
 With 2,000 paths per unit of weight, the largest share is 1.04, 1.06 and 1.08 times its weight, which is sampling noise,
 and a join moves 0.86/N, 0.89/N and 0.91/N of the paths (a tenth of the workers have weight 2).
 
+The short peer lease and a lower silence threshold have since cut the takeover times above: see [takeover.md](takeover.md).
+
+## Two live workers with one ID
+
+They replaced each other, less and less often, and nothing named the cause. Leases kept that safe.
+
+| Option | Outcome |
+|---|---|
+| The member that adds a joiner refuses while the old one answers | Misses the joiner that writes the document itself, as it does in a ring of one or after a restart of all |
+| The second worker exits | A paused worker that was replaced on purpose would exit on resuming, and a replacement that starts before the old one has drained would crash-loop |
+| The joiner probes the member with its ID, directly and through a relay, and waits while that answers | Chosen. It logs an error every 10 s, `status` shows it, and the joiner takes over when the other stops. |
+
+A restart at the same address does not probe. One at another address waits 0.6 to 0.8 s for an answer. Two workers that start
+together can still replace each other once. Two that advertise the same address are not told apart.
+
 ## Left as it is
 
 Two workers that fail within about a second of each other cost a store lease, since they could renew each other's peer
-leases. Two live processes with one ID replace each other, less and less often, and nothing names the cause.
+leases.
