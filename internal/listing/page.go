@@ -23,6 +23,12 @@ type pageRequest struct {
 	MaxKeys             int
 }
 
+// newPageRequest returns a pageRequest that aliases the prefix and delimiter of request.
+func newPageRequest(request object.ListRequest) (pageRequest, error) {
+	position, err := parseCursor(request)
+	return pageRequest{metadata.Query{Prefix: request.Prefix, Delimiter: request.Delimiter}, position.sectionStart, position.after, max(request.MaxKeys, 1)}, err
+}
+
 func (r *pageRequest) hash() uint64 { return hashSection(r.Prefix, r.Delimiter, r.SectionStart) }
 
 // pageReply is a page of one section. It can be empty.
@@ -33,12 +39,20 @@ type pageReply struct {
 	NextStart, NextAfter string
 }
 
+func (r *pageReply) toListPage() object.ListPage {
+	page := object.ListPage{Entries: r.Entries, Count: r.Count}
+	if r.NextAfter != "" {
+		page.NextToken = cursor{r.NextStart, r.NextAfter}.encodeToken()
+	}
+	return page
+}
+
 var pageMethod = peer.Method[pageRequest, pageReply]{Name: "page", IsBulk: true}
 
 // List calls done, now or in a later event, with one page. It runs on the owner of HashRequest(request).
 func (h *Holder) List(request object.ListRequest, done func(object.ListPage, error)) {
-	position, err := parseCursor(request)
-	first := pageRequest{metadata.Query{Prefix: request.Prefix.Clone(), Delimiter: strings.Clone(request.Delimiter)}, position.sectionStart, position.after, max(request.MaxKeys, 1)}
+	request.Prefix, request.Delimiter = request.Prefix.Clone(), strings.Clone(request.Delimiter)
+	first, err := newPageRequest(request)
 	if err == nil && h.network.IsOwnedElsewhere(first.hash()) {
 		err = object.ErrNotOwner
 	}
@@ -52,9 +66,7 @@ func (h *Holder) List(request object.ListRequest, done func(object.ListPage, err
 	h.readNonemptyPage(first, h.network.NewDeadline(), func(reply *pageReply, err error) {
 		var page object.ListPage
 		if err == nil {
-			if page.Entries, page.Count = reply.Entries, reply.Count; reply.NextAfter != "" {
-				page.NextToken = cursor{reply.NextStart, reply.NextAfter}.encodeToken()
-			}
+			page = reply.toListPage()
 		}
 		done(page, err)
 	})
@@ -118,7 +130,7 @@ func (h *Holder) servePage(r *pageRead) {
 		return
 	}
 	key := sectionKey{r.Query, r.SectionStart, true}
-	if s := h.sections[key]; s != nil && s.current != nil && now.Sub(s.current.startedAt) >= h.config.MaxStaleness {
+	if s := h.sections[key]; s != nil && s.current != nil && h.isExpired(s.current, now) {
 		h.dropView(s.current)
 	}
 	s := h.getSection(key)
@@ -146,6 +158,10 @@ func (h *Holder) servePage(r *pageRead) {
 		h.recordUse(v, r, now)
 		h.resolvePage(v, r)
 	}
+}
+
+func (h *Holder) isExpired(v *view, now clock.Time) bool {
+	return now.Sub(v.startedAt) >= h.config.MaxStaleness
 }
 
 func (h *Holder) resumePage(r *pageRead) func(error) {

@@ -22,9 +22,10 @@ type resolution struct {
 	// The page shows the names in (After, end].
 	end string
 	// listed is the view's entries in the page, and dirty is the names that supersede them.
-	listed   object.Entries
-	dirty    metadata.Names
-	resolved []object.Entry
+	listed      object.Entries
+	listedCount int
+	dirty       metadata.Names
+	resolved    []object.Entry
 }
 
 func (h *Holder) resolvePage(v *view, r *pageRead) {
@@ -34,15 +35,9 @@ func (h *Holder) resolvePage(v *view, r *pageRead) {
 		r.done(&pageReply{NextStart: r.After, NextAfter: r.After}, nil)
 		return
 	}
-	p := &resolution{pageRead: r, viewEnd: v.End, end: v.End}
-	first := v.countKeysUpTo(r.After)
-	last := min(first+r.MaxKeys, v.entryCount)
-	if last < v.entryCount {
-		p.end = v.getKey(last - 1)
-	}
-	p.listed = v.entries[v.offsets[first]:v.offsets[last]:v.offsets[last]]
-	if p.selectDirty(&v.dirty); p.dirty.IsEmpty() {
-		p.reply(p.listed, last-first)
+	p := &resolution{pageRead: r}
+	if p.selectEntries(v); p.dirty.IsEmpty() {
+		p.done(p.newReply(p.listed, p.listedCount), nil)
 		return
 	}
 	h.network.CountEvent("page_resolved")
@@ -50,6 +45,20 @@ func (h *Holder) resolvePage(v *view, r *pageRead) {
 	h.resolveKeys(p, p.dirty.Keys, finish)
 	for _, prefix := range p.dirty.Prefixes {
 		h.resolvePrefix(p, prefix, finish)
+	}
+}
+
+// selectEntries finds the page's end, its entries in v and its dirty names.
+func (p *resolution) selectEntries(v *view) {
+	p.viewEnd, p.end = v.End, v.End
+	first := v.countKeysUpTo(p.After)
+	last := min(first+p.MaxKeys, v.entryCount)
+	if last < v.entryCount {
+		p.end = v.getKey(last - 1)
+	}
+	p.listed, p.listedCount = v.entries[v.offsets[first]:v.offsets[last]:v.offsets[last]], last-first
+	if !v.dirty.IsEmpty() {
+		p.selectDirty(&v.dirty)
 	}
 }
 
@@ -170,13 +179,13 @@ func (p *resolution) mergeAndReply(err error) {
 	for i := range resolved {
 		appendEntry(&resolved[i])
 	}
-	p.reply(entries, count)
+	p.done(p.newReply(entries, count), nil)
 }
 
-func (p *resolution) reply(entries object.Entries, count int) {
+func (p *resolution) newReply(entries object.Entries, count int) *pageReply {
 	reply := &pageReply{Entries: entries, Count: count, NextStart: p.SectionStart, NextAfter: p.end}
 	if p.end == p.viewEnd {
 		reply.NextStart = p.viewEnd
 	}
-	p.done(reply, nil)
+	return reply
 }

@@ -51,6 +51,9 @@ func (v *view) getKey(index int) string {
 
 // countKeysUpTo returns the number of entries whose key is at most key.
 func (v *view) countKeysUpTo(key string) int {
+	if key <= v.Start {
+		return 0 // most pages start a view, and the search would take ten CPU cache misses
+	}
 	return sort.Search(v.entryCount, func(i int) bool { return v.getKey(i) > key })
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/overload"
 	"github.com/loxbridge/ringcache/internal/rpc"
@@ -25,6 +26,8 @@ var ErrDraining = &object.Error{Code: "Draining", Status: 503, Message: "the wor
 type ServerConfig struct {
 	Service Service
 	Cached  CachedService
+	// TryList, if it is not nil, answers a page in the read loop, as Cached does a lookup.
+	TryList func(request object.ListRequest, now clock.Time) (page object.ListPage, ok bool)
 	// Relay is the worker's router. If it is nil, relayed calls are served like others.
 	Relay Relay
 	Keys  auth.Keyring

@@ -54,6 +54,8 @@ func (h *handler) TryServe(request *rpc.Request, reply *rpc.Reply) bool {
 		}
 		setLookupReply(reply, &result, responseBits)
 		return true
+	case methodList:
+		return h.tryServeList(request, reply)
 	case methodStatHits:
 		h.serveStatHits(request, reply)
 		return true
@@ -130,19 +132,6 @@ func (h *handler) serveBlock(ctx context.Context, request *rpc.Request, reply *r
 	if err == nil {
 		setBlockReply(reply, data)
 	}
-	return err
-}
-
-func (h *handler) serveList(ctx context.Context, request *rpc.Request, reply *rpc.Reply) error {
-	listRequest, err := decodeListRequest(request.Payload)
-	if err != nil {
-		return err
-	}
-	if err := authorizePrefix(request.Caller, auth.Read, listRequest.Prefix); err != nil {
-		return err
-	}
-	page, err := h.getService(ctx).List(ctx, listRequest)
-	reply.Head, reply.Data = appendPageHead(reply.Head, &page), page.Entries
 	return err
 }
 

@@ -73,8 +73,20 @@ func (r *Runtime) Lookup(ctx context.Context, path object.Path, hint any) (versi
 	return result.version, result.payload, err
 }
 
+// TryList returns a page that needs no wait and no other worker. now is as for TryLookup.
+func (r *Runtime) TryList(request object.ListRequest, now clock.Time) (page object.ListPage, ok bool) {
+	if !r.tryLockShared() {
+		return page, false
+	}
+	defer r.mutex.RUnlock()
+	return r.node.Holder.TryList(request, max(now, r.unlockedAt))
+}
+
 // List implements native.MetadataService.
 func (r *Runtime) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
+	if page, ok := r.TryList(request, clock.Now()); ok {
+		return page, nil
+	}
 	request.Prefix, request.Delimiter = request.Prefix.Clone(), strings.Clone(request.Delimiter)
 	request.StartAfter, request.Token = strings.Clone(request.StartAfter), strings.Clone(request.Token)
 	return await(ctx, r, func(done func(object.ListPage, error)) { r.node.Holder.List(request, done) })

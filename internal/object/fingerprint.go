@@ -2,7 +2,7 @@ package object
 
 import (
 	"encoding/binary"
-	"encoding/hex"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -60,15 +60,34 @@ func parseDigestETag(text string) (etag ETag, ok bool) {
 func (e ETag) IsZero() bool { return e.Form == 0 && e.Opaque == "" }
 
 // AppendUnquoted appends the text that ParseETag received, without quotes.
-func (e ETag) AppendUnquoted(buffer []byte) []byte {
+func (e *ETag) AppendUnquoted(buffer []byte) []byte {
 	if e.Form == 0 {
 		return append(buffer, e.Opaque...)
 	}
-	buffer = hex.AppendEncode(buffer, e.Digest[:])
-	if e.Form > 1 {
-		buffer = strconv.AppendUint(append(buffer, '-'), uint64(e.Form-1), 10)
+	// hex.AppendEncode takes four times as long, which is a tenth of the cost of a listing as XML.
+	buffer = slices.Grow(buffer, 2*len(e.Digest))[:len(buffer)+2*len(e.Digest)]
+	digits, high, low := buffer[len(buffer)-2*len(e.Digest):], binary.BigEndian.Uint64(e.Digest[:]), binary.BigEndian.Uint64(e.Digest[8:])
+	binary.BigEndian.PutUint64(digits[24:], encodeHex(uint32(low)))
+	binary.BigEndian.PutUint64(digits[16:], encodeHex(uint32(low>>32)))
+	binary.BigEndian.PutUint64(digits[8:], encodeHex(uint32(high)))
+	binary.BigEndian.PutUint64(digits, encodeHex(uint32(high>>32)))
+	if partCount := e.Form - 1; partCount >= 10 {
+		buffer = strconv.AppendUint(append(buffer, '-'), uint64(partCount), 10)
+	} else if partCount > 0 {
+		buffer = append(buffer, '-', '0'+byte(partCount))
 	}
 	return buffer
+}
+
+// encodeHex returns the eight lowercase hexadecimal digits of value, the first in the most significant byte.
+func encodeHex(value uint32) uint64 {
+	const ones = 0x0101010101010101
+	nibbles := uint64(value)
+	nibbles = (nibbles | nibbles<<16) & 0x0000ffff0000ffff
+	nibbles = (nibbles | nibbles<<8) & 0x00ff00ff00ff00ff
+	nibbles = (nibbles | nibbles<<4) & (0x0f * ones)
+	isLetter := (nibbles + 6*ones) >> 4 & ones
+	return nibbles + '0'*ones + isLetter*('a'-'0'-10)
 }
 
 // String returns the text without quotes.
@@ -107,7 +126,7 @@ func DecodeFingerprint(data []byte, f *Fingerprint) (rest []byte, ok bool) {
 	if len(data) < fingerprintHeaderSize+2 {
 		return nil, false
 	}
-	f.ETag = ETag{Form: binary.LittleEndian.Uint16(data)}
+	f.ETag.Form, f.ETag.Opaque = binary.LittleEndian.Uint16(data), ""
 	f.Size, f.LastModified = int64(binary.LittleEndian.Uint64(data[2:])), int64(binary.LittleEndian.Uint64(data[10:]))
 	data = data[fingerprintHeaderSize:]
 	if f.ETag.Form != 0 {
@@ -121,6 +140,6 @@ func DecodeFingerprint(data []byte, f *Fingerprint) (rest []byte, ok bool) {
 	if len(data) < end {
 		return nil, false
 	}
-	f.ETag.Opaque = string(data[2:end])
+	f.ETag.Digest, f.ETag.Opaque = [16]byte{}, string(data[2:end])
 	return data[end:], true
 }

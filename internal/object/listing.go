@@ -33,7 +33,7 @@ type Entry struct {
 }
 
 // IsPrefix reports whether e is a common prefix.
-func (e *Entry) IsPrefix() bool { return !e.Exists() }
+func (e *Entry) IsPrefix() bool { return e.ETag.Form == 0 && e.ETag.Opaque == "" }
 
 // Entries is a concatenation of encoded entries in byte order of their keys, common prefixes included. Any slice at
 // entry boundaries is valid, so a cached page is served without encoding. The bytes are never modified once appended.

@@ -103,7 +103,7 @@ func FuzzEntryEncoding(f *testing.F) {
 			var document Document
 			document.Start("Contents")
 			document.EncodesKeys = encodesKeys
-			document.AddEntryFields(&entry)
+			document.AddEntry(&entry, "<Key>", EntryEndText)
 			document.Close("Contents")
 			var decoded struct {
 				Key, ETag    string

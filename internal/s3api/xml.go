@@ -26,6 +26,9 @@ type Document struct {
 	// dayText is "2006-01-02T" for the day that begins at dayStart.
 	dayText  []byte
 	dayStart int64
+	// entryTimeText is the text between the key and the ETag of an entry modified at entryTime.
+	entryTimeText []byte
+	entryTime     int64
 }
 
 // Start resets d and opens the root element.
@@ -83,25 +86,31 @@ func (d *Document) AddVersion(version object.Fingerprint) {
 	d.AddText("ETag", version.ETag.Quoted())
 }
 
-// AddEntryFields appends the elements of one object in a listing.
-func (d *Document) AddEntryFields(entry *object.Entry) {
-	buffer := d.appendKey(append(d.Bytes, "<Key>"...), entry.Key)
-	buffer = d.appendTime(append(buffer, "</Key><LastModified>"...), entry.LastModified)
-	buffer = append(buffer, "</LastModified><ETag>&quot;"...)
-	if entry.ETag.Form == 0 {
+// EntryEndText follows the size of each object in a listing.
+const EntryEndText = "</Size><StorageClass>STANDARD</StorageClass>"
+
+// AddEntry appends one object of a listing. startText ends with "<Key>", and endText starts with EntryEndText.
+func (d *Document) AddEntry(entry *object.Entry, startText, endText string) {
+	buffer := d.appendKey(append(d.Bytes, startText...), entry.Key)
+	if entry.LastModified != d.entryTime || d.entryTimeText == nil {
+		d.entryTime, d.entryTimeText = entry.LastModified, d.appendTime(append(d.entryTimeText[:0], "</Key><LastModified>"...), entry.LastModified)
+		d.entryTimeText = append(d.entryTimeText, "</LastModified><ETag>&quot;"...)
+	}
+	if buffer = append(buffer, d.entryTimeText...); entry.ETag.Form == 0 {
 		buffer = xmlEscaper.appendEscaped(buffer, entry.ETag.Opaque)
 	} else {
 		buffer = entry.ETag.AppendUnquoted(buffer)
 	}
 	buffer = strconv.AppendInt(append(buffer, "&quot;</ETag><Size>"...), entry.Size, 10)
-	d.Bytes = append(buffer, "</Size><StorageClass>STANDARD</StorageClass>"...)
+	d.Bytes = append(buffer, endText...)
 }
 
 func (d *Document) appendKey(buffer []byte, key string) []byte {
+	selected := xmlEscaper
 	if d.EncodesKeys {
-		return pathEscaper.appendEscaped(buffer, key)
+		selected = pathEscaper
 	}
-	return xmlEscaper.appendEscaped(buffer, key)
+	return selected.appendEscaped(buffer, key)
 }
 
 const secondsPerDay = 24 * 60 * 60

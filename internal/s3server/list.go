@@ -72,15 +72,14 @@ func (c *call) startListDocument(root string, request *object.ListRequest, isTru
 // endListDocument sends the objects in entries, each between startText and endText, and then the common prefixes.
 func (c *call) endListDocument(root string, entries object.Entries, startText, endText string) {
 	document, hasPrefixes := &c.document, false
+	startText, endText = startText+"<Key>", s3api.EntryEndText+endText
 	var entry object.Entry
 	for rest, ok := entries.DecodeFirst(&entry); ok; rest, ok = rest.DecodeFirst(&entry) {
 		if entry.IsPrefix() {
 			hasPrefixes = true
 			continue
 		}
-		document.Bytes = append(document.Bytes, startText...)
-		document.AddEntryFields(&entry)
-		if document.Bytes = append(document.Bytes, endText...); !c.flushDocument() {
+		if document.AddEntry(&entry, startText, endText); len(document.Bytes) >= documentPartSize && !c.flushDocument() {
 			return
 		}
 	}

@@ -142,7 +142,7 @@ func (s *simulation) newPageRead(position listingPosition) operation {
 	}
 	result := new(readReply)
 	return operation{name: "listing", path: position.request.Prefix, hash: hash, reply: result, serve: func(p *process, reply func(error, func(time.Duration))) {
-		p.node.Holder.List(position.request, func(page object.ListPage, err error) {
+		finish := func(page object.ListPage, err error) {
 			reply(err, func(arrivedAt time.Duration) {
 				if s.trace != nil {
 					s.tracef("  %+v shows %s", position, describeEntries(page.Entries))
@@ -150,7 +150,13 @@ func (s *simulation) newPageRead(position listingPosition) operation {
 				result.page, result.next = page, position
 				s.checkPage(&result.next, page, arrivedAt)
 			})
-		})
+		}
+		if page, ok := p.node.Holder.TryList(position.request, p.clock.read(s.now)); ok {
+			s.count("page_hit")
+			finish(page, nil)
+		} else {
+			p.node.Holder.List(position.request, finish)
+		}
 	}}
 }
 

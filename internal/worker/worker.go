@@ -187,7 +187,7 @@ func (w *worker) assemble(context.Context) (err error) {
 	*local = service{w.reads, w.reads, w.runtime, writer, visible}
 	overloadController := overload.NewController(overload.DefaultMaxDelay)
 	w.nativeServer = native.NewServer(native.ServerConfig{
-		Service: local, Cached: local, Relay: w.router, Keys: config.Keys, PeerSecret: dial.Secret, TLS: config.ServerTLS,
+		Service: local, Cached: local, TryList: w.runtime.TryList, Relay: w.router, Keys: config.Keys, PeerSecret: dial.Secret, TLS: config.ServerTLS,
 		OnPeerMessage: w.runtime.HandleMessage, Overload: overloadController, Limits: rpc.Limits{MaxBufferedBytes: w.budget.total / 8}, Logger: config.Logger,
 	})
 	w.reads.Register(w.nativeServer)

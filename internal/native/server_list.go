@@ -1,0 +1,43 @@
+package native
+
+import (
+	"context"
+
+	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/rpc"
+)
+
+func (h *handler) tryServeList(request *rpc.Request, reply *rpc.Reply) bool {
+	listRequest, err := parseListRequest(request)
+	if err != nil || h.config.TryList == nil {
+		return false
+	}
+	page, ok := h.config.TryList(listRequest, request.Now)
+	if ok {
+		setPageReply(reply, &page)
+	}
+	return ok
+}
+
+func (h *handler) serveList(ctx context.Context, request *rpc.Request, reply *rpc.Reply) error {
+	listRequest, err := parseListRequest(request)
+	if err != nil {
+		return err
+	}
+	page, err := h.getService(ctx).List(ctx, listRequest)
+	setPageReply(reply, &page)
+	return err
+}
+
+func parseListRequest(request *rpc.Request) (object.ListRequest, error) {
+	listRequest, err := decodeListRequest(request.Payload)
+	if err != nil {
+		return listRequest, err
+	}
+	return listRequest, authorizePrefix(request.Caller, auth.Read, listRequest.Prefix)
+}
+
+func setPageReply(reply *rpc.Reply, page *object.ListPage) {
+	reply.Head, reply.Data = appendPageHead(reply.Head, page), page.Entries
+}
