@@ -63,6 +63,7 @@ func (f *gatewayFlags) run(ctx context.Context) error {
 	}
 	server := s3server.New(s3server.Config{
 		Backend: backend, Keys: keys, Domains: f.server.domains, TLS: serverTLS, Overload: overload.NewController(overload.DefaultMaxDelay), Logger: slog.Default(),
+		PageCacheBytes: int64(f.readAheadLimit) / 8,
 	})
 	defer server.Close()
 	failures := make(chan error, 2)

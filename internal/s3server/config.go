@@ -30,6 +30,8 @@ type Config struct {
 	MaxConnections int
 	// MaxActiveRequests defaults to DefaultMaxActiveRequests. Further requests get 503 SlowDown.
 	MaxActiveRequests int
+	// PageCacheBytes is the memory for the XML of listing pages that are requested repeatedly. 0 keeps none.
+	PageCacheBytes int64
 	// Overload, if it is not nil, gives late HeadObject and GetObject requests 503 SlowDown.
 	Overload *overload.Controller
 	// Routes maps a URL path prefix, such as "/_emulator/", to a handler that needs no signature.

@@ -71,28 +71,45 @@ func (c *call) startListDocument(root string, request *object.ListRequest, isTru
 
 // endListDocument sends the objects in entries, each between startText and endText, and then the common prefixes.
 func (c *call) endListDocument(root string, entries object.Entries, startText, endText string) {
-	document, hasPrefixes := &c.document, false
-	startText, endText = startText+"<Key>", s3api.EntryEndText+endText
+	format := pageFormat{root, startText, endText, c.document.EncodesKeys}
+	text := c.server.pages.getText(format, entries, func() []byte {
+		document := s3api.Document{EncodesKeys: format.encodesKeys, Bytes: make([]byte, 0, textExpansion*len(entries))}
+		addEntries(&document, format, entries, func() bool { return true })
+		document.Close(root)
+		return document.Bytes
+	})
+	if text != nil {
+		size := int64(len(c.document.Bytes) + len(text))
+		c.sentSize += size
+		c.exchange.EndHeader(size)
+		_, _ = c.exchange.Write(c.document.Bytes) // The connection sees an error.
+		_, _ = c.exchange.Write(text)
+	} else if addEntries(&c.document, format, entries, c.flushDocument) {
+		c.endDocument(root)
+	}
+}
+
+// addEntries calls flush while document is long, and reports whether every call returned true.
+func addEntries(document *s3api.Document, format pageFormat, entries object.Entries, flush func() bool) bool {
+	startText, endText, hasPrefixes := format.startText+"<Key>", s3api.EntryEndText+format.endText, false
 	var entry object.Entry
 	for rest, ok := entries.DecodeFirst(&entry); ok; rest, ok = rest.DecodeFirst(&entry) {
 		if entry.IsPrefix() {
 			hasPrefixes = true
-			continue
-		}
-		if document.AddEntry(&entry, startText, endText); len(document.Bytes) >= documentPartSize && !c.flushDocument() {
-			return
+		} else if document.AddEntry(&entry, startText, endText); len(document.Bytes) >= documentPartSize && !flush() {
+			return false
 		}
 	}
 	for rest, ok := entries.DecodeFirst(&entry); ok && hasPrefixes; rest, ok = rest.DecodeFirst(&entry) {
 		if entry.IsPrefix() {
 			document.Open("CommonPrefixes")
 			document.AddKey("Prefix", entry.Key)
-			if document.Close("CommonPrefixes"); !c.flushDocument() {
-				return
+			if document.Close("CommonPrefixes"); len(document.Bytes) >= documentPartSize && !flush() {
+				return false
 			}
 		}
 	}
-	c.endDocument(root)
+	return true
 }
 
 func (c *call) listObjectsV2(prefix object.Path) error {

@@ -28,6 +28,7 @@ type Server struct {
 	calls             sync.Pool
 	// documentBudget bounds the memory of XML request bodies, in bytes.
 	documentBudget *semaphore.Weighted
+	pages          pageCache
 	activeCount    atomic.Int64
 	nextShard      atomic.Uint32
 	shards         [statisticsShardCount]statistics
@@ -40,6 +41,7 @@ func New(config Config) *Server {
 	config.MaxActiveRequests = cmp.Or(config.MaxActiveRequests, DefaultMaxActiveRequests)
 	config.Domains = append([]string{"localhost"}, config.Domains...)
 	s := &Server{config: config, keepAliveInterval: defaultKeepAliveInterval, documentBudget: semaphore.NewWeighted(documentBudgetSize)}
+	s.pages.pages, s.pages.freeBytes = map[pageKey]*encodedPage{}, config.PageCacheBytes
 	s.syncer, _ = config.Backend.(object.Syncer)
 	s.calls.New = func() any {
 		shard := &s.shards[s.nextShard.Add(1)%statisticsShardCount]

@@ -192,7 +192,10 @@ func (w *worker) assemble(context.Context) (err error) {
 	})
 	w.reads.Register(w.nativeServer)
 	w.closers = append(w.closers, preload.StartService(w.nativeServer, w.reads, w.cache, w.router, pins).Close)
-	w.s3Server = s3server.New(s3server.Config{Backend: w.router, Keys: config.Keys, Domains: config.S3Domains, TLS: config.ServerTLS, Overload: overloadController, Logger: config.Logger})
+	w.s3Server = s3server.New(s3server.Config{
+		Backend: w.router, Keys: config.Keys, Domains: config.S3Domains, TLS: config.ServerTLS, Overload: overloadController,
+		PageCacheBytes: w.budget.pages, Logger: config.Logger,
+	})
 	return nil
 }
 
