@@ -204,7 +204,7 @@ func (s *s3Session) readBody(request *s3Request) (int, error) {
 	if err := s.readDocument(document, length); err != nil || isSuccess {
 		return document.Len(), err
 	}
-	code, _ := cutElement(document.Bytes(), "<Code>")
+	code, _ := cutElement(document.String(), "<Code>")
 	if len(code) == 0 { // The response to a HEAD has no body.
 		switch status {
 		case http.StatusNotFound:
@@ -213,13 +213,14 @@ func (s *s3Session) readBody(request *s3Request) (int, error) {
 			return 0, object.ErrThrottled
 		}
 	}
-	message, _ := cutElement(document.Bytes(), "<Message>")
-	return 0, &object.Error{Code: cmp.Or(string(code), "HTTP"+strconv.Itoa(status)), Status: status, Message: string(message)}
+	message, _ := cutElement(document.String(), "<Message>")
+	return 0, &object.Error{Code: cmp.Or(code, "HTTP"+strconv.Itoa(status)), Status: status, Message: message}
 }
 
 // readDocument reads a body of the given length, or a chunked body if length is negative.
 func (s *s3Session) readDocument(document *bytes.Buffer, length int) error {
 	if length >= 0 {
+		document.Grow(min(length, 1<<20) + bytes.MinRead)
 		_, err := io.CopyN(document, s.reader, int64(length))
 		return err
 	}
@@ -237,7 +238,7 @@ func (s *s3Session) parseFingerprint() (fingerprint object.Fingerprint, err erro
 		_, size, _ := bytes.Cut(s.header.Peek("Content-Range"), []byte("/"))
 		fingerprint.Size, _ = strconv.ParseInt(aliasString(size), 10, 64) // The caller checks every field.
 	}
-	fingerprint.LastModified = s.modified.parse(http.TimeFormat, s.header.Peek("Last-Modified"))
+	fingerprint.LastModified = s.modified.parse(http.TimeFormat, aliasString(s.header.Peek("Last-Modified")))
 	if !fingerprint.Exists() {
 		err = fmt.Errorf("%w: the response has no ETag", ErrWrongAnswer)
 	}

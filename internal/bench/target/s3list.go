@@ -29,18 +29,18 @@ func (s *s3Session) List(ctx context.Context, prefix object.Path, delimiter stri
 		if _, err := s.send(ctx, &request); err != nil {
 			return err
 		}
-		page := document.Bytes()
-		if !bytes.HasSuffix(bytes.TrimSpace(page), []byte("</ListBucketResult>")) {
+		page := aliasString(document.Bytes())
+		if !strings.HasSuffix(strings.TrimSpace(page), "</ListBucketResult>") {
 			return fmt.Errorf("%w: the page of %d bytes does not end with </ListBucketResult>", ErrWrongAnswer, len(page))
 		}
 		if !s.visitPage(page, visit) {
 			return nil
 		}
-		if isTruncated, _ := cutElement(page, "<IsTruncated>"); string(isTruncated) != "true" {
+		if isTruncated, _ := cutElement(page, "<IsTruncated>"); isTruncated != "true" {
 			return nil
 		}
 		token, _ := cutElement(page, "<NextContinuationToken>")
-		request.query = "continuation-token=" + escapeParameter(unescapeText(token)) + "&" + query
+		request.query = "continuation-token=" + escapeParameter(html.UnescapeString(token)) + "&" + query
 	}
 }
 
@@ -48,9 +48,13 @@ func escapeParameter(text string) string { return string(appendEscaped(nil, text
 
 // visitPage visits the keys and the common prefixes of a page, merged in byte order. It scans for tags, in S3's order,
 // because encoding/xml decodes about 100,000 entries a second.
-func (s *s3Session) visitPage(page []byte, visit func(*object.Entry) bool) bool {
-	contents, prefixes, _ := bytes.Cut(page, []byte("<CommonPrefixes>"))
-	if bytes.Contains(prefixes, []byte("<Contents>")) {
+func (s *s3Session) visitPage(page string, visit func(*object.Entry) bool) bool {
+	// A search that starts with "<" would stop at every tag, and few keys have a capital P.
+	contents, prefixes := page, ""
+	if strings.Contains(page, "Prefixes>") {
+		contents, prefixes, _ = strings.Cut(page, "<CommonPrefixes>")
+	}
+	if strings.Contains(prefixes, "<Contents>") {
 		contents = page
 	}
 	var file, directory object.Entry
@@ -71,36 +75,44 @@ func (s *s3Session) visitPage(page []byte, visit func(*object.Entry) bool) bool 
 	return true
 }
 
-func cutDirectory(page []byte, entry *object.Entry) []byte {
+func cutDirectory(page string, entry *object.Entry) string {
 	key, rest := cutElement(page, "<Prefix>")
-	entry.Key = unescapeText(key)
+	entry.Key = html.UnescapeString(key)
 	return rest
 }
 
-func (s *s3Session) cutFile(page []byte, entry *object.Entry) []byte {
-	key, page := cutElement(page, "<Key>")
-	modified, page := cutElement(page, "<LastModified>")
-	etag, page := cutElement(page, "<ETag>")
-	size, page := cutElement(page, "<Size>")
-	for _, quote := range []string{"&quot;", "&#34;"} {
-		etag = bytes.TrimSuffix(bytes.TrimPrefix(etag, []byte(quote)), []byte(quote))
+func (s *s3Session) cutFile(page string, entry *object.Entry) string {
+	key, rest := cutNextElement(page, "</Size><StorageClass>STANDARD</StorageClass></Contents><Contents>", "<Key>")
+	modified, rest := cutNextElement(rest, "</Key>", "<LastModified>")
+	etag, rest := cutNextElement(rest, "</LastModified>", "<ETag>")
+	size, rest := cutNextElement(rest, "</ETag>", "<Size>")
+	etag = strings.TrimSuffix(strings.TrimPrefix(etag, "&quot;"), "&quot;")
+	etag = strings.TrimSuffix(strings.TrimPrefix(etag, "&#34;"), "&#34;")
+	entry.Key, entry.ETag, entry.LastModified = html.UnescapeString(key), object.ParseETag(etag), s.modified.parse(time.RFC3339, modified)
+	entry.Size, _ = strconv.ParseInt(size, 10, 64) // The caller checks every field.
+	return rest
+}
+
+// cutNextElement is cutElement without the search for startTag if that follows usualText, which does not contain it.
+func cutNextElement(document, usualText, startTag string) (text, rest string) {
+	start := len(usualText)
+	if !strings.HasPrefix(document, usualText) || !strings.HasPrefix(document[start:], startTag) {
+		if start = strings.Index(document, startTag); start < 0 {
+			return "", ""
+		}
 	}
-	entry.Key, entry.ETag, entry.LastModified = unescapeText(key), object.ParseETag(aliasString(etag)), s.modified.parse(time.RFC3339, modified)
-	entry.Size, _ = strconv.ParseInt(aliasString(size), 10, 64) // The caller checks every field.
-	return page
+	rest = document[start+len(startTag):]
+	end := strings.IndexByte(rest, '<')
+	if end < 0 {
+		return rest, ""
+	}
+	return rest[:end], rest[end:]
 }
 
 // cutElement returns the text after the first startTag, up to the next tag, and what follows that text.
-func cutElement(document []byte, startTag string) (text, rest []byte) {
-	start := strings.Index(aliasString(document), startTag)
-	if start < 0 {
-		return nil, nil
-	}
-	text, rest, _ = bytes.Cut(document[start+len(startTag):], []byte("<"))
-	return text, rest
+func cutElement(document, startTag string) (text, rest string) {
+	return cutNextElement(document, "", startTag)
 }
-
-func unescapeText(text []byte) string { return html.UnescapeString(aliasString(text)) }
 
 func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
@@ -111,10 +123,10 @@ type timeParser struct {
 }
 
 // parse returns Unix seconds. Malformed text gives a negative time, which matches no version.
-func (p *timeParser) parse(layout string, text []byte) int64 {
-	if p.text != string(text) {
-		parsed, _ := time.Parse(layout, aliasString(text))
-		p.text, p.seconds = string(text), parsed.Unix()
+func (p *timeParser) parse(layout, text string) int64 {
+	if p.text != text {
+		parsed, _ := time.Parse(layout, text)
+		p.text, p.seconds = strings.Clone(text), parsed.Unix()
 	}
 	return p.seconds
 }

@@ -1,0 +1,50 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+// expectPageHitsToEnd lists a directory at holder continuously, runs fault, and requires that its page is a hit until
+// isUnsafe, and no longer from then on.
+func (s *script) expectPageHitsToEnd(holder *worker, fault func(), isUnsafe func() bool) {
+	s.t.Helper()
+	directory := s.findDirectoryHeldBy(holder)
+	query := newQuery(directory, "")
+	s.putDirectly(s.addKey(directory + "k"))
+	s.list(query)
+	s.list(query)
+	isHit := func() bool {
+		_, ok := holder.process.node.Holder.TryList(query, holder.clock.read(s.now))
+		return ok
+	}
+	fault()
+	wasHit := false
+	s.waitUntil("the holder must stop serving the view", time.Minute, func() bool {
+		if isUnsafe() {
+			return true
+		}
+		if wasHit = isHit(); !wasHit {
+			s.startAt(holder, s.newFirstPage(query))
+		}
+		return false
+	})
+	if !wasHit || isHit() {
+		s.t.Fatalf("the page was a hit before the fault took effect: %t, and after: %t; expected true and false", wasHit, isHit())
+	}
+}
+
+func TestScriptPageHitNeedsLeases(t *testing.T) {
+	s := newScript(t, 3)
+	holder := s.workers[0]
+	s.expectPageHitsToEnd(holder, func() { s.isolate(holder) }, func() bool { return !holder.process.holdsLeases() })
+}
+
+func TestScriptPageHitWaitsForJoinersWatch(t *testing.T) {
+	s, joiner := startScriptWithVisitor(t)
+	holder := s.workers[0]
+	s.expectPageHitsToEnd(holder, func() {
+		s.hold(matchRequest("transfer", joiner))
+		s.startProcess(joiner)
+	}, func() bool { return len(holder.process.node.Network.Ring.Members) == len(s.workers) })
+}
