@@ -61,12 +61,14 @@ func Run(ctx context.Context, scenario *Scenario, environment Environment, optio
 	if options.ShardCount > 1 && !scenario.IsShardable {
 		return fmt.Errorf("--shard-count is %d, but scenario %s runs in one process only", options.ShardCount, scenario.Name)
 	}
-	if options.RunID == "" {
-		options.RunID = NewRunID()
-	}
 	r := &run{Environment: environment, Options: options, name: scenario.Name, emit: emit}
 	r.shardSeed = hashPair(uint64(r.Seed), uint64(r.ShardIndex))
 	if err := r.parseEndpoints(); err != nil {
+		return err
+	}
+	if options.RunID == "" {
+		r.RunID = NewRunID()
+	} else if err := r.claimRunID(ctx, scenario); err != nil {
 		return err
 	}
 	r.emulator = emulator.NewClient(r.StoreEndpoint, r.AccessKeyID, r.SecretAccessKey)

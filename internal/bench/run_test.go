@@ -207,3 +207,16 @@ func TestRunNamesTheInvalidOption(t *testing.T) {
 		}
 	}
 }
+
+func TestReusedRunIDIsRefused(t *testing.T) {
+	t.Parallel()
+	_, environment := startStore(t)
+	options := getSmallOptions(Scenarios[0])
+	options.IsWarm, options.RunID = false, "reused"
+	if _, err := runAndCollect(t, Scenarios[0], environment, options); err != nil {
+		t.Fatal(err)
+	}
+	if reports, err := runAndCollect(t, Scenarios[0], environment, options); len(reports) > 0 || err == nil || !strings.Contains(err.Error(), `--run-id "reused"`) {
+		t.Errorf("the second run returned %d reports and %v, expected none and an error that names --run-id", len(reports), err)
+	}
+}
