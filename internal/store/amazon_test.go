@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -156,13 +157,18 @@ func TestErrorsOfAmazonS3(t *testing.T) {
 		{http.StatusTemporaryRedirect, "TemporaryRedirect", object.ErrUnavailable},
 		{http.StatusBadRequest, "ExpiredToken", object.ErrUnavailable},
 		{http.StatusBadRequest, "RequestTimeout", object.ErrUnavailable},
+		{http.StatusBadRequest, "BadDigest", object.ErrUnavailable},
 		{http.StatusBadRequest, "ThrottlingException", object.ErrThrottled},
 		{http.StatusForbidden, "AccessDenied", object.ErrAccessDenied},
 	} {
 		client := connectToMock(t, Config{IsUnlimited: true}, func(response http.ResponseWriter, _ *http.Request) { sendError(response, test.status, test.code) })
 		_, completeErr := client.CompleteUpload(t.Context(), object.Upload{Path: amazonPath, ID: "id"}, []object.Part{{Number: 1}}, object.WriteConditions{IfNoneMatch: "*"})
 		_, copyErr := client.Copy(t.Context(), amazonPath, object.CopySource{Path: "bucket/source"}, object.CopyOptions{})
-		for _, err := range []error{completeErr, copyErr} {
+		errs := []error{completeErr, copyErr}
+		if test.status != http.StatusOK {
+			errs = append(errs, putText(t.Context(), client, amazonPath, ""), client.Delete(t.Context(), amazonPath, object.WriteConditions{}))
+		}
+		for _, err := range errs {
 			if !errors.Is(err, test.expected) || object.ToError(err).Status != test.expected.Status {
 				t.Errorf("response %d %s returned %#v, expected %d %s", test.status, test.code, err, test.expected.Status, test.expected.Code)
 			}
@@ -171,6 +177,47 @@ func TestErrorsOfAmazonS3(t *testing.T) {
 }
 
 // Without s3:ListBucket, S3 answers 403 for an absent key. That must not be cached as an absence.
+func TestDirectRequestsUseTheEndpointOfTheSDK(t *testing.T) {
+	for _, test := range []struct{ variable, value string }{
+		{"AWS_REGION", "cn-north-1"}, {"AWS_USE_FIPS_ENDPOINT", "true"}, {"AWS_USE_DUALSTACK_ENDPOINT", "true"}, {"AWS_ENDPOINT_URL_S3", "https://example.com/base/"},
+	} {
+		t.Run(test.variable, func(t *testing.T) {
+			isolateConfiguration(t)
+			t.Setenv(test.variable, test.value)
+			received := make(chan string, 2)
+			client := connectToMock(t, Config{}, func(response http.ResponseWriter, request *http.Request) {
+				received <- request.Host + request.URL.EscapedPath() + " " + getSigningRegion(request)
+				sendError(response, http.StatusNotFound, "NoSuchKey")
+			})
+			const path = "bucket/a//é +%?#&~"
+			_, headErr := client.Head(t.Context(), path)
+			_, getErr := client.Get(t.Context(), path, object.GetOptions{})
+			if !errors.Is(headErr, object.ErrNotFound) || !errors.Is(getErr, object.ErrNotFound) {
+				t.Fatalf("HEAD returned %v and GET %v, expected NoSuchKey", headErr, getErr)
+			}
+			if head, get := <-received, <-received; head != get {
+				t.Errorf("HEAD arrived as %q, expected %q as the SDK's GET", head, get)
+			}
+		})
+	}
+}
+
+func TestSmallUploadsCarryTheirDigest(t *testing.T) {
+	isolateConfiguration(t)
+	received := make(chan string, 1)
+	client := connectToMock(t, Config{}, func(response http.ResponseWriter, request *http.Request) {
+		received <- request.Header.Get("Content-Md5")
+		_, _ = io.Copy(io.Discard, request.Body)
+		sendObjectHeaders(response)
+	})
+	for text, expected := range map[string]string{"": "1B2M2Y8AsgTpgAmY7PhCfg==", "abc": "kAFQmDzST7DWlj99KOF/cg=="} {
+		_, err := client.Put(t.Context(), amazonPath, object.Body{Reader: bytes.NewReader([]byte(text)), Size: int64(len(text))}, object.PutOptions{})
+		if actual := <-received; err != nil || actual != expected {
+			t.Errorf("PUT of %q returned %v with Content-MD5 %q, expected %q", text, err, actual, expected)
+		}
+	}
+}
+
 func TestDeniedReadIsNotAnAbsence(t *testing.T) {
 	isolateConfiguration(t)
 	client := connectToMock(t, Config{}, func(response http.ResponseWriter, _ *http.Request) {

@@ -60,6 +60,7 @@ type Config struct {
 type Client struct {
 	config      Config
 	sdk         *s3.Client
+	direct      directSender
 	regions     *regionResolver
 	transport   *http.Transport
 	limiter     *limiter
@@ -134,7 +135,8 @@ func newClient(settings Config, options s3.Options, transport *http.Transport) *
 	settings.ReadTimeout = cmp.Or(settings.ReadTimeout, defaultReadTimeout)
 	options.HTTPClient = smithyhttp.ClientDoFunc(transport.RoundTrip) // follows no redirect
 	return &Client{
-		config: settings, sdk: s3.New(options), regions: options.EndpointResolverV2.(*regionResolver), transport: transport,
+		config: settings, sdk: s3.New(options), direct: newDirectSender(options, transport),
+		regions: options.EndpointResolverV2.(*regionResolver), transport: transport,
 		limiter: newLimiter(), retryBudget: newRetryBudget(),
 	}
 }

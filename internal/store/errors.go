@@ -65,7 +65,7 @@ func convertError(err error) *object.Error {
 	switch {
 	case status == http.StatusBadRequest && isThrottleCode:
 		return object.ErrThrottled
-	case status == http.StatusBadRequest && (code == "ExpiredToken" || code == "TokenRefreshRequired" || code == "RequestTimeout"):
+	case status == http.StatusBadRequest && (code == "ExpiredToken" || code == "TokenRefreshRequired" || code == "RequestTimeout" || code == "BadDigest"):
 		// These concern this process's request. A client of the cache would take them for a fault of its own.
 		return object.ErrUnavailable.Withf("store answered %d %s: %s", status, code, apiError.ErrorMessage())
 	case status == http.StatusTemporaryRedirect:

@@ -41,14 +41,11 @@ func (c *Client) ObserveHead(ctx context.Context, path object.Path) (info object
 	if err := validatePath(path); err != nil {
 		return info, timing, err
 	}
-	input := new(s3.HeadObjectInput)
-	input.Bucket, input.Key = splitPath(path)
 	timing.StartedAt, err = c.sendRead(ctx, operationHead, path, func(current *attempt) error {
-		output, err := c.sdk.HeadObject(current.ctx, input)
+		response, err := c.direct.send(current.ctx, path, newRequest(http.MethodHead, object.WriteConditions{}))
 		if err != nil {
 			return err
 		}
-		response := getRawResponse(output.ResultMetadata)
 		timing.Date = parseDate(response.Header)
 		info, err = parseInfo(response.Header, response.ContentLength)
 		return markInvalid(err)

@@ -1,7 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"io"
 	"net/http"
@@ -71,8 +74,25 @@ func (r *uploadReader) stop() (isSent bool, sourceErr error) {
 	return r.remaining == 0, r.sourceErr
 }
 
-// sendBody sends a mutation with a body. send returns the ETag of the response.
-func (c *Client) sendBody(ctx context.Context, op operation, path object.Path, body object.Body, send func(context.Context, *uploadReader) (*string, error)) (etag object.ETag, err error) {
+// maxDigestedSize is the largest body that gets a Content-MD5, which must be computed before the first byte is sent.
+const maxDigestedSize = 256 << 10
+
+// setContentMD5 lets the store reject a small body that was damaged on its way, if the body is empty or in memory.
+// Every S3-compatible store accepts this header, for parts too, which is not true of x-amz-checksum-*.
+func setContentMD5(header http.Header, body object.Body) {
+	var unread bytes.Reader
+	if source, ok := body.Reader.(*bytes.Reader); ok {
+		unread = *source
+	}
+	if body.Size == int64(unread.Len()) && body.Size <= maxDigestedSize {
+		digest := md5.New()
+		_, _ = unread.WriteTo(digest) // Neither side can fail.
+		header.Set("Content-Md5", base64.StdEncoding.EncodeToString(digest.Sum(nil)))
+	}
+}
+
+// sendBody sends a mutation with a body. It returns the ETag of the response.
+func (c *Client) sendBody(ctx context.Context, op operation, path object.Path, request *http.Request, body object.Body) (etag object.ETag, err error) {
 	if body.Size < 0 {
 		return etag, object.ErrInvalidArgument.Withf("body size is %d, expected 0 or more", body.Size)
 	}
@@ -81,9 +101,13 @@ func (c *Client) sendBody(ctx context.Context, op operation, path object.Path, b
 			return etag, err
 		}
 	}
+	setContentMD5(request.Header, body)
 	err = c.sendMutation(ctx, op, path, mutationTimeout, func(current *attempt) error {
 		reader := &uploadReader{current: current, source: body.Reader, remaining: body.Size}
-		etagText, err := send(current.ctx, reader)
+		if request.ContentLength = body.Size; body.Size > 0 {
+			request.Body = io.NopCloser(reader)
+		}
+		response, err := c.direct.send(current.ctx, path, request)
 		isSent, sourceErr := reader.stop()
 		switch {
 		case sourceErr != nil:
@@ -94,7 +118,7 @@ func (c *Client) sendBody(ctx context.Context, op operation, path object.Path, b
 			return err
 		}
 		c.counters.writtenBytes.Add(body.Size)
-		etag, err = parseResultETag(etagText)
+		etag, err = parseResultETag(new(response.Header.Get("Etag")))
 		return err
 	})
 	return etag, err

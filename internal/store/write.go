@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"net/http/httptrace"
+	"net/url"
+	"strconv"
 	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go/encoding/httpbinding"
@@ -24,11 +26,7 @@ const (
 	maxServerSideDuration = 15 * time.Minute
 )
 
-var (
-	errMissingResult = errors.New("the response has no result")
-	// withUnsignedPayload lets the SDK stream a body that it cannot read twice.
-	withUnsignedPayload = s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
-)
+var errMissingResult = errors.New("the response has no result")
 
 // sendMutation sends one attempt. An attempt that never had a connection was not applied.
 func (c *Client) sendMutation(ctx context.Context, op operation, path object.Path, timeout time.Duration, send func(*attempt) error) error {
@@ -61,19 +59,11 @@ func (c *Client) Put(ctx context.Context, path object.Path, body object.Body, op
 	if err := cmp.Or(path.Validate(), validateAttributes(options.Attributes)); err != nil {
 		return object.ETag{}, err
 	}
-	input := &s3.PutObjectInput{
-		ContentLength: &body.Size,
-		IfMatch:       getOptionalString(options.Conditions.IfMatch), IfNoneMatch: getOptionalString(options.Conditions.IfNoneMatch),
+	request := newRequest(http.MethodPut, options.Conditions)
+	for name, value := range options.Attributes.All() {
+		request.Header.Set(name, value)
 	}
-	input.Bucket, input.Key = splitPath(path)
-	return c.sendBody(ctx, operationPut, path, body, func(ctx context.Context, reader *uploadReader) (*string, error) {
-		input.Body = reader
-		output, err := c.sdk.PutObject(ctx, input, withUnsignedPayload, withAttributes(options.Attributes))
-		if err != nil {
-			return nil, err
-		}
-		return output.ETag, nil
-	})
+	return c.sendBody(ctx, operationPut, path, request, body)
 }
 
 // UploadPart implements object.Writer.
@@ -81,16 +71,9 @@ func (c *Client) UploadPart(ctx context.Context, upload object.Upload, partNumbe
 	if err := validateUpload(upload); err != nil {
 		return object.ETag{}, err
 	}
-	input := &s3.UploadPartInput{UploadId: &upload.ID, PartNumber: aws.Int32(int32(partNumber)), ContentLength: &body.Size}
-	input.Bucket, input.Key = splitPath(upload.Path)
-	return c.sendBody(ctx, operationUploadPart, upload.Path, body, func(ctx context.Context, reader *uploadReader) (*string, error) {
-		input.Body = reader
-		output, err := c.sdk.UploadPart(ctx, input, withUnsignedPayload)
-		if err != nil {
-			return nil, err
-		}
-		return output.ETag, nil
-	})
+	request := newRequest(http.MethodPut, object.WriteConditions{})
+	request.URL.RawQuery = url.Values{"uploadId": {upload.ID}, "partNumber": {strconv.Itoa(partNumber)}}.Encode()
+	return c.sendBody(ctx, operationUploadPart, upload.Path, request, body)
 }
 
 // validateUpload rejects an empty ID, with which a store could take the request for a plain PUT or DELETE.
@@ -170,10 +153,8 @@ func (c *Client) Delete(ctx context.Context, path object.Path, conditions object
 	if conditions.IfNoneMatch != "" {
 		return object.ErrNotImplemented.Withf("DELETE does not support If-None-Match")
 	}
-	input := &s3.DeleteObjectInput{IfMatch: getOptionalString(conditions.IfMatch)}
-	input.Bucket, input.Key = splitPath(path)
 	return c.sendMutation(ctx, operationDelete, path, mutationTimeout, func(current *attempt) error {
-		_, err := c.sdk.DeleteObject(current.ctx, input)
+		_, err := c.direct.send(current.ctx, path, newRequest(http.MethodDelete, conditions))
 		return err
 	})
 }

@@ -11,7 +11,7 @@ import (
 // maxGenerationSize is half of the number of paths whose last written ETag is remembered.
 const maxGenerationSize = 16384
 
-const maxOverwriteScore = 5
+const minOverwriteScore, maxOverwriteScore = -3, 5
 
 // keyTable queues the writers of each path, so that they do not invalidate each other's conditions, and remembers the
 // ETags that they wrote. Neither affects correctness.
@@ -60,21 +60,23 @@ func (t *keyTable) lock(ctx context.Context, path object.Path, maxDuration time.
 	}
 }
 
-// isOverwriteLikely reports whether most unknown paths near path have existed lately. A HEAD before the write then
-// costs two requests, where guessing that the path is absent would cost three.
-func (t *keyTable) isOverwriteLikely(path object.Path) bool {
+// shouldHeadFirst reports whether a write of size bytes to an unknown path should start with a HEAD. That costs two
+// requests, where guessing that the path is absent costs one or three. A small write does so if most unknown paths near
+// path have existed lately, and a large one unless several in a row have not.
+func (t *keyTable) shouldHeadFirst(path object.Path, size int64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.overwriteScores[uint8(path.TopPrefix().Hash())] > maxOverwriteScore/2
+	score := t.overwriteScores[uint8(path.TopPrefix().Hash())]
+	return score > maxOverwriteScore/2 || size >= costlyResendSize && score > minOverwriteScore || size > maxGuessedSize
 }
 
 func (t *keyTable) recordUnknownPath(path object.Path, hasExisted bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if score := &t.overwriteScores[uint8(path.TopPrefix().Hash())]; hasExisted {
-		*score = min(*score+1, maxOverwriteScore)
+		*score = min(max(*score, 0)+1, maxOverwriteScore)
 	} else {
-		*score = max(*score-1, 0)
+		*score = max(*score-1, minOverwriteScore)
 	}
 }
 

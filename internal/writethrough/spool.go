@@ -1,6 +1,7 @@
 package writethrough
 
 import (
+	"bytes"
 	"cmp"
 	"io"
 	"os"
@@ -90,6 +91,10 @@ func (s *spool) open() (object.Body, error) {
 	err := s.sourceErr
 	if s.spoolErr != nil && s.spooledSize > 0 {
 		err = cmp.Or[error](err, object.ErrUnavailable.Withf("the upload must be resent, but could not be spooled: %v", s.spoolErr))
+	}
+	if s.memory != nil && s.isComplete() {
+		// The store client adds a checksum to a body that it can read twice.
+		return object.Body{Reader: bytes.NewReader(s.memory.B), Size: s.body.Size}, err
 	}
 	return object.Body{Reader: &spoolReader{spool: s}, Size: s.body.Size}, err
 }

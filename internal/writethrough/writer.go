@@ -25,6 +25,8 @@ const (
 	sendWindow = 60 * time.Second
 	// From costlyResendSize on, a wasted upload costs several times as much as a HEAD.
 	costlyResendSize = 8 << 20
+	// Above maxGuessedSize, a HEAD adds so little to an upload that no guess is worth its risk.
+	maxGuessedSize = 64 << 20
 	// A writer holds its path's lock for at most baseLockDuration plus lockDurationPerByte, which is 20 MB/s.
 	baseLockDuration, lockDurationPerByte = time.Second, 50 * time.Nanosecond
 )
@@ -139,7 +141,7 @@ func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETa
 		}
 	}
 	if etag, isKnown = w.keys.getETag(m.path); !isKnown && m.Kind != KindDelete {
-		m.wasUnknown, m.PrefersHead = true, m.PrefersHead || w.keys.isOverwriteLikely(m.path)
+		m.wasUnknown, m.PrefersHead = true, w.keys.shouldHeadFirst(m.path, m.body.body.Size)
 	}
 	return etag, isKnown
 }
@@ -196,7 +198,7 @@ func (w *Writer) Put(ctx context.Context, path object.Path, body object.Body, op
 		return object.ETag{}, err
 	}
 	defer spooled.release()
-	machine := Machine{Kind: KindPut, Conditions: options.Conditions, PrefersHead: body.Size >= costlyResendSize}
+	machine := Machine{Kind: KindPut, Conditions: options.Conditions}
 	return w.run(ctx, &mutation{Machine: machine, path: path, body: spooled, send: func(conditions object.WriteConditions) (object.ETag, error) {
 		body, err := spooled.open()
 		if err != nil {

@@ -194,6 +194,17 @@ func TestGuessAdaptsToOverwrites(t *testing.T) {
 	}
 }
 
+func TestLargeWritesSkipTheHeadAfterNewKeys(t *testing.T) {
+	f := newFixture(t, emulatortest.Start(t))
+	for index, expectedRequests := range []int64{2, 2, 2, 1} {
+		before, _ := f.server.GetStats(t.Context())
+		_, err := f.Put(t.Context(), object.NewPath("test", "d/"+strconv.Itoa(index)), newBody(make([]byte, costlyResendSize)), object.PutOptions{})
+		if after, _ := f.server.GetStats(t.Context()); err != nil || after.SumRequests()-before.SumRequests() != expectedRequests {
+			t.Errorf("write %d returned %v after %d requests, expected %d", index, err, after.SumRequests()-before.SumRequests(), expectedRequests)
+		}
+	}
+}
+
 // cancellingStore disconnects the client during the revalidation.
 type cancellingStore struct {
 	Store

@@ -1,0 +1,127 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+	smithyauth "github.com/aws/smithy-go/auth"
+	"github.com/aws/smithy-go/encoding/httpbinding"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// Requests whose result is only headers use the SDK's endpoint rules, credentials and signer, but not its middleware
+// stack, which is rebuilt for every request and costs more than the rest of a write-through.
+
+const (
+	emptyPayloadHash = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
+	unsignedPayload  = "UNSIGNED-PAYLOAD"
+	maxErrorBodySize = 64 << 10
+)
+
+// directSender signs and sends requests without a response body.
+type directSender struct {
+	options   s3.Options
+	signer    *v4.Signer
+	transport http.RoundTripper
+}
+
+func newDirectSender(options s3.Options, transport http.RoundTripper) directSender {
+	return directSender{options, v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }), transport}
+}
+
+// newRequest returns a request without a URL, which send resolves.
+func newRequest(method string, conditions object.WriteConditions) *http.Request {
+	request := &http.Request{Method: method, URL: new(url.URL), Header: http.Header{}}
+	if conditions.IfMatch != "" {
+		request.Header.Set("If-Match", conditions.IfMatch)
+	}
+	if conditions.IfNoneMatch != "" {
+		request.Header.Set("If-None-Match", conditions.IfNoneMatch)
+	}
+	return request
+}
+
+// resolveEndpoint returns the URL of path, and the service name and region to sign for.
+func (d *directSender) resolveEndpoint(ctx context.Context, path object.Path) (location url.URL, service, region string, err error) {
+	options := &d.options
+	endpoint, err := options.EndpointResolverV2.ResolveEndpoint(ctx, s3.EndpointParameters{
+		Bucket: new(path.Bucket()), Region: &options.Region, Endpoint: options.BaseEndpoint, ForcePathStyle: &options.UsePathStyle,
+		UseFIPS:      new(options.EndpointOptions.UseFIPSEndpoint == aws.FIPSEndpointStateEnabled),
+		UseDualStack: new(options.EndpointOptions.UseDualStackEndpoint == aws.DualStackEndpointStateEnabled),
+
+		DisableS3ExpressSessionAuth: options.DisableS3ExpressSessionAuth,
+	})
+	if err != nil {
+		return location, "", "", err
+	}
+	location = endpoint.URI
+	location.Path = strings.TrimSuffix(location.Path, "/") + "/" + path.Key()
+	location.RawPath = httpbinding.EscapePath(location.Path, false)
+	schemes, _ := smithyauth.GetAuthOptions(&endpoint.Properties)
+	for _, scheme := range schemes {
+		if scheme.SchemeID == "sigv4" {
+			service, _ = smithyhttp.GetSigV4SigningName(&scheme.SignerProperties)
+			region, _ = smithyhttp.GetSigV4SigningRegion(&scheme.SignerProperties)
+			return location, service, region, nil
+		}
+	}
+	return location, "", "", fmt.Errorf("the endpoint of bucket %q does not accept SigV4", path.Bucket())
+}
+
+// send sends request for path once, and closes the response's body. Its errors have the SDK's types.
+func (d *directSender) send(ctx context.Context, path object.Path, request *http.Request) (*http.Response, error) {
+	location, service, region, err := d.resolveEndpoint(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := d.options.Credentials.Retrieve(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("get credentials: %w", err)
+	}
+	payloadHash := emptyPayloadHash
+	if request.Body != nil {
+		payloadHash = unsignedPayload
+	}
+	request = request.WithContext(ctx)
+	location.RawQuery, request.URL = request.URL.RawQuery, &location
+	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
+	if err := d.signer.SignHTTP(ctx, credentials, request, payloadHash, service, region, time.Now()); err != nil {
+		return nil, err
+	}
+	response, err := d.transport.RoundTrip(request)
+	if err != nil {
+		return nil, fmt.Errorf("%s request: %w", request.Method, err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode < http.StatusMultipleChoices {
+		return response, nil
+	}
+	return nil, &smithyhttp.ResponseError{Response: &smithyhttp.Response{Response: response}, Err: readErrorBody(response)}
+}
+
+// readErrorBody returns a smithy.APIError, unless the body is cut or malformed and so proves nothing.
+func readErrorBody(response *http.Response) error {
+	var document struct{ Code, Message string }
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize))
+	if err == nil && len(body) > 0 {
+		err = xml.Unmarshal(body, &document)
+	}
+	if err != nil && err != io.EOF { //nolint:errorlint // only a bare io.EOF is a body without an element
+		return fmt.Errorf("read the error body: %w", err)
+	}
+	statusText := http.StatusText(response.StatusCode)
+	return &smithy.GenericAPIError{Code: cmp.Or(document.Code, strings.ReplaceAll(statusText, " ", "")), Message: cmp.Or(document.Message, statusText)}
+}
