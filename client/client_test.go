@@ -78,6 +78,9 @@ func TestWriteAndReadBack(t *testing.T) {
 		} {
 			path := client.NewPath("test", fmt.Sprint(name, "/../\xff ", size))
 			check(t, write(path))
+			if version, err := cache.Stat(t.Context(), path); err != nil || strings.Contains(version.ETag.String(), "-") != (size > 8<<20) {
+				t.Errorf("%s of %d bytes has the ETag %s (%v), expected a multipart upload only above 8 MiB", name, size, version.ETag, err)
+			}
 			actual, err := cache.ReadFile(t.Context(), path)
 			check(t, err)
 			file, err := cache.Open(t.Context(), path)

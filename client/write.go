@@ -2,11 +2,13 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"net/http"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -46,9 +48,10 @@ func (c *Client) DeleteIf(ctx context.Context, path Path, conditions WriteCondit
 
 // Copy copies source, with its attributes, to destination within the store. The result's Size may be unset.
 func (c *Client) Copy(ctx context.Context, destination, source Path) (Version, error) {
-	// The stat only selects the method: the store decides whether the source exists.
-	if version, err := c.Stat(ctx, source); err != nil || version.Size <= maxCopySize {
-		return c.router.Copy(ctx, destination, object.CopySource{Path: source}, object.CopyOptions{})
+	// The store refuses a source above its size limit with status 400. Asking for the size first would cost a round trip.
+	version, copyErr := c.router.Copy(ctx, destination, object.CopySource{Path: source}, object.CopyOptions{})
+	if copyErr == nil || object.ToError(copyErr).Status != http.StatusBadRequest {
+		return version, copyErr
 	}
 	if err := c.Sync(ctx, source); err != nil {
 		return Version{}, err
@@ -56,6 +59,9 @@ func (c *Client) Copy(ctx context.Context, destination, source Path) (Version, e
 	info, err := c.Head(ctx, source)
 	if err != nil {
 		return Version{}, err
+	}
+	if info.Size <= maxCopySize {
+		return Version{}, copyErr
 	}
 	parts := c.newUpload(ctx, destination, PutOptions{Attributes: info.Attributes})
 	partSize := max(256<<20, (info.Size+maxPartCount-1)/maxPartCount)
@@ -141,20 +147,36 @@ func (w *Writer) Write(data []byte) (total int, err error) {
 // ReadFrom implements io.ReaderFrom. An error of reader aborts the write, so that Close cannot store a truncated object.
 func (w *Writer) ReadFrom(reader io.Reader) (total int64, err error) {
 	for {
-		space, err := w.reserve()
-		if err != nil {
-			return total, err
-		}
-		count, err := reader.Read(space)
-		w.buffer, total = w.buffer[:len(w.buffer)+count], total+int64(count)
+		count, err := w.readOnce(reader)
+		total += int64(count)
 		if err == io.EOF { //nolint:errorlint // a wrapped EOF is a failure of reader
 			return total, nil
 		}
 		if err != nil {
-			w.fail(err)
+			if w.err == nil {
+				w.fail(err)
+			}
 			return total, err
 		}
 	}
+}
+
+// readOnce appends one read of reader. A full buffer is kept until a further byte arrives, so that an object of exactly
+// one part is a single request.
+func (w *Writer) readOnce(reader io.Reader) (int, error) {
+	if w.err == nil && len(w.buffer) == cap(w.buffer) {
+		var next [1]byte
+		count, readErr := reader.Read(next[:])
+		count, err := w.Write(next[:count])
+		return count, cmp.Or(err, readErr)
+	}
+	space, err := w.reserve()
+	if err != nil {
+		return 0, err
+	}
+	count, err := reader.Read(space)
+	w.buffer = w.buffer[:len(w.buffer)+count]
+	return count, err
 }
 
 // Close stores the object. When it returns nil, the store holds the object and every client sees it.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,7 @@ func newCatCommand() *cobra.Command {
 }
 
 func writeObjects(command *cobra.Command, c *client.Client, paths []object.Path) error {
+	enlargePipe(os.Stdout)
 	for _, path := range paths {
 		file, err := c.Open(command.Context(), path)
 		if err == nil {

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -41,6 +42,9 @@ func newCpCommand() *cobra.Command {
 			return errors.New("SOURCE and DESTINATION are both local: expected s3://BUCKET/KEY for one of them")
 		case len(sources) > 1 && !strings.HasSuffix(destination, "/"):
 			destination += "/"
+		}
+		if slices.Contains(sources, "-") {
+			enlargePipe(os.Stdin)
 		}
 		return runBatch(command, c, *parallelism, "copied", func(batch *transfer.Batch) {
 			for _, source := range sources {

@@ -84,6 +84,10 @@ func parseKey(record keyRecord) (*auth.Key, error) {
 // LoadCredentials returns the access key in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or in the AWS profile.
 // It never asks the instance metadata service, whose temporary keys no worker knows.
 func LoadCredentials(ctx context.Context) (id, secret string, err error) {
+	// The variables precede the profile. Loading that would also parse every certificate of AWS_CA_BUNDLE.
+	if environment, err := awsconfig.NewEnvConfig(); err == nil && environment.Credentials.HasKeys() {
+		return environment.Credentials.AccessKeyID, environment.Credentials.SecretAccessKey, nil
+	}
 	awsConfig, err := awsconfig.LoadDefaultConfig(ctx, awsconfig.WithEC2IMDSClientEnableState(imds.ClientDisabled))
 	if err != nil {
 		return "", "", err

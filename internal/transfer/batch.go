@@ -26,6 +26,8 @@ const (
 	maxConsecutiveFailures = 1000
 )
 
+var errIsDirectory = errors.New("the path is a directory: use --recursive")
+
 // Totals is the progress of a Batch. The Found fields grow while directories are being listed.
 type Totals struct {
 	FoundCount, FoundBytes, DoneCount, DoneBytes, FailureCount int64
@@ -159,7 +161,7 @@ func (b *Batch) walkObjects(directory object.Path, visit func(path object.Path, 
 // statObject is Stat with an error that explains how to name a directory.
 func (b *Batch) statObject(path object.Path) (object.Fingerprint, error) {
 	if strings.HasSuffix(string(path), "/") {
-		return object.Fingerprint{}, errors.New("the path is a directory: use --recursive")
+		return object.Fingerprint{}, errIsDirectory
 	}
 	version, err := b.client.Stat(b.ctx, path)
 	if errors.Is(err, object.ErrNotFound) {

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/config"
@@ -54,6 +56,27 @@ func completePath(destination object.Path, name string) object.Path {
 	return destination
 }
 
+// submitRemoteCopy sends the stat, which only provides the size to report, beside the copy.
+func (b *Batch) submitRemoteCopy(source, destination object.Path) error {
+	if strings.HasSuffix(string(source), "/") {
+		return errIsDirectory
+	}
+	stat := sync.OnceValues(func() (object.Fingerprint, error) { return b.statObject(source) })
+	b.submit(config.FormatRemotePath(source), 0, func(progress *progressCounter) error {
+		b.running.Go(func() {
+			version, _ := stat()
+			b.foundBytes.Add(version.Size)
+		})
+		_, err := b.client.Copy(b.ctx, destination, source)
+		version, statErr := stat()
+		if progress.add(version.Size); err != nil {
+			return cmp.Or(statErr, err)
+		}
+		return nil
+	})
+	return nil
+}
+
 func (b *Batch) submitRemoteCopies(source, destination object.Path, isRecursive bool) error {
 	submit := func(path object.Path, relativeKey string, version object.Fingerprint) {
 		if target := completePath(destination, relativeKey); target.Key() != "" {
@@ -65,11 +88,7 @@ func (b *Batch) submitRemoteCopies(source, destination object.Path, isRecursive 
 		}
 	}
 	if !isRecursive {
-		version, err := b.statObject(source)
-		if err == nil {
-			submit(source, getBaseName(source), version)
-		}
-		return err
+		return b.submitRemoteCopy(source, completePath(destination, getBaseName(source)))
 	}
 	source, destination = config.ToDirectory(source), config.ToDirectory(destination)
 	if destination.HasPrefix(source) {
@@ -94,7 +113,7 @@ func (b *Batch) submitUploads(source string, destination object.Path, isRecursiv
 		b.submitUpload(source, info.Size(), completePath(destination, filepath.Base(source)))
 		return nil
 	case !isRecursive:
-		return errors.New("the path is a directory: use --recursive")
+		return errIsDirectory
 	}
 	// The trailing separator makes WalkDir follow a source that is a symbolic link.
 	return filepath.WalkDir(source+"/", func(name string, entry fs.DirEntry, err error) error {
