@@ -100,32 +100,45 @@ func TestHitsDoNotAllocate(t *testing.T) {
 	}
 }
 
+// rewrite is a second write of the same bytes with other attributes, while the response to a stat is held.
+type rewrite struct {
+	path               object.Path
+	stat, waitForEarly func() (object.Info, error)
+	held               storetest.InjectedFault
+	hasOneFingerprint  bool
+}
+
+func (c *testCluster) rewriteDuringStat(attempt int) rewrite {
+	key := fmt.Sprint("object-", attempt)
+	path, first := c.putContent(key, []byte("content"), newAttributes(1))
+	c.setVersion(path, first)
+	stat := func() (object.Info, error) {
+		return c.getHolder(path, 0).Stat(context.Background(), native.StatRequest{Path: path, NeedsAttributes: true})
+	}
+	held := c.holdResponse("HeadObject")
+	waitForEarly := storetest.Start(stat)
+	held.Wait(1)
+	_, second := c.putContent(key, []byte("content"), newAttributes(2))
+	return rewrite{path, stat, waitForEarly, held, first == second}
+}
+
 func TestAttributesOfARecentWriteAreNotKeptOrSharedWithLaterRequests(t *testing.T) {
 	c := startCluster(t, 1)
 	c.dateOffset.Store(-60)
 	// Two writes of the same bytes, repeated until both fall in one second and so have one fingerprint.
 	for attempt := 0; ; attempt++ {
-		key := fmt.Sprint("object-", attempt)
-		path, first := c.putContent(key, []byte("content"), newAttributes(1))
-		c.setVersion(path, first)
-		stat := func() (object.Info, error) {
-			return c.getHolder(path, 0).Stat(t.Context(), native.StatRequest{Path: path, NeedsAttributes: true})
-		}
-		held := c.holdResponse("HeadObject")
-		waitForEarly := storetest.Start(stat)
-		held.Wait(1)
-		_, second := c.putContent(key, []byte("content"), newAttributes(2))
-		waitForLate := storetest.Start(stat)
-		held.Remove()
-		early, earlyErr := waitForEarly()
+		r := c.rewriteDuringStat(attempt)
+		waitForLate := storetest.Start(r.stat)
+		r.held.Remove()
+		early, earlyErr := r.waitForEarly()
 		late, lateErr := waitForLate()
-		if first != second {
+		if !r.hasOneFingerprint {
 			continue
 		}
 		if earlyErr != nil || lateErr != nil || early.Attributes != newAttributes(1) || late.Attributes != newAttributes(2) {
 			t.Errorf("attributes before the write %q (%v), and after it %q (%v)", early.Attributes, earlyErr, late.Attributes, lateErr)
 		}
-		if _, ok := c.getHolder(path, 0).TryStat(native.StatRequest{Path: path, NeedsAttributes: true}, clock.Now()); ok {
+		if _, ok := c.getHolder(r.path, 0).TryStat(native.StatRequest{Path: r.path, NeedsAttributes: true}, clock.Now()); ok {
 			t.Error("attributes that can still change were cached")
 		}
 		return
@@ -136,24 +149,15 @@ func TestAttributesOfADelayedResponseAreNotKept(t *testing.T) {
 	c := startCluster(t, 1)
 	c.dateOffset.Store(attributesSettleSeconds)
 	for attempt := 0; ; attempt++ {
-		key := fmt.Sprint("object-", attempt)
-		path, first := c.putContent(key, []byte("content"), newAttributes(1))
-		c.setVersion(path, first)
-		stat := func() (object.Info, error) {
-			return c.getHolder(path, 0).Stat(t.Context(), native.StatRequest{Path: path, NeedsAttributes: true})
-		}
-		held := c.holdResponse("HeadObject")
-		waitForEarly := storetest.Start(stat)
-		held.Wait(1)
-		_, second := c.putContent(key, []byte("content"), newAttributes(2))
+		r := c.rewriteDuringStat(attempt)
 		// A store that dates a response when it sends it can have this Date after a delay of one second.
 		time.Sleep(time.Second)
-		held.Remove()
-		if _, err := waitForEarly(); err != nil {
+		r.held.Remove()
+		if _, err := r.waitForEarly(); err != nil {
 			t.Fatal(err)
 		}
-		if first == second {
-			if late, err := stat(); err != nil || late.Attributes != newAttributes(2) {
+		if r.hasOneFingerprint {
+			if late, err := r.stat(); err != nil || late.Attributes != newAttributes(2) {
 				t.Errorf("attributes after the second write are %q (%v), expected %q", late.Attributes, err, newAttributes(2))
 			}
 			return

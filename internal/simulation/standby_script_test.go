@@ -24,6 +24,7 @@ func newStandbyScript(t *testing.T) *standbyScript {
 	s.directory = s.findDirectoryHeldBy(s.holder)
 	s.key = s.addKeyOwnedBy(s.directory, visitor, s.owner, s.heir)
 	s.putDirectly(s.key)
+	s.key.versions[1].requiredAt = s.now // so that the oracle cannot take a later absence for the first
 	return s
 }
 
