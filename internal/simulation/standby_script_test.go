@@ -68,15 +68,29 @@ func TestScriptHeirAnswersFromStandbyCopy(t *testing.T) {
 	s.expectStoreRequests(0, s.key, absent)
 }
 
+// The LIST is slow, so the watch outlasts the staleness bound by 5 s.
 func TestScriptStandbyCopyExpiresWithItsList(t *testing.T) {
 	s := newStandbyScript(t)
+	release := s.holdFirst(matchResponse(storeList))
 	s.openRangeView("")
 	s.putDirectly(s.key)
-	s.wait(20 * time.Second)
+	s.wait(4 * time.Second)
+	release()
+	s.wait(15 * time.Second)
 	s.crashOwner()
 	s.expectStoreRequests(0, s.key)
-	s.wait(10 * time.Second)
+	s.wait(11 * time.Second)
 	s.expectStoreRequests(1, s.key)
+}
+
+func TestScriptIsolatedHeirDoesNotAnswerFromStandbyCopy(t *testing.T) {
+	s := newStandbyScript(t)
+	s.openRangeView("")
+	s.crashOwner()
+	s.isolate(s.heir)
+	s.waitUntilSettledWithout(s.owner, s.heir)
+	s.putThrough(s.key)
+	s.expectWaiting(s.startAt(s.heir, s.newStat(s.key, false)), time.Second)
 }
 
 func TestScriptWriteWaitsForHeir(t *testing.T) {
