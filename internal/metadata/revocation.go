@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/loxbridge/ringcache/internal/object"
@@ -18,10 +19,14 @@ type RevokeRequest struct {
 var revokeMethod = peer.Method[RevokeRequest, peer.Empty]{Name: "revoke", IsUrgent: true}
 
 func (o *Owner) handleRevoke(from peer.Address, request *RevokeRequest, reply func(*peer.Empty, error)) {
-	if request.Sequence != 0 {
+	switch {
+	case request.Sequence != 0:
 		o.OnRevoked(from, request)
-	} else {
+	case request.Standby != ViewID{}:
 		o.recordStandbyRevocation(request.Standby, &request.Names)
+	default: // a relay drops the fields that its release does not know
+		reply(nil, object.ErrInvalidArgument.Withf("the revocation names no view"))
+		return
 	}
 	reply(&peer.Empty{}, nil)
 }
@@ -113,17 +118,24 @@ func (o *Owner) sendRevocations() {
 		if r.names.IsAll || len(r.names.Prefixes) > 0 {
 			o.revocations.ranged = append(o.revocations.ranged, r)
 		}
-		request := &RevokeRequest{Standby: w.ID, Names: r.names}
-		if w.IsServed {
-			request = &RevokeRequest{Sequence: w.ID.Sequence, Names: r.names}
-		}
-		revokeMethod.Call(o.network, r.target, request, w.installedAt.Add(o.retention), func(_ *peer.Empty, err error) {
-			if err == nil {
-				o.finishRevocations(func(other *revocation) bool { return other == r })
-			}
-		})
+		o.callTarget(r)
 	}
 	o.revocations.unsent = nil
+}
+
+func (o *Owner) callTarget(r *revocation) {
+	w := r.watch
+	request := &RevokeRequest{Standby: w.ID, Names: r.names}
+	if w.IsServed {
+		request = &RevokeRequest{Sequence: w.ID.Sequence, Names: r.names}
+	}
+	revokeMethod.Call(o.network, r.target, request, w.installedAt.Add(o.retention), func(_ *peer.Empty, err error) {
+		if err == nil {
+			o.finishRevocations(func(other *revocation) bool { return other == r })
+		} else if errors.Is(err, object.ErrInvalidArgument) && slices.Contains(o.revocations.pending, r) {
+			o.callTarget(r)
+		}
+	})
 }
 
 // isFenced reports whether the target of r can no longer use its copy, or this worker can no longer reply.

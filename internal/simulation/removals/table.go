@@ -99,7 +99,7 @@ var removals = []removal{
 	removeRule("A prefix sync waits for revocations", "metadata/sync.go",
 		"return s.OverlapsPrefix(request.Prefix)", "return false"),
 	removeRule("A revocation never ends on a timeout", "metadata/revocation.go",
-		"w.installedAt.Add(o.retention), func(_ *peer.Empty, err error) {\n\t\t\tif err == nil {",
+		"w.installedAt.Add(o.retention), func(_ *peer.Empty, err error) {\n\t\tif err == nil {",
 		"o.network.Now().Add(o.retention/8), func(_ *peer.Empty, err error) {\n\t\t\tif err == nil || err == peer.ErrTimeout {"),
 	removeRule("A revocation outlasts its holder until settlement", "metadata/revocation.go",
 		"if err == nil {", "if err == nil || err == object.ErrNotOwner {"),
