@@ -105,6 +105,7 @@ func (r *Router) getOnce(ctx context.Context, path object.Path, options *object.
 	if result.Length <= maxAwaitedSize {
 		err = stream.awaitWindow()
 	} else {
+		stream.requestBlocks() // They arrive while the caller sends the first block on.
 		err = stream.fill()
 	}
 	if err != nil {

@@ -120,6 +120,12 @@ func (s *Stream) awaitWindow() error {
 	return nil
 }
 
+func (s *Stream) requestBlocks() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.requestBlocksLocked()
+}
+
 // takeNextBlock returns nil at the end.
 func (s *Stream) takeNextBlock() *blockFuture {
 	s.mutex.Lock()
