@@ -52,6 +52,9 @@ func (r *Runtime) Collect(metrics chan<- prometheus.Metric) {
 		}
 		counts = map[*prometheus.Desc]map[string]uint64{eventsDescription: maps.Clone(r.eventCounts), messagesDescription: maps.Clone(r.messageCounts)}
 	})
+	if counts != nil {
+		counts[eventsDescription]["head_hedged"] = r.hedger.hedgeCount.Load()
+	}
 	for i, g := range gauges {
 		metrics <- prometheus.MustNewConstMetric(g.description, prometheus.GaugeValue, float64(values[i]))
 	}

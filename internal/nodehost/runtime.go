@@ -45,6 +45,7 @@ type Runtime struct {
 	group   sync.WaitGroup
 	drained chan struct{}
 	queue   eventQueue
+	hedger  hedger
 	// stopped is closed after the last event, and *unlocked when the latest exclusive hold of the lock ends.
 	stopped  chan struct{}
 	unlocked atomic.Pointer[chan struct{}]
@@ -222,11 +223,16 @@ func (h *host) startTask(level priority, work func(context.Context) (done func()
 	return cancel
 }
 
+// Observe hedges the HEADs that have no hint, which are those for the dirty keys of pages and for early refreshes.
 func (h *host) Observe(path object.Path, hint any, done func(object.Fingerprint, any, error)) func() {
-	return h.startTask(routine, func(ctx context.Context) func() {
+	observe := func(ctx context.Context) func() {
 		version, payload, err := h.config.Observe(ctx, path, hint)
 		return func() { done(version, payload, err) }
-	})
+	}
+	if hint != nil {
+		return h.startTask(routine, observe)
+	}
+	return h.startTask(routine, func(ctx context.Context) func() { return runHedged(ctx, &h.hedger, observe) })
 }
 
 func (h *host) List(request object.ListRequest, done func(object.ListPage, error)) func() {
