@@ -62,6 +62,9 @@ type section struct {
 	opening *opening
 	// passCount counts the requests for the section's first page, over all its views.
 	passCount int
+	// readAt is the time of the latest page that was not a hit, and longestPause is the longest time between two.
+	readAt       clock.Time
+	longestPause time.Duration
 }
 
 // NewHolder returns a Holder without views, and registers its calls on network.

@@ -183,6 +183,10 @@ func (h *Holder) recordUse(v *view, r *pageRead, now clock.Time) {
 	if v.readAt == 0 && !r.hasWaited {
 		h.reportProgress(v.section, false)
 	}
+	if s := v.section; s.readAt != 0 {
+		s.longestPause = max(s.longestPause, now.Sub(s.readAt))
+	}
+	v.section.readAt = now
 	v.readAt, v.isUsed = now, v.isUsed || !r.hasWaited
 	if computeCost(&v.dirty) >= refreshCost || now >= v.refreshAt && h.isWorthRefreshing(v) {
 		h.refreshView(v)

@@ -118,7 +118,9 @@ func (v *view) hasDemand() bool { return v.demand > v.pageCount }
 func (h *Holder) isWorthRefreshing(v *view) bool {
 	if v.IsServed {
 		// One pass over a large listing uses each view once, and must not list everything a second time.
-		return v.isUsed && v.section.passCount > 1
+		// Nor must many clients that pass together: their section then pauses for longer than it ever has.
+		s := v.section
+		return v.isUsed && s.passCount > 1 && h.network.Now().Sub(s.readAt) < 2*s.longestPause+h.config.MaxStaleness/8
 	}
 	isReplacement := func(w *metadata.Watch) bool {
 		return !w.IsServed && w.Start <= v.Start && !metadata.IsEarlierEnd(w.End, v.End) && w.StartedAt > v.startedAt

@@ -3,6 +3,7 @@
 package readahead
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -77,6 +78,10 @@ type Planner struct {
 	// isStalled is true if that client had to wait. stalledAt is the latest time at which a client was waiting.
 	isStalled bool
 	stalledAt clock.Time
+	// speedLimit, unless it is 0, is a lower window that applies while no client stalls. It comes from reachedPageCount,
+	// the size of the sections that clients have reached since measuredAt.
+	speedLimit, reachedPageCount int
+	measuredAt                   clock.Time
 
 	taskCount int
 }
@@ -101,6 +106,8 @@ func (p *Planner) getEnd(index int) string {
 // for the store, so it stays small for a client that is slower than the store, and for one that stops early.
 func (p *Planner) RecordProgress(start string, isStalled bool, now clock.Time) {
 	if isStalled {
+		p.window = p.getWindow()
+		p.speedLimit = 0
 		switch {
 		case now.Sub(p.stalledAt) >= stallInterval:
 		case p.window < fastGrowthWindow:
@@ -112,6 +119,7 @@ func (p *Planner) RecordProgress(start string, isStalled bool, now clock.Time) {
 	}
 	p.position, p.isStalled = start, isStalled
 	index := p.findIndex(start)
+	p.reachedPageCount += max(p.spans[index].pageCount, 1)
 	switch s := p.spans[index]; {
 	case s.state == opening, s.state == listed && !isStalled:
 	case s.start != start:
@@ -121,11 +129,29 @@ func (p *Planner) RecordProgress(start string, isStalled bool, now clock.Time) {
 	}
 }
 
+// measureSpeed limits the window to what the clients read in half of a lifetime, so that it does not expire unread.
+// Their speed shows only while the store does not hold them up.
+func (p *Planner) measureSpeed(now clock.Time) {
+	if elapsed := now.Sub(p.measuredAt); p.isStalled {
+		p.reachedPageCount, p.measuredAt = 0, now
+	} else if elapsed >= stallInterval {
+		p.speedLimit = max(int(time.Duration(p.reachedPageCount)*p.config.Lifetime/2/elapsed), minSplitWindow)
+		p.reachedPageCount, p.measuredAt = 0, now
+	}
+}
+
+func (p *Planner) getWindow() int { return min(p.window, cmp.Or(p.speedLimit, maxWindow)) }
+
 // PlanTasks returns the tasks to start now. The caller reports each with RecordResult or RecordFailure.
 func (p *Planner) PlanTasks(now clock.Time) (tasks []Task) {
-	first := p.findIndex(p.position)
-	spareCount := p.countSpare(first, now)
-	for index, pageCount := first, 0; index < len(p.spans) && pageCount < p.window && p.taskCount < maxTaskCount; index++ {
+	p.measureSpeed(now)
+	first, window := p.findIndex(p.position), p.getWindow()
+	spareCount := p.countSpare(first, window, now)
+	if window < p.window {
+		// A limited window is always full, so its last span would otherwise be listed by one task after another.
+		spareCount = max(spareCount, minSplitWindow)
+	}
+	for index, pageCount := first, 0; index < len(p.spans) && pageCount < window && p.taskCount < maxTaskCount; index++ {
 		s := p.spans[index]
 		if s.state == unlisted {
 			if s.canSplit && spareCount > 0 && p.window >= minSplitWindow {
@@ -145,7 +171,7 @@ func (p *Planner) PlanTasks(now clock.Time) (tasks []Task) {
 }
 
 // countSpare marks the expired spans in the window as unlisted, and returns how many more spans could be opened.
-func (p *Planner) countSpare(first int, now clock.Time) int {
+func (p *Planner) countSpare(first, window int, now clock.Time) int {
 	pageCount, unlistedCount := 0, 0
 	for _, s := range p.spans[first:] {
 		if s.state == listed && now.Sub(s.listedAt) > p.config.Lifetime {
@@ -154,11 +180,11 @@ func (p *Planner) countSpare(first int, now clock.Time) int {
 		if s.state == unlisted {
 			unlistedCount++
 		}
-		if pageCount += max(s.pageCount, 1); pageCount >= p.window {
+		if pageCount += max(s.pageCount, 1); pageCount >= window {
 			return 0
 		}
 	}
-	return min((p.window-pageCount)/2, maxTaskCount-p.taskCount-unlistedCount)
+	return min((window-pageCount)/2, maxTaskCount-p.taskCount-unlistedCount)
 }
 
 // splitSpan divides an unlisted span at up to limit keys, and returns their number.
