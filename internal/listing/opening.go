@@ -255,10 +255,10 @@ func (h *Holder) retryOpening(o *opening, err error) {
 	})
 }
 
-// restartSupersededOpenings does not let a client wait for a LIST whose install a sync of prefix has made certain to fail.
+// restartSupersededOpenings does not wait for the LISTs whose installs a sync of prefix will make fail.
 func (h *Holder) restartSupersededOpenings(prefix object.Path) {
 	for _, s := range h.getSections() {
-		if o := s.opening; o != nil && s.isServed && o.awaitedAt != 0 && o.attempt != nil && o.attempt.lanes != nil && s.Prefix.HasPrefix(prefix) {
+		if o := s.opening; o != nil && s.isServed && o.attempt != nil && o.attempt.lanes != nil && s.Prefix.HasPrefix(prefix) {
 			h.network.CountEvent("list_superseded")
 			h.retryOpening(o, metadata.ErrViewSuperseded)
 		}

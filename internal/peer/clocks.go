@@ -13,6 +13,8 @@ import (
 type clockSample struct {
 	sentAt, receivedAt clock.Time
 	settledEpoch       uint64
+	// pingedAt is the start of the latest round of pings that the peer has answered, or 0.
+	pingedAt clock.Time
 }
 
 // computeBound returns a lower bound on the peer's clock at the local time at.
@@ -25,6 +27,8 @@ func (s *clockSample) computeBound(at clock.Time) clock.Time {
 
 type clocks struct {
 	samples map[ring.Incarnation]*clockSample
+	// forgottenAt is the time of the latest ForgetClocks.
+	forgottenAt clock.Time
 	// waiters share the round of pings in flight. It is nil between rounds.
 	waiters []func(error)
 	// memberWaiters share the ping of one member.
@@ -96,7 +100,11 @@ func (n *Network) GetClockBound(member ring.Incarnation, at clock.Time, maxAge t
 }
 
 // ForgetClocks makes the next GetClockBounds ask every member, so that its bounds follow whatever has happened by now.
-func (n *Network) ForgetClocks() { clear(n.clocks.samples) }
+// A message that arrives meanwhile does not spare the ping, because it can have been sent earlier.
+func (n *Network) ForgetClocks() {
+	clear(n.clocks.samples)
+	n.clocks.forgottenAt = n.Now()
+}
 
 // GetClockBounds calls done, at a moment when the current epoch is settled on every member, with a lower bound on each
 // member's clock at that moment, in the order of Ring.Members. A sample loses 2% of its age in precision, so members
@@ -106,7 +114,7 @@ func (n *Network) GetClockBounds(maxAge time.Duration, deadline clock.Time, done
 		done(nil, object.ErrNotOwner)
 		return
 	}
-	epoch, oldest := n.Ring.Epoch, n.Now().Add(-maxAge)
+	epoch, oldest, forgottenAt := n.Ring.Epoch, n.Now().Add(-maxAge), n.clocks.forgottenAt
 	var attempt func(error)
 	attempt = func(err error) {
 		if err != nil {
@@ -116,7 +124,7 @@ func (n *Network) GetClockBounds(maxAge time.Duration, deadline clock.Time, done
 		n.WaitForEpoch(epoch, deadline, func(err error) {
 			if err != nil {
 				done(nil, err)
-			} else if bounds, missing := n.computeClockBounds(oldest); len(missing) == 0 {
+			} else if bounds, missing := n.computeClockBounds(oldest, forgottenAt); len(missing) == 0 {
 				done(bounds, nil)
 			} else {
 				n.pingMembers(missing, deadline, attempt)
@@ -125,7 +133,7 @@ func (n *Network) GetClockBounds(maxAge time.Duration, deadline clock.Time, done
 	}
 	if n.IsSettled() {
 		attempt(nil)
-	} else if _, missing := n.computeClockBounds(oldest); len(missing) == 0 {
+	} else if _, missing := n.computeClockBounds(oldest, forgottenAt); len(missing) == 0 {
 		attempt(nil)
 	} else {
 		// Each member then answers as it settles the epoch, before the requests that the takeover has delayed queue up.
@@ -133,14 +141,14 @@ func (n *Network) GetClockBounds(maxAge time.Duration, deadline clock.Time, done
 	}
 }
 
-func (n *Network) computeClockBounds(oldest clock.Time) (bounds []clock.Time, missing []ring.Incarnation) {
+func (n *Network) computeClockBounds(oldest, forgottenAt clock.Time) (bounds []clock.Time, missing []ring.Incarnation) {
 	now := n.Now()
 	bounds = make([]clock.Time, len(n.Ring.Members))
 	for i := range n.Ring.Members {
 		incarnation := n.Ring.Members[i].Incarnation
 		if sample := n.clocks.samples[incarnation]; incarnation == n.Self.Incarnation {
 			bounds[i] = now
-		} else if sample != nil && sample.receivedAt >= oldest && sample.settledEpoch == n.Ring.Epoch {
+		} else if sample != nil && sample.receivedAt >= oldest && sample.pingedAt >= forgottenAt && sample.settledEpoch == n.Ring.Epoch {
 			bounds[i] = sample.computeBound(now)
 		} else {
 			missing = append(missing, incarnation)
@@ -160,9 +168,14 @@ func (n *Network) pingMembers(members []ring.Incarnation, deadline clock.Time, d
 			waiter(err)
 		}
 	})
-	request := &pingRequest{n.Ring.Epoch}
+	request, startedAt := &pingRequest{n.Ring.Epoch}, n.Now()
 	for _, member := range members {
 		delete(n.clocks.samples, member) // so that the reply replaces it, however long the reply takes
-		pingMethod.Call(n, member, request, deadline, func(_ *Empty, err error) { finish(err) })
+		pingMethod.Call(n, member, request, deadline, func(_ *Empty, err error) {
+			if sample := n.clocks.samples[member]; sample != nil && err == nil {
+				sample.pingedAt = startedAt
+			}
+			finish(err)
+		})
 	}
 }
