@@ -122,13 +122,13 @@ func (s *Server) startConnection(socket *net.TCPConn) {
 
 // runSweeper enforces timeouts and detects disconnected clients until no connection is left.
 func (s *Server) runSweeper() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
 	for isSweeping := true; isSweeping; {
-		time.Sleep(tickInterval)
+		<-ticker.C
 		tick := s.tick.Add(1)
+		rawsocket.Sweep(&s.mutex, s.connections, func(connection *Connection) { connection.checkState(tick) })
 		s.mutex.Lock()
-		for connection := range s.connections {
-			connection.checkState(tick)
-		}
 		isSweeping = len(s.connections) > 0
 		s.isSweeping = isSweeping
 		s.mutex.Unlock()

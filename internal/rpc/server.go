@@ -225,11 +225,7 @@ func (s *Server) sweepConnections() {
 			return
 		case <-ticker.C:
 		}
-		s.mutex.Lock()
-		for connection := range s.connections {
-			connection.checkProgress()
-		}
-		s.mutex.Unlock()
+		rawsocket.Sweep(&s.mutex, s.connections, (*serverConnection).checkProgress)
 	}
 }
 
