@@ -57,7 +57,7 @@ func TestBytesInASocketOutliveTheReuseOfTheirSlot(t *testing.T) {
 	cache.Put(newBlock(key, version), AdmitByPolicy, nil)
 	hit, _ := cache.TryGet(key, version, 0, sentLength)
 	for isHandled := false; !isHandled; {
-		_, isHandled, err = (&zerocopy.Writer{Socket: socket}).TryWrite([]byte("head"), hit.Data)
+		_, isHandled, err = (&zerocopy.Writer{Socket: socket}).TryWrite([]byte("head"), hit.Data, false)
 		expectNoError(err)
 	}
 	hit.Owner.Release()

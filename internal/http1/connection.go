@@ -226,7 +226,7 @@ func (c *Connection) writePair(head, content []byte) (err error) {
 	if len(content) == 0 {
 		_, err = c.stream.Write(head)
 	} else if c.server.TLS == nil {
-		_, err = c.socket.WritePair(head, content)
+		_, err = c.socket.WritePair(head, content, false)
 	} else if _, err = c.stream.Write(head); err == nil {
 		_, err = c.stream.Write(content)
 	}

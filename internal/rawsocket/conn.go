@@ -30,6 +30,7 @@ type transfer struct {
 	head, buffer []byte
 	count        int
 	errno        syscall.Errno
+	canHandOff   bool
 	callback     func(descriptor uintptr) bool
 }
 
@@ -52,7 +53,7 @@ func (c *Conn) GetRaw() syscall.RawConn { return c.raw }
 func (t *transfer) sendRest(descriptor uintptr) bool {
 	for count := 0; t.count < len(t.head)+len(t.buffer); t.count += count {
 		if t.count < len(t.head) {
-			count, t.errno = sendPair(int(descriptor), t.head[t.count:], t.buffer)
+			count, t.errno = sendPair(int(descriptor), t.head[t.count:], t.buffer, t.canHandOff)
 		} else {
 			count, t.errno = Send(int(descriptor), t.buffer[t.count-len(t.head):])
 		}
@@ -81,16 +82,17 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (c *Conn) Write(buffer []byte) (int, error) { return c.WritePair(nil, buffer) }
+func (c *Conn) Write(buffer []byte) (int, error) { return c.WritePair(nil, buffer, false) }
 
-// WritePair writes head and then buffer, without copying them together.
-func (c *Conn) WritePair(head, buffer []byte) (int, error) {
+// WritePair writes head and then buffer, without copying them together. If canHandOff is true, it makes an ordinary
+// system call, so the scheduler can run other goroutines on another thread while the kernel sends a large buffer.
+func (c *Conn) WritePair(head, buffer []byte, canHandOff bool) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	if count, isHandled, err := c.zeroCopy.TryWrite(head, buffer); isHandled {
+	if count, isHandled, err := c.zeroCopy.TryWrite(head, buffer, canHandOff); isHandled {
 		return count, err
 	}
-	c.write.head, c.write.buffer = head, buffer
+	c.write.head, c.write.buffer, c.write.canHandOff = head, buffer, canHandOff
 	return c.write.finish("write", c.raw.Write(c.write.callback))
 }
 

@@ -27,11 +27,15 @@ func Send(descriptor int, buffer []byte) (int, syscall.Errno) {
 }
 
 // sendPair writes head, which is not empty, and then data, with one system call.
-func sendPair(descriptor int, head, data []byte) (int, syscall.Errno) {
+func sendPair(descriptor int, head, data []byte, canHandOff bool) (int, syscall.Errno) {
 	vectors := [2]unix.Iovec{{Base: &head[0]}, {Base: unsafe.SliceData(data)}}
 	vectors[0].SetLen(len(head))
 	vectors[1].SetLen(len(data))
 	message := unix.Msghdr{Iov: &vectors[0], Iovlen: 2}
+	if canHandOff {
+		size, _, errno := syscall.Syscall(unix.SYS_SENDMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL)
+		return max(int(size), 0), errno
+	}
 	size, _, errno := syscall.RawSyscall(unix.SYS_SENDMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL)
 	return max(int(size), 0), errno
 }

@@ -25,4 +25,6 @@ func Send(descriptor int, buffer []byte) (int, syscall.Errno) {
 }
 
 // sendPair writes only head. The caller sends data as it does the rest of any partial write.
-func sendPair(descriptor int, head, _ []byte) (int, syscall.Errno) { return Send(descriptor, head) }
+func sendPair(descriptor int, head, _ []byte, _ bool) (int, syscall.Errno) {
+	return Send(descriptor, head)
+}

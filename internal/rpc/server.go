@@ -124,6 +124,9 @@ type Server struct {
 	idleGoroutines chan func()
 	idleCount      atomic.Int32
 
+	// hasSmallWrites is true if a response without uncopied data was written since the last one with it.
+	hasSmallWrites atomic.Bool
+
 	inFlight, bufferedBytes                         atomic.Int64
 	shedCalls, failedHandshakes, stalledConnections atomic.Int64
 

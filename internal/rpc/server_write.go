@@ -101,12 +101,22 @@ func (c *serverConnection) send(frame header, head, data []byte) {
 // writeLocked writes frames and data, and closes the connection if that fails.
 func (c *serverConnection) writeLocked(frames, data []byte) {
 	c.writeSequence.Add(1)
-	err := writeFrames(c.stream, frames, data)
+	err := writeFrames(c.stream, frames, data, c.server.recordWrite(len(data) > 0))
 	c.writeSequence.Add(1)
 	c.sentBytes.Add(int64(len(frames) + len(data)))
 	if err != nil {
 		c.close()
 	}
+}
+
+// recordWrite reports whether a write is large and competes with small ones. Handing its processor off keeps their p99
+// low, and costs CPU that a server with only large responses can save (journal/hit-path.md).
+func (s *Server) recordWrite(isLarge bool) (canHandOff bool) {
+	if s.hasSmallWrites.Load() != isLarge {
+		return false
+	}
+	s.hasSmallWrites.Store(!isLarge)
+	return isLarge
 }
 
 // checkProgress runs once per sweepInterval. It closes the connection if one write has blocked for WriteTimeout, and

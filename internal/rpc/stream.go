@@ -87,7 +87,7 @@ func (w *chunkWriter) Write(data []byte) (count int, err error) {
 		chunk := data[count:min(len(data), count+maxChunkSize)]
 		if err = errAnswered; len(w.call.done) == 0 {
 			frame := header{frameType: frameChunk, callID: w.call.id, dataSize: uint32(len(chunk))}
-			err = writeFrames(w.connection.stream, frame.append(nil), chunk)
+			err = writeFrames(w.connection.stream, frame.append(nil), chunk, false)
 		}
 		if err != nil {
 			w.hasFailed = true

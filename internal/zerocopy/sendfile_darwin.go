@@ -9,4 +9,6 @@ import (
 
 func isPaced(syscall.RawConn) bool { return false }
 
-func sendFile(syscall.RawConn, []byte, int, int64, int) (int, error) { return 0, errors.ErrUnsupported }
+func sendFile(syscall.RawConn, []byte, int, int64, int, bool) (int, error) {
+	return 0, errors.ErrUnsupported
+}

@@ -22,15 +22,18 @@ func isPaced(socket syscall.RawConn) bool {
 	return strings.HasPrefix(name, "bbr")
 }
 
-// sendFile makes raw system calls, as package rawsocket does: the socket is nonblocking, and the file is in memory.
-func sendFile(socket syscall.RawConn, head []byte, file int, offset int64, length int) (total int, err error) {
+// sendFile can make raw system calls, because the socket is nonblocking and the file is in memory.
+func sendFile(socket syscall.RawConn, head []byte, file int, offset int64, length int, canHandOff bool) (total int, err error) {
 	waitErr := socket.Write(func(descriptor uintptr) (isDone bool) {
 		for err == nil && total < len(head)+length {
 			var count uintptr
 			var errno syscall.Errno
-			if total < len(head) {
+			switch {
+			case total < len(head):
 				count, _, errno = syscall.RawSyscall6(unix.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(&head[total])), uintptr(len(head)-total), unix.MSG_MORE|unix.MSG_NOSIGNAL, 0, 0)
-			} else {
+			case canHandOff:
+				count, _, errno = syscall.Syscall6(unix.SYS_SENDFILE, descriptor, uintptr(file), uintptr(unsafe.Pointer(&offset)), uintptr(len(head)+length-total), 0, 0)
+			default:
 				count, _, errno = syscall.RawSyscall6(unix.SYS_SENDFILE, descriptor, uintptr(file), uintptr(unsafe.Pointer(&offset)), uintptr(len(head)+length-total), 0, 0)
 			}
 			switch {

@@ -54,7 +54,8 @@ type Writer struct {
 }
 
 // TryWrite writes head and then data, if data can be sent by reference. Otherwise it writes nothing, and isHandled is false.
-func (w *Writer) TryWrite(head, data []byte) (count int, isHandled bool, err error) {
+// If canHandOff is false, it makes raw system calls, which do not notify the scheduler.
+func (w *Writer) TryWrite(head, data []byte, canHandOff bool) (count int, isHandled bool, err error) {
 	if len(data) < minSize {
 		return 0, false, nil
 	}
@@ -67,7 +68,7 @@ func (w *Writer) TryWrite(head, data []byte) (count int, isHandled bool, err err
 	for _, mapping := range getMappings() {
 		offset := uintptr(unsafe.Pointer(&data[0])) - uintptr(unsafe.Pointer(&mapping.Bytes[0]))
 		if offset < uintptr(len(mapping.Bytes)) && mapping.Claim(int(offset), len(data)) {
-			count, err = sendFile(w.Socket, head, mapping.Descriptor, int64(offset), len(data))
+			count, err = sendFile(w.Socket, head, mapping.Descriptor, int64(offset), len(data), canHandOff)
 			return count, true, err
 		}
 	}
