@@ -40,6 +40,7 @@ type fileSystem struct {
 	owner             gofuse.Owner
 	mountedAt         int64
 	canMapDirectFiles bool
+	poller            requestPoller
 
 	nodes       *nodeTable
 	drafts      draftTable

@@ -21,6 +21,8 @@ type reader struct {
 	mu sync.Mutex
 	// nextOffset is where the last direct read ended.
 	nextOffset int64
+	// repliedAt is when the last read of the stream was answered.
+	repliedAt time.Time
 	// stream reads ahead of nextOffset. It is nil until two reads are contiguous.
 	stream       *client.File
 	cancelStream context.CancelFunc
@@ -36,6 +38,7 @@ func (f *fileSystem) openForReading(path object.Path, version object.Fingerprint
 
 // Init notes whether the kernel allows mmap of a file whose reads bypass the page cache, as Linux does from 6.6.
 func (f *fileSystem) Init(server *gofuse.Server) {
+	f.poller.enable()
 	f.canMapDirectFiles = server.KernelSettings().Flags64()&gofuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 }
 
@@ -69,9 +72,14 @@ func (f *fileSystem) readVersion(r *reader, buffer []byte, offset int64, isDirec
 		r.mu.Lock()
 		isContiguous := offset == r.nextOffset
 		if r.nextOffset = offset + int64(len(buffer)); isContiguous {
+			result := &streamResult{reader: r}
+			if time.Since(r.repliedAt) < maxPollTime {
+				result.poller = &f.poller
+			}
 			data, err := f.readStreamLocked(r, buffer, offset)
 			if err == nil {
-				return &streamResult{gofuse.ReadResultData(data), data, r}, nil
+				result.ReadResult, result.data = gofuse.ReadResultData(data), data
+				return result, nil
 			}
 			r.closeStreamLocked()
 			r.mu.Unlock()
@@ -110,12 +118,20 @@ type streamResult struct {
 	gofuse.ReadResult
 	data   []byte
 	reader *reader
+	// poller is nil unless the reader is expected to return at once.
+	poller *requestPoller
 }
 
 // Slices makes go-fuse call Done after it has written the reply rather than before.
 func (s *streamResult) Slices() ([][]byte, gofuse.Status) { return [][]byte{s.data}, gofuse.OK }
 
-func (s *streamResult) Done() { s.reader.mu.Unlock() }
+func (s *streamResult) Done() {
+	s.reader.repliedAt = time.Now()
+	s.reader.mu.Unlock()
+	if s.poller != nil {
+		s.poller.waitForRequest()
+	}
+}
 
 func (r *reader) closeStreamLocked() {
 	if r.stream != nil {
