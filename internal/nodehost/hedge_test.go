@@ -12,12 +12,12 @@ import (
 func measureHedged(h *hedger, latencies ...time.Duration) (elapsed time.Duration, callCount int) {
 	var started atomic.Int64
 	startedAt := time.Now()
-	runHedged(context.Background(), h, func(ctx context.Context) error {
+	runHedged(context.Background(), h, func(ctx context.Context) struct{} {
 		select {
 		case <-time.After(latencies[min(int(started.Add(1)), len(latencies))-1]):
 		case <-ctx.Done():
 		}
-		return nil
+		return struct{}{}
 	})
 	return time.Since(startedAt), int(started.Load())
 }
