@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"slices"
 	"sort"
 	"strings"
 	"unsafe"
@@ -109,9 +110,10 @@ func (v *view) concatenateLanes(lanes []*lane, maxEntryCount int) {
 		}
 	}
 	v.entryCount, v.offsets = len(v.offsets), append(v.offsets, uint32(byteCount))
-	v.entries = make(object.Entries, 0, byteCount)
-	for _, part := range parts {
-		v.entries = append(v.entries, part...)
+	if len(parts) == 1 && cap(parts[0]) <= byteCount+byteCount/4 {
+		v.entries = parts[0] // most views of a first pass are one whole page
+	} else {
+		v.entries = slices.Concat(parts...)
 	}
 	if v.entryCount > maxEntryCount {
 		v.entryCount = maxEntryCount / 2

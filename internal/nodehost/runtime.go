@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/cpulimit"
 	"github.com/loxbridge/ringcache/internal/node"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
@@ -244,7 +245,7 @@ func (h *host) List(request object.ListRequest, done func(object.ListPage, error
 
 func (h *host) Compute(work, done func()) {
 	h.group.Go(func() {
-		work()
+		cpulimit.Run(work)
 		h.queue.push(shared, done)
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"github.com/loxbridge/ringcache/internal/cpulimit"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -64,7 +65,7 @@ func (c *Client) ObserveList(ctx context.Context, request object.ListRequest) (p
 	return page, timing, err
 }
 
-func readListPage(body io.ReadCloser, request object.ListRequest) (object.ListPage, error) {
+func readListPage(body io.ReadCloser, request object.ListRequest) (page object.ListPage, err error) {
 	defer body.Close()
 	buffer := listBuffers.Get().(*bytes.Buffer)
 	defer listBuffers.Put(buffer)
@@ -72,7 +73,7 @@ func readListPage(body io.ReadCloser, request object.ListRequest) (object.ListPa
 	if _, err := buffer.ReadFrom(io.LimitReader(body, maxListResponseSize)); err != nil {
 		return object.ListPage{}, err
 	}
-	page, err := parseListPage(buffer.Bytes(), request)
+	cpulimit.Run(func() { page, err = parseListPage(buffer.Bytes(), request) })
 	return page, markInvalid(err)
 }
 
