@@ -12,8 +12,9 @@ import (
 	"github.com/loxbridge/ringcache/internal/peer"
 )
 
-// clusterLaneCount LISTs of 200 ms in flight take about half of a prefix's request budget.
-const clusterLaneCount = 360
+// clusterLaneCount LISTs of 400 ms in flight take about half of a prefix's request budget. Faster ones wait in the rate
+// limiter for the difference.
+const clusterLaneCount = 720
 
 // pacer admits the range-sync openings of one top prefix. If they queued in the rate limiter instead, each view would
 // be old before its first LIST, and be refreshed sooner, which lengthens that queue.
