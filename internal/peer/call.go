@@ -67,7 +67,7 @@ const (
 type call struct {
 	request                Envelope
 	isUrgent, isBackground bool
-	deadline               clock.Time
+	startedAt, deadline    clock.Time
 	// probedAt is the time of the first retransmission that the target has not answered, or 0.
 	probedAt     clock.Time
 	attemptCount int
@@ -90,7 +90,7 @@ func (m Method[Request, Reply]) Handle(n *Network, handler func(from Address, re
 // object.ErrNotOwner if the target is not in the ring or leaves it, and ErrTimeout after deadline.
 func (m Method[Request, Reply]) Call(n *Network, to ring.Incarnation, request *Request, deadline clock.Time, done func(*Reply, error)) {
 	n.lastCallID++
-	c := &call{isUrgent: m.IsUrgent, isBackground: m.IsBackground, deadline: deadline}
+	c := &call{isUrgent: m.IsUrgent, isBackground: m.IsBackground, startedAt: n.Now(), deadline: deadline}
 	c.request = Envelope{To: Address{Incarnation: to}, Method: m.Name, CallID: n.lastCallID, IsBulk: m.IsBulk, Body: request}
 	c.done = func(body any, err error) {
 		reply, _ := body.(*Reply)
@@ -170,9 +170,7 @@ func (n *Network) abortCalls() {
 
 func (n *Network) transmit(c *call) {
 	envelope := c.request
-	if c.attemptCount%2 == 1 {
-		envelope.Via = n.chooseRelay(c)
-	}
+	envelope.Via = n.chooseRoute(c)
 	n.send(&envelope)
 	if envelope.To.Incarnation == n.Self.Incarnation {
 		return
@@ -205,18 +203,6 @@ func (n *Network) scheduleRetransmission(c *call, sentAt clock.Time) {
 			n.transmit(c)
 		}
 	})
-}
-
-// chooseRelay returns a different third worker for each attempt, or the zero Address in a ring of two.
-func (n *Network) chooseRelay(c *call) Address {
-	members := n.Ring.Members
-	for offset := range min(len(members), 3) {
-		member := &members[(c.request.CallID+uint64(c.attemptCount/2+offset))%uint64(len(members))]
-		if member.Incarnation != n.Self.Incarnation && member.Incarnation != c.request.To.Incarnation {
-			return Address{member.Incarnation, member.Address}
-		}
-	}
-	return Address{}
 }
 
 func (n *Network) send(envelope *Envelope) {
@@ -258,10 +244,8 @@ func (n *Network) HandleEnvelope(envelope *Envelope) {
 		n.serveRequest(envelope)
 		return
 	}
-	if envelope.Via.Incarnation == 0 {
-		n.repliedAt[envelope.From.Incarnation] = n.Now()
-	}
 	c := n.calls[envelope.CallID]
+	n.recordRoute(envelope, c)
 	switch {
 	case c == nil || c.request.To.Incarnation != envelope.From.Incarnation:
 	case envelope.Kind == KindProgress:

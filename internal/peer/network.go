@@ -50,6 +50,7 @@ type Network struct {
 	calls      map[uint64]*call
 	serving    map[servingKey]Address          // requests in progress, with the relay of their latest copy
 	repliedAt  map[ring.Incarnation]clock.Time // the latest reply that took no relay
+	detours    map[ring.Incarnation]*detour
 	clocks     clocks
 }
 
@@ -61,6 +62,7 @@ func NewNetwork(self ring.Member, host Host, membership Membership, requestTimeo
 		calls:     map[uint64]*call{},
 		serving:   map[servingKey]Address{},
 		repliedAt: map[ring.Incarnation]clock.Time{},
+		detours:   map[ring.Incarnation]*detour{},
 		clocks:    clocks{samples: map[ring.Incarnation]*clockSample{}, memberWaiters: map[ring.Incarnation][]func(){}},
 	}
 	n.registerPing()
@@ -132,6 +134,7 @@ func (n *Network) AdoptEpoch(current *ring.Ring) {
 	n.Ring = current
 	maps.DeleteFunc(n.clocks.samples, func(member ring.Incarnation, _ *clockSample) bool { return current.FindMember(member) == nil })
 	clear(n.repliedAt)
+	clear(n.detours)
 	n.abortCalls()
 }
 

@@ -4,7 +4,7 @@ import "slices"
 
 // protocolBranches are the arguments of CountEvent in the state machines. A test keeps the list complete.
 var protocolBranches = []string{
-	"call_relayed", "call_retransmitted", "common_prefix_resolved", "dirty_keys_prefetched",
+	"call_detoured", "call_relayed", "call_retransmitted", "common_prefix_resolved", "dirty_keys_prefetched",
 	"dropped_result_returned", "empty_page_skipped",
 	"empty_section_extended",
 	"entries_bulk_inserted", "entries_evicted", "entry_refreshed", "inherited_view_revoked", "install_skipped_path", "install_superseded", "install_without_memory",

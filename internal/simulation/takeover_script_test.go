@@ -8,7 +8,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/metadata"
 )
 
-// These scripts cover the short peer lease, and the waits that a takeover or a join adds to a listing.
+// These scripts cover the short peer lease, and the waits that a takeover, a join or a broken link adds to a listing.
 
 // waitForHeartbeat waits until w has sent a heartbeat that asks for a short lease, or for a full one.
 func (s *script) waitForHeartbeat(w *worker, isShort bool) {
@@ -107,5 +107,27 @@ func TestScriptPageAsksAgainOnlyForKeysOfCrashedOwner(t *testing.T) {
 	})
 	if s.list(newQuery(prefix, "")); statCount != 1 {
 		t.Fatalf("the surviving owner was asked %d times, expected once", statCount)
+	}
+}
+
+func TestScriptBrokenLinkDelaysOnlyTheFirstCall(t *testing.T) {
+	s := newScript(t, 3)
+	holder, owner := s.workers[0], s.workers[1]
+	prefix := s.findDirectoryHeldBy(holder)
+	k := s.addKeyOwnedBy(prefix, owner)
+	s.list(newQuery(prefix, ""))
+	s.putThrough(k)
+	s.stat(k)
+	readPage := func() time.Duration { return s.finish(s.start(s.newFirstPage(newQuery(prefix, "")))) }
+	repair := s.applyEffect(effectDrop, func(t *transit) bool { return t.from == holder && t.to == owner })
+	if first, second := readPage(), readPage(); first < 200*time.Millisecond || second > 20*time.Millisecond {
+		t.Fatalf("the pages took %v and %v, expected only the first to wait for a retransmission", first, second)
+	}
+	repair()
+	s.wait(time.Second)
+	readPage()
+	relayedCount := s.branchCounts["call_relayed"]
+	if readPage(); s.branchCounts["call_relayed"] != relayedCount {
+		t.Fatal("a call was relayed after the link had healed")
 	}
 }
