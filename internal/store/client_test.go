@@ -176,6 +176,15 @@ func TestMutationErrorsTellTheOutcome(t *testing.T) {
 	}
 }
 
+func TestErrorInBodyFailsPutAndDelete(t *testing.T) {
+	_, client := startStore(t, emulator.Fault{Kind: emulator.FaultErrorInBody, Operations: []string{"PutObject", "DeleteObject"}})
+	_, putErr := client.Put(t.Context(), testPath, newBody([]byte("a")), object.PutOptions{})
+	deleteErr := client.Delete(t.Context(), testPath, object.WriteConditions{})
+	if !errors.Is(putErr, object.ErrInternal) || !errors.Is(deleteErr, object.ErrInternal) {
+		t.Errorf("the PUT returned %v and the DELETE %v, expected %v", putErr, deleteErr, object.ErrInternal)
+	}
+}
+
 func TestRefusedMutationIsNotApplied(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

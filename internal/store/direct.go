@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/xml"
@@ -106,16 +107,24 @@ func (d *directSender) send(ctx context.Context, path object.Path, request *http
 		return nil, fmt.Errorf("%s request: %w", request.Method, err)
 	}
 	defer response.Body.Close()
-	if response.StatusCode < http.StatusMultipleChoices {
+	isSuccess := response.StatusCode < http.StatusMultipleChoices
+	if isSuccess && response.Body == http.NoBody {
 		return response, nil
 	}
-	return nil, &smithyhttp.ResponseError{Response: &smithyhttp.Response{Response: response}, Err: readErrorBody(response)}
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize))
+	if isSuccess {
+		// A store can send status 200 and then an error document. A cut body can be the start of one.
+		if err == nil && !bytes.Contains(body, []byte("<Error")) {
+			return response, nil
+		}
+		response.StatusCode = http.StatusInternalServerError
+	}
+	return nil, &smithyhttp.ResponseError{Response: &smithyhttp.Response{Response: response}, Err: parseErrorBody(response, body, err)}
 }
 
-// readErrorBody returns a smithy.APIError, unless the body is cut or malformed and so proves nothing.
-func readErrorBody(response *http.Response) error {
+// parseErrorBody returns a smithy.APIError, unless the body is cut, as err then says, or malformed, and so proves nothing.
+func parseErrorBody(response *http.Response, body []byte, err error) error {
 	var document struct{ Code, Message string }
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize))
 	if err == nil && len(body) > 0 {
 		err = xml.Unmarshal(body, &document)
 	}
