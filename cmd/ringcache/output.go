@@ -31,7 +31,10 @@ func printResult(command *cobra.Command, value any, format string, arguments ...
 // printError writes err, whose text may contain keys, without control characters other than line breaks.
 func printError(output io.Writer, err error) {
 	for line := range strings.SplitSeq(err.Error(), "\n") {
-		_, _ = fmt.Fprintln(output, "ringcache:", quoteIfUnsafe(line))
+		if hasUnprintableText(line) {
+			line = strconv.Quote(line)
+		}
+		_, _ = fmt.Fprintln(output, "ringcache:", line)
 	}
 }
 
@@ -45,12 +48,16 @@ func isPlainText(text string) bool {
 	return true
 }
 
+func hasUnprintableText(text string) bool {
+	return strings.ContainsFunc(text, func(r rune) bool { return r == utf8.RuneError || !strconv.IsPrint(r) })
+}
+
 // quoteIfUnsafe returns text as a Go string literal if it could control a terminal, span lines or pass for a literal.
 func quoteIfUnsafe(text string) string {
 	if isPlainText(text) {
 		return text
 	}
-	if strings.HasPrefix(text, `"`) || strings.ContainsFunc(text, func(r rune) bool { return r == utf8.RuneError || !strconv.IsPrint(r) }) {
+	if strings.HasPrefix(text, `"`) || hasUnprintableText(text) {
 		return strconv.Quote(text)
 	}
 	return text
