@@ -21,9 +21,9 @@ const (
 	lateSampleLimit = 100
 	// overloadPeriod is how long the server stays overloaded after a refusal.
 	overloadPeriod = time.Second
-	// A refusal takes the same two system calls as a hit, about 15 µs, however many requests share them. This limit
-	// keeps refusals under 5% of the CPU. Past it, late requests are served.
-	maxRefusalsPerCoreSecond = 2500
+	// A refusal takes the same two system calls as a hit, and 20 to 30 µs in all, however many requests share them.
+	// This limit keeps refusals under 5% of the CPU. Past it, late requests are served.
+	maxRefusalsPerCoreSecond = 1500
 )
 
 // Controller is shared by the servers of one process. A nil Controller refuses nothing.
