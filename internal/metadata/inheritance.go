@@ -1,12 +1,8 @@
 package metadata
 
 import (
-	"time"
-
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/peer"
-	"github.com/loxbridge/ringcache/internal/ring"
 )
 
 // A new owner that has not yet observed or synced a path may adopt its previous version: one that is at least as new as
@@ -118,86 +114,4 @@ func (o *Owner) serveInheritedVersion(l *lookup, now clock.Time) bool {
 		l.done(previous.version, nil, nil)
 	}
 	return ok
-}
-
-type handoverRequest struct {
-	Path  object.Path
-	Epoch uint64
-}
-
-type handoverReply struct {
-	Version object.Fingerprint
-	IsKnown bool
-	// Age is the time since the start of the version's observation.
-	Age time.Duration
-}
-
-var handoverMethod = peer.Method[handoverRequest, handoverReply]{Name: "handover"}
-
-// offerMethod tells a joiner that the sender has entries or standby copies to hand over.
-var offerMethod = peer.Method[peer.Empty, peer.Empty]{Name: "offer"}
-
-// Each request for a handover costs one credit and each adopted version earns handoverReward, so that a joiner stops
-// asking if its misses were not cached before it joined either.
-const (
-	maxHandoverCredit = 4096
-	handoverReward    = 16
-)
-
-func (o *Owner) offerHandover(previous, current *ring.Ring) {
-	for i := 0; i < len(current.Members) && (o.table.countEntries() > 0 || o.standbyBytes > 0); i++ {
-		if member := current.Members[i].Incarnation; previous.FindMember(member) == nil {
-			offerMethod.Call(o.network, member, &peer.Empty{}, o.network.NewDeadline(), func(*peer.Empty, error) {})
-		}
-	}
-}
-
-func (o *Owner) handleOffer(from peer.Address, _ *peer.Empty, reply func(*peer.Empty, error)) {
-	o.offers[from.Incarnation] = true
-	reply(&peer.Empty{}, nil)
-}
-
-func (o *Owner) handleHandover(_ peer.Address, request *handoverRequest, reply func(*handoverReply, error)) {
-	now, result := o.network.Now(), &handoverReply{}
-	if o.ownership.findEpoch(request.Epoch+1) >= 0 {
-		if found := o.findPreviousVersion(request.Path, request.Epoch); found.confirmedAt != 0 {
-			result = &handoverReply{found.version, true, now.Sub(found.confirmedAt)}
-		}
-	}
-	reply(result, nil)
-}
-
-// requestHandover reports whether it has asked for the previous version of the flight's path. If that cannot be
-// adopted, it calls observe.
-func (o *Owner) requestHandover(f *flight, observe func()) bool {
-	current := o.network.Ring
-	epoch, ok := o.canAdopt(f.path, f.startedAt)
-	if !ok || o.ownership.findEpoch(epoch) >= 0 || o.handoverCredit == 0 || len(current.Members) < 2 {
-		return false
-	}
-	_, heir := current.GetOwnerAndHeirIndexes(f.path.Hash())
-	if !o.offers[current.Members[heir].Incarnation] {
-		return false
-	}
-	o.handoverCredit--
-	// The deadline has passed at the first retransmission, so a silent worker delays the miss only until then.
-	handoverMethod.Call(o.network, current.Members[heir].Incarnation, &handoverRequest{f.path, epoch}, f.startedAt, func(reply *handoverReply, err error) {
-		if o.flights[f.path] != f {
-			return
-		}
-		var previous previousVersion
-		if err == nil && reply.IsKnown {
-			previous = previousVersion{reply.Version, f.startedAt.Add(-clock.AddDrift(reply.Age))}
-		}
-		now := o.network.Now()
-		if _, ok := o.canAdopt(f.path, now); ok && o.isUsable(f.path, previous, now) {
-			o.adoptVersion(f.path, previous, now)
-			o.network.CountEvent("version_handed_over")
-			o.handoverCredit = min(o.handoverCredit+handoverReward, maxHandoverCredit)
-			o.abortFlight(f)
-		} else {
-			observe()
-		}
-	})
-	return true
 }

@@ -64,7 +64,8 @@ type Owner struct {
 
 	revokedByOwners map[ViewID]*Names // in this worker's standby copies
 	standbyBytes    int64
-	offers          map[ring.Incarnation]bool
+	standbyFloor    clock.Time // a copy whose LIST started by then can have missed a revocation
+	sources         map[ring.Incarnation]*handoverSource
 	handoverCredit  int
 }
 
@@ -84,7 +85,7 @@ func NewOwner(config Config, network *peer.Network, store Store) *Owner {
 		rounds:         map[object.Path]*syncRounds{},
 
 		revokedByOwners: map[ViewID]*Names{},
-		offers:          map[ring.Incarnation]bool{},
+		sources:         map[ring.Incarnation]*handoverSource{},
 		handoverCredit:  maxHandoverCredit,
 	}
 	InstallMethod.Handle(network, o.handleInstall)

@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/loxbridge/ringcache/internal/object"
@@ -24,9 +23,8 @@ func (o *Owner) handleRevoke(from peer.Address, request *RevokeRequest, reply fu
 		o.OnRevoked(from, request)
 	case request.Standby != ViewID{}:
 		o.recordStandbyRevocation(request.Standby, &request.Names)
-	default: // a relay drops the fields that its release does not know
-		reply(nil, object.ErrInvalidArgument.Withf("the revocation names no view"))
-		return
+	default: // a relay of an earlier release has dropped the field, so any copy can be meant
+		o.standbyFloor = o.network.Now()
 	}
 	reply(&peer.Empty{}, nil)
 }
@@ -132,8 +130,6 @@ func (o *Owner) callTarget(r *revocation) {
 	revokeMethod.Call(o.network, r.target, request, w.installedAt.Add(o.retention), func(_ *peer.Empty, err error) {
 		if err == nil {
 			o.finishRevocations(func(other *revocation) bool { return other == r })
-		} else if errors.Is(err, object.ErrInvalidArgument) && slices.Contains(o.revocations.pending, r) {
-			o.callTarget(r)
 		}
 	})
 }

@@ -129,7 +129,7 @@ func (o *Owner) recordStandbyRevocation(id ViewID, names *Names) {
 func (o *Owner) findStandbyVersion(path object.Path, epoch uint64) (found previousVersion) {
 	hash, isAmbiguous := path.Hash(), false
 	o.watches.visitCovering(path, func(w *Watch, key string, isPrefix bool) {
-		if w.standby == nil || isPrefix {
+		if w.standby == nil || isPrefix || w.StartedAt <= o.standbyFloor {
 			return
 		}
 		owner, heir := w.getOwnerAndHeir(hash)

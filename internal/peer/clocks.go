@@ -86,7 +86,7 @@ func (n *Network) GetClockBound(member ring.Incarnation, at clock.Time, maxAge t
 	}
 	if member == n.Self.Incarnation {
 		done(at, nil)
-	} else if sample := n.clocks.samples[member]; sample != nil && at.Sub(sample.receivedAt) < maxAge {
+	} else if sample := n.clocks.samples[member]; sample != nil && at.Sub(sample.receivedAt) < maxAge && sample.receivedAt >= n.clocks.forgottenAt {
 		report()
 	} else if n.clocks.memberWaiters[member] = append(n.clocks.memberWaiters[member], report); len(n.clocks.memberWaiters[member]) == 1 {
 		clockMethod.Call(n, member, &pingRequest{}, n.Now().Add(maxAge/4), func(*Empty, error) {
@@ -102,7 +102,6 @@ func (n *Network) GetClockBound(member ring.Incarnation, at clock.Time, maxAge t
 // ForgetClocks makes the next GetClockBounds ask every member, so that its bounds follow whatever has happened by now.
 // A message that arrives meanwhile does not spare the ping, because it can have been sent earlier.
 func (n *Network) ForgetClocks() {
-	clear(n.clocks.samples)
 	n.clocks.forgottenAt = n.Now()
 }
 

@@ -274,6 +274,6 @@ var removals = []removal{
 		"w.standbyRing != o.network.Ring", "w.standbyRing == nil"),
 	removeRule("An adoption revokes", "metadata/inheritance.go",
 		"o.revokePath(path, false)", ""),
-	removeRule("A handover keeps the version's age", "metadata/inheritance.go",
-		"-clock.AddDrift(reply.Age)", "0"),
+	removeRule("A handover keeps the version's age", "metadata/handover.go",
+		"-clock.AddDrift(reply.Versions[i].Age)", "0"),
 }

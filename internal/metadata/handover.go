@@ -1,0 +1,143 @@
+package metadata
+
+import (
+	"slices"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/peer"
+	"github.com/loxbridge/ringcache/internal/ring"
+)
+
+// handoverRequest asks for the versions of Paths as of the end of Epoch.
+type handoverRequest struct {
+	Paths []object.Path
+	Epoch uint64
+}
+
+// handoverReply has one element for each path of the request.
+type handoverReply struct {
+	Versions []handedVersion
+}
+
+type handedVersion struct {
+	Version object.Fingerprint
+	IsKnown bool
+	// Age is the time since the start of the version's observation.
+	Age time.Duration
+}
+
+var (
+	handoverMethod = peer.Method[handoverRequest, handoverReply]{Name: "handover"}
+	// offerMethod tells a joiner that the sender has entries or standby copies to hand over.
+	offerMethod = peer.Method[peer.Empty, peer.Empty]{Name: "offer"}
+)
+
+// Each path that its second choice does not know costs one credit, and each adopted version earns handoverReward, so
+// that a joiner stops asking if its misses were not cached before it joined either.
+const (
+	maxHandoverCredit = 4096
+	handoverReward    = 16
+)
+
+// handoverSource is a worker that has made an offer. The misses that arrive during one call to it share the next.
+type handoverSource struct {
+	incarnation ring.Incarnation
+	unsent      []handoverMiss
+	isCalling   bool
+}
+
+type handoverMiss struct {
+	flight *flight
+	hint   any
+}
+
+func (o *Owner) offerHandover(previous, current *ring.Ring) {
+	for i := 0; i < len(current.Members) && (o.table.countEntries() > 0 || o.standbyBytes > 0); i++ {
+		if member := current.Members[i].Incarnation; previous.FindMember(member) == nil {
+			offerMethod.Call(o.network, member, &peer.Empty{}, o.network.NewDeadline(), func(*peer.Empty, error) {})
+		}
+	}
+}
+
+func (o *Owner) handleOffer(from peer.Address, _ *peer.Empty, reply func(*peer.Empty, error)) {
+	if o.sources[from.Incarnation] == nil {
+		o.sources[from.Incarnation] = &handoverSource{incarnation: from.Incarnation}
+	}
+	reply(&peer.Empty{}, nil)
+}
+
+func (o *Owner) handleHandover(_ peer.Address, request *handoverRequest, reply func(*handoverReply, error)) {
+	now, versions := o.network.Now(), make([]handedVersion, len(request.Paths))
+	for i := 0; i < len(versions) && o.ownership.findEpoch(request.Epoch+1) >= 0; i++ {
+		if found := o.findPreviousVersion(request.Paths[i], request.Epoch); found.confirmedAt != 0 {
+			versions[i] = handedVersion{found.version, true, now.Sub(found.confirmedAt)}
+		}
+	}
+	reply(&handoverReply{versions}, nil)
+}
+
+// requestHandover reports whether it will ask for the previous version of the flight's path before it asks the store.
+func (o *Owner) requestHandover(f *flight, hint any) bool {
+	current := o.network.Ring
+	epoch, ok := o.canAdopt(f.path, f.startedAt)
+	if !ok || o.ownership.findEpoch(epoch) >= 0 || o.handoverCredit <= 0 || len(current.Members) < 2 {
+		return false
+	}
+	_, heir := current.GetOwnerAndHeirIndexes(f.path.Hash())
+	source := o.sources[current.Members[heir].Incarnation]
+	if source == nil {
+		return false
+	}
+	if source.unsent = append(source.unsent, handoverMiss{f, hint}); !source.isCalling {
+		o.callSource(source)
+	}
+	return true
+}
+
+// callSource has no short timeout: a busy worker still answers sooner than a throttled store, and a failed one leaves the ring.
+func (o *Owner) callSource(source *handoverSource) {
+	misses := slices.DeleteFunc(source.unsent, func(miss handoverMiss) bool { return o.flights[miss.flight.path] != miss.flight })
+	if source.unsent, source.isCalling = nil, len(misses) > 0; !source.isCalling {
+		return
+	}
+	request, sentAt := &handoverRequest{Epoch: o.ownership.epochs[0].ring.Epoch - 1}, o.network.Now()
+	for _, miss := range misses {
+		request.Paths = append(request.Paths, miss.flight.path)
+	}
+	handoverMethod.Call(o.network, source.incarnation, request, sentAt.Add(o.config.MaxStaleness/16), func(reply *handoverReply, err error) {
+		for i, miss := range misses {
+			var previous previousVersion
+			if err == nil && reply.Versions[i].IsKnown {
+				previous = previousVersion{reply.Versions[i].Version, sentAt.Add(-clock.AddDrift(reply.Versions[i].Age))}
+			}
+			o.finishHandover(miss, request.Epoch, previous)
+		}
+		o.callSource(source)
+	})
+}
+
+func (o *Owner) finishHandover(miss handoverMiss, askedEpoch uint64, previous previousVersion) {
+	f, now := miss.flight, o.network.Now()
+	if o.flights[f.path] != f {
+		return
+	}
+	switch epoch, ok := o.canAdopt(f.path, now); {
+	case ok && epoch == askedEpoch && o.isUsable(f.path, previous, now):
+		o.network.CountEvent("version_handed_over")
+		o.handoverCredit = min(o.handoverCredit+handoverReward, maxHandoverCredit)
+		o.adoptVersion(f.path, previous, now)
+		o.abortFlight(f)
+	case !ok && o.canShowVersion(f.path, now): // an install has answered meanwhile
+		o.abortFlight(f)
+	default:
+		o.handoverCredit--
+		o.observePath(f, miss.hint)
+	}
+}
+
+func (o *Owner) canShowVersion(path object.Path, now clock.Time) bool {
+	state := o.getState(path, o.table.find(path, path.Hash()), now)
+	return o.isFresh(&state, now)
+}
