@@ -45,8 +45,8 @@ reviewed.
 
 ## Left as it is
 
-- Uploads to the store carry no checksum. Their integrity rests on TLS, and a bucket with a default Object Lock retention
-  rejects them.
+- Uploads to the store above 256 KiB carry no checksum ([write-through.md](write-through.md)). Their integrity rests on TLS,
+  and a bucket with a default Object Lock retention rejects them.
 - Write-through and the probe assume that a multipart upload stays valid after a 412. S3 documents only that a 409 ends it.
 - A failure of `MADV_REMOVE` panics, so a sandboxed kernel that lacks the call cannot run a worker.
 - If the source of a rename on the mount was overwritten directly within the staleness bound, the new version is copied

@@ -51,6 +51,41 @@ the copy in the mount took 12% off its CPU profile; its gain in throughput is wi
 Direct I/O is the default from 64 MiB, since Python sizes its buffer from `st_blksize` (1 MiB) and such files are seldom
 read twice on one host. `--direct-read-size 0` selects the page cache.
 
+## One reader of a large file
+
+One `dd bs=1M` got 0.9 to 1.35 GB/s, and the target is 2. A direct read is serial: the reader pins its buffer and sleeps,
+a thread of the mount wakes, the kernel copies 256 pages one at a time, and the reader wakes. The first guess was that
+fetching was the limit. A mount that answered from a constant buffer was no faster (0.8 to 1.4), so it was not the only
+one. With both processes on one core it gave 3 to 4 from a buffer in the cache, 1.5 from cold 4 KiB pages and 2.3 from
+cold huge pages. A wake-up on another core takes 30 to 80 µs on this virtual machine.
+
+Each row is GB/s of alternating runs at a load average of 10 to 45. Rows of different series are not comparable.
+
+| Option | Without | With | Outcome |
+|---|---|---|---|
+| Push pages ahead of the reader with `FUSE_NOTIFY_STORE` from 4 threads, with a missing page every 8 MiB to learn its position, and drop them behind it | 1.0 | 1.1 to 1.5 | Rejected: 4.2 cores, a third of them on the page cache's locks. Without dropping, 1.8. Even fully cached, the reader gets only 2.5. |
+| Huge pages under the read-ahead buffers | 0.94, 0.73 | 1.28, 1.03 | Kept |
+| A window of 16 blocks instead of 8, alone | 1.28, 1.03 | 1.17, 1.07 | No gain |
+| That window, refilled four blocks at a time | 1.17, 1.07 | 2.36, 1.50 | Kept. Three reads in four start no goroutine, and so wake no thread before their reply. |
+| A window of 32 | 2.36, 1.50 | 2.20, 1.42 | Rejected |
+| Touch the block before the kernel copies it | 1.43 | 1.27 | Rejected |
+| Take the next block right after the reply | 1.43 | 1.41 | Rejected |
+| `GOGC=800`; `GOMAXPROCS=2` | 1.43 | 1.34; 1.34 | Rejected |
+| The replying thread polls `/dev/fuse` for up to 0.5 ms | 1.43, 1.49, 1.48 | 1.69, 1.68, 1.61 | Kept. It also doubles direct reads of 8 KiB, to 0.11. Four readers are unchanged. |
+
+Requests cannot exceed 1 MiB without changing `fs.fuse.max_pages_limit` for the whole host, and a larger `read` is split
+into requests that are sent one after another. FUSE over io_uring, which serves a request on the caller's core, is off in
+this kernel and absent from go-fuse.
+
+## Verifying through the mount
+
+`verify` writes in place, with `O_EXCL` and by rename, unlinks, and lists. Four things differ from the other targets:
+
+- A listing has names only. The checker accepts a name if any version of the file may be shown, and treats omissions as usual.
+- `mkdir` would store a marker that other targets list, so a write into an absent directory counts as rejected.
+- A file has no user metadata. Its version is odd, so that other targets expect none even when ETags are opaque.
+- A new file is listed before its `close`, which may reject it, so `O_EXCL` writes and listings take turns.
+
 ## Against rclone mount
 
 A shuffled epoch over 20,000 cached files of 16 to 128 KiB, 8 threads, alternating runs at a load average of 130.

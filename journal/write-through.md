@@ -36,3 +36,41 @@ Mutations go to the path's owner instead, which queues them. The queue's lock ex
 and a body that is still arriving never holds it, so neither a hung store request nor a stalled client blocks a key.
 The cost is that one key takes one write per store round trip: 48 writers of one key through three workers all succeeded,
 in 1.38 s at the median and 1.50 s at most.
+
+## The last two milliseconds
+
+Timestamps in the worker, at a load average of 30, gave these medians for a small PUT:
+
+| Step | µs |
+|---|---|
+| The client's confirmation and body | 436 |
+| Lock and guess | 102 |
+| The SDK builds its middleware stack, resolves the endpoint twice and signs | 464 |
+| `net/http` writes the request | 174 |
+| The SDK parses the response | 261 |
+| Sync | 112 |
+
+HEAD, PUT, UploadPart and DELETE now use only the SDK's endpoint rules, credentials and signer. In two alternating pairs
+the overhead fell from 2.8 to 4.4 ms to 1.5 to 2.2 ms, and the workers' CPU by a fifth. A test compares the URL and the
+signing region with those of the SDK. Caching the endpoint instead would have removed an eighth of the SDK's time.
+
+The confirmation stays. Without it, a request to a worker that has just closed its connection would have an unknown
+outcome, and could not be sent to another.
+
+## Round trips that remain
+
+| Case | Can it be one round trip? |
+|---|---|
+| Copy of an uncached source | Yes. The stat only chose between one request and parts, so the client now copies first and uses parts after a 400. |
+| A new key of 8 to 64 MiB | Yes, once three unknown keys in a row under its prefix were absent. |
+| Overwrite of an uncached key | No. The only conditions are an ETag, any version (`If-Match: *`) and absence. The second would let a late PUT replace a later write. A 412 that named the ETag would still be a round trip, as is a HEAD beside the guess. |
+| Delete of an uncached key | No, for the same reason. |
+
+A job that has listed or read a key within the staleness bound, as most do before they replace or delete it, pays one.
+
+## Checksums towards the store
+
+S3 recommends a checksum on every upload: a header if it is known beforehand, else an `aws-chunked` trailer. Bodies of up
+to 256 KiB are in memory before they are sent, and get `Content-MD5`, which parts accept too and which needs no declaration
+at CreateMultipartUpload. Larger ones stream. A header would serialize the two transfers, and a trailer needs an algorithm
+declared for the whole upload, each part's checksum at completion, and a store that decodes it. Neither was built.
