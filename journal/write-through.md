@@ -54,6 +54,10 @@ HEAD, PUT, UploadPart and DELETE now use only the SDK's endpoint rules, credenti
 the overhead fell from 2.8 to 4.4 ms to 1.5 to 2.2 ms, and the workers' CPU by a fifth. A test compares the URL and the
 signing region with those of the SDK. Caching the endpoint instead would have removed an eighth of the SDK's time.
 
+The first version lost acknowledged deletes. The SDK turns a 200 response whose body is an error document into an error,
+and the direct sender did not. The long fault run found it. The SDK's other middleware for these four operations was then
+compared one by one: the rest is validation that the client already does, telemetry, or features that are turned off.
+
 The confirmation stays. Without it, a request to a worker that has just closed its connection would have an unknown
 outcome, and could not be sent to another.
 
