@@ -33,6 +33,8 @@ Sharding the state machine would let installs and hits run in parallel, but an i
 range. Instead the steps are kept short: a section is 4 pages in the smallest ring and grows to 32 with the ring, so a
 worker's share is 4,000 entries at most; splitting a view into shares runs outside the lock; the sweep takes 4,096 entries a step.
 
+Hits now also run during the merge: see [hits-during-installs.md](hits-during-installs.md).
+
 One clock reading serves a batch of hits. It is taken before the state is read, which alone would be unsafe: a pause
 between the two could pair an old lease check with a newer state. The lookup therefore uses the later of that reading and
 the time of the node's last event.

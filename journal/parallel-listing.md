@@ -34,6 +34,8 @@ instead of listing 5,000 pages that would expire unread.
 Sections of 1 to 4 pages land on different workers, so 3,000 clients that page through one listing already spread over
 the ring, and a page is a slice of the view's bytes, with nothing to encode.
 
+[listing-throughput.md](listing-throughput.md) has the later cache of XML pages, and the limit on the window.
+
 ## Later findings
 
 - On a loaded machine a clustered listing decayed to 30 LISTs a second. The model did not show it until its store was made

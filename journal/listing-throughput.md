@@ -1,0 +1,66 @@
+# The cost of a page, stampedes and busy directories
+
+All runs shared a 32-core guest with other jobs, on 8 pinned cores. A figure is one run unless several are given.
+
+## Cost of a cached page
+
+`ringcache bench compare list --files 100000 --server-cores 2`, in million entries per CPU-second. The runs after the first
+row were under `perf`.
+
+| Change, each on top of the last | Native | XML |
+|---|---|---|
+| None | 11.1 | 3.6 |
+| A clean page is a hit: served in the read loop, under the shared lock | 16.5 | 3.5 |
+| A template per entry with constant-length copies (removed) | | 3.5, as the row above: it missed multipart ETags |
+| The last entry's time is reused; hexadecimal digits eight at a time | | 3.6 |
+| No copies of the fingerprint by value, which stalled store forwarding | | 4.1 |
+| The XML of repeated pages is kept for 5 s | | 5.1 |
+
+A hit records no use, so one request per view and quarter second still takes the event loop. That keeps recency, refreshes and
+the prefetch of dirty keys as they were, with no atomic state.
+
+The XML cache is keyed by the entries' bytes, not by view, so the holder still answers every request and nothing new has to
+be revoked. It evicts only by age: under LRU, a listing larger than the cache would pay for a copy of every page and hit none.
+Comparing the bytes took 7.5% of the profile, so the same address, held weakly, now skips it.
+
+Combining identical page requests at a forwarding worker was not built. Forwarding was under a tenth of a stampede's profile,
+and a combined request must wait for the one in flight, which adds a round trip to the first page.
+
+## First page of a stampede
+
+With half of 3,000 clients over S3, the slowest first page took 4.4 s, and 3.6 s with the XML cache. The slow clients were the
+*native* ones (median 1.9 s, against 1.1 s), which was not expected. A new native connection takes four round trips, and each
+waited in the generator's run queue behind S3 clients that were parsing later pages: that was 36% of the machine, and the
+workers' S3 endpoints 11%. With a cheaper scan in the generator, which checks the same fields: 1.6, 1.3 and 2.1 s. So most of
+this gain is in the measurement, not in the workers.
+
+## LISTs of a stampede
+
+3,000 clients took 575 s and 36,574 LISTs for 5,000 pages. The explanation so far had been that the clients spread over the
+listing, so that all of it stays in use. **That was wrong**: they finished within 4 s of each other, because the leader waits
+for the store and the others catch up. There were two sources of waste, measured apart in the simulator on 1,500 pages, of which
+the clients read the first 30 or 100 at full speed:
+
+| Change, each on top of the last | LISTs, 30 | LISTs, 100 |
+|---|---|---|
+| None | 3,342 | |
+| No refresh of a section that has been unread for twice its longest pause | 1,980 | 7,612 |
+| Limit the window once a span has expired unread (replaced) | 1,871, but 15 s slower | 3,038 |
+| Also keep splitting while the window is limited | 1,729 | 3,038 |
+| Instead limit the window by the clients' speed whenever none has stalled for 1 s (kept) | 1,750 | 3,019 |
+
+A limit by speed from the start is not possible. In its first seconds a fast client reads 5 pages a second, as a stampede does,
+and it needs a window of thousands to split a hashed key space. So the first burst can still expire unread, once.
+
+## A busy directory
+
+A listing of 5 pages under 1,000 writes a second meets about 100 HEADs in flight, and 1% of the store's requests take 3 to 9
+times as long. Those HEADs already start at the revocation, so starting them at the sync would gain under a millisecond.
+Instead a HEAD for a dirty key is sent again after twice the mean latency, within a budget of 5%.
+
+| `busy-directory` | p50, ms | p99, ms | To the store at p99 | HEADs |
+|---|---|---|---|---|
+| Without hedging (other jobs ran on the same cores) | 272 | 721 | 1.2 | 35,252 |
+| With it | 170, 165 | 315, 283 | 2.6, 3.0 | 35,663, 35,653 |
+
+Each write there is revoked in about seven views, because a replaced view's watch lasts 30 s. That was left as it is.
