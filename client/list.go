@@ -37,43 +37,45 @@ func (c *Client) List(ctx context.Context, prefix Path, options ListOptions) ite
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		request := object.ListRequest{Prefix: prefix, Delimiter: options.Delimiter, StartAfter: options.StartAfter, MaxKeys: cmp.Or(options.PageSize, object.StorePageSize)}
-		page, err := c.router.List(ctx, request)
-		request.MaxKeys = cmp.Or(options.PageSize, MaxPageSize)
 		var entry Entry
-		for isFirst := true; err == nil; isFirst = false {
-			var prefetched chan pageResult
-			if request.Token = page.NextToken; !isFirst && request.Token != "" {
-				prefetched = c.prefetchPage(ctx, request)
-			}
-			for rest := page.Entries; len(rest) > 0; {
-				var ok bool
+		// yieldPage reports whether the listing goes on.
+		yieldPage := func(page object.ListPage, err error) bool {
+			for rest, ok := page.Entries, true; err == nil && len(rest) > 0; {
 				if rest, ok = rest.DecodeFirst(&entry); !ok {
-					yield(nil, object.ErrInternal.Withf("a page of the listing of %q is malformed", prefix))
-					return
-				}
-				if !yield(&entry, nil) {
-					return
+					err = object.ErrInternal.Withf("a page of the listing of %q is malformed", prefix)
+				} else if !yield(&entry, nil) {
+					return false
 				}
 			}
-			switch {
-			case request.Token == "":
-				return
-			case isFirst:
-				page, err = c.router.List(ctx, request)
-			default:
-				result := <-prefetched
-				page, err = result.page, result.err
+			if err != nil {
+				yield(nil, err)
 			}
+			return err == nil && page.NextToken != ""
 		}
-		yield(nil, err)
+		page, err := c.router.List(ctx, request)
+		if !yieldPage(page, err) {
+			return
+		}
+		request.Token, request.MaxKeys = page.NextToken, cmp.Or(options.PageSize, MaxPageSize)
+		results, stopped := make(chan pageResult), make(chan struct{})
+		defer close(stopped)
+		go c.fetchPages(ctx, request, results, stopped)
+		for result := <-results; yieldPage(result.page, result.err); result = <-results {
+		}
 	}
 }
 
-func (c *Client) prefetchPage(ctx context.Context, request object.ListRequest) chan pageResult {
-	results := make(chan pageResult, 1)
-	go func() {
+// fetchPages requests each page as soon as the caller has taken the previous one.
+func (c *Client) fetchPages(ctx context.Context, request object.ListRequest, results chan<- pageResult, stopped <-chan struct{}) {
+	for request.Token != "" {
 		page, err := c.router.List(ctx, request)
-		results <- pageResult{page, err}
-	}()
-	return results
+		select {
+		case results <- pageResult{page, err}:
+		case <-stopped:
+			return
+		}
+		if request.Token = page.NextToken; err != nil {
+			return
+		}
+	}
 }

@@ -28,7 +28,7 @@ type Config struct {
 	MemoryLimit int64
 }
 
-// Holder holds the views of one worker. It is not safe for concurrent use.
+// Holder holds the views of one worker. Only TryList is safe for concurrent use.
 type Holder struct {
 	config  Config
 	network *peer.Network
@@ -62,7 +62,7 @@ type section struct {
 	opening *opening
 	// passCount counts the requests for the section's first page, over all its views.
 	passCount int
-	// readAt is the time of the latest page that was not a hit, and longestPause is the longest time between two.
+	// readAt is the time of the latest recorded use, and longestPause is the longest time between two.
 	readAt       clock.Time
 	longestPause time.Duration
 }

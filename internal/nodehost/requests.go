@@ -78,8 +78,11 @@ func (r *Runtime) TryList(request object.ListRequest, now clock.Time) (page obje
 	if !r.tryLockShared() {
 		return page, false
 	}
-	defer r.mutex.RUnlock()
-	return r.node.Holder.TryList(request, max(now, r.unlockedAt))
+	page, recordUse, ok := r.node.Holder.TryList(request, max(now, r.unlockedAt))
+	if r.mutex.RUnlock(); recordUse != nil {
+		r.queue.push(routine, recordUse)
+	}
+	return page, ok
 }
 
 // List implements native.MetadataService.

@@ -15,7 +15,7 @@ func (s *script) expectPageHitsToEnd(holder *worker, fault func(), isUnsafe func
 	s.list(query)
 	s.list(query)
 	isHit := func() bool {
-		_, ok := holder.process.node.Holder.TryList(query, holder.clock.read(s.now))
+		_, _, ok := holder.process.node.Holder.TryList(query, holder.clock.read(s.now))
 		return ok
 	}
 	fault()

@@ -151,8 +151,10 @@ func (s *simulation) newPageRead(position listingPosition) operation {
 				s.checkPage(&result.next, page, arrivedAt)
 			})
 		}
-		if page, ok := p.node.Holder.TryList(position.request, p.clock.read(s.now)); ok {
-			s.count("page_hit")
+		if page, recordUse, ok := p.node.Holder.TryList(position.request, p.clock.read(s.now)); ok {
+			if s.count("page_hit"); recordUse != nil {
+				s.schedule(p, s.drawLatency(), recordUse)
+			}
 			finish(page, nil)
 		} else {
 			p.node.Holder.List(position.request, finish)
