@@ -78,7 +78,7 @@ type Planner struct {
 	// isStalled is true if that client had to wait. stalledAt is the latest time at which a client was waiting.
 	isStalled bool
 	stalledAt clock.Time
-	// speedLimit, unless it is 0, is a lower window that applies while no client stalls. It comes from reachedPageCount,
+	// speedLimit, unless it is 0, is an upper bound on the window. It comes from reachedPageCount,
 	// the size of the sections that clients have reached since measuredAt.
 	speedLimit, reachedPageCount int
 	measuredAt                   clock.Time
@@ -106,8 +106,6 @@ func (p *Planner) getEnd(index int) string {
 // for the store, so it stays small for a client that is slower than the store, and for one that stops early.
 func (p *Planner) RecordProgress(start string, isStalled bool, now clock.Time) {
 	if isStalled {
-		p.window = p.getWindow()
-		p.speedLimit = 0
 		switch {
 		case now.Sub(p.stalledAt) >= stallInterval:
 		case p.window < fastGrowthWindow:
@@ -130,14 +128,17 @@ func (p *Planner) RecordProgress(start string, isStalled bool, now clock.Time) {
 }
 
 // measureSpeed limits the window to what the clients read in half of a lifetime, so that it does not expire unread.
-// Their speed shows only while the store does not hold them up.
+// Their speed shows only while the store does not hold them up, so an interval with a stall can only raise the limit.
 func (p *Planner) measureSpeed(now clock.Time) {
-	if elapsed := now.Sub(p.measuredAt); p.isStalled {
-		p.reachedPageCount, p.measuredAt = 0, now
-	} else if elapsed >= stallInterval {
-		p.speedLimit = max(int(time.Duration(p.reachedPageCount)*p.config.Lifetime/2/elapsed), minSplitWindow)
-		p.reachedPageCount, p.measuredAt = 0, now
+	elapsed := now.Sub(p.measuredAt)
+	if elapsed < stallInterval {
+		return
 	}
+	limit := max(int(time.Duration(p.reachedPageCount)*p.config.Lifetime/2/elapsed), minSplitWindow)
+	if hasStalled := p.isStalled || p.stalledAt >= p.measuredAt; !hasStalled || p.speedLimit != 0 && limit > p.speedLimit {
+		p.speedLimit = limit
+	}
+	p.reachedPageCount, p.measuredAt = 0, now
 }
 
 func (p *Planner) getWindow() int { return min(p.window, cmp.Or(p.speedLimit, maxWindow)) }
