@@ -32,9 +32,20 @@ No gain beyond the noise at 1,000 stats a second. It is kept because it bounds t
 lookups queue during one install; that was not measured. What remains is the install itself: a first merge costs about
 1.2 µs per entry under the lock, and installs arrive in bursts.
 
-## What would meet the failure targets
+## With standby copies
 
-Both misses have one cause: a moved path is unknown until its range is listed again. The holder of a served view already has
-a copy that owners revoke, so a stat of an inherited path could be answered from it, as a one-key page is. That needs
-range-sync views to be served, which gives up their independence from the slowest worker. A drain could instead hand its
-entries to the heirs. Neither was built.
+The same 300 machines and load, after [standby copies](standby-copies.md): one crash cost 0.84 s instead of 5 s, and no
+throughput. 30 crashes were no better (45 s against 39 s), and a rolling restart that began as a partition healed was worse.
+
+- 20 s after the 30 crashes, 33 workers drained themselves because their polls of the store timed out. The emulator was
+  sending up to 3,500 LIST pages of about 300 KB a second through one machine's tunnel. That its link was the limit is a
+  guess; it was not measured.
+- Requests of 20 s went on for 30 s after throughput was back. Guess: each restarted worker has 1/300 of the prefix's rate
+  for its misses, however idle the others are.
+- Any second epoch made every holder refresh early. The estimate is now the share of paths that have lost both owner and
+  heir. In the simulator, 100 workers with 10 restarts in 40 s took 862 LISTs and 313 HEADs instead of 1,401 and 521. This
+  came after the run on 300 machines.
+- The stampede's one generator had printed nothing when its 100 s timeout ended it.
+
+A tenth failing within 15 s needs standby copies for views that are installed while an epoch is unsettled, and a rate
+limiter whose shares follow demand. Neither was built.

@@ -58,6 +58,29 @@ to a path is its floor now.
 Sections whose holder died used to be reopened all at once, when the coordinator saw a miss. With copies there is no miss,
 and no need for a burst: a survivor adopts each section from its watch, and refreshes it when it is due.
 
+## A restart 5 s after the kill
+
+21 million files, each run on its own 8-core machine, which the load nearly saturates.
+
+| Change | Slowest read | HEADs | LISTs |
+|---|---|---|---|
+| One handover call per miss, with a 250 ms timeout | 27 s | 115,000 | 68,000 |
+| The misses that arrive during a call share the next; a timeout of 2 s | 1.6 s, 4.6 s | 6,000, 35,000 | 67,000, 72,000 |
+| Also no early refresh while owner or heir remains | 1.7 s, 2.4 s, 3.3 s | 1,500, 10,000, 18,000 | 52,000, 58,000, 61,000 |
+
+In the first run, calls timed out under load and used up the joiner's credit, which never recovered. What remains is CPU: a
+handed-over stat takes the slow path on the joiner, and no bulk transfer was built.
+
+A warm-up on a starved machine stalled at 17 million of the 21 million files. LISTs took about 500 ms there, and the 360
+lanes assumed 200 ms. There are now 720; the gain of that alone was not measured.
+
+## Found by the independent review
+
+A relay decodes and encodes the body of a call, so a relay of the previous release dropped the field that names the standby
+copy. The heir acknowledged the revocation, and could show the old version. Answering with an error made the owner retry
+through the same relay 23,000 times. Now such a revocation voids all of the heir's copies. **Any new field of an existing
+message must be safe when a relay drops it.**
+
 ## Cost
 
 A copy takes 66 to 76 bytes per 60-byte key, overlapping generations included, beside the entry's 147. The first write to a

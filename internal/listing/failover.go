@@ -71,12 +71,16 @@ func (h *Holder) sendStandbyCopies(v *view, members *ring.Ring, replies []*metad
 	}
 }
 
-// isCoveredByStandby reports whether every path of v that current has moved can adopt its previous version.
-func (v *view) isCoveredByStandby(current *ring.Ring) bool {
-	if v.standbyRing == nil || current.Epoch > v.standbyRing.Epoch+1 {
-		return false
+// estimateUnknownShare returns the share of the paths of v that current has moved, and that have no previous version.
+func (v *view) estimateUnknownShare(current *ring.Ring) float64 {
+	memberCount := float64(len(current.Members))
+	if v.standbyRing == nil {
+		return 1 / memberCount
 	}
-	return max(countMissingMembers(v.standbyRing, current), countMissingMembers(current, v.standbyRing)) <= 1
+	departed, joined := countMissingMembers(v.standbyRing, current), countMissingMembers(current, v.standbyRing)
+	// A path is lost if its owner and its heir have both changed, or if a worker has owned it that is in neither ring.
+	changed, transient := max(departed, joined), max(int(current.Epoch-v.standbyRing.Epoch)-departed-joined, 0)/2
+	return float64(changed*(changed-1))/memberCount/memberCount + float64(transient)/memberCount
 }
 
 // countMissingMembers returns the number of members of source that are not in other.

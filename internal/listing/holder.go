@@ -236,8 +236,7 @@ func (h *Holder) refreshMovedPaths() {
 
 // refreshEarly refreshes v if its LISTs are fewer than the misses that the moved paths would have before its next refresh.
 func (h *Holder) refreshEarly(v *view) {
-	current := h.network.Ring
-	if v.section.current == v && !v.isCoveredByStandby(current) && v.demand > v.pageCount*len(current.Members) && h.isWorthRefreshing(v) {
+	if v.section.current == v && float64(v.demand)*v.estimateUnknownShare(h.network.Ring) > float64(v.pageCount) && h.isWorthRefreshing(v) {
 		h.network.CountEvent("view_refreshed_early")
 		h.refreshView(v)
 	}

@@ -109,7 +109,7 @@ func (o *Owner) callSource(source *handoverSource) {
 	handoverMethod.Call(o.network, source.incarnation, request, sentAt.Add(o.config.MaxStaleness/16), func(reply *handoverReply, err error) {
 		for i, miss := range misses {
 			var previous previousVersion
-			if err == nil && reply.Versions[i].IsKnown {
+			if err == nil && i < len(reply.Versions) && reply.Versions[i].IsKnown {
 				previous = previousVersion{reply.Versions[i].Version, sentAt.Add(-clock.AddDrift(reply.Versions[i].Age))}
 			}
 			o.finishHandover(miss, request.Epoch, previous)
