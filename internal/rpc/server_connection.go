@@ -37,8 +37,10 @@ type serverConnection struct {
 	request Request
 	reply   Reply
 	batch   *Buffer // nil while empty
-	// idleSince is when the loop last finished its buffered requests.
-	idleSince time.Time
+	// idleSince is when the loop last finished its buffered requests. isBusy is true from the next request on, and
+	// isRefusing is the decision for all requests of that read.
+	idleSince          time.Time
+	isBusy, isRefusing bool
 
 	inlineCalls, sentBytes, unsentBytes atomic.Int64
 	isReadingPayload                    atomic.Bool
@@ -102,30 +104,18 @@ func (c *serverConnection) serve(status byte) (err error) {
 // Each request leads to a response or a heartbeat, so a disconnect that the fast path missed is noticed within 500 ms.
 func (c *serverConnection) serveBufferedRequests() bool {
 	prefetcher, _ := c.server.handler.(Prefetcher)
-	isRefusing := c.shouldRefuseBuffered()
 	for prefetchedCount := 0; ; prefetchedCount-- {
 		frame, isComplete := c.reader.peekFrame()
 		if !isComplete || !frame.isServedInline() {
 			c.flushBatch(nil)
-			c.idleSince = time.Now()
+			c.idleSince, c.isBusy, c.isRefusing = time.Now(), false, false
 			return true
 		}
-		if isRefusing && frame.frameType == frameRequest && slices.Contains(c.server.config.SheddableMethods, frame.method) {
-			c.reader.takePeeked(frame)
-			c.shedCall(frame)
-			continue
-		}
-		if prefetchedCount <= 0 && prefetcher != nil && frame.frameType == frameRequest {
+		if prefetchedCount <= 0 && prefetcher != nil && frame.frameType == frameRequest && !c.isRefusing {
 			prefetchedCount = prefetcher.Prefetch(BufferedRequests{c.reader})
 		}
 		c.serveRequest(frame, c.reader.takePeeked(frame))
 	}
-}
-
-// shouldRefuseBuffered reports whether the read buffer starts with a request, and the server is too busy for it.
-func (c *serverConnection) shouldRefuseBuffered() bool {
-	frame, _ := c.reader.peekFrame()
-	return frame.frameType == frameRequest && c.server.config.Overload.ShouldRefuse(getSocket(c.stream).GetRaw(), c.idleSince, time.Now())
 }
 
 func (h header) isServedInline() bool {
@@ -183,6 +173,13 @@ func (c *serverConnection) limitReadTime() func() {
 func (c *serverConnection) serveRequest(frame header, payload []byte) {
 	if frame.frameType == framePing {
 		c.appendToBatch(header{frameType: framePong}, nil, nil)
+		return
+	}
+	if !c.isBusy {
+		c.isBusy, c.isRefusing = true, c.server.config.Overload.ShouldRefuse(getSocket(c.stream).GetRaw(), c.idleSince, time.Now())
+	}
+	if c.isRefusing && slices.Contains(c.server.config.SheddableMethods, frame.method) {
+		c.shedCall(frame)
 		return
 	}
 	if c.request.IsFirst = c.request.Now == 0; c.request.IsFirst {
