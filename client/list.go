@@ -40,7 +40,8 @@ func (c *Client) List(ctx context.Context, prefix Path, options ListOptions) ite
 		var entry Entry
 		// yieldPage reports whether the listing goes on.
 		yieldPage := func(page object.ListPage, err error) bool {
-			for rest, ok := page.Entries, true; err == nil && len(rest) > 0; {
+			for rest := page.Entries; err == nil && len(rest) > 0; {
+				var ok bool
 				if rest, ok = rest.DecodeFirst(&entry); !ok {
 					err = object.ErrInternal.Withf("a page of the listing of %q is malformed", prefix)
 				} else if !yield(&entry, nil) {

@@ -58,10 +58,10 @@ const (
 
 // span is the keys from start to the start of the next span.
 type span struct {
-	start     string
-	state     spanState
-	pageCount int
-	listedAt  clock.Time
+	start               string
+	state               spanState
+	pageCount           int
+	listedAt, reachedAt clock.Time
 	// run is the run that the span's first keys are expected to continue. canSplit is true if they are known to.
 	run      run
 	canSplit bool
@@ -117,7 +117,10 @@ func (p *Planner) RecordProgress(start string, isStalled bool, now clock.Time) {
 	}
 	p.position, p.isStalled = start, isStalled
 	index := p.findIndex(start)
-	p.reachedPageCount += max(p.spans[index].pageCount, 1)
+	// When sections are listed again, every client among them reports one, which is no progress of the listing.
+	if s := p.spans[index]; s.reachedAt == 0 || now.Sub(s.reachedAt) > p.config.Lifetime {
+		s.reachedAt, p.reachedPageCount = now, p.reachedPageCount+max(s.pageCount, 1)
+	}
 	switch s := p.spans[index]; {
 	case s.state == opening, s.state == listed && !isStalled:
 	case s.start != start:
@@ -135,6 +138,9 @@ func (p *Planner) measureSpeed(now clock.Time) {
 		return
 	}
 	limit := max(int(time.Duration(p.reachedPageCount)*p.config.Lifetime/2/elapsed), minSplitWindow)
+	if p.speedLimit != 0 {
+		limit = min(limit, 2*max(p.speedLimit, fastGrowthWindow)) // one fast interval must not start a burst
+	}
 	if hasStalled := p.isStalled || p.stalledAt >= p.measuredAt; !hasStalled || p.speedLimit != 0 && limit > p.speedLimit {
 		p.speedLimit = limit
 	}
