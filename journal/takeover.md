@@ -51,6 +51,37 @@ takeover, so a takeover of 1 s leaves no margin.
 - Prefix syncs that waited through the takeover run right after it, and superseded LISTs whose holder noticed only at the
   install, 200 ms later. The holder now restarts them when it applies the sync.
 
+**Step 3: what the long runs showed.**
+
+- A LIST that started just after a prefix sync was still superseded: any message in flight had refilled the forgotten clock
+  samples with a timestamp from before the sync. Now only a ping counts. The first version also cleared the samples, so frequent
+  syncs of other prefixes kept restarting a round of pings, which a review found.
+- With one broken link, each call waited 250 ms for its retransmission through a relay, and a page of many calls in a row took
+  2.70 s. Calls now start at the relay that worked until a direct ping is answered. In 36 further injections the worst was 1.79 s.
+- Four runs between `eea17ac` and the fix reported violations. Each that was examined was an acknowledged delete that the store
+  had not applied. The store client had just stopped using the SDK's middleware for DELETE, and took a 200 response with an error
+  document for success. `884c16b` fixed it. The quick suite injects that fault too, but seldom on a delete.
+
+## Results
+
+`go test ./internal/faultsuite -run TestLongRun`, one 8-core virtual machine per run. Every run in this table passed, with no
+violation and no healthy worker removed. Two runs of the second row and all of the first had the temporary log statements.
+
+| Commit | Runs | Crashes: count, median, worst | Pauses and partitions: the same | Slowest cached read in a 5 s store pause |
+|---|---|---|---|---|
+| `2155d89` | 3 of 30 min | 166, 0.94 s, 1.65 s | 194, 1.82 s, 2.70 s | 0.11 s |
+| `884c16b`, `54d1e26` | 3 of 23 min, 2 of 13 min (one with crashes only) | 276, 0.90 s, 1.53 s | 180, 1.80 s, 2.37 s | 0.17 s |
+| `884c16b`, `-race -readers 1 -bench-rate 500` | 22 min | 39, 0.96 s, 1.91 s | 43, 1.70 s, 2.46 s | 0.24 s |
+
+Over 876 crash injections in runs without the race detector since step 2, the worst read took 1.84 s and the next 1.65 s.
+The slow ones that were traced are pages that need several LISTs in a row because prefix syncs keep superseding them.
+
+With `-race -readers 4` and 5,000/s, the emulator's race build saturates. Reads took up to 12 s at a crash, and after a pause of
+the store one worker could not poll for so long that it left the ring. That run was stopped after 14 minutes, with no race reported.
+
+`TestFullLoad` passed for 30 minutes at `2155d89` and for 23 at `884c16b`, with the cores 99.98% busy and no new epoch. In four
+traced runs of 3 minutes, no short lease lapsed and no worker was suspected.
+
 ## Not built
 
 | Option | Why not |
