@@ -73,6 +73,12 @@ Each row is GB/s of alternating runs at a load average of 10 to 45. Rows of diff
 | `GOGC=800`; `GOMAXPROCS=2` | 1.43 | 1.34; 1.34 | Rejected |
 | The replying thread polls `/dev/fuse` for up to 0.5 ms | 1.43, 1.49, 1.48 | 1.69, 1.68, 1.61 | Kept. It also doubles direct reads of 8 KiB, to 0.11. Four readers are unchanged. |
 
+All together, as medians of 7 or 8 alternating reads before and after: 1.29 and 1.60 with everything on 6 cores, 1.27 and
+1.85 with the workers on 2 of them, and under Reno, where workers use `sendfile`, 1.89 and 2.22 and 0.97 and 1.56. So the
+target was met in one series of four. It allows 524 µs per MiB. The kernel's copy takes 190 to 260 µs, pinning on both sides
+and dirtying the reader's pages about 200, and the reader's wake-up 70, none of which overlap. Under BBR the same cores
+deliver only 2.3 GB/s to `ringcache cat`, so the stream runs dry at times too.
+
 Requests cannot exceed 1 MiB without changing `fs.fuse.max_pages_limit` for the whole host, and a larger `read` is split
 into requests that are sent one after another. FUSE over io_uring, which serves a request on the caller's core, is off in
 this kernel and absent from go-fuse.

@@ -51,7 +51,8 @@ Timestamps in the worker, at a load average of 30, gave these medians for a smal
 | Sync | 112 |
 
 HEAD, PUT, UploadPart and DELETE now use only the SDK's endpoint rules, credentials and signer. In two alternating pairs
-the overhead fell from 2.8 to 4.4 ms to 1.5 to 2.2 ms, and the workers' CPU by a fifth. A test compares the URL and the
+the overhead fell from 2.8 to 4.4 ms to 1.5 to 2.2 ms, and the workers' CPU by a fifth. Three later pairs showed
+less: 2.3 to 2.7 ms before and 1.5 to 2.4 after, with a median gain of 0.3. What remains is mostly a dozen thread wake-ups. A test compares the URL and the
 signing region with those of the SDK. Caching the endpoint instead would have removed an eighth of the SDK's time.
 
 The first version lost acknowledged deletes. The SDK turns a 200 response whose body is an error document into an error,
