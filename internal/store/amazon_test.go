@@ -281,3 +281,27 @@ func TestTemporaryCredentialsAreRenewedBeforeTheyExpire(t *testing.T) {
 		}
 	}
 }
+
+func TestIncompleteSuccessBodyHasUnknownOutcome(t *testing.T) {
+	isolateConfiguration(t)
+	for _, body := range []string{"<Err", strings.Repeat(" ", maxErrorBodySize) + "<Error><Code>InternalError</Code></Error>"} {
+		client := connectToMock(t, Config{}, func(response http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(response, body) })
+		if err := client.Delete(t.Context(), amazonPath, object.WriteConditions{}); !errors.Is(err, object.ErrInternal) {
+			t.Errorf("status 200 with %d bytes of an error document returned %v, expected %v", len(body), err, object.ErrInternal)
+		}
+	}
+}
+
+// Without the header a store may compress, and then describes other bytes to a HEAD than it sends to a GET.
+func TestHeadAcceptsOnlyIdentityEncoding(t *testing.T) {
+	isolateConfiguration(t)
+	client := connectToMock(t, Config{}, func(response http.ResponseWriter, request *http.Request) {
+		if encoding := request.Header.Get("Accept-Encoding"); encoding != "identity" {
+			t.Errorf("%s has Accept-Encoding %q, expected identity", request.Method, encoding)
+		}
+		sendObjectHeaders(response)
+	})
+	if _, err := client.Head(t.Context(), amazonPath); err != nil {
+		t.Fatal(err)
+	}
+}

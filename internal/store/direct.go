@@ -98,6 +98,7 @@ func (d *directSender) send(ctx context.Context, path object.Path, request *http
 	}
 	request = request.WithContext(ctx)
 	location.RawQuery, request.URL = request.URL.RawQuery, &location
+	request.Header.Set("Accept-Encoding", "identity")
 	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
 	if err := d.signer.SignHTTP(ctx, credentials, request, payloadHash, service, region, time.Now()); err != nil {
 		return nil, err
@@ -114,7 +115,7 @@ func (d *directSender) send(ctx context.Context, path object.Path, request *http
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize))
 	if isSuccess {
 		// A store can send status 200 and then an error document. A cut body can be the start of one.
-		if err == nil && !bytes.Contains(body, []byte("<Error")) {
+		if err == nil && len(body) < maxErrorBodySize && !bytes.Contains(body, []byte("<Err")) {
 			return response, nil
 		}
 		response.StatusCode = http.StatusInternalServerError
