@@ -40,7 +40,8 @@ with no limit: 7.9 and 6.8 against 10.4 and 9.2 ms, at the same time to the end.
 
 ## What remains
 
-A page costs the workers 4.4 ms of CPU, and 900 pages a second, with the emulator and the generator, fill most of 8 cores.
-The control shows that any process on those cores then has a p99 over 5 ms. A lower rate of LISTs would trade the cold
+A page costs the workers 4.4 ms of CPU, and they arrive at 900 a second, on the cores of the emulator and the generator.
+The control, which loads nothing, then has a p99 over 5 ms too. A lower rate of LISTs would trade the cold
 listing's time for it, and would only help a cluster that shares its cores with its store. With one worker on its own 5
-cores the p99 was 3.7 ms, against 1,909 ms before these changes (one run each).
+cores the p99 was 3.7 ms, against 1,909 ms before these changes (one run each). On 4 cores, with the emulator and the
+generator sharing the other 4, it was 20 ms (one run). That was not profiled; there the limit leaves only one processor idle.

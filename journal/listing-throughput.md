@@ -10,14 +10,15 @@ row were under `perf`.
 | Change, each on top of the last | Native | XML |
 |---|---|---|
 | None | 11.1 | 3.6 |
-| A clean page is a hit: served in the read loop, under the shared lock | 16.5 | 3.5 |
-| A template per entry with constant-length copies (removed) | | 3.5, as the row above: it missed multipart ETags |
+| A clean page is a hit: served in the read loop, under the shared lock | 16.5 | |
+| A template per entry with constant-length copies (removed) | | 3.5: it missed multipart ETags |
 | The last entry's time is reused; hexadecimal digits eight at a time | | 3.6 |
 | No copies of the fingerprint by value, which stalled store forwarding | | 4.1 |
 | The XML of repeated pages is kept for 5 s | | 5.1 |
 
-A hit records no use, so one request per view and quarter second still takes the event loop. That keeps recency, refreshes and
-the prefetch of dirty keys as they were, with no atomic state.
+A hit changes nothing, so one request per view and quarter second queues an event that records the use. That keeps recency,
+refreshes and the prefetch of dirty keys as they were, with no atomic state. At first that request waited for its event, so
+a single pass, which reads each view once, had no hits.
 
 The XML cache is keyed by the entries' bytes, not by view, so the holder still answers every request and nothing new has to
 be revoked. It evicts only by age: under LRU, a listing larger than the cache would pay for a copy of every page and hit none.
@@ -37,7 +38,7 @@ this gain is in the measurement, not in the workers.
 ## LISTs of a stampede
 
 3,000 clients took 575 s and 36,574 LISTs for 5,000 pages. The explanation so far had been that the clients spread over the
-listing, so that all of it stays in use. **That was wrong**: they finished within 4 s of each other, because the leader waits
+listing, so that all of it stays in use. **That was wrong**: they finished within 4 s of each other, probably because the leader waits
 for the store and the others catch up. There were two sources of waste, measured apart in the simulator on 1,500 pages, of which
 the clients read the first 30 or 100 at full speed:
 
@@ -47,7 +48,19 @@ the clients read the first 30 or 100 at full speed:
 | No refresh of a section that has been unread for twice its longest pause | 1,980 | 7,612 |
 | Limit the window once a span has expired unread (replaced) | 1,871, but 15 s slower | 3,038 |
 | Also keep splitting while the window is limited | 1,729 | 3,038 |
-| Instead limit the window by the clients' speed whenever none has stalled for 1 s (kept) | 1,750 | 3,019 |
+| Instead limit the window by the clients' speed whenever none has stalled for 1 s | 1,750 | 3,019 |
+
+The simulator's two clients never spread, and the real run showed what that hid:
+
+| Real run, each on top of the last | LISTs |
+|---|---|
+| The table's last row | 33,930 in 621 s: a few stalls lifted the limit, and started a burst of 1,500 every 25 s |
+| The limit lasts through stalls | 9,742 after 250 s, stopped: the same bursts |
+| Each section counts once toward the speed, and the limit at most doubles each second | 3,509 after 215 s and about 1,750 pages, stopped: one burst, at 20 s |
+
+The guess behind the last row is that sections which were listed again were reported by every client in them, and looked like
+speed. Its two changes were not measured apart, and no test covers them. Two LISTs per page remain, which would be about 10,000
+to the end. About 210 views were refreshed, and the rest is probably overshoot at split keys and the one burst.
 
 A limit by speed from the start is not possible. In its first seconds a fast client reads 5 pages a second, as a stampede does,
 and it needs a window of thousands to split a hashed key space. So the first burst can still expire unread, once.
