@@ -77,3 +77,9 @@ Instead a HEAD for a dirty key is sent again after twice the mean latency, withi
 | With it | 170, 165 | 315, 283 | 2.6, 3.0 | 35,663, 35,653 |
 
 Each write there is revoked in about seven views, because a replaced view's watch lasts 30 s. That was left as it is.
+
+## The final figures
+
+Three rounds without `perf`: 15.1 million entries per CPU-second natively and 6.3 as XML, against 10.6 and 3.3 before. The first page
+of the mixed stampede took 1.3, 2.1 and 2.2 s, so it is under 2 s in three runs of six. A warm pass took 1.4 to 2.7 s; the gain of
+fetching pages back to back was not measured apart from the machine's noise.
