@@ -82,4 +82,70 @@ The target of 90% is missed in two runs of three. The worker has the same 4,096 
 waits in the client. It served fewer per CPU-second in the open loop. The likely cause, not confirmed, is smaller batches:
 callers start one at a time, where a closed loop restarts all 16 of a connection together. Hits are still not shed. A refusal
 would need the same system calls, and a connection is not read while its responses are being written, so no queue grows
-in the worker.
+in the worker. [overload.md](overload.md) has the later work on this.
+
+## Why the highest native rate had fallen
+
+The highest rate of the default mix under 5 ms was 12% below the tag `baseline`, although an operation took less CPU. The
+suspects were pacing, raw system calls, and the `getsockopt` that each large write made to learn its congestion control.
+Separate runs were too noisy to tell, so one build switched between variants every second, in both processes. Figures are
+the median of a variant's seconds, on an otherwise idle guest with 2 server cores at 65,000 operations a second.
+
+| Variant | p99 in ms, six runs |
+|---|---|
+| Raw system calls | 7.7, 8.7, 4.2, 4.9, 5.8, 12.4 |
+| Without pacing | 15.9, 6.5, 7.0, 6.9, 12.8, 12.7 |
+| With the `getsockopt` for each write | 8.9, 4.9, 2.1, 5.4, 12.7, 14.1 |
+| **An ordinary system call for writes over 32 KiB** | 5.1, 2.6, 2.5, 3.7, 4.0, 3.7 |
+
+Pacing, my first guess, is not the cause. During a raw call the runtime cannot give the processor to another thread. A
+scheduler trace showed one core busy, the other idle and no thread in the poller for 30% of the time, and goroutines that
+ran for 4 or 8 ms. That suggests that the kernel also puts both threads on one vCPU until its next tick, which I did not confirm.
+
+A second experiment looked for a cheaper cure. Four runs; two more, in which the vCPUs waited 300 s for the host, are left out.
+
+| Variant | p99, ms | Worker cores |
+|---|---|---|
+| Raw system calls | 7.7, 8.8, 9.3, 3.6 | 1.21 to 1.29 |
+| `runtime.Gosched` before a large write | 8.4, 8.5, 6.8, 7.2 | 1.25 to 1.30 |
+| `sched_yield` after it | 9.0, 14.2, 21.0, 35.6 | 1.18 to 1.25 |
+| An ordinary call over 256 KiB | 4.7, 4.8, 5.2, 3.3 | 1.41 to 1.43 |
+| **An ordinary call over 32 KiB** | 2.9, 2.8, 3.4, 2.8 | 1.45 to 1.47 |
+
+The ordinary call costs 15% more CPU at this rate, and the rate that it allows makes up for that. A server that sends only large
+responses has no small call to protect, and keeps raw calls. So does the S3 endpoint, where the ordinary call cost 7% and
+gained nothing: 6.6, 18.0, 18.6 and 18.6 ms against 10.6, 13.1, 17.5 and 18.6.
+
+Searches on the idle guest, alternating, as operations a second and per worker CPU-second:
+
+| Commit | Native | S3 |
+|---|---|---|
+| `baseline` | 55,114, 38,653; 64,977, 42,279; unfinished | 18,692, 18,135; 15,949, 17,245; 13,101, 17,128 |
+| `54d1e26` | 74,837, 49,998; 75,079, 51,678; 68,173, 46,730 | 20,674, 22,113; 18,684, 21,603; 20,520, 24,117 |
+
+The third search of `baseline` was its best, and reached my time limit. It passed a step at 95,000 a second (59,000 per
+CPU-second), and then failed the longer runs at 95,000 and 86,000. At equal native rates the two commits take about the same CPU.
+
+## User time of an S3 hit
+
+The profile is flat, and calls are slow on this guest: `strings.Cut` takes 13 ns. The kernel's share of the worker's CPU
+is steadier than the rate, so it is the measure here. A higher share means less user time.
+
+| Change | Kernel's share, `stat` over S3 |
+|---|---|
+| None | 0.520, 0.508, 0.509 |
+| **Signed names split once, a direct send, statistics per core, a cached Date, the attribute record beside block 0** | 0.550, 0.560, 0.533 |
+| Those, and huge pages for the executable | 0.537, 0.544, 0.552, 0.543 |
+| Those, and huge pages for the heap | 0.575, 0.566, and 90 MB more resident |
+| Those, and profile-guided optimization | 0.535, 0.560, 0.555, 0.570, 0.548, 0.544 |
+
+The second row is 7% less CPU per request. Its parts were not measured alone. Huge pages first looked like 10% more, but
+that was the kernel's time to assemble them. Yielding between the receive, the handler and the send, so that each stage
+runs for many connections with warm CPU caches, was slower, and I did not build an event loop on that idea.
+
+## "The worker returned 0 bytes"
+
+A second reading found no cause either. It covered stale completions and reuse of pooled calls, the writer's buffers, the
+lane redirect, relayed and combined lookups, copies between workers, prefetch requests, both tiers' clamping, and an absent
+entry with a leftover size. A response's header is built from the data that is sent, and a send that fails closes the
+connection, so an eviction or an abandoned send cannot shorten it.

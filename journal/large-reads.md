@@ -102,3 +102,22 @@ page cache was not measured.
 On 3 workers and the emulator's default limits, 50,000 files of 4 KiB take 13.8 to 14.2 s, which is the store's 3,500
 requests a second, and 0.75 s when they are already cached. Two files of 1 GiB take 1.5 to 1.7 s. With those 50,000 files
 cached, `status` of the prefix takes 0.1 s and `evict` 0.2 s.
+
+## The scheduler's share of a large write
+
+Each large write asked its socket for the congestion control, and that call and `sendfile` were ordinary system calls, which
+wake the runtime's monitor thread. The answer is now kept, and `sendfile` is raw unless small calls compete with it
+([hit-path.md](hit-path.md)). Reads per server CPU-second at `53608d7`, alternating, on shared cores:
+
+| Load | Native | S3 | Best peer |
+|---|---|---|---|
+| 1 MiB range, BBR | 1,617, 2,227, 1,478 | 1,525, 2,198, 1,756 | Varnish 1,427, 1,339, 1,607 |
+| 8 MiB file, BBR | 231, 203, 213 | 200, 201, 215 | Varnish 230, 215, 201 |
+| 1 MiB range, Reno | 2,273, 2,357, 2,392 | 2,628, 2,629, 2,654 | nginx 2,989, 2,983, 2,977 |
+| 8 MiB file, Reno | 431, 431, 450 | 360, 378, 385 | nginx 414, 436, 430 |
+
+Under Reno, 89% of an S3 worker's time is now in `sendfile`, 29% in its lookup of 4 KiB pages, and 1% in the scheduler.
+
+The disk tier's code did not change. At 1 MiB it read 1,288, 1,320 and 1,255 MB/s, against 889, 1,344 and 1,225 for buffered
+`fio` and 870, 849 and 826 for direct. So the earlier 72% and this 105% differ mostly by `fio`'s rate. A reader's CPU time is
+86% `pread` and 11% checksums.
