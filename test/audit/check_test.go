@@ -116,3 +116,23 @@ func TestRecordPage(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordLatency(t *testing.T) {
+	for name, c := range map[string]struct {
+		hasStoreFaults bool
+		class          string
+		err            error
+		expected       []string
+	}{
+		"success":                 {class: "native read"},
+		"failure":                 {class: "native read", err: io.EOF, expected: []string{"availability"}},
+		"failure of another kind": {class: "native write", err: io.EOF},
+		"failure at the store":    {hasStoreFaults: true, class: "native read", err: io.EOF},
+	} {
+		var r recorder
+		r.startPhase(fault{unaffected: []string{"native read"}})
+		if r.recordLatency(&group{hasStoreFaults: c.hasStoreFaults}, c.class, 0, c.err); !slices.Equal(getPromises(r.violations), c.expected) {
+			t.Errorf("%s: violations are %v, expected %v", name, r.violations, c.expected)
+		}
+	}
+}

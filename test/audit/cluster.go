@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -22,6 +21,8 @@ import (
 type cluster struct {
 	command   *exec.Cmd
 	directory string
+	// workers has the process IDs in a random order, which is drawn again for each fault.
+	workers []string
 	// eventCounts has the protocol events of each worker process, by process ID and event.
 	eventCounts map[[2]string]float64
 }
@@ -89,6 +90,8 @@ func (c *cluster) collectEventCounts() {
 			if rest, ok := strings.CutPrefix(lines.Text(), `ringcache_protocol_events_total{event="`); ok {
 				event, count, _ := strings.Cut(rest, `"} `)
 				c.eventCounts[[2]string{processIDs[index], event}], _ = strconv.ParseFloat(count, 64)
+			} else if count, ok := strings.CutPrefix(lines.Text(), "ringcache_native_shed_calls_total "); ok {
+				c.eventCounts[[2]string{processIDs[index], "native_call_shed"}], _ = strconv.ParseFloat(count, 64)
 			}
 		}
 		response.Body.Close()
@@ -99,47 +102,5 @@ func sleepFor(ctx context.Context, duration time.Duration) {
 	select {
 	case <-ctx.Done():
 	case <-time.After(duration):
-	}
-}
-
-// injectFaults repeats a schedule of faults on random workers until ctx ends. The leases are 1 s and 10 s.
-func (c *cluster) injectFaults(ctx context.Context) {
-	var workers []string
-	pauseProcess := func(processID string, duration time.Duration) {
-		c.sendSignal(processID, syscall.SIGSTOP)
-		sleepFor(ctx, duration)
-		c.sendSignal(processID, syscall.SIGCONT)
-	}
-	killWorkers := func(count int) {
-		for _, processID := range workers[:count] {
-			c.sendSignal(processID, syscall.SIGKILL)
-		}
-	}
-	faults := []struct {
-		name         string
-		inject       func()
-		recoveryTime time.Duration
-	}{
-		{"none, so that entries reach the staleness bound", func() {}, 36 * time.Second},
-		{"kill a worker", func() { killWorkers(1) }, 7 * time.Second},
-		{"pause a worker past its peer lease", func() { pauseProcess(workers[0], 2500*time.Millisecond) }, 5 * time.Second},
-		{"pause a worker for about its peer lease", func() { pauseProcess(workers[0], 800*time.Millisecond+rand.N(time.Second)) }, 4 * time.Second},
-		{"pause a worker past its store lease", func() { pauseProcess(workers[0], 12*time.Second) }, 6 * time.Second},
-		{"terminate a worker", func() { c.sendSignal(workers[0], syscall.SIGTERM) }, 7 * time.Second},
-		{"kill a worker while the store is paused", func() { killWorkers(1); pauseProcess(c.getVariable("RINGCACHE_STORE_PID"), 4*time.Second) }, 8 * time.Second},
-		{"pause a worker while another rejoins", func() { killWorkers(1); sleepFor(ctx, 2*time.Second); pauseProcess(workers[1], 3*time.Second) }, 13 * time.Second},
-		{"pause the store past the store lease", func() { pauseProcess(c.getVariable("RINGCACHE_STORE_PID"), 12*time.Second) }, 6 * time.Second},
-		{"kill a worker", func() { killWorkers(1) }, 6 * time.Second},
-		{"kill two workers", func() { killWorkers(2) }, 16 * time.Second},
-		{"kill every worker", func() { killWorkers(len(workers)) }, 20 * time.Second},
-	}
-	for index := 0; ctx.Err() == nil; index++ {
-		fault := faults[index%len(faults)]
-		workers = c.getList("RINGCACHE_WORKER_PIDS")
-		rand.Shuffle(len(workers), func(i, j int) { workers[i], workers[j] = workers[j], workers[i] })
-		log.Printf("%.1f s: fault: %s", getTime().Seconds(), fault.name)
-		fault.inject()
-		sleepFor(ctx, fault.recoveryTime)
-		c.collectEventCounts()
 	}
 }

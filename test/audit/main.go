@@ -2,6 +2,7 @@
 // into. It shares no code with `ringcache verify` or the fault suite. It needs Linux:
 //
 //	go run ./test/audit
+//	go run ./test/audit -scenario takeover
 package main
 
 import (
@@ -11,6 +12,7 @@ import (
 	"fmt"
 	"log"
 	"maps"
+	"net/http"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -24,24 +26,38 @@ import (
 
 var (
 	duration       = flag.Duration("duration", 170*time.Second, "length of the load; the default is one pass of the fault schedule")
+	scenarioName   = flag.String("scenario", "general", "general, or takeover for single faults right after writes to range-synced keys")
 	basePort       = flag.String("base-port", "0", "first port of the cluster; 0 picks free ports")
 	workerCount    = flag.String("workers", "4", "worker count, at least 2")
 	stalenessBound = flag.Duration("staleness-bound", 30*time.Second, "the cluster's staleness bound")
 )
 
-// requiredEvents are the protocol events without which a run has not tested range sync across a ring
-// change, read-ahead or revocations.
-var requiredEvents = []string{"range_dense", "install_skipped_path", "section_read_ahead", "revocation", "observation_dropped"}
+// scenario is the traffic and the fault schedule of a run.
+type scenario struct {
+	newGroups func() []*group
+	newFaults func(context.Context, *cluster, *workload) []fault
+	// requiredEvents are the protocol events without which a run has not reached the mechanisms that it is meant to test.
+	requiredEvents []string
+}
+
+var scenarios = map[string]scenario{
+	"general":  {newGroups, newGeneralFaults, []string{"range_dense", "install_skipped_path", "section_read_ahead", "revocation", "observation_dropped"}},
+	"takeover": {newTakeoverGroups, newTakeoverFaults, []string{"standby_served", "standby_revoked", "version_handed_over", "head_hedged"}},
+}
 
 func main() {
 	flag.Parse()
+	selected, ok := scenarios[*scenarioName]
+	if !ok {
+		log.Fatalf("-scenario is %q, expected one of %v", *scenarioName, slices.Sorted(maps.Keys(scenarios)))
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	directory, err := os.MkdirTemp("", "ringcache-audit-")
 	if err != nil {
 		log.Fatal(err)
 	}
-	if err := runAudit(ctx, directory); err != nil {
+	if err := runAudit(ctx, directory, selected); err != nil {
 		log.Fatalf("FAILED: %v (the cluster's logs are under %s)", err, directory)
 	}
 	if err := os.RemoveAll(directory); err != nil {
@@ -49,7 +65,7 @@ func main() {
 	}
 }
 
-func runAudit(ctx context.Context, directory string) (err error) {
+func runAudit(ctx context.Context, directory string, selected scenario) (err error) {
 	binary := filepath.Join(directory, "ringcache")
 	if output, err := exec.CommandContext(ctx, "go", "build", "-o", binary, "github.com/loxbridge/ringcache/cmd/ringcache").CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w: %s", err, output)
@@ -59,7 +75,7 @@ func runAudit(ctx context.Context, directory string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, c.stopProcesses(), c.checkLogs()) }()
-	w, err := connectWorkload(ctx, c)
+	w, err := connectWorkload(ctx, c, selected.newGroups())
 	if err != nil {
 		return err
 	}
@@ -67,26 +83,23 @@ func runAudit(ctx context.Context, directory string) (err error) {
 	w.seedStore(ctx)
 	loadContext, cancel := context.WithTimeout(ctx, *duration)
 	defer cancel()
-	faultsDone := make(chan struct{})
-	go func() {
-		c.injectFaults(loadContext)
-		close(faultsDone)
-	}()
+	faultErrors := make(chan error)
+	go func() { faultErrors <- c.injectFaults(loadContext, selected.newFaults(loadContext, c, w), &w.recorder) }()
 	w.runClients(loadContext)
-	<-faultsDone
+	faultError := errors.Join(<-faultErrors, c.sendFaultRequest(http.MethodDelete, ""))
 	if err = w.readFinalState(ctx); err != nil {
 		err = fmt.Errorf("read after the last fault: %w", err)
 	}
-	return errors.Join(err, reportResults(w, c))
+	return errors.Join(faultError, err, reportResults(w, c, selected.requiredEvents))
 }
 
-func connectWorkload(ctx context.Context, c *cluster) (*workload, error) {
+func connectWorkload(ctx context.Context, c *cluster, groups []*group) (*workload, error) {
 	accessKeyID, secret := c.getVariable("AWS_ACCESS_KEY_ID"), c.getVariable("AWS_SECRET_ACCESS_KEY")
 	native, err := client.Dial(ctx, client.Config{Endpoints: c.getList("RINGCACHE_ENDPOINTS"), AccessKeyID: accessKeyID, SecretAccessKey: secret})
 	if err != nil {
 		return nil, err
 	}
-	w := &workload{recorder: recorder{counts: map[string]int{}, errorCounts: map[string]int{}}, groups: newGroups(), native: nativeEndpoint{native}}
+	w := &workload{recorder: recorder{counts: map[string]int{}, errorCounts: map[string]int{}}, groups: groups, native: nativeEndpoint{native}}
 	w.endpoints = map[string]endpoint{"native": w.native}
 	for index, url := range c.getList("RINGCACHE_S3_ENDPOINTS") {
 		if w.endpoints[fmt.Sprintf("s3 worker %d", index)], err = newS3Endpoint(url, accessKeyID, secret); err != nil {
@@ -104,7 +117,7 @@ func printCounts(title string, counts map[string]int) {
 	}
 }
 
-func reportResults(w *workload, c *cluster) error {
+func reportResults(w *workload, c *cluster, requiredEvents []string) error {
 	totals, eventCounts := map[string]int{}, map[string]int{}
 	for _, g := range w.groups {
 		for _, k := range g.keys {
@@ -126,6 +139,7 @@ func reportResults(w *workload, c *cluster) error {
 	printCounts("Requests", w.counts)
 	printCounts("Errors", w.errorCounts)
 	printCounts("Totals", totals)
+	w.printPhases()
 	for _, v := range w.violations[:min(len(w.violations), 40)] {
 		fmt.Printf("%s violated: %s\n", v.promise, v.detail)
 	}

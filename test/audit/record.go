@@ -75,6 +75,7 @@ type recorder struct {
 	mutex               sync.Mutex
 	counts, errorCounts map[string]int
 	violations          []violation
+	phases              []*phase
 }
 
 // variablePattern matches the parts of an error message that differ between requests.

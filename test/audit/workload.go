@@ -32,6 +32,10 @@ type group struct {
 	activeCount, readerCount, writerCount int
 	readDelay, listDelay                  time.Duration // a group whose listDelay is 0 is never listed
 	pageSize                              int
+	// hasStoreFaults excludes direct writes, because minio-go takes status 200 with an error document for success.
+	hasStoreFaults bool
+	// isQuiet leaves writes and syncs to the fault schedule, so that most keys keep the version of their last LIST.
+	isQuiet bool
 
 	keys []*key
 	// recentKeys are the latest keys written. Half of the reads go to them.
@@ -40,13 +44,16 @@ type group struct {
 }
 
 func newGroups() []*group {
-	groups := []*group{
+	return addKeys([]*group{
 		{prefix: "dense/", keyCount: 8000, minSize: 16, maxSize: 2000, readerCount: 12, writerCount: 4, readDelay: 2 * time.Millisecond},
 		{prefix: "wide/", keyCount: 6000, minSize: 16, maxSize: 2000, readerCount: 4, writerCount: 1, readDelay: 3 * time.Millisecond, listDelay: 3 * time.Second, pageSize: 1000},
 		{prefix: "tree/", keyCount: 120, minSize: 16, maxSize: 2000, readerCount: 2, writerCount: 1, readDelay: 3 * time.Millisecond, listDelay: 40 * time.Millisecond, pageSize: 40},
 		{prefix: "hot/", keyCount: 200, minSize: 16, maxSize: 100_000, activeCount: 3, readerCount: 8, writerCount: 1, readDelay: time.Millisecond / 2},
 		{prefix: "large/", keyCount: 40, minSize: 1 << 20, maxSize: 11 << 20, activeCount: 4, readerCount: 2, writerCount: 1, readDelay: 80 * time.Millisecond},
-	}
+	})
+}
+
+func addKeys(groups []*group) []*group {
 	for _, g := range groups {
 		for index := range g.keyCount {
 			name := fmt.Sprintf("%s%04d", g.prefix, index)
@@ -124,8 +131,10 @@ func (w *workload) runClients(ctx context.Context) {
 				})
 			}
 		}
-		startWriters("store", w.store)
-		startWriters("store", w.store)
+		if !g.hasStoreFaults {
+			startWriters("store", w.store)
+			startWriters("store", w.store)
+		}
 		for name, e := range w.endpoints {
 			startWriters(name, e)
 			readerCount := g.readerCount
@@ -140,7 +149,9 @@ func (w *workload) runClients(ctx context.Context) {
 			}
 		}
 		startClient(50*time.Millisecond, requestTimeout, func(ctx context.Context) { w.statBatch(ctx, g) })
-		startClient(4*time.Second, requestTimeout, func(ctx context.Context) { w.syncPrefix(ctx, g) })
+		if !g.isQuiet {
+			startClient(4*time.Second, requestTimeout, func(ctx context.Context) { w.syncPrefix(ctx, g, g.prefix+[]string{"0", "00", "000"}[rand.N(3)]) })
+		}
 	}
 	clients.Wait()
 }
@@ -149,6 +160,9 @@ func (w *workload) readKey(ctx context.Context, g *group, k *key, source *string
 	offset, length, start := rand.N(g.minSize), 1+rand.N(g.maxSize), getTime()
 	operation, a, err := e.readKey(ctx, k.name, offset, length)
 	o := observation{interval: interval{start, getTime()}, source: source}
+	if ctx.Err() == nil || o.end-start > requestTimeout/2 { // otherwise shortTimeout has expired
+		w.recordLatency(g, getInterfaceName(*source)+"read", start, err)
+	}
 	if w.countRequest(getInterfaceName(*source)+operation, cmp.Or(err, a.readError)); err == nil {
 		w.recordAnswer(k, o, &a)
 	}
@@ -179,13 +193,15 @@ func (w *workload) statBatch(ctx context.Context, g *group) {
 }
 
 func (w *workload) listGroup(ctx context.Context, g *group, source *string, e endpoint) {
+	start := getTime()
 	err := e.listPages(ctx, g.prefix, []string{"", "/"}[rand.N(2)], g.pageSize, func(p *page) { w.recordPage(g.prefix, g.keys, p, source) })
 	w.countRequest(getInterfaceName(*source)+"list", err)
+	w.recordLatency(g, getInterfaceName(*source)+"list", start, err)
 }
 
-// syncPrefix syncs some of a group's first keys. Only the staleness bound reveals a direct write to the others.
-func (w *workload) syncPrefix(ctx context.Context, g *group) {
-	prefix, start := g.prefix+[]string{"0", "00", "000"}[rand.N(3)], getTime()
+// syncPrefix syncs the keys of g under prefix. Only the staleness bound reveals a direct write to the others.
+func (w *workload) syncPrefix(ctx context.Context, g *group, prefix string) {
+	start := getTime()
 	err := w.native.SyncPrefix(ctx, client.NewPath(bucket, prefix))
 	during := interval{start, getTime()}
 	w.countRequest("native sync prefix", err)
@@ -246,6 +262,7 @@ func (w *workload) writeKey(ctx context.Context, g *group, k *key, endpointName 
 
 	err = send()
 	record.end, record.outcome = getTime(), classifyOutcome(err)
+	w.recordLatency(g, getInterfaceName(endpointName)+"write", record.start, err)
 	k.mutex.Lock()
 	k.writes[index] = record
 	k.mutex.Unlock()
@@ -257,11 +274,16 @@ func (w *workload) writeKey(ctx context.Context, g *group, k *key, endpointName 
 		w.readFromStore(ctx, k)
 	}
 	k.writeMutex.Unlock()
-	if start := getTime(); record.isDirect && rand.N(4) == 0 {
-		err := w.native.Sync(ctx, client.NewPath(bucket, k.name))
-		if w.countRequest("native sync path", err); err == nil {
-			k.addSync(interval{start, getTime()})
-		}
+	if record.isDirect && rand.N(4) == 0 {
+		w.syncPath(ctx, k)
+	}
+}
+
+func (w *workload) syncPath(ctx context.Context, k *key) {
+	start := getTime()
+	err := w.native.Sync(ctx, client.NewPath(bucket, k.name))
+	if w.countRequest("native sync path", err); err == nil {
+		k.addSync(interval{start, getTime()})
 	}
 }
 

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// fault is one step of a schedule.
+type fault struct {
+	name         string
+	inject       func() error
+	recoveryTime time.Duration
+	// unaffected has the classes of request that, by the documents, must not fail during this fault.
+	unaffected []string
+}
+
+// phase has the requests that ended between the start of one fault and the start of the next, by class.
+type phase struct {
+	fault
+	start         time.Duration
+	maxLatencies  map[string]time.Duration
+	failureCounts map[string]int
+}
+
+func (r *recorder) startPhase(f fault) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.phases = append(r.phases, &phase{f, getTime(), map[string]time.Duration{}, map[string]int{}})
+}
+
+// recordLatency adds a request for a key of g, which has just ended with err, to the current phase.
+func (r *recorder) recordLatency(g *group, class string, start time.Duration, err error) {
+	latency := getTime() - start
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.phases) == 0 || g.hasStoreFaults {
+		return
+	}
+	p := r.phases[len(r.phases)-1]
+	if p.maxLatencies[class] = max(p.maxLatencies[class], latency); err == nil {
+		return
+	}
+	if p.failureCounts[class]++; slices.Contains(p.unaffected, class) {
+		r.violations = append(r.violations, violation{"availability", fmt.Sprintf("%s under %s from %v failed after %v during %q: %v", class, g.prefix, start, latency, p.name, err)})
+	}
+}
+
+func (r *recorder) printPhases() {
+	fmt.Println("Slowest request in seconds (and failures), by fault")
+	for _, p := range r.phases {
+		fmt.Printf("%8.1f s %s\n          ", p.start.Seconds(), p.name)
+		for _, class := range slices.Sorted(maps.Keys(p.maxLatencies)) {
+			fmt.Printf(" %s %.2f (%d);", class, p.maxLatencies[class].Seconds(), p.failureCounts[class])
+		}
+		fmt.Println()
+	}
+}
+
+// injectFaults repeats faults on random workers until ctx ends.
+func (c *cluster) injectFaults(ctx context.Context, faults []fault, r *recorder) error {
+	for index := 0; ctx.Err() == nil; index++ {
+		f := faults[index%len(faults)]
+		c.workers = c.getList("RINGCACHE_WORKER_PIDS")
+		rand.Shuffle(len(c.workers), func(i, j int) { c.workers[i], c.workers[j] = c.workers[j], c.workers[i] })
+		log.Printf("%.1f s: fault: %s", getTime().Seconds(), f.name)
+		r.startPhase(f)
+		if err := f.inject(); err != nil && ctx.Err() == nil {
+			return fmt.Errorf("%s: %w", f.name, err)
+		}
+		sleepFor(ctx, f.recoveryTime)
+		c.collectEventCounts()
+	}
+	return nil
+}
+
+func (c *cluster) pauseProcess(ctx context.Context, processID string, duration time.Duration) {
+	c.sendSignal(processID, syscall.SIGSTOP)
+	sleepFor(ctx, duration)
+	c.sendSignal(processID, syscall.SIGCONT)
+}
+
+func (c *cluster) killWorkers(count int) {
+	for _, processID := range c.workers[:count] {
+		c.sendSignal(processID, syscall.SIGKILL)
+	}
+}
+
+// sendFaultRequest adds the emulator fault in body with POST, or removes every fault with DELETE.
+func (c *cluster) sendFaultRequest(method, body string) error {
+	request, err := http.NewRequest(method, c.getVariable("RINGCACHE_STORE_ENDPOINT")+"/_emulator/faults", strings.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.SetBasicAuth(c.getVariable("AWS_ACCESS_KEY_ID"), c.getVariable("AWS_SECRET_ACCESS_KEY"))
+	response, err := (&http.Client{Timeout: requestTimeout}).Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("%s of emulator fault %q returned %s", method, body, response.Status)
+	}
+	return nil
+}
+
+// newGeneralFaults has faults of up to all workers, and of the store. The leases are 1 s and 10 s.
+func newGeneralFaults(ctx context.Context, c *cluster, _ *workload) []fault {
+	newFault := func(name string, inject func(), recoveryTime time.Duration) fault {
+		return fault{name: name, inject: func() error { inject(); return nil }, recoveryTime: recoveryTime}
+	}
+	pauseWorker := func(index int, duration time.Duration) { c.pauseProcess(ctx, c.workers[index], duration) }
+	pauseStore := func(duration time.Duration) { c.pauseProcess(ctx, c.getVariable("RINGCACHE_STORE_PID"), duration) }
+	return []fault{
+		newFault("none, so that entries reach the staleness bound", func() {}, 36*time.Second),
+		newFault("kill a worker", func() { c.killWorkers(1) }, 7*time.Second),
+		newFault("pause a worker past its peer lease", func() { pauseWorker(0, 2500*time.Millisecond) }, 5*time.Second),
+		newFault("pause a worker for about its peer lease", func() { pauseWorker(0, 800*time.Millisecond+rand.N(time.Second)) }, 4*time.Second),
+		newFault("pause a worker past its store lease", func() { pauseWorker(0, 12*time.Second) }, 6*time.Second),
+		newFault("terminate a worker", func() { c.sendSignal(c.workers[0], syscall.SIGTERM) }, 7*time.Second),
+		newFault("kill a worker while the store is paused", func() { c.killWorkers(1); pauseStore(4 * time.Second) }, 8*time.Second),
+		newFault("pause a worker while another rejoins", func() { c.killWorkers(1); sleepFor(ctx, 2*time.Second); pauseWorker(1, 3*time.Second) }, 13*time.Second),
+		newFault("pause the store past the store lease", func() { pauseStore(12 * time.Second) }, 6*time.Second),
+		newFault("kill a worker", func() { c.killWorkers(1) }, 6*time.Second),
+		newFault("kill two workers", func() { c.killWorkers(2) }, 16*time.Second),
+		newFault("kill every worker", func() { c.killWorkers(len(c.workers)) }, 20*time.Second),
+	}
+}
