@@ -57,6 +57,31 @@ sensitive, because refreshes usually come first: against 3/4 of the bound, the t
 violations. A mistake in the first two runs: every upload of more than one part failed in the audit's own client. Printing
 the errors by message showed it.
 
+## After standby copies and handover
+
+The general scenario met standby copies only by chance, and injected no store errors. `-scenario takeover` writes, deletes
+and syncs 400 range-synced keys just before each fault of one worker and 400 more during it, and reads them at once, after
+1 s or after 5 s. It repeats pages for the XML cache, and fails HEAD, PUT and DELETE under one prefix. It also fails if a
+read or listing of the Go client fails during a single crash or pause, or a write during a drain.
+
+| Commit | Scenario | Observations | Violations | `standby_served` / `standby_revoked` / `version_handed_over` / `head_hedged` |
+|---|---|---|---|---|
+| c498044 | general | 2,388,036 | 0 | 298 / 46,452 / 7,022 / 133 |
+| c498044 | takeover | 12,389,952 | 0 | 168 / 17,206 / 10,723 / 302 |
+| 89a80a1 | general | 2,471,649 | 0 | 246 / 38,949 / 7,657 / 140 |
+| 89a80a1 | takeover | 11,990,440 | 0 | 125 / 17,308 / 9,377 / 269 |
+| c498044 | takeover, 75 s, **broken on purpose** | 5,723,139 | 62,855 | |
+
+The broken build had three defects, each seen under its own prefix: no revocation at the heir (420 violations under
+`standby/`), cached XML used without comparing the entries (61,244 in S3 listings of `pages/`), and status 200 with an error
+document taken for success (16 of P1 under `faulty/`). A print statement in it counted 2,249 hits beside a merge.
+
+The Go client's slowest read, on a shared machine, took 0.78 s in a crash, 1.74 s in a pause, 0.32 s in a drain, 11.1 s after
+two crashes at once and 14.7 s after all four. One write took 10.3 s to fail while a worker was paused for 12 s.
+
+Overload shedding is as good as unchecked: stopping a worker for 120 ms of every 123 shed one call in one run and none in
+the other. Mutations that the store applies late are not injected, because the checker lacks their documented exception.
+
 ## Findings from reading
 
 1. **The control prefix could be read on a store that merges slashes.** versitygw returns `b/ctl/x` for `b//ctl/x`, and

@@ -111,7 +111,7 @@ func (c *cluster) sendFaultRequest(method, body string) error {
 	return nil
 }
 
-// newGeneralFaults has faults of up to all workers, and of the store. The leases are 1 s and 10 s.
+// newGeneralFaults has faults of up to all workers, and of the store. The peer lease is 0.6 to 1 s, and the store lease is 10 s.
 func newGeneralFaults(ctx context.Context, c *cluster, _ *workload) []fault {
 	newFault := func(name string, inject func(), recoveryTime time.Duration) fault {
 		return fault{name: name, inject: func() error { inject(); return nil }, recoveryTime: recoveryTime}

@@ -138,7 +138,7 @@ func newTakeoverFaults(ctx context.Context, c *cluster, w *workload) []fault {
 		newFault("drain a worker", all, func() error { return c.drainWorker(ctx, c.workers[0]) }),
 		newFault("pause a worker for about its peer lease", reads, pauseWorker(1, 500*time.Millisecond+rand.N(700*time.Millisecond))),
 		kill,
-		newFault("starve a worker of CPU, so that it sheds requests", nil, pauseWorker(160, 120*time.Millisecond)),
+		newFault("starve a worker of CPU", nil, pauseWorker(160, 120*time.Millisecond)),
 		newFault("kill a worker, and another once the first has rejoined", nil, func() error {
 			c.killWorkers(1)
 			sleepFor(ctx, 4*time.Second)
