@@ -36,103 +36,133 @@ that ended at its directory's marker key was continued with itself, without end.
 
 ## Rule removals
 
-`go run ./internal/simulation/removals -seeds 100000` at commit 0b71cb7. Any change to the code changes the seeds. Every
-removal is caught. "none" means that only a scripted test catches it within 100,000 seeds. Nothing caught "A range-sync watch
-ends with its epoch" at first; its scripted test was added afterwards.
+`go run ./internal/simulation/removals -seeds 20000` at commit c498044. Any change to the code changes the seeds. Every
+removal is caught. "none" means that only a scripted test catches it within 20,000 seeds. At first nothing caught "A range-sync
+watch ends with its epoch", "An omission after a prefix sync revokes the standby copies", "A standby copy expires" or "A hit in
+a standby copy needs the leases"; their scripted tests were added or corrected afterwards.
 
 | Rule removed | First failing seed | Check | Failing scripted tests |
 |---|---|---|---|
-| An epoch settles by timeout only after a store lease | 6 | lease invariant | 10 |
-| That timeout allows for drift | 870 | lease invariant | 2 |
-| The first epoch of a document settles only by timeout | 6 | lease invariant | 3 |
-| The store lease dates from the start of the poll | 76 | lease invariant | 0 |
-| A 404 renews no lease | 13 | no progress | 1 |
+| An epoch settles by timeout only after a store lease | 17 | lease invariant | 11 |
+| That timeout allows for drift | 2 | lease invariant | 2 |
+| The first epoch of a document settles only by timeout | 1 | lease invariant | 3 |
+| The store lease dates from the start of the poll | 258 | lease invariant | 0 |
+| A 404 renews no lease | 3 | no progress | 1 |
 | A lower epoch renews no lease | none |  | 1 |
-| Another cluster id ends the incarnation | 6 | lease invariant | 2 |
-| A member needs a peer lease | 7 | lease invariant | 3 |
-| A member needs a store lease | 6 | lease invariant | 8 |
-| The peer lease dates from the heartbeat | 11 | lease invariant | 0 |
-| Only members are granted a peer lease | 41 | lease invariant | 1 |
-| A peer lease ends when its grantor leaves | 54519 | lease invariant | 1 |
-| Grants under earlier epochs count | 2553 | lease invariant | 0 |
-| Grants of a departed worker count | 2907 | lease invariant | 1 |
-| Early settlement waits for grants to expire | 27 | lease invariant | 1 |
-| Early settlement needs the previous epoch settled | 253 | lease invariant | 2 |
-| At most one acknowledgment is missing | 462 | lease invariant | 1 |
-| Only a removed member's acknowledgment is missing | 4 | lease invariant | 6 |
-| A sole member is replaced only by timeout | 783 | lease invariant | 1 |
+| Another cluster id ends the incarnation | 1 | no progress | 2 |
+| A member needs a peer lease | 4 | lease invariant | 7 |
+| A member needs a store lease | 1 | lease invariant | 8 |
+| The peer lease dates from the heartbeat | 9 | lease invariant | 0 |
+| A short peer lease ends early at its holder too | 9 | lease invariant | 3 |
+| A short grant does not shorten an earlier one | 15066 | lease invariant | 1 |
+| Only members are granted a peer lease | 11 | lease invariant | 1 |
+| A peer lease ends when its grantor leaves | 15988 | lease invariant | 1 |
+| Grants under earlier epochs count | 92 | lease invariant | 0 |
+| Grants of a departed worker count | 1222 | lease invariant | 1 |
+| Early settlement waits for grants to expire | 9 | lease invariant | 2 |
+| Early settlement needs the previous epoch settled | 347 | lease invariant | 2 |
+| At most one acknowledgment is missing | 33 | lease invariant | 1 |
+| Only a removed member's acknowledgment is missing | 1 | lease invariant | 13 |
+| A sole member is replaced only by timeout | 1951 | lease invariant | 1 |
 | A removed incarnation never returns | none |  | 1 |
-| A skipped epoch drops the entries | 7753 | P2 | 1 |
-| A skipped epoch drops the views | 282 | P2 | 1 |
-| A takeover waits for settlement | 1 | lease invariant | 21 |
-| A hit needs the leases | 286 | P2 | 1 |
-| A lookup or sync needs the leases | 81 | P2 | 1 |
-| A page needs the leases | 4 | P2 | 1 |
-| An install or prefix sync needs the leases | 8345 | P2 | 0 |
-| A different version must start after the floor | 2 | P2 | 11 |
+| A skipped epoch drops the entries | 214 | P2 | 1 |
+| A skipped epoch drops the views | 8351 | P2 | 1 |
+| A takeover waits for settlement | 1 | lease invariant | 46 |
+| A hit needs the leases | 80 | P2 | 1 |
+| A lookup or sync needs the leases | 17 | P2 | 2 |
+| A page needs the leases | 408 | P2 | 1 |
+| An install or prefix sync needs the leases | 9310 | P2 | 0 |
+| A different version must start after the floor | 4 | P2 | 12 |
 | A confirmation raises the floor | none |  | 1 |
-| Freshness dates from the start of the request | 1702 | P3 | 1 |
-| The staleness bound allows for drift | 2117 | P3 | 0 |
-| A change revokes | 7 | P2 | 2 |
-| A sync raises the floor | 2 | P2 | 7 |
-| A sync revokes | 2 | P2 | 8 |
-| A hit waits for revocations | 59 | P2 | 0 |
-| A lookup or sync waits for revocations | 3 | P2 | 4 |
-| An install reply waits for revocations | 729 | P2 | 1 |
-| A prefix sync waits for revocations | 2350 | P2 | 2 |
-| A revocation never ends on a timeout | 167 | P2 | 0 |
-| A revocation outlasts its holder until settlement | 1255 | P2 | 1 |
-| A dropped result is returned only after a sync | 88161 | P2 | 1 |
-| A fresh entry answers instead of a dropped result | 59 | P2 | 1 |
-| A dropped result answers only earlier requests | 5 | P2 | 0 |
-| A body is returned only with its own version | 59 | P4 | 2 |
-| A prefix sync sets a range floor | 35 | P2 | 0 |
+| Freshness dates from the start of the request | 92 | P3 | 2 |
+| The staleness bound allows for drift | 1403 | P3 | 1 |
+| A change revokes | 5 | P2 | 2 |
+| A sync raises the floor | 1 | P2 | 9 |
+| A sync revokes | 2 | P2 | 10 |
+| A hit waits for revocations | 115 | P2 | 0 |
+| A lookup or sync waits for revocations | 44 | P2 | 6 |
+| An install reply waits for revocations | 70 | P2 | 1 |
+| A prefix sync waits for revocations | none |  | 2 |
+| A revocation never ends on a timeout | 5 | P2 | 0 |
+| A revocation outlasts its holder until settlement | 17932 | P2 | 1 |
+| A dropped result is returned only after a sync | 12399 | P2 | 1 |
+| A fresh entry answers instead of a dropped result | 128 | P2 | 1 |
+| A dropped result answers only earlier requests | 10 | P2 | 0 |
+| A body is returned only with its own version | 5 | P4 | 2 |
+| A prefix sync sets a range floor | 91 | P2 | 0 |
 | A prefix sync makes entries unknown | 1 | P2 | 2 |
 | A prefix sync revokes its range | 1 | P2 | 6 |
-| An install honors prefix syncs since its LIST | 231 | P2 | 1 |
-| A prefix sync is repeated unless one settled epoch applied it | 4 | P2 | 1 |
-| A prefix sync joins only a round that has not started | 482 | P2 | 0 |
-| A sync inside a longer delimiter revokes the view | 262 | P5 | 0 |
-| A watch is the floor of paths without an entry | 1157 | P2 | 1 |
-| A watch outlives its view | 15 | P2 | 1 |
-| An entry outlives the watches before its floor | 1 | P2 | 6 |
-| An inherited watch shows nothing absent | 17 | P3 | 2 |
-| A dirty path is not absent | 1 | P2 | 2 |
-| A path under a listed prefix is not absent | 2 | P2 | 2 |
-| An entry counts only within one ownership | 193 | P2 | 2 |
-| A store request ends with the ownership | 601 | P2 | 0 |
+| An install honors prefix syncs since its LIST | 105 | P2 | 0 |
+| A prefix sync is repeated unless one settled epoch applied it | 35 | P2 | 1 |
+| A prefix sync joins only a round that has not started | 269 | P2 | 0 |
+| A sync inside a longer delimiter revokes the view | 337 | P5 | 0 |
+| A watch is the floor of paths without an entry | 12044 | P2 | 1 |
+| A watch outlives its view | 9 | P2 | 1 |
+| An entry outlives the watches before its floor | 1 | P2 | 8 |
+| An inherited watch shows nothing absent | 1 | P2 | 19 |
+| A dirty path is not absent | 1 | P2 | 3 |
+| A path under a listed prefix is not absent | 1 | P2 | 2 |
+| An entry counts only within one ownership | 8 | P2 | 2 |
+| A store request ends with the ownership | 1470 | P2 | 0 |
 | An install is from the current epoch | none |  | 1 |
-| An install waits for settlement | 128 | P2 | 0 |
-| An install revokes the inherited views it overlaps | 329 | P2 | 1 |
-| A joiner is given the watches | 4 | P2 | 1 |
-| A late watch is rejected | 43133 | P2 | 1 |
+| An install waits for settlement | 56 | P2 | 0 |
+| An install revokes the inherited views it overlaps | 318 | P2 | 1 |
+| A joiner is given the watches | 7 | P2 | 1 |
+| A late watch is rejected | none |  | 1 |
 | A view waits until every member has the watch | none |  | 1 |
 | A view is dropped when a member leaves without the watch | none |  | 1 |
-| A view dates from its first LIST | 9731 | P3 | 1 |
-| An install dates from the first LIST | 2 | P2 | 10 |
-| The bound on a LIST's start allows for drift | 451 | P2 | 1 |
-| A range-sync watch covers only the paths owned in its epoch | 228 | P2 | 0 |
-| A range-sync install merges only the paths owned in its epoch | 9853 | P2 | 0 |
-| A range-sync watch ends with its epoch | none |  | 1 |
-| A range-sync watch covers no path gained since its LIST started | 30364 | P2 | 0 |
-| A bound from a later timestamp goes back to the LIST's start | 47 | P2 | 1 |
-| A page checks the view's expiry | 4659 | P2 | 0 |
-| A view is served once every worker has replied | 2 | P2 | 5 |
-| A revocation applies before the view is served | 30 | P2 | 2 |
+| A view dates from its first LIST | 505 | P2 | 2 |
+| A hit in the section of a running merge waits for it | 482 | P2 | 0 |
+| New entries under a watch are merged one by one | 5 | P2 | 1 |
+| An install dates from the first LIST | 2 | P2 | 16 |
+| The bound on a LIST's start allows for drift | 232 | P2 | 1 |
+| A range-sync watch covers only the paths owned in its epoch | 1 | P2 | 2 |
+| A range-sync install merges only the paths owned in its epoch | 3713 | P2 | 0 |
+| A range-sync watch ends with its epoch | 973 | P2 | 1 |
+| A range-sync watch covers no path gained since its LIST started | 19162 | P2 | 0 |
+| A bound from a later timestamp goes back to the LIST's start | 29 | P2 | 3 |
+| A page checks the view's expiry | 12272 | P3 | 0 |
+| A page hit needs the leases | 1219 | P2 | 1 |
+| A page hit waits until every member has the watch | none |  | 1 |
+| A page hit has no dirty name | 2 | P2 | 11 |
+| A view is served once every worker has replied | 2 | P2 | 4 |
+| A revocation applies before the view is served | 14 | P2 | 1 |
 | An install reply's dropped paths are dirty | 2 | P2 | 4 |
-| An install reply only adds dirty paths | 2 | P2 | 4 |
-| An omitted key is an observation of absent | 7 | P2 | 4 |
-| A key under an omitted prefix is absent | 7 | P2 | 1 |
-| A key is in a section by its listed name | 2 | P2 | 1 |
-| A removal under a listed prefix revokes it | 2 | P2 | 1 |
-| A change under an omitted prefix revokes it | 15 | P2 | 1 |
-| Removals since the LIST revoke listed prefixes | 237 | P2 | 1 |
+| An install reply only adds dirty paths | 10 | P2 | 4 |
+| An omitted key is an observation of absent | 6 | P2 | 5 |
+| A key under an omitted prefix is absent | 5 | P2 | 1 |
+| A key is in a section by its listed name | 1 | P2 | 1 |
+| A removal under a listed prefix revokes it | 7 | P2 | 1 |
+| A change under an omitted prefix revokes it | 4 | P2 | 2 |
+| Removals since the LIST revoke listed prefixes | 164 | P2 | 1 |
 | An empty page continues in the next section | 2 | P5 | 6 |
-| A write syncs before its acknowledgment | 1 | P2 | 14 |
-| Every mutation is conditional | 68 | P1 | 2 |
-| A mutation with an unknown outcome is not resent | 29 | P1 | 1 |
-| A delete is skipped only on a fresh observation | 2 | P1 | 1 |
-| A delete syncs as a removal | 10 | P2 | 1 |
+| A write syncs before its acknowledgment | 1 | P2 | 22 |
+| Every mutation is conditional | 258 | P1 | 2 |
+| A mutation with an unknown outcome is not resent | 17 | P1 | 1 |
+| A delete is skipped only on a fresh observation | 4 | P1 | 1 |
+| A delete syncs as a removal | 5 | P2 | 1 |
+| A change revokes the standby copies | 717 | P2 | 1 |
+| A sync revokes the standby copies | 68 | P2 | 5 |
+| An omission after a prefix sync revokes the standby copies | none |  | 1 |
+| A standby copy lacks the paths that the owner dropped | 673 | P2 | 1 |
+| A standby copy lacks the paths of an owner that did not confirm it | 1759 | P2 | 1 |
+| A standby copy covers only the paths of its heir | 1 | P2 | 0 |
+| A standby copy ends with its owner's tenure | 1479 | P2 | 1 |
+| A partial install confirms no standby copy | 3960 | P2 | 1 |
+| A previous version is not adopted over an entry | 1 | P2 | 1 |
+| A previous version is not adopted under a new view | 270 | P2 | 1 |
+| A previous version is not adopted after a prefix sync | 407 | P2 | 0 |
+| A standby copy is not handed over after a prefix sync | 1020 | P2 | 1 |
+| An entry is not handed over after a prefix sync | 1 | P2 | 1 |
+| An entry of an earlier tenure is not handed over | 1969 | P2 | 1 |
+| A standby copy is not handed over under a later view | 123 | P2 | 1 |
+| A hit in a standby copy needs the leases | 9322 | P2 | 1 |
+| A standby copy expires | none |  | 1 |
+| A standby copy of a path in a served view is adopted | none |  | 1 |
+| Standby copies must agree | none |  | 1 |
+| A standby copy arrives within its epoch | none |  | 1 |
+| An adoption revokes | none |  | 1 |
+| A handover keeps the version's age | 92 | P3 | 1 |
 
 Not in the table, because the simulator does not run them: attributes, If-Match on block fetches, the check that a client
 is still connected before a resend, and the combining of requests by a forwarder.

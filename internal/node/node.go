@@ -2,8 +2,8 @@
 // paths, the holder of views, and range sync. It does no I/O: the worker runs it over sockets and the store, and the
 // simulator runs it unmodified on one goroutine.
 //
-// Each call of a method or a callback is one event, and events must not overlap. Only Owner.TryLookup may run
-// concurrently, with itself.
+// Each call of a method or a callback is one event, and events must not overlap. Only Owner.TryLookup and
+// Holder.TryList may run concurrently, with each other.
 package node
 
 import (
