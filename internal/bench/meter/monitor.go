@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/emulator"
 )
 
@@ -17,7 +18,7 @@ type Monitor struct {
 // Measure returns the report of what recorder receives, and of what the servers do, while body runs.
 func (m *Monitor) Measure(ctx context.Context, recorder *Recorder, body func()) (*Report, error) {
 	usageBefore := m.getUsage(ctx)
-	storeBefore, err := m.getStoreStats(ctx)
+	storeBefore, err := m.waitForStoreStats(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +35,7 @@ func (m *Monitor) Measure(ctx context.Context, recorder *Recorder, body func()) 
 	for index, usage := range m.getUsage(ctx) {
 		report.Workers = append(report.Workers, usage.subtract(usageBefore[index]))
 	}
-	storeAfter, err := m.getStoreStats(ctx)
+	storeAfter, err := m.waitForStoreStats(ctx)
 	<-sampled
 	if err != nil {
 		return nil, err
@@ -72,6 +73,21 @@ func (m *Monitor) sampleSeconds(ctx context.Context, recorder *Recorder, stats e
 		}
 		cancel()
 		series = append(series, second)
+	}
+}
+
+// An interval can start or end while a fault test restarts the store, which must not cost the report.
+const (
+	storeStatsAttemptCount = 150
+	storeStatsRetryDelay   = 100 * time.Millisecond
+)
+
+func (m *Monitor) waitForStoreStats(ctx context.Context) (emulator.Stats, error) {
+	for attempt := 1; ; attempt++ {
+		stats, err := m.getStoreStats(ctx)
+		if err == nil || attempt == storeStatsAttemptCount || clock.Sleep(ctx, storeStatsRetryDelay) != nil {
+			return stats, err
+		}
 	}
 }
 
