@@ -41,3 +41,17 @@ At `ba523df`, seeds 1 to 1,000,000 passed, with 307 million checked replies. `go
 3,172,627 observations.
 
 The one-off error "the worker returned 0 bytes" appeared in none of these runs. Its cause is unknown.
+
+## After standby copies and the shorter takeover
+
+All at `89a80a1`, the last change to the workers. The same runs had begun at `c498044`, and were stopped after 9 minutes because a
+review found a fault in the store client. By then only the race build had failed a limit: one listing of 2.01 s after a crash.
+
+| Run | Result |
+|---|---|
+| `TestLongRun -long 30m`, three machines | 11.57, 13.61 and 11.60 million requests, 0 violations, every delay within its limit, no growth |
+| The third of them | **Failed** all the same. Its benchmark ended while the store was killed, could not read the store's counters, and exited without its report, so that benchmark's answers are unknown. The benchmark now waits for the store. The run was not repeated. |
+| The same with `-race -long 25m -readers 1 -bench-rate 500` | Passed: 2.0 million requests, no race |
+| `TestFullLoad -full-load 30m` | Passed: 59.5 million benchmark operations, 4.8 million checked requests, no error |
+| Five workers on separate machines, `verify --allow-errors --readers 24 --duration 30m` beside the benchmark | 14,746,011 requests, 0 violations, no wrong benchmark answer. 58 faults: full, one-way and 2 against 3 partitions, cuts from the store, pauses, clocks stepped by 5 to 9 minutes, and power loss of one worker, of all, and of the store. Afterwards every worker had 108 to 118 goroutines and 166 to 172 descriptors; memory peaked at 1.7 of 4 GiB. |
+| Seeds 1 to 1,000,000 | 420 million checked replies, 0 failures |

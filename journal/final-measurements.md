@@ -351,3 +351,25 @@ CLI's 8 MiB put and the bare store's large copy took 2 to 3.5 times as long as h
 | Delete | 24 / 24 | 51 / 25 | 56 / 28 | 79 / 59 |
 | Sync a path | none | 1.5 / 1.2 | 0.68 / 0.54 | 32 / 34 |
 | Sync a prefix | none | 2.2 / 2.4 | 1.5 / 1.5 | 33 / 32 |
+
+## At `89a80a1`
+
+The default mix against `baseline`, alternately on an idle machine. Each cell is operations per worker CPU-second, p99 in ms,
+and store requests per 1,000.
+
+| Run | `baseline`, native | Current, native | `baseline`, S3 | Current, S3 |
+|---|---|---|---|---|
+| 1 | 7,076; 1.13; 4.90 | 10,917; 1.05; 4.81 | 3,338; 1.41; 6.51 | 4,277; 1.29; 5.92 |
+| 2 | 7,519; 0.91; 5.01 | 10,860; 1.90; 4.91 | 3,448; 1.22; 6.15 | 4,351; 2.43; 5.88 |
+| 3 | 7,078; 1.97; 5.01 | 11,424; 0.97; 4.85 | 3,241; 2.56; 6.06 | 4,635; 1.27; 5.81 |
+
+Twice the capacity, in thousands a second, closed loop and then open. With 16 native connections and then 256: 167, 136; 177, 129;
+176, 126. That changes the batch size as well as the load, so I also ran 256 connections in both, on the idle machine: 209, 283;
+246, 313; 218, 305. S3 with 2,048 and then 8,192 connections: 35.0, 39.6; 32.4, 26.9; 24.1, 30.0. With 4,096 in both, idle: 41.3,
+44.1; 39.1, 43.1; 43.0, 45.4, with no refusal.
+
+One reader on the mount, 32 cores, GB/s: 1.77, 2.29, 2.22, 2.18, 2.17, 2.28, 2.57, 2.41, 2.28, 2.42, 2.51, 2.69.
+
+The saturated mix on 4 cores, in three lanes at once on one machine and with `--disk-limit=0` added by mistake: natively 129,675,
+90,890 and 148,036 a second, and over S3 75,105, 67,626 and 48,102, with 13 to 25 store requests per 1,000, nearly all GETs. The
+peers gave 4,249 to 4,369. In those lanes `cold-file` read at 0.77, 1.38 and 1.54 GB/s, and wrote at 0.61, 0.73 and 0.80.
