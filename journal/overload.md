@@ -75,3 +75,18 @@ In the first run of the first two rows, the vCPUs waited over 300 s for the host
 
 Hits do not allocate, so the worker rarely collects. A forced collection with 15,000 S3 connections took 0.3 to 0.4 s, and
 raised that second's p99 from about 8 ms to 15 ms, on busy cores.
+
+## A client that did not recover from a stall
+
+The end-to-end test with 1,000 readers on one Go client, which takes 1.7 s, once ran into its 3-minute timeout on a busy
+machine, with "it has stopped answering". 24 copies at once did not reproduce it. I guessed that the worker's collector was
+thrashing at its memory limit. That was wrong: pausing the worker for 2 s reproduced it every time (40 s to over 70 s), and
+the worker was then 93% idle while the client had 230,000 goroutines.
+
+1. The stall marked the worker unreachable, so each `StatBatch` sent its 250 paths one by one, on 250 goroutines.
+2. Those filled the lane, and 215,000 waited for a turn. The contended permit channel passed 60,000 to 100,000 calls a second.
+3. The probe that clears the mark waited in the same queue, and has a 2 s timeout. So the mark stayed, and so did step 1.
+
+Ring queries now skip the queue, and the batches and large reads of a router share 4,096 extra goroutines. With both, the test
+takes 4.2 s with a 2 s pause, and 14.2 s with a 12 s pause. I did not time them apart; each has its own test. 200,000 goroutines
+that call `Stat` themselves still get only 60,000 calls a second from one worker, but are back at that rate right after a pause.

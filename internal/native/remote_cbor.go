@@ -27,7 +27,11 @@ func exchangeCBOR(call *rpc.Call, request, response any, send func() error) erro
 func (r *Remote) query(ctx context.Context, method uint8, in arguments) (out results, err error) {
 	call := rpc.NewCall(method | r.methodBits)
 	lane := selectLane(method == methodListUploads || method == methodListParts)
-	err = exchangeCBOR(call, &in, &out, func() error { return r.client.Call(ctx, lane, call) })
+	send := r.client.Call
+	if method == methodGetRing { // it also probes a worker, and would time out behind the calls that a fault has delayed
+		send = r.client.CallAhead
+	}
+	err = exchangeCBOR(call, &in, &out, func() error { return send(ctx, lane, call) })
 	return out, err
 }
 

@@ -11,3 +11,6 @@ func (r *Router) CountRelayWaiters() (count int) {
 	}
 	return count
 }
+
+// MaxParallelGoroutines is the limit that all batches of a router share.
+const MaxParallelGoroutines = maxParallelGoroutines

@@ -2,9 +2,6 @@ package router
 
 import (
 	"context"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/internal/listing"
 	"github.com/loxbridge/ringcache/internal/native"
@@ -40,7 +37,7 @@ func (r *Router) statExisting(ctx context.Context, request native.StatRequest) (
 // It asks each owner for its hits in a few large calls, and then stats the remaining paths one by one.
 func (r *Router) StatBatch(ctx context.Context, paths []object.Path) ([]object.Fingerprint, error) {
 	versions, isHit, groups := make([]object.Fingerprint, len(paths)), make([]bool, len(paths)), r.groupByOwner(paths)
-	_ = runInParallel(ctx, len(groups), batchConcurrency, func(ctx context.Context, groupIndex int) error {
+	_ = r.runInParallel(ctx, len(groups), batchConcurrency, func(ctx context.Context, groupIndex int) error {
 		group := &groups[groupIndex]
 		// After an error its paths are not hits, and their own stats retry or report it.
 		_ = group.owner.StatHits(ctx, group.paths, func(index int, version object.Fingerprint) {
@@ -54,7 +51,7 @@ func (r *Router) StatBatch(ctx context.Context, paths []object.Path) ([]object.F
 			missed = append(missed, index)
 		}
 	}
-	err := runInParallel(ctx, len(missed), batchConcurrency, func(ctx context.Context, missIndex int) error {
+	err := r.runInParallel(ctx, len(missed), batchConcurrency, func(ctx context.Context, missIndex int) error {
 		lookup, result := native.Lookup{IsStat: true}, native.LookupResult{}
 		lookup.Path = paths[missed[missIndex]]
 		err := r.lookup(ctx, &lookup, nil, &result)
@@ -95,24 +92,6 @@ func (r *Router) groupByOwner(paths []object.Path) (groups []pathGroup) {
 		}
 	}
 	return groups
-}
-
-// runInParallel runs task for each index below count, in order of index, and stops at the first error.
-func runInParallel(ctx context.Context, count, concurrency int, task func(ctx context.Context, index int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	var started atomic.Int64
-	for range min(count, concurrency) {
-		group.Go(func() error {
-			for index := int(started.Add(1)) - 1; index < count; index = int(started.Add(1)) - 1 {
-				if err := task(ctx, index); err != nil {
-					started.Store(int64(count))
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	return group.Wait()
 }
 
 // List implements object.Reader. A page has at most native.MaxListKeys entries.

@@ -187,7 +187,7 @@ func (r *Router) readSpan(ctx context.Context, selected span, skippedBytes int64
 func (r *Router) readBlocksOfSpan(ctx context.Context, selected span, start int64, buffer []byte) error {
 	firstBlock := start / native.BlockSize
 	blockCount := (selected.end-1)/native.BlockSize - firstBlock + 1
-	return runInParallel(ctx, int(blockCount), readAtConcurrency, func(ctx context.Context, index int) error {
+	return r.runInParallel(ctx, int(blockCount), readAtConcurrency, func(ctx context.Context, index int) error {
 		return r.readBlockOfSpan(ctx, &selected, max(start, (firstBlock+int64(index))*native.BlockSize), buffer)
 	})
 }

@@ -59,6 +59,7 @@ type Router struct {
 	hotBlocks         hotSet
 	combiner          combiner
 	readAheadBudget   *semaphore.Weighted
+	parallelBudget    *semaphore.Weighted
 	activeStreamCount atomic.Int64
 
 	mutex   sync.Mutex
@@ -104,6 +105,7 @@ func newRouter(config Config, local *Local) *Router {
 	r := &Router{
 		config: config, local: local, targets: map[string]*target{},
 		refreshRequests: make(chan struct{}, 1), readAheadBudget: semaphore.NewWeighted(config.ReadAheadBytes),
+		parallelBudget: semaphore.NewWeighted(maxParallelGoroutines),
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.table.Store(&table{Ring: ring.New(ring.Document{}), replaced: make(chan struct{})})

@@ -71,6 +71,11 @@ func (c *Client) Call(ctx context.Context, lane Lane, call *Call) error {
 		}
 	}
 	defer func() { <-c.permits[lane] }()
+	return c.CallAhead(ctx, lane, call)
+}
+
+// CallAhead is Call without the wait for a turn. It is for the few calls on which the waiting ones depend.
+func (c *Client) CallAhead(ctx context.Context, lane Lane, call *Call) error {
 	var best *connection
 	for index := range c.lanes[lane] {
 		slot := &c.lanes[lane][index]
