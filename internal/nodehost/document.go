@@ -15,6 +15,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/store"
 )
 
 // The objects under the control prefix.
@@ -26,7 +27,11 @@ const (
 // documentTimeout is shorter than the store lease, whose renewal is useless once it is that late.
 const documentTimeout = 5 * time.Second
 
-// DocumentStore reads and writes the objects under the control prefix, with one attempt per call.
+// maxThrottledRetries take under 400 ms. The control prefix can share its request limit with the data, and a worker
+// whose polls fail for 4 s leaves the ring.
+const maxThrottledRetries = 4
+
+// DocumentStore reads and writes the objects under the control prefix. Only a throttled poll is sent again.
 type DocumentStore struct {
 	backend    object.Backend
 	control    object.Path
@@ -87,6 +92,9 @@ func (d *DocumentStore) writeObject(ctx context.Context, name object.Path, data 
 
 func (d *DocumentStore) get(ctx context.Context, knownETag object.ETag) (document ring.Document, etag object.ETag, err error) {
 	data, etag, err := d.readObject(ctx, documentName, knownETag)
+	for retry := 0; retry < maxThrottledRetries && errors.Is(err, object.ErrThrottled) && store.WaitBeforeRetry(ctx, retry) == nil; retry++ {
+		data, etag, err = d.readObject(ctx, documentName, knownETag)
+	}
 	if err == nil {
 		err = json.Unmarshal(data, &document)
 	}

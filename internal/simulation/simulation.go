@@ -36,6 +36,7 @@ type traffic struct {
 	membershipMessages [membership.KindSettlement + 1]int
 	peerMessages       int
 	storeRequests      [storeOperationCount]int
+	throttledRequests  int
 	// links has the pairs of worker indexes that have exchanged a message, unless it is nil.
 	links map[[2]int]bool
 }

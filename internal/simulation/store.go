@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
 )
@@ -35,6 +37,8 @@ type store struct {
 	wallClockOffset time.Duration
 	// lateWriteChance is the probability that a write fails with an unknown outcome and is applied later.
 	lateWriteChance float64
+	// rateLimit, if it is not nil, throttles HEADs and LISTs, which then pass the workers' production rate limiter.
+	rateLimit *rate.Limiter
 
 	document     *ring.Document
 	documentETag object.ETag
@@ -163,7 +167,10 @@ func (p *process) callStore(operation storeOperation, path object.Path, apply fu
 }
 
 // readStore is callStore with the retries of the store client.
-func (p *process) readStore(operation storeOperation, path object.Path, apply func() error, done func(error)) {
+func (p *process) readStore(operation storeOperation, path object.Path, apply func() error, done func(error)) (cancel func()) {
+	if p.s.store.rateLimit != nil {
+		return p.readLimitedStore(operation, path, apply, done)
+	}
 	deadline := p.s.now + storeTimeout
 	var handleResult func(error)
 	handleResult = func(err error) {
@@ -174,12 +181,13 @@ func (p *process) readStore(operation storeOperation, path object.Path, apply fu
 		}
 	}
 	p.callStore(operation, path, apply, handleResult)
+	return func() {}
 }
 
 // Observe implements metadata.Store. With a hint it is a GET, and its payload stands for the body.
 func (p *process) Observe(path object.Path, hint any, done func(object.Fingerprint, any, error)) (cancel func()) {
 	var fingerprint object.Fingerprint
-	p.readStore(storeHead, path, func() error {
+	return p.readStore(storeHead, path, func() error {
 		fingerprint = p.s.store.searchKeys(path.Key())[0].getLatest()
 		return nil
 	}, func(err error) {
@@ -195,13 +203,12 @@ func (p *process) Observe(path object.Path, hint any, done func(object.Fingerpri
 			done(fingerprint, nil, nil)
 		}
 	})
-	return func() {}
 }
 
 // List implements listing.Host.
 func (p *process) List(request object.ListRequest, done func(object.ListPage, error)) (cancel func()) {
 	var page object.ListPage
-	p.readStore(storeList, request.Prefix, func() error {
+	return p.readStore(storeList, request.Prefix, func() error {
 		if page = p.s.listObjects(request); p.s.trace != nil {
 			p.s.tracef("store: LIST %+v of %s reads %s", request, p.id, describeEntries(page.Entries))
 		}
@@ -212,7 +219,6 @@ func (p *process) List(request object.ListRequest, done func(object.ListPage, er
 		}
 		done(page, err)
 	})
-	return func() {}
 }
 
 // GetDocument implements membership.Host.

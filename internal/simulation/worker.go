@@ -7,6 +7,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/node"
 	"github.com/loxbridge/ringcache/internal/ring"
+	storeclient "github.com/loxbridge/ringcache/internal/store"
 )
 
 // worker is one machine: a stable ID, an address and a clock.
@@ -38,6 +39,8 @@ type process struct {
 	// requests are the calls into the node that have not been answered.
 	requests []*request
 	leases   leaseRecord
+	// limiter is nil until the first request to a throttling store.
+	limiter *storeclient.PrefixLimiter
 }
 
 func (s *simulation) addWorker() *worker {

@@ -58,12 +58,14 @@ type Config struct {
 // Client is an object.Backend over an S3 endpoint. A mutation is sent once: object.ErrInternal means that its outcome
 // is unknown, and any other error proves that it was not applied.
 type Client struct {
-	config      Config
-	sdk         *s3.Client
-	direct      directSender
-	regions     *regionResolver
-	transport   *http.Transport
-	limiter     *limiter
+	config    Config
+	sdk       *s3.Client
+	direct    directSender
+	regions   *regionResolver
+	transport *http.Transport
+	limiter   *limiter
+	// dataLimiter is set in a control client, and is the limiter of the client that it was made from.
+	dataLimiter *limiter
 	retryBudget *retryBudget
 	counters    counters
 }
@@ -142,10 +144,13 @@ func newClient(settings Config, options s3.Options, transport *http.Transport) *
 }
 
 // NewControlClient returns a client of the same store with its own connections, no rate limit and no retries.
+// While its requests are late or fail, c sends few. The caller keeps sending them, since only a timely answer ends that.
 func (c *Client) NewControlClient() *Client {
 	settings := c.config
 	settings.IsUnlimited, settings.IsSingleAttempt = true, true
-	return newClient(settings, c.sdk.Options(), configureTransport(c.transport.Clone()))
+	control := newClient(settings, c.sdk.Options(), configureTransport(c.transport.Clone()))
+	control.dataLimiter = c.limiter
+	return control
 }
 
 // SetMemberCount tells the rate limiter how many workers share the store's limit.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -29,6 +30,11 @@ const (
 	maxPrefixCount = 8192
 	// maxTimerDelay lets queued requests see a rate that has grown.
 	maxTimerDelay = 50 * time.Millisecond
+	// A worker whose requests wait longer than maxQueueDelay raises its rate at the fastest pace, so that the shares
+	// follow demand. In a ring of 300 the usual cycle is half a minute.
+	maxQueueDelay = time.Second
+	// maxControlDelay is half of the interval between the polls of the ring document.
+	maxControlDelay = time.Second
 )
 
 type priorityKey struct{}
@@ -45,30 +51,53 @@ func getPriority(ctx context.Context) Priority {
 	return PriorityForeground
 }
 
-// limiter holds a prefixLimiter for each recently used prefix.
+// limiter holds a PrefixLimiter for each recently used prefix.
 type limiter struct {
 	createdAt   time.Time
 	memberCount atomic.Int64
 	queuedCount atomic.Int64
+	// controlDeadline is when the first control request since the last timely answer becomes late, or 0.
+	controlDeadline atomic.Int64
 
 	mutex sync.Mutex
 	// current and previous are two generations: a prefix that is unused for a whole generation is dropped.
-	current, previous map[object.Path]*prefixLimiter
+	current, previous map[object.Path]*PrefixLimiter
 }
 
 func newLimiter() *limiter {
-	return &limiter{createdAt: time.Now(), current: map[object.Path]*prefixLimiter{}}
+	return &limiter{createdAt: time.Now(), current: map[object.Path]*PrefixLimiter{}}
 }
 
 func (l *limiter) setMemberCount(count int) { l.memberCount.Store(int64(count)) }
 
-func (l *limiter) getShare() float64 {
-	return assumedPrefixLimit / float64(max(l.memberCount.Load(), 1))
+// GetMemberCount implements LimiterHost.
+func (l *limiter) GetMemberCount() int { return int(l.memberCount.Load()) }
+
+// IsStoreCongested implements LimiterHost. A store or a link that is saturated sends no 503, so only the delay of the
+// polls shows that the worker's other requests are about to cost it the store lease.
+func (l *limiter) IsStoreCongested() bool {
+	deadline := l.controlDeadline.Load()
+	return deadline != 0 && int64(l.Now()) > deadline
 }
 
-func (l *limiter) getSeconds() float64 { return time.Since(l.createdAt).Seconds() }
+// trackControlRequest records the start of a control request. The caller calls recordAnswer after a definite answer.
+func (l *limiter) trackControlRequest() (recordAnswer func()) {
+	deadline := l.Now().Add(maxControlDelay)
+	l.controlDeadline.CompareAndSwap(0, int64(deadline))
+	return func() {
+		if l.Now() <= deadline {
+			l.controlDeadline.Store(0)
+		}
+	}
+}
 
-func (l *limiter) getPrefix(prefix object.Path) *prefixLimiter {
+// Now implements LimiterHost.
+func (l *limiter) Now() clock.Time { return clock.Time(time.Since(l.createdAt)) }
+
+// AfterFunc implements LimiterHost.
+func (l *limiter) AfterFunc(delay time.Duration, callback func()) { time.AfterFunc(delay, callback) }
+
+func (l *limiter) getPrefix(prefix object.Path) *PrefixLimiter {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	state := l.current[prefix]
@@ -76,86 +105,139 @@ func (l *limiter) getPrefix(prefix object.Path) *prefixLimiter {
 		return state
 	}
 	if state = l.previous[prefix]; state == nil {
-		state = &prefixLimiter{parent: l, pacer: newPacer(l.getSeconds(), l.getShare())}
+		state = NewPrefixLimiter(l)
 	}
 	if len(l.current) >= maxPrefixCount/2 {
-		l.previous, l.current = l.current, map[object.Path]*prefixLimiter{}
+		l.previous, l.current = l.current, map[object.Path]*PrefixLimiter{}
 	}
 	l.current[prefix.Clone()] = state
 	return state
 }
 
-// prefixLimiter queues the requests that its pacer does not admit yet.
-type prefixLimiter struct {
-	parent *limiter
+// acquire waits until prefix admits a request.
+func (l *limiter) acquire(ctx context.Context, prefix *PrefixLimiter, priority Priority, isRetry bool) error {
+	if prefix.TryAcquire(priority) {
+		return nil
+	}
+	admitted := make(chan struct{})
+	cancel, err := prefix.Enqueue(priority, isRetry, func() { close(admitted) })
+	if err != nil {
+		return err
+	}
+	l.queuedCount.Add(1)
+	defer l.queuedCount.Add(-1)
+	select {
+	case <-admitted:
+		return nil
+	case <-ctx.Done():
+		cancel()
+		return ctx.Err()
+	}
+}
+
+// LimiterHost gives a PrefixLimiter its clock and its timers, which are real in a worker and virtual in the simulator.
+type LimiterHost interface {
+	Now() clock.Time
+	AfterFunc(delay time.Duration, callback func())
+	// GetMemberCount returns the number of workers that share the store's limit.
+	GetMemberCount() int
+	// IsStoreCongested reports whether the store is late with the worker's requests for the ring document.
+	IsStoreCongested() bool
+}
+
+// PrefixLimiter queues the requests for one prefix that its pacer does not admit yet. No method blocks.
+type PrefixLimiter struct {
+	host LimiterHost
 
 	mutex sync.Mutex
 	pacer pacer
-	// queues hold a chan struct{} for each request, which dispatch closes.
+	// queues hold a queuedRequest for each request.
 	queues [priorityCount]list.List
 	// isDispatching is true while a timer will call dispatch. It is true whenever a queue is not empty.
 	isDispatching bool
 	dispatchCount uint
 }
 
-func (p *prefixLimiter) acquire(ctx context.Context, priority Priority) error {
+type queuedRequest struct {
+	admit    func()
+	queuedAt float64
+}
+
+// NewPrefixLimiter returns a PrefixLimiter that starts at the worker's share of S3's documented limit.
+func NewPrefixLimiter(host LimiterHost) *PrefixLimiter {
+	p := &PrefixLimiter{host: host}
+	p.pacer = newPacer(p.getSeconds(), p.getShare())
+	return p
+}
+
+func (p *PrefixLimiter) getSeconds() float64 { return time.Duration(p.host.Now()).Seconds() }
+
+func (p *PrefixLimiter) getShare() float64 {
+	return AssumedPrefixLimit / float64(max(p.host.GetMemberCount(), 1))
+}
+
+// updatePacer passes the host's state to the pacer, and returns the time in seconds.
+func (p *PrefixLimiter) updatePacer() (now float64) {
+	p.pacer.share, p.pacer.isCongested = p.getShare(), p.host.IsStoreCongested()
+	return p.getSeconds()
+}
+
+// TryAcquire reports whether a request may be sent at once. Otherwise the caller calls Enqueue.
+func (p *PrefixLimiter) TryAcquire(priority Priority) bool {
 	p.mutex.Lock()
-	p.pacer.share = p.parent.getShare()
-	if priority == PriorityView && p.pacer.takeViewToken(p.parent.getSeconds()) {
-		p.mutex.Unlock()
-		return nil
-	}
-	if !p.isDispatching {
-		delay := p.pacer.takeToken(p.parent.getSeconds())
-		if delay == 0 {
-			p.mutex.Unlock()
-			return nil
-		}
-		p.scheduleDispatch(delay)
-	}
+	defer p.mutex.Unlock()
+	now := p.updatePacer()
+	return priority == PriorityView && p.pacer.takeViewToken(now) || !p.isDispatching && p.pacer.takeToken(now) == 0
+}
+
+// Enqueue has a timer call admit when the request may be sent. admit must not block or call p. A retry has
+// already waited its turn, and goes to the front of its queue.
+func (p *PrefixLimiter) Enqueue(priority Priority, isRetry bool, admit func()) (cancel func(), err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	queue := &p.queues[priority]
 	if queue.Len() == maxQueueLength {
-		p.mutex.Unlock()
-		return object.ErrThrottled.Withf("%d requests already wait for the store's rate limit", maxQueueLength)
+		return nil, object.ErrThrottled.Withf("%d requests already wait for the store's rate limit", maxQueueLength)
 	}
-	admitted := make(chan struct{})
-	queued := queue.PushBack(admitted)
-	p.mutex.Unlock()
-
-	p.parent.queuedCount.Add(1)
-	defer p.parent.queuedCount.Add(-1)
-	select {
-	case <-admitted:
-		return nil
-	case <-ctx.Done():
+	if !p.isDispatching {
+		p.scheduleDispatch(0)
+	}
+	queued := queue.PushBack(queuedRequest{admit, p.getSeconds()})
+	if isRetry {
+		queue.MoveToFront(queued)
+	}
+	return func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		queue.Remove(queued)
-		return ctx.Err()
-	}
+	}, nil
 }
 
-func (p *prefixLimiter) scheduleDispatch(delaySeconds float64) {
+func (p *PrefixLimiter) scheduleDispatch(delaySeconds float64) {
 	p.isDispatching = true
-	time.AfterFunc(min(time.Duration(delaySeconds*float64(time.Second))+time.Microsecond, maxTimerDelay), p.dispatch)
+	p.host.AfterFunc(min(time.Duration(delaySeconds*float64(time.Second))+time.Microsecond, maxTimerDelay), p.dispatch)
 }
 
-func (p *prefixLimiter) dispatch() {
+func (p *PrefixLimiter) dispatch() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for queue := p.selectQueue(); queue != nil; queue = p.selectQueue() {
-		if delay := p.pacer.takeToken(p.parent.getSeconds()); delay > 0 {
+		now := p.updatePacer()
+		if now-queue.Front().Value.(queuedRequest).queuedAt > maxQueueDelay.Seconds() {
+			p.pacer.shortenCycle()
+		}
+		if delay := p.pacer.takeToken(now); delay > 0 {
 			p.scheduleDispatch(delay)
 			return
 		}
-		close(queue.Remove(queue.Front()).(chan struct{}))
+		queue.Remove(queue.Front()).(queuedRequest).admit()
 		p.dispatchCount++
 	}
 	p.isDispatching = false
 }
 
 // selectQueue returns the queue that gets the next token, or nil if all are empty.
-func (p *prefixLimiter) selectQueue() *list.List {
+func (p *PrefixLimiter) selectQueue() *list.List {
 	order := [...]Priority{PriorityView, PriorityForeground, PriorityPrefetch}
 	switch {
 	case p.dispatchCount%prefetchInterval == prefetchInterval-1:
@@ -171,11 +253,12 @@ func (p *prefixLimiter) selectQueue() *list.List {
 	return nil
 }
 
-func (p *prefixLimiter) recordThrottle(priority Priority) {
+// RecordThrottle lowers the rate after a 503.
+func (p *PrefixLimiter) RecordThrottle(priority Priority) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if priority == PriorityView {
 		p.pacer.viewTokens *= 1 - viewDecreaseFraction
 	}
-	p.pacer.recordThrottle(p.parent.getSeconds())
+	p.pacer.recordThrottle(p.getSeconds())
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // newExhaustedPrefix returns a prefix without tokens.
-func newExhaustedPrefix() *prefixLimiter {
+func newExhaustedPrefix() *PrefixLimiter {
 	prefixes := newLimiter()
 	prefixes.setMemberCount(300)
 	prefix := prefixes.getPrefix("b/p/")
@@ -28,7 +28,7 @@ func TestPrioritiesShareTheRate(t *testing.T) {
 		var group sync.WaitGroup
 		for i := range cap(admitted) {
 			group.Go(func() {
-				if priority := Priority(i) % priorityCount; prefix.acquire(t.Context(), priority) == nil {
+				if priority := Priority(i) % priorityCount; prefix.host.(*limiter).acquire(t.Context(), prefix, priority, false) == nil {
 					admitted <- priority
 				}
 			})
@@ -49,11 +49,11 @@ func TestSectionIsListedInOneBurst(t *testing.T) {
 		prefix, start := newExhaustedPrefix(), time.Now()
 		prefix.pacer.viewTokens = viewBurst
 		for range viewBurst {
-			if err := prefix.acquire(t.Context(), PriorityView); err != nil || time.Since(start) > 0 {
+			if err := prefix.host.(*limiter).acquire(t.Context(), prefix, PriorityView, false); err != nil || time.Since(start) > 0 {
 				t.Fatalf("acquire returned %v after %v, expected no wait", err, time.Since(start))
 			}
 		}
-		if err := prefix.acquire(t.Context(), PriorityView); err != nil || time.Since(start) == 0 {
+		if err := prefix.host.(*limiter).acquire(t.Context(), prefix, PriorityView, false); err != nil || time.Since(start) == 0 {
 			t.Errorf("acquire returned %v at once after the burst, expected a wait", err)
 		}
 	})
@@ -64,7 +64,7 @@ func TestCancelledRequestLeavesTheQueueAtOnce(t *testing.T) {
 		prefix, start := newExhaustedPrefix(), time.Now()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		err := prefix.acquire(ctx, PriorityForeground)
+		err := prefix.host.(*limiter).acquire(ctx, prefix, PriorityForeground, false)
 		if !errors.Is(err, context.DeadlineExceeded) || time.Since(start) != time.Millisecond || prefix.selectQueue() != nil {
 			t.Errorf("acquire returned %v after %v, expected a timeout after 1ms and empty queues", err, time.Since(start))
 		}
@@ -83,4 +83,67 @@ func TestPrefixStateIsBounded(t *testing.T) {
 	if count := len(prefixes.current) + len(prefixes.previous); count > maxPrefixCount {
 		t.Errorf("%d prefixes have state, expected at most %d", count, maxPrefixCount)
 	}
+}
+
+// measureAdmission returns the time in which prefix admits count requests that arrive together.
+func measureAdmission(prefix *PrefixLimiter, priority Priority, count int) time.Duration {
+	start := time.Now()
+	var group sync.WaitGroup
+	for range count {
+		group.Go(func() { _ = prefix.host.(*limiter).acquire(context.Background(), prefix, priority, false) })
+	}
+	group.Wait()
+	return time.Since(start)
+}
+
+func TestThrottledRequestOfIdleWorkerLeavesItsShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		prefix := newExhaustedPrefix()
+		prefix.RecordThrottle(PriorityView)
+		if elapsed := measureAdmission(prefix, PriorityForeground, 10); elapsed > time.Second {
+			t.Errorf("10 requests took %v, expected at most 1s at a share of 11.7/s", elapsed)
+		}
+	})
+}
+
+func TestRateFollowsDemandAfterThrottle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		prefix := newExhaustedPrefix()
+		prefix.RecordThrottle(PriorityForeground)
+		if elapsed := measureAdmission(prefix, PriorityForeground, 2000); elapsed > 15*time.Second {
+			t.Errorf("2,000 requests took %v without another 503, expected at most 15s", elapsed)
+		}
+	})
+}
+
+func TestRetryPrecedesQueuedRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		prefix, admitted := newExhaustedPrefix(), make(chan bool, 3)
+		for _, isRetry := range []bool{false, false, true} {
+			if _, err := prefix.Enqueue(PriorityForeground, isRetry, func() { admitted <- isRetry }); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if order := [...]bool{<-admitted, <-admitted, <-admitted}; !order[0] {
+			t.Errorf("the requests were admitted with isRetry = %v, expected the retry first", order)
+		}
+	})
+}
+
+func TestLateControlRequestLowersTheRateUntilTimelyAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		prefix := newExhaustedPrefix()
+		prefixes := prefix.host.(*limiter)
+		recordAnswer := prefixes.trackControlRequest()
+		time.Sleep(2 * maxControlDelay)
+		recordAnswer()
+		prefix.pacer.viewTokens = viewBurst
+		if elapsed := measureAdmission(prefix, PriorityView, 10); elapsed < 10*time.Second {
+			t.Errorf("10 requests took %v after a late answer, expected at least 10s", elapsed)
+		}
+		prefixes.trackControlRequest()()
+		if elapsed := measureAdmission(prefix, PriorityForeground, 100); elapsed > 2*time.Second {
+			t.Errorf("100 requests took %v after a timely answer, expected at most 2s", elapsed)
+		}
+	})
 }

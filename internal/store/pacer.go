@@ -4,8 +4,8 @@ import "math"
 
 // Tuning of the pacer. Times are in seconds and rates in requests per second.
 const (
-	// assumedPrefixLimit is S3's documented limit for one prefix. It only sets the starting rate.
-	assumedPrefixLimit = 3500
+	// AssumedPrefixLimit is S3's documented limit for one prefix. It only sets the starting rate.
+	AssumedPrefixLimit = 3500
 	// decreaseFraction is the share of the rate that one 503 removes.
 	decreaseFraction = 0.05
 	// Within decreaseWindow, a series of 503s at most halves the rate: they were in flight together.
@@ -20,6 +20,7 @@ const (
 	viewBurst            = 128
 	viewDecreaseFraction = 0.2
 	minBurst             = 4
+	congestedShare       = 1.0 / 16
 )
 
 // pacer is the token bucket of one prefix at one worker, without clock or lock.
@@ -32,7 +33,9 @@ type pacer struct {
 	share      float64
 	tokens     float64
 	viewTokens float64
-	updatedAt  float64
+	// isCongested limits the rate to congestedShare of the share.
+	isCongested bool
+	updatedAt   float64
 	// fastRate and slowRate are exponential moving averages of the sending rate.
 	fastRate, slowRate float64
 	// baseRate is the rate set by the last 503, at throttledAt. It is 0 before the first.
@@ -48,7 +51,9 @@ func newPacer(now, share float64) pacer {
 
 // getRate returns the permitted rate, and whether it still follows from a 503.
 func (p *pacer) getRate() (rate float64, isBackingOff bool) {
-	rate = max(p.share, 2*p.fastRate)
+	if rate = max(p.share, 2*p.fastRate); p.isCongested {
+		return p.share * congestedShare, true
+	}
 	if p.baseRate == 0 {
 		return rate, false
 	}
@@ -79,7 +84,7 @@ func (p *pacer) advance(now float64) (rate float64) {
 // takeViewToken takes a token from the views' own bucket, if it has one. In a small ring the worker's share is larger
 // than that bucket, and is used alone.
 func (p *pacer) takeViewToken(now float64) bool {
-	if p.advance(now); p.viewTokens < 1 || p.share > viewBurst {
+	if p.advance(now); p.viewTokens < 1 || p.share > viewBurst || p.isCongested {
 		return false
 	}
 	p.viewTokens--
@@ -98,11 +103,22 @@ func (p *pacer) takeToken(now float64) (delay float64) {
 	return 0
 }
 
+// shortenCycle continues the curve from its current phase at the fastest pace.
+func (p *pacer) shortenCycle() {
+	if p.cycle > minCycleDuration {
+		phase := (p.updatedAt - p.throttledAt) / p.cycle
+		p.cycle, p.throttledAt = minCycleDuration, p.updatedAt-phase*minCycleDuration
+	}
+}
+
 func (p *pacer) recordThrottle(now float64) {
-	// A rate that the worker has not sustained was never accepted by the store.
-	p.advance(now)
+	// A rate above the share that the worker has not sustained was never accepted by the store. A rate below the share
+	// only shows that the worker was idle.
+	if p.advance(now); p.isCongested {
+		return // the rate is already far lower, and must not become the base of the curve
+	}
 	rate, wasBackingOff := p.getRate()
-	rate = min(rate, max(p.slowRate, min(p.share, p.fastRate)))
+	rate = min(rate, max(p.slowRate, p.share))
 	minRate := max(p.share/50, 1)
 	if now >= p.windowEnd {
 		p.windowEnd, p.peakRate = now+decreaseWindow, max(rate, minRate)

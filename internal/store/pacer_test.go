@@ -24,7 +24,7 @@ func (s pacerScenario) run() (throttledFraction, utilization float64) {
 	random := rand.New(rand.NewPCG(1, 2))
 	pacers, nextSendAt := make([]pacer, s.busyCount), make([]float64, s.busyCount)
 	for i := range pacers {
-		pacers[i], nextSendAt[i] = newPacer(0, assumedPrefixLimit/float64(s.memberCount)), random.Float64()/10
+		pacers[i], nextSendAt[i] = newPacer(0, AssumedPrefixLimit/float64(s.memberCount)), random.Float64()/10
 	}
 	var pendingThrottles [simulatedLatencySteps][]int
 	var accepted, throttled float64

@@ -12,11 +12,13 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
+// MaxThrottledAttempts is the number of 503 responses after which a read fails.
+const MaxThrottledAttempts = 12
+
 const (
-	maxFailedAttempts    = 4
-	maxThrottledAttempts = 12
-	firstRetryDelay      = 25 * time.Millisecond
-	maxRetryDelay        = time.Second
+	maxFailedAttempts = 4
+	firstRetryDelay   = 25 * time.Millisecond
+	maxRetryDelay     = time.Second
 
 	retryBudgetCapacity  = 200
 	retryBudgetPerSecond = 10
@@ -68,11 +70,11 @@ func (a *attempt) finish() {
 }
 
 // sendOnce waits for the rate limiter and calls send. The attempt is nil if send was not called.
-func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, timeout time.Duration, send func(*attempt) error) (*attempt, *object.Error) {
-	var bucket *prefixLimiter
+func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, timeout time.Duration, isRetry bool, send func(*attempt) error) (*attempt, *object.Error) {
+	var bucket *PrefixLimiter
 	if !c.config.IsUnlimited {
 		bucket = c.limiter.getPrefix(path.TopPrefix())
-		if err := bucket.acquire(ctx, getPriority(ctx)); err != nil {
+		if err := c.limiter.acquire(ctx, bucket, getPriority(ctx), isRetry); err != nil {
 			return nil, object.ToError(err)
 		}
 	}
@@ -83,6 +85,10 @@ func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, t
 	current.ctx, current.cancel = context.WithCancelCause(ctx)
 	current.watchdog = time.AfterFunc(timeout, func() { current.cancel(errTimeout) })
 	c.counters.requests[op].Add(1)
+	recordAnswer := func() {}
+	if c.dataLimiter != nil {
+		recordAnswer = c.dataLimiter.trackControlRequest()
+	}
 	growStack(int(op))
 	current.err = send(current)
 	current.watchdog.Stop()
@@ -90,6 +96,7 @@ func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, t
 		current.finish()
 	}
 	if current.err == nil {
+		recordAnswer()
 		c.retryBudget.addTokens(retryBudgetPerAnswer)
 		return current, nil
 	}
@@ -101,9 +108,10 @@ func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, t
 	case failure.Is(object.ErrThrottled):
 		c.counters.throttled.Add(1)
 		if bucket != nil {
-			bucket.recordThrottle(getPriority(ctx))
+			bucket.RecordThrottle(getPriority(ctx))
 		}
 	case !failure.Is(object.ErrInternal):
+		recordAnswer()
 		c.retryBudget.addTokens(retryBudgetPerAnswer)
 	case ctx.Err() == nil:
 		c.counters.failed.Add(1)
@@ -129,7 +137,7 @@ func (c *Client) sendRead(ctx context.Context, op operation, path object.Path, s
 		timeout = maxServerSideDuration
 	}
 	for failedCount, throttledCount := 0, 0; ; {
-		current, failure := c.sendOnce(ctx, op, path, timeout, send)
+		current, failure := c.sendOnce(ctx, op, path, timeout, failedCount+throttledCount > 0, send)
 		switch {
 		case current == nil:
 			return 0, failure
@@ -137,7 +145,7 @@ func (c *Client) sendRead(ctx context.Context, op operation, path object.Path, s
 			return current.startedAt, nil
 		case failure.Is(object.ErrThrottled):
 			// The rate limiter paces these retries, so they need no budget.
-			if throttledCount++; c.config.IsSingleAttempt || throttledCount == maxThrottledAttempts {
+			if throttledCount++; c.config.IsSingleAttempt || throttledCount == MaxThrottledAttempts {
 				return 0, failure
 			}
 		case failure.Is(object.ErrInternal):
@@ -161,9 +169,14 @@ func (c *Client) sendRead(ctx context.Context, op operation, path object.Path, s
 	}
 }
 
-// WaitBeforeRetry sleeps for a random delay of up to 25 ms, doubled exponent times and capped at 1 s.
+// GetMaxRetryDelay returns 25 ms, doubled exponent times and capped at 1 s.
+func GetMaxRetryDelay(exponent int) time.Duration {
+	return min(firstRetryDelay<<min(exponent, 10), maxRetryDelay)
+}
+
+// WaitBeforeRetry sleeps for a random delay from half of GetMaxRetryDelay(exponent) to all of it.
 func WaitBeforeRetry(ctx context.Context, exponent int) error {
-	limit := min(firstRetryDelay<<min(exponent, 10), maxRetryDelay)
+	limit := GetMaxRetryDelay(exponent)
 	if err := clock.Sleep(ctx, limit/2+rand.N(limit/2)); err != nil {
 		return object.ToError(err)
 	}

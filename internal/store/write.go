@@ -35,7 +35,7 @@ func (c *Client) sendMutation(ctx context.Context, op operation, path object.Pat
 	}
 	var hasConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnected.Store(true) }})
-	_, failure := c.sendOnce(ctx, op, path, timeout, send)
+	_, failure := c.sendOnce(ctx, op, path, timeout, false, send)
 	switch {
 	case failure == nil:
 		return nil
