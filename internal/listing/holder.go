@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"cmp"
 	"container/list"
 	"time"
 
@@ -41,6 +42,7 @@ type Holder struct {
 	views          map[uint64]*view // by sequence, from the install on
 	lastSequence   uint64
 	earlyRefreshAt clock.Time // the latest that is scheduled
+	unsettledSince clock.Time // 0 while the current epoch is settled
 	// recency has every section, least recently used first.
 	recency list.List
 	bytes   int64
@@ -175,6 +177,7 @@ const busyInterval = 500 * time.Millisecond
 // AdoptEpoch restarts the openings of served views, whose clock bounds belong to the previous ring, and gives the watches of
 // the served views to the joining workers. It calls acknowledge once they have answered.
 func (h *Holder) AdoptEpoch(previous, current *ring.Ring, hasSkipped bool, acknowledge func()) {
+	h.unsettledSince = cmp.Or(h.unsettledSince, h.network.Now())
 	h.adoptOrphanedSections(previous, current)
 	var transferred []*view
 	request := metadata.TransferRequest{MaxStaleness: h.config.MaxStaleness}
@@ -220,8 +223,14 @@ const transferTimeout = 500 * time.Millisecond
 
 // SettleEpoch schedules the early refresh. A ring that keeps changing causes one in a quarter of a period at most.
 func (h *Holder) SettleEpoch() {
-	if now := h.network.Now(); h.network.IsSettled() && now >= h.earlyRefreshAt {
-		h.earlyRefreshAt = max(now.Add(settlementSpread), h.earlyRefreshAt.Add(h.config.MaxStaleness/4))
+	if !h.network.IsSettled() {
+		return
+	}
+	// The requests that have waited through a long takeover get the store first: their HEADs would queue among the LISTs.
+	now := h.network.Now()
+	delay := max(settlementSpread, min(now.Sub(h.unsettledSince)/4, h.config.MaxStaleness/16))
+	if h.unsettledSince = 0; now >= h.earlyRefreshAt {
+		h.earlyRefreshAt = max(now.Add(delay), h.earlyRefreshAt.Add(h.config.MaxStaleness/4))
 		h.network.AfterFunc(h.earlyRefreshAt.Sub(now), h.refreshMovedPaths)
 	}
 }
