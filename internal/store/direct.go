@@ -23,8 +23,8 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// Requests whose result is only headers use the SDK's endpoint rules, credentials and signer, but not its middleware
-// stack, which is rebuilt for every request and costs more than the rest of a write-through.
+// LISTs and the requests whose result is only headers use the SDK's endpoint rules, credentials and signer, but not its
+// middleware stack, which is rebuilt for every request and costs more than the rest of a write-through.
 
 const (
 	emptyPayloadHash = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
@@ -32,7 +32,7 @@ const (
 	maxErrorBodySize = 64 << 10
 )
 
-// directSender signs and sends requests without a response body.
+// directSender signs and sends requests.
 type directSender struct {
 	options   s3.Options
 	signer    *v4.Signer
@@ -69,7 +69,9 @@ func (d *directSender) resolveEndpoint(ctx context.Context, path object.Path) (l
 		return location, "", "", err
 	}
 	location = endpoint.URI
-	location.Path = strings.TrimSuffix(location.Path, "/") + "/" + path.Key()
+	if path.Key() != "" || location.Path == "" {
+		location.Path = strings.TrimSuffix(location.Path, "/") + "/" + path.Key()
+	}
 	location.RawPath = httpbinding.EscapePath(location.Path, false)
 	schemes, _ := smithyauth.GetAuthOptions(&endpoint.Properties)
 	for _, scheme := range schemes {
@@ -82,8 +84,8 @@ func (d *directSender) resolveEndpoint(ctx context.Context, path object.Path) (l
 	return location, "", "", fmt.Errorf("the endpoint of bucket %q does not accept SigV4", path.Bucket())
 }
 
-// send sends request for path once, and closes the response's body. Its errors have the SDK's types.
-func (d *directSender) send(ctx context.Context, path object.Path, request *http.Request) (*http.Response, error) {
+// roundTrip sends request for path once, and returns a response of any status.
+func (d *directSender) roundTrip(ctx context.Context, path object.Path, request *http.Request) (*http.Response, error) {
 	location, service, region, err := d.resolveEndpoint(ctx, path)
 	if err != nil {
 		return nil, err
@@ -107,20 +109,37 @@ func (d *directSender) send(ctx context.Context, path object.Path, request *http
 	if err != nil {
 		return nil, fmt.Errorf("%s request: %w", request.Method, err)
 	}
+	return response, nil
+}
+
+// send sends request for path once, and closes the response's body. Its errors have the SDK's types.
+func (d *directSender) send(ctx context.Context, path object.Path, request *http.Request) (*http.Response, error) {
+	response, err := d.roundTrip(ctx, path, request)
+	if err == nil {
+		err = readResponseError(response)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// readResponseError reads and closes the response's body, and returns the error that the response reports, if any.
+func readResponseError(response *http.Response) error {
 	defer response.Body.Close()
 	isSuccess := response.StatusCode < http.StatusMultipleChoices
 	if isSuccess && response.Body == http.NoBody {
-		return response, nil
+		return nil
 	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize))
 	if isSuccess {
 		// A store can send status 200 and then an error document. A cut body can be the start of one.
 		if err == nil && len(body) < maxErrorBodySize && !bytes.Contains(body, []byte("<Err")) {
-			return response, nil
+			return nil
 		}
 		response.StatusCode = http.StatusInternalServerError
 	}
-	return nil, &smithyhttp.ResponseError{Response: &smithyhttp.Response{Response: response}, Err: parseErrorBody(response, body, err)}
+	return &smithyhttp.ResponseError{Response: &smithyhttp.Response{Response: response}, Err: parseErrorBody(response, body, err)}
 }
 
 // parseErrorBody returns a smithy.APIError, unless the body is cut, as err then says, or malformed, and so proves nothing.

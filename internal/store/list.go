@@ -2,19 +2,15 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"iter"
 	"net/http"
-	"strings"
+	"net/url"
+	"strconv"
 	"sync"
-
-	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/aws/smithy-go/middleware"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/loxbridge/ringcache/internal/cpulimit"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -38,31 +34,36 @@ func (c *Client) ObserveList(ctx context.Context, request object.ListRequest) (p
 	if err := validatePrefix(request.Prefix); err != nil {
 		return page, timing, err
 	}
-	input := &s3.ListObjectsV2Input{
-		Bucket: aws.String(request.Prefix.Bucket()), Prefix: getOptionalString(request.Prefix.Key()),
-		Delimiter: getOptionalString(request.Delimiter), ContinuationToken: getOptionalString(request.Token),
-		MaxKeys: aws.Int32(int32(min(request.MaxKeys, object.StorePageSize))), EncodingType: types.EncodingTypeUrl,
-	}
-	if request.Token == "" {
-		input.StartAfter = getOptionalString(request.StartAfter)
-	}
-	// The scanner takes the body, and leaves an empty result to the SDK's deserializer, which handles only errors.
-	scanBody := middleware.DeserializeMiddlewareFunc("ScanListPage", func(ctx context.Context, in middleware.DeserializeInput, next middleware.DeserializeHandler) (middleware.DeserializeOutput, middleware.Metadata, error) {
-		out, metadata, err := next.HandleDeserialize(ctx, in)
-		if response, ok := out.RawResponse.(*smithyhttp.Response); ok && err == nil && response.StatusCode == http.StatusOK {
-			page, err = readListPage(response.Body, request)
-			response.Body = io.NopCloser(strings.NewReader("<ListBucketResult/>"))
-		} else if ok && err == nil && response.StatusCode < http.StatusMultipleChoices {
-			err = fmt.Errorf("LIST response has status %d, expected 200", response.StatusCode)
-		}
-		return out, metadata, err
-	})
-	useScanner := s3.WithAPIOptions(func(stack *middleware.Stack) error { return stack.Deserialize.Add(scanBody, middleware.After) })
+	query := encodeListQuery(request)
 	timing.StartedAt, err = c.sendRead(ctx, operationList, request.Prefix, func(current *attempt) error {
-		_, err := c.sdk.ListObjectsV2(current.ctx, input, useScanner)
+		httpRequest := newRequest(http.MethodGet, object.WriteConditions{})
+		httpRequest.URL.RawQuery = query
+		response, err := c.direct.roundTrip(current.ctx, object.NewPath(request.Prefix.Bucket(), ""), httpRequest)
+		if err != nil {
+			return err
+		}
+		if response.StatusCode != http.StatusOK {
+			return cmp.Or(readResponseError(response), fmt.Errorf("LIST response has status %d, expected 200", response.StatusCode))
+		}
+		page, err = readListPage(response.Body, request)
 		return err
 	})
 	return page, timing, err
+}
+
+func encodeListQuery(request object.ListRequest) string {
+	query := url.Values{"list-type": {"2"}, "encoding-type": {"url"}, "max-keys": {strconv.Itoa(min(request.MaxKeys, object.StorePageSize))}}
+	if request.Token != "" {
+		request.StartAfter = ""
+	}
+	for name, value := range map[string]string{
+		"prefix": request.Prefix.Key(), "delimiter": request.Delimiter, "continuation-token": request.Token, "start-after": request.StartAfter,
+	} {
+		if value != "" {
+			query.Set(name, value)
+		}
+	}
+	return query.Encode()
 }
 
 func readListPage(body io.ReadCloser, request object.ListRequest) (page object.ListPage, err error) {
