@@ -87,6 +87,8 @@ func (t *Table[Value]) findEmptySlot(tag uint32) *slot[Value] {
 func (t *Table[Value]) resize() {
 	old := t.slots
 	t.slots = make([]slot[Value], t.usedCount*7/4+4)
+	// A read of an untouched page maps the zero page, and the write after it then flushes the TLB of every thread.
+	clear(t.slots)
 	for _, s := range old {
 		if s.tag != 0 {
 			*t.findEmptySlot(s.tag) = s
