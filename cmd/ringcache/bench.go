@@ -67,6 +67,7 @@ func newScenarioCommand(scenario *bench.Scenario) *cobra.Command {
 				return err
 			}
 		}
+		defer holdBallast()()
 		var printErr error
 		err = bench.Run(command.Context(), scenario, environment, options, func(report *meter.Report) {
 			printErr = cmp.Or(printErr, printReport(command, report))

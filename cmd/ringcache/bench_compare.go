@@ -47,6 +47,7 @@ func newComparisonCommand(scenario *bench.Scenario) *cobra.Command {
 		if settings.Binary, err = os.Executable(); err != nil {
 			return err
 		}
+		defer holdBallast()()
 		var printErr error
 		result, err := compare.Run(command.Context(), settings, func(report *meter.Report) {
 			printErr = cmp.Or(printErr, printReport(command, report))

@@ -42,6 +42,7 @@ func newEmulatorCommand() *cobra.Command {
 }
 
 func (f *emulatorFlags) run(command *cobra.Command) (err error) {
+	defer holdBallast()()
 	for _, text := range f.datasets {
 		spec, err := dataset.ParseSpec(text)
 		if err != nil {

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -79,6 +80,8 @@ func scheduleArrivals(ctx context.Context, schedule chan<- time.Duration, arriva
 		}
 		dueAt := time.Duration(next)
 		if now = getElapsed(); now < dueAt {
+			// The last caller is queued on this thread, and would wait for another one to wake while this one sleeps.
+			runtime.Gosched()
 			sleepUntil(ctx, dueAt)
 		} else if now-time.Second > endAt {
 			return int64(math.Ceil((endAt - dueAt).Seconds() * rate))
