@@ -39,6 +39,16 @@ func (q *eventQueue) push(level priority, event func()) {
 	}
 }
 
+// maxYieldingEventCount is the most queued events that may wait while the consumer yields its CPU.
+const maxYieldingEventCount = 8
+
+// hasBacklog reports whether more than maxYieldingEventCount events are queued.
+func (q *eventQueue) hasBacklog() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.events[urgent])+len(q.events[shared])+len(q.events[routine]) > maxYieldingEventCount
+}
+
 const maxCredit = 5 * time.Millisecond
 
 // recordRunTime charges the duration of an event to its priority.

@@ -47,6 +47,7 @@ type Runtime struct {
 	drained chan struct{}
 	queue   eventQueue
 	hedger  hedger
+	pacer   listPacer
 	// stopped is closed after the last event, and *unlocked when the latest exclusive hold of the lock ends.
 	stopped  chan struct{}
 	unlocked atomic.Pointer[chan struct{}]
@@ -70,6 +71,7 @@ func New(config Config) *Runtime {
 	r := &Runtime{config: config, drained: make(chan struct{}), stopped: make(chan struct{}), eventCounts: map[string]uint64{}, messageCounts: map[string]uint64{}}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.queue.ready = make(chan struct{}, 1)
+	r.pacer.queues = map[object.Path]*listQueue{}
 	r.createNode()
 	r.group.Go(r.runEvents)
 	return r
@@ -205,7 +207,7 @@ func (h *host) AfterFunc(delay time.Duration, callback func()) {
 
 func (h *host) RunBesideHits(work func()) {
 	(*Runtime)(h).unlockExclusive()
-	work()
+	cpulimit.RunYielding(work, h.queue.hasBacklog)
 	(*Runtime)(h).lockExclusive()
 }
 
@@ -237,8 +239,19 @@ func (h *host) Observe(path object.Path, hint any, done func(object.Fingerprint,
 }
 
 func (h *host) List(request object.ListRequest, done func(object.ListPage, error)) func() {
+	memberCount := 1
+	if current := h.node.Network.Ring; current != nil {
+		memberCount = len(current.Members)
+	}
 	return h.startTask(shared, func(ctx context.Context) func() {
-		page, err := h.config.List(ctx, request)
+		var page object.ListPage
+		var err error
+		list := func() { page, err = h.config.List(ctx, request) }
+		if !request.IsPaced {
+			list()
+		} else if !h.pacer.runList(ctx, request.Prefix, memberCount, list) {
+			err = object.ToError(ctx.Err())
+		}
 		return func() { done(page, err) }
 	})
 }

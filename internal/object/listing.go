@@ -16,6 +16,8 @@ type ListRequest struct {
 	StartAfter string // a key; exclusive
 	Token      string // NextToken of the previous page; overrides StartAfter
 	MaxKeys    int    // at least 1
+	// IsPaced lets a holder's LIST wait briefly, to be spaced apart from others of its prefix. It is not sent.
+	IsPaced bool
 }
 
 // ListPage is one page of a listing. Only an empty NextToken ends the listing: a page from a store can be short or empty.
