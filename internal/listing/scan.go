@@ -44,7 +44,7 @@ func (h *Holder) handleProgress(_ peer.Address, request *progressRequest, reply 
 		if !request.IsStalled {
 			return
 		}
-		s = &scan{planner: readahead.NewPlanner(readahead.Config{Lifetime: h.getReadAheadLifetime(), SectionPages: lanePages})}
+		s = &scan{planner: readahead.NewPlanner(readahead.Config{Lifetime: h.getReadAheadLifetime(), Lead: h.config.MaxStaleness / 8, SectionPages: lanePages})}
 		h.scans[request.Query] = s
 		defer h.expireScan(request.Query, s)
 	}

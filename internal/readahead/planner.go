@@ -3,7 +3,6 @@
 package readahead
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -15,12 +14,9 @@ import (
 const (
 	// maxTaskCount LISTs of 200 ms in flight take under half of a prefix's request budget.
 	maxTaskCount = 320
-	maxWindow    = 1 << 14
 	// minSplitWindow is the window from which a listing is long enough to be worth the LISTs that find nothing.
 	minSplitWindow = 8
-	// fastGrowthWindow is the window from which a stall doubles it. Below, a stall adds half.
-	fastGrowthWindow = 64
-	// stallInterval is the longest time from the end of a stall to the next one, for a client that the store is holding up.
+	// stallInterval is the longest time from the end of a stall to the next one, for a client that is limited by the store.
 	stallInterval = time.Second
 )
 
@@ -28,6 +24,9 @@ const (
 type Config struct {
 	// Lifetime is the age from which a listed range is listed again.
 	Lifetime time.Duration
+	// Lead is how far ahead of the clients a range is listed, in reading time. The rest of a view's life is left to
+	// the clients that follow the first.
+	Lead time.Duration
 	// SectionPages is the most store pages that one task lists.
 	SectionPages int
 }
@@ -72,23 +71,19 @@ type Planner struct {
 	config Config
 	spans  []*span // sorted, and contiguous up to the end of the key space
 	splitter
-	// position is the section that a client reached last, and window is the number of pages to have listed from there on.
+	// position is the section that a client reached last.
 	position string
-	window   int
-	// isStalled is true if that client had to wait. stalledAt is the latest time at which a client was waiting.
+	// isStalled is true while that client waits. stalledAt is the latest time at which a client was waiting.
 	isStalled bool
 	stalledAt clock.Time
-	// speedLimit, unless it is 0, is an upper bound on the window. It comes from reachedPageCount,
-	// the size of the sections that clients have reached since measuredAt.
-	speedLimit, reachedPageCount int
-	measuredAt                   clock.Time
+	window    window
 
 	taskCount int
 }
 
 // NewPlanner returns a Planner that plans nothing until a client stalls.
 func NewPlanner(config Config) *Planner {
-	return &Planner{config: config, spans: []*span{{}}}
+	return &Planner{config: config, spans: []*span{{}}, window: window{lead: config.Lead}}
 }
 
 func (p *Planner) findIndex(key string) int {
@@ -102,84 +97,60 @@ func (p *Planner) getEnd(index int) string {
 	return ""
 }
 
-// RecordProgress records that a client has reached the section at start. The window grows only while clients wait
-// for the store, so it stays small for a client that is slower than the store, and for one that stops early.
+// RecordProgress records that a client has reached the section at start, and whether it waits for its view.
 func (p *Planner) RecordProgress(start string, isStalled bool, now clock.Time) {
-	if isStalled {
-		switch {
-		case now.Sub(p.stalledAt) >= stallInterval:
-		case p.window < fastGrowthWindow:
-			p.window += max(p.window/2, 1)
-		default:
-			p.window = min(2*p.window, maxWindow)
-		}
-		p.window, p.stalledAt = max(p.window, 1), now
-	}
-	p.position, p.isStalled = start, isStalled
 	index := p.findIndex(start)
-	// When sections are listed again, every client among them reports one, which is no progress of the listing.
-	if s := p.spans[index]; s.reachedAt == 0 || now.Sub(s.reachedAt) > p.config.Lifetime {
-		s.reachedAt, p.reachedPageCount = now, p.reachedPageCount+max(s.pageCount, 1)
-	}
-	switch s := p.spans[index]; {
+	s := p.spans[index]
+	switch {
 	case s.state == opening, s.state == listed && !isStalled:
 	case s.start != start:
-		p.spans = slices.Insert(p.spans, index+1, &span{start: start})
+		s = &span{start: start}
+		p.spans = slices.Insert(p.spans, index+1, s)
 	case now.Sub(s.listedAt) > stallInterval: // the view is probably gone, as opposed to this report being late
 		s.state = unlisted
 	}
+	if p.isStalled {
+		p.window.recordWaiting(now)
+	}
+	// When sections are listed again, every client among them reports one, which is no progress of the listing.
+	pageCount := 0
+	if s.reachedAt == 0 || now.Sub(s.reachedAt) > p.config.Lifetime {
+		s.reachedAt, pageCount = now, max(s.pageCount, 1)
+	}
+	p.window.recordReading(pageCount, now)
+	if p.position, p.isStalled = start, isStalled; isStalled {
+		p.stalledAt = now
+	}
 }
-
-// measureSpeed limits the window to what the clients read in half of a lifetime, so that it does not expire unread.
-// Their speed shows only while the store does not hold them up, so an interval with a stall can only raise the limit.
-func (p *Planner) measureSpeed(now clock.Time) {
-	elapsed := now.Sub(p.measuredAt)
-	if elapsed < stallInterval {
-		return
-	}
-	limit := max(int(time.Duration(p.reachedPageCount)*p.config.Lifetime/2/elapsed), minSplitWindow)
-	if p.speedLimit != 0 {
-		limit = min(limit, 2*max(p.speedLimit, fastGrowthWindow)) // one fast interval must not start a burst
-	}
-	if hasStalled := p.isStalled || p.stalledAt >= p.measuredAt; !hasStalled || p.speedLimit != 0 && limit > p.speedLimit {
-		p.speedLimit = limit
-	}
-	p.reachedPageCount, p.measuredAt = 0, now
-}
-
-func (p *Planner) getWindow() int { return min(p.window, cmp.Or(p.speedLimit, maxWindow)) }
 
 // PlanTasks returns the tasks to start now. The caller reports each with RecordResult or RecordFailure.
 func (p *Planner) PlanTasks(now clock.Time) (tasks []Task) {
-	p.measureSpeed(now)
-	first, window := p.findIndex(p.position), p.getWindow()
-	spareCount := p.countSpare(first, window, now)
-	if window < p.window {
-		// A limited window is always full, so its last span would otherwise be listed by one task after another.
-		spareCount = max(spareCount, minSplitWindow)
-	}
+	first, window := p.findIndex(p.position), p.window.getPageCount()
+	spareCount := maxTaskCount - p.taskCount - p.expireSpans(first, window, now)
 	for index, pageCount := first, 0; index < len(p.spans) && pageCount < window && p.taskCount < maxTaskCount; index++ {
 		s := p.spans[index]
 		if s.state == unlisted {
-			if s.canSplit && spareCount > 0 && p.window >= minSplitWindow {
+			if s.canSplit && spareCount > 0 && window >= minSplitWindow {
 				spareCount -= p.splitSpan(index, spareCount)
 			}
 			// While clients wait and tasks are few, short tasks return their span sooner, to be split again.
-			if s.pageCount = p.config.SectionPages; (p.isStalled || now.Sub(p.stalledAt) < stallInterval) && p.taskCount < maxTaskCount/2 {
+			if s.pageCount = min(p.config.SectionPages, window); (p.isStalled || now.Sub(p.stalledAt) < stallInterval) && p.taskCount < maxTaskCount/2 {
 				s.pageCount = 1
 			}
 			s.state, s.canSplit = opening, false
 			p.taskCount++
 			tasks = append(tasks, Task{s.start, p.getEnd(index), s.pageCount})
 		}
-		pageCount += s.pageCount
+		if index > first {
+			pageCount += s.pageCount
+		}
 	}
 	return tasks
 }
 
-// countSpare marks the expired spans in the window as unlisted, and returns how many more spans could be opened.
-func (p *Planner) countSpare(first, window int, now clock.Time) int {
-	pageCount, unlistedCount := 0, 0
+// expireSpans marks the expired spans in the window as unlisted, and returns the number of unlisted spans there.
+func (p *Planner) expireSpans(first, window int, now clock.Time) (unlistedCount int) {
+	pageCount := -max(p.spans[first].pageCount, 1)
 	for _, s := range p.spans[first:] {
 		if s.state == listed && now.Sub(s.listedAt) > p.config.Lifetime {
 			s.state = unlisted
@@ -188,10 +159,10 @@ func (p *Planner) countSpare(first, window int, now clock.Time) int {
 			unlistedCount++
 		}
 		if pageCount += max(s.pageCount, 1); pageCount >= window {
-			return 0
+			break
 		}
 	}
-	return min((window-pageCount)/2, maxTaskCount-p.taskCount-unlistedCount)
+	return unlistedCount
 }
 
 // splitSpan divides an unlisted span at up to limit keys, and returns their number.
@@ -217,7 +188,8 @@ func (p *Planner) RecordResult(task Task, result Result, now clock.Time) {
 	index := p.findIndex(task.Start)
 	s := p.spans[index]
 	if s.state, s.pageCount, s.listedAt = listed, result.PageCount, now.Add(-result.Age); p.isStalled && task.Start == p.position {
-		p.stalledAt = now
+		p.isStalled, p.stalledAt = false, now
+		p.window.recordWaiting(now)
 	}
 	continued := p.learnResult(s.run, task.Start, result)
 	// A view that its holder had already can pass the task's end.

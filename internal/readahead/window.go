@@ -1,0 +1,46 @@
+package readahead
+
+import (
+	"math"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+)
+
+// window is the number of pages to have listed ahead of the clients. It is the smaller of two bounds: what they read
+// in lead at their own speed, so that it does not expire unread, and a ramp, so that a client which stops early costs
+// few LISTs.
+//
+// Their own speed is measured over the time in which they do not wait for the store. By elapsed time, a fast client
+// and a slow one both read 5 pages a second until the window has grown.
+type window struct {
+	lead           time.Duration
+	totalPageCount float64
+	// pageCount and readingSeconds are sums with exponential decay, as of measuredAt. The time constant is lead.
+	pageCount, readingSeconds float64
+	measuredAt                clock.Time
+}
+
+// rampDivisor gives a ramp of 1 page after the first, 35 after 10, and 700 after 30.
+const rampDivisor = 40
+
+// recordReading records that the clients have read until now, and have then reached pageCount new pages.
+func (w *window) recordReading(pageCount int, now clock.Time) {
+	if w.measuredAt != 0 {
+		elapsed := now.Sub(w.measuredAt).Seconds()
+		decay := math.Exp(-elapsed / w.lead.Seconds())
+		// An interval counts for at most lead, so that a long pause is forgotten as quickly as a speed.
+		w.pageCount, w.readingSeconds = w.pageCount*decay, w.readingSeconds*decay+(1-decay)*w.lead.Seconds()
+	}
+	w.pageCount += float64(pageCount)
+	w.totalPageCount += float64(pageCount)
+	w.measuredAt = now
+}
+
+// recordWaiting records that the clients have waited for the store until now.
+func (w *window) recordWaiting(now clock.Time) { w.measuredAt = now }
+
+func (w *window) getPageCount() int {
+	ramp := w.totalPageCount + math.Pow(w.totalPageCount, 3)/rampDivisor
+	return int(max(min(ramp, w.lead.Seconds()*w.pageCount/max(w.readingSeconds, 0.001)), 1))
+}
