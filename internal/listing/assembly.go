@@ -17,6 +17,7 @@ const sampleKeyCount = 16
 func (h *Holder) assembleView(o *opening) {
 	a, s := o.attempt, o.section
 	v := &view{section: s, startedAt: a.startedAt}
+	v.canReportLag = !o.isRefresh
 	v.ViewInfo = metadata.ViewInfo{Section: metadata.Section{Query: s.Query, Start: s.start}, IsServed: s.isServed}
 	lanes := a.lanes
 	for i, l := range lanes {

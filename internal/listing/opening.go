@@ -31,6 +31,8 @@ type opening struct {
 	pageLimit int // per lane
 	// isOnSchedule is true for a refresh that no revocation, sync or ring change has brought forward.
 	isRefresh, isOnSchedule bool
+	// isDelayed is true until the first attempt of an opening that the read-ahead has postponed.
+	isDelayed bool
 	// awaitedAt is when a page request first waited for the view, or 0.
 	awaitedAt clock.Time
 	deadline  clock.Time
@@ -67,6 +69,16 @@ func (h *Holder) startOpening(o *opening) {
 	} else {
 		h.queueRangeOpening(o)
 	}
+}
+
+// endDelayAfter starts the delayed opening o after delay, unless it has started or ended by then.
+func (h *Holder) endDelayAfter(o *opening, delay time.Duration) {
+	h.network.AfterFunc(delay, func() {
+		if o.isDelayed && o.section.opening == o {
+			o.isDelayed = false
+			h.startOpening(o)
+		}
+	})
 }
 
 func (h *Holder) startAttempt(o *opening) {
@@ -283,6 +295,8 @@ type OpenRequest struct {
 	metadata.Section
 	IsServed  bool
 	PageLimit int
+	// IsDelayed postpones the LISTs of a section without a view until a page request has waited for half of the lead.
+	IsDelayed bool
 }
 
 // Hash returns the placement hash of the section.
@@ -325,6 +339,9 @@ func (h *Holder) handleOpen(_ peer.Address, request *OpenRequest, reply func(*Op
 			s.opening.end = request.End
 		}
 		s.opening.waiters = append(s.opening.waiters, describeView)
+	case request.IsDelayed && v == nil:
+		s.opening = &opening{section: s, end: request.End, pageLimit: request.PageLimit, isDelayed: true, waiters: []func(error){describeView}}
+		h.endDelayAfter(s.opening, 3*h.getReadAheadLead())
 	default:
 		h.startOpening(&opening{section: s, end: request.End, pageLimit: request.PageLimit, waiters: []func(error){describeView}})
 	}

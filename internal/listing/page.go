@@ -138,11 +138,14 @@ func (h *Holder) servePage(r *pageRead) {
 	switch v := s.current; {
 	case v == nil:
 		if !r.hasWaited && (s.opening == nil || len(s.opening.waiters) <= 1) {
-			h.reportProgress(s, true)
+			h.reportProgress(s, progressRequest{IsStalled: true})
 		}
 		if s.opening == nil {
 			h.startOpening(&opening{section: s, pageLimit: 1, awaitedAt: now, waiters: []func(error){h.resumePage(r)}})
 		} else {
+			if s.opening.isDelayed && s.opening.awaitedAt == 0 {
+				h.endDelayAfter(s.opening, h.getReadAheadLead()/2)
+			}
 			s.opening.await(now, h.resumePage(r))
 		}
 	case len(v.withoutWatch) > 0:
@@ -181,8 +184,9 @@ func (h *Holder) recordUse(v *view, r *pageRead, now clock.Time) {
 		v.section.passCount++
 	}
 	if v.readAt == 0 && !r.hasWaited {
-		h.reportProgress(v.section, false)
+		h.reportProgress(v.section, progressRequest{})
 	}
+	h.reportLag(v, now)
 	if s := v.section; s.readAt != 0 {
 		s.longestPause = max(s.longestPause, now.Sub(s.readAt))
 	}

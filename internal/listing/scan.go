@@ -15,6 +15,8 @@ type progressRequest struct {
 	Start string
 	// IsStalled means that the client waits for the section's view.
 	IsStalled bool
+	// IsLagging means that the client is among the last of many, and that the view is getting old.
+	IsLagging bool
 }
 
 var progressMethod = peer.Method[progressRequest, peer.Empty]{Name: "progress"}
@@ -29,11 +31,27 @@ type scan struct {
 // follows an earlier pass at the distance of the staleness bound finds each section expired as it arrives.
 func (h *Holder) getReadAheadLifetime() time.Duration { return h.config.MaxStaleness * 3 / 4 }
 
+// getReadAheadLead returns how far a section is listed ahead of the first client, in reading time.
+func (h *Holder) getReadAheadLead() time.Duration {
+	return min(h.config.MaxStaleness/10, 3*time.Second)
+}
+
+// minStampedePassCount is the number of recorded passes from which a section's clients are worth keeping together.
+const minStampedePassCount = 8
+
+// reportLag reports a view once, if many clients have read it and another does when 40% of its life is over.
+func (h *Holder) reportLag(v *view, now clock.Time) {
+	if s := v.section; v.canReportLag && s.passCount >= minStampedePassCount && now.Sub(v.startedAt) > h.config.MaxStaleness*2/5 {
+		v.canReportLag = false
+		h.reportProgress(s, progressRequest{IsLagging: true})
+	}
+}
+
 // reportProgress reports nothing for the first section, so a client that wants one page costs one LIST.
-func (h *Holder) reportProgress(s *section, isStalled bool) {
+func (h *Holder) reportProgress(s *section, request progressRequest) {
 	if s.start != "" {
-		request := &progressRequest{s.Query, s.start, isStalled}
-		progressMethod.NotifyOwner(h.network, hashSection(s.Prefix, s.Delimiter, ""), request)
+		request.Query, request.Start = s.Query, s.start
+		progressMethod.NotifyOwner(h.network, hashSection(s.Prefix, s.Delimiter, ""), &request)
 	}
 }
 
@@ -44,9 +62,13 @@ func (h *Holder) handleProgress(_ peer.Address, request *progressRequest, reply 
 		if !request.IsStalled {
 			return
 		}
-		s = &scan{planner: readahead.NewPlanner(readahead.Config{Lifetime: h.getReadAheadLifetime(), Lead: h.config.MaxStaleness / 8, SectionPages: lanePages})}
+		s = &scan{planner: readahead.NewPlanner(readahead.Config{Lifetime: h.getReadAheadLifetime(), Lead: h.getReadAheadLead(), SectionPages: lanePages})}
 		h.scans[request.Query] = s
 		defer h.expireScan(request.Query, s)
+	}
+	if request.IsLagging {
+		s.planner.RecordLag(request.Start, h.network.Now())
+		return
 	}
 	s.progressAt = h.network.Now()
 	s.planner.RecordProgress(request.Start, request.IsStalled, s.progressAt)
@@ -64,7 +86,7 @@ func (h *Holder) expireScan(query metadata.Query, s *scan) {
 func (h *Holder) advanceScan(query metadata.Query, s *scan) {
 	for _, task := range s.planner.PlanTasks(h.network.Now()) {
 		h.network.CountEvent("section_read_ahead")
-		request := &OpenRequest{metadata.Section{Query: query, Start: task.Start, End: task.End}, true, task.PageLimit}
+		request := &OpenRequest{metadata.Section{Query: query, Start: task.Start, End: task.End}, true, task.PageLimit, task.IsDelayed}
 		OpenMethod.CallOwner(h.network, request.Hash(), request, h.network.NewDeadline(), func(reply *OpenReply, err error) {
 			if err != nil {
 				s.planner.RecordFailure(task)

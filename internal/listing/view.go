@@ -40,6 +40,8 @@ type view struct {
 	readAt       clock.Time // of the latest page
 	// isUsed is true once a request that did not open the view has read it.
 	isUsed bool
+	// canReportLag is true for a view that is not a refresh, until it has been reported.
+	canReportLag bool
 }
 
 func (v *view) countBytes() int64 { return int64(cap(v.entries) + 4*cap(v.offsets)) }
@@ -120,7 +122,7 @@ func (h *Holder) isWorthRefreshing(v *view) bool {
 		// One pass over a large listing uses each view once, and must not list everything a second time.
 		// Nor must many clients that pass together: their section then pauses for longer than it ever has.
 		s := v.section
-		return v.isUsed && s.passCount > 1 && h.network.Now().Sub(s.readAt) < 2*s.longestPause+h.config.MaxStaleness/8
+		return v.isUsed && s.passCount > 1 && h.network.Now().Sub(s.readAt) < s.longestPause*3/2+h.config.MaxStaleness/16
 	}
 	isReplacement := func(w *metadata.Watch) bool {
 		return !w.IsServed && w.Start <= v.Start && !metadata.IsEarlierEnd(w.End, v.End) && w.StartedAt > v.startedAt

@@ -35,6 +35,8 @@ type Config struct {
 type Task struct {
 	Start, End string
 	PageLimit  int
+	// IsDelayed means that the first clients are to wait for the view, so that the last ones catch up.
+	IsDelayed bool
 }
 
 // Result describes the view that a Task has produced.
@@ -77,6 +79,9 @@ type Planner struct {
 	isStalled bool
 	stalledAt clock.Time
 	window    window
+	// isDelayDue is true if no task has been delayed since laggedAt, the latest lag that was acted on.
+	isDelayDue bool
+	laggedAt   clock.Time
 
 	taskCount int
 }
@@ -115,11 +120,22 @@ func (p *Planner) RecordProgress(start string, isStalled bool, now clock.Time) {
 	// When sections are listed again, every client among them reports one, which is no progress of the listing.
 	pageCount := 0
 	if s.reachedAt == 0 || now.Sub(s.reachedAt) > p.config.Lifetime {
-		s.reachedAt, pageCount = now, max(s.pageCount, 1)
+		if s.reachedAt, pageCount = now, 1; s.state == listed {
+			pageCount = s.pageCount
+		}
 	}
 	p.window.recordReading(pageCount, now)
 	if p.position, p.isStalled = start, isStalled; isStalled {
 		p.stalledAt = now
+	}
+}
+
+// RecordLag records that the last of many clients are still reading the section at start, whose view is getting old.
+// Clients that read together drift apart, and once they are a view's life apart every page is listed twice. So the next
+// task for a span that no client has reached is delayed, at most once in twice the lead.
+func (p *Planner) RecordLag(start string, now clock.Time) {
+	if start < p.position && now.Sub(p.laggedAt) >= 2*p.config.Lead {
+		p.isDelayDue, p.laggedAt = true, now
 	}
 }
 
@@ -133,13 +149,17 @@ func (p *Planner) PlanTasks(now clock.Time) (tasks []Task) {
 			if s.canSplit && spareCount > 0 && window >= minSplitWindow {
 				spareCount -= p.splitSpan(index, spareCount)
 			}
-			// While clients wait and tasks are few, short tasks return their span sooner, to be split again.
-			if s.pageCount = min(p.config.SectionPages, window); (p.isStalled || now.Sub(p.stalledAt) < stallInterval) && p.taskCount < maxTaskCount/2 {
-				s.pageCount = 1
+			task := Task{Start: s.start, End: p.getEnd(index), PageLimit: min(p.config.SectionPages, window)}
+			if p.isDelayDue && s.reachedAt == 0 && now.Sub(p.laggedAt) < p.config.Lead {
+				task.IsDelayed, p.isDelayDue = true, false
 			}
-			s.state, s.canSplit = opening, false
+			// While clients wait and tasks are few, short tasks return their span sooner, to be split again.
+			if (p.isStalled || now.Sub(p.stalledAt) < stallInterval) && p.taskCount < maxTaskCount/2 {
+				task.PageLimit = 1
+			}
+			s.state, s.canSplit, s.pageCount = opening, false, task.PageLimit
 			p.taskCount++
-			tasks = append(tasks, Task{s.start, p.getEnd(index), s.pageCount})
+			tasks = append(tasks, task)
 		}
 		if index > first {
 			pageCount += s.pageCount

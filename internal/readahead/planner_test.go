@@ -139,7 +139,7 @@ func newListingModel(makeKey func(index int, random *rand.Rand) string) *listing
 		keys[i] = makeKey(i, random)
 	}
 	slices.Sort(keys)
-	planner := NewPlanner(Config{Lifetime: time.Hour, Lead: 4 * time.Second, SectionPages: 4})
+	planner := NewPlanner(Config{Lifetime: time.Hour, Lead: 3 * time.Second, SectionPages: 4})
 	return &listingModel{keys: slices.Compact(keys), planner: planner, now: clock.Time(time.Hour), views: map[string]*modelView{}, slowdown: 1}
 }
 

@@ -41,6 +41,6 @@ func (w *window) recordReading(pageCount int, now clock.Time) {
 func (w *window) recordWaiting(now clock.Time) { w.measuredAt = now }
 
 func (w *window) getPageCount() int {
-	ramp := w.totalPageCount + math.Pow(w.totalPageCount, 3)/rampDivisor
+	ramp := w.totalPageCount * (1 + w.totalPageCount*w.totalPageCount/rampDivisor)
 	return int(max(min(ramp, w.lead.Seconds()*w.pageCount/max(w.readingSeconds, 0.001)), 1))
 }

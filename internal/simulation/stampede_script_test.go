@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -21,7 +22,6 @@ func TestScriptSlowStampedeListsEachPageAboutOnce(t *testing.T) {
 				s.wait(pageTime)
 			}
 		}
-		t.Log(s.traffic.storeRequests[storeList])
 		if listCount := s.traffic.storeRequests[storeList]; listCount > test.maxListCount {
 			t.Errorf("with %d fast pages, %d pages took %d LISTs, expected at most %d", test.fastPageCount, pageCount, listCount, test.maxListCount)
 		}
@@ -36,8 +36,12 @@ type stampede struct {
 	pageTime, slowestPageTime time.Duration
 }
 
-// run returns the number of LISTs, and the time at which each client finished, fastest client first.
-func (c stampede) run(t *testing.T) (listCount int, finishedAt []time.Duration) {
+type stampedeResult struct {
+	listCount                                         int
+	fastestClientTime, slowestClientTime, longestWait time.Duration
+}
+
+func (c stampede) run(t *testing.T) (result stampedeResult) {
 	const pageSize = 8
 	s := newPagedScript(t, pageSize)
 	names := make([]string, pageSize*c.pageCount)
@@ -49,18 +53,18 @@ func (c stampede) run(t *testing.T) (listCount int, finishedAt []time.Duration) 
 	s.addKeys(names...)
 	s.putDirectly(s.store.getKeysUnder("d/")...)
 	startedAt, runningCount := s.now, c.clientCount
-	finishedAt = make([]time.Duration, c.clientCount)
 	for client := range c.clientCount {
 		pageTime := c.pageTime + (c.slowestPageTime-c.pageTime)*time.Duration(client)/time.Duration(c.clientCount-1)
 		var readPage func(position listingPosition)
 		readPage = func(position listingPosition) {
-			o := s.newPageRead(position)
+			o, sentAt := s.newPageRead(position), s.now
 			(&router{s: s.simulation, ring: s.getRing()}).route(o, s.now+time.Minute, func(err error) {
-				switch {
+				switch result.longestWait = max(result.longestWait, s.now-sentAt); {
 				case err != nil:
 					s.failf("a page of client %d failed: %v", client, err)
 				case o.reply.next.request.Token == "":
-					finishedAt[client] = s.now - startedAt
+					result.slowestClientTime = s.now - startedAt
+					result.fastestClientTime = cmp.Or(result.fastestClientTime, result.slowestClientTime)
 					runningCount--
 				default:
 					meanTime := pageTime * time.Duration(o.reply.page.Count) / pageSize
@@ -73,19 +77,29 @@ func (c stampede) run(t *testing.T) (listCount int, finishedAt []time.Duration) 
 	for runningCount > 0 {
 		s.wait(time.Second)
 	}
-	listCount = s.traffic.storeRequests[storeList]
-	t.Logf("%+v: %d LISTs, %d refreshes, finished after %v to %v", c, listCount, s.branchCounts["view_refreshed"], finishedAt[0], finishedAt[c.clientCount-1])
-	return listCount, finishedAt
+	result.listCount = s.traffic.storeRequests[storeList]
+	t.Logf("%d LISTs, the clients took %v to %v, and the longest wait was %v", result.listCount, result.fastestClientTime, result.slowestClientTime, result.longestWait)
+	return result
 }
 
-func TestScriptStampedeListsEachPageAboutOnceAtAnySpeed(t *testing.T) {
+// Unless the first clients are delayed, the last are 30 s behind them at the end.
+func TestScriptStampedeThatDriftsApartListsEachPageAboutOnce(t *testing.T) {
 	for _, isHashed := range []bool{false, true} {
-		for _, pageTime := range []time.Duration{30 * time.Millisecond, 100 * time.Millisecond, 400 * time.Millisecond} {
-			c := stampede{isHashed: isHashed, clientCount: 20, pageCount: 1500, pageTime: pageTime, slowestPageTime: pageTime}
-			if listCount, _ := c.run(t); listCount > c.pageCount*3/2 {
-				t.Errorf("%+v took %d LISTs, expected at most 1.5 per page", c, listCount)
-			}
+		c := stampede{isHashed: isHashed, clientCount: 20, pageCount: 1500, pageTime: 100 * time.Millisecond, slowestPageTime: 120 * time.Millisecond}
+		result := c.run(t)
+		if result.listCount > c.pageCount*3/2 {
+			t.Errorf("%+v took %d LISTs, expected at most 1.5 per page", c, result.listCount)
 		}
+		if limit := c.slowestPageTime * time.Duration(c.pageCount) * 11 / 10; result.slowestClientTime > limit || result.longestWait > 3*time.Second {
+			t.Errorf("%+v took %v with a wait of %v, expected at most %v and 3 s", c, result.slowestClientTime, result.longestWait, limit)
+		}
+	}
+}
+
+func TestScriptOneSlowClientDoesNotDelayAnother(t *testing.T) {
+	c := stampede{clientCount: 2, pageCount: 600, pageTime: 100 * time.Millisecond, slowestPageTime: 200 * time.Millisecond}
+	if result := c.run(t); result.fastestClientTime > 66*time.Second || result.longestWait > 1500*time.Millisecond {
+		t.Errorf("%+v: the fast client took %v and the longest wait was %v, expected at most 66 s and 1.5 s", c, result.fastestClientTime, result.longestWait)
 	}
 }
 
