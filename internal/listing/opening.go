@@ -111,7 +111,7 @@ func (h *Holder) startLanes(o *opening) {
 	for _, end := range append(slices.Clone(o.laneEnds), o.end) {
 		l := &lane{end: end}
 		a.lanes = append(a.lanes, l)
-		h.listPage(o, l, object.ListRequest{Prefix: o.section.Prefix, Delimiter: o.section.Delimiter, StartAfter: start, MaxKeys: h.config.PageSize})
+		h.listPage(o, l, object.ListRequest{Prefix: o.section.Prefix, Delimiter: o.section.Delimiter, StartAfter: start, MaxKeys: h.config.PageSize, IsPaced: o.section.isServed})
 		start = end
 	}
 }
