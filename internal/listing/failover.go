@@ -50,22 +50,30 @@ func (h *Holder) sendStandbyCopies(v *view, members *ring.Ring, replies []*metad
 	}
 	var dirty metadata.Names
 	var excluded []ring.Incarnation
+	var tenureEpochs []uint64
 	var confirmed []int
 	for i, reply := range replies {
-		if reply == nil || !reply.RevokesStandby {
-			excluded = append(excluded, members.Members[i].Incarnation)
-		} else {
+		if reply == nil {
+			reply = &metadata.InstallReply{}
+		}
+		if !reply.RevokesStandby {
+			excluded, tenureEpochs = append(excluded, members.Members[i].Incarnation), append(tenureEpochs, reply.TenureEpoch)
+		}
+		if reply.RevokesStandby || reply.TenureEpoch != 0 {
 			confirmed = append(confirmed, i)
 			dirty.AddAll(&reply.Dirty)
 		}
 	}
+	if len(excluded) > len(replies)-len(confirmed) {
+		h.network.CountEvent("standby_partial")
+	}
 	finish := peer.Join(len(copies), func(err error) {
-		if err == nil {
+		if err == nil && len(excluded) == 0 {
 			v.standbyRing = members
 		}
 	})
 	for _, i := range confirmed {
-		copies[i].ID, copies[i].Dirty, copies[i].Excluded = v.ID, dirty, excluded
+		copies[i].ID, copies[i].Dirty, copies[i].Excluded, copies[i].TenureEpochs = v.ID, dirty, excluded, tenureEpochs
 		deadline := h.network.Now().Add(h.config.MaxStaleness / 4)
 		metadata.StandbyMethod.Call(h.network, members.Members[i].Incarnation, copies[i], deadline, func(_ *peer.Empty, err error) { finish(err) })
 	}

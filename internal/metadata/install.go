@@ -38,6 +38,9 @@ type InstallReply struct {
 	IsPartial bool
 	// RevokesStandby means that the worker will revoke its paths in the view's standby copies.
 	RevokesStandby bool
+	// TenureEpoch, if it is not 0, is RevokesStandby for a partial install. It is limited to the paths that every epoch
+	// from TenureEpoch on has placed on the worker, all of which the install applied to.
+	TenureEpoch uint64
 }
 
 // InstallMethod goes from a holder to every worker.
@@ -143,6 +146,8 @@ func (o *Owner) applyInstall(request *InstallRequest, result *InstallReply) (*Wa
 	i.markRemovalsUnderListedPrefixes()
 	if result.IsPartial = isPartial; request.HasStandby && !isPartial {
 		w.standbyRing, result.RevokesStandby = o.network.Ring, true
+	} else if request.HasStandby && epochEnd == now {
+		w.standbyRing, result.TenureEpoch = o.network.Ring, o.ownership.findEpochSettledBefore(w.ownedBefore)
 	}
 	o.addWatch(w)
 	o.sendRevocations()

@@ -88,6 +88,16 @@ func (o *ownership) getEpochEnd(epoch uint64, now clock.Time) (end clock.Time, o
 	return 0, false
 }
 
+// findEpochSettledBefore returns the latest epoch that settled at this worker before limit, or 0.
+func (o *ownership) findEpochSettledBefore(limit clock.Time) uint64 {
+	for _, record := range slices.Backward(o.epochs) {
+		if record.settledAt != 0 && record.settledAt < limit {
+			return record.ring.Epoch
+		}
+	}
+	return 0
+}
+
 // findEpoch returns the index of epoch in epochs, or -1.
 func (o *ownership) findEpoch(epoch uint64) int {
 	return slices.IndexFunc(o.epochs, func(record epochRecord) bool { return record.ring.Epoch == epoch })

@@ -24,6 +24,8 @@ type StandbyRequest struct {
 	// Dirty has the names that their owners did not merge, and Excluded has the owners that did not confirm the view.
 	Dirty    Names
 	Excluded []ring.Incarnation
+	// TenureEpochs has the InstallReply.TenureEpoch of each excluded owner, in the same order. A relay can drop it.
+	TenureEpochs []uint64
 }
 
 // StandbyMethod goes from a holder to every worker that has confirmed the view.
@@ -124,6 +126,12 @@ func (o *Owner) recordStandbyRevocation(id ViewID, names *Names) {
 	o.revokedByOwners[id].AddAll(names)
 }
 
+// isConfirmedByOwner reports whether owner has applied the view of w to the path with hash, and revokes it in the copy.
+func (o *Owner) isConfirmedByOwner(w *Watch, owner ring.Incarnation, hash uint64) bool {
+	index, epochs := slices.Index(w.standby.Excluded, owner), w.standby.TenureEpochs
+	return index < 0 || index < len(epochs) && o.ownership.hasOneOwner(hash, epochs[index], w.Epoch)
+}
+
 // findStandbyVersion returns the version of path in the standby copies that are valid at the end of epoch, or a zero
 // previousVersion. They must agree: revocations can still arrive, and the result must not change to an older version.
 func (o *Owner) findStandbyVersion(path object.Path, epoch uint64) (found previousVersion) {
@@ -135,7 +143,7 @@ func (o *Owner) findStandbyVersion(path object.Path, epoch uint64) (found previo
 		owner, heir := w.getOwnerAndHeir(hash)
 		revoked := o.revokedByOwners[w.ID]
 		switch {
-		case heir != o.network.Self.Incarnation, slices.Contains(w.standby.Excluded, owner):
+		case heir != o.network.Self.Incarnation, !o.isConfirmedByOwner(w, owner, hash):
 		case w.standby.Dirty.HasKey(key), revoked != nil && revoked.HasKey(key):
 		case o.ownership.hasOneOwner(hash, w.Epoch, epoch): // no other owner would have revoked the copy
 			version := w.standby.getVersion(key)

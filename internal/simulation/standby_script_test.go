@@ -279,3 +279,42 @@ func TestScriptCrashCostsRangeSyncNoBurst(t *testing.T) {
 	}
 	s.expectBranch("range_adopted")
 }
+
+// The visitor leaves while the LIST is in flight, so every install of the view is partial.
+func TestScriptPartialInstallConfirmsOnlyPathsThatDidNotMove(t *testing.T) {
+	s := newStandbyScript(t)
+	unmoved := s.addKeyOwnedBy(s.directory+"unmoved", s.owner, s.heir)
+	created := s.addKeyOwnedBy(s.directory+"created", s.visitor, s.owner, s.heir)
+	s.putDirectly(unmoved)
+	s.startVisitor()
+	s.wait(time.Second)
+	release := s.holdFirst(matchResponse(storeList))
+	s.openRangeView("")
+	s.putThrough(s.key)
+	s.putThrough(created)
+	s.visitor.process.drain()
+	s.waitUntil("the visitor exits", 10*time.Second, func() bool { return s.visitor.process == nil })
+	s.waitUntilSettledWithout()
+	release()
+	s.wait(time.Second)
+	s.expectBranch("standby_partial")
+	s.crashOwner()
+	s.expectStoreRequests(0, unmoved)
+	s.expectStoreRequests(2, s.key, created)
+}
+
+func TestScriptWriteRevokesCopyOfPartialInstall(t *testing.T) {
+	s := newStandbyScript(t)
+	unmoved := s.addKeyOwnedBy(s.directory+"unmoved", s.owner, s.heir)
+	s.startVisitor()
+	s.crash(false, s.visitor)
+	release := s.holdFirst(matchResponse(storeList))
+	s.openRangeView("")
+	s.waitUntilSettledWithout(s.visitor)
+	release()
+	s.wait(time.Second)
+	s.expectBranch("standby_partial")
+	s.putThrough(unmoved)
+	s.crashOwner()
+	s.expectStoreRequests(1, unmoved)
+}
