@@ -13,8 +13,8 @@ import (
 // hundreds of milliseconds, during which hits wait in the kernel's run queue. See journal/hits-during-installs.md.
 const (
 	// The LISTs of one prefix start at ringListRate per second in the whole ring, or at workerListRate on each worker
-	// if that is more. A page takes about 3 ms of CPU, so workerListRate is under one processor.
-	ringListRate, workerListRate = 720, 240
+	// if that is more. A page takes about 3 ms of CPU, so workerListRate is about one processor.
+	ringListRate, workerListRate = 900, 300
 	// listBurstCount LISTs start without a wait.
 	listBurstCount = 4
 	// listDrainTime keeps the rate from limiting a sustained demand: it rises so that the waiting LISTs take this long.

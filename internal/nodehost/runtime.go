@@ -241,7 +241,7 @@ func (h *host) Observe(path object.Path, hint any, done func(object.Fingerprint,
 func (h *host) List(request object.ListRequest, done func(object.ListPage, error)) func() {
 	memberCount := 1
 	if current := h.node.Network.Ring; current != nil {
-		memberCount = len(current.Members)
+		memberCount = max(len(current.Members), 1)
 	}
 	return h.startTask(shared, func(ctx context.Context) func() {
 		var page object.ListPage
