@@ -17,9 +17,6 @@ func (p *process) GetMemberCount() int {
 	return 0
 }
 
-// IsStoreCongested implements store.LimiterHost. The simulated store throttles, and has no queue.
-func (p *process) IsStoreCongested() bool { return false }
-
 // readLimitedStore is readStore for a throttling store. Like the store client, it passes the rate limiter before each
 // attempt, and repeats a throttled one.
 func (p *process) readLimitedStore(operation storeOperation, path object.Path, apply func() error, done func(error)) (cancel func()) {

@@ -64,8 +64,9 @@ type Client struct {
 	regions   *regionResolver
 	transport *http.Transport
 	limiter   *limiter
-	// dataLimiter is set in a control client, and is the limiter of the client that it was made from.
-	dataLimiter *limiter
+	// congestion is shared by a client and its control client.
+	congestion  *congestionControl
+	isControl   bool
 	retryBudget *retryBudget
 	counters    counters
 }
@@ -139,17 +140,17 @@ func newClient(settings Config, options s3.Options, transport *http.Transport) *
 	return &Client{
 		config: settings, sdk: s3.New(options), direct: newDirectSender(options, transport),
 		regions: options.EndpointResolverV2.(*regionResolver), transport: transport,
-		limiter: newLimiter(), retryBudget: newRetryBudget(),
+		limiter: newLimiter(), congestion: newCongestionControl(), retryBudget: newRetryBudget(),
 	}
 }
 
 // NewControlClient returns a client of the same store with its own connections, no rate limit and no retries.
-// While its requests are late or fail, c sends few. The caller keeps sending them, since only a timely answer ends that.
+// While its requests are late, c reduces its reads in flight.
 func (c *Client) NewControlClient() *Client {
 	settings := c.config
 	settings.IsUnlimited, settings.IsSingleAttempt = true, true
 	control := newClient(settings, c.sdk.Options(), configureTransport(c.transport.Clone()))
-	control.dataLimiter = c.limiter
+	control.congestion, control.isControl = c.congestion, true
 	return control
 }
 

@@ -33,8 +33,6 @@ const (
 	// A worker whose requests wait longer than maxQueueDelay raises its rate at the fastest pace, so that the shares
 	// follow demand. In a ring of 300 the usual cycle is half a minute.
 	maxQueueDelay = time.Second
-	// maxControlDelay is half of the interval between the polls of the ring document.
-	maxControlDelay = time.Second
 )
 
 type priorityKey struct{}
@@ -56,8 +54,6 @@ type limiter struct {
 	createdAt   time.Time
 	memberCount atomic.Int64
 	queuedCount atomic.Int64
-	// controlDeadline is when the first control request since the last timely answer becomes late, or 0.
-	controlDeadline atomic.Int64
 
 	mutex sync.Mutex
 	// current and previous are two generations: a prefix that is unused for a whole generation is dropped.
@@ -72,24 +68,6 @@ func (l *limiter) setMemberCount(count int) { l.memberCount.Store(int64(count)) 
 
 // GetMemberCount implements LimiterHost.
 func (l *limiter) GetMemberCount() int { return int(l.memberCount.Load()) }
-
-// IsStoreCongested implements LimiterHost. A store or a link that is saturated sends no 503, so only the delay of the
-// polls shows that the worker's other requests are about to cost it the store lease.
-func (l *limiter) IsStoreCongested() bool {
-	deadline := l.controlDeadline.Load()
-	return deadline != 0 && int64(l.Now()) > deadline
-}
-
-// trackControlRequest records the start of a control request. The caller calls recordAnswer after a definite answer.
-func (l *limiter) trackControlRequest() (recordAnswer func()) {
-	deadline := l.Now().Add(maxControlDelay)
-	l.controlDeadline.CompareAndSwap(0, int64(deadline))
-	return func() {
-		if l.Now() <= deadline {
-			l.controlDeadline.Store(0)
-		}
-	}
-}
 
 // Now implements LimiterHost.
 func (l *limiter) Now() clock.Time { return clock.Time(time.Since(l.createdAt)) }
@@ -141,8 +119,6 @@ type LimiterHost interface {
 	AfterFunc(delay time.Duration, callback func())
 	// GetMemberCount returns the number of workers that share the store's limit.
 	GetMemberCount() int
-	// IsStoreCongested reports whether the store is late with the worker's requests for the ring document.
-	IsStoreCongested() bool
 }
 
 // PrefixLimiter queues the requests for one prefix that its pacer does not admit yet. No method blocks.
@@ -176,17 +152,12 @@ func (p *PrefixLimiter) getShare() float64 {
 	return AssumedPrefixLimit / float64(max(p.host.GetMemberCount(), 1))
 }
 
-// updatePacer passes the host's state to the pacer, and returns the time in seconds.
-func (p *PrefixLimiter) updatePacer() (now float64) {
-	p.pacer.share, p.pacer.isCongested = p.getShare(), p.host.IsStoreCongested()
-	return p.getSeconds()
-}
-
 // TryAcquire reports whether a request may be sent at once. Otherwise the caller calls Enqueue.
 func (p *PrefixLimiter) TryAcquire(priority Priority) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now := p.updatePacer()
+	p.pacer.share = p.getShare()
+	now := p.getSeconds()
 	return priority == PriorityView && p.pacer.takeViewToken(now) || !p.isDispatching && p.pacer.takeToken(now) == 0
 }
 
@@ -222,7 +193,7 @@ func (p *PrefixLimiter) dispatch() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for queue := p.selectQueue(); queue != nil; queue = p.selectQueue() {
-		now := p.updatePacer()
+		now := p.getSeconds()
 		if now-queue.Front().Value.(queuedRequest).queuedAt > maxQueueDelay.Seconds() {
 			p.pacer.shortenCycle()
 		}

@@ -129,21 +129,3 @@ func TestRetryPrecedesQueuedRequests(t *testing.T) {
 		}
 	})
 }
-
-func TestLateControlRequestLowersTheRateUntilTimelyAnswer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		prefix := newExhaustedPrefix()
-		prefixes := prefix.host.(*limiter)
-		recordAnswer := prefixes.trackControlRequest()
-		time.Sleep(2 * maxControlDelay)
-		recordAnswer()
-		prefix.pacer.viewTokens = viewBurst
-		if elapsed := measureAdmission(prefix, PriorityView, 10); elapsed < 10*time.Second {
-			t.Errorf("10 requests took %v after a late answer, expected at least 10s", elapsed)
-		}
-		prefixes.trackControlRequest()()
-		if elapsed := measureAdmission(prefix, PriorityForeground, 100); elapsed > 2*time.Second {
-			t.Errorf("100 requests took %v after a timely answer, expected at most 2s", elapsed)
-		}
-	})
-}

@@ -20,7 +20,6 @@ const (
 	viewBurst            = 128
 	viewDecreaseFraction = 0.2
 	minBurst             = 4
-	congestedShare       = 1.0 / 16
 )
 
 // pacer is the token bucket of one prefix at one worker, without clock or lock.
@@ -33,9 +32,7 @@ type pacer struct {
 	share      float64
 	tokens     float64
 	viewTokens float64
-	// isCongested limits the rate to congestedShare of the share.
-	isCongested bool
-	updatedAt   float64
+	updatedAt  float64
 	// fastRate and slowRate are exponential moving averages of the sending rate.
 	fastRate, slowRate float64
 	// baseRate is the rate set by the last 503, at throttledAt. It is 0 before the first.
@@ -51,9 +48,7 @@ func newPacer(now, share float64) pacer {
 
 // getRate returns the permitted rate, and whether it still follows from a 503.
 func (p *pacer) getRate() (rate float64, isBackingOff bool) {
-	if rate = max(p.share, 2*p.fastRate); p.isCongested {
-		return p.share * congestedShare, true
-	}
+	rate = max(p.share, 2*p.fastRate)
 	if p.baseRate == 0 {
 		return rate, false
 	}
@@ -84,7 +79,7 @@ func (p *pacer) advance(now float64) (rate float64) {
 // takeViewToken takes a token from the views' own bucket, if it has one. In a small ring the worker's share is larger
 // than that bucket, and is used alone.
 func (p *pacer) takeViewToken(now float64) bool {
-	if p.advance(now); p.viewTokens < 1 || p.share > viewBurst || p.isCongested {
+	if p.advance(now); p.viewTokens < 1 || p.share > viewBurst {
 		return false
 	}
 	p.viewTokens--
@@ -114,9 +109,7 @@ func (p *pacer) shortenCycle() {
 func (p *pacer) recordThrottle(now float64) {
 	// A rate above the share that the worker has not sustained was never accepted by the store. A rate below the share
 	// only shows that the worker was idle.
-	if p.advance(now); p.isCongested {
-		return // the rate is already far lower, and must not become the base of the curve
-	}
+	p.advance(now)
 	rate, wasBackingOff := p.getRate()
 	rate = min(rate, max(p.slowRate, p.share))
 	minRate := max(p.share/50, 1)
