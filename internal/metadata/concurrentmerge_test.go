@@ -14,7 +14,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/ring"
 )
 
-// loneHost is the host of an Owner in a settled ring of one, without timers.
+// loneHost is the host of an Owner in a settled ring of one, whose timers never fire.
 type loneHost struct {
 	peer.Host
 	peer.Membership
@@ -22,12 +22,14 @@ type loneHost struct {
 	now clock.Time
 	// runHits is called repeatedly on another goroutine during each merge, and at least once.
 	runHits func()
+	// lastTimer is the callback of the latest AfterFunc.
+	lastTimer func()
 }
 
-func (h *loneHost) Now() clock.Time                 { h.now++; return h.now }
-func (h *loneHost) AfterFunc(time.Duration, func()) {}
-func (h *loneHost) CountEvent(string)               {}
-func (h *loneHost) LeaseExpiry() clock.Time         { return math.MaxInt64 }
+func (h *loneHost) Now() clock.Time                            { h.now++; return h.now }
+func (h *loneHost) AfterFunc(_ time.Duration, callback func()) { h.lastTimer = callback }
+func (h *loneHost) CountEvent(string)                          {}
+func (h *loneHost) LeaseExpiry() clock.Time                    { return math.MaxInt64 }
 
 func (h *loneHost) RunBesideHits(work func()) {
 	merged, stopped := make(chan struct{}), make(chan struct{})

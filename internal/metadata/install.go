@@ -198,10 +198,11 @@ func (i *installation) mergeShare(share object.Entries) {
 	var listed object.Entry
 	var unmatched []uint32 // offsets in share; the table cannot grow while it is traversed
 	offset := 0            // of listed
+	prefixCount, prefixBytes := 0, 0
 	rest, hasListed := share.DecodeFirst(&listed)
 	advance := func() {
 		if listed.IsPrefix() {
-			w.listedPrefixes = append(w.listedPrefixes, strings.Clone(listed.Key))
+			prefixCount, prefixBytes = prefixCount+1, prefixBytes+len(listed.Key)
 		}
 		offset = len(share) - len(rest)
 		rest, hasListed = rest.DecodeFirst(&listed)
@@ -245,6 +246,7 @@ func (i *installation) mergeShare(share object.Entries) {
 		skipUnmatched()
 	}
 	i.mergeUnmatched(share, unmatched)
+	w.listedPrefixes = collectPrefixes(share, prefixCount, prefixBytes)
 }
 
 // getPrefixEnd returns the least path that is greater than every path starting with prefix.
@@ -301,7 +303,7 @@ func (i *installation) mergeListed(path object.Path, e *entry, version object.Fi
 // markRemovalsUnderListedPrefixes marks the common prefixes that can have become empty since the LIST started.
 func (i *installation) markRemovalsUnderListedPrefixes() {
 	w := i.watch
-	if len(w.listedPrefixes) == 0 {
+	if len(w.listedPrefixes.ends) == 0 {
 		return
 	}
 	for _, record := range i.syncs.getRecordsSince(w.StartedAt) {
@@ -316,8 +318,10 @@ func (i *installation) markRemovalsUnderListedPrefixes() {
 
 func (o *Owner) addWatch(w *Watch) {
 	o.watches.add(w)
+	o.listedPrefixBytes += w.listedPrefixes.countBytes()
 	o.network.AfterFunc(o.retention, func() {
 		o.watches.remove(w)
+		o.listedPrefixBytes -= w.listedPrefixes.countBytes()
 		o.standbyBytes -= w.standby.countBytes()
 		if o.finishRevocations(func(r *revocation) bool { return r.watch == w }) {
 			o.network.CountEvent("revocation_expired")

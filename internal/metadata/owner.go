@@ -62,6 +62,8 @@ type Owner struct {
 	rounds      map[object.Path]*syncRounds
 	isSweeping  bool
 
+	listedPrefixBytes int64 // of all watches
+
 	revokedByOwners map[ViewID]*Names // in this worker's standby copies
 	standbyBytes    int64
 	standbyFloor    clock.Time // a copy whose LIST started by then can have missed a revocation
@@ -247,7 +249,7 @@ const watchBytes = 512
 // GetStats returns the current sizes.
 func (o *Owner) GetStats() Stats {
 	watchCount := len(o.watches.byView)
-	return Stats{o.table.countEntries(), watchCount, len(o.flights), o.table.countBytes() + int64(watchCount)*watchBytes, o.standbyBytes}
+	return Stats{o.table.countEntries(), watchCount, len(o.flights), o.table.countBytes() + int64(watchCount)*watchBytes + o.listedPrefixBytes, o.standbyBytes}
 }
 
 // isAbovePercent reports whether the entries take more than percent of the memory limit.

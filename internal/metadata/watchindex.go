@@ -43,7 +43,7 @@ type Watch struct {
 	// ownedBefore limits the watch to the paths that this worker has owned since before then. It says nothing about
 	// the others, which its share lacked or whose previous owner can have shown a later version.
 	ownedBefore    clock.Time
-	listedPrefixes []string // sorted
+	listedPrefixes nameSet
 	dirty          Names
 	// standbyRing is the ring of the install if this worker has confirmed the whole view for standby copies, or nil.
 	standbyRing    *ring.Ring
@@ -65,10 +65,7 @@ func (w *Watch) appliesSince(ownedSince clock.Time) bool {
 	return ownedSince != 0 && ownedSince < w.ownedBefore
 }
 
-func (w *Watch) isListedPrefix(name string) bool {
-	_, isFound := slices.BinarySearch(w.listedPrefixes, name)
-	return isFound
-}
+func (w *Watch) isListedPrefix(name string) bool { return w.listedPrefixes.contains(name) }
 
 // watchGroup holds the watches of one query, sorted by Start. maxEnds[i] is the latest End in watches[:i+1].
 type watchGroup struct {
