@@ -27,6 +27,8 @@ func (r *run) startOtherStats(ctx context.Context) (stop func(), err error) {
 	if err := r.warmUp(ctx, func(warm warmFunc) { warm(files, (*caller).statFile) }); err != nil {
 		return nil, err
 	}
+	// The misses of the warm-up start range-sync probes, which must not count as LISTs of the listed directory.
+	sleepUntil(ctx, getElapsed()+readAheadWait)
 	callers, err := r.newCallers(ctx, otherCallerCount, otherCallerCount)
 	if err != nil {
 		return nil, err
