@@ -27,7 +27,7 @@ type Config struct {
 	// Lead is how far ahead of the clients a range is listed, in reading time. The rest of a view's life is left to
 	// the clients that follow the first.
 	Lead time.Duration
-	// SectionPages is the most store pages that one task lists.
+	// SectionPages is the number of store pages that a task lists, or up to half as many again to finish a span.
 	SectionPages int
 }
 
@@ -149,13 +149,9 @@ func (p *Planner) PlanTasks(now clock.Time) (tasks []Task) {
 			if s.canSplit && spareCount > 0 && window >= minSplitWindow {
 				spareCount -= p.splitSpan(index, spareCount)
 			}
-			task := Task{Start: s.start, End: p.getEnd(index), PageLimit: min(p.config.SectionPages, window)}
+			task := Task{Start: s.start, End: p.getEnd(index), PageLimit: p.choosePageLimit(index, pageCount, window, now)}
 			if p.isDelayDue && s.reachedAt == 0 && now.Sub(p.laggedAt) < p.config.Lead {
 				task.IsDelayed, p.isDelayDue = true, false
-			}
-			// While clients wait and tasks are few, short tasks return their span sooner, to be split again.
-			if (p.isStalled || now.Sub(p.stalledAt) < stallInterval) && p.taskCount < maxTaskCount/2 {
-				task.PageLimit = 1
 			}
 			s.state, s.canSplit, s.pageCount = opening, false, task.PageLimit
 			p.taskCount++
@@ -166,6 +162,20 @@ func (p *Planner) PlanTasks(now clock.Time) (tasks []Task) {
 		}
 	}
 	return tasks
+}
+
+// choosePageLimit returns the page limit of a task for the span at index, which is distance pages ahead of the clients.
+func (p *Planner) choosePageLimit(index, distance, window int, now clock.Time) int {
+	s, minSplitPages := p.spans[index], getMinSplitPages(p.config.SectionPages)
+	switch {
+	case distance >= minSplitPages && p.isShorterThan(s.run, s.start, p.getEnd(index), minSplitPages):
+		// A page ends with its view, so fewer views take fewer requests to read.
+		return minSplitPages
+	case (p.isStalled || now.Sub(p.stalledAt) < stallInterval) && p.taskCount < maxTaskCount/2:
+		// While clients wait and tasks are few, short tasks return their span sooner, to be split again.
+		return 1
+	}
+	return min(p.config.SectionPages, window)
 }
 
 // expireSpans marks the expired spans in the window as unlisted, and returns the number of unlisted spans there.

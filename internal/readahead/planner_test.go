@@ -205,6 +205,17 @@ func TestReadAheadIsBoundedByUse(t *testing.T) {
 	}
 }
 
+func TestShortSpansBecomeOneView(t *testing.T) {
+	const pageCount = 100
+	for _, name := range []string{"sequential", "hashed"} {
+		m := newListingModel(namings[name])
+		m.keys = m.keys[:pageCount*modelPageSize]
+		if m.read(modelKeyCount, time.Millisecond); len(m.views) > pageCount*2/3 {
+			t.Errorf("%s: %d pages took %d views, expected at most %d", name, pageCount, len(m.views), pageCount*2/3)
+		}
+	}
+}
+
 func TestWindowGrowsWhenTheStoreIsSlow(t *testing.T) {
 	m := newListingModel(namings["growing clusters"])
 	m.slowdown = 10

@@ -41,6 +41,14 @@ func (s *splitter) measurePage(r run) float64 {
 	return s.keys.measure(r.pageFirstKey, r.pageLastKey) / r.pageCount
 }
 
+// getMinSplitPages returns the size from which a range is split.
+func getMinSplitPages(sectionPages int) int { return sectionPages * 3 / 2 }
+
+// isShorterThan reports whether the range from start to end has under pageCount pages, if the run r continues in it.
+func (s *splitter) isShorterThan(r run, start, end string, pageCount int) bool {
+	return r.pageCount > 0 && s.keys.measure(start, end) < float64(pageCount)*s.measurePage(r)
+}
+
 // learnResult returns the run that the view of result ends in. expected is the run that its start key was in.
 func (s *splitter) learnResult(expected run, start string, result Result) run {
 	samples := result.SampleKeys
@@ -91,7 +99,7 @@ func (s *splitter) chooseSplitKeys(r run, start, end string, sectionPages int) (
 	var offsets []float64
 	// A short run is not worth the LISTs that would find its end, unless it is the only one known.
 	if sectionDistance := pageDistance * float64(sectionPages); covered >= 2*sectionDistance || len(s.jumps) == 0 {
-		offsets = chooseOffsets(distance, max(covered, sectionDistance), 1.5*sectionDistance)
+		offsets = chooseOffsets(distance, max(covered, sectionDistance), float64(getMinSplitPages(sectionPages))*pageDistance)
 	}
 	if len(s.jumps) > 0 {
 		widths := make([]float64, len(s.jumps))

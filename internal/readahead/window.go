@@ -21,8 +21,8 @@ type window struct {
 	measuredAt                clock.Time
 }
 
-// rampDivisor gives a ramp of 1 page after the first, 35 after 10, and 700 after 30.
-const rampDivisor = 40
+// rampDivisor gives a ramp of 1 page after the first, 26 after 10, and 480 after 30.
+const rampDivisor = 60
 
 // recordReading records that the clients have read until now, and have then reached pageCount new pages.
 func (w *window) recordReading(pageCount int, now clock.Time) {
