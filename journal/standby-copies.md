@@ -85,3 +85,23 @@ message must be safe when a relay drops it.**
 
 A copy takes 66 to 76 bytes per 60-byte key, overlapping generations included, beside the entry's 147. The first write to a
 path in a range-synced section waits for one round trip to its heir.
+
+## A kill on a machine without spare CPU
+
+On 8 vCPUs of a host that other jobs kept busy, the same scenario collapsed in all four runs. Before the kill, the workers took
+4.0 to 4.3 cores, the generator and the emulator most of the rest, and p99 was already 64 to 283 ms.
+
+| Build | LISTs/s after the kill; 840 are needed | HEADs | Slowest read |
+|---|---|---|---|
+| `9307c4c`, two runs | About 640 | 162,000 and 167,000 | 22 and 31 s |
+| `9755435`: LISTs without the SDK's middleware | Under 960 | 104,000 | 13 s |
+| `cb02118`, and refreshes up to 3.75 s earlier while the pacer is busy | Under 1,010 | 110,000 | 19 s |
+
+The profile is flat: the event goroutine is 56% busy, and no function but the system calls has over 5%. For one period after a
+takeover, each refresh inserts entries instead of confirming them, which triples the cost of a merge. Late refreshes become misses,
+whose HEADs take more CPU. I guessed that a larger lead would absorb the 3,000 extra LISTs of a takeover. It only moved the collapse
+from the 8th second to the 15th, and cost 8% more LISTs before the kill, so it was not kept. The deficit lasts for the whole period.
+
+The slowest read of an unsaturated kill is set by the process's exit. Linux frees the memory before it closes the sockets, so a
+large worker is silent before it refuses, and is taken over as a paused one is. A shorter silence threshold for punctual workers
+would gain 0.4 s. It was not built, because it would remove a healthy worker after a single stall of one second.
