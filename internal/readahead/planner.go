@@ -24,8 +24,8 @@ const (
 type Config struct {
 	// Lifetime is the age from which a listed range is listed again.
 	Lifetime time.Duration
-	// Lead is how far ahead of the clients a range is listed, in reading time. The rest of a view's life is left to
-	// the clients that follow the first.
+	// Lead is how far ahead of the clients a range is listed, in reading time, unless the store is slow. The rest
+	// of a view's life is left to the clients that follow the first.
 	Lead time.Duration
 	// SectionPages is the number of store pages that a task lists, or up to half as many again to finish a span.
 	SectionPages int
@@ -88,7 +88,7 @@ type Planner struct {
 
 // NewPlanner returns a Planner that plans nothing until a client stalls.
 func NewPlanner(config Config) *Planner {
-	return &Planner{config: config, spans: []*span{{}}, window: window{lead: config.Lead}}
+	return &Planner{config: config, spans: []*span{{}}, window: window{minLead: config.Lead, maxLead: config.Lifetime / 2}}
 }
 
 func (p *Planner) findIndex(key string) int {
@@ -153,7 +153,7 @@ func (p *Planner) PlanTasks(now clock.Time) (tasks []Task) {
 			if p.isDelayDue && s.reachedAt == 0 && now.Sub(p.laggedAt) < p.config.Lead {
 				task.IsDelayed, p.isDelayDue = true, false
 			}
-			s.state, s.canSplit, s.pageCount = opening, false, task.PageLimit
+			s.state, s.canSplit, s.pageCount, s.listedAt = opening, false, task.PageLimit, now
 			p.taskCount++
 			tasks = append(tasks, task)
 		}
@@ -217,6 +217,8 @@ func (p *Planner) RecordResult(task Task, result Result, now clock.Time) {
 	p.taskCount--
 	index := p.findIndex(task.Start)
 	s := p.spans[index]
+	// A view can be older than its task, and a delayed task is older than its view.
+	p.window.recordPageLatency(min(result.Age, now.Sub(s.listedAt)) / time.Duration(max(result.PageCount, 1)))
 	if s.state, s.pageCount, s.listedAt = listed, result.PageCount, now.Add(-result.Age); p.isStalled && task.Start == p.position {
 		p.isStalled, p.stalledAt = false, now
 		p.window.recordWaiting(now)

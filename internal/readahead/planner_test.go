@@ -57,7 +57,8 @@ func (m *listingModel) open(task Task, done func(Result)) {
 		view = &modelView{}
 		m.views[task.Start] = view
 		latency := m.list(task, &view.result)
-		m.schedule(latency*m.slowdown, func() {
+		view.result.Age = latency * m.slowdown
+		m.schedule(view.result.Age, func() {
 			view.isInstalled = true
 			for _, waiter := range view.waiters {
 				waiter()
@@ -221,5 +222,14 @@ func TestWindowGrowsWhenTheStoreIsSlow(t *testing.T) {
 	m.slowdown = 10
 	if _, elapsed := m.read(modelKeyCount, time.Millisecond); elapsed > 150*time.Second {
 		t.Errorf("the listing took %v at ten times the latency, expected at most 150 s", elapsed)
+	}
+}
+
+func TestLeadCoversTheLatencyOfASlowStore(t *testing.T) {
+	const pageCount, pageTime = 1000, 100 * time.Millisecond
+	m := newListingModel(namings["sequential"])
+	m.slowdown = 5
+	if _, elapsed := m.read(pageCount*modelPageSize, pageTime); elapsed > pageCount*pageTime*3/2 {
+		t.Errorf("%d pages at %v each took %v at five times the latency, expected at most half as long again", pageCount, pageTime, elapsed)
 	}
 }
