@@ -91,13 +91,19 @@ func (s *Storage) listPage(tx *bolt.Tx, request object.ListRequest) (page object
 	cursor := objectCursor{allDatasets: *s.datasets.Load(), stored: tx.Bucket(objectTable).Cursor()}
 	cursor.seek(max(string(prefix), string(prefix[:keyOffset])+after+"\x00"))
 	lastName := []byte(after)
+	var lastPrefix []byte
 	for path, version := cursor.next(); bytes.HasPrefix(path, prefix); path, version = cursor.next() {
+		// A seek costs several steps, so it waits for a second path under the common prefix.
+		if lastPrefix != nil && bytes.HasPrefix(path, lastPrefix) {
+			cursor.seek(computePrefixEnd(lastPrefix))
+			continue
+		}
 		if !version.Exists() {
 			continue
 		}
 		if position := bytes.Index(path[len(prefix):], delimiter); len(delimiter) > 0 && position >= 0 {
 			path, version = path[:len(prefix)+position+len(delimiter)], object.Fingerprint{}
-			cursor.seek(computePrefixEnd(path))
+			lastPrefix = append(lastPrefix[:0], path...)
 			if string(path[keyOffset:]) <= after {
 				continue
 			}
