@@ -3,6 +3,7 @@
 //
 //	go run ./test/audit
 //	go run ./test/audit -scenario takeover
+//	go run ./test/audit -scenario overlap -workers 5
 package main
 
 import (
@@ -26,10 +27,11 @@ import (
 
 var (
 	duration       = flag.Duration("duration", 170*time.Second, "length of the load; the default is one pass of the fault schedule")
-	scenarioName   = flag.String("scenario", "general", "general, or takeover for single faults right after writes to range-synced keys")
+	scenarioName   = flag.String("scenario", "general", "general; takeover for single faults right after writes to range-synced keys; overlap for several faults during refreshes")
 	basePort       = flag.String("base-port", "0", "first port of the cluster; 0 picks free ports")
-	workerCount    = flag.String("workers", "4", "worker count, at least 2")
+	workerCount    = flag.String("workers", "4", "worker count, at least 2, and 4 for overlap")
 	stalenessBound = flag.Duration("staleness-bound", 30*time.Second, "the cluster's staleness bound")
+	otherBinary    = flag.String("other-binary", "", "absolute path of another ringcache release, which the workers restart with during every second fault")
 )
 
 // scenario is the traffic and the fault schedule of a run.
@@ -43,6 +45,7 @@ type scenario struct {
 var scenarios = map[string]scenario{
 	"general":  {newGroups, newGeneralFaults, []string{"range_dense", "install_skipped_path", "section_read_ahead", "revocation", "observation_dropped"}},
 	"takeover": {newTakeoverGroups, newTakeoverFaults, []string{"standby_served", "standby_revoked", "version_handed_over", "head_hedged"}},
+	"overlap":  {newOverlapGroups, newOverlapFaults, []string{"standby_partial", "standby_served", "standby_revoked", "install_skipped_path"}},
 }
 
 func main() {
