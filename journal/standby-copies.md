@@ -105,3 +105,11 @@ from the 8th second to the 15th, and cost 8% more LISTs before the kill, so it w
 The slowest read of an unsaturated kill is set by the process's exit. Linux frees the memory before it closes the sockets, so a
 large worker is silent before it refuses, and is taken over as a paused one is. A shorter silence threshold for punctual workers
 would gain 0.4 s. It was not built, because it would remove a healthy worker after a single stall of one second.
+
+## Revocations of paths that no copy had
+
+With copies of partial installs, p99 rose to 0.3 to 0.8 s in the sixth second after each of three kills. The collector was not the
+cause. Counters read every second showed 260,000 standby revocations in 4 s: the early refresh inserted the moved paths, and each
+insertion revoked its path in the partial view's copy, which the heir would never have used. The owner now skips the paths that the
+ring of its tenure epoch placed elsewhere, which is the heir's own test. Its current tenure would be the wrong test: it restarts
+when the owner skips an epoch, which the heir does not see.

@@ -147,7 +147,9 @@ func (o *Owner) applyInstall(request *InstallRequest, result *InstallReply) (*Wa
 	if result.IsPartial = isPartial; request.HasStandby && !isPartial {
 		w.standbyRing, result.RevokesStandby = o.network.Ring, true
 	} else if request.HasStandby && epochEnd == now {
-		w.standbyRing, result.TenureEpoch = o.network.Ring, o.ownership.findEpochSettledBefore(w.ownedBefore)
+		if w.tenureRing = o.ownership.findRingSettledBefore(w.ownedBefore); w.tenureRing != nil {
+			w.standbyRing, result.TenureEpoch = o.network.Ring, w.tenureRing.Epoch
+		}
 	}
 	o.addWatch(w)
 	o.sendRevocations()

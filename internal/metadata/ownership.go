@@ -88,14 +88,14 @@ func (o *ownership) getEpochEnd(epoch uint64, now clock.Time) (end clock.Time, o
 	return 0, false
 }
 
-// findEpochSettledBefore returns the latest epoch that settled at this worker before limit, or 0.
-func (o *ownership) findEpochSettledBefore(limit clock.Time) uint64 {
+// findRingSettledBefore returns the ring of the latest epoch that settled at this worker before limit, or nil.
+func (o *ownership) findRingSettledBefore(limit clock.Time) *ring.Ring {
 	for _, record := range slices.Backward(o.epochs) {
 		if record.settledAt != 0 && record.settledAt < limit {
-			return record.ring.Epoch
+			return record.ring
 		}
 	}
-	return 0
+	return nil
 }
 
 // findEpoch returns the index of epoch in epochs, or -1.

@@ -97,6 +97,10 @@ func (o *Owner) revokeStandbyCopies(path object.Path) {
 		if w.standbyRing == nil || isPrefix {
 			return
 		}
+		// No heir uses the paths that a partial install skipped, and the next refresh inserts all of them.
+		if w.tenureRing != nil && w.tenureRing.GetOwner(path.Hash()).Incarnation != o.network.Self.Incarnation {
+			return
+		}
 		if owner, heir := w.getOwnerAndHeir(path.Hash()); owner == o.network.Self.Incarnation && w.revokedAtHeirs.add(key, false) {
 			o.network.CountEvent("standby_revoked")
 			o.getUnsentNames(w, heir).add(key, false)

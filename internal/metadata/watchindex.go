@@ -45,8 +45,10 @@ type Watch struct {
 	ownedBefore    clock.Time
 	listedPrefixes nameSet
 	dirty          Names
-	// standbyRing is the ring of the install if this worker has confirmed the whole view for standby copies, or nil.
+	// standbyRing is the ring of the install if this worker has confirmed the view for standby copies, or nil.
+	// tenureRing, if it is not nil, is the ring of InstallReply.TenureEpoch, which limits that confirmation.
 	standbyRing    *ring.Ring
+	tenureRing     *ring.Ring
 	standby        *standbyCopy
 	revokedAtHeirs Names
 	// absentHashes has a bit for each distinct absent path that the watch has answered, as a measure of demand.

@@ -318,3 +318,19 @@ func TestScriptWriteRevokesCopyOfPartialInstall(t *testing.T) {
 	s.crashOwner()
 	s.expectStoreRequests(1, unmoved)
 }
+
+// A takeover moves a third of a small ring's paths, and hits would wait for the revocation of each.
+func TestScriptMovedPathIsNotRevokedInCopyOfPartialInstall(t *testing.T) {
+	s := newStandbyScript(t)
+	s.startVisitor()
+	s.crash(false, s.visitor)
+	release := s.holdFirst(matchResponse(storeList))
+	s.openRangeView("")
+	s.waitUntilSettledWithout(s.visitor)
+	release()
+	s.wait(time.Second)
+	s.expectBranch("standby_partial")
+	if s.expectStoreRequests(1, s.key); s.branchCounts["standby_revoked"] != 0 {
+		t.Errorf("%d paths were revoked at their heir, expected none", s.branchCounts["standby_revoked"])
+	}
+}
