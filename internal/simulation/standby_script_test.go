@@ -323,6 +323,7 @@ func TestScriptWriteRevokesCopyOfPartialInstall(t *testing.T) {
 func TestScriptMovedPathIsNotRevokedInCopyOfPartialInstall(t *testing.T) {
 	s := newStandbyScript(t)
 	s.startVisitor()
+	s.wait(time.Second) // so that the LIST provably starts after the visitor's epoch has settled
 	s.crash(false, s.visitor)
 	release := s.holdFirst(matchResponse(storeList))
 	s.openRangeView("")
