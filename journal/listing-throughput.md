@@ -27,6 +27,14 @@ Comparing the bytes took 7.5% of the profile, so the same address, held weakly, 
 Combining identical page requests at a forwarding worker was not built. Forwarding was under a tenth of a stampede's profile,
 and a combined request must wait for the one in flight, which adds a round trip to the first page.
 
+Natively a page was then about 1,000 entries, and 55% of the worker's profile was per request, not per byte. The 100 pages of
+that directory were 100 views, because every task had one page while the client waited. A span that is too short to split is now one
+view, unless the client is within 6 pages of it. In the planner's model, 100 sequential pages went from 117 views to 50, and 5,000
+from 1,954 to 1,348, in about the same time. Without the exception for the nearest spans, 100 hashed pages took 5.5 s instead of 4.0.
+Alternating with the code before the new window: 23.8, 22.2 and 25.3 million entries per CPU-second, against 15.2, 15.3 and 15.3.
+One run with the new window alone gave 19.1. Continuing a page in the next view was not built: it needs the same holder, so it
+would help only a ring of one.
+
 ## First page of a stampede
 
 With half of 3,000 clients over S3, the slowest first page took 4.4 s, and 3.6 s with the XML cache. The slow clients were the
@@ -64,6 +72,9 @@ to the end. About 210 views were refreshed, and the rest is probably overshoot a
 
 A limit by speed from the start is not possible. In its first seconds a fast client reads 5 pages a second, as a stampede does,
 and it needs a window of thousands to split a hashed key space. So the first burst can still expire unread, once.
+
+The limit by speed described here has been replaced, and two of these conclusions were wrong:
+see [stampede-lists.md](stampede-lists.md).
 
 ## A busy directory
 

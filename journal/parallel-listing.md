@@ -34,7 +34,8 @@ instead of listing 5,000 pages that would expire unread.
 Sections of 1 to 4 pages land on different workers, so 3,000 clients that page through one listing already spread over
 the ring, and a page is a slice of the view's bytes, with nothing to encode.
 
-[listing-throughput.md](listing-throughput.md) has the later cache of XML pages, and the limit on the window.
+[listing-throughput.md](listing-throughput.md) has the later cache of XML pages, and
+[stampede-lists.md](stampede-lists.md) the rule that has replaced this window.
 
 ## Later findings
 
