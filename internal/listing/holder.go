@@ -182,7 +182,9 @@ func (h *Holder) AdoptEpoch(previous, current *ring.Ring, hasSkipped bool, ackno
 	var transferred []*view
 	request := metadata.TransferRequest{MaxStaleness: h.config.MaxStaleness}
 	for _, s := range h.getSections() {
-		if s.opening != nil && s.isServed {
+		if s.opening != nil && s.opening.isDelayed {
+			h.finishOpening(s.opening, object.ErrNotOwner) // its requests start again, without the delay
+		} else if s.opening != nil && s.isServed {
 			h.retryOpening(s.opening, object.ErrNotOwner)
 		}
 		if v := s.current; v == nil || !s.isServed {

@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 
@@ -186,6 +187,7 @@ func (h *Holder) recordUse(v *view, r *pageRead, now clock.Time) {
 	if v.readAt == 0 && !r.hasWaited {
 		h.reportProgress(v.section, progressRequest{})
 	}
+	v.firstReadAt = cmp.Or(v.firstReadAt, now)
 	h.reportLag(v, now)
 	if s := v.section; s.readAt != 0 {
 		s.longestPause = max(s.longestPause, now.Sub(s.readAt))

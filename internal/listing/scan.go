@@ -39,9 +39,11 @@ func (h *Holder) getReadAheadLead() time.Duration {
 // minStampedePassCount is the number of recorded passes from which a section's clients are worth keeping together.
 const minStampedePassCount = 8
 
-// reportLag reports a view once, if many clients have read it and another does when 40% of its life is over.
+// reportLag reports a view once, if many clients have read it and another does when 40% of its life is over, and 20%
+// since the first.
 func (h *Holder) reportLag(v *view, now clock.Time) {
-	if s := v.section; v.canReportLag && s.passCount >= minStampedePassCount && now.Sub(v.startedAt) > h.config.MaxStaleness*2/5 {
+	isLate := now.Sub(v.startedAt) > h.config.MaxStaleness*2/5 && now.Sub(v.firstReadAt) > h.config.MaxStaleness/5
+	if s := v.section; isLate && v.canReportLag && s.passCount >= minStampedePassCount {
 		v.canReportLag = false
 		h.reportProgress(s, progressRequest{IsLagging: true})
 	}

@@ -38,6 +38,7 @@ type view struct {
 	// withoutWatch lists the members that joined after the install and have not confirmed the watch.
 	withoutWatch []ring.Incarnation
 	readAt       clock.Time // of the latest page
+	firstReadAt  clock.Time
 	// isUsed is true once a request that did not open the view has read it.
 	isUsed bool
 	// canReportLag is true for a view that is not a refresh, until it has been reported.

@@ -82,6 +82,8 @@ type Planner struct {
 	// isDelayDue is true if no task has been delayed since laggedAt, the latest lag that was acted on.
 	isDelayDue bool
 	laggedAt   clock.Time
+	// repeatedPageCount is the size of the sections that were reached again after a lifetime.
+	repeatedPageCount int
 
 	taskCount int
 }
@@ -120,9 +122,13 @@ func (p *Planner) RecordProgress(start string, isStalled bool, now clock.Time) {
 	// When sections are listed again, every client among them reports one, which is no progress of the listing.
 	pageCount := 0
 	if s.reachedAt == 0 || now.Sub(s.reachedAt) > p.config.Lifetime {
-		if s.reachedAt, pageCount = now, 1; s.state == listed {
+		if pageCount = 1; s.state == listed {
 			pageCount = s.pageCount
 		}
+		if s.reachedAt != 0 {
+			p.repeatedPageCount += pageCount
+		}
+		s.reachedAt = now
 	}
 	p.window.recordReading(pageCount, now)
 	if p.position, p.isStalled = start, isStalled; isStalled {
@@ -132,9 +138,10 @@ func (p *Planner) RecordProgress(start string, isStalled bool, now clock.Time) {
 
 // RecordLag records that the last of many clients are still reading the section at start, whose view is getting old.
 // Clients that read together drift apart, and once they are a view's life apart every page is listed twice. So the next
-// task for a span that no client has reached is delayed, at most once in twice the lead.
+// task for a span that no client has reached is delayed, at most once in twice the lead. The delays end once a tenth
+// of the pages have been repeated in spite of them.
 func (p *Planner) RecordLag(start string, now clock.Time) {
-	if start < p.position && now.Sub(p.laggedAt) >= 2*p.config.Lead {
+	if start < p.position && now.Sub(p.laggedAt) >= 2*p.config.Lead && float64(p.repeatedPageCount) < p.window.totalPageCount/10 {
 		p.isDelayDue, p.laggedAt = true, now
 	}
 }

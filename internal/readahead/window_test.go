@@ -109,10 +109,17 @@ func TestLagDelaysOneTaskInTwiceTheLead(t *testing.T) {
 	}
 }
 
-func TestLagDelaysOnlyTheClientsAheadOfIt(t *testing.T) {
+func TestLagDelaysNoTaskWhereThatCannotHelp(t *testing.T) {
 	for name, recordLag := range map[string]func(*progressScript){
 		"lag ahead of the position": func(s *progressScript) { s.RecordLag(formatPageStart(s.pageIndex+1), s.now) },
 		"lag older than the lead":   func(s *progressScript) { s.RecordLag(formatPageStart(1), s.now.Add(-3*time.Second)) },
+		"clients a lifetime apart": func(s *progressScript) {
+			for pageIndex := 1; pageIndex <= 100; pageIndex++ {
+				s.RecordProgress(formatPageStart(pageIndex), false, s.now)
+			}
+			s.readPages(1, 0, 0)
+			s.RecordLag(formatPageStart(300), s.now)
+		},
 		"expired sections": func(s *progressScript) {
 			s.pageIndex = 10
 			s.RecordLag(formatPageStart(1), s.now)
