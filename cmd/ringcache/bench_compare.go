@@ -37,6 +37,8 @@ func newComparisonCommand(scenario *bench.Scenario) *cobra.Command {
 	flags.StringSliceVar(&settings.Servers, "servers", []string{compare.ServerNative, compare.ServerS3, compare.ServerNginx, compare.ServerVarnish},
 		"`names` in the order of a round: native and s3 (ringcache), nginx, varnish, store")
 	flags.IntVar(&settings.Rounds, "rounds", 3, "number of runs of each server")
+	flags.BoolVar(&settings.ArePeersCold, "cold-peers", false,
+		"warm up only ringcache; fair if no file returns to a peer within 30 s, since a revalidation then costs what a miss does")
 	flags.IntVar(&settings.WorkerCount, "workers", 1, "number of ringcache workers, which share the server cores")
 	flags.StringArrayVar(&settings.WorkerArguments, "worker-flag", nil, "`flag` for every worker; repeatable")
 	flags.IntVar(&settings.ServerCoreCount, "server-cores", 0, "number of cores for the server (default: a quarter of those available)")

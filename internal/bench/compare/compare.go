@@ -25,6 +25,8 @@ type Config struct {
 	Options  bench.Options
 	Servers  []string
 	Rounds   int
+	// ArePeersCold skips the warm-up of every server but ringcache.
+	ArePeersCold bool
 
 	// Binary is the ringcache executable.
 	Binary          string
@@ -132,7 +134,7 @@ func formatCores(cores []uint64) string {
 // runOnce uses a new server for each run, unless the scenario only times hits.
 func (c *comparison) runOnce(ctx context.Context, name string, emit func(*meter.Report)) (err error) {
 	options, key := c.Options, name
-	options.Protocol = bench.ProtocolS3
+	options.Protocol, options.IsWarm = bench.ProtocolS3, options.IsWarm && (!c.ArePeersCold || !isPeer(name))
 	if name == ServerNative {
 		options.Protocol, key = bench.ProtocolNative, ServerS3
 	}
