@@ -14,6 +14,8 @@ const (
 	lateDelay = time.Second
 	// Over one round trip, a window grows by half or shrinks to a quarter.
 	windowIncrease, windowDecrease = 0.5, 0.75
+	// After recoveryPollCount timely polls without a decrease, about 16 s, each further one quadruples a window.
+	recoveryPollCount = 8
 )
 
 // congestionControl keeps a worker's reads from costing it, or other workers, the store lease. A saturated store or
@@ -32,6 +34,8 @@ type window struct {
 	mutex         sync.Mutex
 	limit         float64
 	inFlightCount int
+	// timelyPollCount counts from the last decrease.
+	timelyPollCount int
 	// queue holds a chan struct{} for each waiting request.
 	queue list.List
 }
@@ -53,13 +57,15 @@ func (c *congestionControl) trackControlRequest() (recordAnswer func()) {
 			return
 		}
 		c.controlDeadline.Store(0)
-		// After an outage, a window can be full of lost requests that wait for long timeouts.
+		// Reads alone do not reopen a window: they can be rare, slow, or lost in an outage and waiting for long timeouts.
 		for _, w := range c.windows {
 			w.mutex.Lock()
-			if w.queue.Len() > 0 {
+			if w.timelyPollCount++; w.timelyPollCount > recoveryPollCount {
+				w.limit *= 4
+			} else if w.queue.Len() > 0 {
 				w.limit++
-				w.admitLocked()
 			}
+			w.admitLocked()
 			w.mutex.Unlock()
 		}
 	}
@@ -86,6 +92,7 @@ func (c *congestionControl) acquire(ctx context.Context, op operation) (release 
 		switch isLate := time.Since(startedAt) > lateDelay; {
 		case isLate && c.isControlLate():
 			w.limit = max(min(w.limit, float64(w.inFlightCount))-windowDecrease, 1)
+			w.timelyPollCount = 0
 		case !isLate && w.limit <= 2*float64(w.inFlightCount):
 			w.limit += windowIncrease
 		}

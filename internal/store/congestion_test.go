@@ -76,7 +76,7 @@ func TestLateReadAloneLimitsNothing(t *testing.T) {
 	})
 }
 
-func TestTimelyPollOpensWindowOfLostRequests(t *testing.T) {
+func TestTimelyPollsReopenWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		control := newCongestionControl()
 		control.trackControlRequest()
@@ -91,5 +91,9 @@ func TestTimelyPollOpensWindowOfLostRequests(t *testing.T) {
 		}
 		time.AfterFunc(time.Second, func() { control.trackControlRequest()() })
 		acquireReads(t, control, 1)
+		for range recoveryPollCount + 5 {
+			control.trackControlRequest()()
+		}
+		acquireReads(t, control, 1000)
 	})
 }
