@@ -48,4 +48,4 @@ throughput. 30 crashes were no better (45 s against 39 s), and a rolling restart
 - The stampede's one generator had printed nothing when its 100 s timeout ended it.
 
 A tenth failing within 15 s needs standby copies for views that are installed while an epoch is unsettled, and a rate
-limiter whose shares follow demand. Neither was built.
+limiter whose shares follow demand. [simultaneous-failures.md](simultaneous-failures.md) continues from here.
