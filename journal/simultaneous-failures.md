@@ -121,7 +121,7 @@ not reproduced. The figure is the warnings about failed polls, of which a worker
 | A late poll cuts the rate to 1/256 of the share | 22 | 434 | 1,985 |
 | A window of reads in flight, which shrinks while reads and polls are late | 0 | 1,490 | 114 |
 | Each timely poll also doubles it | 0 | 563 | 1,325 |
-| It reopens after 8 timely polls instead (kept) | 0, 0 | 522, 417 | 836, 514 |
+| It reopens after 8 timely polls instead | 0, 0 | 522, 417 | 836, 514 |
 
 Cutting the rate was the wrong guess: the LISTs are on the link before the signal comes, and the cut starves the small HEADs.
 With a cut to 1/16, on a milder link where no poll had failed, it halved the throughput.
@@ -129,6 +129,9 @@ With a cut to 1/16, on a milder link where no poll had failed, it halved the thr
 The window has a price on such a link: requests wait in the worker and fail at their 20 s timeout, where before they were slow
 (p99 26 s). Why the first window did better than the later two is not known. It ran once, and it was not kept because one pause
 of the store could leave it at one request for good. The body of a GET is outside the window, and so are writes.
+
+**No window was kept.** It prevented no removal that could be reproduced, and failed ten times as many requests or more. `16631a6`
+holds the last version. A saturated link to the store can therefore still make polls late.
 
 The control prefix can also share its request limit with the data, and four throttled polls in a row drain a worker. A
 throttled poll is now repeated four times within 400 ms.

@@ -58,15 +58,12 @@ type Config struct {
 // Client is an object.Backend over an S3 endpoint. A mutation is sent once: object.ErrInternal means that its outcome
 // is unknown, and any other error proves that it was not applied.
 type Client struct {
-	config    Config
-	sdk       *s3.Client
-	direct    directSender
-	regions   *regionResolver
-	transport *http.Transport
-	limiter   *limiter
-	// congestion is shared by a client and its control client.
-	congestion  *congestionControl
-	isControl   bool
+	config      Config
+	sdk         *s3.Client
+	direct      directSender
+	regions     *regionResolver
+	transport   *http.Transport
+	limiter     *limiter
 	retryBudget *retryBudget
 	counters    counters
 }
@@ -140,18 +137,15 @@ func newClient(settings Config, options s3.Options, transport *http.Transport) *
 	return &Client{
 		config: settings, sdk: s3.New(options), direct: newDirectSender(options, transport),
 		regions: options.EndpointResolverV2.(*regionResolver), transport: transport,
-		limiter: newLimiter(), congestion: newCongestionControl(), retryBudget: newRetryBudget(),
+		limiter: newLimiter(), retryBudget: newRetryBudget(),
 	}
 }
 
 // NewControlClient returns a client of the same store with its own connections, no rate limit and no retries.
-// While its requests are late, c reduces its reads in flight.
 func (c *Client) NewControlClient() *Client {
 	settings := c.config
 	settings.IsUnlimited, settings.IsSingleAttempt = true, true
-	control := newClient(settings, c.sdk.Options(), configureTransport(c.transport.Clone()))
-	control.congestion, control.isControl = c.congestion, true
-	return control
+	return newClient(settings, c.sdk.Options(), configureTransport(c.transport.Clone()))
 }
 
 // SetMemberCount tells the rate limiter how many workers share the store's limit.

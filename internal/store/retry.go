@@ -69,7 +69,7 @@ func (a *attempt) finish() {
 	a.cancel(nil)
 }
 
-// sendOnce waits for the rate limiter and the congestion window, and calls send. The attempt is nil if send was not called.
+// sendOnce waits for the rate limiter and calls send. The attempt is nil if send was not called.
 func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, timeout time.Duration, isRetry bool, send func(*attempt) error) (*attempt, *object.Error) {
 	var bucket *PrefixLimiter
 	if !c.config.IsUnlimited {
@@ -77,11 +77,6 @@ func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, t
 		if err := c.limiter.acquire(ctx, bucket, getPriority(ctx), isRetry); err != nil {
 			return nil, object.ToError(err)
 		}
-		release, err := c.congestion.acquire(ctx, op)
-		if err != nil {
-			return nil, object.ToError(err)
-		}
-		defer release()
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, object.ToError(err)
@@ -90,10 +85,6 @@ func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, t
 	current.ctx, current.cancel = context.WithCancelCause(ctx)
 	current.watchdog = time.AfterFunc(timeout, func() { current.cancel(errTimeout) })
 	c.counters.requests[op].Add(1)
-	recordAnswer := func() {}
-	if c.isControl {
-		recordAnswer = c.congestion.trackControlRequest()
-	}
 	growStack(int(op))
 	current.err = send(current)
 	current.watchdog.Stop()
@@ -101,7 +92,6 @@ func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, t
 		current.finish()
 	}
 	if current.err == nil {
-		recordAnswer()
 		c.retryBudget.addTokens(retryBudgetPerAnswer)
 		return current, nil
 	}
@@ -116,7 +106,6 @@ func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, t
 			bucket.RecordThrottle(getPriority(ctx))
 		}
 	case !failure.Is(object.ErrInternal):
-		recordAnswer()
 		c.retryBudget.addTokens(retryBudgetPerAnswer)
 	case ctx.Err() == nil:
 		c.counters.failed.Add(1)
