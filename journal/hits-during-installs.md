@@ -38,10 +38,84 @@ readers. Afterwards 27 of 9,400 stats waited over 2 ms for the lock.
 **4.** Store pages return in waves of a hundred or more. With a limit of one parse and one assembly per worker, alternately
 with no limit: 7.9 and 6.8 against 10.4 and 9.2 ms, at the same time to the end. One shared limit was kept.
 
+After these four the p99 was still 4.8 to 21 ms on 8 cores. The guess then was that only a cluster which shares its cores with its
+store would gain from fewer LISTs a second. **That was wrong**: with the workers alone on 5 cores it was 17.8 ms.
+
+## Where the slow stats waited
+
+A scratch build recorded six times for each stat, with thread IDs, and each stat over 5 ms was followed through a `perf` trace of
+`sched_switch` and `sched_waking`. Of their time (900 stats, one run):
+
+| State | Share |
+|---|---|
+| Runnable behind a worker's thread, no CPU idle | 29% |
+| Runnable behind a worker's thread, although a CPU was idle | 24% |
+| Runnable behind the emulator or the generator | 10% |
+| A worker's thread running: other goroutines, or the lookup | 15% |
+| The generator running or asleep | 10% |
+| Waiting for a halted vCPU | 3% |
+
+The lookup itself, with the node's lock, was 7% in all, and 9 of 927 slow stats were misses. So there were two causes, both in the kernel's run
+queue. The cores were half idle on average, but the read-ahead's LISTs returned in waves that kept 7 or 8 busy for up to half a second.
+And this guest's kernel queues a woken thread on a busy CPU while others are idle, and then switches at its next tick, every 4 ms.
+
+## Second round
+
+Same command and cores. The stats of an idle cluster had a p99 of 1.8 to 4.3 ms. Rows are from different minutes of a busy machine.
+
+| Change | Stat p99, ms, each run | Cold pass, s |
+|---|---|---|
+| None | 14.3, 10.6, 11.3 | 9.3 to 11.4 |
+| Time slices of 0.1 or 0.5 ms for the servers (rejected) | 9.0, 9.0, 12.2 | |
+| `GOMAXPROCS=2` (rejected) | 33 | |
+| 5. LISTs spaced evenly, 230 a second per worker; the generator yields to its caller | 6.3, 6.1, 6.1 | 11.6 to 12.2 |
+| 5 and time slices of 20 ms for the servers (rejected) | 5.9, 8.5 | |
+| 5 and that slice only during a parse or a merge (rejected) | 5.6, 4.9 | |
+| 6. 5 and `sched_yield` around a parse or a merge | 5.2, 4.6, 4.5 | 11.5 to 11.9 |
+| 7. 6, LISTs without the SDK's middleware, and hash slots written before they are read | 4.7 | 11.6 |
+| 8. 7 and a ballast of 64 MiB in the generator and the emulator | 4.0, 3.0, 3.4 | 11.0 to 11.9 |
+| 8 and `runtime.Gosched` before a parse (rejected) | 3.4, 3.3, 3.7 | |
+
+**5.** At 180 a second, `GOGC=100` gained nothing (6.8 against 6.1 ms). A fixed rate per worker took 18.8 s with one worker, so it is a rate
+per ring, with a minimum per worker, and it rises with the queue. At 720 a second clustered names took 13.0 to 14.5 s; at 900, 11.7 and 12.3 s,
+against 11.8 and 11.9 unpaced. Range sync is not paced: its refreshes have deadlines, and pacing did not help its cold start.
+
+**6.** After 5, 47% of the slow stats' time was behind a worker's thread with a CPU idle, and after 6 and 7, 18%. A yield can forfeit the rest of a
+time slice, which would starve the event loop on a saturated machine, so there is none while work is queued.
+
+**7** removes a tenth and a fiftieth of a worker's profile. Its effect on the p99 is within the noise.
+
+**8.** The generator collected garbage 143 times in a run, for 4 to 8 ms each, and the emulator 30 times; afterwards 13 and 8.
+
+Subdirectories stayed slower, for two reasons. A watch kept each common prefix as a string, outside the memory limit; they are now two arrays, and
+counted (6.2 ms before, 4.8 after, one run each). And the emulator did a seek for each prefix, 1.16 ms a page instead of 0.19 (2.6 to 2.9 ms after).
+
+The two parts apart, alternately, for hashed names: 8.7, 6.6 and 9.2 ms with neither; 10.8, 8.4 and 9.5 with only the changes to the generator and the
+emulator; 3.6, 2.7 and 6.2 with only those to the worker.
+
+## Result
+
+All four namings in one `bench listing`, on the same 8 cores; the first three runs of each alternated. The first new run lacks the emulator's step
+over prefixes. The new build also has the read-ahead's new window.
+
+| Naming | p99 before, ms | After | Cold before, s | After |
+|---|---|---|---|---|
+| Sequential | 8.8, 8.0, 10.8 | 2.9, 3.3, 2.6, **5.4** | 9.0 to 9.5 | 9.6 to 10.3 |
+| Hashed | 7.6, 9.0, 9.2 | 2.8, 3.9, 2.8, 2.9 | 9.3 to 10.2 | 10.0 to 10.8 |
+| Clustered | 6.0, 8.5, 5.8 | 2.5, 3.5, 3.1, 3.1 | 11.7 to 12.3 | 11.8 to 13.0 |
+| Subdirectories | 11.3, 12.4, 11.6 | 4.8, 2.9, 2.6, 2.8 | 9.6 to 10.2 | 9.8 to 11.3 |
+
+Just before the pass with 5.4 ms, the idle cluster's p99 was 4.0 ms.
+
 ## What remains
 
-A page costs the workers 4.4 ms of CPU, and they arrive at 900 a second, on the cores of the emulator and the generator.
-The control, which loads nothing, then has a p99 over 5 ms too. A lower rate of LISTs would trade the cold
-listing's time for it, and would only help a cluster that shares its cores with its store. With one worker on its own 5
-cores the p99 was 3.7 ms, against 1,909 ms before these changes (one run each). On 4 cores, with the emulator and the
-generator sharing the other 4, it was 20 ms (one run). That was not profiled; there the limit leaves only one processor idle.
+These are single runs, with `bench stat --rate 1000 --files 100` in a second process. Its 22 to 30 s include 5 to 11 s before the load.
+
+| Load | All on 8 cores | Workers on 5 cores, load and emulator on 3, stats on 2 |
+|---|---|---|
+| `stampede --duration 20s` | 13.6 ms | 3.8 ms; 57 ms in the worst second, the first |
+| `range-sync --warm-up=false` | 19 ms | 29 ms; 40 before these changes, 37 with its LISTs paced |
+| The warm-up of `range-sync`, a closed loop without the store's throttle | 176 ms | |
+
+In range sync's cold start, 3,200 GETs a second and the LISTs take 1.5 cores in the profiled worker, so three take nearly all of the 5. The p99 of single seconds
+falls to 2 to 7 ms after about 10 s, with a rare worse one. Those stats were not traced.
