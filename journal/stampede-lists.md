@@ -58,6 +58,11 @@ client that is much slower than that falls behind and stops delaying them. Two c
 
 The refresh of a view that has paused for 1.5 to 2 times its longest pause was dropped in the same change, and not measured apart.
 
+A review found delays that could not help. 12 clients within 3 s of each other waited 1.9 s for a view that had been listed early, so a
+report now also needs 6 s since the view's first read. With page times of 100 to 400 ms the clients separate anyway, so the delays
+end once a tenth of the pages have been repeated. The fastest of them then took 70 s instead of 76 s, and 63 s without delays. At 100
+to 200 ms it still takes 81 s instead of 61 s, for 1,262 LISTs instead of 1,427.
+
 **The cost.** A delayed page takes about 2 s. In the simulator the slowest client finished in 182 s with and without delays, and the
 fastest in 174 s instead of 148 s. In a real run the cores were idle for 8% of 40 s, against 4 to 5% between the delays.
 
@@ -65,3 +70,15 @@ fastest in 174 s instead of 148 s. In a real run the cores were idle for 8% of 4
 page times of ±50% cost 824 LISTs at 400 ms a page, and 3,366 at 1.5 s. So a stampede that is four times as slow as this one is near
 the target, and a much slower one lists the pages between its first and last clients once per staleness period. That was still under
 4 LISTs a second, and holding it together would take waits of many seconds.
+
+## Final runs
+
+| Commit | Names | LISTs | Seconds | Slowest first page, s |
+|---|---|---|---|---|
+| `04e9da2` | Sequential | 5,566 | 454 | 0.83 |
+| `21db578` | Hashed | 5,947 | 554 | 0.76 |
+| The changes of `80cee02` | Sequential | 5,758 | 502 | 2.59, while a linter and tests ran on the same cores; 0.66 and 0.58 in two short repeats |
+
+One fast client read clustered names cold in 12.4 and 12.0 s before, and 11.6 and 11.0 s with the new window, alternating. With the
+pacing of LISTs ([hits-during-installs.md](hits-during-installs.md)) and the final planner it took 15.3, 12.0, 11.7 and 13.2 s. The first
+of those followed two other directories after 5 s instead of 45 s.
