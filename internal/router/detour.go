@@ -10,7 +10,11 @@ import (
 // A worker can be unreachable from here and still be in the ring, because one link is broken. Until a probe gets
 // through, its reads go through another member, and its mutations to another member.
 
-const probeInterval = 200 * time.Millisecond
+const (
+	probeInterval = 200 * time.Millisecond
+	// maxRelayedWait is how long a relayed call waits for a probe before it tries the unreachable owner itself.
+	maxRelayedWait = 3 * probeInterval
+)
 
 // isReachable reports whether worker may be called. If not, it makes sure that a probe is on its way.
 func (r *Router) isReachable(worker *target) bool {
@@ -26,10 +30,26 @@ func (r *Router) isReachable(worker *target) bool {
 			known := r.Ring()
 			if _, err := worker.remote.GetRingAfter(ctx, known.ClusterID, known.Epoch); err == nil {
 				worker.isUnreachable.Store(false)
+				close(*worker.probeSucceeded.Swap(new(make(chan struct{}))))
 			} else {
 				time.Sleep(probeInterval)
 			}
 		}()
+	}
+	return false
+}
+
+// waitForProbe holds a relayed call, which has no other route, while owner is unreachable. When a worker crashes, every
+// waiting request is relayed, and their retries would keep the relay from running the takeover.
+func (r *Router) waitForProbe(ctx context.Context, routes *table, owner *target) (hasRingChanged bool) {
+	if probeSucceeded := *owner.probeSucceeded.Load(); !r.isReachable(owner) {
+		select {
+		case <-routes.replaced:
+			return true
+		case <-probeSucceeded:
+		case <-ctx.Done():
+		case <-time.After(maxRelayedWait):
+		}
 	}
 	return false
 }

@@ -101,3 +101,33 @@ func TestStatBatchAsksForHitsTogether(t *testing.T) {
 		t.Errorf("StatBatch with an invalid path returned %v, expected ErrInvalidBucketName", err)
 	}
 }
+
+func TestRelayedCallWaitsInsteadOfRetrying(t *testing.T) {
+	var relay *router.Router
+	cluster := nativetest.Start(t, 1, func(worker *nativetest.Worker, config *native.ServerConfig) {
+		relay = newLocalRouter(t, worker)
+		config.Relay = relay
+	})
+	storeObject(t, cluster, 1, 100)
+	crashed := nativetest.Listen(t)
+	relay.SetRing(ring.New(ring.Document{Members: []ring.Member{{ID: "crashed", Incarnation: 99, Address: crashed.Addr().String()}}}))
+	remote := native.NewRemote(cluster.Workers[0].Member.Address, nativetest.Unrestricted)
+	defer remote.Close()
+
+	startedAt := time.Now()
+	done := runInBackground(func() error {
+		_, err := remote.NewRelayed().Stat(t.Context(), native.StatRequest{Path: testPath})
+		return err
+	})
+	const connectionCount, minDuration = 5, 500 * time.Millisecond
+	for range connectionCount {
+		connection, err := crashed.Accept()
+		check(t, err)
+		check(t, connection.Close())
+	}
+	if elapsed := time.Since(startedAt); elapsed < minDuration {
+		t.Errorf("the relay connected %d times in %v, expected that to take %v or more", connectionCount, elapsed, minDuration)
+	}
+	relay.SetRing(cluster.Ring())
+	check(t, <-done)
+}

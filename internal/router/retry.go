@@ -83,6 +83,9 @@ func (r *Router) callOwner(ctx context.Context, hash uint64, call func(worker *t
 	for state := (retrier{}); ; {
 		routes := r.table.Load()
 		worker, called := r.selectRoute(ctx, routes, hash)
+		if worker != nil && worker.isUnreachable.Load() && native.IsRelayed(ctx) && r.waitForProbe(ctx, routes, worker) {
+			continue
+		}
 		var err error = errEmptyRing
 		if called != nil {
 			if err = call(called); err == nil {

@@ -80,6 +80,8 @@ type target struct {
 	suspectedAt atomic.Int64
 	// isUnreachable is true from a disconnect until a probe succeeds.
 	isUnreachable, isProbing atomic.Bool
+	// *probeSucceeded is closed and replaced when isUnreachable becomes false.
+	probeSucceeded atomic.Pointer[chan struct{}]
 	// relay is the same worker as a relay, for calls that other workers own. It is nil for the local worker.
 	relay *target
 }
@@ -163,6 +165,7 @@ func (r *Router) getTargetLocked(address string) *target {
 		return worker
 	}
 	worker = &target{}
+	worker.probeSucceeded.Store(new(make(chan struct{})))
 	if r.local != nil && address == r.local.Address {
 		worker.service = r.local.Service
 	} else {
