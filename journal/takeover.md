@@ -91,3 +91,13 @@ traced runs of 3 minutes, no short lease lapsed and no worker was suspected.
 | A lease of 400 ms | Detection and acknowledgments take 0.45 to 0.65 s anyway |
 | Remove after one tick of refusals | The coordinator tries 8 relays per tick, so a worker that reaches one peer in a ring of 12 needs both ticks |
 | Delay joins after every removal | Built first. A drain delays no request, so it only slowed rolling restarts. |
+
+## Retries that delayed the takeover
+
+A worker with 7 million entries takes 1.0 to 1.4 s to exit, and in `worker-death` the slowest read then took up to 2.24 s. The logs
+showed the second survivor adopting the epoch 0.21 to 0.42 s after the first, against 0.05 s after a pause. I suspected the adoption
+of orphaned sections, which takes under 20 ms. An execution trace showed the event goroutine runnable for 50 to 90 ms at a time.
+The client had sent all 8,192 waiting calls through the survivors, and each retried the refusing owner with its own backoff. Every
+refused connection woke thousands of goroutines, ahead of the announcement, the poll and the acknowledgment.
+
+A relayed call now waits for the shared probe or the next ring, and tries by itself every 0.6 s.
