@@ -104,3 +104,48 @@ recur and remains unexplained.
 
 One run of the tmpfs fault alone, six times beside two audits, had no violation and no failed read, but failed its 2 s
 limit once with a listing of 2.08 s. It was not repeated.
+
+## After partial standby copies and direct LISTs
+
+Neither scenario made a takeover overlap a LIST except by chance: `takeover` has 2 `standby_partial` events in a run. Neither
+failed a LIST. `-scenario overlap -workers 5` holds the range-sync LIST responses for 1.3 s, starts the refreshes with a prefix
+sync, and then kills, terminates or pauses up to three workers at once. After the takeover it writes again and kills one more,
+whose heirs answer from the copies of the partial installs. LISTs under one prefix get errors, error documents with status 200,
+lost responses, and short or empty pages. It fails if a read of the Go client fails outside that prefix.
+
+`-other-binary PATH` makes the workers restart with another release during every second fault, so the ring is mixed.
+
+Each run had 4 cores of a shared machine.
+
+| Commit | Scenario | Observations | Writes applied / rejected / unknown | Violations | `standby_partial` |
+|---|---|---|---|---|---|
+| 648e8a6 | general | 1,697,497 | 41,900 / 590 / 58 | 0 | 80 |
+| 648e8a6 | takeover | 11,104,556 | 30,872 / 274 / 456 | 0 | 2 |
+| 648e8a6 | overlap | 3,808,250 | 23,922 / 625 / 49 | 0 | 236 |
+| 648e8a6 | takeover, mixed with d3e8955 | 9,283,577 | 29,413 / 293 / 363 | 0 | 2 |
+| 648e8a6 | overlap, mixed with d3e8955 | 3,435,381 | 23,438 / 621 / 43 | 0 | 222 |
+| 648e8a6 | general, 3 workers, `GOFLAGS=-race` | 712,923 | 28,821 / 644 / 78 | 0, and no race | 32 |
+| 1c3bcc4 | overlap, **broken on purpose:** the heir ignores the tenure | 3,710,698 | | 23 | 295 |
+| 1c3bcc4 | overlap, **broken on purpose:** no revocation in a partial install's copy | 3,607,115 | | 1,814 | 248 |
+
+Nine runs on earlier commits of the same changes had no violation either. On 648e8a6 without the other release or the race
+detector, no read of the Go client failed, apart from the prefix with store faults, the readers with a timeout of 250 ms, and open
+files whose version was replaced. The slowest took 0.73 s in a crash, 1.73 s in a pause,
+11.1 s after two crashes at once, 14.1 s after three of five and 14.9 s after all four.
+
+The check of the plain staleness bound stays weak: against 3/4 of the bound, `general` has 7 violations and the other scenarios
+none. The audit's listings are too short for a delayed read-ahead, and it does not cut the body of a LIST response. Both were
+only read.
+
+Reading found no wrong answer in the tenure epochs, the LISTs without middleware, the rate limiter, the LIST pacer or the router.
+It found two losses of speed, and missed a third, the revocation of moved paths in [standby-copies.md](standby-copies.md).
+
+1. **A congestion window never reopened.** An hour after one store pause of 1.5 s, 240 reads of 1.1 s each took 32 s. That was
+   fixed, and the windows were later removed.
+2. **The first clients of a listing were delayed where that could not help.** With 12 simulated clients, the slowest at half
+   the speed, the fastest took 78 s instead of 61 s for 1,416 LISTs instead of 1,427. The delays now end once a tenth of the
+   pages have been repeated, and a ring change ends one. Clients of equal speed no longer wait. In the case above, the fastest
+   client still takes 81 s, now for 1,262 LISTs.
+
+No existing fault test changed. The changed unit tests have the same assertions, and the simulator's table of removed rules has
+two more entries.
