@@ -73,7 +73,7 @@ func Run(ctx context.Context, scenario *Scenario, environment Environment, optio
 	}
 	r.emulator = emulator.NewClient(r.StoreEndpoint, r.AccessKeyID, r.SecretAccessKey)
 	if r.ShardIndex == 0 {
-		r.monitor = meter.Monitor{GetStoreStats: r.emulator.GetStats, GetUsage: r.getUsage}
+		r.monitor = meter.Monitor{GetStoreStats: r.emulator.GetStats, GetStoreSettings: r.emulator.GetSettings, GetUsage: r.getUsage}
 	}
 	r.firstEpoch = r.getRingEpoch(ctx)
 	defer r.closeSessions()
@@ -207,9 +207,6 @@ func (r *run) measure(ctx context.Context, phase string, clientCount int, body f
 		body()
 	})
 	if err = errors.Join(err, ctx.Err()); err != nil {
-		return nil, err
-	}
-	if report.StoreSettings, err = r.emulator.GetSettings(ctx); err != nil {
 		return nil, err
 	}
 	report.Name, report.Target, report.ClientCount = r.name, r.Protocol, clientCount

@@ -11,14 +11,15 @@ import (
 
 // Monitor measures intervals. A nil function is not measured.
 type Monitor struct {
-	GetStoreStats func(context.Context) (emulator.Stats, error)
-	GetUsage      func(context.Context) []Usage
+	GetStoreStats    func(context.Context) (emulator.Stats, error)
+	GetStoreSettings func(context.Context) (emulator.Settings, error)
+	GetUsage         func(context.Context) []Usage
 }
 
 // Measure returns the report of what recorder receives, and of what the servers do, while body runs.
 func (m *Monitor) Measure(ctx context.Context, recorder *Recorder, body func()) (*Report, error) {
 	usageBefore := m.getUsage(ctx)
-	storeBefore, err := m.waitForStoreStats(ctx)
+	storeBefore, err := queryStore(ctx, m.GetStoreStats)
 	if err != nil {
 		return nil, err
 	}
@@ -35,8 +36,11 @@ func (m *Monitor) Measure(ctx context.Context, recorder *Recorder, body func()) 
 	for index, usage := range m.getUsage(ctx) {
 		report.Workers = append(report.Workers, usage.subtract(usageBefore[index]))
 	}
-	storeAfter, err := m.waitForStoreStats(ctx)
+	storeAfter, err := queryStore(ctx, m.GetStoreStats)
 	<-sampled
+	if err == nil {
+		report.StoreSettings, err = queryStore(ctx, m.GetStoreSettings)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -78,17 +82,18 @@ func (m *Monitor) sampleSeconds(ctx context.Context, recorder *Recorder, stats e
 
 // An interval can start or end while a fault test restarts the store, which must not cost the report.
 const (
-	storeStatsAttemptCount = 150
-	storeStatsRetryDelay   = 100 * time.Millisecond
+	storeAttemptCount = 150
+	storeRetryDelay   = 100 * time.Millisecond
 )
 
-func (m *Monitor) waitForStoreStats(ctx context.Context) (emulator.Stats, error) {
-	for attempt := 1; ; attempt++ {
-		stats, err := m.getStoreStats(ctx)
-		if err == nil || attempt == storeStatsAttemptCount || clock.Sleep(ctx, storeStatsRetryDelay) != nil {
-			return stats, err
+// queryStore repeats query until the store answers. A nil query returns the zero value.
+func queryStore[Result any](ctx context.Context, query func(context.Context) (Result, error)) (result Result, err error) {
+	for attempt := 1; query != nil; attempt++ {
+		if result, err = query(ctx); err == nil || attempt == storeAttemptCount || clock.Sleep(ctx, storeRetryDelay) != nil {
+			break
 		}
 	}
+	return result, err
 }
 
 func (m *Monitor) getStoreStats(ctx context.Context) (emulator.Stats, error) {

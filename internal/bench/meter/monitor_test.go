@@ -26,3 +26,16 @@ func TestMeasureOutlastsStoreRestartAtEitherEnd(t *testing.T) {
 		t.Fatalf("Measure returned %+v, %v; expected 7 GetObject requests", report, err)
 	}
 }
+
+func TestMeasureOutlastsStoreDeathBetweenItsLastQueries(t *testing.T) {
+	attemptCount := 0
+	monitor := Monitor{GetStoreSettings: func(context.Context) (emulator.Settings, error) {
+		if attemptCount++; attemptCount <= 2 {
+			return emulator.Settings{}, syscall.ECONNREFUSED
+		}
+		return emulator.Settings{RequestRate: 7}, nil
+	}}
+	if report, err := monitor.Measure(t.Context(), new(Recorder), func() {}); err != nil || report.StoreSettings.RequestRate != 7 {
+		t.Fatalf("Measure returned %+v, %v; expected a request rate of 7", report, err)
+	}
+}
