@@ -53,5 +53,20 @@ review found a fault in the store client. By then only the race build had failed
 | The third of them | **Failed** all the same. Its benchmark ended while the store was killed, could not read the store's counters, and exited without its report, so that benchmark's answers are unknown. The benchmark now waits for the store. The run was not repeated. |
 | The same with `-race -long 25m -readers 1 -bench-rate 500` | Passed: 2.0 million requests, no race |
 | `TestFullLoad -full-load 30m` | Passed: 59.5 million benchmark operations, 4.8 million checked requests, no error |
-| Five workers on separate machines, `verify --allow-errors --readers 24 --duration 30m` beside the benchmark | 14,746,011 requests, 0 violations, no wrong benchmark answer. 58 faults: full, one-way and 2 against 3 partitions, cuts from the store, pauses, clocks stepped by 5 to 9 minutes, and power loss of one worker, of all, and of the store. Afterwards every worker had 108 to 118 goroutines and 166 to 172 descriptors; memory peaked at 1.7 of 4 GiB. |
+| Five workers on separate machines, `verify --allow-errors --readers 24 --duration 30m` beside the benchmark | 14,746,011 requests, 0 violations, no wrong benchmark answer. Faults: full, one-way and 2 against 3 partitions, cuts from the store, pauses, clocks stepped by 5 to 9 minutes, and power loss of one worker, of all, and of the store. Afterwards every worker had 108 to 118 goroutines and 166 to 172 descriptors; memory peaked at 1.7 of 4 GiB. |
 | Seeds 1 to 1,000,000 | 420 million checked replies, 0 failures |
+
+## After the paced listings and the new rate limiter
+
+All at `648e8a6`, the last change to the workers. The runs were started twice before, and stopped after 2 and 9 minutes without a
+failure, for the removal of the window on store reads and for the wait of relayed calls.
+
+| Run | Result |
+|---|---|
+| `TestLongRun -long 30m`, two machines | Passed: 13.1 and 13.7 million requests, 0 violations, no growth |
+| The same with `-race -long 25m -readers 1 -bench-rate 500` | 3.6 million requests, 0 violations, no race, every delay within its limit. **Failed** all the same: the benchmark lost its report again. The earlier fix retried the query of the store's counters, and the store was killed just before the query of its settings. Both are retried now. |
+| `TestFullLoad -full-load 30m` | Passed: 4.6 million checked requests, no error |
+| Seeds 1 to 1,000,000, at `cd64b28`, which differs only in the router | 420 million checked replies, 0 failures |
+
+The tagged cluster tests also ran while a random one of their processes was paused for 1.6 s every 0.8 s, 446 times in all. Nothing hung.
+The rolling restart and one fault test failed, with their workers being removed again and again.

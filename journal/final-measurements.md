@@ -373,3 +373,26 @@ One reader on the mount, 32 cores, GB/s: 1.77, 2.29, 2.22, 2.18, 2.17, 2.28, 2.5
 The saturated mix on 4 cores, in three lanes at once on one machine and with `--disk-limit=0` added by mistake: natively 129,675,
 90,890 and 148,036 a second, and over S3 75,105, 67,626 and 48,102, with 13 to 25 store requests per 1,000, nearly all GETs. The
 peers gave 4,249 to 4,369. In those lanes `cold-file` read at 0.77, 1.38 and 1.54 GB/s, and wrote at 0.61, 0.73 and 0.80.
+
+## At `648e8a6`
+
+`cold-file`, read and write in GB/s. I had suspected a regression, and there is none: the write is limited by the emulator's disk.
+
+| Setup | Runs |
+|---|---|
+| `d3e8955`, on a disk that `dd` wrote at 0.17 to 0.22 GB/s | 0.72, 0.53; 1.2, 0.53; 1.2, 0.54 |
+| `89a80a1`, alternating with it | 0.97, 0.54; 1.3, 0.55; 1.3, 0.52 |
+| `9307c4c`, tmpfs, 8 cores of a busy machine | 0.60, 0.58; 0.99, 1.1; 1.1, 1.1 |
+| `648e8a6`, tmpfs, beside the saturated mix | 0.97, 0.83; 1.4, 1.6; 1.1, 0.86 |
+| `648e8a6`, tmpfs, idle | 1.26, 1.45; 1.21, 1.47; 1.28, 1.45 |
+
+`worker-death --rate 50000`, kill: the slowest read, and the seconds until p99 is back.
+
+| Build | 28 cores | 8-core machine |
+|---|---|---|
+| With the revocations of moved paths | | 1.75, 24; 1.45, 9; 1.44, 15 |
+| Without them | 2.24, 8; 1.76, 11 | 1.38, 19; 1.49, 28 |
+| And with the wait of relayed calls | 1.34, 6; 1.55, 6; 1.84, 8 | 1.20, 21; 1.32, 7; 0.67, 4 |
+
+The recovery counts from the first five seconds in a row that are each within twice the earlier p99. On 8 cores, single seconds before
+the kill are over that too, so the figure there is noisy. I did not change its definition.

@@ -72,8 +72,8 @@ func Run(ctx context.Context, scenario *Scenario, environment Environment, optio
 		return err
 	}
 	r.emulator = emulator.NewClient(r.StoreEndpoint, r.AccessKeyID, r.SecretAccessKey)
-	if r.ShardIndex == 0 {
-		r.monitor = meter.Monitor{GetStoreStats: r.emulator.GetStats, GetStoreSettings: r.emulator.GetSettings, GetUsage: r.getUsage}
+	if r.monitor.GetStoreSettings = r.emulator.GetSettings; r.ShardIndex == 0 {
+		r.monitor.GetStoreStats, r.monitor.GetUsage = r.emulator.GetStats, r.getUsage
 	}
 	r.firstEpoch = r.getRingEpoch(ctx)
 	defer r.closeSessions()
