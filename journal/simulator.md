@@ -40,6 +40,7 @@ that ended at its directory's marker key was continued with itself, without end.
 removal is caught. "none" means that only a scripted test catches it within 20,000 seeds. At first nothing caught "A range-sync
 watch ends with its epoch", "An omission after a prefix sync revokes the standby copies", "A standby copy expires" or "A hit in
 a standby copy needs the leases"; their scripted tests were added or corrected afterwards.
+All 122 were caught again at `648e8a6`: 121 with 5,000 seeds or a scripted test, and one by seed 9310.
 
 | Rule removed | First failing seed | Check | Failing scripted tests |
 |---|---|---|---|
@@ -148,7 +149,9 @@ a standby copy needs the leases"; their scripted tests were added or corrected a
 | A standby copy lacks the paths of an owner that did not confirm it | 1759 | P2 | 1 |
 | A standby copy covers only the paths of its heir | 1 | P2 | 0 |
 | A standby copy ends with its owner's tenure | 1479 | P2 | 1 |
-| A partial install confirms no standby copy | 3960 | P2 | 1 |
+| A partial install confirms no whole standby copy (at `648e8a6`, 5,000 seeds, as the next two) | none |  | 4 |
+| A partial install confirms only the paths of the owner's tenure | none |  | 1 |
+| The tenure of a partial install precedes its LIST | none |  | 2 |
 | A previous version is not adopted over an entry | 1 | P2 | 1 |
 | A previous version is not adopted under a new view | 270 | P2 | 1 |
 | A previous version is not adopted after a prefix sync | 407 | P2 | 0 |
