@@ -65,6 +65,7 @@ failure, for the removal of the window on store reads and for the wait of relaye
 |---|---|
 | `TestLongRun -long 30m`, two machines | Passed: 13.1 and 13.7 million requests, 0 violations, no growth |
 | The same with `-race -long 25m -readers 1 -bench-rate 500` | 3.6 million requests, 0 violations, no race, every delay within its limit. **Failed** all the same: the benchmark lost its report again. The earlier fix retried the query of the store's counters, and the store was killed just before the query of its settings. Both are retried now. |
+| The same for 14 minutes with that fix, on 10 cores of the shared guest, beside other tests | 0.8 million requests, 0 violations, no race, and the report was kept. **Failed** two delay limits: a listing of 2.21 s after a crash, and a cached read of 1.72 s while the store was killed. The race build ran at 40% of the other machine's speed. It was not repeated. |
 | `TestFullLoad -full-load 30m` | Passed: 4.6 million checked requests, no error |
 | Seeds 1 to 1,000,000, at `cd64b28`, which differs only in the router | 420 million checked replies, 0 failures |
 
