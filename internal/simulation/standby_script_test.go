@@ -303,10 +303,9 @@ func TestScriptPartialInstallConfirmsOnlyPathsThatDidNotMove(t *testing.T) {
 	s.expectStoreRequests(2, s.key, created)
 }
 
-func TestScriptWriteRevokesCopyOfPartialInstall(t *testing.T) {
-	s := newStandbyScript(t)
-	unmoved := s.addKeyOwnedBy(s.directory+"unmoved", s.owner, s.heir)
-	s.startVisitor()
+// openViewAcrossVisitorCrash holds the view's LIST until the visitor's paths are taken over, so that its installs are partial.
+func (s *standbyScript) openViewAcrossVisitorCrash() {
+	s.t.Helper()
 	s.crash(false, s.visitor)
 	release := s.holdFirst(matchResponse(storeList))
 	s.openRangeView("")
@@ -314,6 +313,13 @@ func TestScriptWriteRevokesCopyOfPartialInstall(t *testing.T) {
 	release()
 	s.wait(time.Second)
 	s.expectBranch("standby_partial")
+}
+
+func TestScriptWriteRevokesCopyOfPartialInstall(t *testing.T) {
+	s := newStandbyScript(t)
+	unmoved := s.addKeyOwnedBy(s.directory+"unmoved", s.owner, s.heir)
+	s.startVisitor()
+	s.openViewAcrossVisitorCrash()
 	s.putThrough(unmoved)
 	s.crashOwner()
 	s.expectStoreRequests(1, unmoved)
@@ -324,13 +330,7 @@ func TestScriptMovedPathIsNotRevokedInCopyOfPartialInstall(t *testing.T) {
 	s := newStandbyScript(t)
 	s.startVisitor()
 	s.wait(time.Second) // so that the LIST provably starts after the visitor's epoch has settled
-	s.crash(false, s.visitor)
-	release := s.holdFirst(matchResponse(storeList))
-	s.openRangeView("")
-	s.waitUntilSettledWithout(s.visitor)
-	release()
-	s.wait(time.Second)
-	s.expectBranch("standby_partial")
+	s.openViewAcrossVisitorCrash()
 	if s.expectStoreRequests(1, s.key); s.branchCounts["standby_revoked"] != 0 {
 		t.Errorf("%d paths were revoked at their heir, expected none", s.branchCounts["standby_revoked"])
 	}
