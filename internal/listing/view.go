@@ -136,7 +136,7 @@ func (h *Holder) handleRefreshTime(v *view) {
 	case v.section.current != v:
 	case h.isWorthRefreshing(v):
 		h.refreshView(v)
-	case v.IsServed && v.hasDemand():
+	case v.IsServed && (v.hasDemand() || h.owner.EstimateDemand(&v.Section) > v.pageCount): // reads can follow the install
 		h.OnDemand(v.Section, v.pageCount)
 	}
 }

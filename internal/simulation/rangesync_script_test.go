@@ -99,3 +99,28 @@ func TestScriptInstallCancelsOnlyTheStoreRequestsThatItReplaces(t *testing.T) {
 		}
 	}
 }
+
+// A job lists its dataset once and then reads it, so the installs of the views have counted no demand.
+func TestScriptRangeSyncTakesOverFromListingBeforeItExpires(t *testing.T) {
+	for _, workerCount := range []int{1, 3, 20} {
+		c := newProductionConfig(workerCount)
+		c.node.StorePageSize = 200
+		s := startScript(t, 1, c)
+		keys := s.addObjects("d/", 12_000)
+		s.list(newQuery("d/", "/"))
+		if headCount, _ := s.readShuffled(keys, time.Millisecond, time.Minute); headCount > 12 {
+			t.Errorf("on %d workers, 60,000 reads after a listing took %d HEADs, expected at most 12", workerCount, headCount)
+		}
+	}
+}
+
+func TestScriptListingWithoutReadsStartsNoRangeSync(t *testing.T) {
+	s := newPagedScript(t, 50)
+	s.addObjects("d/", 3000)
+	s.list(newQuery("d/", "/"))
+	s.wait(5 * time.Second)
+	before := s.traffic.storeRequests[storeList]
+	if s.wait(time.Minute); s.traffic.storeRequests[storeList] != before {
+		t.Errorf("the store got %d LISTs after the listing, expected none", s.traffic.storeRequests[storeList]-before)
+	}
+}
