@@ -15,8 +15,6 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
-	"github.com/aws/aws-sdk-go-v2/config"
-	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
@@ -31,9 +29,6 @@ const (
 	// unknown outcome.
 	idleConnectionTimeout = 15 * time.Second
 	defaultReadTimeout    = 2 * time.Second
-	// credentialsExpiryWindow renews temporary credentials early. For a web identity or an assumed role, the SDK would
-	// sign with them up to the instant at which the store starts to reject them.
-	credentialsExpiryWindow = time.Minute
 )
 
 // Config selects the store. Empty strings are filled from the standard AWS configuration chain.
@@ -53,6 +48,9 @@ type Config struct {
 	// ReadTimeout is how long the first attempt of a read may make no progress. It doubles with each timeout.
 	// The default is 2 s. With IsSingleAttempt, only the context limits a read.
 	ReadTimeout time.Duration
+
+	// credentialsTimeout replaces defaultCredentialsTimeout in tests.
+	credentialsTimeout time.Duration
 }
 
 // Client is an object.Backend over an S3 endpoint. A mutation is sent once: object.ErrInternal means that its outcome
@@ -72,20 +70,9 @@ var _ object.Backend = (*Client)(nil)
 
 // New returns a client. It sends no request.
 func New(ctx context.Context, settings Config) (*Client, error) {
-	baseClient := awshttp.NewBuildableClient()
-	loadOptions := []func(*config.LoadOptions) error{
-		config.WithHTTPClient(baseClient), config.WithRegion(settings.Region), config.WithSharedConfigProfile(settings.Profile),
-		config.WithCredentialsCacheOptions(func(options *aws.CredentialsCacheOptions) {
-			options.ExpiryWindow = max(options.ExpiryWindow, credentialsExpiryWindow)
-		}),
-	}
-	if settings.AccessKeyID != "" {
-		provider := credentials.NewStaticCredentialsProvider(settings.AccessKeyID, settings.SecretAccessKey, "")
-		loadOptions = append(loadOptions, config.WithCredentialsProvider(provider))
-	}
-	awsConfig, err := config.LoadDefaultConfig(ctx, loadOptions...)
+	awsConfig, err := loadAWSConfig(ctx, settings)
 	if err != nil {
-		return nil, fmt.Errorf("load the AWS configuration: %w", err)
+		return nil, err
 	}
 	options := s3.NewFromConfig(awsConfig).Options()
 	if settings.Endpoint != "" {
@@ -95,7 +82,6 @@ func New(ctx context.Context, settings Config) (*Client, error) {
 		}
 		options.BaseEndpoint = &settings.Endpoint
 	}
-	options.Region = cmp.Or(options.Region, defaultRegion)
 	options.EndpointResolverV2 = &regionResolver{EndpointResolverV2: options.EndpointResolverV2}
 	options.UsePathStyle = options.BaseEndpoint != nil
 	options.Retryer, options.RetryMaxAttempts = aws.NopRetryer{}, 0
@@ -104,11 +90,7 @@ func New(ctx context.Context, settings Config) (*Client, error) {
 	options.ContinueHeaderThresholdBytes = -1
 	options.DisableS3ExpressSessionAuth = aws.Bool(true)
 	options.APIOptions = append(options.APIOptions, removeUnusedMiddleware)
-	// The loaded client has the certificates of AWS_CA_BUNDLE.
-	if loaded, ok := awsConfig.HTTPClient.(*awshttp.BuildableClient); ok {
-		baseClient = loaded
-	}
-	transport := baseClient.GetTransport()
+	transport := awsConfig.HTTPClient.(*awshttp.BuildableClient).GetTransport()
 	if settings.TLS != nil {
 		transport.TLSClientConfig = settings.TLS.Clone()
 	}

@@ -92,7 +92,7 @@ func (d *directSender) roundTrip(ctx context.Context, path object.Path, request 
 	}
 	credentials, err := d.options.Credentials.Retrieve(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("get credentials: %w", err)
+		return nil, err
 	}
 	payloadHash := emptyPayloadHash
 	if request.Body != nil {
