@@ -176,7 +176,26 @@ func TestErrorsOfAmazonS3(t *testing.T) {
 	}
 }
 
-// Without s3:ListBucket, S3 answers 403 for an absent key. That must not be cached as an absence.
+// A conflict on the completion of an upload would tell the client to start a new one.
+func TestAbortedOperationIsAConflictOnlyForAnObject(t *testing.T) {
+	isolateConfiguration(t)
+	client := connectToMock(t, Config{}, func(response http.ResponseWriter, _ *http.Request) {
+		sendError(response, http.StatusConflict, "OperationAborted")
+	})
+	_, copyErr := client.Copy(t.Context(), amazonPath, object.CopySource{Path: "bucket/source"}, object.CopyOptions{})
+	for _, err := range []error{copyErr, putText(t.Context(), client, amazonPath, ""), client.Delete(t.Context(), amazonPath, object.WriteConditions{})} {
+		if !errors.Is(err, object.ErrConflict) {
+			t.Errorf("a write returned %v, expected %s", err, object.ErrConflict.Code)
+		}
+	}
+	_, completeErr := client.CompleteUpload(t.Context(), object.Upload{Path: amazonPath, ID: "id"}, []object.Part{{Number: 1}}, object.WriteConditions{})
+	for _, err := range []error{completeErr, client.CreateBucket(t.Context(), "bucket")} {
+		if !errors.Is(err, &object.Error{Code: "OperationAborted"}) {
+			t.Errorf("a completion or CreateBucket returned %v, expected OperationAborted", err)
+		}
+	}
+}
+
 func TestDirectRequestsUseTheEndpointOfTheSDK(t *testing.T) {
 	for _, test := range []struct{ variable, value string }{
 		{"AWS_REGION", "cn-north-1"}, {"AWS_USE_FIPS_ENDPOINT", "true"}, {"AWS_USE_DUALSTACK_ENDPOINT", "true"}, {"AWS_ENDPOINT_URL_S3", "https://example.com/base/"},
@@ -218,6 +237,7 @@ func TestSmallUploadsCarryTheirDigest(t *testing.T) {
 	}
 }
 
+// Without s3:ListBucket, S3 answers 403 for an absent key. That must not be cached as an absence.
 func TestDeniedReadIsNotAnAbsence(t *testing.T) {
 	isolateConfiguration(t)
 	client := connectToMock(t, Config{}, func(response http.ResponseWriter, _ *http.Request) {

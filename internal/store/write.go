@@ -41,6 +41,8 @@ func (c *Client) sendMutation(ctx context.Context, op operation, path object.Pat
 		return nil
 	case failure.Is(object.ErrInternal) && !hasConnected.Load():
 		return object.ErrUnavailable.Withf("%s", failure.Message)
+	case failure.Code == "OperationAborted" && (op == operationPut || op == operationCopy || op == operationDelete):
+		return object.ErrConflict // S3's other 409 for concurrent writes, which may also be sent again
 	}
 	return failure
 }
