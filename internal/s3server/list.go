@@ -78,7 +78,7 @@ func (c *call) endListDocument(root string, entries object.Entries, startText, e
 		document.Close(root)
 		return document.Bytes
 	})
-	if text != nil {
+	if text != nil && !c.exchange.HasSent() { // A response that has started in chunks takes no Content-Length.
 		size := int64(len(c.document.Bytes) + len(text))
 		c.sentSize += size
 		c.exchange.EndHeader(size)

@@ -45,6 +45,21 @@ func TestCachedPagesEqualEncodedOnes(t *testing.T) {
 	}
 }
 
+// A cached page is sent with Content-Length, which a response that has started in chunks cannot have.
+func TestRepeatedLongListOfUploadsIsWellFormed(t *testing.T) {
+	backend := &recordingBackend{}
+	for i := range 400 {
+		key := object.Path(fmt.Sprintf("bucket/%0300d", i))
+		backend.uploads = append(backend.uploads, object.PendingUpload{Upload: object.Upload{Path: key, ID: "id"}},
+			object.PendingUpload{Upload: object.Upload{Path: key + "/a", ID: "id"}})
+	}
+	server := startServer(t, Config{Backend: backend, PageCacheBytes: 1 << 30})
+	for range 3 {
+		expectText(t, "ListMultipartUploads", server.sendRequest(adminKey, "GET /bucket?uploads&delimiter=/", ""),
+			"399/</Prefix></CommonPrefixes></ListMultipartUploadsResult>; error: <nil>")
+	}
+}
+
 func TestPageCacheAdmitsRepeatedPagesWithinItsMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second := makeEntries("a", 1), makeEntries("b", 1)
