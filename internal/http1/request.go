@@ -166,6 +166,10 @@ func (r *Request) parseHeader(line []byte) error {
 			return fmt.Errorf("%w: unsupported Transfer-Encoding %q", ErrMalformed, value)
 		}
 		r.IsChunked = true
+	case "host":
+		if _, isRepeated := r.Headers[:len(r.Headers)-1].Lookup(name); isRepeated { // A proxy might have routed by the other.
+			return fmt.Errorf("%w: more than one Host header", ErrMalformed)
+		}
 	case "connection":
 		for option := range strings.SplitSeq(value, ",") {
 			r.isLast = r.isLast || strings.EqualFold(trimWhitespace(option), "close")

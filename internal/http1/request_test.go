@@ -20,6 +20,7 @@ var malformedHeads = []string{
 	"GET / HTTP/1.1\nHost: a\n\n",
 	"GET / HTTP/1.1\r\nHost : a\r\n\r\n",
 	"GET / HTTP/1.1\r\nHost\r\n\r\n",
+	"GET / HTTP/1.1\r\nHost: a\r\nHost: b\r\n\r\n",
 	"GET / HTTP/1.1\r\nName: a\r\n folded\r\n\r\n",
 	"GET / HTTP/1.1\r\nName: a long value with\ra carriage return\r\n\r\n",
 	"GET /\x00 HTTP/1.1\r\n\r\n",

@@ -3,13 +3,14 @@ package object
 import "strings"
 
 // Check returns nil, ErrPreconditionFailed or ErrNotModified for an existing version, with S3's precedence:
-// If-Match overrides If-Unmodified-Since, and If-None-Match overrides If-Modified-Since.
+// If-Match overrides If-Unmodified-Since, and If-None-Match overrides If-Modified-Since. Only If-None-Match accepts a
+// weak ETag, which a compressing proxy makes of the one it was sent.
 func (c ReadConditions) Check(version Fingerprint) error {
 	switch {
 	case c.IfMatch != "" && !MatchETag(c.IfMatch, version.ETag),
 		c.IfMatch == "" && c.IfUnmodifiedSince != 0 && version.LastModified > c.IfUnmodifiedSince:
 		return ErrPreconditionFailed
-	case c.IfNoneMatch != "" && MatchETag(c.IfNoneMatch, version.ETag),
+	case c.IfNoneMatch != "" && matchETag(c.IfNoneMatch, version.ETag, "W/"),
 		c.IfNoneMatch == "" && c.IfModifiedSince != 0 && version.LastModified <= c.IfModifiedSince:
 		return ErrNotModified
 	}
@@ -17,9 +18,11 @@ func (c ReadConditions) Check(version Fingerprint) error {
 }
 
 // MatchETag reports whether header, which is "*" or a comma-separated list of ETags, matches etag.
-func MatchETag(header string, etag ETag) bool {
+func MatchETag(header string, etag ETag) bool { return matchETag(header, etag, "") }
+
+func matchETag(header string, etag ETag, ignoredPrefix string) bool {
 	for candidate := range strings.SplitSeq(header, ",") {
-		if candidate = strings.TrimSpace(candidate); candidate == "*" || ParseETag(candidate) == etag {
+		if candidate = strings.TrimSpace(candidate); candidate == "*" || ParseETag(strings.TrimPrefix(candidate, ignoredPrefix)) == etag {
 			return true
 		}
 	}

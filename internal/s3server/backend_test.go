@@ -26,7 +26,7 @@ var (
 	}}
 	testInfo = object.Info{
 		Fingerprint: object.Fingerprint{ETag: object.ParseETag("0123456789abcdef0123456789abcdef"), Size: 10, LastModified: 1700000000},
-		Attributes:  "content-type: text/plain\r\nx-amz-meta-a: b\r\n",
+		Attributes:  "cache-control: max-age=1\r\ncontent-type: text/plain\r\nexpires: 0\r\nx-amz-meta-a: b\r\n",
 	}
 )
 

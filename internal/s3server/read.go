@@ -89,6 +89,11 @@ func (c *call) sendReadError(info *object.Info, err error) error {
 		if c.startResponse(http.StatusNotModified); info.Exists() {
 			c.addVersionHeaders(&info.Fingerprint)
 		}
+		for name, value := range info.Attributes.All() {
+			if name == "cache-control" || name == "expires" { // An HTTP cache takes its copy's new lifetime from these.
+				c.exchange.AddHeader(name, value)
+			}
+		}
 		c.exchange.EndHeaderWithoutBody()
 		return nil
 	case errors.Is(err, object.ErrInvalidRange) && info.Exists():
