@@ -72,7 +72,7 @@ func (m *Monitor) sampleSeconds(ctx context.Context, recorder *Recorder, stats e
 		second := recorder.takeSecond()
 		// If the store does not answer in time, its requests count in a later second.
 		sampleContext, cancel := context.WithTimeout(ctx, time.Second/2)
-		if next, err := m.getStoreStats(sampleContext); err == nil {
+		if next, err := queryStore(sampleContext, m.GetStoreStats); err == nil {
 			second.StoreRequests, stats = next.SumRequests()-stats.SumRequests(), next
 		}
 		cancel()
@@ -94,13 +94,6 @@ func queryStore[Result any](ctx context.Context, query func(context.Context) (Re
 		}
 	}
 	return result, err
-}
-
-func (m *Monitor) getStoreStats(ctx context.Context) (emulator.Stats, error) {
-	if m.GetStoreStats == nil {
-		return emulator.Stats{}, nil
-	}
-	return m.GetStoreStats(ctx)
 }
 
 func (m *Monitor) getUsage(ctx context.Context) []Usage {
