@@ -20,8 +20,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/localcluster"
 )
 
-func init() { registerCommand(newBenchCommand) }
-
 func newBenchCommand() *cobra.Command {
 	command := newScenarioCommand(bench.Scenarios[0])
 	command.Use, command.Short = "bench", "Benchmark a cluster, verifying every answer"

@@ -12,8 +12,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-func init() { registerCommand(newCatCommand) }
-
 func newCatCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cat s3://BUCKET/KEY...", Short: "Write objects to standard output", Args: cobra.MinimumNArgs(1)}
 	return runWithRemotePaths(command, func(c *client.Client, paths []object.Path) error {

@@ -15,8 +15,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/transfer"
 )
 
-func init() { registerCommand(newCpCommand) }
-
 func newCpCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "cp SOURCE... DESTINATION",

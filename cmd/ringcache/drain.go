@@ -14,8 +14,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/ring"
 )
 
-func init() { registerCommand(newDrainCommand) }
-
 func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drain WORKER",

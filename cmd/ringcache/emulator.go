@@ -13,8 +13,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-func init() { registerCommand(newEmulatorCommand) }
-
 type emulatorFlags struct {
 	config                 emulator.Config
 	address, controlBucket string

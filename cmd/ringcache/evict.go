@@ -10,8 +10,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/router"
 )
 
-func init() { registerCommand(newEvictCommand) }
-
 func newEvictCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "evict [s3://BUCKET/KEY | s3://BUCKET/PREFIX/]...",

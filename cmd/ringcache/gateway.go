@@ -16,8 +16,6 @@ import (
 
 const gatewayShutdownTimeout = 30 * time.Second
 
-func init() { registerCommand(newGatewayCommand) }
-
 type gatewayFlags struct {
 	client                *clientFlags
 	server                *serverFlags

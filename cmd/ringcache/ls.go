@@ -16,8 +16,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-func init() { registerCommand(newLsCommand) }
-
 func newLsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "ls [s3://BUCKET/PREFIX]", Short: "List buckets, or the keys that start with a prefix", Args: cobra.MaximumNArgs(1)}
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "list every key under the prefix, not one directory")

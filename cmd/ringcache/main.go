@@ -14,14 +14,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/config"
 )
 
-// commandConstructors holds one constructor per subcommand. Each subcommand's file adds its own.
-var commandConstructors []func() *cobra.Command
-
-// registerCommand adds a subcommand. Its context ends on SIGINT or SIGTERM.
-func registerCommand(constructor func() *cobra.Command) {
-	commandConstructors = append(commandConstructors, constructor)
-}
-
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
@@ -54,9 +46,12 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see %s --help)", err, command.CommandPath())
 	})
-	for _, constructor := range commandConstructors {
-		root.AddCommand(constructor())
-	}
+	root.AddCommand(
+		newUpCommand(), newWorkerCommand(), newGatewayCommand(), newMountCommand(), newEmulatorCommand(),
+		newLsCommand(), newStatCommand(), newCatCommand(), newCpCommand(), newRmCommand(), newSyncCommand(),
+		newPreloadCommand(), newPinCommand(), newUnpinCommand(), newEvictCommand(),
+		newStatusCommand(), newDrainCommand(), newBenchCommand(), newVerifyCommand(), newVersionCommand(),
+	)
 	return root
 }
 

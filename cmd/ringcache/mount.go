@@ -12,8 +12,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/fuse"
 )
 
-func init() { registerCommand(newMountCommand) }
-
 func newMountCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "mount s3://BUCKET/PREFIX DIRECTORY",

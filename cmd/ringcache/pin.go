@@ -12,11 +12,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/router"
 )
 
-func init() {
-	registerCommand(newPinCommand)
-	registerCommand(newUnpinCommand)
-}
-
 func newPinCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "pin [s3://BUCKET/PREFIX]...",

@@ -14,8 +14,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/transfer"
 )
 
-func init() { registerCommand(newPreloadCommand) }
-
 func newPreloadCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "preload [s3://BUCKET/KEY | s3://BUCKET/PREFIX/]...",

@@ -8,8 +8,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/transfer"
 )
 
-func init() { registerCommand(newRmCommand) }
-
 func newRmCommand() *cobra.Command {
 	command := &cobra.Command{Use: "rm s3://BUCKET/KEY...", Short: "Delete objects", Args: cobra.MinimumNArgs(1)}
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "delete every object under each path, taken as a directory")

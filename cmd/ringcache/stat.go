@@ -15,8 +15,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-func init() { registerCommand(newStatCommand) }
-
 // objectRecord is the JSON form of an object or a common prefix.
 type objectRecord struct {
 	Path string `json:"path"`

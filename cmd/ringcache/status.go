@@ -24,8 +24,6 @@ import (
 
 const statusTimeout = 3 * time.Second
 
-func init() { registerCommand(newStatusCommand) }
-
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status [s3://BUCKET/KEY | s3://BUCKET/PREFIX/]",

@@ -11,8 +11,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-func init() { registerCommand(newSyncCommand) }
-
 func newSyncCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "sync s3://BUCKET/KEY...",

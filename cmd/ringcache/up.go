@@ -26,8 +26,6 @@ const (
 
 var sampleDatasets = []string{"prefix=train/,count=10000,size=4KiB-256KiB", "prefix=shards/,count=16,size=64MiB"}
 
-func init() { registerCommand(newUpCommand) }
-
 type upFlags struct {
 	options                      localcluster.Options
 	restartDelay, stalenessBound time.Duration

@@ -25,8 +25,6 @@ const sessionBoundCount = 4
 // outageTimeout is the longest outage that a run with --allow-errors waits for before, between and after its sessions.
 const outageTimeout = 10 * time.Minute
 
-func init() { registerCommand(newVerifyCommand) }
-
 type verifyFlags struct {
 	config                                              verify.Config
 	client                                              *clientFlags

@@ -11,8 +11,6 @@ import (
 // releaseVersion is set by the linker in a release build.
 var releaseVersion string
 
-func init() { registerCommand(newVersionCommand) }
-
 func getVersion() string {
 	info, _ := debug.ReadBuildInfo()
 	return cmp.Or(releaseVersion, info.Main.Version)

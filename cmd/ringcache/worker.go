@@ -14,8 +14,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/worker"
 )
 
-func init() { registerCommand(newWorkerCommand) }
-
 type workerFlags struct {
 	config                 worker.Config
 	server                 *serverFlags
