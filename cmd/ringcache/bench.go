@@ -42,7 +42,7 @@ func newScenarioCommand(scenario *bench.Scenario) *cobra.Command {
 	flags.StringVar(&environment.Bucket, "bucket", "", "`bucket` for the datasets")
 	flags.IntSliceVar(&environment.WorkerPIDs, "worker-pids", nil, "process `IDs` whose CPU time is counted, with their children's")
 	flags.StringSliceVar(&environment.AdminEndpoints, "admin-endpoints", nil, "workers' admin `URLs`, for their CPU time if there are no --worker-pids")
-	flags.DurationVar(&environment.StalenessBound, "staleness-bound", 30*time.Second, "age from which an invisible direct write is a wrong answer")
+	flags.DurationVar(&environment.StalenessBound, "staleness-bound", defaultStalenessBound, "age from which an invisible direct write is a wrong answer")
 	flags.BoolVar(&environment.IsTTLCache, "ttl-cache", false, "the server promises only the staleness bound, so all writes go straight to the store")
 	flags.StringVar(&options.RunID, "run-id", "", "`name` in the datasets' prefixes (default: a new one)")
 	if scenario.IsShardable {
@@ -60,10 +60,8 @@ func newScenarioCommand(scenario *bench.Scenario) *cobra.Command {
 				return err
 			}
 		}
-		if connection.usesTLS || connection.authorityPath != "" {
-			if environment.TLS, err = config.LoadClientTLS(connection.authorityPath); err != nil {
-				return err
-			}
+		if environment.TLS, err = connection.loadTLS(); err != nil {
+			return err
 		}
 		defer holdBallast()()
 		var printErr error

@@ -43,10 +43,16 @@ func (f *clientFlags) loadSettings(ctx context.Context) (settings clientSettings
 	if settings.accessKeyID, settings.secret, err = config.LoadCredentials(ctx); err != nil {
 		return settings, err
 	}
-	if f.usesTLS || f.authorityPath != "" {
-		settings.tls, err = config.LoadClientTLS(f.authorityPath)
-	}
+	settings.tls, err = f.loadTLS()
 	return settings, err
+}
+
+// loadTLS returns nil for plain TCP.
+func (f *clientFlags) loadTLS() (*tls.Config, error) {
+	if !f.usesTLS && f.authorityPath == "" {
+		return nil, nil
+	}
+	return config.LoadClientTLS(f.authorityPath)
 }
 
 // serverFlags holds the flags of every subcommand that authenticates clients.

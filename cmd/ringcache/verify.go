@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,7 +12,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/config"
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/router"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/verify"
 )
@@ -89,7 +87,7 @@ func (f *verifyFlags) completeConfig(ctx context.Context, arguments []string) (e
 		if c.Prefix, err = config.ParseRemotePath(arguments[0]); err != nil {
 			return err
 		}
-		c.Prefix = object.Path(strings.TrimSuffix(string(c.Prefix), "/") + "/")
+		c.Prefix = config.ToDirectory(c.Prefix)
 	}
 	if f.allowsErrors {
 		c.OutageTimeout = outageTimeout
@@ -101,7 +99,7 @@ func (f *verifyFlags) completeConfig(ctx context.Context, arguments []string) (e
 	if c.Store, err = store.New(ctx, store.Config{Endpoint: f.storeEndpoint, Profile: f.storeProfile}); err != nil {
 		return err
 	}
-	routes, err := router.Dial(ctx, settings.endpoints, router.Config{Dial: settings.getDialConfig()})
+	routes, err := settings.dialRouter(ctx, 0)
 	if err != nil {
 		return err
 	}

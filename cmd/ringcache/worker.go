@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -81,9 +80,7 @@ func (f *workerFlags) completeConfig(ctx context.Context) (err error) {
 	if c.Control, err = config.ParseRemotePath(f.control); err != nil {
 		return fmt.Errorf("--control: %w", err)
 	}
-	if !strings.HasSuffix(string(c.Control), "/") {
-		c.Control += "/"
-	}
+	c.Control = config.ToDirectory(c.Control)
 	c.MemoryLimit, c.DiskLimit, c.Logger = int64(f.memoryLimit), int64(f.diskLimit), slog.Default()
 	c.S3Domains, c.Version = f.server.domains, getVersion()
 	if c.Keys, c.ServerTLS, err = f.server.load(ctx); err != nil {
