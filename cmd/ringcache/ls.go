@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/loxbridge/ringcache/client"
-	"github.com/loxbridge/ringcache/internal/config"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -82,13 +81,4 @@ func appendListingLine(line []byte, name string, version object.Fingerprint) []b
 	line = append(time.Unix(version.LastModified, 0).UTC().AppendFormat(line, time.RFC3339), ' ')
 	line = append(append(line, padding[min(len(size), len(padding)):]...), size...)
 	return append(append(append(line, "  "...), quoteIfUnsafe(name)...), '\n')
-}
-
-func formatPath(path object.Path) string { return quoteIfUnsafe(config.FormatRemotePath(path)) }
-
-func wrapPathError(path object.Path, err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("%s: %w", formatPath(path), err)
 }

@@ -6,9 +6,15 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
+
+	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/object"
 )
 
 // isJSONOutput reports whether --json is set.
@@ -61,4 +67,21 @@ func quoteIfUnsafe(text string) string {
 		return strconv.Quote(text)
 	}
 	return text
+}
+
+func formatPath(path object.Path) string { return quoteIfUnsafe(config.FormatRemotePath(path)) }
+
+func wrapPathError(path object.Path, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", formatPath(path), err)
+}
+
+func formatTime(unixSeconds int64) string {
+	return time.Unix(unixSeconds, 0).UTC().Format(time.RFC3339)
+}
+
+func formatAmount(objectCount, byteCount int64) string {
+	return english.Plural(int(objectCount), "object", "") + " (" + humanize.IBytes(uint64(byteCount)) + ")"
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -36,10 +35,6 @@ func newObjectRecord(path object.Path, version object.Fingerprint) *objectRecord
 		record.Size, record.ETag, record.LastModified = version.Size, version.ETag.String(), formatTime(version.LastModified)
 	}
 	return record
-}
-
-func formatTime(unixSeconds int64) string {
-	return time.Unix(unixSeconds, 0).UTC().Format(time.RFC3339)
 }
 
 func newStatCommand() *cobra.Command {
