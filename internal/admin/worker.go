@@ -118,11 +118,8 @@ func (w *Worker) getStatus() Status {
 
 func (w *Worker) getPathStatus(_ context.Context, caller *auth.Key, key []byte) (status PathStatus, err error) {
 	path := object.Path(key)
-	if err := path.Validate(); err != nil {
+	if err := native.AuthorizeObject(caller, auth.Read, path); err != nil {
 		return status, err
-	}
-	if !caller.Allows(auth.Read, path) {
-		return status, object.ErrAccessDenied.Withf("access key ID %q may not read %q", caller.ID, path)
 	}
 	w.Runtime.Inspect(func(n *node.Node) {
 		known := n.Owner.Peek(path, n.Network.Now())

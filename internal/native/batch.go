@@ -49,7 +49,7 @@ func (r *Remote) StatHits(ctx context.Context, paths []object.Path, onHit func(i
 func (h *handler) serveStatHits(request *rpc.Request, reply *rpc.Reply) {
 	for d := (decoder{data: request.Payload}); len(d.data) > 0 && len(reply.Head) < maxBatchHeadSize; {
 		path, info, isHit := object.Path(d.readString()), object.Info{}, false
-		if !d.isTruncated && authorizeObject(request.Caller, auth.Read, path) == nil {
+		if !d.isTruncated && AuthorizeObject(request.Caller, auth.Read, path) == nil {
 			info, isHit = h.config.Cached.TryStat(StatRequest{Path: path}, request.Now)
 		}
 		if reply.Head = append(reply.Head, byte(setIf(isHit, 1))); isHit {

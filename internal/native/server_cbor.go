@@ -52,15 +52,15 @@ func authorizeCall(request *rpc.Request, in *arguments) error {
 	case methodHeadBucket:
 		return cmp.Or(in.Path.ValidatePrefix(), checkAccess(caller.AllowsBucket(in.Path.Bucket()), caller, in.Path))
 	case methodCreateBucket, methodDeleteBucket:
-		return authorizePrefix(caller, auth.Write, object.NewPath(in.Path.Bucket(), ""))
+		return AuthorizePrefix(caller, auth.Write, object.NewPath(in.Path.Bucket(), ""))
 	case methodSync, methodListParts:
-		return authorizeObject(caller, auth.Read, in.Path)
+		return AuthorizeObject(caller, auth.Read, in.Path)
 	case methodSyncPrefix, methodListUploads:
-		return authorizePrefix(caller, auth.Read, in.Path)
+		return AuthorizePrefix(caller, auth.Read, in.Path)
 	case methodCopy, methodUploadPartCopy:
-		return cmp.Or(authorizeObject(caller, auth.Write, in.Path), authorizeObject(caller, auth.Read, in.Source.Path))
+		return cmp.Or(AuthorizeObject(caller, auth.Write, in.Path), AuthorizeObject(caller, auth.Read, in.Source.Path))
 	}
-	return authorizeObject(caller, auth.Write, in.Path)
+	return AuthorizeObject(caller, auth.Write, in.Path)
 }
 
 func validateArguments(method uint8, in *arguments) error {

@@ -35,7 +35,7 @@ func parseListRequest(request *rpc.Request) (object.ListRequest, error) {
 	if err != nil {
 		return listRequest, err
 	}
-	return listRequest, authorizePrefix(request.Caller, auth.Read, listRequest.Prefix)
+	return listRequest, AuthorizePrefix(request.Caller, auth.Read, listRequest.Prefix)
 }
 
 func setPageReply(reply *rpc.Reply, page *object.ListPage) {

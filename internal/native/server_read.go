@@ -140,7 +140,7 @@ func parseLookup(request *rpc.Request, lookup *Lookup) (flags, error) {
 	if err != nil {
 		return 0, err
 	}
-	return bits, authorizeObject(request.Caller, auth.Read, lookup.Path)
+	return bits, AuthorizeObject(request.Caller, auth.Read, lookup.Path)
 }
 
 func parseBlockRequest(request *rpc.Request, block *BlockRequest) error {
@@ -148,7 +148,7 @@ func parseBlockRequest(request *rpc.Request, block *BlockRequest) error {
 		return err
 	}
 	block.IsForwarded = block.IsForwarded && request.IsFromPeer()
-	return authorizeObject(request.Caller, auth.Read, block.Path)
+	return AuthorizeObject(request.Caller, auth.Read, block.Path)
 }
 
 func setLookupReply(reply *rpc.Reply, result *ReadResult, bits flags) {
@@ -158,25 +158,4 @@ func setLookupReply(reply *rpc.Reply, result *ReadResult, bits flags) {
 
 func setBlockReply(reply *rpc.Reply, data Buffer) {
 	reply.Head, reply.Data, reply.Owner = append(reply.Head, byte(setIf(data.IsHot, flagIsDataHot))), data.Bytes, data.Owner
-}
-
-func authorizeObject(caller *auth.Key, access auth.Access, path object.Path) error {
-	if err := path.Validate(); err != nil {
-		return err
-	}
-	return checkAccess(caller.Allows(access, path), caller, path)
-}
-
-func authorizePrefix(caller *auth.Key, access auth.Access, prefix object.Path) error {
-	if err := prefix.ValidatePrefix(); err != nil {
-		return err
-	}
-	return checkAccess(caller.Allows(access, prefix), caller, prefix)
-}
-
-func checkAccess(isAllowed bool, caller *auth.Key, path object.Path) error {
-	if isAllowed {
-		return nil
-	}
-	return object.ErrAccessDenied.Withf("access key ID %q has no grant for this operation on %q", caller.ID, path)
 }

@@ -154,7 +154,7 @@ type pinRequest struct {
 // servePin returns once every worker has applied the change.
 func (s *Service) servePin(ctx context.Context, caller *auth.Key, request pinRequest) (struct{}, error) {
 	for _, prefix := range request.Prefixes {
-		if err := authorize(caller, auth.Write, prefix); err != nil {
+		if err := native.AuthorizePrefix(caller, auth.Write, prefix); err != nil {
 			return struct{}{}, err
 		}
 	}

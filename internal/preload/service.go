@@ -63,16 +63,6 @@ func (s *Service) Close() {
 	s.background.Wait()
 }
 
-func authorize(caller *auth.Key, access auth.Access, path object.Path) error {
-	if err := path.ValidatePrefix(); err != nil {
-		return err
-	}
-	if !caller.Allows(access, path) {
-		return object.ErrAccessDenied.Withf("access key ID %q has no grant for this operation on %q", caller.ID, path)
-	}
-	return nil
-}
-
 type loadRequest struct {
 	Runs        []datapath.Run
 	IsCheckOnly bool
@@ -96,7 +86,7 @@ func (s *Service) serveLoad(ctx context.Context, caller *auth.Key, request loadR
 	var group sync.WaitGroup
 	defer group.Wait()
 	for i, run := range request.Runs {
-		if results[i].Error = object.ToError(authorize(caller, auth.Read, run.Path)); results[i].Error != nil {
+		if results[i].Error = object.ToError(native.AuthorizePrefix(caller, auth.Read, run.Path)); results[i].Error != nil {
 			continue
 		}
 		slotCount := min(max(run.Length()*fullRunSlots/native.RunSize, 1), fullRunSlots)
@@ -125,7 +115,7 @@ func newMatcher(caller *auth.Key, access auth.Access, selection Selection) (func
 		paths[path] = true
 	}
 	for _, path := range slices.Concat(selection.Prefixes, selection.Paths) {
-		if err := authorize(caller, access, path); err != nil {
+		if err := native.AuthorizePrefix(caller, access, path); err != nil {
 			return nil, err
 		}
 	}

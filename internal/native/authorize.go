@@ -1,0 +1,29 @@
+package native
+
+import (
+	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// AuthorizeObject returns an error unless path can name an object and caller has access to it.
+func AuthorizeObject(caller *auth.Key, access auth.Access, path object.Path) error {
+	if err := path.Validate(); err != nil {
+		return err
+	}
+	return checkAccess(caller.Allows(access, path), caller, path)
+}
+
+// AuthorizePrefix returns an error unless prefix is valid and caller has access to everything under it.
+func AuthorizePrefix(caller *auth.Key, access auth.Access, prefix object.Path) error {
+	if err := prefix.ValidatePrefix(); err != nil {
+		return err
+	}
+	return checkAccess(caller.Allows(access, prefix), caller, prefix)
+}
+
+func checkAccess(isAllowed bool, caller *auth.Key, path object.Path) error {
+	if isAllowed {
+		return nil
+	}
+	return object.ErrAccessDenied.Withf("access key ID %q has no grant for this operation on %q", caller.ID, path)
+}
