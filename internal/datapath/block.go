@@ -92,7 +92,7 @@ func (s *Service) syncChangedPath(ctx context.Context, path object.Path) error {
 
 // ReadBlock implements native.ReadService.
 func (s *Service) ReadBlock(ctx context.Context, request native.BlockRequest) (native.Buffer, error) {
-	if !isInOneBlock(&request) {
+	if !isValidBlockRequest(&request) {
 		return native.Buffer{}, object.ErrInvalidArgument.Withf("%d bytes at offset %d are not within one block of an object of %d bytes",
 			request.Length, request.Offset, request.Version.Size)
 	}

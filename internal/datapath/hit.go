@@ -35,7 +35,7 @@ func (s *Service) TryRead(request native.ReadRequest, now clock.Time) (result na
 	if result.Fingerprint, ok = s.owner.TryLookup(request.Path, now); !ok || !result.Exists() {
 		return result, ok
 	}
-	offset, length := resolveInFirstBlock(request.Range, result.Size)
+	offset, length := native.ResolveInFirstBlock(request.Range, result.Size)
 	if length == 0 {
 		if request.NeedsAttributes {
 			if result.Attributes, ok = s.findAttributes(request.Path, result.Fingerprint, false); !ok {
@@ -63,7 +63,7 @@ func (s *Service) TryRead(request native.ReadRequest, now clock.Time) (result na
 
 // TryReadBlock implements native.CachedService.
 func (s *Service) TryReadBlock(request native.BlockRequest) (native.Buffer, bool) {
-	if request.Length == 0 || !isInOneBlock(&request) {
+	if request.Length == 0 || !isValidBlockRequest(&request) {
 		return native.Buffer{}, false
 	}
 	key := blockcache.Key{Path: request.Path, Index: request.Offset / native.BlockSize}
@@ -79,22 +79,12 @@ func (s *Service) serveHit(hit blockcache.Hit, from source, path object.Path, ve
 	return native.Buffer{Bytes: hit.Data, Owner: hit.Owner, IsHot: s.recordRequest(path, version, blockIndex, len(hit.Data))}
 }
 
-func isInOneBlock(request *native.BlockRequest) bool {
-	return request.Version.Exists() && request.Offset >= 0 && request.Offset < request.Version.Size && request.Version.Size <= maxObjectSize &&
-		request.Length >= 0 && request.Length <= min(request.Version.Size-request.Offset, native.BlockSize-request.Offset%native.BlockSize)
+func isValidBlockRequest(request *native.BlockRequest) bool {
+	return request.IsInOneBlock() && request.Version.Size <= maxObjectSize
 }
 
 // maxObjectSize keeps a block index within the 31 bits that the cache stores.
 const maxObjectSize = native.BlockSize << 30
-
-// resolveInFirstBlock returns the part of a range that lies in block 0.
-func resolveInFirstBlock(selected object.Range, size int64) (offset, length int64) {
-	offset, length, err := selected.Resolve(size)
-	if err != nil || offset >= native.BlockSize {
-		return 0, 0
-	}
-	return offset, min(length, native.BlockSize-offset)
-}
 
 // findAttributes returns the cached attributes of version. It blocks only if readsDisk is true.
 func (s *Service) findAttributes(path object.Path, version object.Fingerprint, readsDisk bool) (object.Attributes, bool) {

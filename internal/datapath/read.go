@@ -106,7 +106,7 @@ func (r *reader) attemptRead(ctx context.Context, isFirst bool) (result native.R
 // readFirstBlock sets result.Data, and result.Attributes if they are needed and cached with the block.
 // It returns the store response that supplied the bytes, unless it was given one.
 func (r *reader) readFirstBlock(ctx context.Context, result *native.ReadResult, observed *response) (hasAttributes bool, _ *response, err error) {
-	offset, length := resolveInFirstBlock(r.selected, result.Size)
+	offset, length := native.ResolveInFirstBlock(r.selected, result.Size)
 	if length == 0 {
 		return false, observed, nil
 	}

@@ -187,7 +187,7 @@ func decodeBlockRequest(payload []byte, request *BlockRequest) error {
 		return err
 	}
 	size, offset, length := request.Version.Size, request.Offset, request.Length
-	if !request.Version.Exists() || offset < 0 || offset >= size || length < 0 || length > min(size-offset, BlockSize-offset%BlockSize) {
+	if !request.IsInOneBlock() {
 		return object.ErrInvalidArgument.Withf("%d bytes at offset %d are not within one block of an existing version of %d bytes", length, offset, size)
 	}
 	request.ReadBehind, request.ReadAhead = min(max(request.ReadBehind, 0), offset), min(max(request.ReadAhead, 0), size-offset-length)

@@ -64,11 +64,11 @@ func (l *Lookup) CallOn(ctx context.Context, service ReadService) (result ReadRe
 	return result, err
 }
 
-// CountFirstBlockBytes returns the number of bytes of byteRange that lie in block 0 of an object of the given size.
-func CountFirstBlockBytes(byteRange object.Range, size int64) int64 {
-	offset, length, err := byteRange.Resolve(size)
-	if err != nil {
-		return 0
+// ResolveInFirstBlock returns the part of selected that lies in block 0 of an object of the given size.
+func ResolveInFirstBlock(selected object.Range, size int64) (offset, length int64) {
+	offset, length, err := selected.Resolve(size)
+	if err != nil || offset >= BlockSize {
+		return 0, 0
 	}
-	return max(min(length, BlockSize-offset), 0)
+	return offset, min(length, BlockSize-offset)
 }

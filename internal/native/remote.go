@@ -79,7 +79,7 @@ func (r *Remote) lookupOnLane(ctx context.Context, lane rpc.Lane, lookup *Lookup
 	}
 	var expectedSize int64
 	if !lookup.IsStat {
-		expectedSize = CountFirstBlockBytes(lookup.Range, result.Size)
+		_, expectedSize = ResolveInFirstBlock(lookup.Range, result.Size)
 	}
 	result.Heat = Heat(bits & heatMask)
 	result.Data, err = takeData(call, bits, expectedSize)

@@ -103,6 +103,12 @@ type BlockRequest struct {
 	IsForwarded bool
 }
 
+// IsInOneBlock reports whether the version exists, and the requested bytes lie within one of its blocks.
+func (r *BlockRequest) IsInOneBlock() bool {
+	return r.Version.Exists() && r.Offset >= 0 && r.Offset < r.Version.Size &&
+		r.Length >= 0 && r.Length <= min(r.Version.Size-r.Offset, BlockSize-r.Offset%BlockSize)
+}
+
 // HashBlock returns the placement hash of a block. The first run lives with the path's owner.
 func HashBlock(path object.Path, blockIndex int64) uint64 {
 	if blockIndex < BlocksPerRun {

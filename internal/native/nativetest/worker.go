@@ -107,8 +107,8 @@ func (w *Worker) getCached(path object.Path) (native.ReadResult, bool) {
 func (w *Worker) TryRead(request native.ReadRequest, _ clock.Time) (native.ReadResult, bool) {
 	result, ok := w.getCached(request.Path)
 	if ok {
-		offset, _, _ := request.Range.Resolve(result.Size)
-		result.Data = w.newBuffer(result.Data.Bytes[min(offset, native.BlockSize):][:native.CountFirstBlockBytes(request.Range, result.Size)])
+		offset, length := native.ResolveInFirstBlock(request.Range, result.Size)
+		result.Data = w.newBuffer(result.Data.Bytes[offset:][:length])
 	}
 	return result, ok
 }
@@ -139,8 +139,8 @@ func (w *Worker) Read(ctx context.Context, request native.ReadRequest) (result n
 	var data []byte
 	for err = object.ErrVersionChanged; errors.Is(err, object.ErrVersionChanged); {
 		if result.Info, err = w.Head(ctx, request.Path); err == nil {
-			offset, _, _ := request.Range.Resolve(result.Size)
-			data, err = w.readRange(ctx, request.Path, result.Fingerprint, offset, native.CountFirstBlockBytes(request.Range, result.Size))
+			offset, length := native.ResolveInFirstBlock(request.Range, result.Size)
+			data, err = w.readRange(ctx, request.Path, result.Fingerprint, offset, length)
 		}
 	}
 	if err = w.runHook(ctx, "Read", request.Path, err); err == nil {
