@@ -1,0 +1,86 @@
+package datapath
+
+import (
+	"context"
+	"errors"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+var (
+	errTooManyFlights = object.ErrThrottled.Withf("%d fetches are already in progress on this worker", maxFlightCount)
+	// errLookAgain ends a flight that fetched nothing, because the block is cached or was not needed.
+	errLookAgain = errors.New("datapath: look for the block again")
+)
+
+type flightKey struct {
+	path object.Path
+	// version has no Last-Modified, except in the key of a probe for attributes.
+	version    object.Fingerprint
+	blockIndex int64
+	// isFromPeer keeps a forwarded request from waiting for a copy, so that two workers whose rings differ never wait
+	// for each other.
+	isFromPeer bool
+}
+
+func newBlockKey(path object.Path, version object.Fingerprint, blockIndex int64) flightKey {
+	version.LastModified = 0
+	return flightKey{path: path, version: version, blockIndex: blockIndex}
+}
+
+// flight is the shared fetch of one block. Its other fields may be read once done is closed.
+// It stays in Service.flights until both tiers have been offered the block.
+type flight struct {
+	key  flightKey
+	done chan struct{}
+	// removed is closed when the flight leaves Service.flights.
+	removed  chan struct{}
+	data     []byte
+	response *response // nil for a copy from a peer
+	err      error
+}
+
+func (f *flight) wait(ctx context.Context) error {
+	select {
+	case <-f.done:
+		return f.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// addFlightLocked replaces any other flight of key, which still ends by itself.
+func (s *Service) addFlightLocked(key flightKey) *flight {
+	f := &flight{key: key, done: make(chan struct{}), removed: make(chan struct{})}
+	s.flights[key] = f
+	return f
+}
+
+func (s *Service) removeFlight(f *flight) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if close(f.removed); s.flights[f.key] == f {
+		delete(s.flights, f.key)
+	}
+}
+
+// failFlights ends flights with err. If the version has left the store, it syncs the path first.
+func (s *Service) failFlights(ctx context.Context, flights []*flight, err error) {
+	if len(flights) > 0 && errors.Is(err, object.ErrVersionChanged) && !flights[0].key.isFromPeer {
+		err = s.syncChangedPath(ctx, flights[0].key.path)
+	}
+	for _, f := range flights {
+		f.err = err
+		s.removeFlight(f)
+		close(f.done)
+	}
+}
+
+// syncChangedPath returns object.ErrVersionChanged once path is synced.
+func (s *Service) syncChangedPath(ctx context.Context, path object.Path) error {
+	s.counters.versionChangeCount.Add(1)
+	if err := s.cluster.Sync(ctx, path); err != nil {
+		return object.ErrUnavailable.Withf("the object changed in the store, and its sync failed: %v", err)
+	}
+	return object.ErrVersionChanged
+}
