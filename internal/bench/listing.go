@@ -33,9 +33,7 @@ func (r *run) startOtherStats(ctx context.Context) (stop func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &load{run: r, callers: callers, workload: func(c *caller, sequence int64) meter.Outcome {
-		return c.statFile(files.getFile(getShuffledIndex(r.shardSeed, sequence, files.count)))
-	}}
+	l := &load{run: r, callers: callers, workload: r.statEpochs(files)}
 	return l.runInBackground(ctx, r.Rate), nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math/bits"
+	"slices"
 	"unsafe"
 
 	"github.com/loxbridge/ringcache/internal/object"
@@ -89,8 +90,8 @@ func encodeHeader(block *Block) record {
 	header = binary.LittleEndian.AppendUint16(header, uint16(attributesLength))
 	header = binary.LittleEndian.AppendUint64(header, uint64(block.Info.LastModified))
 	header = append(append(append(header, block.Path...), contentID...), attributes...)
-	for start := 0; start < len(block.Data); start += chunkSize {
-		header = binary.LittleEndian.AppendUint32(header, computeChecksum(block.Data[start:min(start+chunkSize, len(block.Data))]))
+	for chunk := range slices.Chunk(block.Data, chunkSize) {
+		header = binary.LittleEndian.AppendUint32(header, computeChecksum(chunk))
 	}
 	binary.LittleEndian.PutUint32(header, computeChecksum(header[4:]))
 	return header

@@ -1,6 +1,7 @@
 package nodehost
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -73,7 +74,7 @@ func (r *Runtime) HandleMessage(payload []byte) {
 
 func decodeMessage(payload []byte) (any, error) {
 	if len(payload) == 0 {
-		return nil, fmt.Errorf("the payload is empty")
+		return nil, errors.New("the payload is empty")
 	}
 	if payload[0] == membershipLane {
 		message := new(membership.Message)

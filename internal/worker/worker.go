@@ -81,8 +81,8 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (w *worker) close() {
-	for i := len(w.closers) - 1; i >= 0; i-- {
-		w.closers[i]()
+	for _, closePart := range slices.Backward(w.closers) {
+		closePart()
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -50,8 +51,8 @@ type server struct {
 }
 
 func (s *server) stop() {
-	for index := len(s.cleanups) - 1; index >= 0; index-- {
-		s.cleanups[index]()
+	for _, cleanUp := range slices.Backward(s.cleanups) {
+		cleanUp()
 	}
 }
 
