@@ -49,7 +49,7 @@ func (l *load) runUntil(ctx context.Context, rate float64, endAt time.Duration) 
 	schedulerCount := min(int(rate/ratePerScheduler)+1, len(l.callers))
 	for index := range schedulerCount {
 		// Idle callers receive in turn, so every caller is used. The buffer fills only while all are busy, and then
-		// spares each operation a switch to the scheduler, which would otherwise limit the rate.
+		// saves each operation a switch to the scheduler, which would otherwise limit the rate.
 		schedule := make(chan time.Duration, len(l.callers)/schedulerCount)
 		for callerIndex := index; callerIndex < len(l.callers); callerIndex += schedulerCount {
 			group.Go(func() {
@@ -69,7 +69,7 @@ func (l *load) runUntil(ctx context.Context, rate float64, endAt time.Duration) 
 }
 
 // scheduleArrivals sends the times of a Poisson process, each when it is due. While every caller is busy it falls
-// behind and keeps the times, so that the wait counts as latency. It gives up a second after endAt.
+// behind and keeps the times, so that the wait counts as latency. It stops a second after endAt.
 func scheduleArrivals(ctx context.Context, schedule chan<- time.Duration, arrivals draw, rate float64, endAt time.Duration) (unsentCount int64) {
 	now := getElapsed()
 	for next := float64(now); ctx.Err() == nil; {

@@ -214,8 +214,8 @@ func (c *Cache) putInMemory(header record, data []byte, admission Admission) {
 	}
 }
 
-// enterDisk takes one of slots. It fails if the disk is so slow that the store is the better source.
-func (c *Cache) enterDisk(slots chan struct{}) bool {
+// acquireDiskSlot takes one of slots. It fails if the disk is so slow that the store is the better source.
+func (c *Cache) acquireDiskSlot(slots chan struct{}) bool {
 	select {
 	case slots <- struct{}{}:
 		return true
@@ -231,7 +231,7 @@ func (c *Cache) enterDisk(slots chan struct{}) bool {
 }
 
 func (c *Cache) putOnDisk(header record, data []byte, admission Admission) {
-	if !c.enterDisk(c.diskWriters) {
+	if !c.acquireDiskSlot(c.diskWriters) {
 		return
 	}
 	defer func() { <-c.diskWriters }()

@@ -46,13 +46,13 @@ func (c *Cache) readFromDisk(key Key, offset, length int, isAccess bool, accept 
 		return Hit{}, false
 	}
 	defer s.Release()
-	if !c.enterDisk(c.diskReaders) {
+	if !c.acquireDiskSlot(c.diskReaders) {
 		return Hit{}, false
 	}
 	defer func() { <-c.diskReaders }()
 	// A block that is read in pieces is read whole, and offered to the memory tier, on the second piece.
 	isWhole := isAccess && (e.size <= wholeReadSize || length > int(e.size)/2 ||
-		c.recentPartialReads[hash%uint64(len(c.recentPartialReads))].Swap(hash) == hash && c.memory.offer(hash, int(e.size)))
+		c.recentPartialReads[hash%uint64(len(c.recentPartialReads))].Swap(hash) == hash && c.memory.checkAdmission(hash, int(e.size)))
 	bufferSize := int(e.size)
 	if !isWhole {
 		bufferSize = min(bufferSize, maxHeaderSize+length+2*chunkSize)

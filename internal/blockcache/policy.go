@@ -114,8 +114,8 @@ func (t *tier) decideAdmissionLocked(hash uint64, size int) (isAdmitted, isProve
 	return beforeLast > t.victimTick, true
 }
 
-// offer reports whether a block would be admitted. If not, it counts as a rejected access.
-func (t *tier) offer(hash uint64, size int) bool {
+// checkAdmission reports whether a block would be admitted. If not, it counts as a rejected access.
+func (t *tier) checkAdmission(hash uint64, size int) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	isAdmitted, _ := t.decideAdmissionLocked(hash, size)

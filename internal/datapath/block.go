@@ -52,7 +52,7 @@ func (s *Service) readBlock(ctx context.Context, request *native.BlockRequest, o
 		if err == nil {
 			return s.serveFetched(f, offset, request.Length), f, nil
 		}
-		if !errors.Is(err, errLookAgain) {
+		if !errors.Is(err, errRetryLookup) {
 			return native.Buffer{}, nil, err
 		}
 	}
@@ -145,8 +145,8 @@ func (s *Service) releaseUnneeded(ctx context.Context, request *native.BlockRequ
 	for end > index && end-first < blockLimit && first > base && !isCached[first-1-runStart] {
 		first--
 	}
-	s.failFlights(ctx, claimed[:first-base], errLookAgain)
-	s.failFlights(ctx, claimed[end-base:], errLookAgain)
+	s.failFlights(ctx, claimed[:first-base], errRetryLookup)
+	s.failFlights(ctx, claimed[end-base:], errRetryLookup)
 	return claimed[first-base : end-base]
 }
 

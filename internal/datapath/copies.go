@@ -55,7 +55,7 @@ func (s *Service) handOver(ctx context.Context, block *blockcache.Block) bool {
 // copyFromHolder completes f with the whole block from its holder, or from the store if the holder does not answer.
 func (s *Service) copyFromHolder(ctx context.Context, holder ring.Member, request native.BlockRequest, f *flight) {
 	if s.isCached(request.Path, request.Version, f.key.blockIndex) {
-		s.failFlights(ctx, []*flight{f}, errLookAgain)
+		s.failFlights(ctx, []*flight{f}, errRetryLookup)
 		return
 	}
 	offset, length := f.key.blockIndex*native.BlockSize, getBlockLength(request.Version.Size, f.key.blockIndex)

@@ -9,8 +9,8 @@ import (
 
 var (
 	errTooManyFlights = object.ErrThrottled.Withf("%d fetches are already in progress on this worker", maxFlightCount)
-	// errLookAgain ends a flight that fetched nothing, because the block is cached or was not needed.
-	errLookAgain = errors.New("datapath: look for the block again")
+	// errRetryLookup ends a flight that fetched nothing, because the block is cached or was not needed.
+	errRetryLookup = errors.New("datapath: repeat the cache lookup of the block")
 )
 
 type flightKey struct {

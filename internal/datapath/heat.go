@@ -22,8 +22,8 @@ const (
 	copyPeriodShift = 6
 )
 
-// heatTable tracks the most requested blocks. Requests for a slot's other blocks wear its counts down until one of
-// them takes it. Concurrent updates can be lost.
+// heatTable tracks the most requested blocks. Requests for a slot's other blocks decrement its counts until one of
+// them replaces it. Concurrent updates can be lost.
 type heatTable [1 << 14]atomic.Uint64
 
 type heat struct {

@@ -61,7 +61,7 @@ func (s *Service) Observe(ctx context.Context, path object.Path, hint any) (vers
 	if path = path.Clone(); contended != nil && needed.needsData {
 		observed, err = s.observeByGet(ctx, path, needed, object.Fingerprint{})
 	} else {
-		observed, err = s.observe(ctx, path, needed, false)
+		observed, err = s.observePath(ctx, path, needed, false)
 	}
 	if err != nil {
 		return object.Fingerprint{}, nil, err
@@ -75,9 +75,9 @@ func (s *Service) Observe(ctx context.Context, path object.Path, hint any) (vers
 	return observed.info.Fingerprint, observed, nil
 }
 
-// observe makes the one request that is most likely to supply everything that is needed and not cached.
+// observePath makes the one request that is most likely to supply everything that is needed and not cached.
 // If isProbe is true, the response has attributes.
-func (s *Service) observe(ctx context.Context, path object.Path, needed *demand, isProbe bool) (*response, error) {
+func (s *Service) observePath(ctx context.Context, path object.Path, needed *demand, isProbe bool) (*response, error) {
 	if !needed.needsData {
 		return s.observeByHead(ctx, path)
 	}

@@ -87,7 +87,7 @@ func (s *Service) loadBlock(ctx context.Context, run *Run, index int64) error {
 			case <-ctx.Done():
 				return ctx.Err()
 			}
-			if hasFetched = f.err == nil; !hasFetched && !errors.Is(f.err, errLookAgain) {
+			if hasFetched = f.err == nil; !hasFetched && !errors.Is(f.err, errRetryLookup) {
 				return f.err
 			}
 		}

@@ -17,7 +17,8 @@ const maxReadAttempts = 16
 type demand struct {
 	needsAttributes, needsData bool
 	selected                   object.Range
-	// isCold is true if no version of the needed bytes was cached when the request missed.
+	// isCold is true if no version of the needed bytes was cached when the request missed. The owner's event loop reads
+	// it, and must not wait for the disk. observePath looks again, because a takeover or another fetch can come between.
 	isCold bool
 }
 
@@ -26,13 +27,13 @@ func (d *demand) FetchesData() bool { return d.isCold }
 
 // Stat implements native.ReadService.
 func (s *Service) Stat(ctx context.Context, request native.StatRequest) (object.Info, error) {
-	result, err := s.serve(ctx, request.Path, &demand{needsAttributes: request.NeedsAttributes})
+	result, err := s.serveDemand(ctx, request.Path, &demand{needsAttributes: request.NeedsAttributes})
 	return result.Info, err
 }
 
 // Read implements native.ReadService.
 func (s *Service) Read(ctx context.Context, request native.ReadRequest) (native.ReadResult, error) {
-	return s.serve(ctx, request.Path, &demand{needsAttributes: request.NeedsAttributes, needsData: true, selected: request.Range})
+	return s.serveDemand(ctx, request.Path, &demand{needsAttributes: request.NeedsAttributes, needsData: true, selected: request.Range})
 }
 
 // reader is the state of one Stat or Read.
@@ -45,7 +46,7 @@ type reader struct {
 	contention *contention
 }
 
-func (s *Service) serve(ctx context.Context, path object.Path, needed *demand) (result native.ReadResult, err error) {
+func (s *Service) serveDemand(ctx context.Context, path object.Path, needed *demand) (result native.ReadResult, err error) {
 	r := reader{Service: s, demand: needed, path: path, arrivedAt: clock.Now()}
 	for attempt := range maxReadAttempts {
 		if result, err = r.attemptRead(ctx, attempt == 0); !errors.Is(err, object.ErrVersionChanged) {
@@ -163,7 +164,7 @@ func (s *Service) joinProbe(path object.Path, version object.Fingerprint, needed
 	key.path = path.Clone()
 	probe := s.addFlightLocked(key)
 	err := s.startTaskLocked(func(ctx context.Context) {
-		probe.response, probe.err = s.observe(ctx, key.path, needed, true)
+		probe.response, probe.err = s.observePath(ctx, key.path, needed, true)
 		if probe.err == nil && probe.response.info.Fingerprint != version {
 			probe.err = s.syncChangedPath(ctx, key.path)
 		}

@@ -21,7 +21,7 @@ const (
 // speculation limits the fetching of blocks that no request waits for yet. With more readers than the cache has room
 // for their read-ahead, such blocks would evict each other unread, and each would be fetched several times.
 type speculation struct {
-	// unread has the hashes of blocks that were fetched ahead and not yet read. A collision forgets one.
+	// unread has the hashes of blocks that were fetched ahead and not yet read. A collision overwrites one.
 	unread      [1 << 12]atomic.Uint64
 	pausedUntil atomic.Int64
 	// prefetchSlots leaves half of Service.streamSlots to the fetches that requests wait for.

@@ -6,7 +6,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// Relay passes calls on to their owner, for a caller that cannot reach the owner or must spare it.
+// Relay passes calls on to their owner, for a caller that cannot reach the owner or must reduce its load.
 // A worker's router implements it.
 type Relay interface {
 	// RelayLookup combines concurrent lookups of one path.

@@ -24,7 +24,7 @@ func exchangeCBOR(call *rpc.Call, request, response any, send func() error) erro
 	return cborResponseDecoder.Unmarshal(call.Data, response)
 }
 
-func (r *Remote) query(ctx context.Context, method uint8, in arguments) (out results, err error) {
+func (r *Remote) sendQuery(ctx context.Context, method uint8, in arguments) (out results, err error) {
 	call := rpc.NewCall(method | r.methodBits)
 	lane := selectLane(method == methodListUploads || method == methodListParts)
 	send := r.client.Call
@@ -35,7 +35,7 @@ func (r *Remote) query(ctx context.Context, method uint8, in arguments) (out res
 	return out, err
 }
 
-func (r *Remote) mutate(ctx context.Context, method uint8, in arguments, body io.Reader) (out results, err error) {
+func (r *Remote) sendMutation(ctx context.Context, method uint8, in arguments, body io.Reader) (out results, err error) {
 	call := rpc.NewCall(method)
 	err = exchangeCBOR(call, &in, &out, func() error { return r.client.Stream(ctx, call, body) })
 	return out, err
@@ -48,37 +48,37 @@ func (r *Remote) GetRing(ctx context.Context) (ring.Document, error) {
 
 // GetRingAfter is GetRing, but omits the members if the worker's ring is not newer than epoch of the same cluster.
 func (r *Remote) GetRingAfter(ctx context.Context, clusterID string, epoch uint64) (ring.Document, error) {
-	out, err := r.query(ctx, methodGetRing, arguments{ClusterID: clusterID, Epoch: epoch})
+	out, err := r.sendQuery(ctx, methodGetRing, arguments{ClusterID: clusterID, Epoch: epoch})
 	return out.Ring, err
 }
 
 // Sync implements MetadataService.
 func (r *Remote) Sync(ctx context.Context, path object.Path, isRemoval bool) error {
-	_, err := r.query(ctx, methodSync, arguments{Path: path, IsRemoval: isRemoval})
+	_, err := r.sendQuery(ctx, methodSync, arguments{Path: path, IsRemoval: isRemoval})
 	return err
 }
 
 // SyncPrefix implements MetadataService.
 func (r *Remote) SyncPrefix(ctx context.Context, prefix object.Path) error {
-	_, err := r.query(ctx, methodSyncPrefix, arguments{Path: prefix})
+	_, err := r.sendQuery(ctx, methodSyncPrefix, arguments{Path: prefix})
 	return err
 }
 
 // Peek implements MetadataService. Only a peer may call it.
 func (r *Remote) Peek(ctx context.Context, path object.Path) (object.Fingerprint, bool, error) {
-	out, err := r.query(ctx, methodPeek, arguments{Path: path})
+	out, err := r.sendQuery(ctx, methodPeek, arguments{Path: path})
 	return out.Version, out.IsKnown, err
 }
 
 // Put implements object.Writer.
 func (r *Remote) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
-	out, err := r.mutate(ctx, methodPut, arguments{Path: path, Size: body.Size, Options: object.CopyOptions{PutOptions: options}}, body.Reader)
+	out, err := r.sendMutation(ctx, methodPut, arguments{Path: path, Size: body.Size, Options: object.CopyOptions{PutOptions: options}}, body.Reader)
 	return out.Version.ETag, err
 }
 
 // Copy implements object.Writer.
 func (r *Remote) Copy(ctx context.Context, path object.Path, source object.CopySource, options object.CopyOptions) (object.Fingerprint, error) {
-	out, err := r.mutate(ctx, methodCopy, arguments{Path: path, Source: source, Options: options}, nil)
+	out, err := r.sendMutation(ctx, methodCopy, arguments{Path: path, Source: source, Options: options}, nil)
 	return out.Version, err
 }
 
@@ -86,7 +86,7 @@ func (r *Remote) Copy(ctx context.Context, path object.Path, source object.CopyS
 func (r *Remote) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
 	in := arguments{Path: path}
 	in.Options.Conditions = conditions
-	_, err := r.mutate(ctx, methodDelete, in, nil)
+	_, err := r.sendMutation(ctx, methodDelete, in, nil)
 	return err
 }
 
@@ -94,19 +94,19 @@ func (r *Remote) Delete(ctx context.Context, path object.Path, conditions object
 func (r *Remote) CreateUpload(ctx context.Context, path object.Path, attributes object.Attributes) (string, error) {
 	in := arguments{Path: path}
 	in.Options.Attributes = attributes
-	out, err := r.mutate(ctx, methodCreateUpload, in, nil)
+	out, err := r.sendMutation(ctx, methodCreateUpload, in, nil)
 	return out.UploadID, err
 }
 
 // UploadPart implements object.Writer.
 func (r *Remote) UploadPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
-	out, err := r.mutate(ctx, methodUploadPart, arguments{Path: upload.Path, UploadID: upload.ID, PartNumber: partNumber, Size: body.Size}, body.Reader)
+	out, err := r.sendMutation(ctx, methodUploadPart, arguments{Path: upload.Path, UploadID: upload.ID, PartNumber: partNumber, Size: body.Size}, body.Reader)
 	return out.Version.ETag, err
 }
 
 // UploadPartCopy implements object.Writer.
 func (r *Remote) UploadPartCopy(ctx context.Context, upload object.Upload, partNumber int, source object.CopySource) (object.Fingerprint, error) {
-	out, err := r.mutate(ctx, methodUploadPartCopy, arguments{Path: upload.Path, UploadID: upload.ID, PartNumber: partNumber, Source: source}, nil)
+	out, err := r.sendMutation(ctx, methodUploadPartCopy, arguments{Path: upload.Path, UploadID: upload.ID, PartNumber: partNumber, Source: source}, nil)
 	return out.Version, err
 }
 
@@ -114,19 +114,19 @@ func (r *Remote) UploadPartCopy(ctx context.Context, upload object.Upload, partN
 func (r *Remote) CompleteUpload(ctx context.Context, upload object.Upload, parts []object.Part, conditions object.WriteConditions) (object.ETag, error) {
 	in := arguments{Path: upload.Path, UploadID: upload.ID, Parts: parts}
 	in.Options.Conditions = conditions
-	out, err := r.mutate(ctx, methodCompleteUpload, in, nil)
+	out, err := r.sendMutation(ctx, methodCompleteUpload, in, nil)
 	return out.Version.ETag, err
 }
 
 // AbortUpload implements object.Writer.
 func (r *Remote) AbortUpload(ctx context.Context, upload object.Upload) error {
-	_, err := r.mutate(ctx, methodAbortUpload, arguments{Path: upload.Path, UploadID: upload.ID}, nil)
+	_, err := r.sendMutation(ctx, methodAbortUpload, arguments{Path: upload.Path, UploadID: upload.ID}, nil)
 	return err
 }
 
 // ListBuckets implements object.Catalog. It returns the buckets in which the caller has a grant.
 func (r *Remote) ListBuckets(ctx context.Context) ([]object.Bucket, error) {
-	out, err := r.query(ctx, methodListBuckets, arguments{})
+	out, err := r.sendQuery(ctx, methodListBuckets, arguments{})
 	return out.Buckets, err
 }
 
@@ -151,21 +151,21 @@ func (r *Remote) callOnBucket(ctx context.Context, method uint8, bucket string) 
 	case strings.Contains(bucket, "/"):
 		err = object.ErrInvalidBucketName.Withf("bucket name %q contains a slash", bucket)
 	case method >= methodPut:
-		_, err = r.mutate(ctx, method, in, nil)
+		_, err = r.sendMutation(ctx, method, in, nil)
 	default:
-		_, err = r.query(ctx, method, in)
+		_, err = r.sendQuery(ctx, method, in)
 	}
 	return err
 }
 
 // ListUploads implements object.Catalog.
 func (r *Remote) ListUploads(ctx context.Context, prefix object.Path) ([]object.PendingUpload, error) {
-	out, err := r.query(ctx, methodListUploads, arguments{Path: prefix})
+	out, err := r.sendQuery(ctx, methodListUploads, arguments{Path: prefix})
 	return out.Uploads, err
 }
 
 // ListParts implements object.Catalog.
 func (r *Remote) ListParts(ctx context.Context, upload object.Upload) ([]object.Part, error) {
-	out, err := r.query(ctx, methodListParts, arguments{Path: upload.Path, UploadID: upload.ID})
+	out, err := r.sendQuery(ctx, methodListParts, arguments{Path: upload.Path, UploadID: upload.ID})
 	return out.Parts, err
 }

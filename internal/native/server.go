@@ -36,7 +36,7 @@ type ServerConfig struct {
 	TLS        *tls.Config
 	// OnPeerMessage runs in the read loop of the sender's lane, and owns payload.
 	OnPeerMessage func(payload []byte)
-	// Overload, if it is not nil, refuses late stats and reads. It spares the later blocks of a read, listings and
+	// Overload, if it is not nil, refuses late stats and reads. It exempts the later blocks of a read, listings and
 	// mutations, whose refusal would waste work already done.
 	Overload *overload.Controller
 	rpc.Limits

@@ -32,9 +32,9 @@ func (r *Runtime) Prefetch(paths cpucache.Batch) {
 	}
 }
 
-// await starts a request as one event, and waits for its callback. The event can run after await has returned, so start
+// awaitResult starts a request as one event, and waits for its callback. The event can run after awaitResult has returned, so start
 // must not refer to the caller's request buffer.
-func await[Result any](ctx context.Context, r *Runtime, start func(done func(Result, error))) (Result, error) {
+func awaitResult[Result any](ctx context.Context, r *Runtime, start func(done func(Result, error))) (Result, error) {
 	type outcome struct {
 		result Result
 		err    error
@@ -53,7 +53,7 @@ func await[Result any](ctx context.Context, r *Runtime, start func(done func(Res
 }
 
 func awaitError(ctx context.Context, r *Runtime, start func(done func(error))) error {
-	_, err := await(ctx, r, func(done func(struct{}, error)) { start(func(err error) { done(struct{}{}, err) }) })
+	_, err := awaitResult(ctx, r, func(done func(struct{}, error)) { start(func(err error) { done(struct{}{}, err) }) })
 	return err
 }
 
@@ -67,7 +67,7 @@ func (r *Runtime) Lookup(ctx context.Context, path object.Path, hint any) (versi
 		payload any
 	}
 	owned := path.Clone()
-	result, err := await(ctx, r, func(done func(answer, error)) {
+	result, err := awaitResult(ctx, r, func(done func(answer, error)) {
 		r.node.Owner.Lookup(owned, hint, func(version object.Fingerprint, payload any, err error) { done(answer{version, payload}, err) })
 	})
 	return result.version, result.payload, err
@@ -92,7 +92,7 @@ func (r *Runtime) List(ctx context.Context, request object.ListRequest) (object.
 	}
 	request.Prefix, request.Delimiter = request.Prefix.Clone(), strings.Clone(request.Delimiter)
 	request.StartAfter, request.Token = strings.Clone(request.StartAfter), strings.Clone(request.Token)
-	return await(ctx, r, func(done func(object.ListPage, error)) { r.node.Holder.List(request, done) })
+	return awaitResult(ctx, r, func(done func(object.ListPage, error)) { r.node.Holder.List(request, done) })
 }
 
 // Sync implements native.MetadataService.

@@ -174,15 +174,15 @@ func (q *queue) finish() {
 
 // runBatch returns once every task has ended, along with the tasks that follow from it.
 func (p *pass) runBatch(ctx context.Context, tasks []task) {
-	followers := p.newQueue(ctx)
-	defer followers.finish()
+	nextTasks := p.newQueue(ctx)
+	defer nextTasks.finish()
 	for attempt := 1; ; attempt++ {
 		var retries []task
 		for i, result := range p.sendTasks(ctx, tasks) {
 			if result.Error != nil && isRetryable(result.Error) && attempt < maxAttempts {
 				retries = append(retries, tasks[i])
 			} else if ctx.Err() == nil {
-				p.finishTask(tasks[i], result, followers)
+				p.finishTask(tasks[i], result, nextTasks)
 			}
 		}
 		if tasks = retries; len(tasks) == 0 || waitForNewRing(ctx, p.Workers) != nil {
@@ -221,7 +221,7 @@ func (p *pass) sendTasks(ctx context.Context, tasks []task) []loadResult {
 	return results
 }
 
-func (p *pass) finishTask(t task, result loadResult, followers *queue) {
+func (p *pass) finishTask(t task, result loadResult, nextTasks *queue) {
 	switch err := result.Error; {
 	case err == nil:
 		p.consecutiveFailures.Store(0)
@@ -229,14 +229,14 @@ func (p *pass) finishTask(t task, result loadResult, followers *queue) {
 			if t.run.Version = result.Version; t.changeCount == 0 {
 				p.foundBytes.Add(result.Version.Size)
 			}
-			followers.addObject(t.job, result.Version, 1)
+			nextTasks.addObject(t.job, result.Version, 1)
 		}
 		if p.doneBytes.Add(t.run.Length()); t.remainingRuns.Add(-1) == 0 {
 			p.doneCount.Add(1)
 		}
 	case errors.Is(err, object.ErrVersionChanged) && t.changeCount < maxVersionChanges:
 		if !t.hasChanged.Swap(true) {
-			followers.addObject(&job{path: t.path, isFromPrefix: t.isFromPrefix, changeCount: t.changeCount + 1}, object.Fingerprint{}, 0)
+			nextTasks.addObject(&job{path: t.path, isFromPrefix: t.isFromPrefix, changeCount: t.changeCount + 1}, object.Fingerprint{}, 0)
 		}
 	case errors.Is(err, object.ErrNotFound) && t.isFromPrefix: // deleted since it was listed
 	default:

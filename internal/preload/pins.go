@@ -140,7 +140,7 @@ func (s *Service) exchangePinsPeriodically(ctx context.Context) {
 	for clock.Sleep(ctx, pinExchangeInterval) == nil {
 		if members := s.workers.Ring().Members; len(members) > 1 {
 			exchangeCtx, cancel := context.WithTimeout(ctx, 5*pinExchangeInterval)
-			_ = s.exchangePins(exchangeCtx, members[rand.N(len(members))].Address) // a later exchange makes up for it
+			_ = s.exchangePins(exchangeCtx, members[rand.N(len(members))].Address) // a later exchange repeats it
 			cancel()
 		}
 	}
@@ -165,7 +165,7 @@ func (s *Service) servePin(ctx context.Context, caller *auth.Key, request pinReq
 		}
 		return nil
 	}
-	// The new rules must outrank every rule that any worker has.
+	// The new rules must have a higher revision than every rule that any worker has.
 	if err := exchangeWithAll(); err != nil {
 		return struct{}{}, err
 	}

@@ -19,7 +19,7 @@ var characterClasses = []string{"0123456789", "abcdef", "abcdefghijklmnopqrstuvw
 // maxVariableCount bounds the positions with more than one character, so that a distance always fits a float64.
 const maxVariableCount = 100
 
-func (k *keySpace) learn(key string) {
+func (k *keySpace) learnKey(key string) {
 	for len(k.seen) < len(key) {
 		k.seen, k.alphabets = append(k.seen, nil), append(k.alphabets, nil)
 	}
@@ -80,14 +80,14 @@ func (k *keySpace) toKey(number *big.Int) string {
 	return strings.ToValidUTF8(string(key), "")
 }
 
-// measure returns the distance from the key start to the key end.
-func (k *keySpace) measure(start, end string) float64 {
+// measureDistance returns the distance from the key start to the key end.
+func (k *keySpace) measureDistance(start, end string) float64 {
 	distance, _ := new(big.Int).Sub(k.toNumber(end), k.toNumber(start)).Float64()
 	return distance
 }
 
-// advance returns the key at distance after start. distance is less than that from start to the empty key.
-func (k *keySpace) advance(start string, distance float64) string {
+// advanceKey returns the key at distance after start. distance is less than that from start to the empty key.
+func (k *keySpace) advanceKey(start string, distance float64) string {
 	offset, _ := big.NewFloat(distance).Int(nil)
 	return k.toKey(offset.Add(offset, k.toNumber(start)))
 }

@@ -38,7 +38,7 @@ const (
 )
 
 func (s *splitter) measurePage(r run) float64 {
-	return s.keys.measure(r.pageFirstKey, r.pageLastKey) / r.pageCount
+	return s.keys.measureDistance(r.pageFirstKey, r.pageLastKey) / r.pageCount
 }
 
 // getMinSplitPages returns the size from which a range is split.
@@ -46,7 +46,7 @@ func getMinSplitPages(sectionPages int) int { return sectionPages * 3 / 2 }
 
 // isShorterThan reports whether the range from start to end has under pageCount pages, if the run r continues in it.
 func (s *splitter) isShorterThan(r run, start, end string, pageCount int) bool {
-	return r.pageCount > 0 && s.keys.measure(start, end) < float64(pageCount)*s.measurePage(r)
+	return r.pageCount > 0 && s.keys.measureDistance(start, end) < float64(pageCount)*s.measurePage(r)
 }
 
 // learnResult returns the run that the view of result ends in. expected is the run that its start key was in.
@@ -61,7 +61,7 @@ func (s *splitter) learnResult(expected run, start string, result Result) run {
 		s.firstKey = samples[0]
 	}
 	for _, key := range samples {
-		s.keys.learn(key)
+		s.keys.learnKey(key)
 	}
 	if len(samples) == 1 {
 		return expected
@@ -69,7 +69,7 @@ func (s *splitter) learnResult(expected run, start string, result Result) run {
 	pagesPerStep := float64(result.PageCount) / float64(len(samples)-1)
 	steps := make([]float64, len(samples))
 	for i, previous := 0, start; i < len(samples); i, previous = i+1, samples[i] {
-		steps[i] = s.keys.measure(previous, samples[i])
+		steps[i] = s.keys.measureDistance(previous, samples[i])
 	}
 	pageDistance := getMedian(steps[1:]) / pagesPerStep
 	current, firstIndex := expected, 0
@@ -77,7 +77,7 @@ func (s *splitter) learnResult(expected run, start string, result Result) run {
 		current.firstKey = samples[0]
 	}
 	for i, previous := 0, start; i < len(samples); i, previous = i+1, samples[i] {
-		if steps[i] > jumpFactor*pageDistance && (i == 0 || steps[i] > jumpFactor*s.keys.measure(current.firstKey, previous)) {
+		if steps[i] > jumpFactor*pageDistance && (i == 0 || steps[i] > jumpFactor*s.keys.measureDistance(current.firstKey, previous)) {
 			s.jumps = append(s.jumps[max(0, len(s.jumps)+1-maxJumpCount):], jump{previous, samples[i]})
 			current.firstKey, firstIndex = samples[i], i
 		}
@@ -95,7 +95,7 @@ func (s *splitter) chooseSplitKeys(r run, start, end string, sectionPages int) (
 	if r.pageCount == 0 || s.emptyTaskCount > 512+s.usefulPageCount/4 {
 		return nil
 	}
-	distance, pageDistance, covered := s.keys.measure(start, end), s.measurePage(r), s.keys.measure(r.firstKey, start)
+	distance, pageDistance, covered := s.keys.measureDistance(start, end), s.measurePage(r), s.keys.measureDistance(r.firstKey, start)
 	var offsets []float64
 	// A short run is not worth the LISTs that would find its end, unless it is the only one known.
 	if sectionDistance := pageDistance * float64(sectionPages); covered >= 2*sectionDistance || len(s.jumps) == 0 {
@@ -104,13 +104,13 @@ func (s *splitter) chooseSplitKeys(r run, start, end string, sectionPages int) (
 	if len(s.jumps) > 0 {
 		widths := make([]float64, len(s.jumps))
 		for i, j := range s.jumps {
-			widths[i] = s.keys.measure(j.from, j.to)
+			widths[i] = s.keys.measureDistance(j.from, j.to)
 		}
 		width := getMedian(widths)
-		offsets = append(offsets, chooseOffsets(distance, max(s.keys.measure(s.firstKey, start), width), width)...)
+		offsets = append(offsets, chooseOffsets(distance, max(s.keys.measureDistance(s.firstKey, start), width), width)...)
 	}
 	for _, offset := range offsets {
-		if key := s.keys.advance(start, offset); key > start && metadata.IsEarlierEnd(key, end) {
+		if key := s.keys.advanceKey(start, offset); key > start && metadata.IsEarlierEnd(key, end) {
 			keys = append(keys, key)
 		}
 	}

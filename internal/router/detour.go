@@ -22,7 +22,7 @@ func (r *Router) isReachable(worker *target) bool {
 		return true
 	}
 	if worker.isProbing.CompareAndSwap(false, true) {
-		r.suspect(worker)
+		r.markSuspected(worker)
 		go func() {
 			defer worker.isProbing.Store(false)
 			ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)

@@ -136,7 +136,7 @@ func (r *Router) sendRounds(lookup native.Lookup) {
 	}
 }
 
-// takeRound closes the waiting round to further callers and returns it. If there is none, it forgets lookup.
+// takeRound closes the waiting round to further callers and returns it. If there is none, it removes lookup.
 func (c *combiner) takeRound(lookup native.Lookup) *round {
 	if c.removeIfIdle(lookup) {
 		return nil

@@ -16,7 +16,7 @@ const (
 	// and 10 at lower rates, where every worker's CPU time is mostly thread wake-ups. See journal/hot-paths.md.
 	minMembersToRelayHeavy = 5
 	minMembersToRelayHot   = 10
-	// minSpreadSize is the smallest read of a hot block 0 that is worth a second round trip to spare its owner.
+	// minSpreadSize is the smallest read of a hot block 0 that is worth a second round trip to offload its owner.
 	minSpreadSize = 32 << 10
 )
 

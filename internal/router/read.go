@@ -106,7 +106,7 @@ func (r *Router) getOnce(ctx context.Context, path object.Path, options *object.
 		err = stream.awaitWindow()
 	} else {
 		stream.requestBlocks() // They arrive while the caller sends the first block on.
-		err = stream.fill()
+		err = stream.fillCurrent()
 	}
 	if err != nil {
 		stream.Close()

@@ -94,7 +94,7 @@ func (r *Router) fetchRing(ctx context.Context, source *target) error {
 	return nil
 }
 
-func (r *Router) suspect(worker *target) {
+func (r *Router) markSuspected(worker *target) {
 	worker.suspectedAt.Store(time.Now().UnixNano())
 	r.requestRefresh()
 }

@@ -43,7 +43,7 @@ func (r *Router) waitToRetry(ctx context.Context, state *retrier, routes *table,
 		timeout = min(timeout, overloadTimeout)
 	case errors.Is(err, rpc.ErrDisconnected):
 		worker.isUnreachable.Store(worker.remote != nil)
-		r.suspect(worker)
+		r.markSuspected(worker)
 	case isRoutingError(err):
 		r.requestRefresh()
 	default:

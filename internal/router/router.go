@@ -169,7 +169,7 @@ func (r *Router) getTargetLocked(address string) *target {
 	if r.local != nil && address == r.local.Address {
 		worker.service = r.local.Service
 	} else {
-		worker.remote = native.WrapClient(rpc.NewClient(address, r.config.Dial, func() { r.suspect(worker) }))
+		worker.remote = native.WrapClient(rpc.NewClient(address, r.config.Dial, func() { r.markSuspected(worker) }))
 		relayed := worker.remote.NewRelayed()
 		worker.service, worker.relay = worker.remote, &target{service: relayed, remote: relayed}
 	}

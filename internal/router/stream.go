@@ -21,7 +21,7 @@ const (
 	refillDivisor = 4
 	// unbudgetedSize is how much a stream reads at a time when the budget is spent, so that it always progresses.
 	unbudgetedSize = 128 << 10
-	// idleInterval without a read makes a stream give up its blocks in flight and its share of the budget.
+	// idleInterval without a read makes a stream release its blocks in flight and its share of the budget.
 	idleInterval = 2 * time.Second
 )
 
@@ -67,8 +67,8 @@ func (r *Router) newStream(ctx context.Context, selected span, first native.Buff
 	return s
 }
 
-// fill makes current nonempty, or returns the stream's final error.
-func (s *Stream) fill() error {
+// fillCurrent makes current nonempty, or returns the stream's final error.
+func (s *Stream) fillCurrent() error {
 	if len(s.current.Bytes) > 0 || s.err != nil {
 		return s.err
 	}
@@ -216,7 +216,7 @@ func (s *Stream) Read(destination []byte) (int, error) {
 
 // ReadSlice returns at most maxLength of the next bytes. They are valid until the next call of a method of s.
 func (s *Stream) ReadSlice(maxLength int) ([]byte, error) {
-	if err := s.fill(); err != nil {
+	if err := s.fillCurrent(); err != nil {
 		return nil, err
 	}
 	data := s.current.Bytes[:min(maxLength, len(s.current.Bytes))]
@@ -227,7 +227,7 @@ func (s *Stream) ReadSlice(maxLength int) ([]byte, error) {
 // WriteTo implements io.WriterTo.
 func (s *Stream) WriteTo(writer io.Writer) (total int64, err error) {
 	s.isEndKnown = true
-	for s.fill() == nil {
+	for s.fillCurrent() == nil {
 		count, err := writer.Write(s.current.Bytes)
 		s.current.Bytes = s.current.Bytes[count:]
 		if total += int64(count); err != nil {

@@ -21,7 +21,7 @@ const (
 	// A call has stalled once stallTicks have passed since it started.
 	stallTicks = 3
 	// A server with calls in flight sends a byte at least every 500 ms. After silenceTicks without one, the connection
-	// is closed, so that the calls can take another route. A new connection may be in a storm of handshakes, and an
+	// is closed, so that the calls can take another route. A new connection may wait behind many handshakes, and an
 	// accepted stream cannot be sent again, so those get longer.
 	silenceTicks           = 7
 	connectingSilenceTicks = 12

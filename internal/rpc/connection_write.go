@@ -39,7 +39,7 @@ func (c *connection) flushAndUnlock(isAlone bool) {
 }
 
 // writeQueued makes one write, for the goroutine that holds isWriting. If more can be sent it returns true, and
-// otherwise it gives up isWriting.
+// otherwise it clears isWriting.
 func (c *connection) writeQueued() (hasMore bool) {
 	c.mutex.Lock()
 	frames := c.queued

@@ -75,8 +75,8 @@ func (m *Messenger) getConnection(key laneKey) *connection {
 	return lane.connection
 }
 
-// Forget closes the lanes to address and drops their queues. A later Send connects again.
-func (m *Messenger) Forget(address string) {
+// Disconnect closes the lanes to address and drops their queues. A later Send connects again.
+func (m *Messenger) Disconnect(address string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for key, lane := range m.lanes {

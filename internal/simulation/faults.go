@@ -58,10 +58,10 @@ func (s *simulation) endFaultAfter(duration time.Duration, repair func()) {
 
 // drawWorker favors the worker of the previous fault, so that faults combine.
 func (s *simulation) drawWorker() *worker {
-	if s.lastVictim == nil || s.drawChance(0.7) {
-		s.lastVictim = pick(s.random, s.workers...)
+	if s.lastFaultTarget == nil || s.drawChance(0.7) {
+		s.lastFaultTarget = pick(s.random, s.workers...)
 	}
-	return s.lastVictim
+	return s.lastFaultTarget
 }
 
 func (s *simulation) crashWorker(w *worker, downtime time.Duration) {
@@ -113,14 +113,14 @@ func (s *simulation) interruptWorker(duration time.Duration) {
 
 func (s *simulation) joinWorker() *worker {
 	if index := slices.IndexFunc(s.workers, func(w *worker) bool { return w.process == nil }); index >= 0 {
-		s.lastVictim = s.workers[index]
+		s.lastFaultTarget = s.workers[index]
 	} else if len(s.workers) < min(s.config.workerCount+4, maxWorkerCount) {
-		s.lastVictim = s.addWorker()
+		s.lastFaultTarget = s.addWorker()
 	}
-	if s.lastVictim != nil {
-		s.startProcess(s.lastVictim)
+	if s.lastFaultTarget != nil {
+		s.startProcess(s.lastFaultTarget)
 	}
-	return s.lastVictim
+	return s.lastFaultTarget
 }
 
 func (s *simulation) drainWorker(w *worker, downtime time.Duration) {
@@ -155,15 +155,15 @@ func (s *simulation) changeRingRepeatedly(duration time.Duration) {
 
 // hideEpochs keeps one worker from polling, and from being removed, while another joins, takes over and leaves.
 func (s *simulation) hideEpochs(duration time.Duration) {
-	victim, storeLease := s.drawWorker(), s.config.node.Membership.StoreLease
-	visitDuration := storeLease + s.drawDuration(time.Second/4, 2*time.Second)
-	s.injectLinkFault(visitDuration+s.drawDuration(0, 1500*time.Millisecond), pick(s.random, effectDrop, effectHold), func(t *transit) bool {
-		return t.from == victim && (t.storeOperation == storeGetDocument || t.message != nil && t.message.Kind == membership.KindReport)
+	target, storeLease := s.drawWorker(), s.config.node.Membership.StoreLease
+	membershipDuration := storeLease + s.drawDuration(time.Second/4, 2*time.Second)
+	s.injectLinkFault(membershipDuration+s.drawDuration(0, 1500*time.Millisecond), pick(s.random, effectDrop, effectHold), func(t *transit) bool {
+		return t.from == target && (t.storeOperation == storeGetDocument || t.message != nil && t.message.Kind == membership.KindReport)
 	})
-	visitor := s.joinWorker()
-	s.schedule(nil, visitDuration, func() {
+	joiner := s.joinWorker()
+	s.schedule(nil, membershipDuration, func() {
 		if s.now < s.faultsEndAt {
-			s.drainWorker(visitor, duration+2*time.Second)
+			s.drainWorker(joiner, duration+2*time.Second)
 		}
 	})
 }
@@ -222,10 +222,10 @@ func (s *simulation) injectMessageFault(duration time.Duration) {
 // injectMethodFault holds back one kind of message while the workers stay healthy, which opens the narrowest races.
 func (s *simulation) injectMethodFault(duration time.Duration) {
 	method := pick(s.random, "install", "install", "install-range", "revoke", "revoke", "standby", "handover", "transfer", "sync-prefix", "ping", "")
-	kind, victim := s.random.IntN(8), pick(s.random, nil, s.drawWorker())
+	kind, target := s.random.IntN(8), pick(s.random, nil, s.drawWorker())
 	s.tracef("  of method %q or membership kind %d", method, kind)
 	s.injectLinkFault(duration, pick(s.random, effectDrop, effectHold, effectDelay), func(t *transit) bool {
-		return (victim == nil || t.from == victim || t.to == victim) &&
+		return (target == nil || t.from == target || t.to == target) &&
 			(t.envelope != nil && t.envelope.Method == method || t.message != nil && method == "" && int(t.message.Kind) == kind)
 	})
 }
@@ -235,19 +235,19 @@ func (s *simulation) injectMethodFault(duration time.Duration) {
 func (s *simulation) injectStoreFault(duration time.Duration) {
 	effect, share := s.drawCutEffect(), pick(s.random, 0.3, 1, 1)
 	operation := pick(s.random, storeNone, storeNone, storeHead, storeList, storeMutation, storeGetDocument, storePutDocument)
-	victim, isResponse := pick(s.random, nil, s.drawWorker()), s.drawChance(0.5) && effect != effectRefuse
+	target, isResponse := pick(s.random, nil, s.drawWorker()), s.drawChance(0.5) && effect != effectRefuse
 	switch {
 	case effect == effectRefuse:
 		s.count("fault_store_throttling")
 	case effect == effectDrop && isResponse:
 		s.count("fault_store_lost_responses")
-	case effect != effectDelay && operation == storeNone && victim == nil:
+	case effect != effectDelay && operation == storeNone && target == nil:
 		s.count("fault_store_outage")
 	}
-	s.tracef("  of operation %d, responses %t, one worker %t", operation, isResponse, victim != nil)
+	s.tracef("  of operation %d, responses %t, one worker %t", operation, isResponse, target != nil)
 	s.injectLinkFault(duration, effect, func(t *transit) bool {
 		return t.storeOperation != storeNone && (operation == storeNone || t.storeOperation == operation) && (t.from == nil) == isResponse &&
-			(victim == nil || t.from == victim || t.to == victim) && s.drawChance(share)
+			(target == nil || t.from == target || t.to == target) && s.drawChance(share)
 	})
 }
 

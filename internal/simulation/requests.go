@@ -42,7 +42,7 @@ type readReply struct {
 var errConnection = errors.New("connection refused or reset")
 
 // callWorker sends one request to w, and calls done at most once. No link fault cuts clients off, so they also reach
-// the workers that the ring has given up.
+// the workers that the ring has removed.
 func (s *simulation) callWorker(w *worker, o operation, done func(error)) {
 	s.schedule(nil, s.drawLatency(), func() {
 		p := w.process

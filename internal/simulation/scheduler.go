@@ -120,7 +120,7 @@ func (s *simulation) runUntil(deadline time.Duration, isDone func() bool) bool {
 			e.process.runEvent(e.run)
 		}
 		if s.eventCount > s.eventLimit {
-			s.failf("the run has taken over %d events, so the protocol does not come to rest", s.eventLimit)
+			s.failf("the run has taken over %d events, so the protocol does not quiesce", s.eventLimit)
 		}
 	}
 	s.now = max(s.now, deadline)

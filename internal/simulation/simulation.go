@@ -54,7 +54,7 @@ type simulation struct {
 	store            store
 	linkFaults       []*linkFault
 	currentTransit   transit
-	lastVictim       *worker
+	lastFaultTarget  *worker
 
 	clients []*client
 	queries []object.ListRequest
@@ -120,7 +120,7 @@ func RunSeed(seed uint64, trace io.Writer) (result Result) {
 func (s *simulation) runFaults() {
 	s.createKeys()
 	for _, w := range s.workers {
-		w.isMemoryTight = s.config.hasMemoryPressure && s.drawChance(0.6)
+		w.hasLowMemoryLimit = s.config.hasMemoryPressure && s.drawChance(0.6)
 		s.schedule(nil, s.drawScaledDuration(time.Second), func() { s.startProcess(w) })
 	}
 	// A new ring serves after one store lease. A few seeds have faults and clients during that wait.
@@ -136,12 +136,12 @@ func (s *simulation) runFaults() {
 func (s *simulation) runRecovery() {
 	s.tracef("the faults end")
 	for _, w := range s.workers {
-		if w.isMemoryTight && w.process != nil {
+		if w.hasLowMemoryLimit && w.process != nil {
 			w.process.exit()
-			w.isMemoryTight = false
+			w.hasLowMemoryLimit = false
 			s.startProcess(w)
 		}
-		w.isMemoryTight = false
+		w.hasLowMemoryLimit = false
 	}
 	isRunning := func(w *worker) bool { return w.process != nil && !w.process.isDraining }
 	if s.runUntil(s.now+time.Second, nil); !slices.ContainsFunc(s.workers, isRunning) {

@@ -19,8 +19,8 @@ type worker struct {
 	// process is nil while no worker process runs. The machine then refuses connections, unless isPoweredOff.
 	process      *process
 	isPoweredOff bool
-	// isMemoryTight gives the next process room for only a few watches and views.
-	isMemoryTight bool
+	// hasLowMemoryLimit gives the next process room for only a few watches and views.
+	hasLowMemoryLimit bool
 }
 
 // process runs one incarnation after another, as the real worker does. It is the node.Host of each.
@@ -81,7 +81,7 @@ func (s *simulation) startProcess(w *worker) {
 func (p *process) startIncarnation() {
 	s, config := p.s, p.s.config.node
 	config.Membership.Self = ring.Member{ID: p.id, Incarnation: ring.Incarnation(s.random.Uint64() | 1), Address: p.address, Weight: p.weight}
-	if config.Membership.Seed = s.random.Uint64(); p.isMemoryTight {
+	if config.Membership.Seed = s.random.Uint64(); p.hasLowMemoryLimit {
 		// The entries of a run fit one chunk of the arena, which takes 32 KiB, and a watch takes 512 bytes.
 		config.EntryMemoryLimit, config.ViewMemoryLimit = 34<<10+s.random.Int64N(16<<10), s.random.Int64N(600)
 	}

@@ -111,8 +111,8 @@ func (c *client) finishAction() {
 	})
 }
 
-// send routes o, and calls done with whether it succeeded. During faults a client gives up soon, so that the load goes
-// on. After them it insists, and the run fails unless the request succeeds within the bound.
+// send routes o, and calls done with whether it succeeded. During faults the deadline is short, so that the load
+// continues. After them it is long, and the run fails unless the request succeeds within the bound.
 func (c *client) send(o operation, done func(hasSucceeded bool)) {
 	s, startedAt := c.s, c.s.now
 	deadline, mustSucceed := s.now+s.drawScaledDuration(5*time.Second), s.now >= s.faultsEndAt
@@ -199,7 +199,7 @@ func (c *client) readPages(position listingPosition, pageLimit int, record *hist
 	})
 }
 
-// probeKey asks for k, by stat or by listing, at every worker that takes itself for the owner. It awaits no reply.
+// probeKey asks for k, by stat or by listing, at every worker that owns it in its own ring. It awaits no reply.
 func (s *simulation) probeKey(k *keyHistory) {
 	if s.areClientsStopped {
 		return

@@ -167,7 +167,7 @@ func (w *worker) assemble(context.Context) (err error) {
 		},
 		Send: func(address string, lane uint8, payload []byte) { messenger.Send(address, lane, payload) },
 		OnRing: func(current *ring.Ring) {
-			w.forgetDepartedPeers(messenger, w.router.Ring(), current)
+			w.disconnectDepartedPeers(messenger, w.router.Ring(), current)
 			w.router.SetRing(current)
 			w.store.SetMemberCount(len(current.Members))
 		},
@@ -199,13 +199,13 @@ func (w *worker) assemble(context.Context) (err error) {
 	return nil
 }
 
-// forgetDepartedPeers closes the connections to workers that have left, once a draining one no longer needs them.
-func (w *worker) forgetDepartedPeers(messenger *rpc.Messenger, previous, current *ring.Ring) {
+// disconnectDepartedPeers closes the connections to workers that have left, once a draining one no longer needs them.
+func (w *worker) disconnectDepartedPeers(messenger *rpc.Messenger, previous, current *ring.Ring) {
 	for i := 0; previous != nil && i < len(previous.Members); i++ {
 		if departed := previous.Members[i]; current.FindMember(departed.Incarnation) == nil {
 			time.AfterFunc(drainTimeout, func() {
 				if !slices.ContainsFunc(w.router.Ring().Members, func(member ring.Member) bool { return member.Address == departed.Address }) {
-					messenger.Forget(departed.Address)
+					messenger.Disconnect(departed.Address)
 				}
 			})
 		}
