@@ -43,3 +43,46 @@ Left as they are:
 - The disk tier keeps its own buffer pool, whose sizes include a record header.
 - The router, the store client and the uploader each have a retry loop. They share the sleep, but not the rules for what may be sent again.
 - Several test packages have a five-line "fail on error" function.
+
+## Second review
+
+On about 50,000 lines, again by a model that wrote none of them. `deadcode -test` found nothing, and `duplicates` found only import
+blocks, command definitions and the steps of scripted tests. A type-aware count of the reads and writes of every field and method
+found one method, two fields and three options without a use. The duplicated logic was found by reading.
+
+| Duplicate | Change |
+|---|---|
+| The path validation and grant check of a native call, in three packages | `native.AuthorizeObject` and `AuthorizePrefix` |
+| The part of a range in block 0, and the bounds check of a block request, each in `native` and `datapath` | One of each |
+| A registry of subcommands, filled by 19 `init` functions | One `AddCommand` call |
+| The trailing slash, the TLS flags and the router's dial, repeated in three commands | The existing functions |
+
+The help of every command is byte-identical, and 1,000 seeds have the same 9,337,118 events. Operations per worker CPU-second, for one worker
+on 2 cores of a shared machine, alternately:
+
+| Scenario | Before | After |
+|---|---|---|
+| `read-small --files 20000` | 192,000; 171,000; 172,000 | 210,000; 174,000; 166,000 |
+| `read-range --files 32` | 2,219; 1,645; 2,176 | 2,554; 1,864; 1,700 |
+
+### Three mechanisms that delay a LIST
+
+Merging the list pacer into the rate limiter was rejected on paper. Each bounds a different quantity:
+
+| | Rate limiter | List pacer | Range pacer |
+|---|---|---|---|
+| Protects | The store's request limit | The worker's CPU, from pages that return together | The life of a view, which starts before its LIST |
+| Key | Top-level prefix | The listed prefix | Top-level prefix |
+| Applies to | Every attempt of every request | The LISTs of served views, without their retries | The openings of range sync |
+| Rule | The rate falls on a 503; bursts of a quarter of a second, or 128 LISTs | The rate rises with the queue; bursts of 4 | A limit on LISTs in flight |
+
+With the limiter's key, a one-page listing would wait behind the read-ahead of every other directory under its top-level prefix. With its own key
+inside the limiter, the pacer needs the same map, queue and rate rule as now, and a fourth priority in place of its flag. Its burst of 4 also contradicts
+the limiter's burst for views, which lets a holder in a large ring list a section at once.
+
+### Left as they are
+
+- The simulator has its own loop for throttled reads. It shares the limiter, the attempt limit and the delays with the store client. The rest is
+  callbacks in one and blocking calls in the other, so one loop would put a state machine into every store request to save about ten lines.
+- A read that misses looks for a cached version twice. The first result tells the owner whether an install may cancel the request. The second selects
+  the request, possibly after a takeover or another fetch, and an old result would fetch cached bytes again.
