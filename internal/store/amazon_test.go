@@ -325,3 +325,27 @@ func TestHeadAcceptsOnlyIdentityEncoding(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// MinIO closes the connection after such a response without a Connection header.
+func TestConnectionOfARejectedUploadIsNotReused(t *testing.T) {
+	isolateConfiguration(t)
+	for _, isChunked := range []bool{false, true} {
+		addresses := make(chan string, 3)
+		client := connectToMock(t, Config{}, func(response http.ResponseWriter, request *http.Request) {
+			if addresses <- request.RemoteAddr; request.URL.Path == "/accepted" {
+				sendObjectHeaders(response)
+			} else if sendError(response, http.StatusNotFound, "NoSuchBucket"); isChunked {
+				response.(http.Flusher).Flush()
+			}
+		})
+		if err := putText(t.Context(), client, "bucket/rejected", "text"); !errors.Is(err, object.ErrNoSuchBucket) {
+			t.Fatalf("the first PUT returned %v, expected NoSuchBucket", err)
+		}
+		if err := putText(t.Context(), client, "bucket/accepted", "text"); err != nil {
+			t.Fatal(err)
+		}
+		if rejected, accepted := <-addresses, <-addresses; rejected == accepted {
+			t.Errorf("isChunked=%t: both PUTs came from %s, expected a new connection", isChunked, rejected)
+		}
+	}
+}

@@ -112,16 +112,36 @@ func (d *directSender) roundTrip(ctx context.Context, path object.Path, request 
 	return response, nil
 }
 
-// send sends request for path once, and closes the response's body. Its errors have the SDK's types.
+// send sends request for path once. Its errors have the SDK's types. The response is released when ctx ends, or before.
 func (d *directSender) send(ctx context.Context, path object.Path, request *http.Request) (*http.Response, error) {
 	response, err := d.roundTrip(ctx, path, request)
-	if err == nil {
-		err = readResponseError(response)
-	}
 	if err != nil {
 		return nil, err
 	}
+	if request.Body != nil && response.StatusCode >= http.StatusMultipleChoices {
+		response.Body = io.NopCloser(&rejectionReader{source: response.Body})
+	}
+	if err := readResponseError(response); err != nil {
+		return nil, err
+	}
 	return response, nil
+}
+
+// rejectionReader reads the error document of a rejected upload, but leaves its last byte unread. net/http then
+// closes the connection when the attempt's context ends, instead of reusing it. A store that has not read the upload can
+// close the connection without notice, which would leave the next mutation on it with an unknown outcome.
+type rejectionReader struct {
+	source   io.Reader
+	document []byte
+}
+
+func (r *rejectionReader) Read(buffer []byte) (int, error) {
+	if bytes.HasSuffix(r.document, []byte("</Error")) {
+		return copy(buffer, ">"), io.EOF
+	}
+	count, err := r.source.Read(buffer[:min(len(buffer), 1)])
+	r.document = append(r.document, buffer[:count]...)
+	return count, err
 }
 
 // readResponseError reads and closes the response's body, and returns the error that the response reports, if any.
