@@ -26,8 +26,6 @@ type Config struct {
 	// Domains are the host names whose subdomains are buckets (virtual-hosted URLs), in addition to "localhost".
 	Domains []string
 	TLS     *tls.Config
-	// MaxConnections defaults to DefaultMaxConnections. Further connections get 503 SlowDown.
-	MaxConnections int
 	// MaxActiveRequests defaults to DefaultMaxActiveRequests. Further requests get 503 SlowDown.
 	MaxActiveRequests int
 	// PageCacheBytes is the memory for the XML of listing pages that are requested repeatedly. 0 keeps none.
@@ -43,11 +41,11 @@ type Config struct {
 	Logger          *slog.Logger
 }
 
-// The default limits.
-const (
-	DefaultMaxConnections    = 32768
-	DefaultMaxActiveRequests = 16384
-)
+// DefaultMaxActiveRequests is the default of Config.MaxActiveRequests.
+const DefaultMaxActiveRequests = 16384
+
+// maxConnections is the number of connections above which a new one gets 503 SlowDown.
+const maxConnections = 32768
 
 // ErrDropConnection, returned by Backend or BeforeOperation, closes the connection without a response.
 var ErrDropConnection = errors.New("connection dropped without a response")

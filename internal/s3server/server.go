@@ -50,7 +50,7 @@ func New(config Config) *Server {
 	s.http = http1.Server{
 		NewHandler:     s.newHandler,
 		TLS:            config.TLS,
-		MaxConnections: cmp.Or(config.MaxConnections, DefaultMaxConnections),
+		MaxConnections: maxConnections,
 		Timeouts:       http1.DefaultTimeouts,
 		Logger:         config.Logger,
 	}
