@@ -70,3 +70,63 @@ Two runs of `go test ./internal/faultsuite -run LongRun -long 4m -bench-rate 0` 
 
 The message now has the method, the request and the head of the response. An empty head would point at the call, and a
 valid one at the worker's cache.
+
+## Second review
+
+It covered the code added since the first release and what the first review left out. Again nothing ran against AWS. The
+sources were aws-sdk-go-v2 1.49.0 (signer, credentials cache, configuration chain, the STS endpoint rules, S3's error list),
+`net/http`'s transport in Go 1.26.8, go-fuse 2.12.1, third-party reports of S3's responses, and a MinIO server (2025-01-20).
+RFC 9110 and 9112 were not opened: the three rules fixed below were confirmed in quotations, and the rest applied from memory.
+
+### Fixed
+
+| Behavior | Effect before | Change |
+|---|---|---|
+| MinIO closes the connection after rejecting an upload that it has not read, with no `Connection: close`. | The next mutation on that connection had an unknown outcome. Write-through provokes such rejections with its guesses. Whether S3 does the same is not known. | The connection of a rejected upload is not reused. |
+| The credentials cache shares one request among all callers and drops their deadlines, and the SDK's HTTP client has no read timeout by default. | One request to STS or to a container's endpoint that got no response blocked every store request for as long as its connection stayed open. | A timeout of 10 s. |
+| The error of a credentials provider holds the provider's HTTP response. | A 403 of STS reached clients as the store's `AccessDenied`, its throttling lowered the store's rate limit, and its 500 made an unsent write an unknown outcome. | It is `ServiceUnavailable`, with the cause. |
+| STS resolves no endpoint without a region, and the default was applied only to S3. | By the SDK's source, a web identity or an assumed role failed if no region was configured. | The default applies to the whole chain. |
+| S3 documents 409 `OperationAborted` as a conflict to try again. | It would reach a client that had sent no condition. | On PUT, copy and DELETE it counts as `ConditionalRequestConflict`. |
+| A chunked response takes no `Content-Length`. | A repeated ListMultipartUploads with over 128 KiB of uploads and 4 KiB of common prefixes took its end from the page cache, and was malformed. | The cache is used only before the first byte is sent. |
+| RFC 9110: a 304 has `Cache-Control` and `Expires`, and `If-None-Match` compares weakly. RFC 9112: two `Host` headers are an error. | None of the three held. | They do. |
+
+Four goroutines sent MinIO 2,000 PUTs, each alternating a rejected and an accepted one. Alternately, on a shared machine:
+220, 200 and 216 got another result than expected before the first change, and 0, 0 and 0 after it. The cost is one new
+connection per rejected upload, which was not measured. `net/http` returns a connection to its pool when the last byte of the
+response is read, and has no call to prevent that. Closing the socket afterwards would cut whichever request had taken it, so
+the client leaves the last byte of the error document unread.
+
+The store contract on that MinIO passes for keys, listings, ranges, attributes and read conditions. It fails for `If-Match` on an
+absent key and on DELETE, which that release ignores and the probe tests. In one of five runs its list of uploads also
+differed, which was not examined.
+
+### Checked, with no change
+
+| Topic | Finding |
+|---|---|
+| LIST request | The signer rewrites the query in canonical form, so a space goes out as `%20`. The endpoint parameters are the SDK's, less acceleration and ARNs. Guessed `start-after` keys are valid UTF-8. |
+| LIST response | Any element order, unknown and nested elements, references, leading whitespace, an `Error` in a 200, a cut body and an empty truncated page are handled. |
+| Conditional writes | 404, 409 and 412 on PUT, DELETE and Complete, also for a delete marker, each lead to a HEAD, a resend or a definite error. A 409 on the peer secret is retried at start. |
+| SigV4, SigV2, `aws-chunked`, ranges, listing parameters | Read again after the changes to the canonical headers; nothing found. |
+| go-fuse | `Done` runs after the reply is written, on the goroutine that reads the next request, as the poller needs. It is skipped for an empty result, which a stream never returns. |
+| Raw `sendfile`, `sendmsg`, `sched_yield`, `TCP_INFO`, huge page advice, the sweep over a map | Read without the kernel's source: pointers are converted within the call, the sockets are nonblocking, and the advice changes no bytes. |
+
+The uses of Prometheus, cbor, bbolt, go-toml, automemlimit and humanize were read without those libraries' source. Those of
+fasthttp, mpb, procfs, HdrHistogram, renameio, shellescape and cobra were not reviewed.
+
+### Left as it is
+
+- The SDK corrects clock skew in its retry middleware, which the client removes. A worker whose clock is 15 minutes off, or
+  whose key is revoked, passes S3's 403 on until its store lease lapses, which takes at most 10 s.
+- A HEAD has no error body, so an expired token is a bare 400, as is an SSE-C object. It is passed on as 400.
+- 503 `ServiceUnavailable` on a GET or LIST is retried but lowers no rate: S3's error list, and the SDK, name only `SlowDown` as throttling.
+- The LIST parser rejects attributes in single quotes, which are valid XML but not what S3 or MinIO sends.
+- The endpoint accepts a request without `Host`, answers an unknown transfer coding with 400 instead of 501, and sends no `Allow` with a 405.
+
+### "The worker returned 0 bytes", a third time
+
+No cause was found. A response with a valid head and no data needs a server that took a read for a stat, a prefetch, a
+redirect to the bulk lane or an absent path. A result with no head needs a call that ends without an error and without a
+response. This reading also excluded: a context that is done while its `Err` is nil; an error frame that decodes to nil; a
+retry loop that returns nil with a redirect's result; two writers on one connection's buffers; and the frame types and
+flags that changed in the commits around the failing build.
