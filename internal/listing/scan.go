@@ -94,7 +94,7 @@ func (h *Holder) advanceScan(query metadata.Query, s *scan) {
 				s.planner.RecordFailure(task)
 				return
 			}
-			s.planner.RecordResult(task, readahead.Result{End: reply.End, EntryCount: reply.EntryCount, PageCount: reply.PageCount, SampleKeys: reply.SampleKeys, Age: reply.Age}, h.network.Now())
+			s.planner.RecordResult(task, readahead.Result{End: reply.End, PageCount: reply.PageCount, SampleKeys: reply.SampleKeys, Age: reply.Age}, h.network.Now())
 			if h.scans[query] == s {
 				h.advanceScan(query, s)
 			}

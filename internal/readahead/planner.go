@@ -41,8 +41,8 @@ type Task struct {
 
 // Result describes the view that a Task has produced.
 type Result struct {
-	End                   string
-	EntryCount, PageCount int
+	End       string
+	PageCount int
 	// SampleKeys are evenly spaced keys of the view, from its first to its last.
 	SampleKeys []string
 	// Age is the time since the view's first LIST.

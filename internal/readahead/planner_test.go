@@ -89,7 +89,7 @@ func (m *listingModel) list(task Task, result *Result) (latency time.Duration) {
 		}
 	}
 	result.SampleKeys = slices.DeleteFunc(keys, func(key string) bool { return !metadata.IsAtMost(key, result.End) })
-	result.EntryCount, result.PageCount = len(result.SampleKeys), max(1, (len(result.SampleKeys)+modelPageSize-1)/modelPageSize)
+	result.PageCount = max(1, (len(result.SampleKeys)+modelPageSize-1)/modelPageSize)
 	return latency
 }
 
