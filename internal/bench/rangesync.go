@@ -34,6 +34,17 @@ func runRangeSync(ctx context.Context, r *run) error {
 	return nil
 }
 
+func runInOrder(ctx context.Context, r *run) error {
+	files, err := r.addWarmFiles(ctx, (*caller).statFile, nil)
+	if err != nil {
+		return err
+	}
+	_, err = r.runSteadyLoad(ctx, func(c *caller, sequence int64) meter.Outcome {
+		return c.statFile(files.getFile(sequence % files.count))
+	}, files.getStreams())
+	return err
+}
+
 func runSparseReads(ctx context.Context, r *run) error {
 	files, err := r.addWarmFiles(ctx, (*caller).readFile, nil)
 	if err != nil {

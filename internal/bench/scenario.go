@@ -92,6 +92,13 @@ var Scenarios = []*Scenario{
 		Defaults: newDefaults(func(o *Options) { o.Files, o.Rate, o.Duration = 5_000_000, 50_000, 3*time.Minute }), run: runRangeSync,
 	},
 	{
+		Name: "in-order", Summary: "Stats of cold files in key order, which nobody lists",
+		Defaults: newDefaults(func(o *Options) {
+			o.Files, o.Rate, o.Clients, o.IsWarm, o.Ramp, o.Duration = 20_000_000, 0, 64, false, 0, time.Minute
+		}),
+		run: runInOrder,
+	},
+	{
 		Name: "sparse", Summary: "Cold reads spread over 2 billion objects",
 		Defaults: newDefaults(func(o *Options) {
 			o.Files, o.FanOut, o.Rate, o.IsWarm, o.Duration = 2_000_000_000, 1000, 2000, false, time.Minute
@@ -136,7 +143,7 @@ var Scenarios = []*Scenario{
 		run: runBusyDirectory,
 	},
 	{
-		Name: "write-latency", Summary: "Write-throughs alternate with direct writes, to new, cached and uncached paths", NeedsCluster: true,
+		Name: "write-latency", Summary: "Write-throughs alternate with direct writes, to new, cached, uncached and consecutive paths", NeedsCluster: true,
 		Defaults: newDefaults(func(o *Options) { o.Rate, o.Clients, o.Duration = 400, 64, 20*time.Second }), run: runWriteLatency,
 	},
 	{

@@ -64,7 +64,7 @@ func runBusyDirectory(ctx context.Context, r *run) error {
 }
 
 func runWriteLatency(ctx context.Context, r *run) error {
-	for _, phase := range []string{"new", "cached", "uncached"} {
+	for _, phase := range []string{"new", "cached", "uncached", "consecutive"} {
 		files, err := r.addFiles(ctx, phase, dataset.Spec{Count: dataset.MaxCount, MinSize: r.FileSize})
 		if err != nil {
 			return err
@@ -75,6 +75,8 @@ func runWriteLatency(ctx context.Context, r *run) error {
 			switch phase {
 			case "new":
 				f.path, f.expected = f.path+".new", object.Fingerprint{Size: r.FileSize}
+			case "consecutive": // The write-throughs replace one run of uncached paths, and the direct writes another.
+				f = files.getFile(sequence/2 + sequence%2*files.count/2)
 			case "cached":
 				w.runStep(c, meter.Probe, func() meter.Outcome { return c.statFile(f) })
 			}
