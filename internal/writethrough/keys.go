@@ -60,14 +60,22 @@ func (t *keyTable) lock(ctx context.Context, path object.Path, maxDuration time.
 	}
 }
 
-// shouldHeadFirst reports whether a write of size bytes to an unknown path should start with a HEAD. That costs two
-// requests, where guessing that the path is absent costs one or three. A small write does so if most unknown paths near
-// path have existed lately, and a large one unless several in a row have not.
-func (t *keyTable) shouldHeadFirst(path object.Path, size int64) bool {
+func (t *keyTable) getOverwriteScore(path object.Path) int8 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	score := t.overwriteScores[uint8(path.TopPrefix().Hash())]
-	return score > maxOverwriteScore/2 || size >= costlyResendSize && score > minOverwriteScore || size > maxGuessedSize
+	return t.overwriteScores[uint8(path.TopPrefix().Hash())]
+}
+
+// isOverwriting reports whether most unknown paths near path have existed lately.
+func (t *keyTable) isOverwriting(path object.Path) bool {
+	return t.getOverwriteScore(path) > maxOverwriteScore/2
+}
+
+// shouldHeadFirst reports whether a write of size bytes to an unknown path should start with a HEAD. That costs two
+// requests, where guessing that the path is absent costs one or three. A large write does so unless several unknown paths
+// in a row have been absent.
+func (t *keyTable) shouldHeadFirst(path object.Path, size int64) bool {
+	return size >= costlyResendSize && t.getOverwriteScore(path) > minOverwriteScore || size > maxGuessedSize
 }
 
 func (t *keyTable) recordUnknownPath(path object.Path, hasExisted bool) {

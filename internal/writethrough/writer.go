@@ -38,9 +38,10 @@ type Store interface {
 	HeadBucket(ctx context.Context, bucket string) error
 }
 
-// Metadata reaches the owner of a path, as native.MetadataService does.
+// Metadata reaches the owner of a path, as a router does.
 type Metadata interface {
 	Peek(ctx context.Context, path object.Path) (version object.Fingerprint, isKnown bool, err error)
+	Stat(ctx context.Context, path object.Path) (object.Fingerprint, error)
 	Sync(ctx context.Context, path object.Path, isRemoval bool) error
 }
 
@@ -132,16 +133,24 @@ func (w *Writer) lockPath(ctx context.Context, m *mutation) (hasWaited bool) {
 }
 
 func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETag, isKnown bool) {
+	hasWaited := w.lockPath(ctx, m)
+	etag, wasWritten := w.keys.getETag(m.path)
 	// After a wait, the previous writer's ETag is newer than the owner's.
-	if !w.lockPath(ctx, m) {
+	if isKnown = wasWritten; !hasWaited {
 		peekCtx, cancel := context.WithTimeout(ctx, peekTimeout)
 		defer cancel()
-		if version, isKnown, err := w.config.Metadata.Peek(peekCtx, m.path); isKnown && err == nil {
-			return version.ETag, true
+		if version, isCached, err := w.config.Metadata.Peek(peekCtx, m.path); isCached && err == nil {
+			etag, isKnown = version.ETag, true
 		}
 	}
-	if etag, isKnown = w.keys.getETag(m.path); !isKnown && m.Kind != KindDelete {
+	if !isKnown && m.Kind != KindDelete {
 		m.wasUnknown, m.PrefersHead = true, w.keys.shouldHeadFirst(m.path, m.body.body.Size)
+	}
+	// A stat costs the same HEAD as the machine's. Hit or miss, it counts as demand, so range sync can supply the next ETags.
+	if !wasWritten && w.keys.isOverwriting(m.path) {
+		if version, err := w.config.Metadata.Stat(ctx, m.path); err == nil || errors.Is(err, object.ErrNotFound) {
+			return version.ETag, true
+		}
 	}
 	return etag, isKnown
 }

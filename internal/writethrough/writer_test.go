@@ -27,6 +27,7 @@ type fixture struct {
 
 	mutex    sync.Mutex
 	peeked   *object.Fingerprint
+	stat     func(object.Path) (object.Fingerprint, error)
 	syncErr  error
 	removals []bool
 }
@@ -36,6 +37,14 @@ func (f *fixture) Peek(context.Context, object.Path) (object.Fingerprint, bool, 
 		return object.Fingerprint{}, false, nil
 	}
 	return *f.peeked, true, nil
+}
+
+func (f *fixture) Stat(ctx context.Context, path object.Path) (object.Fingerprint, error) {
+	if f.stat != nil {
+		return f.stat(path)
+	}
+	info, err := f.config.Store.Head(ctx, path)
+	return info.Fingerprint, err
 }
 
 func (f *fixture) Sync(ctx context.Context, _ object.Path, isRemoval bool) error {
@@ -190,6 +199,33 @@ func TestGuessAdaptsToOverwrites(t *testing.T) {
 		}
 		if after, _ := f.server.GetStats(t.Context()); after.SumRequests()-before.SumRequests() != test.expectedRequests {
 			t.Errorf("suffix %q: %d requests, expected %d", test.suffix, after.SumRequests()-before.SumRequests(), test.expectedRequests)
+		}
+	}
+}
+
+func TestOverwritesTakeTheirConditionFromTheOwner(t *testing.T) {
+	for name, test := range map[string]struct {
+		isStale          bool
+		statErr          error
+		expectedRequests int64
+	}{"hit": {false, nil, 1}, "stale hit": {true, nil, 3}, "unreachable owner": {false, object.ErrUnavailable, 3}} {
+		f := newFixture(t, emulatortest.Start(t, "prefix=d/,count=4,size=1KiB"))
+		page, _ := f.server.Store.List(t.Context(), object.ListRequest{Prefix: "test/d/", MaxKeys: 4})
+		var requestCount int64 // of the fourth write, which is the first that asks the owner
+		for entry := range page.Entries.All() {
+			if test.isStale {
+				entry.ETag = object.ParseETag(`"stale"`)
+			}
+			f.stat = func(object.Path) (object.Fingerprint, error) { return entry.Fingerprint, test.statErr }
+			before, _ := f.server.GetStats(t.Context())
+			if _, err := f.Put(t.Context(), object.NewPath("test", entry.Key), newBody(nil), object.PutOptions{}); err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+			after, _ := f.server.GetStats(t.Context())
+			requestCount = after.SumRequests() - before.SumRequests()
+		}
+		if requestCount != test.expectedRequests {
+			t.Errorf("%s: the write took %d requests, expected %d", name, requestCount, test.expectedRequests)
 		}
 	}
 }
