@@ -87,6 +87,9 @@ func NewHolder(config Config, network *peer.Network, owner *metadata.Owner, host
 // Methods lists this package's calls, for decoding.
 var Methods = []peer.Descriptor{OpenMethod, pageMethod, progressMethod}
 
+// GetPageSize returns the number of entries in a full store page.
+func (h *Holder) GetPageSize() int { return h.config.PageSize }
+
 // GetMaxSectionPages returns the size of a full section in store pages. It grows with the ring, because every worker
 // handles every install, and it is small in a small ring, because lookups wait while a worker merges its share.
 func (h *Holder) GetMaxSectionPages() int {

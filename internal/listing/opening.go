@@ -308,7 +308,7 @@ type OpenReply struct {
 	EntryCount, PageCount, Demand int
 	// SampleKeys are evenly spaced keys of the view, from its first to its last.
 	SampleKeys []string
-	// HasUnusedEnd is true if no path in the last pages of a range-sync view was requested.
+	// HasUnusedEnd is true if no path in the last part of a range-sync view was requested.
 	HasUnusedEnd bool
 	Age          time.Duration
 }
@@ -324,7 +324,7 @@ func (h *Holder) handleOpen(_ peer.Address, request *OpenRequest, reply func(*Op
 	s := h.getSection(sectionKey{request.Query, request.Start, request.IsServed})
 	describeView := func(err error) {
 		if v := s.current; err == nil && v != nil {
-			reply(&OpenReply{v.End, v.entryCount, v.pageCount, v.demand, v.sampleKeys, v.getDemandEnd() != v.End, h.network.Now().Sub(v.startedAt)}, nil)
+			reply(&OpenReply{v.End, v.entryCount, v.pageCount, v.demand, v.sampleKeys, v.hasUnusedEnd(), h.network.Now().Sub(v.startedAt)}, nil)
 		} else if err == nil {
 			reply(nil, object.ErrUnavailable.Withf("the view was dropped"))
 		} else {
@@ -332,7 +332,7 @@ func (h *Holder) handleOpen(_ peer.Address, request *OpenRequest, reply func(*Op
 		}
 	}
 	switch v := s.current; {
-	case v != nil && h.network.Now() < v.refreshAt && (!v.IsServed || h.network.Now().Sub(v.startedAt) < h.getReadAheadLifetime()):
+	case v != nil && h.network.Now() < v.refreshAt && h.network.Now().Sub(v.startedAt) < h.getReadAheadLifetime():
 		describeView(nil)
 	case s.opening != nil:
 		if !s.opening.isRefresh && metadata.IsEarlierEnd(request.End, s.opening.end) {

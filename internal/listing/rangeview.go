@@ -101,22 +101,26 @@ func (h *Holder) refreshAfterSync(id metadata.ViewID) {
 	}
 }
 
-// getDemandEnd returns the end of a range-sync view without its last pages, if chance does not explain that none of
-// their paths was requested.
-func (v *view) getDemandEnd() string {
+// getDemandEnd returns the one of keys, which divide a range-sync view evenly, from which chance does not explain that no
+// path was requested. Without such a key it returns the view's end.
+func (v *view) getDemandEnd(keys []string) string {
 	// An empty stretch that would hold 8 requests at the view's density has a probability of 0.03%.
-	index := sort.SearchStrings(v.PageEnds, v.lastRequestedKey)
-	if index += (8*(index+1) + v.demand) / (v.demand + 1); v.lastRequestedKey != "" && index < len(v.PageEnds) {
-		return v.PageEnds[index]
+	index := sort.SearchStrings(keys, v.lastRequestedKey)
+	if index += (8*(index+1) + v.demand) / (v.demand + 1); v.lastRequestedKey != "" && index < len(keys) {
+		return keys[index]
 	}
 	return v.End
+}
+
+func (v *view) hasUnusedEnd() bool {
+	return v.getDemandEnd(v.PageEnds) != v.End || v.getDemandEnd(v.sampleKeys) != v.End
 }
 
 // planRangeRefresh returns the ends of the lanes that refresh the range-sync view v. Probes leave many short sections,
 // each of which wastes part of its last page, so a refresh also takes in the dense sections that follow, while they fit.
 // Their holders then find them replaced. Two neighbors can grow at once and overlap; the first then gives way.
 func (h *Holder) planRangeRefresh(v *view) (laneEnds []string, end string) {
-	laneEnds, end = v.getLaneEnds(), v.getDemandEnd()
+	laneEnds, end = v.getLaneEnds(), v.getDemandEnd(v.PageEnds)
 	room := h.GetMaxSectionPages()*h.config.PageSize - v.entryCount
 	var following []*metadata.Watch // the latest of each section
 	for _, w := range h.getWatchesAfter(v.section) {

@@ -36,6 +36,16 @@ func (h *Holder) getReadAheadLead() time.Duration {
 	return min(h.config.MaxStaleness/10, 3*time.Second)
 }
 
+// GetReadAheadConfig returns the configuration of a planner whose tasks go to OpenMethod.
+func (h *Holder) GetReadAheadConfig() readahead.Config {
+	return readahead.Config{Lifetime: h.getReadAheadLifetime(), Lead: h.getReadAheadLead(), SectionPages: lanePages}
+}
+
+// ToResult returns r as the result of a planner's task.
+func (r *OpenReply) ToResult() readahead.Result {
+	return readahead.Result{End: r.End, PageCount: r.PageCount, SampleKeys: r.SampleKeys, Age: r.Age}
+}
+
 // minStampedePassCount is the number of recorded passes from which a section's clients are worth keeping together.
 const minStampedePassCount = 8
 
@@ -64,7 +74,7 @@ func (h *Holder) handleProgress(_ peer.Address, request *progressRequest, reply 
 		if !request.IsStalled {
 			return
 		}
-		s = &scan{planner: readahead.NewPlanner(readahead.Config{Lifetime: h.getReadAheadLifetime(), Lead: h.getReadAheadLead(), SectionPages: lanePages})}
+		s = &scan{planner: readahead.NewPlanner(h.GetReadAheadConfig())}
 		h.scans[request.Query] = s
 		defer h.expireScan(request.Query, s)
 	}
@@ -94,7 +104,7 @@ func (h *Holder) advanceScan(query metadata.Query, s *scan) {
 				s.planner.RecordFailure(task)
 				return
 			}
-			s.planner.RecordResult(task, readahead.Result{End: reply.End, PageCount: reply.PageCount, SampleKeys: reply.SampleKeys, Age: reply.Age}, h.network.Now())
+			s.planner.RecordResult(task, reply.ToResult(), h.network.Now())
 			if h.scans[query] == s {
 				h.advanceScan(query, s)
 			}

@@ -1,22 +1,41 @@
 package metadata
 
-// demandVisitLimit bounds the entries that EstimateDemand reads, because lookups wait meanwhile. Only those under the
-// common prefixes of a section make a worker's share larger.
-const demandVisitLimit = 8192
+import "time"
 
-// EstimateDemand returns about how many of the keys that section lists were requested within MaxStaleness, on all
-// workers. This worker's share is a uniform sample of them, so it needs no message.
+// A worker's share of the entries is a uniform sample of a section, so these estimates need no message.
+const (
+	// demandVisitLimit bounds the entries that are read, because lookups wait meanwhile. Only those under the common
+	// prefixes of a section make a worker's share larger.
+	demandVisitLimit = 8192
+	headSampleSize   = 32
+)
+
+// EstimateDemand returns about how many of the keys that section lists were requested within MaxStaleness, on all workers.
 func (o *Owner) EstimateDemand(section *Section) int {
-	since, requestedCount, visitCount := o.network.Now().Add(-o.config.MaxStaleness), 0, 0
+	requestedCount, _ := o.countRequested(section, o.config.MaxStaleness, demandVisitLimit)
+	return requestedCount * len(o.network.Ring.Members)
+}
+
+// IsHeadRequested reports whether over a quarter of the first keys of section were requested within period. hasSample is false
+// if this worker has no entry there.
+func (o *Owner) IsHeadRequested(section *Section, period time.Duration) (isRequested, hasSample bool) {
+	requestedCount, entryCount := o.countRequested(section, period, headSampleSize)
+	return 4*requestedCount > entryCount, entryCount > 0
+}
+
+func (o *Owner) countRequested(section *Section, period time.Duration, visitLimit int) (requestedCount, entryCount int) {
+	since := o.network.Now().Add(-period)
 	o.table.ascend(max(section.Prefix, section.GetPath(section.Start)), func(_ reference, e *entry) bool {
-		if visitCount++; visitCount > demandVisitLimit || !e.getPath().HasPrefix(section.Prefix) {
+		if visitLimit--; visitLimit < 0 || !e.getPath().HasPrefix(section.Prefix) {
 			return false
 		}
 		name, isPrefix := section.GetName(e.getPath().Key())
-		if !isPrefix && section.HasName(name) && e.wasAccessedSince(since) {
-			requestedCount++
+		if !isPrefix && section.HasName(name) {
+			if entryCount++; e.wasAccessedSince(since) {
+				requestedCount++
+			}
 		}
 		return IsAtMost(name, section.End)
 	})
-	return requestedCount * len(o.network.Ring.Members)
+	return requestedCount, entryCount
 }

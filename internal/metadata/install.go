@@ -61,7 +61,8 @@ var (
 	ErrStalenessMismatch = &object.Error{Code: "StalenessBoundMismatch", Status: 503, Message: "listings are unavailable while the workers have different staleness bounds"}
 )
 
-// The shares of the memory limit above which views are rejected, in percent.
+// The shares of the memory limit above which views are rejected, in percent. The refresh of a range-sync view adds few
+// entries and has the higher limit, so that a scan of another dataset does not end it.
 const (
 	backgroundMemoryPercent = 80
 	awaitedMemoryPercent    = 90
@@ -135,7 +136,7 @@ func (o *Owner) applyInstall(request *InstallRequest, result *InstallReply) (*Wa
 	case w.dirty.IsAll, !hasSeenEpoch, w.IsServed && w.StartedAt <= o.ownership.takeoverAt, now.Sub(w.StartedAt) >= o.config.MaxStaleness:
 		o.network.CountEvent("install_superseded")
 		return nil, ErrViewSuperseded
-	case o.isAbovePercent(awaitedMemoryPercent), !request.IsAwaited && o.isAbovePercent(backgroundMemoryPercent):
+	case o.isAbovePercent(awaitedMemoryPercent), !request.IsAwaited && w.RefreshedEntryCount == 0 && o.isAbovePercent(backgroundMemoryPercent):
 		o.network.CountEvent("install_without_memory")
 		return nil, ErrNoMemory
 	}

@@ -17,6 +17,8 @@ const (
 	maxProbePrice = 1024
 	// denseFactor is the requested paths per page from which a range is continued. Its holder keeps it from 1 on.
 	denseFactor = 2
+	// A probe that covers less than a page divided by fragmentDivisor has not earned its LIST.
+	fragmentDivisor = 10
 	// The number of openings in flight grows with each dense result, and shrinks with each sparse one. Every opening is
 	// a broadcast, and every probe starts a section, so few long sections are cheaper than many short ones.
 	minOpeningCount = 4
@@ -32,6 +34,8 @@ type coordinator struct {
 	openingLimit       int
 	openings           []*listing.OpenRequest // sorted by Start
 	reportedAt         clock.Time
+	streams            []*stream
+	isPolling          bool
 }
 
 func (s *Syncer) handleReport(_ peer.Address, r *report, reply func(*peer.Empty, error)) {
@@ -134,12 +138,34 @@ func (c *coordinator) open(start, end string, pageLimit int) {
 		index, _ := c.searchOpenings(start)
 		c.openings = slices.Delete(c.openings, index, index+1)
 		if err != nil || reply.Demand < denseFactor*reply.PageCount {
-			c.probePrice, c.openingLimit = min(2*c.probePrice, maxProbePrice), max(c.openingLimit-1, minOpeningCount)
+			c.raiseProbePrice()
 			return
 		}
 		c.network.CountEvent("range_dense")
-		if c.probePrice, c.openingLimit = minProbePrice, min(c.openingLimit+2, maxOpeningCount); reply.End != "" && !reply.HasUnusedEnd {
-			c.continueAt(reply.End, 4*reply.PageCount)
-		}
+		c.extendDenseView(start, reply)
 	})
+}
+
+func (c *coordinator) raiseProbePrice() {
+	c.probePrice, c.openingLimit = min(2*c.probePrice, maxProbePrice), max(c.openingLimit-1, minOpeningCount)
+}
+
+func (c *coordinator) extendDenseView(start string, reply *listing.OpenReply) {
+	// The misses of readers in key order are so close together that most of their probes end at the next one.
+	isFragment := reply.End != "" && reply.EntryCount < c.holder.GetPageSize()/fragmentDivisor
+	if isFragment {
+		c.raiseProbePrice()
+	} else {
+		c.probePrice, c.openingLimit = minProbePrice, min(c.openingLimit+2, maxOpeningCount)
+	}
+	if reply.End == "" || c.findCover(reply.End) != nil {
+		return
+	}
+	// Such readers have requested only the first keys of the view, or all of them if they are faster than a LIST.
+	if reply.HasUnusedEnd || reply.Demand >= reply.EntryCount && !isFragment {
+		c.startStream(metadata.Section{Query: c.query, Start: start, End: reply.End})
+	}
+	if !reply.HasUnusedEnd {
+		c.continueAt(reply.End, 4*reply.PageCount)
+	}
 }
