@@ -178,10 +178,18 @@ func TestMutationErrorsTellTheOutcome(t *testing.T) {
 
 func TestErrorInBodyFailsPutAndDelete(t *testing.T) {
 	_, client := startStore(t, emulator.Fault{Kind: emulator.FaultErrorInBody, Operations: []string{"PutObject", "DeleteObject"}})
-	_, putErr := client.Put(t.Context(), testPath, newBody([]byte("a")), object.PutOptions{})
-	deleteErr := client.Delete(t.Context(), testPath, object.WriteConditions{})
-	if !errors.Is(putErr, object.ErrInternal) || !errors.Is(deleteErr, object.ErrInternal) {
-		t.Errorf("the PUT returned %v and the DELETE %v, expected %v", putErr, deleteErr, object.ErrInternal)
+	for _, content := range []string{"", "a"} {
+		source, expected := bytes.NewReader([]byte(content)), object.ErrInternal
+		_, err := client.Put(t.Context(), testPath, object.Body{Reader: source, Size: source.Size()}, object.PutOptions{})
+		if source.Len() > 0 { // The response arrived before the body was sent, which proves that the PUT was not applied.
+			expected = object.ErrUnavailable
+		}
+		if !errors.Is(err, expected) {
+			t.Errorf("the PUT of %q returned %v with %d bytes unsent, expected %v", content, err, source.Len(), expected)
+		}
+	}
+	if err := client.Delete(t.Context(), testPath, object.WriteConditions{}); !errors.Is(err, object.ErrInternal) {
+		t.Errorf("the DELETE returned %v, expected %v", err, object.ErrInternal)
 	}
 }
 
