@@ -17,7 +17,8 @@ func TestBatchesShareOneLimitOnGoroutines(t *testing.T) {
 	const batchCount, expectedCount = 40, 40 + router.MaxParallelGoroutines
 	cluster := nativetest.Start(t, 1)
 	routes := dialCluster(t, cluster, router.Config{})
-	_, release := holdMethod(cluster.Workers[0], "Stat")
+	// The server's count of calls in flight would include the ring queries that the stalled calls cause.
+	heldCount, release := holdMethod(cluster.Workers[0], "Stat")
 	var batches errgroup.Group
 	for batchIndex := range batchCount {
 		paths := make([]object.Path, 250)
@@ -29,9 +30,9 @@ func TestBatchesShareOneLimitOnGoroutines(t *testing.T) {
 			return err
 		})
 	}
-	waitUntil(t, "the limit is used", func() bool { return cluster.Workers[0].Server.GetStats().InFlight >= router.MaxParallelGoroutines })
+	waitUntil(t, "the limit is used", func() bool { return heldCount.Load() >= router.MaxParallelGoroutines })
 	time.Sleep(100 * time.Millisecond) // lets further calls arrive; a correct router passes with any value
-	if count := cluster.Workers[0].Server.GetStats().InFlight; count > expectedCount {
+	if count := heldCount.Load(); count > expectedCount {
 		t.Errorf("%d stats are in flight, expected at most %d", count, expectedCount)
 	}
 	close(release)
