@@ -56,18 +56,30 @@ func TestMixOnTheBareStoreIsRightAndRestoresTheThrottle(t *testing.T) {
 	if err := store.SetSettings(t.Context(), settings); err != nil {
 		t.Fatal(err)
 	}
-	reports, err := runAndCollect(t, Scenarios[0], environment, getSmallOptions(Scenarios[0]))
-	if err != nil {
-		t.Fatal(err)
-	}
-	report := reports[0]
-	for _, operation := range []meter.Operation{meter.Stat, meter.ReadSmall, meter.List, meter.Probe} {
-		if report.GetCounts(operation).Count == 0 {
-			t.Errorf("the report has no %v", operation)
+	runMix := func(options Options, operations ...meter.Operation) (report *meter.Report, excessRequestCount int64) {
+		reports, err := runAndCollect(t, Scenarios[0], environment, options)
+		if err != nil {
+			t.Fatal(err)
 		}
+		report = reports[0]
+		for _, operation := range operations {
+			if report.GetCounts(operation).Count == 0 {
+				t.Errorf("the report has no %v", operation)
+			}
+		}
+		if report.Summary.Errors != 0 || report.StoreSettings != settings {
+			t.Errorf("expected no error and the throttle restored:\n%s", report.FormatTable())
+		}
+		return report, emulator.Stats{Requests: report.StoreRequests}.SumRequests() - report.Summary.Operations
 	}
-	if s := report.Summary; s.Errors != 0 || s.StorePerThousand < 900 || s.StorePerThousand > 1100 || report.StoreSettings != settings {
-		t.Errorf("expected no error, one store request per operation and the throttle restored:\n%s", report.FormatTable())
+	// Writes and probes continue while the store's counts are read, so only a run without them has an exact ratio.
+	options := getSmallOptions(Scenarios[0])
+	if report, excess := runMix(options, meter.Stat, meter.ReadSmall, meter.List, meter.Probe); excess < -(writerCount + proberCount) {
+		t.Errorf("expected a store request for each operation that started in the interval:\n%s", report.FormatTable())
+	}
+	options.WriteRate = 0
+	if report, _ := runMix(options, meter.Stat, meter.ReadSmall, meter.List); report.Summary.StorePerThousand != 1000 {
+		t.Errorf("expected exactly one store request per operation:\n%s", report.FormatTable())
 	}
 }
 
@@ -153,7 +165,8 @@ func TestShardsVerifyEachOthersWritesAndMerge(t *testing.T) {
 	t.Parallel()
 	_, environment := startStore(t)
 	options := getSmallOptions(Scenarios[0])
-	options.IsWarm, options.ShardCount, options.RunID, options.StartAt = false, 2, "shared", time.Now().Add(2*time.Second)
+	const setupTimeout = 15 * time.Second // A shard fails if its setup ends after the start time.
+	options.IsWarm, options.ShardCount, options.RunID, options.StartAt = false, 2, "shared", time.Now().Add(setupTimeout)
 	options.Duration = 2 * time.Second
 	encoded := make([][]byte, options.ShardCount)
 	var group errgroup.Group
