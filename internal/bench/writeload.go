@@ -81,8 +81,10 @@ func runWriteLatency(ctx context.Context, r *run) error {
 				w.runStep(c, meter.Probe, func() meter.Outcome { return c.statFile(f) })
 			}
 			m := newMutableFile(f.path, f.expected, false, true)
-			w.writeGeneration(c, m, sequence%2 == 0)
-			w.runStep(c, meter.Probe, func() meter.Outcome { return c.statFile(m.getFile()) })
+			// Stats of consecutive paths would start range sync, whatever the writes do.
+			if w.writeGeneration(c, m, sequence%2 == 0); phase != "consecutive" {
+				w.runStep(c, meter.Probe, func() meter.Outcome { return c.statFile(m.getFile()) })
+			}
 		})
 		if err != nil {
 			return err

@@ -64,7 +64,6 @@ func (p Phase) String() string { return [...]string{"joining", "member", "depart
 type Status struct {
 	Phase               Phase
 	IsDraining          bool
-	ClusterID           string
 	Epoch, SettledEpoch uint64
 	MemberCount         int
 	// The remaining durations are 0 for a lapsed lease. A sole member needs no peer lease.
@@ -169,7 +168,7 @@ func (m *Machine) GetStatus() Status {
 		status.JoinError = m.joinError
 	}
 	if m.current != nil {
-		status.ClusterID, status.Epoch, status.MemberCount = m.current.ClusterID, m.current.Epoch, len(m.current.Members)
+		status.Epoch, status.MemberCount = m.current.Epoch, len(m.current.Members)
 	}
 	for _, peer := range m.probed {
 		if peer.isSuspect() {
