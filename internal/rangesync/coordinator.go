@@ -23,9 +23,12 @@ const (
 	// a broadcast, and every probe starts a section, so few long sections are cheaper than many short ones.
 	minOpeningCount = 4
 	maxOpeningCount = 256
+	// The ring coordinates as many top prefixes as maxPrefixPages store pages have entries. So many are probably small,
+	// such as one for each sample, and the misses of any others go to one coordinator for the whole bucket.
+	maxPrefixPages = 8
 )
 
-// coordinator decides which ranges of one top prefix to open. The ranges that are open are in the owner's watches, so
+// coordinator decides which ranges of one top prefix, or of a bucket, to open. The ranges that are open are in the owner's watches, so
 // a new coordinator needs nothing from the old one.
 type coordinator struct {
 	*Syncer
@@ -42,13 +45,18 @@ func (s *Syncer) handleReport(_ peer.Address, r *report, reply func(*peer.Empty,
 	if reply(&peer.Empty{}, nil); s.network.Ring == nil {
 		return
 	}
-	c := s.coordinators[r.Prefix]
-	if c == nil {
-		c = &coordinator{Syncer: s, query: metadata.Query{Prefix: r.Prefix}, probePrice: 2 * minProbePrice, openingLimit: minOpeningCount}
-		if r.Prefix.Key() == "" {
-			c.query.Delimiter = "/" // keys with a slash belong to other top prefixes
+	query := r.getQuery()
+	c := s.coordinators[query]
+	if c == nil && r.Prefix.Key() != "" && len(s.coordinators) > maxPrefixPages*s.holder.GetPageSize()/len(s.network.Ring.Members) {
+		s.network.CountEvent("range_widened")
+		for _, key := range r.Samples {
+			s.addSample(newBucketReport(r.Prefix), key)
 		}
-		s.coordinators[r.Prefix] = c
+		return
+	}
+	if c == nil {
+		c = &coordinator{Syncer: s, query: query, probePrice: 2 * minProbePrice, openingLimit: minOpeningCount}
+		s.coordinators[query] = c
 		defer c.expire()
 	}
 	c.reportedAt = s.network.Now()
@@ -72,13 +80,22 @@ func (c *coordinator) expire() {
 	if remaining := c.maxStaleness - c.network.Now().Sub(c.reportedAt); remaining > 0 {
 		c.network.AfterFunc(remaining, c.expire)
 	} else {
-		delete(c.coordinators, c.query.Prefix)
+		delete(c.coordinators, c.query)
 	}
 }
 
 // findCover returns a fresh range-sync view that has the keys just after the key after.
-func (c *coordinator) findCover(after string) *metadata.Watch {
-	return c.owner.FindWatch(c.query, after, func(w *metadata.Watch) bool { return listing.IsFreshWatch(w, c.network, c.maxStaleness) })
+func (c *coordinator) findCover(after string) *metadata.Watch { return c.findCoverIn(c.query, after) }
+
+func (c *coordinator) findCoverIn(query metadata.Query, after string) *metadata.Watch {
+	return c.owner.FindWatch(query, after, func(w *metadata.Watch) bool { return listing.IsFreshWatch(w, c.network, c.maxStaleness) })
+}
+
+// isCovered reports whether a view of the top prefix or of the bucket has the keys just after the key after.
+func (c *coordinator) isCovered(after string) bool {
+	path := max(c.query.GetPath(after), c.query.Prefix)
+	narrow, wide := report{Prefix: path.TopPrefix()}, newBucketReport(path)
+	return c.findCoverIn(narrow.getQuery(), after) != nil || c.findCoverIn(wide.getQuery(), path.Key()) != nil
 }
 
 // findOpening returns the opening that starts at start if offset is 0, or the first after start if it is 1.
@@ -99,7 +116,7 @@ func (c *coordinator) searchOpenings(start string) (index int, isFound bool) {
 
 // chooseStart returns the start of a probe for key: that of its directory if no view has it yet, else a key just before it.
 func (c *coordinator) chooseStart(key string) (start string, isUncovered bool) {
-	if c.findCover(key) != nil {
+	if c.isCovered(key) {
 		return "", false
 	}
 	directory := key[:strings.LastIndexByte(key, '/')+1]
@@ -122,7 +139,7 @@ func (c *coordinator) normalizeStart(start string) string {
 
 // continueAt opens the keys after start, which follow a dense range, unless a view has them.
 func (c *coordinator) continueAt(start string, pageLimit int) {
-	if c.findCover(start) == nil && c.findOpening(start, 0) == nil {
+	if !c.isCovered(start) && c.findOpening(start, 0) == nil {
 		c.open(start, "", min(pageLimit, c.holder.GetMaxSectionPages()))
 	}
 }
@@ -158,7 +175,7 @@ func (c *coordinator) extendDenseView(start string, reply *listing.OpenReply) {
 	} else {
 		c.probePrice, c.openingLimit = minProbePrice, min(c.openingLimit+2, maxOpeningCount)
 	}
-	if reply.End == "" || c.findCover(reply.End) != nil {
+	if reply.End == "" || c.isCovered(reply.End) {
 		return
 	}
 	// Such readers have requested only the first keys of the view, or all of them if they are faster than a LIST.

@@ -26,13 +26,27 @@ const (
 
 // report goes from an owner or a holder to the coordinator of Prefix, which is a top prefix.
 type report struct {
-	Prefix    object.Path
-	MissCount int
+	Prefix object.Path
+	// IsBucketWide means that Prefix is a bucket's root, and stands for all its top prefixes. A relay can drop it.
+	IsBucketWide bool
+	MissCount    int
 	// Samples are keys of the misses.
 	Samples []string
 	// PageCount, if it is not 0, says that so many pages of keys after Start are known to be dense.
 	Start     string
 	PageCount int
+}
+
+// getQuery returns the listing whose sections cover the report's keys.
+func (r *report) getQuery() metadata.Query {
+	if r.Prefix.Key() == "" && !r.IsBucketWide {
+		return metadata.Query{Prefix: r.Prefix, Delimiter: "/"} // keys with a slash belong to other top prefixes
+	}
+	return metadata.Query{Prefix: r.Prefix}
+}
+
+func newBucketReport(path object.Path) report {
+	return report{Prefix: object.NewPath(path.Bucket(), ""), IsBucketWide: true}
 }
 
 var reportMethod = peer.Method[report, peer.Empty]{Name: "demand"}
@@ -48,9 +62,9 @@ type Syncer struct {
 	maxStaleness time.Duration
 	random       *rand.Rand
 
-	unsent       map[object.Path]*report
+	unsent       map[metadata.Query]*report
 	unsentOrder  []*report
-	coordinators map[object.Path]*coordinator
+	coordinators map[metadata.Query]*coordinator
 }
 
 // Start connects a Syncer to the misses of owner and the demand of holder.
@@ -58,24 +72,29 @@ func Start(network *peer.Network, owner *metadata.Owner, holder *listing.Holder,
 	s := &Syncer{
 		network: network, owner: owner, holder: holder, maxStaleness: maxStaleness,
 		random: rand.New(rand.NewPCG(uint64(network.Self.Incarnation), 0)),
-		unsent: map[object.Path]*report{}, coordinators: map[object.Path]*coordinator{},
+		unsent: map[metadata.Query]*report{}, coordinators: map[metadata.Query]*coordinator{},
 	}
 	owner.OnMiss, holder.OnDemand = s.recordMiss, s.reportDenseSection
 	reportMethod.Handle(network, s.handleReport)
 }
 
 func (s *Syncer) recordMiss(path object.Path) {
-	r := s.unsent[path.TopPrefix()]
+	s.addSample(report{Prefix: path.TopPrefix()}, path.Key())
+}
+
+// addSample adds a miss to the unsent report that has the query of empty.
+func (s *Syncer) addSample(empty report, key string) {
+	r := s.unsent[empty.getQuery()]
 	if r == nil {
-		r = &report{Prefix: path.TopPrefix()}
-		if s.unsent[r.Prefix], s.unsentOrder = r, append(s.unsentOrder, r); len(s.unsentOrder) == 1 {
+		r = new(empty)
+		if s.unsent[r.getQuery()], s.unsentOrder = r, append(s.unsentOrder, r); len(s.unsentOrder) == 1 {
 			s.network.AfterFunc(max(minReportInterval, time.Duration(len(s.network.Ring.Members))*reportSpacing), s.sendReports)
 		}
 	}
 	if r.MissCount++; len(r.Samples) < maxSampleCount {
-		r.Samples = append(r.Samples, path.Key())
+		r.Samples = append(r.Samples, key)
 	} else if index := s.random.IntN(r.MissCount); index < maxSampleCount {
-		r.Samples[index] = path.Key()
+		r.Samples[index] = key
 	}
 }
 
@@ -93,5 +112,10 @@ func (s *Syncer) sendReport(r *report) {
 
 func (s *Syncer) reportDenseSection(section metadata.Section, pageCount int) {
 	start := max(section.Start, section.Prefix.Key())
-	s.sendReport(&report{Prefix: section.GetPath(start).TopPrefix(), Start: start, PageCount: pageCount})
+	r := report{Prefix: section.GetPath(start).TopPrefix()}
+	if wide := newBucketReport(section.Prefix); section.Query == wide.getQuery() && section.GetPath(section.End).TopPrefix() != r.Prefix {
+		r = wide
+	}
+	r.Start, r.PageCount = start, pageCount
+	s.sendReport(&r)
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -122,5 +123,21 @@ func TestScriptListingWithoutReadsStartsNoRangeSync(t *testing.T) {
 	before := s.traffic.storeRequests[storeList]
 	if s.wait(time.Minute); s.traffic.storeRequests[storeList] != before {
 		t.Errorf("the store got %d LISTs after the listing, expected none", s.traffic.storeRequests[storeList]-before)
+	}
+}
+
+func TestScriptRangeSyncSpansSmallTopPrefixes(t *testing.T) {
+	s := newPagedScript(t, 50)
+	const pageCount = 120
+	names := make([]string, 50*pageCount)
+	for index := range names {
+		names[index] = fmt.Sprintf("%04d/%d", index/2, index%2)
+	}
+	s.addKeys(names...)
+	keys := s.store.keys
+	s.putDirectly(keys...)
+	s.readShuffled(keys, rangeReadInterval, 2*time.Minute)
+	if headCount, listCount := s.readShuffled(keys, rangeReadInterval, time.Minute); headCount > 600 || listCount > 5*pageCount {
+		t.Errorf("12,000 reads under 3,000 top prefixes took %d HEADs and %d LISTs, expected at most 5%% and %d", headCount, listCount, 5*pageCount)
 	}
 }
