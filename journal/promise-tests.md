@@ -28,3 +28,10 @@ One rule at a time was removed from a copy of the source.
 `ringcache bench write-overlap` counts a write only if it was sent after the store had read its directory for a LIST, was
 acknowledged before that response was released, and the cache had sent no second LIST meanwhile. Each round uses a cold
 directory, because a cached one would send no LIST to hold.
+
+## A request that shared an older failure
+
+On a slow machine, the first listing after a store outage failed. It had joined a LIST whose last attempt the outage had already
+dropped. The first response was to let the test accept that, and its review rejected it: the store was healthy when the listing
+arrived. A lookup at the owner already failed only with a store request that started after it arrived. Page requests, block reads
+and probes for attributes now do the same, and the test is unchanged. During an outage a request can take twice as long to fail.

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/loxbridge/ringcache/internal/blockcache"
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
@@ -40,14 +41,14 @@ func (s *Service) startPrefetch(request *native.BlockRequest) {
 // readBlock calls onHit if the bytes are cached, and otherwise returns the flight that fetched them.
 func (s *Service) readBlock(ctx context.Context, request *native.BlockRequest, onHit func(blockcache.Hit)) (native.Buffer, *flight, error) {
 	key, offset := blockcache.Key{Path: request.Path, Index: request.Offset / native.BlockSize}, request.Offset%native.BlockSize
-	for {
+	for arrivedAt := clock.Now(); ; {
 		if hit, from, ok := s.findBlock(key, request.Version, offset, request.Length); ok {
 			onHit(hit)
 			return s.serveHit(hit, from, request.Path, request.Version, key.Index), nil, nil
 		}
 		f, _, err := s.joinFlight(request, blockcache.AdmitByPolicy, func() {})
 		if err == nil {
-			err = f.wait(ctx)
+			err = f.wait(ctx, arrivedAt)
 		}
 		if err == nil {
 			return s.serveFetched(f, offset, request.Length), f, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -31,8 +32,9 @@ func newBlockKey(path object.Path, version object.Fingerprint, blockIndex int64)
 // flight is the shared fetch of one block. Its other fields may be read once done is closed.
 // It stays in Service.flights until both tiers have been offered the block.
 type flight struct {
-	key  flightKey
-	done chan struct{}
+	key       flightKey
+	createdAt clock.Time
+	done      chan struct{}
 	// removed is closed when the flight leaves Service.flights.
 	removed  chan struct{}
 	data     []byte
@@ -40,9 +42,13 @@ type flight struct {
 	err      error
 }
 
-func (f *flight) wait(ctx context.Context) error {
+// wait returns errRetryLookup for the failure of a flight from before arrivedAt, whose cause can be over.
+func (f *flight) wait(ctx context.Context, arrivedAt clock.Time) error {
 	select {
 	case <-f.done:
+		if f.err != nil && f.createdAt < arrivedAt && !errors.Is(f.err, object.ErrVersionChanged) {
+			return errRetryLookup
+		}
 		return f.err
 	case <-ctx.Done():
 		return ctx.Err()
@@ -51,7 +57,7 @@ func (f *flight) wait(ctx context.Context) error {
 
 // addFlightLocked replaces any other flight of key, which still ends by itself.
 func (s *Service) addFlightLocked(key flightKey) *flight {
-	f := &flight{key: key, done: make(chan struct{}), removed: make(chan struct{})}
+	f := &flight{key: key, createdAt: clock.Now(), done: make(chan struct{}), removed: make(chan struct{})}
 	s.flights[key] = f
 	return f
 }

@@ -112,7 +112,7 @@ func (r *reader) readFirstBlock(ctx context.Context, result *native.ReadResult, 
 		return false, observed, nil
 	}
 	if observed != nil && observed.firstBlock != nil {
-		if err := observed.firstBlock.wait(ctx); err == nil {
+		if err := observed.firstBlock.wait(ctx, r.arrivedAt); err == nil {
 			result.Data = r.serveFetched(observed.firstBlock, offset, length)
 			return false, observed, nil
 		}
@@ -140,12 +140,13 @@ func (r *reader) getAttributes(ctx context.Context, version object.Fingerprint, 
 		}
 		probe, err := r.joinProbe(r.path, version, r.demand)
 		if err == nil {
-			err = probe.wait(ctx)
+			err = probe.wait(ctx, r.arrivedAt)
 		}
-		if err != nil {
+		if err == nil {
+			observed = probe.response
+		} else if !errors.Is(err, errRetryLookup) {
 			return "", nil, err
 		}
-		observed = probe.response
 	}
 	return observed.info.Attributes, observed, nil
 }

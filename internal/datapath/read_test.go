@@ -310,6 +310,27 @@ func TestCancelledRequestDoesNotFailTheSharedFetch(t *testing.T) {
 	c.expectRequests("one fetch", 1, 0)
 }
 
+func TestReadDoesNotFailWithAnEarlierFetch(t *testing.T) {
+	for _, selected := range []object.Range{{}, {IsSet: true, Offset: block, Length: 1}} {
+		c := startCluster(t, 1)
+		path, version := c.put("object", 1, 2*block)
+		c.setVersion(path, version)
+		service, key := c.getHolder(path, 0), newBlockKey(path, version, 0)
+		if selected.IsSet { // The read needs no byte of block 0, so a probe gets its attributes.
+			key = flightKey{path: path, version: version, blockIndex: attributesIndex}
+		}
+		earlier := service.addFlightLocked(key)
+		earlier.err = object.ErrUnavailable
+		go func() {
+			earlier.done <- struct{}{} // returns once the read has joined
+			service.removeFlight(earlier)
+			close(earlier.done)
+		}()
+		c.expectRead(path, selected, 1)
+		<-earlier.removed
+	}
+}
+
 func TestCutBodyIsAnErrorAndIsNotCached(t *testing.T) {
 	c := startCluster(t, 1)
 	path, _ := c.put("object", 1, 3*block)

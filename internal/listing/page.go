@@ -114,6 +114,7 @@ type pageRead struct {
 	pageRequest
 	deadline  clock.Time
 	hasWaited bool // for a view
+	isRetried bool
 	done      func(*pageReply, error)
 }
 
@@ -147,14 +148,14 @@ func (h *Holder) servePage(r *pageRead) {
 			if s.opening.isDelayed && s.opening.awaitedAt == 0 {
 				h.endDelayAfter(s.opening, h.getReadAheadLead()/2)
 			}
-			s.opening.await(now, h.resumePage(r))
+			s.opening.await(now, h.resumeJoinedPage(r))
 		}
 	case len(v.withoutWatch) > 0:
 		h.network.WaitForChange(func() { h.servePage(r) })
 	case v.unresolvedCost >= waitCost && !r.hasWaited:
 		h.network.CountEvent("page_waited_for_refresh")
 		if o := h.refreshView(v); o != nil {
-			o.await(now, h.resumePage(r))
+			o.await(now, h.resumeJoinedPage(r))
 		} else {
 			h.resumePage(r)(nil)
 		}
@@ -176,6 +177,18 @@ func (h *Holder) resumePage(r *pageRead) func(error) {
 		} else {
 			h.servePage(r)
 		}
+	}
+}
+
+// resumeJoinedPage is resumePage for an opening that can be older than r. Its error can then be older too, so r waits for
+// one more opening.
+func (h *Holder) resumeJoinedPage(r *pageRead) func(error) {
+	resume := h.resumePage(r)
+	return func(err error) {
+		if err != nil && !r.isRetried && !errors.Is(err, object.ErrNotOwner) {
+			r.isRetried, err = true, nil
+		}
+		resume(err)
 	}
 }
 

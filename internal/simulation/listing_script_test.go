@@ -323,3 +323,27 @@ func TestScriptViewsLeaveMemoryForMisses(t *testing.T) {
 	s.checkIdleState()
 	s.wait(0)
 }
+
+func TestScriptPageDoesNotFailWithAnEarlierList(t *testing.T) {
+	s := newScript(t, 1)
+	s.addObjects("d/", 3)
+	position := newListingPosition(newQuery("d/", ""))
+	release := s.hold(func(t *transit) bool { return t.storeOperation == storeList && t.from != nil })
+	first := s.startAt(s.workers[0], s.newPageRead(position))
+	s.wait(storeTimeout - time.Second)
+	second := s.startAt(s.workers[0], s.newPageRead(position))
+	s.wait(1500 * time.Millisecond)
+	// The LIST fails after its last retry, and the store is healthy from then on.
+	repair := s.applyEffect(effectRefuse, matchResponse(storeList))
+	s.applyEffect(effectDrop, func(t *transit) bool {
+		if t.storeOperation == storeList && t.from != nil {
+			repair()
+		}
+		return false
+	})
+	release()
+	s.finish(second)
+	if first.err == nil {
+		t.Error("the first page request succeeded, so the script did not make its LIST fail")
+	}
+}

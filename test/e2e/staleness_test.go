@@ -132,34 +132,8 @@ func checkOutage(f *fixture, duration time.Duration, startOutage func() (endOuta
 	err := group.Wait()
 	endOutage()
 	f.check(err)
-	f.awaitSharedRequests(versions)
 	for key, etag := range versions {
 		f.expectVersion(key, etag)
-	}
-}
-
-// awaitSharedRequests sends each listing and stat once after an outage. These can still share a store request that was
-// sent during the outage, and fail with it. No later request can.
-func (f *fixture) awaitSharedRequests(versions map[string]object.ETag) {
-	expect := func(description, key string, actual object.ETag, err error) {
-		if err != nil {
-			f.expectServerError(description, err)
-		} else if actual != versions[key] {
-			f.T.Fatalf("%s shows ETag %q for %s after the outage, expected a 5xx or %q", description, actual, key, versions[key])
-		}
-	}
-	for _, request := range []object.ListRequest{f.native.NewListRequest("d/", "/"), f.native.NewListRequest("", "")} {
-		entries, err := f.native.TryList(request)
-		for key := range versions {
-			expect("LIST of "+string(request.Prefix), key, findETag(entries, key), err)
-		}
-	}
-	for key := range versions {
-		version, err := f.router.Stat(f.ctx, f.store.Path(key))
-		if errors.Is(err, object.ErrNotFound) {
-			err = nil
-		}
-		expect("stat", key, version.ETag, err)
 	}
 }
 
