@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -22,6 +23,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/bench/target"
 	"github.com/loxbridge/ringcache/internal/emulator"
 	"github.com/loxbridge/ringcache/internal/emulator/emulatortest"
+	"github.com/loxbridge/ringcache/internal/storetest"
 )
 
 // startStore returns an environment in which the server under test is the bare store.
@@ -80,6 +82,41 @@ func TestMixOnTheBareStoreIsRightAndRestoresTheThrottle(t *testing.T) {
 	options.WriteRate = 0
 	if report, _ := runMix(options, meter.Stat, meter.ReadSmall, meter.List); report.Summary.StorePerThousand != 1000 {
 		t.Errorf("expected exactly one store request per operation:\n%s", report.FormatTable())
+	}
+}
+
+func TestEachWriteAndProbeIsOneStoreRequest(t *testing.T) {
+	t.Parallel()
+	_, environment := startStore(t)
+	scenario := *Scenarios[0]
+	scenario.run = func(ctx context.Context, r *run) error {
+		m := &mix{seed: r.shardSeed}
+		if err := m.addDatasets(ctx, r); err != nil {
+			return err
+		}
+		// Unlike those of the mix, these writes start and end inside the interval.
+		report, err := r.measure(ctx, "", 0, func() {
+			stopWrites, err := r.startWrites(ctx, m.getStreams(r))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer stopWrites()
+			storetest.WaitUntil(t, "the store has had 200 requests", func() bool {
+				stats, _ := r.emulator.GetStats(ctx)
+				return stats.SumRequests() >= 200
+			})
+		})
+		if err == nil {
+			r.emit(report)
+		}
+		return err
+	}
+	reports, err := runAndCollect(t, &scenario, environment, getSmallOptions(&scenario))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r := reports[0]; r.Summary.Errors != 0 || r.Summary.StorePerThousand != 1000 || r.GetCounts(meter.WriteThrough).Count == 0 || r.GetCounts(meter.WriteDirect).Count == 0 {
+		t.Errorf("expected both kinds of write, no error and exactly one store request per operation:\n%s", r.FormatTable())
 	}
 }
 
