@@ -14,6 +14,9 @@ nothing was refreshed, and every read missed at once when they expired.
 The holder owns 1/N of the section's paths. At the refresh time it counts the requested ones among them, and multiplies by N.
 A broadcast would be exact, but would double the messages of every listing that is read once.
 
+The first version looked back a whole period. The review found that a job which lists a directory and reads it once then cost
+3 to 7 times the LISTs, for reads that had ended 25 s earlier. The count now covers the last eighth of the period.
+
 Simulated, 60,000 reads of 12,000 files after one listing: 281 to 325 HEADs before, and at most 12 after. The failing test, under
 the race detector on 2 cores: 156 and 500 requests before, 13 to 18 after (75 on one core).
 
@@ -66,6 +69,13 @@ alternately on a fresh machine:
 
 With 1,024 clients the throttle was reached for most of the first 13 s, and the last 25 s ran at about 330,000 stats/s with 1.2 requests per 1,000.
 
+The review compared 45 simulated workloads before and after. Costs and limits that it found:
+
+- A cold start of shuffled reads takes 28% more HEADs (2,200 instead of 1,700 for 200,000 files), and 4% fewer LISTs.
+- Random runs of 30 files in order take 18 to 31% more HEADs and 14 to 26% more time, and 31 to 44% fewer LISTs.
+- A stream needs over a quarter of the keys. Every 4th key costs a HEAD in 12 to 23% of the reads, every 8th in 53 to 61%, and
+  every 50th or the reverse order in nearly all.
+
 Such a reader now fills the entry table in seconds, which made a worker reject the refreshes of another dataset: 2,507 HEADs
 for 12,000 reads in a scripted test. Refreshes now have the limit of awaited views.
 
@@ -80,6 +90,9 @@ each file back, and those stats had started range sync. Without them the overhea
 With keys like `UUID/data`, no coordinator ever collected the 8 misses that a probe costs, and each miss left a coordinator in memory
 for 30 s. The ring now keeps about 8,000, and sends the other misses to one coordinator for the bucket. Simulated, 3,000
 prefixes of 2 files with a limit of 400: 2.5% of the reads take a HEAD. Those remain, because the misses of the last gaps fit in the limit.
+
+In the review's simulations, shuffled reads of such keys fell from 132,000 HEADs to 9,000. A recursive listing of a bucket followed by
+shuffled reads of 10 datasets takes 15 to 27% more LISTs.
 
 Forwarding the misses of every coordinator that expires without a probe would close them. It was not built: a few configuration
 files would then start bucket-wide probes beside ordinary datasets, and list those a second time.

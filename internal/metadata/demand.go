@@ -10,10 +10,12 @@ const (
 	headSampleSize   = 32
 )
 
-// EstimateDemand returns about how many of the keys that section lists were requested within MaxStaleness, on all workers.
+// EstimateDemand returns about how many of the keys that section lists are requested in MaxStaleness, on all workers, at
+// the recent rate. So a pass that has ended does not count.
 func (o *Owner) EstimateDemand(section *Section) int {
-	requestedCount, _ := o.countRequested(section, o.config.MaxStaleness, demandVisitLimit)
-	return requestedCount * len(o.network.Ring.Members)
+	const periodDivisor = 8
+	requestedCount, _ := o.countRequested(section, o.config.MaxStaleness/periodDivisor, demandVisitLimit)
+	return requestedCount * periodDivisor * len(o.network.Ring.Members)
 }
 
 // IsHeadRequested reports whether over a quarter of the first keys of section were requested within period. hasSample is false

@@ -115,14 +115,15 @@ func TestScriptRangeSyncTakesOverFromListingBeforeItExpires(t *testing.T) {
 	}
 }
 
-func TestScriptListingWithoutReadsStartsNoRangeSync(t *testing.T) {
-	s := newPagedScript(t, 50)
-	s.addObjects("d/", 3000)
+// The job has finished long before the views of its listing expire.
+func TestScriptFinishedReadsAfterListingStartNoRangeSync(t *testing.T) {
+	s := newPagedScript(t, 200)
+	keys := s.addObjects("d/", 12_000)
 	s.list(newQuery("d/", "/"))
-	s.wait(5 * time.Second)
+	s.readShuffled(keys, time.Millisecond, 5*time.Second)
 	before := s.traffic.storeRequests[storeList]
-	if s.wait(time.Minute); s.traffic.storeRequests[storeList] != before {
-		t.Errorf("the store got %d LISTs after the listing, expected none", s.traffic.storeRequests[storeList]-before)
+	if s.wait(2 * time.Minute); s.traffic.storeRequests[storeList] != before {
+		t.Errorf("the store got %d LISTs after the last read, expected none", s.traffic.storeRequests[storeList]-before)
 	}
 }
 

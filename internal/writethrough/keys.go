@@ -72,10 +72,10 @@ func (t *keyTable) isOverwriting(path object.Path) bool {
 }
 
 // shouldHeadFirst reports whether a write of size bytes to an unknown path should start with a HEAD. That costs two
-// requests, where guessing that the path is absent costs one or three. A large write does so unless several unknown paths
-// in a row have been absent.
+// requests, where guessing that the path is absent costs one or three. A small write does so while paths are being
+// overwritten, and a large one unless several unknown paths in a row have been absent.
 func (t *keyTable) shouldHeadFirst(path object.Path, size int64) bool {
-	return size >= costlyResendSize && t.getOverwriteScore(path) > minOverwriteScore || size > maxGuessedSize
+	return t.isOverwriting(path) || size >= costlyResendSize && t.getOverwriteScore(path) > minOverwriteScore || size > maxGuessedSize
 }
 
 func (t *keyTable) recordUnknownPath(path object.Path, hasExisted bool) {

@@ -136,10 +136,12 @@ func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETa
 	hasWaited := w.lockPath(ctx, m)
 	etag, wasWritten := w.keys.getETag(m.path)
 	// After a wait, the previous writer's ETag is newer than the owner's.
-	if isKnown = wasWritten; !hasWaited {
+	isKnown, isOwnerResponsive := wasWritten, false
+	if !hasWaited {
 		peekCtx, cancel := context.WithTimeout(ctx, peekTimeout)
 		defer cancel()
-		if version, isCached, err := w.config.Metadata.Peek(peekCtx, m.path); isCached && err == nil {
+		version, isCached, err := w.config.Metadata.Peek(peekCtx, m.path)
+		if isOwnerResponsive = err == nil; isOwnerResponsive && isCached {
 			etag, isKnown = version.ETag, true
 		}
 	}
@@ -147,7 +149,7 @@ func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETa
 		m.wasUnknown, m.PrefersHead = true, w.keys.shouldHeadFirst(m.path, m.body.body.Size)
 	}
 	// A stat costs the same HEAD as the machine's. Hit or miss, it counts as demand, so range sync can supply the next ETags.
-	if !wasWritten && w.keys.isOverwriting(m.path) {
+	if isOwnerResponsive && !wasWritten && w.keys.isOverwriting(m.path) {
 		if version, err := w.config.Metadata.Stat(ctx, m.path); err == nil || errors.Is(err, object.ErrNotFound) {
 			return version.ETag, true
 		}

@@ -208,7 +208,7 @@ func TestOverwritesTakeTheirConditionFromTheOwner(t *testing.T) {
 		isStale          bool
 		statErr          error
 		expectedRequests int64
-	}{"hit": {false, nil, 1}, "stale hit": {true, nil, 3}, "unreachable owner": {false, object.ErrUnavailable, 3}} {
+	}{"hit": {false, nil, 1}, "stale hit": {true, nil, 3}, "unreachable owner": {false, object.ErrUnavailable, 2}} {
 		f := newFixture(t, emulatortest.Start(t, "prefix=d/,count=4,size=1KiB"))
 		page, _ := f.server.Store.List(t.Context(), object.ListRequest{Prefix: "test/d/", MaxKeys: 4})
 		var requestCount int64 // of the fourth write, which is the first that asks the owner
