@@ -107,6 +107,15 @@ func (c *cluster) collectEventCounts() {
 	}
 }
 
+// sumEventCounts returns the collected counts of all worker processes, by event.
+func (c *cluster) sumEventCounts() map[string]int {
+	counts := map[string]int{}
+	for processEvent, count := range c.eventCounts {
+		counts[processEvent[1]] += int(count)
+	}
+	return counts
+}
+
 func sleepFor(ctx context.Context, duration time.Duration) {
 	select {
 	case <-ctx.Done():

@@ -82,6 +82,8 @@ func (c *cluster) injectFaults(ctx context.Context, faults []fault, r *recorder)
 		}
 		sleepFor(ctx, f.recoveryTime)
 		c.collectEventCounts()
+		counts := c.sumEventCounts()
+		log.Printf("events so far: %d range_probed, %d range_dense, %d range_read_ahead", counts["range_probed"], counts["range_dense"], counts["range_read_ahead"])
 	}
 	return nil
 }

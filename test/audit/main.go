@@ -4,6 +4,7 @@
 //	go run ./test/audit
 //	go run ./test/audit -scenario takeover
 //	go run ./test/audit -scenario overlap -workers 5
+//	go run ./test/audit -scenario ordered
 package main
 
 import (
@@ -19,6 +20,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -27,10 +29,11 @@ import (
 
 var (
 	duration       = flag.Duration("duration", 170*time.Second, "length of the load; the default is one pass of the fault schedule")
-	scenarioName   = flag.String("scenario", "general", "general; takeover for single faults right after writes to range-synced keys; overlap for several faults during refreshes")
+	scenarioName   = flag.String("scenario", "general", "general; takeover for single faults right after writes to range-synced keys; overlap for several faults during refreshes; ordered for jobs in key order and after one listing")
 	basePort       = flag.String("base-port", "0", "first port of the cluster; 0 picks free ports")
 	workerCount    = flag.String("workers", "4", "worker count, at least 2, and 4 for overlap")
 	stalenessBound = flag.Duration("staleness-bound", 30*time.Second, "the cluster's staleness bound")
+	groupPrefix    = flag.String("group", "", "run only the scenario's groups whose prefix starts with this text, to attribute the protocol events")
 	otherBinary    = flag.String("other-binary", "", "absolute path of another ringcache release, which the workers restart with during every second fault")
 )
 
@@ -46,6 +49,7 @@ var scenarios = map[string]scenario{
 	"general":  {newGroups, newGeneralFaults, []string{"range_dense", "install_skipped_path", "section_read_ahead", "revocation", "observation_dropped"}},
 	"takeover": {newTakeoverGroups, newTakeoverFaults, []string{"standby_served", "standby_revoked", "version_handed_over", "head_hedged"}},
 	"overlap":  {newOverlapGroups, newOverlapFaults, []string{"standby_partial", "standby_served", "standby_revoked", "install_skipped_path"}},
+	"ordered":  {newOrderedGroups, newOrderedFaults, []string{"range_read_ahead", "range_dense", "observation_dropped"}},
 }
 
 func main() {
@@ -69,6 +73,10 @@ func main() {
 }
 
 func runAudit(ctx context.Context, directory string, selected scenario) (err error) {
+	groups := slices.DeleteFunc(selected.newGroups(), func(g *group) bool { return !strings.HasPrefix(g.prefix, *groupPrefix) })
+	if len(groups) == 0 {
+		return fmt.Errorf("-group is %q, which matches no prefix of the scenario", *groupPrefix)
+	}
 	binary := filepath.Join(directory, "ringcache")
 	if output, err := exec.CommandContext(ctx, "go", "build", "-o", binary, "github.com/loxbridge/ringcache/cmd/ringcache").CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w: %s", err, output)
@@ -78,7 +86,7 @@ func runAudit(ctx context.Context, directory string, selected scenario) (err err
 		return err
 	}
 	defer func() { err = errors.Join(err, c.stopProcesses(), c.checkLogs()) }()
-	w, err := connectWorkload(ctx, c, selected.newGroups())
+	w, err := connectWorkload(ctx, c, groups)
 	if err != nil {
 		return err
 	}
@@ -121,7 +129,7 @@ func printCounts(title string, counts map[string]int) {
 }
 
 func reportResults(w *workload, c *cluster, requiredEvents []string) error {
-	totals, eventCounts := map[string]int{}, map[string]int{}
+	totals, eventCounts := map[string]int{}, c.sumEventCounts()
 	for _, g := range w.groups {
 		for _, k := range g.keys {
 			totals["observations"] += len(k.observations)
@@ -134,9 +142,6 @@ func reportResults(w *workload, c *cluster, requiredEvents []string) error {
 			// The same record against a bound that is too short shows that it can reveal a stale answer.
 			totals["answers that would violate 3/4 of the staleness bound"] += len(k.findViolations(*stalenessBound * 3 / 4))
 		}
-	}
-	for processEvent, count := range c.eventCounts {
-		eventCounts[processEvent[1]] += int(count)
 	}
 	printCounts("Protocol events", eventCounts)
 	printCounts("Requests", w.counts)

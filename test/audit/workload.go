@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,8 @@ type group struct {
 	hasStoreFaults bool
 	// isQuiet leaves writes and syncs to the fault schedule, so that most keys keep the version of their last LIST.
 	isQuiet bool
+	// runJob, if it is not nil, replaces the readers, writers and listers.
+	runJob func(*job, context.Context)
 
 	keys []*key
 	// recentKeys are the latest keys written. Half of the reads go to them.
@@ -56,7 +59,7 @@ func newGroups() []*group {
 func addKeys(groups []*group) []*group {
 	for _, g := range groups {
 		for index := range g.keyCount {
-			name := fmt.Sprintf("%s%04d", g.prefix, index)
+			name := fmt.Sprintf("%s%0*d", g.prefix, max(4, len(strconv.Itoa(g.keyCount-1))), index)
 			if g.listDelay != 0 && index%3 == 0 {
 				name += "/file"
 			}
@@ -99,7 +102,7 @@ type workload struct {
 // seedStore writes nine keys in ten straight to the store.
 func (w *workload) seedStore(ctx context.Context) {
 	var writers errgroup.Group
-	writers.SetLimit(48)
+	writers.SetLimit(96)
 	for _, g := range w.groups {
 		for index, k := range g.keys {
 			if index%10 != 9 && g.activeCount == 0 {
@@ -124,6 +127,10 @@ func (w *workload) runClients(ctx context.Context) {
 	}
 	operations := []string{"put", "put", "put", "delete", "delete", "copy", "multipart"}
 	for _, g := range w.groups {
+		if g.runJob != nil {
+			clients.Go(func() { g.runJob(&job{workload: w, group: g}, ctx) })
+			continue
+		}
 		startWriters := func(name string, e endpoint) {
 			for range g.writerCount {
 				startClient(10*g.readDelay, requestTimeout, func(ctx context.Context) {
