@@ -5,6 +5,7 @@
 //	go run ./test/audit -scenario takeover
 //	go run ./test/audit -scenario overlap -workers 5
 //	go run ./test/audit -scenario ordered
+//	go run ./test/audit -scenario prefixes
 package main
 
 import (
@@ -29,7 +30,7 @@ import (
 
 var (
 	duration       = flag.Duration("duration", 170*time.Second, "length of the load; the default is one pass of the fault schedule")
-	scenarioName   = flag.String("scenario", "general", "general; takeover for single faults right after writes to range-synced keys; overlap for several faults during refreshes; ordered for jobs in key order and after one listing")
+	scenarioName   = flag.String("scenario", "general", "general; takeover for single faults right after writes to range-synced keys; overlap for several faults during refreshes; ordered for jobs in key order and after one listing; prefixes for a top-level prefix per key")
 	basePort       = flag.String("base-port", "0", "first port of the cluster; 0 picks free ports")
 	workerCount    = flag.String("workers", "4", "worker count, at least 2, and 4 for overlap")
 	stalenessBound = flag.Duration("staleness-bound", 30*time.Second, "the cluster's staleness bound")
@@ -50,6 +51,7 @@ var scenarios = map[string]scenario{
 	"takeover": {newTakeoverGroups, newTakeoverFaults, []string{"standby_served", "standby_revoked", "version_handed_over", "head_hedged"}},
 	"overlap":  {newOverlapGroups, newOverlapFaults, []string{"standby_partial", "standby_served", "standby_revoked", "install_skipped_path"}},
 	"ordered":  {newOrderedGroups, newOrderedFaults, []string{"range_read_ahead", "range_dense", "observation_dropped"}},
+	"prefixes": {newPrefixGroups, newOrderedFaults, []string{"range_widened", "range_read_ahead", "range_dense", "observation_dropped"}},
 }
 
 func main() {

@@ -38,6 +38,16 @@ func newOrderedGroups() []*group {
 	return addKeys(groups)
 }
 
+// newPrefixGroups has too many top-level prefixes for a coordinator each, so that views span the bucket. An ordinary
+// dataset lies between the two jobs, where those views overlap its own.
+func newPrefixGroups() []*group {
+	return addKeys([]*group{
+		{prefix: "sample", keyCount: 30_000, minSize: 16, maxSize: 200, readDelay: time.Millisecond, runJob: (*job).readShuffled},
+		{prefix: "served/", keyCount: 2000, minSize: 16, maxSize: 200, readerCount: 2, writerCount: 1, readDelay: 10 * time.Millisecond, listDelay: 2 * time.Second, pageSize: 1000},
+		{prefix: "shard", keyCount: 90_000, minSize: 16, maxSize: 200, readDelay: 2 * time.Millisecond, runJob: (*job).readInOrder},
+	})
+}
+
 // job is the only traffic of its group, because random reads would keep the whole group range-synced.
 type job struct {
 	*workload
@@ -96,7 +106,7 @@ func (j *job) changeKey(loadContext, ctx context.Context, k *key) {
 	}
 	j.writeKey(ctx, j.group, k, "store", j.store, operation)
 	if rand.N(200) == 0 {
-		j.syncPrefix(ctx, j.group, k.name[:len(k.name)-2])
+		j.syncPrefix(ctx, j.group, k.name[:len(j.prefix)+3])
 	}
 	j.rechecks.Go(func() {
 		if sleepFor(loadContext, *stalenessBound-time.Duration(rand.N(2))*rand.N(*stalenessBound/4)); loadContext.Err() == nil {
@@ -137,6 +147,10 @@ func (j *job) listThenRead(loadContext context.Context) {
 	defer cancelList()
 	name, e := j.chooseEndpoint()
 	j.listGroup(listContext, j.group, &name, e)
+	j.readShuffled(loadContext)
+}
+
+func (j *job) readShuffled(loadContext context.Context) {
 	order := rand.Perm(len(j.keys))
 	j.runSteps(loadContext, func(ctx context.Context, index int) {
 		if j.observeKey(ctx, j.keys[order[index%len(order)]]); index%20 == 0 {

@@ -24,7 +24,8 @@ const (
 	shortTimeout = 250 * time.Millisecond
 )
 
-// group is the keys under one top-level prefix, and their traffic. The counts are per endpoint.
+// group is the keys under one prefix, and their traffic. The counts are per endpoint. If prefix does not end with a
+// slash, each key has a top-level prefix of its own.
 type group struct {
 	prefix           string
 	keyCount         int
@@ -60,7 +61,7 @@ func addKeys(groups []*group) []*group {
 	for _, g := range groups {
 		for index := range g.keyCount {
 			name := fmt.Sprintf("%s%0*d", g.prefix, max(4, len(strconv.Itoa(g.keyCount-1))), index)
-			if g.listDelay != 0 && index%3 == 0 {
+			if g.listDelay != 0 && index%3 == 0 || !strings.HasSuffix(g.prefix, "/") {
 				name += "/file"
 			}
 			g.keys = append(g.keys, newKey(name))
@@ -102,7 +103,7 @@ type workload struct {
 // seedStore writes nine keys in ten straight to the store.
 func (w *workload) seedStore(ctx context.Context) {
 	var writers errgroup.Group
-	writers.SetLimit(96)
+	writers.SetLimit(80)
 	for _, g := range w.groups {
 		for index, k := range g.keys {
 			if index%10 != 9 && g.activeCount == 0 {
