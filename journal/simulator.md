@@ -169,3 +169,15 @@ All 122 were caught again at `648e8a6`: 121 with 5,000 seeds or a scripted test,
 
 Not in the table, because the simulator does not run them: attributes, If-Match on block fetches, the check that a client
 is still connected before a resend, and the combining of requests by a forwarder.
+
+## A key twice in one view
+
+Seed 160,433 at `cff6369` showed an existing file as absent. The fault was in the first version too, and three earlier runs of a million
+seeds had not found it. A range refresh that was shortened to the end of its demand, and then absorbed an overlapping neighbor, kept the
+lane ends beyond that point. Its lanes overlapped, so the share had keys twice. The merge took the repeated key for one without a record and
+inserted a second. From then on installs updated one record, through the ordered index, and lookups read the other, through the hash
+index. Once a prefix sync or expiry had superseded that one, the next watch showed the path absent.
+
+The lane ends now ascend. The simulator checks the order of every share, which catches this seed 6 s before the wrong answer, though none
+of the first 40,000: the overlap itself is rare. The other source of a repeated key is a store that repeats one across pages. The store
+client could check that, but the holder did not pass it the last key; it now does.

@@ -137,7 +137,8 @@ func (h *Holder) listPage(o *opening, l *lane, request object.ListRequest) {
 		if page.NextToken == "" {
 			l.listedEnd = ""
 		} else if !canStop {
-			request.Token = page.NextToken
+			// With the last key, the store client checks the order across pages.
+			request.Token, request.StartAfter = page.NextToken, max(request.StartAfter, l.listedEnd)
 			h.listPage(o, l, request)
 			return
 		}

@@ -116,14 +116,15 @@ func (v *view) hasUnusedEnd() bool {
 	return v.getDemandEnd(v.PageEnds) != v.End || v.getDemandEnd(v.sampleKeys) != v.End
 }
 
-// planRangeRefresh returns the ends of the lanes that refresh the range-sync view v. Probes leave many short sections,
-// each of which wastes part of its last page, so a refresh also takes in the dense sections that follow, while they fit.
-// Their holders then find them replaced. Two neighbors can grow at once and overlap; the first then gives way.
-func (h *Holder) planRangeRefresh(v *view) (laneEnds []string, end string) {
+// planRangeRefresh returns the ascending ends of the lanes that refresh the range-sync view v. later has the watches that
+// start after v. Probes leave many short sections, each of which wastes part of its last page, so a refresh also takes in
+// the dense sections that follow, while they fit. Their holders then find them replaced. Two neighbors can grow at once and
+// overlap; the first then gives way.
+func (h *Holder) planRangeRefresh(v *view, later []*metadata.Watch) (laneEnds []string, end string) {
 	laneEnds, end = v.getLaneEnds(), v.getDemandEnd(v.PageEnds)
 	room := h.GetMaxSectionPages()*h.config.PageSize - v.entryCount
 	var following []*metadata.Watch // the latest of each section
-	for _, w := range h.getWatchesAfter(v.section) {
+	for _, w := range later {
 		if last := len(following) - 1; len(following) > 2*h.GetMaxSectionPages() {
 			break
 		} else if w.RefreshedEntryCount == 0 || !IsFreshWatch(w, h.network, h.config.MaxStaleness) {
@@ -139,12 +140,16 @@ func (h *Holder) planRangeRefresh(v *view) (laneEnds []string, end string) {
 		case metadata.IsEarlierEnd(end, w.Start) || !metadata.IsEarlierEnd(end, w.End):
 		case w.RefreshedEntryCount <= min(room, 2*lanePages*h.config.PageSize): // it becomes one lane
 			h.network.CountEvent("section_absorbed")
-			laneEnds, end, room = append(laneEnds, end), w.End, room-w.RefreshedEntryCount
+			laneEnds, end, room = append(keepKeysBefore(laneEnds, end), end), w.End, room-w.RefreshedEntryCount
 		default:
 			end, room = w.Start, 0
 		}
 	}
-	return slices.DeleteFunc(laneEnds, func(key string) bool { return !metadata.IsEarlierEnd(key, end) }), end
+	return keepKeysBefore(laneEnds, end), end
+}
+
+func keepKeysBefore(keys []string, end string) []string {
+	return slices.DeleteFunc(keys, func(key string) bool { return !metadata.IsEarlierEnd(key, end) })
 }
 
 // IsFreshWatch reports whether w is a range-sync view that its holder has refreshed in time, or is not yet due to.

@@ -148,7 +148,7 @@ func (h *Holder) refreshView(v *view) *opening {
 		o := &opening{section: v.section, end: v.End, laneEnds: v.getLaneEnds(), pageLimit: h.GetMaxSectionPages() + 1, isRefresh: true}
 		o.isOnSchedule = h.network.Now() >= v.refreshAt
 		if !v.IsServed {
-			o.laneEnds, o.end = h.planRangeRefresh(v)
+			o.laneEnds, o.end = h.planRangeRefresh(v, h.getWatchesAfter(v.section))
 		}
 		h.startOpening(o)
 	}
