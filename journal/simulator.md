@@ -180,4 +180,5 @@ index. Once a prefix sync or expiry had superseded that one, the next watch show
 
 The lane ends now ascend. The simulator checks the order of every share, which catches this seed 6 s before the wrong answer, though none
 of the first 40,000: the overlap itself is rare. The other source of a repeated key is a store that repeats one across pages. The store
-client could check that, but the holder did not pass it the last key; it now does.
+client could check that, but the holder did not pass it the last key; it now does. An owner also rejects a share that does not
+ascend: the review noted that a first-version holder could otherwise give an upgraded worker a second record, which would outlast the upgrade.

@@ -133,6 +133,8 @@ func (o *Owner) applyInstall(request *InstallRequest, result *InstallReply) (*Wa
 	switch {
 	case request.MaxStaleness != o.config.MaxStaleness:
 		return nil, ErrStalenessMismatch
+	case !request.Share.IsAscending(): // the merge would give a repeated key a second record
+		return nil, object.ErrInternal.Withf("the keys of the view after %q do not ascend", w.Start)
 	case w.dirty.IsAll, !hasSeenEpoch, w.IsServed && w.StartedAt <= o.ownership.takeoverAt, now.Sub(w.StartedAt) >= o.config.MaxStaleness:
 		o.network.CountEvent("install_superseded")
 		return nil, ErrViewSuperseded

@@ -94,8 +94,8 @@ func (p *process) SendMembership(to ring.Member, message *membership.Message) {
 // SendPeer implements peer.Host.
 func (p *process) SendPeer(to ring.Member, envelope *peer.Envelope) {
 	p.s.traffic.peerMessages++
-	if install, ok := envelope.Body.(*metadata.InstallRequest); ok {
-		p.s.checkShareOrder(install)
+	if install, ok := envelope.Body.(*metadata.InstallRequest); ok && !install.Share.IsAscending() {
+		p.s.failf("the share of (%q, %q] does not ascend: %s", install.Start, install.End, describeEntries(install.Share))
 	}
 	p.send(to, transit{envelope: envelope})
 }
@@ -154,15 +154,4 @@ func (p *process) receiveEnvelope(sender *process, envelope *peer.Envelope) {
 		}
 		p.node.Network.HandleEnvelope(envelope)
 	})
-}
-
-// checkShareOrder checks what a merge assumes. A repeated key gets a second record, which shows a wrong version only much later.
-func (s *simulation) checkShareOrder(install *metadata.InstallRequest) {
-	previous := install.Start
-	for entry := range install.Share.All() {
-		if entry.Key <= previous || !metadata.IsAtMost(entry.Key, install.End) {
-			s.failf("the share of (%q, %q] has %q after %q", install.Start, install.End, entry.Key, previous)
-		}
-		previous = entry.Key
-	}
 }

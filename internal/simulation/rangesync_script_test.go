@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -140,5 +141,22 @@ func TestScriptRangeSyncSpansSmallTopPrefixes(t *testing.T) {
 	s.readShuffled(keys, rangeReadInterval, 2*time.Minute)
 	if headCount, listCount := s.readShuffled(keys, rangeReadInterval, time.Minute); headCount > 600 || listCount > 5*pageCount {
 		t.Errorf("12,000 reads under 3,000 top prefixes took %d HEADs and %d LISTs, expected at most 5%% and %d", headCount, listCount, 5*pageCount)
+	}
+}
+
+func TestScriptInstallWithRepeatedKeyIsRejected(t *testing.T) {
+	s := newScript(t, 1)
+	k, p, install := s.addObjects("d/", 1)[0], s.workers[0].process, new(call)
+	s.stat(k)
+	request := &metadata.InstallRequest{StartedAt: p.Now(), MaxStaleness: clock.SubtractDrift(s.config.node.StalenessBound)}
+	request.Epoch, request.Prefix = s.getEpoch(), k.path.TopPrefix()
+	request.Share = request.Share.Append(k.key, k.getLatest()).Append(k.key, k.getLatest())
+	p.runEvent(func() {
+		network := p.node.Network
+		metadata.RangeInstallMethod.Call(network, network.Self.Incarnation, request, network.NewDeadline(),
+			func(_ *metadata.InstallReply, err error) { install.isDone, install.err = true, err })
+	})
+	if s.wait(time.Second); !errors.Is(install.err, object.ErrInternal) {
+		t.Errorf("the install returned %v, expected %v", install.err, object.ErrInternal)
 	}
 }
