@@ -69,7 +69,8 @@ replaces the remapping with stores to the shadow, so it hides no race.
 The many-readers case counts store requests, and on a slow machine outlasts the staleness bound. It takes 8 requests without
 expiry, and about 5 more for each refresh. Before range sync took over from a listing it failed with 145 and 657. After that, 4 of
 22 runs longer than 30 s had HEADs, and one failed with 415; a late refresh is the likely cause. Once the demand was estimated
-from recent reads only, 19 of 19 had no HEAD. With a bound of 12 minutes, 11 of 11 runs of 28 to 99 s took exactly 8.
+from recent reads only, 55 of 55 runs of 24 to 76 s had no HEAD and at most 23 requests. With a bound of 12 minutes, 11 of 11
+runs took exactly 8. A review rejected that change, because expiry is where the case found a fault, so the test is as it was.
 
 Three tests can still fail, each seen once:
 
