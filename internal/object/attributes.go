@@ -61,16 +61,3 @@ type Info struct {
 	Fingerprint
 	Attributes Attributes
 }
-
-// IsAscending reports whether each key is greater than the one before it.
-func (e Entries) IsAscending() bool {
-	var entry Entry
-	previous := ""
-	for rest, ok := e.DecodeFirst(&entry); ok; rest, ok = rest.DecodeFirst(&entry) {
-		if entry.Key <= previous {
-			return false
-		}
-		previous = entry.Key
-	}
-	return true
-}

@@ -67,3 +67,16 @@ func (e Entries) All() iter.Seq[*Entry] {
 		}
 	}
 }
+
+// IsAscending reports whether each key is greater than the one before it.
+func (e Entries) IsAscending() bool {
+	var entry Entry
+	previous := ""
+	for rest, ok := e.DecodeFirst(&entry); ok; rest, ok = rest.DecodeFirst(&entry) {
+		if entry.Key <= previous {
+			return false
+		}
+		previous = entry.Key
+	}
+	return true
+}
