@@ -2,7 +2,6 @@
 package localcluster
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -32,17 +31,13 @@ type Options struct {
 	DataDirectory string
 	// BasePort is the emulator's port, and worker i uses three ports from BasePort + 10(i+1). 0 selects free ports.
 	BasePort int
-	// Bucket defaults to DefaultBucket.
-	Bucket string
 	// Datasets are specifications of procedural datasets. They are added to those of earlier clusters in
 	// DataDirectory. If there are none, a new directory gets DefaultDatasets.
 	Datasets, DefaultDatasets []string
-	// ExternalStore replaces the emulator. It must already have Bucket and ControlBucket.
+	// ExternalStore replaces the emulator. It must already have DefaultBucket and ControlBucket.
 	ExternalStore *ExternalStore
 	// EmulatorArguments and WorkerArguments follow the cluster's own flags, so they override them.
 	EmulatorArguments, WorkerArguments []string
-	// Environment holds NAME=value pairs for every process.
-	Environment []string
 	// ConfigureWorker, if it is not nil, may change a worker before its first start.
 	ConfigureWorker func(cluster *Cluster, worker *Worker)
 }
@@ -84,7 +79,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if lastPort := options.BasePort + portStride*(options.WorkerCount+1); options.BasePort < 0 || lastPort > 1<<16 {
 		return nil, fmt.Errorf("--base-port %d with --workers %d needs ports outside 1 to 65535", options.BasePort, options.WorkerCount)
 	}
-	c := &Cluster{options: options, Bucket: cmp.Or(options.Bucket, DefaultBucket)}
+	c := &Cluster{options: options, Bucket: DefaultBucket}
 	if err := c.start(ctx); err != nil {
 		c.Kill()
 		return nil, err
@@ -119,7 +114,7 @@ func (c *Cluster) NewProcess(name string, arguments ...string) *Process {
 		Name:        name,
 		Binary:      c.options.Binary,
 		Arguments:   arguments,
-		Environment: append(c.getCredentialEnvironment(), c.options.Environment...),
+		Environment: c.getCredentialEnvironment(),
 		LogPath:     filepath.Join(c.options.DataDirectory, "logs", name+".log"),
 	}
 }
