@@ -56,5 +56,5 @@ ping before the LIST: a timestamp received afterwards also bounds the start from
   at half of a prefix's request rate, and 21 million 12 s. Serving range-sync views, and answering a stat for an inherited
   path from the holder's copy, would close that gap for 60% more metadata memory and a revocation on every write. Not built.
 - A client that stats files in key order shows no demand ahead of itself, so only about half of its requests are covered.
-  This is an estimate from the probe price, not a measurement.
+  This is an estimate from the probe price, not a measurement. It was wrong: see [access-patterns.md](access-patterns.md).
 - Listings of small directories are not derived from one recursive view. In the default mix they are about a tenth of the LISTs.
