@@ -24,6 +24,8 @@ const (
 	// A refusal takes the same two system calls as a hit, and 20 to 30 µs in all, however many requests share them.
 	// This limit keeps refusals under 5% of the CPU. Past it, late requests are served.
 	maxRefusalsPerCoreSecond = 1500
+	// suspensionPeriod covers the held requests and the refreshes that follow a ring change.
+	suspensionPeriod = 10 * time.Second
 )
 
 // Controller is shared by the servers of one process. A nil Controller refuses nothing.
@@ -49,6 +51,12 @@ func (c *Controller) ShouldRefuse(socket syscall.RawConn, idleSince, now time.Ti
 	}
 	elapsed := now.Sub(c.origin)
 	return c.claimSample(elapsed) && c.recordSample(elapsed, now.Sub(idleSince) > c.maxDelay && getInputAge(socket) > c.maxDelay)
+}
+
+// Suspend stops refusals for suspensionPeriod, because the backlog that follows is temporary.
+func (c *Controller) Suspend() {
+	c.nextSampleAt.Store(int64(time.Since(c.origin) + suspensionPeriod))
+	c.lateSampleCount.Store(0)
 }
 
 func (c *Controller) isOverloaded(now time.Duration) bool {

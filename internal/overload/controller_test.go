@@ -39,6 +39,16 @@ func TestBurstsAndPausesAreNotRefused(t *testing.T) {
 	}
 }
 
+func TestNothingIsRefusedDuringSuspension(t *testing.T) {
+	c := NewController(DefaultMaxDelay)
+	c.Suspend()
+	resumedAt := time.Duration(c.nextSampleAt.Load())
+	refusedAt := offerReads(c, 0, resumedAt+2*time.Second, isAlwaysLate)
+	if len(refusedAt) == 0 || refusedAt[0] < suspensionPeriod {
+		t.Errorf("the first refusal is at %v, expected one after %v", refusedAt[:min(len(refusedAt), 1)], suspensionPeriod)
+	}
+}
+
 func TestOverloadSparesTimelyReadsAndEnds(t *testing.T) {
 	c := NewController(DefaultMaxDelay)
 	offerReads(c, 0, 2*time.Second, isAlwaysLate)

@@ -152,6 +152,7 @@ func (w *worker) assemble(context.Context) (err error) {
 	local, dial := &service{}, rpc.DialConfig{Secret: w.document.PeerSecret(), TLS: config.ClientTLS}
 	w.router = router.NewLocal(router.Config{Dial: dial, ReadAheadBytes: w.budget.readAhead}, router.Local{Address: w.self.Address, Service: local, Cached: local})
 	messenger := rpc.NewMessenger(dial, func(address string) { w.runtime.HandleRefused(address) })
+	overloadController := overload.NewController(overload.DefaultMaxDelay)
 	w.runtime = nodehost.New(nodehost.Config{
 		Node: node.Config{
 			Membership:     membership.Config{Self: w.self, OnJoinError: func(err error) { config.Logger.Error("cannot join the ring", "error", err) }},
@@ -170,6 +171,7 @@ func (w *worker) assemble(context.Context) (err error) {
 			w.disconnectDepartedPeers(messenger, w.router.Ring(), current)
 			w.router.SetRing(current)
 			w.store.SetMemberCount(len(current.Members))
+			overloadController.Suspend() // the loss of one worker must fail no read at the others
 		},
 		Logger: config.Logger,
 	})
@@ -185,7 +187,6 @@ func (w *worker) assemble(context.Context) (err error) {
 		return err
 	}
 	*local = service{w.reads, w.reads, w.runtime, writer, visible}
-	overloadController := overload.NewController(overload.DefaultMaxDelay)
 	w.nativeServer = native.NewServer(native.ServerConfig{
 		Service: local, Cached: local, TryList: w.runtime.TryList, Relay: w.router, Keys: config.Keys, PeerSecret: dial.Secret, TLS: config.ServerTLS,
 		OnPeerMessage: w.runtime.HandleMessage, Overload: overloadController, Limits: rpc.Limits{MaxBufferedBytes: w.budget.total / 8}, Logger: config.Logger,
