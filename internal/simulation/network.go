@@ -94,8 +94,8 @@ func (p *process) SendMembership(to ring.Member, message *membership.Message) {
 // SendPeer implements peer.Host.
 func (p *process) SendPeer(to ring.Member, envelope *peer.Envelope) {
 	p.s.traffic.peerMessages++
-	if install, ok := envelope.Body.(*metadata.InstallRequest); ok && !install.Share.IsAscending() {
-		p.s.failf("the share of (%q, %q] does not ascend: %s", install.Start, install.End, describeEntries(install.Share))
+	if install, ok := envelope.Body.(*metadata.InstallRequest); ok && !isShareValid(install) {
+		p.s.failf("the share of (%q, %q] does not ascend within it: %s", install.Start, install.End, describeEntries(install.Share))
 	}
 	p.send(to, transit{envelope: envelope})
 }
@@ -154,4 +154,13 @@ func (p *process) receiveEnvelope(sender *process, envelope *peer.Envelope) {
 		}
 		p.node.Network.HandleEnvelope(envelope)
 	})
+}
+
+func isShareValid(install *metadata.InstallRequest) bool {
+	for entry := range install.Share.All() {
+		if !install.HasName(entry.Key) {
+			return false
+		}
+	}
+	return install.Share.IsAscending()
 }
