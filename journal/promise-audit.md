@@ -149,3 +149,79 @@ It found two losses of speed, and missed a third, the revocation of moved paths 
 
 No existing fault test changed. The changed unit tests have the same assertions, and the simulator's table of removed rules has
 two more entries.
+
+## After range sync in key order
+
+Every earlier scenario read at random, so nothing listed ahead on purpose, and few reads fell on the staleness bound. Two scenarios
+now run open-loop jobs through 11 faults (kills, a termination and pauses), with a third of the LIST responses held for 0.5 s. Both fail if a
+read of the Go client fails.
+
+| Scenario | Prefix | Job |
+|---|---|---|
+| `ordered` | `scan/` | Stats and reads 110,000 unlisted keys in order, 667 a second |
+| | `rewrite/` | Overwrites 35,000 keys in order through every endpoint, 200 a second |
+| | `listed0/` to `listed3/` | Lists 4,000 keys once and then reads them for 75 s; one starts every 30 s |
+| `prefixes` | `sample*/`, `shard*/` | Reads 30,000 keys shuffled and 90,000 in order, each under its own top-level prefix, around an ordinary dataset |
+
+Keys just ahead of each job are written or deleted, half through the cache and half directly. A directly written key is read again at
+the staleness bound or in its last quarter. Most reads are native stats, because a HEAD or GET would repair a stale entry.
+
+| Promise of the documents | Check |
+|---|---|
+| P1 to P5, as in the first table | As there, now also on entries that were listed ahead, and under views that span the bucket |
+| A stale condition from range sync neither loses nor misapplies an overwrite | Direct writes ahead of `rewrite/`, and a store HEAD after each write |
+| No read of the Go client fails in a crash or a pause; about 1 s, 1.6 s, and 11 to 15 s for several workers | Failures are violations; the delays are printed |
+| Range sync lists ahead of readers and overwriters, takes over from a listing, and spans small prefixes | Events. Alone (`-group`, 38 s), `scan/` caused 18 `range_read_ahead`, `rewrite/` 9, and `listed0/` 2 `range_dense` with 1 probe. |
+| Workers can be upgraded one at a time | `-other-binary` |
+| Request counts, throughput and latency | Not covered here; see `ringcache bench` |
+
+Each run is `go run ./test/audit` with these arguments, on 4 cores of a shared machine. A mixed run adds `-other-binary` with d3e8955.
+
+| Commit | Arguments | Observations | Writes applied / rejected / unknown | `range_read_ahead` | Violations |
+|---|---|---|---|---|---|
+| a5f7113 | `-scenario general` | 1,687,109 | 41,010 / 615 / 61 | 13 | 0 |
+| a5f7113 | `-scenario ordered` | 573,931 | 196,060 / 843 / 47 | 84 | 0 |
+| 28350d9 | `-scenario general` | 1,774,953 | 42,902 / 615 / 67 | 22 | 0 |
+| 28350d9 | `-scenario ordered` | 577,951 | 196,002 / 884 / 42 | 132 | 0 |
+| 28350d9 | `-scenario prefixes` | 1,329,484 | 132,928 / 201 / 9 | 36 | 0 |
+| 28350d9 | `-scenario takeover` | 9,722,705 | 30,489 / 293 / 468 | 0 | 0 |
+| 28350d9 | `-scenario overlap -workers 5` | 4,123,214 | 24,336 / 626 / 44 | 66 | 0 |
+| 28350d9 | `-scenario general`, mixed | 1,693,494 | 43,100 / 585 / 69 | 10 | 0 |
+| 28350d9 | `-scenario ordered`, mixed | 577,238 | 196,049 / 820 / 43 | 72 | 0 |
+| 28350d9 | `-scenario takeover`, mixed | 8,866,737 | 29,827 / 254 / 423 | 0 | 0 |
+| 28350d9 | `-scenario overlap -workers 5`, mixed | 4,022,764 | 24,126 / 610 / 50 | 46 | 0 |
+| cff6369 | `-scenario prefixes`, mixed | 1,190,056 | 131,686 / 181 / 14 | 68 | 0 |
+| cff6369 | `-scenario ordered`, **broken on purpose:** a range-sync install resets each entry's floor | 577,798 | 196,041 / 825 / 46 | 112 | 19,176 |
+
+`prefixes` had 3,894 `range_widened` events on 28350d9. Against 3/4 of the staleness bound, the new scenarios have 44 to 83 violations and
+`general` 1 to 12. No run used the race detector.
+
+On 28350d9 no read of the Go client failed, with the exceptions named above. The slowest took 0.83 s in a crash (1.15 s mixed) and 1.71 s in a
+pause (1.88 s). After two of four workers were killed at once it took 11 s in `general`, but 15.5 s in `ordered`, again 15.5 s on a5f7113, and
+19 s mixed. That is above the documented 11 to 15 s. The cause was not examined; up to 2,000 requests of each job wait in that scenario.
+
+### Findings from reading and simulation
+
+The simulator ran 44 workloads on 3 and on 20 workers, before and after the change: orders, strides, key layouts, refused and throttled
+LISTs, full memory and crashes. Eleven more had a top-level prefix for each sample or listed a whole bucket. None listed in an idle cluster.
+
+1. **Reads that had ended started range sync.** The holder of a listing counted the requests of a whole period. Listing 200,000 files and
+   reading each once in 6 s took 861 LISTs instead of 223, and 100 directories in turn took 700 instead of 100. It now counts the last eighth.
+2. **An overwrite waited for a paused owner** before its upload started. It now skips the stat if the owner does not answer the peek.
+3. **Costs that remain.** A cold start of shuffled reads takes about 28% more HEADs and 4% fewer LISTs. Runs of 30 files at random offsets take
+   14 to 25% longer. Readers of every eighth key still HEAD 53 to 61% of them, and readers of every 50th or in reverse order nearly all.
+
+A wrong guess: the higher memory limit of refreshes would block listings after a crash. It blocked none, at 18 memory limits.
+
+This review read `planRangeRefresh` and missed its overlapping lanes ([simulator.md](simulator.md#a-key-twice-in-one-view)), and so did eight
+complete runs on `cff6369`, which had no violation. The audit is no test of faults that rare.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| The first listing and stat after an outage may fail | Weaker. The system was fixed instead, and the test restored. |
+| Store requests of the benchmark's mix: exact without writes, a lower bound with them | Lost the upper bound with writes, until a second test checked that exactly. Now stricter. |
+| The batches' limit counts held stats; the error of a rejected PUT depends on the bytes sent; a test's peer reads have no timeout; 15 s for a shard's setup | As strict |
+| 1,000 readers with a staleness bound that they never reach, and a limit of 20 requests instead of 100 | Weaker: expiry is where that test had found a fault. Not applied. |
+| The simulator's check of each share no longer includes the section's bounds (28350d9) | Weaker than in 95379be, which added the check; the order is still checked |
