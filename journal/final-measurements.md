@@ -396,3 +396,88 @@ peers gave 4,249 to 4,369. In those lanes `cold-file` read at 0.77, 1.38 and 1.5
 
 The recovery counts from the first five seconds in a row that are each within twice the earlier p99. On 8 cores, single seconds before
 the kill are over that too, so the figure there is noisy. I did not change its definition.
+
+## At `cff6369`
+
+Old and new ran alternately, three times each, on a 32-vCPU AMD EPYC guest that ran nothing else. Every benchmark had a new
+cluster, and the rows are in the order of the runs. "Wait" is the time in seconds, summed over all vCPUs and the whole run, for
+which the guest waited for the host's CPUs. No run had a wrong answer.
+
+### The default mix
+
+```sh
+taskset -c 0-7 ringcache up --base-port 10000;   taskset -c 0-7 ringcache bench --protocol native --seed N
+taskset -c 16-23 ringcache up --base-port 11000; taskset -c 16-23 ringcache bench --protocol s3 --seed N   # at the same time
+```
+
+Each cell is operations/s; store requests per 1,000; p99 in ms; operations per worker CPU-second; errors.
+
+| Commit | Seed | Native | S3 | Wait |
+|---|---|---|---|---|
+| `baseline` | 141 | 5,027; 5.19; 1.35; 7,219; 0 | 5,034; 6.07; 1.86; 3,412; 2 | 7.9 |
+| `cff6369` | 141 | 5,029; 4.84; 0.93; 10,240; 0 | 5,029; 5.96; 1.30; 4,170; 0 | 1.4 |
+| `baseline` | 142 | 5,019; 4.85; 1.21; 6,426; 0 | 5,022; 7.02; 1.72; 2,990; 1 | 17 |
+| `cff6369` | 142 | 5,022; 4.94; 0.92; 9,657; 0 | 5,024; 5.91; 1.27; 4,020; 0 | 0.5 |
+| `baseline` | 143 | 5,027; 4.97; 1.03; 6,540; 0 | 5,027; 6.13; 1.41; 3,054; 0 | 0.5 |
+| `cff6369` | 143 | 5,027; 4.87; 0.74; 12,117; 0 | 5,028; 5.72; 1.03; 4,798; 0 | 0.3 |
+
+The errors were `unexpected EOF` in large reads. By the medians, an operation takes 36% less CPU natively and 27% less over S3.
+The native store requests are within the range of `baseline`. Two runs of `baseline` waited longer for the host, which may have
+raised their p99; the third pair shows the same direction without that.
+
+### Writes and listings
+
+Both commits have the generator of `cff6369`: its `internal/bench/*.go` was copied into `130a4d9` before the build. No run had an error.
+
+```sh
+ringcache up --memory-limit 7GiB --disk-limit 0   # before each of these, on 32 cores
+ringcache bench write-latency --duration 10s --seed N
+ringcache bench listing --naming hashed --seed N
+ringcache bench stampede --protocol both --duration 15s --seed N
+```
+
+`write_overhead_p50_ms` of each phase:
+
+| Commit | Seed | New | Cached | Uncached | Consecutive | HEADs, consecutive | Wait, all three benchmarks |
+|---|---|---|---|---|---|---|---|
+| `130a4d9` | 144 | 0.38 | 0.77 | 22.78 | 23.04 | 1,944 | 38 |
+| `cff6369` | 144 | 1.15 | 0.51 | 22.91 | 1.92 | 92 | 6.7 |
+| `130a4d9` | 145 | 0.38 | 1.02 | 22.14 | 22.53 | 2,013 | 7.4 |
+| `cff6369` | 145 | 0.64 | 0.51 | 22.40 | 1.66 | 90 | 23 |
+| `130a4d9` | 146 | 0.90 | 0.90 | 23.94 | 23.94 | 1,965 | 4.0 |
+| `cff6369` | 146 | 1.02 | 0.64 | 23.17 | 1.54 | 81 | 2.3 |
+
+Consecutive uncached paths now meet the 2 ms target, with 9 LISTs in place of about 1,900 HEADs. Scattered uncached paths still miss it.
+New paths were slower in all three pairs, by 0.1 to 0.8 ms with equal store requests, and cached paths were faster in all three, by 0.3 to 0.5 ms.
+The figure is the difference of two medians of over 20 ms each, in steps of 0.13 ms, so both may be noise. I did not look further.
+
+| Commit | Seed | Cold, s | Its LISTs | Warm, s | Stat p99, cold and warm, ms | Stampede: slowest first page, s | Its LISTs | Its million entries/s |
+|---|---|---|---|---|---|---|---|---|
+| `130a4d9` | 144 | 11.23 | 5,451 | 0.87 | 2.27, 1.33 | 0.48 | 1,068 | 46 |
+| `cff6369` | 144 | 11.64 | 5,303 | 0.78 | 1.22, 1.01 | 0.50 | 1,301 | 54 |
+| `130a4d9` | 145 | 11.45 | 5,337 | 0.88 | 1.25, 1.13 | 0.59 | 1,197 | 58 |
+| `cff6369` | 145 | 12.15 | 5,275 | 1.02 | 2.17, 1.48 | 0.49 | 1,005 | 53 |
+| `130a4d9` | 146 | 12.57 | 5,307 | 0.81 | 1.26, 1.29 | 0.54 | 1,106 | 61 |
+| `cff6369` | 146 | 12.33 | 5,303 | 0.75 | 1.01, 1.05 | 0.52 | 1,357 | 61 |
+
+One page took 1 LIST and the warm pass none, in every run. The stampede ends after 15 s, before any of its 3,000 clients has finished.
+
+### A killed worker
+
+```sh
+ringcache up --memory-limit 7GiB --disk-limit 0 --restart-delay 1h; ringcache bench worker-death --rate 50000 --seed N   # 32 cores
+```
+
+No run had an error or a throttled store request. HEADs are those of the 60 s after the kill.
+
+| Commit | Seed | Slowest read, s | Until p99 is within twice, s | HEADs | p99 before, ms | p99 of the 60 s after, ms | Wait |
+|---|---|---|---|---|---|---|---|
+| `6034f32` | 147 | 0.84 | 1 | 1,053 | 96.8 | 29.8 | 1,142 |
+| `cff6369` | 147 | 0.78 | 3 | 918 | 2.22 | 22.3 | 266 |
+| `6034f32` | 148 | 0.81 | 6 | 1,249 | 1.92 | 8.8 | 63 |
+| `cff6369` | 148 | 0.76 | 2 | 829 | 1.98 | 7.1 | 9.1 |
+| `6034f32` | 149 | 0.77 | 11 | 795 | 1.87 | 10.7 | 2.6 |
+| `cff6369` | 149 | 0.78 | 2 | 701 | 1.90 | 4.2 | 2.9 |
+
+The host disturbed the first three runs. The 1 s of the first means nothing, since its threshold was twice 96.8 ms.
+Only the last pair had equal conditions, and there `6034f32` missed the 10 s target.
