@@ -224,4 +224,4 @@ complete runs on `cff6369`, which had no violation. The audit is no test of faul
 | Store requests of the benchmark's mix: exact without writes, a lower bound with them | Lost the upper bound with writes, until a second test checked that exactly. Now stricter. |
 | The batches' limit counts held stats; the error of a rejected PUT depends on the bytes sent; a test's peer reads have no timeout; 15 s for a shard's setup | As strict |
 | 1,000 readers with a staleness bound that they never reach, and a limit of 20 requests instead of 100 | Weaker: expiry is where that test had found a fault. Not applied. |
-| The simulator's check of each share no longer includes the section's bounds (28350d9) | Weaker than in 95379be, which added the check; the order is still checked |
+| The simulator's check of each share no longer includes the section's bounds (28350d9) | Weaker than in 95379be. Restored in 9fa9cef. |
