@@ -83,7 +83,7 @@ for 12,000 reads in a scripted test. Refreshes now have the limit of awaited vie
 
 The HEAD for a write's condition went straight to the store, so it was no demand. While a prefix is being overwritten, the writer
 now stats the path at its owner. The first benchmark showed no gain, 1.4 to 2.4 ms of overhead before and after: it read
-each file back, and those stats had started range sync. Without them the overhead fell from 23.6 to 2.1 ms (one pair, busy machine).
+each file back, and those stats had started range sync. Without them the overhead fell from 23.0 to 1.7 ms ([final-measurements.md](final-measurements.md)).
 
 ## A top-level prefix for each sample
 
