@@ -71,3 +71,22 @@ failure, for the removal of the window on store reads and for the wait of relaye
 
 The tagged cluster tests also ran while a random one of their processes was paused for 1.6 s every 0.8 s, 446 times in all. Nothing hung.
 The rolling restart and one fault test failed, with their workers being removed again and again.
+
+## After range sync in key order
+
+The first million seeds, at `cff6369`, stopped at a violation ([simulator.md](simulator.md#a-key-twice-in-one-view)). These runs follow its
+fix. All but the one on five machines used 8 cores each of one 32-core guest, at a load average of 50 to 95.
+
+| Run | Commit | Result |
+|---|---|---|
+| Seeds 1 to 1,000,000 | `28350d9`; the state machines have not changed since | 421 million checked replies, 0 failures |
+| Five workers on separate 1-core machines, `verify --allow-errors --readers 24 --duration 10m` beside the benchmark | `95379be` | 1,106,508 requests, 0 violations, no wrong benchmark answer, through full, one-way and 2 against 3 partitions, a pause, clock steps of 5 and 7 minutes, and power loss of one worker, of all, and of the store |
+| `TestFullLoad -full-load 30m` | `a525c74` | Passed: 3.6 million checked requests, no error |
+| `TestLongRun -long 30m` | `a525c74` | 10.3 million requests, 0 violations, no growth. **Failed**: one HEAD got a 503, about 3 s after the takeover of an isolated worker. |
+| The same | `a5f7113` | Passed: 11.0 million requests, 0 violations, no growth |
+| The same with `-race -long 13m -readers 1 -bench-rate 500` | `a5f7113` | 1.0 million requests, 0 violations, no race. **Failed** one delay limit: a listing of 2.22 s after a crash. |
+
+The cause of the 503 is not established, because the response to a HEAD has no error code. The likeliest is a refusal for overload: one
+worker had shed 8 native calls in 5 minutes of that run, and reading found no other path to a 503 within 2 s. Such a refusal is wrong after a
+takeover in any case, so workers now make none for 10 s after a ring change. Against that guess, 42 more isolations on the earlier code, the first
+few on even busier cores, failed no read. One passing run does not show that the fault is gone: it occurred in 1 of the 66 pauses and partitions of one run, and in none of the 132 at `648e8a6`.
