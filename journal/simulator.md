@@ -41,6 +41,7 @@ removal is caught. "none" means that only a scripted test catches it within 20,0
 watch ends with its epoch", "An omission after a prefix sync revokes the standby copies", "A standby copy expires" or "A hit in
 a standby copy needs the leases"; their scripted tests were added or corrected afterwards.
 All 122 were caught again at `648e8a6`: 121 with 5,000 seeds or a scripted test, and one by seed 9310.
+So were all at `9fa9cef`: 120 with at most 5,000 seeds or a scripted test, and the others by seeds 9310 and 3740.
 
 | Rule removed | First failing seed | Check | Failing scripted tests |
 |---|---|---|---|
