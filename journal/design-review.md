@@ -86,3 +86,15 @@ the limiter's burst for views, which lets a holder in a large ring list a sectio
   callbacks in one and blocking calls in the other, so one loop would put a state machine into every store request to save about ten lines.
 - A read that misses looks for a cached version twice. The first result tells the owner whether an install may cancel the request. The second selects
   the request, possibly after a takeover or another fetch, and an old result would fetch cached bytes again.
+
+## Read-through after range sync in key order
+
+Found at `7622370` and left alone, because a change to the workers needs the long fault runs again:
+
+- `coordinator.isPolling` can be derived from `len(streams) > 0`.
+- `rangesync.advanceStream` repeats the task loop of `listing.advanceScan`; they could share one function.
+- `listing.resumeJoinedPage` uses a retry flag, where lookups and block reads compare the arrival with the start of the shared request. It should too.
+- `datapath/preload.go` reads a flight's error directly instead of calling `flight.wait`, so a preload can still fail with an older fetch.
+- `Entries.IsAscending` is a second pass over each share, under the node's lock. Its cost was not measured.
+- `writethrough.guessVersion` sends both a peek and a stat while a prefix is being overwritten, and reads the score up to three times.
+- `nodehost/listpacer.go` remains a third LIST pacer; the design review found merging it no simpler.
