@@ -76,19 +76,21 @@ func (s *Service) LoadRun(ctx context.Context, run *Run) error {
 func (s *Service) loadBlock(ctx context.Context, run *Run, index int64) error {
 	// A Length of 0 gives the fetch the priority of a prefetch, below that of reads.
 	request := native.BlockRequest{Path: run.Path, Version: run.Version, Offset: index * native.BlockSize, ReadAhead: native.RunSize}
+	arrivedAt := clock.Now()
 	s.mu.Lock()
 	f := s.flights[newBlockKey(run.Path, run.Version, index)]
 	s.mu.Unlock()
 	for hasFetched := false; ; {
 		if f != nil {
+			err := f.wait(ctx, arrivedAt)
+			if hasFetched = err == nil; !hasFetched && !errors.Is(err, errRetryLookup) {
+				return err
+			}
 			// Waiting for the removal, not only for the bytes, keeps Retain from writing the block a second time.
 			select {
 			case <-f.removed:
 			case <-ctx.Done():
 				return ctx.Err()
-			}
-			if hasFetched = f.err == nil; !hasFetched && !errors.Is(f.err, errRetryLookup) {
-				return f.err
 			}
 		}
 		// A block that was fetched and is already gone does not fit, which CheckRun reports.

@@ -319,15 +319,36 @@ func TestReadDoesNotFailWithAnEarlierFetch(t *testing.T) {
 		if selected.IsSet { // The read needs no byte of block 0, so a probe gets its attributes.
 			key = flightKey{path: path, version: version, blockIndex: attributesIndex}
 		}
-		earlier := service.addFlightLocked(key)
-		earlier.err = object.ErrUnavailable
-		go func() {
-			earlier.done <- struct{}{} // returns once the read has joined
-			service.removeFlight(earlier)
-			close(earlier.done)
-		}()
+		earlier := addFailingFlight(service, key)
 		c.expectRead(path, selected, 1)
 		<-earlier.removed
+	}
+}
+
+// addFailingFlight adds a flight that fails once a request waits for it.
+func addFailingFlight(service *Service, key flightKey) *flight {
+	f := service.addFlightLocked(key)
+	f.err = object.ErrUnavailable
+	go func() {
+		select {
+		case f.done <- struct{}{}:
+		case f.removed <- struct{}{}:
+		}
+		service.removeFlight(f)
+		close(f.done)
+	}()
+	return f
+}
+
+func TestPreloadDoesNotFailWithAnEarlierFetch(t *testing.T) {
+	for _, blockIndex := range []int64{0, 1} {
+		c := startCluster(t, 1)
+		path, version := c.put("object", 1, 2*block)
+		service, run := c.getHolder(path, 0), &Run{Path: path, Version: version}
+		addFailingFlight(service, newBlockKey(path, version, blockIndex))
+		if err := errors.Join(service.LoadRun(t.Context(), run), service.CheckRun(t.Context(), run)); err != nil {
+			t.Errorf("with an earlier fetch of block %d, the preload returned %v, expected a cached run", blockIndex, err)
+		}
 	}
 }
 
