@@ -4,6 +4,17 @@ package s3api
 
 import "github.com/loxbridge/ringcache/internal/object"
 
+// maxHeaderTextSize keeps an escaped code and message under the 4 KiB that proxies buffer for a response head.
+const maxHeaderTextSize = 512
+
+// AppendErrorHeaders appends the header lines that describe an error without a body. The names are those of S3's
+// website endpoints. Each value is truncated, and percent-encoded outside printable ASCII.
+func AppendErrorHeaders(buffer []byte, code, message string) []byte {
+	buffer = headerEscaper.appendEscaped(append(buffer, "x-amz-error-code: "...), code[:min(len(code), maxHeaderTextSize)])
+	buffer = headerEscaper.appendEscaped(append(buffer, "\r\nx-amz-error-message: "...), message[:min(len(message), maxHeaderTextSize)])
+	return append(buffer, "\r\n"...)
+}
+
 func newError(status int, code, message string) *object.Error {
 	return &object.Error{Code: code, Status: status, Message: message}
 }

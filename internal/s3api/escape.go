@@ -36,6 +36,13 @@ func newPercentEscaper(keptBytes string) *escaper {
 var (
 	queryEscaper = newPercentEscaper(unreservedBytes)
 	pathEscaper  = newPercentEscaper(unreservedBytes + "/")
+	// headerEscaper keeps printable ASCII, which every client and proxy accepts in a header value.
+	headerEscaper = newEscaper(func(c byte) string {
+		if c >= ' ' && c <= '~' && c != '%' {
+			return ""
+		}
+		return fmt.Sprintf("%%%02X", c)
+	})
 	// xmlEscaper writes control characters as references, as S3 does.
 	xmlEscaper = newEscaper(func(c byte) string {
 		if c < ' ' {

@@ -69,7 +69,9 @@ func (c *call) sendError(err error) {
 	}
 	failure := object.ToError(err)
 	if c.exchange.Method == http.MethodHead {
-		c.sendEmpty(failure.Status)
+		c.startResponse(failure.Status)
+		c.exchange.Output = s3api.AppendErrorHeaders(c.exchange.Output, getS3Code(failure), failure.Message)
+		c.exchange.EndHeader(0)
 		return
 	}
 	if errors.Is(err, ErrErrorInBody) {
@@ -89,15 +91,20 @@ func (c *call) sendError(err error) {
 	c.endDocument("Error")
 }
 
+// getS3Code replaces the codes that only the cache has with one that S3 clients know to retry.
+func getS3Code(failure *object.Error) string {
+	if failure.Code == object.ErrVersionChanged.Code || failure.Code == object.ErrNotOwner.Code {
+		return object.ErrUnavailable.Code
+	}
+	return failure.Code
+}
+
 func addErrorFields(document *s3api.Document, failure *object.Error) {
-	code, message := failure.Code, failure.Message
-	switch code {
-	case object.ErrVersionChanged.Code, object.ErrNotOwner.Code:
-		code = object.ErrUnavailable.Code // S3 clients know to retry this one.
-	case object.ErrPreconditionFailed.Code:
+	message := failure.Message
+	if failure.Code == object.ErrPreconditionFailed.Code {
 		message = "At least one of the pre-conditions you specified did not hold" // s3fs matches S3's text.
 	}
-	document.AddText("Code", code)
+	document.AddText("Code", getS3Code(failure))
 	// A client can always parse the message, because it has only what XML 1.0 can hold.
 	document.AddText("Message", strings.Map(func(r rune) rune {
 		if r < ' ' || r == 0xfffe || r == 0xffff {

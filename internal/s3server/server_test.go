@@ -50,6 +50,26 @@ func TestReads(t *testing.T) {
 	expectText(t, "a HEAD is revalidated before it fails with 412", backend.takeCalls(), "Sync bucket/key")
 }
 
+// failingHeadBackend returns the key as the message of an error.
+type failingHeadBackend struct{ recordingBackend }
+
+func (b *failingHeadBackend) Head(_ context.Context, path object.Path) (object.Info, error) {
+	return object.Info{}, object.ErrVersionChanged.Withf("%s", path.Key())
+}
+
+func TestFailedHeadNamesItsCauseInHeaders(t *testing.T) {
+	server := startServer(t, Config{Backend: &failingHeadBackend{}})
+	for key, expectedMessage := range map[string]string{
+		"a%20cause":                      "a cause",
+		"a%0D%0AInjected%3A%20%C3%A9%25": "a%0D%0AInjected: %C3%A9%25",
+		strings.Repeat("%0A", 1000):      strings.Repeat("%0A", 512) + "\r\n",
+	} {
+		expectText(t, "HEAD of "+key, server.sendRequest(adminKey, "HEAD /bucket/"+key, ""),
+			"status 503", "X-Amz-Error-Code: ServiceUnavailable", "X-Amz-Error-Message: "+expectedMessage, "!\nInjected")
+	}
+	expectText(t, "unsigned HEAD", server.sendRequest(nil, "HEAD /bucket/key", ""), "X-Amz-Error-Code: AccessDenied", "the request is not signed")
+}
+
 func TestUnsupportedRequestsChangeNothing(t *testing.T) {
 	backend := &recordingBackend{}
 	server := startServer(t, Config{Backend: backend})

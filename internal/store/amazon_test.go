@@ -250,6 +250,23 @@ func TestDeniedReadIsNotAnAbsence(t *testing.T) {
 	}
 }
 
+func TestFailedHeadNamesItsCause(t *testing.T) {
+	isolateConfiguration(t)
+	for _, names := range [][2]string{{"X-Amz-Error-Code", "X-Amz-Error-Message"}, {"X-Minio-Error-Code", "X-Minio-Error-Desc"}} {
+		for status, expected := range map[int]string{400: "BadRequest", 403: "AccessDenied", 500: "ServiceUnavailable", 503: "SlowDown"} {
+			client := connectToMock(t, Config{IsSingleAttempt: true}, func(response http.ResponseWriter, _ *http.Request) {
+				response.Header().Set(names[0], "Code")
+				response.Header().Set(names[1], "the cause")
+				response.WriteHeader(status)
+			})
+			_, err := client.Head(t.Context(), amazonPath)
+			if expected += fmt.Sprintf(": store answered %d Code: the cause", status); fmt.Sprint(err) != expected {
+				t.Errorf("HEAD with %s returned %v, expected %s", names, err, expected)
+			}
+		}
+	}
+}
+
 // S3 answers 501 to a chunked transfer encoding, and takes a path as it is.
 func TestUploadsHaveALengthAndTheirExactPath(t *testing.T) {
 	isolateConfiguration(t)

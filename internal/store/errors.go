@@ -44,6 +44,15 @@ func getResponse(err error) *http.Response {
 	return nil
 }
 
+// describeResponse prefers the headers in which the cache's own endpoint and MinIO name the cause of a failed HEAD.
+// S3 sends none, so they affect only the message of an error.
+func describeResponse(response *http.Response, apiError smithy.APIError) string {
+	header := response.Header
+	return fmt.Sprintf("store answered %d %s: %s", response.StatusCode,
+		cmp.Or(header.Get("X-Amz-Error-Code"), header.Get("X-Minio-Error-Code"), apiError.ErrorCode()),
+		cmp.Or(header.Get("X-Amz-Error-Message"), header.Get("X-Minio-Error-Desc"), apiError.ErrorMessage()))
+}
+
 // convertError maps an SDK error to the store's definite answer to the request. It returns object.ErrInternal if there is
 // none: after a transport error, a malformed response, or a server error other than throttling.
 func convertError(err error) *object.Error {
@@ -55,7 +64,7 @@ func convertError(err error) *object.Error {
 	if response == nil || !ok {
 		return object.ErrInternal.Withf("store: %v", err)
 	}
-	status, code := response.StatusCode, apiError.ErrorCode()
+	status, code, cause := response.StatusCode, apiError.ErrorCode(), describeResponse(response, apiError)
 	// A HEAD response has no body, so the SDK derives the code from the status.
 	isHead := response.Request != nil && response.Request.Method == http.MethodHead
 	if status == http.StatusInternalServerError {
@@ -64,16 +73,16 @@ func convertError(err error) *object.Error {
 	_, isThrottleCode := retry.DefaultThrottleErrorCodes[code] // such as that of KMS, which arrives with status 400
 	switch {
 	case status == http.StatusBadRequest && isThrottleCode:
-		return object.ErrThrottled
+		return object.ErrThrottled.Withf("%s", cause)
 	case status == http.StatusBadRequest && (code == "ExpiredToken" || code == "TokenRefreshRequired" || code == "RequestTimeout" || code == "BadDigest"):
 		// These concern this process's request. A client of the cache would take them for a fault of its own.
-		return object.ErrUnavailable.Withf("store answered %d %s: %s", status, code, apiError.ErrorMessage())
+		return object.ErrUnavailable.Withf("%s", cause)
 	case status == http.StatusTemporaryRedirect:
 		return object.ErrUnavailable.Withf("store redirected the request, as S3 does for a new bucket")
 	case status == http.StatusMovedPermanently:
 		return object.ErrInvalidArgument.Withf("the store endpoint does not serve this bucket, whose region is %q", response.Header.Get(bucketRegionHeader))
 	case status == http.StatusTooManyRequests, status == http.StatusServiceUnavailable && (isHead || code == object.ErrThrottled.Code):
-		return object.ErrThrottled
+		return object.ErrThrottled.Withf("%s", cause)
 	case status == http.StatusNotModified:
 		return object.ErrNotModified
 	case status == http.StatusPreconditionFailed:
@@ -83,11 +92,13 @@ func convertError(err error) *object.Error {
 	case status == http.StatusNotFound && (isHead || code == object.ErrNotFound.Code):
 		return object.ErrNotFound
 	case status == http.StatusForbidden && isHead:
-		return object.ErrAccessDenied.Withf("the store denied access")
+		return object.ErrAccessDenied.Withf("%s", cause)
 	case status == http.StatusNotImplemented:
 		return object.ErrNotImplemented.Withf("store: %s", apiError.ErrorMessage())
 	case status < 300 || status >= 500:
-		return object.ErrInternal.Withf("store answered %d %s: %s", status, code, apiError.ErrorMessage())
+		return object.ErrInternal.Withf("%s", cause)
+	case isHead:
+		return &object.Error{Code: code, Status: status, Message: cause}
 	}
 	return &object.Error{Code: code, Status: status, Message: apiError.ErrorMessage()}
 }
