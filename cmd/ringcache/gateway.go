@@ -59,8 +59,10 @@ func (f *gatewayFlags) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	overloadController := overload.NewController(overload.DefaultMaxDelay)
+	backend.SetRingListener(overloadController.HandleRingChange)
 	server := s3server.New(s3server.Config{
-		Backend: backend, Keys: keys, Domains: f.server.domains, TLS: serverTLS, Overload: overload.NewController(overload.DefaultMaxDelay), Logger: slog.Default(),
+		Backend: backend, Keys: keys, Domains: f.server.domains, TLS: serverTLS, Overload: overloadController, Logger: slog.Default(),
 		PageCacheBytes: int64(f.readAheadLimit) / 8,
 	})
 	defer server.Close()

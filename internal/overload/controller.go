@@ -19,13 +19,16 @@ const (
 	// A burst, or the backlog after a pause of the process, is served before that.
 	sampleInterval  = 10 * time.Millisecond
 	lateSampleLimit = 100
-	// overloadPeriod is how long the server stays overloaded after a refusal.
+	// overloadPeriod is how long the server stays overloaded after a late sample.
 	overloadPeriod = time.Second
 	// A refusal takes the same two system calls as a hit, and 20 to 30 µs in all, however many requests share them.
 	// This limit keeps refusals under 5% of the CPU. Past it, late requests are served.
 	maxRefusalsPerCoreSecond = 1500
-	// suspensionPeriod covers the held requests and the refreshes that follow a ring change.
-	suspensionPeriod = 10 * time.Second
+	// An overload is taken for the backlog of a takeover if it begins at most detectionPeriod before a ring change, while
+	// requests are retried, or at most takeoverPeriod after one, which covers a takeover that waits for a store lease.
+	detectionPeriod, takeoverPeriod = 2 * time.Second, 15 * time.Second
+	// backlogPeriod is how long such an overload is served without refusals. Later ring changes do not extend it.
+	backlogPeriod = 10 * time.Second
 )
 
 // Controller is shared by the servers of one process. A nil Controller refuses nothing.
@@ -33,9 +36,11 @@ type Controller struct {
 	maxDelay, refusalInterval time.Duration
 	origin                    time.Time
 
-	// nextSampleAt and overloadedUntil are nanoseconds since origin.
-	nextSampleAt, overloadedUntil atomic.Int64
-	lateSampleCount               atomic.Int64
+	// These times are nanoseconds since origin.
+	nextSampleAt, overloadedSince, overloadedUntil, takeoverUntil atomic.Int64
+	lateSampleCount                                               atomic.Int64
+	// isBacklog is true if the latest overload began with a takeover.
+	isBacklog atomic.Bool
 }
 
 // NewController returns a controller that keeps the queueing delay near maxDelay.
@@ -53,10 +58,18 @@ func (c *Controller) ShouldRefuse(socket syscall.RawConn, idleSince, now time.Ti
 	return c.claimSample(elapsed) && c.recordSample(elapsed, now.Sub(idleSince) > c.maxDelay && getInputAge(socket) > c.maxDelay)
 }
 
-// Suspend stops refusals for suspensionPeriod, because the backlog that follows is temporary.
-func (c *Controller) Suspend() {
-	c.nextSampleAt.Store(int64(time.Since(c.origin) + suspensionPeriod))
-	c.lateSampleCount.Store(0)
+// HandleRingChange lets the server work off the backlog of the takeover. It does not affect an established overload.
+func (c *Controller) HandleRingChange() { c.recordRingChange(time.Since(c.origin)) }
+
+func (c *Controller) recordRingChange(now time.Duration) {
+	if c.takeoverUntil.Store(int64(now + takeoverPeriod)); c.getOverloadAge(now) < detectionPeriod {
+		c.isBacklog.Store(true)
+	}
+}
+
+// getOverloadAge returns the time since the latest overload began.
+func (c *Controller) getOverloadAge(now time.Duration) time.Duration {
+	return now - time.Duration(c.overloadedSince.Load())
 }
 
 func (c *Controller) isOverloaded(now time.Duration) bool {
@@ -82,10 +95,14 @@ func (c *Controller) recordSample(now time.Duration, isLate bool) bool {
 		c.lateSampleCount.Store(0)
 		return false
 	}
-	if !c.isOverloaded(now) && c.lateSampleCount.Add(1) < lateSampleLimit {
-		return false
+	if !c.isOverloaded(now) {
+		if c.lateSampleCount.Add(1) < lateSampleLimit {
+			return false
+		}
+		c.overloadedSince.Store(int64(now))
+		c.isBacklog.Store(int64(now) < c.takeoverUntil.Load())
 	}
 	c.lateSampleCount.Store(0)
 	c.overloadedUntil.Store(int64(now + overloadPeriod))
-	return true
+	return !c.isBacklog.Load() || c.getOverloadAge(now) >= backlogPeriod
 }

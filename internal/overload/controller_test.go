@@ -39,13 +39,53 @@ func TestBurstsAndPausesAreNotRefused(t *testing.T) {
 	}
 }
 
-func TestNothingIsRefusedDuringSuspension(t *testing.T) {
+// findRefusedSeconds offers reads for a minute, with a ring change at the start of each second that changesRing selects.
+func findRefusedSeconds(changesRing, isLate func(second int) bool) (seconds []int) {
 	c := NewController(DefaultMaxDelay)
-	c.Suspend()
-	resumedAt := time.Duration(c.nextSampleAt.Load())
-	refusedAt := offerReads(c, 0, resumedAt+2*time.Second, isAlwaysLate)
-	if len(refusedAt) == 0 || refusedAt[0] < suspensionPeriod {
-		t.Errorf("the first refusal is at %v, expected one after %v", refusedAt[:min(len(refusedAt), 1)], suspensionPeriod)
+	for second := range 60 {
+		start := time.Duration(second) * time.Second
+		if changesRing(second) {
+			c.recordRingChange(start)
+		}
+		// The queue forms in the middle of a second, so that no refusal falls on a boundary.
+		if len(offerReads(c, start, start+time.Second, func(now time.Duration) bool { return isLate(int((now - time.Second/2) / time.Second)) })) > 0 {
+			seconds = append(seconds, second)
+		}
+	}
+	return seconds
+}
+
+func selectSeconds(start, end int) func(int) bool {
+	return func(second int) bool { return second >= start && second < end }
+}
+
+func TestBacklogOfATakeoverIsNotRefused(t *testing.T) {
+	for name, test := range map[string]struct{ changesRing, isLate func(int) bool }{
+		"short takeover":               {selectSeconds(20, 21), selectSeconds(20, 30)},
+		"takeover after a store lease": {selectSeconds(20, 21), selectSeconds(30, 40)},
+		"rolling restart":              {func(second int) bool { return second%6 == 0 }, func(second int) bool { return second%6 < 3 }},
+	} {
+		if seconds := findRefusedSeconds(test.changesRing, test.isLate); len(seconds) > 0 {
+			t.Errorf("%s: reads were refused in the seconds %v, expected none", name, seconds)
+		}
+	}
+}
+
+func TestRingChangesDelayRefusalsOnce(t *testing.T) {
+	// The queue stands from 20.5 s on, so the overload begins at 21.5 s.
+	for name, test := range map[string]struct {
+		changesRing                  func(int) bool
+		expectedFirst, expectedCount int
+	}{
+		"ring change long before":       {selectSeconds(5, 6), 21, 39},
+		"rolling restart from before":   {func(second int) bool { return second%4 == 0 }, 31, 29},
+		"rolling restart from later":    {func(second int) bool { return second%4 == 0 && second > 21 }, 21, 39},
+		"ring change ends the refusals": {selectSeconds(22, 23), 21, 1 + 29},
+	} {
+		seconds := findRefusedSeconds(test.changesRing, selectSeconds(20, 60))
+		if len(seconds) != test.expectedCount || seconds[0] != test.expectedFirst {
+			t.Errorf("%s: reads were refused in the seconds %v, expected %d of them from %d on", name, seconds, test.expectedCount, test.expectedFirst)
+		}
 	}
 }
 

@@ -16,6 +16,7 @@ const (
 	// maxBackoff can be long, because a ring change ends the wait.
 	maxBackoff = 200 * time.Millisecond
 	// overloadTimeout covers a takeover, during which held requests can fill a worker's limit on calls in flight.
+	// It applies only to a request that has had nothing but refusals: one that has waited for a takeover keeps waiting.
 	overloadTimeout = 2 * time.Second
 )
 
@@ -26,8 +27,8 @@ var (
 
 // retrier holds the state of one request across its attempts.
 type retrier struct {
-	failureCount int
-	firstFailure time.Time
+	failureCount, refusalCount int
+	firstFailure               time.Time
 }
 
 func isRoutingError(err error) bool {
@@ -40,7 +41,9 @@ func (r *Router) waitToRetry(ctx context.Context, state *retrier, routes *table,
 	switch {
 	case errors.Is(err, rpc.ErrCongested):
 	case errors.Is(err, rpc.ErrOverloaded):
-		timeout = min(timeout, overloadTimeout)
+		if state.refusalCount++; state.refusalCount > state.failureCount {
+			timeout = min(timeout, overloadTimeout)
+		}
 	case errors.Is(err, rpc.ErrDisconnected):
 		worker.isUnreachable.Store(worker.remote != nil)
 		r.markSuspected(worker)

@@ -64,6 +64,8 @@ type Router struct {
 
 	mutex   sync.Mutex
 	targets map[string]*target // by address: the members, the seeds, and addresses passed to GetRemote
+	// ringListener may be nil.
+	ringListener func()
 }
 
 var (
@@ -127,7 +129,17 @@ func (r *Router) SetRing(next *ring.Ring) {
 	r.setRingLocked(next)
 }
 
+// SetRingListener makes the router call listener before it adopts a ring. listener must not block or use the router.
+func (r *Router) SetRingListener(listener func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.ringListener = listener
+}
+
 func (r *Router) setRingLocked(next *ring.Ring) {
+	if r.ringListener != nil {
+		r.ringListener()
+	}
 	previous := r.table.Load()
 	var removed []*target
 	for _, member := range previous.Members {

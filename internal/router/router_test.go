@@ -18,6 +18,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/native/nativetest"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/router"
+	"github.com/loxbridge/ringcache/internal/rpc"
 	"github.com/loxbridge/ringcache/internal/storetest"
 )
 
@@ -121,6 +122,8 @@ func TestRouterFindsJoinedWorkerAndDoesNotPoll(t *testing.T) {
 	owner := cluster.GetOwner(testPath.Hash())
 	cluster.SetMembership(owner, false)
 	routes := dialCluster(t, cluster, router.Config{})
+	var changeCount atomic.Int32
+	routes.SetRingListener(func() { changeCount.Add(1) })
 	cluster.SetMembership(owner, true)
 	if epoch := routes.Ring().Epoch; epoch != 2 {
 		t.Errorf("an idle router has epoch %d, expected 2", epoch)
@@ -128,6 +131,9 @@ func TestRouterFindsJoinedWorkerAndDoesNotPoll(t *testing.T) {
 	_, err := routes.Stat(t.Context(), testPath)
 	if check(t, err); routes.Ring().Epoch != 3 {
 		t.Errorf("the router has epoch %d after a NotOwner, expected 3", routes.Ring().Epoch)
+	}
+	if changeCount.Load() != 1 {
+		t.Errorf("the ring listener was called %d times, expected once", changeCount.Load())
 	}
 }
 
@@ -140,6 +146,30 @@ func TestRoutingErrorsDoNotLeak(t *testing.T) {
 		if _, err := getAll(t.Context(), routes, object.GetOptions{}); object.ToError(err).Code != object.ErrUnavailable.Code {
 			t.Errorf("Get returned %v for a persistent %v, expected ErrUnavailable", err, injected)
 		}
+	}
+}
+
+func TestRefusalsFailOnlyARequestThatWaitedForNoTakeover(t *testing.T) {
+	for firstErr, expected := range map[error]error{object.ErrNotOwner: nil, rpc.ErrOverloaded: object.ErrThrottled} {
+		t.Run(firstErr.Error(), func(t *testing.T) {
+			t.Parallel()
+			cluster := nativetest.Start(t, 1)
+			storeObject(t, cluster, 1, 100)
+			routes := dialCluster(t, cluster, router.Config{})
+			var callCount atomic.Int32
+			cluster.SetHook(func(context.Context, string, any) error {
+				switch count := callCount.Add(1); {
+				case count == 1:
+					return firstErr
+				case count <= 30: // Their delays add up to more than 2 s.
+					return rpc.ErrOverloaded
+				}
+				return nil
+			})
+			if _, err := routes.Head(t.Context(), testPath); !errors.Is(err, expected) {
+				t.Errorf("Head returned %v, expected %v", err, expected)
+			}
+		})
 	}
 }
 

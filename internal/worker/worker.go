@@ -153,6 +153,7 @@ func (w *worker) assemble(context.Context) (err error) {
 	w.router = router.NewLocal(router.Config{Dial: dial, ReadAheadBytes: w.budget.readAhead}, router.Local{Address: w.self.Address, Service: local, Cached: local})
 	messenger := rpc.NewMessenger(dial, func(address string) { w.runtime.HandleRefused(address) })
 	overloadController := overload.NewController(overload.DefaultMaxDelay)
+	w.router.SetRingListener(overloadController.HandleRingChange)
 	w.runtime = nodehost.New(nodehost.Config{
 		Node: node.Config{
 			Membership:     membership.Config{Self: w.self, OnJoinError: func(err error) { config.Logger.Error("cannot join the ring", "error", err) }},
@@ -171,7 +172,6 @@ func (w *worker) assemble(context.Context) (err error) {
 			w.disconnectDepartedPeers(messenger, w.router.Ring(), current)
 			w.router.SetRing(current)
 			w.store.SetMemberCount(len(current.Members))
-			overloadController.Suspend() // the loss of one worker must fail no read at the others
 		},
 		Logger: config.Logger,
 	})
