@@ -60,6 +60,7 @@ type Client struct {
 	sdk         *s3.Client
 	direct      directSender
 	regions     *regionResolver
+	signer      *skewSigner
 	transport   *http.Transport
 	limiter     *limiter
 	retryBudget *retryBudget
@@ -74,7 +75,7 @@ func New(ctx context.Context, settings Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := s3.NewFromConfig(awsConfig).Options()
+	options := s3.NewFromConfig(awsConfig, func(o *s3.Options) { o.HTTPSignerV4 = &skewSigner{HTTPSignerV4: o.HTTPSignerV4} }).Options()
 	if settings.Endpoint != "" {
 		endpoint, err := url.Parse(settings.Endpoint)
 		if err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
@@ -117,8 +118,8 @@ func newClient(settings Config, options s3.Options, transport *http.Transport) *
 	settings.ReadTimeout = cmp.Or(settings.ReadTimeout, defaultReadTimeout)
 	options.HTTPClient = smithyhttp.ClientDoFunc(transport.RoundTrip) // follows no redirect
 	return &Client{
-		config: settings, sdk: s3.New(options), direct: newDirectSender(options, transport),
-		regions: options.EndpointResolverV2.(*regionResolver), transport: transport,
+		config: settings, sdk: s3.New(options), direct: directSender{options, transport},
+		regions: options.EndpointResolverV2.(*regionResolver), signer: options.HTTPSignerV4.(*skewSigner), transport: transport,
 		limiter: newLimiter(), retryBudget: newRetryBudget(),
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	smithyauth "github.com/aws/smithy-go/auth"
@@ -35,12 +34,7 @@ const (
 // directSender signs and sends requests.
 type directSender struct {
 	options   s3.Options
-	signer    *v4.Signer
 	transport http.RoundTripper
-}
-
-func newDirectSender(options s3.Options, transport http.RoundTripper) directSender {
-	return directSender{options, v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }), transport}
 }
 
 // newRequest returns a request without a URL, which send resolves.
@@ -102,7 +96,7 @@ func (d *directSender) roundTrip(ctx context.Context, path object.Path, request 
 	location.RawQuery, request.URL = request.URL.RawQuery, &location
 	request.Header.Set("Accept-Encoding", "identity")
 	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
-	if err := d.signer.SignHTTP(ctx, credentials, request, payloadHash, service, region, time.Now()); err != nil {
+	if err := d.options.HTTPSignerV4.SignHTTP(ctx, credentials, request, payloadHash, service, region, time.Now()); err != nil {
 		return nil, err
 	}
 	response, err := d.transport.RoundTrip(request)

@@ -100,6 +100,8 @@ func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, t
 	case c.regions.learnRegion(path.Bucket(), getResponse(current.err)):
 		// Like a throttled request, it was not applied and its caller sends it again. The rate limit stays as it is.
 		failure = object.ErrThrottled.Withf("bucket %q is in another region, to which the next request goes", path.Bucket())
+	case c.signer.learnSkew(current.err):
+		failure = object.ErrThrottled.Withf("the store's clock is %v ahead of the local clock, which the next request corrects", time.Duration(c.signer.offset.Load()).Round(time.Second))
 	case failure.Is(object.ErrThrottled):
 		c.counters.throttled.Add(1)
 		if bucket != nil {

@@ -1,0 +1,53 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+)
+
+const (
+	skewErrorCode = "RequestTimeTooSkewed"
+	// minSkew is the difference from which a rejection is attributed to the clocks, as in the SDK. S3 accepts 15 minutes.
+	minSkew           = 4 * time.Minute
+	signingTimeFormat = "20060102T150405Z"
+)
+
+// skewSigner signs with the store's time. The SDK's own correction is part of its retries, which this package replaces.
+type skewSigner struct {
+	s3.HTTPSignerV4
+	// offset is the store's clock minus this machine's.
+	offset atomic.Int64
+}
+
+// SignHTTP implements s3.HTTPSignerV4.
+func (s *skewSigner) SignHTTP(ctx context.Context, credentials aws.Credentials, request *http.Request, payloadHash, service, region string,
+	signingTime time.Time, options ...func(*v4.SignerOptions),
+) error {
+	return s.HTTPSignerV4.SignHTTP(ctx, credentials, request, payloadHash, service, region, signingTime.Add(time.Duration(s.offset.Load())), options...)
+}
+
+// learnSkew reports whether err rejects a request for its signing time. Later requests are then signed with the store's.
+func (s *skewSigner) learnSkew(err error) bool {
+	response := getResponse(err)
+	apiError, ok := errors.AsType[smithy.APIError](err)
+	// The response to a HEAD has no error code.
+	if response == nil || !ok || response.StatusCode != http.StatusForbidden ||
+		apiError.ErrorCode() != skewErrorCode && response.Request.Method != http.MethodHead {
+		return false
+	}
+	storeTime, dateErr := http.ParseTime(response.Header.Get("Date"))
+	signingTime, signingErr := time.Parse(signingTimeFormat, response.Request.Header.Get("X-Amz-Date"))
+	if dateErr != nil || signingErr != nil || storeTime.Sub(signingTime).Abs() < minSkew {
+		return false
+	}
+	s.offset.Store(int64(time.Until(storeTime)))
+	return true
+}
