@@ -11,7 +11,21 @@ import (
 // maxGenerationSize is half of the number of paths whose last written ETag is remembered.
 const maxGenerationSize = 16384
 
-const minOverwriteScore, maxOverwriteScore = -3, 5
+// overwriteScore is a saturating counter. It rises when a write finds that a path of unknown version exists, and falls
+// when it does not.
+type overwriteScore int8
+
+const minOverwriteScore, maxOverwriteScore overwriteScore = -3, 5
+
+// isOverwriting reports whether most unknown paths have existed lately.
+func (s overwriteScore) isOverwriting() bool { return s > maxOverwriteScore/2 }
+
+// shouldHeadFirst reports whether a write of size bytes to an unknown path should start with a HEAD. That costs two
+// requests, where guessing that the path is absent costs one or three. A small write does so while paths are being
+// overwritten, and a large one unless several unknown paths in a row have been absent.
+func (s overwriteScore) shouldHeadFirst(size int64) bool {
+	return s.isOverwriting() || size >= costlyResendSize && s > minOverwriteScore || size > maxGuessedSize
+}
 
 // keyTable queues the writers of each path, so that they do not invalidate each other's conditions, and remembers the
 // ETags that they wrote. Neither affects correctness.
@@ -20,9 +34,8 @@ type keyTable struct {
 	locks map[object.Path]*keyLock
 	// current and previous are two generations. A zero ETag is a deleted path.
 	current, previous map[object.Path]object.ETag
-	// overwriteScores holds a saturating counter for each hash of a top-level prefix. It rises when a write finds that a
-	// path of unknown version exists, and falls when it does not.
-	overwriteScores [256]int8
+	// overwriteScores is indexed by the hash of a top-level prefix.
+	overwriteScores [256]overwriteScore
 }
 
 type keyLock struct {
@@ -60,22 +73,10 @@ func (t *keyTable) lock(ctx context.Context, path object.Path, maxDuration time.
 	}
 }
 
-func (t *keyTable) getOverwriteScore(path object.Path) int8 {
+func (t *keyTable) getOverwriteScore(path object.Path) overwriteScore {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.overwriteScores[uint8(path.TopPrefix().Hash())]
-}
-
-// isOverwriting reports whether most unknown paths near path have existed lately.
-func (t *keyTable) isOverwriting(path object.Path) bool {
-	return t.getOverwriteScore(path) > maxOverwriteScore/2
-}
-
-// shouldHeadFirst reports whether a write of size bytes to an unknown path should start with a HEAD. That costs two
-// requests, where guessing that the path is absent costs one or three. A small write does so while paths are being
-// overwritten, and a large one unless several unknown paths in a row have been absent.
-func (t *keyTable) shouldHeadFirst(path object.Path, size int64) bool {
-	return t.isOverwriting(path) || size >= costlyResendSize && t.getOverwriteScore(path) > minOverwriteScore || size > maxGuessedSize
 }
 
 func (t *keyTable) recordUnknownPath(path object.Path, hasExisted bool) {

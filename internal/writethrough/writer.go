@@ -134,22 +134,23 @@ func (w *Writer) lockPath(ctx context.Context, m *mutation) (hasWaited bool) {
 
 func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETag, isKnown bool) {
 	hasWaited := w.lockPath(ctx, m)
-	etag, wasWritten := w.keys.getETag(m.path)
-	// After a wait, the previous writer's ETag is newer than the owner's.
-	isKnown, isOwnerResponsive := wasWritten, false
+	etag, isKnown = w.keys.getETag(m.path)
+	score := w.keys.getOverwriteScore(m.path)
+	shouldStat := !isKnown && score.isOverwriting()
+	// After a wait, the previous writer's ETag is newer than the owner's. Otherwise the owner is asked even before a stat,
+	// because the score must count only unknown paths. A mutation runs at its path's owner, so a peek is a local read.
 	if !hasWaited {
 		peekCtx, cancel := context.WithTimeout(ctx, peekTimeout)
 		defer cancel()
-		version, isCached, err := w.config.Metadata.Peek(peekCtx, m.path)
-		if isOwnerResponsive = err == nil; isOwnerResponsive && isCached {
+		if version, isCached, err := w.config.Metadata.Peek(peekCtx, m.path); err == nil && isCached {
 			etag, isKnown = version.ETag, true
 		}
 	}
 	if !isKnown && m.Kind != KindDelete {
-		m.wasUnknown, m.PrefersHead = true, w.keys.shouldHeadFirst(m.path, m.body.body.Size)
+		m.wasUnknown, m.PrefersHead = true, score.shouldHeadFirst(m.body.body.Size)
 	}
 	// A stat costs the same HEAD as the machine's. Hit or miss, it counts as demand, so range sync can supply the next ETags.
-	if isOwnerResponsive && !wasWritten && w.keys.isOverwriting(m.path) {
+	if shouldStat {
 		if version, err := w.config.Metadata.Stat(ctx, m.path); err == nil || errors.Is(err, object.ErrNotFound) {
 			return version.ETag, true
 		}

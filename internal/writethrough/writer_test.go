@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -227,6 +228,36 @@ func TestOverwritesTakeTheirConditionFromTheOwner(t *testing.T) {
 		if requestCount != test.expectedRequests {
 			t.Errorf("%s: the write took %d requests, expected %d", name, requestCount, test.expectedRequests)
 		}
+	}
+}
+
+// A stat cannot tell a cached path from one that it has fetched, so without the peek these overwrites would keep the score up.
+func TestOverwritesOfCachedPathsDoNotCostNewPathsAHead(t *testing.T) {
+	f := newFixture(t, emulatortest.Start(t, "prefix=d/,count=10,size=1KiB"))
+	page, _ := f.server.Store.List(t.Context(), object.ListRequest{Prefix: "test/d/", MaxKeys: 10})
+	var entries []object.Entry
+	for entry := range page.Entries.All() {
+		entries = append(entries, *entry)
+	}
+	put := func(key string, peeked *object.Fingerprint) (requestCount int64) {
+		f.peeked = peeked
+		before, _ := f.server.GetStats(t.Context())
+		if _, err := f.Put(t.Context(), object.NewPath("test", key), newBody(nil), object.PutOptions{}); err != nil {
+			t.Fatal(err)
+		}
+		after, _ := f.server.GetStats(t.Context())
+		return after.SumRequests() - before.SumRequests()
+	}
+	for _, entry := range entries[:5] {
+		put(entry.Key, nil)
+	}
+	var requestCounts []int64
+	for _, entry := range entries[5:] {
+		put(entry.Key, &entry.Fingerprint)
+		requestCounts = append(requestCounts, put(entry.Key+"-new", nil))
+	}
+	if expected := []int64{2, 2, 2, 1, 1}; !slices.Equal(requestCounts, expected) {
+		t.Errorf("the writes of new paths took %v requests, expected %v", requestCounts, expected)
 	}
 }
 
