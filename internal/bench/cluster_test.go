@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +20,13 @@ func TestEveryScenarioRunsOnAClusterWithoutAWrongAnswer(t *testing.T) {
 	for _, worker := range cluster.Workers {
 		environment.AdminEndpoints = append(environment.AdminEndpoints, worker.AdminEndpoint)
 	}
+	t.Run("too many connections", func(t *testing.T) {
+		options := getSmallOptions(Scenarios[0])
+		options.Protocol, options.Clients, options.CallersPerConnection = ProtocolNative, math.MaxInt32, 1
+		if _, err := runAndCollect(t, Scenarios[0], environment, options); err == nil || !strings.Contains(err.Error(), "--callers-per-connection") {
+			t.Errorf("error is %v, expected it to name --callers-per-connection", err)
+		}
+	})
 	for _, scenario := range Scenarios {
 		t.Run(scenario.Name, func(t *testing.T) {
 			options := getSmallOptions(scenario)

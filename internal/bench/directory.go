@@ -27,6 +27,13 @@ func (f *fileSet) getDirectory() *directory {
 	return &directory{prefix: object.NewPath(f.dataset.Bucket, f.dataset.Prefix), delimiter: "/", files: f, end: f.count}
 }
 
+// getSubdirectory returns the listing of the index-th directory of files in a dataset with a fan-out.
+func (f *fileSet) getSubdirectory(index int64) *directory {
+	first := index * f.dataset.FanOut
+	path := f.getFile(first).path
+	return &directory{prefix: path[:strings.LastIndexByte(string(path), '/')+1], delimiter: "/", files: f, first: first, end: first + f.dataset.FanOut}
+}
+
 // listingChecker compares a listing with a directory, entry by entry. The position after the directory's last file
 // is that of its first extra.
 type listingChecker struct {

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"log/slog"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -24,7 +25,7 @@ func (r *run) startOtherStats(ctx context.Context) (stop func(), err error) {
 	if err != nil || r.Rate == 0 {
 		return func() {}, err
 	}
-	if err := r.warmUp(ctx, func(warm warmFunc) { warm(files, (*caller).statFile) }); err != nil {
+	if err := r.loadWorkingSet(ctx, func(warm warmFunc) { warm(files, (*caller).statFile) }); err != nil {
 		return nil, err
 	}
 	// The misses of the warm-up start range-sync probes, which must not count as LISTs of the listed directory.
@@ -34,7 +35,7 @@ func (r *run) startOtherStats(ctx context.Context) (stop func(), err error) {
 		return nil, err
 	}
 	l := &load{run: r, callers: callers, workload: r.statEpochs(files)}
-	return l.runInBackground(ctx, r.Rate), nil
+	return l.runInBackground(ctx, r.Rate/float64(r.ShardCount)), nil
 }
 
 // addDirectory adds a flat directory, part of whose files are mutable unless it is collapsed.
@@ -59,15 +60,20 @@ func (r *run) addDirectory(ctx context.Context, name string, naming dataset.Nami
 // measureListing has every caller list up to entryLimit entries, for at most the duration of the options.
 func (r *run) measureListing(ctx context.Context, phase string, callers []*caller, listed *directory, entryLimit int64) error {
 	firstEntryDelays, endAt := make([]time.Duration, len(callers)), getElapsed()+r.Duration
-	var unfinishedCount atomic.Int64
+	var unfinishedCount, listedCount atomic.Int64
+	defer logPeriodically(ctx, func() {
+		slog.Info("listing", "prefix", listed.prefix, "entries", listed.end, "mean_done", listedCount.Load()/int64(len(callers)))
+	})()
 	report, err := r.measureOnce(ctx, phase, callers, func(c *caller) meter.Outcome {
 		outcome := c.listDirectory(listed, func(entryCount int64) bool {
 			if entryCount == 1 {
 				firstEntryDelays[c.index] = getElapsed() - c.startedAt
 			}
-			if entryCount%object.StorePageSize == 0 && (getElapsed() > endAt || ctx.Err() != nil) {
-				unfinishedCount.Add(1)
-				return false
+			if entryCount%object.StorePageSize == 0 {
+				if listedCount.Add(object.StorePageSize); getElapsed() > endAt || ctx.Err() != nil {
+					unfinishedCount.Add(1)
+					return false
+				}
 			}
 			return entryCount < entryLimit
 		})
@@ -97,6 +103,9 @@ func (r *run) listNewDirectory(ctx context.Context, callers []*caller, name stri
 	if err != nil {
 		return err
 	}
+	if err := r.waitForStart(ctx); err != nil {
+		return err
+	}
 	stopWrites, err := r.startWrites(ctx, listed.files.getStreams())
 	if err != nil {
 		return err
@@ -117,7 +126,8 @@ func (r *run) runWithOtherStats(ctx context.Context, body func(callers []*caller
 		return err
 	}
 	defer stopStats()
-	callers, err := r.newCallers(ctx, r.Clients, r.CallersPerConnection)
+	_, count := r.getShare(int64(r.Clients))
+	callers, err := r.newCallers(ctx, int(count), r.CallersPerConnection)
 	if err != nil {
 		return err
 	}

@@ -139,3 +139,14 @@ func startTask(ctx context.Context, task func(context.Context)) (stop func()) {
 		group.Wait()
 	}
 }
+
+const progressInterval = 30 * time.Second
+
+// logPeriodically calls logProgress once per progressInterval until the returned function is called.
+func logPeriodically(ctx context.Context, logProgress func()) (stop func()) {
+	return startTask(ctx, func(ctx context.Context) {
+		for clock.Sleep(ctx, progressInterval) == nil {
+			logProgress()
+		}
+	})
+}

@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"strings"
 
 	"github.com/loxbridge/ringcache/internal/bench/meter"
 	"github.com/loxbridge/ringcache/internal/dataset"
@@ -82,11 +81,7 @@ func (m *mix) addDatasets(ctx context.Context, r *run) (err error) {
 	r.addSparseMutables(m.small)
 	r.addMutables(m.table, filesPerPartition)
 	for index := range partitionCount {
-		first := m.table.getFile(index * filesPerPartition).path
-		partition := &directory{
-			prefix: first[:strings.LastIndexByte(string(first), '/')+1], delimiter: "/",
-			files: m.table, first: index * filesPerPartition, end: (index + 1) * filesPerPartition,
-		}
+		partition := m.table.getSubdirectory(index)
 		for slot := range ingestFilesPerPartition {
 			isForeign := (int(index)*ingestFilesPerPartition+slot)%r.ShardCount != r.ShardIndex
 			path := object.Path(fmt.Sprintf("%singest-%d", partition.prefix, slot))

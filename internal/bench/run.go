@@ -66,6 +66,9 @@ func Run(ctx context.Context, scenario *Scenario, environment Environment, optio
 	if err := r.parseEndpoints(); err != nil {
 		return err
 	}
+	if err := r.checkOpenFileLimit(ctx); err != nil {
+		return err
+	}
 	if options.RunID == "" {
 		r.RunID = NewRunID()
 	} else if err := r.claimRunID(ctx, scenario); err != nil {

@@ -110,6 +110,10 @@ var Scenarios = []*Scenario{
 		Defaults: newDefaults(func(o *Options) { o.Ramp, o.Duration = 90*time.Second, 30*time.Second }), run: runIdle,
 	},
 	{
+		Name: "costs", Summary: "Peer messages and worker CPU of a cold page, a sync, a write, a prefix sync, a cached page and a stat", NeedsCluster: true,
+		Defaults: newDefaults(func(o *Options) { o.Rate, o.Clients, o.Ramp, o.Duration = 20, 256, 5*time.Second, 10*time.Second }), run: runCosts,
+	},
+	{
 		Name: "listing", Summary: "One client lists a huge directory: one page, cold and warm, for each kind of name", IsListing: true,
 		Defaults: newDefaults(func(o *Options) {
 			o.Files, o.Clients, o.Rate, o.Ramp, o.Duration = 5_000_000, 1, 1000, 45*time.Second, time.Minute
@@ -117,7 +121,7 @@ var Scenarios = []*Scenario{
 		run: runListings,
 	},
 	{
-		Name: "stampede", Summary: "Many clients list one cold, huge directory at once", IsListing: true,
+		Name: "stampede", Summary: "Many clients list one cold, huge directory at once", IsListing: true, IsShardable: true,
 		Defaults: newDefaults(func(o *Options) {
 			// Stats in this process would wait behind thousands of runnable listings, and time the generator.
 			o.Files, o.Clients, o.CallersPerConnection, o.Rate, o.Duration = 5_000_000, 3000, 1, 0, 30*time.Minute

@@ -26,25 +26,39 @@ const (
 // warmFunc accesses every file of a set once.
 type warmFunc func(files *fileSet, access func(*caller, file) meter.Outcome)
 
-// warmUp runs body with the store's throttle lifted, if the run has a warm-up, and then waits for the start time.
-func (r *run) warmUp(ctx context.Context, body func(warmFunc)) (err error) {
-	if r.IsWarm {
-		if r.ShardIndex == 0 {
-			restore, liftErr := r.liftThrottle(ctx)
-			if liftErr != nil {
-				return liftErr
-			}
-			defer func() { err = errors.Join(err, restore()) }()
-		}
-		body(func(files *fileSet, access func(*caller, file) meter.Outcome) {
-			if err == nil {
-				err = r.warmFiles(ctx, files, access)
-			}
-		})
-		r.closeSessions()
-	}
-	if r.StartAt.IsZero() || err != nil {
+// warmUp is loadWorkingSet, then waitForStart.
+func (r *run) warmUp(ctx context.Context, body func(warmFunc)) error {
+	if err := r.loadWorkingSet(ctx, body); err != nil {
 		return err
+	}
+	return r.waitForStart(ctx)
+}
+
+// loadWorkingSet runs body with the store's throttle lifted, if the run has a warm-up.
+func (r *run) loadWorkingSet(ctx context.Context, body func(warmFunc)) (err error) {
+	if !r.IsWarm {
+		return nil
+	}
+	if r.ShardIndex == 0 {
+		restore, liftErr := r.liftThrottle(ctx)
+		if liftErr != nil {
+			return liftErr
+		}
+		defer func() { err = errors.Join(err, restore()) }()
+	}
+	body(func(files *fileSet, access func(*caller, file) meter.Outcome) {
+		if err == nil {
+			err = r.warmFiles(ctx, files, access)
+		}
+	})
+	r.closeSessions()
+	return err
+}
+
+// waitForStart returns at the start time of the options, if they have one.
+func (r *run) waitForStart(ctx context.Context) error {
+	if r.StartAt.IsZero() {
+		return nil
 	}
 	if remaining := time.Until(r.StartAt); remaining > 0 {
 		sleepUntil(ctx, getElapsed()+remaining)
@@ -78,10 +92,8 @@ func (r *run) warmFiles(ctx context.Context, files *fileSet, access func(*caller
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var doneCount atomic.Int64
-	defer startTask(ctx, func(ctx context.Context) {
-		for sleepUntil(ctx, getElapsed()+30*time.Second); ctx.Err() == nil; sleepUntil(ctx, getElapsed()+30*time.Second) {
-			slog.Info("warming up", "prefix", files.dataset.Prefix, "files", count, "done", doneCount.Load())
-		}
+	defer logPeriodically(ctx, func() {
+		slog.Info("warming up", "prefix", files.dataset.Prefix, "files", count, "done", doneCount.Load())
 	})()
 	(&load{run: r, callers: callers, workload: func(c *caller, sequence int64) meter.Outcome {
 		defer doneCount.Add(1)
@@ -148,14 +160,19 @@ func (r *run) runSteadyLoad(ctx context.Context, operation workload, streams []w
 }
 
 // countShedCalls returns the native calls that the workers have refused. The client sends those again by itself.
-func (r *run) countShedCalls(ctx context.Context) (count float64) {
+func (r *run) countShedCalls(ctx context.Context) float64 {
 	if r.ShardIndex != 0 || r.Protocol == ProtocolS3 {
 		return 0
 	}
+	return r.sumMetric(ctx, "ringcache_native_shed_calls_total")
+}
+
+// sumMetric returns the sum of a metric over the workers that answer.
+func (r *run) sumMetric(ctx context.Context, name string) (sum float64) {
 	for _, metrics := range meter.ScrapeMetrics(ctx, r.AdminEndpoints) {
-		count += metrics["ringcache_native_shed_calls_total"]
+		sum += metrics[name]
 	}
-	return count
+	return sum
 }
 
 func isWithinTargets(report *meter.Report) bool {

@@ -22,6 +22,8 @@ const (
 	List
 	WriteThrough
 	WriteDirect
+	// Sync is the sync of a path or of a prefix.
+	Sync
 	// Probe is a request that only tests a write's visibility.
 	Probe
 	// Unrecorded is the outcome of a workload that records its requests itself.
@@ -34,7 +36,7 @@ const operationCount = int(Unrecorded)
 const SmallReadLimit = 64 << 10
 
 var operationNames = [operationCount]string{
-	"stat", "stat_missing", "read_small", "read_large", "read_first", "list", "write_through", "write_direct", "probe",
+	"stat", "stat_missing", "read_small", "read_large", "read_first", "list", "write_through", "write_direct", "sync", "probe",
 }
 
 func (o Operation) String() string { return operationNames[o] }
