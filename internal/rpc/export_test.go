@@ -44,3 +44,13 @@ const MaxCallsPerLane = maxCallsPerLane
 
 // IsSmallLaneFull reports whether a further call would wait.
 func (c *Client) IsSmallLaneFull() bool { return len(c.permits[SmallLane]) == maxCallsPerLane }
+
+// HeartbeatFrame is what a server sends while a call is in flight.
+var HeartbeatFrame = header{frameType: frameHeartbeat}.append(nil)
+
+// CountSweptConnections returns the number of connections that the next sweep visits.
+func (s *Server) CountSweptConnections() int {
+	s.sweeper.mutex.Lock()
+	defer s.sweeper.mutex.Unlock()
+	return len(s.sweeper.connections)
+}

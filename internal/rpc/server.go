@@ -32,8 +32,6 @@ const (
 	// maxRefusals limits the connections past MaxConnections that are being told so. Further ones are closed at once.
 	maxRefusals       = 256
 	maxIdleGoroutines = 64
-	// sweepInterval is the period of heartbeats and of the check for stalled readers.
-	sweepInterval = 250 * time.Millisecond
 )
 
 // Request is one call, as a Handler sees it.
@@ -130,6 +128,8 @@ type Server struct {
 	inFlight, bufferedBytes                         atomic.Int64
 	shedCalls, failedHandshakes, stalledConnections atomic.Int64
 
+	sweeper sweeper
+
 	mutex       sync.Mutex
 	connections map[*serverConnection]struct{}
 	closedStats Stats // of the connections that have ended
@@ -144,7 +144,8 @@ func NewServer(config ServerConfig, handler Handler) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Server{config: config, handler: handler, connections: map[*serverConnection]struct{}{}, idleGoroutines: make(chan func())}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.tasks.Go(s.sweepConnections)
+	s.sweeper = sweeper{connections: map[*serverConnection]struct{}{}, wake: make(chan struct{}, 1)}
+	s.tasks.Go(func() { s.sweeper.run(s.ctx) })
 	return s
 }
 
@@ -216,19 +217,6 @@ func (s *Server) startTask(task func()) {
 				s.idleCount.Add(-1)
 			}
 		})
-	}
-}
-
-func (s *Server) sweepConnections() {
-	ticker := time.NewTicker(sweepInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		rawsocket.Sweep(&s.mutex, s.connections, (*serverConnection).checkProgress)
 	}
 }
 

@@ -43,7 +43,7 @@ type serverConnection struct {
 	isBusy, isRefusing bool
 
 	inlineCalls, sentBytes, unsentBytes atomic.Int64
-	isReadingPayload                    atomic.Bool
+	isReadingPayload, isSwept           atomic.Bool
 	// writeSequence is odd during a write.
 	writeSequence atomic.Uint64
 	// The server's sweep owns these fields.
@@ -158,6 +158,7 @@ func (c *serverConnection) readPayload(size int) ([]byte, error) {
 	if size > len(c.reader.getBuffered()) {
 		defer c.limitReadTime()()
 		c.isReadingPayload.Store(true)
+		c.server.sweeper.add(c)
 		defer c.isReadingPayload.Store(false)
 	}
 	payload := make([]byte, size)
@@ -245,6 +246,7 @@ func (c *serverConnection) startCall(frame header, payload []byte, body *request
 	ctx, cancel := context.WithCancel(context.Background())
 	c.cancels[frame.callID] = cancel
 	c.mutex.Unlock()
+	server.sweeper.add(c)
 
 	request := &Request{Caller: c.request.Caller, Method: frame.method, Payload: payload, Now: c.request.Now}
 	if body != nil {

@@ -101,6 +101,7 @@ func (c *serverConnection) send(frame header, head, data []byte) {
 // writeLocked writes frames and data, and closes the connection if that fails.
 func (c *serverConnection) writeLocked(frames, data []byte) {
 	c.writeSequence.Add(1)
+	c.server.sweeper.add(c)
 	err := writeFrames(c.stream, frames, data, c.server.recordWrite(len(data) > 0))
 	c.writeSequence.Add(1)
 	c.sentBytes.Add(int64(len(frames) + len(data)))
@@ -117,25 +118,4 @@ func (s *Server) recordWrite(isLarge bool) (canHandOff bool) {
 	}
 	s.hasSmallWrites.Store(!isLarge)
 	return isLarge
-}
-
-// checkProgress runs once per sweepInterval. It closes the connection if one write has blocked for WriteTimeout, and
-// sends a heartbeat if calls are in flight and nothing was written, so that the client can tell slow from silent.
-func (c *serverConnection) checkProgress() {
-	sequence := c.writeSequence.Load()
-	switch {
-	case sequence != c.sweptSequence:
-		c.sweptSequence, c.stalledFor = sequence, 0
-	case sequence%2 == 1:
-		if c.stalledFor += sweepInterval; c.stalledFor >= c.server.config.WriteTimeout {
-			c.server.stalledConnections.Add(1)
-			c.close()
-		}
-	default:
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if len(c.cancels) > 0 || c.isReadingPayload.Load() {
-			c.server.tasks.Go(func() { c.send(header{frameType: frameHeartbeat}, nil, nil) })
-		}
-	}
 }

@@ -43,7 +43,7 @@ func (w *worker) balanceMemory(ctx context.Context) {
 	unmanagedBytes := min(w.budget.total/16, executableSize) + w.budget.total/32
 	ticker := time.NewTicker(balanceInterval)
 	defer ticker.Stop()
-	for {
+	for heapLimit := int64(0); ; {
 		var metadataBytes int64
 		w.runtime.Inspect(func(n *node.Node) {
 			owner := n.Owner.GetStats()
@@ -52,7 +52,11 @@ func (w *worker) balanceMemory(ctx context.Context) {
 		// An eighth more covers the garbage of refreshes, and growth until the next tick.
 		blockLimit := max(w.budget.cacheable-metadataBytes*9/8, w.budget.cacheable/8)
 		w.cache.SetMemoryLimit(blockLimit)
-		debug.SetMemoryLimit(w.budget.total - blockLimit + w.cache.GetStats().HeapBytes - unmanagedBytes)
+		// Setting the limit stops the world, so an idle worker leaves it alone.
+		if limit := w.budget.total - blockLimit + w.cache.GetStats().HeapBytes - unmanagedBytes; limit != heapLimit {
+			heapLimit = limit
+			debug.SetMemoryLimit(limit)
+		}
 		select {
 		case <-ctx.Done():
 			return
