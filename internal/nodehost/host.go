@@ -22,7 +22,7 @@ func (h *host) AfterFunc(delay time.Duration, callback func()) {
 	if delay <= 0 {
 		h.queue.push(shared, callback)
 	} else {
-		time.AfterFunc(delay, func() { h.queue.push(urgent, callback) })
+		h.timers.schedule(&h.queue, delay, callback)
 	}
 }
 

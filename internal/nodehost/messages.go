@@ -48,7 +48,7 @@ func (h *host) SendPeer(to ring.Member, envelope *peer.Envelope) {
 	h.outbox = append(h.outbox, message)
 }
 
-func (r *Runtime) sendMessage(message outgoingMessage) {
+func (r *Runtime) sendMessage(message outgoingMessage, isAlone bool) {
 	payload := &r.encoded
 	payload.Reset()
 	payload.WriteByte(message.lane)
@@ -57,16 +57,23 @@ func (r *Runtime) sendMessage(message outgoingMessage) {
 			panic(fmt.Sprintf("nodehost: encode %T: %v", value, err))
 		}
 	}
-	r.config.Send(message.address, message.lane, payload.Bytes())
+	r.config.Send(message.address, message.lane, payload.Bytes(), isAlone)
 }
+
+// maxInlineMessageSize admits heartbeats, revocations, replies and installs of about a hundred entries.
+const maxInlineMessageSize = 8 << 10
 
 // HandleMessage receives the payload of a peer message.
 func (r *Runtime) HandleMessage(payload []byte) {
+	submit := r.queue.push
+	if len(payload) <= maxInlineMessageSize {
+		submit = r.runOrQueue
+	}
 	switch message, err := decodeMessage(payload); message := message.(type) {
 	case *membership.Message:
-		r.queue.push(urgent, func() { r.node.Membership.HandleMessage(message) })
+		submit(urgent, func() { r.node.Membership.HandleMessage(message) })
 	case *peer.Envelope:
-		r.queue.push(shared, func() { r.node.Network.HandleEnvelope(message) })
+		submit(shared, func() { r.node.Network.HandleEnvelope(message) })
 	default:
 		r.config.Logger.Error("discarded a peer message", "error", err)
 	}

@@ -18,7 +18,7 @@ const (
 	priorityCount
 )
 
-// eventQueue has any number of producers, which never block, and one consumer.
+// eventQueue has any number of producers, which never block, and one consumer at a time.
 type eventQueue struct {
 	mutex  sync.Mutex
 	events [priorityCount][]func()
@@ -43,10 +43,12 @@ func (q *eventQueue) push(level priority, event func()) {
 const maxYieldingEventCount = 8
 
 // hasBacklog reports whether more than maxYieldingEventCount events are queued.
-func (q *eventQueue) hasBacklog() bool {
+func (q *eventQueue) hasBacklog() bool { return q.getLength() > maxYieldingEventCount }
+
+func (q *eventQueue) getLength() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.events[urgent])+len(q.events[shared])+len(q.events[routine]) > maxYieldingEventCount
+	return len(q.events[urgent]) + len(q.events[shared]) + len(q.events[routine])
 }
 
 const maxCredit = 5 * time.Millisecond

@@ -2,6 +2,7 @@
 //
 // One goroutine runs the node's events, in batches under a lock that hits take shared. If each request took the lock
 // itself, a heartbeat would wait behind thousands of misses, each of which must be scheduled before it can release it.
+// While that goroutine is idle, a small peer message runs on the goroutine that has read it.
 // Nothing blocks while the lock is held: store requests run on their own goroutines, and messages are encoded afterwards.
 package nodehost
 
@@ -29,8 +30,8 @@ type Config struct {
 	// Observe reads the version of a path from the store, and List reads one page.
 	Observe func(ctx context.Context, path object.Path, hint any) (version object.Fingerprint, payload any, err error)
 	List    func(ctx context.Context, request object.ListRequest) (object.ListPage, error)
-	// Send queues a copy of a message without blocking, and can lose it.
-	Send func(address string, lane uint8, payload []byte)
+	// Send queues a copy of a message without blocking, and can lose it. isAlone is true if few others go out with it.
+	Send func(address string, lane uint8, payload []byte, isAlone bool) (isQueued bool)
 	// OnRing receives each adopted epoch. It must not block or call the Runtime.
 	OnRing func(*ring.Ring)
 	Logger *slog.Logger
@@ -45,6 +46,7 @@ type Runtime struct {
 	group   sync.WaitGroup
 	drained chan struct{}
 	queue   eventQueue
+	timers  timerSet
 	hedger  hedger
 	pacer   listPacer
 	// stopped is closed after the last event, and *unlocked when the latest exclusive hold of the lock ends.
@@ -52,6 +54,9 @@ type Runtime struct {
 	unlocked atomic.Pointer[chan struct{}]
 	// document is the current epoch, or nil between incarnations.
 	document atomic.Pointer[ring.Document]
+
+	// consumer is held by the goroutine that runs events and sends their messages, and for good once it has stopped.
+	consumer sync.Mutex
 
 	mutex sync.RWMutex // guards the node and the fields below
 	node  *node.Node
@@ -70,6 +75,7 @@ func New(config Config) *Runtime {
 	r := &Runtime{config: config, drained: make(chan struct{}), stopped: make(chan struct{}), eventCounts: map[string]uint64{}, messageCounts: map[string]uint64{}}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.queue.ready = make(chan struct{}, 1)
+	r.timers.callbacks = map[clock.Time][]func(){}
 	r.pacer.queues = map[object.Path]*listQueue{}
 	r.createNode()
 	r.group.Go(r.runEvents)
@@ -115,17 +121,35 @@ const maxBatchTime = 200 * time.Microsecond
 
 func (r *Runtime) runEvents() {
 	defer close(r.stopped)
-	for r.ctx.Err() == nil {
+	for r.consumer.Lock(); r.ctx.Err() == nil; {
 		if event, level := r.queue.pop(); event != nil {
 			r.runBatch(event, level)
 			continue
 		}
+		r.consumer.Unlock()
 		select {
 		case <-r.queue.ready:
 		case <-r.ctx.Done():
 		}
+		r.consumer.Lock()
 	}
 }
+
+// runOrQueue runs a short event on the caller's goroutine if no other runs or waits. Waking the event goroutine would
+// also wake a thread, which costs more than the event does.
+func (r *Runtime) runOrQueue(level priority, event func()) {
+	if r.consumer.TryLock() {
+		defer r.consumer.Unlock()
+		if r.queue.getLength() == 0 {
+			r.runBatch(event, level)
+			return
+		}
+	}
+	r.queue.push(level, event)
+}
+
+// maxLoneMessageCount messages, such as the heartbeats of a tick, are written one by one. More would keep events waiting.
+const maxLoneMessageCount = 4
 
 func (r *Runtime) runBatch(event func(), level priority) {
 	r.lockExclusive()
@@ -139,8 +163,9 @@ func (r *Runtime) runBatch(event func(), level priority) {
 		}
 	}
 	r.unlockExclusive()
+	isAlone := len(r.outbox) <= maxLoneMessageCount && r.queue.getLength() == 0
 	for _, message := range r.outbox {
-		r.sendMessage(message)
+		r.sendMessage(message, isAlone)
 	}
 	clear(r.outbox)
 	r.outbox = r.outbox[:0]

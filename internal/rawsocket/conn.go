@@ -84,6 +84,17 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 
 func (c *Conn) Write(buffer []byte) (int, error) { return c.WritePair(nil, buffer, false) }
 
+// TryWrite writes as much of buffer as the socket takes at once. The next Write reports any error.
+func (c *Conn) TryWrite(buffer []byte) (count int) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	_ = c.raw.Write(func(descriptor uintptr) bool {
+		count, _ = Send(int(descriptor), buffer)
+		return true
+	})
+	return count
+}
+
 // WritePair writes head and then buffer, without copying them together. If canHandOff is true, it makes an ordinary
 // system call, so the scheduler can run other goroutines on another thread while the kernel sends a large buffer.
 func (c *Conn) WritePair(head, buffer []byte, canHandOff bool) (int, error) {

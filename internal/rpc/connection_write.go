@@ -1,5 +1,7 @@
 package rpc
 
+import "github.com/loxbridge/ringcache/internal/rawsocket"
+
 // outbox is the write side of a connection. connection.mutex guards it.
 //
 // A system call costs both sides several times what a hit does, so concurrent calls are paced: a write ends in a ping,
@@ -16,10 +18,21 @@ type outbox struct {
 
 // sendAndUnlock queues a frame and releases mutex.
 func (c *connection) sendAndUnlock(frame header, payload []byte, isAlone bool) {
+	c.queueFrame(frame, payload)
+	c.flushAndUnlock(isAlone)
+}
+
+func (c *connection) queueFrame(frame header, payload []byte) {
 	frame.dataSize = uint32(len(payload))
 	c.queued, c.wasUsed = append(frame.append(c.queued), payload...), true
 	c.frameCount++
-	c.flushAndUnlock(isAlone)
+}
+
+// tryWriteLocked writes as much of the queue as a plain socket takes without blocking, unless a write is in progress.
+func (c *connection) tryWriteLocked() {
+	if socket, isPlain := c.stream.(*rawsocket.Conn); isPlain && !c.isWriting {
+		c.queued = c.queued[:copy(c.queued, c.queued[socket.TryWrite(c.queued):])]
+	}
 }
 
 func (o *outbox) hasSendableFrames() bool { return len(o.queued) > 0 && !o.isAwaitingPong }

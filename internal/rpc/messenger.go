@@ -44,7 +44,8 @@ func NewMessenger(config DialConfig, onRefused func(address string)) *Messenger 
 
 // Send queues a copy of payload and never blocks. It drops the message and returns false if payload is over
 // MaxMessageSize, if 32 MiB are queued on the lane, or if the lane has just failed to connect.
-func (m *Messenger) Send(address string, lane uint8, payload []byte) bool {
+// isAlone means that no other message follows at once, so that Send can write it instead of waking the lane's writer.
+func (m *Messenger) Send(address string, lane uint8, payload []byte, isAlone bool) bool {
 	target := m.getConnection(laneKey{address, lane})
 	if target == nil || len(payload) > MaxMessageSize {
 		return false
@@ -54,7 +55,10 @@ func (m *Messenger) Send(address string, lane uint8, payload []byte) bool {
 		target.mutex.Unlock()
 		return false
 	}
-	target.sendAndUnlock(header{frameType: frameMessage}, payload, false)
+	if target.queueFrame(header{frameType: frameMessage}, payload); isAlone && len(payload) <= MaxInlineRequestSize {
+		target.tryWriteLocked()
+	}
+	target.flushAndUnlock(false)
 	return true
 }
 

@@ -206,17 +206,17 @@ func TestMessages(t *testing.T) {
 	}})
 	unauthorized := rpc.NewMessenger(user, nil)
 	defer unauthorized.Close()
-	unauthorized.Send(address, 0, []byte("from a client key"))
+	unauthorized.Send(address, 0, []byte("from a client key"), true)
 
 	messenger := rpc.NewMessenger(peer, nil)
 	defer messenger.Close()
 	for _, expected := range [][]byte{{}, []byte("small"), dataset.Generate(1, rpc.MaxMessageSize), []byte("block")} {
-		if messenger.Send(address, 0, expected); !bytes.Equal(<-received, expected) {
+		if messenger.Send(address, 0, expected, true); !bytes.Equal(<-received, expected) {
 			t.Fatalf("received another message than the %d bytes sent", len(expected))
 		}
 	}
-	waitUntil(t, "the blocked lane drops messages", func() bool { return !messenger.Send(address, 0, largeData) })
-	if messenger.Send(address, 1, []byte("other lane")); string(<-received) != "other lane" {
+	waitUntil(t, "the blocked lane drops messages", func() bool { return !messenger.Send(address, 0, largeData, true) })
+	if messenger.Send(address, 1, []byte("other lane"), true); string(<-received) != "other lane" {
 		t.Error("received another message than the one sent on lane 1")
 	}
 	waitUntil(t, "the client key's connection is closed", func() bool { return server.GetStats().Connections == 2 })
@@ -231,11 +231,11 @@ func TestMessengerReportsRefusal(t *testing.T) {
 		}
 	})
 	defer messenger.Close()
-	messenger.Send(address, 0, nil)
+	messenger.Send(address, 0, nil, true)
 	waitUntil(t, "the message arrives", func() bool { return receivedCount.Load() == 1 })
 	server.Close()
 	waitUntil(t, "the lane has dialed twice", func() bool {
-		messenger.Send(address, 0, nil)
+		messenger.Send(address, 0, nil, true)
 		return refusalCount.Load() >= 2
 	})
 }

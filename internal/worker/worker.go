@@ -167,7 +167,7 @@ func (w *worker) assemble(context.Context) (err error) {
 		List: func(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
 			return visible.List(store.WithPriority(ctx, store.PriorityView), request)
 		},
-		Send: func(address string, lane uint8, payload []byte) { messenger.Send(address, lane, payload) },
+		Send: messenger.Send,
 		OnRing: func(current *ring.Ring) {
 			w.disconnectDepartedPeers(messenger, w.router.Ring(), current)
 			w.router.SetRing(current)

@@ -1,0 +1,44 @@
+package nodehost
+
+import (
+	"math/bits"
+	"sync"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+)
+
+// timerSlackDivisor bounds the lateness of a timer, as a share of its delay.
+const timerSlackDivisor = 128
+
+// timerSet lets callbacks that are due at nearly the same time share one timer, and so one wake-up. A broadcast has a
+// retransmission timer for each member, and each install leaves an expiry timer on every member.
+type timerSet struct {
+	mutex     sync.Mutex
+	callbacks map[clock.Time][]func() // by due time
+}
+
+// schedule pushes callback to queue once delay, which is positive, has passed.
+func (s *timerSet) schedule(queue *eventQueue, delay time.Duration, callback func()) {
+	now := clock.Now()
+	dueAt := roundDueTime(now, delay)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.callbacks[dueAt] = append(s.callbacks[dueAt], callback); len(s.callbacks[dueAt]) > 1 {
+		return
+	}
+	time.AfterFunc(dueAt.Sub(now), func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for _, callback := range s.callbacks[dueAt] {
+			queue.push(urgent, callback)
+		}
+		delete(s.callbacks, dueAt)
+	})
+}
+
+// roundDueTime rounds up to the end of an aligned interval whose length is a power of two.
+func roundDueTime(now clock.Time, delay time.Duration) clock.Time {
+	mask := clock.Time(1)<<bits.Len64(uint64(delay/timerSlackDivisor/2)) - 1
+	return now.Add(delay) | mask
+}
