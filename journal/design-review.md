@@ -93,7 +93,6 @@ Found at `7622370` and left alone, because a change to the workers needs the lon
 
 - `coordinator.isPolling` can be derived from `len(streams) > 0`.
 - `rangesync.advanceStream` repeats the task loop of `listing.advanceScan`; they could share one function.
-- `listing.resumeJoinedPage` uses a retry flag, where lookups and block reads compare the arrival with the start of the shared request. It should too.
 - `datapath/preload.go` reads a flight's error directly instead of calling `flight.wait`, so a preload can still fail with an older fetch.
 - `Entries.IsAscending` is a second pass over each share, under the node's lock. Its cost was not measured.
 - `writethrough.guessVersion` sends both a peek and a stat while a prefix is being overwritten, and reads the score up to three times.

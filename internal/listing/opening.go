@@ -1,7 +1,6 @@
 package listing
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -16,10 +15,13 @@ import (
 // lanePages is the number of store pages that a refresh lists one after another. A longer section has several lanes.
 const lanePages = 4
 
-// The oldest clock samples that an opening accepts. An old sample makes recent writes dirty, and shortens the view's life.
+// The oldest clock samples that an opening accepts. An old sample makes recent writes dirty, and shortens the view's life,
+// each by 2% of its age. A younger one costs a ping, and two members meet in ever fewer installs as the ring grows, so a large
+// ring accepts sampleAgePerMember for each member.
 const (
 	foregroundSampleAge = time.Second
 	backgroundSampleAge = 5 * time.Second
+	sampleAgePerMember  = time.Second / 32
 )
 
 // opening is the creation of a view: clock bounds, LISTs, then an install on every worker.
@@ -34,9 +36,9 @@ type opening struct {
 	// isDelayed is true until the first attempt of an opening that the read-ahead has postponed.
 	isDelayed bool
 	// awaitedAt is when a page request first waited for the view, or 0.
-	awaitedAt clock.Time
-	deadline  clock.Time
-	waiters   []func(error)
+	awaitedAt           clock.Time
+	startedAt, deadline clock.Time
+	waiters             []func(error)
 	// attempt is nil during the pause before a retry. Callbacks of any other attempt are ignored.
 	attempt      *attempt
 	failureCount int
@@ -64,7 +66,8 @@ type lane struct {
 }
 
 func (h *Holder) startOpening(o *opening) {
-	if o.section.opening, o.deadline = o, h.network.NewDeadline(); o.section.isServed {
+	o.startedAt, o.deadline = h.network.Now(), h.network.NewDeadline()
+	if o.section.opening = o; o.section.isServed {
 		h.startAttempt(o)
 	} else {
 		h.queueRangeOpening(o)
@@ -88,11 +91,7 @@ func (h *Holder) startAttempt(o *opening) {
 		h.startLanes(o)
 		return
 	}
-	sampleAge := foregroundSampleAge
-	if o.isRefresh {
-		sampleAge = backgroundSampleAge
-	}
-	h.network.GetClockBounds(sampleAge, o.deadline, func(bounds []clock.Time, err error) {
+	h.network.GetClockBounds(h.getMaxSampleAge(o), o.deadline, func(bounds []clock.Time, err error) {
 		if o.attempt != a {
 			return
 		}
@@ -103,6 +102,17 @@ func (h *Holder) startAttempt(o *opening) {
 		a.ring, a.bounds = h.network.Ring, bounds
 		h.startLanes(o)
 	})
+}
+
+func (h *Holder) getMaxSampleAge(o *opening) time.Duration {
+	age := foregroundSampleAge
+	if o.isRefresh {
+		age = backgroundSampleAge
+	}
+	if current := h.network.Ring; current != nil {
+		age = max(age, min(sampleAgePerMember*time.Duration(len(current.Members)), h.config.MaxStaleness/3))
+	}
+	return age
 }
 
 func (h *Holder) startLanes(o *opening) {
@@ -157,11 +167,6 @@ func (h *Holder) isOverdue(o *opening) bool {
 		limit *= 2 // ending a lane early discards the lanes after it
 	}
 	return now.Sub(o.attempt.startedAt) > limit || o.awaitedAt != 0 && now.Sub(o.awaitedAt) > h.config.MaxStaleness/16
-}
-
-// await adds a page request to the waiters.
-func (o *opening) await(now clock.Time, waiter func(error)) {
-	o.waiters, o.awaitedAt = append(o.waiters, waiter), cmp.Or(o.awaitedAt, now)
 }
 
 func getLastKey(entries object.Entries) (key string) {

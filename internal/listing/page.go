@@ -101,21 +101,20 @@ func (h *Holder) readNonemptyPage(request pageRequest, deadline clock.Time, done
 		remote := request
 		pageMethod.CallOwner(h.network, request.hash(), &remote, deadline, handleReply)
 	} else {
-		h.servePage(&pageRead{pageRequest: request, deadline: deadline, done: handleReply})
+		h.servePage(&pageRead{pageRequest: request, arrivedAt: h.network.Now(), deadline: deadline, done: handleReply})
 	}
 }
 
 func (h *Holder) handlePage(_ peer.Address, request *pageRequest, reply func(*pageReply, error)) {
-	h.servePage(&pageRead{pageRequest: *request, deadline: h.network.NewDeadline(), done: reply})
+	h.servePage(&pageRead{pageRequest: *request, arrivedAt: h.network.Now(), deadline: h.network.NewDeadline(), done: reply})
 }
 
 // pageRead is a pageRequest in progress.
 type pageRead struct {
 	pageRequest
-	deadline  clock.Time
-	hasWaited bool // for a view
-	isRetried bool
-	done      func(*pageReply, error)
+	arrivedAt, deadline clock.Time
+	hasWaited           bool // for a view
+	done                func(*pageReply, error)
 }
 
 func (h *Holder) servePage(r *pageRead) {
@@ -143,21 +142,24 @@ func (h *Holder) servePage(r *pageRead) {
 			h.reportProgress(s, progressRequest{IsStalled: true})
 		}
 		if s.opening == nil {
-			h.startOpening(&opening{section: s, pageLimit: 1, awaitedAt: now, waiters: []func(error){h.resumePage(r)}})
+			o := &opening{section: s, pageLimit: 1}
+			h.awaitOpening(o, r, now)
+			h.startOpening(o)
 		} else {
 			if s.opening.isDelayed && s.opening.awaitedAt == 0 {
 				h.endDelayAfter(s.opening, h.getReadAheadLead()/2)
 			}
-			s.opening.await(now, h.resumeJoinedPage(r))
+			h.awaitOpening(s.opening, r, now)
 		}
 	case len(v.withoutWatch) > 0:
 		h.network.WaitForChange(func() { h.servePage(r) })
 	case v.unresolvedCost >= waitCost && !r.hasWaited:
 		h.network.CountEvent("page_waited_for_refresh")
 		if o := h.refreshView(v); o != nil {
-			o.await(now, h.resumeJoinedPage(r))
+			h.awaitOpening(o, r, now)
 		} else {
-			h.resumePage(r)(nil)
+			r.hasWaited = true
+			h.servePage(r)
 		}
 	default:
 		h.recordUse(v, r, now)
@@ -169,27 +171,17 @@ func (h *Holder) isExpired(v *view, now clock.Time) bool {
 	return now.Sub(v.startedAt) >= h.config.MaxStaleness
 }
 
-func (h *Holder) resumePage(r *pageRead) func(error) {
-	r.hasWaited = true
-	return func(err error) {
-		if err != nil {
+// awaitOpening serves r again after o. The error of an opening that started before r arrived can be older than r, so r
+// then waits for another.
+func (h *Holder) awaitOpening(o *opening, r *pageRead, now clock.Time) {
+	r.hasWaited, o.awaitedAt = true, cmp.Or(o.awaitedAt, now)
+	o.waiters = append(o.waiters, func(err error) {
+		if err != nil && (r.arrivedAt < o.startedAt || errors.Is(err, object.ErrNotOwner)) {
 			r.done(nil, err)
 		} else {
 			h.servePage(r)
 		}
-	}
-}
-
-// resumeJoinedPage is resumePage for an opening that can be older than r. Its error can then be older too, so r waits for
-// one more opening.
-func (h *Holder) resumeJoinedPage(r *pageRead) func(error) {
-	resume := h.resumePage(r)
-	return func(err error) {
-		if err != nil && !r.isRetried && !errors.Is(err, object.ErrNotOwner) {
-			r.isRetried, err = true, nil
-		}
-		resume(err)
-	}
+	})
 }
 
 func (h *Holder) recordUse(v *view, r *pageRead, now clock.Time) {

@@ -1,0 +1,29 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// The installs and their replies carry the clock samples. With samples of a second at most, a page here takes 2.9 messages
+// per worker, and 3.4 in a ring of 300.
+func TestSteadyColdPagesOfLargeRingNeedFewPings(t *testing.T) {
+	t.Parallel()
+	const workerCount, pagesPerSecond, rampPageCount, measuredPageCount = 96, 40, 160, 80
+	s, directoryCount := newScript(t, workerCount), 0
+	listNewDirectories := func(count int) {
+		var calls []*call
+		for range count {
+			directoryCount++
+			calls = append(calls, s.start(s.newPageRead(newListingPosition(newQuery(fmt.Sprintf("d%d/", directoryCount), "")))))
+			s.wait(time.Second / pagesPerSecond)
+		}
+		s.finish(calls...)
+	}
+	listNewDirectories(rampPageCount)
+	c := s.measure(func() { listNewDirectories(measuredPageCount) })
+	if perWorker := float64(c.peerCount) / measuredPageCount / workerCount; perWorker > 2.4 {
+		t.Errorf("a cold page takes %.2f peer messages per worker, expected at most 2.4", perWorker)
+	}
+}
