@@ -47,18 +47,20 @@ type Ring struct {
 	Document
 	seeds         []uint64 // one per unit of weight
 	memberBySeed  []int32
+	firstSeeds    []int // by member index, and then len(seeds)
 	byIncarnation map[Incarnation]int
 }
 
 // New builds the placement of document.
 func New(document Document) *Ring {
-	r := &Ring{Document: document, byIncarnation: make(map[Incarnation]int, len(document.Members))}
+	r := &Ring{Document: document, firstSeeds: []int{0}, byIncarnation: make(map[Incarnation]int, len(document.Members))}
 	for index, member := range document.Members {
 		r.byIncarnation[member.Incarnation] = index
 		for replica := range min(max(member.Weight, 1), MaxWeight) {
 			r.seeds = append(r.seeds, xxhash.Sum64(append([]byte(member.ID), 0, byte(replica))))
 			r.memberBySeed = append(r.memberBySeed, int32(index))
 		}
+		r.firstSeeds = append(r.firstSeeds, len(r.seeds))
 	}
 	return r
 }
@@ -68,32 +70,52 @@ func computeScore(hash, seed uint64) uint64 {
 	return (high ^ low) * 0xd6e8feb86659fd93
 }
 
+// findBestSeed returns the index of the first seed with the highest score for hash, and that score.
+func findBestSeed(hash uint64, seeds []uint64) (index int, score uint64) {
+	for index, score = findBestScore(hash, seeds); index < len(seeds) && computeScore(hash, seeds[index]) != score; {
+		index++
+	}
+	return index, score
+}
+
+// findBestScore returns the highest score for hash, and an index at most three before its seed. The scores are random, so a
+// branch on them would often be mispredicted. The compiler emits none as long as this function loads nothing at bestIndex.
+func findBestScore(hash uint64, seeds []uint64) (bestIndex int, bestScore uint64) {
+	index := 0
+	for ; index+4 <= len(seeds); index += 4 {
+		group := seeds[index : index+4 : index+4]
+		score := max(max(computeScore(hash, group[0]), computeScore(hash, group[1])), max(computeScore(hash, group[2]), computeScore(hash, group[3])))
+		if score > bestScore {
+			bestIndex, bestScore = index, score
+		}
+	}
+	for ; index < len(seeds); index++ {
+		if score := computeScore(hash, seeds[index]); score > bestScore {
+			bestIndex, bestScore = index, score
+		}
+	}
+	return bestIndex, bestScore
+}
+
 // GetOwnerIndex returns the index in Members of the owner of hash, or -1 if the ring is empty.
 func (r *Ring) GetOwnerIndex(hash uint64) int {
 	if len(r.seeds) == 0 {
 		return -1
 	}
-	var bestScore uint64
-	bestSeed := 0
-	for i, seed := range r.seeds {
-		if score := computeScore(hash, seed); score > bestScore {
-			bestScore, bestSeed = score, i
-		}
-	}
-	return int(r.memberBySeed[bestSeed])
+	index, _ := findBestSeed(hash, r.seeds)
+	return int(r.memberBySeed[index])
 }
 
 // GetOwnerAndHeirIndexes returns the indexes in Members of the first and the second choice for hash. The ring has two
 // members or more.
 func (r *Ring) GetOwnerAndHeirIndexes(hash uint64) (owner, heir int) {
 	owner = r.GetOwnerIndex(hash)
-	var bestScore uint64
-	for i, seed := range r.seeds {
-		if score := computeScore(hash, seed); score >= bestScore && int(r.memberBySeed[i]) != owner {
-			bestScore, heir = score, int(r.memberBySeed[i])
-		}
+	start, end := r.firstSeeds[owner], r.firstSeeds[owner+1]
+	index, scoreBefore := findBestSeed(hash, r.seeds[:start])
+	if offset, scoreAfter := findBestSeed(hash, r.seeds[end:]); scoreAfter >= scoreBefore && end < len(r.seeds) {
+		index = end + offset
 	}
-	return owner, heir
+	return owner, int(r.memberBySeed[index])
 }
 
 // GetOwner returns the owner of hash, or nil if the ring is empty.

@@ -3,6 +3,7 @@ package ring
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -52,5 +53,36 @@ func TestSecondChoiceInherits(t *testing.T) {
 		if ranks[0] != full.GetOwnerIndex(hash) || ranks[0] == 3 && ranks[1] != reduced.GetOwnerIndex(hash) {
 			t.Fatalf("hash %x has ranks %v, expected owner %d and then successor %d", hash, ranks, full.GetOwnerIndex(hash), reduced.GetOwnerIndex(hash))
 		}
+	}
+}
+
+func TestOwnerAndHeirAreTheFirstRanksAtEverySize(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	for weights := []int{1, 1}; len(weights) < 40; weights = append(weights, max(1, random.IntN(8)-4)) {
+		r := makeRing(weights...)
+		for range 500 {
+			hash := random.Uint64()
+			if owner, heir := r.GetOwnerAndHeirIndexes(hash); !slices.Equal([]int{owner, heir}, r.RankMembers(hash)[:2]) {
+				t.Fatalf("hash %x has owner %d and heir %d with weights %v, expected %v", hash, owner, heir, weights, r.RankMembers(hash)[:2])
+			}
+		}
+	}
+}
+
+func BenchmarkPlacement(b *testing.B) {
+	for _, memberCount := range []int{3, 8, 30, 100, 300, 1000} {
+		r, hash := makeRing(slices.Repeat([]int{1}, memberCount)...), uint64(0)
+		b.Run(fmt.Sprint("owner/", memberCount), func(b *testing.B) {
+			for b.Loop() {
+				hash += 0x9e3779b97f4a7c15
+				r.GetOwnerIndex(hash)
+			}
+		})
+		b.Run(fmt.Sprint("heir/", memberCount), func(b *testing.B) {
+			for b.Loop() {
+				hash += 0x9e3779b97f4a7c15
+				r.GetOwnerAndHeirIndexes(hash)
+			}
+		})
 	}
 }
