@@ -142,7 +142,9 @@ func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETa
 	if !hasWaited {
 		peekCtx, cancel := context.WithTimeout(ctx, peekTimeout)
 		defer cancel()
-		if version, isCached, err := w.config.Metadata.Peek(peekCtx, m.path); err == nil && isCached {
+		if version, isCached, err := w.config.Metadata.Peek(peekCtx, m.path); err != nil {
+			shouldStat = false // the upload does not wait for a takeover
+		} else if isCached {
 			etag, isKnown = version.ETag, true
 		}
 	}

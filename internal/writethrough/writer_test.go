@@ -29,13 +29,14 @@ type fixture struct {
 	mutex    sync.Mutex
 	peeked   *object.Fingerprint
 	stat     func(object.Path) (object.Fingerprint, error)
+	peekErr  error
 	syncErr  error
 	removals []bool
 }
 
 func (f *fixture) Peek(context.Context, object.Path) (object.Fingerprint, bool, error) {
 	if f.peeked == nil {
-		return object.Fingerprint{}, false, nil
+		return object.Fingerprint{}, false, f.peekErr
 	}
 	return *f.peeked, true, nil
 }
@@ -207,10 +208,14 @@ func TestGuessAdaptsToOverwrites(t *testing.T) {
 func TestOverwritesTakeTheirConditionFromTheOwner(t *testing.T) {
 	for name, test := range map[string]struct {
 		isStale          bool
-		statErr          error
+		peekErr, statErr error
 		expectedRequests int64
-	}{"hit": {false, nil, 1}, "stale hit": {true, nil, 3}, "unreachable owner": {false, object.ErrUnavailable, 2}} {
+	}{
+		"hit": {false, nil, nil, 1}, "stale hit": {true, nil, nil, 3},
+		"unreachable owner": {false, nil, object.ErrUnavailable, 2}, "slow owner": {false, context.DeadlineExceeded, nil, 2},
+	} {
 		f := newFixture(t, emulatortest.Start(t, "prefix=d/,count=4,size=1KiB"))
+		f.peekErr = test.peekErr
 		page, _ := f.server.Store.List(t.Context(), object.ListRequest{Prefix: "test/d/", MaxKeys: 4})
 		var requestCount int64 // of the fourth write, which is the first that asks the owner
 		for entry := range page.Entries.All() {
