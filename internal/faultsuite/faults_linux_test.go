@@ -70,6 +70,11 @@ var networkFaults = []fault{
 	newPartition("worker cannot receive", shortFault, silenceDelayLimit, func(victim, from, to int) bool { return to == victim && from >= 0 }),
 	newPartition("one broken link", shortFault, silenceDelayLimit, func(victim, from, to int) bool { return from == victim && to == 0 || from == 0 && to == victim }),
 	newPartition("worker cut off from store", longFault, 0, func(victim, from, to int) bool { return from == victim && to == storeNode }),
+	{name: "worker refused by store", maxReadDelay: longFault, inject: func(h *harness, victim *localcluster.Worker) {
+		h.check(h.storeProxies[victim.Index].Close())
+		time.Sleep(longFault)
+		h.openStoreProxy(victim, h.StoreEndpoint)
+	}},
 }
 
 var storeFaults = []fault{

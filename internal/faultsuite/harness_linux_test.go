@@ -43,6 +43,8 @@ type harness struct {
 	workload verify.Config
 	// peerProxies holds each worker's listener on proxyHost.
 	peerProxies map[int]net.Listener
+	// storeProxies holds the listener through which each worker reaches the store.
+	storeProxies map[int]*resettingListener
 
 	mutex  sync.Mutex
 	window *window
@@ -70,8 +72,15 @@ func (h *harness) openPeerProxy(worker *localcluster.Worker) {
 	go h.network.serveProxy(h.peerProxies[worker.Index], worker.Index, worker.NativeAddress, h.network.findDialer)
 }
 
+// openStoreProxy borrows the number of the worker's S3 port, which is reserved, so that it can be opened again.
+func (h *harness) openStoreProxy(worker *localcluster.Worker, storeEndpoint string) {
+	_, port, _ := net.SplitHostPort(strings.TrimPrefix(worker.S3Endpoint, "http://"))
+	h.storeProxies[worker.Index] = newResettingListener(h.listen(net.JoinHostPort(proxyHost, port)))
+	go h.network.serveProxy(h.storeProxies[worker.Index], storeNode, strings.TrimPrefix(storeEndpoint, "http://"), func(net.Conn) int { return worker.Index })
+}
+
 func startHarness(t *testing.T, options harnessOptions) *harness {
-	h := &harness{t: t, peerProxies: map[int]net.Listener{}}
+	h := &harness{t: t, peerProxies: map[int]net.Listener{}, storeProxies: map[int]*resettingListener{}}
 	h.network.getWorkerPIDs = func() (pids []int) {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
@@ -87,9 +96,8 @@ func startHarness(t *testing.T, options harnessOptions) *harness {
 			h.proxiedWorkers = append(h.proxiedWorkers, worker)
 			h.mutex.Unlock()
 			h.openPeerProxy(worker)
-			storeProxy := h.listen(proxyHost + ":0")
-			go h.network.serveProxy(storeProxy, storeNode, strings.TrimPrefix(cluster.StoreEndpoint, "http://"), func(net.Conn) int { return worker.Index })
-			worker.Arguments = append(worker.Arguments, "--store-endpoint", "http://"+storeProxy.Addr().String())
+			h.openStoreProxy(worker, cluster.StoreEndpoint)
+			worker.Arguments = append(worker.Arguments, "--store-endpoint", "http://"+h.storeProxies[worker.Index].Addr().String())
 		},
 	})
 	h.control = emulator.NewClient(h.StoreEndpoint, h.AccessKeyID, h.Secret)

@@ -1,6 +1,7 @@
 package faultsuite
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -98,6 +99,31 @@ func (n *network) findDialer(accepted net.Conn) int {
 		}
 	}
 	return clientNode
+}
+
+// resettingListener closes its connections when it is closed.
+type resettingListener struct {
+	net.Listener
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func newResettingListener(listener net.Listener) *resettingListener {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &resettingListener{listener, ctx, cancel}
+}
+
+func (l *resettingListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err == nil {
+		context.AfterFunc(l.ctx, func() { _ = accepted.Close() })
+	}
+	return accepted, err
+}
+
+func (l *resettingListener) Close() error {
+	defer l.cancel()
+	return l.Listener.Close()
 }
 
 // serveProxy forwards the connections of listener to the node at address, until listener is closed.

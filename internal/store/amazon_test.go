@@ -16,6 +16,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -263,6 +265,24 @@ func TestFailedHeadNamesItsCause(t *testing.T) {
 			if expected += fmt.Sprintf(": store answered %d Code: the cause", status); fmt.Sprint(err) != expected {
 				t.Errorf("HEAD with %s returned %v, expected %s", names, err, expected)
 			}
+		}
+	}
+}
+
+func TestReadIsRetriedWhileConnectionsAreRefused(t *testing.T) {
+	isolateConfiguration(t)
+	for period, expected := range map[time.Duration]error{time.Hour: nil, time.Nanosecond: object.ErrUnavailable} {
+		client := connectToMock(t, Config{ReconnectPeriod: period}, func(response http.ResponseWriter, _ *http.Request) { sendObjectHeaders(response) })
+		var dialCount atomic.Int32
+		dial := client.transport.DialContext
+		client.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if dialCount.Add(1) <= maxFailedAttempts {
+				return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ECONNREFUSED}
+			}
+			return dial(ctx, network, address)
+		}
+		if _, err := client.Get(t.Context(), amazonPath, object.GetOptions{}); !errors.Is(err, expected) {
+			t.Errorf("GET with a ReconnectPeriod of %v returned %v, expected %v", period, err, expected)
 		}
 	}
 }

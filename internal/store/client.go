@@ -48,6 +48,8 @@ type Config struct {
 	// ReadTimeout is how long the first attempt of a read may make no progress. It doubles with each timeout.
 	// The default is 2 s. With IsSingleAttempt, only the context limits a read.
 	ReadTimeout time.Duration
+	// ReconnectPeriod is how long a read is sent again, outside its other limits, while no connection can be made.
+	ReconnectPeriod time.Duration
 
 	// credentialsTimeout replaces defaultCredentialsTimeout in tests.
 	credentialsTimeout time.Duration
@@ -127,7 +129,7 @@ func newClient(settings Config, options s3.Options, transport *http.Transport) *
 // NewControlClient returns a client of the same store with its own connections, no rate limit and no retries.
 func (c *Client) NewControlClient() *Client {
 	settings := c.config
-	settings.IsUnlimited, settings.IsSingleAttempt = true, true
+	settings.IsUnlimited, settings.IsSingleAttempt, settings.ReconnectPeriod = true, true, 0
 	return newClient(settings, c.sdk.Options(), configureTransport(c.transport.Clone()))
 }
 

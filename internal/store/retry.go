@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"time"
 
@@ -120,6 +121,11 @@ func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, t
 
 func (a *attempt) hasTimedOut() bool { return errors.Is(context.Cause(a.ctx), errTimeout) }
 
+func (a *attempt) hasFailedToConnect() bool {
+	failure, ok := errors.AsType[*net.OpError](a.err)
+	return ok && failure.Op == "dial" && !a.hasTimedOut()
+}
+
 // canRetry reports whether a read may continue after its failedCount-th failure. A timeout needs no budget: the
 // doubling timeouts space its retries, and a short store pause would otherwise fail every read at once.
 func (c *Client) canRetry(ctx context.Context, failed *attempt, failedCount int) bool {
@@ -132,8 +138,9 @@ func (c *Client) sendRead(ctx context.Context, op operation, path object.Path, s
 	if c.config.IsSingleAttempt {
 		timeout = maxServerSideDuration
 	}
-	for failedCount, throttledCount := 0, 0; ; {
-		current, failure := c.sendOnce(ctx, op, path, timeout, failedCount+throttledCount > 0, send)
+	reconnectUntil := clock.Now().Add(c.config.ReconnectPeriod)
+	for failedCount, throttledCount, refusedCount := 0, 0, 0; ; {
+		current, failure := c.sendOnce(ctx, op, path, timeout, failedCount+throttledCount+refusedCount > 0, send)
 		switch {
 		case current == nil:
 			return 0, failure
@@ -144,6 +151,8 @@ func (c *Client) sendRead(ctx context.Context, op operation, path object.Path, s
 			if throttledCount++; c.config.IsSingleAttempt || throttledCount == MaxThrottledAttempts {
 				return 0, failure
 			}
+		case failure.Is(object.ErrInternal) && current.hasFailedToConnect() && clock.Now() < reconnectUntil:
+			refusedCount++ // These retries do not reach the store, so they need no budget.
 		case failure.Is(object.ErrInternal):
 			failedCount++
 			if !c.canRetry(ctx, current, failedCount) {
@@ -158,7 +167,7 @@ func (c *Client) sendRead(ctx context.Context, op operation, path object.Path, s
 		default:
 			return current.startedAt, failure
 		}
-		if err := WaitBeforeRetry(ctx, 2*failedCount+throttledCount-1); err != nil {
+		if err := WaitBeforeRetry(ctx, 2*(failedCount+refusedCount)+throttledCount-1); err != nil {
 			return 0, err
 		}
 		c.counters.retried.Add(1)

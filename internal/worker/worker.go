@@ -32,6 +32,9 @@ import (
 const (
 	// requestTimeout covers the longest takeover, a store lease, and the store's retries after it.
 	requestTimeout = 30 * time.Second
+	// storeReconnectPeriod outlasts the store lease. If only this worker cannot connect to the store, it has left the ring
+	// by then, and its misses have gone to other workers.
+	storeReconnectPeriod = 12 * time.Second
 	// drainTimeout bounds each step of a drain.
 	drainTimeout = 20 * time.Second
 )
@@ -112,7 +115,7 @@ func (w *worker) getAdvertisedAddress(listener net.Listener) string {
 
 // connectStore waits for a store that is unreachable, and refuses one that cannot keep the promises.
 func (w *worker) connectStore(ctx context.Context) (err error) {
-	if w.store, err = store.New(ctx, store.Config{Endpoint: w.config.StoreEndpoint}); err != nil {
+	if w.store, err = store.New(ctx, store.Config{Endpoint: w.config.StoreEndpoint, ReconnectPeriod: storeReconnectPeriod}); err != nil {
 		return err
 	}
 	control := w.store.NewControlClient()
