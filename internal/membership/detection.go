@@ -82,8 +82,10 @@ func (m *Machine) ReportSlow(incarnation ring.Incarnation) {
 	if !slices.Contains(m.slowPeers, peer) {
 		m.slowPeers, peer.firstSlowTick = append(m.slowPeers, peer), m.tickCount
 	}
-	peer.lastSlowTick = m.tickCount
-	m.watch(peer)
+	// More slow peers mean an overload, to which the probes of every worker would add. Their predecessors probe them anyway.
+	if peer.lastSlowTick = m.tickCount; len(m.slowPeers) <= heartbeatTargetCount {
+		m.watch(peer)
+	}
 }
 
 func (m *Machine) watch(peer *contact) {

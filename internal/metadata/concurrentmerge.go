@@ -17,7 +17,7 @@ func (i *installation) mergeBesideHits(share object.Entries) {
 	t := i.table
 	t.merging = &i.watch.Section
 	index := t.index // Hits read the original, which shares its slots with this copy.
-	i.store.RunBesideHits(func() {
+	i.store.RunBesideHits(len(share), func() {
 		i.mergeShare(share)
 		index.insertAll(t.unindexed)
 	})

@@ -31,7 +31,7 @@ func (h *loneHost) AfterFunc(_ time.Duration, callback func()) { h.lastTimer = c
 func (h *loneHost) CountEvent(string)                          {}
 func (h *loneHost) LeaseExpiry() clock.Time                    { return math.MaxInt64 }
 
-func (h *loneHost) RunBesideHits(work func()) {
+func (h *loneHost) RunBesideHits(_ int, work func()) {
 	merged, stopped := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(stopped)

@@ -24,7 +24,8 @@ type Store interface {
 	// payload pass through the owner; a nil hint asks for a HEAD. After cancel, done can receive any error.
 	Observe(path object.Path, hint any, done func(version object.Fingerprint, payload any, err error)) (cancel func())
 	// RunBesideHits calls work within the current event. Meanwhile TryLookup and Prefetch may run on other goroutines.
-	RunBesideHits(work func())
+	// shareSize is the number of bytes that work merges.
+	RunBesideHits(shareSize int, work func())
 }
 
 // Config is the configuration of an Owner.

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -26,19 +27,25 @@ type epochRecord struct {
 	settledAt clock.Time // 0 until settled
 	// keepsPositions is true if every ring position of the previous epoch remains, so this worker gains no path.
 	keepsPositions bool
+	// departed has this worker and the other positions of the previous epoch that do not remain. Of the paths that this worker
+	// owns, it owned before those that it owns in departed. That is quicker to ask than a large ring. It can be nil.
+	departed *ring.Ring
 }
 
-func keepsPositions(previous, current *ring.Ring, self ring.Incarnation) bool {
+// findDeparted returns epochRecord.departed, which is nil unless self has the same position in both rings.
+func findDeparted(previous, current *ring.Ring, self ring.Incarnation) *ring.Ring {
+	before, after := previous.FindMember(self), current.FindMember(self)
+	if before == nil || after == nil || *before != *after {
+		return nil
+	}
 	weights := make(map[string]int, len(current.Members))
 	for _, member := range current.Members {
 		weights[member.ID] = member.Weight
 	}
-	for _, member := range previous.Members {
-		if weight, ok := weights[member.ID]; !ok || weight != member.Weight {
-			return false
-		}
-	}
-	return previous.FindMember(self) != nil
+	return ring.New(ring.Document{Members: slices.DeleteFunc(slices.Clone(previous.Members), func(member ring.Member) bool {
+		weight, ok := weights[member.ID]
+		return ok && weight == member.Weight && member.Incarnation != self
+	})})
 }
 
 func (o *ownership) adoptEpoch(current *ring.Ring, hasSkipped bool, now clock.Time) {
@@ -46,7 +53,8 @@ func (o *ownership) adoptEpoch(current *ring.Ring, hasSkipped bool, now clock.Ti
 	if hasSkipped {
 		o.epochs = nil
 	} else {
-		record.keepsPositions = keepsPositions(o.epochs[len(o.epochs)-1].ring, current, o.self)
+		record.departed = findDeparted(o.epochs[len(o.epochs)-1].ring, current, o.self)
+		record.keepsPositions = record.departed != nil && len(record.departed.Members) == 1
 	}
 	o.epochs, o.changedAt = append(o.epochs, record), now
 }
@@ -112,13 +120,13 @@ func (o *ownership) getOwnedSince(hash uint64) clock.Time {
 // getTenure describes the run of epochs that ends at lastIndex and in which hash is placed on this worker. firstIndex is
 // greater than lastIndex if the run is empty. since is its first settlement, or 0.
 func (o *ownership) getTenure(hash uint64, lastIndex int) (firstIndex int, since clock.Time) {
-	isImplied := false
+	var departed *ring.Ring
 	for firstIndex = lastIndex + 1; firstIndex > 0; firstIndex-- {
 		record := &o.epochs[firstIndex-1]
-		if !isImplied && record.ring.GetOwner(hash).Incarnation != o.self {
+		if cmp.Or(departed, record.ring).GetOwner(hash).Incarnation != o.self {
 			break
 		}
-		if isImplied = record.keepsPositions; record.settledAt != 0 {
+		if departed = record.departed; record.settledAt != 0 {
 			since = record.settledAt
 		}
 	}

@@ -26,9 +26,15 @@ func (h *host) AfterFunc(delay time.Duration, callback func()) {
 	}
 }
 
-func (h *host) RunBesideHits(work func()) {
+// RunBesideHits does not yield the CPU for a small share, which takes microseconds. On a saturated machine the heartbeats
+// would wait behind each yield.
+func (h *host) RunBesideHits(shareSize int, work func()) {
 	(*Runtime)(h).unlockExclusive()
-	cpulimit.RunYielding(work, h.queue.hasBacklog)
+	if shareSize <= maxInlineMessageSize {
+		work()
+	} else {
+		cpulimit.RunYielding(work, h.queue.hasBacklog)
+	}
 	(*Runtime)(h).lockExclusive()
 }
 

@@ -55,6 +55,8 @@ type Method[Request, Reply any] struct {
 	IsUrgent bool
 	// IsBackground makes retransmissions rare, because no request waits for the call and a copy adds to an overload.
 	IsBackground bool
+	// awaitsSettlement means that the target replies only once the caller's epoch is settled, so no copy is sent before then.
+	awaitsSettlement bool
 }
 
 const (
@@ -71,7 +73,9 @@ type call struct {
 	// probedAt is the time of the first retransmission that the target has not answered, or 0.
 	probedAt     clock.Time
 	attemptCount int
-	done         func(any, error)
+	// awaitedRing is the epoch whose settlement the reply waits for, or nil.
+	awaitedRing *ring.Ring
+	done        func(any, error)
 }
 
 type servingKey struct {
@@ -92,6 +96,9 @@ func (m Method[Request, Reply]) Call(n *Network, to ring.Incarnation, request *R
 	n.lastCallID++
 	c := &call{isUrgent: m.IsUrgent, isBackground: m.IsBackground, startedAt: n.Now(), deadline: deadline}
 	c.request = Envelope{To: Address{Incarnation: to}, Method: m.Name, CallID: n.lastCallID, IsBulk: m.IsBulk, Body: request}
+	if m.awaitsSettlement {
+		c.awaitedRing = n.Ring
+	}
 	c.done = func(body any, err error) {
 		reply, _ := body.(*Reply)
 		done(reply, err)
@@ -190,6 +197,8 @@ func (n *Network) scheduleRetransmission(c *call, sentAt clock.Time) {
 		case c.done == nil:
 		case now >= c.deadline:
 			n.finishCall(c, nil, ErrTimeout)
+		case c.awaitedRing == n.Ring && !n.IsSettled():
+			n.scheduleRetransmission(c, now)
 		case n.repliedAt[c.request.To.Incarnation] > scheduledAt && now.Sub(sentAt) < maxRetransmissionDelay:
 			// The link works and the target is busy, so a copy would only add to its backlog.
 			n.scheduleRetransmission(c, sentAt)

@@ -41,7 +41,7 @@ type pingRequest struct {
 }
 
 var (
-	pingMethod  = Method[pingRequest, Empty]{Name: "ping", IsUrgent: true}
+	pingMethod  = Method[pingRequest, Empty]{Name: "ping", IsUrgent: true, awaitsSettlement: true}
 	clockMethod = Method[pingRequest, Empty]{Name: pingMethod.Name, IsBackground: true}
 )
 
@@ -130,7 +130,8 @@ func (n *Network) GetClockBounds(maxAge time.Duration, deadline clock.Time, done
 			}
 		})
 	}
-	if n.IsSettled() {
+	// After an epoch that did not settle, this one may not either, and each would cost every holder a ping of every member.
+	if n.IsSettled() || n.Settled != nil && n.Settled.Epoch+1 < epoch {
 		attempt(nil)
 	} else if _, missing := n.computeClockBounds(oldest, forgottenAt); len(missing) == 0 {
 		attempt(nil)

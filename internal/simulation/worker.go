@@ -166,7 +166,7 @@ func (p *process) Compute(work, done func()) {
 }
 
 // RunBesideHits looks up a key after work, when the merge has changed the most and has sent no revocation yet.
-func (p *process) RunBesideHits(work func()) {
+func (p *process) RunBesideHits(_ int, work func()) {
 	work()
 	if s := p.s; !s.areClientsStopped && s.drawChance(s.config.probeChance) {
 		k := s.drawKey()
