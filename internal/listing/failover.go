@@ -59,8 +59,8 @@ func (h *Holder) sendStandbyCopies(v *view, members *ring.Ring, replies []*metad
 		if !reply.RevokesStandby {
 			excluded, tenureEpochs = append(excluded, members.Members[i].Incarnation), append(tenureEpochs, reply.TenureEpoch)
 		}
-		if reply.RevokesStandby || reply.TenureEpoch != 0 {
-			confirmed = append(confirmed, i)
+		if reply.RevokesStandby || reply.IsPartial {
+			confirmed, v.skippedCount = append(confirmed, i), v.skippedCount+reply.SkippedCount
 			dirty.AddAll(&reply.Dirty)
 		}
 	}
@@ -68,7 +68,7 @@ func (h *Holder) sendStandbyCopies(v *view, members *ring.Ring, replies []*metad
 		h.network.CountEvent("standby_partial")
 	}
 	finish := peer.Join(len(copies), func(err error) {
-		if err == nil && len(excluded) == 0 {
+		if err == nil {
 			v.standbyRing = members
 		}
 	})
@@ -88,7 +88,7 @@ func (v *view) estimateUnknownShare(current *ring.Ring) float64 {
 	departed, joined := countMissingMembers(v.standbyRing, current), countMissingMembers(current, v.standbyRing)
 	// A path is lost if its owner and its heir have both changed, or if a worker has owned it that is in neither ring.
 	changed, transient := max(departed, joined), max(int(current.Epoch-v.standbyRing.Epoch)-departed-joined, 0)/2
-	return float64(changed*(changed-1))/memberCount/memberCount + float64(transient)/memberCount
+	return float64(changed*(changed-1))/memberCount/memberCount + float64(transient)/memberCount + float64(v.skippedCount)/float64(max(v.entryCount, 1))
 }
 
 // countMissingMembers returns the number of members of source that are not in other.
@@ -107,7 +107,7 @@ func (h *Holder) adoptOrphanedSections(previous, current *ring.Ring) {
 	if previous == nil {
 		return
 	}
-	// A joiner has no watches of range-sync views.
+	// A joiner has no watches yet.
 	survivors := current.Document
 	survivors.Members = slices.DeleteFunc(slices.Clone(current.Members), func(member ring.Member) bool { return previous.FindMember(member.Incarnation) == nil })
 	adopters, now, staleness := ring.New(survivors), h.network.Now(), h.config.MaxStaleness
@@ -127,7 +127,7 @@ func (h *Holder) adoptOrphanedSections(previous, current *ring.Ring) {
 		v.demand, v.standbyRing = v.pageCount*len(previous.Members)+1, w.GetStandbyRing()
 		h.lastSequence++
 		replaced := s.current
-		v.ID.Sequence, h.views[h.lastSequence], s.current = h.lastSequence, v, v
+		v.ID, h.views[h.lastSequence], s.current = metadata.ViewID{Holder: h.network.Self.Incarnation, Sequence: h.lastSequence}, v, v
 		h.dropView(replaced)
 		h.startTimers(v)
 	})

@@ -178,7 +178,7 @@ func (h *Holder) handleRevoke(from peer.Address, request *metadata.RevokeRequest
 const busyInterval = 500 * time.Millisecond
 
 // AdoptEpoch restarts the openings of served views, whose clock bounds belong to the previous ring, and gives the watches of
-// the served views to the joining workers. It calls acknowledge once they have answered.
+// the views to the joining workers. It calls acknowledge once they have answered.
 func (h *Holder) AdoptEpoch(previous, current *ring.Ring, hasSkipped bool, acknowledge func()) {
 	h.unsettledSince = cmp.Or(h.unsettledSince, h.network.Now())
 	h.adoptOrphanedSections(previous, current)
@@ -190,17 +190,20 @@ func (h *Holder) AdoptEpoch(previous, current *ring.Ring, hasSkipped bool, ackno
 		} else if s.opening != nil && s.isServed {
 			h.retryOpening(s.opening, object.ErrNotOwner)
 		}
-		if v := s.current; v == nil || !s.isServed {
+		if v := s.current; v == nil || hasSkipped && !s.isServed {
 			continue
 		} else if hasSkipped || v.lacksWatchOfDeparted(current) {
 			h.network.CountEvent("view_dropped_on_epoch")
 			h.dropView(v)
 		} else {
-			transferred, request.Views = append(transferred, v), append(request.Views, v.ViewInfo)
+			request.Views, request.Ages = append(request.Views, v.ViewInfo), append(request.Ages, h.network.Now().Sub(v.startedAt))
+			if s.isServed {
+				transferred = append(transferred, v)
+			}
 		}
 	}
 	var joiners []ring.Incarnation
-	for i := 0; len(transferred) > 0 && i < len(current.Members); i++ {
+	for i := 0; len(request.Views) > 0 && i < len(current.Members); i++ {
 		if incarnation := current.Members[i].Incarnation; previous.FindMember(incarnation) == nil {
 			joiners = append(joiners, incarnation)
 		}

@@ -28,6 +28,8 @@ type view struct {
 	standbyCopies         []*metadata.StandbyRequest
 	standbyRing           *ring.Ring
 	entryCount, pageCount int
+	// skippedCount is the number of keys that a ring change kept the install from confirming.
+	skippedCount int
 	// demand is the number of paths in the section that were requested in the period before the install.
 	demand           int
 	lastRequestedKey string

@@ -98,7 +98,7 @@ func TestHitsRunDuringMerges(t *testing.T) {
 				}
 			}
 		}
-		if _, err := owner.applyInstall(request, &InstallReply{}); err != nil || t.Failed() {
+		if _, _, err := owner.applyInstall(request, &InstallReply{}); err != nil || t.Failed() {
 			t.Fatalf("step %d: the install returned %v", step, err)
 		}
 	}

@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"slices"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -41,16 +40,16 @@ const (
 	handoverReward    = 16
 )
 
-// handoverSource is a worker that has made an offer. The misses that arrive during one call to it share the next.
+// handoverSource is a worker that has made an offer. The queries that arrive during one call to it share the next.
 type handoverSource struct {
 	incarnation ring.Incarnation
-	unsent      []handoverMiss
+	unsent      []handoverQuery
 	isCalling   bool
 }
 
-type handoverMiss struct {
-	flight *flight
-	hint   any
+type handoverQuery struct {
+	path object.Path
+	done func(isAdopted bool)
 }
 
 func (o *Owner) offerHandover(previous, current *ring.Ring) {
@@ -78,19 +77,19 @@ func (o *Owner) handleHandover(_ peer.Address, request *handoverRequest, reply f
 	reply(&handoverReply{versions}, nil)
 }
 
-// requestHandover reports whether it will ask for the previous version of the flight's path before it asks the store.
-func (o *Owner) requestHandover(f *flight, hint any) bool {
+// requestHandover reports whether it will ask the second choice of path for its previous version, adopt that, and call done.
+func (o *Owner) requestHandover(path object.Path, now clock.Time, done func(isAdopted bool)) bool {
 	current := o.network.Ring
-	epoch, ok := o.canAdopt(f.path, f.startedAt)
+	epoch, ok := o.canAdopt(path, now)
 	if !ok || o.ownership.findEpoch(epoch) >= 0 || o.handoverCredit <= 0 || len(current.Members) < 2 {
 		return false
 	}
-	_, heir := current.GetOwnerAndHeirIndexes(f.path.Hash())
+	_, heir := current.GetOwnerAndHeirIndexes(path.Hash())
 	source := o.sources[current.Members[heir].Incarnation]
 	if source == nil {
 		return false
 	}
-	if source.unsent = append(source.unsent, handoverMiss{f, hint}); !source.isCalling {
+	if source.unsent = append(source.unsent, handoverQuery{path, done}); !source.isCalling {
 		o.callSource(source)
 	}
 	return true
@@ -98,42 +97,48 @@ func (o *Owner) requestHandover(f *flight, hint any) bool {
 
 // callSource has no short timeout: a busy worker still answers sooner than a throttled store, and a failed one leaves the ring.
 func (o *Owner) callSource(source *handoverSource) {
-	misses := slices.DeleteFunc(source.unsent, func(miss handoverMiss) bool { return o.flights[miss.flight.path] != miss.flight })
-	if source.unsent, source.isCalling = nil, len(misses) > 0; !source.isCalling {
+	queries := source.unsent
+	if source.unsent, source.isCalling = nil, len(queries) > 0; !source.isCalling {
 		return
 	}
 	request, sentAt := &handoverRequest{Epoch: o.ownership.epochs[0].ring.Epoch - 1}, o.network.Now()
-	for _, miss := range misses {
-		request.Paths = append(request.Paths, miss.flight.path)
+	for _, query := range queries {
+		request.Paths = append(request.Paths, query.path)
 	}
 	handoverMethod.Call(o.network, source.incarnation, request, sentAt.Add(o.config.MaxStaleness/16), func(reply *handoverReply, err error) {
-		for i, miss := range misses {
+		for i, query := range queries {
 			var previous previousVersion
 			if err == nil && i < len(reply.Versions) && reply.Versions[i].IsKnown {
 				previous = previousVersion{reply.Versions[i].Version, sentAt.Add(-clock.AddDrift(reply.Versions[i].Age))}
 			}
-			o.finishHandover(miss, request.Epoch, previous)
+			query.done(o.adoptHandedVersion(query.path, request.Epoch, previous))
 		}
 		o.callSource(source)
 	})
 }
 
-func (o *Owner) finishHandover(miss handoverMiss, askedEpoch uint64, previous previousVersion) {
-	f, now := miss.flight, o.network.Now()
-	if o.flights[f.path] != f {
-		return
+func (o *Owner) adoptHandedVersion(path object.Path, askedEpoch uint64, previous previousVersion) (isAdopted bool) {
+	now := o.network.Now()
+	if epoch, ok := o.canAdopt(path, now); !ok || epoch != askedEpoch || !o.isUsable(path, previous, now) {
+		return false
 	}
-	switch epoch, ok := o.canAdopt(f.path, now); {
-	case ok && epoch == askedEpoch && o.isUsable(f.path, previous, now):
-		o.network.CountEvent("version_handed_over")
+	o.network.CountEvent("version_handed_over")
+	o.adoptVersion(path, previous, now)
+	return true
+}
+
+// resumeFlight continues a miss after its handover.
+func (o *Owner) resumeFlight(f *flight, hint any, isAdopted bool) {
+	if isAdopted {
 		o.handoverCredit = min(o.handoverCredit+handoverReward, maxHandoverCredit)
-		o.adoptVersion(f.path, previous, now)
-		o.abortFlight(f)
-	case !ok && o.canShowVersion(f.path, now): // an install has answered meanwhile
+	}
+	switch {
+	case o.flights[f.path] != f:
+	case o.canShowVersion(f.path, o.network.Now()): // also if an install has answered meanwhile
 		o.abortFlight(f)
 	default:
 		o.handoverCredit--
-		o.observePath(f, miss.hint)
+		o.observePath(f, hint)
 	}
 }
 

@@ -36,6 +36,8 @@ type InstallReply struct {
 	LastRequestedKey string
 	// IsPartial means that a ring change kept a range-sync view from applying to all paths that the worker owns.
 	IsPartial bool
+	// SkippedCount is the number of keys of the share that such a view has neither set nor confirmed.
+	SkippedCount int
 	// RevokesStandby means that the worker will revoke its paths in the view's standby copies.
 	RevokesStandby bool
 	// TenureEpoch, if it is not 0, is RevokesStandby for a partial install. It is limited to the paths that every epoch
@@ -75,7 +77,7 @@ func (o *Owner) handleInstall(_ peer.Address, request *InstallRequest, reply fun
 	o.network.WaitForEpoch(request.Epoch, o.network.NewDeadline(), func(err error) {
 		w, result := o.watches.byView[request.ID], &InstallReply{}
 		if err == nil && w == nil {
-			w, err = o.applyInstall(request, result)
+			w, _, err = o.applyInstall(request, result)
 		}
 		if err != nil {
 			reply(nil, err)
@@ -99,11 +101,16 @@ func (o *Owner) handleRangeInstall(from peer.Address, request *InstallRequest, r
 		reply(&InstallReply{}, nil)
 	default:
 		result := &InstallReply{}
-		w, err := o.applyInstall(request, result)
-		if err == nil {
-			result.Dirty.AddAll(&w.dirty)
+		w, moved, err := o.applyInstall(request, result)
+		if err != nil {
+			reply(nil, err)
+			return
 		}
-		reply(result, err)
+		result.Dirty.AddAll(&w.dirty)
+		o.confirmMovedPaths(w, moved, func(unconfirmedCount int) {
+			result.SkippedCount += unconfirmedCount - len(moved)
+			reply(result, nil)
+		})
 	}
 }
 
@@ -115,11 +122,13 @@ type installation struct {
 	demand        int
 	lastRequested object.Path
 	// isPartial is true if the worker can own paths that the watch does not apply to, or can have lost some of its share.
-	isPartial bool
-	answered  []*flight // whose path the view has answered
+	isPartial    bool
+	skippedCount int
+	moved        []movedPath // the skipped paths of a refresh that this worker owns
+	answered     []*flight   // whose path the view has answered
 }
 
-func (o *Owner) applyInstall(request *InstallRequest, result *InstallReply) (*Watch, error) {
+func (o *Owner) applyInstall(request *InstallRequest, result *InstallReply) (*Watch, []movedPath, error) {
 	now := o.network.Now()
 	epochEnd, hasSeenEpoch := o.ownership.getEpochEnd(request.Epoch, now)
 	w := &Watch{ViewInfo: request.ViewInfo, StartedAt: request.StartedAt, installedAt: now, ownedBefore: min(request.StartedAt, epochEnd)}
@@ -132,15 +141,15 @@ func (o *Owner) applyInstall(request *InstallRequest, result *InstallReply) (*Wa
 	}
 	switch {
 	case request.MaxStaleness != o.config.MaxStaleness:
-		return nil, ErrStalenessMismatch
+		return nil, nil, ErrStalenessMismatch
 	case !request.Share.IsAscending(): // the merge would give a repeated key a second record
-		return nil, object.ErrInternal.Withf("the keys of the view after %q do not ascend", w.Start)
+		return nil, nil, object.ErrInternal.Withf("the keys of the view after %q do not ascend", w.Start)
 	case w.dirty.IsAll, !hasSeenEpoch, w.IsServed && w.StartedAt <= o.ownership.takeoverAt, now.Sub(w.StartedAt) >= o.config.MaxStaleness:
 		o.network.CountEvent("install_superseded")
-		return nil, ErrViewSuperseded
+		return nil, nil, ErrViewSuperseded
 	case o.isAbovePercent(awaitedMemoryPercent), !request.IsAwaited && w.RefreshedEntryCount == 0 && o.isAbovePercent(backgroundMemoryPercent):
 		o.network.CountEvent("install_without_memory")
-		return nil, ErrNoMemory
+		return nil, nil, ErrNoMemory
 	}
 	i := &installation{Owner: o, watch: w, now: now, isPartial: isPartial}
 	i.revokeInheritedViews()
@@ -150,8 +159,9 @@ func (o *Owner) applyInstall(request *InstallRequest, result *InstallReply) (*Wa
 	if result.IsPartial = isPartial; request.HasStandby && !isPartial {
 		w.standbyRing, result.RevokesStandby = o.network.Ring, true
 	} else if request.HasStandby && epochEnd == now {
+		w.standbyRing, w.hasPartialCopies = o.network.Ring, true
 		if w.tenureRing = o.ownership.findRingSettledBefore(w.ownedBefore); w.tenureRing != nil {
-			w.standbyRing, result.TenureEpoch = o.network.Ring, w.tenureRing.Epoch
+			result.TenureEpoch = w.tenureRing.Epoch
 		}
 	}
 	o.addWatch(w)
@@ -160,8 +170,8 @@ func (o *Owner) applyInstall(request *InstallRequest, result *InstallReply) (*Wa
 		o.network.CountEvent("miss_answered_by_install")
 		o.abortFlight(f)
 	}
-	result.Demand, result.LastRequestedKey = i.demand, strings.Clone(i.lastRequested.Key())
-	return w, nil
+	result.Demand, result.LastRequestedKey, result.SkippedCount = i.demand, strings.Clone(i.lastRequested.Key()), i.skippedCount
+	return w, i.moved, nil
 }
 
 // revokeInheritedViews revokes the overlapping views that this worker has inherited paths in. It does not know what
@@ -288,6 +298,9 @@ func (i *installation) mergeListed(path object.Path, e *entry, version object.Fi
 	if i.isPartial {
 		if since := i.ownership.getOwnedSince(path.Hash()); since == 0 || since >= w.ownedBefore {
 			i.network.CountEvent("install_skipped_path")
+			if i.skippedCount++; since != 0 && w.RefreshedEntryCount > 0 {
+				i.moved = append(i.moved, movedPath{path.Clone(), version})
+			}
 			return
 		}
 	}
@@ -332,29 +345,4 @@ func (o *Owner) addWatch(w *Watch) {
 			o.network.CountEvent("revocation_expired")
 		}
 	})
-}
-
-// TransferRequest gives a joining worker the watches of the views that a holder serves.
-type TransferRequest struct {
-	Views        []ViewInfo
-	MaxStaleness time.Duration
-}
-
-// TransferMethod goes from a holder to a joining worker. An error means that the holder must drop the views.
-var TransferMethod = peer.Method[TransferRequest, peer.Empty]{Name: "transfer", IsBulk: true}
-
-func (o *Owner) handleTransfer(_ peer.Address, request *TransferRequest, reply func(*peer.Empty, error)) {
-	// After a takeover this worker can have changed a path without revoking it in these views.
-	if o.network.Settled != nil || request.MaxStaleness != o.config.MaxStaleness {
-		o.network.CountEvent("transfer_rejected")
-		reply(nil, ErrViewSuperseded)
-		return
-	}
-	for _, view := range request.Views {
-		if o.watches.byView[view.ID] == nil {
-			o.network.CountEvent("watch_transferred")
-			o.addWatch(&Watch{ViewInfo: view, installedAt: o.network.Now()})
-		}
-	}
-	reply(&peer.Empty{}, nil)
 }

@@ -175,7 +175,7 @@ func (o *Owner) startFlight(path object.Path, hint any) *flight {
 	if fetch, ok := hint.(FetchHint); ok {
 		f.fetchesData = fetch.FetchesData()
 	}
-	if o.flights[f.path] = f; !o.requestHandover(f, hint) {
+	if o.flights[f.path] = f; !o.requestHandover(f.path, f.startedAt, func(isAdopted bool) { o.resumeFlight(f, hint, isAdopted) }) {
 		o.observePath(f, hint)
 	}
 	return f

@@ -98,7 +98,7 @@ func (o *Owner) revokeStandbyCopies(path object.Path) {
 			return
 		}
 		// No heir uses the paths that a partial install skipped, and the next refresh inserts all of them.
-		if w.tenureRing != nil && w.tenureRing.GetOwner(path.Hash()).Incarnation != o.network.Self.Incarnation {
+		if w.hasPartialCopies && (w.tenureRing == nil || w.tenureRing.GetOwner(path.Hash()).Incarnation != o.network.Self.Incarnation) {
 			return
 		}
 		if owner, heir := w.getOwnerAndHeir(path.Hash()); owner == o.network.Self.Incarnation && w.revokedAtHeirs.add(key, false) {

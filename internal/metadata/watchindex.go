@@ -37,20 +37,21 @@ type ViewInfo struct {
 // the section that have no entry.
 type Watch struct {
 	ViewInfo
-	// StartedAt is a lower bound on the start of the view's first LIST. It is 0 if the watch was transferred to this
-	// worker when it joined: such a watch says nothing about versions, and exists only to be revoked.
+	// StartedAt is a lower bound on the start of the view's first LIST. It is only an estimate if the watch was
+	// transferred to this worker when it joined: such a watch says nothing about versions, because ownedBefore is 0.
 	StartedAt, installedAt clock.Time
 	// ownedBefore limits the watch to the paths that this worker has owned since before then. It says nothing about
 	// the others, which its share lacked or whose previous owner can have shown a later version.
 	ownedBefore    clock.Time
 	listedPrefixes nameSet
 	dirty          Names
-	// standbyRing is the ring of the install if this worker has confirmed the view for standby copies, or nil.
-	// tenureRing, if it is not nil, is the ring of InstallReply.TenureEpoch, which limits that confirmation.
-	standbyRing    *ring.Ring
-	tenureRing     *ring.Ring
-	standby        *standbyCopy
-	revokedAtHeirs Names
+	// standbyRing is the ring of the install if this worker takes part in the view's standby copies, or nil. If
+	// hasPartialCopies, it has confirmed only its paths in tenureRing, the ring of InstallReply.TenureEpoch or nil.
+	hasPartialCopies bool
+	standbyRing      *ring.Ring
+	tenureRing       *ring.Ring
+	standby          *standbyCopy
+	revokedAtHeirs   Names
 	// absentHashes has a bit for each distinct absent path that the watch has answered, as a measure of demand.
 	absentHashes atomic.Uint64
 }
