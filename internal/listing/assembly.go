@@ -70,11 +70,32 @@ func (h *Holder) chooseEnd(o *opening, last *lane) string {
 			end = last.listedEnd
 		}
 	}
+	if o.isRefresh && !s.isServed {
+		return h.extendToNextSection(s, end, last.listedEnd)
+	}
 	// A listing that fits one view, or its first page, is never shortened by another client's start-after.
 	if o.isRefresh || s.isServed && (s.start == "" || last.listedEnd == "") {
 		return end
 	}
 	return h.limitToNextSection(s, first.Key, end)
+}
+
+// extendToNextSection returns the start of the next range-sync section if the last page has reached it from end, or else end.
+// Probes leave gaps of a few keys, each of which costs a HEAD per period and keeps its neighbors from being merged.
+func (h *Holder) extendToNextSection(s *section, end, listedEnd string) string {
+	for _, w := range h.getWatchesAfter(s) {
+		switch {
+		case !metadata.IsAtMost(w.Start, listedEnd):
+			return end
+		case !metadata.IsEarlierEnd(end, w.End) || !IsFreshWatch(w, h.network, h.config.MaxStaleness):
+		case metadata.IsEarlierEnd(end, w.Start):
+			h.network.CountEvent("range_gap_closed")
+			return w.Start
+		default:
+			return end
+		}
+	}
+	return end
 }
 
 // limitToNextSection returns end, or the start of an earlier section that follows s and starts at minEnd or later.

@@ -25,7 +25,7 @@ func (o *Owner) findPreviousVersion(path object.Path, epoch uint64) (found previ
 		if e.state != stateUnknown && e.floor > o.syncs.getRangeFloor(path) {
 			return previousVersion{o.table.getVersion(e), e.confirmedAt}
 		}
-	} else if !o.isWatchedSince(path, since) {
+	} else if end, _ := o.ownership.getEpochEnd(epoch, o.network.Now()); !o.isWatchedBetween(path, since, end) {
 		found = o.findStandbyVersion(path, o.ownership.epochs[firstIndex].ring.Epoch-1)
 	}
 	if found.confirmedAt <= o.syncs.getRangeFloor(path) {
@@ -34,10 +34,10 @@ func (o *Owner) findPreviousVersion(path object.Path, epoch uint64) (found previ
 	return found
 }
 
-// isWatchedSince reports whether a view can have shown path absent during the tenure that began at since.
-func (o *Owner) isWatchedSince(path object.Path, since clock.Time) (isWatched bool) {
+// isWatchedBetween reports whether a view can have shown path absent during the tenure from since to end.
+func (o *Owner) isWatchedBetween(path object.Path, since, end clock.Time) (isWatched bool) {
 	o.watches.visitCovering(path, func(w *Watch, name string, isPrefix bool) {
-		isWatched = isWatched || w.appliesSince(since) && (!isPrefix || !w.isListedPrefix(name))
+		isWatched = isWatched || w.appliesSince(since) && w.installedAt <= end && (!isPrefix || !w.isListedPrefix(name))
 	})
 	return isWatched
 }
@@ -53,7 +53,7 @@ func (o *Owner) canAdopt(path object.Path, now clock.Time) (epoch uint64, ok boo
 	if since == 0 || now.Sub(since) >= o.config.MaxStaleness {
 		return 0, false
 	}
-	if e := o.table.find(path, hash); e != nil && e.floor >= since || o.isWatchedSince(path, since) {
+	if e := o.table.find(path, hash); e != nil && e.floor >= since || o.isWatchedBetween(path, since, now) {
 		return 0, false
 	}
 	return o.ownership.epochs[firstIndex].ring.Epoch - 1, true

@@ -9,7 +9,7 @@ var protocolBranches = []string{
 	"empty_section_extended",
 	"entries_bulk_inserted", "entries_evicted", "entry_refreshed", "inherited_view_revoked", "install_skipped_path", "install_superseded", "install_without_memory",
 	"list_superseded", "miss_answered_by_install", "miss_waited_for_memory", "observation_dropped", "observation_too_old", "page_resolved",
-	"page_waited_for_refresh", "prefix_sync_repeated", "range_dense", "range_probed", "range_read_ahead", "range_widened", "range_adopted",
+	"page_waited_for_refresh", "prefix_sync_repeated", "range_dense", "range_probed", "range_read_ahead", "range_widened", "range_adopted", "range_gap_closed",
 	"removal_during_list", "revocation", "revocation_expired", "revocation_fenced", "section_absorbed",
 	"section_read_ahead", "synced_prefix_resolved", "transfer_rejected", "view_dropped_on_epoch", "view_evicted",
 	"range_refreshed_after_sync", "view_refreshed", "view_refreshed_early", "view_retried", "watch_transferred",
