@@ -54,20 +54,20 @@ func (h *Holder) sendStandbyCopies(v *view, members *ring.Ring, replies []*metad
 	var confirmed []int
 	for i, reply := range replies {
 		if reply == nil {
-			reply = &metadata.InstallReply{}
+			reply = &metadata.InstallReply{SkippedCount: v.entryCount / len(replies)}
 		}
-		if !reply.RevokesStandby {
+		if v.skippedCount += reply.SkippedCount; !reply.RevokesStandby {
 			excluded, tenureEpochs = append(excluded, members.Members[i].Incarnation), append(tenureEpochs, reply.TenureEpoch)
 		}
 		if reply.RevokesStandby || reply.IsPartial {
-			confirmed, v.skippedCount = append(confirmed, i), v.skippedCount+reply.SkippedCount
+			confirmed = append(confirmed, i)
 			dirty.AddAll(&reply.Dirty)
 		}
 	}
 	if len(excluded) > len(replies)-len(confirmed) {
 		h.network.CountEvent("standby_partial")
 	}
-	finish := peer.Join(len(copies), func(err error) {
+	finish := peer.Join(len(confirmed), func(err error) {
 		if err == nil {
 			v.standbyRing = members
 		}
@@ -77,28 +77,6 @@ func (h *Holder) sendStandbyCopies(v *view, members *ring.Ring, replies []*metad
 		deadline := h.network.Now().Add(h.config.MaxStaleness / 4)
 		metadata.StandbyMethod.Call(h.network, members.Members[i].Incarnation, copies[i], deadline, func(_ *peer.Empty, err error) { finish(err) })
 	}
-}
-
-// estimateUnknownShare returns the share of the paths of v that current has moved, and that have no previous version.
-func (v *view) estimateUnknownShare(current *ring.Ring) float64 {
-	memberCount := float64(len(current.Members))
-	if v.standbyRing == nil {
-		return 1 / memberCount
-	}
-	departed, joined := countMissingMembers(v.standbyRing, current), countMissingMembers(current, v.standbyRing)
-	// A path is lost if its owner and its heir have both changed, or if a worker has owned it that is in neither ring.
-	changed, transient := max(departed, joined), max(int(current.Epoch-v.standbyRing.Epoch)-departed-joined, 0)/2
-	return float64(changed*(changed-1))/memberCount/memberCount + float64(transient)/memberCount + float64(v.skippedCount)/float64(max(v.entryCount, 1))
-}
-
-// countMissingMembers returns the number of members of source that are not in other.
-func countMissingMembers(source, other *ring.Ring) (count int) {
-	for i := range source.Members {
-		if other.FindMember(source.Members[i].Incarnation) == nil {
-			count++
-		}
-	}
-	return count
 }
 
 // adoptOrphanedSections makes this worker the holder of its share of the range-sync sections whose holder has left.

@@ -229,39 +229,6 @@ func (h *Holder) AdoptEpoch(previous, current *ring.Ring, hasSkipped bool, ackno
 // transferTimeout is short because the epoch's settlement waits for it, and a failure costs only the views.
 const transferTimeout = 500 * time.Millisecond
 
-// SettleEpoch schedules the early refresh. A ring that keeps changing causes one in a quarter of a period at most.
-func (h *Holder) SettleEpoch() {
-	if !h.network.IsSettled() {
-		return
-	}
-	// The requests that have waited through a long takeover get the store first: their HEADs would queue among the LISTs.
-	now := h.network.Now()
-	delay := max(settlementSpread, min(now.Sub(h.unsettledSince)/4, h.config.MaxStaleness/16))
-	if h.unsettledSince = 0; now >= h.earlyRefreshAt {
-		h.earlyRefreshAt = max(now.Add(delay), h.earlyRefreshAt.Add(h.config.MaxStaleness/4))
-		h.network.AfterFunc(h.earlyRefreshAt.Sub(now), h.refreshMovedPaths)
-	}
-}
-
-func (h *Holder) refreshMovedPaths() {
-	for _, s := range h.getSections() {
-		if s.current != nil {
-			h.refreshEarly(s.current)
-		}
-	}
-}
-
-// refreshEarly refreshes v if its LISTs are fewer than the misses that the moved paths would have before its next refresh.
-func (h *Holder) refreshEarly(v *view) {
-	if v.section.current == v && float64(v.demand)*v.estimateUnknownShare(h.network.Ring) > float64(v.pageCount) && h.isWorthRefreshing(v) {
-		h.network.CountEvent("view_refreshed_early")
-		h.refreshView(v)
-	}
-}
-
-// settlementSpread lets a LIST start after a takeover or a prefix sync on the other workers too.
-const settlementSpread = 50 * time.Millisecond
-
 func (h *Holder) refreshIfCurrent(v *view) {
 	if v.section.current == v {
 		h.refreshView(v)

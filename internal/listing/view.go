@@ -24,11 +24,12 @@ type view struct {
 	offsets []uint32
 	// sampleKeys guide the read-ahead.
 	sampleKeys []string
-	// standbyCopies are kept until a range-sync view is published. standbyRing is set once every member has its copy.
+	// standbyCopies are kept until a range-sync view is published. standbyRing is set once the members that
+	// installed it have their copies.
 	standbyCopies         []*metadata.StandbyRequest
 	standbyRing           *ring.Ring
 	entryCount, pageCount int
-	// skippedCount is the number of keys that a ring change kept the install from confirming.
+	// skippedCount is the number of keys that a ring change or a failed member kept the install from confirming.
 	skippedCount int
 	// demand is the number of paths in the section that were requested in the period before the install.
 	demand           int
@@ -98,17 +99,22 @@ func (h *Holder) scheduleRefresh(v *view, o *opening) {
 	if o.queuedAt != 0 {
 		lead += v.startedAt.Sub(o.queuedAt) // once only: more would shorten the period, and lengthen the queue
 	}
-	if !o.isOnSchedule {
-		// Sections that were listed in one burst are spread out, or every refresh would be a burst too.
-		spread := staleness / 2
-		if v.IsServed {
-			spread = staleness / 8
-		}
-		lead += spread * time.Duration(hashSection(v.Prefix, v.Delimiter, v.Start)>>8%256) / 256
+	// Sections that were listed in one burst are spread out, or every refresh would be a burst too.
+	maxLead := staleness * 2 / 3
+	if !o.isOnSchedule && v.IsServed {
+		lead += v.getJitter(staleness / 8)
+	} else if !o.isOnSchedule {
+		// The burst has slowed this view. With the usual lead, many would be due together, at maxLead.
+		lead = min(now.Sub(v.startedAt)+staleness/20, staleness/2)
+		lead += v.getJitter(min(maxLead-lead, staleness/2))
 	}
-	lead = min(lead, staleness*2/3)
-	v.refreshAt = v.startedAt.Add(staleness - lead)
+	v.refreshAt = v.startedAt.Add(staleness - min(lead, maxLead))
 	h.startTimers(v)
+}
+
+// getJitter returns a duration below limit that depends only on the view's section.
+func (v *view) getJitter(limit time.Duration) time.Duration {
+	return limit * time.Duration(hashSection(v.Prefix, v.Delimiter, v.Start)>>8%256) / 256
 }
 
 func (h *Holder) startTimers(v *view) {

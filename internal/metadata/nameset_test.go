@@ -18,7 +18,7 @@ func TestListedPrefixesAreFoundAndCountedAsMemory(t *testing.T) {
 	for index := 1; index < nameCount; index += 2 {
 		request.Share, nameBytes = request.Share.Append(getName(index), object.Fingerprint{}), nameBytes+int64(len(getName(index)))
 	}
-	w, err := owner.applyInstall(request, &InstallReply{})
+	w, _, err := owner.applyInstall(request, &InstallReply{})
 	if err != nil {
 		t.Fatal(err)
 	}

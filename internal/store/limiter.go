@@ -195,7 +195,7 @@ func (p *PrefixLimiter) dispatch() {
 	for queue := p.selectQueue(); queue != nil; queue = p.selectQueue() {
 		now := p.getSeconds()
 		if now-queue.Front().Value.(queuedRequest).queuedAt > maxQueueDelay.Seconds() {
-			p.pacer.shortenCycle()
+			p.pacer.shortenCycle(queue.Len())
 		}
 		if delay := p.pacer.takeToken(now); delay > 0 {
 			p.scheduleDispatch(delay)

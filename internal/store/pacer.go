@@ -13,6 +13,8 @@ const (
 	// requestsPerCycle is how many requests a worker sends between a 503 and the return to the rate that caused it.
 	requestsPerCycle = 400
 	minCycleDuration = 2.0
+	// A queue that would take longer than maxDrainDuration divides the cycle further, by up to maxCycleDivisor.
+	maxDrainDuration, maxCycleDivisor = 8.0, 8
 	// fastWindow and slowWindow are the time constants of the two averages of the sending rate.
 	fastWindow, slowWindow = 0.25, 1.2
 	// A holder lists a whole section at once, which in a large ring is many seconds of its share. So views also have a
@@ -98,11 +100,14 @@ func (p *pacer) takeToken(now float64) (delay float64) {
 	return 0
 }
 
-// shortenCycle continues the curve from its current phase at the fastest pace.
-func (p *pacer) shortenCycle() {
-	if p.cycle > minCycleDuration {
+// shortenCycle continues the curve from its current phase at a faster pace, which rises with the time that queueLength
+// requests would take. Clients pile up at the few workers that have the misses, and an equal share would time them out.
+func (p *pacer) shortenCycle(queueLength int) {
+	rate, _ := p.getRate()
+	cycle := minCycleDuration / min(max(float64(queueLength)/rate/maxDrainDuration, 1), maxCycleDivisor)
+	if p.cycle > cycle {
 		phase := (p.updatedAt - p.throttledAt) / p.cycle
-		p.cycle, p.throttledAt = minCycleDuration, p.updatedAt-phase*minCycleDuration
+		p.cycle, p.throttledAt = cycle, p.updatedAt-phase*cycle
 	}
 }
 

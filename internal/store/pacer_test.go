@@ -83,3 +83,19 @@ func TestPacerRampsUpWithoutThrottling(t *testing.T) {
 		t.Errorf("one of 300 workers used %.0f%% of 50,000 requests/s in its first 3 s, expected 30%%", 100*utilization)
 	}
 }
+
+func TestLongQueueRaisesRateSooner(t *testing.T) {
+	getRateAfterThrottle := func(queueLength int) float64 {
+		p := newPacer(0, 10)
+		p.recordThrottle(0)
+		for now := 0.0; now < 2; now += simulatedStep {
+			p.shortenCycle(queueLength)
+			p.takeToken(now)
+		}
+		rate, _ := p.getRate()
+		return rate
+	}
+	if short, long := getRateAfterThrottle(20), getRateAfterThrottle(500); short > 11 || long < 20 {
+		t.Errorf("2 s after a 503 at 10 requests/s, the rate is %.1f with 20 queued and %.1f with 500, expected at most 11 and at least 20", short, long)
+	}
+}
