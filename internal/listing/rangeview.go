@@ -112,6 +112,15 @@ func (v *view) getDemandEnd(keys []string) string {
 	return v.End
 }
 
+// minRecentDemand is per page. It is above what one busy path adds to the estimate of a small ring.
+const minRecentDemand = 32
+
+// hasRecentDemand reports whether the keys of v after start are in use. The install's count is a period old at the refresh,
+// and readers can have arrived since.
+func (h *Holder) hasRecentDemand(v *view, start string) bool {
+	return h.owner.EstimateDemand(&metadata.Section{Query: v.Query, Start: start, End: v.End}) > minRecentDemand*v.pageCount
+}
+
 func (v *view) hasUnusedEnd() bool {
 	return v.getDemandEnd(v.PageEnds) != v.End || v.getDemandEnd(v.sampleKeys) != v.End
 }
@@ -121,7 +130,9 @@ func (v *view) hasUnusedEnd() bool {
 // the dense sections that follow, while they fit. Their holders then find them replaced. Two neighbors can grow at once and
 // overlap; the first then gives way.
 func (h *Holder) planRangeRefresh(v *view, later []*metadata.Watch) (laneEnds []string, end string) {
-	laneEnds, end = v.getLaneEnds(), v.getDemandEnd(v.PageEnds)
+	if laneEnds, end = v.getLaneEnds(), v.getDemandEnd(v.PageEnds); end != v.End && h.hasRecentDemand(v, end) {
+		end = v.End
+	}
 	room := h.GetMaxSectionPages()*h.config.PageSize - v.entryCount
 	var following []*metadata.Watch // the latest of each section
 	for _, w := range later {

@@ -136,7 +136,7 @@ func (h *Holder) isWorthRefreshing(v *view) bool {
 	isReplacement := func(w *metadata.Watch) bool {
 		return !w.IsServed && w.Start <= v.Start && !metadata.IsEarlierEnd(w.End, v.End) && w.StartedAt > v.startedAt
 	}
-	return v.hasDemand() && h.owner.FindWatch(v.Query, v.Start, isReplacement) == nil
+	return h.owner.FindWatch(v.Query, v.Start, isReplacement) == nil && (v.hasDemand() || h.hasRecentDemand(v, v.Start))
 }
 
 func (h *Holder) handleRefreshTime(v *view) {

@@ -116,6 +116,23 @@ func TestScriptRangeSyncTakesOverFromListingBeforeItExpires(t *testing.T) {
 	}
 }
 
+// Range sync lists past the keys in use. Readers reach a whole view, or its end, between the install and the refresh.
+func TestScriptRefreshKeepsTheKeysThatReadersHaveReachedSince(t *testing.T) {
+	for _, workerCount := range []int{1, 3} {
+		for _, firstCount := range []int{200, 450} {
+			c := newProductionConfig(workerCount)
+			c.node.StorePageSize = 200
+			s := startScript(t, 1, c)
+			keys := s.addObjects("d/", 1000)
+			s.list(newQuery("d/", "/"))
+			s.readShuffled(keys[:firstCount], time.Millisecond, 28*time.Second)
+			if headCount, _ := s.readShuffled(keys, time.Millisecond, time.Minute); headCount > 30 {
+				t.Errorf("on %d workers, 60,000 reads after those of %d keys took %d HEADs, expected at most 30", workerCount, firstCount, headCount)
+			}
+		}
+	}
+}
+
 // The job has finished long before the views of its listing expire.
 func TestScriptFinishedReadsAfterListingStartNoRangeSync(t *testing.T) {
 	s := newPagedScript(t, 200)
