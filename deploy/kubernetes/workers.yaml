@@ -43,6 +43,8 @@ spec:
   serviceName: ringcache-workers
   replicas: 3
   podManagementPolicy: Parallel
+  # One staleness bound, in which range sync restores a restarted worker's entries and standby copies.
+  minReadySeconds: 30
   selector:
     matchLabels: {app.kubernetes.io/name: ringcache-worker}
   template:

@@ -29,7 +29,9 @@ const (
 	slowTicks    = 25
 	slowGapTicks = 12
 	// storeFailureTicks is how long this worker's polls fail, while its peers' polls succeed, before it drains.
-	storeFailureTicks = 20
+	// If a peer's polls have failed within sharedStoreFailureTicks too, it waits that long instead: the store is probably
+	// overloaded, and ring changes would add to its load.
+	storeFailureTicks, sharedStoreFailureTicks = 20, 45
 )
 
 // suspicion is the evidence against one contact.
@@ -53,6 +55,8 @@ type detectionState struct {
 	investigationEndTick int
 	minorityTicks        int
 	storeFailureCount    int
+	// sharedFailureEndTick is sharedStoreFailureTicks after the last reply of a peer whose polls failed.
+	sharedFailureEndTick int
 }
 
 func (c *contact) isSuspect() bool { return c.probeCount >= reportThreshold || c.isRefusing }
@@ -245,14 +249,19 @@ func (m *Machine) findRemovals() map[ring.Incarnation]bool {
 	return removals
 }
 
-// drainIfStoreIsUnreachable leaves the ring before the store lease lapses, if the fault is this worker's alone.
+// drainIfStoreIsUnreachable leaves the ring if a peer reaches the store: before the store lease lapses, if the fault is
+// this worker's alone.
 func (m *Machine) drainIfStoreIsUnreachable() {
 	hasPeerStore := func(peer *contact) bool {
 		return peer.hasAnswered && peer.probeCount <= relayThreshold && !peer.lacksStore
 	}
+	tickLimit := storeFailureTicks
+	if m.tickCount < m.sharedFailureEndTick {
+		tickLimit = sharedStoreFailureTicks
+	}
 	if m.hasStore(m.host.Now()) || !slices.ContainsFunc(m.probed, hasPeerStore) {
 		m.storeFailureCount = 0
-	} else if m.storeFailureCount++; m.storeFailureCount >= storeFailureTicks && !m.isDraining {
+	} else if m.storeFailureCount++; m.storeFailureCount >= tickLimit && !m.isDraining {
 		m.endReason = "the store is unreachable from this worker"
 		m.Drain()
 	}

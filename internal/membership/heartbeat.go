@@ -176,6 +176,9 @@ func (m *Machine) handleHeartbeatReply(message *Message) {
 		return
 	}
 	peer.probeCount, peer.answeredTick, peer.hasAnswered, peer.lacksStore = 0, m.tickCount, true, message.LacksStore
+	if message.LacksStore {
+		m.sharedFailureEndTick = m.tickCount + sharedStoreFailureTicks
+	}
 	peer.isRefusing, peer.isSilenceConfirmed, peer.isRefusalConfirmed = false, false, false
 	if message.Via == nil {
 		peer.directProbeCount = 0

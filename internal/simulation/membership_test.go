@@ -228,6 +228,28 @@ func TestDeletedDocumentIsRecreated(t *testing.T) {
 	})
 }
 
+// The paths of every drained worker would be listed again, which adds to the store's overload.
+func TestOverloadedStoreRemovesFewWorkers(t *testing.T) {
+	t.Parallel()
+	s := startScript(t, 1, newProductionConfig(100))
+	isPollLost := func(t *transit) bool {
+		return t.storeOperation == storeGetDocument && t.from != nil && s.drawChance(0.5)
+	}
+	s.applyEffect(effectDrop, isPollLost)
+	s.wait(30 * time.Second)
+	if count := s.branchCounts["ended: the store is unreachable from this worker"]; count > 3 {
+		t.Errorf("%d of 100 workers drained themselves while half of all polls were lost, expected at most 3", count)
+	}
+}
+
+func TestSeveralWorkersWithoutStoreDrainThemselves(t *testing.T) {
+	runScenario(t, []int{3, 20}, func(s *script) time.Duration {
+		victims := s.workers[:max(len(s.workers)/3, 2)]
+		s.applyEffect(pick(s.random, effectDrop, effectHold, effectRefuse), matchStore(victims...))
+		return s.waitUntil("the others take over", 15*time.Second, func() bool { return s.isSettledWithout(victims...) })
+	})
+}
+
 func TestWorkerWithoutStoreDrainsItself(t *testing.T) {
 	runScenario(t, []int{2, 3, 20}, func(s *script) time.Duration {
 		victim := s.drawVictim()
