@@ -22,6 +22,8 @@ type flight struct {
 	waiters   []*lookup
 	// fetchesData means that the request is needed whatever an install says, so cancelling it would only repeat it.
 	fetchesData bool
+	// isOverdue means that the first waiter arrived over a sixth of the staleness before the flight.
+	isOverdue bool
 
 	version object.Fingerprint
 	payload any
@@ -133,7 +135,7 @@ func (o *Owner) serveLookup(l *lookup) {
 		if o.needsRefresh(e, &state, hash, now) {
 			if e.isRefreshing = true; o.flights[l.path] == nil && len(o.flights) < maxFlightCount {
 				o.network.CountEvent("entry_refreshed")
-				o.startFlight(l.path, nil)
+				o.startFlight(l.path, nil, false)
 			}
 		}
 		recordAccess(e, &state, hash, now)
@@ -165,13 +167,13 @@ func (o *Owner) joinFlight(l *lookup, e *entry, now clock.Time) {
 		e = o.insertEntry(l.path)
 	}
 	if e.recordAccess(now); f == nil {
-		f = o.startFlight(l.path, l.hint)
+		f = o.startFlight(l.path, l.hint, now.Sub(l.arrivedAt) > o.config.MaxStaleness/6)
 	}
 	f.waiters = append(f.waiters, l)
 }
 
-func (o *Owner) startFlight(path object.Path, hint any) *flight {
-	f := &flight{path: path.Clone(), startedAt: o.network.Now(), cancel: func() {}}
+func (o *Owner) startFlight(path object.Path, hint any, isOverdue bool) *flight {
+	f := &flight{path: path.Clone(), startedAt: o.network.Now(), cancel: func() {}, isOverdue: isOverdue}
 	if fetch, ok := hint.(FetchHint); ok {
 		f.fetchesData = fetch.FetchesData()
 	}
@@ -182,8 +184,10 @@ func (o *Owner) startFlight(path object.Path, hint any) *flight {
 }
 
 func (o *Owner) observePath(f *flight, hint any) {
-	f.startedAt = o.network.Now()
-	f.cancel = o.store.Observe(f.path, hint, func(version object.Fingerprint, payload any, err error) {
+	if f.startedAt = o.network.Now(); f.isOverdue {
+		o.network.CountEvent("miss_overdue")
+	}
+	f.cancel = o.store.Observe(f.path, hint, f.isOverdue, func(version object.Fingerprint, payload any, err error) {
 		if o.flights[f.path] == f {
 			f.version, f.payload = version, payload
 			o.finishFlight(f, err)

@@ -8,6 +8,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/cpulimit"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/store"
 )
 
 // host is the node.Host of every incarnation. Its methods run during events.
@@ -54,8 +55,11 @@ func (h *host) startTask(level priority, work func(context.Context) (done func()
 }
 
 // Observe hedges the HEADs that have no hint, which are those for the dirty keys of pages and for early refreshes.
-func (h *host) Observe(path object.Path, hint any, done func(object.Fingerprint, any, error)) func() {
+func (h *host) Observe(path object.Path, hint any, isOverdue bool, done func(object.Fingerprint, any, error)) func() {
 	observe := func(ctx context.Context) func() {
+		if isOverdue {
+			ctx = store.WithPriority(ctx, store.PriorityOverdue)
+		}
 		version, payload, err := h.config.Observe(ctx, path, hint)
 		return func() { done(version, payload, err) }
 	}

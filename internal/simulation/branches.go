@@ -13,7 +13,7 @@ var protocolBranches = []string{
 	"removal_during_list", "revocation", "revocation_expired", "revocation_fenced", "section_absorbed",
 	"section_read_ahead", "synced_prefix_resolved", "transfer_rejected", "view_dropped_on_epoch", "view_evicted",
 	"range_refreshed_after_sync", "view_refreshed", "view_refreshed_early", "view_retried", "watch_transferred",
-	"standby_adopted", "standby_partial", "standby_served", "standby_revoked", "version_handed_over", "moved_path_confirmed",
+	"standby_adopted", "standby_partial", "standby_served", "standby_revoked", "version_handed_over", "moved_path_confirmed", "miss_overdue",
 }
 
 // observedBranches are the outcomes that the simulator counts itself.

@@ -54,7 +54,7 @@ func (m *mutation) perform(action writethrough.Action) {
 		status := p.node.Owner.Peek(m.k.path, p.Now())
 		m.perform(m.HandleGuess(status.Version.ETag, status.IsKnown))
 	case writethrough.StepHead:
-		p.Observe(m.k.path, nil, func(fingerprint object.Fingerprint, _ any, err error) {
+		p.Observe(m.k.path, nil, false, func(fingerprint object.Fingerprint, _ any, err error) {
 			if err == nil && !fingerprint.Exists() {
 				err = object.ErrNotFound
 			}

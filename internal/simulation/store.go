@@ -12,6 +12,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
+	storeclient "github.com/loxbridge/ringcache/internal/store"
 )
 
 const bucket = "bucket"
@@ -167,9 +168,9 @@ func (p *process) callStore(operation storeOperation, path object.Path, apply fu
 }
 
 // readStore is callStore with the retries of the store client.
-func (p *process) readStore(operation storeOperation, path object.Path, apply func() error, done func(error)) (cancel func()) {
+func (p *process) readStore(operation storeOperation, priority storeclient.Priority, path object.Path, apply func() error, done func(error)) (cancel func()) {
 	if p.s.store.rateLimit != nil {
-		return p.readLimitedStore(operation, path, apply, done)
+		return p.readLimitedStore(operation, priority, path, apply, done)
 	}
 	deadline := p.s.now + storeTimeout
 	var handleResult func(error)
@@ -185,9 +186,13 @@ func (p *process) readStore(operation storeOperation, path object.Path, apply fu
 }
 
 // Observe implements metadata.Store. With a hint it is a GET, and its payload stands for the body.
-func (p *process) Observe(path object.Path, hint any, done func(object.Fingerprint, any, error)) (cancel func()) {
+func (p *process) Observe(path object.Path, hint any, isOverdue bool, done func(object.Fingerprint, any, error)) (cancel func()) {
 	var fingerprint object.Fingerprint
-	return p.readStore(storeHead, path, func() error {
+	priority := storeclient.PriorityForeground
+	if isOverdue {
+		priority = storeclient.PriorityOverdue
+	}
+	return p.readStore(storeHead, priority, path, func() error {
 		fingerprint = p.s.store.searchKeys(path.Key())[0].getLatest()
 		return nil
 	}, func(err error) {
@@ -208,7 +213,7 @@ func (p *process) Observe(path object.Path, hint any, done func(object.Fingerpri
 // List implements listing.Host.
 func (p *process) List(request object.ListRequest, done func(object.ListPage, error)) (cancel func()) {
 	var page object.ListPage
-	return p.readStore(storeList, request.Prefix, func() error {
+	return p.readStore(storeList, storeclient.PriorityView, request.Prefix, func() error {
 		if page = p.s.listObjects(request); p.s.trace != nil {
 			p.s.tracef("store: LIST %+v of %s reads %s", request, p.id, describeEntries(page.Entries))
 		}

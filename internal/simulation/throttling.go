@@ -19,11 +19,8 @@ func (p *process) GetMemberCount() int {
 
 // readLimitedStore is readStore for a throttling store. Like the store client, it passes the rate limiter before each
 // attempt, and repeats a throttled one.
-func (p *process) readLimitedStore(operation storeOperation, path object.Path, apply func() error, done func(error)) (cancel func()) {
-	s, priority := p.s, storeclient.PriorityForeground
-	if operation == storeList {
-		priority = storeclient.PriorityView
-	}
+func (p *process) readLimitedStore(operation storeOperation, priority storeclient.Priority, path object.Path, apply func() error, done func(error)) (cancel func()) {
+	s := p.s
 	if p.limiter == nil {
 		p.limiter = storeclient.NewPrefixLimiter(p)
 	}

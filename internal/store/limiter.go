@@ -14,11 +14,13 @@ import (
 // Priority orders the requests that wait for one prefix's rate limit.
 type Priority int
 
-// While all three wait, views get half of the requests, and prefetch one in 16, since a read can be waiting for it.
+// Overdue requests go first. While the other three wait, views get half of the requests, and prefetch one in 16, since a
+// read can be waiting for it.
 const (
 	PriorityView Priority = iota
 	PriorityForeground
 	PriorityPrefetch
+	PriorityOverdue
 	priorityCount
 )
 
@@ -197,6 +199,7 @@ func (p *PrefixLimiter) dispatch() {
 		if now-queue.Front().Value.(queuedRequest).queuedAt > maxQueueDelay.Seconds() {
 			p.pacer.shortenCycle(queue.Len())
 		}
+		p.pacer.isBoosted = queue == &p.queues[PriorityOverdue]
 		if delay := p.pacer.takeToken(now); delay > 0 {
 			p.scheduleDispatch(delay)
 			return
@@ -204,13 +207,15 @@ func (p *PrefixLimiter) dispatch() {
 		queue.Remove(queue.Front()).(queuedRequest).admit()
 		p.dispatchCount++
 	}
-	p.isDispatching = false
+	p.isDispatching, p.pacer.isBoosted = false, false
 }
 
 // selectQueue returns the queue that gets the next token, or nil if all are empty.
 func (p *PrefixLimiter) selectQueue() *list.List {
 	order := [...]Priority{PriorityView, PriorityForeground, PriorityPrefetch}
 	switch {
+	case p.queues[PriorityOverdue].Len() > 0:
+		return &p.queues[PriorityOverdue]
 	case p.dispatchCount%prefetchInterval == prefetchInterval-1:
 		order = [...]Priority{PriorityPrefetch, PriorityForeground, PriorityView}
 	case p.dispatchCount%2 == 1:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -28,18 +29,45 @@ func TestPrioritiesShareTheRate(t *testing.T) {
 		var group sync.WaitGroup
 		for i := range cap(admitted) {
 			group.Go(func() {
-				if priority := Priority(i) % priorityCount; prefix.host.(*limiter).acquire(t.Context(), prefix, priority, false) == nil {
+				if priority := Priority(i) % PriorityOverdue; prefix.host.(*limiter).acquire(t.Context(), prefix, priority, false) == nil {
 					admitted <- priority
 				}
 			})
 		}
-		var counts [priorityCount]int
+		var counts [PriorityOverdue]int
 		for range 2 * prefetchInterval {
 			counts[<-admitted]++
 		}
 		group.Wait()
 		if expected := [...]int{16, 14, 2}; counts != expected {
 			t.Errorf("admitted %v views, foreground and prefetch requests, expected %v", counts, expected)
+		}
+	})
+}
+
+func TestOverdueRequestsGoFirstAtTwiceAReducedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		prefix, start := newExhaustedPrefix(), time.Now()
+		for range 20 {
+			prefix.RecordThrottle(PriorityView) // to half of the share of 11.7 requests/s
+		}
+		var order []Priority
+		var overdueDuration time.Duration
+		var group sync.WaitGroup
+		for _, priority := range []Priority{PriorityView, PriorityForeground, PriorityOverdue} {
+			for range 10 {
+				group.Add(1)
+				_, _ = prefix.Enqueue(priority, false, func() {
+					if order = append(order, priority); priority == PriorityOverdue {
+						overdueDuration = time.Since(start)
+					}
+					group.Done()
+				})
+			}
+		}
+		group.Wait()
+		if slices.Contains(order[10:], PriorityOverdue) || overdueDuration > time.Second {
+			t.Errorf("the order was %v and 10 overdue requests took %v, expected them first and within 1 s", order, overdueDuration)
 		}
 	})
 }

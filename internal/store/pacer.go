@@ -42,6 +42,9 @@ type pacer struct {
 	cycle                 float64
 	// The current decreaseWindow ends at windowEnd. peakRate is the sustained rate at its start.
 	windowEnd, peakRate float64
+	// isBoosted is true while overdue requests wait. They get up to twice a rate that is below the share, which a holder's
+	// often is after its LISTs, because they have no time to wait for the curve.
+	isBoosted bool
 }
 
 func newPacer(now, share float64) pacer {
@@ -72,6 +75,9 @@ func (p *pacer) advance(now float64) (rate float64) {
 	burst := max(minBurst, rate/4)
 	if isBackingOff {
 		burst = 2 + rate/100
+	}
+	if p.isBoosted {
+		rate = max(rate, min(2*rate, p.share))
 	}
 	p.tokens = min(p.tokens+elapsed*rate, burst)
 	p.viewTokens = min(p.viewTokens+elapsed*min(rate, p.share)/2, viewBurst)
