@@ -95,7 +95,11 @@ func (v *view) lacksWatchOfDeparted(current *ring.Ring) bool {
 // the period sets the store's load, with room for taking twice as long as this view did.
 func (h *Holder) scheduleRefresh(v *view, o *opening) {
 	now, staleness := h.network.Now(), h.config.MaxStaleness
-	lead := 2*now.Sub(v.startedAt) + staleness/20
+	duration := now.Sub(v.startedAt)
+	if !v.IsServed && v.End != "" && v.pageCount < lanePages {
+		duration = duration * lanePages / time.Duration(v.pageCount) // the refresh can absorb a longer section
+	}
+	lead := 2*duration + staleness/20
 	if o.queuedAt != 0 {
 		lead += v.startedAt.Sub(o.queuedAt) // once only: more would shorten the period, and lengthen the queue
 	}
@@ -103,9 +107,9 @@ func (h *Holder) scheduleRefresh(v *view, o *opening) {
 	maxLead := staleness * 2 / 3
 	if !o.isOnSchedule && v.IsServed {
 		lead += v.getJitter(staleness / 8)
-	} else if !o.isOnSchedule {
+	} else if !o.isOnSchedule && v.hasDemand() && v.getDemandEnd(v.PageEnds) == v.End { // readers may still reach the others
 		// The burst has slowed this view. With the usual lead, many would be due together, at maxLead.
-		lead = min(now.Sub(v.startedAt)+staleness/20, staleness/2)
+		lead = min(duration+staleness/20, staleness/2)
 		lead += v.getJitter(min(maxLead-lead, staleness/2))
 	}
 	v.refreshAt = v.startedAt.Add(staleness - min(lead, maxLead))
