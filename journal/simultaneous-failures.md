@@ -135,3 +135,5 @@ holds the last version. A saturated link to the store can therefore still make p
 
 The control prefix can also share its request limit with the data, and four throttled polls in a row drain a worker. A
 throttled poll is now repeated four times within 400 ms.
+
+[rolling-restarts.md](rolling-restarts.md) continues from here, and has the likely cause of the 33 removals.
