@@ -60,17 +60,16 @@ func (r *run) addDirectory(ctx context.Context, name string, naming dataset.Nami
 // measureListing has every caller list up to entryLimit entries, for at most the duration of the options.
 func (r *run) measureListing(ctx context.Context, phase string, callers []*caller, listed *directory, entryLimit int64) error {
 	firstEntryDelays, endAt := make([]time.Duration, len(callers)), getElapsed()+r.Duration
-	var unfinishedCount, listedCount atomic.Int64
-	defer logPeriodically(ctx, func() {
-		slog.Info("listing", "prefix", listed.prefix, "entries", listed.end, "mean_done", listedCount.Load()/int64(len(callers)))
-	})()
+	var unfinishedCount atomic.Int64
+	listedCounts := make([]atomic.Int64, len(callers))
+	defer logPeriodically(ctx, func() { logListedCounts(listed, listedCounts) })()
 	report, err := r.measureOnce(ctx, phase, callers, func(c *caller) meter.Outcome {
 		outcome := c.listDirectory(listed, func(entryCount int64) bool {
 			if entryCount == 1 {
 				firstEntryDelays[c.index] = getElapsed() - c.startedAt
 			}
 			if entryCount%object.StorePageSize == 0 {
-				if listedCount.Add(object.StorePageSize); getElapsed() > endAt || ctx.Err() != nil {
+				if listedCounts[c.index].Store(entryCount); getElapsed() > endAt || ctx.Err() != nil {
 					unfinishedCount.Add(1)
 					return false
 				}
@@ -95,6 +94,16 @@ func (r *run) measureListing(ctx context.Context, phase string, callers []*calle
 	report.SetFigure("peak_worker_resident_mib", peakResidentBytes/mebibyte)
 	r.emit(report)
 	return nil
+}
+
+// logListedCounts shows how far the clients have come, and how far they have drifted apart.
+func logListedCounts(listed *directory, listedCounts []atomic.Int64) {
+	counts := make([]int64, len(listedCounts))
+	for index := range counts {
+		counts[index] = listedCounts[index].Load()
+	}
+	slices.Sort(counts)
+	slog.Info("listing", "prefix", listed.prefix, "entries", listed.end, "slowest", counts[0], "median", counts[len(counts)/2], "fastest", counts[len(counts)-1])
 }
 
 // listNewDirectory lists a new directory once for each phase, while it is written from both sides.

@@ -198,37 +198,51 @@ func TestMixDetectsEachKindOfWrongAnswer(t *testing.T) {
 	}
 }
 
-func TestShardsVerifyEachOthersWritesAndMerge(t *testing.T) {
-	t.Parallel()
+// runShards runs scenario in two shards, and returns their reports as decoded from JSON.
+func runShards(t *testing.T, scenario *Scenario, options Options) []meter.Report {
 	_, environment := startStore(t)
-	options := getSmallOptions(Scenarios[0])
 	const setupTimeout = 15 * time.Second // A shard fails if its setup ends after the start time.
 	options.IsWarm, options.ShardCount, options.RunID, options.StartAt = false, 2, "shared", time.Now().Add(setupTimeout)
-	options.Duration = 2 * time.Second
-	encoded := make([][]byte, options.ShardCount)
+	decoded := make([]meter.Report, options.ShardCount)
 	var group errgroup.Group
-	for index := range encoded {
+	for index := range decoded {
 		group.Go(func() error {
 			shardOptions := options
 			shardOptions.ShardIndex = index
-			reports, err := runAndCollect(t, Scenarios[0], environment, shardOptions)
-			if err == nil {
-				encoded[index], err = json.Marshal(reports[0])
+			reports, err := runAndCollect(t, scenario, environment, shardOptions)
+			if err != nil {
+				return err
 			}
-			return err
+			text, err := json.Marshal(reports[0])
+			return errors.Join(err, json.Unmarshal(text, &decoded[index]))
 		})
 	}
 	if err := group.Wait(); err != nil {
 		t.Fatal(err)
 	}
+	return decoded
+}
+
+func TestShardsShareTheClientsOfAStampede(t *testing.T) {
+	t.Parallel()
+	scenario := Scenarios[slices.IndexFunc(Scenarios, func(s *Scenario) bool { return s.Name == "stampede" })]
+	options := getSmallOptions(scenario)
+	options.WriteRate = 0
+	for index, report := range runShards(t, scenario, options) {
+		if expected := int64(options.Clients/2) * options.Files; report.GetCounts(meter.List).Entries != expected {
+			t.Errorf("shard %d was expected to list %d entries:\n%s", index, expected, report.FormatTable())
+		}
+	}
+}
+
+func TestShardsVerifyEachOthersWritesAndMerge(t *testing.T) {
+	t.Parallel()
+	options := getSmallOptions(Scenarios[0])
+	options.Duration = 2 * time.Second
 	var merged meter.Report
 	var expectedCount, expectedFirstSecond int64
 	var expectedMax float64
-	for _, text := range encoded {
-		var report meter.Report
-		if err := json.Unmarshal(text, &report); err != nil {
-			t.Fatal(err)
-		}
+	for _, report := range runShards(t, Scenarios[0], options) {
 		expectedCount, expectedFirstSecond = expectedCount+report.Summary.Operations, expectedFirstSecond+report.Series[0].Operations
 		expectedMax = max(expectedMax, report.GetCounts(meter.Stat).Max)
 		merged.Merge(&report)
