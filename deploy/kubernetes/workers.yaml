@@ -44,6 +44,7 @@ spec:
   replicas: 3
   podManagementPolicy: Parallel
   # One staleness bound, in which range sync restores a restarted worker's entries and standby copies.
+  # With the Parallel policy, Kubernetes honors it from release 1.34.
   minReadySeconds: 30
   selector:
     matchLabels: {app.kubernetes.io/name: ringcache-worker}
