@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"sort"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -41,9 +42,18 @@ func (h *Holder) GetReadAheadConfig() readahead.Config {
 	return readahead.Config{Lifetime: h.getReadAheadLifetime(), Lead: h.getReadAheadLead(), SectionPages: lanePages}
 }
 
-// ToResult returns r as the result of a planner's task.
-func (r *OpenReply) ToResult() readahead.Result {
-	return readahead.Result{End: r.End, PageCount: r.PageCount, SampleKeys: r.SampleKeys, Age: r.Age}
+// RunPlannerTask sends request for task, and records the outcome in planner. After a success it calls onOpened with the
+// view's end. request can start before task, at a view that exists.
+func (h *Holder) RunPlannerTask(planner *readahead.Planner, task readahead.Task, request *OpenRequest, onOpened func(end string)) {
+	OpenMethod.CallOwner(h.network, request.Hash(), request, h.network.NewDeadline(), func(reply *OpenReply, err error) {
+		if err != nil || task.Start != "" && !metadata.IsEarlierEnd(task.Start, reply.End) {
+			planner.RecordFailure(task)
+			return
+		}
+		sampleKeys := reply.SampleKeys[sort.SearchStrings(reply.SampleKeys, task.Start+"\x00"):]
+		planner.RecordResult(task, readahead.Result{End: reply.End, PageCount: reply.PageCount, SampleKeys: sampleKeys, Age: reply.Age}, h.network.Now())
+		onOpened(reply.End)
+	})
 }
 
 // minStampedePassCount is the number of recorded passes from which a section's clients are worth keeping together.
@@ -99,12 +109,7 @@ func (h *Holder) advanceScan(query metadata.Query, s *scan) {
 	for _, task := range s.planner.PlanTasks(h.network.Now()) {
 		h.network.CountEvent("section_read_ahead")
 		request := &OpenRequest{metadata.Section{Query: query, Start: task.Start, End: task.End}, true, task.PageLimit, task.IsDelayed}
-		OpenMethod.CallOwner(h.network, request.Hash(), request, h.network.NewDeadline(), func(reply *OpenReply, err error) {
-			if err != nil {
-				s.planner.RecordFailure(task)
-				return
-			}
-			s.planner.RecordResult(task, reply.ToResult(), h.network.Now())
+		h.RunPlannerTask(s.planner, task, request, func(string) {
 			if h.scans[query] == s {
 				h.advanceScan(query, s)
 			}

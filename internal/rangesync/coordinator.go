@@ -17,6 +17,8 @@ const (
 	maxProbePrice = 1024
 	// denseFactor is the requested paths per page from which a range is continued. Its holder keeps it from 1 on.
 	denseFactor = 2
+	// growthFactor is the length of the section that continues a dense one, relative to that one.
+	growthFactor = 4
 	// A probe that covers less than a page divided by fragmentDivisor has not earned its LIST.
 	fragmentDivisor = 10
 	// The number of openings in flight grows with each dense result, and shrinks with each sparse one. Every opening is
@@ -38,7 +40,6 @@ type coordinator struct {
 	openings           []*listing.OpenRequest // sorted by Start
 	reportedAt         clock.Time
 	streams            []*stream
-	isPolling          bool
 }
 
 func (s *Syncer) handleReport(_ peer.Address, r *report, reply func(*peer.Empty, error)) {
@@ -71,7 +72,7 @@ func (s *Syncer) handleReport(_ peer.Address, r *report, reply func(*peer.Empty,
 		if c.credit = min(c.credit+r.MissCount/len(r.Samples), 2*maxProbePrice); c.credit >= c.probePrice && len(c.openings) < c.openingLimit {
 			s.network.CountEvent("range_probed")
 			c.credit -= c.probePrice
-			c.open(start, "", max(1, c.holder.GetMaxSectionPages()*c.openingLimit/maxOpeningCount/2))
+			c.openSection(start, max(1, c.holder.GetMaxSectionPages()*c.openingLimit/maxOpeningCount/2))
 		}
 	}
 }
@@ -98,16 +99,9 @@ func (c *coordinator) isCovered(after string) bool {
 	return c.findCoverIn(narrow.getQuery(), after) != nil || c.findCoverIn(wide.getQuery(), path.Key()) != nil
 }
 
-// findOpening returns the opening that starts at start if offset is 0, or the first after start if it is 1.
-func (c *coordinator) findOpening(start string, offset int) *listing.OpenRequest {
-	index, isFound := c.searchOpenings(start)
-	if isFound {
-		index += offset
-	}
-	if index == len(c.openings) || offset == 0 && !isFound {
-		return nil
-	}
-	return c.openings[index]
+func (c *coordinator) hasOpeningAt(start string) bool {
+	_, isFound := c.searchOpenings(start)
+	return isFound
 }
 
 func (c *coordinator) searchOpenings(start string) (index int, isFound bool) {
@@ -121,7 +115,7 @@ func (c *coordinator) chooseStart(key string) (start string, isUncovered bool) {
 	}
 	directory := key[:strings.LastIndexByte(key, '/')+1]
 	for _, candidate := range []string{directory, strings.ToValidUTF8(key[:len(key)-1], ""), key} {
-		if candidate = c.normalizeStart(candidate); c.findCover(candidate) == nil && c.findOpening(candidate, 0) == nil {
+		if candidate = c.normalizeStart(candidate); c.findCover(candidate) == nil && !c.hasOpeningAt(candidate) {
 			return candidate, true
 		}
 	}
@@ -139,17 +133,18 @@ func (c *coordinator) normalizeStart(start string) string {
 
 // continueAt opens the keys after start, which follow a dense range, unless a view has them.
 func (c *coordinator) continueAt(start string, pageLimit int) {
-	if !c.isCovered(start) && c.findOpening(start, 0) == nil {
-		c.open(start, "", min(pageLimit, c.holder.GetMaxSectionPages()))
+	if !c.isCovered(start) && !c.hasOpeningAt(start) {
+		c.openSection(start, min(pageLimit, c.holder.GetMaxSectionPages()))
 	}
 }
 
-func (c *coordinator) open(start, end string, pageLimit int) {
-	if next := c.findOpening(start, 1); next != nil && metadata.IsEarlierEnd(next.Start, end) {
-		end = next.Start
-	}
-	request := &listing.OpenRequest{Section: metadata.Section{Query: c.query, Start: start, End: end}, PageLimit: pageLimit}
+// openSection lists from start, where no opening starts, up to the next opening or for pageLimit pages.
+func (c *coordinator) openSection(start string, pageLimit int) {
+	request := &listing.OpenRequest{Section: metadata.Section{Query: c.query, Start: start}, PageLimit: pageLimit}
 	index, _ := c.searchOpenings(start)
+	if index < len(c.openings) {
+		request.End = c.openings[index].Start
+	}
 	c.openings = slices.Insert(c.openings, index, request)
 	listing.OpenMethod.CallOwner(c.network, request.Hash(), request, c.network.NewDeadline(), func(reply *listing.OpenReply, err error) {
 		index, _ := c.searchOpenings(start)
@@ -183,6 +178,6 @@ func (c *coordinator) extendDenseView(start string, reply *listing.OpenReply) {
 		c.startStream(metadata.Section{Query: c.query, Start: start, End: reply.End})
 	}
 	if !reply.HasUnusedEnd {
-		c.continueAt(reply.End, 4*reply.PageCount)
+		c.continueAt(reply.End, growthFactor*reply.PageCount)
 	}
 }

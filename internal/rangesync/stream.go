@@ -36,19 +36,19 @@ func (c *coordinator) startStream(section metadata.Section) {
 	}
 	config := c.holder.GetReadAheadConfig()
 	s := &stream{planner: readahead.NewPlanner(config), unreached: []metadata.Section{section}, position: section.Start, expiresAt: c.network.Now().Add(config.Lead)}
-	if c.streams = append(c.streams, s); !c.isPolling {
-		c.isPolling = true
+	if c.streams = append(c.streams, s); len(c.streams) == 1 {
 		c.network.AfterFunc(pollInterval, c.pollStreams)
 	}
 }
 
+// pollStreams is scheduled exactly while there is a stream, because only it removes them.
 func (c *coordinator) pollStreams() {
 	now := c.network.Now()
 	c.streams = slices.DeleteFunc(c.streams, func(s *stream) bool { return now >= s.expiresAt || c.network.IsStopped() })
 	for _, s := range c.streams {
 		c.followReaders(s)
 	}
-	if c.isPolling = len(c.streams) > 0; c.isPolling {
+	if len(c.streams) > 0 {
 		c.network.AfterFunc(pollInterval, c.pollStreams)
 	}
 }
@@ -83,15 +83,8 @@ func (c *coordinator) advanceStream(s *stream) {
 		if cover := c.findCover(task.Start); cover != nil && c.network.Now().Sub(cover.StartedAt) < c.holder.GetReadAheadConfig().Lifetime {
 			request.Start = cover.Start // its holder answers without a LIST
 		}
-		listing.OpenMethod.CallOwner(c.network, request.Hash(), request, c.network.NewDeadline(), func(reply *listing.OpenReply, err error) {
-			if err != nil || !metadata.IsEarlierEnd(task.Start, reply.End) && task.Start != "" {
-				s.planner.RecordFailure(task)
-				return
-			}
-			result := reply.ToResult()
-			result.SampleKeys = result.SampleKeys[sort.SearchStrings(result.SampleKeys, task.Start+"\x00"):]
-			s.planner.RecordResult(task, result, c.network.Now())
-			c.addSection(s, metadata.Section{Query: c.query, Start: task.Start, End: reply.End})
+		c.holder.RunPlannerTask(s.planner, task, request, func(end string) {
+			c.addSection(s, metadata.Section{Query: c.query, Start: task.Start, End: end})
 			c.advanceStream(s)
 		})
 	}

@@ -9,7 +9,7 @@ import "github.com/loxbridge/ringcache/internal/rawsocket"
 // server, the larger the batches. A call waits at most one round trip, and a lone caller never does.
 type outbox struct {
 	queued, spare []byte
-	// frameCount counts the frames in queued, and lastFrameCount those of the previous write.
+	// frameCount counts the frames queued since the last writeQueued, and lastFrameCount those that it wrote.
 	frameCount, lastFrameCount int
 	// isWriting gives one goroutine the write side of the stream. It is true while connecting.
 	isWriting               bool
