@@ -51,7 +51,7 @@ func (h *Holder) sendStandbyCopies(v *view, members *ring.Ring, replies []*metad
 	var dirty metadata.Names
 	var excluded []ring.Incarnation
 	var tenureEpochs []uint64
-	var confirmed []int
+	var recipients []int
 	for i, reply := range replies {
 		if reply == nil {
 			reply = &metadata.InstallReply{SkippedCount: v.entryCount / len(replies)}
@@ -60,19 +60,19 @@ func (h *Holder) sendStandbyCopies(v *view, members *ring.Ring, replies []*metad
 			excluded, tenureEpochs = append(excluded, members.Members[i].Incarnation), append(tenureEpochs, reply.TenureEpoch)
 		}
 		if reply.RevokesStandby || reply.IsPartial {
-			confirmed = append(confirmed, i)
+			recipients = append(recipients, i)
 			dirty.AddAll(&reply.Dirty)
 		}
 	}
-	if len(excluded) > len(replies)-len(confirmed) {
+	if len(excluded) > len(replies)-len(recipients) {
 		h.network.CountEvent("standby_partial")
 	}
-	finish := peer.Join(len(confirmed), func(err error) {
+	finish := peer.Join(len(recipients), func(err error) {
 		if err == nil {
 			v.standbyRing = members
 		}
 	})
-	for _, i := range confirmed {
+	for _, i := range recipients {
 		copies[i].ID, copies[i].Dirty, copies[i].Excluded, copies[i].TenureEpochs = v.ID, dirty, excluded, tenureEpochs
 		deadline := h.network.Now().Add(h.config.MaxStaleness / 4)
 		metadata.StandbyMethod.Call(h.network, members.Members[i].Incarnation, copies[i], deadline, func(_ *peer.Empty, err error) { finish(err) })

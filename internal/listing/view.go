@@ -107,7 +107,8 @@ func (h *Holder) scheduleRefresh(v *view, o *opening) {
 	maxLead := staleness * 2 / 3
 	if !o.isOnSchedule && v.IsServed {
 		lead += v.getJitter(staleness / 8)
-	} else if !o.isOnSchedule && v.hasDemand() && v.getDemandEnd(v.PageEnds) == v.End { // readers may still reach the others
+	} else if !o.isOnSchedule && v.hasDemand() && v.getDemandEnd(v.PageEnds) == v.End {
+		// A view that would be cut or dropped is not spread: it waits as long as it can for readers to reach its unused keys.
 		// The burst has slowed this view. With the usual lead, many would be due together, at maxLead.
 		lead = min(duration+staleness/20, staleness/2)
 		lead += v.getJitter(min(maxLead-lead, staleness/2))

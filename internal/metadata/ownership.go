@@ -25,14 +25,16 @@ type epochRecord struct {
 	ring      *ring.Ring
 	adoptedAt clock.Time
 	settledAt clock.Time // 0 until settled
-	// keepsPositions is true if every ring position of the previous epoch remains, so this worker gains no path.
-	keepsPositions bool
-	// departed has this worker and the other positions of the previous epoch that do not remain. Of the paths that this worker
-	// owns, it owned before those that it owns in departed. That is quicker to ask than a large ring. It can be nil.
+	// departed is a ring of this worker and the positions of the previous epoch that do not remain, or nil if this worker's
+	// own position is new. A path that the worker owns in this epoch was its own in the previous one exactly if departed
+	// places it on the worker, which takes fewer scores than the whole previous ring.
 	departed *ring.Ring
 }
 
-// findDeparted returns epochRecord.departed, which is nil unless self has the same position in both rings.
+// keepsPositions reports whether every ring position of the previous epoch remains, so that this worker gains no path.
+func (r *epochRecord) keepsPositions() bool { return r.departed != nil && len(r.departed.Members) == 1 }
+
+// findDeparted returns the epochRecord.departed of current.
 func findDeparted(previous, current *ring.Ring, self ring.Incarnation) *ring.Ring {
 	before, after := previous.FindMember(self), current.FindMember(self)
 	if before == nil || after == nil || *before != *after {
@@ -54,7 +56,6 @@ func (o *ownership) adoptEpoch(current *ring.Ring, hasSkipped bool, now clock.Ti
 		o.epochs = nil
 	} else {
 		record.departed = findDeparted(o.epochs[len(o.epochs)-1].ring, current, o.self)
-		record.keepsPositions = record.departed != nil && len(record.departed.Members) == 1
 	}
 	o.epochs, o.changedAt = append(o.epochs, record), now
 }
@@ -63,7 +64,7 @@ func (o *ownership) settleEpoch(epoch uint64, now clock.Time) {
 	hasGained := false
 	for i := range o.epochs {
 		record := &o.epochs[i]
-		hasGained = record.settledAt == 0 && (hasGained || !record.keepsPositions)
+		hasGained = record.settledAt == 0 && (hasGained || !record.keepsPositions())
 		if record.ring.Epoch == epoch {
 			if record.settledAt, o.changedAt = now, now; hasGained {
 				o.takeoverAt = now

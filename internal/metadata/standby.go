@@ -28,7 +28,7 @@ type StandbyRequest struct {
 	TenureEpochs []uint64
 }
 
-// StandbyMethod goes from a holder to every worker that has confirmed the view.
+// StandbyMethod goes from a holder to every worker that has installed the view, wholly or in part.
 var StandbyMethod = peer.Method[StandbyRequest, peer.Empty]{Name: "standby", IsBulk: true, IsBackground: true}
 
 const (
