@@ -33,6 +33,8 @@ type testCluster struct {
 	ring       atomic.Pointer[ring.Ring]
 	services   map[string]*Service
 	counted    map[string]int64
+	// lastGetPriority holds a store.Priority.
+	lastGetPriority atomic.Value
 
 	mu      sync.RWMutex
 	entries map[object.Path]*testEntry
@@ -81,6 +83,7 @@ func (c *testCluster) ObserveHead(ctx context.Context, path object.Path) (object
 }
 
 func (c *testCluster) ObserveGet(ctx context.Context, path object.Path, options object.GetOptions) (object.GetResult, store.Timing, error) {
+	c.lastGetPriority.Store(store.GetPriority(ctx))
 	result, timing, err := c.Client.ObserveGet(ctx, path, options)
 	timing.Date += c.dateOffset.Load()
 	return result, timing, err

@@ -161,7 +161,7 @@ func (s *Service) observeByGet(ctx context.Context, path object.Path, needed *de
 		options.Conditions.IfNoneMatch = cached.ETag.Quoted()
 	}
 	// ctx cancels the request only until the headers have arrived.
-	bodyCtx, cancelBody := context.WithTimeout(s.ctx, fetchTimeout)
+	bodyCtx, cancelBody := context.WithTimeout(store.WithPriority(s.ctx, store.GetPriority(ctx)), fetchTimeout)
 	detach := context.AfterFunc(ctx, cancelBody)
 	result, timing, err := s.store.ObserveGet(bodyCtx, path, options)
 	if !detach() && err == nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/storetest"
 )
 
@@ -349,6 +350,15 @@ func TestPreloadDoesNotFailWithAnEarlierFetch(t *testing.T) {
 		if err := errors.Join(service.LoadRun(t.Context(), run), service.CheckRun(t.Context(), run)); err != nil {
 			t.Errorf("with an earlier fetch of block %d, the preload returned %v, expected a cached run", blockIndex, err)
 		}
+	}
+}
+
+func TestColdReadKeepsThePriorityOfItsLookup(t *testing.T) {
+	c := startCluster(t, 1)
+	path, _ := c.put("object", 1, 100)
+	_, _, err := c.getHolder(path, 0).Observe(store.WithPriority(t.Context(), store.PriorityOverdue), path, &demand{needsData: true})
+	if priority := c.lastGetPriority.Load(); err != nil || priority != store.PriorityOverdue {
+		t.Errorf("the GET had priority %v and returned %v, expected %v", priority, err, store.PriorityOverdue)
 	}
 }
 

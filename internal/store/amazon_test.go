@@ -21,6 +21,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -271,13 +273,18 @@ func TestFailedHeadNamesItsCause(t *testing.T) {
 
 func TestReadIsRetriedWhileConnectionsAreRefused(t *testing.T) {
 	isolateConfiguration(t)
-	for period, expected := range map[time.Duration]error{time.Hour: nil, time.Nanosecond: object.ErrUnavailable} {
+	for _, test := range []struct {
+		operation string
+		period    time.Duration
+		expected  error
+	}{{"dial", time.Hour, nil}, {"proxyconnect", time.Hour, nil}, {"dial", time.Nanosecond, object.ErrUnavailable}} {
+		operation, period, expected := test.operation, test.period, test.expected
 		client := connectToMock(t, Config{ReconnectPeriod: period}, func(response http.ResponseWriter, _ *http.Request) { sendObjectHeaders(response) })
 		var dialCount atomic.Int32
 		dial := client.transport.DialContext
 		client.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 			if dialCount.Add(1) <= maxFailedAttempts {
-				return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ECONNREFUSED}
+				return nil, &net.OpError{Op: operation, Net: network, Err: syscall.ECONNREFUSED}
 			}
 			return dial(ctx, network, address)
 		}
@@ -336,6 +343,27 @@ func TestTemporaryCredentialsAreRenewedBeforeTheyExpire(t *testing.T) {
 		if token := <-tokens; token != expected {
 			t.Errorf("session token is %q, expected %q", token, expected)
 		}
+	}
+}
+
+// A local clock that is behind takes expired credentials for valid.
+func TestCredentialsThatTheStoreFindsExpiredAreRenewed(t *testing.T) {
+	isolateConfiguration(t)
+	client := connectToMock(t, Config{}, func(response http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("X-Amz-Security-Token") == "1" {
+			sendError(response, http.StatusBadRequest, "ExpiredToken")
+		} else {
+			sendObjectHeaders(response)
+		}
+	})
+	var retrievalCount atomic.Int32
+	client.credentials.source = aws.NewCredentialsCache(aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
+		token := fmt.Sprint(retrievalCount.Add(1))
+		return aws.Credentials{AccessKeyID: "test", SecretAccessKey: "test", SessionToken: token, CanExpire: true, Expires: time.Now().Add(time.Hour)}, nil
+	}))
+	_, firstErr := client.Get(t.Context(), amazonPath, object.GetOptions{})
+	if _, err := client.Head(t.Context(), amazonPath); !errors.Is(firstErr, object.ErrUnavailable) || err != nil {
+		t.Errorf("the requests returned %v and %v, expected ErrUnavailable and nil", firstErr, err)
 	}
 }
 

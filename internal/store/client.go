@@ -63,6 +63,7 @@ type Client struct {
 	direct      directSender
 	regions     *regionResolver
 	signer      *skewSigner
+	credentials *credentialsProvider
 	transport   *http.Transport
 	limiter     *limiter
 	retryBudget *retryBudget
@@ -122,7 +123,7 @@ func newClient(settings Config, options s3.Options, transport *http.Transport) *
 	return &Client{
 		config: settings, sdk: s3.New(options), direct: directSender{options, transport},
 		regions: options.EndpointResolverV2.(*regionResolver), signer: options.HTTPSignerV4.(*skewSigner), transport: transport,
-		limiter: newLimiter(), retryBudget: newRetryBudget(),
+		credentials: options.Credentials.(*credentialsProvider), limiter: newLimiter(), retryBudget: newRetryBudget(),
 	}
 }
 

@@ -3,7 +3,9 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -11,7 +13,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/credentials/endpointcreds"
+	"github.com/aws/smithy-go"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -44,16 +48,37 @@ func loadAWSConfig(ctx context.Context, settings Config) (aws.Config, error) {
 	if err != nil {
 		return awsConfig, fmt.Errorf("load the AWS configuration: %w", err)
 	}
-	awsConfig.Credentials = credentialsProvider{awsConfig.Credentials}
+	awsConfig.Credentials = &credentialsProvider{source: awsConfig.Credentials}
 	return awsConfig, nil
 }
 
 // credentialsProvider reports a failure as object.ErrUnavailable. The SDK's error holds the response of STS or of the
 // container's endpoint, which convertError would take for the store's.
-type credentialsProvider struct{ source aws.CredentialsProvider }
+type credentialsProvider struct {
+	source aws.CredentialsProvider
+	// nextDiscardAt is a clock.Time.
+	nextDiscardAt atomic.Int64
+}
+
+func isExpiredTokenCode(code string) bool {
+	return code == "ExpiredToken" || code == "TokenRefreshRequired"
+}
+
+// discardIfExpired drops the cached credentials if err says that they have expired, once a second at most. The cache
+// expires them by the local clock, which can be behind the store's.
+func (p *credentialsProvider) discardIfExpired(err error) {
+	apiError, ok := errors.AsType[smithy.APIError](err)
+	cache, isCached := p.source.(*aws.CredentialsCache)
+	if !ok || !isCached || !isExpiredTokenCode(apiError.ErrorCode()) {
+		return
+	}
+	if dueAt, now := p.nextDiscardAt.Load(), clock.Now(); int64(now) >= dueAt && p.nextDiscardAt.CompareAndSwap(dueAt, int64(now.Add(time.Second))) {
+		cache.Invalidate()
+	}
+}
 
 // Retrieve implements aws.CredentialsProvider.
-func (p credentialsProvider) Retrieve(ctx context.Context) (aws.Credentials, error) {
+func (p *credentialsProvider) Retrieve(ctx context.Context) (aws.Credentials, error) {
 	retrieved, err := p.source.Retrieve(ctx)
 	if err != nil && ctx.Err() == nil { // a read retries its own timeout
 		err = object.ErrUnavailable.Withf("get the credentials for the store: %v", err)

@@ -74,7 +74,7 @@ func convertError(err error) *object.Error {
 	switch {
 	case status == http.StatusBadRequest && isThrottleCode:
 		return object.ErrThrottled.Withf("%s", cause)
-	case status == http.StatusBadRequest && (code == "ExpiredToken" || code == "TokenRefreshRequired" || code == "RequestTimeout" || code == "BadDigest"),
+	case status == http.StatusBadRequest && (isExpiredTokenCode(code) || code == "RequestTimeout" || code == "BadDigest"),
 		status == http.StatusForbidden && code == skewErrorCode:
 		// These concern this process's request. A client of the cache would take them for a fault of its own.
 		return object.ErrUnavailable.Withf("%s", cause)

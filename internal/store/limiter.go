@@ -44,7 +44,8 @@ func WithPriority(ctx context.Context, priority Priority) context.Context {
 	return context.WithValue(ctx, priorityKey{}, priority)
 }
 
-func getPriority(ctx context.Context) Priority {
+// GetPriority returns the priority of the store requests of ctx.
+func GetPriority(ctx context.Context) Priority {
 	if priority, ok := ctx.Value(priorityKey{}).(Priority); ok {
 		return priority
 	}

@@ -75,7 +75,7 @@ func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, t
 	var bucket *PrefixLimiter
 	if !c.config.IsUnlimited {
 		bucket = c.limiter.getPrefix(path.TopPrefix())
-		if err := c.limiter.acquire(ctx, bucket, getPriority(ctx), isRetry); err != nil {
+		if err := c.limiter.acquire(ctx, bucket, GetPriority(ctx), isRetry); err != nil {
 			return nil, object.ToError(err)
 		}
 	}
@@ -97,6 +97,7 @@ func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, t
 		return current, nil
 	}
 	failure := convertError(current.err)
+	c.credentials.discardIfExpired(current.err)
 	switch {
 	case c.regions.learnRegion(path.Bucket(), getResponse(current.err)):
 		// Like a throttled request, it was not applied and its caller sends it again. The rate limit stays as it is.
@@ -106,7 +107,7 @@ func (c *Client) sendOnce(ctx context.Context, op operation, path object.Path, t
 	case failure.Is(object.ErrThrottled):
 		c.counters.throttled.Add(1)
 		if bucket != nil {
-			bucket.RecordThrottle(getPriority(ctx))
+			bucket.RecordThrottle(GetPriority(ctx))
 		}
 	case !failure.Is(object.ErrInternal):
 		c.retryBudget.addTokens(retryBudgetPerAnswer)
@@ -123,7 +124,7 @@ func (a *attempt) hasTimedOut() bool { return errors.Is(context.Cause(a.ctx), er
 
 func (a *attempt) hasFailedToConnect() bool {
 	failure, ok := errors.AsType[*net.OpError](a.err)
-	return ok && failure.Op == "dial" && !a.hasTimedOut()
+	return ok && (failure.Op == "dial" || failure.Op == "proxyconnect") && !a.hasTimedOut()
 }
 
 // canRetry reports whether a read may continue after its failedCount-th failure. A timeout needs no budget: the
