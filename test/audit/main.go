@@ -6,6 +6,7 @@
 //	go run ./test/audit -scenario overlap -workers 5
 //	go run ./test/audit -scenario ordered
 //	go run ./test/audit -scenario prefixes
+//	go run ./test/audit -scenario rolling
 package main
 
 import (
@@ -30,7 +31,7 @@ import (
 
 var (
 	duration       = flag.Duration("duration", 170*time.Second, "length of the load; the default is one pass of the fault schedule")
-	scenarioName   = flag.String("scenario", "general", "general; takeover for single faults right after writes to range-synced keys; overlap for several faults during refreshes; ordered for jobs in key order and after one listing; prefixes for a top-level prefix per key")
+	scenarioName   = flag.String("scenario", "general", "general; takeover for single faults right after writes to range-synced keys; overlap for several faults during refreshes; ordered for jobs in key order and after one listing; prefixes for a top-level prefix per key; rolling for rapid restarts during refreshes")
 	basePort       = flag.String("base-port", "0", "first port of the cluster; 0 picks free ports")
 	workerCount    = flag.String("workers", "4", "worker count, at least 2, and 4 for overlap")
 	stalenessBound = flag.Duration("staleness-bound", 30*time.Second, "the cluster's staleness bound")
@@ -52,6 +53,7 @@ var scenarios = map[string]scenario{
 	"overlap":  {newOverlapGroups, newOverlapFaults, []string{"standby_partial", "standby_served", "standby_revoked", "install_skipped_path"}},
 	"ordered":  {newOrderedGroups, newOrderedFaults, []string{"range_read_ahead", "range_dense", "observation_dropped"}},
 	"prefixes": {newPrefixGroups, newOrderedFaults, []string{"range_widened", "range_read_ahead", "range_dense", "observation_dropped"}},
+	"rolling":  {newRollingGroups, newRollingFaults, []string{"moved_path_confirmed", "version_handed_over", "watch_transferred", "standby_partial", "range_adopted"}},
 }
 
 func main() {
