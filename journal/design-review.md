@@ -97,3 +97,29 @@ Found at `7622370` and left alone, because a change to the workers needs the lon
 - `Entries.IsAscending` is a second pass over each share, under the node's lock. Its cost was not measured.
 - `writethrough.guessVersion` sends both a peek and a stat while a prefix is being overwritten, and reads the score up to three times.
 - `nodehost/listpacer.go` remains a third LIST pacer; the design review found merging it no simpler.
+
+## Review after the work on restarts and large rings
+
+A model that wrote none of the code read `rangesync`, `listing` and `metadata` from `d3e8955` on, and everything from `def1324` on.
+`duplicates` finds no pair that these commits add, `deadcode` finds nothing unreachable in the product, the longest product file has 354 lines,
+and every new test asserts a result.
+
+| Finding | Change |
+|---|---|
+| Streams and scans each sent a planner's tasks and recorded the outcome | `Holder.RunPlannerTask` |
+| `coordinator.isPolling` and `epochRecord.keepsPositions` can be derived | Removed; a method |
+| `findOpening` took 0 or 1 to select between two searches, and the end passed to `open` was always empty | `hasOpeningAt`, `openSection` |
+| Members with a partial install get standby copies, but a variable and a comment still called them confirmed | Renamed and rewritten, with three other comments |
+| The priority of an overdue miss travels in a context, and a cold GET made a new context. The simulator passes it as an argument, so it could not notice. | The GET inherits it |
+
+1,500 seeds have the same 14,247,549 events before and after the first four.
+
+The reading missed the one wrong answer in these commits, which the audit found: an install of an older epoch took a moved path that
+is not in its share for absent, and confirmed that. The check of `confirmVersion` had asked whether an equal observation may confirm, and not
+whether the caller has an observation.
+
+Left as they are:
+
+- `scheduleRefresh` has four adjustments of one lead, in fractions of the staleness bound that were chosen by measurement.
+- `isOverdue` names both a LIST that must end and a miss that has waited for 5 s.
+- `Store.RunBesideHits` compares a share with `maxInlineMessageSize`, so one constant decides two things.

@@ -130,3 +130,24 @@ redirect to the bulk lane or an absent path. A result with no head needs a call 
 response. This reading also excluded: a context that is done while its `Err` is nil; an error frame that decodes to nil; a
 retry loop that returns nil with a redirect's result; two writers on one connection's buffers; and the frame types and
 flags that changed in the commits around the failing build.
+
+## Error headers, clock skew, reconnects and the restart interval
+
+The commits from `def1324` on were read against the source of the AWS SDK, minio-go, `net/http` and the StatefulSet controller, and the
+Kubernetes changelog. They add the skew correction and the cause of a failed HEAD that the previous review had left out.
+
+| Assumption | Source | Change |
+|---|---|---|
+| `minReadySeconds` spaces the restarts of the workers | With `podManagementPolicy: Parallel` the controller ignored it until 1.34 (kubernetes/kubernetes pull request 130909). A disruption budget counts ready pods, so a node drain does not wait either. | Stated in the manifest and in `deployment.md`. No pod has run. |
+| Signing with the store's time makes the local clock irrelevant | `aws.CredentialsCache` expires temporary credentials by the local clock, so one that is over a minute behind keeps an expired token | `ExpiredToken` discards the cached credentials |
+| A failed connection is a `net.OpError` with the operation `dial` | Behind a proxy, `net/http` wraps it in one with `proxyconnect` | Both count |
+
+### Checked, with no change
+
+| Topic | Finding |
+|---|---|
+| Skew | The threshold of 4 minutes is the SDK's. A 403 proves that a mutation was not applied, so it may be sent again. The SDK distrusts the `Date` of a response that has `Age`, and the client does not; the next rejection would correct a wrong offset. |
+| Error headers | The Go SDK reads neither `x-amz-error-code` nor `x-amz-error-message`, and minio-go reads only its own pair, so they change no retry of those clients. A 304 has none. |
+| LIST | A request has a continuation token or `start-after`, never both. A refresh closes a gap only up to the last key of a truncated page, or to the end of a complete listing. |
+| Shared timers | They are never early: the monotonic clock that fires them advances no faster than `CLOCK_BOOTTIME`. |
+| Writes from the event goroutine | `RawConn.Write` with a callback that returns true does not wait, and a failed `sendto` counts as 0 bytes. Read without the kernel's source. |
