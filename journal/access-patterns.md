@@ -96,3 +96,20 @@ shuffled reads of 10 datasets takes 15 to 27% more LISTs.
 
 Forwarding the misses of every coordinator that expires without a probe would close them. It was not built: a few configuration
 files would then start bucket-wide probes beside ordinary datasets, and list those a second time.
+
+## Readers that arrive after the install
+
+`TestOverload/P5/ManyReadersShareStoreRequests` failed in 4 of 31 runs of a race build on 2 cores with 4 busy processes, with 134 to 494 HEADs. Its 1,000 clients then take
+a minute or more for one pass, and move through the keys together. I guessed that the handover from the listing was too slow on such cores. Traces showed
+that it took under a second. In all four traces with HEADs, a refresh had cut the view where its demand ended at the previous install, a period earlier. The readers had
+reached the rest since, and it expired while in use. A view without demand at its install was dropped in the same way.
+
+A refresh now also asks the holder's own sample whether those keys are in use. In a script that widens its reads from 200 or 450 keys to 1,000, the HEADs fell from 148 and 67
+to 0 on one worker, and from 246 and 77 to 0 and 18 on three. On 20 workers they fell from 152 and 64 to 49 and 0.
+
+The test then failed in 1 of 36 runs. That run shared its cores with the fault suite too, and took 117 s. The readers reached the cut keys only after the refresh, and their first
+batches after the expiry took 133 HEADs in the 0.9 s before probes were installed.
+
+Since `0017252`, a view that would be cut or dropped decides as late as it can. In 15 more runs, at a load average of up to 290 and seven of them with 6 busy processes,
+12 passed, with at most 42 requests and 6 HEADs. The other three **failed** on the test's 3-minute timeout; the slowest that passed took 186 s with its setup.
+Readers that arrive after the expiry still send a batch of HEADs before the first probe.

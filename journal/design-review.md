@@ -98,6 +98,9 @@ Found at `7622370` and left alone, because a change to the workers needs the lon
 - `writethrough.guessVersion` sends both a peek and a stat while a prefix is being overwritten, and reads the score up to three times.
 - `nodehost/listpacer.go` remains a third LIST pacer; the design review found merging it no simpler.
 
+Since then, the preload waits through `flight.wait`, which every other user of a flight already did. `guessVersion` reads the score once, and keeps its peek
+([write-through.md](write-through.md#the-peek-before-the-stat)).
+
 ## Review after the work on restarts and large rings
 
 A model that wrote none of the code read `rangesync`, `listing` and `metadata` from `d3e8955` on, and everything from `def1324` on.

@@ -90,3 +90,31 @@ The cause of the 503 is not established, because the response to a HEAD has no e
 worker had shed 8 native calls in 5 minutes of that run, and reading found no other path to a 503 within 2 s. Such a refusal is wrong after a
 takeover in any case, so workers now make none for 10 s after a ring change. Against that guess, 42 more isolations on the earlier code, the first
 few on even busier cores, failed no read. One passing run does not show that the fault is gone: it occurred in 1 of the 66 pauses and partitions of one run, and in none of the 132 at `648e8a6`.
+
+## The HEAD that got a 503
+
+A failed HEAD now has `x-amz-error-code` and `x-amz-error-message`, as the responses of S3's website endpoints do. MinIO sends
+`x-minio-error-code` and `x-minio-error-desc`, and S3's REST endpoints nothing. The store client puts either pair into its message and still classifies by
+status, so that the emulator, which shares the cache's server, behaves as S3 does. `verify` and the fault suite print that message.
+
+These are the paths to a 503 for a HEAD during a takeover or a partition, found by reading:
+
+| Path | Real? | Change |
+|---|---|---|
+| The owner's connections to the store are refused, and only its own | Yes: 21 to 33 reads failed in each of 6 injections | None fails in 6, and the slowest takes 6.2 s ([store-client.md](store-client.md#refused-connections)) |
+| The router's 2 s for refusals counted from the first failure of any kind, so one refusal could fail a request that had waited for a takeover | Yes, in a test | Only a request with nothing but refusals fails after 2 s |
+| A gateway refuses the backlog of a takeover | Yes, by reading: it was never told of ring changes | It is told ([overload.md](overload.md#ring-changes)) |
+| A worker refuses the backlog of a takeover that took a store lease, which starts when the 10 s without refusals end | Yes, by reading | The same |
+| Held calls fill a worker's 32,768 calls in flight for over 2 s, or an endpoint's 16,384 requests | Yes, past those limits | None |
+| A proxy accepts one worker's connections to the store and resets them | Yes: it looks like a failing store | None |
+| A relay, a sync or a lookup times out, or a rerouted request does | Only after 30 s | None |
+| A stopping worker answers "closed" | No: its servers close first | None |
+| The object changes 16 times during one HEAD | Not seen | None |
+
+The HEAD that failed was for a large key, as one read in 200 is, so I suspected the last row. That was wrong, or is very rare: with ten times the
+reads and writes of large keys, no read started over even three times. Those were 102 partitions of five kinds, 66 on 2 cores and 36 on 4 cores
+that were shared with 8 busy processes and two race builds. No read failed, and there was no violation in 981,081 requests. Both runs **failed** other limits:
+in the first, a worker's descriptors grew from 212 to 327 in 7 minutes, and in the second, 15 partitions had a read of 3 to 4.9 s.
+
+So the cause of that one 503 stays unconfirmed. Its worker's backlog after the takeover is still the likeliest. The first two rows do not
+fit: the store was reachable, and no read of that injection took over 2.07 s.

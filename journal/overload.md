@@ -90,3 +90,19 @@ the worker was then 93% idle while the client had 230,000 goroutines.
 Ring queries now skip the queue, and the batches and large reads of a router share 4,096 extra goroutines. With both, the test
 takes 4.2 s with a 2 s pause, and 14.2 s with a 12 s pause. I did not time them apart; each has its own test. 200,000 goroutines
 that call `Stat` themselves still get only 60,000 calls a second from one worker, but are back at that rate right after a pause.
+
+## Ring changes
+
+The backlog of a takeover must not be refused, so each ring change suspended refusals for 10 s. A ring that changed more often, as in a
+rolling restart, then never shed load. The suspension also missed gateways, and the backlog of a takeover that waits 10 s for a store lease.
+
+| Option | Outcome |
+|---|---|
+| Refuse only while the delay is not falling | Not built. With a bounded number of callers, a backlog has a constant delay until it ends. |
+| Suspend in proportion to the share of paths that moved | Not built. Callers block on a dead worker whatever its share, so the whole load is backlog. |
+| Serve the first 10 s of every overload | Not built. It needs no signal, but delays shedding in a steady ring too. |
+| **Serve the first 10 s of an overload that begins with a ring change** | Kept. "With" is from 2 s before the change to 15 s after it. |
+
+An overload is detected as before, also while nothing is refused, so a later ring change cannot renew its 10 s. In the controller's test, with a
+change every 4 s, a standing queue is refused after 11 s instead of never, and after 1 s if it preceded the changes. Backlogs of 3 s after each change are
+never refused. This was not measured on a cluster.

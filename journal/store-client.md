@@ -37,3 +37,24 @@ was not built, because the SDK is what makes other stores, regions and credentia
 Every retry first drew on one budget. In the fault suite a 5 s store pause then failed about 1% of the benchmark's reads:
 all misses timed out together after 2 s, and only the first 200 could retry. Retries after a timeout now need no budget,
 since their timeouts double.
+
+## Clock skew
+
+The SDK corrects skew in its retry middleware, which this client removes. With the emulator's clock 20 minutes ahead, a worker refused to start and
+named the cause. After a step of 20 minutes, running workers answered `RequestTimeTooSkewed`, which blames the client's clock, or `AccessDenied` for
+a HEAD, and then lost their leases: 5,547 errors in 45 s of `verify`, and no violation.
+
+Now a rejection for skew, or any 403 to a HEAD, whose `Date` is over 4 minutes from the signing time sets the offset of later signatures. The request counts
+as throttled, so reads and write-throughs send it again. Three runs of `verify`, with the store 20 minutes ahead, 20 behind, and stepped three times, checked
+629,635 requests with no violation and no error through the cache. Two of `verify`'s own direct writes failed at the steps, with a message that names the clock.
+
+The rule for attributes compares Last-Modified with the store's `Date`, so it needed no change. `If-Modified-Since` is ignored if it is in the endpoint's future,
+so with a store that is ahead, a new object gets 200 where the store would send 304. Temporary credentials expire by the local clock, so a review found that a worker which is
+behind would sign with expired ones. They are now discarded when the store says so. The requests until then fail, for up to one poll of the ring document, 2 s.
+
+## Refused connections
+
+A read failed after four attempts, which take a second if connections are refused. A worker that alone cannot reach the store needs 5 to 7 s to leave the ring, so its
+misses failed meanwhile. The fault suite had only dropped packets. A worker now sends a read again for 12 s while it cannot connect, outside the retry budget,
+since those attempts do not reach the store. The cost is that reads fail after about 13 s instead of 1 s if the store is down for everyone.
+Commands keep the short limit, so a wrong endpoint fails at once. Resets after a connection are left as they were: retrying them would add load to a failing store.

@@ -79,3 +79,22 @@ S3 recommends a checksum on every upload: a header if it is known beforehand, el
 to 256 KiB are in memory before they are sent, and get `Content-MD5`, which parts accept too and which needs no declaration
 at CreateMultipartUpload. Larger ones stream. A header would serialize the two transfers, and a trailer needs an algorithm
 declared for the whole upload, each part's checksum at completion, and a store that decodes it. Neither was built.
+
+## The peek before the stat
+
+While a prefix is being overwritten, a write peeks and then stats. Dropping the peek was rejected: a stat does not say whether the path was cached, and the
+score must count only unknown paths. If every stat raised it, overwrites of cached paths would keep the new paths among them paying a HEAD. If none
+did, a few new paths would end the stats, and with them the demand that keeps range sync going. A mutation runs at its path's owner, so the peek is
+a local read. The score is now read once. My first simplification also let a stat wait for an owner that had not answered the peek; that case has a test now.
+
+## New paths were not slower
+
+`bench write-latency` had shown new paths 0.1 to 0.8 ms slower at `cff6369` than at `130a4d9` in three of three pairs. It was noise. One process
+sent 4 KiB PUTs to four clusters and their stores in random order, with no store latency, on 4 cores of a busy machine. Added at the median, in µs,
+for 1,562 to 1,859 PUTs each:
+
+| `d3e8955` | `130a4d9` | `cff6369` | With one read of the score |
+|---|---|---|---|
+| 994, 899, 876 | 726, 659, 642 | 724, 653, 636 | 712, 657, 637 |
+
+Five more pairs of the benchmark, on 2 cores, had the newer code slower in two and faster in three, with differences from -0.6 to 2.0 ms.
