@@ -28,6 +28,10 @@ With pages of 300 keys, these changes together took ten restarts from 7.0 and 9.
 Confirming is safe because it is two existing steps: the adoption of a previous version, which must be usable at that moment, and then the
 merge of an equal observation, which needs no floor.
 
+The first version also confirmed *absent* for a path that the share omitted. The independent review showed that this breaks P3: the share of
+an earlier epoch omits every path that the worker has gained since, so a new file stayed absent for 35 s. 150,000 simulator seeds had
+not found it. Only listed keys are confirmed now.
+
 ## Scheduling
 
 Slowest read in seconds, pages of 1,000. Each row includes the ones above it.

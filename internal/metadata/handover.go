@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"slices"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -39,6 +40,9 @@ const (
 	maxHandoverCredit = 4096
 	handoverReward    = 16
 )
+
+// maxHandoverBatchSize keeps one call to a few milliseconds of the source's event loop.
+const maxHandoverBatchSize = 2048
 
 // handoverSource is a worker that has made an offer. The queries that arrive during one call to it share the next.
 type handoverSource struct {
@@ -97,8 +101,11 @@ func (o *Owner) requestHandover(path object.Path, now clock.Time, done func(isAd
 
 // callSource has no short timeout: a busy worker still answers sooner than a throttled store, and a failed one leaves the ring.
 func (o *Owner) callSource(source *handoverSource) {
-	queries := source.unsent
-	if source.unsent, source.isCalling = nil, len(queries) > 0; !source.isCalling {
+	// The latest queries go first, so that a miss does not wait for all the paths of the refreshes in flight.
+	remainingCount := max(len(source.unsent)-maxHandoverBatchSize, 0)
+	queries := slices.Clone(source.unsent[remainingCount:])
+	clear(source.unsent[remainingCount:])
+	if source.unsent, source.isCalling = source.unsent[:remainingCount], len(queries) > 0; !source.isCalling {
 		return
 	}
 	request, sentAt := &handoverRequest{Epoch: o.ownership.epochs[0].ring.Epoch - 1}, o.network.Now()

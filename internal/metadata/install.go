@@ -298,7 +298,8 @@ func (i *installation) mergeListed(path object.Path, e *entry, version object.Fi
 	if i.isPartial {
 		if since := i.ownership.getOwnedSince(path.Hash()); since == 0 || since >= w.ownedBefore {
 			i.network.CountEvent("install_skipped_path")
-			if i.skippedCount++; since != 0 && w.RefreshedEntryCount > 0 {
+			// An omission confirms nothing: the key can be in the share of its previous owner.
+			if i.skippedCount++; since != 0 && w.RefreshedEntryCount > 0 && version.Exists() {
 				i.moved = append(i.moved, movedPath{path.Clone(), version})
 			}
 			return

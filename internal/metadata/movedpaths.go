@@ -42,5 +42,6 @@ func (o *Owner) confirmVersion(w *Watch, moved movedPath) bool {
 		return false
 	}
 	o.network.CountEvent("moved_path_confirmed")
+	defer o.sendRevocations()
 	return o.merge(moved.path, e, moved.version, w.StartedAt, now) != nil
 }

@@ -102,3 +102,28 @@ func TestScriptOnlyMissThatWaitedThroughTakeoverIsOverdue(t *testing.T) {
 		t.Errorf("%d of 2 misses were overdue, expected the first only", s.branchCounts["miss_overdue"])
 	}
 }
+
+// The refresh lists the new key in the share of its owner, which leaves without it. The heir installs its own share after the takeover.
+func TestScriptShareOfEarlierEpochConfirmsNoAbsence(t *testing.T) {
+	s := newStandbyScript(t)
+	created := s.addKeyOwnedBy(s.directory+"created", s.visitor, s.owner, s.heir)
+	for _, name := range []string{"demand1", "demand2"} {
+		k := s.addKeyOwnedBy(s.directory+name, s.holder)
+		s.putDirectly(k)
+		s.stat(k)
+	}
+	s.list(newQuery(s.directory, "")) // under a served view, the heir's answer from its standby copy becomes an entry
+	s.openRangeView("")
+	s.putDirectly(created)
+	s.applyEffect(effectDrop, matchRequest("install-range", s.owner))
+	listCount, release := s.traffic.storeRequests[storeList], s.hold(matchRequest("install-range", s.heir))
+	s.waitUntil("the refresh starts", 30*time.Second, func() bool { return s.traffic.storeRequests[storeList] > listCount })
+	s.wait(500 * time.Millisecond)
+	s.applyEffect(effectDrop, matchResponse(storeList)) // an early refresh would replace the entry
+	s.owner.process.drain()
+	s.waitUntilSettledWithout(s.owner)
+	s.expectStoreRequests(0, created)
+	release()
+	s.wait(20 * time.Second)
+	s.stat(created)
+}

@@ -281,6 +281,8 @@ var removals = []removal{
 	removeRule("A LIST from before a takeover confirms only an equal version", "metadata/movedpaths.go",
 		"return o.merge(moved.path, e, moved.version, w.StartedAt, now) != nil", "return o.setEntry(moved.path, e, o.getRecordedVersion(e), w.StartedAt, now) != nil",
 		" || state.version != moved.version", " || e == nil"),
+	removeRule("An omission confirms no moved path", "metadata/install.go",
+		" && version.Exists() {", " {"),
 	removeRule("A handover keeps the version's age", "metadata/handover.go",
 		"-clock.AddDrift(reply.Versions[i].Age)", "0"),
 }
