@@ -57,6 +57,24 @@ The tuning of the middle rows was guesswork, and the fifth row's tenth was luck.
   shortened the cycle by the oldest request's age, which is the same everywhere in an overload. The queue's length is not.
 - The reads over 15 s were all at two or three holders, whose own LISTs had halved their rate and then took half of the rest.
 
+## Real processes
+
+30 workers, the emulator and the generator on 4 cores of a busy machine, `def1324` and `0017252` at the same time on cores that
+they swapped each round. Both binaries assume a limit of 350 requests/s and 72 lanes. The scenario is `bench worker-death --files 1200000
+--rate 0 --clients 1500` with a command as its fault. No run had a wrong answer or a failed request.
+
+| Fault | Slowest read before, s | After | Thousand operations/s before | After |
+|---|---|---|---|---|
+| 3 killed | 11.6, 12.7, 15.1 | 12.0, 12.1, 11.8 | 58, 59, 36 | 53, 61, 34 |
+| 10 restarts | 10.2, 11.8, 13.0 | 6.4, 6.1, 0.7 | 62, 56, 34 | 95, 77, 51 |
+| 2 paused for 15 s, then 10 restarts | 13.4, 12.5, 14.9 | 12.0, 13.0, 14.4 | 19, 43, 42 | 22, 47, 36 |
+
+Only the plain restarts gained clearly. The third round was starved of CPU, which also explains its 0.7 s. In the last row the pause's own
+takeover sets the figure, and the old code did better than the 23 s that it had with 720 lanes. Two earlier single runs of the new code gave 13.7 s
+for the first row and 15.7 s for the last.
+
+With 3 workers the gaps do not occur: both versions sent at most 46 HEADs in the third minute after a cold start.
+
 ## What failed
 
 | Attempt | Result |
