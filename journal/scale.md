@@ -45,7 +45,7 @@ throughput. 30 crashes were no better (45 s against 39 s), and a rolling restart
 - Any second epoch made every holder refresh early. The estimate is now the share of paths that have lost both owner and
   heir. In the simulator, 100 workers with 10 restarts in 40 s took 862 LISTs and 313 HEADs instead of 1,401 and 521. This
   came after the run on 300 machines.
-- The stampede's one generator had printed nothing when its 100 s timeout ended it.
+- The stampede's one generator had printed nothing when its 100 s timeout ended it. [ring-size.md](ring-size.md) has the cause.
 
 A tenth failing within 15 s needs standby copies for views that are installed while an epoch is unsettled, and a rate
 limiter whose shares follow demand. [simultaneous-failures.md](simultaneous-failures.md) continues from here.
