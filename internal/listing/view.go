@@ -97,7 +97,8 @@ func (h *Holder) scheduleRefresh(v *view, o *opening) {
 	now, staleness := h.network.Now(), h.config.MaxStaleness
 	duration := now.Sub(v.startedAt)
 	if !v.IsServed && v.End != "" && v.pageCount < lanePages {
-		duration = duration * lanePages / time.Duration(v.pageCount) // the refresh can absorb a longer section
+		// The refresh can absorb a longer section. The limit keeps a throttled store from getting more refreshes.
+		duration = min(duration*lanePages/time.Duration(v.pageCount), duration+staleness/16)
 	}
 	lead := 2*duration + staleness/20
 	if o.queuedAt != 0 {
