@@ -104,3 +104,13 @@ allows 3. The price is paid when several workers really lose the store: they are
 
 A script with readers that arrive late showed both. A one-page section planned its lead for one page, then absorbed four more, and expired
 before the install. And a view without demand was dropped at its jittered refresh time, up to 20 s before it had to decide.
+
+The first fix scaled such a section's duration to a full lane. On a throttled store that put every short section at the longest lead. Ten real
+workers with `--store-request-rate 350`, a tenth of what they assume, were still not warm after 105 s with either version, and the new one was
+slower in three of three pairs ([final-measurements.md](final-measurements.md)). The extra lead is now limited, which in the simulator saves about 9% of
+the requests in the next minute (four seeds). That collapse is bistable: in the simulator only the old code stayed in it, and three real runs of the new
+code on starved cores were warm within 40 s.
+
+Its cause is that 72 lanes for each holder queue in a limiter that admits 17 LISTs a second, so views are old when they are installed. Fewer lanes while
+pages take over 0.5 s warmed one real run about 10 s sooner. It was not kept, because a store whose LISTs are slow without a queue needs those lanes;
+the holder would have to learn the time that a LIST waited in the limiter.
