@@ -107,7 +107,7 @@ before the install. And a view without demand was dropped at its jittered refres
 
 The first fix scaled such a section's duration to a full lane. On a throttled store that put every short section at the longest lead. Ten real
 workers with `--store-request-rate 350`, a tenth of what they assume, were still not warm after 105 s with either version, and the new one was
-slower in three of three pairs ([final-measurements.md](final-measurements.md)). The extra lead is now limited, which in the simulator saves about 9% of
+slower in three of three pairs ([final-measurements.md](final-measurements.md)). The extra lead is now limited, which in the simulator saves about 7% of
 the requests in the next minute (four seeds). That collapse is bistable: in the simulator only the old code stayed in it, and three real runs of the new
 code on starved cores were warm within 40 s.
 
