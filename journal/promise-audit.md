@@ -225,3 +225,83 @@ complete runs on `cff6369`, which had no violation. The audit is no test of faul
 | The batches' limit counts held stats; the error of a rejected PUT depends on the bytes sent; a test's peer reads have no timeout; 15 s for a shard's setup | As strict |
 | 1,000 readers with a staleness bound that they never reach, and a limit of 20 requests instead of 100 | Weaker: expiry is where that test had found a fault. Not applied. |
 | The simulator's check of each share no longer includes the section's bounds (28350d9) | Weaker than in 95379be. Restored in 9fa9cef. |
+
+## After the confirmation of moved paths
+
+No scenario restarted workers quickly enough for most takeovers to overlap a refresh. `-scenario rolling` terminates or kills
+one worker after another, 1.5 to 5 s apart and about 24 times, with every LIST response held for 0.65 s. A job stats 30,000 keys shuffled,
+2,000 a second, and changes 100 a second, half of them directly. Two more groups, one of them listed, change around each restart.
+
+| Promise of the documents | Check |
+|---|---|
+| P1 to P5, as in the first table | As there, now also on moved paths that an earlier LIST has confirmed |
+| No read of the Go client fails in a crash, a pause or a rolling restart | Failures are violations, except in `general`, where they are counted |
+| Delays: about 1 s for a crash, 1.6 s for a pause, 11 s for several workers, 14 to 19 s for half of a busy ring | Printed, and compared below |
+| Workers can be upgraded and downgraded one at a time | `-other-binary` with def1324 |
+| Refused store connections, self-drain, a skewed clock, expired credentials, shedding during ring changes | Read only. One run shed 13 calls, and the others none. |
+
+Each run had 4 cores of a shared machine, whose load average was 75 to 120 after the runs on bd54ae7. `overlap` had 5 workers.
+
+| Commit | Scenario | Observations | Writes applied / rejected / unknown | `moved_path_confirmed` | Violations |
+|---|---|---|---|---|---|
+| 125874e | `general` | 1,623,956 | 39,761 / 617 / 54 | 2,635 | 0 |
+| 125874e | `ordered` | 578,130 | 196,078 / 815 / 27 | 9,988 | 0 |
+| 125874e | `prefixes` | 1,316,621 | 132,226 / 184 / 21 | 8,365 | 0 |
+| 125874e | `takeover` | 8,464,897 | 29,582 / 290 / 409 | 2,751 | 0 |
+| 125874e | `overlap` | 3,836,036 | 23,931 / 573 / 50 | 12,528 | 0 |
+| 125874e | `rolling` | 1,045,679 | 60,134 / 1,335 / 514 | 32,084 | 0 |
+| 125874e | `general`, mixed | 2,060,807 | 48,507 / 646 / 68 | 971 | 0 |
+| 125874e | `ordered`, mixed | 577,227 | 195,911 / 885 / 63 | 5,637 | 0 |
+| 125874e | `prefixes`, mixed | 1,117,721 | 130,613 / 191 / 41 | 3,162 | 0 |
+| 125874e | `takeover`, mixed | 8,275,682 | 29,637 / 300 / 435 | 0 | 0 |
+| 125874e | `overlap`, mixed | 3,852,530 | 23,993 / 608 / 45 | 4,650 | 0 |
+| 125874e | `rolling`, mixed | 1,200,812 | 62,356 / 1,310 / 303 | 19,834 | 0 |
+| bd54ae7 | `general` | 1,366,009 | 35,056 / 551 / 66 | 1,528 | 0 |
+| bd54ae7 | `ordered` | 575,881 | 195,249 / 913 / 541 | 21,435 | 0 |
+| bd54ae7 | `prefixes` | 1,170,956 | 131,336 / 197 / 42 | 15,194 | 0 |
+| bd54ae7 | `takeover` | 12,950,328 | 31,853 / 309 / 523 | 1,234 | 0 |
+| bd54ae7 | `overlap` | 3,520,423 | 23,595 / 617 / 45 | 17,459 | 0 |
+| bd54ae7 | `rolling` | 1,051,622 | 60,981 / 1,319 / 286 | 31,038 | 0 |
+| bd54ae7 | `rolling`, mixed | 1,030,023 | 60,881 / 1,325 / 382 | 9,263 | 0 |
+| c390aa2 | `rolling`, **broken on purpose:** the earlier LIST replaces another version | 943,246 | 60,748 / 1,215 / 535 | 61,019 | 296 |
+
+No read or listing of the Go client failed, with the exceptions named in the earlier sections. Against 3/4 of the staleness bound, `rolling` has only 0
+to 26 violations. No run used the race detector.
+
+| Slowest read of the Go client, in seconds, without the other release | 125874e | bd54ae7 |
+|---|---|---|
+| One crash | 0.80 | 0.84, and 6.9 and 16.7 for reads that the previous fault had delayed |
+| One pause | 2.0 | 2.2 |
+| One termination or drain | 0.42 | 0.62, and once 17.5 (finding 2) |
+| Rolling terminations | 2.6 | 1.7, and once 10.7 (finding 2) |
+| Two of four killed at once: `general`, `prefixes`, `ordered` | 11.1, 12.3, 13.9 | 11.2, 12.1, 23.1 (finding 3) |
+| All four killed | 14.6 | 14.6 |
+| A crash every 3 or 4 s (finding 4) | 18.5 | 18.0 |
+
+### Findings
+
+1. **An omission confirmed a moved path as absent, which broke P3.** A share of an earlier epoch lacks the keys that the receiver has gained
+   since. If the previous owner missed its install, the heir renewed an inherited absence with a LIST that had listed the key. A script showed the key
+   absent 35 s after it was created. Reading found it; three runs of `rolling` with the fault did not. The first script passed because the owner
+   revoked the standby copy, and the second because an early refresh replaced the entry. Fixed in 125874e, with a bound on handover batches.
+2. **A drain can settle only by timeout.** A draining coordinator writes its own removal, sends the settlement and ends in the same event, and
+   closing the messenger drops what is still queued. With those messages dropped, a simulated drain takes 10.2 s, on def1324 too. In both slow
+   runs the drained worker exited at once, and its replacement was ready 10 to 11 s after the drain's epoch. The loss itself was not observed.
+   Not fixed in bd54ae7.
+3. **Two of four killed took 23.1 s once,** which is above the documented range. A healthy worker was removed while it worked off the backlog.
+   The mixed run on 125874e took 16.2 s.
+4. **Repeated crashes keep epochs on the timeout.** After a crash about 0.2 s after a join, and another every 4 s, reads waited 12 to 22 s and
+   listings up to 26 s. On def1324 they waited 18.4 and 26.6 s. An epoch settles early only if the previous one is settled.
+
+Reading found no wrong answer in the handover's end of tenure, the standby copies of joiners, the transferred range-sync watches, the extension of a
+refresh, the tenure's shortcut, the timers (late by 1/128 at most, never early), the messages on the reader's goroutine or the older clock samples.
+A relay of def1324 that drops `Ages` or `SkippedCount` costs only LISTs or HEADs.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| The suspension test of the overload controller became two tables | Follows the new rule: an established overload keeps refusing during a ring change. The 10 s after a takeover are still checked, and the first refusal exactly. |
+| The fault suite's store proxy can be closed, and one fault does so | Stricter |
+| The failing fetch of the data path is a helper; the limiter's shares exclude the overdue priority, which has its own test | As strict |
+| The table of removed rules follows the moved code, and has two more entries | Stricter |
