@@ -114,3 +114,9 @@ code on starved cores were warm within 40 s.
 Its cause is that 72 lanes for each holder queue in a limiter that admits 17 LISTs a second, so views are old when they are installed. Fewer lanes while
 pages take over 0.5 s warmed one real run about 10 s sooner. It was not kept, because a store whose LISTs are slow without a queue needs those lanes;
 the holder would have to learn the time that a LIST waited in the limiter.
+
+## A drain that took a store lease
+
+The independent audit saw two drains delay reads by 10.7 and 17.5 s. A draining coordinator sent the settlement of its own removal and exited in the same
+event, which can discard those messages; the others then wait for the timeout. The loss was inferred from the logs and reproduced only in the simulator.
+Such a worker now repeats the settlement and exits a tick later.

@@ -47,6 +47,8 @@ type settlementState struct {
 	// announcements wait for this worker to acknowledge their epochs.
 	announcements []*Message
 	rounds        []*round
+	// isLingering is true once this worker has settled its own removal.
+	isLingering bool
 }
 
 // startSettlementTimeout settles the current epoch once every store lease on an earlier one has expired.
@@ -73,7 +75,7 @@ func (m *Machine) markSettled(epoch uint64) {
 		m.rounds = slices.DeleteFunc(m.rounds, func(r *round) bool { return r.epoch <= m.settledEpoch })
 		m.checkRounds()
 	}
-	if m.phase == PhaseDeparted && m.settledEpoch >= m.removalEpoch {
+	if m.phase == PhaseDeparted && m.settledEpoch >= m.removalEpoch && !m.isLingering {
 		m.end("drained")
 	}
 }
@@ -169,12 +171,26 @@ func (m *Machine) handleAcknowledgment(message *Message) {
 func (m *Machine) checkRounds() {
 	if index := slices.IndexFunc(m.rounds, m.canSettleEarly); index >= 0 && m.phase != PhaseEnded {
 		r := m.rounds[index]
-		for _, p := range r.participants {
-			if p.Incarnation != m.config.Self.Incarnation {
-				m.sendSettlement(p.Endpoint, r.epoch)
-			}
+		if m.broadcastSettlement(r); m.phase == PhaseDeparted && r.epoch >= m.removalEpoch && len(r.participants) > 1 {
+			m.lingerAfterSettlement(r)
 		}
 		m.markSettled(r.epoch)
+	}
+}
+
+// lingerAfterSettlement repeats the settlement of this worker's own removal, and ends a tick later. An exit discards unsent
+// messages, and no other worker would know of the settlement before the timeout.
+func (m *Machine) lingerAfterSettlement(r *round) {
+	m.isLingering = true
+	m.host.AfterFunc(m.getTickInterval()/2, func() { m.broadcastSettlement(r) })
+	m.host.AfterFunc(m.getTickInterval(), func() { m.end("drained") })
+}
+
+func (m *Machine) broadcastSettlement(r *round) {
+	for _, p := range r.participants {
+		if p.Incarnation != m.config.Self.Incarnation {
+			m.sendSettlement(p.Endpoint, r.epoch)
+		}
 	}
 }
 

@@ -3,6 +3,8 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"github.com/loxbridge/ringcache/internal/membership"
 )
 
 // refreshAcross has the range view of the directory refreshed while changeRing runs, and waits until its predecessor has expired.
@@ -126,4 +128,21 @@ func TestScriptShareOfEarlierEpochConfirmsNoAbsence(t *testing.T) {
 	release()
 	s.wait(20 * time.Second)
 	s.stat(created)
+}
+
+// A process that exits discards the messages that it has not written yet.
+func TestScriptDrainSettlesIfItsFirstSettlementIsLost(t *testing.T) {
+	for index := range 4 {
+		s := newScript(t, 4)
+		w, sentCount := s.workers[index], 0
+		s.applyEffect(effectDrop, func(t *transit) bool {
+			if t.from != w || t.message == nil || t.message.Kind != membership.KindSettlement {
+				return false
+			}
+			sentCount++
+			return sentCount < len(s.workers)
+		})
+		w.process.drain()
+		s.waitUntil("the others take over and the worker exits", 2*time.Second, func() bool { return s.isSettledWithout(w) && w.process == nil })
+	}
 }
