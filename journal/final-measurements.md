@@ -481,3 +481,121 @@ No run had an error or a throttled store request. HEADs are those of the 60 s af
 
 The host disturbed the first three runs. The 1 s of the first means nothing, since its threshold was twice 96.8 ms.
 Only the last pair had equal conditions, and there `6034f32` missed the 10 s target.
+
+## At `ea0c2b7` to `bd54ae7`
+
+Old and new ran alternately on a 32-vCPU AMD EPYC guest. Benchmarks with the same seed ran at the same time, each with its own cluster
+on its own pinned cores. "Wait" is as above, and was large in many runs. No run had a wrong answer. The only error was one
+`unexpected EOF` over S3, at `baseline` with seed 173.
+
+### A killed worker
+
+```sh
+ringcache up --memory-limit 7GiB --disk-limit 0 --restart-delay 1h; ringcache bench worker-death --rate 50000 --seed N   # 16 cores
+```
+
+| Commit | Seed | Slowest read, s | Until p99 is within twice, s | HEADs | p99 before; of seconds 2 and 3; of the 60 s after, ms | Wait |
+|---|---|---|---|---|---|---|
+| `def1324` | 161 | 0.96 | 2 | 1,355 | 3.8; 287, 7.1; 65 | 806 |
+| `ea0c2b7` | 161 | 0.82 | 4 | 137 | 2.5; 18, 14; 18 | 47 |
+| `def1324` | 162 | 0.79 | 3 | 1,057 | 2.0; 4.1, 4.1; 12 | 18 |
+| `ea0c2b7` | 162 | 0.70 | 8 | 454 | 2.8; 18, 12; 14 | 18 |
+| `def1324` | 163 | 0.86 | 4 | 1,472 | 1.8; 6.2, 6.6; 7.9 | 3.1 |
+| `ea0c2b7` | 163 | 0.78 | 3 | 44 | 2.5; 18, 14; 10 | 40 |
+
+HEADs fall by 57 to 97%, and p99 is 2 to 4 times as high for two seconds. The 8 s comes from one second at 72 ms; both builds have
+such seconds. `125874e` changed the confirmation of moved paths afterwards, and this benchmark was not repeated.
+
+### A shuffled cold start
+
+```sh
+ringcache up --workers W --disk-limit 0 --memory-limit M   # 8 cores; 7GiB with 3 workers, 2GiB with 10
+ringcache bench metadata --warm-up=false --files 1200000 --rate 50000 --ramp R --duration D --seed N
+```
+
+| Workers; R, D; seeds | Commit | HEADs | LISTs | Store requests per 1,000 | p99, ms |
+|---|---|---|---|---|---|
+| 3; 100 s, 60 s; 161-163 | `def1324` | 46, 0, 0 | 3,702, 3,710, 3,761 | 1.48, 1.46, 1.48 | 4.26, 0.90, 0.91 |
+| | `ea0c2b7` | 14, 0, 0 | 3,726, 3,742, 3,853 | 1.48, 1.47, 1.51 | 0.97, 1.08, 1.01 |
+| 10; 60 s, 35 s; 164-166 | `def1324` | 121, 712, 552 | 1,586, 1,607, 1,573 | 1.21, 1.55, 1.45 | 1.14, 0.94, 0.78 |
+| | `125874e` | 112, 21, 53 | 1,574, 1,582, 1,539 | 1.20, 1.14, 1.15 | 0.96, 0.80, 1.02 |
+
+Closing the gaps shows only in the second setup.
+
+### A closed loop on a throttled store can collapse
+
+```sh
+ringcache up --workers 10 --memory-limit 2GiB --disk-limit 0 --store-request-rate 350
+ringcache bench metadata --warm-up=false --files 1200000 --rate 0 --clients 1500 --ramp R --duration D --seed N
+```
+
+On 16 cores, with R 70 s, D 35 s and seeds 164 to 166, `def1324` gave 4,550, 7,219 and 8,784 operations/s, and `125874e` 2,876, 4,733 and
+3,784. Each run sent 7,400 to 8,200 LISTs and 7,000 to 7,300 HEADs, and p99 was 5 to 8 s. I took that for a slow warm-up, which
+was wrong. With R 10 s and D 125 or 105 s, on 8 cores, the rate is high at first and can then fall and stay low, with no ring change or error:
+
+| Commit | Seed | Thousand operations/s, for each 10 s | LISTs | HEADs | Wait |
+|---|---|---|---|---|---|
+| Old timing | 173 | 26 40 52 39 55 60 52 44 63 72 65 73 | 11,932 | 3,589 | 3,544 |
+| `125874e` | 173 | 32 57 95 99 87 88 83 111 100 129 103 84 | 10,531 | 4,123 | 2,856 |
+| Old timing | 174 | 48 99 145 40 2 2 2 4 4 2 4 3 | 24,718 | 22,923 | 1,081 |
+| `125874e` | 174 | 329 238 79 14 1 4 5 4 5 6 5 4 | 25,651 | 21,530 | 84 |
+| Old timing | 175 | 218 293 228 43 2 3 4 3 4 4 3 3 | 25,485 | 22,752 | 2.3 |
+| `125874e` | 175 | 353 421 583 627 560 575 422 560 559 501 488 559 | 11,772 | 3,187 | 2.2 |
+| `baseline` | 176 | 44 48 52 102 79 164 221 136 198 210 | 7,150 | 1,682 | 1,476 |
+| `bd54ae7` | 176 | 188 312 301 387 409 394 358 358 317 317 | 9,097 | 1,003 | 300 |
+| `baseline` | 177 | 226 233 157 60 18 181 133 199 125 161 | 16,457 | 19,420 | 332 |
+| `bd54ae7` | 177 | 243 297 294 264 276 296 307 387 388 378 | 9,359 | 1,110 | 363 |
+| `baseline` | 178 | 244 258 269 240 242 245 233 247 284 336 | 7,454 | 2,048 | 275 |
+| `bd54ae7` | 178 | 195 274 348 391 375 382 362 372 346 360 | 11,609 | 2,254 | 164 |
+
+"Old timing" is `125874e` with the refresh lead of `def1324` and without `hasRecentDemand`. The cause is not established. `bd54ae7` did not
+collapse, but three runs with other seeds, none of them on 16 cores, do not show that its one changed line is a fix. `baseline` fell once and recovered.
+
+### A rise in p99 that was the host's
+
+p99 was up to 0.7 ms higher with seeds 162 and 163, so four builds ran at the same time, rotating over four sets of 8 cores:
+`up --memory-limit 4GiB --disk-limit 0; bench metadata --files 600000 --rate 30000 --ramp 12s --duration 27s`. Cells are p99 in ms.
+
+| Seed | 167 | 168 | 169 | 170 | 171 | 172 |
+|---|---|---|---|---|---|---|
+| `def1324` | 3.68 | 1.98 | 1.26 | 0.87 | 1.18 | 1.46 |
+| `125874e` | 3.58 | 2.06 | 1.21 | 0.88 | 1.25 | 1.48 |
+| Without timer slack | 3.71 | 1.95 | 1.22 | 0.92 | 1.19 | 1.42 |
+| Without inline peer messages | 3.62 | 2.18 | 1.31 | 0.89 | 1.18 | 1.50 |
+| Wait | 281 | 59 | 21 | 0.7 | 10 | 13 |
+
+### The default mix
+
+The commands are those at `cff6369`, on 8 cores each. Seeds 164 to 166 add `--files 100000 --ramp 25s --duration 60s`. Each cell is
+operations/s; store requests per 1,000; p99 in ms; operations per worker CPU-second. Seeds 176 to 178 repeat 173 to 175 because of their wait.
+
+| Seed | Commits | Old, native | New, native | Old, S3 | New, S3 | Wait |
+|---|---|---|---|---|---|---|
+| 161 | `def1324`, `ea0c2b7` | 5,039; 4.47; 5.60; 8,503 | 5,039; 4.65; 1.02; 11,549 | | | 806, 47 |
+| 162 | | 5,039; 4.80; 0.93; 11,379 | 5,039; 4.74; 1.08; 11,713 | | | 18, 18 |
+| 163 | | 5,027; 4.99; 0.91; 11,425 | 5,028; 4.91; 1.42; 11,461 | | | 3.1, 40 |
+| 164 | `def1324`, `125874e` | 5,031; 4.05; 2.32; 11,392 | 5,047; 4.13; 1.36; 11,044 | | | 11, 16 |
+| 165 | | 5,034; 3.96; 1.01; 11,771 | 5,034; 4.00; 0.93; 12,258 | | | 3.0, 2.6 |
+| 166 | | 5,026; 3.95; 0.83; 12,181 | 5,026; 3.97; 1.56; 11,394 | | | 1.1, 20 |
+| 173 | `baseline`, `125874e` | 5,016; 5.95; 52; 6,057 | 5,026; 4.74; 35; 6,505 | 5,024; 6.70; 104; 3,387 | 5,026; 5.77; 46; 3,608 | 3,544, 2,856 |
+| 174 | | 5,027; 6.71; 8.83; 6,355 | 5,027; 4.85; 2.38; 11,270 | 5,049; 7.91; 10.2; 3,021 | 5,027; 5.83; 2.96; 4,482 | 1,081, 84 |
+| 175 | | 5,020; 5.69; 1.16; 7,662 | 5,020; 4.96; 1.11; 11,114 | 5,031; 6.19; 1.38; 3,487 | 5,029; 5.88; 1.30; 4,585 | 2.3, 2.2 |
+| 176 | `baseline`, `bd54ae7` | 5,029; 5.51; 15.4; 6,047 | 5,028; 4.66; 2.69; 10,612 | 5,015; 6.22; 25.9; 2,932 | 5,020; 5.73; 3.06; 4,082 | 1,476, 300 |
+| 177 | | 5,034; 5.05; 5.66; 6,040 | 5,035; 4.85; 5.02; 9,095 | 5,035; 6.15; 6.75; 2,825 | 5,022; 5.90; 5.89; 3,763 | 332, 363 |
+| 178 | | 5,025; 5.14; 4.10; 6,374 | 5,030; 4.85; 1.92; 11,629 | 5,026; 6.00; 4.90; 2,982 | 5,031; 5.94; 1.96; 4,383 | 275, 164 |
+
+### Listings and reads in key order
+
+`bench listing --naming hashed` and `bench in-order --duration 40s`, each after `up --memory-limit 7GiB --disk-limit 0` on 8 cores, beside the
+mix of the same seed. `baseline` has no `in-order`. A listing cell is cold seconds, LISTs and stat p99 in ms; then warm seconds and LISTs.
+
+| Seed | `baseline`, listing | New, listing | New, `in-order`: stats/s; store requests per 1,000; p99 in ms |
+|---|---|---|---|
+| 173 | Unfinished after 60 s, in both passes | 21.5, 5,228, 93; 6.9, 1,206 | 18,972; 11.5; 30 |
+| 174 | 20.3, 5,408, 121; 7.1, 984 | 13.5, 5,405, 20; 0.75, 0 | 153,495; 6.45; 1.73 |
+| 175 | 10.9, 5,507, 14; 1.33, 0 | 12.6, 5,160, 1.6; 0.73, 0 | 161,946; 5.84; 1.29 |
+| 176 | 25.4, 5,452, 950; 30.8, 5,452 | 14.1, 5,219, 27; 1.79, 0 | 132,091; 5.82; 2.43 |
+| 177 | 10.8, 5,345, 13; 1.30, 0 | 11.9, 5,362, 12; 0.85, 0 | 64,192; 9.86; 6.37 |
+| 178 | 10.9, 5,491, 14; 1.28, 0 | 13.7, 5,361, 12; 1.32, 0 | 150,714; 5.78; 1.46 |
+
+With seeds 175, 177 and 178, the cold listing takes 1.2 to 2.8 s longer than at `baseline`. It took 11.6 to 12.3 s at `cff6369`.
