@@ -305,3 +305,39 @@ A relay of def1324 that drops `Ages` or `SkippedCount` costs only LISTs or HEADs
 | The fault suite's store proxy can be closed, and one fault does so | Stricter |
 | The failing fetch of the data path is a helper; the limiter's shares exclude the overdue priority, which has its own test | As strict |
 | The table of removed rules follows the moved code, and has two more entries | Stricter |
+
+## After the repeated settlement of a drain
+
+Each scenario ran once on cab3d1b, three at a time on 8 cores of a shared machine, with a load average of 60 to 155. `overlap` had 5 workers.
+No run was mixed or used the race detector.
+
+| Scenario | Observations | Writes applied / rejected / unknown | Failed reads of the Go client | Violations |
+|---|---|---|---|---|
+| `rolling` | 851,218 | 59,596 / 1,455 / 329 | 0 | 0 |
+| `prefixes` | 1,009,587 | 129,114 / 206 / 50 | 0 | 0 |
+| `general` | 884,687 | 26,086 / 385 / 70 | 0 | 0 |
+| `takeover` | 4,940,477 | 27,228 / 291 / 323 | 0 | 0 |
+| `ordered` | 577,104 | 195,855 / 837 / 71 | 0 | 0 |
+| `overlap` | 2,583,779 | 22,544 / 569 / 89 | 0 | 0 |
+
+As before, that count omits `VersionChanged` and the clients that cancel their own requests. S3 reads sent to a stopped worker failed.
+
+| Fault | Slowest read of the Go client, in seconds |
+|---|---|
+| Before the first fault | 0.22 to 2.35 |
+| One termination or drain | 0.29 in `ordered`, 0.60 in `takeover`, 2.0 in `general` and `prefixes` |
+| Two terminations, then a crash | 0.91 |
+| Rolling terminations, 3, 5, 2.2 and 1.5 s apart | 1.3, 5.3, 7.2, 8.0 |
+| One crash | 1.5, and 3.0 right after a pause of the store |
+| One pause | 2.4 |
+| Two of four killed at once: `general`, `prefixes`, `ordered` | 12.9, 13.6, 14.3 |
+| All four killed | 16.2 |
+| A crash every 4 s | 22.6, and 30.9 for a listing |
+
+No termination delayed a read for a store lease. That stall was rare before, so these runs alone do not prove the fix; the new script
+fails on the parent commit and passes on this one. Three of the four rolling terminations were slower than the usual 1.7 to 2.6 s of earlier
+runs, and a listing took up to 14.6 s in them. Single crashes also exceeded the documented 1 s. CPU contention is the likely cause, since reads
+took up to 2.35 s without any fault, but no run of the parent commit under the same load confirms that.
+
+Reading found no safety or liveness fault: the worker has no lease while it waits, a settlement stays true when repeated, and the wait is one tick.
+The settlement still has no acknowledgment. If both copies are lost, or `departureTicks` ends the worker first, the epoch settles by timeout.
