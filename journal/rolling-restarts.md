@@ -111,7 +111,7 @@ slower in three of three pairs ([final-measurements.md](final-measurements.md)).
 the requests in the next minute (four seeds). That collapse is bistable: in the simulator only the old code stayed in it, and three real runs of the new
 code on starved cores were warm within 40 s.
 
-Its cause is that 72 lanes for each holder queue in a limiter that admits 17 LISTs a second, so views are old when they are installed. Fewer lanes while
+Its likely cause is that 72 lanes for each holder queue in a limiter that admits 17 LISTs a second, so views are old when they are installed. Fewer lanes while
 pages take over 0.5 s warmed one real run about 10 s sooner. It was not kept, because a store whose LISTs are slow without a queue needs those lanes;
 the holder would have to learn the time that a LIST waited in the limiter.
 
