@@ -118,3 +118,19 @@ in the first, a worker's descriptors grew from 212 to 327 in 7 minutes, and in t
 
 So the cause of that one 503 stays unconfirmed. Its worker's backlog after the takeover is still the likeliest. The first two rows do not
 fit: the store was reachable, and no read of that injection took over 2.07 s.
+
+## After the work on restarts and large rings
+
+All on one 32-core guest, 8 cores each, at the same time. The first three had begun at `125874e`, and were stopped without a failure after 15 to 21
+minutes, for one more change to the refresh lead.
+
+| Run | Commit | Result |
+|---|---|---|
+| `TestLongRun -long 30m` | `bd54ae7` | Passed: 11,140,720 requests, no violation. Worst of 50 crashes 1.89 s, of 60 pauses and partitions 2.58 s. |
+| `TestFullLoad -full-load 30m` | `bd54ae7` | Passed: 4,363,929 requests, no error, 99.78% busy |
+| Seeds 1 to 1,000,000; 124 rule removals | `bd54ae7` | No failure in 421 million checked replies; every removal caught |
+| Race build, `-long 13m -readers 1 -bench-rate 500` | `bd54ae7` | **Failed** a delay limit in 7 of 61 injections. No race, and no violation in 404,460 requests. |
+| Seeds 1 to 200,000; `.ci/run`; `go test ./...` on 2 cores | `cab3d1b` | Passed |
+
+The race build's first two misses were listings of 3.03 and 2.21 s after a kill. The other five came after the simulator and a build had been started on
+its cores. It was not run again. The 30-minute runs were not repeated for `cab3d1b`, which changes only the last 200 ms of a coordinator's drain.
