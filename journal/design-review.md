@@ -126,3 +126,17 @@ Left as they are:
 - `scheduleRefresh` has four adjustments of one lead, in fractions of the staleness bound that were chosen by measurement.
 - `isOverdue` names both a LIST that must end and a miss that has waited for 5 s.
 - `Store.RunBesideHits` compares a share with `maxInlineMessageSize`, so one constant decides two things.
+
+## Left after the work on restarts and large rings
+
+A last reading found these, and changed none, because a change to the workers needs the fault runs again.
+
+- The drain's linger is a special case in `membership`. The cause is that closing the messenger discards queued messages, and a bounded flush there would cover every last message.
+- `applyInstall` returns three values, and `SkippedCount` is corrected afterwards. It should return the `installation`.
+- `installation.skippedCount` also counts omitted paths, which its comment on `InstallReply` does not say.
+- The `confirm` closure in `confirmMovedPaths` ignores its argument, and each path there runs `canAdopt` up to three times under the lock. That may be why p99 rose just after a kill; it was not profiled.
+- `estimateMissesPerPage` compares two rings three times for each due view.
+- `scheduleRefresh` computes a lead that one branch discards. The range-sync lead should be its own function.
+- `sendStandbyCopies` passes `peer.Join` a count of 0 if no member replied, against its contract. Nothing is then called, so it is harmless.
+- `extendToNextSection` and `limitToNextSection` are similar scans of the same watches, and could share one.
+- `checkOpenFileLimit` dials its own router to count the workers, where the benchmark's native client would do.
