@@ -77,3 +77,33 @@ func TestScriptDelayedShareOfAnotherPathExpiresFromItsRequest(t *testing.T) {
 	repair()
 	s.stat(s.key)
 }
+
+// joinAfterReplication returns a key of the owner's replica that the joiner has taken.
+func (s *ruleScript) joinAfterReplication() (lost *keyHistory) {
+	s.t.Helper()
+	lost = s.addStoredKey("lost", s.joiner, s.owner)
+	s.replicate()
+	s.startProcess(s.joiner)
+	s.waitUntilSettledWithout()
+	return lost
+}
+
+func TestScriptExtensionDropsThePathsOfAJoiner(t *testing.T) {
+	s := newRuleScript(t)
+	gained := s.addStoredKey("gained", s.successor, s.owner)
+	lost := s.joinAfterReplication()
+	s.crashAndSettle(s.successor)
+	s.expectStoreRequests(0, gained)
+	s.expectBranch("replica_extended")
+	s.putThrough(lost)
+	s.crash(false, s.joiner)
+	s.waitUntilSettledWithout(s.successor, s.joiner)
+	s.stat(lost)
+}
+
+func TestScriptPathsOfADepartedJoinerAreFetchedAgain(t *testing.T) {
+	s := newRuleScript(t)
+	lost := s.joinAfterReplication()
+	s.crashAndSettle(s.joiner)
+	s.expectStoreRequests(0, lost, lost)
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/peer"
 	"github.com/loxbridge/ringcache/internal/protocol/policy"
 	"github.com/loxbridge/ringcache/internal/protocol/span"
@@ -28,7 +29,9 @@ type fetch struct {
 // watchedHolder is a worker with the watches of its views.
 type watchedHolder struct {
 	peer.Worker
-	watches                []*watch
+	watches []*watch
+	// fetchedEntryCount is the holder's part of the Engine's.
+	fetchedEntryCount      int
 	hasDeparted, isPolling bool
 }
 
@@ -41,7 +44,7 @@ func (e *Engine) addToPolls(worker peer.Worker, w *watch) {
 		phase := clock.Time(uint64(worker.Incarnation^e.network.Self.Incarnation) % uint64(e.getPollInterval()))
 		e.network.AfterFunc(phase.Sub(0), func() { e.pollHolder(holder) })
 	}
-	holder.watches = append(holder.watches, w)
+	w.holder, holder.watches = holder, append(holder.watches, w)
 	if holder.hasDeparted {
 		e.endedWatches.push(w)
 	}
@@ -61,7 +64,7 @@ func (e *Engine) pollHolder(holder *watchedHolder) {
 	now, isDue := e.network.Now(), false
 	var due, used []*watch
 	// The other half is for misses.
-	shareBudget, missingBytes := policy.MaxFetchedEntryCount/2-e.fetchedEntryCount, 0
+	shareBudget, missingBytes := e.getShareBudget(holder, policy.MaxFetchedEntryCount/2), 0
 	for _, w := range holder.watches {
 		if w.unreportedCount > 0 || w.replica != nil && w.replica.isUsed.Load() {
 			used, isDue = append(used, w), isDue || !w.isProven || now.Sub(w.usedAt) >= e.timing.Lead
@@ -100,21 +103,28 @@ func (e *Engine) pollHolder(holder *watchedHolder) {
 
 func (e *Engine) estimateShare(w *watch) int { return w.EntryCount/len(e.network.Ring.Members) + 1 }
 
+// getShareBudget returns how many more entries may be fetched from holder, if limit may be from all holders. Revocations
+// and misses wait behind shares at both ends, and the fetches of the whole ring accumulate at its slowest holder.
+func (e *Engine) getShareBudget(holder *watchedHolder, limit int) int {
+	holderLimit := policy.MaxGrantedEntryCount / len(e.network.Ring.Members)
+	return min(limit-e.fetchedEntryCount, holderLimit-holder.fetchedEntryCount)
+}
+
 // startFetch asks for the missing paths of the replica of w, or with needsShare for the whole share if memory allows.
-// Few entries are fetched at a time, so that revocations and misses do not wait behind them at a slow or new member.
-// A replica that has lost no path to a joiner is extended, so a removal costs only the paths that move.
+// An existing replica is extended if it can be, so a removal costs only the paths that move.
 func (e *Engine) startFetch(w *watch, needsShare bool) viewRequest {
 	w.fetch = &fetch{replica: w.replica}
 	request := viewRequest{Sequence: w.Sequence, NeedsExtent: !w.HasExtent, HasReplica: w.replica != nil}
 	switch {
 	case !w.registration.isActive() || e.ownership.settled == nil: // R7
-	case needsShare && e.hasRoomForShare() && e.fetchedEntryCount < policy.MaxFetchedEntryCount:
+	case needsShare && e.hasRoomForShare() && e.getShareBudget(w.holder, policy.MaxFetchedEntryCount) > 0:
 		w.fetch = &fetch{names: span.Set{w.bounds}}
-		if r := w.replica; r != nil && r.epoch.retainsAll() {
+		if r := w.replica; r != nil && !r.isMostlyGarbage() && r.epoch.canExtendTo(e.ownership.settled) {
 			w.fetch.replica, w.fetch.isExtension, request.HeldEpoch = r, true, r.epoch.Epoch
 		}
 		w.fetch.entryCount = e.estimateShare(w)
 		e.fetchedEntryCount += w.fetch.entryCount
+		w.holder.fetchedEntryCount += w.fetch.entryCount
 	case w.replica != nil:
 		w.fetch.names = slices.Clone(w.replica.missing.Truncate(maxPartBytes))
 	}
@@ -137,6 +147,7 @@ func (e *Engine) sendFetch(method peer.Method[fetchRequest, fetchReply], holder 
 		for index, w := range watches {
 			f := w.fetch
 			e.fetchedEntryCount -= f.entryCount
+			w.holder.fetchedEntryCount -= f.entryCount
 			w.fetch, waiters = nil, append(waiters, f.waiters...)
 			if err == nil && w.closedAt == 0 {
 				accepted.AddAll(e.applyStatus(w, f, &reply.Views[index], sentAt, placement))
@@ -172,7 +183,9 @@ func (e *Engine) applyStatus(w *watch, f *fetch, status *viewStatus, sentAt cloc
 	case f.isExtension:
 		e.extendReplica(w, accepted, status, placement)
 	default:
-		e.addToReplica(r, accepted, status, func(hash uint64) bool { return placement == r.epoch || r.epoch.owns(hash) })
+		e.addToReplica(r, accepted, status, func(path object.Path) bool {
+			return placement == r.epoch || r.epoch.owns(path.Hash())
+		})
 	}
 	if r := w.replica; r != nil {
 		r.expiresAt = max(r.expiresAt, w.expiresAt) // R8
@@ -195,14 +208,13 @@ func (e *Engine) applyStatus(w *watch, f *fetch, status *viewStatus, sentAt cloc
 // fetchPath asks the holder of w for the path of f, together with this worker's share unless another fetch is in progress.
 // done receives the version that the holder could show after the call, if that is present.
 func (e *Engine) fetchPath(w *watch, f *flight, done func(*version)) {
-	path := f.path
 	hint, ok := f.hint.(FetchHint)
 	isLatencyBound := ok && hint.IsLatencyBound() && !hint.NeedsStore()
-	miss := &viewMiss{Sequence: w.Sequence, Path: path, IsLatencyBound: isLatencyBound, MayWait: e.mayWaitForView(f, w)}
+	miss := &viewMiss{Sequence: w.Sequence, Path: f.path, IsLatencyBound: isLatencyBound, MayWait: e.mayWaitForView(f, w)}
 	request := &fetchRequest{Miss: miss}
 	var watches []*watch
 	if w.fetch == nil {
-		watches, request.Views = []*watch{w}, []viewRequest{e.startFetch(w, w.replica == nil || !w.replica.epoch.owns(path.Hash()))}
+		watches, request.Views = []*watch{w}, []viewRequest{e.startFetch(w, w.replica == nil || !w.replica.epoch.owns(f.hash))}
 	}
 	e.sendFetch(fetchMethod, w.Holder, request, watches, func(reply *fetchReply) {
 		if reply == nil {

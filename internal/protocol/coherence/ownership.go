@@ -31,6 +31,20 @@ func (p *epoch) owns(hash uint64) bool {
 	return p != nil && p.retains(hash) && p.GetOwner(hash).Incarnation == p.self
 }
 
+// canExtendTo reports whether every hash that both p and a later placement give to this worker has stayed there. It has
+// not if a joiner has left again.
+func (p *epoch) canExtendTo(placement *epoch) bool {
+	isAbsent := func(joiner ring.Member) bool { return !hasPosition(placement.Members, joiner) }
+	return !p.isInterrupted && (p.joiners == nil || !slices.ContainsFunc(p.joiners.Members, isAbsent))
+}
+
+// hasPosition reports whether one of members has the same rank as member for every hash.
+func hasPosition(members []ring.Member, member ring.Member) bool {
+	return slices.ContainsFunc(members, func(other ring.Member) bool {
+		return other.ID == member.ID && other.Weight == member.Weight
+	})
+}
+
 func (p *epoch) addJoiners(joiners []ring.Member) {
 	members := []ring.Member{*p.FindMember(p.self)}
 	if p.joiners != nil {
@@ -38,8 +52,7 @@ func (p *epoch) addJoiners(joiners []ring.Member) {
 	}
 	knownCount := len(members)
 	for _, joiner := range joiners {
-		hasSamePosition := func(member ring.Member) bool { return member.ID == joiner.ID && member.Weight == joiner.Weight }
-		if !slices.ContainsFunc(p.Members, hasSamePosition) && !slices.ContainsFunc(members, hasSamePosition) {
+		if !hasPosition(p.Members, joiner) && !hasPosition(members, joiner) {
 			members = append(members, joiner)
 		}
 	}

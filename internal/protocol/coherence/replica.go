@@ -70,6 +70,8 @@ func searchPosition(count int, getKey func(index int) string, root, position obj
 
 func (r *replica) countBytes() int64 { return int64(cap(r.records) + 4*cap(r.offsets)) }
 
+func (r *replica) isMostlyGarbage() bool { return 2*r.removedCount > len(r.offsets) }
+
 // pathBuilder joins a bucket's root and keys without allocating.
 type pathBuilder []byte
 
@@ -91,10 +93,12 @@ type recordID struct {
 	replica, offset uint32
 }
 
+type recordShard = hashtable.Table[recordID]
+
 // replicaTable indexes the records of all replicas by the hash of their paths. Its shards resize one at a time, so a
 // resize never stalls hits for long.
 type replicaTable struct {
-	shards      [256]hashtable.Table[recordID]
+	shards      [256]recordShard
 	byIndex     []*replica
 	freeIndexes []uint32
 	// dropped has the replicas whose records are still indexed.
@@ -106,14 +110,23 @@ type replicaTable struct {
 	paths         pathBuilder
 }
 
-func (t *replicaTable) getShard(hash uint64) *hashtable.Table[recordID] {
+func (t *replicaTable) getShard(hash uint64) *recordShard {
 	return &t.shards[uint8(hash)]
 }
 
-func (t *replicaTable) unindex(r *replica, offsets []uint32) {
-	for _, offset := range offsets {
-		hash := t.paths.hash(r.root, r.getKey(offset))
-		t.getShard(hash).Remove(hash, recordID{r.index, offset})
+// updateIndex inserts or removes records of r. Each slot is a CPU cache miss, so those of a batch are loaded together.
+func (t *replicaTable) updateIndex(r *replica, offsets []uint32, update func(*recordShard, uint64, recordID)) {
+	var hashes [32]uint64
+	for batch := range slices.Chunk(offsets, len(hashes)) {
+		for index, offset := range batch {
+			hashes[index] = t.paths.hash(r.root, r.getKey(offset))
+		}
+		for _, hash := range hashes[:len(batch)] {
+			t.getShard(hash).Prefetch(hash)
+		}
+		for index, offset := range batch {
+			update(t.getShard(hashes[index]), hashes[index], recordID{r.index, offset})
+		}
 	}
 }
 
@@ -141,16 +154,33 @@ func (e *Engine) extendReplica(w *watch, names span.Set, status *viewStatus, pla
 		return
 	}
 	e.network.CountEvent("replica_extended")
+	if !previous.retainsAll() {
+		e.replicas.removeLost(r) // R1
+	}
 	r.epoch = placement
 	previous.replicaCount--
 	placement.replicaCount++
-	e.addToReplica(r, names.Subtract(r.missing), status, func(hash uint64) bool {
-		return previous.GetOwner(hash).Incarnation != previous.self
+	e.addToReplica(r, names.Subtract(r.missing), status, func(path object.Path) bool {
+		return previous.GetOwner(path.Hash()).Incarnation != previous.self
 	})
 }
 
+// removeLost removes the records of the paths that joiners have taken.
+func (t *replicaTable) removeLost(r *replica) {
+	var lost []uint32
+	r.offsets = slices.DeleteFunc(r.offsets, func(offset uint32) bool {
+		isLost := !r.epoch.retains(t.paths.hash(r.root, r.getKey(offset)))
+		if isLost {
+			lost = append(lost, offset)
+		}
+		return isLost
+	})
+	t.updateIndex(r, lost, (*recordShard).Remove)
+	t.recordCount, r.removedCount = t.recordCount-len(lost), r.removedCount+len(lost)
+}
+
 // addToReplica accepts the paths in names, with those entries of status that pass isAccepted. r has none of them.
-func (e *Engine) addToReplica(r *replica, names span.Set, status *viewStatus, isAccepted func(hash uint64) bool) {
+func (e *Engine) addToReplica(r *replica, names span.Set, status *viewStatus, isAccepted func(object.Path) bool) {
 	entries, entryCount := status.Entries, status.EntryCount
 	t, previousCount := &e.replicas, len(r.offsets)
 	t.bytes -= r.countBytes()
@@ -161,14 +191,14 @@ func (e *Engine) addToReplica(r *replica, names span.Set, status *viewStatus, is
 	var decoded object.Entry
 	for rest, ok := entries.DecodeFirst(&decoded); ok; rest, ok = entries.DecodeFirst(&decoded) {
 		path := t.paths.join(r.root, decoded.Key)
-		if hash := path.Hash(); names.Contains(path) && isAccepted(hash) {
+		if names.Contains(path) && isAccepted(path) {
 			offset := (len(r.records) + tickSize - 1) &^ (tickSize - 1)
 			r.records = append(r.records[:offset+tickSize], entries[:len(entries)-len(rest)]...)
-			t.getShard(hash).Insert(hash, recordID{r.index, uint32(offset)})
 			added = append(added, uint32(offset))
 		}
 		entries = rest
 	}
+	t.updateIndex(r, added, (*recordShard).Insert)
 	r.insertOffsets(added)
 	if len(added) > 0 {
 		r.addedAt = e.network.Now()
@@ -196,11 +226,11 @@ func (e *Engine) removeFromReplica(w *watch, names span.Set) {
 	for _, part := range names {
 		first, end := r.findRecords(part)
 		r.removedCount += end - first
-		if 2*r.removedCount > len(r.offsets) {
+		if r.isMostlyGarbage() {
 			e.dropReplica(w)
 			return
 		}
-		e.replicas.unindex(r, r.offsets[first:end])
+		e.replicas.updateIndex(r, r.offsets[first:end], (*recordShard).Remove)
 		e.replicas.recordCount -= end - first
 		r.offsets = slices.Delete(r.offsets, first, end)
 		r.missing.Add(part)
@@ -228,7 +258,7 @@ func (e *Engine) unindexDroppedReplica() {
 	t := &e.replicas
 	r := t.dropped[0]
 	t.dropped[0], t.dropped = nil, t.dropped[1:]
-	t.unindex(r, r.offsets)
+	t.updateIndex(r, r.offsets, (*recordShard).Remove)
 	t.byIndex[r.index], t.freeIndexes = nil, append(t.freeIndexes, r.index)
 	if len(t.dropped) > 0 {
 		e.network.AfterFunc(0, e.unindexDroppedReplica)

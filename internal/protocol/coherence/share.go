@@ -3,6 +3,7 @@ package coherence
 import (
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -10,6 +11,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/protocol/span"
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
+	"github.com/loxbridge/ringcache/internal/system/cpucache"
 )
 
 // This file is the holder's side of R7 and R8.
@@ -182,18 +184,33 @@ func (v *view) grantShare(status *viewStatus, names span.Set, owner ring.Incarna
 		v.owners = v.owners.moveTo(placement, v.snapshot)
 		first, end := v.snapshot.findEntries(part)
 		status.Entries = slices.Grow(status.Entries, len(v.snapshot.getEntries(first, end))/len(placement.Members)*9/8)
-		for offset, index := range v.owners.indexes[first:end] {
-			if int(index) != ownerIndex || held != nil && held.GetOwner(paths.hash(v.snapshot.root, v.snapshot.getKey(first+offset))).Incarnation == owner {
+		for _, index := range v.findOwnedEntries(ownerIndex, first, end) {
+			if held != nil && held.GetOwner(paths.hash(v.snapshot.root, v.snapshot.getKey(index))).Incarnation == owner {
 				continue
 			}
-			status.Entries = append(status.Entries, v.snapshot.getEntries(first+offset, first+offset+1)...)
+			status.Entries = append(status.Entries, v.snapshot.getEntries(index, index+1)...)
 			status.EntryCount++
 			if size+len(status.Entries) >= budget {
-				part.End = span.OfPath(v.GetPath(v.snapshot.getKey(first + offset))).End
+				part.End = span.OfPath(v.GetPath(v.snapshot.getKey(index))).End
 				break
 			}
 		}
 		status.Granted, size = append(status.Granted, part), size+span.Set{part}.CountBytes()
 	}
 	return size + len(status.Entries)
+}
+
+// findOwnedEntries returns the indexes from first to end that v.owners gives to one member. In a large ring each is a
+// CPU cache miss, so it starts loading them together.
+func (v *view) findOwnedEntries(ownerIndex, first, end int) (owned []int) {
+	for offset, index := range v.owners.indexes[first:end] {
+		if int(index) == ownerIndex {
+			owned = append(owned, first+offset)
+		}
+	}
+	for _, index := range owned {
+		listed := v.snapshot.getEntries(index, index+1)
+		cpucache.Prefetch(unsafe.Pointer(&listed[0]), len(listed))
+	}
+	return owned
 }

@@ -62,6 +62,7 @@ type viewID struct {
 // watch is a sharer's record of a view, which can be its own.
 type watch struct {
 	coverage
+	holder       *watchedHolder
 	registration *registration
 	node         *span.Node[*watch] // nil once the watch is removed
 	recordedAt   clock.Time

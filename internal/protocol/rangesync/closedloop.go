@@ -55,7 +55,9 @@ func (c *coordinator) divideGap(g gap, start string, budget float64, now clock.T
 		pageCount := s.cost * c.estimatePagesPerCost(now)
 		if mayGuess && pageCount > 1 {
 			if distance := c.pageStride.CountBetween(start, s.key); distance < maxDistanceFactor*pageCount {
-				for _, key := range c.pageStride.Multiply(policy.SubrangePages).GetKeysAfter(start, s.key, int(distance)) {
+				// Before any sample has been counted, the distance can be millions of pages.
+				count := min(distance, (budget+policy.MaxViewPages)/policy.SubrangePages+1)
+				for _, key := range c.pageStride.Multiply(policy.SubrangePages).GetKeysAfter(start, s.key, int(count)) {
 					parts = append(parts, gapPart{key, policy.SubrangePages})
 					distance, budget = distance-policy.SubrangePages, budget-policy.SubrangePages
 				}
