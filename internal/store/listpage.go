@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/system/cpulimit"
 )
 
 // errListOrder marks a listing that is not in byte order. A cache would take a key that it skips as absent.
@@ -59,6 +60,9 @@ func parseListPage(document []byte, request object.ListRequest) (object.ListPage
 	return page, err
 }
 
+// entriesPerYield entries take about 50 µs to parse.
+const entriesPerYield = 200
+
 func (p *listParser) readResult() {
 	p.skipDeclaration()
 	root, _ := p.readChild(element{})
@@ -70,6 +74,9 @@ func (p *listParser) readResult() {
 		case "Contents":
 			for p.readObject(child); p.consume("<Contents>"); {
 				p.readObject(element{name: "Contents"})
+				if len(p.keys)%entriesPerYield == 0 {
+					cpulimit.Yield()
+				}
 			}
 		case "CommonPrefixes":
 			p.readCommonPrefixes(child)

@@ -63,6 +63,8 @@ func (s *Scheduler) getGate(r *Request) *gate {
 		return &s.transfers.gate
 	case r.stage == stageQuota && r.Kind == KindGet && s.memory.bufferSize > 0:
 		return &s.memory.gate
+	case r.stage == stageQuota && r.Kind == KindList && r.Demand.IsPaced:
+		return &s.pacer.gate
 	case r.stage == stageConcurrency:
 		return &s.concurrency.gate
 	}

@@ -116,6 +116,7 @@ type Scheduler struct {
 	limits                      limitTable
 	transfers                   quota
 	memory                      bodyMemory
+	pacer                       pacer
 	concurrency                 concurrencyLimit
 	// arrivals has each waiting *Request, oldest first.
 	arrivals       list.List
@@ -130,7 +131,7 @@ type Scheduler struct {
 func New(host Host, maxQueueLength int) *Scheduler {
 	s := &Scheduler{host: host, maxQueueLength: cmp.Or(maxQueueLength, DefaultMaxQueueLength), memberCount: 1}
 	s.initializeQuotas()
-	s.concurrency.resource = &s.concurrency
+	s.pacer.resource, s.concurrency.resource = &s.pacer, &s.concurrency
 	s.concurrency.window, s.concurrency.connectionLimit = s.getInitialWindow(), MaxConnections
 	return s
 }
@@ -267,12 +268,15 @@ func (s *Scheduler) Cancel(r *Request) {
 
 // SetDemand replaces r's Demand.
 func (s *Scheduler) SetDemand(r *Request, demand Demand) {
-	s.mutex.Lock()
+	s.lock()
 	defer s.mutex.Unlock()
 	previous := r.Demand
 	r.Demand = demand
 	switch {
 	case r.gate == nil:
+	case r.gate == &s.pacer.gate && !demand.IsPaced:
+		r.leaveGate(0)
+		s.passGates(r, r.stage+1)
 	case demand.Class == previous.Class && demand.AccessKeyID == previous.AccessKeyID:
 		r.leaf.setTag(r.getRank())
 	default:
@@ -291,6 +295,9 @@ func (s *Scheduler) RecordResponse(r *Request, response Response) (shouldCloseId
 	}
 	if response.Outcome == OutcomeAnswered && r.Kind == KindGet {
 		s.memory.recordBodySize(r, response.BodySize)
+	}
+	if response.Outcome == OutcomeAnswered && r.Kind == KindList {
+		s.pacer.recordParse(response.LocalDuration)
 	}
 	s.concurrency.recordResponse(s, r, response)
 	releaseUnit(&r.isAwaiting, &s.concurrency.awaitingCount)

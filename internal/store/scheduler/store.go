@@ -29,6 +29,8 @@ type Demand struct {
 	Deadline clock.Time
 	// AccessKeyID is that of the client that caused the request, or empty for the worker's own requests.
 	AccessKeyID string
+	// IsPaced means that a LIST may be delayed to leave the worker's CPU to hits.
+	IsPaced bool
 }
 
 // Timing dates a response, object.ErrNotFound included.

@@ -67,6 +67,17 @@ const (
 	maxLimitCount = 8192
 )
 
+// Pacing by CPU time.
+const (
+	// pacingFactor is the time between two paced LISTs, in units of a page's parse. A page takes about four times its
+	// parse in all, so paced LISTs take under half of a processor.
+	pacingFactor = 10
+	// maxPacingLag is the delay of a timer that later requests make up for.
+	maxPacingLag = time.Millisecond
+	// maxParseDuration bounds a sample, so that a pause of the process does not stop the requests.
+	maxParseDuration = 5 * time.Millisecond
+)
+
 // Concurrency.
 const (
 	// MaxConnections bounds a worker's connections to the store. Long transfers get at most half.

@@ -21,15 +21,15 @@ func Run(work func()) {
 		<-slots
 		callCount.Add(-1)
 	}()
-	yieldUnlessBacklogged()
+	Yield()
 	work()
-	yieldUnlessBacklogged()
+	Yield()
 }
 
-// yieldUnlessBacklogged yields the CPU, because the kernel can queue a woken thread behind a running one although a CPU
-// is idle, and then switches only at a timer tick, 4 ms later. A yield can cost the rest of the thread's time slice, so
-// there is none while calls of Run wait.
-func yieldUnlessBacklogged() {
+// Yield yields the CPU, because the kernel can queue a woken thread behind a running one although a CPU is idle, and
+// then switches only at a timer tick, 4 ms later. Long work calls it between its steps. A yield can cost the rest of the
+// thread's time slice, so there is none while calls of Run wait.
+func Yield() {
 	if callCount.Load() <= int64(cap(slots)) {
 		yieldThread()
 	}

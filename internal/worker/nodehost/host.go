@@ -72,10 +72,15 @@ func (h *host) SubmitObserve(
 	return ticket
 }
 
+// pacingDuration is how long after a hit a worker paces its read-ahead.
+const pacingDuration = time.Second
+
 func (h *host) SubmitList(
 	request object.ListRequest, demand scheduler.Demand, done func(scheduler.ListResult, error),
 ) scheduler.Handle {
-	ticket, submittedAt := store.NewTicket(demand), h.Now()
+	submittedAt := h.Now()
+	demand.IsPaced = demand.Class == scheduler.ClassSpeculative && submittedAt < clock.Time(h.pacedUntil.Load())
+	ticket := store.NewTicket(demand)
 	h.startTask(shared, func(ctx context.Context) func() {
 		page, timing, err := h.config.List(store.WithTicket(ctx, ticket), request)
 		timing.StartedAt = max(timing.StartedAt, submittedAt)

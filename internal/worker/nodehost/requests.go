@@ -23,6 +23,9 @@ func (r *Runtime) TryLookup(path object.Path, now clock.Time) (version object.Fi
 	// The leases must hold at a time when the state was what it is now, so an older reading does not count.
 	version, class, ok = r.node.Coherence.TryLookup(path, max(now, r.unlockedAt))
 	r.mutex.RUnlock()
+	if ok && clock.Time(r.pacedUntil.Load()).Sub(now) < pacingDuration/2 {
+		r.pacedUntil.Store(int64(now.Add(pacingDuration)))
+	}
 	return version, class, ok
 }
 

@@ -58,6 +58,8 @@ type Runtime struct {
 	unlocked atomic.Pointer[chan struct{}]
 	// waitingReaderCount counts the hits that wait for *unlocked, or have not tried the lock again since.
 	waitingReaderCount atomic.Int32
+	// pacedUntil is a clock.Time from half to all of pacingDuration after the latest hit of a lookup.
+	pacedUntil atomic.Int64
 	// document is the current epoch, or nil between incarnations.
 	document atomic.Pointer[ring.Document]
 
