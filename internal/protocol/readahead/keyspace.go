@@ -1,6 +1,7 @@
 package readahead
 
 import (
+	"math"
 	"math/big"
 	"slices"
 	"strings"
@@ -62,13 +63,19 @@ func (k *keySpace) toNumber(key string) *big.Int {
 	if !isExact {
 		number.SetInt64(1)
 	}
+	// Digits are collected in a machine word, because an operation on a big.Int takes 20 times as long.
+	word, radix := uint64(0), uint64(1)
 	for position, alphabet := range k.alphabets {
 		digit := 0
-		if isExact && position < len(key) {
+		if isExact && position < len(key) && key[position] != alphabet[0] {
 			digit, isExact = slices.BinarySearch(alphabet, key[position])
 		}
-		number.Mul(number, operand.SetInt64(int64(len(alphabet))))
-		number.Add(number, operand.SetInt64(int64(digit)))
+		word, radix = word*uint64(len(alphabet))+uint64(digit), radix*uint64(len(alphabet))
+		if radix > math.MaxUint64>>8 || position == len(k.alphabets)-1 {
+			number.Mul(number, operand.SetUint64(radix))
+			number.Add(number, operand.SetUint64(word))
+			word, radix = 0, 1
+		}
 	}
 	return number
 }

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// maxTaskCount LISTs of 200 ms in flight take under half of a prefix's request budget.
-	maxTaskCount = 320
+	// initialTaskLimit is the number of tasks that may run before any has shown whether LISTs are queueing.
+	initialTaskLimit = 16
+	// maxShortTaskCount is the number of tasks from which larger views gain more than further splits do.
+	maxShortTaskCount = 160
 	// minSplitWindow is the window from which a listing is long enough to be worth the LISTs that find nothing.
 	minSplitWindow = 8
 	// stallInterval is the longest time from the end of a stall to the next one, for a client that is limited by the store.
@@ -78,12 +80,16 @@ type Planner struct {
 	stalledAt clock.Time
 	window    window
 
-	taskCount int
+	// taskLimit follows the capacity that the store schedulers have for the listing. See adjustTaskLimit.
+	taskCount, taskLimit int
 }
 
 // NewPlanner returns a Planner that plans nothing until a client stalls.
 func NewPlanner(config Config) *Planner {
-	return &Planner{config: config, spans: []*span{{}}, window: window{minLead: config.Lead, maxLead: config.Lifetime / 2}}
+	return &Planner{
+		config: config, spans: []*span{{}}, window: window{minLead: config.Lead, maxLead: config.Lifetime / 2},
+		taskLimit: initialTaskLimit,
+	}
 }
 
 func (p *Planner) findIndex(key string) int {
@@ -129,8 +135,8 @@ func (p *Planner) RecordProgress(start string, isStalled bool, now clock.Time) {
 // PlanTasks returns the tasks to start now. The caller reports each with RecordResult or RecordFailure.
 func (p *Planner) PlanTasks(now clock.Time) (tasks []Task) {
 	first, window := p.findIndex(p.position), p.window.getPageCount()
-	spareCount := maxTaskCount - p.taskCount - p.expireSpans(first, window, now)
-	for index, pageCount := first, 0; index < len(p.spans) && pageCount < window && p.taskCount < maxTaskCount; index++ {
+	spareCount := p.taskLimit - p.taskCount - p.expireSpans(first, window, now)
+	for index, pageCount := first, 0; index < len(p.spans) && pageCount < window && p.taskCount < p.taskLimit; index++ {
 		s := p.spans[index]
 		if s.state == unlisted {
 			if s.canSplit && spareCount > 0 && window >= minSplitWindow {
@@ -155,7 +161,7 @@ func (p *Planner) choosePageLimit(index, distance, window int, now clock.Time) i
 	case distance >= minSplitPages && p.isShorterThan(s.run, s.start, p.getEnd(index), minSplitPages):
 		// A page ends with its view, so fewer views take fewer requests to read.
 		return minSplitPages
-	case (p.isStalled || now.Sub(p.stalledAt) < stallInterval) && p.taskCount < maxTaskCount/2:
+	case (p.isStalled || now.Sub(p.stalledAt) < stallInterval) && p.taskCount < min(p.taskLimit/2, maxShortTaskCount):
 		// While clients wait and tasks are few, short tasks return their span sooner, to be split again.
 		return 1
 	}
@@ -196,6 +202,17 @@ func (p *Planner) RecordFailure(task Task) {
 	p.spans[p.findIndex(task.Start)].state = unlisted
 }
 
+// adjustTaskLimit keeps the tasks' wait for their first LIST near half of its latency. Further tasks would only wait in
+// a store scheduler, where they hold memory and are not ordered by their distance from the clients.
+func (p *Planner) adjustTaskLimit(queueDelay time.Duration) {
+	const minDelayDivisor = 32 // of the lead
+	if queueDelay > max(p.window.pageLatency/2, p.config.Lead/minDelayDivisor) {
+		p.taskLimit = max(min(p.taskLimit-1, p.taskCount), 1)
+	} else {
+		p.taskLimit++
+	}
+}
+
 // RecordResult records the view of task.
 func (p *Planner) RecordResult(task Task, result Result, now clock.Time) {
 	p.taskCount--
@@ -203,6 +220,7 @@ func (p *Planner) RecordResult(task Task, result Result, now clock.Time) {
 	s := p.spans[index]
 	// A view can be older than its task, and a delayed task is older than its view.
 	p.window.recordPageLatency(min(result.Age, now.Sub(s.listedAt)) / time.Duration(max(result.PageCount, 1)))
+	p.adjustTaskLimit(now.Sub(s.listedAt) - result.Age)
 	if s.state, s.pageCount, s.listedAt = listed, result.PageCount, now.Add(-result.Age); p.isStalled &&
 		task.Start == p.position {
 		p.isStalled, p.stalledAt = false, now
