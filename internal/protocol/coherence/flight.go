@@ -185,7 +185,7 @@ func (e *Engine) handleResponse(f *flight, result *scheduler.ObserveResult) {
 func (e *Engine) runFlightRound(f *flight, result *scheduler.ObserveResult) {
 	shown := version{result.Version, result.StorageClass}
 	r := &round{names: span.Set{span.OfPath(f.path)}, isOwnPath: true, startedAt: result.StartedAt}
-	r.getVersion = func(object.Path) object.Fingerprint { return result.Version }
+	r.response = newPathSnapshot(f.path, shown)
 	e.addWatchedHolders(r)
 	e.runRound(r, func(_ clock.Time, err error) {
 		if err != nil || f.isEnded {

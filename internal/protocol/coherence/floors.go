@@ -15,6 +15,11 @@ type floor struct {
 	names     span.Set
 	isRemoval bool
 	sender    ring.Incarnation
+	// roundNumber counts the rounds of sender.
+	roundNumber uint64
+	// response is that of this worker's store request, which started at startedAt. It is nil for a sync or another sender.
+	response  *snapshot
+	startedAt clock.Time
 	time      clock.Time
 	node      *span.Node[*floor]
 }
@@ -36,12 +41,14 @@ type floorLog struct {
 	// mergedAt is the floor of every path. It stands for the floors that the log has dropped (R11).
 	mergedAt    clock.Time
 	isScheduled bool
+	// roundCount is the rounds that this worker has started.
+	roundCount uint64
 }
 
 func (l *floorLog) unindex(f *floor) {
 	l.tree.Remove(f.node)
 	f.node = nil
-	if len(f.names) == 1 {
+	if l.byKey[f.getKey()] == f {
 		delete(l.byKey, f.getKey())
 	}
 }
@@ -54,17 +61,20 @@ func (l *floorLog) mergeOldest() {
 	l.floors[0], l.floors = nil, l.floors[1:]
 }
 
-// setFloor keeps names, which nothing may modify afterwards.
-func (e *Engine) setFloor(names span.Set, isRemoval bool, sender ring.Incarnation) {
+// setFloor sets the time of added, and keeps it. Nothing may modify its names afterwards.
+func (e *Engine) setFloor(added *floor) {
+	l, names := &e.floors, added.names
 	if len(names) == 0 {
 		return
 	}
-	l, added := &e.floors, &floor{names: names, isRemoval: isRemoval, sender: sender, time: e.network.Now()}
+	added.time = e.network.Now()
 	if l.byKey == nil {
 		l.byKey = map[floorKey]*floor{}
 	}
 	if len(names) == 1 {
-		if replaced := l.byKey[added.getKey()]; replaced != nil {
+		// A response says nothing of what has happened since its request started (R11).
+		if replaced := l.byKey[added.getKey()]; replaced != nil && (added.response == nil || replaced.time < added.startedAt) {
+			added.roundNumber = max(added.roundNumber, replaced.roundNumber)
 			l.unindex(replaced)
 		}
 		l.byKey[added.getKey()] = added

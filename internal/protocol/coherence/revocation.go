@@ -4,11 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/loxbridge/ringcache/internal/clock"
-	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/peer"
 	"github.com/loxbridge/ringcache/internal/protocol/span"
-	"github.com/loxbridge/ringcache/internal/ring"
 )
 
 // revokeRequest revokes Names, or the extent of the view Opening.
@@ -19,6 +16,8 @@ type revokeRequest struct {
 	IsRemoval bool
 	// MaxAge is the age up to which floors are reported. It is 0 for a sync.
 	MaxAge time.Duration
+	// RoundNumber counts the rounds of the sender.
+	RoundNumber uint64
 }
 
 type revokeReply struct {
@@ -26,14 +25,8 @@ type revokeReply struct {
 	Floors []floorReport
 	// Delay is the time from the revocation to the reply, which every age lacks.
 	Delay time.Duration
-}
-
-type floorReport struct {
-	_     struct{} `cbor:",toarray"`
-	Names span.Set
-	Age   time.Duration
-	// Version is not nil if Names is one path, which the target could show from an entry.
-	Version *object.Fingerprint
+	// RoundCount is the number of the target's last round before the revocation.
+	RoundCount uint64
 }
 
 var revokeMethod = peer.Method[revokeRequest, revokeReply]{Name: "revoke", AwaitsDeparture: true}
@@ -45,49 +38,22 @@ func (e *Engine) handleRevoke(from peer.Worker, request *revokeRequest, reply fu
 		opening := newCoverage(*request.Opening)
 		names, removalScope = opening.extent, span.Set{opening.bounds}
 	}
-	var floors []floorReport
+	result := &revokeReply{RoundCount: e.floors.roundCount}
 	if request.MaxAge > 0 {
-		floors = mergeOldReports(e.reportFloors(e.network.Now().Add(-request.MaxAge), names, removalScope, from.Incarnation))
+		floors := e.floors.findSince(e.network.Now().Add(-request.MaxAge), names, removalScope, from.Incarnation)
+		result.Floors = mergeOldReports(e.reportFloors(floors))
 	}
+	e.setFloor(&floor{names: names, isRemoval: request.IsRemoval, sender: from.Incarnation, roundNumber: request.RoundNumber})
 	e.revokeNames(from, names, request.IsRemoval, nil, request.Opening)
 	revokedAt := e.network.Now()
-	e.waitForRecalls(names, func(err error) { reply(&revokeReply{Floors: floors, Delay: e.network.Now().Sub(revokedAt)}, err) })
+	e.waitForRecalls(names, func(err error) {
+		result.Delay = e.network.Now().Sub(revokedAt)
+		reply(result, err)
+	})
 }
 
-func (e *Engine) reportFloors(since clock.Time, names, removalScope span.Set, ignored ring.Incarnation) (reports []floorReport) {
-	now := e.network.Now()
-	for _, f := range e.floors.findSince(since, names, removalScope, ignored) {
-		report := floorReport{Names: f.names, Age: now.Sub(f.time)}
-		if bounds := f.names.GetBounds(); bounds.IsPath() && names.Contains(bounds.Start) && e.network.HoldsLeases(now) {
-			if cached := e.entries.byPath[bounds.Start]; cached != nil && now < cached.expiresAt {
-				report.Version = new(cached.Fingerprint)
-			}
-		}
-		reports = append(reports, report)
-	}
-	return reports
-}
-
-// mergeOldReports replaces those of reports, the newest first, that do not fit a message by one floor above them (R11).
-func mergeOldReports(reports []floorReport) []floorReport {
-	size := 0
-	for index, report := range reports {
-		size += report.Names.CountBytes()
-		if size <= maxPartBytes {
-			continue
-		}
-		bounds := report.Names.GetBounds()
-		for _, older := range reports[index:] {
-			bounds = span.New(min(bounds.Start, older.Names[0].Start), max(bounds.End, older.Names.GetBounds().End))
-		}
-		return append(reports[:index], floorReport{Names: span.Set{bounds}, Age: report.Age})
-	}
-	return reports
-}
-
-// revokeNames sets the floor of names, and drops them from everything here except the view that has listed them.
+// revokeNames drops names from everything here except the view that has listed them.
 func (e *Engine) revokeNames(from peer.Worker, names span.Set, isRemoval bool, except *view, opening *ViewInfo) {
-	e.setFloor(names, isRemoval, from.Incarnation)
 	e.entries.revoke(names)
 	e.applyRecall(names)
 	for _, v := range slices.Collect(e.viewTree.OverlappingSet(names)) {

@@ -2,6 +2,7 @@ package coherence
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -17,17 +18,20 @@ type round struct {
 	isRemoval bool
 	// isOwnPath means that names is one path, which this worker owns.
 	isOwnPath bool
-	// startedAt is the start of the store request, and getVersion reads its response. Both are zero for a sync.
-	startedAt  clock.Time
-	getVersion func(object.Path) object.Fingerprint
+	// startedAt is the start of the store request, and response is its result. Both are zero for a sync.
+	startedAt clock.Time
+	response  *snapshot
 	// view is the view that has listed the names, or nil. isOpening is true for its first round.
 	view      *view
 	isOpening bool
 	// renewed is the names that a refresh has listed, with those that need no revocation.
 	renewed span.Set
 
+	number   uint64
 	targets  []target
 	deadline clock.Time
+	// replies is by target. It is empty for a sync.
+	replies map[ring.Incarnation]targetReply
 	// conflicts is the names that must not be cached.
 	conflicts span.Set
 }
@@ -36,6 +40,14 @@ type round struct {
 type target struct {
 	peer.Worker
 	names span.Set
+}
+
+// targetReply has those floors of names at a target that can be later than the store request's start. They include the
+// floors of the target's first roundCount rounds.
+type targetReply struct {
+	names      span.Set
+	roundCount uint64
+	floors     []floorReport
 }
 
 func (r *round) addTargets(workers ...peer.Worker) {
@@ -57,21 +69,10 @@ func (e *Engine) addWatchedHolders(r *round) {
 
 // runRound calls done, possibly at once, when every target has replied and this worker holds its leases (R1).
 func (e *Engine) runRound(r *round, done func(now clock.Time, err error)) {
-	self, removalScope := e.network.GetSelf(), r.names
-	if r.view != nil {
-		removalScope = span.Set{r.view.bounds}
-	}
-	r.deadline = e.network.NewDeadline()
-	if r.startedAt != 0 {
-		for _, report := range e.reportFloors(r.startedAt, r.names, removalScope, 0) {
-			e.recordConflict(r, &report)
-		}
-	}
+	self := e.network.GetSelf()
+	r.deadline, r.replies = e.network.NewDeadline(), map[ring.Incarnation]targetReply{}
+	e.setOwnFloor(r)
 	e.revokeNames(self, r.names, r.isRemoval, r.view, r.getOpening())
-	if len(r.renewed) > 0 {
-		e.setFloor(r.renewed, false, self.Incarnation) // R6
-	}
-	revokedAt := e.network.Now()
 	finish := peer.Join(len(r.targets)+1, func(err error) {
 		if err != nil {
 			done(0, err)
@@ -79,10 +80,7 @@ func (e *Engine) runRound(r *round, done func(now clock.Time, err error)) {
 		}
 		e.waitForLeases(r.deadline, func(now clock.Time, err error) {
 			if r.startedAt != 0 {
-				for _, f := range e.floors.findSince(revokedAt, r.names, removalScope, 0) {
-					e.network.CountEvent("revoked_during_round")
-					r.conflicts.AddAll(f.names)
-				}
+				e.findConflicts(r)
 			}
 			done(now, err)
 		})
@@ -106,19 +104,28 @@ func (r *round) getOpening() *ViewInfo {
 	return &r.view.ViewInfo
 }
 
-func (e *Engine) recordConflict(r *round, report *floorReport) {
-	if report.Version != nil && *report.Version == r.getVersion(report.Names[0].Start) {
-		e.network.CountEvent("conflict_excused")
-		return
+// setOwnFloor gives r its number, and sets its floor at this worker.
+func (e *Engine) setOwnFloor(r *round) {
+	e.floors.roundCount++
+	r.number = e.floors.roundCount
+	own := &floor{
+		names: r.names, isRemoval: r.isRemoval, sender: e.network.Self.Incarnation, roundNumber: r.number,
+		response: r.response, startedAt: r.startedAt,
 	}
-	e.network.CountEvent("conflict")
-	r.conflicts.AddAll(report.Names)
+	if len(r.renewed) > 0 {
+		own.names = r.renewed // R6
+	}
+	e.setFloor(own)
+	if r.view != nil {
+		// The memory limit does not count a snapshot that its view has dropped.
+		e.network.AfterFunc(e.timing.Lead, func() { own.response = nil })
+	}
 }
 
 // sendRevocation needs no synchronized clocks. The target reports the ages of its floors, and the reply's arrival less
 // an age is an upper bound on that floor by this worker's clock.
 func (e *Engine) sendRevocation(r *round, t target, done func(error)) {
-	request := &revokeRequest{IsRemoval: r.isRemoval, Opening: r.getOpening()}
+	request := &revokeRequest{IsRemoval: r.isRemoval, Opening: r.getOpening(), RoundNumber: r.number}
 	if !r.isOpening {
 		request.Names = t.names.Coarsen(maxPartBytes)
 	}
@@ -141,11 +148,8 @@ func (e *Engine) sendRevocation(r *round, t target, done func(error)) {
 			e.sendRevocation(r, t, done)
 			return
 		}
-		for i := range reply.Floors {
-			if canFollowStart(reply.Floors[i].Age) {
-				e.recordConflict(r, &reply.Floors[i])
-			}
-		}
+		floors := slices.DeleteFunc(slices.Clone(reply.Floors), func(f floorReport) bool { return !canFollowStart(f.Age) })
+		r.replies[t.Incarnation] = targetReply{t.names, reply.RoundCount, floors}
 		done(nil)
 	})
 }

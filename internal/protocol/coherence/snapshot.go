@@ -58,6 +58,37 @@ func newSnapshot(section object.Section, pages []object.ListPage, markers *objec
 	return s, nil
 }
 
+// indexEntries returns a snapshot of ascending entries, for comparisons.
+func indexEntries(root object.Path, entries object.Entries) *snapshot {
+	s := &snapshot{root: root, entries: entries, offsets: make([]uint32, 1, 2)}
+	var decoded object.Entry
+	for rest, ok := entries.DecodeFirst(&decoded); ok; rest, ok = rest.DecodeFirst(&decoded) {
+		s.offsets = append(s.offsets, uint32(len(entries)-len(rest)))
+	}
+	return s
+}
+
+// newPathSnapshot returns the response to a HEAD or GET as that of a LIST.
+func newPathSnapshot(path object.Path, found version) *snapshot {
+	var entries object.Entries
+	if found.Exists() {
+		entries = entries.AppendWithClass(path.Key(), found.Fingerprint, found.StorageClass)
+	}
+	return indexEntries(getRoot(path), entries)
+}
+
+// copyEntries returns the entries in names, unless they take more than maxBytes.
+func (s *snapshot) copyEntries(names span.Set, maxBytes int) (entries object.Entries, ok bool) {
+	for _, part := range names {
+		selected := s.getEntries(s.findEntries(part))
+		if len(entries)+len(selected) > maxBytes {
+			return nil, false
+		}
+		entries = append(entries, selected...)
+	}
+	return entries, true
+}
+
 func (s *snapshot) countEntries() int { return len(s.offsets) - 1 }
 
 // countBytes includes an ownerIndex.

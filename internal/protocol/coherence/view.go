@@ -203,7 +203,7 @@ func (e *Engine) runViewRound(v *view, r *round, next *snapshot, reclaimed span.
 	e.markDirty(v, next.recentMarkers) // R14
 	v.snapshot, u.snapshot, v.expiresAt = next, next, u.startedAt.Add(e.timing.Staleness)
 	e.setViewSize(v, next.countBytes(), next.countEntries())
-	r.view, r.getVersion = v, func(path object.Path) object.Fingerprint { return next.findVersion(path).Fingerprint }
+	r.view, r.response = v, next
 	stopTiming := func() {}
 	if r.isOpening && v.IsRangeSync {
 		stopTiming = e.timeRound()

@@ -1,0 +1,100 @@
+package coherence
+
+import (
+	"slices"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/span"
+	"github.com/loxbridge/ringcache/internal/ring"
+)
+
+// This file decides which names of a store response may be cached, from the floors that its round has found (R5).
+
+type floorReport struct {
+	_           struct{} `cbor:",toarray"`
+	Names       span.Set
+	Age         time.Duration
+	Sender      ring.Incarnation
+	RoundNumber uint64
+	// HasResponse means that the floor is that of a store response, which has exactly Entries in Names.
+	HasResponse bool
+	Entries     object.Entries
+}
+
+// maxComparedBytes bounds the entries in the floor reports of one worker, which a single event compares.
+const maxComparedBytes = 1 << 20
+
+func (e *Engine) reportFloors(floors []floor) (reports []floorReport) {
+	now, budget := e.network.Now(), maxComparedBytes
+	for _, f := range floors {
+		report := floorReport{Names: f.names, Age: now.Sub(f.time), Sender: f.sender, RoundNumber: f.roundNumber}
+		if f.response != nil {
+			report.Entries, report.HasResponse = f.response.copyEntries(f.names, budget)
+			budget -= len(report.Entries)
+		}
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+// mergeOldReports replaces those of reports, the newest first, that do not fit a message by one floor above them (R11).
+func mergeOldReports(reports []floorReport) []floorReport {
+	size := 0
+	for index, report := range reports {
+		size += report.Names.CountBytes()
+		if size <= maxPartBytes {
+			continue
+		}
+		bounds := report.Names.GetBounds()
+		for _, older := range reports[index:] {
+			bounds = span.New(min(bounds.Start, older.Names[0].Start), max(bounds.End, older.Names.GetBounds().End))
+		}
+		return append(reports[:index], floorReport{Names: span.Set{bounds}, Age: report.Age})
+	}
+	return reports
+}
+
+// findConflicts sets r.conflicts once every target has replied.
+func (e *Engine) findConflicts(r *round) {
+	self, removalScope := e.network.Self.Incarnation, r.names
+	if r.view != nil {
+		removalScope = span.Set{r.view.bounds}
+	}
+	local := slices.DeleteFunc(e.floors.findSince(r.startedAt, r.names, removalScope, 0), func(f floor) bool {
+		return f.sender == self && f.roundNumber == r.number
+	})
+	e.recordConflicts(r, self, e.reportFloors(local))
+	for reporter, reply := range r.replies {
+		e.recordConflicts(r, reporter, reply.floors)
+	}
+}
+
+// recordConflicts adds the conflicts with the floors of reporter to r. Another round sets its first floor at its own
+// worker, which alone has the response. If that worker has replied since, the round's other floors add nothing.
+func (e *Engine) recordConflicts(r *round, reporter ring.Incarnation, reports []floorReport) {
+	for _, report := range reports {
+		conflicts := report.Names
+		if origin, ok := r.replies[report.Sender]; ok && report.Sender != reporter && report.RoundNumber <= origin.roundCount {
+			conflicts = conflicts.Subtract(origin.names)
+		} else if report.HasResponse {
+			conflicts = r.response.findDifferences(report.Names, report.Entries)
+		}
+		if len(conflicts) == 0 {
+			e.network.CountEvent("conflict_excused")
+		} else {
+			e.network.CountEvent("conflict")
+			r.conflicts.AddAll(conflicts)
+		}
+	}
+}
+
+// findDifferences returns the paths in names at which s differs from other, which is another response's entries in names.
+func (s *snapshot) findDifferences(names span.Set, other object.Entries) span.Set {
+	own, ok := s.copyEntries(names, maxComparedBytes)
+	if !ok {
+		return names
+	}
+	changed, _ := compareSnapshots(indexEntries(s.root, other), indexEntries(s.root, own), ownerIndex{})
+	return changed
+}
