@@ -30,32 +30,16 @@ type flight struct {
 func (e *Engine) startFlight(f *flight) {
 	f.hash, f.createdAt, f.registration = f.path.Hash(), e.network.Now(), e.retainRegistration(getDirectory(f.path))
 	e.flights.Set(f.path, f)
-	deadline := f.createdAt.Add(e.timing.MaxWait / 2)
 	// The view of an ancestor can answer without a registration of the path's own directory.
-	e.askHoldersUntil(f, true, deadline, func() {
+	e.searchViews(f, true, func() {
 		e.activateRegistration(f.registration, func(err error) { // R2
 			if err != nil {
 				e.failFlight(f, err)
 				return
 			}
-			e.askHoldersUntil(f, true, deadline, func() { e.readStore(f) })
+			e.searchViews(f, true, func() { e.readStore(f) })
 		})
 	})
-}
-
-// askHoldersUntil is askHolders that calls next at deadline at the latest, because one new view can follow another.
-func (e *Engine) askHoldersUntil(f *flight, mayAnswer bool, deadline clock.Time, next func()) {
-	isCalled := false
-	callOnce := func() {
-		if !isCalled && !f.isEnded {
-			isCalled = true
-			next()
-		}
-	}
-	e.askHolders(f, mayAnswer, callOnce)
-	if !isCalled && !f.isEnded {
-		e.network.AfterFunc(max(deadline.Sub(e.network.Now()), e.timing.Margin/2), callOnce)
-	}
 }
 
 func (f *flight) addWaiter(l *lookup) {
@@ -81,44 +65,6 @@ func (e *Engine) recordMiss(f *flight) {
 		e.planner.RecordMiss(f.path, LatencyBoundMiss)
 	default:
 		e.planner.RecordMiss(f.path, LookupMiss)
-	}
-}
-
-// askHolders fetches f's path from one view after another until a replica has it, and then calls next. With mayAnswer,
-// it ends the flight instead if a holder has returned the version.
-func (e *Engine) askHolders(f *flight, mayAnswer bool, next func()) {
-	if f.isEnded {
-		return
-	}
-	now := e.network.Now()
-	var newest *watch
-	for w := range e.watchTree.Containing(f.path) {
-		switch {
-		case !w.extent.Contains(f.path):
-		case w.replica.hasPath(f.path, f.hash, now):
-			next()
-			return
-		case e.isLive(w) && !slices.Contains(f.asked, w) && (newest == nil || w.recordedAt > newest.recordedAt):
-			newest = w
-		}
-	}
-	switch {
-	case newest == nil:
-		next()
-	case newest.fetch != nil && e.mayWaitForView(f, newest) && !slices.Contains(f.awaited, newest) &&
-		(newest.replica != nil || len(newest.fetch.names) > 0):
-		f.awaited = append(f.awaited, newest)
-		newest.fetch.waiters = append(newest.fetch.waiters, func() { e.askHolders(f, mayAnswer, next) })
-	default:
-		f.asked = append(f.asked, newest)
-		e.fetchPath(newest, f, func(shown *version) {
-			if shown != nil && mayAnswer {
-				e.network.CountEvent("miss_answered_by_holder")
-				e.finishFlight(f, now, *shown, nil)
-			} else {
-				e.askHolders(f, mayAnswer, next)
-			}
-		})
 	}
 }
 
@@ -154,7 +100,7 @@ func (e *Engine) readStore(f *flight) {
 			return
 		}
 		// A view that has opened meanwhile probably has the same version, and a round would make the path dirty there.
-		e.askHoldersUntil(f, false, f.createdAt.Add(e.timing.MaxWait/2), func() { e.handleResponse(f, &result) })
+		e.searchViews(f, false, func() { e.handleResponse(f, &result) })
 	})
 }
 

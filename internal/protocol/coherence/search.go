@@ -1,0 +1,93 @@
+package coherence
+
+import "slices"
+
+// search asks the holders of the views that contain the path of a flight, newest first, until a replica has the path.
+// None of it affects safety.
+type search struct {
+	*flight
+	// mayAnswer means that a version from a holder ends the flight.
+	mayAnswer bool
+	// pendingCount is the fetches that the search waits for.
+	pendingCount int
+	// next continues the flight. It is nil once the search has ended.
+	next func()
+}
+
+func (s *search) isRunning() bool { return s.next != nil && !s.isEnded }
+
+func (s *search) finish() {
+	if next := s.next; s.isRunning() {
+		s.next = nil
+		next()
+	}
+}
+
+// searchViews calls next unless the flight ends first. All searches of a flight have one deadline, because one new view
+// can follow another. A search that starts later still gets the time for a fetch.
+func (e *Engine) searchViews(f *flight, mayAnswer bool, next func()) {
+	s := &search{flight: f, mayAnswer: mayAnswer, next: next}
+	e.continueSearch(s)
+	if s.isRunning() {
+		deadline := f.createdAt.Add(e.timing.MaxWait / 2)
+		e.network.AfterFunc(max(deadline.Sub(e.network.Now()), e.timing.Margin/2), s.finish)
+	}
+}
+
+// continueSearch asks one more holder. It goes on after the deadline, since a holder can still answer before the store.
+func (e *Engine) continueSearch(s *search) {
+	if s.isEnded {
+		return
+	}
+	now, candidateCount := e.network.Now(), 0
+	var newest *watch
+	for w := range e.watchTree.Containing(s.path) {
+		switch {
+		case !w.extent.Contains(s.path):
+		case w.replica.hasPath(s.path, s.hash, now):
+			s.finish()
+			return
+		case e.isLive(w) && !slices.Contains(s.asked, w):
+			candidateCount++
+			if newest == nil || w.recordedAt > newest.recordedAt {
+				newest = w
+			}
+		}
+	}
+	if newest == nil {
+		if s.pendingCount == 0 {
+			s.finish()
+		}
+		return
+	}
+	isPending := true
+	s.pendingCount++
+	e.askHolder(s.flight, newest, func(shown *version) {
+		isPending = false
+		s.pendingCount--
+		if shown != nil && s.mayAnswer {
+			e.network.CountEvent("miss_answered_by_holder")
+			e.finishFlight(s.flight, now, *shown, nil)
+		}
+		e.continueSearch(s)
+	})
+	if candidateCount > 1 {
+		// The holder can be waiting for a LIST while another view has the path.
+		e.network.AfterFunc(e.timing.Margin/16, func() {
+			if isPending {
+				e.continueSearch(s)
+			}
+		})
+	}
+}
+
+// askHolder is fetchPath, except that it first waits for a running fetch of w that can bring the path of f.
+func (e *Engine) askHolder(f *flight, w *watch, done func(*version)) {
+	if w.fetch != nil && e.mayWaitForView(f, w) && !slices.Contains(f.awaited, w) && (w.replica != nil || len(w.fetch.names) > 0) {
+		f.awaited = append(f.awaited, w)
+		w.fetch.waiters = append(w.fetch.waiters, func() { done(nil) })
+		return
+	}
+	f.asked = append(f.asked, w)
+	e.fetchPath(w, f, done)
+}
