@@ -37,3 +37,73 @@ func TestScriptMissWaitsForAtMostOneListing(t *testing.T) {
 	releaseRounds[0]()
 	s.list(s.query)
 }
+
+// expectCachedStat fails the test if a stat of k needs the store.
+func (s *script) expectCachedStat(k *keyHistory) {
+	s.t.Helper()
+	headCount, stat := s.traffic.storeRequests[storeHead], s.start(s.newStat(k, false))
+	if elapsed := s.finish(stat); elapsed > 200*time.Millisecond || s.traffic.storeRequests[storeHead] != headCount {
+		s.t.Fatalf("a stat of %s took %v and %d HEADs, expected at most 200ms and none",
+			k.key, elapsed, s.traffic.storeRequests[storeHead]-headCount)
+	}
+}
+
+func TestScriptOverlappingListingsConflictOnlyWhereTheyDiffer(t *testing.T) {
+	s := newViewScript(t)
+	changed, deleted, added := s.addKey(s.directory+"a"), s.addKey(s.directory+"b"), s.addKey(s.directory+"z")
+	s.putDirectly(s.k, changed, deleted)
+	release := s.startHeld(s.newFirstPage(s.query), storeList)
+	s.putDirectly(changed, added)
+	s.deleteDirectly(deleted)
+	s.list(newQuery("", ""))
+	release()
+	s.expectCachedStat(s.k)
+	s.list(s.query)
+	s.stat(changed, deleted, added)
+}
+
+func TestScriptSimultaneousRoundsKeepEqualVersions(t *testing.T) {
+	s := newViewScript(t)
+	s.putDirectly(s.k)
+	release := s.hold(func(t *transit) bool { return t.envelope != nil && t.envelope.Method == "revoke" })
+	narrow, wide := s.start(s.newFirstPage(s.query)), s.start(s.newFirstPage(newQuery("", "")))
+	s.wait(settleTime)
+	release()
+	s.finish(narrow, wide)
+	s.expectBranch("conflict_excused")
+	s.expectCachedStat(s.k)
+}
+
+// The older view has taken the path back, and the newer one waits for the LIST of its refresh.
+func TestScriptMissFindsOlderViewDuringRefresh(t *testing.T) {
+	s := newViewScript(t)
+	s.putDirectly(s.k)
+	wide := newQuery("", "")
+	s.list(s.query)
+	s.stat(s.k)
+	s.list(wide)
+	s.finish(s.start(s.newPrefixSync("")))
+	s.holdFirst(matchResponse(storeList))
+	s.expectWaiting(s.start(s.newFirstPage(wide)), settleTime)
+	s.list(s.query)
+	s.expectCachedStat(s.k)
+}
+
+func TestScriptOverduePageListsAllItsGapsAtOnce(t *testing.T) {
+	s := newScript(t, 4)
+	for _, directory := range []string{"d/a/", "d/b/", "d/c/", "d/d/", "d/e/", "d/f/", "d/g/"} {
+		s.addObjects(directory, 1)
+	}
+	query := newQuery("d/", "")
+	s.list(query)
+	for _, directory := range []string{"d/b/", "d/d/", "d/f/"} {
+		s.finish(s.start(s.newPrefixSync(directory)))
+	}
+	listCount := s.traffic.storeRequests[storeList]
+	release := s.startHeld(s.newFirstPage(query), storeList)
+	s.wait(settleTime)
+	release()
+	if count := s.traffic.storeRequests[storeList] - listCount; count != 2 {
+		t.Fatalf("the page took %d LISTs, expected one for the first gap and one for the rest", count)
+	}
+}

@@ -123,27 +123,27 @@ func (s *overlapScript) writeRandomKey(done func()) {
 	s.callWorker(s.workersByAddress[s.getRing().GetOwner(o.hash).Address], o, func(error) { done() })
 }
 
-func TestOverlapExperiment(t *testing.T) {
-	for seed := range uint64(12) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			s := startOverlapScript(t, seed)
-			s.measure("steady", func() { s.wait(10 * time.Second) })
-			for range 4 {
-				s.measure("pause", func() {
-					release := s.hold(matchStore())
-					s.wait(5 * time.Second)
-					release()
-					s.wait(6 * time.Second)
-				})
-			}
-			s.measure("crash", func() {
-				s.crash(false, s.workers[1])
-				s.wait(4 * time.Second)
-				s.startProcess(s.workers[1])
-				s.wait(4 * time.Second)
-			})
-			t.Log(s.branchCounts)
+// The limits are those of the fault suite's long run, less the allowance for a busy machine.
+func TestLoadOfOverlappingListingsWithFaults(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	s := startOverlapScript(t, 1)
+	for range 4 {
+		result := s.measure("store pause", func() {
+			release := s.hold(matchStore())
+			s.wait(5 * time.Second)
+			release()
+			s.wait(6 * time.Second)
 		})
+		if result.slowestStableStat > 500*time.Millisecond {
+			t.Errorf("a stat of an unchanged key took %v in a store pause, expected at most 500ms", result.slowestStableStat)
+		}
+	}
+	result := s.measure("crash", func() {
+		s.crash(false, s.workers[1])
+		s.wait(4 * time.Second)
+	})
+	if result.slowestRead > 1500*time.Millisecond {
+		t.Errorf("a read took %v in a crash, expected at most 1.5s", result.slowestRead)
 	}
 }

@@ -143,7 +143,10 @@ func TestScriptNothingIsShownDuringRevocation(t *testing.T) {
 	release := s.hold(matchRequest("revoke", s.holder))
 	page := s.start(s.newFirstPage(newQuery("", "")))
 	s.expectWaiting(page, settleTime)
+	// The old view may still answer, so the stat is kept from it, until it has read the new version from the store.
+	s.hold(matchRequest("fetch", s.holder))
 	stat, sync := s.start(s.newStat(s.k, false)), s.start(s.newPrefixSync(s.k.key))
+	s.waitUntil("the stat reads the store", 2*time.Second, func() bool { return s.traffic.storeRequests[storeHead] > 0 })
 	s.expectWaiting(stat, settleTime)
 	s.expectWaiting(sync, 0)
 	s.list(s.query)

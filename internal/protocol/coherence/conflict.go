@@ -1,6 +1,7 @@
 package coherence
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -65,8 +66,8 @@ func (e *Engine) findConflicts(r *round) {
 		return f.sender == self && f.roundNumber == r.number
 	})
 	e.recordConflicts(r, self, e.reportFloors(local))
-	for reporter, reply := range r.replies {
-		e.recordConflicts(r, reporter, reply.floors)
+	for _, reporter := range slices.Sorted(maps.Keys(r.replies)) {
+		e.recordConflicts(r, reporter, r.replies[reporter].floors)
 	}
 }
 

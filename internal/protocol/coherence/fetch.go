@@ -210,7 +210,7 @@ func (e *Engine) applyStatus(w *watch, f *fetch, status *viewStatus, sentAt cloc
 func (e *Engine) fetchPath(w *watch, f *flight, done func(*version)) {
 	hint, ok := f.hint.(FetchHint)
 	isLatencyBound := ok && hint.IsLatencyBound() && !hint.NeedsStore()
-	miss := &viewMiss{Sequence: w.Sequence, Path: f.path, IsLatencyBound: isLatencyBound, MayWait: e.mayWaitForView(f, w)}
+	miss := &viewMiss{Sequence: w.Sequence, Path: f.path, IsLatencyBound: isLatencyBound}
 	request := &fetchRequest{Miss: miss}
 	var watches []*watch
 	if w.fetch == nil {

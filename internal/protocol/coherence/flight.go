@@ -68,12 +68,6 @@ func (e *Engine) recordMiss(f *flight) {
 	}
 }
 
-// mayWaitForView keeps f from waiting for one listing after another. Views that overlap in range and time all conflict,
-// so the next is no likelier to answer than the first.
-func (e *Engine) mayWaitForView(f *flight, w *watch) bool {
-	return w.IsRangeSync || e.network.Now().Sub(f.createdAt) < e.timing.Margin/8
-}
-
 // isAnsweredByReplica reports whether every lookup of f's path is now a hit.
 func (e *Engine) isAnsweredByReplica(f *flight) bool {
 	now := e.network.Now()

@@ -90,7 +90,8 @@ func (e *Engine) continuePage(r *pageRead) {
 			e.finishPage(r, err)
 			return
 		}
-		if w := e.findSource(&r.pageBuilder, r.refused); w != nil && !r.needsStore {
+		skipsViews := r.needsStore || len(r.refused) > 0 && e.isOverdue(r)
+		if w := e.findSource(&r.pageBuilder, r.refused); w != nil && !skipsViews {
 			e.readSliceAtHolder(r, w, now)
 			return
 		}
@@ -107,6 +108,13 @@ func (e *Engine) continuePage(r *pageRead) {
 			e.continuePage(r)
 		})
 	})
+}
+
+// isOverdue reports whether r has taken so long that the next names which a view lacks end its search: one LIST then
+// returns all the rest. Otherwise a page of many small views and gaps would take one LIST's latency after another.
+func (e *Engine) isOverdue(r *pageRead) bool {
+	arrivedAt := r.deadline.Add(-e.network.RequestTimeout)
+	return e.network.Now().Sub(arrivedAt) > e.timing.MaxWait/4
 }
 
 // prepareStoreRead lets the planner open a wider view before the first page of a directory asks the store.
@@ -224,15 +232,18 @@ func (e *Engine) findOwnView(r *pageRead) *view {
 
 // readSliceFromStore waits for an update of this worker's view at the cursor, which it opens if there is none.
 func (e *Engine) readSliceFromStore(r *pageRead) {
-	isFirstSlice := r.position == r.start.position
+	isOverdue := e.isOverdue(r)
+	// The view of a first slice ends where the next begins, unless the page would then need that view too.
+	mayEndEarly := r.position == r.start.position && (r.hasToken || !isOverdue)
 	// The first LIST of a directory usually returns all of it, so it is not cut to a gap.
-	isGap := r.position < r.gapEnd && r.position != r.query.Prefix && r.listCount < policy.MaxGapListCount && !r.needsStore
+	isGap := r.position < r.gapEnd && r.position != r.query.Prefix && r.listCount < policy.MaxGapListCount &&
+		!r.needsStore && !isOverdue
 	r.listCount++
 	r.position = span.GetPositionAfter(r.query, r.cursor.After)
 	v := e.findOwnView(r)
 	// Only a gap is listed, so that the clean names around it stay where they are.
 	if v == nil || isGap && v.bounds.End > span.GetPositionAfter(r.query, r.gapEnd.Key()) ||
-		!isGap && !isFirstSlice && v.End != "" {
+		!isGap && !mayEndEarly && v.End != "" {
 		// The cursor can alias the snapshot of another view.
 		plan := Plan{
 			Section: object.Section{Query: r.query, Start: strings.Clone(r.cursor.After)}, LastLimit: e.config.PageSize,
@@ -243,7 +254,7 @@ func (e *Engine) readSliceFromStore(r *pageRead) {
 		// A view's end becomes the start-after of a LIST, in which S3 accepts only UTF-8.
 		if isGap && r.gapEnd.HasPrefix(r.query.Prefix) && utf8.ValidString(r.gapEnd.Key()) {
 			plan.End = strings.TrimSuffix(r.gapEnd.Key(), "\x00")
-		} else if isFirstSlice {
+		} else if mayEndEarly {
 			plan.End = e.findSectionEnd(plan.Section, false)
 		}
 		e.makeRoomForView(estimateViewBytes(&plan), true)

@@ -8,8 +8,6 @@ type search struct {
 	*flight
 	// mayAnswer means that a version from a holder ends the flight.
 	mayAnswer bool
-	// pendingCount is the fetches that the search waits for.
-	pendingCount int
 	// next continues the flight. It is nil once the search has ended.
 	next func()
 }
@@ -27,7 +25,7 @@ func (s *search) finish() {
 // can follow another. A search that starts later still gets the time for a fetch.
 func (e *Engine) searchViews(f *flight, mayAnswer bool, next func()) {
 	s := &search{flight: f, mayAnswer: mayAnswer, next: next}
-	e.continueSearch(s)
+	e.continueSearch(s, false)
 	if s.isRunning() {
 		deadline := f.createdAt.Add(e.timing.MaxWait / 2)
 		e.network.AfterFunc(max(deadline.Sub(e.network.Now()), e.timing.Margin/2), s.finish)
@@ -35,7 +33,10 @@ func (e *Engine) searchViews(f *flight, mayAnswer bool, next func()) {
 }
 
 // continueSearch asks one more holder. It goes on after the deadline, since a holder can still answer before the store.
-func (e *Engine) continueSearch(s *search) {
+//
+// A holder can wait for its LIST while another view has the path, so the others are then asked as a hedge. The flight
+// does not wait for a hedge, and so never for one LIST after another.
+func (e *Engine) continueSearch(s *search, isHedge bool) {
 	if s.isEnded {
 		return
 	}
@@ -55,27 +56,24 @@ func (e *Engine) continueSearch(s *search) {
 		}
 	}
 	if newest == nil {
-		if s.pendingCount == 0 {
+		if !isHedge {
 			s.finish()
 		}
 		return
 	}
 	isPending := true
-	s.pendingCount++
 	e.askHolder(s.flight, newest, func(shown *version) {
 		isPending = false
-		s.pendingCount--
 		if shown != nil && s.mayAnswer {
 			e.network.CountEvent("miss_answered_by_holder")
 			e.finishFlight(s.flight, now, *shown, nil)
 		}
-		e.continueSearch(s)
+		e.continueSearch(s, isHedge)
 	})
 	if candidateCount > 1 {
-		// The holder can be waiting for a LIST while another view has the path.
 		e.network.AfterFunc(e.timing.Margin/16, func() {
 			if isPending {
-				e.continueSearch(s)
+				e.continueSearch(s, true)
 			}
 		})
 	}
@@ -83,7 +81,7 @@ func (e *Engine) continueSearch(s *search) {
 
 // askHolder is fetchPath, except that it first waits for a running fetch of w that can bring the path of f.
 func (e *Engine) askHolder(f *flight, w *watch, done func(*version)) {
-	if w.fetch != nil && e.mayWaitForView(f, w) && !slices.Contains(f.awaited, w) && (w.replica != nil || len(w.fetch.names) > 0) {
+	if w.fetch != nil && !slices.Contains(f.awaited, w) && (w.replica != nil || len(w.fetch.names) > 0) {
 		f.awaited = append(f.awaited, w)
 		w.fetch.waiters = append(w.fetch.waiters, func() { done(nil) })
 		return

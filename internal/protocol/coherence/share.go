@@ -48,8 +48,6 @@ type viewMiss struct {
 	Path     object.Path
 	// IsLatencyBound is true for a LatencyBoundMiss.
 	IsLatencyBound bool
-	// MayWait lets the reply wait for the view's running LIST.
-	MayWait bool
 }
 
 type fetchReply struct {
@@ -116,10 +114,6 @@ func (e *Engine) handleFetch(from peer.Worker, request *fetchRequest, reply func
 		return
 	}
 	e.refreshIfJustified(v)
-	if !request.Miss.MayWait {
-		answer()
-		return
-	}
 	e.waitBriefly(v, scheduler.Demand{}, answer)
 }
 
