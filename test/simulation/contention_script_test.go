@@ -74,19 +74,20 @@ func TestScriptSimultaneousRoundsKeepEqualVersions(t *testing.T) {
 	s.expectCachedStat(s.k)
 }
 
-// The older view has taken the path back, and the newer one waits for the LIST of its refresh.
+// The older view has taken the path back, and the holder of the newer one replies late, as it does during a refresh.
 func TestScriptMissFindsOlderViewDuringRefresh(t *testing.T) {
 	s := newViewScript(t)
 	s.putDirectly(s.k)
 	wide := newQuery("", "")
-	s.list(s.query)
+	s.addObjects("other/", 3)
 	s.stat(s.k)
 	s.list(wide)
-	s.finish(s.start(s.newPrefixSync("")))
-	s.holdFirst(matchResponse(storeList))
-	s.expectWaiting(s.start(s.newFirstPage(wide)), settleTime)
 	s.list(s.query)
+	s.finish(s.start(s.newPrefixSync("")))
+	s.list(wide)
+	release := s.holdFirst(matchReply("fetch", s.holder))
 	s.expectCachedStat(s.k)
+	release()
 }
 
 func TestScriptOverduePageListsAllItsGapsAtOnce(t *testing.T) {

@@ -2,11 +2,13 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/peer"
+	"github.com/loxbridge/ringcache/internal/protocol/span"
 	storescheduler "github.com/loxbridge/ringcache/internal/store/scheduler"
 )
 
@@ -154,6 +156,14 @@ func TestScriptRangeSyncSpansSmallTopPrefixes(t *testing.T) {
 
 func TestScriptJoinerKnowsRangeSyncSections(t *testing.T) {
 	s, keys := startRangeSync(t, 3000)
+	// A few keys at either end can be too sparse for a view, and are then probed without any restart.
+	keys = slices.DeleteFunc(slices.Clone(keys), func(k *keyHistory) bool {
+		query := object.Query{Prefix: object.NewPath(bucket, "d/")}
+		return len(slices.Collect(s.workers[0].process.node.Coherence.FindViews(query, span.OfPath(k.path), false))) == 0
+	})
+	if len(keys) < 2970 {
+		t.Fatalf("views cover %d of 3,000 keys, expected at least 99%%", len(keys))
+	}
 	probeCount := s.branchCounts["range_probed"]
 	for _, w := range s.workers {
 		w.process.drain()

@@ -56,7 +56,7 @@ func mergeOldReports(reports []floorReport) []floorReport {
 	return reports
 }
 
-// findConflicts sets r.conflicts once every target has replied.
+// findConflicts adds to r.conflicts once every target has replied.
 func (e *Engine) findConflicts(r *round) {
 	self, removalScope := e.network.Self.Incarnation, r.names
 	if r.view != nil {

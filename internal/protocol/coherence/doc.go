@@ -1,7 +1,8 @@
 // Package coherence decides which version of a path a worker may show. It is a state machine without I/O.
 //
-// A path has at most one source that can be shown: its owner's entry, or one view, which is the result of listing a
-// range. A miss and a LIST become the source by one procedure: register, read the store, revoke every other source, show.
+// A path has one source that can be shown: its owner's entry, or a view, which is the result of listing a range. A miss
+// and a LIST become the source by one procedure: register, read the store, revoke every other source, show. Two that do
+// so at the same time, with the same version, can both become sources.
 // A sync omits the read. Owners keep replicas of a view's entries, so a stat takes one round trip.
 //
 // A directory's home records its sharers and its views. A view's extent is its range without the contents of its listed
@@ -21,12 +22,13 @@
 //     asks for the sharers too.
 //   - R4 Round. After the response, or when a sync starts, revoke the extent at this worker, at the holders of
 //     overlapping watches, at those sharers and at the view's revokers. Then acknowledge the sync, or give the response
-//     to the requests that arrived before it started. Cache it, except for conflicts and names revoked meanwhile.
+//     to the requests that arrived before it started. Cache it, except for conflicts, including local ones so far.
 //     A delete or an explicit sync also revokes the listed common prefixes above it.
 //   - R5 Revoke. In one step, in any epoch and without leases, a target reports its floors, sets the floor to now, drops
 //     the names from its entries, replicas and views, and records the sender as their revoker. It replies once its
-//     recalls of the names are acknowledged. A floor that can be later than the store request's start is a conflict,
-//     unless the target could show the same version from an entry.
+//     recalls of the names are acknowledged. A floor that can be later than the store request's start is a conflict. The
+//     floor of a store response at its own worker conflicts only where the two responses differ. A round's floors at
+//     other workers are ignored if its own worker has replied since that round started.
 //   - R6 Refresh. A view runs one LIST or round at a time, and closes if it abandons a round. A later LIST sets the
 //     holder's floor, and renews the unchanged clean names at once. Other names take a round whose targets are the
 //     holder and the revokers. An extent never changes.
@@ -39,8 +41,9 @@
 //     its place, unless the round reaches every recipient. Its views stay published and watched for another staleness.
 //   - R10 Rebuild. A home needs the leases and ownership, and answers only members. Before it answers for directories
 //     that it has gained, it collects every member's registrations and views, and their watches of departed holders.
-//   - R11 Forget. Entries and replicas may be evicted at any time, and floors merged upward. A view is withdrawn only
-//     after its replicas are recalled, and its holder remains a target of the store requests that started before.
+//   - R11 Forget. Entries and replicas may be evicted at any time, and floors merged upward, though not into that of a
+//     store request which started before them. A view is withdrawn only after its replicas are recalled, and its holder
+//     remains a target of the store requests that started before.
 //   - R12 Page. A page covers a range without gaps, and reads each name during the request: from a view where it is
 //     clean, or else from its owner.
 //   - R13 First lookup. A client is told from the cache that a path is absent only if one was told so within two
