@@ -137,3 +137,15 @@ func TestWorkerThatIsOutForSlownessRefusesRequestsAtOnce(t *testing.T) {
 		t.Errorf("the stat returned %v after 100 ms, expected ErrNotOwner", result)
 	}
 }
+
+// A worker that is short of CPU only under load looks healthy as soon as it has left.
+func TestSlowWorkerOfLargeRingWaitsBeforeItRejoins(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	s := newScript(t, 52)
+	repair := s.throttleCPU(s.workers[0])
+	s.waitForTakeover("a slow worker", 15*time.Second, s.workers[0])
+	repair()
+	s.waitWithoutEpoch(45 * time.Second)
+	s.waitUntil("the worker rejoins", 2*time.Minute, s.isConverged)
+}

@@ -159,6 +159,8 @@ func (e *Engine) GetTiming() policy.Timing { return e.timing }
 func (e *Engine) AdoptEpoch(current *ring.Ring, hasSkipped bool) {
 	previous := e.ownership.adoptEpoch(current, e.network.Self.Incarnation, hasSkipped)
 	if previous != nil && !previous.retainsAll() {
+		// A joiner fetches its shares before it gets views, which would double its messages.
+		e.nextMoveAt = e.network.Now().Add(e.timing.Staleness)
 		e.entries.removeLost(previous)
 		e.abortLostFlights()
 	}
@@ -169,6 +171,7 @@ func (e *Engine) SettleEpoch(settled *ring.Ring) {
 	e.ownership.settled = e.ownership.findEpoch(settled.Epoch)
 	e.acquireDirectories()
 	e.endDepartedWatches()
+	e.moveOwnerIndexes(e.network.Settled, 0)
 }
 
 // Stop fails the waiting requests. The network is already stopped.

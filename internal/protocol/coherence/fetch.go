@@ -64,7 +64,7 @@ func (e *Engine) pollHolder(holder *watchedHolder) {
 	now, isDue := e.network.Now(), false
 	var due, used []*watch
 	// The other half is for misses.
-	shareBudget, missingBytes := e.getShareBudget(holder, policy.MaxFetchedEntryCount/2), 0
+	shareBudget, missingBytes := e.getShareBudget(holder, e.getFetchLimit()/2), 0
 	for _, w := range holder.watches {
 		if w.unreportedCount > 0 || w.replica != nil && w.replica.isUsed.Load() {
 			used, isDue = append(used, w), isDue || !w.isProven || now.Sub(w.usedAt) >= e.timing.Lead
@@ -103,6 +103,12 @@ func (e *Engine) pollHolder(holder *watchedHolder) {
 
 func (e *Engine) estimateShare(w *watch) int { return w.EntryCount/len(e.network.Ring.Members) + 1 }
 
+// getFetchLimit grows with the waiting misses. Otherwise those would take nearly all the time of a busy worker, and
+// leave none for the shares that end them.
+func (e *Engine) getFetchLimit() int {
+	return min(policy.MinFetchLimit+e.flights.Len()*policy.FetchLimitPerMiss, policy.MaxFetchLimit)
+}
+
 // getShareBudget returns how many more entries may be fetched from holder, if limit may be from all holders. Revocations
 // and misses wait behind shares at both ends, and the fetches of the whole ring accumulate at its slowest holder.
 func (e *Engine) getShareBudget(holder *watchedHolder, limit int) int {
@@ -117,7 +123,7 @@ func (e *Engine) startFetch(w *watch, needsShare bool) viewRequest {
 	request := viewRequest{Sequence: w.Sequence, NeedsExtent: !w.HasExtent, HasReplica: w.replica != nil}
 	switch {
 	case !w.registration.isActive() || e.ownership.settled == nil: // R7
-	case needsShare && e.hasRoomForShare() && e.getShareBudget(w.holder, policy.MaxFetchedEntryCount) > 0:
+	case needsShare && e.hasRoomForShare() && e.getShareBudget(w.holder, e.getFetchLimit()) > 0:
 		w.fetch = &fetch{names: span.Set{w.bounds}}
 		if r := w.replica; r != nil && !r.isMostlyGarbage() && r.epoch.canExtendTo(e.ownership.settled) {
 			w.fetch.replica, w.fetch.isExtension, request.HeldEpoch = r, true, r.epoch.Epoch

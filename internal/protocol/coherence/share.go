@@ -208,3 +208,24 @@ func (v *view) findOwnedEntries(ownerIndex, first, end int) (owned []int) {
 	}
 	return owned
 }
+
+// moveOwnerIndexes prepares the views from firstSequence on for the fetches of a new epoch, one at a time and outside
+// the events. After a join that hashes every key.
+func (e *Engine) moveOwnerIndexes(placement *ring.Ring, firstSequence uint64) {
+	e.views.Ascend(firstSequence, func(sequence uint64, v *view) bool {
+		s, owners := v.snapshot, v.owners
+		if s == nil || owners.ring == nil || owners.ring == placement || v.pageCount == 1 {
+			return true
+		}
+		e.host.Compute(func() { owners = owners.moveTo(placement, s) }, func() {
+			if e.network.Settled != placement {
+				return
+			}
+			if v.snapshot == s {
+				v.owners = owners
+			}
+			e.moveOwnerIndexes(placement, sequence+1)
+		})
+		return false
+	})
+}

@@ -98,11 +98,13 @@ const (
 	// slowWorkerRetention no longer counts.
 	membersPerSlowWorker = 20
 	slowWorkerRetention  = 10 * time.Minute
-	// A worker waits slowRejoinDelay after its second drain in a row, and twice as long after each further one. A drain
-	// for a slow disk counts as slowDiskCount, since a disk cannot be measured without load.
+	// A worker waits slowRejoinDelay after its second drain in a row, and twice as long after each further one. A worker
+	// without load cannot tell that its disk or CPU has recovered. So a drain counts as longDrainCount if its cause was a
+	// delay under load, or if the ring has over largeRingSize members, where a rejoin costs more than the absence.
 	slowRejoinDelay  = 4 * time.Second
 	maxSlowDoublings = 7
-	slowDiskCount    = 6
+	longDrainCount   = 6
+	largeRingSize    = 50
 )
 
 // Joins.

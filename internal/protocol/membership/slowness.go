@@ -146,8 +146,8 @@ func (m *Machine) checkRecovery() error {
 
 func (m *Machine) countSlowDrain() {
 	m.slowCount = 1
-	if m.loadDelays.getDelay(referencePeriodCount) > slowDelay {
-		m.slowCount = slowDiskCount
+	if m.loadDelays.getDelay(referencePeriodCount) > slowDelay || len(m.order) > largeRingSize {
+		m.slowCount = longDrainCount
 	}
 	if m.host.Now().Sub(m.joinedAt) < slowWorkerRetention {
 		m.slowCount += m.config.Previous.SlowCount

@@ -77,9 +77,11 @@ const (
 	ViewMemoryPercent, ReplicaMemoryPercent = 70, 90
 	// MaxFlightCount bounds the paths that wait for the store.
 	MaxFlightCount = 1 << 16
-	// MaxFetchedEntryCount bounds the entries of the shares that one owner fetches at a time, and MaxGrantedEntryCount
-	// those that all owners fetch from one holder.
-	MaxFetchedEntryCount, MaxGrantedEntryCount = 1 << 14, 1 << 18
+	// An owner fetches shares of MinFetchLimit to MaxFetchLimit entries at a time. Installing FetchLimitPerMiss entries
+	// takes about as long as the events of one miss.
+	MinFetchLimit, MaxFetchLimit, FetchLimitPerMiss = 1 << 14, 1 << 17, 256
+	// MaxGrantedEntryCount bounds the entries that all owners fetch from one holder at a time.
+	MaxGrantedEntryCount = 1 << 18
 	// MaxFloorCount bounds the floors. Older ones merge into one floor for all paths.
 	MaxFloorCount = 1 << 15
 	// BatchSize bounds the records that one event expires, and the views in one poll.
