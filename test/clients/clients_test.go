@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/must"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
@@ -17,13 +18,6 @@ var scripts []string
 
 // virtualHostDomain is never resolved: the test that uses it dials the worker's address.
 const virtualHostDomain = "s3.ringcache.test"
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // Clients choose other body encodings and checksums over TLS than over HTTP.
 func TestClients(t *testing.T) {
@@ -54,7 +48,7 @@ func TestClients(t *testing.T) {
 
 func runScript(t *testing.T, name string, environment []string) string {
 	interpreter := map[string]string{".sh": "bash", ".py": "python"}[filepath.Ext(name)]
-	command := exec.CommandContext(t.Context(), interpreter, must(filepath.Abs(filepath.Join("testdata", name))))
+	command := exec.CommandContext(t.Context(), interpreter, must.Get(filepath.Abs(filepath.Join("testdata", name))))
 	command.Dir = t.TempDir()
 	command.Env = append(environment, "PATH="+os.Getenv("PATH"), "HOME="+command.Dir, "LANG=C.UTF-8", "PYTHONDONTWRITEBYTECODE=1")
 	output, err := command.CombinedOutput()

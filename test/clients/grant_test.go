@@ -14,6 +14,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/must"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
@@ -30,13 +31,13 @@ func TestKeyWithAGrantOnOneDirectory(t *testing.T) {
 	t.Parallel()
 	const keyID, secret = "trainer", "the secret of the trainer"
 	keysPath := filepath.Join(t.TempDir(), "keys.toml")
-	must(0, os.WriteFile(keysPath, []byte(directoryKeyFile), 0o600))
+	must.Get(0, os.WriteFile(keysPath, []byte(directoryKeyFile), 0o600))
 	cluster := clustertest.Start(t, localcluster.Options{
 		WorkerCount: 1, EmulatorArguments: emulator.Settings{}.Arguments(), WorkerArguments: []string{"--keys-file=" + keysPath},
 	})
 	store := storetest.Session{T: t, Backend: storetest.Dial(t, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret), Bucket: cluster.Bucket}
 	store.Put("data/train", "outside the grant")
-	nativeClient := must(router.Dial(t.Context(), cluster.NativeAddresses(), router.Config{Dial: rpc.DialConfig{KeyID: keyID, Secret: secret}}))
+	nativeClient := must.Get(router.Dial(t.Context(), cluster.NativeAddresses(), router.Config{Dial: rpc.DialConfig{KeyID: keyID, Secret: secret}}))
 	defer nativeClient.Close()
 	for name, reader := range map[string]object.Reader{"S3": storetest.Dial(t, cluster.Workers[0].S3Endpoint, keyID, secret), "native": nativeClient} {
 		for key, expected := range map[string]error{"data/train": object.ErrNotFound, "data": object.ErrAccessDenied, "data/trainer": object.ErrAccessDenied} {

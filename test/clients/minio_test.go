@@ -16,23 +16,24 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/testkit/must"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
 // testMinioClient covers signed chunks, signed trailers and virtual-hosted URLs.
 func testMinioClient(t *testing.T, cluster *localcluster.Cluster, endpoint, authorityPath string) {
-	ctx, bucket, location := t.Context(), cluster.Bucket, must(url.Parse(endpoint))
+	ctx, bucket, location := t.Context(), cluster.Bucket, must.Get(url.Parse(endpoint))
 	transport := &http.Transport{
-		TLSClientConfig: must(config.LoadClientTLS(authorityPath)),
+		TLSClientConfig: must.Get(config.LoadClientTLS(authorityPath)),
 		DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, network, location.Host)
 		},
 	}
 	defer transport.CloseIdleConnections()
 	content := make([]byte, 11<<20)
-	must(rand.NewChaCha8([32]byte{}).Read(content))
+	must.Get(rand.NewChaCha8([32]byte{}).Read(content))
 	for _, lookup := range []minio.BucketLookupType{minio.BucketLookupPath, minio.BucketLookupDNS} {
-		client := must(minio.New(virtualHostDomain, &minio.Options{
+		client := must.Get(minio.New(virtualHostDomain, &minio.Options{
 			Creds: credentials.NewStaticV4(cluster.AccessKeyID, cluster.Secret, ""), Secure: location.Scheme == "https",
 			Transport: transport, BucketLookup: lookup, TrailingHeaders: lookup == minio.BucketLookupDNS,
 		}))
@@ -43,14 +44,14 @@ func testMinioClient(t *testing.T, cluster *localcluster.Cluster, endpoint, auth
 			if _, err := client.PutObject(ctx, bucket, key, bytes.NewReader(expected), int64(len(expected)), options); err != nil {
 				t.Fatalf("PutObject(%q): %v", key, err)
 			}
-			response := must((&http.Client{Transport: transport}).Get(must(client.PresignedGetObject(ctx, bucket, key, time.Minute, nil)).String()))
-			actual := must(io.ReadAll(response.Body))
+			response := must.Get((&http.Client{Transport: transport}).Get(must.Get(client.PresignedGetObject(ctx, bucket, key, time.Minute, nil)).String()))
+			actual := must.Get(io.ReadAll(response.Body))
 			response.Body.Close()
 			if !bytes.Equal(actual, expected) || response.Header.Get("X-Amz-Meta-Origin") != "test" {
 				t.Fatalf("presigned GET of %q returned %s, %d bytes and %v", key, response.Status, len(actual), response.Header)
 			}
 		}
-		file, section := must(client.GetObject(ctx, bucket, "minio/multipart", minio.GetObjectOptions{})), make([]byte, 1000)
+		file, section := must.Get(client.GetObject(ctx, bucket, "minio/multipart", minio.GetObjectOptions{})), make([]byte, 1000)
 		if _, err := file.ReadAt(section, 5<<20-500); err != nil || !bytes.Equal(section, content[5<<20-500:][:1000]) {
 			t.Fatalf("ReadAt returned other bytes or %v", err)
 		}
@@ -60,7 +61,7 @@ func testMinioClient(t *testing.T, cluster *localcluster.Cluster, endpoint, auth
 		}
 		listKeys := func() (keys []string) {
 			for entry := range client.ListObjectsIter(ctx, bucket, minio.ListObjectsOptions{Prefix: "minio/", MaxKeys: 3}) {
-				keys = append(keys, must(entry.Key, entry.Err))
+				keys = append(keys, must.Get(entry.Key, entry.Err))
 			}
 			return keys
 		}

@@ -10,11 +10,12 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/s3/http1"
+	"github.com/loxbridge/ringcache/internal/testkit/must"
 )
 
 func TestVerifyAssembledObject(t *testing.T) {
 	content := make([]byte, 100_000)
-	must(rand.NewChaCha8([32]byte{}).Read(content))
+	must.Get(rand.NewChaCha8([32]byte{}).Read(content))
 	encode := base64.StdEncoding.EncodeToString
 	for algorithm, newHash := range checksumAlgorithms {
 		computeDigest := func(data []byte) []byte {
@@ -29,7 +30,7 @@ func TestVerifyAssembledObject(t *testing.T) {
 			document += fmt.Sprintf("<Part><PartNumber>%d</PartNumber><Checksum%s>%s</Checksum%[2]s></Part>", i+1, strings.ToUpper(algorithm), encode(computeDigest(data)))
 			digests = append(digests, computeDigest(data)...)
 		}
-		request := must(ParseCompleteRequest(strings.NewReader("<CompleteMultipartUpload>" + document + "</CompleteMultipartUpload>")))
+		request := must.Get(ParseCompleteRequest(strings.NewReader("<CompleteMultipartUpload>" + document + "</CompleteMultipartUpload>")))
 		name, wholeObjectError := checksumPrefix+algorithm, error(ErrBadDigest)
 		if strings.HasPrefix(algorithm, "crc") {
 			wholeObjectError = nil

@@ -12,6 +12,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/s3/http1"
+	"github.com/loxbridge/ringcache/internal/testkit/must"
 )
 
 func TestParsePath(t *testing.T) {
@@ -110,9 +111,9 @@ func FuzzEntryEncoding(f *testing.F) {
 				Size         int64
 				LastModified time.Time
 			}
-			must(0, xml.Unmarshal(document.Bytes, &decoded))
+			must.Get(0, xml.Unmarshal(document.Bytes, &decoded))
 			if encodesKeys {
-				decoded.Key = must(url.QueryUnescape(decoded.Key))
+				decoded.Key = must.Get(url.QueryUnescape(decoded.Key))
 			}
 			if decoded.Key != key || decoded.ETag != entry.ETag.Quoted() || decoded.Size != 7 || decoded.LastModified.Unix() != entry.LastModified {
 				t.Fatalf("%s decoded to %+v", document.Bytes, decoded)

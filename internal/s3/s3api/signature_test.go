@@ -19,6 +19,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/s3/http1"
+	"github.com/loxbridge/ringcache/internal/testkit/must"
 )
 
 var (
@@ -28,15 +29,8 @@ var (
 	awsSigner   = v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func newRequest(method, target string, content []byte, headers ...string) *http.Request {
-	request := must(http.NewRequest(method, "http://127.0.0.1:9000"+target, bytes.NewReader(content)))
+	request := must.Get(http.NewRequest(method, "http://127.0.0.1:9000"+target, bytes.NewReader(content)))
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Add(headers[i], headers[i+1])
 	}
@@ -45,26 +39,26 @@ func newRequest(method, target string, content []byte, headers ...string) *http.
 
 func signRequest(request *http.Request, payloadHash string, signedAt time.Time) *http.Request {
 	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
-	return must(request, awsSigner.SignHTTP(request.Context(), credentials, request, payloadHash, "s3", "eu-west-1", signedAt))
+	return must.Get(request, awsSigner.SignHTTP(request.Context(), credentials, request, payloadHash, "s3", "eu-west-1", signedAt))
 }
 
 func presignRequest(request *http.Request, signedAt time.Time) *http.Request {
 	signedURL, _, err := awsSigner.PresignHTTP(request.Context(), credentials, request, unsignedPayload, "s3", "eu-west-1", signedAt)
-	return must(http.NewRequest(request.Method, must(signedURL, err), nil))
+	return must.Get(http.NewRequest(request.Method, must.Get(signedURL, err), nil))
 }
 
 // transmitRequest returns the head and the body that a server receives for request.
 func transmitRequest(request *http.Request) (*http1.Request, []byte) {
 	var wire bytes.Buffer
-	must(0, request.Write(&wire))
-	received := must(http.ReadRequest(bufio.NewReader(&wire)))
+	must.Get(0, request.Write(&wire))
+	received := must.Get(http.ReadRequest(bufio.NewReader(&wire)))
 	head := &http1.Request{Method: received.Method, Target: received.RequestURI, Headers: http1.Headers{{Name: "host", Value: received.Host}}}
 	for name, values := range received.Header {
 		for _, value := range values {
 			head.Headers = append(head.Headers, http1.Header{Name: strings.ToLower(name), Value: value})
 		}
 	}
-	return head, must(io.ReadAll(received.Body))
+	return head, must.Get(io.ReadAll(received.Body))
 }
 
 func authenticateHead(head *http1.Request) (*Request, *Identity, error) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/s3/readguard"
+	"github.com/loxbridge/ringcache/internal/testkit/must"
 )
 
 // staticBackend answers one connection without allocating.
@@ -31,13 +32,13 @@ func (b *staticBackend) Get(context.Context, object.Path, object.GetOptions) (ob
 func newRoundTrip(t testing.TB, backend object.Backend, requestLine, suffix string, headers ...string) func() {
 	server := startServer(t, Config{Backend: backend, Guard: readguard.New(nil, 1<<20)})
 	var request bytes.Buffer
-	must(0, server.newRequest(adminKey, requestLine, "", headers...).Write(&request))
-	connection, response := must(net.Dial("tcp", server.address)), make([]byte, 1<<20)
+	must.Get(0, server.newRequest(adminKey, requestLine, "", headers...).Write(&request))
+	connection, response := must.Get(net.Dial("tcp", server.address)), make([]byte, 1<<20)
 	t.Cleanup(func() { connection.Close() })
 	return func() {
-		must(connection.Write(request.Bytes()))
+		must.Get(connection.Write(request.Bytes()))
 		for size := 0; size < len(suffix) || string(response[size-len(suffix):size]) != suffix; {
-			size += must(connection.Read(response[size:]))
+			size += must.Get(connection.Read(response[size:]))
 			if !bytes.HasPrefix(response, []byte("HTTP/1.1 20")) {
 				t.Fatalf("%s returned %s", requestLine, response[:size])
 			}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/must"
 )
 
 var (
@@ -29,13 +30,6 @@ var (
 		Attributes:  "cache-control: max-age=1\r\ncontent-type: text/plain\r\nexpires: 0\r\nx-amz-meta-a: b\r\n",
 	}
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // recordingBackend has one object under every path. It records its other calls, and panics on those that it lacks.
 // The store contract tests, which run against the emulator, cover each operation's effect.
@@ -124,11 +118,11 @@ type testServer struct {
 
 func startServer(t testing.TB, config Config, options ...func(*Server)) *testServer {
 	config.Keys = auth.Keyring{adminKey.ID: adminKey, scopedKey.ID: scopedKey}
-	server, listener := New(config), must(net.Listen("tcp", "127.0.0.1:0"))
+	server, listener := New(config), must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	for _, option := range options {
 		option(server)
 	}
-	go func() { must(0, server.Serve(listener)) }()
+	go func() { must.Get(0, server.Serve(listener)) }()
 	t.Cleanup(func() { server.Close() })
 	return &testServer{server, listener.Addr().String()}
 }
@@ -136,7 +130,7 @@ func startServer(t testing.TB, config Config, options ...func(*Server)) *testSer
 // newRequest builds a request from "METHOD /target", a body and "name: value" headers. A nil key leaves it unsigned.
 func (s *testServer) newRequest(key *auth.Key, requestLine, body string, headers ...string) *http.Request {
 	method, target, _ := strings.Cut(requestLine, " ")
-	request := must(http.NewRequest(method, "http://"+s.address+target, strings.NewReader(body)))
+	request := must.Get(http.NewRequest(method, "http://"+s.address+target, strings.NewReader(body)))
 	for _, header := range headers {
 		if name, value, ok := strings.Cut(header, ": "); ok {
 			request.Header.Add(name, value)
@@ -146,7 +140,7 @@ func (s *testServer) newRequest(key *auth.Key, requestLine, body string, headers
 		request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
 		signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
 		credentials := aws.Credentials{AccessKeyID: key.ID, SecretAccessKey: key.Secret}
-		must(0, signer.SignHTTP(request.Context(), credentials, request, "UNSIGNED-PAYLOAD", "s3", "us-east-1", time.Now()))
+		must.Get(0, signer.SignHTTP(request.Context(), credentials, request, "UNSIGNED-PAYLOAD", "s3", "us-east-1", time.Now()))
 	}
 	return request
 }
@@ -159,7 +153,7 @@ func (s *testServer) sendRequest(key *auth.Key, requestLine, body string, header
 	}
 	defer response.Body.Close()
 	text := bytes.NewBufferString("status " + response.Status + "\n")
-	must(0, response.Header.Write(text))
+	must.Get(0, response.Header.Write(text))
 	text.WriteString("body:")
 	_, err = io.Copy(text, response.Body)
 	return fmt.Sprintf("%s; error: %v", text, err)

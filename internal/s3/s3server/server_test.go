@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/must"
 )
 
 func TestReads(t *testing.T) {
@@ -197,9 +198,9 @@ func TestSlowCopySendsWhitespaceFirst(t *testing.T) {
 	backend := &slowCopyBackend{results: make(chan error)}
 	server := startServer(t, Config{Backend: backend}, func(server *Server) { server.keepAliveInterval = time.Millisecond })
 	for root, result := range map[string]error{"CopyObjectResult": nil, "Error": object.ErrNotFound} {
-		response := must(http.DefaultClient.Do(server.newRequest(adminKey, "PUT /bucket/a", "", "x-amz-copy-source: bucket/b")))
+		response := must.Get(http.DefaultClient.Do(server.newRequest(adminKey, "PUT /bucket/a", "", "x-amz-copy-source: bucket/b")))
 		backend.results <- result
-		text := string(must(io.ReadAll(response.Body)))
+		text := string(must.Get(io.ReadAll(response.Body)))
 		response.Body.Close()
 		if !regexp.MustCompile(`^<\?xml[^>]*>\n +<` + root + `.*</` + root + `>$`).MatchString(text) {
 			t.Errorf("received %s and %q, expected whitespace and the element %s", response.Status, text, root)
@@ -213,7 +214,7 @@ func TestHooks(t *testing.T) {
 		Routes: map[string]http.Handler{"/_test/": http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			response.Header().Set("Method", request.Method)
 			response.WriteHeader(http.StatusAccepted)
-			must(io.Copy(response, request.Body))
+			must.Get(io.Copy(response, request.Body))
 		})},
 		BeforeOperation: func(ctx context.Context, operation Operation, path object.Path) error {
 			return map[string]error{"drop": ErrDropConnection, "body": ErrErrorInBody, "name": fmt.Errorf("%s %s\x01", operation, GetOperation(ctx))}[path.Key()]
@@ -235,7 +236,7 @@ func TestOverloadIsShedAndCounted(t *testing.T) {
 	}})
 	ctx, disconnect := context.WithCancel(t.Context())
 	go http.DefaultClient.Do(server.newRequest(adminKey, "DELETE /bucket/key", "").WithContext(ctx)) //nolint:errcheck // It is cancelled.
-	must(0, <-events)
+	must.Get(0, <-events)
 	expectText(t, "second request", server.sendRequest(adminKey, "GET /bucket/key", ""), "status 503", "<Code>SlowDown<")
 	disconnect()
 	if !errors.Is(<-events, context.Canceled) {
@@ -245,7 +246,7 @@ func TestOverloadIsShedAndCounted(t *testing.T) {
 	registry := prometheus.NewPedanticRegistry()
 	registry.MustRegister(server)
 	var counts []string
-	for _, family := range must(registry.Gather()) {
+	for _, family := range must.Get(registry.Gather()) {
 		for _, metric := range family.Metric {
 			if family.GetName() == "ringcache_s3_requests_total" {
 				counts = append(counts, fmt.Sprint(metric.Label[0].GetValue(), " ", metric.Label[1].GetValue(), " ", metric.Counter.GetValue()))
