@@ -5,7 +5,7 @@ of its time, and its package paths can be outdated. [docs/](../docs) describes t
 
 | Area | Entries | Superseded |
 |---|---|---|
-| Coherence | [coherence](coherence.md), [coherence-review](coherence-review.md), [publication-order](publication-order.md), [provisional-attributes](provisional-attributes.md), [prior-art](prior-art.md) | [protocol-options](protocol-options.md), [entry-table](entry-table.md), [standby-copies](standby-copies.md), [ring-size](ring-size.md) |
+| Coherence | [coherence](coherence.md), [coherence-review](coherence-review.md), [overlapping-listings](overlapping-listings.md), [publication-order](publication-order.md), [provisional-attributes](provisional-attributes.md), [prior-art](prior-art.md) | [protocol-options](protocol-options.md), [entry-table](entry-table.md), [standby-copies](standby-copies.md), [ring-size](ring-size.md) |
 | Range sync and listings | [cost-rule](cost-rule.md), [latency-bound-demand](latency-bound-demand.md), [parallel-listing](parallel-listing.md), [listing-throughput](listing-throughput.md) | [range-sync](range-sync.md), [access-patterns](access-patterns.md), [stampede-lists](stampede-lists.md) |
 | Membership | [witness-leases](witness-leases.md), [membership](membership.md), [routing](routing.md) | [takeover](takeover.md), [simultaneous-failures](simultaneous-failures.md), [rolling-restarts](rolling-restarts.md) |
 | Writes | [write-through](write-through.md), [abandoned-writes](abandoned-writes.md), [outdated-reads](outdated-reads.md) | |

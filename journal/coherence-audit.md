@@ -49,7 +49,7 @@ The plain staleness bound remains the least sensitive check: against 3/4 of it, 
    the pause and 3.76 s in one partition (3 s). Unchanged keys waited 5.3 s in a store pause of 5 s (1 s). It had no violation and removed no healthy worker.
    39ab335, at a load average of about 40, took 0.7 to 0.9 s, 2.0 s and 0.12 s for crash, pause and store pause, and its closed loop completed
    about ten times the reads. By the event counts and the code, overlapping listings conflict on their whole extents, because only an entry
-   excuses an equal version. Unchanged keys are then left without a source.
+   excuses an equal version. Unchanged keys are then left without a source. See [overlapping-listings.md](overlapping-listings.md).
 3. **A worker that could not receive from its peers delayed reads for the whole 12 s,** once, at a load average near 280. The documents allow
    that after the removal of workers that were only late. Whether that was the cause was not examined.
 4. **Mount reads are slower than Go reads in faults:** 16 s against 1.7 s in `rolling`, and 17.7 s against 3.0 s in `overlap`. Half of them use the mount

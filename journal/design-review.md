@@ -188,3 +188,22 @@ All times are from 32 cores at a load average of 30 to 190.
 - Many lines in tests exceed 128 columns. Wrapping them mechanically made their tables harder to read.
 - A client whose connection ends during a write can report `malformed HTTP response "HT"`. Those two bytes are the probe of
   [abandoned-writes.md](abandoned-writes.md), and the outcome is unknown, as after any lost response.
+
+### That backlog, resolved
+
+| Item | Outcome |
+|---|---|
+| Four `must` functions in tests | One, `must.Get` |
+| `askHoldersUntil`, `mayWaitForView` and a deadline computed twice | One search with one deadline ([overlapping-listings.md](overlapping-listings.md)) |
+| `limitTable` | Still open. `recentmap` fits if a limit keeps its name and each lookup sets it again. `TestLimitStateIsBounded` then needs a count. |
+| `readguard`'s fallback | Stays. A changed version ends `DeleteVersion`, whereas the guard examines it and may still delete. They share one sync call. |
+| Two hedgers and three relays | Stay. The router's block and speak the native protocol, and the relays of `peer` and `membership` are state machines with their own messages. |
+| The mount's second router | Stays. Sharing one would add an internal call to the public client. |
+| `hint any` and `payload any` | Stay. They carry `datapath`'s types, which the protocol must not import, and the simulator passes others. |
+
+`duplicates` finds 80 pairs. Going by their positions, the 25 largest are import blocks, lists of constants or fields, steps of scripted
+tests and a few lines of equal shape.
+
+The ring store was read against S3's documentation of conditional writes: it handles both 412 and 409, for the document and for the
+peer secret. Read-ahead's split keys are valid UTF-8, and the block cache punches a hole before it reuses a sent page. Those two were
+only read, and not compared with a document.
