@@ -246,3 +246,14 @@ func TestSmallDirectoriesAreNotSplitOneByOne(t *testing.T) {
 		}
 	}
 }
+
+func TestTaskLimitFollowsTheQueueDelay(t *testing.T) {
+	for queueDelay, expected := range map[time.Duration]int{0: initialTaskLimit + 1, time.Second: 1} {
+		p, now := NewPlanner(Config{Lifetime: time.Hour, Lead: 3 * time.Second, SectionPages: 4}), clock.Time(time.Hour)
+		p.RecordProgress("a", true, now)
+		p.RecordResult(p.PlanTasks(now)[0], Result{End: "b", PageCount: 1, Age: pageLatency}, now.Add(queueDelay+pageLatency))
+		if p.taskLimit != expected {
+			t.Errorf("taskLimit is %d after the only task has waited %v, expected %d", p.taskLimit, queueDelay, expected)
+		}
+	}
+}
