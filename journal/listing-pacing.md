@@ -39,7 +39,8 @@ Refreshes and LISTs for which a client waits are never paced.
 ## Open: a very scarce scheduler
 
 I gave the planner's model a scheduler of 25 pages/s. A listing of 2,000 pages then took 167 s instead of 80, and some views were
-over two minutes old when they were read, so real ones would have been listed again. Bounding the window by what the tasks can
+over two minutes old when they were read, so real ones would have been listed again. The fixed limit of 320 tasks took 89 s, with
+ages of 85 s and waits of 24 to 38 s, which the real scheduler would shed. Bounding the window by what the tasks can
 list in the lead gave 154 to 158 s, and was dropped. The model also delays the client's own LISTs and charges a view's pages at
 once, unlike the real scheduler, so the size of the effect is not established. Clients that stop early also waste what was listed
 ahead: runs cut off after 12 and 20 s had 2.0 and 1.7 to 1.8 LISTs per delivered page.
