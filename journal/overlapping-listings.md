@@ -49,8 +49,14 @@ passes the limit. Starting that LIST during the takeover would hide it, but woul
 
 ## Checks
 
-Seeds 1 to 20,000 passed, with 11,753,601 checked replies. The bounded model was given the new rule, and passed its random runs. Its
-exhaustive searches were not repeated. Two scripts changed:
+Seeds 1 to 20,000 passed, with 11,753,601 checked replies. All 102 coherence mutations were caught.
+
+The bounded model was given the new rule, and failed at seed 93,039: its refresh forgot every revoker, and so a second source. The code
+forgets only those of reclaimed names, which is now a clause of R6. With that, 1,000,000 random runs passed. **That clause has no mutation
+yet:** one script was tried, and passed without it. The exhaustive searches were not repeated, and 3,000 seeds, before that
+correction, caught only 63 of the model's 87 mutations.
+
+Two scripts changed:
 
 - `TestScriptNothingIsShownDuringRevocation`: the hedge now gets the old version from the old view, which may still show it. The script
   holds that fetch, and now waits until the stat has read the store.

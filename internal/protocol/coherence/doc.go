@@ -31,7 +31,8 @@
 //     other workers are ignored if its own worker has replied since that round started.
 //   - R6 Refresh. A view runs one LIST or round at a time, and closes if it abandons a round. A later LIST sets the
 //     holder's floor, and renews the unchanged clean names at once. Other names take a round whose targets are the
-//     holder and the revokers. An extent never changes.
+//     holder and the revokers. A revoker stays recorded until such a round, even for a clean name, of which it can be a
+//     second source. An extent never changes.
 //   - R7 Replicate. A sharer may fetch the clean paths that it owns. It rejects those that were revoked or recalled
 //     after it sent the fetch. The holder records every recipient.
 //   - R8 Recall. When a replicated path changes or becomes dirty, the holder recalls it. Each reply to a fetch renews the
