@@ -4,8 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/loxbridge/ringcache/internal/clock"
 )
 
 // priority orders the events that wait for the node.
@@ -23,22 +21,15 @@ const (
 	priorityCount
 )
 
-type queuedEvent struct {
-	run      func()
-	queuedAt clock.Time
-}
-
 // eventQueue has any number of producers, which never block, and one consumer at a time.
 type eventQueue struct {
 	mutex  sync.Mutex
-	events [priorityCount][]queuedEvent
+	events [priorityCount][]func()
 	// ready has an element if an event was pushed since the consumer last received from it.
 	ready chan struct{}
 	// routineCredit is how much longer shared events have run than routine ones, within maxCredit. The two share time,
 	// not turns: installing a share takes a thousand times as long as a lookup. Only the consumer uses it.
 	routineCredit time.Duration
-	// sharedDelay is how long the latest shared event has waited. Only the consumer uses it.
-	sharedDelay time.Duration
 	// lifoCredit is the number of routine events to take newest first. Only the consumer uses it.
 	lifoCredit int
 	// envelopeBytes is the size of the peer envelopes among the events.
@@ -47,7 +38,7 @@ type eventQueue struct {
 
 func (q *eventQueue) push(level priority, event func()) {
 	q.mutex.Lock()
-	q.events[level] = append(q.events[level], queuedEvent{event, clock.Now()})
+	q.events[level] = append(q.events[level], event)
 	q.mutex.Unlock()
 	select {
 	case q.ready <- struct{}{}:
@@ -63,20 +54,11 @@ func (q *eventQueue) getLength() int {
 
 const maxCredit = 5 * time.Millisecond
 
-// A shared event that has waited longer than backlogDelay earns 1/backlogCreditDivisor of the routineCredit. A miss
-// takes little time to start and then needs several shared events in series, so with equal time a worker that is short
-// of CPU would start more requests than it can finish, and all of them would time out.
-const backlogDelay, backlogCreditDivisor = 50 * time.Millisecond, 32
-
 // recordRunTime charges the duration of an event to its priority.
 func (q *eventQueue) recordRunTime(level priority, duration time.Duration) {
 	switch level {
 	case shared:
-		var minCredit time.Duration
-		if q.sharedDelay > backlogDelay {
-			minCredit, duration = -maxBatchTime, duration/backlogCreditDivisor
-		}
-		q.routineCredit = min(max(q.routineCredit, minCredit)+duration, maxCredit)
+		q.routineCredit = min(max(q.routineCredit, 0)+duration, maxCredit)
 	case routine:
 		q.routineCredit -= duration
 	}
@@ -101,16 +83,13 @@ func (q *eventQueue) pop() (func(), priority) {
 		if events := q.events[level]; len(events) > 0 {
 			if last := len(events) - 1; level == routine && q.lifoCredit > 0 {
 				event := events[last]
-				events[last], q.events[level] = queuedEvent{}, events[:last]
+				events[last], q.events[level] = nil, events[:last]
 				q.lifoCredit--
-				return event.run, level
+				return event, level
 			}
 			event := events[0]
-			if level == shared {
-				q.sharedDelay = clock.Now().Sub(event.queuedAt)
-			}
-			events[0], q.events[level] = queuedEvent{}, events[1:]
-			return event.run, level
+			events[0], q.events[level] = nil, events[1:]
+			return event, level
 		}
 	}
 	return nil, routine
