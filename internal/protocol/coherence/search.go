@@ -28,7 +28,7 @@ func (e *Engine) searchViews(f *flight, mayAnswer bool, next func()) {
 	e.continueSearch(s, false)
 	if s.isRunning() {
 		deadline := f.createdAt.Add(e.timing.MaxWait / 2)
-		e.network.AfterFunc(max(deadline.Sub(e.network.Now()), e.timing.Margin/2), s.finish)
+		e.network.StartReplyTimer(max(deadline.Sub(e.network.Now()), e.timing.Margin/2), s.isRunning, s.finish)
 	}
 }
 
@@ -71,11 +71,7 @@ func (e *Engine) continueSearch(s *search, isHedge bool) {
 		e.continueSearch(s, isHedge)
 	})
 	if candidateCount > 1 {
-		e.network.AfterFunc(e.timing.Margin/16, func() {
-			if isPending {
-				e.continueSearch(s, true)
-			}
-		})
+		e.network.StartReplyTimer(e.timing.Margin/16, func() bool { return isPending }, func() { e.continueSearch(s, true) })
 	}
 }
 

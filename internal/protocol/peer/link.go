@@ -77,9 +77,6 @@ func (n *Network) scheduleRetransmission(c *call, sentAt clock.Time) {
 		delay = backgroundRetransmissionDelay * time.Duration(min(c.attemptCount*c.attemptCount, 4))
 	}
 	retransmit := func() {
-		if c.done == nil {
-			return
-		}
 		now, l := n.Now(), n.getLink(c.request.To)
 		// If the link works, the target is only busy, and a copy would add to its backlog.
 		isBusy := l.repliedAt > scheduledAt && now.Sub(sentAt) < maxRetransmissionDelay
@@ -93,12 +90,7 @@ func (n *Network) scheduleRetransmission(c *call, sentAt clock.Time) {
 			n.transmit(c)
 		}
 	}
-	// The second timer runs after the messages that have already arrived, among which the reply can be.
-	n.AfterFunc(delay, func() {
-		if c.done != nil {
-			n.AfterFunc(0, retransmit)
-		}
-	})
+	n.StartReplyTimer(delay, func() bool { return c.done != nil }, retransmit)
 }
 
 func (n *Network) send(envelope *Envelope) {

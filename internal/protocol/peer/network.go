@@ -147,6 +147,19 @@ func (n *Network) NewDeadline() clock.Time { return n.Now().Add(n.RequestTimeout
 // ErrTimeout is the result of a request that waited until its deadline.
 var ErrTimeout = object.ErrUnavailable.Withf("the request timed out while waiting for a lease, a takeover, the store or another worker")
 
+// StartReplyTimer runs callback after delay if isPending is still true after the messages that have arrived by then.
+// Otherwise a worker with a backlog would do more work because of replies that it has yet to read.
+func (n *Network) StartReplyTimer(delay time.Duration, isPending func() bool, callback func()) {
+	ifPending := func(next func()) func() {
+		return func() {
+			if isPending() {
+				next()
+			}
+		}
+	}
+	n.AfterFunc(delay, ifPending(func() { n.AfterFunc(0, ifPending(callback)) }))
+}
+
 // WaitForChange runs callback once, after the next change of epoch, settlement or lease, and after a second at most,
 // so that the caller can check its deadline.
 func (n *Network) WaitForChange(callback func()) {
