@@ -52,3 +52,21 @@ their full rate after about 20 s, with p99 near 10 ms in every later second, and
 The generator limits the rate. In the second run it had 3.2 cores during the ingest and 4.2 afterwards, because the emulator
 took 0.8 for the PUTs. So the ratio measures the CPU that the ingest leaves, and nothing was changed for it. The 0.40 was not reproduced.
 Its reference of 871,000/s was far above the others, and single unconstrained seconds here varied from 533,000 to 787,000.
+
+## Runs at `4434cd1`
+
+Seeds 701, 702 and 703, on 8 cores. No run changed the ring.
+
+| Figure | Runs |
+|---|---|
+| `listing-pressure`, LISTs per page | 1.11 in each, at 788, 721 and 680 pages/s |
+| p99 alone, ms | 0.40, 0.39, 1.34 (disturbed by other load) |
+| p99 beside the listings, ms | 0.98, 1.17, 1.34: ratios of **2.42, 3.03** and 0.99 |
+| `scarce-budget`, ingest | 0.84, 0.88, 0.92 |
+| `scarce-budget`, limit-350; the first two on 4 cores | 1.38, 1.13, 1.07, with 1, 0 and 5 failed stats |
+| `mix --duration 60s` on 4 cores, two seeds: requests per 1,000 | 5.29, 4.75; `cff9293` beside it had 5.32, 5.47 |
+| p99, ms | 0.68, 0.56; against 0.73, 0.56 |
+| Operations per CPU-second | 12,975, 13,131; against 12,713, 13,276 |
+
+The target of twice the p99 is still missed. Seconds in which the host took almost no time from the guest had 0.5 to 0.8 ms, and most of
+those with 10% of a core or more had 1 ms or more. A run with the dropped bound on the window had 0.48 and 0.97 ms.
