@@ -94,17 +94,18 @@ const (
 	slowDelay                             = 100 * time.Millisecond
 	slowFactor                            = 5
 	slowPeriodCount, referencePeriodCount = 7, 2
-	// One in membersPerSlowWorker members, or one, may be out of the ring for being slow. One that has not returned in
+	// One in membersPerSlowWorker members, or one, may be out of the ring for being slow. Any slow member delays all, so
+	// it is one in membersPerSlowWorkerOfLargeRing above largeRingSize members. One that has not returned in
 	// slowWorkerRetention no longer counts.
-	membersPerSlowWorker = 20
-	slowWorkerRetention  = 10 * time.Minute
+	membersPerSlowWorker, membersPerSlowWorkerOfLargeRing = 20, 7
+	largeRingSize                                         = 50
+	slowWorkerRetention                                   = 10 * time.Minute
 	// A worker waits slowRejoinDelay after its second drain in a row, and twice as long after each further one. A worker
-	// without load cannot tell that its disk or CPU has recovered. So a drain counts as longDrainCount if its cause was a
-	// delay under load, or if the ring has over largeRingSize members, where a rejoin costs more than the absence.
-	slowRejoinDelay  = 4 * time.Second
-	maxSlowDoublings = 7
-	longDrainCount   = 6
-	largeRingSize    = 50
+	// without load cannot tell that its disk or CPU has recovered. So a drain counts as loadDrainCount if its cause was a
+	// delay under load, and as largeRingDrainCount in a large ring, where a rejoin costs more than the absence.
+	slowRejoinDelay                     = 4 * time.Second
+	maxSlowDoublings                    = 7
+	loadDrainCount, largeRingDrainCount = 6, 9
 )
 
 // Joins.

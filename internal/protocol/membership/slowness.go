@@ -146,8 +146,11 @@ func (m *Machine) checkRecovery() error {
 
 func (m *Machine) countSlowDrain() {
 	m.slowCount = 1
-	if m.loadDelays.getDelay(referencePeriodCount) > slowDelay || len(m.order) > largeRingSize {
-		m.slowCount = longDrainCount
+	if m.loadDelays.getDelay(referencePeriodCount) > slowDelay {
+		m.slowCount = loadDrainCount
+	}
+	if len(m.order) > largeRingSize {
+		m.slowCount = largeRingDrainCount
 	}
 	if m.host.Now().Sub(m.joinedAt) < slowWorkerRetention {
 		m.slowCount += m.config.Previous.SlowCount
@@ -170,6 +173,10 @@ func (m *Machine) canDrainSlowWorker(now clock.Time) bool {
 	m.slowDepartures = slices.DeleteFunc(m.slowDepartures, func(departure slowDeparture) bool {
 		return now.Sub(departure.leftAt) >= slowWorkerRetention
 	})
-	limit := max(1, (len(m.order)+len(m.slowDepartures))/membersPerSlowWorker)
+	workerCount := len(m.order) + len(m.slowDepartures)
+	limit := max(1, workerCount/membersPerSlowWorker)
+	if workerCount > largeRingSize {
+		limit = workerCount / membersPerSlowWorkerOfLargeRing
+	}
 	return len(m.slowDepartures) < limit && m.backoffLevel == 0 && m.settledEpoch >= m.current.Epoch
 }
