@@ -146,6 +146,19 @@ func TestSlowWorkerOfLargeRingWaitsBeforeItRejoins(t *testing.T) {
 	repair := s.throttleCPU(s.workers[0])
 	s.waitForTakeover("a slow worker", 15*time.Second, s.workers[0])
 	repair()
-	s.waitWithoutEpoch(45 * time.Second)
-	s.waitUntil("the worker rejoins", 2*time.Minute, s.isConverged)
+	s.waitWithoutEpoch(5 * time.Minute)
+	s.waitUntil("the worker rejoins", 10*time.Minute, s.isConverged)
+}
+
+func TestAtMostOneWorkerInSevenOfLargeRingIsOutForSlowness(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	s := newScript(t, 56)
+	for index := range 9 {
+		s.throttleCPU(s.workers[index])
+		s.wait(15 * time.Second)
+	}
+	if count := s.branchCounts[slowDrainBranch]; count != 8 {
+		t.Fatalf("%d workers were drained, expected 8 of the 9 slow ones", count)
+	}
 }
