@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/object"
+
 	"github.com/loxbridge/ringcache/internal/protocol/peer"
 )
 
@@ -62,15 +64,30 @@ func TestScriptOverlappingListingsConflictOnlyWhereTheyDiffer(t *testing.T) {
 	s.stat(changed, deleted, added)
 }
 
-func TestScriptSimultaneousRoundsKeepEqualVersions(t *testing.T) {
-	s := newViewScript(t)
+// listSimultaneously has the directory and the bucket listed by two workers, whose rounds each wait for the other worker.
+func (s *viewScript) listSimultaneously() (wideQuery object.ListRequest, wideHolder *worker) {
+	s.t.Helper()
+	wideQuery = newQuery("", "")
+	wideHolder = findOwner(s.newFirstPage(wideQuery).hash, s.workers...)
+	s.stat(s.addKeyOwnedBy(s.directory+"a", s.holder), s.addKeyOwnedBy(s.directory+"b", wideHolder)) // makes both sharers
 	s.putDirectly(s.k)
-	release := s.hold(func(t *transit) bool { return t.envelope != nil && t.envelope.Method == "revoke" })
-	narrow, wide := s.start(s.newFirstPage(s.query)), s.start(s.newFirstPage(newQuery("", "")))
+	releaseLists := s.hold(matchResponse(storeList))
+	narrow, wide := s.start(s.newFirstPage(s.query)), s.start(s.newFirstPage(wideQuery))
 	s.wait(settleTime)
-	release()
+	// A longer hold would make a round repeat its revocation, after the other round has finished.
+	releaseRounds := s.hold(func(t *transit) bool { return t.envelope != nil && t.envelope.Method == "revoke" })
+	releaseLists()
+	s.expectWaiting(narrow, 200*time.Millisecond)
+	s.expectWaiting(wide, 0)
+	releaseRounds()
 	s.finish(narrow, wide)
 	s.expectBranch("conflict_excused")
+	return wideQuery, wideHolder
+}
+
+func TestScriptSimultaneousRoundsKeepEqualVersions(t *testing.T) {
+	s := newViewScript(t)
+	s.listSimultaneously()
 	s.expectCachedStat(s.k)
 }
 
@@ -107,4 +124,23 @@ func TestScriptOverduePageListsAllItsGapsAtOnce(t *testing.T) {
 	if count := s.traffic.storeRequests[storeList] - listCount; count != 2 {
 		t.Fatalf("the page took %d LISTs, expected one for the first gap and one for the rest", count)
 	}
+}
+
+// Both views show the key, and each has recorded the other's holder as a revoker. A refresh that finds no change must
+// keep that record for the refresh that finds one.
+func TestScriptRefreshKeepsRevokerOfCleanName(t *testing.T) {
+	s := newViewScript(t)
+	wideQuery, wideHolder := s.listSimultaneously()
+	s.wait(26 * time.Second)
+	s.finish(s.startOpen(s.holder, newOpenRequest(s.query)))
+	s.wait(time.Second)
+	s.finish(s.startOpen(wideHolder, newOpenRequest(wideQuery)))
+	s.wait(25 * time.Second)
+	s.putDirectly(s.k)
+	s.finish(s.startOpen(s.holder, newOpenRequest(s.query)))
+	if count := s.branchCounts["view_refreshed"]; count != 3 {
+		t.Fatalf("the views were refreshed %d times, expected 3", count)
+	}
+	s.list(s.query)
+	s.list(wideQuery)
 }

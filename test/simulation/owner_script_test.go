@@ -156,6 +156,26 @@ func TestScriptNothingIsShownDuringRevocation(t *testing.T) {
 	s.list(s.query)
 }
 
+// A stat that reaches the old view may return at once. The oracle rejects the new version, which that view would undo.
+func TestScriptStatDuringRevocationAgreesWithOldView(t *testing.T) {
+	s := newViewScript(t)
+	s.putDirectly(s.k)
+	s.list(s.query)
+	s.putDirectly(s.k)
+	release := s.hold(matchRequest("revoke", s.holder))
+	page := s.start(s.newFirstPage(newQuery("", "")))
+	s.expectWaiting(page, settleTime)
+	stat, sync := s.start(s.newStat(s.k, false)), s.start(s.newPrefixSync(s.k.key))
+	s.expectWaiting(sync, settleTime)
+	s.list(s.query)
+	s.expectWaiting(page, 10*time.Second)
+	s.list(s.query)
+	release()
+	s.finish(page, stat, sync)
+	s.list(s.query)
+	s.stat(s.k)
+}
+
 func TestScriptRevocationOutlastsUnreachableHolder(t *testing.T) {
 	s := wrapViewScript(newScript(t, 5))
 	s.list(s.query)

@@ -157,10 +157,14 @@ func TestScriptRangeSyncSpansSmallTopPrefixes(t *testing.T) {
 func TestScriptJoinerKnowsRangeSyncSections(t *testing.T) {
 	s, keys := startRangeSync(t, 3000)
 	// A few keys at either end can be too sparse for a view, and are then probed without any restart.
-	keys = slices.DeleteFunc(slices.Clone(keys), func(k *keyHistory) bool {
+	hasView := func(k *keyHistory) bool {
 		query := object.Query{Prefix: object.NewPath(bucket, "d/")}
-		return len(slices.Collect(s.workers[0].process.node.Coherence.FindViews(query, span.OfPath(k.path), false))) == 0
-	})
+		return len(slices.Collect(s.workers[0].process.node.Coherence.FindViews(query, span.OfPath(k.path), false))) > 0
+	}
+	keys = keys[max(slices.IndexFunc(keys, hasView), 0):]
+	for len(keys) > 0 && !hasView(keys[len(keys)-1]) {
+		keys = keys[:len(keys)-1]
+	}
 	if len(keys) < 2970 {
 		t.Fatalf("views cover %d of 3,000 keys, expected at least 99%%", len(keys))
 	}

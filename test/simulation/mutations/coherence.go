@@ -121,6 +121,8 @@ var coherenceMutations = []mutation{
 		"len(r.renewed) > 0", "false"),
 	removeRule("R6 A changed name takes a round", "protocol/coherence/view.go",
 		"e.markDirty(v, changed)", ""),
+	removeRule("R6 The revoker of a clean name stays recorded", "protocol/coherence/view.go",
+		"revoker.names.Subtract(reclaimed)", "revoker.names.Subtract(listed)"),
 	removeRule("R6 A view closes if it abandons a round", "protocol/coherence/view.go",
 		"e.closeView(v, err) // R6", "if v.update == u { v.finishUpdate(err) }"),
 	removeRule("R6 A refresh that leaves a range dirty answers no page", "protocol/coherence/page.go",
