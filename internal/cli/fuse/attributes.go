@@ -16,6 +16,14 @@ func computeInodeNumber(path object.Path, version object.Fingerprint) uint64 {
 	return (path.Hash() ^ xxhash.Sum64(object.AppendFingerprint(buffer[:0], version))) | 1<<1
 }
 
+// Access agrees with the modes. Without it, the kernel would report every file as executable.
+func (f *fileSystem) Access(_ <-chan struct{}, in *gofuse.AccessIn) gofuse.Status {
+	if n, _ := f.nodes.get(in.NodeId); n.kind != directoryNode && in.Mask&gofuse.X_OK != 0 {
+		return gofuse.EACCES
+	}
+	return gofuse.OK
+}
+
 func (f *fileSystem) fillAttributes(n *node, path object.Path, out *gofuse.Attr) {
 	*out = gofuse.Attr{
 		Ino: computeInodeNumber(path, n.version), Mode: syscall.S_IFREG | 0o644, Nlink: 1, Owner: f.owner,

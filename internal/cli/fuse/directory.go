@@ -9,13 +9,14 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// directoryStream is an open directory. It holds one page of the listing, however large the directory is.
+// directoryStream is an open directory. It holds one page of the listing, and a hash of each earlier name.
 type directoryStream struct {
 	mu     sync.Mutex
 	path   object.Path
@@ -26,6 +27,8 @@ type directoryStream struct {
 	// into the caller's buffer.
 	window []gofuse.DirEntry
 	offset uint64
+	// nameHashes has an element for each entry up to the end of window.
+	nameHashes []uint64
 }
 
 func (s *directoryStream) reset() {
@@ -34,6 +37,25 @@ func (s *directoryStream) reset() {
 		s.stop()
 	}
 	s.next, s.window, s.offset = nil, nil, 0
+}
+
+// restartLocked lists the directory again, from offset. It skips the earlier entries by name, because a count would
+// skip or repeat others once entries have been removed or added.
+func (f *fileSystem) restartLocked(s *directoryStream, offset uint64) {
+	s.reset()
+	s.offset = min(offset, uint64(len(s.nameHashes)))
+	s.nameHashes = s.nameHashes[:s.offset]
+	skipped := slices.Sorted(slices.Values(s.nameHashes))
+	ctx, cancel := context.WithCancel(context.Background())
+	s.cancel = cancel
+	s.next, s.stop = iter.Pull2(func(yield func(gofuse.DirEntry, error) bool) {
+		for entry, err := range f.listEntries(ctx, s.path) {
+			_, isSkipped := slices.BinarySearch(skipped, xxhash.Sum64String(entry.Name))
+			if !isSkipped && !yield(entry, err) {
+				return
+			}
+		}
+	})
 }
 
 func isValidName(name string) bool {
@@ -106,10 +128,7 @@ func (f *fileSystem) ReadDir(_ <-chan struct{}, in *gofuse.ReadIn, out *gofuse.D
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.next == nil || in.Offset == 0 || in.Offset < s.offset {
-		s.reset()
-		ctx, cancel := context.WithCancel(context.Background())
-		s.next, s.stop = iter.Pull2(f.listEntries(ctx, s.path))
-		s.cancel = cancel
+		f.restartLocked(s, in.Offset)
 	}
 	defer time.AfterFunc(f.Timeout, s.cancel).Stop()
 	for index := 0; ; index++ {
@@ -121,7 +140,7 @@ func (f *fileSystem) ReadDir(_ <-chan struct{}, in *gofuse.ReadIn, out *gofuse.D
 			if !ok || err != nil {
 				return f.toStatus("readdir", s.path, err)
 			}
-			s.window = append(s.window, entry)
+			s.window, s.nameHashes = append(s.window, entry), append(s.nameHashes, xxhash.Sum64String(entry.Name))
 		}
 		if s.offset < in.Offset {
 			s.window, s.offset, index = s.window[1:], s.offset+1, index-1

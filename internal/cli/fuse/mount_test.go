@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
@@ -37,6 +39,9 @@ func TestMount(t *testing.T) {
 		{"temporary file and rename", testRename},
 		{"directories", testDirectories},
 		{"listings", testListings},
+		{"directory offsets", testDirectoryOffsets},
+		{"access", testAccess},
+		{"synchronous writes", testSynchronousWrites},
 		{"shell tools", testShellTools},
 		{"errors instead of hangs", testFailures},
 		{"remount and unmount", testRemount},
@@ -255,6 +260,50 @@ func testListings(f fixture) {
 		}
 		_, err := directory.Seek(0, io.SeekStart)
 		f.check(err)
+	}
+}
+
+// An offset must lead to the same entries although earlier ones have been removed.
+func testDirectoryOffsets(f fixture) {
+	for index := range 40 {
+		f.put(fmt.Sprintf("offsets/%02d", index), nil)
+	}
+	directory := f.open("offsets", os.O_RDONLY)
+	readNames := func(bufferSize int) []string {
+		buffer := make([]byte, bufferSize)
+		count, err := syscall.ReadDirent(int(directory.Fd()), buffer)
+		f.check(err)
+		_, _, names := syscall.ParseDirent(buffer[:count], -1, nil)
+		return names
+	}
+	firstNames := readNames(200)
+	offset, err := directory.Seek(0, io.SeekCurrent)
+	f.check(err)
+	expected := slices.Concat(readNames(4096), readNames(4096)) // The second call finds the end.
+	for _, name := range firstNames {
+		f.check(os.Remove(f.getPath("offsets/" + name)))
+	}
+	_, err = directory.Seek(offset, io.SeekStart)
+	f.check(err)
+	if names := readNames(4096); len(firstNames) == 0 || !slices.Equal(names, expected) {
+		f.Fatalf("offset %d leads to %v after the removal of %v, expected %v", offset, names, firstNames, expected)
+	}
+}
+
+func testAccess(f fixture) {
+	f.put("access/file", nil)
+	f.check(unix.Access(f.getPath("access"), unix.R_OK|unix.W_OK|unix.X_OK))
+	f.check(unix.Access(f.getPath("access/file"), unix.R_OK|unix.W_OK))
+	f.checkError(unix.Access(f.getPath("access/file"), unix.X_OK), syscall.EACCES)
+}
+
+func testSynchronousWrites(f fixture) {
+	for key, flag := range map[string]int{"sync": unix.O_SYNC, "dsync": unix.O_DSYNC} {
+		file := f.open(key, os.O_WRONLY|os.O_CREATE|flag)
+		f.write(file, "a")
+		f.checkStored(key, "a")
+		f.write(file, "b")
+		f.checkStored(key, "ab")
 	}
 }
 
