@@ -144,3 +144,20 @@ func TestScriptRefreshKeepsRevokerOfCleanName(t *testing.T) {
 	s.list(s.query)
 	s.list(wideQuery)
 }
+
+// The page has a dirty key of the failed owner, and a gap after it.
+func TestScriptPageListsDuringTakeover(t *testing.T) {
+	s := newRuleScript(t)
+	s.list(s.query)
+	s.putThrough(s.key)
+	s.finish(s.start(s.newPrefixSync(s.directory + "nested/")))
+	s.crash(true, s.owner)
+	page := s.start(s.newFirstPage(s.query))
+	s.expectWaiting(page, settleTime)
+	s.waitUntilSettledWithout(s.owner)
+	s.expectBranch("page_hedged")
+	s.hold(func(t *transit) bool { return t.storeOperation == storeList || t.storeOperation == storeHead })
+	if elapsed := s.finish(page); elapsed > 50*time.Millisecond {
+		t.Fatalf("the page took %v after the takeover, expected at most 50ms", elapsed)
+	}
+}

@@ -84,6 +84,9 @@ type Engine struct {
 	holders           btree.Map[ring.Incarnation, *watchedHolder]
 	listedPages       expiringMap[pageKey, struct{}]
 	forwardCounts     expiringMap[object.Query, *int]
+	// pageReads has the clients' page requests in progress.
+	pageReads      btree.Map[uint64, *pageRead]
+	lastPageNumber uint64
 
 	// As a holder.
 	views         btree.Map[uint64, *view]
@@ -163,6 +166,9 @@ func (e *Engine) AdoptEpoch(current *ring.Ring, hasSkipped bool) {
 		e.nextMoveAt = e.network.Now().Add(e.timing.Staleness)
 		e.entries.removeLost(previous)
 		e.abortLostFlights()
+	}
+	if previous != nil && e.ownership.lastGain == current.Epoch {
+		e.scheduleHedges()
 	}
 }
 

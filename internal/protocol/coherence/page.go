@@ -35,6 +35,13 @@ type pageRead struct {
 	needsPass bool
 	// awaited is the view whose update the request waits for, or nil.
 	awaited *view
+	// mayNeedMoreSlices means that awaited can end before the page does.
+	mayNeedMoreSlices bool
+	// number is the key in the Engine's pageReads, or 0.
+	number uint64
+	// hedge is the second read of this page, or nil. isHedge is true for that read.
+	hedge   *pageRead
+	isHedge bool
 	// done is nil once the request is answered.
 	done func(object.ListPage, error)
 }
@@ -47,16 +54,21 @@ func (e *Engine) List(request object.ListRequest, demand scheduler.Demand, done 
 		err = object.ErrNotOwner
 	}
 	r := &pageRead{pageBuilder: b, start: b, demand: demand, isClient: true, isRepeated: !b.hasToken && b.cursor.After != "", readSince: e.network.Now(), deadline: e.network.NewDeadline(), done: done}
+	e.lastPageNumber++
+	r.number = e.lastPageNumber
+	e.pageReads.Set(r.number, r)
 	if err != nil {
 		e.finishPage(r, err)
 	}
 	e.checkRepetition(r, r.readSince)
 	e.continuePage(r)
-	return func() {
-		e.finishPage(r, errCancelled)
-		if v := r.awaited; v != nil && v.snapshot == nil && v.update != nil && len(v.update.waiters) == 1 {
-			e.closeView(v, nil)
-		}
+	return func() { e.cancelPage(r) }
+}
+
+func (e *Engine) cancelPage(r *pageRead) {
+	e.finishPage(r, errCancelled)
+	if v := r.awaited; v != nil && v.snapshot == nil && v.update != nil && len(v.update.waiters) == 1 {
+		e.closeView(v, nil)
 	}
 }
 
@@ -66,6 +78,10 @@ func (e *Engine) finishPage(r *pageRead, err error) {
 		return
 	}
 	r.done = nil
+	e.pageReads.Delete(r.number)
+	if r.hedge != nil {
+		e.cancelPage(r.hedge)
+	}
 	if r.registration != nil {
 		e.releaseReference(r.registration)
 	}
@@ -114,7 +130,7 @@ func (e *Engine) continuePage(r *pageRead) {
 // returns all the rest. Otherwise a page of many small views and gaps would take one LIST's latency after another.
 func (e *Engine) isOverdue(r *pageRead) bool {
 	arrivedAt := r.deadline.Add(-e.network.RequestTimeout)
-	return e.network.Now().Sub(arrivedAt) > e.timing.MaxWait/4
+	return r.isHedge || e.network.Now().Sub(arrivedAt) > e.timing.MaxWait/4
 }
 
 // prepareStoreRead lets the planner open a wider view before the first page of a directory asks the store.
@@ -241,6 +257,9 @@ func (e *Engine) readSliceFromStore(r *pageRead) {
 	r.listCount++
 	r.position = span.GetPositionAfter(r.query, r.cursor.After)
 	v := e.findOwnView(r)
+	if r.isHedge && v != nil && v.update != nil && v.update.startedAt != 0 && v.update.startedAt <= r.readSince {
+		v = nil // That update cannot answer r, and can last until the takeover.
+	}
 	// Only a gap is listed, so that the clean names around it stay where they are.
 	if v == nil || isGap && v.bounds.End > span.GetPositionAfter(r.query, r.gapEnd.Key()) ||
 		!isGap && !mayEndEarly && v.End != "" {
@@ -266,7 +285,7 @@ func (e *Engine) readSliceFromStore(r *pageRead) {
 	if u.clientCount == 0 && r.hasToken {
 		e.planner.RecordProgress(v.Query, v.Start, true)
 	}
-	r.awaited = v
+	r.awaited, r.mayNeedMoreSlices = v, !r.hasToken && u.plan.End != ""
 	u.addClient(r.demand, func(err error) {
 		r.awaited, r.refused = nil, nil
 		now := e.network.Now()
