@@ -167,7 +167,7 @@ func (e *Engine) AdoptEpoch(current *ring.Ring, hasSkipped bool) {
 		e.entries.removeLost(previous)
 		e.abortLostFlights()
 	}
-	if previous != nil && e.ownership.lastGain == current.Epoch {
+	if e.ownership.lastGain == current.Epoch && previous != nil {
 		e.scheduleHedges()
 	}
 }
