@@ -14,8 +14,8 @@ import (
 var failureRingSizes = flag.String("failure-ring-sizes", "3,30", "the comma-separated numbers of workers in the failure tests")
 
 const (
-	// The limits leave a client 0.3 s, within 1.5 s and 2.5 s, to find the new owner.
-	crashTakeoverLimit   = 1200 * time.Millisecond
+	// The limits leave a client at least 0.3 s, within 1.5 s and 2.5 s, to find the new owner.
+	crashTakeoverLimit   = time.Second
 	silenceTakeoverLimit = 2200 * time.Millisecond
 	testZoneCount        = 3
 )

@@ -91,8 +91,8 @@ func TestScriptStampedeThatDriftsApartListsEachPageOncePerPeriod(t *testing.T) {
 	for _, isHashed := range []bool{false, true} {
 		c := stampede{isHashed: isHashed, clientCount: 20, pageCount: 1500, pageTime: 100 * time.Millisecond, slowestPageTime: 120 * time.Millisecond}
 		result := c.run(t)
-		if result.listCount > c.pageCount*7/4 {
-			t.Errorf("%+v took %d LISTs, expected at most 1.75 per page", c, result.listCount)
+		if result.listCount > c.pageCount*8/5 {
+			t.Errorf("%+v took %d LISTs, expected at most 1.6 per page", c, result.listCount)
 		}
 		if limit := c.slowestPageTime * time.Duration(c.pageCount) * 11 / 10; result.slowestClientTime > limit || result.longestWait > time.Second {
 			t.Errorf("%+v took %v with a wait of %v, expected at most %v and 1 s", c, result.slowestClientTime, result.longestWait, limit)
