@@ -25,7 +25,7 @@ func (w *worker) newAdminServer(moveContext context.Context) (server *http.Serve
 		return w.mover.Drain(moveContext, w.drain)
 	})
 	operator.Register()
-	return admin.NewHTTPServer(operator.IsReady, operator, w.store, w.reads, w.s3Server, w.runtime), operator.Drain
+	return admin.NewHTTPServer(operator.IsReady, operator, w.store, w.reads, w.s3Server, w.runtime, w.admission), operator.Drain
 }
 
 // drain finishes the accepted requests that need the ring, then hands this worker's paths to the others.

@@ -24,6 +24,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
 	"github.com/loxbridge/ringcache/internal/system/overload"
+	"github.com/loxbridge/ringcache/internal/worker/admission"
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 	"github.com/loxbridge/ringcache/internal/worker/datapath"
 	"github.com/loxbridge/ringcache/internal/worker/nodehost"
@@ -56,6 +57,7 @@ type worker struct {
 	capabilities store.Capabilities
 	document     *nodehost.DocumentStore
 	cache        *blockcache.Cache
+	admission    *admission.Controller
 	runtime      *nodehost.Runtime
 	reads        *datapath.Service
 	mover        *rebalance.Service
@@ -184,6 +186,10 @@ func (w *worker) assemble(context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	w.admission = admission.New(admission.Config{
+		MaxWaiting:      w.budget.getMaxQueueLength(),
+		GetStoreLatency: func(path object.Path) time.Duration { return w.store.GetEstimate(path).HeadLatency },
+	})
 	w.runtime = nodehost.New(nodehost.Config{
 		Node: node.Config{
 			Membership: membership.Config{
@@ -197,7 +203,7 @@ func (w *worker) assemble(context.Context) (err error) {
 		Observe: func(ctx context.Context, path object.Path, hint any) (scheduler.ObserveResult, error) {
 			return w.reads.Observe(ctx, path, hint)
 		},
-		List: visible.ObserveList, GetEstimate: w.store.GetEstimate,
+		List: visible.ObserveList, GetEstimate: w.store.GetEstimate, Admission: w.admission,
 		Send: messenger.Send,
 		OnRing: func(current *ring.Ring) {
 			w.disconnectDepartedPeers(messenger, w.router.Ring(), current)
@@ -212,7 +218,7 @@ func (w *worker) assemble(context.Context) (err error) {
 		Cluster: datapath.NewCluster(w.router, w.mover, w.self.Address), FetchMemoryLimit: w.budget.fetches,
 	})
 	w.closers = append(w.closers, w.cache.Close, w.router.Close, w.mover.Close, messenger.Close, w.reads.Close, w.runtime.Close)
-	*local = service{w.reads, w.reads, w.runtime, writer, visible}
+	*local = service{w.reads, w.reads, w.runtime, w.admission.WrapWriter(writer), visible}
 	w.nativeServer = native.NewServer(native.ServerConfig{
 		Service: local, Cached: local, TryList: w.runtime.TryList, Relay: w.router, Keys: config.Keys,
 		PeerSecret: dial.Secret, TLS: config.ServerTLS,

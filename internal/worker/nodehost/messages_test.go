@@ -1,7 +1,6 @@
 package nodehost
 
 import (
-	"slices"
 	"testing"
 	"testing/synctest"
 )
@@ -29,19 +28,4 @@ func TestEnvelopeBacklogIsBoundedAndDelaysNoHeartbeat(t *testing.T) {
 			t.Errorf("the heartbeat ran after %d of %d envelopes, expected 0 of %d", countAtHeartbeat, handledCount, envelopeCount)
 		}
 	})
-}
-
-func TestNewestRequestsStartFirstAfterAClientHasLeft(t *testing.T) {
-	var queue eventQueue
-	var order []int
-	for index := range lifoCreditPerEvent + 2 {
-		queue.push(routine, func() { order = append(order, index) })
-	}
-	queue.recordAbandonedEvent()
-	for event, _ := queue.pop(); event != nil; event, _ = queue.pop() {
-		event()
-	}
-	if expected := []int{5, 4, 3, 2, 0, 1}; !slices.Equal(order, expected) {
-		t.Errorf("the order is %v, expected %v", order, expected)
-	}
 }

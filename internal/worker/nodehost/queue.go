@@ -30,8 +30,6 @@ type eventQueue struct {
 	// routineCredit is how much longer shared events have run than routine ones, within maxCredit. The two share time,
 	// not turns: installing a share takes a thousand times as long as a lookup. Only the consumer uses it.
 	routineCredit time.Duration
-	// lifoCredit is the number of routine events to take newest first. Only the consumer uses it.
-	lifoCredit int
 	// envelopeBytes is the size of the peer envelopes among the events.
 	envelopeBytes atomic.Int64
 }
@@ -64,13 +62,6 @@ func (q *eventQueue) recordRunTime(level priority, duration time.Duration) {
 	}
 }
 
-const lifoCreditPerEvent, maxLIFOCredit = 4, 256
-
-// recordAbandonedEvent reports an event whose client has left. The clients of the next oldest are about to leave too.
-func (q *eventQueue) recordAbandonedEvent() {
-	q.lifoCredit = min(q.lifoCredit+lifoCreditPerEvent, maxLIFOCredit)
-}
-
 // pop returns the next event, or nil.
 func (q *eventQueue) pop() (func(), priority) {
 	q.mutex.Lock()
@@ -81,12 +72,6 @@ func (q *eventQueue) pop() (func(), priority) {
 	}
 	for _, level := range order {
 		if events := q.events[level]; len(events) > 0 {
-			if last := len(events) - 1; level == routine && q.lifoCredit > 0 {
-				event := events[last]
-				events[last], q.events[level] = nil, events[:last]
-				q.lifoCredit--
-				return event, level
-			}
 			event := events[0]
 			events[0], q.events[level] = nil, events[1:]
 			return event, level

@@ -12,6 +12,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
 	"github.com/loxbridge/ringcache/internal/system/cpucache"
+	"github.com/loxbridge/ringcache/internal/worker/admission"
 )
 
 // TryLookup returns the version of path if it can be shown without waiting. now is a clock reading taken after the
@@ -37,11 +38,12 @@ func (r *Runtime) Prefetch(paths cpucache.Batch) {
 	}
 }
 
+// startFunc starts a request of the node, which calls done once unless it is cancelled.
+type startFunc[Result any] = func(done func(Result, error)) (cancel func())
+
 // awaitResult starts a request as one event, and waits for its callback. The event can run after awaitResult has returned, so start
 // must not refer to the caller's request buffer. The request is cancelled if ctx ends first.
-func awaitResult[Result any](
-	ctx context.Context, r *Runtime, level priority, start func(done func(Result, error)) (cancel func()),
-) (Result, error) {
+func awaitResult[Result any](ctx context.Context, r *Runtime, level priority, start startFunc[Result]) (Result, error) {
 	type outcome struct {
 		result Result
 		err    error
@@ -53,11 +55,9 @@ func awaitResult[Result any](
 	outcomes := make(chan outcome, 1)
 	var cancel func() // stays nil if the client leaves before the event runs
 	r.queue.push(level, func() {
-		if ctx.Err() != nil {
-			r.queue.recordAbandonedEvent()
-			return
+		if ctx.Err() == nil {
+			cancel = start(func(result Result, err error) { outcomes <- outcome{result, err} })
 		}
-		cancel = start(func(result Result, err error) { outcomes <- outcome{result, err} })
 	})
 	select {
 	case o := <-outcomes:
@@ -74,12 +74,21 @@ func awaitResult[Result any](
 	}
 }
 
-func awaitError(ctx context.Context, r *Runtime, level priority, start func(done func(error))) error {
-	_, err := awaitResult(ctx, r, level, func(done func(struct{}, error)) func() {
+// awaitAdmitted is awaitResult for a routine event, which is queued once Config.Admission has admitted the call.
+func awaitAdmitted[Result any](
+	ctx context.Context, r *Runtime, kind admission.Kind, path object.Path, start startFunc[Result],
+) (Result, error) {
+	return admission.Run(ctx, r.config.Admission, kind, path, func(ctx context.Context) (Result, error) {
+		return awaitResult(ctx, r, routine, start)
+	})
+}
+
+// wrapSync adapts a request that has no result and cannot be cancelled.
+func wrapSync(start func(done func(error))) startFunc[struct{}] {
+	return func(done func(struct{}, error)) func() {
 		start(func(err error) { done(struct{}{}, err) })
 		return func() {}
-	})
-	return err
+	}
 }
 
 func getDemand(ctx context.Context) scheduler.Demand {
@@ -99,7 +108,7 @@ func (r *Runtime) Lookup(
 		payload any
 	}
 	owned := path.Clone()
-	result, err := awaitResult(ctx, r, routine, func(done func(answer, error)) func() {
+	result, err := awaitAdmitted(ctx, r, admission.KindRead, owned, func(done func(answer, error)) func() {
 		return r.node.Coherence.Lookup(owned, hint, getDemand(ctx), func(version object.Fingerprint, class object.StorageClass, payload any, err error) {
 			done(answer{version, class, payload}, err)
 		})
@@ -127,7 +136,7 @@ func (r *Runtime) List(ctx context.Context, request object.ListRequest) (object.
 	}
 	request.Prefix, request.Delimiter = request.Prefix.Clone(), strings.Clone(request.Delimiter)
 	request.StartAfter, request.Token = strings.Clone(request.StartAfter), strings.Clone(request.Token)
-	return awaitResult(ctx, r, routine, func(done func(object.ListPage, error)) func() {
+	return awaitAdmitted(ctx, r, admission.KindList, request.Prefix, func(done func(object.ListPage, error)) func() {
 		return r.node.Coherence.List(request, getDemand(ctx), done)
 	})
 }
@@ -135,13 +144,16 @@ func (r *Runtime) List(ctx context.Context, request object.ListRequest) (object.
 // Sync implements native.MetadataService.
 func (r *Runtime) Sync(ctx context.Context, path object.Path, isRemoval bool) error {
 	owned := path.Clone()
-	return awaitError(ctx, r, shared, func(done func(error)) { r.node.Coherence.Sync(owned, isRemoval, done) })
+	_, err := awaitResult(ctx, r, shared, wrapSync(func(done func(error)) { r.node.Coherence.Sync(owned, isRemoval, done) }))
+	return err
 }
 
 // SyncPrefix implements native.MetadataService.
 func (r *Runtime) SyncPrefix(ctx context.Context, prefix object.Path) error {
 	owned := prefix.Clone()
-	return awaitError(ctx, r, routine, func(done func(error)) { r.node.Coherence.SyncPrefix(owned, done) })
+	start := wrapSync(func(done func(error)) { r.node.Coherence.SyncPrefix(owned, done) })
+	_, err := awaitAdmitted(ctx, r, admission.KindList, owned, start)
+	return err
 }
 
 // Peek implements native.MetadataService.

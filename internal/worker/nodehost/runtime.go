@@ -22,6 +22,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/protocol/node"
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
+	"github.com/loxbridge/ringcache/internal/worker/admission"
 )
 
 // Config is the configuration of a Runtime.
@@ -35,6 +36,8 @@ type Config struct {
 	List    func(ctx context.Context, request object.ListRequest) (object.ListPage, scheduler.Timing, error)
 	// GetEstimate returns the state of the store's capacity for a path.
 	GetEstimate func(path object.Path) scheduler.Estimate
+	// Admission starts the lookups and listings that are not hits, and the prefix syncs.
+	Admission *admission.Controller
 	// Send queues a copy of a message without blocking, and can lose it. isAlone is true if few others go out with it.
 	Send func(address string, lane uint8, payload []byte, isAlone bool) (isQueued bool)
 	// OnRing receives each adopted epoch. It must not block or call the Runtime.

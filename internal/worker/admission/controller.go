@@ -1,0 +1,207 @@
+// Package admission decides when an overloaded worker starts a client's miss, listing, prefix sync or small write.
+//
+// A started call costs peer messages, protocol events and memory, even if its client leaves or the store scheduler
+// sheds it. Once that happens, the worker starts only as many calls as it finishes promptly. The others wait here,
+// where a refusal wastes no work. journal/admission.md has the measurements behind the constants.
+package admission
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/store/scheduler"
+)
+
+const (
+	// An overload lasts for overloadPeriod after a call was shed, or abandoned after at least minClientTimeout.
+	overloadPeriod, minClientTimeout = 4 * time.Second, 250 * time.Millisecond
+	// The limit keeps the run time of calls near minTargetRunTime, or storeLatencyFactor times the store's latency if
+	// that is longer. It starts at minLimit, and at most doubles in one run time.
+	minTargetRunTime, storeLatencyFactor, minLimit = 400 * time.Millisecond, 3, 64
+	// A call loses its slot after slotTimeFactor times the target. Calls that wait for a takeover, a hanging prefix or a
+	// slow client would otherwise come to hold every slot.
+	slotTimeFactor = 2
+	// While calls lose their slots, a fast one raises the limit by at most maxCautiousIncrease. The store scheduler
+	// serves some calls at once however long its queue is, and those would outweigh the late ones.
+	maxCautiousIncrease = 0.1
+)
+
+// ErrRefused is the error of a call that was never started. Unlike after rpc.ErrOverloaded, a router does not retry.
+var ErrRefused = object.ErrThrottled.Withf("the worker has more requests than it can serve")
+
+// Kind separates the calls of one access key into flows with equal shares.
+type Kind string
+
+// The kinds of calls. A prefix sync counts as a listing.
+const (
+	KindRead  Kind = "read"
+	KindList  Kind = "list"
+	KindWrite Kind = "write"
+)
+
+// Config is the configuration of a Controller.
+type Config struct {
+	// MaxWaiting is the number of waiting calls beyond which the oldest is refused.
+	MaxWaiting int
+	// GetStoreLatency returns the latency of a small store request, without the worker's queueing.
+	GetStoreLatency func(path object.Path) time.Duration
+}
+
+// Controller admits the calls of one worker. It is safe for concurrent use.
+type Controller struct {
+	config Config
+
+	mutex sync.Mutex
+	root  flow
+	// limit is the number of slots. maxCautiousIncrease applies until cautiousUntil.
+	limit         float64
+	cautiousUntil time.Time
+	// shedAt is the latest time at which a call was shed for lack of capacity, here or after its start.
+	shedAt, overloadedUntil time.Time
+	// clientTimeout is the age of the latest abandoned call of the current overload, or 0.
+	clientTimeout time.Duration
+	refusedCount  int64
+}
+
+// New returns a Controller that is not overloaded.
+func New(config Config) *Controller { return &Controller{config: config} }
+
+type admittedKey struct{}
+
+// Run calls serve once c admits it, or returns ErrRefused or the error of ctx. Calls with the context that serve gets
+// are part of the same call, so they do not wait again.
+func Run[Result any](
+	ctx context.Context, c *Controller, kind Kind, path object.Path, serve func(context.Context) (Result, error),
+) (result Result, err error) {
+	if ctx.Value(admittedKey{}) != nil {
+		return serve(ctx)
+	}
+	arrivedAt := time.Now()
+	defer func() { c.recordWaste(ctx, arrivedAt, err) }()
+	if queued := c.submitCall(ctx, kind, path); queued != nil {
+		defer func() { c.endCall(queued, err == nil) }()
+		select {
+		case err = <-queued.decision:
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+		if err != nil {
+			return result, err
+		}
+		defer time.AfterFunc(slotTimeFactor*queued.targetRunTime, func() { c.endCall(queued, true) }).Stop()
+		ctx = context.WithValue(ctx, admittedKey{}, true)
+	}
+	return serve(ctx)
+}
+
+// submitCall returns nil outside an overload.
+func (c *Controller) submitCall(ctx context.Context, kind Kind, path object.Path) *call {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	if now.After(c.overloadedUntil) {
+		return nil
+	}
+	submitted := &call{
+		arrivedAt: now, decision: make(chan error, 1),
+		targetRunTime: max(minTargetRunTime, storeLatencyFactor*c.config.GetStoreLatency(path)),
+	}
+	submitted.joinFlows(&c.root, getFlowNames(auth.GetKeyID(ctx), kind, path))
+	c.startWaitingCalls(now)
+	if c.root.waiting.Len() > c.config.MaxWaiting {
+		c.refuseCall(c.root.getOldest())
+		c.shedAt = now
+		c.extendOverload(now)
+	}
+	return submitted
+}
+
+// recordWaste starts or extends an overload if the call that ended with err was abandoned, or shed after its start.
+func (c *Controller) recordWaste(ctx context.Context, arrivedAt time.Time, err error) {
+	now := time.Now()
+	isAbandoned := err != nil && ctx.Err() != nil && now.Sub(arrivedAt) >= minClientTimeout
+	if !isAbandoned && !scheduler.IsShed(err) {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.extendOverload(now)
+	if isAbandoned {
+		c.clientTimeout = now.Sub(arrivedAt)
+	} else {
+		c.shedAt = now
+	}
+}
+
+func (c *Controller) extendOverload(now time.Time) {
+	if now.After(c.overloadedUntil) {
+		c.limit, c.clientTimeout = minLimit, 0
+	}
+	c.overloadedUntil = now.Add(overloadPeriod)
+}
+
+func (c *Controller) refuseCall(refused *call) {
+	refused.leaveQueues()
+	c.refusedCount++
+	refused.decision <- ErrRefused
+}
+
+// endCall frees the slot or the queue position of ended, unless an earlier call of it has done so. If isSample is true,
+// the time since its start adjusts the limit.
+func (c *Controller) endCall(ended *call, isSample bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if ended.hasEnded {
+		return
+	}
+	now := time.Now()
+	if isSample {
+		c.resizeLimit(ended, now)
+	}
+	ended.leaveFlows()
+	c.startWaitingCalls(now)
+}
+
+func (c *Controller) resizeLimit(sample *call, now time.Time) {
+	runTime := now.Sub(sample.startedAt)
+	change := 1 - min(float64(runTime)/float64(sample.targetRunTime), slotTimeFactor)
+	switch {
+	case runTime >= slotTimeFactor*sample.targetRunTime:
+		c.cautiousUntil = now.Add(sample.targetRunTime)
+	case c.root.waiting.Len() == 0:
+		change = min(change, 0)
+	case now.Before(c.cautiousUntil):
+		change = min(change, maxCautiousIncrease)
+	}
+	c.limit = max(c.limit+change, minLimit)
+}
+
+func (c *Controller) startWaitingCalls(now time.Time) {
+	for c.root.waiting.Len() > 0 {
+		// The backlog of an excess would keep the store saturated long after it. A fixed number of clients is no excess.
+		oldest := c.root.getOldest()
+		if age := now.Sub(oldest.arrivedAt); age > scheduler.MaxQueueDelay || age > overloadPeriod && !oldest.arrivedAt.After(c.shedAt) {
+			c.refuseCall(oldest)
+			continue
+		}
+		if c.root.runningCount >= int(c.limit) && !now.After(c.overloadedUntil) {
+			return
+		}
+		next := c.selectCall(now)
+		next.markStarted(now)
+		next.decision <- nil
+	}
+}
+
+// selectCall returns the oldest call of the flow whose turn it is, or the newest if the client of the oldest would
+// probably leave before its answer. A client that has outlasted clientTimeout has a longer one.
+func (c *Controller) selectCall(now time.Time) *call {
+	selected := c.root.selectFlow()
+	if age := now.Sub(selected.getOldest().arrivedAt); age > c.clientTimeout/4 && age < c.clientTimeout*5/4 {
+		return selected.getNewest()
+	}
+	return selected.getOldest()
+}

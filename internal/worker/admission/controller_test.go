@@ -1,0 +1,190 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/store/scheduler"
+)
+
+const (
+	// The model's event loop completes capacity calls a second, each of which takes eventsPerCall events in series.
+	capacity, eventsPerCall = 200, 4
+	noTimeout               = time.Hour
+)
+
+// model is a worker in virtual time.
+type model struct {
+	*Controller
+	eventLoop                  chan struct{}
+	clients                    sync.WaitGroup
+	successCount, refusalCount atomic.Int64
+}
+
+func runModel(t *testing.T, test func(*testing.T, *model)) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &model{eventLoop: make(chan struct{}, 1), Controller: New(Config{
+			MaxWaiting: 4096, GetStoreLatency: func(object.Path) time.Duration { return 20 * time.Millisecond },
+		})}
+		test(t, m)
+		m.clients.Wait()
+		if m.root.runningCount != 0 || m.root.waiting.Len() != 0 || len(m.root.children) != 0 {
+			t.Errorf("the root flow is %+v after the last call, expected it to be empty", m.root)
+		}
+	})
+}
+
+func (m *model) runEvents(ctx context.Context) error {
+	for range eventsPerCall {
+		select {
+		case m.eventLoop <- struct{}{}:
+			time.Sleep(time.Second / capacity / eventsPerCall)
+			<-m.eventLoop
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func hang(ctx context.Context) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func (m *model) runCall(accessKeyID string, timeout time.Duration, serve func(context.Context) error) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(auth.WithKeyID(context.Background(), accessKeyID), timeout)
+	defer cancel()
+	startedAt := time.Now()
+	_, err := Run(ctx, m.Controller, KindRead, "bucket/directory/file", func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, serve(ctx)
+	})
+	if err == nil {
+		m.successCount.Add(1)
+	} else if errors.Is(err, object.ErrThrottled) {
+		m.refusalCount.Add(1)
+	}
+	return time.Since(startedAt), err
+}
+
+func (m *model) offerLoad(rate int, duration, timeout time.Duration, serve func(context.Context) error) {
+	for range rate * int(duration/time.Second) {
+		m.clients.Go(func() { _, _ = m.runCall("busy", timeout, serve) })
+		time.Sleep(time.Second / time.Duration(rate))
+	}
+}
+
+func (m *model) shedCall() {
+	_, _ = m.runCall("busy", noTimeout, func(context.Context) error { return scheduler.ErrQueueFull })
+}
+
+func TestThroughputStaysUsefulWhileClientsTimeOut(t *testing.T) {
+	const seconds = 20
+	for _, loadFactor := range []int{2, 10} {
+		for _, timeout := range []time.Duration{time.Second, 2 * time.Second, 5 * time.Second} {
+			runModel(t, func(t *testing.T, m *model) {
+				m.offerLoad(loadFactor*capacity, 2*timeout, timeout, m.runEvents)
+				m.successCount.Store(0)
+				m.offerLoad(loadFactor*capacity, seconds*time.Second, timeout, m.runEvents)
+				if share := float64(m.successCount.Load()) / seconds / capacity; share < 0.9 {
+					t.Errorf("%.2f of the capacity is useful at load factor %d and timeout %v, expected 0.9", share, loadFactor, timeout)
+				}
+			})
+		}
+	}
+}
+
+func TestNoCallWaitsOutsideAnOverload(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.shedCall()
+		time.Sleep(overloadPeriod)
+		_, _ = m.runCall("busy", minClientTimeout/2, hang)
+		var runningCount atomic.Int64
+		for range 10 * minLimit {
+			m.clients.Go(func() {
+				_, _ = m.runCall("busy", time.Minute, func(ctx context.Context) error {
+					runningCount.Add(1)
+					return hang(ctx)
+				})
+			})
+		}
+		synctest.Wait()
+		if count := runningCount.Load(); count != 10*minLimit {
+			t.Errorf("%d calls run, expected %d", count, 10*minLimit)
+		}
+	})
+}
+
+func TestFixedNumberOfClientsIsServedBesideOneThatTimesOut(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		endAt := time.Now().Add(time.Minute)
+		for range 10 * capacity {
+			m.clients.Go(func() {
+				for time.Now().Before(endAt) {
+					_, _ = m.runCall("busy", noTimeout, m.runEvents)
+				}
+			})
+		}
+		m.offerLoad(1, time.Minute, time.Second, hang)
+		m.clients.Wait()
+		if count := m.refusalCount.Load(); count != 0 {
+			t.Errorf("%d calls were refused, expected none", count)
+		}
+	})
+}
+
+func TestOtherAccessKeyIsServedDuringAnOverload(t *testing.T) {
+	for name, isHanging := range map[string]bool{"busy event loop": false, "hanging calls": true} {
+		runModel(t, func(t *testing.T, m *model) {
+			serve := m.runEvents
+			if isHanging {
+				serve = hang
+			}
+			m.shedCall()
+			m.clients.Go(func() { m.offerLoad(10*capacity, 10*time.Second, 10*time.Second, serve) })
+			for range 8 {
+				time.Sleep(500 * time.Millisecond)
+				latency, err := m.runCall("other", noTimeout, m.runEvents)
+				if limit := (slotTimeFactor + 1) * minTargetRunTime; err != nil || latency > limit {
+					t.Errorf("%s: the call took %v with error %v, expected success within %v", name, latency, err, limit)
+				}
+			}
+		})
+	}
+}
+
+func TestBacklogIsRefusedAfterAnExcess(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.shedCall()
+		m.offerLoad(10*capacity, 10*time.Second, noTimeout, m.runEvents)
+		time.Sleep(overloadPeriod + time.Second)
+		if latency, err := m.runCall("busy", noTimeout, m.runEvents); err != nil || latency > time.Second/capacity {
+			t.Errorf("the call took %v with error %v, expected an idle worker", latency, err)
+		}
+	})
+}
+
+func TestNestedCallNeedsNoSlot(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.shedCall()
+		for range 2 * minLimit {
+			m.clients.Go(func() {
+				latency, err := m.runCall("busy", noTimeout, func(ctx context.Context) error {
+					time.Sleep(time.Millisecond)
+					_, err := Run(ctx, m.Controller, KindRead, "bucket/file", func(context.Context) (int, error) { return 0, nil })
+					return err
+				})
+				if err != nil || latency > 2*time.Millisecond {
+					t.Errorf("the call took %v with error %v, expected success within 2ms", latency, err)
+				}
+			})
+		}
+	})
+}

@@ -1,0 +1,126 @@
+package admission
+
+import (
+	"container/list"
+	"strings"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+const (
+	// Below the root, the levels of flows are the access key, the kind, and three directories of the path.
+	flowDepth = 5
+	// maxComparedFlows bounds the work of one selection. Of more siblings, a random sample is compared.
+	maxComparedFlows = 64
+)
+
+// flow is a node of the tree by which calls share the slots. It exists while it has a call. Siblings get equal numbers
+// of slots, not of starts: otherwise the slow calls of one throttled prefix would come to hold every slot.
+type flow struct {
+	name                    string
+	children                map[string]*flow
+	callCount, runningCount int
+	// waiting has each queued *call of the subtree, oldest first.
+	waiting list.List
+}
+
+// call is one that arrived during an overload.
+type call struct {
+	// flows starts at the root. elements has the call's position in each while it waits.
+	flows    [flowDepth + 1]*flow
+	elements [flowDepth + 1]*list.Element
+
+	arrivedAt, startedAt time.Time
+	targetRunTime        time.Duration
+	hasEnded             bool
+	// decision receives nil when the call is started, or ErrRefused.
+	decision chan error
+}
+
+func getFlowNames(accessKeyID string, kind Kind, path object.Path) [flowDepth]string {
+	names, end := [flowDepth]string{accessKeyID, string(kind)}, strings.IndexByte(string(path), '/')+1
+	for level := 2; level < flowDepth; level++ {
+		end += strings.IndexByte(string(path[end:]), '/') + 1
+		names[level] = string(path[:end])
+	}
+	return names
+}
+
+func (f *flow) getOldest() *call { return f.waiting.Front().Value.(*call) }
+
+func (f *flow) getNewest() *call { return f.waiting.Back().Value.(*call) }
+
+// selectFlow descends from the root f, which has a queued call, to the child with the fewest running calls or, among
+// equals, with the oldest queued call.
+func (f *flow) selectFlow() *flow {
+	for level := range flowDepth {
+		best, comparedCount := f.getOldest().flows[level+1], 0
+		for _, child := range f.children {
+			if child.waiting.Len() > 0 && (child.runningCount < best.runningCount ||
+				child.runningCount == best.runningCount && child.getOldest().arrivedAt.Before(best.getOldest().arrivedAt)) {
+				best = child
+			}
+			comparedCount++
+			if comparedCount == maxComparedFlows {
+				break
+			}
+		}
+		f = best
+	}
+	return f
+}
+
+func (c *call) joinFlows(root *flow, names [flowDepth]string) {
+	c.flows[0] = root
+	for level, name := range names {
+		parent := c.flows[level]
+		child := parent.children[name]
+		if child == nil {
+			if parent.children == nil {
+				parent.children = map[string]*flow{}
+			}
+			// The flow can outlive the request whose buffer name aliases.
+			child = &flow{name: strings.Clone(name)}
+			parent.children[child.name] = child
+		}
+		child.callCount++
+		c.flows[level+1] = child
+	}
+	for level, f := range c.flows {
+		c.elements[level] = f.waiting.PushBack(c)
+	}
+}
+
+func (c *call) leaveFlows() {
+	c.hasEnded = true
+	c.leaveQueues()
+	if !c.startedAt.IsZero() {
+		for _, f := range c.flows {
+			f.runningCount--
+		}
+	}
+	for level, child := range c.flows[1:] {
+		child.callCount--
+		if child.callCount == 0 {
+			delete(c.flows[level].children, child.name)
+		}
+	}
+}
+
+func (c *call) leaveQueues() {
+	for level, element := range c.elements {
+		if element != nil {
+			c.flows[level].waiting.Remove(element)
+			c.elements[level] = nil
+		}
+	}
+}
+
+func (c *call) markStarted(now time.Time) {
+	c.leaveQueues()
+	c.startedAt = now
+	for _, f := range c.flows {
+		f.runningCount++
+	}
+}
