@@ -75,3 +75,47 @@ db26a64 spreads them only where most misses are lookups.
 staying out of the ring. 25b2c76 refuses such requests, and those seeds pass. Two mutations were missed with 2,000 seeds at 3e7f9a1.
 The bound on a miss's wait had disarmed the script for one, which has a new script; a seed catches the other at 25b2c76.
 One million seeds of 25b2c76 then had no failure.
+
+## Second series: four cores, 50 callers per worker, 8 callers per client
+
+Single runs again, and no report had a wrong answer. The raw reports were not kept, so these are the figures noted at the time.
+
+| Run | Workers + store shards + generators | Commit | Result |
+|---|---|---|---|
+| 1 | 30 + 2 + 7 | cff9293 | Full rate at 44 s, with two removals. A tenth degraded it for 20 s and a zone for 40 s. A rejoin halved it for 15 s. |
+| 2 | 30, with 10 generators | 4c06ef9 | Full rate (120,000/s) at 24 s, with no ring change. p99 13 to 20 ms against the network's 11 to 15. About 140 µs per operation. A tenth: the rate held, slowest request 2.6 s. A rejoin: 0.66 s. A zone: 25 to 55% for 22 s, slowest 16 s. Capacity about 200,000/s. |
+| 3 | 100 + 7 | 4c06ef9 | Collapse to 93,000 of 400,000/s. The store shards were saturated, and all callers waited at one joining worker. `verify`: 50,557 requests, no violation. |
+| 4 | 30 + 5 | 4c06ef9, beside spin loops at idle priority | The guess was that idle virtual CPUs wake slowly. p99 was worse. Full rate at 22 s. |
+| 5 | 100 + 15 + 31 | 29d2f3f, without the 1/32 credit | Full rate at 44 s, with three departures for slowness. A crash: 2 s at most. A tenth: 37 to 78% for 30 s. A zone: 17 to 33% for over 60 s, not recovered. |
+| 6 | 300 + 42 + 90 | 0af13a1 | 113,000/s for the first 100 s, with 4 errors. The 15 allowed departures for slowness were used up, and those workers rejoined after 64 s. About half the rate at 400 s. Stopped. |
+| 7 | 300 + 42 + 90 | 75e97f9 | Below |
+
+What the runs found:
+
+- Run 1: guessing split keys had no bound, and stalled the event loop for seconds. 4c06ef9 bounds it, gives each holder a budget of
+  shares, and extends replicas after a join.
+- Run 3: the rule that gave new requests 1/32 of the event time during a backlog (5eb40f0) capped a busy worker at 700 requests/s. It had
+  been tuned on the overload suite alone. bc68bd0 reverts it, and [admission](admission.md) replaces it. Moving owner indexes took 26% of
+  the event loop; 29d2f3f moves that off it.
+- Run 5: overloaded workers repeated registrations, HEADs and revocations when their timers fired before they had read the replies (0af13a1).
+  `waitForRecalls` took 9% of the profile, `waitForReaders` 8 to 13% and span tree visits 9%. The fullest holder had 527 views against a
+  mean of 284.
+- Run 6: more machines were slow than the ring could do without. 75e97f9 lets one in seven of a large ring stay out, for longer.
+
+### Run 7: the whole target from cold
+
+Only 53 of the 90 generators' reports were copied, because of a size limit. Their share of the offered load was 706,667 operations/s.
+
+| Seconds | Event | Share of the offered rate, in those reports |
+|---|---|---|
+| 0 to 108 | Cold start, all at once | Near the full rate from 96 to 108 s. `verify`: 27,585 requests, no violation |
+| 108 to 420 | Steady | 95 to 97% on average, with one dip to 71%. No error |
+| 424, 444 | A one-way partition, a crash | Hardly changed |
+| Then | Rolling restart | About 60% |
+| 514 | A tenth | 30 to 48% |
+| 574 | A zone | **3 to 25% for over 100 s, and 2,952 errors.** `verify` of the faults did not finish |
+
+In the steady part, the workers had 1.98 billion entries and used 0.654 core each, or 165 to 170 µs per operation. That is 1.2 times run 2.
+About 272 were members, because 27 had left for slowness. The store, which was not throttled, got about 83,000 requests/s.
+The open loop's p99 grew to 134 s: the network's round trip had a p50 of 8.9 ms and a p99 of 42 ms, 15,000 callers need under 12 ms for this
+rate, and generators on slow machines fell behind. So the run has no usable p99. The stampede, the default mix and the saturation step were not run.
