@@ -7,6 +7,8 @@ type Transition struct {
 	indexes []int
 	// Added has the indexes of the members of the second ring whose ID and weight the first lacks.
 	Added []int
+	// added is a ring of those members.
+	added *Ring
 }
 
 // NewTransition compares two rings.
@@ -20,13 +22,15 @@ func NewTransition(from, to *Ring) *Transition {
 	for index, member := range from.Members {
 		fromIndexes[position{member.ID, member.Weight}], t.indexes[index] = index, -1
 	}
+	var added []Member
 	for index, member := range to.Members {
 		if fromIndex, ok := fromIndexes[position{member.ID, member.Weight}]; ok {
 			t.indexes[fromIndex] = index
 		} else {
-			t.Added = append(t.Added, index)
+			t.Added, added = append(t.Added, index), append(added, member)
 		}
 	}
+	t.added = New(Document{Members: added})
 	return t
 }
 
@@ -34,21 +38,16 @@ func NewTransition(from, to *Ring) *Transition {
 func (t *Transition) HasRemoval() bool { return len(t.to.Members)-len(t.Added) < len(t.indexes) }
 
 // GetOwnerIndex returns the owner in the second ring of a hash whose owner in the first is fromIndex.
-// It calls getHash only if the owner can have changed.
-func (t *Transition) GetOwnerIndex(fromIndex int, getHash func() uint64) int {
+func (t *Transition) GetOwnerIndex(fromIndex int, hash uint64) int {
 	best := t.indexes[fromIndex]
 	if best < 0 {
-		return t.to.GetOwnerIndex(getHash())
+		return t.to.GetOwnerIndex(hash)
 	}
 	if len(t.Added) == 0 {
 		return best
 	}
-	hash := getHash()
-	bestScore := t.computeMemberScore(hash, best)
-	for _, index := range t.Added {
-		if score := t.computeMemberScore(hash, index); score > bestScore {
-			best, bestScore = index, score
-		}
+	if _, score := findBestScore(hash, t.added.seeds); score > t.computeMemberScore(hash, best) {
+		return t.Added[t.added.GetOwnerIndex(hash)]
 	}
 	return best
 }

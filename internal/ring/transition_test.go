@@ -31,7 +31,7 @@ func TestTransitionEqualsNewPlacement(t *testing.T) {
 		}
 		for range 20 {
 			hash := random.Uint64()
-			owner := transition.GetOwnerIndex(from.GetOwnerIndex(hash), func() uint64 { return hash })
+			owner := transition.GetOwnerIndex(from.GetOwnerIndex(hash), hash)
 			if expected := to.GetOwnerIndex(hash); owner != expected {
 				t.Fatalf("from %v to %v, hash %#x moves to %d, expected %d", from.Members, to.Members, hash, owner, expected)
 			}

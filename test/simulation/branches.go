@@ -9,7 +9,7 @@ var protocolBranches = []string{
 	"marker_synced", "miss_answered_by_holder", "miss_answered_by_replica", "page_forwarded", "page_hedged",
 	"page_read_again", "page_resolved", "range_denied", "range_dense", "range_probed", "range_read_ahead", "range_widened",
 	"readers_overtaken", "registration_evicted", "replica_confirmed", "replica_evicted", "replica_extended",
-	"revocation_repeated", "section_read_ahead", "share_fetched", "sharer_forgotten",
+	"reopening_awaited", "revocation_repeated", "ring_recalled", "section_read_ahead", "share_fetched", "sharer_forgotten",
 	"target_departed", "view_evicted", "view_moved", "view_outgrown", "view_postponed", "view_refreshed",
 	"view_refused", "view_reopened", "view_superseded", "view_too_dirty", "views_merged", "watch_reported",
 }

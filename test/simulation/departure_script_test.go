@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -106,4 +107,96 @@ func TestScriptPathsOfADepartedJoinerAreFetchedAgain(t *testing.T) {
 	lost := s.joinAfterReplication()
 	s.crashAndSettle(s.joiner)
 	s.expectStoreRequests(0, lost, lost)
+}
+
+// reopeningScript has a recursive view of a directory, of which the owner has a replica, and a subdirectory whose home
+// is the successor. The listings of the directory's prefix "n" go to nextHolder, which also inherits the view.
+type reopeningScript struct {
+	*script
+	holder, owner, successor, nextHolder *worker
+	directory, subdirectory              string
+	nested                               *keyHistory
+}
+
+func newReopeningScript(t *testing.T) *reopeningScript {
+	t.Helper()
+	base := newScript(t, 4)
+	s := &reopeningScript{script: base, holder: base.workers[0], owner: base.workers[1], successor: base.workers[2], nextHolder: base.workers[3]}
+	for index := 0; ; index++ {
+		s.directory = fmt.Sprintf("d%d/", index)
+		s.subdirectory = s.directory + "nested/"
+		hash := s.newFirstPage(newQuery(s.directory, "")).hash
+		if findOwner(hash, s.workers...) == s.holder && findOwner(hash, s.workers[1:]...) == s.nextHolder &&
+			findOwner(s.newFirstPage(newQuery(s.directory+"n", "")).hash, s.workers...) == s.nextHolder &&
+			findOwner(s.newFirstPage(newQuery(s.subdirectory, "/")).hash, s.workers...) == s.successor &&
+			findOwner(newQuery(s.directory, "").Prefix.Hash(), s.workers...) == s.successor {
+			break
+		}
+	}
+	s.nested = s.addKeyOwnedBy(s.subdirectory, s.owner)
+	s.putDirectly(s.nested)
+	s.nested.versions[1].requiredAt = s.now
+	s.list(newQuery(s.directory, ""))
+	s.stat(s.addKeyOwnedBy(s.directory+"absent", s.owner), s.addKeyOwnedBy(s.directory+"missing", s.successor))
+	s.expectStoreRequests(0, s.nested)
+	return s
+}
+
+// syncSubdirectory checks that a prefix sync at the successor reaches the owner, which does not share the subdirectory.
+func (s *reopeningScript) syncSubdirectory() {
+	s.t.Helper()
+	s.putDirectly(s.nested)
+	sync := s.startAt(s.successor, s.newPrefixSync(s.subdirectory))
+	s.finish(sync)
+	s.stat(s.nested)
+}
+
+func TestScriptReopenedViewEndsRecallsFromEveryMember(t *testing.T) {
+	s := newReopeningScript(t)
+	s.crashAndSettle(s.holder)
+	s.list(newQuery(s.directory, ""))
+	s.syncSubdirectory()
+	if count := s.branchCounts["ring_recalled"]; count > 0 {
+		t.Errorf("%d rounds recalled from every member, expected 0", count)
+	}
+}
+
+func TestScriptUnfinishedReopeningReplacesNoRecall(t *testing.T) {
+	s := newReopeningScript(t)
+	s.crashAndSettle(s.holder)
+	s.applyEffect(effectDrop, func(message *transit) bool {
+		return matchRequest("revoke", s.owner)(message) && message.envelope.From.HostPort == s.nextHolder.address
+	})
+	s.start(s.newFirstPage(newQuery(s.directory, "")))
+	s.wait(time.Second)
+	s.syncSubdirectory()
+	s.expectBranch("ring_recalled")
+}
+
+// The older view's first round has revoked the names, but the owner has fetched them from the departed holder since.
+func TestScriptViewFromBeforeDepartureReplacesNoRecall(t *testing.T) {
+	s := newReopeningScript(t)
+	s.list(newQuery(s.directory+"n", ""))
+	s.expectStoreRequests(0, s.nested)
+	s.applyEffect(effectDrop, matchResponse(storeList))
+	s.crashAndSettle(s.nextHolder)
+	s.syncSubdirectory()
+	s.expectBranch("ring_recalled")
+}
+
+func TestScriptMissDoesNotWaitForAPoll(t *testing.T) {
+	s := newReplicaScript(t)
+	gained := s.addSibling("gained")
+	s.listDirectory()
+	s.stat(s.addKeyOwnedBy(s.directory+"absent", s.successor))
+	s.crashAndSettle(s.owner)
+	release := s.hold(matchReply("poll", s.holder))
+	s.stat(s.addKeyOwnedBy(s.directory+"absent", s.successor))
+	s.wait(s.config.node.StalenessBound - 3*time.Second)
+	s.waitForRefresh()
+	s.wait(3 * time.Second)
+	if elapsed := s.finish(s.start(s.newStat(gained, false))); elapsed > 100*time.Millisecond {
+		t.Errorf("a miss took %v beside a poll, expected at most 100ms", elapsed)
+	}
+	release()
 }

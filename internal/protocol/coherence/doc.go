@@ -39,7 +39,9 @@
 //     replica, and carries the unacknowledged recalls, which are applied first.
 //   - R9 Departure. A worker has departed once an epoch without it is settled, and only then does a round stop waiting
 //     for it. It conflicts on everything unless the store request started later, and the sender recalls the names in
-//     its place, unless the round reaches every recipient. Its views stay published and watched for another staleness.
+//     its place. It need not if the first round of a view has revoked them, and that view was published after the
+//     departure in a directory that every recipient shared. The departed worker's views stay published and watched for
+//     another staleness.
 //   - R10 Rebuild. A home needs the leases and ownership, and answers only members. Before it answers for directories
 //     that it has gained, it collects every member's registrations and views, and their watches of departed holders.
 //   - R11 Forget. Entries and replicas may be evicted at any time, and floors merged upward, though not into that of a

@@ -66,6 +66,8 @@ type Engine struct {
 	planner Planner
 
 	ownership ownership
+	// removedAt is when an epoch last removed a member, or 0.
+	removedAt clock.Time
 	floors    floorLog
 
 	// As an owner.
@@ -87,6 +89,10 @@ type Engine struct {
 	// pageReads has the clients' page requests in progress.
 	pageReads      btree.Map[uint64, *pageRead]
 	lastPageNumber uint64
+	shares         shareQueue
+	// missShareSize is the expected number of entries in the shares that misses are fetching.
+	missShareSize int
+	splitKeyBytes int
 
 	// As a holder.
 	views         btree.Map[uint64, *view]
@@ -97,17 +103,15 @@ type Engine struct {
 	evictionStart uint64
 	viewBytes     int64
 	// slowRoundCount is the first rounds of views that have run for long, which shows that a worker is overloaded.
-	slowRoundCount int
-	// fetchedEntryCount is the size of the shares that are being fetched.
-	fetchedEntryCount int
-	homes             homeIndex
-	nextReopenAt      clock.Time
-	batchedRounds     []func()
-	heldPageCount     int
-	refreshSchedule   policy.RefreshSchedule
-	nextMoveAt        clock.Time
-	recalls           []*recall
-	unsentRecalls     map[ring.Incarnation]*recall
+	slowRoundCount  int
+	homes           homeIndex
+	nextReopenAt    clock.Time
+	batchedRounds   []func()
+	heldPageCount   int
+	refreshSchedule policy.RefreshSchedule
+	nextMoveAt      clock.Time
+	recalls         []*recall
+	unsentRecalls   map[ring.Incarnation]*recall
 
 	home home
 }
@@ -169,15 +173,16 @@ func (e *Engine) AdoptEpoch(current *ring.Ring, hasSkipped bool) {
 	}
 	if e.ownership.lastGain == current.Epoch && previous != nil {
 		e.scheduleHedges()
+		e.removedAt = e.network.Now()
 	}
 }
 
 // SettleEpoch takes over the paths and directories of a settled epoch, and the views of the holders that it lacks.
 func (e *Engine) SettleEpoch(settled *ring.Ring) {
-	e.ownership.settled = e.ownership.findEpoch(settled.Epoch)
+	e.ownership.settleEpoch(settled)
 	e.acquireDirectories()
 	e.endDepartedWatches()
-	e.moveOwnerIndexes(e.network.Settled, 0)
+	e.extendOutdatedReplicas()
 }
 
 // Stop fails the waiting requests. The network is already stopped.

@@ -31,8 +31,16 @@ func (e *Engine) GetStats() Stats {
 	}
 	stats.EntryBytes = int64(len(e.entries.byPath))*entryBytes + e.entries.pathBytes +
 		int64(e.replicas.recordCount)*recordIndexBytes + e.replicas.bytes +
-		int64(stats.WatchCount)*watchBytes + int64(stats.DirectoryCount)*directoryBytes
+		int64(stats.WatchCount)*watchBytes + int64(e.splitKeyBytes) + int64(stats.DirectoryCount)*directoryBytes
 	return stats
+}
+
+func countKeyBytes(keys []string) (size int) {
+	const headerBytes = 16
+	for _, key := range keys {
+		size += headerBytes + len(key)
+	}
+	return size
 }
 
 func (e *Engine) isAbovePercent(percent int64) bool {

@@ -16,7 +16,12 @@ type epoch struct {
 	joiners *ring.Ring
 	// isInterrupted means that a later epoch was skipped, or that joiners is no longer maintained.
 	isInterrupted bool
-	replicaCount  int
+	// missingPercent is the part of the settled epoch's share that a replica of this epoch lacks.
+	missingPercent int
+	// transition maps the placement of transitionSource to that of this epoch.
+	transition       *ring.Transition
+	transitionSource *ring.Ring
+	replicaCount     int
 }
 
 func (p *epoch) retainsAll() bool { return !p.isInterrupted && p.joiners == nil }
@@ -36,6 +41,14 @@ func (p *epoch) owns(hash uint64) bool {
 func (p *epoch) canExtendTo(placement *epoch) bool {
 	isAbsent := func(joiner ring.Member) bool { return !hasPosition(placement.Members, joiner) }
 	return !p.isInterrupted && (p.joiners == nil || !slices.ContainsFunc(p.joiners.Members, isAbsent))
+}
+
+// getTransitionFrom keeps its latest result.
+func (p *epoch) getTransitionFrom(source *ring.Ring) *ring.Transition {
+	if p.transitionSource != source {
+		p.transition, p.transitionSource = ring.NewTransition(source, p.Ring), source
+	}
+	return p.transition
 }
 
 // hasPosition reports whether one of members has the same rank as member for every hash.
@@ -96,6 +109,18 @@ func (o *ownership) adoptEpoch(current *ring.Ring, self ring.Incarnation, hasSki
 	})
 	o.epochs = append(o.epochs, &epoch{Ring: current, self: self})
 	return previous
+}
+
+func (o *ownership) settleEpoch(settled *ring.Ring) {
+	o.settled = o.findEpoch(settled.Epoch)
+	for _, p := range o.epochs {
+		if p.Epoch < settled.Epoch {
+			p.missingPercent = 100 * len(p.getTransitionFrom(o.settled.Ring).Added) / len(p.Members)
+			if p.isInterrupted {
+				p.missingPercent = 100
+			}
+		}
+	}
 }
 
 // findEpoch returns an adopted epoch, or nil.

@@ -28,6 +28,8 @@ type pageRead struct {
 	listCount              int
 	// isPrepared means that the planner has been asked, and isWalk is its answer.
 	isPrepared, isWalk bool
+	// A request waits at most once for the replacement of a departed holder's view.
+	awaitsReopening, hasAwaitedReopening bool
 	// refused is the watches that have no slice at the position.
 	refused []*watch
 	// markers is the commit markers that their owners have shown, and needsPass means that other names are older (R14).
@@ -111,6 +113,9 @@ func (e *Engine) continuePage(r *pageRead) {
 			e.readSliceAtHolder(r, w, now)
 			return
 		}
+		if e.waitForReopening(r, now) {
+			return
+		}
 		if r.registration != nil {
 			e.prepareStoreRead(r)
 			return
@@ -187,6 +192,9 @@ func (e *Engine) readSliceAtHolder(r *pageRead, w *watch, now clock.Time) {
 		switch {
 		case err != nil:
 		case found.Outcome == sliceFound:
+			if !w.hasListings && w.IsRangeSync {
+				w.pollAt = now // for the split keys
+			}
 			w.hasListings, w.usedAt, w.registration.usedAt = true, now, max(w.registration.usedAt, now)
 			e.resolveSlice(r, found, nil)
 			return

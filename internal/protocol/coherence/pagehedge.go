@@ -15,7 +15,7 @@ func (e *Engine) scheduleHedges() {
 			return
 		}
 		for _, r := range e.pageReads.Values() {
-			if r.number <= lastNumber && r.done != nil && r.hedge == nil && !r.awaitsLastList() {
+			if r.number <= lastNumber && r.done != nil && r.hedge == nil && !r.awaitsReopening && !r.awaitsLastList() {
 				e.startHedge(r)
 			}
 		}

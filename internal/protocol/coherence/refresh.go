@@ -77,8 +77,12 @@ func (e *Engine) CountPages(entryCount int) int {
 func (e *Engine) GetPageSize() int { return e.config.PageSize }
 
 func (e *Engine) getRefreshCost(v *view) float64 {
-	cost := v.listCost
-	if v.IsShared && v.demand.GetAge(e.network.Now()) < policy.WarmUpPeriodCount*e.timing.Staleness {
+	now, cost, warmUpTime := e.network.Now(), v.listCost, policy.WarmUpPeriodCount*e.timing.Staleness
+	// Callers that wait after a failure show less demand than they have, and would stay slow if their views expired.
+	if e.removedAt != 0 && now.Sub(e.removedAt) < warmUpTime && v.IsRangeSync && e.isShared(v) {
+		cost = min(cost, policy.ScarceListCost)
+	}
+	if v.IsShared && v.demand.GetAge(now) < warmUpTime {
 		cost = max(cost-policy.ReopeningCost*float64(len(e.network.Ring.Members)), policy.LatencyBoundListCost)
 	}
 	return cost * float64(v.pageCount)
@@ -219,7 +223,7 @@ func (e *Engine) retireView(v *view) {
 func (e *Engine) replaceView(v *view, s *snapshot) {
 	e.retireView(v)
 	request := &OpenRequest{Plan: e.planRefresh(v.Section, s, false), IsRangeSync: v.IsRangeSync, IsReplacement: true, ListCost: v.listCost}
-	request.PredictedMisses = v.demand.PredictMisses(e.network.Now())
+	request.PredictedMisses, request.IsShared = v.demand.PredictMisses(e.network.Now()), v.IsRangeSync && e.isShared(v)
 	e.Open(request, func(_ *OpenReply, err error) {
 		if err != nil && v.snapshot == s {
 			v.isRetired, e.nextMoveAt = false, e.network.Now().Add(e.timing.Staleness)
@@ -275,21 +279,30 @@ func (e *Engine) expireView(v *view) (isClosed bool) {
 	return v.node == nil
 }
 
+// isWorthReopening reports whether the view was in use when its holder left.
+func (w *watch) isWorthReopening(now clock.Time, timing *policy.Timing) bool {
+	isFresh := now.Sub(w.expiresAt) < timing.Lead
+	isUsed := w.usedAt != 0 && now.Sub(w.usedAt) < timing.Staleness || isFresh && (w.IsRangeSync || w.replica != nil)
+	return w.closedAt == 0 && w.HasExtent && isUsed
+}
+
+// countReopeningParts leaves slack in each page, because the split keys are old or sampled.
+func (e *Engine) countReopeningParts(entryCount int) int {
+	return e.CountPages(entryCount + entryCount/8)
+}
+
 // reopenOrphanedView opens the section of a departed holder's view again, if it hashes to this worker and is in use.
 // The replica's keys are a uniform sample of the section, so they divide it evenly.
 func (e *Engine) reopenOrphanedView(w *watch) {
 	now := e.network.Now()
-	isFresh := now.Sub(w.expiresAt) < e.timing.Lead
-	isUsed := w.usedAt != 0 && now.Sub(w.usedAt) < e.timing.Staleness || isFresh && (w.IsRangeSync || w.replica != nil)
-	if w.closedAt != 0 || !w.HasExtent || !isUsed || e.network.IsOwnedElsewhere(w.HashSection(w.Start)) {
+	if !w.isWorthReopening(now, &e.timing) || e.network.IsOwnedElsewhere(w.HashSection(w.Start)) {
 		return
 	}
 	e.network.CountEvent("view_reopened")
 	limit := 2 * max(w.EntryCount, policy.MinListKeys)
-	plan := Plan{Section: w.Section, InnerLimit: limit, LastLimit: limit, ExpectedCount: w.EntryCount}
-	if r := w.replica; r != nil {
-		partCount := e.CountPages(w.EntryCount + w.EntryCount/8)
-		plan.SplitKeys = selectKeys(len(r.offsets), partCount, func(index int) string { return r.getKey(r.offsets[index]) })
+	plan := Plan{Section: w.Section, SplitKeys: w.splitKeys, InnerLimit: limit, LastLimit: limit, ExpectedCount: w.EntryCount}
+	if r := w.replica; r != nil && w.splitKeys == nil {
+		plan.SplitKeys = selectKeys(len(r.offsets), e.countReopeningParts(w.EntryCount), func(index int) string { return r.getKey(r.offsets[index]) })
 	}
 	request := &OpenRequest{Plan: plan, IsRangeSync: w.IsRangeSync, IsReplacement: true}
 	// Replicas serve until they expire, and every owner fetches its share again, so many of them are replaced gradually.
@@ -297,7 +310,7 @@ func (e *Engine) reopenOrphanedView(w *watch) {
 	if w.replica != nil && !w.hasListings {
 		e.nextReopenAt = max(e.nextReopenAt, now.Add(-2*e.timing.Lead)).Add(2 * e.timing.Margin)
 		delay = max(min(e.nextReopenAt, w.expiresAt.Add(-e.timing.MinRefreshLead)).Sub(now), 0)
-		request.IsShared = delay > 0
+		request.IsShared = delay > 0 || w.isShared
 	}
 	e.network.AfterFunc(delay, func() { e.Open(request, func(*OpenReply, error) {}) })
 }

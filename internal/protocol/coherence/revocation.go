@@ -27,6 +27,8 @@ type revokeReply struct {
 	Delay time.Duration
 	// RoundCount is the number of the target's last round before the revocation.
 	RoundCount uint64
+	// Publications are those of the target's views whose first rounds have revoked all the names (R9).
+	Publications []publication
 }
 
 var revokeMethod = peer.Method[revokeRequest, revokeReply]{Name: "revoke", AwaitsDeparture: true}
@@ -39,6 +41,9 @@ func (e *Engine) handleRevoke(from peer.Worker, request *revokeRequest, reply fu
 		names, removalScope = opening.extent, span.Set{opening.bounds}
 	}
 	result := &revokeReply{RoundCount: e.floors.roundCount}
+	if !names.GetBounds().IsPath() {
+		result.Publications = e.findPublications(names)
+	}
 	if request.MaxAge > 0 {
 		floors := e.floors.findSince(e.network.Now().Add(-request.MaxAge), names, removalScope, from.Incarnation)
 		result.Floors = mergeOldReports(e.reportFloors(floors))
@@ -74,9 +79,12 @@ func (e *Engine) revokeNames(from peer.Worker, names span.Set, isRemoval bool, e
 		w.expiresAt = e.network.Now().Add(e.timing.Staleness)
 		w.pollAt = w.expiresAt
 		if opening.IsShared {
-			w.isShared, w.pollAt = true, e.network.Now().Add(e.getPollInterval()/2)
+			w.isShared, w.shareAt = true, e.network.Now().Add(e.getPollInterval()/2)
 		}
 		e.fetchForWaitingFlights(w)
+		if opening.IsRangeSync {
+			e.resumeReopeningWaiters(w)
+		}
 	}
 }
 

@@ -34,6 +34,9 @@ type round struct {
 	replies map[ring.Incarnation]targetReply
 	// conflicts is the names that must not be cached.
 	conflicts span.Set
+	// departed is the targets whose replicas may still need a recall, and publications is those that the others report (R9).
+	departed     []target
+	publications []publication
 }
 
 // target is a worker with the names that are revoked there, or that it has revoked.
@@ -73,7 +76,7 @@ func (e *Engine) runRound(r *round, done func(now clock.Time, err error)) {
 	r.deadline, r.replies = e.network.NewDeadline(), map[ring.Incarnation]targetReply{}
 	e.setOwnFloor(r)
 	e.revokeNames(self, r.names, r.isRemoval, r.view, r.getOpening())
-	finish := peer.Join(len(r.targets)+1, func(err error) {
+	conclude := func(err error) {
 		if err != nil {
 			done(0, err)
 			return
@@ -84,6 +87,13 @@ func (e *Engine) runRound(r *round, done func(now clock.Time, err error)) {
 			}
 			done(now, err)
 		})
+	}
+	finish := peer.Join(len(r.targets)+1, func(err error) {
+		if err != nil {
+			done(0, err)
+		} else {
+			e.recallForDeparted(r, conclude)
+		}
 	})
 	isSent := map[ring.Incarnation]bool{self.Incarnation: true}
 	for _, t := range r.targets {
@@ -134,8 +144,12 @@ func (e *Engine) sendRevocation(r *round, t target, done func(error)) {
 	}
 	revokeMethod.Call(e.network, t.Worker, request, r.deadline, func(reply *revokeReply, err error) {
 		if departedAt := e.network.GetDepartureTime(t.Worker); err != nil && departedAt != 0 {
-			e.replaceDepartedTarget(r, t, departedAt, done)
+			e.replaceDepartedTarget(r, t, departedAt)
+			done(nil)
 			return
+		}
+		if err == nil && len(reply.Publications) > 0 && t.names.Covers(r.names...) {
+			r.publications = append(r.publications, reply.Publications...)
 		}
 		if err != nil || r.startedAt == 0 {
 			done(err)
@@ -152,46 +166,6 @@ func (e *Engine) sendRevocation(r *round, t target, done func(error)) {
 		r.replies[t.Incarnation] = targetReply{t.names, reply.RoundCount, floors}
 		done(nil)
 	})
-}
-
-// replaceDepartedTarget assumes the worst of the target's floors, and recalls the replicas of its views (R9).
-func (e *Engine) replaceDepartedTarget(r *round, t target, departedAt clock.Time, done func(error)) {
-	e.network.CountEvent("target_departed")
-	if departedAt >= r.startedAt {
-		r.conflicts.AddAll(t.names)
-		if r.isOpening {
-			r.conflicts.Add(r.view.bounds)
-		}
-	}
-	if r.isOwnPath {
-		e.applyRecall(t.names)
-		done(nil)
-		return
-	}
-	if e.reachesEveryRecipient(r, t, departedAt) {
-		done(nil)
-		return
-	}
-	e.batchRound(func() {
-		for _, member := range peer.GetWorkers(e.network.Settled) {
-			e.queueRecall(member, t.names...)
-		}
-		e.waitForRecalls(t.names, done)
-	})
-}
-
-// reachesEveryRecipient reports whether r itself revokes every replica of the departed target's views. A recipient of
-// a view in r's directory, or below it, shared that directory before the departure, so a later publication finds it.
-func (e *Engine) reachesEveryRecipient(r *round, t target, departedAt clock.Time) bool {
-	if !r.isOpening || r.view.update == nil || r.view.update.createdAt <= departedAt {
-		return false
-	}
-	for w := range e.watchTree.OverlappingSet(t.names) {
-		if w.Holder.Incarnation == t.Incarnation && !w.Prefix.HasPrefix(r.view.registration.directory) {
-			return false
-		}
-	}
-	return true
 }
 
 // isRetryable reports whether a request that failed with err should be routed again.

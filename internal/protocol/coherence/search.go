@@ -75,9 +75,9 @@ func (e *Engine) continueSearch(s *search, isHedge bool) {
 	}
 }
 
-// askHolder is fetchPath, except that it first waits for a running fetch of w that can bring the path of f.
+// askHolder is fetchPath, except that it first waits for the fetch of another miss that can bring the path of f.
 func (e *Engine) askHolder(f *flight, w *watch, done func(*version)) {
-	if w.fetch != nil && !slices.Contains(f.awaited, w) && (w.replica != nil || len(w.fetch.names) > 0) {
+	if w.fetch != nil && w.fetch.isForMiss && !slices.Contains(f.awaited, w) && (w.replica != nil || len(w.fetch.names) > 0) {
 		f.awaited = append(f.awaited, w)
 		w.fetch.waiters = append(w.fetch.waiters, func() { done(nil) })
 		return

@@ -26,10 +26,10 @@ type fetchRequest struct {
 }
 
 type viewRequest struct {
-	_                       struct{} `cbor:",toarray"`
-	Sequence                uint64
-	NeedsExtent, HasReplica bool
-	Names                   span.Set
+	_                                       struct{} `cbor:",toarray"`
+	Sequence                                uint64
+	NeedsExtent, NeedsSplitKeys, HasReplica bool
+	Names                                   span.Set
 	// HeldEpoch, if it is not 0, is an epoch whose share the sender has already.
 	HeldEpoch uint64
 }
@@ -62,6 +62,8 @@ type viewStatus struct {
 	_           struct{} `cbor:",toarray"`
 	IsWithdrawn bool
 	Info        *ViewInfo
+	// SplitKeys divide the view for the worker that may have to open it again.
+	SplitKeys []string
 	// Life is the time for which the view can still be shown.
 	Life time.Duration
 	// Entries has the sender's present paths in Granted.
@@ -74,12 +76,21 @@ type viewStatus struct {
 }
 
 var (
-	fetchMethod = peer.Method[fetchRequest, fetchReply]{Name: "fetch", IsBulk: true}
+	fetchMethod = peer.Method[fetchRequest, fetchReply]{Name: "fetch"}
 	pollMethod  = peer.Method[fetchRequest, fetchReply]{Name: "poll", IsBulk: true, IsBackground: true}
 )
 
 // sharedRecipientDivisor gives the fraction of the ring that must have replicas of a shared view.
 const sharedRecipientDivisor = 4
+
+// isShared reports whether the owners should fetch their shares of v before a miss does.
+func (e *Engine) isShared(v *view) bool {
+	count := 0
+	for _, group := range v.recipients {
+		count += group.count
+	}
+	return v.IsShared || v.isRefreshed && count > 1 && count*sharedRecipientDivisor > len(e.network.Ring.Members)
+}
 
 func (e *Engine) handleFetch(from peer.Worker, request *fetchRequest, reply func(*fetchReply, error)) {
 	for _, use := range request.Uses {
@@ -140,14 +151,20 @@ func (e *Engine) answerFetch(owner ring.Incarnation, request *fetchRequest) *fet
 		if !e.canShow(v, now) {
 			continue
 		}
+		if requested.NeedsSplitKeys && budget > 0 {
+			count := v.snapshot.countEntries()
+			status.SplitKeys = selectKeys(count, e.countReopeningParts(count), v.snapshot.getKey)
+			budget -= countKeyBytes(status.SplitKeys)
+		}
 		renewed.Add(v.bounds)
 		status.Life = v.expiresAt.Sub(now)
-		status.IsShared = v.IsShared || v.isRefreshed && slices.ContainsFunc(v.recipients, func(group *recipientGroup) bool {
-			return group.count > 1 && group.count*sharedRecipientDivisor > len(group.isRecipient)
-		})
+		status.IsShared = e.isShared(v)
 		if placement != nil && (requested.HasReplica || len(requested.Names) > 0) {
 			v.recordRecipient(owner, placement.Ring) // R7
+			indexedCount := len(v.owners.hashes)
 			budget -= v.grantShare(status, requested.Names, owner, placement.Ring, e.ownership.findEpoch(requested.HeldEpoch), budget)
+			addedBytes := ownerIndexEntryBytes * int64(len(v.owners.hashes)-indexedCount)
+			v.bytes, e.viewBytes = v.bytes+addedBytes, e.viewBytes+addedBytes
 		}
 	}
 	reply.Recalls = e.getUnacknowledgedRecalls(owner, renewed) // R8
@@ -165,7 +182,6 @@ func (e *Engine) answerFetch(owner ring.Incarnation, request *fetchRequest) *fet
 // grantShare adds to status the clean paths in names that placement gives to owner, until they take budget bytes. It
 // returns their size. The owner asks for the rest in its next fetch. Its paths in held, which can be nil, are omitted.
 func (v *view) grantShare(status *viewStatus, names span.Set, owner ring.Incarnation, placement *ring.Ring, held *epoch, budget int) (size int) {
-	var paths pathBuilder
 	ownerIndex := placement.FindMemberIndex(owner)
 	// Other owners' dirty paths would only lengthen the reply.
 	dirty := slices.DeleteFunc(v.dirty.Intersect(names...), func(part span.Span) bool {
@@ -177,11 +193,9 @@ func (v *view) grantShare(status *viewStatus, names span.Set, owner ring.Incarna
 		}
 		v.owners = v.owners.moveTo(placement, v.snapshot)
 		first, end := v.snapshot.findEntries(part)
-		status.Entries = slices.Grow(status.Entries, len(v.snapshot.getEntries(first, end))/len(placement.Members)*9/8)
-		for _, index := range v.findOwnedEntries(ownerIndex, first, end) {
-			if held != nil && held.GetOwner(paths.hash(v.snapshot.root, v.snapshot.getKey(index))).Incarnation == owner {
-				continue
-			}
+		indexes := v.findGrantedEntries(ownerIndex, first, end, held)
+		status.Entries = slices.Grow(status.Entries, len(v.snapshot.getEntries(first, end))/max(end-first, 1)*len(indexes)*9/8)
+		for _, index := range indexes {
 			status.Entries = append(status.Entries, v.snapshot.getEntries(index, index+1)...)
 			status.EntryCount++
 			if size+len(status.Entries) >= budget {
@@ -194,38 +208,20 @@ func (v *view) grantShare(status *viewStatus, names span.Set, owner ring.Incarna
 	return size + len(status.Entries)
 }
 
-// findOwnedEntries returns the indexes from first to end that v.owners gives to one member. In a large ring each is a
-// CPU cache miss, so it starts loading them together.
-func (v *view) findOwnedEntries(ownerIndex, first, end int) (owned []int) {
-	for offset, index := range v.owners.indexes[first:end] {
-		if int(index) == ownerIndex {
-			owned = append(owned, first+offset)
-		}
+// findGrantedEntries returns the indexes from first to end that v.owners gives to one member, and held, which can be nil,
+// does not. In a large ring each entry is a CPU cache miss, so it starts loading them together.
+func (v *view) findGrantedEntries(ownerIndex, first, end int, held *epoch) []int {
+	indexes := v.owners.findEntries(ownerIndex, first, end)
+	if held != nil {
+		transition := held.getTransitionFrom(v.owners.ring)
+		heldIndex := held.FindMemberIndex(v.owners.ring.Members[ownerIndex].Incarnation)
+		indexes = slices.DeleteFunc(indexes, func(index int) bool {
+			return transition.GetOwnerIndex(ownerIndex, v.owners.hashes[index]) == heldIndex
+		})
 	}
-	for _, index := range owned {
+	for _, index := range indexes {
 		listed := v.snapshot.getEntries(index, index+1)
 		cpucache.Prefetch(unsafe.Pointer(&listed[0]), len(listed))
 	}
-	return owned
-}
-
-// moveOwnerIndexes prepares the views from firstSequence on for the fetches of a new epoch, one at a time and outside
-// the events. After a join that hashes every key.
-func (e *Engine) moveOwnerIndexes(placement *ring.Ring, firstSequence uint64) {
-	e.views.Ascend(firstSequence, func(sequence uint64, v *view) bool {
-		s, owners := v.snapshot, v.owners
-		if s == nil || owners.ring == nil || owners.ring == placement || v.pageCount == 1 {
-			return true
-		}
-		e.host.Compute(func() { owners = owners.moveTo(placement, s) }, func() {
-			if e.network.Settled != placement {
-				return
-			}
-			if v.snapshot == s {
-				v.owners = owners
-			}
-			e.moveOwnerIndexes(placement, sequence+1)
-		})
-		return false
-	})
+	return indexes
 }

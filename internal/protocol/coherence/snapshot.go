@@ -91,10 +91,12 @@ func (s *snapshot) copyEntries(names span.Set, maxBytes int) (entries object.Ent
 
 func (s *snapshot) countEntries() int { return len(s.offsets) - 1 }
 
-// countBytes includes an ownerIndex.
+// ownerIndexEntryBytes is the size of an ownerIndex per entry.
+const ownerIndexEntryBytes = 10
+
 func (s *snapshot) countBytes() int64 {
 	const listedPrefixBytes = 256 // in the extents of the view and of its watch
-	return int64(len(s.entries) + 6*len(s.offsets) + 4*cap(s.youngIndexes) + listedPrefixBytes*len(s.listedPrefixes))
+	return int64(len(s.entries) + 4*len(s.offsets) + 4*cap(s.youngIndexes) + listedPrefixBytes*len(s.listedPrefixes))
 }
 
 func (s *snapshot) getEntries(first, end int) object.Entries {
@@ -153,10 +155,40 @@ func (s *snapshot) getSampleKeys() []string {
 	return slices.Compact(slices.Concat([]string{first}, selectKeys(count, stepCount, s.getKey), []string{last}))
 }
 
-// ownerIndex has the index in a ring of the owner of each entry of a snapshot. It is immutable, and empty without a ring.
+// ownerIndex has the hash of each entry of a snapshot, and the index of its owner in a ring. It is immutable, and empty
+// without a ring. Without the hashes, each join would read and hash every key of every view.
 type ownerIndex struct {
-	ring    *ring.Ring
-	indexes []uint16
+	ring   *ring.Ring
+	hashes []uint64
+	// lowBytes and highBytes are apart, so that the search for one member's entries is a vectorized search for a byte.
+	lowBytes, highBytes []byte
+}
+
+func newOwnerIndex(placement *ring.Ring, hashes []uint64) ownerIndex {
+	return ownerIndex{placement, hashes, make([]byte, len(hashes)), make([]byte, len(hashes))}
+}
+
+func (o *ownerIndex) getOwner(index int) int {
+	return int(o.highBytes[index])<<8 | int(o.lowBytes[index])
+}
+
+func (o *ownerIndex) setOwner(index, owner int) {
+	o.lowBytes[index], o.highBytes[index] = byte(owner), byte(owner>>8)
+}
+
+// findEntries returns the indexes from first to end of the entries of owner.
+func (o *ownerIndex) findEntries(owner, first, end int) (indexes []int) {
+	indexes = make([]int, 0, (end-first)/len(o.ring.Members)*5/4)
+	for {
+		offset := bytes.IndexByte(o.lowBytes[first:end], byte(owner))
+		if offset < 0 {
+			return indexes
+		}
+		if o.getOwner(first+offset) == owner {
+			indexes = append(indexes, first+offset)
+		}
+		first += offset + 1
+	}
 }
 
 // moveTo returns the index of s for placement.
@@ -164,19 +196,24 @@ func (o ownerIndex) moveTo(placement *ring.Ring, s *snapshot) ownerIndex {
 	if o.ring == placement {
 		return o
 	}
-	moved := ownerIndex{placement, make([]uint16, s.countEntries())}
-	var paths pathBuilder
-	var transition *ring.Transition
-	if o.ring != nil && s.countEntries() > len(placement.Members) {
-		transition = ring.NewTransition(o.ring, placement)
-	}
-	for index := range moved.indexes {
-		getHash := func() uint64 { return paths.hash(s.root, s.getKey(index)) }
-		if transition != nil {
-			moved.indexes[index] = uint16(transition.GetOwnerIndex(int(o.indexes[index]), getHash))
-		} else {
-			moved.indexes[index] = uint16(placement.GetOwnerIndex(getHash()))
+	hashes := o.hashes
+	if o.ring == nil {
+		var paths pathBuilder
+		hashes = make([]uint64, s.countEntries())
+		for index := range hashes {
+			hashes[index] = paths.hash(s.root, s.getKey(index))
 		}
+	}
+	moved := newOwnerIndex(placement, hashes)
+	if o.ring == nil || len(hashes) <= len(placement.Members) {
+		for index, hash := range hashes {
+			moved.setOwner(index, placement.GetOwnerIndex(hash))
+		}
+		return moved
+	}
+	transition := ring.NewTransition(o.ring, placement)
+	for index, hash := range hashes {
+		moved.setOwner(index, transition.GetOwnerIndex(o.getOwner(index), hash))
 	}
 	return moved
 }
@@ -190,7 +227,7 @@ func compareSnapshots(previous, next *snapshot, owners ownerIndex) (changed span
 		return nil, owners
 	}
 	if owners.ring != nil {
-		nextOwners = ownerIndex{owners.ring, make([]uint16, next.countEntries())}
+		nextOwners = newOwnerIndex(owners.ring, make([]uint64, next.countEntries()))
 	}
 	addChange := func(key string) span.Span {
 		part := span.OfPath(next.root + object.Path(key))
@@ -206,7 +243,8 @@ func compareSnapshots(previous, next *snapshot, owners ownerIndex) (changed span
 				addChange(next.getKey(j))
 			}
 			if owners.ring != nil {
-				nextOwners.indexes[j] = owners.indexes[i]
+				nextOwners.hashes[j] = owners.hashes[i]
+				nextOwners.setOwner(j, owners.getOwner(i))
 			}
 			i, j = i+1, j+1
 		case j == next.countEntries() || hasBoth && previous.getKey(i) < next.getKey(j):
@@ -215,7 +253,8 @@ func compareSnapshots(previous, next *snapshot, owners ownerIndex) (changed span
 		default:
 			added := addChange(next.getKey(j))
 			if owners.ring != nil {
-				nextOwners.indexes[j] = uint16(owners.ring.GetOwnerIndex(added.Start.Hash()))
+				nextOwners.hashes[j] = added.Start.Hash()
+				nextOwners.setOwner(j, owners.ring.GetOwnerIndex(nextOwners.hashes[j]))
 			}
 			j++
 		}

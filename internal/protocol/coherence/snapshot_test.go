@@ -2,9 +2,12 @@ package coherence
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
 )
 
 func TestPagesThatAreOutOfOrderAreRejected(t *testing.T) {
@@ -18,6 +21,38 @@ func TestPagesThatAreOutOfOrderAreRejected(t *testing.T) {
 		}
 		if _, err := newSnapshot(section, pages, nil, 0); !errors.Is(err, object.ErrInternal) {
 			t.Errorf("a key that is %s gives the error %v, expected %v", name, err, object.ErrInternal)
+		}
+	}
+}
+
+func TestOwnerIndexFollowsRingsAndRefreshes(t *testing.T) {
+	newRing := func(first, end int) *ring.Ring {
+		var document ring.Document
+		for index := first; index < end; index++ {
+			document.Members = append(document.Members, ring.Member{ID: fmt.Sprint(index), Weight: 1 + index%2})
+		}
+		return ring.New(document)
+	}
+	newListing := func(step int) *snapshot {
+		var entries object.Entries
+		for index := 0; index < 6000; index += step {
+			entries = entries.Append(fmt.Sprintf("%04d", index), object.Fingerprint{ETag: object.ParseETag("a")})
+		}
+		return indexEntries("bucket/", entries)
+	}
+	previous, s := newListing(3), newListing(2)
+	_, owners := compareSnapshots(previous, s, ownerIndex{}.moveTo(newRing(0, 300), previous))
+	for _, placement := range []*ring.Ring{owners.ring, newRing(100, 300), newRing(50, 600), newRing(0, 3)} {
+		owners = owners.moveTo(placement, s)
+		expected := make([][]int, len(placement.Members))
+		for index := 10; index < s.countEntries(); index++ {
+			owner := placement.GetOwnerIndex((s.root + object.Path(s.getKey(index))).Hash())
+			expected[owner] = append(expected[owner], index)
+		}
+		for owner := range expected {
+			if found := owners.findEntries(owner, 10, s.countEntries()); !slices.Equal(found, expected[owner]) {
+				t.Fatalf("member %d of %d has the entries %v, expected %v", owner, len(expected), found, expected[owner])
+			}
 		}
 	}
 }

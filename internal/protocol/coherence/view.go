@@ -25,7 +25,10 @@ type view struct {
 	revokers   []target
 	recipients []*recipientGroup
 	// update is the LIST or round in progress, or nil (R6).
-	update *update
+	update      *update
+	publication publication
+	// isOpened means that the first round has finished.
+	isOpened bool
 
 	viewPolicy
 }
@@ -61,6 +64,9 @@ func (e *Engine) openView(request *OpenRequest, demand scheduler.Demand) *view {
 	v := &view{
 		coverage: newCoverage(info), registration: e.retainRegistration(getDirectory(info.Prefix)),
 		viewPolicy: e.newViewPolicy(request),
+	}
+	if settled := e.network.Settled; settled != nil {
+		v.publication = publication{Directory: v.registration.directory, Epoch: settled.Epoch}
 	}
 	v.node, v.dirty, v.registration.views = e.viewTree.Insert(v.bounds, v), span.Set{v.bounds}, append(v.registration.views, v)
 	e.views.Set(v.Sequence, v)
@@ -202,7 +208,7 @@ func (e *Engine) runViewRound(v *view, r *round, next *snapshot, reclaimed span.
 	u := v.update
 	e.markDirty(v, next.recentMarkers) // R14
 	v.snapshot, u.snapshot, v.expiresAt = next, next, u.startedAt.Add(e.timing.Staleness)
-	e.setViewSize(v, next.countBytes(), next.countEntries())
+	e.setViewSize(v, next.countBytes()+ownerIndexEntryBytes*int64(len(v.owners.hashes)), next.countEntries())
 	r.view, r.response = v, next
 	stopTiming := func() {}
 	if r.isOpening && v.IsRangeSync {
@@ -215,6 +221,7 @@ func (e *Engine) runViewRound(v *view, r *round, next *snapshot, reclaimed span.
 			return
 		}
 		v.dirty = v.dirty.Subtract(reclaimed.Subtract(r.conflicts).Subtract(next.recentMarkers))
+		v.isOpened = true
 		e.scheduleRefresh(v)
 		v.finishUpdate(nil)
 		e.enforceMemoryLimit()

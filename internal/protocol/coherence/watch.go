@@ -68,12 +68,15 @@ type watch struct {
 	recordedAt   clock.Time
 	// closedAt is when this worker learned that the view is withdrawn, or 0.
 	closedAt clock.Time
-	// expiresAt is the view's expiry by the latest reply, and pollAt is when the holder is asked again.
-	expiresAt, pollAt clock.Time
+	// expiresAt is the view's expiry by the latest reply, and pollAt is when the holder is asked again. shareAt is
+	// the earliest time of the next poll for the share.
+	expiresAt, pollAt, shareAt clock.Time
 	// usedAt is the latest forwarded listing or report of hits.
 	usedAt clock.Time
 	// hasListings means that a listing has been forwarded, which no replica can answer.
 	hasListings bool
+	// splitKeys are those of a range-sync view with listings, or nil. Without any, it would be reopened page after page.
+	splitKeys []string
 	// unreportedCount is the saved misses of dropped replicas.
 	unreportedCount int
 	// isProven and isShared are as in viewStatus.
@@ -81,10 +84,16 @@ type watch struct {
 
 	replica *replica
 	fetch   *fetch
+	// reopeningWaiters are the listings that wait for the replacement of a departed holder's view.
+	reopeningWaiters []func()
 }
 
 // isLive reports whether the view can still be asked for anything.
 func (e *Engine) isLive(w *watch) bool { return w.closedAt == 0 && !e.network.HasLeft(w.Holder) }
+
+func (e *Engine) needsSplitKeys(w *watch) bool {
+	return w.hasListings && w.IsRangeSync && w.splitKeys == nil && w.EntryCount > e.config.PageSize
+}
 
 // recordWatch adds a watch, or narrows it to the view's extent. It returns nil if this worker does not share the directory.
 func (e *Engine) recordWatch(info *ViewInfo) *watch {
@@ -123,6 +132,7 @@ func (e *Engine) removeWatch(w *watch) {
 		e.dropReplica(w)
 		e.watchTree.Remove(w.node)
 		delete(e.watches, w.getID())
+		e.splitKeyBytes -= countKeyBytes(w.splitKeys)
 		w.node, w.closedAt = nil, e.network.Now()
 	}
 }

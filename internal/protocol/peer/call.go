@@ -127,9 +127,13 @@ func (m Method[Request, Reply]) NewBody(kind Kind) any {
 // GetName returns m.Name.
 func (m Method[Request, Reply]) GetName() string { return m.Name }
 
+// IsDeferrable reports whether the messages of m take long to handle, and no request waits for them.
+func (m Method[Request, Reply]) IsDeferrable() bool { return m.IsBulk && m.IsBackground }
+
 // Descriptor is a Method of any types, for decoding.
 type Descriptor interface {
 	GetName() string
+	IsDeferrable() bool
 	NewBody(kind Kind) any
 }
 

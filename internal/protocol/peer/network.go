@@ -53,8 +53,8 @@ func GetWorkers(r *ring.Ring) []Worker {
 	return workers
 }
 
-// isAbsentFrom reports whether r, which can be nil, shows that w has left.
-func (w Worker) isAbsentFrom(r *ring.Ring) bool {
+// IsAbsentFrom reports whether r, which can be nil, shows that w has left.
+func (w Worker) IsAbsentFrom(r *ring.Ring) bool {
 	return r != nil && r.Epoch > w.Epoch && r.FindMember(w.Incarnation) == nil
 }
 
@@ -128,11 +128,11 @@ func (n *Network) IsOwnedElsewhere(hash uint64) bool {
 }
 
 // HasLeft reports whether the current epoch has removed worker, which can still hold leases.
-func (n *Network) HasLeft(worker Worker) bool { return worker.isAbsentFrom(n.Ring) }
+func (n *Network) HasLeft(worker Worker) bool { return worker.IsAbsentFrom(n.Ring) }
 
 // GetDepartureTime returns a time by which worker had lost its leases for good, or 0 if it may still hold them.
 func (n *Network) GetDepartureTime(worker Worker) clock.Time {
-	if !worker.isAbsentFrom(n.Settled) {
+	if !worker.IsAbsentFrom(n.Settled) {
 		return 0
 	}
 	if departedAt, ok := n.departedAt[worker.Incarnation]; ok {
@@ -206,7 +206,7 @@ func (n *Network) SettleEpoch(settled *ring.Ring) bool {
 		return n.settledAt.Sub(departedAt) > departureRetention
 	})
 	for index := 0; previous != nil && index < len(previous.Members); index++ {
-		if worker := GetWorker(previous, index); worker.isAbsentFrom(settled) {
+		if worker := GetWorker(previous, index); worker.IsAbsentFrom(settled) {
 			n.departedAt[worker.Incarnation] = n.settledAt
 		}
 	}

@@ -26,6 +26,7 @@ const (
 	MaxGrowthFactor = 16
 	// ReopeningCost is the cost, per member and page, of the round and the shares of a view that has to be opened again.
 	// A view is credited with it for its first WarmUpPeriodCount periods, in which its clients still wait for other views.
+	// For as long after a removal, the refreshes of shared views count at ScarceListCost.
 	ReopeningCost, WarmUpPeriodCount = 0.06, 4
 	// ProofFactor is the demand, as a multiple of a view's cost, from which its neighbors are expected to be in demand.
 	ProofFactor = 2
@@ -77,11 +78,12 @@ const (
 	ViewMemoryPercent, ReplicaMemoryPercent = 70, 90
 	// MaxFlightCount bounds the paths that wait for the store.
 	MaxFlightCount = 1 << 16
-	// An owner fetches shares of MinFetchLimit to MaxFetchLimit entries at a time. Installing FetchLimitPerMiss entries
-	// takes about as long as the events of one miss.
-	MinFetchLimit, MaxFetchLimit, FetchLimitPerMiss = 1 << 14, 1 << 17, 256
-	// MaxGrantedEntryCount bounds the entries that all owners fetch from one holder at a time.
-	MaxGrantedEntryCount = 1 << 18
+	// An owner has up to MaxSharePollCount polls for shares in progress. Each asks for about SharePollSize entries, which
+	// one event installs. Its misses fetch shares while those have under MaxMissShareSize entries together.
+	MaxSharePollCount, SharePollSize, MaxMissShareSize = 4, 1 << 12, 1 << 11
+	// OutdatedReplicaPercent is the part of a share that must be missing after removals before polls fetch it. Extending a
+	// replica takes a pass over the share, so misses cost less below that.
+	OutdatedReplicaPercent = 5
 	// MaxFloorCount bounds the floors. Older ones merge into one floor for all paths.
 	MaxFloorCount = 1 << 15
 	// BatchSize bounds the records that one event expires, and the views in one poll.

@@ -73,7 +73,11 @@ func (r *Runtime) HandleMessage(payload []byte) {
 	case *membership.Message:
 		submit(heartbeat, func() { r.node.Membership.HandleMessage(message) })
 	case *peer.Envelope:
-		r.submitEnvelope(submit, len(payload), func() { r.node.Network.HandleEnvelope(message) })
+		level := shared
+		if findMethod(message.Method).IsDeferrable() {
+			level = background
+		}
+		r.submitEnvelope(submit, level, len(payload), func() { r.node.Network.HandleEnvelope(message) })
 	default:
 		r.config.Logger.Error("discarded a peer message", "error", err)
 	}
@@ -84,13 +88,13 @@ const maxQueuedEnvelopeBytes, envelopeOverhead = 16 << 20, 1 << 10
 
 // submitEnvelope blocks until handle has run if too many envelopes are queued. That stops the reads of one connection,
 // whose sender's queue is bounded too. Membership messages have another connection.
-func (r *Runtime) submitEnvelope(submit func(priority, func()), payloadSize int, handle func()) {
+func (r *Runtime) submitEnvelope(submit func(priority, func()), level priority, payloadSize int, handle func()) {
 	size := int64(payloadSize + envelopeOverhead)
 	var handled chan struct{}
 	if r.queue.envelopeBytes.Add(size) > maxQueuedEnvelopeBytes {
 		handled = make(chan struct{})
 	}
-	submit(shared, func() {
+	submit(level, func() {
 		handle()
 		r.queue.envelopeBytes.Add(-size)
 		if handled != nil {
@@ -103,6 +107,16 @@ func (r *Runtime) submitEnvelope(submit func(priority, func()), payloadSize int,
 		case <-r.ctx.Done():
 		}
 	}
+}
+
+// findMethod returns nil if name is unknown.
+func findMethod(name string) peer.Descriptor {
+	for _, method := range node.Methods {
+		if method.GetName() == name {
+			return method
+		}
+	}
+	return nil
 }
 
 func decodeMessage(payload []byte) (any, error) {
@@ -121,12 +135,12 @@ func decodeMessage(payload []byte) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	index := slices.IndexFunc(node.Methods, func(method peer.Descriptor) bool { return method.GetName() == envelope.Method })
-	if index < 0 {
+	method := findMethod(envelope.Method)
+	if method == nil {
 		return nil, fmt.Errorf("method %q is unknown", envelope.Method)
 	}
 	if envelope.Kind == peer.KindRequest || envelope.Error == nil {
-		envelope.Body = node.Methods[index].NewBody(envelope.Kind)
+		envelope.Body = method.NewBody(envelope.Kind)
 		if err := decoding.Unmarshal(body, envelope.Body); err != nil {
 			return nil, fmt.Errorf("body of method %q: %w", envelope.Method, err)
 		}

@@ -14,7 +14,7 @@ func TestEnvelopeBacklogIsBoundedAndDelaysNoHeartbeat(t *testing.T) {
 		synctest.Wait()
 		go func() {
 			for range envelopeCount {
-				r.submitEnvelope(r.queue.push, payloadSize, func() { handledCount++ })
+				r.submitEnvelope(r.queue.push, shared, payloadSize, func() { handledCount++ })
 			}
 		}()
 		synctest.Wait()

@@ -18,6 +18,8 @@ const (
 	shared
 	// routine events start a client's request.
 	routine
+	// background events are the bulk messages for which no request waits.
+	background
 	priorityCount
 )
 
@@ -30,6 +32,9 @@ type eventQueue struct {
 	// routineCredit is how much longer shared events have run than routine ones, within maxCredit. The two share time,
 	// not turns: installing a share takes a thousand times as long as a lookup. Only the consumer uses it.
 	routineCredit time.Duration
+	// backgroundCredit is how much longer those two have run than background events, within maxCredit either way. So
+	// a miss waits for few shares, and a flood of misses leaves half of the time to the shares that end it.
+	backgroundCredit time.Duration
 	// envelopeBytes is the size of the peer envelopes among the events.
 	envelopeBytes atomic.Int64
 }
@@ -47,7 +52,7 @@ func (q *eventQueue) push(level priority, event func()) {
 func (q *eventQueue) getLength() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.events[heartbeat]) + len(q.events[urgent]) + len(q.events[shared]) + len(q.events[routine])
+	return len(q.events[heartbeat]) + len(q.events[urgent]) + len(q.events[shared]) + len(q.events[routine]) + len(q.events[background])
 }
 
 const maxCredit = 5 * time.Millisecond
@@ -57,8 +62,12 @@ func (q *eventQueue) recordRunTime(level priority, duration time.Duration) {
 	switch level {
 	case shared:
 		q.routineCredit = min(max(q.routineCredit, 0)+duration, maxCredit)
+		q.backgroundCredit = min(q.backgroundCredit+duration, maxCredit)
 	case routine:
 		q.routineCredit -= duration
+		q.backgroundCredit = min(q.backgroundCredit+duration, maxCredit)
+	case background:
+		q.backgroundCredit = max(q.backgroundCredit-duration, -maxCredit)
 	}
 }
 
@@ -66,9 +75,12 @@ func (q *eventQueue) recordRunTime(level priority, duration time.Duration) {
 func (q *eventQueue) pop() (func(), priority) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	order := [...]priority{heartbeat, urgent, shared, routine}
+	order := [...]priority{heartbeat, urgent, shared, routine, background}
 	if q.routineCredit > 0 {
 		order[2], order[3] = routine, shared
+	}
+	if q.backgroundCredit > 0 {
+		order[2], order[3], order[4] = background, order[2], order[3]
 	}
 	for _, level := range order {
 		if events := q.events[level]; len(events) > 0 {

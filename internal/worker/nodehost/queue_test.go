@@ -24,3 +24,22 @@ func TestLookupsDoNotWaitForOneInstallEach(t *testing.T) {
 		t.Errorf("the events ran in the order %v, expected %v", order, expected)
 	}
 }
+
+func TestSharesAndMissesEachGetHalfOfTheTime(t *testing.T) {
+	queue := eventQueue{ready: make(chan struct{}, 1)}
+	for level, count := range [priorityCount]int{shared: 1000, routine: 1000, background: 100} {
+		for range count {
+			queue.push(priority(level), func() {})
+		}
+	}
+	durations := [priorityCount]time.Duration{shared: 50 * time.Microsecond, routine: 10 * time.Microsecond, background: 2 * time.Millisecond}
+	var runTimes [priorityCount]time.Duration
+	for range 1000 {
+		_, level := queue.pop()
+		queue.recordRunTime(level, durations[level])
+		runTimes[level] += durations[level]
+		if difference := runTimes[background] - runTimes[shared] - runTimes[routine]; difference.Abs() > durations[background] {
+			t.Fatalf("the levels have run for %v, expected half of the time for background events", runTimes)
+		}
+	}
+}
