@@ -153,9 +153,6 @@ func (c *Client) NewControlClient() *Client {
 // SetMemberCount tells the scheduler how many workers share the store.
 func (c *Client) SetMemberCount(count int) { c.scheduler.SetMemberCount(count) }
 
-// SetMaxQueueLength replaces Config.MaxQueueLength.
-func (c *Client) SetMaxQueueLength(length int) { c.scheduler.SetMaxQueueLength(length) }
-
 // GetEstimate returns the state of the store's capacity for path.
 func (c *Client) GetEstimate(path object.Path) scheduler.Estimate {
 	return c.scheduler.GetEstimate(path)

@@ -61,13 +61,11 @@ func (b memoryBudget) measureHeap() (live, need int64) {
 	return live, (need/step + 1) * step
 }
 
-// adjustQueueLength halves the store queue while the heap is within a tenth of its limit, and otherwise restores it.
-func (b memoryBudget) adjustQueueLength(length int, liveBytes, heapLimit int64) int {
-	const minQueueLength = 128
-	if liveBytes > heapLimit*9/10 {
-		return max(length/2, minQueueLength)
-	}
-	return min(length*9/8, b.getMaxQueueLength())
+// getHeapLimit returns availableBytes, unless the live heap nearly fills those. Collecting garbage continuously would
+// then free no memory, and would stall the worker until it leaves the ring.
+func getHeapLimit(availableBytes, liveBytes int64) int64 {
+	const minHeadroom, step = 8 << 20, 1 << 20
+	return max(availableBytes, (liveBytes+minHeadroom)/step*step)
 }
 
 const (
@@ -84,7 +82,7 @@ func (w *worker) balanceMemory(ctx context.Context) {
 	unmanagedBytes := min(w.budget.total/16, executableSize) + w.budget.total/32
 	ticker := time.NewTicker(balanceInterval)
 	defer ticker.Stop()
-	for heapLimit, queueLength := int64(0), w.budget.getMaxQueueLength(); ; {
+	for heapLimit := int64(0); ; {
 		var metadataBytes int64
 		w.runtime.Inspect(func(n *node.Node) {
 			stats := n.Coherence.GetStats()
@@ -96,11 +94,12 @@ func (w *worker) balanceMemory(ctx context.Context) {
 		liveBytes, neededBytes := w.budget.measureHeap()
 		minBlockLimit := w.budget.cacheable / 8
 		blockLimit = max(min(blockLimit, sharedBytes-neededBytes), minBlockLimit)
-		queueLength = w.budget.adjustQueueLength(queueLength, liveBytes, sharedBytes-minBlockLimit)
-		w.store.SetMaxQueueLength(queueLength)
+		if liveBytes > (sharedBytes-minBlockLimit)*9/10 {
+			w.admission.RecordFullMemory()
+		}
 		w.cache.SetMemoryLimit(blockLimit)
 		// Setting the limit stops the world, so an idle worker leaves it alone.
-		if limit := sharedBytes - blockLimit; limit != heapLimit {
+		if limit := getHeapLimit(sharedBytes-blockLimit, liveBytes); limit != heapLimit {
 			heapLimit = limit
 			debug.SetMemoryLimit(limit)
 		}

@@ -20,18 +20,11 @@ func TestHeapNeedCountsTheStacksOfWaitingRequests(t *testing.T) {
 	}
 }
 
-func TestQueueShrinksOnlyWhileTheHeapIsFull(t *testing.T) {
-	const heapLimit = 100 << 20
-	budget := newMemoryBudget(1 << 30)
-	initial := budget.getMaxQueueLength()
-	length := budget.adjustQueueLength(initial, heapLimit, heapLimit)
-	if length != initial/2 {
-		t.Errorf("the length is %d with a full heap, expected %d", length, initial/2)
-	}
-	for range 20 {
-		length = budget.adjustQueueLength(length, heapLimit/2, heapLimit)
-	}
-	if length != initial {
-		t.Errorf("the length is %d after the heap has shrunk, expected %d", length, initial)
+func TestHeapLimitLeavesRoomForGarbage(t *testing.T) {
+	const availableBytes = 50 << 20
+	for liveBytes, expected := range map[int64]int64{20 << 20: availableBytes, 49 << 20: 57 << 20, 60<<20 + 1: 68 << 20} {
+		if limit := getHeapLimit(availableBytes, liveBytes); limit != expected {
+			t.Errorf("the limit is %d with %d live bytes, expected %d", limit, liveBytes, expected)
+		}
 	}
 }

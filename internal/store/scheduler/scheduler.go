@@ -186,24 +186,12 @@ func (s *Scheduler) Submit(r *Request) {
 	}
 	r.arrival = s.arrivals.PushBack(r)
 	r.prefixLimit.waitingCount++
-	s.shedOverflow()
-	if !s.hasExpiryTimer {
-		s.shedExpired()
-	}
-}
-
-// SetMaxQueueLength changes the number of requests that may wait, and sheds those above it.
-func (s *Scheduler) SetMaxQueueLength(length int) {
-	s.lock()
-	defer s.unlock()
-	s.maxQueueLength = length
-	s.shedOverflow()
-}
-
-func (s *Scheduler) shedOverflow() {
-	for s.arrivals.Len() > s.maxQueueLength {
+	if s.arrivals.Len() > s.maxQueueLength {
 		s.shedCount++
 		s.reject(s.arrivals.Front().Value.(*Request), ErrQueueFull)
+	}
+	if !s.hasExpiryTimer {
+		s.shedExpired()
 	}
 }
 

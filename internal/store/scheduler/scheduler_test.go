@@ -114,7 +114,7 @@ func TestCancelledRequestIsNeverSent(t *testing.T) {
 
 func TestFullQueueShedsItsOldestRequest(t *testing.T) {
 	f := newQueueFixture()
-	f.SetMaxQueueLength(2)
+	f.maxQueueLength = 2
 	for _, name := range []string{"oldest", "second", "third"} {
 		f.enqueue(name, KindHead, Demand{})
 	}

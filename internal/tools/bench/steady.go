@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/tools/bench/meter"
 	"github.com/loxbridge/ringcache/internal/tools/bench/target"
 )
@@ -120,7 +121,12 @@ func (r *run) warmFiles(ctx context.Context, files *fileSet, access func(*caller
 				cancel(fmt.Errorf("warm-up of %s failed %d times: %w", f.path, attempt, outcome.Err))
 				return outcome
 			}
+			doneBefore := doneCount.Load()
 			sleepUntil(ctx, getElapsed()+100*time.Millisecond<<attempt)
+			// A small worker refuses some of the callers, for as long as it is busy with the others.
+			if attempt == warmUpAttempts-1 && errors.Is(outcome.Err, object.ErrThrottled) && doneCount.Load() > doneBefore {
+				attempt--
+			}
 		}
 	}}).runClosedLoop(ctx, count, never)
 	if count < files.count {

@@ -136,6 +136,16 @@ func (c *Controller) recordWaste(ctx context.Context, arrivedAt time.Time, err e
 	}
 }
 
+// RecordFullMemory starts or extends an overload, and halves the limit. A call that waits takes a fraction of the memory
+// of one that has started.
+func (c *Controller) RecordFullMemory() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	c.extendOverload(now)
+	c.limit, c.cautiousUntil = max(c.limit/2, minLimit), now.Add(overloadPeriod)
+}
+
 func (c *Controller) extendOverload(now time.Time) {
 	if now.After(c.overloadedUntil) {
 		c.limit, c.clientTimeout = minLimit, 0

@@ -171,6 +171,47 @@ func TestBacklogIsRefusedAfterAnExcess(t *testing.T) {
 	})
 }
 
+func TestFullMemoryBoundsStartedCallsAndRefusesNone(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.RecordFullMemory()
+		var runningCount atomic.Int64
+		for range 10 * minLimit {
+			m.clients.Go(func() {
+				_, err := m.runCall("busy", noTimeout, func(context.Context) error {
+					defer runningCount.Add(-1)
+					if count := runningCount.Add(1); count > 2*minLimit {
+						t.Errorf("%d calls run, expected at most %d", count, 2*minLimit)
+					}
+					time.Sleep(20 * time.Millisecond)
+					m.RecordFullMemory()
+					return nil
+				})
+				if err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	})
+}
+
+func TestLimitIgnoresCallsThatPassTheQueue(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.shedCall()
+		var callCount atomic.Int64
+		m.offerLoad(10*capacity, 10*time.Second, 2*time.Second, func(ctx context.Context) error {
+			if callCount.Add(1)%3 == 0 {
+				return hang(ctx)
+			}
+			return nil
+		})
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if m.limit > 2*minLimit {
+			t.Errorf("the limit is %.0f while a third of the calls time out, expected at most %d", m.limit, 2*minLimit)
+		}
+	})
+}
+
 func TestNestedCallNeedsNoSlot(t *testing.T) {
 	runModel(t, func(t *testing.T, m *model) {
 		m.shedCall()
