@@ -11,7 +11,7 @@ of its time, and its package paths can be outdated. [docs/](../docs) describes t
 | Writes | [write-through](write-through.md), [abandoned-writes](abandoned-writes.md), [outdated-reads](outdated-reads.md) | |
 | Blocks | [eviction-policy](eviction-policy.md), [large-reads](large-reads.md), [block-moves](block-moves.md), [hot-paths](hot-paths.md) | |
 | The store | [store-scheduler](store-scheduler.md), [listing-pacing](listing-pacing.md), [store-rate-limiter](store-rate-limiter.md), [store-client](store-client.md), [other-stores](other-stores.md) | |
-| Servers | [hit-path](hit-path.md), [hits-during-installs](hits-during-installs.md), [native-transport](native-transport.md), [http-server](http-server.md), [overload](overload.md) | |
+| Servers | [hit-path](hit-path.md), [hits-during-installs](hits-during-installs.md), [native-transport](native-transport.md), [http-server](http-server.md), [overload](overload.md), [admission](admission.md) | |
 | Clients | [python-client](python-client.md), [mount](mount.md), [mount-write-path](mount-write-path.md), [command-line-and-gateway](command-line-and-gateway.md) | |
 | Tools | [benchmark](benchmark.md), [store-floor](store-floor.md), [emulator](emulator.md), [sharded-emulator](sharded-emulator.md) | |
 | Checks | [simulator](simulator.md), [history-checker](history-checker.md), [promise-tests](promise-tests.md), [promise-audit](promise-audit.md), [design-review](design-review.md), [documentation-review](documentation-review.md) | |

@@ -61,11 +61,11 @@ func (b memoryBudget) measureHeap() (live, need int64) {
 	return live, (need/step + 1) * step
 }
 
-// getHeapLimit returns availableBytes, unless the live heap nearly fills those. Collecting garbage continuously would
-// then free no memory, and would stall the worker until it leaves the ring.
-func getHeapLimit(availableBytes, liveBytes int64) int64 {
-	const minHeadroom, step = 8 << 20, 1 << 20
-	return max(availableBytes, (liveBytes+minHeadroom)/step*step)
+// getHeapLimit returns availableBytes, or leaves up to maxHeadroom for garbage if the heap needs more. Collecting
+// continuously would free no memory, and would stall the worker until it leaves the ring.
+func getHeapLimit(availableBytes, liveBytes, neededBytes int64) int64 {
+	const maxHeadroom = 32 << 20
+	return max(availableBytes, min(neededBytes, liveBytes+maxHeadroom))
 }
 
 const (
@@ -99,7 +99,7 @@ func (w *worker) balanceMemory(ctx context.Context) {
 		}
 		w.cache.SetMemoryLimit(blockLimit)
 		// Setting the limit stops the world, so an idle worker leaves it alone.
-		if limit := getHeapLimit(sharedBytes-blockLimit, liveBytes); limit != heapLimit {
+		if limit := getHeapLimit(sharedBytes-blockLimit, liveBytes, neededBytes); limit != heapLimit {
 			heapLimit = limit
 			debug.SetMemoryLimit(limit)
 		}

@@ -21,10 +21,10 @@ func TestHeapNeedCountsTheStacksOfWaitingRequests(t *testing.T) {
 }
 
 func TestHeapLimitLeavesRoomForGarbage(t *testing.T) {
-	const availableBytes = 50 << 20
-	for liveBytes, expected := range map[int64]int64{20 << 20: availableBytes, 49 << 20: 57 << 20, 60<<20 + 1: 68 << 20} {
-		if limit := getHeapLimit(availableBytes, liveBytes); limit != expected {
-			t.Errorf("the limit is %d with %d live bytes, expected %d", limit, liveBytes, expected)
+	const available = 100
+	for _, mebibytes := range []struct{ live, needed, expected int64 }{{40, 80, available}, {95, 110, 110}, {95, 190, 127}} {
+		if limit := getHeapLimit(available<<20, mebibytes.live<<20, mebibytes.needed<<20) >> 20; limit != mebibytes.expected {
+			t.Errorf("the limit is %d MiB for %+v", limit, mebibytes)
 		}
 	}
 }

@@ -15,6 +15,8 @@ const (
 	minBackoff = 2 * time.Millisecond
 	// maxBackoff can be long, because a ring change ends the wait.
 	maxBackoff = 200 * time.Millisecond
+	// A refusal costs an overloaded worker CPU time, so its backoff starts at maxBackoff, and doubles this often.
+	maxRefusalDoublings = 2
 	// overloadTimeout covers a takeover, during which held requests can fill a worker's limit on calls in flight.
 	// It applies only to a request that has had nothing but refusals: one that has waited for a takeover keeps waiting.
 	overloadTimeout = 2 * time.Second
@@ -37,10 +39,11 @@ func isRoutingError(err error) bool {
 
 // waitToRetry returns nil once the attempt that failed with err may be repeated, or else the request's final error.
 func (r *Router) waitToRetry(ctx context.Context, state *retrier, routes *table, worker *target, err error) error {
-	timeout := r.config.RetryTimeout
+	timeout, backoff := r.config.RetryTimeout, min(minBackoff<<min(state.failureCount, 16), maxBackoff)
 	switch {
 	case errors.Is(err, rpc.ErrCongested):
 	case errors.Is(err, rpc.ErrOverloaded):
+		backoff = maxBackoff << min(state.refusalCount, maxRefusalDoublings)
 		state.refusalCount++
 		if state.refusalCount > state.failureCount {
 			timeout = min(timeout, overloadTimeout)
@@ -59,7 +62,6 @@ func (r *Router) waitToRetry(ctx context.Context, state *retrier, routes *table,
 	} else if time.Since(state.firstFailure) >= timeout {
 		return hideRoutingError(err)
 	}
-	backoff := min(minBackoff<<min(state.failureCount-1, 16), maxBackoff)
 	select {
 	case <-time.After(backoff/2 + rand.N(backoff/2)):
 	case <-routes.replaced:

@@ -162,7 +162,7 @@ func TestRefusalsFailOnlyARequestThatWaitedForNoTakeover(t *testing.T) {
 				switch count := callCount.Add(1); {
 				case count == 1:
 					return firstErr
-				case count <= 30: // Their delays add up to more than 2 s.
+				case count <= 9: // Their delays add up to more than 2 s, so a request that has only refusals makes fewer attempts.
 					return rpc.ErrOverloaded
 				}
 				return nil

@@ -22,9 +22,7 @@ const (
 	maxRequestHeadSize   = 255
 	// maxCopiedDataSize is the largest response data that is copied into a batch. Larger data goes out by writev.
 	maxCopiedDataSize = 32 << 10
-	// A batch is flushed at batchFlushSize, so that one more frame always fits in batchBufferSize.
-	batchFlushSize  = 128 << 10
-	batchBufferSize = 256 << 10
+	batchFlushSize    = 128 << 10
 	// readTimeout is how long a client may pause within a large frame or a body.
 	readTimeout = time.Minute
 )
@@ -40,6 +38,8 @@ type serverConnection struct {
 	request Request
 	reply   Reply
 	batch   *Buffer // nil while empty
+	// lastBatchSize is the length of the batch that was flushed last.
+	lastBatchSize int
 	// lastBody is that of the latest stream, or nil.
 	lastBody *requestBody
 	// idleSince is when the loop last finished its buffered requests. isBusy is true from the next request on, and

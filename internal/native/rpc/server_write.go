@@ -18,13 +18,24 @@ func appendFrame(buffer []byte, frame header, head, data []byte) (extended, unco
 
 // appendToBatch queues a frame of the read loop. It no longer refers to head and data when it returns.
 func (c *serverConnection) appendToBatch(frame header, head, data []byte) {
-	if c.batch == nil {
-		c.batch = NewBuffer(batchBufferSize)
-		c.batch.Bytes = c.batch.Bytes[:0]
-	}
+	c.reserveBatch(headerSize + len(head) + min(len(data), maxCopiedDataSize))
 	c.batch.Bytes, data = appendFrame(c.batch.Bytes, frame, head, data)
 	if data != nil || len(c.batch.Bytes) > batchFlushSize {
 		c.flushBatch(data)
+	}
+}
+
+// reserveBatch makes room for size more bytes. A batch starts with room for the previous one: thousands of connections
+// can each hold a single refusal while they wait for a processor.
+func (c *serverConnection) reserveBatch(size int) {
+	previous := c.batch
+	if previous == nil {
+		c.batch = NewBuffer(max(size, c.lastBatchSize))
+		c.batch.Bytes = c.batch.Bytes[:0]
+	} else if length := len(previous.Bytes); length+size > cap(previous.Bytes) {
+		c.batch = NewBuffer(length + size)
+		c.batch.Bytes = c.batch.Bytes[:copy(c.batch.Bytes, previous.Bytes)]
+		previous.Release()
 	}
 }
 
@@ -37,6 +48,7 @@ func (c *serverConnection) flushBatch(data []byte) {
 	c.writeMutex.Lock()
 	c.writeLocked(c.batch.Bytes, data)
 	c.writeMutex.Unlock()
+	c.lastBatchSize = len(c.batch.Bytes)
 	c.batch.Release()
 	c.batch = nil
 }

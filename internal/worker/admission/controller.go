@@ -97,18 +97,26 @@ func Run[Result any](
 	return serve(ctx)
 }
 
+func (c *Controller) isOverloaded() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !time.Now().After(c.overloadedUntil)
+}
+
 // submitCall returns nil outside an overload.
 func (c *Controller) submitCall(ctx context.Context, kind Kind, path object.Path) *call {
+	if !c.isOverloaded() {
+		return nil
+	}
+	// An allocation can wait for the garbage collector, so the first ones are made without the mutex.
+	submitted := &call{
+		decision:      make(chan error, 1),
+		targetRunTime: max(minTargetRunTime, storeLatencyFactor*c.config.GetStoreLatency(path)),
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	if now.After(c.overloadedUntil) {
-		return nil
-	}
-	submitted := &call{
-		arrivedAt: now, decision: make(chan error, 1),
-		targetRunTime: max(minTargetRunTime, storeLatencyFactor*c.config.GetStoreLatency(path)),
-	}
+	submitted.arrivedAt = now
 	submitted.joinFlows(&c.root, getFlowNames(auth.GetKeyID(ctx), kind, path))
 	c.startWaitingCalls(now)
 	if c.root.waiting.Len() > c.config.MaxWaiting {

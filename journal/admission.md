@@ -1,0 +1,67 @@
+# Admission
+
+## Problem
+
+`bench overload` offers up to ten times the store's capacity. With a 2 s client timeout and few cores, 13 to 24% of the capacity was
+useful. A cold miss costs a worker about 1.5 ms of CPU time there, most of it before the store scheduler can shed the request. At 13,500
+operations/s the workers had no CPU left, each of a miss's events waited, and nearly every client left before its answer.
+
+Figures are the useful share of the capacity, from single runs with three workers of 512 MiB. The workers, the emulator and the generator
+shared the named number of cores, on a machine with other load. A draw is a seed and a kind of store.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Give new requests 1/32 of the event time during a backlog (5eb40f0) | 33 to 56% on four cores. Reverted: it capped a busy worker of a large ring at 700 requests/s. |
+| Send the client's deadline | Not built. S3 clients have none to send, and a call that is started in time still finishes late. |
+| A limit on started calls that follows their run time, and always counts them | 701 throttled on five cores: 76% and 95%, against 24% without it. 703 saturated: 85%. |
+| **The same limit, only after work was wasted, and with slots that expire** | Kept |
+
+The first limit had two faults, both found by reading. It refused every call after 5 s, so one client with a short timeout could make a
+fixed number of slow clients fail for good. And calls that hang, as in a takeover, came to hold every slot. Now only calls that arrived
+before a request was shed are refused early, and a slot expires after twice the target. A call outside an overload needs no slot, which also
+lets the limit start from its minimum without waiting for the backlog. A list of calls that were about to time out became one comparison.
+
+With expiry, the limit ran away: to 2,300 on draw 17 slow, with 3 s of queue in the scheduler. The scheduler serves its newest requests first
+while clients time out, so half of the calls were fast, and each raised the limit by more than a late one lowered it. Growth is now a tenth
+while slots expire.
+
+| Draw, ten cores | With expiry | And cautious growth |
+|---|---|---|
+| 17 slow | 83% | 97% |
+| 29 few-connections | 86% | 101% |
+| 703 saturated | 96% | 98% |
+
+Shares above 100% come from the closed loop that measures the capacity, which loses some operations to the same timeout.
+
+## Small workers
+
+I had assumed that the result held at any memory limit. At 64 and 128 MiB, three hard draws had 7, 26 and 38%.
+
+| Change, draw 29 at 128 MiB | Useful | Resident, MB | Collections/s |
+|---|---|---|---|
+| None | 7%, 9% | 170 | 8 to 13 |
+| A response batch sized by its content, and longer backoff after a refusal | 26% | 160 | 10 to 13 |
+| And at most 128 waiting calls while the heap is full (not kept) | 69% | 150 | 8 to 22 |
+| Instead, 32 MiB of room for garbage above the live heap | 112%, 101% | 180 | 1 to 1.5 |
+
+- Each refusal took a pooled buffer of 256 KiB, and held it while its connection waited for a processor. That was 88% of all allocation.
+- The router repeated a refused call from 2 ms on, 19 times in 2 s. Each worker refused 17,000 to 27,000 calls a second.
+- Thousands of connections and calls need more than such a limit. The collector then ran continuously and freed nothing. Draws 701 and 6
+  at 64 MiB now have 106% and 105%, at 160 MB resident as before.
+
+A warm-up of 450,000 files on three workers of 64 MiB ran 60 collections a second, and a worker left the ring for slowness. Room for garbage
+alone let the process grow to 210 MB: the collector had been the only backpressure. So a full heap now halves the admission limit, which replaces
+halving the scheduler's queue. Without the room, the worker kept collecting 70 times a second after the warm-up, and served 1,170
+operations per CPU-second against 3,670 with 8 MiB of it. The benchmark's warm-up now keeps retrying `SlowDown` while other callers make progress.
+
+## What remains
+
+- On five shared cores, before the changes for small workers, one run of draw 701 had a worker stall for over 3 s and be removed. In another,
+  one collection of the generator took 12 s, and it counted 69% while the store was busy. I guess that both are the Go collector's termination
+  on oversubscribed processors, and did not confirm it.
+- On a store with a latency of 225 ms, about one request in 1,000 takes over 2 s by itself. With that client timeout a draw can
+  miss "no error afterwards" by one error, and has such errors before the excess too (draws 16 and 17).
+- A read whose version is cached and whose bytes are not takes no protocol event, and is not admitted. The scheduler's own newest-first rule
+  remains for it.
