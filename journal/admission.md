@@ -58,6 +58,8 @@ operations per CPU-second against 3,670 with 8 MiB of it. The benchmark's warm-u
 
 ## What remains
 
+- With fewer cores than the refusals and the generator need, throughput falls with the CPU that is left. Five cores gave 74 to 105% on five hard
+  draws, and four cores 57 and 76% (701) and 74 and 92% (703), with no ring change.
 - On five shared cores, before the changes for small workers, one run of draw 701 had a worker stall for over 3 s and be removed. In another,
   one collection of the generator took 12 s, and it counted 69% while the store was busy. I guess that both are the Go collector's termination
   on oversubscribed processors, and did not confirm it.
