@@ -37,8 +37,6 @@ type pageRead struct {
 	needsPass bool
 	// awaited is the view whose update the request waits for, or nil.
 	awaited *view
-	// mayNeedMoreSlices means that awaited can end before the page does.
-	mayNeedMoreSlices bool
 	// number is the key in the Engine's pageReads, or 0.
 	number uint64
 	// hedge is the second read of this page, or nil. isHedge is true for that read.
@@ -135,7 +133,7 @@ func (e *Engine) continuePage(r *pageRead) {
 // returns all the rest. Otherwise a page of many small views and gaps would take one LIST's latency after another.
 func (e *Engine) isOverdue(r *pageRead) bool {
 	arrivedAt := r.deadline.Add(-e.network.RequestTimeout)
-	return r.isHedge || e.network.Now().Sub(arrivedAt) > e.timing.MaxWait/4
+	return r.isHedge || e.network.Now().Sub(arrivedAt) > e.timing.MaxWait/10
 }
 
 // prepareStoreRead lets the planner open a wider view before the first page of a directory asks the store.
@@ -258,15 +256,15 @@ func (e *Engine) findOwnView(r *pageRead) *view {
 func (e *Engine) readSliceFromStore(r *pageRead) {
 	isOverdue := e.isOverdue(r)
 	// The view of a first slice ends where the next begins, unless the page would then need that view too.
-	mayEndEarly := r.position == r.start.position && (r.hasToken || !isOverdue)
+	mayEndEarly := r.position == r.start.position && (r.hasToken || !isOverdue) && !r.isHedge
 	// The first LIST of a directory usually returns all of it, so it is not cut to a gap.
 	isGap := r.position < r.gapEnd && r.position != r.query.Prefix && r.listCount < policy.MaxGapListCount &&
 		!r.needsStore && !isOverdue
 	r.listCount++
 	r.position = span.GetPositionAfter(r.query, r.cursor.After)
 	v := e.findOwnView(r)
-	if r.isHedge && v != nil && v.update != nil && v.update.startedAt != 0 && v.update.startedAt <= r.readSince {
-		v = nil // That update cannot answer r, and can last until the takeover.
+	if r.isHedge && !r.isLikelyCompletedBy(v) {
+		v = nil
 	}
 	// Only a gap is listed, so that the clean names around it stay where they are.
 	if v == nil || isGap && v.bounds.End > span.GetPositionAfter(r.query, r.gapEnd.Key()) ||
@@ -293,7 +291,7 @@ func (e *Engine) readSliceFromStore(r *pageRead) {
 	if u.clientCount == 0 && r.hasToken {
 		e.planner.RecordProgress(v.Query, v.Start, true)
 	}
-	r.awaited, r.mayNeedMoreSlices = v, !r.hasToken && u.plan.End != ""
+	r.awaited = v
 	u.addClient(r.demand, func(err error) {
 		r.awaited, r.refused = nil, nil
 		now := e.network.Now()

@@ -1,6 +1,9 @@
 package coherence
 
-import "github.com/loxbridge/ringcache/internal/object"
+import (
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/span"
+)
 
 // A page that waits for a failed worker would read its remaining slices, and list its gaps, only after the takeover.
 // So a second read of the page, its hedge, lists all of it meanwhile. Either answers. None of this affects safety.
@@ -15,7 +18,7 @@ func (e *Engine) scheduleHedges() {
 			return
 		}
 		for _, r := range e.pageReads.Values() {
-			if r.number <= lastNumber && r.done != nil && r.hedge == nil && !r.awaitsReopening && !r.awaitsLastList() {
+			if r.number <= lastNumber && r.done != nil && r.hedge == nil && !r.awaitsReopening && !r.isLikelyCompletedBy(r.awaited) {
 				e.startHedge(r)
 			}
 		}
@@ -23,13 +26,20 @@ func (e *Engine) scheduleHedges() {
 	})
 }
 
-// awaitsLastList reports whether r waits for an update that will probably complete it.
-func (r *pageRead) awaitsLastList() bool {
-	if r.awaited == nil || r.awaited.update == nil || r.mayNeedMoreSlices {
+// isLikelyCompletedBy reports whether v, which can be nil, has an update after which r needs no other slice.
+func (r *pageRead) isLikelyCompletedBy(v *view) bool {
+	if v == nil || v.update == nil {
 		return false
 	}
-	startedAt := r.awaited.update.startedAt
-	return startedAt == 0 || startedAt > r.readSince
+	u, missingCount := v.update, r.minCount-r.count
+	switch {
+	case u.startedAt != 0 && u.startedAt <= r.readSince, !v.bounds.Contains(r.position):
+		return false
+	case u.snapshot == nil:
+		return r.hasToken || u.plan.End == "" && u.plan.LastLimit >= missingCount
+	}
+	first, end := u.snapshot.findEntries(span.New(r.position, v.bounds.End))
+	return v.End == "" || end-first >= missingCount
 }
 
 func (e *Engine) startHedge(r *pageRead) {
