@@ -82,8 +82,8 @@ const (
 	// one event installs. Its misses fetch shares while those have under MaxMissShareSize entries together.
 	MaxSharePollCount, SharePollSize, MaxMissShareSize = 4, 1 << 12, 1 << 11
 	// OutdatedReplicaPercent is the part of a share that must be missing after removals before polls fetch it. Extending a
-	// replica takes a pass over the share, so misses cost less below that.
-	OutdatedReplicaPercent = 5
+	// replica takes a pass over the share, so below that it is better left to the misses, which spread the work over time.
+	OutdatedReplicaPercent = 15
 	// MaxFloorCount bounds the floors. Older ones merge into one floor for all paths.
 	MaxFloorCount = 1 << 15
 	// BatchSize bounds the records that one event expires, and the views in one poll.
