@@ -308,7 +308,7 @@ func (e *Engine) reopenOrphanedView(w *watch) {
 	// Replicas serve until they expire, and every owner fetches its share again, so many of them are replaced gradually.
 	var delay time.Duration
 	if w.replica != nil && !w.hasListings {
-		e.nextReopenAt = max(e.nextReopenAt, now.Add(-2*e.timing.Lead)).Add(2 * e.timing.Margin)
+		e.nextReopenAt = max(e.nextReopenAt, now.Add(-2*e.timing.Margin)).Add(2 * e.timing.Margin)
 		delay = max(min(e.nextReopenAt, w.expiresAt.Add(-e.timing.MinRefreshLead)).Sub(now), 0)
 		request.IsShared = delay > 0 || w.isShared
 	}
