@@ -67,3 +67,10 @@ operations per CPU-second against 3,670 with 8 MiB of it. The benchmark's warm-u
   miss "no error afterwards" by one error, and has such errors before the excess too (draws 16 and 17).
 - A read whose version is cached and whose bytes are not takes no protocol event, and is not admitted. The scheduler's own newest-first rule
   remains for it.
+
+## Hits that miss the lock
+
+`sync-storm` had a p99 on the other prefix of 266 ms in one run, and 7 ms in the next; 7a75291 had 10.6 ms. The event loop is about 75% busy
+there. A hit that failed to get the lock twice became an ordinary miss, behind all others, and in an overload it would have waited for admission.
+Its last attempt is now an event that passes the queue. Two shorter runs had 5.5 and 6.5 ms. Without the event loop's spin for readers they had 9.9 and 5.5 ms,
+at 10 to 20% less CPU time, which was too little evidence to remove it. Closed watches take another 10 to 15% of that profile, in visits of the watch tree.

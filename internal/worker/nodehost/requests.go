@@ -38,6 +38,17 @@ func (r *Runtime) Prefetch(paths cpucache.Batch) {
 	}
 }
 
+// readNode calls read under the shared lock or, while that is taken, ahead of the queued events. A hit that has missed
+// the gap between two batches would otherwise wait for admission, and behind every miss.
+func (r *Runtime) readNode(read func(now clock.Time)) {
+	if r.mutex.TryRLock() {
+		defer r.mutex.RUnlock()
+		read(max(clock.Now(), r.unlockedAt))
+		return
+	}
+	r.Inspect(func(*node.Node) { read((*host)(r).Now()) })
+}
+
 // startFunc starts a request of the node, which calls done once unless it is cancelled.
 type startFunc[Result any] = func(done func(Result, error)) (cancel func())
 
@@ -99,7 +110,9 @@ func getDemand(ctx context.Context) scheduler.Demand {
 func (r *Runtime) Lookup(
 	ctx context.Context, path object.Path, hint any,
 ) (version object.Fingerprint, class object.StorageClass, payload any, err error) {
-	if version, class, ok := r.TryLookup(path, clock.Now()); ok {
+	isHit := false
+	r.readNode(func(now clock.Time) { version, class, isHit = r.node.Coherence.TryLookup(path, now) })
+	if isHit {
 		return version, class, nil, nil
 	}
 	type answer struct {
@@ -121,8 +134,12 @@ func (r *Runtime) TryList(request object.ListRequest, now clock.Time) (page obje
 	if !r.tryLockShared() {
 		return page, false
 	}
-	page, recordUse, ok := r.node.Coherence.TryList(request, max(now, r.unlockedAt))
-	r.mutex.RUnlock()
+	defer r.mutex.RUnlock()
+	return r.listCached(request, max(now, r.unlockedAt))
+}
+
+func (r *Runtime) listCached(request object.ListRequest, now clock.Time) (object.ListPage, bool) {
+	page, recordUse, ok := r.node.Coherence.TryList(request, now)
 	if recordUse != nil {
 		r.queue.push(routine, recordUse)
 	}
@@ -130,8 +147,10 @@ func (r *Runtime) TryList(request object.ListRequest, now clock.Time) (page obje
 }
 
 // List implements native.MetadataService.
-func (r *Runtime) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
-	if page, ok := r.TryList(request, clock.Now()); ok {
+func (r *Runtime) List(ctx context.Context, request object.ListRequest) (page object.ListPage, _ error) {
+	isHit := false
+	r.readNode(func(now clock.Time) { page, isHit = r.listCached(request, now) })
+	if isHit {
 		return page, nil
 	}
 	request.Prefix, request.Delimiter = request.Prefix.Clone(), strings.Clone(request.Delimiter)

@@ -1,0 +1,27 @@
+package nodehost
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+)
+
+func TestReadOfALockedNodePassesTheQueuedRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, release, startedCount, countAtRead := New(Config{}), make(chan struct{}), 0, -1
+		defer r.Close()
+		r.queue.push(routine, func() { <-release })
+		for range 1000 {
+			r.queue.push(routine, func() { startedCount++ })
+		}
+		synctest.Wait()
+		go r.readNode(func(clock.Time) { countAtRead = startedCount })
+		synctest.Wait()
+		close(release)
+		synctest.Wait()
+		if countAtRead != 0 {
+			t.Errorf("the read ran after %d requests, expected 0", countAtRead)
+		}
+	})
+}
