@@ -89,13 +89,18 @@ func (e *Engine) setFloor(added *floor) {
 }
 
 func (e *Engine) trimFloors() {
-	l, horizon := &e.floors, e.network.Now().Add(-e.timing.Staleness/2)
-	for len(l.floors) > 0 && l.floors[0].time < horizon {
+	l, delay := &e.floors, e.timing.Staleness/2
+	horizon := e.network.Now().Add(-delay)
+	for count := 0; len(l.floors) > 0 && l.floors[0].time < horizon; count++ {
+		if count == policy.BatchSize { // Hits wait for the event.
+			delay = 0
+			break
+		}
 		l.mergeOldest()
 	}
 	l.isScheduled = len(l.floors) > 0
 	if l.isScheduled {
-		e.network.AfterFunc(e.timing.Staleness/2, e.trimFloors)
+		e.network.AfterFunc(delay, e.trimFloors)
 	}
 }
 
