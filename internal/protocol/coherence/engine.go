@@ -82,10 +82,12 @@ type Engine struct {
 	idleRegistrations expiryQueue[*registration]
 	watches           map[viewID]*watch
 	watchTree         span.Tree[*watch]
-	endedWatches      expiryQueue[*watch]
-	holders           btree.Map[ring.Incarnation, *watchedHolder]
-	listedPages       expiringMap[pageKey, struct{}]
-	forwardCounts     expiringMap[object.Query, *int]
+	// openWatchTree lacks the closed watches. Repeated syncs leave many of those on each path, which would slow every miss.
+	openWatchTree span.Tree[*watch]
+	endedWatches  expiryQueue[*watch]
+	holders       btree.Map[ring.Incarnation, *watchedHolder]
+	listedPages   expiringMap[pageKey, struct{}]
+	forwardCounts expiringMap[object.Query, *int]
 	// pageReads has the clients' page requests in progress.
 	pageReads      btree.Map[uint64, *pageRead]
 	lastPageNumber uint64

@@ -81,7 +81,7 @@ func (e *Engine) readStore(f *flight) {
 		return
 	}
 	isCovered := false
-	for w := range e.watchTree.Containing(f.path) {
+	for w := range e.openWatchTree.Containing(f.path) {
 		isCovered = isCovered || e.isLive(w) && w.extent.Contains(f.path)
 	}
 	if !isCovered {

@@ -36,7 +36,7 @@ func (e *Engine) findInReplicas(path object.Path, hash uint64, now clock.Time) (
 	if r, _ := e.findRecord(path, hash, now, &found); r != nil {
 		return version{found.Fingerprint, found.StorageClass}, r
 	}
-	for w := range e.watchTree.Containing(path) {
+	for w := range e.openWatchTree.Containing(path) {
 		if w.replica.hasPath(path, hash, now) && w.extent.Contains(path) {
 			return version{}, w.replica
 		}

@@ -6,7 +6,7 @@ import "github.com/loxbridge/ringcache/internal/protocol/policy"
 const (
 	entryBytes        = 240
 	recordIndexBytes  = 22
-	watchBytes        = 700
+	watchBytes        = 800
 	viewOverheadBytes = 1200
 	directoryBytes    = 300
 	// listedEntryBytes is the expected size of an entry in a view, without the query's prefix.

@@ -42,7 +42,7 @@ func (e *Engine) continueSearch(s *search, isHedge bool) {
 	}
 	now, candidateCount := e.network.Now(), 0
 	var newest *watch
-	for w := range e.watchTree.Containing(s.path) {
+	for w := range e.openWatchTree.Containing(s.path) {
 		switch {
 		case !w.extent.Contains(s.path):
 		case w.replica.hasPath(s.path, s.hash, now):

@@ -65,6 +65,7 @@ type watch struct {
 	holder       *watchedHolder
 	registration *registration
 	node         *span.Node[*watch] // nil once the watch is removed
+	openNode     *span.Node[*watch] // nil once the watch is closed
 	recordedAt   clock.Time
 	// closedAt is when this worker learned that the view is withdrawn, or 0.
 	closedAt clock.Time
@@ -112,16 +113,28 @@ func (e *Engine) recordWatch(info *ViewInfo) *watch {
 		return w
 	default:
 		e.watchTree.Remove(w.node)
+		e.removeOpenNode(w)
 	}
 	w.coverage = newCoverage(*info)
 	w.ListedPrefixes, w.node = nil, e.watchTree.Insert(w.bounds, w)
+	if w.closedAt == 0 {
+		w.openNode = e.openWatchTree.Insert(w.bounds, w)
+	}
 	return w
+}
+
+func (e *Engine) removeOpenNode(w *watch) {
+	if w.openNode != nil {
+		e.openWatchTree.Remove(w.openNode)
+		w.openNode = nil
+	}
 }
 
 // closeWatch records that the view is withdrawn. The watch stays for the store requests in progress (R11).
 func (e *Engine) closeWatch(w *watch) {
 	if w != nil && w.closedAt == 0 {
 		w.closedAt = e.network.Now()
+		e.removeOpenNode(w)
 		e.dropReplica(w)
 		e.endedWatches.push(w)
 	}
@@ -131,6 +144,7 @@ func (e *Engine) removeWatch(w *watch) {
 	if w.node != nil {
 		e.dropReplica(w)
 		e.watchTree.Remove(w.node)
+		e.removeOpenNode(w)
 		delete(e.watches, w.getID())
 		e.splitKeyBytes -= countKeyBytes(w.splitKeys)
 		w.node, w.closedAt = nil, e.network.Now()

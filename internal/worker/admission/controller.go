@@ -46,6 +46,9 @@ const (
 type Config struct {
 	// MaxWaiting is the number of waiting calls beyond which the oldest is refused.
 	MaxWaiting int
+	// IsRingSettled is false while calls can wait for a takeover or a lease. They then take long and are abandoned without
+	// any excess, and must not be refused, so every call is started.
+	IsRingSettled func() bool
 	// GetStoreLatency returns the latency of a small store request, without the worker's queueing.
 	GetStoreLatency func(path object.Path) time.Duration
 }
@@ -100,7 +103,11 @@ func Run[Result any](
 func (c *Controller) isOverloaded() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return !time.Now().After(c.overloadedUntil)
+	return c.isLimiting(time.Now())
+}
+
+func (c *Controller) isLimiting(now time.Time) bool {
+	return !now.After(c.overloadedUntil) && c.config.IsRingSettled()
 }
 
 // submitCall returns nil outside an overload.
@@ -131,7 +138,7 @@ func (c *Controller) submitCall(ctx context.Context, kind Kind, path object.Path
 func (c *Controller) recordWaste(ctx context.Context, arrivedAt time.Time, err error) {
 	now := time.Now()
 	isAbandoned := err != nil && ctx.Err() != nil && now.Sub(arrivedAt) >= minClientTimeout
-	if !isAbandoned && !scheduler.IsShed(err) {
+	if !isAbandoned && !scheduler.IsShed(err) || !c.config.IsRingSettled() {
 		return
 	}
 	c.mutex.Lock()
@@ -205,7 +212,7 @@ func (c *Controller) startWaitingCalls(now time.Time) {
 			c.refuseCall(oldest)
 			continue
 		}
-		if c.root.runningCount >= int(c.limit) && !now.After(c.overloadedUntil) {
+		if c.root.runningCount >= int(c.limit) && c.isLimiting(now) {
 			return
 		}
 		next := c.selectCall(now)

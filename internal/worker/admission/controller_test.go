@@ -25,14 +25,17 @@ type model struct {
 	*Controller
 	eventLoop                  chan struct{}
 	clients                    sync.WaitGroup
+	isInTakeover               atomic.Bool
 	successCount, refusalCount atomic.Int64
 }
 
 func runModel(t *testing.T, test func(*testing.T, *model)) {
 	synctest.Test(t, func(t *testing.T) {
-		m := &model{eventLoop: make(chan struct{}, 1), Controller: New(Config{
-			MaxWaiting: 4096, GetStoreLatency: func(object.Path) time.Duration { return 20 * time.Millisecond },
-		})}
+		m := &model{eventLoop: make(chan struct{}, 1)}
+		m.Controller = New(Config{
+			IsRingSettled: func() bool { return !m.isInTakeover.Load() },
+			MaxWaiting:    4096, GetStoreLatency: func(object.Path) time.Duration { return 20 * time.Millisecond },
+		})
 		test(t, m)
 		m.clients.Wait()
 		if m.root.runningCount != 0 || m.root.waiting.Len() != 0 || len(m.root.children) != 0 {
@@ -208,6 +211,24 @@ func TestLimitIgnoresCallsThatPassTheQueue(t *testing.T) {
 		defer m.mutex.Unlock()
 		if m.limit > 2*minLimit {
 			t.Errorf("the limit is %.0f while a third of the calls time out, expected at most %d", m.limit, 2*minLimit)
+		}
+	})
+}
+
+func TestTakeoverRefusesNoCall(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.shedCall()
+		m.isInTakeover.Store(true)
+		settledAt := time.Now().Add(10 * time.Second)
+		m.clients.Go(func() { m.offerLoad(1, 9*time.Second, minClientTimeout, hang) })
+		m.offerLoad(1000, 10*time.Second, noTimeout, func(context.Context) error {
+			time.Sleep(time.Until(settledAt))
+			return nil
+		})
+		m.isInTakeover.Store(false)
+		synctest.Wait()
+		if count := m.successCount.Load(); count != 10_000 || m.isOverloaded() {
+			t.Errorf("%d calls have succeeded and isOverloaded is %v, expected 10000 and false", count, m.isOverloaded())
 		}
 	})
 }

@@ -38,10 +38,10 @@ func (r *Runtime) Prefetch(paths cpucache.Batch) {
 	}
 }
 
-// readNode calls read under the shared lock or, while that is taken, ahead of the queued events. A hit that has missed
-// the gap between two batches would otherwise wait for admission, and behind every miss.
+// readNode calls read under the shared lock or, if it misses the gap between two batches, ahead of the queued events.
+// A hit would otherwise wait for admission, and behind every miss.
 func (r *Runtime) readNode(read func(now clock.Time)) {
-	if r.mutex.TryRLock() {
+	if r.tryLockShared() {
 		defer r.mutex.RUnlock()
 		read(max(clock.Now(), r.unlockedAt))
 		return

@@ -12,12 +12,19 @@ func TestReadOfALockedNodePassesTheQueuedRequests(t *testing.T) {
 		r, release, startedCount, countAtRead := New(Config{}), make(chan struct{}), 0, -1
 		defer r.Close()
 		r.queue.push(routine, func() { <-release })
+		synctest.Wait()
+		// With the channel closed, a reader tries the lock again at once, as if it had missed the gap after a batch.
+		unlocked := r.unlocked.Load()
+		closed := make(chan struct{})
+		close(closed)
+		r.unlocked.Store(&closed)
 		for range 1000 {
 			r.queue.push(routine, func() { startedCount++ })
 		}
 		synctest.Wait()
 		go r.readNode(func(clock.Time) { countAtRead = startedCount })
 		synctest.Wait()
+		r.unlocked.Store(unlocked)
 		close(release)
 		synctest.Wait()
 		if countAtRead != 0 {

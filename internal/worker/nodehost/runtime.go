@@ -63,6 +63,8 @@ type Runtime struct {
 	waitingReaderCount atomic.Int32
 	// pacedUntil is a clock.Time from half to all of pacingDuration after the latest hit of a lookup.
 	pacedUntil atomic.Int64
+	// isSettled means that the latest batch ended with the leases held in a settled epoch.
+	isSettled atomic.Bool
 	// document is the current epoch, or nil between incarnations.
 	document atomic.Pointer[ring.Document]
 
@@ -206,6 +208,7 @@ func (r *Runtime) lockExclusive() {
 
 func (r *Runtime) unlockExclusive() {
 	r.unlockedAt = r.lastTime
+	r.isSettled.Store(r.node.Network.IsSettled() && r.node.Network.HoldsLeases(r.lastTime))
 	r.mutex.Unlock()
 	close(*r.unlocked.Load())
 }
@@ -234,6 +237,9 @@ func (r *Runtime) Inspect(read func(*node.Node)) {
 	case <-r.stopped:
 	}
 }
+
+// IsSettled reports, without waiting for an event, whether no request has to wait for a takeover or a lease.
+func (r *Runtime) IsSettled() bool { return r.isSettled.Load() }
 
 // IsServing reports whether the worker holds its leases in a settled epoch, and is not draining.
 func (r *Runtime) IsServing() (isServing bool) {
