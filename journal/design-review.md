@@ -195,7 +195,7 @@ All times are from 32 cores at a load average of 30 to 190.
 |---|---|
 | Four `must` functions in tests | One, `must.Get` |
 | `askHoldersUntil`, `mayWaitForView` and a deadline computed twice | One search with one deadline ([overlapping-listings.md](overlapping-listings.md)) |
-| `limitTable` | Still open. `recentmap` fits if a limit keeps its name and each lookup sets it again. `TestLimitStateIsBounded` then needs a count. |
+| `limitTable` | Stays. With `recentmap`, each of a store request's two lookups would also write the map, and a limit would keep its name, to save about ten lines. |
 | `readguard`'s fallback | Stays. A changed version ends `DeleteVersion`, whereas the guard examines it and may still delete. They share one sync call. |
 | Two hedgers and three relays | Stay. The router's block and speak the native protocol, and the relays of `peer` and `membership` are state machines with their own messages. |
 | The mount's second router | Stays. Sharing one would add an internal call to the public client. |
@@ -207,3 +207,50 @@ tests and a few lines of equal shape.
 The ring store was read against S3's documentation of conditional writes: it handles both 412 and 409, for the document and for the
 peer secret. Read-ahead's split keys are valid UTF-8, and the block cache punches a hole before it reuses a sent page. Those two were
 only read, and not compared with a document.
+
+## Review after the overlapping listings
+
+A model that wrote none of the code checked the tests that changed from `cff9293` to `7a75291`, and the rest of the backlog.
+
+### Changed tests
+
+| Change | As strict? | Outcome |
+|---|---|---|
+| `TestScriptNothingIsShownDuringRevocation` holds the stat's fetch | For a stat that reads the store. Its old form fails, because the old view now answers, which is legal. That case had lost its check. | `TestScriptStatDuringRevocationAgreesWithOldView` has it |
+| `TestScriptJoinerKnowsRangeSyncSections` omits keys without a view | No: it could omit any 30 keys. It omits 5, and its old form passes with this seed. | It omits only keys at the two ends |
+| The slow workers of a large ring (`75e97f9`, `7a75291`) | Yes, for the new policy: the wait without a rejoin rose from 45 s to 5 minutes, and the count is exact. The time allowed for the rejoin rose from 2 to 10 minutes with the policy. | The documents have the new limits |
+| `bc68bd0` removes `TestBacklogOfStartedWorkDelaysNewRequests` | Yes: it reverts the mechanism, and the other test of the queue keeps its assertion | None |
+| The mutation "Names revoked during a round are not cached" is gone | Yes: "Local floors conflict" removes the code that replaced it | None |
+| `TestScriptSimultaneousRoundsKeepEqualVersions`, which is new | **It did not force its interleaving.** One round had no target, so it finished first. | Both workers are sharers, and both pages must wait |
+| `must.Get` | Yes | None |
+
+The first script for the revoker of a clean name copied that setup, and so had only one source. Holding the revocations for 0.5 s
+then failed too: a round repeats a revocation that took so long, which closes the other view.
+
+### Limits that had been loosened
+
+| Limit | Measured | Outcome |
+|---|---|---|
+| Takeover after a crash, 1.2 s | 0.82 s | 1 s; it also passes with 300 workers. The original 0.8 s is less than an arbitration lease and the detection. |
+| Takeover after silence, 2.2 s | Up to 2.17 s | Stays |
+| A drifting stampede, 1.75 LISTs per page | 1.505 | 1.6; the original is 1.5 |
+| Jobs that sync and list, 60 LISTs | 53 | Stays |
+
+### The mount against the FUSE documentation
+
+It was read against libfuse's `fuse_lowlevel.h`, the kernel's page on FUSE's I/O modes, and go-fuse's `api.go` and reply path. Each
+finding was reproduced on a real mount before its fix.
+
+| Finding | Change |
+|---|---|
+| **A directory offset was a count,** which `readdir`'s contract forbids. After 6 removals, a `seekdir` skipped 6 other files. A retry after `EIO` takes the same path. | A stream keeps 8 bytes for each name, and skips by name. Keeping the entries would make every position exact, for about ten times the memory. |
+| **A write with `O_SYNC` or `O_DSYNC` returned before the store held it,** because the kernel sends no FSYNC in direct I/O | The write stores the file |
+| `access` reported every file as executable, because `ENOSYS` means permanent success | It follows the modes |
+
+Short reads, `O_APPEND`, lookup counts, the release of locks in FLUSH, interrupts and the time at which go-fuse calls `Done` agree with them.
+
+### Hedgers and relays, read again
+
+No wrong answer was found in `router/hedge.go`, `router/relayroute.go`, `nodehost/hedge.go`, `peer/link.go` or membership's relay. None relays twice.
+They stay apart, for the reasons above. One inefficiency stays: in `nodehost`, a second HEAD that fails at once beats a first that would
+have succeeded. It affects at most one request in 20, and the error is then handled like any other.

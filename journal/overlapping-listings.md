@@ -44,16 +44,53 @@ other builds also ran. The two traced runs had 6 injections of worker faults. Ea
 | 1 to 3, traced | 2.01 | 2.74 | | | Failed |
 | d02c2ff, `-long 200s` | 1.65 | 3.58 | 3.06 | 0.63 | Failed |
 
-**Still open:** a page can take 0.5 s, then wait for the takeover, and then take 0.2 to 0.6 s for its last LIST. On busy cores that
+**Open at that point, and resolved in [the next section](#pages-during-a-takeover):** a page can take 0.5 s, then wait for the takeover, and then take 0.2 to 0.6 s for its last LIST. On busy cores that
 passes the limit. Starting that LIST during the takeover would hide it, but would double the LISTs of a slow store. It was not tried.
+
+## Pages during a takeover
+
+Each step of every slow page was logged in a patched build, on 8 cores of a shared machine. Membership was steady: a silent worker was
+removed after 1.2 to 1.35 s and a killed one after 0.2 s, and the epoch was settled 0.6 s later. That leaves 1.1 s of either limit for the page.
+
+| Where the rest went | Time | Change |
+|---|---|---|
+| After the takeover, the page read its remaining slices and listed the rest | 0.2 to 0.5 s | A **hedge**: while an epoch with a removal is unsettled, a second read lists the whole page |
+| A page that was routed again waited for another holder's stalled round, and only then listed | 0.5 to 0.8 s | The hedge covers every page that has waited 115 ms, and not only overdue ones |
+| The page or its hedge had joined a view that was too short for it | One more LIST | `isLikelyCompletedBy` examines the view's limit or its response |
+| Before the failure, two gaps took a LIST of 0.25 s each | Up to 0.8 s | A page is overdue after 0.2 s instead of 0.5 s |
+
+A hedge needs a removal, so a slow store alone doubles no LISTs. That was the objection to starting the last LIST early.
+
+Real runs of `-long 100s`, traced, one of each, with 12 injections. The figures are the slowest read of an injection, in seconds.
+
+| Code | Faults | Mean | Worst | Result |
+|---|---|---|---|---|
+| 7a75291, beside the full checks on its cores | 10 pauses and partitions | 2.85 | 3.80 | Failed, also for a crash (2.10) |
+| Hedge of overdue pages | The same | 2.76 | 3.47 | Failed |
+| Hedge of every waiting page | The same | 2.52 | 2.84 | Passed |
+| 2c2ba0a, which has that | 12 crashes | 1.59 | 1.73 | Passed, but 2.03 in a full run |
+| With `isLikelyCompletedBy` | The same | 1.60 | 1.81 | Passed; no gain shown by itself |
+| And overdue after 0.2 s | The same | 1.48 | 1.75 | Passed |
+
+The simulator ran the workload of `overlap_test.go` with 48 seeds, each with a power loss and a crash. The hedge took the pages over
+2.2 s at their worker from 110 to 60, and the slowest from 2.93 to 2.82 s. Six seconds without a fault took 212 LISTs, and 216 with the earlier overdue time.
+
+Wrong guesses:
+
+- The simulator's slowest reads after a power loss, about 3.3 s, looked like the defect. They are its client, which retries only after 3 s.
+- The simulator showed no gain from an overdue time of 0.25 s alone (127 pages over 2.2 s), so it was dropped at first. The real traces brought it back.
+
+Not changed: the silence timeout, which would remove more workers that are only late, and a miss's wait of up to 1 s for a view.
+By reading, that wait starts again after the takeover, so a stat can come close to the limit. Shortening it would turn a large ring's
+takeover into HEADs. [final-fault-runs.md](final-fault-runs.md#after-the-hedge-of-pages) has the full runs.
 
 ## Checks
 
 Seeds 1 to 20,000 passed, with 11,753,601 checked replies. All 102 coherence mutations were caught.
 
 The bounded model was given the new rule, and failed at seed 93,039: its refresh forgot every revoker, and so a second source. The code
-forgets only those of reclaimed names, which is now a clause of R6. With that, 1,000,000 random runs passed. **That clause has no mutation
-yet:** one script was tried, and passed without it. The exhaustive searches were not repeated, and 3,000 seeds, before that
+forgets only those of reclaimed names, which is now a clause of R6. With that, 1,000,000 random runs passed. One script was tried for that clause, and
+passed without it. `TestScriptRefreshKeepsRevokerOfCleanName` now catches its removal. The exhaustive searches were not repeated, and 3,000 seeds, before that
 correction, caught only 63 of the model's 87 mutations.
 
 Two scripts changed:
