@@ -1,13 +1,17 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
 	"log"
 	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -23,7 +27,10 @@ func (c *cluster) startProxies() error {
 	}
 	c.command.Args = append(c.command.Args, "--worker-flag=--advertise-host="+proxyHost)
 	c.network.GetWorkerPIDs = func() (processIDs []int) {
-		for _, text := range c.getList("RINGCACHE_WORKER_PIDS") {
+		for index, text := range c.getList("RINGCACHE_WORKER_PIDS") {
+			if !c.isRunning(text) {
+				text = c.findRestartedWorker(index)
+			}
 			processID, _ := strconv.Atoi(text) // 0 matches no process
 			processIDs = append(processIDs, processID)
 		}
@@ -36,7 +43,7 @@ func (c *cluster) startProxies() error {
 		return c.network.FindDialer(accepted)
 	}
 	for index := range *workerCount {
-		nativePort := strconv.Itoa(*basePort + 10*(index+1) + 1)
+		nativePort := getNativePort(index)
 		listener, err := net.Listen("tcp", net.JoinHostPort(proxyHost, nativePort))
 		if err != nil {
 			return err
@@ -44,6 +51,24 @@ func (c *cluster) startProxies() error {
 		go c.network.ServeProxy(listener, index, net.JoinHostPort("127.0.0.1", nativePort), findDialer)
 	}
 	return nil
+}
+
+func getNativePort(index int) string { return strconv.Itoa(*basePort + 10*(index+1) + 1) }
+
+// findRestartedWorker returns the process ID of the worker at index, or an empty string. cluster.env has it only once the
+// worker is ready, which is after the worker has dialed its peers.
+func (c *cluster) findRestartedWorker(index int) string {
+	paths, _ := filepath.Glob("/proc/" + strconv.Itoa(c.command.Process.Pid) + "/task/*/children")
+	for _, path := range paths {
+		children, _ := os.ReadFile(path)
+		for processID := range strings.FieldsSeq(string(children)) {
+			arguments, _ := os.ReadFile("/proc/" + processID + "/cmdline")
+			if bytes.Contains(arguments, []byte("127.0.0.1:"+getNativePort(index)+"\x00")) {
+				return processID
+			}
+		}
+	}
+	return ""
 }
 
 // partitionWorker blocks some of a worker's native connections. It still reaches the store, and S3 clients reach it.
