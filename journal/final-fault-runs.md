@@ -137,3 +137,39 @@ minutes, for one more change to the refresh lead.
 
 The race build's first two misses were listings of 3.03 and 2.21 s after a kill. The other five came after the simulator and a build had been started on
 its cores. It was not run again. The 30-minute runs were not repeated for `cab3d1b`, which changes only the last 200 ms of a coordinator's drain.
+
+## After the hedge of pages
+
+`go test ./test/faultsuite -count=1 -run TestLongRun -v -timeout 1h -long 5m`, unpatched, on 8 cores of a machine with a load average of 22 to 66.
+A run has 12 faults with the limit of a crash, and 10 pauses and partitions. The figures are the slowest reads, in seconds. No run had a violation.
+
+| Commit | Crash (limit 2) | Pause, partition (3) | Cached keys without the store (1) | Requests | Result |
+|---|---|---|---|---|---|
+| `2c2ba0a` | **2.03** | 2.86 | 0.14 | 973,132 | Failed |
+| `d5bc5ae` | 1.98 | 2.67 | 0.36 | 1,253,039 | Passed. A second run was stopped, because a failed rebase had left out the next change. |
+| `148c8f7` | 1.71 | 2.67 | 0.24 | 1,353,267 | Passed |
+| `148c8f7` | 1.89 | 2.57 | 0.47 | 1,153,259 | Passed |
+| `148c8f7` | **2.27** | 2.66 | 0.15 | 1,090,168 | Failed |
+
+**Open:** both misses were listings in "old disk". Two traced runs of only that fault on `28c7218`, one after the other, took 1.55 to 2.34 s
+and 1.31 to 1.63 s. In the slow one, rounds ended up to 1 s after the settlement. In the fast one, the cores were about 90% busy and no page
+waited for a lease. A shortage of CPU is the likely cause, but it was not shown.
+
+### The audit with partitions
+
+`go run ./test/audit -scenario pipelines -all-interfaces -partitions -base-port 30400`, on the same 8 cores. Earlier audits had 12.
+
+| Code | Duration | Result |
+|---|---|---|
+| `28c7218` | 150 s | **Failed:** 9 reads found the 45 s of their step used up. A partition of 12 s removed nobody, and delayed reads for all of it. |
+| The same, with a first fix of the partitions, which scanned every process | 150 s | **Failed:** 14,477 violations, at a load average of 250. The 40 that were printed are of availability. |
+| The same, with the final fix | 100 s | **Failed:** 278 violations, and reads of up to 25 s |
+| `7a75291`, with that fix | 100 s | Passed, with reads of up to 6 s |
+| `28c7218` with that fix, without the hedge and the earlier overdue time | 100 s | **Failed:** 185 violations, and reads of up to 34 s |
+
+By reading, the first run's partition was incomplete. The proxies took a restarted worker's first connections for a client's, because
+`cluster.env` has its process ID only once it is ready. So its heartbeats could pass while its later connections were blocked. That can also explain
+finding 3 of [coherence-audit.md](coherence-audit.md). The audit now finds the process among the children of `up`.
+
+**Open:** a second audit was found running on the same cores during the last run, and its share in the others is unknown. So these runs
+neither show nor exclude a regression since `7a75291`. They need repeating on idle cores.
