@@ -126,6 +126,13 @@ func (c *cluster) sendSignal(processID string, signal syscall.Signal) {
 	}
 }
 
+// eventsByMetric has the metrics that are reported like protocol events. The admission limit is 0 until the first overload.
+var eventsByMetric = map[string]string{
+	"ringcache_native_shed_calls_total": "native_call_shed",
+	"ringcache_admission_refused_total": "admission_refused",
+	"ringcache_admission_limit":         "admission_limit",
+}
+
 func (c *cluster) collectEventCounts() {
 	processIDs, httpClient := c.getList("RINGCACHE_WORKER_PIDS"), http.Client{Timeout: time.Second}
 	for index, url := range c.getList("RINGCACHE_ADMIN_ENDPOINTS") {
@@ -137,8 +144,8 @@ func (c *cluster) collectEventCounts() {
 			if rest, ok := strings.CutPrefix(lines.Text(), `ringcache_protocol_events_total{event="`); ok {
 				event, count, _ := strings.Cut(rest, `"} `)
 				c.eventCounts[[2]string{processIDs[index], event}], _ = strconv.ParseFloat(count, 64)
-			} else if count, ok := strings.CutPrefix(lines.Text(), "ringcache_native_shed_calls_total "); ok {
-				c.eventCounts[[2]string{processIDs[index], "native_call_shed"}], _ = strconv.ParseFloat(count, 64)
+			} else if metric, count, _ := strings.Cut(lines.Text(), " "); eventsByMetric[metric] != "" {
+				c.eventCounts[[2]string{processIDs[index], eventsByMetric[metric]}], _ = strconv.ParseFloat(count, 64)
 			}
 		}
 		response.Body.Close()

@@ -112,7 +112,11 @@ func (c *cluster) killWorkers(count int) {
 
 // sendFaultRequest adds the emulator fault in body with POST, or removes every fault with DELETE.
 func (c *cluster) sendFaultRequest(method, body string) error {
-	request, err := http.NewRequest(method, c.getVariable("RINGCACHE_STORE_ENDPOINT")+"/_emulator/faults", strings.NewReader(body))
+	return c.sendControlRequest(method, "faults", body)
+}
+
+func (c *cluster) sendControlRequest(method, resource, body string) error {
+	request, err := http.NewRequest(method, c.getVariable("RINGCACHE_STORE_ENDPOINT")+"/_emulator/"+resource, strings.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -123,7 +127,7 @@ func (c *cluster) sendFaultRequest(method, body string) error {
 	}
 	defer response.Body.Close()
 	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("%s of emulator fault %q returned %s", method, body, response.Status)
+		return fmt.Errorf("%s of the emulator's %s with %q returned %s", method, resource, body, response.Status)
 	}
 	return nil
 }

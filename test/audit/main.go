@@ -8,6 +8,7 @@
 //	go run ./test/audit -scenario prefixes
 //	go run ./test/audit -scenario rolling
 //	go run ./test/audit -scenario pipelines
+//	go run ./test/audit -scenario overload
 //	go run ./test/audit -all-interfaces -partitions -base-port 19400
 package main
 
@@ -33,7 +34,7 @@ import (
 
 var (
 	duration       = flag.Duration("duration", 170*time.Second, "length of the load; the default is one pass of the fault schedule")
-	scenarioName   = flag.String("scenario", "general", "general; takeover for single faults right after writes to range-synced keys; overlap for several faults during refreshes; ordered for jobs in key order and after one listing; prefixes for a top-level prefix per key; rolling for rapid restarts during refreshes; pipelines for rewritten markers, first lookups and abandoned writes")
+	scenarioName   = flag.String("scenario", "general", "general; takeover for single faults right after writes to range-synced keys; overlap for several faults during refreshes; ordered for jobs in key order and after one listing; prefixes for a top-level prefix per key; rolling for rapid restarts during refreshes; pipelines for rewritten markers, first lookups and abandoned writes; overload for faults while admission refuses calls")
 	basePort       = flag.Int("base-port", 0, "first port of the cluster; 0 picks free ports")
 	workerCount    = flag.Int("workers", 4, "worker count, at least 2, and 4 for overlap")
 	stalenessBound = flag.Duration("staleness-bound", 30*time.Second, "the cluster's staleness bound")
@@ -45,7 +46,7 @@ var (
 type scenario struct {
 	newGroups func() []*group
 	newFaults func(context.Context, *cluster, *workload) []fault
-	// requiredEvents are the protocol events without which a run has not reached the mechanisms that it is meant to test.
+	// requiredEvents are the protocol events and request counts without which a run has not reached the mechanisms that it tests.
 	requiredEvents []string
 }
 
@@ -56,6 +57,7 @@ var scenarios = map[string]scenario{
 	"ordered":   {newOrderedGroups, newOrderedFaults, []string{"range_read_ahead", "range_dense", "conflict"}},
 	"prefixes":  {newPrefixGroups, newOrderedFaults, []string{"range_widened", "range_read_ahead", "range_dense", "conflict"}},
 	"pipelines": {newPipelineGroups, newOrderedFaults, []string{"range_dense", "view_refreshed", "target_departed"}},
+	"overload":  {newOverloadGroups, newOverloadFaults, []string{"admission_refused", refusedWriteCounter, "target_departed"}},
 	"rolling":   {newRollingGroups, newRollingFaults, []string{"share_fetched", "target_departed", "home_rebuilt", "view_reopened"}},
 }
 
@@ -174,7 +176,7 @@ func reportResults(w *workload, c *cluster, requiredEvents []string) error {
 		return fmt.Errorf("%d violations", len(w.violations))
 	}
 	for _, event := range requiredEvents {
-		if eventCounts[event] == 0 {
+		if eventCounts[event]+w.counts[event] == 0 {
 			return fmt.Errorf("the workload caused no %s event", event)
 		}
 	}

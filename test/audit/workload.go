@@ -300,7 +300,12 @@ func (w *workload) writeKey(ctx context.Context, g *group, k *key, endpointName 
 	defer cancel()
 	err = send(sendContext)
 	record.end, record.outcome = getTime(), classifyOutcome(err)
-	w.recordLatency(g, getInterfaceName(endpointName)+"write", record.start, err)
+	if timeout == requestTimeout { // otherwise the write is abandoned on purpose
+		w.recordLatency(g, getInterfaceName(endpointName)+"write", record.start, err)
+	}
+	if hasMessage(err, refusalMessage) {
+		w.countRequest(refusedWriteCounter, nil)
+	}
 	k.mutex.Lock()
 	k.writes[index] = record
 	k.mutex.Unlock()
