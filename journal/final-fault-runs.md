@@ -166,10 +166,11 @@ waited for a lease. A shortage of CPU is the likely cause, but it was not shown.
 | The same, with the final fix | 100 s | **Failed:** 278 violations, and reads of up to 25 s |
 | `7a75291`, with that fix | 100 s | Passed, with reads of up to 6 s |
 | `28c7218` with that fix, without the hedge and the earlier overdue time | 100 s | **Failed:** 185 violations, and reads of up to 34 s |
+| `d999666` | 100 s | **Failed:** 1,839 violations, and reads of up to 46 s |
 
 By reading, the first run's partition was incomplete. The proxies took a restarted worker's first connections for a client's, because
 `cluster.env` has its process ID only once it is ready. So its heartbeats could pass while its later connections were blocked. That can also explain
 finding 3 of [coherence-audit.md](coherence-audit.md). The audit now finds the process among the children of `up`.
 
-**Open:** a second audit was found running on the same cores during the last run, and its share in the others is unknown. So these runs
-neither show nor exclude a regression since `7a75291`. They need repeating on idle cores.
+**Open:** a second audit was found running on the same cores during the last two runs and the end of that of `7a75291`. Its share in the others is unknown. So these runs
+neither show nor exclude a regression since `7a75291`. They need repeating on idle cores. A run prints only 40 violations, and all of those were of availability.
