@@ -7,7 +7,7 @@ of its time, and its package paths can be outdated. [docs/](../docs) describes t
 |---|---|---|
 | Coherence | [coherence](coherence.md), [coherence-review](coherence-review.md), [overlapping-listings](overlapping-listings.md), [publication-order](publication-order.md), [provisional-attributes](provisional-attributes.md), [prior-art](prior-art.md) | [protocol-options](protocol-options.md), [entry-table](entry-table.md), [standby-copies](standby-copies.md), [ring-size](ring-size.md) |
 | Range sync and listings | [cost-rule](cost-rule.md), [latency-bound-demand](latency-bound-demand.md), [parallel-listing](parallel-listing.md), [listing-throughput](listing-throughput.md) | [range-sync](range-sync.md), [access-patterns](access-patterns.md), [stampede-lists](stampede-lists.md) |
-| Membership | [witness-leases](witness-leases.md), [membership](membership.md), [routing](routing.md) | [takeover](takeover.md), [simultaneous-failures](simultaneous-failures.md), [rolling-restarts](rolling-restarts.md) |
+| Membership | [witness-leases](witness-leases.md), [membership](membership.md), [routing](routing.md), [ring-changes-at-peak](ring-changes-at-peak.md) | [takeover](takeover.md), [simultaneous-failures](simultaneous-failures.md), [rolling-restarts](rolling-restarts.md) |
 | Writes | [write-through](write-through.md), [abandoned-writes](abandoned-writes.md), [outdated-reads](outdated-reads.md) | |
 | Blocks | [eviction-policy](eviction-policy.md), [large-reads](large-reads.md), [block-moves](block-moves.md), [hot-paths](hot-paths.md) | |
 | The store | [store-scheduler](store-scheduler.md), [listing-pacing](listing-pacing.md), [store-rate-limiter](store-rate-limiter.md), [store-client](store-client.md), [other-stores](other-stores.md) | |

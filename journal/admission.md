@@ -72,5 +72,15 @@ operations per CPU-second against 3,670 with 8 MiB of it. The benchmark's warm-u
 
 `sync-storm` had a p99 on the other prefix of 266 ms in one run, and 7 ms in the next; 7a75291 had 10.6 ms. The event loop is about 75% busy
 there. A hit that failed to get the lock twice became an ordinary miss, behind all others, and in an overload it would have waited for admission.
-Its last attempt is now an event that passes the queue. Two shorter runs had 5.5 and 6.5 ms. Without the event loop's spin for readers they had 9.9 and 5.5 ms,
-at 10 to 20% less CPU time, which was too little evidence to remove it. Closed watches take another 10 to 15% of that profile, in visits of the watch tree.
+Its last attempt is now an event that passes the queue. Two shorter runs had 5.5 and 6.5 ms, and I took the matter for closed.
+Full runs then had 9 to 324 ms. These are p99s in ms on ten cores, each change on top of the last:
+
+| Change | Runs | Finding |
+|---|---|---|
+| The event for a hit | 70, 9, 324, 113, 62, 108, 173 | Every slow run has its spike 25 s after the warm-up, when the other prefix's first views are merged. Its stats then miss until the new shares arrive, and wait in the busy event loop. `trimFloors` also held the lock for 70 ms. |
+| Floors trimmed in batches; closed watches in no miss's search | 7.2, 15 | Repeated syncs had left about 13% of the profile in visits of the watch tree. |
+| No spin of the event loop for delayed readers | 6.0, 7.6, 9.0 | The spin was a quarter of the loop's time. `listing-pressure` and a closed loop of 330,000 stats/s did not change. |
+
+The review found two faults in these changes. Pages that were built in events delayed further pages, and starved peer messages for up to 840 ms
+in a probe, so the loop still waits for listings. And one client with a short timeout could start an overload during a takeover, whose backlog was then refused;
+admission now pauses until the epoch is settled.

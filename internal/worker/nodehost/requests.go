@@ -40,8 +40,8 @@ func (r *Runtime) Prefetch(paths cpucache.Batch) {
 
 // readNode calls read under the shared lock or, if it misses the gap between two batches, ahead of the queued events.
 // A hit would otherwise wait for admission, and behind every miss.
-func (r *Runtime) readNode(read func(now clock.Time)) {
-	if r.tryLockShared() {
+func (r *Runtime) readNode(tryLock func() bool, read func(now clock.Time)) {
+	if tryLock() {
 		defer r.mutex.RUnlock()
 		read(max(clock.Now(), r.unlockedAt))
 		return
@@ -111,7 +111,7 @@ func (r *Runtime) Lookup(
 	ctx context.Context, path object.Path, hint any,
 ) (version object.Fingerprint, class object.StorageClass, payload any, err error) {
 	isHit := false
-	r.readNode(func(now clock.Time) { version, class, isHit = r.node.Coherence.TryLookup(path, now) })
+	r.readNode(r.tryLockShared, func(now clock.Time) { version, class, isHit = r.node.Coherence.TryLookup(path, now) })
 	if isHit {
 		return version, class, nil, nil
 	}
@@ -149,7 +149,7 @@ func (r *Runtime) listCached(request object.ListRequest, now clock.Time) (object
 // List implements native.MetadataService.
 func (r *Runtime) List(ctx context.Context, request object.ListRequest) (page object.ListPage, _ error) {
 	isHit := false
-	r.readNode(func(now clock.Time) { page, isHit = r.listCached(request, now) })
+	r.readNode(r.tryLockForPage, func(now clock.Time) { page, isHit = r.listCached(request, now) })
 	if isHit {
 		return page, nil
 	}

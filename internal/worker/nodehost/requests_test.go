@@ -22,7 +22,7 @@ func TestReadOfALockedNodePassesTheQueuedRequests(t *testing.T) {
 			r.queue.push(routine, func() { startedCount++ })
 		}
 		synctest.Wait()
-		go r.readNode(func(clock.Time) { countAtRead = startedCount })
+		go r.readNode(r.tryLockShared, func(clock.Time) { countAtRead = startedCount })
 		synctest.Wait()
 		r.unlocked.Store(unlocked)
 		close(release)

@@ -59,8 +59,8 @@ type Runtime struct {
 	// stopped is closed after the last event, and *unlocked when the latest exclusive hold of the lock ends.
 	stopped  chan struct{}
 	unlocked atomic.Pointer[chan struct{}]
-	// waitingReaderCount counts the hits that wait for *unlocked, or have not tried the lock again since.
-	waitingReaderCount atomic.Int32
+	// waitingPageCount counts the listings that wait for *unlocked, or have not tried the lock again since.
+	waitingPageCount atomic.Int32
 	// pacedUntil is a clock.Time from half to all of pacingDuration after the latest hit of a lookup.
 	pacedUntil atomic.Int64
 	// isSettled means that the latest batch ended with the leases held in a settled epoch.
@@ -145,7 +145,7 @@ func (r *Runtime) runEvents() {
 	for r.consumer.Lock(); r.ctx.Err() == nil; {
 		if event, level := r.queue.pop(); event != nil {
 			r.runBatch(event, level)
-			r.waitForReaders()
+			r.waitForPages()
 			continue
 		}
 		r.consumer.Unlock()
@@ -157,9 +157,10 @@ func (r *Runtime) runEvents() {
 	}
 }
 
-// waitForReaders gives the hits that a batch has delayed the time to wake, or they would find the next batch running.
-func (r *Runtime) waitForReaders() {
-	for startedAt := time.Now(); r.waitingReaderCount.Load() > 0 && time.Since(startedAt) < maxBatchTime; {
+// waitForPages gives the listings that a batch has delayed the time to wake. They would otherwise build their pages
+// in events, each of which delays more of them. The event of a lookup is too short for that.
+func (r *Runtime) waitForPages() {
+	for startedAt := time.Now(); r.waitingPageCount.Load() > 0 && time.Since(startedAt) < maxBatchTime; {
 	}
 }
 
@@ -219,10 +220,18 @@ func (r *Runtime) tryLockShared() bool {
 	if r.mutex.TryRLock() {
 		return true
 	}
-	r.waitingReaderCount.Add(1)
-	defer r.waitingReaderCount.Add(-1)
 	<-*r.unlocked.Load()
 	return r.mutex.TryRLock()
+}
+
+// tryLockForPage is tryLockShared, except that the next batch waits briefly for the caller.
+func (r *Runtime) tryLockForPage() bool {
+	if r.mutex.TryRLock() {
+		return true
+	}
+	r.waitingPageCount.Add(1)
+	defer r.waitingPageCount.Add(-1)
+	return r.tryLockShared()
 }
 
 // Inspect calls read with the current node, as one event, unless the Runtime is closed. read must not block or keep the node.
