@@ -1,11 +1,109 @@
-# Runs on one machine, `0a305ba` to `5bf02db`
+# Runs on one machine
 
-These are all the runs behind [performance.md](../docs/performance.md). Each cell gives seeds 701, 702 and 703 in order.
-No answer was wrong. Each section ran on a fresh virtual machine with 32 AMD EPYC vCPUs (Linux 6.18, BBR).
+These are the runs behind [performance.md](../docs/performance.md), newest first. Each cell gives seeds 701, 702 and 703 in order.
+No answer was wrong. The machines were fresh virtual machines with 32 AMD EPYC vCPUs (Linux 6.18, BBR).
 Every scenario had a new emulator and cluster, with three workers of 2 GiB and no disk tier unless stated. To save time,
-clusters ran at once under `taskset`, so compared versions ran side by side and did not alternate.
+independent clusters ran at once under `taskset`.
 
-## The default mix
+## At `c3c2282`
+
+### The default mix, alternating
+
+`ringcache bench --duration 60s --protocol P`. The older commit and `c3c2282` alternated, each with its own generator and emulator.
+The native and S3 clusters ran at once, on five cores each. No errors.
+
+| Commit | Requests per 1,000 | First reads and writes aside | LISTs (floor 408) | p99, ms | Per CPU-second |
+|---|---|---|---|---|---|
+| `c3c2282`, native | 5.26, 5.32, 5.51 | 2.56, 2.47, 2.68 | 636, 591, 647 | **2.40**, 0.89, 1.04 | 9998, 10464, 10758 |
+| `39ab335` | 4.64, 5.09, 5.11 | 1.92, 2.18, 2.25 | 525, 596, 620 | 0.94, 0.86, 0.92 | 12205, 11873, 12142 |
+| `c3c2282`, S3 | 6.19, 6.48, 6.49 | 3.48, 3.60, 3.64 | 641, 632, 641 | **3.07**, 1.43, 1.53 | 4229, 4366, 4493 |
+| `39ab335` | 5.73, 6.07, 5.93 | 3.00, 3.16, 3.11 | 515, 557, 560 | 1.34, 1.25, 1.22 | 4675, 4973, 4874 |
+
+Run by run, `c3c2282` has 82, 88 and 89% of the operations per CPU-second of `39ab335` natively, and 90, 88 and 92% over S3.
+The three targets that `5bf02db` missed (below) are still missed. The extra CPU time was not profiled.
+
+Two things differed between the sides. `compare` ran on 12 other cores, natively and with nginx beside `39ab335`, and over S3 and
+with Varnish beside `c3c2282`. And the vCPUs waited 45, 1 and 52 s in all for the host's CPUs in the runs of `c3c2282`, against
+4, 1 and 1 s. The second pair of runs had no such difference, and 88% on both protocols.
+
+### Closed loop against nginx and Varnish
+
+The `compare` command of performance.md with `--rounds 1`, as `--servers native,nginx` and then `--servers s3,varnish`, three times,
+on 12 cores of the same machine. The store limits the peers' rate.
+
+| Server | Operations/s | Per CPU-second | Requests per 1,000 | p99, ms | Errors |
+|---|---|---|---|---|---|
+| Native | 259422, 283013, 279565 | 68848, 74688, 73569 | 0.12, 0.10, 0.09 | 12.7, 11.4, 11.7 | 0 |
+| S3 | 91613, 100006, 90143 | 24287, 26399, 23860 | 0.33, 0.31, 0.36 | 20.7, 18.3, 20.9 | 0 |
+| nginx 1.22.1 | 4404, 4399, 4399 | 4001, 4052, 4073 | 1850, 1850, 1856 | 24.1, 22.7, 23.2 | 428, 413, 389 |
+| Varnish 7.1.1 | 4402, 4393, 4400 | 1575, 1594, 1735 | 1827, 1826, 1830 | 75.8, 58.1, 58.4 | 492, 424, 515 |
+
+The native rates at `5bf02db`, `28c7218` and `c3c2282` come from three machines, so their differences do not measure the code.
+
+## At `28c7218`
+
+One machine ran `compare` and the native patterns. Another ran `refresh`, `start` and the patterns over S3. ringcache had no errors.
+
+### Comparison with nginx and Varnish
+
+The `compare` command of performance.md with `--rounds 1`, three times, on 12 cores. The first run was the slowest: its vCPUs
+waited 64 s in all for the host's CPUs, against 5 to 7 s in the others.
+
+| Server | Operations/s | Per CPU-second | Requests per 1,000 | p99, ms | Errors |
+|---|---|---|---|---|---|
+| Native | 212777, 249550, 258701 | 56123, 66052, 67023 | 0.14, 0.13, 0.12 | 15.8, 13.0, 12.6 | 0 |
+| S3 | 86484, 92426, 91219 | 23076, 24380, 24102 | 0.37, 0.36, 0.37 | 20.5, 18.9, 19.3 | 0 |
+| nginx 1.22.1 | 4395, 4398, 4401 | 4179, 4137, 4205 | 1858, 1848, 1854 | 23.9, 22.4, 23.4 | 462, 469, 419 |
+| Varnish 7.1.1 | 4402, 4400, 4392 | 1672, 1622, 1669 | 1829, 1820, 1829 | 64.5, 69.6, 66.6 | 451, 477, 480 |
+
+### Every access pattern
+
+Each pattern had four cores for its cluster, emulator and generator. `start` had eight, and over S3 `imports` and both phases of
+`density` shared eight. Each phase of `density` had its own cluster. p99 is `small_p99_ms`, or that of listings where a pattern has
+no stats. It includes lookups of missing files, so for `probes` and `imports` it is not comparable with the table at `0a305ba`.
+
+| Pattern | Native floor | Native requests per 1,000 | p99, ms | S3 requests per 1,000 | p99, ms |
+|---|---|---|---|---|---|
+| `directories` | 9.4, 9.6, 9.6 | 11.3, 12.3, 11.2 | 3.3, 2.2, 1.9 | 13.3, 14.1, 14.0 | 2.2, 2.5, 2.8 |
+| `globs` | 23.3, 23.8, 23.6 | 30.8, 31.2, 31.4 | 3.4, 2.1, 1.5 | 35.5, 36.8, 37.5 | 4.0, 2.7, 2.7 |
+| `probes` | 3.5, 3.7, 3.6 | 14.6, 14.9, 14.6 | 22 in each | 24.3, 24.8, 24.6 | 26 in each |
+| `walk`, cold | 9.6 in each | 14.8 in each | 0.7, 0.6, 0.6 | 14.8 in each | 0.8, 0.7, 0.9 |
+| `walk`, warm | 0.3 in each | 0.8 in each | 0.6 in each | 0.8 in each | 0.8, 0.6, 0.9 |
+| `replace`, write-through | 3.8, 4.4, 4.0 | 3.74, 4.34, 3.92 | 0.6 in each | 5.12, 5.83, 5.28 | 1.1, 2.3, 1.4 |
+| `new-object`, write-through | 10.3, 10.0, 10.3 | 10.3, 10.0, 10.3 | 28, 27, 78 | 10.5, 10.0, 10.3 | 27, 67, 26 |
+| `new-object`, direct | 10.4, 10.1, 10.4 | 10.4, 10.1, 10.3 | 33, 28, 31 | 10.3, 10.0, 10.4 | 30, 58, 27 |
+| `sliding-window` | 5.0, 5.3, 5.1 | 6.0, 13.1, 15.1 | 0.7, 1.0, 17 | 185, 187, 186 | 34, 35, 35 |
+| `log-tail` | 8.4, 9.1, 8.7 | 15.7, 17.1, 16.2 | 2.2, 0.7, 0.7 | 15.5, 17.0, 16.5 | 1.7, 1.4, 1.2 |
+| `ranks` | 12.9, 13.4, 13.1 | 36.4, 36.5, 28.7 | 20, 21, 1.8 | 999 in each | 97, 91, 90 |
+| `imports` | 97, 98, 97 | 511, 516, 513 | 40, 39, 39 | 514, 517, 513 | 40 in each |
+| `scan`, forward-1 | 1.0 in each | 17.5, 18.1, 17.1 | 18, 20, 18 | 1000 in each | 89, 86, 101 |
+| reverse-1 | 1.0 in each | 28.8, 31.5, 18.0 | 23, 24, 17 | | |
+| `density`, 3 | 240, 237, 239 | 982, 989, 987 | 76, 50, 55 | 997 in each | 55, 70, 63 |
+| 10 | 92, 92, 91 | 118, 113, 109 | 2.0, 1.0, 1.4 | | |
+| 100 | 9.9, 10.0, 10.0 | 10.2, 10.3, 10.2 | 0.4, 0.4, 0.5 | 759, 773, 763 | 45, 46, 45 |
+| `start`, cold | 15 in each | 94.6, 87.6, 87.8 | 2440, 2040, 2050 | | |
+| `start`, resumed | 9.9 in each | 89.2, 85.5, 86.0 | 2020, 1670, 1840 | | |
+
+- `start` reached 90% after 4, 3 and 3 s from cold, and after 3 s when resumed. p99 was under 5 ms after 6, 5 and 5 s, and 5, 5 and 4 s.
+- A cold `walk` took 1.52, 1.50 and 1.57 s natively, and 1.77, 1.74 and 1.80 s over S3.
+- The native price of `density` over no cache was 1.07, 1.05 and 1.05 at 3; 1.46, 1.41 and 1.36 at 10; and 0.13 at 100.
+- The floor is an estimate, and `replace` is up to 1.5% below it.
+- The medians of `ranks` natively (36, from 31) and `globs` over S3 (37, from 35) are worse than at `0a305ba`, which ran on other machines.
+
+### `refresh`
+
+Natively, with workers of 6 GiB on 12 cores. The CPU time is at the target of 0.5 core, with one run above it.
+p99 is worse than the 4.0 to 4.9 ms at `f3871e1`, on another machine. The cause was not investigated.
+
+| Cores per worker | p99, ms | Peak resident MiB | Requests per 1,000 (floor 43) | LISTs (floor 41,600) | Table bytes per entry |
+|---|---|---|---|---|---|
+| 0.493, 0.504, 0.497 | 5.2, 5.3, 5.4 | 3319, 3264, 3309 | 54.2, 55.4, 55.2 | 47253, 50262, 49962 | 130 in each |
+
+## Earlier: `0a305ba` to `5bf02db`
+
+Compared versions ran side by side and did not alternate. Except for the overload scenarios, the runs above replace these figures.
+
+### The default mix
 
 `ringcache bench mix --duration 60s --protocol P`, five cores for each cluster and its generator, rotated between runs. No errors.
 `0b24ad6` ran with its own generator and emulator, and `39ab335` with the new ones.
@@ -24,7 +122,7 @@ clusters ran at once under `taskset`, so compared versions ran side by side and 
 Three targets are missed: 95% of the rate per CPU-second of `39ab335`, 1.8 requests with first reads and writes aside,
 and 1.25 times the floor of LISTs. The extra CPU time was not profiled.
 
-## nginx and Varnish
+### nginx and Varnish
 
 The `compare` command of performance.md at `5bf02db`, with `--rounds 1` and one server for each process, on 12 cores.
 
@@ -39,7 +137,7 @@ nginx and Varnish were not installed on the first machine, so they ran minutes l
 flags and seeds. The store limits their rate. Each of their runs had 409 to 457 errors. Earlier comparisons used a million files,
 and this one 300,000, which lowers ringcache's refreshes in proportion.
 
-## Access patterns
+### Access patterns
 
 At `0a305ba`. `directories`, `first-keys`, `replace`, `walk` and `new-object` had four cores each, and `start` had eight.
 The others shared 16 cores natively, and 12 overloaded ones over S3, which inflates their p99. p99 is that of the first
@@ -83,7 +181,7 @@ of stats, small reads and listings that the pattern has.
   writes refused with `ObjectChanged` ([outdated-reads](outdated-reads.md)). Since `3e7f9a1` the generator rereads the object and repeats
   a refused delete. These patterns were not run again.
 
-## Overload, refreshes and a crash
+### Overload, refreshes and a crash
 
 At `f3871e1`, natively, with the clusters of [overload.md](../docs/overload.md#benchmarks). Only the crash changed the ring.
 
