@@ -184,6 +184,48 @@ func TestScriptViewFromBeforeDepartureReplacesNoRecall(t *testing.T) {
 	s.expectBranch("ring_recalled")
 }
 
+// The subdirectory is a listed common prefix of the new view, whose first round therefore leaves the owner's replica of it.
+func TestScriptViewWithoutTheNamesReplacesNoRecall(t *testing.T) {
+	s := newReopeningScript(t)
+	s.crashAndSettle(s.holder)
+	s.list(newQuery(s.directory, "/"))
+	s.syncSubdirectory()
+	s.expectBranch("ring_recalled")
+}
+
+// A refresh has two revokers with different names. One has departed, and the other reports a view from after the departure.
+func TestScriptViewOfAnotherRevokerReplacesNoRecall(t *testing.T) {
+	s := newReopeningScript(t)
+	otherPrefix := s.directory + "q"
+	for findOwner(s.newFirstPage(newQuery(otherPrefix, "")).hash, s.workers...) != s.successor {
+		otherPrefix += "q"
+	}
+	// With these, the view keeps most of its entries, and is not retired.
+	for _, name := range []string{"a", "b", "c"} {
+		s.putThrough(s.addKeyOwnedBy(s.directory+name, s.holder))
+	}
+	s.putThrough(s.addKeyOwnedBy(otherPrefix, s.holder))
+	cleanPage := newQuery(s.directory, "")
+	cleanPage.MaxKeys = 1
+	waitForRefresh := func() {
+		for count := s.branchCounts["view_refreshed"]; s.branchCounts["view_refreshed"] == count; s.wait(100 * time.Millisecond) {
+			s.finish(s.start(s.newFirstPage(cleanPage)))
+		}
+		s.wait(time.Second)
+	}
+	waitForRefresh()
+	s.wait(5 * time.Second) // so that the owner's next replica outlasts the next refresh
+	s.list(newQuery(s.directory+"n", ""))
+	s.expectStoreRequests(0, s.nested)
+	s.crashAndSettle(s.nextHolder)
+	s.list(newQuery(otherPrefix, ""))
+	s.putDirectly(s.nested)
+	waitForRefresh()
+	s.list(newQuery(s.directory, ""))
+	s.stat(s.nested)
+	s.expectBranch("ring_recalled")
+}
+
 func TestScriptMissDoesNotWaitForAPoll(t *testing.T) {
 	s := newReplicaScript(t)
 	gained := s.addSibling("gained")
