@@ -19,14 +19,14 @@ const (
 	// An overload lasts for overloadPeriod after a call was shed, or abandoned after at least minClientTimeout.
 	overloadPeriod, minClientTimeout = 4 * time.Second, 250 * time.Millisecond
 	// The limit keeps the run time of calls near minTargetRunTime, or storeLatencyFactor times the store's latency if
-	// that is longer. It starts at minLimit, and at most doubles in one run time.
+	// that is longer. It starts at minLimit, and at most doubles in one target run time.
 	minTargetRunTime, storeLatencyFactor, minLimit = 400 * time.Millisecond, 3, 64
 	// A call loses its slot after slotTimeFactor times the target. Calls that wait for a takeover, a hanging prefix or a
 	// slow client would otherwise come to hold every slot.
 	slotTimeFactor = 2
-	// While calls lose their slots, a fast one raises the limit by at most maxCautiousIncrease. The store scheduler
-	// serves some calls at once however long its queue is, and those would outweigh the late ones.
-	maxCautiousIncrease = 0.1
+	// maxDecrease is the part of the limit that late calls remove in one target run time. It is under 1, so that a
+	// hanging prefix with half of the slots does not stop the limit from growing for the other half.
+	maxDecrease = 0.5
 )
 
 // ErrRefused is the error of a call that was never started. Unlike after rpc.ErrOverloaded, a router does not retry.
@@ -59,9 +59,10 @@ type Controller struct {
 
 	mutex sync.Mutex
 	root  flow
-	// limit is the number of slots. maxCautiousIncrease applies until cautiousUntil.
-	limit         float64
-	cautiousUntil time.Time
+	// limit is the number of slots.
+	limit float64
+	// memoryFullAt is the latest call of RecordFullMemory.
+	memoryFullAt time.Time
 	// shedAt is the latest time at which a call was shed for lack of capacity, here or after its start.
 	shedAt, overloadedUntil time.Time
 	// clientTimeout is the age of the latest abandoned call of the current overload, or 0.
@@ -85,7 +86,7 @@ func Run[Result any](
 	arrivedAt := time.Now()
 	defer func() { c.recordWaste(ctx, arrivedAt, err) }()
 	if queued := c.submitCall(ctx, kind, path); queued != nil {
-		defer func() { c.endCall(queued, err == nil) }()
+		defer func() { c.endCall(queued, err != nil) }()
 		select {
 		case err = <-queued.decision:
 		case <-ctx.Done():
@@ -158,7 +159,7 @@ func (c *Controller) RecordFullMemory() {
 	defer c.mutex.Unlock()
 	now := time.Now()
 	c.extendOverload(now)
-	c.limit, c.cautiousUntil = max(c.limit/2, minLimit), now.Add(overloadPeriod)
+	c.limit, c.memoryFullAt = max(c.limit/2, minLimit), now
 }
 
 func (c *Controller) extendOverload(now time.Time) {
@@ -174,34 +175,30 @@ func (c *Controller) refuseCall(refused *call) {
 	refused.decision <- ErrRefused
 }
 
-// endCall frees the slot or the queue position of ended, unless an earlier call of it has done so. If isSample is true,
-// the time since its start adjusts the limit.
-func (c *Controller) endCall(ended *call, isSample bool) {
+// endCall frees the slot or the queue position of ended, unless an earlier call of it has done so.
+func (c *Controller) endCall(ended *call, hasFailed bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if ended.hasEnded {
 		return
 	}
 	now := time.Now()
-	if isSample {
-		c.resizeLimit(ended, now)
+	if !ended.startedAt.IsZero() {
+		c.resizeLimit(ended, hasFailed, now)
 	}
 	ended.leaveFlows()
 	c.startWaitingCalls(now)
 }
 
-func (c *Controller) resizeLimit(sample *call, now time.Time) {
-	runTime := now.Sub(sample.startedAt)
-	change := 1 - min(float64(runTime)/float64(sample.targetRunTime), slotTimeFactor)
-	switch {
-	case runTime >= slotTimeFactor*sample.targetRunTime:
-		c.cautiousUntil = now.Add(sample.targetRunTime)
-	case c.root.waiting.Len() == 0:
-		change = min(change, 0)
-	case now.Before(c.cautiousUntil):
-		change = min(change, maxCautiousIncrease)
+// resizeLimit weights each call by the time for which it held its slot. Some calls are fast however long the store's queue
+// is, such as syncs and those that the scheduler serves first. By count they would outweigh the late ones. A failed call
+// shows only that it would have taken at least as long.
+func (c *Controller) resizeLimit(sample *call, hasFailed bool, now time.Time) {
+	runTimeRatio := min(float64(now.Sub(sample.startedAt))/float64(sample.targetRunTime), slotTimeFactor)
+	change := runTimeRatio * max(1-runTimeRatio, -maxDecrease)
+	if change < 0 || !hasFailed && c.root.waiting.Len() > 0 && now.Sub(c.memoryFullAt) > overloadPeriod {
+		c.limit = max(c.limit+change, minLimit)
 	}
-	c.limit = max(c.limit+change, minLimit)
 }
 
 func (c *Controller) startWaitingCalls(now time.Time) {
@@ -215,18 +212,15 @@ func (c *Controller) startWaitingCalls(now time.Time) {
 		if c.root.runningCount >= int(c.limit) && c.isLimiting(now) {
 			return
 		}
-		next := c.selectCall(now)
+		next := c.root.selectCall(func(waiting *call) bool { return c.isLate(waiting, now) })
 		next.markStarted(now)
 		next.decision <- nil
 	}
 }
 
-// selectCall returns the oldest call of the flow whose turn it is, or the newest if the client of the oldest would
-// probably leave before its answer. A client that has outlasted clientTimeout has a longer one.
-func (c *Controller) selectCall(now time.Time) *call {
-	selected := c.root.selectFlow()
-	if age := now.Sub(selected.getOldest().arrivedAt); age > c.clientTimeout/4 && age < c.clientTimeout*5/4 {
-		return selected.getNewest()
-	}
-	return selected.getOldest()
+// isLate reports whether the client of waiting would probably leave before its answer. A client that has outlasted
+// clientTimeout has a longer one.
+func (c *Controller) isLate(waiting *call, now time.Time) bool {
+	age := now.Sub(waiting.arrivedAt)
+	return age > c.clientTimeout/4 && age < c.clientTimeout*5/4
 }

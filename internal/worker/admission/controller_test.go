@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -27,11 +28,14 @@ type model struct {
 	clients                    sync.WaitGroup
 	isInTakeover               atomic.Bool
 	successCount, refusalCount atomic.Int64
+	// The calls rotate through directoryCount directories.
+	directoryCount int64
+	callCount      atomic.Int64
 }
 
 func runModel(t *testing.T, test func(*testing.T, *model)) {
 	synctest.Test(t, func(t *testing.T) {
-		m := &model{eventLoop: make(chan struct{}, 1)}
+		m := &model{eventLoop: make(chan struct{}, 1), directoryCount: 1}
 		m.Controller = New(Config{
 			IsRingSettled: func() bool { return !m.isInTakeover.Load() },
 			MaxWaiting:    4096, GetStoreLatency: func(object.Path) time.Duration { return 20 * time.Millisecond },
@@ -66,7 +70,8 @@ func (m *model) runCall(accessKeyID string, timeout time.Duration, serve func(co
 	ctx, cancel := context.WithTimeout(auth.WithKeyID(context.Background(), accessKeyID), timeout)
 	defer cancel()
 	startedAt := time.Now()
-	_, err := Run(ctx, m.Controller, KindRead, "bucket/directory/file", func(ctx context.Context) (struct{}, error) {
+	path := object.Path(fmt.Sprintf("bucket/table/%d/file", m.callCount.Add(1)%m.directoryCount))
+	_, err := Run(ctx, m.Controller, KindRead, path, func(ctx context.Context) (struct{}, error) {
 		return struct{}{}, serve(ctx)
 	})
 	if err == nil {
@@ -90,16 +95,20 @@ func (m *model) shedCall() {
 
 func TestThroughputStaysUsefulWhileClientsTimeOut(t *testing.T) {
 	const seconds = 20
-	for _, loadFactor := range []int{2, 10} {
-		for _, timeout := range []time.Duration{time.Second, 2 * time.Second, 5 * time.Second} {
-			runModel(t, func(t *testing.T, m *model) {
-				m.offerLoad(loadFactor*capacity, 2*timeout, timeout, m.runEvents)
-				m.successCount.Store(0)
-				m.offerLoad(loadFactor*capacity, seconds*time.Second, timeout, m.runEvents)
-				if share := float64(m.successCount.Load()) / seconds / capacity; share < 0.9 {
-					t.Errorf("%.2f of the capacity is useful at load factor %d and timeout %v, expected 0.9", share, loadFactor, timeout)
-				}
-			})
+	for _, directoryCount := range []int64{1, 1 << 20} {
+		for _, loadFactor := range []int{2, 10} {
+			for _, timeout := range []time.Duration{time.Second, 2 * time.Second, 5 * time.Second} {
+				runModel(t, func(t *testing.T, m *model) {
+					m.directoryCount = directoryCount
+					m.offerLoad(loadFactor*capacity, 2*timeout, timeout, m.runEvents)
+					m.successCount.Store(0)
+					m.offerLoad(loadFactor*capacity, seconds*time.Second, timeout, m.runEvents)
+					if share := float64(m.successCount.Load()) / seconds / capacity; share < 0.9 {
+						t.Errorf("%.2f of the capacity is useful with %d directories, load factor %d and timeout %v, expected 0.9",
+							share, directoryCount, loadFactor, timeout)
+					}
+				})
+			}
 		}
 	}
 }
@@ -211,6 +220,22 @@ func TestLimitIgnoresCallsThatPassTheQueue(t *testing.T) {
 		defer m.mutex.Unlock()
 		if m.limit > 2*minLimit {
 			t.Errorf("the limit is %.0f while a third of the calls time out, expected at most %d", m.limit, 2*minLimit)
+		}
+	})
+}
+
+func TestFastCallsDoNotLengthenTheQueueOfSlowOnes(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.shedCall()
+		var callCount atomic.Int64
+		m.offerLoad(10*capacity, 10*time.Second, 2*time.Second, func(ctx context.Context) error {
+			if callCount.Add(1)%2 == 0 {
+				return m.runEvents(ctx)
+			}
+			return nil
+		})
+		if latency, err := m.runCall("other", noTimeout, m.runEvents); err != nil || latency > minTargetRunTime*5/4 {
+			t.Errorf("the call took %v with error %v, expected success within %v", latency, err, minTargetRunTime*5/4)
 		}
 	})
 }

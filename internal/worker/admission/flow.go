@@ -51,14 +51,22 @@ func (f *flow) getOldest() *call { return f.waiting.Front().Value.(*call) }
 
 func (f *flow) getNewest() *call { return f.waiting.Back().Value.(*call) }
 
-// selectFlow descends from the root f, which has a queued call, to the child with the fewest running calls or, among
-// equals, with the oldest queued call.
-func (f *flow) selectFlow() *flow {
-	for level := range flowDepth {
-		best, comparedCount := f.getOldest().flows[level+1], 0
+// selectCall descends from the root f, which has a queued call, to the child with the fewest running calls. Among equals
+// it takes the oldest queued call, or the newest if isLate holds for the oldest. That order must apply at every level,
+// because sparse calls each have a directory of their own.
+func (f *flow) selectCall(isLate func(*call) bool) *call {
+	for level := 0; ; level++ {
+		getNext, order := (*flow).getOldest, -1
+		if isLate(f.getOldest()) {
+			getNext, order = (*flow).getNewest, 1
+		}
+		if level == flowDepth {
+			return getNext(f)
+		}
+		best, comparedCount := getNext(f).flows[level+1], 0
 		for _, child := range f.children {
 			if child.waiting.Len() > 0 && (child.runningCount < best.runningCount ||
-				child.runningCount == best.runningCount && child.getOldest().arrivedAt.Before(best.getOldest().arrivedAt)) {
+				child.runningCount == best.runningCount && getNext(child).arrivedAt.Compare(getNext(best).arrivedAt) == order) {
 				best = child
 			}
 			comparedCount++
@@ -68,7 +76,6 @@ func (f *flow) selectFlow() *flow {
 		}
 		f = best
 	}
-	return f
 }
 
 func (c *call) joinFlows(root *flow, names [flowDepth]string) {
