@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/minio/minio-go/v7"
 )
 
 const testBound = 30
@@ -158,6 +160,28 @@ func TestMarkerPublishesEarlierWrites(t *testing.T) {
 		publishMarker(&history{writes: []write{{outcome: applied}, c.marker}, observations: c.shown}, []*key{k})
 		if violations := k.findViolations(testBound); !slices.Equal(getPromises(violations), c.expected) {
 			t.Errorf("%s: violations are %v, expected %v", name, violations, c.expected)
+		}
+	}
+}
+
+func TestOnlyADeleteAfterADirectOverwriteIsGuarded(t *testing.T) {
+	refusal := minio.ErrorResponse{Code: "ObjectChanged"}
+	directPut := newWrite(10, 20, "b", true, applied)
+	for name, c := range map[string]struct {
+		operation string
+		err       error
+		second    write
+		expected  bool
+	}{
+		"direct overwrite":        {"delete", refusal, directPut, true},
+		"write through the cache": {"delete", refusal, newWrite(10, 20, "b", false, applied), false},
+		"rejected direct write":   {"delete", refusal, newWrite(10, 20, "b", true, rejected), false},
+		"another operation":       {"put", refusal, directPut, false},
+		"another error":           {"delete", minio.ErrorResponse{Code: "PreconditionFailed"}, directPut, false},
+	} {
+		earlier := []write{{outcome: applied}, newWrite(1, 2, "a", true, applied), c.second}
+		if actual := isGuardedDelete(c.operation, c.err, earlier); actual != c.expected {
+			t.Errorf("%s: isGuardedDelete is %v, expected %v", name, actual, c.expected)
 		}
 	}
 }

@@ -73,6 +73,14 @@ func (j *job) runSteps(ctx context.Context, step func(requestContext context.Con
 	j.rechecks.Wait()
 }
 
+func (j *job) chooseEndpoint() (string, endpoint) {
+	for {
+		if name, e := j.workload.chooseEndpoint(); !j.avoidsPrograms || minDelays[name] == 0 {
+			return name, e
+		}
+	}
+}
+
 func (j *job) getKey(index int) *key { return j.keys[index%len(j.keys)] }
 
 // chooseKeyAhead returns a key that the job reaches within writeAheadTime of the step at index. Near keys are likelier.

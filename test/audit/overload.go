@@ -21,9 +21,9 @@ const (
 // half of the readers with a short timeout.
 func newOverloadGroups() []*group {
 	return addKeys([]*group{
-		{prefix: "excess0/", keyCount: 20_000, minSize: 16, maxSize: 2000, readDelay: 2 * time.Millisecond, runJob: (*job).writeAndRead},
-		{prefix: "excess1/", keyCount: 4000, minSize: 16, maxSize: 2000, readDelay: 2 * time.Millisecond, runJob: (*job).writeAndRead},
-		{prefix: "abandoned/", keyCount: 20_000, minSize: 16, maxSize: 2000, readDelay: 10 * time.Millisecond, abandonsWrites: true, runJob: (*job).abandonWrites},
+		{prefix: "excess0/", keyCount: 20_000, minSize: 16, maxSize: 2000, readDelay: 2 * time.Millisecond, avoidsPrograms: true, runJob: (*job).writeAndRead},
+		{prefix: "excess1/", keyCount: 4000, minSize: 16, maxSize: 2000, readDelay: 2 * time.Millisecond, avoidsPrograms: true, runJob: (*job).writeAndRead},
+		{prefix: "abandoned/", keyCount: 20_000, minSize: 16, maxSize: 2000, readDelay: 10 * time.Millisecond, abandonsWrites: true, avoidsPrograms: true, runJob: (*job).abandonWrites},
 		{prefix: "served/", keyCount: 3000, minSize: 16, maxSize: 2000, readerCount: 6, writerCount: 2, readDelay: 5 * time.Millisecond, listDelay: time.Second, pageSize: 1000},
 		{prefix: "tree/", keyCount: 120, minSize: 16, maxSize: 2000, readerCount: 2, writerCount: 1, readDelay: 10 * time.Millisecond, listDelay: 100 * time.Millisecond, pageSize: 40},
 	})

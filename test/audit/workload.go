@@ -43,6 +43,8 @@ type group struct {
 	isCommitted bool
 	// abandonsWrites cancels the write at abandonedWriteIndex of each key, and allows writes after an unknown outcome.
 	abandonsWrites bool
+	// avoidsPrograms keeps a job off the mount and the CLI, whose queues would otherwise limit its request rate.
+	avoidsPrograms bool
 	// runJob, if it is not nil, replaces the readers, writers and listers.
 	runJob func(*job, context.Context)
 
@@ -300,8 +302,12 @@ func (w *workload) writeKey(ctx context.Context, g *group, k *key, endpointName 
 	defer cancel()
 	err = send(sendContext)
 	record.end, record.outcome = getTime(), classifyOutcome(err)
+	failure := err
+	if isGuardedDelete(operation, err, k.writes[:index]) {
+		failure = nil
+	}
 	if timeout == requestTimeout { // otherwise the write is abandoned on purpose
-		w.recordLatency(g, getInterfaceName(endpointName)+"write", record.start, err)
+		w.recordLatency(g, getInterfaceName(endpointName)+"write", record.start, failure)
 	}
 	if hasMessage(err, refusalMessage) {
 		w.countRequest(refusedWriteCounter, nil)
