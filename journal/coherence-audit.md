@@ -85,3 +85,60 @@ Old forms of the simulator's and the overload tests were run on the new code. Th
 | Broken caches confined to one promise's keys; the read guard's cases share a cluster | As strict |
 
 A write that is shed or unavailable before any rejection skips its sync. Reading found no fault: it was not applied, and shows nothing.
+
+## The final audit
+
+Of `208dc61`, by a model that wrote none of the product. Each run had 12 cores to itself. [final-fault-runs.md](final-fault-runs.md#the-final-code) has the fault suite and the simulator.
+
+### Further promises
+
+[The table above](#promises-and-checks) still describes the coverage of `docs/consistency.md`. These are the rest, and those of `docs/overload.md`.
+
+| Promise | Check |
+|---|---|
+| P1 to P6 hold while calls are refused, and a write that got 503 was not applied | `overload`, with kills, a pause and a stop during the refusals |
+| Reads through the Go client do not fail when workers do | Every scenario but `general` and `overload`. The audit prints delays and limits none; `TestLongRun` does. |
+| The excess fails with `SlowDown`, and the cluster recovers | `overload` prints the errors, and requires only that the final read of every key succeeds |
+| Hits are exempt; access keys get equal shares; no refusal in a takeover; the bounds of 4 s and 18 s | Not in the audit. The unit tests of `admission` and `scheduler`, and the benchmarks, cover them. |
+| A failed multipart completion (409), custom markers, equal fingerprints, a duplicate worker ID | Not in the audit |
+
+### Runs
+
+`go run ./test/audit -all-interfaces -scenario ...`, for 170 s each. **None had a wrong answer.**
+
+| Arguments | Observations | Violations | Slowest Go read, s |
+|---|---|---|---|
+| `general` | 3,453,064 | 0 | 14.4, with all workers killed |
+| `takeover` | 12,838,077 | 0 | 5.9, with a starved worker |
+| `overlap -workers 5` | 7,142,936 | 0 | 2.8 |
+| `pipelines -partitions` | 816,940 | 0 | 4.1 |
+| `overload` | 1,426,898 | **Failed:** 2, of availability (findings 7 and 8) | 27.1 |
+| `overload`, without `-all-interfaces` | 1,842,797 | 0, with 14,683 refused calls | 27.9 |
+| `overload`, with the corrected audit | 1,985,544 | 0, with 20,262 refused calls | 27.5 |
+
+Against 3/4 of the staleness bound, `takeover` and `overlap` again have no violation. `general` has 13.
+
+### Findings of the final audit
+
+7. **The audit counted a documented refusal as a failure (corrected).** Two deletes through the gateway got the read guard's 412 before the first fault.
+   It is now excused only for a delete of a key that a direct write has overwritten. The record must still show that the delete was not applied.
+8. **With `-all-interfaces`, `overload` caused no refusal (corrected).** Writes on the mount queued on one directory's lock for up to 182 s, and took all
+   2,000 slots of the open-loop jobs. Those jobs now avoid the mount and the CLI, which the closed-loop clients still use. The auditor wrote both corrections,
+   so they need another's check.
+9. **An open for writing fails with `ESTALE` if it queues for longer than the mount's `--timeout` (open).** 757 did in the failed run. The kernel makes two attempts,
+   and each takes the directory's lock. The reservation of the first expires while the second waits. To reproduce it, hold each HEAD for 200 ms and overwrite 12 uncached
+   files of one directory at once: 7 fail with `--timeout 1s`, and none with 30 s. Nothing is stored. A longer reservation would only move the limit.
+
+Finding 4 remains: in `overlap`, mount reads took up to 11.3 s.
+
+### Reviews
+
+| Change | Verdict |
+|---|---|
+| R9: a finished first round replaces the recall from every member (`d5bc5ae`) | Safe. A departed holder granted its last share before its departure, to a worker that already shared the view's directory and its ancestors. So a later publication there finds that worker, and the revocation also supersedes a fetch in progress. |
+| Its mutations | Three conditions had one. The two that the view covers the names had none. Each now has a mutation and a script, which violates P2 without it. By reading, the test of the round's own directory is only conservative, so it has none. |
+| The partitions identify a restarted worker (`3b559ad`) | At least as strict. Limits, schedule and load are the same. Connections that were taken for a client's, and passed three of the four kinds of partition, are now blocked. Nothing asserts that a partition removes its worker. |
+| Floors are trimmed in batches (`93acb02`) | Correct. A floor that waits for the next batch stays exact, and one timer is set while any remains. |
+| `openWatchTree` (`8666a1b`) | Correct. Its three readers need a replica or a live watch, and a closed watch is neither. Rounds and recalls still use the full tree. |
+
+The last two now have unit tests, which caught all of seven edits to that code.

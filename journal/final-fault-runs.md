@@ -1,7 +1,7 @@
 # The fault runs after the last fixes
 
-**Superseded:** these runs are of `39ab335` or earlier, before [coherence.md](coherence.md) and
-[witness-leases.md](witness-leases.md).
+The runs of the final code are in [the last section](#the-final-code). Those before "After the hedge of pages" are of `39ab335` or earlier,
+and precede [coherence.md](coherence.md) and [witness-leases.md](witness-leases.md).
 
 Each run had its own 8-core virtual machine. `ba523df` is the last change to the product. Two fixes lie between it and
 `4b5628c`: a worker that receives nothing declines leases, and an install does not cancel a cold GET.
@@ -172,5 +172,23 @@ By reading, the first run's partition was incomplete. The proxies took a restart
 `cluster.env` has its process ID only once it is ready. So its heartbeats could pass while its later connections were blocked. That can also explain
 finding 3 of [coherence-audit.md](coherence-audit.md). The audit now finds the process among the children of `up`.
 
-**Open:** a second audit was found running on the same cores during the last two runs and the end of that of `7a75291`. Its share in the others is unknown. So these runs
+**Repeated [below](#the-final-code):** a second audit was found running on the same cores during the last two runs and the end of that of `7a75291`. Its share in the others is unknown. So these runs
 neither show nor exclude a regression since `7a75291`. They need repeating on idle cores. A run prints only 40 violations, and all of those were of availability.
+
+## The final code
+
+`208dc61`, whose last change to the product is `c3c2282`. One cluster at a time had 12 cores of a 32-core guest to itself, while benchmarks ran on
+the others. [coherence-audit.md](coherence-audit.md#the-final-audit) has the other audit scenarios, one of which **failed**, and the reviews.
+
+| Command | Result |
+|---|---|
+| `go run ./test/audit -scenario pipelines -all-interfaces -partitions -duration 100s`, run by the author | Passed: 517,853 observations |
+| The same for the default 170 s, run by the auditor | Passed: 816,940 observations, no violation |
+| `go run ./test/simulation/mutations` | All 146 removals were caught: 143 by a promise or an invariant, and 3 only by a script's assertion |
+| `go run ./test/simulation/simulate`, seeds 1 to 60,000 | 35.3 million checked replies, 0 failures |
+
+So the failures of availability with partitions did not recur on idle cores, in two runs. In the auditor's, no Go read failed except for a replaced version.
+The slowest took 2.6 s in four partitions, and 4.1 s after the kill of two workers. That does not show whether the code needs more CPU time than `7a75291`.
+The kind of a partition is random, and this run drew no worker that cannot send.
+
+Writes waited for the whole 12 s of a worker's isolation from its peers, on the Go client too, and then succeeded. The documents give a limit only for a paused worker.
