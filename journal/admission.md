@@ -84,3 +84,25 @@ Full runs then had 9 to 324 ms. These are p99s in ms on ten cores, each change o
 The review found two faults in these changes. Pages that were built in events delayed further pages, and starved peer messages for up to 840 ms
 in a probe, so the loop still waits for listings. And one client with a short timeout could start an overload during a takeover, whose backlog was then refused;
 admission now pauses until the epoch is settled.
+
+## Calls that each have their own directory
+
+Three new seeds of the suite at c3c2282 missed in two draws of twelve, both with a 2 s client timeout: 901 slow had 77 and 70%, and 903
+saturated 55 and 64%. The draws that I had tuned on all passed, so they had hidden two faults.
+
+| Change, ten cores | 901 slow | 903 saturated | 17 slow | 703 saturated |
+|---|---|---|---|---|
+| Each call changes the limit in proportion to its run time, and abandoned calls count | **39%** | 62% | 99% | |
+| And the newest call goes first at every level of the flows (505468b) | 101% | 93% | 100% | 109% |
+
+My first guess was the limit, which stood at 250 with 1.8 s of queue in the scheduler. A sync takes 2 ms and raised it by as much as a late read
+lowered it, and a call whose client had left was no sample at all. Weighting fixed that, and replaced the rule of cautious growth. But the result
+fell, because that long queue had been doing the real work: the scheduler served its newest requests first.
+
+Admission itself chose the newest call only within the leaf flow. The suite's calls each have a leaf of their own, and above the leaves
+the oldest call won. So every call started just before its client's timeout. The unit test had used one directory. With a million, the old code
+has 1% of its capacity useful.
+
+Noticed and left alone: a closed loop on a saturated store accumulates at one worker and in one directory, because each has an equal share.
+With callers for half a second of the capacity, reads had a p50 of 27 ms and a p99 of 8.4 s, and 197 of 206 callers waited at one worker. With
+a 2 s timeout, 3 to 18% of such a loop's operations fail. That is why a useful share can exceed 100%.

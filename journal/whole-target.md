@@ -119,3 +119,42 @@ In the steady part, the workers had 1.98 billion entries and used 0.654 core eac
 About 272 were members, because 27 had left for slowness. The store, which was not throttled, got about 83,000 requests/s.
 The open loop's p99 grew to 134 s: the network's round trip had a p50 of 8.9 ms and a p99 of 42 ms, 15,000 callers need under 12 ms for this
 rate, and generators on slow machines fell behind. So the run has no usable p99. The stampede, the default mix and the saturation step were not run.
+
+## 30 machines after the work on ring changes
+
+A run at c3c2282 had a crash, a tenth and a zone. `verify` checked 42,074 requests with no violation or error. Its other reports were lost unread.
+
+The next was at 505468b, with 30 workers and 10 generators of four cores, and 4 store shards of three. It had 200 million files and 120,000 operations/s
+from 1,500 callers. `docs/scaling.svg` is its plot. There was no wrong answer or error, and no ring change without a fault. 2.7 million of 27.6 million operations
+after the ramp were never sent. `verify` checked 118,419 requests from second 60 on, with no violation or error. Its slowest stat took 1.9 s,
+listing 3.4 s and commit 5.5 s.
+
+| Second | Event | Thousand operations/s, in steps of 5 s |
+|---|---|---|
+| 0 | Cold start | 10, 5, 9, 11, 23, 101, 130, 142, 154 |
+| 45 | Steady, at 163 to 196 µs each | 116 to 123 |
+| 100 | One crash; restarted at 125 | 113, 121 |
+| 113 | One worker's packets to the others are dropped for 8 s | 113, 119, 114, 119 |
+| 130, 137, 144 | Three workers drain and restart | 115, 113, 70, 75, 99, 131, 152, 136 |
+| 170 | Three crash; restarted at 195 | 84, 123, 111, 113, 112, 116, 126 |
+| 220 | Ten crash | 20, 40, 43, 43, 62, 79, 100, 126, 126, 146 |
+
+- The merged p99 is the backlog of the slowest generator, up to 55 s. In four steady samples of 5 s, eight generators had 16 to 66 ms. The other two
+  fell behind by up to 1.3 and 7.9 s. The network's own round trip was not measured in this run.
+- The zone is no faster than in run 2, which had 25 to 55% for 22 s on other machines. It does end by itself, unlike in runs 5 and 7. One worker used 1.2 cores
+  in its first 10 s: 26% for parsing pages, 37% for events, and no function above 6% besides system calls. The machines' median CPU use near the end was 75% of
+  four cores, most of it outside the worker.
+- The dip in the rolling restart was not explained. It began about 3 s after the second restart.
+
+On one machine with spare cores, six workers of the same size and rate (12 cores, `GOMAXPROCS=3`) had the full rate after 12 s, and then a p99 of 1 to 6 ms in
+most steps of 2 s, with 20 ms at worst. After two of them crashed, the slowest request took 1.4 s, the backlog was gone in 6 s, and p99 stayed near 30 ms for another 14 s.
+
+## Figures that the manual had from earlier code
+
+| Load | Workers, commit | Result |
+|---|---|---|
+| Cold listings of ten files, 200 a second per worker | 10, 5bf02db; 100, bab8854 | All served. Each took 2.0 and 2.7 ms of worker CPU time, with a p99 of 78 and 106 ms. |
+| Cold start of 15,000 clients on 4 million files and a saturated store | 100, 102bba1 | All 48,000 operations/s after 10 s, with no error |
+| 3,000 clients list 5 million cold entries, beside 150,000 operations/s on 12 million files | 300, 5bf02db | Every first page within 0.73 s, and 203 million entries/s, with no error or ring change. It was stopped after 60 s, 81% done. Both loads took 46,800 LISTs. |
+| The default mix, 67,000 operations/s on 400,000 files under one prefix | 100, 6d14c75 with the change of e964bcd | Slowest request 1.0 s after a crash, and 10.0 and 11.5 s after a tenth was killed or paused. After a zone, 28.6 s, a third of the rate for 27 s, and 42 reads failed with `SlowDown`. `verify`: 109,000 requests, no violation or error, slowest 3.4 s. |
+| `peak` | 30, 5bf02db | Full rate after 32 s, and two departures for slowness. A tenth and a zone each halved the rate for over 30 s. `verify`: 29,000 requests, no violation, three failed writes, slowest stat 7.2 s and listing 26 s. |
