@@ -111,12 +111,15 @@ Of `208dc61`, by a model that wrote none of the product. Each run had 12 cores t
 | `general` | 3,453,064 | 0 | 14.4, with all workers killed |
 | `takeover` | 12,838,077 | 0 | 5.9, with a starved worker |
 | `overlap -workers 5` | 7,142,936 | 0 | 2.8 |
+| `rolling` | 1,793,374 | 0 | 1.8 |
+| `ordered` | 578,113 | 0 | 2.6 |
+| `prefixes` | 1,845,186 | 0 | 2.7 |
 | `pipelines -partitions` | 816,940 | 0 | 4.1 |
 | `overload` | 1,426,898 | **Failed:** 2, of availability (findings 7 and 8) | 27.1 |
 | `overload`, without `-all-interfaces` | 1,842,797 | 0, with 14,683 refused calls | 27.9 |
 | `overload`, with the corrected audit | 1,985,544 | 0, with 20,262 refused calls | 27.5 |
 
-Against 3/4 of the staleness bound, `takeover` and `overlap` again have no violation. `general` has 13.
+Against 3/4 of the staleness bound, `takeover` and `overlap` again have no violation. The other scenarios have up to 70.
 
 ### Findings of the final audit
 
@@ -129,7 +132,7 @@ Against 3/4 of the staleness bound, `takeover` and `overlap` again have no viola
    and each takes the directory's lock. The reservation of the first expires while the second waits. To reproduce it, hold each HEAD for 200 ms and overwrite 12 uncached
    files of one directory at once: 7 fail with `--timeout 1s`, and none with 30 s. Nothing is stored. A longer reservation would only move the limit.
 
-Finding 4 remains: in `overlap`, mount reads took up to 11.3 s.
+Finding 4 remains: mount reads took up to 16.7 s in `rolling` and 11.3 s in `overlap`.
 
 ### Reviews
 
@@ -137,7 +140,7 @@ Finding 4 remains: in `overlap`, mount reads took up to 11.3 s.
 |---|---|
 | R9: a finished first round replaces the recall from every member (`d5bc5ae`) | Safe. A departed holder granted its last share before its departure, to a worker that already shared the view's directory and its ancestors. So a later publication there finds that worker, and the revocation also supersedes a fetch in progress. |
 | Its mutations | Three conditions had one. The two that the view covers the names had none. Each now has a mutation and a script, which violates P2 without it. By reading, the test of the round's own directory is only conservative, so it has none. |
-| The partitions identify a restarted worker (`3b559ad`) | At least as strict. Limits, schedule and load are the same. Connections that were taken for a client's, and passed three of the four kinds of partition, are now blocked. Nothing asserts that a partition removes its worker. |
+| The partitions identify a restarted worker (`3b559ad`) | At least as strict. Limits, schedule and load are the same. Connections that were taken for a client's, and so passed a partition, are now blocked. Nothing asserts that a partition removes its worker. |
 | Floors are trimmed in batches (`93acb02`) | Correct. A floor that waits for the next batch stays exact, and one timer is set while any remains. |
 | `openWatchTree` (`8666a1b`) | Correct. Its three readers need a replica or a live watch, and a closed watch is neither. Rounds and recalls still use the full tree. |
 
