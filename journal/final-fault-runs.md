@@ -185,9 +185,14 @@ the others. [coherence-audit.md](coherence-audit.md#the-final-audit) has the oth
 | `go run ./test/audit -scenario pipelines -all-interfaces -partitions -duration 100s`, run by the author | Passed: 517,853 observations |
 | The same for the default 170 s, run by the auditor | Passed: 816,940 observations, no violation |
 | `go run ./test/simulation/mutations` | All 146 removals were caught: 143 by a promise or an invariant, and 3 only by a script's assertion |
-| `go run ./test/simulation/simulate`, seeds 1 to 60,000 | 35.3 million checked replies, 0 failures |
+| `go run ./test/simulation/simulate`, seeds 1 to 150,000 | 88.2 million checked replies, 0 failures |
+| `go test ./test/faultsuite -count=1 -run TestLongRun -v -timeout 1h -long 15m`, with a narrower range of ports | **Failed** one delay limit in 85 faults. 4,414,605 requests, 0 violations, no wrong benchmark answer, no healthy worker removed, no growth. |
 
-So the failures of availability with partitions did not recur on idle cores, in two runs. In the auditor's, no Go read failed except for a replaced version.
+**Open:** in one of the four "worker cannot receive" faults, a listing of the wide directory took 3.38 s against a limit of 3 s. The other three took 2.19 to 2.59 s.
+The cause was not examined, and the run was not repeated. The cores had no other load, so sharing them does not explain it. Two other limits were
+nearly reached: 1.88 s of 2 in "old disk", and 0.99 s of 1 for a cached read while the store was paused.
+
+The failures of availability with partitions did not recur on idle cores, in two runs. In the auditor's, no Go read failed except for a replaced version.
 The slowest took 2.6 s in four partitions, and 4.1 s after the kill of two workers. That does not show whether the code needs more CPU time than `7a75291`.
 The kind of a partition is random, and this run drew no worker that cannot send.
 
