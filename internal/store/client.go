@@ -153,6 +153,9 @@ func (c *Client) NewControlClient() *Client {
 // SetMemberCount tells the scheduler how many workers share the store.
 func (c *Client) SetMemberCount(count int) { c.scheduler.SetMemberCount(count) }
 
+// RecordExcess is scheduler.Scheduler.RecordExcess.
+func (c *Client) RecordExcess() { c.scheduler.RecordExcess() }
+
 // GetEstimate returns the state of the store's capacity for path.
 func (c *Client) GetEstimate(path object.Path) scheduler.Estimate {
 	return c.scheduler.GetEstimate(path)

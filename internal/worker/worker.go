@@ -188,6 +188,7 @@ func (w *worker) assemble(context.Context) (err error) {
 	}
 	w.admission = admission.New(admission.Config{
 		MaxWaiting:      w.budget.getMaxQueueLength(),
+		OnExcess:        w.store.RecordExcess,
 		IsRingSettled:   func() bool { return w.runtime.IsSettled() },
 		GetStoreLatency: func(path object.Path) time.Duration { return w.store.GetEstimate(path).HeadLatency },
 	})

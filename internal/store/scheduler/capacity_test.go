@@ -131,6 +131,24 @@ func TestOverloadCostsOnlyTheExcess(t *testing.T) {
 	}
 }
 
+func TestBacklogIsShedOnlyAfterAReportedExcess(t *testing.T) {
+	const capacity = 400
+	for _, isReported := range []bool{false, true} {
+		m := newModel(1)
+		m.limitRate(capacity, 1, object.Path.TopPrefix)
+		load := m.newLoad("").spreadOver("b/p/%d/key", 10_000)
+		load.startOpenLoop(14*capacity, time.Second)
+		m.runFor(time.Second)
+		if isReported {
+			m.workers[0].RecordExcess()
+		}
+		m.runFor(maxFIFODelay + 2*trendPeriod)
+		if stats := m.workers[0].GetStats(); (stats.QueuedCount == 0) != isReported || (stats.ShedCount > 0) != isReported {
+			t.Errorf("the stats are %+v with isReported %t, expected the backlog to be shed only if it is true", stats, isReported)
+		}
+	}
+}
+
 func TestBacklogDelaysNoOtherTenant(t *testing.T) {
 	for name, test := range map[string]struct {
 		victimPath  object.Path

@@ -46,6 +46,8 @@ const (
 type Config struct {
 	// MaxWaiting is the number of waiting calls beyond which the oldest is refused.
 	MaxWaiting int
+	// OnExcess is called for each such refusal. It must not call the Controller.
+	OnExcess func()
 	// IsRingSettled is false while calls can wait for a takeover or a lease. They then take long and are abandoned without
 	// any excess, and must not be refused, so every call is started.
 	IsRingSettled func() bool
@@ -131,6 +133,7 @@ func (c *Controller) submitCall(ctx context.Context, kind Kind, path object.Path
 		c.refuseCall(c.root.getOldest())
 		c.shedAt = now
 		c.extendOverload(now)
+		c.config.OnExcess()
 	}
 	return submitted
 }

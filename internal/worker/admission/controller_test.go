@@ -29,14 +29,15 @@ type model struct {
 	isInTakeover               atomic.Bool
 	successCount, refusalCount atomic.Int64
 	// The calls rotate through directoryCount directories.
-	directoryCount int64
-	callCount      atomic.Int64
+	directoryCount         int64
+	callCount, excessCount atomic.Int64
 }
 
 func runModel(t *testing.T, test func(*testing.T, *model)) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &model{eventLoop: make(chan struct{}, 1), directoryCount: 1}
 		m.Controller = New(Config{
+			OnExcess:      func() { m.excessCount.Add(1) },
 			IsRingSettled: func() bool { return !m.isInTakeover.Load() },
 			MaxWaiting:    4096, GetStoreLatency: func(object.Path) time.Duration { return 20 * time.Millisecond },
 		})
@@ -179,6 +180,9 @@ func TestBacklogIsRefusedAfterAnExcess(t *testing.T) {
 		time.Sleep(overloadPeriod + time.Second)
 		if latency, err := m.runCall("busy", noTimeout, m.runEvents); err != nil || latency > time.Second/capacity {
 			t.Errorf("the call took %v with error %v, expected an idle worker", latency, err)
+		}
+		if m.excessCount.Load() == 0 {
+			t.Error("OnExcess was not called")
 		}
 	})
 }
