@@ -106,3 +106,10 @@ has 1% of its capacity useful.
 Noticed and left alone: a closed loop on a saturated store accumulates at one worker and in one directory, because each has an equal share.
 With callers for half a second of the capacity, reads had a p50 of 27 ms and a p99 of 8.4 s, and 197 of 206 callers waited at one worker. With
 a 2 s timeout, 3 to 18% of such a loop's operations fail. That is why a useful share can exceed 100%.
+
+## The backlog that admission hid
+
+Four more seeds at 505468b passed 15 draws of 16. In 907 saturated, without a client timeout, p90 was still 3.3 to 4.0 times normal 10 s after the
+excess, in three runs. The scheduler's queue had filled before admission began. Admission then held the arrivals below the store's capacity, so the
+scheduler saw no excess, and served its 1,800 requests at 100 a second. An overflow of admission's queue now counts as an excess there too, and the ratio
+is 0.97 and 0.99. Six draws without a timeout on workers of 4 GiB passed, with ratios up to 1.78. In the one that I sampled, the queues were empty about 8 s after the excess.
