@@ -145,3 +145,6 @@ Finding 4 remains: mount reads took up to 16.7 s in `rolling` and 11.3 s in `ove
 | `openWatchTree` (`8666a1b`) | Correct. Its three readers need a replica or a live watch, and a closed watch is neither. Rounds and recalls still use the full tree. |
 
 The last two now have unit tests, which caught all of seven edits to that code.
+
+The author of the product read 6ee841f, which corrects the overload audit. It excuses only `ObjectChanged` on a delete whose key had a direct overwrite, as
+`docs/clients.md` specifies. The mount and the CLI still serve two of the scenario's five groups. So it is as strict about answers as before.

@@ -5,6 +5,30 @@ No answer was wrong. The machines were fresh virtual machines with 32 AMD EPYC v
 Every scenario had a new emulator and cluster, with three workers of 2 GiB and no disk tier unless stated. To save time,
 independent clusters ran at once under `taskset`.
 
+## At `759be9e`
+
+### The default mix, alternating
+
+`ringcache bench --duration 60s --protocol P`, with the default seed and no errors. Six groups of five cores each ran the three commits in a
+different order. So the cells are by time, and each position compares simultaneous runs. The machine's noise changed more between the times than the code did.
+
+| Commit | Requests per 1,000 | p99, ms | Per CPU-second |
+|---|---|---|---|
+| `759be9e`, native | 5.20, 5.19, 5.19 | 1.28, 3.44, 2.29 | 11846, 9178, 10881 |
+| `39ab335` | 4.66, 4.96, 5.06 | 1.26, 3.39, 2.18 | 14340, 9903, 12416 |
+| `0b24ad6` | 4.91, 6.43, 7.85 | 1.40, 3.54, 2.78 | 8711, 7071, 7815 |
+| `759be9e`, S3 | 6.31, 6.22, 6.16 | 1.84, 3.90, 2.53 | 5083, 4393, 5148 |
+| `39ab335` | 5.48, 5.89, 5.83 | 1.82, 4.08, 2.85 | 5732, 4532, 5499 |
+| `0b24ad6` | 8.92, 5.80, 6.90 | 2.24, 4.13, 2.50 | 4462, 3691, 4100 |
+
+An earlier series at `505468b` ran beside the audit, the simulator and the overload suite. Natively it had 5.20 to 5.56 requests, a p99 of 3.8, 2.4 and **8.2** ms,
+and 8,576 to 10,533 per CPU-second. `39ab335` had 4.85 to 4.89, 2.1 to 3.9 ms and 10,058 to 12,098, and `0b24ad6` 4.84 to 8.59, 3.1 to 4.7 ms and 7,198 to 7,536.
+Over S3, the p99s were 5.1, 3.0 and **9.3** ms, against 2.1 to 5.0 and 3.3 to 5.9.
+
+Two profiles of each side, of 45 s of one worker, have the same shape: 12.8 s at `505468b` against 11.4 s at `39ab335`. Half of the difference is in the
+system calls that write the responses (4.8 against 4.1 s), and a fifth in futex calls. Protocol events take 0.6 s on both sides. A write on loopback includes
+waking the generator, which also differs between the commits. That was not separated.
+
 ## At `c3c2282`
 
 ### The default mix, alternating
