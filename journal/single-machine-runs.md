@@ -29,6 +29,27 @@ Two profiles of each side, of 45 s of one worker, have the same shape: 12.8 s at
 system calls that write the responses (4.8 against 4.1 s), and a fifth in futex calls. Protocol events take 0.6 s on both sides. A write on loopback includes
 waking the generator, which also differs between the commits. That was not separated.
 
+### Overload
+
+Two groups of scenarios ran at once, with the flags of docs/overload.md and otherwise 4 GiB per worker. No run had a wrong answer or a ring change, and only
+the suite's excess and capacity phases had errors. The series at `c3c2282` ran beside the audit, on fewer cores.
+
+| Scenario | `759be9e`, 16 cores | `c3c2282`, 10 cores |
+|---|---|---|
+| `saturated-store`, s to the full rate | 6, 6, 6 | 8, 7, 6 |
+| `scarce-budget`, ingest | 0.84, 0.78, 0.89 | 0.72, **0.69**, 0.77 |
+| `scarce-budget`, limit-350 | 1.13, 0.98, 0.94 | 0.94, 0.99, 0.92 |
+| `sync-storm`, p99 in ms | 7.4, 4.7, 4.5 | 5.7, 4.6, 8.4 |
+| `listing-pressure`, LISTs per page | 1.11 each | 1.11 each |
+| Its p99 alone, ms | 1.06, 0.57, 0.72 | 1.38, 1.17, 1.00 |
+| Beside the listings | **2.51, 1.71, 2.29** | 0.92, 1.64, **2.90** |
+| `noisy-neighbor`, ratio of p50 | 0.98, 1.08, 1.02 | 1.04, 1.02, 1.06 |
+| `shared-limit` | No error | No error |
+| `overload`, lowest useful share of seeds 901, 902 and 903 | 0.96, 0.93, 0.95 | **0.77**, 0.96, **0.55** |
+
+The ingest's ratio is limited by the generator, which also sends the 3,000 PUTs a second: the workers use 1.4 cores, and the rate is at its plateau after 18 s.
+[admission.md](admission.md) explains the suite's misses, and [listing-pacing.md](listing-pacing.md) the listings' p99.
+
 ## At `c3c2282`
 
 ### The default mix, alternating
