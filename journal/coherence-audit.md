@@ -148,3 +148,30 @@ The last two now have unit tests, which caught all of seven edits to that code.
 
 The author of the product read 6ee841f, which corrects the overload audit. It excuses only `ObjectChanged` on a delete whose key had a direct overwrite, as
 `docs/clients.md` specifies. The mount and the CLI still serve two of the scenario's five groups. So it is as strict about answers as before.
+
+## The last two admission changes
+
+A model that wrote neither reviewed `505468b` and `759be9e`, and ran `go run ./test/audit -scenario overload -all-interfaces` once on `e85f552`, which has
+the code of `759be9e`. It shared 14 cores with the scratch tests below. **No violation of P1 to P6** in 1,877,422 observations, with 18,039 calls refused by
+admission; clients recorded 7,478 refused writes. The slowest Go read took 26.5 s. Against 3/4 of the staleness bound there were 14 violations.
+
+Reading found no wrong answer and no deadlock. Admission's mutex is taken before the scheduler's, whose only callback sends on a buffered channel. Ring
+requests use another client, without a scheduler. A write is shed only before an attempt is sent, and a failed sync after an applied write is a 500.
+
+The findings are of availability. All are open, and come from scratch tests on the unit tests' models, not from a cluster. The admission model serves 200 calls/s,
+and each of its runs took 120 s of virtual time, with a directory per call. With one directory, the code before `505468b` has findings 10 and 11 too.
+
+10. **One abandoned call can make a fixed set of clients fail until their load ends.** 200 closed-loop clients with a 2 s timeout have a latency of 1 s and no
+    failure. After one abandoned call of another access key, 6,336 of 30,496 calls fail; before `505468b`, none. The newest call goes first from a quarter of the
+    timeout on, so the oldest time out, which extends the overload. With `isLate` always false none fails. With 300 clients about 2,500 calls fail even then,
+    as before `505468b`, and 11,634 now.
+11. **Another access key's long timeout gets a fixed set of clients refused.** 1,200 clients without a timeout wait 6 s each. Beside one hanging call a second with
+    a 15 s timeout, 5,597 of their 30,782 calls are passed over for 18 s and refused. None is before `505468b`, or with `isLate` always false. `clientTimeout`
+    is one value per worker, and the unit test tries only 1 s.
+12. **An overflow of admission's queue sheds the backlog of every prefix and access key (`759be9e`).** 900 closed-loop clients on a prefix of 100 requests/s wait 9 s,
+    and none fails. One `RecordExcess` fails 499 of their requests, and one a second for 30 s fails 2,990. Writes and transfers have the same counts, although
+    admission exempts multipart steps. `docs/overload.md` states this bound.
+13. **A full heap now stops all growth of the limit for 4 s (`505468b`).** With a full heap every 3 s, 2,000 clients complete 40,336 calls of 100 ms in a minute,
+    against 1,081,535 before. None is refused. The model's heap does not depend on the limit, so this overstates the cost.
+14. **A shed or unavailable write keeps its path's lock until that expires (`9dcd3d5`).** Only the sync step unlocks, and such a write skips it. The next write of the
+    path takes 1.0 s, against 12 µs after another error.
