@@ -122,7 +122,7 @@ func (r *run) measureCosts(ctx context.Context, phase string, l *load, rate floa
 		return err
 	}
 	idleMessageRate := (r.countPeerMessages(ctx) - countBefore) / idle.Seconds
-	l.runUntil(ctx, rate/float64(r.ShardCount), rampEndsAt)
+	l.runFor(ctx, rate/float64(r.ShardCount), rampEndsAt-getElapsed())
 	countBefore = r.countPeerMessages(ctx)
 	report, err := r.measureLoad(ctx, phase, l, rate, r.Duration)
 	if err != nil {

@@ -37,31 +37,36 @@ func (l *load) execute(c *caller, sequence int64, scheduledAt, startedAt time.Du
 	return endedAt
 }
 
-// runUntil applies the load until endAt or the end of ctx, at rate per second or, if that is 0, in a closed loop.
+// runFor applies the load for duration or until ctx ends, at rate per second or, if that is 0, in a closed loop.
 // It returns the number of operations that were due and not started.
-func (l *load) runUntil(ctx context.Context, rate float64, endAt time.Duration) (unsentCount int64) {
+func (l *load) runFor(ctx context.Context, rate float64, duration time.Duration) (unsentCount int64) {
+	getEnd := func(startAt time.Duration) time.Duration { return startAt + min(duration, never-startAt) }
 	if rate == 0 {
-		l.runClosedLoop(ctx, math.MaxInt64, endAt)
+		l.runClosedLoop(ctx, math.MaxInt64, getEnd(getElapsed()))
 		return 0
 	}
 	var group sync.WaitGroup
-	var unsent atomic.Int64
-	schedulerCount := min(int(rate/ratePerScheduler)+1, len(l.callers))
-	for index := range schedulerCount {
+	schedules := make([]chan time.Duration, min(int(rate/ratePerScheduler)+1, len(l.callers)))
+	for index := range schedules {
 		// Idle callers receive in turn, so every caller is used. The buffer fills only while all are busy, and then
 		// saves each operation a switch to the scheduler, which would otherwise limit the rate.
-		schedule := make(chan time.Duration, len(l.callers)/schedulerCount)
-		for callerIndex := index; callerIndex < len(l.callers); callerIndex += schedulerCount {
-			group.Go(func() {
-				for scheduledAt := range schedule {
-					l.execute(l.callers[callerIndex], l.sequence.Add(1)-1, scheduledAt, getElapsed())
-				}
-			})
-		}
-		arrivals, startAt := newDraw(l.run.shardSeed+uint64(index), l.sequence.Load()), getElapsed()
+		schedules[index] = make(chan time.Duration, len(l.callers)/len(schedules))
+	}
+	for index, c := range l.callers {
+		group.Go(func() {
+			for scheduledAt := range schedules[index%len(schedules)] {
+				l.execute(c, l.sequence.Add(1)-1, scheduledAt, getElapsed())
+			}
+		})
+	}
+	// One reading of the clock gives both ends of the schedule, so a stall of this process cannot shorten it.
+	startAt, firstSequence := getElapsed(), l.sequence.Load()
+	var unsent atomic.Int64
+	for index, schedule := range schedules {
 		group.Go(func() {
 			defer close(schedule)
-			unsent.Add(scheduleArrivals(ctx, schedule, arrivals, rate/float64(schedulerCount), startAt, endAt))
+			arrivals := newDraw(l.run.shardSeed+uint64(index), firstSequence)
+			unsent.Add(scheduleArrivals(ctx, schedule, arrivals, rate/float64(len(schedules)), startAt, getEnd(startAt)))
 		})
 	}
 	group.Wait()
@@ -127,7 +132,7 @@ func (l *load) runClosedLoop(ctx context.Context, sequenceLimit int64, endAt tim
 
 // runInBackground applies the load at rate until the returned function is called.
 func (l *load) runInBackground(ctx context.Context, rate float64) (stop func()) {
-	return startTask(ctx, func(ctx context.Context) { l.runUntil(ctx, rate, never) })
+	return startTask(ctx, func(ctx context.Context) { l.runFor(ctx, rate, never) })
 }
 
 // startTask runs task in a goroutine. The returned function cancels its context and waits for it.

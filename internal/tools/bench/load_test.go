@@ -55,12 +55,24 @@ func TestOpenLoopCountsAStallFromTheScheduledTime(t *testing.T) {
 		once.Do(func() { time.Sleep(stall) })
 		return meter.Outcome{Operation: meter.Stat}
 	}}
-	report, err := new(meter.Monitor).Measure(t.Context(), recorder, func() { l.runUntil(t.Context(), 1000, getElapsed()+stall) })
+	report, err := new(meter.Monitor).Measure(t.Context(), recorder, func() { l.runFor(t.Context(), 1000, stall) })
 	if err != nil {
 		t.Fatal(err)
 	}
 	if counts := report.GetCounts(meter.Stat); counts.P50 < float64(stall.Milliseconds())/4 {
 		t.Errorf("p50 of %d operations is %v ms, expected about half of the stall of %v", counts.Count, counts.P50, stall)
+	}
+}
+
+// Starting this many callers takes longer than the schedule lasts.
+func TestSlowStartDoesNotShortenAnOpenLoop(t *testing.T) {
+	l := &load{run: &run{}, workload: func(*caller, int64) meter.Outcome { return meter.Outcome{Operation: meter.Stat} }}
+	for range 4000 {
+		l.callers = append(l.callers, &caller{})
+	}
+	unsentCount := l.runFor(t.Context(), 100_000, time.Millisecond)
+	if dueCount := l.sequence.Load() + unsentCount; dueCount < 70 || dueCount > 130 {
+		t.Errorf("%d operations were sent or counted as unsent, expected about 100", dueCount)
 	}
 }
 

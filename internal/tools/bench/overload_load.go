@@ -73,7 +73,7 @@ func (r *run) startSideLoad(ctx context.Context, callers []*caller, rate float64
 				side.errorCount.Add(1)
 			}
 			return meter.Outcome{Operation: meter.Unrecorded}
-		}}).runUntil(ctx, rate, never)
+		}}).runFor(ctx, rate, never)
 	})
 	return side
 }

@@ -130,7 +130,7 @@ func driveScarceBudget(ctx context.Context, p *phase, operation workload) error 
 		return err
 	}
 	return p.runWithStore(ctx, func(s *emulator.Settings) { s.RequestRate = 0 }, func() error {
-		stats.runUntil(ctx, p.Rate, getElapsed()+p.Ramp/4)
+		stats.runFor(ctx, p.Rate, p.Ramp/4)
 		report, err := p.measureLoad(ctx, "unconstrained", stats, p.Rate, p.Duration)
 		if err != nil {
 			return err
@@ -202,7 +202,7 @@ func runSyncStorm(ctx context.Context, r *run) error {
 		return stat(c, sequence)
 	})
 	defer table.stop()
-	bystander.runUntil(ctx, bystanderShare*r.Rate, getElapsed()+r.Ramp)
+	bystander.runFor(ctx, bystanderShare*r.Rate, r.Ramp)
 	successesBefore := table.successCount.Load()
 	syncs := &load{run: r, callers: callers[:syncCount], workload: func(c *caller, sequence int64) meter.Outcome {
 		sleepUntil(ctx, c.startedAt+time.Duration(sequence)*time.Second)
@@ -213,7 +213,7 @@ func runSyncStorm(ctx context.Context, r *run) error {
 	}}
 	report, err := r.measure(ctx, "", len(callers), func() {
 		defer startTask(ctx, func(ctx context.Context) { syncs.runClosedLoop(ctx, int64(syncCount), never) })()
-		bystander.runUntil(ctx, bystanderShare*r.Rate, getElapsed()+2*r.Duration)
+		bystander.runFor(ctx, bystanderShare*r.Rate, 2*r.Duration)
 	})
 	if err != nil {
 		return err
@@ -236,7 +236,7 @@ func runListingPressure(ctx context.Context, r *run) error {
 	if err != nil {
 		return err
 	}
-	bystander.runUntil(ctx, r.Rate, getElapsed()+r.Ramp)
+	bystander.runFor(ctx, r.Rate, r.Ramp)
 	alone, err := r.emitLoad(ctx, "alone", bystander, r.Rate, r.Duration/4)
 	if err != nil {
 		return err

@@ -95,7 +95,7 @@ var refreshPattern = pattern{
 		if err != nil {
 			return err
 		}
-		l.runUntil(ctx, p.Rate, getElapsed()+p.Ramp/refreshBaselineDivisor)
+		l.runFor(ctx, p.Rate, p.Ramp/refreshBaselineDivisor)
 		baseline, err := p.measureLoad(ctx, "one-page", l, p.Rate, p.Duration/refreshBaselineDivisor)
 		if err != nil {
 			return err

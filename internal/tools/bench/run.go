@@ -264,7 +264,7 @@ func (r *run) measureLoad(
 ) (*meter.Report, error) {
 	rate /= float64(r.ShardCount)
 	var unsentCount int64
-	report, err := r.measure(ctx, phase, len(l.callers), func() { unsentCount = l.runUntil(ctx, rate, getElapsed()+duration) })
+	report, err := r.measure(ctx, phase, len(l.callers), func() { unsentCount = l.runFor(ctx, rate, duration) })
 	if err == nil {
 		report.OfferedRate, report.Unsent = rate, unsentCount
 	}

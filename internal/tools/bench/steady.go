@@ -146,7 +146,7 @@ func (r *run) startLoad(ctx context.Context, operation workload, streams []write
 	slog.Info("applying load", "scenario", r.name, "ramp", r.Ramp, "duration", r.Duration)
 	remaining := r.getTimeUntil(r.Ramp)
 	if !r.HasTimeline || remaining <= 0 {
-		l.runUntil(ctx, r.Rate/float64(r.ShardCount), getElapsed()+remaining)
+		l.runFor(ctx, r.Rate/float64(r.ShardCount), remaining)
 		return l, stop, nil
 	}
 	report, err := r.measureLoad(ctx, "ramp", l, r.Rate, remaining)

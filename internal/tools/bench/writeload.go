@@ -53,7 +53,7 @@ func runBusyDirectory(ctx context.Context, r *run) error {
 	if r.WriteRate > 0 {
 		defer writes.runInBackground(ctx, r.WriteRate)()
 	}
-	cached.runUntil(ctx, r.Rate, getElapsed()+r.Ramp)
+	cached.runFor(ctx, r.Rate, r.Ramp)
 	fromCache, cachedErr := r.measureLoad(ctx, "cache", cached, r.Rate, r.Duration)
 	fromStore, directErr := r.measureLoad(ctx, "store", direct, r.Rate, r.Duration)
 	if err := errors.Join(cachedErr, directErr); err != nil {

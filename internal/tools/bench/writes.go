@@ -77,7 +77,7 @@ func (r *run) startWrites(ctx context.Context, streams []writeStream) (stop func
 		for _, c := range probeCallers {
 			probers.Go(func() { w.runProbes(ctx, c) })
 		}
-		(&load{run: r, callers: writers, workload: w.writeNext}).runUntil(ctx, rate, never)
+		(&load{run: r, callers: writers, workload: w.writeNext}).runFor(ctx, rate, never)
 		close(w.probes)
 		probers.Wait()
 	}), nil
