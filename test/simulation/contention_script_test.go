@@ -161,3 +161,21 @@ func TestScriptPageListsDuringTakeover(t *testing.T) {
 		t.Fatalf("the page took %v after the takeover, expected at most 50ms", elapsed)
 	}
 }
+
+// The only view of the key is being listed again, slowly. The wait for the takeover counts toward the wait for that.
+func TestScriptMissAfterTakeoverWaitsLessForAListing(t *testing.T) {
+	s := newRuleScript(t)
+	s.stat(s.addKeyOwnedBy(s.directory+"other", s.successor)) // makes the successor a sharer
+	s.list(s.query)
+	s.finish(s.start(s.newPrefixSync(s.directory)))
+	release := s.startHeld(s.newFirstPage(s.query), storeList)
+	s.crash(true, s.owner)
+	s.waitUntil("the owner is removed", 3*time.Second, func() bool { return len(s.getRing().Members) == 3 })
+	s.wait(100 * time.Millisecond)
+	stat := s.startAt(s.successor, s.newStat(s.key, false))
+	s.waitUntilSettledWithout(s.owner)
+	if elapsed := s.finish(stat); elapsed > 600*time.Millisecond {
+		t.Fatalf("the stat took %v after the takeover, expected at most 600ms", elapsed)
+	}
+	release()
+}

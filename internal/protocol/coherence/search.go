@@ -22,12 +22,17 @@ func (s *search) finish() {
 }
 
 // searchViews calls next unless the flight ends first. All searches of a flight have one deadline, because one new view
-// can follow another. A search that starts later still gets the time for a fetch.
+// can follow another. It dates from the arrival of the first lookup, which can have waited for a takeover or an earlier
+// flight. A search that starts later still gets the time for a fetch.
 func (e *Engine) searchViews(f *flight, mayAnswer bool, next func()) {
 	s := &search{flight: f, mayAnswer: mayAnswer, next: next}
 	e.continueSearch(s, false)
 	if s.isRunning() {
-		deadline := f.createdAt.Add(e.timing.MaxWait / 2)
+		arrivedAt := f.createdAt
+		if len(f.waiters) > 0 {
+			arrivedAt = f.waiters[0].arrivedAt
+		}
+		deadline := arrivedAt.Add(e.timing.MaxWait / 2)
 		e.network.StartReplyTimer(max(deadline.Sub(e.network.Now()), e.timing.Margin/2), s.isRunning, s.finish)
 	}
 }
