@@ -119,6 +119,7 @@ func (w *Writer) run(ctx context.Context, m *mutation) (object.ETag, error) {
 		m.body = new(spool)
 	}
 	m.deadline = clock.Now().Add(sendWindow)
+	defer m.unlockPath()
 	for action := m.Start(); ; {
 		if action.Backoff > 0 {
 			_ = store.WaitBeforeRetry(ctx, action.Backoff-1) // the step sees that ctx has ended
@@ -131,9 +132,7 @@ func (w *Writer) run(ctx context.Context, m *mutation) (object.ETag, error) {
 		case StepSend:
 			action = m.HandleResponse(w.sendMutation(ctx, m, action.Conditions))
 		case StepSync:
-			if m.unlock != nil {
-				m.unlock()
-			}
+			m.unlockPath()
 			syncCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), syncTimeout)
 			action = m.HandleSync(w.config.Metadata.Sync(syncCtx, m.path, action.IsRemoval))
 			cancel()
@@ -150,6 +149,13 @@ func (w *Writer) lockPath(ctx context.Context, m *mutation) (hasWaited bool) {
 		m.unlock, hasWaited = w.keys.lock(ctx, m.path, baseLockDuration+time.Duration(m.body.body.Size)*lockDurationPerByte)
 	}
 	return hasWaited
+}
+
+// unlockPath is idempotent.
+func (m *mutation) unlockPath() {
+	if m.unlock != nil {
+		m.unlock()
+	}
 }
 
 func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETag, isKnown bool) {
