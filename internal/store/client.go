@@ -154,7 +154,7 @@ func (c *Client) NewControlClient() *Client {
 func (c *Client) SetMemberCount(count int) { c.scheduler.SetMemberCount(count) }
 
 // RecordExcess is scheduler.Scheduler.RecordExcess.
-func (c *Client) RecordExcess() { c.scheduler.RecordExcess() }
+func (c *Client) RecordExcess(path object.Path) { c.scheduler.RecordExcess(path) }
 
 // GetEstimate returns the state of the store's capacity for path.
 func (c *Client) GetEstimate(path object.Path) scheduler.Estimate {

@@ -144,11 +144,11 @@ func (d *Demand) isOneClient() bool { return d.Class == ClassForeground && d.Wei
 
 // shedExcess sheds the requests that an overload has passed over. They would keep the store saturated long after it.
 func (s *Scheduler) shedExcess(g *gate) {
-	cutoff := min(max(g.overloadedAt, s.excessAt), s.now.Add(-maxFIFODelay))
+	cutoff := s.now.Add(-maxFIFODelay)
 	for element := g.arrivals.Front(); element != nil && element.Value.(*Request).submittedAt <= cutoff; {
 		r := element.Value.(*Request)
 		element = element.Next()
-		if r.Demand.isOneClient() {
+		if r.Demand.isOneClient() && r.submittedAt <= max(g.overloadedAt, r.prefixLimit.excessAt) {
 			s.shedCount++
 			s.reject(r, ErrQueueFull)
 		}

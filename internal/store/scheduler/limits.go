@@ -24,6 +24,8 @@ type rateLimit struct {
 	remainingTrial, trialLength int
 	// waitingCount, of a prefix, is the number of its requests at any gate.
 	waitingCount int
+	// excessAt, of a prefix, is its latest call of RecordExcess.
+	excessAt clock.Time
 }
 
 type prefixThrottle struct {

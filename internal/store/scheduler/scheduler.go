@@ -125,8 +125,6 @@ type Scheduler struct {
 	clientTimeout time.Duration
 	lifoCredit    int
 	shedCount     int64
-	// excessAt is the latest call of RecordExcess.
-	excessAt clock.Time
 }
 
 // New returns a Scheduler in which at most maxQueueLength requests wait, or DefaultMaxQueueLength if that is 0.
@@ -168,12 +166,14 @@ func (s *Scheduler) SetMemberCount(count int) {
 	s.concurrency.window = min(max(s.concurrency.window*s.getInitialWindow()/previous, minWindow), MaxConnections)
 }
 
-// RecordExcess reports that the worker has refused a call for lack of capacity, before its store request. The gates
-// cannot see such an excess, and would serve the backlog from its start long after its end.
-func (s *Scheduler) RecordExcess() {
+// RecordExcess reports that the worker has refused a call for path for lack of capacity, before its store request. The
+// gates cannot see such an excess, and would serve the backlog of its top-level prefix long after its end.
+func (s *Scheduler) RecordExcess(path object.Path) {
 	s.lock()
 	defer s.mutex.Unlock()
-	s.excessAt = s.now
+	if limit := s.limits.find(path.TopPrefix()); limit != nil {
+		limit.excessAt = s.now
+	}
 }
 
 // Submit requests the admission of r's next attempt. If the queue is full it sheds the oldest request, which fair

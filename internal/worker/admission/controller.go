@@ -27,6 +27,9 @@ const (
 	// maxDecrease is the part of the limit that late calls remove in one target run time. It is under 1, so that a
 	// hanging prefix with half of the slots does not stop the limit from growing for the other half.
 	maxDecrease = 0.5
+	// maxLIFOCredit is the number of calls that can pass older ones after one was refused, or started too late. It delays
+	// the queue by less than a run time, so a fixed number of clients returns to being served in order.
+	maxLIFOCredit = minLimit / 2
 )
 
 // ErrRefused is the error of a call that was never started. Unlike after rpc.ErrOverloaded, a router does not retry.
@@ -46,8 +49,8 @@ const (
 type Config struct {
 	// MaxWaiting is the number of waiting calls beyond which the oldest is refused.
 	MaxWaiting int
-	// OnExcess is called for each such refusal. It must not call the Controller.
-	OnExcess func()
+	// OnExcess receives the path of each such call. It must not call the Controller.
+	OnExcess func(path object.Path)
 	// IsRingSettled is false while calls can wait for a takeover or a lease. They then take long and are abandoned without
 	// any excess, and must not be refused, so every call is started.
 	IsRingSettled func() bool
@@ -67,9 +70,7 @@ type Controller struct {
 	memoryFullAt time.Time
 	// shedAt is the latest time at which a call was shed for lack of capacity, here or after its start.
 	shedAt, overloadedUntil time.Time
-	// clientTimeout is the age of the latest abandoned call of the current overload, or 0.
-	clientTimeout time.Duration
-	refusedCount  int64
+	refusedCount            int64
 }
 
 // New returns a Controller that is not overloaded.
@@ -88,7 +89,12 @@ func Run[Result any](
 	arrivedAt := time.Now()
 	defer func() { c.recordWaste(ctx, arrivedAt, err) }()
 	if queued := c.submitCall(ctx, kind, path); queued != nil {
-		defer func() { c.endCall(queued, err != nil) }()
+		defer func() {
+			if err != nil && ctx.Err() != nil {
+				c.recordLateStart(queued)
+			}
+			c.endCall(queued, err != nil)
+		}()
 		select {
 		case err = <-queued.decision:
 		case <-ctx.Done():
@@ -120,6 +126,7 @@ func (c *Controller) submitCall(ctx context.Context, kind Kind, path object.Path
 	}
 	// An allocation can wait for the garbage collector, so the first ones are made without the mutex.
 	submitted := &call{
+		path:          path,
 		decision:      make(chan error, 1),
 		targetRunTime: max(minTargetRunTime, storeLatencyFactor*c.config.GetStoreLatency(path)),
 	}
@@ -130,10 +137,11 @@ func (c *Controller) submitCall(ctx context.Context, kind Kind, path object.Path
 	submitted.joinFlows(&c.root, getFlowNames(auth.GetKeyID(ctx), kind, path))
 	c.startWaitingCalls(now)
 	if c.root.waiting.Len() > c.config.MaxWaiting {
-		c.refuseCall(c.root.getOldest())
+		oldest := c.root.getOldest()
+		c.config.OnExcess(oldest.path)
+		c.refuseCall(oldest)
 		c.shedAt = now
 		c.extendOverload(now)
-		c.config.OnExcess()
 	}
 	return submitted
 }
@@ -148,10 +156,20 @@ func (c *Controller) recordWaste(ctx context.Context, arrivedAt time.Time, err e
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.extendOverload(now)
-	if isAbandoned {
-		c.clientTimeout = now.Sub(arrivedAt)
-	} else {
+	if !isAbandoned {
 		c.shedAt = now
+	}
+}
+
+// recordLateStart lets new calls of the same access key go first if abandoned was started after a long wait. A call that
+// is abandoned in the queue does not count: that order causes those, and would sustain itself.
+func (c *Controller) recordLateStart(abandoned *call) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	age := time.Since(abandoned.arrivedAt)
+	if age >= minClientTimeout && abandoned.startedAt.Sub(abandoned.arrivedAt) > age/4 {
+		keyFlow := abandoned.getKeyFlow()
+		keyFlow.clientTimeout, keyFlow.lifoCredit = age, maxLIFOCredit
 	}
 }
 
@@ -167,13 +185,14 @@ func (c *Controller) RecordFullMemory() {
 
 func (c *Controller) extendOverload(now time.Time) {
 	if now.After(c.overloadedUntil) {
-		c.limit, c.clientTimeout = minLimit, 0
+		c.limit = minLimit
 	}
 	c.overloadedUntil = now.Add(overloadPeriod)
 }
 
 func (c *Controller) refuseCall(refused *call) {
 	refused.leaveQueues()
+	refused.getKeyFlow().lifoCredit = maxLIFOCredit
 	c.refusedCount++
 	refused.decision <- ErrRefused
 }
@@ -215,15 +234,8 @@ func (c *Controller) startWaitingCalls(now time.Time) {
 		if c.root.runningCount >= int(c.limit) && c.isLimiting(now) {
 			return
 		}
-		next := c.root.selectCall(func(waiting *call) bool { return c.isLate(waiting, now) })
+		next := c.root.selectCall(now)
 		next.markStarted(now)
 		next.decision <- nil
 	}
-}
-
-// isLate reports whether the client of waiting would probably leave before its answer. A client that has outlasted
-// clientTimeout has a longer one.
-func (c *Controller) isLate(waiting *call, now time.Time) bool {
-	age := now.Sub(waiting.arrivedAt)
-	return age > c.clientTimeout/4 && age < c.clientTimeout*5/4
 }

@@ -37,7 +37,7 @@ func runModel(t *testing.T, test func(*testing.T, *model)) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &model{eventLoop: make(chan struct{}, 1), directoryCount: 1}
 		m.Controller = New(Config{
-			OnExcess:      func() { m.excessCount.Add(1) },
+			OnExcess:      func(object.Path) { m.excessCount.Add(1) },
 			IsRingSettled: func() bool { return !m.isInTakeover.Load() },
 			MaxWaiting:    4096, GetStoreLatency: func(object.Path) time.Duration { return 20 * time.Millisecond },
 		})
@@ -135,22 +135,54 @@ func TestNoCallWaitsOutsideAnOverload(t *testing.T) {
 	})
 }
 
-func TestFixedNumberOfClientsIsServedBesideOneThatTimesOut(t *testing.T) {
-	runModel(t, func(t *testing.T, m *model) {
-		endAt := time.Now().Add(time.Minute)
-		for range 10 * capacity {
-			m.clients.Go(func() {
-				for time.Now().Before(endAt) {
-					_, _ = m.runCall("busy", noTimeout, m.runEvents)
+// startClosedLoop runs clientCount clients for duration, and counts their failed calls.
+func (m *model) startClosedLoop(clientCount int, duration, timeout time.Duration) (failureCount *atomic.Int64) {
+	failureCount, endAt := new(atomic.Int64), time.Now().Add(duration)
+	for range clientCount {
+		m.clients.Go(func() {
+			for time.Now().Before(endAt) {
+				if _, err := m.runCall("busy", timeout, m.runEvents); err != nil {
+					failureCount.Add(1)
 				}
-			})
-		}
-		m.offerLoad(1, time.Minute, time.Second, hang)
-		m.clients.Wait()
-		if count := m.refusalCount.Load(); count != 0 {
-			t.Errorf("%d calls were refused, expected none", count)
-		}
-	})
+			}
+		})
+	}
+	return failureCount
+}
+
+func TestFixedNumberOfClientsIsServedBesideOneThatTimesOut(t *testing.T) {
+	for _, timeout := range []time.Duration{time.Second, 15 * time.Second} {
+		runModel(t, func(t *testing.T, m *model) {
+			failureCount := m.startClosedLoop(10*capacity, time.Minute, noTimeout)
+			m.offerLoad(1, time.Minute, timeout, hang)
+			m.clients.Wait()
+			if count := failureCount.Load(); count != 0 {
+				t.Errorf("%d calls failed beside a timeout of %v, expected none", count, timeout)
+			}
+		})
+	}
+}
+
+func TestFixedNumberOfClientsRecoversFromItsTimeouts(t *testing.T) {
+	const timeout = 2 * time.Second
+	for _, directoryCount := range []int64{1, 1 << 20} {
+		runModel(t, func(t *testing.T, m *model) {
+			m.directoryCount = directoryCount
+			failureCount := m.startClosedLoop(capacity, 20*timeout, timeout)
+			_, _ = m.runCall("busy", timeout, hang)
+			time.Sleep(timeout)
+			m.eventLoop <- struct{}{}
+			time.Sleep(2 * timeout)
+			<-m.eventLoop
+			time.Sleep(2 * timeout)
+			stallFailureCount := failureCount.Swap(0)
+			m.clients.Wait()
+			if count := failureCount.Load(); count != 0 || stallFailureCount == 0 {
+				t.Errorf("with %d directories, %d calls failed in a stall and %d after it, expected some and none",
+					directoryCount, stallFailureCount, count)
+			}
+		})
+	}
 }
 
 func TestOtherAccessKeyIsServedDuringAnOverload(t *testing.T) {

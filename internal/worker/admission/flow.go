@@ -23,6 +23,10 @@ type flow struct {
 	callCount, runningCount int
 	// waiting has each queued *call of the subtree, oldest first.
 	waiting list.List
+	// Only the flow of an access key has these. clientTimeout is the age at which its latest call that was started too
+	// late was abandoned, or 0. lifoCredit is the number of its next starts that can pass older calls.
+	clientTimeout time.Duration
+	lifoCredit    int
 }
 
 // call is one that arrived during an overload.
@@ -31,6 +35,8 @@ type call struct {
 	flows    [flowDepth + 1]*flow
 	elements [flowDepth + 1]*list.Element
 
+	// path is valid only while the call waits.
+	path                 object.Path
 	arrivedAt, startedAt time.Time
 	targetRunTime        time.Duration
 	hasEnded             bool
@@ -52,12 +58,18 @@ func (f *flow) getOldest() *call { return f.waiting.Front().Value.(*call) }
 func (f *flow) getNewest() *call { return f.waiting.Back().Value.(*call) }
 
 // selectCall descends from the root f, which has a queued call, to the child with the fewest running calls. Among equals
-// it takes the oldest queued call, or the newest if isLate holds for the oldest. That order must apply at every level,
-// because sparse calls each have a directory of their own.
-func (f *flow) selectCall(isLate func(*call) bool) *call {
+// it takes the oldest queued call, or the newest if the access key has credit and the oldest is likely to time out. That
+// order must apply at every level, because sparse calls each have a directory of their own.
+func (f *flow) selectCall(now time.Time) *call {
+	var clientTimeout time.Duration
 	for level := 0; ; level++ {
+		if f.lifoCredit > 0 {
+			f.lifoCredit--
+			clientTimeout = f.clientTimeout
+		}
 		getNext, order := (*flow).getOldest, -1
-		if isLate(f.getOldest()) {
+		// A client that has outlasted clientTimeout has a longer one.
+		if age := now.Sub(f.getOldest().arrivedAt); age > clientTimeout/4 && age < clientTimeout*5/4 {
 			getNext, order = (*flow).getNewest, 1
 		}
 		if level == flowDepth {
@@ -77,6 +89,8 @@ func (f *flow) selectCall(isLate func(*call) bool) *call {
 		f = best
 	}
 }
+
+func (c *call) getKeyFlow() *flow { return c.flows[1] }
 
 func (c *call) joinFlows(root *flow, names [flowDepth]string) {
 	c.flows[0] = root
