@@ -113,3 +113,29 @@ Four more seeds at 505468b passed 15 draws of 16. In 907 saturated, without a cl
 excess, in three runs. The scheduler's queue had filled before admission began. Admission then held the arrivals below the store's capacity, so the
 scheduler saw no excess, and served its 1,800 requests at 100 a second. An overflow of admission's queue now counts as an excess there too, and the ratio
 is 0.97 and 0.99. Six draws without a timeout on workers of 4 GiB passed, with ratios up to 1.78. In the one that I sampled, the queues were empty about 8 s after the excess.
+
+## An order that sustained itself
+
+The review of 505468b ([coherence-audit.md](coherence-audit.md), findings 10 to 14) showed that one abandoned call could make a closed loop fail
+until its load ended. The newest calls went first, so the oldest timed out in the queue, and each timeout renewed that order. The worker also had
+one client timeout for all access keys.
+
+The order now needs credit, as in the scheduler. Only a call that was started too late, or refused, earns it, and only for its access key.
+These are failed calls in the unit tests' model, which serves 200 a second, in 120 s after one abandoned call:
+
+| Clients, timeout | 759be9e | With credit | And a gradual release (not kept) |
+|---|---|---|---|
+| 200, 2 s | 6,336 | 0 | 0 |
+| 700, 5 s | 12,263 | 0 | 994 |
+| 300, 2 s | 11,634 | 2,418 | 221 |
+| 1,200 without one, beside a key with 15 s | 5,597 | 0 | 0 |
+
+A later threshold for the order was my first idea. I dropped it unbuilt, because any stall would cross it and the order would again sustain itself.
+
+The third row is probably a cycle: when an overload ends, all waiting calls start at once, run long after their wait, and start the next overload.
+Raising the limit by a quarter per call until none waited reduced that, but made the second row worse. A slower release would cap slow calls for
+half a minute. So this stays: after a stall, loops whose latency is 63 to 75% of their timeout kept failing 1 to 20% of their calls in most runs.
+Those at 60% or less all recovered within 4 s of the stall's end.
+
+An overflow now sheds only the backlog of the refused call's top-level prefix, and a shed write releases its path at once. A full heap still stops
+the limit's growth for 4 s (finding 13). The model's heap does not shrink with the limit, and a real one that stays full at 64 calls has no room for more.

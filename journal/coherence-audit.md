@@ -158,7 +158,7 @@ admission; clients recorded 7,478 refused writes. The slowest Go read took 26.5 
 Reading found no wrong answer and no deadlock. Admission's mutex is taken before the scheduler's, whose only callback sends on a buffered channel. Ring
 requests use another client, without a scheduler. A write is shed only before an attempt is sent, and a failed sync after an applied write is a 500.
 
-The findings are of availability. All are open, and come from scratch tests on the unit tests' models, not from a cluster. The admission model serves 200 calls/s,
+The findings are of availability; [admission.md](admission.md#an-order-that-sustained-itself) has the fixes. They come from scratch tests on the unit tests' models, not from a cluster. The admission model serves 200 calls/s,
 and each of its runs took 120 s of virtual time, with a directory per call. With one directory, the code before `505468b` has findings 10 and 11 too.
 
 10. **One abandoned call can make a fixed set of clients fail until their load ends.** 200 closed-loop clients with a 2 s timeout have a latency of 1 s and no

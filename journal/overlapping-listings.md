@@ -102,3 +102,13 @@ Two scripts changed:
 
 No limit that [coherence-audit.md](coherence-audit.md) lists as weaker was restored. The stampede still takes 1.505 LISTs per page.
 The takeover times belong to membership, and the jobs that sync and list conflict with syncs; neither was changed or measured again.
+
+## Lookups after a takeover
+
+The long run's listing of 3.38 s did not recur in two traced runs of e85f552 on 12 cores: 36 injections of "worker cannot receive" (worst 2.88 s,
+mean 2.42 s), and 55 faults of all kinds (worst partition 2.73 s). The traces give a slow read's three parts: up to 0.64 s before the fault,
+1.85 to 1.95 s until the settlement, and up to 1.0 s afterwards. Their worst cases add up to 3.6 s.
+
+The longest last parts were lookups, of clients or of a page's dirty keys, that waited for views which were being listed again. Their second for
+that began with the flight, after the settlement. It now dates from the first lookup's arrival. In a script with a held LIST, the stat ends within
+0.6 s of the takeover instead of 1.0 s. That this caused the one failure is likely, and not shown.
