@@ -207,3 +207,16 @@ func TestEstimateReportsLatencyAndScarcity(t *testing.T) {
 		t.Errorf("the estimate is %+v, expected latencies of about %v and %v", idle, m.latency, 10*m.latency)
 	}
 }
+
+// Equal shares give each prefix a queue of random length, and a few would wait several times as long as the mean.
+func TestFairOrderFailsNoneOfAFixedNumberOfClients(t *testing.T) {
+	const limit = 1000
+	m := newModel(3)
+	m.limitRate(limit, 1, getSharedName)
+	load := m.newLoad("").spreadOver("b/%d/key", 400)
+	load.startClosedLoop(6 * limit)
+	m.runFor(time.Minute)
+	if load.failedCount > 0 || len(load.latencies) < 50*limit {
+		t.Errorf("%d requests failed and %d succeeded, expected none and %d", load.failedCount, len(load.latencies), 50*limit)
+	}
+}

@@ -85,6 +85,10 @@ func (s *Scheduler) passGates(r *Request, first stage) {
 				g.trend = trend{countedAt: s.now}
 			}
 			r.gate, r.enteredGateAt, r.gateArrival = g, s.now, g.arrivals.PushBack(r)
+			// An old request keeps its turn when it returns for a new token.
+			if s.now.Sub(r.submittedAt) > max(g.getDelay(s.now), agingDelay) {
+				g.arrivals.MoveToFront(r.gateArrival)
+			}
 			g.arrivedCount++
 			g.flows.insert(r)
 			return
@@ -167,8 +171,12 @@ func (g *gate) updateTrend(now clock.Time) {
 
 // selectRequest returns the next request in fair order, or the newest if that is more useful: while requests time
 // out anyway, and while the backlog of an overload that has ended drains. A fixed number of clients causes neither,
-// and is served in order however long it waits.
+// and is served in fair order, or by age once a request is at risk of being shed.
 func (s *Scheduler) selectRequest(g *gate) *Request {
+	if oldest := g.arrivals.Front().Value.(*Request); g.dispatchedCount%agingPeriod == 0 && !g.isOverloaded &&
+		g.getDelay(s.now) > agingDelay && oldest.Demand.Class == ClassForeground {
+		return oldest
+	}
 	next, newest := g.flows.getFirst(), g.arrivals.Back().Value.(*Request)
 	switch delay := s.now.Sub(next.submittedAt); {
 	case !next.Demand.isOneClient() || newest.Demand.Class != ClassForeground:

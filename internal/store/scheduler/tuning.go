@@ -8,6 +8,9 @@ const (
 	DefaultMaxQueueLength = 16384
 	// MaxQueueDelay is the wait after which a request is shed.
 	MaxQueueDelay = 18 * time.Second
+	// After agingDelay, the oldest request takes one in agingPeriod turns. Equal shares give each of many flows a
+	// queue of random length, and the longest would time out at a load that is no excess.
+	agingDelay, agingPeriod = MaxQueueDelay / 2, 8
 	// A gate compares its arrivals with its capacity over trendPeriod and at least minTrendCount requests. Below
 	// drainingLoad, new requests pass the backlog. Above excessLoad they do so once it is older than maxFIFODelay.
 	minTrendCount            = 64
