@@ -27,6 +27,9 @@ const (
 	// maxDecrease is the part of the limit that late calls remove in one target run time. It is under 1, so that a
 	// hanging prefix with half of the slots does not stop the limit from growing for the other half.
 	maxDecrease = 0.5
+	// After an overload, each call raises the limit by at least releaseStep until none waits. If all were started at once,
+	// every access key's calls would run long, and their timeouts would start the next overload.
+	releaseStep = 0.125
 	// maxLIFOCredit is the number of calls that can pass older ones after one was refused, or started too late. It delays
 	// the queue by less than a run time, so a fixed number of clients returns to being served in order.
 	maxLIFOCredit = minLimit / 2
@@ -116,7 +119,7 @@ func (c *Controller) isOverloaded() bool {
 }
 
 func (c *Controller) isLimiting(now time.Time) bool {
-	return !now.After(c.overloadedUntil) && c.config.IsRingSettled()
+	return (!now.After(c.overloadedUntil) || c.root.waiting.Len() > 0) && c.config.IsRingSettled()
 }
 
 // submitCall returns nil outside an overload.
@@ -161,15 +164,16 @@ func (c *Controller) recordWaste(ctx context.Context, arrivedAt time.Time, err e
 	}
 }
 
-// recordLateStart lets new calls of the same access key go first if abandoned was started after a long wait. A call that
+// recordLateStart lets new calls go first if abandoned was started after a long wait. A call that
 // is abandoned in the queue does not count: that order causes those, and would sustain itself.
 func (c *Controller) recordLateStart(abandoned *call) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	age := time.Since(abandoned.arrivedAt)
 	if age >= minClientTimeout && abandoned.startedAt.Sub(abandoned.arrivedAt) > age/4 {
-		keyFlow := abandoned.getKeyFlow()
-		keyFlow.clientTimeout, keyFlow.lifoCredit = age, maxLIFOCredit
+		for _, f := range abandoned.getCreditedFlows() {
+			f.clientTimeout, f.lifoCredit = age, maxLIFOCredit
+		}
 	}
 }
 
@@ -184,7 +188,7 @@ func (c *Controller) RecordFullMemory() {
 }
 
 func (c *Controller) extendOverload(now time.Time) {
-	if now.After(c.overloadedUntil) {
+	if now.After(c.overloadedUntil) && c.root.waiting.Len() == 0 {
 		c.limit = minLimit
 	}
 	c.overloadedUntil = now.Add(overloadPeriod)
@@ -192,7 +196,9 @@ func (c *Controller) extendOverload(now time.Time) {
 
 func (c *Controller) refuseCall(refused *call) {
 	refused.leaveQueues()
-	refused.getKeyFlow().lifoCredit = maxLIFOCredit
+	for _, f := range refused.getCreditedFlows() {
+		f.lifoCredit = maxLIFOCredit
+	}
 	c.refusedCount++
 	refused.decision <- ErrRefused
 }
@@ -218,7 +224,9 @@ func (c *Controller) endCall(ended *call, hasFailed bool) {
 func (c *Controller) resizeLimit(sample *call, hasFailed bool, now time.Time) {
 	runTimeRatio := min(float64(now.Sub(sample.startedAt))/float64(sample.targetRunTime), slotTimeFactor)
 	change := runTimeRatio * max(1-runTimeRatio, -maxDecrease)
-	if change < 0 || !hasFailed && c.root.waiting.Len() > 0 && now.Sub(c.memoryFullAt) > overloadPeriod {
+	if now.After(c.overloadedUntil) {
+		c.limit += max(change, releaseStep)
+	} else if change < 0 || !hasFailed && c.root.waiting.Len() > 0 && now.Sub(c.memoryFullAt) > overloadPeriod {
 		c.limit = max(c.limit+change, minLimit)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -114,6 +116,26 @@ func TestThroughputStaysUsefulWhileClientsTimeOut(t *testing.T) {
 	}
 }
 
+func TestThroughputStaysUsefulWithManyAccessKeys(t *testing.T) {
+	const seconds = 20
+	for _, keyCount := range []int{128, 500, 10_000} {
+		runModel(t, func(t *testing.T, m *model) {
+			random := rand.New(rand.NewPCG(1, 1))
+			for _, callCount := range []int{2 * capacity * 10, 2 * capacity * seconds} {
+				m.successCount.Store(0)
+				for range callCount {
+					accessKeyID := strconv.Itoa(random.IntN(keyCount))
+					m.clients.Go(func() { _, _ = m.runCall(accessKeyID, time.Second, m.runEvents) })
+					time.Sleep(time.Second / (2 * capacity))
+				}
+			}
+			if share := float64(m.successCount.Load()) / seconds / capacity; share < 0.8 {
+				t.Errorf("%.2f of the capacity is useful with %d access keys, expected 0.8", share, keyCount)
+			}
+		})
+	}
+}
+
 func TestNoCallWaitsOutsideAnOverload(t *testing.T) {
 	runModel(t, func(t *testing.T, m *model) {
 		m.shedCall()
@@ -203,6 +225,48 @@ func TestOtherAccessKeyIsServedDuringAnOverload(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The excess never times out itself, so the overload ends as soon as the other key is served again.
+func TestEndOfAnOverloadDoesNotStartItsBacklogAtOnce(t *testing.T) {
+	const callCount = 200
+	runModel(t, func(t *testing.T, m *model) {
+		m.shedCall()
+		time.Sleep(time.Millisecond)
+		m.startClosedLoop(5*capacity, 20*time.Second, noTimeout)
+		var failureCount atomic.Int64
+		for range callCount {
+			m.clients.Go(func() {
+				if _, err := m.runCall("other", time.Second, m.runEvents); err != nil {
+					failureCount.Add(1)
+				}
+			})
+			time.Sleep(20 * time.Second / callCount)
+		}
+		m.clients.Wait()
+		if count := failureCount.Load(); count > callCount/4 {
+			t.Errorf("%d of the other key's %d calls failed, expected at most a quarter", count, callCount)
+		}
+	})
+}
+
+func TestLimitEndsForCallsThatAreAlwaysSlow(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.shedCall()
+		time.Sleep(time.Millisecond)
+		endAt := time.Now().Add(30 * time.Second)
+		for range 10 * minLimit {
+			m.clients.Go(func() {
+				for time.Now().Before(endAt) {
+					_, _ = m.runCall("busy", noTimeout, func(context.Context) error { time.Sleep(time.Second); return nil })
+				}
+			})
+		}
+		time.Sleep(time.Until(endAt))
+		if m.isOverloaded() || m.refusalCount.Load() > 1 {
+			t.Errorf("isOverloaded is %t after %d refusals, expected false and 1", m.isOverloaded(), m.refusalCount.Load())
+		}
+	})
 }
 
 func TestBacklogIsRefusedAfterAnExcess(t *testing.T) {

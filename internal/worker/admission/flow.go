@@ -11,6 +11,8 @@ import (
 const (
 	// Below the root, the levels of flows are the access key, the kind, and three directories of the path.
 	flowDepth = 5
+	// The root's credit orders the access keys. Each key's own credit orders all levels below it.
+	creditLevelCount = 2
 	// maxComparedFlows bounds the work of one selection. Of more siblings, a random sample is compared.
 	maxComparedFlows = 64
 )
@@ -23,7 +25,7 @@ type flow struct {
 	callCount, runningCount int
 	// waiting has each queued *call of the subtree, oldest first.
 	waiting list.List
-	// Only the flow of an access key has these. clientTimeout is the age at which its latest call that was started too
+	// Only the root and the access keys have these. clientTimeout is the age at which its latest call that was started too
 	// late was abandoned, or 0. lifoCredit is the number of its next starts that can pass older calls.
 	clientTimeout time.Duration
 	lifoCredit    int
@@ -63,6 +65,9 @@ func (f *flow) getNewest() *call { return f.waiting.Back().Value.(*call) }
 func (f *flow) selectCall(now time.Time) *call {
 	var clientTimeout time.Duration
 	for level := 0; ; level++ {
+		if level < creditLevelCount {
+			clientTimeout = 0
+		}
 		if f.lifoCredit > 0 {
 			f.lifoCredit--
 			clientTimeout = f.clientTimeout
@@ -90,7 +95,13 @@ func (f *flow) selectCall(now time.Time) *call {
 	}
 }
 
-func (c *call) getKeyFlow() *flow { return c.flows[1] }
+// getCreditedFlows returns the flows whose order has delayed c. The root is not one if the backlog is its key's own.
+func (c *call) getCreditedFlows() []*flow {
+	if root, key := c.flows[0], c.flows[1]; key.waiting.Len()*len(root.children) > 2*root.waiting.Len() {
+		return c.flows[1:creditLevelCount]
+	}
+	return c.flows[:creditLevelCount]
+}
 
 func (c *call) joinFlows(root *flow, names [flowDepth]string) {
 	c.flows[0] = root
