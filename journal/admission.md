@@ -123,7 +123,7 @@ one client timeout for all access keys.
 The order now needs credit, as in the scheduler. Only a call that was started too late, or refused, earns it, and only for its access key.
 These are failed calls in the unit tests' model, which serves 200 a second, in 120 s after one abandoned call:
 
-| Clients, timeout | 759be9e | With credit | And a gradual release (not kept) |
+| Clients, timeout | 759be9e | With credit | And a first gradual release |
 |---|---|---|---|
 | 200, 2 s | 6,336 | 0 | 0 |
 | 700, 5 s | 12,263 | 0 | 994 |
@@ -134,8 +134,40 @@ A later threshold for the order was my first idea. I dropped it unbuilt, because
 
 The third row is probably a cycle: when an overload ends, all waiting calls start at once, run long after their wait, and start the next overload.
 Raising the limit by a quarter per call until none waited reduced that, but made the second row worse. A slower release would cap slow calls for
-half a minute. So this stays: after a stall, loops whose latency is 63 to 75% of their timeout kept failing 1 to 20% of their calls in most runs.
+half a minute. So I dropped it at first (d1bdc18): after a stall, loops whose latency is 63 to 75% of their timeout kept failing 1 to 20% of their calls in most runs.
 Those at 60% or less all recovered within 4 s of the stall's end.
 
 An overflow now sheds only the backlog of the refused call's top-level prefix, and a shed write releases its path at once. A full heap still stops
 the limit's growth for 4 s (finding 13). The model's heap does not shrink with the limit, and a real one that stays full at 64 calls has no room for more.
+
+### Many access keys, and the release
+
+The next review found that d1bdc18 had moved the collapse one level up. Only keys had credit, so among hundreds of keys the oldest call always won:
+27% of the model's capacity was useful with 500 keys, and 1% with 10,000. With credit at the root too, 56 cases had 89 to 100%.
+
+A test of 100 one-client keys beside an excess with a 15 s timeout then failed 4,292 of their calls in a minute. I blamed the root's credit, and withheld it
+when the backlog is one key's own. That changed nothing there (4,306). The cause was the release: the overload ended 4 s after the small keys'
+last timeout, and thousands of the other key's calls started at once. So the gradual release is back, at an eighth per call, and an overload that resumes
+during it keeps the limit. Resetting the limit had probably caused the first attempt's loss.
+
+| Failed calls | d1bdc18 | 1b4b8d6 |
+|---|---|---|
+| 100 and 200 small keys beside that excess (with the root's credit) | 4,292 and 4,609 | 215 and 683 |
+| 300 clients with 2 s, and 400 with 3 s | 2,418 and 1,519 | 264 and 111 |
+| 700 clients with 5 s | 0 | **131** |
+
+Left alone: 1,000 small keys, whose usual latency is 5 s, still fail 3,451 calls beside that excess. An overflow refuses every key's calls that have waited 4 s.
+And 1,500 clients with a 10 s timeout still failed 650 to 730 calls more than a stall explains.
+
+## A fair order that starved
+
+One of three runs of `shared-limit` at d1bdc18 failed five reads, which had waited 18 s at a mean latency of 1.2 s. Every earlier series had passed, with a p99
+near 6 s that I had not questioned. The callers accumulate at one or two workers (2,791, 1,211 and 0 in one sample), and there 400 directories have equal turns.
+So each directory's queue is a random walk, and the longest are many times the mean. Failed requests in a minute, in the scheduler's model with three workers and 1,000 requests/s:
+
+| Clients | 4,000 | 6,000 | 8,000 |
+|---|---|---|---|
+| Before | 12 | 129 | 526 |
+| The oldest gets every eighth turn after 9 s | 1 | 69 | 192 |
+| Every second turn | 2 | 112 | 600 |
+| Every eighth, and it stays the oldest when it returns for a new token (3885690) | 0 | 0 | 1 |
