@@ -88,7 +88,7 @@ A write that is shed or unavailable before any rejection skips its sync. Reading
 
 ## The final audit
 
-Of `208dc61`, by a model that wrote none of the product. Each run had 12 cores to itself. [final-fault-runs.md](final-fault-runs.md#the-final-code) has the fault suite and the simulator.
+Of `208dc61`, by a model that wrote none of the product. Each run had 12 cores to itself. [final-fault-runs.md](final-fault-runs.md#after-admission) has the fault suite and the simulator.
 
 ### Further promises
 

@@ -1,6 +1,6 @@
 # The fault runs after the last fixes
 
-The runs of the final code are in [the last section](#the-final-code). Those before "After the hedge of pages" are of `39ab335` or earlier,
+The latest runs, of `1b4b8d6`, are in [the last section](#after-the-gradual-release). Those before "After the hedge of pages" are of `39ab335` or earlier,
 and precede [coherence.md](coherence.md) and [witness-leases.md](witness-leases.md).
 
 Each run had its own 8-core virtual machine. `ba523df` is the last change to the product. Two fixes lie between it and
@@ -172,10 +172,10 @@ By reading, the first run's partition was incomplete. The proxies took a restart
 `cluster.env` has its process ID only once it is ready. So its heartbeats could pass while its later connections were blocked. That can also explain
 finding 3 of [coherence-audit.md](coherence-audit.md). The audit now finds the process among the children of `up`.
 
-**Repeated [below](#the-final-code):** a second audit was found running on the same cores during the last two runs and the end of that of `7a75291`. Its share in the others is unknown. So these runs
+**Repeated [below](#after-admission):** a second audit was found running on the same cores during the last two runs and the end of that of `7a75291`. Its share in the others is unknown. So these runs
 neither show nor exclude a regression since `7a75291`. They need repeating on idle cores. A run prints only 40 violations, and all of those were of availability.
 
-## The final code
+## After admission
 
 `208dc61`, whose last change to the product is `c3c2282`. One cluster at a time had 12 cores of a 32-core guest to itself, while benchmarks ran on
 the others. [coherence-audit.md](coherence-audit.md#the-final-audit) has the other audit scenarios, one of which **failed**, and the reviews.
@@ -197,3 +197,43 @@ The slowest took 2.6 s in four partitions, and 4.1 s after the kill of two worke
 The kind of a partition is random, and this run drew no worker that cannot send.
 
 Writes waited for the whole 12 s of a worker's isolation from its peers, on the Go client too, and then succeeded. The documents give a limit only for a paused worker.
+
+## After the gradual release
+
+`1b4b8d6`, run and reviewed by a model that wrote none of the product. Each command ran once, on 14 cores of a 32-core guest whose other cores were in use.
+The audits are `go run ./test/audit -all-interfaces -scenario ...`. **Every run passed, and the review found a collapse that none of them covers.**
+
+| Run | Result |
+|---|---|
+| `overload` | 1,682,674 observations, no violation, 15,648 refused calls. Slowest Go read: 26.2 s. |
+| `pipelines -partitions` | 816,805 observations, no violation. Slowest Go read: 3.1 s, after the kill of two workers. |
+| `takeover` | 11,513,722 observations, no violation. Slowest Go read: 6.6 s, with a starved worker. Go listings took up to 5.7 s with a paused one. |
+| `go test ./test/faultsuite -count=1 -run TestLongRun -v -timeout 1h -long 15m` | 85 faults, 3,947,279 requests, no violation, no wrong benchmark answer, no growth. Worst crash 1.91 s of 2; worst pause or partition 2.88 s of 3. |
+| `go run ./test/simulation/simulate -seeds 20000` | 11,777,247 checked replies, 0 failures |
+
+In `overload`, 413 reads failed in the last phase, which starts 8 s after the throttling ends, against none in the first. The audit sets no limit there, and some
+of its readers have a short timeout. Their cause was not examined.
+
+### The reviews of admission
+
+An earlier review, of `e85f552..1008aef`, found the edited tests as strict as before, and one fault: with 500 access keys, 27% of the capacity of the unit tests' model was useful.
+
+This one, of `1008aef..1b4b8d6`, found no wrong answer or race. That fault is fixed: 88 to 100% is useful with 2 to 2,000 keys. The scheduler's aging
+failed fewer requests in all six modelled loads, and raised another key's p99 by 8 ms at most.
+
+**Open at `1b4b8d6`: the release can fail to end.** If calls take longer than the target run time at any concurrency, the limit stays at 64 for the 4 s of an overload, and then grows by an eighth
+per call. The backlog grows meanwhile. A timeout or an overflow in it resumes the overload, which lowers the limit again. These are the successes 70 to 90 s after one abandoned call,
+as a share of those without admission. The model had unlimited capacity, a store latency of 20 ms and a queue of 4,096.
+
+| Run time | Load | Timeout | `1008aef` | `1b4b8d6` |
+|---|---|---|---|---|
+| 0.5 s | 400/s | 5 s | 100% | **31%** |
+| 0.5 s | 900/s | 60 s | 100% | **15%** |
+| 0.5 s | 1,000 clients | 6 s | 100% | **6%** |
+| 1 s | 2,000 clients | 10 s | 97% | **4%** |
+| 1 s | 1,500/s, which overflows within 4 s | 60 s | **5%** | **5%** |
+
+Calls of 0.3 s recovered. So did loads in which a quarter of the calls were slow, or the store's latency was as long as the calls. It was not reproduced on a cluster.
+Ignoring overflows and timeouts in the queue during a release fixed a case with a timeout of 60 s, but not one with 5 s.
+
+Known and left: closed loops whose latency is over half their timeout lose about 1% of their calls, and an overflow by one access key refuses other keys' calls that have waited 4 s.
