@@ -187,10 +187,16 @@ func (w *worker) assemble(context.Context) (err error) {
 		return err
 	}
 	w.admission = admission.New(admission.Config{
-		MaxWaiting:      w.budget.getMaxQueueLength(),
-		OnExcess:        w.store.RecordExcess,
-		IsRingSettled:   func() bool { return w.runtime.IsSettled() },
-		GetStoreLatency: func(path object.Path) time.Duration { return w.store.GetEstimate(path).HeadLatency },
+		MaxWaiting:    w.budget.getMaxQueueLength(),
+		OnExcess:      w.store.RecordExcess,
+		IsRingSettled: func() bool { return w.runtime.IsSettled() },
+		GetStoreLatency: func(kind admission.Kind, path object.Path) time.Duration {
+			estimate := w.store.GetEstimate(path)
+			if kind == admission.KindList {
+				return max(estimate.HeadLatency, estimate.PageLatency/2)
+			}
+			return estimate.HeadLatency
+		},
 	})
 	w.runtime = nodehost.New(nodehost.Config{
 		Node: node.Config{

@@ -30,6 +30,9 @@ const (
 	// After an overload, each call raises the limit by at least releaseStep until none waits. If all were started at once,
 	// every access key's calls would run long, and their timeouts would start the next overload.
 	releaseStep = 0.125
+	// A limit under minEffectiveLimit has not brought calls to their target, and ends with the overload. Otherwise calls that
+	// are slow at any concurrency would time out during its release, and renew it without end.
+	minEffectiveLimit = minLimit * 9 / 8
 	// maxLIFOCredit is the number of calls that can pass older ones after one was refused, or started too late. It delays
 	// the queue by less than a run time, so a fixed number of clients returns to being served in order.
 	maxLIFOCredit = minLimit / 2
@@ -57,8 +60,8 @@ type Config struct {
 	// IsRingSettled is false while calls can wait for a takeover or a lease. They then take long and are abandoned without
 	// any excess, and must not be refused, so every call is started.
 	IsRingSettled func() bool
-	// GetStoreLatency returns the latency of a small store request, without the worker's queueing.
-	GetStoreLatency func(path object.Path) time.Duration
+	// GetStoreLatency returns the latency of a typical store request of a call, without the worker's queueing.
+	GetStoreLatency func(kind Kind, path object.Path) time.Duration
 }
 
 // Controller admits the calls of one worker. It is safe for concurrent use.
@@ -119,7 +122,8 @@ func (c *Controller) isOverloaded() bool {
 }
 
 func (c *Controller) isLimiting(now time.Time) bool {
-	return (!now.After(c.overloadedUntil) || c.root.waiting.Len() > 0) && c.config.IsRingSettled()
+	isReleasing := c.root.waiting.Len() > 0 && c.limit >= minEffectiveLimit
+	return (!now.After(c.overloadedUntil) || isReleasing) && c.config.IsRingSettled()
 }
 
 // submitCall returns nil outside an overload.
@@ -131,7 +135,7 @@ func (c *Controller) submitCall(ctx context.Context, kind Kind, path object.Path
 	submitted := &call{
 		path:          path,
 		decision:      make(chan error, 1),
-		targetRunTime: max(minTargetRunTime, storeLatencyFactor*c.config.GetStoreLatency(path)),
+		targetRunTime: max(minTargetRunTime, storeLatencyFactor*c.config.GetStoreLatency(kind, path)),
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

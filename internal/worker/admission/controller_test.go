@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
 )
@@ -41,7 +42,7 @@ func runModel(t *testing.T, test func(*testing.T, *model)) {
 		m.Controller = New(Config{
 			OnExcess:      func(object.Path) { m.excessCount.Add(1) },
 			IsRingSettled: func() bool { return !m.isInTakeover.Load() },
-			MaxWaiting:    4096, GetStoreLatency: func(object.Path) time.Duration { return 20 * time.Millisecond },
+			MaxWaiting:    4096, GetStoreLatency: func(Kind, object.Path) time.Duration { return 20 * time.Millisecond },
 		})
 		test(t, m)
 		m.clients.Wait()
@@ -258,7 +259,7 @@ func TestLimitEndsForCallsThatAreAlwaysSlow(t *testing.T) {
 		for range 10 * minLimit {
 			m.clients.Go(func() {
 				for time.Now().Before(endAt) {
-					_, _ = m.runCall("busy", noTimeout, func(context.Context) error { time.Sleep(time.Second); return nil })
+					_, _ = m.runCall("busy", 6*time.Second, func(ctx context.Context) error { return clock.Sleep(ctx, time.Second) })
 				}
 			})
 		}
