@@ -171,3 +171,14 @@ So each directory's queue is a random walk, and the longest are many times the m
 | The oldest gets every eighth turn after 9 s | 1 | 69 | 192 |
 | Every second turn | 2 | 112 | 600 |
 | Every eighth, and it stays the oldest when it returns for a new token (3885690) | 0 | 0 | 1 |
+
+## Calls that are always slow
+
+The review of 1b4b8d6 found that the release could fail to end. Calls of 0.5 s at any concurrency hold the limit at 64, their backlog timed out during
+the release, and that renewed the overload: 4 to 31% succeeded in the model. Since e8f7569, a limit at its minimum ends with the overload, as it did before.
+The review's open loops up to 900 calls/s and closed loops up to 4,000 clients are back at 97% or more. The 100 and 200 small keys still fail only 214 and 680 calls, and
+the 1,000 fail 4,566. A listing's target now follows the latency of pages, which is the likeliest cause of such calls. The emulator's defaults leave it at 400 ms.
+
+**Open:** 1,500 such calls a second overflow the queue within the first 4 s, and 5 to 9% succeed for as long as that load lasts. It is as old as the fixed
+target, and was seen only in the model. The target would have to be learned from the run time at the minimum limit. The backlog from before an overload
+inflates that sample, so it needs a probe like the scheduler's.
