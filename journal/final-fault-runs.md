@@ -237,3 +237,6 @@ Calls of 0.3 s recovered. So did loads in which a quarter of the calls were slow
 Ignoring overflows and timeouts in the queue during a release fixed a case with a timeout of 60 s, but not one with 5 s.
 
 Known and left: closed loops whose latency is over half their timeout lose about 1% of their calls, and an overflow by one access key refuses other keys' calls that have waited 4 s.
+
+`e8f7569` fixes the first four rows ([admission.md](admission.md#calls-that-are-always-slow)). Nobody but its author has reviewed it. The author repeated the `overload` audit on it:
+2,032,510 observations, no violation.

@@ -5,6 +5,28 @@ No answer was wrong. The machines were fresh virtual machines with 32 AMD EPYC v
 Every scenario had a new emulator and cluster, with three workers of 2 GiB and no disk tier unless stated. To save time,
 independent clusters ran at once under `taskset`.
 
+## Overload after the reviews of admission
+
+Each run had 16 cores, beside audits or unit tests on the others. None had a wrong answer or a ring change.
+
+| Scenario | `d1bdc18` | `1b4b8d6` |
+|---|---|---|
+| `saturated-store`, s to the full rate | 7, 6, 8 | 7, 7, 6 |
+| `scarce-budget`, ingest | 0.79, 0.91, 0.91 | 0.94, 1.00, 0.74 |
+| `scarce-budget`, limit-350 | 0.94, 0.92, 0.91 | 1.03, 0.97, 0.89 |
+| `sync-storm`, p99 in ms; no error | 2.3, 3.3, **12.9** | 5.4, 6.1, **10.05** |
+| `listing-pressure`, p99 alone in ms; 1.1 LISTs per page | 0.55, 1.17, 8.58 | 0.67, 0.70, 0.56 |
+| Beside the listings | 0.74, **2.74**, 3.74 | **2.66**, 1.31, 0.77 |
+| `noisy-neighbor`, ratio of p50 | 1.00, 1.11, 1.09 | 1.02, 1.02, 1.04 |
+| `shared-limit`, errors | **5**, 0, 0 | 0, 0, 0 |
+| `overload`, draws passed and lowest useful share | 32 of 32, 0.83 (901 to 903, 907, 911 to 914) | 12 of 12, 0.87 (907, 914, 921) |
+
+At `e8f7569`, only the suite was repeated: seeds 907, 914 and 922 passed 12 of 12, with at least 0.92. Two saturated draws ran on `e85f552` and `d1bdc18` at once:
+913 had 0.92 and 0.90, and 914 had 0.84 and 0.82. The misses of `sync-storm` were not profiled. Its event loop is 75% busy, so load on the machine's other cores is the likely cause.
+
+One more pair of profiles of the default mix had 13.2 s at `d1bdc18` against 11.9 s at `39ab335` (9,063 and 10,742 operations per CPU-second). Socket writes differed by only 0.15 s this time.
+Receiving peer messages took 0.59 against 0.20 s.
+
 ## At `759be9e`
 
 ### The default mix, alternating
