@@ -96,16 +96,18 @@ func abandonAtPausedWorker(f *fixture, worker *localcluster.Worker, keys []strin
 func abandonInPartition(f *fixture, worker *localcluster.Worker, keys []string) (deliver func()) {
 	var links []*partitionedLink
 	for index, key := range keys {
-		ctx, cancel := context.WithCancel(f.ctx)
-		link, address := startPartitionedLink(f, worker.NativeAddress, key, cancel)
-		remote := native.NewRemote(address, rpc.DialConfig{KeyID: f.cluster.AccessKeyID, Secret: f.cluster.Secret})
-		var err error
-		if index%2 == 0 {
-			err = remote.Delete(ctx, f.store.Path(key), unconditional)
-		} else {
-			_, err = remote.Put(ctx, f.store.Path(key), storetest.NewBody(strings.Repeat("abandoned ", index*1000)), object.PutOptions{})
+		before, _ := f.store.Backend.Head(f.ctx, f.store.Path(key))
+		link, err := writeInPartition(f, worker, index, key)
+		// A worker on a busy machine can stall before it accepts the write. That one must not be applied, and is no try.
+		if errors.Is(err, rpc.ErrTimeout) {
+			_, _ = link.upstream.Write(<-link.heldBytes) // The worker can have closed the connection.
+			f.restoreCluster()
+			time.Sleep(deliveryDelay)
+			if after, _ := f.store.Backend.Head(f.ctx, f.store.Path(key)); after.ETag != before.ETag {
+				f.T.Fatalf("the write of %q was applied, although it returned %v", key, err)
+			}
+			link, err = writeInPartition(f, worker, index, key)
 		}
-		remote.Close()
 		if !errors.Is(err, object.ErrInternal) && !errors.Is(err, context.Canceled) {
 			f.T.Fatalf("the write of %q in a partition returned %v, expected an unknown outcome", key, err)
 		}
@@ -118,6 +120,20 @@ func abandonInPartition(f *fixture, worker *localcluster.Worker, keys []string) 
 		}
 		time.Sleep(deliveryDelay)
 	}
+}
+
+func writeInPartition(f *fixture, worker *localcluster.Worker, index int, key string) (*partitionedLink, error) {
+	ctx, cancel := context.WithCancel(f.ctx)
+	link, address := startPartitionedLink(f, worker.NativeAddress, key, cancel)
+	remote := native.NewRemote(address, rpc.DialConfig{KeyID: f.cluster.AccessKeyID, Secret: f.cluster.Secret})
+	var err error
+	if index%2 == 0 {
+		err = remote.Delete(ctx, f.store.Path(key), unconditional)
+	} else {
+		_, err = remote.Put(ctx, f.store.Path(key), storetest.NewBody(strings.Repeat("abandoned ", index*1000)), object.PutOptions{})
+	}
+	remote.Close()
+	return link, err
 }
 
 // partitionedLink proxies one connection.
