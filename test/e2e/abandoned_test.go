@@ -95,15 +95,32 @@ func abandonAtPausedWorker(f *fixture, worker *localcluster.Worker, keys []strin
 // worker heals, and since that carries no acknowledgment back, TCP does not get as far as resending the FIN.
 func abandonInPartition(f *fixture, worker *localcluster.Worker, keys []string) (deliver func()) {
 	var links []*partitionedLink
+	hasStalled := false
 	for index, key := range keys {
-		before, _ := f.store.Backend.Head(f.ctx, f.store.Path(key))
+		getStoredETag := func() object.ETag {
+			stored, err := f.store.Backend.Head(f.ctx, f.store.Path(key))
+			if !errors.Is(err, object.ErrNotFound) {
+				f.check(err)
+			}
+			return stored.ETag
+		}
+		before := getStoredETag()
 		link, err := writeInPartition(f, worker, index, key)
 		// A worker on a busy machine can stall before it accepts the write. That one must not be applied, and is no try.
-		if errors.Is(err, rpc.ErrTimeout) {
-			_, _ = link.upstream.Write(<-link.heldBytes) // The worker can have closed the connection.
+		if errors.Is(err, rpc.ErrTimeout) && !hasStalled {
+			hasStalled = true
+			f.T.Logf("repeating the write of %q, which returned %v", key, err)
+			select {
+			case held := <-link.heldBytes:
+				if len(held) > 0 {
+					f.T.Fatalf("the write of %q sent %d bytes after its request, expected none", key, len(held))
+				}
+			case <-f.ctx.Done():
+				f.T.Fatalf("the write of %q never connected", key)
+			}
 			f.restoreCluster()
 			time.Sleep(deliveryDelay)
-			if after, _ := f.store.Backend.Head(f.ctx, f.store.Path(key)); after.ETag != before.ETag {
+			if getStoredETag() != before {
 				f.T.Fatalf("the write of %q was applied, although it returned %v", key, err)
 			}
 			link, err = writeInPartition(f, worker, index, key)
