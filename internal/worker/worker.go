@@ -180,7 +180,7 @@ func (w *worker) assemble(context.Context) (err error) {
 	overloadController := overload.NewController(overload.DefaultMaxDelay)
 	w.router.SetRingListener(overloadController.HandleRingChange)
 	writer, err := writethrough.New(writethrough.Config{
-		Store: visible, Metadata: routedMetadata{w.router}, Capabilities: w.capabilities,
+		Store: visible, Metadata: routedMetadata{w.router, w}, Capabilities: w.capabilities,
 		SpoolDirectory: filepath.Join(config.DataDirectory, "spool"), SpoolMemoryLimit: w.budget.spool,
 	})
 	if err != nil {
@@ -261,7 +261,15 @@ func (w *worker) disconnectDepartedPeers(messenger *rpc.Messenger, previous, cur
 }
 
 // routedMetadata gives write-through the owner of a path, wherever it is.
-type routedMetadata struct{ *router.Router }
+type routedMetadata struct {
+	*router.Router
+	worker *worker
+}
+
+// GuessVersion fails unless this worker owns path. A mutation runs at its path's owner.
+func (m routedMetadata) GuessVersion(ctx context.Context, path object.Path) (object.Fingerprint, error) {
+	return m.worker.runtime.GuessVersion(ctx, path)
+}
 
 func (m routedMetadata) Sync(ctx context.Context, path object.Path, isRemoval bool) error {
 	return m.SyncPath(ctx, path, isRemoval)

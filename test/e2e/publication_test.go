@@ -119,6 +119,7 @@ func TestPublicationOrder(t *testing.T) {
 	cases := []testCase{
 		{"P6/RepeatedLookupsOfMissingFileAreCached", checkCachedAbsence},
 		{"P6/ListingDoesNotCountAsLookup", checkLookupAfterResolvedDeletion},
+		{"P6/WriteDoesNotCountAsLookup", checkLookupAfterWrite},
 		{"P6/FirstListingWithSeveralPages", checkLongFirstListing},
 		{"P6/MarkerNames", checkMarkerNames},
 		{"P6/ListingsBesideFrequentMarkers", checkFrequentMarkers},
@@ -153,6 +154,23 @@ func checkNewPaths(f *fixture, cache fileAccess) {
 	expectFile(f, cache, "table/new", "new")
 	expectFile(f, cache, "table/day=1/new", "new")
 	expectDirectory(f, cache, "table/day=2/", "a", "b/")
+}
+
+// After overwrites of uncached keys, a write asks the owner for its condition. That must leave no tombstone.
+func checkLookupAfterWrite(f *fixture) {
+	overwritten, deleted := newPartNames(60), newPartNames(6)
+	f.putParts("job/state/", overwritten, "old")
+	for _, name := range overwritten {
+		f.native.Put("job/state/"+name, "new")
+	}
+	for _, name := range deleted {
+		f.native.Delete("job/output/" + name)
+	}
+	f.native.ExpectNames(f.native.NewListRequest("job/output/", "/"))
+	f.putParts("job/output/", deleted, "new")
+	for _, name := range deleted {
+		f.native.ExpectContent("job/output/"+name, "new")
+	}
 }
 
 func checkCheckpoint(f *fixture, cache fileAccess) {

@@ -53,8 +53,8 @@ func (r *replica) recordHit(savesMiss bool) {
 	}
 }
 
-// showCached returns the version of path that may be shown without a store request, and records the hit. isClient is false
-// for the dirty name of a page. It does not check the leases.
+// showCached returns the version of path that may be shown without a store request, and records the hit. isClient is as in
+// lookup. It does not check the leases.
 func (e *Engine) showCached(path object.Path, hash uint64, isClient bool, now clock.Time) (shown version, needsRefresh, ok bool) {
 	var found object.Entry
 	if r, tick := e.findRecord(path, hash, now, &found); r != nil {

@@ -24,7 +24,7 @@ type lookup struct {
 	path   object.Path
 	hint   any
 	demand scheduler.Demand
-	// isClient is false for the dirty name of a page.
+	// isClient is false for the dirty name of a page, and for the condition of a mutation.
 	isClient  bool
 	arrivedAt clock.Time
 	// done is nil once the lookup is answered.
@@ -44,12 +44,22 @@ func (l *lookup) finish(shown version, payload any, err error) {
 // Lookup calls done, now or in a later event, with the version of path that a client may be shown. If that takes a store
 // request, hint and demand are passed to it. cancel fails the lookup, and drops the store request if no other needs it.
 func (e *Engine) Lookup(path object.Path, hint any, demand scheduler.Demand, done LookupCallback) (cancel func()) {
-	l := &lookup{path: path, hint: hint, demand: demand, isClient: true, arrivedAt: e.network.Now()}
+	return e.startLookup(&lookup{path: path, hint: hint, demand: demand, isClient: true}, done)
+}
+
+// GuessVersion is Lookup for the condition of a mutation. No client sees the result, so it leaves no tombstone, and can
+// be a cached absence that has none (R13).
+func (e *Engine) GuessVersion(path object.Path, demand scheduler.Demand, done LookupCallback) (cancel func()) {
+	return e.startLookup(&lookup{path: path, demand: demand}, done)
+}
+
+func (e *Engine) startLookup(l *lookup, done LookupCallback) (cancel func()) {
+	l.arrivedAt = e.network.Now()
 	l.done = func(shown version, payload any, err error) { done(shown.Fingerprint, shown.StorageClass, payload, err) }
 	e.serveLookup(l)
 	return func() {
 		l.finish(version{}, nil, errCancelled)
-		f, ok := e.flights.Get(path)
+		f, ok := e.flights.Get(l.path)
 		if ok && f.request != nil && f.isAbandoned() {
 			e.abortFlight(f)
 		}

@@ -129,6 +129,16 @@ func (r *Runtime) Lookup(
 	return result.version, result.class, result.payload, err
 }
 
+// GuessVersion returns the version of path, as coherence.Engine.GuessVersion does.
+func (r *Runtime) GuessVersion(ctx context.Context, path object.Path) (object.Fingerprint, error) {
+	owned := path.Clone()
+	return awaitAdmitted(ctx, r, admission.KindRead, owned, func(done func(object.Fingerprint, error)) func() {
+		return r.node.Coherence.GuessVersion(owned, getDemand(ctx), func(version object.Fingerprint, _ object.StorageClass, _ any, err error) {
+			done(version, err)
+		})
+	})
+}
+
 // TryList returns a page that needs no wait and no other worker. now is as for TryLookup.
 func (r *Runtime) TryList(request object.ListRequest, now clock.Time) (page object.ListPage, ok bool) {
 	if !r.tryLockShared() {

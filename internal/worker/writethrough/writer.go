@@ -43,7 +43,8 @@ type Store interface {
 // Metadata reaches the owner of a path, as a router does.
 type Metadata interface {
 	Peek(ctx context.Context, path object.Path) (version object.Fingerprint, isKnown bool, err error)
-	Stat(ctx context.Context, path object.Path) (object.Fingerprint, error)
+	// GuessVersion can take a HEAD. It returns the zero version for an absent path, and is no client's lookup.
+	GuessVersion(ctx context.Context, path object.Path) (object.Fingerprint, error)
 	Sync(ctx context.Context, path object.Path, isRemoval bool) error
 }
 
@@ -179,7 +180,7 @@ func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETa
 	}
 	// A stat costs the same HEAD as the machine's. Hit or miss, it counts as demand, so range sync can supply the next ETags.
 	if shouldStat {
-		if version, err := w.config.Metadata.Stat(ctx, m.path); err == nil || errors.Is(err, object.ErrNotFound) {
+		if version, err := w.config.Metadata.GuessVersion(ctx, m.path); err == nil {
 			return version.ETag, true
 		}
 	}

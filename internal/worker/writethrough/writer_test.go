@@ -41,11 +41,14 @@ func (f *fixture) Peek(context.Context, object.Path) (object.Fingerprint, bool, 
 	return *f.peeked, true, nil
 }
 
-func (f *fixture) Stat(ctx context.Context, path object.Path) (object.Fingerprint, error) {
+func (f *fixture) GuessVersion(ctx context.Context, path object.Path) (object.Fingerprint, error) {
 	if f.stat != nil {
 		return f.stat(path)
 	}
 	info, err := f.config.Store.Head(ctx, path)
+	if errors.Is(err, object.ErrNotFound) {
+		return object.Fingerprint{}, nil
+	}
 	return info.Fingerprint, err
 }
 
