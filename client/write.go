@@ -8,15 +8,11 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
-	"net/http"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
-
-// maxCopySize is S3's limit on the source of one copy request.
-const maxCopySize = 5 << 30
 
 // Put writes data to path. When it returns nil, the store holds the object and every client sees it.
 func (c *Client) Put(ctx context.Context, path Path, data []byte, options PutOptions) (ETag, error) {
@@ -44,38 +40,6 @@ func (c *Client) Delete(ctx context.Context, path Path) error {
 // DeleteIf is Delete with conditions.
 func (c *Client) DeleteIf(ctx context.Context, path Path, conditions WriteConditions) error {
 	return c.router.Delete(ctx, path, conditions)
-}
-
-// Copy copies source, with its attributes, to destination within the store. The result's Size may be unset.
-func (c *Client) Copy(ctx context.Context, destination, source Path) (Version, error) {
-	// The store refuses a source above its size limit with status 400. Asking for the size first would cost a round trip.
-	version, copyErr := c.router.Copy(ctx, destination, object.CopySource{Path: source}, object.CopyOptions{})
-	if copyErr == nil || object.ToError(copyErr).Status != http.StatusBadRequest {
-		return version, copyErr
-	}
-	if err := c.Sync(ctx, source); err != nil {
-		return Version{}, err
-	}
-	info, err := c.Head(ctx, source)
-	if err != nil {
-		return Version{}, err
-	}
-	if info.Size <= maxCopySize {
-		return Version{}, copyErr
-	}
-	parts := c.newUpload(ctx, destination, PutOptions{Attributes: info.Attributes})
-	partSize := max(256<<20, (info.Size+maxPartCount-1)/maxPartCount)
-	for offset := int64(0); offset < info.Size; offset += partSize {
-		parts.copyPart(object.CopySource{
-			Path: source, Conditions: object.ReadConditions{IfMatch: info.ETag.Quoted()},
-			Range: object.Range{IsSet: true, Offset: offset, Length: min(partSize, info.Size-offset)},
-		})
-	}
-	etag, err := parts.complete()
-	if err != nil {
-		return Version{}, err
-	}
-	return Version{ETag: etag, Size: info.Size}, nil
 }
 
 // Writer writes one object. Nothing is visible before Close has succeeded. It is not safe for concurrent use.

@@ -33,6 +33,10 @@ func TestDeleteVersionOnStoreWithoutConditionalDelete(t *testing.T) {
 	expectError("Put", errors.Join(oldErr, newErr), nil)
 	err = cache.DeleteIf(ctx, path, client.WriteConditions{IfMatch: newETag.Quoted()})
 	expectError("DeleteIf", err, object.ErrNotImplemented)
+	_, err = (&transfer.Mover{Client: cache}).Move(ctx, []transfer.Pair{{Source: path, Destination: path + "-moved"}})
+	expectError("Move", err, object.ErrNotImplemented)
+	_, err = cache.Stat(ctx, path+"-moved")
+	expectError("Stat of the refused move's destination", err, object.ErrNotFound)
 
 	expectError("DeleteVersion of the old version", transfer.DeleteVersion(ctx, cache, path, oldETag), object.ErrPreconditionFailed)
 	_, err = cache.Stat(ctx, path)

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+const (
+	// maxCopySize is S3's limit on the source of one copy request.
+	maxCopySize = 5 << 30
+	// minCopyPartSize is the smallest part size of a multipart copy.
+	minCopyPartSize = 256 << 20
+)
+
+// CopyOptions are the options of Client.CopyIf. A zero ETag is unset.
+type CopyOptions struct {
+	// SourceETag makes the copy fail with ErrPreconditionFailed unless the store's source has this ETag.
+	SourceETag ETag
+	// ReplacedETag is the ETag that the destination had before. A copy that gets the same one is repeated with another
+	// part layout, so that a pending DeleteIf of the replaced version does not remove the copy.
+	ReplacedETag ETag
+}
+
+// Copy copies source, with its attributes, to destination within the store. The result's Size may be unset.
+func (c *Client) Copy(ctx context.Context, destination, source Path) (Version, error) {
+	return c.CopyIf(ctx, destination, source, CopyOptions{})
+}
+
+// CopyIf is Copy with options.
+func (c *Client) CopyIf(ctx context.Context, destination, source Path, options CopyOptions) (Version, error) {
+	copySource := object.CopySource{Path: source}
+	if !options.SourceETag.IsZero() {
+		copySource.Conditions.IfMatch = options.SourceETag.Quoted()
+	}
+	// The store refuses a source above its size limit with status 400. Asking for the size first would cost a round trip.
+	version, copyErr := c.router.Copy(ctx, destination, copySource, object.CopyOptions{})
+	if copyErr == nil && version.ETag != options.ReplacedETag ||
+		copyErr != nil && object.ToError(copyErr).Status != http.StatusBadRequest {
+		return version, copyErr
+	}
+	if err := c.Sync(ctx, source); err != nil {
+		return Version{}, err
+	}
+	info, err := c.Head(ctx, source)
+	switch {
+	case err != nil:
+		return Version{}, err
+	case copyErr != nil && info.Size <= maxCopySize:
+		return Version{}, copyErr
+	case !options.SourceETag.IsZero() && info.ETag != options.SourceETag:
+		return Version{}, ErrPreconditionFailed
+	}
+	partSize := max(minCopyPartSize, (info.Size+maxPartCount-1)/maxPartCount)
+	version, err = c.copyParts(ctx, destination, source, info, partSize)
+	if err == nil && version.ETag == options.ReplacedETag && info.Size > partSize {
+		return c.copyParts(ctx, destination, source, info, partSize+1)
+	}
+	return version, err
+}
+
+// copyParts copies the version info of source by a multipart upload.
+func (c *Client) copyParts(ctx context.Context, destination, source Path, info Info, partSize int64) (Version, error) {
+	parts := c.newUpload(ctx, destination, PutOptions{Attributes: info.Attributes})
+	if info.Size == 0 {
+		parts.sendPart(nil, func() {})
+	}
+	for offset := int64(0); offset < info.Size; offset += partSize {
+		parts.copyPart(object.CopySource{
+			Path: source, Conditions: object.ReadConditions{IfMatch: info.ETag.Quoted()},
+			// S3 refuses a range of a source of at most 5 MB.
+			Range: object.Range{IsSet: info.Size > partSize, Offset: offset, Length: min(partSize, info.Size-offset)},
+		})
+	}
+	etag, err := parts.complete()
+	if err != nil {
+		return Version{}, err
+	}
+	return Version{ETag: etag, Size: info.Size}, nil
+}

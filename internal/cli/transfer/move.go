@@ -1,0 +1,231 @@
+package transfer
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+const (
+	pairParallelism = 32
+	// maxCopyAttempts bounds the move of a source that other clients keep overwriting.
+	maxCopyAttempts = 3
+)
+
+// Mover copies and moves objects within the store. Its methods check all pairs with CheckPairs before the first
+// request, write commit markers last, and start no further request after a failure.
+type Mover struct {
+	Client *client.Client
+	// RetryDelays are the delays before each repetition of a step that has failed transiently and is safe to repeat.
+	RetryDelays []time.Duration
+	// RequestTimeout, unless it is 0, bounds each step other than a copy, whose duration grows with the object.
+	RequestTimeout time.Duration
+	// AllowUnconditionalDelete permits moves on a store without a conditional DELETE. There, a write of a source between
+	// its comparison and its deletion is lost.
+	AllowUnconditionalDelete bool
+}
+
+// Result is the state of one pair when Mover.Copy or Mover.Move has returned.
+type Result struct {
+	Pair
+	// SourceInfo is the version that Move has copied.
+	SourceInfo object.Info
+	// CopyETag is zero unless the destination is known to have been written.
+	CopyETag object.ETag
+	// IsSourceDeleted is false after a successful Move if the source was overwritten after its copy, and so was kept.
+	IsSourceDeleted bool
+}
+
+// Copy copies the version of each source that the store holds. It returns one result per pair, also with an error.
+func (m *Mover) Copy(ctx context.Context, pairs []Pair) ([]*Result, error) {
+	results := newResults(pairs)
+	if err := CheckPairs(pairs); err != nil {
+		return results, err
+	}
+	return results, runStages(groupByStage(results, (*Result).getDestination), func(result *Result) error {
+		return m.copyObject(ctx, result, client.CopyOptions{})
+	})
+}
+
+// Move copies every source, and then deletes exactly the versions that it has copied, commit markers first. So a failure
+// leaves one of the two trees complete. It returns one result per pair, also with an error. The error matches
+// object.ErrVersionChanged if a source was overwritten before each attempt to copy it.
+func (m *Mover) Move(ctx context.Context, pairs []Pair) ([]*Result, error) {
+	results := newResults(pairs)
+	err := CheckPairs(pairs)
+	if err == nil && len(pairs) > 0 && !m.AllowUnconditionalDelete {
+		err = m.checkConditionalDelete(ctx, pairs[0].Source)
+	}
+	if err == nil {
+		err = runStages(groupByStage(results, (*Result).getDestination), func(result *Result) error {
+			return m.copyCurrentVersion(ctx, result)
+		})
+	}
+	if err != nil {
+		return results, err
+	}
+	stages := groupByStage(results, (*Result).getSource)
+	slices.Reverse(stages)
+	return results, runStages(stages, func(result *Result) error { return m.deleteCopiedVersion(ctx, result) })
+}
+
+func newResults(pairs []Pair) []*Result {
+	results := make([]*Result, len(pairs))
+	for index, pair := range pairs {
+		results[index] = &Result{Pair: pair}
+	}
+	return results
+}
+
+func (r *Result) getSource() object.Path      { return r.Source }
+func (r *Result) getDestination() object.Path { return r.Destination }
+
+// PairError is the failure of one pair.
+type PairError struct {
+	Pair
+	Err error
+}
+
+func (e *PairError) Error() string { return string(e.Source) + ": " + e.Err.Error() }
+func (e *PairError) Unwrap() error { return e.Err }
+
+// runStages does not cancel the steps in flight after a failure, which would leave their outcomes unknown.
+func runStages(stages [][]*Result, step func(*Result) error) error {
+	for _, stage := range stages {
+		var group errgroup.Group
+		var hasFailed atomic.Bool
+		group.SetLimit(pairParallelism)
+		for _, result := range stage {
+			group.Go(func() error {
+				if hasFailed.Load() {
+					return nil
+				}
+				if err := step(result); err != nil {
+					hasFailed.Store(true)
+					return &PairError{result.Pair, err}
+				}
+				return nil
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkConditionalDelete sends a conditional DELETE of an absent key beside source. A worker refuses it if its store
+// would ignore the condition. Any other failure is left to the deletion of source.
+func (m *Mover) checkConditionalDelete(ctx context.Context, source object.Path) error {
+	err := m.runIdempotent(ctx, func(ctx context.Context) error {
+		return m.Client.DeleteIf(ctx, source+object.Path(rand.Text()), object.WriteConditions{IfMatch: `"0"`})
+	})
+	if errors.Is(err, object.ErrNotImplemented) {
+		return object.ErrNotImplemented.Withf("the store has no conditional DELETE, so a move could delete a version of %q "+
+			"that it has not copied: copy and then delete it instead", source)
+	}
+	return nil
+}
+
+func (m *Mover) copyObject(ctx context.Context, result *Result, options client.CopyOptions) error {
+	return m.retry(ctx, isUnapplied, func() error {
+		copied, err := m.Client.CopyIf(ctx, result.Destination, result.Source, options)
+		if err == nil {
+			result.CopyETag = copied.ETag
+		}
+		return err
+	})
+}
+
+func (m *Mover) copyCurrentVersion(ctx context.Context, result *Result) error {
+	for range maxCopyAttempts {
+		var replaced object.Fingerprint
+		err := m.runIdempotent(ctx, func(ctx context.Context) (err error) {
+			result.SourceInfo, err = m.headCurrentVersion(ctx, result.Source)
+			if err != nil || isDirectoryMarker(result.Destination) {
+				return err
+			}
+			// Another move may have copied the destination and be about to delete it. That move has synced it.
+			replaced, err = m.Client.Stat(ctx, result.Destination)
+			return ignoreNotFound(err)
+		})
+		if err == nil {
+			err = m.copyObject(ctx, result, client.CopyOptions{SourceETag: result.SourceInfo.ETag, ReplacedETag: replaced.ETag})
+		}
+		if !errors.Is(err, object.ErrPreconditionFailed) {
+			return err
+		}
+	}
+	return object.ErrVersionChanged.Withf("the source was overwritten before each of %d attempts to copy it", maxCopyAttempts)
+}
+
+// deleteCopiedVersion compares Last-Modified and the attributes itself, because the store compares only the ETag.
+func (m *Mover) deleteCopiedVersion(ctx context.Context, result *Result) error {
+	err := m.runIdempotent(ctx, func(ctx context.Context) error {
+		current, err := m.headCurrentVersion(ctx, result.Source)
+		switch {
+		case err != nil:
+			return err
+		case current != result.SourceInfo:
+			return object.ErrPreconditionFailed
+		case m.AllowUnconditionalDelete:
+			return DeleteVersion(ctx, m.Client, result.Source, current.ETag)
+		}
+		return m.Client.DeleteIf(ctx, result.Source, object.WriteConditions{IfMatch: current.ETag.Quoted()})
+	})
+	if errors.Is(err, object.ErrPreconditionFailed) {
+		return nil
+	}
+	err = ignoreNotFound(err)
+	result.IsSourceDeleted = err == nil
+	return err
+}
+
+func (m *Mover) headCurrentVersion(ctx context.Context, path object.Path) (object.Info, error) {
+	if err := m.Client.Sync(ctx, path); err != nil {
+		return object.Info{}, err
+	}
+	return m.Client.Head(ctx, path)
+}
+
+func ignoreNotFound(err error) error {
+	if errors.Is(err, object.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+func isUnapplied(err error) bool {
+	return errors.Is(err, object.ErrThrottled) || errors.Is(err, object.ErrUnavailable)
+}
+
+// runIdempotent runs step within RequestTimeout, and repeats it after an unknown outcome too.
+func (m *Mover) runIdempotent(ctx context.Context, step func(context.Context) error) error {
+	if m.RequestTimeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, m.RequestTimeout)
+		defer cancel()
+	}
+	isTransient := func(err error) bool { return isUnapplied(err) || errors.Is(err, object.ErrInternal) }
+	return m.retry(ctx, isTransient, func() error { return step(ctx) })
+}
+
+func (m *Mover) retry(ctx context.Context, canRetry func(error) bool, step func() error) error {
+	err := step()
+	for _, delay := range m.RetryDelays {
+		if !canRetry(err) || clock.Sleep(ctx, delay) != nil {
+			break
+		}
+		err = step()
+	}
+	return err
+}

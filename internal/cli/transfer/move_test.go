@@ -1,0 +1,173 @@
+package transfer_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/cli/transfer"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/tools/emulator"
+	"github.com/loxbridge/ringcache/internal/tools/localcluster"
+)
+
+// fixture names objects by their keys under a prefix of the test's own.
+type fixture struct {
+	*testing.T
+	cache   *client.Client
+	control *emulator.Client
+	prefix  object.Path
+}
+
+func newFixture(t *testing.T, cluster *localcluster.Cluster) *fixture {
+	return &fixture{
+		T: t, cache: clustertest.Dial(t, cluster), prefix: object.NewPath(cluster.Bucket, t.Name()+"/"),
+		control: emulator.NewClient(cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret),
+	}
+}
+
+func (f *fixture) expectError(err, expected error) {
+	f.Helper()
+	if !errors.Is(err, expected) {
+		f.Fatalf("the error is %v, expected %v", err, expected)
+	}
+}
+
+func (f *fixture) putObject(key object.Path, content string, attributes object.Attributes) {
+	f.Helper()
+	_, err := f.cache.Put(f.Context(), f.prefix+key, []byte(content), client.PutOptions{Attributes: attributes})
+	f.expectError(err, nil)
+}
+
+// expectObjects compares all objects with expected, whose elements are "KEY=CONTENT" in the order of keys.
+func (f *fixture) expectObjects(expected ...string) {
+	f.Helper()
+	var objects []string
+	for entry, err := range f.cache.List(f.Context(), f.prefix, client.ListOptions{}) {
+		f.expectError(err, nil)
+		path := object.NewPath(f.prefix.Bucket(), entry.Key)
+		content, err := f.cache.ReadFile(f.Context(), path)
+		f.expectError(err, nil)
+		objects = append(objects, string(path[len(f.prefix):])+"="+string(content))
+	}
+	if !slices.Equal(objects, expected) {
+		f.Fatalf("the objects are %q, expected %q", objects, expected)
+	}
+}
+
+// newPairs takes alternating source and destination keys.
+func (f *fixture) newPairs(keys ...object.Path) (pairs []transfer.Pair) {
+	for pair := range slices.Chunk(keys, 2) {
+		pairs = append(pairs, transfer.Pair{Source: f.prefix + pair[0], Destination: f.prefix + pair[1]})
+	}
+	return pairs
+}
+
+func (f *fixture) addFault(kind emulator.FaultKind, operation string, key object.Path, count int64) int64 {
+	f.Helper()
+	id, err := f.control.AddFault(f.Context(), emulator.Fault{
+		Kind: kind, Operations: []string{operation}, Prefix: f.prefix + key, Count: count, Status: 403,
+	})
+	f.expectError(err, nil)
+	return id
+}
+
+// moveAround runs interleave while the store holds the move's first request with operation on key.
+func (f *fixture) moveAround(pairs []transfer.Pair, operation string, key object.Path, interleave func()) []*transfer.Result {
+	f.Helper()
+	id := f.addFault(emulator.FaultHoldRequest, operation, key, 1)
+	var results []*transfer.Result
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		results, err = (&transfer.Mover{Client: f.cache, AllowUnconditionalDelete: true}).Move(f.Context(), pairs)
+		done <- err
+	}()
+	f.expectError(f.control.WaitForFault(f.Context(), id, 1), nil)
+	interleave()
+	f.expectError(f.control.RemoveFault(f.Context(), id), nil)
+	f.expectError(<-done, nil)
+	return results
+}
+
+func TestMover(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1})
+	run := func(name string, test func(*fixture, *transfer.Mover)) {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, cluster)
+			test(f, &transfer.Mover{Client: f.cache})
+		})
+	}
+	run("refuses to overwrite a source or a result", func(f *fixture, mover *transfer.Mover) {
+		f.putObject("a", "1", "")
+		f.putObject("b", "2", "")
+		for _, pairs := range [][]transfer.Pair{f.newPairs("a", "c", "b", "c"), f.newPairs("a", "b", "b", "c"), f.newPairs("a", "a")} {
+			_, err := mover.Move(f.Context(), pairs)
+			f.expectError(err, object.ErrInvalidArgument)
+			_, err = mover.Copy(f.Context(), pairs)
+			f.expectError(err, object.ErrInvalidArgument)
+		}
+		f.expectObjects("a=1", "b=2")
+	})
+	run("writes no marker after a failed copy", func(f *fixture, mover *transfer.Mover) {
+		f.putObject("a/_SUCCESS", "", "")
+		f.putObject("a/part", "1", "")
+		f.addFault(emulator.FaultError, "CopyObject", "b/part", 0)
+		pairs := f.newPairs("a/_SUCCESS", "b/_SUCCESS", "a/part", "b/part")
+		_, err := mover.Move(f.Context(), pairs)
+		f.expectError(err, object.ErrAccessDenied)
+		_, err = mover.Copy(f.Context(), pairs)
+		f.expectError(err, object.ErrAccessDenied)
+		f.expectObjects("a/_SUCCESS=", "a/part=1")
+	})
+	run("deletes no file before its marker", func(f *fixture, mover *transfer.Mover) {
+		f.putObject("a/_SUCCESS", "", "")
+		f.putObject("a/part", "1", "")
+		f.addFault(emulator.FaultError, "DeleteObject", "a/_SUCCESS", 0)
+		_, err := mover.Move(f.Context(), f.newPairs("a/part", "b/part", "a/_SUCCESS", "b/_SUCCESS"))
+		f.expectError(err, object.ErrAccessDenied)
+		f.expectObjects("a/_SUCCESS=", "a/part=1", "b/_SUCCESS=", "b/part=1")
+	})
+	run("deletes the version that it copies", func(f *fixture, _ *transfer.Mover) {
+		f.putObject("a", "1", "")
+		f.moveAround(f.newPairs("a", "b"), "CopyObject", "b", func() { f.putObject("a", "2", "") })
+		f.expectObjects("b=2")
+	})
+	run("keeps a source that changes after its copy", func(f *fixture, _ *transfer.Mover) {
+		for _, key := range []object.Path{"a/_SUCCESS", "a/bytes", "a/metadata"} {
+			f.putObject(key, "1", "")
+		}
+		pairs := f.newPairs("a/_SUCCESS", "b/_SUCCESS", "a/bytes", "b/bytes", "a/metadata", "b/metadata")
+		results := f.moveAround(pairs, "CopyObject", "b/_SUCCESS", func() {
+			f.putObject("a/bytes", "2", "")
+			f.putObject("a/metadata", "1", "x-amz-meta-label: new\r\n")
+		})
+		f.expectObjects("a/bytes=2", "a/metadata=1", "b/_SUCCESS=1", "b/bytes=1", "b/metadata=1")
+		if !results[0].IsSourceDeleted || results[1].IsSourceDeleted || results[2].IsSourceDeleted {
+			f.Fatalf("the results are %v, %v and %v, expected only the first source to be deleted", results[0], results[1], results[2])
+		}
+	})
+	for name, content := range map[string]string{"a file": "1", "an empty file": ""} {
+		run("keeps "+name+" that is moved back before the delete", func(f *fixture, mover *transfer.Mover) {
+			f.putObject("a", content, "")
+			f.moveAround(f.newPairs("a", "b"), "DeleteObject", "a", func() {
+				_, err := mover.Move(f.Context(), f.newPairs("b", "a"))
+				f.expectError(err, nil)
+			})
+			f.expectObjects("a=" + content)
+		})
+	}
+}
+
+func TestStagesOrderMarkersAfterWhatTheyPublish(t *testing.T) {
+	paths := []object.Path{
+		"bucket/run/step-1/part", "bucket/run/step-1/_metadata", "bucket/run/step-1/_SUCCESS", "bucket/run/latest", "bucket/_SUCCESS",
+	}
+	for index := 1; index < len(paths); index++ {
+		if transfer.GetStage(paths[index-1]) >= transfer.GetStage(paths[index]) {
+			t.Errorf("the stage of %q is not below that of %q", paths[index-1], paths[index])
+		}
+	}
+}
