@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,6 +82,9 @@ type resumingBody struct {
 	path        object.Path
 	etag        object.ETag
 	offset, end int64 // the bytes that remain
+	// reservation is the first call. It holds the body's memory and connection in the scheduler until Close, because the
+	// reader keeps its buffer during a resumption, and other GETs that took the reservation could wait for that buffer.
+	reservation *call
 	// current and stream are the attempt in progress and its body.
 	current *attempt
 	stream  io.ReadCloser
@@ -109,6 +113,7 @@ func newGetRequest(options object.GetOptions) *http.Request {
 
 func (b *resumingBody) open(options object.GetOptions) (result object.GetResult, timing Timing, err error) {
 	pending := b.client.newCall(b.ctx, operationGet, scheduler.KindGet, b.path)
+	pending.IsResumption = b.reservation != nil
 	if options.Conditions.IfMatch != "" && options.Range.IsSet { // whoever knows the version asks for bytes that exist
 		pending.BodySize = max(options.Range.Length, 0)
 	}
@@ -127,6 +132,7 @@ func (b *resumingBody) open(options object.GetOptions) (result object.GetResult,
 		timing.Date = parseDate(response.Header)
 		current.response.BodySize = result.Length
 		b.current, b.stream, current.isStreaming = current, response.Body, true
+		b.reservation = cmp.Or(b.reservation, pending)
 		return nil
 	})
 	return result, timing, err
@@ -184,7 +190,7 @@ func (b *resumingBody) Read(buffer []byte) (int, error) {
 }
 
 func (b *resumingBody) resume(cause error) error {
-	_ = b.Close() // the stream has already failed
+	_ = b.closeStream() // the stream has already failed
 	b.failureCount++
 	if !b.client.canRetry(b.ctx, b.current, b.failureCount) {
 		return object.ErrUnavailable.Withf("store: GET body ended at offset %d, expected %d: %v", b.offset, b.end, cause)
@@ -203,6 +209,11 @@ func (b *resumingBody) resume(cause error) error {
 
 func (b *resumingBody) Close() error {
 	b.err = http.ErrBodyReadAfterClose
-	defer b.current.finish()
+	defer b.reservation.release()
+	return b.closeStream()
+}
+
+func (b *resumingBody) closeStream() error {
+	defer b.current.cancel(nil)
 	return b.stream.Close()
 }

@@ -59,6 +59,7 @@ func (s *Scheduler) getGate(r *Request) *gate {
 		return &r.prefixLimit.gate
 	case r.stage == stageSharedRate && r.usesSharedLimit():
 		return &r.sharedLimit.gate
+	case r.IsResumption:
 	case r.stage == stageQuota && r.Kind == KindTransfer:
 		return &s.transfers.gate
 	case r.stage == stageQuota && r.Kind == KindGet && s.memory.bufferSize > 0:
@@ -177,7 +178,11 @@ func (s *Scheduler) selectRequest(g *gate) *Request {
 		g.getDelay(s.now) > agingDelay && oldest.Demand.Class == ClassForeground {
 		return oldest
 	}
-	next, newest := g.flows.getFirst(), g.arrivals.Back().Value.(*Request)
+	flows := &g.flows
+	if g == &s.memory.gate {
+		flows = s.memory.selectAccessKey()
+	}
+	next, newest := flows.getFirst(), g.arrivals.Back().Value.(*Request)
 	switch delay := s.now.Sub(next.submittedAt); {
 	case !next.Demand.isOneClient() || newest.Demand.Class != ClassForeground:
 	case g.isOverloaded && delay > maxFIFODelay:

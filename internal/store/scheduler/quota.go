@@ -1,21 +1,22 @@
 package scheduler
 
+import (
+	"cmp"
+	"slices"
+)
+
 // quota is a resource of which requests hold different amounts until they are released. The last one to pass can
 // exceed the limit, so that no request is too large.
 type quota struct {
 	gate
 	used     int64
 	getLimit func() int64
-	// getShare returns the amount that r needs, and the field that records what it holds.
-	getShare func(r *Request) (amount int64, held *int64)
 }
 
 func (q *quota) isAvailable(*Scheduler) bool { return q.used < q.getLimit() }
 
-func (q *quota) acquire(r *Request) {
-	amount, held := q.getShare(r)
-	q.resize(held, amount)
-}
+// acquire takes one transfer. bodyMemory has its own.
+func (q *quota) acquire(r *Request) { q.resize(&r.heldTransfers, 1) }
 
 func (q *quota) resize(held *int64, amount int64) { q.used, *held = q.used-*held+amount, amount }
 
@@ -26,19 +27,39 @@ type bodyMemory struct {
 	limit, bufferSize int64
 	// meanSize is the smoothed need of the bodies whose size was not known.
 	meanSize int64
+	// usedByKey has the access keys that hold memory.
+	usedByKey map[string]int64
 }
 
 func (s *Scheduler) initializeQuotas() {
-	s.transfers.resource, s.memory.resource = &s.transfers, &s.memory.quota
+	s.transfers.resource, s.memory.resource = &s.transfers, &s.memory
 	s.transfers.getLimit = func() int64 { return int64(s.concurrency.connectionLimit / 2) }
-	s.transfers.getShare = func(r *Request) (int64, *int64) { return 1, &r.heldTransfers }
 	s.memory.getLimit = func() int64 { return s.memory.limit }
-	s.memory.getShare = func(r *Request) (int64, *int64) {
-		if r.BodySize == 0 {
-			return s.memory.meanSize, &r.heldBytes
-		}
-		return min(r.BodySize, s.memory.bufferSize), &r.heldBytes
+	s.memory.usedByKey = map[string]int64{}
+}
+
+func (m *bodyMemory) acquire(r *Request) {
+	r.chargedKeyID = r.Demand.AccessKeyID
+	m.setShare(r, min(cmp.Or(r.BodySize, m.meanSize), m.bufferSize))
+}
+
+func (m *bodyMemory) setShare(r *Request, byteCount int64) {
+	if byteCount == r.heldBytes {
+		return
 	}
+	m.usedByKey[r.chargedKeyID] += byteCount - r.heldBytes
+	if m.usedByKey[r.chargedKeyID] == 0 {
+		delete(m.usedByKey, r.chargedKeyID)
+	}
+	m.resize(&r.heldBytes, byteCount)
+}
+
+// selectAccessKey returns the flow of the waiting access key that holds the least memory. Equal turns would not be
+// fair: a large body keeps its buffer hundreds of times as long as a small one, and its size is seldom known in advance.
+func (m *bodyMemory) selectAccessKey() *flow {
+	return slices.MinFunc(m.flows.children, func(a, b *flow) int {
+		return cmp.Or(cmp.Compare(m.usedByKey[a.name], m.usedByKey[b.name]), cmp.Compare(a.tag, b.tag))
+	})
 }
 
 // LimitBodyMemory makes each GET reserve the size of its body, up to bufferSize, out of limit before it is sent.
@@ -54,5 +75,5 @@ func (m *bodyMemory) recordBodySize(r *Request, size int64) {
 	if r.BodySize == 0 {
 		m.meanSize += (size - m.meanSize) / latencySmoothing
 	}
-	m.resize(&r.heldBytes, size)
+	m.setShare(r, size)
 }

@@ -67,6 +67,9 @@ type Request struct {
 	Kind Kind
 	// BodySize is the size of a GET's response body, or 0 if it is not known.
 	BodySize int64
+	// IsResumption means that a GET continues the body of a request which is not yet released. It uses that request's
+	// memory and connection, and waits only for the rates.
+	IsResumption bool
 	// Demand is changed only by Scheduler.SetDemand once the request has been submitted.
 	Demand Demand
 	// OnAdmit is called once per submission, possibly within Submit. It must not block or call the Scheduler.
@@ -85,6 +88,8 @@ type Request struct {
 	isBurst, isProbe, isCancelled bool
 	holdsConnection, isAwaiting   bool
 	heldTransfers, heldBytes      int64
+	// chargedKeyID is the access key that heldBytes counts for.
+	chargedKeyID string
 }
 
 // ErrCancelled is the error of a request that was cancelled before it was sent.
@@ -291,6 +296,9 @@ func (s *Scheduler) RecordResponse(r *Request, response Response) (shouldCloseId
 	if response.Outcome == OutcomeThrottled {
 		s.recordThrottle(r)
 	}
+	if r.IsResumption {
+		return false
+	}
 	if response.Outcome == OutcomeAnswered && r.Kind == KindGet {
 		s.memory.recordBodySize(r, response.BodySize)
 	}
@@ -313,7 +321,7 @@ func (s *Scheduler) releaseResources(r *Request) {
 	releaseUnit(&r.isAwaiting, &s.concurrency.awaitingCount)
 	releaseUnit(&r.holdsConnection, &s.concurrency.connectionCount)
 	s.transfers.resize(&r.heldTransfers, 0)
-	s.memory.resize(&r.heldBytes, 0)
+	s.memory.setShare(r, 0)
 }
 
 func releaseUnit(isHeld *bool, count *int) {
