@@ -1,11 +1,18 @@
 package e2e
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"testing"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/must"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
+	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
@@ -14,16 +21,36 @@ func newOutdatedVersionCases(t *testing.T, cluster *localcluster.Cluster) (cases
 	for name, endpoint := range map[string]string{"Worker": cluster.Workers[0].S3Endpoint, "Gateway": "http://" + clustertest.StartGateway(t, cluster)} {
 		addCase := func(caseName string, check func(f *fixture, client storetest.Session)) {
 			cases = append(cases, testCase{"Outdated/" + name + "/" + caseName, func(f *fixture) {
-				client := f.workers[0]
-				client.Name, client.Backend = name, storetest.Dial(f.T, endpoint, cluster.AccessKeyID, cluster.Secret)
-				check(f, client)
+				check(f, dialAsClient(f, name, endpoint))
 			}})
 		}
 		addCase("RangesDoNotMix", checkRangesDoNotMix)
 		addCase("MoveKeepsUnreadVersion", checkMoveKeepsUnreadVersion)
+		addCase("PartCopyOfOutdatedVersion", checkPartCopyOfOutdatedVersion)
+		addCase("PartCopyWithOutdatedMetadata", checkPartCopyWithOutdatedMetadata)
+		addCase("PartCopyWithListedSize", checkPartCopyWithListedSize)
+		addCase("RejectedCopySyncsSource", checkRejectedCopySyncsSource)
+		addCase("OtherRequestsKeepTheRecord", checkOtherRequestsKeepTheRecord)
+		addCase("DeleteAfterNotModified", checkDeleteAfterNotModified)
+		addCase("DeleteAfterCachedAbsence", checkDeleteAfterCachedAbsence)
+		addCase("DeleteIsNoLookup", checkDeleteIsNoLookup)
 		addCase("WriteThroughRefusesNothing", checkWriteThroughRefusesNothing)
 	}
 	return cases
+}
+
+// dialAsClient returns a session whose requests all have the User-Agent name. The store client sends two by itself.
+func dialAsClient(f *fixture, name, endpoint string) storetest.Session {
+	proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(endpoint)))
+	proxy.Transport = new(http.Transport)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request.Header.Set("User-Agent", name)
+		proxy.ServeHTTP(writer, request)
+	}))
+	f.T.Cleanup(server.Close)
+	client := f.workers[0]
+	client.Name, client.Backend = name, storetest.Dial(f.T, server.URL, f.cluster.AccessKeyID, f.cluster.Secret)
+	return client
 }
 
 // tryReadByte returns the ETag of the version that a ranged GET at offset shows.
@@ -71,4 +98,114 @@ func checkWriteThroughRefusesNothing(f *fixture, client storetest.Session) {
 		client.Delete(key)
 		f.store.ExpectAbsent(key)
 	}
+}
+
+// tryCopyStart copies the first length bytes of source to "copy" in a multipart upload.
+func tryCopyStart(f *fixture, client storetest.Session, source string, length int64, conditions object.ReadConditions) (err error) {
+	upload, part := object.Upload{Path: client.Path("copy")}, object.Part{Number: 1}
+	upload.ID, err = client.Backend.CreateUpload(f.ctx, upload.Path, "")
+	f.check(err)
+	part.Fingerprint, err = client.Backend.UploadPartCopy(f.ctx, upload, part.Number, object.CopySource{
+		Path: client.Path(source), Conditions: conditions, Range: object.Range{IsSet: true, Length: length},
+	})
+	if err == nil {
+		_, err = client.Backend.CompleteUpload(f.ctx, upload, []object.Part{part}, unconditional)
+	}
+	return err
+}
+
+// checkPartCopyOfOutdatedVersion moves a file as s3fs, s3cmd and rclone do.
+func checkPartCopyOfOutdatedVersion(f *fixture, client storetest.Session) {
+	f.addCachedFiles()
+	content := generateContent(1, 150)
+	f.store.Put("d/0", content)
+	err := tryCopyStart(f, client, "d/0", client.Head("d/0").Size, object.ReadConditions{})
+	client.ExpectError("a copy with an outdated size", err, object.ErrPreconditionFailed)
+	f.store.ExpectAbsent("copy")
+	f.check(tryCopyStart(f, client, "d/0", client.Head("d/0").Size, object.ReadConditions{}))
+	client.Delete("d/0")
+	f.store.ExpectContent("copy", content)
+}
+
+// checkPartCopyWithOutdatedMetadata copies a file as the AWS CLI does.
+func checkPartCopyWithOutdatedMetadata(f *fixture, client storetest.Session) {
+	f.store.Put("d/0", "content")
+	time.Sleep(3 * time.Second) // The cache does not keep the attributes of a version that is under 2 s old.
+	f.native.Head("d/0")
+	f.store.PutWithAttributes("d/0", "content", "x-amz-meta-label: new\r\n")
+	shown := client.Head("d/0")
+	conditions := object.ReadConditions{IfMatch: shown.ETag.Quoted()}
+	client.ExpectError("a copy with outdated metadata", tryCopyStart(f, client, "d/0", shown.Size, conditions), object.ErrPreconditionFailed)
+	if label := client.Head("d/0").Attributes.Get("x-amz-meta-label"); label != "new" {
+		f.T.Fatalf("the label after the refusal is %q, expected \"new\"", label)
+	}
+	f.check(tryCopyStart(f, client, "d/0", shown.Size, conditions))
+}
+
+// checkPartCopyWithListedSize copies a file as a recursive move does.
+func checkPartCopyWithListedSize(f *fixture, client storetest.Session) {
+	f.addDataset("prefix=d/,count=1,size=100")
+	listedSize := client.List(client.NewListRequest("d/", "/"))[0].Size
+	f.store.Put("d/0", generateContent(1, 150))
+	client.ExpectError("a copy with an outdated size", tryCopyStart(f, client, "d/0", listedSize, object.ReadConditions{}), object.ErrPreconditionFailed)
+	f.store.ExpectAbsent("copy")
+	f.check(tryCopyStart(f, client, "d/0", client.List(client.NewListRequest("d/", "/"))[0].Size, object.ReadConditions{}))
+	f.native.Put("d/0", "written through")
+	f.check(tryCopyStart(f, client, "d/0", 7, object.ReadConditions{}))
+	f.store.ExpectContent("copy", "written")
+}
+
+func checkRejectedCopySyncsSource(f *fixture, client storetest.Session) {
+	cached := f.addCachedFiles().Fingerprint(0)
+	current := f.store.Put("d/0", generateContent(1, 150))
+	source := object.CopySource{Path: client.Path("d/0"), Conditions: object.ReadConditions{IfMatch: cached.ETag.Quoted()}}
+	_, err := client.Backend.Copy(f.ctx, client.Path("copy"), source, object.CopyOptions{})
+	client.ExpectError("a copy of the cached version", err, object.ErrPreconditionFailed)
+	f.expectVersion("d/0", current)
+}
+
+func checkOtherRequestsKeepTheRecord(f *fixture, client storetest.Session) {
+	previous := f.addCachedFiles().Fingerprint(0).ETag
+	f.store.Put("d/0", generateContent(1, 100))
+	expectByteOfVersion(client, "d/0", 0, previous)
+	_, err := client.Backend.Copy(f.ctx, client.Path("copy"), object.CopySource{Path: client.Path("d/0")}, object.CopyOptions{})
+	f.check(err)
+	_, err = client.TryPut("d/0", "rejected", object.WriteConditions{IfNoneMatch: "*"})
+	client.ExpectError("a PUT of an existing key", err, object.ErrPreconditionFailed)
+	_, err = tryReadByte(client, "d/0", 1)
+	client.ExpectError("the range after an outdated one", err, object.ErrPreconditionFailed)
+}
+
+func checkDeleteAfterNotModified(f *fixture, client storetest.Session) {
+	previous := f.addDataset("prefix=d/,count=1,size=100").Fingerprint(0).ETag
+	f.native.Head("d/0")
+	_, _, err := f.native.TryGet("d/0", object.GetOptions{})
+	f.check(err)
+	f.store.Put("d/0", "unread")
+	_, _, err = client.TryGet("d/0", object.GetOptions{Conditions: object.ReadConditions{IfNoneMatch: previous.Quoted()}})
+	client.ExpectError("a conditional GET", err, object.ErrNotModified)
+	client.ExpectError("DELETE after an outdated 304", client.TryDelete("d/0", unconditional), object.ErrPreconditionFailed)
+	f.store.ExpectContent("d/0", "unread")
+}
+
+func checkDeleteAfterCachedAbsence(f *fixture, client storetest.Session) {
+	d := f.addCachedFiles()
+	f.store.Put("d/0", "unread")
+	expectObject(client, d, 0)
+	f.syncPath("d/0")
+	fault := f.inject(emulator.Fault{Kind: emulator.FaultError, Status: 404, Code: "NoSuchKey"}, "HeadObject", "GetObject")
+	f.native.ExpectAbsent("d/0") // as between a direct DELETE and a direct PUT
+	fault.Remove()
+	client.ExpectError("DELETE after an outdated GET", client.TryDelete("d/0", unconditional), object.ErrPreconditionFailed)
+	f.store.ExpectContent("d/0", "unread")
+}
+
+func checkDeleteIsNoLookup(f *fixture, client storetest.Session) {
+	f.native.Put("d/0", "first")
+	client.ExpectContent("d/0", "first")
+	f.native.Delete("d/0")
+	client.Delete("d/0")
+	client.ExpectNames(client.NewListRequest("d/", "/"))
+	f.store.Put("d/0", "second")
+	client.ExpectContent("d/0", "second")
 }

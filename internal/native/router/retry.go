@@ -105,6 +105,12 @@ func (r *Router) callOwner(ctx context.Context, hash uint64, call func(worker *t
 	}
 }
 
+// CallOwner runs an idempotent call on the owner of path until it gets an answer, or on another worker while the owner is
+// unreachable. remote is nil for the local worker.
+func (r *Router) CallOwner(ctx context.Context, path object.Path, call func(remote *native.Remote) error) error {
+	return r.callOwner(ctx, path.Hash(), func(worker *target) error { return call(worker.remote) })
+}
+
 // callAny runs a call that any worker serves. It starts at the owner of hash, or at the local worker if isLocalFirst,
 // and moves to the next member after each attempt that is proven not applied. rewind, if it is not nil, prepares
 // another attempt and reports whether one is possible.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
 
@@ -71,9 +72,21 @@ func (r *Router) Put(ctx context.Context, path object.Path, body object.Body, op
 func (r *Router) Copy(
 	ctx context.Context, path object.Path, source object.CopySource, options object.CopyOptions,
 ) (object.Fingerprint, error) {
-	return callOnPath(ctx, r, path, nil, func(service native.Service) (object.Fingerprint, error) {
+	version, err := callOnPath(ctx, r, path, nil, func(service native.Service) (object.Fingerprint, error) {
 		return service.Copy(ctx, path, source, options)
 	})
+	return version, r.syncRejectedSource(ctx, &source, err)
+}
+
+// syncRejectedSource returns the error of a copy. If that shows that the source has changed, it first syncs the source,
+// so that the client's next attempt does not start from the same cached version.
+func (r *Router) syncRejectedSource(ctx context.Context, source *object.CopySource, err error) error {
+	if errors.Is(err, object.ErrNotFound) || errors.Is(err, object.ErrPreconditionFailed) && source.Conditions != (object.ReadConditions{}) {
+		if syncErr := r.Sync(ctx, source.Path); syncErr != nil {
+			return object.ErrUnavailable.Withf("the store rejected the copy, and its source could not be synced: %v", syncErr)
+		}
+	}
+	return err
 }
 
 // Delete implements object.Writer.
@@ -102,9 +115,10 @@ func (r *Router) UploadPart(ctx context.Context, upload object.Upload, partNumbe
 func (r *Router) UploadPartCopy(
 	ctx context.Context, upload object.Upload, partNumber int, source object.CopySource,
 ) (object.Fingerprint, error) {
-	return callAnywhere(ctx, r, nil, func(service native.Service) (object.Fingerprint, error) {
+	version, err := callAnywhere(ctx, r, nil, func(service native.Service) (object.Fingerprint, error) {
 		return service.UploadPartCopy(ctx, upload, partNumber, source)
 	})
+	return version, r.syncRejectedSource(ctx, &source, err)
 }
 
 // CompleteUpload implements object.Writer.

@@ -9,17 +9,14 @@ package readguard
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/system/recentmap"
 )
-
-// maxDeleteAttempts covers a delete that finds the cached version, and then the store's.
-const maxDeleteAttempts = 2
 
 // ErrObjectChanged has status 412, which no S3 SDK retries.
 var ErrObjectChanged = &object.Error{
@@ -29,23 +26,31 @@ var ErrObjectChanged = &object.Error{
 
 // Cluster is the cache behind an endpoint.
 type Cluster interface {
-	Stat(ctx context.Context, path object.Path) (object.Fingerprint, error)
+	// HeadInStore returns the store's version of path, or the zero value if it is absent. It is no client's lookup.
+	HeadInStore(ctx context.Context, path object.Path) (object.Info, error)
+	ListParts(ctx context.Context, upload object.Upload) ([]object.Part, error)
 	Sync(ctx context.Context, path object.Path) error
 	Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error
 	// WasReplaced reports whether, within maxAge, a write through the cache replaced a version of path whose
 	// object.HashVersion is one of versionHashes.
 	WasReplaced(ctx context.Context, path object.Path, maxAge time.Duration, versionHashes ...uint64) bool
+	// WasWritten reports whether a write through the cache is known to have created the version.
+	WasWritten(ctx context.Context, path object.Path, etag object.ETag) bool
 }
 
 // Guard is safe for concurrent use. A nil Guard admits every read.
 type Guard struct {
 	cluster Cluster
 	table   table
+	uploads uploadTable
 }
 
 // New returns a Guard whose records take memoryLimit bytes.
 func New(cluster Cluster, memoryLimit int64) *Guard {
-	return &Guard{cluster: cluster, table: newTable(memoryLimit)}
+	return &Guard{
+		cluster: cluster, table: newTable(memoryLimit),
+		uploads: uploadTable{parts: recentmap.New[uint64, copiedPart](recentUploadCount)},
+	}
 }
 
 // Request says who asks for which path, and when.
@@ -53,8 +58,8 @@ type Request struct {
 	// ClientHash is the result of HashClient.
 	ClientHash uint64
 	Path       object.Path
-	// ConnectedAt is when the request's connection was accepted.
-	ConnectedAt, Now time.Time
+	// ConnectedAt is when the request's connection was accepted, and ReceivedAt when the request arrived.
+	ConnectedAt, ReceivedAt, Now time.Time
 }
 
 // HashClient identifies a client as closely as S3 permits. Only the first product of userAgent counts, because SDKs
@@ -124,7 +129,7 @@ func (g *Guard) tryAdmit(
 	if r.splitAt != 0 && response.Kind == Head && s.find(key|olderConnectionsBit, request).refusedHash == versionHash {
 		r.splitAt = 0
 	}
-	r.noteResponse(response, now)
+	r.noteResponse(request, response)
 	s.store(key, &r)
 	return r, true
 }
@@ -134,89 +139,41 @@ func (g *Guard) Finish(request *Request, response *Response, isComplete bool) {
 	if g == nil || !response.canBeCut() {
 		return
 	}
-	s, key := g.table.lockSet(request)
-	defer s.mutex.Unlock()
-	key, r := s.findForConnection(key, request)
-	if r.versionHash == object.HashVersion(request.Path, response.Version.ETag) {
-		r.noteEnd(isComplete, toTimestamp(time.Now()))
-		s.store(key, &r)
-	}
+	g.table.update(request, func(r record) record {
+		if r.versionHash == object.HashVersion(request.Path, response.Version.ETag) {
+			r.noteEnd(isComplete, toTimestamp(time.Now()))
+		}
+		return r
+	})
 }
 
-// Forget ends the client's read of the path, because the client has replaced or copied the store's version.
+// Forget ends the client's read of the path, because the client has replaced or deleted the store's version.
 func (g *Guard) Forget(request *Request) {
-	if g == nil {
-		return
-	}
-	s, key := g.table.lockSet(request)
-	defer s.mutex.Unlock()
-	if key, r := s.findForConnection(key, request); r.shownAt != 0 {
-		s.store(key, &record{})
+	if g != nil {
+		g.table.update(request, func(record) record { return record{} })
 	}
 }
 
-// Delete deletes the path, or returns ErrObjectChanged if the client has only been shown an outdated version.
-func (g *Guard) Delete(ctx context.Context, request *Request) error {
-	s, key := g.table.lockSet(request)
-	_, shown := s.findForConnection(key, request)
-	s.mutex.Unlock()
-	err := g.deleteUnlessOutdated(ctx, request, &shown)
-	if err == nil {
-		g.Forget(request)
+// checkCurrent returns ErrObjectChanged if current, the store's version, can have replaced shown before that was shown.
+func (g *Guard) checkCurrent(ctx context.Context, request *Request, shown *record, current *object.Info) error {
+	versionHash := object.HashVersion(request.Path, current.ETag)
+	isShown := versionHash == shown.versionHash && hashAttributes(current.Attributes) == shown.attributesHash
+	if isShown || shown.shownAt == 0 || !current.Exists() || !mayFollowWrite(shown.shownAt, &current.Fingerprint) {
+		return nil
 	}
-	return err
-}
-
-// refuseDelete lets the client repeat the delete, unless a HEAD makes it mistake its outdated copy for current.
-func (g *Guard) refuseDelete(request *Request, shown *record, current *object.Fingerprint) error {
-	var next record
-	if now := toTimestamp(request.Now); current.Size == shown.size {
-		versionHash := object.HashVersion(request.Path, current.ETag)
-		next = record{versionHash: versionHash, size: current.Size, shownAt: now, refusedAt: now, resemblesCopy: true}
+	// The client's next attempt must find current. The sync also updates an outdated ring.
+	if err := g.cluster.Sync(ctx, request.Path); err != nil {
+		return err
 	}
-	s, key := g.table.lockSet(request)
-	defer s.mutex.Unlock()
-	key, _ = s.findForConnection(key, request)
-	s.store(key, &next)
+	if g.wasReplacedThroughCache(ctx, request, shown, versionHash) {
+		return nil
+	}
 	return ErrObjectChanged
-}
-
-func (g *Guard) deleteUnlessOutdated(ctx context.Context, request *Request, shown *record) error {
-	if shown.resemblesCopy && shown.hasSize && toTimestamp(request.Now) < shown.refusedAt+timestamp(retention) {
-		return ErrObjectChanged
-	}
-	for attempt := 0; shown.shownAt != 0 && attempt < maxDeleteAttempts; attempt++ {
-		current, err := g.cluster.Stat(ctx, request.Path)
-		if errors.Is(err, object.ErrNotFound) {
-			break
-		} else if err != nil {
-			return err
-		}
-		if versionHash := object.HashVersion(request.Path, current.ETag); versionHash != shown.versionHash {
-			if mayFollowWrite(shown.shownAt, &current) && !g.wasReplacedThroughCache(ctx, request, shown, versionHash) {
-				return g.refuseDelete(request, shown, &current)
-			}
-			break
-		}
-		err = g.cluster.Delete(ctx, request.Path, object.WriteConditions{IfMatch: current.ETag.Quoted()})
-		switch {
-		case errors.Is(err, object.ErrPreconditionFailed): // The rejection has synced the path.
-		case errors.Is(err, object.ErrNotImplemented): // The store has no conditional delete.
-			if err := g.cluster.Sync(ctx, request.Path); err != nil {
-				return err
-			}
-		case errors.Is(err, object.ErrNotFound):
-			return nil
-		default:
-			return err
-		}
-	}
-	return g.cluster.Delete(ctx, request.Path, object.WriteConditions{})
 }
 
 // wasReplacedThroughCache reports whether the switch was immediate, as it is on the store. It asks about both versions,
 // because concurrent responses can be admitted in either order.
 func (g *Guard) wasReplacedThroughCache(ctx context.Context, request *Request, shown *record, versionHash uint64) bool {
-	return g.cluster.WasReplaced(ctx, request.Path, time.Since(time.Unix(0, int64(shown.shownAt))), shown.versionHash,
+	return g.cluster.WasReplaced(ctx, request.Path, time.Since(time.Unix(0, int64(shown.requestedAt))), shown.versionHash,
 		versionHash)
 }

@@ -17,13 +17,23 @@ const testPath object.Path = "bucket/file"
 
 // fakeCluster caches one path.
 type fakeCluster struct {
-	stored, cached    object.Fingerprint
-	replacedHashes    []uint64
+	stored, cached    object.Info
+	written           object.ETag
+	parts             []object.Part
+	replacedAt        map[uint64]time.Time
 	ignoresConditions bool
 }
 
-func (c *fakeCluster) Stat(context.Context, object.Path) (object.Fingerprint, error) {
-	return c.cached, nil
+func (c *fakeCluster) HeadInStore(context.Context, object.Path) (object.Info, error) {
+	return c.stored, nil
+}
+
+func (c *fakeCluster) ListParts(context.Context, object.Upload) ([]object.Part, error) {
+	return c.parts, nil
+}
+
+func (c *fakeCluster) WasWritten(_ context.Context, _ object.Path, etag object.ETag) bool {
+	return etag == c.written
 }
 
 func (c *fakeCluster) Sync(context.Context, object.Path) error {
@@ -39,12 +49,12 @@ func (c *fakeCluster) Delete(_ context.Context, _ object.Path, conditions object
 		c.cached = c.stored
 		return object.ErrPreconditionFailed
 	}
-	c.stored, c.cached = object.Fingerprint{}, object.Fingerprint{}
+	c.stored, c.cached = object.Info{}, object.Info{}
 	return nil
 }
 
-func (c *fakeCluster) WasReplaced(_ context.Context, _ object.Path, _ time.Duration, versionHashes ...uint64) bool {
-	return slices.ContainsFunc(versionHashes, func(hash uint64) bool { return slices.Contains(c.replacedHashes, hash) })
+func (c *fakeCluster) WasReplaced(_ context.Context, _ object.Path, maxAge time.Duration, versionHashes ...uint64) bool {
+	return slices.ContainsFunc(versionHashes, func(hash uint64) bool { return time.Since(c.replacedAt[hash]) <= maxAge })
 }
 
 // script runs steps that are separated by commas. Sizes and offsets are in MiB. A step that ends in "!" must be refused.
@@ -53,22 +63,48 @@ type script struct {
 	guard       *Guard
 	request     Request
 	connections map[string]time.Time
+	unfinished  Response
 }
 
 func (s *script) runStep(ctx context.Context, step string) error {
 	time.Sleep(time.Millisecond)
-	s.request.Now = time.Now()
+	s.request.ReceivedAt, s.request.Now = time.Now(), time.Now()
 	verb, arguments, _ := strings.Cut(step, " ")
 	var first, second int64
 	_, _ = fmt.Sscan(arguments, &first, &second) // Most verbs have fewer numbers.
-	response := Response{Kind: Ranged, Version: s.cached, Range: object.Range{IsSet: true, Offset: first << 20, Length: second << 20}}
+	response := Response{Kind: Ranged, Version: s.cached.Fingerprint, Attributes: s.cached.Attributes}
+	response.Range = object.Range{IsSet: true, Offset: first << 20, Length: second << 20}
 	switch verb {
 	case "direct", "through":
 		previous := s.stored
-		s.stored = object.Fingerprint{ETag: object.ParseETag(time.Now().String()), Size: first << 20, LastModified: time.Now().Unix()}
+		s.stored.Fingerprint = object.Fingerprint{ETag: object.ParseETag(time.Now().String()), Size: first << 20, LastModified: time.Now().Unix()}
 		if verb == "through" {
-			s.cached, s.replacedHashes = s.stored, append(s.replacedHashes, object.HashVersion(testPath, previous.ETag))
+			s.cached, s.written, s.replacedAt[object.HashVersion(testPath, previous.ETag)] = s.stored, s.stored.ETag, time.Now()
 		}
+		return nil
+	case "attribute":
+		s.stored.Attributes = object.Attributes(arguments + ": value\r\n")
+		return nil
+	case "copy":
+		err := s.guard.AdmitCopy(ctx, &s.request, &object.CopyOptions{ReplaceAttributes: arguments == "replace"})
+		if err == nil {
+			s.guard.FinishCopy(&s.request)
+		}
+		return err
+	case "part", "conditional-part", "foreign-part":
+		s.parts = append(s.parts, object.Part{Number: len(s.parts) + 1, Fingerprint: object.Fingerprint{Size: second << 20}})
+		part := PartCopy{Number: len(s.parts), Source: object.CopySource{Path: testPath, Range: response.Range}}
+		if verb == "foreign-part" { // through another endpoint
+			return nil
+		}
+		if verb == "conditional-part" {
+			part.Source.Conditions.IfMatch = s.stored.ETag.Quoted()
+		}
+		return s.guard.AdmitPartCopy(ctx, &s.request, &part)
+	case "complete":
+		return s.guard.AdmitCompletion(ctx, object.Upload{}, s.parts)
+	case "finish":
+		s.guard.Finish(&s.request, &s.unfinished, true)
 		return nil
 	case "discover":
 		return s.Sync(ctx, testPath)
@@ -94,18 +130,19 @@ func (s *script) runStep(ctx context.Context, step string) error {
 		s.guard.Forget(&s.request)
 		return nil
 	case "head":
-		return s.guard.Admit(ctx, &s.request, &Response{Kind: Head, Version: s.cached})
+		response.Kind = Head
+		return s.guard.Admit(ctx, &s.request, &response)
 	case "get":
 		response.Kind, response.Range = Independent, object.Range{}
 	case "conditional":
 		response.Kind = Independent
-	case "range", "cut":
+	case "range", "cut", "start":
 	default:
 		panic("unknown verb " + verb)
 	}
 	_, response.Length, _ = response.Range.Resolve(s.cached.Size)
 	err := s.guard.Admit(ctx, &s.request, &response)
-	if err == nil {
+	if s.unfinished = response; err == nil && verb != "start" {
 		s.guard.Finish(&s.request, &response, verb != "cut")
 	}
 	return err
@@ -116,7 +153,7 @@ func runScripts(t *testing.T, ignoresConditions bool, scripts map[string]string)
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := &script{request: Request{Path: testPath}, connections: map[string]time.Time{}}
-				s.guard, s.ignoresConditions = New(s, 0), ignoresConditions
+				s.guard, s.ignoresConditions, s.replacedAt = New(s, 0), ignoresConditions, map[uint64]time.Time{}
 				for index, step := range strings.Split("client a, connection 1, through 10, sleep 60, "+steps, ", ") {
 					var expected error
 					if strings.HasSuffix(step, "!") {
@@ -134,48 +171,77 @@ func runScripts(t *testing.T, ignoresConditions bool, scripts map[string]string)
 func TestReads(t *testing.T) {
 	const outdated = "direct 10, sleep 5, head, range 9 1, discover, "
 	runScripts(t, false, map[string]string{
-		"a retried range is refused again":   outdated + "range 2 1!, connection 2, range 2 1!, range 3 1!",
-		"a HEAD starts over":                 outdated + "range 2 1!, head, range 2 1",
-		"on every connection":                outdated + "range 2 1!, connection 2, head, connection 1, range 2 1",
-		"a whole GET starts over":            outdated + "get, range 2 1",
-		"a range of all bytes starts over":   outdated + "range 0 50",
-		"the first range starts over":        outdated + "range 2 1!, range 9 1, range 2 1",
-		"a moved footer starts over":         "direct 12, range 9 1, discover, range 2 1!, range 11 1, range 2 1",
-		"a repeated range is not refused":    "direct 12, range 0 1, discover, range 0 1",
-		"parts after a HEAD have no order":   "range 0 1, direct 10, head, range 1 1, discover, range 0 1!",
-		"refusals end":                       outdated + "range 2 1!, sleep 4, range 3 1!, sleep 1, range 3 1",
-		"a condition selects the version":    outdated + "conditional 2 1",
-		"another client is not refused":      outdated + "client b, range 2 1, client a feature/x, range 2 1!",
-		"another process is not refused":     outdated + "connection 2, head, range 2 1, connection 1, range 2 1!, head, range 2 1",
-		"the other process is guarded too":   outdated + "connection 2, head, " + outdated + "range 2 1!",
-		"a range past the new end":           "direct 2, range 0 1, discover, range 5 1!",
-		"an outdated size":                   "direct 12, head, discover, range 0 10!, head, range 0 12",
-		"an unchanged size":                  "direct 10, head, discover, range 2 1",
-		"the retry of a cut body":            "direct 5, cut 0 50, discover, range 0 50!, range 0 50",
-		"a finished read":                    "direct 12, head, get, discover, range 2 1",
-		"ranges from before the write":       "range 9 1, sleep 5, direct 10, discover, range 2 1",
-		"a write during the read":            "range 9 1, direct 10, discover, range 2 1!",
-		"a write through the cache":          "head, range 9 1, through 12, range 2 1",
-		"a long pause":                       outdated + "sleep 800, range 2 1!",
-		"a pause that exceeds the retention": outdated + "sleep 901, range 2 1",
+		"a retried range is refused again":        outdated + "range 2 1!, connection 2, range 2 1!, range 3 1!",
+		"a HEAD starts over":                      outdated + "range 2 1!, head, range 2 1",
+		"on every connection":                     outdated + "range 2 1!, connection 2, head, connection 1, range 2 1",
+		"a whole GET starts over":                 outdated + "get, range 2 1",
+		"a range of all bytes starts over":        outdated + "range 0 50",
+		"the first range starts over":             outdated + "range 2 1!, range 9 1, range 2 1",
+		"a moved footer starts over":              "direct 12, range 9 1, discover, range 2 1!, range 11 1, range 2 1",
+		"a repeated range is not refused":         "direct 12, range 0 1, discover, range 0 1",
+		"parts after a HEAD have no order":        "range 0 1, direct 10, head, range 1 1, discover, range 0 1!",
+		"refusals end":                            outdated + "range 2 1!, sleep 4, range 3 1!, sleep 1, range 3 1",
+		"a condition selects the version":         outdated + "conditional 2 1",
+		"another client is not refused":           outdated + "client b, range 2 1, client a feature/x, range 2 1!",
+		"another process is not refused":          outdated + "connection 2, head, range 2 1, connection 1, range 2 1!, head, range 2 1",
+		"the other process is guarded too":        outdated + "connection 2, head, " + outdated + "range 2 1!",
+		"a range past the new end":                "direct 2, range 0 1, discover, range 5 1!",
+		"an outdated size":                        "direct 12, head, discover, range 0 10!, head, range 0 12",
+		"an unchanged size":                       "direct 10, head, discover, range 2 1",
+		"the retry of a cut body":                 "direct 5, cut 0 50, discover, range 0 50!, range 0 50",
+		"a finished read":                         "direct 12, head, get, discover, range 2 1",
+		"ranges from before the write":            "range 9 1, sleep 5, direct 10, discover, range 2 1",
+		"a write during the read":                 "range 9 1, direct 10, discover, range 2 1!",
+		"a write through the cache":               "head, range 9 1, through 12, range 2 1",
+		"a write through the cache during a body": "start 0 9, through 10, sleep 3, finish, range 9 1",
+		"a longer range that ends with the file":  outdated + "range 4 6!, range 4 6!",
+		"a tail after a shorter tail":             "direct 10, range 9 1, discover, range 4 6!",
+		"a longer range at the same offset":       "direct 10, range 0 1, discover, range 0 5!",
+		"a copy between two ranges":               "direct 10, range 0 1, copy, discover, range 1 1!",
+		"a long pause":                            outdated + "sleep 800, range 2 1!",
+		"a pause that exceeds the retention":      outdated + "sleep 901, range 2 1",
 	})
 }
 
 func TestDeletes(t *testing.T) {
 	for _, ignoresConditions := range []bool{false, true} {
 		runScripts(t, ignoresConditions, map[string]string{
-			"of the version that was read":    "get, delete",
-			"without a read":                  "direct 10, delete",
-			"of an undiscovered version":      "direct 10, get, delete!, delete",
-			"of a discovered version":         "direct 10, conditional 0 10, discover, delete!, get, delete",
-			"after a comparison by HEAD":      "direct 10, head, delete!",
-			"after a HEAD of equal size":      "direct 10, discover, sleep 5, direct 10, get, delete!, head, delete!, get, delete",
-			"by another client":               "direct 10, get, client b, delete",
-			"after a read before the write":   "get, sleep 5, direct 10, delete",
-			"after a write through the cache": "get, through 10, delete",
-			"after a copy within the store":   "direct 10, head, forget, delete",
+			"of the version that was read":                  "get, delete",
+			"without a read":                                "direct 10, delete",
+			"of an undiscovered version":                    "direct 10, get, delete!, delete",
+			"of a discovered version":                       "direct 10, conditional 0 10, discover, delete!, get, delete",
+			"after a comparison by HEAD":                    "direct 10, head, delete!",
+			"after a HEAD of equal size":                    "direct 10, discover, sleep 5, direct 10, get, delete!, head, delete!, get, delete",
+			"by another client":                             "direct 10, get, client b, delete",
+			"after a read before the write":                 "get, sleep 5, direct 10, delete",
+			"after a write through the cache":               "get, through 10, delete",
+			"after a copy within the store":                 "direct 10, head, copy, delete",
+			"after a read that follows a copy":              "head, copy, direct 10, get, delete!",
+			"after the client's own write":                  "direct 10, head, forget, delete",
+			"after a direct change of metadata":             "attribute x-amz-meta-a, get, delete!",
+			"after a change of storage class":               "attribute x-amz-storage-class, get, delete",
+			"after a write through the cache during a body": "start 0 9, through 10, sleep 3, finish, delete",
 		})
 	}
+}
+
+func TestCopies(t *testing.T) {
+	runScripts(t, false, map[string]string{
+		"of the version that was shown":        "head, part 0 5, part 5 5, complete, delete",
+		"with an outdated size":                "direct 12, head, part 0 5!, part 5 5!, delete!",
+		"with an outdated size, started over":  "direct 12, head, part 0 5!, head, part 0 12",
+		"with outdated metadata":               "attribute x-amz-meta-a, head, conditional-part 0 5!, head, conditional-part 0 5",
+		"with an outdated content type":        "attribute content-type, head, copy replace!, head, copy replace",
+		"that keeps the store's attributes":    "attribute content-type, head, copy",
+		"of a version that the client selects": "direct 12, head, conditional-part 0 5, complete",
+		"after a write through the cache":      "head, through 12, part 0 5, complete",
+		"that omits the end of a new version":  "direct 12, part 0 5, part 5 5, complete!",
+		"that omits the end, after a new HEAD": "direct 12, discover, head, part 0 5, foreign-part 5 5, complete!",
+		"that ends at another endpoint":        "direct 12, part 0 5, foreign-part 5 7, complete",
+		"after a refused delete":               "direct 10, get, delete!, head, part 0 10, complete, delete",
+		"of a range in the middle":             "direct 12, part 5 5, complete",
+		"of the start of an old version":       "direct 12, sleep 901, part 0 5, complete",
+	})
 }
 
 func TestWholeReadsDoNotEvictAnUnfinishedRead(t *testing.T) {

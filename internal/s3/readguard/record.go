@@ -1,7 +1,10 @@
 package readguard
 
 import (
+	"strings"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -16,8 +19,6 @@ const (
 	maxClockLag = 2 * time.Second
 	// A body of up to maxUncutLength bytes has been read in full before it is sent.
 	maxUncutLength = 64 << 10
-	// tailPosition is the position of a range that was chosen relative to the end of the file, such as a footer.
-	tailPosition = -1
 )
 
 // Kind is the kind of a read.
@@ -27,7 +28,8 @@ type Kind uint8
 const (
 	// Head shows a size, from which the client can compute ranges.
 	Head Kind = iota
-	// Independent is a GET without a range, or with a condition by which the client selects the version itself.
+	// Independent is a GET without a range, or with a condition by which the client selects the version itself, or with
+	// status 304.
 	Independent
 	// Ranged is any other GET.
 	Ranged
@@ -35,8 +37,9 @@ const (
 
 // Response is what a HEAD or a GET shows.
 type Response struct {
-	Kind    Kind
-	Version object.Fingerprint
+	Kind       Kind
+	Version    object.Fingerprint
+	Attributes object.Attributes
 	// Range is the requested range, and Length the size of the body.
 	Range  object.Range
 	Length int64
@@ -44,12 +47,24 @@ type Response struct {
 
 func (r *Response) canBeCut() bool { return r.Length > maxUncutLength }
 
-// getPosition returns a value that is equal for the first ranges of two reads of a file, even if its size has changed.
-func (r *Response) getPosition() int64 {
-	if r.Range.IsSuffix || r.Range.Offset > 0 && r.Range.Offset+r.Range.Length == r.Version.Size {
-		return tailPosition
+// hashPosition returns a value that is equal for the first ranges of two reads of a file, even if its size has changed.
+// A range that ends with the file, such as a footer, is identified by its length alone.
+func (r *Response) hashPosition() uint64 {
+	offset := r.Range.Offset
+	if r.Range.IsSuffix || offset > 0 && offset+r.Range.Length == r.Version.Size {
+		offset = -1
 	}
-	return r.Range.Offset
+	return combineHashes(uint64(offset), uint64(r.Range.Length))
+}
+
+// hashAttributes omits the attributes that the store changes without a write.
+func hashAttributes(attributes object.Attributes) (hash uint64) {
+	for line := range strings.Lines(string(attributes)) {
+		if !strings.HasPrefix(line, "x-amz-") || strings.HasPrefix(line, "x-amz-meta-") {
+			hash += xxhash.Sum64String(line)
+		}
+	}
+	return hash
 }
 
 // timestamp is in Unix nanoseconds.
@@ -66,14 +81,17 @@ func mayFollowWrite(shownAt timestamp, version *object.Fingerprint) bool {
 type record struct {
 	versionHash uint64
 	size        int64
-	shownAt     timestamp
+	// attributesHash is that of the latest response. A write can change the attributes and keep the ETag.
+	attributesHash uint64
+	// The version was the cache's at some time after requestedAt, and was being sent to the client until shownAt.
+	requestedAt, shownAt timestamp
 	// refusedHash is the version that was last refused, first at refusedAt.
 	refusedHash uint64
 	refusedAt   timestamp
 	// Connections that were accepted until splitAt have a record of their own.
 	splitAt timestamp
 	// firstPosition is that of the first range, if hasRanges is true.
-	firstPosition int64
+	firstPosition uint64
 	// incompleteCount counts the bodies that are being sent or were cut short.
 	incompleteCount uint32
 	hasRanges       bool
@@ -81,6 +99,8 @@ type record struct {
 	hasSize bool
 	// resemblesCopy is true if the client has only read an outdated version of the same size.
 	resemblesCopy bool
+	// isCopied is true if the store has copied its own version for the client since the latest response.
+	isCopied bool
 }
 
 // holdsPart reports whether the client has bytes that it may combine with those of a later range.
@@ -93,7 +113,7 @@ func (r *record) wouldMix(response *Response, versionHash uint64, now timestamp)
 		return false
 	}
 	isWhole := response.Length == response.Version.Size && response.Length > 0
-	isFirstRange := r.hasRanges && response.getPosition() == r.firstPosition
+	isFirstRange := r.hasRanges && response.hashPosition() == r.firstPosition
 	if r.refusedHash == versionHash {
 		return !isWhole && !isFirstRange && now < r.refusedAt+timestamp(refusalPeriod)
 	}
@@ -101,8 +121,9 @@ func (r *record) wouldMix(response *Response, versionHash uint64, now timestamp)
 	return r.incompleteCount > 0 || !isWhole && (!isFirstRange || r.hasSize)
 }
 
-func (r *record) noteResponse(response *Response, now timestamp) {
-	r.shownAt = max(r.shownAt, now)
+func (r *record) noteResponse(request *Request, response *Response) {
+	r.requestedAt, r.shownAt = max(r.requestedAt, toTimestamp(request.ReceivedAt)), max(r.shownAt, toTimestamp(request.Now))
+	r.attributesHash, r.isCopied = hashAttributes(response.Attributes), false
 	r.resemblesCopy = r.resemblesCopy && response.Kind == Head
 	switch {
 	case response.Kind == Head:
@@ -110,7 +131,7 @@ func (r *record) noteResponse(response *Response, now timestamp) {
 	case response.Kind == Independent:
 		r.hasSize = r.hasSize && r.hasRanges
 	case !r.hasRanges:
-		r.hasRanges, r.firstPosition = true, response.getPosition()
+		r.hasRanges, r.firstPosition = true, response.hashPosition()
 	}
 	if response.canBeCut() {
 		r.incompleteCount++

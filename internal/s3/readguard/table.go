@@ -38,6 +38,23 @@ func (t table) lockSet(request *Request) (s *set, key uint64) {
 	return s, key
 }
 
+// get returns the record that applies to request.
+func (t table) get(request *Request) record {
+	s, key := t.lockSet(request)
+	defer s.mutex.Unlock()
+	_, r := s.findForConnection(key, request)
+	return r
+}
+
+// update changes the record that applies to request, if there is one.
+func (t table) update(request *Request, change func(record) record) {
+	s, key := t.lockSet(request)
+	defer s.mutex.Unlock()
+	if key, r := s.findForConnection(key, request); r.shownAt != 0 {
+		s.store(key, new(change(r)))
+	}
+}
+
 func (s *set) find(key uint64, request *Request) record {
 	index := slices.Index(s.keys[:], key)
 	if index < 0 || toTimestamp(request.Now) > s.records[index].shownAt+timestamp(retention) {

@@ -11,7 +11,7 @@ import (
 func (c *call) newGuardRequest(path object.Path) readguard.Request {
 	return readguard.Request{
 		ClientHash: readguard.HashClient(c.origin.hostHash, c.identity.Key.ID, c.request.Headers.Get("user-agent")),
-		Path:       path, ConnectedAt: c.origin.connectedAt, Now: time.Now(),
+		Path:       path, ConnectedAt: c.origin.connectedAt, ReceivedAt: c.exchange.ReceivedAt, Now: time.Now(),
 	}
 }
 
@@ -32,6 +32,10 @@ func (c *call) deletePath(ctx context.Context, path object.Path, conditions obje
 	return c.backend.Delete(ctx, path, conditions)
 }
 
-func (c *call) forgetRead(path object.Path) {
-	c.server.config.Guard.Forget(new(c.newGuardRequest(path)))
+// finishWrite ends the client's read of path if err, the result of a write of path, is nil. It returns err.
+func (c *call) finishWrite(path object.Path, err error) error {
+	if err == nil {
+		c.server.config.Guard.Forget(new(c.newGuardRequest(path)))
+	}
+	return err
 }

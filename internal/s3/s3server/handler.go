@@ -204,9 +204,6 @@ func (h *handler) runCall(c *call) (err error) {
 			return err
 		}
 	}
-	if c.operation == PutObject || c.operation == CopyObject || c.operation == CompleteMultipartUpload {
-		c.forgetRead(path)
-	}
 	return definition.serve(c, path)
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/s3/readguard"
 	"github.com/loxbridge/ringcache/internal/s3/s3api"
 )
 
@@ -69,6 +70,10 @@ func (c *call) uploadPartCopy(path object.Path) error {
 	if err != nil {
 		return err
 	}
+	part := readguard.PartCopy{Upload: upload, Number: partNumber, Source: source}
+	if err := c.server.config.Guard.AdmitPartCopy(c.ctx, new(c.newGuardRequest(source.Path)), &part); err != nil {
+		return err
+	}
 	version, err := runWithKeepAlive(c, func() (object.Fingerprint, error) {
 		return c.backend.UploadPartCopy(c.ctx, upload, partNumber, source)
 	})
@@ -92,10 +97,13 @@ func (c *call) completeUpload(path object.Path) error {
 		func() ([]object.Part, error) { return c.backend.ListParts(c.ctx, upload) }); err != nil {
 		return err
 	}
+	if err := c.server.config.Guard.AdmitCompletion(c.ctx, upload, request.Parts); err != nil {
+		return err
+	}
 	etag, err := runWithKeepAlive(c, func() (object.ETag, error) {
 		return c.backend.CompleteUpload(c.ctx, upload, request.Parts, c.request.ParseWriteConditions())
 	})
-	if err != nil {
+	if c.finishWrite(path, err) != nil {
 		return err
 	}
 	document := c.startUploadDocument("CompleteMultipartUploadResult", path)

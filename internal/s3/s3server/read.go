@@ -42,9 +42,9 @@ func (c *call) headObject(path object.Path) (err error) {
 		}
 		result.Offset, result.Length, err = options.Range.Resolve(result.Size)
 	}
-	if err == nil {
-		shown := readguard.Response{Kind: readguard.Head, Version: result.Fingerprint}
-		err = c.server.config.Guard.Admit(c.ctx, new(c.newGuardRequest(path)), &shown)
+	if err == nil || errors.Is(err, object.ErrNotModified) {
+		shown := readguard.Response{Kind: readguard.Head, Version: result.Fingerprint, Attributes: result.Attributes}
+		err = cmp.Or(c.server.config.Guard.Admit(c.ctx, new(c.newGuardRequest(path)), &shown), err)
 	}
 	if err != nil {
 		return c.sendReadError(&result.Info, err)
@@ -75,10 +75,15 @@ func (c *call) getObject(path object.Path) error {
 	}
 	guard, request := c.server.config.Guard, c.newGuardRequest(path)
 	shown := readguard.Response{
-		Kind: c.classifyGet(&options), Version: result.Fingerprint, Range: options.Range, Length: result.Length,
+		Kind: c.classifyGet(&options), Version: result.Fingerprint, Attributes: result.Attributes,
+		Range: options.Range, Length: result.Length,
+	}
+	isNotModified := errors.Is(err, object.ErrNotModified)
+	if isNotModified {
+		shown.Kind = readguard.Independent
 	}
 	// A client can take a range past the end of a shorter version for the end of the one that it was reading.
-	if err == nil || errors.Is(err, object.ErrInvalidRange) && result.Exists() {
+	if err == nil || (isNotModified || errors.Is(err, object.ErrInvalidRange)) && result.Exists() {
 		err = cmp.Or(guard.Admit(c.ctx, &request, &shown), err)
 	}
 	if err != nil {

@@ -92,9 +92,10 @@ func (c *call) putObject(path object.Path) error {
 		return err
 	}
 	return c.receiveUpload(func(body object.Body) (object.ETag, error) {
-		return c.backend.Put(c.ctx, path, body, object.PutOptions{
+		etag, err := c.backend.Put(c.ctx, path, body, object.PutOptions{
 			Attributes: attributes, Conditions: c.request.ParseWriteConditions(),
 		})
+		return etag, c.finishWrite(path, err)
 	})
 }
 
@@ -103,7 +104,6 @@ func (c *call) parseCopySource() (object.CopySource, error) {
 	if err != nil {
 		return source, err
 	}
-	c.forgetRead(source.Path) // The store copies its own version.
 	return source, c.checkAccess(auth.Read, source.Path)
 }
 
@@ -126,10 +126,17 @@ func (c *call) copyObject(path object.Path) error {
 	default:
 		return object.ErrInvalidArgument.Withf("x-amz-metadata-directive is %q, expected COPY or REPLACE", directive)
 	}
+	guard, sourceRequest := c.server.config.Guard, c.newGuardRequest(source.Path)
+	if err := guard.AdmitCopy(c.ctx, &sourceRequest, &options); err != nil {
+		return err
+	}
 	version, err := runWithKeepAlive(c, func() (object.Fingerprint, error) {
 		return c.backend.Copy(c.ctx, path, source, options)
 	})
-	return c.sendCopyResult("CopyObjectResult", version, err)
+	if err == nil {
+		guard.FinishCopy(&sourceRequest)
+	}
+	return c.sendCopyResult("CopyObjectResult", version, c.finishWrite(path, err))
 }
 
 func (c *call) sendCopyResult(root string, version object.Fingerprint, err error) error {

@@ -9,7 +9,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
-	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/system/recentmap"
 )
@@ -17,6 +16,7 @@ import (
 const (
 	wasReplacedCall = "was-replaced"
 	wasWrittenCall  = "was-written"
+	headInStoreCall = "head-in-store"
 	// maxPendingWait is how long a query waits for the store's answers to mutations of the version.
 	maxPendingWait = time.Second
 )
@@ -128,38 +128,10 @@ func (w *Writer) Register(server *native.Server) {
 		err := native.AuthorizeObject(caller, auth.Read, query.Path)
 		return err == nil && w.replacements.wasWritten(object.HashVersion(query.Path, object.ParseETag(query.ETag))), err
 	})
-}
-
-// Cluster is a router that can also ask the Writer of a path's owner.
-type Cluster struct {
-	*router.Router
-	// Local is the Writer of the router's own worker, or nil outside a worker.
-	Local *Writer
-}
-
-// WasReplaced implements readguard.Cluster. It returns false if the owner does not answer.
-func (c Cluster) WasReplaced(ctx context.Context, path object.Path, maxAge time.Duration, versionHashes ...uint64) bool {
-	query := replacementQuery{path, maxAge, versionHashes}
-	owner := c.Ring().GetOwner(path.Hash())
-	if owner == nil {
-		return false
-	}
-	remote := c.GetRemote(owner.Address)
-	if remote == nil {
-		return c.Local.replacements.answerQuery(ctx, query)
-	}
-	wasReplaced, err := native.CallMethod[bool](ctx, remote, wasReplacedCall, query)
-	return err == nil && wasReplaced
-}
-
-// WasWritten reports whether the owner of path remembers a write through the cache that created the version. It is for
-// use outside a worker.
-func (c Cluster) WasWritten(ctx context.Context, path object.Path, etag object.ETag) bool {
-	_, err := c.Stat(ctx, path) // updates an outdated ring
-	if err != nil {
-		return false
-	}
-	owner := c.GetRemote(c.Ring().GetOwner(path.Hash()).Address)
-	wasWritten, err := native.CallMethod[bool](ctx, owner, wasWrittenCall, versionQuery{path, etag.Quoted()})
-	return err == nil && wasWritten
+	native.RegisterMethod(server, headInStoreCall, auth.Read, func(ctx context.Context, caller *auth.Key, path object.Path) (object.Info, error) {
+		if err := native.AuthorizeObject(caller, auth.Read, path); err != nil {
+			return object.Info{}, err
+		}
+		return w.headInStore(ctx, path)
+	})
 }

@@ -1,0 +1,148 @@
+package readguard
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/system/recentmap"
+)
+
+// A copy takes its bytes from the store, but a client takes its ranges and attributes from the cache.
+
+// recentUploadCount is the least number of multipart copies that a Guard remembers.
+const recentUploadCount = 4096
+
+// AdmitCopy returns ErrObjectChanged if a whole copy can set attributes from an outdated HEAD. request is for the source.
+func (g *Guard) AdmitCopy(ctx context.Context, request *Request, options *object.CopyOptions) error {
+	if g == nil || !options.ReplaceAttributes {
+		return nil
+	}
+	shown := g.table.get(request)
+	if !shown.hasSize {
+		return nil
+	}
+	current, err := g.cluster.HeadInStore(ctx, request.Path)
+	if err != nil || hashAttributes(current.Attributes) == shown.attributesHash {
+		return err
+	}
+	return g.checkCurrent(ctx, request, &shown, &current)
+}
+
+// FinishCopy follows a successful whole copy, after which the client may delete the source. request is for the source.
+func (g *Guard) FinishCopy(request *Request) {
+	if g != nil {
+		g.table.update(request, func(r record) record {
+			r.isCopied = true
+			return r
+		})
+	}
+}
+
+// PartCopy is an UploadPartCopy.
+type PartCopy struct {
+	Upload object.Upload
+	Number int
+	Source object.CopySource
+}
+
+// AdmitPartCopy returns ErrObjectChanged if the client has only been shown an outdated version of the source.
+// request is for the source.
+func (g *Guard) AdmitPartCopy(ctx context.Context, request *Request, part *PartCopy) error {
+	if g == nil {
+		return nil
+	}
+	shown, selectsVersion := g.table.get(request), part.Source.Conditions.IfMatch != ""
+	if selectsVersion && shown.shownAt == 0 {
+		return nil
+	}
+	current, err := g.cluster.HeadInStore(ctx, request.Path)
+	if err != nil {
+		return err
+	}
+	// An ETag does not select the attributes.
+	if !selectsVersion || object.HashVersion(request.Path, current.ETag) == shown.versionHash {
+		if err := g.checkCurrent(ctx, request, &shown, &current); err != nil {
+			return err
+		}
+	}
+	g.table.update(request, func(r record) record {
+		r.resemblesCopy = false // The client copies the file again.
+		return r
+	})
+	isRecent := request.Now.Sub(time.Unix(current.LastModified, 0)) < retention
+	if !selectsVersion && part.Source.Range.IsSet && isRecent {
+		g.uploads.notePart(part, &current.Fingerprint)
+	}
+	return nil
+}
+
+// AdmitCompletion returns ErrObjectChanged if parts are the first bytes, but not all, of a source that was recently written
+// directly. The client can have its size from an outdated listing, of which there is no record.
+func (g *Guard) AdmitCompletion(ctx context.Context, upload object.Upload, parts []object.Part) error {
+	if g == nil {
+		return nil
+	}
+	copied := g.uploads.get(upload)
+	if copied.end >= copied.version.Size {
+		return nil
+	}
+	stored, err := g.cluster.ListParts(ctx, upload) // Other endpoints can have copied the other parts.
+	if err != nil {
+		return err
+	}
+	var size, partEnd int64
+	for _, part := range stored {
+		if _, isUsed := slices.BinarySearchFunc(parts, part.Number,
+			func(used object.Part, number int) int { return used.Number - number }); isUsed {
+			size += part.Size
+			if part.Number <= copied.partNumber {
+				partEnd += part.Size
+			}
+		}
+	}
+	if size >= copied.version.Size || partEnd != copied.end || g.cluster.WasWritten(ctx, copied.path, copied.version.ETag) {
+		return nil
+	}
+	if err := g.cluster.Sync(ctx, copied.path); err != nil {
+		return err
+	}
+	return ErrObjectChanged.Withf("the parts have %d of the %d bytes of the copy source, which has recently changed in the store; "+
+		"start over, or send x-amz-copy-source-if-match to copy only some bytes", size, copied.version.Size)
+}
+
+// copiedPart is the part of an upload with the last bytes that this endpoint has copied from a recent version of path.
+type copiedPart struct {
+	path       object.Path
+	version    object.Fingerprint
+	partNumber int
+	end        int64
+}
+
+// uploadTable is indexed by hashUpload.
+type uploadTable struct {
+	mutex sync.Mutex
+	parts *recentmap.Map[uint64, copiedPart]
+}
+
+func hashUpload(upload object.Upload) uint64 {
+	return combineHashes(upload.Path.Hash(), xxhash.Sum64String(upload.ID))
+}
+
+func (t *uploadTable) get(upload object.Upload) copiedPart {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.parts.Get(hashUpload(upload))
+}
+
+func (t *uploadTable) notePart(part *PartCopy, version *object.Fingerprint) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if key := hashUpload(part.Upload); part.Number >= t.parts.Get(key).partNumber {
+		t.parts.Set(key, copiedPart{part.Source.Path.Clone(), *version, part.Number, part.Source.Range.Offset + part.Source.Range.Length})
+	}
+}
