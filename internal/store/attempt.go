@@ -75,8 +75,8 @@ type attempt struct {
 	timeout   time.Duration
 	startedAt clock.Time
 	// response is what the scheduler learns. The sender of a LIST fills in the description of its page.
-	response                         scheduler.Response
-	hasConnected, isConnectionReused atomic.Bool
+	response                                                 scheduler.Response
+	hasRequestedConnection, hasConnected, isConnectionReused atomic.Bool
 	// isStreaming is set by a request whose response body outlives the call. The body then calls finish.
 	isStreaming bool
 	err         error
@@ -85,7 +85,7 @@ type attempt struct {
 func startAttempt(ctx context.Context, admitted *call, timeout time.Duration) *attempt {
 	a := &attempt{call: admitted, timeout: timeout, startedAt: clock.Now()}
 	a.ctx, a.cancel = context.WithCancelCause(httptrace.WithClientTrace(ctx,
-		&httptrace.ClientTrace{GotConn: a.recordConnection}))
+		&httptrace.ClientTrace{GetConn: func(string) { a.hasRequestedConnection.Store(true) }, GotConn: a.recordConnection}))
 	a.watchdog = time.AfterFunc(timeout, func() { a.cancel(errTimeout) })
 	return a
 }
@@ -170,10 +170,11 @@ func (c *Client) recordOutcome(current *attempt) {
 	default:
 		c.counters.failed.Add(1)
 	}
-	if c.config.IsUnlimited {
+	// An attempt that failed before it asked for a connection, as without credentials, says nothing about the store.
+	if c.config.IsUnlimited || !current.hasRequestedConnection.Load() {
 		return
 	}
-	response.IsNewConnection = !current.isConnectionReused.Load()
+	response.IsNewConnection, response.IsRefused = !current.isConnectionReused.Load(), current.hasFailedToConnect()
 	if c.scheduler.RecordResponse(&current.call.Request, response) {
 		c.transport.CloseIdleConnections()
 	}

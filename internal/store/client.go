@@ -18,6 +18,7 @@ import (
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
@@ -82,6 +83,24 @@ type connectionPool interface {
 	CloseIdleConnections()
 }
 
+// headerValidator rejects what net/http would not send, with an error that no caller retries.
+type headerValidator struct{ next http.RoundTripper }
+
+// RoundTrip implements http.RoundTripper.
+func (v headerValidator) RoundTrip(request *http.Request) (*http.Response, error) {
+	for name, values := range request.Header {
+		for _, value := range values {
+			if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+				if request.Body != nil {
+					_ = request.Body.Close()
+				}
+				return nil, object.ErrInvalidArgument.Withf("header %q has a character that HTTP does not allow", name)
+			}
+		}
+	}
+	return v.next.RoundTrip(request)
+}
+
 var _ object.Backend = (*Client)(nil)
 
 // New returns a client. It sends no request.
@@ -132,9 +151,10 @@ func configureTransport(transport *http.Transport) *http.Transport {
 
 func newClient(settings Config, options s3.Options, transport *http.Transport, pool connectionPool) *Client {
 	settings.ReadTimeout = cmp.Or(settings.ReadTimeout, defaultReadTimeout)
-	options.HTTPClient = smithyhttp.ClientDoFunc(pool.RoundTrip) // follows no redirect
+	validated := headerValidator{pool}
+	options.HTTPClient = smithyhttp.ClientDoFunc(validated.RoundTrip) // follows no redirect
 	return &Client{
-		config: settings, sdk: s3.New(options), direct: directSender{options, pool}, pool: pool,
+		config: settings, sdk: s3.New(options), direct: directSender{options, validated}, pool: pool,
 		regions: options.EndpointResolverV2.(*regionResolver), signer: options.HTTPSignerV4.(*skewSigner), transport: transport,
 		credentials: options.Credentials.(*credentialsProvider), retryBudget: newRetryBudget(), unquotesETags: new(atomic.Bool),
 		scheduler: scheduler.New(systemHost{}, settings.MaxQueueLength),

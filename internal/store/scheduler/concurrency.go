@@ -16,15 +16,14 @@ import (
 // baseline rises only if that probe does not lower the latency.
 // With unsynchronized clocks the windows grow until requests time out.
 //
-// The connection limit also counts bodies in transfer. It falls to the number of connections that work when a new one
-// fails, which is how a store without free file descriptors behaves.
+// The connection limit also counts bodies in transfer (connections.go).
 type concurrencyLimit struct {
 	gate
 	window, connectionLimit        float64
 	awaitingCount, connectionCount int
 
-	latencies                              [latencyClassCount]latencyEstimate
-	releasedAt, dialFailedAt, idleClosedAt clock.Time
+	dials     dialHistory
+	latencies [latencyClassCount]latencyEstimate
 	// roundTrip is the smoothed latency of all classes, and queueing the part of it that is above the baselines.
 	roundTrip, queueing time.Duration
 	// probeIndex numbers the current probePeriod. probeWindow limits the window during its probe, and is 0 afterwards.
@@ -80,22 +79,9 @@ func (l *concurrencyLimit) acquire(r *Request) {
 }
 
 func (l *concurrencyLimit) recordResponse(s *Scheduler, r *Request, response Response) {
+	l.updateConnectionLimit(s, r, response)
 	switch {
 	case response.Outcome == OutcomeUnanswered && response.IsNewConnection:
-		workingCount := min(l.connectionLimit, float64(l.connectionCount)) - 1
-		limit := max(workingCount, l.connectionLimit*(1-maxDecreasePerDial))
-		if s.now.Sub(l.releasedAt) > releaseInterval {
-			limit, l.releasedAt = limit*(1-releasedFraction/l.getUrgency()), s.now
-		}
-		l.connectionLimit, l.dialFailedAt = max(limit, minConnections), s.now
-		return
-	case response.Outcome == OutcomeUnanswered:
-	case response.IsNewConnection:
-		l.connectionLimit = min(l.connectionLimit+growthPerDial, MaxConnections)
-	default:
-		l.connectionLimit = min(l.connectionLimit+l.getUrgency()/(roundTripsPerDial*l.connectionLimit), MaxConnections)
-	}
-	switch {
 	case response.Outcome == OutcomeUnanswered, response.Outcome == OutcomeServerError:
 		l.resizeWindow(s, -decreasePerError)
 	case response.Outcome == OutcomeAnswered && r.Kind != KindTransfer:
@@ -124,17 +110,6 @@ func (l *concurrencyLimit) getDrainDuration() float64 {
 
 func (l *concurrencyLimit) getUrgency() float64 {
 	return min(max(l.getDrainDuration()/float64(urgentBacklog), 1), maxUrgency)
-}
-
-// takeIdleClosing reports whether the idle connections are due to be closed. After any unanswered request they are
-// suspect: the kernel completes connections that the store has never accepted.
-func (l *concurrencyLimit) takeIdleClosing(now clock.Time, outcome Outcome) bool {
-	isScarce := l.dialFailedAt != 0 && now.Sub(l.dialFailedAt) < scarcityDuration
-	if !isScarce && outcome != OutcomeUnanswered || now.Sub(l.idleClosedAt) < idleClosingInterval {
-		return false
-	}
-	l.idleClosedAt = now
-	return true
 }
 
 func (l *concurrencyLimit) getTargetLatency(now clock.Time, baseline time.Duration) time.Duration {

@@ -5,8 +5,9 @@
 //
 //  1. the request rate of its top-level prefix, learned from 503s (rate.go);
 //  2. the request rate that prefixes of its bucket share, if they do (limits.go);
-//  3. for a GET, memory for its body, and for a long transfer, one of half of the connections (quota.go);
-//  4. the store's concurrency, learned from latency and errors (concurrency.go).
+//  3. if its prefix hangs, one of half of the requests that may await a response (quota.go);
+//  4. for a GET, memory for its body, and for a long transfer, one of half of the connections (quota.go);
+//  5. the store's concurrency, learned from latency and errors (concurrency.go, connections.go).
 //
 // Every gate orders its waiting requests in the same way (fairqueue.go). Workers exchange no messages about capacity.
 // tuning.go has every constant, and journal/store-scheduler.md the measurements behind them.

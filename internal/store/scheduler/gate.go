@@ -47,6 +47,7 @@ type stage int
 const (
 	stagePrefixRate stage = iota
 	stageSharedRate
+	stageUnanswered
 	stageQuota
 	stageConcurrency
 	stageCount
@@ -60,6 +61,8 @@ func (s *Scheduler) getGate(r *Request) *gate {
 	case r.stage == stageSharedRate && r.usesSharedLimit():
 		return &r.sharedLimit.gate
 	case r.IsResumption:
+	case r.stage == stageUnanswered && r.prefixLimit.unansweredCount >= minHangingCount:
+		return &s.unanswered.gate
 	case r.stage == stageQuota && r.Kind == KindTransfer:
 		return &s.transfers.gate
 	case r.stage == stageQuota && r.Kind == KindGet && s.memory.bufferSize > 0:

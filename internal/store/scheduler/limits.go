@@ -24,6 +24,8 @@ type rateLimit struct {
 	remainingTrial, trialLength int
 	// waitingCount, of a prefix, is the number of its requests at any gate.
 	waitingCount int
+	// unansweredCount, of a prefix, is the number of its attempts without an answer since the last that had one.
+	unansweredCount int
 	// excessAt, of a prefix, is its latest call of RecordExcess.
 	excessAt clock.Time
 }

@@ -33,6 +33,9 @@ type model struct {
 	maxConcurrency, maxConnections int
 	servingCount, connectionCount  int
 	backlog                        []func()
+	// The store never answers for hangingPrefix. isDown refuses every request, and refusesDials those that need a dial.
+	hangingPrefix        object.Path
+	isDown, refusesDials bool
 	// pendingDials are the connections that the store has not accepted.
 	pendingDials []func()
 
@@ -89,6 +92,9 @@ func (m *model) runFor(duration time.Duration) {
 
 // serve calls respond once the store has worked on r, which it does even if the sender has timed out.
 func (m *model) serve(r *Request, respond func(Outcome)) {
+	if m.hangingPrefix != "" && r.Path.HasPrefix(m.hangingPrefix) {
+		return
+	}
 	if m.getLimiter != nil && !m.getLimiter(r.Path).AllowN(m.GetWallTime(), 1) {
 		m.throttledCount++
 		m.AfterFunc(m.latency, func() { respond(OutcomeThrottled) })
@@ -121,8 +127,12 @@ func (m *model) startBacklog() {
 // sendAttempt calls done with the outcome of one attempt. A connection beyond the store's limit waits for another to close.
 func (m *model) sendAttempt(w *modelWorker, r *Request, done func(Outcome)) {
 	m.sentCount++
+	if m.isDown {
+		m.closeConnections(w.idleConnectionCount)
+		w.idleConnectionCount = 0
+	}
 	isNew, isFinished := w.idleConnectionCount == 0, false
-	isConnected := !isNew
+	isConnected, isRefused := !isNew, isNew && (m.isDown || m.refusesDials)
 	finish := func(outcome Outcome) {
 		if isFinished {
 			return
@@ -133,7 +143,7 @@ func (m *model) sendAttempt(w *modelWorker, r *Request, done func(Outcome)) {
 		} else if isConnected {
 			m.closeConnections(1)
 		}
-		if w.RecordResponse(r, Response{Outcome: outcome, IsNewConnection: isNew, IsFullPage: true, BodySize: modelBodySize}) {
+		if w.RecordResponse(r, Response{Outcome: outcome, IsNewConnection: isNew, IsRefused: isRefused, IsFullPage: true, BodySize: modelBodySize}) {
 			m.AfterFunc(0, func() {
 				m.closeConnections(w.idleConnectionCount)
 				w.idleConnectionCount = 0
@@ -141,6 +151,10 @@ func (m *model) sendAttempt(w *modelWorker, r *Request, done func(Outcome)) {
 		}
 		w.Release(r)
 		done(outcome)
+	}
+	if isRefused {
+		m.AfterFunc(time.Millisecond, func() { finish(OutcomeUnanswered) })
+		return
 	}
 	m.AfterFunc(modelTimeout, func() {
 		if !isFinished {

@@ -15,8 +15,14 @@ type quota struct {
 
 func (q *quota) isAvailable(*Scheduler) bool { return q.used < q.getLimit() }
 
-// acquire takes one transfer. bodyMemory has its own.
+// acquire takes one transfer. bodyMemory and unansweredQuota have their own.
 func (q *quota) acquire(r *Request) { q.resize(&r.heldTransfers, 1) }
+
+// unansweredQuota bounds the requests of hanging prefixes that await a response. Fair turns alone would give them the
+// whole window, because each keeps its slot a hundred times as long as another request.
+type unansweredQuota struct{ quota }
+
+func (q *unansweredQuota) acquire(r *Request) { q.resize(&r.heldUnanswered, 1) }
 
 func (q *quota) resize(held *int64, amount int64) { q.used, *held = q.used-*held+amount, amount }
 
@@ -34,6 +40,8 @@ type bodyMemory struct {
 func (s *Scheduler) initializeQuotas() {
 	s.transfers.resource, s.memory.resource = &s.transfers, &s.memory
 	s.transfers.getLimit = func() int64 { return int64(s.concurrency.connectionLimit / 2) }
+	s.unanswered.resource = &s.unanswered
+	s.unanswered.getLimit = func() int64 { return int64(min(s.concurrency.window, s.concurrency.connectionLimit) / 2) }
 	s.memory.getLimit = func() int64 { return s.memory.limit }
 	s.memory.usedByKey = map[string]int64{}
 }

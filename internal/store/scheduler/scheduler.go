@@ -52,6 +52,8 @@ type Response struct {
 	Outcome Outcome
 	// IsNewConnection is true unless the attempt's connection had carried an earlier request.
 	IsNewConnection bool
+	// IsRefused is true if the attempt's dial failed before its timeout.
+	IsRefused bool
 	// EntryCount and IsFullPage describe the page of a LIST.
 	EntryCount int
 	IsFullPage bool
@@ -89,7 +91,8 @@ type Request struct {
 	holdsConnection, isAwaiting   bool
 	heldTransfers, heldBytes      int64
 	// chargedKeyID is the access key that heldBytes counts for.
-	chargedKeyID string
+	chargedKeyID   string
+	heldUnanswered int64
 }
 
 // ErrCancelled is the error of a request that was cancelled before it was sent.
@@ -120,6 +123,7 @@ type Scheduler struct {
 	memberCount, maxQueueLength int
 	limits                      limitTable
 	transfers                   quota
+	unanswered                  unansweredQuota
 	memory                      bodyMemory
 	pacer                       pacer
 	concurrency                 concurrencyLimit
@@ -151,6 +155,7 @@ func (s *Scheduler) unlock() {
 	s.dispatch(&s.concurrency.gate)
 	s.dispatch(&s.transfers.gate)
 	s.dispatch(&s.memory.gate)
+	s.dispatch(&s.unanswered.gate)
 	s.mutex.Unlock()
 }
 
@@ -305,9 +310,15 @@ func (s *Scheduler) RecordResponse(r *Request, response Response) (shouldCloseId
 	if response.Outcome == OutcomeAnswered && r.Kind == KindList {
 		s.pacer.recordParse(response.LocalDuration)
 	}
+	if response.Outcome == OutcomeUnanswered {
+		r.prefixLimit.unansweredCount++
+	} else {
+		r.prefixLimit.unansweredCount = 0
+	}
+	s.unanswered.resize(&r.heldUnanswered, 0)
 	s.concurrency.recordResponse(s, r, response)
 	releaseUnit(&r.isAwaiting, &s.concurrency.awaitingCount)
-	return s.concurrency.takeIdleClosing(s.now, response.Outcome)
+	return s.concurrency.dials.takeIdleClosing(s.now, response)
 }
 
 // Release reports that r's attempt no longer uses its connection.
@@ -322,6 +333,7 @@ func (s *Scheduler) releaseResources(r *Request) {
 	releaseUnit(&r.holdsConnection, &s.concurrency.connectionCount)
 	s.transfers.resize(&r.heldTransfers, 0)
 	s.memory.setShare(r, 0)
+	s.unanswered.resize(&r.heldUnanswered, 0)
 }
 
 func releaseUnit(isHeld *bool, count *int) {

@@ -90,7 +90,13 @@ const (
 	// roundTripsPerDial. While new connections fail, a worker frees releasedFraction of its own per releaseInterval.
 	releaseInterval                                    = 2 * time.Second
 	growthPerDial, roundTripsPerDial, releasedFraction = 0.5, 16, 0.2
-	// For scarcityDuration after a new connection has failed, idle ones are closed once per idleClosingInterval.
+	// From recoveryDelay after the latest shortage of connections, the limit grows by recoveryGrowthPerDial with a
+	// response on a new connection, and doubles once per recoveryInterval unless short requests wait for it.
+	recoveryGrowthPerDial           = 1.5
+	recoveryDelay, recoveryInterval = 5 * time.Second, 500 * time.Millisecond
+	// A prefix hangs if its latest minHangingCount attempts had no answer.
+	minHangingCount = 4
+	// For scarcityDuration after a shortage of connections, idle ones are closed once per idleClosingInterval.
 	scarcityDuration, idleClosingInterval = 30 * time.Second, 500 * time.Millisecond
 	// A failed new connection removes at most this fraction of the limit, so that a few hanging paths do not lower it.
 	maxDecreasePerDial = 0.1
