@@ -13,6 +13,13 @@ import (
 	"github.com/loxbridge/ringcache/internal/config"
 )
 
+// isStandardOutput reports whether name, such as /dev/stdout, is the file that the summary would be printed to.
+func isStandardOutput(name string) bool {
+	info, err := os.Stat(name)
+	outputInfo, outputErr := os.Stdout.Stat()
+	return err == nil && outputErr == nil && os.SameFile(info, outputInfo)
+}
+
 func newCpCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "cp SOURCE... DESTINATION",
@@ -30,7 +37,7 @@ func newCpCommand() *cobra.Command {
 		switch {
 		case *isRecursive && slices.Contains(arguments, "-"):
 			return errors.New("--recursive cannot be used with standard input or output")
-		case destination == "-":
+		case destination == "-", !*isRecursive && isStandardOutput(destination):
 			paths, err := parseRemotePaths(sources)
 			for _, path := range paths {
 				if err == nil && !*isCached {
@@ -51,9 +58,7 @@ func newCpCommand() *cobra.Command {
 			enlargePipe(os.Stdin)
 		}
 		return runBatch(command, c, *parallelism, "copied", func(batch *transfer.Batch) {
-			for _, source := range sources {
-				batch.Copy(source, destination, transfer.CopyOptions{IsRecursive: *isRecursive, IsCached: *isCached})
-			}
+			batch.Copy(sources, destination, transfer.CopyOptions{IsRecursive: *isRecursive, IsCached: *isCached})
 		})
 	})
 }

@@ -26,7 +26,10 @@ const (
 	maxConsecutiveFailures = 1000
 )
 
-var errIsDirectory = errors.New("the path is a directory: use --recursive")
+var (
+	errIsDirectory = errors.New("the path is a directory: use --recursive")
+	errNoObject    = errors.New("no object has this prefix")
+)
 
 // Totals is the progress of a Batch. The Found fields grow while directories are being listed.
 type Totals struct {
@@ -48,7 +51,10 @@ type Batch struct {
 	onFailure func(error)
 	queue     chan task
 	running   sync.WaitGroup
-	closers   []io.Closer
+	// unfinished counts the submitted tasks that are queued or running.
+	unfinished sync.WaitGroup
+	closers    []io.Closer
+	plan       copyPlan
 
 	foundCount, foundBytes, doneCount, doneBytes, failureCount, consecutiveFailures atomic.Int64
 }
@@ -69,9 +75,11 @@ func (b *Batch) dispatchTasks(parallelism int64) {
 			weight = min(largeObjectWeight, parallelism)
 		}
 		if slots.Acquire(b.ctx, weight) != nil {
+			b.unfinished.Done()
 			continue
 		}
 		b.running.Go(func() {
+			defer b.unfinished.Done()
 			defer slots.Release(weight)
 			progress := &progressCounter{total: &b.doneBytes}
 			if err := task.run(progress); err != nil {
@@ -88,6 +96,7 @@ func (b *Batch) dispatchTasks(parallelism int64) {
 func (b *Batch) submit(name string, size int64, run func(*progressCounter) error) {
 	b.foundCount.Add(1)
 	b.foundBytes.Add(size)
+	b.unfinished.Add(1)
 	b.queue <- task{name, size, run}
 }
 
@@ -148,7 +157,7 @@ func (p *progressCounter) Write(data []byte) (int, error) {
 func (b *Batch) walkObjects(
 	directory object.Path, visit func(path object.Path, relativeKey string, version object.Fingerprint),
 ) error {
-	result := errors.New("no object has this prefix")
+	result := errNoObject
 	for entry, err := range b.client.List(b.ctx, directory, client.ListOptions{}) {
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -18,9 +19,56 @@ type CopyOptions struct {
 	IsCached bool
 }
 
-// Copy adds a copy. At least one of source and destination is a remote path, and source may be - for standard input.
-func (b *Batch) Copy(source, destination string, options CopyOptions) {
-	b.reportFailure(source, b.submitCopy(source, destination, options))
+// copyPlan holds the copies that cannot start as soon as they are found.
+type copyPlan struct {
+	// canConflict holds back every copy until CheckPairs has passed. Otherwise only commit markers wait, so the copy of
+	// one tree takes constant memory.
+	canConflict bool
+	copies      []plannedCopy
+}
+
+type plannedCopy struct {
+	Pair
+	task
+}
+
+var errMarkerWithheld = errors.New("the commit marker was not copied, because another copy has failed")
+
+// Copy adds the copies of all sources, and returns once the last has been submitted. It copies nothing if CheckPairs
+// fails, and a commit marker only after everything in earlier stages has succeeded.
+// At least one of a source and destination is a remote path, and a source may be - for standard input.
+func (b *Batch) Copy(sources []string, destination string, options CopyOptions) {
+	b.plan = copyPlan{canConflict: len(sources) > 1}
+	for _, source := range sources {
+		b.reportFailure(source, b.submitCopy(source, destination, options))
+	}
+	pairs := make([]Pair, len(b.plan.copies))
+	for index, planned := range b.plan.copies {
+		pairs[index] = planned.Pair
+	}
+	if err := CheckPairs(pairs); err != nil {
+		b.reportFailure(destination, err)
+		return
+	}
+	for _, stage := range groupByStage(b.plan.copies, func(planned plannedCopy) object.Path { return planned.Destination }) {
+		b.unfinished.Wait()
+		isWithheld := GetStage(stage[0].Destination) > 0 && b.failureCount.Load() > 0
+		for _, planned := range stage {
+			if isWithheld {
+				b.reportFailure(planned.name, errMarkerWithheld)
+			} else {
+				b.submit(planned.name, planned.size, planned.run)
+			}
+		}
+	}
+}
+
+func (b *Batch) planCopy(pair Pair, name string, size int64, run func(*progressCounter) error) {
+	if b.plan.canConflict || GetStage(pair.Destination) > 0 {
+		b.plan.copies = append(b.plan.copies, plannedCopy{pair, task{name, size, run}})
+	} else {
+		b.submit(name, size, run)
+	}
 }
 
 func (b *Batch) submitCopy(source, destination string, options CopyOptions) (err error) {
@@ -68,7 +116,8 @@ func (b *Batch) submitRemoteCopy(source, destination object.Path) error {
 		return errIsDirectory
 	}
 	stat := sync.OnceValues(func() (object.Fingerprint, error) { return b.statObject(source) })
-	b.submit(config.FormatRemotePath(source), 0, func(progress *progressCounter) error {
+	b.plan.canConflict = true
+	b.planCopy(Pair{source, destination}, config.FormatRemotePath(source), 0, func(progress *progressCounter) error {
 		b.running.Go(func() {
 			version, _ := stat()
 			b.foundBytes.Add(version.Size)
@@ -87,7 +136,7 @@ func (b *Batch) submitRemoteCopy(source, destination object.Path) error {
 func (b *Batch) submitRemoteCopies(source, destination object.Path, isRecursive bool) error {
 	submit := func(path object.Path, relativeKey string, version object.Fingerprint) {
 		if target := completePath(destination, relativeKey); target.Key() != "" {
-			b.submit(config.FormatRemotePath(path), version.Size, func(progress *progressCounter) error {
+			b.planCopy(Pair{path, target}, config.FormatRemotePath(path), version.Size, func(progress *progressCounter) error {
 				defer progress.add(version.Size)
 				_, err := b.client.Copy(b.ctx, target, path)
 				return err
@@ -101,5 +150,6 @@ func (b *Batch) submitRemoteCopies(source, destination object.Path, isRecursive 
 	if destination.HasPrefix(source) {
 		return fmt.Errorf("the destination %q is inside the source", config.FormatRemotePath(destination))
 	}
+	b.plan.canConflict = b.plan.canConflict || source.HasPrefix(destination)
 	return b.walkObjects(source, submit)
 }

@@ -3,6 +3,8 @@ package transfer
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/config"
@@ -22,7 +24,7 @@ func (b *Batch) Delete(path object.Path, isRecursive bool) {
 	if isRecursive {
 		err := b.syncPath(path, true)
 		if err == nil {
-			err = b.walkObjects(config.ToDirectory(path), submit)
+			err = b.walkMarkersFirst(config.ToDirectory(path), submit)
 		}
 		b.reportFailure(config.FormatRemotePath(path), err)
 		return
@@ -35,6 +37,35 @@ func (b *Batch) Delete(path object.Path, isRecursive bool) {
 		submit(path, "", version)
 	}
 	b.reportFailure(config.FormatRemotePath(path), err)
+}
+
+// walkMarkersFirst is walkObjects for deletions. It visits the other objects once the commit markers are gone.
+func (b *Batch) walkMarkersFirst(directory object.Path, submit func(object.Path, string, object.Fingerprint)) error {
+	versionByMarker := map[object.Path]object.Fingerprint{}
+	err := b.walkObjects(directory, func(path object.Path, _ string, version object.Fingerprint) {
+		if GetStage(path) > 0 {
+			versionByMarker[path] = version
+		}
+	})
+	if err != nil {
+		return err
+	}
+	stages := groupByStage(slices.Collect(maps.Keys(versionByMarker)), func(path object.Path) object.Path { return path })
+	for _, stage := range slices.Backward(stages) {
+		b.unfinished.Wait()
+		failureCount := b.failureCount.Load()
+		for _, path := range stage {
+			submit(path, "", versionByMarker[path])
+		}
+		b.unfinished.Wait()
+		if b.failureCount.Load() > failureCount {
+			return errors.New("the other objects were kept, because a commit marker could not be deleted")
+		}
+	}
+	if err = b.walkObjects(directory, submit); errors.Is(err, errNoObject) {
+		return nil
+	}
+	return err
 }
 
 // DeleteVersion makes path absent, or returns object.ErrPreconditionFailed if the store holds another version than

@@ -3,6 +3,7 @@ package transfer
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -25,7 +26,8 @@ func (b *Batch) submitDownloads(source object.Path, destination string, isRecurs
 			}
 			b.closers = append(b.closers, root)
 		}
-		b.submit(config.FormatRemotePath(path), version.Size, func(progress *progressCounter) error {
+		pair := Pair{path, toLocalPath(strings.TrimSuffix(directory, "/") + "/" + name)}
+		b.planCopy(pair, config.FormatRemotePath(path), version.Size, func(progress *progressCounter) error {
 			return b.download(path, version, root, name, progress)
 		})
 		return nil
@@ -58,7 +60,7 @@ func (b *Batch) submitDownloads(source object.Path, destination string, isRecurs
 }
 
 // download writes an object to name under root, through a temporary file. It refuses a name that the file system would
-// resolve to another one, and root refuses a symbolic link that leads outside it.
+// resolve to another one, or that is a symbolic link, and root refuses a linked directory outside it.
 func (b *Batch) download(
 	path object.Path, version object.Fingerprint, root *os.Root, name string, progress *progressCounter,
 ) error {
@@ -76,6 +78,9 @@ func (b *Batch) download(
 	}
 	if err := root.MkdirAll(filepath.Dir(name), 0o777); err != nil {
 		return err
+	}
+	if info, err := root.Lstat(name); err == nil && info.Mode()&os.ModeSymlink != 0 {
+		return fmt.Errorf("the destination %q is a symbolic link: remove it, or name its target", filepath.Join(root.Name(), name))
 	}
 	temporaryName := filepath.Join(filepath.Dir(name), ".ringcache-"+rand.Text())
 	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)

@@ -3,15 +3,24 @@ package transfer
 import (
 	"maps"
 	"math"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// Pair is the copy or the move of one object. A local file is named by its absolute path, which no object's path equals.
+// Pair is the copy or the move of one object.
 type Pair struct {
 	Source, Destination object.Path
+}
+
+// toLocalPath names a local file in a Pair. It starts with "/" or "./", as no object's path does.
+func toLocalPath(name string) object.Path {
+	if filepath.IsAbs(name) {
+		return object.Path(name)
+	}
+	return object.Path("./" + strings.TrimPrefix(name, "./"))
 }
 
 // CheckPairs returns object.ErrInvalidArgument if a pair would overwrite a source, or the result of another source.

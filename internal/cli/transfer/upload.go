@@ -9,8 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/config"
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -20,7 +22,9 @@ func (b *Batch) submitUploads(source string, destination object.Path, isRecursiv
 		if strings.HasSuffix(string(destination), "/") {
 			return errors.New("standard input has no name: the destination needs a key that does not end in a slash")
 		}
-		b.submit(source, 0, func(progress *progressCounter) error { return b.upload(os.Stdin, destination, progress) })
+		b.planCopy(Pair{"-", destination}, source, 0, func(progress *progressCounter) error {
+			return b.upload(os.Stdin, destination, progress)
+		})
 		return nil
 	}
 	info, err := os.Stat(source)
@@ -59,7 +63,7 @@ func (b *Batch) submitTreeUpload(root, name string, destination object.Path) err
 }
 
 func (b *Batch) submitUpload(name string, size int64, destination object.Path) {
-	b.submit(name, size, func(progress *progressCounter) error {
+	b.planCopy(Pair{toLocalPath(name), destination}, name, size, func(progress *progressCounter) error {
 		file, err := os.Open(name)
 		if err != nil {
 			return err
@@ -69,9 +73,33 @@ func (b *Batch) submitUpload(name string, size int64, destination object.Path) {
 	})
 }
 
-func (b *Batch) upload(source io.Reader, destination object.Path, progress *progressCounter) error {
-	_, err := Upload(b.ctx, b.client, destination, io.TeeReader(source, progress), client.PutOptions{})
+func (b *Batch) upload(file *os.File, destination object.Path, progress *progressCounter) error {
+	source := io.TeeReader(newInterruptibleReader(b.ctx, file), progress)
+	_, err := Upload(b.ctx, b.client, destination, source, client.PutOptions{})
 	return err
+}
+
+// newInterruptibleReader delays the end of a pipe. A signal to a whole pipeline ends the producer, whose EOF can arrive
+// before the same signal has cancelled ctx.
+func newInterruptibleReader(ctx context.Context, file *os.File) io.Reader {
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		return file
+	}
+	return io.MultiReader(file, interruptWaiter{ctx})
+}
+
+// interruptWaiter is an empty reader that fails if ctx ends soon.
+type interruptWaiter struct{ ctx context.Context }
+
+// Read sleeps in steps, so that the wait does not pass while the process gets no CPU.
+func (w interruptWaiter) Read([]byte) (int, error) {
+	const stepCount, stepDuration = 10, 10 * time.Millisecond
+	for range stepCount {
+		if err := clock.Sleep(w.ctx, stepDuration); err != nil {
+			return 0, err
+		}
+	}
+	return 0, io.EOF
 }
 
 // Upload stores all of source or nothing. Without attributes, it sets the content type that the key's extension implies.
