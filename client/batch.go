@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/router"
@@ -10,6 +11,9 @@ import (
 
 // MaxBatchSize is the most paths in one call of StatEach or ReadBatch.
 const MaxBatchSize = 4096
+
+// maxBatchAttempts limits how often ReadBatch reads the ranges of a path that keeps changing.
+const maxBatchAttempts = 4
 
 type (
 	// PathRange is one read of a batch, with the fields Path and Range. A zero Range selects the whole object.
@@ -38,12 +42,51 @@ func (c *Client) StatEach(ctx context.Context, paths []Path) ([]BatchResult, err
 }
 
 // ReadBatch reads each range, clamped to the object, from the current version of its path. The results hold at most
-// maxBytes together. Each read has its own error: the call fails only if there are more than MaxBatchSize.
+// maxBytes together, and those of one path are of one version. Each read has its own error: the call fails only if there are more than MaxBatchSize.
 func (c *Client) ReadBatch(ctx context.Context, reads []PathRange, maxBytes int64) ([]BatchResult, error) {
 	if err := checkBatchSize(len(reads)); err != nil {
 		return nil, err
 	}
-	return c.router.ReadBatch(ctx, reads, max(maxBytes, 0)), nil
+	results := c.router.ReadBatch(ctx, reads, max(maxBytes, 0))
+	for attempt := 1; ; attempt++ {
+		indexes := findMixedReads(reads, results)
+		repeated := make([]PathRange, len(indexes))
+		for position, index := range indexes {
+			repeated[position], results[index] = reads[index], BatchResult{Err: ErrVersionChanged}
+		}
+		if len(indexes) == 0 || attempt == maxBatchAttempts {
+			return results, nil
+		}
+		freeBytes := max(maxBytes, 0)
+		for _, result := range results {
+			freeBytes -= int64(len(result.Data))
+		}
+		for position, result := range c.router.ReadBatch(ctx, repeated, freeBytes) {
+			results[indexes[position]] = result
+		}
+	}
+}
+
+// findMixedReads returns the indexes of all reads of each path whose results have several versions, "absent" included.
+func findMixedReads(reads []PathRange, results []BatchResult) (indexes []int) {
+	firstIndexes, isMixed := make(map[Path]int, len(reads)), map[Path]bool{}
+	for index, result := range results {
+		if !result.Version.Exists() && !errors.Is(result.Err, ErrNotFound) {
+			continue
+		}
+		path := reads[index].Path
+		if firstIndex, isRepeated := firstIndexes[path]; !isRepeated {
+			firstIndexes[path] = index
+		} else if results[firstIndex].Version.ETag != result.Version.ETag {
+			isMixed[path] = true
+		}
+	}
+	for index, read := range reads {
+		if isMixed[read.Path] {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 func checkBatchSize(pathCount int) error {

@@ -79,6 +79,29 @@ func TestReadBatchCombinesHitsAndLimitsBytes(t *testing.T) {
 	}
 }
 
+func TestReadBatchReturnsOneVersionOfEachPath(t *testing.T) {
+	cluster, cache := startClient(t)
+	const path, size = "test/file", 2 << 20
+	putFile(t, cache, path, bytes.Repeat([]byte("1"), size))
+	check(t, cluster.CachePath(t.Context(), path))
+	_, err := cluster.Store.Put(t.Context(), path, object.Body{Reader: strings.NewReader(strings.Repeat("2", size)), Size: size}, object.PutOptions{})
+	check(t, err)
+	// The owner discovers the direct write when it reads the uncached block.
+	cluster.SetHook(func(ctx context.Context, method string, _ any) error {
+		if method == "ReadBlock" {
+			return cluster.GetOwner(client.Path(path).Hash()).Sync(ctx, path, false)
+		}
+		return nil
+	})
+	results, err := cache.ReadBatch(t.Context(), []client.PathRange{
+		{Path: path, Range: client.Range{IsSet: true, Length: 2}}, {Path: path, Range: client.Range{IsSet: true, IsSuffix: true, Length: 2}},
+	}, 4)
+	check(t, err)
+	if string(results[0].Data) != "22" || string(results[1].Data) != "22" {
+		t.Errorf("the results are %+v, expected both from the new version", results)
+	}
+}
+
 func TestBatchesReportEachError(t *testing.T) {
 	cluster, cache := startClient(t)
 	putFile(t, cache, "test/file", []byte("data"))

@@ -5,6 +5,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -60,7 +61,8 @@ func (c *Config) validate() error {
 
 // Client is a connection to a cluster. It connects to each worker on first use.
 type Client struct {
-	router *router.Router
+	router       *router.Router
+	retryTimeout time.Duration
 }
 
 // Dial fetches the ring from one of config.Endpoints. ctx limits only that.
@@ -75,7 +77,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{routes}, nil
+	return &Client{routes, cmp.Or(config.RetryTimeout, router.DefaultRetryTimeout)}, nil
 }
 
 // Close closes the connections. Calls in flight fail, except writes that a worker has accepted. It returns nil.

@@ -10,11 +10,13 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/fstest"
 	"testing/iotest"
 
 	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 )
@@ -115,6 +117,28 @@ func TestFailedWriterStoresNothing(t *testing.T) {
 	check(t, err)
 	if _, err := cache.Stat(t.Context(), "test/failed"); !errors.Is(err, client.ErrNotFound) || len(uploads) > 0 {
 		t.Errorf("Stat returned %v with %d pending uploads, expected ErrNotFound and none", err, len(uploads))
+	}
+}
+
+func TestFailedCopyFromAFileStoresNothing(t *testing.T) {
+	_, cache := startClient(t)
+	putFile(t, cache, "test/destination", []byte("complete"))
+	for name, copyFile := range map[string]func(*client.Writer, *client.File) (int64, error){
+		"io.Copy":      func(w *client.Writer, f *client.File) (int64, error) { return io.Copy(w, f) },
+		"WriteRangeTo": func(w *client.Writer, f *client.File) (int64, error) { return f.WriteRangeTo(t.Context(), w, 0, 3) },
+	} {
+		putFile(t, cache, "test/source", []byte("old"))
+		file, err := cache.Open(t.Context(), "test/source")
+		check(t, err)
+		putFile(t, cache, "test/source", []byte("new"))
+		writer := cache.Create(t.Context(), "test/destination", client.PutOptions{})
+		_, err = copyFile(writer, file)
+		if closeErr := writer.Close(); !errors.Is(err, client.ErrVersionChanged) || !errors.Is(closeErr, client.ErrVersionChanged) {
+			t.Errorf("%s returned %v and Close %v, expected ErrVersionChanged from both", name, err, closeErr)
+		}
+	}
+	if data, err := cache.ReadFile(t.Context(), "test/destination"); string(data) != "complete" {
+		t.Errorf("the destination has %q (%v), expected its previous bytes", data, err)
 	}
 }
 
@@ -232,5 +256,46 @@ func TestFS(t *testing.T) {
 	_, readDirErr := files.ReadDir("missing")
 	if !errors.Is(openErr, fs.ErrNotExist) || !errors.Is(readDirErr, fs.ErrNotExist) {
 		t.Errorf("Open returned %v and ReadDir %v, expected fs.ErrNotExist", openErr, readDirErr)
+	}
+}
+
+func TestFSHidesEverythingUnderAnObject(t *testing.T) {
+	_, cache := startClient(t)
+	for _, key := range []string{"name", "name/child", "name/deep/child"} {
+		putFile(t, cache, client.NewPath("test", key), nil)
+	}
+	files := cache.FS(t.Context(), "test")
+	subtree, err := files.Sub("name")
+	check(t, err)
+	errorsByCall := map[string]error{}
+	_, errorsByCall["ReadDir"] = files.ReadDir("name")
+	_, errorsByCall["ReadDir of a subdirectory"] = files.ReadDir("name/deep")
+	_, errorsByCall["Open"] = files.Open("name/child")
+	_, errorsByCall["Stat"] = files.Stat("name/deep")
+	_, errorsByCall["ReadFile"] = files.ReadFile("name/deep/child")
+	_, errorsByCall["Open in Sub"] = subtree.Open("child")
+	_, errorsByCall["ReadDir in Sub"] = fs.ReadDir(subtree, ".")
+	for call, err := range errorsByCall {
+		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+			t.Errorf("%s returned %v, expected fs.ErrNotExist or ENOTDIR", call, err)
+		}
+	}
+	if matches, err := fs.Glob(files, "name/*"); len(matches) > 0 || err != nil {
+		t.Errorf("Glob returned %q and %v, expected neither", matches, err)
+	}
+}
+
+func TestGlobReportsAFailedListing(t *testing.T) {
+	cluster, cache := startClient(t)
+	putFile(t, cache, "test/1/part", nil)
+	putFile(t, cache, "test/2/part", nil)
+	cluster.SetHook(func(_ context.Context, _ string, argument any) error {
+		if request, ok := argument.(object.ListRequest); ok && request.Prefix == "test/1/" {
+			return client.ErrThrottled
+		}
+		return nil
+	})
+	if matches, err := fs.Glob(cache.FS(t.Context(), "test"), "*/part"); !errors.Is(err, client.ErrThrottled) {
+		t.Errorf("Glob returned %q and %v, expected ErrThrottled", matches, err)
 	}
 }

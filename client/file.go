@@ -82,14 +82,22 @@ func (f *File) ReadSlice(maxLength int) (data []byte, err error) {
 	return data, err
 }
 
-// WriteTo implements io.WriterTo.
-func (f *File) WriteTo(writer io.Writer) (int64, error) {
+// WriteTo implements io.WriterTo. A failure aborts a writer that is a *Writer, as in Writer.ReadFrom.
+func (f *File) WriteTo(writer io.Writer) (_ int64, err error) {
+	defer func() { abortOnError(writer, err) }()
 	return f.consumeStream(false, func(stream *router.Stream) (int64, error) { return stream.WriteTo(writer) })
 }
 
+func abortOnError(writer io.Writer, err error) {
+	if objectWriter, ok := writer.(*Writer); ok && err != nil && objectWriter.err == nil {
+		objectWriter.fail(err)
+	}
+}
+
 // WriteRangeTo writes the length bytes at offset, or fewer at the end of the file, to writer. Unlike ReadAt, it needs no
-// buffer of that length. It does not change the file's offset.
-func (f *File) WriteRangeTo(ctx context.Context, writer io.Writer, offset, length int64) (int64, error) {
+// buffer of that length. It does not change the file's offset. A failure aborts a writer that is a *Writer.
+func (f *File) WriteRangeTo(ctx context.Context, writer io.Writer, offset, length int64) (_ int64, err error) {
+	defer func() { abortOnError(writer, err) }()
 	if f.isClosed.Load() {
 		return 0, fs.ErrClosed
 	}

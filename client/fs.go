@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -15,19 +16,22 @@ import (
 )
 
 // FS is a read-only view of the objects under a prefix, in which slashes separate directories. It implements fs.FS,
-// fs.StatFS, fs.ReadFileFS, fs.ReadDirFS and fs.SubFS. Open returns a *File for a file.
+// fs.StatFS, fs.ReadFileFS, fs.ReadDirFS, fs.GlobFS and fs.SubFS. Open returns a *File for a file.
 //
 // A key that is not valid for fs.ValidPath, such as "a//b" or "a/../b", is left out. If a name is both an object and a
-// common prefix, the object hides the directory.
+// common prefix, the object hides the directory and everything under it.
 type FS struct {
 	client *Client
 	ctx    context.Context
 	root   Path // ends in a slash
+	// topLength is the length of the root that Client.FS was given, which Sub extends.
+	topLength int
 }
 
 // FS returns the file system whose root is prefix, such as "bucket" or "bucket/dir". ctx applies to all its calls.
 func (c *Client) FS(ctx context.Context, prefix Path) *FS {
-	return &FS{c, ctx, Path(strings.TrimSuffix(string(prefix), "/") + "/")}
+	root := Path(strings.TrimSuffix(string(prefix), "/") + "/")
+	return &FS{c, ctx, root, len(root)}
 }
 
 // toPathError wraps err, or the error of package fs that corresponds to it.
@@ -50,9 +54,43 @@ func (f *FS) getPrefix(name string) Path {
 	return f.root + Path(name) + "/"
 }
 
-func (f *FS) findFile(name string) (*fileInfo, error) {
+// checkName returns fs.ErrInvalid, or fs.ErrNotExist if an object hides a directory above name.
+func (f *FS) checkName(name string) error {
 	if !fs.ValidPath(name) {
-		return nil, fs.ErrInvalid
+		return fs.ErrInvalid
+	}
+	var ancestors []Path
+	for prefix, index := f.getPrefix(name), f.topLength; index < len(prefix)-1; index++ {
+		if prefix[index] == '/' {
+			ancestors = append(ancestors, prefix[:index])
+		}
+	}
+	if len(ancestors) == 0 {
+		return nil
+	}
+	versions, err := f.client.StatBatch(f.ctx, ancestors)
+	if slices.ContainsFunc(versions, Version.Exists) {
+		return fs.ErrNotExist
+	}
+	return err
+}
+
+// checkDirectory is checkName for a directory. It returns ENOTDIR if an object has that name.
+func (f *FS) checkDirectory(name string) error {
+	prefix := f.getPrefix(name)
+	if err := f.checkName(name); err != nil || len(prefix) == f.topLength {
+		return err
+	}
+	_, err := f.client.Stat(f.ctx, prefix[:len(prefix)-1])
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	return cmp.Or[error](err, syscall.ENOTDIR)
+}
+
+func (f *FS) findFile(name string) (*fileInfo, error) {
+	if err := f.checkName(name); err != nil {
+		return nil, err
 	}
 	info := &fileInfo{name: path.Base(name)}
 	if name == "." {
@@ -92,9 +130,8 @@ func (f *FS) Open(name string) (fs.File, error) {
 
 // ReadFile implements fs.ReadFileFS.
 func (f *FS) ReadFile(name string) (data []byte, err error) {
-	switch {
-	case !fs.ValidPath(name):
-		err = fs.ErrInvalid
+	switch err = f.checkName(name); {
+	case err != nil:
 	case name == ".":
 		err = syscall.EISDIR
 	default:
@@ -105,8 +142,8 @@ func (f *FS) ReadFile(name string) (data []byte, err error) {
 
 // ReadDir implements fs.ReadDirFS.
 func (f *FS) ReadDir(name string) ([]fs.DirEntry, error) {
-	if !fs.ValidPath(name) {
-		return nil, toPathError("readdir", name, fs.ErrInvalid)
+	if err := f.checkDirectory(name); err != nil {
+		return nil, toPathError("readdir", name, err)
 	}
 	prefix := f.getPrefix(name)
 	prefixLength, exists := len(prefix.Key()), name == "."
@@ -121,11 +158,7 @@ func (f *FS) ReadDir(name string) ([]fs.DirEntry, error) {
 		}
 	}
 	if !exists {
-		_, err := f.findFile(name)
-		if err == nil {
-			err = syscall.ENOTDIR
-		}
-		return nil, toPathError("readdir", name, err)
+		return nil, toPathError("readdir", name, fs.ErrNotExist)
 	}
 	// Keys sort "a.b" before "a/", and names sort "a" before "a.b". The stable sort keeps object "a" before prefix "a/".
 	slices.SortStableFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
@@ -137,7 +170,40 @@ func (f *FS) Sub(name string) (fs.FS, error) {
 	if !fs.ValidPath(name) {
 		return nil, toPathError("sub", name, fs.ErrInvalid)
 	}
-	return &FS{f.client, f.ctx, f.getPrefix(name)}, nil
+	return &FS{f.client, f.ctx, f.getPrefix(name), f.topLength}, nil
+}
+
+// Glob implements fs.GlobFS. Unlike the generic fs.Glob, it does not take a failed request for an empty directory.
+func (f *FS) Glob(pattern string) ([]string, error) {
+	recorder := &failureRecorder{files: f}
+	matches, err := fs.Glob(recorder, pattern)
+	if err = cmp.Or(err, recorder.failure); err != nil {
+		return nil, err
+	}
+	return matches, nil
+}
+
+// failureRecorder is an FS that keeps the first error which does not prove a name absent.
+type failureRecorder struct {
+	files   *FS
+	failure error
+}
+
+func (r *failureRecorder) recordFailure(err error) error {
+	if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrInvalid) && !errors.Is(err, syscall.ENOTDIR) {
+		r.failure = cmp.Or(r.failure, err)
+	}
+	return err
+}
+
+func (r *failureRecorder) Open(name string) (fs.File, error) {
+	file, err := r.files.Open(name)
+	return file, r.recordFailure(err)
+}
+
+func (r *failureRecorder) ReadDir(name string) ([]fs.DirEntry, error) {
+	entries, err := r.files.ReadDir(name)
+	return entries, r.recordFailure(err)
 }
 
 // directory is an open directory. The first ReadDir lists all of it.

@@ -23,9 +23,10 @@ const (
 
 // upload is a multipart upload whose parts are sent in parallel. The first part creates it in the store.
 type upload struct {
-	router  *router.Router
-	path    Path
-	options PutOptions
+	router       *router.Router
+	path         Path
+	options      PutOptions
+	retryTimeout time.Duration
 	// ctx ends, with the error as its cause, when a part fails.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -36,7 +37,9 @@ type upload struct {
 }
 
 func (c *Client) newUpload(ctx context.Context, path Path, options PutOptions) *upload {
-	u := &upload{router: c.router, path: path, options: options, budget: semaphore.NewWeighted(maxBytesInFlight)}
+	u := &upload{
+		router: c.router, path: path, options: options, retryTimeout: c.retryTimeout, budget: semaphore.NewWeighted(maxBytesInFlight),
+	}
 	u.ctx, u.cancel = context.WithCancelCause(ctx)
 	return u
 }
@@ -82,7 +85,7 @@ func (u *upload) startPart(cost int64, onDone func(), send func(upload object.Up
 }
 
 func (u *upload) runStep(step func() error) {
-	if err := retryIdempotent(u.ctx, step); err != nil {
+	if err := retryIdempotent(u.ctx, u.retryTimeout, step); err != nil {
 		u.cancel(err)
 	}
 }

@@ -120,9 +120,7 @@ func (w *Writer) ReadFrom(reader io.Reader) (total int64, err error) {
 			return total, nil
 		}
 		if err != nil {
-			if w.err == nil {
-				w.fail(err)
-			}
+			abortOnError(w, err)
 			return total, err
 		}
 	}
@@ -183,10 +181,12 @@ func (w *Writer) fail(cause error) {
 func (w *Writer) ETag() ETag { return w.etag }
 
 // retryIdempotent repeats a step of an upload that has no visible effect, even if its outcome is unknown.
-func retryIdempotent(ctx context.Context, step func() error) error {
+// After timeout, ErrUnavailable is final: the router has then repeated the request for that long already.
+func retryIdempotent(ctx context.Context, timeout time.Duration, step func() error) error {
+	deadline := clock.Now().Add(timeout)
 	for backoff := 50 * time.Millisecond; ; backoff *= 2 {
 		err := step()
-		if backoff > time.Second ||
+		if backoff > time.Second || errors.Is(err, ErrUnavailable) && clock.Now() >= deadline ||
 			!errors.Is(err, ErrInternal) && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrThrottled) {
 			return err
 		}
