@@ -41,8 +41,8 @@ type Config struct {
 	StalenessBound time.Duration
 	// MarkerName is the name of one of the cluster's commit markers, or "none". It defaults to DefaultMarkerName.
 	MarkerName string
-	// ReaderCount and WriterCount are the concurrent clients of each target, beside one that reads only stable keys.
-	// The store gets WriterCount writers too.
+	// ReaderCount and WriterCount are the concurrent clients of each target, beside one that reads only stable keys
+	// and one that probes the staleness bound. The store gets WriterCount writers too.
 	ReaderCount, WriterCount int
 	// OutageTimeout is how long the creation, final check and deletion of the keys wait for the store or a target.
 	OutageTimeout time.Duration
@@ -97,6 +97,7 @@ func Start(ctx context.Context, config Config) (*Session, error) {
 	for _, target := range config.Targets {
 		startClients(target, config.ReaderCount, "r", (*client).readRandomKey)
 		startClients(target, 1, "s", (*client).readStableKey)
+		startClients(target, 1, "p", (*client).probeStaleness)
 		if target.Writer != nil {
 			startClients(target, config.WriterCount, "w", (*client).writeRandomKey)
 		} else if target.mount != nil {
@@ -106,7 +107,9 @@ func Start(ctx context.Context, config Config) (*Session, error) {
 	startClients(s.direct, config.WriterCount, "w", (*client).writeRandomKey)
 	startClients(s.direct, 1, "r", (*client).auditRandomKey)
 	startClients(s.direct, min(config.WriterCount, len(config.Targets)), "c", (*client).commitDirectory)
-	s.clients.Go(func() { s.writeQuietKeys(ctx, running) })
+	for _, class := range []KeyClass{ClassQuiet, ClassUnlisted, ClassListed} {
+		s.clients.Go(func() { s.writeQuietKeys(ctx, running, class) })
+	}
 	return s, nil
 }
 

@@ -28,6 +28,10 @@ const (
 	ClassLarge KeyClass = "large"
 	// ClassQuiet keys are written only to the store and never synced, so only the staleness bound reveals a change.
 	ClassQuiet KeyClass = "quiet"
+	// ClassUnlisted and ClassListed keys are written like ClassQuiet keys, but lie outside the range of the random
+	// listings, which keep replacing what is cached. The former get only stats and reads, the latter one fixed listing.
+	ClassUnlisted KeyClass = "unlisted"
+	ClassListed   KeyClass = "listed"
 	// ClassStable keys are written once.
 	ClassStable KeyClass = "stable"
 	// ClassCommitted keys are in short-lived directories that get a commit marker.
@@ -77,7 +81,7 @@ func newKeyspace(root object.Path) keyspace {
 		ClassHot:   {"a-b", "a.b", "a/1", "a/2", "a0", "b/c/1", "b/c/2", "b/d/1", "c/1", "d/1", "e +%2F&é", "f"},
 		ClassLarge: {"0", "1", "2"},
 	}
-	for class, count := range map[KeyClass]int{ClassWide: 1200, ClassQuiet: 48, ClassStable: 64} {
+	for class, count := range map[KeyClass]int{ClassWide: 1200, ClassQuiet: 48, ClassStable: 64, ClassUnlisted: 32, ClassListed: 32} {
 		for i := range count {
 			name := fmt.Sprintf("%04d", i)
 			if i%8 == 0 {
@@ -96,7 +100,12 @@ func newKeyspace(root object.Path) keyspace {
 	return keys
 }
 
-func (k keyspace) getDirectory(class KeyClass) object.Path { return k.root + object.Path(class) + "/" }
+func (k keyspace) getDirectory(class KeyClass) object.Path {
+	if class == ClassUnlisted || class == ClassListed {
+		return k.root[:len(k.root)-1] + "-" + object.Path(class) + "/"
+	}
+	return k.root + object.Path(class) + "/"
+}
 
 func pickElement[Element any](elements ...Element) Element { return elements[rand.IntN(len(elements))] }
 
@@ -138,6 +147,8 @@ func (c *client) runSteps(ctx, running context.Context, step func(*client, conte
 			_ = clock.Sleep(running, rand.N(2*writeInterval))
 		} else if result.Err != nil {
 			_ = clock.Sleep(running, delayAfterError)
+		} else if result.Class == ClassUnlisted || result.Class == ClassListed {
+			_ = clock.Sleep(running, c.config.StalenessBound/probesPerBound)
 		}
 	}
 }
@@ -211,17 +222,4 @@ func (c *client) writeRandomFile(context.Context) Result {
 		return Result{Operation: "mount rename", Class: k.class, Err: c.renameFile(k)}
 	}
 	return Result{Operation: "mount unlink", Class: k.class, Err: c.unlinkFile(k)}
-}
-
-// writeQuietKeys changes each quiet key about once per staleness bound.
-func (s *Session) writeQuietKeys(ctx, running context.Context) {
-	writer, keys := &client{Session: s, target: s.direct, name: "store/quiet"}, s.keys.byClass[ClassQuiet]
-	for ; running.Err() == nil; _ = clock.Sleep(running, s.config.StalenessBound/time.Duration(len(keys))) {
-		// The checker has recorded the outcome.
-		if k := pickElement(keys...); rand.IntN(3) == 0 {
-			_ = writer.delete(ctx, k)
-		} else {
-			_ = writer.put(ctx, k, object.WriteConditions{})
-		}
-	}
 }
