@@ -61,6 +61,9 @@ func parseDigestETag(text string) (etag ETag, ok bool) {
 // IsZero reports whether e is no ETag.
 func (e ETag) IsZero() bool { return e.Form == 0 && e.Opaque == "" }
 
+// IsSinglePart reports whether e has the form of an object that was not uploaded in parts.
+func (e ETag) IsSinglePart() bool { return e.Form == 1 }
+
 // AppendUnquoted appends the text that ParseETag received, without quotes.
 func (e *ETag) AppendUnquoted(buffer []byte) []byte {
 	if e.Form == 0 {

@@ -21,6 +21,7 @@ const (
 	StorageClassStandard StorageClass = iota
 	StorageClassGlacier
 	StorageClassDeepArchive
+	StorageClassIntelligentTiering StorageClass = 6
 )
 
 // The attributes that the store sets, and changes without a write.

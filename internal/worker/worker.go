@@ -53,17 +53,18 @@ type worker struct {
 
 	nativeListener, s3Listener, adminListener net.Listener
 
-	store        *store.Client
-	capabilities store.Capabilities
-	document     *nodehost.DocumentStore
-	cache        *blockcache.Cache
-	admission    *admission.Controller
-	runtime      *nodehost.Runtime
-	reads        *datapath.Service
-	mover        *rebalance.Service
-	router       *router.Router
-	nativeServer *native.Server
-	s3Server     *s3server.Server
+	store                  *store.Client
+	capabilities           store.Capabilities
+	selfCopyChangesVersion bool
+	document               *nodehost.DocumentStore
+	cache                  *blockcache.Cache
+	admission              *admission.Controller
+	runtime                *nodehost.Runtime
+	reads                  *datapath.Service
+	mover                  *rebalance.Service
+	router                 *router.Router
+	nativeServer           *native.Server
+	s3Server               *s3server.Server
 }
 
 // service is the worker's native.Service.
@@ -134,6 +135,9 @@ func (w *worker) connectStore(ctx context.Context) (err error) {
 	w.closers = append(w.closers, w.store.Close, control.Close)
 	for {
 		if w.capabilities, err = store.Probe(ctx, w.store, w.config.Control); err == nil {
+			w.selfCopyChangesVersion, err = store.ProbeSelfCopy(ctx, w.store, w.config.Control)
+		}
+		if err == nil {
 			w.document, err = nodehost.OpenDocumentStore(ctx, control, w.config.Control, w.config.Logger)
 		}
 		if failure, ok := errors.AsType[*object.Error](err); !ok ||
@@ -224,9 +228,10 @@ func (w *worker) assemble(context.Context) (err error) {
 	w.reads = datapath.New(datapath.Config{
 		Cache: w.cache, Store: visible, Owner: w.runtime,
 		Cluster: datapath.NewCluster(w.router, w.mover, w.self.Address), FetchMemoryLimit: w.budget.fetches,
+		SelfCopyChangesVersion: w.selfCopyChangesVersion,
 	})
 	w.closers = append(w.closers, w.cache.Close, w.router.Close, w.mover.Close, messenger.Close, w.reads.Close, w.runtime.Close)
-	*local = service{w.reads, w.reads, w.runtime, w.admission.WrapWriter(writer), visible}
+	*local = service{w.reads, w.reads, w.reads.WrapMetadata(w.runtime), w.admission.WrapWriter(writer), visible}
 	w.nativeServer = native.NewServer(native.ServerConfig{
 		Service: local, Cached: local, TryList: w.runtime.TryList, Relay: w.router, Keys: config.Keys,
 		PeerSecret: dial.Secret, TLS: config.ServerTLS,

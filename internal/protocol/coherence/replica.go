@@ -34,8 +34,7 @@ type replica struct {
 	missing      span.Set
 	removedCount int
 	watch        *watch
-	// addedAt is when records were last added.
-	addedAt clock.Time
+	additions    []addition
 }
 
 // A record's tick is the time at which a hit last counted as a saved miss, in units of about 67 ms, or 0.
@@ -68,7 +67,9 @@ func searchPosition(count int, getKey func(index int) string, root, position obj
 	return sort.Search(count, func(index int) bool { return getKey(index) >= string(position[len(root):]) })
 }
 
-func (r *replica) countBytes() int64 { return int64(cap(r.records) + 4*cap(r.offsets)) }
+func (r *replica) countBytes() int64 {
+	return int64(cap(r.records) + 4*cap(r.offsets) + 16*cap(r.additions))
+}
 
 func (r *replica) isMostlyGarbage() bool { return 2*r.removedCount > len(r.offsets) }
 
@@ -201,7 +202,7 @@ func (e *Engine) addToReplica(r *replica, names span.Set, status *viewStatus, is
 	t.updateIndex(r, added, (*recordShard).Insert)
 	r.insertOffsets(added)
 	if len(added) > 0 {
-		r.addedAt = e.network.Now()
+		r.additions = append(r.additions, addition{added[0], e.network.Now()})
 	}
 	r.missing = r.missing.Subtract(names)
 	t.bytes += r.countBytes()

@@ -45,8 +45,7 @@ type Timing struct {
 type ObserveResult struct {
 	Timing
 	// Version is zero for an absent path.
-	Version object.Fingerprint
-	// StorageClass is exact for a HEAD. A GET that returns 304 reports STANDARD.
+	Version      object.Fingerprint
 	StorageClass object.StorageClass
 	Payload      any
 }

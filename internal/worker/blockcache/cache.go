@@ -166,7 +166,7 @@ func (c *Cache) GetFromDisk(key Key, version object.Fingerprint, offset, length 
 
 // GetAttributes returns the attributes stored with hit, if they are those of version. They outlive hit.
 func (c *Cache) GetAttributes(hit Hit, version object.Fingerprint) (object.Attributes, bool) {
-	if !hit.header.hasAttributes() || hit.header.lastModified() != version.LastModified {
+	if lastModified, isFinal := hit.header.lastModified(); !isFinal || lastModified != version.LastModified {
 		return "", false
 	}
 	encoded := hit.header.attributes()
@@ -177,6 +177,28 @@ func (c *Cache) GetAttributes(hit Hit, version object.Fingerprint) (object.Attri
 	attributes := object.Attributes(encoded)
 	slot.Store(&attributes)
 	return attributes, true
+}
+
+// RemoveAttributes replaces the block for key by one without attributes, if it has some and isOutdated accepts them.
+func (c *Cache) RemoveAttributes(key Key, isOutdated func(object.Info) bool) {
+	block := Block{Key: key}
+	accept := func(r record) bool {
+		if _, isFinal := r.lastModified(); !isFinal || r.key() != key {
+			return false
+		}
+		block.Info.Fingerprint, _ = r.decodeVersion()
+		return isOutdated(object.Info{Fingerprint: block.Info.Fingerprint, Attributes: object.Attributes(r.attributes())})
+	}
+	hit, ok := c.findWhole(key, accept)
+	if !ok {
+		return
+	}
+	defer hit.Owner.Release()
+	if c.disk != nil { // The write of the replacement can fail.
+		c.disk.updateEntry(key.hash(), func(*entry) bool { return false })
+	}
+	block.Data = hit.Data
+	c.Put(&block, AdmitAlways, nil)
 }
 
 // Peek returns the version that either tier holds for key. It does not count as an access.

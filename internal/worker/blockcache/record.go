@@ -19,16 +19,18 @@ import (
 //	12  uint16  path length
 //	14  uint16  content ID length
 //	16  uint16  attributes length, or noAttributes
-//	18  int64   Last-Modified
+//	18  int64   Last-Modified, plus finalMarker if the attributes may be shown
 //	26          path, content ID, attributes, one CRC32C for each chunk of the data (the header ends here), data
 //
 // The content ID is the encoded ETag and size.
 const (
 	fixedHeaderSize = 26
 	noAttributes    = 0xffff
-	maxHeaderSize   = 16 << 10
-	chunkSize       = 16 << 10
-	maxRecordSize   = maxHeaderSize + MaxBlockSize
+	// finalMarker tells these records from those of earlier releases, whose attributes can be incomplete or outdated.
+	finalMarker   = 1 << 62
+	maxHeaderSize = 16 << 10
+	chunkSize     = 16 << 10
+	maxRecordSize = maxHeaderSize + MaxBlockSize
 )
 
 // MaxBlockSize is the limit on the length of Block.Data.
@@ -56,11 +58,12 @@ func (k Key) hash() uint64 {
 	return k.Path.Hash() ^ high ^ low
 }
 
-// Block is one block of one version, with that version's attributes if they are known.
+// Block is one block of one version, with that version's attributes if they are known and final.
 type Block struct {
 	Key
-	Info          object.Info
-	HasAttributes bool
+	Info object.Info
+	// Earlier releases send HasAttributes for attributes that are not final.
+	HasAttributes bool `cbor:"HasFinalAttributes"`
 	Data          []byte
 }
 
@@ -78,9 +81,9 @@ func encodeHeader(block *Block) record {
 	if size > maxHeaderSize || len(block.Data) > MaxBlockSize {
 		return nil
 	}
-	attributes, attributesLength := object.Attributes(""), noAttributes
-	if block.HasAttributes && size+len(block.Info.Attributes) <= maxHeaderSize {
-		attributes, attributesLength = block.Info.Attributes, len(block.Info.Attributes)
+	attributes, attributesLength, lastModified := object.Attributes(""), noAttributes, block.Info.LastModified
+	if block.HasAttributes && size+len(block.Info.Attributes) <= maxHeaderSize && lastModified >= 0 {
+		attributes, attributesLength, lastModified = block.Info.Attributes, len(block.Info.Attributes), lastModified+finalMarker
 	}
 	header := make([]byte, 4, size+len(attributes))
 	header = binary.LittleEndian.AppendUint32(header, uint32(len(block.Data)))
@@ -88,7 +91,7 @@ func encodeHeader(block *Block) record {
 	header = binary.LittleEndian.AppendUint16(header, uint16(len(block.Path)))
 	header = binary.LittleEndian.AppendUint16(header, uint16(len(contentID)))
 	header = binary.LittleEndian.AppendUint16(header, uint16(attributesLength))
-	header = binary.LittleEndian.AppendUint64(header, uint64(block.Info.LastModified))
+	header = binary.LittleEndian.AppendUint64(header, uint64(lastModified))
 	header = append(append(append(header, block.Path...), contentID...), attributes...)
 	for chunk := range slices.Chunk(block.Data, chunkSize) {
 		header = binary.LittleEndian.AppendUint32(header, computeChecksum(chunk))
@@ -101,12 +104,19 @@ func encodeHeader(block *Block) record {
 type record []byte
 
 func (r record) dataLength() int     { return int(binary.LittleEndian.Uint32(r[4:])) }
-func (r record) lastModified() int64 { return int64(binary.LittleEndian.Uint64(r[18:])) }
 func (r record) hasAttributes() bool { return binary.LittleEndian.Uint16(r[16:]) != noAttributes }
 func (r record) pathEnd() int        { return fixedHeaderSize + int(binary.LittleEndian.Uint16(r[12:])) }
 func (r record) contentIDEnd() int   { return r.pathEnd() + int(binary.LittleEndian.Uint16(r[14:])) }
 func (r record) contentID() []byte   { return r[r.pathEnd():r.contentIDEnd()] }
 func (r record) attributes() []byte  { return r[r.contentIDEnd():r.attributesEnd()] }
+
+// lastModified also reports whether the record has final attributes.
+func (r record) lastModified() (seconds int64, isFinal bool) {
+	if seconds = int64(binary.LittleEndian.Uint64(r[18:])); seconds >= finalMarker {
+		return seconds - finalMarker, r.hasAttributes()
+	}
+	return seconds, false
+}
 
 func (r record) attributesEnd() int {
 	if !r.hasAttributes() {
@@ -135,7 +145,7 @@ func (r record) hasContent(version object.Fingerprint) bool {
 
 func (r record) decodeVersion() (version object.Fingerprint, ok bool) {
 	_, ok = object.DecodeFingerprint(r.contentID(), &version)
-	version.LastModified = r.lastModified()
+	version.LastModified, _ = r.lastModified()
 	return version, ok
 }
 

@@ -28,8 +28,12 @@ type testCluster struct {
 	storetest.Control
 	server *emulatortest.Server
 	*store.Client
-	// dateOffset, in seconds, is added to every Date, so that attributes are final unless it is negative.
-	dateOffset    atomic.Int64
+	// dateOffset, in seconds, is added to every Date, so that attributes are final unless a test lowers it.
+	dateOffset atomic.Int64
+	// attributes, unless nil, replaces those of every response.
+	attributes atomic.Pointer[object.Attributes]
+	// A response that started before refreshBefore is about to expire.
+	refreshBefore atomic.Int64
 	ring          atomic.Pointer[ring.Ring]
 	services      map[string]*Service
 	counted       map[string]int64
@@ -57,7 +61,7 @@ func startCluster(t *testing.T, workerCount int) *testCluster {
 	c := &testCluster{t: t, server: emulatortest.Start(t), services: map[string]*Service{}, entries: map[object.Path]*testEntry{}}
 	c.Control = storetest.Control{T: t, Client: c.server.Client}
 	c.Client = storetest.Dial(t, c.server.Endpoint, emulatortest.AccessKeyID, emulatortest.SecretAccessKey)
-	c.dateOffset.Store(60)
+	c.dateOffset.Store(3600)
 	var document ring.Document
 	for index := range workerCount {
 		id := fmt.Sprint("worker-", index)
@@ -67,7 +71,7 @@ func startCluster(t *testing.T, workerCount int) *testCluster {
 			t.Fatal(err)
 		}
 		t.Cleanup(cache.Close)
-		c.services[id] = New(Config{Cache: cache, Store: c, Owner: c, Cluster: testMember{c, id}, FetchMemoryLimit: 4 << 20})
+		c.services[id] = New(Config{Cache: cache, Store: c, Owner: c, Cluster: testMember{c, id}, FetchMemoryLimit: 4 << 20, SelfCopyChangesVersion: true})
 	}
 	for _, service := range c.services {
 		t.Cleanup(service.Close)
@@ -78,7 +82,7 @@ func startCluster(t *testing.T, workerCount int) *testCluster {
 
 func (c *testCluster) ObserveHead(ctx context.Context, path object.Path) (object.Info, store.Timing, error) {
 	info, timing, err := c.Client.ObserveHead(ctx, path)
-	timing.Date += c.dateOffset.Load()
+	c.modifyResponse(&info, &timing)
 	return info, timing, err
 }
 
@@ -87,8 +91,15 @@ func (c *testCluster) ObserveGet(
 ) (object.GetResult, store.Timing, error) {
 	c.lastGetTicket.Store(store.GetTicket(ctx))
 	result, timing, err := c.Client.ObserveGet(ctx, path, options)
-	timing.Date += c.dateOffset.Load()
+	c.modifyResponse(&result.Info, &timing)
 	return result, timing, err
+}
+
+func (c *testCluster) modifyResponse(info *object.Info, timing *store.Timing) {
+	timing.Date += c.dateOffset.Load()
+	if attributes := c.attributes.Load(); attributes != nil {
+		info.Attributes = *attributes
+	}
 }
 
 func (c *testCluster) getEntry(path object.Path) *testEntry {
@@ -97,9 +108,9 @@ func (c *testCluster) getEntry(path object.Path) *testEntry {
 	return c.entries[path]
 }
 
-func (c *testCluster) CanShowResponse(path object.Path, startedAt clock.Time) bool {
+func (c *testCluster) CanShowResponse(path object.Path, startedAt clock.Time) (canShow, needsRefresh bool) {
 	entry := c.getEntry(path)
-	return entry != nil && entry.createdAt <= startedAt
+	return entry != nil && entry.createdAt <= startedAt, int64(startedAt) < c.refreshBefore.Load()
 }
 
 func (c *testCluster) Prefetch(cpucache.Batch) {}

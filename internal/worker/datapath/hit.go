@@ -25,11 +25,7 @@ func (s *Service) TryStat(request native.StatRequest, now clock.Time) (info obje
 	if info.Fingerprint, class, ok = s.owner.TryLookup(request.Path, now); !ok || !info.Exists() || !request.NeedsAttributes {
 		return info, ok
 	}
-	if class.IsArchived() {
-		return object.Info{}, false
-	}
-	if info.Attributes, ok = s.findAttributes(request.Path, info.Fingerprint, false); ok {
-		info.Attributes = info.Attributes.WithStorageClass(class)
+	if info.Attributes, ok = s.tryAttributes(request.Path, info.Fingerprint, class, nil); ok {
 		s.recordRequest(request.Path, info.Fingerprint, attributesIndex, 0)
 	}
 	return info, ok
@@ -41,16 +37,12 @@ func (s *Service) TryRead(request native.ReadRequest, now clock.Time) (result na
 	if result.Fingerprint, class, ok = s.owner.TryLookup(request.Path, now); !ok || !result.Exists() {
 		return result, ok
 	}
-	if request.NeedsAttributes && class.IsArchived() {
-		return native.ReadResult{}, false
-	}
 	offset, length := native.ResolveInFirstBlock(request.Range, result.Size)
 	if length == 0 {
 		if request.NeedsAttributes {
-			if result.Attributes, ok = s.findAttributes(request.Path, result.Fingerprint, false); !ok {
+			if result.Attributes, ok = s.tryAttributes(request.Path, result.Fingerprint, class, nil); !ok {
 				return native.ReadResult{}, false
 			}
-			result.Attributes = result.Attributes.WithStorageClass(class)
 		}
 		result.Data.IsHot = s.recordRequest(request.Path, result.Fingerprint, attributesIndex, 0)
 		return result, true
@@ -60,16 +52,33 @@ func (s *Service) TryRead(request native.ReadRequest, now clock.Time) (result na
 		return native.ReadResult{}, false
 	}
 	if request.NeedsAttributes {
-		if result.Attributes, ok = s.cache.GetAttributes(hit, result.Fingerprint); !ok {
-			if result.Attributes, ok = s.findAttributes(request.Path, result.Fingerprint, false); !ok {
-				hit.Owner.Release()
-				return native.ReadResult{}, false
-			}
+		if result.Attributes, ok = s.tryAttributes(request.Path, result.Fingerprint, class, &hit); !ok {
+			hit.Owner.Release()
+			return native.ReadResult{}, false
 		}
-		result.Attributes = result.Attributes.WithStorageClass(class)
 	}
 	result.Data = s.serveHit(hit, sourceMemory, request.Path, result.Fingerprint, 0)
 	return result, true
+}
+
+// tryAttributes returns the attributes of the owner's version and class, if they are in memory. firstBlock can be nil.
+func (s *Service) tryAttributes(
+	path object.Path, version object.Fingerprint, class object.StorageClass, firstBlock *blockcache.Hit,
+) (attributes object.Attributes, ok bool) {
+	if !hasArchiveStatus(class) {
+		if firstBlock != nil {
+			attributes, ok = s.cache.GetAttributes(*firstBlock, version)
+		}
+		if !ok {
+			attributes, ok = s.findAttributes(path, version, false)
+		}
+	}
+	if !ok {
+		if attributes, ok = s.findProvisionalAttributes(path, version, class); !ok {
+			return "", false
+		}
+	}
+	return attributes.WithStorageClass(class), true
 }
 
 // TryReadBlock implements native.CachedService.
@@ -99,7 +108,7 @@ func isValidBlockRequest(request *native.BlockRequest) bool {
 // maxObjectSize keeps a block index within the 31 bits that the cache stores.
 const maxObjectSize = native.BlockSize << 30
 
-// findAttributes returns the cached attributes of version. It blocks only if readsDisk is true.
+// findAttributes returns the final attributes of version. It blocks only if readsDisk is true.
 func (s *Service) findAttributes(path object.Path, version object.Fingerprint, readsDisk bool) (object.Attributes, bool) {
 	for _, index := range [...]int64{0, attributesIndex} {
 		if hit, ok := s.cache.TryGet(blockcache.Key{Path: path, Index: index}, version, 0, 0); ok {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -15,44 +14,35 @@ import (
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 )
 
-const (
-	// Two writes in one second can have one fingerprint and different attributes. A response whose Date is
-	// attributesSettleSeconds after Last-Modified has the attributes of the last of them.
-	attributesSettleSeconds = 2
-	// maxHandoverBlocks is the most blocks that an owner fetches for another holder.
-	maxHandoverBlocks = 2
-)
+// maxHandoverBlocks is the most blocks that an owner fetches for another holder.
+const maxHandoverBlocks = 2
 
 // response is what one store request said about a path. It is immutable.
 type response struct {
 	info   object.Info
 	timing store.Timing
-	// hasAttributes is false for a 304. isFinal means that the attributes can no longer change under this fingerprint.
-	hasAttributes, isFinal bool
+	// isFinal means that the attributes can no longer change under this fingerprint.
+	isFinal bool
 	// firstBlock is set if an observation fetches block 0.
 	firstBlock *flight
 	// handover, if not nil, is closed once the blocks that other workers hold have been sent to them.
 	handover chan struct{}
 }
 
-// recordResponse returns a response with attributes, and keeps those if they are provisional.
+// recordResponse returns the response for a path that exists. It ends the cached attributes that differ from those of
+// info, and keeps these if they are provisional.
 func (s *Service) recordResponse(path object.Path, info object.Info, timing store.Timing) *response {
-	// The store can have read the object at the start of the request, and dated the response at its end.
-	date := timing.Date - int64(clock.Now().Sub(timing.StartedAt)/time.Second)
-	observed := &response{
-		info: info, timing: timing, hasAttributes: true, isFinal: date >= info.LastModified+attributesSettleSeconds,
-	}
-	if info.Attributes.AreVolatile() {
-		observed.isFinal = false
-	} else {
-		s.provisional.recordResponse(path, observed)
-	}
+	observed := &response{info: info, timing: timing, isFinal: s.areAttributesFinal(path, info, timing)}
+	s.provisional.recordResponse(path, observed)
+	s.removeFinalAttributes(path, func(cached object.Info) bool {
+		return cached.Fingerprint == info.Fingerprint && cached.Attributes != info.Attributes
+	})
 	return observed
 }
 
 // hasAttributesFor reports whether r, which may be nil, answers a request for version that arrived at arrivedAt.
 func (r *response) hasAttributesFor(version object.Fingerprint, arrivedAt clock.Time) bool {
-	return r != nil && r.hasAttributes && r.info.Fingerprint == version && (r.isFinal || r.timing.StartedAt > arrivedAt)
+	return r != nil && r.info.Fingerprint == version && (r.isFinal || r.timing.StartedAt > arrivedAt)
 }
 
 // Observe makes the store request of the metadata owner. hint is that of a Lookup, or nil for a HEAD.
@@ -71,9 +61,9 @@ func (s *Service) Observe(ctx context.Context, path object.Path, hint any) (_ sc
 	var observed *response
 	path = path.Clone()
 	if contended != nil && needed.needsData {
-		observed, err = s.observeByGet(ctx, path, needed, object.Fingerprint{})
+		observed, err = s.observeByGet(ctx, path, needed)
 	} else {
-		observed, err = s.observePath(ctx, path, needed, false)
+		observed, err = s.observePath(ctx, path, needed)
 	}
 	if err != nil {
 		return scheduler.ObserveResult{}, err
@@ -92,16 +82,12 @@ func (s *Service) Observe(ctx context.Context, path object.Path, hint any) (_ sc
 }
 
 // observePath makes the one request that is most likely to supply everything that is needed and not cached.
-// If isProbe is true, the response has attributes.
-func (s *Service) observePath(ctx context.Context, path object.Path, needed *demand, isProbe bool) (*response, error) {
-	if !needed.needsData {
+// It revalidates cached bytes with a HEAD, because a 304 has neither the attributes, the storage class nor the size.
+func (s *Service) observePath(ctx context.Context, path object.Path, needed *demand) (*response, error) {
+	if !needed.needsData || s.findCachedVersion(path, needed.selected).Exists() {
 		return s.observeByHead(ctx, path)
 	}
-	cached := s.findCachedVersion(path, needed.selected)
-	if cached.Exists() && (isProbe || cached.Size == 0 || needed.needsAttributes && !s.hasCachedAttributes(path, cached)) {
-		return s.observeByHead(ctx, path)
-	}
-	return s.observeByGet(ctx, path, needed, cached)
+	return s.observeByGet(ctx, path, needed)
 }
 
 func (s *Service) hasCachedAttributes(path object.Path, version object.Fingerprint) bool {
@@ -173,23 +159,17 @@ func (s *Service) selectObservedRange(path object.Path, selected object.Range) (
 	return blocks, end-first <= maxHandoverBlocks || s.getRemoteHolder(path, first) == nil
 }
 
-// observeByGet fetches the needed blocks, unless the store still has the ETag of cached.
-func (s *Service) observeByGet(
-	ctx context.Context, path object.Path, needed *demand, cached object.Fingerprint,
-) (*response, error) {
+// observeByGet fetches the needed blocks.
+func (s *Service) observeByGet(ctx context.Context, path object.Path, needed *demand) (*response, error) {
 	blocks, ok := s.selectObservedRange(path, needed.selected)
 	if !ok {
 		return s.observeByHead(ctx, path)
-	}
-	options := object.GetOptions{Range: blocks}
-	if cached.Exists() {
-		options.Conditions.IfNoneMatch = cached.ETag.Quoted()
 	}
 	// ctx cancels the request only until the headers have arrived.
 	bodyCtx, cancelBody := context.WithTimeout(store.WithTicket(auth.WithKeyID(s.ctx, auth.GetKeyID(ctx)),
 		store.GetTicket(ctx)), fetchTimeout)
 	detach := context.AfterFunc(ctx, cancelBody)
-	result, timing, err := s.store.ObserveGet(bodyCtx, path, options)
+	result, timing, err := s.store.ObserveGet(bodyCtx, path, object.GetOptions{Range: blocks})
 	if !detach() && err == nil {
 		result.Body.Close()
 		err = ctx.Err()
@@ -201,10 +181,7 @@ func (s *Service) observeByGet(
 	switch {
 	case errors.Is(err, object.ErrNotFound):
 		return &response{timing: timing}, nil
-	case errors.Is(err, object.ErrNotModified) && result.ETag == cached.ETag && result.LastModified != 0:
-		cached.LastModified = result.LastModified
-		return &response{info: object.Info{Fingerprint: cached}, timing: timing}, nil
-	case errors.Is(err, object.ErrNotModified), errors.Is(err, object.ErrInvalidRange):
+	case errors.Is(err, object.ErrInvalidRange):
 		return s.observeByHead(ctx, path)
 	}
 	return nil, err
@@ -263,19 +240,4 @@ func (s *Service) receiveObservedBody(
 		}
 	}
 	return observed, err
-}
-
-// keepAttributes caches the version of a response without block 0, with its attributes if they are final.
-func (s *Service) keepAttributes(path object.Path, observed *response) {
-	if observed.isFinal && s.hasCachedAttributes(path, observed.info.Fingerprint) ||
-		!observed.isFinal && s.isCached(path, observed.info.Fingerprint, attributesIndex) {
-		return
-	}
-	block := &blockcache.Block{
-		Key: blockcache.Key{Path: path, Index: attributesIndex}, Info: observed.info, HasAttributes: observed.isFinal,
-	}
-	isReadable := make(chan struct{})
-	if s.startTask(func(context.Context) { s.cache.Put(block, blockcache.AdmitByPolicy, func() { close(isReadable) }) }) == nil {
-		<-isReadable
-	}
 }

@@ -3,6 +3,7 @@ package datapath
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
@@ -51,8 +52,8 @@ func (s *Service) IsHolder(key blockcache.Key) bool {
 	return s.getRemoteHolder(key.Path, key.Index) == nil
 }
 
-// LoadRun caches run whatever the admission policy says, with the attributes if it is the first. It makes no store
-// request for what is cached. If run has no version, LoadRun sets the current one.
+// LoadRun caches run whatever the admission policy says, with the final attributes if it is the first. It makes no
+// store request for what is cached. If run has no version, LoadRun sets the current one.
 func (s *Service) LoadRun(ctx context.Context, run *Run) error {
 	if !run.Version.Exists() {
 		// A read, not a stat, so that the request that finds the version also fetches the run.
@@ -67,7 +68,8 @@ func (s *Service) LoadRun(ctx context.Context, run *Run) error {
 	for index := first; index < end && err == nil; index++ {
 		err = s.loadBlock(ctx, run, index)
 	}
-	if err != nil || run.Index > 0 {
+	// Provisional attributes would expire long before the blocks.
+	if err != nil || run.Index > 0 || !s.selfCopyChangesVersion || time.Since(time.Unix(run.Version.LastModified, 0)) < minFinalAge {
 		return err
 	}
 	r := reader{Service: s, demand: &demand{needsAttributes: true}, path: run.Path, arrivedAt: clock.Now()}

@@ -2,18 +2,20 @@ package datapath
 
 import (
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// The attributes of a new object can still change without a new fingerprint, so they cannot go into the block cache,
-// which nothing invalidates. Until a later response makes them final they are provisional: only the path's owner shows
-// them, under the rules for a version. They end with a sync or the staleness bound, and never go back.
+// Attributes that can change without a new fingerprint are provisional. Only the path's owner shows them, under the
+// rules for a version: they end with a sync or the staleness bound, and never go back.
 
-// maxProvisionalCount bounds a provisionalTable.
-const maxProvisionalCount = 16 << 10
+const (
+	minProvisionalBytes = 4 << 20
+	// provisionalOverhead approximates the memory of a record besides its path and attributes.
+	provisionalOverhead = 256
+)
 
 type provisionalKey struct {
 	path    object.Path
@@ -24,70 +26,84 @@ type provisionalKey struct {
 type provisionalAttributes struct {
 	attributes object.Attributes
 	// isAmbiguous means that overlapping store requests disagreed, so either can have the newer attributes.
-	isAmbiguous bool
-	// A store request that starts after settledAt returns final attributes.
-	startedAt, receivedAt, settledAt clock.Time
-	// isRepeated means that the version has taken a second store request, or that one is in progress.
-	isRepeated bool
+	isAmbiguous, isVolatile bool
+	startedAt, receivedAt   clock.Time
+	// isRefreshing is the only field that changes.
+	isRefreshing atomic.Bool
 }
 
+// provisionalTable has two generations of records, and forgets the previous one when the current one is full.
 type provisionalTable struct {
-	mutex   sync.Mutex
-	records map[provisionalKey]*provisionalAttributes
-	// A request that started by clearedAt can overlap one that the table has forgotten.
-	clearedAt clock.Time
+	byteLimit int64
+
+	mutex             sync.RWMutex
+	current, previous map[provisionalKey]*provisionalAttributes
+	currentBytes      int64
+	// A request that started by forgottenAt can overlap one that the table has forgotten.
+	rotatedAt, forgottenAt clock.Time
+}
+
+func (t *provisionalTable) findLocked(key provisionalKey) *provisionalAttributes {
+	if record := t.current[key]; record != nil {
+		return record
+	}
+	return t.previous[key]
 }
 
 // recordResponse must see every response with attributes before a client does.
 func (t *provisionalTable) recordResponse(path object.Path, observed *response) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	key := provisionalKey{path, observed.info.Fingerprint}
+	key, now := provisionalKey{path, observed.info.Fingerprint}, clock.Now()
 	if observed.isFinal {
-		delete(t.records, key)
+		delete(t.current, key)
+		delete(t.previous, key)
 		return
 	}
-	now, startedAt := clock.Now(), observed.timing.StartedAt
-	if len(t.records) >= maxProvisionalCount {
-		clear(t.records)
-		t.clearedAt = now
-	}
-	age := max(observed.timing.Date-observed.info.LastModified, 0)
 	latest := &provisionalAttributes{
-		attributes: observed.info.Attributes, startedAt: startedAt, receivedAt: now,
-		settledAt: now.Add(clock.AddDrift(time.Duration(attributesSettleSeconds-age) * time.Second)),
-		// A final response leaves no record. It follows the last change by a second, so it overtakes only a slower one.
-		isAmbiguous: startedAt <= t.clearedAt || now.Sub(startedAt) >= clock.SubtractDrift(time.Second),
+		attributes: observed.info.Attributes, startedAt: observed.timing.StartedAt, receivedAt: now,
+		isAmbiguous: observed.timing.StartedAt <= t.forgottenAt, isVolatile: observed.info.Attributes.AreVolatile(),
 	}
-	if previous := t.records[key]; previous != nil {
-		canDisagree := previous.isAmbiguous || previous.attributes != latest.attributes
-		latest.isAmbiguous = latest.isAmbiguous || canDisagree && startedAt <= previous.receivedAt
-		latest.isRepeated = true
+	if earlier := t.findLocked(key); earlier != nil && latest.startedAt <= earlier.receivedAt {
+		latest.isAmbiguous = latest.isAmbiguous || earlier.isAmbiguous || earlier.attributes != latest.attributes
+		latest.startedAt = max(latest.startedAt, earlier.startedAt)
 	}
-	t.records[key] = latest
+	if t.current == nil || t.currentBytes >= t.byteLimit/2 {
+		t.previous, t.current, t.currentBytes = t.current, map[provisionalKey]*provisionalAttributes{}, 0
+		t.forgottenAt, t.rotatedAt = t.rotatedAt, now
+	}
+	if replaced := t.current[key]; replaced != nil {
+		t.currentBytes += int64(len(latest.attributes) - len(replaced.attributes))
+	} else {
+		t.currentBytes += int64(provisionalOverhead + len(path) + len(latest.attributes))
+	}
+	t.current[key] = latest
 }
 
-// findAttributes returns the record of a version. needsProbe is true once, when a second request would be final.
-func (t *provisionalTable) findAttributes(key provisionalKey) (_ provisionalAttributes, needsProbe, ok bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	record := t.records[key]
-	if record == nil || record.isAmbiguous {
-		return provisionalAttributes{}, false, false
+// findAttributes returns the record of a version, or nil if it cannot be shown.
+func (t *provisionalTable) findAttributes(key provisionalKey) *provisionalAttributes {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if record := t.findLocked(key); record != nil && !record.isAmbiguous && !record.isVolatile {
+		return record
 	}
-	if !record.isRepeated && clock.Now() >= record.settledAt {
-		record.isRepeated, needsProbe = true, true
-	}
-	return *record, needsProbe, true
+	return nil
 }
 
-// findProvisionalAttributes fetches the final attributes in the background, so that no later request waits for them.
-func (s *Service) findProvisionalAttributes(path object.Path, version object.Fingerprint) (object.Attributes, bool) {
-	record, needsProbe, ok := s.provisional.findAttributes(provisionalKey{path, version})
-	if !ok || !s.owner.CanShowResponse(path, record.startedAt) {
+// findProvisionalAttributes renews attributes that are about to expire in the background, so that no request waits.
+// Those of an archived class are never shown from the cache.
+func (s *Service) findProvisionalAttributes(
+	path object.Path, version object.Fingerprint, class object.StorageClass,
+) (object.Attributes, bool) {
+	record := s.provisional.findAttributes(provisionalKey{path, version})
+	if record == nil || class.IsArchived() {
 		return "", false
 	}
-	if needsProbe {
+	canShow, needsRefresh := s.owner.CanShowResponse(path, record.startedAt)
+	if !canShow {
+		return "", false
+	}
+	if needsRefresh && !record.isRefreshing.Load() && !record.isRefreshing.Swap(true) {
 		_, _ = s.joinProbe(newFetch(s.ctx, true), path, version, new(demand)) // after a failure, the record's expiry causes another
 	}
 	return record.attributes, true

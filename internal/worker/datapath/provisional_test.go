@@ -11,7 +11,8 @@ import (
 )
 
 func TestProvisionalAttributesNeverGoBack(t *testing.T) {
-	table := provisionalTable{records: map[provisionalKey]*provisionalAttributes{}}
+	const recordLimit = 100
+	table := provisionalTable{byteLimit: recordLimit * provisionalOverhead}
 	startRequest := func(path object.Path, attributes object.Attributes, isFinal bool) (receive func()) {
 		time.Sleep(time.Microsecond) // so that the clock advances
 		timing := store.Timing{StartedAt: clock.Now()}
@@ -21,8 +22,12 @@ func TestProvisionalAttributesNeverGoBack(t *testing.T) {
 	}
 	expectAttributes := func(step string, expected object.Attributes) {
 		t.Helper()
-		if record, _, _ := table.findAttributes(provisionalKey{path: "b/k"}); record.attributes != expected {
-			t.Errorf("after %s the attributes are %q, expected %q", step, record.attributes, expected)
+		var actual object.Attributes
+		if record := table.findAttributes(provisionalKey{path: "b/k"}); record != nil {
+			actual = record.attributes
+		}
+		if actual != expected {
+			t.Errorf("after %s the attributes are %q, expected %q", step, actual, expected)
 		}
 	}
 	receiveFirst, receiveSecond := startRequest("b/k", "red", false), startRequest("b/k", "red", false)
@@ -33,16 +38,19 @@ func TestProvisionalAttributesNeverGoBack(t *testing.T) {
 	expectAttributes("overlapping responses that disagree", "")
 	startRequest("b/k", "blue", false)()
 	expectAttributes("a later request", "blue")
+	startRequest("b/k", "x-amz-restore: ongoing\r\n", false)()
+	expectAttributes("a volatile response", "")
+	startRequest("b/k", "blue", false)()
 	startRequest("b/k", "green", true)()
 	expectAttributes("a final response", "")
 
 	receiveForgotten := startRequest("b/k", "red", false)
-	for index := range maxProvisionalCount + 1 {
+	for index := range 2 * recordLimit {
 		table.recordResponse(object.Path(fmt.Sprint("b/", index)), new(response))
 	}
 	receiveForgotten()
 	expectAttributes("a request from before the table was cleared", "")
-	if len(table.records) > maxProvisionalCount {
-		t.Errorf("the table has %d records, expected at most %d", len(table.records), maxProvisionalCount)
+	if count := len(table.current) + len(table.previous); count > recordLimit {
+		t.Errorf("the table has %d records, expected at most %d", count, recordLimit)
 	}
 }

@@ -18,7 +18,7 @@ const maxReadAttempts = 16
 type demand struct {
 	needsAttributes, needsData bool
 	selected                   object.Range
-	// isCold is true if no version of the needed bytes or attributes was cached when the request missed. The owner's event
+	// isCold is true if no version of the needed bytes or final attributes was cached when the request missed. The owner's event
 	// loop reads it, and must not wait for the disk. observePath looks again, because another fetch can come between.
 	isCold bool
 	// isLatencyBound is as in native.StatRequest.
@@ -86,7 +86,7 @@ func (r *reader) attemptRead(ctx context.Context, isFirst, isLatencyBound bool) 
 		hint := *r.demand
 		hint.isLatencyBound = isLatencyBound
 		hint.isCold = hint.needsData && !r.findCachedVersion(r.path, hint.selected).Exists() ||
-			hint.needsAttributes && !r.findSeenVersion(r.path).Exists()
+			hint.needsAttributes && !r.hasCachedAttributes(r.path, r.findSeenVersion(r.path))
 		if result.Fingerprint, r.class, payload, err = r.owner.Lookup(ctx, r.path, &hint); err != nil {
 			return native.ReadResult{}, err
 		}
@@ -104,7 +104,7 @@ func (r *reader) attemptRead(ctx context.Context, isFirst, isLatencyBound bool) 
 			return native.ReadResult{}, err
 		}
 	}
-	if r.needsAttributes && (!hasAttributes || r.class.IsArchived()) {
+	if r.needsAttributes && (!hasAttributes || hasArchiveStatus(r.class)) {
 		if result.Attributes, observed, err = r.getAttributes(ctx, result.Fingerprint, observed); err != nil {
 			result.Data.Release()
 			return native.ReadResult{}, err
@@ -161,10 +161,10 @@ func (r *reader) getAttributes(
 ) (object.Attributes, *response, error) {
 	// A shared probe can have started before this request arrived. The one after it cannot.
 	for !observed.hasAttributesFor(version, r.arrivedAt) {
-		if attributes, ok := r.findAttributes(r.path, version, true); ok && !r.class.IsArchived() {
+		if attributes, ok := r.findAttributes(r.path, version, true); ok && !hasArchiveStatus(r.class) {
 			return attributes, observed, nil
 		}
-		if attributes, ok := r.findProvisionalAttributes(r.path, version); ok {
+		if attributes, ok := r.findProvisionalAttributes(r.path, version, r.class); ok {
 			return attributes, observed, nil
 		}
 		probe, err := r.joinProbe(newFetch(ctx, false), r.path, version, r.demand)
@@ -195,7 +195,7 @@ func (s *Service) joinProbe(request *fetch, path object.Path, version object.Fin
 	probe := s.addFlightLocked(key)
 	probe.fetch = request
 	err := s.startTaskLocked(func(ctx context.Context) {
-		probe.response, probe.err = s.observePath(store.WithTicket(ctx, request.ticket), key.path, needed, true)
+		probe.response, probe.err = s.observePath(store.WithTicket(ctx, request.ticket), key.path, needed)
 		if probe.err == nil && probe.response.info.Fingerprint != version {
 			probe.err = s.syncChangedPath(ctx, key.path)
 		}

@@ -51,14 +51,15 @@ func TestColdReadIsOneRequestAndRevalidationFetchesNoBytes(t *testing.T) {
 			bytesServed := c.Control.GetStats().BytesServed
 			c.expireEntry(path)
 			c.expectRead(path, test.selected, seed)
-			c.expectRequests("expired "+description, 1, 0)
+			c.expectRequests("expired "+description, 0, 1)
 			if c.Control.GetStats().BytesServed != bytesServed {
 				t.Errorf("expired %s: bytes were fetched again", description)
 			}
 			c.put(path.Key(), seed+100, test.size)
 			c.expireEntry(path)
 			c.expectRead(path, test.selected, seed+100)
-			c.expectRequests("overwritten "+description, 1, 0)
+			offset, length, _ := test.selected.Resolve(test.size)
+			c.expectRequests("overwritten "+description, CountRuns(offset+length)-offset/native.RunSize, 1)
 		}
 	}
 }
@@ -83,7 +84,13 @@ func TestRandomRangesReturnTheStoredBytes(t *testing.T) {
 }
 
 func TestHitsDoNotAllocate(t *testing.T) {
+	t.Run("final attributes", func(t *testing.T) { checkHitsDoNotAllocate(t, 3600) })
+	t.Run("provisional attributes", func(t *testing.T) { checkHitsDoNotAllocate(t, 0) })
+}
+
+func checkHitsDoNotAllocate(t *testing.T, dateOffset int64) {
 	c := startCluster(t, 1)
+	c.dateOffset.Store(dateOffset)
 	path, version := c.put("object", 1, 2*block)
 	c.expectRead(path, object.Range{}, 1)
 	service, stat, now := c.getHolder(path, 0), native.StatRequest{Path: path, NeedsAttributes: true}, clock.Now()
@@ -141,8 +148,11 @@ func TestAttributesOfARecentWriteAreNotKeptOrSharedWithLaterRequests(t *testing.
 		if earlyErr != nil || lateErr != nil || early.Attributes != newAttributes(1) || late.Attributes != newAttributes(2) {
 			t.Errorf("attributes before the write %q (%v), and after it %q (%v)", early.Attributes, earlyErr, late.Attributes, lateErr)
 		}
-		if _, ok := c.getHolder(r.path, 0).TryStat(native.StatRequest{Path: r.path, NeedsAttributes: true}, clock.Now()); ok {
-			t.Error("attributes that can still change were cached")
+		if c.getHolder(r.path, 0).hasCachedAttributes(r.path, late.Fingerprint) {
+			t.Error("attributes that can still change were cached as final")
+		}
+		if hit, ok := c.getHolder(r.path, 0).TryStat(native.StatRequest{Path: r.path, NeedsAttributes: true}, clock.Now()); ok && hit.Attributes != newAttributes(2) {
+			t.Errorf("a hit has the attributes %q, expected %q", hit.Attributes, newAttributes(2))
 		}
 		return
 	}
@@ -150,7 +160,7 @@ func TestAttributesOfARecentWriteAreNotKeptOrSharedWithLaterRequests(t *testing.
 
 func TestAttributesOfADelayedResponseAreNotKept(t *testing.T) {
 	c := startCluster(t, 1)
-	c.dateOffset.Store(attributesSettleSeconds)
+	c.dateOffset.Store(int64(minFinalAge / time.Second))
 	for attempt := 0; ; attempt++ {
 		r := c.rewriteDuringStat(attempt)
 		// A store that dates a response when it sends it can have this Date after a delay of one second.

@@ -1,8 +1,7 @@
 // Package datapath serves the bytes and attributes of objects on a worker.
 //
-// The metadata owner decides which version of a path is shown. Everything that this package keeps is immutable data of
-// one version: blocks under (path, ETag, size), and attributes under (path, fingerprint). So none of it is invalidated,
-// and any of it can be copied between workers. The one exception is in provisional.go.
+// The metadata owner decides which version of a path is shown. Blocks are immutable data under (path, ETag, size), so
+// they are never invalidated, and can be copied between workers. Attributes are either final or provisional.
 package datapath
 
 import (
@@ -39,6 +38,7 @@ const (
 type Store interface {
 	ObserveHead(ctx context.Context, path object.Path) (object.Info, store.Timing, error)
 	ObserveGet(ctx context.Context, path object.Path, options object.GetOptions) (object.GetResult, store.Timing, error)
+	ListUploads(ctx context.Context, prefix object.Path) ([]object.PendingUpload, error)
 }
 
 // Owner is this worker's metadata owner. An absent path has a version that does not exist.
@@ -51,7 +51,8 @@ type Owner interface {
 	// only if the call arrived before the observation started, and version is the observed one.
 	Lookup(ctx context.Context, path object.Path, hint any) (version object.Fingerprint, class object.StorageClass, payload any, err error)
 	// CanShowResponse reports whether no sync or expiry has ended a response whose store request started at startedAt.
-	CanShowResponse(path object.Path, startedAt clock.Time) bool
+	// needsRefresh means that it expires soon, and that the owner will not renew it.
+	CanShowResponse(path object.Path, startedAt clock.Time) (canShow, needsRefresh bool)
 }
 
 // Cluster reaches the other workers.
@@ -75,6 +76,8 @@ type Config struct {
 	Cluster Cluster
 	// FetchMemoryLimit bounds the bytes of blocks that are being received. It is at least one block.
 	FetchMemoryLimit int64
+	// SelfCopyChangesVersion is the result of store.ProbeSelfCopy. Without it, no attributes are final.
+	SelfCopyChangesVersion bool
 }
 
 // Service implements native.ReadService and native.CachedService.
@@ -83,6 +86,9 @@ type Service struct {
 	store   Store
 	owner   Owner
 	cluster Cluster
+
+	selfCopyChangesVersion bool
+	uploads                uploadListings
 
 	fetchMemory *semaphore.Weighted
 	// streamSlots bounds the observations that receive several blocks, whose size was not known when memory was reserved.
@@ -113,7 +119,10 @@ func New(config Config) *Service {
 		copySlots:   semaphore.NewWeighted(maxConcurrentCopies),
 		flights:     make(map[flightKey]*flight),
 		contentions: make(map[object.Path]*contention),
-		provisional: provisionalTable{records: make(map[provisionalKey]*provisionalAttributes)},
+		provisional: provisionalTable{byteLimit: max(config.FetchMemoryLimit/4, minProvisionalBytes)},
+		uploads:     uploadListings{byBucket: make(map[string]uploadListing)},
+
+		selfCopyChangesVersion: config.SelfCopyChangesVersion,
 	}
 	s.speculation.prefetchSlots = semaphore.NewWeighted(streamCount / 2)
 	s.ctx, s.cancel = context.WithCancel(context.Background())

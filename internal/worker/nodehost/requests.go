@@ -192,10 +192,17 @@ func (r *Runtime) Peek(_ context.Context, path object.Path) (version object.Fing
 	return status.Version, status.IsKnown, nil
 }
 
-// CanShowResponse is coherence.Engine.CanShowResponse at the current time.
-func (r *Runtime) CanShowResponse(path object.Path, startedAt clock.Time) (canShow bool) {
-	r.readState(func(engine *coherence.Engine, now clock.Time) { canShow = engine.CanShowResponse(path, startedAt, now) })
-	return canShow
+// CanShowResponse is coherence.Engine.CanShowResponse at the current time. Beside the hits it does not allocate.
+func (r *Runtime) CanShowResponse(path object.Path, startedAt clock.Time) (canShow, needsRefresh bool) {
+	if r.tryLockShared() {
+		defer r.mutex.RUnlock()
+		return r.node.Coherence.CanShowResponse(path, startedAt, max(clock.Now(), r.unlockedAt))
+	}
+	var result struct{ canShow, needsRefresh bool }
+	r.Inspect(func(n *node.Node) {
+		result.canShow, result.needsRefresh = n.Coherence.CanShowResponse(path, startedAt, n.Network.Now())
+	})
+	return result.canShow, result.needsRefresh
 }
 
 // readState calls read beside the hits if it can, and otherwise as an event.

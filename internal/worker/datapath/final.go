@@ -1,0 +1,136 @@
+package datapath
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/worker/blockcache"
+)
+
+// Attributes are final if no write can give their fingerprint other ones. They are cached with the blocks, move between
+// workers, and need no store request of their own while the owner has that fingerprint.
+
+const (
+	// minFinalAge outlasts any other write with the same Last-Modified, which a store can set when a request starts.
+	minFinalAge = 15 * time.Minute
+	// A bucket's multipart uploads are listed at most once in uploadListingInterval.
+	uploadListingInterval, uploadListingTimeout = 5 * time.Minute, 10 * time.Second
+)
+
+// hasArchiveStatus reports whether an object of class can be archived or restored while its entry in a listing stays the same.
+func hasArchiveStatus(class object.StorageClass) bool {
+	return class.IsArchived() || class == object.StorageClassIntelligentTiering
+}
+
+// areAttributesFinal judges a store response that has just arrived.
+func (s *Service) areAttributesFinal(path object.Path, info object.Info, timing store.Timing) bool {
+	// The store can have read the object at the start of the request, and dated the response at its end.
+	age := time.Duration(timing.Date-info.LastModified)*time.Second - clock.Now().Sub(timing.StartedAt)
+	if !s.selfCopyChangesVersion || age < minFinalAge || info.Attributes.AreVolatile() ||
+		hasArchiveStatus(info.Attributes.GetStorageClass()) {
+		return false
+	}
+	if info.ETag.IsSinglePart() {
+		return true
+	}
+	// The Last-Modified of a multipart upload is its start, so another that started with it can complete at any time.
+	listing := s.getUploadListing(path)
+	isCovered := listing.pathHashes != nil && listing.endedAt < timing.StartedAt &&
+		age-timing.StartedAt.Sub(listing.startedAt) >= minFinalAge && !listing.pathHashes[path.Hash()]
+	if !isCovered {
+		s.renewUploadListing(path)
+	}
+	return isCovered
+}
+
+// uploadListing is the multipart uploads that were in progress in one bucket.
+type uploadListing struct {
+	// pathHashes is nil until a listing has succeeded, and immutable.
+	pathHashes                      map[uint64]bool
+	startedAt, endedAt, attemptedAt clock.Time
+}
+
+type uploadListings struct {
+	mutex    sync.Mutex
+	byBucket map[string]uploadListing
+}
+
+func (s *Service) getUploadListing(path object.Path) uploadListing {
+	s.uploads.mutex.Lock()
+	defer s.uploads.mutex.Unlock()
+	return s.uploads.byBucket[path.Bucket()]
+}
+
+// renewUploadListing lists the bucket of path in the background. After a failure, attributes remain provisional.
+func (s *Service) renewUploadListing(path object.Path) {
+	s.uploads.mutex.Lock()
+	defer s.uploads.mutex.Unlock()
+	listing, now := s.uploads.byBucket[path.Bucket()], clock.Now()
+	if listing.attemptedAt != 0 && now.Sub(listing.attemptedAt) < uploadListingInterval {
+		return
+	}
+	root := object.NewPath(path.Bucket(), "")
+	listing.attemptedAt = now
+	s.uploads.byBucket[root.Bucket()] = listing
+	_ = s.startTask(func(ctx context.Context) { // It fails only after Close.
+		ctx, cancel := context.WithTimeout(ctx, uploadListingTimeout)
+		defer cancel()
+		uploads, err := s.store.ListUploads(ctx, root)
+		if err != nil {
+			return
+		}
+		pathHashes := make(map[uint64]bool, len(uploads))
+		for _, upload := range uploads {
+			pathHashes[upload.Path.Hash()] = true
+		}
+		s.uploads.mutex.Lock()
+		defer s.uploads.mutex.Unlock()
+		s.uploads.byBucket[root.Bucket()] = uploadListing{pathHashes, now, clock.Now(), now}
+	})
+}
+
+// removeFinalAttributes removes the cached attributes of path that isOutdated accepts, and keeps the bytes.
+func (s *Service) removeFinalAttributes(path object.Path, isOutdated func(object.Info) bool) {
+	for _, index := range [...]int64{0, attributesIndex} {
+		s.cache.RemoveAttributes(blockcache.Key{Path: path, Index: index}, isOutdated)
+	}
+}
+
+// WrapMetadata returns a service whose syncs also end final attributes. Those of owner end the provisional ones.
+func (s *Service) WrapMetadata(owner native.MetadataService) native.MetadataService {
+	return attributeSyncer{owner, s}
+}
+
+type attributeSyncer struct {
+	native.MetadataService
+	service *Service
+}
+
+func (a attributeSyncer) Sync(ctx context.Context, path object.Path, isRemoval bool) error {
+	a.service.endFinalAttributes(path)
+	return a.MetadataService.Sync(ctx, path, isRemoval)
+}
+
+func (s *Service) endFinalAttributes(path object.Path) {
+	s.removeFinalAttributes(path, func(object.Info) bool { return true })
+}
+
+// keepAttributes caches the version of a response without block 0, with its attributes if they are final.
+func (s *Service) keepAttributes(path object.Path, observed *response) {
+	if observed.isFinal && s.hasCachedAttributes(path, observed.info.Fingerprint) ||
+		!observed.isFinal && s.isCached(path, observed.info.Fingerprint, attributesIndex) {
+		return
+	}
+	block := &blockcache.Block{
+		Key: blockcache.Key{Path: path, Index: attributesIndex}, Info: observed.info, HasAttributes: observed.isFinal,
+	}
+	isReadable := make(chan struct{})
+	if s.startTask(func(context.Context) { s.cache.Put(block, blockcache.AdmitByPolicy, func() { close(isReadable) }) }) == nil {
+		<-isReadable
+	}
+}
