@@ -250,7 +250,15 @@ func checkSignedHeaders(headers http1.Headers, signedNames []string) error {
 	return nil
 }
 
+// matchesRequest accepts both treatments of a tab within a header value: botocore signs a space, and the Go SDK the tab.
 func (v *Verifier) matchesRequest(key *signingKey, request *Request, path string, fields *signatureV4, scope string) bool {
+	return v.matchesCanonicalForm(key, request, path, fields, scope, true) ||
+		v.matchesCanonicalForm(key, request, path, fields, scope, false)
+}
+
+func (v *Verifier) matchesCanonicalForm(
+	key *signingKey, request *Request, path string, fields *signatureV4, scope string, collapsesTabs bool,
+) bool {
 	canonical := append(append(append(append(v.buffer[:0], request.Method...), '\n'), path...), '\n')
 	canonical = append(v.appendCanonicalQuery(canonical, request), '\n')
 	previousName, headersStart := "", len(canonical)
@@ -260,7 +268,7 @@ func (v *Verifier) matchesRequest(key *signingKey, request *Request, path string
 		}
 		canonical, previousName = appendCanonicalHeader(canonical, request.Headers, name), name
 	}
-	canonical = collapseWhitespace(canonical, headersStart)
+	canonical = collapseWhitespace(canonical, headersStart, collapsesTabs)
 	canonical = append(append(append(append(canonical, '\n'), fields.signedHeaders...), '\n'), fields.payloadHash...)
 	v.buffer = slices.Grow(canonical, 256)
 	return key.matches(v.buffer, fields.signature, sha256.Sum256(canonical), algorithmV4, fields.timestamp, scope)
@@ -305,14 +313,14 @@ func appendCanonicalHeader(canonical []byte, headers http1.Headers, name string)
 	return append(canonical, '\n')
 }
 
-// collapseWhitespace reduces each run of spaces and tabs in text[start:] to one space, in place.
-func collapseWhitespace(text []byte, start int) []byte {
+// collapseWhitespace reduces each run of spaces, and of tabs if collapsesTabs, in text[start:] to one space, in place.
+func collapseWhitespace(text []byte, start int, collapsesTabs bool) []byte {
 	if bytes.IndexByte(text[start:], ' ') < 0 && bytes.IndexByte(text[start:], '\t') < 0 {
 		return text
 	}
 	collapsed := text[:start]
 	for _, c := range text[start:] {
-		if c != ' ' && c != '\t' {
+		if c != ' ' && (c != '\t' || !collapsesTabs) {
 			collapsed = append(collapsed, c)
 		} else if len(collapsed) == start || collapsed[len(collapsed)-1] != ' ' {
 			collapsed = append(collapsed, ' ')
