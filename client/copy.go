@@ -52,6 +52,11 @@ func (c *Client) CopyIf(ctx context.Context, destination, source Path, options C
 	case !options.SourceETag.IsZero() && info.ETag != options.SourceETag:
 		return Version{}, ErrPreconditionFailed
 	}
+	if tags, err := c.router.ListTags(ctx, source); err != nil {
+		return Version{}, err
+	} else if len(tags) > 0 {
+		return Version{}, object.ErrNotImplemented.Withf("s3://%s has %d tags, which a multipart copy would lose", source, len(tags))
+	}
 	partSize := max(minCopyPartSize, (info.Size+maxPartCount-1)/maxPartCount)
 	version, err = c.copyParts(ctx, destination, source, info, partSize)
 	if err == nil && version.ETag == options.ReplacedETag && info.Size > partSize {

@@ -34,6 +34,7 @@ type results struct {
 	Uploads  []object.PendingUpload `cbor:"5,keyasint,omitzero"`
 	Parts    []object.Part          `cbor:"6,keyasint,omitzero"`
 	Ring     ring.Document          `cbor:"7,keyasint,omitzero"`
+	Tags     []object.Tag           `cbor:"8,keyasint,omitzero"`
 	// Encryption holds the headers of a mutation's object.EncryptionReport.
 	Encryption object.Attributes `cbor:"20,keyasint,omitzero"`
 }

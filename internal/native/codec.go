@@ -8,8 +8,8 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// The methods. Those from methodGetRing to methodDeleteBucket use CBOR, and the others have hand-written encodings.
-// The numbers and encodings are part of rpc.FormatVersion.
+// The methods. Those from methodGetRing to methodDeleteBucket, and methodListTags, use CBOR, and the others have
+// hand-written encodings. The numbers and encodings are part of rpc.FormatVersion.
 const (
 	methodStat uint8 = iota
 	methodRead
@@ -36,6 +36,7 @@ const (
 	methodCreateBucket
 	methodDeleteBucket
 	methodReadHits
+	methodListTags
 	methodCount
 )
 
@@ -49,7 +50,7 @@ var methodNames = [methodCount]string{
 	"Stat", "Read", "ReadBlock", "List", "StatHits", "GetRing", "Sync", "SyncPrefix", "Peek", "ListBuckets",
 	"HeadBucket", "ListUploads",
 	"ListParts", "Admin", "Put", "Copy", "Delete", "CreateUpload", "UploadPart", "UploadPartCopy", "CompleteUpload",
-	"AbortUpload", "CreateBucket", "DeleteBucket", "ReadHits",
+	"AbortUpload", "CreateBucket", "DeleteBucket", "ReadHits", "ListTags",
 }
 
 // MaxListKeys is the most entries in one page. A server lowers a larger ListRequest.MaxKeys to it.

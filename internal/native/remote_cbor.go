@@ -180,3 +180,9 @@ func (r *Remote) ListParts(ctx context.Context, upload object.Upload) ([]object.
 	out, err := r.sendQuery(ctx, methodListParts, arguments{Path: upload.Path, UploadID: upload.ID})
 	return out.Parts, err
 }
+
+// ListTags implements object.Catalog.
+func (r *Remote) ListTags(ctx context.Context, path object.Path) ([]object.Tag, error) {
+	out, err := r.sendQuery(ctx, methodListTags, arguments{Path: path})
+	return out.Tags, err
+}

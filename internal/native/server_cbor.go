@@ -53,7 +53,7 @@ func authorizeCall(request *rpc.Request, in *arguments) error {
 		return cmp.Or(in.Path.ValidatePrefix(), checkAccess(caller.AllowsBucket(in.Path.Bucket()), caller, in.Path))
 	case methodCreateBucket, methodDeleteBucket:
 		return AuthorizePrefix(caller, auth.Write, object.NewPath(in.Path.Bucket(), ""))
-	case methodSync, methodListParts:
+	case methodSync, methodListParts, methodListTags:
 		return AuthorizeObject(caller, auth.Read, in.Path)
 	case methodSyncPrefix, methodListUploads:
 		return AuthorizePrefix(caller, auth.Read, in.Path)
@@ -74,6 +74,10 @@ func validateArguments(method uint8, in *arguments) error {
 		return object.ErrInvalidArgument.Withf("upload has %d parts, the limit is %d", len(in.Parts), maxPartNumber)
 	case (method == methodUploadPart || method == methodUploadPartCopy) && (in.PartNumber < 1 || in.PartNumber > maxPartNumber):
 		return object.ErrInvalidArgument.Withf("part number is %d, expected 1 to %d", in.PartNumber, maxPartNumber)
+	}
+	if err := object.ValidateETagLists(in.Options.Conditions.IfMatch, in.Options.Conditions.IfNoneMatch,
+		in.Source.Conditions.IfMatch, in.Source.Conditions.IfNoneMatch); err != nil {
+		return err
 	}
 	// Attributes are copied into HTTP messages as they are, so only the canonical encoding may pass.
 	canonical, err := object.NewAttributes(maps.Collect(attributes.All()))
@@ -108,6 +112,8 @@ func (h *handler) serveQuery(ctx context.Context, request *rpc.Request, in *argu
 		out.Uploads, err = service.ListUploads(ctx, in.Path)
 	case methodListParts:
 		out.Parts, err = service.ListParts(ctx, in.getUpload())
+	case methodListTags:
+		out.Tags, err = service.ListTags(ctx, in.Path)
 	}
 	return out, err
 }

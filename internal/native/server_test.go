@@ -58,6 +58,7 @@ func TestEveryCallIsAuthorized(t *testing.T) {
 				"SyncPrefix":       remote.SyncPrefix(ctx, path),
 				"ListUploads":      getError(remote.ListUploads(ctx, path)),
 				"ListParts":        getError(remote.ListParts(ctx, upload)),
+				"ListTags":         getError(remote.ListTags(ctx, path)),
 				"Copy source":      getError(remote.Copy(ctx, writable, source, object.CopyOptions{})),
 				"Part copy source": getError(remote.UploadPartCopy(ctx, object.Upload{Path: writable}, 1, source)),
 			},

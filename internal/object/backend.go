@@ -141,6 +141,11 @@ type PendingUpload struct {
 	InitiatedAt time.Time
 }
 
+// Tag is one row of Catalog.ListTags.
+type Tag struct {
+	Key, Value string
+}
+
 // Catalog holds the calls that the cache passes to the store without caching. Each list call returns every row.
 type Catalog interface {
 	ListBuckets(ctx context.Context) ([]Bucket, error)
@@ -149,6 +154,8 @@ type Catalog interface {
 	DeleteBucket(ctx context.Context, bucket string) error
 	ListUploads(ctx context.Context, prefix Path) ([]PendingUpload, error)
 	ListParts(ctx context.Context, upload Upload) ([]Part, error)
+	// ListTags returns ErrNotFound for an absent key.
+	ListTags(ctx context.Context, path Path) ([]Tag, error)
 }
 
 // Syncer makes direct writes to the store visible at once. A cache implements it beside Backend.

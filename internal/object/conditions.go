@@ -17,6 +17,16 @@ func (c ReadConditions) Check(version Fingerprint) error {
 	return nil
 }
 
+// ValidateETagLists returns ErrInvalidArgument if one of lists cannot be sent to the store as the value of a header.
+func ValidateETagLists(lists ...string) error {
+	for _, list := range lists {
+		if strings.ContainsFunc(list, isInvalidInValue) {
+			return ErrInvalidArgument.Withf("the condition %q has a control character", list)
+		}
+	}
+	return nil
+}
+
 // MatchETag reports whether header, which is "*" or a comma-separated list of ETags, matches etag.
 func MatchETag(header string, etag ETag) bool { return matchETag(header, etag, "") }
 

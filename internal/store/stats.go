@@ -28,18 +28,19 @@ const (
 	operationHeadBucket
 	operationCreateBucket
 	operationDeleteBucket
+	operationListTags
 )
 
 var operationNames = [...]string{
 	"HeadObject", "GetObject", "ListObjectsV2", "PutObject", "CopyObject", "DeleteObject", "CreateMultipartUpload",
 	"UploadPart", "UploadPartCopy", "CompleteMultipartUpload", "AbortMultipartUpload", "ListMultipartUploads",
-	"ListParts", "ListBuckets", "HeadBucket", "CreateBucket", "DeleteBucket",
+	"ListParts", "ListBuckets", "HeadBucket", "CreateBucket", "DeleteBucket", "GetObjectTagging",
 }
 
 // getKind returns the kind of the operation, if its body is small. Operations of unpredictable duration are transfers.
 func (op operation) getKind() scheduler.Kind {
 	switch op {
-	case operationHead, operationHeadBucket:
+	case operationHead, operationHeadBucket, operationListTags:
 		return scheduler.KindHead
 	case operationGet:
 		return scheduler.KindGet

@@ -142,6 +142,13 @@ func (s hiddenStore) ListUploads(ctx context.Context, prefix object.Path) ([]obj
 	return slices.DeleteFunc(uploads, func(upload object.PendingUpload) bool { return upload.Path.HasPrefix(s.control) }), err
 }
 
+func (s hiddenStore) ListTags(ctx context.Context, path object.Path) ([]object.Tag, error) {
+	if err := checkOutside(s.control, path); err != nil {
+		return nil, err
+	}
+	return s.Client.ListTags(ctx, path)
+}
+
 func (s hiddenStore) ListBuckets(ctx context.Context) ([]object.Bucket, error) {
 	buckets, err := s.Client.ListBuckets(ctx)
 	return slices.DeleteFunc(buckets,

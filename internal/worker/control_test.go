@@ -37,6 +37,7 @@ func TestControlPrefixIsHidden(t *testing.T) {
 		_, errs["CreateUpload"] = hidden.CreateUpload(ctx, path, "")
 		_, errs["UploadPartCopy"] = hidden.UploadPartCopy(ctx, object.Upload{Path: "shared/copy", ID: "1"}, 1, source)
 		_, errs["CompleteUpload"] = hidden.CompleteUpload(ctx, object.Upload{Path: path, ID: "1"}, nil, object.WriteConditions{})
+		_, errs["ListTags"] = hidden.ListTags(ctx, path)
 		errs["Delete"] = hidden.Delete(ctx, path, object.WriteConditions{})
 		for operation, err := range errs {
 			if !errors.Is(err, object.ErrAccessDenied) {

@@ -24,6 +24,15 @@ var listingCases = []testCase{
 	{"P5/FailedPreloadIsNotRemembered", func(f *fixture) {
 		checkFailureIsNotRemembered(f, clustertest.NewCommand(f.T, f.cluster, "preload", "s3://"+string(f.store.Path("d/"))).Run)
 	}},
+	{"P2/DeletedBucket", func(f *fixture) {
+		request := f.store.NewListRequest("", "/")
+		f.workers[0].ExpectNames(request)
+		f.check(f.workers[1].Backend.DeleteBucket(f.ctx, f.store.Bucket))
+		for _, cache := range f.caches {
+			_, err := cache.TryList(request)
+			cache.ExpectError("a listing of the deleted bucket", err, object.ErrNoSuchBucket)
+		}
+	}},
 	{"P5/EmptyAndShortPages", checkEmptyAndShortPages},
 	{"P5/ByteOrder", func(f *fixture) { checkByteOrder(f, false) }},
 	{"P5/UnorderedStore", func(f *fixture) { checkByteOrder(f, true) }},

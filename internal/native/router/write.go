@@ -154,9 +154,15 @@ func (r *Router) CreateBucket(ctx context.Context, bucket string) error {
 	return r.runAnywhere(ctx, func(service native.Service) error { return service.CreateBucket(ctx, bucket) })
 }
 
-// DeleteBucket implements object.Catalog.
+// DeleteBucket implements object.Catalog. Once it has found the bucket absent, no worker shows a listing or a file of it.
 func (r *Router) DeleteBucket(ctx context.Context, bucket string) error {
-	return r.runAnywhere(ctx, func(service native.Service) error { return service.DeleteBucket(ctx, bucket) })
+	err := r.runAnywhere(ctx, func(service native.Service) error { return service.DeleteBucket(ctx, bucket) })
+	if err == nil || errors.Is(err, object.ErrNoSuchBucket) {
+		if syncErr := r.SyncPrefix(ctx, object.NewPath(bucket, "")); syncErr != nil {
+			return object.ErrInternal.Withf("the store has deleted the bucket, but the cache could not be synced: %v", syncErr)
+		}
+	}
+	return err
 }
 
 // ListUploads implements object.Catalog.
@@ -171,4 +177,9 @@ func (r *Router) ListParts(ctx context.Context, upload object.Upload) ([]object.
 	return callAnywhere(ctx, r, nil, func(service native.Service) ([]object.Part, error) {
 		return service.ListParts(ctx, upload)
 	})
+}
+
+// ListTags implements object.Catalog.
+func (r *Router) ListTags(ctx context.Context, path object.Path) ([]object.Tag, error) {
+	return callAnywhere(ctx, r, nil, func(service native.Service) ([]object.Tag, error) { return service.ListTags(ctx, path) })
 }

@@ -45,9 +45,15 @@ var unsupportedHeaders = []struct {
 	{"write-offset-bytes", nil},
 }
 
-// CheckHeaders returns ErrNotImplemented if a header asks for a feature that the endpoint does not have.
+// CheckHeaders returns ErrNotImplemented if a header asks for a feature that the endpoint does not have, and
+// ErrInvalidArgument for a condition that no store could be sent.
 func (r *Request) CheckHeaders() error {
 	for _, header := range r.Headers {
+		if strings.HasSuffix(header.Name, "if-match") || strings.HasSuffix(header.Name, "if-none-match") {
+			if err := object.ValidateETagLists(header.Value); err != nil {
+				return err
+			}
+		}
 		name, isAmazon := strings.CutPrefix(header.Name, "x-amz-")
 		if !isAmazon || name == "date" || name == "content-sha256" || header.Value == "" {
 			continue

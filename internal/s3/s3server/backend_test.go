@@ -25,6 +25,7 @@ var (
 	scopedKey = &auth.Key{ID: "scoped", Secret: "scoped secret", Grants: []auth.Grant{
 		{Prefix: "bucket/read/", Access: auth.Read}, {Prefix: "bucket/write/", Access: auth.Write},
 	}}
+	testTags = []object.Tag{{Key: "team", Value: "a <&> b"}, {Key: "empty"}}
 	testInfo = object.Info{
 		Fingerprint: object.Fingerprint{ETag: object.ParseETag("0123456789abcdef0123456789abcdef"), Size: 10, LastModified: 1700000000},
 		Attributes:  "cache-control: max-age=1\r\ncontent-type: text/plain\r\nexpires: 0\r\nx-amz-meta-a: b\r\n",
@@ -101,6 +102,10 @@ func (b *recordingBackend) HeadBucket(context.Context, string) error { return ni
 
 func (b *recordingBackend) ListUploads(context.Context, object.Path) ([]object.PendingUpload, error) {
 	return append([]object.PendingUpload{}, b.uploads...), nil
+}
+
+func (b *recordingBackend) ListTags(context.Context, object.Path) ([]object.Tag, error) {
+	return testTags, nil
 }
 
 func (b *recordingBackend) Sync(_ context.Context, path object.Path) error {

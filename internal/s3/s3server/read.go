@@ -172,12 +172,21 @@ func (c *call) writeObjectHeader(result *object.GetResult, hasRange bool) error 
 	return nil
 }
 
-// getObjectTagging reports no tags, because the endpoint stores none. The AWS CLI asks before a multipart copy.
+// getObjectTagging asks the store. A client that copies the tags to a multipart upload then fails, and keeps its source.
 func (c *call) getObjectTagging(path object.Path) error {
-	if _, err := c.backend.Head(c.ctx, path); err != nil {
+	tags, err := c.backend.ListTags(c.ctx, path)
+	if err != nil {
 		return err
 	}
-	c.startDocument(http.StatusOK, "Tagging").AddText("TagSet", "")
+	document := c.startDocument(http.StatusOK, "Tagging")
+	document.Open("TagSet")
+	for _, tag := range tags {
+		document.Open("Tag")
+		document.AddText("Key", tag.Key)
+		document.AddText("Value", tag.Value)
+		document.Close("Tag")
+	}
+	document.Close("TagSet")
 	c.endDocument("Tagging")
 	return nil
 }

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/s3/http1"
 	"github.com/loxbridge/ringcache/internal/s3/s3api"
@@ -26,12 +24,11 @@ type Server struct {
 
 	keepAliveInterval time.Duration
 	calls             sync.Pool
-	// documentBudget bounds the memory of XML request bodies, in bytes.
-	documentBudget *semaphore.Weighted
-	pages          pageCache
-	activeCount    atomic.Int64
-	nextShard      atomic.Uint32
-	shards         [statisticsShardCount]statistics
+	documentBudget    *documentBudget
+	pages             pageCache
+	activeCount       atomic.Int64
+	nextShard         atomic.Uint32
+	shards            [statisticsShardCount]statistics
 }
 
 // New returns a server that is not yet listening.
@@ -41,7 +38,7 @@ func New(config Config) *Server {
 	config.MaxActiveRequests = cmp.Or(config.MaxActiveRequests, DefaultMaxActiveRequests)
 	config.Domains = append([]string{"localhost"}, config.Domains...)
 	s := &Server{
-		config: config, keepAliveInterval: defaultKeepAliveInterval, documentBudget: semaphore.NewWeighted(documentBudgetSize),
+		config: config, keepAliveInterval: defaultKeepAliveInterval, documentBudget: newDocumentBudget(),
 	}
 	s.pages.pages, s.pages.freeBytes = map[pageKey]*encodedPage{}, config.PageCacheBytes
 	s.syncer, _ = config.Backend.(object.Syncer)

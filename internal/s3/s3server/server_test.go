@@ -98,6 +98,7 @@ func TestUnsupportedRequestsChangeNothing(t *testing.T) {
 		{"PUT /bucket/key", "x-amz-copy-source: bucket", "InvalidArgument"},
 		{"PUT /bucket/key", "x-amz-checksum-crc32: AAAAAQ==", "BadDigest"},
 		{"POST /bucket?delete", "", "MalformedXML"},
+		{"PUT /bucket/key?x-amz-copy-source=bucket/a&x-amz-copy-source-if-match=a%0Ab", "", "InvalidArgument"},
 		{"GET /bucket?list-type=2&continuation-token=%21", "", "InvalidArgument"},
 		{"GET /bucket?max-keys=-1", "", "InvalidArgument"},
 	} {

@@ -18,8 +18,7 @@ const (
 	// maxUploadSize is S3's limit on one PUT or part.
 	maxUploadSize = 5 << 30
 	// maxDocumentSize is the limit on an XML request body. It holds 1,000 keys of 1,024 bytes, or 10,000 parts.
-	maxDocumentSize    = 4 << 20
-	documentBudgetSize = 64 << 20
+	maxDocumentSize = 4 << 20
 	// maxUnbudgetedSize keeps small documents from queueing behind slow clients.
 	maxUnbudgetedSize = 16 << 10
 	deleteConcurrency = 32
@@ -56,10 +55,11 @@ func (c *call) withDocument(use func(body *s3api.Body) error) error {
 		return err
 	}
 	if body.Size > maxUnbudgetedSize {
-		if err := c.server.documentBudget.Acquire(c.ctx, body.Size); err != nil {
+		release, err := c.server.documentBudget.acquire(c.ctx, c.identity.Key.ID, body.Size)
+		if err != nil {
 			return err
 		}
-		defer c.server.documentBudget.Release(body.Size)
+		defer release()
 	}
 	return use(body)
 }
@@ -184,7 +184,7 @@ func (c *call) deleteObjects(bucketRoot object.Path) error {
 
 func (c *call) deleteTarget(ctx context.Context, path object.Path, target s3api.DeleteTarget) error {
 	err := cmp.Or(ctx.Err(), path.Validate(), c.checkAccess(auth.Write, path),
-		s3api.CheckVersionID(cmp.Or(target.VersionID, "null")))
+		s3api.CheckVersionID(cmp.Or(target.VersionID, "null")), object.ValidateETagLists(strings.TrimSpace(target.ETag)))
 	if err != nil {
 		return err
 	}

@@ -301,6 +301,11 @@ func checkMultipart(s Session) {
 	firstDigest, secondDigest := md5.Sum([]byte(first)), md5.Sum([]byte(second))
 	expectEqual(s, "the ETag", etag.String(), computeMD5(string(firstDigest[:])+string(secondDigest[:])).String()+"-2")
 	expectEqual(s, "the ETag of the GET", s.ExpectContent("key", first+second).ETag, etag)
+	if tags, err := s.Backend.ListTags(s.Context(), upload.Path); err != nil || len(tags) > 0 {
+		s.T.Errorf("ListTags returned %v, %v, expected no tags", tags, err)
+	}
+	_, err = s.Backend.ListTags(s.Context(), s.Path("absent"))
+	s.ExpectError("ListTags of an absent key", err, object.ErrNotFound)
 
 	boundary := object.Range{IsSet: true, Offset: int64(len(first)) - 2, Length: 4}
 	copied := s.UploadParts("copy")

@@ -148,3 +148,7 @@ func (b backend) ListUploads(ctx context.Context, prefix object.Path) ([]object.
 func (b backend) ListParts(ctx context.Context, upload object.Upload) ([]object.Part, error) {
 	return runRequest(b.newRequest(ctx, upload.Path), func() ([]object.Part, error) { return b.storage.ListParts(ctx, upload) })
 }
+
+func (b backend) ListTags(ctx context.Context, path object.Path) ([]object.Tag, error) {
+	return runRequest(b.newRequest(ctx, path), func() ([]object.Tag, error) { return b.storage.ListTags(ctx, path) })
+}

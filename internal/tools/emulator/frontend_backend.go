@@ -120,6 +120,11 @@ func (b shardedBackend) ListParts(ctx context.Context, upload object.Upload) ([]
 	return reply.Parts, err
 }
 
+func (b shardedBackend) ListTags(ctx context.Context, path object.Path) ([]object.Tag, error) {
+	_, err := b.Head(ctx, path)
+	return nil, err
+}
+
 func (b shardedBackend) ListBuckets(ctx context.Context) ([]object.Bucket, error) {
 	reply, err := b.callHolder(ctx, shardCall{Method: methodListBuckets}, nil)
 	return reply.Buckets, err

@@ -7,6 +7,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -117,4 +118,10 @@ func (s *Storage) Close() error {
 	close(s.closing)
 	<-s.finished
 	return s.database.Close()
+}
+
+// ListTags implements object.Catalog. No object has tags, because no write accepts any.
+func (s *Storage) ListTags(ctx context.Context, path object.Path) ([]object.Tag, error) {
+	_, err := s.Head(ctx, path)
+	return nil, err
 }
