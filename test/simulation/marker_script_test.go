@@ -39,6 +39,100 @@ func TestScriptSteadyMarkersDoNotStarveListing(t *testing.T) {
 	}
 }
 
+// addMarkers writes count markers directly, or new versions of them.
+func (s *script) addMarkers(count int) {
+	s.wait(time.Millisecond)
+	for index := range count {
+		key := fmt.Sprintf("d/m%04d.done", index)
+		if len(s.store.getKeysUnder(key)) == 0 {
+			s.addKey(key)
+		}
+		s.putDirectly(s.store.getKeysUnder(key)...)
+	}
+}
+
+// Each refresh of the view takes two LISTs, and the one with the markers reads the store after the one with the data.
+func TestScriptSteadyMarkersDoNotStarveListingOfLargeView(t *testing.T) {
+	const markerInterval = 40 * time.Millisecond
+	for _, initialMarkerCount := range []int{0, 70} {
+		s := newMarkerScript(t, 1000)
+		oldKeys := s.addObjects("d/a", 1100)
+		query := newQuery("d/", "")
+		query.StartAfter = oldKeys[500].key
+		query.Token = object.Cursor{After: query.StartAfter}.EncodeToken()
+		page := s.newFirstPage(query)
+		s.finish(s.startOpen(findOwner(page.hash, s.workers...), newOpenRequest(query)))
+		s.addMarkers(initialMarkerCount)
+		listCount := 0
+		s.addLinkFault(&linkFault{effect: effectDelay, minDelay: time.Second / 2, maxDelay: time.Millisecond, matches: func(t *transit) bool {
+			isList := t.storeOperation == storeList && t.from != nil
+			if isList {
+				listCount++
+			}
+			return isList && listCount%2 == 0
+		}})
+		for index := range int(10 * time.Second / markerInterval) {
+			marker := s.addKey(fmt.Sprintf("d/n%04d.done", index))
+			s.schedule(nil, time.Duration(index)*markerInterval, func() { s.putDirectly(oldKeys[501]) })
+			s.schedule(nil, time.Duration(index)*markerInterval+time.Millisecond, func() { s.putDirectly(marker) })
+		}
+		s.finish(s.start(s.newPrefixSync("d/")))
+		if elapsed := s.finish(s.startAt(findOwner(page.hash, s.workers...), page)); elapsed > 4*time.Second {
+			t.Errorf("with %d initial markers, the page took %v, expected at most three refreshes", initialMarkerCount, elapsed)
+		}
+		s.expectBranch("page_kept_markers")
+	}
+}
+
+// The clients of one LIST share one sync of the markers' directory, and look up no marker.
+func TestScriptStampedeOnManyMarkersSharesOneSync(t *testing.T) {
+	const markerCount, clientCount = 70, 300
+	s := newMarkerScript(t, 1000)
+	data := s.addObjects("d/sub/a", 1)[0]
+	for range 2 {
+		s.stat(data)
+		s.putDirectly(data)
+		s.addMarkers(markerCount)
+		s.wait(10 * time.Second)
+		before := s.traffic
+		var calls []*call
+		for range clientCount {
+			calls = append(calls, s.start(s.newFirstPage(newQuery("d/", "/"))))
+		}
+		s.finish(calls...)
+		headCount, messageCount := s.traffic.storeRequests[storeHead]-before.storeRequests[storeHead], s.traffic.peerMessages-before.peerMessages
+		if headCount > 0 || messageCount > 50 {
+			t.Errorf("%d listings took %d HEADs and %d messages, expected none and at most 50", clientCount, headCount, messageCount)
+		}
+		s.stat(data)
+	}
+}
+
+// The LIST of the page's second slice starts during the request, but before the markers of its first slice are written.
+func TestScriptSliceAfterListedMarkersIsReadAfterTheirSync(t *testing.T) {
+	s := newMarkerScript(t, 1000)
+	data := s.addObjects("d/x", 1)[0]
+	query := newQuery("d/", "")
+	query.StartAfter = "d/"
+	page, second := s.newFirstPage(query), newOpenRequest(query)
+	holder := findOwner(page.hash, s.workers...)
+	second.Start = "d/n"
+	s.finish(s.startOpen(holder, second))
+	s.finish(s.start(s.newPrefixSync("d/")))
+	releaseFirst := s.holdFirst(func(t *transit) bool { return t.storeOperation == storeList })
+	listing := s.startAt(holder, page)
+	s.wait(50 * time.Millisecond)
+	releaseSecond := s.holdFirst(matchResponse(storeList))
+	s.startOpen(holder, second)
+	s.wait(time.Second)
+	s.putDirectly(data)
+	s.addMarkers(70)
+	releaseFirst()
+	s.wait(time.Second)
+	releaseSecond()
+	s.finish(listing)
+}
+
 // The page's first slice is cached, and its second takes so long that the marker in it has become old.
 func TestScriptOldMarkerInLaterSliceHasPageReadAgain(t *testing.T) {
 	s := newMarkerScript(t, 1000)

@@ -52,8 +52,9 @@
 //   - R13 First lookup. A client is told from the cache that a path is absent only if one was told so within two
 //     stalenesses. A directory's first listing asks the store unless a view has all of it, with only old files.
 //   - R14 Commit marker. A recent marker is dirty in every view. Its owner syncs the marker's directory before it shows
-//     or acknowledges a new version, and a page reads its other names again if it has resolved a marker, or has
-//     found one after its first slice.
+//     or acknowledges a new version. The worker that has listed a marker may sync in the owner's place, for the requests
+//     that the response answers. A page is read again if it has a new marker, unless that came with its first slice from
+//     one store page. The last pass keeps the markers of the one before, and ends where that did.
 //
 // Two operations that overlap always contact a common worker: the owner, or else the home orders the publication of one
 // against the registration of the other. There the later revocation either removes the earlier result or finds its floor.

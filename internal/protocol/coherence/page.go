@@ -32,9 +32,7 @@ type pageRead struct {
 	awaitsReopening, hasAwaitedReopening bool
 	// refused is the watches that have no slice at the position.
 	refused []*watch
-	// markers is the commit markers that their owners have shown, and needsPass means that other names are older (R14).
-	markers   map[string]version
-	needsPass bool
+	pagePasses
 	// awaited is the view whose update the request waits for, or nil.
 	awaited *view
 	// number is the key in the Engine's pageReads, or 0.
@@ -98,9 +96,8 @@ func (e *Engine) continuePage(r *pageRead) {
 		return
 	}
 	e.waitForLeases(r.deadline, func(now clock.Time, err error) { // R1
-		if r.isComplete() && r.needsPass {
-			e.network.CountEvent("page_read_again")
-			r.pageBuilder, r.readSince, r.needsPass = r.start, now, false
+		if r.isComplete() && r.needsPass && e.hasNewMarker(r) { // R14
+			e.startPass(r, now)
 		}
 		if err != nil || r.done == nil || r.isComplete() {
 			e.finishPage(r, err)
@@ -299,7 +296,7 @@ func (e *Engine) readSliceFromStore(r *pageRead) {
 			e.finishPage(r, err)
 		}
 		if err != nil || r.readSince >= u.startedAt || !u.isAnswerable || !v.bounds.Contains(r.position) { // R4
-			if r.position == r.start.position && r.markers == nil {
+			if r.position == r.start.position && r.passIndex == 0 {
 				e.checkRepetition(r, now)
 			}
 			e.continuePage(r)
@@ -312,10 +309,6 @@ func (e *Engine) readSliceFromStore(r *pageRead) {
 		if r.isClient && !r.isWalk && v.Start == "" && v.End == "" && u.clientCount == 1 {
 			e.planner.RecordMiss(r.query.Prefix, ListingMiss)
 		}
-		var response *snapshot
-		if u.requestCount == 1 && r.position == r.start.position {
-			response = u.snapshot
-		}
-		e.resolveSlice(r, new(v.cutSlice(new(r.newSliceRequest(0, true)), u.snapshot, u.snapshot.recentMarkers)), response)
+		e.readResponse(r, v, u)
 	})
 }

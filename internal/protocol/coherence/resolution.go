@@ -25,7 +25,7 @@ func (e *Engine) resolveSlice(r *pageRead, found *slice, response *snapshot) {
 		e.recordOldMarkers(r, found.Entries) // R14
 	}
 	if len(found.DirtyKeys)+len(found.DirtyPrefixes) == 0 {
-		r.addSlice(found)
+		e.addResolvedSlice(r, found)
 		e.continuePage(r)
 		return
 	}
@@ -36,14 +36,14 @@ func (e *Engine) resolveSlice(r *pageRead, found *slice, response *snapshot) {
 			e.finishPage(r, err)
 			return
 		}
-		r.addSlice(p.mergeInto(*found))
+		e.addResolvedSlice(r, p.mergeInto(*found))
 		e.continuePage(r)
 	})
 	var unknown []string
 	for _, key := range found.DirtyKeys {
 		if shown, ok := r.markers[key]; ok {
 			p.addKey(key, shown)
-		} else {
+		} else if r.passIndex < lastPassIndex || !e.isMarkerKey(key) {
 			unknown = append(unknown, key)
 		}
 	}
@@ -87,29 +87,6 @@ func (e *Engine) resolveKeysAtOwner(p *resolution, owner peer.Worker, keys []str
 		}
 		done(err)
 	})
-}
-
-// recordMarker is R14 for pages. The names that the store has listed together with the marker are not read again.
-func (e *Engine) recordMarker(p *resolution, path object.Path, shown version) {
-	if _, isMarker := e.config.Markers.MatchPath(path); !isMarker || !p.isClient {
-		return
-	}
-	if p.markers == nil {
-		p.markers = map[string]version{}
-	}
-	p.markers[path.Key()], p.readSince = shown, e.network.Now()
-	p.needsPass = p.needsPass || p.response == nil || p.response.findVersion(path).Fingerprint != shown.Fingerprint
-}
-
-// recordOldMarkers is recordMarker for the clean entries of a slice other than the page's first. Such a marker was old
-// when it was listed, which can be long after the earlier slices were read.
-func (e *Engine) recordOldMarkers(r *pageRead, entries object.Entries) {
-	for listed := range entries.All() {
-		shown := version{listed.Fingerprint, listed.StorageClass}
-		if _, isMarker := e.config.Markers.MatchKey(listed.Key); isMarker && shown.Exists() && r.markers[listed.Key] != shown {
-			e.recordMarker(&resolution{pageRead: r}, r.query.GetPath(listed.Key), shown)
-		}
-	}
 }
 
 // resolvePrefix lists a common prefix for one name.

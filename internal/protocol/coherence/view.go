@@ -51,6 +51,7 @@ type update struct {
 	// isAnswerable means that the round has revoked the whole extent, except what was clean and unchanged.
 	isAnswerable bool
 	snapshot     *snapshot
+	markerSync   markerSync
 }
 
 // errViewReplaced ends an update whose waiters should start again without the view.
@@ -165,7 +166,7 @@ func (e *Engine) failListing(v *view, err error) {
 		return
 	}
 	v.retryAt = e.network.Now().Add(e.timing.Margin)
-	v.finishUpdate(err)
+	e.finishUpdate(v, err)
 }
 
 // refreshView lists an open view again (R6). It has no update in progress.
@@ -223,16 +224,25 @@ func (e *Engine) runViewRound(v *view, r *round, next *snapshot, reclaimed span.
 		v.dirty = v.dirty.Subtract(reclaimed.Subtract(r.conflicts).Subtract(next.recentMarkers))
 		v.isOpened = true
 		e.scheduleRefresh(v)
-		v.finishUpdate(nil)
+		e.finishUpdate(v, nil)
 		e.enforceMemoryLimit()
 	})
 }
 
-func (v *view) finishUpdate(err error) {
+func (e *Engine) finishUpdate(v *view, err error) {
 	u := v.update
 	v.update = nil
-	for _, waiter := range u.waiters {
+	e.runWaiters(u.waiters, err)
+}
+
+// runWaiters runs a batch of waiters in each event, from this one on, so that a stampede does not delay the heartbeats.
+func (e *Engine) runWaiters(waiters []func(error), err error) {
+	count := min(len(waiters), policy.BatchSize, 4*e.config.PageSize)
+	for _, waiter := range waiters[:count] {
 		waiter(err)
+	}
+	if count < len(waiters) {
+		e.network.AfterFunc(0, func() { e.runWaiters(waiters[count:], err) })
 	}
 }
 
@@ -290,6 +300,6 @@ func (e *Engine) closeView(v *view, err error) {
 			err = errViewReplaced
 		}
 		v.update.cancelFrom(0)
-		v.finishUpdate(err)
+		e.finishUpdate(v, err)
 	}
 }
