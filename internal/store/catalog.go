@@ -20,10 +20,11 @@ type paginator[Page any] interface {
 
 func readAllPages[Page any](
 	ctx context.Context, c *Client, op operation, path object.Path, pages paginator[Page], collect func(Page),
+	options ...func(*s3.Options),
 ) error {
 	for pages.HasMorePages() {
 		_, err := c.sendRead(ctx, op, path, func(current *attempt) error {
-			page, err := pages.NextPage(current.ctx)
+			page, err := pages.NextPage(current.ctx, options...)
 			if err == nil {
 				collect(page)
 			}
@@ -148,7 +149,7 @@ func (c *Client) ListParts(ctx context.Context, upload object.Upload) (parts []o
 			}
 			parts = append(parts, object.Part{Number: int(aws.ToInt32(row.PartNumber)), Fingerprint: version})
 		}
-	})
+	}, withoutEchoedKey)
 	return parts, err
 }
 

@@ -190,7 +190,7 @@ func (c *Client) CreateUpload(ctx context.Context, path object.Path, attributes 
 	input := new(s3.CreateMultipartUploadInput)
 	input.Bucket, input.Key = splitPath(path)
 	err = c.sendMutation(ctx, operationCreateUpload, path, mutationTimeout, func(current *attempt) error {
-		output, err := c.sdk.CreateMultipartUpload(current.ctx, input, withAttributes(attributes))
+		output, err := c.sdk.CreateMultipartUpload(current.ctx, input, withAttributes(attributes), withoutEchoedKey)
 		if err != nil || aws.ToString(output.UploadId) == "" {
 			return cmp.Or(err, errMissingResult)
 		}
@@ -219,7 +219,7 @@ func (c *Client) CompleteUpload(
 	}
 	input.Bucket, input.Key = splitPath(upload.Path)
 	err = c.sendMutation(ctx, operationCompleteUpload, upload.Path, maxServerSideDuration, func(current *attempt) error {
-		output, err := c.sdk.CompleteMultipartUpload(current.ctx, input)
+		output, err := c.sdk.CompleteMultipartUpload(current.ctx, input, withoutEchoedKey)
 		if err == nil {
 			reportEncryption(ctx, getRawResponse(output.ResultMetadata))
 			if output.ETag != nil && *output.ETag == "" && output.Key != nil { // Ceph 16 leaves the element empty.
