@@ -75,6 +75,8 @@ type Client struct {
 	counters    counters
 	// unquotesETags is set by Probe, and shared with the control client.
 	unquotesETags *atomic.Bool
+	// confirmsListings is set by Probe.
+	confirmsListings atomic.Bool
 }
 
 // connectionPool is the transport of a Client, or the connectionReserve of a control client.

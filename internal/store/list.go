@@ -30,10 +30,17 @@ func (c *Client) List(ctx context.Context, request object.ListRequest) (object.L
 // ObserveList is List with the timing of the response. The entries are in strictly increasing order, under the prefix,
 // and after request.StartAfter. With a token, pass the last key returned so far as StartAfter to have the order
 // checked across pages.
-func (c *Client) ObserveList(ctx context.Context, request object.ListRequest) (page object.ListPage, timing Timing, err error) {
+func (c *Client) ObserveList(ctx context.Context, request object.ListRequest) (object.ListPage, Timing, error) {
 	if err := validatePrefix(request.Prefix); err != nil {
-		return page, timing, err
+		return object.ListPage{}, Timing{}, err
 	}
+	if c.confirmsListings.Load() {
+		return c.listConfirmed(ctx, request)
+	}
+	return c.sendList(ctx, request)
+}
+
+func (c *Client) sendList(ctx context.Context, request object.ListRequest) (page object.ListPage, timing Timing, err error) {
 	query := encodeListQuery(request)
 	timing.StartedAt, err = c.sendRead(ctx, operationList, request.Prefix, func(current *attempt) error {
 		httpRequest := newRequest(http.MethodGet, object.WriteConditions{})

@@ -31,6 +31,8 @@ type Capabilities struct {
 	IgnoresDeleteConditions, IgnoresCopyConditions, IgnoresCompleteConditions bool
 	// IgnoresIfMatchOnAbsentKey means that a PUT with If-Match creates an absent key.
 	IgnoresIfMatchOnAbsentKey bool
+	// EndsListingsEarly means that a page with start-after can claim to be the last although keys follow.
+	EndsListingsEarly bool
 }
 
 // Warnings describes each missing capability to an operator.
@@ -45,16 +47,23 @@ func (c Capabilities) Warnings() (warnings []string) {
 		warnings = append(warnings, "the store accepts If-Match on an absent key: a failed write may be applied after a later delete, "+
 			"as it may without the cache, and the ring document must not be deleted while a worker runs")
 	}
+	if c.EndsListingsEarly {
+		warnings = append(warnings, "the store can end a listing early: each last page and each subdirectory takes further LISTs to confirm")
+	}
 	return warnings
 }
 
-// Probe tests the store with about 30 requests on its own keys under controlPrefix, and deletes them afterwards.
+// Probe tests the store with about 60 requests on its own keys under controlPrefix, and deletes them afterwards.
 // It returns ErrUnsupportedStore unless the store has conditional PUT, If-Match on GET and listings in byte order.
-// If the store matches only ETags without quotes, client sends those from then on.
+// If the store matches only ETags without quotes, client sends those from then on. If it ends listings early, client
+// confirms them.
 func Probe(ctx context.Context, client *Client, controlPrefix object.Path) (Capabilities, error) {
 	capabilities, err := runChecks(ctx, client, controlPrefix)
 	if errors.Is(err, errMatchingETagRejected) && !client.unquotesETags.Swap(true) {
-		return runChecks(ctx, client, controlPrefix)
+		capabilities, err = runChecks(ctx, client, controlPrefix)
+	}
+	if capabilities.EndsListingsEarly {
+		client.confirmsListings.Store(true)
 	}
 	return capabilities, err
 }
@@ -63,6 +72,7 @@ func runChecks(ctx context.Context, backend object.Backend, controlPrefix object
 	checks := []func(*prober) error{
 		(*prober).checkConditionalPut,
 		(*prober).checkListOrder,
+		func(p *prober) error { return p.checkListEnd(&capabilities.EndsListingsEarly) },
 		func(p *prober) error { return p.checkAbsentKey(&capabilities.IgnoresIfMatchOnAbsentKey) },
 		func(p *prober) error { return p.checkDelete(&capabilities.IgnoresDeleteConditions) },
 		func(p *prober) error { return p.checkCopy(&capabilities.IgnoresCopyConditions) },
@@ -207,6 +217,30 @@ func (p *prober) checkListOrder() error {
 		}
 	}
 	return nil
+}
+
+// checkListEnd starts a page in a directory that many of its siblings precede in byte order, but not by name.
+func (p *prober) checkListEnd(endsEarly *bool) error {
+	const siblingCount = 12
+	names := []string{"a/0", "a/1"}
+	for index := range siblingCount {
+		names = append(names, fmt.Sprintf("a-%d", index))
+	}
+	var group errgroup.Group
+	for _, name := range names {
+		path := p.prefix + object.Path(name)
+		p.written = append(p.written, path)
+		group.Go(func() error {
+			_, err := p.backend.Put(p.ctx, path, newProbeBody(), object.PutOptions{})
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	page, err := p.backend.List(p.ctx, object.ListRequest{Prefix: p.prefix, StartAfter: p.prefix.Key() + "a/0", MaxKeys: 1})
+	*endsEarly = page.Count == 0 && page.NextToken == ""
+	return err
 }
 
 func (p *prober) checkDelete(isIgnored *bool) error {

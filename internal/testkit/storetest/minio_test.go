@@ -1,0 +1,112 @@
+//go:build minio
+
+package storetest_test
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/testkit/storetest"
+	"github.com/loxbridge/ringcache/internal/tools/localcluster"
+)
+
+// startMinIO runs MinIO on dataDirectory, and returns a probed client with an empty bucket.
+func startMinIO(t *testing.T, dataDirectory string) storetest.Session {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	address, secret := listener.Addr().String(), cryptorand.Text()
+	_ = listener.Close() // Only its port is needed.
+	process := &localcluster.Process{
+		Name: "minio", Binary: "minio",
+		Arguments:   []string{"server", "--quiet", "--address", address, "--certs-dir", t.TempDir(), dataDirectory},
+		Environment: []string{"MINIO_ROOT_USER=test-access-key", "MINIO_ROOT_PASSWORD=" + secret, "MINIO_BROWSER=off", "MINIO_UPDATE=off", "HOME=" + t.TempDir()},
+		LogPath:     filepath.Join(t.TempDir(), "minio.log"),
+		ReadyURL:    "http://" + address + "/minio/health/cluster",
+	}
+	t.Cleanup(process.Kill)
+	if err := process.Restart(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	client := storetest.Dial(t, "http://"+address, "test-access-key", secret)
+	s := storetest.Session{T: t, Backend: client, Bucket: "data", Name: "minio"}
+	s.ExpectError("CreateBucket", client.CreateBucket(t.Context(), s.Bucket), nil)
+	_, err = store.Probe(t.Context(), client, s.Path("control/"))
+	s.ExpectError("Probe", err, nil)
+	return s
+}
+
+// currentReader lists as a worker does.
+type currentReader struct{ object.Reader }
+
+func (r currentReader) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
+	return store.ListCurrent(ctx, request, r.Reader.List)
+}
+
+func TestListingsOnMinIOAreComplete(t *testing.T) {
+	s, random := startMinIO(t, t.TempDir()), rand.New(rand.NewPCG(1, 2))
+	var keys []string
+	for _, directory := range []string{"t/", "t/train/", "t/train-labels/", "t/train.old/", "t/train0/", "t/val/", "t/val/a/", "t/val/a-b/"} {
+		for index := range 3 + random.IntN(30) {
+			keys = append(keys, fmt.Sprintf("%sf%d", directory, index))
+		}
+	}
+	for index := range 25 {
+		keys = append(keys, fmt.Sprintf("t/part=%d/", index), fmt.Sprintf("t/part=%d/f", index), fmt.Sprintf("t/val-%d", index))
+	}
+	slices.Sort(keys)
+	for _, key := range keys {
+		s.Put(key, "")
+	}
+	for range 150 {
+		prefix, delimiter := []string{"t/", "t/", "t/tr", "t/val/"}[random.IntN(4)], []string{"", "", "/", "/", "-"}[random.IntN(5)]
+		request := object.ListRequest{Prefix: s.Path(prefix), Delimiter: delimiter, MaxKeys: []int{1, 2, 3, 7, 40, 1000}[random.IntN(6)]}
+		if random.IntN(4) > 0 {
+			if key := keys[random.IntN(len(keys))]; strings.HasPrefix(key, prefix) {
+				request.StartAfter = key
+			}
+		}
+		var expected, listed []string
+		for _, name := range keys {
+			suffix, isUnderPrefix := strings.CutPrefix(name, prefix)
+			if before, _, ok := strings.Cut(suffix, delimiter); ok && delimiter != "" {
+				name = prefix + before + delimiter
+			}
+			if isUnderPrefix && name > request.StartAfter {
+				expected = append(expected, name)
+			}
+		}
+		for entry, err := range store.ListAll(t.Context(), currentReader{s.Backend}, request) {
+			if err != nil {
+				t.Fatalf("%+v: %v", request, err)
+			}
+			listed = append(listed, entry.Key)
+		}
+		if expected = slices.Compact(expected); !slices.Equal(listed, expected) {
+			missing := slices.DeleteFunc(slices.Clone(expected), func(name string) bool { return slices.Contains(listed, name) })
+			t.Errorf("%+v listed %d names, expected %d; missing: %q", request, len(listed), len(expected), missing)
+		}
+	}
+}
+
+// MinIO deletes an object and then its empty parents, so such a directory exists for a moment.
+func TestDirectoryWithoutObjectsIsNotListedOnMinIO(t *testing.T) {
+	dataDirectory := t.TempDir()
+	s := startMinIO(t, dataDirectory)
+	s.Put("t/full/file", "")
+	if err := os.MkdirAll(filepath.Join(dataDirectory, s.Bucket, "t/empty/deleted"), 0o755); err != nil {
+		t.Fatal(err)
+	}
+	s.ExpectNames(s.NewListRequest("t/", "/"), "t/full/")
+}
