@@ -12,6 +12,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/s3/readguard"
 	"github.com/loxbridge/ringcache/internal/s3/s3server"
 	"github.com/loxbridge/ringcache/internal/system/overload"
+	"github.com/loxbridge/ringcache/internal/worker"
 	"github.com/loxbridge/ringcache/internal/worker/admin"
 	"github.com/loxbridge/ringcache/internal/worker/writethrough"
 )
@@ -19,6 +20,8 @@ import (
 const (
 	gatewayShutdownTimeout = 30 * time.Second
 	gatewayGuardBytes      = 32 << 20
+	// gatewayRequestBytes is for the runtime, requests in progress and garbage.
+	gatewayRequestBytes = 128 << 20
 )
 
 type gatewayFlags struct {
@@ -74,6 +77,7 @@ func (f *gatewayFlags) run(ctx context.Context) error {
 		Guard:          readguard.New(writethrough.Cluster{Router: backend}, gatewayGuardBytes),
 	})
 	defer server.Close()
+	go worker.LimitHeap(ctx, int64(f.readAheadLimit+f.readAheadLimit/8)+gatewayGuardBytes+gatewayRequestBytes)
 	failures := make(chan error, 2)
 	go func() { failures <- server.Serve(listener) }()
 	if f.adminAddress != "" {

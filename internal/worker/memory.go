@@ -6,6 +6,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/protocol/node"
 )
@@ -73,6 +74,22 @@ const (
 	executableSize  = 32 << 20
 )
 
+// LimitHeap makes a process without a block cache collect garbage before it has more than availableBytes, until ctx ends.
+func LimitHeap(ctx context.Context, availableBytes int64) {
+	for heapLimit := int64(0); clock.Sleep(ctx, balanceInterval) == nil; {
+		liveBytes, neededBytes := memoryBudget{total: availableBytes}.measureHeap()
+		heapLimit = updateHeapLimit(heapLimit, getHeapLimit(availableBytes, liveBytes, neededBytes))
+	}
+}
+
+// updateHeapLimit returns limit. Setting it stops the world, so an idle process leaves it alone.
+func updateHeapLimit(previous, limit int64) int64 {
+	if limit != previous {
+		debug.SetMemoryLimit(limit)
+	}
+	return limit
+}
+
 // balanceMemory shrinks the memory tier, which is outside the Go heap, as metadata and requests in progress grow, and
 // gives the heap the rest.
 func (w *worker) balanceMemory(ctx context.Context) {
@@ -98,11 +115,7 @@ func (w *worker) balanceMemory(ctx context.Context) {
 			w.admission.RecordFullMemory()
 		}
 		w.cache.SetMemoryLimit(blockLimit)
-		// Setting the limit stops the world, so an idle worker leaves it alone.
-		if limit := getHeapLimit(sharedBytes-blockLimit, liveBytes, neededBytes); limit != heapLimit {
-			heapLimit = limit
-			debug.SetMemoryLimit(limit)
-		}
+		heapLimit = updateHeapLimit(heapLimit, getHeapLimit(sharedBytes-blockLimit, liveBytes, neededBytes))
 		select {
 		case <-ctx.Done():
 			return

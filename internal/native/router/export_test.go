@@ -14,3 +14,6 @@ func (r *Router) CountRelayWaiters() (count int) {
 
 // MaxParallelGoroutines is the limit that all batches of a router share.
 const MaxParallelGoroutines = maxParallelGoroutines
+
+// GetHeldBytes returns the part of Config.ReadAheadBytes that is in use.
+func (r *Router) GetHeldBytes() int64 { return r.heldBytes.Load() }

@@ -62,7 +62,7 @@ func (r *Router) getShareOfBudget() int64 {
 // getSequenceHorizon returns how far to fetch ahead of a reader that may stop at any time, and has read readCount
 // consecutive bytes up to position.
 func getSequenceHorizon(position, readCount, size int64) int64 {
-	return min(size, position+max(4*readCount, unbudgetedSize))
+	return min(size, position+max(4*readCount, shortReadSize))
 }
 
 // Sequence is the state with which ReadAt recognizes consecutive reads of one version, even if they are concurrent and

@@ -102,11 +102,13 @@ func (r *Router) getOnce(ctx context.Context, path object.Path, options *object.
 			return object.GetResult{}, err
 		}
 	}
-	if int64(len(first.Data.Bytes)) == result.Length {
-		result.Body = newBufferBody(first.Data)
+	data, cost := r.reserveReceived(first.Data)
+	if int64(len(data.Bytes)) == result.Length {
+		result.Body = r.newBufferBody(data, cost)
 		return result, nil
 	}
-	stream := r.newStream(ctx, selected, first.Data, true)
+	stream := r.newStream(ctx, selected, data, true)
+	stream.currentCost = cost
 	if result.Length <= maxAwaitedSize {
 		err = stream.awaitWindow()
 	} else {
@@ -220,15 +222,17 @@ func (r *Router) readBlockOfSpan(ctx context.Context, selected *span, offset int
 
 // bufferBody is a pooled body whose bytes are all in one buffer.
 type bufferBody struct {
-	data   native.Buffer
-	isOpen bool
+	data native.Buffer
+	cost int64
+	// router is nil once the body is closed.
+	router *Router
 }
 
 var bufferBodyPool = sync.Pool{New: func() any { return new(bufferBody) }}
 
-func newBufferBody(data native.Buffer) *bufferBody {
+func (r *Router) newBufferBody(data native.Buffer, cost int64) *bufferBody {
 	body := bufferBodyPool.Get().(*bufferBody)
-	body.data, body.isOpen = data, true
+	*body = bufferBody{data, cost, r}
 	return body
 }
 
@@ -251,7 +255,8 @@ func (b *bufferBody) WriteTo(writer io.Writer) (int64, error) {
 }
 
 func (b *bufferBody) Close() error {
-	if b.isOpen {
+	if b.router != nil {
+		b.router.releaseBudget(b.cost)
 		b.data.Release()
 		*b = bufferBody{}
 		bufferBodyPool.Put(b)

@@ -58,7 +58,7 @@ type Router struct {
 	hotPaths          hotSet
 	hotBlocks         hotSet
 	combiner          combiner
-	readAheadBudget   *semaphore.Weighted
+	heldBytes         atomic.Int64
 	parallelBudget    *semaphore.Weighted
 	hedgeBudget       *semaphore.Weighted
 	activeStreamCount atomic.Int64
@@ -112,8 +112,8 @@ func newRouter(config Config, local *Local) *Router {
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
 	r := &Router{
 		config: config, local: local, targets: map[string]*target{}, createdAt: time.Now(),
-		refreshRequests: make(chan struct{}, 1), readAheadBudget: semaphore.NewWeighted(config.ReadAheadBytes),
-		parallelBudget: semaphore.NewWeighted(maxParallelGoroutines), hedgeBudget: semaphore.NewWeighted(maxHedgeCount),
+		refreshRequests: make(chan struct{}, 1),
+		parallelBudget:  semaphore.NewWeighted(maxParallelGoroutines), hedgeBudget: semaphore.NewWeighted(maxHedgeCount),
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.table.Store(&table{Ring: ring.New(ring.Document{}), replaced: make(chan struct{})})

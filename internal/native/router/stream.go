@@ -19,8 +19,6 @@ const (
 	maxBlocksAhead = 2 * native.BlocksPerRun
 	// A window is refilled once 1/refillDivisor of it is free, so that most reads wake no other thread.
 	refillDivisor = 4
-	// unbudgetedSize is how much a stream reads at a time when the budget is spent, so that it always progresses.
-	unbudgetedSize = 128 << 10
 	// idleInterval without a read makes a stream release its blocks in flight and its share of the budget.
 	idleInterval = 2 * time.Second
 )
@@ -105,7 +103,7 @@ func (s *Stream) fillCurrent() error {
 
 func (s *Stream) releaseCurrent() {
 	s.current.Release()
-	s.router.readAheadBudget.Release(s.currentCost)
+	s.router.releaseBudget(s.currentCost)
 	s.current, s.currentCost = native.Buffer{}, 0
 }
 
@@ -170,11 +168,12 @@ func (s *Stream) requestBlocksLocked() {
 	for s.requestedTo < visible.end && len(s.pending) < windowSize {
 		request := visible.newRequest(s.requestedTo, native.BlockSize)
 		cost := request.Length
-		if !s.router.readAheadBudget.TryAcquire(cost) {
-			if len(s.pending) > 0 {
-				break
-			}
-			request, cost = visible.newRequest(s.requestedTo, unbudgetedSize), 0
+		if len(s.pending) == 0 {
+			var length int64
+			length, cost = s.router.reserveRead(request.Length)
+			request = visible.newRequest(s.requestedTo, length)
+		} else if !s.router.tryReserveWhole(cost) {
+			break
 		}
 		future := &blockFuture{offset: request.Offset, cost: cost, done: make(chan struct{})}
 		s.pending, s.requestedTo = append(s.pending, future), request.Offset+request.Length
@@ -215,7 +214,7 @@ func (s *Stream) dropPendingLocked() {
 		for _, future := range dropped {
 			<-future.done
 			future.data.Release()
-			s.router.readAheadBudget.Release(future.cost)
+			s.router.releaseBudget(future.cost)
 		}
 	}()
 }

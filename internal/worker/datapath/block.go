@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
@@ -73,7 +74,11 @@ func (s *Service) serveFetched(f *flight, offset, length int64) native.Buffer {
 	}
 	s.counters.countRead(from, int(length))
 	s.speculation.recordRead(hashBlockVersion(f.key.path, f.key.version, f.key.blockIndex))
-	return native.Buffer{Bytes: f.data[offset : offset+length : offset+length], WasFetched: true}
+	data := f.data[offset : offset+length : offset+length]
+	if len(data) < len(f.data)/2 { // A slow reader would keep the whole block, and be charged only for these bytes.
+		data = slices.Clone(data)
+	}
+	return native.Buffer{Bytes: data, WasFetched: true}
 }
 
 // joinFlight returns the flight of the requested block. A new one also claims the neighboring blocks of its run that

@@ -64,7 +64,11 @@ func (s *Service) copyFromHolder(ctx context.Context, holder ring.Member, reques
 	request.ReadBehind = max(request.ReadBehind-(request.Offset-offset), 0)
 	request.ReadAhead = max(request.ReadAhead-(offset+length-request.Offset-request.Length), 0)
 	request.Offset, request.Length, request.IsForwarded = offset, length, true
-	// This takes no fetch memory: the holder may need its own to answer, and two workers can copy from each other.
+	if err := s.copyMemory.Acquire(ctx, length); err != nil {
+		s.failFlights(ctx, []*flight{f}, err)
+		return
+	}
+	defer s.copyMemory.Release(length)
 	peerCtx, cancel := context.WithTimeout(ctx, peerTimeout)
 	data, err := s.cluster.ReadBlockFrom(peerCtx, holder, request)
 	cancel()

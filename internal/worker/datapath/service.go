@@ -91,6 +91,9 @@ type Service struct {
 	uploads                uploadListings
 
 	fetchMemory *semaphore.Weighted
+	// copyMemory is for blocks from their holders. It is apart from fetchMemory, which a holder may need to answer, because
+	// two workers can copy from each other.
+	copyMemory *semaphore.Weighted
 	// streamSlots bounds the observations that receive several blocks, whose size was not known when memory was reserved.
 	streamSlots *semaphore.Weighted
 	copySlots   *semaphore.Weighted
@@ -115,6 +118,7 @@ func New(config Config) *Service {
 	s := &Service{
 		cache: config.Cache, store: config.Store, owner: config.Owner, cluster: config.Cluster,
 		fetchMemory: semaphore.NewWeighted(max(config.FetchMemoryLimit, native.BlockSize)),
+		copyMemory:  semaphore.NewWeighted(max(config.FetchMemoryLimit, native.BlockSize)),
 		streamSlots: semaphore.NewWeighted(streamCount),
 		copySlots:   semaphore.NewWeighted(maxConcurrentCopies),
 		flights:     make(map[flightKey]*flight),
