@@ -28,8 +28,8 @@ func (s *session) statPaths(a *arguments) (message, error) {
 	return fields, err
 }
 
-// readRanges takes pairs of a path and a range. It returns the error of each, and then the bytes of each or, after
-// client.ErrBatchFull, its version.
+// readRanges takes pairs of a path and a range. It returns the error of each, then the bytes of each, and then the
+// version of each, which a read with client.ErrBatchFull has too.
 func (s *session) readRanges(a *arguments) (message, error) {
 	reads := make([]client.PathRange, len(a.fields)/2)
 	for index := range reads {
@@ -39,12 +39,10 @@ func (s *session) readRanges(a *arguments) (message, error) {
 		return nil, a.err
 	}
 	results, err := s.cache.ReadBatch(s.ctx, reads, min(maxBatchBytes, maxBatchBytesPerRead*int64(len(reads))))
-	fields := make(message, 2*len(results))
+	fields := make(message, 3*len(results))
 	for index, result := range results {
-		if result.Err != nil {
-			result.Data = formatVersion(result.Version)
-		}
 		fields[index], fields[len(results)+index] = formatError(result.Err), result.Data
+		fields[2*len(results)+index] = formatVersion(result.Version)
 	}
 	return fields, err
 }

@@ -1,10 +1,7 @@
 package sidecar
 
 import (
-	"errors"
-
 	"github.com/loxbridge/ringcache/client"
-	"github.com/loxbridge/ringcache/internal/cli/transfer"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -48,31 +45,4 @@ func (s *session) abortWrite() {
 		s.writer.Abort()
 		s.writer = nil
 	}
-}
-
-// copyObject takes a source and a destination.
-func (s *session) copyObject(a *arguments) (message, error) {
-	source, destination := a.takePath(), a.takePath()
-	_, err := s.cache.Copy(s.ctx, destination, source)
-	return nil, err
-}
-
-// moveObject takes a source and a destination. It deletes the source only if that has not changed since before the copy.
-func (s *session) moveObject(a *arguments) (message, error) {
-	source, destination := a.takePath(), a.takePath()
-	if err := s.cache.Sync(s.ctx, source); err != nil {
-		return nil, err
-	}
-	version, err := s.cache.Stat(s.ctx, source)
-	if err != nil || source == destination {
-		return nil, err
-	}
-	if _, err := s.cache.Copy(s.ctx, destination, source); err != nil {
-		return nil, err
-	}
-	err = transfer.DeleteVersion(s.ctx, s.cache, source, version.ETag)
-	if errors.Is(err, client.ErrPreconditionFailed) {
-		err = object.ErrVersionChanged.Withf("the source was overwritten during the move, and has not been deleted")
-	}
-	return nil, err
 }

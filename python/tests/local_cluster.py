@@ -66,6 +66,9 @@ class Cluster:
         finally:
             self.call_emulator("DELETE", resource)
 
+    def deny_requests(self, operation, prefix):
+        return self.inject_store_fault(kind="error", status=403, operations=[operation], prefix=prefix)
+
 
 @contextlib.contextmanager
 def run_cluster(data_directory, *flags):

@@ -142,6 +142,43 @@ def test_close_raises_the_error_of_the_write(client, directory):
     assert client.read(path) == b"first"
 
 
+def test_failed_commit_stays_a_failure(cluster, client, directory):
+    file, discarded = client.create(f"{directory}/file"), client.create(f"{directory}/discarded")
+    with cluster.deny_requests("PutObject", directory), pytest.raises(PermissionError):
+        file.commit()
+    for call in (file.commit, file.close):
+        with pytest.raises(ValueError, match="failed earlier, with PermissionError"):
+            call()
+    discarded.discard()
+    with pytest.raises(ValueError, match="discarded"):
+        discarded.commit()
+
+
+@pytest.mark.parametrize("method", ["read", "readinto", "readline", "readlines"])
+def test_failed_read_consumes_nothing(cluster, client, directory, method):
+    path, data = f"{directory}/file", b"first\n" + random.Random(2).randbytes(40 * MIB).replace(b"\n", b" ")
+    cluster.write_to_store(path, data)
+    client.sync(path)
+    with client.open(path) as file:
+        assert file.readline() == b"first\n"
+        argument = bytearray(len(data)) if method == "readinto" else len(data)
+        with cluster.deny_requests("GetObject", path), pytest.raises(PermissionError):
+            getattr(file, method)(argument)
+        assert (file.tell(), file.read(100)) == (6, data[6:106])
+
+
+def test_move_that_has_copied_does_not_report_not_applied(cluster, client, directory):
+    client.write(f"{directory}/source", b"data")
+    fault = cluster.inject_store_fault(kind="error", status=503, operations=["DeleteObject"], prefix=directory, skip=1)
+    with fault, pytest.raises(ringcache.InternalError, match="applied in part"):
+        client.move(f"{directory}/source", f"{directory}/destination")
+
+
+def test_tls_argument_overrides_an_authority_in_the_environment(monkeypatch, tmp_path):
+    monkeypatch.setenv("RINGCACHE_TLS_CA", str(tmp_path / "absent.pem"))
+    assert "sample" in ringcache.Client(tls=False).list_buckets()
+
+
 def test_move_keeps_a_source_that_is_overwritten(cluster, client, directory):
     source, destination = f"{directory}/source", f"{directory}/destination"
     client.write(source, b"old")

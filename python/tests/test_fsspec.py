@@ -1,4 +1,5 @@
 import itertools
+from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import numpy
@@ -9,6 +10,7 @@ import pyarrow.parquet
 import pytest
 import torch
 from fsspec.tests import abstract
+from local_cluster import wait_until
 
 
 class TestAbstractSuite(
@@ -100,15 +102,68 @@ def test_directory_markers_are_directories(client, file_system, directory):
     assert list(client.list_entries(directory)) == []
 
 
-def test_mv_keeps_a_file_that_it_has_not_copied(client, file_system, directory, monkeypatch):
-    def move_and_add_file(source, destination):
-        client.move(source, destination)
-        client.write(f"{directory}/source/late", b"late")
-
+def test_mv_keeps_a_file_that_it_has_not_copied(cluster, client, file_system, directory):
     client.write(f"{directory}/source/early", b"early")
-    monkeypatch.setattr(file_system.client, "move", move_and_add_file)
-    file_system.mv(f"{directory}/source", f"{directory}/moved", recursive=True)
+    with ThreadPoolExecutor() as executor:
+        with cluster.inject_store_fault(kind="hold-response", operations=["CopyObject"], prefix=directory) as get_count:
+            move = executor.submit(file_system.mv, f"{directory}/source", f"{directory}/moved", recursive=True)
+            wait_until(get_count)
+            client.write(f"{directory}/source/late", b"late")
+        move.result()
     assert file_system.find(directory) == [f"{directory}/moved/early", f"{directory}/source/late"]
+
+
+def test_transfer_overwrites_no_source_or_result(file_system, directory, tmp_path):
+    contents = {f"{directory}/data/part": b"outer", f"{directory}/data/data/part": b"inner"}
+    file_system.pipe(contents)
+    file_system.mv(f"{directory}/data", f"{directory}/data", recursive=True)
+    for call in (file_system.mv, file_system.cp):
+        with pytest.raises(OSError, match="also a source"):
+            call(f"{directory}/data/", f"{directory}/", recursive=True)
+        with pytest.raises(OSError, match="same destination"):
+            call(list(contents), f"{directory}/out/")
+    with pytest.raises(OSError, match="same destination"):
+        file_system.get(list(contents), f"{tmp_path}/")
+    file_system.get(f"{directory}/data/", str(tmp_path), recursive=True)
+    with pytest.raises(OSError, match="same destination"):
+        file_system.put([f"{tmp_path}/part", f"{tmp_path}/data/part"], f"{directory}/out/")
+    assert file_system.cat(directory, recursive=True) == contents
+
+
+def test_marker_is_written_last_and_deleted_first(cluster, file_system, directory, tmp_path):
+    source, destination = f"{directory}/source/", f"{directory}/destination/"
+    contents = {source + "_SUCCESS": b"", source + "part": b"data"}
+    file_system.pipe(contents)
+    (tmp_path / "blocked" / "part").mkdir(parents=True)
+    with pytest.raises(IsADirectoryError):
+        file_system.get(source, f"{tmp_path}/blocked", recursive=True)
+    assert not (tmp_path / "blocked" / "_SUCCESS").exists()
+    file_system.get(source, f"{tmp_path}/tree", recursive=True)
+    for operation, path, call, arguments in [
+        ("CopyObject", destination + "part", file_system.cp, [source, destination]),
+        ("CopyObject", destination + "part", file_system.mv, [source, destination]),
+        ("PutObject", destination + "part", file_system.put, [f"{tmp_path}/tree/", destination]),
+        ("DeleteObject", source + "_SUCCESS", file_system.rm, [source]),
+    ]:
+        with cluster.deny_requests(operation, path), pytest.raises(PermissionError):
+            call(*arguments, recursive=True)
+        assert file_system.cat(directory, recursive=True) == contents
+
+
+def test_transfer_that_does_nothing_raises(file_system, directory):
+    file_system.pipe(f"{directory}/source/file", b"data")
+    with pytest.raises(FileNotFoundError, match="NoSuchBucket"):
+        file_system.cp(f"{directory}/source", "absent-bucket/backup", recursive=True)
+    with pytest.raises(IsADirectoryError):
+        file_system.mv(f"{directory}/source", f"{directory}/moved")
+
+
+def test_walk_includes_keys_with_two_slashes(client, file_system, directory):
+    paths = sorted(f"{directory}/{key}" for key in ("part", "/part", "a//part", "//b/part"))
+    for path in paths:
+        client.write(path, b"")
+    assert sorted(f"{root}/{name}" for root, _, names in file_system.walk(directory) for name in names) == paths
+    assert file_system.find(directory, maxdepth=9) == paths
 
 
 def test_mv_into_the_source_is_refused(file_system, directory):

@@ -1,5 +1,6 @@
 """Each test runs a new interpreter, whose only child process is its sidecar."""
 
+import re
 import subprocess
 import sys
 import textwrap
@@ -17,11 +18,12 @@ client.write(path, b"first")
 
 @pytest.fixture
 def run_program(cluster, directory):
-    def run_and_read_file(source, expected_exit_code=0):
+    def run_and_read_file(source, expected_exit_code=0, expected_errors=""):
         """The sidecar inherits standard error, so this returns only after the sidecar has exited too."""
         command = [sys.executable, "-c", PRELUDE + textwrap.dedent(source), f"{directory}/file"]
         result = subprocess.run(command, capture_output=True, text=True, timeout=120, start_new_session=True)
-        assert (result.stderr, result.returncode) == ("", expected_exit_code)
+        assert re.fullmatch(expected_errors, result.stderr), result.stderr
+        assert result.returncode == expected_exit_code
         return cluster.read_from_store(f"{directory}/file")
 
     return run_and_read_file
@@ -115,8 +117,90 @@ def test_interrupted_call_does_not_answer_the_next(run_program):
     assert run_program(source) == b"irst"
 
 
+OPENERS = {
+    "binary": "writer = client.create(path); writer.write(b'partial')",
+    "text": "writer = file_system.open(path, 'w'); writer.write('partial')",
+    "gzip": "writer = file_system.open(path, 'wb', compression='gzip'); writer.write(b'partial')",
+    "wrapper": "writer = io.TextIOWrapper(client.create(path)); writer.write('partial')",
+    "finalizer": "writer = Owner(); writer.file = client.create(path); writer.file.write(b'partial')",
+}
+
+
 @pytest.mark.parametrize(
     "ending", ["del writer", "", "writer.cycle = writer; del writer; gc.collect()", "writer.cycle = writer"]
 )
-def test_unclosed_writer_is_stored_like_a_local_file(run_program, ending):
-    assert run_program(f"writer = client.create(path); writer.write(b'last'); {ending}") == b"last"
+@pytest.mark.parametrize("opener", OPENERS)
+def test_unclosed_writer_is_discarded_with_a_warning(run_program, opener, ending):
+    source = f"""
+        import fsspec, io
+        class Owner:
+            def __del__(self):
+                self.file.close()
+        file_system = fsspec.filesystem("ringcache")
+        {OPENERS[opener]}
+        {ending}
+    """
+    warning = r"[^\n]*RuntimeWarning: the write of [^\n]* was discarded, because it was never closed\n(  [^\n]*\n)?"
+    assert run_program(source, expected_errors=warning) == b"first"
+
+
+def test_close_in_a_signal_handler_during_a_write_is_refused(run_program):
+    source = """
+        writer = client.create(path)
+        def close_writer(*_):
+            sidecar.resume()
+            writer.close()
+        signal.signal(signal.SIGALRM, close_writer)
+        sidecar.suspend()
+        os.waitpid(sidecar.pid, os.WUNTRACED)
+        with pytest.raises(RuntimeError, match="reentrant"):
+            signal.setitimer(signal.ITIMER_REAL, 0.5)
+            writer.write(bytes(1 << 20))
+        with pytest.raises(ValueError, match="failed earlier"):
+            writer.close()
+    """
+    assert run_program(source) == b"first"
+
+
+def test_fork_uses_a_reader_that_a_thread_is_reading(run_program):
+    source = """
+        import threading, time, warnings
+        warnings.simplefilter("ignore", DeprecationWarning)
+        reader = client.open(path)
+        sidecar.suspend()
+        os.waitpid(sidecar.pid, os.WUNTRACED)
+        thread = threading.Thread(target=reader.read, args=[2])
+        thread.start()
+        while sys._current_frames()[thread.ident].f_code.co_name != "_read_fields":
+            time.sleep(0.01)
+        if (child_pid := os.fork()) == 0:
+            signal.alarm(30)
+            client.write(path + "-child", reader.read())
+            sys.exit()
+        sidecar.resume()
+        assert os.waitpid(child_pid, 0)[1] == 0
+        client.write(path, client.read(path + "-child") + reader.read())
+    """
+    assert run_program(source) == b"firstrst"
+
+
+def test_call_after_a_failed_call_starts_a_new_sidecar(run_program):
+    source = """
+        for _ in range(100):
+            writer = client.create(path)
+            client._sidecar._process.kill()
+            with pytest.raises(ringcache.InternalError):
+                while True:
+                    writer.write(bytes(1 << 20))
+            assert client.read(path) == b"first"
+    """
+    assert run_program(source) == b"first"
+
+
+def test_rm_works_at_exit(run_program):
+    source = """
+        import atexit, fsspec
+        file_system = fsspec.filesystem("ringcache")
+        atexit.register(lambda: (file_system.rm(path), file_system.pipe(path, b"recreated", mode="create")))
+    """
+    assert run_program(source) == b"recreated"

@@ -1,11 +1,15 @@
+import copy
+import multiprocessing
 import os
+import pickle
 import re
 import signal
 from pathlib import Path
 
 import pytest
+import torch
 from local_cluster import wait_until
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, get_worker_info
 
 from ringcache.torch import FileDataset, IterableFileDataset
 
@@ -95,3 +99,56 @@ def test_killed_worker_fails_no_read(cluster, expected_samples, dataset_type):
     os.kill(killed_pid, signal.SIGKILL)
     assert sorted(samples + collect_samples(batches)) == sorted(expected_samples * 3)
     wait_until(lambda: cluster.get_worker_pids()[0] != killed_pid)
+
+
+def get_path(path, data):
+    return path
+
+
+def take_first_byte(path, data):
+    return next(iter(data))
+
+
+@pytest.mark.parametrize("dataset_type", DATASET_TYPES)
+def test_stop_iteration_in_a_transform_raises(client, directory, dataset_type):
+    for name, data in {"0": b"a", "1": b"", "2": b"c"}.items():
+        client.write(f"{directory}/{name}", data)
+    with pytest.raises(RuntimeError, match="StopIteration"):
+        list(DataLoader(dataset_type(directory, take_first_byte), 3))
+
+
+def test_process_group_that_starts_after_the_constructor_divides_the_files(expected_samples, monkeypatch):
+    dataset = pickle.loads(pickle.dumps(IterableFileDataset("sample/train", pair_with_path)))
+    with monkeypatch.context() as patches:
+        for name, result in {"is_initialized": True, "get_rank": 1, "get_world_size": 2}.items():
+            patches.setattr(torch.distributed, name, lambda result=result: result)
+        pickled_for_worker = pickle.dumps(dataset)
+        assert list(dataset) == expected_samples[1::2]
+    assert list(pickle.loads(pickled_for_worker)) == expected_samples[1::2]
+
+
+def test_set_epoch_reaches_the_persistent_workers_of_a_copy():
+    dataset = copy.deepcopy(IterableFileDataset("sample/train", get_path, shuffle=True))
+    loader = DataLoader(dataset, 700, num_workers=1, persistent_workers=True, multiprocessing_context="fork")
+    for epoch in range(3):
+        dataset.set_epoch(epoch)
+        assert [path for batch in loader for path in batch] == list(dataset)
+
+
+@pytest.mark.parametrize("is_persistent", [False, True])
+def test_set_epoch_does_not_change_a_running_iteration(is_persistent):
+    class LateDataset(IterableFileDataset):
+        def __iter__(self):
+            if get_worker_info().id == 1:
+                has_epoch_changed.acquire()
+            yield from super().__iter__()
+
+    has_epoch_changed = multiprocessing.Semaphore(0)
+    dataset = LateDataset("sample/train", get_path, shuffle=True)
+    loader = DataLoader(dataset, 1050, num_workers=2, persistent_workers=is_persistent, multiprocessing_context="fork")
+    for epoch in range(3):
+        batches = iter(loader)
+        paths = next(batches)
+        dataset.set_epoch(epoch + 1)
+        has_epoch_changed.release()
+        assert sorted(paths + [path for batch in batches for path in batch]) == list(dataset.paths)

@@ -21,7 +21,7 @@ const (
 	maxCopyAttempts = 3
 )
 
-// Mover copies and moves objects within the store. Its methods check all pairs with CheckPairs before the first
+// Mover copies and moves objects within the store. Copy and Move check all pairs with CheckPairs before the first
 // request, write commit markers last, and start no further request after a failure.
 type Mover struct {
 	Client *client.Client
@@ -32,6 +32,8 @@ type Mover struct {
 	// AllowUnconditionalDelete permits moves on a store without a conditional DELETE. There, a write of a source between
 	// its comparison and its deletion is lost.
 	AllowUnconditionalDelete bool
+	// SkipAbsentSources makes Copy leave out a source that does not exist, instead of failing.
+	SkipAbsentSources bool
 }
 
 // Result is the state of one pair when Mover.Copy or Mover.Move has returned.
@@ -43,6 +45,13 @@ type Result struct {
 	CopyETag object.ETag
 	// IsSourceDeleted is false after a successful Move if the source was overwritten after its copy, and so was kept.
 	IsSourceDeleted bool
+	// err is the failure of the pair's last step.
+	err error
+}
+
+// MayHaveChanged is false only if neither object of the pair has been changed.
+func (r *Result) MayHaveChanged() bool {
+	return !r.CopyETag.IsZero() || r.IsSourceDeleted || errors.Is(r.err, object.ErrInternal)
 }
 
 // Copy copies the version of each source that the store holds. It returns one result per pair, also with an error.
@@ -52,7 +61,24 @@ func (m *Mover) Copy(ctx context.Context, pairs []Pair) ([]*Result, error) {
 		return results, err
 	}
 	return results, runStages(groupByStage(results, (*Result).getDestination), func(result *Result) error {
-		return m.copyObject(ctx, result, client.CopyOptions{})
+		err := m.copyObject(ctx, result, client.CopyOptions{})
+		if m.SkipAbsentSources {
+			return ignoreNotFound(err)
+		}
+		return err
+	})
+}
+
+// Delete deletes any version of each path, commit markers first. It returns one result per path, also with an error.
+func (m *Mover) Delete(ctx context.Context, paths []object.Path) ([]*Result, error) {
+	results := make([]*Result, len(paths))
+	for index, path := range paths {
+		results[index] = &Result{Pair: Pair{Source: path}}
+	}
+	return results, runDeletions(results, func(result *Result) error {
+		err := m.Client.Delete(ctx, result.Source)
+		result.IsSourceDeleted = err == nil
+		return err
 	})
 }
 
@@ -73,9 +99,13 @@ func (m *Mover) Move(ctx context.Context, pairs []Pair) ([]*Result, error) {
 	if err != nil {
 		return results, err
 	}
+	return results, runDeletions(results, func(result *Result) error { return m.deleteCopiedVersion(ctx, result) })
+}
+
+func runDeletions(results []*Result, step func(*Result) error) error {
 	stages := groupByStage(results, (*Result).getSource)
 	slices.Reverse(stages)
-	return results, runStages(stages, func(result *Result) error { return m.deleteCopiedVersion(ctx, result) })
+	return runStages(stages, step)
 }
 
 func newResults(pairs []Pair) []*Result {
@@ -109,9 +139,9 @@ func runStages(stages [][]*Result, step func(*Result) error) error {
 				if hasFailed.Load() {
 					return nil
 				}
-				if err := step(result); err != nil {
+				if result.err = step(result); result.err != nil {
 					hasFailed.Store(true)
-					return &PairError{result.Pair, err}
+					return &PairError{result.Pair, result.err}
 				}
 				return nil
 			})

@@ -3,8 +3,9 @@
 from ._batches import MAX_BATCH_SIZE
 from ._client import Client
 from ._errors import InternalError, RingcacheError, UnavailableError, VersionChangedError
-from ._files import FileReader, FileWriter
+from ._reader import FileReader
 from ._types import Entry, Range, Version
+from ._writer import FileWriter
 
 __all__ = [
     "MAX_BATCH_SIZE",

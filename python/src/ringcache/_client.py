@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from ._batches import collect_batch
 from ._errors import decode_error, unwrap_result
-from ._files import FileReader, FileWriter
+from ._reader import FileReader
 from ._sidecar import Session, get_sidecar
 from ._types import (
     Entry,
@@ -18,6 +18,11 @@ from ._types import (
     encode_read,
     encode_text,
 )
+from ._writer import FileWriter
+
+
+def _encode_pairs(pairs: Iterable[tuple[str, str]]) -> list[bytes]:
+    return [encode_path(path) for pair in pairs for path in pair]
 
 
 class Client:
@@ -44,7 +49,7 @@ class Client:
             "AWS_ACCESS_KEY_ID": access_key_id,
             "AWS_SECRET_ACCESS_KEY": secret_access_key,
             "RINGCACHE_TLS": tls,
-            "RINGCACHE_TLS_CA": tls_ca,
+            "RINGCACHE_TLS_CA": "" if tls is False and tls_ca is None else tls_ca,  # An authority implies TLS.
         }
         self._overrides = {name: str(value) for name, value in variables.items() if value is not None}
         self._sidecar = get_sidecar(self._overrides)
@@ -74,7 +79,7 @@ class Client:
         return unwrap_result(self.read_batch([Range(path, offset, length)])[0])
 
     def read_batch(self, reads: Iterable[str | Range]) -> list[bytes | OSError]:
-        """Return the bytes or the error of each of at most MAX_BATCH_SIZE paths or ranges."""
+        """Return the bytes or the error of each of at most MAX_BATCH_SIZE paths or ranges, of one version per path."""
         batch = collect_batch(reads)
         return self._receive_batch(self._send_batch(batch), batch)
 
@@ -96,11 +101,26 @@ class Client:
         return session
 
     def _receive_batch(self, session: Session, batch: list[str | Range]) -> list[bytes | OSError]:
+        return self._receive_versioned_batch(session, batch)[0]
+
+    def _receive_versioned_batch(
+        self, session: Session, batch: list[str | Range]
+    ) -> tuple[list[bytes | OSError], list[bytes]]:
+        """Return the result and the encoded version of each read."""
         with session:
             fields = session.receive_fields()
+        errors, contents, versions = (fields[index * len(batch) : (index + 1) * len(batch)] for index in range(3))
         return [
-            self._resolve_read_error(read, error, data) if error else data
-            for read, error, data in zip(batch, fields[: len(batch)], fields[len(batch) :], strict=True)
+            self._resolve_read_error(read, error, version) if error else data
+            for read, error, data, version in zip(batch, errors, contents, versions, strict=True)
+        ], versions
+
+    def _read_with_versions(self, reads: list[Range]) -> list[tuple[bytes, Version] | OSError]:
+        batch: list[str | Range] = [*reads]
+        results, versions = self._receive_versioned_batch(self._send_batch(batch), batch)
+        return [
+            result if isinstance(result, OSError) else (result, decode_version(version))
+            for result, version in zip(results, versions, strict=True)
         ]
 
     def _resolve_read_error(self, read: str | Range, error_field: bytes, version_field: bytes) -> bytes | OSError:
@@ -160,15 +180,36 @@ class Client:
 
     def copy(self, source: str, destination: str) -> None:
         """Copy an object within the store."""
-        self._sidecar.call([b"copy", encode_path(source), encode_path(destination)], source)
+        self._copy_pairs([(source, destination)], skip_absent=False)
 
     def move(self, source: str, destination: str) -> None:
         """Copy and then delete `source`. If it is overwritten in between, keep it and raise VersionChangedError."""
-        self._sidecar.call([b"move", encode_path(source), encode_path(destination)], source)
+        if encode_path(source) == encode_path(destination):
+            self.sync(source)
+            self.stat(source)
+        else:
+            self._move_pairs([(source, destination)])
 
     def delete(self, path: str) -> None:
         """Delete an object. An absent path is not an error."""
-        self._sidecar.call([b"delete", encode_path(path)], path)
+        self._delete_paths([path])
+
+    def _copy_pairs(self, pairs: Iterable[tuple[str, str]], *, skip_absent: bool) -> None:
+        self._change_objects([b"copy", b"1" if skip_absent else b"", *_encode_pairs(pairs)])
+
+    def _move_pairs(self, pairs: Iterable[tuple[str, str]]) -> None:
+        self._change_objects([b"move", *_encode_pairs(pairs)])
+
+    def _delete_paths(self, paths: Iterable[str]) -> None:
+        self._change_objects([b"delete", *map(encode_path, paths)])
+
+    def _change_objects(self, request: list[bytes]) -> None:
+        if failure := self._sidecar.call(request):
+            raise decode_error(failure[0], decode_text(failure[1]))
+
+    def _plan_transfer(self, pairs: Iterable[tuple[str, str]]) -> list[int]:
+        """Raise if two sources have one destination, or return a sort key for each pair that puts markers last."""
+        return list(map(int, self._sidecar.call([b"plan", *_encode_pairs(pairs)])))
 
     def sync(self, path: str) -> None:
         """Make a direct write of `path` to the store visible to every client."""

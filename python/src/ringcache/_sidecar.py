@@ -17,9 +17,12 @@ from ._errors import InternalError, decode_error
 
 _BINARY = Path(__file__).parent / "bin" / "ringcache"
 _READ_BUFFER_SIZE = 64 << 10
+_EXIT_TIMEOUT_MILLISECONDS = 5000
 
 
-def _new_disconnect_error() -> InternalError:
+def _wait_for_disconnect_error(control: socket.socket) -> InternalError:
+    """A dying sidecar closes its sessions before `control`. The wait lets the next call see that it is gone."""
+    _has_peer_closed(control, _EXIT_TIMEOUT_MILLISECONDS)
     return InternalError(errno.EIO, "the connection to the ringcache sidecar process was lost")
 
 
@@ -30,8 +33,8 @@ class Session:
     request and aborts an open write.
     """
 
-    def __init__(self, connection: socket.socket, pool: list["Session"]) -> None:
-        self._socket = connection
+    def __init__(self, connection: socket.socket, control: socket.socket, pool: list["Session"]) -> None:
+        self._socket, self._control = connection, control
         self._reader = io.BufferedReader(io.FileIO(connection.fileno(), closefd=False), _READ_BUFFER_SIZE)
         self._pool = pool
         self._unread_chunk_size = 0
@@ -40,10 +43,15 @@ class Session:
         return self
 
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
-        if error_type is None and not self.is_closed:
-            self._pool.append(self)
+        if error_type is None:
+            self.release()
         else:
             self.close()
+
+    def release(self) -> None:
+        """Return the session, whose last response has been read in full, to the pool."""
+        if not self.is_closed:
+            self._pool.append(self)
 
     def close(self) -> None:
         self._socket.close()
@@ -64,15 +72,15 @@ class Session:
         try:
             self._socket.sendall(b"".join([header, *fields]), socket.MSG_NOSIGNAL)
         except ConnectionError as error:
-            raise _new_disconnect_error() from error
+            raise _wait_for_disconnect_error(self._control) from error
 
     def _read_fields(self, lengths: Sequence[int]) -> list[bytes]:
         try:
             fields = list(map(self._reader.read, lengths))
         except ConnectionError as error:
-            raise _new_disconnect_error() from error
+            raise _wait_for_disconnect_error(self._control) from error
         if sum(map(len, fields)) != sum(lengths):
-            raise _new_disconnect_error()
+            raise _wait_for_disconnect_error(self._control)
         return fields
 
     def _receive_lengths(self, path: str | None) -> tuple[int, ...]:
@@ -99,7 +107,7 @@ class Session:
                 (self._unread_chunk_size,) = self._receive_lengths(path)
             size = min(len(buffer), self._unread_chunk_size)
             if self._reader.readinto(buffer[:size]) != size:
-                raise _new_disconnect_error()
+                raise _wait_for_disconnect_error(self._control)
             buffer, self._unread_chunk_size = buffer[size:], self._unread_chunk_size - size
 
 
@@ -124,8 +132,12 @@ class Sidecar:
             local, remote = _create_socket_pair()
             _close_on_fork.add(local)
             with remote:
-                socket.send_fds(self._control, [b"\0"], [remote.fileno()])
-            return Session(local, self._pool)
+                try:
+                    socket.send_fds(self._control, [b"\0"], [remote.fileno()])
+                except ConnectionError as error:
+                    local.close()
+                    raise _wait_for_disconnect_error(self._control) from error
+            return Session(local, self._control, self._pool)
 
     def _start_process(self) -> socket.socket:
         local, remote = _create_socket_pair()
@@ -148,10 +160,10 @@ def _create_socket_pair() -> tuple[socket.socket, socket.socket]:
     return local, remote
 
 
-def _has_peer_closed(control: socket.socket) -> bool:
+def _has_peer_closed(control: socket.socket, timeout_milliseconds: int = 0) -> bool:
     poller = select.poll()
     poller.register(control, select.POLLHUP)
-    return bool(poller.poll(0))
+    return bool(poller.poll(timeout_milliseconds))
 
 
 def _is_setting(variable_name: str) -> bool:

@@ -1,28 +1,38 @@
 """The fsspec file system for "ringcache://bucket/key" URLs."""
 
+import collections
 import contextlib
 import datetime
 import errno
-import itertools
+import functools
+import glob
 import os
-from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from fsspec import AbstractFileSystem
+from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.compression import compr
+from fsspec.core import get_compression
+from fsspec.utils import isfilelike
 
 from ._batches import call_in_batches
 from ._client import Client
 from ._errors import unwrap_result
-from ._files import FileReader, FileWriter
-from ._types import Range, Version, strip_scheme
+from ._ranges import FILE_END, RangeHistory, get_position, new_mixed_versions_error
+from ._reader import FileReader
+from ._types import Entry, Range, Version, strip_scheme
+from ._writer import CompressedWriter, FileWriter, TextWriter
 
 __all__ = ["RingcacheFileSystem"]
 
-_DELETE_CONCURRENCY = 32
+# fsspec has one instance per thread, so the instances share this.
+_range_history = RangeHistory()
 
 _Info = dict[str, Any]
 _Bounds = int | list[int | None] | None
+_Pairs = list[tuple[str, str]]
+_Slice = tuple[str, int | None, int | None]
 
 
 def _new_error(number: int, path: str) -> OSError:
@@ -100,11 +110,19 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             for path, version in zip(paths, versions, strict=True)
         ]
 
+    def _list_children(self, prefix: str) -> Iterator[Entry]:
+        """No path names the directory between two slashes, so its entries are listed with those of its parent."""
+        for entry in self.client.list_entries(prefix, delimiter="/"):
+            if entry.path == prefix + "/":
+                yield from self._list_children(entry.path)
+            else:
+                yield entry
+
     def ls(self, path: str, detail: bool = True, **_: Any) -> list[Any]:
         path = self._strip_protocol(path)
         if not path:
             infos = [_describe_entry(bucket, None) for bucket in self.client.list_buckets()]
-        elif entries := list(self.client.list_entries(path + "/", delimiter="/")):
+        elif entries := list(self._list_children(path + "/")):
             infos = [_describe_entry(*entry) for entry in entries if entry.path.rstrip("/") != path]
         else:
             infos = [_describe_entry(path, self.client.stat(path))] if "/" in path else []
@@ -116,9 +134,33 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         maxdepth: int | None = None,
         topdown: bool = True,
         on_error: str | Callable[[OSError], None] = _raise_unless_absent,
-        **options: Any,
-    ) -> Any:
-        return super().walk(path, maxdepth, topdown, on_error, **options)
+        detail: bool = False,
+        **_: Any,
+    ) -> Iterator[tuple[str, Any, Any]]:
+        """A name starts with a slash if its key has two in a row. The base class would merge it with another name."""
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError(f"maxdepth is {maxdepth}, expected at least 1")
+        path = self._strip_protocol(path)
+        try:
+            infos = self.ls(path)
+        except OSError as error:
+            if on_error == "raise":
+                raise
+            if callable(on_error):
+                on_error(error)
+            return
+        directory_infos, file_infos = (
+            {info["name"][len(path) + bool(path) :]: info for info in infos if info["type"] == kind}
+            for kind in ("directory", "file")
+        )
+        directories = dict(directory_infos) if detail else list(directory_infos)
+        result = path, directories, file_infos if detail else list(file_infos)
+        if topdown:
+            yield result
+        for name in directories if maxdepth != 1 else ():
+            yield from self.walk(directory_infos[name]["name"], maxdepth and maxdepth - 1, topdown, on_error, detail)
+        if not topdown:
+            yield result
 
     def find(
         self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **_: Any
@@ -138,23 +180,89 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             infos[path] = info
         return dict(sorted(infos.items())) if detail else sorted(infos)
 
-    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **_: Any) -> FileReader | FileWriter:
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: Any = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        """A text or compressed file ends its write as a binary one does, and has `commit` and `discard` too."""
+        path = self._strip_protocol(path)
+        compression = get_compression(path, compression)
+        if "r" in mode:
+            return super().open(path, mode, compression=compression, **options | {"is_wrapped": bool(compression)})
+        autocommit = options.get("autocommit", not self._intrans)
+        file: Any = self._open(path, mode.replace("t", "").replace("b", "") + "b", autocommit)
+        if compression is not None:
+            file = CompressedWriter(file, compr[compression](file, mode=mode[0]))
+        if "b" not in mode:
+            file = TextWriter(file, **{name: options.get(name) for name in ("encoding", "errors", "newline")})
+        if not autocommit:
+            self.transaction.files.append(file)
+        return file
+
+    def _open(
+        self, path: str, mode: str = "rb", autocommit: bool = True, is_wrapped: bool = False, **_: Any
+    ) -> FileReader | FileWriter:
         if mode == "rb":
-            return self.client.open(path)
+            file = self.client.open(path)
+            file._is_wrapped = is_wrapped
+            file._check_first_read = functools.partial(self._check_first_read, file.version)
+            return file
         if mode not in ("wb", "xb"):
             raise NotImplementedError(f"mode is {mode!r}, expected 'rb', 'wb' or 'xb'")
         if mode == "xb" and self.isfile(path):
             raise _new_error(errno.EEXIST, path)
+        _range_history.record_write(self._get_history_key(path))
         return self.client.create(path, exclusive=mode == "xb", autocommit=autocommit)
 
+    def _get_history_key(self, path: str) -> tuple[object, str]:
+        return self.client._sidecar, path
+
+    def _check_first_read(self, version: Version, read: Range) -> None:
+        position, key = get_position(read, version.size), self._get_history_key(read.path)
+        if not _range_history.admit_read(key, version, [position], is_restart=position in (0, FILE_END)):
+            raise new_mixed_versions_error(read.path)
+
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
-        path = self._strip_protocol(path)
-        if read := _convert_slice(path, start, end):
-            return self.client.read(*read)
-        with self.client.open(path) as file:
-            selected = range(file.size)[start:end]
-            file.seek(selected.start)
-            return file.read(len(selected))
+        return unwrap_result(self._read_slices([(self._strip_protocol(path), start, end)])[0])
+
+    def _read_slice_by_size(self, path: str, start: int | None, end: int | None) -> tuple[bytes, Version] | OSError:
+        try:
+            with self.client.open(path) as file:
+                selected = range(file.size)[start:end]
+                file.seek(selected.start)
+                return file.read(len(selected)), file.version
+        except OSError as error:
+            return error
+
+    def _read_slices(self, slices: list[_Slice]) -> list[bytes | OSError]:
+        """Return the bytes of each slice, unless those of its path are of two versions or continue an outdated read."""
+        reads = [_convert_slice(*arguments) for arguments in slices]
+        batched = call_in_batches(self.client._read_with_versions, [read for read in reads if read])
+        results: list[bytes | OSError] = []
+        successes: dict[str, list[tuple[int, Version]]] = collections.defaultdict(list)
+        for index, (arguments, read) in enumerate(zip(slices, reads, strict=True)):
+            result = next(batched) if read else self._read_slice_by_size(*arguments)
+            results.append(result if isinstance(result, OSError) else result[0])
+            if not isinstance(result, OSError):
+                successes[arguments[0]].append((index, result[1]))
+        for path, versions in successes.items():
+            version, partial_reads = (
+                versions[0][1],
+                [reads[index] for index, _ in versions if reads[index] != Range(path)],
+            )
+            positions = [get_position(read, version.size) if read else FILE_END for read in partial_reads]
+            if any(other.etag != version.etag for _, other in versions) or (
+                positions
+                and not _range_history.admit_read(self._get_history_key(path), version, positions, is_restart=False)
+            ):
+                for index, _ in versions:
+                    results[index] = new_mixed_versions_error(path)
+        return results
 
     def cat_ranges(
         self,
@@ -168,11 +276,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         start_list, end_list = (
             bounds if isinstance(bounds, list) else [bounds] * len(paths) for bounds in (starts, ends)
         )
-        slices = zip(self._strip_protocol(paths), start_list, end_list, strict=True)
-        reads = [read for arguments in slices if (read := _convert_slice(*arguments))]
-        if len(reads) < len(paths):
-            return super().cat_ranges(paths, starts, ends, on_error=on_error)
-        results = call_in_batches(self.client.read_batch, reads)
+        results = self._read_slices(list(zip(self._strip_protocol(paths), start_list, end_list, strict=True)))
         return list(results if on_error == "return" else map(unwrap_result, results))
 
     def cat(self, path: str | list[str], recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
@@ -193,30 +297,125 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         with self.open(path, "xb" if mode == "create" else "wb") as file:
             file.write(value)
 
-    def cp_file(self, path1: str, path2: str, delete_source: bool = False, **_: Any) -> None:
-        source, destination = self._strip_protocol([path1, path2])
-        transfer = self.client.move if delete_source else self.client.copy
-        if "/" in source and not self.isdir(source):
-            transfer(source, destination)
-        elif "/" in source and "/" in destination and isinstance(self.client.stat_batch([source + "/"])[0], Version):
-            transfer(source + "/", destination + "/")  # a directory marker
+    # The base class derives the pairs of a tree, and calls cp_file, get_file or put_file on each. With `planned_pairs`,
+    # those only collect them, so that all can be checked and ordered before the first is transferred.
+
+    def cp_file(self, path1: str, path2: str, planned_pairs: _Pairs | None = None, **_: Any) -> None:
+        if planned_pairs is None:
+            self.copy([path1], [path2])
+        else:
+            planned_pairs.append((self._strip_protocol(path1), self._strip_protocol(path2)))
+
+    def get_file(self, rpath: str, lpath: Any = None, *args: Any, planned_pairs: Any = None, **options: Any) -> None:
+        if planned_pairs is None:
+            super().get_file(rpath, lpath, *args, **options)
+        else:
+            planned_pairs.append((self._strip_protocol(rpath), lpath))
+
+    def put_file(self, lpath: Any, rpath: str, *args: Any, planned_pairs: Any = None, **options: Any) -> None:
+        if planned_pairs is None:
+            super().put_file(lpath, rpath, *args, **options)
+        else:
+            planned_pairs.append((lpath, self._strip_protocol(rpath)))
+
+    def _find_directories(self, paths: list[str]) -> set[str]:
+        versions = call_in_batches(self.client.stat_batch, paths)
+        return {
+            path
+            for path, version in zip(paths, versions, strict=True)
+            if not isinstance(version, Version) and self.isdir(path)
+        }
+
+    def _plan_copy(self, path1: Any, path2: Any, recursive: bool, maxdepth: int | None) -> tuple[_Pairs, set[str]]:
+        """Return the pairs of objects, and the sources that are directories."""
+        pairs: _Pairs = []
+        super().copy(path1, path2, recursive=recursive, maxdepth=maxdepth, planned_pairs=pairs)
+        directories = self._find_directories([source for source, _ in pairs])
+        # A directory has an object only if a writer has stored a marker, whose key ends in a slash.
+        markers = [(old + "/", new + "/") for old, new in pairs if old in directories and "/" in old and "/" in new]
+        versions = call_in_batches(self.client.stat_batch, [source for source, _ in markers])
+        objects = [pair for pair in pairs if pair[0] not in directories]
+        for pair, version in zip(markers, versions, strict=True):
+            if isinstance(version, Version):
+                objects.append(pair)
+            else:
+                _raise_unless_absent(version)
+        for _, destination in objects:
+            _range_history.record_write(self._get_history_key(destination))
+        return list(dict.fromkeys(objects)), directories
+
+    def copy(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        on_error: str | None = None,
+        **_: Any,
+    ) -> None:
+        """Copy commit markers last, and nothing if a destination is also a source or has two sources."""
+        skip_absent = recursive if on_error is None else on_error != "raise"
+        self.client._copy_pairs(self._plan_copy(path1, path2, recursive, maxdepth)[0], skip_absent=skip_absent)
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
-        """Move each file by itself. The base class lists the source again, and deletes files that it has not copied."""
+        """Copy as `copy` does, and then delete exactly the versions that were copied."""
         source, destination = self._strip_protocol([path1, path2])
+        if source == destination:
+            return
         if isinstance(source, str) and isinstance(destination, str) and destination.startswith(source + "/"):
             raise OSError(errno.EINVAL, f"the destination {destination!r} is inside the source", source)
-        self.copy(path1, path2, recursive=recursive, maxdepth=maxdepth, on_error="raise", delete_source=True)
+        if isinstance(source, str) and not recursive and not glob.has_magic(source) and self.isdir(source):
+            raise _new_error(errno.EISDIR, source)
+        pairs, directories = self._plan_copy(path1, path2, recursive, maxdepth)
+        if directories and (not recursive or isinstance(destination, list)):  # Their files are not among the pairs.
+            raise _new_error(errno.EISDIR, min(directories))
+        self.client._move_pairs(pair for pair in pairs if pair[0] != pair[1])
+
+    def _order_transfer(self, pairs: _Pairs, names: _Pairs, directories: set[str]) -> tuple[list[str], list[str]]:
+        """Return the sources and the destinations of `pairs`, markers last. `names` has their canonical paths."""
+        stages = self.client._plan_transfer(
+            (source + "/", destination + "/") if source in directories else (source, destination)
+            for source, destination in names
+        )
+        ordered = [pairs[index] for index in sorted(range(len(pairs)), key=stages.__getitem__)]
+        return [source for source, _ in ordered], [destination for _, destination in ordered]
+
+    def get(
+        self,
+        rpath: Any,
+        lpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        pairs: _Pairs = []
+        super().get(rpath, lpath, recursive=recursive, maxdepth=maxdepth, planned_pairs=pairs, **options)
+        names = [(source, repr(output) if isfilelike(output) else os.path.abspath(output)) for source, output in pairs]
+        directories = self._find_directories([source for source, _ in names])
+        super().get(*self._order_transfer(pairs, names, directories), callback=callback, **options)
+
+    def put(
+        self,
+        lpath: Any,
+        rpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        pairs: _Pairs = []
+        super().put(lpath, rpath, recursive=recursive, maxdepth=maxdepth, planned_pairs=pairs, **options)
+        names = [(os.path.abspath(source), destination) for source, destination in pairs]
+        directories = {source for source, _ in names if os.path.isdir(source)}
+        super().put(*self._order_transfer(pairs, names, directories), callback=callback, **options)
 
     def rm_file(self, path: str) -> None:
         self.client.delete(self._strip_protocol(path))
 
     def rm(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None) -> None:
         names = self.expand_path(path, recursive=recursive, maxdepth=maxdepth)
-        with ThreadPoolExecutor(_DELETE_CONCURRENCY) as executor:
-            directories = set(itertools.compress(names, executor.map(self.isdir, names)))
-            if directories and not recursive and names == [self._strip_protocol(path)]:
-                raise _new_error(errno.EISDIR, names[0])
-            # A directory has an object only if a writer has stored a marker, whose key ends in a slash.
-            objects = [name + "/" if name in directories else name for name in names if "/" in name]
-            list(executor.map(self.client.delete, objects))
+        directories = self._find_directories(names)
+        if directories and not recursive and names == [self._strip_protocol(path)]:
+            raise _new_error(errno.EISDIR, names[0])
+        self.client._delete_paths(name + "/" if name in directories else name for name in names if "/" in name)

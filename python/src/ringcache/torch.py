@@ -12,6 +12,7 @@ from torch.utils.data import Dataset, DistributedSampler, IterableDataset, get_w
 
 from ._batches import MAX_BATCH_SIZE, call_in_batches, split_batches
 from ._client import Client
+from ._epoch import SharedEpoch
 from ._errors import unwrap_result
 from ._types import encode_text
 
@@ -53,7 +54,10 @@ def _collect_paths(client: Client, source: str | Iterable[str]) -> _PathArray:
 
 def _make_samples(paths: list[str], results: Iterable[bytes | OSError], transform: Transform | None) -> Iterator[Any]:
     contents = (unwrap_result(result) for result in results)
-    return contents if transform is None else map(transform, paths, contents)
+    if transform is None:
+        return contents
+    # Unlike map, a generator does not take a StopIteration of the transform for its own end.
+    return (transform(path, data) for path, data in zip(paths, contents, strict=True))
 
 
 class FileDataset(Dataset[Any]):
@@ -107,25 +111,50 @@ class IterableFileDataset(IterableDataset[Any]):
     ) -> None:
         if not 1 <= read_batch_size <= MAX_BATCH_SIZE:
             raise ValueError(f"read_batch_size is {read_batch_size}, expected 1 to {MAX_BATCH_SIZE}")
-        if rank is None and world_size is None and not torch.distributed.is_initialized():
-            rank, world_size = int(os.environ.get("RANK", 0)), int(os.environ.get("WORLD_SIZE", 1))
         self.client, self.transform, self._read_batch_size = client or Client(), transform, read_batch_size
-        files = FileDataset(source, client=self.client)
-        self.paths = files.paths
-        self._sampler: DistributedSampler[int] = DistributedSampler(files, world_size, rank, shuffle, seed)
-        self._epoch = torch.zeros((), dtype=torch.int64, device="cpu")
-        self._epoch.share_memory_()  # type: ignore[no-untyped-call]
+        self._files = FileDataset(source, client=self.client)
+        self.paths = self._files.paths
+        self._shuffle, self._seed, self._rank, self._world_size = shuffle, seed, rank, world_size
+        self._last_process_group: tuple[int, int] | None = None
+        self._epoch = SharedEpoch()
+        self._create_sampler()  # checks rank and world_size
+
+    def __getstate__(self) -> dict[str, Any]:
+        self._find_process_group()  # A spawned DataLoader worker has none.
+        return self.__dict__
+
+    def _find_process_group(self) -> tuple[int, int] | None:
+        """Return the rank and the world size of torch.distributed, which can be initialized after the constructor."""
+        if torch.distributed.is_available() and torch.distributed.is_initialized():
+            self._last_process_group = torch.distributed.get_rank(), torch.distributed.get_world_size()
+        return self._last_process_group
+
+    def _create_sampler(self) -> DistributedSampler[int]:
+        rank, world_size, group = self._rank, self._world_size, self._find_process_group()
+        if group is not None:
+            rank, world_size = group[0] if rank is None else rank, group[1] if world_size is None else world_size
+        elif rank is None and world_size is None:
+            rank, world_size = int(os.environ.get("RANK", 0)), int(os.environ.get("WORLD_SIZE", 1))
+        return DistributedSampler(self._files, world_size, rank, self._shuffle, self._seed)
 
     def set_epoch(self, epoch: int) -> None:
         """Select the order of the next iteration, in persistent workers too."""
-        self._epoch.fill_(epoch)
+        self._epoch.set_value(epoch)
 
     def __len__(self) -> int:
-        return len(self._sampler)
+        return len(self._create_sampler())
 
     def __iter__(self) -> Iterator[Any]:
-        self._sampler.set_epoch(int(self._epoch))
-        indexes = iter(self._sampler)
+        return self._generate_samples(self._epoch.start_iteration())
+
+    def _generate_samples(self, epoch: int | None) -> Iterator[Any]:
+        if epoch is None:
+            raise RuntimeError(
+                "set_epoch was called while the workers started an iteration: call it before iter(loader)"
+            )
+        sampler = self._create_sampler()
+        sampler.set_epoch(epoch)
+        indexes = iter(sampler)
         if worker := get_worker_info():
             indexes = itertools.islice(indexes, worker.id, None, worker.num_workers)
         batches, requests = itertools.tee(split_batches(map(self.paths.__getitem__, indexes), self._read_batch_size))

@@ -1,0 +1,71 @@
+package sidecar
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+
+	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/cli/transfer"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// takePairs decodes the remaining fields as pairs of a source and a destination.
+func (a *arguments) takePairs() []transfer.Pair {
+	pairs := make([]transfer.Pair, len(a.fields)/2)
+	for index := range pairs {
+		pairs[index] = transfer.Pair{Source: a.takePath(), Destination: a.takePath()}
+	}
+	return pairs
+}
+
+// planTransfer takes pairs that the caller will upload or download. It checks them, and returns the stage of each.
+func (s *session) planTransfer(a *arguments) (stages message, err error) {
+	pairs := a.takePairs()
+	for _, pair := range pairs {
+		stages = append(stages, []byte(strconv.Itoa(transfer.GetStage(pair.Destination))))
+	}
+	return stages, transfer.CheckPairs(pairs)
+}
+
+// copyObjects takes a field that is nonempty to skip absent sources, and pairs. It returns what formatOutcome does.
+func (s *session) copyObjects(a *arguments) (message, error) {
+	mover := transfer.Mover{Client: s.cache, SkipAbsentSources: a.takeString() != ""}
+	return formatOutcome(mover.Copy(s.ctx, a.takePairs()))
+}
+
+// moveObjects takes pairs. It returns what formatOutcome does.
+func (s *session) moveObjects(a *arguments) (message, error) {
+	results, err := (&transfer.Mover{Client: s.cache}).Move(s.ctx, a.takePairs())
+	for _, result := range results {
+		if err == nil && !result.IsSourceDeleted {
+			err = &transfer.PairError{
+				Pair: result.Pair, Err: object.ErrVersionChanged.Withf("the source was overwritten during the move, and has not been deleted"),
+			}
+		}
+	}
+	return formatOutcome(results, err)
+}
+
+// deleteObjects takes paths. It returns what formatOutcome does.
+func (s *session) deleteObjects(a *arguments) (message, error) {
+	paths := make([]client.Path, len(a.fields))
+	for index := range paths {
+		paths[index] = a.takePath()
+	}
+	return formatOutcome((&transfer.Mover{Client: s.cache}).Delete(s.ctx, paths))
+}
+
+// formatOutcome returns no field after a success, and the error and the source of a pair that has failed.
+// It never reports "not applied" for an operation that has changed an object.
+func formatOutcome(results []*transfer.Result, err error) (message, error) {
+	failure, isPairError := errors.AsType[*transfer.PairError](err)
+	if !isPairError {
+		return nil, err
+	}
+	if cause := object.ToError(err); (cause.Is(object.ErrUnavailable) || cause.Is(object.ErrThrottled)) &&
+		slices.ContainsFunc(results, (*transfer.Result).MayHaveChanged) {
+		err = object.ErrInternal.Withf("the operation was applied in part, and then failed: %v", cause)
+	}
+	return message{formatError(err), []byte(failure.Source)}, nil
+}

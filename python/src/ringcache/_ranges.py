@@ -1,0 +1,60 @@
+"""Detects a library that applies the index of one version of a file to the bytes of another, in separate calls.
+
+Such a library starts at the index, so its first read of a new version tells whether it has started over.
+"""
+
+import collections
+import contextlib
+import errno
+import threading
+from collections.abc import Hashable, Sequence
+from typing import NamedTuple
+
+from ._errors import VersionChangedError
+from ._types import Range, Version
+
+_MAX_RECORD_COUNT = 1 << 16
+
+FILE_END = -1
+"""The position of every read that ends at the end of its file, whatever the size."""
+
+
+class _Record(NamedTuple):
+    etag: str
+    first_position: int
+    thread_id: int
+
+
+def get_position(read: Range, size: int) -> int:
+    return FILE_END if read.length is None or read.offset + read.length == size else read.offset
+
+
+def new_mixed_versions_error(path: str) -> VersionChangedError:
+    message = "the file was overwritten since other ranges of it were read: read it again from the start"
+    return VersionChangedError(errno.ESTALE, message, path)
+
+
+class RangeHistory:
+    """The version of each file that was last read in ranges. It has no lock, so that a fork can use it."""
+
+    def __init__(self) -> None:
+        self._records: collections.OrderedDict[Hashable, _Record] = collections.OrderedDict()
+
+    def admit_read(self, key: Hashable, version: Version, positions: Sequence[int], *, is_restart: bool) -> bool:
+        """Record a read at `positions`. Return False, once, if it seems to continue the read of another version."""
+        previous = self._records.get(key)
+        first_position, is_admitted = positions[0], True
+        if previous is not None and (previous.etag == version.etag or not is_restart):
+            first_position = previous.first_position
+            is_admitted = previous.etag == version.etag or first_position in positions
+        self._records[key] = _Record(version.etag, first_position, threading.get_ident())
+        with contextlib.suppress(KeyError):
+            self._records.move_to_end(key)
+        if len(self._records) > _MAX_RECORD_COUNT:
+            self._records.popitem(last=False)
+        return is_admitted
+
+    def record_write(self, key: Hashable) -> None:
+        """A thread that overwrites a file has finished its own read of it."""
+        if (record := self._records.get(key)) and record.thread_id == threading.get_ident():
+            self._records.pop(key, None)

@@ -1,0 +1,261 @@
+"""File objects for writing one object. They store it only in a call that returns the result, never in cleanup."""
+
+import contextlib
+import io
+import os
+import sys
+import threading
+import traceback
+import warnings
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any
+
+from ._sidecar import Session
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer
+
+_WRITE_CHUNK_SIZE = 1 << 20
+
+
+def _count_finalizers() -> int:
+    """Return the number of `__del__` methods on this thread's stack."""
+    return sum(frame.f_code.co_name == "__del__" for frame, _ in traceback.walk_stack(sys._getframe()))
+
+
+class FileWriter(io.BufferedIOBase):
+    """A sequentially written file, which replaces the object atomically when it is closed.
+
+    It is discarded if a `with` block ends in an exception, if `close` is called while an exception raised since
+    the open is being handled, or if it is never closed. Without `autocommit`, only `commit` stores it.
+    After a failed call, every `write`, `close` and `commit` raises.
+    """
+
+    mode = "wb"
+    _session: Session | None = None  # None once the file is stored, has failed or is discarded
+
+    def __init__(self, session: Session, path: str, *, autocommit: bool) -> None:
+        self.path = path
+        self._autocommit = autocommit
+        self._buffer = bytearray()
+        self._size = 0
+        self._lock = threading.RLock()
+        self._is_in_call = self._is_stored = self._is_wrapper_finalizing = False
+        self._failure: str | None = None
+        self._process_id, self._thread_id = os.getpid(), threading.get_ident()
+        self._exception_at_open, self._finalizer_count_at_open = sys.exception(), _count_finalizers()
+        self._session = session
+
+    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+        if error_type is None:
+            self._close_normally()
+        else:
+            self.discard()
+
+    def __del__(self) -> None:
+        if self._session is not None:
+            self._session.close()
+            if self._process_id == os.getpid():
+                self._warn_discarded("it was never closed" if self._autocommit else "it was never committed")
+
+    def _dealloc_warn(self, _wrapper: object) -> None:
+        """CPython's text and buffered wrappers call this when their finalizer is about to call `close`."""
+        self._is_wrapper_finalizing = True
+
+    def _warn_discarded(self, reason: str) -> None:
+        warnings.warn(f"the write of {self.path!r} was discarded, because {reason}", RuntimeWarning, stacklevel=3)
+
+    def writable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return self._size
+
+    def write(self, data: "ReadableBuffer") -> int:
+        view = memoryview(data)
+        view = view.cast("B") if view.nbytes else memoryview(b"")
+        with self._lock:
+            if self.closed:
+                raise ValueError(f"write to closed file {self.path!r}")
+            self._run_call(lambda session: self._append_bytes(session, view))
+        return len(view)
+
+    def _append_bytes(self, session: Session, view: memoryview) -> None:
+        for offset in range(0, len(view), _WRITE_CHUNK_SIZE):
+            self._buffer += view[offset : offset + _WRITE_CHUNK_SIZE]
+            if len(self._buffer) >= _WRITE_CHUNK_SIZE:
+                self._send_buffer(session)
+        self._size += len(view)
+
+    def _send_buffer(self, session: Session) -> None:
+        session.call([b"write", self._buffer], self.path)
+        self._buffer.clear()
+
+    def _store_object(self, session: Session) -> None:
+        self._send_buffer(session)
+        session.call([b"commit"], self.path)
+        self._session, self._is_stored = None, True
+        session.release()
+
+    def _check_reentrancy(self) -> None:
+        if self._is_in_call:  # Other threads wait for the lock, so this is a signal handler or a finalizer.
+            raise RuntimeError(f"reentrant call inside another call on file {self.path!r}")
+
+    def _check_no_write_is_suspended(self) -> None:
+        """A signal handler can also run before `write` has set `_is_in_call`, and so miss that call's bytes."""
+        self._check_reentrancy()
+        for frame, _ in traceback.walk_stack(sys._getframe()):
+            if frame.f_code in (FileWriter.write.__code__, CompressedWriter.write.__code__):
+                file = frame.f_locals["self"]
+                if getattr(file, "_writer", file) is self:
+                    raise RuntimeError(f"reentrant call inside a write of file {self.path!r}")
+
+    def _check_failure(self) -> None:
+        if self._failure is not None:
+            raise ValueError(f"the write of {self.path!r} has failed earlier, with {self._failure}")
+
+    def _run_call(self, call: Callable[[Session], None]) -> None:
+        """Run `call` under the lock. Any exception ends the write, so a file with missing bytes is never stored."""
+        self._check_reentrancy()
+        self._check_failure()
+        if self._session is None:
+            raise ValueError(f"the write of {self.path!r} was discarded")
+        try:
+            self._is_in_call = True
+            call(self._session)
+        except BaseException as error:
+            self._abort(error)
+            raise
+        finally:
+            self._is_in_call = False
+
+    def _abort(self, cause: BaseException | None) -> None:
+        session, self._session = self._session, None
+        if session is not None:
+            self._failure = None if cause is None else repr(cause)
+            session.close()
+
+    def close(self) -> None:
+        """Store the object, unless the call is part of cleanup: wrappers close their file after an exception too."""
+        with self._lock:
+            self._check_reentrancy()
+            is_finalizing, self._is_wrapper_finalizing = self._is_wrapper_finalizing, False
+            if is_finalizing or _count_finalizers() > self._finalizer_count_at_open:
+                return  # The file stays open for its owner, if it has one.
+            error = sys.exception()
+            is_new_error = error is not self._exception_at_open and threading.get_ident() == self._thread_id
+            if error is not None and is_new_error and (self._failure or (self._session and not self.closed)):
+                if self._session:
+                    self._abort(error)
+                    self._warn_discarded(f"it was closed during {error!r}; commit() stores a file even then")
+                super().close()
+                raise error  # It is on its way out of a `with` block already. A handler must not see a success.
+            self._close_normally()
+
+    def _close_normally(self) -> None:
+        with self._lock:
+            if self._autocommit and self._session is not None:
+                self.commit()
+            super().close()
+            self._check_failure()
+
+    def commit(self) -> None:
+        """Close the file and store the object. When this returns, every client sees it."""
+        with self._lock:
+            self._check_no_write_is_suspended()
+            super().close()
+            if not self._is_stored:
+                self._run_call(self._store_object)
+
+    def discard(self) -> None:
+        """Close the file and leave the object unchanged."""
+        with self._lock:
+            self._check_reentrancy()
+            self._abort(None)
+            super().close()
+
+
+class _WriterLayer:
+    """A wrapper that buffers bytes above a FileWriter, and ends the write as that does."""
+
+    _writer: FileWriter
+
+    def _drain_buffers(self) -> None:
+        raise NotImplementedError
+
+    def _finish_write(self, finish: Callable[[], None]) -> None:
+        with self._writer._lock:
+            if self._writer._session is not None and not self._writer.closed:
+                self._writer._check_no_write_is_suspended()
+                try:
+                    self._drain_buffers()
+                except BaseException as error:
+                    self._writer._abort(error)
+                    raise
+            finish()
+
+    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+        if error_type is None:
+            self._finish_write(self._writer._close_normally)
+        else:
+            self.discard()
+
+    def __del__(self) -> None:
+        """Replace the finalizer of IOBase, which calls `close`."""
+
+    def close(self) -> None:
+        self._finish_write(self._writer.close)
+
+    def commit(self) -> None:
+        self._finish_write(self._writer.commit)
+
+    def discard(self) -> None:
+        self._writer.discard()
+        with contextlib.suppress(ValueError):  # Otherwise a compressor's finalizer writes to the closed file.
+            self._drain_buffers()
+
+
+class CompressedWriter(_WriterLayer, io.BufferedIOBase):
+    """A compressor with its FileWriter, which compressors themselves do not close."""
+
+    mode = "wb"
+
+    def __init__(self, writer: FileWriter, compressor: Any) -> None:
+        self._writer, self._compressor = writer, compressor
+
+    @property
+    def closed(self) -> bool:
+        return self._writer.closed
+
+    def writable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return int(self._compressor.tell())
+
+    def write(self, data: "ReadableBuffer") -> int:
+        size = memoryview(data).nbytes
+        self._writer._check_reentrancy()
+        try:
+            self._compressor.write(data)
+        except BaseException as error:
+            self._writer._abort(error)
+            raise
+        return size
+
+    def _drain_buffers(self) -> None:
+        self._compressor.close()
+
+
+class TextWriter(_WriterLayer, io.TextIOWrapper):
+    """Text mode. The base class closes its buffer even after it has failed to flush."""
+
+    def __init__(self, buffer: FileWriter | CompressedWriter, **options: Any) -> None:
+        self._writer = buffer if isinstance(buffer, FileWriter) else buffer._writer
+        super().__init__(buffer, **options)  # type: ignore[arg-type]
+
+    def _drain_buffers(self) -> None:
+        if not self.closed:
+            self.flush()
+        if isinstance(self.buffer, CompressedWriter):
+            self.buffer._drain_buffers()

@@ -1,0 +1,77 @@
+"""Reads of one file in several ranges, around an overwrite."""
+
+import io
+
+import pyarrow.dataset
+import pyarrow.parquet
+import pytest
+
+import ringcache
+
+
+@pytest.fixture
+def path(client, directory):
+    client.write(f"{directory}/file", b"old chunk, old index")
+    return f"{directory}/file"
+
+
+def read_open_file(file_system, path, start, end=None):
+    with file_system.open(path) as file:
+        file.seek(start, io.SEEK_END if start < 0 else io.SEEK_SET)
+        return file.read(-1 if end is None else end - start)
+
+
+@pytest.fixture(params=["cat_file", "cat_ranges", "open"])
+def read_range(request, file_system, path):
+    return {
+        "cat_file": lambda start, end=None: file_system.cat_file(path, start, end),
+        "cat_ranges": lambda start, end=None: file_system.cat_ranges([path], start, end, on_error="raise")[0],
+        "open": lambda start, end=None: read_open_file(file_system, path, start, end),
+    }[request.param]
+
+
+def test_range_of_a_new_version_does_not_follow_the_old_index(client, path, read_range):
+    assert read_range(-9) == b"old index"
+    client.write(path, b"new chunk, new index")
+    with pytest.raises(ringcache.VersionChangedError):
+        read_range(1, 9)
+    assert (read_range(-9), read_range(1, 9)) == (b"new index", b"ew chunk")
+
+
+def test_reader_that_starts_over_is_not_refused(client, file_system, path, read_range):
+    assert (read_range(-9), read_range(1, 9)) == (b"old index", b"ld chunk")
+    client.write(path, b"longer chunk, new index")
+    assert (read_range(-9), read_range(1, 9)) == (b"new index", b"onger ch")
+    file_system.pipe(path, b"own write of this thread")
+    assert read_range(4, 9) == b"write"
+    client.write(path, b"whole")
+    assert file_system.cat_file(path) == b"whole"
+
+
+def test_cat_ranges_returns_one_version_across_batches(client, file_system, path, monkeypatch):
+    def open_after_overwrite(path):
+        client.write(path, b"new chunk, new index")
+        return client.open(path)
+
+    monkeypatch.setattr(file_system.client, "open", open_after_overwrite)
+    results = file_system.cat_ranges([path, path], [0, -9], [3, -6])
+    assert list(map(type, results)) == [ringcache.VersionChangedError] * 2
+
+
+def test_parquet_footer_is_not_applied_to_another_version(client, file_system, path):
+    def write_days(*days):
+        buffer = io.BytesIO()
+        pyarrow.parquet.write_table(pyarrow.table({"day": days}), buffer, row_group_size=1)
+        client.write(path, buffer.getvalue())
+
+    def open_dataset():
+        dataset = pyarrow.dataset.dataset(path, filesystem=file_system)
+        next(dataset.get_fragments()).ensure_complete_metadata()
+        return dataset
+
+    write_days(1, 2, 3)
+    outdated, is_second_day = open_dataset(), pyarrow.dataset.field("day") == 2
+    write_days(2, 3, 4)
+    with pytest.raises(ringcache.VersionChangedError):
+        outdated.to_table(filter=is_second_day)
+    assert open_dataset().to_table(filter=is_second_day).num_rows == 1

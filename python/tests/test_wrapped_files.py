@@ -1,0 +1,105 @@
+"""Files under text mode, compression and fsspec.open."""
+
+import contextlib
+import io
+import sys
+
+import fsspec
+import pytest
+
+WRAPPINGS = [("wb", None), ("wt", None), ("wb", "gzip"), ("wt", "gzip"), ("wb", "bz2"), ("wb", "xz"), ("wb", "zip")]
+
+
+@pytest.fixture(params=["file_system.open", "fsspec.open"])
+def open_file(request, file_system):
+    if request.param == "fsspec.open":
+        return lambda path, *arguments, **options: fsspec.open("ringcache://" + path, *arguments, **options)
+    return file_system.open
+
+
+def write_text(file, mode, text):
+    file.write(text.encode() if "b" in mode else text)
+
+
+@pytest.mark.parametrize(("mode", "compression"), WRAPPINGS)
+def test_with_block_reports_the_outcome(cluster, open_file, directory, mode, compression):
+    path = f"{directory}/file"
+    with open_file(path, mode, compression=compression) as file:
+        write_text(file, mode, "first")
+    denial = cluster.deny_requests("PutObject", path)
+    with denial, pytest.raises(PermissionError), open_file(path, mode, compression=compression) as file:
+        write_text(file, mode, "second")
+    with open_file(path, "rb", compression=compression) as file:
+        assert file.read() == b"first"
+
+
+@pytest.mark.filterwarnings("ignore:the write of .* was discarded", "ignore:.*ZipFile.__del__")
+@pytest.mark.parametrize(("mode", "compression"), WRAPPINGS)
+def test_exception_in_with_block_leaves_the_object(client, open_file, directory, mode, compression):
+    path = f"{directory}/file"
+    client.write(path, b"complete")
+    with contextlib.suppress(KeyboardInterrupt), open_file(path, mode, compression=compression) as file:
+        write_text(file, mode, "partial")
+        raise KeyboardInterrupt
+    assert client.read(path) == b"complete"
+
+
+@pytest.mark.parametrize(("mode", "compression"), WRAPPINGS)
+def test_exception_handler_stores_only_deliberately(file_system, open_file, directory, mode, compression):
+    closed, committed = (file_system.open(f"{directory}/{name}", mode, compression=compression) for name in "ab")
+    try:
+        raise KeyError("original")
+    except KeyError:
+        with pytest.raises(KeyError, match="original"), pytest.warns(RuntimeWarning, match="was discarded"):
+            closed.close()
+        write_text(committed, mode, "committed")
+        committed.commit()
+        with open_file(f"{directory}/c", mode, compression=compression) as file:
+            write_text(file, mode, "opened in the handler")
+    contents = [file_system.open(path, compression=compression).read() for path in file_system.find(directory)]
+    assert contents == [b"committed", b"opened in the handler"]
+
+
+def test_dropped_wrapper_leaves_the_file_to_its_owner(client, directory):
+    with client.create(f"{directory}/file") as file:
+        io.TextIOWrapper(file).write("text ")
+        file.write(b"bytes")
+    assert client.read(f"{directory}/file") == b"text bytes"
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+def test_close_at_the_start_of_a_write_is_refused(file_system, directory, compression):
+    """The profile function stands for a signal handler, which can run at the start of any Python function."""
+
+    def close_file(frame, event, _):
+        if event == "call" and frame.f_code.co_name == "write":
+            sys.setprofile(None)
+            with pytest.raises(RuntimeError, match="reentrant"):
+                file.close()
+
+    with file_system.open(f"{directory}/file", "w", compression=compression) as file:
+        file.write("buffered")
+        sys.setprofile(close_file)
+        file.flush()
+        assert sys.getprofile() is None
+    assert file_system.open(f"{directory}/file", compression=compression).read() == b"buffered"
+
+
+def test_transaction_commits_buffered_text(file_system, directory):
+    with file_system.transaction:
+        file_system.open(f"{directory}/file", "w", compression="gzip").write("text")
+    assert file_system.open(f"{directory}/file", compression="gzip").read() == b"text"
+
+
+def test_text_read_does_not_continue_after_a_failure(cluster, client, open_file, directory):
+    path = f"{directory}/file"
+    cluster.write_to_store(path, b"first\n" + b"x" * (40 << 20))
+    client.sync(path)
+    with open_file(path, "r") as file:
+        assert file.readline() == "first\n"
+        with cluster.deny_requests("GetObject", path), pytest.raises(PermissionError):
+            file.readline()
+        with pytest.raises(OSError, match="earlier read has failed"):
+            file.readline()
+        file.seek(0)
+        assert file.readline() == "first\n"
