@@ -77,7 +77,7 @@ func applyDocument(command *cobra.Command, document map[string]any) error {
 		if err != nil {
 			return fmt.Errorf("table [%s]: %w", name, err)
 		}
-		if commands[index] == command {
+		if slices.Contains(listWithSubcommands(commands[index]), command) {
 			maps.Copy(values, table)
 		}
 	}
@@ -91,12 +91,19 @@ func applyDocument(command *cobra.Command, document map[string]any) error {
 	return nil
 }
 
-// normalizeKeys renames the keys to flag names, and rejects a key that is a flag of none of commands.
+func listWithSubcommands(commands ...*cobra.Command) (all []*cobra.Command) {
+	for _, command := range commands {
+		all = append(append(all, command), listWithSubcommands(command.Commands()...)...)
+	}
+	return all
+}
+
+// normalizeKeys renames the keys to flag names, and rejects a key that is a flag of none of commands and their subcommands.
 func normalizeKeys(values map[string]any, commands []*cobra.Command) (map[string]any, error) {
 	normalized := make(map[string]any, len(values))
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		name := strings.ToLower(strings.ReplaceAll(key, "_", "-"))
-		if name == FileFlag || !slices.ContainsFunc(commands, func(c *cobra.Command) bool { return c.Flag(name) != nil }) {
+		if name == FileFlag || !slices.ContainsFunc(listWithSubcommands(commands...), func(c *cobra.Command) bool { return c.Flag(name) != nil }) {
 			return nil, fmt.Errorf("unknown key %q: expected the name of a flag", key)
 		}
 		if _, isDuplicate := normalized[name]; isDuplicate {

@@ -127,3 +127,16 @@ func TestInvalidKeysFileNamesTheCauseAndNoSecret(t *testing.T) {
 		}
 	}
 }
+
+func TestTableAppliesToSubcommands(t *testing.T) {
+	root, bench := &cobra.Command{SilenceErrors: true, SilenceUsage: true}, &cobra.Command{Use: "bench"}
+	mix := &cobra.Command{Use: "mix", RunE: func(command *cobra.Command, _ []string) error { return Apply(command) }}
+	root.PersistentFlags().String(FileFlag, "", "")
+	fileCount, roundCount := bench.PersistentFlags().Int("files", 1, ""), mix.Flags().Int("rounds", 1, "")
+	root.AddCommand(bench)
+	bench.AddCommand(mix)
+	root.SetArgs([]string{"bench", "mix", "--config", writeFile(t, "[bench]\nfiles = 2\nrounds = 3")})
+	if err := root.Execute(); err != nil || *fileCount != 2 || *roundCount != 3 {
+		t.Errorf("got %d files, %d rounds and %v, expected 2 and 3", *fileCount, *roundCount, err)
+	}
+}

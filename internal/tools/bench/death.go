@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -107,10 +110,25 @@ func (r *run) injectFault(ctx context.Context) (undo func(), err error) {
 		return func() {}, nil
 	}
 	pid := r.WorkerPIDs[len(r.WorkerPIDs)-1]
+	if err := checkIsWorker(ctx, pid); err != nil {
+		return nil, err
+	}
 	if r.Fault == FaultKill {
 		return func() {}, syscall.Kill(pid, syscall.SIGKILL)
 	}
 	return func() { _ = syscall.Kill(pid, syscall.SIGCONT) }, syscall.Kill(pid, syscall.SIGSTOP) // The worker may have exited.
+}
+
+// checkIsWorker rejects the ID of a worker that has exited, which another process can have by now.
+func checkIsWorker(ctx context.Context, pid int) error {
+	output, err := exec.CommandContext(ctx, "ps", "-ww", "-o", "args=", "-p", strconv.Itoa(pid)).Output()
+	if err != nil {
+		return fmt.Errorf("find process %d of --worker-pids: %w", pid, err)
+	}
+	if !slices.Contains(strings.Fields(string(output)), "worker") {
+		return fmt.Errorf("process %d of --worker-pids is no worker; source cluster.env again", pid)
+	}
+	return nil
 }
 
 func addRecoveryFigures(before, after *meter.Report) {

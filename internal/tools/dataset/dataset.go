@@ -222,14 +222,17 @@ func (d *Dataset) Fingerprint(index int64) object.Fingerprint {
 	}
 	etag := object.ETag{Form: 2}
 	binary.BigEndian.PutUint64(etag.Digest[:], seed)
-	binary.BigEndian.PutUint64(etag.Digest[8:], mixBits(seed))
+	binary.BigEndian.PutUint64(etag.Digest[8:], mixBits(seed)+uint64(size))
 	return object.Fingerprint{ETag: etag, Size: size, LastModified: LastModified}
 }
 
-// SeedFromETag returns the content seed of a procedural object. ok is false for the ETag of any other object.
-func SeedFromETag(etag object.ETag) (seed uint64, ok bool) {
+// SeedFromETag returns the content seed and the size of a procedural object. For any other object, size is not its size.
+func SeedFromETag(etag object.ETag) (seed uint64, size int64) {
 	seed = binary.BigEndian.Uint64(etag.Digest[:])
-	return seed, etag.Form == 2 && binary.BigEndian.Uint64(etag.Digest[8:]) == mixBits(seed)
+	if etag.Form != 2 {
+		return seed, -1
+	}
+	return seed, int64(binary.BigEndian.Uint64(etag.Digest[8:]) - mixBits(seed))
 }
 
 // mixBits is the output function of SplitMix64, a bijection.

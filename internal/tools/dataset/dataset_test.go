@@ -45,7 +45,7 @@ func TestKeysAscendAndInvert(t *testing.T) {
 					t.Fatalf("%v: Search after %q = %d, %t, expected %d, false", d.Spec, key, actual, found, index+1)
 				}
 				version := d.Fingerprint(index)
-				if _, ok := SeedFromETag(version.ETag); !ok || version.Size < 1<<10 || version.Size > 1<<20 {
+				if _, size := SeedFromETag(version.ETag); size != version.Size || version.Size < 1<<10 || version.Size > 1<<20 {
 					t.Fatalf("%v: fingerprint at index %d is %+v", d.Spec, index, version)
 				}
 			}
@@ -127,7 +127,7 @@ func TestVerifyAcceptsOnlyItsRange(t *testing.T) {
 			t.Fatalf("Verify accepted a flipped bit for offset %d", offset)
 		}
 	}
-	if _, ok := SeedFromETag(ComputeETag(seed, size)); ok {
+	if _, decodedSize := SeedFromETag(ComputeETag(seed, size)); decodedSize >= 0 {
 		t.Error("SeedFromETag accepted an MD5")
 	}
 }
@@ -149,5 +149,16 @@ func BenchmarkSearch(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		d.Search(key)
+	}
+}
+
+func TestResizedObjectHasAnotherETag(t *testing.T) {
+	small, smallErr := New(Spec{Prefix: "p/", Count: 1, MinSize: 4096})
+	large, largeErr := New(Spec{Prefix: "p/", Count: 1, MinSize: 65536})
+	if smallErr != nil || largeErr != nil {
+		t.Fatal(smallErr, largeErr)
+	}
+	if etag := small.Fingerprint(0).ETag; etag == large.Fingerprint(0).ETag {
+		t.Errorf("objects of 4096 and 65536 bytes both have the ETag %s", etag)
 	}
 }

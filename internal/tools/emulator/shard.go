@@ -133,7 +133,7 @@ func (b backend) applyGet(ctx context.Context, call *shardCall, reply *shardRepl
 		return nil, err
 	}
 	body := result.Body.(*responseBody)
-	if _, isProcedural := dataset.SeedFromETag(result.ETag); !isProcedural || len(body.request.faults) > 0 {
+	if _, proceduralSize := dataset.SeedFromETag(result.ETag); proceduralSize != result.Size || len(body.request.faults) > 0 {
 		return body, nil
 	}
 	reply.IsProcedural, reply.Bandwidth = true, b.limits.Load().Bandwidth

@@ -137,14 +137,17 @@ func (c *Cluster) startEmulator(ctx context.Context, state savedState) error {
 	c.StoreEndpoint, c.AccessKeyID, c.Secret = "http://"+formatAddress(port), state.AccessKeyID, state.Secret
 	arguments := []string{"emulator", "--listen", formatAddress(port), "--data-dir", filepath.Join(c.options.DataDirectory, "store"),
 		"--bucket", c.Bucket, "--bucket", ControlBucket, "--control-bucket", ControlBucket}
+	arguments = slices.Concat(arguments, c.options.EmulatorArguments)
+	c.Emulator = c.NewProcess("emulator", slices.Clone(arguments)...)
 	for _, dataset := range c.Datasets {
-		arguments = append(arguments, "--dataset", dataset)
+		c.Emulator.Arguments = append(c.Emulator.Arguments, "--dataset", dataset)
 	}
-	c.Emulator = c.NewProcess("emulator", append(arguments, c.options.EmulatorArguments...)...)
 	c.Emulator.ReadyURL = c.StoreEndpoint + "/_emulator/stats"
 	if err := c.Emulator.Restart(ctx); err != nil {
 		return err
 	}
+	// The datasets are stored now. A restart that added them again would undo their replacements.
+	c.Emulator.Arguments = arguments
 	return c.saveState(state)
 }
 
