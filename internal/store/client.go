@@ -57,6 +57,8 @@ type Config struct {
 
 	// credentialsTimeout replaces defaultCredentialsTimeout in tests.
 	credentialsTimeout time.Duration
+	// silenceTimeout replaces mutationTimeout for server-side operations in tests.
+	silenceTimeout time.Duration
 }
 
 // Client is an object.Backend over an S3 endpoint. A mutation is sent once: object.ErrInternal means that its outcome

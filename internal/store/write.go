@@ -127,7 +127,7 @@ func (c *Client) Copy(
 	if options.ReplaceAttributes {
 		input.MetadataDirective, attributes = types.MetadataDirectiveReplace, options.Attributes
 	}
-	err = c.sendMutation(ctx, operationCopy, path, maxServerSideDuration, func(current *attempt) error {
+	err = c.sendServerSide(ctx, operationCopy, path, c.newSourceSizeLookup(source), func(current *attempt) error {
 		output, err := c.sdk.CopyObject(current.ctx, input, withAttributes(attributes))
 		if err != nil || output.CopyObjectResult == nil {
 			return cmp.Or(err, errMissingResult)
@@ -156,7 +156,7 @@ func (c *Client) UploadPartCopy(
 		CopySourceIfModifiedSince:   getOptionalTime(conditions.IfModifiedSince),
 	}
 	input.Bucket, input.Key = splitPath(upload.Path)
-	err = c.sendMutation(ctx, operationUploadPartCopy, upload.Path, maxServerSideDuration, func(current *attempt) error {
+	err = c.sendServerSide(ctx, operationUploadPartCopy, upload.Path, c.newSourceSizeLookup(source), func(current *attempt) error {
 		output, err := c.sdk.UploadPartCopy(current.ctx, input)
 		if err != nil || output.CopyPartResult == nil {
 			return cmp.Or(err, errMissingResult)
@@ -218,7 +218,7 @@ func (c *Client) CompleteUpload(
 		IfMatch: getOptionalString(conditions.IfMatch), IfNoneMatch: getOptionalString(conditions.IfNoneMatch),
 	}
 	input.Bucket, input.Key = splitPath(upload.Path)
-	err = c.sendMutation(ctx, operationCompleteUpload, upload.Path, maxServerSideDuration, func(current *attempt) error {
+	err = c.sendServerSide(ctx, operationCompleteUpload, upload.Path, c.newUploadSizeLookup(upload), func(current *attempt) error {
 		output, err := c.sdk.CompleteMultipartUpload(current.ctx, input, withoutEchoedKey)
 		if err == nil {
 			reportEncryption(ctx, getRawResponse(output.ResultMetadata))

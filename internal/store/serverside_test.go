@@ -1,0 +1,70 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// A store that is silent about a small object is given up. With a large one, it is waited for.
+func TestSilentServerSideOperationTimesOutBySize(t *testing.T) {
+	isolateConfiguration(t)
+	const silenceTimeout = 500 * time.Millisecond
+	settings := Config{AccessKeyID: "id", SecretAccessKey: "secret", Region: "us-east-1", silenceTimeout: silenceTimeout}
+	upload, source := object.Upload{Path: "bucket/destination", ID: "id"}, object.CopySource{Path: "bucket/source"}
+	for result, send := range map[string]func(context.Context, *Client) error{
+		"CopyObjectResult": func(ctx context.Context, c *Client) error {
+			_, err := c.Copy(ctx, upload.Path, source, object.CopyOptions{})
+			return err
+		},
+		"CopyPartResult": func(ctx context.Context, c *Client) error {
+			_, err := c.UploadPartCopy(ctx, upload, 1, source)
+			return err
+		},
+		"CompleteMultipartUploadResult": func(ctx context.Context, c *Client) error {
+			_, err := c.CompleteUpload(ctx, upload, []object.Part{{Number: 1}}, object.WriteConditions{})
+			return err
+		},
+	} {
+		for _, test := range []struct {
+			size     int
+			expected error
+		}{{4, object.ErrInternal}, {5 << 30, nil}} {
+			t.Run(fmt.Sprint(result, "/", test.size), func(t *testing.T) {
+				lookups := make(chan struct{}, 16)
+				client := connectToMock(t, settings, func(response http.ResponseWriter, request *http.Request) {
+					switch request.Method {
+					case http.MethodHead:
+						sendObjectHeaders(response)
+						response.Header().Set("Content-Length", strconv.Itoa(test.size))
+						lookups <- struct{}{}
+					case http.MethodGet:
+						fmt.Fprintf(response, "<ListPartsResult><Part><PartNumber>1</PartNumber><Size>%d</Size></Part></ListPartsResult>", test.size)
+						lookups <- struct{}{}
+					default:
+						_, _ = io.Copy(io.Discard, request.Body)
+						if test.expected != nil {
+							<-request.Context().Done()
+							return
+						}
+						<-lookups
+						time.Sleep(silenceTimeout / 2)
+						fmt.Fprintf(response, `<%s><ETag>"etag"</ETag></%[1]s>`, result)
+					}
+				})
+				ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+				defer cancel()
+				if err := send(ctx, client); !errors.Is(err, test.expected) || ctx.Err() != nil {
+					t.Errorf("the call returned %v and its context has the error %v, expected %v and none", err, ctx.Err(), test.expected)
+				}
+			})
+		}
+	}
+}
