@@ -199,19 +199,30 @@ func (m *Mover) copyCurrentVersion(ctx context.Context, result *Result) error {
 }
 
 // deleteCopiedVersion compares Last-Modified and the attributes itself, because the store compares only the ETag.
+// It does not repeat a DELETE whose outcome is unknown: that could still be applied after the repetition had succeeded,
+// and remove the same bytes when they are moved back.
 func (m *Mover) deleteCopiedVersion(ctx context.Context, result *Result) error {
-	err := m.runIdempotent(ctx, func(ctx context.Context) error {
-		current, err := m.headCurrentVersion(ctx, result.Source)
-		switch {
-		case err != nil:
+	var current object.Info
+	headSource := func(ctx context.Context) (err error) {
+		current, err = m.headCurrentVersion(ctx, result.Source)
+		return err
+	}
+	err := m.retry(ctx, isUnapplied, func() error {
+		if err := m.runIdempotent(ctx, headSource); err != nil {
 			return err
-		case current != result.SourceInfo:
+		} else if current != result.SourceInfo {
 			return object.ErrPreconditionFailed
-		case m.AllowUnconditionalDelete:
+		}
+		ctx, cancel := m.limitRequest(ctx)
+		defer cancel()
+		if m.AllowUnconditionalDelete {
 			return DeleteVersion(ctx, m.Client, result.Source, current.ETag)
 		}
 		return m.Client.DeleteIf(ctx, result.Source, object.WriteConditions{IfMatch: current.ETag.Quoted()})
 	})
+	if errors.Is(err, object.ErrInternal) && errors.Is(m.runIdempotent(ctx, headSource), object.ErrNotFound) {
+		err = nil
+	}
 	if errors.Is(err, object.ErrPreconditionFailed) {
 		return nil
 	}
@@ -238,13 +249,17 @@ func isUnapplied(err error) bool {
 	return errors.Is(err, object.ErrThrottled) || errors.Is(err, object.ErrUnavailable)
 }
 
+func (m *Mover) limitRequest(ctx context.Context) (context.Context, context.CancelFunc) {
+	if m.RequestTimeout == 0 {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, m.RequestTimeout)
+}
+
 // runIdempotent runs step within RequestTimeout, and repeats it after an unknown outcome too.
 func (m *Mover) runIdempotent(ctx context.Context, step func(context.Context) error) error {
-	if m.RequestTimeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, m.RequestTimeout)
-		defer cancel()
-	}
+	ctx, cancel := m.limitRequest(ctx)
+	defer cancel()
 	isTransient := func(err error) bool { return isUnapplied(err) || errors.Is(err, object.ErrInternal) }
 	return m.retry(ctx, isTransient, func() error { return step(ctx) })
 }

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/cli/transfer"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
@@ -147,6 +149,43 @@ func TestMover(t *testing.T) {
 		f.expectObjects("a/bytes=2", "a/metadata=1", "b/_SUCCESS=1", "b/bytes=1", "b/metadata=1")
 		if !results[0].IsSourceDeleted || results[1].IsSourceDeleted || results[2].IsSourceDeleted {
 			f.Fatalf("the results are %v, %v and %v, expected only the first source to be deleted", results[0], results[1], results[2])
+		}
+	})
+	run("does not repeat a delete that may still be applied", func(f *fixture, _ *transfer.Mover) {
+		mover := &transfer.Mover{Client: f.cache, RetryDelays: []time.Duration{0}, AllowUnconditionalDelete: true}
+		f.putObject("a", "1", "")
+		f.putObject("c", "2", "")
+		_, err := f.control.AddFault(f.Context(), emulator.Fault{
+			Kind: emulator.FaultError, Operations: []string{"DeleteObject"}, Prefix: f.prefix + "a", Count: 1,
+		})
+		f.expectError(err, nil)
+		_, err = mover.Move(f.Context(), f.newPairs("a", "b"))
+		f.expectError(err, object.ErrInternal)
+		f.addFault(emulator.FaultLoseResponse, "DeleteObject", "c", 1)
+		_, err = mover.Move(f.Context(), f.newPairs("c", "d"))
+		f.expectError(err, nil)
+		f.expectObjects("a=1", "b=1", "d=2")
+	})
+	run("gives a multipart copy the store's attributes", func(f *fixture, mover *transfer.Mover) {
+		direct, err := store.New(f.Context(), store.Config{
+			Endpoint: cluster.StoreEndpoint, Region: localcluster.Region, AccessKeyID: cluster.AccessKeyID, SecretAccessKey: cluster.Secret,
+		})
+		f.expectError(err, nil)
+		defer direct.Close()
+		f.putObject("a", "1", "x-amz-meta-label: old\r\n")
+		f.putObject("b", "1", "")
+		time.Sleep(3 * time.Second) // A worker keeps the attributes of a younger version only provisionally.
+		_, err = f.cache.Head(f.Context(), f.prefix+"a")
+		f.expectError(err, nil)
+		_, err = direct.Copy(f.Context(), f.prefix+"a", object.CopySource{Path: f.prefix + "a"}, object.CopyOptions{
+			ReplaceAttributes: true, PutOptions: object.PutOptions{Attributes: "x-amz-meta-label: new\r\n"},
+		})
+		f.expectError(err, nil)
+		_, err = mover.Move(f.Context(), f.newPairs("a", "b"))
+		f.expectError(err, nil)
+		info, err := direct.Head(f.Context(), f.prefix+"b")
+		if err != nil || info.ETag.Form != 2 || info.Attributes.Get("x-amz-meta-label") != "new" {
+			f.Fatalf("the copy is %+v (%v), expected one part and the new label", info, err)
 		}
 	})
 	for name, content := range map[string]string{"a file": "1", "an empty file": ""} {
