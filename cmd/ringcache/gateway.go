@@ -74,7 +74,7 @@ func (f *gatewayFlags) run(ctx context.Context) error {
 		Backend: backend, Keys: keys, Domains: f.server.domains, TLS: serverTLS, Overload: overloadController,
 		Logger:         slog.Default(),
 		PageCacheBytes: int64(f.readAheadLimit) / 8,
-		Guard:          readguard.New(writethrough.Cluster{Router: backend}, gatewayGuardBytes),
+		Guard:          readguard.New(writethrough.Cluster{Router: backend}, nil, gatewayGuardBytes),
 	})
 	defer server.Close()
 	go worker.LimitHeap(ctx, int64(f.readAheadLimit+f.readAheadLimit/8)+gatewayGuardBytes+gatewayRequestBytes)

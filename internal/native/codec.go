@@ -138,32 +138,42 @@ func appendString(buffer []byte, value string) []byte {
 	return append(binary.LittleEndian.AppendUint32(buffer, uint32(len(value))), value...)
 }
 
+func getRangeFlags(selected *object.Range) flags {
+	return setIf(selected.IsSet, flagRangeIsSet) | setIf(selected.IsSuffix, flagRangeIsSuffix)
+}
+
+func appendRange(buffer []byte, selected *object.Range) []byte {
+	if !selected.IsSet {
+		return buffer
+	}
+	return appendInt(appendInt(buffer, selected.Offset), selected.Length)
+}
+
+func (d *decoder) readRange(bits flags) object.Range {
+	if !bits.has(flagRangeIsSet) {
+		return object.Range{}
+	}
+	return object.Range{IsSet: true, IsSuffix: bits.has(flagRangeIsSuffix), Offset: d.readInt(), Length: d.readInt()}
+}
+
 func appendLookup(buffer []byte, lookup *Lookup, extra flags) []byte {
 	bits := extra | setIf(lookup.NeedsAttributes, flagNeedsAttributes) | setIf(lookup.IsLatencyBound, flagIsLatencyBound) |
-		setIf(lookup.Range.IsSet, flagRangeIsSet) | setIf(lookup.Range.IsSuffix, flagRangeIsSuffix)
-	buffer = appendString(append(buffer, byte(bits)), string(lookup.Path))
-	if lookup.Range.IsSet {
-		buffer = appendInt(appendInt(buffer, lookup.Range.Offset), lookup.Range.Length)
-	}
-	return buffer
+		getRangeFlags(&lookup.Range)
+	return appendRange(appendString(append(buffer, byte(bits)), string(lookup.Path)), &lookup.Range)
 }
 
 func decodeLookup(method uint8, payload []byte, lookup *Lookup) (flags, error) {
 	d := decoder{data: payload}
 	lookup.IsStat = method == methodStat
 	bits := d.readLookup(lookup)
+	d.readReader(&lookup.Reader)
 	return bits, d.finish()
 }
 
 func (d *decoder) readLookup(lookup *Lookup) flags {
 	bits := d.readFlags()
 	lookup.Path, lookup.NeedsAttributes = object.Path(d.readString()), bits.has(flagNeedsAttributes)
-	lookup.IsLatencyBound = bits.has(flagIsLatencyBound)
-	if bits.has(flagRangeIsSet) {
-		lookup.Range = object.Range{
-			IsSet: true, IsSuffix: bits.has(flagRangeIsSuffix), Offset: d.readInt(), Length: d.readInt(),
-		}
-	}
+	lookup.IsLatencyBound, lookup.Range = bits.has(flagIsLatencyBound), d.readRange(bits)
 	return bits
 }
 

@@ -77,6 +77,7 @@ type StatRequest struct {
 	NeedsAttributes bool
 	// IsLatencyBound means that the client sends each request as soon as an earlier one has finished.
 	IsLatencyBound bool
+	Reader         Reader
 }
 
 // ReadRequest is the argument of ReadService.Read.

@@ -27,7 +27,7 @@ const maxBufferBudget = 1 << 30
 
 func newMemoryBudget(total int64) memoryBudget {
 	buffer := min(total/16, maxBufferBudget)
-	pages, guard := buffer/8, buffer/8
+	pages, guard := buffer/8, buffer/4
 	// The rest is for the runtime, connections and garbage.
 	cacheable := total - 3*buffer - pages - guard - min(total/4, 64<<20+total/16)
 	return memoryBudget{total, buffer, buffer, buffer, pages, guard, cacheable, cacheable * 3 / 4}

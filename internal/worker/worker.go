@@ -231,7 +231,9 @@ func (w *worker) assemble(context.Context) (err error) {
 		SelfCopyChangesVersion: w.selfCopyChangesVersion,
 	})
 	w.closers = append(w.closers, w.cache.Close, w.router.Close, w.mover.Close, messenger.Close, w.reads.Close, w.runtime.Close)
-	*local = service{w.reads, w.reads, w.reads.WrapMetadata(w.runtime), w.admission.WrapWriter(writer), visible}
+	cluster := writethrough.Cluster{Router: w.router, Local: writer}
+	guarded := readguard.NewOwner(cluster, w.reads, w.budget.guard/2)
+	*local = service{guarded, guarded, w.reads.WrapMetadata(w.runtime), w.admission.WrapWriter(writer), visible}
 	w.nativeServer = native.NewServer(native.ServerConfig{
 		Service: local, Cached: local, TryList: w.runtime.TryList, Relay: w.router, Keys: config.Keys,
 		PeerSecret: dial.Secret, TLS: config.ServerTLS,
@@ -240,13 +242,14 @@ func (w *worker) assemble(context.Context) (err error) {
 	})
 	w.reads.Register(w.nativeServer)
 	writer.Register(w.nativeServer)
+	guarded.Register(w.nativeServer)
 	w.mover.Register(w.nativeServer)
 	w.closers = append(w.closers, preload.StartService(w.nativeServer, w.reads, w.cache, w.router, pins).Close)
 	w.s3Server = s3server.New(s3server.Config{
 		Backend: w.router, Keys: config.Keys, Domains: config.S3Domains, TLS: config.ServerTLS, Overload: overloadController,
 		PageCacheBytes: w.budget.pages, Logger: config.Logger,
 		MaxActiveRequests: min(w.budget.getMaxWaitingRequests(), s3server.DefaultMaxActiveRequests),
-		Guard:             readguard.New(writethrough.Cluster{Router: w.router, Local: writer}, w.budget.guard),
+		Guard:             readguard.New(cluster, guarded, w.budget.guard/2),
 	})
 	return nil
 }

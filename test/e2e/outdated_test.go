@@ -5,8 +5,13 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
@@ -34,9 +39,10 @@ func newOutdatedVersionCases(t *testing.T, cluster *localcluster.Cluster) (cases
 		addCase("DeleteAfterNotModified", checkDeleteAfterNotModified)
 		addCase("DeleteAfterCachedAbsence", checkDeleteAfterCachedAbsence)
 		addCase("DeleteIsNoLookup", checkDeleteIsNoLookup)
+		addCase("OtherEndpoint", checkOtherEndpoint)
 		addCase("WriteThroughRefusesNothing", checkWriteThroughRefusesNothing)
 	}
-	return cases
+	return append(cases, testCase{"Outdated/RefusedKeyFailsDeleteObjects", checkRefusedKeyFailsDeleteObjects})
 }
 
 // dialAsClient returns a session whose requests all have the User-Agent name. The store client sends two by itself.
@@ -74,7 +80,7 @@ func checkRangesDoNotMix(f *fixture, client storetest.Session) {
 	expectByteOfVersion(client, "big0", cachedOffset, previous)
 	_, err := tryReadByte(client, "big0", coldOffset)
 	client.ExpectError("the range after an outdated one", err, object.ErrPreconditionFailed)
-	expectByteOfVersion(f.workers[2], "big0", coldOffset, current)
+	expectByteOfVersion(dialAsClient(f, "other", f.cluster.Workers[2].S3Endpoint), "big0", coldOffset, current)
 	expectByteOfVersion(client, "big0", cachedOffset, current)
 	expectByteOfVersion(client, "big0", coldOffset, current)
 }
@@ -208,4 +214,41 @@ func checkDeleteIsNoLookup(f *fixture, client storetest.Session) {
 	client.ExpectNames(client.NewListRequest("d/", "/"))
 	f.store.Put("d/0", "second")
 	client.ExpectContent("d/0", "second")
+}
+
+// checkOtherEndpoint sends a client's second request to another endpoint, as a load balancer does.
+func checkOtherEndpoint(f *fixture, client storetest.Session) {
+	d, second := f.addCachedFiles(), dialAsClient(f, client.Name, f.cluster.Workers[1].S3Endpoint)
+	for index, key := range getKeys(d) { // Every worker is likely to own one.
+		current := f.store.Put(key, generateContent(1, 150))
+		expectByteOfVersion(client, key, 0, d.Fingerprint(int64(index)).ETag)
+		f.syncPath(key)
+		_, err := tryReadByte(second, key, 1)
+		second.ExpectError("the range after an outdated one", err, object.ErrPreconditionFailed)
+		second.ExpectError("DELETE after an outdated range", second.TryDelete(key, unconditional), object.ErrPreconditionFailed)
+		expectByteOfVersion(second, key, 0, current)
+		second.Delete(key)
+	}
+}
+
+func checkRefusedKeyFailsDeleteObjects(f *fixture) {
+	f.addCachedFiles()
+	f.store.Put("d/0", "unread")
+	sdk := s3.New(s3.Options{
+		BaseEndpoint: new(f.cluster.Workers[0].S3Endpoint), UsePathStyle: true, Region: localcluster.Region,
+		Credentials: credentials.NewStaticCredentialsProvider(f.cluster.AccessKeyID, f.cluster.Secret, ""),
+	})
+	_, err := sdk.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: &f.store.Bucket, Key: new("d/0")})
+	f.check(err)
+	input := &s3.DeleteObjectsInput{Bucket: &f.store.Bucket, Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("d/1")}, {Key: new("d/0")}}}}
+	if _, err := sdk.DeleteObjects(f.ctx, input); err == nil || !strings.Contains(err.Error(), "StatusCode: 412") {
+		f.T.Fatalf("DeleteObjects after an outdated HEAD returned %v, expected status 412", err)
+	}
+	if !f.store.Head("d/0").Exists() || !f.store.Head("d/1").Exists() {
+		f.T.Fatal("the refused DeleteObjects has deleted a key")
+	}
+	_, err = sdk.DeleteObjects(f.ctx, input)
+	f.check(err)
+	f.store.ExpectAbsent("d/0")
+	f.store.ExpectAbsent("d/1")
 }

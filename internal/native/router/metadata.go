@@ -9,7 +9,7 @@ import (
 
 // Head implements object.Reader.
 func (r *Router) Head(ctx context.Context, path object.Path) (object.Info, error) {
-	return r.statExisting(ctx, native.StatRequest{Path: path, NeedsAttributes: true})
+	return r.statExisting(ctx, native.StatRequest{Path: path, NeedsAttributes: true, Reader: native.GetReader(ctx)})
 }
 
 // Stat is Head without the attributes, so a listing alone can answer it.

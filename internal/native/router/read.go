@@ -82,7 +82,9 @@ func (r *Router) Get(ctx context.Context, path object.Path, options object.GetOp
 
 func (r *Router) getOnce(ctx context.Context, path object.Path, options *object.GetOptions) (result object.GetResult, err error) {
 	var first native.LookupResult
-	request := native.ReadRequest{StatRequest: native.StatRequest{Path: path, NeedsAttributes: true}, Range: options.Range}
+	request := native.ReadRequest{
+		StatRequest: native.StatRequest{Path: path, NeedsAttributes: true, Reader: native.GetReader(ctx)}, Range: options.Range,
+	}
 	if err := r.lookupForRead(ctx, request, nil, &first); err != nil {
 		return result, err
 	}

@@ -22,24 +22,14 @@ func (g *Guard) AdmitCopy(ctx context.Context, request *Request, options *object
 	if g == nil || !options.ReplaceAttributes {
 		return nil
 	}
-	shown := g.table.get(request)
-	if !shown.hasSize {
-		return nil
-	}
-	current, err := g.cluster.HeadInStore(ctx, request.Path)
-	if err != nil || hashAttributes(current.Attributes) == shown.attributesHash {
-		return err
-	}
-	return g.checkCurrent(ctx, request, &shown, &current)
+	_, err := g.admitMutation(ctx, request, replacingCopy)
+	return err
 }
 
 // FinishCopy follows a successful whole copy, after which the client may delete the source. request is for the source.
-func (g *Guard) FinishCopy(request *Request) {
+func (g *Guard) FinishCopy(ctx context.Context, request *Request) {
 	if g != nil {
-		g.table.update(request, func(r record) record {
-			r.isCopied = true
-			return r
-		})
+		g.finishMutation(ctx, request, finishedCopy)
 	}
 }
 
@@ -56,27 +46,19 @@ func (g *Guard) AdmitPartCopy(ctx context.Context, request *Request, part *PartC
 	if g == nil {
 		return nil
 	}
-	shown, selectsVersion := g.table.get(request), part.Source.Conditions.IfMatch != ""
-	if selectsVersion && shown.shownAt == 0 {
-		return nil
-	}
-	current, err := g.cluster.HeadInStore(ctx, request.Path)
-	if err != nil {
+	if part.Source.Conditions.IfMatch != "" {
+		_, err := g.admitMutation(ctx, request, conditionalPartCopy)
 		return err
 	}
-	// An ETag does not select the attributes.
-	if !selectsVersion || object.HashVersion(request.Path, current.ETag) == shown.versionHash {
-		if err := g.checkCurrent(ctx, request, &shown, &current); err != nil {
-			return err
-		}
+	current, err := g.admitMutation(ctx, request, partCopy)
+	if err != nil || !part.Source.Range.IsSet {
+		return err
 	}
-	g.table.update(request, func(r record) record {
-		r.resemblesCopy = false // The client copies the file again.
-		return r
-	})
-	isRecent := request.Now.Sub(time.Unix(current.LastModified, 0)) < retention
-	if !selectsVersion && part.Source.Range.IsSet && isRecent {
-		g.uploads.notePart(part, &current.Fingerprint)
+	if err := g.fetchVersion(ctx, request.Path, &current); err != nil {
+		return err
+	}
+	if request.Now.Sub(time.Unix(current.Info.LastModified, 0)) < retention {
+		g.uploads.notePart(part, &current.Info.Fingerprint)
 	}
 	return nil
 }

@@ -10,38 +10,38 @@ import (
 // maxDeleteAttempts bounds the conditional deletes of a path that keeps changing.
 const maxDeleteAttempts = 2
 
-// Delete deletes the path, or returns ErrObjectChanged if the client has only been shown an outdated version.
-func (g *Guard) Delete(ctx context.Context, request *Request) error {
-	shown := g.table.get(request)
-	err := g.deleteUnlessOutdated(ctx, request, &shown)
+// Deletion is a delete that a Guard has admitted.
+type Deletion struct {
+	guard   *Guard
+	request Request
+	current storeVersion
+}
+
+// AdmitDelete returns ErrObjectChanged if the client has only been shown an outdated version.
+func (g *Guard) AdmitDelete(ctx context.Context, request *Request) (*Deletion, error) {
+	current, err := g.admitMutation(ctx, request, deletion)
+	return &Deletion{g, *request, current}, err
+}
+
+// Run deletes the path. It returns ErrObjectChanged if the path has changed since, and AdmitDelete would now refuse.
+func (d *Deletion) Run(ctx context.Context) error {
+	err := d.deleteAdmittedVersion(ctx)
 	if err == nil {
-		g.Forget(request)
+		d.guard.FinishWrite(ctx, &d.request)
 	}
 	return err
 }
 
-func (g *Guard) deleteUnlessOutdated(ctx context.Context, request *Request, shown *record) error {
-	if shown.shownAt == 0 || shown.isCopied {
-		return g.cluster.Delete(ctx, request.Path, object.WriteConditions{})
-	}
-	if shown.resemblesCopy && shown.hasSize && toTimestamp(request.Now) < shown.refusedAt+timestamp(retention) {
-		return ErrObjectChanged
-	}
-	for range maxDeleteAttempts {
-		current, err := g.cluster.HeadInStore(ctx, request.Path)
-		if err != nil {
-			return err
+func (d *Deletion) deleteAdmittedVersion(ctx context.Context) error {
+	cluster, path := d.guard.cluster, d.request.Path
+	for attempt := 0; d.current.IsKnown; attempt++ {
+		if !d.current.Info.Exists() {
+			return cluster.Sync(ctx, path)
 		}
-		if !current.Exists() {
-			return g.cluster.Sync(ctx, request.Path)
+		if attempt == maxDeleteAttempts {
+			break
 		}
-		if err := g.checkCurrent(ctx, request, shown, &current); err != nil {
-			if errors.Is(err, ErrObjectChanged) {
-				g.noteRefusedDelete(request, &current)
-			}
-			return err
-		}
-		err = g.cluster.Delete(ctx, request.Path, object.WriteConditions{IfMatch: current.ETag.Quoted()})
+		err := cluster.Delete(ctx, path, object.WriteConditions{IfMatch: d.current.Info.ETag.Quoted()})
 		if errors.Is(err, object.ErrNotImplemented) { // The store has no conditional delete.
 			break
 		} else if errors.Is(err, object.ErrNotFound) {
@@ -49,8 +49,11 @@ func (g *Guard) deleteUnlessOutdated(ctx context.Context, request *Request, show
 		} else if !errors.Is(err, object.ErrPreconditionFailed) {
 			return err
 		}
+		if d.current, err = d.guard.admitMutation(ctx, &d.request, deletion); err != nil {
+			return err
+		}
 	}
-	return g.cluster.Delete(ctx, request.Path, object.WriteConditions{})
+	return cluster.Delete(ctx, path, object.WriteConditions{})
 }
 
 // noteRefusedDelete lets the client repeat the delete, unless a HEAD makes it mistake its outdated copy for current.

@@ -5,15 +5,23 @@
 // Neither happens on the store itself once the write has finished. So an endpoint remembers which version of each path it
 // showed to each client, and refuses a request that builds on an outdated one. Serving the rest of the old version is no
 // option: no path may go back to an older version.
+//
+// The owner of the path keeps a second record, for a client whose next request reaches another endpoint, or one that has
+// restarted or evicted its record.
 package readguard
 
 import (
 	"context"
+	"math/rand/v2"
+	"net"
+	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/system/recentmap"
 )
@@ -30,6 +38,8 @@ type Cluster interface {
 	HeadInStore(ctx context.Context, path object.Path) (object.Info, error)
 	ListParts(ctx context.Context, upload object.Upload) ([]object.Part, error)
 	Sync(ctx context.Context, path object.Path) error
+	// CallOwner runs call for the owner of path. remote is nil for the endpoint's own worker.
+	CallOwner(ctx context.Context, path object.Path, call func(remote *native.Remote) error) error
 	Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error
 	// WasReplaced reports whether, within maxAge, a write through the cache replaced a version of path whose
 	// object.HashVersion is one of versionHashes.
@@ -40,15 +50,18 @@ type Cluster interface {
 
 // Guard is safe for concurrent use. A nil Guard admits every read.
 type Guard struct {
-	cluster Cluster
-	table   table
-	uploads uploadTable
+	cluster    Cluster
+	localOwner *Owner
+	// endpointID is random and not 0, so it differs after a restart.
+	endpointID uint32
+	table      table
+	uploads    uploadTable
 }
 
-// New returns a Guard whose records take memoryLimit bytes.
-func New(cluster Cluster, memoryLimit int64) *Guard {
+// New returns a Guard whose records take memoryLimit bytes. localOwner is nil outside a worker.
+func New(cluster Cluster, localOwner *Owner, memoryLimit int64) *Guard {
 	return &Guard{
-		cluster: cluster, table: newTable(memoryLimit),
+		cluster: cluster, localOwner: localOwner, endpointID: rand.Uint32() | 1, table: newTable(memoryLimit),
 		uploads: uploadTable{parts: recentmap.New[uint64, copiedPart](recentUploadCount)},
 	}
 }
@@ -60,7 +73,23 @@ type Request struct {
 	Path       object.Path
 	// ConnectedAt is when the request's connection was accepted, and ReceivedAt when the request arrived.
 	ConnectedAt, ReceivedAt, Now time.Time
+	// endpointID and isNew are set only by an Owner, from a native.Reader.
+	endpointID uint32
+	isNew      bool
 }
+
+// HashHost identifies the host at address. Every host has the loopback addresses, so those stand for this host's name.
+func HashHost(address net.IP) uint64 {
+	if address.IsLoopback() {
+		return combineHashes(hashHostname(), xxhash.Sum64(address.To16()))
+	}
+	return xxhash.Sum64(address.To16())
+}
+
+var hashHostname = sync.OnceValue(func() uint64 {
+	hostname, _ := os.Hostname() // Without a name, the clients of several hosts count as one.
+	return xxhash.Sum64String(hostname)
+})
 
 // HashClient identifies a client as closely as S3 permits. Only the first product of userAgent counts, because SDKs
 // append the features that each request uses.
@@ -77,19 +106,24 @@ func (g *Guard) Admit(ctx context.Context, request *Request, response *Response)
 	if g == nil {
 		return nil
 	}
-	versionHash := object.HashVersion(request.Path, response.Version.ETag)
-	shown, isAdmitted := g.tryAdmit(request, response, versionHash, unknownWrite)
-	if !isAdmitted && shown.refusedHash != versionHash {
-		cause := directWrite
-		if g.wasReplacedThroughCache(ctx, request, &shown, versionHash) {
-			cause = writeThrough
-		}
-		_, isAdmitted = g.tryAdmit(request, response, versionHash, cause)
-	}
-	if !isAdmitted {
+	if _, isAdmitted := g.admit(ctx, request, response); !isAdmitted {
 		return ErrObjectChanged
 	}
 	return nil
+}
+
+// admit is tryAdmit with the cause that the owner's log gives.
+func (g *Guard) admit(ctx context.Context, request *Request, response *Response) (shown record, isAdmitted bool) {
+	versionHash := object.HashVersion(request.Path, response.Version.ETag)
+	shown, isAdmitted = g.tryAdmit(request, response, versionHash, unknownWrite)
+	if isAdmitted || shown.refusedHash == versionHash {
+		return shown, isAdmitted
+	}
+	cause := directWrite
+	if g.wasReplacedThroughCache(ctx, request, &shown, versionHash) {
+		cause = writeThrough
+	}
+	return g.tryAdmit(request, response, versionHash, cause)
 }
 
 // changeCause is what is known about the write that replaced the version of a record.
@@ -145,30 +179,6 @@ func (g *Guard) Finish(request *Request, response *Response, isComplete bool) {
 		}
 		return r
 	})
-}
-
-// Forget ends the client's read of the path, because the client has replaced or deleted the store's version.
-func (g *Guard) Forget(request *Request) {
-	if g != nil {
-		g.table.update(request, func(record) record { return record{} })
-	}
-}
-
-// checkCurrent returns ErrObjectChanged if current, the store's version, can have replaced shown before that was shown.
-func (g *Guard) checkCurrent(ctx context.Context, request *Request, shown *record, current *object.Info) error {
-	versionHash := object.HashVersion(request.Path, current.ETag)
-	isShown := versionHash == shown.versionHash && hashAttributes(current.Attributes) == shown.attributesHash
-	if isShown || shown.shownAt == 0 || !current.Exists() || !mayFollowWrite(shown.shownAt, &current.Fingerprint) {
-		return nil
-	}
-	// The client's next attempt must find current. The sync also updates an outdated ring.
-	if err := g.cluster.Sync(ctx, request.Path); err != nil {
-		return err
-	}
-	if g.wasReplacedThroughCache(ctx, request, shown, versionHash) {
-		return nil
-	}
-	return ErrObjectChanged
 }
 
 // wasReplacedThroughCache reports whether the switch was immediate, as it is on the store. It asks about both versions,

@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -17,11 +19,24 @@ const testPath object.Path = "bucket/file"
 
 // fakeCluster caches one path.
 type fakeCluster struct {
+	Reads
 	stored, cached    object.Info
 	written           object.ETag
 	parts             []object.Part
 	replacedAt        map[uint64]time.Time
 	ignoresConditions bool
+}
+
+func (c *fakeCluster) TryStat(native.StatRequest, clock.Time) (object.Info, bool) {
+	return c.cached, true
+}
+
+func (c *fakeCluster) Stat(context.Context, native.StatRequest) (object.Info, error) {
+	return c.cached, nil
+}
+
+func (c *fakeCluster) CallOwner(_ context.Context, _ object.Path, call func(*native.Remote) error) error {
+	return call(nil)
 }
 
 func (c *fakeCluster) HeadInStore(context.Context, object.Path) (object.Info, error) {
@@ -60,7 +75,9 @@ func (c *fakeCluster) WasReplaced(_ context.Context, _ object.Path, maxAge time.
 // script runs steps that are separated by commas. Sizes and offsets are in MiB. A step that ends in "!" must be refused.
 type script struct {
 	fakeCluster
+	owner       *Owner
 	guard       *Guard
+	endpoints   map[string]*Guard
 	request     Request
 	connections map[string]time.Time
 	unfinished  Response
@@ -88,7 +105,7 @@ func (s *script) runStep(ctx context.Context, step string) error {
 	case "copy":
 		err := s.guard.AdmitCopy(ctx, &s.request, &object.CopyOptions{ReplaceAttributes: arguments == "replace"})
 		if err == nil {
-			s.guard.FinishCopy(&s.request)
+			s.guard.FinishCopy(ctx, &s.request)
 		}
 		return err
 	case "part", "conditional-part", "foreign-part":
@@ -114,6 +131,18 @@ func (s *script) runStep(ctx context.Context, step string) error {
 	case "client":
 		s.request.ClientHash = HashClient(0, "key", arguments)
 		return nil
+	case "endpoint":
+		if s.endpoints[arguments] == nil {
+			s.endpoints[arguments] = New(s, s.owner, 0)
+		}
+		s.guard = s.endpoints[arguments]
+		return nil
+	case "evict":
+		clear(s.guard.table)
+		return nil
+	case "takeover":
+		clear(s.owner.guard.table)
+		return nil
 	case "connection":
 		if s.connections[arguments].IsZero() {
 			s.connections[arguments] = time.Now()
@@ -121,17 +150,20 @@ func (s *script) runStep(ctx context.Context, step string) error {
 		s.request.ConnectedAt = s.connections[arguments]
 		return nil
 	case "delete":
-		err := s.guard.Delete(ctx, &s.request)
+		deletion, err := s.guard.AdmitDelete(ctx, &s.request)
+		if err == nil {
+			err = deletion.Run(ctx)
+		}
 		if s.stored.Exists() == (err == nil) {
 			return fmt.Errorf("the store has %+v after the result %q", s.stored, fmt.Sprint(err))
 		}
 		return err
 	case "forget":
-		s.guard.Forget(&s.request)
+		s.guard.FinishWrite(ctx, &s.request)
 		return nil
 	case "head":
 		response.Kind = Head
-		return s.guard.Admit(ctx, &s.request, &response)
+		return s.admit(ctx, &response)
 	case "get":
 		response.Kind, response.Range = Independent, object.Range{}
 	case "conditional":
@@ -141,11 +173,23 @@ func (s *script) runStep(ctx context.Context, step string) error {
 		panic("unknown verb " + verb)
 	}
 	_, response.Length, _ = response.Range.Resolve(s.cached.Size)
-	err := s.guard.Admit(ctx, &s.request, &response)
+	err := s.admit(ctx, &response)
 	if s.unfinished = response; err == nil && verb != "start" {
 		s.guard.Finish(&s.request, &response, verb != "cut")
 	}
 	return err
+}
+
+// admit makes the lookup at the owner, and then admits response at the endpoint.
+func (s *script) admit(ctx context.Context, response *Response) error {
+	lookup := native.StatRequest{Path: testPath, Reader: s.guard.NewReader(&s.request, response.Kind, response.Range)}
+	if _, isHit := s.owner.TryStat(lookup, 0); !isHit {
+		if _, err := s.owner.Stat(ctx, lookup); err != nil {
+			s.guard.NoteOwnerRefusal(&s.request)
+			return err
+		}
+	}
+	return s.guard.Admit(ctx, &s.request, response)
 }
 
 func runScripts(t *testing.T, ignoresConditions bool, scripts map[string]string) {
@@ -153,14 +197,15 @@ func runScripts(t *testing.T, ignoresConditions bool, scripts map[string]string)
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := &script{request: Request{Path: testPath}, connections: map[string]time.Time{}}
-				s.guard, s.ignoresConditions, s.replacedAt = New(s, 0), ignoresConditions, map[uint64]time.Time{}
-				for index, step := range strings.Split("client a, connection 1, through 10, sleep 60, "+steps, ", ") {
+				s.endpoints = map[string]*Guard{}
+				s.owner, s.ignoresConditions, s.replacedAt = NewOwner(s, s, 0), ignoresConditions, map[uint64]time.Time{}
+				for index, step := range strings.Split("endpoint 1, client a, connection 1, through 10, sleep 60, "+steps, ", ") {
 					var expected error
 					if strings.HasSuffix(step, "!") {
 						expected = ErrObjectChanged
 					}
 					if err := s.runStep(t.Context(), strings.TrimSuffix(step, "!")); !errors.Is(err, expected) {
-						t.Fatalf("step %d, %q, returned %v, expected %v", index-3, step, err, expected)
+						t.Fatalf("step %d, %q, returned %v, expected %v", index-4, step, err, expected)
 					}
 				}
 			})
@@ -244,8 +289,35 @@ func TestCopies(t *testing.T) {
 	})
 }
 
+func TestRecordAtTheOwner(t *testing.T) {
+	const outdated = "direct 10, sleep 5, range 9 1, discover, "
+	runScripts(t, false, map[string]string{
+		"a range at another endpoint":           outdated + "endpoint 2, range 2 1!, endpoint 3, range 2 1!",
+		"a refused range at another endpoint":   outdated + "range 2 1!, endpoint 2, range 2 1!",
+		"a range after an eviction":             outdated + "sleep 2, evict, range 2 1!",
+		"a range after a takeover":              outdated + "takeover, range 2 1!",
+		"an outdated size at another endpoint":  "direct 12, head, discover, endpoint 2, range 0 10!",
+		"a cut body at another endpoint":        "direct 10, cut 0 10, discover, endpoint 2, range 5 5!",
+		"a HEAD starts over":                    outdated + "endpoint 2, range 2 1!, endpoint 3, head, endpoint 2, range 2 1",
+		"the first range starts over":           "direct 10, range 9 1, endpoint 2, range 1 1, discover, range 2 1!, range 9 1, range 1 1",
+		"refusals end":                          outdated + "endpoint 2, range 2 1!, sleep 5, range 2 1",
+		"another client":                        outdated + "endpoint 2, client b, range 2 1, delete",
+		"a write through the cache":             "range 9 1, through 10, endpoint 2, range 2 1, through 10, endpoint 1, delete",
+		"a read before the write":               "range 9 1, sleep 5, direct 10, discover, endpoint 2, range 2 1",
+		"a delete at another endpoint":          "direct 12, get, endpoint 2, delete!, delete",
+		"a delete is refused once by both":      "direct 12, get, endpoint 2, get, delete!, delete",
+		"a repeated delete at another endpoint": "direct 12, get, delete!, sleep 2, endpoint 2, delete",
+		"a delete after an eviction":            "direct 12, get, sleep 2, evict, delete!",
+		"a delete after a HEAD of equal size":   "direct 10, get, endpoint 2, delete!, endpoint 3, head, delete!, get, delete",
+		"a delete after a copy":                 "direct 10, head, endpoint 2, copy, endpoint 3, delete",
+		"a delete after the client's own write": "direct 10, head, discover, through 10, forget, sleep 2, delete",
+		"a part copy at another endpoint":       "direct 12, head, endpoint 2, part 0 5!, head, endpoint 3, part 0 12",
+		"outdated metadata at another endpoint": "attribute x-amz-meta-a, head, endpoint 2, conditional-part 0 5!",
+	})
+}
+
 func TestWholeReadsDoNotEvictAnUnfinishedRead(t *testing.T) {
-	guard, now := New(&fakeCluster{}, 64<<10), time.Now()
+	guard, now := New(&fakeCluster{}, nil, 64<<10), time.Now()
 	admit := func(path object.Path, kind Kind, etag string, offset int64) error {
 		version := object.Fingerprint{ETag: object.ParseETag(etag), Size: 100, LastModified: now.Unix()}
 		response := Response{Kind: kind, Version: version, Range: object.Range{IsSet: true, Offset: offset, Length: 1}, Length: 1}
@@ -263,7 +335,7 @@ func TestWholeReadsDoNotEvictAnUnfinishedRead(t *testing.T) {
 func BenchmarkAdmit(b *testing.B) {
 	for _, clientCount := range []uint64{1000, 10_000_000} {
 		b.Run(fmt.Sprint(clientCount), func(b *testing.B) {
-			guard, request := New(nil, 32<<20), Request{Path: testPath, ConnectedAt: time.Now()}
+			guard, request := New(nil, nil, 32<<20), Request{Path: testPath, ConnectedAt: time.Now()}
 			response := Response{Kind: Independent, Version: object.Fingerprint{ETag: object.ETag{Form: 1}}}
 			for index := uint64(0); b.Loop(); index++ {
 				request.ClientHash, request.Now = HashClient(index%clientCount, "key", "Boto3/1.43 md/Botocore"), time.Now()

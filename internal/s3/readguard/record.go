@@ -17,6 +17,8 @@ const (
 	refusalPeriod = 5 * time.Second
 	// maxClockLag is how far this host's wall clock may be behind the store's.
 	maxClockLag = 2 * time.Second
+	// maxAdmissionDelay is the usual bound on the time from a lookup at the owner to the record at its endpoint.
+	maxAdmissionDelay = time.Second
 	// A body of up to maxUncutLength bytes has been read in full before it is sent.
 	maxUncutLength = 64 << 10
 )
@@ -74,7 +76,7 @@ func toTimestamp(instant time.Time) timestamp { return timestamp(instant.UnixNan
 
 // mayFollowWrite reports whether shownAt can be later than the write of version.
 func mayFollowWrite(shownAt timestamp, version *object.Fingerprint) bool {
-	return shownAt+timestamp(maxClockLag) >= toTimestamp(time.Unix(version.LastModified, 0))
+	return shownAt != 0 && shownAt+timestamp(maxClockLag) >= toTimestamp(time.Unix(version.LastModified, 0))
 }
 
 // record is what one client was shown of one version of one path. The zero value is no record.
@@ -92,6 +94,9 @@ type record struct {
 	splitAt timestamp
 	// firstPosition is that of the first range, if hasRanges is true.
 	firstPosition uint64
+	// At an Owner, endpointID is that of the latest response, and foreignShownAt the last time that it cannot know of.
+	foreignShownAt timestamp
+	endpointID     uint32
 	// incompleteCount counts the bodies that are being sent or were cut short.
 	incompleteCount uint32
 	hasRanges       bool
@@ -101,6 +106,15 @@ type record struct {
 	resemblesCopy bool
 	// isCopied is true if the store has copied its own version for the client since the latest response.
 	isCopied bool
+}
+
+// getForeignShownAt returns the time of the latest response that the endpoint of request has no record of, or 0.
+func (r *record) getForeignShownAt(request *Request) timestamp {
+	isLost := request.isNew && toTimestamp(request.Now) > r.shownAt+timestamp(maxAdmissionDelay)
+	if r.endpointID != request.endpointID || isLost {
+		return r.shownAt
+	}
+	return r.foreignShownAt
 }
 
 // holdsPart reports whether the client has bytes that it may combine with those of a later range.
@@ -122,6 +136,7 @@ func (r *record) wouldMix(response *Response, versionHash uint64, now timestamp)
 }
 
 func (r *record) noteResponse(request *Request, response *Response) {
+	r.foreignShownAt, r.endpointID = r.getForeignShownAt(request), request.endpointID
 	r.requestedAt, r.shownAt = max(r.requestedAt, toTimestamp(request.ReceivedAt)), max(r.shownAt, toTimestamp(request.Now))
 	r.attributesHash, r.isCopied = hashAttributes(response.Attributes), false
 	r.resemblesCopy = r.resemblesCopy && response.Kind == Head

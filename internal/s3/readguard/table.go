@@ -55,6 +55,8 @@ func (t table) update(request *Request, change func(record) record) {
 	}
 }
 
+func (t table) remove(request *Request) { t.update(request, func(record) record { return record{} }) }
+
 func (s *set) find(key uint64, request *Request) record {
 	index := slices.Index(s.keys[:], key)
 	if index < 0 || toTimestamp(request.Now) > s.records[index].shownAt+timestamp(retention) {

@@ -30,7 +30,7 @@ func (b *staticBackend) Get(context.Context, object.Path, object.GetOptions) (ob
 
 // newRoundTrip returns a function that sends a signed request and reads the response, which must end in suffix.
 func newRoundTrip(t testing.TB, backend object.Backend, requestLine, suffix string, headers ...string) func() {
-	server := startServer(t, Config{Backend: backend, Guard: readguard.New(nil, 1<<20)})
+	server := startServer(t, Config{Backend: backend, Guard: readguard.New(nil, nil, 1<<20)})
 	var request bytes.Buffer
 	must.Get(0, server.newRequest(adminKey, requestLine, "", headers...).Write(&request))
 	connection, response := must.Get(net.Dial("tcp", server.address)), make([]byte, 1<<20)

@@ -2,16 +2,16 @@ package s3server
 
 import (
 	"context"
-	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/s3/readguard"
 )
 
+// newGuardRequest reads no clock. After a wait, the caller of Admit updates Now.
 func (c *call) newGuardRequest(path object.Path) readguard.Request {
 	return readguard.Request{
 		ClientHash: readguard.HashClient(c.origin.hostHash, c.identity.Key.ID, c.request.Headers.Get("user-agent")),
-		Path:       path, ConnectedAt: c.origin.connectedAt, ReceivedAt: c.exchange.ReceivedAt, Now: time.Now(),
+		Path:       path, ConnectedAt: c.origin.connectedAt, ReceivedAt: c.exchange.ReceivedAt, Now: c.exchange.ReceivedAt,
 	}
 }
 
@@ -25,17 +25,26 @@ func (c *call) classifyGet(options *object.GetOptions) readguard.Kind {
 	return readguard.Ranged
 }
 
-func (c *call) deletePath(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
+// startRead returns the guard's request for a HEAD or a GET, and describes the client to the owner of path.
+func (c *call) startRead(path object.Path, kind readguard.Kind, selected object.Range) readguard.Request {
+	request := c.newGuardRequest(path)
+	c.origin.reader = c.server.config.Guard.NewReader(&request, kind, selected)
+	return request
+}
+
+// admitDelete returns the function that deletes path, or the guard's refusal.
+func (c *call) admitDelete(path object.Path, conditions object.WriteConditions) (func(context.Context) error, error) {
 	if guard := c.server.config.Guard; guard != nil && conditions == (object.WriteConditions{}) {
-		return guard.Delete(ctx, new(c.newGuardRequest(path)))
+		deletion, err := guard.AdmitDelete(c.ctx, new(c.newGuardRequest(path)))
+		return deletion.Run, err
 	}
-	return c.backend.Delete(ctx, path, conditions)
+	return func(ctx context.Context) error { return c.backend.Delete(ctx, path, conditions) }, nil
 }
 
 // finishWrite ends the client's read of path if err, the result of a write of path, is nil. It returns err.
 func (c *call) finishWrite(path object.Path, err error) error {
 	if err == nil {
-		c.server.config.Guard.Forget(new(c.newGuardRequest(path)))
+		c.server.config.Guard.FinishWrite(c.ctx, new(c.newGuardRequest(path)))
 	}
 	return err
 }

@@ -8,11 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/s3/http1"
+	"github.com/loxbridge/ringcache/internal/s3/readguard"
 	"github.com/loxbridge/ringcache/internal/s3/s3api"
 )
 
@@ -35,10 +35,15 @@ type handler struct {
 type origin struct {
 	hostHash    uint64
 	connectedAt time.Time
+	// reader describes the HeadObject or GetObject in progress.
+	reader native.Reader
 }
 
 func (s *Server) newHandler(connection *http1.Connection) http1.Handler {
-	return &handler{server: s, connection: connection, origin: origin{xxhash.Sum64(connection.GetRemoteIP()), time.Now()}}
+	return &handler{
+		server: s, connection: connection,
+		origin: origin{hostHash: readguard.HashHost(connection.GetRemoteIP()), connectedAt: time.Now()},
+	}
 }
 
 // operationContext is the context of every request of one operation on one connection.
@@ -47,7 +52,8 @@ type operationContext struct {
 	connection *http1.Connection
 	operation  Operation
 	// keyID is a string, which is converted once so that Value does not allocate.
-	keyID any
+	keyID  any
+	reader *native.Reader
 }
 
 func (c *operationContext) Value(key any) any {
@@ -56,6 +62,10 @@ func (c *operationContext) Value(key any) any {
 		return c.operation
 	case auth.KeyIDContextKey:
 		return c.keyID
+	case native.ReaderContextKey:
+		if c.operation == HeadObject || c.operation == GetObject {
+			return c.reader
+		}
 	}
 	return c.Context.Value(key)
 }
@@ -187,7 +197,7 @@ func (h *handler) runCall(c *call) (err error) {
 		return err
 	}
 	if cached := h.contexts[c.operation]; cached == nil || cached.keyID.(string) != c.identity.Key.ID {
-		h.contexts[c.operation] = &operationContext{h.connection.Context(), h.connection, c.operation, c.identity.Key.ID}
+		h.contexts[c.operation] = &operationContext{h.connection.Context(), h.connection, c.operation, c.identity.Key.ID, &h.origin.reader}
 	}
 	c.ctx = h.contexts[c.operation]
 	if definition.access == auth.Write {

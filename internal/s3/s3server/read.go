@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/s3/http1"
@@ -28,6 +29,7 @@ func (c *call) isRangeStale(version *object.Fingerprint) bool {
 
 func (c *call) headObject(path object.Path) (err error) {
 	options := c.parseGetOptions()
+	request := c.startRead(path, readguard.Head, object.Range{})
 	var result object.GetResult
 	result.Info, err = c.headWithConditions(path, &options.Conditions)
 	if errors.Is(err, object.ErrPreconditionFailed) && c.server.syncer != nil {
@@ -44,7 +46,8 @@ func (c *call) headObject(path object.Path) (err error) {
 	}
 	if err == nil || errors.Is(err, object.ErrNotModified) {
 		shown := readguard.Response{Kind: readguard.Head, Version: result.Fingerprint, Attributes: result.Attributes}
-		err = cmp.Or(c.server.config.Guard.Admit(c.ctx, new(c.newGuardRequest(path)), &shown), err)
+		request.Now = time.Now()
+		err = cmp.Or(c.server.config.Guard.Admit(c.ctx, &request, &shown), err)
 	}
 	if err != nil {
 		return c.sendReadError(&result.Info, err)
@@ -62,6 +65,7 @@ func (c *call) headWithConditions(path object.Path, conditions *object.ReadCondi
 
 func (c *call) getObject(path object.Path) error {
 	options := c.parseGetOptions()
+	guard, request := c.server.config.Guard, c.startRead(path, c.classifyGet(&options), options.Range)
 	result, err := c.backend.Get(c.ctx, path, options)
 	if options.Range.IsSet && (err == nil || errors.Is(err, object.ErrInvalidRange)) && c.isRangeStale(&result.Fingerprint) {
 		if err == nil {
@@ -72,8 +76,10 @@ func (c *call) getObject(path object.Path) error {
 	}
 	if err == nil {
 		defer result.Body.Close()
+	} else if errors.Is(err, readguard.ErrObjectChanged) {
+		guard.NoteOwnerRefusal(&request)
 	}
-	guard, request := c.server.config.Guard, c.newGuardRequest(path)
+	request.Now = time.Now()
 	shown := readguard.Response{
 		Kind: c.classifyGet(&options), Version: result.Fingerprint, Attributes: result.Attributes,
 		Range: options.Range, Length: result.Length,

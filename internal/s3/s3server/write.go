@@ -2,12 +2,8 @@ package s3server
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"net/http"
-	"strings"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -21,7 +17,6 @@ const (
 	maxDocumentSize = 4 << 20
 	// maxUnbudgetedSize keeps small documents from queueing behind slow clients.
 	maxUnbudgetedSize = 16 << 10
-	deleteConcurrency = 32
 )
 
 // sendOutcome sends an empty response if err is nil, and returns err.
@@ -134,7 +129,7 @@ func (c *call) copyObject(path object.Path) error {
 		return c.backend.Copy(c.ctx, path, source, options)
 	})
 	if err == nil {
-		guard.FinishCopy(&sourceRequest)
+		guard.FinishCopy(c.ctx, &sourceRequest)
 	}
 	return c.sendCopyResult("CopyObjectResult", version, c.finishWrite(path, err))
 }
@@ -149,72 +144,4 @@ func (c *call) sendCopyResult(root string, version object.Fingerprint, err error
 	c.startDocument(http.StatusOK, root).AddVersion(version)
 	c.endDocument(root)
 	return nil
-}
-
-func (c *call) deleteObject(path object.Path) error {
-	return c.sendOutcome(http.StatusNoContent, c.deletePath(c.ctx, path, c.request.ParseWriteConditions()))
-}
-
-func (c *call) deleteObjects(bucketRoot object.Path) error {
-	return c.withDocument(func(body *s3api.Body) error {
-		request, err := s3api.ParseDeleteRequest(body)
-		if err != nil {
-			return err
-		}
-		results := make([]error, len(request.Objects))
-		var group errgroup.Group
-		group.SetLimit(deleteConcurrency)
-		for i, target := range request.Objects {
-			group.Go(func() error {
-				err := c.deleteTarget(c.ctx, bucketRoot+object.Path(target.Key), target)
-				results[i] = err
-				if errors.Is(err, object.ErrNoSuchBucket) || errors.Is(err, ErrDropConnection) {
-					return err
-				}
-				return nil
-			})
-		}
-		if err := group.Wait(); err != nil {
-			return err
-		}
-		c.sendDeleteResult(&request, results)
-		return nil
-	})
-}
-
-func (c *call) deleteTarget(ctx context.Context, path object.Path, target s3api.DeleteTarget) error {
-	err := cmp.Or(ctx.Err(), path.Validate(), c.checkAccess(auth.Write, path),
-		s3api.CheckVersionID(cmp.Or(target.VersionID, "null")), object.ValidateETagLists(strings.TrimSpace(target.ETag)))
-	if err != nil {
-		return err
-	}
-	if target.LastModifiedTime != "" || target.Size != "" {
-		return object.ErrNotImplemented.Withf("the conditions LastModifiedTime and Size are not implemented")
-	}
-	return c.deletePath(ctx, path, object.WriteConditions{IfMatch: strings.TrimSpace(target.ETag)})
-}
-
-func (c *call) sendDeleteResult(request *s3api.DeleteRequest, results []error) {
-	document := c.startDocument(http.StatusOK, "DeleteResult")
-	for i, target := range request.Objects {
-		failure, element := object.ToError(results[i]), "Deleted"
-		if failure != nil {
-			element = "Error"
-		} else if request.Quiet {
-			continue
-		}
-		document.Open(element)
-		document.AddText("Key", target.Key)
-		if target.VersionID != "" {
-			document.AddText("VersionId", target.VersionID)
-		}
-		if failure != nil {
-			addErrorFields(document, failure)
-		}
-		document.Close(element)
-		if !c.flushDocument() {
-			return
-		}
-	}
-	c.endDocument("DeleteResult")
 }

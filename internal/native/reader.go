@@ -1,0 +1,53 @@
+package native
+
+import (
+	"context"
+	"encoding/binary"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// Reader tells the owner of a path for which S3 client an endpoint makes a lookup. Package readguard defines the values.
+type Reader struct {
+	ClientHash uint64
+	// EndpointID is 0 in the lookup of a native client.
+	EndpointID uint32
+	Kind       uint8
+	// IsNew means that the endpoint has no record of the client and the path.
+	IsNew bool
+	// Range is the client's, which the lookup does not always have.
+	Range object.Range
+}
+
+// ReaderContextKey is the key of a *Reader in the context of a router's Head or Get.
+type ReaderContextKey struct{}
+
+// GetReader returns the Reader of ctx, or the zero value.
+func GetReader(ctx context.Context) Reader {
+	if reader, ok := ctx.Value(ReaderContextKey{}).(*Reader); ok {
+		return *reader
+	}
+	return Reader{}
+}
+
+const flagIsNew flags = 1
+
+// appendReader appends nothing for the zero value. It ends the payload of a lookup.
+func appendReader(buffer []byte, reader *Reader) []byte {
+	if reader.EndpointID == 0 {
+		return buffer
+	}
+	bits := setIf(reader.IsNew, flagIsNew) | getRangeFlags(&reader.Range)
+	buffer = binary.LittleEndian.AppendUint32(appendInt(buffer, int64(reader.ClientHash)), reader.EndpointID)
+	return appendRange(append(buffer, reader.Kind, byte(bits)), &reader.Range)
+}
+
+func (d *decoder) readReader(reader *Reader) {
+	if len(d.data) == 0 {
+		return
+	}
+	reader.ClientHash, reader.EndpointID = uint64(d.readInt()), binary.LittleEndian.Uint32(d.readBytes(4))
+	reader.Kind = d.readBytes(1)[0]
+	bits := d.readFlags()
+	reader.IsNew, reader.Range = bits.has(flagIsNew), d.readRange(bits)
+}

@@ -1,0 +1,124 @@
+package readguard
+
+import (
+	"context"
+	"errors"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// mutationKind is what a client does with a path that it may have read. The values are part of the native protocol.
+type mutationKind uint8
+
+const (
+	deletion mutationKind = iota
+	// replacingCopy is a whole copy of the path that sets the attributes.
+	replacingCopy
+	partCopy
+	// conditionalPartCopy has a condition on the path's ETag.
+	conditionalPartCopy
+	finishedCopy
+	finishedWrite
+)
+
+// storeVersion is the result of Cluster.HeadInStore, if IsKnown is true.
+type storeVersion struct {
+	Info    object.Info
+	IsKnown bool
+}
+
+func (g *Guard) fetchVersion(ctx context.Context, path object.Path, current *storeVersion) (err error) {
+	if !current.IsKnown {
+		current.Info, err = g.cluster.HeadInStore(ctx, path)
+		current.IsKnown = err == nil
+	}
+	return err
+}
+
+// admitMutation returns ErrObjectChanged if the record at the endpoint or at the owner is of an outdated version.
+// The store's version is known if either had to be compared with it.
+func (g *Guard) admitMutation(ctx context.Context, request *Request, kind mutationKind) (storeVersion, error) {
+	shown := g.table.get(request)
+	current, err := g.askOwner(ctx, request, &shown, kind)
+	// A delete is refused once, and not once for each record.
+	if err != nil {
+		if kind == deletion && errors.Is(err, ErrObjectChanged) {
+			g.table.remove(request)
+		}
+		return current, err
+	}
+	err = g.applyMutation(ctx, request, &shown, kind, &current)
+	if kind == deletion && errors.Is(err, ErrObjectChanged) {
+		_, _ = g.askOwner(ctx, request, &shown, finishedWrite) // A failure can only cause another refusal.
+	}
+	return current, err
+}
+
+// finishMutation applies finishedCopy or finishedWrite, which cannot fail, to both records.
+func (g *Guard) finishMutation(ctx context.Context, request *Request, kind mutationKind) {
+	shown := g.table.get(request)
+	// Few writes follow a read, and the owner's log of replaced versions covers most of those.
+	if shown.shownAt != 0 || kind == finishedCopy {
+		_, _ = g.askOwner(ctx, request, &shown, kind) // A failure can only cause a needless refusal.
+		_ = g.applyMutation(ctx, request, &shown, kind, nil)
+	}
+}
+
+// FinishWrite ends the client's read of the path, because the client has replaced or deleted the store's version.
+func (g *Guard) FinishWrite(ctx context.Context, request *Request) {
+	if g != nil {
+		g.finishMutation(ctx, request, finishedWrite)
+	}
+}
+
+// applyMutation checks a mutation against shown, and updates the record in g's table.
+func (g *Guard) applyMutation(ctx context.Context, request *Request, shown *record, kind mutationKind, current *storeVersion) error {
+	switch {
+	case kind == finishedWrite:
+		g.table.remove(request)
+		return nil
+	case kind == finishedCopy:
+		g.table.update(request, func(r record) record {
+			r.isCopied = true
+			return r
+		})
+		return nil
+	case shown.shownAt == 0, kind == deletion && shown.isCopied, kind == replacingCopy && !shown.hasSize:
+		return nil
+	case kind == deletion && shown.resemblesCopy && shown.hasSize && toTimestamp(request.Now) < shown.refusedAt+timestamp(retention):
+		return ErrObjectChanged
+	}
+	if err := g.fetchVersion(ctx, request.Path, current); err != nil {
+		return err
+	}
+	err := g.checkCurrent(ctx, request, shown, kind, &current.Info)
+	if kind == deletion && errors.Is(err, ErrObjectChanged) {
+		g.noteRefusedDelete(request, &current.Info)
+	} else if kind != deletion && err == nil {
+		g.table.update(request, func(r record) record {
+			r.resemblesCopy = false // The client copies the file again.
+			return r
+		})
+	}
+	return err
+}
+
+// checkCurrent returns ErrObjectChanged if current, the store's version, can have replaced shown before that was shown.
+func (g *Guard) checkCurrent(ctx context.Context, request *Request, shown *record, kind mutationKind, current *object.Info) error {
+	versionHash := object.HashVersion(request.Path, current.ETag)
+	hasSameBytes, hasSameAttributes := versionHash == shown.versionHash, hashAttributes(current.Attributes) == shown.attributesHash
+	switch {
+	case hasSameAttributes && (hasSameBytes || kind == replacingCopy),
+		!hasSameBytes && kind == conditionalPartCopy, // The store evaluates the ETag, but that does not cover the attributes.
+		!current.Exists(), !mayFollowWrite(shown.shownAt, &current.Fingerprint):
+		return nil
+	}
+	// The client's next attempt must find current. The sync also updates an outdated ring.
+	if err := g.cluster.Sync(ctx, request.Path); err != nil {
+		return err
+	}
+	if g.wasReplacedThroughCache(ctx, request, shown, versionHash) {
+		return nil
+	}
+	return ErrObjectChanged
+}

@@ -1,0 +1,178 @@
+package readguard
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+const mutationCall = "guard-mutation"
+
+// Reads is the part of a worker that answers lookups.
+type Reads interface {
+	native.ReadService
+	native.CachedService
+}
+
+// Owner wraps a worker's Reads, and keeps a second record of what S3 clients were shown of the worker's paths.
+//
+// It refuses a request only for a response that the request's endpoint cannot know of: one of another endpoint, or one
+// whose record the endpoint has lost. An endpoint judges its own responses better, because it knows the connections, and
+// which bodies were delivered.
+type Owner struct {
+	Reads
+	guard *Guard
+}
+
+// NewOwner returns an Owner whose records take memoryLimit bytes.
+func NewOwner(cluster Cluster, reads Reads, memoryLimit int64) *Owner {
+	return &Owner{Reads: reads, guard: New(cluster, nil, memoryLimit)}
+}
+
+// newOwnerRequest returns the Request of reader, as if all of its requests used one old connection.
+func newOwnerRequest(path object.Path, reader *native.Reader, receivedAt, now time.Time) Request {
+	return Request{
+		ClientHash: reader.ClientHash, Path: path, ConnectedAt: time.Unix(0, 1), ReceivedAt: receivedAt, Now: now,
+		endpointID: reader.EndpointID, isNew: reader.IsNew,
+	}
+}
+
+func newOwnerResponse(reader *native.Reader, info *object.Info) Response {
+	response := Response{Kind: Kind(reader.Kind), Version: info.Fingerprint, Attributes: info.Attributes, Range: reader.Range}
+	if response.Kind != Head {
+		_, response.Length, _ = reader.Range.Resolve(info.Size) // A range past the end has no body.
+	}
+	return response
+}
+
+// tryAdmit neither blocks nor allocates. If it returns false, admit decides.
+func (o *Owner) tryAdmit(lookup *native.StatRequest, info *object.Info) bool {
+	if lookup.Reader.EndpointID == 0 || !info.Exists() {
+		return true
+	}
+	now := time.Now()
+	request, response := newOwnerRequest(lookup.Path, &lookup.Reader, now, now), newOwnerResponse(&lookup.Reader, info)
+	_, isAdmitted := o.guard.tryAdmit(&request, &response, object.HashVersion(lookup.Path, info.ETag), unknownWrite)
+	return isAdmitted
+}
+
+func (o *Owner) admit(ctx context.Context, lookup *native.StatRequest, info *object.Info, receivedAt time.Time) error {
+	request, response := newOwnerRequest(lookup.Path, &lookup.Reader, receivedAt, time.Now()), newOwnerResponse(&lookup.Reader, info)
+	shown, isAdmitted := o.guard.admit(ctx, &request, &response)
+	if isAdmitted || !mayFollowWrite(shown.getForeignShownAt(&request), &info.Fingerprint) {
+		return nil
+	}
+	return ErrObjectChanged
+}
+
+// TryStat implements native.CachedService.
+func (o *Owner) TryStat(request native.StatRequest, now clock.Time) (object.Info, bool) {
+	info, ok := o.Reads.TryStat(request, now)
+	return info, ok && o.tryAdmit(&request, &info)
+}
+
+// TryRead implements native.CachedService.
+func (o *Owner) TryRead(request native.ReadRequest, now clock.Time) (native.ReadResult, bool) {
+	result, ok := o.Reads.TryRead(request, now)
+	if ok && !o.tryAdmit(&request.StatRequest, &result.Info) {
+		result.Data.Release()
+		return native.ReadResult{}, false
+	}
+	return result, ok
+}
+
+// Stat implements native.ReadService.
+func (o *Owner) Stat(ctx context.Context, request native.StatRequest) (object.Info, error) {
+	receivedAt := time.Now()
+	info, err := o.Reads.Stat(ctx, request)
+	if err == nil && request.Reader.EndpointID != 0 {
+		err = o.admit(ctx, &request, &info, receivedAt)
+	}
+	return info, err
+}
+
+// Read implements native.ReadService.
+func (o *Owner) Read(ctx context.Context, request native.ReadRequest) (native.ReadResult, error) {
+	receivedAt := time.Now()
+	result, err := o.Reads.Read(ctx, request)
+	if err == nil && request.Reader.EndpointID != 0 {
+		if err := o.admit(ctx, &request.StatRequest, &result.Info, receivedAt); err != nil {
+			result.Data.Release()
+			return native.ReadResult{}, err
+		}
+	}
+	return result, err
+}
+
+type mutationQuery struct {
+	Path   object.Path
+	Reader native.Reader
+	Kind   mutationKind
+}
+
+// Register adds the calls of o to server.
+func (o *Owner) Register(server *native.Server) {
+	native.RegisterMethod(server, mutationCall, auth.Read, func(ctx context.Context, caller *auth.Key, query mutationQuery) (storeVersion, error) {
+		access := auth.Read
+		if query.Kind == deletion || query.Kind == finishedWrite {
+			access = auth.Write
+		}
+		if err := native.AuthorizeObject(caller, access, query.Path); err != nil {
+			return storeVersion{}, err
+		}
+		return o.answerQuery(ctx, &query)
+	})
+}
+
+func (o *Owner) answerQuery(ctx context.Context, query *mutationQuery) (current storeVersion, err error) {
+	now := time.Now()
+	request := newOwnerRequest(query.Path, &query.Reader, now, now)
+	shown := o.guard.table.get(&request)
+	shown.shownAt = shown.getForeignShownAt(&request)
+	err = o.guard.applyMutation(ctx, &request, &shown, query.Kind, &current)
+	return current, err
+}
+
+// askOwner applies a mutation to the record at the owner of the path. shown is the endpoint's record.
+func (g *Guard) askOwner(ctx context.Context, request *Request, shown *record, kind mutationKind) (current storeVersion, err error) {
+	query := mutationQuery{request.Path, g.newReader(request, shown), kind}
+	err = g.cluster.CallOwner(ctx, request.Path, func(remote *native.Remote) (err error) {
+		if remote == nil {
+			current, err = g.localOwner.answerQuery(ctx, &query)
+		} else {
+			current, err = native.CallMethod[storeVersion](ctx, remote, mutationCall, query)
+		}
+		return err
+	})
+	if errors.Is(err, object.ErrNotImplemented) { // During an upgrade, the owner can be of a release without records.
+		return storeVersion{}, nil
+	}
+	return current, err
+}
+
+func (g *Guard) newReader(request *Request, shown *record) native.Reader {
+	return native.Reader{ClientHash: request.ClientHash, EndpointID: g.endpointID, IsNew: shown.shownAt == 0}
+}
+
+// NewReader returns what the owner of the path needs to know with the lookup of a HEAD or a GET.
+func (g *Guard) NewReader(request *Request, kind Kind, selected object.Range) native.Reader {
+	if g == nil {
+		return native.Reader{}
+	}
+	reader := g.newReader(request, new(g.table.get(request)))
+	reader.Kind, reader.Range = uint8(kind), selected
+	return reader
+}
+
+// NoteOwnerRefusal follows a lookup that failed with ErrObjectChanged. The owner then decides when the client has
+// started over, because the endpoint has seen only some of its requests.
+func (g *Guard) NoteOwnerRefusal(request *Request) {
+	if g != nil {
+		g.table.remove(request)
+	}
+}

@@ -1,0 +1,115 @@
+package s3server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/s3/readguard"
+	"github.com/loxbridge/ringcache/internal/s3/s3api"
+)
+
+const deleteConcurrency = 32
+
+func (c *call) deleteObject(path object.Path) error {
+	runDelete, err := c.admitDelete(path, c.request.ParseWriteConditions())
+	if err != nil {
+		return err
+	}
+	return c.sendOutcome(http.StatusNoContent, runDelete(c.ctx))
+}
+
+// deleteObjects fails as a whole if the guard refuses a key, because s3fs and s3cmd ignore the errors of single keys.
+func (c *call) deleteObjects(bucketRoot object.Path) error {
+	return c.withDocument(func(body *s3api.Body) error {
+		request, err := s3api.ParseDeleteRequest(body)
+		if err != nil {
+			return err
+		}
+		deletes, results := make([]func(context.Context) error, len(request.Objects)), make([]error, len(request.Objects))
+		if err := runForEachKey(results, func(i int) (err error) {
+			deletes[i], err = c.admitTarget(bucketRoot+object.Path(request.Objects[i].Key), request.Objects[i])
+			return err
+		}); err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(results, func(err error) bool { return errors.Is(err, readguard.ErrObjectChanged) }); i >= 0 {
+			return readguard.ErrObjectChanged.Withf("no key was deleted, because of %q: %s",
+				request.Objects[i].Key, readguard.ErrObjectChanged.Message)
+		}
+		if err := runForEachKey(results, func(i int) error {
+			if err := c.ctx.Err(); err != nil {
+				return err
+			}
+			return deletes[i](c.ctx)
+		}); err != nil {
+			return err
+		}
+		c.sendDeleteResult(&request, results)
+		return nil
+	})
+}
+
+// runForEachKey replaces each nil in results with the result of step. It returns an error that fails the whole request.
+func runForEachKey(results []error, step func(index int) error) error {
+	var group errgroup.Group
+	group.SetLimit(deleteConcurrency)
+	for i := range results {
+		if results[i] != nil {
+			continue
+		}
+		group.Go(func() error {
+			results[i] = step(i)
+			if errors.Is(results[i], object.ErrNoSuchBucket) || errors.Is(results[i], ErrDropConnection) {
+				return results[i]
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (c *call) admitTarget(path object.Path, target s3api.DeleteTarget) (func(context.Context) error, error) {
+	conditions := object.WriteConditions{IfMatch: strings.TrimSpace(target.ETag)}
+	err := cmp.Or(path.Validate(), c.checkAccess(auth.Write, path),
+		s3api.CheckVersionID(cmp.Or(target.VersionID, "null")), object.ValidateETagLists(conditions.IfMatch))
+	if err != nil {
+		return nil, err
+	}
+	if target.LastModifiedTime != "" || target.Size != "" {
+		return nil, object.ErrNotImplemented.Withf("the conditions LastModifiedTime and Size are not implemented")
+	}
+	return c.admitDelete(path, conditions)
+}
+
+func (c *call) sendDeleteResult(request *s3api.DeleteRequest, results []error) {
+	document := c.startDocument(http.StatusOK, "DeleteResult")
+	for i, target := range request.Objects {
+		failure, element := object.ToError(results[i]), "Deleted"
+		if failure != nil {
+			element = "Error"
+		} else if request.Quiet {
+			continue
+		}
+		document.Open(element)
+		document.AddText("Key", target.Key)
+		if target.VersionID != "" {
+			document.AddText("VersionId", target.VersionID)
+		}
+		if failure != nil {
+			addErrorFields(document, failure)
+		}
+		document.Close(element)
+		if !c.flushDocument() {
+			return
+		}
+	}
+	c.endDocument("DeleteResult")
+}
