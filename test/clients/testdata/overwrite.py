@@ -65,10 +65,10 @@ for key in new_row_counts:
     write_directly(key, 1, 2_250_000)
 time.sleep(3)  # The attributes of a younger object are not final.
 for key, row_count in new_row_counts.items():
-    for cached_range in ["bytes=0-6000000", "bytes=-500000"]:
-        cache.get_object(Bucket=bucket, Key=key, Range=cached_range)["Body"].read()
     for delimiter in ["", "/"]:
         cache.list_objects_v2(Bucket=bucket, Prefix=get_directory(key), Delimiter=delimiter)
+    for cached_range in ["bytes=0-6000000", "bytes=-500000"]:
+        cache.get_object(Bucket=bucket, Key=key, Range=cached_range)["Body"].read()
     expected = write_directly(key, 2, row_count)
     try:
         actual = read_table(key)
