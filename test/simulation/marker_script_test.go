@@ -170,3 +170,43 @@ func TestScriptEachVersionOfMarkerPublishesItsDirectory(t *testing.T) {
 		s.stat(data)
 	}
 }
+
+// An empty marker that is written twice within one second has one fingerprint.
+func TestScriptMarkerWithEqualFingerprintPublishesAgain(t *testing.T) {
+	for _, markerCount := range []int{1, 70} {
+		for _, isListed := range []bool{false, true} {
+			s := newMarkerScript(t, 1000)
+			data := s.addObjects("d/sub/a", 1)[0]
+			s.wait(time.Second - s.now%time.Second)
+			s.addMarkers(markerCount)
+			markers := s.store.getKeysUnder("d/m")
+			showMarker := func() { s.stat(markers[0]) }
+			if isListed {
+				showMarker = func() { s.list(newQuery("d/", "/")) }
+			}
+			showMarker()
+			s.stat(data)
+			s.putDirectly(data)
+			s.wait(time.Millisecond)
+			for _, marker := range markers {
+				first := marker.getLatest()
+				if s.writeObject(marker, first.ETag); marker.getLatest() != first {
+					t.Fatal("the second write of the marker has another fingerprint")
+				}
+			}
+			showMarker()
+			s.stat(data)
+		}
+	}
+}
+
+func TestScriptMarkerIsCachedOnceItsFingerprintCannotRecur(t *testing.T) {
+	s := newMarkerScript(t, 1000)
+	s.addMarkers(1)
+	marker := s.store.getKeysUnder("d/m")[0]
+	s.wait(7 * time.Second)
+	s.stat(marker, marker, marker, marker) // The sync conflicts with the first response.
+	if headCount, syncCount := s.traffic.storeRequests[storeHead], s.branchCounts["marker_synced"]; headCount != 2 || syncCount != 1 {
+		t.Errorf("four stats took %d HEADs and %d syncs, expected 2 and 1", headCount, syncCount)
+	}
+}

@@ -126,7 +126,7 @@ func (m *mutation) finish(err error) {
 			index = oldest + offset
 		}
 		v := &m.k.versions[index]
-		s.recordMarker(m.k, v.Fingerprint)
+		s.recordMarker(m.k, v.Fingerprint, v.writtenAt+1)
 		s.requireVersion(m.k, v)
 		if m.content.IsZero() {
 			v.syncedAt = min(v.syncedAt, s.now)

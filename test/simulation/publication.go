@@ -54,7 +54,7 @@ func (s *simulation) canShowAbsent(k *keyHistory, arrivedAt time.Duration) bool 
 // checkLookupOrder checks P6 for the reply to a stat or read.
 func (s *simulation) checkLookupOrder(k *keyHistory, shown object.Fingerprint, arrivedAt time.Duration) {
 	if shown.Exists() {
-		s.recordMarker(k, shown)
+		s.recordMarker(k, shown, arrivedAt)
 		return
 	}
 	if !s.canShowAbsent(k, arrivedAt) {
@@ -103,8 +103,8 @@ type publication struct {
 }
 
 // recordMarker requires the earlier writes in the directory, if k is a commit marker that is shown or acknowledged. Of
-// the writes with an equal fingerprint it assumes the first.
-func (s *simulation) recordMarker(k *keyHistory, shown object.Fingerprint) (published publication, ok bool) {
+// the writes with an equal fingerprint it assumes the last before arrivedAt, or else the first.
+func (s *simulation) recordMarker(k *keyHistory, shown object.Fingerprint, arrivedAt time.Duration) (published publication, ok bool) {
 	directory, isMarker := s.config.node.Markers.MatchKey(k.key)
 	if !isMarker || !shown.Exists() || s.store.hasClockStepped() {
 		return published, false
@@ -114,6 +114,11 @@ func (s *simulation) recordMarker(k *keyHistory, shown object.Fingerprint) (publ
 		return published, false // checkShown reports it
 	}
 	writtenAt := k.versions[index].writtenAt
+	for _, v := range k.versions[index:] {
+		if v.Fingerprint == shown && v.writtenAt < arrivedAt {
+			writtenAt = v.writtenAt
+		}
+	}
 	for _, other := range s.store.getKeysUnder(directory) {
 		v := &other.versions[other.findOldest(writtenAt, getWrittenAt)]
 		if s.now < v.requiredAt && other != k {
@@ -140,7 +145,7 @@ func (s *simulation) recordPageOrder(request object.ListRequest, entries []objec
 	}
 	for _, entry := range entries {
 		if keys := s.store.searchKeys(entry.Key); len(keys) > 0 && keys[0].key == entry.Key {
-			published, ok := s.recordMarker(keys[0], entry.Fingerprint)
+			published, ok := s.recordMarker(keys[0], entry.Fingerprint, arrivedAt)
 			if ok {
 				order.publications = append(order.publications, published)
 			}

@@ -52,7 +52,8 @@
 //   - R13 First lookup. A client is told from the cache that a path is absent only if one was told so within two
 //     stalenesses. A directory's first listing asks the store unless a view has all of it, with only old files.
 //   - R14 Commit marker. A recent marker is dirty in every view. Its owner syncs the marker's directory before it shows
-//     or acknowledges a new version. The worker that has listed a marker may sync in the owner's place, for the requests
+//     or acknowledges a new version, or one whose fingerprint a further write can still get.
+//     The worker that has listed a marker may sync in the owner's place, for the requests
 //     that the response answers. A page is read again if it has a new marker, unless that came with its first slice from
 //     one store page. The last pass keeps the markers of the one before, and ends where that did.
 //

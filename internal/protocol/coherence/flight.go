@@ -108,7 +108,7 @@ func (e *Engine) handleResponse(f *flight, result *scheduler.ObserveResult) {
 	directory, isMarker := e.config.Markers.MatchPath(f.path)
 	synced, _ := e.syncedMarkers.get(f.path, now)
 	if !isMarker || synced == result.Version || !result.Version.IsModifiedWithin(e.getMarkerAge(result.StartedAt), result.Date) {
-		e.runFlightRound(f, result)
+		e.runFlightRound(f, result, true)
 		return
 	}
 	e.network.CountEvent("marker_synced")
@@ -117,12 +117,11 @@ func (e *Engine) handleResponse(f *flight, result *scheduler.ObserveResult) {
 			e.failFlight(f, err)
 			return
 		}
-		e.syncedMarkers.set(f.path, result.Version, e.network.Now())
-		e.runFlightRound(f, result)
+		e.runFlightRound(f, result, e.recordSyncedMarker(f.path, result.Version, result.Date))
 	})
 }
 
-func (e *Engine) runFlightRound(f *flight, result *scheduler.ObserveResult) {
+func (e *Engine) runFlightRound(f *flight, result *scheduler.ObserveResult, mayCache bool) {
 	shown := version{result.Version, result.StorageClass}
 	r := &round{names: span.Set{span.OfPath(f.path)}, isOwnPath: true, startedAt: result.StartedAt}
 	r.response = newPathSnapshot(f.path, shown)
@@ -132,7 +131,7 @@ func (e *Engine) runFlightRound(f *flight, result *scheduler.ObserveResult) {
 			e.failFlight(f, err)
 			return
 		}
-		if len(r.conflicts) == 0 { // R4
+		if mayCache && len(r.conflicts) == 0 { // R4
 			e.entries.cache(f.path, shown, result.StartedAt.Add(e.timing.Staleness))
 		}
 		e.finishFlight(f, result.StartedAt, shown, result.Payload)

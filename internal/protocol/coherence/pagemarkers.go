@@ -182,7 +182,7 @@ func (e *Engine) syncListedMarkers(u *update, done func(error)) {
 		e.SyncPrefix(directory, func(err error) {
 			for index := 0; err == nil && index < len(unsynced[directory]); index++ {
 				path := unsynced[directory][index]
-				e.syncedMarkers.set(path, u.snapshot.findVersion(path).Fingerprint, e.network.Now())
+				e.recordSyncedMarker(path, u.snapshot.findVersion(path).Fingerprint, u.snapshot.date)
 			}
 			finish(err)
 		})

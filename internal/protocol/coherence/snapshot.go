@@ -24,6 +24,8 @@ type snapshot struct {
 	// youngIndexes is the entries under youngFileAge, and recentMarkers is the commit markers that P3 does not cover yet.
 	youngIndexes  []int32
 	recentMarkers span.Set
+	// date is the latest Date of the store's pages, or 0.
+	date int64
 }
 
 // newSnapshot joins the pages of section. A marker is recent if it is at most markerAge older than its page.
@@ -36,7 +38,7 @@ func newSnapshot(section object.Section, pages []object.ListPage, markers *objec
 	previous, prefix := section.Start, section.Prefix.Key()
 	var decoded object.Entry
 	for _, page := range pages {
-		s.entries = append(s.entries, page.Entries...)
+		s.entries, s.date = append(s.entries, page.Entries...), max(s.date, page.Date)
 		for rest, ok := page.Entries.DecodeFirst(&decoded); ok; rest, ok = rest.DecodeFirst(&decoded) {
 			if decoded.Key <= previous || !strings.HasPrefix(decoded.Key, prefix) {
 				return nil, object.ErrInternal.Withf("the store listed %q after %q under the prefix %q, expected byte order", decoded.Key, previous, prefix)
