@@ -128,6 +128,9 @@ func RunSeed(seed uint64, trace io.Writer) (result Result) {
 
 func (s *simulation) runFaults() {
 	s.createKeys()
+	if s.config.refusesReads {
+		s.store.refuseRead = s.refuseSomeReads
+	}
 	for _, w := range s.workers {
 		w.hasLowMemoryLimit = s.config.hasMemoryPressure && s.drawChance(0.6)
 		s.schedule(nil, s.drawScaledDuration(time.Second), func() { s.startProcess(w) })

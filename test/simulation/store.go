@@ -30,6 +30,10 @@ const (
 
 // store is a strongly consistent object store that remembers every version, and holds the ring document.
 type store struct {
+	// refuseRead, unless it is nil, returns the error of a HEAD, GET or LIST.
+	refuseRead func(path object.Path, isGet bool) error
+	// limitPage, unless it is nil, returns the most entries of a page.
+	limitPage func() int
 	// keys are all that the run can write, in byte order.
 	keys         []*keyHistory
 	contentCount uint64
@@ -55,6 +59,14 @@ func (s *store) searchKeys(key string) []*keyHistory {
 func (s *store) getKeysUnder(prefix string) []*keyHistory {
 	keys := s.searchKeys(prefix)
 	return keys[:sort.Search(len(keys), func(i int) bool { return !strings.HasPrefix(keys[i].key, prefix) })]
+}
+
+// refuseSomeReads denies every read of a quarter of the paths, and the GETs of another quarter, until the faults end.
+func (s *simulation) refuseSomeReads(path object.Path, isGet bool) error {
+	if remainder := path.Hash() % 4; s.now < s.faultsEndAt && (remainder == 0 || remainder == 1 && isGet) {
+		return object.ErrAccessDenied
+	}
+	return nil
 }
 
 func (s *store) newETag() object.ETag {
@@ -114,6 +126,9 @@ func (s *simulation) listObjects(request object.ListRequest) (page object.ListPa
 	}
 	if s.drawChance(s.config.shortPageChance) {
 		limit = s.random.IntN(limit + 1)
+	}
+	if s.store.limitPage != nil {
+		limit = min(limit, s.store.limitPage())
 	}
 	keys := s.store.getKeysUnder(prefix)
 	for _, k := range keys[sort.Search(len(keys), func(i int) bool { return keys[i].key > after }):] {

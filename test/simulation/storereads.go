@@ -53,12 +53,22 @@ type storeRead struct {
 	deadline       time.Duration
 	startedAt      clock.Time
 	throttledCount int
+	isRefused      bool
 }
 
-func (p *process) readStore(operation storeOperation, demand storescheduler.Demand, path object.Path, apply func() error,
-	done func(startedAt clock.Time, err error),
+func (p *process) readStore(operation storeOperation, demand storescheduler.Demand, path object.Path, isGet bool,
+	apply func() error, done func(startedAt clock.Time, err error),
 ) storescheduler.Handle {
-	r := &storeRead{p: p, operation: operation, apply: apply, done: done, deadline: p.s.now + storeTimeout}
+	r := &storeRead{p: p, operation: operation, done: done, deadline: p.s.now + storeTimeout}
+	r.apply = func() error {
+		if refuseRead := p.s.store.refuseRead; refuseRead != nil {
+			if err := refuseRead(path, isGet); err != nil {
+				r.isRefused = true
+				return err
+			}
+		}
+		return apply()
+	}
 	r.request = storescheduler.Request{Path: path, Kind: storescheduler.KindHead, Demand: demand, OnAdmit: r.send}
 	if operation == storeList {
 		r.request.Kind = storescheduler.KindList
@@ -106,7 +116,7 @@ func (r *storeRead) handleResult(err error) {
 	case s.store.rateLimit != nil && errors.Is(err, object.ErrThrottled) && r.throttledCount < storeclient.MaxThrottledAttempts:
 		limit := storeclient.GetMaxRetryDelay(r.throttledCount - 1)
 		p.AfterFunc(s.drawDuration(limit/2, limit), r.submit)
-	case s.store.rateLimit == nil && err != nil && s.now < r.deadline && s.drawChance(0.8):
+	case s.store.rateLimit == nil && err != nil && !r.isRefused && s.now < r.deadline && s.drawChance(0.8):
 		p.AfterFunc(s.drawScaledDuration(time.Second), r.submit)
 	default:
 		r.done(r.startedAt, err)
@@ -118,7 +128,7 @@ func (p *process) SubmitObserve(path object.Path, hint any, demand storeschedule
 	done func(storescheduler.ObserveResult, error),
 ) storescheduler.Handle {
 	var result storescheduler.ObserveResult
-	return p.readStore(storeHead, demand, path, func() error {
+	return p.readStore(storeHead, demand, path, hint != nil, func() error {
 		result.Date = p.s.getStoreDate()
 		if keys := p.s.store.searchKeys(path.Key()); len(keys) > 0 && keys[0].path == path {
 			result.Version = keys[0].getLatest()
@@ -143,9 +153,12 @@ func (p *process) SubmitList(request object.ListRequest, demand storescheduler.D
 	done func(storescheduler.ListResult, error),
 ) storescheduler.Handle {
 	var page object.ListPage
-	return p.readStore(storeList, demand, request.Prefix, func() error {
+	return p.readStore(storeList, demand, request.Prefix, false, func() error {
 		if len(request.Prefix.Key()) < p.s.config.minListableLength && p.s.now < p.s.faultsEndAt {
 			return object.ErrAccessDenied
+		}
+		if len(request.StartAfter) > object.MaxKeyLength {
+			p.s.failf("a LIST starts after %d bytes, expected at most %d", len(request.StartAfter), object.MaxKeyLength)
 		}
 		if p.s.config.acceptsOnlyUTF8 && !utf8.ValidString(request.StartAfter) {
 			p.s.failf("a LIST starts after %q, expected UTF-8", request.StartAfter)

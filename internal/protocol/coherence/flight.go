@@ -87,8 +87,18 @@ func (e *Engine) readStore(f *flight) {
 	if !isCovered {
 		e.recordMiss(f)
 	}
+	e.submitObservation(f)
+}
+
+func (e *Engine) submitObservation(f *flight) {
 	f.request = e.host.SubmitObserve(f.path, f.hint, f.demand, func(result scheduler.ObserveResult, err error) {
 		f.request = nil
+		// The hint is one waiter's. A store can refuse its GET, as of an archived object, and answer the HEAD of the others.
+		if isRefusal(err) && f.hint != nil && !f.isEnded {
+			f.hint = nil
+			e.submitObservation(f)
+			return
+		}
 		if err != nil {
 			e.failFlight(f, err)
 			return

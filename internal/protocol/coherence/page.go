@@ -26,6 +26,8 @@ type pageRead struct {
 	// isRepeated means that any cached view may answer, and needsStore that none may (R13).
 	isRepeated, needsStore bool
 	listCount              int
+	// avoidsResolution means that the store has refused the read of a dirty name, so LISTs return the rest of the page.
+	avoidsResolution bool
 	// isPrepared means that the planner has been asked, and isWalk is its answer.
 	isPrepared, isWalk bool
 	// A request waits at most once for the replacement of a departed holder's view.
@@ -103,7 +105,7 @@ func (e *Engine) continuePage(r *pageRead) {
 			e.finishPage(r, err)
 			return
 		}
-		skipsViews := r.needsStore || len(r.refused) > 0 && e.isOverdue(r)
+		skipsViews := r.needsStore || r.avoidsResolution || len(r.refused) > 0 && e.isOverdue(r)
 		if w := e.findSource(&r.pageBuilder, r.refused); w != nil && !skipsViews {
 			e.readSliceAtHolder(r, w, now)
 			return

@@ -126,7 +126,8 @@ type markerSync struct {
 }
 
 // readResponse adds a slice of u, a finished update of v that started during the request, to the page of r. Its recent
-// markers are read at their owners, unless all the clients of u together would then make too many lookups.
+// markers are read at their owners, unless all the clients of u together would then make too many lookups,
+// or the store has refused one.
 func (e *Engine) readResponse(r *pageRead, v *view, u *update) {
 	var response *snapshot
 	if u.requestCount == 1 && r.position == r.start.position {
@@ -137,7 +138,7 @@ func (e *Engine) readResponse(r *pageRead, v *view, u *update) {
 	switch markerCount := len(u.snapshot.recentMarkers.GetOverlapping(span.New(r.position, found.End))); {
 	case markerCount == 0, r.passIndex == lastPassIndex:
 		e.resolveSlice(r, found, response)
-	case markerCount*u.clientCount <= min(policy.MaxDirtyCost, e.config.PageSize):
+	case !r.avoidsResolution && markerCount*u.clientCount <= min(policy.MaxDirtyCost, e.config.PageSize):
 		e.resolveSlice(r, new(v.cutSlice(request, u.snapshot, u.snapshot.recentMarkers)), response)
 	default:
 		e.syncListedMarkers(u, func(err error) {

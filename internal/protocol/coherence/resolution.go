@@ -32,6 +32,12 @@ func (e *Engine) resolveSlice(r *pageRead, found *slice, response *snapshot) {
 	e.network.CountEvent("page_resolved")
 	p := &resolution{pageRead: r, response: response}
 	finish := peer.Join(1+len(found.DirtyPrefixes), func(err error) {
+		if isRefusal(err) && !r.avoidsResolution {
+			e.network.CountEvent("page_resolution_refused")
+			r.avoidsResolution = true
+			e.continuePage(r)
+			return
+		}
 		if err != nil {
 			e.finishPage(r, err)
 			return

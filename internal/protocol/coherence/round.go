@@ -168,6 +168,9 @@ func (e *Engine) sendRevocation(r *round, t target, done func(error)) {
 	})
 }
 
+// isRefusal reports whether err is a 4xx status, with which the store can answer one kind of request and not another.
+func isRefusal(err error) bool { return err != nil && object.ToError(err).Status/100 == 4 }
+
 // isRetryable reports whether a request that failed with err should be routed again.
 func (e *Engine) isRetryable(err error) bool {
 	return errors.Is(err, object.ErrNotOwner) && !e.network.IsStopped()
