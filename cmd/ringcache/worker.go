@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +15,9 @@ import (
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/worker"
 )
+
+// minStalenessBound keeps every interval that derives from the bound above zero.
+const minStalenessBound = time.Millisecond
 
 type workerFlags struct {
 	config                 worker.Config
@@ -81,8 +86,12 @@ func (f *workerFlags) completeConfig(ctx context.Context) (err error) {
 		return fmt.Errorf("--weight is %d, expected 1 to %d", c.Weight, ring.MaxWeight)
 	case f.memoryLimit < minMemoryLimit:
 		return fmt.Errorf("--memory-limit is %s, expected at least %s", f.memoryLimit, config.ByteSize(minMemoryLimit))
-	case c.StalenessBound <= 0:
-		return fmt.Errorf("--staleness-bound is %s, expected a positive duration", c.StalenessBound)
+	case c.StalenessBound < minStalenessBound:
+		return fmt.Errorf("--staleness-bound is %s, expected at least %s", c.StalenessBound, minStalenessBound)
+	case !utf8.ValidString(c.ID):
+		return fmt.Errorf("--id is %q, expected UTF-8", c.ID)
+	case !utf8.ValidString(c.Zone):
+		return fmt.Errorf("--zone is %q, expected UTF-8", c.Zone)
 	case c.AdvertiseHost == "" && isWildcardAddress(c.NativeAddress):
 		return fmt.Errorf("--native-listen %s names no host that peers can dial: set --advertise-host", c.NativeAddress)
 	case f.authorityPath != "" && f.server.certificatePath == "":

@@ -1,0 +1,19 @@
+package main
+
+import (
+	"strings"
+	"testing"
+)
+
+// Timers derive from the staleness bound, and the ID and zone become JSON strings and labels of metrics.
+func TestWorkerRejectsFlagValues(t *testing.T) {
+	for flag, value := range map[string]string{"--staleness-bound": "1ns", "--id": "a\xff", "--zone": "a\xff"} {
+		command := newWorkerCommand()
+		command.SilenceUsage, command.SilenceErrors = true, true
+		// The flag's check precedes that of the invalid control location, so no worker starts.
+		command.SetArgs([]string{"--control=invalid://", "--data-dir", t.TempDir(), flag, value})
+		if err := command.ExecuteContext(t.Context()); err == nil || !strings.HasPrefix(err.Error(), flag+" is ") {
+			t.Errorf("%s %q returned %v, expected an error that names the flag", flag, value, err)
+		}
+	}
+}
