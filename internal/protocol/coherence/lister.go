@@ -2,6 +2,7 @@ package coherence
 
 import (
 	"strings"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -30,6 +31,10 @@ type lister struct {
 	// startedAt is the earliest start of a LIST (R4).
 	startedAt    clock.Time
 	requestCount int
+	// A store returns short and empty pages over deleted versions. hasShortPages means that it has. After shortPageTimeout,
+	// such a page ends the view if its subrange has an entry, which sets isCutShort.
+	shortPageTimeout          time.Duration
+	hasShortPages, isCutShort bool
 }
 
 type subrange struct {
@@ -75,12 +80,16 @@ func (l *lister) requestPage(index int, token string) {
 		if l.startedAt == 0 || result.StartedAt < l.startedAt {
 			l.startedAt = result.StartedAt
 		}
-		switch hasReachedEnd := s.addPage(result.Page); {
+		hasReachedEnd := s.addPage(result.Page)
+		isShort := !hasReachedEnd && result.Page.Count < request.MaxKeys
+		isTimedOut := isShort && result.StartedAt.Sub(l.startedAt) > l.shortPageTimeout
+		l.hasShortPages = l.hasShortPages || isShort
+		switch {
 		case hasReachedEnd:
-		case s.remainingCount > 0 || s.lastKey == "":
+		case s.remainingCount > 0 && !isTimedOut || s.lastKey == "":
 			l.requestPage(index, result.Page.NextToken)
 		default:
-			l.plan.End = strings.Clone(s.lastKey)
+			l.plan.End, l.isCutShort = strings.Clone(s.lastKey), isTimedOut
 			l.cancelFrom(index + 1)
 		}
 		for _, other := range l.subranges {

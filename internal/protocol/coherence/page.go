@@ -21,8 +21,8 @@ type pageRead struct {
 	// isClient is false for the listing that resolves a common prefix.
 	isClient bool
 	// A response answers the request only if its LISTs started after readSince (R4).
-	readSince, deadline clock.Time
-	registration        *registration
+	arrivedAt, readSince, deadline clock.Time
+	registration                   *registration
 	// isRepeated means that any cached view may answer, and needsStore that none may (R13).
 	isRepeated, needsStore bool
 	listCount              int
@@ -55,7 +55,7 @@ func (e *Engine) List(request object.ListRequest, demand scheduler.Demand, done 
 	}
 	r := &pageRead{pageBuilder: b, start: b, demand: demand, isClient: true, isRepeated: !b.hasToken && b.cursor.After != "", readSince: e.network.Now(), deadline: e.network.NewDeadline(), done: done}
 	e.lastPageNumber++
-	r.number = e.lastPageNumber
+	r.number, r.arrivedAt = e.lastPageNumber, r.readSince
 	e.pageReads.Set(r.number, r)
 	if err != nil {
 		e.finishPage(r, err)
@@ -131,8 +131,7 @@ func (e *Engine) continuePage(r *pageRead) {
 // isOverdue reports whether r has taken so long that the next names which a view lacks end its search: one LIST then
 // returns all the rest. Otherwise a page of many small views and gaps would take one LIST's latency after another.
 func (e *Engine) isOverdue(r *pageRead) bool {
-	arrivedAt := r.deadline.Add(-e.network.RequestTimeout)
-	return r.isHedge || e.network.Now().Sub(arrivedAt) > e.timing.MaxWait/10
+	return r.isHedge || e.network.Now().Sub(r.arrivedAt) > e.timing.MaxWait/10
 }
 
 // prepareStoreRead lets the planner open a wider view before the first page of a directory asks the store.
@@ -290,10 +289,15 @@ func (e *Engine) readSliceFromStore(r *pageRead) {
 	if u.clientCount == 0 && r.hasToken {
 		e.planner.RecordProgress(v.Query, v.Start, true)
 	}
+	waitingSince := e.network.Now()
 	r.awaited = v
 	u.addClient(r.demand, func(err error) {
 		r.awaited, r.refused = nil, nil
 		now := e.network.Now()
+		// The store has kept answering. A new request would start at the first of its empty pages again.
+		if err == nil && u.hasShortPages {
+			r.deadline = r.deadline.Add(now.Sub(waitingSince))
+		}
 		if err != nil && !errors.Is(err, errViewReplaced) && r.readSince < u.createdAt { // else the error can be older than r
 			e.finishPage(r, err)
 		}
@@ -310,6 +314,9 @@ func (e *Engine) readSliceFromStore(r *pageRead) {
 		r.needsStore = !r.isRepeated && r.start.position == r.query.Prefix
 		if r.isClient && !r.isWalk && v.Start == "" && v.End == "" && u.clientCount == 1 {
 			e.planner.RecordMiss(r.query.Prefix, ListingMiss)
+		}
+		if u.isCutShort {
+			r.minCount = 1
 		}
 		e.readResponse(r, v, u)
 	})

@@ -100,7 +100,9 @@ func (e *Engine) resolvePrefix(p *resolution, prefix string, done func(error)) {
 	e.network.CountEvent("common_prefix_resolved")
 	path := p.query.GetPath(prefix)
 	b := pageBuilder{query: object.Query{Prefix: path, Delimiter: "/"}, maxKeys: 1, minCount: 1, position: path}
-	r := &pageRead{pageBuilder: b, start: b, demand: p.demand, isRepeated: true, readSince: e.network.Now(), deadline: p.deadline}
+	r := &pageRead{
+		pageBuilder: b, start: b, demand: p.demand, isRepeated: true, arrivedAt: p.arrivedAt, readSince: e.network.Now(), deadline: p.deadline,
+	}
 	r.done = func(page object.ListPage, err error) {
 		if page.Count > 0 {
 			p.resolved = append(p.resolved, object.Entry{Key: prefix})

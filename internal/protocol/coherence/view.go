@@ -119,7 +119,9 @@ func (e *Engine) openView(request *OpenRequest, demand scheduler.Demand) *view {
 
 func (e *Engine) newUpdate(v *view, plan Plan, demand scheduler.Demand) *update {
 	v.update = &update{
-		lister:    lister{host: e.host, pageSize: e.config.PageSize, plan: plan, demand: demand},
+		lister: lister{
+			host: e.host, pageSize: e.config.PageSize, plan: plan, demand: demand, shortPageTimeout: e.network.RequestTimeout / 4,
+		},
 		createdAt: e.network.Now(), isAnswerable: true,
 	}
 	return v.update
