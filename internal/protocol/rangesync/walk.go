@@ -84,8 +84,16 @@ func getParent(directory object.Path) object.Query {
 	return object.Query{Prefix: directory[:strings.LastIndexByte(string(directory[:len(directory)-1]), '/')+1], Delimiter: "/"}
 }
 
-// getKeyBeforeDirectory returns a start-after key just before the directory key.
-func getKeyBeforeDirectory(key string) string { return strings.TrimSuffix(key, "/") + ".\U0010ffff" }
+// getKeyBeforeDirectory returns a start-after key just before the directory key. It becomes the bound of a view, and so
+// part of a continuation token, which holds only keys of up to object.MaxKeyLength bytes.
+func getKeyBeforeDirectory(key string) string {
+	const lastRune = "\U0010ffff"
+	before := strings.TrimSuffix(key, "/") + "."
+	if len(before)+len(lastRune) > object.MaxKeyLength {
+		return before
+	}
+	return before + lastRune
+}
 
 // PrepareListing implements coherence.Planner. A worker whose listings are not parts of walks rarely asks.
 func (s *Syncer) PrepareListing(directory object.Path, done func(isWalk bool)) {
@@ -209,7 +217,9 @@ func (w *walk) getSplitPoints(subdirectories []string, entryLimit int) (points [
 	for index, key := range subdirectories {
 		visit(getKeyBeforeDirectory(key), index*w.shape.EntryCount)
 		for _, inner := range w.shape.SplitPoints {
-			visit(key+inner.Key, index*w.shape.EntryCount+inner.Offset)
+			if len(key)+len(inner.Key) <= object.MaxKeyLength {
+				visit(key+inner.Key, index*w.shape.EntryCount+inner.Offset)
+			}
 		}
 	}
 	visit("", len(subdirectories)*w.shape.EntryCount)
