@@ -143,3 +143,43 @@ func TestScriptLargestPageIsForwarded(t *testing.T) {
 	s.list(query)
 	s.expectBranch("page_forwarded")
 }
+
+// The bounds and split keys of a walk's views derive from the keys of directories, and become tokens and start-after keys.
+func TestScriptWalkOfDirectoriesWithLongestKeys(t *testing.T) {
+	s := newPagedScript(t, 10)
+	var directories []string
+	for index := range 120 {
+		directory := fmt.Sprintf("d/%03d%s/", index, strings.Repeat("x", object.MaxKeyLength-7))
+		directories = append(directories, directory)
+		s.addKeys(directory+"a", directory+"b")
+	}
+	s.putDirectly(s.store.getKeysUnder("d/")...)
+	s.list(newQuery("d/", "/"))
+	for _, directory := range directories[:40] {
+		s.list(newQuery(directory, "/"))
+	}
+	s.expectBranch("section_read_ahead")
+	s.list(newQuery("d/", ""))
+}
+
+func TestScriptDirectoriesStayWithinMemoryLimit(t *testing.T) {
+	const memoryLimit, lookupCount, depth, segmentLength = 2 << 20, 1500, 14, 64
+	c := newProductionConfig(3)
+	c.node.MemoryLimit, c.node.StorePageSize = memoryLimit, 100
+	s := startScript(t, 1, c)
+	// A directory's path has half the key's length on average.
+	const maxDirectoryCount = memoryLimit * 5 / 4 / (depth * segmentLength / 2)
+	var calls []*call
+	for index := range lookupCount {
+		k := s.addKey(fmt.Sprintf("d/%05d%s", index, strings.Repeat("/"+strings.Repeat("p", segmentLength), depth)))
+		calls = append(calls, s.start(s.newStat(k, false)))
+		s.wait(2 * time.Millisecond)
+		for _, w := range s.workers {
+			if stats := w.process.node.Coherence.GetStats(); stats.DirectoryCount > maxDirectoryCount || stats.EntryBytes > memoryLimit*5/4 {
+				t.Fatalf("after %d lookups, %s has %+v, expected at most %d directories and 1.25 times %d bytes",
+					index, w.id, stats, maxDirectoryCount, memoryLimit)
+			}
+		}
+	}
+	s.finish(calls...)
+}

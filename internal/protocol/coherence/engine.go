@@ -69,6 +69,8 @@ type Engine struct {
 	// removedAt is when an epoch last removed a member, or 0.
 	removedAt clock.Time
 	floors    floorLog
+	// directoryBytes is the memory of the registrations, and of the home's records until they leave its queue.
+	directoryBytes int64
 
 	// As an owner.
 	entries       entryTable

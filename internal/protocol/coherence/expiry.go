@@ -42,15 +42,20 @@ func (q *expiryQueue[Value]) pop() Value {
 	return value
 }
 
+// expireOldest offers the oldest value of a queue that is not empty to expire, whether or not it is due.
+func (q *expiryQueue[Value]) expireOldest() {
+	if value := q.pop(); !q.expire(value) {
+		q.push(value)
+	}
+}
+
 func (q *expiryQueue[Value]) expireDue() {
 	if q.network.IsStopped() {
 		return
 	}
 	now := q.network.Now()
 	for count := 0; count < policy.BatchSize && len(q.items) > 0 && q.items[0].dueAt <= now; count++ {
-		if value := q.pop(); !q.expire(value) {
-			q.push(value)
-		}
+		q.expireOldest()
 	}
 	q.isScheduled = len(q.items) > 0
 	switch {

@@ -15,6 +15,8 @@ type home struct {
 	unchecked   expiryQueue[*memberRecord]
 	// due has the records about which their workers are asked next, in one call each.
 	due []*memberRecord
+	// asksEarly means that the memory is full, and that those calls are about to start.
+	asksEarly bool
 }
 
 // memberRecord says that a worker shares a directory, and which views it holds there.
@@ -23,7 +25,8 @@ type memberRecord struct {
 	worker     peer.Worker
 	views      []ViewInfo
 	recordedAt clock.Time
-	isRemoved  bool
+	// isDue means that the record is in the home's due records, or that its worker is being asked.
+	isRemoved, isDue bool
 }
 
 // publishRequest publishes View, unless that is nil, and asks for the sharers of Directory (R3).
@@ -60,6 +63,7 @@ func (e *Engine) handleRegister(from peer.Worker, request *registerRequest, repl
 			}
 		}
 		reply(new(cutViewPage(views, request.AfterView)), err)
+		e.evictDirectories()
 	})
 }
 
@@ -89,6 +93,7 @@ func (e *Engine) recordSharer(directory object.Path, worker peer.Worker) *member
 		index, records = len(records), append(records, &memberRecord{directory: directory, worker: worker})
 		e.home.directories[directory] = records
 		e.home.unchecked.push(records[index])
+		e.directoryBytes += countDirectoryBytes(directory)
 	}
 	records[index].recordedAt = e.network.Now()
 	return records[index]
@@ -112,26 +117,46 @@ func (e *Engine) removeRecord(record *memberRecord) {
 	}
 }
 
-// checkRecord runs once per staleness for each record. It removes the record, or has its worker asked about it.
+// checkRecord runs once per staleness for each record, and earlier when memory is full.
+// It removes the record, or has its worker asked about it.
 func (e *Engine) checkRecord(record *memberRecord) (isRemoved bool) {
 	departedAt := e.network.GetDepartureTime(record.worker)
 	switch {
 	case record.isRemoved:
 	case e.network.IsOwnedElsewhere(hashDirectory(record.directory)):
 		e.removeRecord(record)
+	case record.isDue:
 	case departedAt == 0:
-		e.home.due = append(e.home.due, record)
+		record.isDue, e.home.due = true, append(e.home.due, record)
 		if len(e.home.due) == 1 {
 			e.network.AfterFunc(e.timing.Lead, e.askAboutDueRecords)
 		}
 	case e.network.Now().Sub(departedAt) > e.getRetention(): // R9
 		e.removeRecord(record)
 	}
+	if record.isRemoved {
+		e.directoryBytes -= countDirectoryBytes(record.directory)
+	}
 	return record.isRemoved
+}
+
+// checkOldestRecord runs checkRecord early, and has the due records asked about soon.
+func (e *Engine) checkOldestRecord() {
+	e.home.unchecked.expireOldest()
+	if !e.home.asksEarly {
+		e.home.asksEarly = true
+		e.network.AfterFunc(e.timing.Margin/16, func() {
+			e.home.asksEarly = false
+			e.askAboutDueRecords()
+		})
+	}
 }
 
 // askAboutDueRecords asks one worker per event.
 func (e *Engine) askAboutDueRecords() {
+	if len(e.home.due) == 0 {
+		return
+	}
 	worker, request := e.home.due[0].worker, reportRequest{}
 	var records []*memberRecord
 	e.home.due = slices.DeleteFunc(e.home.due, func(record *memberRecord) bool {
@@ -143,6 +168,9 @@ func (e *Engine) askAboutDueRecords() {
 	})
 	askedAt, report := e.network.Now(), new(reportReply)
 	e.collectReport(worker, request, report, func(err error) {
+		for _, record := range records {
+			record.isDue = false
+		}
 		if err == nil {
 			e.reconcileRecords(records, report, askedAt)
 		}
@@ -165,6 +193,7 @@ func (e *Engine) reconcileRecords(records []*memberRecord, report *reportReply, 
 	}
 	for _, record := range records {
 		switch views, isShared := reported[record.directory]; {
+		case record.isRemoved:
 		case record.recordedAt > askedAt:
 		case isShared:
 			record.views = views

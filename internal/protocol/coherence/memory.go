@@ -1,6 +1,11 @@
 package coherence
 
-import "github.com/loxbridge/ringcache/internal/protocol/policy"
+import (
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/policy"
+)
 
 // The approximate sizes of records with their indexes, in bytes.
 const (
@@ -8,7 +13,8 @@ const (
 	recordIndexBytes  = 22
 	watchBytes        = 800
 	viewOverheadBytes = 1200
-	directoryBytes    = 300
+	// directoryOverheadBytes is that of a registration or of a home's record, without the path.
+	directoryOverheadBytes = 300
 	// listedEntryBytes is the expected size of an entry in a view, without the query's prefix.
 	listedEntryBytes = 80
 )
@@ -31,8 +37,12 @@ func (e *Engine) GetStats() Stats {
 	}
 	stats.EntryBytes = int64(len(e.entries.byPath))*entryBytes + e.entries.pathBytes +
 		int64(e.replicas.recordCount)*recordIndexBytes + e.replicas.bytes +
-		int64(stats.WatchCount)*watchBytes + int64(e.splitKeyBytes) + int64(stats.DirectoryCount)*directoryBytes
+		int64(stats.WatchCount)*watchBytes + int64(e.splitKeyBytes) + e.directoryBytes
 	return stats
+}
+
+func countDirectoryBytes(directory object.Path) int64 {
+	return directoryOverheadBytes + int64(len(directory))
 }
 
 func countKeyBytes(keys []string) (size int) {
@@ -69,17 +79,37 @@ func (e *Engine) enforceMemoryLimit() {
 			e.network.CountEvent("entry_evicted")
 			e.entries.remove(e.entries.expiry.pop())
 		}
-		// The few directories that a worker with range sync shares are worth far more than their memory.
-		if len(e.idleRegistrations.items) > e.config.PageSize {
-			e.evictRegistration(e.idleRegistrations.pop())
+		e.evictRegistration(2 * e.timing.Lead)
+	}
+}
+
+func (e *Engine) hasTooManyDirectories() bool {
+	return e.directoryBytes*100 > e.config.MemoryLimit*policy.DirectoryMemoryPercent
+}
+
+// evictDirectories follows each new registration, at its worker and at the home. Beyond their share of the memory, it
+// drops the oldest registrations, however recently they were used, and has the home ask about its oldest records.
+func (e *Engine) evictDirectories() {
+	// A record leaves the queue at the check after the one that asks, and some of the oldest are still needed.
+	const checkCount = 4
+	for count := 0; count < checkCount && e.hasTooManyDirectories(); count++ {
+		e.evictRegistration(0)
+		if len(e.home.unchecked.items) > e.config.PageSize {
+			e.checkOldestRecord()
 		}
 	}
 }
 
-func (e *Engine) evictRegistration(r *registration) {
+// evictRegistration drops the oldest registration if it has been unused for minIdleTime.
+func (e *Engine) evictRegistration(minIdleTime time.Duration) {
+	// The few directories that a worker with range sync shares are worth far more than their memory.
+	if len(e.idleRegistrations.items) <= e.config.PageSize {
+		return
+	}
+	r := e.idleRegistrations.pop()
 	switch current, _ := e.registrations.Get(r.directory); {
 	case current != r:
-	case r.referenceCount == 0 && e.network.Now().Sub(r.usedAt) > 2*e.timing.Lead:
+	case r.referenceCount == 0 && e.network.Now().Sub(r.usedAt) > minIdleTime:
 		e.network.CountEvent("registration_evicted")
 		e.dropRegistration(r)
 	default:

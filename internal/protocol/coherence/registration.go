@@ -64,12 +64,13 @@ func (e *Engine) retainRegistration(directory object.Path) *registration {
 	r, ok := e.registrations.Get(directory)
 	if !ok {
 		r = &registration{directory: directory.Clone(), hash: hashDirectory(directory)}
+		e.idleRegistrations.push(r) // before its ancestors, which can be evicted only after it
 		if parent := getDirectory(directory[:len(directory)-1]); parent != "" {
 			r.parent = e.retainRegistration(parent)
 		}
 		e.registrations.Set(r.directory, r)
 		e.homes.add(r)
-		e.idleRegistrations.push(r)
+		e.directoryBytes += countDirectoryBytes(r.directory)
 	}
 	r.referenceCount++
 	return r
@@ -114,6 +115,7 @@ func (e *Engine) sendRegistration(r *registration, afterView viewID) {
 		for _, waiter := range waiters {
 			waiter(err)
 		}
+		e.evictDirectories()
 	})
 }
 
@@ -140,6 +142,7 @@ func (e *Engine) expireRegistration(r *registration) bool {
 func (e *Engine) dropRegistration(r *registration) {
 	e.registrations.Delete(r.directory)
 	e.homes.remove(r)
+	e.directoryBytes -= countDirectoryBytes(r.directory)
 	e.entries.revoke(span.Set{span.OfPrefix(r.directory)})
 	for _, w := range slices.Collect(e.watchTree.Overlapping(span.OfPrefix(r.directory))) {
 		if w.registration == r {

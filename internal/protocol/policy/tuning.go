@@ -76,6 +76,8 @@ const (
 	// ViewMemoryPercent is the share of the memory limit that views may take, and ReplicaMemoryPercent is the total use
 	// above which no share is fetched.
 	ViewMemoryPercent, ReplicaMemoryPercent = 70, 90
+	// DirectoryMemoryPercent is the share that registrations and the records of a home may take.
+	DirectoryMemoryPercent = 50
 	// MaxFlightCount bounds the paths that wait for the store.
 	MaxFlightCount = 1 << 16
 	// An owner has up to MaxSharePollCount polls for shares in progress. Each asks for about SharePollSize entries, which

@@ -1,0 +1,21 @@
+# Lookups in many directories took a worker above its memory limit
+
+**Found by** the tester of coherence.
+
+**How it showed.** HEADs of absent keys of 930 bytes and 16 segments, each in its own directory, took workers of 256 MiB to 357 to 445 MiB.
+
+**Cause.** There were three. A directory counted as 300 bytes whatever its length. A home kept its records for one to three staleness
+bounds however full it was. And ancestors preceded their subdirectory in the eviction queue, so one pass over it freed one level.
+
+**Fix.** Directories count with their paths, and get half of the metadata's memory. Beyond that, each new registration makes its worker drop
+the oldest unreferenced ones, and makes the home ask about its oldest records. A subdirectory is queued before its ancestors.
+
+**Wrong guess.** The first version chose the delay of the home's question when the first record became due. An eviction had just made
+room at that moment, so the home waited 3 s while its records piled up.
+
+**Remaining.** A home cannot drop a record that a sharer still has. So a worker with far less memory than the others, at the same weight,
+can still exceed its limit. The listed common prefixes of watched views are still not counted.
+
+**Test.** `TestScriptDirectoriesStayWithinMemoryLimit` in `test/simulation`. The tester's script now peaks at 233 MiB, at 3,000 lookups per second.
+
+**Cost.** Under that pressure, a directory's entries are dropped with its registration, and its next miss registers again.
