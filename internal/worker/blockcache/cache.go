@@ -23,6 +23,8 @@ const (
 	maxDiskWriters, maxDiskReaders = 8, 64
 	// diskQueueTimeout is how long an operation waits for its turn before it counts as a miss or is left out.
 	diskQueueTimeout = time.Second
+	// maxHistoryBytesPerEntry is the memory of the eviction policy for each block of the disk tier.
+	maxHistoryBytesPerEntry = 48
 )
 
 // Config is the configuration of a Cache.
@@ -46,7 +48,7 @@ type Cache struct {
 
 	pinnedPrefixes           atomic.Pointer[PrefixSet]
 	isHeld                   atomic.Pointer[func(Key) bool]
-	diskWriters, diskReaders chan struct{}
+	diskWriters, diskReaders diskSlots
 	diskDelays               delayMeter
 	diskErrorCount           atomic.Int64
 	diskErrorLog             rate.Sometimes
@@ -69,8 +71,8 @@ func Open(config Config) (*Cache, error) {
 		return nil, fmt.Errorf("block cache: %w", err)
 	}
 	c := &Cache{
-		config: config, arena: memory.arena, diskWriters: make(chan struct{}, maxDiskWriters),
-		diskReaders: make(chan struct{}, maxDiskReaders),
+		config: config, arena: memory.arena, diskWriters: diskSlots{tokens: make(chan struct{}, maxDiskWriters)},
+		diskReaders: diskSlots{tokens: make(chan struct{}, maxDiskReaders)},
 	}
 	c.pinnedPrefixes.Store(new(NewPrefixSet(config.PinnedPrefixes)))
 	c.diskErrorLog.Interval = 10 * time.Second
@@ -115,7 +117,6 @@ func (c *Cache) getIndexBytes() int64 {
 // SetMemoryLimit evicts down to limit before it returns, except for bytes that a Hit references.
 // The disk tier's index and history get at most three quarters of limit.
 func (c *Cache) SetMemoryLimit(limit int64) {
-	const maxHistoryBytesPerEntry = 48
 	limit = min(limit, c.config.MemoryLimit)
 	c.memory.limit.Store(limit)
 	if c.disk != nil {
@@ -194,11 +195,15 @@ func (c *Cache) RemoveAttributes(key Key, isOutdated func(object.Info) bool) {
 		return
 	}
 	defer hit.Owner.Release()
-	if c.disk != nil { // The write of the replacement can fail.
-		c.disk.updateEntry(key.hash(), func(*entry) bool { return false })
+	var replaced entry
+	if c.disk != nil {
+		replaced, _ = c.disk.find(key.hash())
 	}
 	block.Data = hit.Data
 	c.Put(&block, AdmitAlways, nil)
+	if replaced.size > 0 { // The write of the replacement can have failed.
+		c.disk.remove(key.hash(), replaced)
+	}
 }
 
 // Peek returns the version that either tier holds for key. It does not count as an access.
@@ -242,28 +247,14 @@ func (c *Cache) putInMemory(header record, data []byte, admission Admission) {
 	}
 }
 
-// acquireDiskSlot takes one of slots. It fails if the disk is so slow that the store is the better source.
-func (c *Cache) acquireDiskSlot(slots chan struct{}) bool {
-	select {
-	case slots <- struct{}{}:
-		return true
-	default:
-	}
-	select {
-	case slots <- struct{}{}:
-		return true
-	case <-time.After(diskQueueTimeout):
-		c.reportDiskError(fmt.Errorf("%d operations have kept another waiting for %v", cap(slots), diskQueueTimeout))
-		return false
-	}
-}
-
 func (c *Cache) putOnDisk(header record, data []byte, admission Admission) {
-	if !c.acquireDiskSlot(c.diskWriters) {
+	slot, err := c.diskWriters.acquire()
+	if err != nil {
+		c.reportDiskError(err)
 		return
 	}
-	defer func() { <-c.diskWriters }()
-	err := c.putAndPin(c.disk, header, data, admission)
+	defer c.diskWriters.release(slot)
+	err = c.putAndPin(c.disk, header, data, admission)
 	if err == nil || errors.Is(err, errNoSpace) {
 		return
 	}

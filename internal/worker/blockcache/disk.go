@@ -87,6 +87,10 @@ func (d *diskMedium) writeRecord(s *segment, offset int, header record, data []b
 		entry{offset: uint32(offset), size: uint32(len(header) + len(data))}, len(data)))
 }
 
+func (d *diskMedium) removeRecord(s *segment, key Key, e entry) {
+	_ = appendRows(s, encodeRow(nil, key, entry{offset: e.offset}, 0)) // s can have been deleted meanwhile.
+}
+
 func encodeRow(rows []byte, key Key, e entry, dataLength int) []byte {
 	start := len(rows)
 	for _, field := range [...]uint32{0, e.offset, e.size, uint32(dataLength), uint32(key.Index)} {
@@ -200,7 +204,9 @@ func (d *diskMedium) loadSegmentLocked(t *tier, name string, shouldPin func(t *t
 		if int64(e.offset)+int64(e.size) <= status.Size() {
 			e.isPinned = shouldPin(t, key, int(e.size))
 			s.hashes = append(s.hashes, hash)
-			t.publish(hash, e, s)
+			if previous, replaced := t.publish(hash, e, s); replaced != nil && replaced != s {
+				d.removeRecord(replaced, key, previous) // A crash or an earlier release has left it.
+			}
 		}
 	})
 	t.advanceClockLocked(s.length)

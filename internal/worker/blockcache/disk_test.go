@@ -186,3 +186,22 @@ func FuzzSegmentFiles(f *testing.F) {
 		}
 	})
 }
+
+func TestReplacedVersionsStayRemovedAfterARestart(t *testing.T) {
+	const count, size = 20, 4096
+	config := Config{MemoryLimit: withoutMemoryTier, DiskLimit: 32 * mebibyte, Directory: t.TempDir()}
+	cache := openCache(t, config)
+	putBlocks(cache, "kept", count, size)
+	putBlocks(cache, "evicted", count, size)
+	cache = openCache(t, config) // so that the new versions go to another segment
+	for number := range count {
+		cache.Put(newBlock(newKey("evicted", number), newVersion(2, size)), AdmitByPolicy, nil)
+	}
+	if err := cache.Evict(t.Context(), func(key Key) bool { return key.Path.HasPrefix("bucket/evicted/") }, func(Residence) {}); err != nil {
+		t.Fatal(err)
+	}
+	cache = openCache(t, config)
+	if kept, evicted := countHits(t, cache, "kept", count, size), countHits(t, cache, "evicted", count, size); kept != count || evicted != 0 {
+		t.Errorf("%d kept and %d evicted blocks hit, expected %d and 0", kept, evicted, count)
+	}
+}

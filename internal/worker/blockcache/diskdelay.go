@@ -13,7 +13,14 @@ func (m *delayMeter) recordSince(startedAt time.Time) {
 	m.total.Add(int64(time.Since(startedAt)))
 }
 
-// MeasureDiskDelay returns the mean duration of the disk reads that have ended since its last call, or 0.
+// MeasureDiskDelay returns the mean duration of the disk reads that have ended since its last call, or 0. While a read or a
+// write hangs, it returns at least that one's age. Shorter writes do not count: the kernel slows those of any busy disk.
 func (c *Cache) MeasureDiskDelay() time.Duration {
-	return time.Duration(c.diskDelays.total.Swap(0) / max(c.diskDelays.count.Swap(0), 1))
+	delay := time.Duration(c.diskDelays.total.Swap(0) / max(c.diskDelays.count.Swap(0), 1))
+	for _, slots := range [...]*diskSlots{&c.diskReaders, &c.diskWriters} {
+		if age, _ := slots.getAges(); age >= diskQueueTimeout {
+			delay = max(delay, age)
+		}
+	}
+	return delay
 }

@@ -1,6 +1,7 @@
 package blockcache
 
 import (
+	"sync"
 	"testing"
 	"time"
 )
@@ -9,13 +10,53 @@ func TestDiskDelayIncludesTheWaitForASlot(t *testing.T) {
 	const delay = 50 * time.Millisecond
 	cache := openCache(t, Config{MemoryLimit: withoutMemoryTier, DiskLimit: 32 * mebibyte, Directory: t.TempDir()})
 	putBlocks(cache, "block", 1, 4096)
-	for range cap(cache.diskReaders) {
-		cache.diskReaders <- struct{}{}
+	for range cap(cache.diskReaders.tokens) {
+		cache.diskReaders.tokens <- struct{}{}
 	}
-	time.AfterFunc(4*delay, func() { <-cache.diskReaders })
+	time.AfterFunc(4*delay, func() { <-cache.diskReaders.tokens })
 	countHits(t, cache, "block", 1, 4096)
 	first, second := cache.MeasureDiskDelay(), cache.MeasureDiskDelay()
 	if first < delay || second != 0 {
 		t.Fatalf("MeasureDiskDelay returned %v and %v, expected at least %v and then 0", first, second, delay)
+	}
+}
+
+// hangingMedium blocks writes until isReleased is closed.
+type hangingMedium struct {
+	medium
+	hasStarted, isReleased chan struct{}
+}
+
+func (m hangingMedium) writeRecord(s *segment, offset int, header record, data []byte) error {
+	m.hasStarted <- struct{}{}
+	<-m.isReleased
+	return m.medium.writeRecord(s, offset, header, data)
+}
+
+func TestHungWritesCountAsDelayAndBlockNoPut(t *testing.T) {
+	cache := openCache(t, Config{MemoryLimit: 32 * mebibyte, DiskLimit: 32 * mebibyte})
+	hanging := hangingMedium{cache.disk.medium, make(chan struct{}, maxDiskWriters), make(chan struct{})}
+	cache.disk.medium = hanging
+	var writers sync.WaitGroup
+	for number := range maxDiskWriters {
+		writers.Go(func() { cache.Put(newBlock(newKey("hung", number), newVersion(1, 4096)), AdmitByPolicy, nil) })
+		<-hanging.hasStarted
+	}
+	time.Sleep(diskQueueTimeout)
+	for range 2 {
+		if delay := cache.MeasureDiskDelay(); delay < diskQueueTimeout {
+			t.Errorf("MeasureDiskDelay returned %v during hung writes, expected at least %v", delay, diskQueueTimeout)
+		}
+	}
+	const putCount = 20
+	startedAt := time.Now()
+	putBlocks(cache, "later", putCount, 4096)
+	if elapsed := time.Since(startedAt); elapsed >= putCount*diskQueueTimeout/2 {
+		t.Errorf("%d further puts took %v, expected none to wait %v", putCount, elapsed, diskQueueTimeout)
+	}
+	close(hanging.isReleased)
+	writers.Wait()
+	if delay := cache.MeasureDiskDelay(); delay != 0 {
+		t.Errorf("MeasureDiskDelay returned %v after the writes had ended, expected 0", delay)
 	}
 }

@@ -48,10 +48,12 @@ func (c *Cache) readFromDisk(key Key, offset, length int, isAccess bool, accept 
 	}
 	defer s.Release()
 	defer c.diskDelays.recordSince(time.Now())
-	if !c.acquireDiskSlot(c.diskReaders) {
+	slot, err := c.diskReaders.acquire()
+	if err != nil {
+		c.reportDiskError(err)
 		return Hit{}, false
 	}
-	defer func() { <-c.diskReaders }()
+	defer c.diskReaders.release(slot)
 	// A block that is read in pieces is read whole, and offered to the memory tier, on the second piece.
 	isWhole := isAccess && (e.size <= wholeReadSize || length > int(e.size)/2 ||
 		c.recentPartialReads[hash%uint64(len(c.recentPartialReads))].Swap(hash) == hash &&

@@ -118,22 +118,22 @@ func (t *tier) updateUsage(e entry, sign int64) {
 	}
 }
 
-// publish makes e, a record in owner, the entry for hash. It returns the segment of the entry that it replaced, if any.
-func (t *tier) publish(hash uint64, e entry, owner *segment) (replaced *segment) {
+// publish makes e, a record in owner, the entry for hash. It returns the entry that it replaced, if any, and its segment.
+func (t *tier) publish(hash uint64, e entry, owner *segment) (previous entry, replaced *segment) {
 	shard := t.getShard(hash)
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	if owner.isEvicted.Load() {
-		return nil
+		return entry{}, nil
 	}
 	if old := shard.findLocked(hash); old != nil {
 		t.updateUsage(*old, -1)
-		replaced, *old = t.slots[old.slot].Load(), e
+		previous, replaced, *old = *old, t.slots[old.slot].Load(), e
 	} else {
 		shard.entries.Insert(hash, indexValue{uint32(hash), e})
 	}
 	t.updateUsage(e, 1)
-	return replaced
+	return previous, replaced
 }
 
 // updateEntry calls update with the entry for hash, if there is one, and removes the entry if update returns false.

@@ -79,6 +79,8 @@ func (m *memoryMedium) visitRecords(s *segment, visit func(key Key, e entry, dat
 	}
 }
 
+func (m *memoryMedium) removeRecord(*segment, Key, entry) {}
+
 func (m *memoryMedium) destroySegment(s *segment) {
 	isSentByReference := m.sentBytes[s.slot].Swap(0) > zeroCopyThreshold
 	if isSentByReference || s.length < MaxBlockSize || s.length > MaxBlockSize+segmentOverhead/2 {

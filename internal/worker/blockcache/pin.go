@@ -142,3 +142,17 @@ func (c *Cache) CheckResident(key Key, version object.Fingerprint) (isResident, 
 	}
 	return ok, isPinRefused
 }
+
+// GetPinnedMemory returns the lowest argument of SetMemoryLimit that evicts no pinned block.
+func (c *Cache) GetPinnedMemory() int64 {
+	t := c.getLowestTier()
+	pinnedCount := t.pinnedCount.Load()
+	if pinnedCount == 0 {
+		return 0
+	}
+	// A segment of pinned blocks can have an eighth of other records.
+	if t == c.disk {
+		return pinnedCount*8/7*(indexEntryMemory+maxHistoryBytesPerEntry)*4/3 + memorySegmentCapacity
+	}
+	return (t.pinnedBytes.Load()+pinnedCount*pinnedEntryOverhead)*8/7 + t.getExternalBytes() + 3*memorySegmentCapacity
+}

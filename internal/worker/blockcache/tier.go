@@ -69,6 +69,8 @@ type medium interface {
 	readRecord(s *segment, e entry) record
 	// visitRecords calls visit for each record that was written to s, unless its key was lost.
 	visitRecords(s *segment, visit func(key Key, e entry, dataLength int))
+	// removeRecord keeps a restart from finding a replaced record, once its replacement has been evicted.
+	removeRecord(s *segment, key Key, e entry)
 	destroySegment(s *segment)
 	// getRecordOverhead returns the bytes that a record takes besides its own.
 	getRecordOverhead(header record) int64
@@ -232,8 +234,11 @@ func (t *tier) put(hash uint64, header record, data []byte, admission Admission,
 		return err
 	}
 	written := entry{slot: s.slot, offset: uint32(offset), size: uint32(size), tick: t.tick.Load(), isPinned: isPinned}
-	if replaced := t.publish(hash, written, s); replaced != nil && replaced.liveBytes.Load() == 0 {
-		t.retire(replaced)
+	if previous, replaced := t.publish(hash, written, s); replaced != nil {
+		t.medium.removeRecord(replaced, header.key(), previous)
+		if replaced.liveBytes.Load() == 0 {
+			t.retire(replaced)
+		}
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
@@ -223,10 +224,24 @@ func (s *Service) receiveBlocks(
 		if isHandover && s.handOver(ctx, &block) {
 			close(f.done)
 		} else {
-			s.cache.Put(&block, admission, func() { close(f.done) })
+			s.putBlock(&block, admission, func() { close(f.done) })
 		}
 		s.removeFlight(f)
 		s.fetchMemory.Release(length)
 	}
 	return nil, nil
+}
+
+// putBlock is Cache.Put with a bounded wait, so that a write which hangs does not keep the next blocks from their readers.
+// block must stay unchanged.
+func (s *Service) putBlock(block *blockcache.Block, admission blockcache.Admission, onReadable func()) {
+	isStored := make(chan struct{})
+	s.background.Go(func() {
+		defer close(isStored)
+		s.cache.Put(block, admission, onReadable)
+	})
+	select {
+	case <-isStored:
+	case <-time.After(diskWriteTimeout):
+	}
 }

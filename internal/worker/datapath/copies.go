@@ -97,7 +97,7 @@ func (s *Service) copyFromHolder(ctx context.Context, holder ring.Member, reques
 		Key:  blockcache.Key{Path: request.Path, Index: f.key.blockIndex},
 		Info: object.Info{Fingerprint: request.Version}, Data: f.data,
 	}
-	s.cache.Put(&block, blockcache.AdmitByPolicy, func() { close(f.done) })
+	s.putBlock(&block, blockcache.AdmitByPolicy, func() { close(f.done) })
 }
 
 // copyToNextHolder sends a busy block, with the attributes if it is block 0, to the member that inherits it when this

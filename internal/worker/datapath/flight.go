@@ -24,6 +24,8 @@ type flightKey struct {
 	// isFromPeer keeps a forwarded request from waiting for a copy, so that two workers whose rings differ never wait
 	// for each other.
 	isFromPeer bool
+	// needsData keeps a stat from sharing the GET of a probe, which the store can refuse where it would answer a HEAD.
+	needsData bool
 }
 
 func newBlockKey(path object.Path, version object.Fingerprint, blockIndex int64) flightKey {

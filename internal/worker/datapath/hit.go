@@ -25,7 +25,7 @@ func (s *Service) TryStat(request native.StatRequest, now clock.Time) (info obje
 	if info.Fingerprint, class, ok = s.owner.TryLookup(request.Path, now); !ok || !info.Exists() || !request.NeedsAttributes {
 		return info, ok
 	}
-	if info.Attributes, ok = s.tryAttributes(request.Path, info.Fingerprint, class, nil); ok {
+	if info.Attributes, ok = s.tryAttributes(request.Path, info.Fingerprint, class, nil, now); ok {
 		s.recordRequest(request.Path, info.Fingerprint, attributesIndex, 0)
 	}
 	return info, ok
@@ -40,7 +40,7 @@ func (s *Service) TryRead(request native.ReadRequest, now clock.Time) (result na
 	offset, length := native.ResolveInFirstBlock(request.Range, result.Size)
 	if length == 0 {
 		if request.NeedsAttributes {
-			if result.Attributes, ok = s.tryAttributes(request.Path, result.Fingerprint, class, nil); !ok {
+			if result.Attributes, ok = s.tryAttributes(request.Path, result.Fingerprint, class, nil, now); !ok {
 				return native.ReadResult{}, false
 			}
 		}
@@ -52,7 +52,7 @@ func (s *Service) TryRead(request native.ReadRequest, now clock.Time) (result na
 		return native.ReadResult{}, false
 	}
 	if request.NeedsAttributes {
-		if result.Attributes, ok = s.tryAttributes(request.Path, result.Fingerprint, class, &hit); !ok {
+		if result.Attributes, ok = s.tryAttributes(request.Path, result.Fingerprint, class, &hit, now); !ok {
 			hit.Owner.Release()
 			return native.ReadResult{}, false
 		}
@@ -63,7 +63,7 @@ func (s *Service) TryRead(request native.ReadRequest, now clock.Time) (result na
 
 // tryAttributes returns the attributes of the owner's version and class, if they are in memory. firstBlock can be nil.
 func (s *Service) tryAttributes(
-	path object.Path, version object.Fingerprint, class object.StorageClass, firstBlock *blockcache.Hit,
+	path object.Path, version object.Fingerprint, class object.StorageClass, firstBlock *blockcache.Hit, arrivedAt clock.Time,
 ) (attributes object.Attributes, ok bool) {
 	if !hasArchiveStatus(class) {
 		if firstBlock != nil {
@@ -74,7 +74,7 @@ func (s *Service) tryAttributes(
 		}
 	}
 	if !ok {
-		if attributes, ok = s.findProvisionalAttributes(path, version, class); !ok {
+		if attributes, ok = s.findProvisionalAttributes(path, version, class, arrivedAt); !ok {
 			return "", false
 		}
 	}

@@ -91,12 +91,12 @@ func (t *provisionalTable) findAttributes(key provisionalKey) *provisionalAttrib
 }
 
 // findProvisionalAttributes renews attributes that are about to expire in the background, so that no request waits.
-// Those of an archived class are never shown from the cache.
+// It returns only those that had arrived by receivedBy, and none of an archived class.
 func (s *Service) findProvisionalAttributes(
-	path object.Path, version object.Fingerprint, class object.StorageClass,
+	path object.Path, version object.Fingerprint, class object.StorageClass, receivedBy clock.Time,
 ) (object.Attributes, bool) {
 	record := s.provisional.findAttributes(provisionalKey{path, version})
-	if record == nil || class.IsArchived() {
+	if record == nil || record.receivedAt > receivedBy || class.IsArchived() {
 		return "", false
 	}
 	canShow, needsRefresh := s.owner.CanShowResponse(path, record.startedAt)

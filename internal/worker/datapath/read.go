@@ -74,7 +74,7 @@ func (s *Service) serveDemand(
 	return result, err
 }
 
-// attemptRead returns object.ErrVersionChanged, after a sync, if the store no longer has the owner's version.
+// attemptRead returns object.ErrVersionChanged if the version that it looked up has left the store or the owner.
 func (r *reader) attemptRead(ctx context.Context, isFirst, isLatencyBound bool) (result native.ReadResult, err error) {
 	var observed *response
 	isKnown := false
@@ -98,14 +98,18 @@ func (r *reader) attemptRead(ctx context.Context, isFirst, isLatencyBound bool) 
 	if !result.Exists() {
 		return native.ReadResult{}, object.ErrNotFound
 	}
-	hasAttributes := false
+	hasAttributes, fromOwner := false, observed
 	if r.needsData {
 		if hasAttributes, observed, err = r.readFirstBlock(ctx, &result, observed); err != nil {
 			return native.ReadResult{}, err
 		}
 	}
 	if r.needsAttributes && (!hasAttributes || hasArchiveStatus(r.class)) {
-		if result.Attributes, observed, err = r.getAttributes(ctx, result.Fingerprint, observed); err != nil {
+		result.Attributes, observed, err = r.getAttributes(ctx, result.Fingerprint, observed)
+		if err == nil && (observed != fromOwner || !observed.hasAttributesFor(result.Fingerprint, r.arrivedAt)) {
+			err = r.confirmVersion(ctx, result.Fingerprint, observed)
+		}
+		if err != nil {
 			result.Data.Release()
 			return native.ReadResult{}, err
 		}
@@ -121,6 +125,22 @@ func (r *reader) attemptRead(ctx context.Context, isFirst, isLatencyBound bool) 
 		}
 	}
 	return result, nil
+}
+
+// confirmVersion follows attributes that did not come with the lookup. The store can return to a fingerprint, so they can
+// be those of a later write than the version that the owner now shows, and the path would go back. observed can be nil.
+func (r *reader) confirmVersion(ctx context.Context, version object.Fingerprint, observed *response) (err error) {
+	if observed != nil && observed.isFinal {
+		return nil
+	}
+	current, _, ok := r.owner.TryLookup(r.path, clock.Now())
+	if !ok {
+		current, _, _, err = r.owner.Lookup(ctx, r.path, new(demand))
+	}
+	if err == nil && current != version {
+		return object.ErrVersionChanged
+	}
+	return err
 }
 
 // readFirstBlock sets result.Data, and result.Attributes if they are needed and cached with the block.
@@ -164,7 +184,7 @@ func (r *reader) getAttributes(
 		if attributes, ok := r.findAttributes(r.path, version, true); ok && !hasArchiveStatus(r.class) {
 			return attributes, observed, nil
 		}
-		if attributes, ok := r.findProvisionalAttributes(r.path, version, r.class); ok {
+		if attributes, ok := r.findProvisionalAttributes(r.path, version, r.class, clock.Now()); ok {
 			return attributes, observed, nil
 		}
 		probe, err := r.joinProbe(newFetch(ctx, false), r.path, version, r.demand)
@@ -182,7 +202,7 @@ func (r *reader) getAttributes(
 
 // joinProbe returns the flight that asks the store for the attributes of version. A new one sends request.
 func (s *Service) joinProbe(request *fetch, path object.Path, version object.Fingerprint, needed *demand) (*flight, error) {
-	key := flightKey{path: path, version: version, blockIndex: attributesIndex}
+	key := flightKey{path: path, version: version, blockIndex: attributesIndex, needsData: needed.needsData}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if existing := s.flights[key]; existing != nil {

@@ -333,7 +333,7 @@ func TestReadDoesNotFailWithAnEarlierFetch(t *testing.T) {
 		c.setVersion(path, version)
 		service, key := c.getHolder(path, 0), newBlockKey(path, version, 0)
 		if selected.IsSet { // The read needs no byte of block 0, so a probe gets its attributes.
-			key = flightKey{path: path, version: version, blockIndex: attributesIndex}
+			key = flightKey{path: path, version: version, blockIndex: attributesIndex, needsData: true}
 		}
 		earlier := addFailingFlight(service, key)
 		c.expectRead(path, selected, 1)
