@@ -3,6 +3,7 @@ package native
 import (
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
 )
@@ -18,9 +19,10 @@ type arguments struct {
 	Options    object.CopyOptions `cbor:"6,keyasint,omitzero"`
 	Parts      []object.Part      `cbor:"7,keyasint,omitzero"`
 	IsRemoval  bool               `cbor:"8,keyasint,omitzero"`
-	// ClusterID and Epoch name the ring that the caller of GetRing already has.
-	ClusterID string `cbor:"9,keyasint,omitzero"`
-	Epoch     uint64 `cbor:"10,keyasint,omitzero"`
+	// ClusterID, Epoch and MemberDigest name the ring that the caller of GetRing already has.
+	ClusterID    string `cbor:"9,keyasint,omitzero"`
+	Epoch        uint64 `cbor:"10,keyasint,omitzero"`
+	MemberDigest uint64 `cbor:"15,keyasint,omitzero"`
 }
 
 func (a *arguments) getUpload() object.Upload { return object.Upload{Path: a.Path, ID: a.UploadID} }
@@ -35,6 +37,7 @@ type results struct {
 	Parts    []object.Part          `cbor:"6,keyasint,omitzero"`
 	Ring     ring.Document          `cbor:"7,keyasint,omitzero"`
 	Tags     []object.Tag           `cbor:"8,keyasint,omitzero"`
+	Cluster  rpc.ClusterIdentity    `cbor:"15,keyasint,omitzero"`
 	// Encryption holds the headers of a mutation's object.EncryptionReport.
 	Encryption object.Attributes `cbor:"20,keyasint,omitzero"`
 }

@@ -53,6 +53,27 @@ func (r *Remote) GetRingAfter(ctx context.Context, clusterID string, epoch uint6
 	return out.Ring, err
 }
 
+// RingUpdate is a worker's ring and the identity of its cluster.
+type RingUpdate struct {
+	ring.Document
+	Cluster rpc.ClusterIdentity
+}
+
+// GetRingUpdate is GetRingAfter, but omits the members only if they are those of known.
+func (r *Remote) GetRingUpdate(ctx context.Context, known *ring.Document) (RingUpdate, error) {
+	out, err := r.sendQuery(ctx, methodGetRing,
+		arguments{ClusterID: known.ClusterID, Epoch: known.Epoch, MemberDigest: hashMembers(known.Members)})
+	return RingUpdate{out.Ring, out.Cluster}, err
+}
+
+// hashMembers tells apart two rings that have one epoch, as they can after a restore. Incarnations are random.
+func hashMembers(members []ring.Member) (digest uint64) {
+	for _, member := range members {
+		digest += uint64(member.Incarnation)
+	}
+	return digest
+}
+
 // Sync implements MetadataService.
 func (r *Remote) Sync(ctx context.Context, path object.Path, isRemoval bool) error {
 	_, err := r.sendQuery(ctx, methodSync, arguments{Path: path, IsRemoval: isRemoval})

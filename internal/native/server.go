@@ -33,6 +33,7 @@ type ServerConfig struct {
 	Keys  auth.Keyring
 	// PeerSecret authenticates other workers, which may make every call. If it is empty, no peer is accepted.
 	PeerSecret string
+	Cluster    rpc.ClusterIdentity
 	TLS        *tls.Config
 	// OnPeerMessage runs in the read loop of the sender's lane, and owns payload.
 	OnPeerMessage func(payload []byte)
@@ -63,7 +64,7 @@ func NewServer(config ServerConfig) *Server {
 	s.transport = rpc.NewServer(rpc.ServerConfig{
 		Keys: config.Keys, PeerSecret: config.PeerSecret, TLS: config.TLS, OnPeerMessage: config.OnPeerMessage,
 		Overload: config.Overload, SheddableMethods: []uint8{methodStat, methodRead, methodReadHits},
-		Limits: config.Limits, Logger: config.Logger,
+		Cluster: config.Cluster, Limits: config.Limits, Logger: config.Logger,
 	}, (*handler)(s))
 	return s
 }

@@ -92,8 +92,12 @@ func (h *handler) serveQuery(ctx context.Context, request *rpc.Request, in *argu
 	switch request.Method {
 	case methodGetRing:
 		out.Ring, err = service.GetRing(ctx)
-		if out.Ring.ClusterID == in.ClusterID && out.Ring.Epoch <= in.Epoch {
+		if out.Ring.ClusterID == in.ClusterID && out.Ring.Epoch <= in.Epoch &&
+			(in.MemberDigest == 0 || in.MemberDigest == hashMembers(out.Ring.Members)) {
 			out.Ring.Members = nil
+		}
+		if !request.IsFromPeer() { // The peer secret already identifies the cluster.
+			out.Cluster = h.config.Cluster
 		}
 	case methodSync:
 		err = service.Sync(ctx, in.Path, in.IsRemoval || !request.IsFromPeer())

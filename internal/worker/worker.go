@@ -161,7 +161,8 @@ func (w *worker) connectStore(ctx context.Context) (err error) {
 // assemble connects the parts. The router and the service refer to each other, so the service is filled in last.
 func (w *worker) assemble(context.Context) (err error) {
 	config, visible := &w.config, hiddenStore{w.store, w.config.Control}
-	pins := preload.LoadPins(filepath.Join(config.DataDirectory, "pins.json"), config.Logger)
+	identity := rpc.NewClusterIdentity(string(config.Control), w.document.PeerSecret())
+	pins := preload.LoadPins(w.claimPinsFile(identity), config.Logger)
 	w.cache, err = blockcache.Open(blockcache.Config{
 		MemoryLimit: w.budget.cacheable, DiskLimit: config.DiskLimit,
 		Directory: filepath.Join(config.DataDirectory, "blocks"), Logger: config.Logger,
@@ -236,7 +237,7 @@ func (w *worker) assemble(context.Context) (err error) {
 	*local = service{guarded, guarded, w.reads.WrapMetadata(w.runtime), w.admission.WrapWriter(writer), visible}
 	w.nativeServer = native.NewServer(native.ServerConfig{
 		Service: local, Cached: local, TryList: w.runtime.TryList, Relay: w.router, Keys: config.Keys,
-		PeerSecret: dial.Secret, TLS: config.ServerTLS,
+		PeerSecret: dial.Secret, Cluster: identity, TLS: config.ServerTLS,
 		OnPeerMessage: w.runtime.HandleMessage, Overload: overloadController, Logger: config.Logger,
 		Limits: rpc.Limits{MaxInFlight: w.budget.getMaxWaitingRequests(), MaxBufferedBytes: w.budget.total / 8},
 	})

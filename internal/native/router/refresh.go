@@ -4,12 +4,11 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
-	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
 )
 
@@ -22,81 +21,7 @@ const (
 	refreshSourceCount = 2
 	// suspicionPeriod is how long a worker is not asked for the ring after a disconnect or a stalled call.
 	suspicionPeriod = time.Second
-	// seedDelay is how long Dial waits for one seed before it also asks the next.
-	seedDelay       = 200 * time.Millisecond
-	maxSeedAttempts = 4
 )
-
-// Dial fetches the ring from the first of seeds, which are native addresses, to answer. It fails if all of them fail.
-func Dial(ctx context.Context, seeds []string, config Config) (*Router, error) {
-	if len(seeds) == 0 {
-		return nil, object.ErrInvalidArgument.Withf("no endpoint is configured")
-	}
-	r := newRouter(config, nil)
-	for _, index := range rand.Perm(len(seeds)) {
-		r.seeds = append(r.seeds, seeds[index])
-	}
-	if err := r.fetchFirstRing(ctx); err != nil {
-		r.Close()
-		return nil, err
-	}
-	r.tasks.Go(r.refreshOnRequest)
-	return r, nil
-}
-
-func (r *Router) fetchFirstRing(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, r.config.RetryTimeout)
-	defer cancel()
-	results := make(chan error, len(r.seeds))
-	var failures []error
-	for startedCount := 0; len(failures) < len(r.seeds); {
-		if startedCount < len(r.seeds) {
-			seed := r.getTarget(r.seeds[startedCount])
-			r.tasks.Go(func() { results <- r.fetchRingFromSeed(ctx, seed) })
-			startedCount++
-		}
-		select {
-		case <-time.After(seedDelay):
-		case err := <-results:
-			if err == nil {
-				return nil
-			}
-			if errors.Is(err, object.ErrAccessDenied) {
-				return err
-			}
-			failures = append(failures, err)
-		}
-	}
-	return errors.Join(failures...)
-}
-
-// fetchRingFromSeed tries again while seed is busy, as it is when thousands of clients start at once.
-func (r *Router) fetchRingFromSeed(ctx context.Context, seed *target) error {
-	for attempt := 1; ; attempt++ {
-		err := r.fetchRing(ctx, seed)
-		if attempt == maxSeedAttempts || !errors.Is(err, rpc.ErrTimeout) && !errors.Is(err, rpc.ErrOverloaded) {
-			return err
-		}
-		if clock.Sleep(ctx, rand.N(seedDelay)) != nil {
-			return err
-		}
-	}
-}
-
-func (r *Router) fetchRing(ctx context.Context, source *target) error {
-	known := r.Ring()
-	document, err := source.remote.GetRingAfter(ctx, known.ClusterID, known.Epoch)
-	if err != nil {
-		return err
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if current := r.Ring(); len(document.Members) > 0 &&
-		(document.ClusterID != current.ClusterID || document.Epoch > current.Epoch) {
-		r.setRingLocked(ring.New(document))
-	}
-	return nil
-}
 
 func (r *Router) markSuspected(worker *target) {
 	worker.suspectedAt.Store(time.Now().UnixNano())
@@ -123,46 +48,91 @@ func (r *Router) refreshOnRequest() {
 			return
 		}
 		for range refreshSourceCount {
-			if source := r.selectRingSource(); source != nil {
-				r.tasks.Go(func() { r.refreshFrom(source) })
+			if !r.isMember() {
+				r.tasks.Go(r.refreshRing)
 			}
 			_ = clock.Sleep(r.ctx, refreshInterval)
 		}
 	}
 }
 
-func (r *Router) refreshFrom(source *target) {
-	ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
-	defer cancel()
-	err := r.fetchRing(ctx, source)
+// refreshRing asks a member, and a seed if that member is suspected or gives no ring. Seeds find a cluster whose addresses
+// have all changed.
+func (r *Router) refreshRing() {
+	known, source := r.table.Load(), r.selectRingSource()
+	if source == nil {
+		return
+	}
+	isSuspected := source.isSuspected()
+	if isSuspected {
+		r.tasks.Go(func() { r.refreshFromSeed(known) })
+	}
+	update, err := askMember(r.ctx, source, known)
 	if errors.Is(err, rpc.ErrDisconnected) {
 		source.suspectedAt.Store(time.Now().UnixNano())
 	}
+	if err == nil {
+		r.applyUpdate(known, &update)
+	} else if !isSuspected && !errors.Is(err, rpc.ErrOverloaded) {
+		r.refreshFromSeed(known)
+	}
 }
 
-// selectRingSource returns a random member that is not suspected. If there is none, it includes the seeds, which
-// find a cluster whose addresses have all changed. It returns nil in a member, whose ring comes from SetRing.
-func (r *Router) selectRingSource() *target {
-	if r.local != nil {
-		_, err := r.local.Service.GetRing(r.ctx)
-		if err == nil {
-			return nil
+func (r *Router) refreshFromSeed(known *table) {
+	if len(r.seeds) > 0 {
+		ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
+		defer cancel()
+		if update, err := r.askSeed(ctx, r.seeds[rand.N(len(r.seeds))], &known.Document); err == nil {
+			r.applyUpdate(known, &update)
 		}
 	}
-	members := slices.DeleteFunc(slices.Clone(r.table.Load().targets), func(member *target) bool {
-		return member.remote == nil
-	})
+}
+
+// applyUpdate processes the answer to a question about known.
+func (r *Router) applyUpdate(known *table, update *native.RingUpdate) {
+	if len(update.Members) > 0 && !r.adoptSuccessor(update) {
+		r.replaceRing(known, update)
+	}
+}
+
+func askMember(ctx context.Context, member *target, known *table) (native.RingUpdate, error) {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	return member.remote.GetRingUpdate(ctx, &known.Document)
+}
+
+// adoptSuccessor reports whether update is a later ring of the router's cluster, and if so adopts it.
+func (r *Router) adoptSuccessor(update *native.RingUpdate) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	current := r.table.Load()
+	isSameID := update.ClusterID == current.ClusterID
+	isSuccessor := len(update.Members) > 0 && (!isSameID || update.Epoch > current.Epoch) &&
+		(update.Cluster == current.cluster || isSameID && current.cluster.IsZero())
+	if isSuccessor {
+		r.setRingLocked(ring.New(update.Document), update.Cluster)
+	}
+	return isSuccessor
+}
+
+// selectRingSource returns a random member that is not suspected, or else any member, or nil.
+func (r *Router) selectRingSource() (source *target) {
+	members := r.table.Load().targets
 	for _, index := range rand.Perm(len(members)) {
-		if !members[index].isSuspected() {
-			return members[index]
+		if members[index].remote != nil {
+			if source = members[index]; !source.isSuspected() {
+				break
+			}
 		}
 	}
-	if len(members)+len(r.seeds) == 0 {
-		return nil
+	return source
+}
+
+// isMember reports whether the router is that of a worker in the ring, whose epochs come from SetRing.
+func (r *Router) isMember() bool {
+	if r.local == nil {
+		return false
 	}
-	index := rand.N(len(members) + len(r.seeds))
-	if index < len(members) {
-		return members[index]
-	}
-	return r.getTarget(r.seeds[index-len(members)])
+	_, err := r.local.Service.GetRing(r.ctx)
+	return err == nil
 }

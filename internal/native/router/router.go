@@ -8,6 +8,8 @@ package router
 import (
 	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,8 +67,11 @@ type Router struct {
 	createdAt         time.Time
 	loop              loopDetector
 
+	// replacementMutex is held during replaceRing.
+	replacementMutex sync.Mutex
+
 	mutex   sync.Mutex
-	targets map[string]*target // by address: the members, the seeds, and addresses passed to GetRemote
+	targets map[string]*target // by address: the members, and addresses passed to GetRemote
 	// ringListener may be nil.
 	ringListener func()
 }
@@ -95,6 +100,8 @@ type target struct {
 // table is an immutable ring with a target for each member.
 type table struct {
 	*ring.Ring
+	// cluster is the identity that every connection of a target expects.
+	cluster  rpc.ClusterIdentity
 	targets  []*target
 	replaced chan struct{}
 }
@@ -135,7 +142,7 @@ func (r *Router) Ring() *ring.Ring { return r.table.Load().Ring }
 func (r *Router) SetRing(next *ring.Ring) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.setRingLocked(next)
+	r.setRingLocked(next, r.table.Load().cluster)
 }
 
 // SetRingListener makes the router call listener before it adopts a ring. listener must not block or use the router.
@@ -145,21 +152,25 @@ func (r *Router) SetRingListener(listener func()) {
 	r.ringListener = listener
 }
 
-func (r *Router) setRingLocked(next *ring.Ring) {
+func (r *Router) setRingLocked(next *ring.Ring, cluster rpc.ClusterIdentity) {
 	if r.ringListener != nil {
 		r.ringListener()
 	}
 	previous := r.table.Load()
 	var removed []*target
+	if cluster != previous.cluster {
+		removed = slices.Collect(maps.Values(r.targets))
+		clear(r.targets)
+	}
 	for _, member := range previous.Members {
 		if current := next.FindMember(member.Incarnation); current == nil || current.Address != member.Address {
 			removed = append(removed, r.targets[member.Address])
 			delete(r.targets, member.Address)
 		}
 	}
-	updated := &table{Ring: next, replaced: make(chan struct{})}
+	updated := &table{Ring: next, cluster: cluster, replaced: make(chan struct{})}
 	for _, member := range next.Members {
-		updated.targets = append(updated.targets, r.getTargetLocked(member.Address))
+		updated.targets = append(updated.targets, r.getTargetLocked(member.Address, cluster))
 	}
 	r.table.Store(updated)
 	close(previous.replaced)
@@ -177,10 +188,10 @@ func (t *target) close() {
 func (r *Router) getTarget(address string) *target {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.getTargetLocked(address)
+	return r.getTargetLocked(address, r.table.Load().cluster)
 }
 
-func (r *Router) getTargetLocked(address string) *target {
+func (r *Router) getTargetLocked(address string, cluster rpc.ClusterIdentity) *target {
 	worker := r.targets[address]
 	if worker != nil {
 		return worker
@@ -190,7 +201,9 @@ func (r *Router) getTargetLocked(address string) *target {
 	if r.local != nil && address == r.local.Address {
 		worker.service = r.local.Service
 	} else {
-		worker.remote = native.WrapClient(rpc.NewClient(address, r.config.Dial, func() { r.markSuspected(worker) }))
+		dial := r.config.Dial
+		dial.Cluster = cluster
+		worker.remote = native.WrapClient(rpc.NewClient(address, dial, func() { r.markSuspected(worker) }))
 		relayed := worker.remote.NewRelayed()
 		worker.service, worker.relay = worker.remote, &target{service: relayed, remote: relayed}
 	}

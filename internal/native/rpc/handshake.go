@@ -21,7 +21,7 @@ import (
 
 // The handshake:
 //
-//	client: magic, version, key ID length, nonce, key ID (empty for a peer)
+//	client: magic, version, key ID length, nonce, key ID (empty for a peer), and with boundVersion a cluster identity
 //	server: magic, version, status, nonce
 //	client: HMAC(secret, "client" + transcript)
 //	server: status, HMAC(secret, "server" + transcript)
@@ -35,12 +35,15 @@ const (
 	helloSize        = argumentOffset + 1 + 16
 	connectTimeout   = 2 * time.Second
 	handshakeTimeout = 10 * time.Second
+	// boundVersion is FormatVersion on a connection whose client names the cluster that it expects.
+	boundVersion = FormatVersion | 0x80
 )
 
 const (
 	statusOK byte = iota
 	statusDenied
 	statusOverloaded
+	statusOtherCluster
 )
 
 // DialConfig holds the credentials of outgoing connections.
@@ -49,6 +52,9 @@ type DialConfig struct {
 	KeyID, Secret string
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
+	// Cluster, unless it is zero, makes a worker with another identity unreachable. Addresses are reused, and clusters can
+	// share access keys.
+	Cluster ClusterIdentity
 }
 
 // peerKey is the identity of a connection that proved the peer secret.
@@ -126,6 +132,11 @@ func dial(ctx context.Context, address string, config DialConfig) (net.Conn, err
 
 func authenticateToServer(connection net.Conn, config DialConfig) error {
 	clientHello := append(newHello(byte(len(config.KeyID))), config.KeyID...)
+	isBound := !config.Cluster.IsZero()
+	if isBound {
+		clientHello = append(clientHello, config.Cluster[:]...)
+		clientHello[versionOffset] = boundVersion
+	}
 	if _, err := connection.Write(clientHello); err != nil {
 		return err
 	}
@@ -133,7 +144,11 @@ func authenticateToServer(connection net.Conn, config DialConfig) error {
 	switch {
 	case err != nil:
 		return err
-	case serverHello[versionOffset] != FormatVersion:
+	case isBound && serverHello[versionOffset] != boundVersion:
+		return fmt.Errorf("it has protocol version %d, which cannot identify its cluster", serverHello[versionOffset])
+	case serverHello[argumentOffset] == statusOtherCluster:
+		return errOtherCluster
+	case serverHello[versionOffset] != clientHello[versionOffset]:
 		return object.ErrNotImplemented.Withf("worker %s has protocol version %d, expected %d",
 			connection.RemoteAddr(), serverHello[versionOffset], FormatVersion)
 	case serverHello[argumentOffset] == statusOverloaded:
@@ -150,6 +165,10 @@ func authenticateToServer(connection net.Conn, config DialConfig) error {
 	switch _, err := io.ReadFull(connection, result); {
 	case err != nil:
 		return err
+	case result[0] != statusOK && config.KeyID == "":
+		// A worker's clients must not get this denial: for them, a member is unreachable.
+		return fmt.Errorf("%w: %w", ErrDisconnected,
+			object.ErrAccessDenied.Withf("worker %s has another peer secret", connection.RemoteAddr()))
 	case result[0] != statusOK:
 		return object.ErrAccessDenied.Withf("worker %s rejected access key ID %q or its secret",
 			connection.RemoteAddr(), config.KeyID)
@@ -172,12 +191,25 @@ func authenticateClient(connection net.Conn, config *ServerConfig, status byte) 
 	if len(keyID) == 0 {
 		status = statusOK
 	}
+	version, expectedCluster := byte(FormatVersion), []byte(nil)
+	if clientHello[versionOffset] == boundVersion {
+		version, expectedCluster = boundVersion, make([]byte, identitySize)
+		if _, err := io.ReadFull(connection, expectedCluster); err != nil {
+			return nil, err
+		}
+		if ClusterIdentity(expectedCluster) != config.Cluster {
+			status = statusOtherCluster
+		}
+	}
 	serverHello := newHello(status)
+	serverHello[versionOffset] = version
 	switch _, err := connection.Write(serverHello); {
 	case err != nil:
 		return nil, err
-	case clientHello[versionOffset] != FormatVersion:
+	case clientHello[versionOffset] != version:
 		return nil, fmt.Errorf("client has protocol version %d, expected %d", clientHello[versionOffset], FormatVersion)
+	case status == statusOtherCluster:
+		return nil, errors.New("the client expects a worker of another cluster")
 	case status != statusOK:
 		return nil, ErrOverloaded
 	}
@@ -188,7 +220,8 @@ func authenticateClient(connection net.Conn, config *ServerConfig, status byte) 
 			secret = key.Secret
 		}
 	}
-	clientProof, serverProof, err := computeProofs(connection, secret, slices.Concat(clientHello, keyID, serverHello))
+	clientProof, serverProof, err := computeProofs(connection, secret,
+		slices.Concat(clientHello, keyID, expectedCluster, serverHello))
 	if err != nil {
 		return nil, err
 	}

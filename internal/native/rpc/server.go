@@ -94,6 +94,7 @@ type ServerConfig struct {
 	Keys auth.Keyring
 	// PeerSecret authenticates other workers. If it is empty, the server accepts no peer.
 	PeerSecret string
+	Cluster    ClusterIdentity
 	TLS        *tls.Config
 	// OnPeerMessage runs in the read loop of the sender's lane, and owns payload.
 	OnPeerMessage func(payload []byte)

@@ -55,6 +55,7 @@ func Start(t testing.TB, workerCount int, configure ...func(*Worker, *native.Ser
 			ID: fmt.Sprint("worker-", index), Incarnation: ring.Incarnation(index + 1), Address: worker.Proxy.Address,
 		}
 		config := native.ServerConfig{
+			Cluster: rpc.NewClusterIdentity("control/", Peer.Secret),
 			Service: worker, Cached: worker, PeerSecret: Peer.Secret, Logger: slog.New(slog.DiscardHandler),
 			Keys: auth.Keyring{
 				Unrestricted.KeyID: auth.NewUnrestrictedKey(Unrestricted.KeyID, Unrestricted.Secret),
@@ -77,6 +78,9 @@ func Start(t testing.TB, workerCount int, configure ...func(*Worker, *native.Ser
 
 // Ring returns the current ring.
 func (c *Cluster) Ring() *ring.Ring { return c.ring.Load() }
+
+// SetRing replaces the ring of every worker.
+func (c *Cluster) SetRing(document ring.Document) { c.ring.Store(ring.New(document)) }
 
 // GetAddresses returns the address of every worker.
 func (c *Cluster) GetAddresses() (addresses []string) {
@@ -125,6 +129,7 @@ func Listen(t testing.TB) net.Listener {
 type Proxy struct {
 	Address, Upstream string
 	isSilent          atomic.Bool
+	destination       atomic.Pointer[string]
 
 	mutex    sync.Mutex
 	recorded []byte
@@ -134,6 +139,7 @@ type Proxy struct {
 func StartProxy(t testing.TB, upstream string) *Proxy {
 	listener := Listen(t)
 	p := &Proxy{Address: listener.Addr().String(), Upstream: upstream}
+	p.Redirect(upstream)
 	t.Cleanup(func() { p.SetSilent(false) })
 	go func() {
 		for {
@@ -141,7 +147,7 @@ func StartProxy(t testing.TB, upstream string) *Proxy {
 			if err != nil {
 				return
 			}
-			server, err := net.Dial("tcp", upstream)
+			server, err := net.Dial("tcp", *p.destination.Load())
 			if err != nil {
 				client.Close()
 				continue
@@ -152,6 +158,9 @@ func StartProxy(t testing.TB, upstream string) *Proxy {
 	}()
 	return p
 }
+
+// Redirect forwards later connections to address.
+func (p *Proxy) Redirect(address string) { p.destination.Store(&address) }
 
 // SetSilent stops or resumes forwarding.
 func (p *Proxy) SetSilent(isSilent bool) { p.isSilent.Store(isSilent) }

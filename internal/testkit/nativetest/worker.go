@@ -33,6 +33,8 @@ type Worker struct {
 	OpenBuffers atomic.Int64
 	// OnGetRing, if it is set before the worker serves, runs in each GetRing.
 	OnGetRing func()
+	// IsOutOfRing makes GetRing fail, as it does at a worker that is joining or drained.
+	IsOutOfRing atomic.Bool
 
 	cluster *Cluster
 	hook    atomic.Pointer[Hook]
@@ -180,6 +182,9 @@ func (w *Worker) readRange(
 func (w *Worker) GetRing(context.Context) (ring.Document, error) {
 	if w.OnGetRing != nil {
 		w.OnGetRing()
+	}
+	if w.IsOutOfRing.Load() {
+		return ring.Document{}, object.ErrUnavailable
 	}
 	return w.cluster.Ring().Document, nil
 }

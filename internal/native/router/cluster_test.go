@@ -1,0 +1,189 @@
+package router_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/native/router"
+	"github.com/loxbridge/ringcache/internal/native/rpc"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
+)
+
+const pathCount = 24
+
+// startOtherCluster starts one worker with its own store and peer secret.
+func startOtherCluster(t *testing.T, control, clusterID string, hasSameKeys bool) *nativetest.Cluster {
+	other := nativetest.Start(t, 1, func(_ *nativetest.Worker, config *native.ServerConfig) {
+		config.PeerSecret, config.Cluster = "other", rpc.NewClusterIdentity(control, "other")
+		if !hasSameKeys {
+			config.Keys = nil
+		}
+	})
+	document := other.Ring().Document
+	document.ClusterID = clusterID
+	other.SetRing(document)
+	return other
+}
+
+// reuseAddress stops worker, and lets its address lead to successor.
+func reuseAddress(worker, successor *nativetest.Worker) {
+	worker.Proxy.Redirect(successor.Proxy.Upstream)
+	worker.Server.Close()
+}
+
+func dialSeeds(t *testing.T, retryTimeout time.Duration, seeds ...string) *router.Router {
+	routes, err := router.Dial(t.Context(), seeds, router.Config{Dial: nativetest.Unrestricted, RetryTimeout: retryTimeout})
+	check(t, err)
+	t.Cleanup(routes.Close)
+	return routes
+}
+
+// requireServedBy writes and reads paths of every owner, which must be in the store of cluster.
+func requireServedBy(t *testing.T, routes *router.Router, cluster *nativetest.Cluster) {
+	t.Helper()
+	for index := range pathCount {
+		path := object.Path(fmt.Sprint("test/", index))
+		_, err := routes.Put(t.Context(), path, object.Body{Reader: strings.NewReader("")}, object.PutOptions{})
+		check(t, err)
+		if _, err := cluster.Store.Head(t.Context(), path); err != nil {
+			t.Fatalf("the acknowledged write of %s is not in the store: %v", path, err)
+		}
+	}
+	for index := range pathCount {
+		_, err := routes.Stat(t.Context(), object.Path(fmt.Sprint("test/", index)))
+		check(t, err)
+	}
+}
+
+func TestOtherClusterAtReusedAddressGetsNoCall(t *testing.T) {
+	for _, hasSameKeys := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasSameKeys=", hasSameKeys), func(t *testing.T) {
+			t.Parallel()
+			cluster, other := nativetest.Start(t, 3), startOtherCluster(t, "control/", "other", hasSameKeys)
+			moved := cluster.Workers[2]
+			routes := dialSeeds(t, 0, moved.Member.Address)
+			cluster.SetMembership(moved, false)
+			reuseAddress(moved, other.Workers[0])
+			requireServedBy(t, routes, cluster)
+		})
+	}
+}
+
+func TestWorkerPassesOnNoDenialOfItsPeerSecret(t *testing.T) {
+	cluster, other := nativetest.Start(t, 2), startOtherCluster(t, "control/", "other", true)
+	storeObject(t, cluster, 1, 100)
+	owner := cluster.GetOwner(testPath.Hash())
+	routes := newLocalRouter(t, cluster.Workers[2-owner.Member.Incarnation])
+	routes.SetRing(cluster.Ring())
+	reuseAddress(owner, other.Workers[0])
+	done := runInBackground(func() error { _, err := routes.Stat(t.Context(), testPath); return err })
+	waitUntil(t, "the handshake has failed", func() bool { return other.Workers[0].Server.GetStats().FailedHandshakes > 0 })
+	cluster.SetMembership(owner, false)
+	time.Sleep(50 * time.Millisecond) // A new ring would close the connection before the denial arrives.
+	routes.SetRing(cluster.Ring())
+	check(t, <-done)
+}
+
+func TestRouterChangesIdentityOnlyIfItsClusterIsGone(t *testing.T) {
+	for _, test := range []struct {
+		name, control, clusterID string
+		// The first worker's address is reused. Both workers are seeds, unless isOnlySeed.
+		isOnlySeed, isMemberAlive, isChangeExpected bool
+	}{
+		{name: "new peer secret", control: "control/", clusterID: "cluster", isChangeExpected: true},
+		{name: "emptied control prefix", control: "control/", clusterID: "other", isOnlySeed: true, isChangeExpected: true},
+		{name: "other control prefix", control: "other/", clusterID: "other", isOnlySeed: true},
+		{name: "other seed is down", control: "control/", clusterID: "other"},
+		{name: "member is joining", control: "control/", clusterID: "other", isOnlySeed: true, isMemberAlive: true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			cluster, other := nativetest.Start(t, 2), startOtherCluster(t, test.control, test.clusterID, true)
+			seeds, retryTimeout := cluster.GetAddresses(), 2*time.Second
+			if test.isOnlySeed {
+				seeds = seeds[:1]
+			}
+			if test.isChangeExpected {
+				retryTimeout = router.DefaultRetryTimeout
+			}
+			routes := dialSeeds(t, retryTimeout, seeds...)
+			cluster.Workers[1].IsOutOfRing.Store(true)
+			if !test.isMemberAlive {
+				cluster.Workers[1].Server.Close()
+			}
+			reuseAddress(cluster.Workers[0], other.Workers[0])
+			if test.isChangeExpected {
+				requireServedBy(t, routes, other)
+			} else if err := putText(t.Context(), routes, ""); !errors.Is(err, object.ErrUnavailable) || routes.Ring().ClusterID != "cluster" {
+				t.Errorf("Put returned %v with the ring of %q, expected ErrUnavailable and the first ring", err, routes.Ring().ClusterID)
+			}
+		})
+	}
+}
+
+func TestDialWithSeedOfOtherCluster(t *testing.T) {
+	cluster := nativetest.Start(t, 1)
+	for hasSameKeys, expected := range map[bool]error{true: object.ErrInvalidArgument, false: nil} {
+		seeds := append(cluster.GetAddresses(), startOtherCluster(t, "control/", "other", hasSameKeys).GetAddresses()...)
+		for range 10 { // The seeds are asked in random order.
+			routes, err := router.Dial(t.Context(), seeds, router.Config{Dial: nativetest.Unrestricted})
+			if err == nil {
+				routes.Close()
+			}
+			if !errors.Is(err, expected) {
+				t.Fatalf("Dial returned %v with hasSameKeys=%t, expected %v", err, hasSameKeys, expected)
+			}
+		}
+	}
+}
+
+func TestDrainedWorkerDoesNotHideSeeds(t *testing.T) {
+	cluster := nativetest.Start(t, 2)
+	drained, replacement := cluster.Workers[0], cluster.Workers[1]
+	cluster.SetMembership(replacement, false)
+	routes := dialSeeds(t, 10*time.Second, replacement.Member.Address)
+	cluster.SetMembership(replacement, true)
+	cluster.SetMembership(drained, false)
+	drained.IsOutOfRing.Store(true)
+	requireServedBy(t, routes, cluster)
+}
+
+func TestRouterAdoptsRestoredRing(t *testing.T) {
+	for _, restoredEpoch := range []uint64{1, 2} {
+		t.Run(fmt.Sprint("epoch ", restoredEpoch), func(t *testing.T) {
+			t.Parallel()
+			cluster := nativetest.Start(t, 3)
+			restored := cluster.Ring().Document
+			cluster.SetMembership(cluster.Workers[2], false)
+			routes := dialSeeds(t, 10*time.Second, cluster.Workers[0].Member.Address)
+			restored.Epoch = restoredEpoch
+			cluster.SetRing(restored)
+			requireServedBy(t, routes, cluster)
+		})
+	}
+}
+
+func TestRouterIgnoresRingOfLaggingWorker(t *testing.T) {
+	t.Parallel()
+	cluster, lagging := nativetest.Start(t, 2), nativetest.Start(t, 1)
+	cluster.SetRing(ring.Document{ClusterID: "cluster", Epoch: 5, Members: slices.Clone(cluster.Ring().Members)})
+	routes := dialSeeds(t, 2*time.Second, cluster.GetAddresses()...)
+	routes.SetRingListener(func() { t.Error("the router has adopted another ring") })
+	reuseAddress(cluster.Workers[0], lagging.Workers[0])
+	for _, workers := range []*nativetest.Cluster{cluster, lagging} {
+		workers.SetHook(func(context.Context, string, any) error { return object.ErrNotOwner })
+	}
+	storeObject(t, cluster, 1, 100)
+	storeObject(t, lagging, 1, 100)
+	if _, err := routes.Head(t.Context(), testPath); !errors.Is(err, object.ErrUnavailable) {
+		t.Errorf("Head returned %v, expected ErrUnavailable", err)
+	}
+}

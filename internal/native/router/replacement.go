@@ -1,0 +1,87 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/native/rpc"
+	"github.com/loxbridge/ringcache/internal/ring"
+)
+
+// A ring that does not succeed the known one usually comes from a worker that lags, or from another cluster at the address
+// of a seed. But the ring document can also have been restored, or the peer secret replaced. Only then is the known ring
+// gone from every worker.
+
+const (
+	// replacementInterval is the shortest time between two attempts to replace the ring.
+	replacementInterval = time.Second
+	// Workers are asked pollDelay apart, since the first answer usually ends the poll.
+	pollDelay = 20 * time.Millisecond
+)
+
+var errObjection = errors.New("a worker's answer rules out the replacement")
+
+// replaceRing adopts candidate in place of known, unless a member or a seed gives a reason to keep known.
+func (r *Router) replaceRing(known *table, candidate *native.RingUpdate) {
+	if known.cluster.HasOtherLocation(candidate.Cluster) || r.table.Load() != known || !r.replacementMutex.TryLock() {
+		return
+	}
+	defer r.replacementMutex.Unlock()
+	if !r.isRingInUse(known, candidate) && r.isSameCluster(known, candidate) && !r.isMember() {
+		r.mutex.Lock()
+		if r.table.Load() == known {
+			r.setRingLocked(ring.New(candidate.Document), candidate.Cluster)
+		}
+		r.mutex.Unlock()
+	}
+	_ = clock.Sleep(r.ctx, replacementInterval)
+}
+
+// isRingInUse reports whether a member has known or a later epoch. Against another identity, any answer counts.
+func (r *Router) isRingInUse(known *table, candidate *native.RingUpdate) bool {
+	return r.findObjection(len(known.targets), func(ctx context.Context, index int) bool {
+		if known.targets[index].remote == nil {
+			return false
+		}
+		update, err := askMember(ctx, known.targets[index], known)
+		if candidate.Cluster != known.cluster {
+			return !errors.Is(err, rpc.ErrDisconnected) && !errors.Is(err, context.DeadlineExceeded)
+		}
+		return errors.Is(err, rpc.ErrOverloaded) || err == nil && (len(update.Members) == 0 || update.Epoch > known.Epoch)
+	})
+}
+
+// isSameCluster reports whether candidate has kept the identity or the cluster ID of known. If it has neither, the control
+// prefix was emptied or is in another store, and every seed must lead to candidate's cluster.
+func (r *Router) isSameCluster(known *table, candidate *native.RingUpdate) bool {
+	return candidate.Cluster == known.cluster || candidate.ClusterID == known.ClusterID ||
+		!r.findObjection(len(r.seeds), func(ctx context.Context, index int) bool {
+			ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+			defer cancel()
+			update, err := r.askSeed(ctx, r.seeds[index], &candidate.Document)
+			return err != nil || update.Cluster != candidate.Cluster
+		})
+}
+
+// findObjection asks workerCount workers in random order, and reports whether hasObjection is true for any.
+func (r *Router) findObjection(workerCount int, hasObjection func(ctx context.Context, index int) bool) bool {
+	group, ctx := errgroup.WithContext(r.ctx)
+	for _, index := range rand.Perm(workerCount) {
+		group.Go(func() error {
+			if hasObjection(ctx, index) {
+				return errObjection
+			}
+			return nil
+		})
+		if clock.Sleep(ctx, pollDelay) != nil {
+			break
+		}
+	}
+	return group.Wait() != nil || r.ctx.Err() != nil
+}

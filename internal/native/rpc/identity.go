@@ -1,0 +1,33 @@
+package rpc
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+)
+
+// ClusterIdentity is equal on the workers of one cluster, and differs between clusters. Unlike the cluster ID of the ring
+// document, it outlasts that document. It is zero for a worker of a release that has none.
+type ClusterIdentity [identitySize]byte
+
+const identitySize, locationHashSize = 24, 8
+
+// errOtherCluster is the cause of a disconnect from a worker that does not have DialConfig.Cluster.
+var errOtherCluster = errors.New("it belongs to another cluster, with another --control or peer secret")
+
+// NewClusterIdentity returns the identity of the workers that share a control prefix and its peer secret.
+func NewClusterIdentity(control, peerSecret string) (identity ClusterIdentity) {
+	locationHash, mac := sha256.Sum256([]byte(control)), hmac.New(sha256.New, []byte(peerSecret))
+	mac.Write([]byte("cluster identity"))
+	copy(identity[:locationHashSize], locationHash[:])
+	copy(identity[locationHashSize:], mac.Sum(nil))
+	return identity
+}
+
+// IsZero reports whether i names no cluster.
+func (i ClusterIdentity) IsZero() bool { return i == ClusterIdentity{} }
+
+// HasOtherLocation reports whether i and other are known to have different control prefixes.
+func (i ClusterIdentity) HasOtherLocation(other ClusterIdentity) bool {
+	return !i.IsZero() && !other.IsZero() && [locationHashSize]byte(i[:]) != [locationHashSize]byte(other[:])
+}
