@@ -46,6 +46,8 @@ func newWorkerCommand() *cobra.Command {
 	flags.StringVar(&f.control, "control", "",
 		"s3://BUCKET/PREFIX `path` of the ring document, equal on every worker (required)")
 	flags.StringVar(&f.config.StoreEndpoint, "store-endpoint", "", "`URL` of the store (default: from the AWS configuration)")
+	flags.BoolVar(&f.config.AllowsUnconditionalWrites, "allow-unconditional-writes", false,
+		"send the mutations whose conditions the store ignores, although one that arrives late can undo a later write")
 	flags.StringVar(&f.config.DataDirectory, "data-dir", "", "`directory` of the disk tier and the worker's ID (required)")
 	flags.StringVar(&f.config.ID, "id", "",
 		"stable `name` that fixes the ring position (default: generated and kept in --data-dir)")

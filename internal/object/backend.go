@@ -82,6 +82,8 @@ type WriteConditions struct {
 type Body struct {
 	io.Reader
 	Size int64
+	// MD5, if it is not nil, is the digest of the bytes, which the store client has the store verify.
+	MD5 []byte
 }
 
 // CopySource is the source of a copy.

@@ -40,12 +40,12 @@ func (c Capabilities) Warnings() (warnings []string) {
 	for i, isIgnored := range []bool{c.IgnoresDeleteConditions, c.IgnoresCopyConditions, c.IgnoresCompleteConditions} {
 		if name := operationNames[[]operation{operationDelete, operationCopy, operationCompleteUpload}[i]]; isIgnored {
 			warnings = append(warnings, fmt.Sprintf("the store does not enforce conditions on %s: a client that sends one gets 501, "+
-				"and a failed %s may be applied late, as it may without the cache", name, name))
+				"and so does every %s without --allow-unconditional-writes, because a failed one may be applied late", name, name))
 		}
 	}
 	if c.IgnoresIfMatchOnAbsentKey {
-		warnings = append(warnings, "the store accepts If-Match on an absent key: a failed write may be applied after a later delete, "+
-			"as it may without the cache, and the ring document must not be deleted while a worker runs")
+		warnings = append(warnings, "the store accepts If-Match on an absent key: overwrites get 501 without --allow-unconditional-writes, "+
+			"because a failed one may be applied after a later delete, and the ring document must not be deleted while a worker runs")
 	}
 	if c.EndsListingsEarly {
 		warnings = append(warnings, "the store can end a listing early: each last page and each subdirectory takes further LISTs to confirm")

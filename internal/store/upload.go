@@ -77,20 +77,23 @@ func (r *uploadReader) stop() (isSent bool, sourceErr error) {
 	return r.remaining == 0, r.sourceErr
 }
 
-// maxDigestedSize is the largest body that gets a Content-MD5, which must be computed before the first byte is sent.
-const maxDigestedSize = 256 << 10
+// MaxSmallBodySize is the largest body whose upload is no long transfer.
+const MaxSmallBodySize = 256 << 10
 
-// setContentMD5 lets the store reject a small body that was damaged on its way, if the body is empty or in memory.
-// Every S3-compatible store accepts this header, for parts too, which is not true of x-amz-checksum-*.
+// setContentMD5 lets the store reject a body that was damaged on its way. It computes the digest of a small body in
+// memory itself. Every S3-compatible store accepts this header, for parts too, which is not true of x-amz-checksum-*.
 func setContentMD5(header http.Header, body object.Body) {
 	var unread bytes.Reader
 	if source, ok := body.Reader.(*bytes.Reader); ok {
 		unread = *source
 	}
-	if body.Size == int64(unread.Len()) && body.Size <= maxDigestedSize {
+	if body.MD5 == nil && body.Size == int64(unread.Len()) && body.Size <= MaxSmallBodySize {
 		digest := md5.New()
 		_, _ = unread.WriteTo(digest) // Neither side can fail.
-		header.Set("Content-Md5", base64.StdEncoding.EncodeToString(digest.Sum(nil)))
+		body.MD5 = digest.Sum(nil)
+	}
+	if body.MD5 != nil {
+		header.Set("Content-Md5", base64.StdEncoding.EncodeToString(body.MD5))
 	}
 }
 
@@ -108,7 +111,7 @@ func (c *Client) sendBody(
 	}
 	setContentMD5(request.Header, body)
 	kind := scheduler.KindTransfer
-	if request.Header.Get("Content-Md5") != "" { // the body is small and in memory
+	if body.Size <= MaxSmallBodySize {
 		kind = scheduler.KindWrite
 	}
 	err = c.sendMutationCall(ctx, c.newCall(ctx, op, kind, path), mutationTimeout, func(current *attempt) error {

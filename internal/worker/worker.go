@@ -187,6 +187,10 @@ func (w *worker) assemble(context.Context) (err error) {
 	writer, err := writethrough.New(writethrough.Config{
 		Store: visible, Metadata: routedMetadata{w.router, w}, Capabilities: w.capabilities,
 		SpoolDirectory: filepath.Join(config.DataDirectory, "spool"), SpoolMemoryLimit: w.budget.spool,
+		AllowsUnconditionalWrites: config.AllowsUnconditionalWrites,
+		Admit: func(ctx context.Context, path object.Path, run func(context.Context) (object.ETag, error)) (object.ETag, error) {
+			return admission.Run(ctx, w.admission, admission.KindWrite, path, run)
+		},
 	})
 	if err != nil {
 		return err
@@ -234,7 +238,7 @@ func (w *worker) assemble(context.Context) (err error) {
 	w.closers = append(w.closers, w.cache.Close, w.router.Close, w.mover.Close, messenger.Close, w.reads.Close, w.runtime.Close)
 	cluster := writethrough.Cluster{Router: w.router, Local: writer}
 	guarded := readguard.NewOwner(cluster, w.reads, w.budget.guard/2)
-	*local = service{guarded, guarded, w.reads.WrapMetadata(w.runtime), w.admission.WrapWriter(writer), visible}
+	*local = service{guarded, guarded, w.reads.WrapMetadata(w.runtime), writer, visible}
 	w.nativeServer = native.NewServer(native.ServerConfig{
 		Service: local, Cached: local, TryList: w.runtime.TryList, Relay: w.router, Keys: config.Keys,
 		PeerSecret: dial.Secret, Cluster: identity, TLS: config.ServerTLS,

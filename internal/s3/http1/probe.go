@@ -15,20 +15,26 @@ const (
 	statusLinePrefix = "HTTP/1.1 "
 	// probeSegmentCount is 2 because a receiver delays the acknowledgment of a single small segment by 40 ms.
 	probeSegmentCount = 2
-	probeTimeout      = 10 * time.Second
+	// After fastProbeSize bytes a probe accepts that delay, so that statusLinePrefix lasts for 7 probes.
+	fastProbeSize = 2 * probeSegmentCount
+	probeTimeout  = 10 * time.Second
 	// No socket event reports an acknowledgment, so the send queue is polled.
 	minPollInterval, maxPollInterval = 20 * time.Microsecond, 20 * time.Millisecond
 )
 
 var (
 	errProbeTimeout = errors.New("the client did not acknowledge a probe within " + probeTimeout.String())
-	errProbeLimit   = errors.New("an HTTP/1.0 client accepts no further probe")
+	errProbeLimit   = errors.New("a request without Expect: 100-continue can be confirmed only 7 times")
 )
 
 // ProbeClient returns nil only if the client's socket was open at some time during the call. The request body must have
 // been read. After SendPart it sends spaces, which the body's format must permit.
 func (e *Exchange) ProbeClient() error {
-	for range probeSegmentCount {
+	segmentCount := probeSegmentCount
+	if !e.isStreaming && !e.expectsContinue && e.probedSize >= fastProbeSize {
+		segmentCount = 1
+	}
+	for range segmentCount {
 		if err := e.sendProbeSegment(); err != nil {
 			return err
 		}
@@ -36,12 +42,13 @@ func (e *Exchange) ProbeClient() error {
 	return e.connection.waitForAcknowledgment()
 }
 
-// sendProbeSegment sends the next byte of an endless sequence of interim responses.
+// sendProbeSegment sends the next byte of an endless sequence of interim responses. Some clients and proxies take
+// one that they did not request for the final response.
 func (e *Exchange) sendProbeSegment() error {
 	switch {
 	case e.isStreaming:
 		return e.SendPart([]byte{' '})
-	case e.isHTTP10 && e.probedSize == len(statusLinePrefix):
+	case !e.expectsContinue && e.probedSize == len(statusLinePrefix):
 		return errProbeLimit
 	}
 	e.write([]byte{continueResponse[e.probedSize]}, nil)

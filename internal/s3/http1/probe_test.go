@@ -16,14 +16,18 @@ func TestProbesLeaveTheResponseIntact(t *testing.T) {
 			}
 			sendText(exchange, 412, fmt.Sprint(err))
 		}, transport).sendRequest("")
-		for probeCount, interimCount := range map[int]int{0: 0, 1: 0, 4: 0, 5: 1, 13: 1, 18: 2} {
+		for probeCount, result := range map[int]string{0: "<nil>", 1: "<nil>", 7: "<nil>", 8: errProbeLimit.Error()} {
 			client.sendText(fmt.Sprintf("DELETE /%d HTTP/1.1\r\nHost: h\r\n\r\n", probeCount))
-			for range interimCount {
+			client.expectResponse(412, result)
+		}
+		for probeCount, interimCount := range map[int]int{0: 0, 1: 0, 4: 0, 5: 1, 13: 1, 18: 2} {
+			client.sendText(fmt.Sprintf("DELETE /%d HTTP/1.1\r\nHost: h\r\nExpect: 100-continue\r\n\r\n", probeCount))
+			for range 1 + interimCount {
 				client.expectResponse(100, "")
 			}
 			client.expectResponse(412, "<nil>")
 		}
-		client.sendText("DELETE /5 HTTP/1.0\r\nHost: h\r\n\r\n")
+		client.sendText("DELETE /8 HTTP/1.0\r\nHost: h\r\n\r\n")
 		client.expectResponse(412, errProbeLimit.Error())
 	})
 }

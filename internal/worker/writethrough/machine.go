@@ -26,8 +26,8 @@ const (
 	StepGuess Step = iota
 	// StepHead: send a HEAD to the store, then call HandleHead.
 	StepHead
-	// StepSend: send the mutation once with Action.Conditions, then call HandleResponse. Unless the client proves, during
-	// this step, that it still waits, do not complete the request, and pass object.ErrUnavailable.
+	// StepSend: send the mutation once with Action.Conditions, then call HandleResponse. Unless the client has proved, since
+	// they were chosen, that it still waits, do not complete the request, and pass object.ErrUnavailable.
 	StepSend
 	// StepSync: sync the path with Action.IsRemoval, even if the client is gone, then call HandleSync.
 	StepSync
@@ -83,11 +83,10 @@ func (m *Machine) Start() Action {
 	return m.send(m.Conditions)
 }
 
-// choosesCondition reports whether the condition sent is the cache's own. DELETE with If-Match: * would remove any
-// later version, so it is narrowed to an ETag too.
+// choosesCondition reports whether the condition sent is the cache's own. If-Match: * would replace any later version,
+// so it is narrowed to an ETag too.
 func (m *Machine) choosesCondition() bool {
-	deletesAnyVersion := m.Kind == KindDelete && m.Conditions == object.WriteConditions{IfMatch: "*"}
-	return !m.IsUnconditional && (m.Conditions == object.WriteConditions{} || deletesAnyVersion)
+	return !m.IsUnconditional && (m.Conditions == object.WriteConditions{} || m.Conditions == object.WriteConditions{IfMatch: "*"})
 }
 
 func (m *Machine) send(conditions object.WriteConditions) Action {
@@ -104,7 +103,7 @@ func (m *Machine) sendIfVersion(etag object.ETag) Action {
 
 // HandleGuess takes the last known ETag, which is zero for an absent or unknown path.
 func (m *Machine) HandleGuess(etag object.ETag, isKnown bool) Action {
-	if m.Kind == KindDelete && etag.IsZero() || m.PrefersHead && !isKnown {
+	if m.Kind == KindDelete && etag.IsZero() || m.Conditions.IfMatch != "" && etag.IsZero() || m.PrefersHead && !isKnown {
 		return Action{Step: StepHead}
 	}
 	return m.sendIfVersion(etag)
@@ -126,10 +125,10 @@ func (m *Machine) HandleHead(etag object.ETag, err error) Action {
 // handleAbsent takes an observation of absence that started after the client's request arrived.
 func (m *Machine) handleAbsent() Action {
 	switch {
-	case m.Kind != KindDelete:
-		return m.sendIfVersion(object.ETag{})
 	case m.Conditions.IfMatch != "":
 		return m.finish(object.ErrNotFound)
+	case m.Kind != KindDelete:
+		return m.sendIfVersion(object.ETag{})
 	}
 	return m.finish(nil)
 }

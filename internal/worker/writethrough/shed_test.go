@@ -33,7 +33,7 @@ func (sheddingStore) Put(context.Context, object.Path, object.Body, object.PutOp
 
 func TestShedMutationReleasesItsPath(t *testing.T) {
 	f := &fixture{t: t}
-	f.Writer = must.Get(New(Config{Store: sheddingStore{}, Metadata: f, SpoolDirectory: t.TempDir(), SpoolMemoryLimit: 1 << 20}))
+	f.Writer = must.Get(New(Config{Store: sheddingStore{}, Metadata: f, SpoolDirectory: t.TempDir(), SpoolMemoryLimit: 1 << 20, Admit: f.admit}))
 	if err := f.put("text"); !errors.Is(err, object.ErrThrottled) || len(f.keys.locks) != 0 {
 		t.Errorf("the error is %v with %d locked paths, expected %v and none", err, len(f.keys.locks), object.ErrThrottled)
 	}

@@ -2,12 +2,13 @@ package writethrough
 
 import (
 	"bytes"
-	"cmp"
+	"crypto/md5"
 	"io"
 	"os"
 	"slices"
 
 	"github.com/valyala/bytebufferpool"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
@@ -16,116 +17,110 @@ import (
 const (
 	// maxMemorySpoolSize keeps one upload from taking the whole memory budget.
 	maxMemorySpoolSize = 64 << 20
-	// A body of up to maxEagerSize is read before anything is sent. A larger one streams to the store while it arrives.
-	maxEagerSize  = 256 << 10
-	fillChunkSize = 256 << 10
+	// One in smallSpoolShare bytes of that budget is kept for small bodies, so that they do not depend on the disk.
+	smallSpoolShare = 8
+	spoolChunkSize  = 32 << 10
 )
 
-// spool keeps a copy of an upload's body, so that the upload can be resent. One reader uses it at a time.
+// spool holds the whole body of an upload. So the store gets its digest before its first byte, the upload can be resent,
+// and a slow client holds nothing that other writers need.
 type spool struct {
-	body object.Body
-	// spooledSize bytes of the body are in memory or, if that is nil, in file.
-	spooledSize int64
-	memory      *bytebufferpool.ByteBuffer
-	file        *os.File
-	// sourceErr is the failure of the body. spoolErr is a failure of the file, which only prevents a resend.
-	sourceErr, spoolErr error
-	release             func()
-	// beforeLastBytes, if it is not nil, runs when an upload has read the body to its end. An error aborts the upload.
-	beforeLastBytes func() error
+	content io.ReaderAt
+	size    int64
+	digest  []byte
+	release func()
 }
 
 var spoolBuffers bytebufferpool.Pool
 
+// newSpool reads body to its end.
 func (w *Writer) newSpool(body object.Body) (*spool, error) {
 	if body.Size < 0 {
 		return nil, object.ErrInvalidArgument.Withf("body size is %d, expected 0 or more", body.Size)
 	}
-	s := &spool{body: body, release: func() {}}
-	if body.Size <= maxMemorySpoolSize && w.spoolMemory.TryAcquire(body.Size) {
-		s.memory = spoolBuffers.Get()
-		s.memory.B = slices.Grow(s.memory.B, int(body.Size))
-		s.release = func() { spoolBuffers.Put(s.memory); w.spoolMemory.Release(body.Size) }
-	} else if s.file, s.spoolErr = os.CreateTemp(w.config.SpoolDirectory, "upload-"); s.spoolErr == nil {
-		s.spoolErr = os.Remove(s.file.Name()) // so that a crash leaves nothing behind
-		s.release = func() { _ = s.file.Close() }
+	s := &spool{size: body.Size}
+	var destination io.Writer
+	if budget := w.acquireSpoolMemory(body.Size); budget != nil {
+		memory := spoolBuffers.Get()
+		memory.B = slices.Grow(memory.B, int(body.Size))
+		destination, s.content = memory, bytes.NewReader(memory.B[:body.Size])
+		s.release = func() { spoolBuffers.Put(memory); budget.Release(body.Size) }
+	} else {
+		file, err := createSpoolFile(w.config.SpoolDirectory)
+		if err != nil {
+			return nil, newSpoolError(err)
+		}
+		destination, s.content, s.release = file, file, func() { _ = file.Close() }
 	}
-	if body.Size == 0 {
-		_, s.sourceErr = store.ReadBody(body.Reader, nil, 0)
-	}
-	if body.Size <= maxEagerSize && s.memory != nil {
-		s.fill()
-	}
-	if s.sourceErr != nil {
+	if err := s.fill(destination, body.Reader); err != nil {
 		s.release()
-		return nil, s.sourceErr
+		return nil, err
 	}
 	return s, nil
 }
 
-func (s *spool) isComplete() bool { return s.spooledSize == s.body.Size }
-
-// readSource reads the next bytes of the body and spools them.
-func (s *spool) readSource(buffer []byte) (count int, err error) {
-	if s.sourceErr != nil {
-		return 0, s.sourceErr
+// acquireSpoolMemory returns the budget from which it has taken size, or nil.
+func (w *Writer) acquireSpoolMemory(size int64) *semaphore.Weighted {
+	switch {
+	case size <= maxMemorySpoolSize && w.spoolMemory.TryAcquire(size):
+		return w.spoolMemory
+	case size <= store.MaxSmallBodySize && w.smallSpoolMemory.TryAcquire(size):
+		return w.smallSpoolMemory
 	}
-	count, s.sourceErr = store.ReadBody(s.body.Reader, buffer, s.body.Size-s.spooledSize)
-	if s.memory != nil {
-		s.memory.B = append(s.memory.B, buffer[:count]...)
-	} else if s.spoolErr == nil {
-		_, s.spoolErr = s.file.Write(buffer[:count])
-	}
-	s.spooledSize += int64(count)
-	return count, s.sourceErr
+	return nil
 }
 
-// fill reads the rest of the body.
-func (s *spool) fill() {
-	buffer := make([]byte, min(s.body.Size-s.spooledSize, fillChunkSize))
-	for !s.isComplete() && s.sourceErr == nil && s.spoolErr == nil {
-		_, _ = s.readSource(buffer) // kept in sourceErr
+// createSpoolFile returns a file without a name, so that a crash leaves nothing behind. A cleaner of temporary files can
+// have removed the directory, which is always empty.
+func createSpoolFile(directory string) (*os.File, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(directory, "upload-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		_ = file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
+func newSpoolError(cause error) error {
+	return object.ErrUnavailable.Withf("the upload could not be spooled in the worker's --data-dir: %v", cause)
+}
+
+func (s *spool) fill(destination io.Writer, source io.Reader) error {
+	digest, buffer := md5.New(), make([]byte, min(s.size, spoolChunkSize))
+	for remaining := s.size; ; {
+		count, err := store.ReadBody(source, buffer, remaining)
+		if err != nil {
+			return err
+		}
+		if _, err := destination.Write(buffer[:count]); err != nil {
+			return newSpoolError(err)
+		}
+		digest.Write(buffer[:count])
+		if remaining -= int64(count); remaining == 0 {
+			s.digest = digest.Sum(nil)
+			return nil
+		}
 	}
 }
 
 // open returns the body from its first byte.
-func (s *spool) open() (object.Body, error) {
-	err := s.sourceErr
-	if s.spoolErr != nil && s.spooledSize > 0 {
-		err = cmp.Or[error](err,
-			object.ErrUnavailable.Withf("the upload must be resent, but could not be spooled: %v", s.spoolErr))
-	}
-	if s.memory != nil && s.isComplete() {
-		// The store client adds a checksum to a body that it can read twice.
-		return object.Body{Reader: bytes.NewReader(s.memory.B), Size: s.body.Size}, err
-	}
-	return object.Body{Reader: &spoolReader{spool: s}, Size: s.body.Size}, err
+func (s *spool) open() object.Body {
+	return object.Body{Reader: spoolReader{io.NewSectionReader(s.content, 0, s.size)}, Size: s.size, MD5: s.digest}
 }
 
-type spoolReader struct {
-	*spool
-	offset int64
-}
+// spoolReader keeps a failure of the disk from reading as one of the client.
+type spoolReader struct{ source io.Reader }
 
-func (r *spoolReader) Read(buffer []byte) (count int, err error) {
-	switch {
-	case r.offset == r.body.Size:
-		return 0, io.EOF
-	case r.offset == r.spooledSize:
-		count, err = r.readSource(buffer)
-		if err == nil && r.isComplete() && r.beforeLastBytes != nil {
-			r.sourceErr = r.beforeLastBytes()
-		}
-		if r.sourceErr != nil {
-			return 0, r.sourceErr
-		}
-	case r.memory != nil:
-		count = copy(buffer, r.memory.B[r.offset:])
-	default:
-		if count, err = r.file.ReadAt(buffer[:min(int64(len(buffer)), r.spooledSize-r.offset)], r.offset); err != nil {
-			return 0, object.ErrUnavailable.Withf("read the spooled upload: %v", err)
-		}
+func (r spoolReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	if err != nil && err != io.EOF { //nolint:errorlint // only a bare io.EOF is the end
+		return 0, object.ErrUnavailable.Withf("read the spooled upload: %v", err)
 	}
-	r.offset += int64(count)
 	return count, err
 }

@@ -22,9 +22,13 @@ const (
 	peekTimeout = 50 * time.Millisecond
 	// syncTimeout outlasts a takeover and the expiry of an unreachable holder's view.
 	syncTimeout = 45 * time.Second
-	// sendWindow is how long after its body has arrived a mutation may still be sent or resent. It is the common read
-	// timeout of S3 clients.
+	// sendWindow is how long after its turn at its path's lock a mutation may still be sent or resent. It is the common
+	// read timeout of S3 clients.
 	sendWindow = 60 * time.Second
+	// maxLargeRejectionCount ends the uploads of a large body whose key is replaced faster than the body is sent.
+	maxLargeRejectionCount = 6
+	// maxAdmittedBodySize excludes the uploads whose run time depends on their size. The store scheduler has a quota for those.
+	maxAdmittedBodySize = 1 << 20
 	// From costlyResendSize on, a wasted upload costs several times as much as a HEAD.
 	costlyResendSize = 8 << 20
 	// Above maxGuessedSize, a HEAD adds so little to an upload that no guess is worth its risk.
@@ -53,32 +57,37 @@ type Config struct {
 	Store        Store
 	Metadata     Metadata
 	Capabilities store.Capabilities
-	// SpoolDirectory holds the bodies that exceed SpoolMemoryLimit bytes in total. The default is the system's.
+	// AllowsUnconditionalWrites permits the mutations whose conditions the store ignores.
+	AllowsUnconditionalWrites bool
+	// Admit runs a delete, or a small PUT whose body has arrived, once the worker has capacity for it. The steps of a
+	// multipart upload are exempt, because refusing one would waste the others.
+	Admit func(ctx context.Context, path object.Path, run func(context.Context) (object.ETag, error)) (object.ETag, error)
+	// SpoolDirectory holds the bodies that exceed SpoolMemoryLimit bytes in total.
 	SpoolDirectory   string
 	SpoolMemoryLimit int64
 }
 
 // Writer is an object.Writer whose acknowledged writes are in the store and visible on every worker.
 type Writer struct {
-	config       Config
-	spoolMemory  *semaphore.Weighted
-	keys         keyTable
-	replacements replacementLog
-	outage       outageSignal
+	config                        Config
+	spoolMemory, smallSpoolMemory *semaphore.Weighted
+	keys                          keyTable
+	replacements                  replacementLog
+	outage                        outageSignal
 }
 
 var _ object.Writer = (*Writer)(nil)
 
 // New returns a Writer, and creates the spool directory.
 func New(config Config) (*Writer, error) {
-	if config.SpoolDirectory != "" {
-		if err := os.MkdirAll(config.SpoolDirectory, 0o700); err != nil {
-			return nil, fmt.Errorf("create the spool directory: %w", err)
-		}
+	if err := os.MkdirAll(config.SpoolDirectory, 0o700); err != nil {
+		return nil, fmt.Errorf("create the spool directory: %w", err)
 	}
+	smallSpoolLimit := config.SpoolMemoryLimit / smallSpoolShare
 	return &Writer{
-		config:      config,
-		spoolMemory: semaphore.NewWeighted(config.SpoolMemoryLimit),
+		config:           config,
+		spoolMemory:      semaphore.NewWeighted(config.SpoolMemoryLimit - smallSpoolLimit),
+		smallSpoolMemory: semaphore.NewWeighted(smallSpoolLimit),
 		keys: keyTable{
 			locks: map[object.Path]*keyLock{},
 			etags: recentmap.New[object.Path, object.ETag](recentWriteCount),
@@ -93,15 +102,16 @@ func New(config Config) (*Writer, error) {
 // mutation is one write-through in progress.
 type mutation struct {
 	Machine
-	path object.Path
-	// body is empty for a mutation without one.
-	body *spool
-	send func(context.Context, object.WriteConditions) (object.ETag, error)
+	path     object.Path
+	bodySize int64
+	send     func(context.Context, object.WriteConditions) (object.ETag, error)
 
 	// unlock is nil until the mutation has waited for its path's lock.
 	unlock   func()
 	deadline clock.Time
-	etag     object.ETag
+	// confirmed is the last condition that the client has confirmed, or nil.
+	confirmed *object.WriteConditions
+	etag      object.ETag
 	// wasUnknown is true if there was no version to guess.
 	wasUnknown bool
 	// replacedHash is the object.HashVersion of the version that the mutation has replaced, or 0.
@@ -116,9 +126,6 @@ func (w *Writer) run(ctx context.Context, m *mutation) (object.ETag, error) {
 	ctx, cancel := w.outage.deriveContext(ctx)
 	defer cancel()
 	m.path = m.path.Clone()
-	if m.body == nil {
-		m.body = new(spool)
-	}
 	m.deadline = clock.Now().Add(sendWindow)
 	defer m.unlockPath()
 	for action := m.Start(); ; {
@@ -144,10 +151,12 @@ func (w *Writer) run(ctx context.Context, m *mutation) (object.ETag, error) {
 	}
 }
 
-// lockPath queues m behind the other writers of its path. A body that is still arriving never holds the lock.
+// lockPath queues m behind the other writers of its path.
 func (w *Writer) lockPath(ctx context.Context, m *mutation) (hasWaited bool) {
-	if m.unlock == nil && m.body.isComplete() {
-		m.unlock, hasWaited = w.keys.lock(ctx, m.path, baseLockDuration+time.Duration(m.body.body.Size)*lockDurationPerByte)
+	if m.unlock == nil {
+		startedAt := clock.Now()
+		m.unlock, hasWaited = w.keys.lock(ctx, m.path, baseLockDuration+time.Duration(m.bodySize)*lockDurationPerByte)
+		m.deadline = m.deadline.Add(clock.Now().Sub(startedAt))
 	}
 	return hasWaited
 }
@@ -161,6 +170,10 @@ func (m *mutation) unlockPath() {
 
 func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETag, isKnown bool) {
 	hasWaited := w.lockPath(ctx, m)
+	if m.Kind != KindDelete && w.checkFencing(m, true) != nil {
+		m.PrefersHead = true // Only the store can tell whether this is an overwrite, which is refused.
+		return object.ETag{}, false
+	}
 	etag, isKnown = w.keys.getETag(m.path)
 	score := w.keys.getOverwriteScore(m.path)
 	shouldStat := !isKnown && score.isOverwriting()
@@ -176,7 +189,7 @@ func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETa
 		}
 	}
 	if !isKnown && m.Kind != KindDelete {
-		m.wasUnknown, m.PrefersHead = true, score.shouldHeadFirst(m.body.body.Size)
+		m.wasUnknown, m.PrefersHead = true, score.shouldHeadFirst(m.bodySize)
 	}
 	// A stat costs the same HEAD as the machine's. Hit or miss, it counts as demand, so range sync can supply the next ETags.
 	if shouldStat {
@@ -188,11 +201,7 @@ func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETa
 }
 
 func (w *Writer) headVersion(ctx context.Context, m *mutation) (object.ETag, error) {
-	if m.rejectionCount > 0 && !m.body.isComplete() {
-		m.body.fill()
-		m.deadline = clock.Now().Add(sendWindow)
-	}
-	if m.rejectionCount > 0 && m.unlock != nil && m.body.body.Size > maxEagerSize {
+	if m.rejectionCount > 0 && m.unlock != nil && m.bodySize > store.MaxSmallBodySize {
 		m.unlock() // the rejected upload has used up the lock's duration
 		m.unlock = nil
 	}
@@ -207,23 +216,65 @@ func (w *Writer) headVersion(ctx context.Context, m *mutation) (object.ETag, err
 	return info.ETag, err
 }
 
-func (w *Writer) sendMutation(ctx context.Context, m *mutation, conditions object.WriteConditions) (err error) {
-	if clock.Now() > m.deadline {
-		return object.ErrUnavailable.Withf("the write could not be applied within %v", sendWindow)
+// checkFencing refuses a mutation that could replace a later write if it reached the store after its client gave up.
+func (w *Writer) checkFencing(m *mutation, isOverwrite bool) error {
+	const remedy = "so one that arrives late could undo a later write; start the workers with --allow-unconditional-writes to accept that"
+	switch {
+	case w.config.AllowsUnconditionalWrites:
+	case m.IsUnconditional:
+		return object.ErrNotImplemented.Withf("the store ignores conditions on this operation, %s", remedy)
+	case isOverwrite && m.Kind != KindDelete && w.config.Capabilities.IgnoresIfMatchOnAbsentKey:
+		return object.ErrNotImplemented.Withf("the store applies a conditional overwrite to a deleted key too, %s", remedy)
 	}
-	// The confirmation follows the choice of conditions. A client can confirm only after it has sent its body.
-	if !m.body.isComplete() && ctx.Err() == nil {
-		m.body.beforeLastBytes = func() error { return object.ConfirmClient(ctx) }
-	} else if err := object.ConfirmClient(ctx); err != nil {
+	return nil
+}
+
+// confirmSend returns nil if m may be sent with conditions. The client confirms each choice of conditions once.
+func (m *mutation) confirmSend(ctx context.Context, conditions object.WriteConditions) (err error) {
+	switch {
+	case clock.Now() > m.deadline:
+		err = object.ErrUnavailable.Withf("the write could not be applied within %v", sendWindow)
+	case m.bodySize > store.MaxSmallBodySize && m.rejectionCount >= maxLargeRejectionCount:
+		err = object.ErrUnavailable.Withf("it is replaced faster than %d bytes are uploaded", m.bodySize)
+	case m.confirmed == nil || *m.confirmed != conditions || ctx.Err() != nil:
+		err, m.confirmed = object.ConfirmClient(ctx), &conditions
+	}
+	if err != nil && m.rejectionCount > immediateRetryCount {
+		return object.ErrUnavailable.Withf("another writer changed the key during %d attempts in a row: %s",
+			m.rejectionCount, object.ToError(err).Message)
+	}
+	return err
+}
+
+// explainInterruption returns the rejection that can have interrupted a large upload, or else cause. A store that rejects a
+// condition early closes the connection, and the reset can overtake its response. The upload was not applied either way.
+func (w *Writer) explainInterruption(ctx context.Context, m *mutation, conditions object.WriteConditions, cause error) error {
+	if m.choosesCondition() && m.rejectionCount == 0 {
+		return object.ErrPreconditionFailed // The HEAD that follows a rejection corrects a wrong guess.
+	}
+	switch info, err := w.config.Store.Head(ctx, m.path); {
+	case errors.Is(err, object.ErrNotFound) && conditions.IfMatch != "":
+		return object.ErrNotFound
+	case err == nil && (object.ReadConditions{IfMatch: conditions.IfMatch, IfNoneMatch: conditions.IfNoneMatch}).Check(info.Fingerprint) != nil:
+		return object.ErrPreconditionFailed
+	}
+	return cause
+}
+
+func (w *Writer) sendMutation(ctx context.Context, m *mutation, conditions object.WriteConditions) (err error) {
+	if err := w.checkFencing(m, conditions.IfMatch != ""); err != nil {
+		return err
+	}
+	if err := m.confirmSend(ctx, conditions); err != nil {
 		return err
 	}
 	m.etag, err = w.replacements.sendAndLog(ctx, m, conditions)
-	if m.body.body.Size > maxEagerSize && m.rejectionCount == 0 {
-		m.deadline = clock.Now().Add(sendWindow)
-		// A store that rejects a condition early closes the connection, and the reset can overtake its response. The
-		// upload was not applied either way, and the HEAD that follows a rejection corrects a wrong guess.
-		if errors.Is(err, object.ErrUnavailable) && m.choosesCondition() && m.body.sourceErr == nil {
-			return object.ErrPreconditionFailed
+	if m.bodySize > store.MaxSmallBodySize {
+		if m.rejectionCount == 0 {
+			m.deadline = clock.Now().Add(sendWindow)
+		}
+		if errors.Is(err, object.ErrUnavailable) {
+			return w.explainInterruption(ctx, m, conditions, err)
 		}
 	}
 	if err == nil {
@@ -243,13 +294,15 @@ func (w *Writer) Put(ctx context.Context, path object.Path, body object.Body, op
 	}
 	defer spooled.release()
 	machine := Machine{Kind: KindPut, Conditions: options.Conditions}
-	return w.run(ctx, &mutation{Machine: machine, path: path, body: spooled, send: func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
-		body, err := spooled.open()
-		if err != nil {
-			return object.ETag{}, err
-		}
-		return w.config.Store.Put(ctx, path, body, object.PutOptions{Attributes: options.Attributes, Conditions: conditions})
-	}})
+	put := func(ctx context.Context) (object.ETag, error) {
+		return w.run(ctx, &mutation{Machine: machine, path: path, bodySize: body.Size, send: func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
+			return w.config.Store.Put(ctx, path, spooled.open(), object.PutOptions{Attributes: options.Attributes, Conditions: conditions})
+		}})
+	}
+	if body.Size > maxAdmittedBodySize {
+		return put(ctx)
+	}
+	return w.config.Admit(ctx, path, put)
 }
 
 // sourceError hides a copy source's 404 or 412 from the machine, which would take it for the destination's.
@@ -287,9 +340,11 @@ func (w *Writer) Copy(
 // Delete implements object.Writer.
 func (w *Writer) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
 	machine := Machine{Kind: KindDelete, Conditions: conditions, IsUnconditional: w.config.Capabilities.IgnoresDeleteConditions}
-	_, err := w.run(ctx, &mutation{Machine: machine, path: path, send: func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
-		return object.ETag{}, w.config.Store.Delete(ctx, path, conditions)
-	}})
+	_, err := w.config.Admit(ctx, path, func(ctx context.Context) (object.ETag, error) {
+		return w.run(ctx, &mutation{Machine: machine, path: path, send: func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
+			return object.ETag{}, w.config.Store.Delete(ctx, path, conditions)
+		}})
+	})
 	return err
 }
 
@@ -318,6 +373,10 @@ func retryThrottled[Result any](ctx context.Context, send func() (Result, error)
 
 // CreateUpload implements object.Writer.
 func (w *Writer) CreateUpload(ctx context.Context, path object.Path, attributes object.Attributes) (string, error) {
+	completion := mutation{Machine: Machine{Kind: KindComplete, IsUnconditional: w.config.Capabilities.IgnoresCompleteConditions}}
+	if err := w.checkFencing(&completion, false); err != nil {
+		return "", err
+	}
 	return retryThrottled(ctx, func() (string, error) { return w.config.Store.CreateUpload(ctx, path, attributes) })
 }
 
@@ -329,11 +388,7 @@ func (w *Writer) UploadPart(ctx context.Context, upload object.Upload, partNumbe
 	}
 	defer spooled.release()
 	return retryThrottled(ctx, func() (object.ETag, error) {
-		body, err := spooled.open()
-		if err != nil {
-			return object.ETag{}, err
-		}
-		return w.config.Store.UploadPart(ctx, upload, partNumber, body)
+		return w.config.Store.UploadPart(ctx, upload, partNumber, spooled.open())
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/object"
@@ -25,6 +26,8 @@ type fixture struct {
 	*Writer
 	t      *testing.T
 	server *emulatortest.Server
+
+	admittedCount atomic.Int64
 
 	mutex    sync.Mutex
 	peeked   *object.Fingerprint
@@ -61,11 +64,16 @@ func (f *fixture) Sync(ctx context.Context, _ object.Path, isRemoval bool) error
 	return f.syncErr
 }
 
+func (f *fixture) admit(ctx context.Context, _ object.Path, run func(context.Context) (object.ETag, error)) (object.ETag, error) {
+	f.admittedCount.Add(1)
+	return run(ctx)
+}
+
 func newFixture(t *testing.T, server *emulatortest.Server) *fixture {
 	client, err := store.New(t.Context(), store.Config{Endpoint: server.Endpoint, AccessKeyID: emulatortest.AccessKeyID, SecretAccessKey: emulatortest.SecretAccessKey})
 	f := &fixture{t: t, server: server}
 	if err == nil {
-		f.Writer, err = New(Config{Store: client, Metadata: f, SpoolDirectory: t.TempDir(), SpoolMemoryLimit: 1 << 20})
+		f.Writer, err = New(Config{Store: client, Metadata: f, SpoolDirectory: t.TempDir(), SpoolMemoryLimit: 1 << 20, Admit: f.admit})
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -160,7 +168,7 @@ func TestOutcomes(t *testing.T) {
 		{"delete any version of absent", "", func(f *fixture) error { return f.delete("*") }, object.ErrNotFound, absent, 2, true},
 		{"delete in a missing bucket", "", func(f *fixture) error { return f.Delete(f.t.Context(), "missing/key", object.WriteConditions{}) }, object.ErrNoSuchBucket, absent, 2, true},
 		{"store ignores conditions", "old", func(f *fixture) error {
-			f.config.Capabilities.IgnoresDeleteConditions = true
+			f.config.Capabilities.IgnoresDeleteConditions, f.config.AllowsUnconditionalWrites = true, true
 			return errors.Join(f.delete(`"x"`), f.delete(""))
 		}, object.ErrNotImplemented, absent, 1, true},
 		{"complete over unknown version", "old", func(f *fixture) error { return f.uploadInParts("a") }, nil, "a", 4, false},
@@ -313,14 +321,14 @@ func TestCompleteIsNotResentAfterAConflict(t *testing.T) {
 
 func TestSpooledBodiesAreResent(t *testing.T) {
 	f := newFixture(t, emulatortest.Start(t))
-	for _, size := range []int64{0, 1000, maxEagerSize + 1, 3 << 20, costlyResendSize} {
+	for _, size := range []int64{0, 1000, store.MaxSmallBodySize + 1, 3 << 20, costlyResendSize} {
 		data := string(dataset.Generate(uint64(size), size))
 		_ = f.putDirectly("old")
 		if err := f.put(data); err != nil || f.readStored() != data {
 			t.Errorf("PUT of %d bytes returned %v, and the store has %d bytes", size, err, len(f.readStored()))
 		}
 	}
-	if !f.spoolMemory.TryAcquire(f.config.SpoolMemoryLimit) {
+	if small := f.config.SpoolMemoryLimit / smallSpoolShare; !f.spoolMemory.TryAcquire(f.config.SpoolMemoryLimit-small) || !f.smallSpoolMemory.TryAcquire(small) {
 		t.Error("spool memory was not released")
 	}
 }
@@ -353,19 +361,6 @@ func TestInterruptedUploadIsResentOnce(t *testing.T) {
 	f.config.Store = resettingStore{f.server.Store, false}
 	if err := f.put(data); err != nil || f.readStored() != data {
 		t.Errorf("PUT with a wrong guess returned %v, and the store has %d bytes", err, len(f.readStored()))
-	}
-}
-
-func TestUnusableSpoolDirectoryOnlyPreventsAResend(t *testing.T) {
-	f := newFixture(t, emulatortest.Start(t))
-	f.config.SpoolDirectory += "/missing"
-	data := strings.Repeat("a", 2<<20)
-	if err := f.put(data); err != nil || f.readStored() != data {
-		t.Errorf("first PUT returned %v", err)
-	}
-	_ = f.putDirectly("old")
-	if err := f.put(data); !errors.Is(err, object.ErrUnavailable) || f.readStored() != "old" {
-		t.Errorf("second PUT returned %v, expected ErrUnavailable and no change", err)
 	}
 }
 

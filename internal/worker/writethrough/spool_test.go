@@ -1,0 +1,95 @@
+package writethrough
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
+)
+
+// damageUploads puts a proxy before the store that changes the last byte of each body.
+func (f *fixture) damageUploads() {
+	target, _ := url.Parse(f.server.Endpoint)
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		request.Out.URL.Scheme, request.Out.URL.Host = target.Scheme, target.Host
+		if data, _ := io.ReadAll(request.In.Body); request.In.Method == http.MethodPut {
+			data[len(data)-1] ^= 1
+			request.Out.Body = io.NopCloser(bytes.NewReader(data))
+		}
+	}})
+	f.t.Cleanup(proxy.Close)
+	client, err := store.New(f.t.Context(), store.Config{Endpoint: proxy.URL, AccessKeyID: emulatortest.AccessKeyID, SecretAccessKey: emulatortest.SecretAccessKey})
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.config.Store = client
+}
+
+func TestDamagedUploadsAreRejected(t *testing.T) {
+	f := newFixture(t, emulatortest.Start(t))
+	f.damageUploads()
+	upload := object.Upload{Path: testPath}
+	upload.ID, _ = f.server.Store.CreateUpload(t.Context(), testPath, "")
+	for _, isMemoryTaken := range []bool{false, true} {
+		for isMemoryTaken && (f.spoolMemory.TryAcquire(1) || f.smallSpoolMemory.TryAcquire(1)) {
+		}
+		for _, size := range []int{100, 300 << 10, 3 << 20} {
+			_, partErr := f.UploadPart(t.Context(), upload, 1, newBody(make([]byte, size)))
+			for _, err := range []error{f.put(strings.Repeat("a", size)), partErr} {
+				if !errors.Is(err, object.ErrUnavailable) || !strings.Contains(err.Error(), "BadDigest") || f.readStored() != object.ErrNotFound.Code {
+					t.Errorf("an upload of %d bytes with isMemoryTaken=%t returned %v, expected BadDigest and no object", size, isMemoryTaken, err)
+				}
+			}
+		}
+	}
+}
+
+func TestRemovedSpoolDirectoryIsCreatedAgain(t *testing.T) {
+	f, data := newFixture(t, emulatortest.Start(t)), strings.Repeat("a", 2<<20)
+	_ = f.putDirectly("old")
+	if err := errors.Join(os.Remove(f.config.SpoolDirectory), f.put(data)); err != nil || f.readStored() != data {
+		t.Errorf("PUT returned %v, and the store has %d bytes", err, len(f.readStored()))
+	}
+}
+
+func TestUnusableDiskRefusesOnlyWhatDoesNotFitInMemory(t *testing.T) {
+	f := newFixture(t, emulatortest.Start(t))
+	f.config.SpoolDirectory = os.DevNull + "/spool"
+	for f.spoolMemory.TryAcquire(1) {
+	}
+	if err := f.put("small"); err != nil {
+		t.Errorf("a small PUT returned %v", err)
+	}
+	if err := f.put(strings.Repeat("a", 2<<20)); !errors.Is(err, object.ErrUnavailable) || f.readStored() != "small" {
+		t.Errorf("a large PUT returned %v, expected ErrUnavailable and no change", err)
+	}
+}
+
+func TestBodyThatIsStillArrivingHoldsNoAdmissionOrConnection(t *testing.T) {
+	f, data := newFixture(t, emulatortest.Start(t)), make([]byte, 512<<10)
+	reader, writer := io.Pipe()
+	result := make(chan error)
+	go func() {
+		_, err := f.Put(context.Background(), testPath, object.Body{Reader: reader, Size: int64(len(data))}, object.PutOptions{})
+		result <- err
+	}()
+	_, _ = writer.Write(data[1:])
+	if stats, _ := f.server.GetStats(t.Context()); f.admittedCount.Load() > 0 || stats.SumRequests() > 0 {
+		t.Errorf("%d calls were admitted and the store has %v before the body's end, expected nothing", f.admittedCount.Load(), stats.Requests)
+	}
+	_, _ = writer.Write(data[:1])
+	if err := errors.Join(writer.Close(), <-result); err != nil || f.admittedCount.Load() != 1 {
+		t.Errorf("PUT returned %v after %d admissions, expected 1", err, f.admittedCount.Load())
+	}
+}

@@ -1,0 +1,19 @@
+# Uploads reached the store without a checksum
+
+**Found by** the testers of the data path, of the S3 endpoint and of stress; for large bodies, by the review of the documentation.
+
+**Symptom.** A proxy changed one bit of a body on its way to the store, and the PUT was acknowledged. Bodies above 256 KiB never had a
+checksum, and small ones lost theirs while large uploads held the spool's memory.
+
+**Cause.** The spool was optional. A body streamed to the store while it arrived, so its digest was not known when the header went out.
+
+**Fix.** Every body and part is spooled and hashed whole, and is sent with `Content-MD5`. An eighth of the spool's memory is kept for small bodies.
+
+**Options left out.** Comparing the returned ETag finds the damage after it has replaced the object. A trailing checksum keeps the streaming, but
+not every accepted store decodes it, and parts need it declared for the whole upload.
+
+**Test.** `TestDamagedUploadsAreRejected`, which failed before. The testers' three scripts hold.
+
+**Cost.** The two transfers of a large PUT no longer overlap, and the client hears nothing during the second: its read timeout must cover it.
+With a full disk, a body that does not fit the spool's memory gets 503 (`TestUnusableDiskRefusesOnlyWhatDoesNotFitInMemory`). That test replaces one which
+expected such a body to stream.
