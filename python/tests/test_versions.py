@@ -75,3 +75,12 @@ def test_parquet_footer_is_not_applied_to_another_version(client, file_system, p
     with pytest.raises(ringcache.VersionChangedError):
         outdated.to_table(filter=is_second_day)
     assert open_dataset().to_table(filter=is_second_day).num_rows == 1
+
+
+@pytest.mark.xfail(strict=True, reason="the second reader's range is the same call as the first reader's")
+def test_reader_is_refused_after_another_has_started_over(client, path, read_range):
+    assert read_range(-9) == b"old index"
+    client.write(path, b"new chunk, new index")
+    assert read_range(-9) == b"new index"  # another reader of this process
+    with pytest.raises(ringcache.VersionChangedError):
+        read_range(1, 9)

@@ -1,7 +1,10 @@
 """Files under text mode, compression and fsspec.open."""
 
 import contextlib
+import gzip
+import inspect
 import io
+import random
 import sys
 
 import fsspec
@@ -103,3 +106,18 @@ def test_text_read_does_not_continue_after_a_failure(cluster, client, open_file,
             file.readline()
         file.seek(0)
         assert file.readline() == "first\n"
+
+
+@pytest.mark.parametrize("name", ["file.gz", "file"])
+def test_decompressing_read_does_not_skip_bytes_after_a_failure(request, cluster, client, open_file, directory, name):
+    if name == "file" and not inspect.ismethod(open_file):
+        request.applymarker(pytest.mark.xfail(strict=True, reason="fsspec.open hides the decompressor from the file"))
+    path, data = f"{directory}/{name}", random.Random(3).randbytes(40 << 20)
+    cluster.write_to_store(path, gzip.compress(data, 0))
+    client.sync(path)
+    with open_file(path, "rb", compression="gzip") as file:
+        assert file.read(10) == data[:10]
+        with cluster.deny_requests("GetObject", path), pytest.raises(PermissionError):
+            file.read(len(data))
+        with pytest.raises(OSError, match="earlier read has failed"):
+            file.read(100_000)

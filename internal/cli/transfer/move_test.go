@@ -174,7 +174,6 @@ func TestMover(t *testing.T) {
 		defer direct.Close()
 		f.putObject("a", "1", "x-amz-meta-label: old\r\n")
 		f.putObject("b", "1", "")
-		time.Sleep(3 * time.Second) // A worker keeps the attributes of a younger version only provisionally.
 		_, err = f.cache.Head(f.Context(), f.prefix+"a")
 		f.expectError(err, nil)
 		_, err = direct.Copy(f.Context(), f.prefix+"a", object.CopySource{Path: f.prefix + "a"}, object.CopyOptions{

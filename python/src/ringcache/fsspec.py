@@ -14,7 +14,7 @@ from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
-from fsspec.utils import isfilelike
+from fsspec.utils import infer_compression, isfilelike
 
 from ._batches import call_in_batches
 from ._client import Client
@@ -209,7 +209,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
     ) -> FileReader | FileWriter:
         if mode == "rb":
             file = self.client.open(path)
-            file._is_wrapped = is_wrapped
+            file._is_wrapped = is_wrapped or infer_compression(path) is not None  # fsspec.open decompresses itself.
             file._check_first_read = functools.partial(self._check_first_read, file.version)
             return file
         if mode not in ("wb", "xb"):
