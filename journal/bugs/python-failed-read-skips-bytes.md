@@ -1,0 +1,17 @@
+# A failed read in Python consumed bytes, and a fork could hang on a reader
+
+**Found by** the tester of the clients.
+
+**How it showed.** After a failed `read(1000)`, the retry and all later records were shifted. A child that was forked while a thread read a file blocked on it forever.
+
+**Cause.** `FileReader` was an `io.BufferedReader`, which drops what it has copied when the raw read raises, and whose lock a fork cannot reset.
+
+**Fix.** `FileReader` owns its position. Each call takes the buffer and returns it only after a success, so a failure or a fork leaves none, and the next call makes a new one.
+Text and decompressing wrappers drop bytes themselves, so under them a failure lasts until a `seek`.
+
+**Tests.** `test_failed_read_consumes_nothing`, `test_text_read_does_not_continue_after_a_failure` and `test_fork_uses_a_reader_that_a_thread_is_reading` fail on the previous release. The tester's cases hold.
+
+**Cost.** About 1 µs per call: a million reads of 100 bytes took 0.75 to 1.06 s instead of 0.19 to 0.23 s. Reads of 1 MiB took 0.06 to 0.08 s for 100 MB, before and after.
+
+**What remains.** A decompressor that `fsspec.open` adds calls `read` as any program does, so it is recognized only by the file's extension. With another name, a repeated read can skip
+bytes, as on a local file. `test_decompressing_read_does_not_skip_bytes_after_a_failure` has that case as an expected failure.

@@ -1,0 +1,22 @@
+# Ranges of one file came from two versions in Go and Python
+
+**Found by** the testers of the clients and of the open leads.
+
+**How it showed.** After a direct overwrite, one batch returned a cached range of the old version and an uncached one of the new, and zarr returned a value that neither had.
+Beside a writer, `pandas.read_parquet` returned no rows in 60 of 523 reads.
+
+**Cause.** Each range read the current version by itself. zarr and pyarrow read the index and the data in separate calls.
+
+**Fix.** `ReadBatch` repeats the reads of a path whose versions differ, and `cat_ranges` compares across its batches. For separate calls, the file system remembers the version and the
+first position of each file's ranged read, and refuses once a read of another version that does not start over. `docs/python.md` has the rule.
+
+The S3 endpoint's guard would not do: it admits a version that a write through the cache has replaced, which is the Parquet case, and the sidecar sees neither threads nor
+which read of an open file is its first.
+
+**Tests.** `TestReadBatchReturnsOneVersionOfEachPath` and three tests in `test_versions.py` fail on the previous release. The tester's Parquet case gave 702 correct results, 88
+`VersionChangedError` and no wrong one; with one open file it gave 1,087 and 2. Its zarr case now ends with that error, which it does not expect.
+
+**Cost.** A program that reads unrelated ranges of a changing file through fsspec gets one error per overwrite. `Client.read` and `Client.open` have no such check.
+
+**What remains.** After one reader has started over, another reader's next range is the same call as the first one's. An expected failure,
+`test_reader_is_refused_after_another_has_started_over`, shows that. Threads do not tell readers apart, since both libraries read from pools. An index from another process is not checked either.
