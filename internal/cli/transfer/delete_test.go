@@ -19,7 +19,7 @@ func TestDeleteVersionOnStoreWithoutConditionalDelete(t *testing.T) {
 			t.Fatalf("%s returned %v, expected %v", step, err, expected)
 		}
 	}
-	cluster, ctx := clustertest.Start(t, localcluster.Options{WorkerCount: 1}), t.Context()
+	cluster, ctx := clustertest.Start(t, localcluster.Options{WorkerCount: 1, WorkerArguments: []string{"--allow-unconditional-writes"}}), t.Context()
 	control := emulator.NewClient(cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
 	_, err := control.AddFault(ctx, emulator.Fault{Kind: emulator.FaultIgnoreConditions, Operations: []string{"DeleteObject"}})
 	expectError("AddFault", err, nil)
