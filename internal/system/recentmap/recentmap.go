@@ -3,6 +3,9 @@ package recentmap
 
 // Map has two generations, and drops the older one when the newer one is full. It is not safe for concurrent use.
 type Map[Key comparable, Value any] struct {
+	// OnEvict, unless it is nil, is called for each entry that m drops. It must not use m.
+	OnEvict func(Key, Value)
+
 	current, previous        map[Key]Value
 	weight, generationWeight int
 	getWeight                func(Value) int
@@ -36,6 +39,13 @@ func (m *Map[Key, Value]) Get(key Key) Value {
 // Set adds or replaces the value of key.
 func (m *Map[Key, Value]) Set(key Key, value Value) {
 	if m.weight >= m.generationWeight {
+		if m.OnEvict != nil {
+			for oldKey, oldValue := range m.previous {
+				if _, isCurrent := m.current[oldKey]; !isCurrent && oldKey != key {
+					m.OnEvict(oldKey, oldValue)
+				}
+			}
+		}
 		m.current, m.previous, m.weight = map[Key]Value{}, m.current, 0
 	}
 	if replaced, ok := m.current[key]; ok {
