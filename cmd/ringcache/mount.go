@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/cli/fuse"
 	"github.com/loxbridge/ringcache/internal/config"
 	"github.com/loxbridge/ringcache/internal/worker/writethrough"
@@ -33,15 +34,18 @@ func newMountCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		c, err := clientFlags.connect(command.Context())
-		if err != nil {
-			return err
-		}
-		defer c.Close()
 		settings, err := clientFlags.loadSettings(command.Context())
 		if err != nil {
 			return err
 		}
+		c, err := client.Dial(command.Context(), client.Config{
+			Endpoints: settings.endpoints, AccessKeyID: settings.accessKeyID, SecretAccessKey: settings.secret, TLS: settings.tls,
+			RetryTimeout: max(mount.Timeout, 0), // Serve reports a negative one by the flag's name.
+		})
+		if err != nil {
+			return err
+		}
+		defer c.Close()
 		cluster, err := settings.dialRouter(command.Context(), 0)
 		if err != nil {
 			return err

@@ -5,9 +5,11 @@ package fuse_test
 import (
 	"encoding/gob"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -34,6 +36,9 @@ type callResult struct {
 	Number int
 	Data   string
 }
+
+// agentMapping is an agent's shared mapping.
+var agentMapping []byte
 
 func TestMain(m *testing.M) {
 	socket := os.Getenv(agentVariable)
@@ -105,6 +110,14 @@ func (c systemCall) execute() (result callResult) {
 		err = unix.FcntlFlock(uintptr(c.Descriptor), unix.F_SETLK, lock)
 	case "description lock":
 		err = unix.FcntlFlock(uintptr(c.Descriptor), unix.F_OFD_SETLK, lock)
+	case "mmap":
+		agentMapping, err = unix.Mmap(c.Descriptor, 0, int(c.Length), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	case "increment":
+		for range c.Length {
+			agentMapping[c.Offset]++
+		}
+	case "munmap":
+		err = unix.Munmap(agentMapping)
 	default:
 		panic("unknown operation " + c.Operation)
 	}
@@ -119,22 +132,90 @@ type agent struct {
 	encoder     *gob.Encoder
 	decoder     *gob.Decoder
 	processFile int
+	// listener accepts the agent's children.
+	listener  net.Listener
+	hasExited bool
 }
 
 func (f fixture) acceptAgent(listener net.Listener, pid int) *agent {
 	connection, err := listener.Accept()
 	processFile, openErr := unix.PidfdOpen(pid, 0)
 	f.check(errors.Join(err, openErr))
-	return &agent{pid, connection, gob.NewEncoder(connection), gob.NewDecoder(connection), processFile}
+	return &agent{pid, connection, gob.NewEncoder(connection), gob.NewDecoder(connection), processFile, listener, false}
 }
 
-func (f fixture) callAgent(a *agent, call systemCall) (result callResult) {
-	f.check(errors.Join(a.encoder.Encode(call), a.decoder.Decode(&result)))
+var lastSocketNumber atomic.Int64
+
+func (f fixture) listenForAgents() net.Listener {
+	listener, err := net.Listen("unix", fmt.Sprint("@ringcache-test-", os.Getpid(), "-", lastSocketNumber.Add(1)))
+	f.check(err)
+	f.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+// newAgent starts a process whose descriptors, unlike the test's, no subprocess of a parallel test inherits.
+func (f fixture) newAgent() *agent {
+	listener := f.listenForAgents()
+	pid, err := startAgent(listener.Addr().String(), nil)
+	f.check(err)
+	a := f.acceptAgent(listener, pid)
+	f.Cleanup(a.exit)
+	return a
+}
+
+func (f fixture) forkAgent(parent *agent, inherited ...int) *agent {
+	child := f.acceptAgent(parent.listener, f.checkCall(parent, systemCall{Operation: "fork", Inherited: inherited}, 0))
+	f.Cleanup(child.exit)
+	return child
+}
+
+func (a *agent) call(call systemCall) (result callResult, err error) {
+	err = errors.Join(a.encoder.Encode(call), a.decoder.Decode(&result))
+	return result, err
+}
+
+func (f fixture) callAgent(a *agent, call systemCall) callResult {
+	result, err := a.call(call)
+	f.check(err)
 	return result
+}
+
+// checkCall makes a call under the fixture's root, and returns its result.
+func (f fixture) checkCall(a *agent, call systemCall, expected syscall.Errno) int {
+	f.Helper()
+	call.Root = f.root
+	result := f.callAgent(a, call)
+	f.checkError(result.Errno, expected)
+	return result.Number
+}
+
+func (f fixture) openInAgent(a *agent, key string, flags int) int {
+	f.Helper()
+	return f.checkCall(a, systemCall{Operation: "open", Name: key, Flags: flags}, 0)
+}
+
+func (f fixture) writeInAgent(a *agent, descriptor int, data string) {
+	f.Helper()
+	f.checkCall(a, systemCall{Operation: "write", Descriptor: descriptor, Data: data}, 0)
+}
+
+func (f fixture) closeInAgent(a *agent, descriptor int, expected syscall.Errno) {
+	f.Helper()
+	f.checkCall(a, systemCall{Operation: "close", Descriptor: descriptor}, expected)
+}
+
+// kill is exit by SIGKILL.
+func (a *agent) kill() error {
+	defer a.exit()
+	return unix.PidfdSendSignal(a.processFile, unix.SIGKILL, nil, 0)
 }
 
 // exit returns once the kernel has closed the agent's descriptors.
 func (a *agent) exit() {
+	if a.hasExited {
+		return
+	}
+	a.hasExited = true
 	_ = a.connection.Close()
 	for readyCount := 0; readyCount != 1; {
 		readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(a.processFile), Events: unix.POLLIN}}, -1)

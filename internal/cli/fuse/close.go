@@ -3,6 +3,7 @@ package fuse
 import (
 	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
@@ -11,9 +12,9 @@ import (
 // interruptDelay is how long the kernel is given to interrupt the FLUSH of a process that a signal is terminating.
 const interruptDelay = 20 * time.Millisecond
 
-var errInterruptedOverwrite = errors.New("a signal interrupted the close of a file that was truncated and not written")
+var errKilledWriter = errors.New("a signal ended the process that was overwriting the file, so the previous version stays")
 
-// Flush runs at every close of a descriptor, and cannot tell whether it is the last.
+// Flush runs at every close of a descriptor, and does not say whether it is the last.
 func (f *fileSystem) Flush(interrupt <-chan struct{}, in *gofuse.FlushIn) gofuse.Status {
 	h := f.handles.get(in.Fh)
 	defer func() {
@@ -28,24 +29,93 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *gofuse.FlushIn) gofuse
 	// Each process in lockOwners has a close ahead of it, so one that only inherited the descriptor need not store a
 	// half-written file.
 	index := slices.Index(h.lockOwners, in.LockOwner)
-	if !h.hasChanges || index < 0 && len(h.lockOwners) > 0 && !h.needsRetry {
+	if !h.file.needsRetry && (!h.hasChanges || index < 0 && len(h.lockOwners) > 0) {
 		return gofuse.OK
 	}
 	if index >= 0 {
 		h.lockOwners = slices.Delete(h.lockOwners, index, index+1)
 	}
-	err := f.storeLocked(h.file, false)
-	if h.file.wouldEmpty() {
-		// Release stores the empty file, unless this close fails.
-		select {
-		case <-interrupt:
-			err = errInterruptedOverwrite
-		case <-time.After(interruptDelay):
-			h.file.isHidden = false
+	err := f.closeLocked(h, f.processes.find(in.Pid), index >= 0, interrupt)
+	if h.file.isDirty.Load() {
+		h.closeError = err
+		h.file.needsRetry = h.file.needsRetry || err != nil && !errors.Is(err, errKilledWriter)
+	}
+	return f.toStatus("close", h.path.path, err)
+}
+
+// closeLocked stores the file for a close by closer. hasWritten tells whether closer has changed it through h.
+func (f *fileSystem) closeLocked(h *handle, closer process, hasWritten bool, interrupt <-chan struct{}) error {
+	s := h.file
+	if closer.state == stateKilled && s.owner.path != "" {
+		isOwner := hasWritten || closer.id == h.description.opener.id
+		if isOwner {
+			h.isOverwriting = false
+		}
+		if s.isHidden || s.wouldEmpty() {
+			h.isAbandoned = h.isAbandoned || isOwner
+			hasOtherWriter := slices.ContainsFunc(s.handles, func(other *handle) bool { return other != h && other.isWriter })
+			if isOwner && !hasOtherWriter && s.owner.file == s {
+				s.owner.detachFileLocked()
+			}
+			return errKilledWriter
 		}
 	}
-	h.hasFailedClose, h.needsRetry = err != nil, err != nil
-	return f.toStatus("close", h.path.path, err)
+	if h.isAbandoned {
+		return errKilledWriter
+	}
+	err := f.storeLocked(s, false)
+	switch {
+	case err != nil || !s.isDirty.Load():
+		return err
+	case closer.state == stateKilled:
+		return errKilledWriter
+	case f.processes.isLastClose(closer, h.description):
+		return f.storeLocked(s, true)
+	}
+	interruptTimeout := time.After(interruptDelay)
+	if err := f.deferEmptyingLocked(s); err != nil {
+		return err
+	}
+	if closer.state == stateUnknown && isClosedBefore(interrupt, interruptTimeout) {
+		return errKilledWriter
+	}
+	s.isHidden = false
+	return nil
+}
+
+// isClosedBefore waits for either channel, and reports whether signal has been closed.
+func isClosedBefore(signal <-chan struct{}, timeout <-chan time.Time) bool {
+	select {
+	case <-signal:
+	case <-timeout:
+	}
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}
+
+// deferEmptyingLocked binds an emptying that a later close or the release will store to the version that the store holds
+// now. So it cannot replace a write that follows this close.
+func (f *fileSystem) deferEmptyingLocked(s *sharedFile) error {
+	if s.isEmptyingDeferred {
+		return nil
+	}
+	version, err := f.statCurrentFile(s.owner.path)
+	switch {
+	case err != nil:
+		return err
+	case s.isOverwrite():
+		s.base, s.isEmptyingDeferred = version, true
+		for _, h := range s.handles {
+			h.isOverwriting = false
+		}
+	case version.ETag != s.base.ETag:
+		return syscall.ESTALE
+	}
+	return nil
 }
 
 func (f *fileSystem) Fsync(_ <-chan struct{}, in *gofuse.FsyncIn) gofuse.Status {
@@ -78,15 +148,16 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {
 	f.handles.remove(in.Fh)
 }
 
-// releaseSharedLocked stores what no close could: an empty file, or changes to a mapping. It does not store changes
-// whose close has failed.
+// releaseSharedLocked stores what no close could: an emptying that was not known to be final, or changes to a mapping.
+// It replaces only the base, since the close has returned. It does not store changes whose close has failed.
 func (f *fileSystem) releaseSharedLocked(h *handle) {
 	s := h.file
-	if h.hasChanges && !h.hasFailedClose {
+	h.isOverwriting = false
+	if h.hasChanges && h.closeError == nil {
 		err := f.storeLocked(s, true)
 		if err != nil {
 			f.Logger.Error("upload after the last close failed", "path", s.owner.path, "error", err)
-			s.markChangedByAll()
+			s.needsRetry = s.isDirty.Load()
 		}
 	}
 	s.handles = slices.DeleteFunc(s.handles, func(other *handle) bool { return other == h })

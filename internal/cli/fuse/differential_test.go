@@ -33,15 +33,25 @@ type modelFile struct {
 	stored string
 	// isBeingOverwritten is set from an O_TRUNC of stored bytes until the store has caught up.
 	isBeingOverwritten bool
+	// mayOverwrite is set from a change through an open with O_TRUNC, and mayBeHidden from an O_TRUNC of stored bytes,
+	// until an upload is seen. isHidden also ends with any close.
+	mayOverwrite, mayBeHidden, isHidden bool
+	// mayBeEmptied is set from the last close of an open with hasEqualChanges until the next upload.
+	mayBeEmptied bool
+	// isExclusive is set if the file was created with O_EXCL.
+	isExclusive bool
 }
 
 // modelOpen is an open file description.
 type modelOpen struct {
-	file     *modelFile
-	isWriter bool
+	file        *modelFile
+	isWriter    bool
+	isOverwrite bool
 	// hasChanges is set while the store lacks changes made through this open, and writers are the agents that made them.
 	hasChanges bool
 	writers    []*agent
+	// hasEqualChanges is set from a change that has left the stored content, which the mount may still upload.
+	hasEqualChanges bool
 	// allowedReads are the results that docs/mount.md allows a read-only open beside the local file system's.
 	allowedReads []callResult
 }
@@ -56,9 +66,13 @@ type descriptor struct {
 // comparison makes each system call on a local directory and on the mount, and checks the store after each.
 type comparison struct {
 	fixture
-	random      *rand.Rand
-	localRoot   string
-	listener    net.Listener
+	random    *rand.Rand
+	localRoot string
+	listener  net.Listener
+	// directory stays open on the mount.
+	directory *os.File
+	// faultKind is that of the last fault.
+	faultKind   emulator.FaultKind
 	agents      []*agent
 	descriptors []*descriptor
 	files       map[string]*modelFile
@@ -75,6 +89,9 @@ var workloads = []struct {
 	{"mixed", repeatWords("open 20 close 16 change 18 read 10 flock 6 fcntl 8 dup 4 fork 3 exit 2 fsync 3 truncate 3 rename 5 unlink 2"), false},
 	{"closes", repeatWords("open 12 close 36 change 20 dup 22 fork 4 exit 4 rename 2"), true},
 	{"locks", repeatWords("open 20 close 16 change 2 flock 25 fcntl 30 dup 2 fork 2 exit 1 rename 2"), true},
+	{"two-mounts", repeatWords("open 24 close 12 change 22 read 8 flock 3 dup 3 fork 1 fsync 5 rename 3 remote-read 8 remote-write 8 remote-unlink 3"), true},
+	{"directory", repeatWords("open 24 close 16 change 20 read 12 flock 6 dup 3 fork 2 fsync 2 truncate 3 rename 3 unlink 2 rename-directory 7"), true},
+	{"kills", repeatWords("open 32 close 8 change 26 read 6 flock 4 dup 4 fork 5 fsync 3 rename 2 kill 10"), true},
 }
 
 // repeatWords expands "a 2 b 1" to a, a, b.
@@ -90,7 +107,9 @@ func testAgainstLocalFileSystem(f fixture) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		for _, workload := range workloads {
 			f.runInDirectory(fmt.Sprint(workload.name, "-seed-", seed), func(f fixture) {
-				c := &comparison{fixture: f, random: rand.New(rand.NewPCG(seed, 0)), localRoot: f.TempDir(), files: map[string]*modelFile{}}
+				c := &comparison{fixture: f, random: rand.New(rand.NewPCG(seed, 0)), files: map[string]*modelFile{}}
+				c.localRoot, c.directory = filepath.Join(f.TempDir(), "local"), f.open("", os.O_RDONLY)
+				c.check(os.Mkdir(c.localRoot, 0o755))
 				if workload.hasFiles {
 					c.createFiles()
 				}
@@ -109,16 +128,13 @@ func (c *comparison) createFiles() {
 }
 
 func (c *comparison) runSteps(operations []string) {
-	socket := fmt.Sprint("@ringcache-test-", os.Getpid())
-	listener, err := net.Listen("unix", socket)
-	c.check(err)
-	c.listener = listener
+	c.listener = c.listenForAgents()
 	defer c.stop()
 	for step := range stepCount {
 		if len(c.agents) < 2 {
-			pid, err := startAgent(socket, nil)
+			pid, err := startAgent(c.listener.Addr().String(), nil)
 			c.check(err)
-			c.agents = append(c.agents, c.acceptAgent(listener, pid))
+			c.agents = append(c.agents, c.acceptAgent(c.listener, pid))
 		}
 		c.runStep(operations, fmt.Sprintf("<%d>", step))
 	}
@@ -131,7 +147,6 @@ func (c *comparison) stop() {
 	for _, a := range c.agents {
 		a.exit()
 	}
-	_ = c.listener.Close()
 	if c.Failed() {
 		c.Log("the last calls were:\n" + strings.Join(c.trace[max(0, len(c.trace)-40):], "\n"))
 	}
@@ -142,6 +157,9 @@ func pick[T any](c *comparison, values ...T) T { return values[c.random.IntN(len
 func (c *comparison) runStep(operations []string, data string) {
 	a, name, hasFault := pick(c, c.agents...), pick(c, fileNames...), c.random.IntN(5) == 0
 	choice, offset, length := pick(c, operations...), c.random.Int64N(20), pick[int64](c, 0, 0, 3, 10)
+	if c.runEvent(choice, a, name, data) {
+		return
+	}
 	if len(c.descriptors) == 0 || choice == "open" && len(c.descriptors) < 10 {
 		c.openFile(a, name)
 		return
@@ -162,7 +180,7 @@ func (c *comparison) runStep(operations []string, data string) {
 		local, mounted := c.call(d, systemCall{Operation: "dup"}, false)
 		c.descriptors = append(c.descriptors, &descriptor{d.modelOpen, d.agent, local.Number, mounted.Number})
 	case choice == "fork" && len(c.agents) < 4:
-		c.forkAgent(d.agent)
+		c.forkWithDescriptors(d.agent)
 	case choice == "exit", choice == "fork":
 		c.exitAgent(a)
 	case choice == "fsync" && d.isWriter:
@@ -192,6 +210,7 @@ func (c *comparison) call(d *descriptor, call systemCall, hasFault bool) (local,
 		fault := pick(c, emulator.Fault{Kind: emulator.FaultError}, emulator.Fault{Kind: emulator.FaultError, Count: 1},
 			emulator.Fault{Kind: emulator.FaultDropRequest}, emulator.Fault{Kind: emulator.FaultLoseResponse, Count: 1})
 		c.addFault(fault.Kind, fault.Count, "PutObject", pick(c, "CopyObject", "DeleteObject"))
+		c.faultKind = fault.Kind
 		c.trace = append(c.trace, fmt.Sprintf("fault %s, count %d", fault.Kind, fault.Count))
 		defer c.clearFaults()
 	}
@@ -202,8 +221,22 @@ func (c *comparison) call(d *descriptor, call systemCall, hasFault bool) (local,
 
 // compare requires equal results, and reports whether the call succeeded. It repeats a call that a fault has failed.
 func (c *comparison) compare(d *descriptor, call systemCall, hasFault bool) bool {
+	file := c.files[call.Name]
+	if d.modelOpen != nil {
+		file = d.file
+	}
+	discardCount := 0
+	if hasFault {
+		discardCount = c.countDiscards()
+	}
 	local, mounted := c.call(d, call, hasFault)
 	if hasFault && mounted.Errno == unix.EIO {
+		if c.isCreationLost(file) {
+			c.recoverFromLostResponse(file, discardCount)
+			if call.Operation == "fsync" {
+				return false
+			}
+		}
 		c.allowStaleReads(c.files[call.Name])
 		mounted = c.callOnMount(d, call)
 	}
@@ -214,6 +247,13 @@ func (c *comparison) compare(d *descriptor, call systemCall, hasFault bool) bool
 		c.Fatalf("%v gave %+v, expected %+v", call, mounted, local)
 	}
 	return local.Errno == 0
+}
+
+// isCreationLost follows a call that has failed under a fault. It reports whether the store has applied the exclusive
+// creation of file, and the response was lost.
+func (c *comparison) isCreationLost(file *modelFile) bool {
+	return c.faultKind == emulator.FaultLoseResponse && file != nil && file.name != "" && file.isExclusive &&
+		file.stored == absent && c.readStored(file.name) != absent
 }
 
 func (c *comparison) findDescriptors(isMatch func(*descriptor) bool) []*descriptor {
@@ -245,9 +285,16 @@ func (c *comparison) checkStore(synced ...*modelFile) {
 		if file == nil {
 			continue
 		}
-		if !isDue && stored == "" && file.stored != "" && file.stored != absent {
+		if !isDue && !file.mayBeEmptied && stored == "" && file.stored != "" && file.stored != absent {
 			c.Fatalf("%s was emptied in the store while its writer has it open", name)
 		}
+		if isDue || stored != file.stored {
+			file.mayOverwrite, file.mayBeHidden, file.mayBeEmptied = false, false, false
+			for _, d := range c.findWriters(file) {
+				d.hasEqualChanges = false
+			}
+		}
+		file.isHidden = file.isHidden && file.mayBeHidden
 		file.stored = stored
 		if stored == local {
 			file.isBeingOverwritten = false
@@ -286,15 +333,17 @@ func (c *comparison) openFile(a *agent, name string) {
 	}
 	file, isCreated := c.files[name], c.files[name] == nil
 	if isCreated {
-		file = &modelFile{name: name, stored: absent}
+		file = &modelFile{name: name, stored: absent, isExclusive: flags&unix.O_EXCL != 0}
 		c.files[name] = file
 	}
 	if flags&unix.O_TRUNC != 0 && file.stored != absent && file.stored != "" {
-		file.isBeingOverwritten = true
+		file.isBeingOverwritten, file.mayBeHidden, file.isHidden = true, true, true
 		c.clearChanges(file)
 		c.allowStaleReads(file)
 	}
 	open := &modelOpen{file: file, isWriter: isWriter || isCreated, hasChanges: isCreated || flags&unix.O_TRUNC != 0}
+	open.isOverwrite = flags&unix.O_TRUNC != 0 && flags&unix.O_EXCL == 0
+	file.mayOverwrite = file.mayOverwrite || open.isOverwrite
 	d := &descriptor{open, a, local.Number, mounted.Number}
 	c.descriptors = append(c.descriptors, d)
 	// A read-only open reads the stored version, unless the file is being written and not overwritten.
@@ -322,6 +371,8 @@ func (c *comparison) read(d *descriptor) {
 func (c *comparison) change(d *descriptor, call systemCall) {
 	if c.compare(d, call, false) {
 		d.hasChanges, d.writers = true, append(d.writers, d.agent)
+		d.hasEqualChanges = d.hasEqualChanges || d.file.name != "" && c.readLocal(d.file.name) == d.file.stored
+		d.file.mayOverwrite = d.file.mayOverwrite || d.isOverwrite
 	}
 	c.checkStore()
 }
@@ -338,9 +389,10 @@ func (c *comparison) moveFile(a *agent, call systemCall, hasFault bool) {
 	c.checkStore()
 }
 
-func (c *comparison) forkAgent(parent *agent) {
+func (c *comparison) forkWithDescriptors(parent *agent) {
 	inherited, call := c.findDescriptors(func(d *descriptor) bool { return d.agent == parent }), systemCall{Operation: "fork"}
 	for _, d := range inherited {
+		d.file.isHidden = false
 		call.Inherited = append(call.Inherited, d.local, d.mounted)
 	}
 	result := c.callOnMount(&descriptor{agent: parent}, call)
@@ -358,6 +410,7 @@ func (c *comparison) removeDescriptor(d *descriptor) {
 	if !d.isWriter {
 		c.compare(d, systemCall{Operation: "process lock", Flags: unix.F_UNLCK}, false)
 	}
+	d.file.isHidden = false
 	c.descriptors = c.findDescriptors(func(other *descriptor) bool { return other != d })
 }
 
@@ -367,13 +420,19 @@ func (c *comparison) checkClosed(closed ...*descriptor) {
 	c.Helper()
 	var synced []*modelFile
 	for _, d := range closed {
+		isLast := len(c.findDuplicates(d.modelOpen)) == 0
+		d.file.mayBeEmptied = d.file.mayBeEmptied || isLast && d.hasEqualChanges
 		if d.file.name == "" || !d.hasChanges {
 			continue
 		}
-		isLast := len(c.findDuplicates(d.modelOpen)) == 0
 		isEmptied := c.readLocal(d.file.name) == "" && d.file.stored != absent
 		if isLast && isEmptied {
 			c.waitUntil(d.file.name+" is empty in the store", func() bool { return c.readStored(d.file.name) == "" })
+			// That upload may not have been acknowledged yet, and the second mount reads through the cache.
+			c.check(c.client.Sync(c.Context(), c.getObjectPath(d.file.name)))
+		}
+		if isEmptied { // None of the bytes that this process has written remain.
+			d.writers = slices.DeleteFunc(d.writers, func(a *agent) bool { return a == d.agent })
 		}
 		if isLast || !isEmptied && slices.Contains(d.writers, d.agent) {
 			synced = append(synced, d.file)
@@ -382,27 +441,41 @@ func (c *comparison) checkClosed(closed ...*descriptor) {
 	c.checkStore(synced...)
 }
 
-func (c *comparison) exitAgent(a *agent) {
-	closed := c.findDescriptors(func(d *descriptor) bool { return d.agent == a })
+// removeAgent prepares the end of a, whose descriptors are closed.
+func (c *comparison) removeAgent(a *agent, closed []*descriptor, cause string) {
 	for _, d := range closed {
 		c.removeDescriptor(d)
 	}
 	c.agents = slices.DeleteFunc(c.agents, func(other *agent) bool { return other == a })
-	c.trace = append(c.trace, fmt.Sprintf("process %d: exit", a.pid))
+	c.trace = append(c.trace, fmt.Sprintf("process %d: %s", a.pid, cause))
+}
+
+func (c *comparison) exitAgent(a *agent) {
+	closed := c.findDescriptors(func(d *descriptor) bool { return d.agent == a })
+	c.removeAgent(a, closed, "exit")
 	a.exit()
 	c.checkClosed(closed...)
 }
 
 func (c *comparison) closeDescriptor(d *descriptor, hasFault bool) {
-	// An emptied file is stored after close has returned, so no call could report the fault.
+	// From another PID namespace, an emptied file is stored after close has returned, so no call could report the fault.
 	hasFault = hasFault && d.file.name != "" && c.readLocal(d.file.name) != ""
 	c.removeDescriptor(d)
-	discardCount := 0
+	discardCount, repetitionCount := 0, 0
 	if hasFault {
-		discardCount = c.countDiscards()
+		discardCount, repetitionCount = c.countDiscards(), c.countLogLines("stored changes")
 	}
 	_, mounted := c.call(d, systemCall{Operation: "close"}, hasFault)
 	if hasFault && mounted.Errno == unix.EIO {
+		if c.countLogLines("stored changes") > repetitionCount {
+			c.checkStore(d.file)
+			return
+		}
+		if c.isCreationLost(d.file) {
+			c.recoverFromLostResponse(d.file, discardCount)
+			c.checkStore(d.file)
+			return
+		}
 		c.recoverFromFailedClose(d, discardCount)
 		return
 	}

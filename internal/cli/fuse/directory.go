@@ -18,7 +18,8 @@ import (
 
 // directoryStream is an open directory. It holds one page of the listing, and a hash of each earlier name.
 type directoryStream struct {
-	mu     sync.Mutex
+	mu sync.Mutex
+	// path is the one that next lists. The directory's own changes with a rename.
 	path   object.Path
 	next   func() (gofuse.DirEntry, error, bool) // nil until the first read
 	stop   func()
@@ -90,7 +91,7 @@ func (f *fileSystem) listEntries(ctx context.Context, directory object.Path) ite
 		// Only keys that start with "a" sort between "a" and "a/", so only the files whose names are prefixes of the
 		// current name can still hide a directory.
 		var fileNames []string
-		record := f.history.beginListing(directory)
+		var entryHashes []uint64
 		for entry, err := range f.Client.List(ctx, directory, client.ListOptions{Delimiter: "/"}) {
 			if err != nil {
 				yield(gofuse.DirEntry{}, err)
@@ -105,29 +106,34 @@ func (f *fileSystem) listEntries(ctx context.Context, directory object.Path) ite
 			if !entry.IsPrefix() {
 				fileNames = append(fileNames, name)
 			}
-			record.add(directory + object.Path(name))
+			entryHashes = append(entryHashes, hashEntry(directory+object.Path(name), entry.ETag))
 			if !yieldName(name, entry.Fingerprint) {
 				return
 			}
 		}
-		f.history.endListing(directory, record)
+		f.history.recordListing(directory, entryHashes, time.Now())
 	}
 }
 
 func (f *fileSystem) OpenDir(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.OpenOut) gofuse.Status {
-	n, path := f.nodes.get(in.NodeId)
-	status := f.checkCachedDirectory(n, path)
+	n, _ := f.nodes.get(in.NodeId)
+	status := f.checkCachedDirectory(n)
 	if status.Ok() {
-		*out = gofuse.OpenOut{Fh: f.directories.add(&directoryStream{path: path})}
+		*out = gofuse.OpenOut{Fh: f.directories.add(&directoryStream{})}
 	}
 	return status
 }
 
 func (f *fileSystem) ReadDir(_ <-chan struct{}, in *gofuse.ReadIn, out *gofuse.DirEntryList) gofuse.Status {
+	return f.serveInDirectory("readdir", in.NodeId, "", func(path object.Path) error { return f.readEntries(path, in, out) })
+}
+
+func (f *fileSystem) readEntries(directory object.Path, in *gofuse.ReadIn, out *gofuse.DirEntryList) error {
 	s := f.directories.get(in.Fh)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.next == nil || in.Offset == 0 || in.Offset < s.offset {
+	if s.next == nil || in.Offset == 0 || in.Offset < s.offset || s.path != directory {
+		s.path = directory
 		f.restartLocked(s, in.Offset)
 	}
 	defer time.AfterFunc(f.Timeout, s.cancel).Stop()
@@ -138,7 +144,7 @@ func (f *fileSystem) ReadDir(_ <-chan struct{}, in *gofuse.ReadIn, out *gofuse.D
 				s.reset()
 			}
 			if !ok || err != nil {
-				return f.toStatus("readdir", s.path, err)
+				return err
 			}
 			s.window, s.nameHashes = append(s.window, entry), append(s.nameHashes, xxhash.Sum64String(entry.Name))
 		}
@@ -148,7 +154,7 @@ func (f *fileSystem) ReadDir(_ <-chan struct{}, in *gofuse.ReadIn, out *gofuse.D
 		}
 		s.window[index].Off = s.offset + uint64(index) + 1
 		if !out.AddDirEntry(s.window[index]) {
-			return gofuse.OK
+			return nil
 		}
 	}
 }

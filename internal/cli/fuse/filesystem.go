@@ -6,9 +6,10 @@
 //     pages of an unchanged file stay cached across opens.
 //   - The writers of a path share one further inode, a sharedFile, whose bytes reach the store as a whole. A close
 //     stores the changes of its handle, unless another close that will is certain to follow.
-//   - No close replaces stored bytes with an empty object. Only fsync and the release of the handle do.
-//   - Every upload and delete is conditional on the version that it replaces, unless the file was opened with O_TRUNC.
-//   - A PID only selects an inode. What is stored never depends on one, since a caller in another namespace has none.
+//   - A close replaces stored bytes with an empty object only if it is known to be the last, and deliberate.
+//   - Every upload and delete is conditional on the version that it replaces, unless it stores changes that were made
+//     through an open with O_TRUNC, in a call that returns the result to a live process.
+//   - A caller in another PID namespace has no PID. What /proc shows of the others only refines which close stores.
 //   - The kernel caches the entry of a busy directory, which is only a step towards a key. A stat or open of the
 //     directory itself checks it, and answers ESTALE if it is gone, which makes the kernel look the name up again.
 package fuse
@@ -43,6 +44,8 @@ type fileSystem struct {
 	mountedAt         int64
 	canMapDirectFiles bool
 	poller            requestPoller
+	server            *gofuse.Server
+	processes         processTable
 
 	nodes        *nodeTable
 	paths        *pathTable

@@ -37,6 +37,10 @@ type fixture struct {
 	mount   *localcluster.Process
 	root    string
 	prefix  object.Path
+	// isSidecar is true if the mount is in its own PID namespace.
+	isSidecar bool
+	// secondRoot is another mount, of the whole bucket.
+	secondRoot string
 }
 
 func (f fixture) check(err error) {
@@ -140,9 +144,36 @@ func (f fixture) startMount(arguments ...string) fixture {
 	return f
 }
 
+// startOwnMount mounts the fixture's prefix again, for a test that disturbs its mount.
+func (f fixture) startOwnMount(arguments ...string) fixture {
+	f.mount, f.root = clustertest.StartMount(f.T, f.cluster, "s3://"+string(f.prefix), arguments...)
+	f.isSidecar = false
+	return f
+}
+
+// checkKnownIssue is an expected failure: it skips the test while the promise is broken, and fails it once that holds.
+func (f fixture) checkKnownIssue(holds bool, promise string) {
+	f.Helper()
+	if holds {
+		f.Fatalf("this holds now, so remove it from the known issues in README.md: %s", promise)
+	}
+	f.Skipf("known issue, expected to fail: %s", promise)
+}
+
+// checkOutsideSidecar checks a promise that needs the closer's entry in /proc, and is a known issue without it.
+func (f fixture) checkOutsideSidecar(holds bool, promise string) {
+	f.Helper()
+	if f.isSidecar {
+		f.checkKnownIssue(holds, promise)
+	} else if !holds {
+		f.Fatalf("this does not hold: %s", promise)
+	}
+}
+
 // startSidecar starts a mount in its own PID namespace, to which every caller has PID 0.
 func (f fixture) startSidecar() fixture {
 	f.prefix, f.root = object.NewPath(f.cluster.Bucket, "sidecar/"), f.TempDir()
+	f.isSidecar = true
 	f.mount = clustertest.NewProcess(f.T, f.cluster, "sidecar", "mount", "s3://"+string(f.prefix), f.root)
 	f.mount.Arguments = append([]string{"--pid", "--kill-child", f.mount.Binary}, f.mount.Arguments...)
 	f.mount.Binary = "unshare"
@@ -230,12 +261,14 @@ func (f fixture) waitUntil(description string, isTrue func() bool) {
 	}
 }
 
-// countDiscards returns how often the mount has logged that it discarded changes under the fixture's prefix.
-func (f fixture) countDiscards() (count int) {
+// countLogLines returns how often the mount has logged message for a path under the fixture's prefix.
+func (f fixture) countLogLines(message string) (count int) {
 	for line := range strings.Lines(f.readFile(f.mount.LogPath)) {
-		if strings.Contains(line, "discarded changes") && strings.Contains(line, string(f.prefix)) {
+		if strings.Contains(line, message) && strings.Contains(line, string(f.prefix)) {
 			count++
 		}
 	}
 	return count
 }
+
+func (f fixture) countDiscards() int { return f.countLogLines("discarded changes") }

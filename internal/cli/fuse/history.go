@@ -11,35 +11,69 @@ import (
 )
 
 const (
-	// historySize is the least number of recent opens, and of recently listed names, that the history holds.
-	historySize = 1 << 18
-	// maxCopyAge is how long after a read a removal is taken for the second half of a move.
-	maxCopyAge = 24 * time.Hour
+	// readHistorySize is the least number of recent opens that the history holds.
+	readHistorySize = 1 << 18
+	// listingHistorySize is the least number of recently listed names that the history holds.
+	listingHistorySize = 1 << 22
+	// summaryCount is the number of intervals into which evicted records are merged.
+	summaryCount = 1 << 16
+	// maxComparisonAge is how long a listing that no read has followed counts as part of a copy. An incremental copy
+	// that finds nothing to do makes such a listing, and so does every program that polls a directory.
+	maxComparisonAge = 10 * time.Minute
+	// maxStaleness is the assumed limit of the cluster's staleness bound. It applies only to evicted records.
+	maxStaleness = 10 * time.Minute
 	// maxClockSkew is the assumed lead of the store's clock over this host's.
 	maxClockSkew = 2 * time.Second
 	// maxHintAge is how long a listing decides that a name is a directory rather than an object.
 	maxHintAge = time.Minute
 )
 
-// readRecord is the last open of a path. A versionHash of 0 stands for any version.
+// readRecord is the version of a path that this mount has opened or written last. All times in this file are Unix
+// nanoseconds, and 0 means never.
 type readRecord struct {
-	versionHash uint64
-	readAt      int64 // Unix nanoseconds
+	versionHash, directoryHash uint64
+	// readAt is 0 for a write.
+	readAt int64
 }
 
-// listingRecord is a complete listing of a directory, as hashes of paths.
-type listingRecord struct {
-	files, directories []uint64
-	listedAt           int64 // Unix nanoseconds
-}
-
+// directoryRecord is what the complete listings of a directory have shown.
 type directoryRecord struct {
-	latest listingRecord
-	// copiedAt is the time of the last listing that was followed by an open of every file, at any depth, or 0.
+	// entries are the sorted hashEntry values of the last listing.
+	entries []uint64
+	// omittedAt has the time of the last listing without an entry, for those entries that an earlier listing lacked.
+	omittedAt               map[uint64]int64
+	firstListedAt, listedAt int64
+	// copiedAt is the last open of a file under the directory, at any depth, or its last listing that was empty.
 	copiedAt int64
 }
 
-func (r *directoryRecord) getWeight() int { return 1 + r.latest.getSize() }
+func (r *directoryRecord) getWeight() int { return 16 + len(r.entries) + 4*len(r.omittedAt) }
+
+// getOmissionTime returns the time of the last listing without entry.
+func (r *directoryRecord) getOmissionTime(entry uint64) int64 {
+	if _, isListed := slices.BinarySearch(r.entries, entry); isListed {
+		return r.omittedAt[entry]
+	}
+	return r.listedAt
+}
+
+// hashEntry identifies a version of a file, or a directory, whose path ends in a slash.
+func hashEntry(path object.Path, etag object.ETag) uint64 {
+	if strings.HasSuffix(string(path), "/") {
+		return path.Hash()
+	}
+	return object.HashVersion(path, etag)
+}
+
+// interval covers the times of evicted records.
+type interval struct{ first, last int64 }
+
+func (i *interval) extend(first, last int64) {
+	if i.first == 0 || first < i.first {
+		i.first = first
+	}
+	i.last = max(i.last, last)
+}
 
 // readHistory remembers what this mount has shown, so that a move to another file system, which copies and then
 // removes, cannot remove a direct write that the copy has missed and the cache has discovered since.
@@ -47,13 +81,24 @@ type readHistory struct {
 	mu          sync.Mutex
 	reads       *recentmap.Map[uint64, readRecord]
 	directories *recentmap.Map[uint64, *directoryRecord]
+	// The summaries are indexed by the hash of a directory. A collision can only cause a needless refusal.
+	evictedReads, evictedListings [summaryCount]interval
 }
 
-func newReadHistory() *readHistory {
-	return &readHistory{
-		reads:       recentmap.New[uint64, readRecord](historySize),
-		directories: recentmap.NewWeighted[uint64](historySize, (*directoryRecord).getWeight),
+func newReadHistory(readCount, listedNameCount int) *readHistory {
+	h := &readHistory{
+		reads:       recentmap.New[uint64, readRecord](readCount),
+		directories: recentmap.NewWeighted[uint64](listedNameCount, (*directoryRecord).getWeight),
 	}
+	h.reads.OnEvict = func(_ uint64, read readRecord) {
+		if read.readAt != 0 {
+			h.evictedReads[read.directoryHash%summaryCount].extend(read.readAt, read.readAt)
+		}
+	}
+	h.directories.OnEvict = func(directoryHash uint64, record *directoryRecord) {
+		h.evictedListings[directoryHash%summaryCount].extend(record.firstListedAt, record.listedAt)
+	}
+	return h
 }
 
 // getParent returns the directory that contains a file or directory. That of a bucket is empty.
@@ -61,74 +106,44 @@ func getParent(path object.Path) object.Path {
 	return path[:strings.LastIndexByte(string(path[:len(path)-1]), '/')+1]
 }
 
-func (h *readHistory) recordRead(path object.Path, etag object.ETag) {
-	h.setRead(path, readRecord{object.HashVersion(path, etag), time.Now().UnixNano()})
-}
-
-// recordKnown exempts path from isUncopied, because this mount has written it or has refused its removal once.
-func (h *readHistory) recordKnown(path object.Path) { h.setRead(path, readRecord{readAt: 1}) }
-
-// recordRemoval forgets the last open of path.
-func (h *readHistory) recordRemoval(path object.Path) { h.setRead(path, readRecord{}) }
-
-func (h *readHistory) setRead(path object.Path, record readRecord) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.reads.Set(path.Hash(), record)
-}
-
-// beginListing returns an empty record. It first notes whether the previous listing of directory was copied.
-func (h *readHistory) beginListing(directory object.Path) *listingRecord {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	tree, isRead := h.appendReadTreeLocked(nil, directory.Hash())
-	if isRead && slices.ContainsFunc(tree, func(record *directoryRecord) bool { return len(record.latest.files) > 0 }) {
-		for _, record := range tree {
-			record.copiedAt = record.latest.listedAt
-		}
-	}
-	return &listingRecord{listedAt: time.Now().UnixNano()}
-}
-
-// appendReadTreeLocked appends the records of a directory and those under it, if each listed file was opened afterwards.
-func (h *readHistory) appendReadTreeLocked(tree []*directoryRecord, directory uint64) (_ []*directoryRecord, isRead bool) {
-	record := h.directories.Get(directory)
-	isUnread := func(file uint64) bool { return h.reads.Get(file).readAt < record.latest.listedAt }
-	if record == nil || slices.ContainsFunc(record.latest.files, isUnread) {
-		return nil, false
-	}
-	for _, child := range record.latest.directories {
-		tree, isRead = h.appendReadTreeLocked(tree, child)
-		if !isRead {
-			return nil, false
-		}
-	}
-	return append(tree, record), true
-}
-
-func (r *listingRecord) getSize() int { return len(r.files) + len(r.directories) }
-
-// add takes a file, or a directory, whose path ends in a slash.
-func (r *listingRecord) add(path object.Path) {
-	switch {
-	case r.getSize() > historySize:
-	case strings.HasSuffix(string(path), "/"):
-		r.directories = append(r.directories, path.Hash())
-	default:
-		r.files = append(r.files, path.Hash())
-	}
-}
-
-func (h *readHistory) endListing(directory object.Path, listing *listingRecord) {
-	if listing.getSize() > historySize {
+func (h *readHistory) recordRead(path object.Path, etag object.ETag, now time.Time) {
+	if path == "" { // unlinked
 		return
 	}
-	slices.Sort(listing.directories)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	record := &directoryRecord{latest: *listing}
+	h.reads.Set(path.Hash(), readRecord{object.HashVersion(path, etag), getParent(path).Hash(), now.UnixNano()})
+	for directory := getParent(path); directory != ""; directory = getParent(directory) {
+		if record := h.directories.Get(directory.Hash()); record != nil {
+			record.copiedAt = now.UnixNano()
+		}
+	}
+}
+
+// recordWrite exempts a version that this mount has stored from isUncopied. With the zero etag, it records a removal.
+func (h *readHistory) recordWrite(path object.Path, etag object.ETag) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.reads.Set(path.Hash(), readRecord{versionHash: object.HashVersion(path, etag)})
+}
+
+// recordListing takes the hashEntry values of a complete listing that has ended at now.
+func (h *readHistory) recordListing(directory object.Path, entries []uint64, now time.Time) {
+	slices.Sort(entries)
+	record := &directoryRecord{entries: entries, firstListedAt: now.UnixNano(), listedAt: now.UnixNano()}
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	if previous := h.directories.Get(directory.Hash()); previous != nil {
-		record.copiedAt = previous.copiedAt
+		record.firstListedAt, record.copiedAt = previous.firstListedAt, previous.copiedAt
+		record.omittedAt = map[uint64]int64{}
+		for _, entry := range entries {
+			if omittedAt := previous.getOmissionTime(entry); omittedAt != 0 {
+				record.omittedAt[entry] = omittedAt
+			}
+		}
+	}
+	if len(entries) == 0 {
+		record.copiedAt = record.listedAt
 	}
 	h.directories.Set(directory.Hash(), record)
 }
@@ -138,29 +153,46 @@ func (h *readHistory) isListedDirectory(directory object.Path) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	record := h.directories.Get(getParent(directory).Hash())
-	if record == nil || time.Since(time.Unix(0, record.latest.listedAt)) > maxHintAge {
+	if record == nil || time.Since(time.Unix(0, record.listedAt)) > maxHintAge {
 		return false
 	}
-	_, isListed := slices.BinarySearch(record.latest.directories, directory.Hash())
+	_, isListed := slices.BinarySearch(record.entries, directory.Hash())
 	return isListed
 }
 
-// isUncopied reports whether the store may have held version already when this mount read another version of path, or
-// read a whole directory above it without path.
-func (h *readHistory) isUncopied(path object.Path, version object.Fingerprint) bool {
-	wasStoredAt := func(unixNanoseconds int64) bool {
-		readAt := time.Unix(0, unixNanoseconds)
-		return time.Since(readAt) < maxCopyAge && version.LastModified <= readAt.Add(maxClockSkew).Unix()
-	}
+// isUncopied reports whether an open or a listing may have missed version when the store held it already, and this
+// mount has not opened version since.
+func (h *readHistory) isUncopied(path object.Path, version object.Fingerprint, now time.Time) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if read := h.reads.Get(path.Hash()); read != (readRecord{}) {
-		return read.versionHash != 0 && read.versionHash != object.HashVersion(path, version.ETag) && wasStoredAt(read.readAt)
+	entry, read := object.HashVersion(path, version.ETag), h.reads.Get(path.Hash())
+	var openedAt int64
+	if read.versionHash == entry {
+		if read.readAt == 0 {
+			return false
+		}
+		openedAt = read.readAt
+	}
+	storedAt := time.Unix(version.LastModified, 0).Add(-maxClockSkew).UnixNano()
+	mayHaveMissed := func(shownAt int64) bool { return shownAt > openedAt && shownAt >= storedAt }
+	mayHaveMissedAny := func(evicted interval) bool {
+		return mayHaveMissed(evicted.last) && storedAt >= evicted.first-int64(maxStaleness)
+	}
+	if mayHaveMissed(read.readAt) || mayHaveMissedAny(h.evictedReads[getParent(path).Hash()%summaryCount]) {
+		return true
 	}
 	for directory := getParent(path); directory != ""; directory = getParent(directory) {
-		if record := h.directories.Get(directory.Hash()); record != nil && wasStoredAt(record.copiedAt) {
+		directoryHash := directory.Hash()
+		if mayHaveMissedAny(h.evictedListings[directoryHash%summaryCount]) {
 			return true
 		}
+		if record := h.directories.Get(directoryHash); record != nil {
+			omittedAt := record.getOmissionTime(entry)
+			if mayHaveMissed(omittedAt) && (record.copiedAt >= storedAt || now.Sub(time.Unix(0, omittedAt)) < maxComparisonAge) {
+				return true
+			}
+		}
+		entry = directoryHash
 	}
 	return false
 }

@@ -30,6 +30,16 @@ func (f *fileSystem) statFile(path object.Path) (object.Fingerprint, error) {
 	return f.statFileContext(ctx, path)
 }
 
+// statCurrentFile is statFile for direct writes too.
+func (f *fileSystem) statCurrentFile(path object.Path) (object.Fingerprint, error) {
+	ctx, cancel := f.newRequestContext()
+	defer cancel()
+	if err := f.Client.Sync(ctx, path); err != nil {
+		return object.Fingerprint{}, err
+	}
+	return f.statFileContext(ctx, path)
+}
+
 func (f *fileSystem) statFileContext(ctx context.Context, path object.Path) (object.Fingerprint, error) {
 	version, err := f.Client.Stat(ctx, path)
 	if errors.Is(err, object.ErrNotFound) {
@@ -40,10 +50,25 @@ func (f *fileSystem) statFileContext(ctx context.Context, path object.Path) (obj
 
 // hasDirectory reports whether anything lies under directory, in the store or on this mount.
 func (f *fileSystem) hasDirectory(ctx context.Context, directory object.Path) (bool, error) {
-	n := f.nodes.findDirectory(directory)
-	if n != nil && n.isRetained.Load() || len(f.paths.listUnstored(directory)) > 0 {
+	if len(f.paths.listUnstored(directory)) > 0 {
 		return true, nil
 	}
+	n := f.nodes.findDirectory(directory)
+	if n == nil {
+		return f.hasStoredKey(ctx, nil, directory)
+	}
+	emptiedAt := n.emptiedAt.Load()
+	hasKey, err := f.hasStoredKey(ctx, n, directory)
+	if hasKey {
+		n.emptiedAt.CompareAndSwap(emptiedAt, 0)
+	} else if n.removalCount.Load() > 0 || n.emptiedAt.Load() != 0 {
+		return true, nil
+	}
+	return hasKey, err
+}
+
+// hasStoredKey reports whether the cache shows a key under directory, whose node is n or nil.
+func (f *fileSystem) hasStoredKey(ctx context.Context, n *node, directory object.Path) (bool, error) {
 	if n != nil {
 		if descendant := n.descendant.Load(); descendant != nil {
 			version, err := f.statFileContext(ctx, directory+*descendant)
@@ -92,14 +117,15 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, header *gofuse.InHeader, name str
 	if len(name) > maxNameLength {
 		return gofuse.Status(syscall.ENAMETOOLONG)
 	}
-	path := f.getChildPath(header.NodeId, name)
-	s, err := f.findSharedFile(reservationKey{path, header.Pid})
-	if s != nil {
-		f.fillEntry(f.nodes.referenceShared(s), path, out)
-	} else if err == nil {
-		err = f.lookUpStored(path, out)
-	}
-	return f.toStatus("lookup", path, err)
+	return f.serveInDirectory("lookup", header.NodeId, name, func(path object.Path) error {
+		s, err := f.findSharedFile(reservationKey{path, header.Pid})
+		if s != nil {
+			f.fillEntry(f.nodes.referenceShared(s), path, out)
+		} else if err == nil {
+			err = f.lookUpStored(path, out)
+		}
+		return err
+	})
 }
 
 // findSharedFile returns the file that a lookup shows instead of the stored version, or nil.
@@ -121,7 +147,7 @@ func (f *fileSystem) findSharedFile(key reservationKey) (*sharedFile, error) {
 	// Only under the lock can another client's write be told from this mount's upload.
 	p, unlock := f.paths.lock(key.path)
 	defer unlock()
-	version, err := f.statFile(key.path)
+	version, err := f.statOpenPathLocked(p)
 	isShared := p.file != nil && p.file.isVisible() && p.file.isCurrent(version)
 	if err != nil || !version.Exists() && !isShared {
 		f.reservations.complete(key)
@@ -179,22 +205,24 @@ func (f *fileSystem) fillEntry(n *node, path object.Path, out *gofuse.EntryOut) 
 func (f *fileSystem) Forget(id, lookupCount uint64) { f.nodes.forget(id, lookupCount) }
 
 // checkCachedDirectory returns ESTALE if the kernel may have skipped the lookup, and the name is now absent or a file.
-func (f *fileSystem) checkCachedDirectory(n *node, directory object.Path) gofuse.Status {
+func (f *fileSystem) checkCachedDirectory(n *node) gofuse.Status {
 	if !n.isCached.Load() {
 		return gofuse.OK
 	}
-	key, err := f.resolve(directory[:len(directory)-1], f.Timeout)
-	if key.version.Exists() || errors.Is(err, object.ErrNotFound) {
-		f.nodes.unlinkDirectory(directory)
-		return statusStale
-	}
-	return f.toStatus("stat", directory, err)
+	return f.serveInDirectory("stat", n.id, "", func(directory object.Path) error {
+		key, err := f.resolve(directory[:len(directory)-1], f.Timeout)
+		if key.version.Exists() || errors.Is(err, object.ErrNotFound) {
+			f.nodes.unlinkDirectory(directory)
+			return syscall.ESTALE
+		}
+		return err
+	})
 }
 
 func (f *fileSystem) GetAttr(_ <-chan struct{}, in *gofuse.GetAttrIn, out *gofuse.AttrOut) gofuse.Status {
 	n, path := f.nodes.get(in.NodeId)
 	f.fillAttributeReply(n, path, out)
-	return f.checkCachedDirectory(n, path)
+	return f.checkCachedDirectory(n)
 }
 
 func (f *fileSystem) fillAttributeReply(n *node, path object.Path, out *gofuse.AttrOut) {

@@ -21,6 +21,8 @@ import (
 // readAheadSize is how far the kernel reads ahead of a sequential reader, in parallel requests.
 const readAheadSize = 8 << 20
 
+var errOpenWriters = errors.New("unmounted with files open for writing: their content since the last close or fsync is not stored")
+
 // Config is the configuration of a mount.
 type Config struct {
 	Client *client.Client
@@ -52,16 +54,17 @@ func Serve(ctx context.Context, config Config, onMounted func()) (err error) {
 	if err := prepareMountPoint(config.MountPoint); err != nil {
 		return err
 	}
-	paths := &pathTable{byPath: map[object.Path]*openPath{}}
+	paths, nodes := &pathTable{byPath: map[object.Path]*openPath{}}, newNodeTable(config.Prefix)
 	f := &fileSystem{
 		RawFileSystem: gofuse.NewDefaultRawFileSystem(),
 		Config:        config,
 		owner:         *gofuse.CurrentOwner(),
 		mountedAt:     time.Now().Unix(),
-		nodes:         newNodeTable(config.Prefix),
+		processes:     newProcessTable(),
+		nodes:         nodes,
 		paths:         paths,
-		history:       newReadHistory(),
-		reservations:  reservationTable{paths: paths, byKey: map[reservationKey]*reservation{}},
+		history:       newReadHistory(readHistorySize, listingHistorySize),
+		reservations:  reservationTable{paths: paths, nodes: nodes, timeout: config.Timeout, byKey: map[reservationKey]*reservation{}},
 	}
 	server, err := gofuse.NewServer(f, config.MountPoint, newMountOptions(config))
 	if err != nil {
@@ -75,7 +78,11 @@ func Serve(ctx context.Context, config Config, onMounted func()) (err error) {
 	if err := server.WaitMount(); err != nil {
 		return errors.Join(err, detachMount(config.MountPoint))
 	}
-	if err := setReadAhead(config.MountPoint); err != nil {
+	device, err := readDeviceNumber(config.MountPoint)
+	if err != nil {
+		return errors.Join(err, detachMount(config.MountPoint))
+	}
+	if err := setReadAhead(device); err != nil {
 		config.Logger.Info("the kernel's read-ahead stays at its default, which slows large reads; only root can raise it", "error", err)
 	}
 	onMounted()
@@ -84,25 +91,39 @@ func Serve(ctx context.Context, config Config, onMounted func()) (err error) {
 		return f.checkFilesAreStored()
 	case <-ctx.Done():
 	}
-	if err := detachMount(config.MountPoint); err != nil {
+	// After a lazy unmount, the directory may hold a newer mount, or be gone.
+	current, err := readDeviceNumber(config.MountPoint)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	// Files that are still open keep working for a while, so that a checkpoint in progress can finish.
-	for deadline := time.Now().Add(config.Timeout); ; {
+	if current == device {
+		if err := detachMount(config.MountPoint); err != nil {
+			return err
+		}
+	}
+	return f.waitForWriters(unmounted)
+}
+
+// waitForWriters serves for up to Timeout while any file is open for writing, so that a checkpoint in progress can finish.
+func (f *fileSystem) waitForWriters(unmounted <-chan struct{}) error {
+	for deadline := time.Now().Add(f.Timeout); ; {
 		select {
 		case <-unmounted:
 			return f.checkFilesAreStored()
 		case <-time.After(100 * time.Millisecond):
 		}
-		if err := f.checkFilesAreStored(); err == nil || time.Now().After(deadline) {
-			return err
+		if !f.handles.containsFunc(func(h *handle) bool { return h.isWriter }) {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return errOpenWriters
 		}
 	}
 }
 
 func (f *fileSystem) checkFilesAreStored() error {
 	if f.handles.containsFunc(func(h *handle) bool { return h.file != nil && h.file.isDirty.Load() }) {
-		return errors.New("unmounted with files open for writing: their content since the last close or fsync is not stored")
+		return errOpenWriters
 	}
 	return nil
 }
@@ -182,12 +203,7 @@ func detachMount(mountPoint string) error {
 }
 
 // setReadAhead raises this mount's read-ahead, which FUSE itself cannot negotiate above 128 KiB.
-func setReadAhead(mountPoint string) error {
-	var status unix.Stat_t
-	if err := unix.Stat(mountPoint, &status); err != nil {
-		return err
-	}
-	device := uint64(status.Dev) //nolint:unconvert // The type differs between platforms.
+func setReadAhead(device uint64) error {
 	setting := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(device), unix.Minor(device))
 	return os.WriteFile(setting, fmt.Append(nil, readAheadSize>>10), 0)
 }

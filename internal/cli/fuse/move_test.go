@@ -77,12 +77,47 @@ func testMoveDirectory(f fixture) {
 	}
 }
 
+// copyWithoutDirectWrite runs script in a directory, whose listing lacks the direct write "missed" until script has ended.
+func (f fixture) copyWithoutDirectWrite(directory, script string) {
+	f.put(directory+"/a", nil)
+	f.put(directory+"/b", nil)
+	f.checkNames(directory, "a", "b")
+	f.putDirectly(directory+"/missed", "x")
+	f.runShell(fmt.Sprintf("cd %s; out=%s; %s", directory, f.TempDir(), script))
+	f.check(f.client.SyncPrefix(f.Context(), f.prefix))
+}
+
+func testMissedDirectWrite(f fixture) {
+	f.put("reused/missed", []byte("earlier"))
+	f.checkMounted("reused/missed", "earlier")
+	f.check(f.client.Delete(f.Context(), f.getObjectPath("reused/missed")))
+	for directory, script := range map[string]string{
+		"listed-meanwhile": "ls; cp a $out; ls; cp b $out", "moved": "mv * $out", "reused": "cp * $out", "compared": "ls",
+	} {
+		f.copyWithoutDirectWrite(directory, script)
+		for range 2 {
+			if exec.Command("rm", "-r", f.getPath(directory)).Run() == nil {
+				f.Fatalf("rm -r %s succeeded, expected EBUSY", directory)
+			}
+		}
+		f.checkError(syscall.Unlink(f.getPath(directory+"/missed")), syscall.EBUSY)
+		f.checkContent(directory+"/missed", "x")
+		f.runShell("rm -r " + directory)
+	}
+}
+
+func testMoveAcrossRemount(f fixture) {
+	f.copyWithoutDirectWrite("d", "cp * $out")
+	_ = exec.Command("rm", "-r", f.startOwnMount().getPath("d")).Run()
+	f.checkKnownIssue(f.readStored("d/missed") != absent, "a removal keeps a direct write that a copy on an earlier mount has missed")
+}
+
 func testRemovalWithoutCopy(f fixture) {
 	f.put("d/read", []byte("x"))
 	f.put("d/unread", []byte("x"))
-	f.runShell("ls d; cat d/read")
-	f.putDirectly("d/later", "x")
+	f.putDirectly("d/direct", "x")
 	f.check(f.client.SyncPrefix(f.Context(), f.prefix))
+	f.runShell("ls d; cat d/read")
 	f.runShell("echo own > d/read; rm -r d")
 	f.checkAbsent("d")
 

@@ -4,25 +4,65 @@ import (
 	"context"
 	"errors"
 	"syscall"
+	"time"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/cli/transfer"
-	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
+// emptinessTimeout bounds the check whether a removal has emptied a directory, which delays the removal's reply.
+const emptinessTimeout = time.Second
+
 // Mkdir stores an empty object whose key ends in a slash, as S3 consoles do, so that other clients see the directory.
+// The condition makes it exclusive across mounts, for programs that use a directory as a lock.
 func (f *fileSystem) Mkdir(_ <-chan struct{}, in *gofuse.MkdirIn, name string, out *gofuse.EntryOut) gofuse.Status {
-	ctx, cancel := f.newRequestContext()
-	defer cancel()
-	path := f.getChildPath(in.NodeId, name) + "/"
-	_, err := retryUnapplied(func() (object.ETag, error) { return f.Client.Put(ctx, path, nil, client.PutOptions{}) })
-	if err == nil {
-		f.fillEntry(f.nodes.reference(nodeKey{path: path}), path, out)
+	return f.serveInDirectory("mkdir", in.NodeId, name+"/", func(path object.Path) error {
+		ctx, cancel := f.newRequestContext()
+		defer cancel()
+		options := client.PutOptions{Conditions: requireVersion(object.Fingerprint{})}
+		_, err := retryUnapplied(func() (object.ETag, error) { return f.Client.Put(ctx, path, nil, options) })
+		if errors.Is(err, object.ErrPreconditionFailed) {
+			return syscall.EEXIST
+		}
+		if err == nil {
+			f.nodes.recordKey(path)
+			f.fillEntry(f.nodes.reference(nodeKey{path: path}), path, out)
+		}
+		return err
+	})
+}
+
+// runRemoval calls remove, which removes source, or moves it to destination unless that is empty. The directories from
+// which it takes the last key remain on this mount, since `rm -r` goes on to remove them.
+func (f *fileSystem) runRemoval(source, destination object.Path, remove func() error) error {
+	var ancestors []*node
+	for directory := getParent(source); len(directory) > len(f.Prefix) && !destination.HasPrefix(directory); directory = getParent(directory) {
+		n := f.nodes.findDirectory(directory)
+		if n == nil {
+			break
+		}
+		n.removalCount.Add(1)
+		defer n.removalCount.Add(-1)
+		ancestors = append(ancestors, n)
 	}
-	return f.toStatus("mkdir", path, err)
+	if err := remove(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), min(f.Timeout, emptinessTimeout))
+	defer cancel()
+	directory := source
+	for _, n := range ancestors {
+		// After an error the directory remains too, until the next lookup finds a key under it.
+		directory = getParent(directory)
+		if hasKey, _ := f.hasStoredKey(ctx, n, directory); hasKey {
+			break
+		}
+		n.emptiedAt.Store(time.Now().UnixNano())
+	}
+	return nil
 }
 
 // checkListingIsEmpty returns ENOTEMPTY if the cache lists anything but the directory's marker under it.
@@ -56,24 +96,33 @@ func (f *fileSystem) checkDirectoryIsEmpty(ctx context.Context, directory object
 }
 
 func (f *fileSystem) Rmdir(_ <-chan struct{}, header *gofuse.InHeader, name string) gofuse.Status {
+	return f.serveInDirectory("rmdir", header.NodeId, name+"/", func(path object.Path) error {
+		return f.runRemoval(path, "", func() error { return f.removeDirectory(path) })
+	})
+}
+
+func (f *fileSystem) removeDirectory(path object.Path) error {
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
-	path := f.getChildPath(header.NodeId, name) + "/"
 	hasMarker, err := f.checkDirectoryIsEmpty(ctx, path)
 	if hasMarker {
 		err = f.Client.Delete(ctx, path)
 	}
 	if err == nil {
-		f.nodes.retainDirectories(path)
 		f.nodes.unlinkDirectory(path)
 	}
-	return f.toStatus("rmdir", path, err)
+	return err
 }
 
 // Unlink removes only the version that this mount shows, and none that a copy has missed. It reports another version
 // with EBUSY, because after ESTALE the kernel would repeat the request.
 func (f *fileSystem) Unlink(_ <-chan struct{}, header *gofuse.InHeader, name string) gofuse.Status {
-	path := f.getChildPath(header.NodeId, name)
+	return f.serveInDirectory("unlink", header.NodeId, name, func(path object.Path) error {
+		return f.runRemoval(path, "", func() error { return f.removeFile(path) })
+	})
+}
+
+func (f *fileSystem) removeFile(path object.Path) error {
 	p, unlock := f.paths.lock(path)
 	defer unlock()
 	version, err := f.statFile(path)
@@ -81,26 +130,24 @@ func (f *fileSystem) Unlink(_ <-chan struct{}, header *gofuse.InHeader, name str
 		err = object.ErrPreconditionFailed
 	} else if version.Exists() {
 		f.preserveContentLocked(p)
-		f.nodes.retainDirectories(path)
 		err = f.deleteVersion(path, version)
 	}
 	if errors.Is(err, object.ErrPreconditionFailed) {
-		f.Logger.Warn("kept a version that this mount has not read; remove the file again to delete it", "path", path)
-		f.history.recordKnown(path)
-		return gofuse.EBUSY
+		f.Logger.Warn("kept a version that this mount has not read; read the file first, or delete it with `ringcache rm`", "path", path)
+		return syscall.EBUSY
 	}
 	if err == nil {
-		f.nodes.retainDirectories(path)
-		f.history.recordRemoval(path)
+		f.nodes.unlink(nodeKey{path, version})
+		f.history.recordWrite(path, object.ETag{})
 		f.paths.moveLocked(p, "")
 	}
-	return f.toStatus("unlink", path, err)
+	return err
 }
 
 func (f *fileSystem) isUncopiedDirectWrite(path object.Path, version object.Fingerprint) bool {
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
-	return f.history.isUncopied(path, version) && !f.WasWrittenThrough(ctx, path, version.ETag)
+	return f.history.isUncopied(path, version, time.Now()) && !f.WasWrittenThrough(ctx, path, version.ETag)
 }
 
 // preserveContentLocked downloads an open file whose stored version is about to be removed. If that fails, its reads
@@ -111,18 +158,17 @@ func (f *fileSystem) preserveContentLocked(p *openPath) {
 	}
 }
 
-// deleteVersion makes path absent, or returns object.ErrPreconditionFailed if the store holds another version.
+// deleteVersion makes path absent, or returns object.ErrPreconditionFailed if the store holds another version. It does
+// not repeat an attempt with an unknown outcome, which could yet delete a later write of the same bytes.
 func (f *fileSystem) deleteVersion(path object.Path, version object.Fingerprint) error {
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
-	err := transfer.DeleteVersion(ctx, f.Client, path, version.ETag)
-	for _, delay := range retryDelays {
-		if isTransient(err) && clock.Sleep(ctx, delay) == nil {
-			// A failed condition does not tell whether an earlier attempt was applied.
-			retryErr := transfer.DeleteVersion(ctx, f.Client, path, version.ETag)
-			if !errors.Is(retryErr, object.ErrPreconditionFailed) {
-				err = retryErr
-			}
+	_, err := retryUnapplied(func() (struct{}, error) {
+		return struct{}{}, transfer.DeleteVersion(ctx, f.Client, path, version.ETag)
+	})
+	if errors.Is(err, object.ErrInternal) && f.Client.Sync(ctx, path) == nil {
+		if current, statErr := f.statFileContext(ctx, path); statErr == nil && !current.Exists() {
+			return nil
 		}
 	}
 	return err

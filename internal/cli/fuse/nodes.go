@@ -26,8 +26,11 @@ type node struct {
 	kind    nodeKind
 	version object.Fingerprint // of a versionNode
 	file    *sharedFile        // of a sharedNode
-	// isRetained keeps a directory from vanishing when this mount removes its last file.
-	isRetained atomic.Bool
+	// A directory exists without a key while removalCount removals under it are in progress, and from the one that has
+	// emptied it, at emptiedAt (Unix nanoseconds), until a key is seen under it again.
+	removalCount, emptiedAt atomic.Int64
+	// requestCount requests are in progress in a directory. The previous one ended at lastRequestAt (Unix nanoseconds).
+	requestCount, lastRequestAt atomic.Int64
 	// isCached is set once the kernel has been allowed to cache the entry of a directory.
 	isCached         atomic.Bool
 	totalLookupCount atomic.Int64
@@ -50,7 +53,9 @@ type nodeTable struct {
 	mu     sync.RWMutex
 	lastID uint64
 	byID   map[uint64]*node
-	byKey  map[nodeKey]*node
+	// byKey holds the nodes that lookups return. It lacks those that were removed while the kernel references them.
+	byKey    map[nodeKey]*node
+	barriers []*renameBarrier
 }
 
 func newNodeTable(root object.Path) *nodeTable {
@@ -116,31 +121,40 @@ func (t *nodeTable) forget(id, lookupCount uint64) {
 	}
 }
 
-func (t *nodeTable) unlinkLocked(n *node) {
-	if key := (nodeKey{n.path, n.version}); t.byKey[key] == n {
+// unlinkLocked reports whether lookups have returned n until now.
+func (t *nodeTable) unlinkLocked(n *node) bool {
+	key := nodeKey{n.path, n.version}
+	isLinked := t.byKey[key] == n
+	if isLinked {
 		delete(t.byKey, key)
 	}
+	return isLinked
 }
 
-// unlinkDirectory makes the next lookup of the directory return a new node, since the kernel marks a removed one dead.
-func (t *nodeTable) unlinkDirectory(path object.Path) {
+// unlink makes the next lookup of a removed directory or version return a new node. The kernel marks a removed directory
+// dead, and a new file can have the fingerprint of a removed one.
+func (t *nodeTable) unlink(key nodeKey) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	delete(t.byKey, nodeKey{path: path})
+	delete(t.byKey, key)
 }
 
-// findDirectory returns nil if the kernel does not know the directory.
-func (t *nodeTable) findDirectory(path object.Path) *node {
+func (t *nodeTable) unlinkDirectory(path object.Path) { t.unlink(nodeKey{path: path}) }
+
+// find returns nil if the kernel does not know the directory or version.
+func (t *nodeTable) find(key nodeKey) *node {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.byKey[nodeKey{path: path}]
+	return t.byKey[key]
 }
 
-// retainDirectories marks the directories above path.
-func (t *nodeTable) retainDirectories(path object.Path) {
+func (t *nodeTable) findDirectory(path object.Path) *node { return t.find(nodeKey{path: path}) }
+
+// recordKey notes that the store holds path, so that the directories above it are no longer empty.
+func (t *nodeTable) recordKey(path object.Path) {
 	for directory := getParent(path); directory != ""; directory = getParent(directory) {
 		if n := t.findDirectory(directory); n != nil {
-			n.isRetained.Store(true)
+			n.emptiedAt.Store(0)
 		}
 	}
 }
@@ -158,12 +172,20 @@ func (t *nodeTable) recordDescendant(path object.Path) {
 func (t *nodeTable) moveDirectories(source, destination object.Path) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	delete(t.byKey, nodeKey{path: destination})
+	var linked []*node
 	for _, n := range t.byID {
-		if n.kind == directoryNode && n.path.HasPrefix(source) {
+		switch {
+		case n.kind != directoryNode:
+		case n.path.HasPrefix(destination):
 			t.unlinkLocked(n)
+		case n.path.HasPrefix(source):
+			if t.unlinkLocked(n) {
+				linked = append(linked, n)
+			}
 			n.path = destination + n.path[len(source):]
-			t.byKey[nodeKey{path: n.path}] = n
 		}
+	}
+	for _, n := range linked {
+		t.byKey[nodeKey{path: n.path}] = n
 	}
 }

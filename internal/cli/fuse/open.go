@@ -7,6 +7,7 @@ import (
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -20,6 +21,8 @@ type handle struct {
 	isWriter bool
 	// isOverwrite is true for O_TRUNC without O_EXCL.
 	isOverwrite bool
+	// description is set for a writer.
+	description openDescription
 	// closedAt is the end of the last close, in Unix nanoseconds.
 	closedAt atomic.Int64
 
@@ -29,29 +32,36 @@ type handle struct {
 	hasChanges bool
 	// lockOwners identifies the processes that have made such changes and have not closed the handle since.
 	lockOwners []uint64
-	// needsRetry is set from a failed close until the changes are stored. Meanwhile every close tries to store them.
-	needsRetry bool
-	// hasFailedClose is set if the last close has reported that the changes are not stored.
-	hasFailedClose bool
+	// isOverwriting is set while such changes may replace any version, which requires isOverwrite.
+	isOverwriting bool
+	// isAbandoned is set from the death of a process that was overwriting the file until the next change. Meanwhile the
+	// closes of the processes that inherited the handle store nothing.
+	isAbandoned bool
+	// closeError is the failure with which the last close has reported that the changes are not stored.
+	closeError error
 	// isOverwritten is set on a read-only handle once O_TRUNC has discarded the bytes that it was reading.
 	isOverwritten bool
 }
 
 func (f *fileSystem) Create(_ <-chan struct{}, in *gofuse.CreateIn, name string, out *gofuse.CreateOut) gofuse.Status {
-	path := f.getChildPath(in.NodeId, name)
+	return f.serveInDirectory("create", in.NodeId, name, func(path object.Path) error { return f.createFile(path, in, out) })
+}
+
+func (f *fileSystem) createFile(path object.Path, in *gofuse.CreateIn, out *gofuse.CreateOut) error {
 	if err := path.Validate(); err != nil {
-		return f.toStatus("create", path, err)
+		return err
 	}
 	p, unlock := f.paths.lock(path)
 	defer unlock()
 	s := p.getCurrentFileLocked(object.Fingerprint{})
 	if in.Flags&syscall.O_EXCL != 0 && s.hasWriter() {
-		return gofuse.Status(syscall.EEXIST)
+		return syscall.EEXIST
 	}
 	f.paths.retain(p)
-	s.markChanged(f.openSharedLocked(s, in.Flags, true, &out.OpenOut), 0)
+	s.isExclusive = s.isExclusive || in.Flags&syscall.O_EXCL != 0
+	s.markChanged(f.openSharedLocked(s, in.Pid, in.Flags, true, &out.OpenOut), 0)
 	f.fillEntry(f.nodes.referenceShared(s), path, &out.EntryOut)
-	return gofuse.OK
+	return nil
 }
 
 // Open never lets a writer use the inode of a version, whose size and pages the kernel would change under its readers.
@@ -70,16 +80,18 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Open
 		return gofuse.OK
 	case !isWriter:
 		return f.reopenForReading(n.file, key, out)
-	case n.kind == versionNode && in.Flags&syscall.O_TRUNC == 0:
+	}
+	f.reservations.add(key)
+	if n.kind == versionNode && in.Flags&syscall.O_TRUNC == 0 {
 		// A change to a version that a direct write has replaced would fail at close, which shells do not check.
 		ctx, cancel := f.newRequestContext()
 		defer cancel()
 		err := f.Client.Sync(ctx, path)
 		if err != nil {
+			f.reservations.complete(key)
 			return f.toStatus("open", path, err)
 		}
 	}
-	f.reservations.add(key, f.Timeout)
 	return statusStale
 }
 
@@ -100,7 +112,7 @@ func (f *fileSystem) joinShared(s *sharedFile, key reservationKey, flags uint32,
 		f.paths.release(s.owner)
 		return false
 	}
-	f.openSharedLocked(s, flags, isWriter, out)
+	f.openSharedLocked(s, key.pid, flags, isWriter, out)
 	return true
 }
 
@@ -117,12 +129,19 @@ func (f *fileSystem) reopenForReading(s *sharedFile, key reservationKey, out *go
 }
 
 // openSharedLocked adds a handle, which takes over the caller's reference to s.owner.
-func (f *fileSystem) openSharedLocked(s *sharedFile, flags uint32, isWriter bool, out *gofuse.OpenOut) *handle {
+func (f *fileSystem) openSharedLocked(s *sharedFile, pid, flags uint32, isWriter bool, out *gofuse.OpenOut) *handle {
 	h := &handle{path: s.owner, file: s, isWriter: isWriter}
+	if isWriter {
+		h.description = openDescription{
+			opener: f.processes.find(pid), openedAt: clock.Now(),
+			inodeNumber: s.inodeNumber.Load(), accessMode: uint64(flags & syscall.O_ACCMODE),
+		}
+	}
 	if flags&syscall.O_TRUNC != 0 {
 		h.isOverwrite = flags&syscall.O_EXCL == 0
 		s.discardSpool()
 		s.size.Store(0)
+		s.hasAppend = false
 		if s.base.Size > 0 && s.owner.path != "" {
 			s.isHidden = true
 			s.clearChanges()
@@ -132,7 +151,7 @@ func (f *fileSystem) openSharedLocked(s *sharedFile, flags uint32, isWriter bool
 		}
 		s.markChanged(h, 0)
 	} else if s.base.Exists() {
-		f.history.recordRead(s.owner.path, s.base.ETag)
+		f.history.recordRead(s.owner.path, s.base.ETag, time.Now())
 	}
 	s.handles = append(s.handles, h)
 	*out = gofuse.OpenOut{Fh: f.handles.add(h), OpenFlags: gofuse.FOPEN_DIRECT_IO}

@@ -23,13 +23,46 @@ type openPath struct {
 	mu sync.Mutex
 	// file is the one that new opens join, or nil.
 	file *sharedFile
-	// outdatedFiles were open when another client replaced their base.
+	// outdatedFiles were open when another client replaced their base, or when their writer was killed.
 	outdatedFiles []*sharedFile
+	renames       renameChain
 
 	// path is empty after an unlink. It changes under both mu and pathTable.mu.
 	path object.Path
 	// referenceCount is guarded by pathTable.mu.
 	referenceCount int
+}
+
+// renameChain lets the readers of a version follow it through renames, each of which can change its ETag.
+type renameChain struct {
+	count int
+	// sourceETags are the earlier ETags of the bytes that the last rename has stored as copyETag.
+	sourceETags []object.ETag
+	copyETag    object.ETag
+}
+
+func (c *renameChain) add(sourceETag, copyETag object.ETag) {
+	if sourceETag != c.copyETag {
+		c.sourceETags = nil
+	}
+	if !slices.Contains(c.sourceETags, sourceETag) {
+		c.sourceETags = append(c.sourceETags, sourceETag)
+	}
+	c.count, c.copyETag = c.count+1, copyETag
+}
+
+// listFilesLocked returns the outdated files, and then the current one.
+func (p *openPath) listFilesLocked() []*sharedFile {
+	if p.file == nil {
+		return p.outdatedFiles
+	}
+	return append(slices.Clip(p.outdatedFiles), p.file)
+}
+
+// detachFileLocked leaves the current file to its handles, so that new opens do not join it.
+func (p *openPath) detachFileLocked() {
+	isClosed := func(s *sharedFile) bool { return len(s.handles) == 0 }
+	p.file, p.outdatedFiles = nil, slices.DeleteFunc(append(p.outdatedFiles, p.file), isClosed)
 }
 
 // visibleFile is a file, and the ETag of the stored version from which it derives.

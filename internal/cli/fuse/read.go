@@ -2,8 +2,11 @@ package fuse
 
 import (
 	"context"
+	"errors"
 	"io"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
@@ -14,10 +17,15 @@ import (
 
 // reader is one open of a version. A direct read bypasses the page cache, and with it the kernel's read-ahead.
 type reader struct {
-	file *client.File
-	path object.Path
+	// file changes with path, under mu.
+	file atomic.Pointer[client.File]
+	// version is the one that was opened.
+	version object.Fingerprint
 
-	mu sync.Mutex
+	mu   sync.Mutex
+	path object.Path
+	// renameCount is that of the last rename that the reader has followed.
+	renameCount int
 	// nextOffset is where the last direct read ended.
 	nextOffset int64
 	// repliedAt is when the last read of the stream was answered.
@@ -28,8 +36,9 @@ type reader struct {
 }
 
 func (f *fileSystem) openVersion(path object.Path, version object.Fingerprint, out *gofuse.OpenOut) {
-	r := &reader{file: f.Client.OpenVersion(context.Background(), path, version), path: path, nextOffset: -1}
-	f.history.recordRead(path, version.ETag)
+	r := &reader{version: version, path: path, nextOffset: -1}
+	r.file.Store(f.Client.OpenVersion(context.Background(), path, version))
+	f.history.recordRead(path, version.ETag, time.Now())
 	h := &handle{path: f.paths.acquire(path), reader: r}
 	*out = gofuse.OpenOut{Fh: f.handles.add(h), OpenFlags: gofuse.FOPEN_KEEP_CACHE | gofuse.FOPEN_NOFLUSH}
 	if f.DirectReadSize > 0 && version.Size >= f.DirectReadSize && f.canMapDirectFiles {
@@ -39,6 +48,7 @@ func (f *fileSystem) openVersion(path object.Path, version object.Fingerprint, o
 
 // Init notes whether the kernel allows mmap of a file whose reads bypass the page cache, as Linux does from 6.6.
 func (f *fileSystem) Init(server *gofuse.Server) {
+	f.server = server
 	f.poller.enable()
 	f.canMapDirectFiles = server.KernelSettings().Flags64()&gofuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 }
@@ -47,12 +57,17 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *gofuse.ReadIn, buffer []byte) (
 	h := f.handles.get(in.Fh)
 	var result gofuse.ReadResult
 	var err error
+	// Only a direct read names its process. The others fill pages, for mmap too.
+	isDirect := in.ReadFlags&gofuse.READ_LOCKOWNER != 0
 	if h.file != nil {
-		buffer, err = f.readShared(h, buffer[:in.Size], int64(in.Offset))
+		buffer, err = f.readShared(h, buffer[:in.Size], int64(in.Offset), isDirect)
 		result = gofuse.ReadResultData(buffer)
 	} else {
-		// Only a direct read names its process. The others fill pages, for mmap too.
-		result, err = f.readVersion(h.reader, buffer[:in.Size], int64(in.Offset), in.ReadFlags&gofuse.READ_LOCKOWNER != 0)
+		for canRetry := true; canRetry; {
+			file := h.reader.file.Load()
+			result, err = f.readVersion(h.reader, buffer[:in.Size], int64(in.Offset), isDirect)
+			canRetry = errors.Is(err, object.ErrVersionChanged) && f.followRenames(h) != file
+		}
 	}
 	if err != nil {
 		// go-fuse drops the status if there is a result, and the kernel takes a short read for the end of the file.
@@ -61,9 +76,27 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *gofuse.ReadIn, buffer []byte) (
 	return result, gofuse.OK
 }
 
+// followRenames returns the file that the reader of h uses from now on: the copy, if this mount has renamed its version.
+func (f *fileSystem) followRenames(h *handle) *client.File {
+	h.path.mu.Lock()
+	path, renames, r := h.path.path, h.path.renames, h.reader
+	isRenamed := path != "" && slices.Contains(renames.sourceETags, r.version.ETag)
+	h.path.mu.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if isRenamed && renames.count > r.renameCount {
+		version := r.version
+		version.ETag = renames.copyETag
+		r.closeStreamLocked()
+		r.path, r.renameCount = path, renames.count
+		r.file.Store(f.Client.OpenVersion(context.Background(), path, version))
+	}
+	return r.file.Load()
+}
+
 // readVersion returns len(buffer) bytes, or those up to the end of the version, or an error.
 func (f *fileSystem) readVersion(r *reader, buffer []byte, offset int64, isDirect bool) (gofuse.ReadResult, error) {
-	buffer = buffer[:max(0, min(int64(len(buffer)), r.file.Version().Size-offset))]
+	buffer = buffer[:max(0, min(int64(len(buffer)), r.version.Size-offset))]
 	if len(buffer) == 0 {
 		return gofuse.ReadResultData(nil), nil
 	}
@@ -90,7 +123,7 @@ func (f *fileSystem) readVersion(r *reader, buffer []byte, offset int64, isDirec
 	}
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
-	_, err := r.file.ReadAtContext(ctx, buffer, offset)
+	_, err := r.file.Load().ReadAtContext(ctx, buffer, offset)
 	return gofuse.ReadResultData(buffer), err
 }
 
@@ -98,7 +131,7 @@ func (f *fileSystem) readVersion(r *reader, buffer []byte, offset int64, isDirec
 func (f *fileSystem) readStreamLocked(r *reader, buffer []byte, offset int64) ([]byte, error) {
 	if r.stream == nil {
 		ctx, cancel := context.WithCancel(context.Background())
-		r.stream, r.cancelStream = f.Client.OpenVersion(ctx, r.path, r.file.Version()), cancel
+		r.stream, r.cancelStream = f.Client.OpenVersion(ctx, r.path, r.file.Load().Version()), cancel
 		if _, err := r.stream.Seek(offset, io.SeekStart); err != nil {
 			return nil, err
 		}
@@ -145,5 +178,5 @@ func (r *reader) close() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.closeStreamLocked()
-	_ = r.file.Close()
+	_ = r.file.Load().Close()
 }

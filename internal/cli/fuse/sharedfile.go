@@ -31,17 +31,27 @@ type sharedFile struct {
 	// spool holds the content. While it is nil, the content is that of base, or empty if size is 0.
 	spool *os.File
 	// attributes are those of the version that was changed in place. If empty, the key's extension decides.
-	attributes object.Attributes
+	attributes      object.Attributes
+	keepsAttributes bool
 	// spoolError is the first failure to change the spool. Content with a gap is never uploaded.
 	spoolError error
 	// isHidden is set from an O_TRUNC of stored bytes until the next close, so that readers get the stored version.
 	isHidden bool
-	handles  []*handle
+	// isEmptyingDeferred is set from a close that left an overwrite empty and unstored until the next change. The
+	// emptying counts as made at that close, so any version other than base supersedes it.
+	isEmptyingDeferred bool
+	// needsRetry is set from a failed close until the content is stored. Meanwhile every close tries to store it.
+	needsRetry bool
+	// isExclusive and hasAppend are set while the store lacks a creation with O_EXCL, or an append.
+	isExclusive, hasAppend bool
+	uncertain              uncertainUploads
+	mapping                mappingState
+	handles                []*handle
 }
 
 // isVisible reports whether lookups return the file instead of the stored version.
 func (s *sharedFile) isVisible() bool {
-	return !s.isHidden && slices.ContainsFunc(s.handles, func(h *handle) bool { return h.isWriter && !h.hasFailedClose })
+	return !s.isHidden && slices.ContainsFunc(s.handles, func(h *handle) bool { return h.isWriter && h.closeError == nil })
 }
 
 func (s *sharedFile) hasWriter() bool {
@@ -50,7 +60,7 @@ func (s *sharedFile) hasWriter() bool {
 
 // isOverwrite reports whether the content replaces any version. Otherwise it derives from base, and replaces only that.
 func (s *sharedFile) isOverwrite() bool {
-	return slices.ContainsFunc(s.handles, func(h *handle) bool { return h.isOverwrite })
+	return slices.ContainsFunc(s.handles, func(h *handle) bool { return h.isOverwriting })
 }
 
 // isCurrent reports whether the file is at least as new as version, which the store holds.
@@ -62,8 +72,7 @@ func (s *sharedFile) isCurrent(version object.Fingerprint) bool {
 // client's write has outdated stays with its handles.
 func (p *openPath) getCurrentFileLocked(version object.Fingerprint) *sharedFile {
 	if p.file != nil && !p.file.isCurrent(version) {
-		isClosed := func(s *sharedFile) bool { return len(s.handles) == 0 }
-		p.file, p.outdatedFiles = nil, slices.DeleteFunc(append(p.outdatedFiles, p.file), isClosed)
+		p.detachFileLocked()
 	}
 	if p.file == nil {
 		p.file = &sharedFile{owner: p}
@@ -93,19 +102,20 @@ func (s *sharedFile) discardSpool() {
 	if s.spool != nil {
 		_ = s.spool.Close()
 	}
-	s.spool, s.spoolError, s.attributes = nil, nil, ""
+	s.spool, s.spoolError, s.attributes, s.keepsAttributes = nil, nil, "", false
 }
 
 func (s *sharedFile) markStored() {
 	s.isDirty.Store(false)
-	s.isHidden = false
+	s.isHidden, s.isEmptyingDeferred, s.isExclusive, s.hasAppend, s.uncertain = false, false, false, false, uncertainUploads{}
 	s.clearChanges()
 }
 
 // clearChanges relieves every handle of storing the content.
 func (s *sharedFile) clearChanges() {
+	s.needsRetry = false
 	for _, h := range s.handles {
-		h.hasChanges, h.needsRetry, h.hasFailedClose, h.lockOwners = false, false, false, nil
+		h.hasChanges, h.isOverwriting, h.isAbandoned, h.closeError, h.lockOwners = false, false, false, nil, nil
 	}
 }
 
@@ -113,17 +123,22 @@ func (s *sharedFile) clearChanges() {
 func (s *sharedFile) markChanged(h *handle, lockOwner uint64) {
 	s.isDirty.Store(true)
 	s.modifiedAt.Store(time.Now().UnixNano())
-	h.hasChanges, h.hasFailedClose = true, false
+	s.isEmptyingDeferred = false
+	h.hasChanges, h.isOverwriting, h.isAbandoned, h.closeError = true, h.isOverwrite, false, nil
 	if lockOwner != 0 && !slices.Contains(h.lockOwners, lockOwner) {
 		h.lockOwners = append(h.lockOwners, lockOwner)
 	}
 }
 
-// markChangedByAll makes a close of any writable handle store the content.
-func (s *sharedFile) markChangedByAll() {
+// markChangedByMapping makes a close of any writable handle store the content, since the kernel writes a mapped page
+// back through any of them. For the same reason it is an overwrite only if they all are.
+func (s *sharedFile) markChangedByMapping() {
+	s.isDirty.Store(true)
+	s.modifiedAt.Store(time.Now().UnixNano())
+	isOverwrite := !slices.ContainsFunc(s.handles, func(h *handle) bool { return h.isWriter && !h.isOverwrite })
 	for _, h := range s.handles {
-		if h.isWriter {
-			s.markChanged(h, 0)
+		if h.isWriter && !h.isAbandoned {
+			h.hasChanges, h.isOverwriting, h.closeError = true, h.isOverwriting || isOverwrite, nil
 		}
 	}
 }
@@ -138,8 +153,8 @@ func createSpool(directory string) (*os.File, error) {
 
 // loadSpoolLocked creates the spool, with the attributes and at most maxSize bytes of the base version.
 func (f *fileSystem) loadSpoolLocked(s *sharedFile, maxSize int64) error {
-	if s.spool != nil {
-		return nil
+	if s.spool != nil || s.spoolError != nil {
+		return s.spoolError
 	}
 	spool, err := createSpool(f.SpoolDirectory)
 	if err != nil {
@@ -167,7 +182,7 @@ func (f *fileSystem) downloadBaseLocked(s *sharedFile, spool *os.File, maxSize i
 		if errors.Is(err, object.ErrNotFound) || err == nil && info.ETag != s.base.ETag {
 			return syscall.ESTALE
 		}
-		s.attributes = info.Attributes
+		s.attributes, s.keepsAttributes = info.Attributes, true
 		return err
 	})
 	group.Go(func() (err error) {
@@ -183,38 +198,36 @@ func (f *fileSystem) downloadBaseLocked(s *sharedFile, spool *os.File, maxSize i
 	return group.Wait()
 }
 
-// changeLocked applies change to the spool, which needs the first keptSize bytes, on behalf of h.
-func (f *fileSystem) changeLocked(h *handle, lockOwner uint64, keptSize int64, change func() error) error {
-	s := h.file
-	err := f.loadSpoolLocked(s, keptSize)
-	if err != nil && !s.isDirty.Load() {
-		return err
-	}
+// changeLocked applies change to the spool, which needs the first keptSize bytes. The caller then marks the file as
+// changed, also after an error, so that its close reports the error.
+func (f *fileSystem) changeLocked(s *sharedFile, keptSize int64, change func() error) error {
 	if s.spoolError == nil {
-		s.spoolError = err
+		s.spoolError = f.loadSpoolLocked(s, keptSize)
 	}
 	if s.spoolError == nil {
 		s.spoolError = change()
 	}
-	s.markChanged(h, lockOwner)
 	return s.spoolError
 }
 
 func (f *fileSystem) truncateLocked(h *handle, lockOwner uint64, size int64) error {
-	return f.changeLocked(h, lockOwner, size, func() error {
+	defer h.file.markChanged(h, lockOwner)
+	return f.changeLocked(h.file, size, func() error {
 		err := h.file.spool.Truncate(size)
 		if err == nil {
 			h.file.size.Store(size)
+			h.file.hasAppend = false
 		}
 		return err
 	})
 }
 
 // readShared returns len(buffer) bytes, or those up to the end of the file, or an error.
-func (f *fileSystem) readShared(h *handle, buffer []byte, offset int64) ([]byte, error) {
+func (f *fileSystem) readShared(h *handle, buffer []byte, offset int64, isDirect bool) ([]byte, error) {
 	s := h.file
 	s.owner.mu.Lock()
 	defer s.owner.mu.Unlock()
+	s.mapping.hasPages = s.mapping.hasPages || !isDirect
 	buffer = buffer[:max(0, min(int64(len(buffer)), s.size.Load()-offset))]
 	var err error
 	switch {

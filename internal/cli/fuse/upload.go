@@ -1,10 +1,7 @@
 package fuse
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"io"
 	"syscall"
@@ -66,52 +63,95 @@ func (f *fileSystem) storeLocked(s *sharedFile, mayEmpty bool) error {
 		s.markStored()
 		return nil
 	}
-	conditions := requireVersion(s.base)
-	if s.isOverwrite() && (mayEmpty || s.size.Load() > 0) {
-		conditions = object.WriteConditions{}
-	}
+	isConditional := !s.isOverwrite() || !mayEmpty && s.size.Load() == 0
 	err := f.loadSpoolLocked(s, 0)
 	if err == nil {
-		err = f.uploadLocked(s, conditions)
+		err = f.uploadLocked(s, isConditional)
+	}
+	if isFailedCondition(err) {
+		if _, isAdopted := f.adoptCurrentUploadLocked(s); isAdopted {
+			return f.storeLocked(s, mayEmpty)
+		}
 	}
 	switch {
-	case err == nil:
+	case err == nil, isFailedCondition(err) && s.isEmptyingDeferred:
 		s.markStored()
 		return nil
 	case !isFailedCondition(err):
 		return err
-	case s.isOverwrite() && conditions != object.WriteConditions{}:
+	case s.isOverwrite() && isConditional:
 		return nil // The empty content would have replaced another client's bytes.
+	case s.uncertain.err != nil:
+		return s.uncertain.err // ESTALE and EEXIST would claim that nothing was stored.
 	case s.base.Exists():
 		return syscall.ESTALE
 	}
 	return syscall.EEXIST
 }
 
+// revalidateBaseLocked covers a later write of the same bytes, which a condition on the ETag does not detect. That
+// supersedes a deferred emptying, and gives its attributes to a file that is changed in place.
+func (f *fileSystem) revalidateBaseLocked(s *sharedFile) error {
+	if s.isEmptyingDeferred {
+		version, err := f.statFile(s.owner.path)
+		if err == nil && version != s.base {
+			return object.ErrPreconditionFailed
+		}
+		return err
+	}
+	if !s.keepsAttributes {
+		return nil
+	}
+	ctx, cancel := f.newRequestContext()
+	defer cancel()
+	info, err := f.Client.Head(ctx, s.owner.path)
+	if err == nil && info.ETag == s.base.ETag {
+		s.attributes = info.Attributes
+	}
+	return err
+}
+
 // uploadLocked uploads the content, at most once, and makes it the base. After an attempt with an unknown outcome,
 // further ones replace only the base. A new file gets none: another client may have read and deleted it since.
-func (f *fileSystem) uploadLocked(s *sharedFile, conditions object.WriteConditions) error {
+// If a further one succeeds, the call still fails, because the earlier one can yet replace a later write of base's bytes.
+func (f *fileSystem) uploadLocked(s *sharedFile, isConditional bool) error {
+	if err := f.revalidateBaseLocked(s); err != nil {
+		return err
+	}
+	options := client.PutOptions{Attributes: s.attributes}
+	if isConditional {
+		options.Conditions = requireVersion(s.base)
+	}
 	var unknownOutcome error
+	unknownCount := 0
 	for attempt, deadline := 0, time.Now().Add(f.Timeout); ; attempt++ {
-		options := client.PutOptions{Attributes: s.attributes, Conditions: conditions}
 		etag, err := transfer.Upload(context.Background(), f.Client, s.owner.path, s.newSpoolReader(), options)
 		if err == nil {
-			f.setBaseLocked(s, etag)
-			return nil
+			f.setBaseLocked(s, object.Fingerprint{ETag: etag, Size: s.size.Load(), LastModified: time.Now().Unix()})
+			if unknownOutcome != nil {
+				f.Logger.Warn("stored changes, but the store may still apply an earlier attempt", "path", s.owner.path)
+				s.markStored()
+			}
+			return unknownOutcome
 		}
 		if errors.Is(err, object.ErrInternal) {
-			unknownOutcome, conditions = err, requireVersion(s.base)
+			unknownOutcome, unknownCount, options.Conditions = err, unknownCount+1, requireVersion(s.base)
 		}
 		canRetry := isTransient(err) && (unknownOutcome == nil || s.base.Exists())
 		if canRetry && attempt < len(retryDelays) && time.Now().Before(deadline) {
 			time.Sleep(retryDelays[attempt])
 			continue
 		}
-		// Equal bytes may be another client's, which only an overwrite can take for its own.
-		if unknownOutcome != nil && f.adoptEqualVersionLocked(s) && s.isOverwrite() {
+		if unknownOutcome == nil {
+			return err
+		}
+		// Equal bytes may be another client's, which only an overwrite can report as its own.
+		uploaded := s.recordUncertainUpload(unknownOutcome)
+		stored, isAdopted := f.adoptCurrentUploadLocked(s)
+		if isAdopted && stored == uploaded && unknownCount == 1 && (s.isOverwrite() || s.isEmptyingDeferred) {
 			return nil
 		}
-		return cmp.Or(unknownOutcome, err)
+		return unknownOutcome
 	}
 }
 
@@ -119,25 +159,8 @@ func (s *sharedFile) newSpoolReader() io.Reader {
 	return io.NewSectionReader(s.spool, 0, s.size.Load())
 }
 
-func (f *fileSystem) setBaseLocked(s *sharedFile, etag object.ETag) {
-	s.base = object.Fingerprint{ETag: etag, Size: s.size.Load(), LastModified: time.Now().Unix()}
-	f.history.recordKnown(s.owner.path)
-}
-
-// adoptEqualVersionLocked makes the stored version the base if it has the file's content, and reports whether it has.
-func (f *fileSystem) adoptEqualVersionLocked(s *sharedFile) bool {
-	version, err := f.statFile(s.owner.path)
-	if err != nil || !version.Exists() || version.Size != s.size.Load() {
-		return false
-	}
-	stored := f.Client.OpenVersion(context.Background(), s.owner.path, version)
-	defer stored.Close()
-	storedHash, spoolHash := sha256.New(), sha256.New()
-	_, storedErr := io.Copy(storedHash, stored)
-	_, spoolErr := io.Copy(spoolHash, s.newSpoolReader())
-	if storedErr != nil || spoolErr != nil || !bytes.Equal(storedHash.Sum(nil), spoolHash.Sum(nil)) {
-		return false
-	}
-	f.setBaseLocked(s, version.ETag)
-	return true
+func (f *fileSystem) setBaseLocked(s *sharedFile, version object.Fingerprint) {
+	s.base = version
+	f.history.recordWrite(s.owner.path, version.ETag)
+	f.nodes.recordKey(s.owner.path)
 }

@@ -16,18 +16,25 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (
 	defer h.path.unlock()
 	// The kernel derives the offset of an append from a size that it may have cached before a truncation by path.
 	if in.Flags&syscall.O_APPEND != 0 && !isMapped {
-		offset = s.size.Load()
+		offset, s.hasAppend = s.size.Load(), true
 	}
-	err := f.changeLocked(h, in.LockOwner, math.MaxInt64, func() error {
+	err := f.changeLocked(s, math.MaxInt64, func() error {
+		if isMapped {
+			if err := s.protectPendingWritesLocked(data, offset); err != nil {
+				return err
+			}
+		}
 		_, err := s.spool.WriteAt(data, offset)
 		if err == nil {
 			s.size.Store(max(s.size.Load(), offset+int64(len(data))))
 		}
 		return err
 	})
-	// The kernel writes a mapped page back through any writable handle.
-	if isMapped && s.isDirty.Load() {
-		s.markChangedByAll()
+	if isMapped {
+		s.markChangedByMapping()
+	} else {
+		s.markChanged(h, in.LockOwner)
+		f.invalidatePagesLocked(s, &byteRange{offset, offset + int64(len(data))})
 	}
 	// The kernel sends no FSYNC for a synchronous write that bypasses the page cache. O_SYNC includes O_DSYNC.
 	if err == nil && in.Flags&syscall.O_DSYNC != 0 {
@@ -51,27 +58,39 @@ func (f *fileSystem) SetAttr(_ <-chan struct{}, in *gofuse.SetAttrIn, out *gofus
 		err = f.truncateLocked(h, in.LockOwner, int64(size))
 		h.path.unlock()
 	} else if hasSize {
-		err = f.truncatePath(path, int64(size))
+		err = f.truncatePath(n, reservationKey{path, in.Pid}, int64(size))
 	}
 	// The reply for a version keeps its size, since the inode remains that version.
 	f.fillAttributeReply(n, path, out)
 	return f.toStatus("truncate", path, err)
 }
 
-// truncatePath serves truncate(2) as an open, an ftruncate, an fsync and a close.
-func (f *fileSystem) truncatePath(path object.Path, size int64) error {
-	if path == "" {
+// truncatePath serves truncate(2) of n as an open, an ftruncate, an fsync and a close. If the path now names another
+// file, it returns ESTALE. The kernel then repeats the lookup, unless it has reached n through /proc/self/fd.
+func (f *fileSystem) truncatePath(n *node, key reservationKey, size int64) error {
+	if key.path == "" {
 		return syscall.ESTALE
 	}
-	p, unlock := f.paths.lock(path)
+	p, unlock := f.paths.lock(key.path)
 	defer unlock()
-	version, err := f.statFile(path)
+	version, err := f.statOpenPathLocked(p)
+	if n.kind == sharedNode {
+		f.reservations.complete(key)
+	}
 	if err != nil {
 		return err
+	}
+	if n.kind == sharedNode && n.file.owner != p || n.kind == versionNode && f.nodes.find(nodeKey{key.path, version}) != n {
+		f.reservations.add(key)
+		return syscall.ESTALE
 	}
 	s := p.getCurrentFileLocked(version)
 	if !version.Exists() && !s.hasWriter() {
 		return object.ErrNotFound
+	}
+	// A failure up to here leaves the file usable for its other writers.
+	if err := f.loadSpoolLocked(s, size); err != nil {
+		return err
 	}
 	h := &handle{path: p, file: s, isWriter: true}
 	s.handles = append(s.handles, h)
@@ -80,6 +99,6 @@ func (f *fileSystem) truncatePath(path object.Path, size int64) error {
 	if err == nil {
 		err = f.storeLocked(s, true)
 	}
-	h.hasFailedClose = err != nil
+	h.closeError, s.needsRetry = err, s.isDirty.Load()
 	return err
 }

@@ -20,19 +20,36 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/loxbridge/ringcache/client"
-	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
 func TestWritePath(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
+	cluster.secondRoot = cluster.startMount().root
 	runTests := func(f fixture) {
 		f.runInDirectory("failed-child-upload", testFailedUploadOfChild)
 		f.runInDirectory("lost-response", testLostResponse)
 		f.runInDirectory("failed-overwrite", testFailedOverwrite)
 		f.runInDirectory("killed-writer", testKilledWriter)
 		f.runInDirectory("emptying", testEmptying)
+		f.runInDirectory("emptying-and-later-write", testEmptyingKeepsLaterWrite)
+		f.runInDirectory("failed-emptying", testFailedEmptying)
+		f.runInDirectory("emptying-beside-holder", testEmptyingBesideHolder)
+		f.runInDirectory("crashed-writer", testCrashedWriter)
+		f.runInDirectory("killed-creator", testKilledCreator)
+		f.runInDirectory("killed-overwriter", testKilledOverwriter)
+		f.runInDirectory("killed-command", testKilledCommand)
+		f.runInDirectory("append-beside-overwriter", testAppendBesideOverwriter)
+		f.runInDirectory("equal-version", testEqualVersionOfAnotherClient)
+		f.runInDirectory("late-upload", testOwnLateUpload)
+		f.runInDirectory("pending-attempt", testPendingAttempt)
+		f.runInDirectory("append-and-new-attributes", testAppendKeepsNewAttributes)
+		f.runInDirectory("retry-by-another-open", testRetryByAnotherOpen)
+		f.runInDirectory("failed-download", testFailedDownload)
+		f.runInDirectory("writes-beside-mapping", testWritesBesideMapping)
+		f.runInDirectory("mapping-after-close", testMappingAfterClose)
+		f.runInDirectory("truncate-through-descriptor", testTruncateThroughDescriptor)
 		f.runInDirectory("readers-of-overwrite", testReadersOfOverwrite)
 		f.runInDirectory("rename-conflicts", testRenameConflicts)
 		f.runInDirectory("appenders", testConcurrentAppenders)
@@ -61,6 +78,25 @@ func TestWritePath(t *testing.T) {
 		cluster.T = t
 		runTests(cluster.startSidecar())
 	})
+}
+
+func TestNamespace(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t).startMount()
+	f.runInDirectory("rename-above-removed-directory", testRenameAboveRemovedDirectory)
+	f.runInDirectory("directory-removed-elsewhere", testDirectoryRemovedElsewhere)
+	f.runInDirectory("open-directory-after-rename", testOpenDirectoryAfterRename)
+	f.runInDirectory("listing-during-rename", testListingDuringRename)
+	f.runInDirectory("reader-follows-rename", testReaderFollowsRename)
+	f.runInDirectory("write-during-rename", testWriteDuringRename)
+	f.runInDirectory("marker-last", testMarkerIsRenamedLast)
+	f.runInDirectory("first-lookup", testFirstLookupUnderAbsentDirectory)
+	f.runInDirectory("exclusive-mkdir", testExclusiveMkdir)
+	f.runInDirectory("queued-overwrites", testQueuedOverwrites)
+	f.runInDirectory("missed-direct-write", testMissedDirectWrite)
+	f.runInDirectory("move-across-remount", testMoveAcrossRemount)
+	f.runInDirectory("shutdown-with-writer", testShutdownWaitsForWriter)
+	f.runInDirectory("shutdown-under-newer-mount", testShutdownKeepsNewerMount)
 }
 
 func testFailedUploadOfChild(f fixture) {
@@ -190,7 +226,7 @@ func testLogRotation(f fixture) {
 func testFailedWrite(f fixture) {
 	f.put("f", []byte("old"))
 	// A size limit on the mount's files stands in for a full spool directory.
-	f.mount, f.root = clustertest.StartMount(f.T, f.cluster, "s3://"+string(f.prefix))
+	f = f.startOwnMount()
 	f.check(unix.Prlimit(f.mount.PID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 1 << 20, Max: 1 << 20}, nil))
 	file := f.open("f", os.O_WRONLY|os.O_TRUNC)
 	_, err := file.Write(make([]byte, 2<<20))

@@ -1,0 +1,16 @@
+package fuse
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// readDeviceNumber identifies the file system at path. It sends no request to a FUSE server, which may not answer.
+func readDeviceNumber(path string) (uint64, error) {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, 0, &status); err != nil {
+		return 0, &os.PathError{Op: "statx", Path: path, Err: err}
+	}
+	return unix.Mkdev(status.Dev_major, status.Dev_minor), nil
+}

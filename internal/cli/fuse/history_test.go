@@ -1,0 +1,80 @@
+package fuse
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+func TestHistory(t *testing.T) {
+	const path = "b/d/new/file"
+	storedAt := time.Unix(1e9, 0)
+	old, current := object.ParseETag("old"), object.ParseETag("current")
+	list := func(h *readHistory, delay time.Duration, directory object.Path, etag object.ETag, names ...object.Path) {
+		var entries []uint64
+		for _, name := range names {
+			entries = append(entries, hashEntry(directory+name, etag))
+		}
+		h.recordListing(directory, entries, storedAt.Add(delay))
+	}
+	evict := func(h *readHistory) {
+		for index := range 20 {
+			directory := object.Path(fmt.Sprintf("other/%d/", index))
+			list(h, time.Minute, directory, old, "file")
+			h.recordRead(directory+"file", old, storedAt.Add(time.Minute))
+		}
+	}
+	for _, test := range []struct {
+		name       string
+		record     func(h *readHistory)
+		delay      time.Duration
+		isUncopied bool
+	}{
+		{"nothing was shown", evict, time.Minute, false},
+		{"listed in every listing", func(h *readHistory) { list(h, 0, "b/d/new/", current, "file") }, time.Minute, false},
+		{"listed before the write", func(h *readHistory) { list(h, -time.Minute, "b/d/new/", old, "other") }, time.Minute, false},
+		{"listed as another version", func(h *readHistory) { list(h, 0, "b/d/new/", old, "file") }, time.Minute, true},
+		{"parent omitted", func(h *readHistory) { list(h, 0, "b/d/", old, "other") }, time.Minute, true},
+		{"omitted by a poller long ago", func(h *readHistory) { list(h, 0, "b/d/", old, "other") }, time.Hour, false},
+		{"empty listing long ago", func(h *readHistory) { list(h, 0, "b/d/", old) }, time.Hour, true},
+		{"omitted by a copy days ago, and listed since", func(h *readHistory) {
+			list(h, 0, "b/d/", old, "other")
+			h.recordRead("b/d/other", old, storedAt.Add(time.Second))
+			list(h, time.Minute, "b/d/", old, "other", "new/")
+			list(h, time.Hour, "b/d/", old, "other", "new/")
+		}, 100 * time.Hour, true},
+		{"omitted, then opened", func(h *readHistory) {
+			list(h, 0, "b/d/", old, "other")
+			h.recordRead(path, current, storedAt.Add(time.Second))
+		}, time.Minute, false},
+		{"omitted after an open of equal bytes", func(h *readHistory) {
+			h.recordRead(path, current, storedAt.Add(-time.Hour))
+			list(h, 0, "b/d/", old, "other")
+		}, time.Minute, true},
+		{"omitted after a write of another version", func(h *readHistory) {
+			h.recordWrite(path, old)
+			list(h, 0, "b/d/", old, "other")
+		}, time.Minute, true},
+		{"omitted, and written by the mount", func(h *readHistory) {
+			list(h, 0, "b/d/", old, "other")
+			h.recordWrite(path, current)
+		}, time.Minute, false},
+		{"evicted open of another version", func(h *readHistory) { h.recordRead(path, old, storedAt); evict(h) }, time.Hour, true},
+		{"evicted listing", func(h *readHistory) { list(h, 0, "b/d/", old, "other"); evict(h) }, time.Hour, true},
+		{"evicted open long after the write", func(h *readHistory) {
+			h.recordRead(path, current, storedAt.Add(time.Hour))
+			evict(h)
+		}, 2 * time.Hour, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			h := newReadHistory(4, 100)
+			test.record(h)
+			version := object.Fingerprint{ETag: current, LastModified: storedAt.Unix()}
+			if actual := h.isUncopied(path, version, storedAt.Add(test.delay)); actual != test.isUncopied {
+				t.Fatalf("isUncopied is %v, expected %v", actual, test.isUncopied)
+			}
+		})
+	}
+}

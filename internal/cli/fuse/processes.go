@@ -1,0 +1,178 @@
+package fuse
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+)
+
+const (
+	// scanTimeout bounds the search for descriptors. The kernel blocks reads of /proc/PID during that process's execve,
+	// which may itself be waiting for a FLUSH.
+	scanTimeout = time.Second
+	// procTick is the unit of the start time in /proc/PID/stat.
+	procTick = 10 * time.Millisecond
+	// exitCodeIndex is the position of exit_code among the fields of /proc/PID/stat that follow the command name.
+	exitCodeIndex = 49
+)
+
+type processState uint8
+
+const (
+	// stateUnknown is the state of a process in another PID namespace, or of one that the mount may not inspect.
+	stateUnknown processState = iota
+	stateRunning
+	stateExiting
+	// stateKilled is an exit by a signal, which includes a crash.
+	stateKilled
+)
+
+// process is the sender of a request.
+type process struct {
+	id    int
+	state processState
+}
+
+// processTable supplies what FUSE omits from a FLUSH: whether the closer is dying, and whether a duplicate remains.
+type processTable struct {
+	proc procfs.FS
+	// isAvailable is false unless /proc belongs to the mount's PID namespace, in which requests name their threads.
+	isAvailable bool
+}
+
+func newProcessTable() processTable {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return processTable{}
+	}
+	self, err := proc.Self()
+	if err != nil {
+		return processTable{}
+	}
+	status, err := self.NewStatus()
+	return processTable{proc, err == nil && len(status.NSpids) == 1}
+}
+
+// find returns the process of a thread that is waiting for the reply to a request.
+func (t processTable) find(threadID uint32) process {
+	if !t.isAvailable || threadID == unknownPID {
+		return process{}
+	}
+	thread, err := t.proc.Proc(int(threadID))
+	if err != nil {
+		return process{}
+	}
+	// Unlike stat, status can be read during execve. An exiting thread releases its memory before its descriptors.
+	status, err := thread.NewStatus()
+	switch {
+	case err != nil:
+		return process{}
+	case status.VmSize > 0:
+		return process{status.TGID, stateRunning}
+	}
+	return process{status.TGID, readExitState(threadID)}
+}
+
+func readExitState(threadID uint32) processState {
+	// stat shows an exit code of 0 to a reader that may not follow this link.
+	_, accessErr := os.Readlink(fmt.Sprintf("/proc/%d/cwd", threadID))
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", threadID))
+	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	if accessErr != nil || err != nil || len(fields) <= exitCodeIndex {
+		return stateUnknown
+	}
+	exitCode, err := strconv.ParseUint(string(fields[exitCodeIndex]), 10, 32)
+	switch {
+	case err != nil:
+		return stateUnknown
+	case syscall.WaitStatus(exitCode).Signaled():
+		return stateKilled
+	}
+	return stateExiting
+}
+
+// openDescription identifies the descriptors of one open. Another open of the file in the same mode matches too.
+type openDescription struct {
+	opener      process
+	openedAt    clock.Time
+	inodeNumber uint64
+	accessMode  uint64
+}
+
+// isLastClose reports whether /proc shows that closer has closed the last descriptor of open. In doubt it returns false.
+// The caller blocks every other FLUSH of the file meanwhile.
+func (t processTable) isLastClose(closer process, open openDescription) bool {
+	if closer.state == stateUnknown || open.opener.state == stateUnknown {
+		return false
+	}
+	result := make(chan bool, 1)
+	// A descriptor that moves to another number or process can escape one scan. The close that ends the move is blocked,
+	// so the second scan finds it.
+	go func() { result <- !t.mayHaveHolder(closer, open) && !t.mayHaveHolder(closer, open) }() //nolint:staticcheck // See above.
+	select {
+	case isLast := <-result:
+		return isLast
+	case <-time.After(scanTimeout):
+		return false
+	}
+}
+
+// mayHaveHolder searches the opener, the closer, and the processes that are recent enough to have inherited open.
+func (t processTable) mayHaveHolder(closer process, open openDescription) bool {
+	for _, id := range []int{open.opener.id, closer.id} {
+		if (id != closer.id || closer.state == stateRunning) && t.mayHold(id, open) {
+			return true
+		}
+	}
+	candidates, err := t.proc.AllProcs()
+	if err != nil {
+		return true
+	}
+	for _, candidate := range candidates {
+		stat, err := candidate.Stat()
+		isRecent := time.Duration(stat.Starttime+1)*procTick >= time.Duration(open.openedAt)
+		if err == nil && isRecent && stat.VSize > 0 && t.mayHold(candidate.PID, open) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t processTable) mayHold(processID int, open openDescription) bool {
+	candidate, err := t.proc.Proc(processID)
+	if err != nil {
+		return !isGone(err)
+	}
+	descriptors, err := candidate.FileDescriptors()
+	if err != nil {
+		return !isGone(err)
+	}
+	inodeNumber := strconv.FormatUint(open.inodeNumber, 10)
+	for _, descriptor := range descriptors {
+		info, err := candidate.FDInfo(fmt.Sprint(descriptor))
+		if isGone(err) {
+			continue
+		}
+		// Linux shows the inode number from 5.14.
+		if err != nil || info.Ino == "" {
+			return true
+		}
+		flags, _ := strconv.ParseUint(info.Flags, 8, 64)
+		if info.Ino == inodeNumber && flags&syscall.O_ACCMODE == open.accessMode {
+			return true
+		}
+	}
+	return false
+}
+
+// isGone reports whether err means that a process has exited or a descriptor was closed.
+func isGone(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ESRCH) }

@@ -1,0 +1,66 @@
+//go:build fuse
+
+package fuse_test
+
+import (
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+)
+
+func testShutdownWaitsForWriter(f fixture) {
+	f = f.startOwnMount()
+	a := f.newAgent()
+	descriptor := f.openInAgent(a, "f", unix.O_WRONLY|unix.O_CREAT)
+	f.checkCall(a, systemCall{Operation: "fsync", Descriptor: descriptor}, 0)
+	f.mount.Signal(syscall.SIGTERM)
+	select {
+	case <-f.mount.Exited():
+		f.Fatal("the mount exited while a file was open for writing")
+	case <-time.After(time.Second):
+	}
+	f.writeInAgent(a, descriptor, "late")
+	f.closeInAgent(a, descriptor, 0)
+	f.check(f.mount.Wait())
+	f.checkStored("f", "late")
+}
+
+func testShutdownKeepsNewerMount(f fixture) {
+	f = f.startOwnMount()
+	f.put("input", nil)
+	f.open("input", os.O_RDONLY) // This keeps the first process serving.
+	f.check(exec.Command("fusermount3", "-u", "-z", f.root).Run())
+	newer := clustertest.NewProcess(f.T, f.cluster, "newer-mount", "mount", "s3://"+string(f.prefix), f.root)
+	f.check(newer.Start())
+	defer func() { f.check(newer.Stop(f.Context())) }()
+	clustertest.WaitForMount(f.T, newer, f.root)
+	f.check(f.mount.Stop(f.Context()))
+	f.check(os.WriteFile(f.getPath("output"), []byte("result"), 0o644))
+	f.checkStored("output", "result")
+}
+
+func TestCloseWithPausedWorkers(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t).startMount("--timeout=1s")
+	a := f.newAgent()
+	descriptor := f.openInAgent(a, "checkpoint", unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
+	f.checkCall(a, systemCall{Operation: "ftruncate", Descriptor: descriptor, Length: 20 << 20}, 0)
+	resumeWorkers := func() {
+		for _, worker := range f.cluster.Workers {
+			worker.Resume()
+		}
+	}
+	defer resumeWorkers()
+	for _, worker := range f.cluster.Workers {
+		worker.Pause()
+	}
+	// A close that is still waiting then succeeds.
+	defer time.AfterFunc(25*time.Second, resumeWorkers).Stop()
+	f.closeInAgent(a, descriptor, unix.EIO)
+}
