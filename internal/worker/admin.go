@@ -22,6 +22,9 @@ func (w *worker) newAdminServer(moveContext context.Context) (server *http.Serve
 	}
 	operator.Drain = sync.OnceValue(func() error {
 		operator.IsDraining.Store(true)
+		var sharing sync.WaitGroup
+		defer sharing.Wait()
+		sharing.Go(func() { w.preloader.SharePins(context.Background()) })
 		return w.mover.Drain(moveContext, w.drain)
 	})
 	operator.Register()

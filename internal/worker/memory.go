@@ -33,6 +33,12 @@ func newMemoryBudget(total int64) memoryBudget {
 	return memoryBudget{total, buffer, buffer, buffer, pages, guard, cacheable, cacheable * 3 / 4}
 }
 
+// divideCacheable returns the least memory of the block cache, and the most of metadata, while pins need pinnedBytes.
+func (b memoryBudget) divideCacheable(pinnedBytes int64) (minBlockLimit, metadataLimit int64) {
+	minBlockLimit = max(b.cacheable/8, min(pinnedBytes, b.cacheable*7/8))
+	return minBlockLimit, min(b.metadata, (b.cacheable-minBlockLimit)*8/9)
+}
+
 // A request that waits holds about waitingRequestSize bytes, most of them in two goroutine stacks.
 const waitingRequestSize, minWaitingRequests = 32 << 10, 2048
 
@@ -101,7 +107,9 @@ func (w *worker) balanceMemory(ctx context.Context) {
 	defer ticker.Stop()
 	for heapLimit := int64(0); ; {
 		var metadataBytes int64
+		minBlockLimit, metadataLimit := w.budget.divideCacheable(w.cache.GetPinnedMemory())
 		w.runtime.Inspect(func(n *node.Node) {
+			n.Coherence.SetMemoryLimit(metadataLimit)
 			stats := n.Coherence.GetStats()
 			metadataBytes = stats.EntryBytes + stats.ViewBytes
 		})
@@ -109,7 +117,6 @@ func (w *worker) balanceMemory(ctx context.Context) {
 		blockLimit := w.budget.cacheable - metadataBytes*9/8
 		sharedBytes := w.budget.total + w.cache.GetStats().HeapBytes - unmanagedBytes
 		liveBytes, neededBytes := w.budget.measureHeap()
-		minBlockLimit := w.budget.cacheable / 8
 		blockLimit = max(min(blockLimit, sharedBytes-neededBytes), minBlockLimit)
 		if liveBytes > (sharedBytes-minBlockLimit)*9/10 {
 			w.admission.RecordFullMemory()

@@ -62,6 +62,7 @@ type worker struct {
 	runtime                *nodehost.Runtime
 	reads                  *datapath.Service
 	mover                  *rebalance.Service
+	preloader              *preload.Service
 	router                 *router.Router
 	nativeServer           *native.Server
 	s3Server               *s3server.Server
@@ -249,7 +250,8 @@ func (w *worker) assemble(context.Context) (err error) {
 	writer.Register(w.nativeServer)
 	guarded.Register(w.nativeServer)
 	w.mover.Register(w.nativeServer)
-	w.closers = append(w.closers, preload.StartService(w.nativeServer, w.reads, w.cache, w.router, pins).Close)
+	w.preloader = preload.StartService(w.nativeServer, w.reads, w.cache, w.router, pins)
+	w.closers = append(w.closers, w.preloader.Close)
 	w.s3Server = s3server.New(s3server.Config{
 		Backend: w.router, Keys: config.Keys, Domains: config.S3Domains, TLS: config.ServerTLS, Overload: overloadController,
 		PageCacheBytes: w.budget.pages, Logger: config.Logger,

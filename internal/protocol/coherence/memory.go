@@ -53,6 +53,9 @@ func countKeyBytes(keys []string) (size int) {
 	return size
 }
 
+// SetMemoryLimit replaces Config.MemoryLimit. Later operations evict what exceeds it.
+func (e *Engine) SetMemoryLimit(limit int64) { e.config.MemoryLimit = limit }
+
 func (e *Engine) isAbovePercent(percent int64) bool {
 	return (e.GetStats().EntryBytes+e.viewBytes)*100 > e.config.MemoryLimit*percent
 }

@@ -50,6 +50,7 @@ type Cache struct {
 	isHeld                   atomic.Pointer[func(Key) bool]
 	diskWriters, diskReaders diskSlots
 	diskDelays               delayMeter
+	refusedPinCount          atomic.Int64
 	diskErrorCount           atomic.Int64
 	diskErrorLog             rate.Sometimes
 	recentPartialReads       [4096]atomic.Uint64

@@ -67,12 +67,19 @@ func (c *Cache) shouldPin(t *tier, key Key, size int) bool {
 // putAndPin stores a record in t. If the rules change meanwhile, their walk can miss the record, so it is updated here.
 func (c *Cache) putAndPin(t *tier, header record, data []byte, admission Admission) error {
 	key, prefixes, isHeld := header.key(), c.pinnedPrefixes.Load(), c.isHeld.Load()
-	err := t.put(key.hash(), header, data, admission, c.shouldPin(t, key, len(header)+len(data)))
+	isPinned := c.shouldPin(t, key, len(header)+len(data))
+	err := t.put(key.hash(), header, data, admission, isPinned)
+	if !isPinned && t == c.getLowestTier() && c.isPinned(key) {
+		c.refusedPinCount.Add(1)
+	}
 	if prefixes != c.pinnedPrefixes.Load() || isHeld != c.isHeld.Load() {
 		c.updatePin(t, key, false)
 	}
 	return err
 }
+
+// CountRefusedPins returns the number of blocks that were cached without their pin, because pins were at their limit.
+func (c *Cache) CountRefusedPins() int64 { return c.refusedPinCount.Load() }
 
 // SetPinnedPrefixes exempts the present and future blocks under prefixes from eviction, and no others.
 // Calls must not overlap.

@@ -78,6 +78,15 @@ func (c *Cache) Walk(ctx context.Context, match func(Key) bool, visit func(Resid
 // Evict removes the blocks that match accepts from both tiers, unless they are under a pinned prefix. It calls visit
 // once for each, with IsPinned set if it stays.
 func (c *Cache) Evict(ctx context.Context, match func(Key) bool, visit func(Residence)) error {
+	return c.evictUnlessKept(ctx, match, c.isPinned, visit)
+}
+
+// Remove is Evict for pinned blocks too.
+func (c *Cache) Remove(ctx context.Context, match func(Key) bool, visit func(Residence)) error {
+	return c.evictUnlessKept(ctx, match, func(Key) bool { return false }, visit)
+}
+
+func (c *Cache) evictUnlessKept(ctx context.Context, match, isKept func(Key) bool, visit func(Residence)) error {
 	for _, t := range []*tier{c.disk, c.memory} {
 		if t == nil {
 			continue
@@ -85,7 +94,7 @@ func (c *Cache) Evict(ctx context.Context, match func(Key) bool, visit func(Resi
 		var rows []byte
 		hasRemoved := false
 		err := t.walk(ctx, match, func(key Key, e entry, dataLength int) {
-			hash, isPinned := key.hash(), c.isPinned(key)
+			hash, isPinned := key.hash(), isKept(key)
 			if !isPinned {
 				t.remove(hash, e)
 				hasRemoved = true

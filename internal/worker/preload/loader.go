@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -27,6 +28,8 @@ const (
 	maxConsecutiveFailures = 1000
 )
 
+var errTooManyFailures = fmt.Errorf("stopped after %d failures in a row", maxConsecutiveFailures)
+
 // Progress counts what one pass of a Loader has found so far, and how much of that is cached.
 type Progress struct {
 	FoundCount, FoundBytes, DoneCount, DoneBytes int64
@@ -38,7 +41,7 @@ type Progress struct {
 // checks that everything is still cached, since a selection that does not fit evicts its own start.
 type Loader struct {
 	Workers *router.Router
-	// OnFailure is called once for each object that is not cached, one call at a time.
+	// OnFailure is called once for each object or prefix that is not cached, one call at a time.
 	OnFailure func(path object.Path, err error)
 
 	current      atomic.Pointer[pass]
@@ -101,8 +104,8 @@ func (l *Loader) runPass(ctx context.Context, selection Selection, isChecking bo
 	l.current.Store(p)
 	queue := p.newQueue(ctx)
 	for _, prefix := range selection.Prefixes {
-		if err := queue.addPrefix(prefix); err != nil {
-			abort(fmt.Errorf("s3://%s: %w", prefix, err))
+		if err := queue.addPrefix(prefix); err != nil && ctx.Err() == nil {
+			l.reportFailure(prefix, err)
 		}
 	}
 	for _, path := range selection.Paths {
@@ -110,7 +113,13 @@ func (l *Loader) runPass(ctx context.Context, selection Selection, isChecking bo
 		queue.addObject(&job{path: path}, object.Fingerprint{}, 0)
 	}
 	queue.finish()
-	return context.Cause(ctx)
+	err := context.Cause(ctx)
+	if errors.Is(err, errTooManyFailures) { // The failures must be a list that resumes the whole load.
+		for _, path := range slices.Concat(selection.Prefixes, selection.Paths) {
+			l.reportFailure(path, err)
+		}
+	}
+	return err
 }
 
 // queue sends tasks in batches. It is used by one goroutine, which it blocks while concurrentBatches are in progress.
@@ -250,7 +259,7 @@ func (p *pass) finishTask(t task, result loadResult, nextTasks *queue) {
 	default:
 		p.reportFailure(t.path, err)
 		if err.Status >= 500 && !p.isChecking && p.consecutiveFailures.Add(1) == maxConsecutiveFailures {
-			p.abort(fmt.Errorf("stopped after %d failures in a row", maxConsecutiveFailures))
+			p.abort(errTooManyFailures)
 		}
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
 )
 
 const (
@@ -28,6 +29,7 @@ const (
 	MaxPinCount = 1024
 	// A worker exchanges rules with a random other worker once per pinExchangeInterval, so one that joins learns them.
 	pinExchangeInterval = time.Second
+	pinExchangeTimeout  = 5 * time.Second
 )
 
 // pinRule is the latest pin or unpin of a prefix. Of two rules for one prefix the higher revision wins, then the pin.
@@ -141,11 +143,27 @@ func (s *Service) exchangePins(ctx context.Context, address string) error {
 	return s.applyRules(ctx, rules)
 }
 
+// SharePins gives the rules to every member that answers in time. A worker that leaves can be the only one with them.
+func (s *Service) SharePins(ctx context.Context) {
+	if len(s.pins.getRules()) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, pinExchangeTimeout)
+	defer cancel()
+	_ = callMembers(ctx, s.workers.Ring().Members, func(ctx context.Context, _ int, address string) error {
+		_ = s.exchangePins(ctx, address) // An error would cancel the other exchanges.
+		return nil
+	})
+}
+
 func (s *Service) exchangePinsPeriodically(ctx context.Context) {
 	for clock.Sleep(ctx, pinExchangeInterval) == nil {
-		if members := s.workers.Ring().Members; len(members) > 1 {
-			exchangeCtx, cancel := context.WithTimeout(ctx, 5*pinExchangeInterval)
-			_ = s.exchangePins(exchangeCtx, members[rand.N(len(members))].Address) // a later exchange repeats it
+		others := slices.DeleteFunc(slices.Clone(s.workers.Ring().Members), func(member ring.Member) bool {
+			return s.workers.GetRemote(member.Address) == nil
+		})
+		if len(others) > 0 {
+			exchangeCtx, cancel := context.WithTimeout(ctx, pinExchangeTimeout)
+			_ = s.exchangePins(exchangeCtx, others[rand.N(len(others))].Address) // a later exchange repeats it
 			cancel()
 		}
 	}

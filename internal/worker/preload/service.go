@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -37,6 +38,8 @@ type Service struct {
 	loadSlots *semaphore.Weighted
 	// walkSlot lets one call at a time walk the whole cache.
 	walkSlot *semaphore.Weighted
+	// searchedRefusalCount is the cache's count of refused pins at the last search for deleted objects.
+	searchedRefusalCount atomic.Int64
 
 	cancel     context.CancelFunc
 	background sync.WaitGroup
@@ -59,10 +62,11 @@ func StartService(
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(context.Background())
 	s.background.Go(func() { s.exchangePinsPeriodically(ctx) })
+	s.background.Go(func() { s.freePinnedSpacePeriodically(ctx) })
 	return s
 }
 
-// Close stops the exchange of pins.
+// Close stops the background work.
 func (s *Service) Close() {
 	s.cancel()
 	s.background.Wait()
@@ -85,6 +89,7 @@ func (s *Service) serveLoad(ctx context.Context, caller *auth.Key, request loadR
 	}
 	serveRun := s.reads.LoadRun
 	if request.IsCheckOnly {
+		s.freePinnedSpace(ctx)
 		serveRun = s.reads.CheckRun
 	}
 	results := make([]loadResult, len(request.Runs))
@@ -187,5 +192,10 @@ func (s *Service) serveUsage(ctx context.Context, caller *auth.Key, selection Se
 }
 
 func (s *Service) serveEvict(ctx context.Context, caller *auth.Key, selection Selection) (Usage, error) {
-	return s.sumUsage(ctx, caller, auth.Write, selection, s.cache.Evict)
+	return s.sumUsage(ctx, caller, auth.Write, selection, func(
+		ctx context.Context, match func(blockcache.Key) bool, visit func(blockcache.Residence),
+	) error {
+		_, _ = s.removeDeletedBlocks(ctx, s.selectPinned(selection)) // After a failure, they are reported as pinned.
+		return s.cache.Evict(ctx, match, visit)
+	})
 }

@@ -36,7 +36,7 @@ func (s *Service) followRing(ctx context.Context) {
 		passCtx, cancel := context.WithCancel(ctx)
 		s.mutex.Lock()
 		members, joinerIDs := s.members, s.joinerIDs
-		s.restartPass = cancel
+		s.restartPass, s.passJoinerCount = cancel, len(joinerIDs)
 		s.mutex.Unlock()
 		isMember := s.isMemberOf(members)
 		if isMember && len(joinerIDs) > 0 {
@@ -44,8 +44,9 @@ func (s *Service) followRing(ctx context.Context) {
 		}
 		s.mutex.Lock()
 		if passCtx.Err() == nil {
-			s.joinerIDs = nil
+			s.joinerIDs = s.joinerIDs[len(joinerIDs):]
 		}
+		s.passJoinerCount = 0
 		s.mutex.Unlock()
 		if isMember {
 			_ = s.Cache.RefreshPins(passCtx) // It fails only if another ring change follows.

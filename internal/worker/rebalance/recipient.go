@@ -92,7 +92,26 @@ func (s *Service) serveOffer(ctx context.Context, _ *auth.Key, batch offer) (int
 		return 0, err
 	}
 	defer s.offerSlots.Release(1)
+	defer s.forwardStrayBlocks(&batch)
 	return s.pullBatch(ctx, &batch, offerTimeout)
+}
+
+// forwardStrayBlocks repeats the pass for the members that have joined since the donor's last ring. This worker's first
+// pass for them can have preceded the batch.
+func (s *Service) forwardStrayBlocks(batch *offer) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isMemberOf(s.members) {
+		return
+	}
+	placement := newPlacement(excludeMembers(s.members, batch.Donor.ID))
+	for _, key := range batch.Keys {
+		holder := placement.GetOwner(native.HashBlock(key.Path, key.Index))
+		if holder != nil && holder.ID != s.Self.ID && !slices.Contains(s.joinerIDs[s.passJoinerCount:], holder.ID) {
+			s.joinerIDs = append(s.joinerIDs, holder.ID)
+			s.requestPass()
+		}
+	}
 }
 
 // pullBatch applies timeout to the donor's answer, and not to this worker's own disk.

@@ -64,6 +64,8 @@ type Service struct {
 	members []ring.Member
 	// joinerIDs names the members that have not yet been offered their blocks.
 	joinerIDs []string
+	// The first passJoinerCount of them are those of the pass in progress.
+	passJoinerCount int
 	// restartPass cancels the pass for joinerIDs that is in progress.
 	restartPass context.CancelFunc
 }
@@ -112,6 +114,10 @@ func (s *Service) SetRing(current *ring.Ring) {
 	if s.isMemberOf(s.members) {
 		s.Cache.LimitPins(func(key blockcache.Key) bool { return s.isHolderIn(current, native.HashBlock(key.Path, key.Index)) })
 	}
+	s.requestPass()
+}
+
+func (s *Service) requestPass() {
 	select {
 	case s.ringChanged <- struct{}{}:
 	default:

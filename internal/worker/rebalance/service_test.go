@@ -1,0 +1,52 @@
+package rebalance
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/native/router"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
+	"github.com/loxbridge/ringcache/internal/testkit/storetest"
+	"github.com/loxbridge/ringcache/internal/worker/blockcache"
+)
+
+// A worker that has left the ring learns of no later join, and offers the joiner's blocks to the earlier members.
+func TestBlocksOfADrainReachALaterJoiner(t *testing.T) {
+	cluster := nativetest.Start(t, 3)
+	var services []*Service
+	for _, worker := range cluster.Workers {
+		cache, err := blockcache.Open(blockcache.Config{MemoryLimit: 32 << 20})
+		nativetest.Check(t, err)
+		workers := router.NewLocal(router.Config{Dial: nativetest.Peer}, router.Local{Address: worker.Member.Address, Service: worker, Cached: worker})
+		workers.SetRing(cluster.Ring())
+		service := Start(Config{Self: worker.Member, Cache: cache, Workers: workers, Logger: slog.New(slog.DiscardHandler)})
+		service.Register(worker.Server)
+		t.Cleanup(func() { service.Close(); workers.Close() })
+		services = append(services, service)
+	}
+	donor, member, joiner := services[0], services[1], services[2]
+	donor.SetRing(newPlacement(excludeMembers(cluster.Ring().Members, joiner.Self.ID)))
+	final := newPlacement(excludeMembers(cluster.Ring().Members, donor.Self.ID))
+	member.SetRing(final)
+	joiner.SetRing(final)
+	var expected []blockcache.Key
+	for number := range 100 {
+		key := blockcache.Key{Path: object.Path(fmt.Sprint("test/", number))}
+		hash := native.HashBlock(key.Path, 0)
+		if donor.isHolderIn(newPlacement(donor.members), hash) && joiner.isHolderIn(final, hash) {
+			version := object.Fingerprint{ETag: object.ParseETag("a"), Size: 1}
+			donor.Cache.Put(&blockcache.Block{Key: key, Info: object.Info{Fingerprint: version}, Data: []byte("x")}, blockcache.AdmitAlways, nil)
+			expected = append(expected, key)
+		}
+	}
+	if len(expected) == 0 {
+		t.Fatal("no block of the donor belongs to the joiner")
+	}
+	nativetest.Check(t, donor.Drain(t.Context(), func() error { return nil }))
+	storetest.WaitUntil(t, "the joiner has its blocks", func() bool {
+		return joiner.Cache.GetStats().Memory.BlockCount == int64(len(expected))
+	})
+}
