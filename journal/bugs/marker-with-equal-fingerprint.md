@@ -13,11 +13,13 @@ write that can have the fingerprint. The simulator's oracle now requires the las
 
 **Rejected.** One more sync after those 5 s is far cheaper, but readers in between would see the old files.
 
+**Wrong guess.** A first version also had a flag against caching the marker. No test failed without it: the sync's own floor conflicts with the response.
+
 **Remaining.** A multipart upload has the time of its start as its Last-Modified. Two uploads of one marker with equal bytes that start
 in the same second, and complete over 5 s later, are still one version.
 
 **Tests.** `TestScriptMarkerWithEqualFingerprintPublishesAgain` and `TestScriptMarkerIsCachedOnceItsFingerprintCannotRecur` in
-`test/simulation`, and two mutations of R14.
+`test/simulation`, and a mutation of R14.
 
 **Cost.** For the first 5 to 6 s of a marker, each lookup takes a HEAD and a sync of the directory, whose metadata therefore stays cold
 while the marker is being read. Concurrent lookups share both. On a store that sends no `Date`, that never ends.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
@@ -60,5 +61,25 @@ func checkCostOfNewObject(f *fixture) {
 		if status.TriggerCount < 1 || status.TriggerCount > 2 {
 			f.T.Errorf("the reads of %s took %d store requests, expected 1 or 2", key, status.TriggerCount)
 		}
+	}
+}
+
+// Each listing opens a new view, which takes the path from its previous source.
+func checkAttributesOutlastNewViews(f *fixture) {
+	const viewCount, maxRequestCount = 10, 5
+	key := strings.Repeat("d/", viewCount) + "key"
+	f.store.PutWithAttributes(key, "content", newColor("red"))
+	time.Sleep(7 * time.Second) // until no write can get the same fingerprint
+	id, err := f.Client.AddFault(f.ctx, emulator.Fault{Kind: emulator.FaultHoldResponse, Delay: 1, Prefix: f.store.Path(key)})
+	f.check(err)
+	for depth := viewCount; depth > 0; depth-- {
+		f.native.List(f.native.NewListRequest(strings.Repeat("d/", depth), ""))
+		f.expectColor(key, "red")
+		f.expectColor(key, "red")
+	}
+	status, err := f.Client.GetFault(f.ctx, id)
+	f.check(err)
+	if status.TriggerCount > maxRequestCount {
+		f.T.Errorf("the attributes took %d store requests beside %d new views, expected at most %d", status.TriggerCount, viewCount, maxRequestCount)
 	}
 }

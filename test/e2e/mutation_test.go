@@ -30,6 +30,7 @@ var mutationCases = []testCase{
 	{"P2/AttributesDoNotGoBack", checkAttributesDoNotGoBack},
 	{"P3/AttributesOfOneSecond", checkAttributesOfOneSecond},
 	{"NewObjectTakesTwoStoreRequests", checkCostOfNewObject},
+	{"AttributesOutlastNewViews", checkAttributesOutlastNewViews},
 }
 
 func (f *fixture) expectServerError(description string, err error) {

@@ -42,6 +42,7 @@ type config struct {
 	acceptsOnlyUTF8   bool
 	hasMemoryPressure bool
 	refusesReads      bool
+	checksAttributes  bool
 	// recoveryBound is the time from the end of the faults by which the ring has converged and every request succeeds.
 	// healthyRequestBound is the time within which a request succeeds after that.
 	recoveryBound, healthyRequestBound time.Duration
@@ -123,7 +124,7 @@ func drawConfig(random *rand.Rand) config {
 		c.minListableLength = 3
 	}
 	c.hasMemoryPressure, c.checksIdleState = random.IntN(10) == 0, random.IntN(16) == 0
-	c.refusesReads = random.IntN(16) == 0
+	c.refusesReads, c.checksAttributes = random.IntN(16) == 0, random.IntN(4) == 0
 	// The slowest recovery: a worker backs off for as long as it has flapped, detects a dead ring, settles by timeout,
 	// and waits for the ring's views to expire.
 	c.recoveryBound, c.healthyRequestBound = max(c.node.RequestTimeout, c.faultDuration)+3*storeLease+staleness, 10*time.Second

@@ -8,7 +8,7 @@ import (
 )
 
 func (s *replicaScript) checkResponse(k *keyHistory, startedAt clock.Time) (canShow, needsRefresh bool) {
-	return s.owner.process.node.Coherence.CanShowResponse(k.path, startedAt, s.owner.clock.read(s.now))
+	return s.owner.process.node.Coherence.CanShowResponse(k.path, startedAt, false, s.owner.clock.read(s.now))
 }
 
 func TestScriptResponseEndsOnlyWithTheRecordOfItsPath(t *testing.T) {
@@ -38,5 +38,40 @@ func TestScriptResponseEndsOnlyWithTheRecordOfItsPath(t *testing.T) {
 	if !hasRefreshed || !hasNewRecord {
 		t.Errorf("the response for another path lasted until its refresh: %t, and after the written path was replicated again: %t",
 			hasRefreshed, hasNewRecord)
+	}
+}
+
+func TestScriptResponseOutlastsNewViewsButNoSync(t *testing.T) {
+	for name, test := range map[string]struct {
+		interrupt func(*replicaScript)
+		canShow   bool
+	}{
+		"nothing":             {func(*replicaScript) {}, true},
+		"sync of another key": {func(s *replicaScript) { s.finish(s.start(s.newPrefixSync("other/"))) }, true},
+		"write":               {func(s *replicaScript) { s.putThrough(s.key) }, false},
+		"sync at the owner":   {func(s *replicaScript) { s.finish(s.startAt(s.owner, s.newPrefixSync(s.directory))) }, false},
+		"sync of an ancestor": {func(s *replicaScript) { s.finish(s.startAt(s.holder, s.newPrefixSync("d"))) }, false},
+		"write at a joiner": {func(s *replicaScript) {
+			s.startVisitor()
+			s.putThrough(s.key)
+			s.crashAndSettle(s.visitor)
+		}, false},
+	} {
+		s := newReplicaScript(t)
+		s.replicate()
+		engine := s.owner.process.node.Coherence
+		engine.ExpectResponses(s.key.path)
+		s.wait(time.Second)
+		startedAt := s.owner.clock.read(s.now)
+		s.wait(time.Millisecond)
+		test.interrupt(s)
+		s.finish(s.startOpen(s.successor, newOpenRequest(newQuery(s.directory, "/"))))
+		s.stat(s.key)
+		if canShow, _ := s.checkResponse(s.key, startedAt); canShow {
+			t.Errorf("after %s and a new view, a response whose fingerprint can recur can be shown", name)
+		}
+		if canShow, _ := engine.CanShowResponse(s.key.path, startedAt, true, s.owner.clock.read(s.now)); canShow != test.canShow {
+			t.Errorf("after %s and a new view, the response can be shown: %t, expected %t", name, canShow, test.canShow)
+		}
 	}
 }

@@ -29,6 +29,8 @@ type keyHistory struct {
 	versions []version
 	// absenceCachedUntil is when a stat of the key becomes a first lookup again.
 	absenceCachedUntil time.Duration
+	// syncedSince is the latest arrival of a sync that has been acknowledged.
+	syncedSince time.Duration
 }
 
 func (k *keyHistory) getLatest() object.Fingerprint { return k.versions[len(k.versions)-1].Fingerprint }
@@ -80,6 +82,7 @@ func (s *simulation) requireVersion(k *keyHistory, v *version) {
 func (s *simulation) recordSync(k *keyHistory, arrivedAt time.Duration, isRemoval bool) {
 	v := &k.versions[k.findOldest(arrivedAt, getWrittenAt)]
 	s.requireVersion(k, v)
+	k.syncedSince = max(k.syncedSince, arrivedAt)
 	if isRemoval {
 		v.syncedAt = min(v.syncedAt, s.now)
 	}

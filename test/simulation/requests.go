@@ -106,6 +106,9 @@ func (s *simulation) newStat(k *keyHistory, isRead bool) operation {
 					s.failf("P4: a read of %q shows %s with the body of %+v", k.key, describeVersion(shown), body)
 				}
 				s.checkLookupOrder(k, shown, arrivedAt)
+				if s.config.checksAttributes {
+					p.checkAttributes(k)
+				}
 				result.version = shown
 				if s.trace != nil {
 					s.tracef("  shows %s", describeVersion(shown))

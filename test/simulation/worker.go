@@ -41,6 +41,8 @@ type process struct {
 	// requests are the calls into the node that have not been answered.
 	requests []*request
 	leases   leaseRecord
+	// responses outlive an incarnation, as those of the data path do.
+	responses map[*keyHistory]attributeResponse
 	// storeScheduler is nil until its first use.
 	storeScheduler *storescheduler.Scheduler
 }

@@ -56,6 +56,9 @@
 //     The worker that has listed a marker may sync in the owner's place, for the requests
 //     that the response answers. A page is read again if it has a new marker, unless that came with its first slice from
 //     one store page. The last pass keeps the markers of the one before, and ends where that did.
+//   - R15 Attributes. An owner shows a response's attributes within its staleness, while the path's entry or replica has
+//     existed since its request. If the path cannot return to that fingerprint, it also may while it has shared the
+//     directory, in one epoch, and has received no sync there.
 //
 // Two operations that overlap always contact a common worker: the owner, or else the home orders the publication of one
 // against the registration of the other. There the later revocation either removes the earlier result or finds its floor.

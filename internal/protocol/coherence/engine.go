@@ -68,7 +68,9 @@ type Engine struct {
 	ownership ownership
 	// removedAt is when an epoch last removed a member, or 0.
 	removedAt clock.Time
-	floors    floorLog
+	// epochChangedAt is when an epoch was last adopted or settled.
+	epochChangedAt clock.Time
+	floors         floorLog
 	// directoryBytes is the memory of the registrations, and of the home's records until they leave its queue.
 	directoryBytes int64
 
@@ -168,6 +170,7 @@ func (e *Engine) GetTiming() policy.Timing { return e.timing }
 
 // AdoptEpoch gives up the paths that current places elsewhere, or all paths if an epoch was skipped (R1).
 func (e *Engine) AdoptEpoch(current *ring.Ring, hasSkipped bool) {
+	e.epochChangedAt = e.network.Now()
 	previous := e.ownership.adoptEpoch(current, e.network.Self.Incarnation, hasSkipped)
 	if previous != nil && !previous.retainsAll() {
 		// A joiner fetches its shares before it gets views, which would double its messages.
@@ -183,6 +186,7 @@ func (e *Engine) AdoptEpoch(current *ring.Ring, hasSkipped bool) {
 
 // SettleEpoch takes over the paths and directories of a settled epoch, and the views of the holders that it lacks.
 func (e *Engine) SettleEpoch(settled *ring.Ring) {
+	e.epochChangedAt = e.network.Now()
 	e.ownership.settleEpoch(settled)
 	e.acquireDirectories()
 	e.endDepartedWatches()

@@ -118,7 +118,7 @@ func (e *Engine) handleResponse(f *flight, result *scheduler.ObserveResult) {
 	directory, isMarker := e.config.Markers.MatchPath(f.path)
 	synced, _ := e.syncedMarkers.get(f.path, now)
 	if !isMarker || synced == result.Version || !result.Version.IsModifiedWithin(e.getMarkerAge(result.StartedAt), result.Date) {
-		e.runFlightRound(f, result, true)
+		e.runFlightRound(f, result)
 		return
 	}
 	e.network.CountEvent("marker_synced")
@@ -127,11 +127,12 @@ func (e *Engine) handleResponse(f *flight, result *scheduler.ObserveResult) {
 			e.failFlight(f, err)
 			return
 		}
-		e.runFlightRound(f, result, e.recordSyncedMarker(f.path, result.Version, result.Date))
+		e.recordSyncedMarker(f.path, result.Version, result.Date)
+		e.runFlightRound(f, result) // The sync's floor conflicts with the response, which is therefore not cached.
 	})
 }
 
-func (e *Engine) runFlightRound(f *flight, result *scheduler.ObserveResult, mayCache bool) {
+func (e *Engine) runFlightRound(f *flight, result *scheduler.ObserveResult) {
 	shown := version{result.Version, result.StorageClass}
 	r := &round{names: span.Set{span.OfPath(f.path)}, isOwnPath: true, startedAt: result.StartedAt}
 	r.response = newPathSnapshot(f.path, shown)
@@ -141,7 +142,7 @@ func (e *Engine) runFlightRound(f *flight, result *scheduler.ObserveResult, mayC
 			e.failFlight(f, err)
 			return
 		}
-		if mayCache && len(r.conflicts) == 0 { // R4
+		if len(r.conflicts) == 0 { // R4
 			e.entries.cache(f.path, shown, result.StartedAt.Add(e.timing.Staleness))
 		}
 		e.finishFlight(f, result.StartedAt, shown, result.Payload)

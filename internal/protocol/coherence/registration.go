@@ -41,6 +41,9 @@ type registration struct {
 	// isAnswered means that a home has recorded it. Until then, waiters is not empty exactly while a call is in progress.
 	isAnswered bool
 	waiters    []func(error)
+	// answeredAt is when isAnswered was set. pathSyncedAt is the latest sync of a path whose directory this is, and
+	// prefixSyncedAt that of such a prefix (R15).
+	answeredAt, pathSyncedAt, prefixSyncedAt clock.Time
 	// referenceCount counts the operations, views and registrations of subdirectories that need it.
 	referenceCount int
 	usedAt         clock.Time
@@ -110,7 +113,7 @@ func (e *Engine) sendRegistration(r *registration, afterView viewID) {
 			return
 		}
 		waiters := r.waiters
-		r.isAnswered, r.waiters = err == nil, nil
+		r.isAnswered, r.answeredAt, r.waiters = err == nil, e.network.Now(), nil
 		e.releaseReference(r)
 		for _, waiter := range waiters {
 			waiter(err)

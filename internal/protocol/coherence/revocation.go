@@ -47,6 +47,8 @@ func (e *Engine) handleRevoke(from peer.Worker, request *revokeRequest, reply fu
 	if request.MaxAge > 0 {
 		floors := e.floors.findSince(e.network.Now().Add(-request.MaxAge), names, removalScope, from.Incarnation)
 		result.Floors = mergeOldReports(e.reportFloors(floors))
+	} else {
+		e.recordSync(names)
 	}
 	e.setFloor(&floor{names: names, isRemoval: request.IsRemoval, sender: from.Incarnation, roundNumber: request.RoundNumber})
 	e.revokeNames(from, names, request.IsRemoval, nil, request.Opening)

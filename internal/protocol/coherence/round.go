@@ -75,6 +75,9 @@ func (e *Engine) runRound(r *round, done func(now clock.Time, err error)) {
 	self := e.network.GetSelf()
 	r.deadline, r.replies = e.network.NewDeadline(), map[ring.Incarnation]targetReply{}
 	e.setOwnFloor(r)
+	if r.startedAt == 0 {
+		e.recordSync(r.names)
+	}
 	e.revokeNames(self, r.names, r.isRemoval, r.view, r.getOpening())
 	conclude := func(err error) {
 		if err != nil {

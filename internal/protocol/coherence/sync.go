@@ -94,13 +94,10 @@ func (e *Engine) getMarkerAge(startedAt clock.Time) time.Duration {
 	return e.config.StalenessBound + clock.AddDrift(e.network.Now().Sub(startedAt))
 }
 
-// recordSyncedMarker follows the sync of a marker's directory after a store response whose Date is date. isFinal is false
-// while another write of equal bytes can get the same fingerprint. That write must publish the directory too, so
-// nothing may remember the marker until then (R14).
-func (e *Engine) recordSyncedMarker(path object.Path, shown object.Fingerprint, date int64) (isFinal bool) {
-	isFinal = !shown.IsModifiedWithin(0, date)
-	if isFinal {
+// recordSyncedMarker follows the sync of a marker's directory after a store response whose Date is date. It records nothing
+// while another write of equal bytes can get the same fingerprint, because that write must publish the directory too (R14).
+func (e *Engine) recordSyncedMarker(path object.Path, shown object.Fingerprint, date int64) {
+	if !shown.IsModifiedWithin(0, date) {
 		e.syncedMarkers.set(path, shown, e.network.Now())
 	}
-	return isFinal
 }

@@ -108,10 +108,12 @@ func (c *testCluster) getEntry(path object.Path) *testEntry {
 	return c.entries[path]
 }
 
-func (c *testCluster) CanShowResponse(path object.Path, startedAt clock.Time) (canShow, needsRefresh bool) {
+func (c *testCluster) CanShowResponse(path object.Path, startedAt clock.Time, _ bool) (canShow, needsRefresh bool) {
 	entry := c.getEntry(path)
 	return entry != nil && entry.createdAt <= startedAt, int64(startedAt) < c.refreshBefore.Load()
 }
+
+func (c *testCluster) ExpectResponses(object.Path) {}
 
 func (c *testCluster) Prefetch(cpucache.Batch) {}
 

@@ -28,8 +28,10 @@ type provisionalAttributes struct {
 	// isAmbiguous means that overlapping store requests disagreed, so either can have the newer attributes.
 	isAmbiguous, isVolatile bool
 	startedAt, receivedAt   clock.Time
-	// isRefreshing is the only field that changes.
-	isRefreshing atomic.Bool
+	// isLastWrite means that no later write can return to this fingerprint.
+	isLastWrite bool
+	// Only these fields change. isReused means that a request has found the record.
+	isRefreshing, isReused atomic.Bool
 }
 
 // provisionalTable has two generations of records, and forgets the previous one when the current one is full.
@@ -63,6 +65,8 @@ func (t *provisionalTable) recordResponse(path object.Path, observed *response) 
 	latest := &provisionalAttributes{
 		attributes: observed.info.Attributes, startedAt: observed.timing.StartedAt, receivedAt: now,
 		isAmbiguous: observed.timing.StartedAt <= t.forgottenAt, isVolatile: observed.info.Attributes.AreVolatile(),
+		isLastWrite: key.version.ETag.IsSinglePart() &&
+			!key.version.IsModifiedWithin(now.Sub(observed.timing.StartedAt), observed.timing.Date),
 	}
 	if earlier := t.findLocked(key); earlier != nil && latest.startedAt <= earlier.receivedAt {
 		latest.isAmbiguous = latest.isAmbiguous || earlier.isAmbiguous || earlier.attributes != latest.attributes
@@ -99,7 +103,10 @@ func (s *Service) findProvisionalAttributes(
 	if record == nil || record.receivedAt > receivedBy || class.IsArchived() {
 		return "", false
 	}
-	canShow, needsRefresh := s.owner.CanShowResponse(path, record.startedAt)
+	if !record.isReused.Load() && !record.isReused.Swap(true) {
+		s.owner.ExpectResponses(path)
+	}
+	canShow, needsRefresh := s.owner.CanShowResponse(path, record.startedAt, record.isLastWrite)
 	if !canShow {
 		return "", false
 	}

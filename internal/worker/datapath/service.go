@@ -54,7 +54,10 @@ type Owner interface {
 	Lookup(ctx context.Context, path object.Path, hint any) (version object.Fingerprint, class object.StorageClass, payload any, err error)
 	// CanShowResponse reports whether no sync or expiry has ended a response whose store request started at startedAt.
 	// needsRefresh means that it expires soon, and that the owner will not renew it.
-	CanShowResponse(path object.Path, startedAt clock.Time) (canShow, needsRefresh bool)
+	// isLastWrite means that the path cannot return to the response's fingerprint.
+	CanShowResponse(path object.Path, startedAt clock.Time, isLastWrite bool) (canShow, needsRefresh bool)
+	// ExpectResponses lets later responses for path outlast a change of its version's source. It does not block.
+	ExpectResponses(path object.Path)
 }
 
 // Cluster reaches the other workers.

@@ -193,16 +193,22 @@ func (r *Runtime) Peek(_ context.Context, path object.Path) (version object.Fing
 }
 
 // CanShowResponse is coherence.Engine.CanShowResponse at the current time. Beside the hits it does not allocate.
-func (r *Runtime) CanShowResponse(path object.Path, startedAt clock.Time) (canShow, needsRefresh bool) {
+func (r *Runtime) CanShowResponse(path object.Path, startedAt clock.Time, isLastWrite bool) (canShow, needsRefresh bool) {
 	if r.tryLockShared() {
 		defer r.mutex.RUnlock()
-		return r.node.Coherence.CanShowResponse(path, startedAt, max(clock.Now(), r.unlockedAt))
+		return r.node.Coherence.CanShowResponse(path, startedAt, isLastWrite, max(clock.Now(), r.unlockedAt))
 	}
 	var result struct{ canShow, needsRefresh bool }
 	r.Inspect(func(n *node.Node) {
-		result.canShow, result.needsRefresh = n.Coherence.CanShowResponse(path, startedAt, n.Network.Now())
+		result.canShow, result.needsRefresh = n.Coherence.CanShowResponse(path, startedAt, isLastWrite, n.Network.Now())
 	})
 	return result.canShow, result.needsRefresh
+}
+
+// ExpectResponses runs coherence.Engine.ExpectResponses as a later event.
+func (r *Runtime) ExpectResponses(path object.Path) {
+	owned := path.Clone()
+	r.queue.push(routine, func() { r.node.Coherence.ExpectResponses(owned) })
 }
 
 // readState calls read beside the hits if it can, and otherwise as an event.

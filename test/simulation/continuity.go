@@ -1,0 +1,33 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+)
+
+// attributeResponse stands for a HEAD whose attributes the data path of an owner keeps.
+type attributeResponse struct {
+	startedAt time.Duration
+	clockTime clock.Time
+}
+
+// checkAttributes follows a stat of k at p, and checks R15. Where the engine rejects the last response, a new one starts.
+func (p *process) checkAttributes(k *keyHistory) {
+	s, engine, now := p.s, p.node.Coherence, p.clock.read(p.s.now)
+	response, ok := p.responses[k]
+	if canShow, _ := engine.CanShowResponse(k.path, response.clockTime, true, now); !ok || !canShow {
+		if p.responses == nil {
+			p.responses = map[*keyHistory]attributeResponse{}
+		}
+		p.responses[k] = attributeResponse{s.now, now}
+		s.schedule(p, 0, func() { engine.ExpectResponses(k.path) })
+		return
+	}
+	if hasRecord, _ := engine.CanShowResponse(k.path, response.clockTime, false, now); !hasRecord {
+		s.count("attributes_outlasted_record")
+	}
+	if response.startedAt < k.syncedSince || s.now-response.startedAt > s.config.node.StalenessBound {
+		s.failf("P3: %s shows the attributes of %q from %v, and an acknowledged sync arrived at %v", p.id, k.key, response.startedAt, k.syncedSince)
+	}
+}
