@@ -14,7 +14,7 @@ var defaultMarkerPatterns = []string{
 	"0000000000??????????.json", "_last_checkpoint", // Delta Lake
 	"*.metadata.json", "version-hint.text", // Iceberg
 	".hoodie/*commit", ".hoodie/timeline/*commit", // Hudi, whose readers list the table's partitions
-	".metadata", ".snapshot_metadata", // PyTorch Distributed Checkpoint and TorchSnapshot
+	".metadata", "__*.metadata", ".snapshot_metadata", // PyTorch Distributed Checkpoint and TorchSnapshot
 	"commit_success.txt",                 // Orbax
 	"checkpoint",                         // TensorFlow
 	"latest",                             // DeepSpeed

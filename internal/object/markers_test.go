@@ -41,6 +41,26 @@ func TestMarkersMatchPath(t *testing.T) {
 	}
 }
 
+// The names are those in each writer's source code.
+func TestDefaultMarkersMatchEachWriter(t *testing.T) {
+	markers, err := ParseMarkers("default")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{
+		"_SUCCESS", "_metadata", "version-hint.text", // Hadoop, Flink and Iceberg
+		".hoodie/1.commit", ".hoodie/1.deltacommit", ".hoodie/1.replacecommit", ".hoodie/timeline/1_2.commit", // Hudi
+		".metadata", "__0.metadata", "__511.metadata", ".snapshot_metadata", // PyTorch and TorchSnapshot
+		"commit_success.txt", "checkpoint", "latest", "latest_checkpointed_iteration.txt", // Orbax, TensorFlow, DeepSpeed and Megatron
+		"pytorch_model.bin.index.json", "model.safetensors.index.json", "trainer_state.json", // Hugging Face
+		"index.json", // MosaicML Streaming
+	} {
+		if directory, _ := markers.MatchKey("job/" + name); directory != "job/" {
+			t.Errorf("job/%s publishes %q, expected job/", name, directory)
+		}
+	}
+}
+
 func TestParseMarkersRejectsMalformedPatterns(t *testing.T) {
 	for _, pattern := range []string{"[a", "/READY", "d/", "s3://b/READY"} {
 		if _, err := ParseMarkers(pattern); err == nil || !strings.Contains(err.Error(), pattern) {
