@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -36,11 +37,11 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 }
 
 func (f *clientFlags) loadSettings(ctx context.Context) (settings clientSettings, err error) {
-	if len(f.endpoints) == 0 {
+	settings.endpoints = strings.Fields(strings.Join(f.endpoints, " "))
+	if len(settings.endpoints) == 0 {
 		return settings, errors.New("--endpoints is not set: name a worker in it or in RINGCACHE_ENDPOINTS, " +
 			"or source the cluster.env that `ringcache up` wrote")
 	}
-	settings.endpoints = f.endpoints
 	if settings.accessKeyID, settings.secret, err = config.LoadCredentials(ctx); err != nil {
 		return settings, err
 	}

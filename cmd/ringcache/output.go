@@ -58,8 +58,12 @@ func hasUnprintableText(text string) bool {
 	return strings.ContainsFunc(text, func(r rune) bool { return r == utf8.RuneError || !strconv.IsPrint(r) })
 }
 
-// quoteIfUnsafe returns text as a Go string literal if it could control a terminal, span lines or pass for a literal.
+// quoteIfUnsafe returns text as a Go string literal if it could control a terminal, span lines or pass for a literal, or
+// if a reader of lines would trim it.
 func quoteIfUnsafe(text string) string {
+	if text != strings.TrimSpace(text) {
+		return strconv.Quote(text)
+	}
 	if isPlainText(text) {
 		return text
 	}
