@@ -2,12 +2,14 @@ package worker
 
 import (
 	"context"
+	"net/http"
 	slashpath "path"
 	"slices"
 	"strings"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/worker/nodehost"
 )
 
 // hiddenStore is the store without the control prefix. Every client request reaches the store through it, so no key,
@@ -36,15 +38,50 @@ func checkOutside(control object.Path, paths ...object.Path) error {
 	return nil
 }
 
+// controlSiblings maps the name of each object of a control prefix to the other.
+var controlSiblings = map[string]string{
+	nodehost.DocumentName: nodehost.PeerSecretName, nodehost.PeerSecretName: nodehost.DocumentName,
+}
+
+// checkObjects is checkOutside, and also denies the control objects of other clusters, which the workers' credentials can
+// reach too. Those are the two names side by side, or a peer secret in the control bucket.
+func (s hiddenStore) checkObjects(ctx context.Context, paths ...object.Path) error {
+	if err := checkOutside(s.control, paths...); err != nil {
+		return err
+	}
+	for _, path := range paths {
+		directory, name := slashpath.Split(slashpath.Clean(string(path)))
+		sibling, isControlName := controlSiblings[name]
+		if !isControlName || directory == "" {
+			continue
+		}
+		var err error
+		if name != nodehost.PeerSecretName || object.Path(directory).Bucket() != s.control.Bucket() {
+			// A store that resolves no path has the sibling under the directory as it is written.
+			if written, ok := strings.CutSuffix(string(path), name); ok {
+				directory = written
+			}
+			_, err = s.Client.Head(ctx, object.Path(directory+sibling))
+		}
+		if err == nil {
+			return object.ErrAccessDenied.Withf("s3://%s belongs to the control location of a cluster", path)
+		}
+		if status := object.ToError(err).Status; status != http.StatusNotFound && status != http.StatusForbidden {
+			return object.ErrUnavailable.Withf("check whether s3://%s is a control object: %v", path, err)
+		}
+	}
+	return nil
+}
+
 func (s hiddenStore) Head(ctx context.Context, path object.Path) (object.Info, error) {
-	if err := checkOutside(s.control, path); err != nil {
+	if err := s.checkObjects(ctx, path); err != nil {
 		return object.Info{}, err
 	}
 	return s.Client.Head(ctx, path)
 }
 
 func (s hiddenStore) ObserveHead(ctx context.Context, path object.Path) (object.Info, store.Timing, error) {
-	if err := checkOutside(s.control, path); err != nil {
+	if err := s.checkObjects(ctx, path); err != nil {
 		return object.Info{}, store.Timing{}, err
 	}
 	return s.Client.ObserveHead(ctx, path)
@@ -53,7 +90,7 @@ func (s hiddenStore) ObserveHead(ctx context.Context, path object.Path) (object.
 func (s hiddenStore) ObserveGet(
 	ctx context.Context, path object.Path, options object.GetOptions,
 ) (object.GetResult, store.Timing, error) {
-	if err := checkOutside(s.control, path); err != nil {
+	if err := s.checkObjects(ctx, path); err != nil {
 		return object.GetResult{}, store.Timing{}, err
 	}
 	return s.Client.ObserveGet(ctx, path, options)
@@ -89,7 +126,7 @@ func (s hiddenStore) ObserveList(ctx context.Context, request object.ListRequest
 func (s hiddenStore) Put(
 	ctx context.Context, path object.Path, body object.Body, options object.PutOptions,
 ) (object.ETag, error) {
-	if err := checkOutside(s.control, path); err != nil {
+	if err := s.checkObjects(ctx, path); err != nil {
 		return object.ETag{}, err
 	}
 	return s.Client.Put(ctx, path, body, options)
@@ -98,14 +135,14 @@ func (s hiddenStore) Put(
 func (s hiddenStore) Copy(
 	ctx context.Context, path object.Path, source object.CopySource, options object.CopyOptions,
 ) (object.Fingerprint, error) {
-	if err := checkOutside(s.control, path, source.Path); err != nil {
+	if err := s.checkObjects(ctx, path, source.Path); err != nil {
 		return object.Fingerprint{}, err
 	}
 	return s.Client.Copy(ctx, path, source, options)
 }
 
 func (s hiddenStore) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
-	if err := checkOutside(s.control, path); err != nil {
+	if err := s.checkObjects(ctx, path); err != nil {
 		return err
 	}
 	return s.Client.Delete(ctx, path, conditions)
@@ -113,7 +150,7 @@ func (s hiddenStore) Delete(ctx context.Context, path object.Path, conditions ob
 
 // CreateUpload guards the other multipart calls too, which need an upload of the same path.
 func (s hiddenStore) CreateUpload(ctx context.Context, path object.Path, attributes object.Attributes) (string, error) {
-	if err := checkOutside(s.control, path); err != nil {
+	if err := s.checkObjects(ctx, path); err != nil {
 		return "", err
 	}
 	return s.Client.CreateUpload(ctx, path, attributes)
@@ -122,7 +159,7 @@ func (s hiddenStore) CreateUpload(ctx context.Context, path object.Path, attribu
 func (s hiddenStore) UploadPartCopy(
 	ctx context.Context, upload object.Upload, partNumber int, source object.CopySource,
 ) (object.Fingerprint, error) {
-	if err := checkOutside(s.control, source.Path); err != nil {
+	if err := s.checkObjects(ctx, source.Path); err != nil {
 		return object.Fingerprint{}, err
 	}
 	return s.Client.UploadPartCopy(ctx, upload, partNumber, source)
@@ -131,7 +168,7 @@ func (s hiddenStore) UploadPartCopy(
 func (s hiddenStore) CompleteUpload(
 	ctx context.Context, upload object.Upload, parts []object.Part, conditions object.WriteConditions,
 ) (object.ETag, error) {
-	if err := checkOutside(s.control, upload.Path); err != nil {
+	if err := s.checkObjects(ctx, upload.Path); err != nil {
 		return object.ETag{}, err
 	}
 	return s.Client.CompleteUpload(ctx, upload, parts, conditions)
@@ -143,7 +180,7 @@ func (s hiddenStore) ListUploads(ctx context.Context, prefix object.Path) ([]obj
 }
 
 func (s hiddenStore) ListTags(ctx context.Context, path object.Path) ([]object.Tag, error) {
-	if err := checkOutside(s.control, path); err != nil {
+	if err := s.checkObjects(ctx, path); err != nil {
 		return nil, err
 	}
 	return s.Client.ListTags(ctx, path)

@@ -54,3 +54,36 @@ func TestControlPrefixIsHidden(t *testing.T) {
 		session.ExpectError("Head "+key, err, nil)
 	}
 }
+
+func TestControlObjectsOfOtherClustersAreDenied(t *testing.T) {
+	ctx, server := t.Context(), emulatortest.Start(t)
+	client := storetest.Dial(t, server.Endpoint, emulatortest.AccessKeyID, emulatortest.SecretAccessKey)
+	expectedErrors := map[object.Path]error{
+		"control/two/peer-secret": object.ErrAccessDenied, "control/two/ring.json": object.ErrAccessDenied,
+		"control/starting/peer-secret": object.ErrAccessDenied,
+		"other/peer-secret":            object.ErrAccessDenied, "other/ring.json": object.ErrAccessDenied,
+		"control/data/ring.json": nil, "control/two/notes": nil, "other/backup/peer-secret": nil,
+	}
+	for _, bucket := range []string{"control", "other"} {
+		storetest.Session{T: t}.ExpectError("CreateBucket", client.CreateBucket(ctx, bucket), nil)
+	}
+	for path := range expectedErrors {
+		storetest.Session{T: t, Backend: client, Bucket: path.Bucket()}.Put(path.Key(), "content")
+	}
+	hidden := hiddenStore{client, "control/one/"}
+	for path, expected := range expectedErrors {
+		errs := map[string]error{}
+		var result object.GetResult
+		if result, _, errs["ObserveGet"] = hidden.ObserveGet(ctx, path, object.GetOptions{}); result.Body != nil {
+			result.Body.Close()
+		}
+		_, errs["Copy from"] = hidden.Copy(ctx, "other/copy", object.CopySource{Path: path}, object.CopyOptions{})
+		_, errs["Put"] = hidden.Put(ctx, path, object.Body{Reader: strings.NewReader("a"), Size: 1}, object.PutOptions{})
+		errs["Delete"] = hidden.Delete(ctx, path, object.WriteConditions{})
+		for operation, err := range errs {
+			if !errors.Is(err, expected) {
+				t.Errorf("%s %q returned %v, expected %v", operation, path, err, expected)
+			}
+		}
+	}
+}

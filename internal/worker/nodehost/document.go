@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -20,8 +21,8 @@ import (
 
 // The objects under the control prefix.
 const (
-	documentName   = "ring.json"
-	peerSecretName = "peer-secret"
+	DocumentName   = "ring.json"
+	PeerSecretName = "peer-secret"
 )
 
 // documentTimeout is shorter than the store lease, whose renewal is useless once it is that late.
@@ -41,6 +42,9 @@ type DocumentStore struct {
 	logger     *slog.Logger
 	logLimit   rate.Sometimes
 	peerSecret string
+	// secretChecks holds a pending request for WatchSecret. checkedState is that of the document which made the latest one.
+	secretChecks chan struct{}
+	checkedState atomic.Value
 }
 
 // OpenDocumentStore reads the cluster's peer secret, which the first worker creates. Whoever can read the control
@@ -50,19 +54,20 @@ func OpenDocumentStore(
 ) (*DocumentStore, error) {
 	d := &DocumentStore{
 		backend: backend, control: control, logger: logger, logLimit: rate.Sometimes{Interval: 10 * time.Second},
+		secretChecks: make(chan struct{}, 1),
 	}
-	secret, _, err := d.readObject(ctx, peerSecretName, object.ETag{})
+	secret, _, err := d.readObject(ctx, PeerSecretName, object.ETag{})
 	if errors.Is(err, object.ErrNotFound) {
 		secret = []byte(rand.Text())
-		if _, err = d.writeObject(ctx, peerSecretName, secret, object.ETag{}); errors.Is(err, object.ErrPreconditionFailed) {
-			secret, _, err = d.readObject(ctx, peerSecretName, object.ETag{})
+		if _, err = d.writeObject(ctx, PeerSecretName, secret, object.ETag{}); errors.Is(err, object.ErrPreconditionFailed) {
+			secret, _, err = d.readObject(ctx, PeerSecretName, object.ETag{})
 		}
 	}
 	if err == nil && len(secret) == 0 {
 		err = object.ErrInvalidArgument.Withf("the object is empty")
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read s3://%s%s: %w", control, peerSecretName, err)
+		return nil, fmt.Errorf("read s3://%s%s: %w", control, PeerSecretName, err)
 	}
 	d.peerSecret = string(secret)
 	return d, nil
@@ -101,15 +106,16 @@ func (d *DocumentStore) writeObject(
 }
 
 func (d *DocumentStore) get(ctx context.Context, knownETag object.ETag) (document ring.Document, etag object.ETag, err error) {
-	data, etag, err := d.readObject(ctx, documentName, knownETag)
+	data, etag, err := d.readObject(ctx, DocumentName, knownETag)
 	for retry := 0; retry < maxThrottledRetries && errors.Is(err, object.ErrThrottled) &&
 		store.WaitBeforeRetry(ctx, retry) == nil; retry++ {
-		data, etag, err = d.readObject(ctx, documentName, knownETag)
+		data, etag, err = d.readObject(ctx, DocumentName, knownETag)
 	}
 	if err == nil {
 		err = json.Unmarshal(data, &document)
 	}
 	if err == nil {
+		d.checkSecretIfDue(&document)
 		err = d.checkFormat(ctx, document)
 	}
 	d.logFailure("cannot read the ring document", err, object.ErrNotModified, object.ErrNotFound)
@@ -119,12 +125,15 @@ func (d *DocumentStore) get(ctx context.Context, knownETag object.ETag) (documen
 func (d *DocumentStore) put(ctx context.Context, document ring.Document, expectedETag object.ETag) (etag object.ETag, err error) {
 	if expectedETag.IsZero() {
 		// If the whole control prefix was deleted, a worker that starts later must still find the secret in use.
-		_, err = d.writeObject(ctx, peerSecretName, []byte(d.peerSecret), object.ETag{})
+		_, err = d.writeObject(ctx, PeerSecretName, []byte(d.peerSecret), object.ETag{})
 		d.logFailure("cannot restore the peer secret", err, object.ErrPreconditionFailed, object.ErrConflict)
+		if err != nil {
+			d.requestSecretCheck()
+		}
 	}
 	data, err := json.Marshal(document)
 	if err == nil {
-		etag, err = d.writeObject(ctx, documentName, data, expectedETag)
+		etag, err = d.writeObject(ctx, DocumentName, data, expectedETag)
 	}
 	d.logFailure("cannot write the ring document", err, object.ErrPreconditionFailed, object.ErrConflict)
 	return etag, err
