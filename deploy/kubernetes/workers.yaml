@@ -52,7 +52,7 @@ spec:
     spec:
       serviceAccountName: ringcache
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 80
+      terminationGracePeriodSeconds: 965
       securityContext:
         runAsNonRoot: true
         runAsUser: 65532

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"time"
 )
 
 // LoadServerTLS loads a PEM certificate chain and its private key. It returns nil if both paths are empty.
@@ -23,6 +24,9 @@ func LoadServerTLS(certificatePath, keyPath string) (*tls.Config, error) {
 	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
 	if err != nil {
 		return nil, fmt.Errorf("--tls-cert %s and --tls-key %s: %w", certificatePath, keyPath, err)
+	}
+	if expiry := certificate.Leaf.NotAfter; time.Now().After(expiry) {
+		return nil, fmt.Errorf("--tls-cert %s expired at %s", certificatePath, expiry.Format(time.RFC3339))
 	}
 	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
 }

@@ -1,47 +1,68 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/worker/admin"
 )
 
-// stoppingMoveTimeout is how long after SIGTERM a worker stops moving its blocks. Its supervisor will not wait for all of a
-// large cache, and a worker that restarts keeps its disk tier.
-const stoppingMoveTimeout = 10 * time.Second
+// adminServer serves the health checks and metrics from the worker's start on.
+type adminServer struct {
+	address string
+	handler atomic.Pointer[http.Handler]
+	// failure receives the error with which the server stops.
+	failure chan error
+}
 
-// newAdminServer registers the status and drain calls, and returns the server of health checks and metrics, and a
-// function that drains the worker once. A drain moves blocks until moveContext ends.
-func (w *worker) newAdminServer(moveContext context.Context) (server *http.Server, drain func() error) {
+// startAdminServer answers as a worker that is not ready, since the wait for the store has no bound.
+func (w *worker) startAdminServer(ctx context.Context) error {
+	listener, err := w.openListener(ctx, w.config.AdminAddress)
+	if err != nil {
+		return err
+	}
+	w.admin.address, w.admin.failure = listener.Addr().String(), make(chan error, 1)
+	server := admin.NewHTTPServer(func() bool { return false }, admin.NewStartingCollector())
+	w.admin.handler.Store(new(server.Handler))
+	server.Handler = http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		(*w.admin.handler.Load()).ServeHTTP(response, request)
+	})
+	w.closers = append(w.closers, func() { _ = server.Close() })
+	go func() { w.admin.failure <- server.Serve(listener) }()
+	return nil
+}
+
+// wait returns the server's failure, or nil when ctx ends.
+func (a *adminServer) wait(ctx context.Context) error {
+	select {
+	case err := <-a.failure:
+		return err
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// registerOperator adds the status and drain calls, and the health checks and metrics of the assembled worker.
+// A drain moves blocks until moveContext ends.
+func (w *worker) registerOperator(moveContext context.Context) *admin.Worker {
 	operator := &admin.Worker{
 		ID: w.self.ID, Version: w.config.Version, StalenessBound: w.config.StalenessBound, StartedAt: time.Now(),
-		Runtime: w.runtime, Store: w.store, Reads: w.reads, Server: w.nativeServer,
+		CertificateExpiry: w.getCertificateExpiry(), Runtime: w.runtime, Store: w.store, Reads: w.reads, Server: w.nativeServer,
 	}
-	operator.Drain = sync.OnceValue(func() error {
+	finished := make(chan struct{})
+	leave := sync.OnceValue(func() error {
 		operator.IsDraining.Store(true)
 		var sharing sync.WaitGroup
 		defer sharing.Wait()
 		sharing.Go(func() { w.preloader.SharePins(context.Background()) })
-		return w.mover.Drain(moveContext, w.drain)
+		return w.mover.Drain(moveContext, func() error { return w.leaveRing(finished) })
 	})
+	operator.Drain = func(ctx context.Context) error { return cmp.Or(leave(), w.waitForRequests(ctx, finished)) }
 	operator.Register()
-	return admin.NewHTTPServer(operator.IsReady, operator, w.store, w.reads, w.s3Server, w.runtime, w.admission), operator.Drain
-}
-
-// drain finishes the accepted requests that need the ring, then hands this worker's paths to the others.
-// It fails only if the worker may still be in the ring.
-func (w *worker) drain() (err error) {
-	w.config.Logger.Info("draining")
-	for _, step := range []func(context.Context) error{w.s3Server.Shutdown, w.nativeServer.Drain, w.runtime.Drain} {
-		ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
-		if err = step(ctx); err != nil {
-			w.config.Logger.Warn("a step of the drain did not finish", "error", err)
-		}
-		cancel()
-	}
-	w.config.Logger.Info("drained")
-	return err
+	w.admin.handler.Store(&admin.NewHTTPServer(operator.IsReady, operator, w.store, w.reads, w.s3Server, w.runtime, w.admission).Handler)
+	return operator
 }

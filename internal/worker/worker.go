@@ -39,8 +39,6 @@ const (
 	// storeReconnectPeriod outlasts the store lease. If only this worker cannot connect to the store, it has left the ring
 	// by then, and its misses have gone to other workers.
 	storeReconnectPeriod = 12 * time.Second
-	// drainTimeout bounds each step of a drain.
-	drainTimeout = 20 * time.Second
 )
 
 // worker is the running parts of one worker process.
@@ -51,7 +49,8 @@ type worker struct {
 	// closers release the parts, last first.
 	closers []func()
 
-	nativeListener, s3Listener, adminListener net.Listener
+	nativeListener, s3Listener net.Listener
+	admin                      adminServer
 
 	store                  *store.Client
 	capabilities           store.Capabilities
@@ -79,9 +78,20 @@ type service struct {
 
 // Run runs a worker until ctx ends, and then drains it.
 func Run(ctx context.Context, config Config) error {
+	for {
+		if err := runOnce(ctx, config); !errors.Is(err, nodehost.ErrSecretChanged) {
+			return err
+		}
+	}
+}
+
+// runOnce runs a worker with the peer secret that it finds at its start.
+func runOnce(ctx context.Context, config Config) error {
 	w := &worker{config: config, budget: newMemoryBudget(config.MemoryLimit)}
 	defer w.close()
-	for _, step := range []func(context.Context) error{w.openDataDirectory, w.listen, w.connectStore, w.assemble} {
+	for _, step := range []func(context.Context) error{
+		w.openDataDirectory, w.startAdminServer, w.connectStore, w.listen, w.assemble,
+	} {
 		if err := step(ctx); ctx.Err() != nil {
 			return nil
 		} else if err != nil {
@@ -97,18 +107,20 @@ func (w *worker) close() {
 	}
 }
 
-func (w *worker) listen(ctx context.Context) error {
-	var errs []error
-	listen := func(address string) net.Listener {
-		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
-		errs = append(errs, err)
-		if err == nil {
-			w.closers = append(w.closers, func() { _ = listener.Close() })
-		}
-		return listener
+func (w *worker) openListener(ctx context.Context, address string) (net.Listener, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err == nil {
+		w.closers = append(w.closers, func() { _ = listener.Close() })
 	}
-	w.nativeListener, w.s3Listener, w.adminListener = listen(w.config.NativeAddress), listen(w.config.S3Address), listen(w.config.AdminAddress)
-	if err := errors.Join(errs...); err != nil {
+	return listener, err
+}
+
+// listen follows connectStore, so that a client gets a refusal instead of silence while the store is unreachable.
+func (w *worker) listen(ctx context.Context) error {
+	var nativeErr, s3Err error
+	w.nativeListener, nativeErr = w.openListener(ctx, w.config.NativeAddress)
+	w.s3Listener, s3Err = w.openListener(ctx, w.config.S3Address)
+	if err := errors.Join(nativeErr, s3Err); err != nil {
 		return err
 	}
 	w.self.Address, w.self.S3Address, w.self.Weight = w.getAdvertisedAddress(w.nativeListener), w.getAdvertisedAddress(w.s3Listener), w.config.Weight
@@ -293,12 +305,12 @@ func (m routedMetadata) Sync(ctx context.Context, path object.Path, isRemoval bo
 func (w *worker) serve(ctx context.Context) error {
 	moveContext, stopMoving := context.WithCancel(context.Background())
 	defer stopMoving()
-	adminServer, drain := w.newAdminServer(moveContext)
+	operator := w.registerOperator(moveContext)
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, serve := range []func() error{
 		func() error { return w.nativeServer.Serve(w.nativeListener) },
 		func() error { return w.s3Server.Serve(w.s3Listener) },
-		func() error { return adminServer.Serve(w.adminListener) },
+		func() error { return w.admin.wait(groupContext) },
 	} {
 		group.Go(func() error {
 			if err := serve(); err != nil && groupContext.Err() == nil {
@@ -308,13 +320,22 @@ func (w *worker) serve(ctx context.Context) error {
 		})
 	}
 	group.Go(func() error { w.balanceMemory(groupContext); return nil })
+	group.Go(func() error { return w.watchCertificate(groupContext) })
+	group.Go(func() error {
+		if err := w.document.WatchSecret(groupContext); !operator.IsDraining.Load() {
+			return err
+		}
+		return nil // A restart would undo the drain.
+	})
 	w.runtime.Start()
 	w.config.Logger.Info("worker started", "id", w.self.ID, "native", w.self.Address, "s3", w.self.S3Address, "admin",
-		w.adminListener.Addr().String())
+		w.admin.address)
 	<-groupContext.Done()
 	defer time.AfterFunc(stoppingMoveTimeout, stopMoving).Stop()
-	_ = drain() // It logs its failures.
-	_ = adminServer.Close()
+	if ctx.Err() == nil {
+		w.config.Logger.Error("the worker cannot continue", "error", context.Cause(groupContext))
+	}
+	_ = operator.Drain(context.Background()) // It logs its failures.
 	w.s3Server.Close()
 	w.nativeServer.Close()
 	return group.Wait()

@@ -12,45 +12,55 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/loxbridge/ringcache/internal/testkit/must"
 )
 
-// WriteCertificates writes an authority and a server certificate for 127.0.0.1 and dnsNames. It returns the
-// authority's path and a server's TLS flags.
-func WriteCertificates(t testing.TB, dnsNames ...string) (authorityPath string, arguments []string) {
-	t.Helper()
-	directory := t.TempDir()
-	check := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	writePEM := func(name, blockType string, content []byte) string {
-		path := filepath.Join(directory, name)
-		check(os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content}), 0o600))
-		return path
-	}
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	check(err)
-	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	check(err)
-	authority := &x509.Certificate{
+// Authority is a certificate authority whose certificate is in the file Path.
+type Authority struct {
+	Path        string
+	t           testing.TB
+	key         *ecdsa.PrivateKey
+	certificate *x509.Certificate
+}
+
+// NewAuthority returns an authority that is valid for an hour.
+func NewAuthority(t testing.TB) *Authority {
+	a := &Authority{t: t, key: must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))}
+	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: "test authority"}, NotBefore: time.Now().Add(-time.Hour),
 		NotAfter: time.Now().Add(time.Hour),
 		IsCA:     true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
 	}
-	encodedAuthority, err := x509.CreateCertificate(rand.Reader, authority, authority, key.Public(), key)
-	check(err)
-	authority, err = x509.ParseCertificate(encodedAuthority)
-	check(err)
-	encodedServer, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		Subject: pkix.Name{CommonName: "worker"}, NotBefore: authority.NotBefore, NotAfter: authority.NotAfter,
-		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, DNSNames: dnsNames,
-	}, authority, key.Public(), key)
-	check(err)
-	authorityPath = writePEM("authority.pem", "CERTIFICATE", encodedAuthority)
-	return authorityPath, []string{
-		"--tls-ca=" + authorityPath,
-		"--tls-cert=" + writePEM("server.pem", "CERTIFICATE", encodedServer),
-		"--tls-key=" + writePEM("server.key", "PRIVATE KEY", encodedKey),
+	encoded := must.Get(x509.CreateCertificate(rand.Reader, template, template, a.key.Public(), a.key))
+	a.Path, a.certificate = a.writePEM("authority.pem", "CERTIFICATE", encoded), must.Get(x509.ParseCertificate(encoded))
+	return a
+}
+
+func (a *Authority) writePEM(name, blockType string, content []byte) string {
+	path := filepath.Join(a.t.TempDir(), name)
+	if err := os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content}), 0o600); err != nil {
+		a.t.Fatal(err)
 	}
+	return path
+}
+
+// WriteCertificate writes a server certificate for 127.0.0.1 and dnsNames, and returns a server's TLS flags.
+func (a *Authority) WriteCertificate(lifetime time.Duration, dnsNames ...string) (arguments []string) {
+	encoded := must.Get(x509.CreateCertificate(rand.Reader, &x509.Certificate{
+		Subject: pkix.Name{CommonName: "worker"}, NotBefore: a.certificate.NotBefore, NotAfter: time.Now().Add(lifetime),
+		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, DNSNames: dnsNames,
+	}, a.certificate, a.key.Public(), a.key))
+	return []string{
+		"--tls-ca=" + a.Path,
+		"--tls-cert=" + a.writePEM("server.pem", "CERTIFICATE", encoded),
+		"--tls-key=" + a.writePEM("server.key", "PRIVATE KEY", must.Get(x509.MarshalPKCS8PrivateKey(a.key))),
+	}
+}
+
+// WriteCertificates writes an authority and a server certificate for 127.0.0.1 and dnsNames. It returns the
+// authority's path and a server's TLS flags.
+func WriteCertificates(t testing.TB, dnsNames ...string) (authorityPath string, arguments []string) {
+	authority := NewAuthority(t)
+	return authority.Path, authority.WriteCertificate(time.Hour, dnsNames...)
 }

@@ -2,6 +2,13 @@ package admin
 
 import "github.com/prometheus/client_golang/prometheus"
 
+const servingHelp = "1 while the worker holds its leases and is not draining."
+
+// NewStartingCollector returns the metrics of a worker that does not have its parts yet.
+func NewStartingCollector() prometheus.Collector {
+	return prometheus.NewGauge(prometheus.GaugeOpts{Name: "ringcache_serving", Help: servingHelp})
+}
+
 // Describe implements prometheus.Collector.
 func (w *Worker) Describe(descriptions chan<- *prometheus.Desc) {
 	prometheus.DescribeByCollect(w, descriptions)
@@ -19,7 +26,11 @@ func (w *Worker) Collect(metrics chan<- prometheus.Metric) {
 		serving = 1
 	}
 	send("worker_info", "Always 1.", gauge, 1, prometheus.Labels{"id": w.ID, "version": w.Version})
-	send("serving", "1 while the worker holds its leases and is not draining.", gauge, serving, nil)
+	send("serving", servingHelp, gauge, serving, nil)
+	if !w.CertificateExpiry.IsZero() {
+		send("tls_certificate_expiry_timestamp_seconds", "Unix time at which the certificate expires and the worker exits.", gauge,
+			float64(w.CertificateExpiry.Unix()), nil)
+	}
 	send("ring_members", "Members of the worker's epoch.", gauge, float64(status.MemberCount), nil)
 	send("ring_suspects", "Members that do not answer this worker.", gauge, float64(len(status.Suspects)), nil)
 	for lease, seconds := range map[string]float64{"store": status.StoreLeaseSeconds, "peer": status.PeerLeaseSeconds} {

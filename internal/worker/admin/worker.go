@@ -26,13 +26,15 @@ type Worker struct {
 	ID, Version    string
 	StalenessBound time.Duration
 	StartedAt      time.Time
+	// CertificateExpiry is zero without TLS.
+	CertificateExpiry time.Time
 
 	Runtime *nodehost.Runtime
 	Store   *store.Client
 	Reads   *datapath.Service
 	Server  *native.Server
-	// Drain returns once the worker has left the ring. It may be called more than once.
-	Drain func() error
+	// Drain returns once the worker has left the ring and finished its requests. It may be called more than once.
+	Drain func(ctx context.Context) error
 	// IsDraining is set from the start of Drain.
 	IsDraining atomic.Bool
 }
@@ -79,8 +81,8 @@ func (w *Worker) Register() {
 		return w.getStatus(), nil
 	})
 	native.RegisterMethod(w.Server, pathStatusCall, auth.Read, w.getPathStatus)
-	native.RegisterMethod(w.Server, drainCall, auth.Write, func(context.Context, *auth.Key, struct{}) (struct{}, error) {
-		return struct{}{}, w.Drain()
+	native.RegisterMethod(w.Server, drainCall, auth.Write, func(ctx context.Context, _ *auth.Key, _ struct{}) (struct{}, error) {
+		return struct{}{}, w.Drain(ctx)
 	})
 }
 

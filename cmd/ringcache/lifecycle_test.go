@@ -1,0 +1,167 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/native/rpc"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/tools/localcluster"
+)
+
+// waitForLog waits until a process has logged text.
+func waitForLog(t *testing.T, process *localcluster.Process, text string) {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !strings.Contains(process.ReadLogTail(1<<20), text); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%s has not logged %q", process.Name, text)
+		}
+	}
+}
+
+func dialWorker(t *testing.T, worker *localcluster.Worker, keyID, secret string) *native.Remote {
+	remote := native.NewRemote(worker.NativeAddress, rpc.DialConfig{KeyID: keyID, Secret: secret})
+	t.Cleanup(remote.Close)
+	return remote
+}
+
+// slowBody is size zeros. It gives one KiB per 20 ms until release is closed.
+type slowBody struct {
+	size    int
+	started chan struct{}
+	release <-chan struct{}
+}
+
+const slowBodySize = 16 << 20
+
+func (b *slowBody) Read(destination []byte) (int, error) {
+	if b.size == 0 {
+		return 0, io.EOF
+	}
+	select {
+	case <-b.release:
+	case <-time.After(20 * time.Millisecond):
+		destination = destination[:min(len(destination), 1<<10)]
+	}
+	count := min(len(destination), b.size)
+	clear(destination[:count])
+	// After 64 KiB, an HTTP client has sent its header and had an answer to it.
+	if threshold := slowBodySize - 64<<10; b.size > threshold && b.size-count <= threshold {
+		b.started <- struct{}{}
+	}
+	b.size -= count
+	return count, nil
+}
+
+func TestDrainAndSignalFinishLongWrites(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: fastStoreArguments})
+	stopped, drained := cluster.Workers[0], cluster.Workers[1]
+	writers := map[object.Path]object.Writer{}
+	for _, worker := range []*localcluster.Worker{stopped, drained} {
+		writers[object.Path("sample/native-"+worker.Name)] = dialWorker(t, worker, cluster.AccessKeyID, cluster.Secret)
+		writers[object.Path("sample/s3-"+worker.Name)] = newS3Client(t, worker.S3Endpoint, cluster.AccessKeyID, cluster.Secret)
+	}
+	started, release, results := make(chan struct{}, len(writers)), make(chan struct{}), make(chan error, len(writers))
+	for path, writer := range writers {
+		go func() {
+			_, err := writer.Put(t.Context(), path, object.Body{Reader: &slowBody{slowBodySize, started, release}, Size: slowBodySize}, object.PutOptions{})
+			results <- wrapPathError(path, err)
+		}()
+	}
+	for range writers {
+		<-started
+	}
+	exits := make(chan error, 2)
+	go func() { exits <- stopped.Stop(t.Context()) }()
+	go func() { exits <- clustertest.NewCommand(t, cluster, "drain", drained.NativeAddress).Run() }()
+	waitForLog(t, stopped.Process, "msg=drained")
+	waitForLog(t, drained.Process, "msg=drained")
+	select {
+	case err := <-exits:
+		t.Fatalf("the worker or the drain command has exited with %v while its writes run", err)
+	case <-time.After(2 * time.Second):
+	}
+	close(release)
+	for range writers {
+		requireNoError(t, <-results)
+	}
+	requireNoError(t, errors.Join(<-exits, <-exits))
+	c := clustertest.Dial(t, cluster)
+	for path := range writers {
+		if version, err := c.Stat(t.Context(), path); err != nil || version.Size != slowBodySize {
+			t.Errorf("%s has %d bytes (%v), expected %d", path, version.Size, err, slowBodySize)
+		}
+	}
+}
+
+func TestHealthChecksAnswerWithoutStore(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, EmulatorArguments: fastStoreArguments})
+	worker := cluster.Workers[0]
+	worker.Kill()
+	cluster.Emulator.Kill()
+	requireNoError(t, worker.Start())
+	waitForLog(t, worker.Process, "the store is not ready")
+	for path, expected := range map[string]string{"/healthz": "200 OK", "/readyz": "503", "/metrics": "\nringcache_serving 0\n"} {
+		response, err := (&http.Client{Timeout: 10 * time.Second}).Get(worker.AdminEndpoint + path)
+		requireNoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		requireNoError(t, errors.Join(err, response.Body.Close()))
+		requireContains(t, response.Status+string(body), expected)
+	}
+	requireNoError(t, cluster.Emulator.Restart(t.Context()))
+	requireNoError(t, worker.WaitUntilReady(t.Context()))
+}
+
+func TestWorkersAndClientsFollowReplacedPeerSecret(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: fastStoreArguments})
+	method, direct := newClientMethod(t, cluster), newS3Client(t, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
+	clustertest.RunCommand(t, cluster, "pin", "--no-preload", "s3://sample/pinned/")
+	// This is the state after the control prefix was emptied, and a starting worker has generated a secret.
+	requireNoError(t, cluster.Workers[0].Stop(t.Context()))
+	requireNoError(t, putObject(t, direct, localcluster.ControlBucket+"/peer-secret", "another secret"))
+	requireNoError(t, direct.Delete(t.Context(), localcluster.ControlBucket+"/ring.json", object.WriteConditions{}))
+	requireNoError(t, cluster.Workers[0].Start())
+	for _, worker := range cluster.Workers[1:] {
+		waitForLog(t, worker.Process, "peer-secret under the control prefix was replaced")
+	}
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	for index := range 10 {
+		path := object.Path(fmt.Sprint("sample/", index))
+		requireNoError(t, method.write(path, []byte("content")))
+		_, err := method.read(path)
+		requireNoError(t, err)
+	}
+	requireContains(t, clustertest.RunCommand(t, cluster, "pin"), "s3://sample/pinned/")
+}
+
+func TestWorkerLeavesWhenItsCertificateExpires(t *testing.T) {
+	t.Parallel()
+	authority := clustertest.NewAuthority(t)
+	cluster := clustertest.Start(t, localcluster.Options{
+		WorkerCount: 2, EmulatorArguments: fastStoreArguments, WorkerArguments: authority.WriteCertificate(time.Hour),
+	})
+	expiring := cluster.Workers[1]
+	requireNoError(t, expiring.Stop(t.Context()))
+	expiring.Arguments = append(expiring.Arguments, authority.WriteCertificate(15*time.Second)...)
+	requireNoError(t, expiring.Start())
+	waitForLog(t, expiring.Process, "ringcache: the certificate of --tls-cert expired")
+	if err := expiring.Wait(); err == nil {
+		t.Error("the worker has exited with status 0, expected a failure")
+	}
+	source := writeTemporaryFile(t, []byte("content"))
+	for index := range 5 {
+		clustertest.RunCommand(t, cluster, "cp", "--tls-ca", authority.Path, source, fmt.Sprint("s3://sample/", index))
+	}
+	requireNoError(t, expiring.Start())
+	waitForLog(t, expiring.Process, ".pem expired at")
+}

@@ -1,0 +1,59 @@
+package worker
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+const (
+	// drainTimeout bounds the wait for accepted requests before a worker leaves the ring, and the departure itself.
+	drainTimeout = 20 * time.Second
+	// finishTimeout bounds the wait for accepted requests afterwards. It covers a PUT of 5 GiB at 6 MB/s.
+	finishTimeout = 15 * time.Minute
+	// stoppingMoveTimeout is how long after SIGTERM a worker stops moving its blocks. Its supervisor will not wait for all of a
+	// large cache, and a worker that restarts keeps its disk tier.
+	stoppingMoveTimeout = 10 * time.Second
+)
+
+// leaveRing refuses new S3 requests and mutations, and hands this worker's paths to the others. It closes finished when the
+// accepted ones have been answered, which can be later. It fails only if the worker may still be in the ring.
+func (w *worker) leaveRing(finished chan struct{}) error {
+	w.config.Logger.Info("draining")
+	go func() {
+		defer close(finished)
+		var group sync.WaitGroup
+		for _, finish := range []func(context.Context) error{w.s3Server.Shutdown, w.nativeServer.Drain} {
+			group.Go(func() { _ = finish(context.Background()) }) // The error can only be the context's.
+		}
+		group.Wait()
+	}()
+	select {
+	case <-finished:
+	case <-time.After(drainTimeout):
+		w.config.Logger.Info("accepted requests are still running, and continue outside the ring")
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	if err := w.runtime.Drain(ctx); err != nil {
+		w.config.Logger.Warn("cannot leave the ring", "error", err)
+		return err
+	}
+	w.config.Logger.Info("drained")
+	return nil
+}
+
+func (w *worker) waitForRequests(ctx context.Context, finished chan struct{}) error {
+	select {
+	case <-finished:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(finishTimeout):
+		w.config.Logger.Warn("accepted requests have not finished", "timeout", finishTimeout)
+		return object.ErrUnavailable.Withf("the worker has left the ring, but accepted requests still run after %s: "+
+			"stopping it fails them", finishTimeout)
+	}
+}
