@@ -26,6 +26,7 @@ func TestProcessFailures(t *testing.T) {
 		testCase{"P5/ListingAcrossKill", func(f *fixture) { checkListingAcrossFailure(f, 333, f.cluster.Workers[2].Kill) }},
 		testCase{"P5/ReadResumesAfterKill", func(f *fixture) { checkReadResumesAfterKill(f, false) }},
 		testCase{"P4/ReadResumesAfterKillAndOverwrite", func(f *fixture) { checkReadResumesAfterKill(f, true) }},
+		testCase{"P4/OutdatedReadAcrossRestart", checkOutdatedReadAcrossRestart},
 		testCase{"P4/DamagedDiskTier", checkDamagedDiskTier},
 		testCase{"P1/EveryProcessKilledAfterAcknowledgment", checkEveryProcessKilled})
 }

@@ -252,3 +252,26 @@ func checkRefusedKeyFailsDeleteObjects(f *fixture) {
 	f.store.ExpectAbsent("d/0")
 	f.store.ExpectAbsent("d/1")
 }
+
+// checkOutdatedReadAcrossRestart restarts a client's endpoint, which is the owner of some of its paths.
+func checkOutdatedReadAcrossRestart(f *fixture) {
+	defer f.restoreCluster()
+	d, worker := f.addCachedFiles(), f.findOwner("d/0")
+	reader, mover := dialAsClient(f, "reader", worker.S3Endpoint), dialAsClient(f, "mover", worker.S3Endpoint)
+	for index, key := range getKeys(d) {
+		f.store.Put(key, generateContent(1, 150))
+		expectObject(mover, d, int64(index))
+		expectByteOfVersion(reader, key, 0, d.Fingerprint(int64(index)).ETag)
+	}
+	time.Sleep(time.Second) // The record of a whole GET reaches the next owner after the response.
+	worker.Kill()
+	f.restoreCluster()
+	f.syncPrefix("d/")
+	for _, key := range getKeys(d) {
+		_, err := tryReadByte(reader, key, 1)
+		reader.ExpectError("the range of "+key+" after an outdated one", err, object.ErrPreconditionFailed)
+		mover.ExpectError("DELETE of "+key+" after an outdated GET", mover.TryDelete(key, unconditional), object.ErrPreconditionFailed)
+		expectByteOfVersion(reader, key, 0, f.store.Head(key).ETag)
+		mover.Delete(key)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
 )
 
 // A worker can be unreachable from here and still be in the ring, because one link is broken. Until a probe gets
@@ -68,6 +69,21 @@ func (r *Router) selectRoute(ctx context.Context, routes *table, hash uint64) (w
 		}
 	}
 	return owner, owner
+}
+
+// GetSuccessor returns the worker that inherits path from the local one. It returns nil if the local worker is not the
+// owner, or if no other is reachable.
+func (r *Router) GetSuccessor(path object.Path) *native.Remote {
+	routes, hash := r.table.Load(), path.Hash()
+	if owner := routes.getOwner(hash); owner == nil || owner.remote != nil {
+		return nil
+	}
+	for _, index := range routes.RankMembers(hash)[1:] {
+		if worker := routes.targets[index]; r.isReachable(worker) {
+			return worker.remote
+		}
+	}
+	return nil
 }
 
 // selectAny returns the first reachable member in the rank of hash after skipping skipCount, or nil if the ring is empty.

@@ -40,6 +40,8 @@ type Cluster interface {
 	Sync(ctx context.Context, path object.Path) error
 	// CallOwner runs call for the owner of path. remote is nil for the endpoint's own worker.
 	CallOwner(ctx context.Context, path object.Path, call func(remote *native.Remote) error) error
+	// GetSuccessor returns the next owner of path if the endpoint's own worker is the owner, and otherwise nil.
+	GetSuccessor(path object.Path) *native.Remote
 	Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error
 	// WasReplaced reports whether, within maxAge, a write through the cache replaced a version of path whose
 	// object.HashVersion is one of versionHashes.
@@ -53,9 +55,10 @@ type Guard struct {
 	cluster    Cluster
 	localOwner *Owner
 	// endpointID is random and not 0, so it differs after a restart.
-	endpointID uint32
-	table      table
-	uploads    uploadTable
+	endpointID     uint32
+	table          table
+	successorReads readQueue
+	uploads        uploadTable
 }
 
 // New returns a Guard whose records take memoryLimit bytes. localOwner is nil outside a worker.
@@ -101,10 +104,13 @@ func HashClient(hostHash uint64, accessKeyID, userAgent string) uint64 {
 func combineHashes(first, second uint64) uint64 { return first*0x9e3779b97f4a7c15 + second }
 
 // Admit records that response is about to be sent, or returns ErrObjectChanged. It allocates and blocks only if the
-// client was last shown another version.
+// client was last shown another version, or if the endpoint's own worker is the owner of the path.
 func (g *Guard) Admit(ctx context.Context, request *Request, response *Response) error {
 	if g == nil {
 		return nil
+	}
+	if err := g.admitAtSuccessor(ctx, request, response); err != nil {
+		return err
 	}
 	if _, isAdmitted := g.admit(ctx, request, response); !isAdmitted {
 		return ErrObjectChanged

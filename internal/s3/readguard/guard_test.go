@@ -39,6 +39,8 @@ func (c *fakeCluster) CallOwner(_ context.Context, _ object.Path, call func(*nat
 	return call(nil)
 }
 
+func (c *fakeCluster) GetSuccessor(object.Path) *native.Remote { return nil }
+
 func (c *fakeCluster) HeadInStore(context.Context, object.Path) (object.Info, error) {
 	return c.stored, nil
 }

@@ -1,6 +1,7 @@
 package readguard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -117,6 +118,7 @@ type mutationQuery struct {
 
 // Register adds the calls of o to server.
 func (o *Owner) Register(server *native.Server) {
+	native.RegisterMethod(server, readsCall, native.PeerOnly, o.answerReads)
 	native.RegisterMethod(server, mutationCall, auth.Read, func(ctx context.Context, caller *auth.Key, query mutationQuery) (storeVersion, error) {
 		access := auth.Read
 		if query.Kind == deletion || query.Kind == finishedWrite {
@@ -150,8 +152,9 @@ func (g *Guard) askOwner(ctx context.Context, request *Request, shown *record, k
 		return err
 	})
 	if errors.Is(err, object.ErrNotImplemented) { // During an upgrade, the owner can be of a release without records.
-		return storeVersion{}, nil
+		err = nil
 	}
+	err = cmp.Or(err, g.askSuccessor(ctx, &query, &current))
 	return current, err
 }
 
