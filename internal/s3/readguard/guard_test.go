@@ -318,6 +318,17 @@ func TestRecordAtTheOwner(t *testing.T) {
 	})
 }
 
+// TestKnownIssues expects the wrong result: the last step of each script builds on an outdated version, and is admitted.
+// A client that is in the right sends the same requests, and no worker has a record that tells the two apart.
+func TestKnownIssues(t *testing.T) {
+	runScripts(t, false, map[string]string{
+		"a range after the loss of every record":  "direct 10, range 9 1, discover, takeover, endpoint 2, range 2 1",
+		"a delete after the loss of every record": "direct 10, get, takeover, endpoint 2, delete",
+		"a HEAD in the middle of a read":          "direct 10, range 9 1, discover, head, range 2 1",
+		"a repeated delete":                       "direct 12, get, delete!, delete",
+	})
+}
+
 func TestWholeReadsDoNotEvictAnUnfinishedRead(t *testing.T) {
 	guard, now := New(&fakeCluster{}, nil, 64<<10), time.Now()
 	admit := func(path object.Path, kind Kind, etag string, offset int64) error {
