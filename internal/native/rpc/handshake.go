@@ -178,8 +178,8 @@ func authenticateToServer(connection net.Conn, config DialConfig) error {
 	return nil
 }
 
-// authenticateClient runs the server's side. With a status other than statusOK it refuses any client but a peer.
-func authenticateClient(connection net.Conn, config *ServerConfig, status byte) (*auth.Key, error) {
+// authenticateClient runs the server's side. It refuses a client other than a peer unless admitClient returns true.
+func authenticateClient(connection net.Conn, config *ServerConfig, admitClient func(keyID string) bool) (*auth.Key, error) {
 	clientHello, err := readHello(connection)
 	if err != nil {
 		return nil, err
@@ -188,8 +188,9 @@ func authenticateClient(connection net.Conn, config *ServerConfig, status byte) 
 	if _, err := io.ReadFull(connection, keyID); err != nil {
 		return nil, err
 	}
-	if len(keyID) == 0 {
-		status = statusOK
+	status := statusOK
+	if len(keyID) > 0 && !admitClient(string(keyID)) {
+		status = statusOverloaded
 	}
 	version, expectedCluster := byte(FormatVersion), []byte(nil)
 	if clientHello[versionOffset] == boundVersion {

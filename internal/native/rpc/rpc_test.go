@@ -37,6 +37,7 @@ var (
 	check, waitUntil = nativetest.Check, storetest.WaitUntil
 	user, peer       = nativetest.Unrestricted, nativetest.Peer
 	largeData        = make([]byte, 1<<20)
+	otherUser        = rpc.DialConfig{KeyID: "other", Secret: "other secret"}
 )
 
 type testHandler struct{}
@@ -67,6 +68,7 @@ func (testHandler) Serve(ctx context.Context, request *rpc.Request, reply *rpc.R
 
 func startServer(t testing.TB, config rpc.ServerConfig) (*rpc.Server, string) {
 	config.Keys = auth.Keyring{user.KeyID: auth.NewUnrestrictedKey(user.KeyID, user.Secret), "no-secret": {ID: "no-secret"}}
+	config.Keys[otherUser.KeyID] = auth.NewUnrestrictedKey(otherUser.KeyID, otherUser.Secret)
 	config.PeerSecret, config.Logger = peer.Secret, slog.New(slog.DiscardHandler)
 	server, listener := rpc.NewServer(config, testHandler{}), nativetest.Listen(t)
 	t.Cleanup(server.Close)

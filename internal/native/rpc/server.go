@@ -15,6 +15,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/system/descriptors"
 	"github.com/loxbridge/ringcache/internal/system/overload"
 	"github.com/loxbridge/ringcache/internal/system/rawsocket"
 )
@@ -130,6 +131,8 @@ type Server struct {
 	inFlight, bufferedBytes                         atomic.Int64
 	shedCalls, failedHandshakes, stalledConnections atomic.Int64
 
+	callShares, connectionShares *auth.Shares
+
 	sweeper sweeper
 
 	mutex       sync.Mutex
@@ -146,6 +149,7 @@ func NewServer(config ServerConfig, handler Handler) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Server{
 		config: config, handler: handler, connections: map[*serverConnection]struct{}{}, idleGoroutines: make(chan func()),
+		callShares: auth.NewShares(config.Keys), connectionShares: auth.NewShares(config.Keys),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.sweeper = sweeper{connections: map[*serverConnection]struct{}{}, wake: make(chan struct{}, 1)}
@@ -173,21 +177,25 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 }
 
-func (s *Server) startConnection(socket net.Conn) {
+func (s *Server) startConnection(socket *rawsocket.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.ctx.Err() != nil || len(s.connections) >= s.config.MaxConnections+reservedConnections {
 		socket.Close()
 		return
 	}
-	status := statusOK
-	if len(s.connections) >= s.config.MaxConnections {
-		status = statusOverloaded
-	}
+	isPastLimit := len(s.connections) >= s.config.MaxConnections || descriptors.ClassifySocket(socket.GetRaw()) != descriptors.Client
 	connection := newServerConnection(s, socket)
 	s.connections[connection] = struct{}{}
 	s.tasks.Go(func() {
-		err := connection.serve(status)
+		var share *auth.Share
+		err := connection.serve(func(keyID string) (ok bool) {
+			if !isPastLimit {
+				share, ok = s.connectionShares.TryAcquire(keyID, s.countFreeConnections(socket))
+			}
+			return ok
+		})
+		share.Release()
 		if errors.Is(err, object.ErrAccessDenied) {
 			s.config.Logger.Warn("native connection denied", "client", socket.RemoteAddr(), "error", err)
 		} else if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
@@ -199,6 +207,13 @@ func (s *Server) startConnection(socket net.Conn) {
 		delete(s.connections, connection)
 		connection.addStats(&s.closedStats)
 	})
+}
+
+// countFreeConnections returns how many clients could still connect if socket were closed.
+func (s *Server) countFreeConnections(socket *rawsocket.Conn) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return min(s.config.MaxConnections-len(s.connections), descriptors.CountFreeForClients(socket.GetRaw())) + 1
 }
 
 // startTask runs task on another goroutine. It reuses one if it can, because growing a new goroutine's stack costs

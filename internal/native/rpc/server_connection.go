@@ -13,6 +13,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/system/descriptors"
 )
 
 const (
@@ -90,9 +91,9 @@ func (c *serverConnection) addStats(stats *Stats) {
 	stats.SentBytes += c.sentBytes.Load()
 }
 
-func (c *serverConnection) serve(status byte) (err error) {
+func (c *serverConnection) serve(admitClient func(keyID string) bool) (err error) {
 	_ = c.stream.SetDeadline(time.Now().Add(handshakeTimeout)) // fails only if the stream is closed, as the next read does
-	if c.request.Caller, err = authenticateClient(c.stream, &c.server.config, status); err != nil {
+	if c.request.Caller, err = authenticateClient(c.stream, &c.server.config, admitClient); err != nil {
 		c.server.failedHandshakes.Add(1)
 		return err
 	}
@@ -246,21 +247,24 @@ func (c *serverConnection) shedCall(frame header) {
 // startCall runs Handler.Serve on a new goroutine, or sheds the call. Either way it refunds chargedBytes.
 func (c *serverConnection) startCall(frame header, head, payload []byte, body *requestBody, chargedBytes int64) bool {
 	server := c.server
+	keyID := c.request.Caller.ID
+	if c.request.IsFromPeer() {
+		keyID = string(head)
+	}
+	freeCount := server.config.MaxInFlight - int(server.inFlight.Add(1)-1)
+	share, isInShare := server.callShares.TryAcquire(keyID, freeCount)
 	refund := func() {
+		share.Release()
 		server.inFlight.Add(-1)
 		server.bufferedBytes.Add(-chargedBytes)
 	}
+	hasCapacity := freeCount > 0 && isInShare && (body == nil || descriptors.CanStartWrite(getSocket(c.stream).GetRaw()))
 	c.mutex.Lock()
-	if server.inFlight.Add(1) > int64(server.config.MaxInFlight) || c.cancels == nil ||
-		len(c.cancels) >= maxCallsPerConnection || c.cancels[frame.callID] != nil {
+	if !hasCapacity || c.cancels == nil || len(c.cancels) >= maxCallsPerConnection || c.cancels[frame.callID] != nil {
 		c.mutex.Unlock()
 		refund()
 		c.shedCall(frame)
 		return false
-	}
-	keyID := c.request.Caller.ID
-	if c.request.IsFromPeer() {
-		keyID = string(head)
 	}
 	ctx, cancel := context.WithCancel(auth.WithKeyID(context.Background(), keyID))
 	c.cancels[frame.callID] = cancel

@@ -12,11 +12,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/loxbridge/ringcache/internal/system/descriptors"
 	"github.com/loxbridge/ringcache/internal/system/rawsocket"
 )
 
 // Connection is one client connection.
 type Connection struct {
+	// OnClose, if the handler sets it, runs after the last request.
+	OnClose func()
+
 	server     *Server
 	handler    Handler
 	socket     *rawsocket.Conn
@@ -49,6 +53,11 @@ func (c *Connection) GetRemoteIP() net.IP { return c.socket.RemoteAddr().(*net.T
 // GetRaw returns the socket.
 func (c *Connection) GetRaw() syscall.RawConn { return c.raw }
 
+// CountFreeConnections returns how many connections the server could still accept if c were closed.
+func (c *Connection) CountFreeConnections() int {
+	return min(c.server.MaxConnections-c.server.ConnectionCount(), descriptors.CountFreeForClients(c.raw)) + 1
+}
+
 // CheckDisconnect asks the kernel whether the client has disconnected, and cancels Context if so.
 func (c *Connection) CheckDisconnect() {
 	if c.raw.Control(func(descriptor uintptr) { c.cancelOnHangup(descriptor) }) != nil {
@@ -57,8 +66,8 @@ func (c *Connection) CheckDisconnect() {
 }
 
 func (c *Connection) cancelOnHangup(descriptor uintptr) (isCancelled bool) {
-	descriptors := []unix.PollFd{{Fd: int32(descriptor), Events: pollHangup}}
-	if readyCount, _ := unix.Poll(descriptors, 0); readyCount <= 0 {
+	polled := []unix.PollFd{{Fd: int32(descriptor), Events: pollHangup}}
+	if readyCount, _ := unix.Poll(polled, 0); readyCount <= 0 {
 		return false
 	}
 	c.cancel()
@@ -192,11 +201,13 @@ func (c *Connection) parseHead() bool {
 		}
 		return false
 	}
+	// Without unread input, a refused connection frees its descriptor at once.
+	hasUnreadInput := err != ErrTooManyConnections || e.hasBody() || e.consumedSize < len(e.input) //nolint:errorlint // set above
 	e.Request = Request{Method: e.Method, isLast: true}
 	e.begin(c)
 	c.handler.Reject(e, err)
 	e.finish()
-	c.isDone, e.needsLinger = true, true
+	c.isDone, e.needsLinger = true, hasUnreadInput
 	return false
 }
 

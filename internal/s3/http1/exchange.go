@@ -71,6 +71,9 @@ func (e *Exchange) finish() bool {
 // Abort closes the connection without sending anything more.
 func (e *Exchange) Abort() { e.writeError = net.ErrClosed }
 
+// CloseAfterResponse makes this request the connection's last. It must precede StartResponse.
+func (e *Exchange) CloseAfterResponse() { e.isLast = true }
+
 // HasSent reports whether a part of the response has been sent. Until then, StartResponse can replace the response.
 func (e *Exchange) HasSent() bool { return e.hasSent }
 

@@ -19,6 +19,7 @@ const (
 // The errors of a request that never reaches Handler.Serve.
 var (
 	ErrMalformed          = errors.New("malformed HTTP request")
+	ErrUnknownCoding      = errors.New("the only supported Transfer-Encoding is chunked")
 	ErrHeadTooLarge       = fmt.Errorf("request head exceeds %d bytes or %d headers", MaxHeadSize, MaxHeaderCount)
 	ErrTooManyConnections = errors.New("the connection limit is reached")
 )
@@ -55,7 +56,7 @@ type Request struct {
 	ContentLength int64
 	IsChunked     bool
 
-	isHTTP10, expectsContinue, isLast bool
+	isHTTP10, hasHost, hasOtherCoding, expectsContinue, isLast bool
 }
 
 func (r *Request) hasBody() bool { return r.ContentLength > 0 || r.IsChunked }
@@ -98,6 +99,12 @@ func (r *Request) parse(data []byte) (headSize int, err error) {
 			err = r.parseHeader(line)
 		case r.IsChunked && (r.ContentLength >= 0 || r.isHTTP10):
 			err = fmt.Errorf("%w: Transfer-Encoding with Content-Length or HTTP/1.0", ErrMalformed)
+		case r.hasOtherCoding && !r.IsChunked:
+			err = fmt.Errorf("%w: Transfer-Encoding does not end in chunked", ErrMalformed)
+		case r.hasOtherCoding:
+			err = ErrUnknownCoding
+		case !r.hasHost && !r.isHTTP10:
+			err = fmt.Errorf("%w: no Host header", ErrMalformed)
 		default:
 			return headSize, nil
 		}
@@ -162,14 +169,18 @@ func (r *Request) parseHeader(line []byte) error {
 		}
 		r.ContentLength = int64(length)
 	case "transfer-encoding":
-		if r.IsChunked || !strings.EqualFold(value, "chunked") {
-			return fmt.Errorf("%w: unsupported Transfer-Encoding %q", ErrMalformed, value)
+		for coding := range strings.SplitSeq(value, ",") {
+			if r.IsChunked {
+				return fmt.Errorf("%w: Transfer-Encoding %q continues after chunked", ErrMalformed, value)
+			}
+			r.IsChunked = strings.EqualFold(trimWhitespace(coding), "chunked")
+			r.hasOtherCoding = r.hasOtherCoding || !r.IsChunked
 		}
-		r.IsChunked = true
 	case "host":
-		if _, isRepeated := r.Headers[:len(r.Headers)-1].Lookup(name); isRepeated { // A proxy might have routed by the other.
+		if r.hasHost { // A proxy might have routed by the other.
 			return fmt.Errorf("%w: more than one Host header", ErrMalformed)
 		}
+		r.hasHost = true
 	case "connection":
 		for option := range strings.SplitSeq(value, ",") {
 			r.isLast = r.isLast || strings.EqualFold(trimWhitespace(option), "close")

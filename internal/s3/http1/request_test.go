@@ -13,22 +13,25 @@ import (
 )
 
 var malformedHeads = []string{
-	"GET /\r\n\r\n",
-	"GET / HTTP/2.0\r\n\r\n",
-	"GET key HTTP/1.1\r\n\r\n",
-	" / HTTP/1.1\r\n\r\n",
+	"GET /\r\nHost: a\r\n\r\n",
+	"GET / HTTP/2.0\r\nHost: a\r\n\r\n",
+	"GET key HTTP/1.1\r\nHost: a\r\n\r\n",
+	" / HTTP/1.1\r\nHost: a\r\n\r\n",
 	"GET / HTTP/1.1\nHost: a\n\n",
-	"GET / HTTP/1.1\r\nHost : a\r\n\r\n",
-	"GET / HTTP/1.1\r\nHost\r\n\r\n",
+	"GET / HTTP/1.1\r\nHost: a\r\nName : a\r\n\r\n",
+	"GET / HTTP/1.1\r\nHost: a\r\nName\r\n\r\n",
 	"GET / HTTP/1.1\r\nHost: a\r\nHost: b\r\n\r\n",
-	"GET / HTTP/1.1\r\nName: a\r\n folded\r\n\r\n",
-	"GET / HTTP/1.1\r\nName: a long value with\ra carriage return\r\n\r\n",
-	"GET /\x00 HTTP/1.1\r\n\r\n",
-	"PUT / HTTP/1.1\r\nContent-Length: +1\r\n\r\n",
-	"PUT / HTTP/1.1\r\nContent-Length: 99999999999999999999\r\n\r\n",
-	"PUT / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n",
-	"PUT / HTTP/1.1\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n",
-	"PUT / HTTP/1.1\r\nTransfer-Encoding: gzip, chunked\r\n\r\n",
+	"GET / HTTP/1.1\r\nHost: a\r\nName: a\r\n folded\r\n\r\n",
+	"GET / HTTP/1.1\r\nHost: a\r\nName: a long value with\ra carriage return\r\n\r\n",
+	"GET /\x00 HTTP/1.1\r\nHost: a\r\n\r\n",
+	"PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: +1\r\n\r\n",
+	"PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 99999999999999999999\r\n\r\n",
+	"PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n",
+	"PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n",
+	"PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked, gzip\r\n\r\n",
+	"PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\nTransfer-Encoding: chunked\r\n\r\n",
+	"PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: gzip\r\n\r\n",
+	"GET / HTTP/1.1\r\n\r\n",
 	"PUT / HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n",
 }
 
@@ -59,7 +62,7 @@ func TestParseWaitsForTheWholeHead(t *testing.T) {
 
 // FuzzParse requires that net/http, as a proxy in front might be, finds the same body boundary in any head both accept.
 func FuzzParse(f *testing.F) {
-	for _, head := range append(malformedHeads, validHead, "PUT /a HTTP/1.1\r\nTransfer-Encoding: Chunked\r\n\r\n") {
+	for _, head := range append(malformedHeads, validHead, "PUT /a HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: Chunked\r\n\r\n") {
 		f.Add([]byte(head))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

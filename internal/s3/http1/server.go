@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/system/descriptors"
 	"github.com/loxbridge/ringcache/internal/system/rawsocket"
 )
 
@@ -21,7 +22,7 @@ import (
 type Handler interface {
 	// Serve writes one response, or calls Exchange.Abort.
 	Serve(exchange *Exchange)
-	// Reject writes the response for ErrMalformed, ErrHeadTooLarge or ErrTooManyConnections.
+	// Reject writes the response for ErrMalformed, ErrUnknownCoding, ErrHeadTooLarge or ErrTooManyConnections.
 	Reject(exchange *Exchange, err error)
 }
 
@@ -95,14 +96,18 @@ func (s *Server) startConnection(socket *net.TCPConn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	raw, err := socket.SyscallConn()
-	if err != nil || s.isDraining.Load() || len(s.connections) >= s.MaxConnections+maxRejectedConnections {
+	class := descriptors.Reserved
+	if err == nil {
+		class = descriptors.ClassifySocket(raw)
+	}
+	if class == descriptors.Reserved || s.isDraining.Load() || len(s.connections) >= s.MaxConnections+maxRejectedConnections {
 		socket.Close()
 		return
 	}
 	connection := &Connection{server: s, socket: rawsocket.Wrap(socket), raw: raw}
 	connection.stream = connection.socket
 	connection.ctx, connection.cancel = context.WithCancel(context.Background())
-	connection.isRejected = len(s.connections) >= s.MaxConnections
+	connection.isRejected = class != descriptors.Client || len(s.connections) >= s.MaxConnections
 	connection.setTimeout(s.Timeouts.Head)
 	if s.connections == nil {
 		s.connections = map[*Connection]struct{}{}
@@ -114,6 +119,9 @@ func (s *Server) startConnection(socket *net.TCPConn) {
 	}
 	s.goroutines.Go(func() {
 		connection.serve()
+		if connection.OnClose != nil {
+			connection.OnClose()
+		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.connections, connection)

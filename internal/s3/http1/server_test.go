@@ -148,10 +148,10 @@ func TestPipelinedRequestsSplitAtRandomOffsets(t *testing.T) {
 		for i := range 3000 {
 			target, content := fmt.Sprintf("/%d%s", i, strings.Repeat("k", random.IntN(1<<random.IntN(14)))), ""
 			if random.IntN(4) > 0 {
-				fmt.Fprintf(&stream, "GET %s HTTP/1.1\r\n\r\n", target)
+				fmt.Fprintf(&stream, "GET %s HTTP/1.1\r\nHost: a\r\n\r\n", target)
 			} else {
 				content = strings.Repeat("b", random.IntN(1<<random.IntN(17)))
-				fmt.Fprintf(&stream, "PUT %s HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s", target, len(content), content)
+				fmt.Fprintf(&stream, "PUT %s HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", target, len(content), content)
 			}
 			expected = append(expected, target+content)
 		}
@@ -175,11 +175,11 @@ func TestPipelinedRequestsSplitAtRandomOffsets(t *testing.T) {
 
 func TestChunkedBodyAndExpectContinue(t *testing.T) {
 	runOnBothTransports(t, func(t *testing.T, transport func(*Server)) {
-		client := startServer(t, echoRequest, transport).sendRequest("PUT /a HTTP/1.1\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n")
+		client := startServer(t, echoRequest, transport).sendRequest("PUT /a HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n")
 		client.expectResponse(100, "")
 		client.sendText("2\r\nbc\r\n1;extension\r\nd\r\n0\r\nTrailer: x\r\n\r\n")
 		client.expectResponse(200, "/abcd")
-		client.sendText("PUT /empty HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 0\r\n\r\n")
+		client.sendText("PUT /empty HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 0\r\n\r\n")
 		client.expectResponse(100, "")
 		client.expectResponse(200, "/empty")
 	})
@@ -188,8 +188,8 @@ func TestChunkedBodyAndExpectContinue(t *testing.T) {
 func TestUnreadBodyIsNeverParsedAsARequest(t *testing.T) {
 	runOnBothTransports(t, func(t *testing.T, transport func(*Server)) {
 		server := startServer(t, func(exchange *Exchange) { sendText(exchange, 403, exchange.Target) }, transport)
-		const inner = "GET /inner HTTP/1.1\r\n\r\n"
-		client := server.sendRequest(fmt.Sprintf("PUT /a HTTP/1.1\r\nContent-Length: %d\r\n\r\n%sGET /b HTTP/1.1\r\n\r\n", len(inner), inner))
+		const inner = "GET /inner HTTP/1.1\r\nHost: a\r\n\r\n"
+		client := server.sendRequest(fmt.Sprintf("PUT /a HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%sGET /b HTTP/1.1\r\nHost: a\r\n\r\n", len(inner), inner))
 		client.expectResponse(403, "/a")
 		client.expectResponse(403, "/b")
 		for _, rest := range []string{
@@ -197,7 +197,7 @@ func TestUnreadBodyIsNeverParsedAsARequest(t *testing.T) {
 			"Transfer-Encoding: chunked\r\n\r\n" + inner,
 			fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(inner)<<19, strings.Repeat(inner, 1<<19)),
 		} {
-			client := server.sendRequest("PUT /c HTTP/1.1\r\n" + rest)
+			client := server.sendRequest("PUT /c HTTP/1.1\r\nHost: a\r\n" + rest)
 			client.expectResponse(403, "/c")
 			client.expectClose()
 		}
@@ -208,10 +208,10 @@ func TestLimitsGetAResponse(t *testing.T) {
 	runOnBothTransports(t, func(t *testing.T, transport func(*Server)) {
 		server := startServer(t, echoRequest, transport)
 		server.sendRequest("GET /"+strings.Repeat("k", 1<<20)).expectResponse(400, ErrHeadTooLarge.Error())
-		server.sendRequest("GET / HTTP/1.1\r\n"+strings.Repeat("a: b\r\n", MaxHeaderCount+1)).expectResponse(400, ErrHeadTooLarge.Error())
+		server.sendRequest("GET / HTTP/1.1\r\nHost: a\r\n"+strings.Repeat("a: b\r\n", MaxHeaderCount+1)).expectResponse(400, ErrHeadTooLarge.Error())
 		server = startServer(t, echoRequest, transport, func(server *Server) { server.MaxConnections = 1 })
-		server.sendRequest("GET /1 HTTP/1.1\r\n\r\n").expectResponse(200, "/1")
-		server.sendRequest("GET /2 HTTP/1.1\r\n\r\n").expectResponse(400, ErrTooManyConnections.Error())
+		server.sendRequest("GET /1 HTTP/1.1\r\nHost: a\r\n\r\n").expectResponse(200, "/1")
+		server.sendRequest("GET /2 HTTP/1.1\r\nHost: a\r\n\r\n").expectResponse(400, ErrTooManyConnections.Error())
 	})
 }
 
@@ -230,9 +230,9 @@ func TestStalledClientsAreDisconnected(t *testing.T) {
 			}
 			failures <- err
 		}, transport, func(server *Server) { server.Timeouts = Timeouts{time.Second, time.Second, time.Second} })
-		idle, partial := server.sendRequest("GET /idle HTTP/1.1\r\n\r\n"), server.sendRequest("GET / HTTP/1.1\r\n")
-		server.sendRequest("GET /unread HTTP/1.1\r\n\r\n")
-		slowSender := server.sendRequest("PUT / HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n")
+		idle, partial := server.sendRequest("GET /idle HTTP/1.1\r\nHost: a\r\n\r\n"), server.sendRequest("GET / HTTP/1.1\r\nHost: a\r\n")
+		server.sendRequest("GET /unread HTTP/1.1\r\nHost: a\r\n\r\n")
+		slowSender := server.sendRequest("PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 1000000\r\n\r\n")
 		go func() {
 			for err := error(nil); err == nil; time.Sleep(50 * time.Millisecond) {
 				_, err = slowSender.Write([]byte{0})
@@ -263,8 +263,8 @@ func TestDisconnectCancelsTheContext(t *testing.T) {
 			}
 			sendText(exchange, 200, "")
 		}, transport)
-		for _, request := range []string{"GET /wait HTTP/1.1\r\n\r\n", "PUT /wait HTTP/1.1\r\nContent-Length: 1\r\n\r\nx"} {
-			client := server.sendRequest("PUT / HTTP/1.1\r\nContent-Length: 1\r\n\r\nx")
+		for _, request := range []string{"GET /wait HTTP/1.1\r\nHost: a\r\n\r\n", "PUT /wait HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\nx"} {
+			client := server.sendRequest("PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\nx")
 			client.expectResponse(200, "")
 			client.sendText(request)
 			requireNoError(t, receiveValue(t, events))
@@ -288,7 +288,7 @@ func TestResponseInterruptsABodyReadOnAnotherGoroutine(t *testing.T) {
 				failure <- err
 			}()
 			sendText(exchange, 503, "")
-		}, transport).sendRequest("PUT / HTTP/1.1\r\nContent-Length: 100\r\n\r\nxy")
+		}, transport).sendRequest("PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 100\r\n\r\nxy")
 		client.expectResponse(503, "")
 		if receiveValue(t, failure) == nil {
 			t.Fatal("a partial body was read without an error")
@@ -320,14 +320,14 @@ func TestResponseBodies(t *testing.T) {
 				panic("handler failure")
 			}
 		}, transport)
-		server.sendRequest("GET /panic HTTP/1.1\r\n\r\n").expectClose()
+		server.sendRequest("GET /panic HTTP/1.1\r\nHost: a\r\n\r\n").expectClose()
 		server.sendRequest("GET /parts HTTP/1.0\r\n\r\n").expectResponse(200, string(content))
 		client := server.sendRequest("")
 		for _, target := range []string{"/parts", "/memory", "/reader"} {
-			client.sendText("GET " + target + " HTTP/1.1\r\n\r\n")
+			client.sendText("GET " + target + " HTTP/1.1\r\nHost: a\r\n\r\n")
 			client.expectResponse(200, string(content))
 		}
-		client.sendText("GET /short HTTP/1.1\r\n\r\n")
+		client.sendText("GET /short HTTP/1.1\r\nHost: a\r\n\r\n")
 		response, err := http.ReadResponse(client.input, nil)
 		requireNoError(t, err)
 		if _, err := io.ReadAll(response.Body); !errors.Is(err, io.ErrUnexpectedEOF) {
@@ -339,9 +339,9 @@ func TestResponseBodies(t *testing.T) {
 func TestShutdownFinishesRequestsAndClosesIdleConnections(t *testing.T) {
 	runOnBothTransports(t, func(t *testing.T, transport func(*Server)) {
 		server := startServer(t, echoRequest, transport)
-		idle := server.sendRequest("GET /a HTTP/1.1\r\n\r\n")
+		idle := server.sendRequest("GET /a HTTP/1.1\r\nHost: a\r\n\r\n")
 		idle.expectResponse(200, "/a")
-		active := server.sendRequest("PUT /b HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n")
+		active := server.sendRequest("PUT /b HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n")
 		active.expectResponse(100, "")
 		stopped := make(chan error, 1)
 		go func() { stopped <- server.Shutdown(t.Context()) }()

@@ -14,6 +14,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/s3/http1"
 	"github.com/loxbridge/ringcache/internal/s3/readguard"
 	"github.com/loxbridge/ringcache/internal/s3/s3api"
+	"github.com/loxbridge/ringcache/internal/system/descriptors"
 )
 
 var anonymousKey = &auth.Key{ID: "anonymous", Grants: []auth.Grant{{Access: auth.Read}}}
@@ -27,6 +28,9 @@ type handler struct {
 	origin     origin
 	// idleSince is when the previous request ended.
 	idleSince time.Time
+	// share counts the connection toward the first access key that it has proved, or else toward the unauthenticated ones.
+	share                      *auth.Share
+	isCounted, isAuthenticated bool
 	// contexts are immutable and created on first use, so a request allocates none.
 	contexts [OperationCount]*operationContext
 }
@@ -40,10 +44,23 @@ type origin struct {
 }
 
 func (s *Server) newHandler(connection *http1.Connection) http1.Handler {
-	return &handler{
+	h := &handler{
 		server: s, connection: connection,
 		origin: origin{hostHash: readguard.HashHost(connection.GetRemoteIP()), connectedAt: time.Now()},
 	}
+	connection.OnClose = func() { h.share.Release() }
+	return h
+}
+
+// countConnection reports whether keyID, which is empty for an unauthenticated request, may keep the connection open.
+func (h *handler) countConnection(keyID string) (ok bool) {
+	if h.isAuthenticated || h.isCounted && keyID == "" {
+		return true
+	}
+	h.share.Release()
+	h.share, ok = h.server.connectionShares.TryAcquire(keyID, h.connection.CountFreeConnections())
+	h.isCounted, h.isAuthenticated = ok, ok && keyID != ""
+	return ok
 }
 
 // operationContext is the context of every request of one operation on one connection.
@@ -116,6 +133,9 @@ func (h *handler) startCall(exchange *http1.Exchange) *call {
 
 func (h *handler) finishCall(c *call, err error) {
 	if err != nil {
+		if !h.countConnection("") {
+			c.exchange.CloseAfterResponse()
+		}
 		c.sendError(err)
 	}
 	duration := time.Since(c.exchange.ReceivedAt)
@@ -131,6 +151,8 @@ func (h *handler) Reject(exchange *http1.Exchange, err error) {
 	switch {
 	case errors.Is(err, http1.ErrHeadTooLarge):
 		response = s3api.ErrHeadTooLarge
+	case errors.Is(err, http1.ErrUnknownCoding):
+		response = object.ErrNotImplemented
 	case errors.Is(err, http1.ErrTooManyConnections):
 		response = object.ErrThrottled
 	}
@@ -183,6 +205,16 @@ func (h *handler) runCall(c *call) (err error) {
 		}
 		c.identity.Key = anonymousKey
 	}
+	keyID := c.identity.Key.ID
+	if !h.countConnection(keyID) {
+		c.exchange.CloseAfterResponse()
+		return object.ErrThrottled.Withf("access key %s has its share of the connections", keyID)
+	}
+	share, ok := h.server.requestShares.TryAcquire(keyID, config.MaxActiveRequests-int(h.server.activeCount.Load()-1))
+	if !ok {
+		return object.ErrThrottled.Withf("access key %s has its share of the %d requests in progress", keyID, config.MaxActiveRequests)
+	}
+	defer share.Release()
 	if c.operation, err = findOperation(request); err != nil {
 		return err
 	}
@@ -201,6 +233,9 @@ func (h *handler) runCall(c *call) (err error) {
 	}
 	c.ctx = h.contexts[c.operation]
 	if definition.access == auth.Write {
+		if !descriptors.CanStartWrite(h.connection.GetRaw()) {
+			return object.ErrThrottled.Withf("the server is near its limit of file descriptors")
+		}
 		c.exchange.WatchDisconnect()
 		c.ctx, c.encryption = object.WithEncryptionReport(object.WithConfirmer(c.ctx, c))
 	}

@@ -174,6 +174,14 @@ func findOperation(request *s3api.Request) (operation Operation, err error) {
 	return operation, nil
 }
 
+// getAllowedMethods returns the value of the Allow header for path without a subresource.
+func getAllowedMethods(path object.Path) string {
+	if path == "" {
+		return http.MethodGet
+	}
+	return "GET, HEAD, PUT, DELETE"
+}
+
 // findSubresource returns the query parameter that selects the operation. An unknown parameter without a value counts
 // as one, so that PUT ?acl, or any that S3 adds later, is refused and does not overwrite the object.
 func findSubresource(request *s3api.Request) (subresource string, err error) {

@@ -16,6 +16,9 @@ func (c *call) startResponse(status int) {
 	c.status = status
 	c.exchange.StartResponse(status)
 	c.exchange.Output = append(c.exchange.Output, c.encryption.GetHeaders()...)
+	if status == http.StatusMethodNotAllowed {
+		c.exchange.AddHeader("Allow", getAllowedMethods(c.request.Path))
+	}
 }
 
 func (c *call) sendEmpty(status int) {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/s3/http1"
 	"github.com/loxbridge/ringcache/internal/s3/s3api"
@@ -22,13 +23,14 @@ type Server struct {
 	syncer object.Syncer // nil if the backend has no cache
 	http   http1.Server
 
-	keepAliveInterval time.Duration
-	calls             sync.Pool
-	documentBudget    *documentBudget
-	pages             pageCache
-	activeCount       atomic.Int64
-	nextShard         atomic.Uint32
-	shards            [statisticsShardCount]statistics
+	keepAliveInterval               time.Duration
+	calls                           sync.Pool
+	documentBudget                  *documentBudget
+	pages                           pageCache
+	activeCount                     atomic.Int64
+	requestShares, connectionShares *auth.Shares
+	nextShard                       atomic.Uint32
+	shards                          [statisticsShardCount]statistics
 }
 
 // New returns a server that is not yet listening.
@@ -39,6 +41,7 @@ func New(config Config) *Server {
 	config.Domains = append([]string{"localhost"}, config.Domains...)
 	s := &Server{
 		config: config, keepAliveInterval: defaultKeepAliveInterval, documentBudget: newDocumentBudget(),
+		requestShares: auth.NewShares(config.Keys), connectionShares: auth.NewShares(config.Keys),
 	}
 	s.pages.pages, s.pages.freeBytes = map[pageKey]*encodedPage{}, config.PageCacheBytes
 	s.syncer, _ = config.Backend.(object.Syncer)

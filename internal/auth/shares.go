@@ -1,0 +1,50 @@
+package auth
+
+import "sync/atomic"
+
+// maxHeldPerFree is the ratio of an access key's units to the free ones at which it gets no more. So one key gets seven
+// eighths of a resource, a second seven eighths of the rest, and busy keys tend toward equal shares as units are released.
+const maxHeldPerFree = 7
+
+// Shares keeps any access key from taking all units of one resource, such as connections. It is safe for concurrent use.
+type Shares struct {
+	// byKeyID has nil for the only key of a keyring, which is not limited.
+	byKeyID map[string]*Share
+	// unknown counts every other ID, including the empty one.
+	unknown Share
+}
+
+// Share counts the units of one access key.
+type Share struct{ heldCount atomic.Int64 }
+
+// NewShares returns the shares of keys.
+func NewShares(keys Keyring) *Shares {
+	s := &Shares{byKeyID: make(map[string]*Share, len(keys))}
+	for keyID := range keys {
+		s.byKeyID[keyID] = nil
+		if len(keys) > 1 {
+			s.byKeyID[keyID] = new(Share)
+		}
+	}
+	return s
+}
+
+// TryAcquire takes a unit for keyID unless that has its share. freeCount includes the unit. The caller enforces the total.
+func (s *Shares) TryAcquire(keyID string, freeCount int) (_ *Share, ok bool) {
+	share, isKnown := s.byKeyID[keyID]
+	if !isKnown {
+		share = &s.unknown
+	}
+	if share != nil && (share.heldCount.Add(1)-1)/maxHeldPerFree >= int64(max(freeCount, 1)) {
+		share.Release()
+		return nil, false
+	}
+	return share, true
+}
+
+// Release returns one unit. s may be nil.
+func (s *Share) Release() {
+	if s != nil {
+		s.heldCount.Add(-1)
+	}
+}
