@@ -45,3 +45,7 @@ A worker starts 0.25 to 1 s later.
 
 **What remains.** A single PUT that the store applies over 15 minutes after its Last-Modified, with the bytes and Last-Modified of an
 earlier one, is taken for that one if it bypasses the cache.
+
+A sync of a prefix does not end final attributes. That shows only if a store changes a header of an old object with no write, as a
+proxy did in a check; a sync of the path, `evict` or any later HEAD of the store ends them. No fix was built. The sync reaches only
+workers that now use the prefix, so a complete one needs a time in each record, and a log of syncs that every worker keeps on disk.

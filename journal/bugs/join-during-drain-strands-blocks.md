@@ -9,6 +9,6 @@ joiner had gone by.
 
 **Fix.** A recipient that gets blocks of another holder repeats its pass for that one. The donor needs no newer ring.
 
-**Test.** `TestBlocksOfADrainReachALaterJoiner` failed without the fix.
+**Test.** `TestBlocksOfADrainReachALaterJoiner` failed without the fix. The tester's case now keeps all 6,000.
 
 **Cost.** Those blocks move twice, and each repeated pass walks the cache.

@@ -12,5 +12,6 @@ segments were evicted to meet it.
 the smallest tier would have cut the documented 75% to about 10%.
 
 **Tests.** `TestListingEvictsNoPinnedBlock` failed in 4 of 4 runs without the fix. Also `TestPinnedMemoryKeepsEveryPinnedBlock`.
+The tester's cases now keep every pinned file.
 
 **Cost.** A worker with many pins caches less metadata, down to a ninth of the shared memory.

@@ -9,6 +9,6 @@ ring of one. A drain did not pass them on.
 
 **Fix.** A drain exchanges the pins with every member before it returns. The periodic exchange picks another worker.
 
-**Test.** `TestDrainOfTheOnlyWorkerWithThePinsKeepsThem` failed in 4 of 4 runs without the fix.
+**Test.** `TestDrainOfTheOnlyWorkerWithThePinsKeepsThem` failed in 4 of 4 runs without the fix. The tester's case now loses them in 0 of 8.
 
 **Cost.** If there are pins and a member does not answer, the drain takes at least 5 s.

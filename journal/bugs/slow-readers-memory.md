@@ -20,3 +20,5 @@ cases now peak at 267, 412 and 190 MiB on the worker, and at 424 MiB on the gate
 
 **Cost.** While the budget is spent, all responses of that process are read in short pieces, a first block is transferred twice,
 and an overwrite can cut a short body that it would otherwise restart.
+`bench read-range --protocol s3 --clients 256` on workers of 1 GiB took 1,178, 1,057 and 1,042 µs of worker CPU per read before, and
+1,072, 1,086 and 994 after, in alternating runs on a busy machine.
