@@ -37,5 +37,6 @@ A refusal is needless if the read's first range was current, or is the refused r
 
 **Cost.** `ringcache bench read-small --protocol s3` on three workers, three side-by-side runs on shared cores: 0.84, 0.85 and 0.83 times
 the operations per worker CPU-second, and 0.94 to 0.95 without the record at the next owner, which concerns one request in as many as there are workers.
-An unconditional delete or a copy makes one to four more calls between workers. Records are larger, so a gateway keeps 300,000 in place
+The default mix over S3 had no error and no wrong answer. A first range, a delete or a copy at the owner's own endpoint also waits for a paused
+next owner, until that has left the ring. An unconditional delete or a copy makes one to four more calls between workers. Records are larger, so a gateway keeps 300,000 in place
 of 400,000. A worker's two tables take a 64th of its memory, where one took a 128th.

@@ -17,8 +17,9 @@ import (
 
 const (
 	readsCall = "guard-reads"
-	// successorTimeout keeps a paused successor from delaying hits until it has left the ring.
-	successorTimeout = 250 * time.Millisecond
+	// verdictTimeout outlasts the removal of a paused successor, so that a busy one is not taken for failed.
+	// flushTimeout is shorter, because a flush delays the next for every successor.
+	verdictTimeout, flushTimeout = 5 * time.Second, time.Second
 	// A read whose verdict the endpoint does not need is sent within flushDelay, unless maxQueuedReads are waiting.
 	flushDelay, maxQueuedReads = 10 * time.Millisecond, 1024
 )
@@ -50,8 +51,8 @@ func (o *Owner) answerReads(ctx context.Context, _ *auth.Key, reads []shownRead)
 	return struct{}{}, err
 }
 
-func sendReads(ctx context.Context, successor *native.Remote, reads ...shownRead) error {
-	ctx, cancel := context.WithTimeout(ctx, successorTimeout)
+func sendReads(ctx context.Context, successor *native.Remote, timeout time.Duration, reads ...shownRead) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	_, err := native.CallMethod[struct{}](ctx, successor, readsCall, reads)
 	return err
@@ -79,7 +80,7 @@ func (q *readQueue) flush() {
 	q.mutex.Unlock()
 	var senders sync.WaitGroup
 	for successor, reads := range batches {
-		senders.Go(func() { _ = sendReads(context.Background(), successor, reads...) }) // The endpoint still has its records.
+		senders.Go(func() { _ = sendReads(context.Background(), successor, flushTimeout, reads...) }) // The endpoint still has its records.
 	}
 	senders.Wait()
 }
@@ -109,7 +110,7 @@ func (g *Guard) admitAtSuccessor(ctx context.Context, request *Request, response
 	}
 	if response.Kind != Ranged || !read.Reader.IsNew {
 		g.successorReads.add(successor, &read)
-	} else if errors.Is(sendReads(ctx, successor, read), ErrObjectChanged) {
+	} else if errors.Is(sendReads(ctx, successor, verdictTimeout, read), ErrObjectChanged) {
 		return ErrObjectChanged
 	}
 	return nil

@@ -1,0 +1,38 @@
+package native_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
+)
+
+// readerRejectingService answers as a release without native.Reader does, and reports each Reader that it receives.
+type readerRejectingService struct {
+	native.Service
+	readers chan native.Reader
+}
+
+func (s readerRejectingService) Stat(_ context.Context, request native.StatRequest) (object.Info, error) {
+	if s.readers <- request.Reader; request.Reader != (native.Reader{}) {
+		return object.Info{}, object.ErrInvalidArgument
+	}
+	return object.Info{Fingerprint: object.Fingerprint{ETag: object.ParseETag("version")}}, nil
+}
+
+func TestRejectedLookupIsRepeatedWithoutItsReader(t *testing.T) {
+	readers := make(chan native.Reader, 2)
+	cluster := nativetest.Start(t, 1, func(worker *nativetest.Worker, config *native.ServerConfig) {
+		config.Service = readerRejectingService{worker, readers}
+	})
+	remote := native.NewRemote(cluster.GetAddresses()[0], nativetest.Unrestricted)
+	defer remote.Close()
+	sent := native.Reader{ClientHash: 1 << 63, EndpointID: 3, Kind: 2, IsNew: true, Range: object.Range{IsSet: true, IsSuffix: true, Length: 8}}
+	_, err := remote.Stat(t.Context(), native.StatRequest{Path: "test/key", Reader: sent})
+	nativetest.Check(t, err)
+	if received := <-readers; received != sent {
+		t.Errorf("the worker received %+v, expected %+v", received, sent)
+	}
+}
