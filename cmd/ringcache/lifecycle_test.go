@@ -102,6 +102,22 @@ func TestDrainAndSignalFinishLongWrites(t *testing.T) {
 	}
 }
 
+func TestOnlyWorkerFinishesLongWrite(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, EmulatorArguments: fastStoreArguments})
+	worker, started, release := cluster.Workers[0], make(chan struct{}, 1), make(chan struct{})
+	exit := make(chan error, 1)
+	go func() {
+		<-started
+		time.AfterFunc(23*time.Second, func() { close(release) }) // Any other worker has left the ring after 20 s.
+		exit <- worker.Stop(t.Context())
+	}()
+	_, err := dialWorker(t, worker, cluster.AccessKeyID, cluster.Secret).Put(t.Context(), "sample/file",
+		object.Body{Reader: &slowBody{slowBodySize, started, release}, Size: slowBodySize}, object.PutOptions{})
+	requireNoError(t, err)
+	requireNoError(t, <-exit)
+}
+
 func TestHealthChecksAnswerWithoutStore(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, EmulatorArguments: fastStoreArguments})
