@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
@@ -158,6 +161,50 @@ func TestWorkersAndClientsFollowReplacedPeerSecret(t *testing.T) {
 		requireNoError(t, err)
 	}
 	requireContains(t, clustertest.RunCommand(t, cluster, "pin"), "s3://sample/pinned/")
+}
+
+func TestClientKeyFollowsStoreKey(t *testing.T) {
+	t.Parallel()
+	credentialsPath := filepath.Join(t.TempDir(), "credentials")
+	writeCredentials := func(keyID, secret, token string) {
+		requireNoError(t, os.WriteFile(credentialsPath+".new",
+			fmt.Appendf(nil, "[default]\naws_access_key_id=%s\naws_secret_access_key=%s\naws_session_token=%s\n", keyID, secret, token), 0o600))
+		requireNoError(t, os.Rename(credentialsPath+".new", credentialsPath))
+	}
+	cluster := clustertest.Start(t, localcluster.Options{
+		WorkerCount: 1, EmulatorArguments: fastStoreArguments,
+		ConfigureWorker: func(cluster *localcluster.Cluster, worker *localcluster.Worker) {
+			writeCredentials(cluster.AccessKeyID, cluster.Secret, "")
+			worker.Environment = append(worker.Environment, "AWS_ACCESS_KEY_ID=", "AWS_SECRET_ACCESS_KEY=", "AWS_PROFILE=",
+				"AWS_SHARED_CREDENTIALS_FILE="+credentialsPath)
+		},
+	})
+	worker := cluster.Workers[0]
+	oldWriters := []object.Writer{
+		dialWorker(t, worker, cluster.AccessKeyID, cluster.Secret), newS3Client(t, worker.S3Endpoint, cluster.AccessKeyID, cluster.Secret),
+	}
+	for _, writer := range oldWriters {
+		requireNoError(t, putObject(t, writer, "sample/file", "content"))
+	}
+
+	cluster.Emulator.Kill()
+	cluster.Emulator.Environment = append(cluster.Emulator.Environment, "AWS_SECRET_ACCESS_KEY=new-secret")
+	writeCredentials(cluster.AccessKeyID, "new-secret", "")
+	requireNoError(t, cluster.Emulator.Restart(t.Context()))
+	current := newS3Client(t, worker.S3Endpoint, cluster.AccessKeyID, "new-secret")
+	waitForLog(t, worker.Process, "is now the only client key")
+	requireNoError(t, worker.WaitUntilReady(t.Context()))
+	storetest.WaitUntil(t, "the new key writes", func() bool { return putObject(t, current, "sample/new file", "new") == nil })
+	for _, writer := range oldWriters { // Their connections are still open.
+		if err := putObject(t, writer, "sample/file", "revoked"); err == nil || object.ToError(err).Status != http.StatusForbidden {
+			t.Errorf("a write of %T with the revoked key returned %v, expected status 403", writer, err)
+		}
+	}
+
+	worker.Kill()
+	writeCredentials(cluster.AccessKeyID, "new-secret", "token")
+	requireNoError(t, worker.Start())
+	waitForLog(t, worker.Process, "a temporary key cannot be a client key")
 }
 
 func TestWorkerLeavesWhenItsCertificateExpires(t *testing.T) {

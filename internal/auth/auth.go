@@ -1,7 +1,13 @@
 // Package auth holds the client access keys and what each may do. Every interface enforces it.
 package auth
 
-import "github.com/loxbridge/ringcache/internal/object"
+import (
+	slashpath "path"
+	"strings"
+	"sync/atomic"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
 
 // Access is the level of a grant. A higher level includes the lower ones.
 type Access int
@@ -18,11 +24,19 @@ type Grant struct {
 	Access Access
 }
 
+// covers also requires the path that a store on a file system resolves ".." to, so that no key leaves its prefix that way.
+func (g Grant) covers(path object.Path) bool {
+	return path.HasPrefix(g.Prefix) && (g.Prefix == "" || !strings.Contains(string(path), "/..") ||
+		object.Path(slashpath.Clean(string(path))+"/").HasPrefix(g.Prefix))
+}
+
 // Key is one access key.
 type Key struct {
 	ID     string
 	Secret string
 	Grants []Grant
+	// isRevoked ends the grants for the connections that have already authenticated with the key.
+	isRevoked atomic.Bool
 }
 
 // NewUnrestrictedKey returns a key with write access to every bucket.
@@ -33,8 +47,8 @@ func NewUnrestrictedKey(id, secret string) *Key {
 // Allows reports whether k has the given access to path. For a prefix, it reports access to everything under it.
 func (k *Key) Allows(access Access, path object.Path) bool {
 	for _, grant := range k.Grants {
-		if grant.Access >= access && path.HasPrefix(grant.Prefix) {
-			return true
+		if grant.Access >= access && grant.covers(path) {
+			return !k.isRevoked.Load()
 		}
 	}
 	return false
@@ -47,15 +61,12 @@ func (k *Key) IsGrantedDirectory(path object.Path) bool {
 	return !k.Allows(Read, path) && k.Allows(Read, path+"/")
 }
 
-// Keyring maps access key IDs to keys. It is immutable once in use.
-type Keyring map[string]*Key
-
 // AllowsBucket reports whether k has access to any path in bucket, and so may learn that the bucket exists.
 func (k *Key) AllowsBucket(bucket string) bool {
 	root := object.NewPath(bucket, "")
 	for _, grant := range k.Grants {
 		if grant.Prefix.HasPrefix(root) || root.HasPrefix(grant.Prefix) {
-			return true
+			return !k.isRevoked.Load()
 		}
 	}
 	return false

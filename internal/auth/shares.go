@@ -8,7 +8,8 @@ const maxHeldPerFree = 7
 
 // Shares keeps any access key from taking all units of one resource, such as connections. It is safe for concurrent use.
 type Shares struct {
-	// byKeyID has nil for the only key of a keyring, which is not limited.
+	keys KeySource
+	// byKeyID is empty if keys has only one key, which is not limited.
 	byKeyID map[string]*Share
 	// unknown counts every other ID, including the empty one.
 	unknown Share
@@ -18,11 +19,10 @@ type Shares struct {
 type Share struct{ heldCount atomic.Int64 }
 
 // NewShares returns the shares of keys.
-func NewShares(keys Keyring) *Shares {
-	s := &Shares{byKeyID: make(map[string]*Share, len(keys))}
-	for keyID := range keys {
-		s.byKeyID[keyID] = nil
-		if len(keys) > 1 {
+func NewShares(keys KeySource) *Shares {
+	s := &Shares{keys: keys, byKeyID: map[string]*Share{}}
+	if keyring, _ := keys.(Keyring); len(keyring) > 1 {
+		for keyID := range keyring {
 			s.byKeyID[keyID] = new(Share)
 		}
 	}
@@ -32,7 +32,7 @@ func NewShares(keys Keyring) *Shares {
 // TryAcquire takes a unit for keyID unless that has its share. freeCount includes the unit. The caller enforces the total.
 func (s *Shares) TryAcquire(keyID string, freeCount int) (_ *Share, ok bool) {
 	share, isKnown := s.byKeyID[keyID]
-	if !isKnown {
+	if !isKnown && (s.keys == nil || s.keys.FindKey(keyID) == nil) {
 		share = &s.unknown
 	}
 	if share != nil && (share.heldCount.Add(1)-1)/maxHeldPerFree >= int64(max(freeCount, 1)) {

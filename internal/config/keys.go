@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	awsconfig "github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
 
@@ -23,11 +24,14 @@ type keyRecord struct {
 // access to every bucket.
 func LoadKeyring(ctx context.Context, path string) (auth.Keyring, error) {
 	if path == "" {
-		id, secret, err := LoadCredentials(ctx)
+		own, err := retrieveCredentials(ctx)
+		if err == nil && own.SessionToken != "" {
+			err = errors.New("the AWS credentials have a session token, and a temporary key cannot be a client key")
+		}
 		if err != nil {
 			return nil, fmt.Errorf("--keys-file is not set: %w", err)
 		}
-		return auth.Keyring{id: auth.NewUnrestrictedKey(id, secret)}, nil
+		return auth.Keyring{own.AccessKeyID: auth.NewUnrestrictedKey(own.AccessKeyID, own.SecretAccessKey)}, nil
 	}
 	var document struct {
 		Keys []keyRecord `toml:"key"`
@@ -85,17 +89,22 @@ func parseKey(record keyRecord) (*auth.Key, error) {
 // LoadCredentials returns the access key in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or in the AWS profile.
 // It never asks the instance metadata service, whose temporary keys no worker knows.
 func LoadCredentials(ctx context.Context) (id, secret string, err error) {
+	credentials, err := retrieveCredentials(ctx)
+	return credentials.AccessKeyID, credentials.SecretAccessKey, err
+}
+
+func retrieveCredentials(ctx context.Context) (aws.Credentials, error) {
 	// The variables precede the profile. Loading that would also parse every certificate of AWS_CA_BUNDLE.
 	if environment, err := awsconfig.NewEnvConfig(); err == nil && environment.Credentials.HasKeys() {
-		return environment.Credentials.AccessKeyID, environment.Credentials.SecretAccessKey, nil
+		return environment.Credentials, nil
 	}
 	awsConfig, err := awsconfig.LoadDefaultConfig(ctx, awsconfig.WithEC2IMDSClientEnableState(imds.ClientDisabled))
 	if err != nil {
-		return "", "", err
+		return aws.Credentials{}, err
 	}
 	credentials, err := awsConfig.Credentials.Retrieve(ctx)
 	if err != nil {
-		return "", "", errors.New("no access key: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE")
+		return aws.Credentials{}, errors.New("no access key: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE")
 	}
-	return credentials.AccessKeyID, credentials.SecretAccessKey, nil
+	return credentials, nil
 }

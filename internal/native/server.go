@@ -30,7 +30,7 @@ type ServerConfig struct {
 	TryList func(request object.ListRequest, now clock.Time) (page object.ListPage, ok bool)
 	// Relay is the worker's router. If it is nil, relayed calls are served like others.
 	Relay Relay
-	Keys  auth.Keyring
+	Keys  auth.KeySource
 	// PeerSecret authenticates other workers, which may make every call. If it is empty, no peer is accepted.
 	PeerSecret string
 	Cluster    rpc.ClusterIdentity

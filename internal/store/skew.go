@@ -24,14 +24,34 @@ const (
 type skewSigner struct {
 	s3.HTTPSignerV4
 	// offset is the store's clock minus this machine's.
-	offset atomic.Int64
+	offset  atomic.Int64
+	current atomic.Pointer[secretSigner]
+}
+
+// secretSigner signs with one secret only. The SDK's signer caches a day's signing key by access key ID, so it would ignore
+// a new secret for the same ID.
+type secretSigner struct {
+	s3.HTTPSignerV4
+	secret string
+}
+
+func (s *skewSigner) getSigner(secret string) s3.HTTPSignerV4 {
+	if s.current.Load() == nil {
+		s.current.CompareAndSwap(nil, &secretSigner{s.HTTPSignerV4, secret})
+	}
+	signer := s.current.Load()
+	if signer.secret != secret {
+		signer = &secretSigner{v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }), secret}
+		s.current.Store(signer)
+	}
+	return signer.HTTPSignerV4
 }
 
 // SignHTTP implements s3.HTTPSignerV4.
 func (s *skewSigner) SignHTTP(ctx context.Context, credentials aws.Credentials, request *http.Request, payloadHash, service, region string,
 	signingTime time.Time, options ...func(*v4.SignerOptions),
 ) error {
-	return s.HTTPSignerV4.SignHTTP(ctx, credentials, request, payloadHash, service, region,
+	return s.getSigner(credentials.SecretAccessKey).SignHTTP(ctx, credentials, request, payloadHash, service, region,
 		signingTime.Add(time.Duration(s.offset.Load())), options...)
 }
 

@@ -42,7 +42,8 @@ type Config struct {
 	// Markers recognizes commit markers. It is equal on every worker.
 	Markers *object.Markers
 
-	Keys auth.Keyring
+	// Keys are those of the clients. An *auth.RotatingKey follows the key with which the worker reaches the store.
+	Keys auth.KeySource
 	// ServerTLS, if it is not nil, protects the S3, native and peer listeners. ClientTLS dials peers.
 	ServerTLS, ClientTLS *tls.Config
 	Logger               *slog.Logger

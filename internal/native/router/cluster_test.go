@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
@@ -24,7 +25,7 @@ func startOtherCluster(t *testing.T, control, clusterID string, hasSameKeys bool
 	other := nativetest.Start(t, 1, func(_ *nativetest.Worker, config *native.ServerConfig) {
 		config.PeerSecret, config.Cluster = "other", rpc.NewClusterIdentity(control, "other")
 		if !hasSameKeys {
-			config.Keys = nil
+			config.Keys = auth.Keyring{}
 		}
 	})
 	document := other.Ring().Document

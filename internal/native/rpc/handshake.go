@@ -216,7 +216,7 @@ func authenticateClient(connection net.Conn, config *ServerConfig, admitClient f
 	}
 	key, secret := peerKey, config.PeerSecret
 	if len(keyID) > 0 {
-		key, secret = config.Keys[string(keyID)], ""
+		key, secret = config.Keys.FindKey(string(keyID)), ""
 		if key != nil {
 			secret = key.Secret
 		}

@@ -67,9 +67,9 @@ func (testHandler) Serve(ctx context.Context, request *rpc.Request, reply *rpc.R
 }
 
 func startServer(t testing.TB, config rpc.ServerConfig) (*rpc.Server, string) {
-	config.Keys = auth.Keyring{user.KeyID: auth.NewUnrestrictedKey(user.KeyID, user.Secret), "no-secret": {ID: "no-secret"}}
-	config.Keys[otherUser.KeyID] = auth.NewUnrestrictedKey(otherUser.KeyID, otherUser.Secret)
-	config.PeerSecret, config.Logger = peer.Secret, slog.New(slog.DiscardHandler)
+	keys := auth.Keyring{user.KeyID: auth.NewUnrestrictedKey(user.KeyID, user.Secret), "no-secret": {ID: "no-secret"}}
+	keys[otherUser.KeyID] = auth.NewUnrestrictedKey(otherUser.KeyID, otherUser.Secret)
+	config.Keys, config.PeerSecret, config.Logger = keys, peer.Secret, slog.New(slog.DiscardHandler)
 	server, listener := rpc.NewServer(config, testHandler{}), nativetest.Listen(t)
 	t.Cleanup(server.Close)
 	go server.Serve(listener) //nolint:errcheck // returns nil after Close

@@ -92,7 +92,7 @@ type Limits struct {
 
 // ServerConfig is the configuration of a Server.
 type ServerConfig struct {
-	Keys auth.Keyring
+	Keys auth.KeySource
 	// PeerSecret authenticates other workers. If it is empty, the server accepts no peer.
 	PeerSecret string
 	Cluster    ClusterIdentity

@@ -23,7 +23,7 @@ var signedParametersV2 = []string{
 
 // verifyV2 checks a URL presigned with Signature Version 2, which boto3 and s3cmd still produce by default.
 func (v *Verifier) verifyV2(request *Request, now time.Time) (Identity, error) {
-	key := v.Keys[request.Query.Get("AWSAccessKeyId")]
+	key := v.Keys.FindKey(request.Query.Get("AWSAccessKeyId"))
 	if key == nil {
 		return Identity{}, ErrInvalidAccessKeyID
 	}

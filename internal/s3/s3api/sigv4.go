@@ -88,7 +88,7 @@ func (k *signingKey) matches(buffer []byte, signature string, digest [sha256.Siz
 
 // Verifier checks signatures. It caches signing keys and reuses its buffers, so it serves one goroutine at a time.
 type Verifier struct {
-	Keys auth.Keyring
+	Keys auth.KeySource
 
 	signingKeys map[string]*signingKey // by credential
 	buffer      []byte
@@ -192,8 +192,8 @@ func (v *Verifier) verifyV4(request *Request, fields *signatureV4, now time.Time
 			scope, fields.timestamp[:8])
 	}
 	key, isCached := v.signingKeys[fields.credential]
-	if !isCached {
-		owner := v.Keys[keyID]
+	if isCached = isCached && !key.owner.IsRevoked(); !isCached {
+		owner := v.Keys.FindKey(keyID)
 		if owner == nil {
 			return Identity{}, ErrInvalidAccessKeyID
 		}

@@ -19,7 +19,7 @@ type Config struct {
 	// Backend serves the requests. If it implements object.Syncer, the endpoint accepts POST ?sync.
 	// Its ctx is cancelled when the client disconnects. If the body of a Get fails, the connection is closed.
 	Backend object.Backend
-	Keys    auth.Keyring
+	Keys    auth.KeySource
 	// AllowAnonymousReads gives unsigned requests read access to every bucket.
 	AllowAnonymousReads bool
 	// Region is the answer to GetBucketLocation (default us-east-1). A signature may name any region.
