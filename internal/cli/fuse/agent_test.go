@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -113,6 +114,13 @@ func (c systemCall) execute() (result callResult) {
 	case "mmap":
 		agentMapping, err = unix.Mmap(c.Descriptor, 0, int(c.Length), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	case "increment":
+		// The exit after a SIGBUS prints no stack trace.
+		debug.SetPanicOnFault(true)
+		defer func() {
+			if recover() != nil {
+				os.Exit(1)
+			}
+		}()
 		for range c.Length {
 			agentMapping[c.Offset]++
 		}

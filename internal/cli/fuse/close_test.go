@@ -7,8 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -209,6 +212,25 @@ func testPendingAttempt(f fixture) {
 	f.check(syscall.Unlink(f.getPath("applied")))
 }
 
+// The version that a file was opened on is no evidence that its upload was applied.
+func testFailedRewriteOfEqualBytes(f fixture) {
+	a := f.newAgent()
+	f.put("_SUCCESS", nil)
+	descriptor := f.openInAgent(a, "_SUCCESS", unix.O_WRONLY|unix.O_TRUNC)
+	f.addFault(emulator.FaultError, 0, "PutObject")
+	f.closeInAgent(a, descriptor, unix.EIO)
+	f.clearFaults()
+
+	const size = 9 << 20
+	f.put("large", make([]byte, size))
+	f.checkMounted("large", string(make([]byte, size)))
+	f.putDirectly("large", "other")
+	descriptor = f.openInAgent(a, "large", unix.O_WRONLY|unix.O_TRUNC)
+	f.checkCall(a, systemCall{Operation: "ftruncate", Descriptor: descriptor, Length: size}, 0)
+	f.addFault(emulator.FaultError, 0, "CreateMultipartUpload")
+	f.closeInAgent(a, descriptor, unix.EIO)
+}
+
 func testAppendKeepsNewAttributes(f fixture) {
 	a := f.newAgent()
 	f.put("f", []byte("text"))
@@ -286,6 +308,41 @@ func testWritesBesideMapping(f fixture) {
 	mapper.exit()
 	f.closeInAgent(writer, descriptor, 0)
 	f.checkEqual("the number of stored writes", fmt.Sprint(bytes.Count([]byte(f.readStored("table"))[:writeCount], []byte("x"))), fmt.Sprint(writeCount))
+}
+
+// A mount that waits in the kernel for its own reply cannot exit, and so cannot be replaced.
+func testKillBesideMapping(f fixture) {
+	f.put("table", make([]byte, 4096))
+	for range 8 {
+		f := f.startOwnMount()
+		mapper, writer := f.newAgent(), f.newAgent()
+		f.mapFile(mapper, "table", 4096)
+		descriptor := f.openInAgent(writer, "table", unix.O_WRONLY)
+		var group sync.WaitGroup
+		var writeCount atomic.Int64
+		group.Go(func() { _, _ = mapper.call(systemCall{Operation: "increment", Offset: 4095, Length: 1 << 60}) })
+		group.Go(func() {
+			for ; ; writeCount.Add(1) {
+				if result, err := writer.call(systemCall{Operation: "pwrite", Descriptor: descriptor, Data: "x"}); err != nil || result.Errno != 0 {
+					return
+				}
+			}
+		})
+		f.waitUntil("both agents are busy", func() bool { return writeCount.Load() > 50 })
+		f.mount.Signal(syscall.SIGKILL)
+		select {
+		case <-f.mount.Exited():
+		case <-time.After(20 * time.Second):
+			f.Error("the mount has not exited 20 s after SIGKILL")
+			_ = unix.Unmount(f.root, unix.MNT_FORCE)
+		}
+		_ = mapper.kill() // It may have died of SIGBUS.
+		group.Wait()
+		f.check(exec.Command("fusermount3", "-u", "-z", f.root).Run())
+		if f.Failed() {
+			return
+		}
+	}
 }
 
 func testMappingAfterClose(f fixture) {

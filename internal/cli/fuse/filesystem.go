@@ -44,7 +44,6 @@ type fileSystem struct {
 	mountedAt         int64
 	canMapDirectFiles bool
 	poller            requestPoller
-	server            *gofuse.Server
 	processes         processTable
 
 	nodes        *nodeTable

@@ -1,45 +1,116 @@
 package fuse
 
 import (
-	"slices"
+	"io"
+	"iter"
+	"os"
 )
 
-// byteRange is the bytes from start up to, but not including, end.
-type byteRange struct{ start, end int64 }
+var pageSize = int64(os.Getpagesize())
 
-// mappingState keeps the pages of a shared mapping coherent with write(2), which bypasses the page cache. The kernel
+// pageTracker keeps the write-back of a shared mapping from undoing a write(2), which bypasses the page cache. The kernel
 // drops the affected pages before it sends a WRITE, but a fault can load one again before the mount has applied it.
-// The write-back of that page would undo the write.
-type mappingState struct {
-	// hasPages is set once the kernel has read a page of the file into its cache.
-	hasPages bool
-	// pendingWrites have been applied to the spool, while cached pages may still hold the previous bytes.
-	pendingWrites []*byteRange
+// So the tracker keeps a snapshot of each such page, and a write-back applies only the bytes that differ from it.
+//
+// A notification could drop the page instead, but it waits in the kernel for the mount's own replies. A mount that is
+// killed meanwhile never exits.
+type pageTracker struct {
+	// hasSnapshot has an entry for the offset of each page that the kernel may hold. It is false while the spool has the
+	// bytes that the kernel was given.
+	hasSnapshot map[int64]bool
+	// snapshots is a sparse file with those bytes for the other pages, or nil.
+	snapshots *os.File
 }
 
-// protectPendingWritesLocked replaces those bytes of a write-back that pending writes have changed with the spool's.
-func (s *sharedFile) protectPendingWritesLocked(data []byte, offset int64) error {
-	for _, written := range s.mapping.pendingWrites {
-		start, end := max(written.start, offset), min(written.end, offset+int64(len(data)), s.size.Load())
-		if start < end {
-			if _, err := s.spool.ReadAt(data[start-offset:end-offset], start); err != nil {
+// listPages yields the offset of each page that overlaps a range.
+func listPages(offset int64, length int) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		for page := offset - offset%pageSize; page < offset+int64(length) && yield(page); page += pageSize {
+		}
+	}
+}
+
+func (t *pageTracker) reset() {
+	if t.snapshots != nil {
+		_ = t.snapshots.Close()
+	}
+	*t = pageTracker{}
+}
+
+// recordFill notes that the kernel has read a range into its cache.
+func (t *pageTracker) recordFill(offset int64, length int) {
+	if t.hasSnapshot == nil {
+		t.hasSnapshot = map[int64]bool{}
+	}
+	for page := range listPages(offset, length) {
+		t.hasSnapshot[page] = false
+	}
+}
+
+// writeDirect writes the data of a write(2) to spool.
+func (t *pageTracker) writeDirect(spool *os.File, spoolDirectory string, data []byte, offset int64) (err error) {
+	for page := range listPages(offset, len(data)) {
+		if hasSnapshot, isCached := t.hasSnapshot[page]; !isCached || hasSnapshot {
+			continue
+		}
+		if t.snapshots == nil {
+			if t.snapshots, err = createSpool(spoolDirectory); err != nil {
 				return err
 			}
+		}
+		snapshot, err := readPadded(spool, page, int(pageSize))
+		if err == nil {
+			_, err = t.snapshots.WriteAt(snapshot, page)
+		}
+		if err != nil {
+			return err
+		}
+		t.hasSnapshot[page] = true
+	}
+	_, err = spool.WriteAt(data, offset)
+	return err
+}
+
+// writeBack writes to spool what a mapping has changed in data.
+func (t *pageTracker) writeBack(spool *os.File, data []byte, offset int64) error {
+	for page := range listPages(offset, len(data)) {
+		if t.hasSnapshot[page] {
+			start := max(page, offset)
+			if err := t.mergePage(spool, data[start-offset:min(page+pageSize-offset, int64(len(data)))], start); err != nil {
+				return err
+			}
+		}
+	}
+	_, err := spool.WriteAt(data, offset)
+	return err
+}
+
+// mergePage makes data the snapshot, and then replaces its unchanged bytes with those of spool.
+func (t *pageTracker) mergePage(spool *os.File, data []byte, offset int64) error {
+	snapshot, err := readPadded(t.snapshots, offset, len(data))
+	if err != nil {
+		return err
+	}
+	current, err := readPadded(spool, offset, len(data))
+	if err != nil {
+		return err
+	}
+	if _, err := t.snapshots.WriteAt(data, offset); err != nil {
+		return err
+	}
+	for index := range data {
+		if data[index] == snapshot[index] {
+			data[index] = current[index]
 		}
 	}
 	return nil
 }
 
-// invalidatePagesLocked makes the kernel drop its pages of a range that was just written. It unlocks the path meanwhile,
-// because the kernel first writes back those that are dirty.
-func (f *fileSystem) invalidatePagesLocked(s *sharedFile, written *byteRange) {
-	if !s.mapping.hasPages {
-		return
+// readPadded returns zeros for the bytes after the end of file.
+func readPadded(file *os.File, offset int64, length int) ([]byte, error) {
+	data := make([]byte, length)
+	if _, err := file.ReadAt(data, offset); err != nil && err != io.EOF {
+		return nil, err
 	}
-	s.mapping.pendingWrites = append(s.mapping.pendingWrites, written)
-	s.owner.unlock()
-	// This fails only if the kernel no longer has the inode, and so no page of it.
-	_ = f.server.InodeNotify(s.node.id, written.start, written.end-written.start)
-	s.owner.mu.Lock()
-	s.mapping.pendingWrites = slices.DeleteFunc(s.mapping.pendingWrites, func(other *byteRange) bool { return other == written })
+	return data, nil
 }

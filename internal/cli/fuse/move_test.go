@@ -106,6 +106,15 @@ func testMissedDirectWrite(f fixture) {
 	}
 }
 
+func testCopyOfEmptyDirectory(f fixture) {
+	f.runShell("mkdir inbox; ls inbox")
+	f.putDirectly("inbox/missed", "x")
+	f.runShell("cp -r inbox " + f.TempDir())
+	f.check(f.client.SyncPrefix(f.Context(), f.prefix))
+	f.checkNames("inbox", "missed")
+	f.checkError(syscall.Unlink(f.getPath("inbox/missed")), syscall.EBUSY)
+}
+
 func testMoveAcrossRemount(f fixture) {
 	f.copyWithoutDirectWrite("d", "cp * $out")
 	_ = exec.Command("rm", "-r", f.startOwnMount().getPath("d")).Run()

@@ -48,7 +48,6 @@ func (f *fileSystem) openVersion(path object.Path, version object.Fingerprint, o
 
 // Init notes whether the kernel allows mmap of a file whose reads bypass the page cache, as Linux does from 6.6.
 func (f *fileSystem) Init(server *gofuse.Server) {
-	f.server = server
 	f.poller.enable()
 	f.canMapDirectFiles = server.KernelSettings().Flags64()&gofuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 }

@@ -45,7 +45,7 @@ type sharedFile struct {
 	// isExclusive and hasAppend are set while the store lacks a creation with O_EXCL, or an append.
 	isExclusive, hasAppend bool
 	uncertain              uncertainUploads
-	mapping                mappingState
+	pages                  pageTracker
 	handles                []*handle
 }
 
@@ -102,6 +102,7 @@ func (s *sharedFile) discardSpool() {
 	if s.spool != nil {
 		_ = s.spool.Close()
 	}
+	s.pages.reset()
 	s.spool, s.spoolError, s.attributes, s.keepsAttributes = nil, nil, "", false
 }
 
@@ -227,7 +228,9 @@ func (f *fileSystem) readShared(h *handle, buffer []byte, offset int64, isDirect
 	s := h.file
 	s.owner.mu.Lock()
 	defer s.owner.mu.Unlock()
-	s.mapping.hasPages = s.mapping.hasPages || !isDirect
+	if !isDirect {
+		s.pages.recordFill(offset, len(buffer))
+	}
 	buffer = buffer[:max(0, min(int64(len(buffer)), s.size.Load()-offset))]
 	var err error
 	switch {

@@ -18,13 +18,12 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (
 	if in.Flags&syscall.O_APPEND != 0 && !isMapped {
 		offset, s.hasAppend = s.size.Load(), true
 	}
-	err := f.changeLocked(s, math.MaxInt64, func() error {
+	err := f.changeLocked(s, math.MaxInt64, func() (err error) {
 		if isMapped {
-			if err := s.protectPendingWritesLocked(data, offset); err != nil {
-				return err
-			}
+			err = s.pages.writeBack(s.spool, data, offset)
+		} else {
+			err = s.pages.writeDirect(s.spool, f.SpoolDirectory, data, offset)
 		}
-		_, err := s.spool.WriteAt(data, offset)
 		if err == nil {
 			s.size.Store(max(s.size.Load(), offset+int64(len(data))))
 		}
@@ -34,7 +33,6 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (
 		s.markChangedByMapping()
 	} else {
 		s.markChanged(h, in.LockOwner)
-		f.invalidatePagesLocked(s, &byteRange{offset, offset + int64(len(data))})
 	}
 	// The kernel sends no FSYNC for a synchronous write that bypasses the page cache. O_SYNC includes O_DSYNC.
 	if err == nil && in.Flags&syscall.O_DSYNC != 0 {

@@ -43,6 +43,7 @@ func TestWritePath(t *testing.T) {
 		f.runInDirectory("append-beside-overwriter", testAppendBesideOverwriter)
 		f.runInDirectory("equal-version", testEqualVersionOfAnotherClient)
 		f.runInDirectory("late-upload", testOwnLateUpload)
+		f.runInDirectory("rewrite-of-equal-bytes", testFailedRewriteOfEqualBytes)
 		f.runInDirectory("pending-attempt", testPendingAttempt)
 		f.runInDirectory("append-and-new-attributes", testAppendKeepsNewAttributes)
 		f.runInDirectory("retry-by-another-open", testRetryByAnotherOpen)
@@ -94,7 +95,9 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("exclusive-mkdir", testExclusiveMkdir)
 	f.runInDirectory("queued-overwrites", testQueuedOverwrites)
 	f.runInDirectory("missed-direct-write", testMissedDirectWrite)
+	f.runInDirectory("copy-of-empty-directory", testCopyOfEmptyDirectory)
 	f.runInDirectory("move-across-remount", testMoveAcrossRemount)
+	f.runInDirectory("kill-beside-mapping", testKillBesideMapping)
 	f.runInDirectory("shutdown-with-writer", testShutdownWaitsForWriter)
 	f.runInDirectory("shutdown-under-newer-mount", testShutdownKeepsNewerMount)
 }
