@@ -1,0 +1,29 @@
+# The mount stored an emptied file after its close, over a later write
+
+**Found by** the tester of the mount. After `open(f, "wb").close()` had returned, a PUT through the cache was acknowledged
+and then replaced by 0 bytes, in 85 of 220 tries. A failure of that late upload was only logged.
+
+**Cause.** FUSE does not say which close is the last, so the empty file waited for RELEASE, which Linux sends after `close`
+has returned. The upload there had no condition.
+
+**Fix** (`internal/cli/fuse/close.go`, `processes.go`). The FLUSH searches `/proc` for another descriptor of the open: in
+the opener, the closer and every process started since. If there is none, it stores the file and returns the result.
+Otherwise it syncs the path and binds the emptying to the version that it finds. A later close or the RELEASE replaces
+only that version, so the truncation counts as made at the first close. No RELEASE uploads without a condition.
+
+| Considered | Why not |
+|---|---|
+| A condition on the version at the open | An earlier direct write that the cache has not found would silently cancel `: > f` |
+| Storing at every FLUSH that has no evidence | From another PID namespace, any subprocess would empty the file |
+| Reading `/proc/PID/stat` of every closer | The kernel can block that during `execve`, which may be waiting for this FLUSH. The mount reads `status` first, and bounds the search to 1 s. |
+
+**What remains.** For a closer in another PID namespace, the last close and that of a duplicate send identical requests.
+The emptying then still follows `close`, its failure is only logged, and a write of the same bytes within the same second
+is not told from the bound version. `munmap` likewise returns no error, so changes to a mapping after the last close can fail
+unreported. `failed-emptying` and `mapping-after-close` are marked as expected failures for these.
+
+**Tests.** `TestWritePath//emptying-and-later-write`, `failed-emptying` and `emptying-beside-holder` failed before the fix.
+The tester's script now shows 0 of 160.
+
+**Cost.** One more HEAD for each shell overwrite, in place of a wait of 20 ms. On the emulator, on a loaded machine, one
+run of 20: `echo b > f` went from 73 to 94 ms, and `: > f` from 69 to 130 ms.
