@@ -178,7 +178,9 @@ func (c *Client) NewControlClient() *Client {
 func (c *Client) SetMemberCount(count int) { c.scheduler.SetMemberCount(count) }
 
 // RecordExcess is scheduler.Scheduler.RecordExcess.
-func (c *Client) RecordExcess(path object.Path) { c.scheduler.RecordExcess(path) }
+func (c *Client) RecordExcess(accessKeyID string, path object.Path) {
+	c.scheduler.RecordExcess(accessKeyID, path)
+}
 
 // GetEstimate returns the state of the store's capacity for path.
 func (c *Client) GetEstimate(path object.Path) scheduler.Estimate {

@@ -131,18 +131,20 @@ func TestOverloadCostsOnlyTheExcess(t *testing.T) {
 	}
 }
 
-func TestBacklogIsShedOnlyAfterAnExcessOfItsPrefix(t *testing.T) {
+func TestBacklogIsShedOnlyAfterAnExcessOfItsAccessKeyAndPrefix(t *testing.T) {
 	const capacity = 400
 	for _, isReported := range []bool{false, true} {
 		m := newModel(1)
 		m.limitRate(capacity, 1, object.Path.TopPrefix)
 		load := m.newLoad("").spreadOver("b/p/%d/key", 10_000)
+		load.demand.AccessKeyID = "tenant"
 		load.startOpenLoop(14*capacity, time.Second)
 		m.newLoad("b/other/key").startOpenLoop(10, time.Second)
 		m.runFor(time.Second)
-		m.workers[0].RecordExcess("b/other/key")
+		m.workers[0].RecordExcess("tenant", "b/other/key")
+		m.workers[0].RecordExcess("other", "b/p/key")
 		if isReported {
-			m.workers[0].RecordExcess("b/p/key")
+			m.workers[0].RecordExcess("tenant", "b/p/key")
 		}
 		m.runFor(maxFIFODelay + 2*trendPeriod)
 		if stats := m.workers[0].GetStats(); (stats.QueuedCount == 0) != isReported || (stats.ShedCount > 0) != isReported {

@@ -156,7 +156,7 @@ func (s *Scheduler) shedExcess(g *gate) {
 	for element := g.arrivals.Front(); element != nil && element.Value.(*Request).submittedAt <= cutoff; {
 		r := element.Value.(*Request)
 		element = element.Next()
-		if r.Demand.isOneClient() && r.submittedAt <= max(g.overloadedAt, r.prefixLimit.excessAt) {
+		if r.Demand.isOneClient() && r.submittedAt <= max(g.overloadedAt, r.prefixLimit.excessAt[r.Demand.AccessKeyID]) {
 			s.shedCount++
 			s.reject(r, ErrQueueFull)
 		}

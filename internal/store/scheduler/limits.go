@@ -26,8 +26,8 @@ type rateLimit struct {
 	waitingCount int
 	// unansweredCount, of a prefix, is the number of its attempts without an answer since the last that had one.
 	unansweredCount int
-	// excessAt, of a prefix, is its latest call of RecordExcess.
-	excessAt clock.Time
+	// excessAt, of a prefix, has its latest call of RecordExcess by access key ID. The empty ID has the latest of all.
+	excessAt map[string]clock.Time
 }
 
 type prefixThrottle struct {

@@ -176,13 +176,16 @@ func (s *Scheduler) SetMemberCount(count int) {
 	s.concurrency.window = min(max(s.concurrency.window*s.getInitialWindow()/previous, minWindow), MaxConnections)
 }
 
-// RecordExcess reports that the worker has refused a call for path for lack of capacity, before its store request. The
-// gates cannot see such an excess, and would serve the backlog of its top-level prefix long after its end.
-func (s *Scheduler) RecordExcess(path object.Path) {
+// RecordExcess reports that the worker has refused a call of accessKeyID for path for lack of capacity, before its store
+// request. The gates cannot see such an excess, and would serve that key's backlog in the top-level prefix long after its end.
+func (s *Scheduler) RecordExcess(accessKeyID string, path object.Path) {
 	s.lock()
 	defer s.mutex.Unlock()
 	if limit := s.limits.find(path.TopPrefix()); limit != nil {
-		limit.excessAt = s.now
+		if limit.excessAt == nil {
+			limit.excessAt = map[string]clock.Time{}
+		}
+		limit.excessAt[accessKeyID], limit.excessAt[""] = s.now, s.now
 	}
 }
 

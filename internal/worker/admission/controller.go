@@ -8,6 +8,7 @@ package admission
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/auth"
@@ -36,6 +37,8 @@ const (
 	// maxLIFOCredit is the number of calls that can pass older ones after one was refused, or started too late. It delays
 	// the queue by less than a run time, so a fixed number of clients returns to being served in order.
 	maxLIFOCredit = minLimit / 2
+	// An access key is no part of an excess if another has over minorKeyRatio times as many waiting calls.
+	minorKeyRatio = 8
 )
 
 // ErrRefused is the error of a call that was never started. Unlike after rpc.ErrOverloaded, a router does not retry.
@@ -53,10 +56,10 @@ const (
 
 // Config is the configuration of a Controller.
 type Config struct {
-	// MaxWaiting is the number of waiting calls beyond which the oldest is refused.
+	// MaxWaiting is the number of waiting calls beyond which the oldest of the access key with the most is refused.
 	MaxWaiting int
-	// OnExcess receives the path of each such call. It must not call the Controller.
-	OnExcess func(path object.Path)
+	// OnExcess receives the access key and path of each such call. It must not call the Controller.
+	OnExcess func(accessKeyID string, path object.Path)
 	// IsRingSettled is false while calls can wait for a takeover or a lease. They then take long and are abandoned without
 	// any excess, and must not be refused, so every call is started.
 	IsRingSettled func() bool
@@ -67,20 +70,27 @@ type Config struct {
 // Controller admits the calls of one worker. It is safe for concurrent use.
 type Controller struct {
 	config Config
+	// servingCount includes the calls that have no slot.
+	servingCount atomic.Int64
 
 	mutex sync.Mutex
 	root  flow
+	// busiestKey is the access key that had the most waiting calls when the latest arrived.
+	busiestKey *flow
+	baseline   baseline
 	// limit is the number of slots.
 	limit float64
 	// memoryFullAt is the latest call of RecordFullMemory.
 	memoryFullAt time.Time
 	// shedAt is the latest time at which a call was shed for lack of capacity, here or after its start.
 	shedAt, overloadedUntil time.Time
-	refusedCount            int64
+	// shedBacklog is the number of waiting calls of busiestKey at shedAt.
+	shedBacklog  int
+	refusedCount int64
 }
 
 // New returns a Controller that is not overloaded.
-func New(config Config) *Controller { return &Controller{config: config} }
+func New(config Config) *Controller { return &Controller{config: config, busiestKey: &flow{}} }
 
 type admittedKey struct{}
 
@@ -93,8 +103,9 @@ func Run[Result any](
 		return serve(ctx)
 	}
 	arrivedAt := time.Now()
-	defer func() { c.recordWaste(ctx, arrivedAt, err) }()
-	if queued := c.submitCall(ctx, kind, path); queued != nil {
+	queued := c.submitCall(ctx, kind, path)
+	defer func() { c.recordWaste(ctx, arrivedAt, queued, err) }()
+	if queued != nil {
 		defer func() {
 			if err != nil && ctx.Err() != nil {
 				c.recordLateStart(queued)
@@ -110,8 +121,11 @@ func Run[Result any](
 			return result, err
 		}
 		defer time.AfterFunc(slotTimeFactor*queued.targetRunTime, func() { c.endCall(queued, true) }).Stop()
+		defer func() { c.recordRunTime(queued, err, ctx.Err() != nil) }()
 		ctx = context.WithValue(ctx, admittedKey{}, true)
 	}
+	c.servingCount.Add(1)
+	defer c.servingCount.Add(-1)
 	return serve(ctx)
 }
 
@@ -142,19 +156,42 @@ func (c *Controller) submitCall(ctx context.Context, kind Kind, path object.Path
 	now := time.Now()
 	submitted.arrivedAt = now
 	submitted.joinFlows(&c.root, getFlowNames(auth.GetKeyID(ctx), kind, path))
+	if key := submitted.getKey(); key.waiting.Len() > c.busiestKey.waiting.Len() {
+		c.busiestKey = key
+	}
 	c.startWaitingCalls(now)
 	if c.root.waiting.Len() > c.config.MaxWaiting {
-		oldest := c.root.getOldest()
-		c.config.OnExcess(oldest.path)
+		oldest := c.getOldestOfExcess()
+		c.config.OnExcess(oldest.getKey().name, oldest.path)
 		c.refuseCall(oldest)
-		c.shedAt = now
+		c.recordShed(now)
 		c.extendOverload(now)
 	}
 	return submitted
 }
 
+// getOldestOfExcess returns the oldest waiting call, unless its access key has a minor part of them.
+func (c *Controller) getOldestOfExcess() *call {
+	oldest := c.root.getOldest()
+	if c.busiestKey.waiting.Len() > minorKeyRatio*oldest.getKey().waiting.Len() {
+		return c.busiestKey.getOldest()
+	}
+	return oldest
+}
+
+// recordRunTime gives the baseline a started call that has returned err.
+func (c *Controller) recordRunTime(ended *call, err error, isAbandoned bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	isAtMinimum := c.limit < minEffectiveLimit && c.root.waiting.Len() > 0 && c.servingCount.Load() <= maxBaselineCalls &&
+		now.Sub(c.memoryFullAt) > overloadPeriod
+	c.baseline.recordCall(now, now.Sub(ended.startedAt), err != nil && isAbandoned || scheduler.IsShed(err), isAtMinimum)
+}
+
 // recordWaste starts or extends an overload if the call that ended with err was abandoned, or shed after its start.
-func (c *Controller) recordWaste(ctx context.Context, arrivedAt time.Time, err error) {
+// queued is nil if it arrived outside an overload.
+func (c *Controller) recordWaste(ctx context.Context, arrivedAt time.Time, queued *call, err error) {
 	now := time.Now()
 	isAbandoned := err != nil && ctx.Err() != nil && now.Sub(arrivedAt) >= minClientTimeout
 	if !isAbandoned && !scheduler.IsShed(err) || !c.config.IsRingSettled() {
@@ -162,10 +199,19 @@ func (c *Controller) recordWaste(ctx context.Context, arrivedAt time.Time, err e
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	// The last calls of a release add their wait to a run time without a limit. If their timeouts began an overload, its
+	// release would cause the next ones.
+	if isAbandoned && queued != nil && queued.startedAt.After(c.overloadedUntil) && queued.wasStartedLate(now) {
+		return
+	}
 	c.extendOverload(now)
 	if !isAbandoned {
-		c.shedAt = now
+		c.recordShed(now)
 	}
+}
+
+func (c *Controller) recordShed(now time.Time) {
+	c.shedAt, c.shedBacklog = now, c.busiestKey.waiting.Len()
 }
 
 // recordLateStart lets new calls go first if abandoned was started after a long wait. A call that
@@ -173,8 +219,8 @@ func (c *Controller) recordWaste(ctx context.Context, arrivedAt time.Time, err e
 func (c *Controller) recordLateStart(abandoned *call) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	age := time.Since(abandoned.arrivedAt)
-	if age >= minClientTimeout && abandoned.startedAt.Sub(abandoned.arrivedAt) > age/4 {
+	now := time.Now()
+	if age := now.Sub(abandoned.arrivedAt); age >= minClientTimeout && abandoned.wasStartedLate(now) {
 		for _, f := range abandoned.getCreditedFlows() {
 			f.clientTimeout, f.lifoCredit = age, maxLIFOCredit
 		}
@@ -193,7 +239,7 @@ func (c *Controller) RecordFullMemory() {
 
 func (c *Controller) extendOverload(now time.Time) {
 	if now.After(c.overloadedUntil) && c.root.waiting.Len() == 0 {
-		c.limit = minLimit
+		c.limit, c.baseline = minLimit, baseline{window: baselineSamples{startedAt: now}}
 	}
 	c.overloadedUntil = now.Add(overloadPeriod)
 }
@@ -235,18 +281,33 @@ func (c *Controller) resizeLimit(sample *call, hasFailed bool, now time.Time) {
 	}
 }
 
+// findExpiredCall returns a call that has waited too long, or nil. The backlog of an excess would keep the store saturated
+// long after it. A fixed number of clients is no excess, and neither is an access key with a minor part of that backlog.
+func (c *Controller) findExpiredCall(now time.Time) *call {
+	for _, f := range [...]*flow{&c.root, c.busiestKey} {
+		if f.waiting.Len() == 0 {
+			continue
+		}
+		oldest := f.getOldest()
+		isExcess := !oldest.arrivedAt.After(c.shedAt) && minorKeyRatio*oldest.getKey().maxWaitingCount >= c.shedBacklog
+		if age := now.Sub(oldest.arrivedAt); age > scheduler.MaxQueueDelay || age > overloadPeriod && isExcess {
+			return oldest
+		}
+	}
+	return nil
+}
+
 func (c *Controller) startWaitingCalls(now time.Time) {
 	for c.root.waiting.Len() > 0 {
-		// The backlog of an excess would keep the store saturated long after it. A fixed number of clients is no excess.
-		oldest := c.root.getOldest()
-		if age := now.Sub(oldest.arrivedAt); age > scheduler.MaxQueueDelay || age > overloadPeriod && !oldest.arrivedAt.After(c.shedAt) {
-			c.refuseCall(oldest)
+		if expired := c.findExpiredCall(now); expired != nil {
+			c.refuseCall(expired)
 			continue
 		}
 		if c.root.runningCount >= int(c.limit) && c.isLimiting(now) {
 			return
 		}
 		next := c.root.selectCall(now)
+		next.targetRunTime = max(next.targetRunTime, c.baseline.getTargetRunTime())
 		next.markStarted(now)
 		next.decision <- nil
 	}

@@ -40,7 +40,7 @@ func runModel(t *testing.T, test func(*testing.T, *model)) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &model{eventLoop: make(chan struct{}, 1), directoryCount: 1}
 		m.Controller = New(Config{
-			OnExcess:      func(object.Path) { m.excessCount.Add(1) },
+			OnExcess:      func(string, object.Path) { m.excessCount.Add(1) },
 			IsRingSettled: func() bool { return !m.isInTakeover.Load() },
 			MaxWaiting:    4096, GetStoreLatency: func(Kind, object.Path) time.Duration { return 20 * time.Millisecond },
 		})

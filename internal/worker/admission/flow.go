@@ -25,6 +25,8 @@ type flow struct {
 	callCount, runningCount int
 	// waiting has each queued *call of the subtree, oldest first.
 	waiting list.List
+	// maxWaitingCount is the greatest length of waiting so far.
+	maxWaitingCount int
 	// Only the root and the access keys have these. clientTimeout is the age at which its latest call that was started too
 	// late was abandoned, or 0. lifoCredit is the number of its next starts that can pass older calls.
 	clientTimeout time.Duration
@@ -95,12 +97,20 @@ func (f *flow) selectCall(now time.Time) *call {
 	}
 }
 
-// getCreditedFlows returns the flows whose order has delayed c. The root is not one if the backlog is its key's own.
+// getCreditedFlows returns the flows whose order has delayed c. The root is not one if the backlog is its key's own,
+// which is twice the mean of the other keys or more.
 func (c *call) getCreditedFlows() []*flow {
-	if root, key := c.flows[0], c.flows[1]; key.waiting.Len()*len(root.children) > 2*root.waiting.Len() {
+	if root, key := c.flows[0], c.getKey(); key.waiting.Len()*(len(root.children)-1) >= 2*(root.waiting.Len()-key.waiting.Len()) {
 		return c.flows[1:creditLevelCount]
 	}
 	return c.flows[:creditLevelCount]
+}
+
+func (c *call) getKey() *flow { return c.flows[1] }
+
+// wasStartedLate reports whether c has been started, and had then waited for over a quarter of its age at now.
+func (c *call) wasStartedLate(now time.Time) bool {
+	return c.startedAt.Sub(c.arrivedAt) > now.Sub(c.arrivedAt)/4
 }
 
 func (c *call) joinFlows(root *flow, names [flowDepth]string) {
@@ -121,6 +131,7 @@ func (c *call) joinFlows(root *flow, names [flowDepth]string) {
 	}
 	for level, f := range c.flows {
 		c.elements[level] = f.waiting.PushBack(c)
+		f.maxWaitingCount = max(f.maxWaitingCount, f.waiting.Len())
 	}
 }
 
