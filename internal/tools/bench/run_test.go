@@ -160,6 +160,29 @@ func newEndlessCache(part string) func(*http.Response, []byte) []byte {
 	}
 }
 
+// runMixOperations runs the mix until it has started operationCount operations. A fixed duration would leave a slow machine
+// with too few to meet each wrong answer.
+func runMixOperations(ctx context.Context, r *run, operationCount int64) error {
+	m := &mix{seed: r.shardSeed}
+	if err := m.addDatasets(ctx, r); err != nil {
+		return err
+	}
+	l, stopWrites, err := r.startLoad(ctx, m.runOperation, m.getStreams(r))
+	if err != nil {
+		return err
+	}
+	defer stopWrites()
+	report, err := r.measure(ctx, "", len(l.callers), func() {
+		for l.sequence.Load() < operationCount && ctx.Err() == nil {
+			l.runFor(ctx, r.Rate, 100*time.Millisecond)
+		}
+	})
+	if err == nil {
+		r.emit(report)
+	}
+	return err
+}
+
 func TestMixDetectsEachKindOfWrongAnswer(t *testing.T) {
 	t.Parallel()
 	lastEntry := regexp.MustCompile(`<Contents><Key>[^<]*9</Key>.*?</Contents>`)
@@ -188,8 +211,9 @@ func TestMixDetectsEachKindOfWrongAnswer(t *testing.T) {
 			_, environment := startStore(t)
 			startProxy(t, &environment, test.change)
 			options := getSmallOptions(Scenarios[0])
-			options.IsWarm, options.Duration = false, 3*time.Second
-			reports, err := runAndCollect(t, Scenarios[0], environment, options)
+			scenario := *Scenarios[0]
+			scenario.run = func(ctx context.Context, r *run) error { return runMixOperations(ctx, r, 900) }
+			reports, err := runAndCollect(t, &scenario, environment, options)
 			if test.expected == "" && err == nil && reports[0].Summary.Errors == 0 {
 				return
 			}

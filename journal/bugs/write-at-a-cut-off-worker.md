@@ -1,0 +1,19 @@
+# A write at a worker that is cut off from its peers seemed to wait without a bound
+
+**Found by** an audit with partitions of 12 s. Writes waited for the whole partition and then succeeded, and the manual gave no limit.
+
+**Verdict.** The wait has a bound, which those partitions did not reach. The product is unchanged, and the manual now states it.
+
+**Run.** One of three workers was cut off from its peers, but not from clients or the store, for longer than any write waited. Nine PUTs went through each interface, at the
+start of the partition and 6 s later, into directories that had been listed.
+
+| Interface | At the start | 6 s later |
+|---|---|---|
+| Go client | Five succeeded within 2 s. Four got `InternalError` after 31 or 32 s | All succeeded at once |
+| S3, at a healthy worker | All succeeded within 2 s | All succeeded at once |
+| S3, at the worker that was cut off | One succeeded. Eight got `InternalError` after 32 to 36 s | All got `InternalError` after 30 to 32 s |
+
+The error says that the store holds the write, and that the cache could not be synced. The bound is the router's 30 s of retries, within the 45 s of `syncTimeout`.
+
+**Not built.** Failing those writes as soon as the worker leaves the ring. Every short partition, and every removal of a worker that was only late, would then turn writes
+that now succeed into unknown outcomes.
