@@ -145,6 +145,18 @@ func TestOptionalElementsOfAnObjectAreSkipped(t *testing.T) {
 	}
 }
 
+func TestAttributesAreSkippedWithEitherQuote(t *testing.T) {
+	for attributes, isValid := range map[string]bool{
+		` xmlns='a'`: true, ` a="it's" b='"/>'`: true, "\n\ta='b' ": true,
+		` a='b"`: false, ` a='<'`: false, `='a'`: false,
+	} {
+		document := strings.Replace(validPage, "<Owner>", "<Owner"+attributes+">", 1)
+		if page, err := parseListPage([]byte(document), validRequest); (err == nil && len(getEntries(page)) == 3) != isValid {
+			t.Errorf("the attributes %q gave %d entries and error %v, expected isValid %t", attributes, len(getEntries(page)), err, isValid)
+		}
+	}
+}
+
 func BenchmarkParseListPage(b *testing.B) {
 	var elements strings.Builder
 	for i := range object.StorePageSize {

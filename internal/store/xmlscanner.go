@@ -83,15 +83,30 @@ func (s *xmlScanner) readChild(parent element) (child element, ok bool) {
 	if child.name != "" && s.consume(">") {
 		return child, true
 	}
-	attributes, rest, isClosed := strings.Cut(s.rest, ">")
+	attributes, rest, isClosed := cutAttributes(s.rest)
 	attributes, child.isEmpty = strings.CutSuffix(attributes, "/")
-	if child.name == "" || !isClosed || attributes != "" && attributes[0] != ' ' ||
-		strings.ContainsAny(attributes, "<'") || strings.Count(attributes, `"`)%2 != 0 {
+	if child.name == "" || !isClosed || attributes != "" && attributes[0] > ' ' {
 		s.failSyntax("the end of a start tag")
 		return child, false
 	}
 	s.rest = rest
 	return child, true
+}
+
+// cutAttributes cuts text around the first ">" outside quotes. No "<" may precede it.
+func cutAttributes(text string) (attributes, rest string, isClosed bool) {
+	var quote byte
+	for index := 0; index < len(text) && text[index] != '<'; index++ {
+		switch c := text[index]; {
+		case quote == 0 && c == '>':
+			return text[:index], text[index+1:], true
+		case quote == 0 && (c == '"' || c == '\''):
+			quote = c
+		case quote == c:
+			quote = 0
+		}
+	}
+	return "", "", false
 }
 
 func (s *xmlScanner) readEndTag(name string) {

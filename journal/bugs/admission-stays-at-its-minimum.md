@@ -20,7 +20,8 @@ discards it, and so does a new overload.
 **Cost.** Calls that are slow because they queue also raise the target. In the model with a capacity of 100 a second, about 95 calls then run instead of 64,
 with the same throughput, at timeouts from 1 s.
 
-**Left.** Expired slots start 80 calls a second. In the model, a worker whose capacity is below that serves nothing useful to clients with a timeout of 1 or 2 s, as before.
+**Left.** Expired slots start 80 calls a second. In the model, a worker whose capacity is below that serves nothing useful to clients with a timeout of 1 or 2 s, as before:
+`TestKnownIssueVeryLowCapacityIsWasted`.
 
 **Tests.** `TestLimitGrowsForSlowCallsThatOverflowTheQueue` (640 of 7,500 calls without the fix), and `TestBaselineKeepsTheLimitOfASaturatedWorker` for the cost.
 

@@ -12,4 +12,7 @@ gets 400, because its body has no known end. A 405 lists the methods of its reso
 **Test.** `TestInvalidRequestsGetTheStatusOfTheHTTPStandard` fails without the fix for each of the three. The server's tests now send `Host`,
 and so do the malformed heads, so that each is still rejected for its own fault.
 
+**Also.** The same review found that the parser of the store's listings rejected attributes in single quotes. It now skips quoted values of both kinds, with any `>` in them.
+`TestAttributesAreSkippedWithEitherQuote` fails without that.
+
 **Cost.** None. SigV4 signs `Host`, so every S3 client sends it.

@@ -20,6 +20,8 @@ began a new overload, whose release did the same.
 | 350, 2 s | About 1,300 | About 1,300 |
 
 **Open.** The last three rows have another cause, which is random from run to run. With a usual latency of three quarters of the timeout or more, the calls that let new ones pass
-start too late themselves, which renews that order. The controller cannot tell this from a real excess without a probe. It was seen only in the model.
+start too late themselves, which renews that order. It was seen only in the model: `TestKnownIssueClientsNearTheirTimeoutKeepFailing`.
+I tried withholding that order while as many calls succeeded in one timeout as the access key had. That cured the 300 clients, but the 350 still failed up to 1,100 calls
+in 10 s, and an open loop at 1.5 times the capacity lost up to 9% of its useful throughput. It was not kept.
 
 **Test.** `TestReleaseDoesNotStartTheNextOverload`: 52 failed calls without the fix, and none in 60 runs with it.
