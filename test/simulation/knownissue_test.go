@@ -1,0 +1,73 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+)
+
+// The pause starts just before the view's refresh is due.
+func TestKnownIssueViewExpiresInStorePause(t *testing.T) {
+	s := newScript(t, 3)
+	s.addObjects("d/", 3)
+	openedAt, slowest := s.now, time.Duration(0)
+	s.schedule(nil, 25*time.Second+250*time.Millisecond, func() { s.schedule(nil, 5*time.Second, s.applyEffect(effectHold, matchStore())) })
+	for s.list(newQuery("d/", "")); s.now < openedAt+35*time.Second; s.wait(50 * time.Millisecond) {
+		elapsed := s.finish(s.start(s.newFirstPage(newQuery("d/", ""))))
+		if s.now < openedAt+29*time.Second && elapsed > 100*time.Millisecond {
+			t.Fatalf("a listing took %v before the view's expiry", elapsed)
+		}
+		slowest = max(slowest, elapsed)
+	}
+	knownissue.Check(t, slowest < 100*time.Millisecond, "a view in demand answers at once throughout a store pause of 5 s")
+}
+
+func TestKnownIssueNewViewEndsAttributesOfNewFile(t *testing.T) {
+	s := newReplicaScript(t)
+	s.replicate()
+	s.owner.process.node.Coherence.ExpectResponses(s.key.path)
+	s.wait(time.Second)
+	startedAt := s.owner.clock.read(s.now)
+	s.finish(s.startOpen(s.successor, newOpenRequest(newQuery(s.directory, "/"))))
+	s.stat(s.key)
+	canShow, _ := s.checkResponse(s.key, startedAt)
+	knownissue.Check(t, canShow, "the cached attributes of a file under 6 s old need no store request after a listing")
+}
+
+// The store returns empty pages for 90 s.
+func TestKnownIssueEmptyPagesOutlastClientTimeout(t *testing.T) {
+	const clientTimeout = time.Minute
+	s := newScript(t, 3)
+	s.addObjects("d/", 3)
+	emptyUntil := s.now + clientTimeout*3/2
+	s.store.limitPage = func() int {
+		if s.now < emptyUntil {
+			return 0
+		}
+		return 1000
+	}
+	page := s.newFirstPage(newQuery("d/", ""))
+	listing := s.startAt(findOwner(page.hash, s.workers...), page)
+	s.wait(clientTimeout)
+	knownissue.Check(t, listing.isDone && listing.err == nil, "a page is answered within a client's timeout while the store answers each LIST")
+}
+
+func TestKnownIssueSmallHomeExceedsMemoryLimit(t *testing.T) {
+	const memoryLimit = 1 << 20
+	c := newProductionConfig(3)
+	c.node.StorePageSize = 100
+	s := newStoppedScript(t, 1, c)
+	s.startWorkers(s.workers[1:])
+	s.config.node.MemoryLimit = memoryLimit
+	s.startWorkers(s.workers[:1])
+	s.waitUntil("the ring converges", time.Minute, s.isConverged)
+	for index := range 1000 {
+		s.stat(s.addKey(fmt.Sprintf("d/%05d%s", index, strings.Repeat("/"+strings.Repeat("p", 64), 14))))
+	}
+	stats := s.workers[0].process.node.Coherence.GetStats()
+	t.Logf("%+v", stats)
+	knownissue.Check(t, stats.EntryBytes <= memoryLimit*5/4, "a worker with less memory than the others keeps its directories within its limit")
+}
