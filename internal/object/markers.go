@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 )
 
@@ -81,6 +82,20 @@ func (m *Markers) addPattern(glob string) {
 			m.byTail[hash] = append(m.byTail[hash], pattern)
 		}
 	}
+}
+
+// GetPatterns returns the distinct patterns in sorted order, as valid UTF-8.
+func (m *Markers) GetPatterns() (globs []string) {
+	if m == nil {
+		return nil
+	}
+	for _, patterns := range &m.byTail {
+		for _, pattern := range patterns {
+			globs = append(globs, strings.ToValidUTF8(pattern.glob, "\uFFFD"))
+		}
+	}
+	slices.Sort(globs)
+	return slices.Compact(globs)
 }
 
 // MatchKey reports whether key is a commit marker. directory is the part of key before the matched segments: the

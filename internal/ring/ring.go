@@ -8,12 +8,13 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
 
 // FormatVersion is the version of the ring document's JSON format.
-const FormatVersion = 2
+const FormatVersion = 3
 
 // MaxWeight is the largest Member.Weight. A placement costs one multiplication per unit of weight in the ring.
 const MaxWeight = 16
@@ -32,6 +33,15 @@ type Member struct {
 	Weight    int    `json:"weight"`
 	// Zone names the workers that can fail together. It does not affect placement.
 	Zone string `json:"zone,omitempty"`
+	// StoreHash is a hash of the worker's store endpoint. Clients tell a cluster from one on a copy of its store by it.
+	StoreHash uint64 `json:"store_hash,string,omitempty"`
+}
+
+// Settings are the options of a worker that the coherence protocol needs to be equal on all members.
+type Settings struct {
+	StalenessBound time.Duration `json:"staleness_bound_ns"`
+	// CommitMarkers are sorted patterns.
+	CommitMarkers []string `json:"commit_markers"`
 }
 
 // Document is the ring document. It changes only by conditional put, and each change of Members increments Epoch.
@@ -40,6 +50,12 @@ type Document struct {
 	ClusterID     string   `json:"cluster_id"`
 	Epoch         uint64   `json:"epoch"`
 	Members       []Member `json:"members"`
+	// EpochID is random, and PreviousEpochID is that of the epoch before. After a copy or a restore of the store, two
+	// different epochs can have one number.
+	EpochID         uint64 `json:"epoch_id,string"`
+	PreviousEpochID uint64 `json:"previous_epoch_id,string"`
+	// Settings are those of every member.
+	Settings Settings `json:"settings"`
 	// LivenessProbe is odd while a joiner that reaches no member asks, through the store, whether any is alive.
 	LivenessProbe uint64 `json:"liveness_probe,omitempty"`
 	// BackoffSeconds is how long after this epoch failure detection stays slower, because it has removed live workers.

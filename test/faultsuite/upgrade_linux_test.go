@@ -17,7 +17,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
-var previousBinary = flag.String("previous-binary", "", "executable of a release with ring format 1, for TestUpgrade, which is skipped by default")
+var previousBinary = flag.String("previous-binary", "", "executable of a release with ring format 1 or 2, for TestUpgrade, which is skipped by default")
 
 // TestUpgrade follows the changelog's steps, after a rolling update by mistake and with one worker left running, and
 // then rolls back. The clients of the previous release run throughout.
@@ -80,7 +80,7 @@ func TestUpgrade(t *testing.T) {
 	if err == nil {
 		t.Fatalf("a worker of the previous release answered beside the new ring, with %+v", info)
 	}
-	waitForLog(forgotten, "format_version is 2")
+	waitForLog(forgotten, "format_version is 3")
 	restart(current, forgotten)
 	h.check(h.WaitUntilReady(t.Context()))
 	after, err := h.readDocument()

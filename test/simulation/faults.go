@@ -264,7 +264,8 @@ func (s *simulation) injectMethodFault(duration time.Duration) {
 // or one.
 func (s *simulation) injectStoreFault(duration time.Duration) {
 	effect, share := s.drawCutEffect(), pick(s.random, 0.3, 1, 1)
-	operation := pick(s.random, storeNone, storeNone, storeHead, storeList, storeMutation, storeGetDocument, storePutDocument)
+	operation := pick(s.random, storeNone, storeNone, storeHead, storeList, storeMutation, storeGetDocument, storePutDocument,
+		storeJoinToken)
 	target, isResponse := pick(s.random, nil, s.drawWorker()), s.drawChance(0.5) && effect != effectRefuse
 	switch {
 	case effect == effectRefuse:

@@ -227,11 +227,11 @@ func TestScriptOlderDocumentRenewsNothing(t *testing.T) {
 	s.waitUntilSettledWithout(s.workers[0])
 	s.wait(time.Second)
 	s.store.document, s.store.documentETag = old, etag
-	s.wait(11 * time.Second)
-	if p := s.workers[1].process; p.holdsLeases() || p.node.Membership.GetStatus().StoreError == nil {
-		t.Fatalf("expected lapsed leases and an error%s", s.describeWorkers())
+	previous := s.workers[1].process.node
+	s.wait(2 * time.Second)
+	if previous.Membership.LeaseExpiry() != 0 || s.store.document.ClusterID == old.ClusterID {
+		t.Fatalf("expected ended leases and a new cluster ID%s", s.describeWorkers())
 	}
-	s.deleteDocument()
 	s.waitUntilSettledWithout()
 }
 

@@ -31,6 +31,9 @@ func (s *simulation) rankEpoch(r *ring.Ring) epochRank {
 
 // checkLeases runs after each event of p. It checks that no worker holds its leases under an epoch below a settled one.
 func (s *simulation) checkLeases(p *process) {
+	if p.usesCopy() {
+		return
+	}
 	if settled := p.node.Network.Settled; settled != p.leases.settled {
 		p.leases.settled = settled
 		s.probeTakeover(p)
@@ -65,7 +68,7 @@ func (s *simulation) isBehindSettlement(w *worker) bool {
 
 func (s *simulation) checkEpoch(p *process) {
 	current := p.node.Network.Ring
-	if current == nil || p.hasExited {
+	if current == nil || p.hasExited || p.usesCopy() {
 		return
 	}
 	if current != p.leases.ring {

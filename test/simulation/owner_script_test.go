@@ -125,8 +125,10 @@ func TestScriptRevocationOvertakesReplyToOpening(t *testing.T) {
 	s.stat(s.k) // makes the owner a sharer
 	release := s.holdFirst(matchReply("revoke", s.owner))
 	repair := s.applyEffect(effectDrop, matchReply("revoke", s.owner))
+	// A reply that is held for longer than the LIST took would be discarded, and the revocation repeated.
+	s.addLinkFault(&linkFault{matches: matchResponse(storeList), effect: effectDelay, minDelay: time.Second})
 	page := s.start(s.newFirstPage(s.query))
-	s.expectWaiting(page, settleTime)
+	s.expectWaiting(page, time.Second+settleTime)
 	s.putThrough(s.k)
 	release()
 	s.finish(page)

@@ -18,6 +18,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/coherence"
 	"github.com/loxbridge/ringcache/internal/protocol/membership"
+	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/tools/history"
 )
 
@@ -81,7 +82,7 @@ func newSimulation(random *rand.Rand, c config, trace io.Writer) *simulation {
 		workersByAddress: map[string]*worker{}, branchCounts: map[string]int{}, listingCounts: map[object.Path]int{},
 		store: store{generations: map[string]int{}, epochTimes: map[epochRank]time.Duration{}},
 	}
-	s.random = random
+	s.random, s.store.joinTokens = random, map[string]ring.Incarnation{}
 	checks := history.Config{StalenessBound: c.node.StalenessBound, Now: func() time.Duration { return s.now }}
 	if !c.hasFault("wall_clock_step") {
 		checks.Markers = c.node.Markers

@@ -25,6 +25,7 @@ const (
 	storeMutation
 	storeGetDocument
 	storePutDocument
+	storeJoinToken
 	storeOperationCount
 )
 
@@ -44,10 +45,11 @@ type store struct {
 	// rateLimit, if it is not nil, throttles HEADs and LISTs.
 	rateLimit *rate.Limiter
 
-	document     *ring.Document
-	documentETag object.ETag
-	generations  map[string]int
-	epochTimes   map[epochRank]time.Duration
+	controlPrefix
+	// copies has the control prefix of each worker that uses another store, whose ring the lease invariant ignores.
+	copies      map[*worker]*controlPrefix
+	generations map[string]int
+	epochTimes  map[epochRank]time.Duration
 }
 
 // searchKeys returns the keys from the first that is at least key on.
@@ -170,7 +172,8 @@ func (p *process) callStore(operation storeOperation, path object.Path, apply fu
 		s.transmit(transit{to: p.worker, storeOperation: operation, path: path}, s.drawDuration(0, latency),
 			func() { p.runEvent(func() { done(err) }) }, loseResponse)
 	}
-	if (operation == storeMutation || operation == storePutDocument) && s.drawChance(s.store.lateWriteChance) {
+	if (operation == storeMutation || operation == storePutDocument || operation == storeJoinToken) &&
+		s.drawChance(s.store.lateWriteChance) {
 		s.schedule(nil, s.drawScaledDuration(s.config.node.StalenessBound), func() {
 			if apply() == nil {
 				s.count("write_applied_late")
@@ -194,7 +197,7 @@ func (p *process) GetDocument(knownETag object.ETag, done func(ring.Document, ob
 	var document ring.Document
 	var etag object.ETag
 	p.callStore(storeGetDocument, "", func() error {
-		switch stored := &p.s.store; {
+		switch stored := p.getControlPrefix(); {
 		case stored.document == nil:
 			return object.ErrNotFound
 		case stored.documentETag == knownETag:
@@ -210,12 +213,15 @@ func (p *process) GetDocument(knownETag object.ETag, done func(ring.Document, ob
 func (p *process) PutDocument(document ring.Document, expectedETag object.ETag, done func(object.ETag, error)) {
 	s, etag := p.s, p.s.store.newETag()
 	p.callStore(storePutDocument, "", func() error {
-		switch {
-		case s.store.document == nil && !expectedETag.IsZero():
+		switch stored := p.getControlPrefix(); {
+		case stored.document == nil && !expectedETag.IsZero():
 			return object.ErrNotFound
-		case s.store.documentETag != expectedETag:
+		case stored.documentETag != expectedETag:
 			s.count("ring_put_rejected")
 			return object.ErrPreconditionFailed
+		case p.usesCopy():
+			stored.document, stored.documentETag = &document, etag
+			return nil
 		}
 		s.writeDocument(p, document, etag)
 		return nil
@@ -228,10 +234,10 @@ func (p *process) PutDocument(document ring.Document, expectedETag object.ETag, 
 }
 
 func (s *simulation) writeDocument(writer *process, document ring.Document, etag object.ETag) {
-	if s.store.document == nil {
+	if s.store.document == nil || s.store.document.ClusterID != document.ClusterID {
 		s.store.generations[document.ClusterID] = len(s.store.generations) + 1
 	}
-	if s.store.document != nil && s.store.document.Epoch == document.Epoch {
+	if s.store.document != nil && s.store.document.EpochID == document.EpochID {
 		s.count("liveness_probe")
 	} else {
 		s.store.epochTimes[epochRank{s.store.generations[document.ClusterID], document.Epoch}] = s.now

@@ -28,12 +28,14 @@ func TestScriptMovedSectionIsNotListedByOldHolder(t *testing.T) {
 	joiner := s.addWorker()
 	prefix := s.findDirectoryHeldBy(joiner)
 	s.addObjects(prefix, 3)
-	s.config.listLatency = 3 * time.Second
+	// Each LIST outlasts the client's first attempt.
+	s.addLinkFault(&linkFault{matches: matchResponse(storeList), effect: effectDelay, minDelay: 4 * time.Second})
 	before := s.traffic.storeRequests[storeList]
 	page := s.start(s.newFirstPage(newQuery(prefix, "")))
 	s.wait(10 * time.Millisecond)
 	s.startProcess(joiner)
 	s.finish(page)
+	s.wait(settleTime) // The new holder's LIST races with the reply to the first attempt.
 	if count := s.traffic.storeRequests[storeList] - before; count != 2 {
 		t.Fatalf("the page took %d LISTs, expected the one that the join aborted and the new holder's", count)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/protocol/membership"
+	"github.com/loxbridge/ringcache/internal/ring"
 )
 
 // Each script leaves a worker with a lease for as long as the rules allow, while the others settle as early as they
@@ -215,8 +216,8 @@ func TestScriptDocumentOfFormatOneIsReplacedAndSettlesByTimeout(t *testing.T) {
 	s.startWorkers(successors)
 	s.wait(2 * time.Second)
 	next := s.store.document
-	if next.FormatVersion != 2 || next.ClusterID != previous.ClusterID || next.Epoch <= previous.Epoch || s.isMember(s.workers[0]) {
-		t.Fatalf("the ring is %+v, expected a later epoch of the same cluster in format 2, without its former members", next)
+	if next.FormatVersion != ring.FormatVersion || next.ClusterID != previous.ClusterID || next.Epoch <= previous.Epoch || s.isMember(s.workers[0]) {
+		t.Fatalf("the ring is %+v, expected a later epoch of the same cluster in the current format, without its former members", next)
 	}
 	s.waitUntilSettledWithout(s.workers[:2]...)
 }

@@ -64,7 +64,9 @@ func (m *Machine) handleDocumentRequest(request *Message) {
 // handleDocuments renews no lease (S2).
 func (m *Machine) handleDocuments(message *Message) {
 	for _, document := range message.Documents {
-		m.documents[document.Epoch] = document
+		if !m.contradictsHistory(document) { // S9
+			m.documents[document.Epoch] = document
+		}
 	}
 	m.adoptConsecutiveEpochs()
 	m.checkRounds()

@@ -29,12 +29,21 @@
 // S6, ownership. The Listener answers for a path only if that was placed on this incarnation in every epoch from a
 // settled one to the current one. It is told of each skipped epoch.
 //
-// S7, formats. A document of format 1 is never adopted, only replaced. So its successor settles by timeout.
+// S7, formats. A document of an earlier format is never adopted, only replaced. So its successor settles by timeout.
+//
+// S8, one store. A member adds a joiner only after it has read, from its own store, the token that the joiner has
+// written. So a worker on a copy of the store is never added, although the copy has the document and the peer secret.
+//
+// S9, one history. Each epoch has a random ID and that of its predecessor. A worker acts on a message only if it knows
+// the sender's epoch under that ID, or else has the sender as a member. If the store returns an epoch that is older than
+// one known before the request, or contradicts a known one, the incarnation ends and the next starts a new cluster ID.
+//
+// S10, settings. A worker enters an epoch beside other members only if the document has its settings.
 //
 // Why a fenced member has no lease under e: a store request that returned e started before f was written, so its
 // arbitration lease has ended. And k+1 of its witnesses never grant under e again, and their last grants have ended.
 //
-// witness.go, lease.go, poll.go, adoption.go and settlement.go check these rules.
+// witness.go, lease.go, poll.go, adoption.go, settlement.go, jointoken.go, history.go and settings.go check these rules.
 //
 // # Policy
 //

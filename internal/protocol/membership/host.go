@@ -16,6 +16,10 @@ type Host interface {
 	GetDocument(knownETag object.ETag, done func(ring.Document, object.ETag, error))
 	// PutDocument writes the ring document once, with If-Match, or with If-None-Match: * if expectedETag is zero.
 	PutDocument(document ring.Document, expectedETag object.ETag, done func(object.ETag, error))
+	// PutJoinToken stores the incarnation of self under its address, unconditionally.
+	PutJoinToken(self Endpoint, done func(error))
+	// GetJoinToken reads the incarnation that is stored under address, which is 0 if there is none.
+	GetJoinToken(address string, done func(ring.Incarnation, error))
 }
 
 // Listener receives the state changes of a Machine, synchronously.

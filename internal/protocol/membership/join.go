@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/loxbridge/ringcache/internal/ring"
@@ -24,11 +25,14 @@ type joinState struct {
 	openProbeTicks int
 	// hasOffered is true once a member may have added this incarnation.
 	hasOffered bool
+	// hasReply is true once a member has answered.
+	hasReply          bool
+	nextJoinErrorTick int
 }
 
 // restartJoin asks to join the epoch after the current one.
 func (m *Machine) restartJoin() {
-	m.joinState = joinState{joinTarget: m.joinTarget, joinTargetTick: m.joinTargetTick, hasOffered: m.hasOffered}
+	m.attemptCount, m.openProbe, m.openProbeTicks = 0, 0, 0
 	if m.config.Previous.SlowCount > 0 {
 		m.rebuildContacts()
 	}
@@ -48,11 +52,15 @@ func (m *Machine) advanceJoin() {
 	if m.current == nil || m.checkRecovery() != nil {
 		return
 	}
+	if !m.hasJoinToken {
+		m.postponeFallback(unansweredJoinTicks)
+		return
+	}
 	others := slices.DeleteFunc(slices.Clone(m.current.Members), m.isPredecessor)
-	mustWait := m.probePredecessor(others)
+	mustWait, hasRingSettings := m.probePredecessor(others), m.checkSettings() == nil // S10
 	if m.joinTarget != nil && m.tickCount-m.joinTargetTick <= joinReplyTicks {
 		request := Message{Kind: KindJoin}
-		if !mustWait {
+		if !mustWait && hasRingSettings {
 			request.Joiner, m.hasOffered = &m.config.Self, true
 		}
 		m.send(*m.joinTarget, nil, request)
@@ -78,7 +86,7 @@ func (m *Machine) advanceJoin() {
 	isFallbackDue := m.tickCount >= m.fallbackTick
 	switch {
 	case mustWait || !m.canWrite(now) || !m.hasStore(now):
-	case len(others) == 0, isFallbackDue && len(others) < len(m.current.Members):
+	case len(others) == 0, isFallbackDue && len(others) < len(m.current.Members) && hasRingSettings && m.rejectionCount == 0:
 		m.writeOwnJoin(nil)
 	case isRingDead:
 		m.writeOwnJoin(others)
@@ -113,7 +121,8 @@ func (m *Machine) handleJoinReply(message *Message) {
 		return
 	}
 	m.postponeFallback(joinReplyTicks + unansweredJoinTicks)
-	m.openProbeTicks = 0
+	m.openProbeTicks, m.hasReply = 0, true
+	m.recordTokenVerdict(message)
 	if m.joinTarget == nil {
 		m.joinTarget, m.joinTargetTick = &message.From, m.tickCount
 		m.advanceJoin()
@@ -122,14 +131,29 @@ func (m *Machine) handleJoinReply(message *Message) {
 	}
 }
 
+// getRefusal returns the operator's mistake that keeps this joiner out, or nil.
+func (m *Machine) getRefusal() error {
+	if err := cmp.Or(m.otherStoreError, m.joinError); err != nil || !m.hasReply {
+		return err
+	}
+	return m.checkSettings()
+}
+
+func (m *Machine) reportRefusal() {
+	if err := m.getRefusal(); err != nil && m.tickCount >= m.nextJoinErrorTick && m.config.OnJoinError != nil {
+		m.nextJoinErrorTick = m.tickCount + joinErrorTicks
+		m.config.OnJoinError(err)
+	}
+}
+
 func (m *Machine) handleJoin(message *Message) {
-	if m.phase != PhaseMember || !m.hasStore(m.host.Now()) {
+	if m.phase != PhaseMember || !m.hasStore(m.host.Now()) || !m.verifyJoiner(message) {
 		return
 	}
 	m.send(message.From, nil, Message{Kind: KindJoinReply})
 	// S1: a request from another epoch may be a delayed one from a worker that has since joined and been removed.
 	joiner := message.Joiner
-	if joiner == nil || message.Epoch != m.current.Epoch || joiner.ID == m.config.Self.ID {
+	if joiner == nil || message.EpochID != m.current.EpochID || joiner.ID == m.config.Self.ID {
 		return
 	}
 	if index := slices.IndexFunc(m.joiners, func(other ring.Member) bool { return other.ID == joiner.ID }); index >= 0 {

@@ -12,6 +12,8 @@ import (
 // Config configures a Machine.
 type Config struct {
 	Self ring.Member
+	// Settings must equal those of the ring for this worker to join it.
+	Settings ring.Settings
 	// Seed must differ between incarnations: it yields the cluster id of a new document.
 	Seed uint64
 	// StoreLease defaults to DefaultStoreLease, and must be equal on every worker of a cluster.
@@ -55,10 +57,13 @@ type Status struct {
 	BackoffLevel int
 	// StoreError is the error of the last poll, and WriteError that of the last put that lost no race.
 	StoreError, WriteError error
-	// JoinError says what keeps this worker out of the ring: another running worker has its ID, or it was slow.
+	// JoinError says what keeps this worker out of the ring: another running worker has its ID, the members have
+	// another store or other settings, or it was slow.
 	JoinError error
 	// EndReason says why the incarnation has left the ring.
 	EndReason string
+	// RestoredClusterID is that of the document which the next incarnation must replace (S9), or empty.
+	RestoredClusterID string
 	// FlapCount counts the consecutive incarnations, up to this one, that were removed soon after they joined: 1 for
 	// each that had paused, and 2 for each other. SlowCount counts those that left because they were slow.
 	FlapCount, SlowCount int
@@ -79,8 +84,8 @@ type Machine struct {
 	current    *ring.Ring
 	isDraining bool
 	// endTick is the tick at which a draining or departed incarnation ends, or 0.
-	endTick   int
-	endReason string
+	endTick                      int
+	endReason, restoredClusterID string
 	// joinedAt is when the incarnation became a member. stalledAt is the end of its latest pause.
 	joinedAt, lastTickAt, stalledAt clock.Time
 	flapCount, slowCount            int
@@ -99,6 +104,7 @@ type Machine struct {
 	proposalState
 	joinState
 	predecessorState
+	joinTokenState
 }
 
 // New returns a Machine that does nothing until Start.
@@ -107,6 +113,7 @@ func New(config Config, host Host, listener Listener) *Machine {
 	m := &Machine{config: config, host: host, listener: listener, tickCount: 1}
 	m.random = rand.New(rand.NewPCG(config.Seed, uint64(config.Self.Incarnation)))
 	m.onTick, m.documents = m.runTick, map[uint64]ring.Document{}
+	m.tokenReads = map[ring.Incarnation]*tokenRead{}
 	return m
 }
 
@@ -121,6 +128,7 @@ func (m *Machine) Start() {
 	m.host.AfterFunc(delay, func() {
 		if m.phase == PhaseJoining {
 			m.poll()
+			m.writeJoinToken()
 			m.host.AfterFunc(time.Duration(m.random.Int64N(int64(tickInterval))), m.onTick)
 		}
 	})
@@ -146,13 +154,13 @@ func (m *Machine) GetStatus() Status {
 	now := m.host.Now()
 	status := Status{
 		Phase: m.phase, IsDraining: m.isDraining, SettledEpoch: m.settledEpoch, EndReason: m.endReason,
-		StoreError: m.pollError, FlapCount: m.flapCount, SlowCount: m.slowCount,
+		StoreError: m.pollError, FlapCount: m.flapCount, SlowCount: m.slowCount, RestoredClusterID: m.restoredClusterID,
 	}
 	if now.Sub(m.writeErrorAt) < m.config.StoreLease { // a put that is still needed is repeated sooner
 		status.WriteError = m.writeError
 	}
 	if m.phase == PhaseJoining {
-		status.JoinError = cmp.Or(m.joinError, m.checkRecovery())
+		status.JoinError = cmp.Or(m.getRefusal(), m.checkRecovery())
 	}
 	if m.current != nil {
 		status.Epoch, status.MemberCount, status.BackoffLevel = m.current.Epoch, len(m.current.Members), m.backoffLevel
@@ -193,8 +201,11 @@ func (m *Machine) runTick() {
 	}
 	switch m.phase {
 	case PhaseJoining:
+		m.writeJoinToken()
 		m.advanceJoin()
+		m.reportRefusal()
 	case PhaseMember:
+		m.forgetTokenReads()
 		m.updateBackoffLevel(now)
 		m.drainIfStoreIsUnreachable(now)
 		m.reportIfDue()

@@ -79,6 +79,8 @@ type Message struct {
 	// Epoch and SettledEpoch are the latest that the sender has adopted, and knows to be settled.
 	Epoch        uint64 `cbor:"6,keyasint"`
 	SettledEpoch uint64 `cbor:"7,keyasint"`
+	// EpochID is that of Epoch.
+	EpochID uint64 `cbor:"37,keyasint"`
 
 	// SentAt is the send time of a heartbeat on its sender's clock.
 	SentAt clock.Time `cbor:"20,keyasint,omitempty"`
@@ -99,6 +101,8 @@ type Message struct {
 
 	// Joiner is set once the sender of a KindJoin has received a KindJoinReply.
 	Joiner *ring.Member `cbor:"28,keyasint,omitempty"`
+	// IsTokenMissing makes a KindJoinReply a rejection: the member's store lacks the joiner's token.
+	IsTokenMissing bool `cbor:"38,keyasint,omitempty"`
 
 	Suspects []Suspect `cbor:"29,keyasint,omitempty"`
 	// IsDraining asks the coordinator to remove the sender, and IsSlow offers that.
@@ -119,7 +123,7 @@ func getEndpoint(member *ring.Member) Endpoint {
 // send fills in the header of message and transmits it, through via if that is not nil.
 func (m *Machine) send(to Endpoint, via *Endpoint, message Message) {
 	message.From, message.To, message.Via = getEndpoint(&m.config.Self), to, via
-	message.ClusterID, message.Epoch = m.current.ClusterID, m.current.Epoch
+	message.ClusterID, message.Epoch, message.EpochID = m.current.ClusterID, m.current.Epoch, m.current.EpochID
 	message.SettledEpoch = max(message.SettledEpoch, m.settledEpoch)
 	switch {
 	case to.Incarnation == m.config.Self.Incarnation:
@@ -160,25 +164,38 @@ func (m *Machine) HandleMessage(message *Message) {
 		return
 	}
 	// Even a message for an earlier incarnation at this address tells a joiner that the ring has changed.
-	m.NoteEpoch(message.Epoch)
+	isTrusted := m.isFromOwnHistory(message)
+	if isTrusted {
+		m.NoteEpoch(message.Epoch)
+	} else {
+		m.pollForUnknownEpoch(message)
+	}
+	if message.Kind == KindJoin { // S8: a copy of the document can name an earlier incarnation, or another history.
+		m.handleJoin(message)
+		return
+	}
 	if self := m.config.Self.Incarnation; message.To.Incarnation != self { // S1
 		if message.Via != nil && message.Via.Incarnation == self && message.To.Address != m.config.Self.Address {
 			m.transmit(message.To, message)
 		}
 		return
 	}
+	if message.IsTokenMissing {
+		m.handleJoinReply(message)
+	}
+	if !isTrusted { // S9
+		return
+	}
 	if message.Epoch > m.current.Epoch {
 		m.documentSource = &message.From
 	}
-	m.markSettled(message.SettledEpoch)
+	m.markSettled(m.getTrustedSettlement(message))
 	if m.phase == PhaseEnded {
 		return
 	}
 	switch message.Kind {
 	case KindHeartbeat:
 		m.handleHeartbeat(message)
-	case KindJoin:
-		m.handleJoin(message)
 	case KindJoinReply:
 		m.handleJoinReply(message)
 	case KindReport:
@@ -193,6 +210,6 @@ func (m *Machine) HandleMessage(message *Message) {
 		m.handleAnnouncement(message)
 	case KindAcknowledgment:
 		m.handleAcknowledgment(message)
-	case KindSettlement:
+	case KindJoin, KindSettlement:
 	}
 }

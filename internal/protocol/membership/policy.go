@@ -119,6 +119,9 @@ const (
 	livenessProbeBackoffTicks = 25
 	// predecessorProbeTicks is how long a joiner waits for the first answer of a predecessor at another address.
 	predecessorProbeTicks = 4
+	// tokenRetryTicks separate the attempts to write or read one join token. A member forgets a joiner that has not
+	// asked for tokenRetentionTicks.
+	tokenRetryTicks, tokenRetentionTicks = 3, 25
 	// joinErrorTicks separate the calls of Config.OnJoinError.
 	joinErrorTicks = 50
 	// maxFlapDoublings bounds the delay before a worker that keeps getting removed joins again.

@@ -3,7 +3,6 @@ package membership
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -89,7 +88,7 @@ func (m *Machine) poll() {
 func (m *Machine) handleMissingDocument() {
 	m.missingCount++
 	if m.current == nil {
-		m.writeFirstEpoch(fmt.Sprintf("%016x%016x", m.random.Uint64(), m.random.Uint64()), 1, object.ETag{})
+		m.startNewCluster(object.ETag{})
 	} else if m.missingCount >= missingLimit {
 		m.end("the ring document was deleted")
 	}
@@ -101,6 +100,9 @@ func (m *Machine) applyRead(document ring.Document, etag object.ETag, startedAt 
 	case m.current == nil && document.FormatVersion != ring.FormatVersion: // S7
 		m.writeFirstEpoch(document.ClusterID, document.Epoch+1, etag)
 		return
+	case m.current == nil && m.isRestored(document): // S9
+		m.startNewCluster(etag)
+		return
 	case m.current == nil:
 	case document.ClusterID != m.current.ClusterID: // S1
 		// A joiner ends too: it may be in the old ring unawares, and calls to it name an epoch but no cluster.
@@ -108,9 +110,9 @@ func (m *Machine) applyRead(document ring.Document, etag object.ETag, startedAt 
 			m.end("the ring document has another cluster id")
 		}
 		return
-	case document.Epoch < m.current.Epoch && startedAt > m.adoptedAt:
-		m.pollError = fmt.Errorf("the ring document has gone back from epoch %d to %d: delete it to start a new ring",
-			m.current.Epoch, document.Epoch)
+	case document.Epoch < m.current.Epoch && startedAt > m.adoptedAt, m.contradictsHistory(document): // S9
+		m.restoredClusterID = document.ClusterID
+		m.end("the ring document was restored from a backup")
 		return
 	}
 	m.pollError, m.missingCount, m.unansweredSince = nil, 0, 0

@@ -15,8 +15,7 @@ type predecessorState struct {
 	// replacementTick is the first tick in which the joiner may replace the predecessor.
 	replacementTick int
 	// joinError is not nil from the predecessor's first answer until replacementTick.
-	joinError         error
-	nextJoinErrorTick int
+	joinError error
 }
 
 func (m *Machine) isPredecessor(member ring.Member) bool { return member.ID == m.config.Self.ID }
@@ -52,8 +51,4 @@ func (m *Machine) handlePredecessorReply(message *Message) {
 	// The members remove a predecessor that falls silent sooner than this.
 	m.replacementTick = m.tickCount + 2*silenceTicks
 	m.joinError = fmt.Errorf("worker ID %q is in use by the running worker at %s: stop that worker, or start this one with another --id", m.config.Self.ID, m.predecessor.Address)
-	if m.tickCount >= m.nextJoinErrorTick && m.config.OnJoinError != nil {
-		m.nextJoinErrorTick = m.tickCount + joinErrorTicks
-		m.config.OnJoinError(m.joinError)
-	}
 }

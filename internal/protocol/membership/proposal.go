@@ -2,6 +2,7 @@ package membership
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -83,6 +84,7 @@ func (m *Machine) writeEpoch(joiners []ring.Member, failed, leaving []ring.Incar
 	members := slices.DeleteFunc(slices.Clone(m.current.Members), func(member ring.Member) bool { return isOmitted[member.ID] })
 	m.proposal.document = ring.Document{
 		FormatVersion: ring.FormatVersion, ClusterID: m.current.ClusterID, Epoch: m.current.Epoch + 1,
+		EpochID: m.random.Uint64(), PreviousEpochID: m.current.EpochID, Settings: m.config.Settings,
 		Members: append(members, joiners...), BackoffSeconds: m.getNextBackoffSeconds(),
 	}
 	m.write(m.proposal.document, m.storedETag)
@@ -94,12 +96,18 @@ func (m *Machine) advanceLivenessProbe() {
 	m.write(document, m.storedETag)
 }
 
-// writeFirstEpoch starts a ring of this worker alone, in place of a missing document or one of format 1 (S7).
+// startNewCluster replaces a missing or restored document.
+func (m *Machine) startNewCluster(expectedETag object.ETag) {
+	m.writeFirstEpoch(fmt.Sprintf("%016x%016x", m.random.Uint64(), m.random.Uint64()), 1, expectedETag)
+}
+
+// writeFirstEpoch starts a ring of this worker alone, in place of a document that it must not adopt (S7, S9).
 func (m *Machine) writeFirstEpoch(clusterID string, epoch uint64, expectedETag object.ETag) {
 	if m.host.Now() >= m.nextWriteAt {
-		members := []ring.Member{m.config.Self}
-		m.write(ring.Document{FormatVersion: ring.FormatVersion, ClusterID: clusterID, Epoch: epoch, Members: members},
-			expectedETag)
+		m.write(ring.Document{
+			FormatVersion: ring.FormatVersion, ClusterID: clusterID, Epoch: epoch, EpochID: m.random.Uint64(),
+			Members: []ring.Member{m.config.Self}, Settings: m.config.Settings,
+		}, expectedETag)
 	}
 }
 

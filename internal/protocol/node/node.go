@@ -34,7 +34,7 @@ type Config struct {
 	Membership membership.Config
 	// StalenessBound is the longest real time for which a direct write stays invisible.
 	StalenessBound time.Duration
-	// Markers recognizes commit markers. It is equal on every worker.
+	// Markers recognizes commit markers. A worker joins only a ring with its Markers and StalenessBound.
 	Markers *object.Markers
 	// RequestTimeout bounds the waits of a request.
 	RequestTimeout time.Duration
@@ -59,6 +59,7 @@ var Methods = slices.Concat(peer.Methods, coherence.Methods, rangesync.Methods)
 // New returns a Node that has not joined yet.
 func New(config Config, host Host) *Node {
 	n := &Node{host: host}
+	config.Membership.Settings = ring.Settings{StalenessBound: config.StalenessBound, CommitMarkers: config.Markers.GetPatterns()}
 	n.Membership = membership.New(config.Membership, membershipHost{host}, (*listener)(n))
 	n.Network = peer.NewNetwork(config.Membership.Self, host, n.Membership, config.RequestTimeout)
 	n.Network.IsJoinDelayed = config.Membership.Previous.SlowCount > 0 || config.Membership.Previous.FlapCount > 1

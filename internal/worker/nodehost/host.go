@@ -6,6 +6,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/membership"
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
@@ -109,6 +110,20 @@ func (h *host) PutDocument(document ring.Document, expectedETag object.ETag, don
 	h.startTask(heartbeat, func(ctx context.Context) func() {
 		etag, err := h.config.Document.put(ctx, document, expectedETag)
 		return func() { done(etag, err) }
+	})
+}
+
+func (h *host) PutJoinToken(self membership.Endpoint, done func(error)) {
+	h.startTask(heartbeat, func(ctx context.Context) func() {
+		err := h.config.Document.putJoinToken(ctx, self.Address, self.Incarnation)
+		return func() { done(err) }
+	})
+}
+
+func (h *host) GetJoinToken(address string, done func(ring.Incarnation, error)) {
+	h.startTask(heartbeat, func(ctx context.Context) func() {
+		incarnation, err := h.config.Document.getJoinToken(ctx, address)
+		return func() { done(incarnation, err) }
 	})
 }
 

@@ -12,19 +12,18 @@ import (
 )
 
 const (
-	// previousFormatVersion is that of the releases whose workers cannot share a ring with this one.
-	previousFormatVersion = 1
-	// The members of such a ring are asked memberQueryInterval apart, since the first answer usually ends the search.
+	// The members of a ring of an earlier format, which cannot share one with this release, are
+	// asked memberQueryInterval apart, since the first answer usually ends the search.
 	memberQueryInterval, memberQueryTimeout = 2 * time.Millisecond, time.Second
 )
 
-// checkFormat accepts a document of the previous format once none of its members runs. Replacing it earlier would be
+// checkFormat accepts a document of an earlier format once none of its members runs. Replacing it earlier would be
 // safe, but would let the first worker of a rolling update stop the whole cluster.
 func (d *DocumentStore) checkFormat(ctx context.Context, document ring.Document) error {
 	if document.FormatVersion == ring.FormatVersion {
 		return nil
 	}
-	if document.FormatVersion != previousFormatVersion {
+	if document.FormatVersion < 1 || document.FormatVersion > ring.FormatVersion {
 		return fmt.Errorf("format_version is %d, expected %d", document.FormatVersion, ring.FormatVersion)
 	}
 	group, groupContext := errgroup.WithContext(ctx)
@@ -33,9 +32,9 @@ func (d *DocumentStore) checkFormat(ctx context.Context, document ring.Document)
 			ctx, cancel := context.WithTimeout(groupContext, memberQueryTimeout)
 			defer cancel()
 			running, err := d.GetMemberRing(ctx, member.Address)
-			if err == nil && running.FormatVersion == previousFormatVersion {
+			if err == nil && running.FormatVersion == document.FormatVersion {
 				return fmt.Errorf("worker %q at %s runs an earlier release (ring format %d): stop every worker, then start this release",
-					member.ID, member.Address, previousFormatVersion)
+					member.ID, member.Address, document.FormatVersion)
 			}
 			return nil
 		})

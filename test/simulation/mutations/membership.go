@@ -2,7 +2,7 @@ package main
 
 const membershipDirectory = "protocol/membership/"
 
-// membershipMutations weaken the rules S1 to S7 of package membership.
+// membershipMutations weaken the rules S1 to S10 of package membership.
 var membershipMutations = []mutation{
 	removeRule("S1: another cluster id ends the incarnation", membershipDirectory+"poll.go",
 		"case document.ClusterID != m.current.ClusterID:", "case document.ClusterID != m.current.ClusterID && m.phase == PhaseJoining:"),
@@ -11,7 +11,7 @@ var membershipMutations = []mutation{
 	removeRule("S1: a message belongs to one incarnation", membershipDirectory+"message.go",
 		"message.To.Incarnation != self {", "message.To.Address != m.config.Self.Address {"),
 	removeRule("S1: a removed incarnation never returns", membershipDirectory+"join.go",
-		"message.Epoch != m.current.Epoch ||", ""),
+		"message.EpochID != m.current.EpochID ||", ""),
 
 	removeRule("S2: a member needs the store lease", membershipDirectory+"lease.go",
 		"min(m.readAt.Add(m.config.StoreLease), m.getConfirmationExpiry())", "m.getConfirmationExpiry()"),
@@ -30,7 +30,7 @@ var membershipMutations = []mutation{
 	removeRule("S2: a 404 renews nothing", membershipDirectory+"poll.go",
 		"errors.Is(err, object.ErrNotModified) &&", "(errors.Is(err, object.ErrNotModified) || errors.Is(err, object.ErrNotFound) && m.phase == PhaseMember) &&"),
 	removeRule("S2: a restored document renews nothing", membershipDirectory+"poll.go",
-		"startedAt > m.adoptedAt:", "false:"),
+		"startedAt > m.adoptedAt,", "false,"),
 	removeRule("S2: a document from a peer renews nothing", membershipDirectory+"adoption.go",
 		"m.documents[document.Epoch] = document", "m.documents[document.Epoch], m.storedReadAt = document, m.host.Now()"),
 	removeRule("S2: a new witness must grant", membershipDirectory+"heartbeat.go",
@@ -76,6 +76,28 @@ var membershipMutations = []mutation{
 	removeRule("S6: a takeover waits for settlement", membershipDirectory+"settlement.go",
 		" && m.unsettledRings[0].Epoch <= m.settledEpoch", ""),
 
-	removeRule("S7: a document of format 1 is not adopted", membershipDirectory+"poll.go",
+	removeRule("S7: a document of an earlier format is not adopted", membershipDirectory+"poll.go",
 		"document.FormatVersion != ring.FormatVersion", "false"),
+
+	removeRule("S8: a joiner's token must be in the member's store", membershipDirectory+"jointoken.go",
+		"case stored == joiner.Incarnation:", "case true:"),
+	removeRule("S8: a token belongs to one incarnation", membershipDirectory+"jointoken.go",
+		"case stored == joiner.Incarnation:", "case stored != 0:"),
+
+	removeRule("S9: a message of another history is ignored", membershipDirectory+"history.go",
+		"return m.documents[message.Epoch].EpochID == message.EpochID", "return true"),
+	removeRule("S9: only a member is trusted with an unknown epoch", membershipDirectory+"history.go",
+		"return m.current.FindMember(message.From.Incarnation) != nil", "return true"),
+	removeRule("S9: one number has one epoch", membershipDirectory+"history.go",
+		"m.documents[epoch].EpochID != document.EpochID", "false", "m.documents[epoch-1].EpochID != document.PreviousEpochID",
+		"!m.hasDocument(epoch) && m.documents[epoch-1].EpochID != document.PreviousEpochID"),
+	removeRule("S9: an epoch follows its own predecessor", membershipDirectory+"history.go",
+		"m.documents[epoch-1].EpochID != document.PreviousEpochID", "false"),
+	removeRule("S9: a restored document is replaced", membershipDirectory+"poll.go",
+		"m.isRestored(document)", "false"),
+
+	removeRule("S10: a joiner with other settings is not added", membershipDirectory+"join.go",
+		"!mustWait && hasRingSettings", "!mustWait"),
+	removeRule("S10: a joiner with other settings does not add itself", membershipDirectory+"join.go",
+		"len(m.current.Members) && hasRingSettings", "len(m.current.Members)"),
 }
