@@ -10,3 +10,6 @@ func Now() Time {
 	}
 	return Time(reading.Nano())
 }
+
+// GetStepCount returns 0: the wall clock of macOS is slewed against CLOCK_MONOTONIC_RAW, so their offset shows no step.
+func GetStepCount() uint64 { return 0 }

@@ -40,6 +40,8 @@
 //
 // S10, settings. A worker enters an epoch beside other members only if the document has its settings.
 //
+// S11, clock. Once there is a sign that its clock has stood still, an incarnation has no lease, and ends.
+//
 // Why a fenced member has no lease under e: a store request that returned e started before f was written, so its
 // arbitration lease has ended. And k+1 of its witnesses never grant under e again, and their last grants have ended.
 //

@@ -13,10 +13,9 @@ func (m *Machine) contradictsHistory(document ring.Document) bool {
 		m.hasDocument(epoch+1) && m.documents[epoch+1].PreviousEpochID != document.EpochID
 }
 
-// isRestored reports whether the previous incarnation has found the cluster of document restored.
+// isRestored reports whether an earlier incarnation has found the cluster of document restored.
 func (m *Machine) isRestored(document ring.Document) bool {
-	restoredID := m.config.Previous.RestoredClusterID
-	return restoredID != "" && document.ClusterID == restoredID
+	return m.restoredClusterID != "" && document.ClusterID == m.restoredClusterID
 }
 
 // isFromOwnHistory reports whether the sender's epoch is a known one or, failing that, the sender is a member.

@@ -30,10 +30,33 @@ type leaseState struct {
 	// readAt is the latest start of a store request that returned the current epoch or an earlier one.
 	readAt clock.Time
 	grants []grant
+	// stepCount is the result of Config.GetStepCount at the start of the incarnation.
+	stepCount uint64
 }
 
 // LeaseExpiry returns the time until which this worker holds its lease under its current epoch, or 0.
-func (m *Machine) LeaseExpiry() clock.Time { return m.leaseExpiry }
+func (m *Machine) LeaseExpiry() clock.Time {
+	if m.hasClockStepped() { // S11
+		return 0
+	}
+	return m.leaseExpiry
+}
+
+func (m *Machine) hasClockStepped() bool {
+	return m.config.GetStepCount != nil && m.config.GetStepCount() != m.stepCount
+}
+
+// CheckClock ends the incarnation if its clock may have stood still (S11). Moving the clock forward instead would be
+// unsafe if it has not: this worker's grants would end before their holders' leases.
+func (m *Machine) CheckClock() {
+	switch {
+	case !m.hasClockStepped():
+	case m.polledAt == 0: // It has no timestamp yet.
+		m.stepCount = m.config.GetStepCount()
+	default:
+		m.end("the wall clock stepped forward, so the machine may have been paused")
+	}
+}
 
 // updateLease recomputes LeaseExpiry and tells the listener of a change.
 func (m *Machine) updateLease() {

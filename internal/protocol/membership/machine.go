@@ -28,6 +28,8 @@ type Config struct {
 	// MeasureLoadDelay, if it is not nil, returns the delay since its last call that only load reveals: the typical
 	// duration of disk reads, or the backlog of peer messages.
 	MeasureLoadDelay func() time.Duration
+	// GetStepCount, if it is not nil, counts the signs that the clock may have stood still. Hits call it concurrently.
+	GetStepCount func() uint64
 }
 
 // Phase is the stage of an incarnation's lifetime.
@@ -62,7 +64,7 @@ type Status struct {
 	JoinError error
 	// EndReason says why the incarnation has left the ring.
 	EndReason string
-	// RestoredClusterID is that of the document which the next incarnation must replace (S9), or empty.
+	// RestoredClusterID is that of the document which later incarnations must replace (S9), or empty.
 	RestoredClusterID string
 	// FlapCount counts the consecutive incarnations, up to this one, that were removed soon after they joined: 1 for
 	// each that had paused, and 2 for each other. SlowCount counts those that left because they were slow.
@@ -110,10 +112,13 @@ type Machine struct {
 // New returns a Machine that does nothing until Start.
 func New(config Config, host Host, listener Listener) *Machine {
 	config.StoreLease = cmp.Or(config.StoreLease, DefaultStoreLease)
-	m := &Machine{config: config, host: host, listener: listener, tickCount: 1}
+	m := &Machine{config: config, host: host, listener: listener, tickCount: 1, restoredClusterID: config.Previous.RestoredClusterID}
 	m.random = rand.New(rand.NewPCG(config.Seed, uint64(config.Self.Incarnation)))
 	m.onTick, m.documents = m.runTick, map[uint64]ring.Document{}
 	m.tokenReads = map[ring.Incarnation]*tokenRead{}
+	if config.GetStepCount != nil {
+		m.stepCount = config.GetStepCount()
+	}
 	return m
 }
 
@@ -183,6 +188,7 @@ func (m *Machine) addJitter(duration time.Duration) time.Duration {
 }
 
 func (m *Machine) runTick() {
+	m.CheckClock()
 	if m.phase == PhaseEnded {
 		return
 	}

@@ -98,6 +98,7 @@ func New(config Config) *Runtime {
 func (r *Runtime) createNode() {
 	config := r.config.Node
 	config.Membership.Self.Incarnation, config.Membership.Seed = ring.Incarnation(rand.Uint64()|1), rand.Uint64()
+	config.Membership.GetStepCount = clock.GetStepCount
 	if r.node != nil {
 		config.Membership.Previous = r.node.Membership.GetStatus()
 	}
@@ -182,6 +183,8 @@ const maxLoneMessageCount = 4
 
 func (r *Runtime) runBatch(event func(), level priority) {
 	r.lockExclusive()
+	clock.Now() // counts a step of the wall clock, after which no event may use the node's timestamps
+	r.node.Membership.CheckClock()
 	startedAt := time.Now()
 	for elapsed := time.Duration(0); event != nil; event, level = r.queue.pop() {
 		event()

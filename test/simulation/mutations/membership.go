@@ -2,7 +2,7 @@ package main
 
 const membershipDirectory = "protocol/membership/"
 
-// membershipMutations weaken the rules S1 to S10 of package membership.
+// membershipMutations weaken the rules S1 to S11 of package membership.
 var membershipMutations = []mutation{
 	removeRule("S1: another cluster id ends the incarnation", membershipDirectory+"poll.go",
 		"case document.ClusterID != m.current.ClusterID:", "case document.ClusterID != m.current.ClusterID && m.phase == PhaseJoining:"),
@@ -100,4 +100,9 @@ var membershipMutations = []mutation{
 		"!mustWait && hasRingSettings", "!mustWait"),
 	removeRule("S10: a joiner with other settings does not add itself", membershipDirectory+"join.go",
 		"len(m.current.Members) && hasRingSettings", "len(m.current.Members)"),
+
+	removeRule("S11: a step of the wall clock ends the lease", membershipDirectory+"lease.go",
+		"m.hasClockStepped() { // S11", "false {"),
+	removeRule("S11: a step of the wall clock ends the incarnation", membershipDirectory+"machine.go",
+		"m.CheckClock()", ""),
 }
