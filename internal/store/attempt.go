@@ -174,6 +174,7 @@ func (c *Client) recordOutcome(current *attempt) {
 	if c.config.IsUnlimited || !current.hasRequestedConnection.Load() {
 		return
 	}
+	c.counters.connectivity.recordAttempt(current)
 	response.IsNewConnection, response.IsRefused = !current.isConnectionReused.Load(), current.hasFailedToConnect()
 	if c.scheduler.RecordResponse(&current.call.Request, response) {
 		c.transport.CloseIdleConnections()

@@ -55,6 +55,7 @@ func (op operation) getKind() scheduler.Kind {
 type counters struct {
 	requests                                            [len(operationNames)]atomic.Int64
 	throttled, failed, retried, readBytes, writtenBytes atomic.Int64
+	connectivity                                        connectivity
 }
 
 // Stats holds the counts since New. Every attempt is a request.

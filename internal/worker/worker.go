@@ -229,7 +229,7 @@ func (w *worker) assemble(context.Context) (err error) {
 			StalenessBound: config.StalenessBound, Markers: config.Markers, RequestTimeout: requestTimeout,
 			MemoryLimit: w.budget.metadata, StorePageSize: object.StorePageSize,
 		},
-		Document: w.document,
+		Document: w.document, Store: w.store,
 		Observe: func(ctx context.Context, path object.Path, hint any) (scheduler.ObserveResult, error) {
 			return w.reads.Observe(ctx, path, hint)
 		},

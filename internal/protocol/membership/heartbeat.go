@@ -97,6 +97,7 @@ func (m *Machine) sendHeartbeat(peer *contact, via *Endpoint, needsReply bool) {
 	heartbeat := Message{
 		Kind: KindHeartbeat, SentAt: now, NeedsReply: needsReply,
 		LacksStore: m.lacksStore(now), ReadAge: now.Sub(m.storedReadAt), Delay: m.referenceDelay,
+		LacksConnections: m.lacksConnections, CanConnect: m.canConnect(),
 	}
 	// A grant from a suspect would probably not arrive, and would delay the takeover if this worker is the one cut off.
 	if m.phase == PhaseMember && peer.isWitness && peer.silentTicks <= suspicionTicks {
@@ -147,6 +148,7 @@ func (m *Machine) handleHeartbeat(heartbeat *Message) {
 		m.sendHeartbeat(peer, heartbeat.Via, needsGrant)
 	}
 	m.recordStoreHealth(peer, heartbeat, now)
+	m.recordConnectivity(peer, heartbeat)
 	// A change of epoch costs one grant, which is no sign of a slow link.
 	isRenewal := peer.grantExpiry > m.adoptedAt.Add(shortGrant) && heartbeat.GrantedUntil > peer.grantExpiry
 	if isRenewal && max(peer.grantExpiry, m.getWitnessExpiry()).Sub(now) < arbitrationMargin {

@@ -28,6 +28,8 @@ type Config struct {
 	// MeasureLoadDelay, if it is not nil, returns the delay since its last call that only load reveals: the typical
 	// duration of disk reads, or the backlog of peer messages.
 	MeasureLoadDelay func() time.Duration
+	// Connectivity can be nil.
+	Connectivity Connectivity
 	// GetStepCount, if it is not nil, counts the signs that the clock may have stood still. Hits call it concurrently.
 	GetStepCount func() uint64
 }
@@ -60,12 +62,14 @@ type Status struct {
 	// StoreError is the error of the last poll, and WriteError that of the last put that lost no race.
 	StoreError, WriteError error
 	// JoinError says what keeps this worker out of the ring: another running worker has its ID, the members have
-	// another store or other settings, or it was slow.
+	// another store or other settings, or it was slow or without connections.
 	JoinError error
 	// EndReason says why the incarnation has left the ring.
 	EndReason string
 	// RestoredClusterID is that of the document which later incarnations must replace (S9), or empty.
 	RestoredClusterID string
+	// AwaitsConnection keeps the next incarnation out until it has opened a connection to the store.
+	AwaitsConnection bool
 	// FlapCount counts the consecutive incarnations, up to this one, that were removed soon after they joined: 1 for
 	// each that had paused, and 2 for each other. SlowCount counts those that left because they were slow.
 	FlapCount, SlowCount int
@@ -102,6 +106,7 @@ type Machine struct {
 	coordinatorState
 	backoffState
 	storeFailureState
+	connectivityState
 	slownessState
 	proposalState
 	joinState
@@ -115,7 +120,7 @@ func New(config Config, host Host, listener Listener) *Machine {
 	m := &Machine{config: config, host: host, listener: listener, tickCount: 1, restoredClusterID: config.Previous.RestoredClusterID}
 	m.random = rand.New(rand.NewPCG(config.Seed, uint64(config.Self.Incarnation)))
 	m.onTick, m.documents = m.runTick, map[uint64]ring.Document{}
-	m.tokenReads = map[ring.Incarnation]*tokenRead{}
+	m.tokenReads, m.awaitsConnection = map[ring.Incarnation]*tokenRead{}, config.Previous.AwaitsConnection
 	if config.GetStepCount != nil {
 		m.stepCount = config.GetStepCount()
 	}
@@ -160,6 +165,7 @@ func (m *Machine) GetStatus() Status {
 	status := Status{
 		Phase: m.phase, IsDraining: m.isDraining, SettledEpoch: m.settledEpoch, EndReason: m.endReason,
 		StoreError: m.pollError, FlapCount: m.flapCount, SlowCount: m.slowCount, RestoredClusterID: m.restoredClusterID,
+		AwaitsConnection: m.awaitsConnection,
 	}
 	if now.Sub(m.writeErrorAt) < m.config.StoreLease { // a put that is still needed is repeated sooner
 		status.WriteError = m.writeError
@@ -202,6 +208,7 @@ func (m *Machine) runTick() {
 	m.forgetExpiredGrants(now)
 	if m.phase < PhaseDeparted {
 		m.schedulePolls(now)
+		m.checkConnectivity()
 		m.sendHeartbeats()
 		m.assessDelay(now, lateness)
 	}

@@ -96,6 +96,9 @@ type Message struct {
 	// LacksStore is set while the sender's polls fail. ReadAge is the time since the start of the last that succeeded.
 	LacksStore bool          `cbor:"25,keyasint,omitempty"`
 	ReadAge    time.Duration `cbor:"26,keyasint,omitempty"`
+	// LacksConnections asks for probes of new connections to the store. CanConnect is set while the sender's succeed.
+	LacksConnections bool `cbor:"39,keyasint,omitempty"`
+	CanConnect       bool `cbor:"40,keyasint,omitempty"`
 	// Delay is the sender's recent delay, with which its witnesses compare their own.
 	Delay time.Duration `cbor:"27,keyasint,omitempty"`
 

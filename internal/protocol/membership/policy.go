@@ -82,6 +82,10 @@ const (
 	// A worker drains after storeFailureTicks in which only it lacks the store. If a witness has lacked it too within
 	// sharedStoreFailureTicks, it waits that long: the store can be overloaded, and ring changes would add to its load.
 	storeFailureTicks, sharedStoreFailureTicks = 5, 45
+	// A successful probe of a new connection counts for connectionProofTicks, and is repeated after connectionProbeTicks.
+	// A worker drains after connectionFailureTicks in which only its own fail. That outlasts a proof from before a
+	// common outage, and a probe that fails after one.
+	connectionProbeTicks, connectionProofTicks, connectionFailureTicks = 2, 7, 10
 )
 
 // Slow workers.

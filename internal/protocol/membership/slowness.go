@@ -136,8 +136,12 @@ func (m *Machine) getWitnessDelay() time.Duration {
 	return delays[len(delays)*3/4]
 }
 
-// checkRecovery returns an error while a joiner that was slow has not had normal round trips for a whole window.
+// checkRecovery returns an error while a joiner that was slow has not had normal round trips for a whole window, or one
+// that lacked connections has not opened one.
 func (m *Machine) checkRecovery() error {
+	if m.awaitsConnection {
+		return errNoConnection
+	}
 	if m.config.Previous.SlowCount > 0 && (m.periodCount <= delayPeriodCount || m.isSlow) {
 		return errSlow
 	}

@@ -9,9 +9,9 @@ import (
 // A worker that cannot reach the store holds up the misses of its paths, so it drains. Its witnesses poll as soon as it
 // tells them, and it leaves only on their proof that the store has been answering.
 
-// storeHealth is what a contact's heartbeats say about its polls.
+// storeHealth is what a contact's heartbeats say about its requests to the store.
 type storeHealth struct {
-	lacksStore bool
+	lacksStore, canConnect bool
 	// storeFailureEndTick is sharedStoreFailureTicks after the last heartbeat with LacksStore.
 	storeFailureEndTick int
 	// storeReadAt is the start of the contact's last successful poll, on this worker's clock.
@@ -55,11 +55,15 @@ func (m *Machine) drainIfStoreIsUnreachable(now clock.Time) {
 		m.storeFailureCount = 0
 	}
 	if m.storeFailureCount >= tickLimit && hasProof && !m.isDraining {
-		m.endReason = "the store is unreachable from this worker"
-		m.countFlap()
-		m.Drain()
-		if m.config.OnStoreUnreachable != nil {
-			m.config.OnStoreUnreachable()
-		}
+		m.drainWithoutStore("the store is unreachable from this worker")
+	}
+}
+
+func (m *Machine) drainWithoutStore(reason string) {
+	m.endReason = reason
+	m.countFlap()
+	m.Drain()
+	if m.config.OnStoreUnreachable != nil {
+		m.config.OnStoreUnreachable()
 	}
 }

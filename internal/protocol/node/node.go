@@ -62,7 +62,8 @@ func New(config Config, host Host) *Node {
 	config.Membership.Settings = ring.Settings{StalenessBound: config.StalenessBound, CommitMarkers: config.Markers.GetPatterns()}
 	n.Membership = membership.New(config.Membership, membershipHost{host}, (*listener)(n))
 	n.Network = peer.NewNetwork(config.Membership.Self, host, n.Membership, config.RequestTimeout)
-	n.Network.IsJoinDelayed = config.Membership.Previous.SlowCount > 0 || config.Membership.Previous.FlapCount > 1
+	previous := config.Membership.Previous
+	n.Network.IsJoinDelayed = previous.SlowCount > 0 || previous.FlapCount > 1 || previous.AwaitsConnection
 	planner := rangesync.New(n.Network, host)
 	n.Coherence = coherence.New(coherence.Config{
 		StalenessBound: config.StalenessBound, PageSize: config.StorePageSize, MemoryLimit: config.MemoryLimit, Markers: config.Markers,

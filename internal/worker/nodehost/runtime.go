@@ -21,6 +21,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/node"
 	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
 	"github.com/loxbridge/ringcache/internal/worker/admission"
 )
@@ -31,6 +32,8 @@ type Config struct {
 	Node node.Config
 	// Document is the ring document.
 	Document *DocumentStore
+	// Store, if it is not nil, is the client of the data requests, whose connections membership watches.
+	Store *store.Client
 	// Observe reads the version of a path from the store, and List reads one page.
 	Observe func(ctx context.Context, path object.Path, hint any) (scheduler.ObserveResult, error)
 	List    func(ctx context.Context, request object.ListRequest) (object.ListPage, scheduler.Timing, error)
@@ -99,6 +102,9 @@ func (r *Runtime) createNode() {
 	config := r.config.Node
 	config.Membership.Self.Incarnation, config.Membership.Seed = ring.Incarnation(rand.Uint64()|1), rand.Uint64()
 	config.Membership.GetStepCount = clock.GetStepCount
+	if r.config.Store != nil {
+		config.Membership.Connectivity = (*host)(r)
+	}
 	if r.node != nil {
 		config.Membership.Previous = r.node.Membership.GetStatus()
 	}
