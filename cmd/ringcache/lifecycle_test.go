@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -105,20 +107,23 @@ func TestDrainAndSignalFinishLongWrites(t *testing.T) {
 	}
 }
 
-func TestOnlyWorkerFinishesLongWrite(t *testing.T) {
+func TestLastWorkerFinishesLongWrite(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, EmulatorArguments: fastStoreArguments})
-	worker, started, release := cluster.Workers[0], make(chan struct{}, 1), make(chan struct{})
-	exit := make(chan error, 1)
-	go func() {
-		<-started
-		time.AfterFunc(23*time.Second, func() { close(release) }) // Any other worker has left the ring after 20 s.
-		exit <- worker.Stop(t.Context())
-	}()
-	_, err := dialWorker(t, worker, cluster.AccessKeyID, cluster.Secret).Put(t.Context(), "sample/file",
-		object.Body{Reader: &slowBody{slowBodySize, started, release}, Size: slowBodySize}, object.PutOptions{})
-	requireNoError(t, err)
-	requireNoError(t, <-exit)
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 2, EmulatorArguments: fastStoreArguments})
+	writer := dialWorker(t, cluster.Workers[0], cluster.AccessKeyID, cluster.Secret)
+	started, release := make(chan struct{}, 1), make(chan struct{})
+	var group errgroup.Group
+	group.Go(func() error {
+		_, err := writer.Put(t.Context(), "sample/file",
+			object.Body{Reader: &slowBody{slowBodySize, started, release}, Size: slowBodySize}, object.PutOptions{})
+		return err
+	})
+	<-started
+	time.AfterFunc(23*time.Second, func() { close(release) }) // A worker that is not the last leaves the ring after 20 s.
+	for _, worker := range cluster.Workers {
+		group.Go(func() error { return worker.Stop(t.Context()) })
+	}
+	requireNoError(t, group.Wait())
 }
 
 func TestHealthChecksAnswerWithoutStore(t *testing.T) {

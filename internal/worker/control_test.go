@@ -7,6 +7,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 )
 
@@ -86,4 +87,13 @@ func TestControlObjectsOfOtherClustersAreDenied(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownIssueSecretWithoutRingDocumentIsReadable(t *testing.T) {
+	server := emulatortest.Start(t)
+	client := storetest.Dial(t, server.Endpoint, emulatortest.AccessKeyID, emulatortest.SecretAccessKey)
+	direct := storetest.Session{T: t, Backend: client, Bucket: emulatortest.Bucket}
+	direct.Put("neighbor/peer-secret", "content")
+	_, err := hiddenStore{client, "control/one/"}.Head(t.Context(), direct.Path("neighbor/peer-secret"))
+	knownissue.Check(t, errors.Is(err, object.ErrAccessDenied), "no client key reads the peer secret of any cluster")
 }

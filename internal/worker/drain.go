@@ -30,14 +30,14 @@ func (w *worker) leaveRing(finished chan struct{}) error {
 		}
 		group.Wait()
 	}()
-	timeout := drainTimeout
-	if len(w.router.Ring().Members) == 1 { // A write needs a ring for its sync, and none would be left.
-		timeout = finishTimeout
-	}
 	select {
 	case <-finished:
-	case <-time.After(timeout):
-		w.config.Logger.Info("accepted requests are still running, and continue outside the ring")
+	case <-time.After(drainTimeout):
+		if len(w.router.Ring().Members) == 1 { // A write needs a ring for its sync, and none would be left.
+			_ = w.waitForRequests(context.Background(), finished) // It logs its timeout.
+		} else {
+			w.config.Logger.Info("accepted requests are still running, and continue outside the ring")
+		}
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()

@@ -8,11 +8,12 @@ stopped while the PUT still ran.
 **Cause.** Each step of the drain had 20 s, and the last step's result replaced the others' errors. The S3 endpoint cut its requests off too.
 
 **Fix.** After 20 s the worker leaves the ring as before, but its accepted requests continue. The exit and `drain` wait 15 minutes for them, and
-`drain` fails if that is not enough. Waiting inside the ring would turn a supervisor's SIGKILL into a crash. The first version also let the only
+`drain` fails if that is not enough. Waiting inside the ring would turn a supervisor's SIGKILL into a crash. The first version also let the last
 worker leave, whose write was then stored and failed its sync; that one now waits inside the ring.
 
-**Tests.** `TestDrainAndSignalFinishLongWrites` and `TestOnlyWorkerFinishesLongWrite` failed without the fix. The testers' scripts hold.
+**Tests.** `TestDrainAndSignalFinishLongWrites` and `TestLastWorkerFinishesLongWrite` failed without the fix. The testers' scripts hold.
 
 **Cost.** A slow client, a downloading one too, can delay an exit by 15 minutes. The stop timeouts in `deploy/` are now 16 minutes.
 
-**What remains.** If every worker of a larger ring is stopped at once, a write that needs over 20 s more is stored and reported as failed.
+**What remains.** If all workers are stopped at once, and several have a write that needs over 20 s more, they can leave together. Those
+writes are then stored and fail with 500, the status of an unknown outcome.
