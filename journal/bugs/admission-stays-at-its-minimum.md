@@ -25,10 +25,11 @@ with the same throughput, at timeouts from 1 s.
 
 **Tests.** `TestLimitGrowsForSlowCallsThatOverflowTheQueue` (640 of 7,500 calls without the fix), and `TestBaselineKeepsTheLimitOfASaturatedWorker` for the cost.
 
-**Benchmark.** `bench overload --seed 907` on three workers of 512 MiB, before and after the three changes to admission, side by side on a machine with a load average above 100.
+**Benchmark.** `bench overload --seed 907` on three workers of 512 MiB, before and after the three changes to admission, side by side on a machine with a load average of 70 to 150.
+In the first pair, both missed the target of 80% on the throttled store.
 No run had a ring change or an error afterwards.
 
 | Useful share of the capacity | throttled | saturated | slow | few-connections | Highest p90 ratio |
 |---|---|---|---|---|---|
-| Before | 56% | 96% | 112% | 109% | 1.00 |
-| After | 66% | 94% | 98% | 99% | 1.04 |
+| Before, two runs | 56%, 102% | 96%, 98% | 112%, 103% | 109%, 82% | 1.00 |
+| After, two runs | 66%, 102% | 94%, 97% | 98%, 100% | 99%, 101% | 1.04 |
