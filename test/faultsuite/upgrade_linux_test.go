@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -47,10 +48,14 @@ func TestUpgrade(t *testing.T) {
 			t.Fatalf("the mount read %q and cat %q, expected %q", mounted, printed, step)
 		}
 	}
+	const zoneFlag = "--zone=a" // The release of ring format 1 rejects it.
 	restart := func(binary string, workers ...*localcluster.Worker) {
 		runOnEach(workers, func(worker *localcluster.Worker) { _ = worker.Stop(t.Context()) })
 		for _, worker := range workers {
-			worker.Binary = binary
+			worker.Binary, worker.Arguments = binary, slices.DeleteFunc(worker.Arguments, func(argument string) bool { return argument == zoneFlag })
+			if binary != *previousBinary {
+				worker.Arguments = append(worker.Arguments, zoneFlag)
+			}
 			h.check(worker.Start())
 		}
 	}

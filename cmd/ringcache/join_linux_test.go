@@ -1,0 +1,84 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/tools/localcluster"
+)
+
+func TestWorkerWithAnotherStoreOrSettingStaysOut(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: fastStoreArguments})
+	method, changed := newClientMethod(t, cluster), cluster.Workers[2]
+	direct := newS3Client(t, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
+	copyAddress, err := cluster.ReserveAddress()
+	requireNoError(t, err)
+	copyProcess := clustertest.NewProcess(t, cluster, "store-copy", slices.Concat([]string{"emulator", "--listen", copyAddress,
+		"--data-dir", t.TempDir(), "--bucket", cluster.Bucket, "--bucket", localcluster.ControlBucket}, fastStoreArguments)...)
+	copyProcess.ReadyURL = "http://" + copyAddress + "/_emulator/stats"
+	requireNoError(t, copyProcess.Restart(t.Context()))
+	for _, name := range []object.Path{"/ring.json", "/peer-secret"} {
+		result, err := direct.Get(t.Context(), localcluster.ControlBucket+name, object.GetOptions{})
+		requireNoError(t, err)
+		content, err := io.ReadAll(result.Body)
+		requireNoError(t, err)
+		requireNoError(t, result.Body.Close())
+		storeCopy := newS3Client(t, "http://"+copyAddress, cluster.AccessKeyID, cluster.Secret)
+		requireNoError(t, putObject(t, storeCopy, localcluster.ControlBucket+name, string(content)))
+	}
+
+	arguments := changed.Arguments
+	for index, test := range []struct{ flag, value, expectedLog string }{
+		{"--store-endpoint", "http://" + copyAddress, "uses another store"},
+		{"--staleness-bound", "5s", "--staleness-bound is 5s, but 30s on the ring's workers"},
+		{"--commit-markers", "default,READY", "only on this worker"},
+	} {
+		requireNoError(t, changed.Stop(t.Context()))
+		changed.Arguments = slices.Concat(arguments, []string{test.flag, test.value})
+		requireNoError(t, changed.Start())
+		waitForLog(t, changed.Process, test.expectedLog)
+		for fileIndex := range 20 {
+			path := object.Path(fmt.Sprintf("sample/%d-%d", index, fileIndex))
+			requireNoError(t, method.write(path, []byte("content")))
+			if _, err := direct.Head(t.Context(), path); err != nil {
+				t.Errorf("with %s, the acknowledged write of %s is not in the store: %v", test.flag, path, err)
+			}
+		}
+		if clustertest.GetMetric(t, changed, "ringcache_serving") != 0 {
+			t.Errorf("the worker with %s %s serves", test.flag, test.value)
+		}
+	}
+}
+
+// The worker keeps its connections to its peers and for the ring document.
+func TestWorkerWithoutDescriptorsLeavesAndReturns(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: fastStoreArguments})
+	method, limited := newClientMethod(t, cluster), cluster.Workers[2]
+	var original unix.Rlimit
+	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, nil, &original))
+	readMissingFiles := func(prefix string) {
+		for index := range 30 {
+			if _, err := method.read(object.Path(fmt.Sprint(prefix, index))); err == nil || !strings.Contains(err.Error(), "NoSuchKey") {
+				t.Fatalf("a read of a missing file returned %v, expected NoSuchKey", err)
+			}
+		}
+	}
+	readMissingFiles("sample/before/")
+	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 1, Max: original.Max}, nil))
+	// The idle connections of data requests expire meanwhile.
+	time.Sleep(17 * time.Second)
+	readMissingFiles("sample/during/")
+	waitForLog(t, limited.Process, "cannot open connections to the store")
+	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &original, nil))
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+}
