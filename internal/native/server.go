@@ -34,7 +34,9 @@ type ServerConfig struct {
 	// PeerSecret authenticates other workers, which may make every call. If it is empty, no peer is accepted.
 	PeerSecret string
 	Cluster    rpc.ClusterIdentity
-	TLS        *tls.Config
+	// StoreHash is that of the worker's ring.Member.
+	StoreHash uint64
+	TLS       *tls.Config
 	// OnPeerMessage runs in the read loop of the sender's lane, and owns payload.
 	OnPeerMessage func(payload []byte)
 	// Overload, if it is not nil, refuses late stats and reads. It exempts the later blocks of a read, listings and
@@ -64,7 +66,7 @@ func NewServer(config ServerConfig) *Server {
 	s.transport = rpc.NewServer(rpc.ServerConfig{
 		Keys: config.Keys, PeerSecret: config.PeerSecret, TLS: config.TLS, OnPeerMessage: config.OnPeerMessage,
 		Overload: config.Overload, SheddableMethods: []uint8{methodStat, methodRead, methodReadHits},
-		Cluster: config.Cluster, Limits: config.Limits, Logger: config.Logger,
+		Cluster: config.Cluster.WithStore(config.StoreHash), Limits: config.Limits, Logger: config.Logger,
 	}, (*handler)(s))
 	return s
 }

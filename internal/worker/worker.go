@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -124,7 +125,7 @@ func (w *worker) listen(ctx context.Context) error {
 		return err
 	}
 	w.self.Address, w.self.S3Address, w.self.Weight = w.getAdvertisedAddress(w.nativeListener), w.getAdvertisedAddress(w.s3Listener), w.config.Weight
-	w.self.Zone = w.config.Zone
+	w.self.Zone, w.self.StoreHash = w.config.Zone, xxhash.Sum64String(w.store.GetEndpoint())
 	return nil
 }
 
@@ -254,7 +255,7 @@ func (w *worker) assemble(context.Context) (err error) {
 	*local = service{guarded, guarded, w.reads.WrapMetadata(w.runtime), writer, visible}
 	w.nativeServer = native.NewServer(native.ServerConfig{
 		Service: local, Cached: local, TryList: w.runtime.TryList, Relay: w.router, Keys: config.Keys,
-		PeerSecret: dial.Secret, Cluster: identity, TLS: config.ServerTLS,
+		PeerSecret: dial.Secret, Cluster: identity, StoreHash: w.self.StoreHash, TLS: config.ServerTLS,
 		OnPeerMessage: w.runtime.HandleMessage, Overload: overloadController, Logger: config.Logger,
 		Limits: rpc.Limits{MaxInFlight: w.budget.getMaxWaitingRequests(), MaxBufferedBytes: w.budget.total / 8},
 	})

@@ -15,6 +15,9 @@ as 403. An endpoint's connection accepts any cluster, and carries only the quest
 for a change of identity. `Dial` refuses endpoints of two clusters, and no longer stops at the first denial. `owner.json` in the data
 directory records the identity and the location, and pins that match neither are moved aside.
 
+A cluster on a copy of the store has the same identity. So each member's entry in the ring has a hash of its store endpoint, which the handshake
+covers too (`TestClusterOnCopyOfStoreGetsNoCall`, which failed without it). The hash is per member, because workers can use different endpoints.
+
 **Options.**
 
 | Option | Why not |
@@ -30,5 +33,5 @@ without the fix. The testers' scripts hold, with separate stores and with a shar
 **Cost.** One more connection when a client starts, and up to 0.5 s if an endpoint outside the ring is silent. After the control prefix of a
 stopped cluster is emptied, a client with a dead endpoint must be restarted. With a wrong key, `Dial` waits for silent endpoints.
 
-**What remains.** Clients of the earlier release name no cluster. If every endpoint of a client leads to another cluster with the same
+**What remains.** Clients of the earlier release name no cluster. A copy that is reached by the original's URL is taken for the original. If every endpoint of a client leads to another cluster with the same
 `--control`, and none of its own workers answers, it follows: that looks exactly like its own cluster after a move of the store.

@@ -78,6 +78,34 @@ func TestOtherClusterAtReusedAddressGetsNoCall(t *testing.T) {
 	}
 }
 
+func TestClusterOnCopyOfStoreGetsNoCall(t *testing.T) {
+	startOnStore := func(workerCount int, getHash func(*nativetest.Worker) uint64) *nativetest.Cluster {
+		return nativetest.Start(t, workerCount, func(worker *nativetest.Worker, config *native.ServerConfig) {
+			worker.Member.StoreHash, config.StoreHash = getHash(worker), getHash(worker)
+		})
+	}
+	// Each worker of the original knows the store by another endpoint.
+	original := startOnStore(3, func(worker *nativetest.Worker) uint64 { return uint64(worker.Member.Incarnation) })
+	copied := startOnStore(1, func(*nativetest.Worker) uint64 { return 99 })
+	copied.SetRing(ring.Document{ClusterID: original.Ring().ClusterID, Epoch: 99, Members: copied.Ring().Members})
+	moved := original.Workers[2]
+	routes := dialSeeds(t, 0, moved.Member.Address)
+	original.SetMembership(moved, false)
+	reuseAddress(moved, copied.Workers[0])
+	requireServedBy(t, routes, original)
+
+	_, err := router.Dial(t.Context(), []string{original.Workers[0].Member.Address, moved.Member.Address}, router.Config{Dial: nativetest.Unrestricted})
+	if !errors.Is(err, object.ErrInvalidArgument) {
+		t.Errorf("Dial with seeds of both clusters returned %v, expected ErrInvalidArgument", err)
+	}
+
+	// A cluster that has moved to the copy is followed.
+	for _, worker := range original.Workers {
+		worker.Server.Close()
+	}
+	requireServedBy(t, routes, copied)
+}
+
 func TestWorkerPassesOnNoDenialOfItsPeerSecret(t *testing.T) {
 	cluster, other := nativetest.Start(t, 2), startOtherCluster(t, "control/", "other", true)
 	storeObject(t, cluster, 1, 100)

@@ -108,7 +108,7 @@ func (r *Router) adoptSuccessor(update *native.RingUpdate) bool {
 	current := r.table.Load()
 	isSameID := update.ClusterID == current.ClusterID
 	isSuccessor := len(update.Members) > 0 && (!isSameID || update.Epoch > current.Epoch) &&
-		(update.Cluster == current.cluster || isSameID && current.cluster.IsZero())
+		(update.Cluster == current.cluster || isSameID && current.cluster.IsZero()) && !hasOtherStore(&current.Document, update)
 	if isSuccessor {
 		r.setRingLocked(ring.New(update.Document), update.Cluster)
 	}

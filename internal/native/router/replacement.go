@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -43,30 +44,44 @@ func (r *Router) replaceRing(known *table, candidate *native.RingUpdate) {
 	_ = clock.Sleep(r.ctx, replacementInterval)
 }
 
-// isRingInUse reports whether a member has known or a later epoch. Against another identity, any answer counts.
+// isRingInUse reports whether a member has known or a later epoch. Against another identity or store, any answer counts.
 func (r *Router) isRingInUse(known *table, candidate *native.RingUpdate) bool {
+	isForeign := candidate.Cluster != known.cluster || hasOtherStore(&known.Document, candidate)
 	return r.findObjection(len(known.targets), func(ctx context.Context, index int) bool {
 		if known.targets[index].remote == nil {
 			return false
 		}
 		update, err := askMember(ctx, known.targets[index], known)
-		if candidate.Cluster != known.cluster {
+		if isForeign {
 			return !errors.Is(err, rpc.ErrDisconnected) && !errors.Is(err, context.DeadlineExceeded)
 		}
 		return errors.Is(err, rpc.ErrOverloaded) || err == nil && (len(update.Members) == 0 || update.Epoch > known.Epoch)
 	})
 }
 
-// isSameCluster reports whether candidate has kept the identity or the cluster ID of known. If it has neither, the control
+// isSameCluster reports whether candidate has kept the store of known, and its identity or cluster ID. Otherwise the control
 // prefix was emptied or is in another store, and every seed must lead to candidate's cluster.
 func (r *Router) isSameCluster(known *table, candidate *native.RingUpdate) bool {
-	return candidate.Cluster == known.cluster || candidate.ClusterID == known.ClusterID ||
+	hasSameOrigin := candidate.Cluster == known.cluster || candidate.ClusterID == known.ClusterID
+	return hasSameOrigin && !hasOtherStore(&known.Document, candidate) ||
 		!r.findObjection(len(r.seeds), func(ctx context.Context, index int) bool {
 			ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 			defer cancel()
 			update, err := r.askSeed(ctx, r.seeds[index], &candidate.Document)
-			return err != nil || update.Cluster != candidate.Cluster
+			return err != nil || update.Cluster != candidate.Cluster || hasOtherStore(&candidate.Document, &update)
 		})
+}
+
+// hasOtherStore reports whether no member of update has the store endpoint of a member of known. It is false if either has
+// no hashes, or if the members were omitted.
+func hasOtherStore(known *ring.Document, update *native.RingUpdate) bool {
+	isKnown := map[uint64]bool{}
+	for _, member := range known.Members {
+		isKnown[member.StoreHash] = true
+	}
+	return len(update.Members) > 0 && !isKnown[0] && !slices.ContainsFunc(update.Members, func(member ring.Member) bool {
+		return member.StoreHash == 0 || isKnown[member.StoreHash]
+	})
 }
 
 // findObjection asks workerCount workers in random order, and reports whether hasObjection is true for any.

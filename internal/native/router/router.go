@@ -8,8 +8,6 @@ package router
 import (
 	"cmp"
 	"context"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -86,6 +84,8 @@ var (
 type target struct {
 	service native.Service
 	remote  *native.Remote // nil for the local worker
+	// identity is what every connection of remote expects.
+	identity rpc.ClusterIdentity
 	// suspectedAt is the time, in Unix nanoseconds, of the last disconnect or stalled call.
 	suspectedAt atomic.Int64
 	// isUnreachable is true from a disconnect until a probe succeeds.
@@ -100,7 +100,6 @@ type target struct {
 // table is an immutable ring with a target for each member.
 type table struct {
 	*ring.Ring
-	// cluster is the identity that every connection of a target expects.
 	cluster  rpc.ClusterIdentity
 	targets  []*target
 	replaced chan struct{}
@@ -158,10 +157,6 @@ func (r *Router) setRingLocked(next *ring.Ring, cluster rpc.ClusterIdentity) {
 	}
 	previous := r.table.Load()
 	var removed []*target
-	if cluster != previous.cluster {
-		removed = slices.Collect(maps.Values(r.targets))
-		clear(r.targets)
-	}
 	for _, member := range previous.Members {
 		if current := next.FindMember(member.Incarnation); current == nil || current.Address != member.Address {
 			removed = append(removed, r.targets[member.Address])
@@ -170,7 +165,12 @@ func (r *Router) setRingLocked(next *ring.Ring, cluster rpc.ClusterIdentity) {
 	}
 	updated := &table{Ring: next, cluster: cluster, replaced: make(chan struct{})}
 	for _, member := range next.Members {
-		updated.targets = append(updated.targets, r.getTargetLocked(member.Address, cluster))
+		identity := cluster.WithStore(member.StoreHash)
+		if worker := r.targets[member.Address]; worker != nil && worker.identity != identity {
+			removed = append(removed, worker)
+			delete(r.targets, member.Address)
+		}
+		updated.targets = append(updated.targets, r.getTargetLocked(member.Address, identity))
 	}
 	r.table.Store(updated)
 	close(previous.replaced)
@@ -191,18 +191,18 @@ func (r *Router) getTarget(address string) *target {
 	return r.getTargetLocked(address, r.table.Load().cluster)
 }
 
-func (r *Router) getTargetLocked(address string, cluster rpc.ClusterIdentity) *target {
+func (r *Router) getTargetLocked(address string, identity rpc.ClusterIdentity) *target {
 	worker := r.targets[address]
 	if worker != nil {
 		return worker
 	}
-	worker = &target{}
+	worker = &target{identity: identity}
 	worker.probeSucceeded.Store(new(make(chan struct{})))
 	if r.local != nil && address == r.local.Address {
 		worker.service = r.local.Service
 	} else {
 		dial := r.config.Dial
-		dial.Cluster = cluster
+		dial.Cluster = identity
 		worker.remote = native.WrapClient(rpc.NewClient(address, dial, func() { r.markSuspected(worker) }))
 		relayed := worker.remote.NewRelayed()
 		worker.service, worker.relay = worker.remote, &target{service: relayed, remote: relayed}

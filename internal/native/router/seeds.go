@@ -113,7 +113,7 @@ func (r *Router) checkOtherSeeds(ctx context.Context, first *seedAnswer) error {
 	for _, seed := range others[:min(len(others), maxCheckedSeeds)] {
 		group.Go(func() error {
 			other, err := r.askSeed(ctx, seed, &first.Document)
-			if err == nil && other.Cluster != first.Cluster && other.ClusterID != first.ClusterID {
+			if err == nil && (other.Cluster != first.Cluster && other.ClusterID != first.ClusterID || hasOtherStore(&first.Document, &other)) {
 				return object.ErrInvalidArgument.Withf("the endpoints %s and %s belong to different clusters", first.seed, seed)
 			}
 			return nil

@@ -3,6 +3,7 @@ package rpc
 import (
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 )
 
@@ -13,7 +14,7 @@ type ClusterIdentity [identitySize]byte
 const identitySize, locationHashSize = 24, 8
 
 // errOtherCluster is the cause of a disconnect from a worker that does not have DialConfig.Cluster.
-var errOtherCluster = errors.New("it belongs to another cluster, with another --control or peer secret")
+var errOtherCluster = errors.New("it belongs to another cluster, with another --control, peer secret or store")
 
 // NewClusterIdentity returns the identity of the workers that share a control prefix and its peer secret.
 func NewClusterIdentity(control, peerSecret string) (identity ClusterIdentity) {
@@ -22,6 +23,15 @@ func NewClusterIdentity(control, peerSecret string) (identity ClusterIdentity) {
 	copy(identity[:locationHashSize], locationHash[:])
 	copy(identity[locationHashSize:], mac.Sum(nil))
 	return identity
+}
+
+// WithStore returns the identity that the handshake of one worker checks. A copy of the store has the control prefix and the
+// peer secret too, and the workers of one cluster can know their store by different endpoints.
+func (i ClusterIdentity) WithStore(storeHash uint64) ClusterIdentity {
+	if tail := i[identitySize-8:]; !i.IsZero() {
+		binary.LittleEndian.PutUint64(tail, binary.LittleEndian.Uint64(tail)^storeHash)
+	}
+	return i
 }
 
 // IsZero reports whether i names no cluster.
