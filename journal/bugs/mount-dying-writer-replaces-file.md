@@ -18,7 +18,7 @@ a signal too, and any of them may send the FLUSH. Discarding everything from a k
 
 **What remains.** From another PID namespace, a crash and a normal exit send identical requests, and INTERRUPT also follows
 harmless signals, so it cannot justify discarding written bytes. `crashed-writer` and `killed-overwriter` are expected
-failures there. A program that fails and exits by itself, and a killed `command > file`, store their partial file. A mount
+failures there, in `TestKnownIssuesOfMount`. A program that fails and exits by itself, and a killed `command > file`, store their partial file. A mount
 without root could not be run on the test machine.
 
 **Tests.** `TestWritePath//crashed-writer`, `killed-creator` and `killed-overwriter` failed before the fix.

@@ -20,7 +20,7 @@ only that version, so the truncation counts as made at the first close. No RELEA
 **What remains.** For a closer in another PID namespace, the last close and that of a duplicate send identical requests.
 The emptying then still follows `close`, its failure is only logged, and a write of the same bytes within the same second
 is not told from the bound version. `munmap` likewise returns no error, so changes to a mapping after the last close can fail
-unreported. `failed-emptying` and `mapping-after-close` are marked as expected failures for these.
+unreported. `TestKnownIssuesOfMount` has both, as `failed-emptying` and `mapping-after-close`.
 
 **Tests.** `TestWritePath//emptying-and-later-write`, `failed-emptying` and `emptying-beside-holder` failed before the fix.
 The tester's script now shows 0 of 160.

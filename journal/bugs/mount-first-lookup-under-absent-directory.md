@@ -10,4 +10,4 @@ asks for `out/part`.
 the store for every absent name could answer it, so that no repeated miss on a mount would be served from the cache. That was
 not built. `ringcache sync` makes the directory visible.
 
-**Test.** `TestNamespace/first-lookup` is marked as an expected failure.
+**Test.** `TestKnownIssuesOfMount/first-lookup` is marked as an expected failure.

@@ -15,8 +15,8 @@ checkpoint directory could not delete old checkpoints that came through the cach
 and for ever if it was empty or a file under it has been read since.
 
 **What remains.** An `unlink` does not say which copy it completes. So the guard misses a copy made on another mount or before
-a restart (`TestNamespace/move-across-remount`, an expected failure), a file that another process opens between the copy
-and the removal, a copy that opened nothing and is over 10 minutes old, and a store whose clock is over 2 s ahead.
+a restart (`TestKnownIssuesOfMount/move-across-remount`), a file that another process opens between the copy
+and the removal (`move-beside-reader`), a copy that opened nothing and is over 10 minutes old, and a store whose clock is over 2 s ahead.
 
 **Tests.** `TestNamespace/missed-direct-write` and `copy-of-empty-directory` failed before the fix. `TestHistory` covers
 ages and eviction. `plain-removal` used to require that a direct write just after a listing is removed, which is

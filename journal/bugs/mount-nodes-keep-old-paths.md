@@ -15,7 +15,8 @@
 Each test failed before the fix, and the testers' four scripts hold. The first version of `queued-overwrites` delayed
 HEADs and passed without the fix. It now queues behind slow calls of `mkdir`.
 
-The differential test now also renames its directory with descriptors open, uses a second mount, and kills writers.
+The differential test now also renames its directory with descriptors open, uses a second mount, and kills writers. Its six
+workloads passed seeds 1 to 200, in both PID namespaces. Earlier runs failed on four seeds, each through an error of the test's model.
 
 **Cost.** A removal checks whether its directory is empty: `rm` of 20 files sent 1.05 HEADs per file instead of 0.45. Requests
 under a directory fail with `EIO` if its rename takes longer than `--timeout`.

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
@@ -359,5 +360,5 @@ func testMappingAfterClose(f fixture) {
 	f.addFault(emulator.FaultError, 0, "PutObject")
 	result := f.callAgent(a, systemCall{Operation: "munmap"})
 	f.waitForRelease("f")
-	f.checkKnownIssue(result.Errno != 0 || f.readStored("f") == "c", "munmap stores the changes or reports a failure")
+	knownissue.Check(f.T, result.Errno != 0 || f.readStored("f") == "c", "munmap stores the changes or reports a failure")
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
@@ -151,20 +152,11 @@ func (f fixture) startOwnMount(arguments ...string) fixture {
 	return f
 }
 
-// checkKnownIssue is an expected failure: it skips the test while the promise is broken, and fails it once that holds.
-func (f fixture) checkKnownIssue(holds bool, promise string) {
-	f.Helper()
-	if holds {
-		f.Fatalf("this holds now, so remove it from the known issues in README.md: %s", promise)
-	}
-	f.Skipf("known issue, expected to fail: %s", promise)
-}
-
 // checkOutsideSidecar checks a promise that needs the closer's entry in /proc, and is a known issue without it.
 func (f fixture) checkOutsideSidecar(holds bool, promise string) {
 	f.Helper()
 	if f.isSidecar {
-		f.checkKnownIssue(holds, promise)
+		knownissue.Check(f.T, holds, promise)
 	} else if !holds {
 		f.Fatalf("this does not hold: %s", promise)
 	}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
@@ -118,7 +119,14 @@ func testCopyOfEmptyDirectory(f fixture) {
 func testMoveAcrossRemount(f fixture) {
 	f.copyWithoutDirectWrite("d", "cp * $out")
 	_ = exec.Command("rm", "-r", f.startOwnMount().getPath("d")).Run()
-	f.checkKnownIssue(f.readStored("d/missed") != absent, "a removal keeps a direct write that a copy on an earlier mount has missed")
+	knownissue.Check(f.T, f.readStored("d/missed") != absent, "a removal keeps a direct write that a copy on an earlier mount has missed")
+}
+
+func testMoveBesideReader(f fixture) {
+	f.copyWithoutDirectWrite("d", "cp * $out")
+	f.checkMounted("d/missed", "x")
+	_ = exec.Command("rm", "-r", f.getPath("d")).Run()
+	knownissue.Check(f.T, f.readStored("d/missed") != absent, "a removal keeps a direct write that only another program has read")
 }
 
 func testRemovalWithoutCopy(f fixture) {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
@@ -173,5 +174,5 @@ func testQueuedOverwrites(f fixture) {
 func testFirstLookupUnderAbsentDirectory(f fixture) {
 	f.checkAbsent("out/config")
 	f.putDirectly("out/part", "x")
-	f.checkKnownIssue(f.readFile(f.getPath("out/part")) == "x", "the first lookup of a direct write finds it under a directory that was absent")
+	knownissue.Check(f.T, f.readFile(f.getPath("out/part")) == "x", "the first lookup of a direct write finds it under a directory that was absent")
 }

@@ -34,11 +34,8 @@ func TestWritePath(t *testing.T) {
 		f.runInDirectory("killed-writer", testKilledWriter)
 		f.runInDirectory("emptying", testEmptying)
 		f.runInDirectory("emptying-and-later-write", testEmptyingKeepsLaterWrite)
-		f.runInDirectory("failed-emptying", testFailedEmptying)
 		f.runInDirectory("emptying-beside-holder", testEmptyingBesideHolder)
-		f.runInDirectory("crashed-writer", testCrashedWriter)
 		f.runInDirectory("killed-creator", testKilledCreator)
-		f.runInDirectory("killed-overwriter", testKilledOverwriter)
 		f.runInDirectory("killed-command", testKilledCommand)
 		f.runInDirectory("append-beside-overwriter", testAppendBesideOverwriter)
 		f.runInDirectory("equal-version", testEqualVersionOfAnotherClient)
@@ -49,7 +46,6 @@ func TestWritePath(t *testing.T) {
 		f.runInDirectory("retry-by-another-open", testRetryByAnotherOpen)
 		f.runInDirectory("failed-download", testFailedDownload)
 		f.runInDirectory("writes-beside-mapping", testWritesBesideMapping)
-		f.runInDirectory("mapping-after-close", testMappingAfterClose)
 		f.runInDirectory("truncate-through-descriptor", testTruncateThroughDescriptor)
 		f.runInDirectory("readers-of-overwrite", testReadersOfOverwrite)
 		f.runInDirectory("rename-conflicts", testRenameConflicts)
@@ -70,7 +66,9 @@ func TestWritePath(t *testing.T) {
 	}
 	t.Run("same PID namespace", func(t *testing.T) {
 		cluster.T = t
-		runTests(cluster.startMount())
+		f := cluster.startMount()
+		runTests(f)
+		runCloserTests(f)
 	})
 	t.Run("own PID namespace", func(t *testing.T) {
 		if os.Geteuid() != 0 {
@@ -78,6 +76,29 @@ func TestWritePath(t *testing.T) {
 		}
 		cluster.T = t
 		runTests(cluster.startSidecar())
+	})
+}
+
+// runCloserTests runs the tests that need the closer's entry in /proc.
+func runCloserTests(f fixture) {
+	f.runInDirectory("failed-emptying", testFailedEmptying)
+	f.runInDirectory("crashed-writer", testCrashedWriter)
+	f.runInDirectory("killed-overwriter", testKilledOverwriter)
+}
+
+func TestKnownIssuesOfMount(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t).startMount()
+	f.runInDirectory("mapping-after-close", testMappingAfterClose)
+	f.runInDirectory("first-lookup", testFirstLookupUnderAbsentDirectory)
+	f.runInDirectory("move-across-remount", testMoveAcrossRemount)
+	f.runInDirectory("move-beside-reader", testMoveBesideReader)
+	t.Run("own PID namespace", func(t *testing.T) {
+		if os.Geteuid() != 0 {
+			t.Skip("a new PID namespace needs root")
+		}
+		f.T = t
+		runCloserTests(f.startSidecar())
 	})
 }
 
@@ -91,12 +112,10 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("reader-follows-rename", testReaderFollowsRename)
 	f.runInDirectory("write-during-rename", testWriteDuringRename)
 	f.runInDirectory("marker-last", testMarkerIsRenamedLast)
-	f.runInDirectory("first-lookup", testFirstLookupUnderAbsentDirectory)
 	f.runInDirectory("exclusive-mkdir", testExclusiveMkdir)
 	f.runInDirectory("queued-overwrites", testQueuedOverwrites)
 	f.runInDirectory("missed-direct-write", testMissedDirectWrite)
 	f.runInDirectory("copy-of-empty-directory", testCopyOfEmptyDirectory)
-	f.runInDirectory("move-across-remount", testMoveAcrossRemount)
 	f.runInDirectory("kill-beside-mapping", testKillBesideMapping)
 	f.runInDirectory("shutdown-with-writer", testShutdownWaitsForWriter)
 	f.runInDirectory("shutdown-under-newer-mount", testShutdownKeepsNewerMount)
