@@ -132,7 +132,7 @@ func TestScriptListFromBeforeMoveDoesNotUndoWrite(t *testing.T) {
 			move()
 			release()
 			s.wait(time.Second)
-			s.stat(s.key)
+			s.expectStoreRequests(1, s.key)
 			s.listDirectory()
 		})
 	}

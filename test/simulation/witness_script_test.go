@@ -35,6 +35,14 @@ func (s *script) waitForTransit(matches func(*transit) bool) {
 	s.waitUntil("the message is sent", 5*time.Second, func() bool { return isSent })
 }
 
+// waitForGrantRequest runs until w has asked a witness for a short grant, or for a long one if isShort is false.
+func (s *script) waitForGrantRequest(w *worker, isShort bool) {
+	s.t.Helper()
+	s.waitForTransit(func(t *transit) bool {
+		return t.from == w && t.message != nil && t.message.RequestedGrant > 0 && t.message.RequestedGrant < time.Second == isShort
+	})
+}
+
 // hideNewEpochs leaves w its heartbeats and no way to adopt an epoch.
 func (s *script) hideNewEpochs(w *worker) {
 	s.applyEffect(effectDrop, func(t *transit) bool {
@@ -188,17 +196,12 @@ func TestScriptRepeatedStallsLapseOneLease(t *testing.T) {
 
 func TestScriptShortGrantKeepsEarlierLongGrant(t *testing.T) {
 	s, holder, replace := startReplacementScript(t, 3)
-	waitForRequest := func(isShort bool) {
-		s.waitForTransit(func(t *transit) bool {
-			return t.from == holder && t.message != nil && t.message.RequestedGrant > 0 && t.message.RequestedGrant < time.Second == isShort
-		})
-	}
 	release := s.hold(func(t *transit) bool { return t.storeOperation == storePutDocument && t.from != nil })
 	replace()
 	s.pauseWorker(holder, 850*time.Millisecond)
-	waitForRequest(false)
+	s.waitForGrantRequest(holder, false)
 	s.wait(time.Second)
-	waitForRequest(true)
+	s.waitForGrantRequest(holder, true)
 	s.wait(2 * time.Millisecond)
 	s.isolate(holder)
 	release()
@@ -220,4 +223,32 @@ func TestScriptDocumentOfFormatOneIsReplacedAndSettlesByTimeout(t *testing.T) {
 		t.Fatalf("the ring is %+v, expected a later epoch of the same cluster in the current format, without its former members", next)
 	}
 	s.waitUntilSettledWithout(s.workers[:2]...)
+}
+
+func TestScriptSlowNetworkGetsLongGrants(t *testing.T) {
+	s := newScript(t, 3)
+	s.config.networkLatency = 350 * time.Millisecond
+	s.waitForGrantRequest(s.workers[0], false)
+	s.config.networkLatency = 500 * time.Microsecond
+	s.waitForGrantRequest(s.workers[0], true)
+}
+
+// The second epoch removes a worker that acknowledges at once, while the first still waits for the grants of the holder.
+func TestScriptSecondEpochWaitsForFirst(t *testing.T) {
+	s, holder, replace := startReplacementScript(t, 5)
+	release := s.hold(func(t *transit) bool { return t.storeOperation == storePutDocument && t.from != nil })
+	replace()
+	s.wait(300 * time.Millisecond)
+	s.isolate(holder)
+	release()
+	incarnation, drained := holder.process.node.Network.Self.Incarnation, s.workers[1]
+	s.waitUntil("the holder is removed", time.Second, func() bool { return s.getRing().FindMember(incarnation) == nil })
+	epoch := s.getEpoch()
+	drained.process.drain()
+	s.waitUntil("another worker leaves", time.Second, func() bool { return s.getEpoch() > epoch })
+	s.wait(50 * time.Millisecond)
+	if !holder.process.holdsLeases() {
+		t.Fatal("the removed worker must still hold its leases when the next epoch is acknowledged")
+	}
+	s.waitUntilSettledWithout(holder, drained)
 }
