@@ -103,3 +103,15 @@ func TestScriptDrainSettlesIfItsFirstSettlementIsLost(t *testing.T) {
 		s.waitUntil("the others take over and the worker exits", 2*time.Second, func() bool { return s.isSettledWithout(w) && w.process == nil })
 	}
 }
+
+func TestScriptDrainSettlesIfEverySettlementIsLost(t *testing.T) {
+	for _, workerCount := range []int{2, 4, 20} {
+		for index := range min(workerCount, 4) {
+			s := newScript(t, workerCount)
+			w := s.workers[index]
+			s.applyEffect(effectDrop, matchKind(membership.KindSettlement))
+			w.process.drain()
+			s.waitUntil("the others take over and the worker exits", silenceTakeoverLimit, func() bool { return s.isSettledWithout(w) && w.process == nil })
+		}
+	}
+}
