@@ -1,0 +1,88 @@
+# Verdicts on the limits and failures that were on record at 64f86ac
+
+**Found by** a reading of the manual and the journal. The first 15 rows are limits that entered the manual after a failed run or a change of design. The others are failures and gaps from the journal.
+
+For a fixed row, the named file has the cause, the fix and the tests. Figures come from those files and from the earlier records, except the simulator's.
+"Not rerun" means that the case was not run for this table. What a partly fixed row leaves is open.
+
+| Limit or failure | Verdict | Evidence |
+|---|---|---|
+| Listings of a busy directory take a second longer in a fault | Open | They passed the long run's limits at times; not rerun. |
+| After a crash, reads also wait for the store | Open | Lost bytes and metadata return at the store's rate, which took up to 11.5 s; not rerun. |
+| After a zone's loss, a read that has waited 18 s fails | Open | The bound on the wait for the store is unchanged; not rerun. |
+| A zone's loss delays reads for tens of seconds | Open | It was seen on 100 and 300 workers; not rerun. |
+| A write at a cut-off worker waits for the partition to end | Open | It fails after 30 to 36 s, with an unknown outcome ([write-at-a-cut-off-worker.md](write-at-a-cut-off-worker.md)). |
+| A takeover takes 2 s, and up to 12 s after premature removals | Open | The earlier test limit of 1.8 s still fails in the simulator, and the backoff is unchanged. |
+| A waiting rename, unlink or mkdir holds up its directory on a mount | Open | The kernel holds the directory's lock for as long as the write waits; not rerun. |
+| Cached reads wait if workers fail while the store is slow or down | Open | A worker that lacks its witnesses needs the store for its lease; not rerun. |
+| A crash can leave half of a status line | Open | The endpoint still confirms a write with those bytes, so a client can get a parse error in place of a lost connection; not rerun. |
+| A queued overwrite on a mount fails after `--timeout` | Fixed | [mount-nodes-keep-old-paths.md](mount-nodes-keep-old-paths.md). The bound is now 15 minutes. |
+| An overloaded worker without spare CPU loses throughput | Open | 56 and 66% were useful on a busy machine ([admission-stays-at-its-minimum.md](admission-stays-at-its-minimum.md)). |
+| Clients near their timeout keep failing after a stall | Partly fixed | [release-starts-the-next-overload.md](release-starts-the-next-overload.md). It remains from a latency of three quarters of the timeout. |
+| Calls that are always slow keep admission at 64 | Partly fixed | [admission-stays-at-its-minimum.md](admission-stays-at-its-minimum.md). Calls of 3 s do not regain their rate within a minute. |
+| An overflow of admission shortens other access keys' wait | Fixed | [one-keys-excess-refuses-others.md](one-keys-excess-refuses-others.md) |
+| Recovery from a zone's loss is shown on only 30 workers | Open | Not rerun. |
+| A large ring collapses when it loses a zone at peak load | Open | 300 workers served 3 to 25% for over 100 s, before the recovery was reworked; not rerun. |
+| Admission refuses most calls for as long as they are slow | Partly fixed | [admission-stays-at-its-minimum.md](admission-stays-at-its-minimum.md). The recorded case, calls of 1 s, is fixed. |
+| A cold start collapses on slow machines | Open | A tester showed it again on 30 workers that were short of CPU, and after one prefix sync too. |
+| The target's scale and bandwidth are not demonstrated | Open | Not rerun. |
+| An abandoned write replaces a later one | Partly fixed | [late-mutation-undid-later-write.md](late-mutation-undid-later-write.md). It remains with `--allow-unconditional-writes`. |
+| A move over S3 deletes a direct write that it has not copied | Partly fixed | [read-guard-gaps.md](read-guard-gaps.md), [guard-records-were-per-endpoint.md](guard-records-were-per-endpoint.md). It remains if both records are lost, or the client repeats the delete. |
+| A move out of a mount does the same | Partly fixed | [mount-move-deletes-missed-write.md](mount-move-deletes-missed-write.md). It remains after a remount, or beside another reader. |
+| The mount stores some changes only after `close` | Partly fixed | [mount-emptying-replaces-later-write.md](mount-emptying-replaces-later-write.md), [mount-dying-writer-replaces-file.md](mount-dying-writer-replaces-file.md). It remains for mappings and other PID namespaces. |
+| Large uploads have no checksum | Fixed | [uploads-without-checksum.md](uploads-without-checksum.md) |
+| Ranges without `If-Match` mix versions across a restart | Partly fixed | [guard-records-were-per-endpoint.md](guard-records-were-per-endpoint.md). An audit run still had 6 such reads, against 65 before. |
+| 42 reads failed after a zone's loss on 100 workers | Open | Not rerun. |
+| 413 reads failed after the throttling of an overload audit had ended | Open | The cause is unknown; not rerun. |
+| One access key's excess fails other keys' calls | Fixed | [one-keys-excess-refuses-others.md](one-keys-excess-refuses-others.md) |
+| A fixed set of clients keeps failing 1% of its calls | Partly fixed | [release-starts-the-next-overload.md](release-starts-the-next-overload.md). Two of its five modelled loads no longer fail. |
+| Only its author reviewed the last change to admission | Open | The three fixes since then had no independent review when this was written. |
+| 757 overwrites on a mount got `ESTALE` in an audit | Fixed | [mount-nodes-keep-old-paths.md](mount-nodes-keep-old-paths.md). The audit was not rerun. |
+| Reads on a mount take up to 18 s in faults | Open | The cause is unconfirmed; not rerun. |
+| The audit with partitions fails on busy cores | Open | Only the first 40 violations of each run were seen, all of availability; not rerun. |
+| A listing passes the limit of 3 s in a partition | Open | It took 3.38 s once, and the likely cause was changed without proof; not rerun. |
+| Reads pass the limit of 2 s after a crash, and cached reads wait for a paused store | Open | A new long run had 2.26 s and 5.10 s ([cached-read-waits-for-paused-store.md](cached-read-waits-for-paused-store.md)). |
+| A crash among workers of 64 MiB takes up to 8.5 s and refuses stats | Open | Not rerun. |
+| A silent zone takes 3.4 to 6 s on 30 workers | Open | Not rerun with processes; in the simulator, spread failures take up to 3.3 s each. |
+| One read returned no bytes | Open | A fourth reading found no cause, and the client's length check makes it an error; not rerun. |
+| One HEAD got 503 after a takeover | Open | Four possible causes were changed and none confirmed; not rerun. |
+| A takeover gives 503 if held calls fill their limit, or a proxy resets store connections | Open | Both limits remain, and [worker-without-store-connections.md](worker-without-store-connections.md) covers only attempts that get no connection; not rerun. |
+| One benchmark of a crash had an error of unknown kind | Open | Not rerun. |
+| A worker that could not receive once delayed reads for 12 s | Open | An incomplete partition in the audit could explain it; not rerun. |
+| A rolling restart at peak load costs up to 42% of the rate | Open | Not rerun. |
+| An overload on too few cores removed a healthy worker | Open | The benchmark since then had no ring change, but was not run on four cores. |
+| A closed loop on a saturated store piles up at one worker | Open | Not rerun. |
+| The listed subdirectories of watched views are not counted as memory | Open | [many-directories-exceed-memory.md](many-directories-exceed-memory.md) left them out. |
+| Workers of 64 or 128 MiB exceed their limit in an overload | Open | Not rerun. |
+| A write waited out a partition of 12 s | Open | The wait ends in an error after 30 to 36 s ([write-at-a-cut-off-worker.md](write-at-a-cut-off-worker.md)). |
+| The promises rest on unenforced assumptions | Partly fixed | [resumed-virtual-machine.md](resumed-virtual-machine.md), [unequal-staleness-bounds-and-markers.md](unequal-staleness-bounds-and-markers.md), [restored-ring-document-splits-the-cluster.md](restored-ring-document-splits-the-cluster.md). The first and last have an open case, and the store's consistency and clock are still assumed. |
+| MinIO's empty directories are listed | Fixed | [minio-listings-incomplete.md](minio-listings-incomplete.md) |
+| Equal fingerprints hide a rewrite | Partly fixed | [marker-with-equal-fingerprint.md](marker-with-equal-fingerprint.md), [attributes-cached-forever.md](attributes-cached-forever.md). It remains for a marker of two equal multipart uploads. |
+| The default marker names are unchecked | Fixed | [unchecked-default-markers.md](unchecked-default-markers.md). They were compared with source code; the writers were not run. |
+| A denied HEAD fails a listing | Fixed | [refused-name-fails-listing.md](refused-name-fails-listing.md) |
+| Nothing has run against Amazon S3 | Open | It is still assumed that an upload stays valid after a 412. |
+| Some coherence rules were never in the bounded model | Open | Only the simulator and its mutations check them. |
+| The auditor's fix and its tolerance of a 412 had no independent review | Open | The fix was since replaced, and the tolerance is wider than the documented refusal ([weakened-tests.md](weakened-tests.md)). |
+| The audit leaves some promises out | Partly fixed | [verify-missed-staleness-bound.md](verify-missed-staleness-bound.md) covers the 30 s in the fault suite. The audit itself is unchanged. |
+| Some tests are weaker than they were | Open | [weakened-tests.md](weakened-tests.md) has each. |
+| The test of abandoned writes failed under the race detector | Open | [tests-fail-when-a-worker-stalls.md](tests-fail-when-a-worker-stalls.md) |
+| One key's backlog reorders the calls of two keys | Fixed | [one-keys-excess-refuses-others.md](one-keys-excess-refuses-others.md) |
+| A few stats failed in the benchmark of a scarce budget | Open | Later series recorded none, but no cause was found; not rerun. |
+| A listing at 25 pages a second outlives its views | Open | It was seen only in a model, and the read-ahead is unchanged; not rerun. |
+| The earlier protocol collapsed in a stampede of 300 processes and in a closed loop | Open | That code is gone; not rerun in that form. |
+| A drain whose settlement is lost takes a store lease | Gone | With every settlement message dropped, simulated rings of 2, 4 and 20 settle within 2.1 s: `TestScriptDrainSettlesIfEverySettlementIsLost`. |
+| A second worker with the same ID can replace the first | Open | It still does if the first is silent for 0.8 s, or if both start together. |
+| Kubernetes does not always space restarts | No bug | The manifest and the manual no longer ask for a spacing, which served the removed standby copies. No pod has run. |
+| The overload benchmark has a single error after the excess on a slow store | Open | Such errors preceded the excess too; not rerun. |
+| The admin port is open, grants are text prefixes, TLS is optional, and the control prefix holds a secret | No bug | These are the design that `docs/security.md` states. |
+| Four misleading responses | Partly fixed | [attributes-cached-forever.md](attributes-cached-forever.md) covers archive tiers, and a 200 for a future `If-Modified-Since` is a valid response. The store's 403 or 400 for the worker's own credentials is still passed on, and a hedged HEAD's quick error still wins. |
+| rclone with one attempt does not retry half of a status line | Open | Not rerun. |
+| Deviations from HTTP and XML | Fixed | [endpoint-deviates-from-http.md](endpoint-deviates-from-http.md) |
+| A failure of `MADV_REMOVE` panics | No bug | Going on could send one object's bytes as another's, and the call is checked at start. |
+| Descriptors or goroutines grew in two long runs | Open | Later runs had no growth, but no cause was found; not rerun. |
+| A preload fetched one object twice | Open | The test allows it only after a counted retry, which is the unconfirmed cause; not rerun. |
+| MinIO's list of uploads differed once | Open | Not rerun. |
+| The preload test fails if a worker stalls | Open | [tests-fail-when-a-worker-stalls.md](tests-fail-when-a-worker-stalls.md) |
+| The test of a duplicate ID fails if a worker stalls | Open | [tests-fail-when-a-worker-stalls.md](tests-fail-when-a-worker-stalls.md) |
+| The test of the benchmark's checker fails on a slow machine | Fixed | [mix-test-depends-on-machine-speed.md](mix-test-depends-on-machine-speed.md) |
+| Other tests depend on a seed or on timing | Open | Not rerun; the drifting stampede is one more ([weakened-tests.md](weakened-tests.md)). |

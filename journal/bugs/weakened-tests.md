@@ -1,0 +1,44 @@
+# Tests were loosened or deleted between 39ab335 and 64f86ac
+
+**Found by** a scan of the history for changed numbers and deleted test names, so the list can be incomplete. A model that wrote none of the changes checked each.
+
+**Cause.** Most followed a new protocol or a documented refusal. Some followed a failed run.
+
+**Method.** Old limits were run in the simulator on the present code. The changes to the audit, `verify`, `bench` and the tests with real processes were read, and their old forms not run.
+Each restored script passed 10 times in a row, and 10 more with the race detector. They run in virtual time, so a busy machine cannot fail them.
+No restored assertion showed a bug in the product.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| Abandoned writes in a partition: one timed-out try per partition is repeated | Weaker | Every key still needs a try with an unknown outcome, so late writes are checked as before. But a wrong timeout would pass. The old form fails from a stalled worker alone. |
+| The audit accepts ranges of two versions if their endpoint exited in between | Weaker | The old check would fail: 6 reads still mix in a run ([guard-records-were-per-endpoint.md](guard-records-were-per-endpoint.md)). It also accepts the loss of one record, which is now protected; `TestProcessFailures` checks that case. |
+| The audit accepts a refused delete after any direct overwrite of the key | Weaker | It does not ask whether this client read the old version, or when. So it misses needless refusals. The write is still recorded as rejected, and checked as such. |
+| The overload audit keeps its open-loop jobs off the mount and the CLI | Weaker | Their queues kept admission from refusing anything, so the old form missed its purpose. But no audit now overloads a mount; `TestNamespace/queued-overwrites` covers the one bug that it found. |
+| `verify` tries a delete three times after a 412 | Weaker | Each attempt enters the history, so no promise is checked less. But two needless refusals pass, from any interface. One attempt would count the documented refusal as an error. |
+| `bench` reads and deletes again after `ObjectChanged` | Weaker | Only that code is repeated, once. A needless refusal is not counted as an error. |
+| Deleted script: a second epoch waits for the first | Restored | `TestScriptSecondEpochWaitsForFirst`. The old steps no longer reach the race, so a drain now follows the removal. It fails if settlement ignores earlier epochs. |
+| Deleted script: a slow network gets long leases | Restored | `TestScriptSlowNetworkGetsLongGrants`. It fails without long grants. |
+| Deleted script: a LIST from before a takeover does not undo a write | Restored | `TestScriptListFromBeforeMoveDoesNotUndoWrite` had more kinds of move, but no count of HEADs. It has that again. |
+| Deleted scripts: a prefix sync across a join, a skipped epoch, a dropped result, slow LISTs | As strict | The same steps are in `TestScriptPrefixSyncOfEarlierEpochReachesJoiner`, `…HolderThatSkipsEpochKeepsWrite`, `…ReadThatConflictsStillSetsFloor` and `…ListingOfSlowStoreFinishes`. The first and third no longer expect a branch of the old protocol. |
+| Deleted script: the start of a LIST allows for drift | As strict | `TestScriptAgeOfFloorAllowsForDrift` fails without the allowance for drift. The old script passes with and without it. |
+| Takeover after a crash: 1 s instead of 0.8 s | Weaker | The old limit fails at every ring size. |
+| Takeover after silence: 2.2 s instead of 1.8 s | Weaker | The old limit fails at every ring size. |
+| Links per worker in ring changes: 6 more | Weaker | 300 workers have 12 when idle, 16.3 in a crash and 14.4 in a power loss, against 6, 12 and 12. Only the 14.0 of two joins meet the old 15. |
+| Jobs that sync and list: 60 LISTs instead of 30 | Weaker | They take 54. |
+| A drifting stampede: a median of 1.6 LISTs per page in five seeds instead of 1.5 in one | Weaker | With hashed names, 2 of 15 seeds exceed 1.6, and the first has 1.74. At `64f86ac`, 3 of 15 did, and the median was 1.51 against 1.54 now. So the single seed had passed by chance. |
+| Messages for one path: 8 to 10 instead of 0 to 4 | Weaker | 300 workers take 6 to 9. The checks of revocations and of each share's order have not returned. |
+| The overload test skips the race detector | Weaker | Its rates are set for workers without it; not rerun. |
+| The scheduler's capacity tests skip the race detector | As strict | Each runs on one goroutine. All passed once with it, in 72 s. |
+| The audit repeats its last read of the store | As strict | A failed read used to leave its key unchecked. No read through the cache is repeated. |
+| Attributes that are rewritten within a second, and readers of a mount's open file | Weaker | The first now needs a sync or a marker before it expects the new attributes, as the promise does. The mount's tests were not compared. |
+| A crash of a view's holder: 120 HEADs instead of 24 | Weaker | It takes 96. |
+| Spread failures with the coordinator: 3.5 s instead of 2.5 s | Weaker | 30 workers take 3.27 s. |
+| The failure tests leave out rings of 300 | Weaker | All passed with `-failure-ring-sizes 300`. That takes 80 s of CPU time, and was not made the default. |
+| The mount's differential test: 2 seeds instead of 4 | Weaker | 4 seeds passed once, in 112 s. It was not repeated often enough to become the default. |
+| The simulator's race build runs only the short tier | As strict | A seed runs on one goroutine, `TestHitsRunConcurrently` is in that tier, and the other build runs everything. |
+| The router outlasts 8 refusals instead of 29 | As strict | Both assertions are unchanged, and the case of only refusals proves that so many exceed the 2 s. |
+| A slow worker of a large ring returns after 5 to 15 minutes instead of 45 to 165 s | As strict | The rule was changed on purpose, and the test bounds the new one on both sides. |
+| A slow worker leaves within 15 s instead of 7 s | Weaker | It takes 6.0 to 9.4 s, and a ring of two is not tested. The backoff is checked more strictly: no epoch in 2 minutes instead of two. |
+| The fault costs call a p99 of 5 ms normal | As strict | It is a printed figure, and never was an assertion. |
+| The script of a partial refresh was retimed | As strict | Only the wait for its setup changed, and a new check fails if the interleaving is missed. |
+| About 70 tests of standby copies, installs, the pacer and other removed mechanisms | Weaker | They were not compared one by one, so they count as weaker. |
