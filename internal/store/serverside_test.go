@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 // A store that is silent about a small object is given up. With a large one, it is waited for.
@@ -67,4 +68,25 @@ func TestSilentServerSideOperationTimesOutBySize(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestKnownIssueCopyThatStallsAfterItsHeadersTimesOut(t *testing.T) {
+	isolateConfiguration(t)
+	settings := Config{AccessKeyID: "id", SecretAccessKey: "secret", Region: "us-east-1", silenceTimeout: 100 * time.Millisecond}
+	client := connectToMock(t, settings, func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodHead {
+			sendObjectHeaders(response)
+			response.Header().Set("Content-Length", "4")
+			return
+		}
+		_ = http.NewResponseController(response).Flush()
+		select {
+		case <-request.Context().Done():
+		case <-time.After(3 * time.Second):
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := client.Copy(ctx, "bucket/destination", object.CopySource{Path: "bucket/source"}, object.CopyOptions{})
+	knownissue.Check(t, errors.Is(err, object.ErrInternal) && ctx.Err() == nil, "a small copy times out if its response stalls")
 }
