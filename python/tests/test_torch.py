@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 import torch
 from local_cluster import wait_until
-from torch.utils.data import DataLoader, get_worker_info
+from torch.utils.data import DataLoader, _DatasetKind, get_worker_info
 
 from ringcache.torch import FileDataset, IterableFileDataset
 
@@ -152,3 +152,33 @@ def test_set_epoch_does_not_change_a_running_iteration(is_persistent):
         dataset.set_epoch(epoch + 1)
         has_epoch_changed.release()
         assert sorted(paths + [path for batch in batches for path in batch]) == list(dataset.paths)
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+def test_set_epoch_reaches_a_chained_dataset_that_a_worker_has_not_started(expected_samples, start_method):
+    paths = [path for path, _ in expected_samples]
+    first, second = (IterableFileDataset(part, get_path, shuffle=True) for part in (paths[:20], paths[20:60]))
+    loader = DataLoader(
+        first + second, batch_size=None, num_workers=2, persistent_workers=True, multiprocessing_context=start_method
+    )
+    next(iter(loader))
+    for epoch in (1, 2):
+        second.set_epoch(epoch)
+        assert list(loader) == [*first, *second]
+
+
+@pytest.mark.xfail(strict=False, reason="a DataLoader returns from iter before its persistent workers have resumed")
+def test_set_epoch_right_after_iter_does_not_change_the_iteration(expected_samples, monkeypatch):
+    def create_fetcher_late(*arguments):
+        if get_worker_info():
+            can_resume.acquire()
+        return create_fetcher(*arguments)
+
+    can_resume, create_fetcher = multiprocessing.Semaphore(1), _DatasetKind.create_fetcher
+    monkeypatch.setattr(_DatasetKind, "create_fetcher", create_fetcher_late)
+    dataset = IterableFileDataset([path for path, _ in expected_samples[:20]], get_path, shuffle=True)
+    loader = DataLoader(dataset, None, num_workers=1, persistent_workers=True, multiprocessing_context="fork")
+    expected, paths = list(loader), iter(loader)
+    dataset.set_epoch(1)
+    can_resume.release()
+    assert [next(paths) for _ in expected] == expected
