@@ -16,6 +16,8 @@ import (
 	"testing/iotest"
 
 	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
@@ -297,5 +299,25 @@ func TestGlobReportsAFailedListing(t *testing.T) {
 	})
 	if matches, err := fs.Glob(cache.FS(t.Context(), "test"), "*/part"); !errors.Is(err, client.ErrThrottled) {
 		t.Errorf("Glob returned %q and %v, expected ErrThrottled", matches, err)
+	}
+}
+
+func TestFSNeedsNoGrantOnAncestors(t *testing.T) {
+	cluster := nativetest.Start(t, 1, func(_ *nativetest.Worker, config *native.ServerConfig) {
+		config.Keys.FindKey(nativetest.Restricted.KeyID).Grants = []auth.Grant{{Prefix: "test/teams/a/", Access: auth.Write}}
+	})
+	restricted, err := client.Dial(t.Context(), client.Config{
+		Endpoints: cluster.GetAddresses(), AccessKeyID: nativetest.Restricted.KeyID, SecretAccessKey: nativetest.Restricted.Secret,
+	})
+	check(t, err)
+	defer restricted.Close()
+	putFile(t, restricted, "test/teams/a/file", nil)
+	files := restricted.FS(t.Context(), "test")
+	_, err = files.ReadFile("teams/a/file")
+	check(t, err)
+	_, err = files.ReadDir("teams/a")
+	check(t, err)
+	if _, err = files.ReadFile("teams/b/file"); !errors.Is(err, fs.ErrPermission) {
+		t.Errorf("ReadFile outside the grant returned %v, expected fs.ErrPermission", err)
 	}
 }

@@ -68,11 +68,21 @@ func (f *FS) checkName(name string) error {
 	if len(ancestors) == 0 {
 		return nil
 	}
-	versions, err := f.client.StatBatch(f.ctx, ancestors)
-	if slices.ContainsFunc(versions, Version.Exists) {
-		return fs.ErrNotExist
+	results, err := f.client.StatEach(f.ctx, ancestors)
+	for _, result := range results {
+		if result.Version.Exists() {
+			return fs.ErrNotExist
+		} else if !isInvisible(result.Err) {
+			err = cmp.Or(err, result.Err)
+		}
 	}
 	return err
+}
+
+// isInvisible reports whether a stat has failed with err because the access key sees no object. A grant on "a/b/" does
+// not cover "a".
+func isInvisible(err error) bool {
+	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrAccessDenied)
 }
 
 // checkDirectory is checkName for a directory. It returns ENOTDIR if an object has that name.
@@ -82,7 +92,7 @@ func (f *FS) checkDirectory(name string) error {
 		return err
 	}
 	_, err := f.client.Stat(f.ctx, prefix[:len(prefix)-1])
-	if errors.Is(err, ErrNotFound) {
+	if isInvisible(err) {
 		return nil
 	}
 	return cmp.Or[error](err, syscall.ENOTDIR)
