@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"github.com/loxbridge/ringcache/internal/object"
@@ -12,6 +13,8 @@ const (
 	maxCopySize = 5 << 30
 	// minCopyPartSize is the smallest part size of a multipart copy.
 	minCopyPartSize = 256 << 20
+	// maxConflictCount bounds the repetitions of a multipart copy whose destination other clients keep writing.
+	maxConflictCount = 32
 )
 
 // CopyOptions are the options of Client.CopyIf. A zero ETag is unset.
@@ -58,11 +61,21 @@ func (c *Client) CopyIf(ctx context.Context, destination, source Path, options C
 		return Version{}, object.ErrNotImplemented.Withf("s3://%s has %d tags, which a multipart copy would lose", source, len(tags))
 	}
 	partSize := max(minCopyPartSize, (info.Size+maxPartCount-1)/maxPartCount)
-	version, err = c.copyParts(ctx, destination, source, info, partSize)
-	if err == nil && version.ETag == options.ReplacedETag && info.Size > partSize {
-		return c.copyParts(ctx, destination, source, info, partSize+1)
+	for conflictCount := 1; ; conflictCount++ {
+		copied, err := c.copyParts(ctx, destination, source, info, partSize)
+		if err == nil && copied.ETag == options.ReplacedETag && info.Size > partSize {
+			copied, err = c.copyParts(ctx, destination, source, info, partSize+1)
+		}
+		if copyErr != nil || !errors.Is(err, object.ErrConflict) || conflictCount == maxConflictCount {
+			return copied, err
+		}
+		// The first copy was applied. It is complete if a later write has replaced it, but not if the pending DeleteIf has.
+		if c.Sync(ctx, destination) == nil {
+			if current, err := c.Stat(ctx, destination); err == nil && current.ETag != options.ReplacedETag {
+				return version, nil
+			}
+		}
 	}
-	return version, err
 }
 
 // copyParts copies the version info of source by a multipart upload.

@@ -19,6 +19,16 @@ func (a *arguments) takePairs() []transfer.Pair {
 	return pairs
 }
 
+// takeListedMarkers decodes a count, and that many paths with their versions.
+func (a *arguments) takeListedMarkers() map[client.Path]client.Version {
+	versions := map[client.Path]client.Version{}
+	for count := a.takeInteger(); count > 0 && a.err == nil; count-- {
+		path := a.takePath()
+		versions[path] = a.takeVersion()
+	}
+	return versions
+}
+
 // planTransfer takes pairs that the caller will upload or download. It checks them, and returns the stage of each.
 func (s *session) planTransfer(a *arguments) (stages message, err error) {
 	pairs := a.takePairs()
@@ -28,15 +38,17 @@ func (s *session) planTransfer(a *arguments) (stages message, err error) {
 	return stages, transfer.CheckPairs(pairs)
 }
 
-// copyObjects takes a field that is nonempty to skip absent sources, and pairs. It returns what formatOutcome does.
+// copyObjects takes a field that is nonempty to skip absent sources, listed markers and pairs.
+// It returns what formatOutcome does.
 func (s *session) copyObjects(a *arguments) (message, error) {
-	mover := transfer.Mover{Client: s.cache, SkipAbsentSources: a.takeString() != ""}
+	mover := transfer.Mover{Client: s.cache, SkipAbsentSources: a.takeString() != "", ListedMarkers: a.takeListedMarkers()}
 	return formatOutcome(mover.Copy(s.ctx, a.takePairs()))
 }
 
-// moveObjects takes pairs. It returns what formatOutcome does.
+// moveObjects takes listed markers and pairs. It returns what formatOutcome does.
 func (s *session) moveObjects(a *arguments) (message, error) {
-	results, err := (&transfer.Mover{Client: s.cache}).Move(s.ctx, a.takePairs())
+	mover := transfer.Mover{Client: s.cache, ListedMarkers: a.takeListedMarkers()}
+	results, err := mover.Move(s.ctx, a.takePairs())
 	for _, result := range results {
 		if err == nil && !result.IsSourceDeleted {
 			err = &transfer.PairError{

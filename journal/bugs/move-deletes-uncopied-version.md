@@ -14,7 +14,7 @@ because the store compares nothing but the ETag. So a copy that leaves its desti
 the other move's pending DELETE does not match. That also worked on versitygw, for an empty file too.
 
 On a store without a conditional DELETE, a source that changes after the comparison cannot be told from an unchanged one. Python's move
-refuses there before it copies. It finds out by a conditional DELETE of an absent key, which a worker answers with 501.
+refuses there before it copies, unless the workers have `--allow-unconditional-writes`. It finds out by deleting an absent key.
 
 **Wrong guess.** The first version repeated a DELETE whose outcome was unknown. The first attempt could then remove a file that had been moved back.
 

@@ -8,7 +8,7 @@ Beside a writer, `pandas.read_parquet` returned no rows in 60 of 523 reads.
 **Cause.** Each range read the current version by itself. zarr and pyarrow read the index and the data in separate calls.
 
 **Fix.** `ReadBatch` repeats the reads of a path whose versions differ, and `cat_ranges` compares across its batches. For separate calls, the file system remembers the version and the
-first position of each file's ranged read, and refuses once a read of another version that does not start over. `docs/python.md` has the rule.
+first position of each file's ranged read, and refuses a read of another version that does not start over. `docs/python.md` has the rule.
 
 The S3 endpoint's guard would not do: it admits a version that a write through the cache has replaced, which is the Parquet case, and the sidecar sees neither threads nor
 which read of an open file is its first.

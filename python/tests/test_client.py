@@ -179,6 +179,12 @@ def test_tls_argument_overrides_an_authority_in_the_environment(monkeypatch, tmp
     assert "sample" in ringcache.Client(tls=False).list_buckets()
 
 
+def test_tls_argument_overrides_an_authority_in_the_configuration_file(monkeypatch, tmp_path):
+    (tmp_path / "config.toml").write_text(f'tls-ca = "{tmp_path}/absent.pem"')
+    monkeypatch.setenv("RINGCACHE_CONFIG", str(tmp_path / "config.toml"))
+    assert "sample" in ringcache.Client(tls=False).list_buckets()
+
+
 def test_move_keeps_a_source_that_is_overwritten(cluster, client, directory):
     source, destination = f"{directory}/source", f"{directory}/destination"
     client.write(source, b"old")

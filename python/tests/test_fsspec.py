@@ -12,6 +12,8 @@ import torch
 from fsspec.tests import abstract
 from local_cluster import wait_until
 
+import ringcache
+
 
 class TestAbstractSuite(
     abstract.AbstractFixtures,
@@ -190,3 +192,40 @@ def test_transaction_defers_writes(file_system, directory):
     with pytest.raises(ZeroDivisionError), file_system.transaction:
         file_system.write_text(f"{directory}/discarded", "text") / 0
     assert file_system.cat(f"{directory}/*") == {f"{directory}/committed": b"text"}
+
+
+@pytest.mark.parametrize("pattern", ["source/", "source/*"])
+@pytest.mark.parametrize("method", ["cp", "mv"])
+def test_tree_copy_includes_direct_writes(cluster, file_system, directory, method, pattern):
+    cluster.write_to_store(f"{directory}/source/part-1", b"1")
+    file_system.find(f"{directory}/source"), file_system.glob(f"{directory}/source/*")
+    for name in ("part-2", "_SUCCESS"):
+        cluster.write_to_store(f"{directory}/source/{name}", b"2")
+    getattr(file_system, method)(f"{directory}/{pattern}", f"{directory}/copy/", recursive=True)
+    assert file_system.find(f"{directory}/copy") == [f"{directory}/copy/{n}" for n in ("_SUCCESS", "part-1", "part-2")]
+
+
+@pytest.mark.parametrize("method", ["cp", "mv", "get"])
+def test_marker_of_a_later_run_is_not_copied(cluster, file_system, directory, tmp_path, method):
+    source, is_download = f"{directory}/source/", method == "get"
+    cluster.write_to_store(source + "part-1", b"1" * (8 << 20))
+    cluster.write_to_store(source + "_SUCCESS", b"1")
+    destination = f"{tmp_path if is_download else directory}/copy/"
+    operation, prefix = ("GetObject", source + "part-1") if is_download else ("CopyObject", destination)
+    with ThreadPoolExecutor() as executor:
+        with cluster.inject_store_fault(kind="hold-response", operations=[operation], prefix=prefix) as get_count:
+            transfer = executor.submit(getattr(file_system, method), source, destination, recursive=True)
+            wait_until(get_count)
+            file_system.pipe({source + "part-2": b"2", source + "_SUCCESS": b"2"})
+        with pytest.raises(ringcache.VersionChangedError, match="commit marker"):
+            transfer.result()
+    assert not (fsspec.filesystem("file") if is_download else file_system).exists(destination + "_SUCCESS")
+    assert len(file_system.find(source)) == 3
+
+
+def test_rm_lists_directories_concurrently(cluster, file_system, directory):
+    with ThreadPoolExecutor() as executor:
+        with cluster.inject_store_fault(kind="hold-request", operations=["ListObjectsV2"], prefix=directory) as count:
+            deletion = executor.submit(file_system.rm, [f"{directory}/{index}" for index in range(8)])
+            wait_until(lambda: (count() or 0) >= 8, timeout=20)
+        deletion.result()

@@ -122,6 +122,7 @@ OPENERS = {
     "text": "writer = file_system.open(path, 'w'); writer.write('partial')",
     "gzip": "writer = file_system.open(path, 'wb', compression='gzip'); writer.write(b'partial')",
     "wrapper": "writer = io.TextIOWrapper(client.create(path)); writer.write('partial')",
+    "gzip wrapper": "writer = io.TextIOWrapper(file_system.open(path, 'wb', compression='gzip')); writer.write('x')",
     "finalizer": "writer = Owner(); writer.file = client.create(path); writer.file.write(b'partial')",
 }
 
@@ -204,3 +205,28 @@ def test_rm_works_at_exit(run_program):
         atexit.register(lambda: (file_system.rm(path), file_system.pipe(path, b"recreated", mode="create")))
     """
     assert run_program(source) == b"recreated"
+
+
+@pytest.mark.parametrize(
+    ("ending", "exit_code", "expected"),
+    [
+        ("sys.exit(0)", 0, b"second"),
+        ("sys.exit()", 0, b"second"),
+        ("sys.exit(3)", 3, b"first"),
+        ("signal.signal(signal.SIGTERM, lambda *_: sys.exit(0)); signal.raise_signal(signal.SIGTERM)", 0, b"first"),
+        ("signal.signal(signal.SIGTERM, exit_once); signal.raise_signal(signal.SIGTERM)", 0, b"first"),
+    ],
+)
+def test_close_during_an_exit(run_program, ending, exit_code, expected):
+    source = f"""
+        def exit_once(number, frame):
+            signal.signal(number, signal.SIG_DFL)
+            sys.exit(0)
+        writer = client.create(path)
+        try:
+            writer.write(b"second")
+            {ending}
+        finally:
+            writer.close()
+    """
+    assert run_program(source, exit_code, "(?s).*was discarded.*" if expected == b"first" else "") == expected

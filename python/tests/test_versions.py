@@ -38,6 +38,25 @@ def test_range_of_a_new_version_does_not_follow_the_old_index(client, path, read
     assert (read_range(-9), read_range(1, 9)) == (b"new index", b"ew chunk")
 
 
+@pytest.mark.parametrize("index_range", [(-9, None), (0, 1)])
+def test_retry_is_refused_until_it_starts_over(client, file_system, path, read_range, index_range):
+    read_range(*index_range)
+    client.write(path, b"new chunk, new index")
+    for _ in range(3):
+        with pytest.raises(ringcache.VersionChangedError):
+            read_range(1, 9)
+    file_system.cat_file(path)
+    assert read_range(1, 9) == b"ew chunk"
+
+
+def test_read_that_began_inside_the_file_is_refused_once(client, path, read_range):
+    read_range(4, 9)
+    client.write(path, b"new chunk, new index")
+    with pytest.raises(ringcache.VersionChangedError):
+        read_range(1, 9)
+    assert read_range(1, 9) == b"ew chunk"
+
+
 def test_reader_that_starts_over_is_not_refused(client, file_system, path, read_range):
     assert (read_range(-9), read_range(1, 9)) == (b"old index", b"ld chunk")
     client.write(path, b"longer chunk, new index")
@@ -72,8 +91,9 @@ def test_parquet_footer_is_not_applied_to_another_version(client, file_system, p
     write_days(1, 2, 3)
     outdated, is_second_day = open_dataset(), pyarrow.dataset.field("day") == 2
     write_days(2, 3, 4)
-    with pytest.raises(ringcache.VersionChangedError):
-        outdated.to_table(filter=is_second_day)
+    for _ in range(3):
+        with pytest.raises(ringcache.VersionChangedError):
+            outdated.to_table(filter=is_second_day)
     assert open_dataset().to_table(filter=is_second_day).num_rows == 1
 
 

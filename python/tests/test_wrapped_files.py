@@ -6,6 +6,8 @@ import inspect
 import io
 import random
 import sys
+import zipfile
+from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import pytest
@@ -121,3 +123,48 @@ def test_decompressing_read_does_not_skip_bytes_after_a_failure(request, cluster
             file.read(len(data))
         with pytest.raises(OSError, match="earlier read has failed"):
             file.read(100_000)
+
+
+def test_close_of_a_zip_file_system_reports_the_outcome(cluster, client, directory):
+    def write_archive(data):
+        archive = fsspec.filesystem("zip", mode="w", fo=f"ringcache://{directory}/archive")
+        archive.pipe("member", data)
+        return archive
+
+    write_archive(b"first").close()
+    with cluster.deny_requests("PutObject", directory), pytest.raises(PermissionError):
+        write_archive(b"denied").close()
+    with pytest.warns(RuntimeWarning, match="never closed"):
+        write_archive(b"dropped")
+    assert zipfile.ZipFile(client.open(f"{directory}/archive")).read("member") == b"first"
+
+
+def test_zip_file_system_leaves_an_open_file_to_its_owner(client, directory):
+    with client.create(f"{directory}/archive") as file:
+        archive = fsspec.filesystem("zip", mode="w", fo=file)
+        archive.close()
+        file.write(b"trailer")
+    assert client.read(f"{directory}/archive").endswith(b"trailer")
+
+
+@pytest.mark.filterwarnings("ignore:the write of .* was discarded")
+def test_cleanup_in_another_thread_leaves_the_object(client, directory):
+    def write_partial_file(file):
+        with contextlib.closing(file):
+            file.write(b"partial")
+            raise KeyError
+
+    client.write(f"{directory}/file", b"complete")
+    with ThreadPoolExecutor() as executor, pytest.raises(KeyError):
+        executor.submit(write_partial_file, client.create(f"{directory}/file")).result()
+    assert client.read(f"{directory}/file") == b"complete"
+
+
+@pytest.mark.filterwarnings("ignore:the write of .* was discarded")
+@pytest.mark.parametrize("mode", ["wb", "wt"])
+def test_transaction_leaves_out_a_discarded_file(file_system, open_file, directory, mode):
+    with file_system.transaction:
+        with contextlib.suppress(KeyError), open_file(f"{directory}/file", mode):
+            raise KeyError
+        file_system.pipe(f"{directory}/file", b"retried")
+    assert file_system.cat_file(f"{directory}/file") == b"retried"

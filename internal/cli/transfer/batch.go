@@ -55,6 +55,8 @@ type Batch struct {
 	unfinished sync.WaitGroup
 	closers    []io.Closer
 	plan       copyPlan
+	// deletedDirectories are the arguments of recursive deletions, whose objects may be gone already.
+	deletedDirectories []object.Path
 
 	foundCount, foundBytes, doneCount, doneBytes, failureCount, consecutiveFailures atomic.Int64
 }

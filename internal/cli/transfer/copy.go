@@ -93,7 +93,7 @@ func (b *Batch) submitCopy(source, destination string, options CopyOptions) (err
 		}
 	}
 	if destinationPath == "" {
-		return b.submitDownloads(sourcePath, destination, isRecursive)
+		return b.submitDownloads(sourcePath, destination, options)
 	}
 	return b.submitRemoteCopies(sourcePath, destinationPath, isRecursive)
 }
@@ -138,6 +138,10 @@ func (b *Batch) submitRemoteCopies(source, destination object.Path, isRecursive 
 		if target := completePath(destination, relativeKey); target.Key() != "" {
 			b.planCopy(Pair{path, target}, config.FormatRemotePath(path), version.Size, func(progress *progressCounter) error {
 				defer progress.add(version.Size)
+				if GetStage(target) > 0 {
+					_, err := copyListedMarker(b.ctx, b.client, Pair{path, target}, version)
+					return err
+				}
 				_, err := b.client.Copy(b.ctx, target, path)
 				return err
 			})

@@ -22,6 +22,10 @@ func (b *Batch) Delete(path object.Path, isRecursive bool) {
 	}
 	// The syncs keep a recent direct write from surviving a deletion that reports success.
 	if isRecursive {
+		if slices.ContainsFunc(b.deletedDirectories, config.ToDirectory(path).HasPrefix) {
+			return
+		}
+		b.deletedDirectories = append(b.deletedDirectories, config.ToDirectory(path))
 		err := b.syncPath(path, true)
 		if err == nil {
 			err = b.walkMarkersFirst(config.ToDirectory(path), submit)

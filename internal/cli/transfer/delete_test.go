@@ -2,6 +2,7 @@ package transfer_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/loxbridge/ringcache/client"
@@ -33,10 +34,6 @@ func TestDeleteVersionOnStoreWithoutConditionalDelete(t *testing.T) {
 	expectError("Put", errors.Join(oldErr, newErr), nil)
 	err = cache.DeleteIf(ctx, path, client.WriteConditions{IfMatch: newETag.Quoted()})
 	expectError("DeleteIf", err, object.ErrNotImplemented)
-	_, err = (&transfer.Mover{Client: cache}).Move(ctx, []transfer.Pair{{Source: path, Destination: path + "-moved"}})
-	expectError("Move", err, object.ErrNotImplemented)
-	_, err = cache.Stat(ctx, path+"-moved")
-	expectError("Stat of the refused move's destination", err, object.ErrNotFound)
 
 	expectError("DeleteVersion of the old version", transfer.DeleteVersion(ctx, cache, path, oldETag), object.ErrPreconditionFailed)
 	_, err = cache.Stat(ctx, path)
@@ -45,4 +42,32 @@ func TestDeleteVersionOnStoreWithoutConditionalDelete(t *testing.T) {
 	_, err = cache.Stat(ctx, path)
 	expectError("Stat of the deleted path", err, object.ErrNotFound)
 	expectError("DeleteVersion of the deleted path", transfer.DeleteVersion(ctx, cache, path, newETag), nil)
+}
+
+func TestMoveOnStoreWithoutConditionalDeleteNeedsTheFlag(t *testing.T) {
+	t.Parallel()
+	for name, arguments := range map[string][]string{"default": nil, "flag": {"--allow-unconditional-writes"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, WorkerArguments: arguments})
+			control := emulator.NewClient(cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
+			_, err := control.AddFault(t.Context(), emulator.Fault{Kind: emulator.FaultIgnoreConditions, Operations: []string{"DeleteObject"}})
+			if err = errors.Join(err, cluster.Workers[0].Stop(t.Context()), cluster.Workers[0].Restart(t.Context())); err != nil {
+				t.Fatal(err)
+			}
+			f := newFixture(t, cluster)
+			f.putObject("a", "1", "")
+			_, err = (&transfer.Mover{Client: f.cache}).Move(t.Context(), f.newPairs("a", "b"))
+			if arguments != nil {
+				f.expectError(err, nil)
+				f.expectObjects("b=1")
+				return
+			}
+			f.expectError(err, object.ErrNotImplemented)
+			f.expectObjects("a=1")
+			if !strings.Contains(err.Error(), "--allow-unconditional-writes") {
+				t.Errorf("the error is %v, expected the name of the flag", err)
+			}
+		})
+	}
 }

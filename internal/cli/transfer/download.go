@@ -13,7 +13,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-func (b *Batch) submitDownloads(source object.Path, destination string, isRecursive bool) error {
+func (b *Batch) submitDownloads(source object.Path, destination string, options CopyOptions) error {
 	var root *os.Root
 	// The directory is created only once an object is known to exist.
 	submit := func(directory, name string, path object.Path, version object.Fingerprint) (err error) {
@@ -28,11 +28,16 @@ func (b *Batch) submitDownloads(source object.Path, destination string, isRecurs
 		}
 		pair := Pair{path, toLocalPath(strings.TrimSuffix(directory, "/") + "/" + name)}
 		b.planCopy(pair, config.FormatRemotePath(path), version.Size, func(progress *progressCounter) error {
+			if options.IsRecursive && GetStage(pair.Destination) > 0 {
+				if err := checkListedMarker(b.ctx, b.client, path, version, options.IsCached); err != nil {
+					return err
+				}
+			}
 			return b.download(path, version, root, name, progress)
 		})
 		return nil
 	}
-	if isRecursive {
+	if options.IsRecursive {
 		return b.walkObjects(config.ToDirectory(source), func(path object.Path, relativeKey string, version object.Fingerprint) {
 			b.reportFailure(config.FormatRemotePath(path), submit(destination, relativeKey, path, version))
 		})

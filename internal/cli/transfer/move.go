@@ -29,11 +29,15 @@ type Mover struct {
 	RetryDelays []time.Duration
 	// RequestTimeout, unless it is 0, bounds each step other than a copy, whose duration grows with the object.
 	RequestTimeout time.Duration
-	// AllowUnconditionalDelete permits moves on a store without a conditional DELETE. There, a write of a source between
-	// its comparison and its deletion is lost.
+	// AllowUnconditionalDelete omits the check, before the first copy, that the workers will delete a source. On a store
+	// without a conditional DELETE they do so only with --allow-unconditional-writes, and a write of a source between its
+	// comparison and its deletion is lost.
 	AllowUnconditionalDelete bool
 	// SkipAbsentSources makes Copy leave out a source that does not exist, instead of failing.
 	SkipAbsentSources bool
+	// ListedMarkers has the version of each source that is a commit marker of a listed tree. The copy of another version
+	// fails with object.ErrVersionChanged.
+	ListedMarkers map[object.Path]object.Fingerprint
 }
 
 // Result is the state of one pair when Mover.Copy or Mover.Move has returned.
@@ -61,7 +65,12 @@ func (m *Mover) Copy(ctx context.Context, pairs []Pair) ([]*Result, error) {
 		return results, err
 	}
 	return results, runStages(groupByStage(results, (*Result).getDestination), func(result *Result) error {
-		err := m.copyObject(ctx, result, client.CopyOptions{})
+		err := m.copyObject(ctx, result, func() (client.Version, error) {
+			if listed, isListed := m.ListedMarkers[result.Source]; isListed {
+				return copyListedMarker(ctx, m.Client, result.Pair, listed)
+			}
+			return m.Client.Copy(ctx, result.Destination, result.Source)
+		})
 		if m.SkipAbsentSources {
 			return ignoreNotFound(err)
 		}
@@ -89,7 +98,7 @@ func (m *Mover) Move(ctx context.Context, pairs []Pair) ([]*Result, error) {
 	results := newResults(pairs)
 	err := CheckPairs(pairs)
 	if err == nil && len(pairs) > 0 && !m.AllowUnconditionalDelete {
-		err = m.checkConditionalDelete(ctx, pairs[0].Source)
+		err = m.checkDeletion(ctx, pairs[0].Source)
 	}
 	if err == nil {
 		err = runStages(groupByStage(results, (*Result).getDestination), func(result *Result) error {
@@ -153,22 +162,26 @@ func runStages(stages [][]*Result, step func(*Result) error) error {
 	return nil
 }
 
-// checkConditionalDelete sends a conditional DELETE of an absent key beside source. A worker refuses it if its store
-// would ignore the condition. Any other failure is left to the deletion of source.
-func (m *Mover) checkConditionalDelete(ctx context.Context, source object.Path) error {
+// checkDeletion deletes an absent key beside source, and returns the refusal of workers whose store ignores conditions on
+// DELETE, which names --allow-unconditional-writes. Any other failure is left to the deletion of source.
+func (m *Mover) checkDeletion(ctx context.Context, source object.Path) error {
+	absent := source + object.Path(rand.Text())
 	err := m.runIdempotent(ctx, func(ctx context.Context) error {
-		return m.Client.DeleteIf(ctx, source+object.Path(rand.Text()), object.WriteConditions{IfMatch: `"0"`})
+		err := m.Client.DeleteIf(ctx, absent, object.WriteConditions{IfMatch: `"0"`})
+		if errors.Is(err, object.ErrNotImplemented) {
+			return m.Client.Delete(ctx, absent)
+		}
+		return err
 	})
 	if errors.Is(err, object.ErrNotImplemented) {
-		return object.ErrNotImplemented.Withf("the store has no conditional DELETE, so a move could delete a version of %q "+
-			"that it has not copied: copy and then delete it instead", source)
+		return err
 	}
 	return nil
 }
 
-func (m *Mover) copyObject(ctx context.Context, result *Result, options client.CopyOptions) error {
+func (m *Mover) copyObject(ctx context.Context, result *Result, send func() (client.Version, error)) error {
 	return m.retry(ctx, isUnapplied, func() error {
-		copied, err := m.Client.CopyIf(ctx, result.Destination, result.Source, options)
+		copied, err := send()
 		if err == nil {
 			result.CopyETag = copied.ETag
 		}
@@ -188,8 +201,14 @@ func (m *Mover) copyCurrentVersion(ctx context.Context, result *Result) error {
 			replaced, err = m.Client.Stat(ctx, result.Destination)
 			return ignoreNotFound(err)
 		})
+		if listed, isListed := m.ListedMarkers[result.Source]; err == nil && isListed && listed != result.SourceInfo.Fingerprint {
+			return errMarkerRewritten
+		}
 		if err == nil {
-			err = m.copyObject(ctx, result, client.CopyOptions{SourceETag: result.SourceInfo.ETag, ReplacedETag: replaced.ETag})
+			options := client.CopyOptions{SourceETag: result.SourceInfo.ETag, ReplacedETag: replaced.ETag}
+			err = m.copyObject(ctx, result, func() (client.Version, error) {
+				return m.Client.CopyIf(ctx, result.Destination, result.Source, options)
+			})
 		}
 		if !errors.Is(err, object.ErrPreconditionFailed) {
 			return err
@@ -215,10 +234,7 @@ func (m *Mover) deleteCopiedVersion(ctx context.Context, result *Result) error {
 		}
 		ctx, cancel := m.limitRequest(ctx)
 		defer cancel()
-		if m.AllowUnconditionalDelete {
-			return DeleteVersion(ctx, m.Client, result.Source, current.ETag)
-		}
-		return m.Client.DeleteIf(ctx, result.Source, object.WriteConditions{IfMatch: current.ETag.Quoted()})
+		return DeleteVersion(ctx, m.Client, result.Source, current.ETag)
 	})
 	if errors.Is(err, object.ErrInternal) && errors.Is(m.runIdempotent(ctx, headSource), object.ErrNotFound) {
 		err = nil

@@ -3,6 +3,7 @@ package transfer_test
 import (
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
@@ -187,6 +189,25 @@ func TestMover(t *testing.T) {
 			f.Fatalf("the copy is %+v (%v), expected one part and the new label", info, err)
 		}
 	})
+	for content, expected := range map[string]string{"1": "b=1", "2": "b=2", "deleted": "b=1"} {
+		run("succeeds if the destination becomes "+content+" during a multipart copy", func(f *fixture, _ *transfer.Mover) {
+			f.putObject("a", "1", "")
+			f.putObject("b", "1", "")
+			f.moveAround(f.newPairs("a", "b"), "UploadPartCopy", "b", func() {
+				f.putObject("b", content, "")
+				if content == "deleted" {
+					f.expectError(f.cache.Delete(f.Context(), f.prefix+"b"), nil)
+				}
+			})
+			f.expectObjects(expected)
+		})
+	}
+	run("known issue: keeps a rewrite of equal bytes", func(f *fixture, _ *transfer.Mover) {
+		f.putObject("a", "1", "")
+		f.moveAround(f.newPairs("a", "b"), "DeleteObject", "a", func() { f.putObject("a", "1", "x-amz-meta-label: new\r\n") })
+		_, err := f.cache.Stat(f.Context(), f.prefix+"a")
+		knownissue.Check(f, err == nil, "a move keeps a source that is rewritten after its copy")
+	})
 	for name, content := range map[string]string{"a file": "1", "an empty file": ""} {
 		run("keeps "+name+" that is moved back before the delete", func(f *fixture, mover *transfer.Mover) {
 			f.putObject("a", content, "")
@@ -208,4 +229,23 @@ func TestStagesOrderMarkersAfterWhatTheyPublish(t *testing.T) {
 			t.Errorf("the stage of %q is not below that of %q", paths[index-1], paths[index])
 		}
 	}
+}
+
+func TestKnownIssueCustomMarkerIsCopiedLast(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, WorkerArguments: []string{"--commit-markers=READY"}})
+	f := newFixture(t, cluster)
+	f.putObject("a/part", "1", "")
+	f.putObject("a/READY", "", "")
+	id := f.addFault(emulator.FaultHoldRequest, "CopyObject", "b/part", 1)
+	var copying sync.WaitGroup
+	defer copying.Wait()
+	copying.Go(func() {
+		_, _ = (&transfer.Mover{Client: f.cache}).Copy(t.Context(), f.newPairs("a/READY", "b/READY", "a/part", "b/part"))
+	})
+	f.expectError(f.control.WaitForFault(t.Context(), id, 1), nil)
+	time.Sleep(500 * time.Millisecond)
+	_, err := f.cache.Stat(t.Context(), f.prefix+"b/READY")
+	f.expectError(f.control.RemoveFault(t.Context(), id), nil)
+	knownissue.Check(t, errors.Is(err, object.ErrNotFound), "a marker in --commit-markers is copied after its data")
 }

@@ -1,12 +1,15 @@
 package transfer
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"math"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -62,6 +65,36 @@ func GetStage(path object.Path) int {
 		stage++
 	}
 	return stage
+}
+
+var errMarkerRewritten = object.ErrVersionChanged.Withf(
+	"the commit marker was rewritten after its directory was listed, and has not been copied: repeat the copy")
+
+// checkListedMarker fails unless the commit marker at path has the version that was listed. A later one can publish files
+// that the listing lacks. It compares Last-Modified too, because the markers of two runs often have equal bytes.
+func checkListedMarker(ctx context.Context, c *client.Client, path object.Path, listed object.Fingerprint, isCached bool) error {
+	if !isCached {
+		if err := c.Sync(ctx, path); err != nil {
+			return err
+		}
+	}
+	current, err := c.Stat(ctx, path)
+	if err == nil && current != listed {
+		return errMarkerRewritten
+	}
+	return err
+}
+
+// copyListedMarker copies the version listed of a commit marker, or nothing.
+func copyListedMarker(ctx context.Context, c *client.Client, pair Pair, listed object.Fingerprint) (client.Version, error) {
+	if err := checkListedMarker(ctx, c, pair.Source, listed, false); err != nil {
+		return client.Version{}, err
+	}
+	copied, err := c.CopyIf(ctx, pair.Destination, pair.Source, client.CopyOptions{SourceETag: listed.ETag})
+	if errors.Is(err, object.ErrPreconditionFailed) {
+		err = errMarkerRewritten
+	}
+	return copied, err
 }
 
 // groupByStage returns the items of each stage, in ascending order of stages.

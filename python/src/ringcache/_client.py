@@ -1,9 +1,10 @@
 import collections
+import contextlib
 import itertools
 import os
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
-from ._batches import collect_batch
+from ._batches import collect_batch, split_batches
 from ._errors import decode_error, unwrap_result
 from ._reader import FileReader
 from ._sidecar import Session, get_sidecar
@@ -17,8 +18,16 @@ from ._types import (
     encode_prefix,
     encode_read,
     encode_text,
+    encode_version,
 )
 from ._writer import FileWriter
+
+_LIST_CONCURRENCY = 32
+
+
+def _encode_markers(versions: Mapping[str, Version]) -> list[bytes]:
+    fields = [field for path, version in versions.items() for field in (encode_path(path), encode_version(version))]
+    return [b"%d" % len(versions), *fields]
 
 
 def _encode_pairs(pairs: Iterable[tuple[str, str]]) -> list[bytes]:
@@ -152,6 +161,20 @@ class Client:
                 for key, version in zip(fields[::2], fields[1::2], strict=True):
                     yield Entry(bucket + decode_text(key), decode_version(version) if version else None)
 
+    def _find_nonempty_directories(self, paths: Iterable[str]) -> Iterator[str]:
+        """Yield each path that has an entry under it. This uses no thread, because none can start at exit."""
+        for batch in split_batches(paths, _LIST_CONCURRENCY):
+            sessions = [self._sidecar.acquire_session() for _ in batch]
+            for path, session in zip(batch, sessions, strict=True):
+                session.send_request([b"list", encode_path(path + "/"), b"/", b"1"])
+            for path, session in zip(batch, sessions, strict=True):
+                has_entry = False
+                with contextlib.suppress(FileNotFoundError), session:
+                    while session.receive_fields(path):
+                        has_entry = True
+                if has_entry:
+                    yield path
+
     def list_buckets(self) -> list[str]:
         """Return the buckets in which the access key has a grant."""
         return list(map(decode_text, self._sidecar.call([b"list_buckets"])))
@@ -180,7 +203,7 @@ class Client:
 
     def copy(self, source: str, destination: str) -> None:
         """Copy an object within the store."""
-        self._copy_pairs([(source, destination)], skip_absent=False)
+        self._copy_pairs([(source, destination)], {}, skip_absent=False)
 
     def move(self, source: str, destination: str) -> None:
         """Copy and then delete `source`. If it is overwritten in between, keep it and raise VersionChangedError."""
@@ -188,17 +211,20 @@ class Client:
             self.sync(source)
             self.stat(source)
         else:
-            self._move_pairs([(source, destination)])
+            self._move_pairs([(source, destination)], {})
 
     def delete(self, path: str) -> None:
         """Delete an object. An absent path is not an error."""
         self._delete_paths([path])
 
-    def _copy_pairs(self, pairs: Iterable[tuple[str, str]], *, skip_absent: bool) -> None:
-        self._change_objects([b"copy", b"1" if skip_absent else b"", *_encode_pairs(pairs)])
+    def _copy_pairs(
+        self, pairs: Iterable[tuple[str, str]], markers: Mapping[str, Version], *, skip_absent: bool
+    ) -> None:
+        """A source in `markers` is copied only while it has that version."""
+        self._change_objects([b"copy", b"1" if skip_absent else b"", *_encode_markers(markers), *_encode_pairs(pairs)])
 
-    def _move_pairs(self, pairs: Iterable[tuple[str, str]]) -> None:
-        self._change_objects([b"move", *_encode_pairs(pairs)])
+    def _move_pairs(self, pairs: Iterable[tuple[str, str]], markers: Mapping[str, Version]) -> None:
+        self._change_objects([b"move", *_encode_markers(markers), *_encode_pairs(pairs)])
 
     def _delete_paths(self, paths: Iterable[str]) -> None:
         self._change_objects([b"delete", *map(encode_path, paths)])

@@ -23,6 +23,7 @@ class _Record(NamedTuple):
     etag: str
     first_position: int
     thread_id: int
+    has_refused: bool = False
 
 
 def get_position(read: Range, size: int) -> int:
@@ -41,18 +42,30 @@ class RangeHistory:
         self._records: collections.OrderedDict[Hashable, _Record] = collections.OrderedDict()
 
     def admit_read(self, key: Hashable, version: Version, positions: Sequence[int], *, is_restart: bool) -> bool:
-        """Record a read at `positions`. Return False, once, if it seems to continue the read of another version."""
+        """Record a read at `positions`. Return False if it seems to continue the read of another version.
+
+        A read that began at either end of the file, where indexes are, is refused until it starts over: the retry of a
+        library that has cached the index does not. Any other is refused once.
+        """
         previous = self._records.get(key)
         first_position, is_admitted = positions[0], True
         if previous is not None and (previous.etag == version.etag or not is_restart):
             first_position = previous.first_position
             is_admitted = previous.etag == version.etag or first_position in positions
-        self._records[key] = _Record(version.etag, first_position, threading.get_ident())
+        if previous is not None and not is_admitted and first_position in (0, FILE_END):
+            self._records[key] = previous._replace(has_refused=True)
+        else:
+            self._records[key] = _Record(version.etag, first_position, threading.get_ident())
         with contextlib.suppress(KeyError):
             self._records.move_to_end(key)
         if len(self._records) > _MAX_RECORD_COUNT:
             self._records.popitem(last=False)
         return is_admitted
+
+    def record_whole_read(self, key: Hashable) -> None:
+        """A read of the whole file after a refusal has started over."""
+        if (record := self._records.get(key)) and record.has_refused:
+            self._records.pop(key, None)
 
     def record_write(self, key: Hashable) -> None:
         """A thread that overwrites a file has finished its own read of it."""

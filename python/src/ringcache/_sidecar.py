@@ -142,10 +142,11 @@ class Sidecar:
     def _start_process(self) -> socket.socket:
         local, remote = _create_socket_pair()
         environment = {name: value for name, value in os.environ.items() if not _is_setting(name)} | self._variables
+        command = [str(_BINARY), "sidecar"]
+        if (environment.get("RINGCACHE_TLS"), environment.get("RINGCACHE_TLS_CA")) == ("False", ""):
+            command.append("--tls-ca=")  # An empty variable does not override the configuration file.
         with remote:
-            self._process = subprocess.Popen(
-                [_BINARY, "sidecar"], stdin=remote.fileno(), stdout=subprocess.DEVNULL, env=environment
-            )
+            self._process = subprocess.Popen(command, stdin=remote.fileno(), stdout=subprocess.DEVNULL, env=environment)
         return local
 
     def call(self, fields: Sequence[bytes], path: str | None = None) -> list[bytes]:

@@ -2,13 +2,18 @@
 
 import contextlib
 import io
+import itertools
 import os
+import signal
 import sys
 import threading
 import traceback
 import warnings
 from collections.abc import Callable
+from types import FrameType
 from typing import TYPE_CHECKING, Any
+
+from fsspec.core import OpenFile
 
 from ._sidecar import Session
 
@@ -21,6 +26,21 @@ _WRITE_CHUNK_SIZE = 1 << 20
 def _count_finalizers() -> int:
     """Return the number of `__del__` methods on this thread's stack."""
     return sum(frame.f_code.co_name == "__del__" for frame, _ in traceback.walk_stack(sys._getframe()))
+
+
+def _is_successful_exit(error: BaseException) -> bool:
+    """Report whether `error` is `sys.exit(0)` outside a signal handler, which can interrupt a file at any byte."""
+    if not isinstance(error, SystemExit) or error.code not in (0, None):
+        return False
+    handlers = {getattr(signal.getsignal(number), "__code__", None) for number in signal.valid_signals()}
+    for frame, _ in traceback.walk_tb(error.__traceback__):
+        code = frame.f_code
+        # A handler that is wrapped or no longer installed is recognized by its argument, the interrupted frame.
+        values = [frame.f_locals.get(name) for name in code.co_varnames[: code.co_argcount + 1]]
+        values += [item for value in values if isinstance(value, tuple) for item in value[:3]]
+        if code in handlers or any(isinstance(value, FrameType) for value in values):
+            return False
+    return True
 
 
 class FileWriter(io.BufferedIOBase):
@@ -40,9 +60,9 @@ class FileWriter(io.BufferedIOBase):
         self._buffer = bytearray()
         self._size = 0
         self._lock = threading.RLock()
-        self._is_in_call = self._is_stored = self._is_wrapper_finalizing = False
+        self._is_in_call = self._is_stored = self._is_discarded = self._is_wrapper_finalizing = False
         self._failure: str | None = None
-        self._process_id, self._thread_id = os.getpid(), threading.get_ident()
+        self._process_id = os.getpid()
         self._exception_at_open, self._finalizer_count_at_open = sys.exception(), _count_finalizers()
         self._session = session
 
@@ -79,6 +99,18 @@ class FileWriter(io.BufferedIOBase):
                 raise ValueError(f"write to closed file {self.path!r}")
             self._run_call(lambda session: self._append_bytes(session, view))
         return len(view)
+
+    def flush(self) -> None:
+        """fsspec's ZipFileSystem leaves the file that it has opened to its finalizer, so its `close` ends here."""
+        super().flush()
+        caller = sys._getframe().f_back
+        if caller is None or caller.f_code.co_qualname != "ZipFile._write_end_record":
+            return
+        for frame, _ in itertools.islice(traceback.walk_stack(caller), 3):
+            if frame.f_code.co_qualname == "ZipFileSystem.close":
+                if isinstance(frame.f_locals["self"].of, OpenFile):
+                    self.close()
+                return
 
     def _append_bytes(self, session: Session, view: memoryview) -> None:
         for offset in range(0, len(view), _WRITE_CHUNK_SIZE):
@@ -135,16 +167,25 @@ class FileWriter(io.BufferedIOBase):
             self._failure = None if cause is None else repr(cause)
             session.close()
 
+    def _is_closed_by_finalizer(self) -> bool:
+        """If so, the file stays open for its owner, if it has one."""
+        is_finalizing, self._is_wrapper_finalizing = self._is_wrapper_finalizing, False
+        return is_finalizing or _count_finalizers() > self._finalizer_count_at_open
+
     def close(self) -> None:
         """Store the object, unless the call is part of cleanup: wrappers close their file after an exception too."""
         with self._lock:
             self._check_reentrancy()
-            is_finalizing, self._is_wrapper_finalizing = self._is_wrapper_finalizing, False
-            if is_finalizing or _count_finalizers() > self._finalizer_count_at_open:
-                return  # The file stays open for its owner, if it has one.
+            if self._is_closed_by_finalizer():
+                return
             error = sys.exception()
-            is_new_error = error is not self._exception_at_open and threading.get_ident() == self._thread_id
-            if error is not None and is_new_error and (self._failure or (self._session and not self.closed)):
+            if (
+                error is not None
+                and error is not self._exception_at_open
+                and (self._failure or (self._session and not self.closed))
+                and not _is_successful_exit(error)
+            ):
+                self._is_discarded = True
                 if self._session:
                     self._abort(error)
                     self._warn_discarded(f"it was closed during {error!r}; commit() stores a file even then")
@@ -171,6 +212,7 @@ class FileWriter(io.BufferedIOBase):
         """Close the file and leave the object unchanged."""
         with self._lock:
             self._check_reentrancy()
+            self._is_discarded = True
             self._abort(None)
             super().close()
 
@@ -203,8 +245,12 @@ class _WriterLayer:
     def __del__(self) -> None:
         """Replace the finalizer of IOBase, which calls `close`."""
 
+    def _dealloc_warn(self, wrapper: object) -> None:
+        self._writer._dealloc_warn(wrapper)
+
     def close(self) -> None:
-        self._finish_write(self._writer.close)
+        if not self._writer._is_closed_by_finalizer():
+            self._finish_write(self._writer.close)
 
     def commit(self) -> None:
         self._finish_write(self._writer.commit)
@@ -259,3 +305,15 @@ class TextWriter(_WriterLayer, io.TextIOWrapper):
             self.flush()
         if isinstance(self.buffer, CompressedWriter):
             self.buffer._drain_buffers()
+
+
+class TransactionEntry:
+    """A file of an fsspec transaction, which leaves it out if the program has discarded it already."""
+
+    def __init__(self, file: FileWriter | CompressedWriter | TextWriter) -> None:
+        self._file = file
+        self.discard = file.discard
+
+    def commit(self) -> None:
+        if not (self._file if isinstance(self._file, FileWriter) else self._file._writer)._is_discarded:
+            self._file.commit()

@@ -7,6 +7,7 @@ import errno
 import functools
 import glob
 import os
+import re
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -18,25 +19,33 @@ from fsspec.utils import infer_compression, isfilelike
 
 from ._batches import call_in_batches
 from ._client import Client
-from ._errors import unwrap_result
+from ._errors import VersionChangedError, unwrap_result
 from ._ranges import FILE_END, RangeHistory, get_position, new_mixed_versions_error
 from ._reader import FileReader
 from ._types import Entry, Range, Version, strip_scheme
-from ._writer import CompressedWriter, FileWriter, TextWriter
+from ._writer import CompressedWriter, FileWriter, TextWriter, TransactionEntry
 
 __all__ = ["RingcacheFileSystem"]
 
 # fsspec has one instance per thread, so the instances share this.
 _range_history = RangeHistory()
 
+_MAX_LISTING_COUNT = 4
+
 _Info = dict[str, Any]
 _Bounds = int | list[int | None] | None
 _Pairs = list[tuple[str, str]]
+_Markers = dict[str, Version]
 _Slice = tuple[str, int | None, int | None]
 
 
 def _new_error(number: int, path: str) -> OSError:
     return OSError(number, os.strerror(number), path)
+
+
+def _new_rewritten_marker_error(path: str) -> VersionChangedError:
+    message = "the commit marker was written after its directory was listed, and has not been copied: repeat the copy"
+    return VersionChangedError(errno.ESTALE, message, path)
 
 
 def _describe_entry(path: str, version: Version | None) -> _Info:
@@ -201,7 +210,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if "b" not in mode:
             file = TextWriter(file, **{name: options.get(name) for name in ("encoding", "errors", "newline")})
         if not autocommit:
-            self.transaction.files.append(file)
+            self.transaction.files.append(TransactionEntry(file))
         return file
 
     def _open(
@@ -262,6 +271,8 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             ):
                 for index, _ in versions:
                     results[index] = new_mixed_versions_error(path)
+            elif not positions:
+                _range_history.record_whole_read(self._get_history_key(path))
         return results
 
     def cat_ranges(
@@ -308,6 +319,9 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def get_file(self, rpath: str, lpath: Any = None, *args: Any, planned_pairs: Any = None, **options: Any) -> None:
         if planned_pairs is None:
+            listed = options.pop("listed_markers", {}).get(rpath)
+            if listed is not None and self.client.stat(rpath) != listed:
+                raise _new_rewritten_marker_error(rpath)
             super().get_file(rpath, lpath, *args, **options)
         else:
             planned_pairs.append((self._strip_protocol(rpath), lpath))
@@ -319,17 +333,56 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             planned_pairs.append((lpath, self._strip_protocol(rpath)))
 
     def _find_directories(self, paths: list[str]) -> set[str]:
-        versions = call_in_batches(self.client.stat_batch, paths)
-        return {
-            path
-            for path, version in zip(paths, versions, strict=True)
-            if not isinstance(version, Version) and self.isdir(path)
-        }
+        keys = [path for path in paths if "/" in path]
+        absent = []
+        for path, version in zip(keys, call_in_batches(self.client.stat_batch, keys), strict=True):
+            if not isinstance(version, Version):
+                _raise_unless_absent(version)
+                absent.append(path)
+        buckets = {path for path in paths if "/" not in path and self.isdir(path)}
+        return buckets.union(self.client._find_nonempty_directories(absent))
 
-    def _plan_copy(self, path1: Any, path2: Any, recursive: bool, maxdepth: int | None) -> tuple[_Pairs, set[str]]:
-        """Return the pairs of objects, and the sources that are directories."""
-        pairs: _Pairs = []
-        super().copy(path1, path2, recursive=recursive, maxdepth=maxdepth, planned_pairs=pairs)
+    def _get_listed_prefixes(self, sources: Any, destinations: Any, recursive: bool) -> tuple[str, ...]:
+        """Return the directories under which a transfer finds its sources by a listing."""
+        if isinstance(sources, list) and isinstance(destinations, list):
+            return ()
+        prefixes = set()
+        for path in self._strip_protocol(sources if isinstance(sources, list) else [sources]):
+            if glob.has_magic(path):
+                prefixes.add(re.split(r"[*?[]", path)[0].rpartition("/")[0] + "/")
+            elif recursive:
+                prefixes.add(path + "/")
+        return tuple(prefixes - {"/"})
+
+    def _list_pairs(self, plan: Callable[..., None], prefixes: tuple[str, ...]) -> tuple[_Pairs, _Markers]:
+        """Return the pairs of `plan`, and the versions of the commit markers under `prefixes` that they belong to.
+
+        Only a listing that starts after a marker was seen has every file that the marker publishes.
+        """
+        versions: dict[str, Version | OSError] = {}
+        for _ in range(_MAX_LISTING_COUNT):
+            pairs: _Pairs = []
+            plan(planned_pairs=pairs)
+            sources = list({source for source, _ in pairs if source.startswith(prefixes)})
+            stages = self.client._plan_transfer((source + "/", source) for source in sources)
+            markers = [source for source, stage in zip(sources, stages, strict=True) if stage]
+            if not (unseen := [path for path in markers if path not in versions]):
+                return pairs, {path: version for path, version in versions.items() if isinstance(version, Version)}
+            versions.update(zip(unseen, call_in_batches(self.client.stat_batch, unseen), strict=True))
+            for version in versions.values():
+                if not isinstance(version, Version):
+                    _raise_unless_absent(version)
+        raise _new_rewritten_marker_error(unseen[0])
+
+    def _plan_copy(
+        self, path1: Any, path2: Any, recursive: bool, maxdepth: int | None
+    ) -> tuple[_Pairs, set[str], _Markers]:
+        """Return the pairs of objects, the sources that are directories, and the versions of listed commit markers."""
+        prefixes = self._get_listed_prefixes(path1, path2, recursive)
+        for prefix in prefixes:  # The store copies its own versions, not the cached ones.
+            self.client.sync_prefix(prefix)
+        plan = functools.partial(super().copy, path1, path2, recursive=recursive, maxdepth=maxdepth)
+        pairs, listed_markers = self._list_pairs(plan, prefixes)
         directories = self._find_directories([source for source, _ in pairs])
         # A directory has an object only if a writer has stored a marker, whose key ends in a slash.
         markers = [(old + "/", new + "/") for old, new in pairs if old in directories and "/" in old and "/" in new]
@@ -342,7 +395,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 _raise_unless_absent(version)
         for _, destination in objects:
             _range_history.record_write(self._get_history_key(destination))
-        return list(dict.fromkeys(objects)), directories
+        return list(dict.fromkeys(objects)), directories, listed_markers
 
     def copy(
         self,
@@ -355,7 +408,8 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
     ) -> None:
         """Copy commit markers last, and nothing if a destination is also a source or has two sources."""
         skip_absent = recursive if on_error is None else on_error != "raise"
-        self.client._copy_pairs(self._plan_copy(path1, path2, recursive, maxdepth)[0], skip_absent=skip_absent)
+        pairs, _directories, markers = self._plan_copy(path1, path2, recursive, maxdepth)
+        self.client._copy_pairs(pairs, markers, skip_absent=skip_absent)
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """Copy as `copy` does, and then delete exactly the versions that were copied."""
@@ -366,10 +420,10 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             raise OSError(errno.EINVAL, f"the destination {destination!r} is inside the source", source)
         if isinstance(source, str) and not recursive and not glob.has_magic(source) and self.isdir(source):
             raise _new_error(errno.EISDIR, source)
-        pairs, directories = self._plan_copy(path1, path2, recursive, maxdepth)
+        pairs, directories, markers = self._plan_copy(path1, path2, recursive, maxdepth)
         if directories and (not recursive or isinstance(destination, list)):  # Their files are not among the pairs.
             raise _new_error(errno.EISDIR, min(directories))
-        self.client._move_pairs(pair for pair in pairs if pair[0] != pair[1])
+        self.client._move_pairs([pair for pair in pairs if pair[0] != pair[1]], markers)
 
     def _order_transfer(self, pairs: _Pairs, names: _Pairs, directories: set[str]) -> tuple[list[str], list[str]]:
         """Return the sources and the destinations of `pairs`, markers last. `names` has their canonical paths."""
@@ -389,11 +443,13 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
-        pairs: _Pairs = []
-        super().get(rpath, lpath, recursive=recursive, maxdepth=maxdepth, planned_pairs=pairs, **options)
+        plan = functools.partial(super().get, rpath, lpath, recursive=recursive, maxdepth=maxdepth, **options)
+        pairs, markers = self._list_pairs(plan, self._get_listed_prefixes(rpath, lpath, recursive))
         names = [(source, repr(output) if isfilelike(output) else os.path.abspath(output)) for source, output in pairs]
         directories = self._find_directories([source for source, _ in names])
-        super().get(*self._order_transfer(pairs, names, directories), callback=callback, **options)
+        super().get(
+            *self._order_transfer(pairs, names, directories), callback=callback, listed_markers=markers, **options
+        )
 
     def put(
         self,

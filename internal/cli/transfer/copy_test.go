@@ -1,0 +1,58 @@
+package transfer_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/loxbridge/ringcache/internal/cli/transfer"
+	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/tools/emulator"
+	"github.com/loxbridge/ringcache/internal/tools/localcluster"
+)
+
+func TestBatch(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1})
+	// copyAroundRun publishes a second run while the store holds the response to the copy's operation on key.
+	copyAroundRun := func(f *fixture, destination, operation string, key object.Path) {
+		f.putObject("a/part-1", strings.Repeat("1", 8<<20), "")
+		f.putObject("a/_SUCCESS", "1", "")
+		f.expectError(f.cache.SyncPrefix(f.Context(), f.prefix), nil)
+		id, failures := f.addFault(emulator.FaultHoldResponse, operation, key, 0), make(chan error, 8)
+		go func() {
+			batch := transfer.NewBatch(f.Context(), f.cache, 4, func(err error) { failures <- err })
+			batch.Copy([]string{config.FormatRemotePath(f.prefix + "a/")}, destination, transfer.CopyOptions{IsRecursive: true})
+			_ = batch.Wait()
+			close(failures)
+		}()
+		f.expectError(f.control.WaitForFault(f.Context(), id, 1), nil)
+		f.putObject("a/part-2", "2", "")
+		f.putObject("a/_SUCCESS", "2", "")
+		f.expectError(f.control.RemoveFault(f.Context(), id), nil)
+		f.expectError(<-failures, object.ErrVersionChanged)
+	}
+	t.Run("copies no marker of a later run", func(t *testing.T) {
+		f := newFixture(t, cluster)
+		copyAroundRun(f, config.FormatRemotePath(f.prefix+"b/"), "CopyObject", "b/")
+		_, err := f.cache.Stat(t.Context(), f.prefix+"b/_SUCCESS")
+		f.expectError(err, object.ErrNotFound)
+	})
+	t.Run("downloads no marker of a later run", func(t *testing.T) {
+		f, output := newFixture(t, cluster), t.TempDir()
+		copyAroundRun(f, output, "GetObject", "a/part-1")
+		_, err := os.Stat(output + "/_SUCCESS")
+		f.expectError(err, os.ErrNotExist)
+	})
+	t.Run("deletes a directory and one under it", func(t *testing.T) {
+		f := newFixture(t, cluster)
+		f.putObject("a/b/_SUCCESS", "", "")
+		batch := transfer.NewBatch(t.Context(), f.cache, 4, func(err error) { t.Error(err) })
+		batch.Delete(f.prefix+"a/", true)
+		batch.Delete(f.prefix+"a/b", true)
+		f.expectError(batch.Wait(), nil)
+		f.expectObjects()
+	})
+}
