@@ -13,6 +13,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 const testPath object.Path = "bucket/file"
@@ -206,7 +207,10 @@ func runScripts(t *testing.T, ignoresConditions bool, scripts map[string]string)
 					if strings.HasSuffix(step, "!") {
 						expected = ErrObjectChanged
 					}
-					if err := s.runStep(t.Context(), strings.TrimSuffix(step, "!")); !errors.Is(err, expected) {
+					err := s.runStep(t.Context(), strings.TrimRight(step, "!?"))
+					if strings.HasSuffix(step, "?") {
+						knownissue.Check(t, errors.Is(err, ErrObjectChanged), "the guard refuses "+name)
+					} else if !errors.Is(err, expected) {
 						t.Fatalf("step %d, %q, returned %v, expected %v", index-4, step, err, expected)
 					}
 				}
@@ -320,12 +324,13 @@ func TestRecordAtTheOwner(t *testing.T) {
 
 // TestKnownIssues expects the wrong result: the last step of each script builds on an outdated version, and is admitted.
 // A client that is in the right sends the same requests, and no worker has a record that tells the two apart.
+// A step that ends with "?" should be refused.
 func TestKnownIssues(t *testing.T) {
 	runScripts(t, false, map[string]string{
-		"a range after the loss of every record":  "direct 10, range 9 1, discover, takeover, endpoint 2, range 2 1",
-		"a delete after the loss of every record": "direct 10, get, takeover, endpoint 2, delete",
-		"a HEAD in the middle of a read":          "direct 10, range 9 1, discover, head, range 2 1",
-		"a repeated delete":                       "direct 12, get, delete!, delete",
+		"a range after the loss of every record":  "direct 10, range 9 1, discover, takeover, endpoint 2, range 2 1?",
+		"a delete after the loss of every record": "direct 10, get, takeover, endpoint 2, delete?",
+		"a HEAD in the middle of a read":          "direct 10, range 9 1, discover, head, range 2 1?",
+		"a repeated delete":                       "direct 12, get, delete!, delete?",
 	})
 }
 

@@ -1,0 +1,148 @@
+package e2e
+
+import (
+	"context"
+	"flag"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+	"github.com/loxbridge/ringcache/internal/tools/emulator"
+	"github.com/loxbridge/ringcache/internal/tools/localcluster"
+)
+
+var runsColdStart = flag.Bool("cold-start", false, "run TestKnownIssueColdStartCollapses; confine it to four cores")
+
+// TestKnownIssuesOfStores has one worker with --allow-unconditional-writes, behind a proxy, on a store that ignores the
+// conditions of DELETE.
+func TestKnownIssuesOfStores(t *testing.T) {
+	t.Parallel()
+	var editResponse atomic.Pointer[func(*http.Response)]
+	cluster := clustertest.Start(t, localcluster.Options{
+		WorkerCount: 1, EmulatorArguments: emulator.Settings{}.Arguments(),
+		ConfigureWorker: func(cluster *localcluster.Cluster, worker *localcluster.Worker) {
+			fault := emulator.Fault{Kind: emulator.FaultIgnoreConditions, Operations: []string{"DeleteObject"}}
+			if _, err := emulator.NewClient(cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret).AddFault(t.Context(), fault); err != nil {
+				t.Fatal(err)
+			}
+			target, _ := url.Parse(cluster.StoreEndpoint)
+			reverseProxy := httputil.NewSingleHostReverseProxy(target)
+			reverseProxy.ModifyResponse = func(response *http.Response) error {
+				if edit := editResponse.Load(); edit != nil {
+					(*edit)(response)
+				}
+				return nil
+			}
+			proxy := httptest.NewServer(reverseProxy)
+			t.Cleanup(proxy.Close)
+			worker.Arguments = append(worker.Arguments, "--store-endpoint", proxy.URL, "--allow-unconditional-writes")
+		},
+	})
+	runInOrder(t, cluster,
+		testCase{"LateDelete", func(f *fixture) {
+			f.native.Put("key", "old")
+			late := f.inject(emulator.Fault{Kind: emulator.FaultApplyLate, Count: 1}, "DeleteObject")
+			f.native.ExpectError("DELETE", f.native.TryDelete("key", unconditional), object.ErrInternal)
+			f.native.Put("key", "new")
+			late.Remove()
+			_, content, _ := f.store.TryGet("key", object.GetOptions{})
+			knownissue.Check(f.T, content == "new", "an abandoned DELETE leaves a later acknowledged write")
+		}},
+		testCase{"HeaderAfterPrefixSync", func(f *fixture) {
+			const header = "x-amz-server-side-encryption"
+			d := f.addCachedFiles()
+			editResponse.Store(new(func(response *http.Response) { response.Header.Set(header, "aws:kms") }))
+			defer editResponse.Store(nil)
+			f.syncPrefix("d/")
+			f.native.List(f.native.NewListRequest("d/", ""))
+			knownissue.Check(f.T, f.workers[0].Head(d.Key(9)).Attributes.Get(header) == "aws:kms",
+				"a prefix sync shows a header that the store has changed without a write")
+		}},
+		testCase{"FasterDirectWriter", func(f *fixture) {
+			var writeCount atomic.Int64
+			writeDirectly := func() { _, _ = f.store.TryPut("key", strconv.FormatInt(writeCount.Add(1), 10), unconditional) }
+			writeDirectly()
+			editResponse.Store(new(func(response *http.Response) {
+				if response.Request.Method == http.MethodHead {
+					writeDirectly()
+				}
+			}))
+			defer editResponse.Store(nil)
+			_, err := f.native.TryPut("key", strings.Repeat("a", 1<<20), unconditional)
+			knownissue.Check(f.T, err == nil, "an unconditional PUT succeeds beside a direct writer of its key")
+		}},
+		testCase{"MarkerOfEqualMultipartUploads", func(f *fixture) {
+			first, second := f.store.UploadParts("m/_SUCCESS", "done"), f.store.UploadParts("m/_SUCCESS", "done")
+			f.store.Put("m/data", "old")
+			_, err := f.store.TryComplete(first, unconditional)
+			f.check(err)
+			time.Sleep(8 * time.Second) // until a single PUT could no longer have the marker's fingerprint
+			f.stat("m/_SUCCESS")
+			f.stat("m/data")
+			etag := f.store.Put("m/data", "new")
+			if _, err := f.store.TryComplete(second, unconditional); err != nil {
+				f.T.Skipf("the store rejects the second upload: %v", err)
+			}
+			f.syncPath("m/_SUCCESS")
+			f.stat("m/_SUCCESS")
+			knownissue.Check(f.T, f.stat("m/data").ETag == etag, "a marker's second multipart upload publishes its directory again")
+		}})
+}
+
+// A warm ring serves this load on three cores. A cold one can stay at a tenth of it.
+func TestKnownIssueColdStartCollapses(t *testing.T) {
+	if !*runsColdStart {
+		t.Skip("known issue, expected to fail; set -cold-start to run it")
+	}
+	const statRate, maxInFlight, recoveryDuration, measuredDuration = 20_000, 4000, time.Minute, 20 * time.Second
+	f := newFixture(t, clustertest.Start(t, localcluster.Options{WorkerCount: 30, WorkerArguments: []string{"--memory-limit=1GiB"}}))
+	files := f.addDataset("prefix=big/,count=500000,fanout=1000,size=1KiB")
+	running, stop := context.WithCancel(f.ctx)
+	var group sync.WaitGroup
+	startLoad := func(rate float64, call func(index int64)) {
+		slots := make(chan struct{}, maxInFlight)
+		group.Go(func() {
+			for startedAt, dueCount := time.Now(), 0.0; clock.Sleep(running, 5*time.Millisecond) == nil; {
+				for ; dueCount < rate*time.Since(startedAt).Seconds(); dueCount++ {
+					select {
+					case slots <- struct{}{}:
+						group.Go(func() { call(rand.N(files.Count)); <-slots })
+					default:
+					}
+				}
+			}
+		})
+	}
+	var statCount atomic.Int64
+	startLoad(statRate, func(index int64) {
+		if _, err := f.router.Stat(running, files.Path(index)); err == nil {
+			statCount.Add(1)
+		}
+	})
+	writer := f.native.WithContext(running)
+	startLoad(100, func(index int64) { _, _ = writer.TryPut(files.Key(index), strconv.Itoa(rand.Int()), unconditional) })
+	startLoad(150, func(index int64) {
+		directory, _, _ := files.GetDirectory(index / 1000)
+		_, _ = writer.TryList(writer.NewListRequest(directory, "/"))
+	})
+	time.Sleep(recoveryDuration)
+	statCount.Store(0)
+	time.Sleep(measuredDuration)
+	servedRate := float64(statCount.Load()) / measuredDuration.Seconds()
+	stop()
+	group.Wait()
+	t.Logf("%.0f of %d stats/s", servedRate, statRate)
+	knownissue.Check(t, servedRate > statRate/2, "a cold ring serves half of its load after a minute")
+}
