@@ -14,6 +14,7 @@ not every accepted store decodes it, and parts need it declared for the whole up
 
 **Test.** `TestDamagedUploadsAreRejected`, which failed before. The testers' three scripts hold.
 
-**Cost.** The two transfers of a large PUT no longer overlap, and the client hears nothing during the second: its read timeout must cover it.
+**Cost.** The two transfers of a large PUT no longer overlap, and [some clients](slow-store-timed-out-upload.md) hear nothing during the second.
 With a full disk, a body that does not fit the spool's memory gets 503 (`TestUnusableDiskRefusesOnlyWhatDoesNotFitInMemory`). That test replaces one which
-expected such a body to stream.
+expected such a body to stream. The tester of these fixes reported it as a regression (a PUT of 200 MiB fails, parts of 8 MiB pass). It stays open: the
+alternative without a spool is an upload without a checksum, or a second upload path with a trailing one.

@@ -35,16 +35,19 @@ func (e *Exchange) ProbeClient() error {
 		segmentCount = 1
 	}
 	for range segmentCount {
-		if err := e.sendProbeSegment(); err != nil {
+		if err := e.SendInterimByte(); err != nil {
 			return err
 		}
 	}
 	return e.connection.waitForAcknowledgment()
 }
 
-// sendProbeSegment sends the next byte of an endless sequence of interim responses. Some clients and proxies take
+// AcceptsInterimResponses reports whether SendInterimByte can be called without a limit.
+func (e *Exchange) AcceptsInterimResponses() bool { return e.expectsContinue }
+
+// SendInterimByte sends the next byte of an endless sequence of interim responses. Some clients and proxies take
 // one that they did not request for the final response.
-func (e *Exchange) sendProbeSegment() error {
+func (e *Exchange) SendInterimByte() error {
 	switch {
 	case e.isStreaming:
 		return e.SendPart([]byte{' '})

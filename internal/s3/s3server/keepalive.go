@@ -2,34 +2,77 @@ package s3server
 
 import (
 	"encoding/xml"
+	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
 )
 
 // defaultKeepAliveInterval is below the read timeouts of common clients, and above the longest takeover.
 const defaultKeepAliveInterval = 15 * time.Second
 
+// uploadKeepAliveDivisor shortens that interval for uploads, whose keep-alive does not commit the response to a status.
+const uploadKeepAliveDivisor = 3
+
 // runWithKeepAlive keeps the client from timing out during a copy or the completion of an upload, which can take the
 // store minutes. As on S3, a slow one answers 200 and whitespace, and then the result or an Error document.
 func runWithKeepAlive[Result any](c *call, operation func() (Result, error)) (Result, error) {
+	defer c.startKeepAlive(c.server.keepAliveInterval, c.sendWhitespace)()
+	return operation()
+}
+
+// startKeepAlive calls send once per interval, until stop returns.
+func (c *call) startKeepAlive(interval time.Duration, send func()) (stop func()) {
 	stopped := make(chan struct{})
 	var sender sync.WaitGroup
 	sender.Go(func() {
-		for ticks := time.Tick(c.server.keepAliveInterval); ; {
+		for ticks := time.Tick(interval); ; {
 			select {
 			case <-ticks:
 				c.outputMutex.Lock()
-				c.sendWhitespace()
+				send()
 				c.outputMutex.Unlock()
 			case <-stopped:
 				return
 			}
 		}
 	})
-	defer sender.Wait()
-	defer close(stopped)
-	return operation()
+	return func() {
+		close(stopped)
+		sender.Wait()
+	}
+}
+
+// uploadBody tells when an upload has been read to its end.
+type uploadBody struct {
+	source     io.Reader
+	isComplete atomic.Bool
+}
+
+func (b *uploadBody) Read(buffer []byte) (int, error) {
+	count, err := b.source.Read(buffer)
+	if err == io.EOF { //nolint:errorlint // a wrapped io.EOF is a failure
+		b.isComplete.Store(true)
+	}
+	return count, err
+}
+
+// storeWithKeepAlive keeps the client from timing out while a worker sends the spooled body to the store. The status
+// and the ETag are not known yet, so only a client that accepts interim responses can be sent anything.
+func (c *call) storeWithKeepAlive(body object.Body, store func(object.Body) (object.ETag, error)) (object.ETag, error) {
+	if !c.exchange.AcceptsInterimResponses() {
+		return store(body)
+	}
+	watched := &uploadBody{source: body.Reader}
+	defer c.startKeepAlive(c.server.keepAliveInterval/uploadKeepAliveDivisor, func() {
+		if watched.isComplete.Load() {
+			_ = c.exchange.SendInterimByte() // The exchange keeps the error, and the disconnect cancels the request.
+		}
+	})()
+	return store(object.Body{Reader: watched, Size: body.Size})
 }
 
 func (c *call) sendWhitespace() {

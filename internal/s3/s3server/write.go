@@ -68,7 +68,7 @@ func (c *call) receiveUpload(store func(body object.Body) (object.ETag, error)) 
 	if err != nil {
 		return err
 	}
-	etag, err := store(object.Body{Reader: body, Size: body.Size})
+	etag, err := c.storeWithKeepAlive(object.Body{Reader: body, Size: body.Size}, store)
 	if err != nil {
 		return cmp.Or(body.Err(), err) // A backend may have wrapped the body's error in a less exact one.
 	}

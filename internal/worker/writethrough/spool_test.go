@@ -16,6 +16,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 // damageUploads puts a proxy before the store that changes the last byte of each body.
@@ -92,4 +93,10 @@ func TestBodyThatIsStillArrivingHoldsNoAdmissionOrConnection(t *testing.T) {
 	if err := errors.Join(writer.Close(), <-result); err != nil || f.admittedCount.Load() != 1 {
 		t.Errorf("PUT returned %v after %d admissions, expected 1", err, f.admittedCount.Load())
 	}
+}
+
+func TestKnownIssueLargeUploadNeedsTheDisk(t *testing.T) {
+	f := newFixture(t, emulatortest.Start(t))
+	f.config.SpoolDirectory = os.DevNull + "/spool"
+	knownissue.Check(t, f.put(strings.Repeat("a", 2<<20)) == nil, "a PUT beyond the spool's memory succeeds with an unusable disk")
 }
