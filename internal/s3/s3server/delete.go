@@ -26,7 +26,6 @@ func (c *call) deleteObject(path object.Path) error {
 	return c.sendOutcome(http.StatusNoContent, runDelete(c.ctx))
 }
 
-// deleteObjects fails as a whole if the guard refuses a key, because s3fs and s3cmd ignore the errors of single keys.
 func (c *call) deleteObjects(bucketRoot object.Path) error {
 	return c.withDocument(func(body *s3api.Body) error {
 		request, err := s3api.ParseDeleteRequest(body)
@@ -40,9 +39,8 @@ func (c *call) deleteObjects(bucketRoot object.Path) error {
 		}); err != nil {
 			return err
 		}
-		if i := slices.IndexFunc(results, func(err error) bool { return errors.Is(err, readguard.ErrObjectChanged) }); i >= 0 {
-			return readguard.ErrObjectChanged.Withf("no key was deleted, because of %q: %s",
-				request.Objects[i].Key, readguard.ErrObjectChanged.Message)
+		if err := c.findRequestError(&request, results, "no key was deleted"); err != nil {
+			return err
 		}
 		if err := runForEachKey(results, func(i int) error {
 			if err := c.ctx.Err(); err != nil {
@@ -52,9 +50,33 @@ func (c *call) deleteObjects(bucketRoot object.Path) error {
 		}); err != nil {
 			return err
 		}
+		if err := c.findRequestError(&request, results, "not every key was deleted"); err != nil {
+			return err
+		}
 		c.sendDeleteResult(&request, results)
 		return nil
 	})
+}
+
+// findRequestError returns an error for the whole request if the guard has refused a key, or a result has a status of 500
+// or more. s3fs and s3cmd ignore the errors of single keys, so they would miss a failure that the store itself does not have.
+//
+// The guard admits a repeated delete, so its refusal must not become an error that SDKs retry: another key's, or any
+// error document after status 200.
+func (c *call) findRequestError(request *s3api.DeleteRequest, results []error, outcome string) error {
+	index := slices.IndexFunc(results, func(err error) bool { return errors.Is(err, readguard.ErrObjectChanged) })
+	if index < 0 {
+		index = slices.IndexFunc(results, func(err error) bool {
+			return err != nil && object.ToError(err).Status >= http.StatusInternalServerError
+		})
+	} else if c.hasSentWhitespace {
+		return nil
+	}
+	if index < 0 {
+		return nil
+	}
+	failure := object.ToError(results[index])
+	return failure.Withf("%s, because of %q: %s", outcome, request.Objects[index].Key, failure.Message)
 }
 
 // runForEachKey replaces each nil in results with the result of step. It returns an error that fails the whole request.

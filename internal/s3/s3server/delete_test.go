@@ -1,0 +1,46 @@
+package s3server
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/s3/readguard"
+)
+
+// failingDeleteBackend returns the error of each key. If confirmsClient is true, it first makes the endpoint send status 200.
+type failingDeleteBackend struct {
+	object.Backend
+	errorsByKey    map[string]error
+	confirmsClient bool
+}
+
+func (b failingDeleteBackend) Delete(ctx context.Context, path object.Path, _ object.WriteConditions) error {
+	if b.confirmsClient {
+		if err := object.ConfirmClient(ctx); err != nil {
+			return err
+		}
+	}
+	return b.errorsByKey[path.Key()]
+}
+
+func TestFailureOfTheCacheFailsDeleteObjects(t *testing.T) {
+	const document = "<Delete><Object><Key>a</Key></Object><Object><Key>b</Key></Object></Delete>"
+	for _, test := range []struct {
+		first, second  error
+		confirmsClient bool
+		expected       []string
+	}{
+		{nil, object.ErrNotImplemented, false, []string{"status 501"}},
+		{nil, object.ErrUnavailable, false, []string{"status 503"}},
+		{nil, object.ErrUnavailable, true, []string{"status 200", "<Error", "!<DeleteResult"}},
+		{object.ErrUnavailable, readguard.ErrObjectChanged, false, []string{"status 412"}},
+		{object.ErrUnavailable, readguard.ErrObjectChanged, true, []string{"<DeleteResult", "<Code>ObjectChanged<"}},
+		{object.ErrAccessDenied, object.ErrPreconditionFailed, false, []string{"<DeleteResult", "<Code>AccessDenied<", "<Code>PreconditionFailed<"}},
+	} {
+		backend := failingDeleteBackend{errorsByKey: map[string]error{"a": test.first, "b": test.second}, confirmsClient: test.confirmsClient}
+		response := startServer(t, Config{Backend: backend}).sendRequest(adminKey, "POST /bucket?delete", document)
+		expectText(t, fmt.Sprintf("DeleteObjects with %+v", test), response, test.expected...)
+	}
+}

@@ -1,0 +1,16 @@
+# A bulk delete that the workers refused looked successful
+
+**Found by** the tester of the S3 fixes. It came with the refusal of writes that the store cannot fence, and was never released.
+
+**How it showed.** On MinIO without `--allow-unconditional-writes`, `s3fs.rm` and `s3cmd del --recursive` succeeded and deleted nothing.
+
+**Cause.** The 501 was the error of each key in a response with status 200, and these clients ignore those. Only the guard's 412 failed the
+whole request. A key's 503 was lost in the same way.
+
+**Fix.** A key's status of 500 or more fails the request. The guard's refusal takes precedence, and stays the error of one key once status 200
+is out: an SDK would retry anything else, and a repeated delete is admitted.
+
+**Test.** `TestFailureOfTheCacheFailsDeleteObjects` failed without the fix. In the tester's script, all four deletes now fail and name the flag.
+
+**Cost.** Such a response does not say which of the other keys were deleted, and an SDK repeats all of them after a 503.
+Once a delete has been sent to the store, status 200 is out, and the failure is an `Error` document.
