@@ -10,11 +10,11 @@ version. UploadPartCopy erased the guard's record of that HEAD, on an argument t
 
 **Fix.** A part copy keeps the record and compares it with a HEAD of the store: the ETag, and a hash of the attributes that a client
 can set. So does a CopyObject that replaces attributes. A refusal syncs the source, and so does any copy that the store rejects for its
-source, so the next attempt succeeds. A recursive move has its size from a listing, of which there is no record. For that case,
+source, so the next attempt succeeds. A recursive move has its size from a listing, of which there was no record until [a later fix](listed-size-truncated-reads.md). For that case,
 CompleteMultipartUpload is refused if the parts are a proper prefix of a source that was written directly within 15 minutes.
 
 **Rejected.** `If-Match` on the shown ETag misses the change of metadata. Last-Modified in the record misses it on versitygw, and
-refuses a harmless rewrite. A record for each listed key would evict all others.
+refuses a harmless rewrite. A record for each listed key in the same table would evict all others.
 
 **Wrong guess.** The first end-to-end tests passed without the check of the record. The test's store client sends two different
 `User-Agent` headers, so it counted as two clients, and only the check at the completion had refused.

@@ -15,9 +15,9 @@ import (
 func TestDirectOverwriteDoesNotMixVersions(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: emulator.Settings{}.Arguments(), WorkerArguments: []string{"--staleness-bound=5m"}})
-	readers := []string{"pyarrow", "s5cmd"}
+	readers := []string{"pyarrow", "pyarrow_directory", "s5cmd", "s5cmd_wildcard"}
 	if slices.Contains(scripts, "polars_client.py") {
-		readers = append(readers, "pyarrow_directory", "s5cmd_wildcard", "polars", "polars_directory")
+		readers = append(readers, "polars", "polars_directory")
 	}
 	for name, endpoint := range map[string]string{"worker": cluster.Workers[0].S3Endpoint, "gateway": "http://" + clustertest.StartGateway(t, cluster)} {
 		for _, reader := range readers {

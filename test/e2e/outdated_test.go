@@ -30,6 +30,8 @@ func newOutdatedVersionCases(t *testing.T, cluster *localcluster.Cluster) (cases
 			}})
 		}
 		addCase("RangesDoNotMix", checkRangesDoNotMix)
+		addCase("RangeWithListedSize", checkRangeWithListedSize)
+		addCase("PartCopyAfterNewListing", checkPartCopyAfterNewListing)
 		addCase("MoveKeepsUnreadVersion", checkMoveKeepsUnreadVersion)
 		addCase("PartCopyOfOutdatedVersion", checkPartCopyOfOutdatedVersion)
 		addCase("PartCopyWithOutdatedMetadata", checkPartCopyWithOutdatedMetadata)
@@ -83,6 +85,36 @@ func checkRangesDoNotMix(f *fixture, client storetest.Session) {
 	expectByteOfVersion(dialAsClient(f, "other", f.cluster.Workers[2].S3Endpoint), "big0", coldOffset, current)
 	expectByteOfVersion(client, "big0", cachedOffset, current)
 	expectByteOfVersion(client, "big0", coldOffset, current)
+}
+
+// checkRangeWithListedSize reads a file as pyarrow reads those of a directory.
+func checkRangeWithListedSize(f *fixture, client storetest.Session) {
+	readListedSize := func(listedSize int64) (object.ETag, error) {
+		result, _, err := client.TryGet("d/0", object.GetOptions{Range: object.Range{IsSet: true, Length: listedSize}})
+		return result.ETag, err
+	}
+	f.addDataset("prefix=d/,count=1,size=100")
+	listedSize := client.List(client.NewListRequest("d/", "/"))[0].Size
+	current := f.store.Put("d/0", generateContent(1, 150))
+	for range 2 {
+		_, err := readListedSize(listedSize)
+		client.ExpectError("a range with an outdated size", err, object.ErrPreconditionFailed)
+	}
+	listedSize = client.List(client.NewListRequest("d/", "/"))[0].Size
+	if etag, err := readListedSize(listedSize); err != nil || etag != current || listedSize != 150 {
+		f.T.Fatalf("the next read of %d bytes shows ETag %q, %v; expected 150 bytes of %q", listedSize, etag, err, current)
+	}
+}
+
+// checkPartCopyAfterNewListing starts a move over as s3fs does, here at another endpoint than that of the outdated read.
+func checkPartCopyAfterNewListing(f *fixture, client storetest.Session) {
+	d, content := f.addCachedFiles(), generateContent(1, 150)
+	f.store.Put("d/0", content)
+	expectObject(dialAsClient(f, client.Name, f.cluster.Workers[1].S3Endpoint), d, 0)
+	f.syncPrefix("d/")
+	f.check(tryCopyStart(f, client, "d/0", client.List(client.NewListRequest("d/", "/"))[0].Size, object.ReadConditions{}))
+	client.Delete("d/0")
+	f.store.ExpectContent("copy", content)
 }
 
 func checkMoveKeepsUnreadVersion(f *fixture, client storetest.Session) {

@@ -50,12 +50,18 @@ func (g *Guard) AdmitPartCopy(ctx context.Context, request *Request, part *PartC
 		_, err := g.admitMutation(ctx, request, conditionalPartCopy)
 		return err
 	}
+	request.listed = g.listings.get(request)
 	current, err := g.admitMutation(ctx, request, partCopy)
 	if err != nil || !part.Source.Range.IsSet {
 		return err
 	}
 	if err := g.fetchVersion(ctx, request.Path, &current); err != nil {
 		return err
+	}
+	if current.Info.Exists() {
+		if err := g.checkListedSize(ctx, request, part.Source.Range, &current.Info.Fingerprint); err != nil {
+			return err
+		}
 	}
 	if request.Now.Sub(time.Unix(current.Info.LastModified, 0)) < retention {
 		g.uploads.notePart(part, &current.Info.Fingerprint)
@@ -64,7 +70,7 @@ func (g *Guard) AdmitPartCopy(ctx context.Context, request *Request, part *PartC
 }
 
 // AdmitCompletion returns ErrObjectChanged if parts are the first bytes, but not all, of a source that was recently written
-// directly. The client can have its size from an outdated listing, of which there is no record.
+// directly. The client can have its size from an outdated listing, of which this endpoint has no record.
 func (g *Guard) AdmitCompletion(ctx context.Context, upload object.Upload, parts []object.Part) error {
 	if g == nil {
 		return nil

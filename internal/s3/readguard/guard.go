@@ -57,6 +57,7 @@ type Guard struct {
 	// endpointID is random and not 0, so it differs after a restart.
 	endpointID     uint32
 	table          table
+	listings       listingTable
 	successorReads readQueue
 	uploads        uploadTable
 }
@@ -64,7 +65,8 @@ type Guard struct {
 // New returns a Guard whose records take memoryLimit bytes. localOwner is nil outside a worker.
 func New(cluster Cluster, localOwner *Owner, memoryLimit int64) *Guard {
 	return &Guard{
-		cluster: cluster, localOwner: localOwner, endpointID: rand.Uint32() | 1, table: newTable(memoryLimit),
+		cluster: cluster, localOwner: localOwner, endpointID: rand.Uint32() | 1,
+		table: newTable(memoryLimit - memoryLimit/3), listings: newListingTable(memoryLimit / 3),
 		uploads: uploadTable{parts: recentmap.New[uint64, copiedPart](recentUploadCount)},
 	}
 }
@@ -79,6 +81,8 @@ type Request struct {
 	// endpointID and isNew are set only by an Owner, from a native.Reader.
 	endpointID uint32
 	isNew      bool
+	// listed is set only for a part copy.
+	listed listedVersion
 }
 
 // HashHost identifies the host at address. Every host has the loopback addresses, so those stand for this host's name.
@@ -108,6 +112,11 @@ func combineHashes(first, second uint64) uint64 { return first*0x9e3779b97f4a7c1
 func (g *Guard) Admit(ctx context.Context, request *Request, response *Response) error {
 	if g == nil {
 		return nil
+	}
+	if response.Kind == Ranged {
+		if err := g.checkListedSize(ctx, request, response.Range, &response.Version); err != nil {
+			return err
+		}
 	}
 	if err := g.admitAtSuccessor(ctx, request, response); err != nil {
 		return err

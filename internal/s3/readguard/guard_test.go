@@ -21,11 +21,10 @@ const testPath object.Path = "bucket/file"
 // fakeCluster caches one path.
 type fakeCluster struct {
 	Reads
-	stored, cached    object.Info
-	written           object.ETag
-	parts             []object.Part
-	replacedAt        map[uint64]time.Time
-	ignoresConditions bool
+	stored, cached, written object.Info
+	parts                   []object.Part
+	replacedAt              map[uint64]time.Time
+	ignoresConditions       bool
 }
 
 func (c *fakeCluster) TryStat(native.StatRequest, clock.Time) (object.Info, bool) {
@@ -51,7 +50,7 @@ func (c *fakeCluster) ListParts(context.Context, object.Upload) ([]object.Part, 
 }
 
 func (c *fakeCluster) WasWritten(_ context.Context, _ object.Path, etag object.ETag) bool {
-	return etag == c.written
+	return etag == c.written.ETag
 }
 
 func (c *fakeCluster) Sync(context.Context, object.Path) error {
@@ -99,7 +98,7 @@ func (s *script) runStep(ctx context.Context, step string) error {
 		previous := s.stored
 		s.stored.Fingerprint = object.Fingerprint{ETag: object.ParseETag(time.Now().String()), Size: first << 20, LastModified: time.Now().Unix()}
 		if verb == "through" {
-			s.cached, s.written, s.replacedAt[object.HashVersion(testPath, previous.ETag)] = s.stored, s.stored.ETag, time.Now()
+			s.cached, s.written, s.replacedAt[object.HashVersion(testPath, previous.ETag)] = s.stored, s.stored, time.Now()
 		}
 		return nil
 	case "attribute":
@@ -121,6 +120,12 @@ func (s *script) runStep(ctx context.Context, step string) error {
 			part.Source.Conditions.IfMatch = s.stored.ETag.Quoted()
 		}
 		return s.guard.AdmitPartCopy(ctx, &s.request, &part)
+	case "list":
+		s.guard.NoteListing(&s.request, object.Entries(nil).Append(testPath.Key(), s.cached.Fingerprint))
+		return nil
+	case "restore":
+		s.stored.Fingerprint = object.Fingerprint{ETag: s.written.ETag, Size: s.written.Size, LastModified: time.Now().Unix()}
+		return nil
 	case "complete":
 		return s.guard.AdmitCompletion(ctx, object.Upload{}, s.parts)
 	case "finish":
@@ -295,6 +300,31 @@ func TestCopies(t *testing.T) {
 	})
 }
 
+func TestListedSizes(t *testing.T) {
+	const outdated = "direct 12, sleep 5, list, discover, "
+	runScripts(t, false, map[string]string{
+		"a range of the listed size":                    outdated + "range 0 10!, list, range 0 12",
+		"the last of several ranges":                    outdated + "range 0 5, range 5 5!",
+		"a shorter version":                             "direct 8, list, discover, range 0 10!, range 9 1!, list, range 0 8",
+		"a repeated range":                              outdated + "range 9 1!, sleep 3600, connection 2, range 9 1!",
+		"the first range of an earlier read":            "range 0 10, " + outdated + "range 0 10!",
+		"a listing starts over":                         outdated + "range 5 5!, list, range 5 5",
+		"a HEAD starts over":                            outdated + "range 5 5!, head, range 5 5",
+		"a condition selects the version":               outdated + "conditional 5 5",
+		"another client":                                outdated + "client b, range 0 10",
+		"an unchanged size":                             "direct 10, list, discover, range 0 10",
+		"a listing before the write":                    "list, sleep 5, direct 12, discover, range 0 10",
+		"a write through the cache":                     "list, through 12, range 0 10, part 0 10, complete",
+		"a copy of a version with an old Last-Modified": "direct 12, sleep 901, list, part 0 5, part 5 5!",
+		"a copy of a restored version":                  "direct 8, discover, list, restore, part 0 4, part 4 4!, list, part 8 2",
+		"a move that starts over":                       "get, direct 12, part 0 6!, list, part 0 6, part 6 6, complete, delete",
+		"a move that starts over at another endpoint":   "get, direct 12, discover, endpoint 2, list, part 0 12, complete, delete",
+		"a copy after an outdated listing":              "head, direct 12, list, part 0 5!",
+		"a copy with outdated metadata":                 "attribute x-amz-meta-a, head, list, part 0 10!",
+		"a delete of a version that was only listed":    "get, direct 12, discover, list, delete!",
+	})
+}
+
 func TestRecordAtTheOwner(t *testing.T) {
 	const outdated = "direct 10, sleep 5, range 9 1, discover, "
 	runScripts(t, false, map[string]string{
@@ -327,10 +357,13 @@ func TestRecordAtTheOwner(t *testing.T) {
 // A step that ends with "?" should be refused.
 func TestKnownIssues(t *testing.T) {
 	runScripts(t, false, map[string]string{
-		"a range after the loss of every record":  "direct 10, range 9 1, discover, takeover, endpoint 2, range 2 1?",
-		"a delete after the loss of every record": "direct 10, get, takeover, endpoint 2, delete?",
-		"a HEAD in the middle of a read":          "direct 10, range 9 1, discover, head, range 2 1?",
-		"a repeated delete":                       "direct 12, get, delete!, delete?",
+		"a range after the loss of every record":        "direct 10, range 9 1, discover, takeover, endpoint 2, range 2 1?",
+		"a delete after the loss of every record":       "direct 10, get, takeover, endpoint 2, delete?",
+		"a HEAD in the middle of a read":                "direct 10, range 9 1, discover, head, range 2 1?",
+		"a repeated delete":                             "direct 12, get, delete!, delete?",
+		"a listed size at another endpoint":             "direct 12, list, discover, endpoint 2, range 0 10?",
+		"a listed size after another process's listing": "direct 12, list, discover, connection 2, list, connection 1, range 0 10?",
+		"a copy of a long upload at another endpoint":   "direct 12, sleep 901, list, endpoint 2, part 0 10, complete?",
 	})
 }
 
@@ -347,6 +380,17 @@ func TestWholeReadsDoNotEvictAnUnfinishedRead(t *testing.T) {
 	}
 	if refusal := admit(testPath, Ranged, "new", 1); err != nil || !errors.Is(refusal, ErrObjectChanged) {
 		t.Errorf("the reads returned %v and then %v, expected nil and ErrObjectChanged", err, refusal)
+	}
+}
+
+func BenchmarkNoteListing(b *testing.B) {
+	guard, request := New(nil, nil, 32<<20), Request{Path: testPath, Now: time.Now()}
+	var entries object.Entries
+	for index := range object.StorePageSize {
+		entries = entries.Append(fmt.Sprintf("directory/%04d", index), object.Fingerprint{ETag: object.ETag{Form: 1}})
+	}
+	for b.Loop() {
+		guard.NoteListing(&request, entries)
 	}
 }
 

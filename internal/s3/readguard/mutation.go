@@ -91,6 +91,9 @@ func (g *Guard) applyMutation(ctx context.Context, request *Request, shown *reco
 	if err := g.fetchVersion(ctx, request.Path, current); err != nil {
 		return err
 	}
+	if request.listed.isRelisted(request.Path, shown, &current.Info) { // The client has started over, and copies current.
+		return g.applyMutation(ctx, request, shown, finishedCopy, current)
+	}
 	err := g.checkCurrent(ctx, request, shown, kind, &current.Info)
 	if kind == deletion && errors.Is(err, ErrObjectChanged) {
 		g.noteRefusedDelete(request, &current.Info)

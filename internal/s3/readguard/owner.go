@@ -32,7 +32,7 @@ type Owner struct {
 
 // NewOwner returns an Owner whose records take memoryLimit bytes.
 func NewOwner(cluster Cluster, reads Reads, memoryLimit int64) *Owner {
-	return &Owner{Reads: reads, guard: New(cluster, nil, memoryLimit)}
+	return &Owner{Reads: reads, guard: &Guard{cluster: cluster, table: newTable(memoryLimit)}}
 }
 
 // newOwnerRequest returns the Request of reader, as if all of its requests used one old connection.
@@ -114,6 +114,7 @@ type mutationQuery struct {
 	Path   object.Path
 	Reader native.Reader
 	Kind   mutationKind
+	Listed listedVersion
 }
 
 // Register adds the calls of o to server.
@@ -134,6 +135,7 @@ func (o *Owner) Register(server *native.Server) {
 func (o *Owner) answerQuery(ctx context.Context, query *mutationQuery) (current storeVersion, err error) {
 	now := time.Now()
 	request := newOwnerRequest(query.Path, &query.Reader, now, now)
+	request.listed = query.Listed
 	shown := o.guard.table.get(&request)
 	shown.shownAt = shown.getForeignShownAt(&request)
 	err = o.guard.applyMutation(ctx, &request, &shown, query.Kind, &current)
@@ -142,7 +144,7 @@ func (o *Owner) answerQuery(ctx context.Context, query *mutationQuery) (current 
 
 // askOwner applies a mutation to the record at the owner of the path. shown is the endpoint's record.
 func (g *Guard) askOwner(ctx context.Context, request *Request, shown *record, kind mutationKind) (current storeVersion, err error) {
-	query := mutationQuery{request.Path, g.newReader(request, shown), kind}
+	query := mutationQuery{request.Path, g.newReader(request, shown), kind, request.listed}
 	err = g.cluster.CallOwner(ctx, request.Path, func(remote *native.Remote) (err error) {
 		if remote == nil {
 			current, err = g.localOwner.answerQuery(ctx, &query)

@@ -30,10 +30,12 @@ func newTable(memoryLimit int64) table {
 	return make(table, max(memoryLimit/int64(unsafe.Sizeof(set{})), 1))
 }
 
+func getSetIndex(key uint64, setCount int) uint64 { return (key >> 32) * uint64(setCount) >> 32 }
+
 // lockSet returns the set and the key of the request's client and path. The caller unlocks the set.
 func (t table) lockSet(request *Request) (s *set, key uint64) {
 	key = combineHashes(request.ClientHash, request.Path.Hash()) &^ olderConnectionsBit
-	s = &t[(key>>32)*uint64(len(t))>>32]
+	s = &t[getSetIndex(key, len(t))]
 	s.mutex.Lock()
 	return s, key
 }

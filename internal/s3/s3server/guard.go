@@ -2,6 +2,7 @@ package s3server
 
 import (
 	"context"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/s3/readguard"
@@ -30,6 +31,12 @@ func (c *call) startRead(path object.Path, kind readguard.Kind, selected object.
 	request := c.newGuardRequest(path)
 	c.origin.reader = c.server.config.Guard.NewReader(&request, kind, selected)
 	return request
+}
+
+func (c *call) noteListing(prefix object.Path, entries object.Entries) {
+	request := c.newGuardRequest(prefix)
+	request.Now = time.Now()
+	c.server.config.Guard.NoteListing(&request, entries)
 }
 
 // admitDelete returns the function that deletes path, or the guard's refusal.

@@ -36,7 +36,11 @@ func (c *call) listPage(request object.ListRequest) (object.ListPage, error) {
 	if request.MaxKeys == 0 {
 		return object.ListPage{}, c.backend.HeadBucket(c.ctx, request.Prefix.Bucket())
 	}
-	return c.backend.List(c.ctx, request)
+	page, err := c.backend.List(c.ctx, request)
+	if err == nil {
+		c.noteListing(request.Prefix, page.Entries)
+	}
+	return page, err
 }
 
 // listPageByMarker serves the listings that continue from the last key, which an empty truncated page does not have.

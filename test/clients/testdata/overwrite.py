@@ -59,16 +59,34 @@ read_table = {
     "s5cmd_wildcard": lambda key: read_with_s5cmd(get_directory(key) + "*"),
 }[os.environ["READER"]]
 
-# The file has 36 MB. Its next version is as long or longer.
-new_row_counts = {f"{os.environ['PREFIX']}/{count}/part.parquet": count for count in [2_250_000, 2_300_000]}
-for key in new_row_counts:
-    write_directly(key, 1, 2_250_000)
-time.sleep(3)  # The attributes of a younger object are not final.
-for key, row_count in new_row_counts.items():
-    for delimiter in ["", "/"]:
-        cache.list_objects_v2(Bucket=bucket, Prefix=get_directory(key), Delimiter=delimiter)
+
+def cache_ranges(key):
     for cached_range in ["bytes=0-6000000", "bytes=-500000"]:
         cache.get_object(Bucket=bucket, Key=key, Range=cached_range)["Body"].read()
+
+
+def cache_listings(key):
+    for delimiter in ["", "/"]:
+        cache.list_objects_v2(Bucket=bucket, Prefix=get_directory(key), Delimiter=delimiter)
+
+
+# The file has 36 MB. Its next version is as long or longer. A listing after the ranges can end their cached attributes.
+cases = {
+    f"{os.environ['PREFIX']}/{index}/part.parquet": case
+    for index, case in enumerate(
+        [
+            (2_250_000, [cache_ranges, cache_listings]),
+            (2_300_000, [cache_ranges, cache_listings]),
+            (2_300_000, [cache_listings, cache_ranges]),
+        ]
+    )
+}
+for key in cases:
+    write_directly(key, 1, 2_250_000)
+time.sleep(3)  # The attributes of a younger object are not final.
+for key, (row_count, steps) in cases.items():
+    for step in steps:
+        step(key)
     expected = write_directly(key, 2, row_count)
     try:
         actual = read_table(key)

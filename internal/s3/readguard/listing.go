@@ -1,0 +1,112 @@
+package readguard
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"unsafe"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// A client can take the size of a file from a listing, and compute its ranges without a HEAD. Its last range then ends at
+// that size. Only the endpoint has these records, in a table of their own, so that a long listing evicts no read.
+
+// listedVersion is what the latest listing showed one client of one path. The zero value is no record.
+type listedVersion struct {
+	VersionHash uint64
+	Size        int64
+	// RequestedAt and ShownAt are as in record.
+	RequestedAt, ShownAt timestamp
+}
+
+// listingTable is a set-associative cache without pointers. The oldest record of a set is evicted first, and none
+// expires, because a scan or a recursive move uses its listing for as long as it runs.
+type listingTable []listingSet
+
+type listingSet struct {
+	mutex     sync.Mutex
+	nextIndex int
+	keys      [recordsPerSet]uint64
+	versions  [recordsPerSet]listedVersion
+}
+
+func newListingTable(memoryLimit int64) listingTable {
+	return make(listingTable, max(memoryLimit/int64(unsafe.Sizeof(listingSet{})), 1))
+}
+
+// lockSet returns the set and the key of clientHash and path. The caller unlocks the set.
+func (t listingTable) lockSet(clientHash uint64, path object.Path) (s *listingSet, key uint64) {
+	key = combineHashes(clientHash, path.Hash())
+	s = &t[getSetIndex(key, len(t))]
+	s.mutex.Lock()
+	return s, key
+}
+
+func (t listingTable) get(request *Request) listedVersion {
+	s, key := t.lockSet(request.ClientHash, request.Path)
+	defer s.mutex.Unlock()
+	index := slices.Index(s.keys[:], key)
+	if index < 0 {
+		return listedVersion{}
+	}
+	return s.versions[index]
+}
+
+func (t listingTable) set(clientHash uint64, path object.Path, listed listedVersion) {
+	s, key := t.lockSet(clientHash, path)
+	defer s.mutex.Unlock()
+	index := slices.Index(s.keys[:], key)
+	if index < 0 {
+		index, s.nextIndex = s.nextIndex, (s.nextIndex+1)%recordsPerSet
+	}
+	s.keys[index], s.versions[index] = key, listed
+}
+
+// NoteListing records that entries are about to be sent. request.Path is any path or prefix in their bucket.
+func (g *Guard) NoteListing(request *Request, entries object.Entries) {
+	if g == nil {
+		return
+	}
+	requestedAt, shownAt := toTimestamp(request.ReceivedAt), toTimestamp(request.Now)
+	bucketRoot := append(append(make([]byte, 0, 256), request.Path.Bucket()...), '/')
+	var entry object.Entry
+	for rest, ok := entries.DecodeFirst(&entry); ok; rest, ok = rest.DecodeFirst(&entry) {
+		if entry.IsPrefix() {
+			continue
+		}
+		text := append(bucketRoot, entry.Key...)
+		path := object.Path(unsafe.String(&text[0], len(text))) // It is only hashed.
+		g.listings.set(request.ClientHash, path, listedVersion{object.HashVersion(path, entry.ETag), entry.Size, requestedAt, shownAt})
+	}
+}
+
+// checkListedSize returns ErrObjectChanged if selected, a range of current, ends at another size that an outdated listing
+// has shown to the client. The refusal has no time limit, because a client that repeats the range still has that size.
+func (g *Guard) checkListedSize(ctx context.Context, request *Request, selected object.Range, current *object.Fingerprint) error {
+	end := selected.Offset + selected.Length
+	if selected.IsSuffix || selected.Length <= 0 || end == current.Size {
+		return nil
+	}
+	listed := g.listings.get(request)
+	if end != listed.Size || !mayFollowWrite(listed.ShownAt, current) {
+		return nil
+	}
+	versionHash := object.HashVersion(request.Path, current.ETag)
+	if shown := g.table.get(request); shown.versionHash == versionHash && shown.hasSize && shown.shownAt > listed.ShownAt {
+		return nil // A HEAD has shown the current size.
+	}
+	if err := g.cluster.Sync(ctx, request.Path); err != nil { // The client's next listing must have current.
+		return err
+	}
+	if g.wasReplacedThroughCache(ctx, request, &record{versionHash: listed.VersionHash, requestedAt: listed.RequestedAt}, versionHash) {
+		return nil
+	}
+	return ErrObjectChanged.Withf("the range ends at the listed size %d, but the object has changed in the store and has %d bytes; "+
+		"list it again", listed.Size, current.Size)
+}
+
+// isRelisted reports whether a listing has shown current since shown, the record of another version.
+func (l *listedVersion) isRelisted(path object.Path, shown *record, current *object.Info) bool {
+	return l.RequestedAt > shown.shownAt && l.VersionHash != shown.versionHash && l.VersionHash == object.HashVersion(path, current.ETag)
+}
