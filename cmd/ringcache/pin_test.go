@@ -60,6 +60,19 @@ func TestDeletedObjectsLeaveTheirPin(t *testing.T) {
 	requireContains(t, run("status", "s3://sample/pinned/"), "0 objects")
 }
 
+func TestSearchForDeletedObjectsIsNotTheFirstListing(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 2, EmulatorArguments: fastStoreArguments})
+	run := func(arguments ...string) string { t.Helper(); return clustertest.RunCommand(t, cluster, arguments...) }
+	run("pin", "--no-preload", "s3://sample/output/")
+	direct := newS3Client(t, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
+	requireNoError(t, putObject(t, direct, "sample/output/part-0", "first"))
+	run("cat", "s3://sample/output/part-0")
+	output, _ := clustertest.NewCommand(t, cluster, "evict", "s3://sample/output/").CombinedOutput()
+	requireContains(t, string(output), "5 B are pinned")
+	requireNoError(t, putObject(t, direct, "sample/output/part-1", "second"))
+	requireContains(t, run("ls", "--recursive", "s3://sample/output/"), "part-1")
+}
+
 func TestPreloadNamesEveryEntryThatItHasNotLoaded(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{
 		WorkerCount: 1, Datasets: []string{"prefix=few/,count=10,size=1", "prefix=many/,count=3000,size=1"}, EmulatorArguments: fastStoreArguments,

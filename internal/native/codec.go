@@ -73,6 +73,9 @@ const (
 	flagIsLatencyBound
 )
 
+// flagIsInternalListing reuses a bit that no other flag of a listing has.
+const flagIsInternalListing flags = 1
+
 // The flags of responses. The low bits hold a Heat.
 const (
 	heatMask          flags = 3
@@ -229,8 +232,9 @@ func appendListRequest(buffer []byte, request *object.ListRequest) []byte {
 		buffer = appendString(buffer, text)
 	}
 	buffer = appendInt(buffer, int64(request.MaxKeys))
-	if request.NeedsStorageClasses { // The flags are omitted if none is set.
-		buffer = append(buffer, byte(flagNeedsStorageClasses))
+	listFlags := setIf(request.NeedsStorageClasses, flagNeedsStorageClasses) | setIf(request.IsInternal, flagIsInternalListing)
+	if listFlags != 0 { // The flags are omitted if none is set.
+		buffer = append(buffer, byte(listFlags))
 	}
 	return buffer
 }
@@ -241,7 +245,10 @@ func decodeListRequest(payload []byte) (object.ListRequest, error) {
 		Prefix: object.Path(d.readString()), Delimiter: d.readString(), StartAfter: d.readString(), Token: d.readString(),
 		MaxKeys: int(min(d.readInt(), MaxListKeys)),
 	}
-	request.NeedsStorageClasses = len(d.data) > 0 && d.readFlags().has(flagNeedsStorageClasses)
+	if len(d.data) > 0 {
+		listFlags := d.readFlags()
+		request.NeedsStorageClasses, request.IsInternal = listFlags.has(flagNeedsStorageClasses), listFlags.has(flagIsInternalListing)
+	}
 	if err := d.finish(); err != nil {
 		return request, err
 	}

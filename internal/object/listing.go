@@ -18,6 +18,8 @@ type ListRequest struct {
 	MaxKeys    int    // at least 1
 	// NeedsStorageClasses is false for a caller to which a worker reports every object as STANDARD.
 	NeedsStorageClasses bool
+	// IsInternal marks a worker's own listing, after which a client's listing is still the first.
+	IsInternal bool
 }
 
 // ListPage is one page of a listing. Only an empty NextToken ends the listing: a page from a store can be short or empty.

@@ -65,7 +65,7 @@ func (s *simulation) checkLookupOrder(k *keyHistory, shown object.Fingerprint, a
 
 // isFirstListing reports whether request is the first listing of a new directory, or of anything under it.
 func (s *simulation) isFirstListing(request object.ListRequest, arrivedAt time.Duration) bool {
-	if request.Token != "" || request.StartAfter != "" || !strings.HasSuffix(request.Prefix.Key(), "/") {
+	if request.IsInternal || request.Token != "" || request.StartAfter != "" || !strings.HasSuffix(request.Prefix.Key(), "/") {
 		return false
 	}
 	return s.listingCounts[request.Prefix] == 1 && !s.store.hasClockStepped() &&

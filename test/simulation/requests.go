@@ -155,7 +155,11 @@ func (s *simulation) newPageRead(position listingPosition) operation {
 		s.failf("P5: the continuation token of %+v is rejected: %v", position.request, err)
 	}
 	result := new(readReply)
-	return operation{name: "listing", path: position.request.Prefix, hash: hash, reply: result, serve: func(p *process, reply func(error, func(time.Duration))) {
+	name := "listing"
+	if position.request.IsInternal {
+		name = "internal listing" // The oracle does not count it as a client's.
+	}
+	return operation{name: name, path: position.request.Prefix, hash: hash, reply: result, serve: func(p *process, reply func(error, func(time.Duration))) {
 		finish := func(page object.ListPage, err error) {
 			reply(err, func(arrivedAt time.Duration) {
 				if s.trace != nil {

@@ -51,6 +51,7 @@
 //     clean, or else from its owner.
 //   - R13 First lookup. A client is told from the cache that a path is absent only if one was told so within two
 //     stalenesses. A directory's first listing asks the store unless a view has all of it, with only old files.
+//     A worker's internal listing does not count as one.
 //   - R14 Commit marker. A recent marker is dirty in every view. Its owner syncs the marker's directory before it shows
 //     or acknowledges a new version, or one whose fingerprint a further write can still get.
 //     The worker that has listed a marker may sync in the owner's place, for the requests

@@ -20,6 +20,8 @@ type pageRead struct {
 	demand scheduler.Demand
 	// isClient is false for the listing that resolves a common prefix.
 	isClient bool
+	// isInternal is that of the request, which leaves no record in listedPages (R13).
+	isInternal bool
 	// A response answers the request only if its LISTs started after readSince (R4).
 	arrivedAt, readSince, deadline clock.Time
 	registration                   *registration
@@ -54,6 +56,7 @@ func (e *Engine) List(request object.ListRequest, demand scheduler.Demand, done 
 		err = object.ErrNotOwner
 	}
 	r := &pageRead{pageBuilder: b, start: b, demand: demand, isClient: true, isRepeated: !b.hasToken && b.cursor.After != "", readSince: e.network.Now(), deadline: e.network.NewDeadline(), done: done}
+	r.isInternal = request.IsInternal
 	e.lastPageNumber++
 	r.number, r.arrivedAt = e.lastPageNumber, r.readSince
 	e.pageReads.Set(r.number, r)
@@ -177,7 +180,14 @@ func (e *Engine) FindListedPrefixes(query object.Query, key string, count int) (
 func (e *Engine) checkRepetition(r *pageRead, now clock.Time) {
 	if _, isListed := e.listedPages.get(r.getKey(), now); isListed && r.isClient {
 		r.isRepeated, r.needsStore = true, false
-		e.listedPages.set(r.getKey(), struct{}{}, now)
+		e.recordListedPage(r, r.getKey(), now)
+	}
+}
+
+// recordListedPage makes later requests for key repeated ones, if r is a client's (R13).
+func (e *Engine) recordListedPage(r *pageRead, key pageKey, now clock.Time) {
+	if r.isClient && !r.isInternal {
+		e.listedPages.set(key, struct{}{}, now)
 	}
 }
 
@@ -308,9 +318,7 @@ func (e *Engine) readSliceFromStore(r *pageRead) {
 			e.continuePage(r)
 			return
 		}
-		if r.isClient {
-			e.listedPages.set(r.start.getKey(), struct{}{}, now) // R13
-		}
+		e.recordListedPage(r, r.start.getKey(), now)
 		r.needsStore = !r.isRepeated && r.start.position == r.query.Prefix
 		if r.isClient && !r.isWalk && v.Start == "" && v.End == "" && u.clientCount == 1 {
 			e.planner.RecordMiss(r.query.Prefix, ListingMiss)

@@ -140,8 +140,9 @@ func (e *Engine) TryList(request object.ListRequest, now clock.Time) (page objec
 			Query:    object.Query{Prefix: key.prefix.Clone(), Delimiter: strings.Clone(request.Delimiter)},
 			Position: key.position.Clone(),
 		}
+		renewsRecord := isRepeated && !request.IsInternal
 		recordUse = func() {
-			if isRepeated {
+			if renewsRecord {
 				e.listedPages.set(pageKey{used.Query.Prefix, used.Position}, struct{}{}, now)
 			}
 			e.recordPageUse(v, used, false)

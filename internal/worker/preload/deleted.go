@@ -34,7 +34,8 @@ func (s *Service) removeDeletedBlocks(ctx context.Context, prefixes blockcache.P
 		return false, err
 	}
 	for _, prefix := range prefixes {
-		for entry, err := range store.ListAll(ctx, s.workers, object.ListRequest{Prefix: prefix, MaxKeys: object.StorePageSize}) {
+		request := object.ListRequest{Prefix: prefix, MaxKeys: object.StorePageSize, IsInternal: true}
+		for entry, err := range store.ListAll(ctx, s.workers, request) {
 			if err != nil {
 				return false, err
 			}

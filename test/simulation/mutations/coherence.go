@@ -201,6 +201,8 @@ var coherenceMutations = []mutation{
 		"!isClient || e.isTombstone(cached, now)", "!isClient || cached != nil"),
 	removeRule("R13 A first listing asks the store", "protocol/coherence/slice.go",
 		"!v.mayAnswerFirstListing(request)", "false"),
+	removeRule("R13 An internal listing is not the first", "protocol/coherence/page.go",
+		"r.isClient && !r.isInternal", "r.isClient"),
 	removeRule("R13 A tombstone expires", "protocol/coherence/entries.go",
 		"< e.getTombstoneLifetime()", "< 2*e.getTombstoneLifetime()"),
 	removeRule("R13 A page leaves no tombstone", "protocol/coherence/flight.go",
