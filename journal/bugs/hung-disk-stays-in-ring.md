@@ -18,3 +18,4 @@ the tester's case the worker now leaves the ring, and 0 of 1,344 reads fail.
 **Cost.** A goroutine for each fetched block, and a mutex for each disk operation.
 
 **What remains.** Up to 64 requests can wait in reads of a hung disk until it answers or their clients turn to another worker.
+`TestKnownIssueRequestWaitsInHungDiskRead` shows that.

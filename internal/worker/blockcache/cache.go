@@ -182,9 +182,15 @@ func (c *Cache) GetAttributes(hit Hit, version object.Fingerprint) (object.Attri
 }
 
 // RemoveAttributes replaces the block for key by one without attributes, if it has some and isOutdated accepts them.
+// It discards a block that the disk is too busy to read. Only the disk tier's part can block.
 func (c *Cache) RemoveAttributes(key Key, isOutdated func(object.Info) bool) {
-	block := Block{Key: key}
+	var replaced entry
+	if c.disk != nil {
+		replaced, _ = c.disk.find(key.hash())
+	}
+	block, isRead := Block{Key: key}, false
 	accept := func(r record) bool {
+		isRead = true
 		if _, isFinal := r.lastModified(); !isFinal || r.key() != key {
 			return false
 		}
@@ -192,18 +198,23 @@ func (c *Cache) RemoveAttributes(key Key, isOutdated func(object.Info) bool) {
 		return isOutdated(object.Info{Fingerprint: block.Info.Fingerprint, Attributes: object.Attributes(r.attributes())})
 	}
 	hit, ok := c.findWhole(key, accept)
-	if !ok {
-		return
+	if ok {
+		defer hit.Owner.Release()
+		if c.disk != nil {
+			replaced, _ = c.disk.find(key.hash())
+		}
+		block.Data = hit.Data
+		c.Put(&block, AdmitAlways, nil)
 	}
-	defer hit.Owner.Release()
-	var replaced entry
-	if c.disk != nil {
-		replaced, _ = c.disk.find(key.hash())
-	}
-	block.Data = hit.Data
-	c.Put(&block, AdmitAlways, nil)
-	if replaced.size > 0 { // The write of the replacement can have failed.
+	if replaced.size > 0 && (ok || !isRead) { // The write of the replacement can have failed.
 		c.disk.remove(key.hash(), replaced)
+	}
+}
+
+// DiscardFromDisk drops the disk tier's block for key without a disk operation, so a restart can find it again.
+func (c *Cache) DiscardFromDisk(key Key) {
+	if c.disk != nil {
+		c.disk.updateEntry(key.hash(), func(*entry) bool { return false })
 	}
 }
 

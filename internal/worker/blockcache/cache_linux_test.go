@@ -4,6 +4,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -85,7 +86,7 @@ func BenchmarkColdDiskRead(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
 				for _, s := range cache.disk.segments {
-					if s.file.Sync() != nil || unix.Fadvise(int(s.file.Fd()), 0, 0, unix.FADV_DONTNEED) != nil {
+					if file := s.file.(*os.File); file.Sync() != nil || unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) != nil {
 						b.Fatal("cannot drop a segment from the page cache")
 					}
 				}

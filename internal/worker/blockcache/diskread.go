@@ -74,7 +74,8 @@ func (c *Cache) readFromDisk(key Key, offset, length int, isAccess bool, accept 
 		buffer.Release()
 		return Hit{}, false
 	}
-	if isWhole {
+	// A record that was replaced or discarded during the read must not return to the cache.
+	if current, ok := c.disk.find(hash); isWhole && ok && current.hasLocation(e) {
 		c.putInMemory(hit.header, buffer.bytes[len(hit.header):e.size], admitOrSkip)
 	}
 	hit.Owner = buffer

@@ -2,7 +2,7 @@ package blockcache
 
 import (
 	"errors"
-	"os"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -81,13 +81,21 @@ const segmentOverhead = 8 << 10
 
 var errNoSpace = errors.New("blockcache: every segment is pinned or referenced")
 
+// segmentFile is the part of os.File that a segment uses.
+type segmentFile interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Name() string
+}
+
 type segment struct {
 	tier   *tier
 	slot   uint32
 	stream stream
 	// memory is set in the memory tier. file and name are set in the disk tier.
 	memory []byte
-	file   *os.File
+	file   segmentFile
 	name   string
 
 	referenceCount atomic.Int32

@@ -235,13 +235,23 @@ func (s *Service) receiveBlocks(
 // putBlock is Cache.Put with a bounded wait, so that a write which hangs does not keep the next blocks from their readers.
 // block must stay unchanged.
 func (s *Service) putBlock(block *blockcache.Block, admission blockcache.Admission, onReadable func()) {
-	isStored := make(chan struct{})
-	s.background.Go(func() {
-		defer close(isStored)
-		s.cache.Put(block, admission, onReadable)
-	})
+	s.runWithDiskTimeout(func() { s.cache.Put(block, admission, onReadable) })
+}
+
+// runWithDiskTimeout waits at most diskWriteTimeout for operation, which then continues in the background.
+func (s *Service) runWithDiskTimeout(operation func()) (hasFinished bool) {
+	isDone := make(chan struct{})
+	task := func(context.Context) {
+		defer close(isDone)
+		operation()
+	}
+	if s.startTask(task) != nil { // after Close
+		task(s.ctx)
+	}
 	select {
-	case <-isStored:
+	case <-isDone:
+		return true
 	case <-time.After(diskWriteTimeout):
+		return false
 	}
 }

@@ -44,7 +44,7 @@ func (s *Service) AcceptBlock(block BlockCopy) error {
 			return nil
 		}
 	}
-	s.cache.Put(&block, blockcache.AdmitByPolicy, nil)
+	s.putBlock(&block, blockcache.AdmitByPolicy, nil)
 	return nil
 }
 

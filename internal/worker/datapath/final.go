@@ -94,10 +94,15 @@ func (s *Service) renewUploadListing(path object.Path) {
 	})
 }
 
-// removeFinalAttributes removes the cached attributes of path that isOutdated accepts, and keeps the bytes.
+// removeFinalAttributes removes the cached attributes of path that isOutdated accepts, and keeps the bytes, except those
+// on a disk that hangs.
 func (s *Service) removeFinalAttributes(path object.Path, isOutdated func(object.Info) bool) {
+	path = path.Clone() // It can alias a request, which the removal outlives after a timeout.
 	for _, index := range [...]int64{0, attributesIndex} {
-		s.cache.RemoveAttributes(blockcache.Key{Path: path, Index: index}, isOutdated)
+		key := blockcache.Key{Path: path, Index: index}
+		if !s.runWithDiskTimeout(func() { s.cache.RemoveAttributes(key, isOutdated) }) {
+			s.cache.DiscardFromDisk(key)
+		}
 	}
 }
 

@@ -29,7 +29,7 @@ const (
 	fetchTimeout = time.Minute
 	// peerTimeout limits a call to another worker for which the store is an alternative.
 	peerTimeout = 1500 * time.Millisecond
-	// diskWriteTimeout is how long a fetch waits for the disk tier to take one block.
+	// diskWriteTimeout is how long a fetch or a sync waits for the disk tier to take one block.
 	diskWriteTimeout = 2 * time.Second
 	// Above maxFlightCount, misses are refused.
 	maxFlightCount = 32 << 10

@@ -1,0 +1,85 @@
+package blockcache
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+)
+
+// hangingFile blocks reads until isReleased is closed.
+type hangingFile struct {
+	segmentFile
+	isReleased chan struct{}
+	onRead     func()
+}
+
+func (f hangingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.onRead()
+	<-f.isReleased
+	return f.segmentFile.ReadAt(buffer, offset)
+}
+
+// openWithBlockOnDisk returns a cache that has block in its disk tier only.
+func openWithBlockOnDisk(t *testing.T, block *Block) *Cache {
+	cache := openCache(t, Config{MemoryLimit: 32 * mebibyte, DiskLimit: 32 * mebibyte, Directory: t.TempDir()})
+	cache.Import(block, false)
+	return cache
+}
+
+// startHungRead returns once a read of block hangs. release ends the hang, and waits for the read.
+func startHungRead(cache *Cache, block *Block) (hasReturned chan struct{}, release func()) {
+	hasStarted, hasReturned, isReleased := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	s := cache.disk.segments[0]
+	s.file = hangingFile{s.file, isReleased, sync.OnceFunc(func() { close(hasStarted) })}
+	go func() {
+		defer close(hasReturned)
+		if hit, ok := cache.GetFromDisk(block.Key, block.Info.Fingerprint, 0, len(block.Data)); ok {
+			hit.Owner.Release()
+		}
+	}()
+	<-hasStarted
+	return hasReturned, func() {
+		close(isReleased)
+		<-hasReturned
+	}
+}
+
+func TestHungReadDoesNotRestoreADiscardedBlock(t *testing.T) {
+	block := newBlockWithAttributes()
+	cache := openWithBlockOnDisk(t, block)
+	_, release := startHungRead(cache, block)
+	cache.DiscardFromDisk(block.Key)
+	release()
+	if _, ok := cache.Peek(block.Key); ok {
+		t.Error("the block is cached again after its read has ended")
+	}
+}
+
+func TestAttributesAreRemovedFromABusyDisk(t *testing.T) {
+	block := newBlockWithAttributes()
+	cache := openWithBlockOnDisk(t, block)
+	for range cap(cache.diskReaders.tokens) {
+		cache.diskReaders.tokens <- struct{}{}
+	}
+	cache.RemoveAttributes(block.Key, func(object.Info) bool { return true })
+	<-cache.diskReaders.tokens
+	if exported, _ := cache.Export(block.Key, func(object.Fingerprint) bool { return true }); exported.HasAttributes {
+		t.Errorf("the block still has the attributes %q", exported.Info.Attributes)
+	}
+}
+
+func TestKnownIssueRequestWaitsInHungDiskRead(t *testing.T) {
+	block := newBlockWithAttributes()
+	hasReturned, release := startHungRead(openWithBlockOnDisk(t, block), block)
+	defer release()
+	isMiss := false
+	select {
+	case <-hasReturned:
+		isMiss = true
+	case <-time.After(3 * diskQueueTimeout):
+	}
+	knownissue.Check(t, isMiss, "a read of a disk that hangs ends as a miss, so that its request turns to the store")
+}
