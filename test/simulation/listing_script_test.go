@@ -370,3 +370,19 @@ func TestScriptListAfterDirtyRangeStartsAtUTF8(t *testing.T) {
 	query.MaxKeys = 1
 	s.list(query)
 }
+
+// The sync and the second view leave one dirty range in the first view. It starts inside the common prefix d/e/, after
+// the only file there, and ends after that prefix.
+func TestScriptDirtyRangeThatStartsInsideCommonPrefix(t *testing.T) {
+	s := newScript(t, 3)
+	s.addObjects("d/a", 20)
+	s.putDirectly(s.addKey("d/f"), s.addKey("d/g"))
+	s.putThrough(s.addKey("d/e/a"))
+	s.list(newQuery("d/", "/"))
+	s.finish(s.start(s.newPrefixSync("d/e/\xff")))
+	s.wait(time.Second) // Otherwise the sync conflicts with the second view.
+	second := newOpenRequest(newQuery("d/", ""))
+	second.Start, second.End = "d/e/a", "d/f"
+	s.finish(s.startOpen(s.workers[0], second))
+	s.list(newQuery("d/", "/"))
+}

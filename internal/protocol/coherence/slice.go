@@ -248,7 +248,13 @@ func (found *slice) addDirtyNames(query object.Query, dirty span.Set, cleanPrefi
 	for index, part := range dirty {
 		name, isPrefix := query.GetName(part.Start.Key())
 		_, isClean := slices.BinarySearch(cleanPrefixes, name)
-		switch after := span.GetPositionAfter(query, name); {
+		after := span.GetPositionAfter(query, name)
+		// A range that starts inside a common prefix has made that dirty too, and the next slice lacks its first paths.
+		isInsidePrefix := isPrefix && (part.End <= after || name != part.Start.Key())
+		if isInsidePrefix && !isClean && (len(found.DirtyPrefixes) == 0 || found.DirtyPrefixes[len(found.DirtyPrefixes)-1] != name) {
+			found.DirtyPrefixes, found.End = append(found.DirtyPrefixes, name), max(found.End, after)
+		}
+		switch {
 		case part.End > after:
 			found.endAtGap(query, part)
 			rangeCount := len(dirty[index:]) - len(slices.DeleteFunc(dirty[index:], isRange))
@@ -258,8 +264,6 @@ func (found *slice) addDirtyNames(query object.Query, dirty span.Set, cleanPrefi
 			return
 		case !isPrefix:
 			found.DirtyKeys = append(found.DirtyKeys, name)
-		case !isClean && (len(found.DirtyPrefixes) == 0 || found.DirtyPrefixes[len(found.DirtyPrefixes)-1] != name):
-			found.DirtyPrefixes, found.End = append(found.DirtyPrefixes, name), max(found.End, after)
 		}
 	}
 }
