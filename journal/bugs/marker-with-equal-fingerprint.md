@@ -22,4 +22,4 @@ in the same second, and complete over 5 s later, are still one version.
 `test/simulation`, and a mutation of R14.
 
 **Cost.** For the first 5 to 6 s of a marker, each lookup takes a HEAD and a sync of the directory, whose metadata therefore stays cold
-while the marker is being read. Concurrent lookups share both. On a store that sends no `Date`, that never ends.
+while the marker is being read. Concurrent lookups share both. A [later fix](young-marker-keeps-syncing.md) ends that 1.1 s after the first lookup.

@@ -210,3 +210,48 @@ func TestScriptMarkerIsCachedOnceItsFingerprintCannotRecur(t *testing.T) {
 		t.Errorf("four stats took %d HEADs and %d syncs, expected 2 and 1", headCount, syncCount)
 	}
 }
+
+// pollMarker stats marker ten times a second for duration, and returns the number of syncs that this took.
+func (s *script) pollMarker(marker *keyHistory, duration time.Duration) (syncCount int) {
+	previousCount := s.branchCounts["marker_synced"]
+	for deadline := s.now + duration; s.now < deadline; s.wait(100 * time.Millisecond) {
+		s.stat(marker)
+	}
+	return s.branchCounts["marker_synced"] - previousCount
+}
+
+func TestScriptPolledMarkerIsSyncedForOneSecond(t *testing.T) {
+	s := newMarkerScript(t, 1000)
+	s.addMarkers(1)
+	marker := s.store.getKeysUnder("d/m")[0]
+	for range 3 {
+		s.putThrough(marker)
+		s.pollMarker(marker, 1500*time.Millisecond)
+		if syncCount := s.pollMarker(marker, 3*time.Second); syncCount != 0 {
+			t.Errorf("the polls of a marker took %d syncs after its first 1.5 s, expected 0", syncCount)
+		}
+	}
+}
+
+// The marker is polled throughout the second of its Last-Modified, and rewritten at the end of that.
+func TestScriptMarkerPublishesEqualWriteAtEndOfSecond(t *testing.T) {
+	s := newMarkerScript(t, 1000)
+	data := s.addObjects("d/sub/a", 1)[0]
+	marker := s.addKey("d/m.done")
+	for range 2 { // The second version must not inherit the period of the first.
+		s.wait(time.Second - s.now%time.Second)
+		rewriteAt := s.now + time.Second - time.Millisecond
+		s.putThrough(marker)
+		s.pollMarker(marker, 600*time.Millisecond)
+		s.stat(marker, data, data)
+		s.wait(rewriteAt - time.Millisecond - s.now)
+		s.putDirectly(data)
+		s.wait(time.Millisecond)
+		first := marker.getLatest()
+		if s.writeObject(marker, first.ETag); marker.getLatest() != first {
+			t.Fatal("the second write of the marker has another fingerprint")
+		}
+		s.wait(2 * time.Second)
+		s.stat(marker, data)
+	}
+}

@@ -78,7 +78,7 @@ type Engine struct {
 	entries       entryTable
 	replicas      replicaTable
 	flights       btree.Map[object.Path, *flight]
-	syncedMarkers expiringMap[object.Path, object.Fingerprint]
+	syncedMarkers expiringMap[object.Path, syncedMarker]
 	prefixSyncs   map[object.Path][]func(error) // has the waiters of the next round while one runs
 
 	// As a sharer.

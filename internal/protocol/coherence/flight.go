@@ -116,8 +116,8 @@ func (e *Engine) handleResponse(f *flight, result *scheduler.ObserveResult) {
 		return
 	}
 	directory, isMarker := e.config.Markers.MatchPath(f.path)
-	synced, _ := e.syncedMarkers.get(f.path, now)
-	if !isMarker || synced == result.Version || !result.Version.IsModifiedWithin(e.getMarkerAge(result.StartedAt), result.Date) {
+	if !isMarker || e.isMarkerSynced(f.path, result.Version, now) ||
+		!result.Version.IsModifiedWithin(e.getMarkerAge(result.StartedAt), result.Date) {
 		e.runFlightRound(f, result)
 		return
 	}
@@ -127,7 +127,7 @@ func (e *Engine) handleResponse(f *flight, result *scheduler.ObserveResult) {
 			e.failFlight(f, err)
 			return
 		}
-		e.recordSyncedMarker(f.path, result.Version, result.Date)
+		e.recordSyncedMarker(f.path, result.Version, result.Date, now)
 		e.runFlightRound(f, result) // The sync's floor conflicts with the response, which is therefore not cached.
 	})
 }

@@ -169,7 +169,7 @@ func (e *Engine) syncListedMarkers(u *update, done func(error)) {
 		first, end := u.snapshot.findEntries(part)
 		for listed := range u.snapshot.getEntries(first, end).All() {
 			path := u.plan.GetPath(listed.Key)
-			if synced, _ := e.syncedMarkers.get(path, now); synced != listed.Fingerprint {
+			if !e.isMarkerSynced(path, listed.Fingerprint, now) {
 				directory, _ := e.config.Markers.MatchPath(path)
 				unsynced[directory] = append(unsynced[directory], path)
 			}
@@ -183,7 +183,7 @@ func (e *Engine) syncListedMarkers(u *update, done func(error)) {
 		e.SyncPrefix(directory, func(err error) {
 			for index := 0; err == nil && index < len(unsynced[directory]); index++ {
 				path := unsynced[directory][index]
-				e.recordSyncedMarker(path, u.snapshot.findVersion(path).Fingerprint, u.snapshot.date)
+				e.recordSyncedMarker(path, u.snapshot.findVersion(path).Fingerprint, u.snapshot.date, now)
 			}
 			finish(err)
 		})

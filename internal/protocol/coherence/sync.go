@@ -94,10 +94,33 @@ func (e *Engine) getMarkerAge(startedAt clock.Time) time.Duration {
 	return e.config.StalenessBound + clock.AddDrift(e.network.Now().Sub(startedAt))
 }
 
-// recordSyncedMarker follows the sync of a marker's directory after a store response whose Date is date. It records nothing
-// while another write of equal bytes can get the same fingerprint, because that write must publish the directory too (R14).
-func (e *Engine) recordSyncedMarker(path object.Path, shown object.Fingerprint, date int64) {
-	if !shown.IsModifiedWithin(0, date) {
-		e.syncedMarkers.set(path, shown, e.network.Now())
+// equalWritePeriod bounds the time between the starts of two writes with one Last-Modified. It is that header's resolution,
+// plus the assumed disagreement between the clocks of the store's servers.
+const equalWritePeriod = time.Second + 100*time.Millisecond
+
+// syncedMarker is the latest version of a commit marker whose directory this worker has synced.
+type syncedMarker struct {
+	version object.Fingerprint
+	// seenAt is a time at which the store had already returned version.
+	seenAt clock.Time
+	// isFinal means that a sync has started after every write that can have this fingerprint did.
+	isFinal bool
+}
+
+// isMarkerSynced reports whether shown, a version of the marker at path, needs no further sync of its directory (R14).
+func (e *Engine) isMarkerSynced(path object.Path, shown object.Fingerprint, now clock.Time) bool {
+	synced, _ := e.syncedMarkers.get(path, now)
+	return synced.isFinal && synced.version == shown
+}
+
+// recordSyncedMarker follows a sync of a marker's directory that started at syncedAt, after a store response whose Date is
+// date. A later write of equal bytes can get the same fingerprint, and must publish the directory too (R14).
+func (e *Engine) recordSyncedMarker(path object.Path, shown object.Fingerprint, date int64, syncedAt clock.Time) {
+	now := e.network.Now()
+	synced, _ := e.syncedMarkers.get(path, now)
+	if synced.version != shown {
+		synced = syncedMarker{version: shown, seenAt: syncedAt}
 	}
+	synced.isFinal = synced.isFinal || !shown.IsModifiedWithin(0, date) || syncedAt.Sub(synced.seenAt) > clock.AddDrift(equalWritePeriod)
+	e.syncedMarkers.set(path, synced, now)
 }
