@@ -211,7 +211,8 @@ func (c *client) listPrefix() {
 // sendListing reads some pages of request, with a random page size and start.
 func (c *client) sendListing(request object.ListRequest) {
 	s := c.s
-	request.MaxKeys, request.IsInternal = pick(s.random, 1, 2, 3, 5, 1000, 1000), s.drawChance(0.1)
+	request.MaxKeys = pick(s.random, 1, 2, 3, 5, 1000, 1000)
+	request.IsInternal = s.eventCount%10 == 0 // A draw would shift every later one.
 	if s.drawChance(0.15) {
 		request.StartAfter = s.drawKey().key
 		request.StartAfter = request.StartAfter[:1+s.random.IntN(len(request.StartAfter))]
