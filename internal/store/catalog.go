@@ -172,6 +172,9 @@ func (c *Client) ListTags(ctx context.Context, path object.Path) (tags []object.
 	})
 	if errors.Is(err, object.ErrNotImplemented) { // The store has no tags.
 		_, err = c.Head(ctx, path)
+	} else if errors.Is(err, object.ErrAccessDenied) { // A HEAD is no substitute: x-amz-tagging-count needs the same permission.
+		err = object.ErrAccessDenied.Withf("the store denies the workers' credentials s3:GetObjectTagging on %q, "+
+			"which a multipart copy needs in order not to drop tags: %s", path, object.ToError(err).Message)
 	}
 	return tags, err
 }
