@@ -36,6 +36,7 @@ func newOutdatedVersionCases(t *testing.T, cluster *localcluster.Cluster) (cases
 		addCase("PartCopyOfOutdatedVersion", checkPartCopyOfOutdatedVersion)
 		addCase("PartCopyWithOutdatedMetadata", checkPartCopyWithOutdatedMetadata)
 		addCase("PartCopyWithListedSize", checkPartCopyWithListedSize)
+		addCase("PartCopyOfRestoredVersion", checkPartCopyOfRestoredVersion)
 		addCase("RejectedCopySyncsSource", checkRejectedCopySyncsSource)
 		addCase("OtherRequestsKeepTheRecord", checkOtherRequestsKeepTheRecord)
 		addCase("DeleteAfterNotModified", checkDeleteAfterNotModified)
@@ -191,6 +192,17 @@ func checkPartCopyWithListedSize(f *fixture, client storetest.Session) {
 	f.native.Put("d/0", "written through")
 	f.check(tryCopyStart(f, client, "d/0", 7, object.ReadConditions{}))
 	f.store.ExpectContent("copy", "written")
+}
+
+// checkPartCopyOfRestoredVersion has the size of the version in between from a listing of which the endpoint has no record.
+func checkPartCopyOfRestoredVersion(f *fixture, client storetest.Session) {
+	content := generateContent(1, 150)
+	f.native.Put("d/0", content)
+	f.store.Put("d/0", generateContent(2, 100))
+	time.Sleep(3 * time.Second) // The owner allows for a clock that is 2 s behind the store's.
+	f.store.Put("d/0", content)
+	client.ExpectError("a copy with an outdated size", tryCopyStart(f, client, "d/0", 100, object.ReadConditions{}), object.ErrPreconditionFailed)
+	f.store.ExpectAbsent("copy")
 }
 
 func checkRejectedCopySyncsSource(f *fixture, client storetest.Session) {

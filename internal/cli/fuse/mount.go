@@ -26,8 +26,8 @@ var errOpenWriters = errors.New("unmounted with files open for writing: their co
 // Config is the configuration of a mount.
 type Config struct {
 	Client *client.Client
-	// WasWrittenThrough reports whether a version is known not to be a direct write.
-	WasWrittenThrough func(ctx context.Context, path object.Path, etag object.ETag) bool
+	// WasWrittenThrough reports whether a version is known not to be a direct write. Without LastModified, its ETag decides.
+	WasWrittenThrough func(ctx context.Context, path object.Path, version object.Fingerprint) bool
 	// Prefix is the root directory. It ends in a slash.
 	Prefix     object.Path
 	MountPoint string

@@ -52,7 +52,7 @@ func (f *fileSystem) adoptUploadLocked(s *sharedFile, version object.Fingerprint
 	}
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
-	if s.hasAppend && !s.isOverwrite() && f.WasWrittenThrough(ctx, s.owner.path, version.ETag) {
+	if s.hasAppend && !s.isOverwrite() && f.WasWrittenThrough(ctx, s.owner.path, object.Fingerprint{ETag: version.ETag}) {
 		return contentDigest{}, false
 	}
 	stored := f.Client.OpenVersion(context.Background(), s.owner.path, version)

@@ -93,7 +93,7 @@ func (g *Guard) AdmitCompletion(ctx context.Context, upload object.Upload, parts
 			}
 		}
 	}
-	if size >= copied.version.Size || partEnd != copied.end || g.cluster.WasWritten(ctx, copied.path, copied.version.ETag) {
+	if size >= copied.version.Size || partEnd != copied.end || g.cluster.WasWritten(ctx, copied.path, copied.version) {
 		return nil
 	}
 	if err := g.cluster.Sync(ctx, copied.path); err != nil {

@@ -47,7 +47,7 @@ type Cluster interface {
 	// object.HashVersion is one of versionHashes.
 	WasReplaced(ctx context.Context, path object.Path, maxAge time.Duration, versionHashes ...uint64) bool
 	// WasWritten reports whether a write through the cache is known to have created the version.
-	WasWritten(ctx context.Context, path object.Path, etag object.ETag) bool
+	WasWritten(ctx context.Context, path object.Path, version object.Fingerprint) bool
 }
 
 // Guard is safe for concurrent use. A nil Guard admits every read.

@@ -49,8 +49,8 @@ func (c *fakeCluster) ListParts(context.Context, object.Upload) ([]object.Part, 
 	return c.parts, nil
 }
 
-func (c *fakeCluster) WasWritten(_ context.Context, _ object.Path, etag object.ETag) bool {
-	return etag == c.written.ETag
+func (c *fakeCluster) WasWritten(_ context.Context, _ object.Path, version object.Fingerprint) bool {
+	return version == c.written.Fingerprint
 }
 
 func (c *fakeCluster) Sync(context.Context, object.Path) error {

@@ -40,13 +40,14 @@ func (c Cluster) WasReplaced(ctx context.Context, path object.Path, maxAge time.
 	return err == nil && wasReplaced
 }
 
-// WasWritten reports whether the owner of path remembers a write through the cache that created the version.
-func (c Cluster) WasWritten(ctx context.Context, path object.Path, etag object.ETag) bool {
+// WasWritten reports whether the owner of path remembers a write through the cache that created version.
+// If version.LastModified is 0, any write with its ETag counts.
+func (c Cluster) WasWritten(ctx context.Context, path object.Path, version object.Fingerprint) bool {
 	if c.Sync(ctx, path) != nil { // It updates an outdated ring. A stat would count as a client's lookup.
 		return false
 	}
-	wasWritten, err := callWriter(ctx, c, path, wasWrittenCall, versionQuery{path, etag.Quoted()},
-		func() bool { return c.Local.replacements.wasWritten(object.HashVersion(path, etag)) })
+	query := versionQuery{path, version.ETag.Quoted(), version.LastModified}
+	wasWritten, err := callWriter(ctx, c, path, wasWrittenCall, query, func() bool { return c.Local.replacements.wasWritten(query) })
 	return err == nil && wasWritten
 }
 

@@ -19,6 +19,8 @@ const (
 	headInStoreCall = "head-in-store"
 	// maxPendingWait is how long a query waits for the store's answers to mutations of the version.
 	maxPendingWait = time.Second
+	// maxClockLagSeconds is how far this host's wall clock may be behind the store's.
+	maxClockLagSeconds = 2
 )
 
 // replacementLog remembers which versions this worker's mutations have replaced, by object.HashVersion. Such a version
@@ -26,8 +28,8 @@ const (
 type replacementLog struct {
 	mutex   sync.Mutex
 	entries *recentmap.Map[uint64, replacement]
-	// written holds the versions that the mutations have created.
-	written *recentmap.Map[uint64, bool]
+	// writtenAt holds the Unix time at which the store acknowledged each version that the mutations have created.
+	writtenAt *recentmap.Map[uint64, int64]
 }
 
 type replacement struct {
@@ -61,7 +63,7 @@ func (l *replacementLog) sendAndLog(
 		if err == nil && !etag.IsZero() {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
-			l.written.Set(object.HashVersion(m.path, etag), true)
+			l.writtenAt.Set(object.HashVersion(m.path, etag), time.Now().Unix())
 		}
 	}()
 	if conditions.IfMatch == "" {
@@ -108,14 +110,17 @@ func (l *replacementLog) answerQuery(ctx context.Context, query replacementQuery
 }
 
 type versionQuery struct {
-	Path object.Path
-	ETag string
+	Path         object.Path
+	ETag         string
+	LastModified int64
 }
 
-func (l *replacementLog) wasWritten(versionHash uint64) bool {
+// wasWritten returns false if a later write, which the log does not have, has restored the ETag.
+func (l *replacementLog) wasWritten(query versionQuery) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.written.Get(versionHash)
+	writtenAt := l.writtenAt.Get(object.HashVersion(query.Path, object.ParseETag(query.ETag)))
+	return writtenAt != 0 && query.LastModified <= writtenAt+maxClockLagSeconds
 }
 
 // Register adds the calls of w to server.
@@ -126,7 +131,7 @@ func (w *Writer) Register(server *native.Server) {
 	})
 	native.RegisterMethod(server, wasWrittenCall, auth.Read, func(_ context.Context, caller *auth.Key, query versionQuery) (bool, error) {
 		err := native.AuthorizeObject(caller, auth.Read, query.Path)
-		return err == nil && w.replacements.wasWritten(object.HashVersion(query.Path, object.ParseETag(query.ETag))), err
+		return err == nil && w.replacements.wasWritten(query), err
 	})
 	native.RegisterMethod(server, headInStoreCall, auth.Read, func(ctx context.Context, caller *auth.Key, path object.Path) (object.Info, error) {
 		if err := native.AuthorizeObject(caller, auth.Read, path); err != nil {

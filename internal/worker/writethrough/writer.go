@@ -93,8 +93,8 @@ func New(config Config) (*Writer, error) {
 			etags: recentmap.New[object.Path, object.ETag](recentWriteCount),
 		},
 		replacements: replacementLog{
-			entries: recentmap.New[uint64, replacement](recentWriteCount),
-			written: recentmap.New[uint64, bool](recentWriteCount),
+			entries:   recentmap.New[uint64, replacement](recentWriteCount),
+			writtenAt: recentmap.New[uint64, int64](recentWriteCount),
 		},
 	}, nil
 }
