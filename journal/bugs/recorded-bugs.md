@@ -19,11 +19,11 @@ For a fixed row, the named file has the cause, the fix and the tests. Figures co
 | A queued overwrite on a mount fails after `--timeout` | Fixed | [mount-nodes-keep-old-paths.md](mount-nodes-keep-old-paths.md). The bound is now 15 minutes. |
 | An overloaded worker without spare CPU loses throughput | Open | 56 and 66% were useful on a busy machine ([admission-stays-at-its-minimum.md](admission-stays-at-its-minimum.md)). |
 | Clients near their timeout keep failing after a stall | Partly fixed | [release-starts-the-next-overload.md](release-starts-the-next-overload.md). It remains from a latency of three quarters of the timeout. |
-| Calls that are always slow keep admission at 64 | Partly fixed | [admission-stays-at-its-minimum.md](admission-stays-at-its-minimum.md). Calls of 3 s do not regain their rate within a minute. |
+| Calls that are always slow keep admission at 64 | Open | A fix caused a worse bug and was undone ([admission-stays-at-its-minimum.md](admission-stays-at-its-minimum.md)). |
 | An overflow of admission shortens other access keys' wait | Fixed | [one-keys-excess-refuses-others.md](one-keys-excess-refuses-others.md) |
 | Recovery from a zone's loss is shown on only 30 workers | Open | Not rerun. |
 | A large ring collapses when it loses a zone at peak load | Open | 300 workers served 3 to 25% for over 100 s, before the recovery was reworked; not rerun. |
-| Admission refuses most calls for as long as they are slow | Partly fixed | [admission-stays-at-its-minimum.md](admission-stays-at-its-minimum.md). The recorded case, calls of 1 s, is fixed. |
+| Admission refuses most calls for as long as they are slow | Open | The same bug as the limit that stays at 64 ([admission-stays-at-its-minimum.md](admission-stays-at-its-minimum.md)). |
 | A cold start collapses on slow machines | Open | A tester showed it again on 30 workers that were short of CPU, and after one prefix sync too. |
 | The target's scale and bandwidth are not demonstrated | Open | Not rerun. |
 | An abandoned write replaces a later one | Partly fixed | [late-mutation-undid-later-write.md](late-mutation-undid-later-write.md). It remains with `--allow-unconditional-writes`. |
@@ -36,7 +36,7 @@ For a fixed row, the named file has the cause, the fix and the tests. Figures co
 | 413 reads failed after the throttling of an overload audit had ended | Open | The cause is unknown; not rerun. |
 | One access key's excess fails other keys' calls | Fixed | [one-keys-excess-refuses-others.md](one-keys-excess-refuses-others.md) |
 | A fixed set of clients keeps failing 1% of its calls | Partly fixed | [release-starts-the-next-overload.md](release-starts-the-next-overload.md). Two of its five modelled loads no longer fail. |
-| Only its author reviewed the last change to admission | Open | The three fixes since then had no independent review when this was written. |
+| Only its author reviewed the last change to admission | Open | A tester broke one of the three later fixes, which was undone ([admission-baseline-collapse.md](admission-baseline-collapse.md)). The per-key shares were read but not run. |
 | 757 overwrites on a mount got `ESTALE` in an audit | Fixed | [mount-nodes-keep-old-paths.md](mount-nodes-keep-old-paths.md). The audit was not rerun. |
 | Reads on a mount take up to 18 s in faults | Open | The cause is unconfirmed; not rerun. |
 | The audit with partitions fails on busy cores | Open | Only the first 40 violations of each run were seen, all of availability; not rerun. |

@@ -8,7 +8,6 @@ package admission
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/auth"
@@ -70,14 +69,11 @@ type Config struct {
 // Controller admits the calls of one worker. It is safe for concurrent use.
 type Controller struct {
 	config Config
-	// servingCount includes the calls that have no slot.
-	servingCount atomic.Int64
 
 	mutex sync.Mutex
 	root  flow
 	// busiestKey is the access key that had the most waiting calls when the latest arrived.
 	busiestKey *flow
-	baseline   baseline
 	// limit is the number of slots.
 	limit float64
 	// memoryFullAt is the latest call of RecordFullMemory.
@@ -121,11 +117,8 @@ func Run[Result any](
 			return result, err
 		}
 		defer time.AfterFunc(slotTimeFactor*queued.targetRunTime, func() { c.endCall(queued, true) }).Stop()
-		defer func() { c.recordRunTime(queued, err, ctx.Err() != nil) }()
 		ctx = context.WithValue(ctx, admittedKey{}, true)
 	}
-	c.servingCount.Add(1)
-	defer c.servingCount.Add(-1)
 	return serve(ctx)
 }
 
@@ -179,16 +172,6 @@ func (c *Controller) getOldestOfExcess() *call {
 	return oldest
 }
 
-// recordRunTime gives the baseline a started call that has returned err.
-func (c *Controller) recordRunTime(ended *call, err error, isAbandoned bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	now := time.Now()
-	isAtMinimum := c.limit < minEffectiveLimit && c.root.waiting.Len() > 0 && c.servingCount.Load() <= maxBaselineCalls &&
-		now.Sub(c.memoryFullAt) > overloadPeriod
-	c.baseline.recordCall(now, now.Sub(ended.startedAt), err != nil && isAbandoned || scheduler.IsShed(err), isAtMinimum)
-}
-
 // recordWaste starts or extends an overload if the call that ended with err was abandoned, or shed after its start.
 // queued is nil if it arrived outside an overload.
 func (c *Controller) recordWaste(ctx context.Context, arrivedAt time.Time, queued *call, err error) {
@@ -239,7 +222,7 @@ func (c *Controller) RecordFullMemory() {
 
 func (c *Controller) extendOverload(now time.Time) {
 	if now.After(c.overloadedUntil) && c.root.waiting.Len() == 0 {
-		c.limit, c.baseline = minLimit, baseline{window: baselineSamples{startedAt: now}}
+		c.limit = minLimit
 	}
 	c.overloadedUntil = now.Add(overloadPeriod)
 }
@@ -307,7 +290,6 @@ func (c *Controller) startWaitingCalls(now time.Time) {
 			return
 		}
 		next := c.root.selectCall(now)
-		next.targetRunTime = max(next.targetRunTime, c.baseline.getTargetRunTime())
 		next.markStarted(now)
 		next.decision <- nil
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
@@ -42,4 +43,20 @@ func TestKnownIssueVeryLowCapacityIsWasted(t *testing.T) {
 		successCount = m.successCount.Load()
 	})
 	knownissue.Check(t, successCount >= seconds*capacity/slowdown*8/10, "80% of a capacity of 50 calls a second is useful in an overload")
+}
+
+func TestKnownIssueSlowCallsKeepTheLimitAtItsMinimum(t *testing.T) {
+	const rate, seconds = 1500, 5
+	hasRecovered := true
+	for _, runTime := range []time.Duration{500 * time.Millisecond, time.Second} {
+		runModel(t, func(_ *testing.T, m *model) {
+			serve := func(ctx context.Context) error { return clock.Sleep(ctx, runTime) }
+			_, _ = m.runCall("busy", minClientTimeout, hang)
+			m.offerLoad(rate, 30*time.Second, time.Minute, serve)
+			m.successCount.Store(0)
+			m.offerLoad(rate, seconds*time.Second, time.Minute, serve)
+			hasRecovered = hasRecovered && m.successCount.Load() >= rate*seconds*99/100 && !m.isOverloaded()
+		})
+	}
+	knownissue.Check(t, hasRecovered, "1,500 slow calls a second succeed again 30 s after one call was abandoned")
 }

@@ -55,44 +55,46 @@ func TestBacklogOfOneOfTwoAccessKeysDoesNotReorderTheKeys(t *testing.T) {
 	}
 }
 
-func TestLimitGrowsForSlowCallsThatOverflowTheQueue(t *testing.T) {
-	const rate, seconds = 1500, 5
-	for _, runTime := range []time.Duration{500 * time.Millisecond, time.Second} {
-		runModel(t, func(t *testing.T, m *model) {
-			serve := func(ctx context.Context) error { return clock.Sleep(ctx, runTime) }
-			_, _ = m.runCall("busy", minClientTimeout, hang)
-			m.offerLoad(rate, 30*time.Second, time.Minute, serve)
-			m.successCount.Store(0)
-			m.offerLoad(rate, seconds*time.Second, time.Minute, serve)
-			if count := m.successCount.Load(); count < rate*seconds*99/100 || m.isOverloaded() {
-				t.Errorf("%d of %d calls of %v succeeded and isOverloaded is %t, expected all and false",
-					count, rate*seconds, runTime, m.isOverloaded())
-			}
-		})
-	}
+// The calls take runTime at any concurrency, which is 18% of the clients' timeout.
+func TestAbandonedCallsOfAnotherKeyFailNoSlowCall(t *testing.T) {
+	const clientCount, runTime, timeout = 1000, 1800 * time.Millisecond, 10 * time.Second
+	runModel(t, func(t *testing.T, m *model) {
+		var failureCount atomic.Int64
+		endAt := time.Now().Add(time.Minute)
+		for range clientCount {
+			m.clients.Go(func() {
+				for time.Now().Before(endAt) {
+					if _, err := m.runCall("busy", timeout, func(ctx context.Context) error { return clock.Sleep(ctx, runTime) }); err != nil {
+						failureCount.Add(1)
+					}
+				}
+			})
+			time.Sleep(runTime / clientCount)
+		}
+		for range 2 {
+			_, _ = m.runCall("other", 500*time.Millisecond, hang)
+			time.Sleep(2500 * time.Millisecond)
+		}
+		m.clients.Wait()
+		if count := failureCount.Load(); count != 0 || m.isOverloaded() {
+			t.Errorf("%d calls failed and isOverloaded is %t, expected none and false", count, m.isOverloaded())
+		}
+	})
 }
 
-// The model's capacity is halved, so its calls exceed the target at the minimum limit because they queue.
-func TestBaselineKeepsTheLimitOfASaturatedWorker(t *testing.T) {
-	const seconds = 20
-	for _, timeout := range []time.Duration{time.Second, noTimeout} {
-		runModel(t, func(t *testing.T, m *model) {
-			serve := func(ctx context.Context) error {
-				_ = m.runEvents(ctx) // The second call returns the error of ctx too.
-				return m.runEvents(ctx)
+func TestHangingCallsHoldSlotsBrieflyAfterSlowCalls(t *testing.T) {
+	const maxWait = slotTimeFactor * minTargetRunTime
+	runModel(t, func(t *testing.T, m *model) {
+		m.shedCall()
+		m.offerLoad(1500, 8*time.Second, time.Minute, func(ctx context.Context) error { return clock.Sleep(ctx, 2*time.Second) })
+		m.clients.Go(func() { m.offerLoad(500, 10*time.Second, time.Minute, hang) })
+		for range 10 {
+			time.Sleep(time.Second)
+			if latency, err := m.runCall("other", noTimeout, func(context.Context) error { return nil }); err != nil || latency > maxWait {
+				t.Errorf("another key's call returned %v after %v, expected nil within %v", err, latency, maxWait)
 			}
-			m.shedCall()
-			m.offerLoad(5*capacity, 10*time.Second, timeout, serve)
-			m.successCount.Store(0)
-			m.offerLoad(5*capacity, seconds*time.Second, timeout, serve)
-			m.mutex.Lock()
-			defer m.mutex.Unlock()
-			if share := float64(m.successCount.Load()) / seconds / (capacity / 2); share < 0.9 || m.limit > 2*minLimit {
-				t.Errorf("%.2f of the capacity is useful at a limit of %.0f with timeout %v, expected 0.9 and at most %d",
-					share, m.limit, timeout, 2*minLimit)
-			}
-		})
-	}
+		}
+	})
 }
 
 // The clients' usual latency is about two thirds of their timeout.
