@@ -4,7 +4,6 @@ package auth
 import (
 	slashpath "path"
 	"strings"
-	"sync/atomic"
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -35,8 +34,8 @@ type Key struct {
 	ID     string
 	Secret string
 	Grants []Grant
-	// isRevoked ends the grants for the connections that have already authenticated with the key.
-	isRevoked atomic.Bool
+	// source is nil unless a RotatingKey can revoke the key.
+	source *RotatingKey
 }
 
 // NewUnrestrictedKey returns a key with write access to every bucket.
@@ -48,7 +47,7 @@ func NewUnrestrictedKey(id, secret string) *Key {
 func (k *Key) Allows(access Access, path object.Path) bool {
 	for _, grant := range k.Grants {
 		if grant.Access >= access && grant.covers(path) {
-			return !k.isRevoked.Load()
+			return !k.IsRevoked()
 		}
 	}
 	return false
@@ -66,7 +65,7 @@ func (k *Key) AllowsBucket(bucket string) bool {
 	root := object.NewPath(bucket, "")
 	for _, grant := range k.Grants {
 		if grant.Prefix.HasPrefix(root) || root.HasPrefix(grant.Prefix) {
-			return !k.isRevoked.Load()
+			return !k.IsRevoked()
 		}
 	}
 	return false

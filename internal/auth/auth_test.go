@@ -21,3 +21,23 @@ func TestParentSegmentsDoNotLeaveAGrant(t *testing.T) {
 		t.Error("an unrestricted key is denied a path with parent segments")
 	}
 }
+
+func TestKeyIsRevokedOnlyWhileAnotherPairIsCurrent(t *testing.T) {
+	var rotating RotatingKey
+	rotating.Set("id", "secret")
+	cached := rotating.FindKey("id") // An open connection keeps this pointer.
+	for _, pair := range [][2]string{{"id", "mistyped"}, {"other", "secret"}, {"", ""}} {
+		rotating.Set(pair[0], pair[1])
+		if !cached.IsRevoked() || cached.Allows(Read, "bucket/key") || cached.AllowsBucket("bucket") {
+			t.Errorf("the key has access while %q is current, expected none", pair)
+		}
+		replaced := rotating.FindKey(pair[0])
+		rotating.Set("id", "secret")
+		if cached.IsRevoked() || !cached.Allows(Write, "bucket/key") || !cached.AllowsBucket("bucket") {
+			t.Errorf("the key is denied after it has replaced %q, expected access", pair)
+		}
+		if replaced != nil && replaced.Allows(Read, "bucket/key") {
+			t.Errorf("%q has access after its replacement, expected none", pair)
+		}
+	}
+}

@@ -27,15 +27,20 @@ func (r *RotatingKey) FindKey(id string) *Key {
 
 // Set replaces the key and revokes the previous one, unless they are equal. An empty secret leaves no key.
 func (r *RotatingKey) Set(id, secret string) (hasChanged bool) {
-	previous := r.current.Load()
-	if previous != nil && previous.ID == id && previous.Secret == secret {
+	if r.hasPair(id, secret) {
 		return false
 	}
-	if r.current.Store(NewUnrestrictedKey(id, secret)); previous != nil {
-		previous.isRevoked.Store(true)
-	}
+	key := NewUnrestrictedKey(id, secret)
+	key.source = r
+	r.current.Store(key)
 	return true
 }
 
-// IsRevoked reports whether k has been replaced. A connection that has cached it must look up its ID again.
-func (k *Key) IsRevoked() bool { return k.isRevoked.Load() }
+func (r *RotatingKey) hasPair(id, secret string) bool {
+	key := r.current.Load()
+	return key != nil && key.ID == id && key.Secret == secret
+}
+
+// IsRevoked reports whether another pair has replaced k, which suspends its grants on the connections that have authenticated
+// with it. The result is false again if the ID and secret of k are restored.
+func (k *Key) IsRevoked() bool { return k.source != nil && !k.source.hasPair(k.ID, k.Secret) }
