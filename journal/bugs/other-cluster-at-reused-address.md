@@ -33,5 +33,7 @@ without the fix. The testers' scripts hold, with separate stores and with a shar
 **Cost.** One more connection when a client starts, and up to 0.5 s if an endpoint outside the ring is silent. After the control prefix of a
 stopped cluster is emptied, a client with a dead endpoint must be restarted. With a wrong key, `Dial` waits for silent endpoints.
 
-**What remains.** Clients of the earlier release name no cluster. A copy that is reached by the original's URL is taken for the original. If every endpoint of a client leads to another cluster with the same
-`--control`, and none of its own workers answers, it follows: that looks exactly like its own cluster after a move of the store.
+**What remains.** Clients of the earlier release name no cluster. A copy that is reached by the original's URL is taken for the original
+(`TestKnownIssueCopyAtOriginalStoreURLGetsWrites`). If every endpoint of a client leads to another cluster with the same
+`--control`, and none of its own workers answers, it follows: that looks exactly like its own cluster after a move of the store
+(`TestKnownIssueOtherClusterAtEverySeedGetsWrites`).

@@ -128,6 +128,7 @@ func TestRouterChangesIdentityOnlyIfItsClusterIsGone(t *testing.T) {
 		isOnlySeed, isMemberAlive, isChangeExpected bool
 	}{
 		{name: "new peer secret", control: "control/", clusterID: "cluster", isChangeExpected: true},
+		{name: "new peer secret beside a drained worker", control: "control/", clusterID: "cluster", isMemberAlive: true, isChangeExpected: true},
 		{name: "emptied control prefix", control: "control/", clusterID: "other", isOnlySeed: true, isChangeExpected: true},
 		{name: "other control prefix", control: "other/", clusterID: "other", isOnlySeed: true},
 		{name: "other seed is down", control: "control/", clusterID: "other"},
@@ -155,6 +156,42 @@ func TestRouterChangesIdentityOnlyIfItsClusterIsGone(t *testing.T) {
 				t.Errorf("Put returned %v with the ring of %q, expected ErrUnavailable and the first ring", err, routes.Ring().ClusterID)
 			}
 		})
+	}
+}
+
+// rollBack lets the addresses of the first workerCount workers of cluster lead to workers with their IDs and no identity,
+// under another cluster ID. It stops the other workers.
+func rollBack(t *testing.T, cluster *nativetest.Cluster, workerCount int) *nativetest.Cluster {
+	earlier := nativetest.Start(t, workerCount, func(worker *nativetest.Worker, config *native.ServerConfig) {
+		worker.Member.Address, config.Cluster = cluster.Workers[worker.Member.Incarnation-1].Member.Address, rpc.ClusterIdentity{}
+	})
+	earlier.SetRing(ring.Document{ClusterID: "earlier", Epoch: 1, Members: earlier.Ring().Members})
+	for index, worker := range cluster.Workers {
+		if index < workerCount {
+			reuseAddress(worker, earlier.Workers[index])
+		}
+		worker.Server.Close()
+	}
+	return earlier
+}
+
+func TestRouterFollowsRollbackDespiteUnusedSeed(t *testing.T) {
+	t.Parallel()
+	cluster := nativetest.Start(t, 4)
+	cluster.SetMembership(cluster.Workers[3], false)
+	cluster.Workers[3].Server.Close()
+	routes := dialSeeds(t, 10*time.Second, cluster.GetAddresses()...)
+	requireServedBy(t, routes, rollBack(t, cluster, 3))
+}
+
+// Two workers have moved to a cluster of the earlier release while the third restarts.
+func TestRouterIgnoresEarlierReleaseAtSomeAddresses(t *testing.T) {
+	t.Parallel()
+	cluster := nativetest.Start(t, 3)
+	routes := dialSeeds(t, 2*time.Second, cluster.GetAddresses()...)
+	rollBack(t, cluster, 2)
+	if err := putText(t.Context(), routes, ""); !errors.Is(err, object.ErrUnavailable) || routes.Ring().ClusterID != "cluster" {
+		t.Errorf("Put returned %v with the ring of %q, expected ErrUnavailable and the first ring", err, routes.Ring().ClusterID)
 	}
 }
 

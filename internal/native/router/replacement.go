@@ -44,7 +44,8 @@ func (r *Router) replaceRing(known *table, candidate *native.RingUpdate) {
 	_ = clock.Sleep(r.ctx, replacementInterval)
 }
 
-// isRingInUse reports whether a member has known or a later epoch. Against another identity or store, any answer counts.
+// isRingInUse reports whether a member has known or a later epoch. Against another identity or store, any ring counts.
+// A member without a ring can be joining or drained, so it counts only if candidate may be another cluster's.
 func (r *Router) isRingInUse(known *table, candidate *native.RingUpdate) bool {
 	isForeign := candidate.Cluster != known.cluster || hasOtherStore(&known.Document, candidate)
 	return r.findObjection(len(known.targets), func(ctx context.Context, index int) bool {
@@ -52,24 +53,44 @@ func (r *Router) isRingInUse(known *table, candidate *native.RingUpdate) bool {
 			return false
 		}
 		update, err := askMember(ctx, known.targets[index], known)
-		if isForeign {
-			return !errors.Is(err, rpc.ErrDisconnected) && !errors.Is(err, context.DeadlineExceeded)
+		if err == nil {
+			return isForeign || len(update.Members) == 0 || update.Epoch > known.Epoch
 		}
-		return errors.Is(err, rpc.ErrOverloaded) || err == nil && (len(update.Members) == 0 || update.Epoch > known.Epoch)
+		return !isUnreachable(err) && (errors.Is(err, rpc.ErrOverloaded) || !hasSameOrigin(known, candidate))
 	})
 }
 
-// isSameCluster reports whether candidate has kept the store of known, and its identity or cluster ID. Otherwise the control
-// prefix was emptied or is in another store, and every seed must lead to candidate's cluster.
+func isUnreachable(err error) bool {
+	return errors.Is(err, rpc.ErrDisconnected) || errors.Is(err, context.DeadlineExceeded)
+}
+
+// hasSameOrigin reports whether candidate has kept the store of known, and its identity or cluster ID.
+func hasSameOrigin(known *table, candidate *native.RingUpdate) bool {
+	return (candidate.Cluster == known.cluster || candidate.ClusterID == known.ClusterID) && !hasOtherStore(&known.Document, candidate)
+}
+
+// isRollback reports whether every member of known has kept its ID and address, in a release that has no identity.
+func isRollback(known *table, candidate *native.RingUpdate) bool {
+	addressByID := map[string]string{}
+	for _, member := range candidate.Members {
+		addressByID[member.ID] = member.Address
+	}
+	return candidate.Cluster.IsZero() &&
+		!slices.ContainsFunc(known.Members, func(member ring.Member) bool { return addressByID[member.ID] != member.Address })
+}
+
+// isSameCluster reports whether candidate has the origin of known. Otherwise the control prefix was emptied or is in another
+// store, and every seed must lead to candidate's cluster. After a rollback, the seeds that are unreachable are exempt.
 func (r *Router) isSameCluster(known *table, candidate *native.RingUpdate) bool {
-	hasSameOrigin := candidate.Cluster == known.cluster || candidate.ClusterID == known.ClusterID
-	return hasSameOrigin && !hasOtherStore(&known.Document, candidate) ||
-		!r.findObjection(len(r.seeds), func(ctx context.Context, index int) bool {
-			ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-			defer cancel()
-			update, err := r.askSeed(ctx, r.seeds[index], &candidate.Document)
-			return err != nil || update.Cluster != candidate.Cluster || hasOtherStore(&candidate.Document, &update)
-		})
+	return hasSameOrigin(known, candidate) || !r.findObjection(len(r.seeds), func(ctx context.Context, index int) bool {
+		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+		defer cancel()
+		update, err := r.askSeed(ctx, r.seeds[index], &candidate.Document)
+		if err != nil {
+			return !isUnreachable(err) || !isRollback(known, candidate)
+		}
+		return update.Cluster != candidate.Cluster || hasOtherStore(&candidate.Document, &update)
+	})
 }
 
 // hasOtherStore reports whether no member of update has the store endpoint of a member of known. It is false if either has
