@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
@@ -124,6 +127,63 @@ func TestLastWorkerFinishesLongWrite(t *testing.T) {
 		group.Go(func() error { return worker.Stop(t.Context()) })
 	}
 	requireNoError(t, group.Wait())
+}
+
+func TestStoppingClusterFinishesLongWritesOfEveryWorker(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: fastStoreArguments})
+	started, release := make(chan struct{}, 2*len(cluster.Workers)), make(chan struct{})
+	var group errgroup.Group
+	for _, worker := range cluster.Workers {
+		for index, writer := range []object.Writer{
+			dialWorker(t, worker, cluster.AccessKeyID, cluster.Secret), newS3Client(t, worker.S3Endpoint, cluster.AccessKeyID, cluster.Secret),
+		} {
+			path := object.Path(fmt.Sprint("sample/", worker.Name, "-", index))
+			group.Go(func() error {
+				_, err := writer.Put(t.Context(), path, object.Body{Reader: &slowBody{slowBodySize, started, release}, Size: slowBodySize}, object.PutOptions{})
+				return wrapPathError(path, err)
+			})
+			<-started
+		}
+	}
+	time.AfterFunc(25*time.Second, func() { close(release) }) // A worker can leave the ring after 20 s.
+	for _, worker := range cluster.Workers {
+		group.Go(func() error { return worker.Stop(t.Context()) })
+	}
+	requireNoError(t, group.Wait())
+}
+
+func TestKnownIssueWriteOutsideTheRingFailsAfterLastWorkerStops(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 2, EmulatorArguments: fastStoreArguments})
+	first, last := cluster.Workers[0], cluster.Workers[1]
+	writer := dialWorker(t, first, cluster.AccessKeyID, cluster.Secret)
+	started, release, result := make(chan struct{}, 1), make(chan struct{}), make(chan error, 1)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() {
+		_, err := writer.Put(ctx, "sample/file", object.Body{Reader: &slowBody{slowBodySize, started, release}, Size: slowBodySize}, object.PutOptions{})
+		result <- err
+	}()
+	<-started
+	first.Signal(syscall.SIGTERM)
+	waitForLog(t, first.Process, "msg=drained")
+	requireNoError(t, last.Stop(t.Context()))
+	close(release)
+	defer time.AfterFunc(5*time.Second, cancel).Stop()
+	err := <-result
+	first.Kill()
+	knownissue.Check(t, err == nil, "a write that a stopping worker has accepted succeeds")
+}
+
+func TestKnownIssueExpiredAuthorityIsAccepted(t *testing.T) {
+	t.Parallel()
+	arguments := clustertest.NewAuthorityWithLifetime(t, -time.Minute).WriteCertificate(time.Hour)
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, EmulatorArguments: fastStoreArguments})
+	worker := cluster.Workers[0]
+	requireNoError(t, worker.Stop(t.Context()))
+	worker.Arguments = append(worker.Arguments, arguments...)
+	knownissue.Check(t, worker.Restart(t.Context()) != nil, "a worker whose certificate's authority has expired is not ready")
 }
 
 func TestHealthChecksAnswerWithoutStore(t *testing.T) {

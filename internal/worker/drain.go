@@ -2,10 +2,14 @@ package worker
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/worker/admin"
 )
 
 const (
@@ -16,6 +20,8 @@ const (
 	// stoppingMoveTimeout is how long after SIGTERM a worker stops moving its blocks. Its supervisor will not wait for all of a
 	// large cache, and a worker that restarts keeps its disk tier.
 	stoppingMoveTimeout = 10 * time.Second
+	// successorPollInterval is the pause between two polls of the members, and the timeout for each answer.
+	successorPollInterval = time.Second
 )
 
 // leaveRing refuses new S3 requests and mutations, and hands this worker's paths to the others. It closes finished when the
@@ -33,11 +39,7 @@ func (w *worker) leaveRing(finished chan struct{}) error {
 	select {
 	case <-finished:
 	case <-time.After(drainTimeout):
-		if len(w.router.Ring().Members) == 1 { // A write needs a ring for its sync, and none would be left.
-			_ = w.waitForRequests(context.Background(), finished) // It logs its timeout.
-		} else {
-			w.config.Logger.Info("accepted requests are still running, and continue outside the ring")
-		}
+		w.waitForSuccessor(finished)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
@@ -47,6 +49,35 @@ func (w *worker) leaveRing(finished chan struct{}) error {
 	}
 	w.config.Logger.Info("drained")
 	return nil
+}
+
+// waitForSuccessor returns when finished is closed, another member stays in the ring, or finishTimeout has passed. A write needs
+// a ring for its sync, and none would be left if all stopping workers left.
+func (w *worker) waitForSuccessor(finished chan struct{}) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		defer cancel()
+		_ = w.waitForRequests(ctx, finished) // It logs its timeout.
+	}()
+	isStaying := func(member ring.Member) bool { return w.isMemberStaying(ctx, member) }
+	for !slices.ContainsFunc(w.router.Ring().Members, isStaying) {
+		if clock.Sleep(ctx, successorPollInterval) != nil {
+			return
+		}
+	}
+	w.config.Logger.Info("accepted requests are still running, and continue outside the ring")
+}
+
+// isMemberStaying reports whether member is another worker that answers and is not draining.
+func (w *worker) isMemberStaying(ctx context.Context, member ring.Member) bool {
+	if member.Address == w.self.Address || ctx.Err() != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, successorPollInterval)
+	defer cancel()
+	status, err := admin.GetStatus(ctx, w.router.GetRemote(member.Address))
+	return err == nil && (status.State == admin.StateServing || status.State == admin.StateWaiting)
 }
 
 func (w *worker) waitForRequests(ctx context.Context, finished chan struct{}) error {

@@ -15,5 +15,4 @@ worker leave, whose write was then stored and failed its sync; that one now wait
 
 **Cost.** A slow client, a downloading one too, can delay an exit by 15 minutes. The stop timeouts in `deploy/` are now 16 minutes.
 
-**What remains.** If all workers are stopped at once, and several have a write that needs over 20 s more, they can leave together. Those
-writes are then stored and fail with 500, the status of an unknown outcome.
+**What remains.** [cluster-stop-fails-long-writes.md](cluster-stop-fails-long-writes.md) has the case of several workers that stop together.

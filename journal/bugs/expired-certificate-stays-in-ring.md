@@ -14,4 +14,4 @@ the renewed files. `ringcache_tls_certificate_expiry_timestamp_seconds` gives wa
 
 **Cost.** Workers that share a certificate exit together, and clients with open connections fail at once instead of at their next connection.
 
-**What remains.** Only the leaf is watched, not an authority that expires before it.
+**What remains.** Only the leaf is watched, not an authority that expires before it (`TestKnownIssueExpiredAuthorityIsAccepted`).

@@ -25,11 +25,14 @@ type Authority struct {
 }
 
 // NewAuthority returns an authority that is valid for an hour.
-func NewAuthority(t testing.TB) *Authority {
+func NewAuthority(t testing.TB) *Authority { return NewAuthorityWithLifetime(t, time.Hour) }
+
+// NewAuthorityWithLifetime returns an authority that expires lifetime from now.
+func NewAuthorityWithLifetime(t testing.TB, lifetime time.Duration) *Authority {
 	a := &Authority{t: t, key: must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))}
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: "test authority"}, NotBefore: time.Now().Add(-time.Hour),
-		NotAfter: time.Now().Add(time.Hour),
+		NotAfter: time.Now().Add(lifetime),
 		IsCA:     true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
 	}
 	encoded := must.Get(x509.CreateCertificate(rand.Reader, template, template, a.key.Public(), a.key))

@@ -18,8 +18,8 @@ import (
 
 const statusCall, pathStatusCall, drainCall = "status", "path-status", "drain"
 
-// StateServing is the Status.State of a healthy worker.
-const StateServing = "serving"
+// StateServing is the Status.State of a healthy worker, and StateWaiting that of a member in a takeover or without a lease.
+const StateServing, StateWaiting = "serving", "waiting"
 
 // Worker answers the admin calls of one worker. It is also a prometheus.Collector of the membership and the native server.
 type Worker struct {
@@ -114,7 +114,7 @@ func (w *Worker) getStatus() Status {
 	case w.Runtime.IsServing():
 		status.State = StateServing
 	default:
-		status.State = "waiting"
+		status.State = StateWaiting
 	}
 	return status
 }
