@@ -11,7 +11,8 @@ timeouts renewed the overload and discarded the learned time, and the cycle repe
 
 **Fix.** The learned target is removed. The fairness between access keys and the rule for a release's late calls do not depend on it, and remain.
 
-**The same cause** let hanging calls hold their slots longer, as the tester suspected. In the model another key's call waited 5 s, and now at most 0.8 s.
+**The same cause** let hanging calls hold their slots longer, as the tester suspected. Another key's HEAD took 1.8 s on a real worker, and now takes 0.13 s (one run each).
+In the model it waited 5 s, and now at most 0.8 s.
 
 **Tests.** `TestAbandonedCallsOfAnotherKeyFailNoSlowCall` (4,961 failed calls before) and `TestHangingCallsHoldSlotsBrieflyAfterSlowCalls` failed without the fix.
 The tester's script has no failed PUT, and the full rate after 15 s. Its variant with 1,200 clients, 2.9 s and continual abandoned requests has none either, at 80 a second.
