@@ -1,7 +1,7 @@
 # Journal
 
 One file for each design decision, with the problem, the options, the numbers and the wrong guesses. An entry describes the code
-of its time, and its package paths can be outdated. [docs/](../docs) describes the present.
+of its time, and its package paths can be outdated. [docs/](../docs) describes the present. [bugs/](bugs/README.md) has one file for each bug.
 
 | Area | Entries | Superseded |
 |---|---|---|

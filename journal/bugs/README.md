@@ -1,0 +1,169 @@
+# Bugs
+
+One file for each bug: who found it, how it showed, its cause, its fix, its test and what the fix costs. Some arose from another fix and
+were never released. The README's [known issues](../../README.md#known-issues) list what is still open.
+
+## Coherence and listings
+
+- [A cached read can wait for a paused store (open)](cached-read-waits-for-paused-store.md)
+- [A deleted bucket was still listed](deleted-bucket-still-listed.md)
+- [A listing omitted a subdirectory in which a dirty range started](listing-omits-partly-dirty-prefix.md)
+- [A directory behind a long run of empty store pages could never be listed](long-run-of-empty-store-pages.md)
+- [Lookups in many directories took a worker above its memory limit](many-directories-exceed-memory.md)
+- [A listing beside a writer of commit markers never finished](marker-listing-livelock.md)
+- [A stampede on a directory with many recent commit markers removed healthy workers](marker-stampede.md)
+- [A marker that was rewritten within a second published only what preceded its first write](marker-with-equal-fingerprint.md)
+- [GETs of an archived object failed other clients' HEADs and listings](refused-get-fails-head.md)
+- [One refused write failed everyone's listings of its directory](refused-name-fails-listing.md)
+- [The default commit markers were from memory, and one was missing](unchecked-default-markers.md)
+- [After a tree walk, the cache rejected its own continuation token](walk-issues-invalid-token.md)
+- [A write through the cache made a later first lookup return 404](write-hides-first-lookup.md)
+- [Each read of a marker under 6 s old synced its directory](young-marker-keeps-syncing.md)
+
+## Attributes, blocks and pins
+
+- [Old attributes were shown forever](attributes-cached-forever.md)
+- [A HEAD showed a later write, and the path then went back](attributes-of-a-later-write.md)
+- [Deleted objects stayed pinned until nothing else could be](deleted-objects-stay-pinned.md)
+- [Old versions of evicted files returned after a restart](evicted-versions-return.md)
+- [A hung disk tier made writes hang](hung-disk-blocks-writes.md)
+- [A worker with a hung disk stayed in the ring, and its cold reads hung](hung-disk-stays-in-ring.md)
+- [A join during a drain stranded blocks](join-during-drain-strands-blocks.md)
+- [A large listing evicted pinned blocks](listing-evicts-pinned-blocks.md)
+- [Every new view of a file ended its cached attributes](new-views-end-attributes.md)
+- [The search for deleted pinned objects made a first listing omit files](pin-search-hides-first-listing.md)
+- [Replacing the only worker lost the pins](pins-lost-with-the-only-worker.md)
+- [`preload` did not name all that it had left out](preload-omits-failures.md)
+- [A stat could fail with the error of another client's GET](stat-shares-refused-probe.md)
+
+## Writes
+
+- [A large PUT with a false condition got 503 instead of 412](false-condition-answered-503.md)
+- [An abandoned mutation undid a later acknowledged write](late-mutation-undid-later-write.md)
+- [Overwrites failed for good after the spool directory was removed](lost-spool-directory.md)
+- [Overlapping writes to one key failed after 60 s](overlapping-writes-failed.md)
+- [One unanswered copy blocked its client for 15 minutes](silent-copy-blocks-client.md)
+- [A PUT that took the store over 60 s timed out in boto3](slow-store-timed-out-upload.md)
+- [An unrequested `100 Continue` failed s3cmd and hung clients behind nginx](unrequested-100-continue.md)
+- [Uploads reached the store without a checksum](uploads-without-checksum.md)
+- [A write at a worker that is cut off from its peers seemed to wait without a bound](write-at-a-cut-off-worker.md)
+
+## The S3 endpoint and its read guard
+
+- [The S3 endpoint deviates from HTTP in three responses](endpoint-deviates-from-http.md)
+- [A bulk delete that the workers refused looked successful](failed-bulk-delete-looked-successful.md)
+- [Another endpoint, a restart or an eviction left a client unguarded](guard-records-were-per-endpoint.md)
+- [A condition with a control byte got 503](invalid-condition-got-503.md)
+- [pyarrow lost rows when it had a file's size from an outdated listing](listed-size-truncated-reads.md)
+- [Multipart uploads failed for keys that are not XML text](multipart-key-was-not-xml.md)
+- [A server-side move stored a truncated copy and deleted its source](multipart-move-stored-truncated-copy.md)
+- [A correct multipart copy stayed refused after a sync](part-copy-refused-after-listing.md)
+- [The read guard lost or misread its records](read-guard-gaps.md)
+- [A refused bulk delete looked successful](refused-bulk-delete-looked-successful.md)
+- [A tab in a metadata value got 403](tab-in-metadata-was-rejected.md)
+- [A multipart move dropped the tags](tags-were-invented.md)
+
+## The store client
+
+- [Listings on MinIO ended early, skipped keys and showed empty directories](minio-listings-incomplete.md)
+- [A short stall of the store deadlocked a worker's fetches](resumed-body-deadlock.md)
+- [The limit on store connections collapsed and stayed low](store-connection-limit-collapsed.md)
+
+## Overload and memory
+
+- [Two abandoned requests put admission into a lasting collapse](admission-baseline-collapse.md)
+- [Admission stays at its minimum for calls that are always slow](admission-stays-at-its-minimum.md)
+- [Clients take every file descriptor of a worker](clients-take-every-descriptor.md)
+- [One access key's large cold reads failed another's small reads](large-reads-starve-small-reads.md)
+- [One access key takes all requests or connections of an endpoint](one-access-key-takes-an-endpoint.md)
+- [One access key's excess makes admission refuse other keys' calls](one-keys-excess-refuses-others.md)
+- [The end of one overload starts the next](release-starts-the-next-overload.md)
+- [Slow readers took five times the memory limit](slow-readers-memory.md)
+- [Slow uploads held admission and store connections](slow-uploads-blocked-other-writes.md)
+- [Stalled XML bodies blocked every other access key](stalled-xml-blocked-other-keys.md)
+
+## Membership, clusters and drains
+
+- [SIGTERM to every worker failed long uploads](cluster-stop-fails-long-writes.md)
+- [SIGTERM and `drain` failed long writes](drain-fails-long-writes.md)
+- [A drained worker kept an idle client from following a new peer secret](drained-worker-blocks-new-secret.md)
+- [A drained worker kept a client from asking its endpoints](drained-worker-hides-endpoints.md)
+- [A tiny staleness bound, or an ID that is not UTF-8, made a worker panic](flag-values-panic.md)
+- [Health checks hung while a worker waited for the store](health-checks-wait-for-store.md)
+- [A worker of another cluster served an idle client](other-cluster-at-reused-address.md)
+- [A restored ring document split the cluster into two serving rings](restored-ring-document-splits-the-cluster.md)
+- [Clients never adopted a restored ring](restored-ring-strands-clients.md)
+- [A virtual machine that was resumed with its clock stopped showed old versions](resumed-virtual-machine.md)
+- [A rollback stranded clients that had an endpoint without a worker](rollback-strands-clients.md)
+- [An emptied control prefix left two peer secrets](two-peer-secrets.md)
+- [Workers with unequal staleness bounds or commit markers served together](unequal-staleness-bounds-and-markers.md)
+- [A worker on a restored copy of the store joined the original ring](worker-on-a-copy-of-the-store.md)
+- [A worker that could not open store connections stayed in the ring](worker-without-store-connections.md)
+
+## Keys and certificates
+
+- [A worker with an expired certificate stayed in the ring](expired-certificate-stays-in-ring.md)
+- [A client key reached another cluster's control objects](neighbor-control-objects.md)
+- [A key that was replaced and restored stayed denied on open connections](restored-key-stays-denied.md)
+- [A revoked store key kept its access through the workers](revoked-store-key-stays-valid.md)
+
+## The mount
+
+- [An append or an exclusive file on the mount replaced another client's write](mount-append-replaces-other-write.md)
+- [A close on the mount outlasted --timeout forty times](mount-close-outlasts-timeout.md)
+- [A writer that crashed or was killed emptied a file on the mount](mount-dying-writer-replaces-file.md)
+- [The mount stored an emptied file after its close, over a later write](mount-emptying-replaces-later-write.md)
+- [On the mount, a direct write under an absent directory is missed at its first lookup (open)](mount-first-lookup-under-absent-directory.md)
+- [The mount forgot a failed write, and a failed close](mount-forgets-failures.md)
+- [The mount reported success while an earlier attempt was pending](mount-hides-pending-attempt.md)
+- [The mount misjudged uploads with an unknown outcome](mount-misjudges-unknown-upload.md)
+- [mkdir of one name succeeded on two mounts](mount-mkdir-not-exclusive.md)
+- [A move out of the mount deleted a direct write that it had not copied](mount-move-deletes-missed-write.md)
+- [The mount's nodes kept outdated paths and flags](mount-nodes-keep-old-paths.md)
+- [A rename on the mount copied a source twice, and published markers early](mount-rename-order.md)
+- [SIGTERM to a mount cut off a writer, or removed a newer mount](mount-shutdown.md)
+- [Writes beside a shared mapping of the same page were lost](mount-write-beside-mapping.md)
+
+## Python
+
+- [A chained IterableFileDataset ignored set_epoch](chained-dataset-ignores-epoch.md)
+- [Two more kinds of cleanup in Python stored partial files](cleanup-in-wrapper-or-thread.md)
+- [Python discarded a file that was closed during sys.exit(0)](close-during-successful-exit.md)
+- [IterableFileDataset skipped or repeated samples](dataset-skips-samples.md)
+- [fsspec's walk omitted keys with two slashes in a row](fsspec-omits-double-slash.md)
+- [Cleanup in Python stored partial files](python-cleanup-stores-partial-file.md)
+- [A failed read in Python consumed bytes, and a fork could hang on a reader](python-failed-read-skips-bytes.md)
+- [A failed write from Python reported success](python-failed-write-reports-success.md)
+- [Python calls reported the wrong outcome](python-misleading-outcomes.md)
+- [A retry after VersionChangedError returned mixed rows](retry-mixes-versions.md)
+- [fsspec's rm listed directories one after another](rm-lists-serially.md)
+- [Python's tls=False did not override tls-ca in a configuration file](tls-argument-and-config-file.md)
+- [An archive of fsspec's ZipFileSystem was never stored](zip-archive-was-discarded.md)
+
+## The Go client, the CLI, copies and moves
+
+- [Concurrent moves of equal bytes to one name failed with 409](concurrent-moves-conflict.md)
+- [Copies and moves overwrote their own sources and results](copy-overwrites-its-source.md)
+- [A download replaced a link, or appended its summary to the bytes](download-replaces-link.md)
+- [Go's FS was denied with a grant on a nested prefix](go-fs-denied-by-ancestor.md)
+- [Go's FS showed a directory that an object hides](go-fs-shows-hidden-directory.md)
+- [Tree copies published the commit marker before the data](marker-copied-before-data.md)
+- [Tree copies published the marker of a run that they had not listed](marker-of-an-unlisted-run.md)
+- [A move deleted a version that it had not copied](move-deletes-uncopied-version.md)
+- [Python could not move on a store without a conditional DELETE, even with the flag](move-refused-despite-flag.md)
+- [Ranges of one file came from two versions in Go and Python](ranges-of-two-versions.md)
+- [rm -r of a directory and one under it failed](rm-of-nested-directories.md)
+- [Spaces broke an endpoint list and a printed key](spaces-in-endpoints-and-keys.md)
+- [A failed copy in Go, or an interrupted pipe, stored a truncated object](truncated-copy-is-stored.md)
+
+## Tools and tests
+
+- [`bench worker-death` killed an unrelated process](bench-killed-unrelated-process.md)
+- [Benchmark scenarios ignored the `[bench]` table](bench-table-ignored.md)
+- [`up` undid a replaced dataset when it restarted the emulator](emulator-restart-reverted-dataset.md)
+- [The test of the benchmark's checker depends on the machine's speed](mix-test-depends-on-machine-speed.md)
+- [Verdicts on the limits and failures that were on record at 64f86ac](recorded-bugs.md)
+- [A resized dataset kept its ETags](resized-dataset-kept-etags.md)
+- [Three tests fail when a worker stalls for a second](tests-fail-when-a-worker-stalls.md)
+- [`verify` passed workers with a staleness bound of an hour](verify-missed-staleness-bound.md)
+- [Tests were loosened or deleted between 39ab335 and 64f86ac](weakened-tests.md)
