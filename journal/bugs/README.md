@@ -50,6 +50,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 
 ## The S3 endpoint and its read guard
 
+- [The release's store permissions do not allow a multipart copy](copy-needs-permission-for-tags.md)
 - [The S3 endpoint deviates from HTTP in three responses](endpoint-deviates-from-http.md)
 - [A bulk delete that the workers refused looked successful](failed-bulk-delete-looked-successful.md)
 - [Another endpoint, a restart or an eviction left a client unguarded](guard-records-were-per-endpoint.md)
