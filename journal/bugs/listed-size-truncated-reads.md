@@ -14,7 +14,8 @@ back, with the other as a third case, and its directory readers now also run wit
 
 **Fix.** An endpoint records the version and size of each file that it lists to a client. A range or a part copy without a condition that ends
 exactly at such a size is refused if the version has another. A new listing or a HEAD ends the refusal, and time does not: a retry with the same
-`Dataset` would lose the rows again.
+`Dataset` would lose the rows again. Other processes of the client can still have the old size after a new listing, so it stays refused for
+15 minutes, unless it is a multiple of 1,000 or 1,024, where the blocks of a correct reader end too.
 
 **Rejected.** Serving the cached version: the GET cannot get its attributes, and no path may go back. Refusing every range after such a listing
 would also stop readers that do not use its sizes.
@@ -25,5 +26,5 @@ fix. `TestListedSizes` has the rules. The tester's script now gets 412 for 16 of
 **Cost.** These reads fail once where the release returned the old table. Recording a page of 1,000 files takes 89 µs on a busy 32-core machine
 (`BenchmarkNoteListing`), also for a cached page. A gateway takes 16 MiB more, and a worker's endpoint has a third fewer records of reads.
 
-**Open.** The endpoint needs the record: it has none after a restart, an eviction, another endpoint's listing, or a new listing by another process
-that counts as the same client (`TestKnownIssues` in `internal/s3/readguard`). A record at each path's owner would take a call to every worker for each page.
+**Open.** The endpoint needs the record: it has none after a restart, an eviction or another endpoint's listing, nor of a round or old size that another process
+of the client has listed anew (`TestKnownIssues` in `internal/s3/readguard`). A record at each path's owner would take a call to every worker for each page.

@@ -105,6 +105,11 @@ func checkRangeWithListedSize(f *fixture, client storetest.Session) {
 	if etag, err := readListedSize(listedSize); err != nil || etag != current || listedSize != 150 {
 		f.T.Fatalf("the next read of %d bytes shows ETag %q, %v; expected 150 bytes of %q", listedSize, etag, err, current)
 	}
+	_, err := readListedSize(100)
+	client.ExpectError("the range of a process that still has the first listing", err, object.ErrPreconditionFailed)
+	client.Head("d/0")
+	_, err = readListedSize(100)
+	f.check(err)
 }
 
 // checkPartCopyAfterNewListing starts a move over as s3fs does, here at another endpoint than that of the outdated read.

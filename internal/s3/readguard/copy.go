@@ -50,7 +50,7 @@ func (g *Guard) AdmitPartCopy(ctx context.Context, request *Request, part *PartC
 		_, err := g.admitMutation(ctx, request, conditionalPartCopy)
 		return err
 	}
-	request.listed = g.listings.get(request)
+	request.listed = g.listings.get(request.ClientHash, request.Path)
 	current, err := g.admitMutation(ctx, request, partCopy)
 	if err != nil || !part.Source.Range.IsSet {
 		return err

@@ -43,8 +43,8 @@ func (t listingTable) lockSet(clientHash uint64, path object.Path) (s *listingSe
 	return s, key
 }
 
-func (t listingTable) get(request *Request) listedVersion {
-	s, key := t.lockSet(request.ClientHash, request.Path)
+func (t listingTable) get(clientHash uint64, path object.Path) listedVersion {
+	s, key := t.lockSet(clientHash, path)
 	defer s.mutex.Unlock()
 	index := slices.Index(s.keys[:], key)
 	if index < 0 {
@@ -53,14 +53,37 @@ func (t listingTable) get(request *Request) listedVersion {
 	return s.versions[index]
 }
 
-func (t listingTable) set(clientHash uint64, path object.Path, listed listedVersion) {
+func (t listingTable) set(clientHash uint64, path object.Path, listed listedVersion) (replaced listedVersion) {
 	s, key := t.lockSet(clientHash, path)
 	defer s.mutex.Unlock()
 	index := slices.Index(s.keys[:], key)
 	if index < 0 {
 		index, s.nextIndex = s.nextIndex, (s.nextIndex+1)%recordsPerSet
+	} else {
+		replaced = s.versions[index]
 	}
 	s.keys[index], s.versions[index] = key, listed
+	return replaced
+}
+
+// hashOtherProcesses returns the client hash under which an outdated size is kept after a new listing. Several processes
+// can count as one client, and the others still have that size.
+func hashOtherProcesses(clientHash uint64) uint64 { return ^clientHash }
+
+// isBlockBoundary reports whether a client that has the current size is likely to end a range at offset too.
+func isBlockBoundary(offset int64) bool { return offset%1024 == 0 || offset%1000 == 0 }
+
+// findSize returns the record of a listing that has shown size to the client, or the zero value.
+func (t listingTable) findSize(request *Request, size int64) listedVersion {
+	latest := t.get(request.ClientHash, request.Path)
+	if latest.ShownAt == 0 || latest.Size == size {
+		return latest
+	}
+	earlier := t.get(hashOtherProcesses(request.ClientHash), request.Path)
+	if earlier.Size != size || toTimestamp(request.Now) > earlier.ShownAt+timestamp(retention) {
+		return listedVersion{}
+	}
+	return earlier
 }
 
 // NoteListing records that entries are about to be sent. request.Path is any path or prefix in their bucket.
@@ -77,7 +100,11 @@ func (g *Guard) NoteListing(request *Request, entries object.Entries) {
 		}
 		text := append(bucketRoot, entry.Key...)
 		path := object.Path(unsafe.String(&text[0], len(text))) // It is only hashed.
-		g.listings.set(request.ClientHash, path, listedVersion{object.HashVersion(path, entry.ETag), entry.Size, requestedAt, shownAt})
+		listed := listedVersion{object.HashVersion(path, entry.ETag), entry.Size, requestedAt, shownAt}
+		replaced := g.listings.set(request.ClientHash, path, listed)
+		if replaced.Size != listed.Size && mayFollowWrite(replaced.ShownAt, &entry.Fingerprint) && !isBlockBoundary(replaced.Size) {
+			g.listings.set(hashOtherProcesses(request.ClientHash), path, replaced)
+		}
 	}
 }
 
@@ -88,8 +115,8 @@ func (g *Guard) checkListedSize(ctx context.Context, request *Request, selected 
 	if selected.IsSuffix || selected.Length <= 0 || end == current.Size {
 		return nil
 	}
-	listed := g.listings.get(request)
-	if end != listed.Size || !mayFollowWrite(listed.ShownAt, current) {
+	listed := g.listings.findSize(request, end)
+	if !mayFollowWrite(listed.ShownAt, current) {
 		return nil
 	}
 	versionHash := object.HashVersion(request.Path, current.ETag)
@@ -103,7 +130,7 @@ func (g *Guard) checkListedSize(ctx context.Context, request *Request, selected 
 		return nil
 	}
 	return ErrObjectChanged.Withf("the range ends at the listed size %d, but the object has changed in the store and has %d bytes; "+
-		"list it again", listed.Size, current.Size)
+		"list it again, or send a HEAD", listed.Size, current.Size)
 }
 
 // isRelisted reports whether a listing has shown current since shown, the record of another version.
