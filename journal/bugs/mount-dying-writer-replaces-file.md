@@ -9,8 +9,9 @@ And the mount waited for it only if the version at the open had bytes.
 
 **Fix** (`internal/cli/fuse/close.go`, `processes.go`). The FLUSH reads the closer's exit code from `/proc`. The close of
 a killed process stores no empty file over bytes, and nothing without a condition. It also discards an overwrite that has
-not been closed or synced since its `O_TRUNC`, so a half-written checkpoint no longer replaces a complete one. Children
-that inherited the descriptor do not store it either, and new opens do not join it.
+not been closed or synced since its `O_TRUNC`, so a half-written checkpoint no longer replaces a complete one. The exit
+of a child that only inherited the descriptor does not store it either. This first fix also discarded the files of live
+processes: see [its correction](mount-kill-discards-live-file.md).
 
 `PF_SIGNALED` was the suggested evidence and was not used: the other threads of a process that exits normally are ended by
 a signal too, and any of them may send the FLUSH. Discarding everything from a killed writer was rejected, since

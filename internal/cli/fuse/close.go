@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"syscall"
@@ -46,29 +47,17 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *gofuse.FlushIn) gofuse
 // closeLocked stores the file for a close by closer. hasWritten tells whether closer has changed it through h.
 func (f *fileSystem) closeLocked(h *handle, closer process, hasWritten bool, interrupt <-chan struct{}) error {
 	s := h.file
-	if closer.state == stateKilled && s.owner.path != "" {
-		isOwner := hasWritten || closer.id == h.description.opener.id
-		if isOwner {
-			h.isOverwriting = false
-		}
-		if s.isHidden || s.wouldEmpty() {
-			h.isAbandoned = h.isAbandoned || isOwner
-			hasOtherWriter := slices.ContainsFunc(s.handles, func(other *handle) bool { return other != h && other.isWriter })
-			if isOwner && !hasOtherWriter && s.owner.file == s {
-				s.owner.detachFileLocked()
-			}
-			return errKilledWriter
-		}
+	isOwner := hasWritten || closer.id == h.description.opener.id
+	isPassiveExit := !isOwner && closer.state != stateRunning
+	if s.owner.path != "" && (closer.state == stateKilled || h.isAbandoned && isPassiveExit) {
+		h.isAbandoned = h.isAbandoned || isOwner
+		return f.closeAfterKillLocked(h, closer)
 	}
-	if h.isAbandoned {
-		return errKilledWriter
-	}
+	h.isAbandoned = false
 	err := f.storeLocked(s, false)
 	switch {
 	case err != nil || !s.isDirty.Load():
 		return err
-	case closer.state == stateKilled:
-		return errKilledWriter
 	case f.processes.isLastClose(closer, h.description):
 		return f.storeLocked(s, true)
 	}
@@ -81,6 +70,30 @@ func (f *fileSystem) closeLocked(h *handle, closer process, hasWritten bool, int
 	}
 	s.isHidden = false
 	return nil
+}
+
+// closeAfterKillLocked serves a close that is no evidence of complete content. It stores neither an unfinished overwrite
+// nor anything over another client's write. While another process holds h, the file stays as it is, for that one to store.
+func (f *fileSystem) closeAfterKillLocked(h *handle, closer process) error {
+	s, wasOverwriting := h.file, h.isOverwriting
+	h.isOverwriting = false
+	var err error
+	isUnfinished := s.isHidden || s.wouldEmpty()
+	if !isUnfinished {
+		err = f.storeLocked(s, false)
+	}
+	if !s.isDirty.Load() {
+		return err
+	}
+	hasOtherWriter := slices.ContainsFunc(s.handles, func(other *handle) bool { return other != h && other.isWriter })
+	if len(h.lockOwners) > 0 || !f.processes.isLastClose(closer, h.description) {
+		h.isOverwriting = wasOverwriting
+	} else if isUnfinished && !hasOtherWriter && s.owner.file == s {
+		// An open that precedes the RELEASE must not join the content. A holder that /proc has missed replaces only base.
+		h.isAbandoned, h.isOverwrite = true, false
+		s.owner.detachFileLocked()
+	}
+	return cmp.Or(err, errKilledWriter)
 }
 
 // isClosedBefore waits for either channel, and reports whether signal has been closed.

@@ -116,16 +116,87 @@ func testKilledCreator(f fixture) {
 }
 
 func testKilledOverwriter(f fixture) {
-	parent := f.newAgent()
-	f.put("f", []byte("complete"))
-	descriptor := f.openLocked(parent, "f", unix.O_WRONLY|unix.O_TRUNC)
-	f.writeInAgent(parent, descriptor, "half")
+	for _, hasChild := range []bool{false, true} {
+		parent := f.newAgent()
+		f.put("f", []byte("complete"))
+		descriptor := f.openLocked(parent, "f", unix.O_WRONLY|unix.O_TRUNC)
+		f.writeInAgent(parent, descriptor, "half")
+		last := parent
+		if hasChild {
+			last = f.forkAgent(parent, descriptor)
+		}
+		f.check(parent.kill())
+		last.exit()
+		f.runShell("printf + >> f")
+		f.waitForRelease("f")
+		f.checkOutsideSidecar(f.readStored("f") == "complete+", "a writer that is killed after its first write keeps the previous version")
+	}
+}
+
+// openAndKillChild overwrites key with "parent;" from a new agent, and "child;" from its child, which it then kills.
+func (f fixture) openAndKillChild(key string) (parent *agent, descriptor int) {
+	f.Helper()
+	parent = f.newAgent()
+	f.put(key, []byte("old"))
+	descriptor = f.openInAgent(parent, key, unix.O_WRONLY|unix.O_TRUNC|unix.O_APPEND)
+	f.writeInAgent(parent, descriptor, "parent;")
 	child := f.forkAgent(parent, descriptor)
-	f.check(parent.kill())
-	f.runShell("printf + >> f")
-	child.exit()
-	f.waitForRelease("f")
-	f.checkOutsideSidecar(f.readStored("f") == "complete+", "a writer that is killed after its first write keeps the previous version")
+	f.writeInAgent(child, descriptor, "child;")
+	f.check(child.kill())
+	return parent, descriptor
+}
+
+func testCloseAfterKilledChild(f fixture) {
+	parent, descriptor := f.openAndKillChild("closed")
+	f.closeInAgent(parent, descriptor, 0)
+	f.checkStored("closed", "parent;child;")
+
+	parent, _ = f.openAndKillChild("exited")
+	parent.exit()
+	f.checkStored("exited", "parent;child;")
+}
+
+func testAppendAfterKilledChild(f fixture) {
+	parent, descriptor := f.openAndKillChild("log")
+	f.runShell("printf 'first;' >> log")
+	f.writeInAgent(parent, descriptor, "synced;")
+	f.checkCall(parent, systemCall{Operation: "fsync", Descriptor: descriptor}, 0)
+	f.runShell("printf 'second;' >> log")
+	f.writeInAgent(parent, descriptor, "last")
+	f.closeInAgent(parent, descriptor, 0)
+	f.checkContent("log", "parent;child;first;synced;second;last")
+}
+
+func testRenameAfterKilledChild(f fixture) {
+	parent, descriptor := f.openAndKillChild("result.tmp")
+	f.checkCall(parent, systemCall{Operation: "rename", Name: "result.tmp", NewName: "result"}, 0)
+	f.checkStored("result", "parent;child;")
+	f.closeInAgent(parent, descriptor, 0)
+}
+
+// The close of the remaining process still replaces another client's write, whether or not the file is new.
+func testCloseAfterKilledParent(f fixture) {
+	f.put("existing", []byte("old"))
+	for _, key := range []string{"existing", "new"} {
+		parent := f.newAgent()
+		descriptor := f.openInAgent(parent, key, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
+		f.writeInAgent(parent, descriptor, "parent")
+		child := f.forkAgent(parent, descriptor)
+		f.put(key, []byte("another client's"))
+		f.check(parent.kill())
+		f.checkStored(key, "another client's")
+		f.closeInAgent(child, descriptor, 0)
+		f.checkStored(key, "parent")
+	}
+}
+
+func testRenameOfEmptiedFile(f fixture) {
+	a := f.newAgent()
+	f.put("result.tmp", []byte("old"))
+	descriptor := f.openInAgent(a, "result.tmp", unix.O_WRONLY|unix.O_TRUNC)
+	f.checkCall(a, systemCall{Operation: "rename", Name: "result.tmp", NewName: "result"}, 0)
+	f.checkStored("result", "")
+	f.closeInAgent(a, descriptor, 0)
 }
 
 // The output of a command that is killed is stored, as that of `command > log` must be.

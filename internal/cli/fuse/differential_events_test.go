@@ -4,6 +4,7 @@ package fuse_test
 
 import (
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -139,6 +140,7 @@ func (c *comparison) renameDirectory() {
 	}
 	c.checkEqual("the old name", c.readFile(c.root), absent)
 	c.root, c.localRoot, c.prefix = rename(c.root), rename(c.localRoot), object.Path(rename(strings.TrimSuffix(string(c.prefix), "/"))+"/")
+	c.checkStore(slices.Collect(maps.Values(c.files))...)
 }
 
 // killAgent is exitAgent by SIGKILL. The store may then keep the previous version of a file that was being overwritten
@@ -161,7 +163,7 @@ func (c *comparison) killAgent(a *agent) {
 	c.removeAgent(a, closed, "kill")
 	c.check(a.kill())
 	for _, file := range abandoned {
-		c.closeFile(file, unix.EIO)
+		c.closeFile(file)
 	}
 	c.waitUntil("the mount has stored or discarded each file", func() bool {
 		isUnstored := func(file *modelFile) bool { return c.readStored(file.name) != c.readLocal(file.name) }

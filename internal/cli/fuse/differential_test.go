@@ -385,6 +385,8 @@ func (c *comparison) moveFile(a *agent, call systemCall, hasFault bool) {
 		file := c.files[call.Name]
 		delete(c.files, call.Name)
 		file.name, c.files[call.NewName] = call.NewName, file
+		c.checkStore(file)
+		return
 	}
 	c.checkStore()
 }

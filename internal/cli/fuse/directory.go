@@ -77,10 +77,14 @@ func (f *fileSystem) listEntries(ctx context.Context, directory object.Path) ite
 			return yield(entry, nil)
 		}
 		localNames, names := map[string]bool{}, []string{"./", "../"}
+		var entryHashes []uint64
 		for _, path := range f.paths.listUnstored(directory) {
 			relativePath := string(path[len(directory):])
-			if name, _, _ := strings.Cut(relativePath, "/"); !localNames[name] {
+			if name, _, isDirectory := strings.Cut(relativePath, "/"); !localNames[name] {
 				localNames[name], names = true, append(names, strings.SplitAfter(relativePath, "/")[0])
+				if isDirectory {
+					entryHashes = append(entryHashes, hashEntry(directory+object.Path(name+"/"), object.ETag{}))
+				}
 			}
 		}
 		for _, name := range names {
@@ -91,7 +95,6 @@ func (f *fileSystem) listEntries(ctx context.Context, directory object.Path) ite
 		// Only keys that start with "a" sort between "a" and "a/", so only the files whose names are prefixes of the
 		// current name can still hide a directory.
 		var fileNames []string
-		var entryHashes []uint64
 		for entry, err := range f.Client.List(ctx, directory, client.ListOptions{Delimiter: "/"}) {
 			if err != nil {
 				yield(gofuse.DirEntry{}, err)

@@ -116,6 +116,17 @@ func testCopyOfEmptyDirectory(f fixture) {
 	f.checkError(syscall.Unlink(f.getPath("inbox/missed")), syscall.EBUSY)
 }
 
+func testListingBesideNewFile(f fixture) {
+	f.putDirectly("data/day-1/part", "x")
+	f.check(f.client.SyncPrefix(f.Context(), f.prefix))
+	a := f.newAgent()
+	descriptor := f.openInAgent(a, "data/report", syscall.O_WRONLY|syscall.O_CREAT)
+	f.checkNames("", "data/")
+	f.closeInAgent(a, descriptor, 0)
+	f.runShell("rm -r data")
+	f.checkStored("data/day-1/part", absent)
+}
+
 func testMoveAcrossRemount(f fixture) {
 	f.copyWithoutDirectWrite("d", "cp * $out")
 	_ = exec.Command("rm", "-r", f.startOwnMount().getPath("d")).Run()

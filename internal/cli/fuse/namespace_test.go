@@ -139,6 +139,39 @@ func testMarkerIsRenamedLast(f fixture) {
 	f.checkStored("out/_SUCCESS", absent)
 }
 
+func testMarkerRewrittenDuringRename(f fixture) {
+	f.put("tmp/_SUCCESS", []byte("run 1"))
+	f.put("tmp/part-1", nil)
+	id, err := f.control.AddFault(f.Context(), emulator.Fault{
+		Kind: emulator.FaultHoldResponse, Prefix: f.getObjectPath("out/part-1"), Operations: []string{"CopyObject"},
+	})
+	f.check(err)
+	result := make(chan error, 1)
+	go func() { result <- syscall.Rename(f.getPath("tmp"), f.getPath("out")) }()
+	f.waitUntil("the copy has begun", func() bool {
+		fault, err := f.control.GetFault(f.Context(), id)
+		return err == nil && fault.TriggerCount > 0
+	})
+	f.putDirectly("tmp/part-2", "")
+	f.putDirectly("tmp/_SUCCESS", "run 2")
+	f.clearFaults()
+	f.checkError(<-result, syscall.EBUSY)
+	f.checkStored("out/_SUCCESS", absent)
+	f.checkStored("tmp/_SUCCESS", "run 2")
+	f.checkStored("tmp/part-1", "")
+}
+
+// The rename itself stores this marker, after it has listed the previous version.
+func testRenameWithOpenMarker(f fixture) {
+	a := f.newAgent()
+	f.put("tmp/_SUCCESS", []byte("run 1"))
+	descriptor := f.openInAgent(a, "tmp/_SUCCESS", syscall.O_WRONLY|syscall.O_TRUNC)
+	f.writeInAgent(a, descriptor, "run 2")
+	f.check(syscall.Rename(f.getPath("tmp"), f.getPath("out")))
+	f.checkStored("out/_SUCCESS", "run 2")
+	f.closeInAgent(a, descriptor, 0)
+}
+
 func testExclusiveMkdir(f fixture) {
 	f.checkAbsent("lock")
 	f.putDirectly("lock/", "") // Like the mkdir of another mount between this one's lookup and its PUT.

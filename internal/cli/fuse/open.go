@@ -34,8 +34,8 @@ type handle struct {
 	lockOwners []uint64
 	// isOverwriting is set while such changes may replace any version, which requires isOverwrite.
 	isOverwriting bool
-	// isAbandoned is set from the death of a process that was overwriting the file until the next change. Meanwhile the
-	// closes of the processes that inherited the handle store nothing.
+	// isAbandoned is set from the kill of a process that opened the handle or wrote through it, until the next change or
+	// deliberate close. Meanwhile the exit of a process that only inherited the handle counts as a kill too.
 	isAbandoned bool
 	// closeError is the failure with which the last close has reported that the changes are not stored.
 	closeError error

@@ -23,7 +23,7 @@ type openPath struct {
 	mu sync.Mutex
 	// file is the one that new opens join, or nil.
 	file *sharedFile
-	// outdatedFiles were open when another client replaced their base, or when their writer was killed.
+	// outdatedFiles were open when another client replaced their base, or when their last holder was killed.
 	outdatedFiles []*sharedFile
 	renames       renameChain
 

@@ -42,7 +42,7 @@ func (f *fileSystem) renamePath(source, destination object.Path) error {
 	case source == destination:
 		return nil
 	case key.version.Exists(), errors.Is(err, object.ErrNotFound) && isOpen:
-		return f.moveFiles([]transfer.Pair{{Source: source, Destination: destination}})
+		return f.moveFiles([]transfer.Pair{{Source: source, Destination: destination}}, nil)
 	case err == nil:
 		return f.renameDirectory(source+"/", destination+"/")
 	}
@@ -63,12 +63,16 @@ func (f *fileSystem) renameDirectory(source, destination object.Path) error {
 	if err != nil {
 		return err
 	}
-	sources := f.paths.listUnstored(source)
+	sources, listedMarkers := f.paths.listUnstored(source), map[object.Path]object.Fingerprint{}
 	for entry, err := range f.Client.List(ctx, source, client.ListOptions{}) {
 		if err != nil {
 			return err
 		}
-		sources = append(sources, object.NewPath(source.Bucket(), entry.Key))
+		path := object.NewPath(source.Bucket(), entry.Key)
+		sources = append(sources, path)
+		if transfer.GetStage(path) > 0 {
+			listedMarkers[path] = entry.Fingerprint
+		}
 		if len(sources) > maxRenamedObjects {
 			return syscall.EXDEV
 		}
@@ -78,7 +82,7 @@ func (f *fileSystem) renameDirectory(source, destination object.Path) error {
 	for _, path := range slices.Compact(sources) {
 		pairs = append(pairs, transfer.Pair{Source: path, Destination: destination + path[len(source):]})
 	}
-	err = f.moveFiles(pairs)
+	err = f.moveFiles(pairs, listedMarkers)
 	if err == nil {
 		f.nodes.moveDirectories(source, destination)
 		f.reservations.moveDirectory(source, destination)
@@ -87,8 +91,8 @@ func (f *fileSystem) renameDirectory(source, destination object.Path) error {
 }
 
 // moveFiles moves objects together with their handles and locks. A source that another client overwrites after its copy
-// counts as a new file, and stays.
-func (f *fileSystem) moveFiles(pairs []transfer.Pair) error {
+// counts as a new file, and stays. A commit marker must have its version in listedMarkers, unless this call stores it.
+func (f *fileSystem) moveFiles(pairs []transfer.Pair, listedMarkers map[object.Path]object.Fingerprint) error {
 	var paths []object.Path
 	for _, pair := range pairs {
 		paths = append(paths, pair.Source, pair.Destination)
@@ -98,6 +102,9 @@ func (f *fileSystem) moveFiles(pairs []transfer.Pair) error {
 	var group errgroup.Group
 	group.SetLimit(renameParallelism)
 	for _, pair := range pairs {
+		if s := locked[pair.Source].file; s != nil && s.isDirty.Load() {
+			delete(listedMarkers, pair.Source)
+		}
 		group.Go(func() error {
 			f.preserveContentLocked(locked[pair.Destination])
 			return f.storeSourceLocked(locked[pair.Source])
@@ -106,7 +113,10 @@ func (f *fileSystem) moveFiles(pairs []transfer.Pair) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	mover := transfer.Mover{Client: f.Client, RetryDelays: retryDelays, RequestTimeout: f.Timeout, AllowUnconditionalDelete: true}
+	mover := transfer.Mover{
+		Client: f.Client, RetryDelays: retryDelays, RequestTimeout: f.Timeout,
+		AllowUnconditionalDelete: true, ListedMarkers: listedMarkers,
+	}
 	results, err := mover.Move(context.Background(), pairs)
 	for _, result := range results {
 		if err == nil || result.IsSourceDeleted {
@@ -123,10 +133,11 @@ func (f *fileSystem) moveFiles(pairs []transfer.Pair) error {
 // close.
 func (f *fileSystem) storeSourceLocked(source *openPath) error {
 	for _, s := range source.listFilesLocked() {
-		if slices.ContainsFunc(s.handles, func(h *handle) bool { return h.isAbandoned }) {
+		// The path no longer names a file whose last holder was killed.
+		if s != source.file && slices.ContainsFunc(s.handles, func(h *handle) bool { return h.isAbandoned }) {
 			continue
 		}
-		if err := f.storeLocked(s, false); err != nil {
+		if err := f.storeLocked(s, true); err != nil {
 			return err
 		}
 	}
@@ -137,17 +148,8 @@ func (f *fileSystem) storeSourceLocked(source *openPath) error {
 func (f *fileSystem) followMoveLocked(source, destination *openPath, result *transfer.Result) {
 	copied := result.SourceInfo.Fingerprint
 	for _, s := range source.listFilesLocked() {
-		if s.base.ETag != copied.ETag {
-			continue
-		}
-		s.base.ETag = result.CopyETag
-		// A deferred emptying compares Last-Modified too, which the copy has changed.
-		if s.isEmptyingDeferred {
-			version, err := f.statFile(result.Destination)
-			if version.ETag == result.CopyETag {
-				s.base = version
-			}
-			s.isEmptyingDeferred = err == nil
+		if s.base.ETag == copied.ETag {
+			s.base.ETag = result.CopyETag
 		}
 	}
 	source.renames.add(copied.ETag, result.CopyETag)

@@ -37,6 +37,10 @@ func TestWritePath(t *testing.T) {
 		f.runInDirectory("emptying-beside-holder", testEmptyingBesideHolder)
 		f.runInDirectory("killed-creator", testKilledCreator)
 		f.runInDirectory("killed-command", testKilledCommand)
+		f.runInDirectory("close-after-killed-child", testCloseAfterKilledChild)
+		f.runInDirectory("append-after-killed-child", testAppendAfterKilledChild)
+		f.runInDirectory("rename-after-killed-child", testRenameAfterKilledChild)
+		f.runInDirectory("rename-of-emptied-file", testRenameOfEmptiedFile)
 		f.runInDirectory("append-beside-overwriter", testAppendBesideOverwriter)
 		f.runInDirectory("equal-version", testEqualVersionOfAnotherClient)
 		f.runInDirectory("late-upload", testOwnLateUpload)
@@ -69,6 +73,7 @@ func TestWritePath(t *testing.T) {
 		f := cluster.startMount()
 		runTests(f)
 		runCloserTests(f)
+		f.runInDirectory("close-after-killed-parent", testCloseAfterKilledParent)
 	})
 	t.Run("own PID namespace", func(t *testing.T) {
 		if os.Geteuid() != 0 {
@@ -116,6 +121,9 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("queued-overwrites", testQueuedOverwrites)
 	f.runInDirectory("missed-direct-write", testMissedDirectWrite)
 	f.runInDirectory("copy-of-empty-directory", testCopyOfEmptyDirectory)
+	f.runInDirectory("listing-beside-new-file", testListingBesideNewFile)
+	f.runInDirectory("marker-rewritten", testMarkerRewrittenDuringRename)
+	f.runInDirectory("open-marker", testRenameWithOpenMarker)
 	f.runInDirectory("kill-beside-mapping", testKillBesideMapping)
 	f.runInDirectory("shutdown-with-writer", testShutdownWaitsForWriter)
 	f.runInDirectory("shutdown-under-newer-mount", testShutdownKeepsNewerMount)
