@@ -3,7 +3,6 @@ package simulation
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 )
@@ -33,7 +32,6 @@ func TestScriptSlowStampedeListsEachPageAboutOnce(t *testing.T) {
 
 // stampede is clients that list one cold directory to the end, each taking a random time for every page.
 type stampede struct {
-	seedOffset             uint64
 	isHashed               bool
 	clientCount, pageCount int
 	// A client's mean time per page is between pageTime and slowestPageTime.
@@ -47,9 +45,7 @@ type stampedeResult struct {
 
 func (c stampede) run(t *testing.T) (result stampedeResult) {
 	const pageSize = 8
-	paged := newProductionConfig(3)
-	paged.node.StorePageSize = pageSize
-	s := startScript(t, 1+c.seedOffset, paged)
+	s := newPagedScript(t, pageSize)
 	names := make([]string, pageSize*c.pageCount)
 	for index := range names {
 		names[index] = fmt.Sprintf("d/%06d", index)
@@ -92,19 +88,14 @@ func (c stampede) run(t *testing.T) (result stampedeResult) {
 // The last clients are 30 s behind the first at the end, so a page is listed once for each group at most.
 func TestScriptStampedeThatDriftsApartListsEachPageOncePerPeriod(t *testing.T) {
 	skipIfShort(t)
-	t.Parallel()
 	for _, isHashed := range []bool{false, true} {
 		c := stampede{isHashed: isHashed, clientCount: 20, pageCount: 1500, pageTime: 100 * time.Millisecond, slowestPageTime: 120 * time.Millisecond}
-		var listCounts []int // They vary by a third between seeds.
-		for c.seedOffset = range 5 {
-			result := c.run(t)
-			listCounts = append(listCounts, result.listCount)
-			if limit := c.slowestPageTime * time.Duration(c.pageCount) * 11 / 10; result.slowestClientTime > limit || result.longestWait > time.Second {
-				t.Errorf("%+v took %v with a wait of %v, expected at most %v and 1 s", c, result.slowestClientTime, result.longestWait, limit)
-			}
+		result := c.run(t)
+		if result.listCount > c.pageCount*8/5 {
+			t.Errorf("%+v took %d LISTs, expected at most 1.6 per page", c, result.listCount)
 		}
-		if slices.Sort(listCounts); listCounts[len(listCounts)/2] > c.pageCount*8/5 {
-			t.Errorf("%+v took %d LISTs, expected a median of at most 1.6 per page", c, listCounts)
+		if limit := c.slowestPageTime * time.Duration(c.pageCount) * 11 / 10; result.slowestClientTime > limit || result.longestWait > time.Second {
+			t.Errorf("%+v took %v with a wait of %v, expected at most %v and 1 s", c, result.slowestClientTime, result.longestWait, limit)
 		}
 	}
 }

@@ -78,6 +78,9 @@ func (s *Syncer) advanceScan(query object.Query, current *scan) {
 			result := readahead.Result{
 				End: reply.End, PageCount: s.engine.CountPages(reply.EntryCount), SampleKeys: sampleKeys, Age: reply.Age,
 			}
+			if stepCount := len(sampleKeys) - 1; stepCount > 0 {
+				result.SampledPages = float64((reply.EntryCount-1)*stepCount) / float64((len(reply.SampleKeys)-1)*s.engine.GetPageSize())
+			}
 			current.planner.RecordResult(task, result, s.network.Now())
 			if s.scans[query] == current {
 				s.advanceScan(query, current)

@@ -43,6 +43,8 @@ type Task struct {
 type Result struct {
 	End       string
 	PageCount int
+	// SampledPages is the store pages from the first sample key to the last, without rounding.
+	SampledPages float64
 	// SampleKeys are evenly spaced keys of the view, from its first to its last.
 	SampleKeys []string
 	// Age is the time since the view's first LIST.

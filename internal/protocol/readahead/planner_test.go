@@ -90,6 +90,7 @@ func (m *listingModel) list(task Task, result *Result) (latency time.Duration) {
 	}
 	result.SampleKeys = slices.DeleteFunc(keys, func(key string) bool { return object.IsEarlierEnd(result.End, key) })
 	result.PageCount = max(1, (len(result.SampleKeys)+modelPageSize-1)/modelPageSize)
+	result.SampledPages = float64(len(result.SampleKeys)-1) / modelPageSize
 	return latency
 }
 
@@ -255,5 +256,17 @@ func TestTaskLimitFollowsTheQueueDelay(t *testing.T) {
 		if p.taskLimit != expected {
 			t.Errorf("taskLimit is %d after the only task has waited %v, expected %d", p.taskLimit, queueDelay, expected)
 		}
+	}
+}
+
+func TestShortViewShowsNoJump(t *testing.T) {
+	var s splitter
+	s.keys.learnKey("0000")
+	s.keys.learnKey("9999")
+	// A page spans 100, so the gap of 90 after the start key is ordinary.
+	expected := run{firstKey: "0000", pageFirstKey: "0000", pageLastKey: "0100", pageCount: 1}
+	s.learnResult(expected, "1000", Result{PageCount: 1, SampledPages: 0.125, SampleKeys: []string{"1090", "1091"}})
+	if len(s.jumps) > 0 {
+		t.Errorf("a view of two keys showed the jumps %v, expected none", s.jumps)
 	}
 }

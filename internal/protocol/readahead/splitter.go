@@ -66,12 +66,16 @@ func (s *splitter) learnResult(expected run, start string, result Result) run {
 	if len(samples) == 1 {
 		return expected
 	}
-	pagesPerStep := float64(result.PageCount) / float64(len(samples)-1)
+	pagesPerStep := result.SampledPages / float64(len(samples)-1)
 	steps := make([]float64, len(samples))
 	for i, previous := 0, start; i < len(samples); i, previous = i+1, samples[i] {
 		steps[i] = s.keys.measureDistance(previous, samples[i])
 	}
 	pageDistance := getMedian(steps[1:]) / pagesPerStep
+	// The few steps of a short view can all be narrow. An ordinary gap would then be a jump, and every later split tiny.
+	if result.SampledPages < 1 && expected.pageCount > 0 {
+		pageDistance = max(pageDistance, s.measurePage(expected))
+	}
 	current, firstIndex := expected, 0
 	if current.firstKey == "" {
 		current.firstKey = samples[0]
