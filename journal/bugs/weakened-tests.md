@@ -25,7 +25,7 @@ No restored assertion showed a bug in the product.
 | Takeover after silence: 2.2 s instead of 1.8 s | Weaker | The old limit fails at every ring size. |
 | Links per worker in ring changes: 6 more | Weaker | 300 workers have 12 when idle, 16.3 in a crash and 14.4 in a power loss, against 6, 12 and 12. Only the 14.0 of two joins meet the old 15. |
 | Jobs that sync and list: 60 LISTs instead of 30 | Weaker | They take 54. |
-| A drifting stampede: a median of 1.6 LISTs per page in five seeds instead of 1.5 in one | Weaker | With hashed names, 2 of 15 seeds exceed 1.6, and the first has 1.74. At `64f86ac`, 3 of 15 did, and the median was 1.51 against 1.54 now. So the single seed had passed by chance. |
+| A drifting stampede: 1.6 LISTs per page instead of 1.5 | Weaker | It was a median of five seeds for a time, and has its one seed again since a [fix of the read-ahead](read-ahead-splits-at-false-jump.md). With hashed names, 1 of 15 seeds exceeds 1.6. At `64f86ac`, 3 of 15 did. |
 | Messages for one path: 8 to 10 instead of 0 to 4 | Weaker | 300 workers take 6 to 9. The checks of revocations and of each share's order have not returned. |
 | The overload test skips the race detector | Weaker | Its rates are set for workers without it; not rerun. |
 | The scheduler's capacity tests skip the race detector | As strict | Each runs on one goroutine. All passed once with it, in 72 s. |
