@@ -26,10 +26,12 @@ type uncertainUploads struct {
 	// err is the failure of the last one.
 	err     error
 	digests []contentDigest
+	// writtenThrough are those of digests whose worker may have seen the upload succeed.
+	writtenThrough []contentDigest
 }
 
 // recordUncertainUpload returns the digest of the content, or the zero value if the spool cannot be read.
-func (s *sharedFile) recordUncertainUpload(uploadErr error) contentDigest {
+func (s *sharedFile) recordUncertainUpload(uploadErr error, mayBeWrittenThrough bool) contentDigest {
 	s.uncertain.err = uploadErr
 	digest, err := computeDigest(s.newSpoolReader())
 	if err != nil {
@@ -38,13 +40,17 @@ func (s *sharedFile) recordUncertainUpload(uploadErr error) contentDigest {
 	if !slices.Contains(s.uncertain.digests, digest) {
 		s.uncertain.digests = append(s.uncertain.digests, digest)
 	}
+	if mayBeWrittenThrough && !slices.Contains(s.uncertain.writtenThrough, digest) {
+		s.uncertain.writtenThrough = append(s.uncertain.writtenThrough, digest)
+	}
 	return digest
 }
 
 // adoptUploadLocked makes version the base if it has the bytes of an uncertain upload, and returns their digest.
 //
 // Another client may have stored equal bytes. Building on them loses nothing of its write, with two exceptions: an
-// exclusive creation would succeed twice, and two equal appends would count as one.
+// exclusive creation would succeed twice, and two equal appends would count as one. So an append that was written
+// through the cache is another client's, unless a worker may have seen this file's upload succeed.
 func (f *fileSystem) adoptUploadLocked(s *sharedFile, version object.Fingerprint) (_ contentDigest, isAdopted bool) {
 	hasSize := func(digest contentDigest) bool { return digest.size == version.Size }
 	if !version.Exists() || s.isExclusive && !s.isOverwrite() || !slices.ContainsFunc(s.uncertain.digests, hasSize) {
@@ -52,13 +58,17 @@ func (f *fileSystem) adoptUploadLocked(s *sharedFile, version object.Fingerprint
 	}
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
+	candidates := s.uncertain.digests
 	if s.hasAppend && !s.isOverwrite() && f.WasWrittenThrough(ctx, s.owner.path, object.Fingerprint{ETag: version.ETag}) {
+		candidates = s.uncertain.writtenThrough
+	}
+	if !slices.ContainsFunc(candidates, hasSize) {
 		return contentDigest{}, false
 	}
 	stored := f.Client.OpenVersion(context.Background(), s.owner.path, version)
 	defer stored.Close()
 	digest, err := computeDigest(stored)
-	if err != nil || !slices.Contains(s.uncertain.digests, digest) {
+	if err != nil || !slices.Contains(candidates, digest) {
 		return contentDigest{}, false
 	}
 	// The other uploads require the previous base.

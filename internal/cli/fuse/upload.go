@@ -91,31 +91,36 @@ func (f *fileSystem) storeLocked(s *sharedFile, mayEmpty bool) error {
 
 // revalidateBaseLocked covers a later write of the same bytes, which a condition on the ETag does not detect. That
 // supersedes a deferred emptying, and gives its attributes to a file that is changed in place.
-func (f *fileSystem) revalidateBaseLocked(s *sharedFile) error {
+// isOutdated is true if it has found another version.
+func (f *fileSystem) revalidateBaseLocked(s *sharedFile) (isOutdated bool, err error) {
 	if s.isEmptyingDeferred {
 		version, err := f.statFile(s.owner.path)
 		if err == nil && version != s.base {
-			return object.ErrPreconditionFailed
+			return true, object.ErrPreconditionFailed
 		}
-		return err
+		return false, err
 	}
 	if !s.keepsAttributes {
-		return nil
+		return false, nil
 	}
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
 	info, err := f.Client.Head(ctx, s.owner.path)
-	if err == nil && info.ETag == s.base.ETag {
+	if err != nil {
+		return false, err
+	}
+	if info.ETag == s.base.ETag {
 		s.attributes = info.Attributes
 	}
-	return err
+	return info.ETag != s.base.ETag, nil
 }
 
 // uploadLocked uploads the content, at most once, and makes it the base. After an attempt with an unknown outcome,
 // further ones replace only the base. A new file gets none: another client may have read and deleted it since.
 // If a further one succeeds, the call still fails, because the earlier one can yet replace a later write of base's bytes.
 func (f *fileSystem) uploadLocked(s *sharedFile, isConditional bool) error {
-	if err := f.revalidateBaseLocked(s); err != nil {
+	isOutdated, err := f.revalidateBaseLocked(s)
+	if err != nil {
 		return err
 	}
 	options := client.PutOptions{Attributes: s.attributes}
@@ -123,7 +128,7 @@ func (f *fileSystem) uploadLocked(s *sharedFile, isConditional bool) error {
 		options.Conditions = requireVersion(s.base)
 	}
 	var unknownOutcome error
-	unknownCount := 0
+	unknownCount, mayBeWrittenThrough := 0, false
 	for attempt, deadline := 0, time.Now().Add(f.Timeout); ; attempt++ {
 		etag, err := transfer.Upload(context.Background(), f.Client, s.owner.path, s.newSpoolReader(), options)
 		if err == nil {
@@ -136,6 +141,7 @@ func (f *fileSystem) uploadLocked(s *sharedFile, isConditional bool) error {
 		}
 		if errors.Is(err, object.ErrInternal) {
 			unknownOutcome, unknownCount, options.Conditions = err, unknownCount+1, requireVersion(s.base)
+			mayBeWrittenThrough = mayBeWrittenThrough || !isOutdated && object.MayFollowAcknowledgement(err)
 		}
 		canRetry := isTransient(err) && (unknownOutcome == nil || s.base.Exists())
 		if canRetry && attempt < len(retryDelays) && time.Now().Before(deadline) {
@@ -146,7 +152,7 @@ func (f *fileSystem) uploadLocked(s *sharedFile, isConditional bool) error {
 			return err
 		}
 		// Equal bytes may be another client's, which only an overwrite can report as its own.
-		uploaded := s.recordUncertainUpload(unknownOutcome)
+		uploaded := s.recordUncertainUpload(unknownOutcome, mayBeWrittenThrough)
 		stored, isAdopted := f.adoptCurrentUploadLocked(s)
 		if isAdopted && stored == uploaded && unknownCount == 1 && (s.isOverwrite() || s.isEmptyingDeferred) {
 			return nil
