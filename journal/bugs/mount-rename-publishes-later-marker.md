@@ -13,3 +13,4 @@ A marker that the rename itself stores, because it is open for writing on this m
 **Cost.** Such a rename leaves its copies in the destination, without the marker. The source is whole.
 
 **What remains.** As in tree copies, a rewrite with equal bytes within the same second, or between the comparison and the copy, is not detected.
+`TestKnownIssuesOfMount/equal-marker` shows the first.

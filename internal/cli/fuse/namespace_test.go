@@ -139,9 +139,10 @@ func testMarkerIsRenamedLast(f fixture) {
 	f.checkStored("out/_SUCCESS", absent)
 }
 
-func testMarkerRewrittenDuringRename(f fixture) {
-	f.put("tmp/_SUCCESS", []byte("run 1"))
+// republishDuringRename renames tmp to out. After the listing it adds a file, and writes marker over "run 1".
+func (f fixture) republishDuringRename(marker string) error {
 	f.put("tmp/part-1", nil)
+	f.put("tmp/_SUCCESS", []byte("run 1"))
 	id, err := f.control.AddFault(f.Context(), emulator.Fault{
 		Kind: emulator.FaultHoldResponse, Prefix: f.getObjectPath("out/part-1"), Operations: []string{"CopyObject"},
 	})
@@ -153,9 +154,18 @@ func testMarkerRewrittenDuringRename(f fixture) {
 		return err == nil && fault.TriggerCount > 0
 	})
 	f.putDirectly("tmp/part-2", "")
-	f.putDirectly("tmp/_SUCCESS", "run 2")
+	f.putDirectly("tmp/_SUCCESS", marker)
 	f.clearFaults()
-	f.checkError(<-result, syscall.EBUSY)
+	return <-result
+}
+
+func testEqualMarkerDuringRename(f fixture) {
+	_ = f.republishDuringRename("run 1")
+	knownissue.Check(f.T, f.readStored("out/_SUCCESS") == absent, "a rename refuses a marker that was rewritten with equal bytes within a second")
+}
+
+func testMarkerRewrittenDuringRename(f fixture) {
+	f.checkError(f.republishDuringRename("run 2"), syscall.EBUSY)
 	f.checkStored("out/_SUCCESS", absent)
 	f.checkStored("tmp/_SUCCESS", "run 2")
 	f.checkStored("tmp/part-1", "")
