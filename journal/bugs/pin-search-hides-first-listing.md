@@ -13,4 +13,7 @@ because the workers would no longer share the LISTs of a large prefix. The listi
 **Tests.** `TestSearchForDeletedObjectsIsNotTheFirstListing` and `TestScriptInternalListingIsNotTheFirstListing` failed without the
 fix. One listing in ten of the simulator's seeds is internal, and R13 has a mutation for it.
 
+**Failed attempt.** The second read of a page during a takeover lost the flag, which a sweep of seeds found.
+`TestScriptHedgeOfInternalListingIsNotTheFirstListing` covers that.
+
 **Cost.** One flag in the native protocol's listing request, which earlier workers ignore.

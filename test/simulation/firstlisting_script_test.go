@@ -21,3 +21,22 @@ func TestScriptInternalListingIsNotTheFirstListing(t *testing.T) {
 		}
 	}
 }
+
+// The internal listing waits for the home of the bucket's root, and its hedge reads the store as well.
+func TestScriptHedgeOfInternalListingIsNotTheFirstListing(t *testing.T) {
+	s := newScript(t, 4)
+	home, directory := s.findHome("", s.workers...), "d/"
+	for s.findHome(directory, s.workers...) == home {
+		directory = "d" + directory
+	}
+	s.putDirectly(s.addKey(directory + "a"))
+	internal := newQuery(directory, "/")
+	internal.IsInternal = true
+	s.crash(true, home)
+	s.list(internal)
+	s.expectBranch("page_hedged")
+	s.putDirectly(s.addKey(directory + "b"))
+	s.wait(time.Millisecond)
+	s.list(newQuery(directory, "/"))
+	s.expectBranch("first_listing_checked")
+}

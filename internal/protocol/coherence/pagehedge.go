@@ -46,7 +46,7 @@ func (e *Engine) startHedge(r *pageRead) {
 	e.network.CountEvent("page_hedged")
 	r.hedge = &pageRead{
 		pageBuilder: r.start, start: r.start, demand: r.demand, isClient: true, isRepeated: r.isRepeated,
-		readSince: r.readSince, deadline: r.deadline, needsStore: true, isHedge: true,
+		readSince: r.readSince, deadline: r.deadline, needsStore: true, isHedge: true, isInternal: r.isInternal,
 	}
 	r.hedge.done = func(page object.ListPage, err error) {
 		if done := r.done; done != nil && err == nil {

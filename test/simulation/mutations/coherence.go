@@ -205,6 +205,8 @@ var coherenceMutations = []mutation{
 		"!v.mayAnswerFirstListing(request)", "false"),
 	removeRule("R13 An internal listing is not the first", "protocol/coherence/page.go",
 		"r.isClient && !r.isInternal", "r.isClient"),
+	removeRule("R13 The hedge of an internal listing is internal", "protocol/coherence/pagehedge.go",
+		" isInternal: r.isInternal,", ""),
 	removeRule("R13 A tombstone expires", "protocol/coherence/entries.go",
 		"< e.getTombstoneLifetime()", "< 2*e.getTombstoneLifetime()"),
 	removeRule("R13 A page leaves no tombstone", "protocol/coherence/flight.go",
