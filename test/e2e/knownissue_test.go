@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os/exec"
 	"strconv"
 	"strings"
 	"sync"
@@ -23,7 +24,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
-var runsColdStart = flag.Bool("cold-start", false, "run TestKnownIssueColdStartCollapses; confine it to four cores")
+var coldStartCores = flag.String("cold-start-cores", "", "three cores, such as 0-2, for the cluster of TestKnownIssueColdStartCollapses")
 
 // TestKnownIssuesOfStores has one worker with --allow-unconditional-writes, behind a proxy, on a store that ignores the
 // conditions of DELETE.
@@ -103,11 +104,14 @@ func TestKnownIssuesOfStores(t *testing.T) {
 
 // A warm ring serves this load on three cores. A cold one can stay at a tenth of it.
 func TestKnownIssueColdStartCollapses(t *testing.T) {
-	if !*runsColdStart {
-		t.Skip("known issue, expected to fail; set -cold-start to run it")
+	if *coldStartCores == "" {
+		t.Skip("known issue, expected to fail; set -cold-start-cores to run it")
 	}
 	const statRate, maxInFlight, recoveryDuration, measuredDuration = 20_000, 4000, time.Minute, 20 * time.Second
 	f := newFixture(t, clustertest.Start(t, localcluster.Options{WorkerCount: 30, WorkerArguments: []string{"--memory-limit=1GiB"}}))
+	for _, process := range f.cluster.Processes() {
+		f.check(exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", *coldStartCores, strconv.Itoa(process.PID())).Run())
+	}
 	files := f.addDataset("prefix=big/,count=500000,fanout=1000,size=1KiB")
 	running, stop := context.WithCancel(f.ctx)
 	var group sync.WaitGroup
