@@ -39,13 +39,20 @@ func (c *client) put(ctx context.Context, k key, conditions object.WriteConditio
 	return err
 }
 
-// maxDeleteAttempts allows for an S3 endpoint, which refuses one delete for each outdated version that its client has read.
+// maxDeleteAttempts allows for an S3 endpoint, which refuses the delete of a client that has read an outdated version.
+// It takes all readers here for one client, so the last attempt says that any version is meant.
 const maxDeleteAttempts = 3
 
 func (c *client) delete(ctx context.Context, k key) (err error) {
-	for range maxDeleteAttempts {
-		err = c.write(k, history.Absent, func() error { return c.target.Writer.Delete(ctx, k.path, object.WriteConditions{}) })
-		if !errors.Is(err, object.ErrPreconditionFailed) {
+	for attempt := 1; attempt <= maxDeleteAttempts; attempt++ {
+		var conditions object.WriteConditions
+		if attempt == maxDeleteAttempts {
+			conditions.IfMatch = "*"
+		}
+		err = c.write(k, history.Absent, func() error { return c.target.Writer.Delete(ctx, k.path, conditions) })
+		if conditions.IfMatch != "" && errors.Is(err, object.ErrNotFound) {
+			return nil
+		} else if !errors.Is(err, object.ErrPreconditionFailed) {
 			break
 		}
 	}

@@ -1,0 +1,17 @@
+# What the fixes cost the default mix
+
+`ringcache bench --duration 60s` on `ringcache up --memory-limit 2GiB --disk-limit 0`. The commits alternated, on a machine with 32 AMD EPYC vCPUs that
+ran nothing else of ours. The native and the S3 cluster ran at the same time, on eight cores each. No run had an error or a wrong answer.
+`d52ba5f` has most of the fixes, but not the last ones of listings, markers, the mount and the clients.
+
+| Run | Commit | Wait for the host's CPUs, s | Native: requests per 1,000 | p99, ms | Operations per CPU-second | S3: requests per 1,000 | p99, ms | Operations per CPU-second |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `64f86ac` | 111 | 4.79 | 5.50 | 8,094 | 5.82 | 6.72 | 3,365 |
+| 1 | `d52ba5f` | 350 | 5.39 | 2.88 | 8,568 | 6.55 | 3.49 | 3,042 |
+| 2 | `64f86ac` | 0 | 4.62 | 0.78 | 11,055 | 5.71 | 1.15 | 4,493 |
+| 2 | `d52ba5f` | 0 | 4.97 | 0.80 | 10,621 | 6.17 | 1.16 | 3,807 |
+| 3 | `64f86ac` | 96 | 4.43 | 5.18 | 8,527 | 5.44 | 6.56 | 3,556 |
+| 3 | `d52ba5f` | 69 | 5.02 | 1.09 | 10,013 | 6.68 | 1.54 | 3,288 |
+
+The medians of store requests rose by 9% natively and 15% over S3. Only the second pair was undisturbed by the host: in it, p99 is unchanged, and
+operations per CPU-second fell by 4% natively and 15% over S3.
