@@ -13,4 +13,7 @@ is out: an SDK would retry anything else, and a repeated delete is admitted.
 **Test.** `TestFailureOfTheCacheFailsDeleteObjects` failed without the fix. In the tester's script, all four deletes now fail and name the flag.
 
 **Cost.** Such a response does not say which of the other keys were deleted, and an SDK repeats all of them after a 503.
-Once a delete has been sent to the store, status 200 is out, and the failure is an `Error` document.
+
+**Failed attempt.** Once a delete has been sent to the store, status 200 is out. The first fix then sent an `Error` document, and the next tester showed
+that s5cmd takes that for success, where it had reported the key. So after status 200 a failure is the error of its key again, as on S3, and s3fs and
+s3cmd miss it as they do there. That case of the test failed before this change.

@@ -6,6 +6,8 @@
 
 **Fix.** Once the body has arrived, a client that sent `Expect: 100-continue`, as boto3 does, gets a byte of an interim response every 5 s.
 
-**What remains.** Any other client can be sent only nine bytes, which the confirmations need. Its read timeout must cover the upload to the store.
+**What remains.** Any other client can be sent only nine bytes, which the confirmations need. Its read timeout must cover the upload to the store
+(`TestKnownIssueSlowUploadShowsNoProgress`). The next tester showed that the interim bytes do not help pyarrow either, which gives up after 3 s below
+1 byte/s: its parts of 10 MiB failed at 1 MB/s a stream and passed at 2 MB/s. Only streaming with a trailing checksum would fix that.
 
 **Test.** `TestSlowUploadKeepsItsClientWaiting`, which fails without the fix. The tester's script holds.

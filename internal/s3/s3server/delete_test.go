@@ -34,7 +34,7 @@ func TestFailureOfTheCacheFailsDeleteObjects(t *testing.T) {
 	}{
 		{nil, object.ErrNotImplemented, false, []string{"status 501"}},
 		{nil, object.ErrUnavailable, false, []string{"status 503"}},
-		{nil, object.ErrUnavailable, true, []string{"status 200", "<Error", "!<DeleteResult"}},
+		{nil, object.ErrUnavailable, true, []string{"<DeleteResult", "<Key>b</Key><Code>ServiceUnavailable<"}},
 		{object.ErrUnavailable, readguard.ErrObjectChanged, false, []string{"status 412"}},
 		{object.ErrUnavailable, readguard.ErrObjectChanged, true, []string{"<DeleteResult", "<Code>ObjectChanged<"}},
 		{object.ErrAccessDenied, object.ErrPreconditionFailed, false, []string{"<DeleteResult", "<Code>AccessDenied<", "<Code>PreconditionFailed<"}},

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/must"
 )
 
@@ -47,4 +48,14 @@ func TestSlowUploadKeepsItsClientWaiting(t *testing.T) {
 	if response.StatusCode != http.StatusOK || response.Header.Get("Etag") != `"stored"` {
 		t.Errorf("received %s with ETag %q, expected interim responses and then the result", response.Status, response.Header.Get("Etag"))
 	}
+}
+
+func TestKnownIssueSlowUploadShowsNoProgress(t *testing.T) {
+	backend := slowPutBackend{released: make(chan struct{})}
+	server := startServer(t, Config{Backend: backend}, func(server *Server) { server.keepAliveInterval = 3 * time.Millisecond })
+	trace := &httptrace.ClientTrace{GotFirstResponseByte: func() { close(backend.released) }}
+	request := server.newRequest(adminKey, "PUT /bucket/a", "text")
+	response := must.Get(http.DefaultClient.Do(request.WithContext(httptrace.WithClientTrace(t.Context(), trace))))
+	defer response.Body.Close()
+	knownissue.Check(t, response.StatusCode == http.StatusOK, "every client sees progress while its upload goes to the store")
 }
