@@ -8,4 +8,4 @@ then gets 412 for 15 minutes, also after a sync, a new listing and a GET of the 
 **Cause.** The guard keeps an outdated listed size for the client's other processes, which would silently lose rows with it. Their last range and
 this one are identical requests. A whole GET could lift the refusal as a HEAD does; that was not tried.
 
-**Test.** `TestKnownIssues/a_range_that_ends_at_an_earlier_listed_size` in `internal/s3/readguard`.
+**Test.** `TestKnownIssuesOfStores/RangeAtEarlierListedSize`.

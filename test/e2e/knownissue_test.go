@@ -71,6 +71,17 @@ func TestKnownIssuesOfStores(t *testing.T) {
 			knownissue.Check(f.T, f.workers[0].Head(d.Key(9)).Attributes.Get(header) == "aws:kms",
 				"a prefix sync shows a header that the store has changed without a write")
 		}},
+		testCase{"RangeAtEarlierListedSize", func(f *fixture) {
+			client, content := f.workers[0], generateContent(1, 150)
+			f.addDataset("prefix=d/,count=1,size=100")
+			client.List(client.NewListRequest("d/", "/"))
+			f.store.Put("d/0", content)
+			f.syncPrefix("d/")
+			client.List(client.NewListRequest("d/", "/"))
+			client.ExpectContent("d/0", content)
+			_, _, err := client.TryGet("d/0", object.GetOptions{Range: object.Range{IsSet: true, Offset: 50, Length: 50}})
+			knownissue.Check(f.T, err == nil, "a client that has listed and read the new version can read any range of it")
+		}},
 		testCase{"FasterDirectWriter", func(f *fixture) {
 			var writeCount atomic.Int64
 			writeDirectly := func() { _, _ = f.store.TryPut("key", strconv.FormatInt(writeCount.Add(1), 10), unconditional) }

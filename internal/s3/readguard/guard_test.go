@@ -212,11 +212,9 @@ func runScripts(t *testing.T, ignoresConditions bool, scripts map[string]string)
 					if strings.HasSuffix(step, "!") {
 						expected = ErrObjectChanged
 					}
-					err := s.runStep(t.Context(), strings.TrimRight(step, "!?~"))
+					err := s.runStep(t.Context(), strings.TrimRight(step, "!?"))
 					if strings.HasSuffix(step, "?") {
 						knownissue.Check(t, errors.Is(err, ErrObjectChanged), "the guard refuses "+name)
-					} else if strings.HasSuffix(step, "~") {
-						knownissue.Check(t, err == nil, "the guard admits "+name)
 					} else if !errors.Is(err, expected) {
 						t.Fatalf("step %d, %q, returned %v, expected %v", index-4, step, err, expected)
 					}
@@ -356,13 +354,12 @@ func TestRecordAtTheOwner(t *testing.T) {
 
 // TestKnownIssues expects the wrong result: the last step of each script builds on an outdated version, and is admitted.
 // A client that is in the right sends the same requests, and no worker has a record that tells the two apart.
-// A step that ends with "?" should be refused, and one with "~" admitted.
+// A step that ends with "?" should be refused.
 func TestKnownIssues(t *testing.T) {
 	runScripts(t, false, map[string]string{
 		"a range after the loss of every record":       "direct 10, range 9 1, discover, takeover, endpoint 2, range 2 1?",
 		"a delete after the loss of every record":      "direct 10, get, takeover, endpoint 2, delete?",
 		"a HEAD in the middle of a read":               "direct 10, range 9 1, discover, head, range 2 1?",
-		"a range that ends at an earlier listed size":  "direct 12, sleep 5, list, discover, list, get, range 9 1~",
 		"a repeated delete":                            "direct 12, get, delete!, delete?",
 		"a listed size at another endpoint":            "direct 12, list, discover, endpoint 2, range 0 10?",
 		"a round size after another process's listing": "direct 12, list, discover, connection 2, list, connection 1, range 0 10?",
