@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -78,6 +79,22 @@ func TestWorkerWithoutDescriptorsLeavesAndReturns(t *testing.T) {
 	// The idle connections of data requests expire meanwhile.
 	time.Sleep(17 * time.Second)
 	readMissingFiles("sample/during/")
+	waitForLog(t, limited.Process, "cannot open connections to the store")
+	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &original, nil))
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+}
+
+// No request reaches the worker, so none of its connections to the store fails.
+func TestWorkerThatCannotAcceptLeavesAndReturns(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: fastStoreArguments})
+	limited := cluster.Workers[2]
+	var original unix.Rlimit
+	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, nil, &original))
+	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 1, Max: original.Max}, nil))
+	connection, err := net.Dial("tcp", limited.NativeAddress)
+	requireNoError(t, err)
+	defer connection.Close()
 	waitForLog(t, limited.Process, "cannot open connections to the store")
 	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &original, nil))
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))

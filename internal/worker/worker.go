@@ -309,8 +309,8 @@ func (w *worker) serve(ctx context.Context) error {
 	operator := w.registerOperator(moveContext)
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, serve := range []func() error{
-		func() error { return w.nativeServer.Serve(w.nativeListener) },
-		func() error { return w.s3Server.Serve(w.s3Listener) },
+		func() error { return w.nativeServer.Serve(w.runtime.WatchListener(w.nativeListener)) },
+		func() error { return w.s3Server.Serve(w.runtime.WatchListener(w.s3Listener)) },
 		func() error { return w.admin.wait(groupContext) },
 	} {
 		group.Go(func() error {

@@ -11,7 +11,8 @@ import (
 
 // Connectivity reports on new connections to the store.
 type Connectivity interface {
-	// LacksConnections reports whether requests have lately failed to connect, while none was answered.
+	// LacksConnections reports whether requests have lately failed to connect, while none was answered, or
+	// connections could not be accepted.
 	LacksConnections() bool
 	// ProbeConnection sends one request on a new connection. done runs later, as a separate event.
 	ProbeConnection(done func(isAnswered bool))

@@ -66,6 +66,8 @@ type Runtime struct {
 	waitingPageCount atomic.Int32
 	// pacedUntil is a clock.Time from half to all of pacingDuration after the latest hit of a lookup.
 	pacedUntil atomic.Int64
+	// acceptFailureExpiry is the clock.Time until which the latest failed Accept counts.
+	acceptFailureExpiry atomic.Int64
 	// isSettled means that the latest batch ended with the leases held in a settled epoch.
 	isSettled atomic.Bool
 	// document is the current epoch, or nil between incarnations.
