@@ -23,6 +23,8 @@ type worker struct {
 	hasLowMemoryLimit bool
 	// diskDelay is the duration of disk reads that the worker reports.
 	diskDelay time.Duration
+	// storeHash stands for the store endpoint of the next incarnation.
+	storeHash uint64
 }
 
 // process runs one incarnation after another, as the real worker does. It is the node.Host of each.
@@ -85,7 +87,7 @@ func (s *simulation) startProcess(w *worker) {
 func (p *process) startIncarnation() {
 	s, config := p.s, p.s.config.node
 	config.Membership.Self = ring.Member{
-		ID: p.id, Incarnation: ring.Incarnation(s.random.Uint64() | 1), Address: p.address, Weight: p.weight,
+		ID: p.id, Incarnation: ring.Incarnation(s.random.Uint64() | 1), Address: p.address, Weight: p.weight, StoreHash: p.storeHash,
 	}
 	config.Membership.Self.Zone = fmt.Sprint(p.index % max(s.config.zoneCount, 1))
 	config.Membership.MeasureLoadDelay = func() time.Duration { return p.diskDelay }

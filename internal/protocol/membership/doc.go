@@ -33,12 +33,15 @@
 //
 // S8, one store. A member adds a joiner only after it has read, from its own store, the token that the joiner has
 // written. So a worker on a copy of the store is never added, although the copy has the document and the peer secret.
+// A joiner adds itself only beside members that have its store endpoint.
 //
 // S9, one history. Each epoch has a random ID and that of its predecessor. A worker acts on a message only if it knows
 // the sender's epoch under that ID, or else has the sender as a member. If the store returns an epoch that is older than
 // one known before the request, or contradicts a known one, the incarnation ends and the next starts a new cluster ID.
+// A restored document of the current epoch only replaces the liveness probe and the ETag.
 //
-// S10, settings. A worker enters an epoch beside other members only if the document has its settings.
+// S10, settings. A worker enters an epoch beside other members only if the document has its settings. A process that
+// a member with other settings has answered writes no document until it has read one with its own.
 //
 // S11, clock. Once there is a sign that its clock has stood still, an incarnation has no lease, and ends.
 //

@@ -24,9 +24,7 @@ type joinState struct {
 	openProbe      uint64
 	openProbeTicks int
 	// hasOffered is true once a member may have added this incarnation.
-	hasOffered bool
-	// hasReply is true once a member has answered.
-	hasReply          bool
+	hasOffered        bool
 	nextJoinErrorTick int
 }
 
@@ -85,8 +83,8 @@ func (m *Machine) advanceJoin() {
 	isRingDead := m.watchLivenessProbe(m.hasStore(now))
 	isFallbackDue := m.tickCount >= m.fallbackTick
 	switch {
-	case mustWait || !m.canWrite(now) || !m.hasStore(now):
-	case len(others) == 0, isFallbackDue && len(others) < len(m.current.Members) && hasRingSettings && m.rejectionCount == 0:
+	case mustWait || m.settingsRefusal != nil || !m.canWrite(now) || !m.hasStore(now):
+	case len(others) == 0, isFallbackDue && len(others) < len(m.current.Members) && hasRingSettings && m.canShareStoreWith(others):
 		m.writeOwnJoin(nil)
 	case isRingDead:
 		m.writeOwnJoin(others)
@@ -121,8 +119,9 @@ func (m *Machine) handleJoinReply(message *Message) {
 		return
 	}
 	m.postponeFallback(joinReplyTicks + unansweredJoinTicks)
-	m.openProbeTicks, m.hasReply = 0, true
+	m.openProbeTicks = 0
 	m.recordTokenVerdict(message)
+	m.recordSettingsRefusal(message)
 	if m.joinTarget == nil {
 		m.joinTarget, m.joinTargetTick = &message.From, m.tickCount
 		m.advanceJoin()
@@ -133,10 +132,7 @@ func (m *Machine) handleJoinReply(message *Message) {
 
 // getRefusal returns the operator's mistake that keeps this joiner out, or nil.
 func (m *Machine) getRefusal() error {
-	if err := cmp.Or(m.otherStoreError, m.joinError); err != nil || !m.hasReply {
-		return err
-	}
-	return m.checkSettings()
+	return cmp.Or(m.otherStoreError, m.joinError, m.settingsRefusal)
 }
 
 func (m *Machine) reportRefusal() {

@@ -3,6 +3,7 @@ package membership
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/loxbridge/ringcache/internal/ring"
 )
@@ -56,6 +57,13 @@ func (m *Machine) recordTokenVerdict(reply *Message) {
 		m.otherStoreError = fmt.Errorf("the ring's worker at %s uses another store, and one is a copy of the other: correct --store-endpoint, "+
 			"or delete the objects under --control in the copy and restart this worker to start a separate cluster", reply.From.Address)
 	}
+}
+
+// canShareStoreWith reports whether this joiner may add itself beside members that have not read its token (S8). Its router
+// would forward requests to them. Silence is no evidence: they can be slow, or not have been asked yet.
+func (m *Machine) canShareStoreWith(members []ring.Member) bool {
+	hasOtherEndpoint := func(member ring.Member) bool { return member.StoreHash != m.config.Self.StoreHash }
+	return m.rejectionCount == 0 && !slices.ContainsFunc(members, hasOtherEndpoint)
 }
 
 // verifyJoiner reports whether this worker has read the token of the sender. Otherwise it reads it, and then handles the

@@ -68,6 +68,8 @@ type Status struct {
 	EndReason string
 	// RestoredClusterID is that of the document which later incarnations must replace (S9), or empty.
 	RestoredClusterID string
+	// SettingsRefusal, if it is not nil, keeps later incarnations from starting a ring (S10).
+	SettingsRefusal error
 	// AwaitsConnection keeps the next incarnation out until it has opened a connection to the store.
 	AwaitsConnection bool
 	// FlapCount counts the consecutive incarnations, up to this one, that were removed soon after they joined: 1 for
@@ -95,6 +97,8 @@ type Machine struct {
 	// joinedAt is when the incarnation became a member. stalledAt is the end of its latest pause.
 	joinedAt, lastTickAt, stalledAt clock.Time
 	flapCount, slowCount            int
+	// settingsRefusal is not nil from the reply of a member with other settings until a document has those of this worker.
+	settingsRefusal error
 
 	leaseState
 	pollState
@@ -121,6 +125,7 @@ func New(config Config, host Host, listener Listener) *Machine {
 	m.random = rand.New(rand.NewPCG(config.Seed, uint64(config.Self.Incarnation)))
 	m.onTick, m.documents = m.runTick, map[uint64]ring.Document{}
 	m.tokenReads, m.awaitsConnection = map[ring.Incarnation]*tokenRead{}, config.Previous.AwaitsConnection
+	m.settingsRefusal = config.Previous.SettingsRefusal
 	if config.GetStepCount != nil {
 		m.stepCount = config.GetStepCount()
 	}
@@ -165,7 +170,7 @@ func (m *Machine) GetStatus() Status {
 	status := Status{
 		Phase: m.phase, IsDraining: m.isDraining, SettledEpoch: m.settledEpoch, EndReason: m.endReason,
 		StoreError: m.pollError, FlapCount: m.flapCount, SlowCount: m.slowCount, RestoredClusterID: m.restoredClusterID,
-		AwaitsConnection: m.awaitsConnection,
+		AwaitsConnection: m.awaitsConnection, SettingsRefusal: m.settingsRefusal,
 	}
 	if now.Sub(m.writeErrorAt) < m.config.StoreLease { // a put that is still needed is repeated sooner
 		status.WriteError = m.writeError

@@ -72,9 +72,9 @@ func (m *Machine) poll() {
 		switch {
 		case m.phase >= PhaseDeparted:
 		case err == nil:
-			m.applyRead(document, etag, startedAt)
+			m.applyRead(document, etag, knownETag, startedAt)
 		case errors.Is(err, object.ErrNotModified) && !knownETag.IsZero():
-			m.applyRead(known, knownETag, startedAt)
+			m.applyRead(known, knownETag, knownETag, startedAt)
 		case startedAt < m.storedReadAt:
 		case errors.Is(err, object.ErrNotFound):
 			m.pollError = err
@@ -94,8 +94,9 @@ func (m *Machine) handleMissingDocument() {
 	}
 }
 
-// applyRead processes a document that the store held at some time after startedAt.
-func (m *Machine) applyRead(document ring.Document, etag object.ETag, startedAt clock.Time) {
+// applyRead processes a document that the store held at some time after startedAt, when storedETag was knownETag.
+func (m *Machine) applyRead(document ring.Document, etag, knownETag object.ETag, startedAt clock.Time) {
+	m.clearSettingsRefusal(document)
 	switch {
 	case m.current == nil && document.FormatVersion != ring.FormatVersion: // S7
 		m.writeFirstEpoch(document.ClusterID, document.Epoch+1, etag)
@@ -116,7 +117,9 @@ func (m *Machine) applyRead(document ring.Document, etag object.ETag, startedAt 
 		return
 	}
 	m.pollError, m.missingCount, m.unansweredSince = nil, 0, 0
-	if cmp.Or(cmp.Compare(document.Epoch, m.stored.Epoch), cmp.Compare(document.LivenessProbe, m.stored.LivenessProbe)) >= 0 {
+	// A restore can lower LivenessProbe within one epoch, and every put needs the ETag of the restored document (S9).
+	isLaterInEpoch := document.LivenessProbe >= m.stored.LivenessProbe || knownETag == m.storedETag
+	if document.Epoch > m.stored.Epoch || document.Epoch == m.stored.Epoch && isLaterInEpoch {
 		m.stored, m.storedETag = document, etag
 	}
 	m.storedReadAt = max(m.storedReadAt, startedAt)

@@ -103,7 +103,7 @@ func (m *Machine) startNewCluster(expectedETag object.ETag) {
 
 // writeFirstEpoch starts a ring of this worker alone, in place of a document that it must not adopt (S7, S9).
 func (m *Machine) writeFirstEpoch(clusterID string, epoch uint64, expectedETag object.ETag) {
-	if m.host.Now() >= m.nextWriteAt {
+	if m.host.Now() >= m.nextWriteAt && m.settingsRefusal == nil { // S10
 		m.write(ring.Document{
 			FormatVersion: ring.FormatVersion, ClusterID: clusterID, Epoch: epoch, EpochID: m.random.Uint64(),
 			Members: []ring.Member{m.config.Self}, Settings: m.config.Settings,
@@ -121,7 +121,7 @@ func (m *Machine) write(document ring.Document, expectedETag object.ETag) {
 		}
 		if err == nil {
 			m.nextWriteAt, m.writeError = 0, nil
-			m.applyRead(document, etag, startedAt)
+			m.applyRead(document, etag, expectedETag, startedAt)
 			return
 		}
 		if !errors.Is(err, object.ErrPreconditionFailed) && !errors.Is(err, object.ErrConflict) {

@@ -84,6 +84,8 @@ var membershipMutations = []mutation{
 		"case stored == joiner.Incarnation:", "case true:"),
 	removeRule("S8: a token belongs to one incarnation", membershipDirectory+"jointoken.go",
 		"case stored == joiner.Incarnation:", "case stored != 0:"),
+	removeRule("S8: a joiner does not add itself beside another store endpoint", membershipDirectory+"jointoken.go",
+		"member.StoreHash != m.config.Self.StoreHash", "false"),
 
 	removeRule("S9: a message of another history is ignored", membershipDirectory+"history.go",
 		"return m.documents[message.Epoch].EpochID == message.EpochID", "return true"),
@@ -96,11 +98,19 @@ var membershipMutations = []mutation{
 		"m.documents[epoch-1].EpochID != document.PreviousEpochID", "false"),
 	removeRule("S9: a restored document is replaced", membershipDirectory+"poll.go",
 		"m.isRestored(document)", "false"),
+	removeRule("S9: a restore within an epoch replaces the ETag", membershipDirectory+"poll.go",
+		" || knownETag == m.storedETag", ""),
 
 	removeRule("S10: a joiner with other settings is not added", membershipDirectory+"join.go",
 		"!mustWait && hasRingSettings", "!mustWait"),
 	removeRule("S10: a joiner with other settings does not add itself", membershipDirectory+"join.go",
 		"len(m.current.Members) && hasRingSettings", "len(m.current.Members)"),
+	removeRule("S10: a refused process does not replace the members", membershipDirectory+"join.go",
+		" || m.settingsRefusal != nil", ""),
+	removeRule("S10: a refused process does not write a first epoch", membershipDirectory+"proposal.go",
+		" && m.settingsRefusal == nil", ""),
+	removeRule("S10: a refusal outlasts the incarnation", membershipDirectory+"machine.go",
+		"m.settingsRefusal = config.Previous.SettingsRefusal", ""),
 
 	removeRule("S11: a step of the wall clock ends the lease", membershipDirectory+"lease.go",
 		"m.hasClockStepped() { // S11", "false {"),
