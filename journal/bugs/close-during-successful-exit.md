@@ -6,8 +6,8 @@
 
 **Cause.** Every exception counted as a failure, and the transaction committed a discarded file, which raises.
 
-**Fix.** `SystemExit` with status 0 is no failure, unless its traceback has a signal handler, which interrupts a file at any byte. A transaction leaves out discarded files.
+**Fix.** `close` raises `RuntimeError`, so the status is 1. A first attempt stored the file, and [stored partial ones too](exit-after-interrupt-stores-partial-file.md). A transaction leaves out discarded files.
 
 **Tests.** `test_close_during_an_exit` and `test_transaction_leaves_out_a_discarded_file` failed without the fix. The tester's cases hold.
 
-**Cost.** A program that calls `sys.exit(0)` in the middle of a file, and closes it, stores that part.
+**Cost.** The program must close the file before `sys.exit(0)`.

@@ -210,15 +210,22 @@ def test_rm_works_at_exit(run_program):
 @pytest.mark.parametrize(
     ("ending", "exit_code", "expected"),
     [
-        ("sys.exit(0)", 0, b"second"),
-        ("sys.exit()", 0, b"second"),
+        ("writer.commit(); sys.exit(0)", 0, b"second"),
+        ("sys.exit(0)", 1, b"first"),
+        ("sys.exit()", 1, b"first"),
+        ("exit_after_interrupt()", 1, b"first"),
         ("sys.exit(3)", 3, b"first"),
-        ("signal.signal(signal.SIGTERM, lambda *_: sys.exit(0)); signal.raise_signal(signal.SIGTERM)", 0, b"first"),
-        ("signal.signal(signal.SIGTERM, exit_once); signal.raise_signal(signal.SIGTERM)", 0, b"first"),
+        ("signal.signal(signal.SIGTERM, lambda *_: sys.exit(0)); signal.raise_signal(signal.SIGTERM)", 1, b"first"),
+        ("signal.signal(signal.SIGTERM, exit_once); signal.raise_signal(signal.SIGTERM)", 1, b"first"),
     ],
 )
 def test_close_during_an_exit(run_program, ending, exit_code, expected):
     source = f"""
+        def exit_after_interrupt():
+            try:
+                raise KeyboardInterrupt
+            except KeyboardInterrupt:
+                sys.exit(0)
         def exit_once(number, frame):
             signal.signal(number, signal.SIG_DFL)
             sys.exit(0)

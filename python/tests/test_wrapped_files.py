@@ -168,3 +168,29 @@ def test_transaction_leaves_out_a_discarded_file(file_system, open_file, directo
             raise KeyError
         file_system.pipe(f"{directory}/file", b"retried")
     assert file_system.cat_file(f"{directory}/file") == b"retried"
+
+
+def test_handler_stores_a_file_that_another_thread_has_opened_since(client, directory):
+    try:
+        raise KeyError
+    except KeyError:
+        with ThreadPoolExecutor() as executor:
+            file = executor.submit(client.create, f"{directory}/file").result()
+        file.write(b"checkpoint")
+        file.close()
+    assert client.read(f"{directory}/file") == b"checkpoint"
+
+
+@pytest.mark.filterwarnings("ignore:the write of .* was discarded")
+def test_exception_of_another_thread_that_is_raised_again_discards_the_file(client, file_system, directory):
+    def write_partial_file(error):
+        with contextlib.closing(client.create(f"{directory}/file")):
+            raise error
+
+    try:
+        raise KeyError
+    except KeyError as error:
+        with ThreadPoolExecutor() as executor:
+            future = executor.submit(write_partial_file, error)
+    assert isinstance(future.exception(), KeyError)
+    assert not file_system.exists(f"{directory}/file")

@@ -1,16 +1,15 @@
 """File objects for writing one object. They store it only in a call that returns the result, never in cleanup."""
 
 import contextlib
+import gc
 import io
 import itertools
 import os
-import signal
 import sys
 import threading
 import traceback
 import warnings
 from collections.abc import Callable
-from types import FrameType
 from typing import TYPE_CHECKING, Any
 
 from fsspec.core import OpenFile
@@ -28,19 +27,18 @@ def _count_finalizers() -> int:
     return sum(frame.f_code.co_name == "__del__" for frame, _ in traceback.walk_stack(sys._getframe()))
 
 
-def _is_successful_exit(error: BaseException) -> bool:
-    """Report whether `error` is `sys.exit(0)` outside a signal handler, which can interrupt a file at any byte."""
-    if not isinstance(error, SystemExit) or error.code not in (0, None):
-        return False
-    handlers = {getattr(signal.getsignal(number), "__code__", None) for number in signal.valid_signals()}
-    for frame, _ in traceback.walk_tb(error.__traceback__):
-        code = frame.f_code
-        # A handler that is wrapped or no longer installed is recognized by its argument, the interrupted frame.
-        values = [frame.f_locals.get(name) for name in code.co_varnames[: code.co_argcount + 1]]
-        values += [item for value in values if isinstance(value, tuple) for item in value[:3]]
-        if code in handlers or any(isinstance(value, FrameType) for value in values):
-            return False
-    return True
+def _get_handled_exceptions() -> dict[int, Any]:
+    """Return the exception that each thread is handling, by thread ID."""
+    if sys.version_info >= (3, 12):
+        return sys._current_exceptions()
+    # Python 3.11 allocates tuples under the lock of its thread list, where a garbage collection can deadlock.
+    was_enabled = gc.isenabled()
+    try:
+        gc.disable()
+        return {thread_id: info[1] for thread_id, info in sys._current_exceptions().items()}
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 class FileWriter(io.BufferedIOBase):
@@ -63,7 +61,7 @@ class FileWriter(io.BufferedIOBase):
         self._is_in_call = self._is_stored = self._is_discarded = self._is_wrapper_finalizing = False
         self._failure: str | None = None
         self._process_id = os.getpid()
-        self._exception_at_open, self._finalizer_count_at_open = sys.exception(), _count_finalizers()
+        self._exceptions_at_open, self._finalizer_count_at_open = _get_handled_exceptions(), _count_finalizers()
         self._session = session
 
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
@@ -181,15 +179,16 @@ class FileWriter(io.BufferedIOBase):
             error = sys.exception()
             if (
                 error is not None
-                and error is not self._exception_at_open
+                and error is not self._exceptions_at_open.get(threading.get_ident())
                 and (self._failure or (self._session and not self.closed))
-                and not _is_successful_exit(error)
             ):
                 self._is_discarded = True
                 if self._session:
                     self._abort(error)
                     self._warn_discarded(f"it was closed during {error!r}; commit() stores a file even then")
                 super().close()
+                if isinstance(error, SystemExit) and error.code in (0, None):  # Status 0 would report a stored file.
+                    raise RuntimeError(f"{self.path!r} was closed during {error!r}, and is not stored") from error
                 raise error  # It is on its way out of a `with` block already. A handler must not see a success.
             self._close_normally()
 
