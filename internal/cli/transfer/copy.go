@@ -155,5 +155,41 @@ func (b *Batch) submitRemoteCopies(source, destination object.Path, isRecursive 
 		return fmt.Errorf("the destination %q is inside the source", config.FormatRemotePath(destination))
 	}
 	b.plan.canConflict = b.plan.canConflict || source.HasPrefix(destination)
-	return b.walkObjects(source, submit)
+	return b.walkCopySources(source, submit)
+}
+
+// walkCopySources is walkObjects with only the commit markers of a first listing, in their versions at that time.
+// Only a listing that starts after a marker was seen has every file that the marker publishes.
+func (b *Batch) walkCopySources(
+	directory object.Path, visit func(path object.Path, relativeKey string, version object.Fingerprint),
+) error {
+	markers := map[object.Path]object.Fingerprint{}
+	err := b.walkObjects(directory, func(path object.Path, _ string, version object.Fingerprint) {
+		if GetStage(path) > 0 {
+			markers[path] = version
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return b.walkObjects(directory, func(path object.Path, relativeKey string, version object.Fingerprint) {
+		if listed, isListed := markers[path]; isListed {
+			visit(path, relativeKey, listed)
+		} else if GetStage(path) == 0 {
+			visit(path, relativeKey, version)
+		} else if hasPublishingMarker(markers, path, version) {
+			b.reportFailure(config.FormatRemotePath(path), errMarkerRewritten)
+		}
+	})
+}
+
+// hasPublishingMarker reports whether one of markers can publish version of the commit marker at path.
+func hasPublishingMarker(markers map[object.Path]object.Fingerprint, path object.Path, version object.Fingerprint) bool {
+	for marker, listed := range markers {
+		directory, _ := commitMarkers.MatchKey(string(marker))
+		if listed.LastModified >= version.LastModified && strings.HasPrefix(string(path), directory) && GetStage(marker) > GetStage(path) {
+			return true
+		}
+	}
+	return false
 }

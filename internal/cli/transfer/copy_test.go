@@ -1,10 +1,14 @@
 package transfer_test
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/cli/transfer"
 	"github.com/loxbridge/ringcache/internal/config"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -45,6 +49,38 @@ func TestBatch(t *testing.T) {
 		copyAroundRun(f, output, "GetObject", "a/part-1")
 		_, err := os.Stat(output + "/_SUCCESS")
 		f.expectError(err, os.ErrNotExist)
+	})
+	t.Run("copies the files of a run that is published between two pages", func(t *testing.T) {
+		f := newFixture(t, cluster)
+		var writes errgroup.Group
+		writes.SetLimit(32)
+		for index := range 1100 {
+			writes.Go(func() error {
+				_, err := f.cache.Put(t.Context(), f.prefix+object.Path(fmt.Sprintf("a/1%04d", index)), nil, client.PutOptions{})
+				return err
+			})
+		}
+		f.expectError(writes.Wait(), nil)
+		id, err := f.control.AddFault(t.Context(), emulator.Fault{
+			Kind: emulator.FaultHoldRequest, Operations: []string{"ListObjectsV2"}, Prefix: f.prefix + "a/", Skip: 1,
+		})
+		f.expectError(err, nil)
+		done := make(chan error, 1)
+		go func() {
+			batch := transfer.NewBatch(t.Context(), f.cache, 32, func(err error) { t.Error(err) })
+			source, destination := config.FormatRemotePath(f.prefix+"a/"), config.FormatRemotePath(f.prefix+"b/")
+			batch.Copy([]string{source}, destination, transfer.CopyOptions{IsRecursive: true})
+			done <- batch.Wait()
+		}()
+		f.expectError(f.control.WaitForFault(t.Context(), id, 1), nil)
+		f.putObject("a/0", "2", "")
+		f.putObject("a/_SUCCESS", "2", "")
+		f.expectError(f.control.RemoveFault(t.Context(), id), nil)
+		f.expectError(<-done, nil)
+		for _, key := range []object.Path{"b/_SUCCESS", "b/0"} {
+			_, err = f.cache.Stat(t.Context(), f.prefix+key)
+			f.expectError(err, nil)
+		}
 	})
 	t.Run("deletes a directory and one under it", func(t *testing.T) {
 		f := newFixture(t, cluster)

@@ -38,7 +38,7 @@ func (b *Batch) submitDownloads(source object.Path, destination string, options 
 		return nil
 	}
 	if options.IsRecursive {
-		return b.walkObjects(config.ToDirectory(source), func(path object.Path, relativeKey string, version object.Fingerprint) {
+		return b.walkCopySources(config.ToDirectory(source), func(path object.Path, relativeKey string, version object.Fingerprint) {
 			b.reportFailure(config.FormatRemotePath(path), submit(destination, relativeKey, path, version))
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -93,7 +94,8 @@ func (m *Mover) Delete(ctx context.Context, paths []object.Path) ([]*Result, err
 
 // Move copies every source, and then deletes exactly the versions that it has copied, commit markers first. So a failure
 // leaves one of the two trees complete. It returns one result per pair, also with an error. The error matches
-// object.ErrVersionChanged if a source was overwritten before each attempt to copy it.
+// object.ErrVersionChanged if a source was overwritten before each attempt to copy it, or if a commit marker was
+// overwritten after its copy, which ends the deletions before those of the files that it may publish.
 func (m *Mover) Move(ctx context.Context, pairs []Pair) ([]*Result, error) {
 	results := newResults(pairs)
 	err := CheckPairs(pairs)
@@ -108,7 +110,17 @@ func (m *Mover) Move(ctx context.Context, pairs []Pair) ([]*Result, error) {
 	if err != nil {
 		return results, err
 	}
-	return results, runDeletions(results, func(result *Result) error { return m.deleteCopiedVersion(ctx, result) })
+	lowestStage := math.MaxInt
+	for _, pair := range pairs {
+		lowestStage = min(lowestStage, GetStage(pair.Source))
+	}
+	return results, runDeletions(results, func(result *Result) error {
+		err := m.deleteCopiedVersion(ctx, result)
+		if err == nil && !result.IsSourceDeleted && GetStage(result.Source) > lowestStage {
+			return object.ErrVersionChanged.Withf("the commit marker was rewritten after its copy, so it and its files have not been deleted")
+		}
+		return err
+	})
 }
 
 func runDeletions(results []*Result, step func(*Result) error) error {

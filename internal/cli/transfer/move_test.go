@@ -153,6 +153,21 @@ func TestMover(t *testing.T) {
 			f.Fatalf("the results are %v, %v and %v, expected only the first source to be deleted", results[0], results[1], results[2])
 		}
 	})
+	run("keeps the files of a marker that changes after its copy", func(f *fixture, mover *transfer.Mover) {
+		f.putObject("a/_SUCCESS", "1", "")
+		f.putObject("a/part", "1", "")
+		id, done := f.addFault(emulator.FaultHoldRequest, "DeleteObject", "a/_SUCCESS", 1), make(chan error, 1)
+		go func() {
+			mover.AllowUnconditionalDelete = true
+			_, err := mover.Move(f.Context(), f.newPairs("a/_SUCCESS", "b/_SUCCESS", "a/part", "b/part"))
+			done <- err
+		}()
+		f.expectError(f.control.WaitForFault(f.Context(), id, 1), nil)
+		f.putObject("a/_SUCCESS", "2", "")
+		f.expectError(f.control.RemoveFault(f.Context(), id), nil)
+		f.expectError(<-done, object.ErrVersionChanged)
+		f.expectObjects("a/_SUCCESS=2", "a/part=1", "b/_SUCCESS=1", "b/part=1")
+	})
 	run("does not repeat a delete that may still be applied", func(f *fixture, _ *transfer.Mover) {
 		mover := &transfer.Mover{Client: f.cache, RetryDelays: []time.Duration{0}, AllowUnconditionalDelete: true}
 		f.putObject("a", "1", "")
