@@ -182,3 +182,17 @@ def test_set_epoch_right_after_iter_does_not_change_the_iteration(expected_sampl
     dataset.set_epoch(1)
     can_resume.release()
     assert [next(paths) for _ in expected] == expected
+
+
+def test_loader_with_the_same_seed_does_not_choose_the_epoch(expected_samples):
+    def create_loader(dataset):
+        options = {"persistent_workers": True, "multiprocessing_context": "fork"}
+        return DataLoader(dataset, None, num_workers=2, generator=torch.Generator().manual_seed(0), **options)
+
+    dataset = IterableFileDataset([path for path, _ in expected_samples[:20]], get_path, shuffle=True)
+    training, validation = create_loader(dataset), create_loader(range(4))
+    list(validation)
+    for epoch in range(3):
+        assert list(training) == list(dataset)
+        list(validation)
+        dataset.set_epoch(epoch + 1)

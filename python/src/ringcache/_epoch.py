@@ -1,5 +1,6 @@
 """The epoch of a dataset, on which all DataLoader workers of one iteration agree."""
 
+import multiprocessing
 import os
 import weakref
 from typing import Any
@@ -55,11 +56,12 @@ class SharedEpoch:
         worker = get_worker_info()
         assert worker is not None
         epoch = int(self._shared_value)
-        iteration_id = abs(
-            hash((os.getppid(), worker.seed - worker.id, self._change_count, _loader_iteration_count, self._pass_count))
-        )
+        # Two loaders can have one seed. Their workers have different process numbers, consecutive within a loader.
+        process_number = multiprocessing.current_process()._identity[-1]
+        loader_id = hash((os.getppid(), worker.seed - worker.id, process_number - worker.id))
+        iteration_id = abs(hash((loader_id, self._change_count, _loader_iteration_count, self._pass_count)))
         epoch = min(self._find_choices(iteration_id), default=epoch)
-        slot = self._choices[worker.seed % _SLOT_COUNT]
+        slot = self._choices[(loader_id + worker.id) % _SLOT_COUNT]
         slot[0], slot[1], slot[0] = _NO_ITERATION, epoch, iteration_id
         return epoch if self._find_choices(iteration_id) <= {epoch} else None
 
