@@ -229,3 +229,21 @@ def test_rm_lists_directories_concurrently(cluster, file_system, directory):
             deletion = executor.submit(file_system.rm, [f"{directory}/{index}" for index in range(8)])
             wait_until(lambda: (count() or 0) >= 8, timeout=20)
         deletion.result()
+
+
+def test_copy_leaves_out_the_newest_commit_of_a_running_writer(client, file_system, directory, monkeypatch):
+    def find_after_commit(*arguments, **options):
+        number = len(commits)
+        commits.append(f"_delta_log/{number:020}.json")
+        for name in (f"part-{number}", commits[-1]):
+            client.write(f"{directory}/table/{name}", b"1")
+        return find(*arguments, **options)
+
+    commits, find = [], file_system.find
+    monkeypatch.setattr(file_system, "find", find_after_commit)
+    file_system.cp(f"{directory}/table", f"{directory}/copy", recursive=True)
+    expected = commits[:-1] + [f"part-{number}" for number in range(len(commits))]
+    assert find(f"{directory}/copy") == [f"{directory}/copy/{name}" for name in expected]
+    with pytest.raises(ringcache.VersionChangedError):
+        file_system.mv(f"{directory}/table", f"{directory}/moved", recursive=True)
+    assert find(f"{directory}/moved") == []

@@ -104,3 +104,20 @@ def test_reader_is_refused_after_another_has_started_over(client, path, read_ran
     assert read_range(-9) == b"new index"  # another reader of this process
     with pytest.raises(ringcache.VersionChangedError):
         read_range(1, 9)
+
+
+@pytest.mark.parametrize(
+    ("first_read", "start", "end"),
+    [(["read_text"], 0, 3), (["read_text"], 4, 9), (["head", 8], -5, None), (["cat_file", 0, 20], 0, 20)],
+)
+def test_independent_read_of_a_new_version_is_not_refused(client, file_system, path, first_read, start, end):
+    getattr(file_system, first_read[0])(path, *first_read[1:])
+    client.write(path, data := b"new and longer chunk, new index")
+    assert file_system.cat_file(path, start, end) == data[start:end]
+
+
+def test_first_chunk_does_not_follow_the_old_index(client, file_system, path):
+    file_system.cat_file(path, -9)
+    client.write(path, b"new chunk, new index")
+    with pytest.raises(ringcache.VersionChangedError):
+        file_system.cat_file(path, 0, 9)

@@ -21,17 +21,23 @@ FILE_END = -1
 
 class _Record(NamedTuple):
     etag: str
-    first_position: int
+    first_positions: frozenset[int]
     thread_id: int
     has_refused: bool = False
 
 
-def get_position(read: Range, size: int) -> int:
-    return FILE_END if read.length is None or read.offset + read.length == size else read.offset
+FILE_BOUNDARIES = frozenset({0, FILE_END})
+
+
+def get_positions(read: Range, size: int) -> frozenset[int]:
+    """Return the position of `read`, or both boundaries if it covers the file."""
+    if read.length is None or read.offset + read.length == size:
+        return FILE_BOUNDARIES if read.offset == 0 else frozenset({FILE_END})
+    return frozenset({read.offset})
 
 
 def new_mixed_versions_error(path: str) -> VersionChangedError:
-    message = "the file was overwritten since other ranges of it were read: read it again from the start"
+    message = "the file was overwritten since other ranges of it were read: repeat the first of them, or read it whole"
     return VersionChangedError(errno.ESTALE, message, path)
 
 
@@ -41,21 +47,23 @@ class RangeHistory:
     def __init__(self) -> None:
         self._records: collections.OrderedDict[Hashable, _Record] = collections.OrderedDict()
 
-    def admit_read(self, key: Hashable, version: Version, positions: Sequence[int], *, is_restart: bool) -> bool:
-        """Record a read at `positions`. Return False if it seems to continue the read of another version.
+    def admit_read(
+        self, key: Hashable, version: Version, positions: Sequence[frozenset[int]], *, is_restart: bool
+    ) -> bool:
+        """Record reads at `positions`. Return False if they seem to continue the read of another version.
 
         A read that began at either end of the file, where indexes are, is refused until it starts over: the retry of a
         library that has cached the index does not. Any other is refused once.
         """
         previous = self._records.get(key)
-        first_position, is_admitted = positions[0], True
+        first_positions, is_admitted = positions[0], True
         if previous is not None and (previous.etag == version.etag or not is_restart):
-            first_position = previous.first_position
-            is_admitted = previous.etag == version.etag or first_position in positions
-        if previous is not None and not is_admitted and first_position in (0, FILE_END):
+            first_positions = previous.first_positions
+            is_admitted = previous.etag == version.etag or any(first_positions & other for other in positions)
+        if previous is not None and not is_admitted and first_positions & FILE_BOUNDARIES:
             self._records[key] = previous._replace(has_refused=True)
         else:
-            self._records[key] = _Record(version.etag, first_position, threading.get_ident())
+            self._records[key] = _Record(version.etag, first_positions, threading.get_ident())
         with contextlib.suppress(KeyError):
             self._records.move_to_end(key)
         if len(self._records) > _MAX_RECORD_COUNT:
@@ -65,6 +73,10 @@ class RangeHistory:
     def record_whole_read(self, key: Hashable) -> None:
         """A read of the whole file after a refusal has started over."""
         if (record := self._records.get(key)) and record.has_refused:
+            self._records.pop(key, None)
+
+    def discard_other_version(self, key: Hashable, version: Version) -> None:
+        if (record := self._records.get(key)) and record.etag != version.etag:
             self._records.pop(key, None)
 
     def record_write(self, key: Hashable) -> None:

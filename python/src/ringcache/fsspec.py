@@ -6,6 +6,7 @@ import datetime
 import errno
 import functools
 import glob
+import itertools
 import os
 import re
 from collections.abc import Callable, Iterator, Sequence
@@ -20,7 +21,7 @@ from fsspec.utils import infer_compression, isfilelike
 from ._batches import call_in_batches
 from ._client import Client
 from ._errors import VersionChangedError, unwrap_result
-from ._ranges import FILE_END, RangeHistory, get_position, new_mixed_versions_error
+from ._ranges import FILE_BOUNDARIES, FILE_END, RangeHistory, get_positions, new_mixed_versions_error
 from ._reader import FileReader
 from ._types import Entry, Range, Version, strip_scheme
 from ._writer import CompressedWriter, FileWriter, TextWriter, TransactionEntry
@@ -232,8 +233,10 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return self.client._sidecar, path
 
     def _check_first_read(self, version: Version, read: Range) -> None:
-        position, key = get_position(read, version.size), self._get_history_key(read.path)
-        if not _range_history.admit_read(key, version, [position], is_restart=position in (0, FILE_END)):
+        positions, key = get_positions(read, version.size), self._get_history_key(read.path)
+        if read == Range(read.path):
+            _range_history.discard_other_version(key, version)
+        elif not _range_history.admit_read(key, version, [positions], is_restart=bool(positions & FILE_BOUNDARIES)):
             raise new_mixed_versions_error(read.path)
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
@@ -264,10 +267,12 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 versions[0][1],
                 [reads[index] for index, _ in versions if reads[index] != Range(path)],
             )
-            positions = [get_position(read, version.size) if read else FILE_END for read in partial_reads]
+            positions = [get_positions(read, version.size) if read else frozenset({FILE_END}) for read in partial_reads]
+            # No index supplies a negative offset. It can supply 0, for the first chunk.
+            is_suffix = all(read is not None and read.offset < 0 for read in partial_reads)
             if any(other.etag != version.etag for _, other in versions) or (
                 positions
-                and not _range_history.admit_read(self._get_history_key(path), version, positions, is_restart=False)
+                and not _range_history.admit_read(self._get_history_key(path), version, positions, is_restart=is_suffix)
             ):
                 for index, _ in versions:
                     results[index] = new_mixed_versions_error(path)
@@ -354,35 +359,45 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 prefixes.add(path + "/")
         return tuple(prefixes - {"/"})
 
-    def _list_pairs(self, plan: Callable[..., None], prefixes: tuple[str, ...]) -> tuple[_Pairs, _Markers]:
+    def _list_pairs(
+        self, plan: Callable[..., None], prefixes: tuple[str, ...], *, can_omit_markers: bool
+    ) -> tuple[_Pairs, _Markers]:
         """Return the pairs of `plan`, and the versions of the commit markers under `prefixes` that they belong to.
 
         Only a listing that starts after a marker was seen has every file that the marker publishes.
+        With `can_omit_markers`, the markers that are new in the last listing are left out.
         """
         versions: dict[str, Version | OSError] = {}
-        for _ in range(_MAX_LISTING_COUNT):
+        unseen: list[str] = []
+        for listing_count in itertools.count(1):
             pairs: _Pairs = []
             plan(planned_pairs=pairs)
             sources = list({source for source, _ in pairs if source.startswith(prefixes)})
             stages = self.client._plan_transfer((source + "/", source) for source in sources)
-            markers = [source for source, stage in zip(sources, stages, strict=True) if stage]
-            if not (unseen := [path for path in markers if path not in versions]):
-                return pairs, {path: version for path, version in versions.items() if isinstance(version, Version)}
+            markers = {source: stage for source, stage in zip(sources, stages, strict=True) if stage}
+            previous_stage = max((markers.get(path, 0) for path in unseen), default=0)
+            unseen = [path for path in markers if path not in versions]
+            if not unseen or listing_count == _MAX_LISTING_COUNT:
+                break
             versions.update(zip(unseen, call_in_batches(self.client.stat_batch, unseen), strict=True))
             for version in versions.values():
                 if not isinstance(version, Version):
                     _raise_unless_absent(version)
-        raise _new_rewritten_marker_error(unseen[0])
+        # A marker that was new in the previous listing can publish one of a lower stage that only the last one has.
+        if unseen and (not can_omit_markers or any(markers[path] < previous_stage for path in unseen)):
+            raise _new_rewritten_marker_error(unseen[0])
+        pairs = [pair for pair in pairs if pair[0] in versions or pair[0] not in markers]
+        return pairs, {path: version for path, version in versions.items() if isinstance(version, Version)}
 
     def _plan_copy(
-        self, path1: Any, path2: Any, recursive: bool, maxdepth: int | None
+        self, path1: Any, path2: Any, recursive: bool, maxdepth: int | None, *, can_omit_markers: bool
     ) -> tuple[_Pairs, set[str], _Markers]:
         """Return the pairs of objects, the sources that are directories, and the versions of listed commit markers."""
         prefixes = self._get_listed_prefixes(path1, path2, recursive)
         for prefix in prefixes:  # The store copies its own versions, not the cached ones.
             self.client.sync_prefix(prefix)
         plan = functools.partial(super().copy, path1, path2, recursive=recursive, maxdepth=maxdepth)
-        pairs, listed_markers = self._list_pairs(plan, prefixes)
+        pairs, listed_markers = self._list_pairs(plan, prefixes, can_omit_markers=can_omit_markers)
         directories = self._find_directories([source for source, _ in pairs])
         # A directory has an object only if a writer has stored a marker, whose key ends in a slash.
         markers = [(old + "/", new + "/") for old, new in pairs if old in directories and "/" in old and "/" in new]
@@ -408,7 +423,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
     ) -> None:
         """Copy commit markers last, and nothing if a destination is also a source or has two sources."""
         skip_absent = recursive if on_error is None else on_error != "raise"
-        pairs, _directories, markers = self._plan_copy(path1, path2, recursive, maxdepth)
+        pairs, _directories, markers = self._plan_copy(path1, path2, recursive, maxdepth, can_omit_markers=True)
         self.client._copy_pairs(pairs, markers, skip_absent=skip_absent)
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
@@ -420,7 +435,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             raise OSError(errno.EINVAL, f"the destination {destination!r} is inside the source", source)
         if isinstance(source, str) and not recursive and not glob.has_magic(source) and self.isdir(source):
             raise _new_error(errno.EISDIR, source)
-        pairs, directories, markers = self._plan_copy(path1, path2, recursive, maxdepth)
+        pairs, directories, markers = self._plan_copy(path1, path2, recursive, maxdepth, can_omit_markers=False)
         if directories and (not recursive or isinstance(destination, list)):  # Their files are not among the pairs.
             raise _new_error(errno.EISDIR, min(directories))
         self.client._move_pairs([pair for pair in pairs if pair[0] != pair[1]], markers)
@@ -444,7 +459,9 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> None:
         plan = functools.partial(super().get, rpath, lpath, recursive=recursive, maxdepth=maxdepth, **options)
-        pairs, markers = self._list_pairs(plan, self._get_listed_prefixes(rpath, lpath, recursive))
+        pairs, markers = self._list_pairs(
+            plan, self._get_listed_prefixes(rpath, lpath, recursive), can_omit_markers=True
+        )
         names = [(source, repr(output) if isfilelike(output) else os.path.abspath(output)) for source, output in pairs]
         directories = self._find_directories([source for source, _ in names])
         super().get(
