@@ -13,6 +13,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A listing beside a writer of commit markers never finished](marker-listing-livelock.md)
 - [A stampede on a directory with many recent commit markers removed healthy workers](marker-stampede.md)
 - [A marker that was rewritten within a second published only what preceded its first write](marker-with-equal-fingerprint.md)
+- [The read-ahead of a listing took an ordinary gap for a jump, and a test was loosened for it](read-ahead-splits-at-false-jump.md)
 - [GETs of an archived object failed other clients' HEADs and listings](refused-get-fails-head.md)
 - [One refused write failed everyone's listings of its directory](refused-name-fails-listing.md)
 - [The default commit markers were from memory, and one was missing](unchecked-default-markers.md)
@@ -59,6 +60,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [Multipart uploads failed for keys that are not XML text](multipart-key-was-not-xml.md)
 - [A server-side move stored a truncated copy and deleted its source](multipart-move-stored-truncated-copy.md)
 - [A correct multipart copy stayed refused after a sync](part-copy-refused-after-listing.md)
+- [A correct range stays refused after a new listing and a whole GET](range-stays-refused-after-new-listing.md)
 - [The read guard lost or misread its records](read-guard-gaps.md)
 - [A refused bulk delete looked successful](refused-bulk-delete-looked-successful.md)
 - [A tab in a metadata value got 403](tab-in-metadata-was-rejected.md)
@@ -92,13 +94,17 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A tiny staleness bound, or an ID that is not UTF-8, made a worker panic](flag-values-panic.md)
 - [Health checks hung while a worker waited for the store](health-checks-wait-for-store.md)
 - [A worker of another cluster served an idle client](other-cluster-at-reused-address.md)
+- [A worker that was refused for its settings took the ring](refused-worker-took-the-ring.md)
+- [A restore within one epoch froze the ring](restore-within-an-epoch-froze-the-ring.md)
 - [A restored ring document split the cluster into two serving rings](restored-ring-document-splits-the-cluster.md)
 - [Clients never adopted a restored ring](restored-ring-strands-clients.md)
 - [A virtual machine that was resumed with its clock stopped showed old versions](resumed-virtual-machine.md)
 - [A rollback stranded clients that had an endpoint without a worker](rollback-strands-clients.md)
 - [An emptied control prefix left two peer secrets](two-peer-secrets.md)
+- [An unanswered worker on a copy of the store forwarded writes to the original](unanswered-worker-on-a-copy-forwarded-writes.md)
 - [Workers with unequal staleness bounds or commit markers served together](unequal-staleness-bounds-and-markers.md)
 - [A worker on a restored copy of the store joined the original ring](worker-on-a-copy-of-the-store.md)
+- [A worker that could not accept connections stayed in the ring](worker-that-could-not-accept-stayed-in-the-ring.md)
 - [A worker that could not open store connections stayed in the ring](worker-without-store-connections.md)
 
 ## Keys and certificates
@@ -117,11 +123,16 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [On the mount, a direct write under an absent directory is missed at its first lookup (open)](mount-first-lookup-under-absent-directory.md)
 - [The mount forgot a failed write, and a failed close](mount-forgets-failures.md)
 - [The mount reported success while an earlier attempt was pending](mount-hides-pending-attempt.md)
+- [A signal to one process discarded the file of another on the mount](mount-kill-discards-live-file.md)
+- [A listing beside an open new file made old files undeletable on the mount](mount-listing-beside-new-file.md)
+- [One lost reply stopped an appender on the mount for good](mount-lost-reply-blocks-appender.md)
 - [The mount misjudged uploads with an unknown outcome](mount-misjudges-unknown-upload.md)
 - [mkdir of one name succeeded on two mounts](mount-mkdir-not-exclusive.md)
 - [A move out of the mount deleted a direct write that it had not copied](mount-move-deletes-missed-write.md)
 - [The mount's nodes kept outdated paths and flags](mount-nodes-keep-old-paths.md)
+- [A rename on the mount published the earlier bytes of an emptied file](mount-rename-of-emptied-file.md)
 - [A rename on the mount copied a source twice, and published markers early](mount-rename-order.md)
+- [A directory rename on the mount published the marker of a run that it had not listed](mount-rename-publishes-later-marker.md)
 - [SIGTERM to a mount cut off a writer, or removed a newer mount](mount-shutdown.md)
 - [Writes beside a shared mapping of the same page were lost](mount-write-beside-mapping.md)
 
@@ -129,42 +140,53 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 
 - [A chained IterableFileDataset ignored set_epoch](chained-dataset-ignores-epoch.md)
 - [Two more kinds of cleanup in Python stored partial files](cleanup-in-wrapper-or-thread.md)
+- [close discarded a file for an exception raised before its open](close-discards-for-older-exception.md)
 - [Python discarded a file that was closed during sys.exit(0)](close-during-successful-exit.md)
 - [IterableFileDataset skipped or repeated samples](dataset-skips-samples.md)
+- [sys.exit(0) after an interrupt stored a partial file](exit-after-interrupt-stores-partial-file.md)
 - [fsspec's walk omitted keys with two slashes in a row](fsspec-omits-double-slash.md)
+- [An independent range was refused on every retry](independent-range-refused-indefinitely.md)
 - [Cleanup in Python stored partial files](python-cleanup-stores-partial-file.md)
 - [A failed read in Python consumed bytes, and a fork could hang on a reader](python-failed-read-skips-bytes.md)
 - [A failed write from Python reported success](python-failed-write-reports-success.md)
 - [Python calls reported the wrong outcome](python-misleading-outcomes.md)
 - [A retry after VersionChangedError returned mixed rows](retry-mixes-versions.md)
 - [fsspec's rm listed directories one after another](rm-lists-serially.md)
+- [A second DataLoader chose the epoch of the training dataset](second-loader-chooses-epoch.md)
 - [Python's tls=False did not override tls-ca in a configuration file](tls-argument-and-config-file.md)
 - [An archive of fsspec's ZipFileSystem was never stored](zip-archive-was-discarded.md)
 
 ## The Go client, the CLI, copies and moves
 
 - [Concurrent moves of equal bytes to one name failed with 409](concurrent-moves-conflict.md)
+- [A tree copy failed beside a Delta writer](copy-beside-delta-writer.md)
 - [Copies and moves overwrote their own sources and results](copy-overwrites-its-source.md)
 - [A download replaced a link, or appended its summary to the bytes](download-replaces-link.md)
 - [Go's FS was denied with a grant on a nested prefix](go-fs-denied-by-ancestor.md)
 - [Go's FS showed a directory that an object hides](go-fs-shows-hidden-directory.md)
 - [Tree copies published the commit marker before the data](marker-copied-before-data.md)
 - [Tree copies published the marker of a run that they had not listed](marker-of-an-unlisted-run.md)
+- [cp -r copied the marker of a run published between two pages](marker-on-a-later-page.md)
+- [A move kept a rewritten marker and deleted its files](move-deletes-files-of-kept-marker.md)
 - [A move deleted a version that it had not copied](move-deletes-uncopied-version.md)
 - [Python could not move on a store without a conditional DELETE, even with the flag](move-refused-despite-flag.md)
+- [A recursive move still truncated a restored source, or one from a long upload](move-truncated-listed-source.md)
 - [Ranges of one file came from two versions in Go and Python](ranges-of-two-versions.md)
 - [rm -r of a directory and one under it failed](rm-of-nested-directories.md)
 - [Spaces broke an endpoint list and a printed key](spaces-in-endpoints-and-keys.md)
+- [A move of a tagged object onto equal bytes fails after its copy](tagged-move-onto-equal-bytes.md)
 - [A failed copy in Go, or an interrupted pipe, stored a truncated object](truncated-copy-is-stored.md)
 
 ## Tools and tests
 
 - [`bench worker-death` killed an unrelated process](bench-killed-unrelated-process.md)
 - [Benchmark scenarios ignored the `[bench]` table](bench-table-ignored.md)
+- [What the fixes cost the default mix](cost-of-the-fixes.md)
 - [`up` undid a replaced dataset when it restarted the emulator](emulator-restart-reverted-dataset.md)
 - [The test of the benchmark's checker depends on the machine's speed](mix-test-depends-on-machine-speed.md)
 - [Verdicts on the limits and failures that were on record at 64f86ac](recorded-bugs.md)
 - [A resized dataset kept its ETags](resized-dataset-kept-etags.md)
 - [Three tests fail when a worker stalls for a second](tests-fail-when-a-worker-stalls.md)
+- [`verify` failed on a healthy cluster, with refused deletes](verify-failed-on-refused-deletes.md)
 - [`verify` passed workers with a staleness bound of an hour](verify-missed-staleness-bound.md)
 - [Tests were loosened or deleted between 39ab335 and 64f86ac](weakened-tests.md)
