@@ -82,7 +82,7 @@ func Start(ctx context.Context, config Config) (*Session, error) {
 		direct:  Target{Name: "store", Reader: config.Store, Writer: config.Store, isStore: true},
 		checker: history.NewChecker(history.Config{StalenessBound: config.StalenessBound, Markers: markers, Now: getTime}),
 	}
-	s.keys = newKeyspace(s.root + "keys/")
+	s.keys = newKeyspace(s.root + keysDirectory)
 	if err := s.populate(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("create the keys under s3://%s: %w", s.root, err), s.deleteKeys(ctx))
 	}
@@ -146,22 +146,28 @@ func runInParallel[Element any](
 	return group.Wait()
 }
 
+func (s *Session) writeKeysDirectly(ctx context.Context, keys []key) error {
+	writer := &client{Session: s, target: s.direct, name: "setup"}
+	return runInParallel(ctx, s, keys, func(ctx context.Context, k key) error { return writer.put(ctx, k, object.WriteConditions{}) })
+}
+
 func (s *Session) populate(ctx context.Context) error {
 	if err := s.retry(ctx, func(ctx context.Context) error {
 		return s.contents.detectETagScheme(ctx, s.config.Store, s.root+"etag-scheme")
 	}); err != nil {
 		return err
 	}
-	writer := &client{Session: s, target: s.direct, name: "setup"}
-	if err := runInParallel(ctx, s, s.keys.all,
-		func(ctx context.Context, k key) error { return writer.put(ctx, k, object.WriteConditions{}) }); err != nil {
+	if err := s.writeKeysDirectly(ctx, s.keys.all); err != nil {
 		return err
 	}
 	// The cache can hold a listing of a parent directory from before the keys existed.
 	for _, target := range s.config.Targets {
 		if target.Syncer != nil {
 			syncer := &client{Session: s, target: target, name: "setup"}
-			return runInParallel(ctx, s, []object.Path{s.root}, syncer.syncPrefix)
+			if err := runInParallel(ctx, s, []object.Path{s.root}, syncer.syncPrefix); err != nil {
+				return err
+			}
+			return s.prepareProbeKeys(ctx)
 		}
 	}
 	return nil

@@ -68,6 +68,9 @@ type key struct {
 
 func (k key) getParent() object.Path { return k.path[:strings.LastIndexByte(string(k.path), '/')+1] }
 
+// keysDirectory is the name of a keyspace's root in the session's directory.
+const keysDirectory = "keys/"
+
 // keyspace holds a session's keys.
 type keyspace struct {
 	root    object.Path
@@ -102,7 +105,8 @@ func newKeyspace(root object.Path) keyspace {
 
 func (k keyspace) getDirectory(class KeyClass) object.Path {
 	if class == ClassUnlisted || class == ClassListed {
-		return k.root[:len(k.root)-1] + "-" + object.Path(class) + "/"
+		// These sort after all other objects of the session, as openProbeView requires.
+		return k.root[:len(k.root)-len(keysDirectory)] + "staleness-" + object.Path(class) + "/"
 	}
 	return k.root + object.Path(class) + "/"
 }
