@@ -8,6 +8,7 @@
 
 **What remains.** Any other client can be sent only nine bytes, which the confirmations need. Its read timeout must cover the upload to the store
 (`TestKnownIssueSlowUploadShowsNoProgress`). The next tester showed that the interim bytes do not help pyarrow either, which gives up after 3 s below
-1 byte/s: its parts of 10 MiB failed at 1 MB/s a stream and passed at 2 MB/s. Only streaming with a trailing checksum would fix that.
+1 byte/s: its parts of 10 MiB failed at 1 MB/s a stream and passed at 2 MB/s. s5cmd, whose HTTP client accepts five interim responses, failed an
+upload after 616 s (one run). Only streaming with a trailing checksum would fix both.
 
 **Test.** `TestSlowUploadKeepsItsClientWaiting`, which fails without the fix. The tester's script holds.

@@ -88,6 +88,10 @@ func (f *fileSystem) closeAfterKillLocked(h *handle, closer process) error {
 	hasOtherWriter := slices.ContainsFunc(s.handles, func(other *handle) bool { return other != h && other.isWriter })
 	if len(h.lockOwners) > 0 || !f.processes.isLastClose(closer, h.description) {
 		h.isOverwriting = wasOverwriting
+		// Only processes that inherited h are left. They may still store the content, but no other open or rename may.
+		if closer.id == h.description.opener.id && len(h.lockOwners) == 0 && !hasOtherWriter && s.owner.file == s {
+			s.owner.detachFileLocked()
+		}
 	} else if isUnfinished && !hasOtherWriter && s.owner.file == s {
 		// An open that precedes the RELEASE must not join the content. A holder that /proc has missed replaces only base.
 		h.isAbandoned, h.isOverwrite = true, false

@@ -133,6 +133,25 @@ func testKilledOverwriter(f fixture) {
 	}
 }
 
+// The orphan of a killed overwriter holds the descriptor, and does nothing with it.
+func testOrphanOfKilledOverwriter(f fixture) {
+	for command, expected := range map[string]string{"printf + >> f": "+", "sync f": "", "mv f g && mv g f": ""} {
+		for _, version := range []string{"complete", "later"} {
+			parent := f.newAgent()
+			f.put("f", []byte("complete"))
+			descriptor := f.openLocked(parent, "f", unix.O_WRONLY|unix.O_TRUNC)
+			f.writeInAgent(parent, descriptor, "half")
+			orphan := f.forkAgent(parent, descriptor)
+			f.check(parent.kill())
+			f.put("f", []byte(version))
+			f.runShell(command)
+			orphan.exit()
+			f.waitForRelease("f")
+			f.checkStored("f", version+expected)
+		}
+	}
+}
+
 // openAndKillChild overwrites key with "parent;" from a new agent, and "child;" from its child, which it then kills.
 func (f fixture) openAndKillChild(key string) (parent *agent, descriptor int) {
 	f.Helper()

@@ -74,6 +74,7 @@ func TestWritePath(t *testing.T) {
 		runTests(f)
 		runCloserTests(f)
 		f.runInDirectory("close-after-killed-parent", testCloseAfterKilledParent)
+		f.runInDirectory("orphan-of-killed-overwriter", testOrphanOfKilledOverwriter)
 	})
 	t.Run("own PID namespace", func(t *testing.T) {
 		if os.Geteuid() != 0 {
