@@ -135,6 +135,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A directory rename on the mount published the marker of a run that it had not listed](mount-rename-publishes-later-marker.md)
 - [SIGTERM to a mount cut off a writer, or removed a newer mount](mount-shutdown.md)
 - [Writes beside a shared mapping of the same page were lost](mount-write-beside-mapping.md)
+- [A dead job's partial file replaced a later write, through its idle orphans](orphan-kept-a-killed-overwrite-attached.md)
 
 ## Python
 
