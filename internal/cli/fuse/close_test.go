@@ -152,6 +152,18 @@ func testOrphanOfKilledOverwriter(f fixture) {
 	}
 }
 
+func testAppendBesideWritingOrphan(f fixture) {
+	parent := f.newAgent()
+	f.put("f", []byte("old;"))
+	descriptor := f.openInAgent(parent, "f", unix.O_WRONLY|unix.O_TRUNC|unix.O_APPEND)
+	orphan := f.forkAgent(parent, descriptor)
+	f.check(parent.kill())
+	f.writeInAgent(orphan, descriptor, "orphan;")
+	f.runShell("printf 'appended;' >> f")
+	f.closeInAgent(orphan, descriptor, 0)
+	knownissue.Check(f.T, f.readStored("f") == "orphan;appended;", "an append shares the file of a killed opener's writing child")
+}
+
 // openAndKillChild overwrites key with "parent;" from a new agent, and "child;" from its child, which it then kills.
 func (f fixture) openAndKillChild(key string) (parent *agent, descriptor int) {
 	f.Helper()

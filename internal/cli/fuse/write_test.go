@@ -97,6 +97,7 @@ func TestKnownIssuesOfMount(t *testing.T) {
 	f := startCluster(t).startMount()
 	f.runInDirectory("mapping-after-close", testMappingAfterClose)
 	f.runInDirectory("equal-append", testEqualDirectAppend)
+	f.runInDirectory("writing-orphan", testAppendBesideWritingOrphan)
 	f.runInDirectory("equal-marker", testEqualMarkerDuringRename)
 	f.runInDirectory("first-lookup", testFirstLookupUnderAbsentDirectory)
 	f.runInDirectory("move-across-remount", testMoveAcrossRemount)
