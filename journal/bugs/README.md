@@ -153,6 +153,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [Python calls reported the wrong outcome](python-misleading-outcomes.md)
 - [A retry after VersionChangedError returned mixed rows](retry-mixes-versions.md)
 - [fsspec's rm listed directories one after another](rm-lists-serially.md)
+- [set_epoch right after iter(loader) changed that iteration](set-epoch-overtakes-persistent-workers.md)
 - [A second DataLoader chose the epoch of the training dataset](second-loader-chooses-epoch.md)
 - [Python's tls=False did not override tls-ca in a configuration file](tls-argument-and-config-file.md)
 - [An archive of fsspec's ZipFileSystem was never stored](zip-archive-was-discarded.md)

@@ -13,4 +13,4 @@ a worker cannot tell a `set_epoch` during an iteration from one between two.
 
 **Cost.** The package depends on a private function of PyTorch.
 
-**What remains.** A `set_epoch` right after `iter(loader)` can overtake all persistent workers: `test_set_epoch_right_after_iter_does_not_change_the_iteration` is expected to fail.
+The wrapper has since been [replaced](set-epoch-overtakes-persistent-workers.md).

@@ -14,5 +14,4 @@ adopt the choice of the first, and raise if two have chosen differently. Transfo
 
 **Cost.** None measured.
 
-**What remains.** A DataLoader does not tell its dataset that an iteration begins. If `set_epoch` overtakes all persistent workers, they agree on the new epoch for the running iteration, which
-another rank may not. It has not been seen.
+The shared memory has since been [replaced](set-epoch-overtakes-persistent-workers.md).

@@ -11,3 +11,5 @@
 **Tests.** `test_loader_with_the_same_seed_does_not_choose_the_epoch` failed without the fix. The tester's case holds.
 
 **Cost.** The package reads the private `_identity` of a `multiprocessing` process. If another thread creates a process while a loader starts its workers, they read the epoch independently.
+
+The IDs have since been [replaced](set-epoch-overtakes-persistent-workers.md).

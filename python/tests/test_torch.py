@@ -167,7 +167,6 @@ def test_set_epoch_reaches_a_chained_dataset_that_a_worker_has_not_started(expec
         assert list(loader) == [*first, *second]
 
 
-@pytest.mark.xfail(strict=False, reason="a DataLoader returns from iter before its persistent workers have resumed")
 def test_set_epoch_right_after_iter_does_not_change_the_iteration(expected_samples, monkeypatch):
     def create_fetcher_late(*arguments):
         if get_worker_info():
@@ -182,6 +181,33 @@ def test_set_epoch_right_after_iter_does_not_change_the_iteration(expected_sampl
     dataset.set_epoch(1)
     can_resume.release()
     assert [next(paths) for _ in expected] == expected
+
+
+def test_epoch_of_a_copy_does_not_reach_the_workers_of_the_original(expected_samples):
+    dataset = IterableFileDataset([path for path, _ in expected_samples[:20]], get_path, shuffle=True)
+    other = copy.deepcopy(dataset)
+    loader = DataLoader(dataset + other, None, num_workers=1, persistent_workers=True, multiprocessing_context="fork")
+    for epoch in range(3):
+        other.set_epoch(epoch + 1)
+        assert list(loader) == [*dataset, *other]
+        assert list(dataset) != list(other)
+
+
+def test_epoch_that_a_worker_sets_lasts_until_the_loader_sets_one(expected_samples):
+    class AdvancingDataset(IterableFileDataset):
+        def __iter__(self):
+            yield from super().__iter__()
+            self.set_epoch(7)
+
+    paths = [path for path, _ in expected_samples[:20]]
+    dataset = AdvancingDataset(paths, get_path, shuffle=True)
+    reference = IterableFileDataset(paths, get_path, shuffle=True)
+    loader = DataLoader(dataset, None, num_workers=1, persistent_workers=True, multiprocessing_context="fork")
+    for epoch in (0, 7, 3):
+        reference.set_epoch(epoch)
+        if epoch == 3:
+            dataset.set_epoch(epoch)
+        assert list(loader) == list(reference)
 
 
 def test_loader_with_the_same_seed_does_not_choose_the_epoch(expected_samples):

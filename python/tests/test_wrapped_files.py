@@ -2,7 +2,6 @@
 
 import contextlib
 import gzip
-import inspect
 import io
 import random
 import sys
@@ -111,9 +110,7 @@ def test_text_read_does_not_continue_after_a_failure(cluster, client, open_file,
 
 
 @pytest.mark.parametrize("name", ["file.gz", "file"])
-def test_decompressing_read_does_not_skip_bytes_after_a_failure(request, cluster, client, open_file, directory, name):
-    if name == "file" and not inspect.ismethod(open_file):
-        request.applymarker(pytest.mark.xfail(strict=True, reason="fsspec.open hides the decompressor from the file"))
+def test_decompressing_read_does_not_skip_bytes_after_a_failure(cluster, client, open_file, directory, name):
     path, data = f"{directory}/{name}", random.Random(3).randbytes(40 << 20)
     cluster.write_to_store(path, gzip.compress(data, 0))
     client.sync(path)

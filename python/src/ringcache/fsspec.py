@@ -9,13 +9,15 @@ import glob
 import itertools
 import os
 import re
+import sys
+import traceback
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
-from fsspec.core import get_compression
+from fsspec.core import OpenFile, get_compression
 from fsspec.utils import infer_compression, isfilelike
 
 from ._batches import call_in_batches
@@ -38,6 +40,12 @@ _Bounds = int | list[int | None] | None
 _Pairs = list[tuple[str, str]]
 _Markers = dict[str, Version]
 _Slice = tuple[str, int | None, int | None]
+
+
+def _is_caller_decompressing() -> bool:
+    """`fsspec.open` adds its decompressor itself, and does not pass `compression` to the file system."""
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+    return any(frame.f_code is OpenFile.__enter__.__code__ and frame.f_locals["self"].compression for frame in frames)
 
 
 def _new_error(number: int, path: str) -> OSError:
@@ -219,7 +227,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
     ) -> FileReader | FileWriter:
         if mode == "rb":
             file = self.client.open(path)
-            file._is_wrapped = is_wrapped or infer_compression(path) is not None  # fsspec.open decompresses itself.
+            file._is_wrapped = is_wrapped or infer_compression(path) is not None or _is_caller_decompressing()
             file._check_first_read = functools.partial(self._check_first_read, file.version)
             return file
         if mode not in ("wb", "xb"):

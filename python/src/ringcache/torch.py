@@ -145,13 +145,9 @@ class IterableFileDataset(IterableDataset[Any]):
         return len(self._create_sampler())
 
     def __iter__(self) -> Iterator[Any]:
-        return self._generate_samples(self._epoch.start_iteration())
+        return self._generate_samples(self._epoch.value)
 
-    def _generate_samples(self, epoch: int | None) -> Iterator[Any]:
-        if epoch is None:
-            raise RuntimeError(
-                "set_epoch was called while the workers started an iteration: call it before iter(loader)"
-            )
+    def _generate_samples(self, epoch: int) -> Iterator[Any]:
         sampler = self._create_sampler()
         sampler.set_epoch(epoch)
         indexes = iter(sampler)
