@@ -21,6 +21,8 @@ kind: Service
 metadata:
   name: ringcache
 spec:
+  # Only the endpoint that sent a listing can refuse a range that ends at an outdated listed size.
+  sessionAffinity: ClientIP
   selector: {app.kubernetes.io/name: ringcache-worker}
   ports:
     - {name: s3, port: 9410}

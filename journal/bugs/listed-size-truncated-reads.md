@@ -28,3 +28,5 @@ fix. `TestListedSizes` has the rules. The tester's script now gets 412 for 16 of
 
 **Open.** The endpoint needs the record: it has none after a restart, an eviction or another endpoint's listing, nor of a round or old size that another process
 of the client has listed anew (`TestKnownIssues` in `internal/s3/readguard`). A record at each path's owner would take a call to every worker for each page.
+The shipped Kubernetes Service spread one client's connections over all workers, which made "another endpoint's listing" the usual case. It now has
+`sessionAffinity: ClientIP`. That was not run, for lack of a Kubernetes cluster.

@@ -128,6 +128,7 @@ func checkMoveKeepsUnreadVersion(f *fixture, client storetest.Session) {
 	f.store.Put("d/0", "unread")
 	expectObject(client, d, 0)
 	client.ExpectError("DELETE after an outdated GET", client.TryDelete("d/0", unconditional), object.ErrPreconditionFailed)
+	client.ExpectError("the repeated DELETE", client.TryDelete("d/0", unconditional), object.ErrPreconditionFailed)
 	client.ExpectContent("d/0", "unread")
 	client.Delete("d/0")
 	f.store.ExpectAbsent("d/0")
@@ -275,6 +276,7 @@ func checkOtherEndpoint(f *fixture, client storetest.Session) {
 		_, err := tryReadByte(second, key, 1)
 		second.ExpectError("the range after an outdated one", err, object.ErrPreconditionFailed)
 		second.ExpectError("DELETE after an outdated range", second.TryDelete(key, unconditional), object.ErrPreconditionFailed)
+		second.ExpectError("the repeated DELETE", second.TryDelete(key, unconditional), object.ErrPreconditionFailed)
 		expectByteOfVersion(second, key, 0, current)
 		second.Delete(key)
 	}
@@ -290,12 +292,16 @@ func checkRefusedKeyFailsDeleteObjects(f *fixture) {
 	_, err := sdk.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: &f.store.Bucket, Key: new("d/0")})
 	f.check(err)
 	input := &s3.DeleteObjectsInput{Bucket: &f.store.Bucket, Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("d/1")}, {Key: new("d/0")}}}}
-	if _, err := sdk.DeleteObjects(f.ctx, input); err == nil || !strings.Contains(err.Error(), "StatusCode: 412") {
-		f.T.Fatalf("DeleteObjects after an outdated HEAD returned %v, expected status 412", err)
+	for attempt := range 2 {
+		if _, err := sdk.DeleteObjects(f.ctx, input); err == nil || !strings.Contains(err.Error(), "StatusCode: 412") {
+			f.T.Fatalf("DeleteObjects %d after an outdated HEAD returned %v, expected status 412", attempt, err)
+		}
 	}
 	if !f.store.Head("d/0").Exists() || !f.store.Head("d/1").Exists() {
 		f.T.Fatal("the refused DeleteObjects has deleted a key")
 	}
+	_, err = sdk.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: &f.store.Bucket, Key: new("d/0")})
+	f.check(err)
 	_, err = sdk.DeleteObjects(f.ctx, input)
 	f.check(err)
 	f.store.ExpectAbsent("d/0")
@@ -321,6 +327,7 @@ func checkOutdatedReadAcrossRestart(f *fixture) {
 		reader.ExpectError("the range of "+key+" after an outdated one", err, object.ErrPreconditionFailed)
 		mover.ExpectError("DELETE of "+key+" after an outdated GET", mover.TryDelete(key, unconditional), object.ErrPreconditionFailed)
 		expectByteOfVersion(reader, key, 0, f.store.Head(key).ETag)
+		mover.Head(key)
 		mover.Delete(key)
 	}
 }

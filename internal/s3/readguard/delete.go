@@ -10,6 +10,9 @@ import (
 // maxDeleteAttempts bounds the conditional deletes of a path that keeps changing.
 const maxDeleteAttempts = 2
 
+var errUnreadVersion = ErrObjectChanged.Withf("the object changed in the store, and this client has read only its previous version; " +
+	"read it again, or send If-Match: * to delete any version")
+
 // Deletion is a delete that a Guard has admitted.
 type Deletion struct {
 	guard   *Guard
@@ -56,17 +59,15 @@ func (d *Deletion) deleteAdmittedVersion(ctx context.Context) error {
 	return cluster.Delete(ctx, path, object.WriteConditions{})
 }
 
-// noteRefusedDelete lets the client repeat the delete, unless a HEAD makes it mistake its outdated copy for current.
+// noteRefusedDelete records that the client has yet to read current. If the sizes are equal, a HEAD will not do, because it
+// makes the client mistake its outdated copy for current.
 func (g *Guard) noteRefusedDelete(request *Request, current *object.Info) {
 	g.table.update(request, func(shown record) record {
-		if current.Size != shown.size {
-			return record{}
-		}
 		now := toTimestamp(request.Now)
 		return record{
 			versionHash: object.HashVersion(request.Path, current.ETag), size: current.Size,
 			attributesHash: hashAttributes(current.Attributes),
-			requestedAt:    now, shownAt: now, refusedAt: now, resemblesCopy: true,
+			requestedAt:    now, shownAt: now, refusedAt: now, isUnread: true, resemblesCopy: current.Size == shown.size,
 		}
 	})
 }

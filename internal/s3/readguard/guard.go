@@ -81,6 +81,8 @@ type Request struct {
 	// endpointID and isNew are set only by an Owner, from a native.Reader.
 	endpointID uint32
 	isNew      bool
+	// refusesUnread is set only for a delete at the path's owner, because no other record sees the reads of all endpoints.
+	refusesUnread bool
 	// listed is set only for a part copy.
 	listed listedVersion
 }

@@ -174,6 +174,9 @@ func (s *script) runStep(ctx context.Context, step string) error {
 		return s.admit(ctx, &response)
 	case "get":
 		response.Kind, response.Range = Independent, object.Range{}
+	case "combined-get": // of a hot path, whose owner does not learn the reader
+		response.Kind, response.Range = Independent, object.Range{}
+		return s.guard.Admit(ctx, &s.request, &response)
 	case "conditional":
 		response.Kind = Independent
 	case "range", "cut", "start":
@@ -262,21 +265,25 @@ func TestReads(t *testing.T) {
 func TestDeletes(t *testing.T) {
 	for _, ignoresConditions := range []bool{false, true} {
 		runScripts(t, ignoresConditions, map[string]string{
-			"of the version that was read":                  "get, delete",
-			"without a read":                                "direct 10, delete",
-			"of an undiscovered version":                    "direct 10, get, delete!, delete",
-			"of a discovered version":                       "direct 10, conditional 0 10, discover, delete!, get, delete",
-			"after a comparison by HEAD":                    "direct 10, head, delete!",
-			"after a HEAD of equal size":                    "direct 10, discover, sleep 5, direct 10, get, delete!, head, delete!, get, delete",
-			"by another client":                             "direct 10, get, client b, delete",
-			"after a read before the write":                 "get, sleep 5, direct 10, delete",
-			"after a write through the cache":               "get, through 10, delete",
-			"after a copy within the store":                 "direct 10, head, copy, delete",
-			"after a read that follows a copy":              "head, copy, direct 10, get, delete!",
-			"after the client's own write":                  "direct 10, head, forget, delete",
-			"after a direct change of metadata":             "attribute x-amz-meta-a, get, delete!",
-			"after a change of storage class":               "attribute x-amz-storage-class, get, delete",
-			"after a write through the cache during a body": "start 0 9, through 10, sleep 3, finish, delete",
+			"of the version that was read":                     "get, delete",
+			"without a read":                                   "direct 10, delete",
+			"of an undiscovered version":                       "direct 10, get, delete!, delete!, get, delete",
+			"that is repeated":                                 "direct 12, get, delete!, list, delete!, sleep 800, delete!, sleep 101, delete",
+			"that is repeated after a HEAD of another size":    "direct 12, get, delete!, head, delete",
+			"that is repeated after a copy":                    "direct 12, get, delete!, copy, delete",
+			"that is repeated after a write through the cache": "direct 12, get, delete!, through 12, delete",
+			"of a discovered version":                          "direct 10, conditional 0 10, discover, delete!, get, delete",
+			"after a comparison by HEAD":                       "direct 10, head, delete!",
+			"after a HEAD of equal size":                       "direct 10, discover, sleep 5, direct 10, get, delete!, head, delete!, get, delete",
+			"by another client":                                "direct 10, get, client b, delete",
+			"after a read before the write":                    "get, sleep 5, direct 10, delete",
+			"after a write through the cache":                  "get, through 10, delete",
+			"after a copy within the store":                    "direct 10, head, copy, delete",
+			"after a read that follows a copy":                 "head, copy, direct 10, get, delete!",
+			"after the client's own write":                     "direct 10, head, forget, delete",
+			"after a direct change of metadata":                "attribute x-amz-meta-a, get, delete!",
+			"after a change of storage class":                  "attribute x-amz-storage-class, get, delete",
+			"after a write through the cache during a body":    "start 0 9, through 10, sleep 3, finish, delete",
 		})
 	}
 }
@@ -328,27 +335,30 @@ func TestListedSizes(t *testing.T) {
 func TestRecordAtTheOwner(t *testing.T) {
 	const outdated = "direct 10, sleep 5, range 9 1, discover, "
 	runScripts(t, false, map[string]string{
-		"a range at another endpoint":           outdated + "endpoint 2, range 2 1!, endpoint 3, range 2 1!",
-		"a refused range at another endpoint":   outdated + "range 2 1!, endpoint 2, range 2 1!",
-		"a range after an eviction":             outdated + "sleep 2, evict, range 2 1!",
-		"a range after a takeover":              outdated + "takeover, range 2 1!",
-		"an outdated size at another endpoint":  "direct 12, head, discover, endpoint 2, range 0 10!",
-		"a cut body at another endpoint":        "direct 10, cut 0 10, discover, endpoint 2, range 5 5!",
-		"a HEAD starts over":                    outdated + "endpoint 2, range 2 1!, endpoint 3, head, endpoint 2, range 2 1",
-		"the first range starts over":           "direct 10, range 9 1, endpoint 2, range 1 1, discover, range 2 1!, range 9 1, range 1 1",
-		"refusals end":                          outdated + "endpoint 2, range 2 1!, sleep 5, range 2 1",
-		"another client":                        outdated + "endpoint 2, client b, range 2 1, delete",
-		"a write through the cache":             "range 9 1, through 10, endpoint 2, range 2 1, through 10, endpoint 1, delete",
-		"a read before the write":               "range 9 1, sleep 5, direct 10, discover, endpoint 2, range 2 1",
-		"a delete at another endpoint":          "direct 12, get, endpoint 2, delete!, delete",
-		"a delete is refused once by both":      "direct 12, get, endpoint 2, get, delete!, delete",
-		"a repeated delete at another endpoint": "direct 12, get, delete!, sleep 2, endpoint 2, delete",
-		"a delete after an eviction":            "direct 12, get, sleep 2, evict, delete!",
-		"a delete after a HEAD of equal size":   "direct 10, get, endpoint 2, delete!, endpoint 3, head, delete!, get, delete",
-		"a delete after a copy":                 "direct 10, head, endpoint 2, copy, endpoint 3, delete",
-		"a delete after the client's own write": "direct 10, head, discover, through 10, forget, sleep 2, delete",
-		"a part copy at another endpoint":       "direct 12, head, endpoint 2, part 0 5!, head, endpoint 3, part 0 12",
-		"outdated metadata at another endpoint": "attribute x-amz-meta-a, head, endpoint 2, conditional-part 0 5!",
+		"a range at another endpoint":                              outdated + "endpoint 2, range 2 1!, endpoint 3, range 2 1!",
+		"a refused range at another endpoint":                      outdated + "range 2 1!, endpoint 2, range 2 1!",
+		"a range after an eviction":                                outdated + "sleep 2, evict, range 2 1!",
+		"a range after a takeover":                                 outdated + "takeover, range 2 1!",
+		"an outdated size at another endpoint":                     "direct 12, head, discover, endpoint 2, range 0 10!",
+		"a cut body at another endpoint":                           "direct 10, cut 0 10, discover, endpoint 2, range 5 5!",
+		"a HEAD starts over":                                       outdated + "endpoint 2, range 2 1!, endpoint 3, head, endpoint 2, range 2 1",
+		"the first range starts over":                              "direct 10, range 9 1, endpoint 2, range 1 1, discover, range 2 1!, range 9 1, range 1 1",
+		"refusals end":                                             outdated + "endpoint 2, range 2 1!, sleep 5, range 2 1",
+		"another client":                                           outdated + "endpoint 2, client b, range 2 1, delete",
+		"a write through the cache":                                "range 9 1, through 10, endpoint 2, range 2 1, through 10, endpoint 1, delete",
+		"a read before the write":                                  "range 9 1, sleep 5, direct 10, discover, endpoint 2, range 2 1",
+		"a delete at another endpoint":                             "direct 12, get, endpoint 2, delete!, delete!, get, delete",
+		"one read ends the refusals of both":                       "direct 12, get, endpoint 2, get, delete!, get, delete",
+		"a repeated delete at another endpoint":                    "direct 12, get, delete!, sleep 2, endpoint 2, delete!",
+		"a repeated delete after a read at another endpoint":       "direct 12, get, delete!, endpoint 2, get, endpoint 1, delete",
+		"a repeated delete after a read that the owner has missed": "direct 12, get, delete!, combined-get, delete",
+		"a delete that only an outdated endpoint refuses":          "direct 12, get, discover, endpoint 2, get, endpoint 1, delete!, delete",
+		"a delete after an eviction":                               "direct 12, get, sleep 2, evict, delete!",
+		"a delete after a HEAD of equal size":                      "direct 10, get, endpoint 2, delete!, endpoint 3, head, delete!, get, delete",
+		"a delete after a copy":                                    "direct 10, head, endpoint 2, copy, endpoint 3, delete",
+		"a delete after the client's own write":                    "direct 10, head, discover, through 10, forget, sleep 2, delete",
+		"a part copy at another endpoint":                          "direct 12, head, endpoint 2, part 0 5!, head, endpoint 3, part 0 12",
+		"outdated metadata at another endpoint":                    "attribute x-amz-meta-a, head, endpoint 2, conditional-part 0 5!",
 	})
 }
 
@@ -360,7 +370,6 @@ func TestKnownIssues(t *testing.T) {
 		"a range after the loss of every record":       "direct 10, range 9 1, discover, takeover, endpoint 2, range 2 1?",
 		"a delete after the loss of every record":      "direct 10, get, takeover, endpoint 2, delete?",
 		"a HEAD in the middle of a read":               "direct 10, range 9 1, discover, head, range 2 1?",
-		"a repeated delete":                            "direct 12, get, delete!, delete?",
 		"a listed size at another endpoint":            "direct 12, list, discover, endpoint 2, range 0 10?",
 		"a round size after another process's listing": "direct 12, list, discover, connection 2, list, connection 1, range 0 10?",
 		"a copy of a long upload at another endpoint":  "direct 12, sleep 901, list, endpoint 2, part 0 10, complete?",

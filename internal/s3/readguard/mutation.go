@@ -19,6 +19,8 @@ const (
 	conditionalPartCopy
 	finishedCopy
 	finishedWrite
+	// refusedDeletion is a deletion that the endpoint has refused.
+	refusedDeletion
 )
 
 // storeVersion is the result of Cluster.HeadInStore, if IsKnown is true.
@@ -40,7 +42,7 @@ func (g *Guard) fetchVersion(ctx context.Context, path object.Path, current *sto
 func (g *Guard) admitMutation(ctx context.Context, request *Request, kind mutationKind) (storeVersion, error) {
 	shown := g.table.get(request)
 	current, err := g.askOwner(ctx, request, &shown, kind)
-	// A delete is refused once, and not once for each record.
+	// One read must end the refusal of a delete, so the other record is updated too.
 	if err != nil {
 		if kind == deletion && errors.Is(err, ErrObjectChanged) {
 			g.table.remove(request)
@@ -49,7 +51,7 @@ func (g *Guard) admitMutation(ctx context.Context, request *Request, kind mutati
 	}
 	err = g.applyMutation(ctx, request, &shown, kind, &current)
 	if kind == deletion && errors.Is(err, ErrObjectChanged) {
-		_, _ = g.askOwner(ctx, request, &shown, finishedWrite) // A failure can only cause another refusal.
+		_, _ = g.askOwner(ctx, request, &shown, refusedDeletion) // After a failure, the owner can admit a repetition.
 	}
 	return current, err
 }
@@ -86,7 +88,7 @@ func (g *Guard) applyMutation(ctx context.Context, request *Request, shown *reco
 	case shown.shownAt == 0, kind == deletion && shown.isCopied, kind == replacingCopy && !shown.hasSize:
 		return nil
 	case kind == deletion && shown.resemblesCopy && shown.hasSize && toTimestamp(request.Now) < shown.refusedAt+timestamp(retention):
-		return ErrObjectChanged
+		return errUnreadVersion
 	}
 	if err := g.fetchVersion(ctx, request.Path, current); err != nil {
 		return err
@@ -94,12 +96,16 @@ func (g *Guard) applyMutation(ctx context.Context, request *Request, shown *reco
 	if request.listed.isRelisted(request.Path, shown, &current.Info) { // The client has started over, and copies current.
 		return g.applyMutation(ctx, request, shown, finishedCopy, current)
 	}
+	if request.refusesUnread && shown.isUnread && shown.versionHash == object.HashVersion(request.Path, current.Info.ETag) {
+		return errUnreadVersion
+	}
 	err := g.checkCurrent(ctx, request, shown, kind, &current.Info)
 	if kind == deletion && errors.Is(err, ErrObjectChanged) {
 		g.noteRefusedDelete(request, &current.Info)
+		return errUnreadVersion
 	} else if kind != deletion && err == nil {
 		g.table.update(request, func(r record) record {
-			r.resemblesCopy = false // The client copies the file again.
+			r.resemblesCopy, r.isUnread = false, false // The client copies the file again.
 			return r
 		})
 	}

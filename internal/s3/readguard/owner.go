@@ -115,6 +115,10 @@ type mutationQuery struct {
 	Reader native.Reader
 	Kind   mutationKind
 	Listed listedVersion
+	// ShownHash is the version of the endpoint's latest response, or 0. An owner misses the reads of a hot path.
+	ShownHash uint64
+	// IsForSuccessor is true if the worker is not asked as the path's owner.
+	IsForSuccessor bool
 }
 
 // Register adds the calls of o to server.
@@ -122,7 +126,7 @@ func (o *Owner) Register(server *native.Server) {
 	native.RegisterMethod(server, readsCall, native.PeerOnly, o.answerReads)
 	native.RegisterMethod(server, mutationCall, auth.Read, func(ctx context.Context, caller *auth.Key, query mutationQuery) (storeVersion, error) {
 		access := auth.Read
-		if query.Kind == deletion || query.Kind == finishedWrite {
+		if query.Kind == deletion || query.Kind == finishedWrite || query.Kind == refusedDeletion {
 			access = auth.Write
 		}
 		if err := native.AuthorizeObject(caller, access, query.Path); err != nil {
@@ -137,14 +141,26 @@ func (o *Owner) answerQuery(ctx context.Context, query *mutationQuery) (current 
 	request := newOwnerRequest(query.Path, &query.Reader, now, now)
 	request.listed = query.Listed
 	shown := o.guard.table.get(&request)
-	shown.shownAt = shown.getForeignShownAt(&request)
-	err = o.guard.applyMutation(ctx, &request, &shown, query.Kind, &current)
+	kind := query.Kind
+	switch {
+	case kind != refusedDeletion:
+		shown.shownAt = shown.getForeignShownAt(&request)
+	case query.IsForSuccessor:
+		kind = finishedWrite
+	default: // The owner now judges the endpoint's own responses too, so that it refuses a repetition.
+		kind = deletion
+	}
+	request.refusesUnread = kind == deletion && !query.IsForSuccessor && query.ShownHash != shown.versionHash
+	err = o.guard.applyMutation(ctx, &request, &shown, kind, &current)
 	return current, err
 }
 
 // askOwner applies a mutation to the record at the owner of the path. shown is the endpoint's record.
 func (g *Guard) askOwner(ctx context.Context, request *Request, shown *record, kind mutationKind) (current storeVersion, err error) {
-	query := mutationQuery{request.Path, g.newReader(request, shown), kind, request.listed}
+	query := mutationQuery{Path: request.Path, Reader: g.newReader(request, shown), Kind: kind, Listed: request.listed}
+	if !shown.isUnread {
+		query.ShownHash = shown.versionHash
+	}
 	err = g.cluster.CallOwner(ctx, request.Path, func(remote *native.Remote) (err error) {
 		if remote == nil {
 			current, err = g.localOwner.answerQuery(ctx, &query)

@@ -125,6 +125,7 @@ func (g *Guard) askSuccessor(ctx context.Context, query *mutationQuery, current 
 	if !query.Reader.IsNew {
 		g.successorReads.waitForFlush() // A read must not arrive after the mutation that ends its record.
 	}
+	query.IsForSuccessor = true
 	found, err := native.CallMethod[storeVersion](ctx, successor, mutationCall, query)
 	if !current.IsKnown {
 		*current = found

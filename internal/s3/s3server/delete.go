@@ -61,7 +61,7 @@ func (c *call) deleteObjects(bucketRoot object.Path) error {
 // findRequestError returns an error for the whole request if the guard has refused a key, or a result has a status of 500
 // or more. s3fs and s3cmd ignore the errors of single keys, so they would miss a failure that the store itself does not have.
 //
-// The guard admits a repeated delete, so its refusal must not become another key's error, which SDKs retry. After status
+// The guard can admit a repeated delete, so its refusal must not become another key's error, which SDKs retry. After status
 // 200 every error stays that of its key, because s5cmd takes an error document for a result without errors.
 func (c *call) findRequestError(request *s3api.DeleteRequest, results []error, outcome string) error {
 	if c.hasSentWhitespace {

@@ -45,6 +45,11 @@ const maxDeleteAttempts = 3
 
 func (c *client) delete(ctx context.Context, k key) (err error) {
 	for attempt := 1; attempt <= maxDeleteAttempts; attempt++ {
+		if attempt > 1 { // A read ends the refusal.
+			if err := c.get(ctx, k); err != nil {
+				return err
+			}
+		}
 		var conditions object.WriteConditions
 		if attempt == maxDeleteAttempts {
 			conditions.IfMatch = "*"
