@@ -46,6 +46,25 @@ A worker starts 0.25 to 1 s later.
 **What remains.** A single PUT that the store applies over 15 minutes after its Last-Modified, with the bytes and Last-Modified of an
 earlier one, is taken for that one if it bypasses the cache.
 
-A sync of a prefix does not end final attributes. That shows only if a store changes a header of an old object with no write, as a
-proxy did in a check; a sync of the path, `evict` or any later HEAD of the store ends them. No fix was built. The sync reaches only
-workers that now use the prefix, so a complete one needs a time in each record, and a log of syncs that every worker keeps on disk.
+## A prefix sync did not end final attributes
+
+**How it showed.** A proxy changed a header of old objects without a write. S3 reads kept the old header through a sync of their prefix.
+
+**Cause.** That sync reached only the workers that shared the prefix at the time, and final attributes outlast every registration. The same
+mistake was in three more places, found by reading: a worker that was down during a sync found the attributes on its disk, a path's former
+owner kept them through a sync at another owner, and a response that a sync had overtaken was cached afterwards.
+
+**Fix.** Rule R16. A client's prefix sync is announced to every member, which keeps its time in a log of at most 1,024 key ranges. A record
+has the start of its store request and an ID of the process. It is shown only if no announcement, join or other owner can have followed.
+Attributes no longer move between workers. The sync of a commit marker is not announced, because it publishes only writes.
+
+**Rejected,** both without building them. A log of syncs in the store would keep attributes through restarts, but a prefix sync would then need
+the store and a contended PUT. A log that a joiner copies from members needs a clock that records can be compared by across processes.
+
+**Tests.** `TestPrefixSyncEndsFinalAttributes` in `test/e2e` failed without the fix. Also `TestScriptFinalAttributesEndOnlyWithAPossibleSync`,
+`TestAttributesOnDiskEndWithARestartOrTheirRemoval`, `TestFinalAttributesEndWithASyncThatOvertakesTheirResponse`, a check in a quarter of the
+simulator's seeds, and four mutations.
+
+**Cost.** Over S3, one HEAD for each file after its owner's restart, at a new owner, and after a sync of its prefix. A prefix sync takes two more
+messages for each other member: with a listing, 206 on 100 simulated workers, where the limit was 10. It also waits for a paused member's
+removal. Three tests of those costs were changed by exactly these amounts. Each S3 hit takes the protocol's shared lock once more, which was not measured.

@@ -15,8 +15,12 @@ write that can have the fingerprint. The simulator's oracle now requires the las
 
 **Wrong guess.** A first version also had a flag against caching the marker. No test failed without it: the sync's own floor conflicts with the response.
 
-**Remaining.** A multipart upload has the time of its start as its Last-Modified. Two uploads of one marker with equal bytes that start
-in the same second, and complete over 5 s later, are still one version.
+**Multipart uploads.** Such an upload has the time of its start as its Last-Modified, so two of one marker with equal bytes that start in
+the same second are one version, however late the second is completed. Even after a sync of the marker, its directory stayed as it was.
+Now every sync of a marker syncs its directory, as a write through the cache already did. A delete through the cache pays that too.
+`TestScriptSyncOfOldMarkerPublishesItsDirectory` fails without it, and so did the case that is now `TestPublicationOrder/P6/MarkerOfEqualMultipartUploads`.
+Without a sync, the second upload publishes what preceded its start, as P6 says. No more is possible short of a sync at every lookup of a
+multipart marker, for ever: a response after the second completion equals one from before it.
 
 **Tests.** `TestScriptMarkerWithEqualFingerprintPublishesAgain` and `TestScriptMarkerIsCachedOnceItsFingerprintCannotRecur` in
 `test/simulation`, and a mutation of R14.

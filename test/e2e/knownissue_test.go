@@ -61,16 +61,6 @@ func TestKnownIssuesOfStores(t *testing.T) {
 			_, content, _ := f.store.TryGet("key", object.GetOptions{})
 			knownissue.Check(f.T, content == "new", "an abandoned DELETE leaves a later acknowledged write")
 		}},
-		testCase{"HeaderAfterPrefixSync", func(f *fixture) {
-			const header = "x-amz-server-side-encryption"
-			d := f.addCachedFiles()
-			editResponse.Store(new(func(response *http.Response) { response.Header.Set(header, "aws:kms") }))
-			defer editResponse.Store(nil)
-			f.syncPrefix("d/")
-			f.native.List(f.native.NewListRequest("d/", ""))
-			knownissue.Check(f.T, f.workers[0].Head(d.Key(9)).Attributes.Get(header) == "aws:kms",
-				"a prefix sync shows a header that the store has changed without a write")
-		}},
 		testCase{"RangeAtEarlierListedSize", func(f *fixture) {
 			client, content := f.workers[0], generateContent(1, 150)
 			f.addDataset("prefix=d/,count=1,size=100")
@@ -94,22 +84,6 @@ func TestKnownIssuesOfStores(t *testing.T) {
 			defer editResponse.Store(nil)
 			_, err := f.native.TryPut("key", strings.Repeat("a", 1<<20), unconditional)
 			knownissue.Check(f.T, err == nil, "an unconditional PUT succeeds beside a direct writer of its key")
-		}},
-		testCase{"MarkerOfEqualMultipartUploads", func(f *fixture) {
-			first, second := f.store.UploadParts("m/_SUCCESS", "done"), f.store.UploadParts("m/_SUCCESS", "done")
-			f.store.Put("m/data", "old")
-			_, err := f.store.TryComplete(first, unconditional)
-			f.check(err)
-			time.Sleep(8 * time.Second) // until a single PUT could no longer have the marker's fingerprint
-			f.stat("m/_SUCCESS")
-			f.stat("m/data")
-			etag := f.store.Put("m/data", "new")
-			if _, err := f.store.TryComplete(second, unconditional); err != nil {
-				f.T.Skipf("the store rejects the second upload: %v", err)
-			}
-			f.syncPath("m/_SUCCESS")
-			f.stat("m/_SUCCESS")
-			knownissue.Check(f.T, f.stat("m/data").ETag == etag, "a marker's second multipart upload publishes its directory again")
 		}})
 }
 

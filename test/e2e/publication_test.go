@@ -122,6 +122,7 @@ func TestPublicationOrder(t *testing.T) {
 		{"P6/WriteDoesNotCountAsLookup", checkLookupAfterWrite},
 		{"P6/FirstListingWithSeveralPages", checkLongFirstListing},
 		{"P6/MarkerNames", checkMarkerNames},
+		{"P6/MarkerOfEqualMultipartUploads", checkMarkerOfEqualUploads},
 		{"P6/ListingsBesideFrequentMarkers", checkFrequentMarkers},
 	}
 	for name, connect := range interfaces {
@@ -278,4 +279,22 @@ func checkFrequentMarkers(f *fixture) {
 	isStopped.Store(true)
 	_, err := waitForWriter()
 	f.check(err)
+}
+
+func checkMarkerOfEqualUploads(f *fixture) {
+	first, second := f.store.UploadParts("m/_SUCCESS", "done"), f.store.UploadParts("m/_SUCCESS", "done")
+	f.store.Put("m/data", "old")
+	_, err := f.store.TryComplete(first, unconditional)
+	f.check(err)
+	time.Sleep(8 * time.Second) // until a single PUT could no longer have the marker's fingerprint
+	f.stat("m/_SUCCESS")
+	f.stat("m/data")
+	etag := f.store.Put("m/data", "new")
+	_, err = f.store.TryComplete(second, unconditional)
+	f.check(err)
+	f.syncPath("m/_SUCCESS")
+	f.stat("m/_SUCCESS")
+	if f.stat("m/data").ETag != etag {
+		f.T.Errorf("the marker's second multipart upload did not publish m/data")
+	}
 }

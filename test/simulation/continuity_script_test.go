@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/protocol/membership"
 )
 
 func (s *replicaScript) checkResponse(k *keyHistory, startedAt clock.Time) (canShow, needsRefresh bool) {
@@ -74,4 +76,69 @@ func TestScriptResponseOutlastsNewViewsButNoSync(t *testing.T) {
 			t.Errorf("after %s and a new view, the response can be shown: %t, expected %t", name, canShow, test.canShow)
 		}
 	}
+}
+
+func (s *script) canShowFinalAttributes(w *worker, k *keyHistory, startedAt clock.Time) bool {
+	return w.process.node.Coherence.CanShowFinalAttributes(k.path, startedAt)
+}
+
+// The owner has neither an entry nor a registration, as after an idle minute.
+func TestScriptFinalAttributesEndOnlyWithAPossibleSync(t *testing.T) {
+	for name, test := range map[string]struct {
+		interrupt func(*replicaScript)
+		canShow   bool
+	}{
+		"two idle minutes":       {func(s *replicaScript) { s.wait(2 * time.Minute) }, true},
+		"sync of another prefix": {func(s *replicaScript) { s.finish(s.start(s.newPrefixSync(s.key.key + "0"))) }, true},
+		"commit marker":          {func(s *replicaScript) { s.putThrough(s.addKey(s.directory + "_SUCCESS")) }, true},
+		"crash of another":       {func(s *replicaScript) { s.crashAndSettle(s.successor) }, true},
+		"sync at the owner":      {func(s *replicaScript) { s.finish(s.startAt(s.owner, s.newPrefixSync(s.key.key))) }, false},
+		"sync of the bucket":     {func(s *replicaScript) { s.finish(s.startAt(s.holder, s.newPrefixSync(""))) }, false},
+		"visit of another owner": {func(s *replicaScript) { s.startVisitor(); s.crashAndSettle(s.visitor) }, false},
+		"sync during a removal": {func(s *replicaScript) {
+			resume := s.pause(s.owner)
+			s.finish(s.startAt(s.holder, s.newPrefixSync(s.directory)))
+			resume()
+			s.waitUntil("the owner has rejoined", time.Minute, s.isConverged)
+		}, false},
+		"syncs of many other prefixes": {func(s *replicaScript) { s.syncManyPrefixes("other/") }, true},
+		"sync before those of many neighbors": {func(s *replicaScript) {
+			s.finish(s.start(s.newPrefixSync(s.key.key)))
+			s.syncManyPrefixes("o")
+		}, false},
+	} {
+		s := newReplicaScript(t)
+		s.wait(time.Second)
+		startedAt := s.owner.clock.read(s.now)
+		s.wait(time.Millisecond)
+		test.interrupt(s)
+		if canShow := s.canShowFinalAttributes(s.owner, s.key, startedAt); canShow != test.canShow {
+			t.Errorf("after %s, final attributes can be shown: %t, expected %t", name, canShow, test.canShow)
+		}
+		if s.wait(time.Millisecond); !s.canShowFinalAttributes(s.owner, s.key, s.owner.clock.read(s.now)) {
+			t.Errorf("after %s, new final attributes cannot be shown", name)
+		}
+	}
+}
+
+// syncManyPrefixes overflows every worker's log of prefix syncs.
+func (s *script) syncManyPrefixes(parent string) {
+	for index := range 600 {
+		s.finish(s.start(s.newPrefixSync(fmt.Sprintf("%s%d/", parent, index))))
+	}
+}
+
+// The owner has been removed and does not know it, so it still answers.
+func TestScriptPrefixSyncWaitsForARemovedOwnerOfFinalAttributes(t *testing.T) {
+	s := newReplicaScript(t)
+	s.finish(s.startAt(s.holder, s.newPrefixSync(s.directory))) // so that the next one needs no other home
+	s.isolate(s.owner)
+	release := s.hold(matchKind(membership.KindAcknowledgment))
+	s.waitUntil("the holder adopts the removal", time.Minute, func() bool { return len(s.holder.process.node.Network.Ring.Members) == 2 })
+	sync := s.startAt(s.holder, s.newPrefixSync(s.directory))
+	s.waitUntil("the sync ends", time.Minute, func() bool { return sync.isDone })
+	if sync.err != nil || !s.holder.process.node.Network.IsSettled() {
+		t.Errorf("the sync has returned %v before the removal was settled", sync.err)
+	}
+	release()
 }

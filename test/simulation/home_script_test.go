@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestColdListingAndSyncOfSmallDirectoryDoNotGrowWithRing(t *testing.T) {
+func TestColdListingAndSyncOfSmallDirectoryGrowOnlyByTheAnnouncement(t *testing.T) {
 	t.Parallel()
 	const directoryCount = 200
 	for _, workerCount := range []int{10, 100} {
@@ -20,8 +20,9 @@ func TestColdListingAndSyncOfSmallDirectoryDoNotGrowWithRing(t *testing.T) {
 		s.config.listLatency = time.Millisecond
 		run("a") // registers every worker at the root
 		// The sync registers, asks for the sharers and revokes at one. The listing can revoke too, and reports its miss.
-		if c := s.measure(func() { run("b") }); c.peerCount > 10*directoryCount {
-			t.Errorf("on %d workers, a listing and a sync take %d peer messages, expected at most 10", workerCount, c.peerCount/directoryCount)
+		maxCount := 10 + 2*(workerCount-1)
+		if c := s.measure(func() { run("b") }); c.peerCount > maxCount*directoryCount {
+			t.Errorf("on %d workers, a listing and a sync take %d peer messages, expected at most %d", workerCount, c.peerCount/directoryCount, maxCount)
 		}
 	}
 }

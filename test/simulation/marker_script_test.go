@@ -255,3 +255,17 @@ func TestScriptMarkerPublishesEqualWriteAtEndOfSecond(t *testing.T) {
 		s.stat(marker, data)
 	}
 }
+
+// Two multipart uploads that start in one second have one Last-Modified, however late the second is completed.
+func TestScriptSyncOfOldMarkerPublishesItsDirectory(t *testing.T) {
+	s := newMarkerScript(t, 1000)
+	data, marker := s.addKey("d/data"), s.addKey("d/m.done")
+	s.putDirectly(data, marker)
+	s.wait(time.Minute)
+	s.stat(marker, data)
+	s.putDirectly(data)
+	s.finish(s.start(s.newSync(marker, true)))
+	data.versions[len(data.versions)-1].requiredAt = s.now
+	s.wait(time.Millisecond)
+	s.stat(marker, data)
+}

@@ -31,6 +31,10 @@ type keyHistory struct {
 	absenceCachedUntil time.Duration
 	// syncedSince is the latest arrival of a sync that has been acknowledged.
 	syncedSince time.Duration
+	// explicitlySyncedSince leaves out writes and commit markers.
+	explicitlySyncedSince time.Duration
+	// finalResponses outlive an incarnation, as the block cache does.
+	finalResponses map[*process]attributeResponse
 }
 
 func (k *keyHistory) getLatest() object.Fingerprint { return k.versions[len(k.versions)-1].Fingerprint }

@@ -129,8 +129,12 @@ func (s *simulation) newStat(k *keyHistory, isRead bool) operation {
 
 func (s *simulation) newSync(k *keyHistory, isRemoval bool) operation {
 	return operation{name: "sync", path: k.path, hash: k.path.Hash(), serve: func(p *process, reply func(error, func(time.Duration))) {
+		delete(k.finalResponses, p)
 		p.node.Coherence.Sync(k.path, isRemoval, func(err error) {
-			reply(err, func(arrivedAt time.Duration) { s.recordSync(k, arrivedAt, isRemoval) })
+			reply(err, func(arrivedAt time.Duration) {
+				s.recordSync(k, arrivedAt, isRemoval)
+				k.explicitlySyncedSince = max(k.explicitlySyncedSince, arrivedAt)
+			})
 		})
 	}}
 }
@@ -142,6 +146,7 @@ func (s *simulation) newPrefixSync(prefix string) operation {
 			reply(err, func(arrivedAt time.Duration) {
 				for _, k := range s.store.getKeysUnder(prefix) {
 					s.recordSync(k, arrivedAt, true)
+					k.explicitlySyncedSince = max(k.explicitlySyncedSince, arrivedAt)
 				}
 			})
 		})

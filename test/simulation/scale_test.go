@@ -107,7 +107,7 @@ func TestScaleOfMessagesPerOperation(t *testing.T) {
 	runAtScale(t, func(t *testing.T, workerCount int) {
 		s := newScript(t, workerCount)
 		keys, query := s.addObjects("d/", 900), newQuery("d/", "")
-		unlisted := s.addKey("e/k")
+		unlisted, announcementCount := s.addKey("e/k"), 2*(workerCount-1)
 		for _, step := range []struct {
 			name     string
 			action   func()
@@ -125,8 +125,8 @@ func TestScaleOfMessagesPerOperation(t *testing.T) {
 			{"write inside a view", func() { s.putThrough(keys[1]) }, 10},
 			{"page with one dirty key", func() { s.list(query) }, 8},
 			{"sync of a path", func() { s.finish(s.start(s.newSync(keys[2], true))) }, 8},
-			{"prefix sync with 5 sharers", func() { s.finish(s.start(s.newPrefixSync("d/"))) }, 24},
-			{"prefix sync without views", func() { s.finish(s.start(s.newPrefixSync("e/"))) }, 10},
+			{"prefix sync with 5 sharers", func() { s.finish(s.start(s.newPrefixSync("d/"))) }, 24 + announcementCount},
+			{"prefix sync without views", func() { s.finish(s.start(s.newPrefixSync("e/"))) }, 10 + announcementCount},
 		} {
 			var elapsed time.Duration
 			c := s.measure(func() {

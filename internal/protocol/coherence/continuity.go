@@ -34,7 +34,7 @@ func (e *Engine) CanShowResponse(path object.Path, startedAt clock.Time, isLastW
 // the path has come here, and none has (R15).
 func (e *Engine) isUnsyncedSince(path object.Path, hash uint64, since clock.Time) bool {
 	r, _ := e.registrations.Get(getDirectory(path))
-	if r == nil || r.pathSyncedAt >= since || e.epochChangedAt >= since || !e.ownership.ownsPath(hash) {
+	if r == nil || r.pathSyncedAt >= since || !e.tenure.hasLastedSince(hash, since) || !e.ownership.ownsPath(hash) {
 		return false
 	}
 	for ; r != nil; r = r.parent {

@@ -53,13 +53,19 @@
 //     stalenesses. A directory's first listing asks the store unless a view has all of it, with only old files.
 //     A worker's internal listing does not count as one.
 //   - R14 Commit marker. A recent marker is dirty in every view. Its owner syncs the marker's directory before it shows
-//     or acknowledges a new version, or one whose fingerprint a further write can still get.
+//     or acknowledges a new version, or one whose fingerprint a further write can still get, and at each sync of the marker.
 //     The worker that has listed a marker may sync in the owner's place, for the requests
 //     that the response answers. A page is read again if it has a new marker, unless that came with its first slice from
 //     one store page. The last pass keeps the markers of the one before, and ends where that did.
 //   - R15 Attributes. An owner shows a response's attributes within its staleness, while the path's entry or replica has
-//     existed since its request. If the path cannot return to that fingerprint, it also may while it has shared the
-//     directory, in one epoch, and has received no sync there.
+//     existed since its request. If the path cannot return to that fingerprint, it also may while it has owned the path
+//     and shared the directory, and has received no sync there.
+//   - R16 Final attributes. They have no staleness, so a client's prefix sync is also announced to every member of a settled
+//     epoch, under its leases. An owner shows them only if their request started after the last announcement for the path,
+//     after its own first settled epoch, and after the departure of every member that can have owned the path.
+//   - R17 Recurrence. Attributes from a response without a round can be those of a later write with the source's
+//     fingerprint. Before an owner first shows them, it sets the path's floor here and at the holders of its watches, and
+//     then finds that fingerprint in the source. It need not for a single-part version that is older than every source.
 //
 // Two operations that overlap always contact a common worker: the owner, or else the home orders the publication of one
 // against the registration of the other. There the later revocation either removes the earlier result or finds its floor.
@@ -67,5 +73,5 @@
 // # Concurrency
 //
 // Each call of a method or a callback is one event, and events do not overlap. Between events, TryLookup, TryList, Peek,
-// CanShowResponse and Prefetch may run concurrently with each other.
+// CanShowResponse, CanShowFinalAttributes and Prefetch may run concurrently with each other.
 package coherence

@@ -68,9 +68,9 @@ type Engine struct {
 	ownership ownership
 	// removedAt is when an epoch last removed a member, or 0.
 	removedAt clock.Time
-	// epochChangedAt is when an epoch was last adopted or settled.
-	epochChangedAt clock.Time
-	floors         floorLog
+	tenure    tenure
+	floors    floorLog
+	syncLog   syncLog
 	// directoryBytes is the memory of the registrations, and of the home's records until they leave its queue.
 	directoryBytes int64
 
@@ -79,7 +79,7 @@ type Engine struct {
 	replicas      replicaTable
 	flights       btree.Map[object.Path, *flight]
 	syncedMarkers expiringMap[object.Path, syncedMarker]
-	prefixSyncs   map[object.Path][]func(error) // has the waiters of the next round while one runs
+	prefixSyncs   map[object.Path]*prefixSync // has the next round while one runs
 
 	// As a sharer.
 	registrations     btree.Map[object.Path, *registration]
@@ -125,7 +125,7 @@ type Engine struct {
 // Methods lists this package's calls, for decoding.
 var Methods = []peer.Descriptor{
 	registerMethod, publishMethod, reportMethod, revokeMethod, recallMethod, fetchMethod, pollMethod, OpenMethod,
-	sliceMethod, statMethod,
+	sliceMethod, statMethod, announceSyncMethod, floorMethod,
 }
 
 // New returns an Engine without state, and registers its calls on network.
@@ -133,7 +133,7 @@ func New(config Config, network *peer.Network, host Host, planner Planner) *Engi
 	e := &Engine{
 		config: config, timing: policy.NewTiming(clock.SubtractDrift(config.StalenessBound)),
 		network: network, host: host, planner: planner,
-		prefixSyncs: map[object.Path][]func(error){}, watches: map[viewID]*watch{}, viewsByStart: map[viewStart]*view{},
+		prefixSyncs: map[object.Path]*prefixSync{}, watches: map[viewID]*watch{}, viewsByStart: map[viewStart]*view{},
 		unsentRecalls: map[ring.Incarnation]*recall{},
 	}
 	retention := e.getRetention()
@@ -156,6 +156,8 @@ func New(config Config, network *peer.Network, host Host, planner Planner) *Engi
 	OpenMethod.Handle(network, e.handleOpen)
 	sliceMethod.Handle(network, e.handleSlice)
 	statMethod.Handle(network, e.handleStat)
+	floorMethod.Handle(network, e.handleFloor)
+	announceSyncMethod.Handle(network, e.handleAnnounceSync)
 	return e
 }
 
@@ -170,8 +172,8 @@ func (e *Engine) GetTiming() policy.Timing { return e.timing }
 
 // AdoptEpoch gives up the paths that current places elsewhere, or all paths if an epoch was skipped (R1).
 func (e *Engine) AdoptEpoch(current *ring.Ring, hasSkipped bool) {
-	e.epochChangedAt = e.network.Now()
 	previous := e.ownership.adoptEpoch(current, e.network.Self.Incarnation, hasSkipped)
+	e.tenure.adoptEpoch(previous, current, hasSkipped)
 	if previous != nil && !previous.retainsAll() {
 		// A joiner fetches its shares before it gets views, which would double its messages.
 		e.nextMoveAt = e.network.Now().Add(e.timing.Staleness)
@@ -186,7 +188,7 @@ func (e *Engine) AdoptEpoch(current *ring.Ring, hasSkipped bool) {
 
 // SettleEpoch takes over the paths and directories of a settled epoch, and the views of the holders that it lacks.
 func (e *Engine) SettleEpoch(settled *ring.Ring) {
-	e.epochChangedAt = e.network.Now()
+	e.tenure.settleEpoch(settled.Epoch, e.network.Now())
 	e.ownership.settleEpoch(settled)
 	e.acquireDirectories()
 	e.endDepartedWatches()

@@ -104,13 +104,24 @@ func (e *Engine) submitObservation(f *flight) {
 			return
 		}
 		// A view that has opened meanwhile probably has the same version, and a round would make the path dirty there.
-		e.searchViews(f, false, func() { e.handleResponse(f, &result) })
+		e.searchViews(f, false, func() { e.handleResponse(f, &result, result.Payload == nil) })
 	})
 }
 
-func (e *Engine) handleResponse(f *flight, result *scheduler.ObserveResult) {
+// handleResponse ends f with result. isOrdered means that its payload may be shown beside a replica's version (R17).
+func (e *Engine) handleResponse(f *flight, result *scheduler.ObserveResult, isOrdered bool) {
 	now := e.network.Now()
 	if found, r := e.findInReplicas(f.path, f.hash, now); r != nil && found.Fingerprint == result.Version && e.network.HoldsLeases(now) {
+		if !isOrdered {
+			e.SetFloors(f.path, result, func(err error) {
+				if err != nil || f.isEnded {
+					e.failFlight(f, err)
+				} else {
+					e.handleResponse(f, result, true)
+				}
+			})
+			return
+		}
 		e.network.CountEvent("replica_confirmed")
 		e.finishFlight(f, result.StartedAt, found, result.Payload)
 		return
@@ -122,7 +133,7 @@ func (e *Engine) handleResponse(f *flight, result *scheduler.ObserveResult) {
 		return
 	}
 	e.network.CountEvent("marker_synced")
-	e.SyncPrefix(directory, func(err error) { // R14
+	e.syncPrefix(directory, false, func(err error) { // R14
 		if err != nil || f.isEnded {
 			e.failFlight(f, err)
 			return

@@ -180,7 +180,7 @@ func (e *Engine) syncListedMarkers(u *update, done func(error)) {
 		e.runWaiters(shared.waiters, err)
 	})
 	for _, directory := range slices.Sorted(maps.Keys(unsynced)) {
-		e.SyncPrefix(directory, func(err error) {
+		e.syncPrefix(directory, false, func(err error) {
 			for index := 0; err == nil && index < len(unsynced[directory]); index++ {
 				path := unsynced[directory][index]
 				e.recordSyncedMarker(path, u.snapshot.findVersion(path).Fingerprint, u.snapshot.date, now)

@@ -5,20 +5,36 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/peer"
 	"github.com/loxbridge/ringcache/internal/protocol/span"
 )
 
 // Sync calls done once no worker can show a version of path that the store held only before the call.
 // isRemoval is false after a write that cannot have emptied a directory.
 func (e *Engine) Sync(path object.Path, isRemoval bool, done func(error)) {
+	if directory, isMarker := e.config.Markers.MatchPath(path); isMarker {
+		e.waitForOwnership(path.Hash(), e.ownership.ownsPath, e.network.NewDeadline(), func(_ clock.Time, err error) {
+			if err != nil {
+				done(err)
+			} else {
+				e.syncPrefix(directory, false, done) // R14
+			}
+		})
+		return
+	}
+	e.runAsOwner(path, done, func(finish func(clock.Time, error)) {
+		r := &round{names: span.Set{span.OfPath(path)}, isRemoval: isRemoval, isOwnPath: true}
+		e.addWatchedHolders(r)
+		e.runRound(r, finish)
+	})
+}
+
+// runAsOwner starts operation once this worker owns path and shares its directory, and passes its result to done.
+func (e *Engine) runAsOwner(path object.Path, done func(error), operation func(finish func(clock.Time, error))) {
 	hash := path.Hash()
 	e.waitForOwnership(hash, e.ownership.ownsPath, e.network.NewDeadline(), func(_ clock.Time, err error) {
 		if err != nil {
 			done(err)
-			return
-		}
-		if directory, isMarker := e.config.Markers.MatchPath(path); isMarker && !isRemoval {
-			e.SyncPrefix(directory, done) // R14
 			return
 		}
 		ownedSince, shared := e.ownership.settled, e.retainRegistration(getDirectory(path))
@@ -34,36 +50,47 @@ func (e *Engine) Sync(path object.Path, isRemoval bool, done func(error)) {
 				finish(0, err)
 				return
 			}
-			r := &round{names: span.Set{span.OfPath(path)}, isRemoval: isRemoval, isOwnPath: true}
-			e.addWatchedHolders(r)
-			e.runRound(r, finish)
+			operation(finish)
 		})
 	})
 }
 
-// SyncPrefix is Sync for every path that starts with prefix. Any worker can run it. The calls that arrive during one
-// round share the next.
-func (e *Engine) SyncPrefix(prefix object.Path, done func(error)) {
+// SyncPrefix is Sync for every path that starts with prefix, and also ends their final attributes. Any worker can run it.
+func (e *Engine) SyncPrefix(prefix object.Path, done func(error)) { e.syncPrefix(prefix, true, done) }
+
+// prefixSync is the calls that share one round.
+type prefixSync struct {
+	waiters []func(error)
+	// isAnnounced is false if all are for commit markers. Those publish writes, which change no final attributes.
+	isAnnounced bool
+}
+
+// syncPrefix starts a round, or joins the next one if one is running.
+func (e *Engine) syncPrefix(prefix object.Path, isAnnounced bool, done func(error)) {
 	if e.network.Ring == nil {
 		done(object.ErrNotOwner)
 		return
 	}
-	waiters, isRunning := e.prefixSyncs[prefix]
-	e.prefixSyncs[prefix] = append(waiters, done)
+	next, isRunning := e.prefixSyncs[prefix]
+	if next == nil {
+		next = new(prefixSync)
+		e.prefixSyncs[prefix] = next
+	}
+	next.waiters, next.isAnnounced = append(next.waiters, done), next.isAnnounced || isAnnounced
 	if !isRunning {
 		e.runPrefixSync(prefix)
 	}
 }
 
 func (e *Engine) runPrefixSync(prefix object.Path) {
-	waiters, shared := e.prefixSyncs[prefix], e.retainRegistration(getDirectory(prefix))
+	current, shared := e.prefixSyncs[prefix], e.retainRegistration(getDirectory(prefix))
 	e.prefixSyncs[prefix] = nil
 	finish := func(_ clock.Time, err error) {
 		e.releaseReference(shared)
-		for _, waiter := range waiters {
+		for _, waiter := range current.waiters {
 			waiter(err)
 		}
-		if len(e.prefixSyncs[prefix]) > 0 {
+		if e.prefixSyncs[prefix] != nil {
 			e.runPrefixSync(prefix)
 		} else {
 			delete(e.prefixSyncs, prefix)
@@ -83,7 +110,13 @@ func (e *Engine) runPrefixSync(prefix object.Path) {
 			r := &round{names: span.Set{span.OfPrefix(prefix)}, isRemoval: true}
 			r.addTargets(reply.Sharers...) // R3
 			e.addWatchedHolders(r)
-			e.runRound(r, finish)
+			join := peer.Join(2, func(err error) { finish(0, err) })
+			e.runRound(r, func(_ clock.Time, err error) { join(err) })
+			if current.isAnnounced {
+				e.announceSync(prefix, r.deadline, join) // R16
+			} else {
+				join(nil)
+			}
 		})
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -42,6 +44,8 @@ type Config struct {
 // Cache is safe for concurrent use.
 type Cache struct {
 	config Config
+	// id differs at each start.
+	id     uint64
 	arena  *arena
 	memory *tier
 	disk   *tier // nil if disabled
@@ -72,7 +76,7 @@ func Open(config Config) (*Cache, error) {
 		return nil, fmt.Errorf("block cache: %w", err)
 	}
 	c := &Cache{
-		config: config, arena: memory.arena, diskWriters: diskSlots{tokens: make(chan struct{}, maxDiskWriters)},
+		config: config, id: rand.Uint64(), arena: memory.arena, diskWriters: diskSlots{tokens: make(chan struct{}, maxDiskWriters)},
 		diskReaders: diskSlots{tokens: make(chan struct{}, maxDiskReaders)},
 	}
 	c.pinnedPrefixes.Store(new(NewPrefixSet(config.PinnedPrefixes)))
@@ -166,19 +170,20 @@ func (c *Cache) GetFromDisk(key Key, version object.Fingerprint, offset, length 
 	return c.readFromDisk(key, offset, length, true, func(r record) bool { return r.hasContent(version) })
 }
 
-// GetAttributes returns the attributes stored with hit, if they are those of version. They outlive hit.
-func (c *Cache) GetAttributes(hit Hit, version object.Fingerprint) (object.Attributes, bool) {
-	if lastModified, isFinal := hit.header.lastModified(); !isFinal || lastModified != version.LastModified {
-		return "", false
+// GetAttributes returns the attributes stored with hit, which outlive it, and their Block.RequestedAt. That is 0 unless they
+// are those of version, and were stored since Open.
+func (c *Cache) GetAttributes(hit Hit, version object.Fingerprint) (_ object.Attributes, requestedAt clock.Time) {
+	encoded, requestedAt := hit.header.decodeAttributes(c.id)
+	if requestedAt == 0 || hit.header.lastModified() != version.LastModified {
+		return "", 0
 	}
-	encoded := hit.header.attributes()
 	slot := &c.internedAttributes[xxhash.Sum64(encoded)%uint64(len(c.internedAttributes))]
 	if interned := slot.Load(); interned != nil && string(*interned) == string(encoded) {
-		return *interned, true
+		return *interned, requestedAt
 	}
 	attributes := object.Attributes(encoded)
 	slot.Store(&attributes)
-	return attributes, true
+	return attributes, requestedAt
 }
 
 // RemoveAttributes replaces the block for key by one without attributes, if it has some and isOutdated accepts them.
@@ -191,11 +196,12 @@ func (c *Cache) RemoveAttributes(key Key, isOutdated func(object.Info) bool) {
 	block, isRead := Block{Key: key}, false
 	accept := func(r record) bool {
 		isRead = true
-		if _, isFinal := r.lastModified(); !isFinal || r.key() != key {
+		attributes, requestedAt := r.decodeAttributes(c.id)
+		if requestedAt == 0 || r.key() != key {
 			return false
 		}
 		block.Info.Fingerprint, _ = r.decodeVersion()
-		return isOutdated(object.Info{Fingerprint: block.Info.Fingerprint, Attributes: object.Attributes(r.attributes())})
+		return isOutdated(object.Info{Fingerprint: block.Info.Fingerprint, Attributes: object.Attributes(attributes)})
 	}
 	hit, ok := c.findWhole(key, accept)
 	if ok {
@@ -237,7 +243,7 @@ func (c *Cache) Peek(key Key) (version object.Fingerprint, ok bool) {
 // Put offers a copy of block to the memory tier, calls onReadable if it is not nil, and offers the block to the disk
 // tier. It replaces any other version of the block's key.
 func (c *Cache) Put(block *Block, admission Admission, onReadable func()) {
-	header := encodeHeader(block)
+	header := c.encodeHeader(block)
 	if header != nil {
 		c.putInMemory(header, block.Data, admission)
 	}

@@ -87,7 +87,7 @@ func TestLookupNeedsTheExactKeyAndContent(t *testing.T) {
 	block := newBlock(key, version)
 	// Storing the record under the hash of another key is what a collision does.
 	for _, tier := range []*tier{cache.memory, cache.disk} {
-		if err := tier.put(other.hash(), encodeHeader(block), block.Data, AdmitAlways, false); err != nil {
+		if err := tier.put(other.hash(), cache.encodeHeader(block), block.Data, AdmitAlways, false); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -108,17 +108,17 @@ func TestAttributesNeedTheWholeFingerprintAndHitsDoNotAllocate(t *testing.T) {
 	cache := openCache(t, Config{MemoryLimit: 16 * mebibyte, DiskLimit: 16 * mebibyte})
 	version := object.Fingerprint{ETag: object.ParseETag("opaque-etag"), Size: 4096, LastModified: 7}
 	block := newBlock(newKey("a", 1), version)
-	block.Info.Attributes, block.HasAttributes = "content-type: text/plain\r\n", true
+	block.Info.Attributes, block.RequestedAt = "content-type: text/plain\r\n", 5
 	cache.Put(block, AdmitByPolicy, nil)
 	touched := version
 	touched.LastModified++
 	allocationCount := testing.AllocsPerRun(100, func() {
 		hit, _ := cache.TryGet(block.Key, version, 0, 4096)
 		defer hit.Owner.Release()
-		if attributes, ok := cache.GetAttributes(hit, version); !ok || attributes != block.Info.Attributes {
-			t.Fatalf("attributes = %q, %t", attributes, ok)
+		if attributes, requestedAt := cache.GetAttributes(hit, version); requestedAt != block.RequestedAt || attributes != block.Info.Attributes {
+			t.Fatalf("attributes = %q, %d", attributes, requestedAt)
 		}
-		if _, ok := cache.GetAttributes(hit, touched); ok {
+		if _, requestedAt := cache.GetAttributes(hit, touched); requestedAt != 0 {
 			t.Fatal("attributes were returned for another Last-Modified")
 		}
 	})

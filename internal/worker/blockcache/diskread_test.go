@@ -66,8 +66,8 @@ func TestAttributesAreRemovedFromABusyDisk(t *testing.T) {
 	}
 	cache.RemoveAttributes(block.Key, func(object.Info) bool { return true })
 	<-cache.diskReaders.tokens
-	if exported, _ := cache.Export(block.Key, func(object.Fingerprint) bool { return true }); exported.HasAttributes {
-		t.Errorf("the block still has the attributes %q", exported.Info.Attributes)
+	if attributes := readAttributesFromDisk(cache, block); attributes != "" {
+		t.Errorf("the block still has the attributes %q", attributes)
 	}
 }
 

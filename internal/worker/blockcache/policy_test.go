@@ -29,8 +29,8 @@ type trace struct {
 
 func newTrace(capacity, blockSize int) *trace {
 	block := newBlock(newKey("a-directory-name-that-makes-the-key-60-bytes-long", 0), newVersion(1, blockSize))
-	block.Info.Attributes, block.HasAttributes = "content-type: application/octet-stream\r\n", true
-	header := encodeHeader(block)
+	block.Info.Attributes, block.RequestedAt = "content-type: application/octet-stream\r\n", 1
+	header := new(Cache).encodeHeader(block)
 	t := newTier(&discardingMedium{header: header}, int64(capacity*blockSize), memorySegmentCapacity, memorySegmentCapacity/4)
 	t.getExternalBytes = t.history.memoryBytes.Load
 	return &trace{t, header, block.Data, capacity, rand.New(rand.NewPCG(1, 2))}

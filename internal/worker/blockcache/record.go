@@ -8,6 +8,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -19,18 +20,20 @@ import (
 //	12  uint16  path length
 //	14  uint16  content ID length
 //	16  uint16  attributes length, or noAttributes
-//	18  int64   Last-Modified, plus finalMarker if the attributes may be shown
+//	18  int64   Last-Modified, plus finalMarker if there are attributes
 //	26          path, content ID, attributes, one CRC32C for each chunk of the data (the header ends here), data
 //
-// The content ID is the encoded ETag and size.
+// The content ID is the encoded ETag and size. The attributes start with a stamp: the uint64 ID of the Cache that wrote
+// them, and the int64 start of their store request.
 const (
 	fixedHeaderSize = 26
 	noAttributes    = 0xffff
-	// finalMarker tells these records from those of earlier releases, whose attributes can be incomplete or outdated.
-	finalMarker   = 1 << 62
-	maxHeaderSize = 16 << 10
-	chunkSize     = 16 << 10
-	maxRecordSize = maxHeaderSize + MaxBlockSize
+	stampSize       = 16
+	// finalMarker keeps earlier releases from taking a stamp for attributes. Some of them have set formerMarker in its place.
+	finalMarker, formerMarker = 1 << 61, 1 << 62
+	maxHeaderSize             = 16 << 10
+	chunkSize                 = 16 << 10
+	maxRecordSize             = maxHeaderSize + MaxBlockSize
 )
 
 // MaxBlockSize is the limit on the length of Block.Data.
@@ -62,9 +65,10 @@ func (k Key) hash() uint64 {
 type Block struct {
 	Key
 	Info object.Info
-	// Earlier releases send HasAttributes for attributes that are not final.
-	HasAttributes bool `cbor:"HasFinalAttributes"`
-	Data          []byte
+	// RequestedAt is the start of the store request that returned the attributes, or 0 if they are not to be cached.
+	// It means nothing to another worker, which therefore gets none.
+	RequestedAt clock.Time `cbor:"-"`
+	Data        []byte
 }
 
 func appendContentID(buffer []byte, version object.Fingerprint) []byte {
@@ -75,15 +79,18 @@ func appendContentID(buffer []byte, version object.Fingerprint) []byte {
 func countChunks(dataLength int) int { return (dataLength + chunkSize - 1) / chunkSize }
 
 // encodeHeader omits attributes that do not fit. It returns nil if the block still exceeds the format's limits.
-func encodeHeader(block *Block) record {
+func (c *Cache) encodeHeader(block *Block) record {
 	contentID := appendContentID(nil, block.Info.Fingerprint)
 	size := fixedHeaderSize + len(block.Path) + len(contentID) + 4*countChunks(len(block.Data))
 	if size > maxHeaderSize || len(block.Data) > MaxBlockSize {
 		return nil
 	}
-	attributes, attributesLength, lastModified := object.Attributes(""), noAttributes, block.Info.LastModified
-	if block.HasAttributes && size+len(block.Info.Attributes) <= maxHeaderSize && lastModified >= 0 {
-		attributes, attributesLength, lastModified = block.Info.Attributes, len(block.Info.Attributes), lastModified+finalMarker
+	attributes, attributesLength, lastModified := []byte(nil), noAttributes, block.Info.LastModified
+	if block.RequestedAt != 0 && size+stampSize+len(block.Info.Attributes) <= maxHeaderSize && lastModified >= 0 {
+		attributes = binary.LittleEndian.AppendUint64(attributes, c.id)
+		attributes = binary.LittleEndian.AppendUint64(attributes, uint64(block.RequestedAt))
+		attributes = append(attributes, block.Info.Attributes...)
+		attributesLength, lastModified = len(attributes), lastModified+finalMarker
 	}
 	header := make([]byte, 4, size+len(attributes))
 	header = binary.LittleEndian.AppendUint32(header, uint32(len(block.Data)))
@@ -108,14 +115,23 @@ func (r record) hasAttributes() bool { return binary.LittleEndian.Uint16(r[16:])
 func (r record) pathEnd() int        { return fixedHeaderSize + int(binary.LittleEndian.Uint16(r[12:])) }
 func (r record) contentIDEnd() int   { return r.pathEnd() + int(binary.LittleEndian.Uint16(r[14:])) }
 func (r record) contentID() []byte   { return r[r.pathEnd():r.contentIDEnd()] }
-func (r record) attributes() []byte  { return r[r.contentIDEnd():r.attributesEnd()] }
 
-// lastModified also reports whether the record has final attributes.
-func (r record) lastModified() (seconds int64, isFinal bool) {
-	if seconds = int64(binary.LittleEndian.Uint64(r[18:])); seconds >= finalMarker {
-		return seconds - finalMarker, r.hasAttributes()
+func (r record) lastModified() int64 {
+	seconds := int64(binary.LittleEndian.Uint64(r[18:]))
+	if seconds < 0 {
+		return seconds
 	}
-	return seconds, false
+	return seconds &^ (finalMarker | formerMarker)
+}
+
+// decodeAttributes returns a requestedAt of 0 unless the Cache with cacheID has written attributes to r. Those from before a
+// restart can have missed a sync.
+func (r record) decodeAttributes(cacheID uint64) (attributes []byte, requestedAt clock.Time) {
+	stamped := r[r.contentIDEnd():r.attributesEnd()]
+	if len(stamped) < stampSize || binary.LittleEndian.Uint64(stamped) != cacheID {
+		return nil, 0
+	}
+	return stamped[stampSize:], clock.Time(binary.LittleEndian.Uint64(stamped[8:]))
 }
 
 func (r record) attributesEnd() int {
@@ -145,7 +161,7 @@ func (r record) hasContent(version object.Fingerprint) bool {
 
 func (r record) decodeVersion() (version object.Fingerprint, ok bool) {
 	_, ok = object.DecodeFingerprint(r.contentID(), &version)
-	version.LastModified, _ = r.lastModified()
+	version.LastModified = r.lastModified()
 	return version, ok
 }
 

@@ -13,43 +13,63 @@ import (
 func newBlockWithAttributes() *Block {
 	version := object.Fingerprint{ETag: object.ParseETag("a"), Size: 5, LastModified: 1700000000}
 	info := object.Info{Fingerprint: version, Attributes: "content-type: text/plain\r\n"}
-	return &Block{Key: Key{Path: "b/k"}, Info: info, HasAttributes: true, Data: []byte("bytes")}
+	return &Block{Key: Key{Path: "b/k"}, Info: info, RequestedAt: 1, Data: []byte("bytes")}
 }
 
-func expectBytesWithoutAttributes(t *testing.T, config Config, expected *Block) {
+func readAttributesFromDisk(cache *Cache, block *Block) (attributes object.Attributes) {
+	if hit, ok := cache.GetFromDisk(block.Key, block.Info.Fingerprint, 0, 0); ok {
+		defer hit.Owner.Release()
+		attributes, _ = cache.GetAttributes(hit, block.Info.Fingerprint)
+	}
+	return attributes
+}
+
+func expectBytesWithoutAttributes(t *testing.T, cache *Cache, expected *Block) {
 	t.Helper()
-	block, ok := openCache(t, config).Export(expected.Key, func(object.Fingerprint) bool { return true })
-	if !ok || block.HasAttributes || block.Info.Fingerprint != expected.Info.Fingerprint || !bytes.Equal(block.Data, expected.Data) {
-		t.Errorf("after a restart the block is %+v (%t), expected the version and bytes of %+v without attributes", block, ok, expected)
+	block, ok := cache.Export(expected.Key, func(object.Fingerprint) bool { return true })
+	attributes := readAttributesFromDisk(cache, expected)
+	if !ok || attributes != "" || block.Info.Fingerprint != expected.Info.Fingerprint || !bytes.Equal(block.Data, expected.Data) {
+		t.Errorf("the block is %+v (%t) with attributes %q, expected only the version and bytes of %+v", block, ok, attributes, expected)
 	}
 }
 
 func TestRecordOfAnEarlierReleaseHasBytesAndNoAttributes(t *testing.T) {
-	config, block := Config{MemoryLimit: 16 * mebibyte, DiskLimit: 32 * mebibyte, Directory: t.TempDir()}, newBlockWithAttributes()
-	header := encodeHeader(block)
-	binary.LittleEndian.PutUint64(header[18:], uint64(block.Info.LastModified))
-	binary.LittleEndian.PutUint32(header, computeChecksum(header[4:]))
-	if err := openCache(t, config).disk.put(block.hash(), header, block.Data, AdmitAlways, false); err != nil {
-		t.Fatal(err)
-	}
-	expectBytesWithoutAttributes(t, config, block)
-}
-
-func TestBlockFromAnEarlierReleaseHasNoAttributes(t *testing.T) {
-	encoded, err := cbor.Marshal(map[string]any{"HasAttributes": true, "Data": []byte("bytes")})
-	var block Block
-	if err == nil {
-		err = cbor.Unmarshal(encoded, &block)
-	}
-	if err != nil || block.HasAttributes || string(block.Data) != "bytes" {
-		t.Errorf("the block is %+v (%v), expected bytes without attributes", block, err)
+	for _, marker := range []int64{0, formerMarker} {
+		config, block := Config{MemoryLimit: 16 * mebibyte, DiskLimit: 32 * mebibyte, Directory: t.TempDir()}, newBlockWithAttributes()
+		cache := openCache(t, config)
+		header := cache.encodeHeader(block)
+		copy(header[header.contentIDEnd():], "x-amz-meta-a: \r\n") // in place of the stamp
+		binary.LittleEndian.PutUint64(header[18:], uint64(block.Info.LastModified+marker))
+		binary.LittleEndian.PutUint32(header, computeChecksum(header[4:]))
+		if err := cache.disk.put(block.hash(), header, block.Data, AdmitAlways, false); err != nil {
+			t.Fatal(err)
+		}
+		expectBytesWithoutAttributes(t, openCache(t, config), block)
 	}
 }
 
-func TestRemovedAttributesStayRemovedAfterARestart(t *testing.T) {
+func TestBlockFromAnotherWorkerHasNoAttributes(t *testing.T) {
+	earlier := map[string]any{"HasAttributes": true, "HasFinalAttributes": true, "Data": []byte("bytes")}
+	for _, sent := range []any{earlier, newBlockWithAttributes()} {
+		encoded, err := cbor.Marshal(sent)
+		var block Block
+		if err == nil {
+			err = cbor.Unmarshal(encoded, &block)
+		}
+		if err != nil || block.RequestedAt != 0 || string(block.Data) != "bytes" {
+			t.Errorf("the block is %+v (%v), expected bytes without attributes", block, err)
+		}
+	}
+}
+
+func TestAttributesOnDiskEndWithARestartOrTheirRemoval(t *testing.T) {
 	config, block := Config{MemoryLimit: 16 * mebibyte, DiskLimit: 32 * mebibyte, Directory: t.TempDir()}, newBlockWithAttributes()
 	cache := openCache(t, config)
 	cache.Put(block, AdmitByPolicy, nil)
+	if attributes := readAttributesFromDisk(cache, block); attributes != block.Info.Attributes {
+		t.Fatalf("the disk tier has the attributes %q, expected %q", attributes, block.Info.Attributes)
+	}
+	expectBytesWithoutAttributes(t, openCache(t, config), block)
 	cache.RemoveAttributes(block.Key, func(cached object.Info) bool { return cached == block.Info })
-	expectBytesWithoutAttributes(t, config, block)
+	expectBytesWithoutAttributes(t, cache, block)
 }

@@ -6,7 +6,8 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// Export returns a copy of the cached block for key, if accept accepts its version. It does not count as an access.
+// Export returns a copy of the cached block for key without its attributes, if accept accepts its version. It does not
+// count as an access.
 func (c *Cache) Export(key Key, accept func(version object.Fingerprint) bool) (Block, bool) {
 	block := Block{Key: key}
 	acceptRecord := func(r record) (ok bool) {
@@ -18,7 +19,6 @@ func (c *Cache) Export(key Key, accept func(version object.Fingerprint) bool) (B
 		return Block{}, false
 	}
 	defer hit.Owner.Release()
-	block.Info.Attributes, block.HasAttributes = c.GetAttributes(hit, block.Info.Fingerprint)
 	block.Data = slices.Clone(hit.Data)
 	return block, true
 }
@@ -41,7 +41,7 @@ func (c *Cache) findWhole(key Key, accept func(record) bool) (Hit, bool) {
 func (c *Cache) Import(block *Block, isHot bool) {
 	if isHot || c.disk == nil {
 		c.Put(block, AdmitByPolicy, nil)
-	} else if header := encodeHeader(block); header != nil {
+	} else if header := c.encodeHeader(block); header != nil {
 		c.memory.updateEntry(block.hash(), func(*entry) bool { return false }) // Peek must not find an older version
 		c.putOnDisk(header, block.Data, AdmitByPolicy)
 	}

@@ -19,8 +19,7 @@ func openTransferCache(t *testing.T) *Cache {
 
 func newTransferBlock(etag string, size int) Block {
 	version := object.Fingerprint{ETag: object.ParseETag(etag), Size: int64(size), LastModified: 7}
-	info := object.Info{Fingerprint: version, Attributes: "x-amz-meta-a: b\r\n"}
-	return Block{Key: Key{Path: "b/k"}, Info: info, HasAttributes: true, Data: bytes.Repeat([]byte(etag[:1]), size)}
+	return Block{Key: Key{Path: "b/k"}, Info: object.Info{Fingerprint: version}, Data: bytes.Repeat([]byte(etag[:1]), size)}
 }
 
 func TestExportReturnsTheImportedBlock(t *testing.T) {

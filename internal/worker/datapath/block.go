@@ -214,17 +214,16 @@ func (s *Service) receiveBlocks(
 			return flights[i:], err
 		}
 		s.counters.fetchedBytes.Add(length)
-		block := blockcache.Block{Key: blockcache.Key{Path: f.key.path, Index: f.key.blockIndex}, Info: from.info, Data: data}
-		block.HasAttributes = from.isFinal && block.Index == 0
+		block := s.newBlock(from, blockcache.Key{Path: f.key.path, Index: f.key.blockIndex}, data)
 		// Clearing flights[i] lets the garbage collector free each block before the rest of the run has arrived.
 		f.data, f.response, flights[i] = data, from, nil
 		if block.Index > 0 && admission == blockcache.AdmitByPolicy && !isHandover {
 			s.speculation.recordUnread(hashBlockVersion(block.Path, from.info.Fingerprint, block.Index))
 		}
-		if isHandover && s.handOver(ctx, &block) {
+		if isHandover && s.handOver(ctx, block) {
 			close(f.done)
 		} else {
-			s.putBlock(&block, admission, func() { close(f.done) })
+			s.putBlock(block, admission, func() { close(f.done) })
 		}
 		s.removeFlight(f)
 		s.fetchMemory.Release(length)

@@ -40,9 +40,8 @@ func (s *Service) AcceptBlock(block BlockCopy) error {
 	}
 	// Finding the block counts as an access, which keeps a copy cached while its holder keeps sending it.
 	if hit, _, ok := s.findBlock(block.Key, block.Info.Fingerprint, 0, 0); ok {
-		if _, hasAttributes := s.takeAttributes(hit, block.Info.Fingerprint); hasAttributes || !block.HasAttributes {
-			return nil
-		}
+		hit.Owner.Release()
+		return nil
 	}
 	s.putBlock(&block, blockcache.AdmitByPolicy, nil)
 	return nil
@@ -100,11 +99,11 @@ func (s *Service) copyFromHolder(ctx context.Context, holder ring.Member, reques
 	s.putBlock(&block, blockcache.AdmitByPolicy, func() { close(f.done) })
 }
 
-// copyToNextHolder sends a busy block, with the attributes if it is block 0, to the member that inherits it when this
-// worker leaves the ring. It returns false if too many copies are in progress.
+// copyToNextHolder sends a busy block to the member that inherits it when this worker leaves the ring.
+// It returns false if too many copies are in progress.
 func (s *Service) copyToNextHolder(current *ring.Ring, path object.Path, version object.Fingerprint, blockIndex int64) bool {
 	ranks := current.RankMembers(native.HashBlock(path, blockIndex))
-	if len(ranks) < 2 || !s.cluster.IsSelf(current.Members[ranks[0]]) {
+	if blockIndex == attributesIndex || len(ranks) < 2 || !s.cluster.IsSelf(current.Members[ranks[0]]) {
 		return true
 	}
 	if !s.copySlots.TryAcquire(1) {
@@ -115,19 +114,10 @@ func (s *Service) copyToNextHolder(current *ring.Ring, path object.Path, version
 	}
 	return s.startTask(func(ctx context.Context) {
 		defer s.copySlots.Release(1)
-		if blockIndex <= 0 {
-			block.Info.Attributes, block.HasAttributes = s.findAttributes(block.Path, version, true)
-		}
-		if blockIndex != attributesIndex {
-			hit, _, ok := s.findBlock(block.Key, version, 0, native.BlockSize)
-			if !ok {
-				return
-			}
+		if hit, _, ok := s.findBlock(block.Key, version, 0, native.BlockSize); ok {
 			defer hit.Owner.Release()
 			block.Data = hit.Data
-		} else if !block.HasAttributes {
-			return
+			s.sendBlock(ctx, current.Members[ranks[1]], &block)
 		}
-		s.sendBlock(ctx, current.Members[ranks[1]], &block)
 	}) == nil
 }

@@ -12,14 +12,13 @@ func (s *Service) hasDonor(path object.Path, blockIndex int64) bool {
 	return s.cluster.HasDonor(blockcache.Key{Path: path, Index: blockIndex})
 }
 
-// pullForDemand precedes the lookup of a path, which would fetch the uncached attributes and bytes from the store.
+// pullForDemand precedes the lookup of a path, which would fetch the uncached bytes from the store.
 func (s *Service) pullForDemand(ctx context.Context, path object.Path, needed *demand) {
-	if !needed.needsData && !needed.needsAttributes || !s.hasDonor(path, 0) {
+	if !needed.needsData || !s.hasDonor(path, 0) {
 		return
 	}
-	_, hasRecord := s.cache.Peek(blockcache.Key{Path: path, Index: attributesIndex})
 	version, hasFirstBlock := s.cache.Peek(blockcache.Key{Path: path})
-	if !hasFirstBlock || needed.needsAttributes && !hasRecord && !s.hasCachedAttributes(path, version) {
+	if !hasFirstBlock {
 		s.cluster.PullBlocks(ctx, path, []int64{attributesIndex, 0})
 		version = s.findSeenVersion(path)
 	}

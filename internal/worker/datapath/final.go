@@ -3,6 +3,7 @@ package datapath
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -12,8 +13,9 @@ import (
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 )
 
-// Attributes are final if no write can give their fingerprint other ones. They are cached with the blocks, move between
-// workers, and need no store request of their own while the owner has that fingerprint.
+// Attributes are final if no write can give their fingerprint other ones. They are cached with the blocks, and need no
+// store request of their own while the owner has that fingerprint. A store can still change them without a write, so a sync
+// ends them, and so does a restart or a change of owner, which can hide a sync.
 
 const (
 	// minFinalAge outlasts any other write with the same Last-Modified, which a store can set when a request starts.
@@ -106,7 +108,7 @@ func (s *Service) removeFinalAttributes(path object.Path, isOutdated func(object
 	}
 }
 
-// WrapMetadata returns a service whose syncs also end final attributes. Those of owner end the provisional ones.
+// WrapMetadata returns a service whose syncs of a path also end its final attributes. owner handles all other cases.
 func (s *Service) WrapMetadata(owner native.MetadataService) native.MetadataService {
 	return attributeSyncer{owner, s}
 }
@@ -121,8 +123,36 @@ func (a attributeSyncer) Sync(ctx context.Context, path object.Path, isRemoval b
 	return a.MetadataService.Sync(ctx, path, isRemoval)
 }
 
+func (s *Service) getPathSyncTime(path object.Path) *atomic.Int64 {
+	return &s.pathSyncedAt[path.Hash()%uint64(len(s.pathSyncedAt))]
+}
+
+// isFinalAndUnsynced is false for a response that a sync of its path has overtaken, and so could not remove.
+func (s *Service) isFinalAndUnsynced(path object.Path, observed *response) bool {
+	return observed.isFinal && clock.Time(s.getPathSyncTime(path).Load()) < observed.timing.StartedAt
+}
+
 func (s *Service) endFinalAttributes(path object.Path) {
+	s.getPathSyncTime(path).Store(int64(clock.Now()))
 	s.removeFinalAttributes(path, func(object.Info) bool { return true })
+}
+
+// getFinalAttributes returns the attributes stored with hit, if they are those of version and no sync has ended them.
+func (s *Service) getFinalAttributes(path object.Path, hit blockcache.Hit, version object.Fingerprint) (object.Attributes, bool) {
+	attributes, requestedAt := s.cache.GetAttributes(hit, version)
+	if requestedAt == 0 || !s.owner.CanShowFinalAttributes(path, requestedAt) {
+		return "", false
+	}
+	return attributes, true
+}
+
+// newBlock returns a block of the version of observed, with the attributes if they are final and key is looked up for them.
+func (s *Service) newBlock(observed *response, key blockcache.Key, data []byte) *blockcache.Block {
+	block := &blockcache.Block{Key: key, Info: observed.info, Data: data}
+	if key.Index <= 0 && s.isFinalAndUnsynced(key.Path, observed) {
+		block.RequestedAt = observed.timing.StartedAt
+	}
+	return block
 }
 
 // keepAttributes caches the version of a response without block 0, with its attributes if they are final.
@@ -131,9 +161,7 @@ func (s *Service) keepAttributes(path object.Path, observed *response) {
 		!observed.isFinal && s.isCached(path, observed.info.Fingerprint, attributesIndex) {
 		return
 	}
-	block := &blockcache.Block{
-		Key: blockcache.Key{Path: path, Index: attributesIndex}, Info: observed.info, HasAttributes: observed.isFinal,
-	}
+	block := s.newBlock(observed, blockcache.Key{Path: path, Index: attributesIndex}, nil)
 	isReadable := make(chan struct{})
 	if s.startTask(func(context.Context) { s.cache.Put(block, blockcache.AdmitByPolicy, func() { close(isReadable) }) }) == nil {
 		<-isReadable

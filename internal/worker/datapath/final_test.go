@@ -110,6 +110,10 @@ func TestFinalAttributesEndWithASyncOrANewerResponse(t *testing.T) {
 			c.getHolder(path, 0).endFinalAttributes(path)
 			c.setVersion(path, version)
 		},
+		"prefix sync": func(c *testCluster, path object.Path, version object.Fingerprint) {
+			c.prefixSyncedAt.Store(int64(clock.Now()))
+			c.setVersion(path, version)
+		},
 		"revalidation": func(c *testCluster, path object.Path, _ object.Fingerprint) { c.expireEntry(path) },
 	} {
 		c := startCluster(t, 1)
@@ -124,6 +128,25 @@ func TestFinalAttributesEndWithASyncOrANewerResponse(t *testing.T) {
 		}
 		c.expectRequests(name, 1, 2)
 	}
+}
+
+func TestFinalAttributesEndWithASyncThatOvertakesTheirResponse(t *testing.T) {
+	c := startCluster(t, 1)
+	path, version := c.put("object", 1, 100)
+	service, held, isDone := c.getHolder(path, 0), c.holdResponse("HeadObject"), make(chan error)
+	go func() {
+		_, err := service.Observe(t.Context(), path, nil)
+		isDone <- err
+	}()
+	held.Wait(1)
+	service.endFinalAttributes(path)
+	held.Remove()
+	if err := <-isDone; err != nil {
+		t.Fatal(err)
+	}
+	c.replaceAttributes(newAttributes(2))
+	c.setVersion(path, version)
+	c.expectAttributes("after the sync", path, newAttributes(2))
 }
 
 func TestRevalidationForAReadReportsTheStorageClass(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/store/scheduler"
 	"github.com/loxbridge/ringcache/internal/system/cpucache"
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
@@ -34,6 +35,10 @@ type testCluster struct {
 	attributes atomic.Pointer[object.Attributes]
 	// A response that started before refreshBefore is about to expire.
 	refreshBefore atomic.Int64
+	// prefixSyncedAt is the latest sync of a prefix of every path.
+	prefixSyncedAt atomic.Int64
+	// beforeFloors, unless nil, runs before SetFloors returns.
+	beforeFloors  atomic.Pointer[func()]
 	ring          atomic.Pointer[ring.Ring]
 	services      map[string]*Service
 	counted       map[string]int64
@@ -111,6 +116,17 @@ func (c *testCluster) getEntry(path object.Path) *testEntry {
 func (c *testCluster) CanShowResponse(path object.Path, startedAt clock.Time, _ bool) (canShow, needsRefresh bool) {
 	entry := c.getEntry(path)
 	return entry != nil && entry.createdAt <= startedAt, int64(startedAt) < c.refreshBefore.Load()
+}
+
+func (c *testCluster) CanShowFinalAttributes(_ object.Path, startedAt clock.Time) bool {
+	return int64(startedAt) > c.prefixSyncedAt.Load()
+}
+
+func (c *testCluster) SetFloors(context.Context, object.Path, *scheduler.ObserveResult) error {
+	if hook := c.beforeFloors.Load(); hook != nil {
+		(*hook)()
+	}
+	return nil
 }
 
 func (c *testCluster) ExpectResponses(object.Path) {}

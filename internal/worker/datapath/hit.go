@@ -67,16 +67,18 @@ func (s *Service) tryAttributes(
 ) (attributes object.Attributes, ok bool) {
 	if !hasArchiveStatus(class) {
 		if firstBlock != nil {
-			attributes, ok = s.cache.GetAttributes(*firstBlock, version)
+			attributes, ok = s.getFinalAttributes(path, *firstBlock, version)
 		}
 		if !ok {
 			attributes, ok = s.findAttributes(path, version, false)
 		}
 	}
 	if !ok {
-		if attributes, ok = s.findProvisionalAttributes(path, version, class, arrivedAt); !ok {
+		record := s.findProvisionalAttributes(path, version, class, arrivedAt)
+		if record == nil || record.confirmation.isPending() {
 			return "", false
 		}
+		attributes = record.attributes
 	}
 	return attributes.WithStorageClass(class), true
 }
@@ -112,7 +114,7 @@ const maxObjectSize = native.BlockSize << 30
 func (s *Service) findAttributes(path object.Path, version object.Fingerprint, readsDisk bool) (object.Attributes, bool) {
 	for _, index := range [...]int64{0, attributesIndex} {
 		if hit, ok := s.cache.TryGet(blockcache.Key{Path: path, Index: index}, version, 0, 0); ok {
-			if attributes, ok := s.takeAttributes(hit, version); ok {
+			if attributes, ok := s.takeAttributes(path, hit, version); ok {
 				return attributes, true
 			}
 		}
@@ -122,7 +124,7 @@ func (s *Service) findAttributes(path object.Path, version object.Fingerprint, r
 	}
 	for _, index := range [...]int64{attributesIndex, 0} {
 		if hit, ok := s.cache.GetFromDisk(blockcache.Key{Path: path, Index: index}, version, 0, 0); ok {
-			if attributes, ok := s.takeAttributes(hit, version); ok {
+			if attributes, ok := s.takeAttributes(path, hit, version); ok {
 				return attributes, true
 			}
 		}
@@ -131,8 +133,8 @@ func (s *Service) findAttributes(path object.Path, version object.Fingerprint, r
 }
 
 // takeAttributes releases hit.
-func (s *Service) takeAttributes(hit blockcache.Hit, version object.Fingerprint) (object.Attributes, bool) {
-	attributes, ok := s.cache.GetAttributes(hit, version)
+func (s *Service) takeAttributes(path object.Path, hit blockcache.Hit, version object.Fingerprint) (object.Attributes, bool) {
+	attributes, ok := s.getFinalAttributes(path, hit, version)
 	hit.Owner.Release()
 	return attributes, ok
 }

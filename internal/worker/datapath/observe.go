@@ -6,7 +6,6 @@ import (
 	"io"
 
 	"github.com/loxbridge/ringcache/internal/auth"
-	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
@@ -23,6 +22,8 @@ type response struct {
 	timing store.Timing
 	// isFinal means that the attributes can no longer change under this fingerprint.
 	isFinal bool
+	// confirmation is nil unless they are provisional.
+	confirmation *confirmation
 	// firstBlock is set if an observation fetches block 0.
 	firstBlock *flight
 	// handover, if not nil, is closed once the blocks that other workers hold have been sent to them.
@@ -38,11 +39,6 @@ func (s *Service) recordResponse(path object.Path, info object.Info, timing stor
 		return cached.Fingerprint == info.Fingerprint && cached.Attributes != info.Attributes
 	})
 	return observed
-}
-
-// hasAttributesFor reports whether r, which may be nil, answers a request for version that arrived at arrivedAt.
-func (r *response) hasAttributesFor(version object.Fingerprint, arrivedAt clock.Time) bool {
-	return r != nil && r.info.Fingerprint == version && (r.isFinal || r.timing.StartedAt > arrivedAt)
 }
 
 // Observe makes the store request of the metadata owner. hint is that of a Lookup, or nil for a HEAD.
@@ -75,10 +71,13 @@ func (s *Service) Observe(ctx context.Context, path object.Path, hint any) (_ sc
 		copy(contended.recent[1:], contended.recent[:])
 		contended.recent[0] = observed
 	}
-	return scheduler.ObserveResult{
-		Timing: observed.timing, Version: observed.info.Fingerprint,
-		StorageClass: observed.info.Attributes.GetStorageClass(), Payload: observed,
-	}, nil
+	result := observed.describe()
+	result.Payload = observed
+	return result, nil
+}
+
+func (r *response) describe() scheduler.ObserveResult {
+	return scheduler.ObserveResult{Timing: r.timing, Version: r.info.Fingerprint, StorageClass: r.info.Attributes.GetStorageClass()}
 }
 
 // observePath makes the one request that is most likely to supply everything that is needed and not cached.

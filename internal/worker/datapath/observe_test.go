@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"sync"
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -53,6 +54,29 @@ func TestAttributesAreNotShownForAVersionThatTheOwnerHasLeft(t *testing.T) {
 		if info, err := waitForInfo(); err != nil || info.Fingerprint != later || info.Attributes != newAttributes(2) {
 			t.Errorf("after a held %s the answer is %+v, %v, expected the owner's version %+v", operation, info, err, later)
 		}
+	}
+}
+
+// The owner applies an older response while the floors are being set.
+func TestAttributesAreNotShownBeforeOlderResponsesAreExcluded(t *testing.T) {
+	c := startCluster(t, 1)
+	c.dateOffset.Store(0)
+	path, version := c.put("object", 1, 100)
+	c.setVersion(path, version)
+	service, stat := c.getHolder(path, 0), native.StatRequest{Path: path, NeedsAttributes: true}
+	if _, err := service.observeByHead(t.Context(), path); err != nil { // as a renewal in the background does
+		t.Fatal(err)
+	}
+	if info, ok := service.TryStat(stat, clock.Now()); ok {
+		t.Errorf("a hit showed %+v before the floors were set", info)
+	}
+	_, other := c.put("object", 2, 100)
+	c.beforeFloors.Store(new(sync.OnceFunc(func() { c.setVersion(path, other) })))
+	if info, err := service.Stat(t.Context(), stat); err != nil || info.Fingerprint != other {
+		t.Errorf("the answer is %+v, %v, expected the owner's version %+v", info, err, other)
+	}
+	if _, ok := service.TryStat(stat, clock.Now()); !ok {
+		t.Error("confirmed attributes are no hit")
 	}
 }
 

@@ -73,7 +73,7 @@ func (s *Service) LoadRun(ctx context.Context, run *Run) error {
 		return err
 	}
 	r := reader{Service: s, demand: &demand{needsAttributes: true}, path: run.Path, arrivedAt: clock.Now()}
-	_, _, err = r.getAttributes(ctx, run.Version, nil)
+	_, _, _, err = r.getAttributes(ctx, run.Version, nil)
 	s.cache.Retain(blockcache.Key{Path: run.Path, Index: attributesIndex}, run.Version)
 	return err
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/store/scheduler"
 )
 
 // Attributes that can change without a new fingerprint are provisional. Only the path's owner shows them, under the
@@ -22,6 +23,17 @@ type provisionalKey struct {
 	version object.Fingerprint
 }
 
+// confirmation tells whether the owner has had a response's version, with no older response left that could replace it.
+// Until then, the attributes can be those of a later write with the same fingerprint, and the path could go back.
+type confirmation struct {
+	// result has no payload.
+	result scheduler.ObserveResult
+	isDone atomic.Bool
+}
+
+// isPending is false for nil, which stands for final attributes.
+func (c *confirmation) isPending() bool { return c != nil && !c.isDone.Load() }
+
 // provisionalAttributes is the latest response for one version.
 type provisionalAttributes struct {
 	attributes object.Attributes
@@ -29,7 +41,8 @@ type provisionalAttributes struct {
 	isAmbiguous, isVolatile bool
 	startedAt, receivedAt   clock.Time
 	// isLastWrite means that no later write can return to this fingerprint.
-	isLastWrite bool
+	isLastWrite  bool
+	confirmation *confirmation
 	// Only these fields change. isReused means that a request has found the record.
 	isRefreshing, isReused atomic.Bool
 }
@@ -52,7 +65,7 @@ func (t *provisionalTable) findLocked(key provisionalKey) *provisionalAttributes
 	return t.previous[key]
 }
 
-// recordResponse must see every response with attributes before a client does.
+// recordResponse must see every response with attributes before a client does. It sets the confirmation of observed.
 func (t *provisionalTable) recordResponse(path object.Path, observed *response) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -68,7 +81,14 @@ func (t *provisionalTable) recordResponse(path object.Path, observed *response) 
 		isLastWrite: key.version.ETag.IsSinglePart() &&
 			!key.version.IsModifiedWithin(now.Sub(observed.timing.StartedAt), observed.timing.Date),
 	}
-	if earlier := t.findLocked(key); earlier != nil && latest.startedAt <= earlier.receivedAt {
+	earlier := t.findLocked(key)
+	if earlier != nil && earlier.attributes == latest.attributes {
+		observed.confirmation = earlier.confirmation
+	} else {
+		observed.confirmation = &confirmation{result: observed.describe()}
+	}
+	latest.confirmation = observed.confirmation
+	if earlier != nil && latest.startedAt <= earlier.receivedAt {
 		latest.isAmbiguous = latest.isAmbiguous || earlier.isAmbiguous || earlier.attributes != latest.attributes
 		latest.startedAt = max(latest.startedAt, earlier.startedAt)
 	}
@@ -95,23 +115,23 @@ func (t *provisionalTable) findAttributes(key provisionalKey) *provisionalAttrib
 }
 
 // findProvisionalAttributes renews attributes that are about to expire in the background, so that no request waits.
-// It returns only those that had arrived by receivedBy, and none of an archived class.
+// It returns only those that had arrived by receivedBy, and none of an archived class. Otherwise it returns nil.
 func (s *Service) findProvisionalAttributes(
 	path object.Path, version object.Fingerprint, class object.StorageClass, receivedBy clock.Time,
-) (object.Attributes, bool) {
+) *provisionalAttributes {
 	record := s.provisional.findAttributes(provisionalKey{path, version})
 	if record == nil || record.receivedAt > receivedBy || class.IsArchived() {
-		return "", false
+		return nil
 	}
 	if !record.isReused.Load() && !record.isReused.Swap(true) {
 		s.owner.ExpectResponses(path)
 	}
 	canShow, needsRefresh := s.owner.CanShowResponse(path, record.startedAt, record.isLastWrite)
 	if !canShow {
-		return "", false
+		return nil
 	}
 	if needsRefresh && !record.isRefreshing.Load() && !record.isRefreshing.Swap(true) {
 		_, _ = s.joinProbe(newFetch(s.ctx, true), path, version, new(demand)) // after a failure, the record's expiry causes another
 	}
-	return record.attributes, true
+	return record
 }

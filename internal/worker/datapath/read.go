@@ -90,7 +90,9 @@ func (r *reader) attemptRead(ctx context.Context, isFirst, isLatencyBound bool) 
 		if result.Fingerprint, r.class, payload, err = r.owner.Lookup(ctx, r.path, &hint); err != nil {
 			return native.ReadResult{}, err
 		}
-		observed, _ = payload.(*response)
+		if observed, _ = payload.(*response); observed != nil && observed.confirmation != nil {
+			observed.confirmation.isDone.Store(true) // by the owner, before it has returned the payload
+		}
 		if observed == nil && r.contention != nil {
 			observed = r.findResponse(r.contention, result.Fingerprint)
 		}
@@ -105,9 +107,10 @@ func (r *reader) attemptRead(ctx context.Context, isFirst, isLatencyBound bool) 
 		}
 	}
 	if r.needsAttributes && (!hasAttributes || hasArchiveStatus(r.class)) {
-		result.Attributes, observed, err = r.getAttributes(ctx, result.Fingerprint, observed)
-		if err == nil && (observed != fromOwner || !observed.hasAttributesFor(result.Fingerprint, r.arrivedAt)) {
-			err = r.confirmVersion(ctx, result.Fingerprint, observed)
+		var needed *confirmation
+		result.Attributes, needed, observed, err = r.getAttributes(ctx, result.Fingerprint, observed)
+		if err == nil && needed != nil && (needed.isPending() || observed != fromOwner || !r.isAnsweredBy(observed, result.Fingerprint)) {
+			err = r.confirmVersion(ctx, result.Fingerprint, needed)
 		}
 		if err != nil {
 			result.Data.Release()
@@ -127,20 +130,32 @@ func (r *reader) attemptRead(ctx context.Context, isFirst, isLatencyBound bool) 
 	return result, nil
 }
 
-// confirmVersion follows attributes that did not come with the lookup. The store can return to a fingerprint, so they can
-// be those of a later write than the version that the owner now shows, and the path would go back. observed can be nil.
-func (r *reader) confirmVersion(ctx context.Context, version object.Fingerprint, observed *response) (err error) {
-	if observed != nil && observed.isFinal {
-		return nil
+// isAnsweredBy reports whether observed, which can be nil, has attributes of version that r may show.
+func (r *reader) isAnsweredBy(observed *response, version object.Fingerprint) bool {
+	return observed != nil && observed.info.Fingerprint == version && (observed.timing.StartedAt > r.arrivedAt ||
+		r.isFinalAndUnsynced(r.path, observed) && r.owner.CanShowFinalAttributes(r.path, observed.timing.StartedAt))
+}
+
+// confirmVersion follows provisional attributes that did not come with the lookup. The store can return to a fingerprint, so
+// they can be those of a later write than the version that the owner now shows or is about to, and the path would go back.
+func (r *reader) confirmVersion(ctx context.Context, version object.Fingerprint, needed *confirmation) (err error) {
+	if needed.isPending() {
+		if err := r.owner.SetFloors(ctx, r.path, &needed.result); err != nil {
+			return err
+		}
 	}
 	current, _, ok := r.owner.TryLookup(r.path, clock.Now())
 	if !ok {
 		current, _, _, err = r.owner.Lookup(ctx, r.path, new(demand))
 	}
-	if err == nil && current != version {
+	if err != nil {
+		return err
+	}
+	if current != version {
 		return object.ErrVersionChanged
 	}
-	return err
+	needed.isDone.Store(true)
+	return nil
 }
 
 // readFirstBlock sets result.Data, and result.Attributes if they are needed and cached with the block.
@@ -166,7 +181,7 @@ func (r *reader) readFirstBlock(
 	var fetched *flight
 	result.Data, fetched, err = r.readBlock(ctx, &request, func(hit blockcache.Hit) {
 		if r.needsAttributes {
-			result.Attributes, hasAttributes = r.cache.GetAttributes(hit, result.Fingerprint)
+			result.Attributes, hasAttributes = r.getFinalAttributes(r.path, hit, result.Fingerprint)
 		}
 	})
 	if fetched != nil && observed == nil {
@@ -175,17 +190,18 @@ func (r *reader) readFirstBlock(
 	return hasAttributes, observed, err
 }
 
-// getAttributes tries observed, the cache, and then the store. It returns the response that it used, or observed.
+// getAttributes tries observed, the cache, and then the store. It returns the confirmation of provisional attributes,
+// and the response that it used, or observed.
 func (r *reader) getAttributes(
 	ctx context.Context, version object.Fingerprint, observed *response,
-) (object.Attributes, *response, error) {
+) (object.Attributes, *confirmation, *response, error) {
 	// A shared probe can have started before this request arrived. The one after it cannot.
-	for !observed.hasAttributesFor(version, r.arrivedAt) {
+	for !r.isAnsweredBy(observed, version) {
 		if attributes, ok := r.findAttributes(r.path, version, true); ok && !hasArchiveStatus(r.class) {
-			return attributes, observed, nil
+			return attributes, nil, observed, nil
 		}
-		if attributes, ok := r.findProvisionalAttributes(r.path, version, r.class, clock.Now()); ok {
-			return attributes, observed, nil
+		if record := r.findProvisionalAttributes(r.path, version, r.class, clock.Now()); record != nil {
+			return record.attributes, record.confirmation, observed, nil
 		}
 		probe, err := r.joinProbe(newFetch(ctx, false), r.path, version, r.demand)
 		if err == nil {
@@ -194,10 +210,10 @@ func (r *reader) getAttributes(
 		if err == nil {
 			observed = probe.response
 		} else if !errors.Is(err, errRetryLookup) {
-			return "", nil, err
+			return "", nil, nil, err
 		}
 	}
-	return observed.info.Attributes, observed, nil
+	return observed.info.Attributes, observed.confirmation, observed, nil
 }
 
 // joinProbe returns the flight that asks the store for the attributes of version. A new one sends request.

@@ -389,7 +389,7 @@ func TestCutBodyIsAnErrorAndIsNotCached(t *testing.T) {
 	c.expectRead(path, object.Range{}, 1)
 }
 
-func TestBusyBlockAndAttributesSurviveTheirHolder(t *testing.T) {
+func TestBusyBlockSurvivesItsHolder(t *testing.T) {
 	c := startCluster(t, 3)
 	path, version := c.put("object", 1, 4096)
 	c.expectRead(path, object.Range{}, 1)
@@ -407,7 +407,7 @@ func TestBusyBlockAndAttributesSurviveTheirHolder(t *testing.T) {
 	index := current.GetOwnerIndex(path.Hash())
 	c.ring.Store(ring.New(ring.Document{Members: slices.Delete(slices.Clone(current.Members), index, index+1)}))
 	c.expectRead(path, object.Range{}, 1)
-	c.expectRequests("read on the next holder", 0, 0)
+	c.expectRequests("read on the next holder, which has no attributes", 0, 1)
 }
 
 func TestOneSequentialReaderMakesNoBlockBusy(t *testing.T) {

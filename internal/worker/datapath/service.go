@@ -8,6 +8,7 @@ import (
 	"context"
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -17,6 +18,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/store/scheduler"
 	"github.com/loxbridge/ringcache/internal/system/cpucache"
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 )
@@ -56,6 +58,11 @@ type Owner interface {
 	// needsRefresh means that it expires soon, and that the owner will not renew it.
 	// isLastWrite means that the path cannot return to the response's fingerprint.
 	CanShowResponse(path object.Path, startedAt clock.Time, isLastWrite bool) (canShow, needsRefresh bool)
+	// CanShowFinalAttributes reports whether no prefix sync, and no sync of path at another owner, can have followed the
+	// start of a store request at startedAt.
+	CanShowFinalAttributes(path object.Path, startedAt clock.Time) bool
+	// SetFloors returns once no store response that is older than result, and differs from it, can replace the version of path.
+	SetFloors(ctx context.Context, path object.Path, result *scheduler.ObserveResult) error
 	// ExpectResponses lets later responses for path outlast a change of its version's source. It does not block.
 	ExpectResponses(path object.Path)
 }
@@ -94,6 +101,8 @@ type Service struct {
 
 	selfCopyChangesVersion bool
 	uploads                uploadListings
+	// pathSyncedAt has the time of the latest sync of any path with a given remainder of its hash.
+	pathSyncedAt [4096]atomic.Int64
 
 	fetchMemory *semaphore.Weighted
 	// copyMemory is for blocks from their holders. It is apart from fetchMemory, which a holder may need to answer, because

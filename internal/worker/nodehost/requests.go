@@ -185,6 +185,13 @@ func (r *Runtime) SyncPrefix(ctx context.Context, prefix object.Path) error {
 	return err
 }
 
+// SetFloors waits for coherence.Engine.SetFloors.
+func (r *Runtime) SetFloors(ctx context.Context, path object.Path, result *scheduler.ObserveResult) error {
+	owned := path.Clone()
+	_, err := awaitResult(ctx, r, shared, wrapSync(func(done func(error)) { r.node.Coherence.SetFloors(owned, result, done) }))
+	return err
+}
+
 // Peek implements native.MetadataService.
 func (r *Runtime) Peek(_ context.Context, path object.Path) (version object.Fingerprint, isKnown bool, err error) {
 	var status coherence.PathStatus
@@ -203,6 +210,17 @@ func (r *Runtime) CanShowResponse(path object.Path, startedAt clock.Time, isLast
 		result.canShow, result.needsRefresh = n.Coherence.CanShowResponse(path, startedAt, isLastWrite, n.Network.Now())
 	})
 	return result.canShow, result.needsRefresh
+}
+
+// CanShowFinalAttributes is coherence.Engine.CanShowFinalAttributes. Beside the hits it does not allocate.
+func (r *Runtime) CanShowFinalAttributes(path object.Path, startedAt clock.Time) bool {
+	if r.tryLockShared() {
+		defer r.mutex.RUnlock()
+		return r.node.Coherence.CanShowFinalAttributes(path, startedAt)
+	}
+	canShow := false
+	r.Inspect(func(n *node.Node) { canShow = n.Coherence.CanShowFinalAttributes(path, startedAt) })
+	return canShow
 }
 
 // ExpectResponses runs coherence.Engine.ExpectResponses as a later event.
