@@ -16,7 +16,8 @@ garbage collector let the heap double. It now has a heap limit, like a worker. R
 the size is unknown then, and every small file would reserve a block.
 
 **Test.** `TestUnreadBodiesStayWithinTheBudget` measured over 200 MB without the fix, against its limit of 19 MB. The testers' three
-cases now peak at 267, 412 and 190 MiB on the worker, and at 424 MiB on the gateway.
+cases now peak at 267, 412 and 190 MiB on the worker, and at 424 MiB on the gateway. `TestGatewayLimitsItsHeap` and
+`TestBlocksFromHoldersStayWithinTheirBudget` each failed with its part of the fix removed.
 
 **Cost.** While the budget is spent, all responses of that process are read in short pieces, a first block is transferred twice,
 and an overwrite can cut a short body that it would otherwise restart.
