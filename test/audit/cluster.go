@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -108,14 +109,18 @@ func (c *cluster) isRunning(processID string) bool {
 	return strings.Contains(string(status), fmt.Sprintf("\nPPid:\t%d\n", c.command.Process.Pid))
 }
 
-// watchEndpoint returns a function that reports whether the worker of an S3 endpoint has exited since this call.
-func (c *cluster) watchEndpoint(name string) (hasExited func() bool) {
+// watchRecords returns a function that reports whether the worker of an S3 endpoint and another worker have exited since
+// this call. Only that loses both of the read guard's records.
+func (c *cluster) watchRecords(endpointName string) (areLost func() bool) {
 	var index int
-	if _, err := fmt.Sscanf(name, "s3 worker %d", &index); err != nil {
+	if _, err := fmt.Sscanf(endpointName, "s3 worker %d", &index); err != nil {
 		return func() bool { return false }
 	}
-	processID := c.getList("RINGCACHE_WORKER_PIDS")[index]
-	return func() bool { return !c.isRunning(processID) }
+	processIDs := c.getList("RINGCACHE_WORKER_PIDS")
+	return func() bool {
+		exitedIDs := slices.DeleteFunc(slices.Clone(processIDs), c.isRunning)
+		return len(exitedIDs) > 1 && slices.Contains(exitedIDs, processIDs[index])
+	}
 }
 
 // sendSignal signals a process of the cluster. The ID in cluster.env can be that of a process which has exited.

@@ -142,7 +142,7 @@ func (j *job) readOutdatedRanges(loadContext context.Context) {
 		j.countRequest("native read file", err)
 		j.writeKey(ctx, j.group, k, "store", j.store, "put")
 		for attempt := range 2 {
-			hasExited := j.cluster.watchEndpoint(name)
+			areRecordsLost := j.cluster.watchRecords(name)
 			first, err := s3.readRangeETag(ctx, k.name, "bytes=0-7")
 			second := first
 			if err == nil {
@@ -152,8 +152,8 @@ func (j *job) readOutdatedRanges(loadContext context.Context) {
 			}
 			j.countRequest(fmt.Sprint(getInterfaceName(name), "two ranges, attempt ", attempt), err)
 			isRefused := minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed
-			if err == nil && first != second && hasExited() {
-				j.countRequest("s3 two ranges, mixed across a restart of the endpoint", nil) // a documented limit
+			if err == nil && first != second && areRecordsLost() {
+				j.countRequest("s3 two ranges, mixed across a restart of the endpoint and another worker", nil) // a documented limit
 			} else if err == nil && first != second || isRefused && attempt > 0 {
 				j.addViolation("read guard", "%s: attempt %d through %s at %v got ETags %q and %q, and error %v", k.name, attempt, name, getTime(), first, second, err)
 			}
