@@ -19,7 +19,7 @@ import (
 
 const (
 	gatewayShutdownTimeout = 30 * time.Second
-	gatewayGuardBytes      = 48 << 20
+	gatewayGuardBytes      = 64 << 20
 	// gatewayRequestBytes is for the runtime, requests in progress and garbage.
 	gatewayRequestBytes = 128 << 20
 )

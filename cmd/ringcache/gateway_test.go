@@ -16,7 +16,7 @@ func TestGatewayLimitsItsHeap(t *testing.T) {
 	gateway.ReadyURL = "http://" + adminAddress + "/readyz"
 	requireNoError(t, gateway.Restart(t.Context()))
 	metrics := &localcluster.Worker{Process: gateway, AdminEndpoint: "http://" + adminAddress}
-	storetest.WaitUntil(t, "the heap limit is under 256 MiB", func() bool {
-		return clustertest.GetMetric(t, metrics, "go_gc_gomemlimit_bytes") < 256<<20
+	storetest.WaitUntil(t, "the heap limit is under 512 MiB", func() bool {
+		return clustertest.GetMetric(t, metrics, "go_gc_gomemlimit_bytes") < 512<<20
 	})
 }

@@ -180,7 +180,7 @@ func TestOnlyADeleteAfterADirectOverwriteIsGuarded(t *testing.T) {
 		"another error":           {"delete", minio.ErrorResponse{Code: "PreconditionFailed"}, directPut, false},
 	} {
 		earlier := []write{{outcome: applied}, newWrite(1, 2, "a", true, applied), c.second}
-		if actual := isGuardedDelete(c.operation, c.err, earlier); actual != c.expected {
+		if actual := isGuardedDelete(c.operation, c.err, earlier, false); actual != c.expected {
 			t.Errorf("%s: isGuardedDelete is %v, expected %v", name, actual, c.expected)
 		}
 	}

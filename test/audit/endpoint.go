@@ -51,8 +51,9 @@ func classifyOutcome(err error) outcome {
 }
 
 // isGuardedDelete reports whether err is the refusal in "Reads of an outdated version" of docs/clients.md. That needs a
-// direct write among earlier, the key's previous writes, which has replaced a version that the client can have read.
-func isGuardedDelete(operation string, err error, earlier []write) bool {
+// direct write among earlier, the key's previous writes, which has replaced a version that the client can have read or,
+// if isListed, an absence that it can have listed.
+func isGuardedDelete(operation string, err error, earlier []write, isListed bool) bool {
 	if operation != "delete" || minio.ToErrorResponse(err).Code != "ObjectChanged" {
 		return false
 	}
@@ -61,7 +62,7 @@ func isGuardedDelete(operation string, err error, earlier []write) bool {
 		if w.outcome == rejected {
 			continue
 		}
-		if hasVersion && w.isDirect {
+		if w.isDirect && (hasVersion || isListed && w.etag != "") {
 			return true
 		}
 		hasVersion = hasVersion || w.etag != ""

@@ -303,7 +303,7 @@ func (w *workload) writeKey(ctx context.Context, g *group, k *key, endpointName 
 	err = send(sendContext)
 	record.end, record.outcome = getTime(), classifyOutcome(err)
 	failure := err
-	if isGuardedDelete(operation, err, k.writes[:index]) {
+	if isGuardedDelete(operation, err, k.writes[:index], g.listDelay != 0) {
 		failure = nil
 	}
 	if timeout == requestTimeout { // otherwise the write is abandoned on purpose

@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,6 +43,7 @@ func newOutdatedVersionCases(t *testing.T, cluster *localcluster.Cluster) (cases
 		addCase("DeleteAfterNotModified", checkDeleteAfterNotModified)
 		addCase("DeleteAfterCachedAbsence", checkDeleteAfterCachedAbsence)
 		addCase("DeleteIsNoLookup", checkDeleteIsNoLookup)
+		addCase("MoveKeepsUnlistedFiles", checkMoveKeepsUnlistedFiles)
 		addCase("OtherEndpoint", checkOtherEndpoint)
 		addCase("WriteThroughRefusesNothing", checkWriteThroughRefusesNothing)
 	}
@@ -132,6 +134,33 @@ func checkMoveKeepsUnreadVersion(f *fixture, client storetest.Session) {
 	client.ExpectContent("d/0", "unread")
 	client.Delete("d/0")
 	f.store.ExpectAbsent("d/0")
+}
+
+// checkMoveKeepsUnlistedFiles lists in small pages once to copy and again to delete, as `aws s3 sync` and `aws s3 rm` do.
+func checkMoveKeepsUnlistedFiles(f *fixture, client storetest.Session) {
+	f.addDataset("prefix=d/,count=5,size=100")
+	request := client.NewListRequest("d/", "")
+	request.MaxKeys = 2
+	client.List(request)
+	addedKeys := []string{"d/1-added", "d/added"}
+	for _, key := range addedKeys {
+		f.store.Put(key, "unread")
+	}
+	if entries := client.List(request); len(entries) != 5 {
+		f.T.Fatalf("the repeated listing has %d entries, expected the 5 cached ones", len(entries))
+	}
+	f.syncPrefix("d/")
+	for _, entry := range client.List(request) {
+		if slices.Contains(addedKeys, entry.Key) {
+			client.ExpectError("DELETE of the omitted "+entry.Key, client.TryDelete(entry.Key, unconditional), object.ErrPreconditionFailed)
+		} else {
+			client.Delete(entry.Key)
+		}
+	}
+	for _, key := range addedKeys {
+		client.ExpectContent(key, "unread")
+		client.Delete(key)
+	}
 }
 
 func checkWriteThroughRefusesNothing(f *fixture, client storetest.Session) {

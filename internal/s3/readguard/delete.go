@@ -20,10 +20,17 @@ type Deletion struct {
 	current storeVersion
 }
 
-// AdmitDelete returns ErrObjectChanged if the client has only been shown an outdated version.
+// AdmitDelete returns ErrObjectChanged if the client has only been shown an outdated version, or an outdated listing.
 func (g *Guard) AdmitDelete(ctx context.Context, request *Request) (*Deletion, error) {
-	current, err := g.admitMutation(ctx, request, deletion)
-	return &Deletion{g, *request, current}, err
+	d := &Deletion{guard: g, request: *request}
+	return d, d.admit(ctx)
+}
+
+func (d *Deletion) admit(ctx context.Context) (err error) {
+	if d.current, err = d.guard.admitMutation(ctx, &d.request, deletion); err != nil {
+		return err
+	}
+	return d.guard.checkOmission(ctx, &d.request, &d.current)
 }
 
 // Run deletes the path. It returns ErrObjectChanged if the path has changed since, and AdmitDelete would now refuse.
@@ -52,7 +59,7 @@ func (d *Deletion) deleteAdmittedVersion(ctx context.Context) error {
 		} else if !errors.Is(err, object.ErrPreconditionFailed) {
 			return err
 		}
-		if d.current, err = d.guard.admitMutation(ctx, &d.request, deletion); err != nil {
+		if err := d.admit(ctx); err != nil {
 			return err
 		}
 	}

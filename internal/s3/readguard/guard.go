@@ -58,6 +58,7 @@ type Guard struct {
 	endpointID     uint32
 	table          table
 	listings       listingTable
+	pages          *pageTable
 	successorReads readQueue
 	uploads        uploadTable
 }
@@ -66,7 +67,7 @@ type Guard struct {
 func New(cluster Cluster, localOwner *Owner, memoryLimit int64) *Guard {
 	return &Guard{
 		cluster: cluster, localOwner: localOwner, endpointID: rand.Uint32() | 1,
-		table: newTable(memoryLimit - memoryLimit/3), listings: newListingTable(memoryLimit / 3),
+		table: newTable(memoryLimit / 2), listings: newListingTable(memoryLimit / 4), pages: newPageTable(memoryLimit / 4),
 		uploads: uploadTable{parts: recentmap.New[uint64, copiedPart](recentUploadCount)},
 	}
 }

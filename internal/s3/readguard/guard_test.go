@@ -121,7 +121,10 @@ func (s *script) runStep(ctx context.Context, step string) error {
 		}
 		return s.guard.AdmitPartCopy(ctx, &s.request, &part)
 	case "list":
-		s.guard.NoteListing(&s.request, object.Entries(nil).Append(testPath.Key(), s.cached.Fingerprint))
+		s.listPage(arguments)
+		return nil
+	case "remove":
+		s.stored, s.cached = object.Info{}, object.Info{}
 		return nil
 	case "restore":
 		s.stored.Fingerprint = object.Fingerprint{ETag: s.written.ETag, Size: s.written.Size, LastModified: time.Now().Unix()}
@@ -189,6 +192,30 @@ func (s *script) runStep(ctx context.Context, step string) error {
 		s.guard.Finish(&s.request, &response, verb != "cut")
 	}
 	return err
+}
+
+// listPage lists the path, by default in a page that covers the bucket.
+func (s *script) listPage(form string) {
+	listing, page := object.ListRequest{Prefix: "bucket/"}, object.ListPage{}
+	entry := object.Entry{Key: testPath.Key(), Fingerprint: s.cached.Fingerprint}
+	switch form {
+	case "prefix":
+		listing.Prefix = "bucket/fi"
+	case "delimiter":
+		listing.Delimiter, entry = "i", object.Entry{Key: "fi"}
+	case "other":
+		listing.Prefix, entry.Key = "bucket/fo", ""
+	case "before":
+		page.NextToken, entry.Key = object.Cursor{After: "e"}.EncodeToken(), ""
+	case "nothing":
+		page.NextToken, entry.Key = object.Cursor{}.EncodeToken(), ""
+	case "after":
+		listing.Token, entry.Key = object.Cursor{After: testPath.Key()}.EncodeToken(), ""
+	}
+	if s.cached.Exists() && entry.Key != "" {
+		page.Entries = page.Entries.Append(entry.Key, entry.Fingerprint)
+	}
+	s.guard.NoteListing(&s.request, &listing, &page)
 }
 
 // admit makes the lookup at the owner, and then admits response at the endpoint.
@@ -332,6 +359,31 @@ func TestListedSizes(t *testing.T) {
 	})
 }
 
+func TestDeletesAfterAnOutdatedListing(t *testing.T) {
+	const created = "remove, direct 10, sleep 5, "
+	const omitted = created + "list, discover, list, "
+	runScripts(t, false, map[string]string{
+		"of an omitted file":                           omitted + "delete!, list, head, delete!, sleep 901, delete",
+		"of an overwritten file":                       "direct 12, list, discover, list, delete!",
+		"under a partial prefix":                       created + "list prefix, discover, list, delete!",
+		"in an omitted subdirectory":                   created + "list delimiter, discover, list, delete!",
+		"in a listed subdirectory":                     created + "discover, list delimiter, list, delete",
+		"outside the other pages":                      created + "discover, list other, list before, list nothing, list after, list, delete",
+		"after a read":                                 omitted + "get, head, delete",
+		"after a read at another endpoint":             omitted + "endpoint 2, get, endpoint 1, delete",
+		"after a read that the owner has missed":       omitted + "combined-get, delete",
+		"after a copy":                                 omitted + "copy, head, delete",
+		"after a copy at another endpoint":             omitted + "endpoint 2, copy, endpoint 1, delete",
+		"after a copy in parts":                        omitted + "part 0 10, complete, delete",
+		"after a copy of the previous version":         "copy, sleep 5, direct 12, list, discover, list, delete!",
+		"by another client":                            omitted + "client b, list, delete",
+		"of a file that no listing has shown":          created + "list, list prefix, delete",
+		"of an empty file":                             "remove, direct 0, list, discover, list, delete",
+		"of a file that was written after the listing": "remove, list, sleep 5, direct 10, discover, list, delete",
+		"of a file that was written through the cache": "remove, list, through 10, list, delete",
+	})
+}
+
 func TestRecordAtTheOwner(t *testing.T) {
 	const outdated = "direct 10, sleep 5, range 9 1, discover, "
 	runScripts(t, false, map[string]string{
@@ -399,7 +451,7 @@ func BenchmarkNoteListing(b *testing.B) {
 		entries = entries.Append(fmt.Sprintf("directory/%04d", index), object.Fingerprint{ETag: object.ETag{Form: 1}})
 	}
 	for b.Loop() {
-		guard.NoteListing(&request, entries)
+		guard.NoteListing(&request, &object.ListRequest{Prefix: "bucket/"}, &object.ListPage{Entries: entries, Count: object.StorePageSize})
 	}
 }
 

@@ -3,6 +3,7 @@ package readguard
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"unsafe"
 
@@ -86,26 +87,40 @@ func (t listingTable) findSize(request *Request, size int64) listedVersion {
 	return earlier
 }
 
-// NoteListing records that entries are about to be sent. request.Path is any path or prefix in their bucket.
-func (g *Guard) NoteListing(request *Request, entries object.Entries) {
+// NoteListing records that page, the answer to listing, is about to be sent. request.Path is its prefix.
+func (g *Guard) NoteListing(request *Request, listing *object.ListRequest, page *object.ListPage) {
 	if g == nil {
 		return
 	}
 	requestedAt, shownAt := toTimestamp(request.ReceivedAt), toTimestamp(request.Now)
+	cursor, _ := listing.ParseCursor() // The cache has accepted it.
+	shown := &listedPage{
+		section: object.Section{Query: object.Query{Prefix: listing.Prefix.Clone(), Delimiter: strings.Clone(listing.Delimiter)}, Start: cursor.After},
+		hashes:  make([]uint32, 0, page.Count), shownAt: shownAt,
+	}
 	bucketRoot := append(append(make([]byte, 0, 256), request.Path.Bucket()...), '/')
 	var entry object.Entry
-	for rest, ok := entries.DecodeFirst(&entry); ok; rest, ok = rest.DecodeFirst(&entry) {
+	for rest, ok := page.Entries.DecodeFirst(&entry); ok; rest, ok = rest.DecodeFirst(&entry) {
+		text := append(bucketRoot, entry.Key...)
+		path := object.Path(unsafe.String(&text[0], len(text))) // It is only hashed.
+		versionHash := object.HashVersion(path, entry.ETag)
+		shown.hashes, shown.digest = append(shown.hashes, uint32(versionHash)), shown.digest+versionHash
 		if entry.IsPrefix() {
 			continue
 		}
-		text := append(bucketRoot, entry.Key...)
-		path := object.Path(unsafe.String(&text[0], len(text))) // It is only hashed.
-		listed := listedVersion{object.HashVersion(path, entry.ETag), entry.Size, requestedAt, shownAt}
+		listed := listedVersion{versionHash, entry.Size, requestedAt, shownAt}
 		replaced := g.listings.set(request.ClientHash, path, listed)
 		if replaced.Size != listed.Size && mayFollowWrite(replaced.ShownAt, &entry.Fingerprint) && !isBlockBoundary(replaced.Size) {
 			g.listings.set(hashOtherProcesses(request.ClientHash), path, replaced)
 		}
 	}
+	if page.NextToken != "" {
+		next, _ := (&object.ListRequest{Token: page.NextToken}).ParseCursor() // The cache has issued it.
+		if shown.section.End = next.After; next.After == "" { // The page covers no name.
+			return
+		}
+	}
+	g.pages.add(request.ClientHash, shown)
 }
 
 // checkListedSize returns ErrObjectChanged if selected, a range of current, ends at another size that an outdated listing

@@ -21,6 +21,8 @@ const (
 	finishedWrite
 	// refusedDeletion is a deletion that the endpoint has refused.
 	refusedDeletion
+	// omittedDeletion is a deletion of a version that a listing has omitted.
+	omittedDeletion
 )
 
 // storeVersion is the result of Cluster.HeadInStore, if IsKnown is true.
@@ -75,7 +77,12 @@ func (g *Guard) FinishWrite(ctx context.Context, request *Request) {
 
 // applyMutation checks a mutation against shown, and updates the record in g's table.
 func (g *Guard) applyMutation(ctx context.Context, request *Request, shown *record, kind mutationKind, current *storeVersion) error {
+	if kind == finishedCopy || kind == partCopy || kind == conditionalPartCopy {
+		g.noteCopy(request)
+	}
 	switch {
+	case kind == omittedDeletion:
+		return g.checkContent(ctx, request, current)
 	case kind == finishedWrite:
 		g.table.remove(request)
 		return nil

@@ -172,7 +172,9 @@ func (g *Guard) askOwner(ctx context.Context, request *Request, shown *record, k
 	if errors.Is(err, object.ErrNotImplemented) { // During an upgrade, the owner can be of a release without records.
 		err = nil
 	}
-	err = cmp.Or(err, g.askSuccessor(ctx, &query, &current))
+	if kind != omittedDeletion { // There a missing record refuses, and the successor has few.
+		err = cmp.Or(err, g.askSuccessor(ctx, &query, &current))
+	}
 	return current, err
 }
 

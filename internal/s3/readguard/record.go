@@ -100,6 +100,8 @@ type record struct {
 	// incompleteCount counts the bodies that are being sent or were cut short.
 	incompleteCount uint32
 	hasRanges       bool
+	// hasContent is true after any GET.
+	hasContent bool
 	// hasSize is true if the client's latest read started with a HEAD.
 	hasSize bool
 	// isUnread is true if a delete of the version was refused, and the client has not been shown or copied it since.
@@ -141,6 +143,7 @@ func (r *record) noteResponse(request *Request, response *Response) {
 	r.foreignShownAt, r.endpointID = r.getForeignShownAt(request), request.endpointID
 	r.requestedAt, r.shownAt = max(r.requestedAt, toTimestamp(request.ReceivedAt)), max(r.shownAt, toTimestamp(request.Now))
 	r.attributesHash, r.isCopied, r.isUnread = hashAttributes(response.Attributes), false, false
+	r.hasContent = r.hasContent || response.Kind != Head
 	r.resemblesCopy = r.resemblesCopy && response.Kind == Head
 	switch {
 	case response.Kind == Head:

@@ -33,10 +33,10 @@ func (c *call) startRead(path object.Path, kind readguard.Kind, selected object.
 	return request
 }
 
-func (c *call) noteListing(prefix object.Path, entries object.Entries) {
-	request := c.newGuardRequest(prefix)
+func (c *call) noteListing(listing *object.ListRequest, page *object.ListPage) {
+	request := c.newGuardRequest(listing.Prefix)
 	request.Now = time.Now()
-	c.server.config.Guard.NoteListing(&request, entries)
+	c.server.config.Guard.NoteListing(&request, listing, page)
 }
 
 // admitDelete returns the function that deletes path, or the guard's refusal.

@@ -38,7 +38,7 @@ func (c *call) listPage(request object.ListRequest) (object.ListPage, error) {
 	}
 	page, err := c.backend.List(c.ctx, request)
 	if err == nil {
-		c.noteListing(request.Prefix, page.Entries)
+		c.noteListing(&request, &page)
 	}
 	return page, err
 }
