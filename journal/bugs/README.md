@@ -54,6 +54,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [The release's store permissions do not allow a multipart copy](copy-needs-permission-for-tags.md)
 - [The S3 endpoint deviates from HTTP in three responses](endpoint-deviates-from-http.md)
 - [A bulk delete that the workers refused looked successful](failed-bulk-delete-looked-successful.md)
+- [A move of a directory over S3 deleted files that it had not copied](directory-move-deletes-unlisted-files.md)
 - [A repeated delete removed the version that its refusal had protected](repeated-delete-removes-unread-version.md)
 - [Another endpoint, a restart or an eviction left a client unguarded](guard-records-were-per-endpoint.md)
 - [A condition with a control byte got 503](invalid-condition-got-503.md)

@@ -11,7 +11,7 @@ No restored assertion showed a bug in the product.
 | Change | Verdict | Evidence |
 |---|---|---|
 | Abandoned writes in a partition: one timed-out try per partition is repeated | Weaker | Every key still needs a try with an unknown outcome, so late writes are checked as before. But a wrong timeout would pass. The old form fails from a stalled worker alone. |
-| The audit accepts ranges of two versions if their endpoint exited in between | Weaker | The old check would fail: 6 reads still mix in a run ([guard-records-were-per-endpoint.md](guard-records-were-per-endpoint.md)). It also accepts the loss of one record, which is now protected; `TestProcessFailures` checks that case. |
+| The audit accepts ranges of two versions if their endpoint exited in between | Weaker | It now also requires the exit of another worker, since only that loses both records ([guard-records-were-per-endpoint.md](guard-records-were-per-endpoint.md)). One run on three cores had no mixed read in about 2,000, and failed with 136 violations; the 40 printed were of availability. |
 | The audit accepts a refused delete after any direct overwrite of the key | Weaker | It does not ask whether this client read the old version, or when. So it misses needless refusals. The write is still recorded as rejected, and checked as such. |
 | The overload audit keeps its open-loop jobs off the mount and the CLI | Weaker | Their queues kept admission from refusing anything, so the old form missed its purpose. But no audit now overloads a mount; `TestNamespace/queued-overwrites` covers the one bug that it found. |
 | `verify` tries a delete three times after a 412 | Weaker | Each attempt enters the history, so no promise is checked less. But two needless refusals pass, from any interface. One attempt would count the documented refusal as an error. |

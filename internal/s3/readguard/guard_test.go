@@ -419,12 +419,13 @@ func TestRecordAtTheOwner(t *testing.T) {
 // A step that ends with "?" should be refused.
 func TestKnownIssues(t *testing.T) {
 	runScripts(t, false, map[string]string{
-		"a range after the loss of every record":       "direct 10, range 9 1, discover, takeover, endpoint 2, range 2 1?",
-		"a delete after the loss of every record":      "direct 10, get, takeover, endpoint 2, delete?",
-		"a HEAD in the middle of a read":               "direct 10, range 9 1, discover, head, range 2 1?",
-		"a listed size at another endpoint":            "direct 12, list, discover, endpoint 2, range 0 10?",
-		"a round size after another process's listing": "direct 12, list, discover, connection 2, list, connection 1, range 0 10?",
-		"a copy of a long upload at another endpoint":  "direct 12, sleep 901, list, endpoint 2, part 0 10, complete?",
+		"a range after the loss of every record":                     "direct 10, range 9 1, discover, takeover, endpoint 2, range 2 1?",
+		"a delete after the loss of every record":                    "direct 10, get, takeover, endpoint 2, delete?",
+		"a delete of a file that another endpoint's listing omitted": "remove, direct 10, list, discover, endpoint 2, list, delete?",
+		"a HEAD in the middle of a read":                             "direct 10, range 9 1, discover, head, range 2 1?",
+		"a listed size at another endpoint":                          "direct 12, list, discover, endpoint 2, range 0 10?",
+		"a round size after another process's listing":               "direct 12, list, discover, connection 2, list, connection 1, range 0 10?",
+		"a copy of a long upload at another endpoint":                "direct 12, sleep 901, list, endpoint 2, part 0 10, complete?",
 	})
 }
 

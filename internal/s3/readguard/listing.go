@@ -116,7 +116,7 @@ func (g *Guard) NoteListing(request *Request, listing *object.ListRequest, page 
 	}
 	if page.NextToken != "" {
 		next, _ := (&object.ListRequest{Token: page.NextToken}).ParseCursor() // The cache has issued it.
-		if shown.section.End = next.After; next.After == "" { // The page covers no name.
+		if shown.section.End = next.After; next.After == "" {                 // The page covers no name.
 			return
 		}
 	}
