@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
@@ -205,10 +206,45 @@ func TestHealthChecksAnswerWithoutStore(t *testing.T) {
 	requireNoError(t, worker.WaitUntilReady(t.Context()))
 }
 
-func TestWorkersAndClientsFollowReplacedPeerSecret(t *testing.T) {
+func requireWritesAndReads(t *testing.T, method accessMethod) {
+	t.Helper()
+	for index := range 10 {
+		path := object.Path(fmt.Sprint("sample/", index))
+		requireNoError(t, method.write(path, []byte("content")))
+		_, err := method.read(path)
+		requireNoError(t, err)
+	}
+}
+
+func TestClientFollowsRestartWithoutOneControlObject(t *testing.T) {
+	for _, name := range []object.Path{"peer-secret", "ring.json"} {
+		t.Run(string(name), func(t *testing.T) {
+			t.Parallel()
+			cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: fastStoreArguments})
+			method, direct := newClientMethod(t, cluster), newS3Client(t, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
+			requireWritesAndReads(t, method)
+			for _, worker := range cluster.Workers {
+				worker.Kill()
+			}
+			requireNoError(t, direct.Delete(t.Context(), localcluster.ControlBucket+"/"+name, object.WriteConditions{}))
+			for _, worker := range cluster.Workers {
+				requireNoError(t, worker.Start())
+			}
+			requireNoError(t, cluster.WaitUntilReady(t.Context()))
+			requireWritesAndReads(t, method)
+		})
+	}
+}
+
+func TestWorkersFollowReplacedPeerSecret(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: fastStoreArguments})
-	method, direct := newClientMethod(t, cluster), newS3Client(t, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
+	direct := newS3Client(t, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
+	earlier, err := router.Dial(t.Context(), []string{cluster.Workers[0].NativeAddress}, router.Config{
+		Dial: rpc.DialConfig{KeyID: cluster.AccessKeyID, Secret: cluster.Secret}, RetryTimeout: 3 * time.Second,
+	})
+	requireNoError(t, err)
+	defer earlier.Close()
 	clustertest.RunCommand(t, cluster, "pin", "--no-preload", "s3://sample/pinned/")
 	// This is the state after the control prefix was emptied, and a starting worker has generated a secret.
 	requireNoError(t, cluster.Workers[0].Stop(t.Context()))
@@ -219,12 +255,9 @@ func TestWorkersAndClientsFollowReplacedPeerSecret(t *testing.T) {
 		waitForLog(t, worker.Process, "peer-secret under the control prefix was replaced")
 	}
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))
-	for index := range 10 {
-		path := object.Path(fmt.Sprint("sample/", index))
-		requireNoError(t, method.write(path, []byte("content")))
-		_, err := method.read(path)
-		requireNoError(t, err)
-	}
+	requireWritesAndReads(t, newClientMethod(t, cluster))
+	// For a client, a new peer secret with a new ring document is another cluster.
+	requireContains(t, fmt.Sprint(putObject(t, earlier, "sample/file", "content")), "another ring document and peer secret: restart this client")
 	requireContains(t, clustertest.RunCommand(t, cluster, "pin"), "s3://sample/pinned/")
 }
 

@@ -52,6 +52,7 @@ type Server struct {
 	transport     *rpc.Server
 	adminHandlers map[string]adminHandler
 	hotPaths      hotPathDetector
+	branches      branchSet
 
 	callCounts, errorCounts [methodCount]atomic.Int64
 
@@ -66,7 +67,7 @@ func NewServer(config ServerConfig) *Server {
 	s.transport = rpc.NewServer(rpc.ServerConfig{
 		Keys: config.Keys, PeerSecret: config.PeerSecret, TLS: config.TLS, OnPeerMessage: config.OnPeerMessage,
 		Overload: config.Overload, SheddableMethods: []uint8{methodStat, methodRead, methodReadHits},
-		Cluster: config.Cluster.WithStore(config.StoreHash), Limits: config.Limits, Logger: config.Logger,
+		AcceptsCluster: s.acceptsCluster, Limits: config.Limits, Logger: config.Logger,
 	}, (*handler)(s))
 	return s
 }

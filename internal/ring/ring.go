@@ -54,6 +54,9 @@ type Document struct {
 	// different epochs can have one number.
 	EpochID         uint64 `json:"epoch_id,string"`
 	PreviousEpochID uint64 `json:"previous_epoch_id,string"`
+	// BranchID is the EpochID of the latest epoch in which a worker has added itself, or 0 in a document without one.
+	// Every ring on a copy of the store starts with such an epoch, so it never has the BranchID of the original.
+	BranchID uint64 `json:"branch_id,string,omitempty"`
 	// Settings are those of every member.
 	Settings Settings `json:"settings"`
 	// LivenessProbe is odd while a joiner that reaches no member asks, through the store, whether any is alive.

@@ -187,7 +187,7 @@ func (w *worker) assemble(context.Context) (err error) {
 	}
 	local, dial := &service{}, rpc.DialConfig{Secret: w.document.PeerSecret(), TLS: config.ClientTLS}
 	w.router = router.NewLocal(router.Config{Dial: dial, ReadAheadBytes: w.budget.readAhead}, router.Local{
-		Address: w.self.Address, Service: local, Cached: local,
+		Address: w.self.Address, Cluster: identity, Service: local, Cached: local,
 	})
 	w.document.GetMemberRing = func(ctx context.Context, address string) (ring.Document, error) {
 		member := native.NewRemote(address, dial)
@@ -225,6 +225,7 @@ func (w *worker) assemble(context.Context) (err error) {
 		Node: node.Config{
 			Membership: membership.Config{
 				Self: w.self, OnStoreUnreachable: writer.HandleStoreUnreachable, MeasureLoadDelay: w.cache.MeasureDiskDelay,
+				OnBranch:    func(document *ring.Document) { w.nativeServer.AcceptBranch(document) },
 				OnJoinError: func(err error) { config.Logger.Error("cannot join the ring", "error", err) },
 			},
 			StalenessBound: config.StalenessBound, Markers: config.Markers, RequestTimeout: requestTimeout,

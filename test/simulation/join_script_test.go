@@ -10,9 +10,9 @@ import (
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
-// restartMemberOnCopy restarts a member on a copy of the store, and delays its messages. It reports whether the worker
-// adopts a ring with a member of the original, to which its router would forward writes.
-func restartMemberOnCopy(t *testing.T, storeHash uint64) (routesToOriginal bool) {
+// restartMemberOnCopy restarts a member on a copy of the store, and delays its messages. It calls check with each ring that
+// the worker adopts.
+func restartMemberOnCopy(t *testing.T, storeHash uint64, check func(s *script, adopted *ring.Ring)) {
 	s := newScript(t, 3)
 	backup, moved := s.copyControlPrefix(), s.workers[0]
 	s.crash(false, moved)
@@ -22,20 +22,68 @@ func restartMemberOnCopy(t *testing.T, storeHash uint64) (routesToOriginal bool)
 	s.startOnCopy(moved, backup)
 	s.waitUntil("the worker has a ring of its own", 30*time.Second, func() bool {
 		current := moved.process.node.Network.Ring
-		routesToOriginal = routesToOriginal || current != nil && len(current.Members) > 1
+		if current != nil {
+			check(s, current)
+		}
 		return current != nil && len(current.Members) == 1
 	})
-	return routesToOriginal
 }
 
 func TestScriptUnansweredWorkerOnCopyAdoptsNoOriginalMember(t *testing.T) {
-	if restartMemberOnCopy(t, 1) {
-		t.Fatal("the worker on the copy adopted a ring with members of the original")
+	restartMemberOnCopy(t, 1, func(_ *script, adopted *ring.Ring) {
+		if len(adopted.Members) > 1 {
+			t.Fatal("the worker on the copy adopted a ring with members of the original")
+		}
+	})
+}
+
+func TestScriptUnansweredWorkerOnCopyAtOriginalStoreURLHasItsOwnBranch(t *testing.T) {
+	restartMemberOnCopy(t, 0, func(s *script, adopted *ring.Ring) {
+		for _, original := range s.workers[1:] {
+			if original.process.acceptedBranches[adopted.BranchID] {
+				t.Fatalf("%s accepts the requests of the worker on the copy", original.id)
+			}
+		}
+		if s.workers[0].process.acceptedBranches[s.store.document.BranchID] {
+			t.Fatal("the worker on the copy accepts the requests of the original")
+		}
+	})
+}
+
+func TestScriptRollingRestartKeepsBranch(t *testing.T) {
+	s := newScript(t, 3)
+	branchID := s.store.document.BranchID
+	for _, w := range s.workers {
+		s.crash(false, w)
+		s.waitUntilSettledWithout(w)
+		s.startProcess(w)
+		s.waitUntil("the worker is added", 3*time.Second, func() bool { return len(s.store.document.Members) == len(s.workers) })
+		if s.store.document.BranchID != branchID || !w.process.acceptedBranches[branchID] {
+			t.Fatalf("BranchID is %d and %s accepts %v, expected %d", s.store.document.BranchID, w.id, w.process.acceptedBranches, branchID)
+		}
+		s.waitUntilSettledWithout()
 	}
 }
 
-func TestKnownIssueUnansweredWorkerOnCopyAtOriginalStoreURL(t *testing.T) {
-	knownissue.Check(t, !restartMemberOnCopy(t, 0), "a worker on a copy with the original's URL forwards nothing to the original's members")
+// Each store shows every put under the other's control prefix, so the worker gets the answers of a single store.
+func TestKnownIssueReplicatedControlPrefixJoinsTwoStores(t *testing.T) {
+	s := newScript(t, 3)
+	backup, visitor := s.copyControlPrefix(), s.addWorker()
+	backup.joinTokens = s.store.joinTokens
+	s.startOnCopy(visitor, backup)
+	for range 100 {
+		s.wait(50 * time.Millisecond)
+		backup.document, backup.documentETag = s.store.document, s.store.documentETag
+	}
+	knownissue.Check(t, !visitor.process.holdsLeases(), "workers on two stores share no ring")
+}
+
+// Until the next put under the control prefix, the copy gives the answers of the original.
+func TestKnownIssueStoreReplacedUnderRunningWorker(t *testing.T) {
+	s := newScript(t, 3)
+	s.store.copies = map[*worker]*controlPrefix{s.workers[0]: s.copyControlPrefix()}
+	s.wait(30 * time.Second)
+	knownissue.Check(t, !s.workers[0].process.holdsLeases(), "workers on two stores share no ring")
 }
 
 func TestScriptWorkersWithDistinctStoreEndpointsRecoverFromCrash(t *testing.T) {

@@ -64,8 +64,8 @@ func TestScriptWorkerOnCopyOfStoreStaysOut(t *testing.T) {
 				if s.waitWithoutEpoch(50 * time.Millisecond); name == "continuous replication" {
 					backup.document, backup.documentETag = s.store.document, s.store.documentETag
 				}
-				if visitor.process.holdsLeases() {
-					t.Fatal("the worker on the copy holds a lease")
+				if visitor.process.holdsLeases() || len(visitor.process.acceptedBranches) > 0 {
+					t.Fatal("the worker on the copy holds a lease or accepts a branch")
 				}
 			}
 			s.expectJoinError(visitor, "uses another store")

@@ -29,6 +29,7 @@ type worker struct {
 
 // process runs one incarnation after another, as the real worker does. It is the node.Host of each.
 type process struct {
+	acceptedBranches map[uint64]bool
 	*worker
 	s    *simulation
 	node *node.Node
@@ -80,7 +81,7 @@ func (s *simulation) startProcess(w *worker) {
 		w.isPoweredOff = false
 		s.resetClock(w)
 	}
-	w.process = &process{worker: w, s: s}
+	w.process = &process{worker: w, s: s, acceptedBranches: map[uint64]bool{}}
 	w.process.startIncarnation()
 }
 
@@ -91,6 +92,7 @@ func (p *process) startIncarnation() {
 	}
 	config.Membership.Self.Zone = fmt.Sprint(p.index % max(s.config.zoneCount, 1))
 	config.Membership.MeasureLoadDelay = func() time.Duration { return p.diskDelay }
+	config.Membership.OnBranch = func(document *ring.Document) { p.acceptedBranches[document.BranchID] = true }
 	config.Membership.Seed = s.random.Uint64()
 	if p.hasLowMemoryLimit {
 		config.MemoryLimit = 2<<10 + s.random.Int64N(24<<10)

@@ -64,6 +64,18 @@ func requireServedBy(t *testing.T, routes *router.Router, cluster *nativetest.Cl
 	}
 }
 
+// requireRefusal checks that writes fail with cause in their message, and do not reach the store of other.
+func requireRefusal(t *testing.T, routes *router.Router, other *nativetest.Cluster, cause string) {
+	t.Helper()
+	_, _ = routes.Stat(t.Context(), testPath) // A write on a connection that was just closed has an unknown outcome.
+	if err := putText(t.Context(), routes, ""); !errors.Is(err, object.ErrUnavailable) || !strings.Contains(err.Error(), cause) {
+		t.Errorf("Put returned %v, expected ErrUnavailable with %q", err, cause)
+	}
+	if _, err := other.Store.Head(t.Context(), testPath); !errors.Is(err, object.ErrNotFound) {
+		t.Errorf("Head in the other cluster's store returned %v, expected ErrNotFound", err)
+	}
+}
+
 func TestOtherClusterAtReusedAddressGetsNoCall(t *testing.T) {
 	for _, hasSameKeys := range []bool{true, false} {
 		t.Run(fmt.Sprint("hasSameKeys=", hasSameKeys), func(t *testing.T) {
@@ -89,7 +101,7 @@ func TestClusterOnCopyOfStoreGetsNoCall(t *testing.T) {
 	copied := startOnStore(1, func(*nativetest.Worker) uint64 { return 99 })
 	copied.SetRing(ring.Document{ClusterID: original.Ring().ClusterID, Epoch: 99, Members: copied.Ring().Members})
 	moved := original.Workers[2]
-	routes := dialSeeds(t, 0, moved.Member.Address)
+	routes := dialSeeds(t, 3*time.Second, moved.Member.Address)
 	original.SetMembership(moved, false)
 	reuseAddress(moved, copied.Workers[0])
 	requireServedBy(t, routes, original)
@@ -99,11 +111,67 @@ func TestClusterOnCopyOfStoreGetsNoCall(t *testing.T) {
 		t.Errorf("Dial with seeds of both clusters returned %v, expected ErrInvalidArgument", err)
 	}
 
-	// A cluster that has moved to the copy is followed.
 	for _, worker := range original.Workers {
 		worker.Server.Close()
 	}
-	requireServedBy(t, routes, copied)
+	requireRefusal(t, routes, copied, "another --store-endpoint")
+}
+
+// startBranch starts workers whose ring has the identity, the cluster ID and the store endpoint of every other one.
+func startBranch(t *testing.T, workerCount int, branchID uint64) *nativetest.Cluster {
+	cluster := nativetest.Start(t, workerCount, func(worker *nativetest.Worker, config *native.ServerConfig) {
+		worker.Member.StoreHash, config.StoreHash = 1, 1
+	})
+	setBranch(cluster, branchID)
+	return cluster
+}
+
+// setBranch starts a branch whose first epoch has the number branchID.
+func setBranch(cluster *nativetest.Cluster, branchID uint64) {
+	document := cluster.Ring().Document
+	document.Epoch, document.BranchID = branchID, branchID
+	for _, worker := range cluster.Workers {
+		worker.Server.AcceptBranch(&document)
+	}
+	cluster.SetRing(document)
+}
+
+func TestCopyAtOriginalStoreURLGetsNoCall(t *testing.T) {
+	original, copied := startBranch(t, 3, 10), startBranch(t, 1, 20)
+	moved := original.Workers[2]
+	routes := dialSeeds(t, 0, moved.Member.Address)
+	peerRoutes := router.NewLocal(router.Config{Dial: nativetest.Peer}, router.Local{
+		Cluster: rpc.NewClusterIdentity("control/", nativetest.Peer.Secret), Service: original.Workers[0],
+	})
+	t.Cleanup(peerRoutes.Close)
+	peerRoutes.SetRing(original.Ring())
+	original.SetMembership(moved, false)
+	reuseAddress(moved, copied.Workers[0])
+	requireServedBy(t, routes, original)
+	requireServedBy(t, peerRoutes, original)
+
+	_, err := router.Dial(t.Context(), []string{original.Workers[0].Member.Address, moved.Member.Address}, router.Config{Dial: nativetest.Unrestricted})
+	if !errors.Is(err, object.ErrInvalidArgument) {
+		t.Errorf("Dial with seeds of both clusters returned %v, expected ErrInvalidArgument", err)
+	}
+}
+
+// The client's only seed is gone, so it finds the restarted workers at the address of a member.
+func TestRouterFollowsRestartOfAllWorkers(t *testing.T) {
+	cluster, restarted := startBranch(t, 2, 10), startBranch(t, 2, 20)
+	routes := dialSeeds(t, 0, cluster.Workers[0].Member.Address)
+	cluster.Workers[0].Server.Close()
+	reuseAddress(cluster.Workers[1], restarted.Workers[1])
+	requireServedBy(t, routes, restarted)
+}
+
+func TestRouterFollowsBranchOfItsMembers(t *testing.T) {
+	cluster := startBranch(t, 2, 10)
+	cluster.SetMembership(cluster.Workers[1], false)
+	routes := dialSeeds(t, 0, cluster.Workers[0].Member.Address)
+	cluster.SetMembership(cluster.Workers[1], true)
+	setBranch(cluster, 20)
+	requireServedBy(t, routes, cluster)
 }
 
 func TestWorkerPassesOnNoDenialOfItsPeerSecret(t *testing.T) {
@@ -121,18 +189,18 @@ func TestWorkerPassesOnNoDenialOfItsPeerSecret(t *testing.T) {
 	check(t, <-done)
 }
 
-func TestRouterChangesIdentityOnlyIfItsClusterIsGone(t *testing.T) {
+func TestRouterChangesIdentityOnlyWithItsRingDocument(t *testing.T) {
 	for _, test := range []struct {
-		name, control, clusterID string
+		name, control, clusterID, cause string
 		// The first worker's address is reused. Both workers are seeds, unless isOnlySeed.
-		isOnlySeed, isMemberAlive, isChangeExpected bool
+		isOnlySeed, isMemberAlive bool
 	}{
-		{name: "new peer secret", control: "control/", clusterID: "cluster", isChangeExpected: true},
-		{name: "new peer secret beside a drained worker", control: "control/", clusterID: "cluster", isMemberAlive: true, isChangeExpected: true},
-		{name: "emptied control prefix", control: "control/", clusterID: "other", isOnlySeed: true, isChangeExpected: true},
-		{name: "other control prefix", control: "other/", clusterID: "other", isOnlySeed: true},
-		{name: "other seed is down", control: "control/", clusterID: "other"},
-		{name: "member is joining", control: "control/", clusterID: "other", isOnlySeed: true, isMemberAlive: true},
+		{name: "new peer secret", control: "control/", clusterID: "cluster"},
+		{name: "new peer secret beside a drained worker", control: "control/", clusterID: "cluster", isMemberAlive: true},
+		{name: "other cluster at every seed", control: "control/", clusterID: "other", isOnlySeed: true, cause: "peer secret: restart"},
+		{name: "other control prefix", control: "other/", clusterID: "other", isOnlySeed: true, cause: "--control: restart"},
+		{name: "other seed is down", control: "control/", clusterID: "other", cause: "peer secret: restart"},
+		{name: "member is joining", control: "control/", clusterID: "other", isOnlySeed: true, isMemberAlive: true, cause: "peer secret: restart"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
@@ -141,7 +209,7 @@ func TestRouterChangesIdentityOnlyIfItsClusterIsGone(t *testing.T) {
 			if test.isOnlySeed {
 				seeds = seeds[:1]
 			}
-			if test.isChangeExpected {
+			if test.cause == "" {
 				retryTimeout = router.DefaultRetryTimeout
 			}
 			routes := dialSeeds(t, retryTimeout, seeds...)
@@ -150,10 +218,10 @@ func TestRouterChangesIdentityOnlyIfItsClusterIsGone(t *testing.T) {
 				cluster.Workers[1].Server.Close()
 			}
 			reuseAddress(cluster.Workers[0], other.Workers[0])
-			if test.isChangeExpected {
+			if test.cause == "" {
 				requireServedBy(t, routes, other)
-			} else if err := putText(t.Context(), routes, ""); !errors.Is(err, object.ErrUnavailable) || routes.Ring().ClusterID != "cluster" {
-				t.Errorf("Put returned %v with the ring of %q, expected ErrUnavailable and the first ring", err, routes.Ring().ClusterID)
+			} else {
+				requireRefusal(t, routes, other, test.cause)
 			}
 		})
 	}
@@ -175,23 +243,15 @@ func rollBack(t *testing.T, cluster *nativetest.Cluster, workerCount int) *nativ
 	return earlier
 }
 
-func TestRouterFollowsRollbackDespiteUnusedSeed(t *testing.T) {
-	t.Parallel()
-	cluster := nativetest.Start(t, 4)
-	cluster.SetMembership(cluster.Workers[3], false)
-	cluster.Workers[3].Server.Close()
-	routes := dialSeeds(t, 10*time.Second, cluster.GetAddresses()...)
-	requireServedBy(t, routes, rollBack(t, cluster, 3))
-}
-
-// Two workers have moved to a cluster of the earlier release while the third restarts.
-func TestRouterIgnoresEarlierReleaseAtSomeAddresses(t *testing.T) {
-	t.Parallel()
-	cluster := nativetest.Start(t, 3)
-	routes := dialSeeds(t, 2*time.Second, cluster.GetAddresses()...)
-	rollBack(t, cluster, 2)
-	if err := putText(t.Context(), routes, ""); !errors.Is(err, object.ErrUnavailable) || routes.Ring().ClusterID != "cluster" {
-		t.Errorf("Put returned %v with the ring of %q, expected ErrUnavailable and the first ring", err, routes.Ring().ClusterID)
+// A rollback looks like another cluster of the earlier release that has taken the workers.
+func TestRouterRefusesEarlierRelease(t *testing.T) {
+	for _, workerCount := range []int{2, 3} {
+		t.Run(fmt.Sprint(workerCount, " of 3 workers"), func(t *testing.T) {
+			t.Parallel()
+			cluster := nativetest.Start(t, 3)
+			routes := dialSeeds(t, 2*time.Second, cluster.GetAddresses()...)
+			requireRefusal(t, routes, rollBack(t, cluster, workerCount), "an earlier release")
+		})
 	}
 }
 

@@ -1,46 +1,41 @@
 package router_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
 )
 
 // hasWriteReachedStore reports whether a write through the only worker of original is in the store of other, after that
 // worker's address has passed to other.
-func hasWriteReachedStore(t *testing.T, original, other *nativetest.Cluster) bool {
-	routes := dialSeeds(t, 3*time.Second, original.GetAddresses()...)
+func hasWriteReachedStore(t *testing.T, writer object.Writer, original, other *nativetest.Cluster) bool {
 	reuseAddress(original.Workers[0], other.Workers[0])
 	for range 2 { // The first write can fail on the closed connection.
-		_ = putText(t.Context(), routes, "")
+		_, _ = writer.Put(t.Context(), testPath, object.Body{Reader: strings.NewReader("")}, object.PutOptions{})
 	}
 	_, err := other.Store.Head(t.Context(), testPath)
 	return err == nil
 }
 
+// The client gets the same answers as in TestRouterFollowsRestartOfAllWorkers.
 func TestKnownIssueCopyAtOriginalStoreURLGetsWrites(t *testing.T) {
 	t.Parallel()
-	setStoreHash := func(worker *nativetest.Worker, config *native.ServerConfig) {
-		worker.Member.StoreHash, config.StoreHash = 1, 1
-	}
-	isMisdirected := hasWriteReachedStore(t, nativetest.Start(t, 1, setStoreHash), nativetest.Start(t, 1, setStoreHash))
+	original := startBranch(t, 1, 10)
+	isMisdirected := hasWriteReachedStore(t, dialSeeds(t, 3*time.Second, original.GetAddresses()...), original, startBranch(t, 1, 20))
 	knownissue.Check(t, !isMisdirected, "no write reaches a copy of the store that has the original's URL")
 }
 
-func TestKnownIssueOtherClusterAtEverySeedGetsWrites(t *testing.T) {
+// A client of the earlier release has the handshake of a Remote without DialConfig.Cluster.
+func TestKnownIssueEarlierClientWritesToOtherCluster(t *testing.T) {
 	t.Parallel()
-	isMisdirected := hasWriteReachedStore(t, nativetest.Start(t, 1), startOtherCluster(t, "control/", "other", true))
-	knownissue.Check(t, !isMisdirected, "no write reaches another cluster with the same --control")
-}
-
-func TestKnownIssueRollbackWithoutOneMemberStrandsClient(t *testing.T) {
-	t.Parallel()
-	cluster := nativetest.Start(t, 3)
-	routes := dialSeeds(t, 3*time.Second, cluster.GetAddresses()...)
-	rollBack(t, cluster, 2)
-	_ = putText(t.Context(), routes, "") // It starts the refresh.
-	knownissue.Check(t, routes.Ring().ClusterID == "earlier", "a client follows a rollback after which one of its endpoints has no worker")
+	original := nativetest.Start(t, 1)
+	remote := native.NewRemote(original.GetAddresses()[0], nativetest.Unrestricted)
+	defer remote.Close()
+	isMisdirected := hasWriteReachedStore(t, remote, original, startOtherCluster(t, "other/", "other", true))
+	knownissue.Check(t, !isMisdirected, "no write of an earlier client reaches another cluster")
 }

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -25,14 +26,15 @@ const (
 
 func (r *Router) markSuspected(worker *target) {
 	worker.suspectedAt.Store(time.Now().UnixNano())
-	r.requestRefresh()
+	r.RequestRefresh()
 }
 
 func (t *target) isSuspected() bool {
 	return time.Since(time.Unix(0, t.suspectedAt.Load())).Abs() < suspicionPeriod
 }
 
-func (r *Router) requestRefresh() {
+// RequestRefresh makes the router ask for the ring in the background, as it does by itself when one of its calls fails.
+func (r *Router) RequestRefresh() {
 	select {
 	case r.refreshRequests <- struct{}{}:
 	default:
@@ -71,26 +73,40 @@ func (r *Router) refreshRing() {
 	if errors.Is(err, rpc.ErrDisconnected) {
 		source.suspectedAt.Store(time.Now().UnixNano())
 	}
-	if err == nil {
-		r.applyUpdate(known, &update)
-	} else if !isSuspected && !errors.Is(err, rpc.ErrOverloaded) {
+	switch {
+	case err == nil:
+		r.applyUpdate(known, &update, true)
+	case errors.Is(err, rpc.ErrOtherCluster): // After a restart of all workers, the address has a ring of another branch.
+		r.refreshFromAddress(known, source.address)
+	}
+	if err != nil && !isSuspected && !errors.Is(err, rpc.ErrOverloaded) {
 		r.refreshFromSeed(known)
 	}
 }
 
 func (r *Router) refreshFromSeed(known *table) {
 	if len(r.seeds) > 0 {
-		ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
-		defer cancel()
-		if update, err := r.askSeed(ctx, r.seeds[rand.N(len(r.seeds))], &known.Document); err == nil {
-			r.applyUpdate(known, &update)
-		}
+		r.refreshFromAddress(known, r.seeds[rand.N(len(r.seeds))])
 	}
 }
 
-// applyUpdate processes the answer to a question about known.
-func (r *Router) applyUpdate(known *table, update *native.RingUpdate) {
-	if len(update.Members) > 0 && !r.adoptSuccessor(update) {
+func (r *Router) refreshFromAddress(known *table, address string) {
+	ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
+	defer cancel()
+	update, err := r.askSeed(ctx, address, &known.Document)
+	if err != nil {
+		return
+	}
+	if difference := findOriginDifference(known, &update); difference != "" {
+		known.refusal.Store(new(fmt.Sprintf(
+			"%s belongs to another cluster, with %s: restart this client to use that cluster", address, difference)))
+	}
+	r.applyUpdate(known, &update, false)
+}
+
+// applyUpdate processes the answer to a question about known. isFromMember is true if a member of known has given it.
+func (r *Router) applyUpdate(known *table, update *native.RingUpdate, isFromMember bool) {
+	if len(update.Members) > 0 && findOriginDifference(known, update) == "" && !r.adoptSuccessor(update, isFromMember) {
 		r.replaceRing(known, update)
 	}
 }
@@ -101,14 +117,14 @@ func askMember(ctx context.Context, member *target, known *table) (native.RingUp
 	return member.remote.GetRingUpdate(ctx, &known.Document)
 }
 
-// adoptSuccessor reports whether update is a later ring of the router's cluster, and if so adopts it.
-func (r *Router) adoptSuccessor(update *native.RingUpdate) bool {
+// adoptSuccessor reports whether update is a later epoch of the router's ring, and if so adopts it. Only a member can show
+// that another branch continues that ring, and is not on a copy of the store.
+func (r *Router) adoptSuccessor(update *native.RingUpdate, isFromMember bool) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	current := r.table.Load()
-	isSameID := update.ClusterID == current.ClusterID
-	isSuccessor := len(update.Members) > 0 && (!isSameID || update.Epoch > current.Epoch) &&
-		(update.Cluster == current.cluster || isSameID && current.cluster.IsZero()) && !hasOtherStore(&current.Document, update)
+	isSuccessor := update.ClusterID == current.ClusterID && update.Epoch > current.Epoch &&
+		(update.Cluster == current.cluster || current.cluster.IsZero()) && (isFromMember || update.BranchID == current.BranchID)
 	if isSuccessor {
 		r.setRingLocked(ring.New(update.Document), update.Cluster)
 	}

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -15,26 +14,42 @@ import (
 	"github.com/loxbridge/ringcache/internal/ring"
 )
 
-// A ring that does not succeed the known one usually comes from a worker that lags, or from another cluster at the address
-// of a seed. But the ring document can also have been restored, or the peer secret replaced. Only then is the known ring
-// gone from every worker.
+// A router never follows another cluster: a ring must have the origin of the known one. Even then, one that does not succeed
+// it can come from a worker that lags, or from a copy of the store. But all workers can also have restarted, or the ring
+// document have been deleted or restored. Only then is the known ring gone from every member.
 
 const (
 	// replacementInterval is the shortest time between two attempts to replace the ring.
 	replacementInterval = time.Second
-	// Workers are asked pollDelay apart, since the first answer usually ends the poll.
-	pollDelay = 20 * time.Millisecond
+	// Members are asked up to maxPollDelay apart, since the first answer usually ends the poll, and all within pollDuration.
+	maxPollDelay, pollDuration = 20 * time.Millisecond, 500 * time.Millisecond
 )
 
 var errObjection = errors.New("a worker's answer rules out the replacement")
 
-// replaceRing adopts candidate in place of known, unless a member or a seed gives a reason to keep known.
+// findOriginDifference returns what shows that candidate is of another cluster than known, or "" if nothing does.
+func findOriginDifference(known *table, candidate *native.RingUpdate) string {
+	switch {
+	case known.cluster.HasOtherLocation(candidate.Cluster):
+		return "another --control"
+	case candidate.Cluster != known.cluster && candidate.ClusterID != known.ClusterID:
+		if candidate.Cluster.IsZero() {
+			return "another ring document and an earlier release"
+		}
+		return "another ring document and peer secret"
+	case hasOtherStore(&known.Document, candidate):
+		return "another --store-endpoint"
+	}
+	return ""
+}
+
+// replaceRing adopts candidate in place of known, unless a member gives a reason to keep known.
 func (r *Router) replaceRing(known *table, candidate *native.RingUpdate) {
-	if known.cluster.HasOtherLocation(candidate.Cluster) || r.table.Load() != known || !r.replacementMutex.TryLock() {
+	if r.table.Load() != known || !r.replacementMutex.TryLock() {
 		return
 	}
 	defer r.replacementMutex.Unlock()
-	if !r.isRingInUse(known, candidate) && r.isSameCluster(known, candidate) && !r.isMember() {
+	if !r.isRingInUse(known, candidate) && !r.isMember() {
 		r.mutex.Lock()
 		if r.table.Load() == known {
 			r.setRingLocked(ring.New(candidate.Document), candidate.Cluster)
@@ -44,58 +59,36 @@ func (r *Router) replaceRing(known *table, candidate *native.RingUpdate) {
 	_ = clock.Sleep(r.ctx, replacementInterval)
 }
 
-// isRingInUse reports whether a member has known or a later epoch. Against another identity or store, any ring counts.
-// A member without a ring can be joining or drained, so it counts only if candidate may be another cluster's.
+// isRingInUse reports whether a member has known or a later epoch, or is too busy to say. Against another branch or identity,
+// an earlier epoch counts too.
 func (r *Router) isRingInUse(known *table, candidate *native.RingUpdate) bool {
-	isForeign := candidate.Cluster != known.cluster || hasOtherStore(&known.Document, candidate)
-	return r.findObjection(len(known.targets), func(ctx context.Context, index int) bool {
+	isForeign := candidate.Cluster != known.cluster || candidate.BranchID != known.BranchID
+	group, ctx := errgroup.WithContext(r.ctx)
+	for _, index := range rand.Perm(len(known.targets)) {
 		if known.targets[index].remote == nil {
-			return false
+			continue
 		}
-		update, err := askMember(ctx, known.targets[index], known)
-		if err == nil {
-			return isForeign || len(update.Members) == 0 || update.Epoch > known.Epoch
+		group.Go(func() error {
+			update, err := askMember(ctx, known.targets[index], known)
+			if errors.Is(err, rpc.ErrOverloaded) || err == nil && update.ClusterID == known.ClusterID &&
+				(isForeign || len(update.Members) == 0 || update.Epoch > known.Epoch) {
+				return errObjection
+			}
+			return nil
+		})
+		if clock.Sleep(ctx, min(maxPollDelay, pollDuration/time.Duration(len(known.targets)))) != nil {
+			break
 		}
-		return !isUnreachable(err) && (errors.Is(err, rpc.ErrOverloaded) || !hasSameOrigin(known, candidate))
-	})
-}
-
-func isUnreachable(err error) bool {
-	return errors.Is(err, rpc.ErrDisconnected) || errors.Is(err, context.DeadlineExceeded)
-}
-
-// hasSameOrigin reports whether candidate has kept the store of known, and its identity or cluster ID.
-func hasSameOrigin(known *table, candidate *native.RingUpdate) bool {
-	return (candidate.Cluster == known.cluster || candidate.ClusterID == known.ClusterID) && !hasOtherStore(&known.Document, candidate)
-}
-
-// isRollback reports whether every member of known has kept its ID and address, in a release that has no identity.
-func isRollback(known *table, candidate *native.RingUpdate) bool {
-	addressByID := map[string]string{}
-	for _, member := range candidate.Members {
-		addressByID[member.ID] = member.Address
 	}
-	return candidate.Cluster.IsZero() &&
-		!slices.ContainsFunc(known.Members, func(member ring.Member) bool { return addressByID[member.ID] != member.Address })
-}
-
-// isSameCluster reports whether candidate has the origin of known. Otherwise the control prefix was emptied or is in another
-// store, and every seed must lead to candidate's cluster. After a rollback, the seeds that are unreachable are exempt.
-func (r *Router) isSameCluster(known *table, candidate *native.RingUpdate) bool {
-	return hasSameOrigin(known, candidate) || !r.findObjection(len(r.seeds), func(ctx context.Context, index int) bool {
-		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-		defer cancel()
-		update, err := r.askSeed(ctx, r.seeds[index], &candidate.Document)
-		if err != nil {
-			return !isUnreachable(err) || !isRollback(known, candidate)
-		}
-		return update.Cluster != candidate.Cluster || hasOtherStore(&candidate.Document, &update)
-	})
+	return group.Wait() != nil || r.ctx.Err() != nil
 }
 
 // hasOtherStore reports whether no member of update has the store endpoint of a member of known. It is false if either has
-// no hashes, or if the members were omitted.
+// no hashes, or if the members were omitted. The members of one branch share a store, whatever their endpoints.
 func hasOtherStore(known *ring.Document, update *native.RingUpdate) bool {
+	if known.BranchID != 0 && known.BranchID == update.BranchID {
+		return false
+	}
 	isKnown := map[uint64]bool{}
 	for _, member := range known.Members {
 		isKnown[member.StoreHash] = true
@@ -103,21 +96,4 @@ func hasOtherStore(known *ring.Document, update *native.RingUpdate) bool {
 	return len(update.Members) > 0 && !isKnown[0] && !slices.ContainsFunc(update.Members, func(member ring.Member) bool {
 		return member.StoreHash == 0 || isKnown[member.StoreHash]
 	})
-}
-
-// findObjection asks workerCount workers in random order, and reports whether hasObjection is true for any.
-func (r *Router) findObjection(workerCount int, hasObjection func(ctx context.Context, index int) bool) bool {
-	group, ctx := errgroup.WithContext(r.ctx)
-	for _, index := range rand.Perm(workerCount) {
-		group.Go(func() error {
-			if hasObjection(ctx, index) {
-				return errObjection
-			}
-			return nil
-		})
-		if clock.Sleep(ctx, pollDelay) != nil {
-			break
-		}
-	}
-	return group.Wait() != nil || r.ctx.Err() != nil
 }

@@ -52,7 +52,7 @@ func (r *Router) waitToRetry(ctx context.Context, state *retrier, routes *table,
 		worker.isUnreachable.Store(worker.remote != nil)
 		r.markSuspected(worker)
 	case isRoutingError(err):
-		r.requestRefresh()
+		r.RequestRefresh()
 	default:
 		return err
 	}
@@ -60,6 +60,9 @@ func (r *Router) waitToRetry(ctx context.Context, state *retrier, routes *table,
 	if state.failureCount == 1 {
 		state.firstFailure = time.Now()
 	} else if time.Since(state.firstFailure) >= timeout {
+		if refusal := routes.refusal.Load(); refusal != nil && isRoutingError(err) {
+			return object.ErrUnavailable.Withf("%s; %s", object.ToError(err).Message, *refusal)
+		}
 		return hideRoutingError(err)
 	}
 	select {

@@ -39,6 +39,8 @@ type Config struct {
 type Local struct {
 	// Address is the worker's Member.Address.
 	Address string
+	// Cluster is the worker's identity, which its connections to members expect.
+	Cluster rpc.ClusterIdentity
 	Service native.Service
 	Cached  native.CachedService
 }
@@ -84,6 +86,7 @@ var (
 type target struct {
 	service native.Service
 	remote  *native.Remote // nil for the local worker
+	address string
 	// identity is what every connection of remote expects.
 	identity rpc.ClusterIdentity
 	// suspectedAt is the time, in Unix nanoseconds, of the last disconnect or stalled call.
@@ -103,6 +106,8 @@ type table struct {
 	cluster  rpc.ClusterIdentity
 	targets  []*target
 	replaced chan struct{}
+	// refusal names the last ring of another cluster that a seed or a member's address has offered, or is nil.
+	refusal atomic.Pointer[string]
 }
 
 // getOwner returns nil if the ring is empty.
@@ -164,8 +169,11 @@ func (r *Router) setRingLocked(next *ring.Ring, cluster rpc.ClusterIdentity) {
 		}
 	}
 	updated := &table{Ring: next, cluster: cluster, replaced: make(chan struct{})}
+	if r.local != nil {
+		cluster = r.local.Cluster
+	}
 	for _, member := range next.Members {
-		identity := cluster.WithStore(member.StoreHash)
+		identity := cluster.WithStore(member.StoreHash, next.BranchID)
 		if worker := r.targets[member.Address]; worker != nil && worker.identity != identity {
 			removed = append(removed, worker)
 			delete(r.targets, member.Address)
@@ -196,7 +204,7 @@ func (r *Router) getTargetLocked(address string, identity rpc.ClusterIdentity) *
 	if worker != nil {
 		return worker
 	}
-	worker = &target{identity: identity}
+	worker = &target{address: address, identity: identity}
 	worker.probeSucceeded.Store(new(make(chan struct{})))
 	if r.local != nil && address == r.local.Address {
 		worker.service = r.local.Service

@@ -105,7 +105,7 @@ func (r *Router) askSeed(ctx context.Context, seed string, known *ring.Document)
 // checkOtherSeeds fails if a seed belongs to another cluster than first, since either could be the intended one.
 func (r *Router) checkOtherSeeds(ctx context.Context, first *seedAnswer) error {
 	others := slices.DeleteFunc(slices.Clone(r.seeds), func(seed string) bool {
-		return seed == first.seed || slices.ContainsFunc(first.Members, func(member ring.Member) bool { return member.Address == seed })
+		return seed == first.seed || hasAddress(&first.Document, seed)
 	})
 	ctx, cancel := context.WithTimeout(ctx, seedCheckTimeout)
 	defer cancel()
@@ -113,11 +113,22 @@ func (r *Router) checkOtherSeeds(ctx context.Context, first *seedAnswer) error {
 	for _, seed := range others[:min(len(others), maxCheckedSeeds)] {
 		group.Go(func() error {
 			other, err := r.askSeed(ctx, seed, &first.Document)
-			if err == nil && (other.Cluster != first.Cluster && other.ClusterID != first.ClusterID || hasOtherStore(&first.Document, &other)) {
+			if err == nil && areSeparateClusters(&first.RingUpdate, &other) {
 				return object.ErrInvalidArgument.Withf("the endpoints %s and %s belong to different clusters", first.seed, seed)
 			}
 			return nil
 		})
 	}
 	return group.Wait()
+}
+
+func hasAddress(document *ring.Document, address string) bool {
+	return slices.ContainsFunc(document.Members, func(member ring.Member) bool { return member.Address == address })
+}
+
+// areSeparateClusters takes two branches that share an address for one cluster, some of whose workers lag.
+func areSeparateClusters(first, other *native.RingUpdate) bool {
+	isShared := func(member ring.Member) bool { return hasAddress(&first.Document, member.Address) }
+	return other.Cluster != first.Cluster && other.ClusterID != first.ClusterID || hasOtherStore(&first.Document, other) ||
+		other.BranchID != first.BranchID && !slices.ContainsFunc(other.Members, isShared)
 }

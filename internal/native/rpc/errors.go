@@ -48,7 +48,7 @@ func (e *disconnectError) Is(target error) bool {
 		failure, isNetworkError := errors.AsType[net.Error](e.cause)
 		return isNetworkError && failure.Timeout() || errors.Is(e.cause, errHandshakeTimeout) || errors.Is(e.cause, errSilent)
 	}
-	return target == ErrDisconnected
+	return target == ErrDisconnected || target == ErrOtherCluster && errors.Is(e.cause, ErrOtherCluster)
 }
 func (e *disconnectError) Unwrap() error {
 	return object.ErrUnavailable.Withf("worker %s is unreachable: %v", e.address, e.cause)

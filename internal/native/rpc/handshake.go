@@ -147,7 +147,7 @@ func authenticateToServer(connection net.Conn, config DialConfig) error {
 	case isBound && serverHello[versionOffset] != boundVersion:
 		return fmt.Errorf("it has protocol version %d, which cannot identify its cluster", serverHello[versionOffset])
 	case serverHello[argumentOffset] == statusOtherCluster:
-		return errOtherCluster
+		return ErrOtherCluster
 	case serverHello[versionOffset] != clientHello[versionOffset]:
 		return object.ErrNotImplemented.Withf("worker %s has protocol version %d, expected %d",
 			connection.RemoteAddr(), serverHello[versionOffset], FormatVersion)
@@ -198,7 +198,7 @@ func authenticateClient(connection net.Conn, config *ServerConfig, admitClient f
 		if _, err := io.ReadFull(connection, expectedCluster); err != nil {
 			return nil, err
 		}
-		if ClusterIdentity(expectedCluster) != config.Cluster {
+		if config.AcceptsCluster == nil || !config.AcceptsCluster(ClusterIdentity(expectedCluster)) {
 			status = statusOtherCluster
 		}
 	}

@@ -13,8 +13,8 @@ type ClusterIdentity [identitySize]byte
 
 const identitySize, locationHashSize = 24, 8
 
-// errOtherCluster is the cause of a disconnect from a worker that does not have DialConfig.Cluster.
-var errOtherCluster = errors.New("it belongs to another cluster, with another --control, peer secret or store")
+// ErrOtherCluster is the ErrDisconnected of a worker that does not accept DialConfig.Cluster.
+var ErrOtherCluster = errors.New("it has not joined the ring, or belongs to another cluster, with another --control, peer secret or store")
 
 // NewClusterIdentity returns the identity of the workers that share a control prefix and its peer secret.
 func NewClusterIdentity(control, peerSecret string) (identity ClusterIdentity) {
@@ -25,11 +25,11 @@ func NewClusterIdentity(control, peerSecret string) (identity ClusterIdentity) {
 	return identity
 }
 
-// WithStore returns the identity that the handshake of one worker checks. A copy of the store has the control prefix and the
-// peer secret too, and the workers of one cluster can know their store by different endpoints.
-func (i ClusterIdentity) WithStore(storeHash uint64) ClusterIdentity {
+// WithStore returns the identity that the handshake of one worker checks, from the StoreHash of its member and the BranchID
+// of its ring. A copy of the store has the control prefix and the peer secret too.
+func (i ClusterIdentity) WithStore(storeHash, branchID uint64) ClusterIdentity {
 	if tail := i[identitySize-8:]; !i.IsZero() {
-		binary.LittleEndian.PutUint64(tail, binary.LittleEndian.Uint64(tail)^storeHash)
+		binary.LittleEndian.PutUint64(tail, binary.LittleEndian.Uint64(tail)^storeHash^branchID)
 	}
 	return i
 }

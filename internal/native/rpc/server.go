@@ -95,8 +95,9 @@ type ServerConfig struct {
 	Keys auth.KeySource
 	// PeerSecret authenticates other workers. If it is empty, the server accepts no peer.
 	PeerSecret string
-	Cluster    ClusterIdentity
-	TLS        *tls.Config
+	// AcceptsCluster checks the DialConfig.Cluster of each caller that has one. If it is nil, they are all refused.
+	AcceptsCluster func(ClusterIdentity) bool
+	TLS            *tls.Config
 	// OnPeerMessage runs in the read loop of the sender's lane, and owns payload.
 	OnPeerMessage func(payload []byte)
 	// Overload, if it is not nil, refuses late calls of SheddableMethods with ErrOverloaded.

@@ -45,10 +45,15 @@
 //
 // S11, clock. Once there is a sign that its clock has stood still, an incarnation has no lease, and ends.
 //
+// S12, branches. An epoch in which a joiner adds itself has a new branch ID, and every other epoch keeps its
+// predecessor's. A worker accepts the connections of a branch only once it is a member, or a member has read its token.
+// So no request passes between a ring and one on a copy of its store, whatever their store endpoints.
+//
 // Why a fenced member has no lease under e: a store request that returned e started before f was written, so its
 // arbitration lease has ended. And k+1 of its witnesses never grant under e again, and their last grants have ended.
 //
-// witness.go, lease.go, poll.go, adoption.go, settlement.go, jointoken.go, history.go and settings.go check these rules.
+// witness.go, lease.go, poll.go, adoption.go, settlement.go, jointoken.go, history.go, proposal.go and settings.go check
+// these rules.
 //
 // # Policy
 //

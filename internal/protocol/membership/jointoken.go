@@ -53,14 +53,22 @@ func (m *Machine) writeJoinToken() {
 func (m *Machine) recordTokenVerdict(reply *Message) {
 	if !reply.IsTokenMissing {
 		m.rejectionCount, m.otherStoreError = 0, nil
+		m.acceptBranch()
 	} else if m.rejectionCount++; m.rejectionCount >= rejectionLimit {
 		m.otherStoreError = fmt.Errorf("the ring's worker at %s uses another store, and one is a copy of the other: correct --store-endpoint, "+
 			"or delete the objects under --control in the copy and restart this worker to start a separate cluster", reply.From.Address)
 	}
 }
 
-// canShareStoreWith reports whether this joiner may add itself beside members that have not read its token (S8). Its router
-// would forward requests to them. Silence is no evidence: they can be slow, or not have been asked yet.
+// acceptBranch is for a worker that has the store of the current epoch's members (S12).
+func (m *Machine) acceptBranch() {
+	if m.config.OnBranch != nil {
+		m.config.OnBranch(&m.current.Document)
+	}
+}
+
+// canShareStoreWith reports whether this joiner may add itself beside members that have not read its token (S8). Clients
+// would take their store endpoint for that of its ring. Silence is no evidence: they can be slow, or not have been asked yet.
 func (m *Machine) canShareStoreWith(members []ring.Member) bool {
 	hasOtherEndpoint := func(member ring.Member) bool { return member.StoreHash != m.config.Self.StoreHash }
 	return m.rejectionCount == 0 && !slices.ContainsFunc(members, hasOtherEndpoint)

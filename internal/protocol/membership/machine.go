@@ -23,6 +23,9 @@ type Config struct {
 	Previous Status
 	// OnJoinError, if it is not nil, receives Status.JoinError every 10 s while there is one.
 	OnJoinError func(error)
+	// OnBranch, if it is not nil, receives each epoch for whose BranchID this worker may accept connections (S12). For a
+	// joiner that a member adds, the call precedes that put.
+	OnBranch func(*ring.Document)
 	// OnStoreUnreachable, if it is not nil, is called when the worker drains because it alone cannot reach the store.
 	OnStoreUnreachable func()
 	// MeasureLoadDelay, if it is not nil, returns the delay since its last call that only load reveals: the typical

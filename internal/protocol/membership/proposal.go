@@ -85,7 +85,10 @@ func (m *Machine) writeEpoch(joiners []ring.Member, failed, leaving []ring.Incar
 	m.proposal.document = ring.Document{
 		FormatVersion: ring.FormatVersion, ClusterID: m.current.ClusterID, Epoch: m.current.Epoch + 1,
 		EpochID: m.random.Uint64(), PreviousEpochID: m.current.EpochID, Settings: m.config.Settings,
-		Members: append(members, joiners...), BackoffSeconds: m.getNextBackoffSeconds(),
+		Members: append(members, joiners...), BackoffSeconds: m.getNextBackoffSeconds(), BranchID: m.current.BranchID,
+	}
+	if m.phase == PhaseJoining { // S12
+		m.proposal.document.BranchID = m.proposal.document.EpochID
 	}
 	m.write(m.proposal.document, m.storedETag)
 }
@@ -104,8 +107,9 @@ func (m *Machine) startNewCluster(expectedETag object.ETag) {
 // writeFirstEpoch starts a ring of this worker alone, in place of a document that it must not adopt (S7, S9).
 func (m *Machine) writeFirstEpoch(clusterID string, epoch uint64, expectedETag object.ETag) {
 	if m.host.Now() >= m.nextWriteAt && m.settingsRefusal == nil { // S10
+		epochID := m.random.Uint64()
 		m.write(ring.Document{
-			FormatVersion: ring.FormatVersion, ClusterID: clusterID, Epoch: epoch, EpochID: m.random.Uint64(),
+			FormatVersion: ring.FormatVersion, ClusterID: clusterID, Epoch: epoch, EpochID: epochID, BranchID: epochID,
 			Members: []ring.Member{m.config.Self}, Settings: m.config.Settings,
 		}, expectedETag)
 	}

@@ -56,19 +56,10 @@ func isRetryable(err error) bool {
 		errors.Is(err, object.ErrNotOwner) || errors.Is(err, object.ErrThrottled)
 }
 
-// waitForNewRing waits for retryInterval, and then asks one member for the ring.
+// waitForNewRing gives the router retryInterval to refresh its ring.
 func waitForNewRing(ctx context.Context, workers *router.Router) error {
-	if err := clock.Sleep(ctx, retryInterval); err != nil {
-		return err
-	}
-	known := workers.Ring()
-	ctx, cancel := context.WithTimeout(ctx, retryInterval)
-	defer cancel()
-	document, err := workers.GetRemote(known.Members[rand.N(len(known.Members))].Address).GetRing(ctx)
-	if err == nil && document.Epoch > workers.Ring().Epoch && len(document.Members) > 0 {
-		workers.SetRing(ring.New(document))
-	}
-	return nil
+	workers.RequestRefresh()
+	return clock.Sleep(ctx, retryInterval)
 }
 
 func callWithRetries(ctx context.Context, workers *router.Router, call func(members []ring.Member) error) error {

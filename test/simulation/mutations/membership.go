@@ -116,4 +116,9 @@ var membershipMutations = []mutation{
 		"m.hasClockStepped() { // S11", "false {"),
 	removeRule("S11: a step of the wall clock ends the incarnation", membershipDirectory+"machine.go",
 		"m.CheckClock()", ""),
+
+	removeRule("S12: a joiner that adds itself starts a branch", membershipDirectory+"proposal.go",
+		"m.phase == PhaseJoining", "false"),
+	removeRule("S12: a rejected joiner accepts no branch", membershipDirectory+"join.go",
+		"m.recordTokenVerdict(message)", "m.recordTokenVerdict(message); m.acceptBranch()"),
 }
