@@ -324,13 +324,31 @@ func TestSecondWorkerWithOneIDWaitsForTheFirst(t *testing.T) {
 	})
 }
 
+func TestSecondWorkerWithOneIDWaitsForTheSilenceTimeout(t *testing.T) {
+	runScenario(t, []int{2, 5, 20}, func(s *script) time.Duration {
+		first, second, epoch := s.drawFaultTarget(), s.addWorker(), s.getEpoch()
+		second.id = first.id
+		s.pause(first)
+		s.startProcess(second)
+		elapsed := s.waitUntil("the next epoch", 3*time.Second, func() bool { return s.getEpoch() > epoch })
+		if elapsed < time.Second {
+			s.t.Fatalf("after %v the ring is %s, expected the first worker to stay for 1s", elapsed, describeDocument(s.store.document))
+		}
+		return elapsed
+	})
+}
+
 func TestWorkersThatStartTogetherWithOneIDDoNotFlap(t *testing.T) {
 	runScenario(t, []int{1, 5}, func(s *script) time.Duration {
 		pair := []*worker{s.addWorker(), s.addWorker()}
 		pair[1].id = pair[0].id
+		epoch := s.getEpoch()
 		s.startWorkers(pair)
 		s.wait(15 * time.Second)
 		s.waitWithoutEpoch(time.Minute)
+		if s.getEpoch() != epoch+1 {
+			s.t.Fatalf("the joins took %d epochs, expected 1: one worker has replaced the other", s.getEpoch()-epoch)
+		}
 		if !s.isSettledWithout(pair[0]) && !s.isSettledWithout(pair[1]) {
 			s.t.Fatalf("the ring is %s, expected one of the two workers to serve", describeDocument(s.store.document))
 		}

@@ -138,7 +138,7 @@ func (m *Machine) adoptAsMember(previous *ring.Ring, isConsecutive bool) {
 	for _, witness := range m.rebuildContacts() {
 		m.sendHeartbeat(witness, nil, true)
 	}
-	m.pruneJoiners(isConsecutive)
+	m.pruneJoiners(previous, isConsecutive)
 	if hasSkipped {
 		m.unsettledRings = nil
 	}

@@ -122,6 +122,7 @@ func (m *Machine) handleJoinReply(message *Message) {
 	m.openProbeTicks = 0
 	m.recordTokenVerdict(message)
 	m.recordSettingsRefusal(message)
+	m.postponeReplacement(message)
 	if m.joinTarget == nil {
 		m.joinTarget, m.joinTargetTick = &message.From, m.tickCount
 		m.advanceJoin()
@@ -161,9 +162,14 @@ func (m *Machine) handleJoin(message *Message) {
 }
 
 // pruneJoiners keeps the requests that are still valid in a new epoch. A joiner may have been in a skipped epoch (S1).
-// During a backoff, it has turned to another member.
-func (m *Machine) pruneJoiners(isConsecutive bool) {
+// During a backoff, it has turned to another member. If a new member has its ID, it is that member, or has not probed it.
+func (m *Machine) pruneJoiners(previous *ring.Ring, isConsecutive bool) {
+	if !isConsecutive || m.backoffLevel > 0 {
+		m.joiners = nil
+	}
 	m.joiners = slices.DeleteFunc(m.joiners, func(joiner ring.Member) bool {
-		return !isConsecutive || m.backoffLevel > 0 || m.current.FindMember(joiner.Incarnation) != nil
+		return slices.ContainsFunc(m.current.Members, func(member ring.Member) bool {
+			return member.ID == joiner.ID && previous.FindMember(member.Incarnation) == nil
+		})
 	})
 }

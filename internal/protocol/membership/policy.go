@@ -122,6 +122,7 @@ const (
 	// livenessProbeBackoffTicks separate the liveness probes of a joiner that is cut off.
 	livenessProbeBackoffTicks = 25
 	// predecessorProbeTicks is how long a joiner waits for the first answer of a predecessor at another address.
+	// Beside a member with a settled epoch it waits silenceTicks.
 	predecessorProbeTicks = 4
 	// tokenRetryTicks separate the attempts to write or read one join token. A member forgets a joiner that has not
 	// asked for tokenRetentionTicks.

@@ -12,8 +12,8 @@ import (
 
 type predecessorState struct {
 	predecessor Endpoint
-	// replacementTick is the first tick in which the joiner may replace the predecessor.
-	replacementTick int
+	// replacementTick is the first tick in which the joiner may replace the predecessor, which it has probed since firstProbeTick.
+	firstProbeTick, replacementTick int
 	// joinError is not nil from the predecessor's first answer until replacementTick.
 	joinError error
 }
@@ -29,7 +29,9 @@ func (m *Machine) probePredecessor(relays []ring.Member) (mustWait bool) {
 		return false
 	}
 	if predecessor := getEndpoint(&m.current.Members[index]); predecessor != m.predecessor {
-		m.predecessorState = predecessorState{predecessor: predecessor, replacementTick: m.tickCount + predecessorProbeTicks}
+		m.predecessorState = predecessorState{
+			predecessor: predecessor, firstProbeTick: m.tickCount, replacementTick: m.tickCount + predecessorProbeTicks,
+		}
 	}
 	probe := Message{Kind: KindHeartbeat, SentAt: m.host.Now(), NeedsReply: true}
 	m.send(m.predecessor, nil, probe)
@@ -42,6 +44,14 @@ func (m *Machine) probePredecessor(relays []ring.Member) (mustWait bool) {
 	}
 	m.joinError = nil
 	return false
+}
+
+// postponeReplacement gives a silent predecessor as long as a ring that serves does. An unsettled ring can be
+// restarting after a crash of all workers, which the wait would prolong.
+func (m *Machine) postponeReplacement(reply *Message) {
+	if reply.SettledEpoch >= reply.Epoch {
+		m.replacementTick = max(m.replacementTick, m.firstProbeTick+silenceTicks)
+	}
 }
 
 func (m *Machine) handlePredecessorReply(message *Message) {
