@@ -38,31 +38,25 @@ func checkOutside(control object.Path, paths ...object.Path) error {
 	return nil
 }
 
-// controlSiblings maps the name of each object of a control prefix to the other.
-var controlSiblings = map[string]string{
-	nodehost.DocumentName: nodehost.PeerSecretName, nodehost.PeerSecretName: nodehost.DocumentName,
-}
-
 // checkObjects is checkOutside, and also denies the control objects of other clusters, which the workers' credentials can
-// reach too. Those are the two names side by side, or a peer secret in the control bucket.
+// reach too. Those are a ring document beside a peer secret, and every peer secret: the first worker creates that alone.
 func (s hiddenStore) checkObjects(ctx context.Context, paths ...object.Path) error {
 	if err := checkOutside(s.control, paths...); err != nil {
 		return err
 	}
 	for _, path := range paths {
 		directory, name := slashpath.Split(slashpath.Clean(string(path)))
-		sibling, isControlName := controlSiblings[name]
-		if !isControlName || directory == "" {
+		if directory != "" && name == nodehost.PeerSecretName {
+			return object.ErrAccessDenied.Withf("s3://%s has the name of a cluster's peer secret, which is reserved", path)
+		}
+		if directory == "" || name != nodehost.DocumentName {
 			continue
 		}
-		var err error
-		if name != nodehost.PeerSecretName || object.Path(directory).Bucket() != s.control.Bucket() {
-			// A store that resolves no path has the sibling under the directory as it is written.
-			if written, ok := strings.CutSuffix(string(path), name); ok {
-				directory = written
-			}
-			_, err = s.Client.Head(ctx, object.Path(directory+sibling))
+		// A store that resolves no path has the peer secret under the directory as it is written.
+		if written, ok := strings.CutSuffix(string(path), name); ok {
+			directory = written
 		}
+		_, err := s.Client.Head(ctx, object.Path(directory+nodehost.PeerSecretName))
 		if err == nil {
 			return object.ErrAccessDenied.Withf("s3://%s belongs to the control location of a cluster", path)
 		}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 )
 
@@ -61,9 +60,9 @@ func TestControlObjectsOfOtherClustersAreDenied(t *testing.T) {
 	client := storetest.Dial(t, server.Endpoint, emulatortest.AccessKeyID, emulatortest.SecretAccessKey)
 	expectedErrors := map[object.Path]error{
 		"control/two/peer-secret": object.ErrAccessDenied, "control/two/ring.json": object.ErrAccessDenied,
-		"control/starting/peer-secret": object.ErrAccessDenied,
-		"other/peer-secret":            object.ErrAccessDenied, "other/ring.json": object.ErrAccessDenied,
-		"control/data/ring.json": nil, "control/two/notes": nil, "other/backup/peer-secret": nil,
+		"control/starting/peer-secret": object.ErrAccessDenied, "other/starting/peer-secret": object.ErrAccessDenied,
+		"other/peer-secret": object.ErrAccessDenied, "other/ring.json": object.ErrAccessDenied,
+		"control/data/ring.json": nil, "control/two/notes": nil, "other/backup/peer-secret.txt": nil,
 	}
 	for _, bucket := range []string{"control", "other"} {
 		storetest.Session{T: t}.ExpectError("CreateBucket", client.CreateBucket(ctx, bucket), nil)
@@ -87,13 +86,4 @@ func TestControlObjectsOfOtherClustersAreDenied(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestKnownIssueSecretWithoutRingDocumentIsReadable(t *testing.T) {
-	server := emulatortest.Start(t)
-	client := storetest.Dial(t, server.Endpoint, emulatortest.AccessKeyID, emulatortest.SecretAccessKey)
-	direct := storetest.Session{T: t, Backend: client, Bucket: emulatortest.Bucket}
-	direct.Put("neighbor/peer-secret", "content")
-	_, err := hiddenStore{client, "control/one/"}.Head(t.Context(), direct.Path("neighbor/peer-secret"))
-	knownissue.Check(t, errors.Is(err, object.ErrAccessDenied), "no client key reads the peer secret of any cluster")
 }
