@@ -177,14 +177,20 @@ func TestKnownIssueWriteOutsideTheRingFailsAfterLastWorkerStops(t *testing.T) {
 	knownissue.Check(t, err == nil, "a write that a stopping worker has accepted succeeds")
 }
 
-func TestKnownIssueExpiredAuthorityIsAccepted(t *testing.T) {
+func TestWorkerExitsWhenItsAuthorityExpires(t *testing.T) {
 	t.Parallel()
-	arguments := clustertest.NewAuthorityWithLifetime(t, -time.Minute).WriteCertificate(time.Hour)
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, EmulatorArguments: fastStoreArguments})
 	worker := cluster.Workers[0]
 	requireNoError(t, worker.Stop(t.Context()))
-	worker.Arguments = append(worker.Arguments, arguments...)
-	knownissue.Check(t, worker.Restart(t.Context()) != nil, "a worker whose certificate's authority has expired is not ready")
+	worker.Arguments = append(worker.Arguments, clustertest.NewAuthorityWithLifetime(t, 5*time.Second).WriteCertificate(time.Hour)...)
+	// A slow start can miss the authority's lifetime, and then gives the second message twice.
+	for _, message := range []string{"expired at", `"CN=test authority" in the chain of --tls-cert and --tls-ca expired`} {
+		requireNoError(t, worker.Start())
+		waitForLog(t, worker.Process, message)
+		if err := worker.Wait(); err == nil {
+			t.Error("the worker has exited with status 0, expected a failure")
+		}
+	}
 }
 
 func TestHealthChecksAnswerWithoutStore(t *testing.T) {

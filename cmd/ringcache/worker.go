@@ -121,8 +121,12 @@ func (f *workerFlags) completeConfig(ctx context.Context) (err error) {
 		}
 		c.Keys = rotating
 	}
-	if c.ServerTLS != nil {
-		c.ClientTLS, err = config.LoadClientTLS(f.authorityPath)
+	if c.ServerTLS == nil {
+		return nil
 	}
+	if c.ClientTLS, err = config.LoadClientTLS(f.authorityPath); err != nil {
+		return err
+	}
+	c.CertificateExpiry, err = config.GetCertificateExpiry(c.ServerTLS, c.ClientTLS)
 	return err
 }

@@ -1,10 +1,12 @@
 package config
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -46,4 +48,28 @@ func LoadClientTLS(authorityPath string) (*tls.Config, error) {
 		return nil, fmt.Errorf("--tls-ca %s holds no PEM certificate", authorityPath)
 	}
 	return config, nil
+}
+
+// GetCertificateExpiry returns the time from which client rejects the certificate of server: the first expiry in the chain
+// that lasts longest. Without a chain to an authority of client, that is the leaf's. It fails if the chain has expired.
+func GetCertificateExpiry(server, client *tls.Config) (expiry time.Time, err error) {
+	certificate, intermediates := server.Certificates[0], x509.NewCertPool()
+	for _, encoded := range certificate.Certificate[1:] {
+		intermediate, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return expiry, fmt.Errorf("--tls-cert: %w", err)
+		}
+		intermediates.AddCert(intermediate)
+	}
+	chains, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: client.RootCAs, Intermediates: intermediates})
+	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && time.Now().After(invalid.Cert.NotAfter) {
+		return expiry, fmt.Errorf("%q in the chain of --tls-cert and --tls-ca expired at %s", invalid.Cert.Subject, invalid.Cert.NotAfter.Format(time.RFC3339))
+	}
+	for _, chain := range chains {
+		first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(expiry) {
+			expiry = first.NotAfter
+		}
+	}
+	return cmp.Or(expiry, certificate.Leaf.NotAfter), nil
 }

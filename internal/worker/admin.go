@@ -51,7 +51,7 @@ func (a *adminServer) wait(ctx context.Context) error {
 func (w *worker) registerOperator(moveContext context.Context) *admin.Worker {
 	operator := &admin.Worker{
 		ID: w.self.ID, Version: w.config.Version, StalenessBound: w.config.StalenessBound, StartedAt: time.Now(),
-		CertificateExpiry: w.getCertificateExpiry(), Runtime: w.runtime, Store: w.store, Reads: w.reads, Server: w.nativeServer,
+		CertificateExpiry: w.config.CertificateExpiry, Runtime: w.runtime, Store: w.store, Reads: w.reads, Server: w.nativeServer,
 	}
 	finished := make(chan struct{})
 	leave := sync.OnceValue(func() error {

@@ -46,5 +46,7 @@ type Config struct {
 	Keys auth.KeySource
 	// ServerTLS, if it is not nil, protects the S3, native and peer listeners. ClientTLS dials peers.
 	ServerTLS, ClientTLS *tls.Config
-	Logger               *slog.Logger
+	// CertificateExpiry is when the chain of ServerTLS expires, or zero without TLS.
+	CertificateExpiry time.Time
+	Logger            *slog.Logger
 }
