@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -161,4 +162,49 @@ func TestScriptRestoreWithinEpochAllowsNextEpoch(t *testing.T) {
 	s.waitWithoutEpoch(2 * time.Second)
 	s.crash(false, s.workers[0])
 	s.waitUntil("the crashed worker is removed", 3*time.Second, func() bool { return s.isSettledWithout(s.workers[0]) })
+}
+
+// Nothing reaches the address of one worker, as with a wrong --advertise-host. It takes the ring while the others are down.
+func TestScriptUnreachableWorkerYieldsTheRing(t *testing.T) {
+	for _, name := range []string{"crash", "drain", "deleted document"} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, 3)
+			members, unreachable := slices.Clone(s.workers), s.addWorker()
+			s.applyEffect(effectDrop, func(t *transit) bool { return t.to == unreachable && t.storeOperation == storeNone })
+			s.startProcess(unreachable)
+			s.waitWithoutEpoch(5 * time.Second)
+			joinError := unreachable.process.node.Membership.GetStatus().JoinError
+			if name == "drain" {
+				for _, w := range members {
+					w.process.drain()
+				}
+			} else {
+				s.crash(false, members...)
+			}
+			if name == "deleted document" {
+				s.store.document, s.store.documentETag = nil, object.ETag{}
+			}
+			s.wait(20 * time.Second)
+			s.startWorkers(members)
+			t.Log(s.waitUntil("the members serve", 18*time.Second, func() bool { return s.isSettledWithout(unreachable) }))
+			s.waitWithoutEpoch(time.Minute)
+			if joinError == nil || !strings.Contains(joinError.Error(), "--advertise-host") {
+				t.Errorf("JoinError was %v, expected an error that names --advertise-host", joinError)
+			}
+		})
+	}
+}
+
+func TestScriptWorkersThatCannotReachEachOtherLeaveTheRingToOne(t *testing.T) {
+	s := newScript(t, 1)
+	member, pair := s.workers[0], []*worker{s.addWorker(), s.addWorker()}
+	s.applyEffect(effectDrop, func(t *transit) bool { return t.storeOperation == storeNone })
+	s.startWorkers(pair)
+	s.waitWithoutEpoch(20 * time.Second)
+	s.crash(false, member)
+	s.wait(time.Minute)
+	s.waitWithoutEpoch(time.Minute)
+	if !s.isSettledWithout(pair[0]) && !s.isSettledWithout(pair[1]) {
+		t.Fatalf("the ring is %s, expected one of the two workers to serve", describeDocument(s.store.document))
+	}
 }

@@ -30,7 +30,7 @@ type joinState struct {
 
 // restartJoin asks to join the epoch after the current one.
 func (m *Machine) restartJoin() {
-	m.attemptCount, m.openProbe, m.openProbeTicks = 0, 0, 0
+	m.attemptCount, m.openProbe, m.openProbeTicks, m.sentProbe = 0, 0, 0, 0
 	if m.config.Previous.SlowCount > 0 {
 		m.rebuildContacts()
 	}
@@ -81,6 +81,7 @@ func (m *Machine) advanceJoin() {
 	}
 	now := m.host.Now()
 	isRingDead := m.watchLivenessProbe(m.hasStore(now))
+	m.checkSentProbe()
 	isFallbackDue := m.tickCount >= m.fallbackTick
 	switch {
 	case mustWait || m.settingsRefusal != nil || !m.canWrite(now) || !m.hasStore(now):
@@ -90,6 +91,7 @@ func (m *Machine) advanceJoin() {
 		m.writeOwnJoin(others)
 	case isFallbackDue && m.stored.LivenessProbe%2 == 0:
 		m.postponeFallback(livenessProbeBackoffTicks)
+		m.sentProbe = m.stored.LivenessProbe + 1
 		m.advanceLivenessProbe()
 	}
 }
@@ -133,7 +135,7 @@ func (m *Machine) handleJoinReply(message *Message) {
 
 // getRefusal returns the operator's mistake that keeps this joiner out, or nil.
 func (m *Machine) getRefusal() error {
-	return cmp.Or(m.otherStoreError, m.joinError, m.settingsRefusal)
+	return cmp.Or(m.otherStoreError, m.joinError, m.settingsRefusal, m.checkReachability())
 }
 
 func (m *Machine) reportRefusal() {

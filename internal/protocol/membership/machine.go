@@ -65,7 +65,7 @@ type Status struct {
 	// StoreError is the error of the last poll, and WriteError that of the last put that lost no race.
 	StoreError, WriteError error
 	// JoinError says what keeps this worker out of the ring: another running worker has its ID, the members have
-	// another store or other settings, or it was slow or without connections.
+	// another store or other settings or cannot reach it, or it was slow or without connections.
 	JoinError error
 	// EndReason says why the incarnation has left the ring.
 	EndReason string
@@ -75,6 +75,9 @@ type Status struct {
 	SettingsRefusal error
 	// AwaitsConnection keeps the next incarnation out until it has opened a connection to the store.
 	AwaitsConnection bool
+	// IsUnreachable makes the next incarnation leave liveness probes open. It is false once this one has been a member, or
+	// two unreachable workers would replace each other without end.
+	IsUnreachable bool
 	// FlapCount counts the consecutive incarnations, up to this one, that were removed soon after they joined: 1 for
 	// each that had paused, and 2 for each other. SlowCount counts those that left because they were slow.
 	FlapCount, SlowCount int
@@ -119,6 +122,7 @@ type Machine struct {
 	joinState
 	predecessorState
 	joinTokenState
+	reachabilityState
 }
 
 // New returns a Machine that does nothing until Start.
@@ -129,6 +133,7 @@ func New(config Config, host Host, listener Listener) *Machine {
 	m.onTick, m.documents = m.runTick, map[uint64]ring.Document{}
 	m.tokenReads, m.awaitsConnection = map[ring.Incarnation]*tokenRead{}, config.Previous.AwaitsConnection
 	m.settingsRefusal = config.Previous.SettingsRefusal
+	m.isUnreachable = config.Previous.IsUnreachable
 	if config.GetStepCount != nil {
 		m.stepCount = config.GetStepCount()
 	}
@@ -173,7 +178,7 @@ func (m *Machine) GetStatus() Status {
 	status := Status{
 		Phase: m.phase, IsDraining: m.isDraining, SettledEpoch: m.settledEpoch, EndReason: m.endReason,
 		StoreError: m.pollError, FlapCount: m.flapCount, SlowCount: m.slowCount, RestoredClusterID: m.restoredClusterID,
-		AwaitsConnection: m.awaitsConnection, SettingsRefusal: m.settingsRefusal,
+		AwaitsConnection: m.awaitsConnection, SettingsRefusal: m.settingsRefusal, IsUnreachable: m.isUnreachable && m.joinedAt == 0,
 	}
 	if now.Sub(m.writeErrorAt) < m.config.StoreLease { // a put that is still needed is repeated sooner
 		status.WriteError = m.writeError

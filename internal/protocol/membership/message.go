@@ -163,6 +163,7 @@ func (m *Machine) sendTwice(to Endpoint, message Message) {
 
 // HandleMessage processes a message that arrived at this worker's address, whatever its target incarnation.
 func (m *Machine) HandleMessage(message *Message) {
+	m.recordReachability(message)
 	if m.phase == PhaseEnded || m.current == nil || message.ClusterID != m.current.ClusterID { // S1
 		return
 	}

@@ -36,7 +36,7 @@ func (m *Machine) canWrite(now clock.Time) bool {
 
 // propose writes one epoch with all the pending joins and removals, if it is time for one.
 func (m *Machine) propose() {
-	isProbeOpen := m.stored.LivenessProbe%2 == 1
+	isProbeOpen := m.stored.LivenessProbe%2 == 1 && !m.isUnreachable
 	if m.phase != PhaseMember || len(m.joiners) == 0 && !m.isInvestigating() && !isProbeOpen {
 		return
 	}
