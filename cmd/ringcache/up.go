@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -95,6 +96,14 @@ func (f *upFlags) completeOptions(command *cobra.Command) (err error) {
 	options.WorkerArguments = append([]string{"--memory-limit=" + f.memoryLimit.String(), "--disk-limit=" + f.diskLimit.String(),
 		"--staleness-bound=" + f.stalenessBound.String()}, options.WorkerArguments...)
 	options.EmulatorArguments = append(f.store.Arguments(), options.EmulatorArguments...)
+	if path := command.Flag(config.FileFlag).Value.String(); path != "" {
+		if path, err = filepath.Abs(path); err != nil {
+			return err
+		}
+		argument := "--" + config.FileFlag + "=" + path
+		options.WorkerArguments = slices.Insert(options.WorkerArguments, 0, argument)
+		options.EmulatorArguments = slices.Insert(options.EmulatorArguments, 0, argument)
+	}
 	if options.WorkerCount > runtime.NumCPU() && os.Getenv("GOMAXPROCS") == "" {
 		// Idle scheduler threads of many runtimes would spin on the few cores.
 		options.ConfigureWorker = func(_ *localcluster.Cluster, worker *localcluster.Worker) {

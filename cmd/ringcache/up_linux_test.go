@@ -71,7 +71,12 @@ func TestUp(t *testing.T) {
 		}
 	}
 
-	up = startUp()
+	configPath := filepath.Join(t.TempDir(), "ringcache.toml")
+	requireNoError(t, os.WriteFile(configPath, []byte("[worker]\nlog-format = \"json\"\n"), 0o600))
+	up = startUp("--config", configPath)
+	log, err := os.ReadFile(filepath.Join(directory, "logs", "worker-0.log"))
+	requireNoError(t, err)
+	requireContains(t, string(log), `"msg":"worker started"`)
 	requireContains(t, runShell(`"$ringcache" cat s3://$RINGCACHE_BUCKET/file; "$ringcache" ls s3://$RINGCACHE_BUCKET/few/ | wc -l`), "kept\n7")
 	pids = getPIDs()
 	requireNoError(t, syscall.Kill(pids[0], syscall.SIGSTOP))
