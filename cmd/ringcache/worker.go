@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -91,6 +93,8 @@ func (f *workerFlags) completeConfig(ctx context.Context) (err error) {
 		return fmt.Errorf("--memory-limit is %s, expected at least %s", f.memoryLimit, config.ByteSize(minMemoryLimit))
 	case c.StalenessBound < minStalenessBound:
 		return fmt.Errorf("--staleness-bound is %s, expected at least %s", c.StalenessBound, minStalenessBound)
+	case strings.ContainsFunc(f.control, unicode.IsControl) || strings.TrimSpace(f.control) != f.control:
+		return fmt.Errorf("--control is %q, expected no control character and no white space at its ends", f.control)
 	case !utf8.ValidString(c.ID):
 		return fmt.Errorf("--id is %q, expected UTF-8", c.ID)
 	case !utf8.ValidString(c.Zone):

@@ -17,3 +17,16 @@ func TestWorkerRejectsFlagValues(t *testing.T) {
 		}
 	}
 }
+
+// The last word of a script with CRLF line endings has a carriage return, and would name the prefix of a second ring.
+func TestWorkerRejectsInvisibleCharactersInControl(t *testing.T) {
+	for _, control := range []string{"s3://control/one/\r", "s3://control/one\r/", "s3://control/one/ ", "s3://control/one\u00a0"} {
+		command := newWorkerCommand()
+		command.SilenceUsage, command.SilenceErrors = true, true
+		// The check precedes that of the invalid pattern, so no worker starts.
+		command.SetArgs([]string{"--control", control, "--data-dir", t.TempDir(), "--commit-markers=["})
+		if err := command.ExecuteContext(t.Context()); err == nil || !strings.HasPrefix(err.Error(), "--control is ") {
+			t.Errorf("--control %q returned %v, expected an error that names the flag", control, err)
+		}
+	}
+}
