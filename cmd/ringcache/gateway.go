@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"github.com/loxbridge/ringcache/internal/config"
@@ -78,10 +79,19 @@ func (f *gatewayFlags) run(ctx context.Context) error {
 	})
 	defer server.Close()
 	go worker.LimitHeap(ctx, int64(f.readAheadLimit+f.readAheadLimit/8)+gatewayGuardBytes+gatewayRequestBytes)
-	failures := make(chan error, 2)
+	failures, metrics := make(chan error, 3), []prometheus.Collector{server}
+	if serverTLS != nil {
+		expiry := serverTLS.Certificates[0].Leaf.NotAfter
+		metrics = append(metrics, admin.NewExpiryCollector(expiry))
+		go func() {
+			if err := worker.WatchCertificate(ctx, expiry); err != nil {
+				failures <- err
+			}
+		}()
+	}
 	go func() { failures <- server.Serve(listener) }()
 	if f.adminAddress != "" {
-		adminServer := admin.NewHTTPServer(func() bool { return ctx.Err() == nil }, server)
+		adminServer := admin.NewHTTPServer(func() bool { return ctx.Err() == nil }, metrics...)
 		adminServer.Addr = f.adminAddress
 		defer adminServer.Close()
 		go func() { failures <- adminServer.ListenAndServe() }()

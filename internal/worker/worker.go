@@ -323,7 +323,7 @@ func (w *worker) serve(ctx context.Context) error {
 	}
 	group.Go(func() error { w.balanceMemory(groupContext); return nil })
 	group.Go(func() error { w.followStoreKey(groupContext); return nil })
-	group.Go(func() error { return w.watchCertificate(groupContext) })
+	group.Go(func() error { return WatchCertificate(groupContext, w.config.CertificateExpiry) })
 	group.Go(func() error {
 		if err := w.document.WatchSecret(groupContext); !operator.IsDraining.Load() {
 			return err

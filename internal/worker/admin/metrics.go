@@ -1,12 +1,23 @@
 package admin
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
 
 const servingHelp = "1 while the worker holds its leases and is not draining."
 
 // NewStartingCollector returns the metrics of a worker that does not have its parts yet.
 func NewStartingCollector() prometheus.Collector {
 	return prometheus.NewGauge(prometheus.GaugeOpts{Name: "ringcache_serving", Help: servingHelp})
+}
+
+// NewExpiryCollector returns the metric of a worker or gateway whose certificate expires at expiry.
+func NewExpiryCollector(expiry time.Time) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "ringcache_tls_certificate_expiry_timestamp_seconds", Help: "Unix time at which the certificate expires and the process exits.",
+	}, func() float64 { return float64(expiry.Unix()) })
 }
 
 // Describe implements prometheus.Collector.
@@ -28,8 +39,7 @@ func (w *Worker) Collect(metrics chan<- prometheus.Metric) {
 	send("worker_info", "Always 1.", gauge, 1, prometheus.Labels{"id": w.ID, "version": w.Version})
 	send("serving", servingHelp, gauge, serving, nil)
 	if !w.CertificateExpiry.IsZero() {
-		send("tls_certificate_expiry_timestamp_seconds", "Unix time at which the certificate expires and the worker exits.", gauge,
-			float64(w.CertificateExpiry.Unix()), nil)
+		NewExpiryCollector(w.CertificateExpiry).Collect(metrics)
 	}
 	send("ring_members", "Members of the worker's epoch.", gauge, float64(status.MemberCount), nil)
 	send("ring_suspects", "Members that do not answer this worker.", gauge, float64(len(status.Suspects)), nil)
