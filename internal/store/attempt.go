@@ -128,6 +128,9 @@ func (c *Client) sendOnce(
 	if !current.isStreaming {
 		current.finish()
 	}
+	if failure != nil {
+		failure = c.checkDenial(ctx, current, failure)
+	}
 	return current, failure
 }
 

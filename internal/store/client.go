@@ -70,6 +70,7 @@ type Client struct {
 	regions     *regionResolver
 	signer      *skewSigner
 	credentials *credentialsProvider
+	denials     *denialChecker // nil before CheckDenials
 	transport   *http.Transport
 	pool        connectionPool
 	scheduler   *scheduler.Scheduler
@@ -175,7 +176,12 @@ func (c *Client) NewControlClient() *Client {
 }
 
 // SetMemberCount tells the scheduler how many workers share the store.
-func (c *Client) SetMemberCount(count int) { c.scheduler.SetMemberCount(count) }
+func (c *Client) SetMemberCount(count int) {
+	c.scheduler.SetMemberCount(count)
+	if c.denials != nil {
+		c.denials.memberCount.Store(int64(count))
+	}
+}
 
 // RecordExcess is scheduler.Scheduler.RecordExcess.
 func (c *Client) RecordExcess(accessKeyID string, path object.Path) {

@@ -61,6 +61,30 @@ type credentialsProvider struct {
 	source aws.CredentialsProvider
 	// nextDiscardAt is a clock.Time.
 	nextDiscardAt atomic.Int64
+	latest        atomic.Pointer[datedCredentials]
+}
+
+// datedCredentials has the time at which it has replaced other credentials, or 0.
+type datedCredentials struct {
+	secret, token string
+	changedAt     clock.Time
+}
+
+func (p *credentialsProvider) recordCredentials(retrieved *aws.Credentials) {
+	latest := p.latest.Load()
+	if latest != nil && latest.secret == retrieved.SecretAccessKey && latest.token == retrieved.SessionToken {
+		return
+	}
+	dated := &datedCredentials{secret: retrieved.SecretAccessKey, token: retrieved.SessionToken}
+	if latest != nil {
+		dated.changedAt = clock.Now()
+	}
+	p.latest.Store(dated)
+}
+
+func (p *credentialsProvider) hasChangedSince(start clock.Time) bool {
+	latest := p.latest.Load()
+	return latest != nil && latest.changedAt >= start
 }
 
 func isExpiredTokenCode(code string) bool {
@@ -85,7 +109,9 @@ func (p *credentialsProvider) discardIfExpired(err error) {
 // Retrieve implements aws.CredentialsProvider.
 func (p *credentialsProvider) Retrieve(ctx context.Context) (aws.Credentials, error) {
 	retrieved, err := p.source.Retrieve(ctx)
-	if err != nil && ctx.Err() == nil { // a read retries its own timeout
+	if err == nil {
+		p.recordCredentials(&retrieved)
+	} else if ctx.Err() == nil { // a read retries its own timeout
 		err = object.ErrUnavailable.Withf("get the credentials for the store: %v", err)
 	}
 	return retrieved, err
