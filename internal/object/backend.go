@@ -84,6 +84,9 @@ type Body struct {
 	Size int64
 	// MD5, if it is not nil, is the digest of the bytes, which the store client has the store verify.
 	MD5 []byte
+	// GetCRC32, if it is not nil, returns their checksum after io.EOF, which the store client sends as a trailer.
+	// It needs a positive Size and no content-encoding attribute.
+	GetCRC32 func() uint32
 }
 
 // CopySource is the source of a copy.

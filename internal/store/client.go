@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"regexp"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -19,6 +20,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/net/http/httpguts"
+	"golang.org/x/sys/unix"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
@@ -31,6 +33,7 @@ const (
 	// unknown outcome.
 	idleConnectionTimeout = 15 * time.Second
 	defaultReadTimeout    = 2 * time.Second
+	maxUnsentSize         = 256 << 10
 )
 
 // Config selects the store. Empty strings are filled from the standard AWS configuration chain.
@@ -137,6 +140,14 @@ func New(ctx context.Context, settings Config) (*Client, error) {
 	return newClient(settings, options, configureTransport(transport), transport), nil
 }
 
+// limitUnsentBytes keeps the kernel from taking megabytes of an upload ahead of a slow store. The client of a stream
+// would see no progress while they drain.
+func limitUnsentBytes(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize) // Uploads work without it.
+	})
+}
+
 // configureTransport selects HTTP/1.1, on which net/http resends a mutation only if it has written none of it.
 func configureTransport(transport *http.Transport) *http.Transport {
 	transport.Protocols = new(http.Protocols)
@@ -145,7 +156,7 @@ func configureTransport(transport *http.Transport) *http.Transport {
 	if transport.TLSClientConfig != nil {
 		transport.TLSClientConfig.NextProtos = nil
 	}
-	transport.DialContext = (&net.Dialer{Timeout: dialTimeout}).DialContext
+	transport.DialContext = (&net.Dialer{Timeout: dialTimeout, Control: limitUnsentBytes}).DialContext
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = scheduler.MaxConnections, scheduler.MaxConnections
 	transport.MaxConnsPerHost = 0
 	transport.IdleConnTimeout = idleConnectionTimeout

@@ -120,7 +120,7 @@ func (d *directSender) roundTrip(ctx context.Context, path object.Path, request 
 	}
 	payloadHash := emptyPayloadHash
 	if request.Body != nil {
-		payloadHash = unsignedPayload
+		payloadHash = cmp.Or(request.Header.Get("X-Amz-Content-Sha256"), unsignedPayload)
 	}
 	request = request.WithContext(ctx)
 	location := endpoint.getURL(path.Key())

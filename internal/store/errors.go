@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/smithy-go"
@@ -21,6 +22,12 @@ func markInvalid(err error) error {
 		return nil
 	}
 	return fmt.Errorf("%w: %w", ErrInvalidResponse, err)
+}
+
+const checksumMismatchMessage = "the upload was damaged on its way to the store"
+
+func isChecksumMismatch(err error) bool {
+	return err != nil && strings.HasPrefix(object.ToError(err).Message, checksumMismatchMessage)
 }
 
 // embeddedErrorStatuses holds the rejections that S3 can send in the body of a 200 response, once a copy or the
@@ -74,7 +81,9 @@ func convertError(err error) *object.Error {
 	switch {
 	case status == http.StatusBadRequest && isThrottleCode:
 		return object.ErrThrottled.Withf("%s", cause)
-	case status == http.StatusBadRequest && (isExpiredTokenCode(code) || code == "RequestTimeout" || code == "BadDigest"),
+	case status == http.StatusBadRequest && (code == "BadDigest" || code == "XAmzContentChecksumMismatch"): // The second is MinIO's.
+		return object.ErrUnavailable.Withf("%s: %s", checksumMismatchMessage, cause)
+	case status == http.StatusBadRequest && (isExpiredTokenCode(code) || code == "RequestTimeout"),
 		status == http.StatusForbidden && code == skewErrorCode:
 		// These concern this process's request. A client of the cache would take them for a fault of its own.
 		return object.ErrUnavailable.Withf("%s", cause)

@@ -33,6 +33,8 @@ type Capabilities struct {
 	IgnoresIfMatchOnAbsentKey bool
 	// EndsListingsEarly means that a page with start-after can claim to be the last although keys follow.
 	EndsListingsEarly bool
+	// IgnoresTrailingChecksum means that an upload needs its checksum before its first byte.
+	IgnoresTrailingChecksum bool
 }
 
 // Warnings describes each missing capability to an operator.
@@ -50,10 +52,13 @@ func (c Capabilities) Warnings() (warnings []string) {
 	if c.EndsListingsEarly {
 		warnings = append(warnings, "the store can end a listing early: each last page and each subdirectory takes further LISTs to confirm")
 	}
+	if c.IgnoresTrailingChecksum {
+		warnings = append(warnings, "the store does not verify trailing checksums: each upload is spooled whole before it is sent")
+	}
 	return warnings
 }
 
-// Probe tests the store with about 60 requests on its own keys under controlPrefix, and deletes them afterwards.
+// Probe tests the store with about 80 requests on its own keys under controlPrefix, and deletes them afterwards.
 // It returns ErrUnsupportedStore unless the store has conditional PUT, If-Match on GET and listings in byte order.
 // If the store matches only ETags without quotes, client sends those from then on. If it ends listings early, client
 // confirms them.
@@ -79,6 +84,10 @@ func runChecks(ctx context.Context, backend object.Backend, controlPrefix object
 		func(p *prober) error { return p.checkComplete(&capabilities.IgnoresCompleteConditions) },
 	}
 	var group errgroup.Group
+	group.Go(func() error {
+		capabilities.IgnoresTrailingChecksum = !probeTrailers(ctx, backend, controlPrefix)
+		return nil
+	})
 	for _, check := range checks {
 		group.Go(func() error { return runCheck(ctx, backend, controlPrefix, check) })
 	}
@@ -126,9 +135,15 @@ func newProbeBody() object.Body {
 	return object.Body{Reader: strings.NewReader(text), Size: int64(len(text))}
 }
 
-func (p *prober) put(name string, conditions object.WriteConditions) (object.Path, object.ETag, error) {
+// addPath returns the path of an object that is deleted after the check.
+func (p *prober) addPath(name string) object.Path {
 	path := p.prefix + object.Path(name)
 	p.written = append(p.written, path)
+	return path
+}
+
+func (p *prober) put(name string, conditions object.WriteConditions) (object.Path, object.ETag, error) {
+	path := p.addPath(name)
 	etag, err := p.backend.Put(p.ctx, path, newProbeBody(), object.PutOptions{Conditions: conditions})
 	return path, etag, err
 }
@@ -228,8 +243,7 @@ func (p *prober) checkListEnd(endsEarly *bool) error {
 	}
 	var group errgroup.Group
 	for _, name := range names {
-		path := p.prefix + object.Path(name)
-		p.written = append(p.written, path)
+		path := p.addPath(name)
 		group.Go(func() error {
 			_, err := p.backend.Put(p.ctx, path, newProbeBody(), object.PutOptions{})
 			return err

@@ -74,7 +74,7 @@ func TestEachConditionIsConfirmedOnce(t *testing.T) {
 func TestInterruptedUploadReportsAFalseConditionOfTheClient(t *testing.T) {
 	f := newFixture(t, emulatortest.Start(t))
 	_ = f.putDirectly("old")
-	f.config.Store = resettingStore{f.server.Store, false}
+	f.config.Store = resettingStore{localStore{f.server.Store}, false}
 	_, err := f.Put(t.Context(), testPath, newBody(make([]byte, 2<<20)), object.PutOptions{Conditions: object.WriteConditions{IfNoneMatch: "*"}})
 	if !errors.Is(err, object.ErrPreconditionFailed) {
 		t.Errorf("PUT returned %v, expected ErrPreconditionFailed", err)
@@ -95,7 +95,7 @@ func (s *racingStore) Put(ctx context.Context, path object.Path, body object.Bod
 
 func TestLargeUploadBesideAFasterWriterFailsEarly(t *testing.T) {
 	f := newFixture(t, emulatortest.Start(t))
-	racing := &racingStore{Store: f.server.Store}
+	racing := &racingStore{Store: localStore{f.server.Store}}
 	f.config.Store = racing
 	err := f.put(strings.Repeat("a", 2<<20))
 	if !errors.Is(err, object.ErrUnavailable) || !strings.Contains(err.Error(), "another writer") || racing.uploadCount > 6 {

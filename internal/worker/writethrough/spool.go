@@ -2,7 +2,11 @@ package writethrough
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"crypto/md5"
+	"hash"
+	"hash/crc32"
 	"io"
 	"os"
 	"slices"
@@ -19,42 +23,51 @@ const (
 	maxMemorySpoolSize = 64 << 20
 	// One in smallSpoolShare bytes of that budget is kept for small bodies, so that they do not depend on the disk.
 	smallSpoolShare = 8
-	spoolChunkSize  = 32 << 10
+	spoolChunkSize  = 64 << 10
 )
 
-// spool holds the whole body of an upload. So the store gets its digest before its first byte, the upload can be resent,
-// and a slow client holds nothing that other writers need.
+// spool keeps the body of an upload as it arrives, so that the upload can be resent, and a slow client holds nothing that
+// other writers need. One reader uses it at a time.
 type spool struct {
-	content io.ReaderAt
-	size    int64
-	digest  []byte
-	release func()
+	source      io.Reader
+	size        int64
+	destination io.Writer
+	content     io.ReaderAt
+	release     func()
+
+	// pending, if it is not nil, will receive the result of a receiveChunk that is still running, and owns the fields below.
+	pending chan error
+	// hasReaderFailed is true if the latest attempt has failed because of its body, and not of the store.
+	hasReaderFailed bool
+
+	receivedSize int64
+	// chunk has the last of those bytes.
+	chunk []byte
+	// digest is a CRC32 if the store gets it as a trailer, and otherwise an MD5.
+	digest hash.Hash
+	// After storageErr, only chunk can be read.
+	sourceErr, storageErr error
 }
 
 var spoolBuffers bytebufferpool.Pool
 
-// newSpool reads body to its end.
-func (w *Writer) newSpool(body object.Body) (*spool, error) {
+func (w *Writer) newSpool(body object.Body, hasTrailer bool) (*spool, error) {
 	if body.Size < 0 {
 		return nil, object.ErrInvalidArgument.Withf("body size is %d, expected 0 or more", body.Size)
 	}
-	s := &spool{size: body.Size}
-	var destination io.Writer
+	s := &spool{source: body.Reader, size: body.Size, chunk: make([]byte, 0, min(body.Size, spoolChunkSize)), digest: md5.New()}
+	if hasTrailer {
+		s.digest = crc32.NewIEEE()
+	}
 	if budget := w.acquireSpoolMemory(body.Size); budget != nil {
 		memory := spoolBuffers.Get()
 		memory.B = slices.Grow(memory.B, int(body.Size))
-		destination, s.content = memory, bytes.NewReader(memory.B[:body.Size])
+		s.destination, s.content = memory, bytes.NewReader(memory.B[:body.Size])
 		s.release = func() { spoolBuffers.Put(memory); budget.Release(body.Size) }
+	} else if file, err := createSpoolFile(w.config.SpoolDirectory); err == nil {
+		s.destination, s.content, s.release = file, file, func() { _ = file.Close() }
 	} else {
-		file, err := createSpoolFile(w.config.SpoolDirectory)
-		if err != nil {
-			return nil, newSpoolError(err)
-		}
-		destination, s.content, s.release = file, file, func() { _ = file.Close() }
-	}
-	if err := s.fill(destination, body.Reader); err != nil {
-		s.release()
-		return nil, err
+		s.storageErr, s.release = newSpoolError(err), func() {}
 	}
 	return s, nil
 }
@@ -91,36 +104,53 @@ func newSpoolError(cause error) error {
 	return object.ErrUnavailable.Withf("the upload could not be spooled in the worker's --data-dir: %v", cause)
 }
 
-func (s *spool) fill(destination io.Writer, source io.Reader) error {
-	digest, buffer := md5.New(), make([]byte, min(s.size, spoolChunkSize))
-	for remaining := s.size; ; {
-		count, err := store.ReadBody(source, buffer, remaining)
-		if err != nil {
-			return err
-		}
-		if _, err := destination.Write(buffer[:count]); err != nil {
-			return newSpoolError(err)
-		}
-		digest.Write(buffer[:count])
-		if remaining -= int64(count); remaining == 0 {
-			s.digest = digest.Sum(nil)
-			return nil
+func (s *spool) isComplete() bool { return s.receivedSize == s.size }
+
+// receiveChunk spools the next bytes of the source. It returns only the source's errors.
+func (s *spool) receiveChunk() error {
+	remaining := s.size - s.receivedSize
+	chunk := s.chunk[:min(remaining, spoolChunkSize)]
+	for filledSize := 0; s.sourceErr == nil; {
+		var count int
+		count, s.sourceErr = store.ReadBody(s.source, chunk[filledSize:], remaining-int64(filledSize))
+		if filledSize += count; filledSize == len(chunk) {
+			break
 		}
 	}
-}
-
-// open returns the body from its first byte.
-func (s *spool) open() object.Body {
-	return object.Body{Reader: spoolReader{io.NewSectionReader(s.content, 0, s.size)}, Size: s.size, MD5: s.digest}
-}
-
-// spoolReader keeps a failure of the disk from reading as one of the client.
-type spoolReader struct{ source io.Reader }
-
-func (r spoolReader) Read(buffer []byte) (int, error) {
-	count, err := r.source.Read(buffer)
-	if err != nil && err != io.EOF { //nolint:errorlint // only a bare io.EOF is the end
-		return 0, object.ErrUnavailable.Withf("read the spooled upload: %v", err)
+	if s.sourceErr != nil {
+		return s.sourceErr
 	}
-	return count, err
+	if s.storageErr == nil {
+		if _, err := s.destination.Write(chunk); err != nil {
+			s.storageErr = newSpoolError(err)
+			s.release() // The part that was written is useless, and others need the room.
+		}
+	}
+	s.digest.Write(chunk)
+	s.chunk, s.receivedSize = chunk, s.receivedSize+int64(len(chunk))
+	return nil
+}
+
+// fill spools the rest of the source.
+func (s *spool) fill() error {
+	if s.pending != nil {
+		<-s.pending // Its error is in sourceErr.
+		s.pending = nil
+	}
+	for isEmpty := s.size == 0; s.sourceErr == nil && s.storageErr == nil && (isEmpty || !s.isComplete()); isEmpty = false {
+		_ = s.receiveChunk() // Its error is in sourceErr.
+	}
+	return cmp.Or(s.sourceErr, s.storageErr)
+}
+
+// open returns the body from its first byte. The client of ctx confirms a stream before its last bytes, if needsConfirmation.
+func (s *spool) open(ctx context.Context, needsConfirmation bool) object.Body {
+	s.hasReaderFailed = false
+	body := object.Body{Reader: &spoolReader{spool: s, ctx: ctx, needsConfirmation: needsConfirmation}, Size: s.size}
+	if checksum, ok := s.digest.(hash.Hash32); ok {
+		body.GetCRC32 = checksum.Sum32
+	} else {
+		body.MD5 = s.digest.Sum(nil)
+	}
+	return body
 }

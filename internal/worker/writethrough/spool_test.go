@@ -19,13 +19,13 @@ import (
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
-// damageUploads puts a proxy before the store that changes the last byte of each body.
+// damageUploads puts a proxy before the store that changes one byte of each body.
 func (f *fixture) damageUploads() {
 	target, _ := url.Parse(f.server.Endpoint)
 	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
 		request.Out.URL.Scheme, request.Out.URL.Host = target.Scheme, target.Host
 		if data, _ := io.ReadAll(request.In.Body); request.In.Method == http.MethodPut {
-			data[len(data)-1] ^= 1
+			data[len(data)/3] ^= 1
 			request.Out.Body = io.NopCloser(bytes.NewReader(data))
 		}
 	}})
@@ -42,7 +42,8 @@ func TestDamagedUploadsAreRejected(t *testing.T) {
 	f.damageUploads()
 	upload := object.Upload{Path: testPath}
 	upload.ID, _ = f.server.Store.CreateUpload(t.Context(), testPath, "")
-	for _, isMemoryTaken := range []bool{false, true} {
+	for index, isMemoryTaken := range []bool{false, false, true, true} {
+		f.config.Capabilities.IgnoresTrailingChecksum = index%2 == 0
 		for isMemoryTaken && (f.spoolMemory.TryAcquire(1) || f.smallSpoolMemory.TryAcquire(1)) {
 		}
 		for _, size := range []int{100, 300 << 10, 3 << 20} {
@@ -66,7 +67,7 @@ func TestRemovedSpoolDirectoryIsCreatedAgain(t *testing.T) {
 
 func TestUnusableDiskRefusesOnlyWhatDoesNotFitInMemory(t *testing.T) {
 	f := newFixture(t, emulatortest.Start(t))
-	f.config.SpoolDirectory = os.DevNull + "/spool"
+	f.config.SpoolDirectory, f.config.Capabilities.IgnoresTrailingChecksum = os.DevNull+"/spool", true
 	for f.spoolMemory.TryAcquire(1) {
 	}
 	if err := f.put("small"); err != nil {
@@ -95,8 +96,8 @@ func TestBodyThatIsStillArrivingHoldsNoAdmissionOrConnection(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLargeUploadNeedsTheDisk(t *testing.T) {
+func TestKnownIssueStoreWithoutTrailersNeedsTheDisk(t *testing.T) {
 	f := newFixture(t, emulatortest.Start(t))
-	f.config.SpoolDirectory = os.DevNull + "/spool"
+	f.config.SpoolDirectory, f.config.Capabilities.IgnoresTrailingChecksum = os.DevNull+"/spool", true
 	knownissue.Check(t, f.put(strings.Repeat("a", 2<<20)) == nil, "a PUT beyond the spool's memory succeeds with an unusable disk")
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -42,6 +43,7 @@ type Store interface {
 	object.Writer
 	Head(ctx context.Context, path object.Path) (object.Info, error)
 	HeadBucket(ctx context.Context, bucket string) error
+	GetMaxStreamCount() int
 }
 
 // Metadata reaches the owner of a path, as a router does.
@@ -74,6 +76,9 @@ type Writer struct {
 	keys                          keyTable
 	replacements                  replacementLog
 	outage                        outageSignal
+	streamCount                   atomic.Int64
+	// hasLostStream is true once the spool has failed during a stream.
+	hasLostStream atomic.Bool
 }
 
 var _ object.Writer = (*Writer)(nil)
@@ -104,6 +109,7 @@ type mutation struct {
 	Machine
 	path     object.Path
 	bodySize int64
+	body     *spool // nil unless it is a PUT
 	send     func(context.Context, object.WriteConditions) (object.ETag, error)
 
 	// unlock is nil until the mutation has waited for its path's lock.
@@ -117,6 +123,9 @@ type mutation struct {
 	// replacedHash is the object.HashVersion of the version that the mutation has replaced, or 0.
 	replacedHash uint64
 }
+
+// isStreaming reports whether the client is still sending the body.
+func (m *mutation) isStreaming() bool { return m.body != nil && !m.body.isComplete() }
 
 // run drives the machine of m to its reply.
 func (w *Writer) run(ctx context.Context, m *mutation) (object.ETag, error) {
@@ -172,6 +181,10 @@ func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETa
 	hasWaited := w.lockPath(ctx, m)
 	if m.Kind != KindDelete && w.checkFencing(m, true) != nil {
 		m.PrefersHead = true // Only the store can tell whether this is an overwrite, which is refused.
+		return object.ETag{}, false
+	}
+	if m.isStreaming() && (m.body.storageErr != nil || w.hasLostStream.Load()) {
+		m.PrefersHead = true // With a full disk, the body could not be resent after a wrong guess.
 		return object.ETag{}, false
 	}
 	etag, isKnown = w.keys.getETag(m.path)
@@ -236,6 +249,7 @@ func (m *mutation) confirmSend(ctx context.Context, conditions object.WriteCondi
 		err = object.ErrUnavailable.Withf("the write could not be applied within %v", sendWindow)
 	case m.bodySize > store.MaxSmallBodySize && m.rejectionCount >= maxLargeRejectionCount:
 		err = object.ErrUnavailable.Withf("it is replaced faster than %d bytes are uploaded", m.bodySize)
+	case m.isStreaming(): // spoolReader confirms it.
 	case m.confirmed == nil || *m.confirmed != conditions || ctx.Err() != nil:
 		err, m.confirmed = object.ConfirmClient(ctx), &conditions
 	}
@@ -273,7 +287,7 @@ func (w *Writer) sendMutation(ctx context.Context, m *mutation, conditions objec
 		if m.rejectionCount == 0 {
 			m.deadline = clock.Now().Add(sendWindow)
 		}
-		if errors.Is(err, object.ErrUnavailable) {
+		if errors.Is(err, object.ErrUnavailable) && !m.body.hasReaderFailed {
 			return w.explainInterruption(ctx, m, conditions, err)
 		}
 	}
@@ -288,21 +302,17 @@ func (w *Writer) sendMutation(ctx context.Context, m *mutation, conditions objec
 
 // Put implements object.Writer.
 func (w *Writer) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
-	spooled, err := w.newSpool(body)
-	if err != nil {
-		return object.ETag{}, err
-	}
-	defer spooled.release()
-	machine := Machine{Kind: KindPut, Conditions: options.Conditions}
-	put := func(ctx context.Context) (object.ETag, error) {
-		return w.run(ctx, &mutation{Machine: machine, path: path, bodySize: body.Size, send: func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
-			return w.config.Store.Put(ctx, path, spooled.open(), object.PutOptions{Attributes: options.Attributes, Conditions: conditions})
-		}})
-	}
-	if body.Size > maxAdmittedBodySize {
-		return put(ctx)
-	}
-	return w.config.Admit(ctx, path, put)
+	// Stores differ in how they separate aws-chunked from an object's own encoding.
+	return w.sendUpload(body, options.Attributes.Get("content-encoding") == "", func(spooled *spool) (object.ETag, error) {
+		m := &mutation{Machine: Machine{Kind: KindPut, Conditions: options.Conditions}, path: path, bodySize: body.Size, body: spooled}
+		m.send = func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
+			return w.config.Store.Put(ctx, path, spooled.open(ctx, m.isStreaming()), object.PutOptions{Attributes: options.Attributes, Conditions: conditions})
+		}
+		if body.Size > maxAdmittedBodySize {
+			return w.run(ctx, m)
+		}
+		return w.config.Admit(ctx, path, func(ctx context.Context) (object.ETag, error) { return w.run(ctx, m) })
+	})
 }
 
 // sourceError hides a copy source's 404 or 412 from the machine, which would take it for the destination's.
@@ -382,13 +392,10 @@ func (w *Writer) CreateUpload(ctx context.Context, path object.Path, attributes 
 
 // UploadPart implements object.Writer.
 func (w *Writer) UploadPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
-	spooled, err := w.newSpool(body)
-	if err != nil {
-		return object.ETag{}, err
-	}
-	defer spooled.release()
-	return retryThrottled(ctx, func() (object.ETag, error) {
-		return w.config.Store.UploadPart(ctx, upload, partNumber, spooled.open())
+	return w.sendUpload(body, true, func(spooled *spool) (object.ETag, error) {
+		return retryThrottled(ctx, func() (object.ETag, error) {
+			return w.config.Store.UploadPart(ctx, upload, partNumber, spooled.open(ctx, false))
+		})
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
+	"github.com/loxbridge/ringcache/internal/tools/emulator/storage"
 )
 
 const testPath object.Path = emulatortest.Bucket + "/key"
@@ -80,6 +81,11 @@ func newFixture(t *testing.T, server *emulatortest.Server) *fixture {
 	}
 	return f
 }
+
+// localStore is the emulator's storage without HTTP.
+type localStore struct{ *storage.Storage }
+
+func (localStore) GetMaxStreamCount() int { return 1 }
 
 func newBody(data []byte) object.Body {
 	return object.Body{Reader: bytes.NewReader(data), Size: int64(len(data))}
@@ -303,7 +309,7 @@ func TestNoResendAfterTheClientHasGone(t *testing.T) {
 	f := newFixture(t, emulatortest.Start(t))
 	_ = f.putDirectly("newer")
 	ctx, cancel := context.WithCancel(t.Context())
-	f.config.Store = cancellingStore{f.server.Store, cancel}
+	f.config.Store = cancellingStore{localStore{f.server.Store}, cancel}
 	_, err := f.Put(ctx, testPath, newBody([]byte("older")), object.PutOptions{})
 	if !errors.Is(err, object.ErrUnavailable) || f.readStored() != "newer" || len(f.removals) != 1 {
 		t.Errorf("error is %v, the store has %q after %d syncs, expected ErrUnavailable, \"newer\" and 1", err, f.readStored(), len(f.removals))
@@ -354,11 +360,11 @@ func (s resettingStore) Put(
 func TestInterruptedUploadIsResentOnce(t *testing.T) {
 	f, data := newFixture(t, emulatortest.Start(t)), strings.Repeat("a", 2<<20)
 	_ = f.putDirectly("old")
-	f.config.Store = resettingStore{f.server.Store, true}
+	f.config.Store = resettingStore{localStore{f.server.Store}, true}
 	if err := f.put(data); !errors.Is(err, object.ErrUnavailable) || f.readStored() != "old" {
 		t.Errorf("PUT to a broken store returned %v, expected ErrUnavailable and no change", err)
 	}
-	f.config.Store = resettingStore{f.server.Store, false}
+	f.config.Store = resettingStore{localStore{f.server.Store}, false}
 	if err := f.put(data); err != nil || f.readStored() != data {
 		t.Errorf("PUT with a wrong guess returned %v, and the store has %d bytes", err, len(f.readStored()))
 	}

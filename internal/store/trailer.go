@@ -1,0 +1,77 @@
+package store
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+const (
+	trailerPayload = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
+	trailerName    = "x-amz-checksum-crc32"
+	// encodedChunkSize is the size that S3 recommends. MinIO refuses a chunk of over 16 MiB.
+	encodedChunkSize = 64 << 10
+)
+
+// chunkEncoder writes a body of a known size in the aws-chunked encoding, with its CRC32 as a trailer. The SDK's encoder
+// is not exported.
+type chunkEncoder struct {
+	source   io.Reader
+	getCRC32 func() uint32
+	// framing precedes the chunkSize unread bytes of the current chunk. remaining bytes belong to later chunks.
+	framing              strings.Reader
+	chunkSize, remaining int64
+	isLast               bool
+}
+
+func formatChunkHeader(size int64) string { return strconv.FormatInt(size, 16) + "\r\n" }
+
+func formatTrailer(checksum uint32) string {
+	return fmt.Sprintf("0\r\n%s:%s\r\n\r\n", trailerName, base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, checksum)))
+}
+
+// setChunkedBody makes request send source, which has the bytes of body. body.Size must be positive.
+func setChunkedBody(request *http.Request, source io.Reader, body object.Body) {
+	request.Header.Set("Content-Encoding", "aws-chunked")
+	request.Header.Set("X-Amz-Content-Sha256", trailerPayload)
+	request.Header.Set("X-Amz-Decoded-Content-Length", strconv.FormatInt(body.Size, 10))
+	request.Header.Set("X-Amz-Trailer", trailerName)
+	getFramingSize := func(chunkSize int64) int64 { return int64(len(formatChunkHeader(chunkSize) + "\r\n")) }
+	request.ContentLength = body.Size + body.Size/encodedChunkSize*getFramingSize(encodedChunkSize) + int64(len(formatTrailer(0)))
+	if lastSize := body.Size % encodedChunkSize; lastSize > 0 {
+		request.ContentLength += getFramingSize(lastSize)
+	}
+	encoder := &chunkEncoder{source: source, getCRC32: body.GetCRC32, remaining: body.Size}
+	encoder.startChunk("")
+	request.Body = io.NopCloser(encoder)
+}
+
+func (e *chunkEncoder) startChunk(separator string) {
+	e.chunkSize = min(e.remaining, encodedChunkSize)
+	e.remaining -= e.chunkSize
+	if e.isLast = e.chunkSize == 0; e.isLast {
+		e.framing.Reset(separator + formatTrailer(e.getCRC32()))
+	} else {
+		e.framing.Reset(separator + formatChunkHeader(e.chunkSize))
+	}
+}
+
+func (e *chunkEncoder) Read(buffer []byte) (int, error) {
+	if e.framing.Len() > 0 || e.isLast {
+		return e.framing.Read(buffer)
+	}
+	count, err := e.source.Read(buffer[:min(int64(len(buffer)), e.chunkSize)])
+	if e.chunkSize -= int64(count); e.chunkSize == 0 && err == nil {
+		e.startChunk("\r\n")
+	}
+	return count, err
+}
+
+// GetMaxStreamCount returns how many uploads may wait for their clients' bytes: a quarter of the long transfers.
+func (c *Client) GetMaxStreamCount() int { return c.scheduler.GetStats().ConnectionLimit / 8 }

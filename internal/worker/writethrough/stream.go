@@ -1,0 +1,122 @@
+package writethrough
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// A large body is streamed: it goes to the store while it arrives, with a trailing checksum. Its client then sees the
+// store's progress, and the spool is needed only for a resend. A slow client's body is spooled whole instead.
+
+// chunkTimeout is how long a stream waits for each spoolChunkSize bytes of its client.
+const chunkTimeout = time.Second
+
+var errSlowClient = object.ErrUnavailable.Withf("the client sent fewer than %d bytes in %v", spoolChunkSize, chunkTimeout)
+
+// sendUpload calls send with the spool of body. It calls it a second time if it has had to end a stream, which the store
+// then has not applied. canStream says that the request permits the aws-chunked encoding.
+func (w *Writer) sendUpload(body object.Body, canStream bool, send func(*spool) (object.ETag, error)) (object.ETag, error) {
+	canStream = canStream && body.Size > maxAdmittedBodySize && !w.config.Capabilities.IgnoresTrailingChecksum
+	s, err := w.newSpool(body, canStream)
+	if err != nil {
+		return object.ETag{}, err
+	}
+	defer s.release()
+	if canStream && s.receiveChunkInTime() == nil && w.startStream() {
+		etag, err := send(s)
+		w.streamCount.Add(-1)
+		if s.pending == nil {
+			if s.storageErr != nil {
+				w.hasLostStream.Store(true)
+			}
+			s.discardRest()
+			return etag, err
+		}
+	}
+	if err := s.fill(); err != nil {
+		return object.ETag{}, err
+	}
+	return send(s)
+}
+
+func (w *Writer) startStream() bool {
+	if w.streamCount.Add(1) > int64(w.config.Store.GetMaxStreamCount()) {
+		w.streamCount.Add(-1)
+		return false
+	}
+	return true
+}
+
+// receiveChunkInTime is receiveChunk, or returns errSlowClient and leaves it running. Without a usable spool there is no
+// alternative to the stream, so it has no timeout.
+func (s *spool) receiveChunkInTime() error {
+	if s.storageErr != nil {
+		return s.receiveChunk()
+	}
+	result, timer := make(chan error, 1), time.NewTimer(chunkTimeout)
+	defer timer.Stop()
+	go func() { result <- s.receiveChunk() }()
+	select {
+	case err := <-result:
+		return err
+	case <-timer.C:
+		s.pending = result
+		return errSlowClient
+	}
+}
+
+// discardRest reads what a failed stream has left. A client that is still sending can miss an early response.
+func (s *spool) discardRest() {
+	if !s.isComplete() && s.sourceErr == nil {
+		_, _ = io.Copy(io.Discard, s.source) // The upload has failed already.
+	}
+}
+
+// spoolReader reads the body of one attempt: what has been spooled, and then what the client sends.
+type spoolReader struct {
+	*spool
+	ctx    context.Context
+	offset int64
+	// needsConfirmation is true if the attempt began before the end of the body, when the client could not confirm it.
+	needsConfirmation bool
+}
+
+func (r *spoolReader) Read(buffer []byte) (int, error) {
+	count, err := r.readNext(buffer)
+	r.offset += int64(count)
+	r.hasReaderFailed = err != nil && !errors.Is(err, io.EOF)
+	return count, err
+}
+
+func (r *spoolReader) readNext(buffer []byte) (int, error) {
+	if r.offset == r.size {
+		return 0, io.EOF
+	}
+	if r.offset == r.receivedSize {
+		if err := r.receiveChunkInTime(); err != nil {
+			return 0, err
+		}
+	}
+	if r.needsConfirmation && r.isComplete() { // The store gets no byte of the last chunk before this.
+		if err := object.ConfirmClient(r.ctx); err != nil {
+			return 0, err
+		}
+		r.needsConfirmation = false
+	}
+	chunkOffset := r.receivedSize - int64(len(r.chunk))
+	switch {
+	case r.offset >= chunkOffset:
+		return copy(buffer, r.chunk[r.offset-chunkOffset:]), nil
+	case r.storageErr != nil:
+		return 0, r.storageErr
+	}
+	count, err := r.content.ReadAt(buffer[:min(int64(len(buffer)), chunkOffset-r.offset)], r.offset)
+	if err != nil { // It must not read as a failure of the client.
+		return 0, object.ErrUnavailable.Withf("read the spooled upload: %v", err)
+	}
+	return count, nil
+}
