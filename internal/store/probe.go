@@ -58,8 +58,9 @@ func (c Capabilities) Warnings() (warnings []string) {
 	return warnings
 }
 
-// Probe tests the store with about 80 requests on its own keys under controlPrefix, and deletes them afterwards.
-// It returns ErrUnsupportedStore unless the store has conditional PUT, If-Match on GET and listings in byte order.
+// Probe tests the store with about 100 requests on its own keys under controlPrefix, and deletes them afterwards.
+// It returns ErrUnsupportedStore unless the store has conditional PUT, If-Match on GET and listings in byte order,
+// and shows each of the probe's writes at once.
 // If the store matches only ETags without quotes, client sends those from then on. If it ends listings early, client
 // confirms them.
 func Probe(ctx context.Context, client *Client, controlPrefix object.Path) (Capabilities, error) {
@@ -77,6 +78,7 @@ func runChecks(ctx context.Context, backend object.Backend, controlPrefix object
 	checks := []func(*prober) error{
 		(*prober).checkConditionalPut,
 		(*prober).checkListOrder,
+		(*prober).checkConsistency,
 		func(p *prober) error { return p.checkListEnd(&capabilities.EndsListingsEarly) },
 		func(p *prober) error { return p.checkAbsentKey(&capabilities.IgnoresIfMatchOnAbsentKey) },
 		func(p *prober) error { return p.checkDelete(&capabilities.IgnoresDeleteConditions) },
