@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 // A store that is silent about a small object is given up. With a large one, it is waited for.
@@ -70,7 +69,7 @@ func TestSilentServerSideOperationTimesOutBySize(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCopyThatStallsAfterItsHeadersTimesOut(t *testing.T) {
+func TestCopyThatStallsAfterItsHeadersTimesOut(t *testing.T) {
 	isolateConfiguration(t)
 	settings := Config{AccessKeyID: "id", SecretAccessKey: "secret", Region: "us-east-1", silenceTimeout: 100 * time.Millisecond}
 	client := connectToMock(t, settings, func(response http.ResponseWriter, request *http.Request) {
@@ -88,5 +87,27 @@ func TestKnownIssueCopyThatStallsAfterItsHeadersTimesOut(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	_, err := client.Copy(ctx, "bucket/destination", object.CopySource{Path: "bucket/source"}, object.CopyOptions{})
-	knownissue.Check(t, errors.Is(err, object.ErrInternal) && ctx.Err() == nil, "a small copy times out if its response stalls")
+	if !errors.Is(err, object.ErrInternal) || ctx.Err() != nil {
+		t.Errorf("the copy returned %v and its context has the error %v, expected an unknown outcome and none", err, ctx.Err())
+	}
+}
+
+func TestCopyThatSendsWhitespaceIsWaitedFor(t *testing.T) {
+	isolateConfiguration(t)
+	const silenceTimeout = time.Second
+	client := connectToMock(t, Config{silenceTimeout: silenceTimeout}, func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodHead {
+			sendObjectHeaders(response)
+			return
+		}
+		for range 30 {
+			fmt.Fprint(response, " ")
+			_ = http.NewResponseController(response).Flush()
+			time.Sleep(silenceTimeout / 20)
+		}
+		fmt.Fprint(response, `<CopyObjectResult><ETag>"etag"</ETag></CopyObjectResult>`)
+	})
+	if _, err := client.Copy(t.Context(), "bucket/destination", object.CopySource{Path: "bucket/source"}, object.CopyOptions{}); err != nil {
+		t.Error(err)
+	}
 }

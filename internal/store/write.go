@@ -127,8 +127,8 @@ func (c *Client) Copy(
 	if options.ReplaceAttributes {
 		input.MetadataDirective, attributes = types.MetadataDirectiveReplace, options.Attributes
 	}
-	err = c.sendServerSide(ctx, operationCopy, path, c.newSourceSizeLookup(source), func(current *attempt) error {
-		output, err := c.sdk.CopyObject(current.ctx, input, withAttributes(attributes))
+	err = c.sendServerSide(ctx, operationCopy, path, c.newSourceSizeLookup(source), func(current *attempt, withWatch func(*s3.Options)) error {
+		output, err := c.sdk.CopyObject(current.ctx, input, withAttributes(attributes), withWatch)
 		if err != nil || output.CopyObjectResult == nil {
 			return cmp.Or(err, errMissingResult)
 		}
@@ -156,8 +156,8 @@ func (c *Client) UploadPartCopy(
 		CopySourceIfModifiedSince:   getOptionalTime(conditions.IfModifiedSince),
 	}
 	input.Bucket, input.Key = splitPath(upload.Path)
-	err = c.sendServerSide(ctx, operationUploadPartCopy, upload.Path, c.newSourceSizeLookup(source), func(current *attempt) error {
-		output, err := c.sdk.UploadPartCopy(current.ctx, input)
+	err = c.sendServerSide(ctx, operationUploadPartCopy, upload.Path, c.newSourceSizeLookup(source), func(current *attempt, withWatch func(*s3.Options)) error {
+		output, err := c.sdk.UploadPartCopy(current.ctx, input, withWatch)
 		if err != nil || output.CopyPartResult == nil {
 			return cmp.Or(err, errMissingResult)
 		}
@@ -218,8 +218,8 @@ func (c *Client) CompleteUpload(
 		IfMatch: getOptionalString(conditions.IfMatch), IfNoneMatch: getOptionalString(conditions.IfNoneMatch),
 	}
 	input.Bucket, input.Key = splitPath(upload.Path)
-	err = c.sendServerSide(ctx, operationCompleteUpload, upload.Path, c.newUploadSizeLookup(upload), func(current *attempt) error {
-		output, err := c.sdk.CompleteMultipartUpload(current.ctx, input, withoutEchoedKey)
+	err = c.sendServerSide(ctx, operationCompleteUpload, upload.Path, c.newUploadSizeLookup(upload), func(current *attempt, withWatch func(*s3.Options)) error {
+		output, err := c.sdk.CompleteMultipartUpload(current.ctx, input, withoutEchoedKey, withWatch)
 		if err == nil {
 			reportEncryption(ctx, getRawResponse(output.ResultMetadata))
 			if output.ETag != nil && *output.ETag == "" && output.Key != nil { // Ceph 16 leaves the element empty.
