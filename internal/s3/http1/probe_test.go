@@ -3,8 +3,11 @@ package http1
 import (
 	"errors"
 	"fmt"
+	"io"
 	"strconv"
 	"testing"
+
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 func TestProbesLeaveTheResponseIntact(t *testing.T) {
@@ -47,4 +50,13 @@ func TestProbeOfAClosedSocketFails(t *testing.T) {
 			t.Error("the probe succeeded after the client had closed its socket")
 		}
 	})
+}
+
+func TestKnownIssueCrashAfterAProbeCutsTheStatusLine(t *testing.T) {
+	client := startServer(t, func(exchange *Exchange) {
+		_ = exchange.ProbeClient()
+		exchange.Abort()
+	}).sendRequest("DELETE / HTTP/1.1\r\nHost: h\r\n\r\n")
+	received, _ := io.ReadAll(client)
+	knownissue.Check(t, len(received) == 0, "a connection that ends before its response has no part of a status line")
 }
