@@ -73,7 +73,7 @@ type Client struct {
 	regions     *regionResolver
 	signer      *skewSigner
 	credentials *credentialsProvider
-	denials     *denialChecker // nil before CheckDenials
+	denials     *denialChecker // set by Probe
 	transport   *http.Transport
 	pool        connectionPool
 	scheduler   *scheduler.Scheduler
@@ -179,11 +179,15 @@ func newClient(settings Config, options s3.Options, transport *http.Transport, p
 
 // NewControlClient returns a client of the same store with its own connections, no scheduler and no retries.
 func (c *Client) NewControlClient() *Client {
-	settings := c.config
-	settings.IsUnlimited, settings.IsSingleAttempt, settings.ReconnectPeriod = true, true, 0
-	control := newClient(settings, c.sdk.Options(), c.transport, newConnectionReserve(c.transport))
+	control := newClient(c.getControlConfig(), c.sdk.Options(), c.transport, newConnectionReserve(c.transport))
 	control.unquotesETags = c.unquotesETags
 	return control
+}
+
+func (c *Client) getControlConfig() Config {
+	settings := c.config
+	settings.IsUnlimited, settings.IsSingleAttempt, settings.ReconnectPeriod = true, true, 0
+	return settings
 }
 
 // SetMemberCount tells the scheduler how many workers share the store.

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// checkIntervalPerMember limits a whole ring to 500 checks a second. They share a request limit with its polls.
+	// checkIntervalPerMember limits a whole ring to 500 checks a second. They share a request limit with the ring's polls.
 	checkIntervalPerMember = 2 * time.Millisecond
 	checkTimeout           = 5 * time.Second
 )
@@ -43,11 +43,13 @@ type credentialsCheck struct {
 	err    error
 }
 
-// CheckDenials makes c report a denial as object.ErrUnavailable unless control, a client with the same credentials, can
-// read allowedPath afterwards. A client of the cache would take a rejection of those credentials for one of its own.
+// enableDenialChecks makes c report a denial as object.ErrUnavailable unless a HEAD of allowedPath, which may be absent,
+// is answered afterwards. A client of the cache would take a rejection of c's credentials for one of its own.
 // It must be called while c has no request in progress.
-func (c *Client) CheckDenials(control *Client, allowedPath object.Path) {
-	c.denials = &denialChecker{control: control, path: allowedPath}
+func (c *Client) enableDenialChecks(allowedPath object.Path) {
+	if c.denials == nil {
+		c.denials = &denialChecker{control: newClient(c.getControlConfig(), c.sdk.Options(), c.transport, c.transport), path: allowedPath}
+	}
 }
 
 // checkDenial returns the error to report for the attempt that has failed with failure.

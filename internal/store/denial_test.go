@@ -14,7 +14,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-const allowedPath object.Path = "control/ring.json"
+const allowedPath object.Path = "control/allowed"
 
 func isCheck(request *http.Request) bool {
 	return strings.HasSuffix(request.URL.Path, allowedPath.Key())
@@ -23,9 +23,7 @@ func isCheck(request *http.Request) bool {
 func connectWithDenialChecks(t *testing.T, handler http.HandlerFunc) *Client {
 	isolateConfiguration(t)
 	client := connectToMock(t, Config{}, handler)
-	control := client.NewControlClient()
-	t.Cleanup(control.Close)
-	client.CheckDenials(control, allowedPath)
+	client.enableDenialChecks(allowedPath)
 	return client
 }
 

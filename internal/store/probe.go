@@ -62,7 +62,7 @@ func (c Capabilities) Warnings() (warnings []string) {
 // It returns ErrUnsupportedStore unless the store has conditional PUT, If-Match on GET and listings in byte order,
 // and shows each of the probe's writes at once.
 // If the store matches only ETags without quotes, client sends those from then on. If it ends listings early, client
-// confirms them.
+// confirms them. After a success, client reports a rejection of its credentials as object.ErrUnavailable.
 func Probe(ctx context.Context, client *Client, controlPrefix object.Path) (Capabilities, error) {
 	capabilities, err := runChecks(ctx, client, controlPrefix)
 	if errors.Is(err, errMatchingETagRejected) && !client.unquotesETags.Swap(true) {
@@ -70,6 +70,9 @@ func Probe(ctx context.Context, client *Client, controlPrefix object.Path) (Capa
 	}
 	if capabilities.EndsListingsEarly {
 		client.confirmsListings.Store(true)
+	}
+	if err == nil {
+		client.enableDenialChecks(controlPrefix + "probe/credentials")
 	}
 	return capabilities, err
 }
