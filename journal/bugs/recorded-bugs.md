@@ -15,7 +15,7 @@ For a fixed row, the named file has the cause, the fix and the tests. Figures co
 | A takeover takes 2 s, and up to 12 s after premature removals | Open | The earlier test limit of 1.8 s still fails in the simulator, and the backoff is unchanged. |
 | A waiting rename, unlink or mkdir holds up its directory on a mount | Open | The kernel holds the directory's lock for as long as the write waits; not rerun. |
 | Cached reads wait if workers fail while the store is slow or down | Open | A worker that lacks its witnesses needs the store for its lease; not rerun. |
-| A crash can leave half of a status line | Open | The endpoint still confirms a write with those bytes, so a client can get a parse error in place of a lost connection; not rerun. |
+| A crash can leave half of a status line | Open | The endpoint still confirms a write with those bytes, so a client can get a parse error in place of a lost connection: [write-at-a-cut-off-worker.md](write-at-a-cut-off-worker.md#a-crash-during-a-write). |
 | A queued overwrite on a mount fails after `--timeout` | Fixed | [mount-nodes-keep-old-paths.md](mount-nodes-keep-old-paths.md). The bound is now 15 minutes. |
 | An overloaded worker without spare CPU loses throughput | Open | 56 and 66% were useful on a busy machine ([admission-stays-at-its-minimum.md](admission-stays-at-its-minimum.md)). |
 | Clients near their timeout keep failing after a stall | Partly fixed | [release-starts-the-next-overload.md](release-starts-the-next-overload.md). It remains from a latency of three quarters of the timeout. |
@@ -75,8 +75,8 @@ For a fixed row, the named file has the cause, the fix and the tests. Figures co
 | Kubernetes does not always space restarts | No bug | The manifest and the manual no longer ask for a spacing, which served the removed standby copies. No pod has run. |
 | The overload benchmark has a single error after the excess on a slow store | Open | Such errors preceded the excess too; not rerun. |
 | The admin port is open, grants are text prefixes, TLS is optional, and the control prefix holds a secret | No bug | These are the design that `docs/security.md` states. |
-| Four misleading responses | Partly fixed | [attributes-cached-forever.md](attributes-cached-forever.md) covers archive tiers, and a 200 for a future `If-Modified-Since` is a valid response. The store's 403 or 400 for the worker's own credentials is still passed on, and a hedged HEAD's quick error still wins. |
-| rclone with one attempt does not retry half of a status line | Open | Not rerun. |
+| Four misleading responses | Partly fixed | [attributes-cached-forever.md](attributes-cached-forever.md) covers archive tiers, and a 200 for a future `If-Modified-Since` is a valid response. The store's 403 or 400 for the worker's own credentials [is now a 503](store-credentials-blamed-on-clients.md), and a hedged HEAD's quick error still wins. |
+| rclone with one attempt does not retry half of a status line | Open | [Reproduced](write-at-a-cut-off-worker.md#a-crash-during-a-write). |
 | Deviations from HTTP and XML | Fixed | [endpoint-deviates-from-http.md](endpoint-deviates-from-http.md) |
 | A failure of `MADV_REMOVE` panics | No bug | Going on could send one object's bytes as another's, and the call is checked at start. |
 | Descriptors or goroutines grew in two long runs | Open | Later runs had no growth, but no cause was found; not rerun. |

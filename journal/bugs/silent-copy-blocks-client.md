@@ -13,4 +13,5 @@ If the store fails that lookup too, the operation ends at once. The client does 
 
 **Cost.** A HEAD or ListParts per operation that is silent for 30 s. A silent store that copies more slowly than 6 MiB/s now gives an unknown outcome.
 
-**What remains.** A store that has begun its response is still waited for up to 15 minutes.
+**A stall within the response.** The timeout ended with the first byte, so a store that then stalled was waited for 15 minutes. Each received byte now restarts it.
+`TestCopyThatStallsAfterItsHeadersTimesOut` was an expected failure before, and `TestCopyThatSendsWhitespaceIsWaitedFor` checks the opposite case.

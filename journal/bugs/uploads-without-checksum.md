@@ -16,5 +16,5 @@ not every accepted store decodes it, and parts need it declared for the whole up
 
 **Cost.** The two transfers of a large PUT no longer overlap, and [some clients](slow-store-timed-out-upload.md) hear nothing during the second.
 With a full disk, a body that does not fit the spool's memory gets 503 (`TestUnusableDiskRefusesOnlyWhatDoesNotFitInMemory`). That test replaces one which
-expected such a body to stream. The tester of these fixes reported it as a regression (a PUT of 200 MiB fails, parts of 8 MiB pass). It stays open: the
-alternative without a spool is an upload without a checksum, or a second upload path with a trailing one.
+expected such a body to stream. The tester of these fixes reported it as a regression (a PUT of 200 MiB fails, parts of 8 MiB pass). Large bodies
+[now stream with a trailing checksum](slow-store-timed-out-upload.md#streaming) where the store verifies one, and that tester's script holds.

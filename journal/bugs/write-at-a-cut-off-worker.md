@@ -17,3 +17,14 @@ The error says that the store holds the write, and that the cache could not be s
 
 **Not built.** Failing those writes as soon as the worker leaves the ring. Every short partition, and every removal of a worker that was only late, would then turn writes
 that now succeed into unknown outcomes.
+
+## A crash during a write
+
+An S3 endpoint sends `HT`, the start of its status line, to confirm that the client still waits. A crash after that leaves the client with those bytes.
+
+**Run.** The only worker was killed and restarted while the store held one PUT of each client. The AWS CLI, boto3, pyarrow, s5cmd, s3cmd and rclone repeated it and
+succeeded, with their default settings. `rclone --retries 1` failed with `malformed HTTP response "HT"`.
+
+**Why it stays.** The confirmation keeps an abandoned write from replacing a later one, and only acknowledged bytes prove that the client's socket is open. Any bytes before
+the result are an incomplete response. Whole interim responses [broke s3cmd and nginx](unrequested-100-continue.md). TCP's urgent byte was not tried: a middlebox that
+clears its flag would corrupt every response. `TestKnownIssueCrashAfterAProbeCutsTheStatusLine` shows the bytes.

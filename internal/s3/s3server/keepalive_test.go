@@ -50,12 +50,12 @@ func TestSlowUploadKeepsItsClientWaiting(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSlowUploadShowsNoProgress(t *testing.T) {
+func TestKnownIssueSpooledUploadShowsNoProgress(t *testing.T) {
 	backend := slowPutBackend{released: make(chan struct{})}
 	server := startServer(t, Config{Backend: backend}, func(server *Server) { server.keepAliveInterval = 3 * time.Millisecond })
 	trace := &httptrace.ClientTrace{GotFirstResponseByte: func() { close(backend.released) }}
 	request := server.newRequest(adminKey, "PUT /bucket/a", "text")
 	response := must.Get(http.DefaultClient.Do(request.WithContext(httptrace.WithClientTrace(t.Context(), trace))))
 	defer response.Body.Close()
-	knownissue.Check(t, response.StatusCode == http.StatusOK, "every client sees progress while its upload goes to the store")
+	knownissue.Check(t, response.StatusCode == http.StatusOK, "every client sees progress while its spooled upload goes to the store")
 }
