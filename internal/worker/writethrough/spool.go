@@ -134,7 +134,9 @@ func (s *spool) receiveChunk() error {
 // fill spools the rest of the source.
 func (s *spool) fill() error {
 	if s.pending != nil {
-		<-s.pending // Its error is in sourceErr.
+		if err := <-s.pending; err != nil {
+			return err
+		}
 		s.pending = nil
 	}
 	for isEmpty := s.size == 0; s.sourceErr == nil && s.storageErr == nil && (isEmpty || !s.isComplete()); isEmpty = false {
