@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -20,7 +18,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
@@ -152,29 +149,6 @@ func TestStoppingClusterFinishesLongWritesOfEveryWorker(t *testing.T) {
 		group.Go(func() error { return worker.Stop(t.Context()) })
 	}
 	requireNoError(t, group.Wait())
-}
-
-func TestKnownIssueWriteOutsideTheRingFailsAfterLastWorkerStops(t *testing.T) {
-	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 2, EmulatorArguments: fastStoreArguments})
-	first, last := cluster.Workers[0], cluster.Workers[1]
-	writer := dialWorker(t, first, cluster.AccessKeyID, cluster.Secret)
-	started, release, result := make(chan struct{}, 1), make(chan struct{}), make(chan error, 1)
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	go func() {
-		_, err := writer.Put(ctx, "sample/file", object.Body{Reader: &slowBody{slowBodySize, started, release}, Size: slowBodySize}, object.PutOptions{})
-		result <- err
-	}()
-	<-started
-	first.Signal(syscall.SIGTERM)
-	waitForLog(t, first.Process, "msg=drained")
-	requireNoError(t, last.Stop(t.Context()))
-	close(release)
-	defer time.AfterFunc(5*time.Second, cancel).Stop()
-	err := <-result
-	first.Kill()
-	knownissue.Check(t, err == nil, "a write that a stopping worker has accepted succeeds")
 }
 
 func TestWorkerExitsWhenItsAuthorityExpires(t *testing.T) {

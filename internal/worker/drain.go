@@ -9,7 +9,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
-	"github.com/loxbridge/ringcache/internal/worker/admin"
 )
 
 const (
@@ -51,33 +50,44 @@ func (w *worker) leaveRing(finished chan struct{}) error {
 	return nil
 }
 
-// waitForSuccessor returns when finished is closed, another member stays in the ring, or finishTimeout has passed. A write needs
-// a ring for its sync, and none would be left if all stopping workers left.
+// waitForSuccessor returns when finished is closed, another member has accepted a hold, or finishTimeout has passed. A write
+// needs a ring for its sync, and none would be left if all stopping workers left. The hold lasts until finished is closed.
 func (w *worker) waitForSuccessor(finished chan struct{}) {
 	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
 	go func() {
 		defer cancel()
 		_ = w.waitForRequests(ctx, finished) // It logs its timeout.
 	}()
-	isStaying := func(member ring.Member) bool { return w.isMemberStaying(ctx, member) }
-	for !slices.ContainsFunc(w.router.Ring().Members, isStaying) {
-		if clock.Sleep(ctx, successorPollInterval) != nil {
-			return
-		}
+	held := make(chan struct{})
+	go w.holdSuccessor(ctx, sync.OnceFunc(func() { close(held) }))
+	select {
+	case <-held:
+		w.config.Logger.Info("accepted requests are still running, and continue outside the ring")
+	case <-ctx.Done():
 	}
-	w.config.Logger.Info("accepted requests are still running, and continue outside the ring")
 }
 
-// isMemberStaying reports whether member is another worker that answers and is not draining.
-func (w *worker) isMemberStaying(ctx context.Context, member ring.Member) bool {
+// holdSuccessor keeps one other member from exiting until ctx ends, and calls onHold after each success.
+func (w *worker) holdSuccessor(ctx context.Context, onHold func()) {
+	var successor []ring.Member
+	for ctx.Err() == nil {
+		candidates := slices.Concat(successor, w.router.Ring().Members)
+		if index := slices.IndexFunc(candidates, func(member ring.Member) bool { return w.holdMember(ctx, member) }); index >= 0 {
+			successor = candidates[index : index+1]
+			onHold()
+		}
+		_ = clock.Sleep(ctx, successorPollInterval)
+	}
+}
+
+// holdMember reports whether member is another worker that has accepted or renewed the hold.
+func (w *worker) holdMember(ctx context.Context, member ring.Member) bool {
 	if member.Address == w.self.Address || ctx.Err() != nil {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, successorPollInterval)
 	defer cancel()
-	status, err := admin.GetStatus(ctx, w.router.GetRemote(member.Address))
-	return err == nil && (status.State == admin.StateServing || status.State == admin.StateWaiting)
+	return w.router.GetRemote(member.Address).Hold(ctx, w.self.Address) == nil
 }
 
 func (w *worker) waitForRequests(ctx context.Context, finished chan struct{}) error {
