@@ -89,8 +89,9 @@ func runChecks(ctx context.Context, backend object.Backend, controlPrefix object
 		func(p *prober) error { return p.checkComplete(&capabilities.IgnoresCompleteConditions) },
 	}
 	var group errgroup.Group
+	var trailerErr error
 	group.Go(func() error {
-		capabilities.IgnoresTrailingChecksum = !probeTrailers(ctx, backend, controlPrefix)
+		trailerErr = probeTrailers(ctx, backend, controlPrefix)
 		return nil
 	})
 	for _, check := range checks {
@@ -99,6 +100,10 @@ func runChecks(ctx context.Context, backend object.Backend, controlPrefix object
 	if err := group.Wait(); err != nil {
 		return Capabilities{}, fmt.Errorf("probe the store under %q: %w", controlPrefix, err)
 	}
+	if errors.Is(trailerErr, object.ErrUnavailable) { // The store can have come up during the other checks' last attempts.
+		trailerErr = probeTrailers(ctx, backend, controlPrefix)
+	}
+	capabilities.IgnoresTrailingChecksum = trailerErr != nil
 	return capabilities, nil
 }
 

@@ -9,32 +9,32 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// checkConsistency reads a key before its creation, which fills a cache in front of the store, and then after its
-// creation, its overwrite and its deletion. A store that is stale only now and then can pass.
-func (p *prober) checkConsistency() error {
-	path := p.addPath("object")
-	_, date, err := p.checkReads(path, object.ETag{}, "before its creation")
-	for _, step := range []string{"after its creation", "after its overwrite"} {
-		var written object.Fingerprint
-		if err == nil {
-			_, written.ETag, err = p.put("object", object.WriteConditions{})
+// checkConsistency reads a key after each kind of change. Each read also fills any cache in front of the store for the
+// next step. A store that is stale only now and then can pass.
+func (p *prober) checkConsistency() (err error) {
+	const deletion = "deletion"
+	var earlierDate int64
+	for _, step := range []string{"creation", "overwrite", deletion, "second creation"} {
+		var etag object.ETag
+		if step == deletion {
+			err = p.backend.Delete(p.ctx, p.prefix+"object", object.WriteConditions{})
+		} else {
+			_, etag, err = p.put("object", object.WriteConditions{})
 		}
-		earlierDate := date
-		if err == nil {
-			written, date, err = p.checkReads(path, written.ETag, step)
+		if err != nil {
+			return err
 		}
-		if err == nil && earlierDate != 0 && !written.IsModifiedWithin(0, earlierDate) {
-			err = fmt.Errorf("%w: its clocks disagree: an object's Last-Modified is %d s before the Date of a response that preceded its PUT",
-				ErrUnsupportedStore, earlierDate-written.LastModified)
+		listed, date, err := p.checkReads(p.prefix+"object", etag, step)
+		if err != nil {
+			return err
 		}
+		if listed.Exists() && !listed.IsModifiedWithin(0, earlierDate) {
+			return fmt.Errorf("%w: its clocks disagree: an object's Last-Modified is %d s before the Date of a response that preceded its PUT",
+				ErrUnsupportedStore, earlierDate-listed.LastModified)
+		}
+		earlierDate = date
 	}
-	if err == nil {
-		err = p.backend.Delete(p.ctx, path, object.WriteConditions{})
-	}
-	if err == nil {
-		_, _, err = p.checkReads(path, object.ETag{}, "after its deletion")
-	}
-	return err
+	return nil
 }
 
 // checkReads requires HEAD, GET and LIST to show expected, which is zero for an absent key. It returns the listed version
@@ -71,7 +71,7 @@ func (p *prober) checkReads(path object.Path, expected object.ETag, step string)
 				return err
 			}
 			if actual != expected {
-				return fmt.Errorf("%w: it is not strongly consistent: a %s of a key %s shows the ETag %q, expected %q",
+				return fmt.Errorf("%w: it is not strongly consistent: a %s of a key after its %s shows the ETag %q, expected %q",
 					ErrUnsupportedStore, name, step, actual, expected)
 			}
 			return nil

@@ -41,8 +41,10 @@ func newResponseCache(isCached func(*http.Response) bool) func(*http.Response) {
 
 func TestProbeRefusesAStoreThatIsSeenStale(t *testing.T) {
 	for expected, change := range map[string]func(*http.Response){
-		"HEAD of a key after its creation": newResponseCache(func(response *http.Response) bool { return response.Request.Method == http.MethodHead }),
-		"LIST of a key after its creation": newResponseCache(func(response *http.Response) bool { return response.Request.URL.Query().Has("prefix") }),
+		"HEAD of a key after its second creation": newResponseCache(func(response *http.Response) bool {
+			return response.Request.Method == http.MethodHead && response.StatusCode == http.StatusNotFound
+		}),
+		"LIST of a key after its overwrite": newResponseCache(func(response *http.Response) bool { return response.Request.URL.Query().Has("prefix") }),
 		"GET of a key after its overwrite": newResponseCache(func(response *http.Response) bool {
 			return response.Request.Method == http.MethodGet && response.Header.Get("Etag") != ""
 		}),

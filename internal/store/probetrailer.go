@@ -19,16 +19,16 @@ const trailerProbeTimeout = 20 * time.Second
 
 var errTrailerIgnored = errors.New("the store does not decode or verify a trailing checksum")
 
-// probeTrailers reports whether the store decodes and verifies a trailing checksum, in a PUT and in a part. A store
-// without that support can fail in any way, so every lasting error counts as false.
-func probeTrailers(ctx context.Context, backend object.Backend, controlPrefix object.Path) bool {
+// probeTrailers returns nil if the store decodes and verifies a trailing checksum, in a PUT and in a part. A store
+// without that support can fail in any way.
+func probeTrailers(ctx context.Context, backend object.Backend, controlPrefix object.Path) error {
 	ctx, cancel := context.WithTimeout(ctx, trailerProbeTimeout)
 	defer cancel()
 	var group errgroup.Group
 	for _, check := range []func(*prober) error{(*prober).checkTrailerOfPut, (*prober).checkTrailerOfPart} {
 		group.Go(func() error { return runCheck(ctx, backend, controlPrefix, check) })
 	}
-	return group.Wait() == nil
+	return group.Wait()
 }
 
 func (p *prober) checkTrailerOfPut() error {
