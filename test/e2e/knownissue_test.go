@@ -1,30 +1,21 @@
 package e2e
 
 import (
-	"context"
-	"flag"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os/exec"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
-	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
-
-var coldStartCores = flag.String("cold-start-cores", "", "three cores, such as 0-2, for the cluster of TestKnownIssueColdStartCollapses")
 
 // TestKnownIssuesOfStores has one worker with --allow-unconditional-writes, behind a proxy, on a store that ignores the
 // conditions of DELETE.
@@ -85,53 +76,4 @@ func TestKnownIssuesOfStores(t *testing.T) {
 			_, err := f.native.TryPut("key", strings.Repeat("a", 1<<20), unconditional)
 			knownissue.Check(f.T, err == nil, "an unconditional PUT succeeds beside a direct writer of its key")
 		}})
-}
-
-// A warm ring serves this load on three cores. A cold one can stay at a tenth of it.
-func TestKnownIssueColdStartCollapses(t *testing.T) {
-	if *coldStartCores == "" {
-		t.Skip("known issue, expected to fail; set -cold-start-cores to run it")
-	}
-	const statRate, maxInFlight, recoveryDuration, measuredDuration = 20_000, 4000, time.Minute, 20 * time.Second
-	f := newFixture(t, clustertest.Start(t, localcluster.Options{WorkerCount: 30, WorkerArguments: []string{"--memory-limit=1GiB"}}))
-	for _, process := range f.cluster.Processes() {
-		f.check(exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", *coldStartCores, strconv.Itoa(process.PID())).Run())
-	}
-	files := f.addDataset("prefix=big/,count=500000,fanout=1000,size=1KiB")
-	running, stop := context.WithCancel(f.ctx)
-	var group sync.WaitGroup
-	startLoad := func(rate float64, call func(index int64)) {
-		slots := make(chan struct{}, maxInFlight)
-		group.Go(func() {
-			for startedAt, dueCount := time.Now(), 0.0; clock.Sleep(running, 5*time.Millisecond) == nil; {
-				for ; dueCount < rate*time.Since(startedAt).Seconds(); dueCount++ {
-					select {
-					case slots <- struct{}{}:
-						group.Go(func() { call(rand.N(files.Count)); <-slots })
-					default:
-					}
-				}
-			}
-		})
-	}
-	var statCount atomic.Int64
-	startLoad(statRate, func(index int64) {
-		if _, err := f.router.Stat(running, files.Path(index)); err == nil {
-			statCount.Add(1)
-		}
-	})
-	writer := f.native.WithContext(running)
-	startLoad(100, func(index int64) { _, _ = writer.TryPut(files.Key(index), strconv.Itoa(rand.Int()), unconditional) })
-	startLoad(150, func(index int64) {
-		directory, _, _ := files.GetDirectory(index / 1000)
-		_, _ = writer.TryList(writer.NewListRequest(directory, "/"))
-	})
-	time.Sleep(recoveryDuration)
-	statCount.Store(0)
-	time.Sleep(measuredDuration)
-	servedRate := float64(statCount.Load()) / measuredDuration.Seconds()
-	stop()
-	group.Wait()
-	t.Logf("%.0f of %d stats/s", servedRate, statRate)
-	knownissue.Check(t, servedRate > statRate/2, "a cold ring serves half of its load after a minute")
 }

@@ -134,7 +134,7 @@ func (e *Engine) continuePage(r *pageRead) {
 // isOverdue reports whether r has taken so long that the next names which a view lacks end its search: one LIST then
 // returns all the rest. Otherwise a page of many small views and gaps would take one LIST's latency after another.
 func (e *Engine) isOverdue(r *pageRead) bool {
-	return r.isHedge || e.network.Now().Sub(r.arrivedAt) > e.timing.MaxWait/10
+	return r.isHedge || e.network.Now().Sub(r.arrivedAt) > e.network.ScaleTimeout(e.timing.MaxWait/10)
 }
 
 // prepareStoreRead lets the planner open a wider view before the first page of a directory asks the store.

@@ -3,6 +3,7 @@ package coherence
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/peer"
@@ -86,7 +87,9 @@ type recallRequest struct {
 	Names span.Set
 }
 
-var recallMethod = peer.Method[recallRequest, peer.Empty]{Name: "recall", AwaitsDeparture: true}
+var recallMethod = peer.Method[recallRequest, peer.Empty]{
+	Name: "recall", AwaitsDeparture: true, GetHandlerDelay: func(*peer.Empty) time.Duration { return 0 },
+}
 
 func (e *Engine) queueRecall(owner peer.Worker, names ...span.Span) {
 	r := e.unsentRecalls[owner.Incarnation]

@@ -31,7 +31,9 @@ type revokeReply struct {
 	Publications []publication
 }
 
-var revokeMethod = peer.Method[revokeRequest, revokeReply]{Name: "revoke", AwaitsDeparture: true}
+var revokeMethod = peer.Method[revokeRequest, revokeReply]{
+	Name: "revoke", AwaitsDeparture: true, GetHandlerDelay: func(reply *revokeReply) time.Duration { return reply.Delay },
+}
 
 // handleRevoke is R5. The sender's own floors are not reported: it has the exact times of its operations.
 func (e *Engine) handleRevoke(from peer.Worker, request *revokeRequest, reply func(*revokeReply, error)) {

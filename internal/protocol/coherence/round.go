@@ -131,7 +131,7 @@ func (e *Engine) setOwnFloor(r *round) {
 	e.setFloor(own)
 	if r.view != nil {
 		// The memory limit does not count a snapshot that its view has dropped.
-		e.network.AfterFunc(e.timing.Lead, func() { own.response = nil })
+		e.network.AfterFunc(e.network.ScaleTimeout(e.timing.Lead), func() { own.response = nil })
 	}
 }
 
@@ -143,7 +143,7 @@ func (e *Engine) sendRevocation(r *round, t target, done func(error)) {
 		request.Names = t.names.Coarsen(maxPartBytes)
 	}
 	if r.startedAt != 0 {
-		request.MaxAge = 2*e.network.Now().Sub(r.startedAt) + e.timing.Margin/4
+		request.MaxAge = 2*e.network.Now().Sub(r.startedAt) + e.network.ScaleTimeout(e.timing.Margin/4)
 	}
 	revokeMethod.Call(e.network, t.Worker, request, r.deadline, func(reply *revokeReply, err error) {
 		if departedAt := e.network.GetDepartureTime(t.Worker); err != nil && departedAt != 0 {

@@ -33,14 +33,14 @@ func (e *Engine) searchViews(f *flight, mayAnswer bool, next func()) {
 			arrivedAt = f.waiters[0].arrivedAt
 		}
 		deadline := arrivedAt.Add(e.timing.MaxWait / 2)
-		e.network.StartReplyTimer(max(deadline.Sub(e.network.Now()), e.timing.Margin/2), s.isRunning, s.finish)
+		e.network.StartScaledTimer(max(deadline.Sub(e.network.Now()), e.timing.Margin/2), s.isRunning, s.finish)
 	}
 }
 
 // continueSearch asks one more holder. It goes on after the deadline, since a holder can still answer before the store.
 //
 // A holder can wait for its LIST while another view has the path, so the others are then asked as a hedge. The flight
-// does not wait for a hedge, and so never for one LIST after another.
+// does not wait for a hedge, and so never for one LIST after another. In a congested ring, every miss would hedge.
 func (e *Engine) continueSearch(s *search, isHedge bool) {
 	if s.isEnded {
 		return
@@ -75,8 +75,8 @@ func (e *Engine) continueSearch(s *search, isHedge bool) {
 		}
 		e.continueSearch(s, isHedge)
 	})
-	if candidateCount > 1 {
-		e.network.StartReplyTimer(e.timing.Margin/16, func() bool { return isPending }, func() { e.continueSearch(s, true) })
+	if candidateCount > 1 && !e.network.IsCongested() {
+		e.network.StartScaledTimer(e.timing.Margin/16, func() bool { return isPending }, func() { e.continueSearch(s, true) })
 	}
 }
 

@@ -77,7 +77,9 @@ type viewStatus struct {
 
 var (
 	fetchMethod = peer.Method[fetchRequest, fetchReply]{Name: "fetch"}
-	pollMethod  = peer.Method[fetchRequest, fetchReply]{Name: "poll", IsBulk: true, IsBackground: true}
+	pollMethod  = peer.Method[fetchRequest, fetchReply]{
+		Name: "poll", IsBulk: true, IsBackground: true, GetHandlerDelay: func(*fetchReply) time.Duration { return 0 },
+	}
 )
 
 // sharedRecipientDivisor gives the fraction of the ring that must have replicas of a shared view.

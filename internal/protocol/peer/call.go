@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -46,6 +47,8 @@ type Method[Request, Reply any] struct {
 	IsBackground bool
 	// AwaitsDeparture keeps the call going until its target can hold no leases, not only until it has left the ring.
 	AwaitsDeparture bool
+	// GetHandlerDelay, if it is not nil, returns how long the handler has waited. The call then measures the round trip.
+	GetHandlerDelay func(*Reply) time.Duration
 }
 
 type call struct {
@@ -53,6 +56,7 @@ type call struct {
 	isBackground, awaitsDeparture bool
 	startedAt, deadline           clock.Time
 	attemptCount                  int
+	getHandlerDelay               func(reply any) time.Duration
 	done                          func(any, error)
 }
 
@@ -77,6 +81,9 @@ func (m Method[Request, Reply]) Call(n *Network, to Worker, request *Request, de
 	c.done = func(body any, err error) {
 		reply, _ := body.(*Reply)
 		done(reply, err)
+	}
+	if getDelay := m.GetHandlerDelay; getDelay != nil {
+		c.getHandlerDelay = func(reply any) time.Duration { return getDelay(reply.(*Reply)) }
 	}
 	n.calls[n.lastCallID] = c
 	if !n.abortIfTargetIsGone(c) {

@@ -32,6 +32,8 @@ var Methods = []Descriptor{pingMethod}
 type link struct {
 	// repliedAt is the latest reply that took no relay.
 	repliedAt clock.Time
+	// answeredCallAt is the latest start of a call that has such a reply.
+	answeredCallAt clock.Time
 	// relay is the first route of new calls, if its Incarnation is not 0.
 	relay    Worker
 	probedAt clock.Time
@@ -79,7 +81,9 @@ func (n *Network) scheduleRetransmission(c *call, sentAt clock.Time) {
 	retransmit := func() {
 		now, l := n.Now(), n.getLink(c.request.To)
 		// If the link works, the target is only busy, and a copy would add to its backlog.
-		isBusy := l.repliedAt > scheduledAt && now.Sub(sentAt) < maxRetransmissionDelay
+		// While it answers only earlier calls, c is still in that backlog.
+		isWorking := l.repliedAt > scheduledAt || now.Sub(max(l.repliedAt, sentAt)) < n.ScaleTimeout(delay) && n.IsCongested()
+		isBusy := isWorking && (l.answeredCallAt < sentAt || now.Sub(sentAt) < n.ScaleTimeout(maxRetransmissionDelay))
 		switch {
 		case now >= c.deadline:
 			n.finishCall(c, nil, ErrTimeout)
@@ -90,7 +94,7 @@ func (n *Network) scheduleRetransmission(c *call, sentAt clock.Time) {
 			n.transmit(c)
 		}
 	}
-	n.StartReplyTimer(delay, func() bool { return c.done != nil }, retransmit)
+	n.startReplyTimer(delay, func() bool { return c.done != nil }, retransmit)
 }
 
 func (n *Network) send(envelope *Envelope) {
@@ -137,12 +141,16 @@ func (n *Network) chooseRelay(c *call) Worker {
 // recordReply notes the route of a reply. c is its call, or nil.
 func (n *Network) recordReply(reply *Envelope, c *call) {
 	l := n.getLink(reply.From)
+	n.recordRoundTrip(c, reply)
 	if c != nil && reply.IsRepeated {
 		l.credit = min(l.credit+retransmissionBudget, max(len(n.calls), retransmissionBudget))
 	}
 	switch {
 	case reply.Via.Incarnation == 0:
 		l.repliedAt, l.relay = n.Now(), Worker{}
+		if c != nil {
+			l.answeredCallAt = max(l.answeredCallAt, c.startedAt)
+		}
 	case c == nil || n.HasLeft(reply.Via):
 	case l.relay.Incarnation != 0:
 		l.relay = reply.Via

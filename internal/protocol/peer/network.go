@@ -83,6 +83,7 @@ type Network struct {
 	// refilledUntil paces the budgets of the links.
 	refilledUntil clock.Time
 	links         map[ring.Incarnation]*link
+	congestion    congestion
 }
 
 // NewNetwork returns the Network of self.
@@ -147,9 +148,9 @@ func (n *Network) NewDeadline() clock.Time { return n.Now().Add(n.RequestTimeout
 // ErrTimeout is the result of a request that waited until its deadline.
 var ErrTimeout = object.ErrUnavailable.Withf("the request timed out while waiting for a lease, a takeover, the store or another worker")
 
-// StartReplyTimer runs callback after delay if isPending is still true after the messages that have arrived by then.
+// startReplyTimer runs callback after delay if isPending is still true after the messages that have arrived by then.
 // Otherwise a worker with a backlog would do more work because of replies that it has yet to read.
-func (n *Network) StartReplyTimer(delay time.Duration, isPending func() bool, callback func()) {
+func (n *Network) startReplyTimer(delay time.Duration, isPending func() bool, callback func()) {
 	ifPending := func(next func()) func() {
 		return func() {
 			if isPending() {

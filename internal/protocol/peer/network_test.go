@@ -19,7 +19,7 @@ func TestReplyTimerRunsAfterQueuedReplies(t *testing.T) {
 	for _, isReplyQueued := range []bool{false, true} {
 		host, isPending, hasExpired := new(queueingHost), true, false
 		network := &Network{Host: host}
-		network.StartReplyTimer(time.Second, func() bool { return isPending }, func() { hasExpired = true })
+		network.startReplyTimer(time.Second, func() bool { return isPending }, func() { hasExpired = true })
 		host.events = append(host.events, func() { isPending = !isReplyQueued })
 		for ; len(host.events) > 0; host.events = host.events[1:] {
 			host.events[0]()

@@ -98,7 +98,9 @@ func (s *Syncer) addSample(query object.Query, key string, cost float64) {
 		report = &missReport{Query: query}
 		s.unsent[query], s.unsentOrder = report, append(s.unsentOrder, report)
 		if len(s.unsentOrder) == 1 {
-			s.network.AfterFunc(policy.GetReportInterval(len(s.network.Ring.Members)), s.sendReports)
+			interval := policy.GetReportInterval(len(s.network.Ring.Members))
+			// Every worker reports to one coordinator, which the reports alone can overload.
+			s.network.AfterFunc(max(min(s.network.ScaleTimeout(interval), s.timing.MaxWait/2), interval), s.sendReports)
 		}
 	}
 	report.count++
