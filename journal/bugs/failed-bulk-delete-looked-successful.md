@@ -17,3 +17,7 @@ is out: an SDK would retry anything else, and a repeated delete is admitted.
 **Failed attempt.** Once a delete has been sent to the store, status 200 is out. The first fix then sent an `Error` document, and the next tester showed
 that s5cmd takes that for success, where it had reported the key. So after status 200 a failure is the error of its key again, as on S3, and s3fs and
 s3cmd miss it as they do there. That case of the test failed before this change.
+
+**After status 200.** The tester of the history then showed that this is the usual case: when one worker crashed, `s3fs.rm` succeeded and left 2 to 9 of 900 files. The result
+now keeps each key's error and ends without its last chunk. After one failed delete, s3fs, s3cmd, s5cmd, boto3 and pyarrow all repeated the request and deleted the key. With a
+lasting failure all five failed, after 2 to 51 s, and with the message of a lost connection instead of the key's. The test's row failed before, and the tester's script holds in 2 of 2 runs.

@@ -58,22 +58,24 @@ func (c *call) deleteObjects(bucketRoot object.Path) error {
 	})
 }
 
-// findRequestError returns an error for the whole request if the guard has refused a key, or a result has a status of 500
-// or more. s3fs and s3cmd ignore the errors of single keys, so they would miss a failure that the store itself does not have.
+// findFailedKey returns the index of the guard's first refusal, or else of the first result with a status of 500 or more,
+// or -1. s3fs and s3cmd ignore the errors of single keys, so they would miss a failure that the store itself does not have.
 //
-// The guard can admit a repeated delete, so its refusal must not become another key's error, which SDKs retry. After status
-// 200 every error stays that of its key, because s5cmd takes an error document for a result without errors.
+// The guard can admit a repeated delete, so its refusal must not become another key's error, which SDKs retry.
+func findFailedKey(results []error) (index int, isRefusal bool) {
+	if index = slices.IndexFunc(results, func(err error) bool { return errors.Is(err, readguard.ErrObjectChanged) }); index >= 0 {
+		return index, true
+	}
+	return slices.IndexFunc(results, func(err error) bool {
+		return err != nil && object.ToError(err).Status >= http.StatusInternalServerError
+	}), false
+}
+
+// findRequestError returns an error for the whole request, unless status 200 is out: s5cmd would take an error document
+// for a result without errors.
 func (c *call) findRequestError(request *s3api.DeleteRequest, results []error, outcome string) error {
-	if c.hasSentWhitespace {
-		return nil
-	}
-	index := slices.IndexFunc(results, func(err error) bool { return errors.Is(err, readguard.ErrObjectChanged) })
-	if index < 0 {
-		index = slices.IndexFunc(results, func(err error) bool {
-			return err != nil && object.ToError(err).Status >= http.StatusInternalServerError
-		})
-	}
-	if index < 0 {
+	index, _ := findFailedKey(results)
+	if index < 0 || c.hasSentWhitespace {
 		return nil
 	}
 	failure := object.ToError(results[index])
@@ -134,5 +136,12 @@ func (c *call) sendDeleteResult(request *s3api.DeleteRequest, results []error) {
 			return
 		}
 	}
-	c.endDocument("DeleteResult")
+	if index, isRefusal := findFailedKey(results); index < 0 || isRefusal {
+		c.endDocument("DeleteResult")
+		return
+	}
+	// Without its last chunk the response fails for every client, and one that stops at the document's end sees the key.
+	document.Close("DeleteResult")
+	_ = c.exchange.SendPart(document.Bytes) // The connection ends either way.
+	c.exchange.Abort()
 }

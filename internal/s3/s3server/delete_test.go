@@ -34,9 +34,11 @@ func TestFailureOfTheCacheFailsDeleteObjects(t *testing.T) {
 	}{
 		{nil, object.ErrNotImplemented, false, []string{"status 501"}},
 		{nil, object.ErrUnavailable, false, []string{"status 503"}},
-		{nil, object.ErrUnavailable, true, []string{"<DeleteResult", "<Key>b</Key><Code>ServiceUnavailable<"}},
+		{nil, object.ErrUnavailable, true, []string{"<DeleteResult", "<Key>b</Key><Code>ServiceUnavailable<", "</DeleteResult>; error: unexpected EOF"}},
+		{nil, object.ErrInternal, true, []string{"error: unexpected EOF"}},
+		{nil, object.ErrAccessDenied, true, []string{"<Code>AccessDenied<", "error: <nil>"}},
 		{object.ErrUnavailable, readguard.ErrObjectChanged, false, []string{"status 412"}},
-		{object.ErrUnavailable, readguard.ErrObjectChanged, true, []string{"<DeleteResult", "<Code>ObjectChanged<"}},
+		{object.ErrUnavailable, readguard.ErrObjectChanged, true, []string{"<DeleteResult", "<Code>ObjectChanged<", "error: <nil>"}},
 		{object.ErrAccessDenied, object.ErrPreconditionFailed, false, []string{"<DeleteResult", "<Code>AccessDenied<", "<Code>PreconditionFailed<"}},
 	} {
 		backend := failingDeleteBackend{errorsByKey: map[string]error{"a": test.first, "b": test.second}, confirmsClient: test.confirmsClient}

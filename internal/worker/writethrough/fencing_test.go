@@ -113,3 +113,18 @@ func TestWaitForThePathDoesNotCountTowardTheSendWindow(t *testing.T) {
 		t.Errorf("%v of the window remain after the wait, expected %v", remaining, sendWindow)
 	}
 }
+
+func TestDeleteOfAnyVersionNeedsOnlyTheFlag(t *testing.T) {
+	f := newFixture(t, emulatortest.Start(t))
+	f.config.Capabilities.IgnoresDeleteConditions = true
+	_ = f.putDirectly("old")
+	if err := f.delete("*"); !errors.Is(err, object.ErrNotImplemented) || f.readStored() != "old" {
+		t.Errorf("DELETE without the flag returned %v, expected ErrNotImplemented and no change", err)
+	}
+	f.config.AllowsUnconditionalWrites = true
+	for _, expected := range []error{nil, object.ErrNotFound} {
+		if err := f.delete("*"); !errors.Is(err, expected) || f.readStored() != object.ErrNotFound.Code {
+			t.Errorf("DELETE returned %v and left %q, expected %v and no object", err, f.readStored(), expected)
+		}
+	}
+}

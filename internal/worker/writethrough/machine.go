@@ -75,6 +75,8 @@ type Machine struct {
 func (m *Machine) Start() Action {
 	hasConditions := m.Conditions != object.WriteConditions{}
 	switch {
+	case m.IsUnconditional && m.Kind == KindDelete && m.Conditions == object.WriteConditions{IfMatch: "*"}:
+		return Action{Step: StepHead} // The condition decides only the reply: an absent key stays absent either way.
 	case m.IsUnconditional && hasConditions:
 		return Action{Step: StepReply, Err: object.ErrNotImplemented.Withf("the store does not enforce conditions on this operation")}
 	case m.choosesCondition():
@@ -112,6 +114,8 @@ func (m *Machine) HandleGuess(etag object.ETag, isKnown bool) Action {
 // HandleHead takes the result of the HEAD.
 func (m *Machine) HandleHead(etag object.ETag, err error) Action {
 	switch {
+	case err == nil && m.IsUnconditional:
+		return m.send(object.WriteConditions{})
 	case err == nil:
 		return m.sendIfVersion(etag)
 	case errors.Is(err, object.ErrNotFound):
