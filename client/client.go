@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -115,6 +116,11 @@ func (c *Client) Sync(ctx context.Context, path Path) error { return c.router.Sy
 // SyncPrefix is Sync for every path that starts with prefix.
 func (c *Client) SyncPrefix(ctx context.Context, prefix Path) error {
 	return c.router.SyncPrefix(ctx, prefix)
+}
+
+// CommitMarkers returns the patterns of the workers' --commit-markers. It sends no request.
+func (c *Client) CommitMarkers() []string {
+	return slices.Clone(c.router.Ring().Settings.CommitMarkers)
 }
 
 // ListBuckets returns the buckets in which the access key has a grant.

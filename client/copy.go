@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 
 	"github.com/loxbridge/ringcache/internal/object"
@@ -24,6 +26,8 @@ type CopyOptions struct {
 	// ReplacedETag is the ETag that the destination had before. A copy that gets the same one is repeated with another
 	// part layout, so that a pending DeleteIf of the replaced version does not remove the copy.
 	ReplacedETag ETag
+	// Attributes, unless they are empty, are given to the copy instead of the source's.
+	Attributes Attributes
 }
 
 // Copy copies source, with its attributes, to destination within the store. The result's Size may be unset.
@@ -38,7 +42,9 @@ func (c *Client) CopyIf(ctx context.Context, destination, source Path, options C
 		copySource.Conditions.IfMatch = options.SourceETag.Quoted()
 	}
 	// The store refuses a source above its size limit with status 400. Asking for the size first would cost a round trip.
-	version, copyErr := c.router.Copy(ctx, destination, copySource, object.CopyOptions{})
+	version, copyErr := c.router.Copy(ctx, destination, copySource, object.CopyOptions{
+		ReplaceAttributes: options.Attributes != "", PutOptions: object.PutOptions{Attributes: options.Attributes},
+	})
 	if copyErr == nil && version.ETag != options.ReplacedETag ||
 		copyErr != nil && object.ToError(copyErr).Status != http.StatusBadRequest {
 		return version, copyErr
@@ -60,11 +66,12 @@ func (c *Client) CopyIf(ctx context.Context, destination, source Path, options C
 	} else if len(tags) > 0 {
 		return Version{}, object.ErrNotImplemented.Withf("s3://%s has %d tags, which a multipart copy would lose", source, len(tags))
 	}
+	info.Attributes = cmp.Or(options.Attributes, info.Attributes)
 	partSize := max(minCopyPartSize, (info.Size+maxPartCount-1)/maxPartCount)
 	for conflictCount := 1; ; conflictCount++ {
 		copied, err := c.copyParts(ctx, destination, source, info, partSize)
-		if err == nil && copied.ETag == options.ReplacedETag && info.Size > partSize {
-			copied, err = c.copyParts(ctx, destination, source, info, partSize+1)
+		if err == nil && copied.ETag == options.ReplacedETag {
+			copied, err = c.copyInOtherLayout(ctx, destination, source, info, partSize)
 		}
 		if copyErr != nil || !errors.Is(err, object.ErrConflict) || conflictCount == maxConflictCount {
 			return copied, err
@@ -76,6 +83,27 @@ func (c *Client) CopyIf(ctx context.Context, destination, source Path, options C
 			}
 		}
 	}
+}
+
+// copyInOtherLayout copies the version info of source so that it gets another ETag than from copyParts with partSize.
+func (c *Client) copyInOtherLayout(ctx context.Context, destination, source Path, info Info, partSize int64) (Version, error) {
+	switch {
+	case info.Size > partSize:
+		return c.copyParts(ctx, destination, source, info, partSize+1)
+	case info.Size > firstPartSize:
+		return c.copyParts(ctx, destination, source, info, info.Size-1)
+	}
+	// Two parts need over 5 MiB, so a small object is written in one PUT.
+	file := c.OpenVersion(ctx, source, info.Fingerprint)
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	if errors.Is(err, ErrVersionChanged) {
+		return Version{}, ErrPreconditionFailed
+	} else if err != nil {
+		return Version{}, err
+	}
+	etag, err := c.Put(ctx, destination, data, PutOptions{Attributes: info.Attributes})
+	return Version{ETag: etag, Size: info.Size}, err
 }
 
 // copyParts copies the version info of source by a multipart upload.

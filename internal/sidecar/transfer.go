@@ -31,9 +31,9 @@ func (a *arguments) takeListedMarkers() map[client.Path]client.Version {
 
 // planTransfer takes pairs that the caller will upload or download. It checks them, and returns the stage of each.
 func (s *session) planTransfer(a *arguments) (stages message, err error) {
-	pairs := a.takePairs()
+	pairs, order := a.takePairs(), transfer.NewMarkerOrder(s.cache)
 	for _, pair := range pairs {
-		stages = append(stages, []byte(strconv.Itoa(transfer.GetStage(pair.Destination))))
+		stages = append(stages, []byte(strconv.Itoa(order.GetStage(pair.Destination))))
 	}
 	return stages, transfer.CheckPairs(pairs)
 }

@@ -14,4 +14,15 @@ if its fingerprint is still the listed one. A condition on the ETag alone would 
 
 **Cost.** A prefix sync per tree in fsspec's `cp` and `mv`, a second listing if the tree has a marker, and a sync and a stat per marker. The copy of a tree whose marker changes meanwhile fails.
 
-**What remains.** A rewrite with equal bytes within the same second, or between the comparison and the copy, is not detected.
+## A rewrite with equal bytes
+
+Within the second of the listed marker it kept the fingerprint, and between the comparison and the copy it passed the store's condition.
+
+**Fix.** If a listed marker is under 10 s old, `cp -r`, fsspec and the mount wait 1.1 s, sync the directory and list it again. An earlier rewrite then has its files in the listing,
+and a later one has another Last-Modified. The copy of a marker names the attributes that were compared, so its result is the listed version whatever the store has by then.
+
+**Tests.** `TestNamespace/equal-marker`, the cases with equal bytes of `TestBatch` and `test_marker_of_a_later_run_is_not_copied`, and
+`TestMover/copies_the_attributes_of_the_listed_marker` failed without the fix.
+
+**Cost.** 1.1 s and a prefix sync for a tree with a marker under 10 s old, and up to three times that beside a writer of new markers. A rewrite in a later second of that wait
+fails the copy, except on the mount, which lists up to three times. `cp --cached` does not wait. A host whose clock is over 9 s ahead of the store's does not either.

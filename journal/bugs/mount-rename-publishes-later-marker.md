@@ -12,5 +12,8 @@ A marker that the rename itself stores, because it is open for writing on this m
 
 **Cost.** Such a rename leaves its copies in the destination, without the marker. The source is whole.
 
-**What remains.** As in tree copies, a rewrite with equal bytes within the same second, or between the comparison and the copy, is not detected.
-`TestKnownIssuesOfMount/equal-marker` shows the first.
+**A marker on a later page.** The tester of the connectors then showed that a run which is published between two pages of the listing got its marker moved without its file.
+The rename now lists a directory with markers until two listings have the same ones, and fails with `EBUSY` after three. That costs a second prefix sync and listing.
+`TestNamespace/marker-on-later-page` failed without it, and the tester's script holds.
+
+A rewrite with equal bytes was [fixed with that of tree copies](marker-of-an-unlisted-run.md#a-rewrite-with-equal-bytes).

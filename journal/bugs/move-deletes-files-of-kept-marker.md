@@ -12,4 +12,18 @@
 
 **Cost.** Both trees then remain, and a rename on the mount returns `EBUSY`.
 
-**What remains.** A marker that is written after the move has deleted the old one does not stop the deletion of the files.
+## A marker that is written after the old one was deleted
+
+The move went on deleting the files under it, and reported success.
+
+**Fix** (`internal/cli/transfer/markerwatch.go`). Before each deletion, and after the last, the move checks that the markers above the file are still absent, and otherwise
+ends with `ErrVersionChanged`. It syncs and lists a marker's name. A stat would count as a lookup that found it absent, so the first lookup of the next run's marker
+could miss that.
+
+**Not restored.** The files that were deleted by then, including up to 32 deletions in flight, are only in the destination. Copying them back was rejected: a writer that appends
+to the table needs them, and one that replaces the table would publish the old rows beside its own. Both write the same marker. The store has no DELETE that
+depends on another key. `TestMover/known_issue:_deletes_no_file_after_its_marker_is_written_again` shows it.
+
+**Tests.** Both cases of `TestMover/stops_at_a_marker_that_is_written_again` failed without the fix.
+
+**Cost.** In a tree with markers, a sync and a listing per marker above each file. Concurrent deletions share them.

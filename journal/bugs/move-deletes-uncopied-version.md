@@ -25,5 +25,22 @@ HEAD after a sync. On versitygw it carried metadata that a direct self-copy had 
 A move onto identical bytes gives a multipart ETag, and reads the source's tags. It fails, and keeps the source, if that has tags, if the store denies
 `s3:GetObjectTagging`, or if the worker is of an earlier release.
 
-**What remains.** A rewrite of equal bytes between the last comparison and the DELETE has the same ETag, and is deleted. So is a move back on a store whose
-CopyObject keeps a one-part ETag.
+## A store whose copies keep the ETag of one part
+
+There the copy and its multipart repetition both got the replaced ETag, so the pending DELETE removed the file that was moved back. `CopyIf` now has a third layout for every size:
+two parts above 8 MiB, and otherwise a read and one PUT. `TestMoveBackOnStoreThatKeepsETags` failed without it, on the emulator with `--store-keeps-etag-on-copy`.
+It costs a transfer of up to 8 MiB through the client, in that case only.
+
+## What remains
+
+A rewrite of equal bytes between the last comparison and the DELETE is deleted, with its metadata. The destination has its bytes. An unchanged source and such a rewrite
+cannot be told apart: the ETag is equal, a DELETE on a general purpose bucket compares nothing else, and its response does not say what it has removed.
+Refusing would refuse every move.
+
+| Considered | Why it does not help |
+|---|---|
+| Giving the source a unique ETag first | That write has the same condition, and replaces the rewrite's metadata |
+| Comparing under the owner's lock of the path | A direct write takes no lock |
+| Deleting a version ID | Only a versioned bucket has one, and deleting it destroys history and uncovers the version before |
+
+`TestMover/known_issue:_keeps_a_rewrite_of_equal_bytes` shows it.

@@ -3,8 +3,10 @@ package fuse
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"syscall"
+	"time"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/errgroup"
@@ -18,7 +20,11 @@ const (
 	// maxRenamedObjects bounds the rename of a directory. A larger one gets EXDEV, on which mv copies it.
 	maxRenamedObjects = 10000
 	renameParallelism = 32
+	// maxListingCount bounds the wait for a directory in which another client keeps writing commit markers.
+	maxListingCount = 3
 )
+
+type markerVersions = map[object.Path]object.Fingerprint
 
 // Rename copies, then deletes. The destination changes in one step, but both names exist in between.
 // It has no timeout of its own, since the time of a copy grows with the object.
@@ -57,25 +63,12 @@ func (f *fileSystem) renameDirectory(source, destination object.Path) error {
 	if err == nil {
 		_, err = f.checkDirectoryIsEmpty(ctx, destination)
 	}
-	if err == nil {
-		err = f.Client.SyncPrefix(ctx, source)
-	}
 	if err != nil {
 		return err
 	}
-	sources, listedMarkers := f.paths.listUnstored(source), map[object.Path]object.Fingerprint{}
-	for entry, err := range f.Client.List(ctx, source, client.ListOptions{}) {
-		if err != nil {
-			return err
-		}
-		path := object.NewPath(source.Bucket(), entry.Key)
-		sources = append(sources, path)
-		if transfer.GetStage(path) > 0 {
-			listedMarkers[path] = entry.Fingerprint
-		}
-		if len(sources) > maxRenamedObjects {
-			return syscall.EXDEV
-		}
+	sources, listedMarkers, err := f.listSettledSources(source)
+	if err != nil {
+		return err
 	}
 	slices.Sort(sources)
 	var pairs []transfer.Pair
@@ -90,9 +83,50 @@ func (f *fileSystem) renameDirectory(source, destination object.Path) error {
 	return err
 }
 
+// listSettledSources returns the files under directory, and the versions of the commit markers among them. Only a
+// listing that starts after a marker was seen has every file that the marker publishes.
+func (f *fileSystem) listSettledSources(directory object.Path) (sources []object.Path, markers markerVersions, err error) {
+	for listingCount := 1; ; listingCount++ {
+		previous := markers
+		sources, markers, err = f.listSources(directory)
+		if err != nil || maps.Equal(markers, previous) {
+			return sources, markers, err
+		}
+		if listingCount == maxListingCount {
+			return nil, nil, syscall.EBUSY
+		}
+		if transfer.HasRecentMarker(markers) {
+			time.Sleep(transfer.MarkerSettleTime)
+		}
+	}
+}
+
+func (f *fileSystem) listSources(directory object.Path) ([]object.Path, markerVersions, error) {
+	ctx, cancel := f.newRequestContext()
+	defer cancel()
+	if err := f.Client.SyncPrefix(ctx, directory); err != nil {
+		return nil, nil, err
+	}
+	sources, markers, order := f.paths.listUnstored(directory), markerVersions{}, transfer.NewMarkerOrder(f.Client)
+	for entry, err := range f.Client.List(ctx, directory, client.ListOptions{}) {
+		if err != nil {
+			return nil, nil, err
+		}
+		path := object.NewPath(directory.Bucket(), entry.Key)
+		sources = append(sources, path)
+		if order.GetStage(path) > 0 {
+			markers[path] = entry.Fingerprint
+		}
+		if len(sources) > maxRenamedObjects {
+			return nil, nil, syscall.EXDEV
+		}
+	}
+	return sources, markers, nil
+}
+
 // moveFiles moves objects together with their handles and locks. A source that another client overwrites after its copy
 // counts as a new file, and stays. A commit marker must have its version in listedMarkers, unless this call stores it.
-func (f *fileSystem) moveFiles(pairs []transfer.Pair, listedMarkers map[object.Path]object.Fingerprint) error {
+func (f *fileSystem) moveFiles(pairs []transfer.Pair, listedMarkers markerVersions) error {
 	var paths []object.Path
 	for _, pair := range pairs {
 		paths = append(paths, pair.Source, pair.Destination)

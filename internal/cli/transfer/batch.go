@@ -48,6 +48,7 @@ type Batch struct {
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	client    *client.Client
+	order     MarkerOrder
 	onFailure func(error)
 	queue     chan task
 	running   sync.WaitGroup
@@ -63,7 +64,7 @@ type Batch struct {
 
 // NewBatch returns a Batch that reports each failure to onFailure, which must be safe for concurrent use.
 func NewBatch(ctx context.Context, c *client.Client, parallelism int, onFailure func(error)) *Batch {
-	b := &Batch{client: c, onFailure: onFailure, queue: make(chan task, queueLength)}
+	b := &Batch{client: c, order: NewMarkerOrder(c), onFailure: onFailure, queue: make(chan task, queueLength)}
 	b.ctx, b.cancel = context.WithCancelCause(ctx)
 	b.running.Go(func() { b.dispatchTasks(int64(parallelism)) })
 	return b

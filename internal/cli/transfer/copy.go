@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/config"
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -50,9 +51,9 @@ func (b *Batch) Copy(sources []string, destination string, options CopyOptions) 
 		b.reportFailure(destination, err)
 		return
 	}
-	for _, stage := range groupByStage(b.plan.copies, func(planned plannedCopy) object.Path { return planned.Destination }) {
+	for _, stage := range groupByStage(b.order, b.plan.copies, func(planned plannedCopy) object.Path { return planned.Destination }) {
 		b.unfinished.Wait()
-		isWithheld := GetStage(stage[0].Destination) > 0 && b.failureCount.Load() > 0
+		isWithheld := b.order.GetStage(stage[0].Destination) > 0 && b.failureCount.Load() > 0
 		for _, planned := range stage {
 			if isWithheld {
 				b.reportFailure(planned.name, errMarkerWithheld)
@@ -64,7 +65,7 @@ func (b *Batch) Copy(sources []string, destination string, options CopyOptions) 
 }
 
 func (b *Batch) planCopy(pair Pair, name string, size int64, run func(*progressCounter) error) {
-	if b.plan.canConflict || GetStage(pair.Destination) > 0 {
+	if b.plan.canConflict || b.order.GetStage(pair.Destination) > 0 {
 		b.plan.copies = append(b.plan.copies, plannedCopy{pair, task{name, size, run}})
 	} else {
 		b.submit(name, size, run)
@@ -95,7 +96,7 @@ func (b *Batch) submitCopy(source, destination string, options CopyOptions) (err
 	if destinationPath == "" {
 		return b.submitDownloads(sourcePath, destination, options)
 	}
-	return b.submitRemoteCopies(sourcePath, destinationPath, isRecursive)
+	return b.submitRemoteCopies(sourcePath, destinationPath, options)
 }
 
 func getBaseName(path object.Path) string {
@@ -133,12 +134,12 @@ func (b *Batch) submitRemoteCopy(source, destination object.Path) error {
 	return nil
 }
 
-func (b *Batch) submitRemoteCopies(source, destination object.Path, isRecursive bool) error {
+func (b *Batch) submitRemoteCopies(source, destination object.Path, options CopyOptions) error {
 	submit := func(path object.Path, relativeKey string, version object.Fingerprint) {
 		if target := completePath(destination, relativeKey); target.Key() != "" {
 			b.planCopy(Pair{path, target}, config.FormatRemotePath(path), version.Size, func(progress *progressCounter) error {
 				defer progress.add(version.Size)
-				if GetStage(target) > 0 {
+				if b.order.GetStage(target) > 0 {
 					_, err := copyListedMarker(b.ctx, b.client, Pair{path, target}, version)
 					return err
 				}
@@ -147,7 +148,7 @@ func (b *Batch) submitRemoteCopies(source, destination object.Path, isRecursive 
 			})
 		}
 	}
-	if !isRecursive {
+	if !options.IsRecursive {
 		return b.submitRemoteCopy(source, completePath(destination, getBaseName(source)))
 	}
 	source, destination = config.ToDirectory(source), config.ToDirectory(destination)
@@ -155,39 +156,44 @@ func (b *Batch) submitRemoteCopies(source, destination object.Path, isRecursive 
 		return fmt.Errorf("the destination %q is inside the source", config.FormatRemotePath(destination))
 	}
 	b.plan.canConflict = b.plan.canConflict || source.HasPrefix(destination)
-	return b.walkCopySources(source, submit)
+	return b.walkCopySources(source, options.IsCached, submit)
 }
 
 // walkCopySources is walkObjects with only the commit markers of a first listing, in their versions at that time.
 // Only a listing that starts after a marker was seen has every file that the marker publishes.
 func (b *Batch) walkCopySources(
-	directory object.Path, visit func(path object.Path, relativeKey string, version object.Fingerprint),
+	directory object.Path, isCached bool, visit func(path object.Path, relativeKey string, version object.Fingerprint),
 ) error {
 	markers := map[object.Path]object.Fingerprint{}
 	err := b.walkObjects(directory, func(path object.Path, _ string, version object.Fingerprint) {
-		if GetStage(path) > 0 {
+		if b.order.GetStage(path) > 0 {
 			markers[path] = version
 		}
 	})
+	if err == nil && !isCached && HasRecentMarker(markers) {
+		if err = clock.Sleep(b.ctx, MarkerSettleTime); err == nil {
+			err = b.client.SyncPrefix(b.ctx, directory)
+		}
+	}
 	if err != nil {
 		return err
 	}
 	return b.walkObjects(directory, func(path object.Path, relativeKey string, version object.Fingerprint) {
 		if listed, isListed := markers[path]; isListed {
 			visit(path, relativeKey, listed)
-		} else if GetStage(path) == 0 {
+		} else if b.order.GetStage(path) == 0 {
 			visit(path, relativeKey, version)
-		} else if hasPublishingMarker(markers, path, version) {
+		} else if b.hasPublishingMarker(markers, path, version) {
 			b.reportFailure(config.FormatRemotePath(path), errMarkerRewritten)
 		}
 	})
 }
 
 // hasPublishingMarker reports whether one of markers can publish version of the commit marker at path.
-func hasPublishingMarker(markers map[object.Path]object.Fingerprint, path object.Path, version object.Fingerprint) bool {
+func (b *Batch) hasPublishingMarker(markers map[object.Path]object.Fingerprint, path object.Path, version object.Fingerprint) bool {
 	for marker, listed := range markers {
-		directory, _ := commitMarkers.MatchKey(string(marker))
-		if listed.LastModified >= version.LastModified && strings.HasPrefix(string(path), directory) && GetStage(marker) > GetStage(path) {
+		directory, stage := b.order.matchMarker(marker)
+		if listed.LastModified >= version.LastModified && path.HasPrefix(directory) && stage > b.order.GetStage(path) {
 			return true
 		}
 	}

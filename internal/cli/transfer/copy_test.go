@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,8 +22,9 @@ func TestBatch(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1})
 	// copyAroundRun publishes a second run while the store holds the response to the copy's operation on key.
-	copyAroundRun := func(f *fixture, destination, operation string, key object.Path) {
+	copyAroundRun := func(f *fixture, destination, operation string, key object.Path, marker string) {
 		f.putObject("a/part-1", strings.Repeat("1", 8<<20), "")
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) // Without a wait, both markers are of this second.
 		f.putObject("a/_SUCCESS", "1", "")
 		f.expectError(f.cache.SyncPrefix(f.Context(), f.prefix), nil)
 		id, failures := f.addFault(emulator.FaultHoldResponse, operation, key, 0), make(chan error, 8)
@@ -34,22 +36,24 @@ func TestBatch(t *testing.T) {
 		}()
 		f.expectError(f.control.WaitForFault(f.Context(), id, 1), nil)
 		f.putObject("a/part-2", "2", "")
-		f.putObject("a/_SUCCESS", "2", "")
+		f.putObject("a/_SUCCESS", marker, "")
 		f.expectError(f.control.RemoveFault(f.Context(), id), nil)
 		f.expectError(<-failures, object.ErrVersionChanged)
 	}
-	t.Run("copies no marker of a later run", func(t *testing.T) {
-		f := newFixture(t, cluster)
-		copyAroundRun(f, config.FormatRemotePath(f.prefix+"b/"), "CopyObject", "b/")
-		_, err := f.cache.Stat(t.Context(), f.prefix+"b/_SUCCESS")
-		f.expectError(err, object.ErrNotFound)
-	})
-	t.Run("downloads no marker of a later run", func(t *testing.T) {
-		f, output := newFixture(t, cluster), t.TempDir()
-		copyAroundRun(f, output, "GetObject", "a/part-1")
-		_, err := os.Stat(output + "/_SUCCESS")
-		f.expectError(err, os.ErrNotExist)
-	})
+	for name, marker := range map[string]string{"equal bytes": "1", "other bytes": "2"} {
+		t.Run("copies no marker of a later run with "+name, func(t *testing.T) {
+			f := newFixture(t, cluster)
+			copyAroundRun(f, config.FormatRemotePath(f.prefix+"b/"), "CopyObject", "b/", marker)
+			_, err := f.cache.Stat(t.Context(), f.prefix+"b/_SUCCESS")
+			f.expectError(err, object.ErrNotFound)
+		})
+		t.Run("downloads no marker of a later run with "+name, func(t *testing.T) {
+			f, output := newFixture(t, cluster), t.TempDir()
+			copyAroundRun(f, output, "GetObject", "a/part-1", marker)
+			_, err := os.Stat(output + "/_SUCCESS")
+			f.expectError(err, os.ErrNotExist)
+		})
+	}
 	t.Run("copies the files of a run that is published between two pages", func(t *testing.T) {
 		f := newFixture(t, cluster)
 		var writes errgroup.Group

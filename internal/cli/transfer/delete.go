@@ -47,14 +47,14 @@ func (b *Batch) Delete(path object.Path, isRecursive bool) {
 func (b *Batch) walkMarkersFirst(directory object.Path, submit func(object.Path, string, object.Fingerprint)) error {
 	versionByMarker := map[object.Path]object.Fingerprint{}
 	err := b.walkObjects(directory, func(path object.Path, _ string, version object.Fingerprint) {
-		if GetStage(path) > 0 {
+		if b.order.GetStage(path) > 0 {
 			versionByMarker[path] = version
 		}
 	})
 	if err != nil {
 		return err
 	}
-	stages := groupByStage(slices.Collect(maps.Keys(versionByMarker)), func(path object.Path) object.Path { return path })
+	stages := groupByStage(b.order, slices.Collect(maps.Keys(versionByMarker)), func(path object.Path) object.Path { return path })
 	for _, stage := range slices.Backward(stages) {
 		b.unfinished.Wait()
 		failureCount := b.failureCount.Load()

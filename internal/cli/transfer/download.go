@@ -28,8 +28,8 @@ func (b *Batch) submitDownloads(source object.Path, destination string, options 
 		}
 		pair := Pair{path, toLocalPath(strings.TrimSuffix(directory, "/") + "/" + name)}
 		b.planCopy(pair, config.FormatRemotePath(path), version.Size, func(progress *progressCounter) error {
-			if options.IsRecursive && GetStage(pair.Destination) > 0 {
-				if err := checkListedMarker(b.ctx, b.client, path, version, options.IsCached); err != nil {
+			if options.IsRecursive && b.order.GetStage(pair.Destination) > 0 {
+				if _, err := checkListedMarker(b.ctx, b.client, path, version, options.IsCached); err != nil {
 					return err
 				}
 			}
@@ -38,7 +38,7 @@ func (b *Batch) submitDownloads(source object.Path, destination string, options 
 		return nil
 	}
 	if options.IsRecursive {
-		return b.walkCopySources(config.ToDirectory(source), func(path object.Path, relativeKey string, version object.Fingerprint) {
+		return b.walkCopySources(config.ToDirectory(source), options.IsCached, func(path object.Path, relativeKey string, version object.Fingerprint) {
 			b.reportFailure(config.FormatRemotePath(path), submit(destination, relativeKey, path, version))
 		})
 	}

@@ -65,7 +65,7 @@ func (m *Mover) Copy(ctx context.Context, pairs []Pair) ([]*Result, error) {
 	if err := CheckPairs(pairs); err != nil {
 		return results, err
 	}
-	return results, runStages(groupByStage(results, (*Result).getDestination), func(result *Result) error {
+	return results, runStages(groupByStage(NewMarkerOrder(m.Client), results, (*Result).getDestination), func(result *Result) error {
 		err := m.copyObject(ctx, result, func() (client.Version, error) {
 			if listed, isListed := m.ListedMarkers[result.Source]; isListed {
 				return copyListedMarker(ctx, m.Client, result.Pair, listed)
@@ -85,7 +85,7 @@ func (m *Mover) Delete(ctx context.Context, paths []object.Path) ([]*Result, err
 	for index, path := range paths {
 		results[index] = &Result{Pair: Pair{Source: path}}
 	}
-	return results, runDeletions(results, func(result *Result) error {
+	return results, runDeletions(NewMarkerOrder(m.Client), results, func(result *Result) error {
 		err := m.Client.Delete(ctx, result.Source)
 		result.IsSourceDeleted = err == nil
 		return err
@@ -95,15 +95,15 @@ func (m *Mover) Delete(ctx context.Context, paths []object.Path) ([]*Result, err
 // Move copies every source, and then deletes exactly the versions that it has copied, commit markers first. So a failure
 // leaves one of the two trees complete. It returns one result per pair, also with an error. The error matches
 // object.ErrVersionChanged if a source was overwritten before each attempt to copy it, or if a commit marker was
-// overwritten after its copy, which ends the deletions before those of the files that it may publish.
+// written after its copy, which ends the deletions of the files that it may publish.
 func (m *Mover) Move(ctx context.Context, pairs []Pair) ([]*Result, error) {
-	results := newResults(pairs)
+	results, order := newResults(pairs), NewMarkerOrder(m.Client)
 	err := CheckPairs(pairs)
 	if err == nil && len(pairs) > 0 && !m.AllowUnconditionalDelete {
 		err = m.checkDeletion(ctx, pairs[0].Source)
 	}
 	if err == nil {
-		err = runStages(groupByStage(results, (*Result).getDestination), func(result *Result) error {
+		err = runStages(groupByStage(order, results, (*Result).getDestination), func(result *Result) error {
 			return m.copyCurrentVersion(ctx, result)
 		})
 	}
@@ -112,19 +112,27 @@ func (m *Mover) Move(ctx context.Context, pairs []Pair) ([]*Result, error) {
 	}
 	lowestStage := math.MaxInt
 	for _, pair := range pairs {
-		lowestStage = min(lowestStage, GetStage(pair.Source))
+		lowestStage = min(lowestStage, order.GetStage(pair.Source))
 	}
-	return results, runDeletions(results, func(result *Result) error {
+	watch := newMarkerWatch(m, order, pairs)
+	err = runDeletions(order, results, func(result *Result) error {
+		if err := watch.checkPublishers(ctx, result.Source); err != nil {
+			return err
+		}
 		err := m.deleteCopiedVersion(ctx, result)
-		if err == nil && !result.IsSourceDeleted && GetStage(result.Source) > lowestStage {
+		if err == nil && !result.IsSourceDeleted && order.GetStage(result.Source) > lowestStage {
 			return object.ErrVersionChanged.Withf("the commit marker was rewritten after its copy, so it and its files have not been deleted")
 		}
 		return err
 	})
+	if err == nil {
+		err = watch.checkAll(ctx)
+	}
+	return results, err
 }
 
-func runDeletions(results []*Result, step func(*Result) error) error {
-	stages := groupByStage(results, (*Result).getSource)
+func runDeletions(order MarkerOrder, results []*Result, step func(*Result) error) error {
+	stages := groupByStage(order, results, (*Result).getSource)
 	slices.Reverse(stages)
 	return runStages(stages, step)
 }
@@ -213,11 +221,14 @@ func (m *Mover) copyCurrentVersion(ctx context.Context, result *Result) error {
 			replaced, err = m.Client.Stat(ctx, result.Destination)
 			return ignoreNotFound(err)
 		})
-		if listed, isListed := m.ListedMarkers[result.Source]; err == nil && isListed && listed != result.SourceInfo.Fingerprint {
-			return errMarkerRewritten
+		options := client.CopyOptions{SourceETag: result.SourceInfo.ETag, ReplacedETag: replaced.ETag}
+		if listed, isListed := m.ListedMarkers[result.Source]; err == nil && isListed {
+			if listed != result.SourceInfo.Fingerprint {
+				return errMarkerRewritten
+			}
+			options.Attributes = result.SourceInfo.Attributes
 		}
 		if err == nil {
-			options := client.CopyOptions{SourceETag: result.SourceInfo.ETag, ReplacedETag: replaced.ETag}
 			err = m.copyObject(ctx, result, func() (client.Version, error) {
 				return m.Client.CopyIf(ctx, result.Destination, result.Source, options)
 			})

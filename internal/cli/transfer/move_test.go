@@ -1,9 +1,11 @@
 package transfer_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
-	"sync"
+	"strings"
 	"testing"
 	"time"
 
@@ -168,6 +170,53 @@ func TestMover(t *testing.T) {
 		f.expectError(<-done, object.ErrVersionChanged)
 		f.expectObjects("a/_SUCCESS=2", "a/part=1", "b/_SUCCESS=1", "b/part=1")
 	})
+	for name, fileCount := range map[string]int{"before the last deletions": 40, "during the last deletion": 1} {
+		run("stops at a marker that is written again "+name, func(f *fixture, mover *transfer.Mover) {
+			f.putObject("a/_SUCCESS", "", "")
+			pairs := f.newPairs("a/_SUCCESS", "b/_SUCCESS")
+			for index := range fileCount {
+				key := object.Path(fmt.Sprintf("/day/part-%02d", index))
+				f.putObject("a"+key, "", "")
+				pairs = append(pairs, f.newPairs("a"+key, "b"+key)...)
+			}
+			id, done := f.addFault(emulator.FaultHoldRequest, "DeleteObject", "a/day/", 0), make(chan error, 1)
+			go func() {
+				_, err := mover.Move(f.Context(), pairs)
+				done <- err
+			}()
+			heldCount := min(fileCount, 32)
+			f.expectError(f.control.WaitForFault(f.Context(), id, int64(heldCount)), nil)
+			f.putObject("a/_SUCCESS", "", "")
+			f.expectError(f.control.RemoveFault(f.Context(), id), nil)
+			f.expectError(<-done, object.ErrVersionChanged)
+			for _, pair := range pairs[1+heldCount:] {
+				_, err := f.cache.Stat(f.Context(), pair.Source)
+				f.expectError(err, nil)
+			}
+		})
+	}
+	for name, apply := range map[string]func(*transfer.Mover, context.Context, []transfer.Pair) ([]*transfer.Result, error){
+		"copies": (*transfer.Mover).Copy, "moves": (*transfer.Mover).Move,
+	} {
+		run(name+" the attributes of the listed marker", func(f *fixture, mover *transfer.Mover) {
+			f.putObject("a/_SUCCESS", "", "x-amz-meta-run: 1\r\n")
+			listed, err := f.cache.Stat(f.Context(), f.prefix+"a/_SUCCESS")
+			f.expectError(err, nil)
+			mover.ListedMarkers = map[object.Path]object.Fingerprint{f.prefix + "a/_SUCCESS": listed}
+			id, done := f.addFault(emulator.FaultHoldRequest, "CopyObject", "b/", 1), make(chan error, 1)
+			go func() {
+				_, err := apply(mover, f.Context(), f.newPairs("a/_SUCCESS", "b/_SUCCESS"))
+				done <- err
+			}()
+			f.expectError(f.control.WaitForFault(f.Context(), id, 1), nil)
+			f.putObject("a/_SUCCESS", "", "x-amz-meta-run: 2\r\n")
+			f.expectError(f.control.RemoveFault(f.Context(), id), nil)
+			f.expectError(<-done, nil)
+			if info, err := f.cache.Head(f.Context(), f.prefix+"b/_SUCCESS"); err != nil || info.Attributes.Get("x-amz-meta-run") != "1" {
+				f.Fatalf("the copy is %+v (%v), expected the marker of run 1", info, err)
+			}
+		})
+	}
 	run("does not repeat a delete that may still be applied", func(f *fixture, _ *transfer.Mover) {
 		mover := &transfer.Mover{Client: f.cache, RetryDelays: []time.Duration{0}, AllowUnconditionalDelete: true}
 		f.putObject("a", "1", "")
@@ -223,6 +272,22 @@ func TestMover(t *testing.T) {
 		_, err := f.cache.Stat(f.Context(), f.prefix+"a")
 		knownissue.Check(f, err == nil, "a move keeps a source that is rewritten after its copy")
 	})
+	run("known issue: deletes no file after its marker is written again", func(f *fixture, mover *transfer.Mover) {
+		f.putObject("a/_SUCCESS", "", "")
+		f.putObject("a/part", "1", "")
+		id, done := f.addFault(emulator.FaultHoldRequest, "DeleteObject", "a/part", 1), make(chan error, 1)
+		go func() {
+			mover.AllowUnconditionalDelete = true
+			_, err := mover.Move(f.Context(), f.newPairs("a/_SUCCESS", "b/_SUCCESS", "a/part", "b/part"))
+			done <- err
+		}()
+		f.expectError(f.control.WaitForFault(f.Context(), id, 1), nil)
+		f.putObject("a/_SUCCESS", "", "")
+		f.expectError(f.control.RemoveFault(f.Context(), id), nil)
+		f.expectError(<-done, object.ErrVersionChanged)
+		_, err := f.cache.Stat(f.Context(), f.prefix+"a/part")
+		knownissue.Check(f, err == nil, "a file stays while a commit marker above it exists")
+	})
 	for name, content := range map[string]string{"a file": "1", "an empty file": ""} {
 		run("keeps "+name+" that is moved back before the delete", func(f *fixture, mover *transfer.Mover) {
 			f.putObject("a", content, "")
@@ -239,28 +304,57 @@ func TestStagesOrderMarkersAfterWhatTheyPublish(t *testing.T) {
 	paths := []object.Path{
 		"bucket/run/step-1/part", "bucket/run/step-1/_metadata", "bucket/run/step-1/_SUCCESS", "bucket/run/latest", "bucket/_SUCCESS",
 	}
+	var order transfer.MarkerOrder
 	for index := 1; index < len(paths); index++ {
-		if transfer.GetStage(paths[index-1]) >= transfer.GetStage(paths[index]) {
+		if order.GetStage(paths[index-1]) >= order.GetStage(paths[index]) {
 			t.Errorf("the stage of %q is not below that of %q", paths[index-1], paths[index])
 		}
 	}
 }
 
-func TestKnownIssueCustomMarkerIsCopiedLast(t *testing.T) {
+func TestCustomMarkerIsWrittenLastAndDeletedFirst(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, WorkerArguments: []string{"--commit-markers=READY"}})
 	f := newFixture(t, cluster)
-	f.putObject("a/part", "1", "")
-	f.putObject("a/READY", "", "")
-	id := f.addFault(emulator.FaultHoldRequest, "CopyObject", "b/part", 1)
-	var copying sync.WaitGroup
-	defer copying.Wait()
-	copying.Go(func() {
-		_, _ = (&transfer.Mover{Client: f.cache}).Copy(t.Context(), f.newPairs("a/READY", "b/READY", "a/part", "b/part"))
-	})
-	f.expectError(f.control.WaitForFault(t.Context(), id, 1), nil)
-	time.Sleep(500 * time.Millisecond)
-	_, err := f.cache.Stat(t.Context(), f.prefix+"b/READY")
-	f.expectError(f.control.RemoveFault(t.Context(), id), nil)
-	knownissue.Check(t, errors.Is(err, object.ErrNotFound), "a marker in --commit-markers is copied after its data")
+	mover, pairs := &transfer.Mover{Client: f.cache}, f.newPairs("a/READY", "b/READY", "a/_SUCCESS", "b/_SUCCESS", "a/part", "b/part")
+	for _, key := range []object.Path{"a/READY", "a/_SUCCESS", "a/part"} {
+		f.putObject(key, "", "")
+	}
+	f.addFault(emulator.FaultError, "CopyObject", "b/_SUCCESS", 0)
+	_, err := mover.Copy(t.Context(), pairs)
+	f.expectError(err, object.ErrAccessDenied)
+	f.addFault(emulator.FaultError, "DeleteObject", "a/READY", 0)
+	batch := transfer.NewBatch(t.Context(), f.cache, 4, func(error) {})
+	batch.Delete(f.prefix+"a/", true)
+	if batch.Wait() == nil {
+		t.Error("the deletion succeeded, expected that of READY to fail")
+	}
+	f.expectObjects("a/READY=", "a/_SUCCESS=", "a/part=", "b/part=")
+}
+
+func TestMoveBackOnStoreThatKeepsETags(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, EmulatorArguments: emulator.Settings{KeepsETagOnCopy: true}.Arguments()})
+	for _, size := range []int{0, 1, 9 << 20} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			f, content := newFixture(t, cluster), strings.Repeat("x", size)
+			mover := &transfer.Mover{Client: f.cache}
+			// A move onto equal bytes gives "a" the ETag of one part.
+			f.putObject("a", content, "")
+			f.putObject("first", content, "x-amz-meta-label: kept\r\n")
+			results, err := mover.Move(f.Context(), f.newPairs("first", "a"))
+			if err != nil || results[0].CopyETag.Form != 2 {
+				t.Fatalf("the first move gave %+v and %v, expected an ETag of one part", results[0], err)
+			}
+			f.moveAround(f.newPairs("a", "b"), "DeleteObject", "a", func() {
+				_, err := mover.Move(f.Context(), f.newPairs("b", "a"))
+				f.expectError(err, nil)
+			})
+			info, err := f.cache.Head(f.Context(), f.prefix+"a")
+			if err != nil || info.Attributes.Get("x-amz-meta-label") != "kept" {
+				t.Fatalf("the file that was moved back is %+v (%v), expected it with its label", info, err)
+			}
+			f.expectObjects("a=" + content)
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -102,13 +103,19 @@ func (w interruptWaiter) Read([]byte) (int, error) {
 	return 0, io.EOF
 }
 
-// Upload stores all of source or nothing. Without attributes, it sets the content type that the key's extension implies.
+// InferAttributes returns the content type that the extension of path implies, if any.
+func InferAttributes(path object.Path) (attributes object.Attributes) {
+	if contentType := mime.TypeByExtension(filepath.Ext(path.Key())); contentType != "" {
+		attributes, _ = object.NewAttributes(map[string]string{"content-type": contentType})
+	}
+	return attributes
+}
+
+// Upload stores all of source or nothing. Without attributes, it sets those of InferAttributes.
 func Upload(
 	ctx context.Context, c *client.Client, destination object.Path, source io.Reader, options client.PutOptions,
 ) (object.ETag, error) {
-	if contentType := mime.TypeByExtension(filepath.Ext(destination.Key())); contentType != "" && options.Attributes == "" {
-		options.Attributes, _ = object.NewAttributes(map[string]string{"content-type": contentType})
-	}
+	options.Attributes = cmp.Or(options.Attributes, InferAttributes(destination))
 	writer := c.Create(ctx, destination, options)
 	if _, err := io.Copy(writer, source); err != nil {
 		writer.Abort()

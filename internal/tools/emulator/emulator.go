@@ -119,6 +119,7 @@ func (e *Emulator) setSettings(settings Settings) error {
 
 func (e *Emulator) replaceLimits(settings Settings) {
 	e.storage.IsEncrypting.Store(settings.EncryptsWithKMS)
+	e.storage.KeepsETagOnCopy.Store(settings.KeepsETagOnCopy)
 	previous := e.limits.Swap(newLimits(settings))
 	if previous != nil {
 		close(previous.replaced)

@@ -39,6 +39,8 @@ type Settings struct {
 	ArchivedPrefixes PrefixList `json:"archived_prefixes"`
 	// EncryptsWithKMS is the default encryption SSE-KMS: a new object has encryption headers and an ETag that is no MD5.
 	EncryptsWithKMS bool `json:"kms"`
+	// KeepsETagOnCopy gives a copy the ETag of its source, also if that is of a multipart upload.
+	KeepsETagOnCopy bool `json:"keeps_etag_on_copy"`
 	// ExpiredToken is a session token whose requests get 400 ExpiredToken.
 	ExpiredToken string `json:"expired_token"`
 }
@@ -108,6 +110,7 @@ func (s *Settings) AddFlags(flags *pflag.FlagSet) {
 	addPrefixes(&s.ListablePrefixes, "store-listable-prefixes", "outside which listings are denied")
 	addPrefixes(&s.ArchivedPrefixes, "store-archived-prefixes", "whose objects have the storage class GLACIER")
 	flags.BoolVar(&s.EncryptsWithKMS, "store-kms", s.EncryptsWithKMS, "give new objects the headers and ETags of SSE-KMS")
+	flags.BoolVar(&s.KeepsETagOnCopy, "store-keeps-etag-on-copy", s.KeepsETagOnCopy, "give a copy the ETag of its source")
 	flags.StringVar(&s.ExpiredToken, "store-expired-token", s.ExpiredToken, "session `token` that gets 400 ExpiredToken")
 }
 

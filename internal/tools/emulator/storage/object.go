@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -143,7 +144,7 @@ func (s *Storage) replaceObject(tx *transaction, path object.Path, current, next
 	tx.notifyUploads(path, !next.Exists(), rank)
 }
 
-func (s *Storage) putObject(path object.Path, body object.Body, options object.PutOptions) (object.Fingerprint, error) {
+func (s *Storage) putObject(path object.Path, body object.Body, options object.PutOptions, etag object.ETag) (object.Fingerprint, error) {
 	attributes, err := s.completeAttributes(options.Attributes)
 	if err != nil {
 		return object.Fingerprint{}, err
@@ -151,7 +152,7 @@ func (s *Storage) putObject(path object.Path, body object.Body, options object.P
 	return s.storeBody(body, func(tx *transaction, next *record) error {
 		current, err := s.checkWrite(tx.Tx, path, options.Conditions)
 		if err == nil {
-			next.Attributes, next.LastModified = attributes, time.Now().Unix()
+			next.Attributes, next.LastModified, next.ETag = attributes, time.Now().Unix(), cmp.Or(etag, next.ETag)
 			s.replaceObject(tx, path, &current, next, highestRank)
 		}
 		return err
@@ -160,7 +161,7 @@ func (s *Storage) putObject(path object.Path, body object.Body, options object.P
 
 // Put implements object.Writer.
 func (s *Storage) Put(_ context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
-	version, err := s.putObject(path, body, options)
+	version, err := s.putObject(path, body, options, object.ETag{})
 	return version.ETag, err
 }
 
@@ -197,7 +198,11 @@ func (s *Storage) Copy(
 		}
 		options.Attributes = result.Attributes
 	}
-	return s.putObject(path, object.Body{Reader: result.Body, Size: result.Length}, options.PutOptions)
+	var etag object.ETag
+	if s.KeepsETagOnCopy.Load() {
+		etag = result.ETag
+	}
+	return s.putObject(path, object.Body{Reader: result.Body, Size: result.Length}, options.PutOptions, etag)
 }
 
 // Delete implements object.Writer.

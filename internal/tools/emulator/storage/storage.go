@@ -35,6 +35,8 @@ var (
 
 // Storage implements object.Backend.
 type Storage struct {
+	// KeepsETagOnCopy gives a copy the ETag of its source.
+	KeepsETagOnCopy atomic.Bool
 	// IsEncrypting gives new objects EncryptionHeaders and random ETags, as SSE-KMS does. Their bytes are stored as they are.
 	IsEncrypting atomic.Bool
 

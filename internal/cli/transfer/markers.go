@@ -1,0 +1,115 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+const (
+	// MarkerSettleTime is how long after a listing a rewrite of a listed marker can get the same Last-Modified: one
+	// second, and the disagreement of the store's servers.
+	MarkerSettleTime = 1100 * time.Millisecond
+	// maxRecentMarkerAge covers MarkerSettleTime and the lag of the store's clock behind this host's.
+	maxRecentMarkerAge = 10 * time.Second
+)
+
+var defaultMarkers, _ = object.ParseMarkers("default")
+
+// finalMarkerNames are the commit markers that also publish the other markers of their directory.
+var finalMarkerNames = []string{"_SUCCESS", "_DONE", "_last_checkpoint", "version-hint.text"}
+
+// MarkerOrder orders paths by the cluster's commit markers and the default ones. The zero value knows only the latter.
+type MarkerOrder struct{ clusterMarkers *object.Markers }
+
+// NewMarkerOrder returns the order for the cluster of c.
+func NewMarkerOrder(c *client.Client) MarkerOrder {
+	markers, _ := object.ParseMarkers(c.CommitMarkers()...) // The workers have checked the patterns.
+	return MarkerOrder{markers}
+}
+
+// matchMarker returns the directory that path publishes, and its stage, which is 0 unless it is a commit marker.
+func (o MarkerOrder) matchMarker(path object.Path) (directory object.Path, stage int) {
+	key, isMarker := o.clusterMarkers.MatchKey(string(path))
+	if isMarker {
+		stage = 2 // It publishes a default marker that the cluster takes for an ordinary file.
+	} else if key, isMarker = defaultMarkers.MatchKey(string(path)); !isMarker {
+		return "", 0
+	}
+	if slices.Contains(finalMarkerNames, getBaseName(path)) {
+		stage++
+	}
+	return object.Path(key), stage + 4*(math.MaxInt16-strings.Count(key, "/"))
+}
+
+// GetStage returns 0 unless path is a commit marker. A tree is written in ascending and deleted in descending order of
+// stages, so a marker exists only while the files and the deeper markers that it publishes do.
+func (o MarkerOrder) GetStage(path object.Path) int {
+	_, stage := o.matchMarker(path)
+	return stage
+}
+
+// groupByStage returns the items of each stage, in ascending order of stages.
+func groupByStage[Item any](order MarkerOrder, items []Item, getPath func(Item) object.Path) (groups [][]Item) {
+	itemsByStage := map[int][]Item{}
+	for _, item := range items {
+		stage := order.GetStage(getPath(item))
+		itemsByStage[stage] = append(itemsByStage[stage], item)
+	}
+	for _, stage := range slices.Sorted(maps.Keys(itemsByStage)) {
+		groups = append(groups, itemsByStage[stage])
+	}
+	return groups
+}
+
+// HasRecentMarker reports whether a rewrite with equal bytes may still keep the fingerprint of one of the listed markers.
+// Only a synced listing that starts MarkerSettleTime later has the files of every such rewrite.
+func HasRecentMarker(listed map[object.Path]object.Fingerprint) bool {
+	for _, version := range listed {
+		if time.Since(time.Unix(version.LastModified, 0)) < maxRecentMarkerAge {
+			return true
+		}
+	}
+	return false
+}
+
+var errMarkerRewritten = object.ErrVersionChanged.Withf(
+	"the commit marker was rewritten after its directory was listed, and has not been copied: repeat the copy")
+
+// checkListedMarker fails unless the commit marker at path has the version that was listed. A later one can publish files
+// that the listing lacks. It compares Last-Modified too, because the markers of two runs often have equal bytes.
+func checkListedMarker(
+	ctx context.Context, c *client.Client, path object.Path, listed object.Fingerprint, isCached bool,
+) (object.Attributes, error) {
+	if !isCached {
+		if err := c.Sync(ctx, path); err != nil {
+			return "", err
+		}
+	}
+	current, err := c.Head(ctx, path)
+	if err == nil && current.Fingerprint != listed {
+		return "", errMarkerRewritten
+	}
+	return current.Attributes, err
+}
+
+// copyListedMarker copies the version listed of a commit marker, or nothing. The store compares only the ETag, so the
+// request names the attributes too.
+func copyListedMarker(ctx context.Context, c *client.Client, pair Pair, listed object.Fingerprint) (client.Version, error) {
+	attributes, err := checkListedMarker(ctx, c, pair.Source, listed, false)
+	if err != nil {
+		return client.Version{}, err
+	}
+	copied, err := c.CopyIf(ctx, pair.Destination, pair.Source, client.CopyOptions{SourceETag: listed.ETag, Attributes: attributes})
+	if errors.Is(err, object.ErrPreconditionFailed) {
+		err = errMarkerRewritten
+	}
+	return copied, err
+}
