@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 )
 
 // Error is an S3-style error. It crosses every protocol unchanged, and errors.Is compares its Code.
@@ -51,22 +50,6 @@ var (
 	// ErrNotOwner means that the worker did nothing, and the caller must refresh its ring and send the request again.
 	ErrNotOwner = &Error{"NotOwner", 503, "the worker does not own the path in its ring"}
 )
-
-// The messages of an ErrInternal that can follow a mutation which the store has acknowledged to its worker. They share
-// its Code, which S3 clients and earlier releases must recognize as an unknown outcome.
-const (
-	LostReplyMessage  = "the outcome of the mutation is unknown"
-	FailedSyncMessage = "the store holds the write, but the cache could not be synced"
-)
-
-// MayFollowAcknowledgement reports whether the store may have acknowledged to its worker the mutation that failed with err.
-func MayFollowAcknowledgement(err error) bool {
-	if !errors.Is(err, ErrInternal) {
-		return false
-	}
-	message := ToError(err).Message
-	return strings.HasPrefix(message, LostReplyMessage) || strings.HasPrefix(message, FailedSyncMessage)
-}
 
 // ToError returns the *Error in err's chain, or wraps err in one. It returns nil for nil.
 func ToError(err error) *Error {

@@ -120,12 +120,14 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 
 - [An append or an exclusive file on the mount replaced another client's write](mount-append-replaces-other-write.md)
 - [A close on the mount outlasted --timeout forty times](mount-close-outlasts-timeout.md)
+- [A descriptor that is passed to an older process does not keep a file from being emptied (open)](mount-descriptor-in-older-process.md)
 - [A writer that crashed or was killed emptied a file on the mount](mount-dying-writer-replaces-file.md)
 - [The mount stored an emptied file after its close, over a later write](mount-emptying-replaces-later-write.md)
 - [On the mount, a direct write under an absent directory is missed at its first lookup (open)](mount-first-lookup-under-absent-directory.md)
 - [The mount forgot a failed write, and a failed close](mount-forgets-failures.md)
 - [The mount reported success while an earlier attempt was pending](mount-hides-pending-attempt.md)
 - [A signal to one process discarded the file of another on the mount](mount-kill-discards-live-file.md)
+- [A killed job's partial file still replaced a good one on the mount](mount-killed-job-stores-partial-file.md)
 - [A listing beside an open new file made old files undeletable on the mount](mount-listing-beside-new-file.md)
 - [One lost reply stopped an appender on the mount for good](mount-lost-reply-blocks-appender.md)
 - [The mount misjudged uploads with an unknown outcome](mount-misjudges-unknown-upload.md)
@@ -137,6 +139,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A directory rename on the mount published the marker of a run that it had not listed](mount-rename-publishes-later-marker.md)
 - [SIGTERM to a mount cut off a writer, or removed a newer mount](mount-shutdown.md)
 - [Writes beside a shared mapping of the same page were lost](mount-write-beside-mapping.md)
+- [The child of a killed opener replaced the writes of other opens on its mount](mount-writing-orphan-replaces-append.md)
 - [A dead job's partial file replaced a later write, through its idle orphans](orphan-kept-a-killed-overwrite-attached.md)
 
 ## Python

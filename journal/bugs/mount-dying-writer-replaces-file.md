@@ -28,3 +28,9 @@ scripts show 0 of 20 and 0 of 10.
 
 **Cost.** One read of `/proc/PID/status` for each open for writing and each close that stores. A program that reopens its
 log with `O_TRUNC` itself, never syncs it and is killed leaves the previous log.
+
+## Why a sidecar cannot tell
+
+A FLUSH has the handle, the lock owner and the caller's user, group and PID, which is 0 outside the mount's namespace. `open(f, O_TRUNC)`, a `write` and `exit(0)` send the same requests as the same
+calls and a crash, and the first must store the file. Discarding in doubt would discard the output of every program that leaves its descriptors to its exit, and of every `close`.
+After SIGKILL an INTERRUPT follows the FLUSH, but so it does when a live closer gets any signal, or when another thread calls `exit`. Discarding on it would lose complete files at random.

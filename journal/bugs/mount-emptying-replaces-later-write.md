@@ -27,3 +27,15 @@ The tester's script now shows 0 of 160.
 
 **Cost.** One more HEAD for each shell overwrite, in place of a wait of 20 ms. On the emulator, on a loaded machine, one
 run of 20: `echo b > f` went from 73 to 94 ms, and `: > f` from 69 to 130 ms.
+
+## Uploads after the last close
+
+Those two uploads were given up after three attempts in 0.2 s, although no caller could learn of it. The release now repeats them for `--timeout`, still only over their base, and keeps the
+file's locks meanwhile. `TestWritePath//outage-after-close` failed without that, for a mapping and for an emptying in a sidecar.
+
+A longer outage or a permanent refusal still loses the change, and cannot be reported. `munmap` has no error for a failed write-back, and Linux does not wait for the reply to a RELEASE.
+Refusing in doubt means refusing every writable shared mapping, which SQLite and numpy need. For the emptying it means storing or failing at the close of any duplicate, so
+that every shell's `command > file` would empty the file before the command starts.
+
+The test also showed that a new open could take over the `flock` of one whose release was still uploading. The kernel names the owner of a `flock` by the address of the open, and had
+reused it. The mount now uses the handle. The test failed in 8 of 10 runs before that.

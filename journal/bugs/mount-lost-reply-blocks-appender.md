@@ -15,8 +15,14 @@ Dropping the owner's check altogether was rejected: two mounts that append the s
 **Tests.** `TestNamespace/append-after-lost-reply` failed before the fix, and the script holds. `equal-append-before-lost-reply` and
 `TestWritePath//equal-version` guard the refusals. The failed sync has no test on the mount.
 
-**What remains.** If the upload was not applied, and another client appends the same bytes to the same version, directly or after the mount's lost
-reply, the two appends count as one. The mount has reported `EIO` once by then. The store's state is the same in both cases, and only a token in the
-user's metadata would tell them apart. `TestKnownIssuesOfMount/equal-append` shows the direct case.
+## Equal appends counted as one
 
-**Cost.** The lost-reply case of that ambiguity, which was a refusal.
+That left a loss: if the upload was not applied, and another client appended the same bytes to the same version, directly or after the mount's lost reply, the mount took that
+append for its own. The bytes in the store are the same in both cases.
+
+**Fix.** The upload of an append carries a random ID in its user metadata, `x-amz-meta-ringcache-append-id`, and the mount continues only from a version that has it. That replaced
+the question to the owner and `MayFollowAcknowledgement`. The ID is new for each upload, because another appender keeps the metadata of the version that it extends.
+
+**Tests.** `TestNamespace/equal-append` failed before the fix, and the three above pass unchanged. `append-with-full-metadata` covers S3's limit. `TestWritePath//attributes` now requires the ID.
+
+**Cost.** An appended object has one more item of user metadata. If that would exceed 2 KiB, or the store drops it, an append whose reply is lost keeps failing with `EIO` until the file is reopened.

@@ -13,8 +13,8 @@ lookup that finds another version, it syncs or stats, and continues from a versi
 The first attempt adopted only for overwrites, since equal bytes may be another client's. That made the second symptom the
 result of every lost response. A token in the user metadata would be exact, but would show on users' objects. Building on
 equal bytes destroys none of another client's, so adoption is refused in only two cases: an exclusive creation, and an
-append whose version the owner remembers as an acknowledged write, [unless its own reply was lost](mount-lost-reply-blocks-appender.md). An identical append made directly, during a store
-fault, still counts as the mount's own, after the mount has reported `EIO` once.
+append whose version the owner remembers as an acknowledged write, [unless its own reply was lost](mount-lost-reply-blocks-appender.md). Appends have since got
+[such a token](mount-lost-reply-blocks-appender.md#equal-appends-counted-as-one).
 
 **Tests.** `TestWritePath//rewrite-of-equal-bytes` and `late-upload` failed before the fix. The three scripts hold.
 

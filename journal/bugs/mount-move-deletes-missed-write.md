@@ -14,13 +14,26 @@ Counting every listing for ever was rejected. The owner remembers only its recen
 checkpoint directory could not delete old checkpoints that came through the cache. A listing therefore counts for 10 minutes,
 and for ever if it was empty or a file under it has been read since.
 
-**What remains.** An `unlink` does not say which copy it completes. So the guard misses a copy made on another mount or before
-a restart (`TestKnownIssuesOfMount/move-across-remount`), a file that another process opens between the copy
-and the removal (`move-beside-reader`), a copy that opened nothing and is over 10 minutes old, and a store whose clock is over 2 s ahead.
-
 **Tests.** `TestNamespace/missed-direct-write` and `copy-of-empty-directory` failed before the fix. `TestHistory` covers
 ages and eviction. `plain-removal` used to require that a direct write just after a listing is removed, which is
 the refused case. It now writes before the listing. The three scripts hold.
 
 **Cost.** With a listing just before each write, `rm` of the unread file was refused for 20 of 20 direct writes (0 before) and
 0 of 20 writes through the cache. The history holds 8 bytes for each of up to about 8 million listed names.
+
+## What remains
+
+An `unlink` does not say which copy it completes, or whether there was one. In each row the mount receives the same requests and sees the same store in both situations.
+
+| Test | Must be refused | Must succeed |
+|---|---|---|
+| `TestKnownIssuesOfMount/move-across-remount` | `rm -r` on a new mount, after a copy elsewhere has missed a direct write | `rm -r` of any directly written tree on a new mount |
+| `TestKnownIssuesOfMount/move-beside-reader` | A copy misses a file, another program reads it, and `rm` follows | A copy misses it, a second copy reads it, and `rm` follows. That is the documented remedy for `EBUSY`. |
+| `TestKnownIssueOldListingOnlyCopyIsForgotten` | An incremental copy lists, finds nothing to do, and `rm` follows an hour later | A job polls its directory, and removes an old checkpoint an hour later |
+
+Refusing in doubt would refuse the right column. In the first row that is every `rm` of ingested data that the mount has not read, and in the second it leaves no way to finish a move.
+Three narrower rules were considered and not built:
+
+- Refusing on a new mount what was written in the 10 minutes before its start fails a job that starts by removing the last run's output, and misses every later removal.
+- A history on disk covers a restart on one host, and no other mount.
+- Counting only the opens of the remover's session fails a cleaner that runs beside the consumer. A sidecar sees no sessions at all.

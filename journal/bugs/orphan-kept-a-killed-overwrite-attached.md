@@ -13,5 +13,4 @@ it with its own `close` or `fsync`.
 **Test.** `TestWritePath/same_PID_namespace/orphan-of-killed-overwriter`, which failed before. It has the order that `killed-overwriter` had lost. The
 tester's four variants hold.
 
-**Cost.** If such a holder goes on writing, other opens on the mount do not share its file, and its `close` replaces their writes as it would another mount's
-(`TestKnownIssuesOfMount/writing-orphan`).
+**Cost.** It caused [a bug for a holder that goes on writing](mount-writing-orphan-replaces-append.md).

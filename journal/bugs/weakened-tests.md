@@ -34,6 +34,10 @@ No restored assertion showed a bug in the product.
 | A crash of a view's holder: 120 HEADs instead of 24 | Weaker | It takes 96. |
 | Spread failures with the coordinator: 3.5 s instead of 2.5 s | Weaker | 30 workers take 3.27 s. |
 | The failure tests leave out rings of 300 | Weaker | All passed with `-failure-ring-sizes 300`. That takes 80 s of CPU time, and was not made the default. |
+| The mount's model allows an empty object after the last close of an open that wrote the stored bytes again | Narrowed | The model cannot see an upload of equal bytes. It now allows that only if the file is empty at that close. |
+| It allows `EIO` from a close that has stored | Narrowed | The product must fail while the store can apply an earlier attempt (`pending-attempt`). It is now allowed only for an existing file, and the store must hold the content. |
+| It allows an exclusive creation whose response is lost to keep failing | Kept | The mount cannot tell that object from another client's. The model requires the refusal and the unchanged object. |
+| It requires no upload at the close of a process whose bytes were emptied | Restored | Every close must now store, unless another writer through that open has a close ahead of it. A fork still ends the duty to keep a killed overwrite, which changes nothing: two processes then hold it. |
 | The mount's differential test: 2 seeds instead of 4 | Weaker | 4 seeds passed once, in 112 s. It was not repeated often enough to become the default. |
 | The simulator's race build runs only the short tier | As strict | A seed runs on one goroutine, `TestHitsRunConcurrently` is in that tier, and the other build runs everything. |
 | The router outlasts 8 refusals instead of 29 | As strict | Both assertions are unchanged, and the case of only refusals proves that so many exceed the 2 s. |

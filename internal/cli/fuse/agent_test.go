@@ -124,6 +124,16 @@ func (c systemCall) execute() (result callResult) {
 		for range c.Length {
 			agentMapping[c.Offset]++
 		}
+	case "bind":
+		if result.Number, err = unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0); err == nil {
+			err = unix.Bind(result.Number, &unix.SockaddrUnix{Name: c.Data})
+		}
+	case "send":
+		if result.Number, err = unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0); err == nil {
+			err = unix.Sendmsg(result.Number, []byte{0}, unix.UnixRights(c.Descriptor), &unix.SockaddrUnix{Name: c.Data}, 0)
+		}
+	case "receive":
+		_, _, _, _, err = unix.Recvmsg(c.Descriptor, make([]byte, 1), make([]byte, unix.CmsgSpace(4)), 0)
 	case "munmap":
 		err = unix.Munmap(agentMapping)
 	default:

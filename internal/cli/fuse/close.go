@@ -13,6 +13,9 @@ import (
 // interruptDelay is how long the kernel is given to interrupt the FLUSH of a process that a signal is terminating.
 const interruptDelay = 20 * time.Millisecond
 
+// releaseRetryDelay separates the uploads that follow a file's last close.
+const releaseRetryDelay = 500 * time.Millisecond
+
 var errKilledWriter = errors.New("a signal ended the process that was overwriting the file, so the previous version stays")
 
 // Flush runs at every close of a descriptor, and does not say whether it is the last.
@@ -27,16 +30,21 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *gofuse.FlushIn) gofuse
 	}
 	h.path.mu.Lock()
 	defer h.path.unlock()
+	closer := f.processes.find(in.Pid)
+	h.isOpenerKilled = h.isOpenerKilled || closer.state == stateKilled && closer.id == h.description.opener.id
 	// Each process in lockOwners has a close ahead of it, so one that only inherited the descriptor need not store a
 	// half-written file.
 	index := slices.Index(h.lockOwners, in.LockOwner)
 	if !h.file.needsRetry && (!h.hasChanges || index < 0 && len(h.lockOwners) > 0) {
+		if closer.state == stateKilled && h.file.isDirty.Load() {
+			h.file.detachIfOrphaned()
+		}
 		return gofuse.OK
 	}
 	if index >= 0 {
 		h.lockOwners = slices.Delete(h.lockOwners, index, index+1)
 	}
-	err := f.closeLocked(h, f.processes.find(in.Pid), index >= 0, interrupt)
+	err := f.closeLocked(h, closer, index >= 0, interrupt)
 	if h.file.isDirty.Load() {
 		h.closeError = err
 		h.file.needsRetry = h.file.needsRetry || err != nil && !errors.Is(err, errKilledWriter)
@@ -53,6 +61,10 @@ func (f *fileSystem) closeLocked(h *handle, closer process, hasWritten bool, int
 		h.isAbandoned = h.isAbandoned || isOwner
 		return f.closeAfterKillLocked(h, closer)
 	}
+	// Every command that a remaining holder starts makes such a close.
+	if h.isAbandoned && !isOwner && !f.processes.isLastClose(closer, h.description) {
+		return nil
+	}
 	h.isAbandoned = false
 	err := f.storeLocked(s, false)
 	switch {
@@ -68,7 +80,10 @@ func (f *fileSystem) closeLocked(h *handle, closer process, hasWritten bool, int
 	if closer.state == stateUnknown && isClosedBefore(interrupt, interruptTimeout) {
 		return errKilledWriter
 	}
-	s.isHidden = false
+	// A child that keeps a duplicate writes its output there. One that keeps none is an unrelated command.
+	if isOwner || closer.state == stateUnknown || f.processes.keepsDuplicate(closer, h.description) {
+		s.isHidden = false
+	}
 	return nil
 }
 
@@ -88,16 +103,23 @@ func (f *fileSystem) closeAfterKillLocked(h *handle, closer process) error {
 	hasOtherWriter := slices.ContainsFunc(s.handles, func(other *handle) bool { return other != h && other.isWriter })
 	if len(h.lockOwners) > 0 || !f.processes.isLastClose(closer, h.description) {
 		h.isOverwriting = wasOverwriting
-		// Only processes that inherited h are left. They may still store the content, but no other open or rename may.
-		if closer.id == h.description.opener.id && len(h.lockOwners) == 0 && !hasOtherWriter && s.owner.file == s {
-			s.owner.detachFileLocked()
-		}
 	} else if isUnfinished && !hasOtherWriter && s.owner.file == s {
 		// An open that precedes the RELEASE must not join the content. A holder that /proc has missed replaces only base.
 		h.isAbandoned, h.isOverwrite = true, false
 		s.owner.detachFileLocked()
 	}
+	s.detachIfOrphaned()
 	return cmp.Or(err, errKilledWriter)
+}
+
+// detachIfOrphaned takes s from its path if only processes that inherited its descriptors are left. They may still store
+// the content, but no other open or rename may.
+func (s *sharedFile) detachIfOrphaned() {
+	isInUse := func(h *handle) bool { return h.isWriter && (!h.isOpenerKilled || len(h.lockOwners) > 0) }
+	if s.owner.file == s && !slices.ContainsFunc(s.handles, isInUse) {
+		s.owner.detachFileLocked()
+		s.owner.orphanedFile = s
+	}
 }
 
 // isClosedBefore waits for either channel, and reports whether signal has been closed.
@@ -171,7 +193,7 @@ func (f *fileSystem) releaseSharedLocked(h *handle) {
 	s := h.file
 	h.isOverwriting = false
 	if h.hasChanges && h.closeError == nil {
-		err := f.storeLocked(s, true)
+		err := f.storeAfterCloseLocked(h)
 		if err != nil {
 			f.Logger.Error("upload after the last close failed", "path", s.owner.path, "error", err)
 			s.needsRetry = s.isDirty.Load()
@@ -187,4 +209,18 @@ func (f *fileSystem) releaseSharedLocked(h *handle) {
 	} else if len(s.handles) == 0 {
 		s.discardSpool()
 	}
+}
+
+// storeAfterCloseLocked repeats the upload for up to Timeout, since no caller is left to get its failure. It unlocks the
+// path between the attempts.
+func (f *fileSystem) storeAfterCloseLocked(h *handle) error {
+	for deadline := time.Now().Add(f.Timeout); h.hasChanges; {
+		if err := f.storeLocked(h.file, true); !isTransient(err) || time.Now().After(deadline) {
+			return err
+		}
+		h.path.unlock()
+		time.Sleep(releaseRetryDelay)
+		h.path.mu.Lock()
+	}
+	return nil
 }

@@ -152,16 +152,51 @@ func testOrphanOfKilledOverwriter(f fixture) {
 	}
 }
 
-func testAppendBesideWritingOrphan(f fixture) {
+// openAndKillParent overwrites "old;" in key from a new agent, and kills that once it has forked.
+func (f fixture) openAndKillParent(key string) (orphan *agent, descriptor int) {
+	f.Helper()
 	parent := f.newAgent()
-	f.put("f", []byte("old;"))
-	descriptor := f.openInAgent(parent, "f", unix.O_WRONLY|unix.O_TRUNC|unix.O_APPEND)
-	orphan := f.forkAgent(parent, descriptor)
+	f.put(key, []byte("old;"))
+	descriptor = f.openLocked(parent, key, unix.O_WRONLY|unix.O_TRUNC|unix.O_APPEND)
+	orphan = f.forkAgent(parent, descriptor)
 	f.check(parent.kill())
+	return orphan, descriptor
+}
+
+func testAppendBesideWritingOrphan(f fixture) {
+	orphan, descriptor := f.openAndKillParent("f")
 	f.writeInAgent(orphan, descriptor, "orphan;")
 	f.runShell("printf 'appended;' >> f")
+	f.writeInAgent(orphan, descriptor, "last")
 	f.closeInAgent(orphan, descriptor, 0)
-	knownissue.Check(f.T, f.readStored("f") == "orphan;appended;", "an append shares the file of a killed opener's writing child")
+	f.checkContent("f", "orphan;appended;last")
+}
+
+// An open between the kill and the orphan's first write gets another file, whose writes the orphan must not replace.
+func testWriteBeforeOrphanWrites(f fixture) {
+	for command, expected := range map[string]string{"printf new >> f": "old;new", "printf new > f": "new"} {
+		orphan, descriptor := f.openAndKillParent("f")
+		f.runShell(command)
+		f.writeInAgent(orphan, descriptor, "orphan;")
+		f.closeInAgent(orphan, descriptor, unix.ESTALE)
+		f.waitForRelease("f")
+		f.checkContent("f", expected)
+	}
+}
+
+// The opener is killed first, then its writing child, and an idle process still holds the descriptor.
+func testKilledWritingOrphan(f fixture) {
+	parent := f.newAgent()
+	f.put("f", []byte("old;"))
+	descriptor := f.openLocked(parent, "f", unix.O_WRONLY|unix.O_TRUNC)
+	writer, idle := f.forkAgent(parent, descriptor), f.forkAgent(parent, descriptor)
+	f.writeInAgent(writer, descriptor, "half;")
+	f.check(errors.Join(parent.kill(), writer.kill()))
+	f.put("f", []byte("later;"))
+	f.runShell("printf + >> f")
+	idle.exit()
+	f.waitForRelease("f")
+	f.checkStored("f", "later;+")
 }
 
 // openAndKillChild overwrites key with "parent;" from a new agent, and "child;" from its child, which it then kills.
@@ -463,4 +498,26 @@ func testMappingAfterClose(f fixture) {
 	result := f.callAgent(a, systemCall{Operation: "munmap"})
 	f.waitForRelease("f")
 	knownissue.Check(f.T, result.Errno != 0 || f.readStored("f") == "c", "munmap stores the changes or reports a failure")
+}
+
+// No call can report these failures, so the mount must outlast them.
+func testOutageAfterClose(f fixture) {
+	const failureCount = 5 // above the attempts of one upload
+	a := f.newAgent()
+	f.put("mapped", []byte("a"))
+	f.closeInAgent(a, f.mapFile(a, "mapped", 1), 0)
+	f.checkCall(a, systemCall{Operation: "increment", Length: 1}, 0)
+	f.addFault(emulator.FaultError, failureCount, "PutObject")
+	f.checkCall(a, systemCall{Operation: "munmap"}, 0)
+	f.waitForRelease("mapped")
+	f.checkStored("mapped", "b")
+
+	if f.isSidecar {
+		f.put("emptied", []byte("old"))
+		descriptor := f.openLocked(a, "emptied", unix.O_WRONLY|unix.O_TRUNC)
+		f.addFault(emulator.FaultError, failureCount, "PutObject")
+		f.closeInAgent(a, descriptor, 0)
+		f.waitForRelease("emptied")
+		f.checkStored("emptied", "")
+	}
 }

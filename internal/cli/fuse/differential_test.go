@@ -36,7 +36,7 @@ type modelFile struct {
 	// mayOverwrite is set from a change through an open with O_TRUNC, and mayBeHidden from an O_TRUNC of stored bytes,
 	// until an upload is seen. isHidden also ends with any close.
 	mayOverwrite, mayBeHidden, isHidden bool
-	// mayBeEmptied is set from the last close of an open with hasEqualChanges until the next upload.
+	// mayBeEmptied is set from the last close of an open with hasEqualChanges, if the file is empty then, until the next upload.
 	mayBeEmptied bool
 	// isExclusive is set if the file was created with O_EXCL.
 	isExclusive bool
@@ -423,11 +423,14 @@ func (c *comparison) checkClosed(closed ...*descriptor) {
 	var synced []*modelFile
 	for _, d := range closed {
 		isLast := len(c.findDuplicates(d.modelOpen)) == 0
-		d.file.mayBeEmptied = d.file.mayBeEmptied || isLast && d.hasEqualChanges
-		if d.file.name == "" || !d.hasChanges {
+		if d.file.name == "" {
 			continue
 		}
 		isEmptied := c.readLocal(d.file.name) == "" && d.file.stored != absent
+		d.file.mayBeEmptied = d.file.mayBeEmptied || isLast && isEmptied && d.hasEqualChanges
+		if !d.hasChanges {
+			continue
+		}
 		if isLast && isEmptied {
 			c.waitUntil(d.file.name+" is empty in the store", func() bool { return c.readStored(d.file.name) == "" })
 			// That upload may not have been acknowledged yet, and the second mount reads through the cache.
@@ -436,7 +439,9 @@ func (c *comparison) checkClosed(closed ...*descriptor) {
 		if isEmptied { // None of the bytes that this process has written remain.
 			d.writers = slices.DeleteFunc(d.writers, func(a *agent) bool { return a == d.agent })
 		}
-		if isLast || !isEmptied && slices.Contains(d.writers, d.agent) {
+		// Only a close that a writer has ahead of it excuses another process's. The model loses the writers of equal bytes.
+		isDue := slices.Contains(d.writers, d.agent) || len(d.writers) == 0 && !d.hasEqualChanges
+		if isLast || !isEmptied && isDue {
 			synced = append(synced, d.file)
 		}
 	}
@@ -469,7 +474,8 @@ func (c *comparison) closeDescriptor(d *descriptor, hasFault bool) {
 	}
 	_, mounted := c.call(d, systemCall{Operation: "close"}, hasFault)
 	if hasFault && mounted.Errno == unix.EIO {
-		if c.countLogLines("stored changes") > repetitionCount {
+		// The store may still apply the first attempt. Only the upload of an existing file is repeated.
+		if c.countLogLines("stored changes") > repetitionCount && d.file.stored != absent {
 			c.checkStore(d.file)
 			return
 		}

@@ -163,11 +163,11 @@ func (f fixture) checkOutsideSidecar(holds bool, promise string) {
 }
 
 // startSidecar starts a mount in its own PID namespace, to which every caller has PID 0.
-func (f fixture) startSidecar() fixture {
+func (f fixture) startSidecar(arguments ...string) fixture {
 	f.prefix, f.root = object.NewPath(f.cluster.Bucket, "sidecar/"), f.TempDir()
 	f.isSidecar = true
 	f.mount = clustertest.NewProcess(f.T, f.cluster, "sidecar", "mount", "s3://"+string(f.prefix), f.root)
-	f.mount.Arguments = append([]string{"--pid", "--kill-child", f.mount.Binary}, f.mount.Arguments...)
+	f.mount.Arguments = append([]string{"--pid", "--kill-child", f.mount.Binary}, append(f.mount.Arguments, arguments...)...)
 	f.mount.Binary = "unshare"
 	f.check(f.mount.Start())
 	clustertest.WaitForMount(f.T, f.mount, f.root)

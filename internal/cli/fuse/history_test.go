@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 func TestHistory(t *testing.T) {
@@ -77,4 +78,12 @@ func TestHistory(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueOldListingOnlyCopyIsForgotten(t *testing.T) {
+	h, storedAt := newReadHistory(4, 100), time.Unix(1e9, 0)
+	h.recordListing("b/d/", []uint64{hashEntry("b/d/copied", object.ParseETag("old"))}, storedAt.Add(time.Second))
+	version := object.Fingerprint{ETag: object.ParseETag("current"), LastModified: storedAt.Unix()}
+	knownissue.Check(t, h.isUncopied("b/d/missed", version, storedAt.Add(time.Hour)),
+		"a removal keeps a direct write that an incremental copy missed an hour before")
 }

@@ -118,7 +118,12 @@ func (t *lockTable) tryLockAfterRelease(request fileLock, isQuery bool) (conflic
 func (f *fileSystem) parseLockRequest(in *gofuse.LkIn) (*lockTable, fileLock) {
 	h := f.handles.get(in.Fh)
 	isFlock := in.LkFlags&gofuse.FUSE_LK_FLOCK != 0
-	return &h.path.locks, fileLock{FileLock: in.Lk, isFlock: isFlock, owner: in.Owner, handle: h}
+	request := fileLock{FileLock: in.Lk, isFlock: isFlock, owner: in.Owner, handle: h}
+	if isFlock {
+		// The kernel derives in.Owner from the address of the open, which it can reuse before the RELEASE has been served.
+		request.owner = in.Fh
+	}
+	return &h.path.locks, request
 }
 
 // beginConversion drops a flock lock of another type, as Linux does, so that two upgrades cannot deadlock.

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
@@ -107,6 +106,18 @@ func testEqualDirectAppend(f fixture) {
 	f.checkCall(a, systemCall{Operation: "fsync", Descriptor: descriptor}, unix.EIO)
 	f.clearFaults()
 	f.putDirectly("log", "1+")
-	result := f.callAgent(a, systemCall{Operation: "close", Descriptor: descriptor})
-	knownissue.Check(f.T, result.Errno != 0 || f.readStored("log") == "1++", "equal appends of two clients are both stored, or one fails")
+	f.closeInAgent(a, descriptor, unix.EIO)
+	f.checkContent("log", "1+")
+}
+
+// The ID is left out where it would exceed the store's limit.
+func testAppendWithFullMetadata(f fixture) {
+	attributes := object.Attributes("content-type: text/plain\r\nx-amz-meta-a: " + strings.Repeat("x", 2047) + "\r\n")
+	_, err := f.client.Put(f.Context(), f.getObjectPath("log"), []byte("1"), object.PutOptions{Attributes: attributes})
+	f.check(err)
+	f.runShell("printf 2 >> log")
+	f.checkContent("log", "12")
+	info, err := f.direct.Head(f.Context(), f.getObjectPath("log"))
+	f.check(err)
+	f.checkEqual("the attributes", string(info.Attributes), string(attributes))
 }

@@ -26,7 +26,7 @@ var errOpenWriters = errors.New("unmounted with files open for writing: their co
 // Config is the configuration of a mount.
 type Config struct {
 	Client *client.Client
-	// WasWrittenThrough reports whether a version is known not to be a direct write. Without LastModified, its ETag decides.
+	// WasWrittenThrough reports whether a version is known not to be a direct write.
 	WasWrittenThrough func(ctx context.Context, path object.Path, version object.Fingerprint) bool
 	// Prefix is the root directory. It ends in a slash.
 	Prefix     object.Path

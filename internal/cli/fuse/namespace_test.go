@@ -160,8 +160,10 @@ func (f fixture) republishDuringRename(marker string) error {
 }
 
 func testEqualMarkerDuringRename(f fixture) {
-	_ = f.republishDuringRename("run 1")
-	knownissue.Check(f.T, f.readStored("out/_SUCCESS") == absent, "a rename refuses a marker that was rewritten with equal bytes within a second")
+	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) // Without a wait, both writes are in this second.
+	f.checkError(f.republishDuringRename("run 1"), syscall.EBUSY)
+	f.checkStored("out/_SUCCESS", absent)
+	f.checkStored("tmp/_SUCCESS", "run 1")
 }
 
 func testMarkerRewrittenDuringRename(f fixture) {
@@ -218,4 +220,22 @@ func testFirstLookupUnderAbsentDirectory(f fixture) {
 	f.checkAbsent("out/config")
 	f.putDirectly("out/part", "x")
 	knownissue.Check(f.T, f.readFile(f.getPath("out/part")) == "x", "the first lookup of a direct write finds it under a directory that was absent")
+}
+
+// The second page of the first listing has the marker, whose file sorts into the first.
+func testMarkerOnLaterPage(f fixture) {
+	f.check(syscall.Access(f.getPath("tmp"), 0))
+	id, err := f.control.AddFault(f.Context(), emulator.Fault{
+		Kind: emulator.FaultHoldRequest, Operations: []string{"ListObjectsV2"}, Prefix: f.getObjectPath("tmp/"), Skip: 1,
+	})
+	f.check(err)
+	result := make(chan error, 1)
+	go func() { result <- syscall.Rename(f.getPath("tmp"), f.getPath("out")) }()
+	f.check(f.control.WaitForFault(f.Context(), id, 1))
+	f.putDirectly("tmp/0", "run 2")
+	f.putDirectly("tmp/_SUCCESS", "run 2")
+	f.clearFaults()
+	f.check(<-result)
+	f.checkStored("out/_SUCCESS", "run 2")
+	f.checkStored("out/0", "run 2")
 }

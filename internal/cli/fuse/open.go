@@ -37,6 +37,8 @@ type handle struct {
 	// isAbandoned is set from the kill of a process that opened the handle or wrote through it, until the next change or
 	// deliberate close. Meanwhile the exit of a process that only inherited the handle counts as a kill too.
 	isAbandoned bool
+	// isOpenerKilled is set once a signal has ended the opener.
+	isOpenerKilled bool
 	// closeError is the failure with which the last close has reported that the changes are not stored.
 	closeError error
 	// isOverwritten is set on a read-only handle once O_TRUNC has discarded the bytes that it was reading.

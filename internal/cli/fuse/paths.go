@@ -25,7 +25,10 @@ type openPath struct {
 	file *sharedFile
 	// outdatedFiles were open when another client replaced their base, or when their last holder was killed.
 	outdatedFiles []*sharedFile
-	renames       renameChain
+	// orphanedFile is the outdated file whose opener was killed, or nil. Its next change makes it the current file again,
+	// unless the path has got another by then.
+	orphanedFile *sharedFile
+	renames      renameChain
 
 	// path is empty after an unlink. It changes under both mu and pathTable.mu.
 	path object.Path

@@ -19,6 +19,8 @@ const (
 	// scanTimeout bounds the search for descriptors. The kernel blocks reads of /proc/PID during that process's execve,
 	// which may itself be waiting for a FLUSH.
 	scanTimeout = time.Second
+	// closerScanTimeout bounds the search of one process, which may be in execve.
+	closerScanTimeout = 100 * time.Millisecond
 	// procTick is the unit of the start time in /proc/PID/stat.
 	procTick = 10 * time.Millisecond
 	// exitCodeIndex is the position of exit_code among the fields of /proc/PID/stat that follow the command name.
@@ -114,14 +116,24 @@ func (t processTable) isLastClose(closer process, open openDescription) bool {
 	if closer.state == stateUnknown || open.opener.state == stateUnknown {
 		return false
 	}
-	result := make(chan bool, 1)
 	// A descriptor that moves to another number or process can escape one scan. The close that ends the move is blocked,
 	// so the second scan finds it.
-	go func() { result <- !t.mayHaveHolder(closer, open) && !t.mayHaveHolder(closer, open) }() //nolint:staticcheck // See above.
+	return runScan(scanTimeout, func() bool { return !t.mayHaveHolder(closer, open) && !t.mayHaveHolder(closer, open) }) //nolint:staticcheck // See above.
+}
+
+// keepsDuplicate reports whether closer has another descriptor of open. It returns false if /proc blocks.
+func (t processTable) keepsDuplicate(closer process, open openDescription) bool {
+	return closer.state == stateRunning && runScan(closerScanTimeout, func() bool { return t.mayHold(closer.id, open) })
+}
+
+// runScan returns false if scan outlasts timeout.
+func runScan(timeout time.Duration, scan func() bool) bool {
+	result := make(chan bool, 1)
+	go func() { result <- scan() }()
 	select {
-	case isLast := <-result:
-		return isLast
-	case <-time.After(scanTimeout):
+	case value := <-result:
+		return value
+	case <-time.After(timeout):
 		return false
 	}
 }

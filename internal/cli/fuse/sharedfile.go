@@ -74,6 +74,13 @@ func (p *openPath) getCurrentFileLocked(version object.Fingerprint) *sharedFile 
 	if p.file != nil && !p.file.isCurrent(version) {
 		p.detachFileLocked()
 	}
+	if p.orphanedFile != nil {
+		// Its holders do not see the writes to the new file, and so may replace only their base.
+		for _, h := range p.orphanedFile.handles {
+			h.isOverwrite, h.isOverwriting = false, false
+		}
+		p.orphanedFile = nil
+	}
 	if p.file == nil {
 		p.file = &sharedFile{owner: p}
 		p.file.node = node{kind: sharedNode, file: p.file, path: p.path}
@@ -122,6 +129,10 @@ func (s *sharedFile) clearChanges() {
 
 // markChanged makes a close of h store the content. lockOwner identifies the process, and is 0 if that is unknown.
 func (s *sharedFile) markChanged(h *handle, lockOwner uint64) {
+	if p := s.owner; p.orphanedFile == s {
+		p.file, p.orphanedFile = s, nil
+		p.outdatedFiles = slices.DeleteFunc(p.outdatedFiles, func(other *sharedFile) bool { return other == s })
+	}
 	s.isDirty.Store(true)
 	s.modifiedAt.Store(time.Now().UnixNano())
 	s.isEmptyingDeferred = false

@@ -1,7 +1,9 @@
 package fuse
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"syscall"
@@ -91,44 +93,43 @@ func (f *fileSystem) storeLocked(s *sharedFile, mayEmpty bool) error {
 
 // revalidateBaseLocked covers a later write of the same bytes, which a condition on the ETag does not detect. That
 // supersedes a deferred emptying, and gives its attributes to a file that is changed in place.
-// isOutdated is true if it has found another version.
-func (f *fileSystem) revalidateBaseLocked(s *sharedFile) (isOutdated bool, err error) {
+func (f *fileSystem) revalidateBaseLocked(s *sharedFile) error {
 	if s.isEmptyingDeferred {
 		version, err := f.statFile(s.owner.path)
 		if err == nil && version != s.base {
-			return true, object.ErrPreconditionFailed
+			return object.ErrPreconditionFailed
 		}
-		return false, err
+		return err
 	}
 	if !s.keepsAttributes {
-		return false, nil
+		return nil
 	}
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
 	info, err := f.Client.Head(ctx, s.owner.path)
-	if err != nil {
-		return false, err
-	}
-	if info.ETag == s.base.ETag {
+	if err == nil && info.ETag == s.base.ETag {
 		s.attributes = info.Attributes
 	}
-	return info.ETag != s.base.ETag, nil
+	return err
 }
 
 // uploadLocked uploads the content, at most once, and makes it the base. After an attempt with an unknown outcome,
 // further ones replace only the base. A new file gets none: another client may have read and deleted it since.
 // If a further one succeeds, the call still fails, because the earlier one can yet replace a later write of base's bytes.
 func (f *fileSystem) uploadLocked(s *sharedFile, isConditional bool) error {
-	isOutdated, err := f.revalidateBaseLocked(s)
-	if err != nil {
+	if err := f.revalidateBaseLocked(s); err != nil {
 		return err
 	}
-	options := client.PutOptions{Attributes: s.attributes}
+	options, appendID := client.PutOptions{Attributes: s.attributes}, ""
+	if s.hasAppend && !s.isOverwrite() {
+		appendID = rand.Text()
+		options.Attributes = addAppendID(cmp.Or(s.attributes, transfer.InferAttributes(s.owner.path)), appendID)
+	}
 	if isConditional {
 		options.Conditions = requireVersion(s.base)
 	}
 	var unknownOutcome error
-	unknownCount, mayBeWrittenThrough := 0, false
+	unknownCount := 0
 	for attempt, deadline := 0, time.Now().Add(f.Timeout); ; attempt++ {
 		etag, err := transfer.Upload(context.Background(), f.Client, s.owner.path, s.newSpoolReader(), options)
 		if err == nil {
@@ -141,7 +142,6 @@ func (f *fileSystem) uploadLocked(s *sharedFile, isConditional bool) error {
 		}
 		if errors.Is(err, object.ErrInternal) {
 			unknownOutcome, unknownCount, options.Conditions = err, unknownCount+1, requireVersion(s.base)
-			mayBeWrittenThrough = mayBeWrittenThrough || !isOutdated && object.MayFollowAcknowledgement(err)
 		}
 		canRetry := isTransient(err) && (unknownOutcome == nil || s.base.Exists())
 		if canRetry && attempt < len(retryDelays) && time.Now().Before(deadline) {
@@ -152,7 +152,7 @@ func (f *fileSystem) uploadLocked(s *sharedFile, isConditional bool) error {
 			return err
 		}
 		// Equal bytes may be another client's, which only an overwrite can report as its own.
-		uploaded := s.recordUncertainUpload(unknownOutcome, mayBeWrittenThrough)
+		uploaded := s.recordUncertainUpload(unknownOutcome, appendID)
 		stored, isAdopted := f.adoptCurrentUploadLocked(s)
 		if isAdopted && stored == uploaded && unknownCount == 1 && (s.isOverwrite() || s.isEmptyingDeferred) {
 			return nil

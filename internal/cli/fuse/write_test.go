@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
@@ -50,6 +51,7 @@ func TestWritePath(t *testing.T) {
 		f.runInDirectory("retry-by-another-open", testRetryByAnotherOpen)
 		f.runInDirectory("failed-download", testFailedDownload)
 		f.runInDirectory("writes-beside-mapping", testWritesBesideMapping)
+		f.runInDirectory("outage-after-close", testOutageAfterClose)
 		f.runInDirectory("truncate-through-descriptor", testTruncateThroughDescriptor)
 		f.runInDirectory("readers-of-overwrite", testReadersOfOverwrite)
 		f.runInDirectory("rename-conflicts", testRenameConflicts)
@@ -94,11 +96,11 @@ func runCloserTests(f fixture) {
 
 func TestKnownIssuesOfMount(t *testing.T) {
 	t.Parallel()
-	f := startCluster(t).startMount()
+	// The mount repeats an upload after the last close for this long.
+	const timeout = "--timeout=3s"
+	f := startCluster(t).startMount(timeout)
 	f.runInDirectory("mapping-after-close", testMappingAfterClose)
-	f.runInDirectory("equal-append", testEqualDirectAppend)
-	f.runInDirectory("writing-orphan", testAppendBesideWritingOrphan)
-	f.runInDirectory("equal-marker", testEqualMarkerDuringRename)
+	f.runInDirectory("descriptor-in-older-process", testDescriptorInOlderProcess)
 	f.runInDirectory("first-lookup", testFirstLookupUnderAbsentDirectory)
 	f.runInDirectory("move-across-remount", testMoveAcrossRemount)
 	f.runInDirectory("move-beside-reader", testMoveBesideReader)
@@ -107,13 +109,13 @@ func TestKnownIssuesOfMount(t *testing.T) {
 			t.Skip("a new PID namespace needs root")
 		}
 		f.T = t
-		runCloserTests(f.startSidecar())
+		runCloserTests(f.startSidecar(timeout))
 	})
 }
 
 func TestNamespace(t *testing.T) {
 	t.Parallel()
-	f := startCluster(t).startMount()
+	f := startCluster(t, "prefix=marker-on-later-page/tmp/1/,count=1001,size=1").startMount()
 	f.runInDirectory("rename-above-removed-directory", testRenameAboveRemovedDirectory)
 	f.runInDirectory("directory-removed-elsewhere", testDirectoryRemovedElsewhere)
 	f.runInDirectory("open-directory-after-rename", testOpenDirectoryAfterRename)
@@ -127,9 +129,24 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("copy-of-empty-directory", testCopyOfEmptyDirectory)
 	f.runInDirectory("listing-beside-new-file", testListingBesideNewFile)
 	f.runInDirectory("marker-rewritten", testMarkerRewrittenDuringRename)
+	f.runInDirectory("equal-marker", testEqualMarkerDuringRename)
+	t.Run("marker-on-later-page", func(t *testing.T) {
+		f := f
+		f.T, f.root, f.prefix = t, f.getPath("marker-on-later-page"), f.getObjectPath("marker-on-later-page/")
+		t.Cleanup(f.clearFaults)
+		testMarkerOnLaterPage(f)
+	})
 	f.runInDirectory("open-marker", testRenameWithOpenMarker)
 	f.runInDirectory("append-after-lost-reply", testAppendAfterLostReply)
 	f.runInDirectory("equal-append-before-lost-reply", testEqualAppendBeforeLostReply)
+	f.runInDirectory("equal-append", testEqualDirectAppend)
+	f.runInDirectory("append-with-full-metadata", testAppendWithFullMetadata)
+	f.runInDirectory("writing-orphan", testAppendBesideWritingOrphan)
+	f.runInDirectory("write-before-orphan", testWriteBeforeOrphanWrites)
+	f.runInDirectory("killed-orphan", testKilledWritingOrphan)
+	f.runInDirectory("two-killed-overwriters", testTwoKilledOverwriters)
+	f.runInDirectory("command-of-orphan", testCommandOfOrphan)
+	f.runInDirectory("command-before-first-write", testCommandBeforeFirstWrite)
 	f.runInDirectory("kill-beside-mapping", testKillBesideMapping)
 	f.runInDirectory("shutdown-with-writer", testShutdownWaitsForWriter)
 	f.runInDirectory("shutdown-under-newer-mount", testShutdownKeepsNewerMount)
@@ -348,13 +365,17 @@ func testAttributes(f fixture) {
 	f.check(err)
 	_, err = f.client.Put(f.Context(), f.getObjectPath("f.json"), []byte("old"), client.PutOptions{Attributes: attributes})
 	f.check(err)
+	const appendID = "x-amz-meta-ringcache-append-id: "
 	checkAttributes := func(script string, expected client.Attributes) {
 		f.runShell(script)
 		info, err := f.client.Head(f.Context(), f.getObjectPath("f.json"))
 		f.check(err)
-		f.checkEqual("the attributes after "+script, string(info.Attributes), string(expected))
+		actual := regexp.MustCompile(appendID+"[A-Z2-7]{26}").ReplaceAllString(string(info.Attributes), appendID+"ID")
+		f.checkEqual("the attributes after "+script, actual, string(expected))
 	}
+	attributes = client.Attributes(strings.Replace(string(attributes), "x-amz-meta-run", appendID+"ID\r\nx-amz-meta-run", 1))
 	checkAttributes("echo a >> f.json; echo b >> f.json", attributes)
 	checkAttributes("truncate -s 1 f.json", attributes)
 	checkAttributes("echo {} > f.json", "content-type: application/json\r\n")
+	checkAttributes("rm f.json; echo {} >> f.json", "content-type: application/json\r\n"+appendID+"ID\r\n")
 }

@@ -74,7 +74,7 @@ func (c *connection) runStream(ctx context.Context, call *Call, body io.Reader) 
 	}
 	c.confirmUntilDone(ctx, call, end)
 	if errors.Is(call.err, ErrDisconnected) {
-		return object.ErrInternal.Withf("%s: %s", object.LostReplyMessage,
+		return object.ErrInternal.Withf("the outcome of the mutation is unknown: %s",
 			object.ToError(preferContextError(ctx, call.err)).Message)
 	}
 	return call.err

@@ -41,7 +41,6 @@ func (c Cluster) WasReplaced(ctx context.Context, path object.Path, maxAge time.
 }
 
 // WasWritten reports whether the owner of path remembers a write through the cache that created version.
-// If version.LastModified is 0, any write with its ETag counts.
 func (c Cluster) WasWritten(ctx context.Context, path object.Path, version object.Fingerprint) bool {
 	if c.Sync(ctx, path) != nil { // It updates an outdated ring. A stat would count as a client's lookup.
 		return false

@@ -175,7 +175,7 @@ func (m *Machine) HandleSync(err error) Action {
 	switch {
 	case err == nil:
 	case m.result == nil:
-		m.result = object.ErrInternal.Withf("%s: %v", object.FailedSyncMessage, err)
+		m.result = object.ErrInternal.Withf("the store holds the write, but the cache could not be synced: %v", err)
 	case errors.Is(m.result, object.ErrPreconditionFailed), errors.Is(m.result, object.ErrNotFound), errors.Is(m.result, object.ErrConflict):
 		m.result = object.ErrUnavailable.Withf("the store rejected the write, and the cache could not be synced: %v", err)
 	}
