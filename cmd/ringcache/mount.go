@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"time"
@@ -10,6 +11,8 @@ import (
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/cli/fuse"
 	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/worker/storeprobe"
 	"github.com/loxbridge/ringcache/internal/worker/writethrough"
 )
 
@@ -52,6 +55,9 @@ func newMountCommand() *cobra.Command {
 		}
 		defer cluster.Close()
 		mount.WasWrittenThrough = writethrough.Cluster{Router: cluster}.WasWritten
+		mount.ProbeStore = func(ctx context.Context, prefix object.Path) (storeprobe.Result, error) {
+			return storeprobe.ProbePrefix(ctx, cluster, prefix)
+		}
 		mount.Client, mount.Prefix, mount.MountPoint, mount.Logger = c, config.ToDirectory(prefix), arguments[1], slog.Default()
 		mount.DirectReadSize = int64(directReadSize)
 		return fuse.Serve(command.Context(), mount, func() {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/worker/admin"
+	"github.com/loxbridge/ringcache/internal/worker/storeprobe"
 )
 
 // adminServer serves the health checks and metrics from the worker's start on.
@@ -46,7 +47,7 @@ func (a *adminServer) wait(ctx context.Context) error {
 	}
 }
 
-// registerOperator adds the status and drain calls, and the health checks and metrics of the assembled worker.
+// registerOperator adds the status, drain and probe calls, and the health checks and metrics of the assembled worker.
 // A drain moves blocks until moveContext ends.
 func (w *worker) registerOperator(moveContext context.Context) *admin.Worker {
 	operator := &admin.Worker{
@@ -63,6 +64,7 @@ func (w *worker) registerOperator(moveContext context.Context) *admin.Worker {
 	})
 	operator.Drain = func(ctx context.Context) error { return cmp.Or(leave(), w.waitForRequests(ctx, finished)) }
 	operator.Register()
+	(&storeprobe.Prober{ListStore: hiddenStore{w.store, w.config.Control}.List}).Register(w.nativeServer)
 	w.admin.handler.Store(&admin.NewHTTPServer(operator.IsReady, operator, w.store, w.reads, w.s3Server, w.runtime, w.admission).Handler)
 	return operator
 }

@@ -123,7 +123,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A descriptor that is passed to an older process does not keep a file from being emptied (open)](mount-descriptor-in-older-process.md)
 - [A writer that crashed or was killed emptied a file on the mount](mount-dying-writer-replaces-file.md)
 - [The mount stored an emptied file after its close, over a later write](mount-emptying-replaces-later-write.md)
-- [On the mount, a direct write under an absent directory is missed at its first lookup (open)](mount-first-lookup-under-absent-directory.md)
+- [On the mount, a direct write under an absent directory was missed at its first lookup](mount-first-lookup-under-absent-directory.md)
 - [The mount forgot a failed write, and a failed close](mount-forgets-failures.md)
 - [The mount reported success while an earlier attempt was pending](mount-hides-pending-attempt.md)
 - [A signal to one process discarded the file of another on the mount](mount-kill-discards-live-file.md)

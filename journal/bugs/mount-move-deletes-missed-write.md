@@ -21,6 +21,12 @@ the refused case. It now writes before the listing. The three scripts hold.
 **Cost.** With a listing just before each write, `rm` of the unread file was refused for 20 of 20 direct writes (0 before) and
 0 of 20 writes through the cache. The history holds 8 bytes for each of up to about 8 million listed names.
 
+## A store whose clock is ahead
+
+With a lead of over 2 s, a missed write seemed to follow the listing, and was deleted. The mount now bounds the lead by the `Date` of a probe of the store, at most once a minute
+and only while it removes files (`storeclock.go`). `TestMissedWriteOnStoreWhoseClockIsAhead` failed without that. It fakes the probe, since the emulator has no clock of its own.
+It costs one LIST a minute, which delays an `unlink` by at most 1 s. If no probe has been answered, the 2 s are still assumed.
+
 ## What remains
 
 An `unlink` does not say which copy it completes, or whether there was one. In each row the mount receives the same requests and sees the same store in both situations.

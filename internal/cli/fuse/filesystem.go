@@ -50,6 +50,7 @@ type fileSystem struct {
 	paths        *pathTable
 	reservations reservationTable
 	history      *readHistory
+	storeClock   storeClock
 	handles      handleTable[handle]
 	directories  handleTable[directoryStream]
 }

@@ -22,7 +22,7 @@ const (
 	maxComparisonAge = 10 * time.Minute
 	// maxStaleness is the assumed limit of the cluster's staleness bound. It applies only to evicted records.
 	maxStaleness = 10 * time.Minute
-	// maxClockSkew is the assumed lead of the store's clock over this host's.
+	// maxClockSkew is the lead of the store's clock over this host's that the history tolerates. Its caller corrects for more.
 	maxClockSkew = 2 * time.Second
 	// maxHintAge is how long a listing decides that a name is a directory rather than an object.
 	maxHintAge = time.Minute

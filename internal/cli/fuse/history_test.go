@@ -1,12 +1,14 @@
 package fuse
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+	"github.com/loxbridge/ringcache/internal/worker/storeprobe"
 )
 
 func TestHistory(t *testing.T) {
@@ -77,6 +79,26 @@ func TestHistory(t *testing.T) {
 				t.Fatalf("isUncopied is %v, expected %v", actual, test.isUncopied)
 			}
 		})
+	}
+}
+
+func TestMissedWriteOnStoreWhoseClockIsAhead(t *testing.T) {
+	const path = "b/d/missed"
+	for _, lead := range []time.Duration{0, 5 * time.Second, time.Hour} {
+		for listingAge, expected := range map[time.Duration]bool{0: true, time.Minute: false} {
+			f := &fileSystem{history: newReadHistory(4, 100), Config: Config{
+				Timeout:           time.Minute,
+				WasWrittenThrough: func(context.Context, object.Path, object.Fingerprint) bool { return false },
+				ProbeStore: func(context.Context, object.Path) (storeprobe.Result, error) {
+					return storeprobe.Result{Date: time.Now().Add(lead).Unix()}, nil
+				},
+			}}
+			version := object.Fingerprint{ETag: object.ParseETag("current"), LastModified: time.Now().Add(lead).Unix()}
+			f.history.recordListing("b/d/", nil, time.Now().Add(-listingAge))
+			if actual := f.isUncopiedDirectWrite(path, version); actual != expected {
+				t.Errorf("with a lead of %v and a listing %v before the write, the result is %v, expected %v", lead, listingAge, actual, expected)
+			}
+		}
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/worker/storeprobe"
 )
 
 // readAheadSize is how far the kernel reads ahead of a sequential reader, in parallel requests.
@@ -28,6 +29,8 @@ type Config struct {
 	Client *client.Client
 	// WasWrittenThrough reports whether a version is known not to be a direct write.
 	WasWrittenThrough func(ctx context.Context, path object.Path, version object.Fingerprint) bool
+	// ProbeStore asks the store itself about a prefix.
+	ProbeStore func(ctx context.Context, prefix object.Path) (storeprobe.Result, error)
 	// Prefix is the root directory. It ends in a slash.
 	Prefix     object.Path
 	MountPoint string

@@ -145,9 +145,11 @@ func (f *fileSystem) removeFile(path object.Path) error {
 }
 
 func (f *fileSystem) isUncopiedDirectWrite(path object.Path, version object.Fingerprint) bool {
+	shifted := version
+	shifted.LastModified -= f.measureExcessLead(getParent(path))
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
-	return f.history.isUncopied(path, version, time.Now()) && !f.WasWrittenThrough(ctx, path, version)
+	return f.history.isUncopied(path, shifted, time.Now()) && !f.WasWrittenThrough(ctx, path, version)
 }
 
 // preserveContentLocked downloads an open file whose stored version is about to be removed. If that fails, its reads

@@ -16,7 +16,6 @@ import (
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
@@ -219,7 +218,16 @@ func testQueuedOverwrites(f fixture) {
 func testFirstLookupUnderAbsentDirectory(f fixture) {
 	f.checkAbsent("out/config")
 	f.putDirectly("out/part", "x")
-	knownissue.Check(f.T, f.readFile(f.getPath("out/part")) == "x", "the first lookup of a direct write finds it under a directory that was absent")
+	f.putDirectly("out/deeper/part", "y")
+	f.checkMounted("out/part", "x")
+	f.checkNames("out", "deeper/", "part")
+	f.checkNames("", "out/")
+
+	// The kernel knows this directory from before its removal.
+	f.runShell("rm -r out")
+	f.checkAbsent("out")
+	f.putDirectly("out/later", "z")
+	f.checkMounted("out/later", "z")
 }
 
 // The second page of the first listing has the marker, whose file sorts into the first.

@@ -101,7 +101,6 @@ func TestKnownIssuesOfMount(t *testing.T) {
 	f := startCluster(t).startMount(timeout)
 	f.runInDirectory("mapping-after-close", testMappingAfterClose)
 	f.runInDirectory("descriptor-in-older-process", testDescriptorInOlderProcess)
-	f.runInDirectory("first-lookup", testFirstLookupUnderAbsentDirectory)
 	f.runInDirectory("move-across-remount", testMoveAcrossRemount)
 	f.runInDirectory("move-beside-reader", testMoveBesideReader)
 	t.Run("own PID namespace", func(t *testing.T) {
@@ -141,6 +140,7 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("equal-append-before-lost-reply", testEqualAppendBeforeLostReply)
 	f.runInDirectory("equal-append", testEqualDirectAppend)
 	f.runInDirectory("append-with-full-metadata", testAppendWithFullMetadata)
+	f.runInDirectory("first-lookup", testFirstLookupUnderAbsentDirectory)
 	f.runInDirectory("writing-orphan", testAppendBesideWritingOrphan)
 	f.runInDirectory("write-before-orphan", testWriteBeforeOrphanWrites)
 	f.runInDirectory("killed-orphan", testKilledWritingOrphan)
