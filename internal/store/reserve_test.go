@@ -3,10 +3,12 @@ package store_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
@@ -61,4 +63,16 @@ func TestControlClientHasConnectionsWhenTheStoreHasNoneLeft(t *testing.T) {
 	if err := polls.Wait(); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestKnownIssueIdleConnectionsKeepAnotherWorkerFromPolling(t *testing.T) {
+	server, idle := startStore(t)
+	storetest.Control{T: t, Client: server.Client}.SetSettings(emulator.Settings{MaxConnections: 1})
+	putObject(t, idle, testPath, nil, "")
+	control := newClient(t, server.Endpoint).NewControlClient()
+	defer control.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := control.Head(ctx, testPath)
+	knownissue.Check(t, err == nil, "a worker without a connection gets one of those that others do not use")
 }

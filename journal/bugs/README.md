@@ -41,6 +41,9 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 
 - [A large PUT with a false condition got 503 instead of 412](false-condition-answered-503.md)
 - [An abandoned mutation undid a later acknowledged write](late-mutation-undid-later-write.md)
+- [A delete with `If-Match: *` got 501 on MinIO despite the flag](delete-of-any-version-got-501.md)
+- [A store that is not strongly consistent was accepted](inconsistent-store-was-accepted.md)
+- [A worker's rejected store credentials looked like its clients' fault](store-credentials-blamed-on-clients.md)
 - [Overwrites failed for good after the spool directory was removed](lost-spool-directory.md)
 - [Overlapping writes to one key failed after 60 s](overlapping-writes-failed.md)
 - [One unanswered copy blocked its client for 15 minutes](silent-copy-blocks-client.md)
