@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"syscall"
@@ -37,7 +38,7 @@ type Messenger struct {
 }
 
 // NewMessenger returns a messenger. onRefused, if it is not nil, is called on another goroutine whenever an address
-// refuses a connection.
+// refuses a connection, or ends it during the handshake.
 func NewMessenger(config DialConfig, onRefused func(address string)) *Messenger {
 	return &Messenger{config: config, onRefused: onRefused, lanes: map[laneKey]messageLane{}}
 }
@@ -71,13 +72,19 @@ func (m *Messenger) getConnection(key laneKey) *connection {
 		lane = messageLane{dialedAt: time.Now(), connection: newConnection(key.address, m.config, false, nil, func(stream net.Conn, err error) {
 			if err == nil {
 				setAcknowledgmentTimeout(getSocket(stream).TCPConn, acknowledgmentTimeout)
-			} else if errors.Is(err, syscall.ECONNREFUSED) && m.onRefused != nil {
+			} else if isRefusal(err) && m.onRefused != nil {
 				m.onRefused(key.address)
 			}
 		})}
 		m.lanes[key] = lane
 	}
 	return lane.connection
+}
+
+// isRefusal reports whether the error of a dial shows that no worker listens at the address. A TCP proxy, such as that of a
+// container's published port, accepts the connection and then closes it.
+func isRefusal(err error) bool {
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 
 // Disconnect closes the lanes to address and drops their queues. A later Send connects again.
