@@ -16,5 +16,4 @@ index, which needs no disk operation. A read that ends later does not put it bac
 
 **Cost.** Two goroutines for each sync and each store response, and a refetch of the discarded blocks.
 
-**What remains.** A worker that is killed while its disk hangs finds the old block at its next start. Its attributes are wrong only
-if the store has changed them under an unchanged fingerprint.
+A worker that is killed while its disk hangs finds the old block at its next start, but [no longer uses its attributes](attributes-cached-forever.md).

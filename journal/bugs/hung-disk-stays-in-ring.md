@@ -17,5 +17,6 @@ the tester's case the worker now leaves the ring, and 0 of 1,344 reads fail.
 
 **Cost.** A goroutine for each fetched block, and a mutex for each disk operation.
 
-**What remains.** Up to 64 requests can wait in reads of a hung disk until it answers or their clients turn to another worker.
-`TestKnownIssueRequestWaitsInHungDiskRead` shows that.
+**Reads that had started.** Up to 64 requests still waited in reads of a hung disk until it answered. Each read now runs on its own goroutine, and
+ends as a miss after 2 s. While one is that old, further reads are misses at once. `TestHungDiskReadEndsAsAMiss` replaces the test that was expected
+to fail. In two alternating runs, `BenchmarkColdDiskRead` read 356 and 335 MB/s in blocks of 4 KiB, against 377 and 402 before. Blocks of 1 MiB were unchanged.

@@ -25,6 +25,8 @@ const (
 	maxDiskWriters, maxDiskReaders = 8, 64
 	// diskQueueTimeout is how long an operation waits for its turn before it counts as a miss or is left out.
 	diskQueueTimeout = time.Second
+	// diskReadTimeout is how long a request waits for a read that has started, before it counts as a miss.
+	diskReadTimeout = 2 * time.Second
 	// maxHistoryBytesPerEntry is the memory of the eviction policy for each block of the disk tier.
 	maxHistoryBytesPerEntry = 48
 )

@@ -1,6 +1,7 @@
 package blockcache
 
 import (
+	"errors"
 	"fmt"
 	"math/bits"
 	"sync"
@@ -37,6 +38,7 @@ func (b *pooledBuffer) Release() { b.pool.Put(b) }
 
 // readFromDisk returns the verified header of the record for key, and length bytes of its data at offset, clamped to
 // the data. It returns false for a record that accept refuses. It removes a record that is damaged.
+// While any read hangs, every record is a miss.
 func (c *Cache) readFromDisk(key Key, offset, length int, isAccess bool, accept func(record) bool) (Hit, bool) {
 	if c.disk == nil {
 		return Hit{}, false
@@ -46,14 +48,19 @@ func (c *Cache) readFromDisk(key Key, offset, length int, isAccess bool, accept 
 	if s == nil {
 		return Hit{}, false
 	}
-	defer s.Release()
+	reader := timedReader{file: s.file}
+	defer reader.runAfterReads(s.Release)
 	defer c.diskDelays.recordSince(time.Now())
+	if age, _ := c.diskReaders.getAges(); age >= diskReadTimeout {
+		c.reportDiskError(errReadTimeout)
+		return Hit{}, false
+	}
 	slot, err := c.diskReaders.acquire()
 	if err != nil {
 		c.reportDiskError(err)
 		return Hit{}, false
 	}
-	defer c.diskReaders.release(slot)
+	defer reader.runAfterReads(func() { c.diskReaders.release(slot) })
 	// A block that is read in pieces is read whole, and offered to the memory tier, on the second piece.
 	isWhole := isAccess && (e.size <= wholeReadSize || length > int(e.size)/2 ||
 		c.recentPartialReads[hash%uint64(len(c.recentPartialReads))].Swap(hash) == hash &&
@@ -63,15 +70,17 @@ func (c *Cache) readFromDisk(key Key, offset, length int, isAccess bool, accept 
 		bufferSize = min(bufferSize, maxHeaderSize+length+2*chunkSize)
 	}
 	buffer := getBuffer(bufferSize)
-	hit, err := readRange(s, e, buffer.bytes[:bufferSize], offset, length, isWhole, func(r record) bool {
+	hit, err := readRange(&reader, e, buffer.bytes[:bufferSize], offset, length, isWhole, func(r record) bool {
 		return r.key() == key && accept(r)
 	})
 	if err != nil {
-		c.disk.remove(hash, e)
 		c.reportDiskError(err)
+		if !errors.Is(err, errReadTimeout) {
+			c.disk.remove(hash, e)
+		}
 	}
 	if hit.header == nil {
-		buffer.Release()
+		reader.runAfterReads(buffer.Release)
 		return Hit{}, false
 	}
 	// A record that was replaced or discarded during the read must not return to the cache.
@@ -82,22 +91,62 @@ func (c *Cache) readFromDisk(key Key, offset, length int, isAccess bool, accept 
 	return hit, true
 }
 
+var errReadTimeout = fmt.Errorf("a read has not ended within %v", diskReadTimeout)
+
+// timedReader bounds the wait for reads, which cannot be interrupted.
+type timedReader struct {
+	file segmentFile
+	// abandoned is not nil after a timeout, and is closed once that read has ended.
+	abandoned chan struct{}
+}
+
+// readAt may not be called again after errReadTimeout, and then goes on using buffer.
+func (r *timedReader) readAt(buffer []byte, offset int64) error {
+	var err error
+	file, isDone, timer := r.file, make(chan struct{}), time.NewTimer(diskReadTimeout)
+	defer timer.Stop()
+	go func() {
+		defer close(isDone)
+		_, err = file.ReadAt(buffer, offset)
+	}()
+	select {
+	case <-isDone:
+		return err
+	case <-timer.C:
+		r.abandoned = isDone
+		return errReadTimeout
+	}
+}
+
+// runAfterReads calls release at once, or in the background when the abandoned read has ended.
+func (r *timedReader) runAfterReads(release func()) {
+	abandoned := r.abandoned
+	if abandoned == nil {
+		release()
+		return
+	}
+	go func() {
+		<-abandoned
+		release()
+	}()
+}
+
 // readRange returns the zero Hit if accept refuses the header.
-func readRange(s *segment, e entry, buffer []byte, offset, length int, isWhole bool, accept func(record) bool) (Hit, error) {
+func readRange(reader *timedReader, e entry, buffer []byte, offset, length int, isWhole bool, accept func(record) bool) (Hit, error) {
 	header := record(buffer)
 	if !isWhole {
 		header = header[:min(len(header), headerReadSize)]
 	}
-	_, err := s.file.ReadAt(header, int64(e.offset))
+	err := reader.readAt(header, int64(e.offset))
 	if err == nil && len(header) >= fixedHeaderSize && header.headerSize() > len(header) {
 		header = buffer[:min(len(buffer), maxHeaderSize)]
-		_, err = s.file.ReadAt(header, int64(e.offset))
+		err = reader.readAt(header, int64(e.offset))
 	}
 	if err != nil {
 		return Hit{}, err
 	}
 	if !header.verifyHeader(int(e.size)) || header.headerSize() > maxHeaderSize {
-		return Hit{}, fmt.Errorf("record header at offset %d of %s is damaged", e.offset, s.file.Name())
+		return Hit{}, fmt.Errorf("record header at offset %d of %s is damaged", e.offset, reader.file.Name())
 	}
 	header = header[:header.headerSize()]
 	if !accept(header) {
@@ -111,12 +160,12 @@ func readRange(s *segment, e entry, buffer []byte, offset, length int, isWhole b
 		}
 		chunksOffset = offset / chunkSize * chunkSize
 		chunks = chunks[:min(countChunks(end)*chunkSize, header.dataLength())-chunksOffset]
-		if _, err := s.file.ReadAt(chunks, int64(e.offset)+int64(len(header)+chunksOffset)); err != nil {
+		if err := reader.readAt(chunks, int64(e.offset)+int64(len(header)+chunksOffset)); err != nil {
 			return Hit{}, err
 		}
 	}
 	if !header.verifyChunks(chunks, chunksOffset) {
-		return Hit{}, fmt.Errorf("record data at offset %d of %s is damaged", e.offset, s.file.Name())
+		return Hit{}, fmt.Errorf("record data at offset %d of %s is damaged", e.offset, reader.file.Name())
 	}
 	return Hit{Data: chunks[offset-chunksOffset : end-chunksOffset], header: header}, nil
 }

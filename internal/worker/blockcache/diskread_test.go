@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 )
 
 // hangingFile blocks reads until isReleased is closed.
@@ -71,15 +71,19 @@ func TestAttributesAreRemovedFromABusyDisk(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRequestWaitsInHungDiskRead(t *testing.T) {
+func TestHungDiskReadEndsAsAMiss(t *testing.T) {
 	block := newBlockWithAttributes()
-	hasReturned, release := startHungRead(openWithBlockOnDisk(t, block), block)
-	defer release()
-	isMiss := false
+	cache := openWithBlockOnDisk(t, block)
+	hasReturned, release := startHungRead(cache, block)
 	select {
 	case <-hasReturned:
-		isMiss = true
-	case <-time.After(3 * diskQueueTimeout):
+	case <-time.After(5 * diskReadTimeout):
+		release()
+		t.Fatal("a read of a disk that hangs has not ended")
 	}
-	knownissue.Check(t, isMiss, "a read of a disk that hangs ends as a miss, so that its request turns to the store")
+	if _, ok := cache.Peek(block.Key); ok || len(cache.diskReaders.tokens) != 1 {
+		t.Errorf("a further read is a hit: %t, and %d reads hang, expected a miss and 1", ok, len(cache.diskReaders.tokens))
+	}
+	release()
+	storetest.WaitUntil(t, "the block is read again", func() bool { return readAttributesFromDisk(cache, block) == block.Info.Attributes })
 }
