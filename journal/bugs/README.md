@@ -5,7 +5,8 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 
 ## Coherence and listings
 
-- [A cached read can wait for a paused store (open)](cached-read-waits-for-paused-store.md)
+- [A cached read waited for a paused store](cached-read-waits-for-paused-store.md)
+- [A crash behind a TCP proxy was detected only by silence](crash-behind-a-proxy.md)
 - [A deleted bucket was still listed](deleted-bucket-still-listed.md)
 - [A listing omitted a subdirectory in which a dirty range started](listing-omits-partly-dirty-prefix.md)
 - [A directory behind a long run of empty store pages could never be listed](long-run-of-empty-store-pages.md)

@@ -19,3 +19,7 @@ checks the period, and R14 has two more mutations. The tester's case takes 415 s
 
 **What remains.** Each lookup in a version's first 1.1 s still syncs, so a polled marker that is rewritten every second keeps its
 directory uncached: 1,660 store reads in 20 s. `TestKnownIssueMarkerRewrittenEachSecondKeepsSyncing` shows that.
+
+A reader of the first write and one of a second with equal bytes get the same response, so fewer syncs break P6 while each lookup shows the store's
+latest version. An owner could instead keep showing one version, sync at each lookup for 1.1 s without a HEAD, and then cache it. That was not built:
+the marker's entry would have to outlast the sync of its own directory, and a polled marker would be seen up to 30 s later than it is now.

@@ -10,22 +10,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
-// The pause starts just before the view's refresh is due.
-func TestKnownIssueViewExpiresInStorePause(t *testing.T) {
-	s := newScript(t, 3)
-	s.addObjects("d/", 3)
-	openedAt, slowest := s.now, time.Duration(0)
-	s.schedule(nil, 25*time.Second+250*time.Millisecond, func() { s.schedule(nil, 5*time.Second, s.applyEffect(effectHold, matchStore())) })
-	for s.list(newQuery("d/", "")); s.now < openedAt+35*time.Second; s.wait(50 * time.Millisecond) {
-		elapsed := s.finish(s.start(s.newFirstPage(newQuery("d/", ""))))
-		if s.now < openedAt+29*time.Second && elapsed > 100*time.Millisecond {
-			t.Fatalf("a listing took %v before the view's expiry", elapsed)
-		}
-		slowest = max(slowest, elapsed)
-	}
-	knownissue.Check(t, slowest < 100*time.Millisecond, "a view in demand answers at once throughout a store pause of 5 s")
-}
-
 func TestKnownIssueNewViewEndsAttributesOfNewFile(t *testing.T) {
 	s := newReplicaScript(t)
 	s.replicate()
@@ -35,7 +19,7 @@ func TestKnownIssueNewViewEndsAttributesOfNewFile(t *testing.T) {
 	s.finish(s.startOpen(s.successor, newOpenRequest(newQuery(s.directory, "/"))))
 	s.stat(s.key)
 	canShow, _ := s.checkResponse(s.key, startedAt)
-	knownissue.Check(t, canShow, "the cached attributes of a file under 6 s old need no store request after a listing")
+	knownissue.Check(t, canShow, "the cached attributes of a file whose fingerprint can recur need no store request after a listing")
 }
 
 // The store returns empty pages for 90 s.

@@ -43,6 +43,8 @@ type floorLog struct {
 	isScheduled bool
 	// roundCount is the rounds that this worker has started.
 	roundCount uint64
+	// keptBytes is the memory of the snapshots that expireFloorResponse has kept.
+	keptBytes int64
 }
 
 func (l *floorLog) unindex(f *floor) {

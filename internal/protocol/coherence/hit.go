@@ -76,6 +76,9 @@ func (e *Engine) showCached(path object.Path, hash uint64, isClient bool, now cl
 	case isFresh && (cached.Exists() || mayBeAbsent):
 		// A path that is read once per epoch is never refreshed. The hash spreads the refreshes of the others.
 		lead := e.timing.Margin + e.timing.Margin*time.Duration(hash>>8%256)/256
+		if now.Sub(shownAt) < 2*e.timing.Margin { // A busy path outlasts the same store outage as a busy view.
+			lead += e.timing.GetBusyRefreshLead() - e.timing.Margin
+		}
 		shown, needsRefresh = cached.version, cached.expiresAt.Sub(now) < lead && now.Sub(shownAt) < e.timing.Lead &&
 			!cached.isRefreshing
 	case mayBeAbsent:

@@ -118,7 +118,11 @@ func (e *Engine) scheduleRefresh(v *view) {
 			return
 		}
 		now, estimate := e.network.Now(), e.host.GetEstimate(v.Prefix)
-		v.refreshAt = expiresAt.Add(-e.timing.GetRefreshLead(estimate.PageLatency, estimate.QueueDelay, e.getPollInterval()))
+		lead := e.timing.GetRefreshLead(estimate.PageLatency, estimate.QueueDelay, e.getPollInterval())
+		if e.isBusy(v, now) {
+			lead = max(lead, e.timing.GetBusyRefreshLead())
+		}
+		v.refreshAt = expiresAt.Add(-lead)
 		if v.demand.JustifiesList(e.getRefreshCost(v), e.timing.Staleness, now) && v.pageCount > 1 {
 			v.refreshAt = e.refreshSchedule.Reserve(v.pageCount, e.heldPageCount, now.Add(e.timing.MaxWait), v.refreshAt)
 		}
@@ -131,6 +135,15 @@ func (e *Engine) scheduleRefresh(v *view) {
 			}
 		})
 	})
+}
+
+// isBusy reports whether a store outage would hold up many requests for v. A page counts as demand only now and then, however
+// often it is listed.
+func (e *Engine) isBusy(v *view, now clock.Time) bool {
+	if !v.IsRangeSync {
+		return v.demand.GetIdleTime(now) < 2*e.timing.Margin
+	}
+	return v.demand.JustifiesList(policy.BusyFactor*policy.ListCost*float64(v.pageCount), e.timing.Staleness, now)
 }
 
 func (e *Engine) reportView(v *view, report *ViewReport) {

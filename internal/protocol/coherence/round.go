@@ -130,9 +130,23 @@ func (e *Engine) setOwnFloor(r *round) {
 	}
 	e.setFloor(own)
 	if r.view != nil {
-		// The memory limit does not count a snapshot that its view has dropped.
-		e.network.AfterFunc(e.network.ScaleTimeout(e.timing.Lead), func() { own.response = nil })
+		e.network.AfterFunc(e.network.ScaleTimeout(e.timing.Lead), func() { e.expireFloorResponse(own) })
 	}
+}
+
+// keptResponseDivisor gives the part of the memory limit that the snapshots of old floors may take in addition.
+const keptResponseDivisor = 64
+
+// expireFloorResponse drops the snapshot of f, which the memory limit does not count once its view has dropped it. Without
+// it, a slow LIST conflicts on unchanged names and leaves them in no view. So small ones last as long as their floors.
+func (e *Engine) expireFloorResponse(f *floor) {
+	size := f.response.countBytes()
+	if f.node == nil || size > maxComparedBytes || e.floors.keptBytes+size > e.config.MemoryLimit/keptResponseDivisor {
+		f.response = nil
+		return
+	}
+	e.floors.keptBytes += size
+	e.network.AfterFunc(e.timing.Staleness/2-e.timing.Lead, func() { e.floors.keptBytes, f.response = e.floors.keptBytes-size, nil })
 }
 
 // sendRevocation needs no synchronized clocks. The target reports the ages of its floors, and the reply's arrival less

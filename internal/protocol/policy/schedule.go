@@ -7,6 +7,12 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 )
 
+// BusyFactor is the demand, as a multiple of its cost, from which a range-sync view is busy.
+const BusyFactor = 16
+
+// GetBusyRefreshLead returns the store outage that a busy view or entry outlasts at any time.
+func (t Timing) GetBusyRefreshLead() time.Duration { return t.Staleness * 3 / 16 }
+
 // RefreshSchedule spreads a holder's refreshes over the period. Views that opened together would otherwise be listed in
 // one burst in every period. A refresh is early once, and keeps its new phase from then on.
 type RefreshSchedule struct {

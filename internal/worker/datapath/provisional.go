@@ -3,6 +3,7 @@ package datapath
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -16,6 +17,9 @@ const (
 	minProvisionalBytes = 4 << 20
 	// provisionalOverhead approximates the memory of a record besides its path and attributes.
 	provisionalOverhead = 256
+	// A store has applied every write of up to maxQuickWriteSize bytes with one Last-Modified within quickWritePeriod of the first.
+	// That is the header's resolution, and as much again for a request whose body takes no time.
+	maxQuickWriteSize, quickWritePeriod = 64 << 10, 2 * time.Second
 )
 
 type provisionalKey struct {
@@ -40,11 +44,19 @@ type provisionalAttributes struct {
 	// isAmbiguous means that overlapping store requests disagreed, so either can have the newer attributes.
 	isAmbiguous, isVolatile bool
 	startedAt, receivedAt   clock.Time
+	// seenAt is when the version was first received.
+	seenAt clock.Time
 	// isLastWrite means that no later write can return to this fingerprint.
 	isLastWrite  bool
 	confirmation *confirmation
-	// Only these fields change. isReused means that a request has found the record.
-	isRefreshing, isReused atomic.Bool
+	// Only these fields change. isReused means that a request has found the record, and hasEnded that one could not show it
+	// or an earlier one of its version.
+	isRefreshing, isReused, hasEnded atomic.Bool
+}
+
+// followsQuickWrites reports whether a request that starts at startedAt follows every write of version, by this worker's clock.
+func (a *provisionalAttributes) followsQuickWrites(version object.Fingerprint, startedAt clock.Time) bool {
+	return version.ETag.IsSinglePart() && version.Size <= maxQuickWriteSize && startedAt.Sub(a.seenAt) > quickWritePeriod
 }
 
 // provisionalTable has two generations of records, and forgets the previous one when the current one is full.
@@ -78,10 +90,15 @@ func (t *provisionalTable) recordResponse(path object.Path, observed *response) 
 	latest := &provisionalAttributes{
 		attributes: observed.info.Attributes, startedAt: observed.timing.StartedAt, receivedAt: now,
 		isAmbiguous: observed.timing.StartedAt <= t.forgottenAt, isVolatile: observed.info.Attributes.AreVolatile(),
-		isLastWrite: key.version.ETag.IsSinglePart() &&
-			!key.version.IsModifiedWithin(now.Sub(observed.timing.StartedAt), observed.timing.Date),
+		seenAt: now,
 	}
 	earlier := t.findLocked(key)
+	if earlier != nil {
+		latest.seenAt = earlier.seenAt
+		latest.hasEnded.Store(earlier.hasEnded.Load())
+	}
+	latest.isLastWrite = latest.followsQuickWrites(key.version, latest.startedAt) ||
+		key.version.ETag.IsSinglePart() && !key.version.IsModifiedWithin(now.Sub(latest.startedAt), observed.timing.Date)
 	if earlier != nil && earlier.attributes == latest.attributes {
 		observed.confirmation = earlier.confirmation
 	} else {
@@ -128,8 +145,11 @@ func (s *Service) findProvisionalAttributes(
 	}
 	canShow, needsRefresh := s.owner.CanShowResponse(path, record.startedAt, record.isLastWrite)
 	if !canShow {
+		record.hasEnded.Store(true)
 		return nil
 	}
+	// The next new view would end these attributes too, and those of a new request outlast it.
+	needsRefresh = needsRefresh || !record.isLastWrite && record.hasEnded.Load() && record.followsQuickWrites(version, clock.Now())
 	if needsRefresh && !record.isRefreshing.Load() && !record.isRefreshing.Swap(true) {
 		_, _ = s.joinProbe(newFetch(s.ctx, true), path, version, new(demand)) // after a failure, the record's expiry causes another
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 )
 
 func TestProvisionalAttributesNeverGoBack(t *testing.T) {
@@ -53,4 +54,33 @@ func TestProvisionalAttributesNeverGoBack(t *testing.T) {
 	if count := len(table.current) + len(table.previous); count > recordLimit {
 		t.Errorf("the table has %d records, expected at most %d", count, recordLimit)
 	}
+}
+
+func TestSmallVersionIsTheLastWriteSoonAfterItWasFirstSeen(t *testing.T) {
+	for _, test := range []struct {
+		size        int64
+		delay       time.Duration
+		isLastWrite bool
+	}{{100, quickWritePeriod / 2, false}, {100, quickWritePeriod + time.Second, true}, {maxQuickWriteSize + 1, quickWritePeriod + time.Second, false}} {
+		table, version := provisionalTable{byteLimit: minProvisionalBytes}, object.Fingerprint{ETag: object.ETag{Form: 1}, Size: test.size}
+		for _, startedAt := range []clock.Time{clock.Now(), clock.Now().Add(test.delay)} {
+			table.recordResponse("b/k", &response{info: object.Info{Fingerprint: version}, timing: store.Timing{StartedAt: startedAt}})
+		}
+		if actual := table.findAttributes(provisionalKey{"b/k", version}).isLastWrite; actual != test.isLastWrite {
+			t.Errorf("%+v: isLastWrite is %t", test, actual)
+		}
+	}
+}
+
+func TestAttributesThatANewViewHasEndedAreRenewedOnceTheyCanOutlastOne(t *testing.T) {
+	c := startCluster(t, 1)
+	c.dateOffset.Store(-60) // so that the version stays new by the store's clock
+	path, version := c.put("object", 1, 100)
+	c.expectAttributes("the first read", path, newAttributes(1))
+	c.setVersion(path, version)
+	c.expectAttributes("after a new view", path, newAttributes(1))
+	storetest.WaitUntil(t, "the attributes outlast a new view", func() bool {
+		c.expectAttributes("without a further view", path, newAttributes(1))
+		return c.getHolder(path, 0).provisional.findAttributes(provisionalKey{path, version}).isLastWrite
+	})
 }
