@@ -150,16 +150,37 @@ func TestScriptRestoreAndJoinLeaveOneRing(t *testing.T) {
 	}
 }
 
-// The worker reads the document that it has always known, which is all that it would read without a restore.
-func TestKnownIssueRestoreWhileRemovedWorkerIsCutOff(t *testing.T) {
-	s := newScript(t, 3)
+// restoreWithoutWorker removes a worker that is paused and cut off, and restores the only document that it has known.
+func restoreWithoutWorker(t *testing.T, seed uint64) (s *script, resume func()) {
+	s = startScript(t, seed, newProductionConfig(3))
 	paused, backup := s.workers[0], s.copyControlPrefix()
 	s.applyEffect(effectDrop, matchCut(paused))
-	resume := s.pause(paused)
+	resume = s.pause(paused)
 	s.waitUntilSettledWithout(paused)
 	s.store.controlPrefix = *backup
+	return s, resume
+}
+
+func TestScriptRestoreGivesRemovedWorkerNoLease(t *testing.T) {
+	for seed := range uint64(10) {
+		s, resume := restoreWithoutWorker(t, seed)
+		removed, clusterID := s.workers[0].process, s.store.document.ClusterID
+		resume()
+		s.waitUntil("the document is replaced", 3*time.Second, func() bool {
+			if removed.holdsLeases() {
+				t.Fatal("the removed worker holds a lease")
+			}
+			return s.store.document.ClusterID != clusterID
+		})
+	}
+}
+
+// The worker gets the answers that it would get if the others had crashed during its pause, without a restore.
+func TestKnownIssueRestoreWhileRemovedWorkerIsCutOff(t *testing.T) {
+	s, resume := restoreWithoutWorker(t, 1)
+	s.crash(false, s.workers[1:]...)
 	resume()
-	s.runUntil(s.now+time.Second, nil)
+	s.runUntil(s.now+5*time.Second, nil)
 	knownissue.Check(t, s.failure == nil, "a restored ring document gives a removed worker no lease")
 }
 

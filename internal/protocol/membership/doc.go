@@ -38,7 +38,8 @@
 // S9, one history. Each epoch has a random ID and that of its predecessor. A worker acts on a message only if it knows
 // the sender's epoch under that ID, or else has the sender as a member. If the store returns an epoch that is older than
 // one known before the request, or contradicts a known one, the incarnation ends and the next starts a new cluster ID.
-// A restored document of the current epoch only replaces the liveness probe and the ETag.
+// A restored document of the current epoch only replaces the liveness probe and the ETag. A worker that has long had
+// neither grants nor a read gets no arbitration lease until the others have had time to replace a restored document.
 //
 // S10, settings. A worker enters an epoch beside other members only if the document has its settings. A process that
 // a member with other settings has answered writes no document until it has read one with its own.

@@ -15,6 +15,9 @@ const (
 	// arbitrationLease is how long a read of the document stands in for the witnesses. It is part of the document's format.
 	arbitrationLease = 600 * time.Millisecond
 
+	// longLapse without the witnesses and the store is enough for a removal. restoreDetectionTime covers a poll and a put.
+	longLapse, restoreDetectionTime = 800 * time.Millisecond, 2 * maxPollInterval
+
 	never clock.Time = math.MaxInt64
 )
 
@@ -29,7 +32,9 @@ type leaseState struct {
 	leaseExpiry clock.Time
 	// readAt is the latest start of a store request that returned the current epoch or an earlier one.
 	readAt clock.Time
-	grants []grant
+	// arbitrationStartsAt is the earliest readAt that gives an arbitration lease.
+	arbitrationStartsAt clock.Time
+	grants              []grant
 	// stepCount is the result of Config.GetStepCount at the start of the incarnation.
 	stepCount uint64
 }
@@ -76,7 +81,18 @@ func (m *Machine) computeLeaseExpiry() clock.Time {
 
 // getConfirmationExpiry returns the time until which the witnesses or the arbitration lease confirm the current epoch.
 func (m *Machine) getConfirmationExpiry() clock.Time {
+	if m.readAt < m.arbitrationStartsAt {
+		return m.getWitnessExpiry()
+	}
 	return max(m.readAt.Add(arbitrationLease), m.getWitnessExpiry())
+}
+
+// suspendArbitrationAfterLapse precedes a renewal of readAt. In a long lapse this worker can have been removed, and the
+// document restored to the one that it knows. The other workers then need time to find that and replace it (S9).
+func (m *Machine) suspendArbitrationAfterLapse() {
+	if confirmedUntil := max(m.readAt.Add(arbitrationLease), m.getWitnessExpiry()); m.storedReadAt.Add(-longLapse) > confirmedUntil {
+		m.arbitrationStartsAt = m.storedReadAt.Add(restoreDetectionTime)
+	}
 }
 
 // getWitnessExpiry returns the time until which the grants of all but the spare witnesses last.

@@ -131,6 +131,7 @@ func (m *Machine) applyRead(document ring.Document, etag, knownETag object.ETag,
 // countStoredRead renews the store and arbitration leases, unless the store has returned a later epoch (S2).
 func (m *Machine) countStoredRead() {
 	if m.current.Epoch >= m.stored.Epoch {
+		m.suspendArbitrationAfterLapse()
 		m.readAt = m.storedReadAt
 	}
 }

@@ -96,6 +96,8 @@ var membershipMutations = []mutation{
 		"!m.hasDocument(epoch) && m.documents[epoch-1].EpochID != document.PreviousEpochID"),
 	removeRule("S9: an epoch follows its own predecessor", membershipDirectory+"history.go",
 		"m.documents[epoch-1].EpochID != document.PreviousEpochID", "false"),
+	removeRule("S9: arbitration waits after a long lapse", membershipDirectory+"poll.go",
+		"m.suspendArbitrationAfterLapse()", ""),
 	removeRule("S9: a restored document is replaced", membershipDirectory+"poll.go",
 		"m.isRestored(document)", "false"),
 	removeRule("S9: a restore within an epoch replaces the ETag", membershipDirectory+"poll.go",
