@@ -106,9 +106,15 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [Clients never adopted a restored ring](restored-ring-strands-clients.md)
 - [A virtual machine that was resumed with its clock stopped showed old versions](resumed-virtual-machine.md)
 - [A rollback stranded clients that had an endpoint without a worker](rollback-strands-clients.md)
+- [A carriage return in `--control` formed a second ring](carriage-return-formed-second-ring.md)
+- [A returning worker restored removed pins](returning-worker-restored-pins.md)
+- [`up --config` ignored the worker's table](up-ignored-worker-table.md)
+- [Reads in faults exceed the stated delays (open)](reads-in-faults-exceed-stated-delays.md)
+- [A second worker with one ID replaced a live one](second-worker-replaced-the-first.md)
 - [An emptied control prefix left two peer secrets](two-peer-secrets.md)
 - [An unanswered worker on a copy of the store forwarded writes to the original](unanswered-worker-on-a-copy-forwarded-writes.md)
 - [Workers with unequal staleness bounds or commit markers served together](unequal-staleness-bounds-and-markers.md)
+- [A worker that nobody could reach took the ring](unreachable-worker-took-the-ring.md)
 - [A worker on a restored copy of the store joined the original ring](worker-on-a-copy-of-the-store.md)
 - [A worker that could not accept connections stayed in the ring](worker-that-could-not-accept-stayed-in-the-ring.md)
 - [A worker that could not open store connections stayed in the ring](worker-without-store-connections.md)

@@ -14,4 +14,9 @@ the renewed files. `ringcache_tls_certificate_expiry_timestamp_seconds` gives wa
 
 **Cost.** Workers that share a certificate exit together, and clients with open connections fail at once instead of at their next connection.
 
-**What remains.** Only the leaf is watched, not an authority that expires before it (`TestKnownIssueExpiredAuthorityIsAccepted`).
+**The chain.** At first only the leaf was watched. A worker now verifies its certificate against `--tls-ca` at start, refuses an expired chain, and watches
+the first expiry in the chain that lasts longest. Other failures of that check are ignored, since a single worker's clients can have an authority that it lacks.
+`TestWorkerExitsWhenItsAuthorityExpires` replaces the known-issue test that showed the bug. A gateway does not know its callers' authorities, and checks its leaf.
+
+**Gateways**, as the tester of the operator's tools found later, stayed ready after their certificate had expired, and lacked the metric. They now have
+the worker's watch and metric. `TestGatewayWatchesItsCertificate` failed without that. The tester's script does not expect the exit, and fails to fetch the metrics.

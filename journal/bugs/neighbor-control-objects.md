@@ -16,5 +16,7 @@ By reading, `..` segments could also lead out of a grant on a store that resolve
 
 **Cost.** One HEAD before each store request for an object with one of the two names. A user cannot keep both names in one directory.
 
-**What remains.** Outside the control bucket, a neighbor's secret is readable while its ring document is absent. It then looks like any
-object of that name. The neighbor's other objects, which hold no secret, are not protected.
+**A secret without a ring document** stayed readable outside the control bucket, where it looks like any object of that name. So the name is now denied in
+every bucket, without a HEAD. A test of its size or content would miss a secret that is created between the test and the read, and would let a client
+store one before the neighbor's first worker starts. `TestControlObjectsOfOtherClustersAreDenied` has the case, which the known-issue test showed before.
+The cost is that no object named `peer-secret` can be used through the cache. The neighbor's other objects, which hold no secret, are not protected.

@@ -33,7 +33,39 @@ without the fix. The testers' scripts hold, with separate stores and with a shar
 **Cost.** One more connection when a client starts, and up to 0.5 s if an endpoint outside the ring is silent. After the control prefix of a
 stopped cluster is emptied, a client with a dead endpoint must be restarted. With a wrong key, `Dial` waits for silent endpoints.
 
-**What remains.** Clients of the earlier release name no cluster. A copy that is reached by the original's URL is taken for the original
-(`TestKnownIssueCopyAtOriginalStoreURLGetsWrites`). If every endpoint of a client leads to another cluster with the same
-`--control`, and none of its own workers answers, it follows: that looks exactly like its own cluster after a move of the store
-(`TestKnownIssueOtherClusterAtEverySeedGetsWrites`).
+## A client still followed another cluster, or a copy at the original's URL
+
+**Found by** the fixer of this bug, as the cases that the first fix left open.
+
+**Cause.** A client took a new identity if all of its endpoints agreed on it. And a copy at the original's URL had everything that the handshake checked.
+
+**Fix.** The poll of the endpoints is gone. A client takes a ring only if it has the client's `--control`, a store endpoint in common, and
+its peer secret or cluster ID. Its errors name the difference. That keeps the operations that the earlier manual describes: a restart of all
+workers, a deleted ring document and a replaced peer secret.
+
+Each ring also has a branch ID, which changes only when a worker adds itself (S12). No member adds a worker on a copy, so every ring on a copy
+has its own. The handshake checks it. A client leaves its branch only on a member's word, or once no member has its ring. `preload` had
+a refresh of its own without these checks, and now uses the router's.
+
+| Option | Why not |
+|---|---|
+| Bind each connection to the member's incarnation | After every rolling restart, an idle client would know no member, and so could not tell its cluster from a copy. |
+| Keep the identity in a third control object | It would survive the loss of both others, but adds a race to an emptied prefix, and a copy has it too. |
+| Let a joiner accept any branch until it has a ring | A joiner on a copy would execute writes. It accepts one once a member has read its token, which precedes its first epoch. |
+
+**Tests.** `TestCopyAtOriginalStoreURLGetsNoCall`, `TestRouterChangesIdentityOnlyWithItsRingDocument` and `TestClusterOnCopyOfStoreGetsNoCall` fail
+with the checks taken out. `TestRouterFollowsRestartOfAllWorkers`, `TestRouterFollowsBranchOfItsMembers`, `TestScriptRollingRestartKeepsBranch` and
+`TestClientFollowsRestartWithoutOneControlObject` (processes) guard the other side. Three tests expected a client to follow an emptied prefix or a
+move of the store, and now require the refusal, its message and an untouched store.
+
+**Cost.** Clients need a restart after the control prefix was emptied, or `--store-endpoint` changed, while all workers were stopped. So does one that
+made no request between a deletion of the ring document and a replacement of the secret. After a restart of all workers, a client first asks its
+former members, for up to 0.5 s, and up to 2 s more if one is silent.
+
+## What cannot be told apart
+
+- **No member answers, and a copy has the original's URL** (`TestKnownIssueCopyAtOriginalStoreURLGetsWrites`). Stop every worker, and start them on the
+  original or on a copy. They have the same flags and data directories, and read the same bytes, so they send a client the same messages. Refusing both would
+  make every restart of a cluster a restart of all its clients. Deleting the control objects in a copy, as the manual says, makes clients refuse it.
+- **The earlier release** (`TestKnownIssueEarlierClientWritesToOtherCluster`). Its handshake has an access key and nothing about a cluster, so another cluster's
+  client sends what this one's does. Refusing them all would stop every client during the upgrade.

@@ -38,7 +38,7 @@ For a fixed row, the named file has the cause, the fix and the tests. Figures co
 | A fixed set of clients keeps failing 1% of its calls | Partly fixed | [release-starts-the-next-overload.md](release-starts-the-next-overload.md). Two of its five modelled loads no longer fail. |
 | Only its author reviewed the last change to admission | Open | A tester broke one of the three later fixes, which was undone ([admission-baseline-collapse.md](admission-baseline-collapse.md)). The per-key shares were read but not run. |
 | 757 overwrites on a mount got `ESTALE` in an audit | Fixed | [mount-nodes-keep-old-paths.md](mount-nodes-keep-old-paths.md). The audit was not rerun. |
-| Reads on a mount take up to 18 s in faults | Open | The cause is unconfirmed; not rerun. |
+| Reads on a mount take up to 18 s in faults | Open | The cause is confirmed ([reads-in-faults-exceed-stated-delays.md](reads-in-faults-exceed-stated-delays.md)). |
 | The audit with partitions fails on busy cores | Open | Only the first 40 violations of each run were seen, all of availability; not rerun. |
 | A listing passes the limit of 3 s in a partition | Open | It took 3.38 s once, and the likely cause was changed without proof; not rerun. |
 | Reads pass the limit of 2 s after a crash, and cached reads wait for a paused store | Open | A new long run had 2.26 s and 5.10 s ([cached-read-waits-for-paused-store.md](cached-read-waits-for-paused-store.md)). |
@@ -71,7 +71,7 @@ For a fixed row, the named file has the cause, the fix and the tests. Figures co
 | A listing at 25 pages a second outlives its views | Open | It was seen only in a model, and the read-ahead is unchanged; not rerun. |
 | The earlier protocol collapsed in a stampede of 300 processes and in a closed loop | Open | That code is gone; not rerun in that form. |
 | A drain whose settlement is lost takes a store lease | Gone | With every settlement message dropped, simulated rings of 2, 4 and 20 settle within 2.1 s: `TestScriptDrainSettlesIfEverySettlementIsLost`. |
-| A second worker with the same ID can replace the first | Open | It still does if the first is silent for 0.8 s, or if both start together. |
+| A second worker with the same ID can replace the first | Fixed | [second-worker-replaced-the-first.md](second-worker-replaced-the-first.md) |
 | Kubernetes does not always space restarts | No bug | The manifest and the manual no longer ask for a spacing, which served the removed standby copies. No pod has run. |
 | The overload benchmark has a single error after the excess on a slow store | Open | Such errors preceded the excess too; not rerun. |
 | The admin port is open, grants are text prefixes, TLS is optional, and the control prefix holds a secret | No bug | These are the design that `docs/security.md` states. |

@@ -15,6 +15,12 @@ The tester's script now shows 0 of 20 old reads.
 
 **Cost.** A restore, or one stale read of the document from a store that is not strongly consistent, stops the ring for a store lease.
 
-**Open.** A worker that has missed every epoch since the backup reads the bytes that it has always read, so it renews its lease until
-another worker has polled and replaced the document. `TestKnownIssueRestoreWhileRemovedWorkerIsCutOff` shows it. Last-Modified would not
-help, since a restore of the store's files keeps it. A worker that skips epochs cannot check their IDs either, but it drops its metadata.
+**A worker that has missed every epoch since the backup** reads the bytes that it has always read, and renewed its lease at once. Last-Modified would not
+help, since a restore of the store's files keeps it. Now a worker that has had neither grants nor a read for 0.8 s beyond its lease gets no arbitration lease
+for 2 s, in which any other worker finds the restore and replaces the document. `TestScriptRestoreGivesRemovedWorkerNoLease` fails under the mutation of that
+rule. The cost falls on a worker that returns from a pause or a store outage and has also lost its witnesses: its cached paths wait up to 2 s longer.
+
+**Open.** If no other worker reads the document in that time, the worker serves from metadata that lacks their writes
+(`TestKnownIssueRestoreWhileRemovedWorkerIsCutOff`). Its store and its silent peers then answer exactly as if those had crashed during its lapse, without a
+restore. Only a restart of the incarnation is safe in both cases, and that would add a store lease to every recovery from a store outage with lost witnesses.
+The same holds if the removal and the restore both fit in the 0.8 s.

@@ -18,3 +18,6 @@ call of `time.Now`, and each batch of events one more reading. Neither was measu
 
 **Open.** While both clocks stay behind, a pause and no pause give equal readings. Only a round trip after each request's arrival would tell
 them apart, which would end cached answers. `TestKnownIssueResumedMachineWithBothClocksStopped` shows it.
+
+A second reading confirmed that. A hit reads only the worker's memory and clocks, and the pause can fall between any check and the reply. A request's
+own timestamp would help only with synchronized clocks, which no promise assumes. A hypervisor's generation ID is meant for snapshots and copies, not for a pause.

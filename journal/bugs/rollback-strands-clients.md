@@ -16,4 +16,7 @@ The tester's script holds.
 
 **Cost.** A client also follows another cluster of the earlier release that has taken all of its known workers, while its other endpoints are unreachable.
 
-**Open.** If a known member does not return and an endpoint has no worker, the client must be restarted (`TestKnownIssueRollbackWithoutOneMemberStrandsClient`).
+**Replaced by a refusal.** That fix lost writes in the case under "Cost", and still stranded a client if a member did not return. Workers of the
+earlier release with a new ring document tell a client nothing that another cluster on the same machines would not. So a client now never follows them, and
+says why. The changelog's rollback starts with the clients, the reverse of the upgrade, so none is stranded. `TestRouterRefusesEarlierRelease` replaces the
+two tests above, and `TestUpgrade` runs clients of the earlier release through a rollback.

@@ -5,7 +5,7 @@
 | Test | Effect of the stall |
 |---|---|
 | `TestPreloadPinAndEvict` | The worker is removed, so the store serves its blocks again and the exact byte counts fail |
-| `TestFaults`, second worker with one ID | The second worker replaces the silent one, by design |
+| `TestFaults`, second worker with one ID | The ring removes the silent worker, and the second takes its ID |
 | `TestAbandonedWrites` | A write times out before the worker accepts it. The test still repeats one such try |
 
 **Cause.** These tests need a worker that stays in the ring, and the product removes one that is silent for about a second. Each outcome is the product's right answer to the stall.

@@ -11,6 +11,6 @@ secret only at start.
 **Fix.** A worker reads the secret again after a failed restore, a new cluster ID or a liveness probe. If it differs, the worker logs that,
 drains and starts again within its process. An exit would have left a cluster without a supervisor with one worker.
 
-**Test.** `TestWorkersAndClientsFollowReplacedPeerSecret` failed without the fix. The tester's script holds.
+**Test.** `TestWorkersFollowReplacedPeerSecret` failed without the fix. A running client now [refuses](other-cluster-at-reused-address.md) that new ring until it is restarted. The tester's script holds.
 
 **Cost.** One GET per worker at its start, and at each of those events.

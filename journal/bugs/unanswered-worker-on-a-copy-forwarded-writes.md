@@ -10,9 +10,11 @@ the joins that a member writes.
 **Fix.** A joiner adds itself only beside members that have its store endpoint (S8). Otherwise it needs a member's answer, or an
 unanswered liveness probe, after which it replaces all members.
 
-**Still open.** A copy under the original's URL has the same endpoint hash: `TestKnownIssueUnansweredWorkerOnCopyAtOriginalStoreURL`.
-Without any join beside silent members, every restart after a crash of all workers would miss the promised 12 s. Withholding the
-ring from the router would not protect a second worker that joins on the copy. Neither was built.
+**A copy under the original's URL** has the same endpoint hash, and stayed open at first. Without any join beside silent members, every restart
+after a crash of all workers would miss the promised 12 s. Withholding the ring from the router would not protect a second worker that joins
+on the copy. Now the epoch in which the worker adds itself starts a [branch](other-cluster-at-reused-address.md), which the original's members
+have never read, so they refuse its router's connections (S12). `TestScriptUnansweredWorkerOnCopyAtOriginalStoreURLHasItsOwnBranch` fails under
+the mutation of S12, and `TestCopyAtOriginalStoreURLGetsNoCall` checks a worker's router.
 
 **Tests.** `TestScriptUnansweredWorkerOnCopyAdoptsNoOriginalMember` fails under the new mutation of S8. In the tester's script, with
 either trigger, the worker is rejected and acknowledges nothing.

@@ -19,8 +19,14 @@ runs real processes. The tester's script now loses 0 of 3,054 writes.
 
 **Cost.** A join takes a PUT, beside its first poll, and a GET at the member. The control prefix keeps one small object per address.
 
-**Not covered**, by reasoning: a control prefix that is replicated in both directions, and an endpoint name that is pointed at a copy under
-running members, which they notice only at the next epoch.
+**What cannot be told apart.** A worker knows its store only by the answers to its requests.
+
+- If the control prefix is replicated in both directions, each put of a token or an epoch appears in the other store. Every answer is one that a single
+  store with a slow writer could give, so no exchange under that prefix proves anything (`TestKnownIssueReplicatedControlPrefixJoinsTwoStores`). A token in
+  each data bucket would need write access to buckets that are only read, and replication can cover those too.
+- If the host name is pointed at a copy under a running member, the copy answers as the original until the next put under the prefix, and the
+  worker then leaves (`TestKnownIssueStoreReplacedUnderRunningWorker`). A periodic put would shorten that time and not remove it. Even a token per write would
+  not, since each connection resolves the name anew, so the write can reach another store than its token. The store's address is no evidence: that of S3 changes all the time.
 
 **Other tests.** The new store requests change the simulator's random draws, and three scripts had passed by the luck of seed 1: on the
 earlier code they failed with 8, 8 and 3 of the seeds 1 to 12. `TestScriptRevocationOvertakesReplyToOpening` and
