@@ -5,11 +5,8 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io"
-	"net"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -95,36 +92,8 @@ func abandonAtPausedWorker(f *fixture, worker *localcluster.Worker, keys []strin
 // worker heals, and since that carries no acknowledgment back, TCP does not get as far as resending the FIN.
 func abandonInPartition(f *fixture, worker *localcluster.Worker, keys []string) (deliver func()) {
 	var links []*partitionedLink
-	hasStalled := false
 	for index, key := range keys {
-		getStoredETag := func() object.ETag {
-			stored, err := f.store.Backend.Head(f.ctx, f.store.Path(key))
-			if !errors.Is(err, object.ErrNotFound) {
-				f.check(err)
-			}
-			return stored.ETag
-		}
-		before := getStoredETag()
 		link, err := writeInPartition(f, worker, index, key)
-		// A worker on a busy machine can stall before it accepts the write. That one must not be applied, and is no try.
-		if errors.Is(err, rpc.ErrTimeout) && !hasStalled {
-			hasStalled = true
-			f.T.Logf("repeating the write of %q, which returned %v", key, err)
-			select {
-			case held := <-link.heldBytes:
-				if len(held) > 0 {
-					f.T.Fatalf("the write of %q sent %d bytes after its request, expected none", key, len(held))
-				}
-			case <-f.ctx.Done():
-				f.T.Fatalf("the write of %q never connected", key)
-			}
-			f.restoreCluster()
-			time.Sleep(deliveryDelay)
-			if getStoredETag() != before {
-				f.T.Fatalf("the write of %q was applied, although it returned %v", key, err)
-			}
-			link, err = writeInPartition(f, worker, index, key)
-		}
 		if !errors.Is(err, object.ErrInternal) && !errors.Is(err, context.Canceled) {
 			f.T.Fatalf("the write of %q in a partition returned %v, expected an unknown outcome", key, err)
 		}
@@ -151,57 +120,4 @@ func writeInPartition(f *fixture, worker *localcluster.Worker, index int, key st
 	}
 	remote.Close()
 	return link, err
-}
-
-// partitionedLink proxies one connection.
-type partitionedLink struct {
-	upstream net.Conn
-	// heldBytes receives what the client sent during the partition.
-	heldBytes chan []byte
-}
-
-// startPartitionedLink returns a link whose partition starts after the request that names key has passed. It calls
-// onSilence once the client has stopped sending.
-func startPartitionedLink(f *fixture, workerAddress, key string, onSilence func()) (link *partitionedLink, address string) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	f.check(err)
-	upstream, err := net.Dial("tcp", workerAddress)
-	f.check(err)
-	f.T.Cleanup(func() { upstream.Close() })
-	link = &partitionedLink{upstream, make(chan []byte, 1)}
-	var hasRequestPassed, isHolding atomic.Bool
-	go func() {
-		client, err := listener.Accept()
-		listener.Close()
-		if err != nil {
-			return
-		}
-		defer client.Close()
-		go forEachRead(upstream, func(data []byte) {
-			if !isHolding.Load() {
-				_, _ = client.Write(data) // The client reports a failure.
-			}
-		})
-		var held []byte
-		silence := time.AfterFunc(caseTimeout, onSilence)
-		forEachRead(client, func(data []byte) {
-			if hasRequestPassed.Load() {
-				isHolding.Store(true)
-				held = append(held, data...)
-				silence.Reset(10 * time.Millisecond)
-				return
-			}
-			hasRequestPassed.Store(strings.Contains(string(data), string(f.store.Path(key))))
-			_, _ = upstream.Write(data) // The client reports a failure.
-		})
-		link.heldBytes <- held
-	}()
-	return link, listener.Addr().String()
-}
-
-func forEachRead(source io.Reader, handle func(data []byte)) {
-	buffer := make([]byte, 32<<10)
-	for count, err := source.Read(buffer); err == nil; count, err = source.Read(buffer) {
-		handle(buffer[:count])
-	}
 }
