@@ -26,25 +26,35 @@ type hedger struct {
 	hedgeCount  atomic.Uint64
 }
 
-// runHedged returns the first result of one or two concurrent calls of request, whose ctx ends when it returns.
-// Both calls start after runHedged does, so either result is an observation from then.
-func runHedged[Result any](ctx context.Context, h *hedger, request func(context.Context) Result) Result {
+// runHedged returns the first success of one or two concurrent calls of request, or else the last error. Their ctx ends
+// when it returns. Both calls start after runHedged does, so either result is an observation from then.
+func runHedged[Result any](ctx context.Context, h *hedger, request func(context.Context) (Result, error)) (Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	defer cancel()
-	results, startedAt := make(chan Result, 2), time.Now()
-	send := func() { results <- request(ctx) }
+	type outcome struct {
+		result Result
+		err    error
+	}
+	outcomes, startedAt, pendingCount := make(chan outcome, 2), time.Now(), 1
+	send := func() {
+		result, err := request(ctx)
+		outcomes <- outcome{result, err}
+	}
 	calls.Go(send)
 	for timeout := time.After(h.getDelay()); ; {
 		select {
 		case <-timeout:
 			if h.spendCredit() {
+				pendingCount++
 				calls.Go(send)
 			}
-		case result := <-results:
-			h.recordLatency(time.Since(startedAt))
-			return result
+		case o := <-outcomes:
+			if pendingCount--; o.err == nil || pendingCount == 0 {
+				h.recordLatency(time.Since(startedAt))
+				return o.result, o.err
+			}
 		}
 	}
 }

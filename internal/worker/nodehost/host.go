@@ -59,16 +59,20 @@ func (h *host) SubmitObserve(
 	path object.Path, hint any, demand scheduler.Demand, done func(scheduler.ObserveResult, error),
 ) scheduler.Handle {
 	ticket, submittedAt := store.NewTicket(demand), h.Now()
-	observe := func(ctx context.Context) func() {
+	observe := func(ctx context.Context) (scheduler.ObserveResult, error) {
 		result, err := h.config.Observe(store.WithTicket(ctx, ticket), path, hint)
 		result.StartedAt = max(result.StartedAt, submittedAt)
-		return func() { done(result, err) }
+		return result, err
 	}
 	h.startTask(shared, func(ctx context.Context) func() {
+		var result scheduler.ObserveResult
+		var err error
 		if hint != nil || h.GetEstimate(path).IsScarce {
-			return observe(ctx)
+			result, err = observe(ctx)
+		} else {
+			result, err = runHedged(ctx, &h.hedger, observe)
 		}
-		return runHedged(ctx, &h.hedger, observe)
+		return func() { done(result, err) }
 	})
 	return ticket
 }
