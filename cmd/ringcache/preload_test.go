@@ -38,6 +38,8 @@ func TestPreloadPinAndEvict(t *testing.T) {
 		countedBytes = served
 	}
 
+	// The removal of a stalled worker would make the next owners fetch its blocks again.
+	unfreeze := clustertest.FreezeRing(t, cluster)
 	denied := control.Inject(emulator.Fault{Kind: emulator.FaultError, Status: 403, Operations: []string{"GetObject"}, Prefix: "sample/data/large/"})
 	output, err := clustertest.NewCommand(t, cluster, "preload", "--json", "s3://sample/data/").Output()
 	var result struct {
@@ -69,10 +71,12 @@ func TestPreloadPinAndEvict(t *testing.T) {
 
 	// The pin comes back from the other workers, and the blocks from the disk tier.
 	restarted := cluster.Workers[0]
+	unfreeze()
 	restarted.Kill()
 	requireNoError(t, os.Remove(filepath.Join(restarted.DataDirectory, "pins.json")))
 	requireNoError(t, restarted.Start())
 	requireNoError(t, restarted.WaitUntilReady(t.Context()))
+	unfreeze = clustertest.FreezeRing(t, cluster)
 	storetest.WaitUntil(t, "every block is pinned again", func() bool { return strings.Contains(run("status", "s3://sample/data/"), "pinned 61 MiB") })
 	run("cp", "-r", "s3://sample/data/", t.TempDir())
 	expectFetchedBytes("a read after other traffic and a restart", 0)
@@ -85,6 +89,7 @@ func TestPreloadPinAndEvict(t *testing.T) {
 	held := control.Inject(emulator.Fault{Kind: emulator.FaultHoldResponse, Operations: []string{"GetObject"}, Prefix: "sample/data/small/"})
 	waitForPreload := storetest.Start(clustertest.NewCommand(t, cluster, "preload", "s3://sample/data/").CombinedOutput)
 	held.Wait(300)
+	unfreeze()
 	cluster.Workers[1].Kill()
 	held.Remove()
 	if output, err := waitForPreload(); err != nil {

@@ -91,6 +91,7 @@ func abandonAtPausedWorker(f *fixture, worker *localcluster.Worker, keys []strin
 // abandonInPartition cuts each native PUT or DELETE off after the worker has accepted it. Only the direction towards the
 // worker heals, and since that carries no acknowledgment back, TCP does not get as far as resending the FIN.
 func abandonInPartition(f *fixture, worker *localcluster.Worker, keys []string) (deliver func()) {
+	defer clustertest.FreezeRing(f.T, f.cluster)() // A removed worker would refuse the writes.
 	var links []*partitionedLink
 	for index, key := range keys {
 		link, err := writeInPartition(f, worker, index, key)
