@@ -39,6 +39,8 @@ type mutableFile struct {
 	// writeMu is held during a write. hasUnknownOutcome stops the writes, because the failed one may still be applied.
 	writeMu           sync.Mutex
 	hasUnknownOutcome bool
+	// isDirectlyWritten is true if the latest write bypassed the cache.
+	isDirectlyWritten bool
 
 	mu       sync.Mutex
 	versions []version

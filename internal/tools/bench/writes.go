@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/md5"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/s3/readguard"
 	"github.com/loxbridge/ringcache/internal/tools/bench/meter"
 	"github.com/loxbridge/ringcache/internal/tools/bench/target"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
@@ -143,8 +145,13 @@ func (w *writer) writeGeneration(c *caller, m *mutableFile, isWriteThrough bool)
 	}
 	m.beginWrite(etag)
 	w.runStep(c, operation, func() meter.Outcome {
-		err := applyWrite(c.ctx, session, m.path, content, etag)
-		m.hasUnknownOutcome = err != nil
+		var err error
+		if etag.IsZero() {
+			err = deleteFile(c.ctx, session, m.path, m.isDirectlyWritten)
+		} else {
+			err = putFile(c.ctx, session, m.path, content, etag)
+		}
+		m.hasUnknownOutcome, m.isDirectlyWritten = err != nil, !isWriteThrough
 		return meter.Outcome{ByteCount: int64(len(content)), Err: err}
 	})
 	if m.hasUnknownOutcome {
@@ -155,11 +162,19 @@ func (w *writer) writeGeneration(c *caller, m *mutableFile, isWriteThrough bool)
 	return requiredAt, true
 }
 
-// applyWrite deletes path if expected is zero.
-func applyWrite(ctx context.Context, session target.Session, path object.Path, content []byte, expected object.ETag) error {
-	if expected.IsZero() {
-		return session.Delete(ctx, path)
+// deleteFile reads the file and repeats the delete if an S3 endpoint refuses it for a direct write that this client has
+// not read. Any other refusal is an error.
+func deleteFile(ctx context.Context, session target.Session, path object.Path, followsDirectWrite bool) error {
+	err := session.Delete(ctx, path)
+	if followsDirectWrite && err != nil && object.ToError(err).Code == readguard.ErrObjectChanged.Code {
+		if _, err = session.Stream(ctx, path, io.Discard); err == nil {
+			err = session.Delete(ctx, path)
+		}
 	}
+	return err
+}
+
+func putFile(ctx context.Context, session target.Session, path object.Path, content []byte, expected object.ETag) error {
 	etag, err := session.Put(ctx, path, content)
 	if err == nil && etag != expected {
 		err = fmt.Errorf("%w: the put of %s returned ETag %s, expected %s", target.ErrWrongAnswer, path, etag, expected)

@@ -20,7 +20,6 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/s3/readguard"
 )
 
 // requestTimeout is the least time that an S3 request is given. The deadline is moved once a second.
@@ -301,12 +300,6 @@ func (s *s3Session) Put(ctx context.Context, path object.Path, content []byte) (
 
 func (s *s3Session) Delete(ctx context.Context, path object.Path) error {
 	_, err := s.send(ctx, &s3Request{method: http.MethodDelete, path: string(path)})
-	// The cache refuses to delete a version that this client has not read, if it has read an outdated one.
-	if refusal, ok := errors.AsType[*object.Error](err); ok && refusal.Code == readguard.ErrObjectChanged.Code {
-		if _, err = s.send(ctx, &s3Request{method: http.MethodGet, path: string(path)}); err == nil {
-			_, err = s.send(ctx, &s3Request{method: http.MethodDelete, path: string(path)})
-		}
-	}
 	return err
 }
 
