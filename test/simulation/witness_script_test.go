@@ -227,9 +227,11 @@ func TestScriptDocumentOfFormatOneIsReplacedAndSettlesByTimeout(t *testing.T) {
 
 func TestScriptSlowNetworkGetsLongGrants(t *testing.T) {
 	s := newScript(t, 3)
-	s.config.networkLatency = 350 * time.Millisecond
+	const slowLatency = 350 * time.Millisecond
+	s.config.networkLatency = slowLatency
 	s.waitForGrantRequest(s.workers[0], false)
 	s.config.networkLatency = 500 * time.Microsecond
+	s.wait(2 * slowLatency) // A round trip that began on the slow network still renews the period of long grants.
 	s.waitForGrantRequest(s.workers[0], true)
 }
 
