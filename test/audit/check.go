@@ -45,7 +45,9 @@ type observation struct {
 	interval
 	version     int32
 	isFromStore bool
-	source      *string
+	// hasContent is true for a read whose body arrived in full.
+	hasContent bool
+	source     *string
 }
 
 // history is the record of one key. writes[0] is its initial absence, and syncs has only those that succeeded.
@@ -55,6 +57,9 @@ type history struct {
 	observations []observation
 	// publications run from the start of the write of a commit marker above the key until it was shown or acknowledged.
 	publications []interval
+	// lostResponses are the periods in which an S3 endpoint can have sent a response that the client did not get.
+	lostResponses  []interval
+	refusedDeletes []refusedDelete
 }
 
 type violation struct{ promise, detail string }

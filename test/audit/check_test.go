@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/minio/minio-go/v7"
 )
 
 const testBound = 30
@@ -58,7 +56,7 @@ func TestFindViolations(t *testing.T) {
 		"directory after its last delete":   {remove, nil, observations{newObservation(21, 22, directoryListed)}, []string{"P2"}},
 		"directory after a direct deletion": {directRemove, nil, observations{newObservation(21, 22, absent), newObservation(23, 24, directoryListed)}, nil},
 	} {
-		h := history{[]write{{outcome: applied}, newWrite(1, 2, "a", false, applied), c.second}, c.syncs, c.observations, nil}
+		h := history{writes: []write{{outcome: applied}, newWrite(1, 2, "a", false, applied), c.second}, syncs: c.syncs, observations: c.observations}
 		if violations := h.findViolations(testBound); !slices.Equal(getPromises(violations), c.expected) {
 			t.Errorf("%s: violations are %v, expected %v", name, violations, c.expected)
 		}
@@ -160,28 +158,6 @@ func TestMarkerPublishesEarlierWrites(t *testing.T) {
 		publishMarker(&history{writes: []write{{outcome: applied}, c.marker}, observations: c.shown}, []*key{k})
 		if violations := k.findViolations(testBound); !slices.Equal(getPromises(violations), c.expected) {
 			t.Errorf("%s: violations are %v, expected %v", name, violations, c.expected)
-		}
-	}
-}
-
-func TestOnlyADeleteAfterADirectOverwriteIsGuarded(t *testing.T) {
-	refusal := minio.ErrorResponse{Code: "ObjectChanged"}
-	directPut := newWrite(10, 20, "b", true, applied)
-	for name, c := range map[string]struct {
-		operation string
-		err       error
-		second    write
-		expected  bool
-	}{
-		"direct overwrite":        {"delete", refusal, directPut, true},
-		"write through the cache": {"delete", refusal, newWrite(10, 20, "b", false, applied), false},
-		"rejected direct write":   {"delete", refusal, newWrite(10, 20, "b", true, rejected), false},
-		"another operation":       {"put", refusal, directPut, false},
-		"another error":           {"delete", minio.ErrorResponse{Code: "PreconditionFailed"}, directPut, false},
-	} {
-		earlier := []write{{outcome: applied}, newWrite(1, 2, "a", true, applied), c.second}
-		if actual := isGuardedDelete(c.operation, c.err, earlier, false); actual != c.expected {
-			t.Errorf("%s: isGuardedDelete is %v, expected %v", name, actual, c.expected)
 		}
 	}
 }

@@ -50,26 +50,6 @@ func classifyOutcome(err error) outcome {
 	return unknown
 }
 
-// isGuardedDelete reports whether err is the refusal in "Reads of an outdated version" of docs/clients.md. That needs a
-// direct write among earlier, the key's previous writes, which has replaced a version that the client can have read or,
-// if isListed, an absence that it can have listed.
-func isGuardedDelete(operation string, err error, earlier []write, isListed bool) bool {
-	if operation != "delete" || minio.ToErrorResponse(err).Code != "ObjectChanged" {
-		return false
-	}
-	hasVersion := false
-	for _, w := range earlier {
-		if w.outcome == rejected {
-			continue
-		}
-		if w.isDirect && (hasVersion || isListed && w.etag != "") {
-			return true
-		}
-		hasVersion = hasVersion || w.etag != ""
-	}
-	return false
-}
-
 type s3Endpoint struct{ *minio.Core }
 
 func newS3Endpoint(url, accessKeyID, secret string) (s3Endpoint, error) {

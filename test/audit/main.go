@@ -154,10 +154,11 @@ func reportResults(w *workload, c *cluster, requiredEvents []string) error {
 	for _, g := range w.groups {
 		for _, k := range g.keys {
 			totals["observations"] += len(k.observations)
+			totals["deletes refused for a direct write"] += len(k.refusedDeletes)
 			for _, record := range k.writes[1:] {
 				totals["writes "+[]string{"with an unknown outcome", "applied", "rejected"}[record.outcome]]++
 			}
-			for _, v := range k.findViolations(*stalenessBound) {
+			for _, v := range append(k.findViolations(*stalenessBound), k.findNeedlessRefusals()...) {
 				w.addViolation(v.promise, "%s: %s", k.name, v.detail)
 			}
 			// The same record against a bound that is too short shows that it can reveal a stale answer.
@@ -169,10 +170,14 @@ func reportResults(w *workload, c *cluster, requiredEvents []string) error {
 	printCounts("Errors", w.errorCounts)
 	printCounts("Totals", totals)
 	w.printPhases()
-	for _, v := range w.violations[:min(len(w.violations), 40)] {
-		fmt.Printf("%s violated: %s\n", v.promise, v.detail)
+	violationCounts := map[string]int{}
+	for _, v := range w.violations {
+		if violationCounts[v.promise]++; violationCounts[v.promise] <= 40 {
+			fmt.Printf("%s violated: %s\n", v.promise, v.detail)
+		}
 	}
 	if len(w.violations) > 0 {
+		printCounts("Violations", violationCounts)
 		return fmt.Errorf("%d violations", len(w.violations))
 	}
 	for _, event := range requiredEvents {

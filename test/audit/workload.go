@@ -192,7 +192,8 @@ func (w *workload) runClients(ctx context.Context) {
 func (w *workload) readKey(ctx context.Context, g *group, k *key, source *string, e endpoint) error {
 	offset, length, start := rand.N(g.minSize), 1+rand.N(g.maxSize), getTime()
 	operation, a, err := e.readKey(ctx, k.name, offset, length)
-	o := observation{interval: interval{start, getTime()}, source: source}
+	o := observation{interval: interval{start, getTime()}, hasContent: len(a.data) > 0 && a.readError == nil, source: source}
+	recordLostResponse(*source, start, cmp.Or(err, a.readError), k)
 	if ctx.Err() == nil || o.end-start > requestTimeout/2 { // otherwise shortTimeout has expired
 		w.recordLatency(g, getInterfaceName(*source)+"read", start, err)
 	}
@@ -228,6 +229,7 @@ func (w *workload) statBatch(ctx context.Context, g *group) {
 func (w *workload) listGroup(ctx context.Context, g *group, source *string, e endpoint) {
 	start := getTime()
 	err := e.listPages(ctx, g.prefix, []string{"", "/"}[rand.N(2)], g.pageSize, func(p *page) { w.recordPage(g.prefix, g.keys, p, source) })
+	recordLostResponse(*source, start, err, g.keys...)
 	w.countRequest(getInterfaceName(*source)+"list", err)
 	w.recordLatency(g, getInterfaceName(*source)+"list", start, err)
 }
@@ -302,9 +304,11 @@ func (w *workload) writeKey(ctx context.Context, g *group, k *key, endpointName 
 	defer cancel()
 	err = send(sendContext)
 	record.end, record.outcome = getTime(), classifyOutcome(err)
-	failure := err
-	if isGuardedDelete(operation, err, k.writes[:index], g.listDelay != 0) {
-		failure = nil
+	failure, keptVersion := err, findKeptVersion(operation, err, k.writes[:index])
+	if keptVersion >= 0 {
+		failure = nil // findNeedlessRefusals checks it once the concurrent reads are recorded
+	} else if operation == "delete" {
+		recordLostResponse(endpointName, record.start, err, k)
 	}
 	if timeout == requestTimeout { // otherwise the write is abandoned on purpose
 		w.recordLatency(g, getInterfaceName(endpointName)+"write", record.start, failure)
@@ -314,6 +318,9 @@ func (w *workload) writeKey(ctx context.Context, g *group, k *key, endpointName 
 	}
 	k.mutex.Lock()
 	k.writes[index] = record
+	if keptVersion >= 0 {
+		k.refusedDeletes = append(k.refusedDeletes, refusedDelete{record.interval, endpointName, keptVersion})
+	}
 	k.mutex.Unlock()
 	if w.countRequest(getInterfaceName(endpointName)+operation, err); record.outcome == unknown && !g.abandonsWrites {
 		k.isRetired.Store(true)

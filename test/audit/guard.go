@@ -1,0 +1,97 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// This file checks refused deletes against "Reads of an outdated version" in docs/clients.md. The audit's requests to all
+// S3 endpoints are those of one client.
+
+// guardMargin is how long before a direct write a response can still count as outdated: the documented 2 s, and the
+// rounding of Last-Modified.
+const guardMargin = 3 * time.Second
+
+// refusedDelete is a delete through endpointName that got ObjectChanged.
+type refusedDelete struct {
+	interval
+	endpointName string
+	// version is the index of the direct write that it kept.
+	version int
+}
+
+func isS3Source(source string) bool {
+	return strings.HasPrefix(source, "s3 ") || strings.HasPrefix(source, "gateway")
+}
+
+// findKeptVersion returns the index of the direct write that a refused delete has kept, or -1 if err is no such refusal.
+// earlier has the key's previous writes.
+func findKeptVersion(operation string, err error, earlier []write) int {
+	if operation != "delete" || minio.ToErrorResponse(err).Code != "ObjectChanged" {
+		return -1
+	}
+	for index, w := range slices.Backward(earlier) {
+		if w.outcome != rejected && w.isDirect && w.etag != "" {
+			return index
+		} else if w.outcome == applied {
+			break
+		}
+	}
+	return -1
+}
+
+// recordLostResponse notes a request that has just ended with err. Its endpoint can have shown any version of keys, even
+// after the client's timeout.
+func recordLostResponse(source string, start time.Duration, err error, keys ...*key) {
+	if failure, ok := errors.AsType[*net.OpError](err); err == nil || !isS3Source(source) || ok && failure.Op == "dial" {
+		return
+	}
+	for _, k := range keys {
+		k.mutex.Lock()
+		k.lostResponses = append(k.lostResponses, interval{start, getTime() + requestTimeout})
+		k.mutex.Unlock()
+	}
+}
+
+// findNeedlessRefusals returns the refused deletes whose client was not shown an outdated version, or has since read the
+// new one at the same endpoint.
+func (h *history) findNeedlessRefusals() (violations []violation) {
+	for _, refused := range h.refusedDeletes {
+		outdatedUntil, rereadAt := -never, -never
+		noteOutdated := func(response interval) {
+			if response.start < refused.end {
+				outdatedUntil = max(outdatedUntil, response.end)
+			}
+		}
+		for _, response := range h.lostResponses {
+			noteOutdated(response)
+		}
+		for _, earlier := range h.refusedDeletes {
+			if earlier.version < refused.version { // A refusal counts as a response that shows the version which it kept.
+				noteOutdated(earlier.interval)
+			}
+		}
+		for _, o := range h.observations {
+			switch isCurrent := int(o.version) == refused.version; {
+			case !isS3Source(*o.source):
+			case !isCurrent && (o.version >= 0 || strings.HasSuffix(*o.source, " list")):
+				noteOutdated(o.interval)
+			case isCurrent && o.hasContent && *o.source == refused.endpointName && o.end < refused.start:
+				rereadAt = max(rereadAt, o.start)
+			}
+		}
+		description := fmt.Sprintf("%s refused the delete of version %d from %v to %v", refused.endpointName, refused.version, refused.start, refused.end)
+		if outdatedUntil < h.writes[refused.version].start-guardMargin {
+			violations = append(violations, violation{"read guard", description + ", but the client was shown no outdated version"})
+		} else if rereadAt > outdatedUntil {
+			violations = append(violations, violation{"read guard", fmt.Sprintf("%s, but the client had read it at %v", description, rereadAt)})
+		}
+	}
+	return violations
+}
