@@ -41,6 +41,12 @@ func (c *Client) CopyIf(ctx context.Context, destination, source Path, options C
 	if !options.SourceETag.IsZero() {
 		copySource.Conditions.IfMatch = options.SourceETag.Quoted()
 	}
+	needsParts := options.SourceETag.IsSinglePart() && options.SourceETag == options.ReplacedETag
+	if needsParts { // The refusal must precede the first copy, which replaces the destination's attributes and tags.
+		if err := c.checkUntagged(ctx, source); err != nil {
+			return Version{}, err
+		}
+	}
 	// The store refuses a source above its size limit with status 400. Asking for the size first would cost a round trip.
 	version, copyErr := c.router.Copy(ctx, destination, copySource, object.CopyOptions{
 		ReplaceAttributes: options.Attributes != "", PutOptions: object.PutOptions{Attributes: options.Attributes},
@@ -61,10 +67,10 @@ func (c *Client) CopyIf(ctx context.Context, destination, source Path, options C
 	case !options.SourceETag.IsZero() && info.ETag != options.SourceETag:
 		return Version{}, ErrPreconditionFailed
 	}
-	if tags, err := c.router.ListTags(ctx, source); err != nil {
-		return Version{}, err
-	} else if len(tags) > 0 {
-		return Version{}, object.ErrNotImplemented.Withf("s3://%s has %d tags, which a multipart copy would lose", source, len(tags))
+	if !needsParts {
+		if err := c.checkUntagged(ctx, source); err != nil {
+			return Version{}, err
+		}
 	}
 	info.Attributes = cmp.Or(options.Attributes, info.Attributes)
 	partSize := max(minCopyPartSize, (info.Size+maxPartCount-1)/maxPartCount)
@@ -83,6 +89,14 @@ func (c *Client) CopyIf(ctx context.Context, destination, source Path, options C
 			}
 		}
 	}
+}
+
+func (c *Client) checkUntagged(ctx context.Context, source Path) error {
+	tags, err := c.router.ListTags(ctx, source)
+	if len(tags) > 0 {
+		return object.ErrNotImplemented.Withf("s3://%s has %d tags, which a multipart copy would lose", source, len(tags))
+	}
+	return err
 }
 
 // copyInOtherLayout copies the version info of source so that it gets another ETag than from copyParts with partSize.

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/loxbridge/ringcache/client"
@@ -30,7 +31,7 @@ func (largeTaggedService) ListTags(context.Context, object.Path) ([]object.Tag, 
 // smallTaggedService has only tagged objects with equal bytes.
 type smallTaggedService struct{ largeTaggedService }
 
-var smallVersion = object.Fingerprint{ETag: object.ParseETag("small"), Size: 1}
+var smallVersion = object.Fingerprint{ETag: object.ParseETag("0123456789abcdef0123456789abcdef"), Size: 1}
 
 func (smallTaggedService) Stat(context.Context, native.StatRequest) (object.Info, error) {
 	return object.Info{Fingerprint: smallVersion}, nil
@@ -57,6 +58,29 @@ func TestKnownIssueTaggedObjectReplacesEqualBytes(t *testing.T) {
 	defer cache.Close()
 	_, err := cache.CopyIf(t.Context(), "test/copy", "test/source", client.CopyOptions{ReplacedETag: smallVersion.ETag})
 	knownissue.Check(t, !errors.Is(err, object.ErrNotImplemented), "a move of a tagged object onto equal bytes succeeds")
+}
+
+// countingCopyService counts the copies of smallTaggedService.
+type countingCopyService struct {
+	smallTaggedService
+	copyCount *atomic.Int32
+}
+
+func (s countingCopyService) Copy(context.Context, object.Path, object.CopySource, object.CopyOptions) (object.Fingerprint, error) {
+	s.copyCount.Add(1)
+	return smallVersion, nil
+}
+
+func TestTaggedObjectIsRefusedBeforeItReplacesEqualBytes(t *testing.T) {
+	var copyCount atomic.Int32
+	cache := dialWrappedService(t, func(worker native.Service) native.Service {
+		return countingCopyService{smallTaggedService{largeTaggedService{worker}}, &copyCount}
+	})
+	defer cache.Close()
+	_, err := cache.CopyIf(t.Context(), "test/copy", "test/source", client.CopyOptions{SourceETag: smallVersion.ETag, ReplacedETag: smallVersion.ETag})
+	if !errors.Is(err, object.ErrNotImplemented) || copyCount.Load() != 0 {
+		t.Errorf("CopyIf returned %v after %d copies, expected NotImplemented after none", err, copyCount.Load())
+	}
 }
 
 func TestMultipartCopyRefusesTaggedSource(t *testing.T) {

@@ -6,6 +6,9 @@
 
 **Cause.** The copy is repeated as a multipart upload to change its ETag, so that a pending DELETE of an opposite move cannot remove it. No write through the cache accepts tags.
 
+**Partial fix.** If both have the same single-part ETag, the tags are checked before the first copy, so the refusal changes nothing. The ETag of a multipart source's copy
+cannot be predicted, and refusing every tagged source would fail moves that work.
+
 **Open.** Omitting the second copy can lose the file, and making it would lose the tags. A fix needs tags in multipart uploads.
 
-**Tests.** `TestKnownIssueTaggedObjectReplacesEqualBytes` is expected to fail.
+**Tests.** `TestKnownIssueTaggedObjectReplacesEqualBytes` is expected to fail. `TestTaggedObjectIsRefusedBeforeItReplacesEqualBytes` failed without the partial fix.
