@@ -29,9 +29,9 @@ import (
 const (
 	defaultRegion = "us-east-1"
 	dialTimeout   = 3 * time.Second
-	// idleConnectionTimeout is below S3's 20 s: a mutation sent on a connection that the store is closing has an
-	// unknown outcome.
-	idleConnectionTimeout = 15 * time.Second
+	// idleConnectionTimeout is well below the store lease: on a store with few connections, another worker may need
+	// this one for its polls.
+	idleConnectionTimeout = 4 * time.Second
 	defaultReadTimeout    = 2 * time.Second
 	maxUnsentSize         = 256 << 10
 )

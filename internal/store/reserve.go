@@ -3,10 +3,14 @@ package store
 import (
 	"net/http"
 	"sync/atomic"
+	"time"
 )
 
 // reservedConnectionCount covers a poll, a concurrent write of the ring document, and one lost connection.
 const reservedConnectionCount = 3
+
+// reservedIdleTimeout is below S3's 20 s: a mutation sent on a connection that the store is closing has an unknown outcome.
+const reservedIdleTimeout = 15 * time.Second
 
 // connectionReserve uses its transports in turn, so that the ring's polls keep a connection of each open. A single
 // transport would keep one, and a store that has run out of connections would not accept another when it is needed.
@@ -21,6 +25,7 @@ func newConnectionReserve(template *http.Transport) *connectionReserve {
 	reserve := new(connectionReserve)
 	for index := range reserve.transports {
 		reserve.transports[index] = template.Clone()
+		reserve.transports[index].IdleConnTimeout = reservedIdleTimeout
 	}
 	return reserve
 }

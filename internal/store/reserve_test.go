@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
@@ -65,14 +64,15 @@ func TestControlClientHasConnectionsWhenTheStoreHasNoneLeft(t *testing.T) {
 	}
 }
 
-func TestKnownIssueIdleConnectionsKeepAnotherWorkerFromPolling(t *testing.T) {
+func TestIdleConnectionIsReleasedWithinTheStoreLease(t *testing.T) {
 	server, idle := startStore(t)
 	storetest.Control{T: t, Client: server.Client}.SetSettings(emulator.Settings{MaxConnections: 1})
 	putObject(t, idle, testPath, nil, "")
 	control := newClient(t, server.Endpoint).NewControlClient()
 	defer control.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	_, err := control.Head(ctx, testPath)
-	knownissue.Check(t, err == nil, "a worker without a connection gets one of those that others do not use")
+	if _, err := control.Head(ctx, testPath); err != nil {
+		t.Errorf("another worker's poll returned %v, expected it to get the idle connection's slot", err)
+	}
 }

@@ -88,6 +88,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [One access key's excess makes admission refuse other keys' calls](one-keys-excess-refuses-others.md)
 - [The end of one overload starts the next](release-starts-the-next-overload.md)
 - [Slow readers took five times the memory limit](slow-readers-memory.md)
+- [A store with 25 connections stalled all reads for 15 s](few-store-connections-stalled-reads.md)
 - [Slow uploads held admission and store connections](slow-uploads-blocked-other-writes.md)
 - [Stalled XML bodies blocked every other access key](stalled-xml-blocked-other-keys.md)
 

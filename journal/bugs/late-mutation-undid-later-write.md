@@ -9,6 +9,7 @@ And a client's `If-Match: *` on a PUT, copy or Complete went to the store as it 
 the workers have `--allow-unconditional-writes`. On a store where `If-Match` creates an absent key, that is every overwrite.
 
 No fix can keep those writes: the store cannot tell a delayed DELETE from a new one, and the cache cannot tell a lost request from a delayed one.
+`TestKnownIssuesOfStores/LateDelete` shows the loss with the flag.
 
 **Tests.** `TestLatePutOfAnyVersionIsFenced` and `TestMutationsThatTheStoreCannotFenceNeedTheFlag`, which failed before. The tester's script expects
 the abandoned request to be sent, and now stops at the 501.

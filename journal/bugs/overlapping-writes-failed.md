@@ -12,4 +12,4 @@ arrives after a later acknowledged write, and that loss is worse. Neither of the
 has to start again after a conflict; a staging key only shortens the window, and needs a key that the client may not write.
 
 The write now fails after six uploads (5.8 s in the script), with a message that names the cause. `TestLargeUploadBesideAFasterWriterFailsEarly` took
-60 s and failed before.
+60 s and failed before. `TestKnownIssuesOfStores/FasterDirectWriter` shows what remains.

@@ -1,0 +1,17 @@
+# A store with 25 connections stalled all reads for 15 s
+
+**Found by** the tester of the ring's fixes. `64f86ac` has it too.
+
+**How it showed.** Five workers, 24 clients with cold reads in a closed loop, and the emulator limited to 25 connections. The longest read of 40 s took 10 to 17 s in five runs.
+
+**Cause.** A worker got no connection, for its polls either. Soon every client waited for that worker. The others then had no load and saw no shortage, and kept their
+idle connections for 15 s, which is longer than the store lease. The workers had to have lost their polls' connections: with 5 s for those to be accepted first, the
+longest read took 3.5 s.
+
+**Fix.** An idle connection is closed after 4 s. The three for the ring document keep 15 s. The longest read took 3.9 to 5.6 s in four runs.
+
+**Failed attempt.** Closing idle connections once more, a second after a sign of shortage, left 13 to 17 s in four runs. The workers that hold them have seen no such sign.
+
+**Test.** `TestIdleConnectionIsReleasedWithinTheStoreLease`, which fails with 15 s.
+
+**Cost.** A request after 4 to 15 idle seconds takes a new connection, and with TLS a handshake. Not measured.
