@@ -13,22 +13,22 @@ type attributeResponse struct {
 }
 
 // checkFinalAttributes is checkAttributes for R16. It leaves out the syncs of the path at p itself, which the data path handles.
-func (p *process) checkFinalAttributes(k *keyHistory) {
+// syncedSince is the key's explicitlySyncedSince at the arrival of the stat, which may ignore the syncs that overlap it.
+func (p *process) checkFinalAttributes(k *keyHistory, syncedSince time.Duration) {
 	response, ok := k.finalResponses[p]
 	if !ok || !p.node.Coherence.CanShowFinalAttributes(k.path, response.clockTime) {
 		if k.finalResponses == nil {
 			k.finalResponses = map[*process]attributeResponse{}
 		}
 		k.finalResponses[p] = attributeResponse{p.s.now, p.clock.read(p.s.now)}
-	} else if response.startedAt < k.explicitlySyncedSince {
+	} else if response.startedAt < syncedSince {
 		p.s.failf("P3: %s shows the final attributes of %q from %v, and an acknowledged sync arrived at %v",
-			p.id, k.key, response.startedAt, k.explicitlySyncedSince)
+			p.id, k.key, response.startedAt, syncedSince)
 	}
 }
 
 // checkAttributes follows a stat of k at p, and checks R15. Where the engine rejects the last response, a new one starts.
 func (p *process) checkAttributes(k *keyHistory) {
-	p.checkFinalAttributes(k)
 	s, engine, now := p.s, p.node.Coherence, p.clock.read(p.s.now)
 	response, ok := p.responses[k]
 	if canShow, _ := engine.CanShowResponse(k.path, response.clockTime, true, now); !ok || !canShow {

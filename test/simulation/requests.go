@@ -99,6 +99,7 @@ func (p *process) serveRequest(r *request, o operation, done func(error)) {
 func (s *simulation) newStat(k *keyHistory, isRead bool) operation {
 	result := new(readReply)
 	return operation{name: "stat", path: k.path, hash: k.path.Hash(), reply: result, serve: func(p *process, reply func(error, func(time.Duration))) {
+		syncedSince := k.explicitlySyncedSince
 		finish := func(shown object.Fingerprint, _ object.StorageClass, body any, err error) {
 			reply(err, func(arrivedAt time.Duration) {
 				s.checkShown(k, shown, arrivedAt, "stat")
@@ -108,6 +109,7 @@ func (s *simulation) newStat(k *keyHistory, isRead bool) operation {
 				s.checkLookupOrder(k, shown, arrivedAt)
 				if s.config.checksAttributes {
 					p.checkAttributes(k)
+					p.checkFinalAttributes(k, syncedSince)
 				}
 				result.version = shown
 				if s.trace != nil {

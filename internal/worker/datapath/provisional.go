@@ -16,7 +16,7 @@ import (
 const (
 	minProvisionalBytes = 4 << 20
 	// provisionalOverhead approximates the memory of a record besides its path and attributes.
-	provisionalOverhead = 256
+	provisionalOverhead = 320
 	// A store has applied every write of up to maxQuickWriteSize bytes with one Last-Modified within quickWritePeriod of the first.
 	// That is the header's resolution, and as much again for a request whose body takes no time.
 	maxQuickWriteSize, quickWritePeriod = 64 << 10, 2 * time.Second
