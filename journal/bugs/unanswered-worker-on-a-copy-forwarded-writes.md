@@ -22,3 +22,7 @@ either trigger, the worker is rejected and acknowledges nothing.
 **Cost.** After a crash of all workers, those with differing or changed store endpoints serve after 15.6 s in the simulator
 (`TestScriptWorkersWithDistinctStoreEndpointsRecoverFromCrash`). In the fault suite, where each worker has its own proxy to the store,
 the slowest read after all were killed took 18.0 s, in one run on a loaded machine.
+
+**With real processes**, a proxy gave the original and the copy one URL, and the members were paused until the restarted worker had added itself. Before
+branches, 20 of its 50 acknowledged PUTs were in the original, and 11 of a gateway's 50 in the copy. With them, none was misplaced in three runs.
+Where the worker added itself on the original store, which starts a branch too, all 100 PUTs succeeded within 0.6 s.
