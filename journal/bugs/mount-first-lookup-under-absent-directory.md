@@ -19,3 +19,4 @@ LIST, so one name takes at most one LIST at a time however many hosts poll it. A
 **Tests.** `TestNamespace/first-lookup` failed before the fix. `TestProbesShareOnlyLaterListings` covers the sharing. The tester's script holds.
 
 **Cost.** On a mount, a repeated miss is no longer a hit: every `ENOENT`, and so every creation, takes one more LIST, and waits or fails while the store does.
+On the emulator with its default latency, on a busy machine, the medians of one run of 30 went from 0.7 to 27 ms for a repeated miss, and from 90 to 122 ms for the creation of a small file.
