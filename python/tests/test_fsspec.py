@@ -247,3 +247,55 @@ def test_copy_leaves_out_the_newest_commit_of_a_running_writer(client, file_syst
     with pytest.raises(ringcache.VersionChangedError):
         file_system.mv(f"{directory}/table", f"{directory}/moved", recursive=True)
     assert find(f"{directory}/moved") == []
+
+
+@pytest.mark.parametrize("method", ["cp", "mv", "get"])
+def test_marker_that_was_absent_between_two_listings_is_checked(
+    client, file_system, directory, tmp_path, monkeypatch, method
+):
+    def find_beside_pipeline(*arguments, **options):
+        paths, step = find(*arguments, **options), next(steps)
+        if step == 0:
+            client.delete(source + "_SUCCESS")
+        elif step == 1:  # The listing has passed the new file, but not the marker.
+            file_system.pipe({source + "2": b"2", source + "_SUCCESS": b"2"})
+            paths = {path: info for path, info in find(*arguments, **options).items() if path != source + "2"}
+        return paths
+
+    def find_with_details(*arguments, detail=False, **options):
+        paths = find_beside_pipeline(*arguments, detail=True, **options)
+        return paths if detail else list(paths)
+
+    source, find, steps = f"{directory}/source/", file_system.find, itertools.count()
+    file_system.pipe({source + "1": b"1", source + "_SUCCESS": b"1"})
+    destination = f"{tmp_path if method == 'get' else directory}/copy/"
+    monkeypatch.setattr(file_system, "find", find_with_details)
+    getattr(file_system, method)(source, destination, recursive=True)
+    copies = (fsspec.filesystem("file") if method == "get" else file_system).ls(destination, detail=False)
+    assert sorted(path.rpartition("/")[2] for path in copies) == ["1", "2", "_SUCCESS"]
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["", pytest.param("old", marks=pytest.mark.xfail(strict=False, reason="the get of one file does not sync it"))],
+)
+def test_rm_after_get_deletes_no_direct_write_that_was_not_copied(cluster, file_system, directory, tmp_path, name):
+    file_system.pipe(f"{directory}/old", b"old")
+    file_system.cat(directory, recursive=True)
+    contents = {key: b"direct" for key in ("old", "new") if key.startswith(name)}
+    for key, data in contents.items():
+        cluster.write_to_store(f"{directory}/{key}", data)
+    file_system.get(f"{directory}/{name}", f"{tmp_path}/", recursive=not name)
+    file_system.rm(f"{directory}/{name}", recursive=not name)
+    assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == contents
+
+
+def test_transfers_take_tuples_of_paths(file_system, directory, tmp_path):
+    first, second, third = ((f"{directory}/{name}/b", f"{directory}/{name}/a") for name in ("1", "2", "3"))
+    local = (str(tmp_path / "x"), str(tmp_path / "y"))
+    file_system.pipe(dict(zip(first, (b"b", b"a"), strict=True)))
+    file_system.cp(first, second)
+    file_system.mv(second, third)
+    file_system.get(third, local)
+    file_system.put(local[::-1], second)
+    assert [file_system.cat_file(path) for path in third + second] == [b"b", b"a", b"a", b"b"]

@@ -1,9 +1,11 @@
 """Files under text mode, compression and fsspec.open."""
 
+import asyncio
 import contextlib
 import gzip
 import io
 import random
+import subprocess
 import sys
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
@@ -191,3 +193,133 @@ def test_exception_of_another_thread_that_is_raised_again_discards_the_file(clie
             future = executor.submit(write_partial_file, error)
     assert isinstance(future.exception(), KeyError)
     assert not file_system.exists(f"{directory}/file")
+
+
+@pytest.mark.parametrize(("mode", "compression"), WRAPPINGS)
+def test_file_of_a_dropped_open_file_is_stored_by_its_block(file_system, directory, mode, compression):
+    path = f"{directory}/file"
+    with fsspec.open("ringcache://" + path, mode, compression=compression).open() as file:
+        write_text(file, mode, "new")
+    assert file_system.open(path, compression=compression).read() == b"new"
+
+
+def test_close_in_the_outer_handler_of_the_open_stores(client, directory):
+    try:
+        raise KeyError
+    except KeyError:
+        try:
+            raise OSError
+        except OSError:
+            file = client.create(f"{directory}/file")
+        file.write(b"checkpoint")
+        file.close()
+    assert client.read(f"{directory}/file") == b"checkpoint"
+
+
+@pytest.mark.filterwarnings("ignore:the write of .* was discarded")
+def test_block_that_raises_the_handled_exception_again_leaves_the_object(client, directory):
+    def write_results():
+        with fsspec.open(f"ringcache://{directory}/file", "w") as file:
+            print("partial", file=file)
+            print(future.result(), file=file)
+
+    client.write(f"{directory}/file", b"complete")
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(int, "x")
+    try:
+        future.result()
+    except ValueError:
+        with pytest.raises(ValueError, match="invalid literal"):
+            write_results()
+    assert client.read(f"{directory}/file") == b"complete"
+
+
+@pytest.mark.parametrize("has_open_file", [False, True])
+def test_failed_block_of_a_local_cache_leaves_the_object(client, directory, has_open_file):
+    def write_file(data, error=None):
+        file_system = fsspec.filesystem("simplecache", target_protocol="ringcache")
+        with (
+            fsspec.open("simplecache::ringcache://" + path, "wb")
+            if has_open_file
+            else file_system.open(path, "wb") as file
+        ):
+            file.write(data)
+            if error:
+                raise error
+
+    path = f"{directory}/file"
+    try:
+        raise OSError
+    except OSError:
+        write_file(b"complete")
+    with pytest.raises(KeyError):
+        write_file(b"partial", KeyError())
+    assert client.read(path) == b"complete"
+
+
+ARROW_EXPORT = """
+import contextlib, fsspec, pyarrow.fs, sys
+def export():
+    file_system = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(fsspec.filesystem("ringcache")))
+    stream = file_system.open_output_stream(sys.argv[1], compression="gzip")
+    stream.write(b"partial")
+    raise KeyError
+with contextlib.suppress(%s):
+    export()
+"""
+
+
+@pytest.mark.parametrize(
+    "handled_type",
+    [
+        "",
+        pytest.param(
+            "KeyError", marks=pytest.mark.xfail(strict=False, reason="the destructor's close is an ordinary one")
+        ),
+    ],
+)
+def test_destructor_of_an_arrow_stream_leaves_the_object(client, directory, handled_type):
+    client.write(path := f"{directory}/file", b"complete")
+    result = subprocess.run([sys.executable, "-c", ARROW_EXPORT % handled_type, path], capture_output=True, text=True)
+    assert ("KeyError" in result.stderr) == (not handled_type), result.stderr
+    assert client.read(path) == b"complete"
+
+
+def test_write_after_a_failed_transaction_is_stored(cluster, client, file_system, directory, monkeypatch):
+    def commit_without_cleanup(transaction, commit=True):  # as fsspec 2026.2 does if a commit raises
+        transaction.files.popleft().commit()
+
+    monkeypatch.setattr(fsspec.transaction.Transaction, "complete", commit_without_cleanup)
+    with cluster.deny_requests("PutObject", directory), pytest.raises(PermissionError), file_system.transaction:
+        file_system.pipe(f"{directory}/first", b"1")
+    file_system.pipe(f"{directory}/second", b"2")
+    assert client.read(f"{directory}/second") == b"2"
+
+
+@pytest.mark.filterwarnings("ignore:the write of .* was discarded")
+def test_failed_exit_of_an_exit_stack_leaves_the_object(client, directory):
+    def write_file():
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(fsspec.open(f"ringcache://{directory}/file", "wb")).write(b"partial")
+            stack.callback(int, "x")
+
+    client.write(f"{directory}/file", b"complete")
+    with pytest.raises(ValueError, match="invalid literal"):
+        write_file()
+    assert client.read(f"{directory}/file") == b"complete"
+
+
+@pytest.mark.xfail(strict=False, reason="the closing thread cannot see the exception of a suspended coroutine")
+def test_cleanup_of_a_coroutine_in_another_thread_leaves_the_object(client, directory):
+    async def write_file():
+        file = client.create(f"{directory}/file")
+        try:
+            file.write(b"partial")
+            raise KeyError
+        finally:
+            await asyncio.to_thread(file.close)
+
+    client.write(f"{directory}/file", b"complete")
+    with pytest.raises(KeyError):
+        asyncio.run(write_file())
+    assert client.read(f"{directory}/file") == b"complete"

@@ -27,6 +27,19 @@ def _count_finalizers() -> int:
     return sum(frame.f_code.co_name == "__del__" for frame, _ in traceback.walk_stack(sys._getframe()))
 
 
+def find_block_error() -> BaseException | None:
+    """Return the exception of a `with` block that fsspec is ending in this thread. It closes the file regardless."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        name, error = frame.f_code.co_qualname, None
+        if name == "OpenFile.__exit__":
+            error = next(iter(frame.f_locals["args"][1:]), None)
+        elif name == "LocalTempFile.__exit__":
+            error = frame.f_locals["exc_val"]
+        if isinstance(error, BaseException):
+            return error
+    return None
+
+
 def _get_handled_exceptions() -> dict[int, Any]:
     """Return the exception that each thread is handling, by thread ID."""
     if sys.version_info >= (3, 12):
@@ -34,11 +47,22 @@ def _get_handled_exceptions() -> dict[int, Any]:
     # Python 3.11 allocates tuples under the lock of its thread list, where a garbage collection can deadlock.
     was_enabled = gc.isenabled()
     try:
-        gc.disable()
+        if was_enabled:  # Otherwise another thread is here, and can enable it before this line.
+            gc.disable()
         return {thread_id: info[1] for thread_id, info in sys._current_exceptions().items()}
     finally:
         if was_enabled:
             gc.enable()
+
+
+def _get_old_exceptions() -> list[tuple[int, BaseException, object]]:
+    """Return the thread ID and the traceback of each exception in a handler, outer handlers included."""
+    found: list[tuple[int, BaseException, object]] = []
+    for thread_id, error in _get_handled_exceptions().items():
+        while error is not None and not any(thread_id == old[0] and error is old[1] for old in found):
+            found.append((thread_id, error, error.__traceback__))
+            error = error.__context__
+    return found
 
 
 class FileWriter(io.BufferedIOBase):
@@ -61,7 +85,7 @@ class FileWriter(io.BufferedIOBase):
         self._is_in_call = self._is_stored = self._is_discarded = self._is_wrapper_finalizing = False
         self._failure: str | None = None
         self._process_id = os.getpid()
-        self._exceptions_at_open, self._finalizer_count_at_open = _get_handled_exceptions(), _count_finalizers()
+        self._exceptions_at_open, self._finalizer_count_at_open = _get_old_exceptions(), _count_finalizers()
         self._session = session
 
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
@@ -168,7 +192,16 @@ class FileWriter(io.BufferedIOBase):
     def _is_closed_by_finalizer(self) -> bool:
         """If so, the file stays open for its owner, if it has one."""
         is_finalizing, self._is_wrapper_finalizing = self._is_wrapper_finalizing, False
-        return is_finalizing or _count_finalizers() > self._finalizer_count_at_open
+        # At the interpreter's exit, destructors of extension modules close their files too.
+        return is_finalizing or sys.is_finalizing() or _count_finalizers() > self._finalizer_count_at_open
+
+    def _get_new_exception(self) -> BaseException | None:
+        """Return the handled exception if it was raised since the open. Raising an old one extends its traceback."""
+        error = sys.exception()
+        for thread_id, old_error, old_traceback in self._exceptions_at_open:
+            if thread_id == threading.get_ident() and old_error is error and old_traceback is old_error.__traceback__:
+                return None
+        return error
 
     def close(self) -> None:
         """Store the object, unless the call is part of cleanup: wrappers close their file after an exception too."""
@@ -176,12 +209,9 @@ class FileWriter(io.BufferedIOBase):
             self._check_reentrancy()
             if self._is_closed_by_finalizer():
                 return
-            error = sys.exception()
-            if (
-                error is not None
-                and error is not self._exceptions_at_open.get(threading.get_ident())
-                and (self._failure or (self._session and not self.closed))
-            ):
+            error = find_block_error()
+            error = self._get_new_exception() if error is None else error
+            if error is not None and (self._failure or (self._session and not self.closed)):
                 self._is_discarded = True
                 if self._session:
                     self._abort(error)

@@ -9,24 +9,24 @@ import glob
 import itertools
 import os
 import re
-import sys
-import traceback
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
-from fsspec.core import OpenFile, get_compression
+from fsspec.core import get_compression
+from fsspec.transaction import Transaction
 from fsspec.utils import infer_compression, isfilelike
 
 from ._batches import call_in_batches
 from ._client import Client
+from ._compression import adapt_codecs
 from ._errors import VersionChangedError, unwrap_result
 from ._ranges import FILE_BOUNDARIES, FILE_END, RangeHistory, get_positions, new_mixed_versions_error
 from ._reader import FileReader
 from ._types import Entry, Range, Version, strip_scheme
-from ._writer import CompressedWriter, FileWriter, TextWriter, TransactionEntry
+from ._writer import FileWriter, TextWriter, TransactionEntry, find_block_error
 
 __all__ = ["RingcacheFileSystem"]
 
@@ -42,10 +42,9 @@ _Markers = dict[str, Version]
 _Slice = tuple[str, int | None, int | None]
 
 
-def _is_caller_decompressing() -> bool:
-    """`fsspec.open` adds its decompressor itself, and does not pass `compression` to the file system."""
-    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
-    return any(frame.f_code is OpenFile.__enter__.__code__ and frame.f_locals["self"].compression for frame in frames)
+def _convert_tuples(*arguments: Any) -> list[Any]:
+    """The base class pairs two sequences of paths by index only if they are lists."""
+    return [list(paths) if isinstance(paths, tuple) else paths for paths in arguments]
 
 
 def _new_error(number: int, path: str) -> OSError:
@@ -76,6 +75,16 @@ def _raise_unless_absent(error: OSError) -> None:
         raise error
 
 
+class _Transaction(Transaction):  # type: ignore[misc]
+    def complete(self, commit: bool = True) -> None:
+        """Some versions of fsspec stay in a transaction whose commit has failed, and so never store later writes."""
+        file_system = self.fs
+        try:
+            super().complete(commit)
+        finally:
+            file_system._intrans, file_system._transaction = False, None
+
+
 class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
     """Objects as files, and their common prefixes as directories. The options are those of `ringcache.Client`.
 
@@ -83,6 +92,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
     """
 
     protocol = "ringcache"
+    transaction_type = _Transaction
 
     def __init__(self, endpoints: str | Sequence[str] | None = None, **options: Any) -> None:
         super().__init__()
@@ -210,24 +220,23 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         """A text or compressed file ends its write as a binary one does, and has `commit` and `discard` too."""
         path = self._strip_protocol(path)
         compression = get_compression(path, compression)
+        adapt_codecs()
         if "r" in mode:
-            return super().open(path, mode, compression=compression, **options | {"is_wrapped": bool(compression)})
+            return super().open(path, mode, compression=compression, **options)
         autocommit = options.get("autocommit", not self._intrans)
         file: Any = self._open(path, mode.replace("t", "").replace("b", "") + "b", autocommit)
         if compression is not None:
-            file = CompressedWriter(file, compr[compression](file, mode=mode[0]))
+            file = compr[compression](file, mode=mode[0])
         if "b" not in mode:
             file = TextWriter(file, **{name: options.get(name) for name in ("encoding", "errors", "newline")})
         if not autocommit:
             self.transaction.files.append(TransactionEntry(file))
         return file
 
-    def _open(
-        self, path: str, mode: str = "rb", autocommit: bool = True, is_wrapped: bool = False, **_: Any
-    ) -> FileReader | FileWriter:
+    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **_: Any) -> FileReader | FileWriter:
         if mode == "rb":
             file = self.client.open(path)
-            file._is_wrapped = is_wrapped or infer_compression(path) is not None or _is_caller_decompressing()
+            file._is_wrapped = infer_compression(path) is not None  # The program may decompress it.
             file._check_first_read = functools.partial(self._check_first_read, file.version)
             return file
         if mode not in ("wb", "xb"):
@@ -341,6 +350,8 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def put_file(self, lpath: Any, rpath: str, *args: Any, planned_pairs: Any = None, **options: Any) -> None:
         if planned_pairs is None:
+            if (error := find_block_error()) is not None:  # `simplecache::` uploads its local copy even then.
+                raise error
             super().put_file(lpath, rpath, *args, **options)
         else:
             planned_pairs.append((lpath, self._strip_protocol(rpath)))
@@ -375,7 +386,9 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         Only a listing that starts after a marker was seen has every file that the marker publishes.
         With `can_omit_markers`, the markers that are new in the last listing are left out.
         """
-        versions: dict[str, Version | OSError] = {}
+        for prefix in prefixes:  # A later `rm`, and a copy within the store, act on the store's versions.
+            self.client.sync_prefix(prefix)
+        versions: _Markers = {}
         unseen: list[str] = []
         for listing_count in itertools.count(1):
             pairs: _Pairs = []
@@ -387,23 +400,22 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             unseen = [path for path in markers if path not in versions]
             if not unseen or listing_count == _MAX_LISTING_COUNT:
                 break
-            versions.update(zip(unseen, call_in_batches(self.client.stat_batch, unseen), strict=True))
-            for version in versions.values():
-                if not isinstance(version, Version):
+            for path, version in zip(unseen, call_in_batches(self.client.stat_batch, unseen), strict=True):
+                if isinstance(version, Version):
+                    versions[path] = version
+                else:
                     _raise_unless_absent(version)
         # A marker that was new in the previous listing can publish one of a lower stage that only the last one has.
         if unseen and (not can_omit_markers or any(markers[path] < previous_stage for path in unseen)):
             raise _new_rewritten_marker_error(unseen[0])
         pairs = [pair for pair in pairs if pair[0] in versions or pair[0] not in markers]
-        return pairs, {path: version for path, version in versions.items() if isinstance(version, Version)}
+        return pairs, versions
 
     def _plan_copy(
         self, path1: Any, path2: Any, recursive: bool, maxdepth: int | None, *, can_omit_markers: bool
     ) -> tuple[_Pairs, set[str], _Markers]:
         """Return the pairs of objects, the sources that are directories, and the versions of listed commit markers."""
         prefixes = self._get_listed_prefixes(path1, path2, recursive)
-        for prefix in prefixes:  # The store copies its own versions, not the cached ones.
-            self.client.sync_prefix(prefix)
         plan = functools.partial(super().copy, path1, path2, recursive=recursive, maxdepth=maxdepth)
         pairs, listed_markers = self._list_pairs(plan, prefixes, can_omit_markers=can_omit_markers)
         directories = self._find_directories([source for source, _ in pairs])
@@ -430,12 +442,14 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **_: Any,
     ) -> None:
         """Copy commit markers last, and nothing if a destination is also a source or has two sources."""
+        path1, path2 = _convert_tuples(path1, path2)
         skip_absent = recursive if on_error is None else on_error != "raise"
         pairs, _directories, markers = self._plan_copy(path1, path2, recursive, maxdepth, can_omit_markers=True)
         self.client._copy_pairs(pairs, markers, skip_absent=skip_absent)
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """Copy as `copy` does, and then delete exactly the versions that were copied."""
+        path1, path2 = _convert_tuples(path1, path2)
         source, destination = self._strip_protocol([path1, path2])
         if source == destination:
             return
@@ -466,6 +480,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
+        rpath, lpath = _convert_tuples(rpath, lpath)
         plan = functools.partial(super().get, rpath, lpath, recursive=recursive, maxdepth=maxdepth, **options)
         pairs, markers = self._list_pairs(
             plan, self._get_listed_prefixes(rpath, lpath, recursive), can_omit_markers=True
@@ -485,6 +500,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
+        lpath, rpath = _convert_tuples(lpath, rpath)
         pairs: _Pairs = []
         super().put(lpath, rpath, recursive=recursive, maxdepth=maxdepth, planned_pairs=pairs, **options)
         names = [(os.path.abspath(source), destination) for source, destination in pairs]
