@@ -25,7 +25,7 @@ type Version uint64
 // Absent is the version of a path that does not exist, which every path has at first.
 const Absent Version = 0
 
-// Present is the version of a listed file whose listing has only names, as on a mount. No write has it.
+// Present is the version in an answer that shows only that a path exists, as a mount's listing does. No write has it.
 const Present Version = 1<<64 - 1
 
 func (v Version) String() string {
@@ -127,7 +127,11 @@ func (c *Checker) getPathsUnderLocked(prefix, first object.Path) []object.Path {
 
 // showLocked checks that a request may show its version, and records what follows from that.
 func (c *Checker) showLocked(path object.Path, shown Event) {
-	if violation := c.getPathLocked(path).show(shown); violation != nil {
+	check := c.getPathLocked(path).show
+	if shown.Version == Present {
+		check = c.getPathLocked(path).checkPresence
+	}
+	if violation := check(shown); violation != nil {
 		c.reportLocked(*violation)
 	}
 }

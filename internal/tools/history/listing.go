@@ -90,9 +90,7 @@ func (l *Listing) EndPage(entries []Entry, isLast bool) {
 				l.checkDirectoryLocked(path, page)
 			case Present:
 				l.checkOrderLocked(path, shown)
-				if violation := c.getPathLocked(path).checkPresence(shown); violation != nil {
-					c.reportLocked(*violation)
-				}
+				c.showLocked(path, shown)
 			default:
 				l.checkOrderLocked(path, shown)
 				c.showLocked(path, shown)

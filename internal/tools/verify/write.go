@@ -25,43 +25,54 @@ func (c *client) write(k key, version history.Version, send func() error) error 
 	return err
 }
 
+// endCondition records the store's version that a false condition has shown, or only ends request if isFalse is false.
+func endCondition(request history.Request, k key, shown history.Version, isFalse bool) {
+	if isFalse {
+		request.EndStoreRead(k.path, shown)
+	} else {
+		request.Abandon()
+	}
+}
+
 func (c *client) put(ctx context.Context, k key, conditions object.WriteConditions) error {
-	written := c.contents.create(k.class)
+	written, request := c.contents.create(k.class), c.checker.Begin(c.name)
 	err := c.write(k, written.version, func() error {
 		_, err := c.target.Writer.Put(ctx, k.path, written.getBody(), object.PutOptions{
 			Attributes: written.getAttributes(), Conditions: conditions,
 		})
 		return err
 	})
-	if conditions.IfNoneMatch != "" && (errors.Is(err, object.ErrPreconditionFailed) || errors.Is(err, object.ErrConflict)) {
+	isPresent := conditions.IfNoneMatch != "" && errors.Is(err, object.ErrPreconditionFailed)
+	endCondition(request, k, history.Present, isPresent)
+	if isPresent || conditions.IfNoneMatch != "" && errors.Is(err, object.ErrConflict) {
 		return nil
 	}
 	return err
 }
 
 // maxDeleteAttempts allows for an S3 endpoint, which refuses the delete of a client that has read an outdated version.
-// It takes all readers here for one client, so the last attempt says that any version is meant.
 const maxDeleteAttempts = 3
 
-func (c *client) delete(ctx context.Context, k key) (err error) {
-	for attempt := 1; attempt <= maxDeleteAttempts; attempt++ {
-		if attempt > 1 { // A read ends the refusal.
-			if err := c.get(ctx, k); err != nil {
-				return err
-			}
-		}
+func (c *client) delete(ctx context.Context, k key) error {
+	for attempt := 1; ; attempt++ {
 		var conditions object.WriteConditions
-		if attempt == maxDeleteAttempts {
+		// The endpoint takes all readers here for one client, so a hot key's record can be outdated again at once.
+		if attempt == maxDeleteAttempts && k.class == ClassHot {
 			conditions.IfMatch = "*"
 		}
-		err = c.write(k, history.Absent, func() error { return c.target.Writer.Delete(ctx, k.path, conditions) })
-		if conditions.IfMatch != "" && errors.Is(err, object.ErrNotFound) {
+		request := c.checker.Begin(c.name)
+		err := c.write(k, history.Absent, func() error { return c.target.Writer.Delete(ctx, k.path, conditions) })
+		isAbsent := conditions.IfMatch != "" && errors.Is(err, object.ErrNotFound)
+		endCondition(request, k, history.Absent, isAbsent)
+		if isAbsent {
 			return nil
-		} else if !errors.Is(err, object.ErrPreconditionFailed) {
-			break
+		} else if !errors.Is(err, object.ErrPreconditionFailed) || attempt == maxDeleteAttempts {
+			return err
+		}
+		if err := c.get(ctx, k); err != nil { // A read ends the refusal.
+			return err
 		}
 	}
-	return err
 }
 
 // copy copies from a new object outside the checked keys, so that the version that it writes is known.

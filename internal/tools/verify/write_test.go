@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"testing"
 
@@ -9,21 +10,61 @@ import (
 	"github.com/loxbridge/ringcache/internal/tools/history"
 )
 
-// guardingCache refuses every unconditional delete, as an S3 endpoint can while other readers of the client send HEADs.
-type guardingCache struct{ object.Backend }
+// faultyWriter answers a delete or a PUT with the error that getError returns for it, unless that is nil.
+type faultyWriter struct {
+	object.Backend
+	getError func(path object.Path, isDelete bool, conditions object.WriteConditions) error
+}
 
-func (c guardingCache) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
-	if conditions.IfMatch == "" {
-		return object.ErrPreconditionFailed
+func (c faultyWriter) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
+	if err := c.getError(path, true, conditions); err != nil {
+		return err
 	}
 	return c.Backend.Delete(ctx, path, conditions)
 }
 
-func TestDeletesThatTheReadGuardKeepsRefusingSucceed(t *testing.T) {
-	report := runSession(t, keepBackend, func(b object.Backend) object.Backend { return guardingCache{b} },
-		func(_ []history.Violation, writeCount int64) bool { return writeCount > 100 })
-	if report.ViolationCount > 0 || report.ErrorCount() > 0 || report.Operations["delete"].Count == 0 {
-		t.Errorf("expected deletes, no violation and no error:\n%v", report)
+func (c faultyWriter) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
+	if err := c.getError(path, false, options.Conditions); err != nil {
+		return object.ETag{}, err
+	}
+	return c.Backend.Put(ctx, path, body, options)
+}
+
+func TestRefusedWritesAreChecked(t *testing.T) {
+	for name, c := range map[string]struct {
+		// The errors are for an unconditional delete, for one with If-Match, and for a PUT with If-None-Match.
+		deleteError, conditionalDeleteError, createError error
+		refusesOnlyHotKeys, hasErrors, hasViolations     bool
+	}{
+		"the guard keeps refusing hot keys": {deleteError: object.ErrPreconditionFailed, refusesOnlyHotKeys: true},
+		"the guard refuses every key":       {deleteError: object.ErrPreconditionFailed, hasErrors: true},
+		"a delete finds no existing key": {
+			deleteError: object.ErrPreconditionFailed, conditionalDeleteError: object.ErrNotFound, refusesOnlyHotKeys: true, hasViolations: true,
+		},
+		"a PUT finds every absent key": {createError: object.ErrPreconditionFailed, hasViolations: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			getError := func(path object.Path, isDelete bool, conditions object.WriteConditions) error {
+				switch {
+				case c.refusesOnlyHotKeys && !strings.Contains(string(path), "/hot/"):
+					return nil
+				case isDelete && conditions.IfMatch != "":
+					return c.conditionalDeleteError
+				case isDelete:
+					return c.deleteError
+				case conditions.IfNoneMatch != "":
+					return c.createError
+				}
+				return nil
+			}
+			report := runSession(t, keepBackend, func(b object.Backend) object.Backend { return faultyWriter{b, getError} },
+				func(violations []history.Violation, writeCount int64) bool {
+					return len(violations) > 0 || !c.hasViolations && writeCount > 500
+				})
+			if report.ViolationCount > 0 != c.hasViolations || report.ErrorCount() > 0 != c.hasErrors {
+				t.Errorf("expected violations to be %v and errors to be %v:\n%v", c.hasViolations, c.hasErrors, report)
+			}
+		})
 	}
 }
 
