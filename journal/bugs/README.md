@@ -170,6 +170,12 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A retry after VersionChangedError returned mixed rows](retry-mixes-versions.md)
 - [fsspec's rm listed directories one after another](rm-lists-serially.md)
 - [set_epoch right after iter(loader) changed that iteration](set-epoch-overtakes-persistent-workers.md)
+- [A compressed file from fsspec.open(...).open() was never stored](python-compressed-file-not-stored.md)
+- [Python's writer misjudged seven kinds of close](python-close-misjudged.md)
+- [After a failed transaction, Python's writes were not stored](python-writes-after-failed-transaction.md)
+- [Python copied a relisted commit marker without a check](python-relisted-marker-unchecked.md)
+- [Python's transfers refused tuples of paths](python-tuples-of-paths.md)
+- [Python's get and rm deleted direct writes that were not copied](python-get-then-rm.md)
 - [A second DataLoader chose the epoch of the training dataset](second-loader-chooses-epoch.md)
 - [Python's tls=False did not override tls-ca in a configuration file](tls-argument-and-config-file.md)
 - [An archive of fsspec's ZipFileSystem was never stored](zip-archive-was-discarded.md)
@@ -206,5 +212,6 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A resized dataset kept its ETags](resized-dataset-kept-etags.md)
 - [Three tests fail when a worker stalls for a second](tests-fail-when-a-worker-stalls.md)
 - [`verify` failed on a healthy cluster, with refused deletes](verify-failed-on-refused-deletes.md)
+- [verify passed an endpoint on which no delete worked](verify-trusted-refused-writes.md)
 - [`verify` passed workers with a staleness bound of an hour](verify-missed-staleness-bound.md)
 - [Tests were loosened or deleted between 39ab335 and 64f86ac](weakened-tests.md)

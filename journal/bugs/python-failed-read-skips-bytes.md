@@ -14,6 +14,6 @@ Text and decompressing wrappers drop bytes themselves, so under them a failure l
 **Cost.** About 1 µs per call: a million reads of 100 bytes took 0.75 to 1.06 s instead of 0.19 to 0.23 s. Reads of 1 MiB took 0.06 to 0.08 s for 100 MB, before and after.
 
 **A second fix.** `fsspec.open` adds its decompressor without telling the file system, which at first recognized it only by the file's extension. With another name, a repeated read
-skipped bytes. The file system now looks for `OpenFile.__enter__` among its callers, and reads that object's `compression`. That case of
+skipped bytes. It first looked for `OpenFile.__enter__` among its callers, and now [wraps fsspec's codecs](python-compressed-file-not-stored.md). That case of
 `test_decompressing_read_does_not_skip_bytes_after_a_failure` failed without it. Rejected: recognizing magic numbers, which would also refuse the retries of a program that only copies such a file.
 A decompressor that the program adds itself calls `read` as any program does, and behaves as on a local file.

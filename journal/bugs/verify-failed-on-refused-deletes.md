@@ -10,7 +10,7 @@ records at up to three workers that each refuse.
 
 **Fix.** The third attempt sends `If-Match: *`, which says that any version is meant and is not guarded. The number of attempts is unchanged.
 
-**Test.** `TestDeletesThatTheReadGuardKeepsRefusingSucceed`, which failed before.
+**Test.** One that failed before, and is now a case of [`TestRefusedWritesAreChecked`](verify-trusted-refused-writes.md).
 
 **Cost.** Other S3 programs that poll and delete one key under direct writes of equal size need that header too. So does `verify` of `64f86ac`,
 which needs `--allow-errors` against these workers. On a store without conditional deletes, the third attempt gets 501.

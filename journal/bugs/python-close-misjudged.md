@@ -1,0 +1,22 @@
+# Python's writer misjudged seven kinds of close
+
+**Found by** the tester of the connectors.
+
+**How it showed and what changed.**
+
+| Case | Cause | Fix |
+|---|---|---|
+| A file that was opened in an inner handler was discarded in the outer one | Only the innermost exception counted as old | Its context chain counts too |
+| A block raised the exception that was handled at the open, and stored | The exceptions were identical | Raising it again extends its traceback, which is compared |
+| An `ExitStack` whose inner exit raised stored | No exception is being handled there | The arguments of `OpenFile.__exit__` are read from the stack |
+| `simplecache::` uploaded after a block had raised | fsspec's own file ignores the exception | `put_file` reads the same arguments |
+| pyarrow's destructor closed a buffered or compressed stream after an uncaught exception | No `__del__` is on the stack | A `close` during the interpreter's exit is cleanup |
+
+On Python 3.11, two threads that opened files could also leave the garbage collector disabled. That was found by reading, is fixed, and has no test: the tests run on 3.12.
+
+**Tests.** Five tests at the end of `test_wrapped_files.py` failed without their fixes. Six of the tester's seven cases hold.
+
+**Cost.** Each `close` walks the stack once more.
+
+**Open.** Two calls cannot be told from a deliberate `close`, and have expected failures. pyarrow's destructor after a handled exception calls `close` as `stream.close()` does, with no exception and no
+finalizer in sight. `await asyncio.to_thread(file.close)` in a `finally` block runs while the coroutine, which holds the exception, is suspended. Refusing either would refuse every pyarrow writer or every close in a thread.

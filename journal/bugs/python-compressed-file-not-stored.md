@@ -1,0 +1,14 @@
+# A compressed file from fsspec.open(...).open() was never stored
+
+**Found by** the tester of the connectors.
+
+**How it showed.** `with fsspec.open(url, "wt", compression="gzip").open() as file` ended normally and stored nothing, with only a warning. The previous release stored it, by a finalizer.
+
+**Cause.** A compressor does not close its file, and the dropped `OpenFile` never did. Since finalizers discard, nothing stored it.
+
+**Fix.** The file system wraps each entry of fsspec's registry of codecs. For its own files, the wrapper returns a compressor whose `close` stores the object, and marks a reader as wrapped.
+Rejected: changing the `OpenFile` from inside its `__enter__`, which breaks its reuse.
+
+**Test.** `test_file_of_a_dropped_open_file_is_stored_by_its_block` failed for every codec without the fix. The tester's script holds.
+
+**Cost.** The registry is global, so other file systems' compressors pass through one more call.
