@@ -1,4 +1,5 @@
 import itertools
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
@@ -205,10 +206,12 @@ def test_tree_copy_includes_direct_writes(cluster, file_system, directory, metho
     assert file_system.find(f"{directory}/copy") == [f"{directory}/copy/{n}" for n in ("_SUCCESS", "part-1", "part-2")]
 
 
+@pytest.mark.parametrize("marker", [b"1", b"2"])
 @pytest.mark.parametrize("method", ["cp", "mv", "get"])
-def test_marker_of_a_later_run_is_not_copied(cluster, file_system, directory, tmp_path, method):
+def test_marker_of_a_later_run_is_not_copied(cluster, file_system, directory, tmp_path, method, marker):
     source, is_download = f"{directory}/source/", method == "get"
     cluster.write_to_store(source + "part-1", b"1" * (8 << 20))
+    time.sleep(1 - time.time() % 1)  # Without a wait in the copy, both markers are written in this second.
     cluster.write_to_store(source + "_SUCCESS", b"1")
     destination = f"{tmp_path if is_download else directory}/copy/"
     operation, prefix = ("GetObject", source + "part-1") if is_download else ("CopyObject", destination)
@@ -216,7 +219,7 @@ def test_marker_of_a_later_run_is_not_copied(cluster, file_system, directory, tm
         with cluster.inject_store_fault(kind="hold-response", operations=[operation], prefix=prefix) as get_count:
             transfer = executor.submit(getattr(file_system, method), source, destination, recursive=True)
             wait_until(get_count)
-            file_system.pipe({source + "part-2": b"2", source + "_SUCCESS": b"2"})
+            file_system.pipe({source + "part-2": b"2", source + "_SUCCESS": marker})
         with pytest.raises(ringcache.VersionChangedError, match="commit marker"):
             transfer.result()
     assert not (fsspec.filesystem("file") if is_download else file_system).exists(destination + "_SUCCESS")

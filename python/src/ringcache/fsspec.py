@@ -9,6 +9,7 @@ import glob
 import itertools
 import os
 import re
+import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -34,6 +35,10 @@ __all__ = ["RingcacheFileSystem"]
 _range_history = RangeHistory()
 
 _MAX_LISTING_COUNT = 4
+# For this many seconds after a stat, a rewrite of a commit marker can get the same Last-Modified.
+_MARKER_SETTLE_TIME = 1.1
+# This age in seconds covers _MARKER_SETTLE_TIME and the lag of the store's clock behind this host's.
+_MAX_RECENT_MARKER_AGE = 10
 
 _Info = dict[str, Any]
 _Bounds = int | list[int | None] | None
@@ -405,6 +410,12 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
                     versions[path] = version
                 else:
                     _raise_unless_absent(version)
+            ages = (time.time() - versions[path].last_modified for path in unseen if path in versions)
+            if any(age < _MAX_RECENT_MARKER_AGE for age in ages):
+                # The next listing needs the files of each rewrite that keeps the version.
+                time.sleep(_MARKER_SETTLE_TIME)
+                for prefix in prefixes:
+                    self.client.sync_prefix(prefix)
         # A marker that was new in the previous listing can publish one of a lower stage that only the last one has.
         if unseen and (not can_omit_markers or any(markers[path] < previous_stage for path in unseen)):
             raise _new_rewritten_marker_error(unseen[0])
