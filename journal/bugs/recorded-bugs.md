@@ -21,7 +21,7 @@ For a fixed row, the named file has the cause, the fix and the tests. Figures co
 | Clients near their timeout keep failing after a stall | Partly fixed | [release-starts-the-next-overload.md](release-starts-the-next-overload.md). It remains from a latency of three quarters of the timeout. |
 | Calls that are always slow keep admission at 64 | Open | A fix caused a worse bug and was undone ([admission-stays-at-its-minimum.md](admission-stays-at-its-minimum.md)). |
 | An overflow of admission shortens other access keys' wait | Fixed | [one-keys-excess-refuses-others.md](one-keys-excess-refuses-others.md) |
-| Recovery from a zone's loss is shown on only 30 workers | Open | Not rerun. |
+| Recovery from a zone's loss is shown on only 30 workers | Open | Rerun with 60 on one machine ([large-ring-on-one-machine.md](large-ring-on-one-machine.md)). |
 | A large ring collapses when it loses a zone at peak load | Open | 300 workers served 3 to 25% for over 100 s, before the recovery was reworked; not rerun. |
 | Admission refuses most calls for as long as they are slow | Open | The same bug as the limit that stays at 64 ([admission-stays-at-its-minimum.md](admission-stays-at-its-minimum.md)). |
 | A cold start collapses on slow machines | Fixed | [congested-ring-collapses.md](congested-ring-collapses.md), on one machine. |
