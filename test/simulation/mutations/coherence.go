@@ -86,7 +86,7 @@ var coherenceMutations = []mutation{
 	removeRule("R5 A removal's floor conflicts with listed common prefixes", "protocol/coherence/floors.go",
 		"if f.isRemoval {", "if false {"),
 	removeRule("R5 A revocation sets the floor", "protocol/coherence/revocation.go",
-		"e.setFloor(&floor{names: names,", "e.setFloor(&floor{"),
+		"e.setFloor(&floor{names: floorNames,", "e.setFloor(&floor{names: floorNames[:0],"),
 	removeRule("R5 A round sets the floor at its own worker", "protocol/coherence/round.go",
 		"e.setFloor(own)", "if len(r.renewed) > 0 { e.setFloor(own) }"),
 	removeRule("R5 Local floors conflict", "protocol/coherence/conflict.go",
