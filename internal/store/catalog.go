@@ -135,7 +135,7 @@ func (l decodingUploadLister) ListMultipartUploads(
 
 // ListParts implements object.Catalog.
 func (c *Client) ListParts(ctx context.Context, upload object.Upload) (parts []object.Part, err error) {
-	if err := validateUpload(upload); err != nil {
+	if err := c.validateUpload(upload); err != nil {
 		return nil, err
 	}
 	input := &s3.ListPartsInput{UploadId: &upload.ID}
@@ -155,7 +155,7 @@ func (c *Client) ListParts(ctx context.Context, upload object.Upload) (parts []o
 
 // ListTags implements object.Catalog.
 func (c *Client) ListTags(ctx context.Context, path object.Path) (tags []object.Tag, err error) {
-	if err := validatePath(path); err != nil {
+	if err := c.validatePath(path); err != nil {
 		return nil, err
 	}
 	input := new(s3.GetObjectTaggingInput)

@@ -83,6 +83,8 @@ type Client struct {
 	unquotesETags *atomic.Bool
 	// confirmsListings is set by Probe.
 	confirmsListings atomic.Bool
+	// keyLimits is set by Probe.
+	keyLimits atomic.Pointer[keyLimits]
 }
 
 // connectionPool is the transport of a Client, or the connectionReserve of a control client.
@@ -224,7 +226,9 @@ func validatePrefix(prefix object.Path) error {
 	return nil
 }
 
-func validatePath(path object.Path) error { return cmp.Or(validatePrefix(path), path.Validate()) }
+func (c *Client) validatePath(path object.Path) error {
+	return cmp.Or(validatePrefix(path), path.Validate(), c.rejectAlias(path))
+}
 
 // splitPath returns the Bucket and Key fields of an SDK input.
 func splitPath(path object.Path) (bucket, key *string) {

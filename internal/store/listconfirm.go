@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -100,9 +101,18 @@ func (c *Client) findEntries(ctx context.Context, request object.ListRequest) (e
 // start-after has a slash beyond its request's prefix. It returns the first page that has an entry.
 func (c *Client) listByDirectory(ctx context.Context, request object.ListRequest) (page object.ListPage, err error) {
 	bucket, prefix, lastKey := request.Prefix.Bucket(), request.Prefix.Key(), request.StartAfter
-	list := func(prefix, startAfter string) (isDone bool) {
-		request.Prefix, request.StartAfter = object.NewPath(bucket, prefix), startAfter
+	list := func(listedPrefix, startAfter string) (isDone bool) {
+		request.Prefix, request.StartAfter = object.NewPath(bucket, listedPrefix), avoidDotSegment(startAfter)
 		page, err = c.listFirstEntries(ctx, request)
+		if isInvalidName(err) && listedPrefix != prefix {
+			// A position between keys can be in a directory such as "a//". If the store rejects that name, it has no key there.
+			request.StartAfter = ""
+			if _, nameErr := c.listFirstEntries(ctx, request); isInvalidName(nameErr) {
+				err = nil
+			} else {
+				err = cmp.Or(nameErr, err)
+			}
+		}
 		return err != nil || page.Count > 0
 	}
 	if lastKey == "" || !strings.HasPrefix(lastKey, prefix) {
@@ -127,6 +137,19 @@ func (c *Client) listByDirectory(ctx context.Context, request object.ListRequest
 			return page, err
 		}
 	}
+}
+
+func isInvalidName(err error) bool {
+	return err != nil && slices.Contains([]string{"XMinioInvalidObjectName", "XMinioInvalidResourceName"}, object.ToError(err).Code)
+}
+
+// avoidDotSegment returns a position just before startAfter if its last segment is "." or "..", which MinIO rejects even
+// within white space. findEntries drops the keys between the two.
+func avoidDotSegment(startAfter string) string {
+	if segment := strings.TrimSpace(startAfter[strings.LastIndexByte(startAfter, '/')+1:]); segment != "." && segment != ".." {
+		return startAfter
+	}
+	return startAfter[:strings.LastIndexByte(startAfter, '.')] + string('.'-1) + string(utf8.MaxRune)
 }
 
 // listFirstEntries skips the empty pages at the start of a listing.

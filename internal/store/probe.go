@@ -33,6 +33,8 @@ type Capabilities struct {
 	IgnoresIfMatchOnAbsentKey bool
 	// EndsListingsEarly means that a page with start-after can claim to be the last although keys follow.
 	EndsListingsEarly bool
+	// HidesKeysUnderObjects means that listings omit the keys under "a/" while the object "a" exists.
+	HidesKeysUnderObjects bool
 	// IgnoresTrailingChecksum means that an upload needs its checksum before its first byte.
 	IgnoresTrailingChecksum bool
 }
@@ -52,6 +54,9 @@ func (c Capabilities) Warnings() (warnings []string) {
 	if c.EndsListingsEarly {
 		warnings = append(warnings, "the store can end a listing early: each last page and each subdirectory takes further LISTs to confirm")
 	}
+	if c.HidesKeysUnderObjects {
+		warnings = append(warnings, "the store does not list the keys under a/ while the object a exists: a write that would hide keys gets 409")
+	}
 	if c.IgnoresTrailingChecksum {
 		warnings = append(warnings, "the store does not verify trailing checksums: each upload is spooled whole before it is sent")
 	}
@@ -62,7 +67,8 @@ func (c Capabilities) Warnings() (warnings []string) {
 // It returns ErrUnsupportedStore unless the store has conditional PUT, If-Match on GET and listings in byte order,
 // and shows each of the probe's writes at once.
 // If the store matches only ETags without quotes, client sends those from then on. If it ends listings early, client
-// confirms them. After a success, client reports a rejection of its credentials as object.ErrUnavailable.
+// confirms them. It also refuses the keys that the store would take for others, or hide. After a success,
+// client reports a rejection of its credentials as object.ErrUnavailable.
 func Probe(ctx context.Context, client *Client, controlPrefix object.Path) (Capabilities, error) {
 	capabilities, err := runChecks(ctx, client, controlPrefix)
 	if errors.Is(err, errMatchingETagRejected) && !client.unquotesETags.Swap(true) {
@@ -70,6 +76,9 @@ func Probe(ctx context.Context, client *Client, controlPrefix object.Path) (Capa
 	}
 	if capabilities.EndsListingsEarly {
 		client.confirmsListings.Store(true)
+	}
+	if err == nil {
+		err = client.enableKeyChecks(ctx, controlPrefix, capabilities.HidesKeysUnderObjects)
 	}
 	if err == nil {
 		client.enableDenialChecks(controlPrefix + "probe/credentials")
@@ -83,6 +92,7 @@ func runChecks(ctx context.Context, backend object.Backend, controlPrefix object
 		(*prober).checkListOrder,
 		(*prober).checkConsistency,
 		func(p *prober) error { return p.checkListEnd(&capabilities.EndsListingsEarly) },
+		func(p *prober) error { return p.checkKeyUnderObject(&capabilities.HidesKeysUnderObjects) },
 		func(p *prober) error { return p.checkAbsentKey(&capabilities.IgnoresIfMatchOnAbsentKey) },
 		func(p *prober) error { return p.checkDelete(&capabilities.IgnoresDeleteConditions) },
 		func(p *prober) error { return p.checkCopy(&capabilities.IgnoresCopyConditions) },
@@ -113,12 +123,14 @@ func runCheck(ctx context.Context, backend object.Backend, controlPrefix object.
 		p := &prober{ctx: ctx, backend: backend, prefix: controlPrefix + object.Path("probe/"+rand.Text()+"/")}
 		err := check(p)
 		p.deleteObjects()
-		isTransient := errors.Is(err, object.ErrThrottled) || errors.Is(err, object.ErrUnavailable) ||
-			errors.Is(err, object.ErrInternal)
-		if !isTransient || attemptIndex == probeAttemptCount-1 || WaitBeforeRetry(ctx, attemptIndex+2) != nil {
+		if !isTransient(err) || attemptIndex == probeAttemptCount-1 || WaitBeforeRetry(ctx, attemptIndex+2) != nil {
 			return err
 		}
 	}
+}
+
+func isTransient(err error) bool {
+	return errors.Is(err, object.ErrThrottled) || errors.Is(err, object.ErrUnavailable) || errors.Is(err, object.ErrInternal)
 }
 
 type prober struct {

@@ -34,7 +34,7 @@ func (c *Client) Head(ctx context.Context, path object.Path) (object.Info, error
 
 // ObserveHead is Head with the timing of the response.
 func (c *Client) ObserveHead(ctx context.Context, path object.Path) (info object.Info, timing Timing, err error) {
-	if err := validatePath(path); err != nil {
+	if err := c.validatePath(path); err != nil {
 		return info, timing, err
 	}
 	timing.StartedAt, err = c.sendRead(ctx, operationHead, path, func(current *attempt) error {
@@ -58,7 +58,7 @@ func (c *Client) Get(ctx context.Context, path object.Path, options object.GetOp
 // ObserveGet is Get with the timing of the response. A body that is cut or stalls continues with a ranged GET of the
 // same ETag, and fails with object.ErrVersionChanged if that is gone.
 func (c *Client) ObserveGet(ctx context.Context, path object.Path, options object.GetOptions) (object.GetResult, Timing, error) {
-	if err := validatePath(path); err != nil {
+	if err := c.validatePath(path); err != nil {
 		return object.GetResult{}, Timing{}, err
 	}
 	body := &resumingBody{client: c, ctx: ctx, path: path.Clone()}

@@ -69,7 +69,10 @@ func (c *Client) formatConditions(conditions object.WriteConditions) object.Writ
 
 // Put implements object.Writer.
 func (c *Client) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
-	if err := cmp.Or(path.Validate(), validateAttributes(options.Attributes)); err != nil {
+	if err := cmp.Or(c.validatePath(path), validateAttributes(options.Attributes)); err != nil {
+		return object.ETag{}, err
+	}
+	if err := c.rejectHidingWrite(ctx, path, options.Conditions); err != nil {
 		return object.ETag{}, err
 	}
 	request := newRequest(http.MethodPut, c.formatConditions(options.Conditions))
@@ -79,7 +82,7 @@ func (c *Client) Put(ctx context.Context, path object.Path, body object.Body, op
 
 // UploadPart implements object.Writer.
 func (c *Client) UploadPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
-	if err := validateUpload(upload); err != nil {
+	if err := c.validateUpload(upload); err != nil {
 		return object.ETag{}, err
 	}
 	request := newRequest(http.MethodPut, object.WriteConditions{})
@@ -88,11 +91,11 @@ func (c *Client) UploadPart(ctx context.Context, upload object.Upload, partNumbe
 }
 
 // validateUpload rejects an empty ID, with which a store could take the request for a plain PUT or DELETE.
-func validateUpload(upload object.Upload) error {
+func (c *Client) validateUpload(upload object.Upload) error {
 	if upload.ID == "" {
 		return object.ErrNoSuchUpload.Withf("the upload ID is empty")
 	}
-	return validatePath(upload.Path)
+	return c.validatePath(upload.Path)
 }
 
 func formatCopySource(path object.Path) *string {
@@ -108,7 +111,10 @@ func parseCopyResult(etagText *string, lastModified *time.Time) (object.Fingerpr
 func (c *Client) Copy(
 	ctx context.Context, path object.Path, source object.CopySource, options object.CopyOptions,
 ) (version object.Fingerprint, err error) {
-	if err := cmp.Or(path.Validate(), validatePath(source.Path), validateAttributes(options.Attributes)); err != nil {
+	if err := cmp.Or(c.validatePath(path), c.validatePath(source.Path), validateAttributes(options.Attributes)); err != nil {
+		return version, err
+	}
+	if err := c.rejectHidingWrite(ctx, path, options.Conditions); err != nil {
 		return version, err
 	}
 	conditions := source.Conditions
@@ -143,7 +149,7 @@ func (c *Client) Copy(
 func (c *Client) UploadPartCopy(
 	ctx context.Context, upload object.Upload, partNumber int, source object.CopySource,
 ) (version object.Fingerprint, err error) {
-	if err := cmp.Or(validateUpload(upload), validatePath(source.Path)); err != nil {
+	if err := cmp.Or(c.validateUpload(upload), c.validatePath(source.Path)); err != nil {
 		return version, err
 	}
 	conditions := source.Conditions
@@ -170,7 +176,7 @@ func (c *Client) UploadPartCopy(
 
 // Delete implements object.Writer.
 func (c *Client) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
-	if err := path.Validate(); err != nil {
+	if err := c.validatePath(path); err != nil {
 		return err
 	}
 	if conditions.IfNoneMatch != "" {
@@ -184,7 +190,7 @@ func (c *Client) Delete(ctx context.Context, path object.Path, conditions object
 
 // CreateUpload implements object.Writer.
 func (c *Client) CreateUpload(ctx context.Context, path object.Path, attributes object.Attributes) (uploadID string, err error) {
-	if err := cmp.Or(path.Validate(), validateAttributes(attributes)); err != nil {
+	if err := cmp.Or(c.validatePath(path), validateAttributes(attributes)); err != nil {
 		return "", err
 	}
 	input := new(s3.CreateMultipartUploadInput)
@@ -205,7 +211,10 @@ func (c *Client) CreateUpload(ctx context.Context, path object.Path, attributes 
 func (c *Client) CompleteUpload(
 	ctx context.Context, upload object.Upload, parts []object.Part, conditions object.WriteConditions,
 ) (etag object.ETag, err error) {
-	if err := validateUpload(upload); err != nil {
+	if err := c.validateUpload(upload); err != nil {
+		return etag, err
+	}
+	if err := c.rejectHidingWrite(ctx, upload.Path, conditions); err != nil {
 		return etag, err
 	}
 	completed := make([]types.CompletedPart, len(parts))
@@ -234,7 +243,7 @@ func (c *Client) CompleteUpload(
 
 // AbortUpload implements object.Writer.
 func (c *Client) AbortUpload(ctx context.Context, upload object.Upload) error {
-	if err := validateUpload(upload); err != nil {
+	if err := c.validateUpload(upload); err != nil {
 		return err
 	}
 	input := &s3.AbortMultipartUploadInput{UploadId: &upload.ID}

@@ -21,3 +21,16 @@ without the fix. The first also passed once with 1,500 listings. The tester's tw
 
 **Cost.** Only on such a store: a LIST for each listed subdirectory, up to two for each directory level of a page's start and again of its end,
 and pages that end with a directory. Every worker's probe sends about 30 more requests.
+
+## The fix made some recursive listings fail with 400
+
+**Found by** the tester of histories: 4 of 24 listings of 23,847 ordinary keys failed with `XMinioInvalidObjectName`.
+
+**Cause.** A split key of read-ahead can contain `//`. It became a page's start, and its directory the prefix of a LIST, which MinIO rejects. It also rejects a `.` or
+`..` segment in `start-after`.
+
+**Fix.** A directory of the start position is skipped if MinIO rejects its name alone, since it then has no key there. A final `.` or `..` is replaced by a position just before it.
+
+**Tests.** `TestListingOnMinIOStartsAtAnyPosition` fails without the fix. The tester's script had 0 failures in 24 listings.
+
+**Cost.** Two rejected LISTs for each such directory.

@@ -20,8 +20,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
-// startMinIO runs MinIO on dataDirectory, and returns a probed client with an empty bucket.
-func startMinIO(t *testing.T, dataDirectory string) storetest.Session {
+func startMinIOServer(t *testing.T, dataDirectory string) *localcluster.ExternalStore {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -39,10 +38,16 @@ func startMinIO(t *testing.T, dataDirectory string) storetest.Session {
 	if err := process.Restart(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	client := storetest.Dial(t, "http://"+address, "test-access-key", secret)
+	return &localcluster.ExternalStore{Endpoint: "http://" + address, AccessKeyID: "test-access-key", Secret: secret}
+}
+
+// startMinIO runs MinIO on dataDirectory, and returns a probed client with an empty bucket.
+func startMinIO(t *testing.T, dataDirectory string) storetest.Session {
+	external := startMinIOServer(t, dataDirectory)
+	client := storetest.Dial(t, external.Endpoint, external.AccessKeyID, external.Secret)
 	s := storetest.Session{T: t, Backend: client, Bucket: "data", Name: "minio"}
 	s.ExpectError("CreateBucket", client.CreateBucket(t.Context(), s.Bucket), nil)
-	_, err = store.Probe(t.Context(), client, s.Path("control/"))
+	_, err := store.Probe(t.Context(), client, s.Path("control/"))
 	s.ExpectError("Probe", err, nil)
 	return s
 }
@@ -109,4 +114,64 @@ func TestDirectoryWithoutObjectsIsNotListedOnMinIO(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.ExpectNames(s.NewListRequest("t/", "/"), "t/full/")
+}
+
+// A split key of read-ahead, like a client's start-after, can have segments that MinIO allows in no key.
+func TestListingOnMinIOStartsAtAnyPosition(t *testing.T) {
+	s, random := startMinIO(t, t.TempDir()), rand.New(rand.NewPCG(3, 4))
+	keys := []string{"-", ".a", "0", "d/ x", "d/-", "d/-a", "d/.-", "d/..a", "d/.0", "d/.a/f", "d/0", "d/1/-", "d/1/0/f", "d/1/f", "d/z", "e"}
+	for _, key := range keys {
+		s.Put(key, "")
+	}
+	segments := []string{"", "", ".", "..", " .", ". ", "d", "1", "0", "\x00", strings.Repeat("1", 300)}
+	for range 300 {
+		startAfter := []string{"", "d/", "d/1/"}[random.IntN(3)] + segments[random.IntN(len(segments))]
+		for range random.IntN(3) {
+			startAfter += "/" + segments[random.IntN(len(segments))]
+		}
+		request := object.ListRequest{Prefix: s.Path([]string{"", "d", "d/"}[random.IntN(3)]), StartAfter: startAfter, MaxKeys: 1000}
+		expected := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+			return key <= startAfter || !strings.HasPrefix(key, request.Prefix.Key())
+		})
+		var listed []string
+		for entry, err := range store.ListAll(t.Context(), currentReader{s.Backend}, request) {
+			if err != nil {
+				t.Errorf("LIST of %q after %q: %v", request.Prefix, startAfter, err)
+			}
+			listed = append(listed, entry.Key)
+		}
+		if !slices.Equal(listed, expected) {
+			t.Errorf("LIST of %q after %q returned %q, expected %q", request.Prefix, startAfter, listed, expected)
+		}
+	}
+}
+
+func TestWriteThatHidesKeysOnMinIOIsRefused(t *testing.T) {
+	s := startMinIO(t, t.TempDir())
+	keys := []string{"d/directory/", "d/directory/part", "d/empty/", "d/empty", "d/out", "d/out/", "d/out-1/part"}
+	for _, key := range keys {
+		s.Put(key, "")
+	}
+	for key, code := range map[string]string{
+		"d/out/part": "ObjectParentIsFile", "d/out/a/b": "ObjectParentIsFile",
+		"d/directory": "ExistingObjectIsDirectory", "d": "ExistingObjectIsDirectory",
+	} {
+		_, putErr := s.TryPut(key, "", object.WriteConditions{})
+		_, copyErr := s.Backend.Copy(t.Context(), s.Path(key), object.CopySource{Path: s.Path("d/out")}, object.CopyOptions{})
+		_, completeErr := s.TryComplete(s.UploadParts(key, "content"), object.WriteConditions{})
+		for name, err := range map[string]error{"PUT": putErr, "copy": copyErr, "Complete": completeErr} {
+			if err == nil || object.ToError(err).Code != code {
+				t.Errorf("%s of %q returned %v, expected %s", name, key, err, code)
+			}
+		}
+	}
+	s.ExpectNames(s.NewListRequest("d", ""), slices.Sorted(slices.Values(keys))...)
+}
+
+func TestAliasOfKeyOnMinIOIsRefused(t *testing.T) {
+	s := startMinIO(t, t.TempDir())
+	s.Put("d/a", "content")
+	s.Put("d/b/", "")
+	expectRefusedKeys(s, "/d/a", "d/b__XLDIR__", "d/b__XLDIR__/c")
+	s.ExpectNames(s.NewListRequest("d/", ""), "d/a", "d/b/")
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
@@ -72,4 +73,20 @@ func TestClusterRunsOnVersityGateway(t *testing.T) {
 			session.ExpectNames(session.NewListRequest("d/", "/"), "d/cached", "d/direct")
 		}
 	}
+}
+
+func TestAliasOfKeyOnVersityGatewayIsRefused(t *testing.T) {
+	external := startVersityGateway(t)
+	client := storetest.Dial(t, external.Endpoint, external.AccessKeyID, external.Secret)
+	s := storetest.Session{T: t, Backend: client, Bucket: "data", Name: "versitygw"}
+	s.ExpectError("CreateBucket", client.CreateBucket(t.Context(), s.Bucket), nil)
+	capabilities, err := store.Probe(t.Context(), client, s.Path(""))
+	if err != nil || capabilities.HidesKeysUnderObjects {
+		t.Fatalf("Probe returned %+v, %v, expected a store that hides no keys", capabilities, err)
+	}
+	s.Put("d/a", "content")
+	s.Put("d/b__XLDIR__", "")
+	expectRefusedKeys(s, "/d/a", "d//a", "d//b", "d/c//")
+	s.ExpectContent("d/a", "content")
+	s.ExpectNames(s.NewListRequest("", ""), "d/a", "d/b__XLDIR__")
 }
