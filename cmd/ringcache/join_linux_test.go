@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/storetest"
+	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
@@ -98,4 +101,23 @@ func TestWorkerThatCannotAcceptLeavesAndReturns(t *testing.T) {
 	waitForLog(t, limited.Process, "cannot open connections to the store")
 	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &original, nil))
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+}
+
+func TestWorkerThatLeftForConnectionsReturnsToSlowStore(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: fastStoreArguments})
+	limited := cluster.Workers[2]
+	var original unix.Rlimit
+	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, nil, &original))
+	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 1, Max: original.Max}, nil))
+	connection, err := net.Dial("tcp", limited.NativeAddress)
+	requireNoError(t, err)
+	defer connection.Close()
+	waitForLog(t, limited.Process, "cannot open connections to the store")
+	control := storetest.Control{T: t, Client: emulator.NewClient(cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)}
+	control.Inject(emulator.Fault{Kind: emulator.FaultHoldResponse, Operations: []string{"HeadObject"}, Delay: 1500 * time.Millisecond})
+	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &original, nil))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	requireNoError(t, cluster.WaitUntilReady(ctx))
 }

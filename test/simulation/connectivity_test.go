@@ -17,7 +17,7 @@ type dialer struct {
 
 func (d *dialer) LacksConnections() bool { return d.hasDemand }
 
-func (d *dialer) ProbeConnection(done func(bool)) {
+func (d *dialer) ProbeConnection(_ bool, done func(bool)) {
 	isFailing, delay := d.isFailing, 2*d.s.config.storeLatency
 	if isFailing {
 		delay = d.failureDelay

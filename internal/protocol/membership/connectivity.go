@@ -14,8 +14,9 @@ type Connectivity interface {
 	// LacksConnections reports whether requests have lately failed to connect, while none was answered, or
 	// connections could not be accepted.
 	LacksConnections() bool
-	// ProbeConnection sends one request on a new connection. done runs later, as a separate event.
-	ProbeConnection(done func(isAnswered bool))
+	// ProbeConnection sends one request on a new connection. done runs later, as a separate event. isForJoin means that
+	// no other worker's probe is compared with this one, so a slow answer counts too.
+	ProbeConnection(isForJoin bool, done func(isAnswered bool))
 }
 
 type connectivityState struct {
@@ -65,7 +66,7 @@ func (m *Machine) probeConnection() {
 		return
 	}
 	m.isProbingConnection = true
-	m.config.Connectivity.ProbeConnection(func(isAnswered bool) {
+	m.config.Connectivity.ProbeConnection(m.awaitsConnection, func(isAnswered bool) {
 		m.isProbingConnection, m.connectedEndTick = false, 0
 		if isAnswered {
 			m.connectedEndTick, m.awaitsConnection = m.tickCount+connectionProofTicks, false

@@ -42,10 +42,13 @@ func (h *host) LacksConnections() bool {
 	return h.config.Store.LacksConnections() || clock.Now() < clock.Time(h.acceptFailureExpiry.Load())
 }
 
-func (h *host) ProbeConnection(done func(isAnswered bool)) {
+func (h *host) ProbeConnection(isForJoin bool, done func(isAnswered bool)) {
 	h.startTask(heartbeat, func(ctx context.Context) func() {
-		ctx, cancel := context.WithTimeout(ctx, connectionProbeTimeout)
-		defer cancel()
+		if !isForJoin {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, connectionProbeTimeout)
+			defer cancel()
+		}
 		err := h.config.Store.HeadOnNewConnection(ctx, h.config.Document.control+DocumentName)
 		return func() { done(err == nil || errors.Is(err, object.ErrNotFound)) }
 	})
