@@ -125,6 +125,11 @@ func TestClientCommands(t *testing.T) {
 		requireContains(t, run(t, "cat", "s3://sample/note"), "first")
 		requireNoError(t, putObject(t, direct, "sample/note", "second"))
 		run(t, "sync", "s3://sample/note")
+		run(t, "sync", "s3://sample/absent", "s3://sample/absent/")
+		for _, bucket := range []string{"missing", "Sample"} {
+			requireContains(t, runFailingCommand(t, cluster, "sync", "s3://"+bucket+"/note"), `bucket "`+bucket+`"`)
+			requireContains(t, runFailingCommand(t, cluster, "sync", "s3://"+bucket+"/"), `bucket "`+bucket+`"`)
+		}
 		requireContains(t, run(t, "cp", "s3://sample/note", "-"), "second")
 		requireContains(t, runFailingCommand(t, cluster, "cat", "s3://sample/absent"), "s3://sample/absent", "NoSuchKey")
 	})

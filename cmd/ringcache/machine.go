@@ -11,6 +11,9 @@ import (
 
 const minMemoryLimit = 64 << 20
 
+// Each tier allocates a table in proportion to its limit, and the memory tier maps four times its limit.
+const maxMemoryLimit, maxDiskLimit = 8 << 40, 1 << 50
+
 // getMachineMemory returns the memory limit of the process's cgroup, or the machine's memory if there is none.
 func getMachineMemory() (config.ByteSize, error) {
 	size, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()

@@ -1,13 +1,18 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
+	"fmt"
+	"net/http"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -19,20 +24,53 @@ func newSyncCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "treat each path as a prefix")
-	return runWithRemotePaths(command, func(c *client.Client, paths []object.Path) error {
+	flags := addClientFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		ctx := command.Context()
+		paths, err := parseRemotePaths(arguments)
+		if err != nil {
+			return err
+		}
+		settings, err := flags.loadSettings(ctx)
+		if err != nil {
+			return err
+		}
+		cluster, err := settings.dialRouter(ctx, 0)
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
 		var errs []error
+		bucketErrors := map[string]error{}
 		for _, path := range paths {
-			sync, kind := c.Sync, "path"
+			sync, kind := cluster.Sync, "path"
 			if *isRecursive || strings.HasSuffix(string(path), "/") {
-				sync, kind = c.SyncPrefix, "prefix"
+				sync, kind = cluster.SyncPrefix, "prefix"
 			}
-			err := sync(command.Context(), path)
-			if err == nil {
+			err := sync(ctx, path)
+			if _, isChecked := bucketErrors[path.Bucket()]; err == nil && !isChecked {
+				bucketErrors[path.Bucket()] = rejectMissingBucket(ctx, cluster, path.Bucket())
+			}
+			if err = cmp.Or(err, bucketErrors[path.Bucket()]); err == nil {
 				err = printResult(command, map[string]string{kind: config.FormatRemotePath(path)}, "synced %s %s",
 					kind, formatPath(path))
 			}
 			errs = append(errs, wrapPathError(path, err))
 		}
 		return errors.Join(errs...)
-	})
+	}
+	return command
+}
+
+// rejectMissingBucket fails only if the store says that bucket does not exist, because a sync itself needs no store.
+func rejectMissingBucket(ctx context.Context, cluster *router.Router, bucket string) error {
+	const timeout = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	// The response to a HEAD has no code, so an invalid name is a bare 400.
+	err := cluster.HeadBucket(ctx, bucket)
+	if errors.Is(err, object.ErrNoSuchBucket) || err != nil && object.ToError(err).Status == http.StatusBadRequest {
+		return fmt.Errorf("bucket %q: %w", bucket, err)
+	}
+	return nil
 }

@@ -104,13 +104,25 @@ func (f *upFlags) completeOptions(command *cobra.Command) (err error) {
 		options.WorkerArguments = slices.Insert(options.WorkerArguments, 0, argument)
 		options.EmulatorArguments = slices.Insert(options.EmulatorArguments, 0, argument)
 	}
-	if options.WorkerCount > runtime.NumCPU() && os.Getenv("GOMAXPROCS") == "" {
-		// Idle scheduler threads of many runtimes would spin on the few cores.
-		options.ConfigureWorker = func(_ *localcluster.Cluster, worker *localcluster.Worker) {
+	usesTLS := hasWorkerCertificate(options.WorkerArguments)
+	options.ConfigureWorker = func(_ *localcluster.Cluster, worker *localcluster.Worker) {
+		if options.WorkerCount > runtime.NumCPU() && os.Getenv("GOMAXPROCS") == "" {
+			// Idle scheduler threads of many runtimes would spin on the few cores.
 			worker.Environment = append(worker.Environment, "GOMAXPROCS=2")
+		}
+		if usesTLS {
+			worker.S3Endpoint = strings.Replace(worker.S3Endpoint, "http:", "https:", 1)
 		}
 	}
 	return nil
+}
+
+// hasWorkerCertificate reports whether a worker gets --tls-cert from arguments, the environment or its configuration file.
+// The worker itself reports invalid settings.
+func hasWorkerCertificate(arguments []string) bool {
+	command, _, err := newRootCommand().Find([]string{"worker"})
+	return err == nil && command.ParseFlags(arguments) == nil && config.Apply(command) == nil &&
+		command.Flag("tls-cert").Value.String() != ""
 }
 
 func (f *upFlags) run(command *cobra.Command) error {

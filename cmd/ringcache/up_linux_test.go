@@ -85,3 +85,27 @@ func TestUp(t *testing.T) {
 		storetest.WaitUntil(t, fmt.Sprint("process ", pid, " has exited with up"), func() bool { return hasExited(pid) })
 	}
 }
+
+func TestUpWithTLSExportsHTTPSEndpoints(t *testing.T) {
+	t.Parallel()
+	clustertest.AcquireSlot(t)
+	directory := t.TempDir()
+	authorityPath, tlsArguments := clustertest.WriteCertificates(t)
+	arguments := append([]string{
+		"up", "--workers=1", "--base-port=0", "--memory-limit=256MiB", "--dataset=prefix=few/,count=1,size=1", "--data-dir", directory,
+	}, fastStoreArguments...)
+	for _, argument := range append(tlsArguments, "--tls-ca="+authorityPath) {
+		arguments = append(arguments, "--worker-flag="+argument)
+	}
+	up := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), arguments...)
+	up.Cancel = func() error { return up.Process.Signal(os.Interrupt) }
+	output, err := up.StdoutPipe()
+	requireNoError(t, err)
+	requireNoError(t, up.Start())
+	t.Cleanup(func() { _ = up.Wait() })
+	_, err = output.Read(make([]byte, 4096)) // up prints once cluster.env is written.
+	requireNoError(t, err)
+	environment, err := os.ReadFile(filepath.Join(directory, "cluster.env"))
+	requireNoError(t, err)
+	requireContains(t, string(environment), "AWS_ENDPOINT_URL=https://", "RINGCACHE_S3_ENDPOINTS=https://", "RINGCACHE_ADMIN_ENDPOINTS=http://")
+}

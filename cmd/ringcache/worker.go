@@ -80,7 +80,7 @@ func (f *workerFlags) completeConfig(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		f.memoryLimit = total / 2
+		f.memoryLimit = min(total/2, maxMemoryLimit)
 	}
 	switch {
 	case f.control == "":
@@ -91,6 +91,10 @@ func (f *workerFlags) completeConfig(ctx context.Context) (err error) {
 		return fmt.Errorf("--weight is %d, expected 1 to %d", c.Weight, ring.MaxWeight)
 	case f.memoryLimit < minMemoryLimit:
 		return fmt.Errorf("--memory-limit is %s, expected at least %s", f.memoryLimit, config.ByteSize(minMemoryLimit))
+	case f.memoryLimit > maxMemoryLimit:
+		return fmt.Errorf("--memory-limit is %s, expected at most %s", f.memoryLimit, config.ByteSize(maxMemoryLimit))
+	case f.diskLimit > maxDiskLimit:
+		return fmt.Errorf("--disk-limit is %s, expected at most %s", f.diskLimit, config.ByteSize(maxDiskLimit))
 	case c.StalenessBound < minStalenessBound:
 		return fmt.Errorf("--staleness-bound is %s, expected at least %s", c.StalenessBound, minStalenessBound)
 	case strings.ContainsFunc(f.control, unicode.IsControl) || strings.TrimSpace(f.control) != f.control:

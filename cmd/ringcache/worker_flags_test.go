@@ -7,7 +7,9 @@ import (
 
 // Timers derive from the staleness bound, and the ID and zone become JSON strings and labels of metrics.
 func TestWorkerRejectsFlagValues(t *testing.T) {
-	for flag, value := range map[string]string{"--staleness-bound": "1ns", "--id": "a\xff", "--zone": "a\xff"} {
+	for flag, value := range map[string]string{
+		"--staleness-bound": "1ns", "--id": "a\xff", "--zone": "a\xff", "--memory-limit": "7EiB", "--disk-limit": "7EiB",
+	} {
 		command := newWorkerCommand()
 		command.SilenceUsage, command.SilenceErrors = true, true
 		// The flag's check precedes that of the invalid control location, so no worker starts.

@@ -82,8 +82,6 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 
 - [Two abandoned requests put admission into a lasting collapse](admission-baseline-collapse.md)
 - [Admission stays at its minimum for calls that are always slow](admission-stays-at-its-minimum.md)
-- [A ring that is short of CPU collapsed after a cold start or a prefix sync](congested-ring-collapses.md)
-- [Ring changes and overloads on workers that are short of CPU](large-ring-on-one-machine.md)
 - [Clients take every file descriptor of a worker](clients-take-every-descriptor.md)
 - [One access key's large cold reads failed another's small reads](large-reads-starve-small-reads.md)
 - [One access key takes all requests or connections of an endpoint](one-access-key-takes-an-endpoint.md)
