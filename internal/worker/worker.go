@@ -229,7 +229,7 @@ func (w *worker) assemble(context.Context) (err error) {
 				OnJoinError: func(err error) { config.Logger.Error("cannot join the ring", "error", err) },
 			},
 			StalenessBound: config.StalenessBound, Markers: config.Markers, RequestTimeout: requestTimeout,
-			MemoryLimit: w.budget.metadata, StorePageSize: object.StorePageSize,
+			MemoryLimit: w.budget.metadata, StorePageSize: object.StorePageSize, ListingsOmitKeys: w.capabilities.HidesKeysUnderObjects,
 		},
 		Document: w.document, Store: w.store,
 		Observe: func(ctx context.Context, path object.Path, hint any) (scheduler.ObserveResult, error) {

@@ -75,11 +75,14 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 ## The store client
 
 - [Listings on MinIO ended early, skipped keys and showed empty directories](minio-listings-incomplete.md)
+- [On MinIO, an object hid the keys under its name](minio-object-hides-directory.md)
+- [On versitygw and MinIO, one object had several keys](store-takes-one-key-for-another.md)
 - [A short stall of the store deadlocked a worker's fetches](resumed-body-deadlock.md)
 - [The limit on store connections collapsed and stayed low](store-connection-limit-collapsed.md)
 
 ## Overload and memory
 
+- [Huge memory and disk limits crashed a worker](huge-limits-crashed-a-worker.md)
 - [Two abandoned requests put admission into a lasting collapse](admission-baseline-collapse.md)
 - [Admission stays at its minimum for calls that are always slow](admission-stays-at-its-minimum.md)
 - [Clients take every file descriptor of a worker](clients-take-every-descriptor.md)
@@ -94,6 +97,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 
 ## Membership, clusters and drains
 
+- [A slow store kept a worker out that had left for its connections](slow-store-kept-drained-worker-out.md)
 - [SIGTERM to every worker failed long uploads](cluster-stop-fails-long-writes.md)
 - [SIGTERM and `drain` failed long writes](drain-fails-long-writes.md)
 - [A drained worker kept an idle client from following a new peer secret](drained-worker-blocks-new-secret.md)
@@ -182,6 +186,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 
 ## The Go client, the CLI, copies and moves
 
+- [`ringcache sync` reported success for a missing bucket](sync-of-missing-bucket-succeeded.md)
 - [Concurrent moves of equal bytes to one name failed with 409](concurrent-moves-conflict.md)
 - [A tree copy failed beside a Delta writer](copy-beside-delta-writer.md)
 - [Copies and moves overwrote their own sources and results](copy-overwrites-its-source.md)
@@ -203,6 +208,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 
 ## Tools and tests
 
+- [`up` with TLS exported `http://` endpoints](up-with-tls-exported-http.md)
 - [`bench worker-death` killed an unrelated process](bench-killed-unrelated-process.md)
 - [Benchmark scenarios ignored the `[bench]` table](bench-table-ignored.md)
 - [What the fixes cost the default mix](cost-of-the-fixes.md)

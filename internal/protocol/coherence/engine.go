@@ -55,6 +55,8 @@ type Config struct {
 	// MemoryLimit bounds the entries, replicas and views together, in bytes.
 	MemoryLimit int64
 	Markers     *object.Markers
+	// ListingsOmitKeys means that the store's listings can lack existing keys, so a view never tells a client that a path is absent.
+	ListingsOmitKeys bool
 }
 
 // Engine is the state of one incarnation as an owner, a sharer, a holder and a home.

@@ -72,7 +72,7 @@ func (e *Engine) recordMiss(f *flight) {
 func (e *Engine) isAnsweredByReplica(f *flight) bool {
 	now := e.network.Now()
 	found, r := e.findInReplicas(f.path, f.hash, now)
-	return r != nil && (found.Exists() || e.isTombstone(e.entries.byPath[f.path], now))
+	return r != nil && (found.Exists() || !e.config.ListingsOmitKeys && e.isTombstone(e.entries.byPath[f.path], now))
 }
 
 func (e *Engine) readStore(f *flight) {

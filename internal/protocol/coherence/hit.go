@@ -81,7 +81,7 @@ func (e *Engine) showCached(path object.Path, hash uint64, isClient bool, now cl
 		}
 		shown, needsRefresh = cached.version, cached.expiresAt.Sub(now) < lead && now.Sub(shownAt) < e.timing.Lead &&
 			!cached.isRefreshing
-	case mayBeAbsent:
+	case mayBeAbsent && (!isClient || !e.config.ListingsOmitKeys):
 		_, r := e.findInReplicas(path, hash, now)
 		if r == nil {
 			return shown, false, false

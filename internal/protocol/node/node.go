@@ -42,6 +42,8 @@ type Config struct {
 	MemoryLimit int64
 	// StorePageSize is the number of entries in a full store page.
 	StorePageSize int
+	// ListingsOmitKeys means that the store's listings can lack existing keys.
+	ListingsOmitKeys bool
 }
 
 // Node is one incarnation. Requests go to Coherence, and
@@ -67,6 +69,7 @@ func New(config Config, host Host) *Node {
 	planner := rangesync.New(n.Network, host)
 	n.Coherence = coherence.New(coherence.Config{
 		StalenessBound: config.StalenessBound, PageSize: config.StorePageSize, MemoryLimit: config.MemoryLimit, Markers: config.Markers,
+		ListingsOmitKeys: config.ListingsOmitKeys,
 	}, n.Network, host, planner)
 	planner.Start(n.Coherence)
 	return n

@@ -16,6 +16,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
@@ -174,4 +175,27 @@ func TestAliasOfKeyOnMinIOIsRefused(t *testing.T) {
 	s.Put("d/b/", "")
 	expectRefusedKeys(s, "/d/a", "d/b__XLDIR__", "d/b__XLDIR__/c")
 	s.ExpectNames(s.NewListRequest("d/", ""), "d/a", "d/b/")
+}
+
+// The key is written directly, because a worker would refuse it.
+func TestKeyThatMinIODoesNotListIsReadable(t *testing.T) {
+	external := startMinIOServer(t, t.TempDir())
+	dial := func(endpoint string) storetest.Session {
+		backend := storetest.Dial(t, endpoint, external.AccessKeyID, external.Secret)
+		return storetest.Session{T: t, Backend: backend, Bucket: localcluster.DefaultBucket, Name: endpoint}
+	}
+	direct := dial(external.Endpoint)
+	for _, bucket := range []string{direct.Bucket, localcluster.ControlBucket} {
+		direct.ExpectError("CreateBucket", direct.Backend.CreateBucket(t.Context(), bucket), nil)
+	}
+	cluster := clustertest.Start(t, localcluster.Options{ExternalStore: external, WorkerCount: 1})
+	cached := dial(cluster.Workers[0].S3Endpoint)
+	cached.Put("d/out", "")
+	cached.ExpectAbsent("d/out/part")
+	direct.Put("d/out/part", "content")
+	clustertest.RunCommand(t, cluster, "sync", "s3://"+string(direct.Path("d/out/part")))
+	for range 3 {
+		cached.List(cached.NewListRequest("d/", ""))
+		cached.ExpectContent("d/out/part", "content")
+	}
 }
