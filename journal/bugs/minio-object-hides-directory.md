@@ -12,10 +12,12 @@ that versitygw itself uses. A view never tells a client that a path is absent (`
 
 **Ruled out.** Ending the record of a 404 at a write: a direct write without a sync would stay hidden. Listing under each object's name: MinIO returns nothing for the prefix `e/x/` either, so no request finds those keys.
 
-**Remains.** A direct writer, or two writes that overlap, can still create the pair. Listings then omit what MinIO's own omit, until the object is deleted.
+**Remains.** A direct writer, or two writes that overlap, can still create the pair. Listings then omit what MinIO's own omit, until the object is deleted
+(`TestKnownIssueKeyUnderObjectIsNotListedOnMinIO`).
 
 **Tests.** `TestWriteThatHidesKeysOnMinIOIsRefused` and `TestKeyThatMinIODoesNotListIsReadable` run the real server, and fail without the fix. The tester's script now stops at the 409, which it does not expect.
 
-**Cost.** Only on such a store: each write without `If-Match` first takes a LIST and a HEAD per parent directory, in parallel. A repeated 404 inside a view takes a HEAD.
+**Cost.** Only on such a store: each write without `If-Match` first takes a LIST and a HEAD per parent directory, in parallel. In one pair of runs on shared cores, 64 clients
+created 373 small objects a second at depth 3, instead of 536. A repeated 404 inside a view takes a HEAD.
 Every worker's probe sends about 10 more
 requests, and a store that keeps answering one of them with a server error is refused.

@@ -17,6 +17,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
@@ -198,4 +199,17 @@ func TestKeyThatMinIODoesNotListIsReadable(t *testing.T) {
 		cached.List(cached.NewListRequest("d/", ""))
 		cached.ExpectContent("d/out/part", "content")
 	}
+}
+
+func TestKnownIssueKeyUnderObjectIsNotListedOnMinIO(t *testing.T) {
+	external := startMinIOServer(t, t.TempDir())
+	client := storetest.Dial(t, external.Endpoint, external.AccessKeyID, external.Secret)
+	s := storetest.Session{T: t, Backend: client, Bucket: "data", Name: "minio"}
+	s.ExpectError("CreateBucket", client.CreateBucket(t.Context(), s.Bucket), nil)
+	s.Put("d/out", "") // Before its probe, client writes as a direct writer does.
+	s.Put("d/out/part", "")
+	_, err := store.Probe(t.Context(), client, s.Path("control/"))
+	s.ExpectError("Probe", err, nil)
+	entries, err := s.TryList(s.NewListRequest("d/", ""))
+	knownissue.Check(t, err != nil || len(entries) == 2, "a listing has every key, or fails")
 }
