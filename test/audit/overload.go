@@ -18,11 +18,12 @@ const (
 )
 
 // newOverloadGroups has open-loop writers that exceed throttledRequestRate, abandoned writes, and readers and listers,
-// half of the readers with a short timeout.
+// half of the readers with a short timeout. The writers of programs/ also overload the mount and the CLI.
 func newOverloadGroups() []*group {
 	return addKeys([]*group{
 		{prefix: "excess0/", keyCount: 20_000, minSize: 16, maxSize: 2000, readDelay: 2 * time.Millisecond, avoidsPrograms: true, runJob: (*job).writeAndRead},
 		{prefix: "excess1/", keyCount: 4000, minSize: 16, maxSize: 2000, readDelay: 2 * time.Millisecond, avoidsPrograms: true, runJob: (*job).writeAndRead},
+		{prefix: "programs/", keyCount: 4000, minSize: 16, maxSize: 2000, readDelay: 2 * time.Millisecond, runJob: (*job).writeAndRead},
 		{prefix: "abandoned/", keyCount: 20_000, minSize: 16, maxSize: 2000, readDelay: 10 * time.Millisecond, abandonsWrites: true, avoidsPrograms: true, runJob: (*job).abandonWrites},
 		{prefix: "served/", keyCount: 3000, minSize: 16, maxSize: 2000, readerCount: 6, writerCount: 2, readDelay: 5 * time.Millisecond, listDelay: time.Second, pageSize: 1000},
 		{prefix: "tree/", keyCount: 120, minSize: 16, maxSize: 2000, readerCount: 2, writerCount: 1, readDelay: 10 * time.Millisecond, listDelay: 100 * time.Millisecond, pageSize: 40},
