@@ -7,6 +7,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 
 - [A cached read waited for a paused store](cached-read-waits-for-paused-store.md)
 - [A crash behind a TCP proxy was detected only by silence](crash-behind-a-proxy.md)
+- [The quick error of a hedged HEAD won over the other request's success](hedged-head-returned-quick-error.md)
 - [A deleted bucket was still listed](deleted-bucket-still-listed.md)
 - [A listing omitted a subdirectory in which a dirty range started](listing-omits-partly-dirty-prefix.md)
 - [A directory behind a long run of empty store pages could never be listed](long-run-of-empty-store-pages.md)
@@ -85,6 +86,8 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [Huge memory and disk limits crashed a worker](huge-limits-crashed-a-worker.md)
 - [Two abandoned requests put admission into a lasting collapse](admission-baseline-collapse.md)
 - [Admission stays at its minimum for calls that are always slow](admission-stays-at-its-minimum.md)
+- [Admission lets go of a saturated worker whose clients never time out (open)](saturated-worker-without-timeouts.md)
+- [Reads fail while a proxy closes one worker's store connections (open)](proxy-closes-store-connections.md)
 - [Clients take every file descriptor of a worker](clients-take-every-descriptor.md)
 - [One access key's large cold reads failed another's small reads](large-reads-starve-small-reads.md)
 - [One access key takes all requests or connections of an endpoint](one-access-key-takes-an-endpoint.md)
@@ -216,7 +219,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [The test of the benchmark's checker depends on the machine's speed](mix-test-depends-on-machine-speed.md)
 - [Verdicts on the limits and failures that were on record at 64f86ac](recorded-bugs.md)
 - [A resized dataset kept its ETags](resized-dataset-kept-etags.md)
-- [Three tests fail when a worker stalls for a second](tests-fail-when-a-worker-stalls.md)
+- [Three tests failed when a worker stalled for a second](tests-fail-when-a-worker-stalls.md)
 - [`verify` failed on a healthy cluster, with refused deletes](verify-failed-on-refused-deletes.md)
 - [verify passed an endpoint on which no delete worked](verify-trusted-refused-writes.md)
 - [`verify` passed workers with a staleness bound of an hour](verify-missed-staleness-bound.md)

@@ -20,7 +20,17 @@ its earlier seed and limit again, and takes 2,216 and 2,179 LISTs.
 
 **Also rejected.** Separate random sources for join tokens and epoch IDs made this test pass, but changed the runs of all scripts, and
 four others failed: `TestScriptCrashCostsRangeSyncNoBurst`, `TestScriptSlowNetworkGetsLongGrants`, `TestScriptSecondEpochWaitsForFirst`
-and `TestColdListingOutlastsCrashAndRestartByOneList`. So those depend on their seeds too. Their failures were not examined.
+and `TestColdListingOutlastsCrashAndRestartByOneList`. So those depend on their seeds too. Each was then run with 25 other random streams,
+in which no promise was broken:
+
+| Script | Failed | Cause |
+|---|---|---|
+| Long grants | 3 | A round trip from the slow period renewed the 5 s of long grants, for which the script waited exactly. It now lets those end first, and passed 26 of 26. |
+| Second epoch | 4 | Its own check found that the removed worker's lease had ended before the race. |
+| Crash in range sync | 18 | Its limit of 12 HEADs fits a worker that holds no view, as at its seed: those took 0 to 7. Holders took 4 to 97, within the 120 of the script for them. |
+| Cold listing | 16 | Most runs took 1.10 to 1.18 s against 1.1 s, which is within the takeover's 1 s and one LIST. Five took about 2 s: the request reached a restarted worker before its join, and the simulator's client, unlike the real one, does not ask for the ring during a stalled call. With that added for a trial, none exceeded 1.18 s. |
+
+The last three keep their seeds and limits.
 
 **Tests.** `TestScriptStampedeThatDriftsApartListsEachPageOncePerPeriod` and `TestShortViewShowsNoJump` failed without the fix.
 

@@ -33,11 +33,11 @@ For a fixed row, the named file has the cause, the fix and the tests. Figures co
 | Large uploads have no checksum | Fixed | [uploads-without-checksum.md](uploads-without-checksum.md) |
 | Ranges without `If-Match` mix versions across a restart | Partly fixed | [guard-records-were-per-endpoint.md](guard-records-were-per-endpoint.md). An audit run still had 6 such reads, against 65 before. |
 | 42 reads failed after a zone's loss on 100 workers | Open | Not rerun. |
-| 413 reads failed after the throttling of an overload audit had ended | Open | The cause is unknown; not rerun. |
+| 413 reads failed after the throttling of an overload audit had ended | Open | Reproduced on three saturated cores, with one fault of the schedule. No read failed before it. From 8 to 38 s after the throttling, 5,579 native reads failed, without a decline, and nearly all were refused by admission. So an overload of workers without spare CPU sustains itself. |
 | One access key's excess fails other keys' calls | Fixed | [one-keys-excess-refuses-others.md](one-keys-excess-refuses-others.md) |
 | A fixed set of clients keeps failing 1% of its calls | Partly fixed | [release-starts-the-next-overload.md](release-starts-the-next-overload.md). Two of its five modelled loads no longer fail. |
 | Only its author reviewed the last change to admission | Open | A tester broke one of the three later fixes, which was undone ([admission-baseline-collapse.md](admission-baseline-collapse.md)). The per-key shares were read but not run. |
-| 757 overwrites on a mount got `ESTALE` in an audit | Fixed | [mount-nodes-keep-old-paths.md](mount-nodes-keep-old-paths.md). The audit was not rerun. |
+| 757 overwrites on a mount got `ESTALE` in an audit | Fixed | [mount-nodes-keep-old-paths.md](mount-nodes-keep-old-paths.md). An audit that overloaded the mount again had no `ESTALE`, although writes queued for up to 230 s. |
 | Reads on a mount take up to 18 s in faults | Open | The cause is confirmed ([reads-in-faults-exceed-stated-delays.md](reads-in-faults-exceed-stated-delays.md)). |
 | The audit with partitions fails on busy cores | Open | Only the first 40 violations of each run were seen, all of availability; not rerun. |
 | A listing passes the limit of 3 s in a partition | Open | It took 3.38 s once, and the likely cause was changed without proof; not rerun. |
@@ -46,7 +46,7 @@ For a fixed row, the named file has the cause, the fix and the tests. Figures co
 | A silent zone takes 3.4 to 6 s on 30 workers | Open | Not rerun with processes; in the simulator, spread failures take up to 3.3 s each. |
 | One read returned no bytes | Open | A fourth reading found no cause, and the client's length check makes it an error; not rerun. |
 | One HEAD got 503 after a takeover | Open | Four possible causes were changed and none confirmed; not rerun. |
-| A takeover gives 503 if held calls fill their limit, or a proxy resets store connections | Open | Both limits remain, and [worker-without-store-connections.md](worker-without-store-connections.md) covers only attempts that get no connection; not rerun. |
+| A takeover gives 503 if held calls fill their limit, or a proxy resets store connections | Open | The second is reproduced ([proxy-closes-store-connections.md](proxy-closes-store-connections.md)). The limit of the first remains; not rerun. |
 | One benchmark of a crash had an error of unknown kind | Open | Not rerun. |
 | A worker that could not receive once delayed reads for 12 s | Open | An incomplete partition in the audit could explain it; not rerun. |
 | A rolling restart at peak load costs up to 42% of the rate | Open | Not rerun. |
@@ -62,12 +62,12 @@ For a fixed row, the named file has the cause, the fix and the tests. Figures co
 | A denied HEAD fails a listing | Fixed | [refused-name-fails-listing.md](refused-name-fails-listing.md) |
 | Nothing has run against Amazon S3 | Open | It is still assumed that an upload stays valid after a 412. |
 | Some coherence rules were never in the bounded model | Open | Only the simulator and its mutations check them. |
-| The auditor's fix and its tolerance of a 412 had no independent review | Open | The fix was since replaced, and the tolerance is wider than the documented refusal ([weakened-tests.md](weakened-tests.md)). |
+| The auditor's fix and its tolerance of a 412 had no independent review | Partly fixed | The fix was since replaced. The tolerance now follows the documented refusal ([weakened-tests.md](weakened-tests.md)), and only its author has reviewed that. |
 | The audit leaves some promises out | Partly fixed | [verify-missed-staleness-bound.md](verify-missed-staleness-bound.md) covers the 30 s in the fault suite. The audit itself is unchanged. |
 | Some tests are weaker than they were | Open | [weakened-tests.md](weakened-tests.md) has each. |
-| The test of abandoned writes failed under the race detector | Open | [tests-fail-when-a-worker-stalls.md](tests-fail-when-a-worker-stalls.md) |
+| The test of abandoned writes failed under the race detector | Fixed | [tests-fail-when-a-worker-stalls.md](tests-fail-when-a-worker-stalls.md) |
 | One key's backlog reorders the calls of two keys | Fixed | [one-keys-excess-refuses-others.md](one-keys-excess-refuses-others.md) |
-| A few stats failed in the benchmark of a scarce budget | Open | Later series recorded none, but no cause was found; not rerun. |
+| A few stats failed in the benchmark of a scarce budget | Open | Not reproduced: one run on 10 workers had no error in 12 million stats. Its slowest took 17.4 s, so the bound of 18 s on the wait for the store is the likely cause. |
 | A listing at 25 pages a second outlives its views | Open | It was seen only in a model, and the read-ahead is unchanged; not rerun. |
 | The earlier protocol collapsed in a stampede of 300 processes and in a closed loop | Open | That code is gone; not rerun in that form. |
 | A drain whose settlement is lost takes a store lease | Gone | With every settlement message dropped, simulated rings of 2, 4 and 20 settle within 2.1 s: `TestScriptDrainSettlesIfEverySettlementIsLost`. |
@@ -75,14 +75,14 @@ For a fixed row, the named file has the cause, the fix and the tests. Figures co
 | Kubernetes does not always space restarts | No bug | The manifest and the manual no longer ask for a spacing, which served the removed standby copies. No pod has run. |
 | The overload benchmark has a single error after the excess on a slow store | Open | Such errors preceded the excess too; not rerun. |
 | The admin port is open, grants are text prefixes, TLS is optional, and the control prefix holds a secret | No bug | These are the design that `docs/security.md` states. |
-| Four misleading responses | Partly fixed | [attributes-cached-forever.md](attributes-cached-forever.md) covers archive tiers, and a 200 for a future `If-Modified-Since` is a valid response. The store's 403 or 400 for the worker's own credentials [is now a 503](store-credentials-blamed-on-clients.md), and a hedged HEAD's quick error still wins. |
+| Four misleading responses | Fixed | [attributes-cached-forever.md](attributes-cached-forever.md) covers archive tiers, and a 200 for a future `If-Modified-Since` is a valid response. The store's 403 or 400 for the worker's own credentials [is now a 503](store-credentials-blamed-on-clients.md), and a hedged HEAD's quick error [no longer wins](hedged-head-returned-quick-error.md). |
 | rclone with one attempt does not retry half of a status line | Open | [Reproduced](write-at-a-cut-off-worker.md#a-crash-during-a-write). |
 | Deviations from HTTP and XML | Fixed | [endpoint-deviates-from-http.md](endpoint-deviates-from-http.md) |
 | A failure of `MADV_REMOVE` panics | No bug | Going on could send one object's bytes as another's, and the call is checked at start. |
 | Descriptors or goroutines grew in two long runs | Open | Later runs had no growth, but no cause was found; not rerun. |
 | A preload fetched one object twice | Open | The test allows it only after a counted retry, which is the unconfirmed cause; not rerun. |
-| MinIO's list of uploads differed once | Open | Not rerun. |
-| The preload test fails if a worker stalls | Open | [tests-fail-when-a-worker-stalls.md](tests-fail-when-a-worker-stalls.md) |
-| The test of a duplicate ID fails if a worker stalls | Open | [tests-fail-when-a-worker-stalls.md](tests-fail-when-a-worker-stalls.md) |
+| MinIO's list of uploads differed once | No bug | It recurred in 1 of 4 runs. Without a prefix, MinIO 2025-01-20 lists the uploads of every bucket, to a direct client too, so the test saw a parallel test's. Alone it passed 10 of 10. |
+| The preload test fails if a worker stalls | Fixed | [tests-fail-when-a-worker-stalls.md](tests-fail-when-a-worker-stalls.md) |
+| The test of a duplicate ID fails if a worker stalls | Partly fixed | [tests-fail-when-a-worker-stalls.md](tests-fail-when-a-worker-stalls.md). It remains for a stall of over 1.2 s. |
 | The test of the benchmark's checker fails on a slow machine | Fixed | [mix-test-depends-on-machine-speed.md](mix-test-depends-on-machine-speed.md) |
-| Other tests depend on a seed or on timing | Open | Not rerun; the drifting stampede is one more ([weakened-tests.md](weakened-tests.md)). |
+| Other tests depend on a seed or on timing | Open | [Four scripts](read-ahead-splits-at-false-jump.md) were examined and showed no bug; three of them and the drifting stampede still depend on their seeds. |

@@ -1,16 +1,28 @@
-# Three tests fail when a worker stalls for a second
+# Three tests failed when a worker stalled for a second
 
-**Found by** runs that stopped single processes on purpose, and by one CI run with the race detector. Each was seen once. Open.
+**Found by** runs that stopped single processes on purpose, and by one CI run with the race detector.
 
-| Test | Effect of the stall |
-|---|---|
-| `TestPreloadPinAndEvict` | The worker is removed, so the store serves its blocks again and the exact byte counts fail |
-| `TestFaults`, second worker with one ID | The ring removes the silent worker, and the second takes its ID |
-| `TestAbandonedWrites` | A write times out before the worker accepts it. The test still repeats one such try |
+**Cause.** These tests need a worker that stays in the ring and answers. The product removes one that is silent for over a second, and a native
+client gives up on it. Each outcome was the product's right answer to the stall.
 
-**Cause.** These tests need a worker that stays in the ring, and the product removes one that is silent for about a second. Each outcome is the product's right answer to the stall.
+| Test | Effect of the stall | Fix |
+|---|---|---|
+| `TestAbandonedWrites` | A write timed out before the worker had accepted it, and the test repeated one such try | The proxy makes a separate handshake with each side, and sends the client heartbeats until the partition starts. No try is repeated, and any timeout fails the test. |
+| The same | The removed worker refused the writes | `clustertest.FreezeRing` fails the writes of the ring document while the tries are sent |
+| `TestPreloadPinAndEvict` | The next owners fetched the removed worker's blocks, so the byte counts failed | The ring is frozen, except for the test's restart and crash |
+| `TestFaults`, second worker with one ID | The second worker replaced the first after 0.8 s | It now waits for the ring's own timeout ([second-worker-replaced-the-first.md](second-worker-replaced-the-first.md)) |
 
-**Not built.** Failing the writes of the ring document during the test would prevent the removal, but would also hide a removal that the product had caused, or a wrong replacement.
-Longer timeouts for tests would test another product.
+**Runs.** A script stopped one random worker at a time with SIGSTOP, on three cores.
 
-**Runs.** On 32 cores with a load average near 80, the first passed 6 of 6 times and the second 1 of 1. The third passed 3 of 3 with the race detector, and never repeated a try.
+| Test | Stalls | Before | After |
+|---|---|---|---|
+| `TestAbandonedWrites/InPartition`, 200 tries | 3 s, about 0.7 s apart | Failed 3 of 3 | Passed 3 of 3, with 30 stalls |
+| `TestPreloadPinAndEvict` | 2 s, about 1.5 s apart | Failed 1 of 3 | Passed 3 of 3, with 18 stalls |
+
+**Failed attempt.** With the heartbeats alone, the first still failed 2 of 3 times, with `Draining`. Heartbeats cannot cover the handshake, whose own timeout the old form hit.
+
+**Cost.** No test can tell a stall from a worker that the product has made silent. So the first two no longer notice, by the way, that a preload or a write
+has got a worker removed. `TestOverloadChangesNoRingAndLeavesNoWork` and the long runs of the fault suite check that.
+
+**What remains.** The third test cannot freeze the ring, because it checks that the second worker does not write it. A first worker that is silent
+for over 1.2 s just then is removed, and the test fails.

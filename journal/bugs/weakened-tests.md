@@ -4,18 +4,18 @@
 
 **Cause.** Most followed a new protocol or a documented refusal. Some followed a failed run.
 
-**Method.** Old limits were run in the simulator on the present code. The changes to the audit, `verify`, `bench` and the tests with real processes were read, and their old forms not run.
-Each restored script passed 10 times in a row, and 10 more with the race detector. They run in virtual time, so a busy machine cannot fail them.
-No restored assertion showed a bug in the product.
+**Method.** Old limits were run in the simulator on the present code. The changes to the audit, `verify`, `bench` and the tests with real processes were read, and their old forms not run, unless a row says otherwise.
+The first three restored scripts passed 10 times in a row, and 10 more with the race detector. They run in virtual time, so a busy machine cannot fail them.
+One restored assertion, of admission, showed a bug.
 
 | Change | Verdict | Evidence |
 |---|---|---|
-| Abandoned writes in a partition: one timed-out try per partition is repeated | Weaker | Every key still needs a try with an unknown outcome, so late writes are checked as before. But a wrong timeout would pass. The old form fails from a stalled worker alone. |
+| Abandoned writes in a partition: one timed-out try per partition is repeated | Restored | No try is repeated, and any timeout fails the test ([tests-fail-when-a-worker-stalls.md](tests-fail-when-a-worker-stalls.md)). |
 | The audit accepts ranges of two versions if their endpoint exited in between | Weaker | It now also requires the exit of another worker, since only that loses both records ([guard-records-were-per-endpoint.md](guard-records-were-per-endpoint.md)). One run on three cores had no mixed read in about 2,000, and failed with 136 violations; the 40 printed were of availability. |
-| The audit accepts a refused delete after any direct overwrite of the key | Weaker | It does not ask whether this client read the old version, or when. So it misses needless refusals. The write is still recorded as rejected, and checked as such. |
-| The overload audit keeps its open-loop jobs off the mount and the CLI | Weaker | Their queues kept admission from refusing anything, so the old form missed its purpose. But no audit now overloads a mount; `TestNamespace/queued-overwrites` covers the one bug that it found. |
+| The audit accepts a refused delete after any direct overwrite of the key | Restored | As near as the documented refusal allows. The kept version must be a direct write, of which this client was shown an older version or an omission, at most 3 s before the write or later. It must not have read the new one at that endpoint since. A lost response counts as outdated. Any other refusal of a direct write is now a violation in every phase. Four runs had 63 refusals, and none was needless. |
+| The overload audit keeps its open-loop jobs off the mount and the CLI | Restored | A further open-loop job uses both. One run passed, and admission still refused 11,726 calls. |
 | `verify` tries a delete three times after a 412 | Weaker | Each attempt enters the history, so no promise is checked less. But two needless refusals pass, from any interface. One attempt would count the documented refusal as an error. |
-| `bench` reads and deletes again after `ObjectChanged` | Weaker | Only that code is repeated, once. A needless refusal is not counted as an error. |
+| `bench` reads and deletes again after `ObjectChanged` | Restored | As near as the documented refusal allows: only if the file's latest write was direct, and once. Any other refusal is an error (`TestOnlyOneRefusalOfADirectWriteIsNoError`). |
 | Deleted script: a second epoch waits for the first | Restored | `TestScriptSecondEpochWaitsForFirst`. The old steps no longer reach the race, so a drain now follows the removal. It fails if settlement ignores earlier epochs. |
 | Deleted script: a slow network gets long leases | Restored | `TestScriptSlowNetworkGetsLongGrants`. It fails without long grants. |
 | Deleted script: a LIST from before a takeover does not undo a write | Restored | `TestScriptListFromBeforeMoveDoesNotUndoWrite` had more kinds of move, but no count of HEADs. It has that again. |
@@ -45,4 +45,6 @@ No restored assertion showed a bug in the product.
 | A slow worker leaves within 15 s instead of 7 s | Weaker | It takes 6.0 to 9.4 s, and a ring of two is not tested. The backoff is checked more strictly: no epoch in 2 minutes instead of two. |
 | The fault costs call a p99 of 5 ms normal | As strict | It is a printed figure, and never was an assertion. |
 | The script of a partial refresh was retimed | As strict | Only the wait for its setup changed, and a new check fails if the interleaving is missed. |
-| About 70 tests of standby copies, installs, the pacer and other removed mechanisms | Weaker | They were not compared one by one, so they count as weaker. |
+| About 70 tests of standby copies, installs, the pacer and other removed mechanisms | Restored | 82 names are gone. Of the 56 in the simulator, 21 still compile, and none of them broke a promise there. 15 pass: 13 have a successor, and two are restored (`TestScriptListedFileIsReadAsItsViewExpires`, `TestSteadyColdPagesOfLargeRingNeedFewMessages`). Six expect a step of the old protocol. The other 35, and the 26 unit tests, were compared by name or by reading: they test removed code, or were renamed. |
+| The check of admission on a saturated worker was deleted with the learned baseline | Restored | It passes with client timeouts. Without them it fails, which is a [known issue](saturated-worker-without-timeouts.md). |
+| `rm -r` on a mount, after a listing and then a direct write, was expected to succeed | As strict | The mount cannot tell that from a comparison that missed the file, and now refuses on purpose. `testMissedDirectWrite` requires the refusal, the kept file and success after a read. `testRemovalWithoutCopy` keeps the cases that must succeed. |
