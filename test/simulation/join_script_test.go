@@ -208,3 +208,16 @@ func TestScriptWorkersThatCannotReachEachOtherLeaveTheRingToOne(t *testing.T) {
 		t.Fatalf("the ring is %s, expected one of the two workers to serve", describeDocument(s.store.document))
 	}
 }
+
+func TestKnownIssueUnreachableFirstWorkerKeepsTheRing(t *testing.T) {
+	s := newScript(t, 3)
+	members, unreachable := slices.Clone(s.workers), s.addWorker()
+	s.applyEffect(effectDrop, func(t *transit) bool { return t.to == unreachable && t.storeOperation == storeNone })
+	s.crash(false, members...)
+	s.wait(20 * time.Second)
+	s.startProcess(unreachable)
+	s.wait(20 * time.Second)
+	s.startWorkers(members)
+	s.wait(time.Minute)
+	knownissue.Check(t, s.isSettledWithout(unreachable), "workers that reach each other take the ring from one that started first and is unreachable")
+}
