@@ -27,7 +27,7 @@ body is then spooled whole and sent again. Streams hold at most an eighth of the
 
 **A failed attempt.** Streaming alone passed at 1 MB/s and failed at 0.7 MB/s, where `64f86ac` passes. The kernel took megabytes ahead of the store. With
 `TCP_NOTSENT_LOWAT` of 256 KiB on the store's connections, both pass. That also fixes a find of the tester of the history: a PUT of 3 MiB to a store with 50 kB/s
-failed with "made no progress for 30s" while that buffer drained.
+failed with "made no progress for 30s" while that buffer drained. `TestUploadIsNotReadFarAheadOfTheStore` fails without the option.
 
 | pyarrow, one part of 10 MiB, one run each | `64f86ac` | Now |
 |---|---|---|

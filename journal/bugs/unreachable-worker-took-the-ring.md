@@ -19,4 +19,4 @@ The tester's script holds.
 **Cost.** If the unreachable worker has taken the ring, the others serve 15.6 to 15.8 s after their start in the simulator, instead of 12 s.
 
 **Limit.** If it is the first worker to start, it has never been refused, and keeps the ring. For it, that looks like a joiner that is cut off. The others now log
-that the ring's workers do not answer.
+that the ring's workers do not answer (`TestKnownIssueUnreachableFirstWorkerKeepsTheRing`).
