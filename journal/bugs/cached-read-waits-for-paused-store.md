@@ -28,3 +28,20 @@ With it for busy views only, no test was changed.
 **What remains.** Attributes from a version's first 2 s end with a new view. That view can have followed another which showed a second write, before a
 third restored the fingerprint, and the owner gets the same revocations in both cases. `TestKnownIssueNewViewEndsAttributesOfNewFile` shows it.
 A worker that has just joined also has to fetch the attributes of its paths, and waits if the store pauses first.
+
+## The long runs
+
+All had 5 cores of a busy machine. The test's own load saturates those: about 1,000 checked reads a second completed, and some took over 1 s in
+faults that remove no worker. So **the test has not passed at its own load**, and was not run on more cores after the fixes.
+
+| Commit | Arguments | Faults | Result | Slowest read after a kill; limit 2 s | Slowest cached read in a short outage of the store; limit 1 s |
+|---|---|---|---|---|---|
+| `9298d90`, before the fixes | `-long 15m` | 42, then stopped | 12 failed | 2.96 s | 1.83 s |
+| `ee718b6` | `-long 15m` | 27, then stopped | 7 failed: 6 kills and a pause | 2.69 s | 0.19 s |
+| `0f255e6` | `-long 15m -readers 4 -bench-rate 1000` | 91 | Passed, with 2.6 million requests checked | 1.52 s | 0.23 s |
+
+Three short runs of builds with logging had selected faults. The first, with 12 store faults at a light load, passed. The second, with 12 faults that kill a worker, had the one failure that led to
+[crash-behind-a-proxy.md](crash-behind-a-proxy.md). After that fix the third, with 6 such faults at the test's own load, passed with 1.67 to 1.88 s.
+
+**A lead.** In the last of those, the slowest misses asked 11 to 16 holders in turn for 1 s, and then for another 0.23 s after their registration, before they
+read the store. That was left alone, because shorter searches send more requests to the store in an overload.
