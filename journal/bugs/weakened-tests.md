@@ -33,7 +33,7 @@ One restored assertion, of admission, showed a bug.
 | Attributes that are rewritten within a second, and readers of a mount's open file | Weaker | The first now needs a sync or a marker before it expects the new attributes, as the promise does. The mount's tests were not compared. |
 | A crash of a view's holder: 120 HEADs instead of 24 | Weaker | It takes 96. |
 | Spread failures with the coordinator: 3.5 s instead of 2.5 s | Weaker | 30 workers take 3.27 s. |
-| The failure tests leave out rings of 300 | Weaker | All passed with `-failure-ring-sizes 300`. That takes 80 s of CPU time, and was not made the default. |
+| The failure tests leave out rings of 300 | Restored | They are in the default again, except with `-short`. That takes 90 s of CPU time, and the package passed in 6.5 minutes on two busy cores. |
 | The mount's model allows an empty object after the last close of an open that wrote the stored bytes again | Narrowed | The model cannot see an upload of equal bytes. It now allows that only if the file is empty at that close. |
 | It allows `EIO` from a close that has stored | Narrowed | The product must fail while the store can apply an earlier attempt (`pending-attempt`). It is now allowed only for an existing file, and the store must hold the content. |
 | It allows an exclusive creation whose response is lost to keep failing | Kept | The mount cannot tell that object from another client's. The model requires the refusal and the unchanged object. |

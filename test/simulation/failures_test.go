@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-var failureRingSizes = flag.String("failure-ring-sizes", "3,30", "the comma-separated numbers of workers in the failure tests")
+var failureRingSizes = flag.String("failure-ring-sizes", "3,30,300", "the comma-separated numbers of workers in the failure tests")
 
 const (
 	// The limits leave a client at least 0.3 s, within 1.5 s and 2.5 s, to find the new owner.
@@ -29,7 +29,7 @@ func runOnRings(t *testing.T, minWorkerCount int, scenario func(s *script) time.
 		if err != nil {
 			t.Fatalf("-failure-ring-sizes has %q, expected a number", text)
 		}
-		if workerCount < minWorkerCount {
+		if workerCount < minWorkerCount || workerCount > 30 && testing.Short() {
 			continue
 		}
 		t.Run(text, func(t *testing.T) {
