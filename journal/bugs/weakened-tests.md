@@ -27,7 +27,7 @@ One restored assertion, of admission, showed a bug.
 | Jobs that sync and list: 60 LISTs instead of 30 | Weaker | They take 54. |
 | A drifting stampede: 1.6 LISTs per page instead of 1.5 | Weaker | It was a median of five seeds for a time, and has its one seed again since a [fix of the read-ahead](read-ahead-splits-at-false-jump.md). With hashed names, 1 of 15 seeds exceeds 1.6. At `64f86ac`, 3 of 15 did. |
 | Messages for one path: 8 to 10 instead of 0 to 4 | Weaker | 300 workers take 6 to 9. The checks of revocations and of each share's order have not returned. |
-| The overload test skips the race detector | Weaker | Its rates are set for workers without it; not rerun. |
+| The overload test skips the race detector | Restored | With it, the test passed once on three cores and once on two, in 68 and 50 s. |
 | The scheduler's capacity tests skip the race detector | As strict | Each runs on one goroutine. All passed once with it, in 72 s. |
 | The audit repeats its last read of the store | As strict | A failed read used to leave its key unchecked. No read through the cache is repeated. |
 | Attributes that are rewritten within a second, and readers of a mount's open file | Weaker | The first now needs a sync or a marker before it expects the new attributes, as the promise does. The mount's tests were not compared. |

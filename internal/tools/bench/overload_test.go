@@ -5,15 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
 // The scheduler's own tests check the targets for throughput and recovery, in virtual time.
 func TestOverloadChangesNoRingAndLeavesNoWork(t *testing.T) {
-	if testing.Short() || clustertest.IsRaceEnabled() {
-		t.Skip("takes 45 s, at rates that are set for workers without the race detector")
+	if testing.Short() {
+		t.Skip("takes 45 s")
 	}
 	t.Parallel()
 	environment := startCluster(t, localcluster.Options{WorkerArguments: []string{"--memory-limit=256MiB"}})
