@@ -45,7 +45,7 @@ For a fixed row, the named file has the cause, the fix and the tests. Figures co
 | A crash among workers of 64 MiB takes up to 8.5 s and refuses stats | Open | Not rerun. |
 | A silent zone takes 3.4 to 6 s on 30 workers | Open | Not rerun with processes; in the simulator, spread failures take up to 3.3 s each. |
 | One read returned no bytes | Open | A fourth reading found no cause, and the client's length check makes it an error; not rerun. |
-| One HEAD got 503 after a takeover | Open | Four possible causes were changed and none confirmed; not rerun. |
+| One HEAD got 503 after a takeover | Open | Four possible causes were changed and none confirmed. It did not recur in 24 partitions, in which no read failed. |
 | A takeover gives 503 if held calls fill their limit, or a proxy resets store connections | Open | The second is reproduced ([proxy-closes-store-connections.md](proxy-closes-store-connections.md)). The limit of the first remains; not rerun. |
 | One benchmark of a crash had an error of unknown kind | Open | Not rerun. |
 | A worker that could not receive once delayed reads for 12 s | Open | An incomplete partition in the audit could explain it; not rerun. |
@@ -79,8 +79,8 @@ For a fixed row, the named file has the cause, the fix and the tests. Figures co
 | rclone with one attempt does not retry half of a status line | Open | [Reproduced](write-at-a-cut-off-worker.md#a-crash-during-a-write). |
 | Deviations from HTTP and XML | Fixed | [endpoint-deviates-from-http.md](endpoint-deviates-from-http.md) |
 | A failure of `MADV_REMOVE` panics | No bug | Going on could send one object's bytes as another's, and the call is checked at start. |
-| Descriptors or goroutines grew in two long runs | Open | Later runs had no growth, but no cause was found; not rerun. |
-| A preload fetched one object twice | Open | The test allows it only after a counted retry, which is the unconfirmed cause; not rerun. |
+| Descriptors or goroutines grew in two long runs | Open | In 3 minutes of partitions on three busy cores, one worker went from 208 to 215 goroutines and from 146 to 190 descriptors. That run is too short to tell a leak from connection pools that fill. |
+| A preload fetched one object twice | Open | The test allows it only after a counted retry, which is the unconfirmed cause. It did not recur in two runs without that allowance. |
 | MinIO's list of uploads differed once | No bug | It recurred in 1 of 4 runs. Without a prefix, MinIO 2025-01-20 lists the uploads of every bucket, to a direct client too, so the test saw a parallel test's. Alone it passed 10 of 10. |
 | The preload test fails if a worker stalls | Fixed | [tests-fail-when-a-worker-stalls.md](tests-fail-when-a-worker-stalls.md) |
 | The test of a duplicate ID fails if a worker stalls | Partly fixed | [tests-fail-when-a-worker-stalls.md](tests-fail-when-a-worker-stalls.md). It remains for a stall of over 1.2 s. |

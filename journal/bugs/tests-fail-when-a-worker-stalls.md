@@ -18,6 +18,7 @@ client gives up on it. Each outcome was the product's right answer to the stall.
 |---|---|---|---|
 | `TestAbandonedWrites/InPartition`, 200 tries | 3 s, about 0.7 s apart | Failed 3 of 3 | Passed 3 of 3, with 30 stalls |
 | `TestPreloadPinAndEvict` | 2 s, about 1.5 s apart | Failed 1 of 3 | Passed 3 of 3, with 18 stalls |
+| The second worker with one ID, 8 times | 1 s, about 1.5 s apart | Not run | Passed, with 24 stalls |
 
 **Failed attempt.** With the heartbeats alone, the first still failed 2 of 3 times, with `Draining`. Heartbeats cannot cover the handshake, whose own timeout the old form hit.
 
