@@ -36,3 +36,7 @@ its two loads fall to 0 and 4% of their rate. With it, 30 seeds of 30 pass. `Tes
 
 **Cost.** For some seconds after a slow round trip, a miss or a listing waits longer for a view before it asks the store, and a link that breaks
 then is avoided later.
+
+**Overload scenarios**, on five cores that the load shared. `sync-storm` missed its p99 before (717 ms, with a ring change) and after (151 and 190 ms, with none).
+`noisy-neighbor` met its target. `overload --seed 907` had no ring change, and no error after an excess. Its throttled store had 95% useful throughput before, and 73% and 114% after.
+The other three stores had 95 to 102%. The remaining scenarios were not rerun.

@@ -46,7 +46,8 @@
 //     that it has gained, it collects every member's registrations and views, and their watches of departed holders.
 //   - R11 Forget. Entries and replicas may be evicted at any time, and floors merged upward, though not into that of a
 //     store request which started before them. A view is withdrawn only after its replicas are recalled, and its holder
-//     remains a target of the store requests that started before.
+//     remains a target of the store requests that started before. A watch or a floor may have a view's whole range for
+//     its extent, and a home may record a worker as a sharer of all its directories.
 //   - R12 Page. A page covers a range without gaps, and reads each name during the request: from a view where it is
 //     clean, or else from its owner.
 //   - R13 First lookup. A client is told from the cache that a path is absent only if one was told so within two

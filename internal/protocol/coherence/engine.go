@@ -101,6 +101,8 @@ type Engine struct {
 	// missShareSize is the expected number of entries in the shares that misses are fetching.
 	missShareSize int
 	splitKeyBytes int
+	// extentBytes is the memory that common prefixes add to the watches of other workers' views.
+	extentBytes int64
 
 	// As a holder.
 	views         btree.Map[uint64, *view]

@@ -35,7 +35,7 @@ func (e *Engine) startFetch(w *watch, needsShare bool) viewRequest {
 	request := viewRequest{Sequence: w.Sequence, NeedsExtent: !w.HasExtent, NeedsSplitKeys: e.needsSplitKeys(w), HasReplica: w.replica != nil}
 	switch {
 	case !w.registration.isActive() || e.ownership.settled == nil: // R7
-	case needsShare && e.hasRoomForShare():
+	case needsShare && !w.isWidened && e.hasRoomForShare():
 		w.fetch = &fetch{names: span.Set{w.bounds}}
 		if r := w.replica; r != nil && !r.isMostlyGarbage() && r.epoch.canExtendTo(e.ownership.settled) {
 			w.fetch.replica, w.fetch.isExtension, request.HeldEpoch = r, true, r.epoch.Epoch
@@ -88,7 +88,7 @@ func (e *Engine) applyStatus(w *watch, f *fetch, status *viewStatus, sentAt cloc
 		w.splitKeys, e.splitKeyBytes = status.SplitKeys, e.splitKeyBytes+countKeyBytes(status.SplitKeys)
 	}
 	accepted = status.Granted.Subtract(f.superseded) // R7
-	if f.replica == nil && len(accepted) > 0 {
+	if f.replica == nil && len(accepted) > 0 && !w.isWidened {
 		e.network.CountEvent("share_fetched")
 		e.createReplica(w, placement)
 		f.replica = w.replica

@@ -29,6 +29,9 @@ type memberRecord struct {
 	isRemoved, isDue bool
 }
 
+// anyDirectory is the directory of a record that makes its worker a sharer of all directories of the home (R11).
+const anyDirectory object.Path = ""
+
 // publishRequest publishes View, unless that is nil, and asks for the sharers of Directory (R3).
 type publishRequest struct {
 	Directory object.Path
@@ -55,7 +58,7 @@ func (e *Engine) handleRegister(from peer.Worker, request *registerRequest, repl
 	e.answerAsHome(from, request.Directory, func(err error) {
 		var views []*ViewInfo
 		if err == nil {
-			e.recordSharer(request.Directory, from)
+			e.recordRegistration(request.Directory, from)
 			for _, record := range e.home.directories[request.Directory] {
 				for index := range record.views {
 					views = append(views, &record.views[index])
@@ -77,13 +80,23 @@ func (e *Engine) handlePublish(from peer.Worker, request *publishRequest, reply 
 			e.recordPublished(request.View)
 		}
 		var sharers []peer.Worker
-		for _, record := range e.home.directories[request.Directory] {
+		for _, record := range slices.Concat(e.home.directories[request.Directory], e.home.directories[anyDirectory]) {
 			if e.network.GetDepartureTime(record.worker) == 0 {
 				sharers = append(sharers, record.worker)
 			}
 		}
 		reply(&publishReply{sharers}, nil)
 	})
+}
+
+// recordRegistration needs no memory per directory once that is full. A home cannot drop what its sharers keep, and they
+// can have far more memory.
+func (e *Engine) recordRegistration(directory object.Path, worker peer.Worker) {
+	if e.directoryBytes*100 > e.config.MemoryLimit*policy.MaxDirectoryMemoryPercent {
+		e.network.CountEvent("registration_merged")
+		directory = anyDirectory
+	}
+	e.recordSharer(directory, worker)
 }
 
 func (e *Engine) recordSharer(directory object.Path, worker peer.Worker) *memberRecord {
@@ -123,9 +136,11 @@ func (e *Engine) checkRecord(record *memberRecord) (isRemoved bool) {
 	departedAt := e.network.GetDepartureTime(record.worker)
 	switch {
 	case record.isRemoved:
-	case e.network.IsOwnedElsewhere(hashDirectory(record.directory)):
+	case record.directory != anyDirectory && e.network.IsOwnedElsewhere(hashDirectory(record.directory)):
 		e.removeRecord(record)
 	case record.isDue:
+	case departedAt == 0 && record.directory == anyDirectory:
+		e.splitMergedRecord(record)
 	case departedAt == 0:
 		record.isDue, e.home.due = true, append(e.home.due, record)
 		if len(e.home.due) == 1 {
@@ -138,6 +153,25 @@ func (e *Engine) checkRecord(record *memberRecord) (isRemoved bool) {
 		e.directoryBytes -= countDirectoryBytes(record.directory)
 	}
 	return record.isRemoved
+}
+
+// splitMergedRecord replaces a record of anyDirectory by its worker's registrations at this home, if one message has them.
+func (e *Engine) splitMergedRecord(record *memberRecord) {
+	if e.ownership.settled == nil {
+		return
+	}
+	record.isDue = true
+	askedAt, request := e.network.Now(), &reportRequest{Epoch: e.ownership.settled.Epoch}
+	reportMethod.Call(e.network, record.worker, request, e.network.NewDeadline(), func(report *reportReply, err error) {
+		record.isDue = false
+		if err != nil || report.HasMore || record.recordedAt > askedAt { // R2
+			return
+		}
+		e.removeRecord(record)
+		for _, shared := range report.Directories {
+			e.recordRegistration(shared, record.worker)
+		}
+	})
 }
 
 // checkOldestRecord runs checkRecord early, and has the due records asked about soon.
@@ -246,7 +280,7 @@ func (e *Engine) recordReport(member peer.Worker, report *reportReply, settled *
 	}
 	for _, directory := range report.Directories {
 		if isGained(directory) {
-			e.recordSharer(directory, member)
+			e.recordRegistration(directory, member)
 		}
 	}
 	for i := range report.Views {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/policy"
+	"github.com/loxbridge/ringcache/internal/protocol/span"
 )
 
 // The approximate sizes of records with their indexes, in bytes.
@@ -37,7 +38,7 @@ func (e *Engine) GetStats() Stats {
 	}
 	stats.EntryBytes = int64(len(e.entries.byPath))*entryBytes + e.entries.pathBytes +
 		int64(e.replicas.recordCount)*recordIndexBytes + e.replicas.bytes +
-		int64(stats.WatchCount)*watchBytes + int64(e.splitKeyBytes) + e.directoryBytes
+		int64(stats.WatchCount)*watchBytes + int64(e.splitKeyBytes) + e.extentBytes + e.directoryBytes
 	return stats
 }
 
@@ -51,6 +52,23 @@ func countKeyBytes(keys []string) (size int) {
 		size += headerBytes + len(key)
 	}
 	return size
+}
+
+// countExtentBytes returns the memory of the spans after the first, in a watch and in the floor of the view's first round.
+func countExtentBytes(extent span.Set) int64 {
+	const copyCount, spanBytes = 2, 32
+	rest := extent[min(len(extent), 1):]
+	return copyCount * int64(rest.CountBytes()+spanBytes*len(rest))
+}
+
+// limitExtent returns the extent of another worker's view, or its whole range if there is no memory for its common
+// prefixes (R11). That costs needless revocations and conflicts below those prefixes.
+func (e *Engine) limitExtent(c *coverage) span.Set {
+	if len(c.extent) <= 1 || (e.extentBytes+countExtentBytes(c.extent))*100 <= e.config.MemoryLimit*policy.ExtentMemoryPercent {
+		return c.extent
+	}
+	e.network.CountEvent("extent_widened")
+	return span.Set{c.bounds}
 }
 
 // SetMemoryLimit replaces Config.MemoryLimit. Later operations evict what exceeds it.

@@ -54,7 +54,7 @@ func (e *Engine) pollPeriodically(holder *watchedHolder) {
 
 // needsShare reports whether a poll should fetch the share of w, or the paths in it that this worker has gained.
 func (w *watch) needsShare(now clock.Time) bool {
-	return w.isShared && w.closedAt == 0 && w.fetch == nil && now >= w.shareAt && w.getMissingPercent() >= policy.OutdatedReplicaPercent
+	return w.isShared && !w.isWidened && w.closedAt == 0 && w.fetch == nil && now >= w.shareAt && w.getMissingPercent() >= policy.OutdatedReplicaPercent
 }
 
 func (w *watch) getMissingPercent() int {

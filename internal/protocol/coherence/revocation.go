@@ -38,9 +38,11 @@ var revokeMethod = peer.Method[revokeRequest, revokeReply]{
 // handleRevoke is R5. The sender's own floors are not reported: it has the exact times of its operations.
 func (e *Engine) handleRevoke(from peer.Worker, request *revokeRequest, reply func(*revokeReply, error)) {
 	names, removalScope := request.Names, request.Names
+	floorNames := names
 	if request.Opening != nil {
 		opening := newCoverage(*request.Opening)
 		names, removalScope = opening.extent, span.Set{opening.bounds}
+		floorNames = e.limitExtent(&opening)
 	}
 	result := &revokeReply{RoundCount: e.floors.roundCount}
 	if !names.GetBounds().IsPath() {
@@ -52,7 +54,7 @@ func (e *Engine) handleRevoke(from peer.Worker, request *revokeRequest, reply fu
 	} else {
 		e.recordSync(names)
 	}
-	e.setFloor(&floor{names: names, isRemoval: request.IsRemoval, sender: from.Incarnation, roundNumber: request.RoundNumber})
+	e.setFloor(&floor{names: floorNames, isRemoval: request.IsRemoval, sender: from.Incarnation, roundNumber: request.RoundNumber})
 	e.revokeNames(from, names, request.IsRemoval, nil, request.Opening)
 	revokedAt := e.network.Now()
 	e.waitForRecalls(names, func(err error) {

@@ -97,8 +97,10 @@ func (s *snapshot) countEntries() int { return len(s.offsets) - 1 }
 const ownerIndexEntryBytes = 10
 
 func (s *snapshot) countBytes() int64 {
-	const listedPrefixBytes = 256 // in the extents of the view and of its watch
-	return int64(len(s.entries) + 4*len(s.offsets) + 4*cap(s.youngIndexes) + listedPrefixBytes*len(s.listedPrefixes))
+	// Each listed prefix ends one span and starts another, in the extents of the view and of its watch.
+	const prefixCopyCount = 4
+	prefixBytes := prefixCopyCount * (countKeyBytes(s.listedPrefixes) + len(s.root)*len(s.listedPrefixes))
+	return int64(len(s.entries) + 4*len(s.offsets) + 4*cap(s.youngIndexes) + prefixBytes)
 }
 
 func (s *snapshot) getEntries(first, end int) object.Entries {

@@ -78,6 +78,10 @@ type watch struct {
 	hasListings bool
 	// splitKeys are those of a range-sync view with listings, or nil. Without any, it would be reopened page after page.
 	splitKeys []string
+	// extentBytes is this watch's part of the Engine's.
+	extentBytes int64
+	// isWidened means that extent is the view's whole range. Such a watch has no replica, which would hold the real extent.
+	isWidened bool
 	// unreportedCount is the saved misses of dropped replicas.
 	unreportedCount int
 	// isProven and isShared are as in viewStatus.
@@ -116,6 +120,11 @@ func (e *Engine) recordWatch(info *ViewInfo) *watch {
 		e.removeOpenNode(w)
 	}
 	w.coverage = newCoverage(*info)
+	if w.Holder.Incarnation != e.network.Self.Incarnation { // else the view's size includes it
+		limited := e.limitExtent(&w.coverage)
+		w.extent, w.isWidened, w.extentBytes = limited, len(limited) < len(w.extent), countExtentBytes(limited)
+		e.extentBytes += w.extentBytes
+	}
 	w.ListedPrefixes, w.node = nil, e.watchTree.Insert(w.bounds, w)
 	if w.closedAt == 0 {
 		w.openNode = e.openWatchTree.Insert(w.bounds, w)
@@ -147,6 +156,7 @@ func (e *Engine) removeWatch(w *watch) {
 		e.removeOpenNode(w)
 		delete(e.watches, w.getID())
 		e.splitKeyBytes -= countKeyBytes(w.splitKeys)
+		e.extentBytes -= w.extentBytes
 		w.node, w.closedAt = nil, e.network.Now()
 	}
 }

@@ -78,6 +78,10 @@ const (
 	ViewMemoryPercent, ReplicaMemoryPercent = 70, 90
 	// DirectoryMemoryPercent is the share that registrations and the records of a home may take.
 	DirectoryMemoryPercent = 50
+	// MaxDirectoryMemoryPercent is the share from which a home no longer records new registrations by directory.
+	MaxDirectoryMemoryPercent = 75
+	// ExtentMemoryPercent is the share that the common prefixes of other workers' views may take.
+	ExtentMemoryPercent = 20
 	// MaxFlightCount bounds the paths that wait for the store.
 	MaxFlightCount = 1 << 16
 	// An owner has up to MaxSharePollCount polls for shares in progress. Each asks for about SharePollSize entries, which
