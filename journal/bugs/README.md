@@ -88,6 +88,8 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [Admission stays at its minimum for calls that are always slow](admission-stays-at-its-minimum.md)
 - [Admission lets go of a saturated worker whose clients never time out (open)](saturated-worker-without-timeouts.md)
 - [Reads fail while a proxy closes one worker's store connections (open)](proxy-closes-store-connections.md)
+- [A ring that is short of CPU collapsed after a cold start or a prefix sync](congested-ring-collapses.md)
+- [Ring changes and overloads on workers that are short of CPU](large-ring-on-one-machine.md)
 - [Clients take every file descriptor of a worker](clients-take-every-descriptor.md)
 - [One access key's large cold reads failed another's small reads](large-reads-starve-small-reads.md)
 - [One access key takes all requests or connections of an endpoint](one-access-key-takes-an-endpoint.md)

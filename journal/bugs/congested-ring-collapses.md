@@ -30,7 +30,7 @@ is what ends the misses of a large ring.
 
 **Tests.** `TestCongestedRingRecoversFromColdStartAndPrefixSync` in `test/simulation` lets each of 12 workers handle 250 messages a second. Without the fix,
 its two loads fall to 0 and 4% of their rate. With it, 30 seeds of 30 pass. `TestColdStartWithScarceCPU` in `test/e2e` has the real processes, and needs
-`-cold-start-cores`. It served 260 stats/s before, and all 20,000 after.
+`-cluster-cores`. It served 260 stats/s before, and all 20,000 after.
 
 **Remaining.** At 125 messages a second, some seeds of the simulated ring still collapse. The real workers above handled about 1,000 each.
 

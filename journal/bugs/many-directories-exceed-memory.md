@@ -13,9 +13,17 @@ the oldest unreferenced ones, and makes the home ask about its oldest records. A
 **Wrong guess.** The first version chose the delay of the home's question when the first record became due. An eviction had just made
 room at that moment, so the home waited 3 s while its records piled up.
 
-**Remaining.** A home cannot drop a record that a sharer still has. So a worker with far less memory than the others, at the same weight,
-can still exceed its limit. The listed common prefixes of watched views are still not counted.
+**Two further causes**, found by reading and shown in the simulator:
+
+- A home cannot drop a record that a sharer still has, so a worker with far less memory than the others exceeded its limit. From three quarters of the
+  metadata's memory, a home now records a new registration as one of all its directories. Once in each staleness bound, it replaces that record by the
+  worker's report, if one message holds it.
+- The common prefixes of watched views were not counted, and a view's own counted without their length. They now are. Beyond a fifth of the metadata's memory, a new watch
+  and the floor of its view's first round cover the view's whole range, and the watch gets no replica.
 
 **Test.** `TestScriptDirectoriesStayWithinMemoryLimit` in `test/simulation`. The tester's script now peaks at 233 MiB, at 3,000 lookups per second.
+The further causes have `TestScriptSmallHomeStaysWithinMemoryLimit` and `TestScriptCommonPrefixesOfWatchesStayWithinMemoryLimit`, and were not run on real processes.
+`TestScriptMergedRegistrationIsRevoked` catches the three mutations of the merged record.
 
 **Cost.** Under that pressure, a directory's entries are dropped with its registration, and its next miss registers again.
+A round in a directory of a full home goes to every merged sharer. A write or a miss below a widened watch also goes to that view's holder.

@@ -21,10 +21,10 @@ For a fixed row, the named file has the cause, the fix and the tests. Figures co
 | Clients near their timeout keep failing after a stall | Partly fixed | [release-starts-the-next-overload.md](release-starts-the-next-overload.md). It remains from a latency of three quarters of the timeout. |
 | Calls that are always slow keep admission at 64 | Open | A fix caused a worse bug and was undone ([admission-stays-at-its-minimum.md](admission-stays-at-its-minimum.md)). |
 | An overflow of admission shortens other access keys' wait | Fixed | [one-keys-excess-refuses-others.md](one-keys-excess-refuses-others.md) |
-| Recovery from a zone's loss is shown on only 30 workers | Open | Not rerun. |
+| Recovery from a zone's loss is shown on only 30 workers | Open | Rerun with 60 on one machine ([large-ring-on-one-machine.md](large-ring-on-one-machine.md)). |
 | A large ring collapses when it loses a zone at peak load | Open | 300 workers served 3 to 25% for over 100 s, before the recovery was reworked; not rerun. |
 | Admission refuses most calls for as long as they are slow | Open | The same bug as the limit that stays at 64 ([admission-stays-at-its-minimum.md](admission-stays-at-its-minimum.md)). |
-| A cold start collapses on slow machines | Open | A tester showed it again on 30 workers that were short of CPU, and after one prefix sync too. |
+| A cold start collapses on slow machines | Fixed | [congested-ring-collapses.md](congested-ring-collapses.md), on one machine. |
 | The target's scale and bandwidth are not demonstrated | Open | Not rerun. |
 | An abandoned write replaces a later one | Partly fixed | [late-mutation-undid-later-write.md](late-mutation-undid-later-write.md). It remains with `--allow-unconditional-writes`. |
 | A move over S3 deletes a direct write that it has not copied | Partly fixed | [read-guard-gaps.md](read-guard-gaps.md), [guard-records-were-per-endpoint.md](guard-records-were-per-endpoint.md). It remains if both records are lost, or the client repeats the delete. |
