@@ -26,6 +26,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 ## Attributes, blocks and pins
 
 - [Old attributes were shown forever](attributes-cached-forever.md)
+- [A late disk write restored attributes that a sync had ended](late-disk-write-restores-attributes.md)
 - [A HEAD showed a later write, and the path then went back](attributes-of-a-later-write.md)
 - [Deleted objects stayed pinned until nothing else could be](deleted-objects-stay-pinned.md)
 - [Old versions of evicted files returned after a restart](evicted-versions-return.md)

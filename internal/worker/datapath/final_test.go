@@ -9,6 +9,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
+	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 )
 
 // replaceAttributes makes the store report attributes for every object, with no change of any fingerprint.
@@ -108,6 +109,16 @@ func TestFinalAttributesEndWithASyncOrANewerResponse(t *testing.T) {
 	for name, end := range map[string]func(*testCluster, object.Path, object.Fingerprint){
 		"sync": func(c *testCluster, path object.Path, version object.Fingerprint) {
 			c.getHolder(path, 0).endFinalAttributes(path)
+			c.setVersion(path, version)
+		},
+		"sync that a write of the block outlasts": func(c *testCluster, path object.Path, version object.Fingerprint) {
+			service := c.getHolder(path, 0)
+			late := blockcache.Block{
+				Key: blockcache.Key{Path: path, Index: attributesIndex}, RequestedAt: clock.Now(),
+				Info: object.Info{Fingerprint: version, Attributes: newAttributes(1)},
+			}
+			service.endFinalAttributes(path)
+			service.cache.Put(&late, blockcache.AdmitAlways, nil)
 			c.setVersion(path, version)
 		},
 		"prefix sync": func(c *testCluster, path object.Path, version object.Fingerprint) {

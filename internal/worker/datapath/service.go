@@ -102,7 +102,7 @@ type Service struct {
 	selfCopyChangesVersion bool
 	uploads                uploadListings
 	// pathSyncedAt has the time of the latest sync of any path with a given remainder of its hash.
-	pathSyncedAt [4096]atomic.Int64
+	pathSyncedAt [16384]atomic.Int64
 
 	fetchMemory *semaphore.Weighted
 	// copyMemory is for blocks from their holders. It is apart from fetchMemory, which a holder may need to answer, because

@@ -1,0 +1,13 @@
+# A late disk write restored attributes that a sync had ended
+
+**Found by** the tester of the coherence fixes.
+
+**How it showed.** The disk was frozen during a first read. The store changed a header, the path was synced, and the disk thawed. All 8 files then showed the old header, with no staleness bound.
+
+**Cause.** The sync removed the attributes from both tiers, but the block was not on the disk yet, and the write of its replacement timed out.
+
+**Fix.** Stored attributes count only if their request began after the path's last sync. That time was already kept, per hash of the path, for responses in flight.
+
+**Test.** A case of `TestFinalAttributesEndWithASyncOrANewerResponse` failed without the fix. The tester's script holds.
+
+**Cost.** A sync or a write also ends the final attributes of one in 16,384 other paths of that owner, each for one HEAD. This was not measured.
