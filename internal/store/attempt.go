@@ -108,6 +108,11 @@ func (a *attempt) hasFailedToConnect() bool {
 	return ok && (failure.Op == "dial" || failure.Op == "proxyconnect") && !a.hasTimedOut()
 }
 
+// hasLostConnection reports whether the attempt asked for a connection, and ended before its timeout without a response.
+func (a *attempt) hasLostConnection() bool {
+	return a.response.Outcome == scheduler.OutcomeUnanswered && a.hasRequestedConnection.Load() && !a.hasTimedOut()
+}
+
 // sendOnce waits for the scheduler and calls send. The attempt is nil if send was not called.
 func (c *Client) sendOnce(
 	ctx context.Context, pending *call, timeout time.Duration, send func(*attempt) error,

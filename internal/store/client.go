@@ -55,7 +55,8 @@ type Config struct {
 	// ReadTimeout is how long the first attempt of a read may make no progress. It doubles with each timeout.
 	// The default is 2 s. With IsSingleAttempt, only the context limits a read.
 	ReadTimeout time.Duration
-	// ReconnectPeriod is how long a read is sent again, outside its other limits, while no connection can be made.
+	// ReconnectPeriod is how long a read is sent again, outside its other limits, while new connections are
+	// refused, or all closed without a response.
 	ReconnectPeriod time.Duration
 
 	// credentialsTimeout replaces defaultCredentialsTimeout in tests.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,6 +69,7 @@ func (c *Client) sendReadCall(ctx context.Context, pending *call, send func(*att
 		timeout = maxServerSideDuration
 	}
 	reconnectUntil := clock.Now().Add(c.config.ReconnectPeriod)
+	var firstFailedAt clock.Time
 	for failedCount, throttledCount, refusedCount := 0, 0, 0; ; {
 		current, failure := c.sendOnce(ctx, pending, timeout, send)
 		switch {
@@ -85,7 +87,12 @@ func (c *Client) sendReadCall(ctx context.Context, pending *call, send func(*att
 			refusedCount++ // These retries do not reach the store, so they need no budget.
 		case failure.Is(object.ErrInternal):
 			failedCount++
-			if !c.canRetry(ctx, current, failedCount) {
+			firstFailedAt = cmp.Or(firstFailedAt, clock.Now())
+			// A proxy that closes every new connection is the same fault as refused dials. An answer on a new connection
+			// shows that only some requests are dropped, so the usual limits apply.
+			isOutage := current.hasLostConnection() && !c.counters.connectivity.hasDialedSince(firstFailedAt) &&
+				clock.Now() < reconnectUntil
+			if !isOutage && !c.canRetry(ctx, current, failedCount) {
 				if errors.Is(current.err, ErrInvalidResponse) {
 					return 0, fmt.Errorf("%w: %w", object.ErrUnavailable, current.err)
 				}

@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -12,13 +15,25 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
+	"github.com/loxbridge/ringcache/internal/worker/nodehost"
 )
 
-func TestKnownIssueProxyThatClosesStoreConnectionsFailsReads(t *testing.T) {
+type openedInFaultKey struct{}
+
+func TestReadsOutlastProxyThatClosesStoreConnections(t *testing.T) {
 	t.Parallel()
+	// The ring's polls use connections that stay open, so they go on if only new connections are closed.
+	for name, keepsPolls := range map[string]bool{"All": false, "ExceptOpenPollConnections": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkReadsOutlastClosingProxy(t, keepsPolls)
+		})
+	}
+}
+
+func checkReadsOutlastClosingProxy(t *testing.T, keepsPolls bool) {
 	var isClosing atomic.Bool
 	f := newFixture(t, clustertest.Start(t, localcluster.Options{
 		EmulatorArguments: emulator.Settings{}.Arguments(),
@@ -28,12 +43,17 @@ func TestKnownIssueProxyThatClosesStoreConnectionsFailsReads(t *testing.T) {
 			}
 			target, _ := url.Parse(cluster.StoreEndpoint)
 			reverseProxy := httputil.NewSingleHostReverseProxy(target)
-			proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-				if isClosing.Load() {
+			proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+				isKept := keepsPolls && request.Context().Value(openedInFaultKey{}) == false && strings.HasSuffix(request.URL.Path, nodehost.DocumentName)
+				if isClosing.Load() && !isKept {
 					panic(http.ErrAbortHandler)
 				}
 				reverseProxy.ServeHTTP(response, request)
 			}))
+			proxy.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+				return context.WithValue(ctx, openedInFaultKey{}, isClosing.Load())
+			}
+			proxy.Start()
 			t.Cleanup(proxy.Close)
 			worker.Arguments = append(worker.Arguments, "--store-endpoint", proxy.URL)
 		},
@@ -47,5 +67,7 @@ func TestKnownIssueProxyThatClosesStoreConnectionsFailsReads(t *testing.T) {
 			return err
 		})
 	}
-	knownissue.Check(t, reads.Wait() == nil, "reads wait for the takeover of a worker whose store connections are accepted and closed")
+	if err := reads.Wait(); err != nil {
+		t.Errorf("a read failed instead of waiting for the takeover of the worker behind the proxy: %v", err)
+	}
 }
