@@ -88,7 +88,8 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [Two abandoned requests put admission into a lasting collapse](admission-baseline-collapse.md)
 - [Admission stays at its minimum for calls that are always slow](admission-stays-at-its-minimum.md)
 - [Admission lets go of a saturated worker whose clients never time out (open)](saturated-worker-without-timeouts.md)
-- [Reads fail while a proxy closes one worker's store connections (open)](proxy-closes-store-connections.md)
+- [Reads failed while a proxy closed one worker's store connections](proxy-closes-store-connections.md)
+- [Reads were refused long after an audit's throttling (no stuck state)](refusals-after-audit-overload.md)
 - [A ring that is short of CPU collapsed after a cold start or a prefix sync](congested-ring-collapses.md)
 - [Ring changes and overloads on workers that are short of CPU](large-ring-on-one-machine.md)
 - [Clients take every file descriptor of a worker](clients-take-every-descriptor.md)

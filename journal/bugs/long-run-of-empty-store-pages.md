@@ -14,7 +14,11 @@ update has taken a quarter of the request timeout, it ends at its last entry, an
 bound on their age. An empty page with the store's token breaks the promise that only the last page is empty. It also shows an unknown range
 as absent, which no round can revoke.
 
-**Remaining.** A run of empty pages that outlasts the client's own timeout, 60 s in most S3 clients, still cannot be listed.
+**Remaining.** A run of empty pages that outlasts the client's own timeout, or the 60 s for which a worker holds any read, still cannot be listed
+(`TestKnownIssueEmptyPagesOutlastClientTimeout`).
+
+**Failed attempt.** The S3 endpoint sent status 200 and whitespace from 45 s on, and dropped the connection on a later error. With 70 s of empty pages, boto3, the AWS CLI, s5cmd
+and rclone still failed, at the worker's own bound, and lost the error's text. That bound cannot be lifted until the protocol reports a listing's progress to the caller, so the change was left out.
 
 **Tests.** `TestScriptListingOutlastsLongRunOfEmptyPages` and `TestScriptLongRunOfShortPagesEndsPageEarly` in `test/simulation`.
 The tester's script now lists the 50 keys in 40 s.

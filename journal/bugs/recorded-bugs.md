@@ -33,7 +33,7 @@ For a fixed row, the named file has the cause, the fix and the tests. Figures co
 | Large uploads have no checksum | Fixed | [uploads-without-checksum.md](uploads-without-checksum.md) |
 | Ranges without `If-Match` mix versions across a restart | Partly fixed | [guard-records-were-per-endpoint.md](guard-records-were-per-endpoint.md). An audit run still had 6 such reads, against 65 before. |
 | 42 reads failed after a zone's loss on 100 workers | Open | Not rerun. |
-| 413 reads failed after the throttling of an overload audit had ended | Open | Reproduced on three saturated cores, with one fault of the schedule. No read failed before it. From 8 to 38 s after the throttling, 5,579 native reads failed, without a decline, and nearly all were refused by admission. So an overload of workers without spare CPU sustains itself. |
+| 413 reads failed after the throttling of an overload audit had ended | No bug found | In the reruns on three cores, the audit's own load exceeded them without any fault ([refusals-after-audit-overload.md](refusals-after-audit-overload.md)). |
 | One access key's excess fails other keys' calls | Fixed | [one-keys-excess-refuses-others.md](one-keys-excess-refuses-others.md) |
 | A fixed set of clients keeps failing 1% of its calls | Partly fixed | [release-starts-the-next-overload.md](release-starts-the-next-overload.md). Two of its five modelled loads no longer fail. |
 | Only its author reviewed the last change to admission | Open | A tester broke one of the three later fixes, which was undone ([admission-baseline-collapse.md](admission-baseline-collapse.md)). The per-key shares were read but not run. |
@@ -46,7 +46,7 @@ For a fixed row, the named file has the cause, the fix and the tests. Figures co
 | A silent zone takes 3.4 to 6 s on 30 workers | Open | Not rerun with processes; in the simulator, spread failures take up to 3.3 s each. |
 | One read returned no bytes | Open | A fourth reading found no cause, and the client's length check makes it an error; not rerun. |
 | One HEAD got 503 after a takeover | Open | Four possible causes were changed and none confirmed. It did not recur in 24 partitions, in which no read failed. |
-| A takeover gives 503 if held calls fill their limit, or a proxy resets store connections | Open | The second is reproduced ([proxy-closes-store-connections.md](proxy-closes-store-connections.md)). The limit of the first remains; not rerun. |
+| A takeover gives 503 if held calls fill their limit, or a proxy resets store connections | Partly fixed | The second is fixed ([proxy-closes-store-connections.md](proxy-closes-store-connections.md)). The limit of the first remains; not rerun. |
 | One benchmark of a crash had an error of unknown kind | Open | Not rerun. |
 | A worker that could not receive once delayed reads for 12 s | Open | An incomplete partition in the audit could explain it; not rerun. |
 | A rolling restart at peak load costs up to 42% of the rate | Open | Not rerun. |

@@ -9,5 +9,7 @@ Without a timeout, no call completes from the 10th to the 30th second, and the w
 The model has none of these. A real worker would reach its memory limit, which was not run.
 
 **Failed attempt.** The learned baseline passed this case, and was undone for a worse bug.
+Keeping the limit for as long as calls wait, however low it is, passes it too. Calls that are slow at any concurrency then fail:
+`TestLimitEndsForCallsThatAreAlwaysSlow` fails, and `TestAbandonedCallsOfAnotherKeyFailNoSlowCall` has 256 failed calls. At the minimum limit, both loads show the same run time and queue.
 
 **Tests.** `TestSaturatedWorkerKeepsItsLimitAndStaysUseful` has the case with timeouts, and `TestKnownIssueSaturatedWorkerWithoutTimeoutsLosesItsLimit` the other.

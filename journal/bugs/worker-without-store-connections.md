@@ -12,7 +12,7 @@ A request that hangs on its connection does not count, so a hanging prefix remov
 **Rejected.** Treating this as a failed poll would end every lease in a common outage. A witness's polls are no proof either: they succeed
 while the store refuses everybody's new connections, so the workers would leave one after another.
 
-**Tests.** `TestWorkerWithoutConnectionsDrainsItself`, `TestCommonLackOfConnectionsRemovesNobody`, `TestOnlyFailedDialsAreALackOfConnections`,
+**Tests.** `TestWorkerWithoutConnectionsDrainsItself`, `TestCommonLackOfConnectionsRemovesNobody`, `TestFailedDialsButNoTimeoutsAreALackOfConnections`,
 and `TestWorkerWithoutDescriptorsLeavesAndReturns` with real processes. The testers' scripts hold, but the limits on connections and the
 kept idle connections also contribute to that.
 
