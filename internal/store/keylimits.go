@@ -122,33 +122,53 @@ func (c *Client) rejectHidingWrite(ctx context.Context, path object.Path, condit
 	if limits := c.keyLimits.Load(); limits == nil || !limits.hidesKeysUnderObjects || conditions.IfMatch != "" {
 		return nil
 	}
-	newConflict := func(code, other string) error {
+	newConflict := func(code, description, other string) error {
 		return &object.Error{Code: code, Status: http.StatusConflict, Message: fmt.Sprintf(
-			"key %q conflicts with the existing key %q: the store does not list the keys under the name of an object", path.Key(), other)}
+			"key %q conflicts with %s %q: the store does not list the keys under the name of an object", path.Key(), description, other)}
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(confirmationConcurrency)
 	key := path.Key()
 	for index := 1; index < len(key)-1; index++ { // The marker "a/" is listed beside the object "a".
 		if key[index] == '/' {
 			group.Go(func() error {
-				if _, err := c.Head(ctx, object.NewPath(path.Bucket(), key[:index])); err != nil {
-					return ignoreRefusal(ctx, err)
+				isDeleteMarker, err := c.headLatestVersion(groupCtx, object.NewPath(path.Bucket(), key[:index]))
+				if isDeleteMarker {
+					return newConflict("ObjectParentIsFile", "the versions of the deleted key", key[:index])
+				} else if err != nil {
+					return ignoreRefusal(groupCtx, err)
 				}
-				return newConflict("ObjectParentIsFile", key[:index])
+				return newConflict("ObjectParentIsFile", "the existing key", key[:index])
 			})
 		}
 	}
 	if !strings.HasSuffix(key, "/") && len(key) < object.MaxKeyLength-1 {
 		group.Go(func() error {
-			page, err := c.listFirstEntries(ctx, object.ListRequest{Prefix: path + "/", MaxKeys: minConfirmationKeys})
+			page, err := c.listFirstEntries(groupCtx, object.ListRequest{Prefix: path + "/", MaxKeys: minConfirmationKeys})
 			for entry := range page.Entries.All() {
 				if entry.Key != key+"/" {
-					return newConflict("ExistingObjectIsDirectory", entry.Key)
+					return newConflict("ExistingObjectIsDirectory", "the existing key", entry.Key)
 				}
 			}
-			return ignoreRefusal(ctx, err)
+			return ignoreRefusal(groupCtx, err)
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	if err != nil && !isTransient(err) {
+		if _, headErr := c.Head(ctx, path); headErr == nil {
+			return nil // An overwrite hides nothing more.
+		}
+	}
+	return err
+}
+
+// headLatestVersion returns the error of a HEAD, and whether path is absent because of a delete marker.
+func (c *Client) headLatestVersion(ctx context.Context, path object.Path) (isDeleteMarker bool, err error) {
+	_, err = c.sendRead(ctx, operationHead, path, func(current *attempt) error {
+		_, err := c.direct.send(current.ctx, path, newRequest(http.MethodHead, object.WriteConditions{}))
+		response := getResponse(err)
+		isDeleteMarker = response != nil && response.Header.Get("X-Amz-Delete-Marker") == "true"
+		return err
+	})
+	return isDeleteMarker, err
 }

@@ -37,6 +37,8 @@ type Capabilities struct {
 	HidesKeysUnderObjects bool
 	// IgnoresTrailingChecksum means that an upload needs its checksum before its first byte.
 	IgnoresTrailingChecksum bool
+	// BlocksReadsDuringPut means that reads of a key wait while the body of a conditional PUT to it is arriving.
+	BlocksReadsDuringPut bool
 }
 
 // Warnings describes each missing capability to an operator.
@@ -59,6 +61,9 @@ func (c Capabilities) Warnings() (warnings []string) {
 	}
 	if c.IgnoresTrailingChecksum {
 		warnings = append(warnings, "the store does not verify trailing checksums: each upload is spooled whole before it is sent")
+	}
+	if c.BlocksReadsDuringPut {
+		warnings = append(warnings, "the store blocks reads of a key during a conditional PUT: each PUT is spooled whole before it is sent")
 	}
 	return warnings
 }
@@ -93,6 +98,7 @@ func runChecks(ctx context.Context, backend object.Backend, controlPrefix object
 		(*prober).checkConsistency,
 		func(p *prober) error { return p.checkListEnd(&capabilities.EndsListingsEarly) },
 		func(p *prober) error { return p.checkKeyUnderObject(&capabilities.HidesKeysUnderObjects) },
+		func(p *prober) error { return p.checkReadDuringPut(&capabilities.BlocksReadsDuringPut) },
 		func(p *prober) error { return p.checkAbsentKey(&capabilities.IgnoresIfMatchOnAbsentKey) },
 		func(p *prober) error { return p.checkDelete(&capabilities.IgnoresDeleteConditions) },
 		func(p *prober) error { return p.checkCopy(&capabilities.IgnoresCopyConditions) },

@@ -78,6 +78,8 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 
 - [Listings on MinIO ended early, skipped keys and showed empty directories](minio-listings-incomplete.md)
 - [On MinIO, an object hid the keys under its name](minio-object-hides-directory.md)
+- [On MinIO, a delete marker hid the keys under its name](minio-delete-marker-hides-directory.md)
+- [On MinIO, the overwrite of a hidden key got 409 unless its ETag was cached](minio-overwrite-of-hidden-key-refused.md)
 - [On versitygw and MinIO, one object had several keys](store-takes-one-key-for-another.md)
 - [A short stall of the store deadlocked a worker's fetches](resumed-body-deadlock.md)
 - [The limit on store connections collapsed and stayed low](store-connection-limit-collapsed.md)
@@ -100,6 +102,10 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [Slow readers took five times the memory limit](slow-readers-memory.md)
 - [A store with 25 connections stalled all reads for 15 s](few-store-connections-stalled-reads.md)
 - [Slow uploads held admission and store connections](slow-uploads-blocked-other-writes.md)
+- [On MinIO, a streamed PUT blocked the reads of its key](stream-blocks-reads-on-minio.md)
+- [A streamed PUT made other writers of its key wait for minutes](stream-held-key-lock.md)
+- [Streamed uploads took all connections of a store that has few](streams-took-store-connections.md)
+- [A stream after an early rejection used up the time for resends](stream-used-up-send-window.md)
 - [Stalled XML bodies blocked every other access key](stalled-xml-blocked-other-keys.md)
 
 ## Membership, clusters and drains

@@ -14,6 +14,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
@@ -45,7 +49,10 @@ func startMinIOServer(t *testing.T, dataDirectory string) *localcluster.External
 
 // startMinIO runs MinIO on dataDirectory, and returns a probed client with an empty bucket.
 func startMinIO(t *testing.T, dataDirectory string) storetest.Session {
-	external := startMinIOServer(t, dataDirectory)
+	return connectToMinIO(t, startMinIOServer(t, dataDirectory))
+}
+
+func connectToMinIO(t *testing.T, external *localcluster.ExternalStore) storetest.Session {
 	client := storetest.Dial(t, external.Endpoint, external.AccessKeyID, external.Secret)
 	s := storetest.Session{T: t, Backend: client, Bucket: "data", Name: "minio"}
 	s.ExpectError("CreateBucket", client.CreateBucket(t.Context(), s.Bucket), nil)
@@ -168,6 +175,45 @@ func TestWriteThatHidesKeysOnMinIOIsRefused(t *testing.T) {
 		}
 	}
 	s.ExpectNames(s.NewListRequest("d", ""), slices.Sorted(slices.Values(keys))...)
+}
+
+func TestWriteUnderDeleteMarkerOnMinIOIsRefused(t *testing.T) {
+	external := startMinIOServer(t, t.TempDir())
+	s := connectToMinIO(t, external)
+	_, err := s3.New(s3.Options{
+		BaseEndpoint: &external.Endpoint, Region: "us-east-1", UsePathStyle: true,
+		Credentials: credentials.NewStaticCredentialsProvider(external.AccessKeyID, external.Secret, ""),
+	}).PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+		Bucket: &s.Bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	s.ExpectError("PutBucketVersioning", err, nil)
+	s.Put("d/out", "")
+	s.ExpectError("DELETE", s.Backend.Delete(t.Context(), s.Path("d/out"), object.WriteConditions{}), nil)
+	if _, err := s.TryPut("d/out/part", "", object.WriteConditions{}); err == nil || object.ToError(err).Code != "ObjectParentIsFile" {
+		t.Errorf("PUT under a delete marker returned %v, expected ObjectParentIsFile", err)
+	}
+	s.Put("d/out", "")
+	s.Put("d/other/part", "")
+	s.ExpectNames(s.NewListRequest("d/", ""), "d/other/part", "d/out")
+}
+
+func TestOverwriteOfHiddenKeyOnMinIOIsAccepted(t *testing.T) {
+	external := startMinIOServer(t, t.TempDir())
+	s := connectToMinIO(t, external)
+	direct := storetest.Session{T: t, Backend: storetest.Dial(t, external.Endpoint, external.AccessKeyID, external.Secret), Bucket: s.Bucket, Name: "direct"}
+	direct.Put("d/out", "")
+	direct.Put("d/out/part", "old")
+	_, err := s.TryPut("d/out/part", "new", object.WriteConditions{IfNoneMatch: "*"})
+	s.ExpectError("PUT with If-None-Match", err, object.ErrPreconditionFailed)
+	s.Put("d/out/part", "new")
+	s.ExpectContent("d/out/part", "new")
+}
+
+func TestProbeFindsThatPutBlocksReadsOnMinIO(t *testing.T) {
+	s := startMinIO(t, t.TempDir())
+	if capabilities, err := store.Probe(t.Context(), s.Backend.(*store.Client), s.Path("control/")); err != nil || !capabilities.BlocksReadsDuringPut {
+		t.Errorf("Probe returned %+v, %v, expected BlocksReadsDuringPut", capabilities, err)
+	}
 }
 
 func TestAliasOfKeyOnMinIOIsRefused(t *testing.T) {

@@ -34,6 +34,8 @@ type spool struct {
 	destination io.Writer
 	content     io.ReaderAt
 	release     func()
+	// evictIfOverLimit is set for a stream. If it returns true, the stream must end, and the body is spooled whole.
+	evictIfOverLimit func() bool
 
 	// pending, if it is not nil, will receive the result of a receiveChunk that is still running, and owns the fields below.
 	pending chan error

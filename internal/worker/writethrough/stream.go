@@ -15,7 +15,10 @@ import (
 // chunkTimeout is how long a stream waits for each spoolChunkSize bytes of its client.
 const chunkTimeout = time.Second
 
-var errSlowClient = object.ErrUnavailable.Withf("the client sent fewer than %d bytes in %v", spoolChunkSize, chunkTimeout)
+var (
+	errSlowClient     = object.ErrUnavailable.Withf("the client sent fewer than %d bytes in %v", spoolChunkSize, chunkTimeout)
+	errTooManyStreams = object.ErrUnavailable.Withf("the store has too few connections for the streams in progress")
+)
 
 // sendUpload calls send with the spool of body. It calls it a second time if it has had to end a stream, which the store
 // then has not applied. canStream says that the request permits the aws-chunked encoding.
@@ -27,9 +30,19 @@ func (w *Writer) sendUpload(body object.Body, canStream bool, send func(*spool) 
 	}
 	defer s.release()
 	if canStream && s.receiveChunkInTime() == nil && w.startStream() {
+		isEvicted := false
+		s.evictIfOverLimit = func() bool {
+			isEvicted = isEvicted || w.removeExcessStream()
+			return isEvicted
+		}
 		etag, err := send(s)
-		w.streamCount.Add(-1)
-		if s.pending == nil {
+		if errors.Is(err, object.ErrUnavailable) && s.pending == nil && s.storageErr == nil && !s.isComplete() {
+			s.evictIfOverLimit() // It can have failed for lack of a connection.
+		}
+		if !isEvicted {
+			w.streamCount.Add(-1)
+		}
+		if s.pending == nil && !isEvicted {
 			if s.storageErr != nil {
 				w.hasLostStream.Store(true)
 			}
@@ -49,6 +62,13 @@ func (w *Writer) startStream() bool {
 		return false
 	}
 	return true
+}
+
+// removeExcessStream uncounts one stream if the limit has fallen below their number. The store's connection limit is known
+// only after a dial has failed.
+func (w *Writer) removeExcessStream() bool {
+	count := w.streamCount.Load()
+	return count > int64(w.config.Store.GetMaxStreamCount()) && w.streamCount.CompareAndSwap(count, count-1)
 }
 
 // receiveChunkInTime is receiveChunk, or returns errSlowClient and leaves it running. Without a usable spool there is no
@@ -97,6 +117,9 @@ func (r *spoolReader) readNext(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	if r.offset == r.receivedSize {
+		if r.storageErr == nil && r.evictIfOverLimit() {
+			return 0, errTooManyStreams
+		}
 		if err := r.receiveChunkInTime(); err != nil {
 			return 0, err
 		}

@@ -2,13 +2,18 @@ package writethrough
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
+	"time"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
@@ -110,6 +115,90 @@ func TestUploadBeyondTheStreamLimitIsSpooled(t *testing.T) {
 	if _, err := f.Put(t.Context(), testPath, object.Body{Reader: source, Size: source.Size()}, object.PutOptions{}); err != nil || f.readStored() != string(streamedData) {
 		t.Errorf("PUT returned %v, and the store has %d bytes", err, len(f.readStored()))
 	}
+}
+
+func TestPutIsSpooledIfItWouldBlockReads(t *testing.T) {
+	f, source := newFixture(t, emulatortest.Start(t)), bytes.NewReader(streamedData)
+	f.config.Capabilities.BlocksReadsDuringPut = true
+	f.config.Store = observingStore{f.config.Store, func() {
+		if source.Len() > 0 {
+			t.Errorf("the store's request began with %d bytes unread, expected none", source.Len())
+		}
+	}, func(error) {}}
+	if _, err := f.Put(t.Context(), testPath, object.Body{Reader: source, Size: source.Size()}, object.PutOptions{}); err != nil || f.readStored() != string(streamedData) {
+		t.Errorf("PUT returned %v, and the store has %d bytes", err, len(f.readStored()))
+	}
+}
+
+// limitedStore has a stream limit that a test can change.
+type limitedStore struct {
+	Store
+	maxStreamCount *atomic.Int64
+}
+
+func (s limitedStore) GetMaxStreamCount() int { return int(s.maxStreamCount.Load()) }
+
+func TestStreamIsSpooledWhenTheLimitFalls(t *testing.T) {
+	f, source := newFixture(t, emulatortest.Start(t)), bytes.NewReader(streamedData)
+	var maxStreamCount atomic.Int64
+	var unreadSizes []int
+	maxStreamCount.Store(1)
+	f.config.Store = observingStore{limitedStore{f.config.Store, &maxStreamCount}, func() {
+		maxStreamCount.Store(0)
+		unreadSizes = append(unreadSizes, source.Len())
+	}, func(error) {}}
+	if _, err := f.Put(t.Context(), testPath, object.Body{Reader: source, Size: source.Size()}, object.PutOptions{}); err != nil || f.readStored() != string(streamedData) {
+		t.Errorf("PUT returned %v, and the store has %d bytes", err, len(f.readStored()))
+	}
+	if len(unreadSizes) != 2 || unreadSizes[1] != 0 || f.streamCount.Load() != 0 {
+		t.Errorf("the requests began with %v bytes unread and left %d streams, expected a second with 0 and no stream", unreadSizes, f.streamCount.Load())
+	}
+}
+
+// pacedReader is an endless source of zeros that takes interval for each read.
+type pacedReader struct {
+	ctx      context.Context
+	interval time.Duration
+}
+
+func (r pacedReader) Read(buffer []byte) (int, error) {
+	time.Sleep(r.interval)
+	clear(buffer)
+	return len(buffer), r.ctx.Err()
+}
+
+func TestStreamDoesNotDelayOtherWritersOfItsKey(t *testing.T) {
+	f, started, finished := newFixture(t, emulatortest.Start(t)), make(chan struct{}), make(chan struct{})
+	f.config.Store = observingStore{f.config.Store, sync.OnceFunc(func() { close(started) }), func(error) {}}
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		defer close(finished)
+		_, _ = f.Put(ctx, testPath, object.Body{Reader: pacedReader{ctx, 50 * time.Millisecond}, Size: 2 << 30}, object.PutOptions{})
+	}()
+	<-started
+	smallCtx, cancelSmall := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancelSmall()
+	if _, err := f.Put(smallCtx, testPath, newBody([]byte("small")), object.PutOptions{}); err != nil || f.readStored() != "small" {
+		t.Errorf("a PUT during a stream returned %v, and the store has %q", err, f.readStored())
+	}
+	cancel()
+	<-finished
+}
+
+func TestSendWindowRestartsAfterEachStreamedAttempt(t *testing.T) {
+	f := newFixture(t, emulatortest.Start(t))
+	_, _ = f.sendUpload(newBody(streamedData), true, func(spooled *spool) (object.ETag, error) {
+		deadline := clock.Now().Add(sendWindow / 2)
+		m := &mutation{Machine: Machine{rejectionCount: 1}, path: testPath, bodySize: spooled.size, body: spooled, deadline: deadline}
+		m.send = func(context.Context, object.WriteConditions) (object.ETag, error) {
+			return object.ETag{}, cmp.Or[error](spooled.fill(), object.ErrPreconditionFailed)
+		}
+		err := f.sendMutation(t.Context(), m, object.WriteConditions{IfNoneMatch: "*"})
+		if !errors.Is(err, object.ErrPreconditionFailed) || m.deadline <= deadline {
+			t.Errorf("the second attempt returned %v and moved the deadline by %v, expected a rejection and a new window", err, m.deadline.Sub(deadline))
+		}
+		return object.ETag{}, err
+	})
 }
 
 type confirmerFunc func() error

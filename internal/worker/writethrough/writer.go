@@ -160,11 +160,15 @@ func (w *Writer) run(ctx context.Context, m *mutation) (object.ETag, error) {
 	}
 }
 
-// lockPath queues m behind the other writers of its path.
+// lockPath queues m behind the other writers of its path. A stream runs at its client's pace, so its size does not extend
+// the lock: if it then loses a race, it is resent from the spool.
 func (w *Writer) lockPath(ctx context.Context, m *mutation) (hasWaited bool) {
 	if m.unlock == nil {
-		startedAt := clock.Now()
-		m.unlock, hasWaited = w.keys.lock(ctx, m.path, baseLockDuration+time.Duration(m.bodySize)*lockDurationPerByte)
+		startedAt, maxDuration := clock.Now(), baseLockDuration
+		if !m.isStreaming() {
+			maxDuration += time.Duration(m.bodySize) * lockDurationPerByte
+		}
+		m.unlock, hasWaited = w.keys.lock(ctx, m.path, maxDuration)
 		m.deadline = m.deadline.Add(clock.Now().Sub(startedAt))
 	}
 	return hasWaited
@@ -282,9 +286,10 @@ func (w *Writer) sendMutation(ctx context.Context, m *mutation, conditions objec
 	if err := m.confirmSend(ctx, conditions); err != nil {
 		return err
 	}
+	wasStreaming := m.isStreaming()
 	m.etag, err = w.replacements.sendAndLog(ctx, m, conditions)
 	if m.bodySize > store.MaxSmallBodySize {
-		if m.rejectionCount == 0 {
+		if m.rejectionCount == 0 || wasStreaming {
 			m.deadline = clock.Now().Add(sendWindow)
 		}
 		if errors.Is(err, object.ErrUnavailable) && !m.body.hasReaderFailed {
@@ -303,7 +308,8 @@ func (w *Writer) sendMutation(ctx context.Context, m *mutation, conditions objec
 // Put implements object.Writer.
 func (w *Writer) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
 	// Stores differ in how they separate aws-chunked from an object's own encoding.
-	return w.sendUpload(body, options.Attributes.Get("content-encoding") == "", func(spooled *spool) (object.ETag, error) {
+	canStream := options.Attributes.Get("content-encoding") == "" && !w.config.Capabilities.BlocksReadsDuringPut
+	return w.sendUpload(body, canStream, func(spooled *spool) (object.ETag, error) {
 		m := &mutation{Machine: Machine{Kind: KindPut, Conditions: options.Conditions}, path: path, bodySize: body.Size, body: spooled}
 		m.send = func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
 			return w.config.Store.Put(ctx, path, spooled.open(ctx, m.isStreaming()), object.PutOptions{Attributes: options.Attributes, Conditions: conditions})

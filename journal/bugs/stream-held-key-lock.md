@@ -1,0 +1,11 @@
+# A streamed PUT made other writers of its key wait for minutes
+
+**Found by** the tester of the fixes of the write path: during a PUT of 2 GiB at 2 MiB/s, a small PUT of the key took 105 s, and a delete timed out. It came with [streaming](slow-store-timed-out-upload.md#streaming).
+
+**Cause.** A writer holds its key's lock for 1 s plus its size at 20 MB/s. A stream took it after its first 64 KiB, and spent that time waiting for its client.
+
+**Fix.** A stream holds the lock for at most 1 s. The lock only saves resends, and the store's condition orders the writes. A stream that loses is resent from the spool, under the full lock.
+
+**Test.** `TestStreamDoesNotDelayOtherWritersOfItsKey` fails without the fix. The tester's script holds. Eight overlapping PUTs of 12 MiB and a small one each second all succeeded on MinIO, versitygw and the emulator.
+
+**Cost.** Overlapping streams of over 1 s to one key are sent twice. With a full disk, the one that loses cannot be resent, and gets 503.
