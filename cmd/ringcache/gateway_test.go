@@ -17,8 +17,8 @@ func TestGatewayLimitsItsHeap(t *testing.T) {
 	gateway.ReadyURL = "http://" + adminAddress + "/readyz"
 	requireNoError(t, gateway.Restart(t.Context()))
 	metrics := &localcluster.Worker{Process: gateway, AdminEndpoint: "http://" + adminAddress}
-	storetest.WaitUntil(t, "the heap limit is under 512 MiB", func() bool {
-		return clustertest.GetMetric(t, metrics, "go_gc_gomemlimit_bytes") < 512<<20
+	storetest.WaitUntil(t, "the heap limit is under 272 MiB", func() bool {
+		return clustertest.GetMetric(t, metrics, "go_gc_gomemlimit_bytes") < 272<<20
 	})
 }
 

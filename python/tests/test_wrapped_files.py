@@ -323,3 +323,39 @@ def test_cleanup_of_a_coroutine_in_another_thread_leaves_the_object(client, dire
     with pytest.raises(KeyError):
         asyncio.run(write_file())
     assert client.read(f"{directory}/file") == b"complete"
+
+
+@pytest.mark.parametrize("form", ["text", "open_files"])
+def test_failed_block_of_a_wrapped_local_cache_leaves_the_object(client, directory, form):
+    def write_file(text, error=None):
+        file_system, _ = fsspec.core.url_to_fs(url)
+        with file_system.open(path, "w") if form == "text" else fsspec.open_files([url], "wb") as opened:
+            opened.write(text) if form == "text" else opened[0].write(text.encode())
+            if error:
+                raise error
+
+    path = f"{directory}/file"
+    url = "simplecache::ringcache://" + path
+    try:
+        raise OSError
+    except OSError:
+        write_file("complete")
+    with pytest.raises(KeyError):
+        write_file("partial", KeyError())
+    assert client.read(path) == b"complete"
+
+
+@pytest.mark.parametrize("compression", sorted(filter(None, fsspec.available_compressions())))
+def test_empty_compressed_file_is_readable(open_file, directory, compression):
+    with open_file(f"{directory}/file", "wb", compression=compression):
+        pass
+    with open_file(f"{directory}/file", "rb", compression=compression) as file:
+        assert file.read() == b""
+
+
+@pytest.mark.parametrize(("mode", "compression"), WRAPPINGS)
+def test_transaction_commits_all_of_a_file_that_is_still_open(file_system, directory, mode, compression):
+    with file_system.transaction:
+        file = fsspec.open(f"ringcache://{directory}/file", mode, compression=compression).open()
+        write_text(file, mode, "new")
+    assert file_system.open(f"{directory}/file", compression=compression).read() == b"new"

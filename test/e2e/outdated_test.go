@@ -130,6 +130,7 @@ func checkMoveKeepsUnreadVersion(f *fixture, client storetest.Session) {
 	f.store.Put("d/0", "unread")
 	expectObject(client, d, 0)
 	client.ExpectError("DELETE after an outdated GET", client.TryDelete("d/0", unconditional), object.ErrPreconditionFailed)
+	client.Head("d/0") // as rclone does before its retry
 	client.ExpectError("the repeated DELETE", client.TryDelete("d/0", unconditional), object.ErrPreconditionFailed)
 	client.ExpectContent("d/0", "unread")
 	client.Delete("d/0")
@@ -329,8 +330,9 @@ func checkRefusedKeyFailsDeleteObjects(f *fixture) {
 	if !f.store.Head("d/0").Exists() || !f.store.Head("d/1").Exists() {
 		f.T.Fatal("the refused DeleteObjects has deleted a key")
 	}
-	_, err = sdk.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: &f.store.Bucket, Key: new("d/0")})
+	read, err := sdk.GetObject(f.ctx, &s3.GetObjectInput{Bucket: &f.store.Bucket, Key: new("d/0")})
 	f.check(err)
+	f.check(read.Body.Close())
 	_, err = sdk.DeleteObjects(f.ctx, input)
 	f.check(err)
 	f.store.ExpectAbsent("d/0")
@@ -356,7 +358,7 @@ func checkOutdatedReadAcrossRestart(f *fixture) {
 		reader.ExpectError("the range of "+key+" after an outdated one", err, object.ErrPreconditionFailed)
 		mover.ExpectError("DELETE of "+key+" after an outdated GET", mover.TryDelete(key, unconditional), object.ErrPreconditionFailed)
 		expectByteOfVersion(reader, key, 0, f.store.Head(key).ETag)
-		mover.Head(key)
+		expectByteOfVersion(mover, key, 0, f.store.Head(key).ETag)
 		mover.Delete(key)
 	}
 }

@@ -37,7 +37,7 @@ func (d *Deletion) admit(ctx context.Context) (err error) {
 func (d *Deletion) Run(ctx context.Context) error {
 	err := d.deleteAdmittedVersion(ctx)
 	if err == nil {
-		d.guard.FinishWrite(ctx, &d.request)
+		d.guard.finishMutation(ctx, &d.request, finishedWrite)
 	}
 	return err
 }
@@ -66,8 +66,8 @@ func (d *Deletion) deleteAdmittedVersion(ctx context.Context) error {
 	return cluster.Delete(ctx, path, object.WriteConditions{})
 }
 
-// noteRefusedDelete records that the client has yet to read current. If the sizes are equal, a HEAD will not do, because it
-// makes the client mistake its outdated copy for current.
+// noteRefusedDelete records that the client has yet to read current. A HEAD will not do: rclone sends one before it repeats
+// a delete, and with equal sizes it mistakes its outdated copy for current.
 func (g *Guard) noteRefusedDelete(request *Request, current *object.Info) {
 	g.table.update(request, func(shown record) record {
 		now := toTimestamp(request.Now)

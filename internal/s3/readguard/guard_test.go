@@ -75,6 +75,7 @@ func (c *fakeCluster) WasReplaced(_ context.Context, _ object.Path, maxAge time.
 }
 
 // script runs steps that are separated by commas. Sizes and offsets are in MiB. A step that ends in "!" must be refused.
+// One that ends in "?" should be but is not, and one that ends in "!?" should not be but is.
 type script struct {
 	fakeCluster
 	owner       *Owner
@@ -122,6 +123,11 @@ func (s *script) runStep(ctx context.Context, step string) error {
 		return s.guard.AdmitPartCopy(ctx, &s.request, &part)
 	case "list":
 		s.listPage(arguments)
+		return nil
+	case "list-directories":
+		for index := range 1000 {
+			s.guard.NoteListing(&s.request, &object.ListRequest{Prefix: object.Path(fmt.Sprint("bucket/", index, "/"))}, &object.ListPage{})
+		}
 		return nil
 	case "remove":
 		s.stored, s.cached = object.Info{}, object.Info{}
@@ -243,7 +249,9 @@ func runScripts(t *testing.T, ignoresConditions bool, scripts map[string]string)
 						expected = ErrObjectChanged
 					}
 					err := s.runStep(t.Context(), strings.TrimRight(step, "!?"))
-					if strings.HasSuffix(step, "?") {
+					if strings.HasSuffix(step, "!?") {
+						knownissue.Check(t, err == nil, "the guard admits "+name)
+					} else if strings.HasSuffix(step, "?") {
 						knownissue.Check(t, errors.Is(err, ErrObjectChanged), "the guard refuses "+name)
 					} else if !errors.Is(err, expected) {
 						t.Fatalf("step %d, %q, returned %v, expected %v", index-4, step, err, expected)
@@ -296,7 +304,7 @@ func TestDeletes(t *testing.T) {
 			"without a read":                                   "direct 10, delete",
 			"of an undiscovered version":                       "direct 10, get, delete!, delete!, get, delete",
 			"that is repeated":                                 "direct 12, get, delete!, list, delete!, sleep 800, delete!, sleep 101, delete",
-			"that is repeated after a HEAD of another size":    "direct 12, get, delete!, head, delete",
+			"that is repeated after a HEAD of another size":    "direct 12, get, delete!, head, delete!, sleep 800, head, sleep 101, delete",
 			"that is repeated after a copy":                    "direct 12, get, delete!, copy, delete",
 			"that is repeated after a write through the cache": "direct 12, get, delete!, through 12, delete",
 			"of a discovered version":                          "direct 10, conditional 0 10, discover, delete!, get, delete",
@@ -363,24 +371,26 @@ func TestDeletesAfterAnOutdatedListing(t *testing.T) {
 	const created = "remove, direct 10, sleep 5, "
 	const omitted = created + "list, discover, list, "
 	runScripts(t, false, map[string]string{
-		"of an omitted file":                           omitted + "delete!, list, head, delete!, sleep 901, delete",
-		"of an overwritten file":                       "direct 12, list, discover, list, delete!",
-		"under a partial prefix":                       created + "list prefix, discover, list, delete!",
-		"in an omitted subdirectory":                   created + "list delimiter, discover, list, delete!",
-		"in a listed subdirectory":                     created + "discover, list delimiter, list, delete",
-		"outside the other pages":                      created + "discover, list other, list before, list nothing, list after, list, delete",
-		"after a read":                                 omitted + "get, head, delete",
-		"after a read at another endpoint":             omitted + "endpoint 2, get, endpoint 1, delete",
-		"after a read that the owner has missed":       omitted + "combined-get, delete",
-		"after a copy":                                 omitted + "copy, head, delete",
-		"after a copy at another endpoint":             omitted + "endpoint 2, copy, endpoint 1, delete",
-		"after a copy in parts":                        omitted + "part 0 10, complete, delete",
-		"after a copy of the previous version":         "copy, sleep 5, direct 12, list, discover, list, delete!",
-		"by another client":                            omitted + "client b, list, delete",
-		"of a file that no listing has shown":          created + "list, list prefix, delete",
-		"of an empty file":                             "remove, direct 0, list, discover, list, delete",
-		"of a file that was written after the listing": "remove, list, sleep 5, direct 10, discover, list, delete",
-		"of a file that was written through the cache": "remove, list, through 10, list, delete",
+		"of an omitted file":                                     omitted + "delete!, list, head, delete!, sleep 901, delete",
+		"of an overwritten file":                                 "direct 12, list, discover, list, delete!",
+		"under a partial prefix":                                 created + "list prefix, discover, list, delete!",
+		"in an omitted subdirectory":                             created + "list delimiter, discover, list, delete!",
+		"in a listed subdirectory":                               created + "discover, list delimiter, list, delete",
+		"outside the other pages":                                created + "discover, list other, list before, list nothing, list after, list, delete",
+		"after a read":                                           omitted + "get, head, delete",
+		"after a read at another endpoint":                       omitted + "endpoint 2, get, endpoint 1, delete",
+		"after a read that the owner has missed":                 omitted + "combined-get, delete",
+		"after a copy":                                           omitted + "copy, head, delete",
+		"after a copy at another endpoint":                       omitted + "endpoint 2, copy, endpoint 1, delete",
+		"after a copy in parts":                                  omitted + "part 0 10, complete, delete",
+		"after a copy of the previous version":                   "copy, sleep 5, direct 12, list, discover, list, delete!",
+		"by another client":                                      omitted + "client b, list, delete",
+		"of a file that no listing has shown":                    created + "list, list prefix, delete",
+		"of an empty file":                                       "remove, direct 0, list, discover, list, delete",
+		"of a file that was written after the listing":           "remove, list, sleep 5, direct 10, discover, list, delete",
+		"of a file that was written through the cache":           "remove, list, through 10, list, delete",
+		"of the client's own write that its owner has forgotten": "remove, list, direct 10, discover, forget, list, delete",
+		"of a file that was written after the client's delete":   "list, delete, list, direct 10, list, discover, list, delete!",
 	})
 }
 
@@ -422,10 +432,17 @@ func TestKnownIssues(t *testing.T) {
 		"a range after the loss of every record":                     "direct 10, range 9 1, discover, takeover, endpoint 2, range 2 1?",
 		"a delete after the loss of every record":                    "direct 10, get, takeover, endpoint 2, delete?",
 		"a delete of a file that another endpoint's listing omitted": "remove, direct 10, list, discover, endpoint 2, list, delete?",
+		"a delete after many small pages":                            "remove, direct 10, list, list-directories, discover, list, delete?",
 		"a HEAD in the middle of a read":                             "direct 10, range 9 1, discover, head, range 2 1?",
 		"a listed size at another endpoint":                          "direct 12, list, discover, endpoint 2, range 0 10?",
 		"a round size after another process's listing":               "direct 12, list, discover, connection 2, list, connection 1, range 0 10?",
 		"a copy of a long upload at another endpoint":                "direct 12, sleep 901, list, endpoint 2, part 0 10, complete?",
+	})
+}
+
+func TestKnownIssueDeleteAfterAnotherProgramsReadIsRefused(t *testing.T) {
+	runScripts(t, false, map[string]string{
+		"a consumer of two programs": "remove, direct 10, list, discover, list, client b, get, client a, delete!?",
 	})
 }
 

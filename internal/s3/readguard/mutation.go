@@ -3,6 +3,7 @@ package readguard
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -70,8 +71,14 @@ func (g *Guard) finishMutation(ctx context.Context, request *Request, kind mutat
 
 // FinishWrite ends the client's read of the path, because the client has replaced or deleted the store's version.
 func (g *Guard) FinishWrite(ctx context.Context, request *Request) {
-	if g != nil {
-		g.finishMutation(ctx, request, finishedWrite)
+	if g == nil {
+		return
+	}
+	g.finishMutation(ctx, request, finishedWrite)
+	if len(g.pages.findPages(request)) > 0 { // The owner forgets at a restart that this was no direct write.
+		written := *request
+		written.Now = time.Now()
+		g.noteCopy(&written)
 	}
 }
 
@@ -103,7 +110,8 @@ func (g *Guard) applyMutation(ctx context.Context, request *Request, shown *reco
 	if request.listed.isRelisted(request.Path, shown, &current.Info) { // The client has started over, and copies current.
 		return g.applyMutation(ctx, request, shown, finishedCopy, current)
 	}
-	if request.refusesUnread && shown.isUnread && shown.versionHash == object.HashVersion(request.Path, current.Info.ETag) {
+	if request.refusesUnread && shown.isUnread && toTimestamp(request.Now) < shown.refusedAt+timestamp(retention) &&
+		shown.versionHash == object.HashVersion(request.Path, current.Info.ETag) {
 		return errUnreadVersion
 	}
 	err := g.checkCurrent(ctx, request, shown, kind, &current.Info)

@@ -16,7 +16,7 @@ import (
 // A client that moves a directory lists it once to copy and again to delete. If only the first listing is outdated, it deletes
 // files that it has not copied. So an endpoint remembers what each page had, and thereby what it omitted.
 
-var errOmittedVersion = ErrObjectChanged.Withf("an earlier listing of this client omitted this version, which was written directly to the store, " +
+var errOmittedVersion = ErrObjectChanged.Withf("an earlier listing of this client omitted this version, which may be a direct write, " +
 	"and the client has neither read nor copied it; do that first, or send If-Match: * to delete any version")
 
 // pageOverhead is the size of a listedPage and of its share of a pageTable, without its keys and hashes.
@@ -143,7 +143,7 @@ func (g *Guard) checkOmission(ctx context.Context, request *Request, current *st
 	return err
 }
 
-// toCopyRequest returns the request under which a table has the time of the client's latest copy of the path.
+// toCopyRequest returns the request under which a table has the time of the client's latest copy or write of the path.
 func toCopyRequest(request *Request) *Request {
 	copyRequest := *request
 	copyRequest.ClientHash = combineHashes(request.ClientHash, 1)

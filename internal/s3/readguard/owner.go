@@ -115,7 +115,7 @@ type mutationQuery struct {
 	Reader native.Reader
 	Kind   mutationKind
 	Listed listedVersion
-	// ShownHash is the version of the endpoint's latest response, or 0. An owner misses the reads of a hot path.
+	// ShownHash is the version that the endpoint has last shown if it has sent its content, or 0. An owner misses the reads of a hot path.
 	ShownHash uint64
 	// IsForSuccessor is true if the worker is not asked as the path's owner.
 	IsForSuccessor bool
@@ -158,7 +158,7 @@ func (o *Owner) answerQuery(ctx context.Context, query *mutationQuery) (current 
 // askOwner applies a mutation to the record at the owner of the path. shown is the endpoint's record.
 func (g *Guard) askOwner(ctx context.Context, request *Request, shown *record, kind mutationKind) (current storeVersion, err error) {
 	query := mutationQuery{Path: request.Path, Reader: g.newReader(request, shown), Kind: kind, Listed: request.listed}
-	if !shown.isUnread {
+	if shown.hasContent {
 		query.ShownHash = shown.versionHash
 	}
 	err = g.cluster.CallOwner(ctx, request.Path, func(remote *native.Remote) (err error) {

@@ -104,7 +104,7 @@ type record struct {
 	hasContent bool
 	// hasSize is true if the client's latest read started with a HEAD.
 	hasSize bool
-	// isUnread is true if a delete of the version was refused, and the client has not been shown or copied it since.
+	// isUnread is true if a delete of the version was refused, and the client has neither read nor copied it since.
 	isUnread bool
 	// resemblesCopy is true if the client has only read an outdated version of the same size.
 	resemblesCopy bool
@@ -142,8 +142,9 @@ func (r *record) wouldMix(response *Response, versionHash uint64, now timestamp)
 func (r *record) noteResponse(request *Request, response *Response) {
 	r.foreignShownAt, r.endpointID = r.getForeignShownAt(request), request.endpointID
 	r.requestedAt, r.shownAt = max(r.requestedAt, toTimestamp(request.ReceivedAt)), max(r.shownAt, toTimestamp(request.Now))
-	r.attributesHash, r.isCopied, r.isUnread = hashAttributes(response.Attributes), false, false
+	r.attributesHash, r.isCopied = hashAttributes(response.Attributes), false
 	r.hasContent = r.hasContent || response.Kind != Head
+	r.isUnread = r.isUnread && response.Kind == Head
 	r.resemblesCopy = r.resemblesCopy && response.Kind == Head
 	switch {
 	case response.Kind == Head:

@@ -4,6 +4,7 @@ import contextlib
 import gc
 import io
 import itertools
+import opcode
 import os
 import sys
 import threading
@@ -31,10 +32,14 @@ def find_block_error() -> BaseException | None:
     """Return the exception of a `with` block that fsspec is ending in this thread. It closes the file regardless."""
     for frame, _ in traceback.walk_stack(sys._getframe()):
         name, error = frame.f_code.co_qualname, None
-        if name == "OpenFile.__exit__":
+        if name in ("OpenFile.__exit__", "OpenFiles.__exit__"):
             error = next(iter(frame.f_locals["args"][1:]), None)
         elif name == "LocalTempFile.__exit__":
             error = frame.f_locals["exc_val"]
+        elif name == "LocalTempFile.close" and (caller := frame.f_back) is not None:
+            # The `__exit__` of a TextIOWrapper has no frame.
+            is_failed_block = caller.f_code.co_code[caller.f_lasti] == opcode.opmap["WITH_EXCEPT_START"]
+            error = sys.exception() if is_failed_block else None
         if isinstance(error, BaseException):
             return error
     return None
@@ -297,6 +302,7 @@ class CompressedWriter(_WriterLayer, io.BufferedIOBase):
 
     def __init__(self, writer: FileWriter, compressor: Any) -> None:
         self._writer, self._compressor = writer, compressor
+        compressor.write(b"")  # Otherwise zstd writes no frame for an empty file, and cannot read the result.
 
     @property
     def closed(self) -> bool:
@@ -342,7 +348,12 @@ class TransactionEntry:
     def __init__(self, file: FileWriter | CompressedWriter | TextWriter) -> None:
         self._file = file
         self.discard = file.discard
+        frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+        self._open_files = [frame.f_locals["self"] for frame in frames if frame.f_code is OpenFile.__enter__.__code__]
 
     def commit(self) -> None:
         if not (self._file if isinstance(self._file, FileWriter) else self._file._writer)._is_discarded:
+            for open_file in self._open_files:  # The wrappers that `fsspec.open` has added can still hold bytes.
+                if self._file in open_file.fobjects[:1]:
+                    open_file.close()
             self._file.commit()
