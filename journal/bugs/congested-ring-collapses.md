@@ -40,3 +40,5 @@ then is avoided later.
 **Overload scenarios**, on five cores that the load shared. `sync-storm` missed its p99 before (717 ms, with a ring change) and after (151 and 190 ms, with none).
 `noisy-neighbor` met its target. `overload --seed 907` had no ring change, and no error after an excess. Its throttled store had 95% useful throughput before, and 73% and 114% after.
 The other three stores had 95 to 102%. The remaining scenarios were not rerun.
+
+**A cost that the tester of this fix measured.** While one worker stalled for 0.6 s at a time and LISTs were slow, the slowest stat took about 4 s, against 1.9 s before the fix and 1.4 s without stalls.

@@ -24,3 +24,11 @@ A delete after listings that differ takes one more HEAD. Recording a page of 1,0
 and a worker's endpoint has a quarter fewer records of reads and listed sizes.
 
 **Open.** Only the endpoint that sent the page has its record (`TestKnownIssues` in `internal/s3/readguard`).
+
+**What the tester of this fix found.**
+
+| Find | Outcome |
+|---|---|
+| After `aws s3 sync` into a new directory and a worker's restart, `rm` was refused for 12 of 30 files: the destination's listing preceded them by under 3 s, and the owner had forgotten the writes | Fixed: the endpoint records a client's own write. That case of the test failed before. |
+| A consumer that lists with boto3 and reads with pyarrow cannot delete | Open (`TestKnownIssueDeleteAfterAnotherProgramsReadIsRefused`). Counting every program of the host would let any reader there unprotect a move. The loss was worse than the refusal, so the fix stays. |
+| `rclone copy` and `delete` of 5,000 small directories evict the first page at a worker of 1 GiB, and lose the file | Open (`TestKnownIssues`). The manual's figure was for full pages, and is corrected. Not tried: one record for a whole walk. |

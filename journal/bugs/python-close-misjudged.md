@@ -20,3 +20,6 @@ On Python 3.11, two threads that opened files could also leave the garbage colle
 
 **Open.** Two calls cannot be told from a deliberate `close`, and have expected failures. pyarrow's destructor after a handled exception calls `close` as `stream.close()` does, with no exception and no
 finalizer in sight. `await asyncio.to_thread(file.close)` in a `finally` block runs while the coroutine, which holds the exception, is suspended. Refusing either would refuse every pyarrow writer or every close in a thread.
+
+**What the tester of this fix found.** Under `simplecache::`, text mode and `open_files` still stored a failed block. The second has its own `__exit__`. The first has none on the stack, so the caller's
+current instruction shows that a block is ending in an exception. `test_failed_block_of_a_wrapped_local_cache_leaves_the_object` failed before.

@@ -12,3 +12,7 @@ Rejected: changing the `OpenFile` from inside its `__enter__`, which breaks its 
 **Test.** `test_file_of_a_dropped_open_file_is_stored_by_its_block` failed for every codec without the fix. The tester's script holds.
 
 **Cost.** The registry is global, so other file systems' compressors pass through one more call.
+
+**What the tester of this fix found.** An empty zstd file was stored as 0 bytes, which cannot be read: the wrapper did not pass on the `flush` that had made zstd write a frame. It now starts with an empty write.
+Also, as in the previous release, a transaction committed a file of `fsspec.open` that was still open without the bytes in its wrappers. It now closes them first.
+`test_empty_compressed_file_is_readable` and `test_transaction_commits_all_of_a_file_that_is_still_open` failed before.

@@ -17,3 +17,6 @@ The endpoint does tell the owner which version it last showed, because the owner
 
 **Cost.** A program that repeats a refused delete without reading, as the earlier manual allowed, now fails for up to 15 minutes. A refusal at the endpoint takes one more HEAD.
 The lasting refusal is lost with the owner's record.
+
+**A second fix.** A HEAD at first ended the refusal if the sizes differed. The tester of this fix showed that `rclone deletefile` retries by itself, after a HEAD, and so deleted the version.
+Now only a GET or a copy ends it. That case of `TestDeletes` failed before, and the tester's script holds.
