@@ -38,15 +38,21 @@ func NewMarkerOrder(c *client.Client) MarkerOrder {
 // matchMarker returns the directory that path publishes, and its stage, which is 0 unless it is a commit marker.
 func (o MarkerOrder) matchMarker(path object.Path) (directory object.Path, stage int) {
 	key, isMarker := o.clusterMarkers.MatchKey(string(path))
-	if isMarker {
+	defaultKey, isDefault := defaultMarkers.MatchKey(string(path))
+	switch {
+	case isMarker && isDefault:
 		stage = 2 // It publishes a default marker that the cluster takes for an ordinary file.
-	} else if key, isMarker = defaultMarkers.MatchKey(string(path)); !isMarker {
+	case isMarker:
+		stage = 4 // A custom marker publishes every default marker of its directory.
+	case isDefault:
+		key = defaultKey
+	default:
 		return "", 0
 	}
 	if slices.Contains(finalMarkerNames, getBaseName(path)) {
 		stage++
 	}
-	return object.Path(key), stage + 4*(math.MaxInt16-strings.Count(key, "/"))
+	return object.Path(key), stage + 6*(math.MaxInt16-strings.Count(key, "/"))
 }
 
 // GetStage returns 0 unless path is a commit marker. A tree is written in ascending and deleted in descending order of

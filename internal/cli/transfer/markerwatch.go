@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
@@ -13,43 +12,63 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
+// maxPublisherCount bounds the markers of one directory that are checked before each deletion, which would otherwise take
+// quadratic time where each file has its own marker. The others are checked only after the last deletion.
+const maxPublisherCount = 4
+
 // markerWatch finds the commit markers that another client writes again after a move has deleted them. Such a marker may
 // publish the files that the move has yet to delete.
 type markerWatch struct {
 	mover *Mover
 	order MarkerOrder
-	// markerByDirectory has the source that publishes each directory last, if other sources are deleted after it.
-	markerByDirectory map[object.Path]object.Path
-	checks            singleflight.Group
+	// markersByDirectory has the sources that publish each directory, in descending order of stages, if other sources
+	// under it are deleted after them.
+	markersByDirectory map[object.Path][]object.Path
+	checks             singleflight.Group
 }
 
 func newMarkerWatch(mover *Mover, order MarkerOrder, pairs []Pair) *markerWatch {
-	w := &markerWatch{mover: mover, order: order, markerByDirectory: map[object.Path]object.Path{}}
+	w := &markerWatch{mover: mover, order: order, markersByDirectory: map[object.Path][]object.Path{}}
+	lowestStages := map[object.Path]int{}
 	for _, pair := range pairs {
-		if directory, stage := order.matchMarker(pair.Source); stage > 0 && stage >= order.GetStage(w.markerByDirectory[directory]) {
-			w.markerByDirectory[directory] = pair.Source
+		stage := order.GetStage(pair.Source)
+		for _, directory := range listAncestors(pair.Source) {
+			if lowest, isFound := lowestStages[directory]; !isFound || stage < lowest {
+				lowestStages[directory] = stage
+			}
 		}
 	}
-	publishing := map[object.Path]bool{}
-	for _, pair := range pairs {
-		for _, marker := range w.findPublishers(pair.Source) {
-			publishing[marker] = true
+	for _, group := range slices.Backward(groupByStage(order, pairs, func(pair Pair) object.Path { return pair.Source })) {
+		for _, pair := range slices.Backward(group) {
+			if directory, stage := order.matchMarker(pair.Source); stage > lowestStages[directory] {
+				w.markersByDirectory[directory] = append(w.markersByDirectory[directory], pair.Source)
+			}
 		}
 	}
-	maps.DeleteFunc(w.markerByDirectory, func(_, marker object.Path) bool { return !publishing[marker] })
 	return w
 }
 
-// findPublishers returns the markers above source that the move deletes before it.
-func (w *markerWatch) findPublishers(source object.Path) (markers []object.Path) {
-	stage := w.order.GetStage(source)
-	for end := len(source); end > 0; {
-		end = strings.LastIndexByte(string(source[:end]), '/')
-		if marker, isFound := w.markerByDirectory[source[:end+1]]; isFound && w.order.GetStage(marker) > stage {
-			markers = append(markers, marker)
+func listAncestors(path object.Path) (directories []object.Path) {
+	for index := range len(path) {
+		if path[index] == '/' {
+			directories = append(directories, path[:index+1])
 		}
 	}
-	return markers
+	return directories
+}
+
+// findPublishers returns the markers above source that the move deletes before it, at most maxPublisherCount per directory.
+func (w *markerWatch) findPublishers(source object.Path) (publishers []object.Path) {
+	stage := w.order.GetStage(source)
+	for _, directory := range listAncestors(source) {
+		markers := w.markersByDirectory[directory]
+		for _, marker := range markers[:min(len(markers), maxPublisherCount)] {
+			if w.order.GetStage(marker) > stage {
+				publishers = append(publishers, marker)
+			}
+		}
+	}
+	return publishers
 }
 
 // checkPublishers precedes the deletion of source.
@@ -59,7 +78,7 @@ func (w *markerWatch) checkPublishers(ctx context.Context, source object.Path) e
 
 // checkAll follows the last deletion.
 func (w *markerWatch) checkAll(ctx context.Context) error {
-	return w.checkMarkers(ctx, slices.Collect(maps.Values(w.markerByDirectory)))
+	return w.checkMarkers(ctx, slices.Concat(slices.Collect(maps.Values(w.markersByDirectory))...))
 }
 
 func (w *markerWatch) checkMarkers(ctx context.Context, markers []object.Path) error {

@@ -195,6 +195,34 @@ func TestMover(t *testing.T) {
 			}
 		})
 	}
+	for _, markerCount := range []int{4, 5} {
+		run(fmt.Sprintf("fails if the first of %d markers is written again", markerCount), func(f *fixture, mover *transfer.Mover) {
+			var pairs []transfer.Pair
+			for index := range markerCount + 33 {
+				key := object.Path(fmt.Sprintf("/part-%02d", index))
+				if index < markerCount {
+					key = object.Path(fmt.Sprintf("/%d.done", index))
+				}
+				f.putObject("a"+key, "", "")
+				pairs = append(pairs, f.newPairs("a"+key, "b"+key)...)
+			}
+			id, done := f.addFault(emulator.FaultHoldRequest, "DeleteObject", "a/part-", 0), make(chan error, 1)
+			go func() {
+				_, err := mover.Move(f.Context(), pairs)
+				done <- err
+			}()
+			f.expectError(f.control.WaitForFault(f.Context(), id, 32), nil)
+			f.putObject("a/0.done", "", "")
+			f.expectError(f.control.RemoveFault(f.Context(), id), nil)
+			f.expectError(<-done, object.ErrVersionChanged)
+			_, err := f.cache.Stat(f.Context(), pairs[len(pairs)-1].Source)
+			if markerCount == 4 {
+				f.expectError(err, nil)
+			} else {
+				knownissue.Check(f, err == nil, "a move stops deleting at any rewritten marker of a directory that has more than 4")
+			}
+		})
+	}
 	for name, apply := range map[string]func(*transfer.Mover, context.Context, []transfer.Pair) ([]*transfer.Result, error){
 		"copies": (*transfer.Mover).Copy, "moves": (*transfer.Mover).Move,
 	} {
@@ -330,6 +358,20 @@ func TestCustomMarkerIsWrittenLastAndDeletedFirst(t *testing.T) {
 		t.Error("the deletion succeeded, expected that of READY to fail")
 	}
 	f.expectObjects("a/READY=", "a/_SUCCESS=", "a/part=", "b/part=")
+}
+
+func TestCustomMarkerFollowsTheDefaultMarkersOfTheCluster(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, WorkerArguments: []string{"--commit-markers=default,READY"}})
+	f := newFixture(t, cluster)
+	f.putObject("a/READY", "", "")
+	for _, name := range []object.Path{"index.json", "_SUCCESS"} {
+		f.putObject("a/"+name, "", "")
+		f.addFault(emulator.FaultError, "CopyObject", "b/"+name, 0)
+		_, err := (&transfer.Mover{Client: f.cache}).Copy(t.Context(), f.newPairs("a/READY", "b/READY", "a/"+name, "b/"+name))
+		f.expectError(err, object.ErrAccessDenied)
+	}
+	f.expectObjects("a/READY=", "a/_SUCCESS=", "a/index.json=")
 }
 
 func TestMoveBackOnStoreThatKeepsETags(t *testing.T) {
