@@ -151,17 +151,20 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A descriptor that is passed to an older process does not keep a file from being emptied (open)](mount-descriptor-in-older-process.md)
 - [A writer that crashed or was killed emptied a file on the mount](mount-dying-writer-replaces-file.md)
 - [The mount stored an emptied file after its close, over a later write](mount-emptying-replaces-later-write.md)
-- [On the mount, a direct write under an absent directory was missed at its first lookup](mount-first-lookup-under-absent-directory.md)
+- [On the mount, a direct write under an absent directory was missed at its first lookup (partly open)](mount-first-lookup-under-absent-directory.md)
 - [The mount forgot a failed write, and a failed close](mount-forgets-failures.md)
 - [The mount reported success while an earlier attempt was pending](mount-hides-pending-attempt.md)
 - [A signal to one process discarded the file of another on the mount](mount-kill-discards-live-file.md)
 - [A killed job's partial file still replaced a good one on the mount](mount-killed-job-stores-partial-file.md)
+- [A rename or an append stored the partial file of a killed job that a launcher had started](mount-killed-job-of-launcher.md)
 - [A listing beside an open new file made old files undeletable on the mount](mount-listing-beside-new-file.md)
 - [One lost reply stopped an appender on the mount for good](mount-lost-reply-blocks-appender.md)
 - [The mount misjudged uploads with an unknown outcome](mount-misjudges-unknown-upload.md)
 - [mkdir of one name succeeded on two mounts](mount-mkdir-not-exclusive.md)
 - [A move out of the mount deleted a direct write that it had not copied](mount-move-deletes-missed-write.md)
 - [The mount's nodes kept outdated paths and flags](mount-nodes-keep-old-paths.md)
+- [A write by a killed job's child made the rerun's rename fail on the mount](mount-orphan-blocks-rename.md)
+- [On the mount, a slow or unreachable store broke lookups that the cache had answered](mount-probe-fails-cached-lookup.md)
 - [A rename on the mount published the earlier bytes of an emptied file](mount-rename-of-emptied-file.md)
 - [A rename on the mount copied a source twice, and published markers early](mount-rename-order.md)
 - [A directory rename on the mount published the marker of a run that it had not listed](mount-rename-publishes-later-marker.md)
@@ -210,6 +213,8 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [Tree copies published the marker of a run that they had not listed](marker-of-an-unlisted-run.md)
 - [cp -r copied the marker of a run published between two pages](marker-on-a-later-page.md)
 - [A move kept a rewritten marker and deleted its files](move-deletes-files-of-kept-marker.md)
+- [A move watched one commit marker per directory (partly open)](move-watches-one-marker.md)
+- [A copy wrote a custom commit marker although that of a default one had failed](custom-marker-before-default-marker.md)
 - [A move deleted a version that it had not copied](move-deletes-uncopied-version.md)
 - [Python could not move on a store without a conditional DELETE, even with the flag](move-refused-despite-flag.md)
 - [A recursive move still truncated a restored source, or one from a long upload](move-truncated-listed-source.md)

@@ -20,3 +20,7 @@ LIST, so one name takes at most one LIST at a time however many hosts poll it. A
 
 **Cost.** On a mount, a repeated miss is no longer a hit: every `ENOENT`, and so every creation, takes one more LIST, and waits or fails while the store does.
 On the emulator with its default latency, on a busy machine, the medians of one run of 30 went from 0.7 to 27 ms for a repeated miss, and from 90 to 122 ms for the creation of a small file.
+The probe also caused [two bugs with a slow store](mount-probe-fails-cached-lookup.md), and is now given up after 1 s.
+
+**Still open.** While the store fails or takes over 1 s, the first lookup misses the write as before. The mount cannot tell that lookup from a repeated
+miss, so waiting for the store would stall every cached job. `TestKnownIssuesOfMount/first-lookup-with-slow-store` shows it.

@@ -31,10 +31,14 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *gofuse.FlushIn) gofuse
 	h.path.mu.Lock()
 	defer h.path.unlock()
 	closer := f.processes.find(in.Pid)
-	h.isOpenerKilled = h.isOpenerKilled || closer.state == stateKilled && closer.id == h.description.opener.id
 	// Each process in lockOwners has a close ahead of it, so one that only inherited the descriptor need not store a
 	// half-written file.
 	index := slices.Index(h.lockOwners, in.LockOwner)
+	if closer.state == stateKilled {
+		h.hasKilledHolder = true
+		h.hasLostOpener = h.hasLostOpener || closer.id == h.description.opener.id ||
+			len(h.lockOwners) > 0 && f.processes.hasOpenerClosed(h.description)
+	}
 	if !h.file.needsRetry && (!h.hasChanges || index < 0 && len(h.lockOwners) > 0) {
 		if closer.state == stateKilled && h.file.isDirty.Load() {
 			h.file.detachIfOrphaned()
@@ -115,11 +119,36 @@ func (f *fileSystem) closeAfterKillLocked(h *handle, closer process) error {
 // detachIfOrphaned takes s from its path if only processes that inherited its descriptors are left. They may still store
 // the content, but no other open or rename may.
 func (s *sharedFile) detachIfOrphaned() {
-	isInUse := func(h *handle) bool { return h.isWriter && (!h.isOpenerKilled || len(h.lockOwners) > 0) }
+	isInUse := func(h *handle) bool { return h.isWriter && (!h.hasLostOpener || len(h.lockOwners) > 0) }
 	if s.owner.file == s && !slices.ContainsFunc(s.handles, isInUse) {
 		s.owner.detachFileLocked()
 		s.owner.orphanedFile = s
 	}
+}
+
+// restrictKilledOverwrites lets the handles with a killed holder replace only the base. It precedes each use of s by a
+// rename or by another open.
+func (s *sharedFile) restrictKilledOverwrites() {
+	for _, h := range s.handles {
+		if h.hasKilledHolder {
+			h.isOverwrite, h.isOverwriting = false, false
+		}
+	}
+}
+
+// storeForNonWriterLocked stores s for a rename, or for the fsync of a reader. It skips the file of a killed job if the
+// path no longer names it, or if another write has replaced its base.
+func (f *fileSystem) storeForNonWriterLocked(s *sharedFile) error {
+	s.restrictKilledOverwrites()
+	isAbandoned := slices.ContainsFunc(s.handles, func(h *handle) bool { return h.isAbandoned || h.hasLostOpener })
+	if isAbandoned && s != s.owner.file {
+		return nil
+	}
+	err := f.storeLocked(s, true)
+	if isAbandoned && (errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.EEXIST)) {
+		return nil
+	}
+	return err
 }
 
 // isClosedBefore waits for either channel, and reports whether signal has been closed.
@@ -168,6 +197,9 @@ func (f *fileSystem) Fsync(_ <-chan struct{}, in *gofuse.FsyncIn) gofuse.Status 
 	}
 	if s == nil {
 		return gofuse.OK
+	}
+	if !h.isWriter {
+		return f.toStatus("fsync", h.path.path, f.storeForNonWriterLocked(s))
 	}
 	return f.toStatus("fsync", h.path.path, f.storeLocked(s, true))
 }

@@ -18,6 +18,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -53,6 +54,8 @@ type fileSystem struct {
 	storeClock   storeClock
 	handles      handleTable[handle]
 	directories  handleTable[directoryStream]
+	// isDiscoverySuspended is set while the store is too slow or unavailable for discoverDirectory.
+	isDiscoverySuspended atomic.Bool
 }
 
 func (f *fileSystem) newRequestContext() (context.Context, context.CancelFunc) {

@@ -119,22 +119,6 @@ func (f *fileSystem) resolve(path object.Path, timeout time.Duration) (nodeKey, 
 	return nodeKey{}, cmp.Or[error](statErr, object.ErrNotFound)
 }
 
-// discoverDirectory reports whether the store has a key under a directory that the cache lacks, and if so syncs it.
-// A LOOKUP does not carry the rest of its path, so any may be part of the first lookup of a file that was written directly.
-func (f *fileSystem) discoverDirectory(ctx context.Context, directory object.Path) (bool, error) {
-	if len(directory.Key()) > object.MaxKeyLength {
-		return false, nil
-	}
-	result, err := f.ProbeStore(ctx, directory)
-	switch {
-	case errors.Is(err, object.ErrNotImplemented): // a worker of an earlier release
-		return false, nil
-	case err != nil || !result.HasKey:
-		return false, err
-	}
-	return true, f.Client.SyncPrefix(ctx, directory)
-}
-
 func (f *fileSystem) Lookup(_ <-chan struct{}, header *gofuse.InHeader, name string, out *gofuse.EntryOut) gofuse.Status {
 	if len(name) > maxNameLength {
 		return gofuse.Status(syscall.ENAMETOOLONG)

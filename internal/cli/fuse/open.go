@@ -37,8 +37,12 @@ type handle struct {
 	// isAbandoned is set from the kill of a process that opened the handle or wrote through it, until the next change or
 	// deliberate close. Meanwhile the exit of a process that only inherited the handle counts as a kill too.
 	isAbandoned bool
-	// isOpenerKilled is set once a signal has ended the opener.
-	isOpenerKilled bool
+	// hasLostOpener is set once a signal has ended the opener. If that has closed its descriptors, the kill of another
+	// holder while a writer has unstored changes sets it too.
+	hasLostOpener bool
+	// hasKilledHolder is set once a signal has ended any process that had the handle. The remaining ones may never finish
+	// its changes, so only their own close or fsync can store those over another client's write.
+	hasKilledHolder bool
 	// closeError is the failure with which the last close has reported that the changes are not stored.
 	closeError error
 	// isOverwritten is set on a read-only handle once O_TRUNC has discarded the bytes that it was reading.
@@ -134,6 +138,7 @@ func (f *fileSystem) reopenForReading(s *sharedFile, key reservationKey, out *go
 func (f *fileSystem) openSharedLocked(s *sharedFile, pid, flags uint32, isWriter bool, out *gofuse.OpenOut) *handle {
 	h := &handle{path: s.owner, file: s, isWriter: isWriter}
 	if isWriter {
+		s.restrictKilledOverwrites()
 		h.description = openDescription{
 			opener: f.processes.find(pid), openedAt: clock.Now(),
 			inodeNumber: s.inodeNumber.Load(), accessMode: uint64(flags & syscall.O_ACCMODE),

@@ -37,6 +37,46 @@ func testTwoKilledOverwriters(f fixture) {
 	}
 }
 
+// A launcher opens the file for a job and closes its own descriptor. The job is killed and leaves an idle child.
+func testKilledJobOfLauncher(f fixture) {
+	for command, suffix := range map[string]string{"printf + >> f": "+", "sync f": "", "mv f g && mv g f": ""} {
+		for _, variant := range []string{"close before write", "close after write", "equal bytes", "only the child writes"} {
+			launcher, expected := f.newAgent(), "later"
+			f.put("f", []byte("old"))
+			descriptor := f.openInAgent(launcher, "f", unix.O_WRONLY|unix.O_TRUNC)
+			job := f.forkAgent(launcher, descriptor)
+			orphan, writer := f.forkAgent(job, descriptor), job
+			switch variant {
+			case "close before write":
+				f.closeInAgent(launcher, descriptor, 0)
+			case "equal bytes":
+				expected = "old"
+			case "only the child writes":
+				writer = orphan
+			}
+			f.writeInAgent(writer, descriptor, "half")
+			if variant != "close before write" {
+				f.closeInAgent(launcher, descriptor, 0)
+			}
+			f.put("f", []byte(expected))
+			f.check(job.kill())
+			f.runShell(command)
+			f.checkEqual(fmt.Sprintf("f after %q with %s", command, variant), f.readStored("f"), expected+suffix)
+			f.check(orphan.kill())
+			f.runShell("rm f")
+		}
+	}
+}
+
+func testRenameBesideWritingOrphan(f fixture) {
+	orphan, descriptor := f.openAndKillParent("f")
+	f.runShell("printf rerun > f")
+	f.writeInAgent(orphan, descriptor, "orphan")
+	f.runShell("mv f g")
+	f.closeInAgent(orphan, descriptor, unix.ESTALE)
+	f.checkContent("g", "rerun")
+}
+
 // A command that the orphan starts closes the descriptor that it has inherited.
 func testCommandOfOrphan(f fixture) {
 	parent := f.newAgent()

@@ -126,6 +126,11 @@ func (t processTable) keepsDuplicate(closer process, open openDescription) bool 
 	return closer.state == stateRunning && runScan(closerScanTimeout, func() bool { return t.mayHold(closer.id, open) })
 }
 
+// hasOpenerClosed reports whether /proc shows that the opener has no descriptor of open. In doubt it returns false.
+func (t processTable) hasOpenerClosed(open openDescription) bool {
+	return open.opener.state != stateUnknown && runScan(scanTimeout, func() bool { return !t.mayHold(open.opener.id, open) })
+}
+
 // runScan returns false if scan outlasts timeout.
 func runScan(timeout time.Duration, scan func() bool) bool {
 	result := make(chan bool, 1)

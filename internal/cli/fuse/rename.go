@@ -167,11 +167,7 @@ func (f *fileSystem) moveFiles(pairs []transfer.Pair, listedMarkers markerVersio
 // close.
 func (f *fileSystem) storeSourceLocked(source *openPath) error {
 	for _, s := range source.listFilesLocked() {
-		// The path no longer names a file whose last holder was killed.
-		if s != source.file && slices.ContainsFunc(s.handles, func(h *handle) bool { return h.isAbandoned }) {
-			continue
-		}
-		if err := f.storeLocked(s, true); err != nil {
+		if err := f.storeForNonWriterLocked(s); err != nil {
 			return err
 		}
 	}

@@ -65,13 +65,15 @@ func (s *sharedFile) isOverwrite() bool {
 
 // isCurrent reports whether the file is at least as new as version, which the store holds.
 func (s *sharedFile) isCurrent(version object.Fingerprint) bool {
-	return s.base.ETag == version.ETag || s.isDirty.Load() && s.isOverwrite()
+	isLiveOverwrite := func(h *handle) bool { return h.isOverwriting && !h.hasKilledHolder }
+	return s.base.ETag == version.ETag || s.isDirty.Load() && slices.ContainsFunc(s.handles, isLiveOverwrite)
 }
 
 // getCurrentFileLocked returns the file that an open for writing joins if the store holds version. A file that another
 // client's write has outdated stays with its handles.
 func (p *openPath) getCurrentFileLocked(version object.Fingerprint) *sharedFile {
 	if p.file != nil && !p.file.isCurrent(version) {
+		p.file.restrictKilledOverwrites()
 		p.detachFileLocked()
 	}
 	if p.orphanedFile != nil {

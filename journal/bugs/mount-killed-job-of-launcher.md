@@ -1,0 +1,18 @@
+# A rename or an append stored the partial file of a killed job that a launcher had started
+
+**Found by** the tester of the mount's fixes, 3 of 3 times in each of six cases. A launcher opens a file with `O_TRUNC`, starts a job and closes its own descriptor. The job is killed and leaves
+idle children. After a rerun on another mount, `mv` or `>>` stored the partial bytes over the rerun's.
+
+**Cause.** The [earlier](orphan-kept-a-killed-overwrite-attached.md) [fixes](mount-killed-job-stores-partial-file.md) each recognized one more sequence of kills after which a job is dead. In
+every other sequence, any rename or open could use the job's right to replace any version. Here the opener was never killed.
+
+**Fix** (`restrictKilledOverwrites` in `internal/cli/fuse/close.go`). That right no longer depends on whether the job is dead. Once a signal has ended any holder of an open, a rename, a new open for writing
+or a reader's `fsync` makes its upload conditional on the version that it was opened on. An opener that has closed its descriptors also counts as killed with its job,
+since the condition does not detect a rerun that stores the previous bytes.
+
+**Not chosen.** The same rule without a kill. A live program that renames its file before closing it would lose to a direct write that preceded its open and that the cache had not found.
+
+**Test.** `TestNamespace/killed-job-of-launcher` failed before the fix. The tester's script holds in all eight variants.
+
+**Cost.** If a process of a live job was killed, one of those calls followed, and another client writes the path, the job's `close` gives `ESTALE` instead of winning. The close of a killed
+process searches the opener's descriptors if a writer has unstored changes.

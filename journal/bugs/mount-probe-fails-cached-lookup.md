@@ -1,0 +1,16 @@
+# On the mount, a slow or unreachable store broke lookups that the cache had answered
+
+**Found by** the tester of the mount's fixes. [The probe before `ENOENT`](mount-first-lookup-under-absent-directory.md) caused both symptoms.
+
+- With 1 s of store latency, `mkdir` of a directory that another mount had removed gave `EEXIST` 30 times in 45 s.
+- In an outage of 3 s, `exists()` of a file that was cached as absent raised `EIO` after 0.9 s.
+
+**Cause.** The lookup returned the probe's error. For a directory that the kernel knows, the probe also shared the lookup's 500 ms, after which the mount answers with the directory.
+
+**Fix** (`internal/cli/fuse/discovery.go`). The probe has its own timeout of 1 s, and without an answer the cached absence stands. After a timeout or a transient
+failure, lookups skip the probe until one in the background is answered in time, or for `--timeout`.
+
+**Tests.** `TestNamespace/misses-during-outage` and `mkdir-with-slow-store` failed before the fix. Both scripts hold. In the first, one `mkdir` still gives `EEXIST`, as it did before
+there was a probe, because the cache's own listing outlasts the 500 ms.
+
+**Cost.** An outage delays misses by 1 s once per `--timeout`. Meanwhile the first lookup of a direct write under an absent directory can miss it, which is a known issue.
