@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
@@ -64,15 +65,25 @@ func TestControlClientHasConnectionsWhenTheStoreHasNoneLeft(t *testing.T) {
 	}
 }
 
-func TestIdleConnectionIsReleasedWithinTheStoreLease(t *testing.T) {
+// pollBesideIdleConnection sends a poll to a store whose only connection another client has left idle.
+func pollBesideIdleConnection(t *testing.T, timeout time.Duration) error {
 	server, idle := startStore(t)
 	storetest.Control{T: t, Client: server.Client}.SetSettings(emulator.Settings{MaxConnections: 1})
 	putObject(t, idle, testPath, nil, "")
 	control := newClient(t, server.Endpoint).NewControlClient()
 	defer control.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
-	if _, err := control.Head(ctx, testPath); err != nil {
+	_, err := control.Head(ctx, testPath)
+	return err
+}
+
+func TestIdleConnectionIsReleasedWithinTheStoreLease(t *testing.T) {
+	if err := pollBesideIdleConnection(t, 7*time.Second); err != nil {
 		t.Errorf("another worker's poll returned %v, expected it to get the idle connection's slot", err)
 	}
+}
+
+func TestKnownIssueIdleConnectionsKeepAnotherWorkerFromPolling(t *testing.T) {
+	knownissue.Check(t, pollBesideIdleConnection(t, 2*time.Second) == nil, "a worker without a connection gets one of those that others do not use")
 }

@@ -12,6 +12,8 @@ longest read took 3.5 s.
 
 **Failed attempt.** Closing idle connections once more, a second after a sign of shortage, left 13 to 17 s in four runs. The workers that hold them have seen no such sign.
 
-**Test.** `TestIdleConnectionIsReleasedWithinTheStoreLease`, which fails with 15 s.
+**Test.** `TestIdleConnectionIsReleasedWithinTheStoreLease`, which allows 7 s and fails with 15 s.
+
+**What remains.** The poll still waits up to 4 s. `TestKnownIssueIdleConnectionsKeepAnotherWorkerFromPolling` has the original limit of 2 s, which the fix had widened to 10 s.
 
 **Cost.** A request after 4 to 15 idle seconds takes a new connection, and with TLS a handshake. Not measured.

@@ -19,13 +19,17 @@ import (
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
-// damageUploads puts a proxy before the store that changes one byte of each body.
+// damageUploads puts a proxy before the store that changes the last byte of each body, before any trailer.
 func (f *fixture) damageUploads() {
 	target, _ := url.Parse(f.server.Endpoint)
 	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
 		request.Out.URL.Scheme, request.Out.URL.Host = target.Scheme, target.Host
 		if data, _ := io.ReadAll(request.In.Body); request.In.Method == http.MethodPut {
-			data[len(data)/3] ^= 1
+			size := len(data)
+			if request.In.Header.Get("X-Amz-Trailer") != "" {
+				size = bytes.LastIndex(data, []byte("\r\n0\r\n"))
+			}
+			data[size-1] ^= 1
 			request.Out.Body = io.NopCloser(bytes.NewReader(data))
 		}
 	}})
