@@ -81,43 +81,11 @@ func (p *Pins) getRules() []pinRule {
 	return slices.Collect(maps.Values(p.rules))
 }
 
-// withChange returns the rules, followed by one of a new revision for each of prefixes.
-func (p *Pins) withChange(prefixes []object.Path, isPinned bool) []pinRule {
-	rules, lastRevision := p.getRules(), uint64(0)
-	for _, rule := range rules {
-		lastRevision = max(lastRevision, rule.Revision)
-	}
-	for _, prefix := range prefixes {
-		rules = append(rules, pinRule{[]byte(prefix), isPinned, lastRevision + 1})
-	}
-	return rules
-}
-
-// newRemovalCheck returns a function that reports whether the worker with rules has had a rule and forgotten its removal.
-// It forgets the oldest removals first, and has every pin from before those that it remembers, unless that was removed.
-func newRemovalCheck(rules []pinRule) func(pinRule) bool {
-	isKnown, removalRevisions := map[string]bool{}, []uint64(nil)
-	for _, rule := range rules {
-		isKnown[string(rule.Prefix)] = true
-		if !rule.IsPinned {
-			removalRevisions = append(removalRevisions, rule.Revision)
-		}
-	}
-	var oldestRevision uint64
-	if len(removalRevisions) >= MaxPinCount {
-		oldestRevision = slices.Min(removalRevisions)
-	}
-	return func(rule pinRule) bool { return rule.Revision < oldestRevision && !isKnown[string(rule.Prefix)] }
-}
-
-// merge takes all the rules of a worker, since an absent one can have been removed.
 func (p *Pins) merge(rules []pinRule) (hasChanged bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	previous := maps.Clone(p.rules)
-	wasRemovedHere, wasRemovedThere := newRemovalCheck(slices.Collect(maps.Values(p.rules))), newRemovalCheck(rules)
-	maps.DeleteFunc(p.rules, func(_ object.Path, rule pinRule) bool { return wasRemovedThere(rule) })
-	for _, rule := range slices.DeleteFunc(slices.Clone(rules), wasRemovedHere) {
+	for _, rule := range rules {
 		prefix := object.Path(rule.Prefix)
 		if old := p.rules[prefix]; rule.Revision > old.Revision || rule.Revision == old.Revision && rule.IsPinned {
 			p.rules[prefix] = rule
@@ -231,7 +199,15 @@ func (s *Service) servePin(ctx context.Context, caller *auth.Key, request pinReq
 		return struct{}{}, object.ErrInvalidArgument.Withf("%d prefixes would be pinned, the limit is %d",
 			pinCount, MaxPinCount)
 	}
-	if err := s.applyRules(ctx, s.pins.withChange(request.Prefixes, request.IsPinned)); err != nil {
+	var lastRevision uint64
+	for _, rule := range s.pins.getRules() {
+		lastRevision = max(lastRevision, rule.Revision)
+	}
+	var rules []pinRule
+	for _, prefix := range request.Prefixes {
+		rules = append(rules, pinRule{[]byte(prefix), request.IsPinned, lastRevision + 1})
+	}
+	if err := s.applyRules(ctx, rules); err != nil {
 		return struct{}{}, err
 	}
 	return struct{}{}, exchangeWithAll()

@@ -8,29 +8,36 @@ import (
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
-func TestForgottenRemovalDoesNotRestorePin(t *testing.T) {
-	for _, isOutdatedFirst := range []bool{false, true} {
-		newPins := func() *Pins { return LoadPins(filepath.Join(t.TempDir(), "pins.json"), slog.New(slog.DiscardHandler)) }
-		current, outdated := newPins(), newPins()
-		current.merge(current.withChange([]object.Path{"b/kept/", "b/removed/"}, true))
-		outdated.merge(current.getRules())
-		current.merge(current.withChange([]object.Path{"b/removed/"}, false))
-		var prefixes []object.Path
-		for index := range MaxPinCount {
-			prefixes = append(prefixes, object.Path(fmt.Sprintf("b/%d/", index)))
-		}
-		current.merge(current.withChange(prefixes, false))
-		order := []*Pins{current, outdated}
-		if isOutdatedFirst {
-			slices.Reverse(order)
-		}
-		for index, pins := range order {
-			pins.merge(order[1-index].getRules())
-			if pinned := pins.GetPrefixes(); !slices.Equal(pinned, []object.Path{"b/kept/"}) {
-				t.Errorf("the pins are %q with isOutdatedFirst=%t, expected only b/kept/", pinned, isOutdatedFirst)
-			}
+// mergePinWithRemovals returns the pins of two workers after an exchange. One has only a pin of revision 1, and the other
+// only MaxPinCount removals of later revisions.
+func mergePinWithRemovals(t *testing.T) (pinned [2][]object.Path) {
+	rules := [2][]pinRule{{{[]byte("b/pinned/"), true, 1}}}
+	for index := range MaxPinCount {
+		rules[1] = append(rules[1], pinRule{fmt.Appendf(nil, "b/%d/", index), false, 3})
+	}
+	for index := range rules {
+		pins := LoadPins(filepath.Join(t.TempDir(), "pins.json"), slog.New(slog.DiscardHandler))
+		pins.merge(rules[index])
+		pins.merge(rules[1-index])
+		pinned[index] = pins.GetPrefixes()
+	}
+	return pinned
+}
+
+// The pin was made while the worker with the removals was stopped.
+func TestRemovalsOfOtherPrefixesKeepPin(t *testing.T) {
+	for index, pinned := range mergePinWithRemovals(t) {
+		if !slices.Equal(pinned, []object.Path{"b/pinned/"}) {
+			t.Errorf("worker %d has the pins %q, expected b/pinned/", index, pinned)
 		}
 	}
+}
+
+// The pin was removed in revision 2, which has been forgotten. The rules are those of TestRemovalsOfOtherPrefixesKeepPin.
+func TestKnownIssueForgottenRemovalRestoresPin(t *testing.T) {
+	pinned := mergePinWithRemovals(t)
+	knownissue.Check(t, len(pinned[0])+len(pinned[1]) == 0, "a worker that has missed an unpin does not restore the pin")
 }
