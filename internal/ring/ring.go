@@ -57,6 +57,10 @@ type Document struct {
 	// BranchID is the EpochID of the latest epoch in which a worker has added itself, or 0 in a document without one.
 	// Every ring on a copy of the store starts with such an epoch, so it never has the BranchID of the original.
 	BranchID uint64 `json:"branch_id,string,omitempty"`
+	// OriginID outlasts branches and cluster IDs on one store (S13), or is 0 in a document without one.
+	OriginID uint64 `json:"origin_id,string,omitempty"`
+	// WriterStoreHash is the StoreHash of the worker that wrote this epoch, which can have no members.
+	WriterStoreHash uint64 `json:"writer_store_hash,string,omitempty"`
 	// Settings are those of every member.
 	Settings Settings `json:"settings"`
 	// LivenessProbe is odd while a joiner that reaches no member asks, through the store, whether any is alive.

@@ -221,3 +221,33 @@ func TestKnownIssueUnreachableFirstWorkerKeepsTheRing(t *testing.T) {
 	s.wait(time.Minute)
 	knownissue.Check(t, s.isSettledWithout(unreachable), "workers that reach each other take the ring from one that started first and is unreachable")
 }
+
+func TestScriptOriginOutlastsEventsOnOneStore(t *testing.T) {
+	s := newScript(t, 3)
+	first := *s.store.document
+	expectOrigin := func(event string) {
+		t.Helper()
+		s.waitUntil("the workers serve after "+event, 40*time.Second, func() bool { return s.store.document != nil && s.isConverged() })
+		if originID := s.store.document.OriginID; originID == 0 || originID != first.OriginID {
+			t.Fatalf("OriginID is %d after %s, expected %d and not 0", originID, event, first.OriginID)
+		}
+	}
+	for _, w := range s.workers {
+		w.storeHash = 1
+		s.restartWorker(w)
+	}
+	expectOrigin("a rolling change of the store endpoint")
+	s.crash(false, s.workers...)
+	s.startWorkers(s.workers)
+	expectOrigin("a restart of all workers")
+	s.deleteDocument()
+	expectOrigin("the deletion of the document")
+}
+
+func TestScriptWorkerOnCopyHasItsOwnOrigin(t *testing.T) {
+	restartMemberOnCopy(t, 1, func(s *script, adopted *ring.Ring) {
+		if adopted.OriginID == s.store.document.OriginID {
+			t.Fatalf("the ring on the copy has the original's OriginID %d", adopted.OriginID)
+		}
+	})
+}

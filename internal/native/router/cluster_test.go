@@ -165,6 +165,52 @@ func TestRouterFollowsRestartOfAllWorkers(t *testing.T) {
 	requireServedBy(t, routes, restarted)
 }
 
+// The router has made no call between the two events that it must follow.
+func TestIdleRouterFollowsItsOrigin(t *testing.T) {
+	for _, test := range []struct {
+		name, control, secret, clusterID, cause string
+		storeHash, originID                     uint64
+	}{
+		{"new store endpoint and restart", "control/", nativetest.Peer.Secret, "cluster", "", 2, 7},
+		{"new peer secret and ring document", "control/", "other", "other", "", 1, 7},
+		{"copy of the store", "control/", nativetest.Peer.Secret, "cluster", "another --store-endpoint", 2, 8},
+		{"other cluster", "control/", "other", "other", "peer secret: restart", 1, 8},
+		{"copy of the control prefix", "other/", nativetest.Peer.Secret, "cluster", "another --control", 1, 7},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startBranch(t, 1, 10)
+			next := nativetest.Start(t, 1, func(worker *nativetest.Worker, config *native.ServerConfig) {
+				worker.Member.StoreHash, config.StoreHash = test.storeHash, test.storeHash
+				config.Cluster = rpc.NewClusterIdentity(test.control, test.secret)
+			})
+			known, offered := cluster.Ring().Document, next.Ring().Document
+			known.OriginID, offered.OriginID, offered.ClusterID = 7, test.originID, test.clusterID
+			cluster.SetRing(known)
+			next.SetRing(offered)
+			setBranch(next, 20)
+			routes := dialSeeds(t, 3*time.Second, cluster.GetAddresses()...)
+			reuseAddress(cluster.Workers[0], next.Workers[0])
+			if test.cause != "" {
+				requireRefusal(t, routes, next, test.cause)
+				return
+			}
+			_, _ = routes.Stat(t.Context(), testPath) // A write on a connection that was just closed has an unknown outcome.
+			requireServedBy(t, routes, next)
+		})
+	}
+}
+
+func TestRouterWithoutBranchAdoptsRestoredRing(t *testing.T) {
+	t.Parallel()
+	cluster := startBranch(t, 3, 0)
+	cluster.SetRing(ring.Document{ClusterID: cluster.Ring().ClusterID, Epoch: 9, Members: cluster.Ring().Members[:2]})
+	routes := dialSeeds(t, 5*time.Second, cluster.Workers[0].Member.Address)
+	cluster.SetMembership(cluster.Workers[2], true)
+	setBranch(cluster, 2)
+	requireServedBy(t, routes, cluster)
+}
+
 func TestRouterFollowsBranchOfItsMembers(t *testing.T) {
 	cluster := startBranch(t, 2, 10)
 	cluster.SetMembership(cluster.Workers[1], false)

@@ -32,6 +32,7 @@ func findOriginDifference(known *table, candidate *native.RingUpdate) string {
 	switch {
 	case known.cluster.HasOtherLocation(candidate.Cluster):
 		return "another --control"
+	case known.OriginID != 0 && candidate.OriginID == known.OriginID: // An idle router can have missed several changes.
 	case candidate.Cluster != known.cluster && candidate.ClusterID != known.ClusterID:
 		if candidate.Cluster.IsZero() {
 			return "another ring document and an earlier release"
@@ -70,8 +71,10 @@ func (r *Router) isRingInUse(known *table, candidate *native.RingUpdate) bool {
 		}
 		group.Go(func() error {
 			update, err := askMember(ctx, known.targets[index], known)
+			// Every worker accepts a ring without a branch, so those of candidate answer too.
+			isOfCandidate := known.BranchID == 0 && update.BranchID != 0 && update.BranchID == candidate.BranchID
 			if errors.Is(err, rpc.ErrOverloaded) || err == nil && update.ClusterID == known.ClusterID &&
-				(isForeign || len(update.Members) == 0 || update.Epoch > known.Epoch) {
+				(isForeign && !isOfCandidate || len(update.Members) == 0 || update.Epoch > known.Epoch) {
 				return errObjection
 			}
 			return nil

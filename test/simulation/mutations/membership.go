@@ -123,4 +123,9 @@ var membershipMutations = []mutation{
 		"m.phase == PhaseJoining", "false"),
 	removeRule("S12: a rejected joiner accepts no branch", membershipDirectory+"join.go",
 		"m.recordTokenVerdict(message)", "m.recordTokenVerdict(message); m.acceptBranch()"),
+
+	removeRule("S13: a joiner with another store endpoint starts an origin", membershipDirectory+"proposal.go",
+		"m.config.Self.StoreHash != m.current.WriterStoreHash", "false"),
+	removeRule("S13: a former member keeps the origin in a new document", membershipDirectory+"adoption.go",
+		"m.originID = current.OriginID", ""),
 }
