@@ -13,8 +13,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// FormatVersion is the version of the ring document's JSON format.
-const FormatVersion = 3
+// FormatVersion is the version of the ring document's JSON format. It also changes with the protocol between workers, since
+// those of two formats never share a ring.
+const FormatVersion = 4
 
 // MaxWeight is the largest Member.Weight. A placement costs one multiplication per unit of weight in the ring.
 const MaxWeight = 16

@@ -85,7 +85,7 @@ func TestUpgrade(t *testing.T) {
 	if err == nil {
 		t.Fatalf("a worker of the previous release answered beside the new ring, with %+v", info)
 	}
-	waitForLog(forgotten, "format_version is 3")
+	waitForLog(forgotten, "format_version is 4")
 	restart(current, forgotten)
 	h.check(h.WaitUntilReady(t.Context()))
 	after, err := h.readDocument()

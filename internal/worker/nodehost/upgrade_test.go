@@ -10,7 +10,7 @@ import (
 )
 
 func TestPreviousFormatIsAcceptedOnceItsWorkersHaveStopped(t *testing.T) {
-	runningFormats := map[string]int{"old:1": 1, "old:2": 2, "new:1": ring.FormatVersion}
+	runningFormats := map[string]int{"old:1": 1, "old:2": 2, "old:3": 3, "new:1": ring.FormatVersion}
 	documents := &DocumentStore{GetMemberRing: func(_ context.Context, address string) (ring.Document, error) {
 		if runningFormats[address] == 0 {
 			return ring.Document{}, object.ErrUnavailable
@@ -24,10 +24,12 @@ func TestPreviousFormatIsAcceptedOnceItsWorkersHaveStopped(t *testing.T) {
 		{1, "new:1", ""},
 		{2, "new:1", ""},
 		{2, "old:2", "at old:2 runs an earlier release"},
+		{3, "new:1", ""},
+		{3, "old:3", "at old:3 runs an earlier release"},
 		{0, "new:1", "format_version is 0"},
 		{1, "old:1", "at old:1 runs an earlier release"},
 		{ring.FormatVersion, "old:1", ""},
-		{ring.FormatVersion + 1, "new:1", "format_version is 4"},
+		{ring.FormatVersion + 1, "new:1", "format_version is 5"},
 	} {
 		members := []ring.Member{{Address: "stopped:1"}, {Address: test.lastAddress}}
 		err := documents.checkFormat(t.Context(), ring.Document{FormatVersion: test.format, Members: members})
