@@ -14,6 +14,7 @@ import (
 
 	"al.essio.dev/pkg/shellescape"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/loxbridge/ringcache/internal/config"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
@@ -93,9 +94,6 @@ func (f *upFlags) completeOptions(command *cobra.Command) (err error) {
 		}
 		f.diskLimit = min(getShare(free), 4<<30)
 	}
-	options.WorkerArguments = append([]string{"--memory-limit=" + f.memoryLimit.String(), "--disk-limit=" + f.diskLimit.String(),
-		"--staleness-bound=" + f.stalenessBound.String()}, options.WorkerArguments...)
-	options.EmulatorArguments = append(f.store.Arguments(), options.EmulatorArguments...)
 	if path := command.Flag(config.FileFlag).Value.String(); path != "" {
 		if path, err = filepath.Abs(path); err != nil {
 			return err
@@ -104,7 +102,20 @@ func (f *upFlags) completeOptions(command *cobra.Command) (err error) {
 		options.WorkerArguments = slices.Insert(options.WorkerArguments, 0, argument)
 		options.EmulatorArguments = slices.Insert(options.EmulatorArguments, 0, argument)
 	}
-	usesTLS := hasWorkerCertificate(options.WorkerArguments)
+	workerFlags, emulatorFlags := resolveFlags("worker", options.WorkerArguments), resolveFlags("emulator", options.EmulatorArguments)
+	options.WorkerArguments = append(omitOverriddenDefaults(command.Flags(), workerFlags, []string{
+		"--memory-limit=" + f.memoryLimit.String(), "--disk-limit=" + f.diskLimit.String(), "--staleness-bound=" + f.stalenessBound.String(),
+	}), options.WorkerArguments...)
+	options.EmulatorArguments = append(omitOverriddenDefaults(command.Flags(), emulatorFlags, f.store.Arguments()), options.EmulatorArguments...)
+	usesTLS := workerFlags.Lookup("tls-cert").Value.String() != ""
+	if path := workerFlags.Lookup("tls-ca").Value.String(); usesTLS && path != "" {
+		if path, err = filepath.Abs(path); err != nil {
+			return err
+		}
+		options.ClientEnvironment = []string{"RINGCACHE_TLS_CA=" + path, "AWS_CA_BUNDLE=" + path}
+	} else if usesTLS {
+		options.ClientEnvironment = []string{"RINGCACHE_TLS=true"}
+	}
 	options.ConfigureWorker = func(_ *localcluster.Cluster, worker *localcluster.Worker) {
 		if options.WorkerCount > runtime.NumCPU() && os.Getenv("GOMAXPROCS") == "" {
 			// Idle scheduler threads of many runtimes would spin on the few cores.
@@ -117,12 +128,22 @@ func (f *upFlags) completeOptions(command *cobra.Command) (err error) {
 	return nil
 }
 
-// hasWorkerCertificate reports whether a worker gets --tls-cert from arguments, the environment or its configuration file.
-// The worker itself reports invalid settings.
-func hasWorkerCertificate(arguments []string) bool {
-	command, _, err := newRootCommand().Find([]string{"worker"})
-	return err == nil && command.ParseFlags(arguments) == nil && config.Apply(command) == nil &&
-		command.Flag("tls-cert").Value.String() != ""
+// resolveFlags returns the flags that the subcommand name gets from arguments, the environment and its configuration file.
+// The process itself reports invalid settings.
+func resolveFlags(name string, arguments []string) *pflag.FlagSet {
+	command, _, _ := newRootCommand().Find([]string{name})
+	if command.ParseFlags(arguments) == nil {
+		_ = config.Apply(command)
+	}
+	return command.Flags()
+}
+
+// omitOverriddenDefaults removes each --name=value from arguments that is only a default in own, and is set in child.
+func omitOverriddenDefaults(own, child *pflag.FlagSet, arguments []string) []string {
+	return slices.DeleteFunc(arguments, func(argument string) bool {
+		name, _, _ := strings.Cut(strings.TrimPrefix(argument, "--"), "=")
+		return !own.Changed(name) && child.Changed(name)
+	})
 }
 
 func (f *upFlags) run(command *cobra.Command) error {

@@ -40,6 +40,8 @@ type Options struct {
 	ExternalStore *ExternalStore
 	// EmulatorArguments and WorkerArguments follow the cluster's own flags, so they override them.
 	EmulatorArguments, WorkerArguments []string
+	// ClientEnvironment has further NAME=value pairs for Cluster.Environment.
+	ClientEnvironment []string
 	// ConfigureWorker, if it is not nil, may change a worker before its first start.
 	ConfigureWorker func(cluster *Cluster, worker *Worker)
 }

@@ -97,7 +97,7 @@ func (c *Cluster) Environment() []string {
 	if c.Emulator != nil {
 		environment = append(environment, "RINGCACHE_STORE_PID="+strconv.Itoa(c.Emulator.PID()))
 	}
-	return environment
+	return append(environment, c.options.ClientEnvironment...)
 }
 
 // WriteEnvironment atomically writes Environment as a file that a shell can source.
