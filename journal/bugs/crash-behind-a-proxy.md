@@ -14,4 +14,5 @@ worker's report and unanswered relayed probes.
 
 **Test.** `TestProxyWithoutAWorkerCountsAsRefusal` failed without the fix.
 
-**Cost.** None was found.
+**Cost.** A live worker with 36,864 native connections closes further ones at once, which counts too. By the code, that only hastens a removal that silence would cause:
+it affects only peers without a connection, and an answered relayed probe prevents it. This was not run.

@@ -59,7 +59,7 @@ with the checks taken out. `TestRouterFollowsRestartOfAllWorkers`, `TestRouterFo
 move of the store, and now require the refusal, its message and an untouched store.
 
 **Cost.** Clients need a restart after the control prefix was emptied, or `--store-endpoint` changed, while all workers were stopped. So does one that
-made no request between a deletion of the ring document and a replacement of the secret. After a restart of all workers, a client first asks its
+made no request between a deletion of the ring document, while no worker ran, and a replacement of the secret ([details](idle-client-missed-two-changes.md)). After a restart of all workers, a client first asks its
 former members, for up to 0.5 s, and up to 2 s more if one is silent.
 
 ## What cannot be told apart

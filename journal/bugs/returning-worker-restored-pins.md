@@ -1,14 +1,15 @@
-# A returning worker restored removed pins
+# A returning worker restores removed pins (open)
 
 **Found by** the tester of the operator's tools.
 
-**How it showed.** A worker was stopped during an `unpin` and 1,200 later ones. At its return, the first pin came back on every worker.
+**How it shows.** A worker was stopped during an `unpin` and 1,200 later ones. At its return, the first pin came back on every worker.
 
 **Cause.** Workers merge their rules, and remember only the last 1,024 removals.
 
-**Fix.** A worker with that many has every pin that is older than all of them, unless it was removed. So a merge drops such a pin if that worker lacks it.
-Remembering every removal would let the exchange of each second grow without limit. The file's format is unchanged.
+**Failed attempt.** A merge dropped a pin that was older than all 1,024 removals of a worker that lacked it. The tester of the cluster's fixes then lost
+acknowledged pins: one that was made on a new worker while the others were stopped, and 18 of 230 beside concurrent unpins of other prefixes. A revision does not
+show whether a worker has ever had a pin, so both cases have the same rules. Losing a pin is worse, and the attempt is undone.
+Remembering every removal would let the exchange of each second grow without limit.
 
-**Test.** `TestForgottenRemovalDoesNotRestorePin` failed without the fix. The tester's script holds.
-
-**Cost.** By reasoning: if every running worker has lost its data directory, and an earlier one with 1,024 removals returns, its rules replace the pins made since.
+**Tests.** `TestRemovalsOfOtherPrefixesKeepPin` failed with the attempt, and that tester's script holds without it.
+`TestKnownIssueForgottenRemovalRestoresPin` shows the open bug.

@@ -39,3 +39,12 @@ func TestKnownIssueEarlierClientWritesToOtherCluster(t *testing.T) {
 	isMisdirected := hasWriteReachedStore(t, remote, original, startOtherCluster(t, "other/", "other", true))
 	knownissue.Check(t, !isMisdirected, "no write of an earlier client reaches another cluster")
 }
+
+// After a new peer secret and a new ring document of new processes, the client gets the answers of another cluster.
+func TestKnownIssueIdleClientLosesItsOrigin(t *testing.T) {
+	t.Parallel()
+	original := nativetest.Start(t, 1)
+	routes := dialSeeds(t, time.Second, original.GetAddresses()...)
+	hasFollowed := hasWriteReachedStore(t, routes, original, startOtherCluster(t, "control/", "other", true))
+	knownissue.Check(t, hasFollowed, "an idle client follows any sequence of the events that it follows one by one")
+}

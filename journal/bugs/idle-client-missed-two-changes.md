@@ -1,0 +1,22 @@
+# An idle client took two changes of its cluster for another cluster
+
+**Found by** the tester of the cluster's fixes. It came from the fix of [reused addresses](other-cluster-at-reused-address.md).
+
+**How it showed.** An idle gateway answered 503 until its restart, after a rolling change of `--store-endpoint` and a later restart of all workers, or after
+a new peer secret and a later deletion of the ring document. One with a ring of `9298d90` did not adopt a restored ring.
+
+**Cause.** A client compares a new ring with that of its last request. Each event leaves one sign of the cluster's identity, and two leave none.
+In the third case, every worker accepts a ring without a branch, so the answers of the restored ring counted as objections to it.
+
+**Fix.** The ring document has an origin ID (S13), which a client accepts in place of those signs. It changes when a joiner with another store endpoint adds itself,
+as on a copy, or a process that has never been a member creates the document. For a ring without a branch, an earlier epoch of the candidate's branch is no objection.
+
+**Rejected.** If idle clients polled, one would move to a copy at the original's URL during any downtime of the original, and not only during a request.
+
+**Tests.** `TestIdleRouterFollowsItsOrigin`, `TestRouterWithoutBranchAdoptsRestoredRing` and `TestScriptOriginOutlastsEventsOnOneStore` failed without the fix.
+`TestScriptWorkerOnCopyHasItsOwnOrigin` guards the other side. The tester's script holds. Its third case added a worker of `9298d90`, which now stays out, so it was run with a present one.
+
+**Cost.** Two fields in the ring document.
+
+**Limit.** A document that is deleted while no worker runs takes the origin ID with it. A client that has also missed a new peer secret or store endpoint gets the
+answers of another cluster, and must be restarted (`TestKnownIssueIdleClientLosesItsOrigin`).
