@@ -59,6 +59,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *gofuse.FlushIn) gofuse
 // closeLocked stores the file for a close by closer. hasWritten tells whether closer has changed it through h.
 func (f *fileSystem) closeLocked(h *handle, closer process, hasWritten bool, interrupt <-chan struct{}) error {
 	s := h.file
+	s.restrictKilledOverwrites(h)
 	isOwner := hasWritten || closer.id == h.description.opener.id
 	isPassiveExit := !isOwner && closer.state != stateRunning
 	if s.owner.path != "" && (closer.state == stateKilled || h.isAbandoned && isPassiveExit) {
@@ -127,20 +128,21 @@ func (s *sharedFile) detachIfOrphaned() {
 }
 
 // restrictKilledOverwrites lets the handles with a killed holder replace only the base. It precedes each use of s by a
-// rename or by another open.
-func (s *sharedFile) restrictKilledOverwrites() {
+// rename or by another open. The handle exempt, which may be nil, keeps its right to replace any version.
+func (s *sharedFile) restrictKilledOverwrites(exempt *handle) {
 	for _, h := range s.handles {
-		if h.hasKilledHolder {
+		if h.hasKilledHolder && h != exempt {
 			h.isOverwrite, h.isOverwriting = false, false
 		}
 	}
 }
 
 // storeForNonWriterLocked stores s for a rename, or for the fsync of a reader. It skips the file of a killed job if the
-// path no longer names it, or if another write has replaced its base.
+// path no longer names it, or if another write has replaced its base. It never skips the changes of a live process.
 func (f *fileSystem) storeForNonWriterLocked(s *sharedFile) error {
-	s.restrictKilledOverwrites()
-	isAbandoned := slices.ContainsFunc(s.handles, func(h *handle) bool { return h.isAbandoned || h.hasLostOpener })
+	s.restrictKilledOverwrites(nil)
+	isAbandoned := slices.ContainsFunc(s.handles, func(h *handle) bool { return h.isAbandoned || h.hasLostOpener }) &&
+		!slices.ContainsFunc(s.handles, func(h *handle) bool { return len(h.lockOwners) > 0 })
 	if isAbandoned && s != s.owner.file {
 		return nil
 	}
@@ -201,6 +203,7 @@ func (f *fileSystem) Fsync(_ <-chan struct{}, in *gofuse.FsyncIn) gofuse.Status 
 	if !h.isWriter {
 		return f.toStatus("fsync", h.path.path, f.storeForNonWriterLocked(s))
 	}
+	s.restrictKilledOverwrites(h)
 	return f.toStatus("fsync", h.path.path, f.storeLocked(s, true))
 }
 

@@ -138,7 +138,7 @@ func (f *fileSystem) reopenForReading(s *sharedFile, key reservationKey, out *go
 func (f *fileSystem) openSharedLocked(s *sharedFile, pid, flags uint32, isWriter bool, out *gofuse.OpenOut) *handle {
 	h := &handle{path: s.owner, file: s, isWriter: isWriter}
 	if isWriter {
-		s.restrictKilledOverwrites()
+		s.restrictKilledOverwrites(nil)
 		h.description = openDescription{
 			opener: f.processes.find(pid), openedAt: clock.Now(),
 			inodeNumber: s.inodeNumber.Load(), accessMode: uint64(flags & syscall.O_ACCMODE),

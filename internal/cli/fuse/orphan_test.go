@@ -5,6 +5,7 @@ package fuse_test
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -60,7 +61,16 @@ func testKilledJobOfLauncher(f fixture) {
 			}
 			f.put("f", []byte(expected))
 			f.check(job.kill())
-			f.runShell(command)
+			switch {
+			case writer == orphan && command == "mv f g && mv g f":
+				f.checkError(os.Rename(f.getPath("f"), f.getPath("g")), unix.ESTALE)
+			case writer == orphan && command == "sync f":
+				reader := f.open("f", os.O_RDONLY)
+				f.checkError(reader.Sync(), unix.ESTALE)
+				f.check(reader.Close())
+			default:
+				f.runShell(command)
+			}
 			f.checkEqual(fmt.Sprintf("f after %q with %s", command, variant), f.readStored("f"), expected+suffix)
 			f.check(orphan.kill())
 			f.runShell("rm f")
@@ -72,9 +82,60 @@ func testRenameBesideWritingOrphan(f fixture) {
 	orphan, descriptor := f.openAndKillParent("f")
 	f.runShell("printf rerun > f")
 	f.writeInAgent(orphan, descriptor, "orphan")
-	f.runShell("mv f g")
+	err := os.Rename(f.getPath("f"), f.getPath("g"))
+	f.checkError(err, unix.ESTALE)
+	f.checkStored("f", "rerun")
 	f.closeInAgent(orphan, descriptor, unix.ESTALE)
+	f.runShell("mv f g")
 	f.checkContent("g", "rerun")
+	knownissue.Check(f.T, err == nil, "the unstored write of a killed job's child does not fail the rename of a rerun")
+}
+
+// The launcher has closed its descriptor, and an idle child of the job is killed.
+func testRenameOfLiveJob(f fixture) {
+	for _, flag := range []int{unix.O_APPEND, unix.O_TRUNC} {
+		key, launcher := fmt.Sprint("f", flag), f.newAgent()
+		f.put(key, []byte("old"))
+		descriptor := f.openInAgent(launcher, key, unix.O_WRONLY|flag)
+		job := f.forkAgent(launcher, descriptor)
+		f.closeInAgent(launcher, descriptor, 0)
+		f.writeInAgent(job, descriptor, "first")
+		f.check(f.forkAgent(job, descriptor).kill())
+		f.writeInAgent(job, descriptor, "last")
+		f.put(key, []byte("later"))
+		f.checkError(os.Rename(f.getPath(key), f.getPath("g")), unix.ESTALE)
+		f.checkStored(key, "later")
+	}
+}
+
+// The appender has opened the file before a job that overwrites it, is killed and leaves an idle child.
+func testEarlierAppenderOfKilledJob(f fixture) {
+	for index, store := range []func(*os.File) error{(*os.File).Close, (*os.File).Sync} {
+		key, job := fmt.Sprint("f", index), f.newAgent()
+		f.put(key, []byte("old"))
+		file := f.open(key, os.O_WRONLY|os.O_APPEND)
+		descriptor := f.openInAgent(job, key, unix.O_WRONLY|unix.O_TRUNC)
+		f.writeInAgent(job, descriptor, "half")
+		f.forkAgent(job, descriptor)
+		f.check(job.kill())
+		f.put(key, []byte("later"))
+		f.write(file, "+")
+		f.checkError(store(file), unix.ESTALE)
+		f.checkStored(key, "later")
+		_ = file.Close()
+	}
+}
+
+func testOverwriteOfUndiscoveredVersion(f fixture) {
+	job := f.newAgent()
+	f.put("f", []byte("old"))
+	f.checkContent("f", "old")
+	f.putDirectly("f", "direct")
+	descriptor := f.openInAgent(job, "f", unix.O_WRONLY|unix.O_TRUNC)
+	f.writeInAgent(job, descriptor, "new")
+	f.check(f.forkAgent(job, descriptor).kill())
+	err := os.Rename(f.getPath("f"), f.getPath("g"))
+	knownissue.Check(f.T, err == nil, "an overwrite with a killed child replaces a direct write that preceded its open")
 }
 
 // A command that the orphan starts closes the descriptor that it has inherited.

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
@@ -48,4 +50,27 @@ func TestKnownIssueLookupWaitsForUnlinkAtPausedWorker(t *testing.T) {
 	elapsed := time.Since(startedAt)
 	t.Logf("the lookup returned %v after %v, and the unlink %v", err, elapsed, <-removed)
 	knownissue.Check(t, err == nil && elapsed < 4*time.Second, "a paused worker delays a lookup on a mount by no more than its takeover")
+}
+
+func TestKnownIssuePausedWorkerSuspendsDiscovery(t *testing.T) {
+	t.Parallel()
+	const directoryCount = 100
+	f := startCluster(t).startMount()
+	for index := range directoryCount {
+		f.checkAbsent(fmt.Sprint(index))
+		f.putDirectly(fmt.Sprint(index, "/part"), "x")
+	}
+	f.cluster.Workers[0].Pause()
+	defer f.cluster.Workers[0].Resume()
+	var group errgroup.Group
+	for index := range directoryCount {
+		group.Go(func() error {
+			_, err := os.Stat(f.getPath(fmt.Sprint(index, "/part")))
+			return err
+		})
+		time.Sleep(20 * time.Millisecond)
+	}
+	err := group.Wait()
+	t.Logf("the first error of a lookup was %v", err)
+	knownissue.Check(t, err == nil, "the first lookup of a direct write finds it under an absent directory while a worker is paused")
 }

@@ -73,7 +73,7 @@ func (s *sharedFile) isCurrent(version object.Fingerprint) bool {
 // client's write has outdated stays with its handles.
 func (p *openPath) getCurrentFileLocked(version object.Fingerprint) *sharedFile {
 	if p.file != nil && !p.file.isCurrent(version) {
-		p.file.restrictKilledOverwrites()
+		p.file.restrictKilledOverwrites(nil)
 		p.detachFileLocked()
 	}
 	if p.orphanedFile != nil {

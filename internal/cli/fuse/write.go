@@ -90,7 +90,7 @@ func (f *fileSystem) truncatePath(n *node, key reservationKey, size int64) error
 	if err := f.loadSpoolLocked(s, size); err != nil {
 		return err
 	}
-	s.restrictKilledOverwrites()
+	s.restrictKilledOverwrites(nil)
 	h := &handle{path: p, file: s, isWriter: true}
 	s.handles = append(s.handles, h)
 	defer f.releaseSharedLocked(h)

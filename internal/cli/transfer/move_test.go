@@ -374,6 +374,20 @@ func TestCustomMarkerFollowsTheDefaultMarkersOfTheCluster(t *testing.T) {
 	f.expectObjects("a/READY=", "a/_SUCCESS=", "a/index.json=")
 }
 
+func TestKnownIssueSuccessMarkerPrecedesPerFileMarker(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, WorkerArguments: []string{"--commit-markers=default,*.ok"}})
+	f := newFixture(t, cluster)
+	f.putObject("a/part.ok", "", "")
+	f.putObject("a/_SUCCESS", "", "")
+	f.addFault(emulator.FaultError, "CopyObject", "b/part.ok", 0)
+	pairs := f.newPairs("a/part.ok", "b/part.ok", "a/_SUCCESS", "b/_SUCCESS")
+	_, err := (&transfer.Mover{Client: f.cache}).Copy(t.Context(), pairs)
+	f.expectError(err, object.ErrAccessDenied)
+	_, err = f.cache.Stat(t.Context(), pairs[1].Destination)
+	knownissue.Check(t, err != nil, "_SUCCESS is not copied if the copy of a per-file custom marker fails")
+}
+
 func TestMoveBackOnStoreThatKeepsETags(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, EmulatorArguments: emulator.Settings{KeepsETagOnCopy: true}.Arguments()})
