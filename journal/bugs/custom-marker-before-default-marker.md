@@ -9,3 +9,6 @@
 **Test.** `TestCustomMarkerFollowsTheDefaultMarkersOfTheCluster` failed before the fix. The tester's script holds.
 
 **Cost.** `_SUCCESS` now precedes the custom markers of its directory on such a cluster.
+
+**Per-file markers, open.** The tester of the follow-up fixes showed the cost of this order: with `--commit-markers 'default,*.ok'`, `_SUCCESS` is copied although the copy of `part.ok` then fails. A pattern does not say
+whether its marker publishes one file or the directory, and `matchMarker` assumes the directory. No fix was tried, for lack of time. `TestKnownIssueSuccessMarkerPrecedesPerFileMarker` is marked as expected to fail.

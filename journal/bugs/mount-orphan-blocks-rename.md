@@ -9,3 +9,6 @@
 **Test.** `TestNamespace/rename-beside-writing-orphan` failed before the fix. The tester's script holds.
 
 **Cost.** Only the child's `close` reports that its output was dropped.
+
+**Open again.** That fix [lost the output of live jobs](mount-rename-drops-live-job.md), and is undone for a live writer. A killed job's writing child and a job whose launcher was killed make the same requests.
+The rename fails until the child closes the file or exits. The test is marked as expected to fail.

@@ -14,3 +14,6 @@ failure, lookups skip the probe until one in the background is answered in time,
 there was a probe, because the cache's own listing outlasts the 500 ms.
 
 **Cost.** An outage delays misses by 1 s once per `--timeout`. Meanwhile the first lookup of a direct write under an absent directory can miss it, which is a known issue.
+
+**A paused worker, open.** The tester of the follow-up fixes got `ENOENT` from 1 or 2 of about 750 first lookups, 1 to 1.5 s after a worker was paused. `discoverDirectory` takes the worker's silence for the store's,
+and suspends discovery for the whole mount. No fix was tried, for lack of time. `TestKnownIssuePausedWorkerSuspendsDiscovery` is marked as expected to fail, and depends on a race.
