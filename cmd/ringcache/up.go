@@ -123,6 +123,9 @@ func (f *upFlags) completeOptions(command *cobra.Command) (err error) {
 		}
 		if usesTLS {
 			worker.S3Endpoint = strings.Replace(worker.S3Endpoint, "http:", "https:", 1)
+		} else {
+			// The cluster.env of a cluster with TLS exports it for clients. A worker would take it for its own --tls-ca.
+			worker.Environment = append(worker.Environment, "RINGCACHE_TLS_CA=")
 		}
 	}
 	return nil

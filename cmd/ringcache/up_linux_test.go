@@ -129,3 +129,20 @@ func TestUpDefaultsYieldToTablesOfItsProcesses(t *testing.T) {
 		t.Errorf("the arguments %s override the file, expected no --staleness-bound and no --store-latency", arguments)
 	}
 }
+
+func TestUpWithoutTLSIgnoresExportedAuthority(t *testing.T) {
+	t.Parallel()
+	clustertest.AcquireSlot(t)
+	authorityPath, _ := clustertest.WriteCertificates(t)
+	up := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), append([]string{
+		"up", "--workers=1", "--base-port=0", "--memory-limit=256MiB", "--dataset=prefix=few/,count=1,size=1", "--data-dir", t.TempDir(),
+	}, fastStoreArguments...)...)
+	up.Env, up.Stderr = append(os.Environ(), "RINGCACHE_TLS_CA="+authorityPath), t.Output()
+	up.Cancel = func() error { return up.Process.Signal(os.Interrupt) }
+	output, err := up.StdoutPipe()
+	requireNoError(t, err)
+	requireNoError(t, up.Start())
+	t.Cleanup(func() { _ = up.Wait() })
+	_, err = output.Read(make([]byte, 4096)) // up prints once its workers are ready.
+	requireNoError(t, err)
+}
