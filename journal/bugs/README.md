@@ -102,9 +102,9 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [Slow readers took five times the memory limit](slow-readers-memory.md)
 - [A store with 25 connections stalled all reads for 15 s](few-store-connections-stalled-reads.md)
 - [Slow uploads held admission and store connections](slow-uploads-blocked-other-writes.md)
-- [On MinIO, a streamed PUT blocked the reads of its key](stream-blocks-reads-on-minio.md)
-- [A streamed PUT made other writers of its key wait for minutes](stream-held-key-lock.md)
-- [Streamed uploads took all connections of a store that has few](streams-took-store-connections.md)
+- [On MinIO, a streamed PUT blocked the reads of its key (partly open)](stream-blocks-reads-on-minio.md)
+- [A streamed PUT made other writers of its key wait for minutes (partly open)](stream-held-key-lock.md)
+- [Streamed uploads took all connections of a store that has few (partly open)](streams-took-store-connections.md)
 - [A stream after an early rejection used up the time for resends](stream-used-up-send-window.md)
 - [Stalled XML bodies blocked every other access key](stalled-xml-blocked-other-keys.md)
 
@@ -129,6 +129,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [An idle client took two changes of its cluster for another cluster](idle-client-missed-two-changes.md)
 - [Workers of two builds with ring format 3 stalled reads](mixed-builds-stalled-the-ring.md)
 - [`up --config` ignored the worker's table](up-ignored-worker-table.md)
+- [`up` without TLS failed in a shell that had used a cluster with TLS](up-failed-after-tls-environment.md)
 - [Reads in faults exceed the stated delays (open)](reads-in-faults-exceed-stated-delays.md)
 - [A second worker with one ID replaced a live one](second-worker-replaced-the-first.md)
 - [An emptied control prefix left two peer secrets](two-peer-secrets.md)

@@ -13,3 +13,6 @@ Remembering every removal would let the exchange of each second grow without lim
 
 **Tests.** `TestRemovalsOfOtherPrefixesKeepPin` failed with the attempt, and that tester's script holds without it.
 `TestKnownIssueForgottenRemovalRestoresPin` shows the open bug.
+
+**It needs no stopped worker.** A later tester ran unpins beside concurrent unpins of 1,024 other prefixes: 28 of 109 and 24 of 110 acknowledged ones were undone, and none with 500 prefixes. `64f86ac` has it too.
+A worker forgets the removal before every other has it, and the next exchange brings the pin back. No further fix was tried, for lack of time. `TestKnownIssueConcurrentUnpinsRestorePin` shows it.

@@ -5,8 +5,12 @@
 **Cause.** MinIO 2025-01-20 takes the object's write lock before it reads the body of a conditional PUT. Every PUT of a worker is conditional, and a stream runs at its client's pace.
 
 **Fix.** The start-up probe pauses a conditional PUT of a new key, and sends three HEADs. If one takes over 1 s and then does not get 404, it has waited for the PUT, and the worker
-spools each PUT. A HEAD that is only slow gets 404. Parts are still streamed. The probe reports MinIO, and neither versitygw nor the emulator.
+spools each PUT. A HEAD whose response is only slow gets 404. Parts are still streamed. The probe reports MinIO, and neither versitygw nor the emulator without a connection limit.
 
 **Tests.** `TestProbeFindsThatPutBlocksReadsOnMinIO` and `TestPutIsSpooledIfItWouldBlockReads` fail without the fix. In the tester's script, 0 of 334 GETs failed or took over 5 s.
 
 **Cost.** Five requests at each start, and a pause of 1 s on MinIO beside the other checks. There a PUT has the known issues of a spooled upload: it needs the disk, and its second transfer is silent.
+
+**Open: the probe can report a lock that does not exist.** The tester of these fixes started five workers on the emulator. With 30 connections, 5 and 2 of them warned and spooled every PUT, with 64 connections 3, and without a limit none.
+A HEAD that waits for a connection until the PUT has ended finds the key, as a blocked one does. A late error other than 404 counts too. No fix was tried, for lack of time to test one on MinIO, where a missed lock
+would block reads again. `TestKnownIssueProbeTakesConnectionShortageForLock` shows the bug.

@@ -9,3 +9,7 @@
 **Test.** `TestStreamIsSpooledWhenTheLimitFalls` fails without the fix. In the tester's script, all 60 reads and 80 uploads succeeded, and the slowest read took 4.1 s.
 
 **Cost.** The start of such a body is sent twice. Reads wait until the worker has found the limit. A stream whose spool has failed keeps its connection.
+
+**Open: other workers still starve.** The tester of these fixes sent 70 parts of one upload at 256 KiB/s each, on a store with 64 connections. 10 of 10 cold reads of another worker's keys got 503, and so did 12 parts.
+With 20 parts all succeed. On `64f86ac` the reads succeed and 12 parts fail. From the code, the limit on streams follows only the worker's own connection limit: the worker with the streams sees no shortage, and the one
+that sees it has no stream. No fix was tried, for lack of time. `TestKnownIssueStreamsTakeConnectionsOfOtherWorkers` shows the bug.

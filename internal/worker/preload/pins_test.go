@@ -41,3 +41,21 @@ func TestKnownIssueForgottenRemovalRestoresPin(t *testing.T) {
 	pinned := mergePinWithRemovals(t)
 	knownissue.Check(t, len(pinned[0])+len(pinned[1]) == 0, "a worker that has missed an unpin does not restore the pin")
 }
+
+// Both workers run. Concurrent unpins reach the first between its own unpin and the exchange that passes that on.
+func TestKnownIssueConcurrentUnpinsRestorePin(t *testing.T) {
+	var workers [2]*Pins
+	for index := range workers {
+		workers[index] = LoadPins(filepath.Join(t.TempDir(), "pins.json"), slog.New(slog.DiscardHandler))
+		workers[index].merge([]pinRule{{[]byte("b/pinned/"), true, 1}})
+	}
+	workers[0].merge([]pinRule{{[]byte("b/pinned/"), false, 2}})
+	var removals []pinRule
+	for index := range MaxPinCount {
+		removals = append(removals, pinRule{fmt.Appendf(nil, "b/%d/", index), false, 3})
+	}
+	workers[0].merge(removals)
+	workers[1].merge(workers[0].getRules())
+	workers[0].merge(workers[1].getRules())
+	knownissue.Check(t, len(workers[0].GetPrefixes())+len(workers[1].GetPrefixes()) == 0, "an unpin holds beside concurrent unpins")
+}

@@ -1,0 +1,90 @@
+package writethrough
+
+import (
+	"context"
+	"crypto/rand"
+	"io"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+	"github.com/loxbridge/ringcache/internal/testkit/storetest"
+)
+
+// longTransferStore takes longer than baseLockDuration for each PUT, and then stores a unique version.
+type longTransferStore struct{ Store }
+
+func (s longTransferStore) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
+	transferred := time.After(baseLockDuration * 13 / 10)
+	if _, err := io.Copy(io.Discard, body.Reader); err != nil {
+		return object.ETag{}, err
+	}
+	<-transferred
+	return s.Store.Put(ctx, path, newBody([]byte(rand.Text())), options)
+}
+
+func TestKnownIssueStreamsStarveResendOfTheirKey(t *testing.T) {
+	f, content := newFixture(t, emulatortest.Start(t)), make([]byte, 16<<20)
+	f.config.Store = longTransferStore{f.config.Store}
+	ctx, cancel := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	for range 2 {
+		writers.Go(func() {
+			for index := 0; index <= maxLargeRejectionCount+1 && ctx.Err() == nil; index++ {
+				if _, err := f.Put(ctx, testPath, newBody(content), object.PutOptions{}); err != nil {
+					t.Logf("PUT %d returned %v", index, err)
+					cancel()
+				}
+			}
+		})
+	}
+	writers.Wait()
+	hasSucceeded := ctx.Err() == nil
+	cancel()
+	knownissue.Check(t, hasSucceeded, "all PUTs of two writers of one key succeed")
+}
+
+func TestKnownIssueStreamsTakeConnectionsOfOtherWorkers(t *testing.T) {
+	const connectionCount = 4
+	server := emulatortest.Start(t)
+	target, err := url.Parse(server.Endpoint)
+	if err != nil {
+		t.Fatal(err)
+	}
+	proxy := httptest.NewUnstartedServer(httputil.NewSingleHostReverseProxy(target))
+	proxy.Listener = netutil.LimitListener(proxy.Listener, connectionCount)
+	proxy.Start()
+	defer proxy.Close()
+	dialProxy := func() Store {
+		return storetest.Dial(t, proxy.URL, emulatortest.AccessKeyID, emulatortest.SecretAccessKey)
+	}
+	f := newFixture(t, server)
+	uploadID, err := f.CreateUpload(t.Context(), testPath, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.config.Store = dialProxy()
+	ctx, cancel := context.WithCancel(t.Context())
+	var parts sync.WaitGroup
+	for index := range connectionCount {
+		parts.Go(func() {
+			body := object.Body{Reader: pacedReader{ctx, 50 * time.Millisecond}, Size: 1 << 30}
+			_, _ = f.UploadPart(ctx, object.Upload{Path: testPath, ID: uploadID}, index+1, body) // It ends with ctx.
+		})
+	}
+	time.Sleep(time.Second)
+	readCtx, cancelRead := context.WithTimeout(ctx, 5*time.Second)
+	defer cancelRead()
+	err = dialProxy().HeadBucket(readCtx, testPath.Bucket())
+	cancel()
+	parts.Wait()
+	knownissue.Check(t, err == nil, "a worker reaches the store while another worker streams slow parts")
+}
