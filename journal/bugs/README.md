@@ -167,6 +167,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A move out of the mount deleted a direct write that it had not copied](mount-move-deletes-missed-write.md)
 - [The mount's nodes kept outdated paths and flags](mount-nodes-keep-old-paths.md)
 - [A write by a killed job's child made the rerun's rename fail on the mount](mount-orphan-blocks-rename.md)
+- [A live job's rename succeeded without its output on the mount](mount-rename-drops-live-job.md)
 - [On the mount, a slow or unreachable store broke lookups that the cache had answered](mount-probe-fails-cached-lookup.md)
 - [A rename on the mount published the earlier bytes of an emptied file](mount-rename-of-emptied-file.md)
 - [A rename on the mount copied a source twice, and published markers early](mount-rename-order.md)
