@@ -359,3 +359,27 @@ def test_transaction_commits_all_of_a_file_that_is_still_open(file_system, direc
         file = fsspec.open(f"ringcache://{directory}/file", mode, compression=compression).open()
         write_text(file, mode, "new")
     assert file_system.open(f"{directory}/file", compression=compression).read() == b"new"
+
+
+@pytest.mark.filterwarnings("ignore:the write of .* was discarded")
+def test_transaction_leaves_out_every_file_of_a_failed_block(file_system, directory):
+    contents = {f"{directory}/{name}": b"complete" for name in ("first", "second")}
+    file_system.pipe(contents)
+    open_files = fsspec.open_files(["ringcache://" + path for path in contents], "wb")
+    with file_system.transaction, contextlib.suppress(KeyError), open_files as files:
+        for file in files:
+            file.write(b"partial")
+        raise KeyError
+    assert file_system.cat(list(contents)) == contents
+
+
+@pytest.mark.xfail(strict=False, reason="fsspec uploads its local copy where the block's exception is out of sight")
+@pytest.mark.parametrize("is_transaction", [False, True])
+def test_local_cache_uploads_no_file_of_an_earlier_failed_block(client, directory, is_transaction):
+    client.write(path := f"{directory}/file", b"complete")
+    file_system = fsspec.filesystem("simplecache", target_protocol="ringcache", skip_instance_cache=True)
+    transaction = file_system.transaction if is_transaction else contextlib.nullcontext()
+    with transaction, contextlib.suppress(KeyError), contextlib.ExitStack() as stack:
+        stack.enter_context(file_system.open(path, "w")).write("partial")
+        raise KeyError
+    assert client.read(path) == b"complete"

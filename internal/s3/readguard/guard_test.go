@@ -176,7 +176,7 @@ func (s *script) runStep(ctx context.Context, step string) error {
 		}
 		return err
 	case "forget":
-		s.guard.FinishWrite(ctx, &s.request)
+		s.guard.FinishWrite(ctx, &s.request, s.stored.ETag)
 		return nil
 	case "head":
 		response.Kind = Head
@@ -305,6 +305,7 @@ func TestDeletes(t *testing.T) {
 			"of an undiscovered version":                       "direct 10, get, delete!, delete!, get, delete",
 			"that is repeated":                                 "direct 12, get, delete!, list, delete!, sleep 800, delete!, sleep 101, delete",
 			"that is repeated after a HEAD of another size":    "direct 12, get, delete!, head, delete!, sleep 800, head, sleep 101, delete",
+			"that is repeated after a copy and a HEAD":         "direct 10, get, delete!, copy, head, delete",
 			"that is repeated after a copy":                    "direct 12, get, delete!, copy, delete",
 			"that is repeated after a write through the cache": "direct 12, get, delete!, through 12, delete",
 			"of a discovered version":                          "direct 10, conditional 0 10, discover, delete!, get, delete",
@@ -390,6 +391,7 @@ func TestDeletesAfterAnOutdatedListing(t *testing.T) {
 		"of a file that was written after the listing":           "remove, list, sleep 5, direct 10, discover, list, delete",
 		"of a file that was written through the cache":           "remove, list, through 10, list, delete",
 		"of the client's own write that its owner has forgotten": "remove, list, direct 10, discover, forget, list, delete",
+		"of a direct write just after the client's own":          "list, through 10, forget, direct 12, list, discover, list, delete!",
 		"of a file that was written after the client's delete":   "list, delete, list, direct 10, list, discover, list, delete!",
 	})
 }
@@ -442,6 +444,7 @@ func TestKnownIssues(t *testing.T) {
 
 func TestKnownIssueDeleteAfterAnotherProgramsReadIsRefused(t *testing.T) {
 	runScripts(t, false, map[string]string{
+		"a delete after only HEADs":  "direct 12, head, delete!, head, delete!?",
 		"a consumer of two programs": "remove, direct 10, list, discover, list, client b, get, client a, delete!?",
 	})
 }

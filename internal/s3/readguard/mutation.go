@@ -3,7 +3,6 @@ package readguard
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -69,23 +68,21 @@ func (g *Guard) finishMutation(ctx context.Context, request *Request, kind mutat
 	}
 }
 
-// FinishWrite ends the client's read of the path, because the client has replaced or deleted the store's version.
-func (g *Guard) FinishWrite(ctx context.Context, request *Request) {
+// FinishWrite ends the client's read of the path, because the client has replaced the store's version by that with etag.
+func (g *Guard) FinishWrite(ctx context.Context, request *Request, etag object.ETag) {
 	if g == nil {
 		return
 	}
 	g.finishMutation(ctx, request, finishedWrite)
 	if len(g.pages.findPages(request)) > 0 { // The owner forgets at a restart that this was no direct write.
-		written := *request
-		written.Now = time.Now()
-		g.noteCopy(&written)
+		g.noteContent(request, object.HashVersion(request.Path, etag))
 	}
 }
 
 // applyMutation checks a mutation against shown, and updates the record in g's table.
 func (g *Guard) applyMutation(ctx context.Context, request *Request, shown *record, kind mutationKind, current *storeVersion) error {
 	if kind == finishedCopy || kind == partCopy || kind == conditionalPartCopy {
-		g.noteCopy(request)
+		g.noteContent(request, 0)
 	}
 	switch {
 	case kind == omittedDeletion:
@@ -95,7 +92,7 @@ func (g *Guard) applyMutation(ctx context.Context, request *Request, shown *reco
 		return nil
 	case kind == finishedCopy:
 		g.table.update(request, func(r record) record {
-			r.isCopied = true
+			r.isCopied, r.isUnread, r.resemblesCopy = true, false, false
 			return r
 		})
 		return nil

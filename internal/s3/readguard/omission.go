@@ -143,17 +143,18 @@ func (g *Guard) checkOmission(ctx context.Context, request *Request, current *st
 	return err
 }
 
-// toCopyRequest returns the request under which a table has the time of the client's latest copy or write of the path.
+// toCopyRequest returns the request under which a table has the client's latest copy or write of the path.
 func toCopyRequest(request *Request) *Request {
 	copyRequest := *request
 	copyRequest.ClientHash = combineHashes(request.ClientHash, 1)
 	return &copyRequest
 }
 
-func (g *Guard) noteCopy(request *Request) {
+// noteContent records a write of the version with versionHash or, if that is 0, a copy of whichever the store has.
+func (g *Guard) noteContent(request *Request, versionHash uint64) {
 	s, key := g.table.lockSet(toCopyRequest(request))
 	defer s.mutex.Unlock()
-	s.store(key, &record{shownAt: toTimestamp(request.Now)})
+	s.store(key, &record{versionHash: versionHash, shownAt: toTimestamp(request.Now)})
 }
 
 // checkContent returns ErrObjectChanged unless g's table says that the client has read or copied the store's version.
@@ -161,9 +162,10 @@ func (g *Guard) checkContent(ctx context.Context, request *Request, current *sto
 	if err := g.fetchVersion(ctx, request.Path, current); err != nil {
 		return err
 	}
-	shown := g.table.get(request)
-	if shown.hasContent && shown.versionHash == object.HashVersion(request.Path, current.Info.ETag) ||
-		mayFollowWrite(g.table.get(toCopyRequest(request)).shownAt, &current.Info.Fingerprint) {
+	shown, copied := g.table.get(request), g.table.get(toCopyRequest(request))
+	versionHash := object.HashVersion(request.Path, current.Info.ETag)
+	if shown.hasContent && shown.versionHash == versionHash || copied.versionHash == versionHash ||
+		copied.versionHash == 0 && mayFollowWrite(copied.shownAt, &current.Info.Fingerprint) {
 		return nil
 	}
 	return ErrObjectChanged

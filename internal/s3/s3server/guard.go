@@ -49,9 +49,9 @@ func (c *call) admitDelete(path object.Path, conditions object.WriteConditions) 
 }
 
 // finishWrite ends the client's read of path if err, the result of a write of path, is nil. It returns err.
-func (c *call) finishWrite(path object.Path, err error) error {
+func (c *call) finishWrite(path object.Path, etag object.ETag, err error) error {
 	if err == nil {
-		c.server.config.Guard.FinishWrite(c.ctx, new(c.newGuardRequest(path)))
+		c.server.config.Guard.FinishWrite(c.ctx, new(c.newGuardRequest(path)), etag)
 	}
 	return err
 }

@@ -103,7 +103,7 @@ func (c *call) completeUpload(path object.Path) error {
 	etag, err := runWithKeepAlive(c, func() (object.ETag, error) {
 		return c.backend.CompleteUpload(c.ctx, upload, request.Parts, c.request.ParseWriteConditions())
 	})
-	if c.finishWrite(path, err) != nil {
+	if c.finishWrite(path, etag, err) != nil {
 		return err
 	}
 	document := c.startUploadDocument("CompleteMultipartUploadResult", path)

@@ -90,7 +90,7 @@ func (c *call) putObject(path object.Path) error {
 		etag, err := c.backend.Put(c.ctx, path, body, object.PutOptions{
 			Attributes: attributes, Conditions: c.request.ParseWriteConditions(),
 		})
-		return etag, c.finishWrite(path, err)
+		return etag, c.finishWrite(path, etag, err)
 	})
 }
 
@@ -131,7 +131,7 @@ func (c *call) copyObject(path object.Path) error {
 	if err == nil {
 		guard.FinishCopy(c.ctx, &sourceRequest)
 	}
-	return c.sendCopyResult("CopyObjectResult", version, c.finishWrite(path, err))
+	return c.sendCopyResult("CopyObjectResult", version, c.finishWrite(path, version.ETag, err))
 }
 
 func (c *call) sendCopyResult(root string, version object.Fingerprint, err error) error {

@@ -214,8 +214,8 @@ class FileWriter(io.BufferedIOBase):
             self._check_reentrancy()
             if self._is_closed_by_finalizer():
                 return
-            error = find_block_error()
-            error = self._get_new_exception() if error is None else error
+            block_error = find_block_error()
+            error = self._get_new_exception() if block_error is None else block_error
             if error is not None and (self._failure or (self._session and not self.closed)):
                 self._is_discarded = True
                 if self._session:
@@ -224,6 +224,8 @@ class FileWriter(io.BufferedIOBase):
                 super().close()
                 if isinstance(error, SystemExit) and error.code in (0, None):  # Status 0 would report a stored file.
                     raise RuntimeError(f"{self.path!r} was closed during {error!r}, and is not stored") from error
+                if block_error is not None:  # The block raises it, once fsspec has closed its other files too.
+                    return
                 raise error  # It is on its way out of a `with` block already. A handler must not see a success.
             self._close_normally()
 
