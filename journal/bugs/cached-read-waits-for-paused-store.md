@@ -32,7 +32,7 @@ A worker that has just joined also has to fetch the attributes of its paths, and
 ## The long runs
 
 All had 5 cores of a busy machine. The test's own load saturates those: about 1,000 checked reads a second completed, and some took over 1 s in
-faults that remove no worker. So **the test has not passed at its own load**, and was not run on more cores after the fixes.
+faults that remove no worker. **The test has not passed at its own load**; a run on more cores is at the end.
 
 | Commit | Arguments | Faults | Result | Slowest read after a kill; limit 2 s | Slowest cached read in a short outage of the store; limit 1 s |
 |---|---|---|---|---|---|
@@ -45,3 +45,6 @@ Three short runs of builds with logging had selected faults. The first, with 12 
 
 **A lead.** In the last of those, the slowest misses asked 11 to 16 holders in turn for 1 s, and then for another 0.23 s after their registration, before they
 read the store. That was left alone, because shorter searches send more requests to the store in an overload.
+
+**A run on 13 cores,** at `70fc8fa` and the test's own load, with other work on the machine and at first on three of those cores: **failed** 1 of 85 faults. In "one broken link", one listing of the wide directory took
+3.34 s against 3 s; the cause was not traced. There was no violation in 3.1 million checked requests, and no growth of goroutines, descriptors or memory. It was not repeated.

@@ -15,3 +15,19 @@ ran nothing else of ours. The native and the S3 cluster ran at the same time, on
 
 The medians of store requests rose by 9% natively and 15% over S3. Only the second pair was undisturbed by the host: in it, p99 is unchanged, and
 operations per CPU-second fell by 4% natively and 15% over S3.
+
+## With the later fixes
+
+The same method, at `cf4dd5b`, which lacks only a few small fixes of the guard, the mount and uploads. No run had an error or a wrong answer.
+
+| Run | Commit | Wait for the host's CPUs, s | Native: requests per 1,000 | p99, ms | Operations per CPU-second | S3: requests per 1,000 | p99, ms | Operations per CPU-second |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `64f86ac` | 0 | 5.16 | 0.87 | 11,443 | 5.91 | 1.20 | 4,303 |
+| 1 | `cf4dd5b` | 62 | 5.45 | 3.47 | 8,681 | 6.83 | 4.74 | 2,989 |
+| 2 | `64f86ac` | 64 | 4.64 | 4.58 | 8,769 | 5.74 | 5.50 | 3,546 |
+| 2 | `cf4dd5b` | 0 | 5.44 | 0.88 | 11,227 | 6.79 | 1.23 | 3,775 |
+| 3 | `64f86ac` | 76 | 4.66 | 16.64 | 10,543 | 5.93 | 26.62 | 4,050 |
+| 3 | `cf4dd5b` | 763 | 4.94 | 17.92 | 5,624 | 6.19 | 19.45 | 2,490 |
+
+The medians of store requests are 17% higher natively and 15% over S3. No pair was undisturbed. The two undisturbed runs have equal p99s, and differ by 2% natively and 12% over S3
+in operations per CPU-second.

@@ -10,4 +10,4 @@
 
 **Test.** A case of `TestFinalAttributesEndWithASyncOrANewerResponse` failed without the fix. The tester's script holds.
 
-**Cost.** A sync or a write also ends the final attributes of one in 16,384 other paths of that owner, each for one HEAD. This was not measured.
+**Cost.** A sync or a write also ends the final attributes of one in 16,384 other paths of that owner, each for one HEAD. A tester's 10,000 syncs of other paths at one worker cost 430 of 1,000 cached files a HEAD.

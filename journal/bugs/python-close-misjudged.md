@@ -23,3 +23,6 @@ finalizer in sight. `await asyncio.to_thread(file.close)` in a `finally` block r
 
 **What the tester of this fix found.** Under `simplecache::`, text mode and `open_files` still stored a failed block. The second has its own `__exit__`. The first has none on the stack, so the caller's
 current instruction shows that a block is ending in an exception. `test_failed_block_of_a_wrapped_local_cache_leaves_the_object` failed before.
+
+The next tester found that the first file of a failed `open_files` block raised in its `close`, so fsspec skipped the others, and a transaction stored them. That `close` now returns, since the block raises anyway
+(`test_transaction_leaves_out_every_file_of_a_failed_block`, which failed before). Two cases of `simplecache::` stay open, with no fix tried: its transaction uploads later, and an `ExitStack` closes a text file by an ordinary call.

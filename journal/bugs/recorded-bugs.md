@@ -41,7 +41,7 @@ For a fixed row, the named file has the cause, the fix and the tests. Figures co
 | Reads on a mount take up to 18 s in faults | Open | The cause is confirmed ([reads-in-faults-exceed-stated-delays.md](reads-in-faults-exceed-stated-delays.md)). |
 | The audit with partitions fails on busy cores | Open | Only the first 40 violations of each run were seen, all of availability; not rerun. |
 | A listing passes the limit of 3 s in a partition | Open | It took 3.38 s once, and the likely cause was changed without proof; not rerun. |
-| Reads pass the limit of 2 s after a crash, and cached reads wait for a paused store | Partly fixed | Five causes are fixed. The long run passes at a lighter load, and fails at its own on 5 cores ([cached-read-waits-for-paused-store.md](cached-read-waits-for-paused-store.md)). |
+| Reads pass the limit of 2 s after a crash, and cached reads wait for a paused store | Partly fixed | Five causes are fixed. The long run passes at a lighter load, and at its own failed 1 of 85 faults on 13 cores ([cached-read-waits-for-paused-store.md](cached-read-waits-for-paused-store.md)). |
 | A crash among workers of 64 MiB takes up to 8.5 s and refuses stats | Open | Not rerun. |
 | A silent zone takes 3.4 to 6 s on 30 workers | Open | Not rerun with processes; in the simulator, spread failures take up to 3.3 s each. |
 | One read returned no bytes | Open | A fourth reading found no cause, and the client's length check makes it an error; not rerun. |

@@ -20,3 +20,6 @@ The lasting refusal is lost with the owner's record.
 
 **A second fix.** A HEAD at first ended the refusal if the sizes differed. The tester of this fix showed that `rclone deletefile` retries by itself, after a HEAD, and so deleted the version.
 Now only a GET or a copy ends it. That case of `TestDeletes` failed before, and the tester's script holds.
+
+That made a HEAD after a copy restore the refusal, so s3fs's `mv` kept failing; a copy now ends it for good, and its case failed before. It also keeps refusing `rclone deletefile` of a file that rclone has seen only by an
+outdated HEAD (`TestKnownIssueDeleteAfterAnotherProgramsReadIsRefused`): `rclone move` sends the same requests when it takes an outdated destination for current.
