@@ -10,7 +10,8 @@
 
 **Cost.** Overlapping streams of over 1 s to one key are sent twice. With a full disk, the one that loses cannot be resent, and gets 503.
 
-**Open: the fix lets streams starve a resend.** The tester of these fixes had two clients each PUT 128 MiB to one key nine times. In 2 of 2 runs, one PUT got 503, after about 17 s. It passes
+**That fix let streams starve a resend.** The tester of these fixes had two clients each PUT 128 MiB to one key nine times. In 2 of 2 runs, one PUT got 503, after about 17 s. It passes
 with spooled uploads, before this fix, and on `64f86ac`. A resend takes the lock and the ETag while the other stream, whose lock has expired, still runs. It loses, and queues behind that writer's next stream,
-until six rejections end it. No data is lost. No fix was tried, for lack of time to test one. The earlier lock is not restored, because one slow client then blocked all writers of its key for minutes.
-An untried fix is to spool a PUT whose key has another upload in progress. `TestKnownIssueStreamsStarveResendOfTheirKey` shows the bug.
+until six rejections end it. No data is lost. The earlier lock is not restored, because one slow client then blocked all writers of its key for minutes.
+A PUT is now spooled if its key has another large PUT in progress, so a resend loses to no new stream. `TestStreamsDoNotStarveAResendOfTheirKey` showed the bug before, and in the tester's
+script 18 of 18 PUTs succeed. The second of two overlapping PUTs thus needs the spool's disk.

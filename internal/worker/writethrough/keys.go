@@ -33,6 +33,8 @@ func (s overwriteScore) shouldHeadFirst(size int64) bool {
 type keyTable struct {
 	mutex sync.Mutex
 	locks map[object.Path]*keyLock
+	// largePutCounts has the number of PUTs in progress that are large enough to stream.
+	largePutCounts map[object.Path]int
 	// In etags, a zero ETag is a deleted path.
 	etags *recentmap.Map[object.Path, object.ETag]
 	// overwriteScores is indexed by the hash of a top-level prefix.
@@ -73,6 +75,21 @@ func (t *keyTable) lock(ctx context.Context, path object.Path, maxDuration time.
 		dereference()
 		return func() {}, hasWaited
 	}
+}
+
+// startLargePut counts a PUT of path until finish is called, and reports whether it is the only one.
+func (t *keyTable) startLargePut(path object.Path) (finish func(), isAlone bool) {
+	path = path.Clone()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.largePutCounts[path]++
+	return func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if t.largePutCounts[path]--; t.largePutCounts[path] == 0 {
+			delete(t.largePutCounts, path)
+		}
+	}, t.largePutCounts[path] == 1
 }
 
 func (t *keyTable) getOverwriteScore(path object.Path) overwriteScore {

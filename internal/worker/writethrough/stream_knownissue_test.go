@@ -31,7 +31,7 @@ func (s longTransferStore) Put(ctx context.Context, path object.Path, body objec
 	return s.Store.Put(ctx, path, newBody([]byte(rand.Text())), options)
 }
 
-func TestKnownIssueStreamsStarveResendOfTheirKey(t *testing.T) {
+func TestStreamsDoNotStarveAResendOfTheirKey(t *testing.T) {
 	f, content := newFixture(t, emulatortest.Start(t)), make([]byte, 16<<20)
 	f.config.Store = longTransferStore{f.config.Store}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -40,16 +40,14 @@ func TestKnownIssueStreamsStarveResendOfTheirKey(t *testing.T) {
 		writers.Go(func() {
 			for index := 0; index <= maxLargeRejectionCount+1 && ctx.Err() == nil; index++ {
 				if _, err := f.Put(ctx, testPath, newBody(content), object.PutOptions{}); err != nil {
-					t.Logf("PUT %d returned %v", index, err)
+					t.Errorf("PUT %d returned %v", index, err)
 					cancel()
 				}
 			}
 		})
 	}
 	writers.Wait()
-	hasSucceeded := ctx.Err() == nil
 	cancel()
-	knownissue.Check(t, hasSucceeded, "all PUTs of two writers of one key succeed")
 }
 
 func TestKnownIssueStreamsTakeConnectionsOfOtherWorkers(t *testing.T) {

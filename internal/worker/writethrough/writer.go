@@ -94,7 +94,7 @@ func New(config Config) (*Writer, error) {
 		spoolMemory:      semaphore.NewWeighted(config.SpoolMemoryLimit - smallSpoolLimit),
 		smallSpoolMemory: semaphore.NewWeighted(smallSpoolLimit),
 		keys: keyTable{
-			locks: map[object.Path]*keyLock{},
+			locks: map[object.Path]*keyLock{}, largePutCounts: map[object.Path]int{},
 			etags: recentmap.New[object.Path, object.ETag](recentWriteCount),
 		},
 		replacements: replacementLog{
@@ -309,6 +309,11 @@ func (w *Writer) sendMutation(ctx context.Context, m *mutation, conditions objec
 func (w *Writer) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
 	// Stores differ in how they separate aws-chunked from an object's own encoding.
 	canStream := options.Attributes.Get("content-encoding") == "" && !w.config.Capabilities.BlocksReadsDuringPut
+	if body.Size > maxAdmittedBodySize { // A stream outlasts its lock, so a series of them would keep overtaking another PUT.
+		finish, isAlone := w.keys.startLargePut(path)
+		defer finish()
+		canStream = canStream && isAlone
+	}
 	return w.sendUpload(body, canStream, func(spooled *spool) (object.ETag, error) {
 		m := &mutation{Machine: Machine{Kind: KindPut, Conditions: options.Conditions}, path: path, bodySize: body.Size, body: spooled}
 		m.send = func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
