@@ -153,7 +153,14 @@ func (p *prober) deleteObjects() {
 	var group errgroup.Group
 	slices.Sort(p.written)
 	for _, path := range slices.Compact(p.written) {
-		group.Go(func() error { return p.backend.Delete(ctx, path, object.WriteConditions{}) })
+		group.Go(func() error {
+			for attemptIndex := 0; ; attemptIndex++ { // No later write uses the path, so a late attempt is harmless.
+				err := p.backend.Delete(ctx, path, object.WriteConditions{})
+				if !isTransient(err) || attemptIndex == probeAttemptCount-1 || WaitBeforeRetry(ctx, attemptIndex) != nil {
+					return err
+				}
+			}
+		})
 	}
 	_ = group.Wait() // a leftover probe object is harmless
 }

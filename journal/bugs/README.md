@@ -46,6 +46,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [An abandoned mutation undid a later acknowledged write](late-mutation-undid-later-write.md)
 - [A delete with `If-Match: *` got 501 on MinIO despite the flag](delete-of-any-version-got-501.md)
 - [A store that is not strongly consistent was accepted](inconsistent-store-was-accepted.md)
+- [The start-up probe left objects on MinIO](probe-left-objects.md)
 - [A worker's rejected store credentials looked like its clients' fault](store-credentials-blamed-on-clients.md)
 - [Overwrites failed for good after the spool directory was removed](lost-spool-directory.md)
 - [Overlapping writes to one key failed after 60 s](overlapping-writes-failed.md)
