@@ -220,11 +220,16 @@ func TestWorkersFollowReplacedPeerSecret(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: fastStoreArguments})
 	direct := newS3Client(t, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
-	earlier, err := router.Dial(t.Context(), []string{cluster.Workers[0].NativeAddress}, router.Config{
-		Dial: rpc.DialConfig{KeyID: cluster.AccessKeyID, Secret: cluster.Secret}, RetryTimeout: 3 * time.Second,
-	})
-	requireNoError(t, err)
-	defer earlier.Close()
+	dialRouter := func() *router.Router {
+		dialed, err := router.Dial(t.Context(), []string{cluster.Workers[0].NativeAddress}, router.Config{
+			Dial: rpc.DialConfig{KeyID: cluster.AccessKeyID, Secret: cluster.Secret}, RetryTimeout: 3 * time.Second,
+		})
+		requireNoError(t, err)
+		t.Cleanup(func() { dialed.Close() })
+		return dialed
+	}
+	earlier := dialRouter()
+	originID := earlier.Ring().OriginID
 	clustertest.RunCommand(t, cluster, "pin", "--no-preload", "s3://sample/pinned/")
 	// This is the state after the control prefix was emptied, and a starting worker has generated a secret.
 	requireNoError(t, cluster.Workers[0].Stop(t.Context()))
@@ -236,8 +241,12 @@ func TestWorkersFollowReplacedPeerSecret(t *testing.T) {
 	}
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))
 	requireWritesAndReads(t, newClientMethod(t, cluster))
-	// For a client, a new peer secret with a new ring document is another cluster.
-	requireContains(t, fmt.Sprint(putObject(t, earlier, "sample/file", "content")), "another ring document and peer secret: restart this client")
+	// A running worker that replaces the ring document keeps its origin. If the starting one does, it is another cluster for a client.
+	if err := putObject(t, earlier, "sample/file", "content"); dialRouter().Ring().OriginID == originID {
+		requireNoError(t, err)
+	} else {
+		requireContains(t, fmt.Sprint(err), "another ring document and peer secret: restart this client")
+	}
 	requireContains(t, clustertest.RunCommand(t, cluster, "pin"), "s3://sample/pinned/")
 }
 

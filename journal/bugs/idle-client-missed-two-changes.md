@@ -20,3 +20,6 @@ as on a copy, or a process that has never been a member creates the document. Fo
 
 **Limit.** A document that is deleted while no worker runs takes the origin ID with it. A client that has also missed a new peer secret or store endpoint gets the
 answers of another cluster, and must be restarted (`TestKnownIssueIdleClientLosesItsOrigin`).
+
+**A test that this made flaky.** `TestWorkersFollowReplacedPeerSecret` expected a refusal, and failed on two cores, where the client followed. By the code, a running worker had then replaced the deleted
+document and kept its origin. The test now compares the origins, and requires success if they are equal and the refusal otherwise. Nobody else has checked that change.
