@@ -10,4 +10,7 @@
 
 **Test.** A case of `TestFinalAttributesEndWithASyncOrANewerResponse` failed without the fix. The tester's script holds.
 
-**Cost.** A sync or a write also ends the final attributes of one in 16,384 other paths of that owner, each for one HEAD. A tester's 10,000 syncs of other paths at one worker cost 430 of 1,000 cached files a HEAD.
+**A failed first form.** It also ended the attributes of other paths in the same one of 16,384 slots. A tester's 10,000 syncs cost 430 of 1,000 cached files a HEAD, and that probably failed a CI run,
+in which a test's cached file was read from the store. A slot now has its path's hash (`TestSyncsOfOtherPathsKeepFinalAttributes`, which failed before).
+
+**What remains.** The old header returns if a late disk write is also followed by the sync of another path in that slot. That has no test.

@@ -127,6 +127,10 @@ func (s *Service) getPathSyncTime(path object.Path) *atomic.Int64 {
 	return &s.pathSyncedAt[path.Hash()%uint64(len(s.pathSyncedAt))]
 }
 
+func (s *Service) getSyncedPathHash(path object.Path) *atomic.Uint64 {
+	return &s.syncedPathHashes[path.Hash()%uint64(len(s.syncedPathHashes))]
+}
+
 // isFinalAndUnsynced is false for a response that a sync of its path has overtaken, and so could not remove.
 func (s *Service) isFinalAndUnsynced(path object.Path, observed *response) bool {
 	return observed.isFinal && clock.Time(s.getPathSyncTime(path).Load()) < observed.timing.StartedAt
@@ -134,6 +138,7 @@ func (s *Service) isFinalAndUnsynced(path object.Path, observed *response) bool 
 
 func (s *Service) endFinalAttributes(path object.Path) {
 	s.getPathSyncTime(path).Store(int64(clock.Now()))
+	s.getSyncedPathHash(path).Store(path.Hash())
 	s.removeFinalAttributes(path, func(object.Info) bool { return true })
 }
 
@@ -141,7 +146,8 @@ func (s *Service) endFinalAttributes(path object.Path) {
 func (s *Service) getFinalAttributes(path object.Path, hit blockcache.Hit, version object.Fingerprint) (object.Attributes, bool) {
 	attributes, requestedAt := s.cache.GetAttributes(hit, version)
 	// A sync cannot remove the attributes of a block that is still being written to the disk.
-	if requestedAt <= clock.Time(s.getPathSyncTime(path).Load()) || !s.owner.CanShowFinalAttributes(path, requestedAt) {
+	isSynced := s.getSyncedPathHash(path).Load() == path.Hash() && requestedAt <= clock.Time(s.getPathSyncTime(path).Load())
+	if requestedAt == 0 || isSynced || !s.owner.CanShowFinalAttributes(path, requestedAt) {
 		return "", false
 	}
 	return attributes, true

@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"context"
+	"strconv"
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -139,6 +140,20 @@ func TestFinalAttributesEndWithASyncOrANewerResponse(t *testing.T) {
 		}
 		c.expectRequests(name, 1, 2)
 	}
+}
+
+func TestSyncsOfOtherPathsKeepFinalAttributes(t *testing.T) {
+	c := startCluster(t, 1)
+	path, version := c.put("object", 1, 100)
+	c.expectAttributes("the first read", path, newAttributes(1))
+	service, other := c.getHolder(path, 0), path+"-"
+	for index := 0; service.getPathSyncTime(other) != service.getPathSyncTime(path); index++ {
+		other = path + object.Path(strconv.Itoa(index))
+	}
+	service.endFinalAttributes(other)
+	c.setVersion(path, version)
+	c.expectAttributes("after the sync of a path with an equal slot", path, newAttributes(1))
+	c.expectRequests("the reads", 1, 0)
 }
 
 func TestFinalAttributesEndWithASyncThatOvertakesTheirResponse(t *testing.T) {

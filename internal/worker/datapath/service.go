@@ -103,6 +103,8 @@ type Service struct {
 	uploads                uploadListings
 	// pathSyncedAt has the time of the latest sync of any path with a given remainder of its hash.
 	pathSyncedAt [16384]atomic.Int64
+	// syncedPathHashes has the hash of that path.
+	syncedPathHashes [16384]atomic.Uint64
 
 	fetchMemory *semaphore.Weighted
 	// copyMemory is for blocks from their holders. It is apart from fetchMemory, which a holder may need to answer, because
