@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"net"
 	"os"
@@ -9,7 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/sidecar"
+	"github.com/loxbridge/ringcache/internal/worker/writethrough"
 )
 
 func newSidecarCommand() *cobra.Command {
@@ -29,7 +32,19 @@ func newSidecarCommand() *cobra.Command {
 		// Terminals and job schedulers signal every process of a job, whose handler may still write a checkpoint.
 		signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 		defer holdBallast()()
-		return sidecar.Serve(control, flags.connect)
+		return sidecar.Serve(control, flags.connect, func(ctx context.Context, path object.Path, version object.Fingerprint) bool {
+			// Only a deletion that would otherwise be refused asks this, so the connection is not kept.
+			settings, err := flags.loadSettings(ctx)
+			if err != nil {
+				return false
+			}
+			cluster, err := settings.dialRouter(ctx, 0)
+			if err != nil {
+				return false
+			}
+			defer cluster.Close()
+			return writethrough.Cluster{Router: cluster}.WasWritten(ctx, path, version)
+		})
 	}
 	return command
 }

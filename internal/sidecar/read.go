@@ -28,6 +28,22 @@ func (s *session) statPaths(a *arguments) (message, error) {
 	return fields, err
 }
 
+// openVersion takes a path, and a version unless the caller will read the current one. It returns that version.
+func (s *session) openVersion(a *arguments) (_ message, err error) {
+	path := a.takePath()
+	var version client.Version
+	if len(a.fields) > 0 {
+		version = a.takeVersion()
+		err = a.err
+	} else {
+		version, err = s.cache.Stat(s.ctx, path)
+	}
+	if err == nil {
+		s.server.history.recordRead(path, version)
+	}
+	return message{formatVersion(version)}, err
+}
+
 // readRanges takes pairs of a path and a range. It returns the error of each, then the bytes of each, and then the
 // version of each, which a read with client.ErrBatchFull has too.
 func (s *session) readRanges(a *arguments) (message, error) {
@@ -43,6 +59,9 @@ func (s *session) readRanges(a *arguments) (message, error) {
 	for index, result := range results {
 		fields[index], fields[len(results)+index] = formatError(result.Err), result.Data
 		fields[2*len(results)+index] = formatVersion(result.Version)
+		if result.Err == nil {
+			s.server.history.recordRead(reads[index].Path, result.Version)
+		}
 	}
 	return fields, err
 }

@@ -35,15 +35,16 @@ type server struct {
 	dials   singleflight.Group
 	client  atomic.Pointer[client.Client]
 	cursors cursorCache
+	history *readHistory
 }
 
 // Serve runs until every holder has closed the other end of control. It calls dial for each request until that succeeds.
-func Serve(control *net.UnixConn, dial func(context.Context) (*client.Client, error)) error {
+func Serve(control *net.UnixConn, dial func(context.Context) (*client.Client, error), wasWrittenThrough WriteQuery) error {
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	s := &server{dial: func() (*client.Client, error) { return dial(ctx) }}
+	s := &server{dial: func() (*client.Client, error) { return dial(ctx) }, history: newReadHistory(wasWrittenThrough)}
 	for rights := make([]byte, syscall.CmsgSpace(4)); ; {
 		_, rightsSize, _, _, err := control.ReadMsgUnix(make([]byte, 1), rights)
 		if errors.Is(err, io.EOF) {

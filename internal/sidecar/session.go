@@ -15,12 +15,15 @@ type session struct {
 	socket net.Conn
 	cache  *client.Client
 	writer *client.Writer
+	// writerPath is the path of writer.
+	writerPath client.Path
 }
 
 // operations return the fields of the last message of their response. Those that stream send the others themselves,
 // and end with no fields.
 var operations = map[string]func(*session, *arguments) (message, error){
 	"stat":         (*session).statPaths,
+	"open":         (*session).openVersion,
 	"read":         (*session).readRanges,
 	"read_version": (*session).streamVersion,
 	"list":         (*session).streamEntries,

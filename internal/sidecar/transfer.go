@@ -42,7 +42,7 @@ func (s *session) planTransfer(a *arguments) (stages message, err error) {
 // It returns what formatOutcome does.
 func (s *session) copyObjects(a *arguments) (message, error) {
 	mover := transfer.Mover{Client: s.cache, SkipAbsentSources: a.takeString() != "", ListedMarkers: a.takeListedMarkers()}
-	return formatOutcome(mover.Copy(s.ctx, a.takePairs()))
+	return s.reportOutcome(mover.Copy(s.ctx, a.takePairs()))
 }
 
 // moveObjects takes listed markers and pairs. It returns what formatOutcome does.
@@ -56,7 +56,7 @@ func (s *session) moveObjects(a *arguments) (message, error) {
 			}
 		}
 	}
-	return formatOutcome(results, err)
+	return s.reportOutcome(results, err)
 }
 
 // deleteObjects takes paths. It returns what formatOutcome does.
@@ -65,7 +65,15 @@ func (s *session) deleteObjects(a *arguments) (message, error) {
 	for index := range paths {
 		paths[index] = a.takePath()
 	}
-	return formatOutcome((&transfer.Mover{Client: s.cache}).Delete(s.ctx, paths))
+	if err := s.server.history.checkDeletions(s.ctx, s.cache, paths); err != nil {
+		return formatOutcome(nil, err)
+	}
+	return s.reportOutcome((&transfer.Mover{Client: s.cache}).Delete(s.ctx, paths))
+}
+
+func (s *session) reportOutcome(results []*transfer.Result, err error) (message, error) {
+	s.server.history.recordResults(results)
+	return formatOutcome(results, err)
 }
 
 // formatOutcome returns no field after a success, and the error and the source of a pair that has failed.

@@ -19,6 +19,7 @@ func (s *session) startWrite(a *arguments) (message, error) {
 		return nil, err
 	}
 	s.abortWrite()
+	s.writerPath = path
 	s.writer = s.cache.Create(s.ctx, path, client.PutOptions{Attributes: attributes, Conditions: conditions})
 	return nil, path.Validate()
 }
@@ -37,6 +38,9 @@ func (s *session) commitWrite(*arguments) (message, error) {
 	}
 	err := s.writer.Close()
 	s.writer = nil
+	if err == nil {
+		s.server.history.clearRecord(s.writerPath)
+	}
 	return nil, err
 }
 

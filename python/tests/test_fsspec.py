@@ -278,18 +278,14 @@ def test_marker_that_was_absent_between_two_listings_is_checked(
     assert sorted(path.rpartition("/")[2] for path in copies) == ["1", "2", "_SUCCESS"]
 
 
-@pytest.mark.parametrize(
-    "name",
-    ["", pytest.param("old", marks=pytest.mark.xfail(strict=False, reason="the get of one file does not sync it"))],
-)
-def test_rm_after_get_deletes_no_direct_write_that_was_not_copied(cluster, file_system, directory, tmp_path, name):
+def test_rm_after_get_deletes_no_direct_write_that_was_not_copied(cluster, file_system, directory, tmp_path):
     file_system.pipe(f"{directory}/old", b"old")
     file_system.cat(directory, recursive=True)
-    contents = {key: b"direct" for key in ("old", "new") if key.startswith(name)}
+    contents = {"old": b"direct", "new": b"direct"}
     for key, data in contents.items():
         cluster.write_to_store(f"{directory}/{key}", data)
-    file_system.get(f"{directory}/{name}", f"{tmp_path}/", recursive=not name)
-    file_system.rm(f"{directory}/{name}", recursive=not name)
+    file_system.get(f"{directory}/", f"{tmp_path}/", recursive=True)
+    file_system.rm(f"{directory}/", recursive=True)
     assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == contents
 
 

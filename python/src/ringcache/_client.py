@@ -147,7 +147,10 @@ class Client:
 
     def open(self, path: str, version: Version | None = None) -> FileReader:
         """Open `version`, by default the current one, for reading."""
-        return FileReader(self._sidecar, path, version or self.stat(path))
+        (field,) = self._sidecar.call(
+            [b"open", encode_path(path), *([encode_version(version)] if version else [])], path
+        )
+        return FileReader(self._sidecar, path, version or decode_version(field))
 
     def list_entries(self, prefix: str, *, delimiter: str = "", limit: int | None = None) -> Iterator[Entry]:
         """Yield, in byte order, at most `limit` entries whose path starts with `prefix`."""
@@ -214,7 +217,10 @@ class Client:
             self._move_pairs([(source, destination)], {})
 
     def delete(self, path: str) -> None:
-        """Delete an object. An absent path is not an error."""
+        """Delete an object. An absent path is not an error.
+
+        This raises VersionChangedError if the last read of `path` has missed a direct write.
+        """
         self._delete_paths([path])
 
     def _copy_pairs(

@@ -1,0 +1,82 @@
+"""Deletions after a read that may have missed a direct write."""
+
+import subprocess
+import sys
+import time
+
+import pytest
+
+import ringcache
+
+
+@pytest.fixture
+def path(directory):
+    return f"{directory}/file"
+
+
+@pytest.fixture(params=["get", "cat_file", "open", "open_version"])
+def read_file(request, client, file_system, path, tmp_path):
+    def download_file():
+        file_system.get(path, str(tmp_path / "copy"))
+        return (tmp_path / "copy").read_bytes()
+
+    return {
+        "get": download_file,
+        "cat_file": lambda: file_system.cat_file(path),
+        "open": lambda: file_system.open(path).read(),
+        "open_version": lambda: client.open(path, client.stat(path)).read(),
+    }[request.param]
+
+
+@pytest.mark.parametrize("old_data", [b"old", b""])
+def test_rm_is_refused_until_the_direct_write_is_read(cluster, file_system, directory, path, read_file, old_data):
+    file_system.pipe({path: old_data, f"{directory}/other": b"other"})
+    read_file()
+    cluster.write_to_store(path, b"direct")
+    if read_file() != b"direct":  # A refresh can find the write at any time.
+        for argument in (path, path, directory):
+            with pytest.raises(ringcache.VersionChangedError, match="missed a direct write"):
+                file_system.rm(argument, recursive=True)
+        assert len(file_system.find(directory)) == 2
+    assert read_file() == b"direct"
+    file_system.rm(directory, recursive=True)
+    assert not file_system.exists(directory)
+
+
+def test_delete_admits_a_write_of_another_client(client, path):
+    client.write(path, b"old")
+    client.read(path)
+    program = "import ringcache, sys; ringcache.Client().write(sys.argv[1], b'new')"
+    subprocess.run([sys.executable, "-c", program, path], check=True)
+    client.delete(path)
+    with pytest.raises(FileNotFoundError):
+        client.stat(path)
+
+
+@pytest.mark.parametrize("event", ["delay", "write", "copy_to", "copy_from", "move", "delete"])
+def test_delete_admits_a_direct_write_that_no_read_has_missed(cluster, client, path, event):
+    client.write(path, b"old")
+    client.write(path + ".other", b"other")
+    client.read(path)
+    {
+        "delay": lambda: time.sleep(3.1),
+        "write": lambda: client.write(path, b"own"),
+        "copy_to": lambda: client.copy(path + ".other", path),
+        "copy_from": lambda: client.copy(path, path + ".other"),
+        "move": lambda: client.move(path, path + ".other"),
+        "delete": lambda: client.delete(path),
+    }[event]()
+    cluster.write_to_store(path, b"direct")
+    client.delete(path)
+    with pytest.raises(cluster.store.exceptions.NoSuchKey):
+        cluster.read_from_store(path)
+
+
+@pytest.mark.xfail(strict=False, reason="only the reading process has a record of the read")
+def test_rm_is_refused_after_an_outdated_read_of_another_process(cluster, client, path):
+    client.write(path, b"old")
+    client.read(path)
+    cluster.write_to_store(path, b"direct")
+    program = "import ringcache, sys; ringcache.Client().delete(sys.argv[1])"
+    result = subprocess.run([sys.executable, "-c", program, path], capture_output=True, text=True)
+    assert "VersionChangedError" in result.stderr
