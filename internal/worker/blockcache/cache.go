@@ -13,10 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
 
-	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -62,6 +60,8 @@ type Cache struct {
 	recentPartialReads       [4096]atomic.Uint64
 	// internedAttributes lets a hit return attributes that outlive its buffer without an allocation.
 	internedAttributes [1024]atomic.Pointer[object.Attributes]
+	// attributeEndTimes has the result of GetAttributesEndTime for each remainder of a path's hash.
+	attributeEndTimes [16384]atomic.Int64
 }
 
 // Open loads the disk tier. If the directory is unusable, it logs the error and tries again with each write.
@@ -140,6 +140,8 @@ type Hit struct {
 	Data   []byte
 	Owner  interface{ Release() }
 	header record
+	// hasAttributes is that of the entry.
+	hasAttributes bool
 }
 
 // TryGet returns length bytes at offset of a block, clamped to its end, if the memory tier has it with the ETag and size
@@ -164,66 +166,12 @@ func (c *Cache) TryGet(key Key, version object.Fingerprint, offset, length int) 
 	}
 	data := whole[whole.headerSize():]
 	end := min(offset+length, len(data))
-	return Hit{Data: data[min(offset, end):end:end], Owner: s, header: whole}, true
+	return Hit{Data: data[min(offset, end):end:end], Owner: s, header: whole, hasAttributes: e.hasAttributes}, true
 }
 
 // GetFromDisk is TryGet for the disk tier. It verifies the bytes that it returns.
 func (c *Cache) GetFromDisk(key Key, version object.Fingerprint, offset, length int) (Hit, bool) {
 	return c.readFromDisk(key, offset, length, true, func(r record) bool { return r.hasContent(version) })
-}
-
-// GetAttributes returns the attributes stored with hit, which outlive it, and their Block.RequestedAt. That is 0 unless they
-// are those of version, and were stored since Open.
-func (c *Cache) GetAttributes(hit Hit, version object.Fingerprint) (_ object.Attributes, requestedAt clock.Time) {
-	encoded, requestedAt := hit.header.decodeAttributes(c.id)
-	if requestedAt == 0 || hit.header.lastModified() != version.LastModified {
-		return "", 0
-	}
-	slot := &c.internedAttributes[xxhash.Sum64(encoded)%uint64(len(c.internedAttributes))]
-	if interned := slot.Load(); interned != nil && string(*interned) == string(encoded) {
-		return *interned, requestedAt
-	}
-	attributes := object.Attributes(encoded)
-	slot.Store(&attributes)
-	return attributes, requestedAt
-}
-
-// RemoveAttributes replaces the block for key by one without attributes, if it has some and isOutdated accepts them.
-// It discards a block that the disk is too busy to read. Only the disk tier's part can block.
-func (c *Cache) RemoveAttributes(key Key, isOutdated func(object.Info) bool) {
-	var replaced entry
-	if c.disk != nil {
-		replaced, _ = c.disk.find(key.hash())
-	}
-	block, isRead := Block{Key: key}, false
-	accept := func(r record) bool {
-		isRead = true
-		attributes, requestedAt := r.decodeAttributes(c.id)
-		if requestedAt == 0 || r.key() != key {
-			return false
-		}
-		block.Info.Fingerprint, _ = r.decodeVersion()
-		return isOutdated(object.Info{Fingerprint: block.Info.Fingerprint, Attributes: object.Attributes(attributes)})
-	}
-	hit, ok := c.findWhole(key, accept)
-	if ok {
-		defer hit.Owner.Release()
-		if c.disk != nil {
-			replaced, _ = c.disk.find(key.hash())
-		}
-		block.Data = hit.Data
-		c.Put(&block, AdmitAlways, nil)
-	}
-	if replaced.size > 0 && (ok || !isRead) { // The write of the replacement can have failed.
-		c.disk.remove(key.hash(), replaced)
-	}
-}
-
-// DiscardFromDisk drops the disk tier's block for key without a disk operation, so a restart can find it again.
-func (c *Cache) DiscardFromDisk(key Key) {
-	if c.disk != nil {
-		c.disk.updateEntry(key.hash(), func(*entry) bool { return false })
-	}
 }
 
 // Peek returns the version that either tier holds for key. It does not count as an access.
@@ -247,34 +195,34 @@ func (c *Cache) Peek(key Key) (version object.Fingerprint, ok bool) {
 func (c *Cache) Put(block *Block, admission Admission, onReadable func()) {
 	header := c.encodeHeader(block)
 	if header != nil {
-		c.putInMemory(header, block.Data, admission)
+		c.putInMemory(header, block.Data, admission, c.checkRequestTime(header))
 	}
 	if onReadable != nil {
 		onReadable()
 	}
 	if header != nil && c.disk != nil {
-		c.putOnDisk(header, block.Data, admission)
+		c.putOnDisk(header, block.Data, admission, c.checkRequestTime(header))
 	}
 }
 
-func (c *Cache) putInMemory(header record, data []byte, admission Admission) {
+func (c *Cache) putInMemory(header record, data []byte, admission Admission, check attributeCheck) {
 	key := header.key()
 	if c.disk != nil && admission == AdmitAlways {
 		admission = AdmitByPolicy
 	}
-	if c.putAndPin(c.memory, header, data, admission) != nil {
+	if c.putAndPin(c.memory, header, data, admission, check) != nil {
 		c.memory.updateEntry(key.hash(), func(*entry) bool { return false }) // Peek must not find an older version
 	}
 }
 
-func (c *Cache) putOnDisk(header record, data []byte, admission Admission) {
+func (c *Cache) putOnDisk(header record, data []byte, admission Admission, check attributeCheck) {
 	slot, err := c.diskWriters.acquire()
 	if err != nil {
 		c.reportDiskError(err)
 		return
 	}
 	defer c.diskWriters.release(slot)
-	err = c.putAndPin(c.disk, header, data, admission)
+	err = c.putAndPin(c.disk, header, data, admission, check)
 	if err == nil || errors.Is(err, errNoSpace) {
 		return
 	}

@@ -204,7 +204,7 @@ func (d *diskMedium) loadSegmentLocked(t *tier, name string, shouldPin func(t *t
 		if int64(e.offset)+int64(e.size) <= status.Size() {
 			e.isPinned = shouldPin(t, key, int(e.size))
 			s.hashes = append(s.hashes, hash)
-			if previous, replaced := t.publish(hash, e, s); replaced != nil && replaced != s {
+			if previous, replaced := t.publish(hash, e, s, nil); replaced != nil && replaced != s {
 				d.removeRecord(replaced, key, previous) // A crash or an earlier release has left it.
 			}
 		}

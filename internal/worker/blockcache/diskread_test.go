@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 )
 
@@ -51,7 +50,7 @@ func TestHungReadDoesNotRestoreADiscardedBlock(t *testing.T) {
 	block := newBlockWithAttributes()
 	cache := openWithBlockOnDisk(t, block)
 	_, release := startHungRead(cache, block)
-	cache.DiscardFromDisk(block.Key)
+	cache.disk.updateEntry(block.hash(), func(*entry) bool { return false })
 	release()
 	if _, ok := cache.Peek(block.Key); ok {
 		t.Error("the block is cached again after its read has ended")
@@ -64,7 +63,10 @@ func TestAttributesAreRemovedFromABusyDisk(t *testing.T) {
 	for range cap(cache.diskReaders.tokens) {
 		cache.diskReaders.tokens <- struct{}{}
 	}
-	cache.RemoveAttributes(block.Key, func(object.Info) bool { return true })
+	if !cache.ContradictsAttributes(block.Key, block.Info) {
+		t.Error("attributes that cannot be read count as confirmed")
+	}
+	cache.EndAttributes(block.Key, block.RequestedAt)
 	<-cache.diskReaders.tokens
 	if attributes := readAttributesFromDisk(cache, block); attributes != "" {
 		t.Errorf("the block still has the attributes %q", attributes)

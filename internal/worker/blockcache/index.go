@@ -23,6 +23,8 @@ type entry struct {
 	tick         uint32 // of the last access
 	hitCount     uint8
 	isPinned     bool
+	// hasAttributes means that the record has attributes which have not ended.
+	hasAttributes bool
 }
 
 func (e entry) isFrequent() bool { return e.hitCount >= frequentHitCount }
@@ -119,13 +121,15 @@ func (t *tier) updateUsage(e entry, sign int64) {
 }
 
 // publish makes e, a record in owner, the entry for hash. It returns the entry that it replaced, if any, and its segment.
-func (t *tier) publish(hash uint64, e entry, owner *segment) (previous entry, replaced *segment) {
+// check is nil for a record without attributes.
+func (t *tier) publish(hash uint64, e entry, owner *segment, check attributeCheck) (previous entry, replaced *segment) {
 	shard := t.getShard(hash)
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	if owner.isEvicted.Load() {
 		return entry{}, nil
 	}
+	e.hasAttributes = check != nil && check()
 	if old := shard.findLocked(hash); old != nil {
 		t.updateUsage(*old, -1)
 		previous, replaced, *old = *old, t.slots[old.slot].Load(), e

@@ -65,10 +65,10 @@ func (c *Cache) shouldPin(t *tier, key Key, size int) bool {
 }
 
 // putAndPin stores a record in t. If the rules change meanwhile, their walk can miss the record, so it is updated here.
-func (c *Cache) putAndPin(t *tier, header record, data []byte, admission Admission) error {
+func (c *Cache) putAndPin(t *tier, header record, data []byte, admission Admission, check attributeCheck) error {
 	key, prefixes, isHeld := header.key(), c.pinnedPrefixes.Load(), c.isHeld.Load()
 	isPinned := c.shouldPin(t, key, len(header)+len(data))
-	err := t.put(key.hash(), header, data, admission, isPinned)
+	err := t.put(key.hash(), header, data, admission, isPinned, check)
 	if !isPinned && t == c.getLowestTier() && c.isPinned(key) {
 		c.refusedPinCount.Add(1)
 	}
@@ -118,10 +118,13 @@ func (c *Cache) Retain(key Key, version object.Fingerprint) bool {
 		}
 	}
 	defer hit.Owner.Release()
-	if header := hit.header[:hit.header.headerSize()]; t == c.disk {
-		c.putOnDisk(header, hit.Data, AdmitAlways)
+	header := hit.header[:hit.header.headerSize()]
+	isRecent := c.checkRequestTime(header)
+	check := func() bool { return hit.hasAttributes && isRecent() }
+	if t == c.disk {
+		c.putOnDisk(header, hit.Data, AdmitAlways, check)
 	} else {
-		c.putInMemory(header, hit.Data, AdmitAlways)
+		c.putInMemory(header, hit.Data, AdmitAlways, check)
 	}
 	return true
 }

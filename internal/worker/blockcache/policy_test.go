@@ -43,7 +43,7 @@ func (r *trace) replay(numbers []int) (hitRate float64) {
 		if _, s, _ := r.tier.acquire(hash, true); s != nil {
 			s.Release()
 			hitCount++
-		} else if err := r.tier.put(hash, r.header, r.data, AdmitByPolicy, false); err != nil {
+		} else if err := r.tier.put(hash, r.header, r.data, AdmitByPolicy, false, nil); err != nil {
 			panic(err)
 		}
 	}

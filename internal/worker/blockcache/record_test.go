@@ -41,7 +41,7 @@ func TestRecordOfAnEarlierReleaseHasBytesAndNoAttributes(t *testing.T) {
 		copy(header[header.contentIDEnd():], "x-amz-meta-a: \r\n") // in place of the stamp
 		binary.LittleEndian.PutUint64(header[18:], uint64(block.Info.LastModified+marker))
 		binary.LittleEndian.PutUint32(header, computeChecksum(header[4:]))
-		if err := cache.disk.put(block.hash(), header, block.Data, AdmitAlways, false); err != nil {
+		if err := cache.disk.put(block.hash(), header, block.Data, AdmitAlways, false, cache.checkRequestTime(header)); err != nil {
 			t.Fatal(err)
 		}
 		expectBytesWithoutAttributes(t, openCache(t, config), block)
@@ -70,6 +70,6 @@ func TestAttributesOnDiskEndWithARestartOrTheirRemoval(t *testing.T) {
 		t.Fatalf("the disk tier has the attributes %q, expected %q", attributes, block.Info.Attributes)
 	}
 	expectBytesWithoutAttributes(t, openCache(t, config), block)
-	cache.RemoveAttributes(block.Key, func(cached object.Info) bool { return cached == block.Info })
+	cache.EndAttributes(block.Key, block.RequestedAt)
 	expectBytesWithoutAttributes(t, cache, block)
 }

@@ -13,6 +13,7 @@ import (
 // fragmentation to keep memory from being returned.
 //
 // Lock order: tier.mu, then shard.mu, then tier.slotsMu. A hit takes one shard.mu and nothing else.
+// An attributeCheck can take a shard.mu of the disk tier under one of the memory tier.
 type tier struct {
 	shards [shardCount]shard
 	slots  []atomic.Pointer[segment]
@@ -213,7 +214,7 @@ func (t *tier) reserveLocked(stream stream, hash uint64, header record) (s *segm
 }
 
 // put stores a record, unless the admission policy rejects it.
-func (t *tier) put(hash uint64, header record, data []byte, admission Admission, isPinned bool) error {
+func (t *tier) put(hash uint64, header record, data []byte, admission Admission, isPinned bool, check attributeCheck) error {
 	size := len(header) + len(data)
 	t.mu.Lock()
 	stream, isProven := t.admitLocked(hash, size, admission)
@@ -242,7 +243,7 @@ func (t *tier) put(hash uint64, header record, data []byte, admission Admission,
 		return err
 	}
 	written := entry{slot: s.slot, offset: uint32(offset), size: uint32(size), tick: t.tick.Load(), isPinned: isPinned}
-	if previous, replaced := t.publish(hash, written, s); replaced != nil {
+	if previous, replaced := t.publish(hash, written, s, check); replaced != nil {
 		t.medium.removeRecord(replaced, header.key(), previous)
 		if replaced.liveBytes.Load() == 0 {
 			t.retire(replaced)

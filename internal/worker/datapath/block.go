@@ -234,23 +234,16 @@ func (s *Service) receiveBlocks(
 // putBlock is Cache.Put with a bounded wait, so that a write which hangs does not keep the next blocks from their readers.
 // block must stay unchanged.
 func (s *Service) putBlock(block *blockcache.Block, admission blockcache.Admission, onReadable func()) {
-	s.runWithDiskTimeout(func() { s.cache.Put(block, admission, onReadable) })
-}
-
-// runWithDiskTimeout waits at most diskWriteTimeout for operation, which then continues in the background.
-func (s *Service) runWithDiskTimeout(operation func()) (hasFinished bool) {
 	isDone := make(chan struct{})
 	task := func(context.Context) {
 		defer close(isDone)
-		operation()
+		s.cache.Put(block, admission, onReadable)
 	}
 	if s.startTask(task) != nil { // after Close
 		task(s.ctx)
 	}
 	select {
 	case <-isDone:
-		return true
 	case <-time.After(diskWriteTimeout):
-		return false
 	}
 }

@@ -3,7 +3,6 @@ package datapath
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -96,14 +95,11 @@ func (s *Service) renewUploadListing(path object.Path) {
 	})
 }
 
-// removeFinalAttributes removes the cached attributes of path that isOutdated accepts, and keeps the bytes, except those
-// on a disk that hangs.
-func (s *Service) removeFinalAttributes(path object.Path, isOutdated func(object.Info) bool) {
-	path = path.Clone() // It can alias a request, which the removal outlives after a timeout.
+// removeContradictedAttributes ends the cached attributes of the version of observed that differ from its own.
+func (s *Service) removeContradictedAttributes(path object.Path, observed *response) {
 	for _, index := range [...]int64{0, attributesIndex} {
-		key := blockcache.Key{Path: path, Index: index}
-		if !s.runWithDiskTimeout(func() { s.cache.RemoveAttributes(key, isOutdated) }) {
-			s.cache.DiscardFromDisk(key)
+		if key := (blockcache.Key{Path: path, Index: index}); s.cache.ContradictsAttributes(key, observed.info) {
+			s.cache.EndAttributes(key, observed.timing.StartedAt-1)
 		}
 	}
 }
@@ -123,31 +119,22 @@ func (a attributeSyncer) Sync(ctx context.Context, path object.Path, isRemoval b
 	return a.MetadataService.Sync(ctx, path, isRemoval)
 }
 
-func (s *Service) getPathSyncTime(path object.Path) *atomic.Int64 {
-	return &s.pathSyncedAt[path.Hash()%uint64(len(s.pathSyncedAt))]
-}
-
-func (s *Service) getSyncedPathHash(path object.Path) *atomic.Uint64 {
-	return &s.syncedPathHashes[path.Hash()%uint64(len(s.syncedPathHashes))]
-}
-
 // isFinalAndUnsynced is false for a response that a sync of its path has overtaken, and so could not remove.
 func (s *Service) isFinalAndUnsynced(path object.Path, observed *response) bool {
-	return observed.isFinal && clock.Time(s.getPathSyncTime(path).Load()) < observed.timing.StartedAt
+	return observed.isFinal && s.cache.GetAttributesEndTime(path) < observed.timing.StartedAt
 }
 
 func (s *Service) endFinalAttributes(path object.Path) {
-	s.getPathSyncTime(path).Store(int64(clock.Now()))
-	s.getSyncedPathHash(path).Store(path.Hash())
-	s.removeFinalAttributes(path, func(object.Info) bool { return true })
+	now := clock.Now()
+	for _, index := range [...]int64{0, attributesIndex} {
+		s.cache.EndAttributes(blockcache.Key{Path: path, Index: index}, now)
+	}
 }
 
 // getFinalAttributes returns the attributes stored with hit, if they are those of version and no sync has ended them.
 func (s *Service) getFinalAttributes(path object.Path, hit blockcache.Hit, version object.Fingerprint) (object.Attributes, bool) {
 	attributes, requestedAt := s.cache.GetAttributes(hit, version)
-	// A sync cannot remove the attributes of a block that is still being written to the disk.
-	isSynced := s.getSyncedPathHash(path).Load() == path.Hash() && requestedAt <= clock.Time(s.getPathSyncTime(path).Load())
-	if requestedAt == 0 || isSynced || !s.owner.CanShowFinalAttributes(path, requestedAt) {
+	if requestedAt == 0 || !s.owner.CanShowFinalAttributes(path, requestedAt) {
 		return "", false
 	}
 	return attributes, true
@@ -156,7 +143,7 @@ func (s *Service) getFinalAttributes(path object.Path, hit blockcache.Hit, versi
 // newBlock returns a block of the version of observed, with the attributes if they are final and key is looked up for them.
 func (s *Service) newBlock(observed *response, key blockcache.Key, data []byte) *blockcache.Block {
 	block := &blockcache.Block{Key: key, Info: observed.info, Data: data}
-	if key.Index <= 0 && s.isFinalAndUnsynced(key.Path, observed) {
+	if key.Index <= 0 && observed.isFinal {
 		block.RequestedAt = observed.timing.StartedAt
 	}
 	return block

@@ -106,6 +106,29 @@ func TestFinalAttributesOutlastTheirEntry(t *testing.T) {
 	}
 }
 
+// findCollidingPath returns another path with the index of path in any table of 2^n slots, for n up to 16.
+func findCollidingPath(path object.Path) object.Path {
+	for index := 0; ; index++ {
+		if other := path + object.Path(strconv.Itoa(index)); uint16(other.Hash()) == uint16(path.Hash()) {
+			return other
+		}
+	}
+}
+
+// syncDuringWrite syncs syncedPaths between the store request for the attributes of path and their write to the cache.
+func (c *testCluster) syncDuringWrite(path object.Path, version object.Fingerprint, syncedPaths ...object.Path) {
+	service := c.getHolder(path, 0)
+	late := blockcache.Block{
+		Key: blockcache.Key{Path: path, Index: attributesIndex}, RequestedAt: clock.Now(),
+		Info: object.Info{Fingerprint: version, Attributes: newAttributes(1)},
+	}
+	for _, synced := range syncedPaths {
+		service.endFinalAttributes(synced)
+	}
+	service.cache.Put(&late, blockcache.AdmitAlways, nil)
+	c.setVersion(path, version)
+}
+
 func TestFinalAttributesEndWithASyncOrANewerResponse(t *testing.T) {
 	for name, end := range map[string]func(*testCluster, object.Path, object.Fingerprint){
 		"sync": func(c *testCluster, path object.Path, version object.Fingerprint) {
@@ -113,14 +136,10 @@ func TestFinalAttributesEndWithASyncOrANewerResponse(t *testing.T) {
 			c.setVersion(path, version)
 		},
 		"sync that a write of the block outlasts": func(c *testCluster, path object.Path, version object.Fingerprint) {
-			service := c.getHolder(path, 0)
-			late := blockcache.Block{
-				Key: blockcache.Key{Path: path, Index: attributesIndex}, RequestedAt: clock.Now(),
-				Info: object.Info{Fingerprint: version, Attributes: newAttributes(1)},
-			}
-			service.endFinalAttributes(path)
-			service.cache.Put(&late, blockcache.AdmitAlways, nil)
-			c.setVersion(path, version)
+			c.syncDuringWrite(path, version, path)
+		},
+		"same sync, and one of a path with an equal slot": func(c *testCluster, path object.Path, version object.Fingerprint) {
+			c.syncDuringWrite(path, version, path, findCollidingPath(path))
 		},
 		"prefix sync": func(c *testCluster, path object.Path, version object.Fingerprint) {
 			c.prefixSyncedAt.Store(int64(clock.Now()))
@@ -146,11 +165,7 @@ func TestSyncsOfOtherPathsKeepFinalAttributes(t *testing.T) {
 	c := startCluster(t, 1)
 	path, version := c.put("object", 1, 100)
 	c.expectAttributes("the first read", path, newAttributes(1))
-	service, other := c.getHolder(path, 0), path+"-"
-	for index := 0; service.getPathSyncTime(other) != service.getPathSyncTime(path); index++ {
-		other = path + object.Path(strconv.Itoa(index))
-	}
-	service.endFinalAttributes(other)
+	c.getHolder(path, 0).endFinalAttributes(findCollidingPath(path))
 	c.setVersion(path, version)
 	c.expectAttributes("after the sync of a path with an equal slot", path, newAttributes(1))
 	c.expectRequests("the reads", 1, 0)

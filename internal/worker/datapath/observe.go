@@ -35,9 +35,7 @@ type response struct {
 func (s *Service) recordResponse(path object.Path, info object.Info, timing store.Timing) *response {
 	observed := &response{info: info, timing: timing, isFinal: s.areAttributesFinal(path, info, timing)}
 	s.provisional.recordResponse(path, observed)
-	s.removeFinalAttributes(path, func(cached object.Info) bool {
-		return cached.Fingerprint == info.Fingerprint && cached.Attributes != info.Attributes
-	})
+	s.removeContradictedAttributes(path, observed)
 	return observed
 }
 

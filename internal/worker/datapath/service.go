@@ -8,7 +8,6 @@ import (
 	"context"
 	"encoding/binary"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -31,7 +30,7 @@ const (
 	fetchTimeout = time.Minute
 	// peerTimeout limits a call to another worker for which the store is an alternative.
 	peerTimeout = 1500 * time.Millisecond
-	// diskWriteTimeout is how long a fetch or a sync waits for the disk tier to take one block.
+	// diskWriteTimeout is how long a fetch waits for the disk tier to take one block.
 	diskWriteTimeout = 2 * time.Second
 	// Above maxFlightCount, misses are refused.
 	maxFlightCount = 32 << 10
@@ -101,10 +100,6 @@ type Service struct {
 
 	selfCopyChangesVersion bool
 	uploads                uploadListings
-	// pathSyncedAt has the time of the latest sync of any path with a given remainder of its hash.
-	pathSyncedAt [16384]atomic.Int64
-	// syncedPathHashes has the hash of that path.
-	syncedPathHashes [16384]atomic.Uint64
 
 	fetchMemory *semaphore.Weighted
 	// copyMemory is for blocks from their holders. It is apart from fetchMemory, which a holder may need to answer, because
