@@ -1,20 +1,10 @@
 package preload
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
-	"io/fs"
-	"log/slog"
-	"maps"
 	"math/rand/v2"
-	"os"
 	"slices"
-	"sync"
 	"time"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -24,104 +14,26 @@ import (
 )
 
 const (
-	// MaxPinCount is the limit on pinned prefixes. As many removed pins are remembered, so that a worker that missed a
-	// removal does not bring the pin back.
-	MaxPinCount = 1024
 	// A worker exchanges rules with a random other worker once per pinExchangeInterval, so one that joins learns them.
 	pinExchangeInterval = time.Second
 	pinExchangeTimeout  = 5 * time.Second
 )
 
-// pinRule is the latest pin or unpin of a prefix. Of two rules for one prefix the higher revision wins, then the pin.
-type pinRule struct {
-	Prefix   []byte `json:"prefix"` // not a string, because a key need not be UTF-8
-	IsPinned bool   `json:"is_pinned"`
-	Revision uint64 `json:"revision"`
-}
-
-// Pins is a worker's copy of the cluster's pin rules. It is saved in a file.
-type Pins struct {
-	fileName string
-	logger   *slog.Logger
-
-	mu    sync.Mutex
-	rules map[object.Path]pinRule
-}
-
-// LoadPins reads fileName. If that fails, the rules come from the other workers.
-func LoadPins(fileName string, logger *slog.Logger) *Pins {
-	p := &Pins{fileName: fileName, logger: logger, rules: map[object.Path]pinRule{}}
-	var rules []pinRule
-	content, err := os.ReadFile(fileName)
-	if err == nil {
-		err = json.Unmarshal(content, &rules)
-	}
-	if err == nil {
-		p.merge(rules)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		logger.Warn("cannot read the pins", "path", fileName, "error", err)
-	}
-	return p
-}
-
-// GetPrefixes returns the pinned prefixes in order.
-func (p *Pins) GetPrefixes() (prefixes []object.Path) {
-	for _, rule := range p.getRules() {
-		if rule.IsPinned {
-			prefixes = append(prefixes, object.Path(rule.Prefix))
-		}
-	}
-	slices.Sort(prefixes)
-	return prefixes
-}
-
-func (p *Pins) getRules() []pinRule {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return slices.Collect(maps.Values(p.rules))
-}
-
-func (p *Pins) merge(rules []pinRule) (hasChanged bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	previous := maps.Clone(p.rules)
-	for _, rule := range rules {
-		prefix := object.Path(rule.Prefix)
-		if old := p.rules[prefix]; rule.Revision > old.Revision || rule.Revision == old.Revision && rule.IsPinned {
-			p.rules[prefix] = rule
-		}
-	}
-	removals := slices.DeleteFunc(slices.Collect(maps.Keys(p.rules)), func(prefix object.Path) bool {
-		return p.rules[prefix].IsPinned
-	})
-	slices.SortFunc(removals, func(a, b object.Path) int {
-		return cmp.Or(cmp.Compare(p.rules[b].Revision, p.rules[a].Revision), cmp.Compare(a, b))
-	})
-	for _, prefix := range removals[min(len(removals), MaxPinCount):] {
-		delete(p.rules, prefix)
-	}
-	return !maps.EqualFunc(previous, p.rules, func(a, b pinRule) bool {
-		return a.Revision == b.Revision && a.IsPinned == b.IsPinned
-	})
-}
-
-// applyRules merges rules, saves them, and pins or unpins the cached blocks.
+// applyRules merges the rules of another worker.
 func (s *Service) applyRules(ctx context.Context, rules []pinRule) error {
+	return s.changePins(ctx, func() bool { return s.pins.merge(rules) })
+}
+
+// changePins calls change, saves the rules, and pins or unpins the cached blocks.
+func (s *Service) changePins(ctx context.Context, change func() (hasChanged bool)) error {
 	if err := s.walkSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.walkSlot.Release(1)
-	if !s.pins.merge(rules) {
+	if !change() {
 		return nil
 	}
-	content, err := json.Marshal(s.pins.getRules())
-	if err == nil {
-		err = renameio.WriteFile(s.pins.fileName, content, 0o600)
-	}
-	if err != nil {
-		s.pins.logger.Warn("cannot save the pins; after a restart they come from the other workers", "path",
-			s.pins.fileName, "error", err)
-	}
+	s.pins.save()
 	// The rules are in force, so the blocks must follow even if the caller has left.
 	return s.cache.SetPinnedPrefixes(context.WithoutCancel(ctx), s.pins.GetPrefixes())
 }
@@ -199,15 +111,7 @@ func (s *Service) servePin(ctx context.Context, caller *auth.Key, request pinReq
 		return struct{}{}, object.ErrInvalidArgument.Withf("%d prefixes would be pinned, the limit is %d",
 			pinCount, MaxPinCount)
 	}
-	var lastRevision uint64
-	for _, rule := range s.pins.getRules() {
-		lastRevision = max(lastRevision, rule.Revision)
-	}
-	var rules []pinRule
-	for _, prefix := range request.Prefixes {
-		rules = append(rules, pinRule{[]byte(prefix), request.IsPinned, lastRevision + 1})
-	}
-	if err := s.applyRules(ctx, rules); err != nil {
+	if err := s.changePins(ctx, func() bool { return s.pins.addRules(request.Prefixes, request.IsPinned) }); err != nil {
 		return struct{}{}, err
 	}
 	return struct{}{}, exchangeWithAll()
