@@ -126,7 +126,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A virtual machine that was resumed with its clock stopped showed old versions](resumed-virtual-machine.md)
 - [A rollback stranded clients that had an endpoint without a worker](rollback-strands-clients.md)
 - [A carriage return in `--control` formed a second ring](carriage-return-formed-second-ring.md)
-- [A returning worker restores removed pins (open)](returning-worker-restored-pins.md)
+- [A returning worker restored removed pins](returning-worker-restored-pins.md)
 - [An idle client took two changes of its cluster for another cluster](idle-client-missed-two-changes.md)
 - [Workers of two builds with ring format 3 stalled reads](mixed-builds-stalled-the-ring.md)
 - [`up --config` ignored the worker's table](up-ignored-worker-table.md)
