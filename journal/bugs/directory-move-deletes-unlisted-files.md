@@ -23,7 +23,7 @@ with 412 and lose nothing. The audit accepts this refusal for listed keys.
 A delete after listings that differ takes one more HEAD. Recording a page of 1,000 files takes 115 µs and 4 KiB (`BenchmarkNoteListing`, three busy cores). A gateway takes 16 MiB more,
 and a worker's endpoint has a quarter fewer records of reads and listed sizes.
 
-**Open.** Only the endpoint that sent the page has its record (`TestKnownIssues` in `internal/s3/readguard`).
+**Open.** Only the endpoint that sent the page has its record (`TestKnownIssues` in `internal/s3/readguard`, and [why](read-guard-ambiguous-requests.md)).
 
 **What the tester of this fix found.**
 
@@ -31,6 +31,6 @@ and a worker's endpoint has a quarter fewer records of reads and listed sizes.
 |---|---|
 | After `aws s3 sync` into a new directory and a worker's restart, `rm` was refused for 12 of 30 files: the destination's listing preceded them by under 3 s, and the owner had forgotten the writes | Fixed: the endpoint records a client's own write. That case of the test failed before. |
 | A consumer that lists with boto3 and reads with pyarrow cannot delete | Open (`TestKnownIssueDeleteAfterAnotherProgramsReadIsRefused`). Counting every program of the host would let any reader there unprotect a move. The loss was worse than the refusal, so the fix stays. |
-| `rclone copy` and `delete` of 5,000 small directories evict the first page at a worker of 1 GiB, and lose the file | Open (`TestKnownIssues`). The manual's figure was for full pages, and is corrected. Not tried: one record for a whole walk. |
+| `rclone copy` and `delete` of 5,000 small directories evict the first page at a worker of 1 GiB, and lose the file | [Fixed](evicted-pages-lost-omissions.md) |
 
 The record of a client's own write at first had only its time, so it also covered a direct write of the next 2 s, which the next tester had deleted unread. It now has the ETag. That case failed before, and the script holds.

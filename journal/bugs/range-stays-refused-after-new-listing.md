@@ -10,3 +10,5 @@ this one are identical requests. A whole GET could lift the refusal as a HEAD do
 the others lose rows, and a wrong answer is worse than a refusal.
 
 **Test.** `TestKnownIssuesOfStores/RangeAtEarlierListedSize`.
+
+Connections [do not separate the two](read-guard-ambiguous-requests.md) either.

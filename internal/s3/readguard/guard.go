@@ -43,6 +43,8 @@ type Cluster interface {
 	// GetSuccessor returns the next owner of path if the endpoint's own worker is the owner, and otherwise nil.
 	GetSuccessor(path object.Path) *native.Remote
 	Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error
+	// GetStalenessBound returns 0 if the ring does not state it.
+	GetStalenessBound() time.Duration
 	// WasReplaced reports whether, within maxAge, a write through the cache replaced a version of path whose
 	// object.HashVersion is one of versionHashes.
 	WasReplaced(ctx context.Context, path object.Path, maxAge time.Duration, versionHashes ...uint64) bool

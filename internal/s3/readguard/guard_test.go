@@ -2,8 +2,10 @@ package readguard
 
 import (
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -38,6 +40,8 @@ func (c *fakeCluster) Stat(context.Context, native.StatRequest) (object.Info, er
 func (c *fakeCluster) CallOwner(_ context.Context, _ object.Path, call func(*native.Remote) error) error {
 	return call(nil)
 }
+
+func (c *fakeCluster) GetStalenessBound() time.Duration { return 30 * time.Second }
 
 func (c *fakeCluster) GetSuccessor(object.Path) *native.Remote { return nil }
 
@@ -97,7 +101,7 @@ func (s *script) runStep(ctx context.Context, step string) error {
 	switch verb {
 	case "direct", "through":
 		previous := s.stored
-		s.stored.Fingerprint = object.Fingerprint{ETag: object.ParseETag(time.Now().String()), Size: first << 20, LastModified: time.Now().Unix()}
+		s.stored.Fingerprint = object.Fingerprint{ETag: object.ETag{Digest: md5.Sum([]byte(time.Now().String())), Form: 1}, Size: first << 20, LastModified: time.Now().Unix()}
 		if verb == "through" {
 			s.cached, s.written, s.replacedAt[object.HashVersion(testPath, previous.ETag)] = s.stored, s.stored, time.Now()
 		}
@@ -126,8 +130,11 @@ func (s *script) runStep(ctx context.Context, step string) error {
 		return nil
 	case "list-directories":
 		for index := range 1000 {
-			s.guard.NoteListing(&s.request, &object.ListRequest{Prefix: object.Path(fmt.Sprint("bucket/", index, "/"))}, &object.ListPage{})
+			s.guard.NoteListing(&s.request, &object.ListRequest{Prefix: object.Path(fmt.Sprint("bucket/", arguments, index, "/"))}, &object.ListPage{})
 		}
+		return nil
+	case "multipart": // The upload has started that many seconds ago.
+		s.stored.ETag.Form, s.stored.LastModified = 3, s.stored.LastModified-first
 		return nil
 	case "remove":
 		s.stored, s.cached = object.Info{}, object.Info{}
@@ -396,6 +403,48 @@ func TestDeletesAfterAnOutdatedListing(t *testing.T) {
 	})
 }
 
+func TestDeletesAfterEvictedPages(t *testing.T) {
+	const evicted = "remove, direct 10, sleep 29, list, list-directories, discover, "
+	runScripts(t, false, map[string]string{
+		"of an omitted file":                                 evicted + "list, delete!, sleep 901, delete",
+		"after the eviction of both listings":                evicted + "list, list-directories, delete!",
+		"of a long multipart upload":                         "remove, direct 10, multipart 600, list, list-directories, discover, list, delete!",
+		"after the pages of another client":                  "remove, direct 10, list, client b, list-directories, client a, discover, list, delete!",
+		"of a listed file after the pages of another client": "direct 10, discover, list, client b, list-directories, client a, list, delete",
+		"after a read":                                       evicted + "list, get, delete",
+		"after a copy":                                       evicted + "list, copy, delete",
+		"after the client's own write":                       evicted + "forget, list, delete",
+		"of a file that no listing has shown":                evicted + "delete",
+		"of a file that is older than the staleness bound":   "direct 10, discover, sleep 34, list, list-directories, list, delete",
+		"of a file that was written afterwards":              "list, list-directories, sleep 5, direct 12, discover, list, delete",
+		"of a file that was written through the cache":       "through 12, list, list-directories, list, delete",
+		"beyond the evicted pages":                           "direct 10, discover, list before, list-directories, list, delete",
+		"before the evicted pages":                           "direct 10, discover, list-directories other/, list, delete",
+	})
+}
+
+func TestPageTableStaysWithinItsLimit(t *testing.T) {
+	random, table := rand.New(rand.NewPCG(1, 2)), newPageTable(0)
+	for index := range 20_000 {
+		prefix := object.Path(fmt.Sprint("bucket/", random.IntN(50), "/", random.IntN(50)))
+		table.add(random.Uint64N(uint64(1+index/20)), &listedPage{
+			section: object.Section{Query: object.Query{Prefix: prefix}}, hashes: make([]uint32, random.IntN(100)),
+			shownAt: timestamp(time.Hour + time.Duration(index/3)*time.Second),
+		})
+		size := len(table.clients) * clientOverhead
+		for _, client := range table.clients {
+			for _, pages := range client.directories {
+				for _, page := range pages {
+					size += page.getSize()
+				}
+			}
+		}
+		if size != table.size || size > table.sizeLimit {
+			t.Fatalf("after page %d the table has %d bytes and counts %d, with a limit of %d", index, size, table.size, table.sizeLimit)
+		}
+	}
+}
+
 func TestRecordAtTheOwner(t *testing.T) {
 	const outdated = "direct 10, sleep 5, range 9 1, discover, "
 	runScripts(t, false, map[string]string{
@@ -434,7 +483,6 @@ func TestKnownIssues(t *testing.T) {
 		"a range after the loss of every record":                     "direct 10, range 9 1, discover, takeover, endpoint 2, range 2 1?",
 		"a delete after the loss of every record":                    "direct 10, get, takeover, endpoint 2, delete?",
 		"a delete of a file that another endpoint's listing omitted": "remove, direct 10, list, discover, endpoint 2, list, delete?",
-		"a delete after many small pages":                            "remove, direct 10, list, list-directories, discover, list, delete?",
 		"a HEAD in the middle of a read":                             "direct 10, range 9 1, discover, head, range 2 1?",
 		"a listed size at another endpoint":                          "direct 12, list, discover, endpoint 2, range 0 10?",
 		"a round size after another process's listing":               "direct 12, list, discover, connection 2, list, connection 1, range 0 10?",
@@ -444,8 +492,9 @@ func TestKnownIssues(t *testing.T) {
 
 func TestKnownIssueDeleteAfterAnotherProgramsReadIsRefused(t *testing.T) {
 	runScripts(t, false, map[string]string{
-		"a delete after only HEADs":  "direct 12, head, delete!, head, delete!?",
-		"a consumer of two programs": "remove, direct 10, list, discover, list, client b, get, client a, delete!?",
+		"a delete after only HEADs":      "direct 12, head, delete!, head, delete!?",
+		"a consumer of two programs":     "remove, direct 10, list, discover, list, client b, get, client a, delete!?",
+		"a recent file after many pages": "direct 10, discover, list, list-directories, list, delete!?",
 	})
 }
 

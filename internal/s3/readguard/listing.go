@@ -108,6 +108,7 @@ func (g *Guard) NoteListing(request *Request, listing *object.ListRequest, page 
 		if entry.IsPrefix() {
 			continue
 		}
+		shown.maxWrittenAt = max(shown.maxWrittenAt, getMaxWrittenAt(&entry.Fingerprint))
 		listed := listedVersion{versionHash, entry.Size, requestedAt, shownAt}
 		replaced := g.listings.set(request.ClientHash, path, listed)
 		if replaced.Size != listed.Size && mayFollowWrite(replaced.ShownAt, &entry.Fingerprint) && !isBlockBoundary(replaced.Size) {

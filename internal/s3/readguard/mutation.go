@@ -74,7 +74,8 @@ func (g *Guard) FinishWrite(ctx context.Context, request *Request, etag object.E
 		return
 	}
 	g.finishMutation(ctx, request, finishedWrite)
-	if len(g.pages.findPages(request)) > 0 { // The owner forgets at a restart that this was no direct write.
+	// The owner forgets at a restart that this was no direct write.
+	if pages, evicted := g.pages.findPages(request); len(pages) > 0 || evicted.lastShownAt != 0 {
 		g.noteContent(request, object.HashVersion(request.Path, etag))
 	}
 }

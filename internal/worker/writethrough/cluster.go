@@ -69,3 +69,6 @@ func (w *Writer) headInStore(ctx context.Context, path object.Path) (object.Info
 	}
 	return object.Info{}, nil
 }
+
+// GetStalenessBound returns 0 for a ring document of a release that does not state it.
+func (c Cluster) GetStalenessBound() time.Duration { return c.Ring().Settings.StalenessBound }

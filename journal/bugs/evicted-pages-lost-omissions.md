@@ -1,0 +1,32 @@
+# A walk of many directories evicted the record of its own first listing
+
+**Found by** the tester of the read guard's fixes.
+
+**How it showed.** A file was written directly beside 5,000 directories. `rclone copy` missed it in a cached listing, and `rclone delete` deleted it. Both exited with 0.
+
+**Cause.** All clients' pages shared one table, each took about 280 bytes however few names it had, and an evicted page left nothing. So the guard took "no record" for "no omission".
+
+**Fix.** The table evicts from the client that has the most, so other clients' listings evict nothing of a small one. Evicted pages merge into one summary for their client: a range of paths,
+a range of times, and the newest version shown. The guard takes it that these pages omitted any version in that range which was written between one staleness bound before the first and the last of them.
+No listing misses an older write. A multipart upload counts as up to 15 minutes younger than its Last-Modified, which is its start. The exemptions are those of a recorded page.
+
+| Option | Verdict |
+|---|---|
+| Smaller records | Rejected on paper: they move the limit, and the loss stays beyond it |
+| One summary for all clients | Rejected on paper: a busy endpoint would refuse everybody's deletes of recent files |
+| A summary that counts only once the walk's root is listed again | Rejected on paper: a delete of a subdirectory would lose files |
+
+**Tests.** Three cases of `TestDeletesAfterEvictedPages` fail without the summary, and the others show which deletes pass. `TestPageTableStaysWithinItsLimit` checks the accounting.
+In the tester's script, the delete is refused and the file stays.
+
+**Cost.** A client whose pages were evicted cannot delete recent direct writes unread, even if its listings were right (`TestKnownIssueDeleteAfterAnotherProgramsReadIsRefused`), and its deletes then take one more HEAD.
+At a worker of 256 MiB, which keeps about 1,800 small pages, with one file in each directory and one run each:
+
+| `rclone delete` of directories that were written directly | Refused files |
+|---|---|
+| 3,000, at once, with its default flat listing | 0 |
+| 3,000, at once, with `--disable ListR` | 1,187 |
+| The same after 35 s | 0 |
+| 1,500, at once, with `--disable ListR` | 0 |
+
+**What remains.** An endpoint with more clients than summaries, 4,000 per GiB of a worker's limit, forgets those that have been idle longest.
