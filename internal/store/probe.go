@@ -91,14 +91,14 @@ func Probe(ctx context.Context, client *Client, controlPrefix object.Path) (Capa
 	return capabilities, err
 }
 
-func runChecks(ctx context.Context, backend object.Backend, controlPrefix object.Path) (capabilities Capabilities, err error) {
+func runChecks(ctx context.Context, backend *Client, controlPrefix object.Path) (capabilities Capabilities, err error) {
 	checks := []func(*prober) error{
 		(*prober).checkConditionalPut,
 		(*prober).checkListOrder,
 		(*prober).checkConsistency,
 		func(p *prober) error { return p.checkListEnd(&capabilities.EndsListingsEarly) },
 		func(p *prober) error { return p.checkKeyUnderObject(&capabilities.HidesKeysUnderObjects) },
-		func(p *prober) error { return p.checkReadDuringPut(&capabilities.BlocksReadsDuringPut) },
+		func(p *prober) error { return p.checkReadDuringPut(backend, &capabilities.BlocksReadsDuringPut) },
 		func(p *prober) error { return p.checkAbsentKey(&capabilities.IgnoresIfMatchOnAbsentKey) },
 		func(p *prober) error { return p.checkDelete(&capabilities.IgnoresDeleteConditions) },
 		func(p *prober) error { return p.checkCopy(&capabilities.IgnoresCopyConditions) },

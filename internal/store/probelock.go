@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"crypto/md5"
 	"errors"
 	"io"
@@ -15,6 +16,9 @@ const (
 	overlappingHeadCount, overlappingHeadInterval = 3, 30 * time.Millisecond
 	// blockedHeadTimeout is how long the PUT stays open for one HEAD. It is below defaultReadTimeout.
 	blockedHeadTimeout = time.Second
+	// secondConnectionTimeout is how long the PUT stays open until the HEADs have a connection. It outlasts the idle ones
+	// of other workers.
+	secondConnectionTimeout = idleConnectionTimeout + time.Second
 )
 
 // callbackReader is an empty reader that calls its function when it is read.
@@ -25,17 +29,30 @@ func (r callbackReader) Read([]byte) (int, error) {
 	return 0, io.EOF
 }
 
+// newSerialClient returns a client whose requests use one connection, if they do not overlap.
+func (c *Client) newSerialClient() *Client {
+	transport := c.transport.Clone()
+	return newClient(c.getControlConfig(), c.sdk.Options(), transport, transport)
+}
+
 // checkReadDuringPut pauses a conditional PUT of a new key halfway, and sends HEADs meanwhile. A HEAD that finds the key
-// has waited for the rest of the body. One that is only slow does not find it.
-func (p *prober) checkReadDuringPut(isBlocked *bool) error {
-	path, content := p.addPath("object"), make([]byte, 2*encodedChunkSize)
+// has waited for the rest of the body. One that is only slow does not find it. One that waits for a connection would, so
+// a HEAD of another key opens that first.
+func (p *prober) checkReadDuringPut(client *Client, isBlocked *bool) error {
+	path, content, reader := p.addPath("object"), make([]byte, 2*encodedChunkSize), client.newSerialClient()
+	defer reader.Close()
 	var lateResult chan error
 	pause := callbackReader(func() {
+		if !p.openConnection(reader) {
+			return
+		}
 		for range overlappingHeadCount {
 			time.Sleep(overlappingHeadInterval)
 			result := make(chan error, 1)
 			go func() {
-				_, err := p.backend.Head(p.ctx, path)
+				ctx, cancel := context.WithTimeout(p.ctx, mutationTimeout)
+				defer cancel()
+				_, err := reader.Head(ctx, path)
 				result <- err
 			}()
 			select {
@@ -53,4 +70,17 @@ func (p *prober) checkReadDuringPut(isBlocked *bool) error {
 	}, object.PutOptions{Conditions: object.WriteConditions{IfNoneMatch: "*"}})
 	*isBlocked = lateResult != nil && !errors.Is(<-lateResult, object.ErrNotFound)
 	return err
+}
+
+// openConnection reports whether the store has answered reader within secondConnectionTimeout.
+func (p *prober) openConnection(reader *Client) bool {
+	ctx, cancel := context.WithTimeout(p.ctx, secondConnectionTimeout)
+	defer cancel()
+	for attemptIndex := 0; ctx.Err() == nil; attemptIndex++ {
+		if _, err := reader.Head(ctx, p.prefix+"absent"); ctx.Err() == nil && !isTransient(err) {
+			return true
+		}
+		_ = WaitBeforeRetry(ctx, attemptIndex) // The loop sees that ctx has ended.
+	}
+	return false
 }

@@ -2,18 +2,20 @@ package store
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/net/netutil"
-
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 // The store has no lock, and only one connection, which the PUT occupies.
-func TestKnownIssueProbeTakesConnectionShortageForLock(t *testing.T) {
+func TestProbeDoesNotTakeConnectionShortageForLock(t *testing.T) {
 	var isStored atomic.Bool
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPut {
@@ -36,7 +38,46 @@ func TestKnownIssueProbeTakesConnectionShortageForLock(t *testing.T) {
 		t.Fatal(err)
 	}
 	var isBlocked bool
-	err = (&prober{ctx: t.Context(), backend: client, prefix: "bucket/control/"}).checkReadDuringPut(&isBlocked)
-	t.Logf("checkReadDuringPut returned %v with isBlocked=%t", err, isBlocked)
-	knownissue.Check(t, err == nil && !isBlocked, "the probe reports no lock on a store that is only short of connections")
+	err = (&prober{ctx: t.Context(), backend: client, prefix: "bucket/control/"}).checkReadDuringPut(client, &isBlocked)
+	if err != nil || isBlocked {
+		t.Errorf("checkReadDuringPut returned %v with isBlocked=%t, expected nil and false", err, isBlocked)
+	}
+}
+
+// The store has a lock, and accepts its second connection only after longer than a HEAD may wait.
+func TestProbeFindsLockAfterConnectionShortage(t *testing.T) {
+	var keyLock sync.RWMutex
+	var connectionCount atomic.Int64
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Length", "0")
+		w.Header().Set("ETag", `"d41d8cd98f00b204e9800998ecf8427e"`)
+		w.Header().Set("Last-Modified", "Thu, 01 Jan 2026 00:00:00 GMT")
+		switch {
+		case r.Method == http.MethodPut:
+			keyLock.Lock()
+			defer keyLock.Unlock()
+			_, _ = io.Copy(io.Discard, r.Body) // The probe's result shows a failure.
+		case strings.HasSuffix(r.URL.Path, "/object"):
+			keyLock.RLock()
+			defer keyLock.RUnlock()
+		default:
+			w.WriteHeader(http.StatusNotFound)
+		}
+	}))
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew && connectionCount.Add(1) == 2 {
+			time.Sleep(blockedHeadTimeout * 3 / 2)
+		}
+	}
+	server.Start()
+	defer server.Close()
+	client, err := New(t.Context(), Config{Endpoint: server.URL, AccessKeyID: "key", SecretAccessKey: "secret"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var isBlocked bool
+	err = (&prober{ctx: t.Context(), backend: client, prefix: "bucket/control/"}).checkReadDuringPut(client, &isBlocked)
+	if err != nil || !isBlocked {
+		t.Errorf("checkReadDuringPut returned %v with isBlocked=%t, expected nil and true", err, isBlocked)
+	}
 }

@@ -11,6 +11,9 @@ spools each PUT. A HEAD whose response is only slow gets 404. Parts are still st
 
 **Cost.** Five requests at each start, and a pause of 1 s on MinIO beside the other checks. There a PUT has the known issues of a spooled upload: it needs the disk, and its second transfer is silent.
 
-**Open: the probe can report a lock that does not exist.** The tester of these fixes started five workers on the emulator. With 30 connections, 5 and 2 of them warned and spooled every PUT, with 64 connections 3, and without a limit none.
-A HEAD that waits for a connection until the PUT has ended finds the key, as a blocked one does. A late error other than 404 counts too. No fix was tried, for lack of time to test one on MinIO, where a missed lock
-would block reads again. `TestKnownIssueProbeTakesConnectionShortageForLock` shows the bug.
+**The probe reported a lock that did not exist.** The tester of these fixes started five workers on the emulator. With 30 connections, 5 and 2 of them warned and spooled every PUT, with 64 connections 3, and without a limit none.
+A HEAD that waits for a connection until the PUT has ended finds the key, as a blocked one does.
+
+The HEADs now have a connection of their own, which a HEAD of another key opens first while the PUT waits. If that gets no answer within 5 s, the probe reports no lock. A late error on the open
+connection still counts as a lock, because spooling is the safe side. `TestProbeDoesNotTakeConnectionShortageForLock`, the former expected failure, fails without this. `TestProbeFindsLockAfterConnectionShortage` and the test on MinIO
+show that a real lock is still found. In the tester's script, 0 of 5 workers warn with 30 connections and with 64. It costs one request at each start, and up to 5 s on a store that is short of connections.
