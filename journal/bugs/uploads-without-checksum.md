@@ -18,3 +18,7 @@ not every accepted store decodes it, and parts need it declared for the whole up
 With a full disk, a body that does not fit the spool's memory gets 503 (`TestUnusableDiskRefusesOnlyWhatDoesNotFitInMemory`). That test replaces one which
 expected such a body to stream. The tester of these fixes reported it as a regression (a PUT of 200 MiB fails, parts of 8 MiB pass). Large bodies
 [now stream with a trailing checksum](slow-store-timed-out-upload.md#streaming) where the store verifies one, and that tester's script holds.
+
+**Every path, checked again.** The S3 endpoints, the Go client, Python, the mount and the CLI all write through a worker's spool, whose every attempt has `Content-MD5` or a trailing CRC32. Copies send no bytes. The emulator, versitygw and MinIO
+each rejected a wrong `Content-MD5` in a small and a large PUT and part. The probe tests only the trailer, so a store that ignores `Content-MD5` would go unnoticed. The objects under the control prefix have a digest too, except the probe's own.
+A ring document of over 256 KiB had none, and now has (`TestLargeDocumentHasAChecksum`).

@@ -3,6 +3,7 @@ package nodehost
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -101,7 +102,8 @@ func (d *DocumentStore) writeObject(
 	if !expectedETag.IsZero() {
 		conditions = object.WriteConditions{IfMatch: expectedETag.Quoted()}
 	}
-	return d.backend.Put(ctx, d.control+name, object.Body{Reader: bytes.NewReader(data), Size: int64(len(data))},
+	digest := md5.Sum(data)
+	return d.backend.Put(ctx, d.control+name, object.Body{Reader: bytes.NewReader(data), Size: int64(len(data)), MD5: digest[:]},
 		object.PutOptions{Conditions: conditions})
 }
 

@@ -2,11 +2,14 @@ package nodehost
 
 import (
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
@@ -27,5 +30,19 @@ func TestThrottledPollIsSentAgain(t *testing.T) {
 		if _, _, err := documents.get(t.Context(), object.ETag{}); !errors.Is(err, expected) {
 			t.Errorf("a poll with %d throttled attempts returned %v, expected %v", throttledCount, err, expected)
 		}
+	}
+}
+
+func TestLargeDocumentHasAChecksum(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, err := io.Copy(io.Discard, r.Body); err != nil || r.Header.Get("Content-Md5") == "" {
+			t.Errorf("reading the PUT returned %v, and its headers are %v, expected Content-MD5", err, r.Header)
+		}
+		w.Header().Set("ETag", `"1"`)
+	}))
+	defer server.Close()
+	documents := &DocumentStore{backend: storetest.Dial(t, server.URL, "key", "secret"), control: "bucket/"}
+	if _, err := documents.writeObject(t.Context(), DocumentName, make([]byte, store.MaxSmallBodySize+1), object.ETag{}); err != nil {
+		t.Error(err)
 	}
 }
