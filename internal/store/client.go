@@ -80,6 +80,7 @@ type Client struct {
 	scheduler   *scheduler.Scheduler
 	retryBudget *retryBudget
 	counters    counters
+	shortage    shortageCheck
 	// unquotesETags is set by Probe, and shared with the control client.
 	unquotesETags *atomic.Bool
 	// confirmsListings is set by Probe.

@@ -3,9 +3,11 @@ package store
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -75,3 +77,15 @@ func (e *chunkEncoder) Read(buffer []byte) (int, error) {
 
 // GetMaxStreamCount returns how many uploads may wait for their clients' bytes: a quarter of the long transfers.
 func (c *Client) GetMaxStreamCount() int { return c.scheduler.GetStats().ConnectionLimit / 8 }
+
+// IsFramingRejection reports whether err is a store's rejection of an upload's length or aws-chunked encoding. MinIO and
+// versitygw name some of those only in the message of a general code.
+func IsFramingRejection(err error) bool {
+	rejection, ok := errors.AsType[*object.Error](err)
+	if !ok || rejection.Status != http.StatusBadRequest {
+		return false
+	}
+	return slices.Contains([]string{ErrIncompleteBody.Code, "MalformedTrailerError", "InvalidChunkSizeError"}, rejection.Code) ||
+		rejection.Code == "BadRequest" && strings.Contains(rejection.Message, "chunked encoding") ||
+		rejection.Code == "InvalidRequest" && strings.Contains(rejection.Message, trailerName)
+}

@@ -54,6 +54,8 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A PUT that took the store over 60 s timed out in boto3](slow-store-timed-out-upload.md)
 - [An unrequested `100 Continue` failed s3cmd and hung clients behind nginx](unrequested-100-continue.md)
 - [Uploads reached the store without a checksum](uploads-without-checksum.md)
+- [A correct upload got 400 if its encoding was damaged on the way to the store](damaged-framing-blamed-on-client.md)
+- [A large upload to a missing bucket got 503 on versitygw](interrupted-upload-hid-its-rejection.md)
 - [A write at a worker that is cut off from its peers seemed to wait without a bound](write-at-a-cut-off-worker.md)
 
 ## The S3 endpoint and its read guard
@@ -71,6 +73,8 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A correct multipart copy stayed refused after a sync](part-copy-refused-after-listing.md)
 - [A correct range stays refused after a new listing and a whole GET](range-stays-refused-after-new-listing.md)
 - [The read guard lost or misread its records](read-guard-gaps.md)
+- [A walk of many directories evicted the record of its own first listing](evicted-pages-lost-omissions.md)
+- [The read guard cannot tell some right requests from wrong ones (open)](read-guard-ambiguous-requests.md)
 - [A refused bulk delete looked successful](refused-bulk-delete-looked-successful.md)
 - [A tab in a metadata value got 403](tab-in-metadata-was-rejected.md)
 - [A multipart move dropped the tags](tags-were-invented.md)
@@ -103,9 +107,9 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [Slow readers took five times the memory limit](slow-readers-memory.md)
 - [A store with 25 connections stalled all reads for 15 s](few-store-connections-stalled-reads.md)
 - [Slow uploads held admission and store connections](slow-uploads-blocked-other-writes.md)
-- [On MinIO, a streamed PUT blocked the reads of its key (partly open)](stream-blocks-reads-on-minio.md)
+- [On MinIO, a streamed PUT blocked the reads of its key](stream-blocks-reads-on-minio.md)
 - [A streamed PUT made other writers of its key wait for minutes (partly open)](stream-held-key-lock.md)
-- [Streamed uploads took all connections of a store that has few (partly open)](streams-took-store-connections.md)
+- [Streamed uploads took all connections of a store that has few](streams-took-store-connections.md)
 - [A stream after an early rejection used up the time for resends](stream-used-up-send-window.md)
 - [Stalled XML bodies blocked every other access key](stalled-xml-blocked-other-keys.md)
 

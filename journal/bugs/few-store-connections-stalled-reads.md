@@ -15,5 +15,7 @@ longest read took 3.5 s.
 **Test.** `TestIdleConnectionIsReleasedWithinTheStoreLease`, which allows 7 s and fails with 15 s.
 
 **What remains.** The poll still waits up to 4 s. `TestKnownIssueIdleConnectionsKeepAnotherWorkerFromPolling` has the original limit of 2 s, which the fix had widened to 10 s.
+A worker with idle connections sees the same whether or not another waits for one, and a [dial of its own](streams-took-store-connections.md) would take 2 s to tell. Only an idle timeout of under 2 s would meet the limit.
+That was rejected on paper: on every store, each request after such a pause would take a handshake.
 
 **Cost.** A request after 4 to 15 idle seconds takes a new connection, and with TLS a handshake. Not measured.

@@ -15,3 +15,7 @@ with spooled uploads, before this fix, and on `64f86ac`. A resend takes the lock
 until six rejections end it. No data is lost. The earlier lock is not restored, because one slow client then blocked all writers of its key for minutes.
 A PUT is now spooled if its key has another large PUT in progress, so a resend loses to no new stream. `TestStreamsDoNotStarveAResendOfTheirKey` showed the bug before, and in the tester's
 script 18 of 18 PUTs succeed. The second of two overlapping PUTs thus needs the spool's disk.
+
+**On a slow store, spooled PUTs starved each other too.** The tester of histories had two clients overwrite one key with 16 MiB each, on a store that takes 5 MB/s. The lock assumed 20 MB/s, so it expired during every
+transfer, and the next writer overtook the resend. Now each read of a spooled body renews the lock, for its initial duration plus the time that it has been held, which covers the bytes in the sockets' buffers. Only a request without progress loses it.
+`TestSpooledPutKeepsItsLockWhileItMakesProgress` fails without that. In the tester's script every PUT succeeds, also beside a writer of 10 bytes a second. The cost is that other writers of the key wait for the whole transfer, however slow the store is.

@@ -10,6 +10,14 @@
 
 **Cost.** The start of such a body is sent twice. Reads wait until the worker has found the limit. A stream whose spool has failed keeps its connection.
 
-**Open: other workers still starve.** The tester of these fixes sent 70 parts of one upload at 256 KiB/s each, on a store with 64 connections. 10 of 10 cold reads of another worker's keys got 503, and so did 12 parts.
+**Other workers still starved.** The tester of these fixes sent 70 parts of one upload at 256 KiB/s each, on a store with 64 connections. 10 of 10 cold reads of another worker's keys got 503, and so did 12 parts.
 With 20 parts all succeed. On `64f86ac` the reads succeed and 12 parts fail. From the code, the limit on streams follows only the worker's own connection limit: the worker with the streams sees no shortage, and the one
-that sees it has no stream. No fix was tried, for lack of time. `TestKnownIssueStreamsTakeConnectionsOfOtherWorkers` shows the bug.
+that sees it has no stream.
+
+**The second fix.** While a worker has four or more streams, and one has waited for its client for over 1 s and over half of its time, the worker sends a HEAD on a new connection each second.
+If one gets no response within 2 s, such streams move to the spool for the next 30 s, down to three. A stream that waits for the store stays, since its client needs to see progress.
+A fixed small limit on slow streams was rejected on paper: it would double the time of slow uploads on every store.
+
+`TestSlowStreamsReleaseConnectionsForOtherWorkers`, the former expected failure, fails without it. In the tester's script, 10 of 10 reads and 70 of 70 parts succeed, and in the first one the slowest read takes 0.2 s.
+
+**Its cost.** Up to one HEAD and one connection a second for each worker with slow streams. Other workers can wait about 3 s. A pause of the store counts as a shortage too, and those bodies are then sent again.

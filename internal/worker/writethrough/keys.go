@@ -49,7 +49,9 @@ type keyLock struct {
 
 // lock waits for the earlier writers of path, which must not alias a request buffer. The lock is released after
 // maxDuration at the latest, so that a hung store request does not block the path. unlock is idempotent.
-func (t *keyTable) lock(ctx context.Context, path object.Path, maxDuration time.Duration) (unlock func(), hasWaited bool) {
+// renew restarts that duration, plus the time for which the lock has been held: the slower an upload is, the longer
+// the sockets' buffers take to drain after its last progress.
+func (t *keyTable) lock(ctx context.Context, path object.Path, maxDuration time.Duration) (unlock, renew func(), hasWaited bool) {
 	t.mutex.Lock()
 	entry, hasWaited := t.locks[path]
 	if !hasWaited {
@@ -69,11 +71,11 @@ func (t *keyTable) lock(ctx context.Context, path object.Path, maxDuration time.
 	select {
 	case entry.semaphore <- struct{}{}:
 		release := sync.OnceFunc(func() { <-entry.semaphore; dereference() })
-		timer := time.AfterFunc(maxDuration, release)
-		return func() { timer.Stop(); release() }, hasWaited
+		timer, lockedAt := time.AfterFunc(maxDuration, release), time.Now()
+		return func() { timer.Stop(); release() }, func() { timer.Reset(maxDuration + time.Since(lockedAt)) }, hasWaited
 	case <-ctx.Done():
 		dereference()
-		return func() {}, hasWaited
+		return func() {}, func() {}, hasWaited
 	}
 }
 

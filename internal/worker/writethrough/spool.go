@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/valyala/bytebufferpool"
 	"golang.org/x/sync/semaphore"
@@ -36,6 +37,8 @@ type spool struct {
 	release     func()
 	// evictIfOverLimit is set for a stream. If it returns true, the stream must end, and the body is spooled whole.
 	evictIfOverLimit func() bool
+	// clientWaitDuration is how long the stream has waited for the source.
+	clientWaitDuration time.Duration
 
 	// pending, if it is not nil, will receive the result of a receiveChunk that is still running, and owns the fields below.
 	pending chan error
@@ -145,6 +148,14 @@ func (s *spool) fill() error {
 		_ = s.receiveChunk() // Its error is in sourceErr.
 	}
 	return cmp.Or(s.sourceErr, s.storageErr)
+}
+
+// convertRejection returns err, the result of an attempt, or an error that clients retry if it is not the fault of theirs.
+func (s *spool) convertRejection(err error) error {
+	if store.IsFramingRejection(err) && !s.hasReaderFailed {
+		return object.ErrUnavailable.Withf("the upload was damaged on its way to the store: %v", err)
+	}
+	return err
 }
 
 // open returns the body from its first byte. The client of ctx confirms a stream before its last bytes, if needsConfirmation.

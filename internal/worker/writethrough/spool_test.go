@@ -21,15 +21,20 @@ import (
 
 // damageUploads puts a proxy before the store that changes the last byte of each body, before any trailer.
 func (f *fixture) damageUploads() {
+	f.damageUploadsAt(func(header http.Header, data []byte) int {
+		if header.Get("X-Amz-Trailer") != "" {
+			return bytes.LastIndex(data, []byte("\r\n0\r\n")) - 1
+		}
+		return len(data) - 1
+	})
+}
+
+func (f *fixture) damageUploadsAt(getOffset func(header http.Header, data []byte) int) {
 	target, _ := url.Parse(f.server.Endpoint)
 	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
 		request.Out.URL.Scheme, request.Out.URL.Host = target.Scheme, target.Host
 		if data, _ := io.ReadAll(request.In.Body); request.In.Method == http.MethodPut {
-			size := len(data)
-			if request.In.Header.Get("X-Amz-Trailer") != "" {
-				size = bytes.LastIndex(data, []byte("\r\n0\r\n"))
-			}
-			data[size-1] ^= 1
+			data[getOffset(request.In.Header, data)] ^= 1
 			request.Out.Body = io.NopCloser(bytes.NewReader(data))
 		}
 	}})
@@ -57,6 +62,54 @@ func TestDamagedUploadsAreRejected(t *testing.T) {
 					t.Errorf("an upload of %d bytes with isMemoryTaken=%t returned %v, expected BadDigest and no object", size, isMemoryTaken, err)
 				}
 			}
+		}
+	}
+}
+
+func TestDamagedFramingIsNotTheClientsError(t *testing.T) {
+	f := newFixture(t, emulatortest.Start(t))
+	upload := object.Upload{Path: testPath}
+	upload.ID, _ = f.server.Store.CreateUpload(t.Context(), testPath, "")
+	for _, marker := range []string{"0\r\nx-amz-checksum", "checksum-crc32:", "=\r\n\r\n"} {
+		f.damageUploadsAt(func(_ http.Header, data []byte) int { return bytes.LastIndex(data, []byte(marker)) })
+		_, partErr := f.UploadPart(t.Context(), upload, 1, newBody(streamedData))
+		for _, err := range []error{f.put(string(streamedData)), partErr} {
+			if !errors.Is(err, object.ErrUnavailable) || f.readStored() != object.ErrNotFound.Code {
+				t.Errorf("an upload with damage at %q returned %v, expected ErrUnavailable and no object", marker, err)
+			}
+		}
+	}
+	short := object.Body{Reader: bytes.NewReader(streamedData), Size: int64(len(streamedData)) + 1}
+	f = newFixture(t, f.server)
+	if _, err := f.Put(t.Context(), testPath, short, object.PutOptions{}); !errors.Is(err, store.ErrIncompleteBody) {
+		t.Errorf("a PUT with a short body returned %v, expected %v", err, store.ErrIncompleteBody)
+	}
+}
+
+// interruptingStore closes the connection of each upload before its rejection has arrived.
+type interruptingStore struct{ Store }
+
+func (interruptingStore) Put(context.Context, object.Path, object.Body, object.PutOptions) (object.ETag, error) {
+	return object.ETag{}, object.ErrUnavailable
+}
+
+func (interruptingStore) UploadPart(context.Context, object.Upload, int, object.Body) (object.ETag, error) {
+	return object.ETag{}, object.ErrUnavailable
+}
+
+func TestInterruptedUploadReportsWhatIsMissing(t *testing.T) {
+	f := newFixture(t, emulatortest.Start(t))
+	uploadID, _ := f.server.Store.CreateUpload(t.Context(), testPath, "")
+	f.config.Store = interruptingStore{f.config.Store}
+	for path, expected := range map[object.Path]error{"missing/key": object.ErrNoSuchBucket, testPath: object.ErrUnavailable} {
+		if _, err := f.Put(t.Context(), path, newBody(streamedData), object.PutOptions{}); !errors.Is(err, expected) {
+			t.Errorf("PUT of %s returned %v, expected %v", path, err, expected)
+		}
+	}
+	f.config.Store = interruptingStore{localStore{f.server.Store}}
+	for id, expected := range map[string]error{"missing": object.ErrNoSuchUpload, uploadID: object.ErrUnavailable} {
+		if _, err := f.UploadPart(t.Context(), object.Upload{Path: testPath, ID: id}, 1, newBody(streamedData)); !errors.Is(err, expected) {
+			t.Errorf("a part of the upload %q returned %v, expected %v", id, err, expected)
 		}
 	}
 }

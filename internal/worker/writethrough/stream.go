@@ -15,6 +15,9 @@ import (
 // chunkTimeout is how long a stream waits for each spoolChunkSize bytes of its client.
 const chunkTimeout = time.Second
 
+// Fewer than minCheckedStreamCount streams take no more connections than a worker reserves for its polls.
+const minCheckedStreamCount = 4
+
 var (
 	errSlowClient     = object.ErrUnavailable.Withf("the client sent fewer than %d bytes in %v", spoolChunkSize, chunkTimeout)
 	errTooManyStreams = object.ErrUnavailable.Withf("the store has too few connections for the streams in progress")
@@ -22,7 +25,7 @@ var (
 
 // sendUpload calls send with the spool of body. It calls it a second time if it has had to end a stream, which the store
 // then has not applied. canStream says that the request permits the aws-chunked encoding.
-func (w *Writer) sendUpload(body object.Body, canStream bool, send func(*spool) (object.ETag, error)) (object.ETag, error) {
+func (w *Writer) sendUpload(path object.Path, body object.Body, canStream bool, send func(*spool) (object.ETag, error)) (object.ETag, error) {
 	canStream = canStream && body.Size > maxAdmittedBodySize && !w.config.Capabilities.IgnoresTrailingChecksum
 	s, err := w.newSpool(body, canStream)
 	if err != nil {
@@ -30,9 +33,12 @@ func (w *Writer) sendUpload(body object.Body, canStream bool, send func(*spool) 
 	}
 	defer s.release()
 	if canStream && s.receiveChunkInTime() == nil && w.startStream() {
-		isEvicted := false
+		isEvicted, startedAt := false, time.Now()
 		s.evictIfOverLimit = func() bool {
-			isEvicted = isEvicted || w.removeExcessStream()
+			// A stream that waits for the store stays, because its client would see no progress during a second transfer.
+			isPacedByClient := s.clientWaitDuration > max(chunkTimeout, time.Since(startedAt)/2)
+			isEvicted = isEvicted || w.removeStreamAbove(w.config.Store.GetMaxStreamCount()) ||
+				isPacedByClient && w.removeStreamInShortage(path)
 			return isEvicted
 		}
 		etag, err := send(s)
@@ -47,13 +53,14 @@ func (w *Writer) sendUpload(body object.Body, canStream bool, send func(*spool) 
 				w.hasLostStream.Store(true)
 			}
 			s.discardRest()
-			return etag, err
+			return etag, s.convertRejection(err)
 		}
 	}
 	if err := s.fill(); err != nil {
 		return object.ETag{}, err
 	}
-	return send(s)
+	etag, err := send(s)
+	return etag, s.convertRejection(err)
 }
 
 func (w *Writer) startStream() bool {
@@ -64,11 +71,17 @@ func (w *Writer) startStream() bool {
 	return true
 }
 
-// removeExcessStream uncounts one stream if the limit has fallen below their number. The store's connection limit is known
-// only after a dial has failed.
-func (w *Writer) removeExcessStream() bool {
+// removeStreamAbove uncounts one stream if their number exceeds limit. The store's connection limit is known only after a
+// dial has failed.
+func (w *Writer) removeStreamAbove(limit int) bool {
 	count := w.streamCount.Load()
-	return count > int64(w.config.Store.GetMaxStreamCount()) && w.streamCount.CompareAndSwap(count, count-1)
+	return count > int64(limit) && w.streamCount.CompareAndSwap(count, count-1)
+}
+
+// removeStreamInShortage uncounts one stream if the store has no connection left for other workers.
+func (w *Writer) removeStreamInShortage(path object.Path) bool {
+	return w.streamCount.Load() >= minCheckedStreamCount && w.config.Store.CheckConnectionShortage(path.Bucket()) &&
+		w.removeStreamAbove(minCheckedStreamCount-1)
 }
 
 // receiveChunkInTime is receiveChunk, or returns errSlowClient and leaves it running. Without a usable spool there is no
@@ -120,9 +133,11 @@ func (r *spoolReader) readNext(buffer []byte) (int, error) {
 		if r.storageErr == nil && r.evictIfOverLimit() {
 			return 0, errTooManyStreams
 		}
+		startedAt := time.Now()
 		if err := r.receiveChunkInTime(); err != nil {
 			return 0, err
 		}
+		r.clientWaitDuration += time.Since(startedAt)
 	}
 	if r.needsConfirmation && r.isComplete() { // The store gets no byte of the last chunk before this.
 		if err := object.ConfirmClient(r.ctx); err != nil {

@@ -187,7 +187,7 @@ func TestStreamDoesNotDelayOtherWritersOfItsKey(t *testing.T) {
 
 func TestSendWindowRestartsAfterEachStreamedAttempt(t *testing.T) {
 	f := newFixture(t, emulatortest.Start(t))
-	_, _ = f.sendUpload(newBody(streamedData), true, func(spooled *spool) (object.ETag, error) {
+	_, _ = f.sendUpload(testPath, newBody(streamedData), true, func(spooled *spool) (object.ETag, error) {
 		deadline := clock.Now().Add(sendWindow / 2)
 		m := &mutation{Machine: Machine{rejectionCount: 1}, path: testPath, bodySize: spooled.size, body: spooled, deadline: deadline}
 		m.send = func(context.Context, object.WriteConditions) (object.ETag, error) {

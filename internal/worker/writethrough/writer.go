@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,8 @@ import (
 const (
 	// peekTimeout keeps a slow owner from delaying the upload: the result is only a guess.
 	peekTimeout = 50 * time.Millisecond
+	// partExplanationTimeout keeps an outage of the store from delaying the failure of a part for long.
+	partExplanationTimeout = time.Second
 	// syncTimeout outlasts a takeover and the expiry of an unreachable holder's view.
 	syncTimeout = 45 * time.Second
 	// sendWindow is how long after its turn at its path's lock a mutation may still be sent or resent. It is the common
@@ -34,7 +37,7 @@ const (
 	costlyResendSize = 8 << 20
 	// Above maxGuessedSize, a HEAD adds so little to an upload that no guess is worth its risk.
 	maxGuessedSize = 64 << 20
-	// A writer holds its path's lock for at most baseLockDuration plus lockDurationPerByte, which is 20 MB/s.
+	// A writer without progress holds its path's lock for baseLockDuration plus lockDurationPerByte, which is 20 MB/s.
 	baseLockDuration, lockDurationPerByte = time.Second, 50 * time.Nanosecond
 )
 
@@ -43,7 +46,9 @@ type Store interface {
 	object.Writer
 	Head(ctx context.Context, path object.Path) (object.Info, error)
 	HeadBucket(ctx context.Context, bucket string) error
+	ListParts(ctx context.Context, upload object.Upload) ([]object.Part, error)
 	GetMaxStreamCount() int
+	CheckConnectionShortage(bucket string) bool
 }
 
 // Metadata reaches the owner of a path, as a router does.
@@ -112,9 +117,9 @@ type mutation struct {
 	body     *spool // nil unless it is a PUT
 	send     func(context.Context, object.WriteConditions) (object.ETag, error)
 
-	// unlock is nil until the mutation has waited for its path's lock.
-	unlock   func()
-	deadline clock.Time
+	// unlock and renewLock are nil until the mutation has waited for its path's lock.
+	unlock, renewLock func()
+	deadline          clock.Time
 	// confirmed is the last condition that the client has confirmed, or nil.
 	confirmed *object.WriteConditions
 	etag      object.ETag
@@ -168,7 +173,7 @@ func (w *Writer) lockPath(ctx context.Context, m *mutation) (hasWaited bool) {
 		if !m.isStreaming() {
 			maxDuration += time.Duration(m.bodySize) * lockDurationPerByte
 		}
-		m.unlock, hasWaited = w.keys.lock(ctx, m.path, maxDuration)
+		m.unlock, m.renewLock, hasWaited = w.keys.lock(ctx, m.path, maxDuration)
 		m.deadline = m.deadline.Add(clock.Now().Sub(startedAt))
 	}
 	return hasWaited
@@ -273,6 +278,8 @@ func (w *Writer) explainInterruption(ctx context.Context, m *mutation, condition
 	switch info, err := w.config.Store.Head(ctx, m.path); {
 	case errors.Is(err, object.ErrNotFound) && conditions.IfMatch != "":
 		return object.ErrNotFound
+	case errors.Is(err, object.ErrNotFound) && errors.Is(w.config.Store.HeadBucket(ctx, m.path.Bucket()), object.ErrNoSuchBucket):
+		return object.ErrNoSuchBucket
 	case err == nil && (object.ReadConditions{IfMatch: conditions.IfMatch, IfNoneMatch: conditions.IfNoneMatch}).Check(info.Fingerprint) != nil:
 		return object.ErrPreconditionFailed
 	}
@@ -314,16 +321,31 @@ func (w *Writer) Put(ctx context.Context, path object.Path, body object.Body, op
 		defer finish()
 		canStream = canStream && isAlone
 	}
-	return w.sendUpload(body, canStream, func(spooled *spool) (object.ETag, error) {
+	return w.sendUpload(path, body, canStream, func(spooled *spool) (object.ETag, error) {
 		m := &mutation{Machine: Machine{Kind: KindPut, Conditions: options.Conditions}, path: path, bodySize: body.Size, body: spooled}
 		m.send = func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
-			return w.config.Store.Put(ctx, path, spooled.open(ctx, m.isStreaming()), object.PutOptions{Attributes: options.Attributes, Conditions: conditions})
+			attemptBody := spooled.open(ctx, m.isStreaming())
+			if m.renewLock != nil && !m.isStreaming() {
+				attemptBody.Reader = progressReader{attemptBody.Reader, m.renewLock}
+			}
+			return w.config.Store.Put(ctx, path, attemptBody, object.PutOptions{Attributes: options.Attributes, Conditions: conditions})
 		}
 		if body.Size > maxAdmittedBodySize {
 			return w.run(ctx, m)
 		}
 		return w.config.Admit(ctx, path, func(ctx context.Context) (object.ETag, error) { return w.run(ctx, m) })
 	})
+}
+
+// progressReader calls onRead before each read.
+type progressReader struct {
+	io.Reader
+	onRead func()
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	r.onRead()
+	return r.Reader.Read(buffer)
 }
 
 // sourceError hides a copy source's 404 or 412 from the machine, which would take it for the destination's.
@@ -403,11 +425,25 @@ func (w *Writer) CreateUpload(ctx context.Context, path object.Path, attributes 
 
 // UploadPart implements object.Writer.
 func (w *Writer) UploadPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
-	return w.sendUpload(body, true, func(spooled *spool) (object.ETag, error) {
-		return retryThrottled(ctx, func() (object.ETag, error) {
+	return w.sendUpload(upload.Path, body, true, func(spooled *spool) (object.ETag, error) {
+		etag, err := retryThrottled(ctx, func() (object.ETag, error) {
 			return w.config.Store.UploadPart(ctx, upload, partNumber, spooled.open(ctx, false))
 		})
+		if body.Size > store.MaxSmallBodySize && errors.Is(err, object.ErrUnavailable) && !spooled.hasReaderFailed {
+			err = w.explainPartInterruption(ctx, upload, err)
+		}
+		return etag, err
 	})
+}
+
+// explainPartInterruption is explainInterruption for a part.
+func (w *Writer) explainPartInterruption(ctx context.Context, upload object.Upload, cause error) error {
+	ctx, cancel := context.WithTimeout(ctx, partExplanationTimeout)
+	defer cancel()
+	if _, err := w.config.Store.ListParts(ctx, upload); errors.Is(err, object.ErrNoSuchUpload) || errors.Is(err, object.ErrNoSuchBucket) {
+		return err
+	}
+	return cause
 }
 
 // UploadPartCopy implements object.Writer.

@@ -87,6 +87,8 @@ type localStore struct{ *storage.Storage }
 
 func (localStore) GetMaxStreamCount() int { return 1 }
 
+func (localStore) CheckConnectionShortage(string) bool { return false }
+
 func newBody(data []byte) object.Body {
 	return object.Body{Reader: bytes.NewReader(data), Size: int64(len(data))}
 }

@@ -3,11 +3,13 @@ package writethrough
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,7 +17,6 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 )
 
@@ -50,7 +51,38 @@ func TestStreamsDoNotStarveAResendOfTheirKey(t *testing.T) {
 	cancel()
 }
 
-func TestKnownIssueStreamsTakeConnectionsOfOtherWorkers(t *testing.T) {
+// slowReadingStore reads each PUT of streamedData for twice its initial lock, and then stores a unique version.
+type slowReadingStore struct {
+	Store
+	onFirstRead func()
+}
+
+func (s slowReadingStore) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
+	for range body.Size / spoolChunkSize {
+		if _, err := io.CopyN(io.Discard, body.Reader, spoolChunkSize); err != nil {
+			return object.ETag{}, err
+		}
+		s.onFirstRead()
+		time.Sleep(baseLockDuration / 14)
+	}
+	return s.Store.Put(ctx, path, newBody([]byte(rand.Text())), options)
+}
+
+func TestSpooledPutKeepsItsLockWhileItMakesProgress(t *testing.T) {
+	f, started, smallResult := newFixture(t, emulatortest.Start(t)), make(chan struct{}), make(chan error, 1)
+	var attemptCount atomic.Int64
+	f.config.Capabilities.IgnoresTrailingChecksum = true
+	f.config.Store = observingStore{slowReadingStore{f.config.Store, sync.OnceFunc(func() { close(started) })}, func() { attemptCount.Add(1) }, func(error) {}}
+	go func() {
+		<-started
+		smallResult <- f.put("small")
+	}()
+	if err := errors.Join(f.put(string(streamedData)), <-smallResult); err != nil || attemptCount.Load() != 2 {
+		t.Errorf("the PUTs returned %v after %d attempts, expected one each", err, attemptCount.Load())
+	}
+}
+
+func TestSlowStreamsReleaseConnectionsForOtherWorkers(t *testing.T) {
 	const connectionCount = 4
 	server := emulatortest.Start(t)
 	target, err := url.Parse(server.Endpoint)
@@ -84,5 +116,7 @@ func TestKnownIssueStreamsTakeConnectionsOfOtherWorkers(t *testing.T) {
 	err = dialProxy().HeadBucket(readCtx, testPath.Bucket())
 	cancel()
 	parts.Wait()
-	knownissue.Check(t, err == nil, "a worker reaches the store while another worker streams slow parts")
+	if err != nil {
+		t.Errorf("another worker's HeadBucket returned %v during slow parts", err)
+	}
 }
