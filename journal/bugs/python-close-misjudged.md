@@ -18,11 +18,12 @@ On Python 3.11, two threads that opened files could also leave the garbage colle
 
 **Cost.** Each `close` walks the stack once more.
 
-**Open.** Two calls cannot be told from a deliberate `close`, and have expected failures. pyarrow's destructor after a handled exception calls `close` as `stream.close()` does, with no exception and no
+**Open at first,** and since [narrowed](destructor-or-coroutine-stored-partial-file.md). Two calls could not be told from a deliberate `close`. pyarrow's destructor after a handled exception calls `close` as `stream.close()` does, with no exception and no
 finalizer in sight. `await asyncio.to_thread(file.close)` in a `finally` block runs while the coroutine, which holds the exception, is suspended. Refusing either would refuse every pyarrow writer or every close in a thread.
 
 **What the tester of this fix found.** Under `simplecache::`, text mode and `open_files` still stored a failed block. The second has its own `__exit__`. The first has none on the stack, so the caller's
 current instruction shows that a block is ending in an exception. `test_failed_block_of_a_wrapped_local_cache_leaves_the_object` failed before.
 
 The next tester found that the first file of a failed `open_files` block raised in its `close`, so fsspec skipped the others, and a transaction stored them. That `close` now returns, since the block raises anyway
-(`test_transaction_leaves_out_every_file_of_a_failed_block`, which failed before). Two cases of `simplecache::` stay open, with no fix tried: its transaction uploads later, and an `ExitStack` closes a text file by an ordinary call.
+(`test_transaction_leaves_out_every_file_of_a_failed_block`, which failed before). Two more cases of `simplecache::` ended its checks of the stack:
+[its file is now replaced](local-cache-stored-partial-files.md).

@@ -298,3 +298,24 @@ def test_transfers_take_tuples_of_paths(file_system, directory, tmp_path):
     file_system.get(third, local)
     file_system.put(local[::-1], second)
     assert [file_system.cat_file(path) for path in third + second] == [b"b", b"a", b"a", b"b"]
+
+
+@pytest.mark.parametrize("method", ["cp", "get", "put"])
+def test_transfer_of_two_lists_omits_nothing(file_system, directory, tmp_path, method):
+    def transfer_names(names, destination_count=None):
+        sources, destinations = ([root + name for name in names] for root in (source, destination))
+        getattr(file_system, method)(sources, destinations[:destination_count], recursive=True)
+
+    local = fsspec.filesystem("file", auto_mkdir=True)
+    source = f"{tmp_path if method == 'put' else directory}/source"
+    destination = f"{tmp_path if method == 'get' else directory}/copy"
+    (local if method == "put" else file_system).pipe({source + "/a": b"a", source + "/b/c": b"c"})
+    for names in ([""], ["", "/a", "/b"], ["/a", "/b"]):
+        with pytest.raises(IsADirectoryError):
+            transfer_names(names)
+    with pytest.raises(ValueError, match="2 sources and 1 destinations"):
+        transfer_names(["/a", "/b/c"], 1)
+    copies = local if method == "get" else file_system
+    assert not copies.exists(destination)
+    transfer_names(["", "/a", "/b", "/b/c"])
+    assert copies.find(destination) == [destination + "/a", destination + "/b/c"]

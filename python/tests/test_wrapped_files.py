@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import gzip
 import io
 import random
@@ -234,6 +235,7 @@ def test_block_that_raises_the_handled_exception_again_leaves_the_object(client,
     assert client.read(f"{directory}/file") == b"complete"
 
 
+@pytest.mark.filterwarnings("ignore:the write of .* was discarded")
 @pytest.mark.parametrize("has_open_file", [False, True])
 def test_failed_block_of_a_local_cache_leaves_the_object(client, directory, has_open_file):
     def write_file(data, error=None):
@@ -259,29 +261,33 @@ def test_failed_block_of_a_local_cache_leaves_the_object(client, directory, has_
 
 ARROW_EXPORT = """
 import contextlib, fsspec, pyarrow.fs, sys
-def export():
+def open_stream():
     file_system = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(fsspec.filesystem("ringcache")))
     stream = file_system.open_output_stream(sys.argv[1], compression="gzip")
     stream.write(b"partial")
+    return stream
+def export():
+    stream = open_stream()
     raise KeyError
-with contextlib.suppress(%s):
-    export()
 """
+ARROW_CALLERS = {
+    "unhandled": "export()",
+    "suppress": "with contextlib.suppress(KeyError): export()",
+    "except": "try: export()\nexcept KeyError: pass",
+    "except_as": "def run():\n try: export()\n except KeyError as error: return 1\nrun()",
+    "outlives_handler": "def run():\n try: stream = open_stream(); raise KeyError\n except KeyError: pass\nrun()",
+}
 
 
-@pytest.mark.parametrize(
-    "handled_type",
-    [
-        "",
-        pytest.param(
-            "KeyError", marks=pytest.mark.xfail(strict=False, reason="the destructor's close is an ordinary one")
-        ),
-    ],
-)
-def test_destructor_of_an_arrow_stream_leaves_the_object(client, directory, handled_type):
+@pytest.mark.parametrize("caller", ARROW_CALLERS)
+def test_destructor_of_an_arrow_stream_leaves_the_object(client, directory, request, caller):
+    if caller == "outlives_handler":
+        request.applymarker(pytest.mark.xfail(strict=False, reason="the destructor's close is an ordinary one"))
     client.write(path := f"{directory}/file", b"complete")
-    result = subprocess.run([sys.executable, "-c", ARROW_EXPORT % handled_type, path], capture_output=True, text=True)
-    assert ("KeyError" in result.stderr) == (not handled_type), result.stderr
+    program = ARROW_EXPORT + ARROW_CALLERS[caller]
+    result = subprocess.run([sys.executable, "-c", program, path], capture_output=True, text=True)
+    assert result.returncode == (caller == "unhandled"), result.stderr
+    assert ("KeyError" in result.stderr) == (caller == "unhandled"), result.stderr
     assert client.read(path) == b"complete"
 
 
@@ -309,22 +315,45 @@ def test_failed_exit_of_an_exit_stack_leaves_the_object(client, directory):
     assert client.read(f"{directory}/file") == b"complete"
 
 
-@pytest.mark.xfail(strict=False, reason="the closing thread cannot see the exception of a suspended coroutine")
-def test_cleanup_of_a_coroutine_in_another_thread_leaves_the_object(client, directory):
-    async def write_file():
-        file = client.create(f"{directory}/file")
+@pytest.mark.filterwarnings("ignore:the write of .* was discarded")
+@pytest.mark.parametrize("mode", ["wb", "wt"])
+@pytest.mark.parametrize(
+    "is_opened_in_thread",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=False, reason="the exception can precede the open"))],
+)
+def test_cleanup_of_a_coroutine_in_another_thread_leaves_the_object(file_system, directory, mode, is_opened_in_thread):
+    async def write_file(text, error=None):
+        open_file = functools.partial(file_system.open, f"{directory}/file", mode)
+        file = await asyncio.to_thread(open_file) if is_opened_in_thread else open_file()
         try:
-            file.write(b"partial")
-            raise KeyError
+            write_text(file, mode, text)
+            if error:
+                raise error
         finally:
             await asyncio.to_thread(file.close)
 
-    client.write(f"{directory}/file", b"complete")
+    asyncio.run(write_file("complete"))
     with pytest.raises(KeyError):
-        asyncio.run(write_file())
-    assert client.read(f"{directory}/file") == b"complete"
+        asyncio.run(write_file("partial", KeyError()))
+    assert file_system.cat_file(f"{directory}/file") == b"complete"
 
 
+@pytest.mark.parametrize("is_opened_in_thread", [False, True])
+def test_handler_of_a_coroutine_stores_its_own_file(client, directory, is_opened_in_thread):
+    async def write_checkpoint():
+        try:
+            raise KeyError
+        except KeyError:
+            file = await asyncio.to_thread(client.create, path) if is_opened_in_thread else client.create(path)
+            file.write(b"checkpoint")
+            await asyncio.to_thread(file.close)
+
+    path = f"{directory}/file"
+    asyncio.run(write_checkpoint())
+    assert client.read(path) == b"checkpoint"
+
+
+@pytest.mark.filterwarnings("ignore:the write of .* was discarded")
 @pytest.mark.parametrize("form", ["text", "open_files"])
 def test_failed_block_of_a_wrapped_local_cache_leaves_the_object(client, directory, form):
     def write_file(text, error=None):
@@ -373,13 +402,40 @@ def test_transaction_leaves_out_every_file_of_a_failed_block(file_system, direct
     assert file_system.cat(list(contents)) == contents
 
 
-@pytest.mark.xfail(strict=False, reason="fsspec uploads its local copy where the block's exception is out of sight")
-@pytest.mark.parametrize("is_transaction", [False, True])
-def test_local_cache_uploads_no_file_of_an_earlier_failed_block(client, directory, is_transaction):
-    client.write(path := f"{directory}/file", b"complete")
-    file_system = fsspec.filesystem("simplecache", target_protocol="ringcache", skip_instance_cache=True)
-    transaction = file_system.transaction if is_transaction else contextlib.nullcontext()
-    with transaction, contextlib.suppress(KeyError), contextlib.ExitStack() as stack:
-        stack.enter_context(file_system.open(path, "w")).write("partial")
+@pytest.mark.filterwarnings("ignore:the write of .* was discarded")
+@pytest.mark.parametrize("mode", ["wb", "wt"])
+def test_transaction_that_ends_in_cleanup_stores_no_open_file(file_system, open_file, directory, mode):
+    def write_files():
+        file_system.start_transaction()
+        try:
+            file_system.pipe(f"{directory}/first", b"new")
+            file = (opened := open_file(f"{directory}/second", mode)).__enter__()
+            write_text(file, mode, "partial")
+            raise KeyError(opened)
+        finally:
+            file_system.end_transaction()
+
+    contents = {f"{directory}/{name}": b"complete" for name in ("first", "second")}
+    file_system.pipe(contents)
+    with pytest.raises(KeyError):
+        write_files()
+    assert file_system.cat(list(contents)) == contents
+
+
+def test_transaction_that_ends_in_a_handler_stores_closed_files(file_system, open_file, directory):
+    file_system.start_transaction()
+    with open_file(f"{directory}/file", "w") as file:
+        file.write("new")
+    try:
         raise KeyError
-    assert client.read(path) == b"complete"
+    except KeyError:
+        file_system.end_transaction()
+    assert file_system.cat_file(f"{directory}/file") == b"new"
+
+
+def test_transaction_commits_a_detached_text_file(file_system, directory):
+    with file_system.transaction:
+        file = fsspec.open(f"ringcache://{directory}/file", "w").open()
+        file.write("text ")
+        file.detach().write(b"bytes")
+    assert file_system.cat_file(f"{directory}/file") == b"text bytes"

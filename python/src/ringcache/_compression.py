@@ -6,7 +6,7 @@ from typing import Any
 from fsspec.compression import compr
 
 from ._reader import FileReader
-from ._writer import CompressedWriter, FileWriter
+from ._writer import AtomicWriter, CompressedWriter
 
 
 @dataclass(frozen=True)
@@ -19,7 +19,8 @@ class _Codec:
         if isinstance(file, FileReader):
             file._is_wrapped = True
         wrapper = self.wrap_file(file, *arguments, **options)
-        return CompressedWriter(file, wrapper) if isinstance(file, FileWriter) else wrapper
+        is_written = isinstance(file, AtomicWriter) and options.get("mode") != "r"
+        return CompressedWriter(file, wrapper) if is_written else wrapper
 
 
 def adapt_codecs() -> None:

@@ -1,20 +1,20 @@
 """File objects for writing one object. They store it only in a call that returns the result, never in cleanup."""
 
 import contextlib
-import gc
 import io
 import itertools
-import opcode
 import os
 import sys
 import threading
 import traceback
+import types
 import warnings
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeVar
 
 from fsspec.core import OpenFile
 
+from ._cleanup import count_finalizers, find_block_error, get_old_exceptions
 from ._sidecar import Session
 
 if TYPE_CHECKING:
@@ -23,75 +23,62 @@ if TYPE_CHECKING:
 _WRITE_CHUNK_SIZE = 1 << 20
 
 
-def _count_finalizers() -> int:
-    """Return the number of `__del__` methods on this thread's stack."""
-    return sum(frame.f_code.co_name == "__del__" for frame, _ in traceback.walk_stack(sys._getframe()))
+class _Upload(Protocol):
+    def close(self) -> None:
+        """Abort the write."""
 
 
-def find_block_error() -> BaseException | None:
-    """Return the exception of a `with` block that fsspec is ending in this thread. It closes the file regardless."""
-    for frame, _ in traceback.walk_stack(sys._getframe()):
-        name, error = frame.f_code.co_qualname, None
-        if name in ("OpenFile.__exit__", "OpenFiles.__exit__"):
-            error = next(iter(frame.f_locals["args"][1:]), None)
-        elif name == "LocalTempFile.__exit__":
-            error = frame.f_locals["exc_val"]
-        elif name == "LocalTempFile.close" and (caller := frame.f_back) is not None:
-            # The `__exit__` of a TextIOWrapper has no frame.
-            is_failed_block = caller.f_code.co_code[caller.f_lasti] == opcode.opmap["WITH_EXCEPT_START"]
-            error = sys.exception() if is_failed_block else None
-        if isinstance(error, BaseException):
-            return error
-    return None
+_U = TypeVar("_U", bound=_Upload)
 
 
-def _get_handled_exceptions() -> dict[int, Any]:
-    """Return the exception that each thread is handling, by thread ID."""
-    if sys.version_info >= (3, 12):
-        return sys._current_exceptions()
-    # Python 3.11 allocates tuples under the lock of its thread list, where a garbage collection can deadlock.
-    was_enabled = gc.isenabled()
-    try:
-        if was_enabled:  # Otherwise another thread is here, and can enable it before this line.
-            gc.disable()
-        return {thread_id: info[1] for thread_id, info in sys._current_exceptions().items()}
-    finally:
-        if was_enabled:
-            gc.enable()
+class _CloseMethod:
+    """A `close` that another thread calls gets the exception that the file's own thread was handling at its lookup.
 
-
-def _get_old_exceptions() -> list[tuple[int, BaseException, object]]:
-    """Return the thread ID and the traceback of each exception in a handler, outer handlers included."""
-    found: list[tuple[int, BaseException, object]] = []
-    for thread_id, error in _get_handled_exceptions().items():
-        while error is not None and not any(thread_id == old[0] and error is old[1] for old in found):
-            found.append((thread_id, error, error.__traceback__))
-            error = error.__context__
-    return found
-
-
-class FileWriter(io.BufferedIOBase):
-    """A sequentially written file, which replaces the object atomically when it is closed.
-
-    It is discarded if a `with` block ends in an exception, if `close` is called while an exception raised since
-    the open is being handled, or if it is never closed. Without `autocommit`, only `commit` stores it.
-    After a failed call, every `write`, `close` and `commit` raises.
+    In `await asyncio.to_thread(file.close)`, the coroutine that has the exception is suspended during the call.
     """
 
-    mode = "wb"
-    _session: Session | None = None  # None once the file is stored, has failed or is discarded
+    def __init__(self, close_file: Callable[..., None]) -> None:
+        self._close_file = close_file
 
-    def __init__(self, session: Session, path: str, *, autocommit: bool) -> None:
+    def __get__(self, file: Any, _owner: object = None) -> Callable[..., None]:
+        if file is None:
+            return self._close_file
+        writer, thread_id = getattr(file, "_writer", file), threading.get_ident()
+        error = writer._get_new_exception() if thread_id == writer._thread_id else None
+        if error is None:
+            return types.MethodType(self._close_file, file)
+        return lambda: self._close_file(file, None if threading.get_ident() == thread_id else error)
+
+
+class AtomicWriter(Generic[_U]):
+    """Decides which call stores a file. A subclass has its bytes."""
+
+    _session: _U | None = None  # None once the file is stored, has failed or is discarded
+    _thread_id = 0
+
+    if TYPE_CHECKING:
+
+        @property
+        def closed(self) -> bool: ...
+
+    def __init__(self, session: _U, path: str, *, autocommit: bool) -> None:
         self.path = path
         self._autocommit = autocommit
-        self._buffer = bytearray()
-        self._size = 0
         self._lock = threading.RLock()
         self._is_in_call = self._is_stored = self._is_discarded = self._is_wrapper_finalizing = False
         self._failure: str | None = None
         self._process_id = os.getpid()
-        self._exceptions_at_open, self._finalizer_count_at_open = _get_old_exceptions(), _count_finalizers()
-        self._session = session
+        self._exceptions_at_open, self._finalizer_count_at_open = get_old_exceptions(), count_finalizers()
+        self._session, self._thread_id = session, threading.get_ident()
+
+    def _store_object(self, session: _U) -> None:
+        raise NotImplementedError
+
+    def _flush_file(self) -> None:
+        raise NotImplementedError
+
+    def _close_file(self) -> None:
+        raise NotImplementedError
 
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
         if error_type is None:
@@ -112,24 +99,9 @@ class FileWriter(io.BufferedIOBase):
     def _warn_discarded(self, reason: str) -> None:
         warnings.warn(f"the write of {self.path!r} was discarded, because {reason}", RuntimeWarning, stacklevel=3)
 
-    def writable(self) -> bool:
-        return True
-
-    def tell(self) -> int:
-        return self._size
-
-    def write(self, data: "ReadableBuffer") -> int:
-        view = memoryview(data)
-        view = view.cast("B") if view.nbytes else memoryview(b"")
-        with self._lock:
-            if self.closed:
-                raise ValueError(f"write to closed file {self.path!r}")
-            self._run_call(lambda session: self._append_bytes(session, view))
-        return len(view)
-
     def flush(self) -> None:
         """fsspec's ZipFileSystem leaves the file that it has opened to its finalizer, so its `close` ends here."""
-        super().flush()
+        self._flush_file()
         caller = sys._getframe().f_back
         if caller is None or caller.f_code.co_qualname != "ZipFile._write_end_record":
             return
@@ -138,23 +110,6 @@ class FileWriter(io.BufferedIOBase):
                 if isinstance(frame.f_locals["self"].of, OpenFile):
                     self.close()
                 return
-
-    def _append_bytes(self, session: Session, view: memoryview) -> None:
-        for offset in range(0, len(view), _WRITE_CHUNK_SIZE):
-            self._buffer += view[offset : offset + _WRITE_CHUNK_SIZE]
-            if len(self._buffer) >= _WRITE_CHUNK_SIZE:
-                self._send_buffer(session)
-        self._size += len(view)
-
-    def _send_buffer(self, session: Session) -> None:
-        session.call([b"write", self._buffer], self.path)
-        self._buffer.clear()
-
-    def _store_object(self, session: Session) -> None:
-        self._send_buffer(session)
-        session.call([b"commit"], self.path)
-        self._session, self._is_stored = None, True
-        session.release()
 
     def _check_reentrancy(self) -> None:
         if self._is_in_call:  # Other threads wait for the lock, so this is a signal handler or a finalizer.
@@ -173,7 +128,7 @@ class FileWriter(io.BufferedIOBase):
         if self._failure is not None:
             raise ValueError(f"the write of {self.path!r} has failed earlier, with {self._failure}")
 
-    def _run_call(self, call: Callable[[Session], None]) -> None:
+    def _run_call(self, call: Callable[[_U], None]) -> None:
         """Run `call` under the lock. Any exception ends the write, so a file with missing bytes is never stored."""
         self._check_reentrancy()
         self._check_failure()
@@ -198,7 +153,7 @@ class FileWriter(io.BufferedIOBase):
         """If so, the file stays open for its owner, if it has one."""
         is_finalizing, self._is_wrapper_finalizing = self._is_wrapper_finalizing, False
         # At the interpreter's exit, destructors of extension modules close their files too.
-        return is_finalizing or sys.is_finalizing() or _count_finalizers() > self._finalizer_count_at_open
+        return is_finalizing or sys.is_finalizing() or count_finalizers() > self._finalizer_count_at_open
 
     def _get_new_exception(self) -> BaseException | None:
         """Return the handled exception if it was raised since the open. Raising an old one extends its traceback."""
@@ -208,20 +163,21 @@ class FileWriter(io.BufferedIOBase):
                 return None
         return error
 
-    def close(self) -> None:
+    def _close_unless_cleanup(self, caller_error: BaseException | None = None) -> None:
         """Store the object, unless the call is part of cleanup: wrappers close their file after an exception too."""
         with self._lock:
             self._check_reentrancy()
             if self._is_closed_by_finalizer():
                 return
             block_error = find_block_error()
-            error = self._get_new_exception() if block_error is None else block_error
+            errors = (block_error, self._get_new_exception(), caller_error)
+            error = next((error for error in errors if error is not None), None)
             if error is not None and (self._failure or (self._session and not self.closed)):
                 self._is_discarded = True
                 if self._session:
                     self._abort(error)
                     self._warn_discarded(f"it was closed during {error!r}; commit() stores a file even then")
-                super().close()
+                self._close_file()
                 if isinstance(error, SystemExit) and error.code in (0, None):  # Status 0 would report a stored file.
                     raise RuntimeError(f"{self.path!r} was closed during {error!r}, and is not stored") from error
                 if block_error is not None:  # The block raises it, once fsspec has closed its other files too.
@@ -229,18 +185,20 @@ class FileWriter(io.BufferedIOBase):
                 raise error  # It is on its way out of a `with` block already. A handler must not see a success.
             self._close_normally()
 
+    close = _CloseMethod(_close_unless_cleanup)
+
     def _close_normally(self) -> None:
         with self._lock:
             if self._autocommit and self._session is not None:
                 self.commit()
-            super().close()
+            self._close_file()
             self._check_failure()
 
     def commit(self) -> None:
         """Close the file and store the object. When this returns, every client sees it."""
         with self._lock:
             self._check_no_write_is_suspended()
-            super().close()
+            self._close_file()
             if not self._is_stored:
                 self._run_call(self._store_object)
 
@@ -250,13 +208,67 @@ class FileWriter(io.BufferedIOBase):
             self._check_reentrancy()
             self._is_discarded = True
             self._abort(None)
-            super().close()
+            self._close_file()
+
+
+class FileWriter(AtomicWriter[Session], io.BufferedIOBase):
+    """A sequentially written file, which replaces the object atomically when it is closed.
+
+    It is discarded if a `with` block ends in an exception, if `close` is called while an exception raised since
+    the open is being handled, or if it is never closed. Without `autocommit`, only `commit` stores it.
+    After a failed call, every `write`, `close` and `commit` raises.
+    """
+
+    mode = "wb"
+
+    def __init__(self, session: Session, path: str, *, autocommit: bool) -> None:
+        self._buffer = bytearray()
+        self._size = 0
+        super().__init__(session, path, autocommit=autocommit)
+
+    def writable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return self._size
+
+    def write(self, data: "ReadableBuffer") -> int:
+        view = memoryview(data)
+        view = view.cast("B") if view.nbytes else memoryview(b"")
+        with self._lock:
+            if self.closed:
+                raise ValueError(f"write to closed file {self.path!r}")
+            self._run_call(lambda session: self._append_bytes(session, view))
+        return len(view)
+
+    def _append_bytes(self, session: Session, view: memoryview) -> None:
+        for offset in range(0, len(view), _WRITE_CHUNK_SIZE):
+            self._buffer += view[offset : offset + _WRITE_CHUNK_SIZE]
+            if len(self._buffer) >= _WRITE_CHUNK_SIZE:
+                self._send_buffer(session)
+        self._size += len(view)
+
+    def _send_buffer(self, session: Session) -> None:
+        session.call([b"write", self._buffer], self.path)
+        self._buffer.clear()
+
+    def _store_object(self, session: Session) -> None:
+        self._send_buffer(session)
+        session.call([b"commit"], self.path)
+        self._session, self._is_stored = None, True
+        session.release()
+
+    def _flush_file(self) -> None:
+        io.BufferedIOBase.flush(self)
+
+    def _close_file(self) -> None:
+        io.BufferedIOBase.close(self)
 
 
 class _WriterLayer:
-    """A wrapper that buffers bytes above a FileWriter, and ends the write as that does."""
+    """A wrapper that buffers bytes above an AtomicWriter, and ends the write as that does."""
 
-    _writer: FileWriter
+    _writer: AtomicWriter[Any]
 
     def _drain_buffers(self) -> None:
         raise NotImplementedError
@@ -284,9 +296,11 @@ class _WriterLayer:
     def _dealloc_warn(self, wrapper: object) -> None:
         self._writer._dealloc_warn(wrapper)
 
-    def close(self) -> None:
+    def _close_unless_cleanup(self, caller_error: BaseException | None = None) -> None:
         if not self._writer._is_closed_by_finalizer():
-            self._finish_write(self._writer.close)
+            self._finish_write(lambda: self._writer._close_unless_cleanup(caller_error))
+
+    close = _CloseMethod(_close_unless_cleanup)
 
     def commit(self) -> None:
         self._finish_write(self._writer.commit)
@@ -298,11 +312,11 @@ class _WriterLayer:
 
 
 class CompressedWriter(_WriterLayer, io.BufferedIOBase):
-    """A compressor with its FileWriter, which compressors themselves do not close."""
+    """A compressor with its AtomicWriter, which compressors themselves do not close."""
 
     mode = "wb"
 
-    def __init__(self, writer: FileWriter, compressor: Any) -> None:
+    def __init__(self, writer: AtomicWriter[Any], compressor: Any) -> None:
         self._writer, self._compressor = writer, compressor
         compressor.write(b"")  # Otherwise zstd writes no frame for an empty file, and cannot read the result.
 
@@ -353,9 +367,20 @@ class TransactionEntry:
         frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
         self._open_files = [frame.f_locals["self"] for frame in frames if frame.f_code is OpenFile.__enter__.__code__]
 
+    def _is_discarded(self) -> bool:
+        return (self._file if isinstance(self._file, FileWriter) else self._file._writer)._is_discarded
+
+    def close(self) -> None:
+        """A file that is still open can be partial, so this raises in cleanup, as its own `close` does."""
+        if self._is_discarded():
+            return
+        for open_file in self._open_files:  # The wrappers that `fsspec.open` has added can still hold bytes.
+            if self._file in open_file.fobjects[:1]:
+                for wrapper in reversed(open_file.fobjects):
+                    if getattr(wrapper, "buffer", wrapper) is not None:  # `detach` has flushed a text wrapper.
+                        wrapper.close()
+        self._file.close()
+
     def commit(self) -> None:
-        if not (self._file if isinstance(self._file, FileWriter) else self._file._writer)._is_discarded:
-            for open_file in self._open_files:  # The wrappers that `fsspec.open` has added can still hold bytes.
-                if self._file in open_file.fobjects[:1]:
-                    open_file.close()
+        if not self._is_discarded():
             self._file.commit()

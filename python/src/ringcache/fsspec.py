@@ -17,17 +17,20 @@ from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
+from fsspec.implementations.local import LocalFileSystem
 from fsspec.transaction import Transaction
 from fsspec.utils import infer_compression, isfilelike
 
 from ._batches import call_in_batches
+from ._cleanup import find_block_error
 from ._client import Client
 from ._compression import adapt_codecs
 from ._errors import VersionChangedError, unwrap_result
+from ._local_cache import adapt_local_caches
 from ._ranges import FILE_BOUNDARIES, FILE_END, RangeHistory, get_positions, new_mixed_versions_error
 from ._reader import FileReader
 from ._types import Entry, Range, Version, strip_scheme
-from ._writer import FileWriter, TextWriter, TransactionEntry, find_block_error
+from ._writer import FileWriter, TextWriter, TransactionEntry
 
 __all__ = ["RingcacheFileSystem"]
 
@@ -47,9 +50,25 @@ _Markers = dict[str, Version]
 _Slice = tuple[str, int | None, int | None]
 
 
-def _convert_tuples(*arguments: Any) -> list[Any]:
-    """The base class pairs two sequences of paths by index only if they are lists."""
-    return [list(paths) if isinstance(paths, tuple) else paths for paths in arguments]
+def _convert_path_lists(sources: Any, destinations: Any) -> tuple[Any, Any]:
+    """The base class pairs two sequences by index only if they are lists, and ignores the rest of the longer one."""
+    sources, destinations = (list(paths) if isinstance(paths, tuple) else paths for paths in (sources, destinations))
+    if _are_lists(sources, destinations) and len(sources) != len(destinations):
+        raise ValueError(f"there are {len(sources)} sources and {len(destinations)} destinations, expected as many")
+    return sources, destinations
+
+
+def _are_lists(sources: Any, destinations: Any) -> bool:
+    return isinstance(sources, list) and isinstance(destinations, list)
+
+
+def _check_directories_are_expanded(file_system: AbstractFileSystem, sources: list[Any], directories: set[str]) -> None:
+    """The base class takes two lists for single files even with `recursive`, and so would omit a directory's files."""
+    names = set(map(file_system._strip_protocol, sources))
+    for directory in sorted(directories):
+        if directory.rpartition("/")[0] not in directories and not names.issuperset(file_system.find(directory)):
+            message = "two lists of paths pair single files, also with recursive=True: use one call for each directory"
+            raise OSError(errno.EISDIR, message, directory)
 
 
 def _new_error(number: int, path: str) -> OSError:
@@ -85,6 +104,12 @@ class _Transaction(Transaction):  # type: ignore[misc]
         """Some versions of fsspec stay in a transaction whose commit has failed, and so never store later writes."""
         file_system = self.fs
         try:
+            for entry in self.files if commit else ():
+                entry.close()
+        except BaseException:
+            super().complete(commit=False)
+            raise
+        else:
             super().complete(commit)
         finally:
             file_system._intrans, file_system._transaction = False, None
@@ -349,13 +374,20 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             listed = options.pop("listed_markers", {}).get(rpath)
             if listed is not None and self.client.stat(rpath) != listed:
                 raise _new_rewritten_marker_error(rpath)
-            super().get_file(rpath, lpath, *args, **options)
+            is_new_file = isinstance(lpath, str | os.PathLike) and not os.path.lexists(lpath)
+            try:
+                super().get_file(rpath, lpath, *args, **options)
+            except BaseException:
+                if is_new_file:  # `simplecache::` would serve the partial file to every later read.
+                    with contextlib.suppress(OSError):
+                        os.remove(lpath)
+                raise
         else:
             planned_pairs.append((self._strip_protocol(rpath), lpath))
 
     def put_file(self, lpath: Any, rpath: str, *args: Any, planned_pairs: Any = None, **options: Any) -> None:
         if planned_pairs is None:
-            if (error := find_block_error()) is not None:  # `simplecache::` uploads its local copy even then.
+            if (error := find_block_error()) is not None:  # Under `simplecache::`, `open_files` uploads even then.
                 raise error
             super().put_file(lpath, rpath, *args, **options)
         else:
@@ -373,7 +405,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def _get_listed_prefixes(self, sources: Any, destinations: Any, recursive: bool) -> tuple[str, ...]:
         """Return the directories under which a transfer finds its sources by a listing."""
-        if isinstance(sources, list) and isinstance(destinations, list):
+        if _are_lists(sources, destinations):
             return ()
         prefixes = set()
         for path in self._strip_protocol(sources if isinstance(sources, list) else [sources]):
@@ -430,6 +462,8 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         plan = functools.partial(super().copy, path1, path2, recursive=recursive, maxdepth=maxdepth)
         pairs, listed_markers = self._list_pairs(plan, prefixes, can_omit_markers=can_omit_markers)
         directories = self._find_directories([source for source, _ in pairs])
+        if recursive and _are_lists(path1, path2):
+            _check_directories_are_expanded(self, path1, directories)
         # A directory has an object only if a writer has stored a marker, whose key ends in a slash.
         markers = [(old + "/", new + "/") for old, new in pairs if old in directories and "/" in old and "/" in new]
         versions = call_in_batches(self.client.stat_batch, [source for source, _ in markers])
@@ -453,14 +487,14 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **_: Any,
     ) -> None:
         """Copy commit markers last, and nothing if a destination is also a source or has two sources."""
-        path1, path2 = _convert_tuples(path1, path2)
+        path1, path2 = _convert_path_lists(path1, path2)
         skip_absent = recursive if on_error is None else on_error != "raise"
         pairs, _directories, markers = self._plan_copy(path1, path2, recursive, maxdepth, can_omit_markers=True)
         self.client._copy_pairs(pairs, markers, skip_absent=skip_absent)
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """Copy as `copy` does, and then delete exactly the versions that were copied."""
-        path1, path2 = _convert_tuples(path1, path2)
+        path1, path2 = _convert_path_lists(path1, path2)
         source, destination = self._strip_protocol([path1, path2])
         if source == destination:
             return
@@ -491,13 +525,15 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
-        rpath, lpath = _convert_tuples(rpath, lpath)
+        rpath, lpath = _convert_path_lists(rpath, lpath)
         plan = functools.partial(super().get, rpath, lpath, recursive=recursive, maxdepth=maxdepth, **options)
         pairs, markers = self._list_pairs(
             plan, self._get_listed_prefixes(rpath, lpath, recursive), can_omit_markers=True
         )
         names = [(source, repr(output) if isfilelike(output) else os.path.abspath(output)) for source, output in pairs]
         directories = self._find_directories([source for source, _ in names])
+        if recursive and _are_lists(rpath, lpath):
+            _check_directories_are_expanded(self, rpath, directories)
         super().get(
             *self._order_transfer(pairs, names, directories), callback=callback, listed_markers=markers, **options
         )
@@ -511,11 +547,13 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
-        lpath, rpath = _convert_tuples(lpath, rpath)
+        lpath, rpath = _convert_path_lists(lpath, rpath)
         pairs: _Pairs = []
         super().put(lpath, rpath, recursive=recursive, maxdepth=maxdepth, planned_pairs=pairs, **options)
         names = [(os.path.abspath(source), destination) for source, destination in pairs]
         directories = {source for source, _ in names if os.path.isdir(source)}
+        if recursive and _are_lists(lpath, rpath):
+            _check_directories_are_expanded(LocalFileSystem(), lpath, directories)
         super().put(*self._order_transfer(pairs, names, directories), callback=callback, **options)
 
     def rm_file(self, path: str) -> None:
@@ -527,3 +565,6 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if directories and not recursive and names == [self._strip_protocol(path)]:
             raise _new_error(errno.EISDIR, names[0])
         self.client._delete_paths(name + "/" if name in directories else name for name in names if "/" in name)
+
+
+adapt_local_caches(RingcacheFileSystem)

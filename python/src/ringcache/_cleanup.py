@@ -1,0 +1,61 @@
+"""Finds out from the interpreter's state whether a call is part of cleanup."""
+
+import gc
+import opcode
+import sys
+import traceback
+from types import FrameType
+from typing import Any
+
+# A handler ends with POP_EXCEPT, and then these release the exception if a `with` block or a variable has it.
+_RELEASE_OPERATIONS = ("POP_TOP", "LOAD_CONST", "STORE_", "DELETE_", "EXTENDED_ARG")
+
+
+def _is_releasing_exception(frame: FrameType) -> bool:
+    """If so, the frame calls nothing but the destructors of what the exception's traceback has kept alive."""
+    for offset in range(frame.f_lasti, 0, -2):
+        operation = opcode.opname[frame.f_code.co_code[offset]]
+        if not operation.startswith(_RELEASE_OPERATIONS):
+            return operation == "POP_EXCEPT"
+    return False
+
+
+def count_finalizers() -> int:
+    """Return the number of finalizers on this thread's stack. A native destructor has no frame of its own."""
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+    return sum(frame.f_code.co_name == "__del__" or _is_releasing_exception(frame) for frame in frames)
+
+
+def find_block_error() -> BaseException | None:
+    """Return the exception of a `with` block that fsspec is ending in this thread. It closes the file regardless."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if frame.f_code.co_qualname in ("OpenFile.__exit__", "OpenFiles.__exit__"):
+            error = next(iter(frame.f_locals["args"][1:]), None)
+            if isinstance(error, BaseException):
+                return error
+    return None
+
+
+def _get_handled_exceptions() -> dict[int, Any]:
+    """Return the exception that each thread is handling, by thread ID."""
+    if sys.version_info >= (3, 12):
+        return sys._current_exceptions()
+    # Python 3.11 allocates tuples under the lock of its thread list, where a garbage collection can deadlock.
+    was_enabled = gc.isenabled()
+    try:
+        if was_enabled:  # Otherwise another thread is here, and can enable it before this line.
+            gc.disable()
+        return {thread_id: info[1] for thread_id, info in sys._current_exceptions().items()}
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
+def get_old_exceptions() -> list[tuple[int, BaseException, object]]:
+    """Return the thread ID and the traceback of each exception in a handler, outer handlers included."""
+    found: list[tuple[int, BaseException, object]] = []
+    for thread_id, error in _get_handled_exceptions().items():
+        while error is not None and not any(thread_id == old[0] and error is old[1] for old in found):
+            found.append((thread_id, error, error.__traceback__))
+            error = error.__context__
+    return found

@@ -1,0 +1,145 @@
+"""Writes under simplecache:: and filecache::."""
+
+import contextlib
+import gzip
+import pickle
+
+import fsspec
+import pandas
+import pytest
+from fsspec.implementations.cached import LocalTempFile
+
+import ringcache
+
+pytestmark = pytest.mark.filterwarnings("ignore:the write of .* was discarded")
+
+
+@pytest.fixture
+def local_cache():
+    return fsspec.filesystem("simplecache", target_protocol="ringcache", skip_instance_cache=True)
+
+
+@pytest.fixture
+def path(client, directory):
+    client.write(f"{directory}/file", b"complete")
+    return f"{directory}/file"
+
+
+@pytest.mark.parametrize("mode", ["w", "wb"])
+@pytest.mark.parametrize("is_transaction", [False, True])
+def test_local_cache_uploads_no_file_of_an_earlier_failed_block(client, local_cache, path, is_transaction, mode):
+    with local_cache.transaction if is_transaction else contextlib.nullcontext():
+        with contextlib.suppress(KeyError), contextlib.ExitStack() as stack:
+            stack.enter_context(local_cache.open(path, mode)).write("partial" if mode == "w" else b"partial")
+            raise KeyError
+        with local_cache.open(path + ".other", "w") as file:
+            file.write("other")
+    assert (client.read(path), client.read(path + ".other")) == (b"complete", b"other")
+    assert local_cache.open(path).read() == b"complete"
+
+
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_compressed_file_is_stored(client, path, protocol, mode):
+    with fsspec.filesystem(protocol, target_protocol="ringcache").open(path, mode, compression="gzip") as file:
+        file.write("new" if mode == "w" else b"new")
+    assert gzip.decompress(client.read(path)) == b"new"
+
+
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_unclosed_file_is_discarded(client, local_cache, path, mode):
+    with pytest.warns(RuntimeWarning, match="never closed"):
+        local_cache.open(path, mode).write("partial" if mode == "w" else b"partial")
+    assert (client.read(path), local_cache.open(path).read()) == (b"complete", b"complete")
+
+
+def test_dropped_file_leaves_a_later_one_of_its_path(client, local_cache, path):
+    file = local_cache.open(path, "wb")
+    file.write(b"dropped")
+    file = local_cache.open(path, "wb")
+    file.write(b"new")
+    file.close()
+    assert client.read(path) == b"new"
+
+
+@pytest.mark.parametrize("is_transaction", [False, True])
+def test_failed_upload_has_no_later_effect(cluster, client, local_cache, path, is_transaction):
+    transaction = local_cache.transaction if is_transaction else contextlib.nullcontext()
+    denial = cluster.deny_requests("PutObject", path)
+    with denial, pytest.raises(PermissionError), transaction, local_cache.open(path, "wb") as file:
+        file.write(b"denied")
+    assert local_cache.open(path).read() == b"complete"
+    with local_cache.open(path, "wb") as file:
+        file.write(b"new")
+    assert client.read(path) == b"new"
+
+
+def test_transaction_uploads_no_open_file(client, local_cache, path):
+    local_cache.start_transaction()
+    file = local_cache.open(path, "w")
+    file.write("buffered")
+    with pytest.raises(ValueError, match="still open"):
+        local_cache.end_transaction()
+    assert client.read(path) == b"complete"
+
+
+def test_transaction_stores_a_dropped_text_file(client, local_cache, path):
+    with local_cache.transaction:
+        local_cache.open(path, "w").write("new")
+        assert (client.read(path), local_cache.open(path).read()) == (b"complete", b"new")
+    assert client.read(path) == b"new"
+
+
+def test_open_files_uploads_no_unflushed_file(file_system, path, monkeypatch):
+    def record_commit(writer):
+        sizes.append(writer.tell())
+        commit(writer)
+
+    sizes, commit = [], ringcache.FileWriter.commit
+    monkeypatch.setattr(ringcache.FileWriter, "commit", record_commit)
+    with fsspec.open_files(["simplecache::ringcache://" + path], "wb") as files:
+        files[0].write(b"new")
+    assert (set(sizes), file_system.cat_file(path)) == ({3}, b"new")
+
+
+def test_local_file_keeps_its_features(client, local_cache, path):
+    with local_cache.open(path, "ab") as file:
+        file.write(b" and appended")
+    with local_cache.open(path, "r+b") as file:
+        file.write(file.read(1).upper())
+    assert client.read(path) == b"cCmplete and appended"
+    file = local_cache.open(path, "wb")
+    file.write(b"first ")
+    pickled = pickle.dumps(file)
+    del file
+    with pickle.loads(pickled) as file:
+        file.write(b"second")
+    assert client.read(path) == b"first second"
+
+
+@pytest.mark.parametrize("file_format", ["parquet", "csv"])
+def test_pandas_round_trip(path, file_format):
+    url, frame = f"ringcache://{path}", pandas.DataFrame({"value": range(50_000)})
+    getattr(frame, f"to_{file_format}")("simplecache::" + url, index=False)
+    pandas.testing.assert_frame_equal(getattr(pandas, f"read_{file_format}")(url), frame)
+
+
+def test_other_file_systems_keep_their_classes(local_cache):
+    with contextlib.closing(fsspec.filesystem("simplecache", target_protocol="memory").open("/file", "wb")) as file:
+        assert type(file) is LocalTempFile
+
+
+def test_failed_download_is_not_cached(cluster, client, local_cache, path):
+    cluster.write_to_store(path, data := b"x" * (20 << 20))
+    client.sync(path)
+    client.stat(path)
+    with cluster.deny_requests("GetObject", path), pytest.raises(PermissionError):
+        local_cache.open(path)
+    assert len(local_cache.open(path).read()) == len(data)
+
+
+def test_append_through_open_files_keeps_the_object(client, path):
+    with fsspec.open_files([f"simplecache::ringcache://{path}{suffix}" for suffix in ("", ".new")], "ab") as files:
+        for file in files:
+            file.write(b"!")
+    assert (client.read(path), client.read(path + ".new")) == (b"complete!", b"!")
