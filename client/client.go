@@ -18,6 +18,8 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/worker/storeprobe"
 )
 
 // Config is the configuration of a Client.
@@ -116,6 +118,16 @@ func (c *Client) Sync(ctx context.Context, path Path) error { return c.router.Sy
 // SyncPrefix is Sync for every path that starts with prefix.
 func (c *Client) SyncPrefix(ctx context.Context, prefix Path) error {
 	return c.router.SyncPrefix(ctx, prefix)
+}
+
+// ReadStoreClock returns the store's Date, truncated to seconds, for comparisons with LastModified. It costs one store
+// request: a listing of prefix, which leaves the cache as it is.
+func (c *Client) ReadStoreClock(ctx context.Context, prefix Path) (time.Time, error) {
+	result, err := storeprobe.ProbePrefix(ctx, c.router, prefix)
+	if err == nil && result.Date == 0 {
+		err = object.ErrNotImplemented.Withf("the store's listing of %q has no Date", prefix)
+	}
+	return time.Unix(result.Date, 0), err
 }
 
 // CommitMarkers returns the patterns of the workers' --commit-markers. It sends no request.

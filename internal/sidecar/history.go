@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/cli/transfer"
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/system/recentmap"
 )
@@ -17,9 +17,9 @@ import (
 const (
 	// readHistorySize is the least number of paths whose last read is remembered.
 	readHistorySize = 1 << 17
-	// maxClockLagSeconds is how far this host's wall clock may be behind the store's.
-	maxClockLagSeconds = 2
-	checkParallelism   = 32
+	// maxClockSkewSeconds is how far the store's Date may be behind its Last-Modified.
+	maxClockSkewSeconds = 3
+	checkParallelism    = 32
 )
 
 var errUnreadVersion = object.ErrVersionChanged.Withf(
@@ -30,8 +30,8 @@ type WriteQuery func(ctx context.Context, path object.Path, version object.Finge
 
 type readRecord struct {
 	versionHash uint64
-	// readAt is in Unix seconds, and 0 in a cleared record.
-	readAt int64
+	// readAt is 0 in a cleared record.
+	readAt clock.Time
 }
 
 // readHistory has the version that was last read of each path, by the path's hash. A read can miss a direct write, and a
@@ -46,8 +46,8 @@ func newReadHistory(wasWrittenThrough WriteQuery) *readHistory {
 	return &readHistory{wasWrittenThrough: wasWrittenThrough, records: recentmap.New[uint64, readRecord](readHistorySize)}
 }
 
-func (h *readHistory) recordRead(path object.Path, version object.Fingerprint) {
-	record := readRecord{object.HashVersion(path, version.ETag), time.Now().Unix()}
+func (h *readHistory) recordRead(path object.Path, version object.Fingerprint, readAt clock.Time) {
+	record := readRecord{object.HashVersion(path, version.ETag), readAt}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.records.Set(path.Hash(), record)
@@ -98,9 +98,12 @@ func (h *readHistory) checkDeletion(ctx context.Context, cache *client.Client, p
 		return err
 	}
 	current, err := cache.Stat(ctx, path)
-	if err == nil && object.HashVersion(path, current.ETag) != record.versionHash &&
-		current.LastModified <= record.readAt+maxClockLagSeconds && !h.wasWrittenThrough(ctx, path, current) {
-		return errUnreadVersion
+	if err != nil || object.HashVersion(path, current.ETag) == record.versionHash {
+		return err
 	}
-	return err
+	_, readAt, err := transfer.EstimateStoreTime(ctx, cache, path, record.readAt)
+	if err == nil && current.LastModified > readAt+maxClockSkewSeconds || h.wasWrittenThrough(ctx, path, current) {
+		return nil
+	}
+	return errUnreadVersion
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -39,7 +40,7 @@ func (s *session) openVersion(a *arguments) (_ message, err error) {
 		version, err = s.cache.Stat(s.ctx, path)
 	}
 	if err == nil {
-		s.server.history.recordRead(path, version)
+		s.server.history.recordRead(path, version, clock.Now())
 	}
 	return message{formatVersion(version)}, err
 }
@@ -55,12 +56,12 @@ func (s *session) readRanges(a *arguments) (message, error) {
 		return nil, a.err
 	}
 	results, err := s.cache.ReadBatch(s.ctx, reads, min(maxBatchBytes, maxBatchBytesPerRead*int64(len(reads))))
-	fields := make(message, 3*len(results))
+	fields, readAt := make(message, 3*len(results)), clock.Now()
 	for index, result := range results {
 		fields[index], fields[len(results)+index] = formatError(result.Err), result.Data
 		fields[2*len(results)+index] = formatVersion(result.Version)
 		if result.Err == nil {
-			s.server.history.recordRead(reads[index].Path, result.Version)
+			s.server.history.recordRead(reads[index].Path, result.Version, readAt)
 		}
 	}
 	return fields, err

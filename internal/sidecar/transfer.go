@@ -4,9 +4,11 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/cli/transfer"
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -36,6 +38,16 @@ func (s *session) planTransfer(a *arguments) (stages message, err error) {
 		stages = append(stages, []byte(strconv.Itoa(order.GetStage(pair.Destination))))
 	}
 	return stages, transfer.CheckPairs(pairs)
+}
+
+// findRecentMarker takes the milliseconds since the sync of a listing, and its markers. It returns one field if
+// transfer.MayKeepFingerprint is true.
+func (s *session) findRecentMarker(a *arguments) (message, error) {
+	syncedAt := clock.Now().Add(-time.Duration(a.takeInteger()) * time.Millisecond)
+	if transfer.MayKeepFingerprint(s.ctx, s.cache, a.takeListedMarkers(), syncedAt) {
+		return message{[]byte("1")}, nil
+	}
+	return nil, nil
 }
 
 // copyObjects takes a field that is nonempty to skip absent sources, listed markers and pairs.

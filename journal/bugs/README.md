@@ -186,6 +186,10 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 
 - [A chained IterableFileDataset ignored set_epoch](chained-dataset-ignores-epoch.md)
 - [Two more kinds of cleanup in Python stored partial files](cleanup-in-wrapper-or-thread.md)
+- [pyarrow's destructor and a coroutine's cleanup stored partial files (partly open)](destructor-or-coroutine-stored-partial-file.md)
+- [Under simplecache::, partial files were stored or served, and compressed ones were lost](local-cache-stored-partial-files.md)
+- [A transaction that ended in cleanup stored a file that was still open](transaction-in-cleanup-stored-open-file.md)
+- [fsspec's transfers of two lists omitted files](transfer-of-two-lists-omitted-files.md)
 - [close discarded a file for an exception raised before its open](close-discards-for-older-exception.md)
 - [Python discarded a file that was closed during sys.exit(0)](close-during-successful-exit.md)
 - [IterableFileDataset skipped or repeated samples](dataset-skips-samples.md)
@@ -223,6 +227,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [cp -r copied the marker of a run published between two pages](marker-on-a-later-page.md)
 - [A move kept a rewritten marker and deleted its files](move-deletes-files-of-kept-marker.md)
 - [A move watched one commit marker per directory (partly open)](move-watches-one-marker.md)
+- [With a lagging store clock, a copy published a marker over part of a run](marker-age-by-host-clock.md)
 - [A copy wrote a custom commit marker although that of a default one had failed](custom-marker-before-default-marker.md)
 - [A move deleted a version that it had not copied](move-deletes-uncopied-version.md)
 - [Python could not move on a store without a conditional DELETE, even with the flag](move-refused-despite-flag.md)

@@ -10,5 +10,15 @@
 
 **Cost.** `_SUCCESS` now precedes the custom markers of its directory on such a cluster.
 
-**Per-file markers, open.** The tester of the follow-up fixes showed the cost of this order: with `--commit-markers 'default,*.ok'`, `_SUCCESS` is copied although the copy of `part.ok` then fails. A pattern does not say
-whether its marker publishes one file or the directory, and `matchMarker` assumes the directory. No fix was tried, for lack of time. `TestKnownIssueSuccessMarkerPrecedesPerFileMarker` is marked as expected to fail.
+## Per-file markers
+
+The tester of the follow-up fixes showed the cost of this order: with `--commit-markers 'default,*.ok'`, `_SUCCESS` was copied although the copy of `part.ok` then failed.
+
+**Cause.** `matchMarker` assumed that every custom marker publishes its whole directory.
+
+**Fix.** A pattern of one segment that adds an ending to a variable name, as `*.ok` does, is taken for that of one file's marker. It follows the default markers, except those that end a run, such as `_SUCCESS`.
+`READY`, `READY-*` and `log/*.ok` stay last. Looking for a sibling with the marker's stem was rejected: the order would depend on the rest of the copy, and `cp -r` streams.
+
+**Tests.** `TestSuccessMarkerFollowsPerFileMarker`, which was the expected failure, and `TestStagesOfCustomMarkers` failed without the fix.
+
+**Cost.** A marker of a whole directory that has such a pattern precedes `_SUCCESS`. It still follows every file and the other default markers.

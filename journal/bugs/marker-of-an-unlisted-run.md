@@ -25,4 +25,4 @@ and a later one has another Last-Modified. The copy of a marker names the attrib
 `TestMover/copies_the_attributes_of_the_listed_marker` failed without the fix.
 
 **Cost.** 1.1 s and a prefix sync for a tree with a marker under 10 s old, and up to three times that beside a writer of new markers. A rewrite in a later second of that wait
-fails the copy, except on the mount, which lists up to three times. `cp --cached` does not wait. A host whose clock is over 9 s ahead of the store's does not either.
+fails the copy, except on the mount, which lists up to three times. `cp --cached` does not wait. The age is [by the store's clock](marker-age-by-host-clock.md).

@@ -6,8 +6,19 @@
 
 **Fix** (`internal/cli/transfer/markerwatch.go`). It checks every marker after the last deletion, and the last 4 of each directory before each deletion.
 
-**Still open.** At any other marker the move fails only once it has deleted all files. Checking all of them each time takes quadratic time where every file has its own marker.
+**Open at first.** At any other marker the move failed only once it had deleted all files. Checking all of them each time takes quadratic time where every file has its own marker.
 
-**Tests.** Both cases of `TestMover/fails_if_the_first_of` failed before the fix. The one with 5 markers also shows what is open. The tester's script holds.
+**Tests.** Both cases of `TestMover/fails_if_the_first_of` failed before the fix. The tester's script holds.
 
 **Cost.** Up to 4 syncs and listings per directory above each file, instead of 1. Concurrent deletions share them.
+
+## More than 4 markers
+
+**Fix.** Concurrent deletions share one check per directory, of up to 32 markers. With more, the 4 of the highest stages are in every check and the others in rotation. A failed check ends all later deletions, since the next one may select other markers.
+
+**Tests.** `TestMover/fails_if_the_first_of` failed with 5 and with 60 markers before the fix. The case of 5 was the expected failure.
+
+**Cost.** Up to 32 syncs and listings per shared check, instead of 4.
+
+**What remains.** With M markers, over 32, a rewrite is found within (M - 4) / 28 checks, each of which admits up to 32 deletions. The case of 100 markers is expected to fail. Checking all each time is quadratic, and so is one listing
+of the directory, which has the files too. No number of checks covers [the deletions in flight](move-deletes-files-of-kept-marker.md).

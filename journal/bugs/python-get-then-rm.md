@@ -19,14 +19,14 @@ A `get` of named files does not sync, and neither do `cat_file` and `open`, so `
 **Rejected.** A sync in each `get`: that is how datasets and `simplecache::` read, so every such read would go to the store, and fail while that is down.
 
 **Fix** (`internal/sidecar/history.go`). The sidecar remembers the version and the time of each path's last read or open. Before a deletion it syncs those paths, and refuses
-the whole call if the store has another version that is not over 2 s younger than the read, and that the owner does not know as a write through the cache. The S3 endpoint and the mount
+the whole call if the store has another version that is not over 3 s younger than the read by [the store's clock](marker-age-by-host-clock.md), and that the owner does not know as a write through the cache. The S3 endpoint and the mount
 apply the same rule. The record is in the sidecar because every kind of read passes there, also those of forks. A refusal does not clear it, so a retry loop deletes nothing.
 
 **Tests.** All 8 cases of `test_rm_is_refused_until_the_direct_write_is_read` failed without the fix. They replace the expected failure, which required the download itself to be current.
 The other tests of `test_deletes.py` show the deletions that must still succeed.
 
-**Cost.** A sync and a HEAD for each deleted file that the process has read, and up to 262,144 records of 24 bytes. A program that has read an outdated version and does not need the new one must open the file before it deletes it.
+**Cost.** A sync and a HEAD for each deleted file that the process has read, a LIST if it has changed, and up to 262,144 records of 24 bytes. A program that has read an outdated version and does not need the new one must open the file before it deletes it.
 
 **What remains.** A process without the record cannot tell two situations apart: `rm` after another process's outdated read, and `rm` of a directly written file that nobody needs. Its calls and the store are the same in both,
-and refusing would refuse every cleanup of ingested data. An evicted record, and a host whose clock is over 2 s behind the store's, have the same effect.
+and refusing would refuse every cleanup of ingested data. An evicted record has the same effect.
 `test_rm_is_refused_after_an_outdated_read_of_another_process` is expected to fail.

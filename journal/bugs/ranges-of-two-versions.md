@@ -18,5 +18,12 @@ which read of an open file is its first.
 
 **Cost.** A program that reads unrelated ranges of a changing file through fsspec gets one error per overwrite. `Client.read` and `Client.open` have no such check.
 
-**What remains.** After one reader has started over, another reader's next range is the same call as the first one's. An expected failure,
-`test_reader_is_refused_after_another_has_started_over`, shows that. Threads do not tell readers apart, since both libraries read from pools. An index from another process is not checked either.
+**What remains.** In each row the file system receives the same calls, in the same order, and sees the same store.
+
+| Calls | Must be refused | Must succeed |
+|---|---|---|
+| Index, overwrite, index, range | Another reader has read the second index, and the range is the first reader's | One reader has started over |
+| Overwrite, range | The index came from another process, before the overwrite | It came from there after the overwrite, or the range needs no index |
+
+`test_reader_is_refused_after_another_has_started_over` is expected to fail. Refusing the first row would leave no way to read a file again after an overwrite, and refusing the second would refuse every first range.
+Threads do not tell readers apart, since zarr and pyarrow read from pools, and neither passes a version or any other state with a range.

@@ -59,7 +59,7 @@ def test_delete_admits_a_direct_write_that_no_read_has_missed(cluster, client, p
     client.write(path + ".other", b"other")
     client.read(path)
     {
-        "delay": lambda: time.sleep(3.1),
+        "delay": lambda: time.sleep(5.1),
         "write": lambda: client.write(path, b"own"),
         "copy_to": lambda: client.copy(path + ".other", path),
         "copy_from": lambda: client.copy(path, path + ".other"),

@@ -26,6 +26,8 @@ type copyPlan struct {
 	// one tree takes constant memory.
 	canConflict bool
 	copies      []plannedCopy
+	// syncedAt is the start of the sync of the source that is being listed.
+	syncedAt clock.Time
 }
 
 type plannedCopy struct {
@@ -88,6 +90,7 @@ func (b *Batch) submitCopy(source, destination string, options CopyOptions) (err
 	}
 	// The store itself reads the source of a single remote copy.
 	if !options.IsCached && (isRecursive || destinationPath == "") {
+		b.plan.syncedAt = clock.Now()
 		err = b.syncPath(sourcePath, isRecursive)
 		if err != nil {
 			return err
@@ -170,7 +173,7 @@ func (b *Batch) walkCopySources(
 			markers[path] = version
 		}
 	})
-	if err == nil && !isCached && HasRecentMarker(markers) {
+	if err == nil && !isCached && MayKeepFingerprint(b.ctx, b.client, markers, b.plan.syncedAt) {
 		if err = clock.Sleep(b.ctx, MarkerSettleTime); err == nil {
 			err = b.client.SyncPrefix(b.ctx, directory)
 		}

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -17,7 +19,7 @@ const (
 	// MarkerSettleTime is how long after a listing a rewrite of a listed marker can get the same Last-Modified: one
 	// second, and the disagreement of the store's servers.
 	MarkerSettleTime = 1100 * time.Millisecond
-	// maxRecentMarkerAge covers MarkerSettleTime and the lag of the store's clock behind this host's.
+	// maxRecentMarkerAge covers MarkerSettleTime and the disagreement of the store's Date with its Last-Modified.
 	maxRecentMarkerAge = 10 * time.Second
 )
 
@@ -27,30 +29,47 @@ var defaultMarkers, _ = object.ParseMarkers("default")
 var finalMarkerNames = []string{"_SUCCESS", "_DONE", "_last_checkpoint", "version-hint.text"}
 
 // MarkerOrder orders paths by the cluster's commit markers and the default ones. The zero value knows only the latter.
-type MarkerOrder struct{ clusterMarkers *object.Markers }
+type MarkerOrder struct {
+	clusterMarkers *object.Markers
+	// directoryMarkers are those of clusterMarkers whose pattern is not that of one file's marker.
+	directoryMarkers *object.Markers
+}
 
 // NewMarkerOrder returns the order for the cluster of c.
 func NewMarkerOrder(c *client.Client) MarkerOrder {
 	markers, _ := object.ParseMarkers(c.CommitMarkers()...) // The workers have checked the patterns.
-	return MarkerOrder{markers}
+	directoryMarkers, _ := object.ParseMarkers(slices.DeleteFunc(c.CommitMarkers(), isPerFilePattern)...)
+	return MarkerOrder{markers, directoryMarkers}
+}
+
+// isPerFilePattern reports whether glob adds an ending to a variable name, as *.ok does. READY, READY-* and log/*.ok do not.
+func isPerFilePattern(glob string) bool {
+	return !strings.Contains(glob, "/") && strings.ContainsAny(glob, "*?[") && !strings.ContainsAny(glob[len(glob)-1:], "*?]")
 }
 
 // matchMarker returns the directory that path publishes, and its stage, which is 0 unless it is a commit marker.
 func (o MarkerOrder) matchMarker(path object.Path) (directory object.Path, stage int) {
 	key, isMarker := o.clusterMarkers.MatchKey(string(path))
 	defaultKey, isDefault := defaultMarkers.MatchKey(string(path))
-	switch {
-	case isMarker && isDefault:
-		stage = 2 // It publishes a default marker that the cluster takes for an ordinary file.
-	case isMarker:
-		stage = 4 // A custom marker publishes every default marker of its directory.
-	case isDefault:
-		key = defaultKey
-	default:
+	if !isMarker && !isDefault {
 		return "", 0
 	}
-	if slices.Contains(finalMarkerNames, getBaseName(path)) {
-		stage++
+	_, isDirectoryWide := o.directoryMarkers.MatchKey(string(path))
+	isFinal := slices.Contains(finalMarkerNames, getBaseName(path))
+	// Each stage publishes the lower ones of its directory. The cluster takes stages 0 and 1 for ordinary files.
+	switch {
+	case !isMarker && !isFinal:
+		key = defaultKey
+	case !isMarker:
+		key, stage = defaultKey, 1
+	case isDefault && !isFinal:
+		stage = 2
+	case isDefault:
+		stage = 4
+	case !isDirectoryWide:
+		stage = 3
+	default:
+		stage = 5
 	}
 	return object.Path(key), stage + 6*(math.MaxInt16-strings.Count(key, "/"))
 }
@@ -75,8 +94,7 @@ func groupByStage[Item any](order MarkerOrder, items []Item, getPath func(Item) 
 	return groups
 }
 
-// HasRecentMarker reports whether a rewrite with equal bytes may still keep the fingerprint of one of the listed markers.
-// Only a synced listing that starts MarkerSettleTime later has the files of every such rewrite.
+// HasRecentMarker reports whether one of the listed markers is recent by this host's clock.
 func HasRecentMarker(listed map[object.Path]object.Fingerprint) bool {
 	for _, version := range listed {
 		if time.Since(time.Unix(version.LastModified, 0)) < maxRecentMarkerAge {
@@ -84,6 +102,22 @@ func HasRecentMarker(listed map[object.Path]object.Fingerprint) bool {
 		}
 	}
 	return false
+}
+
+// MayKeepFingerprint reports whether a rewrite with equal bytes, after the sync that began at syncedAt, can keep the fingerprint
+// of one of the listed markers. Only a synced listing that starts MarkerSettleTime later has the files of every such rewrite.
+func MayKeepFingerprint(ctx context.Context, c *client.Client, listed map[object.Path]object.Fingerprint, syncedAt clock.Time) bool {
+	if len(listed) == 0 {
+		return false
+	}
+	if HasRecentMarker(listed) { // This saves a store request. A wrong clock only causes a needless wait.
+		return true
+	}
+	newest := slices.MaxFunc(slices.Collect(maps.Keys(listed)), func(a, b object.Path) int {
+		return cmp.Compare(listed[a].LastModified, listed[b].LastModified)
+	})
+	earliest, _, err := EstimateStoreTime(ctx, c, newest, syncedAt)
+	return err != nil || time.Duration(earliest-listed[newest].LastModified)*time.Second < maxRecentMarkerAge
 }
 
 var errMarkerRewritten = object.ErrVersionChanged.Withf(

@@ -4,6 +4,9 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
@@ -12,9 +15,13 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// maxPublisherCount bounds the markers of one directory that are checked before each deletion, which would otherwise take
-// quadratic time where each file has its own marker. The others are checked only after the last deletion.
-const maxPublisherCount = 4
+const (
+	// maxCheckedCount bounds the markers of one directory that are checked before each deletion, which would otherwise take
+	// quadratic time where each file has its own marker.
+	maxCheckedCount = 32
+	// fixedCheckedCount is how many markers of the highest stages, such as _SUCCESS, are in every check.
+	fixedCheckedCount = 4
+)
 
 // markerWatch finds the commit markers that another client writes again after a move has deleted them. Such a marker may
 // publish the files that the move has yet to delete.
@@ -25,10 +32,18 @@ type markerWatch struct {
 	// under it are deleted after them.
 	markersByDirectory map[object.Path][]object.Path
 	checks             singleflight.Group
+	// failure is that of the first failed check. The next check of its directory can select other markers.
+	failure atomic.Pointer[error]
+
+	mutex sync.Mutex
+	// rotations counts the markers of each directory that have been selected in rotation.
+	rotations map[object.Path]int
 }
 
 func newMarkerWatch(mover *Mover, order MarkerOrder, pairs []Pair) *markerWatch {
-	w := &markerWatch{mover: mover, order: order, markersByDirectory: map[object.Path][]object.Path{}}
+	w := &markerWatch{
+		mover: mover, order: order, markersByDirectory: map[object.Path][]object.Path{}, rotations: map[object.Path]int{},
+	}
 	lowestStages := map[object.Path]int{}
 	for _, pair := range pairs {
 		stage := order.GetStage(pair.Source)
@@ -57,23 +72,47 @@ func listAncestors(path object.Path) (directories []object.Path) {
 	return directories
 }
 
-// findPublishers returns the markers above source that the move deletes before it, at most maxPublisherCount per directory.
-func (w *markerWatch) findPublishers(source object.Path) (publishers []object.Path) {
+// checkPublishers precedes the deletion of source. It checks the markers above source that the move has deleted before it.
+// Concurrent deletions share the check of a directory.
+func (w *markerWatch) checkPublishers(ctx context.Context, source object.Path) error {
 	stage := w.order.GetStage(source)
+	var group sync.WaitGroup
 	for _, directory := range listAncestors(source) {
 		markers := w.markersByDirectory[directory]
-		for _, marker := range markers[:min(len(markers), maxPublisherCount)] {
-			if w.order.GetStage(marker) > stage {
-				publishers = append(publishers, marker)
-			}
+		if len(markers) == 0 {
+			continue
 		}
+		// All deletions in flight are of one stage, so they agree on this count.
+		count := sort.Search(len(markers), func(index int) bool { return w.order.GetStage(markers[index]) <= stage })
+		group.Go(func() {
+			_, _, _ = w.checks.Do(string(directory), func() (any, error) {
+				if err := w.checkMarkers(ctx, w.selectMarkers(directory, markers[:count])); err != nil {
+					w.failure.CompareAndSwap(nil, &err)
+				}
+				return nil, nil
+			})
+		})
 	}
-	return publishers
+	group.Wait()
+	if err := w.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
-// checkPublishers precedes the deletion of source.
-func (w *markerWatch) checkPublishers(ctx context.Context, source object.Path) error {
-	return w.checkMarkers(ctx, w.findPublishers(source))
+// selectMarkers returns at most maxCheckedCount of markers: the first fixedCheckedCount, and the others in rotation.
+func (w *markerWatch) selectMarkers(directory object.Path, markers []object.Path) []object.Path {
+	if len(markers) <= maxCheckedCount {
+		return markers
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	selected, others := slices.Clone(markers[:fixedCheckedCount]), markers[fixedCheckedCount:]
+	for len(selected) < maxCheckedCount {
+		selected = append(selected, others[w.rotations[directory]%len(others)])
+		w.rotations[directory]++
+	}
+	return selected
 }
 
 // checkAll follows the last deletion.
@@ -86,10 +125,7 @@ func (w *markerWatch) checkMarkers(ctx context.Context, markers []object.Path) e
 	group.SetLimit(pairParallelism)
 	for _, marker := range markers {
 		group.Go(func() error {
-			_, err, _ := w.checks.Do(string(marker), func() (any, error) {
-				return nil, w.mover.runIdempotent(ctx, func(ctx context.Context) error { return w.checkAbsent(ctx, marker) })
-			})
-			if err != nil {
+			if err := w.mover.runIdempotent(ctx, func(ctx context.Context) error { return w.checkAbsent(ctx, marker) }); err != nil {
 				return &PairError{Pair{Source: marker}, err}
 			}
 			return nil

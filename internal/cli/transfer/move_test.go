@@ -195,10 +195,11 @@ func TestMover(t *testing.T) {
 			}
 		})
 	}
-	for _, markerCount := range []int{4, 5} {
+	// With 60 markers, two checks cover all, and each check admits at most the 32 deletions in flight.
+	for markerCount, fileCount := range map[int]int{4: 33, 5: 33, 60: 65, 100: 33} {
 		run(fmt.Sprintf("fails if the first of %d markers is written again", markerCount), func(f *fixture, mover *transfer.Mover) {
 			var pairs []transfer.Pair
-			for index := range markerCount + 33 {
+			for index := range markerCount + fileCount {
 				key := object.Path(fmt.Sprintf("/part-%02d", index))
 				if index < markerCount {
 					key = object.Path(fmt.Sprintf("/%d.done", index))
@@ -216,10 +217,10 @@ func TestMover(t *testing.T) {
 			f.expectError(f.control.RemoveFault(f.Context(), id), nil)
 			f.expectError(<-done, object.ErrVersionChanged)
 			_, err := f.cache.Stat(f.Context(), pairs[len(pairs)-1].Source)
-			if markerCount == 4 {
-				f.expectError(err, nil)
+			if markerCount == 100 {
+				knownissue.Check(f, err == nil, "a move stops deleting at once at any rewritten marker of a directory that has more than 32")
 			} else {
-				knownissue.Check(f, err == nil, "a move stops deleting at any rewritten marker of a directory that has more than 4")
+				f.expectError(err, nil)
 			}
 		})
 	}
@@ -374,7 +375,7 @@ func TestCustomMarkerFollowsTheDefaultMarkersOfTheCluster(t *testing.T) {
 	f.expectObjects("a/READY=", "a/_SUCCESS=", "a/index.json=")
 }
 
-func TestKnownIssueSuccessMarkerPrecedesPerFileMarker(t *testing.T) {
+func TestSuccessMarkerFollowsPerFileMarker(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, WorkerArguments: []string{"--commit-markers=default,*.ok"}})
 	f := newFixture(t, cluster)
@@ -385,7 +386,21 @@ func TestKnownIssueSuccessMarkerPrecedesPerFileMarker(t *testing.T) {
 	_, err := (&transfer.Mover{Client: f.cache}).Copy(t.Context(), pairs)
 	f.expectError(err, object.ErrAccessDenied)
 	_, err = f.cache.Stat(t.Context(), pairs[1].Destination)
-	knownissue.Check(t, err != nil, "_SUCCESS is not copied if the copy of a per-file custom marker fails")
+	f.expectError(err, object.ErrNotFound)
+}
+
+func TestStagesOfCustomMarkers(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, WorkerArguments: []string{"--commit-markers=default,*.ok,READY-*,all.ok,log/*.ok"}})
+	order := transfer.NewMarkerOrder(clustertest.Dial(t, cluster))
+	for _, last := range []object.Path{"READY-7", "all.ok", "log/7.ok"} {
+		names := []object.Path{"part", "index.json", "part.ok", "_SUCCESS", last}
+		for index := 1; index < len(names); index++ {
+			if order.GetStage("bucket/run/"+names[index-1]) >= order.GetStage("bucket/run/"+names[index]) {
+				t.Errorf("the stage of %q is not below that of %q", names[index-1], names[index])
+			}
+		}
+	}
 }
 
 func TestMoveBackOnStoreThatKeepsETags(t *testing.T) {

@@ -243,6 +243,10 @@ class Client:
         """Raise if two sources have one destination, or return a sort key for each pair that puts markers last."""
         return list(map(int, self._sidecar.call([b"plan", *_encode_pairs(pairs)])))
 
+    def _has_recent_marker(self, markers: Mapping[str, Version], sync_age: float) -> bool:
+        """Return whether a rewrite since a sync, `sync_age` seconds ago, can keep a version in `markers`."""
+        return bool(self._sidecar.call([b"has_recent_marker", b"%d" % (sync_age * 1000), *_encode_markers(markers)]))
+
     def sync(self, path: str) -> None:
         """Make a direct write of `path` to the store visible to every client."""
         self._sidecar.call([b"sync", encode_path(path)], path)

@@ -40,8 +40,6 @@ _range_history = RangeHistory()
 _MAX_LISTING_COUNT = 4
 # For this many seconds after a stat, a rewrite of a commit marker can get the same Last-Modified.
 _MARKER_SETTLE_TIME = 1.1
-# This age in seconds covers _MARKER_SETTLE_TIME and the lag of the store's clock behind this host's.
-_MAX_RECENT_MARKER_AGE = 10
 
 _Info = dict[str, Any]
 _Bounds = int | list[int | None] | None
@@ -423,6 +421,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         Only a listing that starts after a marker was seen has every file that the marker publishes.
         With `can_omit_markers`, the markers that are new in the last listing are left out.
         """
+        synced_at = time.monotonic()
         for prefix in prefixes:  # A later `rm`, and a copy within the store, act on the store's versions.
             self.client.sync_prefix(prefix)
         versions: _Markers = {}
@@ -442,10 +441,11 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
                     versions[path] = version
                 else:
                     _raise_unless_absent(version)
-            ages = (time.time() - versions[path].last_modified for path in unseen if path in versions)
-            if any(age < _MAX_RECENT_MARKER_AGE for age in ages):
+            new_versions = {path: versions[path] for path in unseen if path in versions}
+            if self.client._has_recent_marker(new_versions, time.monotonic() - synced_at):
                 # The next listing needs the files of each rewrite that keeps the version.
                 time.sleep(_MARKER_SETTLE_TIME)
+                synced_at = time.monotonic()
                 for prefix in prefixes:
                     self.client.sync_prefix(prefix)
         # A marker that was new in the previous listing can publish one of a lower stage that only the last one has.
