@@ -175,13 +175,45 @@ func TestScriptRestoreGivesRemovedWorkerNoLease(t *testing.T) {
 	}
 }
 
-// The worker gets the answers that it would get if the others had crashed during its pause, without a restore.
-func TestKnownIssueRestoreWhileRemovedWorkerIsCutOff(t *testing.T) {
-	s, resume := restoreWithoutWorker(t, 1)
-	s.crash(false, s.workers[1:]...)
-	resume()
-	s.runUntil(s.now+5*time.Second, nil)
-	knownissue.Check(t, s.failure == nil, "a restored ring document gives a removed worker no lease")
+// restoreForRemovedWorkers resumes the first removedCount workers under a restored document, with no other left to find that.
+// It returns a key that the first has cached, and that was overwritten after their removal.
+func (s *script) restoreForRemovedWorkers(removedCount int) *keyHistory {
+	removed, backup, k := s.workers[:removedCount], s.copyControlPrefix(), s.addKey("k")
+	for index := 0; findOwner(k.path.Hash(), s.workers...) != removed[0]; index++ {
+		k = s.addKey(fmt.Sprint("k", index))
+	}
+	s.putThrough(k)
+	s.stat(k)
+	var repairs []func()
+	for _, w := range removed {
+		repairs = append(repairs, s.applyEffect(effectDrop, matchCut(w)), s.pause(w))
+	}
+	s.waitUntilSettledWithout(removed...)
+	s.putThrough(k)
+	s.crash(false, s.workers[removedCount:]...)
+	s.store.controlPrefix = *backup
+	for _, repair := range repairs {
+		repair()
+	}
+	return k
+}
+
+func TestScriptRemovedWorkerShowsNoOldVersionAfterRestore(t *testing.T) {
+	for seed := range uint64(12) {
+		s := startScript(t, seed, newProductionConfig(2+int(seed%4)))
+		k := s.restoreForRemovedWorkers(1)
+		s.stat(k)
+		s.waitUntil("the worker serves alone", 20*time.Second, s.isConverged)
+		s.stat(k)
+	}
+}
+
+// The two grant each other leases, as they would if the others had crashed during their pause, without a restore.
+func TestKnownIssueRestoreWhileRemovedWorkersAreCutOff(t *testing.T) {
+	s := newScript(t, 5)
+	s.start(s.newStat(s.restoreForRemovedWorkers(2), true))
+	s.runUntil(s.now+20*time.Second, nil)
+	knownissue.Check(t, s.failure == nil, "removed workers show no old version under a restored ring document")
 }
 
 func TestScriptRestoreOfStoppedClusterRecovers(t *testing.T) {

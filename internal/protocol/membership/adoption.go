@@ -129,7 +129,7 @@ func (m *Machine) adoptEpoch(next *ring.Ring) {
 }
 
 func (m *Machine) adoptAsMember(previous *ring.Ring, isConsecutive bool) {
-	current, hasSkipped := m.current, m.phase == PhaseJoining || !isConsecutive // S6
+	current, hasSkipped := m.current, m.endIsolation() || m.phase == PhaseJoining || !isConsecutive // S6
 	if m.phase == PhaseJoining {
 		m.phase, m.joinedAt, m.contacts, m.witnesses = PhaseMember, m.adoptedAt, nil, nil
 	}

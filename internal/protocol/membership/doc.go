@@ -40,6 +40,8 @@
 // one known before the request, or contradicts a known one, the incarnation ends and the next starts a new cluster ID.
 // A restored document of the current epoch only replaces the liveness probe and the ETag. A worker that has long had
 // neither grants nor a read gets no arbitration lease until the others have had time to replace a restored document.
+// If no witness has granted it a lease meanwhile, it gets none under that epoch until one does, and an epoch that it writes
+// instead counts as following a skipped one (S6).
 //
 // S10, settings. A worker enters an epoch beside other members only if the document has its settings. A process that
 // a member with other settings has answered writes no document until it has read one with its own.

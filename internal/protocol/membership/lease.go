@@ -34,7 +34,9 @@ type leaseState struct {
 	readAt clock.Time
 	// arbitrationStartsAt is the earliest readAt that gives an arbitration lease.
 	arbitrationStartsAt clock.Time
-	grants              []grant
+	// isIsolated is true from the end of a long lapse in which no witness has granted a lease, until a grant or the next epoch.
+	isIsolated bool
+	grants     []grant
 	// stepCount is the result of Config.GetStepCount at the start of the incarnation.
 	stepCount uint64
 }
@@ -81,7 +83,7 @@ func (m *Machine) computeLeaseExpiry() clock.Time {
 
 // getConfirmationExpiry returns the time until which the witnesses or the arbitration lease confirm the current epoch.
 func (m *Machine) getConfirmationExpiry() clock.Time {
-	if m.readAt < m.arbitrationStartsAt {
+	if m.isIsolated || m.readAt < m.arbitrationStartsAt {
 		return m.getWitnessExpiry()
 	}
 	return max(m.readAt.Add(arbitrationLease), m.getWitnessExpiry())
@@ -89,10 +91,22 @@ func (m *Machine) getConfirmationExpiry() clock.Time {
 
 // suspendArbitrationAfterLapse precedes a renewal of readAt. In a long lapse this worker can have been removed, and the
 // document restored to the one that it knows. The other workers then need time to find that and replace it (S9).
+// They can have stopped instead, so an isolated worker must not take its metadata for current.
 func (m *Machine) suspendArbitrationAfterLapse() {
-	if confirmedUntil := max(m.readAt.Add(arbitrationLease), m.getWitnessExpiry()); m.storedReadAt.Add(-longLapse) > confirmedUntil {
+	lapsedBy := m.storedReadAt.Add(-longLapse)
+	if lapsedBy > max(m.readAt.Add(arbitrationLease), m.getWitnessExpiry()) {
 		m.arbitrationStartsAt = m.storedReadAt.Add(restoreDetectionTime)
+		hasGranted := func(witness *contact) bool { return witness.grantExpiry >= lapsedBy }
+		m.isIsolated = m.phase == PhaseMember && !slices.ContainsFunc(m.witnesses, hasGranted)
 	}
+}
+
+// endIsolation follows the adoption of an epoch. It reports whether an isolated worker has written that epoch itself, which
+// then counts as following a skipped one (S9).
+func (m *Machine) endIsolation() (hasSkipped bool) {
+	hasSkipped = m.isIsolated && m.proposal != nil && m.proposal.document.EpochID == m.current.EpochID
+	m.isIsolated = false
+	return hasSkipped
 }
 
 // getWitnessExpiry returns the time until which the grants of all but the spare witnesses last.
@@ -126,6 +140,7 @@ func (m *Machine) grantLease(heartbeat *Message) {
 func (m *Machine) acceptGrant(grantor *contact, heartbeat *Message) {
 	if heartbeat.GrantedUntil > grantor.grantExpiry {
 		grantor.grantExpiry = heartbeat.GrantedUntil
+		m.isIsolated = m.isIsolated && grantor.grantExpiry <= m.host.Now()
 		m.updateLease()
 	}
 }
