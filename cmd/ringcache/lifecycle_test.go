@@ -216,6 +216,31 @@ func TestClientFollowsRestartWithoutOneControlObject(t *testing.T) {
 	}
 }
 
+// The second deletion is that of all control objects, as for a separate cluster on a copy of the store.
+func TestIdleClientFollowsNewRingDocumentAndLaterSecret(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, EmulatorArguments: fastStoreArguments})
+	worker, direct := cluster.Workers[0], newS3Client(t, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
+	restartWithout := func(names ...object.Path) {
+		requireNoError(t, worker.Stop(t.Context()))
+		for _, name := range names {
+			requireNoError(t, direct.Delete(t.Context(), localcluster.ControlBucket+"/"+name, object.WriteConditions{}))
+		}
+		requireNoError(t, worker.Start())
+		requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	}
+	idle, err := router.Dial(t.Context(), []string{worker.NativeAddress}, router.Config{
+		Dial: rpc.DialConfig{KeyID: cluster.AccessKeyID, Secret: cluster.Secret}, RetryTimeout: 5 * time.Second,
+	})
+	requireNoError(t, err)
+	t.Cleanup(idle.Close)
+	restartWithout("ring.json")
+	restartWithout("peer-secret")
+	requireNoError(t, putObject(t, idle, "sample/file", "content"))
+	restartWithout("ring.json", "peer-secret")
+	requireContains(t, fmt.Sprint(putObject(t, idle, "sample/file", "content")), "another ring document and peer secret: restart this client")
+}
+
 func TestWorkersFollowReplacedPeerSecret(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: fastStoreArguments})

@@ -61,12 +61,16 @@ type directoryOwner struct {
 	Location string `json:"location"`
 }
 
+func (w *worker) newDirectoryOwner(identity rpc.ClusterIdentity) directoryOwner {
+	location := sha256.Sum256([]byte(w.store.GetEndpoint() + " " + string(w.config.Control)))
+	return directoryOwner{hex.EncodeToString(identity[:]), hex.EncodeToString(location[:])}
+}
+
 // claimPinsFile returns the path of the pins file, after moving aside one of another cluster. Workers merge their pins,
 // so that file would change the pins of this cluster.
 func (w *worker) claimPinsFile(identity rpc.ClusterIdentity) string {
 	pinsPath, ownerPath := filepath.Join(w.config.DataDirectory, "pins.json"), filepath.Join(w.config.DataDirectory, "owner.json")
-	location := sha256.Sum256([]byte(w.store.GetEndpoint() + " " + string(w.config.Control)))
-	current, previous := directoryOwner{hex.EncodeToString(identity[:]), hex.EncodeToString(location[:])}, directoryOwner{}
+	current, previous := w.newDirectoryOwner(identity), directoryOwner{}
 	content, err := os.ReadFile(ownerPath)
 	if err == nil && json.Unmarshal(content, &previous) == nil &&
 		previous.Identity != current.Identity && previous.Location != current.Location {

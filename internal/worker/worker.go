@@ -176,7 +176,7 @@ func (w *worker) connectStore(ctx context.Context) (err error) {
 func (w *worker) assemble(context.Context) (err error) {
 	config, visible := &w.config, hiddenStore{w.store, w.config.Control}
 	identity := rpc.NewClusterIdentity(string(config.Control), w.document.PeerSecret())
-	pins := preload.LoadPins(w.claimPinsFile(identity), config.Logger)
+	pins, origin := preload.LoadPins(w.claimPinsFile(identity), config.Logger), w.openOriginFile(identity)
 	w.cache, err = blockcache.Open(blockcache.Config{
 		MemoryLimit: w.budget.cacheable, DiskLimit: config.DiskLimit,
 		Directory: filepath.Join(config.DataDirectory, "blocks"), Logger: config.Logger,
@@ -225,6 +225,7 @@ func (w *worker) assemble(context.Context) (err error) {
 		Node: node.Config{
 			Membership: membership.Config{
 				Self: w.self, OnStoreUnreachable: writer.HandleStoreUnreachable, MeasureLoadDelay: w.cache.MeasureDiskDelay,
+				Previous:    membership.Status{OriginID: origin.OriginID},
 				OnBranch:    func(document *ring.Document) { w.nativeServer.AcceptBranch(document) },
 				OnJoinError: func(err error) { config.Logger.Error("cannot join the ring", "error", err) },
 			},
@@ -241,6 +242,7 @@ func (w *worker) assemble(context.Context) (err error) {
 			w.disconnectDepartedPeers(messenger, w.router.Ring(), current)
 			w.router.SetRing(current)
 			w.mover.SetRing(current)
+			origin.saveOriginID(current.OriginID)
 			w.store.SetMemberCount(len(current.Members))
 		},
 		Logger: config.Logger,
