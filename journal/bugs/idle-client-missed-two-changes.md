@@ -18,7 +18,11 @@ as on a copy, or a process that has never been a member creates the document. Fo
 
 **Cost.** Two fields in the ring document.
 
-**Limit.** A document that is deleted while no worker runs takes the origin ID with it. A client that has also missed a new peer secret or store endpoint gets the
+**A document that was deleted while no worker ran** took the origin ID with it. Each worker now saves the ID in `origin.json`, and gives it to a document that it creates, if its peer secret, control prefix and
+store endpoint are those that it had then. A client that had made a request would follow such a ring anyway. A copy of the store without its control objects has a new secret, and so a new origin.
+`TestIdleClientFollowsNewRingDocumentAndLaterSecret` checks both with real processes, and failed without the fix. It costs one small file.
+
+**Limit.** A worker with a new data directory knows no origin. If it creates the document, a client that has also missed a new peer secret or store endpoint gets the
 answers of another cluster, and must be restarted (`TestKnownIssueIdleClientLosesItsOrigin`).
 
 **A test that this made flaky.** `TestWorkersFollowReplacedPeerSecret` expected a refusal, and failed on two cores, where the client followed. By the code, a running worker had then replaced the deleted

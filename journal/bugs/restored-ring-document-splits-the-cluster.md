@@ -20,7 +20,18 @@ help, since a restore of the store's files keeps it. Now a worker that has had n
 for 2 s, in which any other worker finds the restore and replaces the document. `TestScriptRestoreGivesRemovedWorkerNoLease` fails under the mutation of that
 rule. The cost falls on a worker that returns from a pause or a store outage and has also lost its witnesses: its cached paths wait up to 2 s longer.
 
-**Open.** If no other worker reads the document in that time, the worker serves from metadata that lacks their writes
-(`TestKnownIssueRestoreWhileRemovedWorkerIsCutOff`). Its store and its silent peers then answer exactly as if those had crashed during its lapse, without a
-restore. Only a restart of the incarnation is safe in both cases, and that would add a store lease to every recovery from a store outage with lost witnesses.
-The same holds if the removal and the restore both fit in the 0.8 s.
+**If no other worker read the document in that time,** the worker served from metadata that lacked their writes. Its store and its silent peers answer exactly as if those had crashed
+during its lapse, without a restore, so it must do what is safe in both cases. A worker to which no witness has granted a lease in a long lapse now has no arbitration lease until one does. If it writes
+an epoch instead, as it does to remove them, that counts as following a skipped one, which drops its metadata.
+
+A first form ended the incarnation after 2 s without a grant. It passed the simulator too, but would restart every worker of an overloaded ring at once, so it was not kept.
+
+`TestScriptRemovedWorkerShowsNoOldVersionAfterRestore` broke P2 without the fix, and catches two new mutations of S9. Seeds 1 to 11,000 pass. With real processes and a pause but no partition, the bug
+did not show on either build.
+
+The cost falls on a worker that has lost the store for over 1.4 s and every witness. After a store pause of 4 s in which all other workers were killed, in one run each, the last of 20 reads took 0.7 s on both
+builds with 2 workers. With 3 it took 2.5 s against 2.6 s, and the first 2.4 s against 1.8 s.
+
+**Open.** Removed workers that reach each other renew their leases as before (`TestKnownIssueRestoreWhileRemovedWorkersAreCutOff`). They cannot tell that from a store outage in which the others crashed.
+To require all witnesses would drop every survivor's metadata after each crash during an outage. The only member of a ring has no witness to ask, and would drop its own after each outage.
+A removal and a restore that both fit in the 0.8 s go unnoticed too.

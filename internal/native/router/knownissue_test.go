@@ -40,7 +40,7 @@ func TestKnownIssueEarlierClientWritesToOtherCluster(t *testing.T) {
 	knownissue.Check(t, !isMisdirected, "no write of an earlier client reaches another cluster")
 }
 
-// After a new peer secret and a new ring document of new processes, the client gets the answers of another cluster.
+// After a new peer secret and a ring document that a worker with a new data directory has created, the client gets the answers of another cluster.
 func TestKnownIssueIdleClientLosesItsOrigin(t *testing.T) {
 	t.Parallel()
 	original := nativetest.Start(t, 1)
