@@ -13,6 +13,7 @@ A refusal would stop the client in the last column, which is the usual one. The 
 |---|---|---|
 | A range, after the endpoint's and the owner's records are both lost | Has read the old footer before the loss | Reads one record of a file for the first time |
 | A delete, after the same | Has downloaded the old version | Deletes a file that it never read |
+| A read, and a delete or range of a version whose Last-Modified is over 2 s later | Has missed those bytes, which were then written again | Has read the version that was current, as it would on the store |
 | A range of the old version, a HEAD, a range of the new one | Asks for the size in mid-read | Starts over, as every client does after a 412 |
 | A listing that shows a file, and its delete | Has had a listing without the file from another endpoint, or from this one before a restart | Is a plain `rm --recursive` |
 | A range, or the last part of a copy, that ends before the file does | Has the old size from such a listing | Reads or copies the start of the file |

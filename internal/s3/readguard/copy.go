@@ -2,6 +2,7 @@ package readguard
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -19,14 +20,27 @@ const recentUploadCount = 4096
 
 // AdmitCopy returns ErrObjectChanged if a whole copy can set attributes from an outdated HEAD. request is for the source.
 func (g *Guard) AdmitCopy(ctx context.Context, request *Request, options *object.CopyOptions) error {
-	if g == nil || !options.ReplaceAttributes {
+	if g == nil {
 		return nil
 	}
-	_, err := g.admitMutation(ctx, request, replacingCopy)
+	var current storeVersion
+	if err := g.fetchSource(ctx, request, &current); err != nil || !options.ReplaceAttributes {
+		return err
+	}
+	return g.admitMutation(ctx, request, replacingCopy, &current)
+}
+
+// fetchSource sets request.copiedHash. The result of a copy cannot: its ETag differs for a multipart or encrypted object.
+func (g *Guard) fetchSource(ctx context.Context, request *Request, current *storeVersion) error {
+	err := g.fetchVersion(ctx, request.Path, current)
+	if errors.Is(err, object.ErrNotImplemented) { // During an upgrade, a gateway can ask a worker of a release without that call.
+		return nil
+	}
+	request.copiedHash = object.HashVersion(request.Path, current.Info.ETag)
 	return err
 }
 
-// FinishCopy follows a successful whole copy, after which the client may delete the source. request is for the source.
+// FinishCopy follows a successful whole copy, after which the client may delete the source. request is that of AdmitCopy.
 func (g *Guard) FinishCopy(ctx context.Context, request *Request) {
 	if g != nil {
 		g.finishMutation(ctx, request, finishedCopy)
@@ -46,22 +60,24 @@ func (g *Guard) AdmitPartCopy(ctx context.Context, request *Request, part *PartC
 	if g == nil {
 		return nil
 	}
-	if part.Source.Conditions.IfMatch != "" {
-		_, err := g.admitMutation(ctx, request, conditionalPartCopy)
+	var current storeVersion
+	if err := g.fetchSource(ctx, request, &current); err != nil {
 		return err
+	}
+	if part.Source.Conditions.IfMatch != "" {
+		if !object.MatchETag(part.Source.Conditions.IfMatch, current.Info.ETag) {
+			request.copiedHash = 0 // The store will reject it.
+		}
+		return g.admitMutation(ctx, request, conditionalPartCopy, &current)
 	}
 	request.listed = g.listings.get(request.ClientHash, request.Path)
-	current, err := g.admitMutation(ctx, request, partCopy)
-	if err != nil || !part.Source.Range.IsSet {
-		return err
-	}
-	if err := g.fetchVersion(ctx, request.Path, &current); err != nil {
-		return err
-	}
-	if current.Info.Exists() {
+	if part.Source.Range.IsSet && current.Info.Exists() {
 		if err := g.checkListedSize(ctx, request, part.Source.Range, &current.Info.Fingerprint); err != nil {
 			return err
 		}
+	}
+	if err := g.admitMutation(ctx, request, partCopy, &current); err != nil || !part.Source.Range.IsSet {
+		return err
 	}
 	if request.Now.Sub(time.Unix(current.Info.LastModified, 0)) < retention {
 		g.uploads.notePart(part, &current.Info.Fingerprint)

@@ -26,8 +26,9 @@ func (g *Guard) AdmitDelete(ctx context.Context, request *Request) (*Deletion, e
 	return d, d.admit(ctx)
 }
 
-func (d *Deletion) admit(ctx context.Context) (err error) {
-	if d.current, err = d.guard.admitMutation(ctx, &d.request, deletion); err != nil {
+func (d *Deletion) admit(ctx context.Context) error {
+	d.current = storeVersion{}
+	if err := d.guard.admitMutation(ctx, &d.request, deletion, &d.current); err != nil {
 		return err
 	}
 	return d.guard.checkOmission(ctx, &d.request, &d.current)

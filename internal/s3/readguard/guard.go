@@ -88,6 +88,8 @@ type Request struct {
 	refusesUnread bool
 	// listed is set only for a part copy.
 	listed listedVersion
+	// copiedHash is set only for a copy. It is the store's version of the path just before.
+	copiedHash uint64
 }
 
 // HashHost identifies the host at address. Every host has the loopback addresses, so those stand for this host's name.

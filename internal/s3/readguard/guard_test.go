@@ -92,7 +92,7 @@ type script struct {
 
 func (s *script) runStep(ctx context.Context, step string) error {
 	time.Sleep(time.Millisecond)
-	s.request.ReceivedAt, s.request.Now = time.Now(), time.Now()
+	s.request = Request{ClientHash: s.request.ClientHash, Path: testPath, ConnectedAt: s.request.ConnectedAt, ReceivedAt: time.Now(), Now: time.Now()}
 	verb, arguments, _ := strings.Cut(step, " ")
 	var first, second int64
 	_, _ = fmt.Sscan(arguments, &first, &second) // Most verbs have fewer numbers.
@@ -132,6 +132,9 @@ func (s *script) runStep(ctx context.Context, step string) error {
 		for index := range 1000 {
 			s.guard.NoteListing(&s.request, &object.ListRequest{Prefix: object.Path(fmt.Sprint("bucket/", arguments, index, "/"))}, &object.ListPage{})
 		}
+		return nil
+	case "rewrite":
+		s.stored.LastModified = time.Now().Unix()
 		return nil
 	case "multipart": // The upload has started that many seconds ago.
 		s.stored.ETag.Form, s.stored.LastModified = 3, s.stored.LastModified-first
@@ -392,6 +395,10 @@ func TestDeletesAfterAnOutdatedListing(t *testing.T) {
 		"after a copy at another endpoint":                       omitted + "endpoint 2, copy, endpoint 1, delete",
 		"after a copy in parts":                                  omitted + "part 0 10, complete, delete",
 		"after a copy of the previous version":                   "copy, sleep 5, direct 12, list, discover, list, delete!",
+		"of a direct write just after a copy":                    "copy, direct 12, list, discover, list, delete!",
+		"of a direct write just after a copy in parts":           "part 0 10, complete, direct 12, list, discover, list, delete!",
+		"of a long upload that has ended after a copy":           "copy, direct 12, multipart 60, list, discover, list, delete!",
+		"after a refused part":                                   "direct 12, list, discover, part 0 10!, list, delete!",
 		"by another client":                                      omitted + "client b, list, delete",
 		"of a file that no listing has shown":                    created + "list, list prefix, delete",
 		"of an empty file":                                       "remove, direct 0, list, discover, list, delete",
@@ -483,6 +490,7 @@ func TestKnownIssues(t *testing.T) {
 		"a range after the loss of every record":                     "direct 10, range 9 1, discover, takeover, endpoint 2, range 2 1?",
 		"a delete after the loss of every record":                    "direct 10, get, takeover, endpoint 2, delete?",
 		"a delete of a file that another endpoint's listing omitted": "remove, direct 10, list, discover, endpoint 2, list, delete?",
+		"a delete after a later rewrite of the unread bytes":         "direct 10, get, sleep 5, rewrite, delete?",
 		"a HEAD in the middle of a read":                             "direct 10, range 9 1, discover, head, range 2 1?",
 		"a listed size at another endpoint":                          "direct 12, list, discover, endpoint 2, range 0 10?",
 		"a round size after another process's listing":               "direct 12, list, discover, connection 2, list, connection 1, range 0 10?",

@@ -40,22 +40,25 @@ func (g *Guard) fetchVersion(ctx context.Context, path object.Path, current *sto
 }
 
 // admitMutation returns ErrObjectChanged if the record at the endpoint or at the owner is of an outdated version.
-// The store's version is known if either had to be compared with it.
-func (g *Guard) admitMutation(ctx context.Context, request *Request, kind mutationKind) (storeVersion, error) {
+// It fills in current if either had to be compared with the store's version.
+func (g *Guard) admitMutation(ctx context.Context, request *Request, kind mutationKind, current *storeVersion) error {
 	shown := g.table.get(request)
-	current, err := g.askOwner(ctx, request, &shown, kind)
+	found, err := g.askOwner(ctx, request, &shown, kind)
+	if !current.IsKnown {
+		*current = found
+	}
 	// One read must end the refusal of a delete, so the other record is updated too.
 	if err != nil {
 		if kind == deletion && errors.Is(err, ErrObjectChanged) {
 			g.table.remove(request)
 		}
-		return current, err
+		return err
 	}
-	err = g.applyMutation(ctx, request, &shown, kind, &current)
+	err = g.applyMutation(ctx, request, &shown, kind, current)
 	if kind == deletion && errors.Is(err, ErrObjectChanged) {
 		_, _ = g.askOwner(ctx, request, &shown, refusedDeletion) // After a failure, the owner can admit a repetition.
 	}
-	return current, err
+	return err
 }
 
 // finishMutation applies finishedCopy or finishedWrite, which cannot fail, to both records.
@@ -82,9 +85,14 @@ func (g *Guard) FinishWrite(ctx context.Context, request *Request, etag object.E
 
 // applyMutation checks a mutation against shown, and updates the record in g's table.
 func (g *Guard) applyMutation(ctx context.Context, request *Request, shown *record, kind mutationKind, current *storeVersion) error {
-	if kind == finishedCopy || kind == partCopy || kind == conditionalPartCopy {
-		g.noteContent(request, 0)
+	err := g.applyToRecord(ctx, request, shown, kind, current)
+	if err == nil && kind != replacingCopy && request.copiedHash != 0 {
+		g.noteContent(request, request.copiedHash)
 	}
+	return err
+}
+
+func (g *Guard) applyToRecord(ctx context.Context, request *Request, shown *record, kind mutationKind, current *storeVersion) error {
 	switch {
 	case kind == omittedDeletion:
 		return g.checkContent(ctx, request, current)
@@ -106,7 +114,7 @@ func (g *Guard) applyMutation(ctx context.Context, request *Request, shown *reco
 		return err
 	}
 	if request.listed.isRelisted(request.Path, shown, &current.Info) { // The client has started over, and copies current.
-		return g.applyMutation(ctx, request, shown, finishedCopy, current)
+		return g.applyToRecord(ctx, request, shown, finishedCopy, current)
 	}
 	if request.refusesUnread && shown.isUnread && toTimestamp(request.Now) < shown.refusedAt+timestamp(retention) &&
 		shown.versionHash == object.HashVersion(request.Path, current.Info.ETag) {

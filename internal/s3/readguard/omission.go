@@ -78,7 +78,7 @@ func toCopyRequest(request *Request) *Request {
 	return &copyRequest
 }
 
-// noteContent records a write of the version with versionHash or, if that is 0, a copy of whichever the store has.
+// noteContent records a write or a copy of the version with versionHash.
 func (g *Guard) noteContent(request *Request, versionHash uint64) {
 	s, key := g.table.lockSet(toCopyRequest(request))
 	defer s.mutex.Unlock()
@@ -92,8 +92,7 @@ func (g *Guard) checkContent(ctx context.Context, request *Request, current *sto
 	}
 	shown, copied := g.table.get(request), g.table.get(toCopyRequest(request))
 	versionHash := object.HashVersion(request.Path, current.Info.ETag)
-	if shown.hasContent && shown.versionHash == versionHash || copied.versionHash == versionHash ||
-		copied.versionHash == 0 && mayFollowWrite(copied.shownAt, &current.Info.Fingerprint) {
+	if shown.hasContent && shown.versionHash == versionHash || copied.versionHash == versionHash {
 		return nil
 	}
 	return ErrObjectChanged

@@ -117,6 +117,8 @@ type mutationQuery struct {
 	Listed listedVersion
 	// ShownHash is the version that the endpoint has last shown if it has sent its content, or 0. An owner misses the reads of a hot path.
 	ShownHash uint64
+	// CopiedHash is Request.copiedHash.
+	CopiedHash uint64
 	// IsForSuccessor is true if the worker is not asked as the path's owner.
 	IsForSuccessor bool
 }
@@ -139,7 +141,7 @@ func (o *Owner) Register(server *native.Server) {
 func (o *Owner) answerQuery(ctx context.Context, query *mutationQuery) (current storeVersion, err error) {
 	now := time.Now()
 	request := newOwnerRequest(query.Path, &query.Reader, now, now)
-	request.listed = query.Listed
+	request.listed, request.copiedHash = query.Listed, query.CopiedHash
 	shown := o.guard.table.get(&request)
 	kind := query.Kind
 	switch {
@@ -157,7 +159,7 @@ func (o *Owner) answerQuery(ctx context.Context, query *mutationQuery) (current 
 
 // askOwner applies a mutation to the record at the owner of the path. shown is the endpoint's record.
 func (g *Guard) askOwner(ctx context.Context, request *Request, shown *record, kind mutationKind) (current storeVersion, err error) {
-	query := mutationQuery{Path: request.Path, Reader: g.newReader(request, shown), Kind: kind, Listed: request.listed}
+	query := mutationQuery{Path: request.Path, Reader: g.newReader(request, shown), Kind: kind, Listed: request.listed, CopiedHash: request.copiedHash}
 	if shown.hasContent {
 		query.ShownHash = shown.versionHash
 	}

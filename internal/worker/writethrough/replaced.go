@@ -35,8 +35,17 @@ type replacementLog struct {
 type replacement struct {
 	// pendingCount counts the mutations at the store. A read can find the new version before their responses arrive.
 	pendingCount int
-	// shownUntil is 0 unless one was applied.
-	shownUntil clock.Time
+	// shownUntil is 0 unless one has replaced the bytes. rewrittenUntil is the same for one that has kept the ETag, and so
+	// explains only a change of attributes.
+	shownUntil, rewrittenUntil clock.Time
+}
+
+func (r *replacement) setShownUntil(keepsETag bool, instant clock.Time) {
+	if keepsETag {
+		r.rewrittenUntil = instant
+	} else {
+		r.shownUntil = instant
+	}
 }
 
 func (l *replacementLog) update(versionHash uint64, change func(*replacement)) {
@@ -63,7 +72,10 @@ func (l *replacementLog) sendAndLog(
 		if err == nil && !etag.IsZero() {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
-			l.writtenAt.Set(object.HashVersion(m.path, etag), time.Now().Unix())
+			// A direct write does not become a write through the cache by being rewritten.
+			if createdHash := object.HashVersion(m.path, etag); createdHash != m.replacedHash || l.writtenAt.Get(createdHash) != 0 {
+				l.writtenAt.Set(createdHash, time.Now().Unix())
+			}
 		}
 	}()
 	if conditions.IfMatch == "" {
@@ -75,7 +87,8 @@ func (l *replacementLog) sendAndLog(
 	l.update(versionHash, func(entry *replacement) {
 		entry.pendingCount = max(entry.pendingCount-1, 0) // The entry can have been evicted.
 		if err == nil {
-			m.replacedHash, entry.shownUntil = versionHash, clock.Now().Add(syncTimeout)
+			m.replacedHash = versionHash
+			entry.setShownUntil(object.HashVersion(m.path, etag) == versionHash, clock.Now().Add(syncTimeout))
 		}
 	})
 	return etag, err
@@ -84,7 +97,8 @@ func (l *replacementLog) sendAndLog(
 // logSync follows the sync of m.
 func (l *replacementLog) logSync(m *mutation) {
 	if m.replacedHash != 0 {
-		l.update(m.replacedHash, func(entry *replacement) { entry.shownUntil = clock.Now() })
+		keepsETag := object.HashVersion(m.path, m.etag) == m.replacedHash
+		l.update(m.replacedHash, func(entry *replacement) { entry.setShownUntil(keepsETag, clock.Now()) })
 	}
 }
 
@@ -97,10 +111,14 @@ type replacementQuery struct {
 func (l *replacementLog) answerQuery(ctx context.Context, query replacementQuery) bool {
 	startedAt := clock.Now()
 	// maxPendingWait also covers the query's time in transit.
-	oldest := startedAt.Add(-clock.AddDrift(query.MaxAge) - maxPendingWait)
+	oldest := max(startedAt.Add(-clock.AddDrift(query.MaxAge)-maxPendingWait), 0)
+	hasOneETag := len(slices.Compact(slices.Clone(query.VersionHashes))) == 1
+	isRecent := func(entry replacement) bool {
+		return entry.shownUntil > oldest || hasOneETag && entry.rewrittenUntil > oldest
+	}
 	for {
 		isPending := l.containsFunc(query.VersionHashes, func(entry replacement) bool { return entry.pendingCount > 0 })
-		if l.containsFunc(query.VersionHashes, func(entry replacement) bool { return entry.shownUntil > max(oldest, 0) }) {
+		if l.containsFunc(query.VersionHashes, isRecent) {
 			return true
 		}
 		if !isPending || clock.Now().Sub(startedAt) > maxPendingWait || clock.Sleep(ctx, 5*time.Millisecond) != nil {

@@ -1,0 +1,38 @@
+package writethrough
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
+)
+
+func TestRewriteOfEqualBytesExplainsOnlyAttributes(t *testing.T) {
+	f := newFixture(t, emulatortest.Start(t))
+	checkLog := func(stage string, version object.Info, otherHash uint64, expected [3]bool) {
+		versionHash := object.HashVersion(testPath, version.ETag)
+		actual := [3]bool{
+			f.replacements.answerQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{versionHash, versionHash}}),
+			f.replacements.answerQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{versionHash, otherHash}}),
+			f.replacements.wasWritten(versionQuery{testPath, version.ETag.Quoted(), version.LastModified}),
+		}
+		if actual != expected {
+			t.Errorf("after %s, the log reports a change of attributes, one of bytes and the creation as %v, expected %v", stage, actual, expected)
+		}
+	}
+	putTwice := func(text string, putFirst func(string) error) object.Info {
+		writeErr := errors.Join(putFirst(text), f.put(text))
+		version, err := f.server.Store.Head(t.Context(), testPath)
+		if err := errors.Join(writeErr, err); err != nil {
+			t.Fatal(err)
+		}
+		return version
+	}
+	direct := putTwice("direct", f.putDirectly)
+	checkLog("the rewrite of a direct write", direct, 1, [3]bool{true, false, false})
+	written := putTwice("through", f.put)
+	checkLog("its replacement", direct, object.HashVersion(testPath, written.ETag), [3]bool{true, true, false})
+	checkLog("the rewrite of that", written, 1, [3]bool{true, false, true})
+}
