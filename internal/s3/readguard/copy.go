@@ -109,7 +109,7 @@ func (g *Guard) AdmitCompletion(ctx context.Context, upload object.Upload, parts
 			}
 		}
 	}
-	if size >= copied.version.Size || partEnd != copied.end || g.cluster.WasWritten(ctx, copied.path, copied.version) {
+	if size >= copied.version.Size || partEnd != copied.end || g.cluster.WasWrittenSince(ctx, copied.path, copied.version, time.Time{}) {
 		return nil
 	}
 	if err := g.cluster.Sync(ctx, copied.path); err != nil {

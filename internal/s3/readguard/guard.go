@@ -48,8 +48,8 @@ type Cluster interface {
 	// WasReplaced reports whether, within maxAge, a write through the cache replaced a version of path whose
 	// object.HashVersion is one of versionHashes.
 	WasReplaced(ctx context.Context, path object.Path, maxAge time.Duration, versionHashes ...uint64) bool
-	// WasWritten reports whether a write through the cache is known to have created the version.
-	WasWritten(ctx context.Context, path object.Path, version object.Fingerprint) bool
+	// WasWrittenSince reports whether a write through the cache that ended after since is known to have created the version.
+	WasWrittenSince(ctx context.Context, path object.Path, version object.Fingerprint, since time.Time) bool
 }
 
 // Guard is safe for concurrent use. A nil Guard admits every read.

@@ -27,6 +27,7 @@ type fakeCluster struct {
 	parts                   []object.Part
 	replacedAt              map[uint64]time.Time
 	ignoresConditions       bool
+	writtenAt               time.Time
 }
 
 func (c *fakeCluster) TryStat(native.StatRequest, clock.Time) (object.Info, bool) {
@@ -53,8 +54,8 @@ func (c *fakeCluster) ListParts(context.Context, object.Upload) ([]object.Part, 
 	return c.parts, nil
 }
 
-func (c *fakeCluster) WasWritten(_ context.Context, _ object.Path, version object.Fingerprint) bool {
-	return version == c.written.Fingerprint
+func (c *fakeCluster) WasWrittenSince(_ context.Context, _ object.Path, version object.Fingerprint, since time.Time) bool {
+	return version == c.written.Fingerprint && c.writtenAt.After(since)
 }
 
 func (c *fakeCluster) Sync(context.Context, object.Path) error {
@@ -104,6 +105,7 @@ func (s *script) runStep(ctx context.Context, step string) error {
 		s.stored.Fingerprint = object.Fingerprint{ETag: object.ETag{Digest: md5.Sum([]byte(time.Now().String())), Form: 1}, Size: first << 20, LastModified: time.Now().Unix()}
 		if verb == "through" {
 			s.cached, s.written, s.replacedAt[object.HashVersion(testPath, previous.ETag)] = s.stored, s.stored, time.Now()
+			s.writtenAt = time.Now()
 		}
 		return nil
 	case "attribute":
@@ -132,6 +134,9 @@ func (s *script) runStep(ctx context.Context, step string) error {
 		for index := range 1000 {
 			s.guard.NoteListing(&s.request, &object.ListRequest{Prefix: object.Path(fmt.Sprint("bucket/", arguments, index, "/"))}, &object.ListPage{})
 		}
+		return nil
+	case "undelete":
+		s.stored = s.written
 		return nil
 	case "rewrite":
 		s.stored.LastModified = time.Now().Unix()
@@ -398,6 +403,7 @@ func TestDeletesAfterAnOutdatedListing(t *testing.T) {
 		"of a direct write just after a copy":                    "copy, direct 12, list, discover, list, delete!",
 		"of a direct write just after a copy in parts":           "part 0 10, complete, direct 12, list, discover, list, delete!",
 		"of a long upload that has ended after a copy":           "copy, direct 12, multipart 60, list, discover, list, delete!",
+		"of an undeleted write through the cache":                "remove, undelete, list, discover, list, delete!",
 		"after a refused part":                                   "direct 12, list, discover, part 0 10!, list, delete!",
 		"by another client":                                      omitted + "client b, list, delete",
 		"of a file that no listing has shown":                    created + "list, list prefix, delete",

@@ -96,7 +96,7 @@ func (g *Guard) NoteListing(request *Request, listing *object.ListRequest, page 
 	cursor, _ := listing.ParseCursor() // The cache has accepted it.
 	shown := &listedPage{
 		section: object.Section{Query: object.Query{Prefix: listing.Prefix.Clone(), Delimiter: strings.Clone(listing.Delimiter)}, Start: cursor.After},
-		hashes:  make([]uint32, 0, page.Count), shownAt: shownAt,
+		hashes:  make([]uint32, 0, page.Count), requestedAt: requestedAt, shownAt: shownAt,
 	}
 	bucketRoot := append(append(make([]byte, 0, 256), request.Path.Bucket()...), '/')
 	var entry object.Entry

@@ -54,14 +54,18 @@ func (g *Guard) checkOmission(ctx context.Context, request *Request, current *st
 	version, versionHash := &current.Info.Fingerprint, object.HashVersion(path, current.Info.ETag)
 	isShown := getMaxWrittenAt(version) <= evicted.maxWrittenAt && mayFollowWrite(evicted.lastShownAt, version)
 	isOmitted := mayFollowWrite(evicted.lastShownAt, version) && g.canEvictedPageOmit(request, &evicted, getMaxWrittenAt(version))
+	var omittedAt time.Time
 	for _, page := range pages {
 		if page.shows(path, versionHash) {
 			isShown = true
 		} else if mayFollowWrite(page.shownAt, version) {
 			isOmitted = true
+			if requestedAt := time.Unix(0, int64(page.requestedAt)); requestedAt.After(omittedAt) {
+				omittedAt = requestedAt
+			}
 		}
 	}
-	if !isShown || !isOmitted || g.checkContent(ctx, request, current) == nil || g.cluster.WasWritten(ctx, path, current.Info.Fingerprint) {
+	if !isShown || !isOmitted || g.checkContent(ctx, request, current) == nil || g.cluster.WasWrittenSince(ctx, path, *version, omittedAt) {
 		return nil
 	}
 	_, err := g.askOwner(ctx, request, &record{}, omittedDeletion) // The client can have used another endpoint.

@@ -24,9 +24,9 @@ const (
 type listedPage struct {
 	section object.Section
 	// hashes has the low bits of each entry's object.HashVersion, and digest is their sum.
-	hashes  []uint32
-	digest  uint64
-	shownAt timestamp
+	hashes               []uint32
+	digest               uint64
+	requestedAt, shownAt timestamp
 	// maxWrittenAt is the maximum of getMaxWrittenAt over the entries.
 	maxWrittenAt timestamp
 }

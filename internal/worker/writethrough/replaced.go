@@ -28,8 +28,15 @@ const (
 type replacementLog struct {
 	mutex   sync.Mutex
 	entries *recentmap.Map[uint64, replacement]
-	// writtenAt holds the Unix time at which the store acknowledged each version that the mutations have created.
-	writtenAt *recentmap.Map[uint64, int64]
+	// creations has the versions that the mutations have created.
+	creations *recentmap.Map[uint64, creation]
+}
+
+type creation struct {
+	// storedAt is the Unix time of the store's acknowledgment.
+	storedAt int64
+	// A lookup or a listing that starts after syncedAt has the version, unless a later write has replaced it.
+	syncedAt clock.Time
 }
 
 type replacement struct {
@@ -73,8 +80,8 @@ func (l *replacementLog) sendAndLog(
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
 			// A direct write does not become a write through the cache by being rewritten.
-			if createdHash := object.HashVersion(m.path, etag); createdHash != m.replacedHash || l.writtenAt.Get(createdHash) != 0 {
-				l.writtenAt.Set(createdHash, time.Now().Unix())
+			if createdHash := object.HashVersion(m.path, etag); createdHash != m.replacedHash || l.creations.Get(createdHash).storedAt != 0 {
+				l.creations.Set(createdHash, creation{time.Now().Unix(), clock.Now().Add(syncTimeout)})
 			}
 		}
 	}()
@@ -100,6 +107,12 @@ func (l *replacementLog) logSync(m *mutation) {
 		keepsETag := object.HashVersion(m.path, m.etag) == m.replacedHash
 		l.update(m.replacedHash, func(entry *replacement) { entry.setShownUntil(keepsETag, clock.Now()) })
 	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	createdHash := object.HashVersion(m.path, m.etag)
+	if created, ok := l.creations.Lookup(createdHash); ok {
+		l.creations.Set(createdHash, creation{created.storedAt, clock.Now()})
+	}
 }
 
 type replacementQuery struct {
@@ -108,10 +121,13 @@ type replacementQuery struct {
 	VersionHashes []uint64
 }
 
+// computeOldestTime converts the maxAge of a query. maxPendingWait also covers the query's time in transit.
+func computeOldestTime(maxAge time.Duration) clock.Time {
+	return max(clock.Now().Add(-clock.AddDrift(maxAge)-maxPendingWait), 0)
+}
+
 func (l *replacementLog) answerQuery(ctx context.Context, query replacementQuery) bool {
-	startedAt := clock.Now()
-	// maxPendingWait also covers the query's time in transit.
-	oldest := max(startedAt.Add(-clock.AddDrift(query.MaxAge)-maxPendingWait), 0)
+	startedAt, oldest := clock.Now(), computeOldestTime(query.MaxAge)
 	hasOneETag := len(slices.Compact(slices.Clone(query.VersionHashes))) == 1
 	isRecent := func(entry replacement) bool {
 		return entry.shownUntil > oldest || hasOneETag && entry.rewrittenUntil > oldest
@@ -131,14 +147,17 @@ type versionQuery struct {
 	Path         object.Path
 	ETag         string
 	LastModified int64
+	// MaxAge, unless it is 0, excludes a write that was visible everywhere that long ago.
+	MaxAge time.Duration
 }
 
 // wasWritten returns false if a later write, which the log does not have, has restored the ETag.
 func (l *replacementLog) wasWritten(query versionQuery) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	writtenAt := l.writtenAt.Get(object.HashVersion(query.Path, object.ParseETag(query.ETag)))
-	return writtenAt != 0 && query.LastModified <= writtenAt+maxClockLagSeconds
+	created := l.creations.Get(object.HashVersion(query.Path, object.ParseETag(query.ETag)))
+	isRecent := query.MaxAge == 0 || created.syncedAt > computeOldestTime(query.MaxAge)
+	return created.storedAt != 0 && query.LastModified <= created.storedAt+maxClockLagSeconds && isRecent
 }
 
 // Register adds the calls of w to server.

@@ -16,7 +16,7 @@ func TestRewriteOfEqualBytesExplainsOnlyAttributes(t *testing.T) {
 		actual := [3]bool{
 			f.replacements.answerQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{versionHash, versionHash}}),
 			f.replacements.answerQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{versionHash, otherHash}}),
-			f.replacements.wasWritten(versionQuery{testPath, version.ETag.Quoted(), version.LastModified}),
+			f.replacements.wasWritten(versionQuery{testPath, version.ETag.Quoted(), version.LastModified, 0}),
 		}
 		if actual != expected {
 			t.Errorf("after %s, the log reports a change of attributes, one of bytes and the creation as %v, expected %v", stage, actual, expected)
@@ -35,4 +35,15 @@ func TestRewriteOfEqualBytesExplainsOnlyAttributes(t *testing.T) {
 	written := putTwice("through", f.put)
 	checkLog("its replacement", direct, object.HashVersion(testPath, written.ETag), [3]bool{true, true, false})
 	checkLog("the rewrite of that", written, 1, [3]bool{true, false, true})
+}
+
+func TestWriteExplainsNoLaterOmission(t *testing.T) {
+	f, startedAt := newFixture(t, emulatortest.Start(t)), time.Now()
+	etag, err := f.Put(t.Context(), testPath, newBody([]byte("content")), object.PutOptions{})
+	time.Sleep(maxPendingWait + 100*time.Millisecond)
+	for maxAge, expected := range map[time.Duration]bool{0: true, time.Since(startedAt): true, time.Millisecond: false} {
+		if actual := f.replacements.wasWritten(versionQuery{Path: testPath, ETag: etag.Quoted(), MaxAge: maxAge}); actual != expected || err != nil {
+			t.Errorf("the PUT returned %v, and wasWritten %t for MaxAge=%v, expected %t", err, actual, maxAge, expected)
+		}
+	}
 }

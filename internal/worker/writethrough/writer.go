@@ -104,7 +104,7 @@ func New(config Config) (*Writer, error) {
 		},
 		replacements: replacementLog{
 			entries:   recentmap.New[uint64, replacement](recentWriteCount),
-			writtenAt: recentmap.New[uint64, int64](recentWriteCount),
+			creations: recentmap.New[uint64, creation](recentWriteCount),
 		},
 	}, nil
 }
