@@ -171,7 +171,7 @@ func TestIdleRouterFollowsItsOrigin(t *testing.T) {
 		name, control, secret, clusterID, cause string
 		storeHash, originID                     uint64
 	}{
-		{"new store endpoint and restart", "control/", nativetest.Peer.Secret, "cluster", "", 2, 7},
+		{"backup at a former store endpoint", "control/", nativetest.Peer.Secret, "cluster", "another --store-endpoint", 2, 7},
 		{"new peer secret and ring document", "control/", "other", "other", "", 1, 7},
 		{"copy of the store", "control/", nativetest.Peer.Secret, "cluster", "another --store-endpoint", 2, 8},
 		{"other cluster", "control/", "other", "other", "peer secret: restart", 1, 8},

@@ -48,3 +48,20 @@ func TestKnownIssueIdleClientLosesItsOrigin(t *testing.T) {
 	hasFollowed := hasWriteReachedStore(t, routes, original, startOtherCluster(t, "control/", "other", true))
 	knownissue.Check(t, hasFollowed, "an idle client follows any sequence of the events that it follows one by one")
 }
+
+// The client gets the same answers as from a backup at a former store endpoint, in TestIdleRouterFollowsItsOrigin.
+func TestKnownIssueIdleClientMissesMoveOfItsStore(t *testing.T) {
+	t.Parallel()
+	original := startBranch(t, 1, 10)
+	moved := nativetest.Start(t, 1, func(worker *nativetest.Worker, config *native.ServerConfig) {
+		worker.Member.StoreHash, config.StoreHash = 2, 2
+	})
+	for _, cluster := range []*nativetest.Cluster{original, moved} {
+		document := cluster.Ring().Document
+		document.OriginID = 7
+		cluster.SetRing(document)
+	}
+	setBranch(moved, 20)
+	hasFollowed := hasWriteReachedStore(t, dialSeeds(t, time.Second, original.GetAddresses()...), original, moved)
+	knownissue.Check(t, hasFollowed, "an idle client follows a rolling change of the store endpoint and a later restart of all workers")
+}

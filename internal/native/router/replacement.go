@@ -29,11 +29,12 @@ var errObjection = errors.New("a worker's answer rules out the replacement")
 
 // findOriginDifference returns what shows that candidate is of another cluster than known, or "" if nothing does.
 func findOriginDifference(known *table, candidate *native.RingUpdate) string {
+	// An idle router can have missed several changes. The origin does not show the store, since a backup has it too.
+	hasEqualOrigin := known.OriginID != 0 && candidate.OriginID == known.OriginID
 	switch {
 	case known.cluster.HasOtherLocation(candidate.Cluster):
 		return "another --control"
-	case known.OriginID != 0 && candidate.OriginID == known.OriginID: // An idle router can have missed several changes.
-	case candidate.Cluster != known.cluster && candidate.ClusterID != known.ClusterID:
+	case candidate.Cluster != known.cluster && candidate.ClusterID != known.ClusterID && !hasEqualOrigin:
 		if candidate.Cluster.IsZero() {
 			return "another ring document and an earlier release"
 		}

@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -185,11 +186,12 @@ func (p *Pins) merge(rules []pinRule) (hasChanged bool) {
 	})
 }
 
-// addRules pins or unpins prefixes, with a higher revision than any that p has.
+// addRules pins or unpins prefixes, with a higher revision than any that p has. The wall clock orders them after the rules of
+// stopped workers.
 func (p *Pins) addRules(prefixes []object.Path, isPinned bool) (hasChanged bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var lastRevision uint64
+	lastRevision := uint64(max(time.Now().UnixMicro(), 0))
 	for _, rule := range p.rules {
 		lastRevision = max(lastRevision, rule.Revision)
 	}

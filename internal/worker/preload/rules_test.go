@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
@@ -53,9 +54,8 @@ func TestRemovalsOfOtherPrefixesKeepPin(t *testing.T) {
 	for caller := range 2 {
 		workers := []*Pins{newPins(t), newPins(t)}
 		workers[0].addRules(testPrefixes, true)
-		for range 3 {
-			displaceRemovals(workers[1])
-		}
+		time.Sleep(time.Millisecond)
+		displaceRemovals(workers[1])
 		exchangeRules(workers[caller], workers[1-caller])
 		expectPrefixes(t, testPrefixes, workers...)
 	}
@@ -87,6 +87,28 @@ func TestForgottenRemovalDoesNotRestorePin(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A worker with a new data directory has started before the one that knows the earlier changes.
+func TestChangeAtNewWorkerSupersedesEarlierOnes(t *testing.T) {
+	for isPinned, expected := range map[bool][]object.Path{true: testPrefixes, false: nil} {
+		stopped, added := newPins(t), newPins(t)
+		stopped.addRules(testPrefixes, isPinned)
+		stopped.addRules(testPrefixes, !isPinned)
+		time.Sleep(time.Millisecond)
+		added.addRules(testPrefixes, isPinned)
+		exchangeRules(stopped, added)
+		expectPrefixes(t, expected, stopped, added)
+	}
+}
+
+func TestChangeSupersedesRuleOfClockThatIsAhead(t *testing.T) {
+	ahead, pins := newPins(t), newPins(t)
+	ahead.setRule(testPrefixes[0], false, uint64(time.Now().Add(time.Hour).UnixMicro()))
+	exchangeRules(ahead, pins)
+	pins.addRules(testPrefixes, true)
+	exchangeRules(ahead, pins)
+	expectPrefixes(t, testPrefixes, ahead, pins)
 }
 
 func TestPinOfEarlierReleaseIsKeptUntilItsRemoval(t *testing.T) {
@@ -161,7 +183,7 @@ func TestKnownIssueForgottenOriginRestoresPin(t *testing.T) {
 	exchangeRules(stopped, running)
 	running.addRules(testPrefixes, false)
 	for origin := range uint64(maxOriginCount) {
-		running.seenRevisions[origin+1] = 3
+		running.seenRevisions[origin+1] = running.rules[testPrefixes[0]].Revision
 	}
 	displaceRemovals(running)
 	exchangeRules(stopped, running)
