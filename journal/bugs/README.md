@@ -134,6 +134,8 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A rollback stranded clients that had an endpoint without a worker](rollback-strands-clients.md)
 - [A carriage return in `--control` formed a second ring](carriage-return-formed-second-ring.md)
 - [A returning worker restored removed pins](returning-worker-restored-pins.md)
+- [A backup at a former store URL got a client's writes](backup-at-former-url-got-writes.md)
+- [An acknowledged pin lost to an earlier unpin](pin-lost-to-earlier-unpin.md)
 - [An idle client took two changes of its cluster for another cluster](idle-client-missed-two-changes.md)
 - [Workers of two builds with ring format 3 stalled reads](mixed-builds-stalled-the-ring.md)
 - [`up --config` ignored the worker's table](up-ignored-worker-table.md)

@@ -54,8 +54,8 @@
 //
 // S13, origins. An epoch keeps its predecessor's origin ID, unless a joiner adds itself whose store endpoint is not that
 // of the predecessor's writer. A former member that replaces a missing or restored document keeps the ID too, and so does
-// a later process with its data directory, peer secret and store endpoint. So a client recognizes its cluster after several changes,
-// and not a copy of the store at another endpoint.
+// a later process with its data directory, peer secret and store endpoint. So a client recognizes its cluster after several changes.
+// A backup has the ID too, so a client still compares the store endpoints.
 //
 // Why a fenced member has no lease under e: a store request that returned e started before f was written, so its
 // arbitration lease has ended. And k+1 of its witnesses never grant under e again, and their last grants have ended.
