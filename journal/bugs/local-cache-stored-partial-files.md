@@ -29,3 +29,4 @@ because programs download into a `NamedTemporaryFile` that they hold open.
 
 **Cost.** The package depends on two more of fsspec's classes. Under a local cache, a program must close its files, `commit` them in a handler, and close them before a transaction ends.
 A process that is killed during a download still leaves a partial file in a lasting `cache_storage`, as above any file system.
+fsspec 2025.3 opens a file in mode `r+b` without its `LocalTempFile`, and never uploads it. 2026.9 does.

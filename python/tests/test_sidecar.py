@@ -237,3 +237,29 @@ def test_close_during_an_exit(run_program, ending, exit_code, expected):
             writer.close()
     """
     assert run_program(source, exit_code, "(?s).*was discarded.*" if expected == b"first" else "") == expected
+
+
+@pytest.mark.parametrize(
+    ("block", "exit_code", "expected"),
+    [
+        ("with file_system.open(path, 'wb') as file: file.write(b'second'); sys.exit(0)", 1, b"first"),
+        ("with file_system.open(path, 'w') as file: file.write('second'); sys.exit()", 1, b"first"),
+        ("with file_system.open(path, 'w') as file: file.write('second'); file.close(); sys.exit(0)", 0, b"second"),
+        ("with file_system.open(path, 'wb') as file: file.discard(); sys.exit(0)", 0, b"first"),
+        ("with file_system.open(path, 'wb') as file: sys.exit(3)", 3, b"first"),
+        ("with file_system.transaction: file_system.pipe(path, b'second'); sys.exit(0)", 1, b"first"),
+        ("with local_cache.transaction: local_cache.pipe(path, b'second'); sys.exit(0)", 1, b"first"),
+        ("with file_system.transaction: sys.exit(0)", 0, b"first"),
+        ("with client.create(path) as file: file.write(b'%d' % os.wait()[1]) if os.fork() else sys.exit(0)", 0, b"0"),
+    ],
+)
+def test_exit_inside_a_block(run_program, block, exit_code, expected):
+    source = f"""
+        import contextlib, fsspec, os, warnings
+        warnings.simplefilter("ignore", DeprecationWarning)
+        file_system = fsspec.filesystem("ringcache")
+        local_cache = fsspec.filesystem("simplecache", target_protocol="ringcache")
+        with contextlib.suppress(Exception):
+            {block}
+    """
+    assert run_program(source, exit_code, "(?s).*is not stored.*" if exit_code == 1 else "") == expected

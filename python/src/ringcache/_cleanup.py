@@ -59,3 +59,9 @@ def get_old_exceptions() -> list[tuple[int, BaseException, object]]:
             found.append((thread_id, error, error.__traceback__))
             error = error.__context__
     return found
+
+
+def check_exit_status(error: BaseException | None, path: str) -> None:
+    """Call this if `error` has discarded `path`. Status 0 would report a stored file, and a message makes it 1."""
+    if isinstance(error, SystemExit) and error.code in (0, None):
+        raise SystemExit(f"{path!r} is not stored, because its write was unfinished at {error!r}") from error

@@ -10,7 +10,7 @@ from typing import Any
 from fsspec.implementations.cached import LocalTempFile, WriteCachedTransaction
 
 from ._compression import adapt_codecs
-from ._writer import AtomicWriter
+from ._writer import AtomicWriter, ExitCheckingTransaction
 
 
 class _LocalCopy:
@@ -104,7 +104,7 @@ class _LocalCopyWriter(AtomicWriter[_LocalCopy], LocalTempFile):  # type: ignore
                 self.fs._transaction.files.remove(self)
 
 
-class _LocalCopyTransaction(WriteCachedTransaction):  # type: ignore[misc]
+class _LocalCopyTransaction(ExitCheckingTransaction, WriteCachedTransaction):  # type: ignore[misc]
     def complete(self, commit: bool = True) -> None:
         """The base class uploads open files too. After a failure it stays in the transaction, and keeps its files."""
         file_system, files = self.fs, list(self.files)

@@ -13,8 +13,9 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeVar
 
 from fsspec.core import OpenFile
+from fsspec.transaction import Transaction
 
-from ._cleanup import count_finalizers, find_block_error, get_old_exceptions
+from ._cleanup import check_exit_status, count_finalizers, find_block_error, get_old_exceptions
 from ._sidecar import Session
 
 if TYPE_CHECKING:
@@ -80,11 +81,21 @@ class AtomicWriter(Generic[_U]):
     def _close_file(self) -> None:
         raise NotImplementedError
 
-    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+    def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None = None, *_: object) -> None:
         if error_type is None:
             self._close_normally()
         else:
-            self.discard()
+            self._discard_after(error, self.discard)
+
+    def _is_unfinished(self) -> bool:
+        """A fork that exits inside its parent's block loses nothing."""
+        return self._session is not None and self._process_id == os.getpid()
+
+    def _discard_after(self, error: BaseException | None, discard: Callable[[], None]) -> None:
+        is_unfinished = self._is_unfinished()
+        discard()
+        if is_unfinished:
+            check_exit_status(error, self.path)
 
     def __del__(self) -> None:
         if self._session is not None:
@@ -178,8 +189,7 @@ class AtomicWriter(Generic[_U]):
                     self._abort(error)
                     self._warn_discarded(f"it was closed during {error!r}; commit() stores a file even then")
                 self._close_file()
-                if isinstance(error, SystemExit) and error.code in (0, None):  # Status 0 would report a stored file.
-                    raise RuntimeError(f"{self.path!r} was closed during {error!r}, and is not stored") from error
+                check_exit_status(error, self.path)
                 if block_error is not None:  # The block raises it, once fsspec has closed its other files too.
                     return
                 raise error  # It is on its way out of a `with` block already. A handler must not see a success.
@@ -284,11 +294,11 @@ class _WriterLayer:
                     raise
             finish()
 
-    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+    def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None = None, *_: object) -> None:
         if error_type is None:
             self._finish_write(self._writer._close_normally)
         else:
-            self.discard()
+            self._writer._discard_after(error, self.discard)
 
     def __del__(self) -> None:
         """Replace the finalizer of IOBase, which calls `close`."""
@@ -358,21 +368,30 @@ class TextWriter(_WriterLayer, io.TextIOWrapper):
             self.buffer._drain_buffers()
 
 
+class ExitCheckingTransaction(Transaction):  # type: ignore[misc]
+    """Its files are AtomicWriter or TransactionEntry objects."""
+
+    def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None, trace: object) -> None:
+        writers = (getattr(file, "_writer", file) for file in self.files)
+        unfinished_path = next((writer.path for writer in writers if writer._is_unfinished()), None)
+        super().__exit__(error_type, error, trace)
+        if unfinished_path is not None:
+            check_exit_status(error, unfinished_path)
+
+
 class TransactionEntry:
     """A file of an fsspec transaction, which leaves it out if the program has discarded it already."""
 
     def __init__(self, file: FileWriter | CompressedWriter | TextWriter) -> None:
         self._file = file
+        self._writer = file if isinstance(file, FileWriter) else file._writer
         self.discard = file.discard
         frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
         self._open_files = [frame.f_locals["self"] for frame in frames if frame.f_code is OpenFile.__enter__.__code__]
 
-    def _is_discarded(self) -> bool:
-        return (self._file if isinstance(self._file, FileWriter) else self._file._writer)._is_discarded
-
     def close(self) -> None:
         """A file that is still open can be partial, so this raises in cleanup, as its own `close` does."""
-        if self._is_discarded():
+        if self._writer._is_discarded:
             return
         for open_file in self._open_files:  # The wrappers that `fsspec.open` has added can still hold bytes.
             if self._file in open_file.fobjects[:1]:
@@ -382,5 +401,5 @@ class TransactionEntry:
         self._file.close()
 
     def commit(self) -> None:
-        if not self._is_discarded():
+        if not self._writer._is_discarded:
             self._file.commit()

@@ -18,7 +18,6 @@ from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
 from fsspec.implementations.local import LocalFileSystem
-from fsspec.transaction import Transaction
 from fsspec.utils import infer_compression, isfilelike
 
 from ._batches import call_in_batches
@@ -30,7 +29,7 @@ from ._local_cache import adapt_local_caches
 from ._ranges import FILE_BOUNDARIES, FILE_END, RangeHistory, get_positions, new_mixed_versions_error
 from ._reader import FileReader
 from ._types import Entry, Range, Version, strip_scheme
-from ._writer import FileWriter, TextWriter, TransactionEntry
+from ._writer import ExitCheckingTransaction, FileWriter, TextWriter, TransactionEntry
 
 __all__ = ["RingcacheFileSystem"]
 
@@ -97,7 +96,7 @@ def _raise_unless_absent(error: OSError) -> None:
         raise error
 
 
-class _Transaction(Transaction):  # type: ignore[misc]
+class _Transaction(ExitCheckingTransaction):
     def complete(self, commit: bool = True) -> None:
         """Some versions of fsspec stay in a transaction whose commit has failed, and so never store later writes."""
         file_system = self.fs
