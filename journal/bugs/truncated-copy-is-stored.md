@@ -13,3 +13,10 @@
 **Cost.** 100 ms per upload from a pipe.
 
 **What remains.** A producer that dies alone gives the same EOF as one that has finished.
+
+## A source with its own WriteTo (open)
+
+**Found by** the tester of the clients. `io.Copy(writer, decoder)` of a truncated zstd stream failed, and `Close` stored 393,216 of 1,048,576 bytes, although the manual said that a failed `io.Copy` aborts the writer.
+
+`io.Copy` prefers the source's `WriteTo`, so the writer receives some calls of `Write` and then `Close`. A complete stream of that length gives exactly the same calls, and must be stored, so no fix is possible in the writer.
+The manual now names `ReadFrom` and `defer writer.Abort()`. `TestKnownIssueFailedWriteToDoesNotAbortWriter` is expected to fail.

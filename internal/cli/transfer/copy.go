@@ -53,7 +53,7 @@ func (b *Batch) Copy(sources []string, destination string, options CopyOptions) 
 		b.reportFailure(destination, err)
 		return
 	}
-	for _, stage := range groupByStage(b.order, b.plan.copies, func(planned plannedCopy) object.Path { return planned.Destination }) {
+	for _, stage := range groupForWriting(b.order, b.plan.copies, func(planned plannedCopy) object.Path { return planned.Destination }) {
 		b.unfinished.Wait()
 		isWithheld := b.order.GetStage(stage[0].Destination) > 0 && b.failureCount.Load() > 0
 		for _, planned := range stage {

@@ -21,6 +21,9 @@ const (
 	MarkerSettleTime = 1100 * time.Millisecond
 	// maxRecentMarkerAge covers MarkerSettleTime and the disagreement of the store's Date with its Last-Modified.
 	maxRecentMarkerAge = 10 * time.Second
+	// maxOrderedCount bounds the markers of one directory that are written one after another. A table's log can have
+	// thousands, of which a reader needs those after the last checkpoint.
+	maxOrderedCount = 32
 )
 
 var defaultMarkers, _ = object.ParseMarkers("default")
@@ -90,6 +93,33 @@ func groupByStage[Item any](order MarkerOrder, items []Item, getPath func(Item) 
 	}
 	for _, stage := range slices.Sorted(maps.Keys(itemsByStage)) {
 		groups = append(groups, itemsByStage[stage])
+	}
+	return groups
+}
+
+// groupForWriting is groupByStage for destinations. Markers of one directory and stage, such as the commits of a table's
+// log, publish each other in the order of their names, so each of the last maxOrderedCount gets a later group.
+func groupForWriting[Item any](order MarkerOrder, items []Item, getPath func(Item) object.Path) (groups [][]Item) {
+	for _, stage := range groupByStage(order, items, getPath) {
+		if order.GetStage(getPath(stage[0])) == 0 {
+			groups = append(groups, stage)
+			continue
+		}
+		slices.SortFunc(stage, func(a, b Item) int { return cmp.Compare(getPath(a), getPath(b)) })
+		var itemsByLaterCount [maxOrderedCount + 1][]Item
+		laterCounts := map[object.Path]int{}
+		for _, item := range slices.Backward(stage) {
+			directory, _ := order.matchMarker(getPath(item))
+			laterCount := min(laterCounts[directory], maxOrderedCount)
+			itemsByLaterCount[laterCount] = append(itemsByLaterCount[laterCount], item)
+			laterCounts[directory]++
+		}
+		for _, group := range slices.Backward(itemsByLaterCount[:]) {
+			if len(group) > 0 {
+				slices.Reverse(group)
+				groups = append(groups, group)
+			}
+		}
 	}
 	return groups
 }

@@ -65,7 +65,7 @@ func (m *Mover) Copy(ctx context.Context, pairs []Pair) ([]*Result, error) {
 	if err := CheckPairs(pairs); err != nil {
 		return results, err
 	}
-	return results, runStages(groupByStage(NewMarkerOrder(m.Client), results, (*Result).getDestination), func(result *Result) error {
+	return results, runStages(groupForWriting(NewMarkerOrder(m.Client), results, (*Result).getDestination), func(result *Result) error {
 		err := m.copyObject(ctx, result, func() (client.Version, error) {
 			if listed, isListed := m.ListedMarkers[result.Source]; isListed {
 				return copyListedMarker(ctx, m.Client, result.Pair, listed)
@@ -103,7 +103,7 @@ func (m *Mover) Move(ctx context.Context, pairs []Pair) ([]*Result, error) {
 		err = m.checkDeletion(ctx, pairs[0].Source)
 	}
 	if err == nil {
-		err = runStages(groupByStage(order, results, (*Result).getDestination), func(result *Result) error {
+		err = runStages(groupForWriting(order, results, (*Result).getDestination), func(result *Result) error {
 			return m.copyCurrentVersion(ctx, result)
 		})
 	}

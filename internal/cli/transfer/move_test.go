@@ -429,3 +429,53 @@ func TestMoveBackOnStoreThatKeepsETags(t *testing.T) {
 		})
 	}
 }
+
+func TestMarkersOfOneDirectoryAreWrittenInOrder(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1})
+	for name, copyTree := range map[string]func(*fixture, []transfer.Pair) error{
+		"copy": func(f *fixture, pairs []transfer.Pair) error {
+			_, err := (&transfer.Mover{Client: f.cache}).Copy(f.Context(), pairs)
+			return err
+		},
+		"move": func(f *fixture, pairs []transfer.Pair) error {
+			_, err := (&transfer.Mover{Client: f.cache}).Move(f.Context(), pairs)
+			return err
+		},
+		"batch": func(f *fixture, _ []transfer.Pair) error {
+			batch := transfer.NewBatch(f.Context(), f.cache, 32, func(error) {})
+			batch.Copy([]string{"s3://" + string(f.prefix) + "a/"}, "s3://"+string(f.prefix)+"b/", transfer.CopyOptions{IsRecursive: true})
+			return batch.Wait()
+		},
+	} {
+		for _, commitCount := range []int{5, 40} {
+			t.Run(fmt.Sprint(name, "-", commitCount), func(t *testing.T) {
+				f := newFixture(t, cluster)
+				var pairs []transfer.Pair
+				for version := range commitCount {
+					key := object.Path(fmt.Sprintf("/_delta_log/%020d.json", version))
+					f.putObject("a"+key, "", "")
+					pairs = append(pairs, f.newPairs("a"+key, "b"+key)...)
+				}
+				f.addFault(emulator.FaultError, "CopyObject", pairs[2].Destination[len(f.prefix):], 0)
+				reversed := slices.Clone(pairs)
+				slices.Reverse(reversed)
+				if copyTree(f, reversed) == nil {
+					t.Fatal("the transfer succeeded, expected the copy of commit 2 to fail")
+				}
+				var copied []int
+				for version, pair := range pairs {
+					if _, err := f.cache.Stat(t.Context(), pair.Destination); err == nil {
+						copied = append(copied, version)
+					}
+				}
+				if commitCount == 5 && !slices.Equal(copied, []int{0, 1}) || slices.ContainsFunc(copied, func(version int) bool { return version >= 8 }) {
+					t.Fatalf("the commits %v were copied, expected none of the last 32 to follow commit 2", copied)
+				}
+				if commitCount == 40 {
+					knownissue.Check(t, len(copied) <= 2, "no commit follows a failed one that precedes the last 32")
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,17 @@
+# A failed copy had written the later commit markers of its directory (partly open)
+
+**Found by** the tester of the clients.
+
+**How it showed.** The copy of Delta commit 2 of 5 failed, and the destination had commit 4 after a gap. Likewise it had `trainer_state.json` without the model's index.
+
+**Cause.** The markers of one directory and kind had one stage, whose copies run concurrently.
+
+**Fix** (`groupForWriting` in `internal/cli/transfer/markers.go`). The last 32 of them by name are written one after another, and after the others. Directories still proceed in parallel.
+The order of Last-Modified was rejected: it has whole seconds, and an earlier parallel copy has scrambled it.
+
+**Test.** All 6 cases of `TestMarkersOfOneDirectoryAreWrittenInOrder` failed without the fix. The tester's script holds.
+
+**Cost.** Up to 32 more copies in sequence for each stage.
+
+**What remains.** A gap among the earlier markers is still possible, and the cases with 40 commits are expected to fail. Ordering all of them would make the copy of a long log, or of a directory in which each file has a marker, sequential:
+32 times as long. A reader of a log starts at its last checkpoint, so it meets such a gap only if that is over 32 commits old, or when it asks for an old version.
