@@ -20,6 +20,12 @@ process searches the opener's descriptors if a writer has unstored changes.
 **An earlier appender, fixed.** The tester of the follow-up fixes showed, 3 of 3 times, that the `close` of an append that was opened before the kill still stored the partial bytes over a rerun's. A `close` or `fsync`
 now restricts the other opens too, and fails with `ESTALE`. `TestNamespace/earlier-appender` failed before that, and the tester's script holds.
 
-**An earlier direct write, open.** The same tester showed that the restriction fails a live program that has terminated a process pool, if a direct write preceded its open. An `O_TRUNC` open takes its base from the cache,
-so the condition names an outdated version. The call gives `ESTALE` and stores nothing. A sync at each such open should fix it, at the cost of a store request per overwrite; it was not tried, for lack of time.
-`TestNamespace/undiscovered-overwrite` is marked as expected to fail.
+**An earlier direct write, partly fixed.** The same tester showed that the restriction fails a live program that has terminated a process pool, if a direct write preceded its open. An `O_TRUNC` open takes its base from the cache,
+so the condition names an outdated version. The call gives `ESTALE` and stores nothing.
+
+The kill of a process without unstored writes now restricts nothing while the opener keeps the descriptor (`recordKillLocked`), since the opener's own `close` would replace any version anyway. The restriction starts if the opener
+closes its descriptor or is killed. `TestNamespace/undiscovered-overwrite` failed before that, `launcher-closes-after-kill` guards the late start, and the tester's script holds in both modes. It costs a search of the
+opener's descriptors at each such kill.
+
+The failure remains if the killed child had written, or if a launcher closed its descriptor only after the job's first write (`TestKnownIssuesOfMount/undiscovered-version-and-killed-writer`). A sync at each open with `O_TRUNC`
+was not chosen: it adds a store request to every overwrite, and fails the open during an outage that the `close` would have outlasted.

@@ -27,6 +27,26 @@ With a lead of over 2 s, a missed write seemed to follow the listing, and was de
 and only while it removes files (`storeclock.go`). `TestMissedWriteOnStoreWhoseClockIsAhead` failed without that. It fakes the probe, since the emulator has no clock of its own.
 It costs one LIST a minute, which delays an `unlink` by at most 1 s. If no probe has been answered, the 2 s are still assumed.
 
+## A listing that was forgotten
+
+An incremental copy that found nothing to do was forgotten after 10 minutes. Those now start at the first listing that shows the missed version, which for a poller is its next one, and for a move is the removal's own.
+Two new cases of `TestHistory` failed before that. Its case of a poller had a single listing, which was the very situation of the bug, and now has three.
+The cost: a cleaner whose previous run missed a direct write, and that removes it unread in the first run that lists it, gets `EBUSY` for 10 minutes.
+
+## Revalidating at the copy
+
+A copy that misses nothing needs no record. A prototype synced each directory before the mount listed it, and neither `move-across-remount` nor `move-beside-reader` showed. Another only sent one shared LIST,
+the least that a comparison with the store takes. Three alternating walks of 100 cached directories that read their 1,000 files, on the emulator with its default latency and a busy machine:
+
+| Before each listing | Seconds |
+|---|---|
+| Nothing | 1.7, 0.8, 0.8 |
+| One LIST | 4.7, 3.6, 3.8 |
+| A sync | 7.2, 5.8, 6.4 |
+
+Both were dropped. A listing does not say that it belongs to a move, so every epoch of every job would pay, in store requests too. Neither covers a file that is copied by name. Comparing at the removal is already done, by the
+condition on the DELETE and the sync in `rmdir`, and finds nothing here: the cache agrees with the store by then.
+
 ## What remains
 
 An `unlink` does not say which copy it completes, or whether there was one. In each row the mount receives the same requests and sees the same store in both situations.
@@ -35,7 +55,7 @@ An `unlink` does not say which copy it completes, or whether there was one. In e
 |---|---|---|
 | `TestKnownIssuesOfMount/move-across-remount` | `rm -r` on a new mount, after a copy elsewhere has missed a direct write | `rm -r` of any directly written tree on a new mount |
 | `TestKnownIssuesOfMount/move-beside-reader` | A copy misses a file, another program reads it, and `rm` follows | A copy misses it, a second copy reads it, and `rm` follows. That is the documented remedy for `EBUSY`. |
-| `TestKnownIssueOldListingOnlyCopyIsForgotten` | An incremental copy lists, finds nothing to do, and `rm` follows an hour later | A job polls its directory, and removes an old checkpoint an hour later |
+| `TestKnownIssueOldListingOnlyCopyIsForgotten` | An incremental copy lists and finds nothing to do, `ls` shows the missed file, and `rm` follows an hour later | A job polls its directory, and removes an old checkpoint an hour later |
 
 Refusing in doubt would refuse the right column. In the first row that is every `rm` of ingested data that the mount has not read, and in the second it leaves no way to finish a move.
 Three narrower rules were considered and not built:

@@ -10,5 +10,8 @@
 
 **Cost.** Only the child's `close` reports that its output was dropped.
 
-**Open again.** That fix [lost the output of live jobs](mount-rename-drops-live-job.md), and is undone for a live writer. A killed job's writing child and a job whose launcher was killed make the same requests.
-The rename fails until the child closes the file or exits. The test is marked as expected to fail.
+**Undone, and fixed again.** That fix [lost the output of live jobs](mount-rename-drops-live-job.md), and was undone for a live writer. A killed job's writing child and a job whose launcher was killed make the same writes, but
+differ in who renames. A rename now skips a live writer's superseded file if a signal has ended the opener itself, and neither the caller nor one of its ancestors has the descriptor. So a job that renames its own output, or runs `mv`, still
+gets `ESTALE`. The test failed before that. It used to require `ESTALE` from an unrelated process, and now requires it from the holder and its child. The scripts of both bugs hold.
+
+**Still open.** If a launcher opened the file, the kill of the job looks like that of a live job's idle child, and the rename fails until the writer closes the file or exits (`TestKnownIssuesOfMount/orphan-of-launched-job`).

@@ -15,5 +15,6 @@ there was a probe, because the cache's own listing outlasts the 500 ms.
 
 **Cost.** An outage delays misses by 1 s once per `--timeout`. Meanwhile the first lookup of a direct write under an absent directory can miss it, which is a known issue.
 
-**A paused worker, open.** The tester of the follow-up fixes got `ENOENT` from 1 or 2 of about 750 first lookups, 1 to 1.5 s after a worker was paused. `discoverDirectory` takes the worker's silence for the store's,
-and suspends discovery for the whole mount. No fix was tried, for lack of time. `TestKnownIssuePausedWorkerSuspendsDiscovery` is marked as expected to fail, and depends on a race.
+**A paused worker.** The tester of the follow-up fixes got `ENOENT` from 1 or 2 of about 750 first lookups, 1 to 1.5 s after a worker was paused. `discoverDirectory` took the worker's silence for the store's,
+and suspended discovery for the whole mount. The worker now applies the 1 s itself and answers 503, so the mount waits out a takeover as for any lookup. `TestFirstLookupsBesidePausedWorker` failed before that, and the tester's script
+had no `ENOENT` in 875 lookups. The cost is that a miss whose probe goes to a silent worker waits for the takeover instead of 1 s.

@@ -10,4 +10,4 @@ and renamed the file after another mount had written the path. The rename succee
 **Test.** `TestNamespace/rename-of-live-job` failed before the fix. The tester's script holds in both modes. `TestNamespace/rename-beside-writing-orphan` and the variant "only the child writes" of
 `TestNamespace/killed-job-of-launcher` expected success without a live writer's bytes. They now require `ESTALE` and the same stored content.
 
-**Cost.** A killed job's writing child [fails a rerun's rename](mount-orphan-blocks-rename.md) again.
+**Cost.** A killed job's writing child [fails a rerun's rename](mount-orphan-blocks-rename.md) again, which has since been fixed if the job itself opened the file.

@@ -34,11 +34,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *gofuse.FlushIn) gofuse
 	// Each process in lockOwners has a close ahead of it, so one that only inherited the descriptor need not store a
 	// half-written file.
 	index := slices.Index(h.lockOwners, in.LockOwner)
-	if closer.state == stateKilled {
-		h.hasKilledHolder = true
-		h.hasLostOpener = h.hasLostOpener || closer.id == h.description.opener.id ||
-			len(h.lockOwners) > 0 && f.processes.hasOpenerClosed(h.description)
-	}
+	f.recordKillLocked(h, closer, index >= 0)
 	if !h.file.needsRetry && (!h.hasChanges || index < 0 && len(h.lockOwners) > 0) {
 		if closer.state == stateKilled && h.file.isDirty.Load() {
 			h.file.detachIfOrphaned()
@@ -56,6 +52,30 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *gofuse.FlushIn) gofuse
 	return f.toStatus("close", h.path.path, err)
 }
 
+// recordKillLocked updates what h knows of killed processes at a close by closer, which has unstored writes if hasWritten.
+func (f *fileSystem) recordKillLocked(h *handle, closer process, hasWritten bool) {
+	isKilled, isOpener := closer.state == stateKilled, closer.id == h.description.opener.id
+	switch {
+	case isKilled && isOpener:
+		h.hasSeenKill, h.hasKilledHolder, h.hasLostOpener, h.isOpenerKilled = true, true, true, true
+	case isKilled:
+		hasOpenerClosed := h.hasLostOpener || f.processes.hasOpenerClosed(h.description)
+		h.hasSeenKill = true
+		h.hasKilledHolder = h.hasKilledHolder || hasWritten || hasOpenerClosed || h.description.opener.state == stateUnknown
+		h.hasLostOpener = h.hasLostOpener || len(h.lockOwners) > 0 && hasOpenerClosed
+	case isOpener && h.hasSeenKill && !h.hasKilledHolder:
+		h.hasKilledHolder = f.processes.hasOpenerClosed(h.description)
+	}
+}
+
+// isLastCloseLocked reports whether closer is known to have closed the last descriptor of h.
+func (f *fileSystem) isLastCloseLocked(h *handle, closer process) bool {
+	isOnlyOpen := !slices.ContainsFunc(h.path.listFilesLocked(), func(s *sharedFile) bool {
+		return slices.ContainsFunc(s.handles, func(other *handle) bool { return other != h && other.isWriter })
+	})
+	return f.processes.isLastClose(closer, h.description, isOnlyOpen)
+}
+
 // closeLocked stores the file for a close by closer. hasWritten tells whether closer has changed it through h.
 func (f *fileSystem) closeLocked(h *handle, closer process, hasWritten bool, interrupt <-chan struct{}) error {
 	s := h.file
@@ -67,7 +87,7 @@ func (f *fileSystem) closeLocked(h *handle, closer process, hasWritten bool, int
 		return f.closeAfterKillLocked(h, closer)
 	}
 	// Every command that a remaining holder starts makes such a close.
-	if h.isAbandoned && !isOwner && !f.processes.isLastClose(closer, h.description) {
+	if h.isAbandoned && !isOwner && !f.isLastCloseLocked(h, closer) {
 		return nil
 	}
 	h.isAbandoned = false
@@ -75,7 +95,7 @@ func (f *fileSystem) closeLocked(h *handle, closer process, hasWritten bool, int
 	switch {
 	case err != nil || !s.isDirty.Load():
 		return err
-	case f.processes.isLastClose(closer, h.description):
+	case f.isLastCloseLocked(h, closer):
 		return f.storeLocked(s, true)
 	}
 	interruptTimeout := time.After(interruptDelay)
@@ -106,7 +126,7 @@ func (f *fileSystem) closeAfterKillLocked(h *handle, closer process) error {
 		return err
 	}
 	hasOtherWriter := slices.ContainsFunc(s.handles, func(other *handle) bool { return other != h && other.isWriter })
-	if len(h.lockOwners) > 0 || !f.processes.isLastClose(closer, h.description) {
+	if len(h.lockOwners) > 0 || !f.isLastCloseLocked(h, closer) {
 		h.isOverwriting = wasOverwriting
 	} else if isUnfinished && !hasOtherWriter && s.owner.file == s {
 		// An open that precedes the RELEASE must not join the content. A holder that /proc has missed replaces only base.
@@ -138,11 +158,15 @@ func (s *sharedFile) restrictKilledOverwrites(exempt *handle) {
 }
 
 // storeForNonWriterLocked stores s for a rename, or for the fsync of a reader. It skips the file of a killed job if the
-// path no longer names it, or if another write has replaced its base. It never skips the changes of a live process.
-func (f *fileSystem) storeForNonWriterLocked(s *sharedFile) error {
+// path no longer names it, or if another write has replaced its base. It skips the changes of a live process only if their
+// opener was killed, and the thread callerID is no part of what remains of that job.
+func (f *fileSystem) storeForNonWriterLocked(s *sharedFile, callerID uint32) error {
 	s.restrictKilledOverwrites(nil)
+	hasLiveChanges := func(h *handle) bool {
+		return len(h.lockOwners) > 0 && (!h.isOpenerKilled || f.processes.mayHoldInAncestry(f.processes.find(callerID), h.description))
+	}
 	isAbandoned := slices.ContainsFunc(s.handles, func(h *handle) bool { return h.isAbandoned || h.hasLostOpener }) &&
-		!slices.ContainsFunc(s.handles, func(h *handle) bool { return len(h.lockOwners) > 0 })
+		!slices.ContainsFunc(s.handles, hasLiveChanges)
 	if isAbandoned && s != s.owner.file {
 		return nil
 	}
@@ -201,7 +225,7 @@ func (f *fileSystem) Fsync(_ <-chan struct{}, in *gofuse.FsyncIn) gofuse.Status 
 		return gofuse.OK
 	}
 	if !h.isWriter {
-		return f.toStatus("fsync", h.path.path, f.storeForNonWriterLocked(s))
+		return f.toStatus("fsync", h.path.path, f.storeForNonWriterLocked(s, in.Pid))
 	}
 	s.restrictKilledOverwrites(h)
 	return f.toStatus("fsync", h.path.path, f.storeLocked(s, true))

@@ -7,11 +7,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-const (
-	// discoveryTimeout bounds the wait for the store of a lookup that the cache has answered.
-	discoveryTimeout    = time.Second
-	discoveryRetryDelay = 250 * time.Millisecond
-)
+const discoveryRetryDelay = 250 * time.Millisecond
 
 // discoverDirectory reports whether the store has a key under a directory that the cache lacks, and if so syncs it.
 // A LOOKUP does not carry the rest of its path, so any may be part of the first lookup of a file that was written directly.
@@ -31,9 +27,9 @@ func (f *fileSystem) discoverDirectory(ctx context.Context, directory object.Pat
 }
 
 // probeDirectory returns isAvailable false after a timeout or a transient failure. A refusal, as by a worker of an earlier
-// release, counts as an answer without a key.
+// release, counts as an answer without a key. The worker bounds the wait for the store, so Timeout covers only a takeover.
 func (f *fileSystem) probeDirectory(directory object.Path) (hasKey, isAvailable bool) {
-	ctx, cancel := context.WithTimeout(context.Background(), min(f.Timeout, discoveryTimeout))
+	ctx, cancel := f.newRequestContext()
 	defer cancel()
 	result, err := f.ProbeStore(ctx, directory)
 	if err != nil {

@@ -54,6 +54,8 @@ type fileSystem struct {
 	storeClock   storeClock
 	handles      handleTable[handle]
 	directories  handleTable[directoryStream]
+	// device is the mount's device number, which is known once it serves.
+	device atomic.Uint64
 	// isDiscoverySuspended is set while the store is too slow or unavailable for discoverDirectory.
 	isDiscoverySuspended atomic.Bool
 }

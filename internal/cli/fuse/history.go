@@ -17,8 +17,9 @@ const (
 	listingHistorySize = 1 << 22
 	// summaryCount is the number of intervals into which evicted records are merged.
 	summaryCount = 1 << 16
-	// maxComparisonAge is how long a listing that no read has followed counts as part of a copy. An incremental copy
-	// that finds nothing to do makes such a listing, and so does every program that polls a directory.
+	// maxComparisonAge is how long a listing that no read has followed counts as part of a copy, once another has shown
+	// what it omitted. An incremental copy that finds nothing to do makes such a listing, and so does every program that
+	// polls a directory.
 	maxComparisonAge = 10 * time.Minute
 	// maxStaleness is the assumed limit of the cluster's staleness bound. It applies only to evicted records.
 	maxStaleness = 10 * time.Minute
@@ -36,25 +37,28 @@ type readRecord struct {
 	readAt int64
 }
 
+// omission has the times of the last listing without an entry, and of the next one.
+type omission struct{ omittedAt, shownAt int64 }
+
 // directoryRecord is what the complete listings of a directory have shown.
 type directoryRecord struct {
 	// entries are the sorted hashEntry values of the last listing.
 	entries []uint64
-	// omittedAt has the time of the last listing without an entry, for those entries that an earlier listing lacked.
-	omittedAt               map[uint64]int64
+	// omissions covers those entries that an earlier listing lacked.
+	omissions               map[uint64]omission
 	firstListedAt, listedAt int64
 	// copiedAt is the last open of a file under the directory, at any depth, or its last listing that was empty.
 	copiedAt int64
 }
 
-func (r *directoryRecord) getWeight() int { return 16 + len(r.entries) + 4*len(r.omittedAt) }
+func (r *directoryRecord) getWeight() int { return 16 + len(r.entries) + 6*len(r.omissions) }
 
-// getOmissionTime returns the time of the last listing without entry.
-func (r *directoryRecord) getOmissionTime(entry uint64) int64 {
+// getOmission returns the last omission of entry. If the last listing lacks entry, it counts as shown at now.
+func (r *directoryRecord) getOmission(entry uint64, now time.Time) omission {
 	if _, isListed := slices.BinarySearch(r.entries, entry); isListed {
-		return r.omittedAt[entry]
+		return r.omissions[entry]
 	}
-	return r.listedAt
+	return omission{r.listedAt, now.UnixNano()}
 }
 
 // hashEntry identifies a version of a file, or a directory, whose path ends in a slash.
@@ -135,10 +139,10 @@ func (h *readHistory) recordListing(directory object.Path, entries []uint64, now
 	defer h.mu.Unlock()
 	if previous := h.directories.Get(directory.Hash()); previous != nil {
 		record.firstListedAt, record.copiedAt = previous.firstListedAt, previous.copiedAt
-		record.omittedAt = map[uint64]int64{}
+		record.omissions = map[uint64]omission{}
 		for _, entry := range entries {
-			if omittedAt := previous.getOmissionTime(entry); omittedAt != 0 {
-				record.omittedAt[entry] = omittedAt
+			if last := previous.getOmission(entry, now); last.omittedAt != 0 {
+				record.omissions[entry] = last
 			}
 		}
 	}
@@ -187,8 +191,8 @@ func (h *readHistory) isUncopied(path object.Path, version object.Fingerprint, n
 			return true
 		}
 		if record := h.directories.Get(directoryHash); record != nil {
-			omittedAt := record.getOmissionTime(entry)
-			if mayHaveMissed(omittedAt) && (record.copiedAt >= storedAt || now.Sub(time.Unix(0, omittedAt)) < maxComparisonAge) {
+			last := record.getOmission(entry, now)
+			if mayHaveMissed(last.omittedAt) && (record.copiedAt >= storedAt || now.Sub(time.Unix(0, last.shownAt)) < maxComparisonAge) {
 				return true
 			}
 		}

@@ -40,7 +40,16 @@ func TestHistory(t *testing.T) {
 		{"listed before the write", func(h *readHistory) { list(h, -time.Minute, "b/d/new/", old, "other") }, time.Minute, false},
 		{"listed as another version", func(h *readHistory) { list(h, 0, "b/d/new/", old, "file") }, time.Minute, true},
 		{"parent omitted", func(h *readHistory) { list(h, 0, "b/d/", old, "other") }, time.Minute, true},
-		{"omitted by a poller long ago", func(h *readHistory) { list(h, 0, "b/d/", old, "other") }, time.Hour, false},
+		{"omitted by a poller long ago", func(h *readHistory) {
+			list(h, 0, "b/d/", old, "other")
+			list(h, time.Minute, "b/d/", old, "other", "new/")
+			list(h, time.Hour, "b/d/", old, "other", "new/")
+		}, time.Hour, false},
+		{"omitted by the last listing, long ago", func(h *readHistory) { list(h, 0, "b/d/", old, "other") }, time.Hour, true},
+		{"omitted long ago, and first listed by the removal", func(h *readHistory) {
+			list(h, 0, "b/d/", old, "other")
+			list(h, time.Hour, "b/d/", old, "other", "new/")
+		}, time.Hour, true},
 		{"empty listing long ago", func(h *readHistory) { list(h, 0, "b/d/", old) }, time.Hour, true},
 		{"omitted by a copy days ago, and listed since", func(h *readHistory) {
 			list(h, 0, "b/d/", old, "other")
@@ -104,8 +113,10 @@ func TestMissedWriteOnStoreWhoseClockIsAhead(t *testing.T) {
 
 func TestKnownIssueOldListingOnlyCopyIsForgotten(t *testing.T) {
 	h, storedAt := newReadHistory(4, 100), time.Unix(1e9, 0)
-	h.recordListing("b/d/", []uint64{hashEntry("b/d/copied", object.ParseETag("old"))}, storedAt.Add(time.Second))
 	version := object.Fingerprint{ETag: object.ParseETag("current"), LastModified: storedAt.Unix()}
+	copied := hashEntry("b/d/copied", object.ParseETag("old"))
+	h.recordListing("b/d/", []uint64{copied}, storedAt.Add(time.Second))
+	h.recordListing("b/d/", []uint64{copied, hashEntry("b/d/missed", version.ETag)}, storedAt.Add(time.Minute))
 	knownissue.Check(t, h.isUncopied("b/d/missed", version, storedAt.Add(time.Hour)),
-		"a removal keeps a direct write that an incremental copy missed an hour before")
+		"a removal keeps a direct write that an incremental copy missed an hour before, and that a listing has shown since")
 }

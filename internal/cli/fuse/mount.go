@@ -85,6 +85,7 @@ func Serve(ctx context.Context, config Config, onMounted func()) (err error) {
 	if err != nil {
 		return errors.Join(err, detachMount(config.MountPoint))
 	}
+	f.device.Store(device)
 	if err := setReadAhead(device); err != nil {
 		config.Logger.Info("the kernel's read-ahead stays at its default, which slows large reads; only root can raise it", "error", err)
 	}

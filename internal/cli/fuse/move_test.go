@@ -79,13 +79,15 @@ func testMoveDirectory(f fixture) {
 }
 
 // copyWithoutDirectWrite runs script in a directory, whose listing lacks the direct write "missed" until script has ended.
-func (f fixture) copyWithoutDirectWrite(directory, script string) {
+func (f fixture) copyWithoutDirectWrite(directory, script string) (outputDirectory string) {
+	outputDirectory = f.TempDir()
 	f.put(directory+"/a", nil)
 	f.put(directory+"/b", nil)
 	f.checkNames(directory, "a", "b")
 	f.putDirectly(directory+"/missed", "x")
-	f.runShell(fmt.Sprintf("cd %s; out=%s; %s", directory, f.TempDir(), script))
+	f.runShell(fmt.Sprintf("cd %s; out=%s; %s", directory, outputDirectory, script))
 	f.check(f.client.SyncPrefix(f.Context(), f.prefix))
+	return outputDirectory
 }
 
 func testMissedDirectWrite(f fixture) {
@@ -128,16 +130,16 @@ func testListingBesideNewFile(f fixture) {
 }
 
 func testMoveAcrossRemount(f fixture) {
-	f.copyWithoutDirectWrite("d", "cp * $out")
+	isCopied := f.readFile(filepath.Join(f.copyWithoutDirectWrite("d", "cp * $out"), "missed")) != absent
 	_ = exec.Command("rm", "-r", f.startOwnMount().getPath("d")).Run()
-	knownissue.Check(f.T, f.readStored("d/missed") != absent, "a removal keeps a direct write that a copy on an earlier mount has missed")
+	knownissue.Check(f.T, isCopied || f.readStored("d/missed") != absent, "a removal keeps a direct write that a copy on an earlier mount has missed")
 }
 
 func testMoveBesideReader(f fixture) {
-	f.copyWithoutDirectWrite("d", "cp * $out")
+	isCopied := f.readFile(filepath.Join(f.copyWithoutDirectWrite("d", "cp * $out"), "missed")) != absent
 	f.checkMounted("d/missed", "x")
 	_ = exec.Command("rm", "-r", f.getPath("d")).Run()
-	knownissue.Check(f.T, f.readStored("d/missed") != absent, "a removal keeps a direct write that only another program has read")
+	knownissue.Check(f.T, isCopied || f.readStored("d/missed") != absent, "a removal keeps a direct write that only another program has read")
 }
 
 func testRemovalWithoutCopy(f fixture) {

@@ -40,8 +40,13 @@ type handle struct {
 	// hasLostOpener is set once a signal has ended the opener. If that has closed its descriptors, the kill of another
 	// holder while a writer has unstored changes sets it too.
 	hasLostOpener bool
-	// hasKilledHolder is set once a signal has ended any process that had the handle. The remaining ones may never finish
-	// its changes, so only their own close or fsync can store those over another client's write.
+	// isOpenerKilled is set once a signal has ended the opener itself.
+	isOpenerKilled bool
+	// hasSeenKill is set once a signal has ended any process that had the handle.
+	hasSeenKill bool
+	// hasKilledHolder is set then too, unless that process had no unstored writes, for as long as the opener keeps the
+	// handle. The remaining processes may never finish its changes, so only their own close or fsync can store those over
+	// another client's write.
 	hasKilledHolder bool
 	// closeError is the failure with which the last close has reported that the changes are not stored.
 	closeError error
@@ -141,7 +146,7 @@ func (f *fileSystem) openSharedLocked(s *sharedFile, pid, flags uint32, isWriter
 		s.restrictKilledOverwrites(nil)
 		h.description = openDescription{
 			opener: f.processes.find(pid), openedAt: clock.Now(),
-			inodeNumber: s.inodeNumber.Load(), accessMode: uint64(flags & syscall.O_ACCMODE),
+			inodeNumber: s.inodeNumber.Load(), accessMode: uint64(flags & syscall.O_ACCMODE), device: f.device.Load(),
 		}
 	}
 	if flags&syscall.O_TRUNC != 0 {

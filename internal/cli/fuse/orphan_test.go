@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
 // Two processes overwrite one file, and are killed in either order. Each leaves an idle child.
@@ -79,16 +80,37 @@ func testKilledJobOfLauncher(f fixture) {
 }
 
 func testRenameBesideWritingOrphan(f fixture) {
-	orphan, descriptor := f.openAndKillParent("f")
-	f.runShell("printf rerun > f")
-	f.writeInAgent(orphan, descriptor, "orphan")
+	for index, rerun := range []func(key string){
+		func(key string) { f.runShell("printf rerun > " + key) }, func(key string) { f.put(key, []byte("rerun")) },
+	} {
+		key := fmt.Sprint("f", index)
+		orphan, descriptor := f.openAndKillParent(key)
+		rerun(key)
+		f.writeInAgent(orphan, descriptor, "orphan")
+		// The holder may be a live job whose launcher was killed, and its child an mv command.
+		for _, renamer := range []*agent{orphan, f.forkAgent(orphan)} {
+			f.checkCall(renamer, systemCall{Operation: "rename", Name: key, NewName: "g"}, unix.ESTALE)
+		}
+		f.checkStored(key, "rerun")
+		f.runShell("mv " + key + " g")
+		f.closeInAgent(orphan, descriptor, unix.ESTALE)
+		f.checkContent("g", "rerun")
+		f.checkStored(key, absent)
+	}
+}
+
+// The launcher has opened the file for the job and closed its own descriptor.
+func testRenameBesideOrphanOfLaunchedJob(f fixture) {
+	launcher := f.newAgent()
+	f.put("f", []byte("old"))
+	descriptor := f.openInAgent(launcher, "f", unix.O_WRONLY|unix.O_TRUNC)
+	job := f.forkAgent(launcher, descriptor)
+	f.closeInAgent(launcher, descriptor, 0)
+	f.writeInAgent(f.forkAgent(job, descriptor), descriptor, "orphan")
+	f.check(job.kill())
+	f.put("f", []byte("rerun"))
 	err := os.Rename(f.getPath("f"), f.getPath("g"))
-	f.checkError(err, unix.ESTALE)
-	f.checkStored("f", "rerun")
-	f.closeInAgent(orphan, descriptor, unix.ESTALE)
-	f.runShell("mv f g")
-	f.checkContent("g", "rerun")
-	knownissue.Check(f.T, err == nil, "the unstored write of a killed job's child does not fail the rename of a rerun")
+	knownissue.Check(f.T, err == nil, "the unstored write of a launched and killed job's child does not fail the rename of a rerun")
 }
 
 // The launcher has closed its descriptor, and an idle child of the job is killed.
@@ -126,16 +148,55 @@ func testEarlierAppenderOfKilledJob(f fixture) {
 	}
 }
 
+// openOverUndiscoveredVersion opens key with O_TRUNC in a new agent, after a direct write that the cache has not found.
+func (f fixture) openOverUndiscoveredVersion(key string, isCachedAsAbsent bool) (job *agent, descriptor int) {
+	if isCachedAsAbsent {
+		f.checkAbsent(key)
+	} else {
+		f.put(key, []byte("old"))
+		f.checkContent(key, "old")
+	}
+	f.putDirectly(key, "direct")
+	job = f.newAgent()
+	return job, f.openInAgent(job, key, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
+}
+
 func testOverwriteOfUndiscoveredVersion(f fixture) {
-	job := f.newAgent()
-	f.put("f", []byte("old"))
-	f.checkContent("f", "old")
-	f.putDirectly("f", "direct")
-	descriptor := f.openInAgent(job, "f", unix.O_WRONLY|unix.O_TRUNC)
-	f.writeInAgent(job, descriptor, "new")
-	f.check(f.forkAgent(job, descriptor).kill())
+	for _, isCachedAsAbsent := range []bool{false, true} {
+		for index, command := range []string{"mv %[1]s g && mv g %[1]s", ": >> %s", "sync %s"} {
+			key := fmt.Sprintf("f-%d-%t", index, isCachedAsAbsent)
+			job, descriptor := f.openOverUndiscoveredVersion(key, isCachedAsAbsent)
+			f.writeInAgent(job, descriptor, "new")
+			f.check(f.forkAgent(job, descriptor).kill())
+			f.runShell(fmt.Sprintf(command, key))
+			f.closeInAgent(job, descriptor, 0)
+			f.checkStored(key, "new")
+		}
+	}
+}
+
+func testUndiscoveredVersionAndKilledWriter(f fixture) {
+	job, descriptor := f.openOverUndiscoveredVersion("f", false)
+	f.writeInAgent(job, descriptor, "parent;")
+	child := f.forkAgent(job, descriptor)
+	f.writeInAgent(child, descriptor, "child;")
+	f.check(child.kill())
 	err := os.Rename(f.getPath("f"), f.getPath("g"))
-	knownissue.Check(f.T, err == nil, "an overwrite with a killed child replaces a direct write that preceded its open")
+	knownissue.Check(f.T, err == nil, "an overwrite whose writing child was killed replaces a direct write that preceded its open")
+}
+
+// The launcher closes its descriptor only after the job, which has not written, is killed.
+func testLauncherClosesAfterKill(f fixture) {
+	launcher := f.newAgent()
+	f.put("f", []byte("old"))
+	descriptor := f.openInAgent(launcher, "f", unix.O_WRONLY|unix.O_TRUNC)
+	job := f.forkAgent(launcher, descriptor)
+	f.writeInAgent(f.forkAgent(job, descriptor), descriptor, "half")
+	f.check(job.kill())
+	f.closeInAgent(launcher, descriptor, 0)
+	f.put("f", []byte("later"))
+	f.checkError(os.Rename(f.getPath("f"), f.getPath("g")), unix.ESTALE)
+	f.checkStored("f", "later")
 }
 
 // A command that the orphan starts closes the descriptor that it has inherited.
@@ -164,8 +225,9 @@ func testCommandBeforeFirstWrite(f fixture) {
 	f.checkStored("f", "old")
 }
 
-func testDescriptorInOlderProcess(f fixture) {
-	receiver := f.newAgent()
+// sendToOlderProcess opens "f", which holds "old", with O_TRUNC, and sends the descriptor to an agent that started earlier.
+func (f fixture) sendToOlderProcess() (receiver *agent, receive, closeOriginal func()) {
+	receiver = f.newAgent()
 	time.Sleep(50 * time.Millisecond) // /proc has start times in units of 10 ms.
 	sender := f.newAgent()
 	f.put("f", []byte("old"))
@@ -173,9 +235,48 @@ func testDescriptorInOlderProcess(f fixture) {
 	address := fmt.Sprint("@ringcache-test-receiver-", receiver.pid)
 	socket := f.checkCall(receiver, systemCall{Operation: "bind", Data: address}, 0)
 	f.checkCall(sender, systemCall{Operation: "send", Descriptor: descriptor, Data: address}, 0)
-	f.checkCall(receiver, systemCall{Operation: "receive", Descriptor: socket}, 0)
-	f.closeInAgent(sender, descriptor, 0)
+	receive = func() { f.checkCall(receiver, systemCall{Operation: "receive", Descriptor: socket}, 0) }
+	return receiver, receive, func() { f.closeInAgent(sender, descriptor, 0) }
+}
+
+func testDescriptorInOlderProcess(f fixture) {
+	for isKilled, expected := range map[bool]string{true: "old", false: ""} {
+		receiver, receive, closeOriginal := f.sendToOlderProcess()
+		receive()
+		closeOriginal()
+		f.checkStored("f", "old")
+		if isKilled {
+			f.check(receiver.kill())
+		}
+		receiver.exit()
+		f.waitForRelease("f")
+		f.checkStored("f", expected)
+	}
+}
+
+func testDescriptorInSocketQueue(f fixture) {
+	receiver, receive, closeOriginal := f.sendToOlderProcess()
+	closeOriginal()
+	receive()
 	f.check(receiver.kill())
 	f.waitForRelease("f")
-	knownissue.Check(f.T, f.readStored("f") == "old", "a close keeps the stored bytes while an older process has a duplicate")
+	knownissue.Check(f.T, f.readStored("f") == "old", "a close keeps the stored bytes while a duplicate is in the queue of a socket")
+}
+
+// The descriptor of an older process belongs to another open, so the close is the last.
+func testEmptyingBesideOlderWriter(f fixture) {
+	for _, logMount := range []fixture{f, f.startOwnMount()} {
+		f.put("log", []byte("old"))
+		logger := f.newAgent()
+		logMount.openInAgent(logger, "log", unix.O_WRONLY|unix.O_APPEND)
+		time.Sleep(50 * time.Millisecond) // /proc has start times in units of 10 ms.
+		a := f.newAgent()
+		descriptor := f.openLocked(a, "log", unix.O_WRONLY|unix.O_TRUNC)
+		// A close that leaves the upload to the release would succeed.
+		f.addFault(emulator.FaultError, 0, "PutObject")
+		f.closeInAgent(a, descriptor, unix.EIO)
+		f.clearFaults()
+		logger.exit()
+		f.waitForRelease("log")
+	}
 }

@@ -52,7 +52,7 @@ func TestKnownIssueLookupWaitsForUnlinkAtPausedWorker(t *testing.T) {
 	knownissue.Check(t, err == nil && elapsed < 4*time.Second, "a paused worker delays a lookup on a mount by no more than its takeover")
 }
 
-func TestKnownIssuePausedWorkerSuspendsDiscovery(t *testing.T) {
+func TestFirstLookupsBesidePausedWorker(t *testing.T) {
 	t.Parallel()
 	const directoryCount = 100
 	f := startCluster(t).startMount()
@@ -70,7 +70,5 @@ func TestKnownIssuePausedWorkerSuspendsDiscovery(t *testing.T) {
 		})
 		time.Sleep(20 * time.Millisecond)
 	}
-	err := group.Wait()
-	t.Logf("the first error of a lookup was %v", err)
-	knownissue.Check(t, err == nil, "the first lookup of a direct write finds it under an absent directory while a worker is paused")
+	f.check(group.Wait())
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -21,6 +22,8 @@ const (
 	scanTimeout = time.Second
 	// closerScanTimeout bounds the search of one process, which may be in execve.
 	closerScanTimeout = 100 * time.Millisecond
+	// maxScannedDescriptors bounds the search of the processes that cannot have inherited a descriptor.
+	maxScannedDescriptors = 16384
 	// procTick is the unit of the start time in /proc/PID/stat.
 	procTick = 10 * time.Millisecond
 	// exitCodeIndex is the position of exit_code among the fields of /proc/PID/stat that follow the command name.
@@ -108,17 +111,28 @@ type openDescription struct {
 	openedAt    clock.Time
 	inodeNumber uint64
 	accessMode  uint64
+	// device is that of the mount.
+	device uint64
+}
+
+// isInheritableBy reports whether a process is recent enough to have inherited the open.
+func (d openDescription) isInheritableBy(stat procfs.ProcStat) bool {
+	return time.Duration(stat.Starttime+1)*procTick >= time.Duration(d.openedAt)
 }
 
 // isLastClose reports whether /proc shows that closer has closed the last descriptor of open. In doubt it returns false.
-// The caller blocks every other FLUSH of the file meanwhile.
-func (t processTable) isLastClose(closer process, open openDescription) bool {
+// The caller blocks every other FLUSH of the file meanwhile. Processes that started before open count only if isOnlyOpen,
+// since their descriptor is otherwise more likely that of another open.
+func (t processTable) isLastClose(closer process, open openDescription, isOnlyOpen bool) bool {
 	if closer.state == stateUnknown || open.opener.state == stateUnknown {
 		return false
 	}
 	// A descriptor that moves to another number or process can escape one scan. The close that ends the move is blocked,
 	// so the second scan finds it.
-	return runScan(scanTimeout, func() bool { return !t.mayHaveHolder(closer, open) && !t.mayHaveHolder(closer, open) }) //nolint:staticcheck // See above.
+	hasNoHolder := func() bool { return !t.mayHaveHolder(closer, open) }
+	return runScan(scanTimeout, hasNoHolder) &&
+		(!isOnlyOpen || !runScan(scanTimeout, func() bool { return t.hasReceiver(open) })) &&
+		runScan(scanTimeout, hasNoHolder)
 }
 
 // keepsDuplicate reports whether closer has another descriptor of open. It returns false if /proc blocks.
@@ -129,6 +143,28 @@ func (t processTable) keepsDuplicate(closer process, open openDescription) bool 
 // hasOpenerClosed reports whether /proc shows that the opener has no descriptor of open. In doubt it returns false.
 func (t processTable) hasOpenerClosed(open openDescription) bool {
 	return open.opener.state != stateUnknown && runScan(scanTimeout, func() bool { return !t.mayHold(open.opener.id, open) })
+}
+
+// mayHoldInAncestry reports whether caller or one of its ancestors has a descriptor of open. In doubt it returns true.
+func (t processTable) mayHoldInAncestry(caller process, open openDescription) bool {
+	return caller.state != stateRunning || !runScan(scanTimeout, func() bool {
+		// An ancestor that started before open has not inherited it.
+		for id := caller.id; id != 0; {
+			ancestor, err := t.proc.Proc(id)
+			if err != nil {
+				return false
+			}
+			stat, err := ancestor.Stat()
+			if err == nil && !open.isInheritableBy(stat) {
+				break
+			}
+			if err != nil || t.mayHold(id, open) {
+				return false
+			}
+			id = stat.PPID
+		}
+		return true
+	})
 }
 
 // runScan returns false if scan outlasts timeout.
@@ -156,8 +192,33 @@ func (t processTable) mayHaveHolder(closer process, open openDescription) bool {
 	}
 	for _, candidate := range candidates {
 		stat, err := candidate.Stat()
-		isRecent := time.Duration(stat.Starttime+1)*procTick >= time.Duration(open.openedAt)
-		if err == nil && isRecent && stat.VSize > 0 && t.mayHold(candidate.PID, open) {
+		if err == nil && open.isInheritableBy(stat) && stat.VSize > 0 && t.mayHold(candidate.PID, open) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasReceiver searches processes of any age, which can have received open through a socket. It starts with the IDs nearest
+// to the opener's, and skips those that it may not inspect or that exceed maxScannedDescriptors.
+func (t processTable) hasReceiver(open openDescription) bool {
+	candidates, _ := t.proc.AllProcs()
+	getDistance := func(candidate procfs.Proc) int {
+		return max(candidate.PID-open.opener.id, open.opener.id-candidate.PID)
+	}
+	slices.SortFunc(candidates, func(a, b procfs.Proc) int { return getDistance(a) - getDistance(b) })
+	remainingCount := maxScannedDescriptors
+	for _, candidate := range candidates {
+		if count, err := candidate.FileDescriptorsLen(); err != nil || count == 0 || count > remainingCount {
+			continue
+		}
+		descriptors, _ := candidate.FileDescriptors()
+		remainingCount -= len(descriptors)
+		isOnMount := func(descriptor uintptr) bool {
+			device, err := readDeviceNumber(fmt.Sprintf("/proc/%d/fd/%d", candidate.PID, descriptor))
+			return err == nil && device == open.device
+		}
+		if mayMatch(candidate, slices.DeleteFunc(descriptors, func(descriptor uintptr) bool { return !isOnMount(descriptor) }), open) {
 			return true
 		}
 	}
@@ -173,6 +234,11 @@ func (t processTable) mayHold(processID int, open openDescription) bool {
 	if err != nil {
 		return !isGone(err)
 	}
+	return mayMatch(candidate, descriptors, open)
+}
+
+// mayMatch reports whether one of the descriptors of candidate belongs to open. In doubt it returns true.
+func mayMatch(candidate procfs.Proc, descriptors []uintptr, open openDescription) bool {
 	inodeNumber := strconv.FormatUint(open.inodeNumber, 10)
 	for _, descriptor := range descriptors {
 		info, err := candidate.FDInfo(fmt.Sprint(descriptor))

@@ -36,26 +36,26 @@ func (f *fileSystem) Rename(_ <-chan struct{}, in *gofuse.RenameIn, sourceName, 
 	source, destination := f.getChildPath(in.NodeId, sourceName), f.getChildPath(in.Newdir, destinationName)
 	if err == nil {
 		defer leave()
-		err = f.runRemoval(source, destination, func() error { return f.renamePath(source, destination) })
+		err = f.runRemoval(source, destination, func() error { return f.renamePath(source, destination, in.Pid) })
 	}
 	return f.toStatus("rename", source, err)
 }
 
-func (f *fileSystem) renamePath(source, destination object.Path) error {
+func (f *fileSystem) renamePath(source, destination object.Path, callerID uint32) error {
 	isOpen := f.paths.findVisible(source) != nil
 	key, err := f.resolve(source, f.Timeout)
 	switch {
 	case source == destination:
 		return nil
 	case key.version.Exists(), errors.Is(err, object.ErrNotFound) && isOpen:
-		return f.moveFiles([]transfer.Pair{{Source: source, Destination: destination}}, nil)
+		return f.moveFiles([]transfer.Pair{{Source: source, Destination: destination}}, nil, callerID)
 	case err == nil:
-		return f.renameDirectory(source+"/", destination+"/")
+		return f.renameDirectory(source+"/", destination+"/", callerID)
 	}
 	return err
 }
 
-func (f *fileSystem) renameDirectory(source, destination object.Path) error {
+func (f *fileSystem) renameDirectory(source, destination object.Path, callerID uint32) error {
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
 	unblock, err := f.nodes.blockDirectory(ctx, source)
@@ -75,7 +75,7 @@ func (f *fileSystem) renameDirectory(source, destination object.Path) error {
 	for _, path := range slices.Compact(sources) {
 		pairs = append(pairs, transfer.Pair{Source: path, Destination: destination + path[len(source):]})
 	}
-	err = f.moveFiles(pairs, listedMarkers)
+	err = f.moveFiles(pairs, listedMarkers, callerID)
 	if err == nil {
 		f.nodes.moveDirectories(source, destination)
 		f.reservations.moveDirectory(source, destination)
@@ -126,7 +126,7 @@ func (f *fileSystem) listSources(directory object.Path) ([]object.Path, markerVe
 
 // moveFiles moves objects together with their handles and locks. A source that another client overwrites after its copy
 // counts as a new file, and stays. A commit marker must have its version in listedMarkers, unless this call stores it.
-func (f *fileSystem) moveFiles(pairs []transfer.Pair, listedMarkers markerVersions) error {
+func (f *fileSystem) moveFiles(pairs []transfer.Pair, listedMarkers markerVersions, callerID uint32) error {
 	var paths []object.Path
 	for _, pair := range pairs {
 		paths = append(paths, pair.Source, pair.Destination)
@@ -141,7 +141,7 @@ func (f *fileSystem) moveFiles(pairs []transfer.Pair, listedMarkers markerVersio
 		}
 		group.Go(func() error {
 			f.preserveContentLocked(locked[pair.Destination])
-			return f.storeSourceLocked(locked[pair.Source])
+			return f.storeSourceLocked(locked[pair.Source], callerID)
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -165,9 +165,9 @@ func (f *fileSystem) moveFiles(pairs []transfer.Pair, listedMarkers markerVersio
 
 // storeSourceLocked uploads a source that is open for writing: writers that rename before they close do not check the
 // close.
-func (f *fileSystem) storeSourceLocked(source *openPath) error {
+func (f *fileSystem) storeSourceLocked(source *openPath, callerID uint32) error {
 	for _, s := range source.listFilesLocked() {
-		if err := f.storeForNonWriterLocked(s); err != nil {
+		if err := f.storeForNonWriterLocked(s, callerID); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,9 @@ import (
 
 const (
 	probeCall = "probe-prefix"
+	// storeTimeout bounds a probe's wait for the store. The worker applies it, so that a client can tell a slow store from
+	// a silent worker, whose probes the next owner answers.
+	storeTimeout = time.Second
 	// listTimeout bounds a shared listing, which no single caller can cancel.
 	listTimeout = 30 * time.Second
 )
@@ -61,12 +64,14 @@ type listing struct {
 
 // probePrefix waits out a listing that is in flight, which can miss a write that preceded the call, and shares the next.
 func (p *Prober) probePrefix(ctx context.Context, prefix object.Path) (Result, error) {
-	for arrivedAt := clock.Now(); ; {
+	for arrivedAt, timeout := clock.Now(), time.After(storeTimeout); ; {
 		select {
 		case shared := <-p.listings.DoChan(string(prefix), func() (any, error) { return p.listFirstKey(prefix) }):
 			if listed := shared.Val.(listing); listed.startedAt >= arrivedAt {
 				return listed.Result, shared.Err
 			}
+		case <-timeout:
+			return Result{}, object.ErrUnavailable.Withf("the store has not listed %s within %s", prefix, storeTimeout)
 		case <-ctx.Done():
 			return Result{}, ctx.Err()
 		}

@@ -2,6 +2,7 @@ package storeprobe
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -45,5 +46,17 @@ func TestProbeContinuesAfterEmptyPage(t *testing.T) {
 	}}
 	if result, err := prober.probePrefix(t.Context(), "bucket/out/"); err != nil || !result.HasKey {
 		t.Errorf("the probe gave %+v and %v, expected a key", result, err)
+	}
+}
+
+func TestProbeOfSlowStoreFails(t *testing.T) {
+	prober := &Prober{ListStore: func(context.Context, object.ListRequest) (object.ListPage, error) {
+		<-t.Context().Done()
+		return object.ListPage{}, t.Context().Err()
+	}}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := prober.probePrefix(ctx, "bucket/out/"); !errors.Is(err, object.ErrUnavailable) {
+		t.Errorf("the probe gave %v, expected %v", err, object.ErrUnavailable)
 	}
 }
