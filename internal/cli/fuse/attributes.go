@@ -32,7 +32,7 @@ func (f *fileSystem) fillAttributes(n *node, path object.Path, out *gofuse.Attr)
 	modifiedAt := time.Unix(n.version.LastModified, 0)
 	switch n.kind {
 	case directoryNode:
-		out.Mode, modifiedAt = syscall.S_IFDIR|0o755, time.Unix(f.mountedAt, 0)
+		out.Mode, modifiedAt = syscall.S_IFDIR|0o755, f.directoryTimes.getTime(path)
 	case sharedNode:
 		out.Ino, out.Size = n.file.inodeNumber.Load(), uint64(n.file.size.Load())
 		modifiedAt = time.Unix(0, n.file.modifiedAt.Load())

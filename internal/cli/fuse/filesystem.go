@@ -42,7 +42,7 @@ type fileSystem struct {
 	gofuse.RawFileSystem
 	Config
 	owner             gofuse.Owner
-	mountedAt         int64
+	directoryTimes    *directoryTimes
 	canMapDirectFiles bool
 	poller            requestPoller
 	processes         processTable

@@ -59,15 +59,15 @@ func Serve(ctx context.Context, config Config, onMounted func()) (err error) {
 	}
 	paths, nodes := &pathTable{byPath: map[object.Path]*openPath{}}, newNodeTable(config.Prefix)
 	f := &fileSystem{
-		RawFileSystem: gofuse.NewDefaultRawFileSystem(),
-		Config:        config,
-		owner:         *gofuse.CurrentOwner(),
-		mountedAt:     time.Now().Unix(),
-		processes:     newProcessTable(),
-		nodes:         nodes,
-		paths:         paths,
-		history:       newReadHistory(readHistorySize, listingHistorySize),
-		reservations:  reservationTable{paths: paths, nodes: nodes, timeout: config.Timeout, byKey: map[reservationKey]*reservation{}},
+		RawFileSystem:  gofuse.NewDefaultRawFileSystem(),
+		Config:         config,
+		owner:          *gofuse.CurrentOwner(),
+		directoryTimes: newDirectoryTimes(),
+		processes:      newProcessTable(),
+		nodes:          nodes,
+		paths:          paths,
+		history:        newReadHistory(readHistorySize, listingHistorySize),
+		reservations:   reservationTable{paths: paths, nodes: nodes, timeout: config.Timeout, byKey: map[reservationKey]*reservation{}},
 	}
 	server, err := gofuse.NewServer(f, config.MountPoint, newMountOptions(config))
 	if err != nil {

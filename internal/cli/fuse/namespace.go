@@ -29,6 +29,7 @@ func (f *fileSystem) Mkdir(_ <-chan struct{}, in *gofuse.MkdirIn, name string, o
 		}
 		if err == nil {
 			f.nodes.recordKey(path)
+			f.directoryTimes.recordChange(getParent(path), path)
 			f.fillEntry(f.nodes.reference(nodeKey{path: path}), path, out)
 		}
 		return err
@@ -50,6 +51,10 @@ func (f *fileSystem) runRemoval(source, destination object.Path, remove func() e
 	}
 	if err := remove(); err != nil {
 		return err
+	}
+	f.directoryTimes.recordChange(getParent(source))
+	if destination != "" {
+		f.directoryTimes.recordChange(getParent(destination))
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), min(f.Timeout, emptinessTimeout))
 	defer cancel()

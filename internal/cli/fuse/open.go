@@ -71,6 +71,7 @@ func (f *fileSystem) createFile(path object.Path, in *gofuse.CreateIn, out *gofu
 	f.paths.retain(p)
 	s.isExclusive = s.isExclusive || in.Flags&syscall.O_EXCL != 0
 	s.markChanged(f.openSharedLocked(s, in.Pid, in.Flags, true, &out.OpenOut), 0)
+	f.directoryTimes.recordChange(getParent(path))
 	f.fillEntry(f.nodes.referenceShared(s), path, &out.EntryOut)
 	return nil
 }

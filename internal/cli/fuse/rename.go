@@ -77,6 +77,7 @@ func (f *fileSystem) renameDirectory(source, destination object.Path, callerID u
 	}
 	err = f.moveFiles(pairs, listedMarkers, callerID)
 	if err == nil {
+		f.directoryTimes.moveDirectory(source, destination)
 		f.nodes.moveDirectories(source, destination)
 		f.reservations.moveDirectory(source, destination)
 	}

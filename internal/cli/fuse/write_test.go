@@ -104,6 +104,7 @@ func TestKnownIssuesOfMount(t *testing.T) {
 	f.runInDirectory("undiscovered-version-and-killed-writer", testUndiscoveredVersionAndKilledWriter)
 	f.runInDirectory("orphan-of-launched-job", testRenameBesideOrphanOfLaunchedJob)
 	f.runInDirectory("first-lookup-with-slow-store", testFirstLookupWithSlowStore)
+	f.runInDirectory("directory-changed-elsewhere", testTimeOfDirectoryChangedElsewhere)
 	f.runInDirectory("move-across-remount", testMoveAcrossRemount)
 	f.runInDirectory("move-beside-reader", testMoveBesideReader)
 	t.Run("own PID namespace", func(t *testing.T) {
@@ -125,6 +126,7 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("reader-follows-rename", testReaderFollowsRename)
 	f.runInDirectory("write-during-rename", testWriteDuringRename)
 	f.runInDirectory("marker-last", testMarkerIsRenamedLast)
+	f.runInDirectory("directory-times", testDirectoryTimes)
 	f.runInDirectory("exclusive-mkdir", testExclusiveMkdir)
 	f.runInDirectory("queued-overwrites", testQueuedOverwrites)
 	f.runInDirectory("missed-direct-write", testMissedDirectWrite)
