@@ -14,4 +14,5 @@
 differ in who renames. A rename now skips a live writer's superseded file if a signal has ended the opener itself, and neither the caller nor one of its ancestors has the descriptor. So a job that renames its own output, or runs `mv`, still
 gets `ESTALE`. The test failed before that. It used to require `ESTALE` from an unrelated process, and now requires it from the holder and its child. The scripts of both bugs hold.
 
-**Still open.** If a launcher opened the file, the kill of the job looks like that of a live job's idle child, and the rename fails until the writer closes the file or exits (`TestKnownIssuesOfMount/orphan-of-launched-job`).
+**Still open.** If a launcher opened the file, the kill of the job looks like that of a live job's idle child, and a rename or a reader's `fsync` fails until the writer closes the file or exits. `TestNamespace/killed-job-of-launcher`
+required that `ESTALE`, as the tester of the clients noted. It now checks the data in either case, and then counts as an expected failure.

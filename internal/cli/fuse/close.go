@@ -202,7 +202,7 @@ func (f *fileSystem) deferEmptyingLocked(s *sharedFile) error {
 	case err != nil:
 		return err
 	case s.isOverwrite():
-		s.base, s.isEmptyingDeferred = version, true
+		s.base, s.hasExactBase, s.isEmptyingDeferred = version, true, true
 		for _, h := range s.handles {
 			h.isOverwriting = false
 		}
@@ -227,8 +227,13 @@ func (f *fileSystem) Fsync(_ <-chan struct{}, in *gofuse.FsyncIn) gofuse.Status 
 	if !h.isWriter {
 		return f.toStatus("fsync", h.path.path, f.storeForNonWriterLocked(s, in.Pid))
 	}
-	s.restrictKilledOverwrites(h)
-	return f.toStatus("fsync", h.path.path, f.storeLocked(s, true))
+	return f.toStatus("fsync", h.path.path, f.storeForWriterLocked(h))
+}
+
+// storeForWriterLocked stores the file of h, even if it is empty, without the rights of other opens that have lost a holder.
+func (f *fileSystem) storeForWriterLocked(h *handle) error {
+	h.file.restrictKilledOverwrites(h)
+	return f.storeLocked(h.file, true)
 }
 
 // Release runs after the last close and the last munmap of a handle have returned.
@@ -274,7 +279,7 @@ func (f *fileSystem) releaseSharedLocked(h *handle) {
 // path between the attempts.
 func (f *fileSystem) storeAfterCloseLocked(h *handle) error {
 	for deadline := time.Now().Add(f.Timeout); h.hasChanges; {
-		if err := f.storeLocked(h.file, true); !isTransient(err) || time.Now().After(deadline) {
+		if err := f.storeForWriterLocked(h); !isTransient(err) || time.Now().After(deadline) {
 			return err
 		}
 		h.path.unlock()

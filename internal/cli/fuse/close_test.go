@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -77,6 +78,29 @@ func testFailedEmptying(f fixture) {
 	f.waitForRelease("f")
 	f.checkStored("f", "old")
 	f.checkOutsideSidecar(result.Errno == unix.EIO, "close reports that the empty file was not stored")
+}
+
+func testSignalDuringEmptying(f fixture) {
+	a := f.newAgent()
+	f.put("f", []byte("old"))
+	descriptor := f.openInAgent(a, "f", unix.O_WRONLY|unix.O_TRUNC)
+	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", a.pid))
+	f.check(err)
+	var isClosed atomic.Bool
+	var group sync.WaitGroup
+	group.Go(func() {
+		for ; !isClosed.Load(); time.Sleep(time.Millisecond) {
+			for _, thread := range threads {
+				id, _ := strconv.Atoi(thread.Name())
+				_ = unix.Tgkill(a.pid, id, unix.SIGURG) // Go handles it.
+			}
+		}
+	})
+	result, err := a.call(systemCall{Operation: "close", Descriptor: descriptor})
+	isClosed.Store(true)
+	group.Wait()
+	f.check(err)
+	f.checkOutsideSidecar(result.Errno == 0, "a handled signal does not fail the close of an emptied file")
 }
 
 func testEmptyingBesideHolder(f fixture) {

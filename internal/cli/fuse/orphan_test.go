@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -41,6 +43,7 @@ func testTwoKilledOverwriters(f fixture) {
 
 // A launcher opens the file for a job and closes its own descriptor. The job is killed and leaves an idle child.
 func testKilledJobOfLauncher(f fixture) {
+	var staleErr error
 	for command, suffix := range map[string]string{"printf + >> f": "+", "sync f": "", "mv f g && mv g f": ""} {
 		for _, variant := range []string{"close before write", "close after write", "equal bytes", "only the child writes"} {
 			launcher, expected := f.newAgent(), "later"
@@ -62,20 +65,59 @@ func testKilledJobOfLauncher(f fixture) {
 			}
 			f.put("f", []byte(expected))
 			f.check(job.kill())
-			switch {
-			case writer == orphan && command == "mv f g && mv g f":
-				f.checkError(os.Rename(f.getPath("f"), f.getPath("g")), unix.ESTALE)
-			case writer == orphan && command == "sync f":
-				reader := f.open("f", os.O_RDONLY)
-				f.checkError(reader.Sync(), unix.ESTALE)
-				f.check(reader.Close())
-			default:
-				f.runShell(command)
+			if err := f.runShellUnlessStale(command); err != nil {
+				if writer != orphan || suffix != "" {
+					f.Fatalf("%q with %s: %v", command, variant, err)
+				}
+				staleErr = err
 			}
 			f.checkEqual(fmt.Sprintf("f after %q with %s", command, variant), f.readStored("f"), expected+suffix)
+			f.checkStored("g", absent)
 			f.check(orphan.kill())
 			f.runShell("rm f")
 		}
+	}
+	knownissue.Check(f.T, staleErr == nil, "the unstored write of a launched and killed job's child fails no rename or fsync of a rerun")
+}
+
+// runShellUnlessStale is runShell, but returns a failure with ESTALE.
+func (f fixture) runShellUnlessStale(script string) error {
+	f.Helper()
+	output, err := exec.Command("sh", "-ec", `export LC_ALL=C; cd "$1"; `+script, "sh", f.root).CombinedOutput()
+	if err != nil && !strings.Contains(string(output), "Stale file handle") {
+		f.Fatalf("%s: %v\n%s", script, err, output)
+	}
+	return err
+}
+
+// A rerun stores the bytes of the version that a killed job was overwriting, and the job's child writes.
+func testEqualRerunOfKilledJob(f fixture) {
+	commands := []string{"mv %s %[1]s.final", "sync %s", "printf + >> %s"}
+	var checks []func()
+	for index, command := range commands {
+		key := fmt.Sprint("f", index)
+		orphan, descriptor := f.openAndKillParent(key)
+		checks = append(checks, func() {
+			f.put(key, []byte("old;"))
+			f.writeInAgent(orphan, descriptor, "orphan")
+			f.runShell(fmt.Sprintf(command, key))
+			f.closeInAgent(orphan, descriptor, unix.ESTALE)
+		})
+	}
+	f.put("log", []byte("old;"))
+	job := f.newAgent()
+	descriptor := f.openInAgent(job, "log", unix.O_WRONLY|unix.O_TRUNC)
+	f.closeInAgent(job, f.checkCall(job, systemCall{Operation: "dup", Descriptor: descriptor}, 0), 0) // as a shell does
+	f.writeInAgent(job, descriptor, "half")
+
+	time.Sleep(1100 * time.Millisecond) // Last-Modified is in seconds.
+	for _, check := range checks {
+		check()
+	}
+	f.putDirectly("log", "old;")
+	f.check(job.kill())
+	for key, expected := range map[string]string{"f0.final": "old;", "f1": "old;", "f2": "old;+", "log": "old;"} {
+		f.checkStored(key, expected)
 	}
 }
 
@@ -92,25 +134,13 @@ func testRenameBesideWritingOrphan(f fixture) {
 			f.checkCall(renamer, systemCall{Operation: "rename", Name: key, NewName: "g"}, unix.ESTALE)
 		}
 		f.checkStored(key, "rerun")
+		f.checkStored("g", absent)
 		f.runShell("mv " + key + " g")
 		f.closeInAgent(orphan, descriptor, unix.ESTALE)
 		f.checkContent("g", "rerun")
 		f.checkStored(key, absent)
+		f.runShell("rm g")
 	}
-}
-
-// The launcher has opened the file for the job and closed its own descriptor.
-func testRenameBesideOrphanOfLaunchedJob(f fixture) {
-	launcher := f.newAgent()
-	f.put("f", []byte("old"))
-	descriptor := f.openInAgent(launcher, "f", unix.O_WRONLY|unix.O_TRUNC)
-	job := f.forkAgent(launcher, descriptor)
-	f.closeInAgent(launcher, descriptor, 0)
-	f.writeInAgent(f.forkAgent(job, descriptor), descriptor, "orphan")
-	f.check(job.kill())
-	f.put("f", []byte("rerun"))
-	err := os.Rename(f.getPath("f"), f.getPath("g"))
-	knownissue.Check(f.T, err == nil, "the unstored write of a launched and killed job's child does not fail the rename of a rerun")
 }
 
 // The launcher has closed its descriptor, and an idle child of the job is killed.
@@ -146,6 +176,19 @@ func testEarlierAppenderOfKilledJob(f fixture) {
 		f.checkStored(key, "later")
 		_ = file.Close()
 	}
+}
+
+func testSynchronousAppenderOfKilledJob(f fixture) {
+	appender, job := f.newAgent(), f.newAgent()
+	f.put("f", []byte("old"))
+	appended := f.openInAgent(appender, "f", unix.O_WRONLY|unix.O_APPEND|unix.O_SYNC)
+	descriptor := f.openInAgent(job, "f", unix.O_WRONLY|unix.O_TRUNC)
+	f.writeInAgent(job, descriptor, "half")
+	f.forkAgent(job, descriptor)
+	f.check(job.kill())
+	f.put("f", []byte("later"))
+	f.checkCall(appender, systemCall{Operation: "write", Descriptor: appended, Data: "+"}, unix.ESTALE)
+	f.checkStored("f", "later")
 }
 
 // openOverUndiscoveredVersion opens key with O_TRUNC in a new agent, after a direct write that the cache has not found.

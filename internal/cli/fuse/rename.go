@@ -13,6 +13,7 @@ import (
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/cli/transfer"
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -88,7 +89,7 @@ func (f *fileSystem) renameDirectory(source, destination object.Path, callerID u
 // listing that starts after a marker was seen has every file that the marker publishes.
 func (f *fileSystem) listSettledSources(directory object.Path) (sources []object.Path, markers markerVersions, err error) {
 	for listingCount := 1; ; listingCount++ {
-		previous := markers
+		previous, syncedAt := markers, clock.Now()
 		sources, markers, err = f.listSources(directory)
 		if err != nil || maps.Equal(markers, previous) {
 			return sources, markers, err
@@ -96,7 +97,10 @@ func (f *fileSystem) listSettledSources(directory object.Path) (sources []object
 		if listingCount == maxListingCount {
 			return nil, nil, syscall.EBUSY
 		}
-		if transfer.HasRecentMarker(markers) {
+		ctx, cancel := f.newRequestContext()
+		mayKeepFingerprint := transfer.MayKeepFingerprint(ctx, f.Client, markers, syncedAt)
+		cancel()
+		if mayKeepFingerprint {
 			time.Sleep(transfer.MarkerSettleTime)
 		}
 	}
@@ -180,6 +184,8 @@ func (f *fileSystem) followMoveLocked(source, destination *openPath, result *tra
 	copied := result.SourceInfo.Fingerprint
 	for _, s := range source.listFilesLocked() {
 		if s.base.ETag == copied.ETag {
+			// A base that an equal rewrite has superseded stays distinct from the copy.
+			s.hasExactBase = s.needsExactBase() && s.base != copied
 			s.base.ETag = result.CopyETag
 		}
 	}

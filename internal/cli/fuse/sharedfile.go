@@ -28,6 +28,8 @@ type sharedFile struct {
 
 	// base is the version that the file was opened on, or has stored last. It is absent for a new file.
 	base object.Fingerprint
+	// hasExactBase is false while the Last-Modified of base is an estimate, as after an upload or a rename.
+	hasExactBase bool
 	// spool holds the content. While it is nil, the content is that of base, or empty if size is 0.
 	spool *os.File
 	// attributes are those of the version that was changed in place. If empty, the key's extension decides.
@@ -66,7 +68,15 @@ func (s *sharedFile) isOverwrite() bool {
 // isCurrent reports whether the file is at least as new as version, which the store holds.
 func (s *sharedFile) isCurrent(version object.Fingerprint) bool {
 	isLiveOverwrite := func(h *handle) bool { return h.isOverwriting && !h.hasKilledHolder }
-	return s.base.ETag == version.ETag || s.isDirty.Load() && slices.ContainsFunc(s.handles, isLiveOverwrite)
+	isBase := s.base == version || s.base.ETag == version.ETag && !s.needsExactBase()
+	return isBase || s.isDirty.Load() && slices.ContainsFunc(s.handles, isLiveOverwrite)
+}
+
+// needsExactBase reports whether a rewrite of base with equal bytes supersedes the content. That holds for the overwrite of a
+// killed job, whose rerun often stores the same bytes as the last complete run.
+func (s *sharedFile) needsExactBase() bool {
+	return s.hasExactBase && !s.keepsAttributes &&
+		slices.ContainsFunc(s.handles, func(h *handle) bool { return h.hasKilledHolder && h.hasChanges })
 }
 
 // getCurrentFileLocked returns the file that an open for writing joins if the store holds version. A file that another
@@ -88,7 +98,7 @@ func (p *openPath) getCurrentFileLocked(version object.Fingerprint) *sharedFile 
 		p.file.node = node{kind: sharedNode, file: p.file, path: p.path}
 	}
 	if len(p.file.handles) == 0 {
-		p.file.base = version
+		p.file.base, p.file.hasExactBase = version, true
 		p.file.revert()
 		// Programs compare the inode numbers of a path and a descriptor to detect that a file was replaced.
 		if !version.Exists() {

@@ -92,10 +92,14 @@ func (f *fileSystem) storeLocked(s *sharedFile, mayEmpty bool) error {
 }
 
 // revalidateBaseLocked covers a later write of the same bytes, which a condition on the ETag does not detect. That
-// supersedes a deferred emptying, and gives its attributes to a file that is changed in place.
+// supersedes a deferred emptying and a killed job's overwrite, and gives its attributes to a file that is changed in place.
 func (f *fileSystem) revalidateBaseLocked(s *sharedFile) error {
-	if s.isEmptyingDeferred {
-		version, err := f.statFile(s.owner.path)
+	if isKilledOverwrite := !s.isOverwrite() && s.needsExactBase(); isKilledOverwrite || s.isEmptyingDeferred {
+		stat := f.statFile
+		if isKilledOverwrite {
+			stat = f.statCurrentFile
+		}
+		version, err := stat(s.owner.path)
 		if err == nil && version != s.base {
 			return object.ErrPreconditionFailed
 		}
@@ -166,7 +170,7 @@ func (s *sharedFile) newSpoolReader() io.Reader {
 }
 
 func (f *fileSystem) setBaseLocked(s *sharedFile, version object.Fingerprint) {
-	s.base = version
+	s.base, s.hasExactBase = version, false
 	f.history.recordWrite(s.owner.path, version.ETag)
 	f.nodes.recordKey(s.owner.path)
 }

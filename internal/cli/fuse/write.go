@@ -36,7 +36,7 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (
 	}
 	// The kernel sends no FSYNC for a synchronous write that bypasses the page cache. O_SYNC includes O_DSYNC.
 	if err == nil && in.Flags&syscall.O_DSYNC != 0 {
-		err = f.storeLocked(s, true)
+		err = f.storeForWriterLocked(h)
 	}
 	return uint32(len(data)), f.toStatus("write", h.path.path, err)
 }

@@ -92,6 +92,7 @@ func runCloserTests(f fixture) {
 	f.runInDirectory("failed-emptying", testFailedEmptying)
 	f.runInDirectory("crashed-writer", testCrashedWriter)
 	f.runInDirectory("killed-overwriter", testKilledOverwriter)
+	f.runInDirectory("signal-during-emptying", testSignalDuringEmptying)
 }
 
 func TestKnownIssuesOfMount(t *testing.T) {
@@ -102,7 +103,6 @@ func TestKnownIssuesOfMount(t *testing.T) {
 	f.runInDirectory("mapping-after-close", testMappingAfterClose)
 	f.runInDirectory("descriptor-in-socket-queue", testDescriptorInSocketQueue)
 	f.runInDirectory("undiscovered-version-and-killed-writer", testUndiscoveredVersionAndKilledWriter)
-	f.runInDirectory("orphan-of-launched-job", testRenameBesideOrphanOfLaunchedJob)
 	f.runInDirectory("first-lookup-with-slow-store", testFirstLookupWithSlowStore)
 	f.runInDirectory("directory-changed-elsewhere", testTimeOfDirectoryChangedElsewhere)
 	f.runInDirectory("move-across-remount", testMoveAcrossRemount)
@@ -157,6 +157,8 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("rename-of-live-job", testRenameOfLiveJob)
 	f.runInDirectory("earlier-appender", testEarlierAppenderOfKilledJob)
 	f.runInDirectory("undiscovered-overwrite", testOverwriteOfUndiscoveredVersion)
+	f.runInDirectory("synchronous-appender", testSynchronousAppenderOfKilledJob)
+	f.runInDirectory("equal-rerun", testEqualRerunOfKilledJob)
 	f.runInDirectory("launcher-closes-after-kill", testLauncherClosesAfterKill)
 	f.runInDirectory("descriptor-in-older-process", testDescriptorInOlderProcess)
 	f.runInDirectory("emptying-beside-older-writer", testEmptyingBesideOlderWriter)

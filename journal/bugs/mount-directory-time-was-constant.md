@@ -1,0 +1,19 @@
+# Every directory on a mount had the time of the mount's start (partly open)
+
+**Found by** the tester of the clients. `find -type d -mmin +N -exec rm -r` deleted a directory that had just been made. Python's `import` and git's untracked cache missed new files.
+
+**Cause.** The store has no time for a directory, and the mount reported a constant.
+
+**Fix** (`internal/cli/fuse/directorytimes.go`). The mount records when it creates a directory, or adds, removes or renames one of its entries. The record outlives the kernel's inode.
+
+| Considered, not built | Why not |
+|---|---|
+| The current time | Python would list a directory at every import |
+| The time of the first lookup, or one that advances every 30 s | An old checkpoint can then look newer than the last one, which a rotation by time would delete |
+| The newest Last-Modified under the directory | Every `stat` would take a whole listing, and a deletion leaves no time |
+
+**Test.** `TestNamespace/directory-times` failed before the fix.
+
+**Cost.** The times of up to 131,072 directories, in memory.
+
+**Still open.** Another client's changes do not advance the time. `TestKnownIssuesOfMount/directory-changed-elsewhere` shows it.
