@@ -159,9 +159,11 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 
 ## The mount
 
+- [An append on the mount drops the object's tags and storage class (open)](mount-append-drops-tags.md)
 - [An append or an exclusive file on the mount replaced another client's write](mount-append-replaces-other-write.md)
 - [A close on the mount outlasted --timeout forty times](mount-close-outlasts-timeout.md)
-- [A descriptor that is passed to an older process does not keep a file from being emptied (open)](mount-descriptor-in-older-process.md)
+- [A descriptor that is passed to an older process did not keep a file from being emptied (partly open)](mount-descriptor-in-older-process.md)
+- [Every directory on a mount had the time of the mount's start (partly open)](mount-directory-time-was-constant.md)
 - [A writer that crashed or was killed emptied a file on the mount](mount-dying-writer-replaces-file.md)
 - [The mount stored an emptied file after its close, over a later write](mount-emptying-replaces-later-write.md)
 - [On the mount, a direct write under an absent directory was missed at its first lookup (partly open)](mount-first-lookup-under-absent-directory.md)
@@ -170,6 +172,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A signal to one process discarded the file of another on the mount](mount-kill-discards-live-file.md)
 - [A killed job's partial file still replaced a good one on the mount](mount-killed-job-stores-partial-file.md)
 - [A rename or an append stored the partial file of a killed job that a launcher had started](mount-killed-job-of-launcher.md)
+- [A killed job's partial file replaced a rerun's equal output on the mount](mount-killed-job-replaces-equal-rerun.md)
 - [A listing beside an open new file made old files undeletable on the mount](mount-listing-beside-new-file.md)
 - [One lost reply stopped an appender on the mount for good](mount-lost-reply-blocks-appender.md)
 - [The mount misjudged uploads with an unknown outcome](mount-misjudges-unknown-upload.md)
@@ -183,6 +186,8 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A rename on the mount copied a source twice, and published markers early](mount-rename-order.md)
 - [A directory rename on the mount published the marker of a run that it had not listed](mount-rename-publishes-later-marker.md)
 - [SIGTERM to a mount cut off a writer, or removed a newer mount](mount-shutdown.md)
+- [A handled signal fails the emptying of a file outside the mount's PID namespace (open)](mount-signal-fails-emptying.md)
+- [A write with O_SYNC stored a killed job's partial file over a later write](mount-synchronous-append-stores-killed-job.md)
 - [Writes beside a shared mapping of the same page were lost](mount-write-beside-mapping.md)
 - [The child of a killed opener replaced the writes of other opens on its mount](mount-writing-orphan-replaces-append.md)
 - [A dead job's partial file replaced a later write, through its idle orphans](orphan-kept-a-killed-overwrite-attached.md)
