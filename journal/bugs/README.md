@@ -73,6 +73,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A correct multipart copy stayed refused after a sync](part-copy-refused-after-listing.md)
 - [A correct range stays refused after a new listing and a whole GET](range-stays-refused-after-new-listing.md)
 - [The read guard lost or misread its records](read-guard-gaps.md)
+- [On MinIO, a copy through the cache made an earlier reader's delete fail with 412](unconditional-copy-caused-refusal.md)
 - [A copy and a removal deleted an undeleted file that the copy had missed](undeleted-file-counted-as-written.md)
 - [A copy within the store admitted the delete of a later direct write](copy-admitted-delete-of-later-write.md)
 - [A rewrite of equal bytes made the read guard miss a direct write (partly open)](equal-rewrite-disabled-read-guard.md)

@@ -71,9 +71,26 @@ func (l *replacementLog) containsFunc(versionHashes []uint64, matches func(repla
 	})
 }
 
+// findReplacedETag returns the version that m would replace, or the zero ETag.
+func (w *Writer) findReplacedETag(ctx context.Context, m *mutation, conditions object.WriteConditions) object.ETag {
+	if !m.IsUnconditional {
+		return object.ParseETag(conditions.IfMatch)
+	}
+	if m.Kind == KindDelete { // It cannot keep the bytes, so the cached version will do even if it is outdated.
+		ctx, cancel := context.WithTimeout(ctx, peekTimeout)
+		defer cancel()
+		version, _, _ := w.config.Metadata.Peek(ctx, m.path) // As for the HEAD.
+		return version.ETag
+	}
+	ctx, cancel := context.WithTimeout(ctx, optionalReadTimeout)
+	defer cancel()
+	info, _ := w.config.Store.Head(ctx, m.path) // After a failure, m counts as a direct write for the readers of that version.
+	return info.ETag
+}
+
 // sendAndLog sends m once, and logs the versions that it replaces and creates.
 func (l *replacementLog) sendAndLog(
-	ctx context.Context, m *mutation, conditions object.WriteConditions,
+	ctx context.Context, m *mutation, conditions object.WriteConditions, replacedETag object.ETag,
 ) (etag object.ETag, err error) {
 	defer func() {
 		if err == nil && !etag.IsZero() {
@@ -85,10 +102,10 @@ func (l *replacementLog) sendAndLog(
 			}
 		}
 	}()
-	if conditions.IfMatch == "" {
+	if replacedETag.IsZero() {
 		return m.send(ctx, conditions)
 	}
-	versionHash := object.HashVersion(m.path, object.ParseETag(conditions.IfMatch))
+	versionHash := object.HashVersion(m.path, replacedETag)
 	l.update(versionHash, func(entry *replacement) { entry.pendingCount++ })
 	etag, err = m.send(ctx, conditions)
 	l.update(versionHash, func(entry *replacement) {

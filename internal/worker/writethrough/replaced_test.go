@@ -47,3 +47,33 @@ func TestWriteExplainsNoLaterOmission(t *testing.T) {
 		}
 	}
 }
+
+func TestUnconditionalMutationsLogWhatTheyReplace(t *testing.T) {
+	const sourcePath = testPath + "-source"
+	f := newFixture(t, emulatortest.Start(t))
+	f.config.AllowsUnconditionalWrites = true
+	f.config.Capabilities.IgnoresCopyConditions, f.config.Capabilities.IgnoresDeleteConditions = true, true
+	if _, err := f.Put(t.Context(), sourcePath, newBody([]byte("source")), object.PutOptions{}); err != nil {
+		t.Fatal(err)
+	}
+	copyFrom := func(path object.Path) error {
+		_, err := f.Copy(t.Context(), testPath, object.CopySource{Path: path}, object.CopyOptions{ReplaceAttributes: true})
+		return err
+	}
+	for name, mutate := range map[string]func() error{
+		"copy":      func() error { return copyFrom(sourcePath) },
+		"self-copy": func() error { return copyFrom(testPath) },
+		"delete":    func() error { return f.delete("") },
+	} {
+		etag, putErr := f.server.Store.Put(t.Context(), testPath, newBody([]byte(name)), object.PutOptions{})
+		f.peeked = &object.Fingerprint{ETag: etag}
+		if err := errors.Join(putErr, mutate()); err != nil {
+			t.Fatal(err)
+		}
+		wasReplaced := f.replacements.answerQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{object.HashVersion(testPath, etag), 1}})
+		wasWritten := f.replacements.wasWritten(versionQuery{Path: testPath, ETag: etag.Quoted()})
+		if wasReplaced != (name != "self-copy") || wasWritten {
+			t.Errorf("after a %s, the log has the direct write as replaced=%t and written=%t", name, wasReplaced, wasWritten)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/object"
@@ -157,4 +158,17 @@ func TestKnownIssueStoreWithoutTrailersNeedsTheDisk(t *testing.T) {
 	f := newFixture(t, emulatortest.Start(t))
 	f.config.SpoolDirectory, f.config.Capabilities.IgnoresTrailingChecksum = os.DevNull+"/spool", true
 	knownissue.Check(t, f.put(strings.Repeat("a", 2<<20)) == nil, "a PUT beyond the spool's memory succeeds with an unusable disk")
+}
+
+// MinIO 2025-01-20, which the probe knows by its lock, allocates without end if a connection ends inside a trailer.
+func TestKnownIssuePartsSendTrailersToMinIO(t *testing.T) {
+	f := newFixture(t, emulatortest.Start(t))
+	f.config.Capabilities.BlocksReadsDuringPut = true
+	var hasTrailer atomic.Bool
+	f.damageUploadsAt(func(header http.Header, _ []byte) int {
+		hasTrailer.Store(header.Get("X-Amz-Trailer") != "")
+		return 0
+	})
+	_, _ = f.UploadPart(t.Context(), object.Upload{Path: testPath, ID: "any"}, 1, newBody(streamedData)) // Only its headers matter.
+	knownissue.Check(t, !hasTrailer.Load(), "a part for MinIO has no trailer that a lost connection can cut")
 }

@@ -22,8 +22,8 @@ import (
 const (
 	// peekTimeout keeps a slow owner from delaying the upload: the result is only a guess.
 	peekTimeout = 50 * time.Millisecond
-	// partExplanationTimeout keeps an outage of the store from delaying the failure of a part for long.
-	partExplanationTimeout = time.Second
+	// optionalReadTimeout bounds a read that only explains a mutation, so that an outage of the store does not delay that for long.
+	optionalReadTimeout = time.Second
 	// syncTimeout outlasts a takeover and the expiry of an unreachable holder's view.
 	syncTimeout = 45 * time.Second
 	// sendWindow is how long after its turn at its path's lock a mutation may still be sent or resent. It is the common
@@ -290,11 +290,12 @@ func (w *Writer) sendMutation(ctx context.Context, m *mutation, conditions objec
 	if err := w.checkFencing(m, conditions.IfMatch != ""); err != nil {
 		return err
 	}
+	replacedETag := w.findReplacedETag(ctx, m, conditions)
 	if err := m.confirmSend(ctx, conditions); err != nil {
 		return err
 	}
 	wasStreaming := m.isStreaming()
-	m.etag, err = w.replacements.sendAndLog(ctx, m, conditions)
+	m.etag, err = w.replacements.sendAndLog(ctx, m, conditions, replacedETag)
 	if m.bodySize > store.MaxSmallBodySize {
 		if m.rejectionCount == 0 || wasStreaming {
 			m.deadline = clock.Now().Add(sendWindow)
@@ -438,7 +439,7 @@ func (w *Writer) UploadPart(ctx context.Context, upload object.Upload, partNumbe
 
 // explainPartInterruption is explainInterruption for a part.
 func (w *Writer) explainPartInterruption(ctx context.Context, upload object.Upload, cause error) error {
-	ctx, cancel := context.WithTimeout(ctx, partExplanationTimeout)
+	ctx, cancel := context.WithTimeout(ctx, optionalReadTimeout)
 	defer cancel()
 	if _, err := w.config.Store.ListParts(ctx, upload); errors.Is(err, object.ErrNoSuchUpload) || errors.Is(err, object.ErrNoSuchBucket) {
 		return err
