@@ -110,9 +110,30 @@ func (c *Client) replaceConnection(lane Lane, slot *atomic.Pointer[connection], 
 		return nil
 	}
 	if slot.Load() == previous {
-		slot.Store(newConnection(c.address, c.config, lane == SmallLane, c.onStall, nil))
+		slot.Store(newConnection(c.address, c.config, lane == SmallLane, c.handleStall, nil))
 	}
 	return slot.Load()
+}
+
+// handleStall ends the handshakes of both lanes once an open connection has timed out. Their longer timeout is for a server
+// that is busy with other handshakes, which still sends heartbeats.
+func (c *Client) handleStall(isSilent bool) {
+	if c.onStall != nil {
+		c.onStall()
+	}
+	if isSilent {
+		c.visitLaneConnections(func(open *connection) { open.failIfConnecting(errSilent) })
+	}
+}
+
+func (c *Client) visitLaneConnections(visit func(*connection)) {
+	for lane := range c.lanes {
+		for index := range c.lanes[lane] {
+			if open := c.lanes[lane][index].Load(); open != nil {
+				visit(open)
+			}
+		}
+	}
 }
 
 // Stream sends call with body, which may be nil. It reads body only after the server has accepted the call, and
@@ -139,7 +160,7 @@ func (c *Client) acquireStream() (stream *connection) {
 	for stream == nil || stream.hasFailed() {
 		last := len(c.idleStreams) - 1
 		if last < 0 {
-			stream = newConnection(c.address, c.config, false, c.onStall, nil)
+			stream = newConnection(c.address, c.config, false, c.handleStall, nil)
 			break
 		}
 		stream, c.idleStreams = c.idleStreams[last], c.idleStreams[:last]
@@ -168,13 +189,7 @@ func (c *Client) Close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isClosed = true
-	for lane := range c.lanes {
-		for index := range c.lanes[lane] {
-			if open := c.lanes[lane][index].Load(); open != nil {
-				open.fail(errClientClosed)
-			}
-		}
-	}
+	c.visitLaneConnections(func(open *connection) { open.fail(errClientClosed) })
 	for _, stream := range c.idleStreams {
 		stream.fail(errClientClosed)
 	}

@@ -41,7 +41,7 @@ var (
 // reused after a failure.
 type connection struct {
 	address string
-	onStall func() // may be nil
+	onStall func(isSilent bool) // may be nil
 	ctx     context.Context
 	cancel  context.CancelFunc
 	wake    chan struct{}
@@ -67,7 +67,9 @@ type connection struct {
 }
 
 // newConnection connects in the background. onConnect, if it is not nil, gets the result of the attempt.
-func newConnection(address string, config DialConfig, canPace bool, onStall func(), onConnect func(net.Conn, error)) *connection {
+func newConnection(
+	address string, config DialConfig, canPace bool, onStall func(isSilent bool), onConnect func(net.Conn, error),
+) *connection {
 	c := &connection{
 		address: address, onStall: onStall, wake: make(chan struct{}, 1), calls: map[uint32]*Call{},
 		outbox: outbox{isWriting: true, canPace: canPace},
@@ -114,6 +116,15 @@ func (c *connection) fail(cause error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.failLocked(cause)
+}
+
+// failIfConnecting is fail for a connection that has not finished its handshake.
+func (c *connection) failIfConnecting(cause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.stream == nil {
+		c.failLocked(cause)
+	}
 }
 
 func (c *connection) failLocked(cause error) {
@@ -240,10 +251,10 @@ func (c *connection) checkProgress() {
 	}
 	c.wasUsed = false
 	c.mutex.Unlock()
+	if isSilent := errors.Is(cause, errSilent); (hasStalled || isSilent) && c.onStall != nil {
+		c.onStall(isSilent)
+	}
 	if cause != nil {
 		c.fail(cause)
-	}
-	if hasStalled && c.onStall != nil {
-		c.onStall()
 	}
 }

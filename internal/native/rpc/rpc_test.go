@@ -275,3 +275,25 @@ func TestCallersPastTheLimitOfAClientWait(t *testing.T) {
 	proxy.SetSilent(false)
 	check(t, callers.Wait())
 }
+
+// A link breaks, and a second call then needs a new connection. It fails with the first, so that both can take another route.
+func TestTimeoutOfOpenConnectionEndsHandshakes(t *testing.T) {
+	_, upstream := startServer(t, rpc.ServerConfig{})
+	proxy := nativetest.StartProxy(t, upstream)
+	hasStalled := make(chan struct{})
+	client := rpc.NewClient(proxy.Address, user, sync.OnceFunc(func() { close(hasStalled) }))
+	defer client.Close()
+	check(t, callMethod(t.Context(), client, methodEchoInline, nil))
+	proxy.SetSilent(true)
+	defer proxy.SetSilent(false)
+
+	firstResult := make(chan error, 1)
+	go func() { firstResult <- callMethod(t.Context(), client, methodEchoInline, nil) }()
+	<-hasStalled
+	call := rpc.NewCall(methodEchoInline)
+	defer call.Release()
+	err := client.Call(t.Context(), rpc.BulkLane, call)
+	if expected := <-firstResult; !errors.Is(err, rpc.ErrTimeout) || err.Error() != fmt.Sprint(expected) {
+		t.Errorf("the call on a new connection returned %q, expected the timeout of the open connection: %q", err, expected)
+	}
+}
