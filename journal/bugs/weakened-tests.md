@@ -48,3 +48,12 @@ One restored assertion, of admission, showed a bug.
 | About 70 tests of standby copies, installs, the pacer and other removed mechanisms | Restored | 82 names are gone. Of the 56 in the simulator, 21 still compile, and none of them broke a promise there. 15 pass: 13 have a successor, and two are restored (`TestScriptListedFileIsReadAsItsViewExpires`, `TestSteadyColdPagesOfLargeRingNeedFewMessages`). Six expect a step of the old protocol. The other 35, and the 26 unit tests, were compared by name or by reading: they test removed code, or were renamed. |
 | The check of admission on a saturated worker was deleted with the learned baseline | Restored | It passes with client timeouts. Without them it fails, which is a [known issue](saturated-worker-without-timeouts.md). |
 | `rm -r` on a mount, after a listing and then a direct write, was expected to succeed | As strict | The mount cannot tell that from a comparison that missed the file, and now refuses on purpose. `testMissedDirectWrite` requires the refusal, the kept file and success after a read. `testRemovalWithoutCopy` keeps the cases that must succeed. |
+
+## After `64f86ac`
+
+`ebd5931` loosened three tests for the [fix of final attributes](attributes-cached-forever.md). A tester confirmed that each changed by exactly that fix's cost.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| A prefix sync may take 2 more messages per other worker, in `TestScaleOfMessagesPerOperation` and the test of small directories | Weaker | The old limits of 24, 10 and 10 apply again to all other messages, and the announcements must number exactly 2 per other worker. The old total cannot return, since any worker can have final attributes: 300 workers take 612 messages instead of 14. |
+| A busy block's read on its next holder takes one HEAD instead of none | Weaker | `TestBusyBlockSurvivesItsHolder` requires exactly that HEAD and no GET. A new owner cannot know of the syncs before its time, so it must not show attributes from another worker. |

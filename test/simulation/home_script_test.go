@@ -20,9 +20,9 @@ func TestColdListingAndSyncOfSmallDirectoryGrowOnlyByTheAnnouncement(t *testing.
 		s.config.listLatency = time.Millisecond
 		run("a") // registers every worker at the root
 		// The sync registers, asks for the sharers and revokes at one. The listing can revoke too, and reports its miss.
-		maxCount := 10 + 2*(workerCount-1)
-		if c := s.measure(func() { run("b") }); c.peerCount > maxCount*directoryCount {
-			t.Errorf("on %d workers, a listing and a sync take %d peer messages, expected at most %d", workerCount, c.peerCount/directoryCount, maxCount)
+		c := s.measure(func() { run("b") })
+		if count := c.peerCount - s.expectSyncAnnouncements(directoryCount); count > 10*directoryCount {
+			t.Errorf("on %d workers, a listing and a sync take %d other peer messages, expected at most 10", workerCount, count/directoryCount)
 		}
 	}
 }

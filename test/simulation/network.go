@@ -93,6 +93,9 @@ func (p *process) SendMembership(to ring.Member, message *membership.Message) {
 // SendPeer implements peer.Host.
 func (p *process) SendPeer(to ring.Member, envelope *peer.Envelope) {
 	p.s.traffic.peerMessages++
+	if envelope.Method == "announce_sync" {
+		p.s.traffic.syncAnnouncements++
+	}
 	p.send(to, transit{envelope: envelope})
 }
 

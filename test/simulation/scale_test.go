@@ -56,6 +56,17 @@ func (s *script) measure(step func()) cost {
 	return c
 }
 
+// expectSyncAnnouncements requires exactly one call per other worker for each of the syncCount prefix syncs in the last
+// measure, and returns the number of their messages.
+func (s *script) expectSyncAnnouncements(syncCount int) (messageCount int) {
+	s.t.Helper()
+	messageCount = 2 * (len(s.workers) - 1) * syncCount
+	if s.traffic.syncAnnouncements != messageCount {
+		s.t.Errorf("%d prefix syncs took %d announcement messages, expected %d", syncCount, s.traffic.syncAnnouncements, messageCount)
+	}
+	return messageCount
+}
+
 func TestScaleOfRingChanges(t *testing.T) {
 	skipIfShort(t)
 	runAtScale(t, func(t *testing.T, workerCount int) {
@@ -107,7 +118,7 @@ func TestScaleOfMessagesPerOperation(t *testing.T) {
 	runAtScale(t, func(t *testing.T, workerCount int) {
 		s := newScript(t, workerCount)
 		keys, query := s.addObjects("d/", 900), newQuery("d/", "")
-		unlisted, announcementCount := s.addKey("e/k"), 2*(workerCount-1)
+		unlisted := s.addKey("e/k")
 		for _, step := range []struct {
 			name     string
 			action   func()
@@ -125,8 +136,8 @@ func TestScaleOfMessagesPerOperation(t *testing.T) {
 			{"write inside a view", func() { s.putThrough(keys[1]) }, 10},
 			{"page with one dirty key", func() { s.list(query) }, 8},
 			{"sync of a path", func() { s.finish(s.start(s.newSync(keys[2], true))) }, 8},
-			{"prefix sync with 5 sharers", func() { s.finish(s.start(s.newPrefixSync("d/"))) }, 24 + announcementCount},
-			{"prefix sync without views", func() { s.finish(s.start(s.newPrefixSync("e/"))) }, 10 + announcementCount},
+			{"prefix sync with 5 sharers", func() { s.finish(s.start(s.newPrefixSync("d/"))) }, 24},
+			{"prefix sync without views", func() { s.finish(s.start(s.newPrefixSync("e/"))) }, 10},
 		} {
 			var elapsed time.Duration
 			c := s.measure(func() {
@@ -136,8 +147,12 @@ func TestScaleOfMessagesPerOperation(t *testing.T) {
 				s.wait(settleTime + time.Duration(workerCount)*2*time.Millisecond) // includes the demand report of a miss
 			})
 			t.Logf("%-26s %5d peer messages, %d store requests, %v", step.name, c.peerCount, c.objectRequestCount, elapsed)
-			if c.peerCount > step.maxCount {
-				t.Errorf("%s: expected at most %d peer messages", step.name, step.maxCount)
+			syncCount := 0
+			if strings.HasPrefix(step.name, "prefix sync") {
+				syncCount = 1
+			}
+			if c.peerCount-s.expectSyncAnnouncements(syncCount) > step.maxCount {
+				t.Errorf("%s: expected at most %d peer messages besides announcements", step.name, step.maxCount)
 			}
 		}
 	})

@@ -37,8 +37,10 @@ type Result struct {
 type traffic struct {
 	membershipMessages [membership.KindSettlement + 1]int
 	peerMessages       int
-	storeRequests      [storeOperationCount]int
-	throttledRequests  int
+	// syncAnnouncements is the part of peerMessages that announces prefix syncs, with the replies.
+	syncAnnouncements int
+	storeRequests     [storeOperationCount]int
+	throttledRequests int
 	// links has the pairs of worker indexes that have exchanged a membership message, unless it is nil.
 	links map[[2]int]bool
 }
