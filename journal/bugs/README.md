@@ -7,6 +7,8 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 
 - [A cached read waited for a paused store](cached-read-waits-for-paused-store.md)
 - [A crash behind a TCP proxy was detected only by silence](crash-behind-a-proxy.md)
+- [A miss waited for one listing after another, and then for a takeover](miss-waits-for-overlapping-listings.md)
+- [A call on a new connection waited a second longer for a broken link](new-connection-outlasts-broken-link.md)
 - [The quick error of a hedged HEAD won over the other request's success](hedged-head-returned-quick-error.md)
 - [A deleted bucket was still listed](deleted-bucket-still-listed.md)
 - [A listing omitted a subdirectory in which a dirty range started](listing-omits-partly-dirty-prefix.md)

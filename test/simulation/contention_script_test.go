@@ -179,3 +179,42 @@ func TestScriptMissAfterTakeoverWaitsLessForAListing(t *testing.T) {
 	}
 	release()
 }
+
+// holdListingOfOnlyView leaves the key without a source, and holds the LIST that would restore the holder's view of it.
+func (s *ruleScript) holdListingOfOnlyView() (release func()) {
+	s.stat(s.addKeyOwnedBy(s.directory+"other", s.owner)) // makes the owner a sharer
+	s.list(s.query)
+	s.finish(s.start(s.newPrefixSync(s.directory)))
+	return s.startHeld(s.newFirstPage(s.query), storeList)
+}
+
+// A takeover that starts during this wait adds to it, and the sum must stay under 2 s.
+func TestScriptMissWaitsBrieflyForAnotherClientsListing(t *testing.T) {
+	s := newRuleScript(t)
+	release := s.holdListingOfOnlyView()
+	if elapsed := s.finish(s.start(s.newStat(s.key, false))); elapsed < 200*time.Millisecond || elapsed > 500*time.Millisecond {
+		t.Errorf("the stat took %v, expected 200ms to 500ms", elapsed)
+	}
+	release()
+}
+
+// A second listing starts its round while the miss waits for the round of the first.
+func TestScriptMissDoesNotWaitForALaterListing(t *testing.T) {
+	s := newViewScript(t)
+	s.putDirectly(s.k)
+	s.stat(s.addKeyOwnedBy(s.directory+"other", s.owner)) // makes the owner a sharer
+	var releaseLists []func()
+	for _, delimiter := range []string{"", "/"} {
+		releaseLists = append(releaseLists, s.holdFirst(matchResponse(storeList)))
+		s.expectWaiting(s.start(s.newFirstPage(newQuery(s.directory, delimiter))), 3*time.Second)
+	}
+	releaseRounds := s.hold(matchReply("revoke", s.owner))
+	releaseLists[0]()
+	s.wait(50 * time.Millisecond)
+	stat := s.start(s.newStat(s.k, false))
+	s.expectWaiting(stat, 200*time.Millisecond)
+	releaseLists[1]()
+	s.waitUntil("the stat reads the store", 200*time.Millisecond, func() bool { return stat.isDone })
+	releaseRounds()
+	s.list(s.query)
+}

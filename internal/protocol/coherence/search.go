@@ -1,6 +1,10 @@
 package coherence
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+)
 
 // search asks the holders of the views that contain the path of a flight, newest first, until a replica has the path.
 // None of it affects safety.
@@ -28,13 +32,23 @@ func (e *Engine) searchViews(f *flight, mayAnswer bool, next func()) {
 	s := &search{flight: f, mayAnswer: mayAnswer, next: next}
 	e.continueSearch(s, false)
 	if s.isRunning() {
-		arrivedAt := f.createdAt
-		if len(f.waiters) > 0 {
-			arrivedAt = f.waiters[0].arrivedAt
-		}
-		deadline := arrivedAt.Add(e.timing.MaxWait / 2)
+		deadline := f.getArrivalTime().Add(e.timing.MaxWait / 2)
 		e.network.StartScaledTimer(max(deadline.Sub(e.network.Now()), e.timing.Margin/2), s.isRunning, s.finish)
 	}
+}
+
+func (f *flight) getArrivalTime() clock.Time {
+	if len(f.waiters) > 0 {
+		return f.waiters[0].arrivedAt
+	}
+	return f.createdAt
+}
+
+// shouldWaitForHolder is false for the view of a listing once f has waited for another holder in vain. Overlapping listings
+// keep replacing each other's views, so f would wait for one after another, before and after a takeover.
+func (e *Engine) shouldWaitForHolder(f *flight, w *watch, now clock.Time) bool {
+	isFirst := len(f.asked)+len(f.awaited) == 0
+	return w.IsRangeSync || isFirst || now.Sub(f.getArrivalTime()) < e.network.ScaleTimeout(e.timing.Margin/4)
 }
 
 // continueSearch asks one more holder. It goes on after the deadline, since a holder can still answer before the store.
@@ -66,7 +80,7 @@ func (e *Engine) continueSearch(s *search, isHedge bool) {
 		}
 		return
 	}
-	isPending := true
+	isPending, shouldWait := true, e.shouldWaitForHolder(s.flight, newest, now)
 	e.askHolder(s.flight, newest, func(shown *version) {
 		isPending = false
 		if shown != nil && s.mayAnswer {
@@ -77,6 +91,9 @@ func (e *Engine) continueSearch(s *search, isHedge bool) {
 	})
 	if candidateCount > 1 && !e.network.IsCongested() {
 		e.network.StartScaledTimer(e.timing.Margin/16, func() bool { return isPending }, func() { e.continueSearch(s, true) })
+	}
+	if !isHedge && !shouldWait {
+		s.finish()
 	}
 }
 

@@ -127,7 +127,12 @@ func (e *Engine) handleFetch(from peer.Worker, request *fetchRequest, reply func
 		return
 	}
 	e.refreshIfJustified(v)
-	e.waitBriefly(v, scheduler.Demand{}, answer)
+	// Range sync opens a view for its many misses. A listing's view has few, which wait for about one LIST.
+	timeout := e.timing.MaxWait
+	if !v.IsRangeSync {
+		timeout /= 8
+	}
+	e.waitBriefly(v, timeout, scheduler.Demand{}, answer)
 }
 
 // canShow reports whether the clean names of v, which can be nil, may be shown or replicated (R1).

@@ -75,7 +75,7 @@ func (e *Engine) handleSlice(_ peer.Worker, request *sliceRequest, reply func(*s
 	isDirty := found.Outcome == sliceStale || found.Outcome == sliceUnsuitable && found.GapEnd != ""
 	// In a congested ring, the listing's own view would take as long as this update, and the two would conflict.
 	if isDirty && v.update != nil && e.network.IsCongested() {
-		e.waitBriefly(v, scheduler.Demand{}, readAgain)
+		e.waitBriefly(v, e.timing.MaxWait, scheduler.Demand{}, readAgain)
 		return
 	}
 	if found.Outcome != sliceStale || !request.MayWait {
@@ -88,7 +88,7 @@ func (e *Engine) handleSlice(_ peer.Worker, request *sliceRequest, reply func(*s
 		e.refreshView(v, scheduler.Demand{})
 	}
 	e.refreshIfJustified(v)
-	e.waitBriefly(v, scheduler.Demand{}, readAgain)
+	e.waitBriefly(v, e.timing.MaxWait, scheduler.Demand{}, readAgain)
 }
 
 // isWhollyStale reports whether a refresh of v would list no page that is still usable.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -258,9 +259,9 @@ func (u *update) addClient(demand scheduler.Demand, waiter func(error)) {
 	}
 }
 
-// waitBriefly calls done when the update of v has ended or after the scaled MaxWait, or at once if there is none or its
+// waitBriefly calls done when the update of v has ended or after the scaled timeout, or at once if there is none or its
 // round is likely to wait for a silent member. In a congested ring, the callers' own store requests would delay that round.
-func (e *Engine) waitBriefly(v *view, demand scheduler.Demand, done func()) {
+func (e *Engine) waitBriefly(v *view, timeout time.Duration, demand scheduler.Demand, done func()) {
 	if v.update == nil || v.IsShared && !v.isRefreshed && v.update.snapshot != nil && e.slowRoundCount > 0 && !e.network.IsCongested() {
 		done()
 		return
@@ -272,7 +273,7 @@ func (e *Engine) waitBriefly(v *view, demand scheduler.Demand, done func()) {
 		}
 	}
 	v.update.addClient(demand, finish)
-	e.network.StartScaledTimer(e.timing.MaxWait, func() bool { return done != nil }, func() { finish(nil) })
+	e.network.StartScaledTimer(timeout, func() bool { return done != nil }, func() { finish(nil) })
 }
 
 // closeView stops showing v, and withdraws it once its replicas are recalled (R11). The waiters of its update receive
