@@ -54,7 +54,7 @@ func newMountCommand() *cobra.Command {
 			return err
 		}
 		defer cluster.Close()
-		mount.WasWrittenThrough = writethrough.Cluster{Router: cluster}.WasWritten
+		mount.WasWrittenThrough = writethrough.Cluster{Router: cluster}.WasWrittenSince
 		mount.ProbeStore = func(ctx context.Context, prefix object.Path) (storeprobe.Result, error) {
 			return storeprobe.ProbePrefix(ctx, cluster, prefix)
 		}

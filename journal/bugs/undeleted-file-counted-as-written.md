@@ -9,8 +9,10 @@ and `aws s3 rm` or `rm -r` deleted it.
 
 **Fix.** The owner logs when the write's sync ended. A write explains an omission only if that was after the listing's request, less 1 s for the query's transit. Otherwise the listing would have shown it, had the store kept it.
 
-**Tests.** `TestWriteExplainsNoLaterOmission` and a case of `TestDeletesAfterAnOutdatedListing` fail without the fix. Over S3, the tester's script now gets 412 and keeps the file.
+**Tests.** `TestWriteExplainsNoLaterOmission`, the mount's `TestWriteThroughTheCacheExplainsOnlyAListingThatBeganBeforeIt` and a case of `TestDeletesAfterAnOutdatedListing` fail without the fix. The tester's script now gets 412 over S3 and `EBUSY` on the mount, and keeps the file.
 
 **Cost.** Eight more bytes for each logged write.
 
 **What remains.** The [summary of evicted pages](evicted-pages-lost-omissions.md) goes by Last-Modified, so it does not protect a restored version with an old one.
+On the mount and in Python, any logged write still explains an outdated *read*, so a restore by removing a later version is not protected there. A read can use a version that its caller looked up long before,
+and no record has the time of that lookup, so the same rule would refuse deletes after ordinary writes through the cache (`TestKnownIssueRestoredWriteExplainsOutdatedRead`).

@@ -78,6 +78,7 @@ func (f *fileSystem) listEntries(ctx context.Context, directory object.Path) ite
 		}
 		localNames, names := map[string]bool{}, []string{"./", "../"}
 		var entryHashes []uint64
+		startedAt := time.Now()
 		for _, path := range f.paths.listUnstored(directory) {
 			relativePath := string(path[len(directory):])
 			if name, _, isDirectory := strings.Cut(relativePath, "/"); !localNames[name] {
@@ -114,7 +115,7 @@ func (f *fileSystem) listEntries(ctx context.Context, directory object.Path) ite
 				return
 			}
 		}
-		f.history.recordListing(directory, entryHashes, time.Now())
+		f.history.recordListing(directory, entryHashes, time.Since(startedAt), time.Now())
 	}
 }
 

@@ -49,6 +49,8 @@ type directoryRecord struct {
 	firstListedAt, listedAt int64
 	// copiedAt is the last open of a file under the directory, at any depth, or its last listing that was empty.
 	copiedAt int64
+	// maxDuration is that of the slowest listing.
+	maxDuration time.Duration
 }
 
 func (r *directoryRecord) getWeight() int { return 16 + len(r.entries) + 6*len(r.omissions) }
@@ -131,14 +133,15 @@ func (h *readHistory) recordWrite(path object.Path, etag object.ETag) {
 	h.reads.Set(path.Hash(), readRecord{versionHash: object.HashVersion(path, etag)})
 }
 
-// recordListing takes the hashEntry values of a complete listing that has ended at now.
-func (h *readHistory) recordListing(directory object.Path, entries []uint64, now time.Time) {
+// recordListing takes the hashEntry values of a complete listing that has taken duration, and ended at now.
+func (h *readHistory) recordListing(directory object.Path, entries []uint64, duration time.Duration, now time.Time) {
 	slices.Sort(entries)
-	record := &directoryRecord{entries: entries, firstListedAt: now.UnixNano(), listedAt: now.UnixNano()}
+	record := &directoryRecord{entries: entries, firstListedAt: now.UnixNano(), listedAt: now.UnixNano(), maxDuration: duration}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if previous := h.directories.Get(directory.Hash()); previous != nil {
 		record.firstListedAt, record.copiedAt = previous.firstListedAt, previous.copiedAt
+		record.maxDuration = max(duration, previous.maxDuration)
 		record.omissions = map[uint64]omission{}
 		for _, entry := range entries {
 			if last := previous.getOmission(entry, now); last.omittedAt != 0 {
@@ -162,6 +165,22 @@ func (h *readHistory) isListedDirectory(directory object.Path) bool {
 	}
 	_, isListed := slices.BinarySearch(record.entries, directory.Hash())
 	return isListed
+}
+
+// getOmissionStart returns a time at or before the start of the last listing without that version of path, or the zero time.
+func (h *readHistory) getOmissionStart(path object.Path, etag object.ETag) (startedAt time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	entry := object.HashVersion(path, etag)
+	for directory := getParent(path); directory != ""; entry, directory = directory.Hash(), getParent(directory) {
+		if record := h.directories.Get(directory.Hash()); record != nil {
+			omittedAt := record.getOmission(entry, time.Now()).omittedAt
+			if start := time.Unix(0, omittedAt).Add(-record.maxDuration); omittedAt != 0 && start.After(startedAt) {
+				startedAt = start
+			}
+		}
+	}
+	return startedAt
 }
 
 // isUncopied reports whether an open or a listing may have missed version when the store held it already, and this

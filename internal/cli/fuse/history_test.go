@@ -20,7 +20,7 @@ func TestHistory(t *testing.T) {
 		for _, name := range names {
 			entries = append(entries, hashEntry(directory+name, etag))
 		}
-		h.recordListing(directory, entries, storedAt.Add(delay))
+		h.recordListing(directory, entries, 0, storedAt.Add(delay))
 	}
 	evict := func(h *readHistory) {
 		for index := range 20 {
@@ -97,15 +97,37 @@ func TestMissedWriteOnStoreWhoseClockIsAhead(t *testing.T) {
 		for listingAge, expected := range map[time.Duration]bool{0: true, time.Minute: false} {
 			f := &fileSystem{history: newReadHistory(4, 100), Config: Config{
 				Timeout:           time.Minute,
-				WasWrittenThrough: func(context.Context, object.Path, object.Fingerprint) bool { return false },
+				WasWrittenThrough: func(context.Context, object.Path, object.Fingerprint, time.Time) bool { return false },
 				ProbeStore: func(context.Context, object.Path) (storeprobe.Result, error) {
 					return storeprobe.Result{Date: time.Now().Add(lead).Unix()}, nil
 				},
 			}}
 			version := object.Fingerprint{ETag: object.ParseETag("current"), LastModified: time.Now().Add(lead).Unix()}
-			f.history.recordListing("b/d/", nil, time.Now().Add(-listingAge))
+			f.history.recordListing("b/d/", nil, 0, time.Now().Add(-listingAge))
 			if actual := f.isUncopiedDirectWrite(path, version); actual != expected {
 				t.Errorf("with a lead of %v and a listing %v before the write, the result is %v, expected %v", lead, listingAge, actual, expected)
+			}
+		}
+	}
+}
+
+func TestWriteThroughTheCacheExplainsOnlyAListingThatBeganBeforeIt(t *testing.T) {
+	writtenAt := time.Now().Add(-time.Minute)
+	version := object.Fingerprint{ETag: object.ParseETag("current"), LastModified: writtenAt.Unix()}
+	for _, directory := range []object.Path{"b/", "b/d/"} {
+		for duration, expected := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
+			f := &fileSystem{history: newReadHistory(4, 100), Config: Config{
+				Timeout: time.Minute,
+				WasWrittenThrough: func(_ context.Context, _ object.Path, _ object.Fingerprint, since time.Time) bool {
+					return writtenAt.After(since)
+				},
+				ProbeStore: func(context.Context, object.Path) (storeprobe.Result, error) {
+					return storeprobe.Result{Date: time.Now().Unix()}, nil
+				},
+			}}
+			f.history.recordListing(directory, nil, duration, writtenAt.Add(10*time.Second))
+			if actual := f.isUncopiedDirectWrite("b/d/undeleted", version); actual != expected {
+				t.Errorf("after an empty listing of %s that took %v, the result is %v, expected %v", directory, duration, actual, expected)
 			}
 		}
 	}
@@ -115,8 +137,15 @@ func TestKnownIssueOldListingOnlyCopyIsForgotten(t *testing.T) {
 	h, storedAt := newReadHistory(4, 100), time.Unix(1e9, 0)
 	version := object.Fingerprint{ETag: object.ParseETag("current"), LastModified: storedAt.Unix()}
 	copied := hashEntry("b/d/copied", object.ParseETag("old"))
-	h.recordListing("b/d/", []uint64{copied}, storedAt.Add(time.Second))
-	h.recordListing("b/d/", []uint64{copied, hashEntry("b/d/missed", version.ETag)}, storedAt.Add(time.Minute))
+	h.recordListing("b/d/", []uint64{copied}, 0, storedAt.Add(time.Second))
+	h.recordListing("b/d/", []uint64{copied, hashEntry("b/d/missed", version.ETag)}, 0, storedAt.Add(time.Minute))
 	knownissue.Check(t, h.isUncopied("b/d/missed", version, storedAt.Add(time.Hour)),
 		"a removal keeps a direct write that an incremental copy missed an hour before, and that a listing has shown since")
+}
+
+func TestKnownIssueRestoredWriteExplainsOutdatedRead(t *testing.T) {
+	h, writtenAt := newReadHistory(4, 100), time.Unix(1e9, 0)
+	h.recordRead("b/d/file", object.ParseETag("removed"), writtenAt.Add(time.Hour))
+	knownissue.Check(t, h.getOmissionStart("b/d/file", object.ParseETag("restored")).After(writtenAt),
+		"a write through the cache does not explain a read of another version an hour later")
 }

@@ -27,8 +27,8 @@ var errOpenWriters = errors.New("unmounted with files open for writing: their co
 // Config is the configuration of a mount.
 type Config struct {
 	Client *client.Client
-	// WasWrittenThrough reports whether a version is known not to be a direct write.
-	WasWrittenThrough func(ctx context.Context, path object.Path, version object.Fingerprint) bool
+	// WasWrittenThrough reports whether a version is known to come from a write through the cache that ended after since.
+	WasWrittenThrough func(ctx context.Context, path object.Path, version object.Fingerprint, since time.Time) bool
 	// ProbeStore asks the store itself about a prefix.
 	ProbeStore func(ctx context.Context, prefix object.Path) (storeprobe.Result, error)
 	// Prefix is the root directory. It ends in a slash.

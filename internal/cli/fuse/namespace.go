@@ -154,7 +154,8 @@ func (f *fileSystem) isUncopiedDirectWrite(path object.Path, version object.Fing
 	shifted.LastModified -= f.measureExcessLead(getParent(path))
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
-	return f.history.isUncopied(path, shifted, time.Now()) && !f.WasWrittenThrough(ctx, path, version)
+	return f.history.isUncopied(path, shifted, time.Now()) &&
+		!f.WasWrittenThrough(ctx, path, version, f.history.getOmissionStart(path, version.ETag))
 }
 
 // preserveContentLocked downloads an open file whose stored version is about to be removed. If that fails, its reads
