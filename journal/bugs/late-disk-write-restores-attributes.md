@@ -24,4 +24,6 @@ A record gets the flag under the index's lock, once it has been written, unless 
 **Tests.** The case "same sync, and one of a path with an equal slot" of `TestFinalAttributesEndWithASyncOrANewerResponse` failed without the fix. `TestHungWriteDoesNotRestoreEndedAttributes` and
 `TestCopyToMemoryHasAttributesUnlessThoseOfItsKeyHaveEnded` use the new interface, and were not run without it. The tester's script holds, and its reads and syncs on the frozen disk take 0.5 s.
 
+Another tester showed the remainder with 9,000 PUTs of other keys, after which 3 of 8 files had the old header. That script holds too.
+
 **Cost.** A collision costs a HEAD only if the other path is synced between the store request and the write, or before a `preload` retains a block that was not admitted. The flag fits in the entry's padding.

@@ -49,9 +49,9 @@ type provisionalAttributes struct {
 	// isLastWrite means that no later write can return to this fingerprint.
 	isLastWrite  bool
 	confirmation *confirmation
-	// Only these fields change. isReused means that a request has found the record, and hasEnded that one could not show it
-	// or an earlier one of its version.
-	isRefreshing, isReused, hasEnded atomic.Bool
+	// Only these fields change. isReused means that a request has found the record, and wasShown that one could show it.
+	// hasEnded means that this record, or an earlier one of its version, was shown and then could not be.
+	isRefreshing, isReused, wasShown, hasEnded atomic.Bool
 }
 
 // followsQuickWrites reports whether a request that starts at startedAt follows every write of version, by this worker's clock.
@@ -145,8 +145,14 @@ func (s *Service) findProvisionalAttributes(
 	}
 	canShow, needsRefresh := s.owner.CanShowResponse(path, record.startedAt, record.isLastWrite)
 	if !canShow {
-		record.hasEnded.Store(true)
+		// A record that was never shown can have preceded the replica of an existing view, which predicts no further view.
+		if record.wasShown.Load() {
+			record.hasEnded.Store(true)
+		}
 		return nil
+	}
+	if !record.wasShown.Load() {
+		record.wasShown.Store(true)
 	}
 	// The next new view would end these attributes too, and those of a new request outlast it.
 	needsRefresh = needsRefresh || !record.isLastWrite && record.hasEnded.Load() && record.followsQuickWrites(version, clock.Now())

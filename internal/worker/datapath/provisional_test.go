@@ -84,3 +84,17 @@ func TestAttributesThatANewViewHasEndedAreRenewedOnceTheyCanOutlastOne(t *testin
 		return c.getHolder(path, 0).provisional.findAttributes(provisionalKey{path, version}).isLastWrite
 	})
 }
+
+// The owner's replica of a view arrives just after the first read, which the view's holder has answered.
+func TestAttributesThatEndBeforeTheirFirstReuseAreNotRenewed(t *testing.T) {
+	c := startCluster(t, 1)
+	c.dateOffset.Store(-60) // so that the version stays new by the store's clock
+	path, version := c.put("object", 1, 100)
+	c.expectRead(path, object.Range{}, 1)
+	c.setVersion(path, version)
+	c.expectAttributes("after the replica has arrived", path, newAttributes(1))
+	for start := time.Now(); time.Since(start) < quickWritePeriod+200*time.Millisecond; time.Sleep(20 * time.Millisecond) {
+		c.expectAttributes("without a further view", path, newAttributes(1))
+	}
+	c.expectRequests("the reads", 1, 1)
+}
