@@ -6,6 +6,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 ## Coherence and listings
 
 - [A cached read waited for a paused store](cached-read-waits-for-paused-store.md)
+- [A replica that followed a new file's first read cost two HEADs](late-replica-costs-two-heads.md)
 - [A crash behind a TCP proxy was detected only by silence](crash-behind-a-proxy.md)
 - [A miss waited for one listing after another, and then for a takeover](miss-waits-for-overlapping-listings.md)
 - [A call on a new connection waited a second longer for a broken link](new-connection-outlasts-broken-link.md)

@@ -17,3 +17,5 @@ index, which needs no disk operation. A read that ends later does not put it bac
 **Cost.** Two goroutines for each sync and each store response, and a refetch of the discarded blocks.
 
 A worker that is killed while its disk hangs finds the old block at its next start, but [no longer uses its attributes](attributes-cached-forever.md).
+
+A sync has since [stopped using the disk](late-disk-write-restores-attributes.md), which removed those goroutines and refetches.
