@@ -47,7 +47,12 @@ func matchKind(kinds ...membership.Kind) func(*transit) bool {
 // newDriftingScript gives worker 0 the slowest clock and all others the fastest.
 func newDriftingScript(t *testing.T, workerCount int) *script {
 	t.Helper()
-	s := newStoppedScript(t, 1, newProductionConfig(workerCount))
+	return newSeededDriftingScript(t, 1, workerCount)
+}
+
+func newSeededDriftingScript(t *testing.T, seed uint64, workerCount int) *script {
+	t.Helper()
+	s := newStoppedScript(t, seed, newProductionConfig(workerCount))
 	for _, w := range s.workers {
 		w.clock.driftPPM = maxDriftPPM
 	}

@@ -17,7 +17,14 @@ const rangeReadInterval = 5 * time.Millisecond
 // startRangeSync returns a cluster that keeps the first denseCount of 6,000 keys, in pages of 50, fresh by range sync.
 func startRangeSync(t *testing.T, denseCount int) (*script, []*keyHistory) {
 	t.Helper()
-	s := newPagedScript(t, 50)
+	return startSeededRangeSync(t, 1, denseCount)
+}
+
+func startSeededRangeSync(t *testing.T, seed uint64, denseCount int) (*script, []*keyHistory) {
+	t.Helper()
+	c := newProductionConfig(3)
+	c.node.StorePageSize = 50
+	s := startScript(t, seed, c)
 	keys := s.addObjects("d/", 6000)[:denseCount]
 	s.readShuffled(keys, rangeReadInterval, 2*time.Minute)
 	return s, keys

@@ -297,11 +297,18 @@ func TestScriptReplicaOfEarlierEpochSaysNothingOfGainedPaths(t *testing.T) {
 }
 
 func TestScriptCrashCostsRangeSyncNoBurst(t *testing.T) {
-	s, keys := startRangeSync(t, 3000)
-	_, steadyListCount := s.readShuffled(keys, rangeReadInterval, time.Minute)
-	s.crash(false, s.workers[1])
-	headCount, listCount := s.readShuffled(keys, rangeReadInterval, time.Minute)
-	if headCount > 12 || listCount > steadyListCount*3/2 {
-		t.Fatalf("12,000 reads after a crash took %d HEADs and %d LISTs, expected at most 12 and %d", headCount, listCount, steadyListCount*3/2)
-	}
+	runSeedsWithPrecondition(t, "a worker holds no view", func(t *testing.T, seed uint64) bool {
+		s, keys := startSeededRangeSync(t, seed, 3000)
+		_, steadyListCount := s.readShuffled(keys, rangeReadInterval, time.Minute)
+		index := slices.IndexFunc(s.workers[1:], func(w *worker) bool { return w.process.node.Coherence.GetStats().ViewCount == 0 })
+		if index < 0 {
+			return false
+		}
+		s.crash(false, s.workers[1+index])
+		headCount, listCount := s.readShuffled(keys, rangeReadInterval, time.Minute)
+		if headCount > 12 || listCount > steadyListCount*3/2 {
+			t.Fatalf("12,000 reads after a crash took %d HEADs and %d LISTs, expected at most 12 and %d", headCount, listCount, steadyListCount*3/2)
+		}
+		return true
+	})
 }

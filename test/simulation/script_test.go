@@ -44,6 +44,22 @@ func newScript(t testing.TB, workerCount int) *script {
 	return startScript(t, 1, newProductionConfig(workerCount))
 }
 
+// runSeedsWithPrecondition runs scenario with one seed after another, until it has reached its precondition with two.
+// It is for a state that a script cannot force. A failure with any seed fails the test.
+func runSeedsWithPrecondition(t *testing.T, precondition string, scenario func(t *testing.T, seed uint64) (hasPrecondition bool)) {
+	t.Helper()
+	const expectedCount, maxSeed = 2, 50
+	for seed, count := uint64(1), 0; count < expectedCount; seed++ {
+		if seed > maxSeed {
+			t.Fatalf("with %d of %d seeds %s, expected %d", count, maxSeed, precondition, expectedCount)
+		}
+		t.Logf("seed %d", seed)
+		if scenario(t, seed) {
+			count++
+		}
+	}
+}
+
 func (s *script) startWorkers(workers []*worker) {
 	for _, w := range workers {
 		s.startProcess(w)

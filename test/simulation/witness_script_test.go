@@ -14,7 +14,12 @@ import (
 // startReplacementScript returns a ring whose worker 0 has the slowest clock, and is replaced soon after replace is called.
 func startReplacementScript(t *testing.T, workerCount int) (s *script, holder *worker, replace func()) {
 	t.Helper()
-	s = newDriftingScript(t, workerCount)
+	return startSeededReplacementScript(t, 1, workerCount)
+}
+
+func startSeededReplacementScript(t *testing.T, seed uint64, workerCount int) (s *script, holder *worker, replace func()) {
+	t.Helper()
+	s = newSeededDriftingScript(t, seed, workerCount)
 	s.config.storeLatency, holder = time.Millisecond, s.workers[0]
 	s.startWorkers(s.workers[1:])
 	s.wait(time.Second)
@@ -237,7 +242,11 @@ func TestScriptSlowNetworkGetsLongGrants(t *testing.T) {
 
 // The second epoch removes a worker that acknowledges at once, while the first still waits for the grants of the holder.
 func TestScriptSecondEpochWaitsForFirst(t *testing.T) {
-	s, holder, replace := startReplacementScript(t, 5)
+	runSeedsWithPrecondition(t, "the removed worker holds its leases when the next epoch is acknowledged", runSecondEpochRace)
+}
+
+func runSecondEpochRace(t *testing.T, seed uint64) (hasPrecondition bool) {
+	s, holder, replace := startSeededReplacementScript(t, seed, 5)
 	release := s.hold(func(t *transit) bool { return t.storeOperation == storePutDocument && t.from != nil })
 	replace()
 	s.wait(300 * time.Millisecond)
@@ -249,8 +258,7 @@ func TestScriptSecondEpochWaitsForFirst(t *testing.T) {
 	drained.process.drain()
 	s.waitUntil("another worker leaves", time.Second, func() bool { return s.getEpoch() > epoch })
 	s.wait(50 * time.Millisecond)
-	if !holder.process.holdsLeases() {
-		t.Fatal("the removed worker must still hold its leases when the next epoch is acknowledged")
-	}
+	hasPrecondition = holder.process.holdsLeases()
 	s.waitUntilSettledWithout(holder, drained)
+	return hasPrecondition
 }
