@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -47,9 +48,11 @@ func findKeptVersion(operation string, err error, earlier []write) int {
 }
 
 // recordLostResponse notes a request that has just ended with err. Its endpoint can have shown any version of keys, even
-// after the client's timeout.
+// after the client's timeout. A 503 is a complete response that shows none.
 func recordLostResponse(source string, start time.Duration, err error, keys ...*key) {
-	if failure, ok := errors.AsType[*net.OpError](err); err == nil || !isS3Source(source) || ok && failure.Op == "dial" {
+	failure, isNetworkError := errors.AsType[*net.OpError](err)
+	isRefused := isNetworkError && failure.Op == "dial" || minio.ToErrorResponse(err).StatusCode == http.StatusServiceUnavailable
+	if err == nil || !isS3Source(source) || isRefused {
 		return
 	}
 	for _, k := range keys {
@@ -80,7 +83,7 @@ func (h *history) findNeedlessRefusals() (violations []violation) {
 		for _, o := range h.observations {
 			switch isCurrent := int(o.version) == refused.version; {
 			case !isS3Source(*o.source):
-			case !isCurrent && (o.version >= 0 || strings.HasSuffix(*o.source, " list")):
+			case int(o.version) < refused.version && (o.version >= 0 || strings.HasSuffix(*o.source, " list")):
 				noteOutdated(o.interval)
 			case isCurrent && o.hasContent && *o.source == refused.endpointName && o.end < refused.start:
 				rereadAt = max(rereadAt, o.start)

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"io"
+	"net"
+	"net/http"
 	"testing"
 	"time"
 
@@ -50,6 +53,7 @@ func TestRefusedDeleteNeedsAnOutdatedResponse(t *testing.T) {
 		"read just before the write": {[]observation{show("gateway", 8, 1, true)}, nil, false},
 		"read long before the write": {[]observation{show("gateway", 6, 1, true)}, nil, true},
 		"read after the delete":      {[]observation{show("gateway", 21, 1, true)}, nil, true},
+		"read of a later version":    {[]observation{show("gateway", 19, 3, true)}, nil, true},
 		"read by another client":     {[]observation{show("native", 11, 1, true)}, nil, true},
 		"HEAD of an absent key":      {[]observation{show("gateway", 11, absent, false)}, nil, true},
 		"omission by a listing":      {[]observation{show("gateway list", 11, absent, false)}, nil, false},
@@ -64,6 +68,24 @@ func TestRefusedDeleteNeedsAnOutdatedResponse(t *testing.T) {
 		}
 		if violations := h.findNeedlessRefusals(); len(violations) > 0 != c.isNeedless {
 			t.Errorf("%s: violations are %v, expected isNeedless %t", name, violations, c.isNeedless)
+		}
+	}
+}
+
+func TestOnlyAnIncompleteResponseIsLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		err           error
+		expectedCount int
+	}{
+		"success":            {nil, 0},
+		"refused connection": {&net.OpError{Op: "dial"}, 0},
+		"SlowDown":           {minio.ErrorResponse{StatusCode: http.StatusServiceUnavailable}, 0},
+		"reset connection":   {&net.OpError{Op: "read"}, 1},
+		"cut body":           {io.ErrUnexpectedEOF, 1},
+	} {
+		var k key
+		if recordLostResponse("gateway", 0, c.err, &k); len(k.lostResponses) != c.expectedCount {
+			t.Errorf("%s: lostResponses is %v, expected %d", name, k.lostResponses, c.expectedCount)
 		}
 	}
 }
