@@ -18,7 +18,8 @@
 
 **Tests.** `TestMover/fails_if_the_first_of` failed with 5 and with 60 markers before the fix. The case of 5 was the expected failure.
 
-**Cost.** Up to 32 syncs and listings per shared check, instead of 4.
+**Cost.** Up to 32 syncs and listings per shared check, instead of 4. A move of 400 files with a marker each took 950 LISTs instead of 634, and, with [its last markers in order](marker-precedes-earlier-marker.md),
+11.4 s instead of 9.2 s (one run each, on the emulator and busy cores).
 
 **What remains.** With M markers, over 32, a rewrite is found within (M - 4) / 28 checks, each of which admits up to 32 deletions. The case of 100 markers is expected to fail. Checking all each time is quadratic, and so is one listing
 of the directory, which has the files too. No number of checks covers [the deletions in flight](move-deletes-files-of-kept-marker.md).

@@ -12,3 +12,6 @@ cannot be predicted, and refusing every tagged source would fail moves that work
 **Open.** Omitting the second copy can lose the file, and making it would lose the tags. A fix needs tags in multipart uploads.
 
 **Tests.** `TestKnownIssueTaggedObjectReplacesEqualBytes` is expected to fail. `TestTaggedObjectIsRefusedBeforeItReplacesEqualBytes` failed without the partial fix.
+
+**Also considered.** A second copy from the source restores the tags, but with them the ETag that the pending DELETE matches. Waiting for that DELETE has no bound. Tagging the multipart copy afterwards needs a new call
+in the native protocol, and `s3:PutObjectTagging` for the workers. None was built: the move fails loudly, and both objects keep their bytes.
