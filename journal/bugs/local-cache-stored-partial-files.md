@@ -30,3 +30,23 @@ because programs download into a `NamedTemporaryFile` that they hold open.
 **Cost.** The package depends on two more of fsspec's classes. Under a local cache, a program must close its files, `commit` them in a handler, and close them before a transaction ends.
 A process that is killed during a download still leaves a partial file in a lasting `cache_storage`, as above any file system.
 fsspec 2025.3 opens a file in mode `r+b` without its `LocalTempFile`, and never uploads it. 2026.9 does.
+
+## What the tester of this fix found
+
+| Program | Result | New with the fix |
+|---|---|---|
+| Two threads write one path | One's `close` stored the other's partial file | For a small file |
+| `simplecache::dir::ringcache`, and a block raises | The partial file was stored | Yes |
+| A failed append in a transaction | The transaction lost its earlier write of the path | Yes |
+| A text file's last flush fails on the local disk, a text file is dropped in a transaction, or `close` is cleanup inside a block | The partial file was stored | No |
+| A `filecache::` transaction raises, or mode `xb` finds an object | The object was replaced | No |
+| The refresh of a `filecache::` copy fails | The next read returned 0 of 3 MiB | No |
+
+**Cause.** The first fix still wrote into the cached copy, which all writers and readers of a path share, and looked only one file system deep. Its block got fsspec's raw file.
+
+**Fix.** Each write has a private file, which replaces the cached copy once it is stored, or closed in a transaction. That removes the comparison of inodes and the exception for dropped text files. The subclasses apply
+above any chain that ends in this file system, and `get_file` removes a local cache's copy after any failure. Writing straight to `FileWriter` was rejected: programs use a local cache for `seek`, appends and a file name.
+
+**Tests.** 8 more cases of `test_local_cache.py` failed before. One replaces a test of the first fix that required a dropped text file to be stored. The tester's four scripts hold.
+
+**Cost.** An append, and a file of a transaction, take a local copy. A killed writer, and a pickled one, leave a directory `.ringcache-*` in a lasting `cache_storage`.

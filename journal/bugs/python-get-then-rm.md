@@ -28,5 +28,6 @@ The other tests of `test_deletes.py` show the deletions that must still succeed.
 **Cost.** A sync and a HEAD for each deleted file that the process has read, a LIST if it has changed, and up to 262,144 records of 24 bytes. A program that has read an outdated version and does not need the new one must open the file before it deletes it.
 
 **What remains.** A process without the record cannot tell two situations apart: `rm` after another process's outdated read, and `rm` of a directly written file that nobody needs. Its calls and the store are the same in both,
-and refusing would refuse every cleanup of ingested data. An evicted record has the same effect.
+and refusing would refuse every cleanup of ingested data. An evicted record has the same effect, and so has a read through another sidecar: the tester of this fix showed that with a `Client` of other settings, and a fork that preceded the first call.
+A read that finds no file leaves no record either, since it has copied nothing that a deletion could complete.
 `test_rm_is_refused_after_an_outdated_read_of_another_process` is expected to fail.

@@ -2,6 +2,7 @@
 
 import contextlib
 import gzip
+import os
 import pickle
 
 import fsspec
@@ -74,20 +75,96 @@ def test_failed_upload_has_no_later_effect(cluster, client, local_cache, path, i
     assert client.read(path) == b"new"
 
 
-def test_transaction_uploads_no_open_file(client, local_cache, path):
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_transaction_uploads_no_open_file(client, local_cache, path, is_dropped):
     local_cache.start_transaction()
     file = local_cache.open(path, "w")
     file.write("buffered")
+    if is_dropped:
+        del file
     with pytest.raises(ValueError, match="still open"):
         local_cache.end_transaction()
     assert client.read(path) == b"complete"
 
 
-def test_transaction_stores_a_dropped_text_file(client, local_cache, path):
+def test_transaction_keeps_its_writes_around_a_failed_append(client, local_cache, path):
     with local_cache.transaction:
-        local_cache.open(path, "w").write("new")
-        assert (client.read(path), local_cache.open(path).read()) == (b"complete", b"new")
-    assert client.read(path) == b"new"
+        local_cache.pipe(path, b"header;")
+        with contextlib.suppress(KeyError), local_cache.open(path, "ab") as file:
+            file.write(b"partial")
+            raise KeyError
+        with local_cache.open(path, "ab") as file:
+            file.write(b"row")
+        assert (client.read(path), local_cache.open(path).read()) == (b"complete", b"header;row")
+    assert (client.read(path), local_cache.open(path).read()) == (b"header;row", b"header;row")
+    assert len(os.listdir(local_cache.storage[-1])) == 1
+
+
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
+@pytest.mark.parametrize(("error", "expected"), [(None, b"new"), (KeyError, b"complete")])
+def test_transaction_stores_only_after_a_success(client, path, protocol, error, expected):
+    file_system = fsspec.filesystem(protocol, target_protocol="ringcache")
+    with contextlib.suppress(KeyError), file_system.transaction:
+        file_system.pipe(path, b"new")
+        if error:
+            raise error
+    assert (client.read(path), file_system.open(path).read()) == (expected, expected)
+
+
+def test_writers_of_one_path_are_apart(client, local_cache, path):
+    first, second = local_cache.open(path, "wb"), local_cache.open(path, "wb")
+    first.write(b"first")
+    second.write(b"second" * 10_000)
+    first.close()
+    second.discard()
+    assert (client.read(path), local_cache.open(path).read()) == (b"first", b"first")
+
+
+def test_cleanup_above_a_directory_file_system_leaves_the_object(client, directory, path):
+    file_system, _ = fsspec.core.url_to_fs("simplecache::dir://::ringcache://" + directory)
+    with file_system.open("file", "ab") as file:
+        file.write(b"!")
+    with contextlib.suppress(KeyError), file_system.open("file", "wb") as file, contextlib.closing(file):
+        file.write(b"partial")
+        raise KeyError
+    assert client.read(path) == b"complete!"
+
+
+def test_failed_local_write_leaves_the_object(client, local_cache, path):
+    file = local_cache.open(path, "w")
+    file.write("x" * 7000)
+    with open("/dev/full", "wb") as full_device:
+        os.dup2(full_device.fileno(), file.fileno())
+    with pytest.raises(OSError, match="No space left"):
+        file.close()
+    assert client.read(path) == b"complete"
+
+
+def test_exclusive_write_replaces_no_object(client, local_cache, path):
+    with pytest.raises(FileExistsError):
+        local_cache.open(path, "xb")
+    file = local_cache.open(path + ".new", "xb")
+    client.write(path + ".new", b"first")
+    with pytest.raises(FileExistsError):
+        file.close()
+    with local_cache.open(path + ".other", "xb") as file:
+        file.write(b"other")
+    assert client.read_batch([path, path + ".new", path + ".other"]) == [b"complete", b"first", b"other"]
+
+
+def test_failed_refresh_is_not_cached(cluster, client, path, tmp_path):
+    file_system = fsspec.filesystem("filecache", target_protocol="ringcache", check_files=True)
+    file_system.open(path).close()
+    cluster.write_to_store(path, data := b"x" * (20 << 20))
+    client.sync(path)
+    client.stat(path)
+    with cluster.deny_requests("GetObject", path), pytest.raises(PermissionError):
+        file_system.open(path)
+    assert len(file_system.open(path).read()) == len(data)
+    (tmp_path / "kept").write_bytes(b"kept")
+    with pytest.raises(FileNotFoundError):
+        file_system.get([path + ".absent"], [str(tmp_path / "kept")])
+    assert (tmp_path / "kept").read_bytes() == b"kept"
 
 
 def test_open_files_uploads_no_unflushed_file(file_system, path, monkeypatch):

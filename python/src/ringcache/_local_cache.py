@@ -1,64 +1,124 @@
 """Makes the files of `simplecache::` and `filecache::` end their writes as this package's own files do.
 
-fsspec's classes upload after an exception too, and have no hook, so subclasses replace them above this file system.
+fsspec's classes write into the cached copy, upload after an exception too, and have no hook. So above this file system,
+subclasses replace them. Each writes to a private file, which replaces the cached copy only once it is complete.
 """
 
 import contextlib
+import errno
 import os
-from typing import Any
+import shutil
+import sys
+import tempfile
+import traceback
+from collections.abc import Iterator
+from typing import Any, Self
 
-from fsspec.implementations.cached import LocalTempFile, WriteCachedTransaction
+from fsspec.implementations import cached
+from fsspec.transaction import Transaction
 
 from ._compression import adapt_codecs
 from ._writer import AtomicWriter, ExitCheckingTransaction
 
 
-class _LocalCopy:
-    """The file in the local cache, which fsspec takes for the object's content as long as it exists."""
+def is_filling_local_cache() -> bool:
+    """Return whether a local cache has made this call for its own copy. Its lambda only forwards a program's call."""
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+    return any(frame.f_globals is vars(cached) and frame.f_code.co_name != "<lambda>" for frame in frames)
 
-    def __init__(self, name: str, mode: str) -> None:
-        if "w" in mode:  # A new inode keeps an earlier writer or reader of the path apart from this one.
-            with contextlib.suppress(FileNotFoundError):
-                os.remove(name)
-        self.name, self.file = name, open(name, mode)  # noqa: SIM115
-        self._status = os.fstat(self.file.fileno())
+
+class _PrivateFile:
+    """The bytes of one write. fsspec takes the file `cached_name` for the object's content as long as it exists."""
+
+    def __init__(self, cached_name: str) -> None:
+        self.cached_name, self.is_cached = cached_name, False
+        self._directory = tempfile.mkdtemp(prefix=".ringcache-", dir=os.path.dirname(cached_name))
+        self.name = os.path.join(self._directory, os.path.basename(cached_name))
+        self.file: Any = None
+        self._process_id = os.getpid()
+
+    def copy_to_cache(self) -> None:
+        self.is_cached = True
+        os.replace(shutil.copyfile(self.name, os.path.join(self._directory, ".copy")), self.cached_name)
+
+    def move_to_cache(self) -> None:
+        with contextlib.suppress(OSError):  # The object is stored, so `close` only has to remove its old copy.
+            self.is_cached = True
+            os.replace(self.name, self.cached_name)
+            self.is_cached = False
+        self.close()
 
     def close(self) -> None:
-        with contextlib.suppress(FileNotFoundError):
-            if os.path.samestat(self._status, os.stat(self.name)):
-                os.remove(self.name)
-        with contextlib.suppress(OSError):  # A failed flush does not matter any more.
-            self.file.close()
+        if self._process_id != os.getpid():  # The files belong to the parent of this fork.
+            return
+        if self.is_cached:
+            with contextlib.suppress(FileNotFoundError):
+                os.remove(self.cached_name)
+        if self.file is not None:
+            with contextlib.suppress(OSError):  # A failed flush does not matter any more.
+                self.file.close()
+        shutil.rmtree(self._directory, ignore_errors=True)
 
 
-class _LocalCopyWriter(AtomicWriter[_LocalCopy], LocalTempFile):  # type: ignore[misc]
+class _LocalCopyWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ignore[misc]
     """It has the attributes of a LocalTempFile, which forwards the other calls to `fh`."""
 
     fh: Any = None
     _is_pickled = False
+    _local_error: OSError | None = None
 
     def __init__(
-        self, fs: Any, path: str, fn: str, mode: str = "wb", autocommit: bool = True, seek: int = 0, **options: Any
+        self,
+        fs: Any,
+        path: str,
+        fn: str,
+        mode: str = "wb",
+        autocommit: bool = True,
+        seek: int = 0,
+        pickled_name: str | None = None,
+        **options: Any,
     ) -> None:
         adapt_codecs()
-        if "a" in mode and not os.path.exists(fn):  # `open_files` and earlier versions of fsspec download nothing.
-            with contextlib.suppress(FileNotFoundError):
-                getattr(fs, "fs", fs).get_file(path, fn)
-        local_copy = _LocalCopy(fn, mode)
-        self.fs, self.fh, self.mode, self.size, self.kwargs = fs, local_copy.file, mode, None, options
-        self.autocommit, self._is_closed = autocommit, False
-        if seek:
-            self.fh.seek(seek)
-        super().__init__(local_copy, path, autocommit=autocommit)
+        is_cache = isinstance(fs, cached.WholeFileCacheFileSystem)  # `open_files` passes the cache's target.
+        if "x" in mode:
+            if fs.exists(path):
+                raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
+            options["mode"] = "create"
+        private = _PrivateFile(fn)
+        try:
+            if "a" in mode or "r" in mode:
+                try:
+                    shutil.copyfile(pickled_name or fn, private.name)
+                except FileNotFoundError:  # `open_files` and earlier versions of fsspec download nothing.
+                    if pickled_name:
+                        raise
+                    with contextlib.suppress(FileNotFoundError):
+                        (fs.fs if is_cache else fs).get_file(path, private.name)
+            private.file = open(private.name, mode)  # noqa: SIM115
+            if seek:
+                private.file.seek(seek)
+        except BaseException:
+            private.close()
+            raise
+        self.fs, self.fh, self.mode, self.size, self.kwargs = fs, private.file, mode, None, options
+        self._cached_name, self._is_closed = fn, False
+        self.autocommit = autocommit and not (is_cache and fs._intrans)  # `filecache::` ignores its transaction.
+        super().__init__(private, path, autocommit=self.autocommit)
 
     def __reduce__(self) -> Any:
         self._is_pickled = True
-        return super().__reduce__()
+        arguments = (self.fs, self.path, self._cached_name, "r+b", self.autocommit, self.tell(), self.fn)
+        return _LocalCopyWriter, arguments
 
     def __del__(self) -> None:
-        # A pickle continues the write, and the parent of a fork does. Both use the same local file.
-        if self._session is not None and not self._is_pickled and self._process_id == os.getpid():
+        if not self._is_pickled:  # The pickle starts from the private file.
             super().__del__()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(self.fh)
 
     @property
     def closed(self) -> bool:
@@ -67,35 +127,52 @@ class _LocalCopyWriter(AtomicWriter[_LocalCopy], LocalTempFile):  # type: ignore
     @property
     def fn(self) -> str:
         """`open_files` takes this name and uploads the file before it closes it."""
-        if not self.fh.closed:
-            self.fh.flush()
-        return str(self.fh.name)
+        if not self.closed:
+            self._flush_file()
+        self._check_failure()
+        return self._cached_name if self._is_stored else str(self.fh.name)
 
     def write(self, data: Any) -> Any:
-        """Unlike a forwarded method, this keeps the file alive during the call."""
-        return self.fh.write(data)
+        with self._abort_on_os_error():
+            return self.fh.write(data)
 
-    def _is_closed_by_finalizer(self) -> bool:
-        """In a transaction, a `close` stores nothing by itself."""
-        return super()._is_closed_by_finalizer() and self._autocommit
-
-    def _flush_file(self) -> None:
-        self.fh.flush()
-
-    def _close_file(self) -> None:
-        self._is_closed = True
+    @contextlib.contextmanager
+    def _abort_on_os_error(self) -> Iterator[None]:
         try:
-            self.fh.close()
-        except BaseException as error:
+            yield
+        except OSError as error:
             self._abort(error)
+            self._local_error = OSError(error.errno, error.strerror, self.path)
             raise
 
-    def _store_object(self, session: _LocalCopy) -> None:
-        LocalTempFile.commit(self)
+    def _check_failure(self) -> None:
+        """A text wrapper calls `close` after its last flush has failed, and raises only the second error."""
+        if self._local_error is not None:
+            raise self._local_error
+        super()._check_failure()
+
+    def _flush_file(self) -> None:
+        if self._session is not None:
+            with self._abort_on_os_error():
+                self.fh.flush()
+
+    def _close_file(self) -> None:
+        was_closed, self._is_closed = self._is_closed, True
+        if self._session is not None and not was_closed:
+            with self._abort_on_os_error():
+                self.fh.close()
+                if not self._autocommit:  # The transaction can read the file, and append to it.
+                    self._session.copy_to_cache()
+
+    def _store_object(self, session: _PrivateFile) -> None:
+        session.is_cached = True  # A failed upload can have been applied, so it ends the old copy too.
+        cached.LocalTempFile.commit(self)
         self._mark_stored()
 
     def _mark_stored(self) -> None:
-        self._session, self._is_stored = None, True
+        session, self._session, self._is_stored = self._session, None, True
+        if session is not None:
+            session.move_to_cache()
 
     def _abort(self, cause: BaseException | None) -> None:
         super()._abort(cause)
@@ -104,31 +181,42 @@ class _LocalCopyWriter(AtomicWriter[_LocalCopy], LocalTempFile):  # type: ignore
                 self.fs._transaction.files.remove(self)
 
 
-class _LocalCopyTransaction(ExitCheckingTransaction, WriteCachedTransaction):  # type: ignore[misc]
+class _LocalCopyTransaction(ExitCheckingTransaction, cached.WriteCachedTransaction):  # type: ignore[misc]
+    fs: Any
+
     def complete(self, commit: bool = True) -> None:
         """The base class uploads open files too. After a failure it stays in the transaction, and keeps its files."""
         file_system, files = self.fs, list(self.files)
         try:
-            for file in files if commit else ():
-                file._check_failure()
-                if not file.closed:  # A wrapper can still hold bytes.
-                    raise ValueError(f"{file.path!r} is still open, so no file of the transaction is stored")
-            super().complete(commit)
-            for file in files if commit else ():
-                file._mark_stored()
+            if commit:
+                for file in files:
+                    if not file.closed:  # A wrapper can still hold bytes.
+                        raise ValueError(f"{file.path!r} is still open, so no file of the transaction is stored")
+                names = {file.path: file.fn for file in files}  # The last file of a path replaces the others.
+                file_system.put(list(names.values()), list(names))
+                for file in files:
+                    file._mark_stored()
         finally:
-            file_system._intrans, file_system._transaction = False, None
+            file_system._intrans, file_system._transaction, self.fs = False, None, None
+            self.files.clear()
             for file in files:
                 file.discard()
 
 
 def adapt_local_caches(file_system_type: type) -> None:
     """The instances for other file systems stay as they are."""
-    replacements = {LocalTempFile: _LocalCopyWriter, WriteCachedTransaction: _LocalCopyTransaction}
 
-    def create_instance(cls: type, fs: Any = None, *_: Any, **_options: Any) -> Any:
-        is_adapted = isinstance(getattr(fs, "fs", fs), file_system_type)
-        return object.__new__(replacements.get(cls, cls) if is_adapted else cls)
+    def is_adapted(fs: Any) -> bool:
+        return fs is not None and (isinstance(fs, file_system_type) or is_adapted(getattr(fs, "fs", None)))
 
-    for base_class in replacements:
-        base_class.__new__ = staticmethod(create_instance)
+    def create_file(cls: type, fs: Any = None, *_: Any, **_options: Any) -> Any:
+        return object.__new__(_LocalCopyWriter if cls is cached.LocalTempFile and is_adapted(fs) else cls)
+
+    def create_transaction(cls: type, fs: Any = None, *_: Any, **_options: Any) -> Any:
+        is_local = cls in (Transaction, cached.WriteCachedTransaction) and isinstance(
+            fs, cached.WholeFileCacheFileSystem
+        )
+        return object.__new__(_LocalCopyTransaction if is_local and is_adapted(fs) else cls)
+
+    cached.LocalTempFile.__new__ = staticmethod(create_file)
+    Transaction.__new__ = staticmethod(create_transaction)

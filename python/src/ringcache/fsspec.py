@@ -25,7 +25,7 @@ from ._cleanup import find_block_error
 from ._client import Client
 from ._compression import adapt_codecs
 from ._errors import VersionChangedError, unwrap_result
-from ._local_cache import adapt_local_caches
+from ._local_cache import adapt_local_caches, is_filling_local_cache
 from ._ranges import FILE_BOUNDARIES, FILE_END, RangeHistory, get_positions, new_mixed_versions_error
 from ._reader import FileReader
 from ._types import Entry, Range, Version, strip_scheme
@@ -375,7 +375,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             try:
                 super().get_file(rpath, lpath, *args, **options)
             except BaseException:
-                if is_new_file:  # `simplecache::` would serve the partial file to every later read.
+                if is_new_file or is_filling_local_cache():  # A local cache would serve the file to later reads.
                     with contextlib.suppress(OSError):
                         os.remove(lpath)
                 raise
