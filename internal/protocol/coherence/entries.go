@@ -17,7 +17,7 @@ type version struct {
 }
 
 // entry is the response to a HEAD or GET of an owned path. An absent entry that a client has read is also the path's
-// tombstone (R13), and remains as that after its expiry or revocation.
+// tombstone (R13), and remains as that after its expiry or revocation. That of a commit marker remains as long (R14).
 type entry struct {
 	path object.Path
 	version
@@ -98,16 +98,18 @@ func collectValues[Value any](tree *btree.Map[object.Path, Value], names span.Se
 
 // isTombstone reports whether a client has recently been told that the path of cached, which can be nil, is absent.
 func (e *Engine) isTombstone(cached *entry, now clock.Time) bool {
-	if cached == nil || cached.Exists() {
-		return false
-	}
+	return cached != nil && !cached.Exists() && e.isRecentlyShown(cached, now)
+}
+
+func (e *Engine) isRecentlyShown(cached *entry, now clock.Time) bool {
 	shownAt := clock.Time(cached.shownAt.Load())
 	return shownAt != 0 && now.Sub(shownAt) < e.getTombstoneLifetime()
 }
 
 func (e *Engine) expireEntry(cached *entry) bool {
 	now := e.network.Now()
-	if e.entries.byPath[cached.path] == cached && (now < cached.expiresAt || e.isTombstone(cached, now)) {
+	isRemembered := e.isRecentlyShown(cached, now) && (!cached.Exists() || e.isMarkerKey(cached.path.Key())) // R13, R14
+	if e.entries.byPath[cached.path] == cached && (now < cached.expiresAt || isRemembered) {
 		return false
 	}
 	e.entries.remove(cached)

@@ -127,8 +127,7 @@ func (e *Engine) handleResponse(f *flight, result *scheduler.ObserveResult, isOr
 		return
 	}
 	directory, isMarker := e.config.Markers.MatchPath(f.path)
-	if !isMarker || e.isMarkerSynced(f.path, result.Version, now) ||
-		!result.Version.IsModifiedWithin(e.getMarkerAge(result.StartedAt), result.Date) {
+	if !isMarker || !e.needsMarkerSync(f, result, now) {
 		e.runFlightRound(f, result)
 		return
 	}
@@ -141,6 +140,20 @@ func (e *Engine) handleResponse(f *flight, result *scheduler.ObserveResult, isOr
 		e.recordSyncedMarker(f.path, result.Version, result.Date, now)
 		e.runFlightRound(f, result) // The sync's floor conflicts with the response, which is therefore not cached.
 	})
+}
+
+// needsMarkerSync reports whether the directory of f's commit marker must be synced before result is shown (R14).
+// A restore can keep an old Last-Modified, so any version is new if this worker has seen another one, or none, in its place.
+func (e *Engine) needsMarkerSync(f *flight, result *scheduler.ObserveResult, now clock.Time) bool {
+	previous, r := e.findInReplicas(f.path, f.hash, now)
+	isKnown := r != nil
+	if cached := e.entries.byPath[f.path]; !isKnown && cached != nil {
+		previous, isKnown = cached.version, true
+	}
+	if isKnown && result.Version.Exists() && previous.Fingerprint != result.Version {
+		return true
+	}
+	return !e.isMarkerSynced(f.path, result.Version, now) && result.Version.IsModifiedWithin(e.getMarkerAge(result.StartedAt), result.Date)
 }
 
 func (e *Engine) runFlightRound(f *flight, result *scheduler.ObserveResult) {
@@ -187,8 +200,8 @@ func (e *Engine) endFlight(f *flight, startedAt clock.Time, answer func(*lookup)
 // finishFlight shows a version that was current at some time after startedAt.
 func (e *Engine) finishFlight(f *flight, startedAt clock.Time, shown version, payload any) {
 	e.endFlight(f, startedAt, func(l *lookup) {
-		if l.isClient && !shown.Exists() {
-			e.entries.set(f.path, shown).shownAt.Store(int64(e.network.Now())) // R13
+		if l.isClient && !shown.Exists() || shown.Exists() && e.isMarkerKey(f.path.Key()) {
+			e.entries.set(f.path, shown).shownAt.Store(int64(e.network.Now())) // R13, R14
 		}
 		l.finish(shown, payload, nil)
 	})

@@ -164,26 +164,36 @@ func (e *Engine) syncListedMarkers(u *update, done func(error)) {
 		return
 	}
 	e.network.CountEvent("listed_markers_synced")
-	now, unsynced := e.network.Now(), map[object.Path][]object.Path{}
+	var unsynced []object.Path
+	now := e.network.Now()
 	for _, part := range u.snapshot.recentMarkers {
 		first, end := u.snapshot.findEntries(part)
 		for listed := range u.snapshot.getEntries(first, end).All() {
 			path := u.plan.GetPath(listed.Key)
 			if !e.isMarkerSynced(path, listed.Fingerprint, now) {
-				directory, _ := e.config.Markers.MatchPath(path)
-				unsynced[directory] = append(unsynced[directory], path)
+				unsynced = append(unsynced, path)
 			}
 		}
 	}
-	finish := peer.Join(len(unsynced), func(err error) {
+	e.syncMarkers(u.snapshot, unsynced, func(err error) {
 		shared.isDone, shared.err = true, err
 		e.runWaiters(shared.waiters, err)
 	})
-	for _, directory := range slices.Sorted(maps.Keys(unsynced)) {
+}
+
+// syncMarkers syncs each directory of paths, which are commit markers in listed, once. It can call done at once.
+func (e *Engine) syncMarkers(listed *snapshot, paths []object.Path, done func(error)) {
+	now, byDirectory := e.network.Now(), map[object.Path][]object.Path{}
+	for _, path := range paths {
+		directory, _ := e.config.Markers.MatchPath(path)
+		byDirectory[directory] = append(byDirectory[directory], path)
+	}
+	finish := peer.Join(len(byDirectory), done)
+	for _, directory := range slices.Sorted(maps.Keys(byDirectory)) {
 		e.syncPrefix(directory, false, func(err error) {
-			for index := 0; err == nil && index < len(unsynced[directory]); index++ {
-				path := unsynced[directory][index]
-				e.recordSyncedMarker(path, u.snapshot.findVersion(path).Fingerprint, u.snapshot.date, now)
+			for index := 0; err == nil && index < len(byDirectory[directory]); index++ {
+				path := byDirectory[directory][index]
+				e.recordSyncedMarker(path, listed.findVersion(path).Fingerprint, listed.date, now)
 			}
 			finish(err)
 		})

@@ -60,6 +60,26 @@ func newSnapshot(section object.Section, pages []object.ListPage, markers *objec
 	return s, nil
 }
 
+// addChangedMarkers makes the old markers among changed recent if previous lacks their versions, and returns them.
+// A restore can keep an old Last-Modified. It completes a snapshot that is not shared yet.
+func (s *snapshot) addChangedMarkers(previous *snapshot, changed span.Set, markers *object.Markers) (paths []object.Path) {
+	var added span.Set
+	for _, part := range changed {
+		for listed := range s.getEntries(s.findEntries(part)).All() {
+			if _, isMarker := markers.MatchKey(listed.Key); !isMarker || listed.IsPrefix() {
+				continue
+			}
+			path := s.root + object.Path(listed.Key)
+			if !s.recentMarkers.Contains(path) && previous.findVersion(path).Fingerprint != listed.Fingerprint {
+				paths = append(paths, path)
+				added.Add(span.OfPath(path))
+			}
+		}
+	}
+	s.recentMarkers.AddAll(added)
+	return paths
+}
+
 // indexEntries returns a snapshot of ascending entries, for comparisons.
 func indexEntries(root object.Path, entries object.Entries) *snapshot {
 	s := &snapshot{root: root, entries: entries, offsets: make([]uint32, 1, 2)}

@@ -140,14 +140,8 @@ func (e *Engine) listView(v *view, apply func(next *snapshot, changed span.Set))
 		markerAge, isRangeSync := e.getMarkerAge(u.startedAt), v.IsRangeSync
 		var next *snapshot
 		var changed span.Set
-		e.host.Compute(func() {
-			next, err = newSnapshot(section, pages, e.config.Markers, markerAge)
-			if err == nil && previous != nil {
-				changed, owners = compareSnapshots(previous, next, owners)
-			} else if err == nil && isRangeSync {
-				owners = owners.moveTo(placement, next)
-			}
-		}, func() {
+		var changedMarkers []object.Path
+		finish := func(err error) {
 			switch {
 			case v.update != u:
 			case err != nil:
@@ -158,6 +152,23 @@ func (e *Engine) listView(v *view, apply func(next *snapshot, changed span.Set))
 				v.owners = owners
 				apply(next, changed)
 			}
+		}
+		e.host.Compute(func() {
+			next, err = newSnapshot(section, pages, e.config.Markers, markerAge)
+			if err == nil && previous != nil {
+				changed, owners = compareSnapshots(previous, next, owners)
+				changedMarkers = next.addChangedMarkers(previous, changed, e.config.Markers)
+			} else if err == nil && isRangeSync {
+				owners = owners.moveTo(placement, next)
+			}
+		}, func() {
+			if len(changedMarkers) == 0 || v.update != u {
+				finish(err)
+				return
+			}
+			// Their owners can lack the earlier versions, and would then take them for old markers.
+			e.network.CountEvent("changed_markers_synced")
+			e.syncMarkers(next, changedMarkers, finish) // R14
 		})
 	})
 }

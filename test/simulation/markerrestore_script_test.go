@@ -1,0 +1,162 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+)
+
+// restoreVersion makes the first version of k current again with its Last-Modified, as removing the later versions does.
+func (s *script) restoreVersion(k *keyHistory) {
+	s.wait(time.Millisecond)
+	s.putDirectly(k)
+	k.versions[len(k.versions)-1].Fingerprint = k.versions[1].Fingerprint
+}
+
+// newRestoreScript returns a marker and a file that were written two minutes ago. No view of the marker has the file.
+func newRestoreScript(t *testing.T, storePageSize int) (s *script, data, marker *keyHistory) {
+	s = newMarkerScript(t, storePageSize)
+	data, marker = s.addKey("d/sub/data"), s.addKey("d/z.done")
+	s.putDirectly(data, marker)
+	s.wait(2 * time.Minute)
+	return s, data, marker
+}
+
+func TestScriptRestoredMarkerPublishesItsDirectory(t *testing.T) {
+	stat := func(s *script, marker *keyHistory) { s.stat(marker) }
+	list := func(s *script, _ *keyHistory) {
+		s.list(newQuery("d/", "/"))
+		s.wait(time.Second)
+		s.list(newQuery("d/", "/")) // A view that has answered one request is closed at its expiry.
+	}
+	for name, c := range map[string]struct {
+		isDeleted bool
+		// age is the time from the change to the first request, and interval is that from the first to the second.
+		age, interval time.Duration
+		show          func(*script, *keyHistory)
+	}{
+		"stat of a recent version":    {false, 10 * time.Second, 50 * time.Second, stat},
+		"stat of an old version":      {false, time.Minute, 55 * time.Second, stat},
+		"stat of a deleted marker":    {true, time.Second, 35 * time.Second, stat},
+		"listing of a recent version": {false, 10 * time.Second, 35 * time.Second, list},
+		"listing of an old version":   {false, time.Minute, 35 * time.Second, list},
+		"listing of a deleted marker": {true, time.Second, 35 * time.Second, list},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, data, marker := newRestoreScript(t, 1000)
+			s.putDirectly(data, marker)
+			if c.isDeleted {
+				s.deleteDirectly(marker)
+			}
+			s.wait(c.age)
+			c.show(s, marker)
+			s.wait(c.interval)
+			s.stat(data)
+			s.restoreVersion(data)
+			s.restoreVersion(marker)
+			s.wait(time.Millisecond)
+			c.show(s, marker)
+			s.wait(time.Millisecond)
+			s.stat(data)
+			s.expectBranch("write_published_by_marker")
+		})
+	}
+}
+
+// The owner has synced the directory for this version already, before it was deleted.
+func TestScriptUndeletedMarkerIsSyncedAgain(t *testing.T) {
+	s, data, marker := newRestoreScript(t, 1000)
+	s.stat(marker)
+	s.putDirectly(marker)
+	s.wait(31 * time.Second)
+	s.stat(marker)
+	synced := marker.getLatest()
+	s.deleteThrough(marker)
+	s.stat(marker)
+	s.wait(31 * time.Second)
+	s.stat(data)
+	s.putDirectly(data)
+	s.restoreVersion(marker)
+	marker.versions[len(marker.versions)-1].Fingerprint = synced
+	s.wait(time.Millisecond)
+	s.stat(marker)
+	s.wait(time.Millisecond)
+	s.stat(data)
+}
+
+func TestScriptFirstLookupOfUnlistedOldMarkerPublishesItsDirectory(t *testing.T) {
+	s, data, marker := newRestoreScript(t, 1000)
+	s.deleteDirectly(marker)
+	s.list(newQuery("d/", "/"))
+	s.stat(data)
+	s.putDirectly(data)
+	s.restoreVersion(marker)
+	s.wait(time.Millisecond)
+	s.stat(marker)
+	s.wait(time.Millisecond)
+	s.stat(data)
+}
+
+// The refresh lists the file before the restore, and the marker after it.
+func TestScriptRestoredMarkerInLaterListHasPageReadAgain(t *testing.T) {
+	s, data, marker := newRestoreScript(t, 2)
+	s.addObjects("d/t", 2)
+	s.putDirectly(data, marker)
+	s.wait(time.Minute)
+	query := newQuery("d/", "")
+	query.StartAfter = "d/"
+	page := s.newFirstPage(query)
+	holder := findOwner(page.hash, s.workers...)
+	s.finish(s.startOpen(holder, newOpenRequest(query)))
+	s.finish(s.startAt(holder, s.newFirstPage(query)))
+	s.wait(35 * time.Second)
+	listCount := 0
+	release := s.holdFirst(func(t *transit) bool {
+		if t.storeOperation == storeList && t.from != nil {
+			listCount++
+		}
+		return listCount == 2
+	})
+	listing := s.startAt(holder, page)
+	s.wait(time.Second)
+	s.restoreVersion(data)
+	s.restoreVersion(marker)
+	release()
+	s.finish(listing)
+	shown := map[string]object.Fingerprint{}
+	for listed := range page.reply.page.Entries.All() {
+		shown[listed.Key] = listed.Fingerprint
+	}
+	if shown[marker.key] != marker.getLatest() || shown[data.key] != data.getLatest() {
+		t.Errorf("the page is %v, expected the restored versions of %s and %s", shown, marker.key, data.key)
+	}
+}
+
+func TestScriptUnchangedOldMarkersAreNotSynced(t *testing.T) {
+	s := newMarkerScript(t, 1000)
+	s.addMarkers(100)
+	s.wait(time.Minute)
+	for range 4 {
+		s.stat(s.store.getKeysUnder("d/m000")...)
+		s.wait(35 * time.Second)
+		s.list(newQuery("d/", ""))
+	}
+	if count := s.branchCounts["marker_synced"] + s.branchCounts["changed_markers_synced"]; count > 0 {
+		t.Errorf("old markers caused %d syncs, expected none", count)
+	}
+}
+
+func TestKnownIssueRestoredMarkerIsNewToItsOwner(t *testing.T) {
+	s, data, marker := newRestoreScript(t, 1000)
+	s.putDirectly(data, marker)
+	s.stat(data)
+	s.restoreVersion(data)
+	s.restoreVersion(marker)
+	s.wait(time.Millisecond)
+	s.stat(marker)
+	owner := s.workersByAddress[s.getRing().GetOwner(data.path.Hash()).Address]
+	cached, _, isCached := owner.process.node.Coherence.TryLookup(data.path, owner.clock.read(s.now))
+	knownissue.Check(t, !isCached || cached == data.getLatest(), "a restored marker is not shown with the file that the restore has replaced")
+}
