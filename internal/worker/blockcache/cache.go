@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -54,6 +55,7 @@ type Cache struct {
 	isHeld                   atomic.Pointer[func(Key) bool]
 	diskWriters, diskReaders diskSlots
 	diskDelays               delayMeter
+	diskTrimMutex            sync.Mutex
 	refusedPinCount          atomic.Int64
 	diskErrorCount           atomic.Int64
 	diskErrorLog             rate.Sometimes
@@ -99,6 +101,8 @@ func Open(config Config) (*Cache, error) {
 // Close frees the memory tier and keeps the files. No other call may run during or after it.
 // If a Hit is not yet released, the memory stays mapped.
 func (c *Cache) Close() {
+	c.diskTrimMutex.Lock()
+	defer c.diskTrimMutex.Unlock()
 	if c.disk != nil {
 		for _, s := range c.disk.segments {
 			s.file.Close()
@@ -121,7 +125,7 @@ func (c *Cache) getIndexBytes() int64 {
 	return byteCount
 }
 
-// SetMemoryLimit evicts down to limit before it returns, except for bytes that a Hit references.
+// SetMemoryLimit evicts down to limit before it returns, except for bytes that a Hit references and the index of a slow disk.
 // The disk tier's index and history get at most three quarters of limit.
 func (c *Cache) SetMemoryLimit(limit int64) {
 	limit = min(limit, c.config.MemoryLimit)
@@ -129,10 +133,27 @@ func (c *Cache) SetMemoryLimit(limit int64) {
 	if c.disk != nil {
 		c.disk.entryLimit.Store(max(limit, 0) / 4 * 3 / (indexEntryMemory + maxHistoryBytesPerEntry))
 		if c.disk.entryCount.Load() > c.disk.entryLimit.Load() {
-			c.disk.trim()
+			c.trimDisk()
 		}
 	}
 	c.memory.trim()
+}
+
+// trimDisk starts a trim unless one is running, and waits for it for at most diskQueueTimeout.
+func (c *Cache) trimDisk() {
+	if !c.diskTrimMutex.TryLock() {
+		return
+	}
+	isDone := make(chan struct{})
+	go func() {
+		defer close(isDone)
+		defer c.diskTrimMutex.Unlock()
+		c.disk.trim()
+	}()
+	select {
+	case <-isDone:
+	case <-time.After(diskQueueTimeout):
+	}
 }
 
 // Hit is a range of a cached block. Data is read-only, and valid until Owner.Release is called.

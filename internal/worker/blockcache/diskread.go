@@ -49,7 +49,7 @@ func (c *Cache) readFromDisk(key Key, offset, length int, isAccess bool, accept 
 		return Hit{}, false
 	}
 	reader := timedReader{file: s.file}
-	defer reader.runAfterReads(s.Release)
+	defer reader.runAfterReads(s.releaseInBackground)
 	defer c.diskDelays.recordSince(time.Now())
 	if age, _ := c.diskReaders.getAges(); age >= diskReadTimeout {
 		c.reportDiskError(errReadTimeout)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 )
 
 // The policy has three rules (journal/eviction-policy.md).
@@ -39,36 +40,35 @@ const (
 	admitOrSkip
 )
 
-// policy is guarded by tier.mu.
+// policy is guarded by tier.mu, except for the atomic fields, which GrowWindow uses.
 type policy struct {
 	history        history
 	sampler        rand.PCG
 	bytesInTick    int64
-	largeWindowEnd uint32
-	windowGrowth   int64
+	largeWindowEnd atomic.Uint32
+	windowGrowth   atomic.Int64
 	// victimTick is the last access of the least recently used segment, as sampled in the current tick.
 	victimTick uint32
 }
 
-func (t *tier) getWindowLimitLocked() int64 {
-	if t.tick.Load() < t.largeWindowEnd {
-		return t.limit.Load()/largeWindowDivisor + t.windowGrowth
+func (t *tier) getWindowLimit() int64 {
+	if t.tick.Load() < t.largeWindowEnd.Load() {
+		return t.limit.Load()/largeWindowDivisor + t.windowGrowth.Load()
 	}
 	return t.limit.Load() / smallWindowDivisor
 }
 
 // GrowWindow gives the blocks that the policy rejected more time in the lowest tier. Call it when one was evicted before
 // its first read. It returns false if the window cannot grow, or is not in use and so was not the cause.
+// It takes no lock, since a hung disk can hold tier.mu.
 func (c *Cache) GrowWindow() bool {
 	t := c.getLowestTier()
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.tick.Load() >= t.largeWindowEnd || t.getWindowLimitLocked() >= t.limit.Load()/maxWindowDivisor {
+	if t.tick.Load() >= t.largeWindowEnd.Load() || t.getWindowLimit() >= t.limit.Load()/maxWindowDivisor {
 		return false
 	}
 	// Until the window has filled its present limit, more losses are to be expected and say nothing new.
-	if t.windowBytes+2*int64(t.segmentCapacity) >= t.getWindowLimitLocked() {
-		t.windowGrowth += t.limit.Load() / largeWindowDivisor / 2
+	if t.windowBytes.Load()+2*int64(t.segmentCapacity) >= t.getWindowLimit() {
+		t.windowGrowth.Add(t.limit.Load() / largeWindowDivisor / 2)
 	}
 	return true
 }
@@ -78,7 +78,8 @@ func (t *tier) advanceClockLocked(size int) {
 	if t.bytesInTick < t.limit.Load()/ticksPerCapacity {
 		return
 	}
-	t.bytesInTick, t.windowGrowth = 0, t.windowGrowth-t.windowGrowth/windowDecayTicks
+	t.bytesInTick = 0
+	t.windowGrowth.Add(-t.windowGrowth.Load() / windowDecayTicks)
 	t.tick.Add(1)
 	if victim := t.sampleVictimLocked(false); victim != nil {
 		t.victimTick = uint32(victim.getMeanTick() + 0.5)
@@ -97,14 +98,14 @@ func (t *tier) admitLocked(hash uint64, size int, admission Admission) (selected
 	tick := t.tick.Load()
 	t.history.recordAccess(hash, tick)
 	if size >= largeBlockSize && admission != admitOrSkip {
-		t.largeWindowEnd = tick + largeWindowTicks
+		t.largeWindowEnd.Store(tick + largeWindowTicks)
 	}
 	return windowStream, false
 }
 
 func (t *tier) decideAdmissionLocked(hash uint64, size int) (isAdmitted, isProven bool) {
-	mainLimit := t.getUsableBytes() - t.getWindowLimitLocked() - int64(t.segmentCapacity)
-	if t.chargedBytes.Load()-t.windowBytes+int64(size) < mainLimit && t.entryCount.Load() < t.entryLimit.Load()/8*7 {
+	mainLimit := t.getUsableBytes() - t.getWindowLimit() - int64(t.segmentCapacity)
+	if t.chargedBytes.Load()-t.windowBytes.Load()+int64(size) < mainLimit && t.entryCount.Load() < t.entryLimit.Load()/8*7 {
 		return true, false
 	}
 	tick := t.tick.Load()
@@ -165,7 +166,7 @@ func (t *tier) evictOneLocked(isProven bool) bool {
 	t.history.resize(t.entryCount.Load(), t.limit.Load(), t.entryLimit.Load())
 	isProtecting := !isProven && t.frequentBytes.Load() <= t.limit.Load()/4
 	var victim *segment
-	if len(t.window) > 1 && t.windowBytes > t.getWindowLimitLocked() && t.window[0].pinnedBytes.Load() == 0 {
+	if len(t.window) > 1 && t.windowBytes.Load() > t.getWindowLimit() && t.window[0].pinnedBytes.Load() == 0 {
 		victim = t.window[0]
 	} else if victim = t.sampleVictimLocked(isProtecting); victim == nil {
 		return false

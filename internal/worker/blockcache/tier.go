@@ -13,6 +13,7 @@ import (
 // fragmentation to keep memory from being returned.
 //
 // Lock order: tier.mu, then shard.mu, then tier.slotsMu. A hit takes one shard.mu and nothing else.
+// The disk tier's mu is held during file operations, which can hang, so no read may wait for it.
 // An attributeCheck can take a shard.mu of the disk tier under one of the memory tier.
 type tier struct {
 	shards [shardCount]shard
@@ -45,7 +46,7 @@ type tier struct {
 	open     [streamCount]*segment
 	// window holds the segments of windowStream, oldest first.
 	window      []*segment
-	windowBytes int64
+	windowBytes atomic.Int64
 	policy
 }
 
@@ -113,9 +114,19 @@ type segment struct {
 
 // Release drops one reference. The last one frees the segment.
 func (s *segment) Release() {
-	if s.referenceCount.Add(-1) != 0 {
-		return
+	if s.referenceCount.Add(-1) == 0 {
+		s.free()
 	}
+}
+
+// releaseInBackground is Release for a reader of the disk tier, where deleting a file can hang.
+func (s *segment) releaseInBackground() {
+	if s.referenceCount.Add(-1) == 0 {
+		go s.free()
+	}
+}
+
+func (s *segment) free() {
 	t := s.tier
 	t.medium.destroySegment(s)
 	t.chargedBytes.Add(-s.chargedBytes)
@@ -188,7 +199,7 @@ func (t *tier) chargeLocked(s *segment, byteCount int64) {
 	s.chargedBytes += byteCount
 	t.chargedBytes.Add(byteCount)
 	if s.stream == windowStream {
-		t.windowBytes += byteCount
+		t.windowBytes.Add(byteCount)
 	}
 }
 
@@ -311,7 +322,8 @@ func (t *tier) evictLocked(s *segment, selectSurvivors func([]hashedEntry) []has
 	}
 	if s.stream == windowStream {
 		position := slices.Index(t.window, s)
-		t.window, t.windowBytes = slices.Delete(t.window, position, position+1), t.windowBytes-s.chargedBytes
+		t.window = slices.Delete(t.window, position, position+1)
+		t.windowBytes.Add(-s.chargedBytes)
 	}
 	if selectSurvivors != nil {
 		var entries []hashedEntry
