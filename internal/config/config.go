@@ -68,6 +68,8 @@ func applyDocument(command *cobra.Command, document map[string]any) error {
 	if err != nil {
 		return err
 	}
+	// A command can have several tables, whose names differ in letter case.
+	isSet := map[[2]string]bool{}
 	for _, name := range slices.Sorted(maps.Keys(tables)) {
 		index := slices.IndexFunc(commands, func(c *cobra.Command) bool { return strings.EqualFold(c.Name(), name) })
 		if index < 0 {
@@ -76,6 +78,13 @@ func applyDocument(command *cobra.Command, document map[string]any) error {
 		table, err := normalizeKeys(tables[name], commands[index:index+1])
 		if err != nil {
 			return fmt.Errorf("table [%s]: %w", name, err)
+		}
+		for _, flagName := range slices.Sorted(maps.Keys(table)) {
+			setting := [2]string{commands[index].Name(), flagName}
+			if isSet[setting] {
+				return fmt.Errorf("table [%s] sets %s a second time", name, flagName)
+			}
+			isSet[setting] = true
 		}
 		if slices.Contains(listWithSubcommands(commands[index]), command) {
 			maps.Copy(values, table)
@@ -144,13 +153,16 @@ func ReadTextFile(path string) ([]byte, error) {
 	return text, err
 }
 
-// decodeFile decodes a TOML file and rejects unknown fields. Its errors never quote a line, which may hold a secret.
-func decodeFile(path string, target any) error {
+// decodeFile decodes a TOML file into each target, and rejects unknown fields. It reads the file once, since that can be a pipe.
+// Its errors never quote a line, which may hold a secret.
+func decodeFile(path string, targets ...any) error {
 	text, err := ReadTextFile(path)
 	if err != nil {
 		return err
 	}
-	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
+	for index := 0; err == nil && index < len(targets); index++ {
+		err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(targets[index])
+	}
 	if strict, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := strict.Errors[0].Position()
 		return fmt.Errorf("%s: line %d: unknown key %q", path, line, strings.Join(strict.Errors[0].Key(), "."))

@@ -64,6 +64,7 @@ func TestFileVariants(t *testing.T) {
 	for name, text := range map[string]string{
 		"clean": clean, "utf-16": utf16, "bom and crlf": "\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"),
 		"letter case": "[Worker]\nMemory_Limit = '4 gib'\nDOMAIN = 'a,b'",
+		"two tables":  "[Worker]\nmemory-limit = '4GiB'\n[worker]\ndomain = 'a,b'",
 	} {
 		if actual, err := runWorker(t, text); err != nil || actual != "4GiB 1 [a b]" {
 			t.Errorf("%s: got %q, %v", name, actual, err)
@@ -82,6 +83,8 @@ func TestInvalidFileNamesTheCause(t *testing.T) {
 		"memory-limit = -1":                  `"-1" is not valid`,
 		"\nmemory-limit = 4GiB":              "line 2",
 		"memory-limit = 1\nmemory_limit = 2": "a second time",
+
+		"[worker]\nweight = 1\n[Worker]\nweight = 2": "a second time",
 	} {
 		if _, err := runWorker(t, text); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: got %v, expected an error with %q", text, err, expected)
@@ -108,6 +111,13 @@ read-write = ["s3://models/run-1/"]`))
 	}
 }
 
+func TestKeysFileMayUseAnotherLetterCase(t *testing.T) {
+	keys, err := LoadKeyring(t.Context(), writeFile(t, "[[Key]]\nID = 'a'\nSecret = 's'\nRead-Only = ['*']\n[[Key]]\nid = 'b'\nsecret = 's'\nread-only = ['*']"))
+	if err != nil || len(keys) != 2 {
+		t.Errorf("got %d keys and %v, expected 2", len(keys), err)
+	}
+}
+
 func TestInvalidKeysFileNamesTheCauseAndNoSecret(t *testing.T) {
 	const key = "[[key]]\nid = 'a'\nsecret = 'hunter2'\n"
 	for text, expected := range map[string]string{
@@ -120,6 +130,9 @@ func TestInvalidKeysFileNamesTheCauseAndNoSecret(t *testing.T) {
 		strings.Repeat(key+"read-only=['*']\n", 2): "same id",
 		"[[key]]\nsecret = hunter2":                "line 2",
 		"[[key]]\nsecret = 1hunter2":               "line 2",
+
+		key + "read-only = ['*']\n[[Key]]\nid = 'b'\nsecret = 'hunter2'\nread-only = ['*']": `"Key" and "key"`,
+		key + "read-only = ['s3://data']\nRead-Only = ['s3://models']":                      `key 1: "Read-Only" and "read-only"`,
 	} {
 		_, err := LoadKeyring(t.Context(), writeFile(t, text))
 		if err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "hunter2") {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -36,8 +38,12 @@ func LoadKeyring(ctx context.Context, path string) (auth.Keyring, error) {
 	var document struct {
 		Keys []keyRecord `toml:"key"`
 	}
-	if err := decodeFile(path, &document); err != nil {
+	var literal map[string]any
+	if err := decodeFile(path, &document, &literal); err != nil {
 		return nil, err
+	}
+	if err := checkLetterCase(literal); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if len(document.Keys) == 0 {
 		return nil, fmt.Errorf("%s: the file has no [[key]] table", path)
@@ -54,6 +60,29 @@ func LoadKeyring(ctx context.Context, path string) (auth.Keyring, error) {
 		keyring[key.ID] = key
 	}
 	return keyring, nil
+}
+
+// checkLetterCase rejects two names in table, or in one of its array elements, that differ only in letter case. The decoder
+// assigns both to one field, where the second replaces the first.
+func checkLetterCase(table map[string]any) error {
+	spellings := map[string]string{}
+	for _, name := range slices.Sorted(maps.Keys(table)) {
+		if other, isDuplicate := spellings[strings.ToLower(name)]; isDuplicate {
+			return fmt.Errorf("%q and %q differ only in letter case, expected one spelling", other, name)
+		}
+		spellings[strings.ToLower(name)] = name
+		elements, isArray := table[name].([]any)
+		if !isArray {
+			elements = []any{table[name]}
+		}
+		for index, element := range elements {
+			nested, _ := element.(map[string]any)
+			if err := checkLetterCase(nested); err != nil {
+				return fmt.Errorf("%s %d: %w", name, index+1, err)
+			}
+		}
+	}
+	return nil
 }
 
 func parseKey(record keyRecord) (*auth.Key, error) {
