@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/loxbridge/ringcache/internal/config"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
@@ -339,4 +340,39 @@ func TestWorkerLeavesWhenItsCertificateExpires(t *testing.T) {
 	}
 	requireNoError(t, expiring.Start())
 	waitForLog(t, expiring.Process, ".pem expired at")
+}
+
+func TestLongWriteDoesNotKeepExpiredWorkerInRing(t *testing.T) {
+	t.Parallel()
+	const lifetime, drainTimeout = 25 * time.Second, 20 * time.Second
+	authority := clustertest.NewAuthority(t)
+	var expiry time.Time
+	cluster := clustertest.Start(t, localcluster.Options{
+		WorkerCount: 1, EmulatorArguments: fastStoreArguments, WorkerArguments: authority.WriteCertificate(time.Hour),
+		ConfigureWorker: func(_ *localcluster.Cluster, worker *localcluster.Worker) {
+			if worker.Index == 1 {
+				worker.Arguments, expiry = append(worker.Arguments, authority.WriteCertificate(lifetime)...), time.Now().Add(lifetime)
+			}
+		},
+	})
+	expiring, err := cluster.AddWorker()
+	requireNoError(t, err)
+	requireNoError(t, expiring.WaitUntilReady(t.Context()))
+	clientTLS, err := config.LoadClientTLS(authority.Path)
+	requireNoError(t, err)
+	writer := native.NewRemote(expiring.NativeAddress, rpc.DialConfig{KeyID: cluster.AccessKeyID, Secret: cluster.Secret, TLS: clientTLS})
+	defer writer.Close()
+	release := make(chan struct{})
+	var group errgroup.Group
+	group.Go(func() error {
+		body := &slowBody{slowBodySize, make(chan struct{}, 1), release}
+		_, err := writer.Put(t.Context(), "sample/file", object.Body{Reader: body, Size: slowBodySize}, object.PutOptions{})
+		return err
+	})
+	waitForLog(t, expiring.Process, "msg=drained")
+	if delay := time.Since(expiry); delay > drainTimeout*3/4 {
+		t.Errorf("the worker left the ring %v after the expiry, expected about 2 s", delay)
+	}
+	close(release)
+	requireNoError(t, group.Wait())
 }

@@ -14,6 +14,9 @@ import (
 const (
 	// drainTimeout bounds the wait for accepted requests before a worker leaves the ring, and the departure itself.
 	drainTimeout = 20 * time.Second
+	// expiredDrainTimeout bounds the first wait from the certificate's expiry on. Workers that share a certificate all drain by
+	// then, so none of them leaves its accepted writes to a successor that is about to stop.
+	expiredDrainTimeout = 2 * time.Second
 	// finishTimeout bounds the wait for accepted requests afterwards. It covers a PUT of 5 GiB at 6 MB/s.
 	finishTimeout = 15 * time.Minute
 	// stoppingMoveTimeout is how long after SIGTERM a worker stops moving its blocks. Its supervisor will not wait for all of a
@@ -37,7 +40,7 @@ func (w *worker) leaveRing(finished chan struct{}) error {
 	}()
 	select {
 	case <-finished:
-	case <-time.After(drainTimeout):
+	case <-time.After(w.getDepartureDelay()):
 		w.waitForSuccessor(finished)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
@@ -48,6 +51,15 @@ func (w *worker) leaveRing(finished chan struct{}) error {
 	}
 	w.config.Logger.Info("drained")
 	return nil
+}
+
+// getDepartureDelay returns how long accepted requests may keep this worker in the ring. Once its certificate has expired,
+// no new connection reaches its paths.
+func (w *worker) getDepartureDelay() time.Duration {
+	if w.config.CertificateExpiry.IsZero() {
+		return drainTimeout
+	}
+	return min(max(time.Until(w.config.CertificateExpiry), 0), drainTimeout-expiredDrainTimeout) + expiredDrainTimeout
 }
 
 // waitForSuccessor returns when finished is closed, another member has accepted a hold, or finishTimeout has passed. A write
