@@ -41,7 +41,7 @@ func newEmulatorCommand() *cobra.Command {
 	flags.StringVar(&f.controlBucket, "control-bucket", emulator.DefaultControl.Bucket(),
 		"`name` of the bucket whose requests are counted apart")
 	flags.StringArrayVar(&f.datasets, "dataset", nil,
-		"procedural dataset `spec`, such as prefix=big/,count=5000000,size=4KiB; repeatable")
+		"procedural dataset `spec`, such as prefix=big/,count=5000000,size=4KiB; repeatable; an empty one cancels those before it")
 	flags.BoolVar(&f.config.AllowAnonymousReads, "anonymous-reads", false,
 		"accept unsigned reads, for HTTP caches that cannot sign")
 	flags.Var(&f.config.Storage.Shard, "shard", "run one shard of a scaled-out store, which serves frontends instead of S3")
@@ -56,6 +56,16 @@ func newEmulatorCommand() *cobra.Command {
 	return command
 }
 
+// selectDatasets returns the values of --dataset after the last empty one.
+func selectDatasets(values []string) []string {
+	for index, value := range slices.Backward(values) {
+		if value == "" {
+			return values[index+1:]
+		}
+	}
+	return values
+}
+
 func (f *emulatorFlags) newServer(ctx context.Context) (server emulator.Server, err error) {
 	if f.config.Keys, err = config.LoadKeyring(ctx, ""); err != nil {
 		return nil, err
@@ -66,7 +76,7 @@ func (f *emulatorFlags) newServer(ctx context.Context) (server emulator.Server, 
 			AllowAnonymousReads: f.config.AllowAnonymousReads, Logger: slog.Default(),
 		})
 	}
-	for _, text := range f.datasets {
+	for _, text := range selectDatasets(f.datasets) {
 		spec, err := dataset.ParseSpec(text)
 		if err != nil {
 			return nil, err

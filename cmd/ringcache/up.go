@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -102,11 +103,17 @@ func (f *upFlags) completeOptions(command *cobra.Command) (err error) {
 		options.WorkerArguments = slices.Insert(options.WorkerArguments, 0, argument)
 		options.EmulatorArguments = slices.Insert(options.EmulatorArguments, 0, argument)
 	}
+	for _, spec := range options.Datasets {
+		options.EmulatorArguments = append(options.EmulatorArguments, "--dataset="+spec)
+	}
 	workerFlags, emulatorFlags := resolveFlags("worker", options.WorkerArguments), resolveFlags("emulator", options.EmulatorArguments)
 	options.WorkerArguments = append(omitOverriddenDefaults(command.Flags(), workerFlags, []string{
 		"--memory-limit=" + f.memoryLimit.String(), "--disk-limit=" + f.diskLimit.String(), "--staleness-bound=" + f.stalenessBound.String(),
 	}), options.WorkerArguments...)
 	options.EmulatorArguments = append(omitOverriddenDefaults(command.Flags(), emulatorFlags, f.store.Arguments()), options.EmulatorArguments...)
+	// Whatever their source, the datasets go through the cluster, which omits them when it restarts the emulator.
+	options.Datasets = selectDatasets(emulatorFlags.Lookup("dataset").Value.(pflag.SliceValue).GetSlice())
+	options.EmulatorArguments = append(options.EmulatorArguments, "--dataset=")
 	usesTLS := workerFlags.Lookup("tls-cert").Value.String() != ""
 	if path := workerFlags.Lookup("tls-ca").Value.String(); usesTLS && path != "" {
 		if path, err = filepath.Abs(path); err != nil {
@@ -124,7 +131,7 @@ func (f *upFlags) completeOptions(command *cobra.Command) (err error) {
 		if usesTLS {
 			worker.S3Endpoint = strings.Replace(worker.S3Endpoint, "http:", "https:", 1)
 		} else {
-			// The cluster.env of a cluster with TLS exports it for clients. A worker would take it for its own --tls-ca.
+			// It is meant for the clients of another cluster. A worker would take it for its own --tls-ca.
 			worker.Environment = append(worker.Environment, "RINGCACHE_TLS_CA=")
 		}
 	}
@@ -150,7 +157,7 @@ func omitOverriddenDefaults(own, child *pflag.FlagSet, arguments []string) []str
 }
 
 func (f *upFlags) run(command *cobra.Command) error {
-	if err := f.completeOptions(command); err != nil {
+	if err := errors.Join(localcluster.UnsetClientEnvironment(), f.completeOptions(command)); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(command.Context())

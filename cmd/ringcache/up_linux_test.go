@@ -1,17 +1,25 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
+
+	"al.essio.dev/pkg/shellescape"
 
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
+	"github.com/loxbridge/ringcache/internal/tools/dataset"
+	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
 // hasExited also accepts a zombie, since a container's first process may never reap one.
@@ -127,6 +135,92 @@ func TestUpDefaultsYieldToTablesOfItsProcesses(t *testing.T) {
 	requireContains(t, arguments, "--memory-limit=", "--disk-limit=", "--store-list-latency=")
 	if strings.Contains(arguments, "--staleness-bound=") || strings.Contains(arguments, "--store-latency=") {
 		t.Errorf("the arguments %s override the file, expected no --staleness-bound and no --store-latency", arguments)
+	}
+}
+
+// startUpInShell runs script, and then up with one worker in the same shell. It returns when the cluster is ready.
+func startUpInShell(t *testing.T, script, directory string, arguments ...string) *exec.Cmd {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	up := exec.CommandContext(ctx, "sh", slices.Concat([]string{
+		"-ec", script + "\n" + `exec "$@"`, "sh", clustertest.BuildBinary(t),
+		"up", "--workers=1", "--base-port=0", "--memory-limit=256MiB", "--restart-delay=10ms", "--data-dir", directory,
+	}, fastStoreArguments, arguments)...)
+	up.Stderr, up.Cancel = t.Output(), func() error { return up.Process.Signal(os.Interrupt) }
+	output, err := up.StdoutPipe()
+	requireNoError(t, err)
+	requireNoError(t, up.Start())
+	t.Cleanup(func() { _ = up.Wait() })
+	_, err = output.Read(make([]byte, 4096)) // up prints once cluster.env is written.
+	requireNoError(t, err)
+	return up
+}
+
+// runInClusterShell returns the output of script in a shell that has sourced the cluster.env in directory.
+func runInClusterShell(t *testing.T, directory, script string) string {
+	t.Helper()
+	output, err := exec.Command("sh", "-ec", `. "$1/cluster.env"; ringcache=$2; `+script, "sh", directory, clustertest.BuildBinary(t)).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", script, err, output)
+	}
+	return strings.TrimSpace(string(output))
+}
+
+func TestUpIgnoresVariablesOfEarlierCluster(t *testing.T) {
+	t.Parallel()
+	clustertest.AcquireSlot(t)
+	const datasetFlag = "--dataset=prefix=few/,count=1,size=1"
+	writeConfiguration := func() (authorityPath, argument string) {
+		authorityPath, arguments := clustertest.WriteCertificates(t)
+		text := "[worker]\n"
+		for _, argument := range arguments {
+			name, path, _ := strings.Cut(strings.TrimPrefix(argument, "--"), "=")
+			text += fmt.Sprintf("%s = %q\n", name, path)
+		}
+		return authorityPath, "--config=" + writeTemporaryFile(t, []byte(text))
+	}
+	earlier := t.TempDir()
+	earlierAuthority, argument := writeConfiguration()
+	up := startUpInShell(t, "", earlier, datasetFlag, argument)
+	requireNoError(t, errors.Join(up.Process.Signal(os.Interrupt), up.Wait(), os.Remove(earlierAuthority)))
+	source := ". " + shellescape.Quote(filepath.Join(earlier, "cluster.env"))
+
+	later := t.TempDir()
+	laterAuthority, argument := writeConfiguration()
+	startUpInShell(t, source, later, datasetFlag, argument)
+	requireContains(t, runInClusterShell(t, later, `echo "$RINGCACHE_TLS_CA"; "$ringcache" ls s3://sample/`), laterAuthority, "few/")
+}
+
+func TestUpAddsConfiguredDatasetsOnlyAtItsStart(t *testing.T) {
+	t.Parallel()
+	const spec = "prefix=d/,count=3,size=100"
+	for name, argument := range map[string]string{
+		"top level":     "--config=" + writeTemporaryFile(t, []byte("dataset = ['"+spec+"']")),
+		"table":         "--config=" + writeTemporaryFile(t, []byte("[emulator]\ndataset = ['"+spec+"']")),
+		"emulator flag": "--emulator-flag=--dataset=" + spec,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			clustertest.AcquireSlot(t)
+			directory := t.TempDir()
+			startUpInShell(t, "", directory, argument)
+			getVariable := func(name string) string { return runInClusterShell(t, directory, "echo $"+name) }
+			expectObjectCount := func(expected string) {
+				t.Helper()
+				actual := runInClusterShell(t, directory, `"$ringcache" sync s3://sample/ >/dev/null; "$ringcache" ls -r s3://sample/ | wc -l`)
+				if actual != expected {
+					t.Fatalf("the bucket has %s objects, expected %s", actual, expected)
+				}
+			}
+			expectObjectCount("3")
+			control := emulator.NewClient(getVariable("RINGCACHE_STORE_ENDPOINT"), getVariable("AWS_ACCESS_KEY_ID"), getVariable("AWS_SECRET_ACCESS_KEY"))
+			requireNoError(t, control.AddDataset(t.Context(), dataset.Spec{Bucket: "sample", Prefix: "d/", Count: 5, MinSize: 200}))
+			killed := getVariable("RINGCACHE_STORE_PID")
+			runInClusterShell(t, directory, "kill -KILL "+killed)
+			storetest.WaitUntil(t, "cluster.env names the restarted emulator", func() bool { return getVariable("RINGCACHE_STORE_PID") != killed })
+			expectObjectCount("5")
+		})
 	}
 }
 

@@ -97,7 +97,26 @@ func (c *Cluster) Environment() []string {
 	if c.Emulator != nil {
 		environment = append(environment, "RINGCACHE_STORE_PID="+strconv.Itoa(c.Emulator.PID()))
 	}
-	return append(environment, c.options.ClientEnvironment...)
+	for _, variable := range c.options.ClientEnvironment {
+		environment = append(environment, variable, exportedPrefix+variable)
+	}
+	return environment
+}
+
+// exportedPrefix starts the name of the copy of each variable of Options.ClientEnvironment. The copy tells a value that a
+// shell has from a cluster.env from one that the user has set. A cluster overrides the other variables for its processes.
+const exportedPrefix = "RINGCACHE_EXPORTED_"
+
+// UnsetClientEnvironment removes the Options.ClientEnvironment of earlier clusters from the environment of this process.
+// The processes of a new cluster would take those variables for their own settings.
+func UnsetClientEnvironment() (err error) {
+	for _, variable := range os.Environ() {
+		copied, isCopy := strings.CutPrefix(variable, exportedPrefix)
+		if name, value, _ := strings.Cut(copied, "="); isCopy && os.Getenv(name) == value {
+			err = errors.Join(err, os.Unsetenv(name))
+		}
+	}
+	return err
 }
 
 // WriteEnvironment atomically writes Environment as a file that a shell can source.
