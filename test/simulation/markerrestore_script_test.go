@@ -16,8 +16,8 @@ func (s *script) restoreVersion(k *keyHistory) {
 }
 
 // newRestoreScript returns a marker and a file that were written two minutes ago. No view of the marker has the file.
-func newRestoreScript(t *testing.T, storePageSize int) (s *script, data, marker *keyHistory) {
-	s = newMarkerScript(t, storePageSize)
+func newRestoreScript(t *testing.T) (s *script, data, marker *keyHistory) {
+	s = newMarkerScript(t, 1000)
 	data, marker = s.addKey("d/sub/data"), s.addKey("d/z.done")
 	s.putDirectly(data, marker)
 	s.wait(2 * time.Minute)
@@ -45,7 +45,7 @@ func TestScriptRestoredMarkerPublishesItsDirectory(t *testing.T) {
 		"listing of a deleted marker": {true, time.Second, 35 * time.Second, list},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, data, marker := newRestoreScript(t, 1000)
+			s, data, marker := newRestoreScript(t)
 			s.putDirectly(data, marker)
 			if c.isDeleted {
 				s.deleteDirectly(marker)
@@ -67,7 +67,7 @@ func TestScriptRestoredMarkerPublishesItsDirectory(t *testing.T) {
 
 // The owner has synced the directory for this version already, before it was deleted.
 func TestScriptUndeletedMarkerIsSyncedAgain(t *testing.T) {
-	s, data, marker := newRestoreScript(t, 1000)
+	s, data, marker := newRestoreScript(t)
 	s.stat(marker)
 	s.putDirectly(marker)
 	s.wait(31 * time.Second)
@@ -87,7 +87,7 @@ func TestScriptUndeletedMarkerIsSyncedAgain(t *testing.T) {
 }
 
 func TestScriptFirstLookupOfUnlistedOldMarkerPublishesItsDirectory(t *testing.T) {
-	s, data, marker := newRestoreScript(t, 1000)
+	s, data, marker := newRestoreScript(t)
 	s.deleteDirectly(marker)
 	s.list(newQuery("d/", "/"))
 	s.stat(data)
@@ -101,12 +101,14 @@ func TestScriptFirstLookupOfUnlistedOldMarkerPublishesItsDirectory(t *testing.T)
 
 // The refresh lists the file before the restore, and the marker after it.
 func TestScriptRestoredMarkerInLaterListHasPageReadAgain(t *testing.T) {
-	s, data, marker := newRestoreScript(t, 2)
-	s.addObjects("d/t", 2)
+	s, data, marker := newRestoreScript(t)
+	firstKeys := s.addObjects("d/a", 520)
+	s.addObjects("d/t", 580)
 	s.putDirectly(data, marker)
 	s.wait(time.Minute)
 	query := newQuery("d/", "")
-	query.StartAfter = "d/"
+	query.StartAfter = firstKeys[400].key
+	query.Token = object.Cursor{After: query.StartAfter}.EncodeToken()
 	page := s.newFirstPage(query)
 	holder := findOwner(page.hash, s.workers...)
 	s.finish(s.startOpen(holder, newOpenRequest(query)))
@@ -130,7 +132,7 @@ func TestScriptRestoredMarkerInLaterListHasPageReadAgain(t *testing.T) {
 		shown[listed.Key] = listed.Fingerprint
 	}
 	if shown[marker.key] != marker.getLatest() || shown[data.key] != data.getLatest() {
-		t.Errorf("the page is %v, expected the restored versions of %s and %s", shown, marker.key, data.key)
+		t.Errorf("the page has the marker as %v and the file as %v, expected the restored versions", shown[marker.key], shown[data.key])
 	}
 }
 
@@ -149,7 +151,7 @@ func TestScriptUnchangedOldMarkersAreNotSynced(t *testing.T) {
 }
 
 func TestKnownIssueRestoredMarkerIsNewToItsOwner(t *testing.T) {
-	s, data, marker := newRestoreScript(t, 1000)
+	s, data, marker := newRestoreScript(t)
 	s.putDirectly(data, marker)
 	s.stat(data)
 	s.restoreVersion(data)
