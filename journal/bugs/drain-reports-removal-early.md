@@ -1,0 +1,13 @@
+# During a store outage, `drain` said that the worker had left the ring
+
+**Found by** the tester of the operator's tools.
+
+**How it showed.** With the store paused, `drain` printed "has left the ring", and the ring document still had the worker. It was removed 0.2 s after the outage.
+
+**Cause.** A draining worker ends after about 5 s even if it has seen no epoch without it, and the call did not say which had happened.
+
+**Fix.** The command reports that the removal is unconfirmed. It still succeeds, because the worker serves nothing and can be stopped.
+
+**Test.** `TestDrainWithoutStoreReportsNoRemoval`. The earlier message was reproduced with separate processes.
+
+**Cost.** None.
