@@ -34,11 +34,15 @@ func newDrainCommand() *cobra.Command {
 		}
 		worker := native.NewRemote(address, settings.getDialConfig())
 		defer worker.Close()
-		if err := admin.Drain(command.Context(), worker); err != nil {
+		result, err := admin.Drain(command.Context(), worker)
+		if err != nil {
 			return fmt.Errorf("drain %s: %w", address, err)
 		}
-		return printResult(command, map[string]string{"drained": address}, "%s has left the ring and can be stopped",
-			quoteIfUnsafe(arguments[0]))
+		format := "%s has left the ring and can be stopped"
+		if result.IsRemovalUnconfirmed {
+			format = "%s can be stopped, but has not seen its removal from the ring: other workers take its paths once they reach the store"
+		}
+		return printResult(command, map[string]string{"drained": address}, format, quoteIfUnsafe(arguments[0]))
 	}
 	return command
 }

@@ -161,6 +161,9 @@ func (m *Machine) Start() {
 	})
 }
 
+// EndReasonDrainTimeout is the Status.EndReason of a worker that has ended before it saw an epoch without it.
+const EndReasonDrainTimeout = "the drain timed out"
+
 // Drain leaves the ring so that the next epoch settles early. The listener's HandleRemoved reports the end, within
 // about 5 s even if the store is unreachable.
 func (m *Machine) Drain() {
@@ -219,7 +222,7 @@ func (m *Machine) runTick() {
 	m.tickCount++
 	now, lateness := m.noteStall()
 	if m.endTick != 0 && m.tickCount >= m.endTick {
-		m.end("the drain timed out")
+		m.end(EndReasonDrainTimeout)
 		return
 	}
 	m.host.AfterFunc(tickInterval, m.onTick)

@@ -82,8 +82,13 @@ func (w *Worker) Register() {
 	})
 	w.Server.RegisterHolds()
 	native.RegisterMethod(w.Server, pathStatusCall, auth.Read, w.getPathStatus)
-	native.RegisterMethod(w.Server, drainCall, auth.Write, func(ctx context.Context, _ *auth.Key, _ struct{}) (struct{}, error) {
-		return struct{}{}, w.Drain(ctx)
+	native.RegisterMethod(w.Server, drainCall, auth.Write, func(ctx context.Context, _ *auth.Key, _ struct{}) (result DrainResult, err error) {
+		if err = w.Drain(ctx); err == nil {
+			w.Runtime.Inspect(func(n *node.Node) {
+				result.IsRemovalUnconfirmed = n.Membership.GetStatus().EndReason == membership.EndReasonDrainTimeout
+			})
+		}
+		return result, err
 	})
 }
 
@@ -142,8 +147,13 @@ func GetPathStatus(ctx context.Context, owner *native.Remote, path object.Path) 
 	return native.CallMethod[PathStatus](ctx, owner, pathStatusCall, []byte(path))
 }
 
-// Drain returns once the worker has left the ring and can be stopped without failing a request.
-func Drain(ctx context.Context, worker *native.Remote) error {
-	_, err := native.CallMethod[struct{}](ctx, worker, drainCall, struct{}{})
-	return err
+// DrainResult describes a worker that has stopped serving.
+type DrainResult struct {
+	// IsRemovalUnconfirmed means that the ring document can still have the worker, as during an outage of the store.
+	IsRemovalUnconfirmed bool
+}
+
+// Drain returns once the worker can be stopped without failing a request.
+func Drain(ctx context.Context, worker *native.Remote) (DrainResult, error) {
+	return native.CallMethod[DrainResult](ctx, worker, drainCall, struct{}{})
 }

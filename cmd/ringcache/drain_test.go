@@ -1,0 +1,54 @@
+package main
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/native/router"
+	"github.com/loxbridge/ringcache/internal/native/rpc"
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+	"github.com/loxbridge/ringcache/internal/tools/localcluster"
+)
+
+func TestDrainWithoutStoreReportsNoRemoval(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 2, EmulatorArguments: fastStoreArguments})
+	cluster.Emulator.Pause()
+	output := clustertest.RunCommand(t, cluster, "drain", cluster.Workers[0].NativeAddress)
+	requireContains(t, output, "can be stopped, but has not seen its removal")
+}
+
+func TestKnownIssueDrainedEndpointNamesNoMember(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, EmulatorArguments: fastStoreArguments})
+	idle, err := router.Dial(t.Context(), cluster.NativeAddresses(), router.Config{
+		Dial: rpc.DialConfig{KeyID: cluster.AccessKeyID, Secret: cluster.Secret},
+	})
+	requireNoError(t, err)
+	defer idle.Close()
+	added, err := cluster.AddWorker()
+	requireNoError(t, err)
+	requireNoError(t, added.WaitUntilReady(t.Context()))
+	clustertest.RunCommand(t, cluster, "drain", cluster.Workers[0].NativeAddress)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	knownissue.Check(t, idle.SyncPath(ctx, "sample/file", true) == nil, "a client finds the ring through a drained worker that still runs")
+}
+
+func TestKnownIssueEvictMissesWorkerOutsideRing(t *testing.T) {
+	t.Parallel()
+	const prefix = "s3://sample/d/"
+	cluster := clustertest.Start(t, localcluster.Options{
+		WorkerCount: 2, EmulatorArguments: fastStoreArguments, Datasets: []string{"prefix=d/,count=20,size=1KiB"},
+	})
+	absent := cluster.Workers[0]
+	clustertest.RunCommand(t, cluster, "preload", prefix)
+	requireNoError(t, absent.Stop(t.Context()))
+	clustertest.RunCommand(t, cluster, "evict", prefix)
+	requireNoError(t, absent.Restart(t.Context()))
+	isEvicted := strings.Contains(clustertest.RunCommand(t, cluster, "status", prefix), ": 0 objects")
+	knownissue.Check(t, isEvicted, "evicted blocks do not return with a worker that was outside the ring")
+}
