@@ -21,6 +21,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [The read-ahead of a listing took an ordinary gap for a jump, and a test was loosened for it](read-ahead-splits-at-false-jump.md)
 - [GETs of an archived object failed other clients' HEADs and listings](refused-get-fails-head.md)
 - [One refused write failed everyone's listings of its directory](refused-name-fails-listing.md)
+- [A restored commit marker was shown with the data that the restore had replaced](restored-marker-precedes-its-data.md)
 - [The default commit markers were from memory, and one was missing](unchecked-default-markers.md)
 - [After a tree walk, the cache rejected its own continuation token](walk-issues-invalid-token.md)
 - [A write through the cache made a later first lookup return 404](write-hides-first-lookup.md)
@@ -33,6 +34,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A HEAD showed a later write, and the path then went back](attributes-of-a-later-write.md)
 - [Deleted objects stayed pinned until nothing else could be](deleted-objects-stay-pinned.md)
 - [Old versions of evicted files returned after a restart](evicted-versions-return.md)
+- [Reads of large files waited for a hung disk](hung-disk-blocks-read-ahead.md)
 - [A hung disk tier made writes hang](hung-disk-blocks-writes.md)
 - [A worker with a hung disk stayed in the ring, and its cold reads hung](hung-disk-stays-in-ring.md)
 - [A join during a drain stranded blocks](join-during-drain-strands-blocks.md)
@@ -142,6 +144,9 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [An acknowledged pin lost to an earlier unpin](pin-lost-to-earlier-unpin.md)
 - [An idle client took two changes of its cluster for another cluster](idle-client-missed-two-changes.md)
 - [Workers of two builds with ring format 3 stalled reads](mixed-builds-stalled-the-ring.md)
+- [During a store outage, `drain` said that the worker had left the ring](drain-reports-removal-early.md)
+- [A worker outside the ring names no member, and misses `evict`](workers-outside-the-ring.md)
+- [`up` misapplied configured datasets and an earlier cluster's variables](up-settings-from-other-sources.md)
 - [`up --config` ignored the worker's table](up-ignored-worker-table.md)
 - [`up` without TLS failed in a shell that had used a cluster with TLS](up-failed-after-tls-environment.md)
 - [Reads in faults exceed the stated delays (open)](reads-in-faults-exceed-stated-delays.md)
@@ -156,7 +161,9 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 
 ## Keys and certificates
 
+- [A certificate's expiry stalled that worker's paths for 18 s](expired-certificate-stalls-paths.md)
 - [A worker with an expired certificate stayed in the ring](expired-certificate-stays-in-ring.md)
+- [One `[[Key]]` in a keys file dropped the `[[key]]` tables before it](letter-case-drops-keys.md)
 - [A client key reached another cluster's control objects](neighbor-control-objects.md)
 - [A key that was replaced and restored stayed denied on open connections](restored-key-stays-denied.md)
 - [A revoked store key kept its access through the workers](revoked-store-key-stays-valid.md)
