@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/google/renameio/v2"
 
@@ -20,32 +21,36 @@ type originRecord struct {
 }
 
 type originFile struct {
-	originRecord
-	path   string
-	logger *slog.Logger
-	writes sync.WaitGroup
+	owner directoryOwner
+	// originID is the latest one. Each write reads it under writeMutex, so the last write has it.
+	originID   atomic.Uint64
+	writeMutex sync.Mutex
+	path       string
+	logger     *slog.Logger
+	writes     sync.WaitGroup
 }
 
-// openOriginFile returns an OriginID of 0 if the file is missing, damaged or of another owner.
+// openOriginFile returns an originID of 0 if the file is missing, damaged or of another owner.
 func (w *worker) openOriginFile(identity rpc.ClusterIdentity) *originFile {
 	file := &originFile{path: filepath.Join(w.config.DataDirectory, "origin.json"), logger: w.config.Logger}
-	file.Owner = w.newDirectoryOwner(identity)
+	file.owner = w.newDirectoryOwner(identity)
 	var saved originRecord
-	if content, err := os.ReadFile(file.path); err == nil && json.Unmarshal(content, &saved) == nil && saved.Owner == file.Owner {
-		file.OriginID = saved.OriginID
+	if content, err := os.ReadFile(file.path); err == nil && json.Unmarshal(content, &saved) == nil && saved.Owner == file.owner {
+		file.originID.Store(saved.OriginID)
 	}
 	w.closers = append(w.closers, file.writes.Wait)
 	return file
 }
 
-// saveOriginID does not wait for the disk. Calls must not overlap.
+// saveOriginID does not wait for the disk.
 func (f *originFile) saveOriginID(originID uint64) {
-	if originID == f.OriginID {
+	if f.originID.Swap(originID) == originID {
 		return
 	}
-	f.OriginID = originID
-	content, err := json.Marshal(f.originRecord)
 	f.writes.Go(func() {
+		f.writeMutex.Lock()
+		defer f.writeMutex.Unlock()
+		content, err := json.Marshal(originRecord{f.owner, f.originID.Load()})
 		if err == nil {
 			err = renameio.WriteFile(f.path, content, 0o600)
 		}

@@ -225,7 +225,7 @@ func (w *worker) assemble(context.Context) (err error) {
 		Node: node.Config{
 			Membership: membership.Config{
 				Self: w.self, OnStoreUnreachable: writer.HandleStoreUnreachable, MeasureLoadDelay: w.cache.MeasureDiskDelay,
-				Previous:    membership.Status{OriginID: origin.OriginID},
+				Previous:    membership.Status{OriginID: origin.originID.Load()},
 				OnBranch:    func(document *ring.Document) { w.nativeServer.AcceptBranch(document) },
 				OnJoinError: func(err error) { config.Logger.Error("cannot join the ring", "error", err) },
 			},

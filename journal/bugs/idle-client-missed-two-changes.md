@@ -22,7 +22,7 @@ as on a copy, or a process that has never been a member creates the document. Fo
 store endpoint are those that it had then. A client that had made a request would follow such a ring anyway. A copy of the store without its control objects has a new secret, and so a new origin.
 `TestIdleClientFollowsNewRingDocumentAndLaterSecret` checks both with real processes, and failed without the fix. It costs one small file.
 
-**Limit.** A worker with a new data directory knows no origin. If it creates the document, a client that has also missed a new peer secret gets the
+**Limit.** A worker with a new data directory knows no origin, and one with a directory from before the new secret must not use it, as the tester of these fixes showed. If it creates the document, a client that has also missed a new peer secret gets the
 answers of another cluster, and must be restarted (`TestKnownIssueIdleClientLosesItsOrigin`). The fix of the first case, with a new store endpoint, [lost writes and is undone](backup-at-former-url-got-writes.md).
 
 **A test that this made flaky.** `TestWorkersFollowReplacedPeerSecret` expected a refusal, and failed on two cores, where the client followed. By the code, a running worker had then replaced the deleted

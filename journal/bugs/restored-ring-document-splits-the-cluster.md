@@ -29,6 +29,9 @@ A first form ended the incarnation after 2 s without a grant. It passed the simu
 `TestScriptRemovedWorkerShowsNoOldVersionAfterRestore` broke P2 without the fix, and catches two new mutations of S9. Seeds 1 to 11,000 pass. With real processes and a pause but no partition, the bug
 did not show on either build.
 
+The tester of this fix showed it with real processes behind a partition, and found a gap. If the store failed the worker's put and applied it after the retry, the worker did not recognize the epoch as its own, and
+about 520 of 1,340 reads were old. Now any epoch that follows one of its proposals counts. `TestScriptRemovedWorkerShowsNoOldVersionAfterItsLatePut` failed without that, and the tester's script holds.
+
 The cost falls on a worker that has lost the store for over 1.4 s and every witness. After a store pause of 4 s in which all other workers were killed, in one run each, the last of 20 reads took 0.7 s on both
 builds with 2 workers. With 3 it took 2.5 s against 2.6 s, and the first 2.4 s against 1.8 s.
 

@@ -208,6 +208,23 @@ func TestScriptRemovedWorkerShowsNoOldVersionAfterRestore(t *testing.T) {
 	}
 }
 
+// The store applies the worker's first put after the worker has proposed that epoch again, under another ID.
+func TestScriptRemovedWorkerShowsNoOldVersionAfterItsLatePut(t *testing.T) {
+	s := newScript(t, 3)
+	k, putCount := s.restoreForRemovedWorkers(1), 0
+	release := s.hold(func(t *transit) bool {
+		isPut := t.from != nil && t.storeOperation == storePutDocument
+		if isPut {
+			putCount++
+		}
+		return isPut && putCount == 1
+	})
+	s.applyEffect(effectDrop, func(t *transit) bool { return t.from != nil && t.storeOperation == storePutDocument && putCount > 1 })
+	s.waitUntil("the put is repeated", 20*time.Second, func() bool { return putCount > 1 })
+	release()
+	s.stat(k)
+}
+
 // The two grant each other leases, as they would if the others had crashed during their pause, without a restore.
 func TestKnownIssueRestoreWhileRemovedWorkersAreCutOff(t *testing.T) {
 	s := newScript(t, 5)

@@ -101,10 +101,10 @@ func (m *Machine) suspendArbitrationAfterLapse() {
 	}
 }
 
-// endIsolation follows the adoption of an epoch. It reports whether an isolated worker has written that epoch itself, which
-// then counts as following a skipped one (S9).
+// endIsolation follows the adoption of an epoch. It reports whether an isolated worker can have written that epoch itself, which
+// then counts as following a skipped one (S9). The store can apply any of its puts late, and each has another epoch ID.
 func (m *Machine) endIsolation() (hasSkipped bool) {
-	hasSkipped = m.isIsolated && m.proposal != nil && m.proposal.document.EpochID == m.current.EpochID
+	hasSkipped = m.isIsolated && m.proposal != nil
 	m.isIsolated = false
 	return hasSkipped
 }
