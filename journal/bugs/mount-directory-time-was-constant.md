@@ -17,3 +17,5 @@
 **Cost.** The times of up to 131,072 directories, in memory.
 
 **Still open.** Another client's changes do not advance the time. `TestKnownIssuesOfMount/directory-changed-elsewhere` shows it.
+
+**A bug of the fix.** The tester of these fixes found that a rename reset the times of subdirectories, or gave them those of removed ones. They now move with it, which the same test checks.

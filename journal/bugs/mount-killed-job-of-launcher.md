@@ -29,3 +29,5 @@ opener's descriptors at each such kill.
 
 The failure remains if the killed child had written, or if a launcher closed its descriptor only after the job's first write (`TestKnownIssuesOfMount/undiscovered-version-and-killed-writer`). A sync at each open with `O_TRUNC`
 was not chosen: it adds a store request to every overwrite, and fails the open during an outage that the `close` would have outlasted.
+
+**A bug of that fix.** The tester of these fixes killed a child that had written through a mapping, which counted as idle. In a mapped file every killed holder now counts as a writer. `TestNamespace/killed-mapping-writer` failed before that.

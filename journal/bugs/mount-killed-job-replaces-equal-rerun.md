@@ -11,3 +11,6 @@
 **Cost.** One sync and HEAD before such an upload.
 
 **What remains.** Equal bytes within the second of the earlier version, or between that HEAD and the upload, look like no write. So do the bytes that the job itself has synced.
+
+**Gaps of the fix.** The tester of these fixes found three. A lookup compared only the ETag, and so showed the partial file. And the base's Last-Modified was unknown if a reader had kept the file open since this mount's
+upload, or after a rename. It is now taken from the next open for writing, and from the copy. `TestNamespace/equal-rerun-and-lookup` and `equal-rerun-after-own-write` failed before that.

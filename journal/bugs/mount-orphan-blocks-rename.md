@@ -16,3 +16,5 @@ gets `ESTALE`. The test failed before that. It used to require `ESTALE` from an 
 
 **Still open.** If a launcher opened the file, the kill of the job looks like that of a live job's idle child, and a rename or a reader's `fsync` fails until the writer closes the file or exits. `TestNamespace/killed-job-of-launcher`
 required that `ESTALE`, as the tester of the clients noted. It now checks the data in either case, and then counts as an expected failure.
+
+**A gap of the fix.** The tester of these fixes found that a rerun which renames before its `close` counted as a holder, because both files had one inode number. They now differ. `TestNamespace/rename-before-close` failed before that.

@@ -26,7 +26,11 @@ func testDirectoryTimes(f fixture) {
 	}
 	f.runShell("echo > d/f; mkdir d/e")
 	expected := f.getModificationTime("d")
-	f.runShell("echo a > d/f; echo b >> d/f; cat d/f; ls d; echo > d/e/f; mv d renamed")
+	f.runShell("mkdir -p renamed/e; rm -r renamed")
+	f.runShell("echo a > d/f; echo b >> d/f; cat d/f; ls d; echo > d/e/f")
+	expectedInner := f.getModificationTime("d/e")
+	f.runShell("mv d renamed")
+	f.checkEqual("the time of a renamed subdirectory", f.getModificationTime("renamed/e").String(), expectedInner.String())
 	f.checkEqual("the time after no change of its entries", f.getModificationTime("renamed").String(), expected.String())
 }
 

@@ -34,7 +34,8 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *gofuse.FlushIn) gofuse
 	// Each process in lockOwners has a close ahead of it, so one that only inherited the descriptor need not store a
 	// half-written file.
 	index := slices.Index(h.lockOwners, in.LockOwner)
-	f.recordKillLocked(h, closer, index >= 0)
+	// The writes to a mapping name no process.
+	f.recordKillLocked(h, closer, index >= 0 || h.file.pages.hasSnapshot != nil)
 	if !h.file.needsRetry && (!h.hasChanges || index < 0 && len(h.lockOwners) > 0) {
 		if closer.state == stateKilled && h.file.isDirty.Load() {
 			h.file.detachIfOrphaned()
@@ -52,7 +53,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *gofuse.FlushIn) gofuse
 	return f.toStatus("close", h.path.path, err)
 }
 
-// recordKillLocked updates what h knows of killed processes at a close by closer, which has unstored writes if hasWritten.
+// recordKillLocked updates what h knows of killed processes at a close by closer, which may have unstored writes if hasWritten.
 func (f *fileSystem) recordKillLocked(h *handle, closer process, hasWritten bool) {
 	isKilled, isOpener := closer.state == stateKilled, closer.id == h.description.opener.id
 	switch {

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/cli/transfer"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/system/recentmap"
 )
@@ -43,10 +44,18 @@ func (t *directoryTimes) getTime(directory object.Path) time.Time {
 	return t.mountedAt
 }
 
-// moveDirectory gives destination the time of source.
-func (t *directoryTimes) moveDirectory(source, destination object.Path) {
-	changedAt := t.getTime(source)
+// moveDirectory gives destination the time of source, and likewise for the directories of the moved keys.
+func (t *directoryTimes) moveDirectory(source, destination object.Path, moved []transfer.Pair) {
+	times := map[object.Path]time.Time{source: t.getTime(source)}
+	for _, pair := range moved {
+		// The suffix makes a directory's own key count as a file in it.
+		for directory := getParent(pair.Source + "_"); times[directory].IsZero(); directory = getParent(directory) {
+			times[directory] = t.getTime(directory)
+		}
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.changedAt.Set(destination.Hash(), changedAt.UnixNano())
+	for directory, changedAt := range times {
+		t.changedAt.Set((destination + directory[len(source):]).Hash(), changedAt.UnixNano())
+	}
 }

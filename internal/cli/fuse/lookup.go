@@ -146,7 +146,7 @@ func (f *fileSystem) findSharedFile(key reservationKey) (*sharedFile, error) {
 			return nil, err
 		}
 		visible = f.paths.findVisible(key.path)
-		if visible != nil && visible.etag == version.ETag {
+		if visible != nil && visible.etag == version.ETag && !visible.needsExactBase {
 			return visible.file, nil
 		}
 	}

@@ -178,6 +178,74 @@ func testEarlierAppenderOfKilledJob(f fixture) {
 	}
 }
 
+// The base of a killed job has been uploaded by this mount beside a reader, or has been renamed.
+func testEqualRerunAfterOwnWrite(f fixture) {
+	first, follower := f.newAgent(), f.newAgent()
+	descriptor := f.openInAgent(first, "followed", unix.O_WRONLY|unix.O_CREAT)
+	f.writeInAgent(first, descriptor, "old;")
+	f.openInAgent(follower, "followed", unix.O_RDONLY)
+	f.closeInAgent(first, descriptor, 0)
+	job := f.newAgent()
+	followed := f.openInAgent(job, "followed", unix.O_WRONLY|unix.O_TRUNC)
+	f.writeInAgent(job, followed, "half")
+	followedOrphan := f.forkAgent(job, followed)
+	f.check(job.kill())
+	renamedOrphan, renamed := f.openAndKillParent("f")
+	f.runShell("mv f renamed")
+
+	time.Sleep(1100 * time.Millisecond) // Last-Modified is in seconds.
+	f.put("followed", []byte("old;"))
+	f.put("renamed", []byte("old;"))
+	f.writeInAgent(followedOrphan, followed, "orphan")
+	f.writeInAgent(renamedOrphan, renamed, "orphan")
+	for _, key := range []string{"followed", "renamed"} {
+		f.runShell("mv " + key + " final")
+		f.checkStored("final", "old;")
+	}
+}
+
+// The killed job's file is visible, as after a shell's redirection.
+func testLookupAfterEqualRerun(f fixture) {
+	job := f.newAgent()
+	f.put("f", []byte("old;"))
+	descriptor := f.openInAgent(job, "f", unix.O_WRONLY|unix.O_TRUNC)
+	f.closeInAgent(job, f.checkCall(job, systemCall{Operation: "dup", Descriptor: descriptor}, 0), 0)
+	f.writeInAgent(f.forkAgent(job, descriptor), descriptor, "half")
+	f.check(job.kill())
+	time.Sleep(1100 * time.Millisecond) // Last-Modified is in seconds.
+	f.put("f", []byte("old;"))
+	f.checkMounted("f", "old;")
+	f.runShell("printf + >> f")
+	f.checkStored("f", "old;+")
+}
+
+func testKilledMappingWriter(f fixture) {
+	job := f.newAgent()
+	f.put("f", []byte("old"))
+	descriptor := f.openInAgent(job, "f", unix.O_RDWR|unix.O_TRUNC)
+	f.checkCall(job, systemCall{Operation: "ftruncate", Descriptor: descriptor, Length: 1}, 0)
+	worker := f.forkAgent(job, descriptor)
+	if f.callAgent(worker, systemCall{Operation: "mmap", Descriptor: descriptor, Length: 1}).Errno == unix.ENODEV {
+		f.Skip("the kernel is older than Linux 6.6")
+	}
+	f.checkCall(worker, systemCall{Operation: "increment", Length: 1}, 0)
+	f.check(worker.kill())
+	f.put("f", []byte("later"))
+	f.checkError(os.Rename(f.getPath("f"), f.getPath("g")), unix.ESTALE)
+	f.checkStored("f", "later")
+}
+
+func testRenameBeforeCloseBesideOrphan(f fixture) {
+	orphan, orphaned := f.openAndKillParent("f")
+	rerun := f.newAgent()
+	descriptor := f.openInAgent(rerun, "f", unix.O_WRONLY|unix.O_TRUNC)
+	f.writeInAgent(rerun, descriptor, "rerun")
+	f.checkCall(rerun, systemCall{Operation: "fsync", Descriptor: descriptor}, 0)
+	f.writeInAgent(orphan, orphaned, "orphan")
+	f.checkCall(rerun, systemCall{Operation: "rename", Name: "f", NewName: "g"}, 0)
+	f.checkStored("g", "rerun")
+}
+
 func testSynchronousAppenderOfKilledJob(f fixture) {
 	appender, job := f.newAgent(), f.newAgent()
 	f.put("f", []byte("old"))

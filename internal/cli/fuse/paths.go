@@ -72,13 +72,15 @@ func (p *openPath) detachFileLocked() {
 type visibleFile struct {
 	file *sharedFile
 	etag object.ETag
+	// needsExactBase is set if the ETag alone does not show that the file is current.
+	needsExactBase bool
 }
 
 // unlock publishes the state of the file to lookups, and unlocks p.mu.
 func (p *openPath) unlock() {
 	var visible *visibleFile
 	if p.file != nil && p.file.isVisible() {
-		visible = &visibleFile{p.file, p.file.base.ETag}
+		visible = &visibleFile{p.file, p.file.base.ETag, p.file.needsExactBase()}
 	}
 	p.visible.Store(visible)
 	p.mu.Unlock()

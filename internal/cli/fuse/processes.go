@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 )
@@ -24,6 +26,8 @@ const (
 	closerScanTimeout = 100 * time.Millisecond
 	// maxScannedDescriptors bounds the search of the processes that cannot have inherited a descriptor.
 	maxScannedDescriptors = 16384
+	// receiverQueueTimeout bounds the wait for other such searches, after which a close goes without one.
+	receiverQueueTimeout = 100 * time.Millisecond
 	// procTick is the unit of the start time in /proc/PID/stat.
 	procTick = 10 * time.Millisecond
 	// exitCodeIndex is the position of exit_code among the fields of /proc/PID/stat that follow the command name.
@@ -52,6 +56,8 @@ type processTable struct {
 	proc procfs.FS
 	// isAvailable is false unless /proc belongs to the mount's PID namespace, in which requests name their threads.
 	isAvailable bool
+	// receiverScans admits one search for a receiver at a time, so that those cannot starve the other searches of CPU time.
+	receiverScans *semaphore.Weighted
 }
 
 func newProcessTable() processTable {
@@ -64,7 +70,7 @@ func newProcessTable() processTable {
 		return processTable{}
 	}
 	status, err := self.NewStatus()
-	return processTable{proc, err == nil && len(status.NSpids) == 1}
+	return processTable{proc, err == nil && len(status.NSpids) == 1, semaphore.NewWeighted(1)}
 }
 
 // find returns the process of a thread that is waiting for the reply to a request.
@@ -202,6 +208,12 @@ func (t processTable) mayHaveHolder(closer process, open openDescription) bool {
 // hasReceiver searches processes of any age, which can have received open through a socket. It starts with the IDs nearest
 // to the opener's, and skips those that it may not inspect or that exceed maxScannedDescriptors.
 func (t processTable) hasReceiver(open openDescription) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), receiverQueueTimeout)
+	defer cancel()
+	if t.receiverScans.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer t.receiverScans.Release(1)
 	candidates, _ := t.proc.AllProcs()
 	getDistance := func(candidate procfs.Proc) int {
 		return max(candidate.PID-open.opener.id, open.opener.id-candidate.PID)

@@ -78,7 +78,7 @@ func (f *fileSystem) renameDirectory(source, destination object.Path, callerID u
 	}
 	err = f.moveFiles(pairs, listedMarkers, callerID)
 	if err == nil {
-		f.directoryTimes.moveDirectory(source, destination)
+		f.directoryTimes.moveDirectory(source, destination, pairs)
 		f.nodes.moveDirectories(source, destination)
 		f.reservations.moveDirectory(source, destination)
 	}
@@ -185,8 +185,13 @@ func (f *fileSystem) followMoveLocked(source, destination *openPath, result *tra
 	for _, s := range source.listFilesLocked() {
 		if s.base.ETag == copied.ETag {
 			// A base that an equal rewrite has superseded stays distinct from the copy.
-			s.hasExactBase = s.needsExactBase() && s.base != copied
-			s.base.ETag = result.CopyETag
+			needsCopy := s.needsExactBase() && s.base == copied
+			s.base.ETag, s.hasExactBase = result.CopyETag, s.needsExactBase() && !needsCopy
+			if needsCopy {
+				if version, err := f.statFile(result.Destination); err == nil && version.ETag == result.CopyETag {
+					s.base, s.hasExactBase = version, true
+				}
+			}
 		}
 	}
 	source.renames.add(copied.ETag, result.CopyETag)

@@ -97,11 +97,17 @@ func (p *openPath) getCurrentFileLocked(version object.Fingerprint) *sharedFile 
 		p.file = &sharedFile{owner: p}
 		p.file.node = node{kind: sharedNode, file: p.file, path: p.path}
 	}
-	if len(p.file.handles) == 0 {
+	if len(p.file.handles) == 0 || !p.file.isDirty.Load() {
 		p.file.base, p.file.hasExactBase = version, true
+	}
+	if len(p.file.handles) == 0 {
 		p.file.revert()
 		// Programs compare the inode numbers of a path and a descriptor to detect that a file was replaced.
-		if !version.Exists() {
+		// The mount tells the descriptors of an outdated file by its number.
+		hasSameNumber := func(s *sharedFile) bool {
+			return len(s.handles) > 0 && s.inodeNumber.Load() == computeInodeNumber(p.path, version)
+		}
+		if !version.Exists() || slices.ContainsFunc(p.outdatedFiles, hasSameNumber) {
 			version.LastModified = time.Now().UnixNano()
 		}
 		p.file.inodeNumber.Store(computeInodeNumber(p.path, version))
