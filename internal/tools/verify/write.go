@@ -51,6 +51,7 @@ func (c *client) put(ctx context.Context, k key, conditions object.WriteConditio
 }
 
 // maxDeleteAttempts allows for an S3 endpoint, which refuses the delete of a client that has read an outdated version.
+// The native protocol refuses none, and has one attempt.
 const maxDeleteAttempts = 3
 
 func (c *client) delete(ctx context.Context, k key) error {
@@ -66,7 +67,7 @@ func (c *client) delete(ctx context.Context, k key) error {
 		endCondition(request, k, history.Absent, isAbsent)
 		if isAbsent {
 			return nil
-		} else if !errors.Is(err, object.ErrPreconditionFailed) || attempt == maxDeleteAttempts {
+		} else if !errors.Is(err, object.ErrPreconditionFailed) || attempt == maxDeleteAttempts || c.target.router != nil {
 			return err
 		}
 		if err := c.get(ctx, k); err != nil { // A read ends the refusal.

@@ -2,11 +2,15 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
 	"github.com/loxbridge/ringcache/internal/tools/history"
 )
 
@@ -94,5 +98,20 @@ func TestRefusedDeleteIsRepeatedAfterARead(t *testing.T) {
 		func(_ []history.Violation, writeCount int64) bool { return writeCount > 100 })
 	if report.ViolationCount > 0 || report.ErrorCount() > 0 || report.Operations["delete"].Count == 0 {
 		t.Errorf("expected deletes, no violation and no error:\n%v", report)
+	}
+}
+
+func TestRefusedNativeDeleteIsNotRepeated(t *testing.T) {
+	requestCount := 0
+	cache := faultyWriter{getError: func(object.Path, bool, object.WriteConditions) error {
+		requestCount++
+		return object.ErrPreconditionFailed
+	}}
+	c := &client{
+		Session: &Session{checker: history.NewChecker(history.Config{Now: func() time.Duration { return 0 }})},
+		target:  Target{Reader: emulatortest.Start(t).Store, Writer: cache, router: new(router.Router)},
+	}
+	if err := c.delete(t.Context(), key{emulatortest.Bucket + "/k", ClassHot}); !errors.Is(err, object.ErrPreconditionFailed) || requestCount != 1 {
+		t.Errorf("%d requests returned %v, expected one and %v", requestCount, err, object.ErrPreconditionFailed)
 	}
 }
