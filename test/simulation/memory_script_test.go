@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -96,5 +97,35 @@ func TestScriptCommonPrefixesOfWatchesStayWithinMemoryLimit(t *testing.T) {
 	}
 	if stats := sharer.GetStats(); heldBytes == 0 || stats.EntryBytes < int64(heldBytes) || heldBytes > memoryLimit/2 {
 		t.Errorf("the sharer holds %d bytes of common prefixes and has %+v, expected them to be counted, and at most half of %d", heldBytes, stats, memoryLimit)
+	}
+}
+
+func measureLiveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// The Engine's own count cannot show what it omits, so this script measures the heap.
+func TestScriptEvictedViewsFreeTheirCommonPrefixes(t *testing.T) {
+	const memoryLimit, directoryCount, prefixCount, prefixLength = 4 << 20, 120, 100, 900
+	c := newProductionConfig(1)
+	c.node.StorePageSize, c.node.MemoryLimit = object.StorePageSize, memoryLimit
+	s, keys := startScript(t, 1, c), make([]string, directoryCount*prefixCount)
+	for index := range keys {
+		keys[index] = fmt.Sprintf("d%03d/%0*d/file", index/prefixCount, prefixLength, index%prefixCount)
+	}
+	s.addKeys(keys...)
+	s.putDirectly(s.store.keys...)
+	heapBefore := measureLiveHeap()
+	for index := range directoryCount {
+		s.list(newQuery(fmt.Sprintf("d%03d/", index), "/"))
+	}
+	growth := measureLiveHeap() - heapBefore
+	s.expectBranch("view_evicted")
+	t.Logf("the heap grew by %d bytes until %v", growth, s.now)
+	if growth > 2*memoryLimit {
+		t.Errorf("the heap grew by %d bytes, expected at most twice %d", growth, memoryLimit)
 	}
 }

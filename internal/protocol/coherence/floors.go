@@ -17,6 +17,8 @@ type floor struct {
 	sender    ring.Incarnation
 	// roundNumber counts the rounds of sender.
 	roundNumber uint64
+	// viewSequence is that of this worker's view whose round has set the floor, or 0.
+	viewSequence uint64
 	// response is that of this worker's store request, which started at startedAt. It is nil for a sync or another sender.
 	response  *snapshot
 	startedAt clock.Time

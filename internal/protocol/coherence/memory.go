@@ -71,6 +71,23 @@ func (e *Engine) limitExtent(c *coverage) span.Set {
 	return span.Set{c.bounds}
 }
 
+// releaseExtent frees the common prefixes of the withdrawn view v, which the memory limit no longer counts. Its watch and
+// floors, and the timers that refer to it, last for up to a staleness, and cover its whole range from now on (R11).
+func (e *Engine) releaseExtent(v *view) {
+	if len(v.ListedPrefixes) == 0 {
+		return
+	}
+	if w := e.watches[v.getID()]; w != nil {
+		w.extent, w.isWidened = span.Set{w.bounds}, true
+	}
+	for f := range e.floors.tree.Overlapping(v.bounds) {
+		if f.viewSequence == v.Sequence {
+			f.names, f.response = span.Set{f.names.GetBounds()}, nil
+		}
+	}
+	v.ListedPrefixes, v.extent, v.dirty = nil, span.Set{v.bounds}, span.Set{v.bounds}
+}
+
 // SetMemoryLimit replaces Config.MemoryLimit. Later operations evict what exceeds it.
 func (e *Engine) SetMemoryLimit(limit int64) { e.config.MemoryLimit = limit }
 

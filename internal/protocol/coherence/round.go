@@ -24,6 +24,8 @@ type round struct {
 	// view is the view that has listed the names, or nil. isOpening is true for its first round.
 	view      *view
 	isOpening bool
+	// opening is the result of getOpening, a copy that outlasts releaseExtent.
+	opening *ViewInfo
 	// renewed is the names that a refresh has listed, with those that need no revocation.
 	renewed span.Set
 
@@ -111,10 +113,10 @@ func (e *Engine) runRound(r *round, done func(now clock.Time, err error)) {
 }
 
 func (r *round) getOpening() *ViewInfo {
-	if !r.isOpening {
-		return nil
+	if r.isOpening && r.opening == nil {
+		r.opening = new(r.view.ViewInfo)
 	}
-	return &r.view.ViewInfo
+	return r.opening
 }
 
 // setOwnFloor gives r its number, and sets its floor at this worker.
@@ -130,6 +132,7 @@ func (e *Engine) setOwnFloor(r *round) {
 	}
 	e.setFloor(own)
 	if r.view != nil {
+		own.viewSequence = r.view.Sequence
 		e.network.AfterFunc(e.network.ScaleTimeout(e.timing.Lead), func() { e.expireFloorResponse(own) })
 	}
 }
@@ -140,6 +143,9 @@ const keptResponseDivisor = 64
 // expireFloorResponse drops the snapshot of f, which the memory limit does not count once its view has dropped it. Without
 // it, a slow LIST conflicts on unchanged names and leaves them in no view. So small ones last as long as their floors.
 func (e *Engine) expireFloorResponse(f *floor) {
+	if f.response == nil {
+		return
+	}
 	size := f.response.countBytes()
 	if f.node == nil || size > maxComparedBytes || e.floors.keptBytes+size > e.config.MemoryLimit/keptResponseDivisor {
 		f.response = nil

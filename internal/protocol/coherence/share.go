@@ -153,7 +153,7 @@ func (e *Engine) answerFetch(owner ring.Incarnation, request *fetchRequest) *fet
 			if budget <= 0 {
 				continue // as if the view had no extent yet
 			}
-			status.Info, budget = &v.ViewInfo, budget-v.extent.CountBytes()
+			status.Info, budget = new(v.ViewInfo), budget-v.extent.CountBytes()
 		}
 		if !e.canShow(v, now) {
 			continue

@@ -308,6 +308,7 @@ func (e *Engine) closeView(v *view, err error) {
 		v.registration.views = slices.DeleteFunc(v.registration.views, func(other *view) bool { return other == v })
 		v.registration.referenceCount--
 		e.closeWatch(e.watches[viewID{v.Holder.Incarnation, v.Sequence}])
+		e.releaseExtent(v)
 	})
 	if v.update != nil {
 		if err == nil {
