@@ -22,8 +22,30 @@ room at that moment, so the home waited 3 s while its records piled up.
   and the floor of its view's first round cover the view's whole range, and the watch gets no replica.
 
 **Test.** `TestScriptDirectoriesStayWithinMemoryLimit` in `test/simulation`. The tester's script now peaks at 233 MiB, at 3,000 lookups per second.
-The further causes have `TestScriptSmallHomeStaysWithinMemoryLimit` and `TestScriptCommonPrefixesOfWatchesStayWithinMemoryLimit`, and were not run on real processes.
+The further causes have `TestScriptSmallHomeStaysWithinMemoryLimit` and `TestScriptCommonPrefixesOfWatchesStayWithinMemoryLimit`. The second did not suffice on real processes, as the last section shows.
 `TestScriptMergedRegistrationIsRevoked` catches the three mutations of the merged record.
 
 **Cost.** Under that pressure, a directory's entries are dropped with its registration, and its next miss registers again.
 A round in a directory of a full home goes to every merged sharer. A write or a miss below a widened watch also goes to that view's holder.
+
+## Evicted views kept their subdirectories
+
+**Found by** a run of the second further cause on real processes. Four clients listed directories of 3,000 subdirectories, with paths of 400 bytes,
+through three workers of 256 MiB. Each listing followed lookups in its directory.
+
+**Cause.** A view's size includes five copies of each common prefix, and stops counting when the view is closed. But the holder's own watch, the floors of
+its rounds and its timers kept those copies for up to a staleness bound. So a full worker evicted views without freeing them.
+The earlier test read the worker's own count, at a worker that held no view.
+
+**Fix.** At its withdrawal, a view drops its common prefixes, and its watch and floors cover its whole range (R11).
+
+| Build | Subdirectories listed | Peak, MiB |
+|---|---|---|
+| `64f86ac` | 417,000 | 711 |
+| Before | 543,000 | 429 |
+| After | 1,377,000 | 220 |
+| After, with paths of 15 bytes | 2,964,000 | 225 |
+
+**Test.** `TestScriptEvictedViewsFreeTheirCommonPrefixes` measures the heap. With a limit of 4 MiB, it grew by 60 MB without the fix, and by 5.5 MB with it. 15,000 further seeds passed.
+
+**Cost.** A store request below those subdirectories is not cached if it started before the view's last round, and ends after its withdrawal.
