@@ -17,9 +17,11 @@
 **Fix.** Concurrent deletions share one check per directory, of up to 32 markers. With more, the 4 of the highest stages are in every check and the others in rotation. A failed check ends all later deletions, since the next one may select other markers.
 
 **Tests.** `TestMover/fails_if_the_first_of` failed with 5 and with 60 markers before the fix. The case of 5 was the expected failure.
+The cases of 60 and 100 markers on a cluster were replaced by `TestChecksCoverEveryMarker`, which tests only the rotation. On overloaded cores one run hung, because the move had ended before the store held 32 deletions, and one
+got `SlowDown` after waiting 18 s for the store's capacity. The likely cause, not confirmed, is that the test holds 32 store requests after the worker has lowered its limit.
 
 **Cost.** Up to 32 syncs and listings per shared check, instead of 4. A move of 400 files with a marker each took 950 LISTs instead of 634, and, with [its last markers in order](marker-precedes-earlier-marker.md),
 11.4 s instead of 9.2 s (one run each, on the emulator and busy cores).
 
-**What remains.** With M markers, over 32, a rewrite is found within (M - 4) / 28 checks, each of which admits up to 32 deletions. The case of 100 markers is expected to fail. Checking all each time is quadratic, and so is one listing
+**What remains.** With M markers, over 32, a rewrite is found within (M - 4) / 28 checks, each of which admits up to 32 deletions. `TestChecksCoverEveryMarker/100` is expected to fail. Checking all each time is quadratic, and so is one listing
 of the directory, which has the files too. No number of checks covers [the deletions in flight](move-deletes-files-of-kept-marker.md).
