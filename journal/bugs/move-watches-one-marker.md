@@ -17,7 +17,7 @@
 **Fix.** Concurrent deletions share one check per directory, of up to 32 markers. With more, the 4 of the highest stages are in every check and the others in rotation. A failed check ends all later deletions, since the next one may select other markers.
 
 **Tests.** `TestMover/fails_if_the_first_of` failed with 5 and with 60 markers before the fix. The case of 5 was the expected failure.
-The cases of 60 and 100 markers on a cluster were replaced by `TestChecksCoverEveryMarker`, which tests only the rotation. On overloaded cores one run hung, because the move had ended before the store held 32 deletions, and one
+The cases of 60 and 100 markers on a cluster were replaced by `TestChecksCoverEveryMarker`, which tests only the rotation. On overloaded cores one run with 100 hung, because the move had ended before the store held 32 deletions, and the older case of 4 once
 got `SlowDown` after waiting 18 s for the store's capacity. The likely cause, not confirmed, is that the test holds 32 store requests after the worker has lowered its limit.
 
 **Cost.** Up to 32 syncs and listings per shared check, instead of 4. A move of 400 files with a marker each took 950 LISTs instead of 634, and, with [its last markers in order](marker-precedes-earlier-marker.md),
