@@ -39,3 +39,9 @@ that every shell's `command > file` would empty the file before the command star
 
 The test also showed that a new open could take over the `flock` of one whose release was still uploading. The kernel names the owner of a `flock` by the address of the open, and had
 reused it. The mount now uses the handle. The test failed in 8 of 10 runs before that.
+
+## A search that ends in doubt (open)
+
+The tester of the mount's last fixes emptied files from 40 processes on 3 cores. After 5 to 25 of 240 closes the store still had the previous bytes, because a search of `/proc` that exceeds 1 s counts as finding a holder.
+Another open of the file in the same process and mode does too. Storing in doubt would empty the file under a live duplicate, and failing in doubt would fail correct programs, so neither was built.
+`TestKnownIssuesOfMount/emptying-in-doubt` shows it with the other open.

@@ -33,6 +33,11 @@ An incremental copy that found nothing to do was forgotten after 10 minutes. Tho
 Two new cases of `TestHistory` failed before that. Its case of a poller had a single listing, which was the very situation of the bug, and now has three.
 The cost: a cleaner whose previous run missed a direct write, and that removes it unread in the first run that lists it, gets `EBUSY` for 10 minutes.
 
+## A restored write of the mount itself
+
+The tester of the mount's last fixes deleted a file that the mount had written, and restored it directly. A copy missed it and `rm -r` deleted it, since the mount's own last version was always exempt. It no longer is once a
+listing that began over 1 s after the write has omitted it. `TestOwnWriteExplainsOnlyAListingThatBeganBeforeIt` failed before that. It costs 8 bytes for each recorded open.
+
 ## Revalidating at the copy
 
 A copy that misses nothing needs no record. A prototype synced each directory before the mount listed it, and neither `move-across-remount` nor `move-beside-reader` showed. Another only sent one shared LIST,

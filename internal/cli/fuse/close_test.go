@@ -80,6 +80,19 @@ func testFailedEmptying(f fixture) {
 	f.checkOutsideSidecar(result.Errno == unix.EIO, "close reports that the empty file was not stored")
 }
 
+// The other open stands for every search of /proc that ends in doubt, as after a timeout.
+func testEmptyingInDoubt(f fixture) {
+	a := f.newAgent()
+	f.put("f", []byte("old"))
+	f.openInAgent(a, "f", unix.O_WRONLY)
+	descriptor := f.openLocked(a, "f", unix.O_WRONLY|unix.O_TRUNC)
+	f.addFault(emulator.FaultError, 0, "PutObject")
+	result := f.callAgent(a, systemCall{Operation: "close", Descriptor: descriptor})
+	f.clearFaults()
+	f.waitForRelease("f")
+	knownissue.Check(f.T, result.Errno == unix.EIO, "the last close of an emptied file returns the result of its upload")
+}
+
 func testSignalDuringEmptying(f fixture) {
 	a := f.newAgent()
 	f.put("f", []byte("old"))

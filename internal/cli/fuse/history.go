@@ -25,6 +25,8 @@ const (
 	maxStaleness = 10 * time.Minute
 	// maxClockSkew is the lead of the store's clock over this host's that the history tolerates. Its caller corrects for more.
 	maxClockSkew = 2 * time.Second
+	// maxPublicationDelay is how long after its upload a listing can still take a new file for an unstored one.
+	maxPublicationDelay = time.Second
 	// maxHintAge is how long a listing decides that a name is a directory rather than an object.
 	maxHintAge = time.Minute
 )
@@ -33,8 +35,8 @@ const (
 // nanoseconds, and 0 means never.
 type readRecord struct {
 	versionHash, directoryHash uint64
-	// readAt is 0 for a write.
-	readAt int64
+	// readAt is 0 for a write, and writtenAt for a read.
+	readAt, writtenAt int64
 }
 
 // omission has the times of the last listing without an entry, and of the next one.
@@ -118,7 +120,7 @@ func (h *readHistory) recordRead(path object.Path, etag object.ETag, now time.Ti
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.reads.Set(path.Hash(), readRecord{object.HashVersion(path, etag), getParent(path).Hash(), now.UnixNano()})
+	h.reads.Set(path.Hash(), readRecord{object.HashVersion(path, etag), getParent(path).Hash(), now.UnixNano(), 0})
 	for directory := getParent(path); directory != ""; directory = getParent(directory) {
 		if record := h.directories.Get(directory.Hash()); record != nil {
 			record.copiedAt = now.UnixNano()
@@ -126,11 +128,12 @@ func (h *readHistory) recordRead(path object.Path, etag object.ETag, now time.Ti
 	}
 }
 
-// recordWrite exempts a version that this mount has stored from isUncopied. With the zero etag, it records a removal.
+// recordWrite exempts a version that this mount has stored from isUncopied, until a later listing omits it. With the zero
+// etag, it records a removal.
 func (h *readHistory) recordWrite(path object.Path, etag object.ETag) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.reads.Set(path.Hash(), readRecord{versionHash: object.HashVersion(path, etag)})
+	h.reads.Set(path.Hash(), readRecord{versionHash: object.HashVersion(path, etag), writtenAt: time.Now().UnixNano()})
 }
 
 // recordListing takes the hashEntry values of a complete listing that has taken duration, and ended at now.
@@ -186,12 +189,13 @@ func (h *readHistory) getOmissionStart(path object.Path, etag object.ETag) (star
 // isUncopied reports whether an open or a listing may have missed version when the store held it already, and this
 // mount has not opened version since.
 func (h *readHistory) isUncopied(path object.Path, version object.Fingerprint, now time.Time) bool {
+	omissionStart := h.getOmissionStart(path, version.ETag)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	entry, read := object.HashVersion(path, version.ETag), h.reads.Get(path.Hash())
 	var openedAt int64
 	if read.versionHash == entry {
-		if read.readAt == 0 {
+		if read.readAt == 0 && omissionStart.Before(time.Unix(0, read.writtenAt).Add(maxPublicationDelay)) {
 			return false
 		}
 		openedAt = read.readAt

@@ -133,6 +133,18 @@ func TestWriteThroughTheCacheExplainsOnlyAListingThatBeganBeforeIt(t *testing.T)
 	}
 }
 
+func TestOwnWriteExplainsOnlyAListingThatBeganBeforeIt(t *testing.T) {
+	for duration, expected := range map[time.Duration]bool{time.Second: true, 2 * time.Hour: false} {
+		h, listedAt := newReadHistory(4, 100), time.Now().Add(time.Hour)
+		version := object.Fingerprint{ETag: object.ParseETag("current"), LastModified: time.Now().Unix()}
+		h.recordWrite("b/d/restored", version.ETag)
+		h.recordListing("b/d/", nil, duration, listedAt)
+		if actual := h.isUncopied("b/d/restored", version, listedAt); actual != expected {
+			t.Errorf("after an empty listing that took %v, isUncopied is %v, expected %v", duration, actual, expected)
+		}
+	}
+}
+
 func TestKnownIssueOldListingOnlyCopyIsForgotten(t *testing.T) {
 	h, storedAt := newReadHistory(4, 100), time.Unix(1e9, 0)
 	version := object.Fingerprint{ETag: object.ParseETag("current"), LastModified: storedAt.Unix()}

@@ -101,6 +101,7 @@ func TestKnownIssuesOfMount(t *testing.T) {
 	const timeout = "--timeout=3s"
 	f := startCluster(t).startMount(timeout)
 	f.runInDirectory("mapping-after-close", testMappingAfterClose)
+	f.runInDirectory("emptying-in-doubt", testEmptyingInDoubt)
 	f.runInDirectory("descriptor-in-socket-queue", testDescriptorInSocketQueue)
 	f.runInDirectory("undiscovered-version-and-killed-writer", testUndiscoveredVersionAndKilledWriter)
 	f.runInDirectory("first-lookup-with-slow-store", testFirstLookupWithSlowStore)
