@@ -6,6 +6,7 @@ workers of 64 MiB up to 8.5 s.
 **The mount.** The suspected cause is confirmed. An `unlink` that a paused worker has accepted waits 10 s for it, and the kernel holds the directory's lock meanwhile.
 A lookup of a healthy worker's file there took 10.8 s (`TestKnownIssueLookupWaitsForUnlinkAtPausedWorker`). The mount cannot release that lock before it replies.
 Giving up once the ring has removed the worker would shorten the wait, but would make the outcome of more writes unknown. It was not built.
+Nor was an `unlink` that returns once the next owner shows the path absent: if another client has deleted it, the pending DELETE could yet remove a rewrite of the same bytes. It would not help `mkdir` or `rename`.
 
 **Spread failures.** There are two causes, if the coordinator is among them. When it fails before it has written a removal, its successor must first notice that, and then
 repeats the probes. When it fails before it has settled one, the next round starts 1.5 s after the epoch, and also waits for the members that have failed meanwhile. The second
