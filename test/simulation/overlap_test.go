@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 // overlapScript runs the workload of `ringcache verify`: stats, writes, prefix syncs, and listings with many prefixes,
@@ -60,6 +61,15 @@ func (s *overlapScript) measure(name string, run func()) overlapResult {
 	s.t.Logf("%s: %d reads, slowest %v, slowest stable stat %v, %d HEADs, %d LISTs", name, s.readCount, s.slowestRead,
 		s.slowestStableStat, after[storeHead]-before[storeHead], after[storeList]-before[storeList])
 	return s.overlapResult
+}
+
+func (s *overlapScript) measureStorePause() overlapResult {
+	return s.measure("store pause", func() {
+		release := s.hold(matchStore())
+		s.wait(5 * time.Second)
+		release()
+		s.wait(6 * time.Second)
+	})
 }
 
 func (s *overlapScript) runClient(maxPause time.Duration, runStep func(done func())) {
@@ -129,13 +139,7 @@ func TestLoadOfOverlappingListingsWithFaults(t *testing.T) {
 	t.Parallel()
 	s := startOverlapScript(t, 1)
 	for range 4 {
-		result := s.measure("store pause", func() {
-			release := s.hold(matchStore())
-			s.wait(5 * time.Second)
-			release()
-			s.wait(6 * time.Second)
-		})
-		if result.slowestStableStat > 500*time.Millisecond {
+		if result := s.measureStorePause(); result.slowestStableStat > 500*time.Millisecond {
 			t.Errorf("a stat of an unchanged key took %v in a store pause, expected at most 500ms", result.slowestStableStat)
 		}
 	}
@@ -146,4 +150,14 @@ func TestLoadOfOverlappingListingsWithFaults(t *testing.T) {
 	if result.slowestRead > 1500*time.Millisecond {
 		t.Errorf("a read took %v in a crash, expected at most 1.5s", result.slowestRead)
 	}
+}
+
+func TestKnownIssueOverlappingListingsLeaveAKeyUncached(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	var slowest time.Duration
+	for seed := uint64(1); seed <= 20 && slowest <= 500*time.Millisecond; seed++ {
+		slowest = startOverlapScript(t, seed).measureStorePause().slowestStableStat
+	}
+	knownissue.Check(t, slowest <= 500*time.Millisecond, "a stat of an unchanged key does not wait for a paused store")
 }

@@ -31,6 +31,7 @@ type concurrencyLimit struct {
 	probeWindow float64
 	// owedProbeCount keeps a worker in the probes while its baseline is uncertain, at any latency.
 	owedProbeCount int
+	hasProbeTimer  bool
 }
 
 func (s *Scheduler) getInitialWindow() float64 {
@@ -57,6 +58,10 @@ func (l *concurrencyLimit) advanceProbe(s *Scheduler) {
 	}
 	if phase > min(max(probeRoundTrips*l.roundTrip, minProbeDuration), maxProbeDuration) {
 		l.probeWindow = 0
+	} else if l.probeWindow > 0 && float64(l.awaitingCount) >= l.probeWindow && !l.hasProbeTimer {
+		// If all requests in flight hang, no response dispatches the gate after the probe.
+		l.hasProbeTimer = true
+		s.startTimer(probeTimerPhase-phase, func() { l.hasProbeTimer = false })
 	}
 }
 

@@ -207,3 +207,19 @@ func TestEveryRequestEndsOnceAndReleasesItsResources(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestsBehindAProbeAreSentWithoutAResponse(t *testing.T) {
+	m, admittedCount := newModel(1), 0
+	m.runFor(probePeriod - m.now%probePeriod)
+	m.workers[0].concurrency.owedProbeCount = 2
+	for range minRingWindow {
+		m.workers[0].Submit(&Request{Path: "b/p/key", Kind: KindHead, OnAdmit: func(error) { admittedCount++ }})
+	}
+	if admittedCount != minRingWindow/2 {
+		t.Fatalf("admitted %d requests in the probe, expected %d", admittedCount, minRingWindow/2)
+	}
+	m.runFor(probeTimerPhase)
+	if admittedCount != minRingWindow {
+		t.Errorf("admitted %d requests after the probe with no response, expected %d", admittedCount, minRingWindow)
+	}
+}

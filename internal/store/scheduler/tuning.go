@@ -118,6 +118,8 @@ const (
 	probeRoundTrips  = 2
 	minProbeDuration = 100 * time.Millisecond
 	maxProbeDuration = probePeriod / 2
+	// Requests that a probe has held, and no response has released, are sent at probeTimerPhase of its period.
+	probeTimerPhase = probePeriod * 3 / 4
 	// A worker with a backlog takes part in one of backlogProbeInterval probes even if its latency is at its baseline.
 	backlogProbeInterval = 4
 	// A probe whose latency is below saturationRatio of the preceding latency has found a queue, not a slower store.
