@@ -82,6 +82,9 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A copy and a removal deleted an undeleted file that the copy had missed](undeleted-file-counted-as-written.md)
 - [A copy within the store admitted the delete of a later direct write](copy-admitted-delete-of-later-write.md)
 - [A rewrite of equal bytes made the read guard miss a direct write (partly open)](equal-rewrite-disabled-read-guard.md)
+- [A rerun that wrote equal bytes counted as a new direct write](equal-rewrite-caused-refusal.md)
+- [The retry of an applied PUT counted as a direct write](retried-put-counted-as-direct-write.md)
+- [A copy from an invalid key lost the store's error code](copy-lost-error-code.md)
 - [A walk of many directories evicted the record of its own first listing](evicted-pages-lost-omissions.md)
 - [The read guard cannot tell some right requests from wrong ones (open)](read-guard-ambiguous-requests.md)
 - [A refused bulk delete looked successful](refused-bulk-delete-looked-successful.md)

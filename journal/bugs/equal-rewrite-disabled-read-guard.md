@@ -12,6 +12,6 @@ it, which exempts a version from the checks before a delete over S3, in Python a
 
 **Test.** `TestRewriteOfEqualBytesExplainsOnlyAttributes` failed without the fix. Both variants of the tester's script hold.
 
-**Cost.** If a write had an unknown outcome but was applied, its retry no longer marks it as written through the cache. Another client's delete can then be refused as for a direct write.
+**That fix caused needless refusals,** after [a rerun with equal bytes](equal-rewrite-caused-refusal.md) and after [a retried PUT](retried-put-counted-as-direct-write.md).
 
 **Open.** A rewrite over 2 s after the outdated read gives the unread version a later Last-Modified, so it [looks like a write after the read](read-guard-ambiguous-requests.md).

@@ -30,3 +30,8 @@ At a worker of 256 MiB, which keeps about 1,800 small pages, with one file in ea
 | 1,500, at once, with `--disable ListR` | 0 |
 
 **What remains.** An endpoint with more clients than summaries, 4,000 per GiB of a worker's limit, forgets those that have been idle longest.
+
+**The summary took Last-Modified for the time of the write,** as the tester of the endpoint's fixes saw in the code. A write looked older than the staleness bound if the store's clock lagged, or if the store dated a slow PUT by its start.
+Before the summary rules a version out, the endpoint now measures the store's lag, with at most one LIST and 1 s of delay a minute. A PUT of 16 MiB or more counts as sent at 1 MB/s, so such files are refused for that much longer.
+With a proxy that set the clock back by 60 s, a real worker deleted the omitted file before, and now answers 412. Two cases of `TestDeletesAfterEvictedPages` fail without that. An allowance for every size was tried first, and refused the delete of a 10 MiB file 34 s after its write, which that test requires to pass.
+A slow, small PUT has the same fingerprint as an old, fast one, so it stays open (`TestKnownIssues`).

@@ -3,6 +3,7 @@ package readguard
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -24,7 +25,7 @@ func (g *Guard) AdmitCopy(ctx context.Context, request *Request, options *object
 		return nil
 	}
 	var current storeVersion
-	if err := g.fetchSource(ctx, request, &current); err != nil || !options.ReplaceAttributes {
+	if err := ignoreRejection(g.fetchSource(ctx, request, &current)); err != nil || !options.ReplaceAttributes {
 		return err
 	}
 	return g.admitMutation(ctx, request, replacingCopy, &current)
@@ -36,7 +37,18 @@ func (g *Guard) fetchSource(ctx context.Context, request *Request, current *stor
 	if errors.Is(err, object.ErrNotImplemented) { // During an upgrade, a gateway can ask a worker of a release without that call.
 		return nil
 	}
-	request.copiedHash = object.HashVersion(request.Path, current.Info.ETag)
+	if err == nil {
+		request.copiedHash = object.HashVersion(request.Path, current.Info.ETag)
+	}
+	return err
+}
+
+// ignoreRejection returns nil if the store has rejected the HEAD of a source. That response has no error code, so the copy
+// is sent to get one. A check that needs the version repeats the HEAD.
+func ignoreRejection(err error) error {
+	if err != nil && (object.ToError(err).Status == http.StatusBadRequest || errors.Is(err, object.ErrAccessDenied)) {
+		return nil
+	}
 	return err
 }
 
@@ -61,7 +73,8 @@ func (g *Guard) AdmitPartCopy(ctx context.Context, request *Request, part *PartC
 		return nil
 	}
 	var current storeVersion
-	if err := g.fetchSource(ctx, request, &current); err != nil {
+	needsSize := part.Source.Range.IsSet && part.Source.Conditions.IfMatch == ""
+	if err := g.fetchSource(ctx, request, &current); err != nil && (needsSize || ignoreRejection(err) != nil) {
 		return err
 	}
 	if part.Source.Conditions.IfMatch != "" {

@@ -43,6 +43,8 @@ type Cluster interface {
 	// GetSuccessor returns the next owner of path if the endpoint's own worker is the owner, and otherwise nil.
 	GetSuccessor(path object.Path) *native.Remote
 	Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error
+	// ReadStoreClock returns the store's Date in Unix seconds, or 0. It lists prefix, and leaves the cache as it is.
+	ReadStoreClock(ctx context.Context, prefix object.Path) (int64, error)
 	// GetStalenessBound returns 0 if the ring does not state it.
 	GetStalenessBound() time.Duration
 	// WasReplaced reports whether, within maxAge, a write through the cache replaced a version of path whose
@@ -63,6 +65,7 @@ type Guard struct {
 	pages          *pageTable
 	successorReads readQueue
 	uploads        uploadTable
+	storeClock     storeClock
 }
 
 // New returns a Guard whose records take memoryLimit bytes. localOwner is nil outside a worker.

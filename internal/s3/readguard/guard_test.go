@@ -28,6 +28,7 @@ type fakeCluster struct {
 	replacedAt              map[uint64]time.Time
 	ignoresConditions       bool
 	writtenAt               time.Time
+	clockLagSeconds         int64
 }
 
 func (c *fakeCluster) TryStat(native.StatRequest, clock.Time) (object.Info, bool) {
@@ -43,6 +44,10 @@ func (c *fakeCluster) CallOwner(_ context.Context, _ object.Path, call func(*nat
 }
 
 func (c *fakeCluster) GetStalenessBound() time.Duration { return 30 * time.Second }
+
+func (c *fakeCluster) ReadStoreClock(context.Context, object.Path) (int64, error) {
+	return time.Now().Unix() - c.clockLagSeconds, nil
+}
 
 func (c *fakeCluster) GetSuccessor(object.Path) *native.Remote { return nil }
 
@@ -143,6 +148,12 @@ func (s *script) runStep(ctx context.Context, step string) error {
 		return nil
 	case "multipart": // The upload has started that many seconds ago.
 		s.stored.ETag.Form, s.stored.LastModified = 3, s.stored.LastModified-first
+		return nil
+	case "slow-put": // The PUT has started that many seconds ago.
+		s.stored.LastModified -= first
+		return nil
+	case "lagging-clock": // The store's clock is that many seconds behind, and was at the last write.
+		s.clockLagSeconds, s.stored.LastModified = first, s.stored.LastModified-first
 		return nil
 	case "remove":
 		s.stored, s.cached = object.Info{}, object.Info{}
@@ -421,6 +432,9 @@ func TestDeletesAfterEvictedPages(t *testing.T) {
 	runScripts(t, false, map[string]string{
 		"of an omitted file":                                 evicted + "list, delete!, sleep 901, delete",
 		"after the eviction of both listings":                evicted + "list, list-directories, delete!",
+		"of a slow PUT":                                      "remove, direct 100, slow-put 60, list, list-directories, discover, list, delete!",
+		"with a lagging store clock":                         "remove, direct 1, lagging-clock 60, list, list-directories, discover, list, delete!",
+		"of an old file with a lagging store clock":          "direct 1, lagging-clock 60, discover, sleep 36, list, list-directories, list, delete",
 		"of a long multipart upload":                         "remove, direct 10, multipart 600, list, list-directories, discover, list, delete!",
 		"after the pages of another client":                  "remove, direct 10, list, client b, list-directories, client a, discover, list, delete!",
 		"of a listed file after the pages of another client": "direct 10, discover, list, client b, list-directories, client a, list, delete",
@@ -497,6 +511,7 @@ func TestKnownIssues(t *testing.T) {
 		"a delete after the loss of every record":                    "direct 10, get, takeover, endpoint 2, delete?",
 		"a delete of a file that another endpoint's listing omitted": "remove, direct 10, list, discover, endpoint 2, list, delete?",
 		"a delete after a later rewrite of the unread bytes":         "direct 10, get, sleep 5, rewrite, delete?",
+		"a delete of a small, slow PUT after evicted pages":          "remove, direct 1, slow-put 60, list, list-directories, discover, list, delete?",
 		"a HEAD in the middle of a read":                             "direct 10, range 9 1, discover, head, range 2 1?",
 		"a listed size at another endpoint":                          "direct 12, list, discover, endpoint 2, range 0 10?",
 		"a round size after another process's listing":               "direct 12, list, discover, connection 2, list, connection 1, range 0 10?",
@@ -551,5 +566,30 @@ func BenchmarkAdmit(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// failingCluster fails each HEAD with headErr.
+type failingCluster struct {
+	fakeCluster
+	headErr error
+}
+
+func (c *failingCluster) HeadInStore(context.Context, object.Path) (object.Info, error) {
+	return object.Info{}, c.headErr
+}
+
+func TestCopyOfARejectedSourceIsLeftToTheStore(t *testing.T) {
+	for headErr, expected := range map[error]error{
+		&object.Error{Code: "BadRequest", Status: 400}: nil, object.ErrAccessDenied: nil, object.ErrUnavailable: object.ErrUnavailable,
+	} {
+		cluster := &failingCluster{headErr: headErr}
+		guard, request := New(cluster, NewOwner(cluster, cluster, 0), 0), Request{Path: testPath, Now: time.Now()}
+		copyErr := guard.AdmitCopy(t.Context(), &request, &object.CopyOptions{ReplaceAttributes: true})
+		partErr := guard.AdmitPartCopy(t.Context(), &request, &PartCopy{})
+		rangeErr := guard.AdmitPartCopy(t.Context(), &request, &PartCopy{Source: object.CopySource{Range: object.Range{IsSet: true, Length: 1}}})
+		if !errors.Is(copyErr, expected) || !errors.Is(partErr, expected) || !errors.Is(rangeErr, headErr) || request.copiedHash != 0 {
+			t.Errorf("after the HEAD error %v, a copy got %v, a part %v and a range %v, with copiedHash=%d", headErr, copyErr, partErr, rangeErr, request.copiedHash)
+		}
 	}
 }

@@ -16,23 +16,31 @@ import (
 var errOmittedVersion = ErrObjectChanged.Withf("an earlier listing of this client can have omitted this version, which may be a direct write, " +
 	"and the client has neither read nor copied it; do that first, or send If-Match: * to delete any version")
 
-// getMaxWrittenAt returns when version can have become visible. The Last-Modified of a multipart upload is its start.
+// getMaxWrittenAt allows for a PUT of at least minSlowPutSize bytes at minUploadRate bytes a second. A smaller one gets no
+// allowance, so that most files can be deleted after the staleness bound.
+const minSlowPutSize, minUploadRate = 16 << 20, 1_000_000
+
+// getMaxWrittenAt returns when version can have become visible, by the store's clock. The Last-Modified of a multipart upload
+// is its start, and so can that of a PUT be.
 func getMaxWrittenAt(version *object.Fingerprint) timestamp {
 	writtenAt := timestamp(version.LastModified+1) * timestamp(time.Second)
 	if !version.ETag.IsSinglePart() {
 		writtenAt += timestamp(retention)
+	} else if version.Size >= minSlowPutSize {
+		writtenAt += timestamp(min(version.Size/minUploadRate, int64(retention/time.Second))) * timestamp(time.Second)
 	}
 	return writtenAt
 }
 
 // canEvictedPageOmit reports whether a recent page of evicted can have missed a write that ended by maxWrittenAt. No listing
 // misses one that is older than the staleness bound.
-func (g *Guard) canEvictedPageOmit(request *Request, evicted *evictionSummary, maxWrittenAt timestamp) bool {
+func (g *Guard) canEvictedPageOmit(ctx context.Context, request *Request, evicted *evictionSummary, maxWrittenAt timestamp) bool {
 	if evicted.lastShownAt == 0 {
 		return false
 	}
 	firstShownAt := max(evicted.firstShownAt, toTimestamp(request.Now)-timestamp(retention))
-	return firstShownAt <= maxWrittenAt+timestamp(cmp.Or(g.cluster.GetStalenessBound(), retention)+maxClockLag)
+	discoveredAt := maxWrittenAt + timestamp(cmp.Or(g.cluster.GetStalenessBound(), retention)+maxClockLag)
+	return firstShownAt <= discoveredAt || firstShownAt <= discoveredAt+timestamp(g.measureExcessStoreLag(ctx, request.Path))
 }
 
 // checkOmission returns ErrObjectChanged if a page can have missed the store's version of the path, another has shown it,
@@ -44,7 +52,7 @@ func (g *Guard) checkOmission(ctx context.Context, request *Request, current *st
 		maxWrittenAt = max(maxWrittenAt, page.maxWrittenAt)
 	}
 	doPagesDiffer := len(pages) > 1 && slices.ContainsFunc(pages, func(page *listedPage) bool { return !page.shows(path, listedHash) })
-	if !doPagesDiffer && !g.canEvictedPageOmit(request, &evicted, maxWrittenAt) {
+	if !doPagesDiffer && !g.canEvictedPageOmit(ctx, request, &evicted, maxWrittenAt) {
 		return nil
 	}
 	// A listing shows all of an empty object, and clients wait for such a flag file and then delete it.
@@ -53,7 +61,7 @@ func (g *Guard) checkOmission(ctx context.Context, request *Request, current *st
 	}
 	version, versionHash := &current.Info.Fingerprint, object.HashVersion(path, current.Info.ETag)
 	isShown := getMaxWrittenAt(version) <= evicted.maxWrittenAt && mayFollowWrite(evicted.lastShownAt, version)
-	isOmitted := mayFollowWrite(evicted.lastShownAt, version) && g.canEvictedPageOmit(request, &evicted, getMaxWrittenAt(version))
+	isOmitted := mayFollowWrite(evicted.lastShownAt, version) && g.canEvictedPageOmit(ctx, request, &evicted, getMaxWrittenAt(version))
 	var omittedAt time.Time
 	for _, page := range pages {
 		if page.shows(path, versionHash) {

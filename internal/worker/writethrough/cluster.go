@@ -8,6 +8,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/worker/storeprobe"
 )
 
 // Cluster is a router that can also ask the Writer of a path's owner. It implements readguard.Cluster.
@@ -51,7 +52,7 @@ func (c Cluster) WasWrittenSince(ctx context.Context, path object.Path, version 
 	if c.Sync(ctx, path) != nil { // It updates an outdated ring. A stat would count as a client's lookup.
 		return false
 	}
-	query := versionQuery{Path: path, ETag: version.ETag.Quoted(), LastModified: version.LastModified}
+	query := versionQuery{Path: path, ETag: version.ETag.Quoted(), LastModified: version.LastModified, StalenessBound: c.GetStalenessBound()}
 	if !since.IsZero() {
 		query.MaxAge = max(time.Since(since), 1)
 	}
@@ -77,6 +78,16 @@ func (w *Writer) headInStore(ctx context.Context, path object.Path) (object.Info
 		return object.Info{}, err
 	}
 	return object.Info{}, nil
+}
+
+// ReadStoreClock returns the store's Date in Unix seconds, or 0 if the store sends none.
+func (c Cluster) ReadStoreClock(ctx context.Context, prefix object.Path) (int64, error) {
+	if c.Local != nil {
+		page, err := c.Local.config.Store.List(ctx, object.ListRequest{Prefix: prefix, MaxKeys: 1})
+		return page.Date, err
+	}
+	result, err := storeprobe.ProbePrefix(ctx, c.Router, prefix)
+	return result.Date, err
 }
 
 // GetStalenessBound returns 0 for a ring document of a release that does not state it.

@@ -1,12 +1,14 @@
 package writethrough
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
+	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
 func TestRewriteOfEqualBytesExplainsOnlyAttributes(t *testing.T) {
@@ -16,7 +18,7 @@ func TestRewriteOfEqualBytesExplainsOnlyAttributes(t *testing.T) {
 		actual := [3]bool{
 			f.replacements.answerQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{versionHash, versionHash}}),
 			f.replacements.answerQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{versionHash, otherHash}}),
-			f.replacements.wasWritten(versionQuery{testPath, version.ETag.Quoted(), version.LastModified, 0}),
+			f.replacements.wasWritten(versionQuery{testPath, version.ETag.Quoted(), version.LastModified, 0, time.Second}),
 		}
 		if actual != expected {
 			t.Errorf("after %s, the log reports a change of attributes, one of bytes and the creation as %v, expected %v", stage, actual, expected)
@@ -75,5 +77,68 @@ func TestUnconditionalMutationsLogWhatTheyReplace(t *testing.T) {
 		if wasReplaced != (name != "self-copy") || wasWritten {
 			t.Errorf("after a %s, the log has the direct write as replaced=%t and written=%t", name, wasReplaced, wasWritten)
 		}
+	}
+}
+
+// backdatingStore subtracts age from the Last-Modified of each HEAD.
+type backdatingStore struct {
+	Store
+	age time.Duration
+}
+
+func (s backdatingStore) Head(ctx context.Context, path object.Path) (object.Info, error) {
+	info, err := s.Store.Head(ctx, path)
+	info.LastModified -= int64(s.age / time.Second)
+	return info, err
+}
+
+func (f *fixture) isStoredVersionLogged() bool {
+	version, err := f.server.Store.Head(f.t.Context(), testPath)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return f.replacements.wasWritten(versionQuery{
+		Path: testPath, ETag: version.ETag.Quoted(), LastModified: version.LastModified, StalenessBound: 30 * time.Second,
+	})
+}
+
+func TestRewriteOfOldBytesIsAWriteThroughTheCache(t *testing.T) {
+	for age, expected := range map[time.Duration]bool{0: false, 15 * time.Second: false, 35 * time.Second: true} {
+		f := newFixture(t, emulatortest.Start(t))
+		f.config.Store = backdatingStore{f.config.Store, age}
+		if err := f.putDirectly("content"); err != nil {
+			t.Fatal(err)
+		}
+		for index := range 2 {
+			if err := f.put("content"); err != nil || f.isStoredVersionLogged() != expected {
+				t.Errorf("rewrite %d of a direct write of age %v returned %v, expected wasWritten=%t", index, age, err, expected)
+			}
+		}
+	}
+}
+
+func TestRetryOfAnAppliedPutIsAWriteThroughTheCache(t *testing.T) {
+	f := newFixture(t, emulatortest.Start(t))
+	failPut := func(kind emulator.FaultKind, text string) {
+		if _, err := f.server.AddFault(t.Context(), emulator.Fault{Kind: kind, Operations: []string{"PutObject"}, Count: 1}); err != nil {
+			t.Fatal(err)
+		}
+		if err := f.put(text); !errors.Is(err, object.ErrInternal) {
+			t.Fatalf("the PUT returned %v, expected an unknown outcome", err)
+		}
+	}
+	failPut(emulator.FaultLoseResponse, "first")
+	if err := f.put("first"); err != nil || !f.isStoredVersionLogged() {
+		t.Errorf("the retry of a creation returned %v, expected wasWritten=true", err)
+	}
+	firstETag, _ := f.keys.getETag(testPath)
+	failPut(emulator.FaultLoseResponse, "second")
+	if err := f.put("second"); err != nil || !f.isStoredVersionLogged() ||
+		!f.replacements.answerQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{object.HashVersion(testPath, firstETag), 1}}) {
+		t.Errorf("the retry of an overwrite returned %v, expected both versions in the log", err)
+	}
+	failPut(emulator.FaultDropRequest, "third")
+	if err := errors.Join(f.putDirectly("direct"), f.put("direct")); err != nil || f.isStoredVersionLogged() {
+		t.Errorf("the rewrite of a direct write after another failed PUT returned %v, expected wasWritten=false", err)
 	}
 }

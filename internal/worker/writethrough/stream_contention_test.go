@@ -2,6 +2,7 @@ package writethrough
 
 import (
 	"context"
+	"crypto/md5"
 	"crypto/rand"
 	"errors"
 	"io"
@@ -11,12 +12,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/netutil"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 )
 
@@ -119,4 +122,66 @@ func TestSlowStreamsReleaseConnectionsForOtherWorkers(t *testing.T) {
 	if err != nil {
 		t.Errorf("another worker's HeadBucket returned %v during slow parts", err)
 	}
+}
+
+func TestWaitForThePathLockIsBounded(t *testing.T) {
+	for bodySize, expected := range map[int64]time.Duration{0: 45 * time.Second, 2 << 20: 10 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			w, startedAt := &Writer{keys: keyTable{locks: map[object.Path]*keyLock{}}}, time.Now()
+			unlock, _, _ := w.keys.lock(t.Context(), testPath, time.Hour)
+			defer unlock()
+			m := &mutation{path: testPath, bodySize: bodySize}
+			w.lockPath(t.Context(), m)
+			m.unlockPath()
+			if actual := time.Since(startedAt); actual != expected {
+				t.Errorf("a write of %d bytes waited %v, expected %v", bodySize, actual, expected)
+			}
+		})
+	}
+}
+
+// rateLimitedStore has one key, and reads spoolChunkSize bytes of a PUT each second.
+type rateLimitedStore struct {
+	Store
+	etag atomic.Value
+}
+
+func (s *rateLimitedStore) Head(context.Context, object.Path) (object.Info, error) {
+	return object.Info{Fingerprint: object.Fingerprint{ETag: s.etag.Load().(object.ETag)}}, nil
+}
+
+func (s *rateLimitedStore) Put(_ context.Context, _ object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
+	for range body.Size / spoolChunkSize {
+		if _, err := io.CopyN(io.Discard, body.Reader, spoolChunkSize); err != nil {
+			return object.ETag{}, err
+		}
+		time.Sleep(time.Second)
+	}
+	etag := object.ETag{Digest: md5.Sum([]byte(rand.Text())), Form: 1}
+	if !s.etag.CompareAndSwap(object.ParseETag(options.Conditions.IfMatch), etag) {
+		return object.ETag{}, object.ErrPreconditionFailed
+	}
+	return etag, nil
+}
+
+func TestKnownIssueSmallWritesOvertakeAVerySlowPut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, slowStore := &fixture{t: t}, &rateLimitedStore{}
+		slowStore.etag.Store(object.ETag{})
+		config := Config{Store: slowStore, Metadata: f, SpoolDirectory: t.TempDir(), SpoolMemoryLimit: 1 << 20, Admit: f.admit}
+		config.Capabilities.IgnoresTrailingChecksum = true
+		var err error
+		if f.Writer, err = New(config); err != nil {
+			t.Fatal(err)
+		}
+		result := make(chan error, 1)
+		go func() { result <- f.put(string(make([]byte, 80*spoolChunkSize))) }()
+		for len(result) == 0 {
+			time.Sleep(time.Second)
+			if err := f.put("small"); err != nil {
+				t.Errorf("a small PUT returned %v", err)
+			}
+		}
+		knownissue.Check(t, <-result == nil, "a PUT whose transfer takes 80 s succeeds beside small writes of its key")
+	})
 }

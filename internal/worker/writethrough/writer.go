@@ -39,6 +39,9 @@ const (
 	maxGuessedSize = 64 << 20
 	// A writer without progress holds its path's lock for baseLockDuration plus lockDurationPerByte, which is 20 MB/s.
 	baseLockDuration, lockDurationPerByte = time.Second, 50 * time.Nanosecond
+	// maxLockWait ends a wait for the lock before a client's read timeout. A large PUT waits for up to maxLargeLockWait,
+	// because it would overtake no transfer that slow, and only waste its own.
+	maxLockWait, maxLargeLockWait = 45 * time.Second, 10 * time.Minute
 )
 
 // Store is the part of the store client that write-through uses. A mutation's object.ErrInternal is an unknown outcome.
@@ -46,6 +49,7 @@ type Store interface {
 	object.Writer
 	Head(ctx context.Context, path object.Path) (object.Info, error)
 	HeadBucket(ctx context.Context, bucket string) error
+	List(ctx context.Context, request object.ListRequest) (object.ListPage, error)
 	ListParts(ctx context.Context, upload object.Upload) ([]object.Part, error)
 	GetMaxStreamCount() int
 	CheckConnectionShortage(bucket string) bool
@@ -103,8 +107,9 @@ func New(config Config) (*Writer, error) {
 			etags: recentmap.New[object.Path, object.ETag](recentWriteCount),
 		},
 		replacements: replacementLog{
-			entries:   recentmap.New[uint64, replacement](recentWriteCount),
-			creations: recentmap.New[uint64, creation](recentWriteCount),
+			entries:         recentmap.New[uint64, replacement](recentWriteCount),
+			creations:       recentmap.New[uint64, creation](recentWriteCount),
+			unknownOutcomes: recentmap.New[uint64, unknownOutcome](recentWriteCount),
 		},
 	}, nil
 }
@@ -125,6 +130,8 @@ type mutation struct {
 	etag      object.ETag
 	// wasUnknown is true if there was no version to guess.
 	wasUnknown bool
+	// observed is the latest version of path that the mutation has looked up, or the zero value.
+	observed object.Fingerprint
 	// replacedHash is the object.HashVersion of the version that the mutation has replaced, or 0.
 	replacedHash uint64
 }
@@ -166,13 +173,19 @@ func (w *Writer) run(ctx context.Context, m *mutation) (object.ETag, error) {
 }
 
 // lockPath queues m behind the other writers of its path. A stream runs at its client's pace, so its size does not extend
-// the lock: if it then loses a race, it is resent from the spool.
+// the lock: if it then loses a race, it is resent from the spool. After its longest wait, m continues without the lock.
 func (w *Writer) lockPath(ctx context.Context, m *mutation) (hasWaited bool) {
 	if m.unlock == nil {
 		startedAt, maxDuration := clock.Now(), baseLockDuration
 		if !m.isStreaming() {
 			maxDuration += time.Duration(m.bodySize) * lockDurationPerByte
 		}
+		maxWait := maxLockWait
+		if m.bodySize > maxAdmittedBodySize {
+			maxWait = maxLargeLockWait
+		}
+		ctx, cancel := context.WithTimeout(ctx, maxWait)
+		defer cancel()
 		m.unlock, m.renewLock, hasWaited = w.keys.lock(ctx, m.path, maxDuration)
 		m.deadline = m.deadline.Add(clock.Now().Sub(startedAt))
 	}
@@ -207,7 +220,7 @@ func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETa
 		if version, isCached, err := w.config.Metadata.Peek(peekCtx, m.path); err != nil {
 			shouldStat = false // the upload does not wait for a takeover
 		} else if isCached {
-			etag, isKnown = version.ETag, true
+			etag, isKnown, m.observed = version.ETag, true, version
 		}
 	}
 	if !isKnown && m.Kind != KindDelete {
@@ -216,6 +229,7 @@ func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETa
 	// A stat costs the same HEAD as the machine's. Hit or miss, it counts as demand, so range sync can supply the next ETags.
 	if shouldStat {
 		if version, err := w.config.Metadata.GuessVersion(ctx, m.path); err == nil {
+			m.observed = version
 			return version.ETag, true
 		}
 	}
@@ -229,6 +243,7 @@ func (w *Writer) headVersion(ctx context.Context, m *mutation) (object.ETag, err
 	}
 	w.lockPath(ctx, m)
 	info, err := w.config.Store.Head(ctx, m.path)
+	m.observed = info.Fingerprint
 	if m.Kind == KindDelete && errors.Is(err, object.ErrNotFound) {
 		// A HEAD does not tell a missing key from a missing bucket, and no DELETE follows that would.
 		if bucketErr := w.config.Store.HeadBucket(ctx, m.path.Bucket()); errors.Is(bucketErr, object.ErrNoSuchBucket) {
