@@ -32,7 +32,8 @@ A worker that has just joined also has to fetch the attributes of its paths, and
 ## The long runs
 
 All had 5 cores of a busy machine. The test's own load saturates those: about 1,000 checked reads a second completed, and some took over 1 s in
-faults that remove no worker. **The test has not passed at its own load**; a run on more cores is at the end.
+faults that remove no worker. **None passed at its own load.** A run on more cores is at the end, and later ones are in
+[miss-waits-for-overlapping-listings.md](miss-waits-for-overlapping-listings.md#the-long-runs).
 
 | Commit | Arguments | Faults | Result | Slowest read after a kill; limit 2 s | Slowest cached read in a short outage of the store; limit 1 s |
 |---|---|---|---|---|---|

@@ -27,5 +27,32 @@ for its LIST from one that is short of CPU time, so a short stall would have tur
 **Cost.** A miss takes a HEAD if a listing's view needs over 0.25 s. In 48 seeds of the simulator's overlapping listings, HEADs and LISTs were unchanged without a fault,
 and rose by 4% and 3% in the 4 s after a crash.
 
-**What remains.** A page can take 0.8 s before a crash. If its directory's home is the one that crashes, it needs another LIST after the takeover. By the traces, that can
-add up to just over 2 s. The manual allows a busy directory that second.
+## The long runs
+
+`go test ./test/faultsuite -count=1 -run TestLongRun -v -timeout 1h -long 15m`, on 12 cores of a 32-core guest whose other cores were in use. The limits, load and faults
+are unchanged. The figures are the slowest reads, in seconds. No finished run had a violation, a wrong benchmark answer, a healthy worker's removal or growth of resources.
+
+| Code | Faults | Crash (limit 2) | Pause, partition (3) | Broken link (3) | Cached keys without the store (1) | Result |
+|---|---|---|---|---|---|---|
+| `3d9db61` | 6 | 1.71 | 2.47 | | | Stopped, to add tracing |
+| `3d9db61`, traced, `-long 7m` | 43 | **2.26** | 2.73 | 1.86 | 0.21 | **Failed** 1 fault |
+| `f823a26`, with the fix | 85 | 1.73 | 2.68 | 1.79 | 0.16 | Passed, with 3.1 million requests checked |
+| `f823a26` | 79 | **2.14** | 2.79 | 1.88 | 0.28 | **Failed** 1 fault, with 2.4 million requests checked |
+
+Five short traced runs of selected faults passed: those of the first table, and 6 faults of "empty disk" and "old disk" with the first attempt.
+**The goal of three passes in a row was not reached.** The test was not run again, since no further fix followed.
+
+## What remains
+
+The last miss was a GET of a hot key in "empty disk", in a run without tracing. `/proc/stat` shows that the host stole 36% of the cores' time in those seconds, and the fault had
+half its usual reads. It stole 13 to 33% in each of the run's first ten minutes, and 1 to 3% afterwards, when no crash took over 1.42 s. In the run that passed, it stole 4%.
+So a shortage of CPU time is the likely cause.
+
+`TestKnownIssueCrashWithoutSpareCPUExceedsTheDelayLimit` adds a busy process on each core. In its one run, which was traced, six kills took 1.52 to 2.49 s. The slowest read was a page.
+It had taken 1.16 s before the kill, for another request's LIST, its dirty names and its own LIST. The takeover added 0.99 s, and the end of its round and the response 0.33 s.
+Even with spare CPU time, a page that has taken 0.8 s and then loses its directory's home needs another LIST after the takeover.
+By the traces that can add up to just over 2 s, but it was not seen.
+
+## Checks
+
+The simulator's package passed with no limit changed, and so did seeds 1 to 100,000. All 139 mutations of coherence rules were caught. Those of membership, which is unchanged, were not run to the end.

@@ -7,7 +7,7 @@ For a fixed row, the named file has the cause, the fix and the tests. Figures co
 
 | Limit or failure | Verdict | Evidence |
 |---|---|---|
-| Listings of a busy directory take a second longer in a fault | Open | They passed the long run's limits at times; not rerun. |
+| Listings of a busy directory take a second longer in a fault | Open | They were within the limits in the last two [long runs](miss-waits-for-overlapping-listings.md#the-long-runs), but not beside a busy process on each core. |
 | After a crash, reads also wait for the store | Open | Lost bytes and metadata return at the store's rate, which took up to 11.5 s; not rerun. |
 | After a zone's loss, a read that has waited 18 s fails | Open | The bound on the wait for the store is unchanged; not rerun. |
 | A zone's loss delays reads for tens of seconds | Open | It was seen on 100 and 300 workers; not rerun. |
@@ -41,7 +41,7 @@ For a fixed row, the named file has the cause, the fix and the tests. Figures co
 | Reads on a mount take up to 18 s in faults | Open | The cause is confirmed ([reads-in-faults-exceed-stated-delays.md](reads-in-faults-exceed-stated-delays.md)). |
 | The audit with partitions fails on busy cores | Open | Only the first 40 violations of each run were seen, all of availability; not rerun. |
 | A listing passes the limit of 3 s in a partition | Open | It took 3.38 s once, and the likely cause was changed without proof; not rerun. |
-| Reads pass the limit of 2 s after a crash, and cached reads wait for a paused store | Partly fixed | Five causes are fixed. The long run passes at a lighter load, and at its own failed 1 of 85 faults on 13 cores ([cached-read-waits-for-paused-store.md](cached-read-waits-for-paused-store.md)). |
+| Reads pass the limit of 2 s after a crash, and cached reads wait for a paused store | Partly fixed | Six causes are fixed. The long run then passed once, and failed 1 of 79 faults while the host took a third of its CPU time ([miss-waits-for-overlapping-listings.md](miss-waits-for-overlapping-listings.md#the-long-runs)). |
 | A crash among workers of 64 MiB takes up to 8.5 s and refuses stats | Open | Not rerun. |
 | A silent zone takes 3.4 to 6 s on 30 workers | Open | Not rerun with processes; in the simulator, spread failures take up to 3.3 s each. |
 | One read returned no bytes | Open | A fourth reading found no cause, and the client's length check makes it an error; not rerun. |

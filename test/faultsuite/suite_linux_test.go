@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	longDuration = flag.Duration("long", 0, "length of TestLongRun, which is skipped by default")
+	longDuration = flag.Duration("long", 0, "length of TestLongRun and of the test of its known issue, which are skipped by default")
 	faultPattern = flag.String("faults", "", "regular expression that selects the faults of TestLongRun by name")
 	benchRate    = flag.Int("bench-rate", 5000, "operations per second of the benchmark mix during TestLongRun; 0 disables it")
 	readerCount  = flag.Int("readers", 16, "checked readers of each target during TestLongRun")
