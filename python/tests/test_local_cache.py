@@ -2,10 +2,14 @@
 
 import contextlib
 import gzip
+import io
 import os
 import pickle
+import sys
+import zipfile
 
 import fsspec
+import numpy
 import pandas
 import pytest
 from fsspec.implementations.cached import LocalTempFile
@@ -15,9 +19,9 @@ import ringcache
 pytestmark = pytest.mark.filterwarnings("ignore:the write of .* was discarded")
 
 
-@pytest.fixture
-def local_cache():
-    return fsspec.filesystem("simplecache", target_protocol="ringcache", skip_instance_cache=True)
+@pytest.fixture(params=["simplecache", "filecache"])
+def local_cache(request):
+    return fsspec.filesystem(request.param, target_protocol="ringcache", skip_instance_cache=True)
 
 
 @pytest.fixture
@@ -97,7 +101,7 @@ def test_transaction_keeps_its_writes_around_a_failed_append(client, local_cache
             file.write(b"row")
         assert (client.read(path), local_cache.open(path).read()) == (b"complete", b"header;row")
     assert (client.read(path), local_cache.open(path).read()) == (b"header;row", b"header;row")
-    assert len(os.listdir(local_cache.storage[-1])) == 1
+    assert len(set(os.listdir(local_cache.storage[-1])) - {"cache"}) == 1  # `cache` is the index of filecache::.
 
 
 @pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
@@ -220,3 +224,108 @@ def test_append_through_open_files_keeps_the_object(client, path):
         for file in files:
             file.write(b"!")
     assert (client.read(path), client.read(path + ".new")) == (b"complete!", b"!")
+
+
+def write_file(file_system, path, mode, data):
+    with file_system.open(path, mode) as file:
+        file.write(data)
+
+
+def test_transaction_stores_an_update(client, local_cache, path):
+    with local_cache.transaction:
+        write_file(local_cache, path, "r+b", b"C")
+        with local_cache.open(path + ".now", "wb", autocommit=True) as file:
+            file.write(b"now")
+        assert client.read_batch([path, path + ".now"]) == [b"complete", b"now"]
+    assert client.read(path) == b"Complete"
+
+
+def test_append_ignores_a_partial_local_copy(client, local_cache, path):
+    with local_cache.open(path) as file:
+        os.truncate(file.name, 1)
+    write_file(local_cache, path, "ab", b"!")
+    assert (client.read(path), local_cache.cat_file(path)) == (b"complete!", b"complete!")
+
+
+def test_exclusive_write_of_a_transaction_replaces_no_object(client, local_cache, path):
+    local_cache.start_transaction()
+    write_file(local_cache, path + ".new", "xb", b"second")
+    write_file(local_cache, path + ".new", "ab", b"!")
+    client.write(path + ".new", b"first")
+    with pytest.raises(FileExistsError):
+        local_cache.end_transaction()
+    with pytest.raises(FileExistsError):
+        local_cache.pipe_file(path, b"second", mode="create")
+    assert client.read_batch([path, path + ".new"]) == [b"complete", b"first"]
+
+
+def test_exclusive_open_files(client, local_cache, path):
+    url = f"{local_cache.protocol}::ringcache://{path}"
+    with fsspec.open_files([url + ".new"], "xb") as files:
+        files[0].write(b"new")
+    with pytest.raises(FileExistsError), fsspec.open_files([url + ".other"], "xb"):
+        client.write(path + ".other", b"first")
+    assert client.read_batch([path + ".new", path + ".other"]) == [b"new", b"first"]
+
+
+def test_exit_in_open_files_has_an_error_status(local_cache, path):
+    open_files = fsspec.open_files([f"{local_cache.protocol}::ringcache://{path}"], "wb")
+    with pytest.raises(SystemExit, match="is not stored"), open_files:
+        sys.exit(0)
+
+
+@pytest.mark.parametrize("method", ["touch", "write_text", "write_bytes", "put", "put_file"])
+def test_every_write_is_part_of_the_transaction(client, local_cache, directory, tmp_path, method):
+    (source := tmp_path / "source").touch()
+    marker = f"{directory}/_SUCCESS"
+    arguments = {"touch": [marker], "write_text": [marker, ""], "write_bytes": [marker, b""]}
+    with local_cache.transaction:
+        getattr(local_cache, method)(*arguments.get(method, [str(source), marker]))
+        assert (list(client.list_entries(directory + "/")), local_cache.ls(directory, detail=False)) == ([], [marker])
+    assert client.read(marker) == b""
+
+
+def test_appends_of_a_transaction_keep_one_file(client, local_cache, path):
+    with local_cache.transaction:
+        for _ in range(3):
+            write_file(local_cache, path + ".new", "ab", b"row")
+        assert (local_cache.info(path + ".new")["size"], len(os.listdir(local_cache.storage[-1]))) == (9, 1)
+    assert client.read(path + ".new") == b"row" * 3
+
+
+def test_transaction_fails_if_a_discard_loses_an_earlier_write(client, local_cache, path):
+    local_cache.start_transaction()
+    local_cache.pipe(path, b"first")
+    with local_cache.open(path, "wb") as file:
+        file.write(b"second")
+    file.discard()
+    with pytest.raises(ValueError, match="replaced an earlier write"):
+        local_cache.end_transaction()
+    assert client.read(path) == b"complete"
+
+
+def test_failed_decompressed_download_is_not_cached(cluster, client, local_cache, path):
+    file_system = fsspec.filesystem(local_cache.protocol, target_protocol="ringcache", compression="gzip")
+    cluster.write_to_store(path, gzip.compress(data := b"x" * (20 << 20), 0))
+    client.sync(path)
+    client.stat(path)
+    with cluster.deny_requests("GetObject", path), pytest.raises(PermissionError):
+        file_system.open(path)
+    assert len(file_system.open(path).read()) == len(data)
+
+
+def test_close_keeps_the_write_of_a_pickled_copy(client, local_cache, path):
+    with local_cache.open(path, "wb") as file:
+        file.write(b"header;")
+        with pickle.loads(pickle.dumps(file)) as unpickled:
+            unpickled.write(b"row")
+    assert (client.read(path), local_cache.cat_file(path)) == (b"header;row", b"header;row")
+
+
+def test_archive_writers_can_seek(client, local_cache, path):
+    with local_cache.open(path, "wb") as file:
+        assert isinstance(file, io.IOBase)
+        numpy.savez(file, first=numpy.arange(3))
+    with local_cache.open(path, "r+b") as file, zipfile.ZipFile(file, "a") as archive:
+        archive.writestr("second", b"2")
+    assert zipfile.ZipFile(io.BytesIO(client.read(path))).namelist() == ["first.npy", "second"]

@@ -1,24 +1,20 @@
-"""Makes the files of `simplecache::` and `filecache::` end their writes as this package's own files do.
+"""Makes `simplecache::` and `filecache::` write as this package's own file system does.
 
 fsspec's classes write into the cached copy, upload after an exception too, and have no hook. So above this file system,
-subclasses replace them. Each writes to a private file, which replaces the cached copy only once it is complete.
+every method that writes is replaced by one that goes through `_open_file`. Each takes the local cache as `cache`.
 """
 
 import contextlib
-import errno
-import os
-import shutil
+import functools
 import sys
-import tempfile
 import traceback
-from collections.abc import Iterator
-from typing import Any, Self
+from collections.abc import Callable
+from typing import Any
 
+from fsspec import AbstractFileSystem
 from fsspec.implementations import cached
-from fsspec.transaction import Transaction
 
-from ._compression import adapt_codecs
-from ._writer import AtomicWriter, ExitCheckingTransaction
+from ._local_writer import LocalTransaction, LocalWriter, find_pending_file, remove_cached_copy
 
 
 def is_filling_local_cache() -> bool:
@@ -27,180 +23,72 @@ def is_filling_local_cache() -> bool:
     return any(frame.f_globals is vars(cached) and frame.f_code.co_name != "<lambda>" for frame in frames)
 
 
-class _PrivateFile:
-    """The bytes of one write. fsspec takes the file `cached_name` for the object's content as long as it exists."""
-
-    def __init__(self, cached_name: str) -> None:
-        self.cached_name, self.is_cached = cached_name, False
-        self._directory = tempfile.mkdtemp(prefix=".ringcache-", dir=os.path.dirname(cached_name))
-        self.name = os.path.join(self._directory, os.path.basename(cached_name))
-        self.file: Any = None
-        self._process_id = os.getpid()
-
-    def copy_to_cache(self) -> None:
-        self.is_cached = True
-        os.replace(shutil.copyfile(self.name, os.path.join(self._directory, ".copy")), self.cached_name)
-
-    def move_to_cache(self) -> None:
-        with contextlib.suppress(OSError):  # The object is stored, so `close` only has to remove its old copy.
-            self.is_cached = True
-            os.replace(self.name, self.cached_name)
-            self.is_cached = False
-        self.close()
-
-    def close(self) -> None:
-        if self._process_id != os.getpid():  # The files belong to the parent of this fork.
-            return
-        if self.is_cached:
-            with contextlib.suppress(FileNotFoundError):
-                os.remove(self.cached_name)
-        if self.file is not None:
-            with contextlib.suppress(OSError):  # A failed flush does not matter any more.
-                self.file.close()
-        shutil.rmtree(self._directory, ignore_errors=True)
+def _is_read_only(mode: str) -> bool:
+    return "r" in mode and "+" not in mode
 
 
-class _LocalCopyWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ignore[misc]
-    """It has the attributes of a LocalTempFile, which forwards the other calls to `fh`."""
-
-    fh: Any = None
-    _is_pickled = False
-    _local_error: OSError | None = None
-
-    def __init__(
-        self,
-        fs: Any,
-        path: str,
-        fn: str,
-        mode: str = "wb",
-        autocommit: bool = True,
-        seek: int = 0,
-        pickled_name: str | None = None,
-        **options: Any,
-    ) -> None:
-        adapt_codecs()
-        is_cache = isinstance(fs, cached.WholeFileCacheFileSystem)  # `open_files` passes the cache's target.
-        if "x" in mode:
-            if fs.exists(path):
-                raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
-            options["mode"] = "create"
-        private = _PrivateFile(fn)
+def _open_file(cache: Any, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
+    path = cache._strip_protocol(path)
+    if _is_read_only(mode):
         try:
-            if "a" in mode or "r" in mode:
-                try:
-                    shutil.copyfile(pickled_name or fn, private.name)
-                except FileNotFoundError:  # `open_files` and earlier versions of fsspec download nothing.
-                    if pickled_name:
-                        raise
-                    with contextlib.suppress(FileNotFoundError):
-                        (fs.fs if is_cache else fs).get_file(path, private.name)
-            private.file = open(private.name, mode)  # noqa: SIM115
-            if seek:
-                private.file.seek(seek)
+            return type(cache)._open(cache, path, mode=mode, **options)
         except BaseException:
-            private.close()
+            with contextlib.suppress(OSError):  # The cache's directory can be read-only.
+                remove_cached_copy(cache, path)  # It can be a partial download.
             raise
-        self.fs, self.fh, self.mode, self.size, self.kwargs = fs, private.file, mode, None, options
-        self._cached_name, self._is_closed = fn, False
-        self.autocommit = autocommit and not (is_cache and fs._intrans)  # `filecache::` ignores its transaction.
-        super().__init__(private, path, autocommit=self.autocommit)
-
-    def __reduce__(self) -> Any:
-        self._is_pickled = True
-        arguments = (self.fs, self.path, self._cached_name, "r+b", self.autocommit, self.tell(), self.fn)
-        return _LocalCopyWriter, arguments
-
-    def __del__(self) -> None:
-        if not self._is_pickled:  # The pickle starts from the private file.
-            super().__del__()
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __iter__(self) -> Iterator[Any]:
-        return iter(self.fh)
-
-    @property
-    def closed(self) -> bool:
-        return self._is_closed
-
-    @property
-    def fn(self) -> str:
-        """`open_files` takes this name and uploads the file before it closes it."""
-        if not self.closed:
-            self._flush_file()
-        self._check_failure()
-        return self._cached_name if self._is_stored else str(self.fh.name)
-
-    def write(self, data: Any) -> Any:
-        with self._abort_on_os_error():
-            return self.fh.write(data)
-
-    @contextlib.contextmanager
-    def _abort_on_os_error(self) -> Iterator[None]:
-        try:
-            yield
-        except OSError as error:
-            self._abort(error)
-            self._local_error = OSError(error.errno, error.strerror, self.path)
-            raise
-
-    def _check_failure(self) -> None:
-        """A text wrapper calls `close` after its last flush has failed, and raises only the second error."""
-        if self._local_error is not None:
-            raise self._local_error
-        super()._check_failure()
-
-    def _flush_file(self) -> None:
-        if self._session is not None:
-            with self._abort_on_os_error():
-                self.fh.flush()
-
-    def _close_file(self) -> None:
-        was_closed, self._is_closed = self._is_closed, True
-        if self._session is not None and not was_closed:
-            with self._abort_on_os_error():
-                self.fh.close()
-                if not self._autocommit:  # The transaction can read the file, and append to it.
-                    self._session.copy_to_cache()
-
-    def _store_object(self, session: _PrivateFile) -> None:
-        session.is_cached = True  # A failed upload can have been applied, so it ends the old copy too.
-        cached.LocalTempFile.commit(self)
-        self._mark_stored()
-
-    def _mark_stored(self) -> None:
-        session, self._session, self._is_stored = self._session, None, True
-        if session is not None:
-            session.move_to_cache()
-
-    def _abort(self, cause: BaseException | None) -> None:
-        super()._abort(cause)
-        if self._is_discarded and isinstance(self.fs._transaction, _LocalCopyTransaction):
-            with contextlib.suppress(ValueError):
-                self.fs._transaction.files.remove(self)
+    file = LocalWriter(cache, path, mode, autocommit)
+    if not autocommit and "r" in mode:  # The caller adds the files of the other modes.
+        cache.transaction.files.append(file)
+    return file
 
 
-class _LocalCopyTransaction(ExitCheckingTransaction, cached.WriteCachedTransaction):  # type: ignore[misc]
-    fs: Any
+def _open_files(cache: Any, open_files: Any, **options: Any) -> Any:
+    if _is_read_only(open_files.mode):
+        return type(cache).open_many(cache, open_files, **options)
+    return [open_file.open() for open_file in open_files]  # The end of the block closes each, as without a cache.
 
-    def complete(self, commit: bool = True) -> None:
-        """The base class uploads open files too. After a failure it stays in the transaction, and keeps its files."""
-        file_system, files = self.fs, list(self.files)
-        try:
-            if commit:
-                for file in files:
-                    if not file.closed:  # A wrapper can still hold bytes.
-                        raise ValueError(f"{file.path!r} is still open, so no file of the transaction is stored")
-                names = {file.path: file.fn for file in files}  # The last file of a path replaces the others.
-                file_system.put(list(names.values()), list(names))
-                for file in files:
-                    file._mark_stored()
-        finally:
-            file_system._intrans, file_system._transaction, self.fs = False, None, None
-            self.files.clear()
-            for file in files:
-                file.discard()
+
+def _pipe_file(cache: Any, path: str, value: bytes, mode: str = "overwrite", **_: Any) -> None:
+    with cache.open(path, "xb" if mode == "create" else "wb") as file:
+        file.write(value)
+
+
+def _find_local_file(cache: Any, path: str) -> Any:
+    """A transaction reads its own writes from their private files."""
+    file = find_pending_file(cache, cache._strip_protocol(path))
+    if file is None:
+        return type(cache)._check_file(cache, path)
+    if isinstance(cache, cached.SimpleCacheFileSystem):
+        return file.fn
+    return {"original": file.path, "fn": file.fn, "blocks": True}, file.fn
+
+
+def _put_files(cache: Any, lpath: Any, rpath: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
+    """The base class would omit the files of directories, and the rest of the longer list."""
+    lpath, rpath = (list(paths) if isinstance(paths, tuple) else paths for paths in (lpath, rpath))
+    if isinstance(lpath, list) and isinstance(rpath, list) and (recursive or len(lpath) != len(rpath)):
+        raise ValueError("in a transaction of a local cache, two lists need equal lengths and recursive=False")
+    AbstractFileSystem.put(cache, lpath, rpath, recursive, *arguments, **options)
+
+
+_METHODS: dict[str, Callable[..., Any]] = {
+    "_open": _open_file,
+    "open_many": _open_files,
+    "commit_many": lambda _cache, files: [file.close() for file in files],
+    "pipe_file": _pipe_file,
+    "transaction_type": lambda _cache, file_system: LocalTransaction(file_system),
+    # A local cache forwards these to its target, past its copy and its transaction.
+    "touch": AbstractFileSystem.touch,
+    "write_bytes": AbstractFileSystem.write_bytes,
+    "write_text": AbstractFileSystem.write_text,
+}
+_TRANSACTION_METHODS: dict[str, Callable[..., Any]] = _METHODS | {
+    "_check_file": _find_local_file,
+    "info": cached.SimpleCacheFileSystem.info,
+    "ls": cached.SimpleCacheFileSystem.ls,
+    "put": _put_files,
+    "put_file": AbstractFileSystem.put_file,
+}
 
 
 def adapt_local_caches(file_system_type: type) -> None:
@@ -209,14 +97,11 @@ def adapt_local_caches(file_system_type: type) -> None:
     def is_adapted(fs: Any) -> bool:
         return fs is not None and (isinstance(fs, file_system_type) or is_adapted(getattr(fs, "fs", None)))
 
-    def create_file(cls: type, fs: Any = None, *_: Any, **_options: Any) -> Any:
-        return object.__new__(_LocalCopyWriter if cls is cached.LocalTempFile and is_adapted(fs) else cls)
+    def get_attribute(cache: Any, name: str) -> Any:
+        state = object.__getattribute__(cache, "__dict__")
+        method = (_TRANSACTION_METHODS if state.get("_intrans") else _METHODS).get(name)
+        if method is not None and is_adapted(state.get("fs")):
+            return functools.partial(method, cache)
+        return cached.CachingFileSystem.__getattribute__(cache, name)
 
-    def create_transaction(cls: type, fs: Any = None, *_: Any, **_options: Any) -> Any:
-        is_local = cls in (Transaction, cached.WriteCachedTransaction) and isinstance(
-            fs, cached.WholeFileCacheFileSystem
-        )
-        return object.__new__(_LocalCopyTransaction if is_local and is_adapted(fs) else cls)
-
-    cached.LocalTempFile.__new__ = staticmethod(create_file)
-    Transaction.__new__ = staticmethod(create_transaction)
+    cached.WholeFileCacheFileSystem.__getattribute__ = get_attribute

@@ -21,7 +21,6 @@ from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import infer_compression, isfilelike
 
 from ._batches import call_in_batches
-from ._cleanup import find_block_error
 from ._client import Client
 from ._compression import adapt_codecs
 from ._errors import VersionChangedError, unwrap_result
@@ -384,8 +383,6 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def put_file(self, lpath: Any, rpath: str, *args: Any, planned_pairs: Any = None, **options: Any) -> None:
         if planned_pairs is None:
-            if (error := find_block_error()) is not None:  # Under `simplecache::`, `open_files` uploads even then.
-                raise error
             super().put_file(lpath, rpath, *args, **options)
         else:
             planned_pairs.append((lpath, self._strip_protocol(rpath)))

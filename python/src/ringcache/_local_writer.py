@@ -1,0 +1,229 @@
+"""The file and the transaction of a write under `simplecache::` or `filecache::`.
+
+The bytes are in a private local file, which never starts from the cached copy: that can be outdated or partial.
+"""
+
+import contextlib
+import errno
+import io
+import itertools
+import os
+import shutil
+import tempfile
+from collections.abc import Iterator
+from typing import Any, Self
+
+from fsspec.implementations import cached
+
+from ._compression import adapt_codecs
+from ._writer import AtomicWriter, ExitCheckingTransaction
+
+
+def get_cached_name(cache: Any, path: str) -> str:
+    return str(os.path.join(cache.storage[-1], cache._mapper(path)))
+
+
+def remove_cached_copy(cache: Any, path: str) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        os.remove(get_cached_name(cache, path))
+
+
+def find_pending_file(cache: Any, path: str) -> "LocalWriter | None":
+    """Return the closed file that the current transaction will store at `path`."""
+    files = list(cache.transaction.files) if cache._intrans else []
+    return next((file for file in files if file.path == path and file._is_pending), None)
+
+
+class _PrivateFile:
+    def __init__(self, parent_directory: str, base_name: str) -> None:
+        self._directory = tempfile.mkdtemp(prefix=".ringcache-", dir=parent_directory)
+        self.name = os.path.join(self._directory, base_name)
+        self.file: Any = None
+        self._process_id = os.getpid()
+
+    def close(self) -> None:
+        if self._process_id != os.getpid():  # The file belongs to the parent of this fork.
+            return
+        if self.file is not None:
+            with contextlib.suppress(OSError):  # A failed flush does not matter any more.
+                self.file.close()
+        shutil.rmtree(self._directory, ignore_errors=True)
+
+
+class LocalWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ignore[misc]
+    """It has the attributes of a LocalTempFile, which forwards the other calls to `fh`."""
+
+    fh: Any = None
+    _is_pickled = _is_pending = _has_replaced_pending_file = False
+    _local_error: OSError | None = None
+
+    def __init__(
+        self, cache: Any, path: str, mode: str, autocommit: bool, offset: int = 0, pickled_name: str | None = None
+    ) -> None:
+        adapt_codecs()
+        if "x" in mode and (find_pending_file(cache, path) or cache.fs.isfile(path)):
+            raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
+        cache._mkcache()
+        directory, base_name = os.path.split(get_cached_name(cache, path))
+        private = _PrivateFile(os.path.dirname(os.path.dirname(pickled_name)) if pickled_name else directory, base_name)
+        try:
+            if pickled_name:  # The two writers share their bytes, so neither's `close` undoes the other's writes.
+                os.link(pickled_name, private.name)
+            elif "a" in mode or "r" in mode:
+                with contextlib.suppress(*[FileNotFoundError] if "a" in mode else []):
+                    if pending := find_pending_file(cache, path):
+                        shutil.copyfile(pending.fn, private.name)
+                    else:
+                        cache.fs.get_file(path, private.name)
+            private.file = open(private.name, "r+b" if pickled_name else mode)  # noqa: SIM115
+            if offset:
+                private.file.seek(offset)
+        except BaseException:
+            private.close()
+            raise
+        self.fs, self.fh, self.mode, self.autocommit = cache, private.file, mode, autocommit
+        self.size: int | None = None
+        self._is_exclusive, self._is_shared, self._is_closed = "x" in mode, bool(pickled_name), False
+        super().__init__(private, path, autocommit=autocommit)
+
+    def __reduce__(self) -> Any:
+        self._flush_file()
+        self._is_pickled = self._is_shared = True
+        return LocalWriter, (self.fs, self.path, self.mode, self.autocommit, self.tell(), self.fn)
+
+    def __del__(self) -> None:
+        if not self._is_pickled:  # The pickle starts from the private file.
+            super().__del__()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(self.fh)
+
+    def __next__(self) -> Any:
+        return next(self.fh)
+
+    @property
+    def closed(self) -> bool:
+        return self._is_closed
+
+    @property
+    def fn(self) -> str:
+        return get_cached_name(self.fs, self.path) if self._is_stored else str(self.fh.name)
+
+    def tell(self) -> int:
+        """The `ls` of a transaction calls this on closed files too."""
+        return int(self.fh.tell()) if self.size is None else self.size
+
+    def write(self, data: Any) -> Any:
+        with self._abort_on_os_error():
+            return self.fh.write(data)
+
+    @contextlib.contextmanager
+    def _abort_on_os_error(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            self._abort(error)
+            self._local_error = OSError(error.errno, error.strerror, self.path)
+            raise
+
+    def _check_failure(self) -> None:
+        """A text wrapper calls `close` after its last flush has failed, and raises only the second error."""
+        if self._local_error is not None:
+            raise self._local_error
+        super()._check_failure()
+
+    def _flush_file(self) -> None:
+        if self._session is not None:
+            with self._abort_on_os_error():
+                self.fh.flush()
+
+    def _close_file(self) -> None:
+        was_closed, self._is_closed = self._is_closed, True
+        if self._session is None or was_closed:
+            return
+        with self._abort_on_os_error():
+            self.fh.close()
+            self.size = os.path.getsize(self.fn)
+        if not self._autocommit and self.fs._intrans and self in self.fs.transaction.files:
+            if previous := find_pending_file(self.fs, self.path):
+                self._is_exclusive |= previous._is_exclusive
+                self._has_replaced_pending_file = True
+                previous._leave_transaction()
+                previous.discard()
+            self._is_pending = True
+
+    def _store_object(self, session: _PrivateFile) -> None:
+        try:
+            with (
+                open(session.name, "rb") as source,
+                self.fs.fs.open(self.path, "xb" if self._is_exclusive else "wb") as destination,
+            ):
+                shutil.copyfileobj(source, destination)
+        except BaseException:
+            remove_cached_copy(self.fs, self.path)  # A failed upload can have been applied.
+            raise
+        self._mark_stored()
+
+    def _mark_stored(self) -> None:
+        session, self._session, self._is_stored = self._session, None, True
+        self._leave_transaction()
+        if session is None:
+            return
+        with contextlib.closing(session):
+            # Another writer can still change a shared file. With `compression`, the cache holds decompressed bytes.
+            if not (self._is_shared or self._process_id != os.getpid() or self.fs.compression):
+                with contextlib.suppress(OSError):
+                    os.replace(session.name, self.fn)
+                    return
+            remove_cached_copy(self.fs, self.path)
+
+    def _leave_transaction(self) -> None:
+        if self.fs._transaction is not None:
+            with contextlib.suppress(ValueError):
+                self.fs._transaction.files.remove(self)
+
+    def _abort(self, cause: BaseException | None) -> None:
+        super()._abort(cause)
+        if self._is_discarded and not self._has_replaced_pending_file:  # Otherwise the transaction has lost a write.
+            self._leave_transaction()
+
+
+io.BufferedIOBase.register(LocalWriter)
+
+
+class LocalTransaction(ExitCheckingTransaction):
+    fs: Any
+
+    def complete(self, commit: bool = True) -> None:
+        cache, files = self.fs, list(self.files)
+        try:
+            if commit:
+                _store_files(cache, files)
+        finally:
+            cache._intrans, cache._transaction, self.fs = False, None, None
+            self.files.clear()
+            for file in files:
+                file.discard()
+
+
+def _store_files(cache: Any, files: list[LocalWriter]) -> None:
+    for file in files:
+        file._check_failure()
+        if not file.closed:  # A wrapper can still hold bytes.
+            raise ValueError(f"{file.path!r} is still open, so no file of the transaction is stored")
+        if file._session is None:
+            raise ValueError(f"{file.path!r} was discarded after it had replaced an earlier write of the transaction")
+    for is_exclusive, grouped_files in itertools.groupby(files, lambda file: file._is_exclusive):
+        group = list(grouped_files)
+        if is_exclusive:
+            for file in group:
+                file.commit()
+            continue
+        for file in group:  # A failed `put` can have stored any of them.
+            remove_cached_copy(cache, file.path)
+        cache.fs.put([file.fn for file in group], [file.path for file in group])  # It stores commit markers last.
+        for file in group:
+            file._mark_stored()
