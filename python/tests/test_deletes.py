@@ -5,6 +5,7 @@ import sys
 import time
 
 import pytest
+from local_cluster import wait_until
 
 import ringcache
 
@@ -30,14 +31,17 @@ def read_file(request, client, file_system, path, tmp_path):
 
 @pytest.mark.parametrize("old_data", [b"old", b""])
 def test_rm_is_refused_until_the_direct_write_is_read(cluster, file_system, directory, path, read_file, old_data):
-    file_system.pipe({path: old_data, f"{directory}/other": b"other"})
-    read_file()
-    cluster.write_to_store(path, b"direct")
-    if read_file() != b"direct":  # A refresh can find the write at any time.
-        for argument in (path, path, directory):
-            with pytest.raises(ringcache.VersionChangedError, match="missed a direct write"):
-                file_system.rm(argument, recursive=True)
-        assert len(file_system.find(directory)) == 2
+    def read_after_direct_write():
+        file_system.pipe({path: old_data, f"{directory}/other": b"other"})
+        read_file()
+        cluster.write_to_store(path, b"direct")
+        return read_file()
+
+    wait_until(lambda: read_after_direct_write() == old_data)  # A refresh can find the write before the read.
+    for argument in (path, path, directory):
+        with pytest.raises(ringcache.VersionChangedError, match="missed a direct write"):
+            file_system.rm(argument, recursive=True)
+    assert len(file_system.find(directory)) == 2
     assert read_file() == b"direct"
     file_system.rm(directory, recursive=True)
     assert not file_system.exists(directory)
