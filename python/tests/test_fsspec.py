@@ -319,3 +319,13 @@ def test_transfer_of_two_lists_omits_nothing(file_system, directory, tmp_path, m
     assert not copies.exists(destination)
     transfer_names(["", "/a", "/b", "/b/c"])
     assert copies.find(destination) == [destination + "/a", destination + "/b/c"]
+
+
+def test_put_stores_unpadded_markers_in_numeric_order(cluster, file_system, directory, tmp_path):
+    names = [f"metadata/v{version}.metadata.json" for version in (1, 2, 10)]
+    (tmp_path / "metadata").mkdir()
+    for name in names:
+        (tmp_path / name).touch()
+    with cluster.deny_requests("PutObject", f"{directory}/{names[1]}"), pytest.raises(PermissionError):
+        file_system.put(f"{tmp_path}/", directory + "/", recursive=True)
+    assert file_system.find(directory) == [f"{directory}/{names[0]}"]

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -97,15 +99,28 @@ func groupByStage[Item any](order MarkerOrder, items []Item, getPath func(Item) 
 	return groups
 }
 
+var digitsPattern = regexp.MustCompile(`[0-9]+`)
+
+// padNumbers pads each number in name to the 20 digits of a uint64, so that v2 sorts before v10.
+func padNumbers(name string) string {
+	return digitsPattern.ReplaceAllStringFunc(name, func(digits string) string { return fmt.Sprintf("%020s", digits) })
+}
+
 // groupForWriting is groupByStage for destinations. Markers of one directory and stage, such as the commits of a table's
-// log, publish each other in the order of their names, so each of the last maxOrderedCount gets a later group.
+// log, publish each other in the numeric order of their names, so each of the last maxOrderedCount gets a later group.
 func groupForWriting[Item any](order MarkerOrder, items []Item, getPath func(Item) object.Path) (groups [][]Item) {
 	for _, stage := range groupByStage(order, items, getPath) {
 		if order.GetStage(getPath(stage[0])) == 0 {
 			groups = append(groups, stage)
 			continue
 		}
-		slices.SortFunc(stage, func(a, b Item) int { return cmp.Compare(getPath(a), getPath(b)) })
+		sortKeys := map[object.Path]string{}
+		for _, item := range stage {
+			sortKeys[getPath(item)] = padNumbers(string(getPath(item)))
+		}
+		slices.SortFunc(stage, func(a, b Item) int {
+			return cmp.Or(cmp.Compare(sortKeys[getPath(a)], sortKeys[getPath(b)]), cmp.Compare(getPath(a), getPath(b)))
+		})
 		var itemsByLaterCount [maxOrderedCount + 1][]Item
 		laterCounts := map[object.Path]int{}
 		for _, item := range slices.Backward(stage) {

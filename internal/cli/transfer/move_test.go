@@ -195,10 +195,11 @@ func TestMover(t *testing.T) {
 			}
 		})
 	}
-	for _, markerCount := range []int{4, 5} {
+	// With 60 markers, two checks cover all, and each check admits at most the 32 deletions in flight.
+	for markerCount, fileCount := range map[int]int{4: 33, 5: 33, 60: 65} {
 		run(fmt.Sprintf("fails if the first of %d markers is written again", markerCount), func(f *fixture, mover *transfer.Mover) {
 			var pairs []transfer.Pair
-			for index := range markerCount + 33 {
+			for index := range markerCount + fileCount {
 				key := object.Path(fmt.Sprintf("/part-%02d", index))
 				if index < markerCount {
 					key = object.Path(fmt.Sprintf("/%d.done", index))
@@ -449,12 +450,14 @@ func TestMarkersOfOneDirectoryAreWrittenInOrder(t *testing.T) {
 			return batch.Wait()
 		},
 	} {
-		for _, commitCount := range []int{5, 40} {
+		for commitCount, keyFormat := range map[int]string{
+			5: "/_delta_log/%020d.json", 12: "/metadata/v%d.metadata.json", 40: "/_delta_log/%020d.json",
+		} {
 			t.Run(fmt.Sprint(name, "-", commitCount), func(t *testing.T) {
 				f := newFixture(t, cluster)
 				var pairs []transfer.Pair
 				for version := range commitCount {
-					key := object.Path(fmt.Sprintf("/_delta_log/%020d.json", version))
+					key := object.Path(fmt.Sprintf(keyFormat, version))
 					f.putObject("a"+key, "", "")
 					pairs = append(pairs, f.newPairs("a"+key, "b"+key)...)
 				}
@@ -470,7 +473,7 @@ func TestMarkersOfOneDirectoryAreWrittenInOrder(t *testing.T) {
 						copied = append(copied, version)
 					}
 				}
-				if commitCount == 5 && !slices.Equal(copied, []int{0, 1}) || slices.ContainsFunc(copied, func(version int) bool { return version >= 8 }) {
+				if commitCount <= 32 && !slices.Equal(copied, []int{0, 1}) || slices.ContainsFunc(copied, func(version int) bool { return version >= 8 }) {
 					t.Fatalf("the commits %v were copied, expected none of the last 32 to follow commit 2", copied)
 				}
 				if commitCount == 40 {

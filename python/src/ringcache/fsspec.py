@@ -67,6 +67,12 @@ def _check_directories_are_expanded(file_system: AbstractFileSystem, sources: li
             raise OSError(errno.EISDIR, message, directory)
 
 
+def _sort_listed_pairs(pairs: _Pairs, sources: Any, destinations: Any) -> None:
+    """Markers of one stage publish each other, so v2 precedes v10. Two lists keep the caller's order."""
+    if not _are_lists(sources, destinations):
+        pairs.sort(key=lambda pair: re.sub("[0-9]+", lambda digits: digits[0].zfill(20), pair[0]))
+
+
 def _new_error(number: int, path: str) -> OSError:
     return OSError(number, os.strerror(number), path)
 
@@ -526,6 +532,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         pairs, markers = self._list_pairs(
             plan, self._get_listed_prefixes(rpath, lpath, recursive), can_omit_markers=True
         )
+        _sort_listed_pairs(pairs, rpath, lpath)
         names = [(source, repr(output) if isfilelike(output) else os.path.abspath(output)) for source, output in pairs]
         directories = self._find_directories([source for source, _ in names])
         if recursive and _are_lists(rpath, lpath):
@@ -546,6 +553,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         lpath, rpath = _convert_path_lists(lpath, rpath)
         pairs: _Pairs = []
         super().put(lpath, rpath, recursive=recursive, maxdepth=maxdepth, planned_pairs=pairs, **options)
+        _sort_listed_pairs(pairs, lpath, rpath)
         names = [(os.path.abspath(source), destination) for source, destination in pairs]
         directories = {source for source, _ in names if os.path.isdir(source)}
         if recursive and _are_lists(lpath, rpath):
