@@ -50,3 +50,28 @@ above any chain that ends in this file system, and `get_file` removes a local ca
 **Tests.** 8 more cases of `test_local_cache.py` failed before. One replaces a test of the first fix that required a dropped text file to be stored. The tester's four scripts hold.
 
 **Cost.** An append, and a file of a transaction, take a local copy. A killed writer, and a pickled one, leave a directory `.ringcache-*` in a lasting `cache_storage`.
+
+## What the tester of the private files found
+
+| Program | Result | New with that fix |
+|---|---|---|
+| A `filecache::` transaction appends to, or reads, its own write | It got the old object | Yes |
+| An `r+b` file in a transaction | Nothing was stored | Under `filecache::` |
+| An append beside a download of its path | 3 bytes replaced an object of 24 MiB | No |
+| Mode `xb` in a transaction or in `open_files`, and `pipe_file(mode="create")` | An existing object was replaced | No |
+| `open_files` in mode `xb` for a new path | `FileExistsError` | Yes |
+| `touch("_SUCCESS")` in a transaction that raises | The marker was stored without its files | Under `filecache::` |
+| A download with the cache's `compression` fails | The next read returned 0 of 20 MiB | No |
+| `sys.exit(0)` in a block of `open_files` | Status 0, and nothing was stored | No |
+| 200 appends in a transaction | 203 MB of copies for a file of 2 MB, and `info` had the first size | Yes |
+| A writer is closed after its unpickled copy | The copy's write was undone | Yes |
+
+**Cause.** Only the file and the transaction were replaced. fsspec's methods still chose the bytes that a write started from, its mode, whether it joined the transaction, and how often it was uploaded.
+
+**Fix** (`_local_cache.py`, `_local_writer.py`). One hook, the cache's `__getattribute__`, replaces the two of `__new__`, and sends every writing method through one `_open`. No write reads the cached copy, and only stored bytes enter it.
+A transaction has one closed file for each path, which its reads and appends use. `open_files` opens and closes each file as it does without a cache. An exclusive file is stored by the file system's own mode `xb`.
+A pickled writer shares its bytes through a hard link. Putting the cache's target into the transaction was rejected: that instance is shared with the thread's other writes.
+
+**Tests.** `test_local_cache.py` runs its cases under both caches, and 31 failed before. The tester's 21 cases hold, as do the five earlier scripts.
+
+**Cost.** Each append outside a transaction downloads the object. `mv` of a file that its transaction has yet to store raises `FileNotFoundError`, as it does without a local cache.

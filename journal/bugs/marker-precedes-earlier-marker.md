@@ -15,3 +15,8 @@ The order of Last-Modified was rejected: it has whole seconds, and an earlier pa
 
 **What remains.** A gap among the earlier markers is still possible, and the cases with 40 commits are expected to fail. Ordering all of them would make the copy of a long log, or of a directory in which each file has a marker, sequential:
 32 times as long. A reader of a log starts at its last checkpoint, so it meets such a gap only if that is over 32 commits old, or when it asks for an old version.
+
+## Unpadded numbers
+
+The tester of this fix copied Iceberg's `v1` to `v12.metadata.json`. The copy failed at `v5`, and the destination had 1 to 4 and 10 to 12, because names were compared as bytes.
+Numbers in names now compare by value, also in Python's `put` and `get` of a tree. The cases with 12 commits, and `test_put_stores_unpadded_markers_in_numeric_order`, failed before. The tester's script holds.

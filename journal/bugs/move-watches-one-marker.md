@@ -17,8 +17,8 @@
 **Fix.** Concurrent deletions share one check per directory, of up to 32 markers. With more, the 4 of the highest stages are in every check and the others in rotation. A failed check ends all later deletions, since the next one may select other markers.
 
 **Tests.** `TestMover/fails_if_the_first_of` failed with 5 and with 60 markers before the fix. The case of 5 was the expected failure.
-The cases of 60 and 100 markers on a cluster were replaced by `TestChecksCoverEveryMarker`, which tests only the rotation. On overloaded cores one run with 100 hung, because the move had ended before the store held 32 deletions, and the older case of 4 once
-got `SlowDown` after waiting 18 s for the store's capacity. The likely cause, not confirmed, is that the test holds 32 store requests after the worker has lowered its limit.
+`TestChecksCoverEveryMarker` tests the rotation alone, and replaces a case of 100 markers on a cluster. The case of 60 was removed with it, and restored once a tester had shown that no other test fails if the move bypasses the rotation. On overloaded cores one run with 100 hung, because the move had ended before the store held 32 deletions, and the older case of 4 once
+got `SlowDown` after waiting 18 s for the store's capacity. A stall of the store's queue after a latency probe without a response, [since fixed](requests-stay-behind-ended-probe.md), is the likely cause.
 
 **Cost.** Up to 32 syncs and listings per shared check, instead of 4. A move of 400 files with a marker each took 950 LISTs instead of 634, and, with [its last markers in order](marker-precedes-earlier-marker.md),
 11.4 s instead of 9.2 s (one run each, on the emulator and busy cores).

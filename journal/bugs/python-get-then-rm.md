@@ -31,3 +31,5 @@ The other tests of `test_deletes.py` show the deletions that must still succeed.
 and refusing would refuse every cleanup of ingested data. An evicted record has the same effect, and so has a read through another sidecar: the tester of this fix showed that with a `Client` of other settings, and a fork that preceded the first call.
 A read that finds no file leaves no record either, since it has copied nothing that a deletion could complete.
 `test_rm_is_refused_after_an_outdated_read_of_another_process` is expected to fail.
+
+A tester found that `test_rm_is_refused_until_the_direct_write_is_read` skipped its check of the refusal if a refresh had found the write first. It now repeats its setup until a read misses the write, and fails if none does.
