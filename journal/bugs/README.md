@@ -111,6 +111,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [Reads were refused long after an audit's throttling (no stuck state)](refusals-after-audit-overload.md)
 - [A ring that is short of CPU collapsed after a cold start or a prefix sync](congested-ring-collapses.md)
 - [Ring changes and overloads on workers that are short of CPU](large-ring-on-one-machine.md)
+- [An overloaded worker of under 192 MiB exceeds its memory limit (open)](small-workers-exceed-their-limit.md)
 - [Clients take every file descriptor of a worker](clients-take-every-descriptor.md)
 - [One access key's large cold reads failed another's small reads](large-reads-starve-small-reads.md)
 - [One access key takes all requests or connections of an endpoint](one-access-key-takes-an-endpoint.md)

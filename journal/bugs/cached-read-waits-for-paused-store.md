@@ -18,7 +18,7 @@ The third would explain the original 5.10 s, because the long run pauses the sto
 | Cause | Fix | Test, which failed without it | Cost |
 |---|---|---|---|
 | A view expires in the pause. So does an entry, whose refresh started only 0.5 to 0.9 s early. | A busy view or entry is refreshed 5.5 s before its expiry. A lightly used view keeps its 4.3 s, and so waits up to 0.7 s in such a pause. | `TestScriptBusyPathsOutlastStorePause` | By the periods, 5% more LISTs for a busy view and 20% more HEADs for a busy entry |
-| A new view ends the attributes of a file under 6 s old. | For a single-part file of up to 64 KiB, an owner takes a response for the last write of its fingerprint if it requested that 2 s after it first saw the version. If a view has ended such attributes before, it renews them in the background at that time. | `TestSmallVersionIsTheLastWriteSoonAfterItWasFirstSeen` and `TestAttributesThatANewViewHasEndedAreRenewedOnceTheyCanOutlastOne` use the new constants, so neither was run without it | At most one HEAD. It assumes that the store applies a small PUT within 1 s when another write of the key overtakes it. The earlier rule allowed 1 to 4 s, by the skew of `Date`. |
+| A new view ends the attributes of a file under 6 s old. | For a single-part file of up to 64 KiB, an owner takes a response for the last write of its fingerprint if it requested that 2 s after it first saw the version. If a view has ended such attributes before, it renews them in the background at that time. | `TestSmallVersionIsTheLastWriteSoonAfterItWasFirstSeen` and `TestAttributesThatANewViewHasEndedAreRenewedOnceTheyCanOutlastOne` both failed with the rule taken out, and the second without the renewal | At most one HEAD. It assumes that the store applies a small PUT within 1 s when another write of the key overtakes it. The earlier rule allowed 1 to 4 s, by the skew of `Date`. |
 | Overlapping views leave an unchanged key in none. | A floor dropped its response after 3 s, so a slower LIST conflicted on every name, after it had revoked them. A small response now lasts as long as its floor. | `TestScriptSlowOverlappingListingsKeepUnchangedKeysCached`. With 5 listings, 14 of 60 seeds took a HEAD before, and none after. | Up to a 64th of the metadata's memory, beyond its limit |
 | Any ring change ended the proof by registration (R15), so the next view took a HEAD of every young file. | It ends only for the paths that another worker can have owned. | A mutation of R15 | None |
 

@@ -14,5 +14,5 @@
 
 **The others stop later.** A worker that has left does not return. If the others were stopped over 20 s after it, and exited before its write ended, the write was stored and
 failed with 500. It now renews a hold on one member every second, in place of asking for its status. That member's drain waits for the hold as for a write of its own, and
-so holds another member before it leaves. `TestLastWorkerWaitsForAWriteOutsideTheRing` replaces the test that was expected to fail. The cost is that the held member
+so holds another member before it leaves. `TestLastWorkerWaitsForAWriteOutsideTheRing` replaces the test that was expected to fail, and fails if the member ignores the hold. The cost is that the held member
 exits only up to 5 s after that write, even if others stay.

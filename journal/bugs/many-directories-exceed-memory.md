@@ -44,7 +44,7 @@ The earlier test read the worker's own count, at a worker that held no view.
 | `64f86ac` | 417,000 | 711 |
 | Before | 543,000 | 429 |
 | After | 1,377,000 | 220 |
-| After, with paths of 15 bytes | 2,964,000 | 225 |
+| After, with paths of 14 bytes | 2,964,000 | 225 |
 
 **Test.** `TestScriptEvictedViewsFreeTheirCommonPrefixes` measures the heap. With a limit of 4 MiB, it grew by 60 MB without the fix, and by 5.5 MB with it. 15,000 further seeds passed.
 

@@ -15,3 +15,4 @@ If the store fails that lookup too, the operation ends at once. The client does 
 
 **A stall within the response.** The timeout ended with the first byte, so a store that then stalled was waited for 15 minutes. Each received byte now restarts it.
 `TestCopyThatStallsAfterItsHeadersTimesOut` was an expected failure before, and `TestCopyThatSendsWhitespaceIsWaitedFor` checks the opposite case.
+Each failed with its part of the fix taken out.

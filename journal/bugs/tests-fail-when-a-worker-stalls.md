@@ -25,5 +25,16 @@ client gives up on it. Each outcome was the product's right answer to the stall.
 **Cost.** No test can tell a stall from a worker that the product has made silent. So the first two no longer notice, by the way, that a preload or a write
 has got a worker removed. `TestOverloadChangesNoRingAndLeavesNoWork` and the long runs of the fault suite check that.
 
-**What remains.** The third test cannot freeze the ring, because it checks that the second worker does not write it. A first worker that is silent
-for over 1.2 s just then is removed, and the test fails.
+## The second worker with one ID
+
+That test cannot freeze the ring, because it checks that the second worker does not write it. It still failed if the first worker was silent for over 1.2 s, although the
+manual says that such a worker loses its ID. So the test asserted more than the promise.
+
+It now polls the first worker's admin port every 20 ms. A loss of the ID fails it unless one poll has waited 0.95 s, the shortest stall that can cause a removal.
+If the ID is kept, the checks are as before. Nothing is repeated, and no limit is longer.
+
+| Run | Result |
+|---|---|
+| 20 times, each with a stall of 0.7 to 3.2 s | Passed. The worker lost its ID 12 times, always in a stall of 1.7 s or more |
+| 20 times without a stall, and 5 with stalls and the race detector | Passed |
+| A build whose joiner ignores its predecessor's answers | Failed, with a longest wait of 13 ms |

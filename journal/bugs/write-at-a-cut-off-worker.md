@@ -16,7 +16,7 @@ start of the partition and 6 s later, into directories that had been listed.
 The error says that the store holds the write, and that the cache could not be synced. The bound is the router's 30 s of retries, within the 45 s of `syncTimeout`.
 
 **Not built.** Failing those writes as soon as the worker leaves the ring. Every short partition, and every removal of a worker that was only late, would then turn writes
-that now succeed into unknown outcomes.
+that now succeed into unknown outcomes. `TestKnownIssueWriteAtCutOffWorkerWaitsForThePartition` shows the wait.
 
 ## A crash during a write
 

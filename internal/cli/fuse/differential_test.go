@@ -20,7 +20,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of the differential test")
-	seedCount = flag.Uint64("seeds", 2, "number of seeds of the differential test")
+	seedCount = flag.Uint64("seeds", 4, "number of seeds of the differential test")
 	fileNames = []string{"a", "b", "c"}
 )
 
