@@ -38,6 +38,9 @@ The cost: a cleaner whose previous run missed a direct write, and that removes i
 The tester of the mount's last fixes deleted a file that the mount had written, and restored it directly. A copy missed it and `rm -r` deleted it, since the mount's own last version was always exempt. It no longer is once a
 listing that began over 1 s after the write has omitted it. `TestOwnWriteExplainsOnlyAListingThatBeganBeforeIt` failed before that. It costs 8 bytes for each recorded open.
 
+The tester of that fix paused one `scandir` for 20 s, and the loss returned: every later listing was assumed to have taken as long as the slowest. Each omission now has its listing's own start.
+`TestEachListingHasItsOwnStart` failed before that, and the tester's script holds. It costs 8 bytes for each name that a listing has omitted.
+
 ## Revalidating at the copy
 
 A copy that misses nothing needs no record. A prototype synced each directory before the mount listed it, and neither `move-across-remount` nor `move-beside-reader` showed. Another only sent one shared LIST,

@@ -39,8 +39,8 @@ type readRecord struct {
 	readAt, writtenAt int64
 }
 
-// omission has the times of the last listing without an entry, and of the next one.
-type omission struct{ omittedAt, shownAt int64 }
+// omission has the start and the end of the last listing without an entry, and the end of the next one.
+type omission struct{ startedAt, omittedAt, shownAt int64 }
 
 // directoryRecord is what the complete listings of a directory have shown.
 type directoryRecord struct {
@@ -51,18 +51,18 @@ type directoryRecord struct {
 	firstListedAt, listedAt int64
 	// copiedAt is the last open of a file under the directory, at any depth, or its last listing that was empty.
 	copiedAt int64
-	// maxDuration is that of the slowest listing.
-	maxDuration time.Duration
+	// startedAt is the start of the last listing.
+	startedAt int64
 }
 
-func (r *directoryRecord) getWeight() int { return 16 + len(r.entries) + 6*len(r.omissions) }
+func (r *directoryRecord) getWeight() int { return 16 + len(r.entries) + 7*len(r.omissions) }
 
 // getOmission returns the last omission of entry. If the last listing lacks entry, it counts as shown at now.
 func (r *directoryRecord) getOmission(entry uint64, now time.Time) omission {
 	if _, isListed := slices.BinarySearch(r.entries, entry); isListed {
 		return r.omissions[entry]
 	}
-	return omission{r.listedAt, now.UnixNano()}
+	return omission{r.startedAt, r.listedAt, now.UnixNano()}
 }
 
 // hashEntry identifies a version of a file, or a directory, whose path ends in a slash.
@@ -139,12 +139,13 @@ func (h *readHistory) recordWrite(path object.Path, etag object.ETag) {
 // recordListing takes the hashEntry values of a complete listing that has taken duration, and ended at now.
 func (h *readHistory) recordListing(directory object.Path, entries []uint64, duration time.Duration, now time.Time) {
 	slices.Sort(entries)
-	record := &directoryRecord{entries: entries, firstListedAt: now.UnixNano(), listedAt: now.UnixNano(), maxDuration: duration}
+	record := &directoryRecord{
+		entries: entries, firstListedAt: now.UnixNano(), listedAt: now.UnixNano(), startedAt: now.Add(-duration).UnixNano(),
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if previous := h.directories.Get(directory.Hash()); previous != nil {
 		record.firstListedAt, record.copiedAt = previous.firstListedAt, previous.copiedAt
-		record.maxDuration = max(duration, previous.maxDuration)
 		record.omissions = map[uint64]omission{}
 		for _, entry := range entries {
 			if last := previous.getOmission(entry, now); last.omittedAt != 0 {
@@ -170,15 +171,15 @@ func (h *readHistory) isListedDirectory(directory object.Path) bool {
 	return isListed
 }
 
-// getOmissionStart returns a time at or before the start of the last listing without that version of path, or the zero time.
+// getOmissionStart returns the start of the last listing without that version of path, or the zero time.
 func (h *readHistory) getOmissionStart(path object.Path, etag object.ETag) (startedAt time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	entry := object.HashVersion(path, etag)
 	for directory := getParent(path); directory != ""; entry, directory = directory.Hash(), getParent(directory) {
 		if record := h.directories.Get(directory.Hash()); record != nil {
-			omittedAt := record.getOmission(entry, time.Now()).omittedAt
-			if start := time.Unix(0, omittedAt).Add(-record.maxDuration); omittedAt != 0 && start.After(startedAt) {
+			last := record.getOmission(entry, time.Now())
+			if start := time.Unix(0, last.startedAt); last.omittedAt != 0 && start.After(startedAt) {
 				startedAt = start
 			}
 		}

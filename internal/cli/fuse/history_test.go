@@ -161,3 +161,14 @@ func TestKnownIssueRestoredWriteExplainsOutdatedRead(t *testing.T) {
 	knownissue.Check(t, h.getOmissionStart("b/d/file", object.ParseETag("restored")).After(writtenAt),
 		"a write through the cache does not explain a read of another version an hour later")
 }
+
+func TestEachListingHasItsOwnStart(t *testing.T) {
+	h, now := newReadHistory(4, 100), time.Now()
+	version := object.Fingerprint{ETag: object.ParseETag("current"), LastModified: now.Unix()}
+	h.recordListing("b/d/", nil, time.Hour, now)
+	h.recordWrite("b/d/restored", version.ETag)
+	h.recordListing("b/d/", nil, time.Second, now.Add(time.Minute))
+	if !h.isUncopied("b/d/restored", version, now.Add(time.Minute)) {
+		t.Error("isUncopied is false, expected true: a listing that began after the write has omitted the file")
+	}
+}
