@@ -19,6 +19,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
@@ -342,13 +343,13 @@ func TestWorkerLeavesWhenItsCertificateExpires(t *testing.T) {
 	waitForLog(t, expiring.Process, ".pem expired at")
 }
 
-func TestLongWriteDoesNotKeepExpiredWorkerInRing(t *testing.T) {
-	t.Parallel()
-	const lifetime, drainTimeout = 25 * time.Second, 20 * time.Second
+// startWriteAtExpiringWorker starts a slow write at one of two workers, whose certificate ends at expiry. The certificate of
+// the other is valid for successorLifetime.
+func startWriteAtExpiringWorker(t *testing.T, successorLifetime time.Duration) (_ *localcluster.Worker, expiry time.Time, finishWrite func()) {
+	const lifetime = 25 * time.Second
 	authority := clustertest.NewAuthority(t)
-	var expiry time.Time
 	cluster := clustertest.Start(t, localcluster.Options{
-		WorkerCount: 1, EmulatorArguments: fastStoreArguments, WorkerArguments: authority.WriteCertificate(time.Hour),
+		WorkerCount: 1, EmulatorArguments: fastStoreArguments, WorkerArguments: authority.WriteCertificate(successorLifetime),
 		ConfigureWorker: func(_ *localcluster.Cluster, worker *localcluster.Worker) {
 			if worker.Index == 1 {
 				worker.Arguments, expiry = append(worker.Arguments, authority.WriteCertificate(lifetime)...), time.Now().Add(lifetime)
@@ -361,7 +362,7 @@ func TestLongWriteDoesNotKeepExpiredWorkerInRing(t *testing.T) {
 	clientTLS, err := config.LoadClientTLS(authority.Path)
 	requireNoError(t, err)
 	writer := native.NewRemote(expiring.NativeAddress, rpc.DialConfig{KeyID: cluster.AccessKeyID, Secret: cluster.Secret, TLS: clientTLS})
-	defer writer.Close()
+	t.Cleanup(writer.Close)
 	release := make(chan struct{})
 	var group errgroup.Group
 	group.Go(func() error {
@@ -369,10 +370,28 @@ func TestLongWriteDoesNotKeepExpiredWorkerInRing(t *testing.T) {
 		_, err := writer.Put(t.Context(), "sample/file", object.Body{Reader: body, Size: slowBodySize}, object.PutOptions{})
 		return err
 	})
+	return expiring, expiry, func() {
+		close(release)
+		requireNoError(t, group.Wait())
+	}
+}
+
+func TestLongWriteDoesNotKeepExpiredWorkerInRing(t *testing.T) {
+	t.Parallel()
+	const drainTimeout = 20 * time.Second
+	expiring, expiry, finishWrite := startWriteAtExpiringWorker(t, time.Hour)
 	waitForLog(t, expiring.Process, "msg=drained")
 	if delay := time.Since(expiry); delay > drainTimeout*3/4 {
 		t.Errorf("the worker left the ring %v after the expiry, expected about 2 s", delay)
 	}
-	close(release)
-	requireNoError(t, group.Wait())
+	finishWrite()
+}
+
+func TestKnownIssueExpiredWorkerHasNoSuccessor(t *testing.T) {
+	t.Parallel()
+	expiring, expiry, finishWrite := startWriteAtExpiringWorker(t, 10*time.Minute)
+	time.Sleep(time.Until(expiry.Add(10 * time.Second)))
+	hasLeft := strings.Contains(expiring.ReadLogTail(1<<20), "msg=drained")
+	finishWrite()
+	knownissue.Check(t, hasLeft, "a worker leaves the ring at its certificate's expiry, also if the others expire within 15 minutes")
 }

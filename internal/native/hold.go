@@ -18,28 +18,37 @@ const (
 	holdDuration = 5 * time.Second
 )
 
-// RegisterHolds adds the call behind Remote.Hold.
-func (s *Server) RegisterHolds() {
+type holdRequest struct {
+	Holder                 string
+	MinCertificateLifetime time.Duration
+}
+
+// RegisterHolds adds the call behind Remote.Hold. certificateExpiry is zero without TLS.
+func (s *Server) RegisterHolds(certificateExpiry time.Time) {
 	var mutex sync.Mutex
 	expiries := map[string]*time.Timer{}
-	RegisterMethod(s, holdCall, PeerOnly, func(_ context.Context, _ *auth.Key, holder string) (struct{}, error) {
+	RegisterMethod(s, holdCall, PeerOnly, func(_ context.Context, _ *auth.Key, request holdRequest) (struct{}, error) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if expiry := expiries[holder]; expiry != nil && expiry.Stop() {
+		if expiry := expiries[request.Holder]; expiry != nil && expiry.Stop() {
 			expiry.Reset(holdDuration)
 			return struct{}{}, nil
+		}
+		if request.MinCertificateLifetime > 0 && !certificateExpiry.IsZero() && time.Until(certificateExpiry) < request.MinCertificateLifetime {
+			return struct{}{}, ErrDraining
 		}
 		var admitted rpc.Request
 		if err := s.admitMutation(&admitted); err != nil {
 			return struct{}{}, err
 		}
-		expiries[holder] = time.AfterFunc(holdDuration, admitted.AfterReply)
+		expiries[request.Holder] = time.AfterFunc(holdDuration, admitted.AfterReply)
 		return struct{}{}, nil
 	})
 }
 
-// Hold starts or renews the hold of the worker at the address holder. A worker that is draining or out of the ring only renews.
-func (r *Remote) Hold(ctx context.Context, holder string) error {
-	_, err := CallMethod[struct{}](ctx, r, holdCall, holder)
+// Hold starts or renews the hold of the worker at the address holder. A worker that is draining or out of the ring only renews,
+// and so does one whose certificate expires within minCertificateLifetime.
+func (r *Remote) Hold(ctx context.Context, holder string, minCertificateLifetime time.Duration) error {
+	_, err := CallMethod[struct{}](ctx, r, holdCall, holdRequest{holder, minCertificateLifetime})
 	return err
 }

@@ -14,8 +14,7 @@ import (
 const (
 	// drainTimeout bounds the wait for accepted requests before a worker leaves the ring, and the departure itself.
 	drainTimeout = 20 * time.Second
-	// expiredDrainTimeout bounds the first wait from the certificate's expiry on. Workers that share a certificate all drain by
-	// then, so none of them leaves its accepted writes to a successor that is about to stop.
+	// expiredDrainTimeout bounds the first wait from the certificate's expiry on.
 	expiredDrainTimeout = 2 * time.Second
 	// finishTimeout bounds the wait for accepted requests afterwards. It covers a PUT of 5 GiB at 6 MB/s.
 	finishTimeout = 15 * time.Minute
@@ -99,7 +98,13 @@ func (w *worker) holdMember(ctx context.Context, member ring.Member) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, successorPollInterval)
 	defer cancel()
-	return w.router.GetRemote(member.Address).Hold(ctx, w.self.Address) == nil
+	// Outside the ring, a write needs new connections for its sync, which a successor refuses once its certificate has expired.
+	// A worker that stops for another reason accepts any successor, as in a rolling restart that renews the certificates.
+	var minCertificateLifetime time.Duration
+	if expiry := w.config.CertificateExpiry; !expiry.IsZero() && time.Until(expiry) <= 0 {
+		minCertificateLifetime = finishTimeout
+	}
+	return w.router.GetRemote(member.Address).Hold(ctx, w.self.Address, minCertificateLifetime) == nil
 }
 
 func (w *worker) waitForRequests(ctx context.Context, finished chan struct{}) error {

@@ -13,4 +13,4 @@ Nobody could open a connection to the worker meanwhile.
 
 **Test.** `TestLongWriteDoesNotKeepExpiredWorkerInRing` failed without the fix. In the tester's case none of the 40 requests takes over 5 s.
 
-**Cost.** None known.
+**Cost.** It [failed writes when certificates expired seconds apart](staggered-expiries-failed-writes.md). Since that fix, the worker leaves only if another certificate lasts 15 more minutes.

@@ -80,7 +80,7 @@ func (w *Worker) Register() {
 	native.RegisterMethod(w.Server, statusCall, auth.Read, func(context.Context, *auth.Key, struct{}) (Status, error) {
 		return w.getStatus(), nil
 	})
-	w.Server.RegisterHolds()
+	w.Server.RegisterHolds(w.CertificateExpiry)
 	native.RegisterMethod(w.Server, pathStatusCall, auth.Read, w.getPathStatus)
 	native.RegisterMethod(w.Server, drainCall, auth.Write, func(ctx context.Context, _ *auth.Key, _ struct{}) (result DrainResult, err error) {
 		if err = w.Drain(ctx); err == nil {
