@@ -18,5 +18,5 @@ failed without the fix. R14 has six more mutations. `TestScriptUnchangedOldMarke
 **Cost.** One sync for a marker that has changed between two requests and is old by the second. A listing that finds one is read again.
 
 **What remains.** A worker that has no earlier version gets the same response for a marker that was restored a moment ago and for one that nobody has touched for a year.
-That is the case at the marker's first lookup, after a minute without one, and in the first listing of a view. `TestKnownIssueRestoredMarkerIsNewToItsOwner` shows it.
+That is the case at the marker's first lookup, after a minute without one, and in the first listing of a view [at another worker than the owner](new-listing-ignored-shown-marker.md). `TestKnownIssueRestoredMarkerIsNewToItsOwner` shows it.
 Only a sync for every old marker could close the gap. Then each job that reads a dataset's `_SUCCESS` or `index.json` would drop the dataset's cached metadata, so that was not built.

@@ -65,6 +65,57 @@ func TestScriptRestoredMarkerPublishesItsDirectory(t *testing.T) {
 	}
 }
 
+// newRememberedMarkerScript restores a file and its marker. The marker's owner remembers the later version, and no view has it.
+func newRememberedMarkerScript(t *testing.T) (s *script, data, marker *keyHistory) {
+	s, data, marker = newRestoreScript(t)
+	s.putDirectly(data, marker)
+	s.wait(time.Minute)
+	s.stat(marker)
+	s.wait(20 * time.Second)
+	s.stat(data)
+	s.restoreVersion(data)
+	s.restoreVersion(marker)
+	s.wait(11 * time.Second)
+	return s, data, marker
+}
+
+// findMarkerQuery returns a listing with a delimiter that has marker. isAtOwner selects whether the marker's owner answers it.
+func (s *script) findMarkerQuery(marker *keyHistory, isAtOwner bool) object.ListRequest {
+	for length := len("d/"); length <= len(marker.key); length++ {
+		query := newQuery(marker.key[:length], "/")
+		if (findOwner(s.newFirstPage(query).hash, s.workers...) == findOwner(marker.path.Hash(), s.workers...)) == isAtOwner {
+			return query
+		}
+	}
+	s.t.Fatalf("no prefix of %s has a listing with isAtOwner = %t", marker.key, isAtOwner)
+	return object.ListRequest{}
+}
+
+func TestScriptNewViewAtOwnerSyncsRestoredMarker(t *testing.T) {
+	s, data, marker := newRememberedMarkerScript(t)
+	for range 3 {
+		s.list(s.findMarkerQuery(marker, true))
+		s.wait(time.Millisecond)
+		s.stat(data)
+		s.finish(s.start(s.newPrefixSync("d/")))
+	}
+	if count := s.branchCounts["changed_markers_synced"]; count != 1 {
+		t.Errorf("the restored marker caused %d syncs, expected 1", count)
+	}
+}
+
+func TestScriptOwnerSyncsRestoredMarkerOfAnotherWorkersView(t *testing.T) {
+	for holderIndex := range 3 {
+		s, data, marker := newRememberedMarkerScript(t)
+		s.finish(s.startOpen(s.workers[holderIndex], newOpenRequest(newQuery("d/", "/"))))
+		s.wait(time.Millisecond)
+		s.stat(marker)
+		s.wait(time.Millisecond)
+		s.stat(data)
+		s.expectBranch("write_published_by_marker")
+	}
+}
+
 // The owner has synced the directory for this version already, before it was deleted.
 func TestScriptUndeletedMarkerIsSyncedAgain(t *testing.T) {
 	s, data, marker := newRestoreScript(t)
@@ -158,7 +209,18 @@ func TestKnownIssueRestoredMarkerIsNewToItsOwner(t *testing.T) {
 	s.restoreVersion(marker)
 	s.wait(time.Millisecond)
 	s.stat(marker)
-	owner := s.workersByAddress[s.getRing().GetOwner(data.path.Hash()).Address]
-	cached, _, isCached := owner.process.node.Coherence.TryLookup(data.path, owner.clock.read(s.now))
+	cached, _, isCached := s.lookUpCachedVersion(data)
 	knownissue.Check(t, !isCached || cached == data.getLatest(), "a restored marker is not shown with the file that the restore has replaced")
+}
+
+func TestKnownIssueRestoredMarkerIsNewToItsListing(t *testing.T) {
+	s, data, marker := newRememberedMarkerScript(t)
+	s.list(s.findMarkerQuery(marker, false))
+	cached, _, isCached := s.lookUpCachedVersion(data)
+	knownissue.Check(t, !isCached || cached == data.getLatest(), "a listing at another worker than the marker's owner publishes a restored marker's files")
+}
+
+func (s *script) lookUpCachedVersion(k *keyHistory) (object.Fingerprint, object.StorageClass, bool) {
+	owner := findOwner(k.path.Hash(), s.workers...)
+	return owner.process.node.Coherence.TryLookup(k.path, owner.clock.read(s.now))
 }

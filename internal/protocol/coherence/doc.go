@@ -58,7 +58,8 @@
 //     The worker that has listed a marker may sync in the owner's place, for the requests
 //     that the response answers. A page is read again if it has a new marker, unless that came with its first slice from
 //     one store page. The last pass keeps the markers of the one before, and ends where that did.
-//     An old marker is new to an owner or a view that has had another version, or none. The view syncs before its round.
+//     An old marker is new to an owner or a view that has had another version, or none. The view syncs before its round,
+//     also for the markers that its holder has shown as their owner. An owner takes no such marker from a view.
 //   - R15 Attributes. An owner shows a response's attributes within its staleness, while the path's entry or replica has
 //     existed since its request. If the path cannot return to that fingerprint, it also may while it has owned the path
 //     and shared the directory, and has received no sync there.

@@ -31,6 +31,8 @@ type entryTable struct {
 	byPath map[object.Path]*entry
 	// unrevoked orders the entries that a revocation has to find.
 	unrevoked btree.Map[object.Path, *entry]
+	// markers orders the entries of the commit markers that have been shown.
+	markers   btree.Map[object.Path, *entry]
 	expiry    expiryQueue[*entry]
 	pathBytes int64
 }
@@ -63,6 +65,7 @@ func (t *entryTable) remove(cached *entry) {
 	if t.byPath[cached.path] == cached {
 		delete(t.byPath, cached.path)
 		t.unrevoked.Delete(cached.path)
+		t.markers.Delete(cached.path)
 		t.pathBytes -= int64(len(cached.path))
 	}
 }

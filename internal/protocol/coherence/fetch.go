@@ -87,7 +87,10 @@ func (e *Engine) applyStatus(w *watch, f *fetch, status *viewStatus, sentAt cloc
 	if len(status.SplitKeys) > 0 {
 		w.splitKeys, e.splitKeyBytes = status.SplitKeys, e.splitKeyBytes+countKeyBytes(status.SplitKeys)
 	}
-	accepted = status.Granted.Subtract(f.superseded) // R7
+	accepted = status.Granted.Subtract(f.superseded)                                       // R7
+	if replaced := e.findReplacedMarkers(w, accepted, status.Entries); len(replaced) > 0 { // R14
+		accepted = accepted.Subtract(replaced)
+	}
 	if f.replica == nil && len(accepted) > 0 && !w.isWidened {
 		e.network.CountEvent("share_fetched")
 		e.createReplica(w, placement)

@@ -201,7 +201,11 @@ func (e *Engine) endFlight(f *flight, startedAt clock.Time, answer func(*lookup)
 func (e *Engine) finishFlight(f *flight, startedAt clock.Time, shown version, payload any) {
 	e.endFlight(f, startedAt, func(l *lookup) {
 		if l.isClient && !shown.Exists() || shown.Exists() && e.isMarkerKey(f.path.Key()) {
-			e.entries.set(f.path, shown).shownAt.Store(int64(e.network.Now())) // R13, R14
+			cached := e.entries.set(f.path, shown)
+			cached.shownAt.Store(int64(e.network.Now())) // R13, R14
+			if e.isMarkerKey(f.path.Key()) {
+				e.entries.markers.Set(cached.path, cached)
+			}
 		}
 		l.finish(shown, payload, nil)
 	})

@@ -7,7 +7,7 @@ import (
 )
 
 // search asks the holders of the views that contain the path of a flight, newest first, until a replica has the path.
-// None of it affects safety.
+// Except for R14, none of it affects safety.
 type search struct {
 	*flight
 	// mayAnswer means that a version from a holder ends the flight.
@@ -83,7 +83,7 @@ func (e *Engine) continueSearch(s *search, isHedge bool) {
 	isPending, shouldWait := true, e.shouldWaitForHolder(s.flight, newest, now)
 	e.askHolder(s.flight, newest, func(shown *version) {
 		isPending = false
-		if shown != nil && s.mayAnswer {
+		if shown != nil && s.mayAnswer && !e.isReplacedMarker(s.path, *shown) { // R14
 			e.network.CountEvent("miss_answered_by_holder")
 			e.finishFlight(s.flight, now, *shown, nil)
 		}

@@ -162,13 +162,21 @@ func (e *Engine) listView(v *view, apply func(next *snapshot, changed span.Set))
 				owners = owners.moveTo(placement, next)
 			}
 		}, func() {
+			if err == nil && v.update == u {
+				changedMarkers = append(changedMarkers, e.addReplacedMarkers(next, v.bounds)...)
+			}
 			if len(changedMarkers) == 0 || v.update != u {
 				finish(err)
 				return
 			}
 			// Their owners can lack the earlier versions, and would then take them for old markers.
 			e.network.CountEvent("changed_markers_synced")
-			e.syncMarkers(next, changedMarkers, finish) // R14
+			e.syncMarkers(next, changedMarkers, func(err error) { // R14
+				if err == nil {
+					e.removeReplacedMarkers(changedMarkers, u.startedAt)
+				}
+				finish(err)
+			})
 		})
 	})
 }
