@@ -42,7 +42,8 @@ func newDrainCommand() *cobra.Command {
 		if result.IsRemovalUnconfirmed {
 			format = "%s can be stopped, but has not seen its removal from the ring: other workers take its paths once they reach the store"
 		}
-		return printResult(command, map[string]string{"drained": address}, format, quoteIfUnsafe(arguments[0]))
+		record := map[string]any{"drained": address, "is_removal_confirmed": !result.IsRemovalUnconfirmed}
+		return printResult(command, record, format, quoteIfUnsafe(arguments[0]))
 	}
 	return command
 }

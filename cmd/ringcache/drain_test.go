@@ -21,6 +21,14 @@ func TestDrainWithoutStoreReportsNoRemoval(t *testing.T) {
 	requireContains(t, output, "can be stopped, but has not seen its removal")
 }
 
+func TestDrainReportsRemovalInJSON(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 3, EmulatorArguments: fastStoreArguments})
+	requireContains(t, clustertest.RunCommand(t, cluster, "drain", "--json", cluster.Workers[0].NativeAddress), `"is_removal_confirmed":true`)
+	cluster.Emulator.Pause()
+	requireContains(t, clustertest.RunCommand(t, cluster, "drain", "--json", cluster.Workers[1].NativeAddress), `"is_removal_confirmed":false`)
+}
+
 func TestKnownIssueDrainedEndpointNamesNoMember(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, EmulatorArguments: fastStoreArguments})

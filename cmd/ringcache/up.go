@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -69,6 +68,10 @@ func newUpCommand() *cobra.Command {
 // completeOptions fills in the options that depend on the machine.
 func (f *upFlags) completeOptions(command *cobra.Command) (err error) {
 	options := &f.options
+	inheritedAuthority := os.Getenv("RINGCACHE_TLS_CA")
+	if err := localcluster.UnsetClientEnvironment(); err != nil {
+		return err
+	}
 	if options.Binary, err = os.Executable(); err != nil {
 		return err
 	}
@@ -115,7 +118,12 @@ func (f *upFlags) completeOptions(command *cobra.Command) (err error) {
 	options.Datasets = selectDatasets(emulatorFlags.Lookup("dataset").Value.(pflag.SliceValue).GetSlice())
 	options.EmulatorArguments = append(options.EmulatorArguments, "--dataset=")
 	usesTLS := workerFlags.Lookup("tls-cert").Value.String() != ""
-	if path := workerFlags.Lookup("tls-ca").Value.String(); usesTLS && path != "" {
+	path := workerFlags.Lookup("tls-ca").Value.String()
+	if usesTLS && !workerFlags.Changed("tls-ca") && inheritedAuthority != "" {
+		// A value that equals that of an earlier cluster.env can also be the user's own, so it only yields to other sources.
+		path, options.WorkerArguments = inheritedAuthority, append(options.WorkerArguments, "--tls-ca="+inheritedAuthority)
+	}
+	if usesTLS && path != "" {
 		if path, err = filepath.Abs(path); err != nil {
 			return err
 		}
@@ -157,9 +165,10 @@ func omitOverriddenDefaults(own, child *pflag.FlagSet, arguments []string) []str
 }
 
 func (f *upFlags) run(command *cobra.Command) error {
-	if err := errors.Join(localcluster.UnsetClientEnvironment(), f.completeOptions(command)); err != nil {
+	if err := f.completeOptions(command); err != nil {
 		return err
 	}
+	f.options.Logger = slog.Default()
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
 	program := shellescape.Quote(os.Args[0])

@@ -20,6 +20,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
+	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
 // hasExited also accepts a zombie, since a container's first process may never reap one.
@@ -190,6 +191,41 @@ func TestUpIgnoresVariablesOfEarlierCluster(t *testing.T) {
 	laterAuthority, argument := writeConfiguration()
 	startUpInShell(t, source, later, datasetFlag, argument)
 	requireContains(t, runInClusterShell(t, later, `echo "$RINGCACHE_TLS_CA"; "$ringcache" ls s3://sample/`), laterAuthority, "few/")
+}
+
+func TestUpKeepsAuthorityThatUserExported(t *testing.T) {
+	t.Parallel()
+	clustertest.AcquireSlot(t)
+	authorityPath, arguments := clustertest.WriteCertificates(t)
+	script := ""
+	for _, argument := range arguments {
+		name, path, _ := strings.Cut(strings.TrimPrefix(argument, "--"), "=")
+		script += fmt.Sprintf("export RINGCACHE_%s=%s\n", strings.ToUpper(strings.ReplaceAll(name, "-", "_")), shellescape.Quote(path))
+	}
+	directory := t.TempDir()
+	up := startUpInShell(t, script, directory, "--dataset=prefix=few/,count=1,size=1")
+	requireNoError(t, errors.Join(up.Process.Signal(os.Interrupt), up.Wait()))
+	startUpInShell(t, script+". "+shellescape.Quote(filepath.Join(directory, "cluster.env")), directory)
+	requireContains(t, runInClusterShell(t, directory, `echo "$RINGCACHE_TLS_CA"; "$ringcache" ls s3://sample/`), authorityPath, "few/")
+}
+
+func TestUpLogsCauseOfUnreadyWorker(t *testing.T) {
+	t.Parallel()
+	clustertest.AcquireSlot(t)
+	_, arguments := clustertest.WriteCertificates(t)
+	directory := t.TempDir()
+	up := &localcluster.Process{Name: "up", Binary: clustertest.BuildBinary(t), LogPath: filepath.Join(directory, "up.log")}
+	up.Arguments = slices.Concat([]string{
+		"up", "--workers=2", "--base-port=0", "--memory-limit=256MiB", "--dataset=prefix=few/,count=1,size=1", "--data-dir", directory,
+	}, fastStoreArguments)
+	for _, argument := range arguments {
+		if !strings.HasPrefix(argument, "--tls-ca=") { // Without it, the workers reject each other's certificates.
+			up.Arguments = append(up.Arguments, "--worker-flag="+argument)
+		}
+	}
+	requireNoError(t, up.Start())
+	defer up.Kill()
+	waitForLog(t, up, "cannot join the ring")
 }
 
 func TestUpAddsConfiguredDatasetsOnlyAtItsStart(t *testing.T) {

@@ -9,5 +9,6 @@
 **Fix.** The command reports that the removal is unconfirmed. It still succeeds, because the worker serves nothing and can be stopped.
 
 **Test.** `TestDrainWithoutStoreReportsNoRemoval`. The earlier message was reproduced with separate processes.
+The tester of the core's fixes found that `--json` still hid the difference. It now has `is_removal_confirmed`, and `TestDrainReportsRemovalInJSON` failed without that.
 
 **Cost.** None.

@@ -42,6 +42,8 @@ type Options struct {
 	EmulatorArguments, WorkerArguments []string
 	// ClientEnvironment has further NAME=value pairs for Cluster.Environment.
 	ClientEnvironment []string
+	// Logger, if it is not nil, receives the last log lines of each process that stays unready.
+	Logger *slog.Logger
 	// ConfigureWorker, if it is not nil, may change a worker before its first start.
 	ConfigureWorker func(cluster *Cluster, worker *Worker)
 }
@@ -124,6 +126,7 @@ func (c *Cluster) NewProcess(name string, arguments ...string) *Process {
 		Arguments:   arguments,
 		Environment: c.getCredentialEnvironment(),
 		LogPath:     filepath.Join(c.options.DataDirectory, "logs", name+".log"),
+		logger:      c.options.Logger,
 	}
 }
 

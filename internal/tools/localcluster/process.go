@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -26,6 +28,7 @@ type Process struct {
 	// ReadyURL answers 200 once the process serves.
 	ReadyURL string
 
+	logger  *slog.Logger // nil if an unready process is not reported
 	mu      sync.Mutex
 	current *execution
 }
@@ -161,8 +164,12 @@ func (p *Process) Restart(ctx context.Context) error {
 
 var probeClient = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
+// unreadyReportInterval is above the 16 s for which workers can wait after a crash of all.
+const unreadyReportInterval = 20 * time.Second
+
 // WaitUntilReady polls ReadyURL. If the process exits or ctx ends first, the error includes the end of the log.
 func (p *Process) WaitUntilReady(ctx context.Context) error {
+	reports := time.Tick(unreadyReportInterval)
 	for interval := 5 * time.Millisecond; ; interval = min(2*interval, 100*time.Millisecond) {
 		if response, err := probeClient.Get(p.ReadyURL); err == nil {
 			_ = response.Body.Close()
@@ -172,6 +179,11 @@ func (p *Process) WaitUntilReady(ctx context.Context) error {
 		}
 		select {
 		case <-time.After(interval):
+		case <-reports:
+			if p.logger != nil {
+				lines := strings.Split(strings.TrimSpace(p.ReadLogTail(4096)), "\n")
+				p.logger.Warn("process is not ready", "name", p.Name, "log", p.LogPath, "last_lines", strings.Join(lines[max(0, len(lines)-2):], "\n"))
+			}
 		case <-p.Exited():
 			return errors.Join(fmt.Errorf("%s exited before it was ready; %s ends with:\n%s",
 				p.Name, p.LogPath, p.ReadLogTail(2048)), p.Wait())
