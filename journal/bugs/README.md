@@ -24,6 +24,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [GETs of an archived object failed other clients' HEADs and listings](refused-get-fails-head.md)
 - [One refused write failed everyone's listings of its directory](refused-name-fails-listing.md)
 - [A restored commit marker was shown with the data that the restore had replaced](restored-marker-precedes-its-data.md)
+- [A new listing showed a restored marker without a sync](new-listing-ignored-shown-marker.md)
 - [The default commit markers were from memory, and one was missing](unchecked-default-markers.md)
 - [After a tree walk, the cache rejected its own continuation token](walk-issues-invalid-token.md)
 - [A write through the cache made a later first lookup return 404](write-hides-first-lookup.md)
@@ -153,6 +154,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [During a store outage, `drain` said that the worker had left the ring](drain-reports-removal-early.md)
 - [A worker outside the ring names no member, and misses `evict`](workers-outside-the-ring.md)
 - [`up` misapplied configured datasets and an earlier cluster's variables](up-settings-from-other-sources.md)
+- [`up` dropped the user's own `RINGCACHE_TLS_CA`, and then waited without a word](up-dropped-exported-authority.md)
 - [`up --config` ignored the worker's table](up-ignored-worker-table.md)
 - [`up` without TLS failed in a shell that had used a cluster with TLS](up-failed-after-tls-environment.md)
 - [Reads in faults exceed the stated delays (open)](reads-in-faults-exceed-stated-delays.md)
@@ -168,6 +170,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 ## Keys and certificates
 
 - [A certificate's expiry stalled that worker's paths for 18 s](expired-certificate-stalls-paths.md)
+- [Certificates that expired seconds apart failed accepted writes](staggered-expiries-failed-writes.md)
 - [A worker with an expired certificate stayed in the ring](expired-certificate-stays-in-ring.md)
 - [One `[[Key]]` in a keys file dropped the `[[key]]` tables before it](letter-case-drops-keys.md)
 - [A client key reached another cluster's control objects](neighbor-control-objects.md)
