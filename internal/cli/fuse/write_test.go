@@ -101,6 +101,8 @@ func TestKnownIssuesOfMount(t *testing.T) {
 	const timeout = "--timeout=3s"
 	f := startCluster(t).startMount(timeout)
 	f.runInDirectory("mapping-after-close", testMappingAfterClose)
+	f.runInDirectory("rename-of-dirty-mapping", testRenameOfDirtyMapping)
+	f.runInDirectory("reader-across-wal-checkpoint", testReaderAcrossWALCheckpoint)
 	f.runInDirectory("emptying-in-doubt", testEmptyingInDoubt)
 	f.runInDirectory("descriptor-in-socket-queue", testDescriptorInSocketQueue)
 	f.runInDirectory("undiscovered-version-and-killed-writer", testUndiscoveredVersionAndKilledWriter)
