@@ -203,6 +203,8 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A live job's rename succeeded without its output on the mount](mount-rename-drops-live-job.md)
 - [On the mount, a slow or unreachable store broke lookups that the cache had answered](mount-probe-fails-cached-lookup.md)
 - [A rename on the mount published the earlier bytes of an emptied file](mount-rename-of-emptied-file.md)
+- [A rename on the mount publishes a file without the changes to its mapping (open)](mount-rename-omits-dirty-mapping.md)
+- [A read-only SQLite connection on the mount goes back to older rows (open)](mount-read-only-sqlite-goes-back.md)
 - [A rename on the mount copied a source twice, and published markers early](mount-rename-order.md)
 - [A directory rename on the mount published the marker of a run that it had not listed](mount-rename-publishes-later-marker.md)
 - [SIGTERM to a mount cut off a writer, or removed a newer mount](mount-shutdown.md)
