@@ -20,23 +20,14 @@ import (
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
-var fastStoreArguments = emulator.Settings{}.Arguments()
+var (
+	fastStoreArguments = emulator.Settings{}.Arguments()
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireContains(t *testing.T, text string, expected ...string) {
-	t.Helper()
-	for _, part := range expected {
-		if !strings.Contains(text, part) {
-			t.Fatalf("expected %q in:\n%s", part, text)
-		}
-	}
-}
+	requireNoError     = clustertest.RequireNoError
+	requireContains    = clustertest.RequireContains
+	writeTemporaryFile = clustertest.WriteTemporaryFile
+	waitForLog         = clustertest.WaitForLog
+)
 
 // newS3Client returns a client that sends each request once.
 func newS3Client(t *testing.T, endpoint, accessKeyID, secret string) *store.Client {

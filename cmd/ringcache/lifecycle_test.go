@@ -24,16 +24,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
-// waitForLog waits until a process has logged text.
-func waitForLog(t *testing.T, process *localcluster.Process, text string) {
-	t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !strings.Contains(process.ReadLogTail(1<<20), text); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("%s has not logged %q", process.Name, text)
-		}
-	}
-}
-
 func dialWorker(t *testing.T, worker *localcluster.Worker, keyID, secret string) *native.Remote {
 	remote := native.NewRemote(worker.NativeAddress, rpc.DialConfig{KeyID: keyID, Secret: secret})
 	t.Cleanup(remote.Close)

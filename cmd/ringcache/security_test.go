@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -29,12 +27,6 @@ secret = "trainer-secret"
 read-only = ["s3://sample/data/"]
 read-write = ["s3://sample/runs/"]
 `
-
-func writeTemporaryFile(t *testing.T, content []byte) string {
-	path := filepath.Join(t.TempDir(), "file")
-	requireNoError(t, os.WriteFile(path, content, 0o600))
-	return path
-}
 
 func TestTLSAndAccessKeys(t *testing.T) {
 	authorityPath, serverArguments := clustertest.WriteCertificates(t)

@@ -1,4 +1,4 @@
-package main
+package up
 
 import (
 	"context"
@@ -23,6 +23,8 @@ import (
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
+var fastStoreArguments = emulator.Settings{}.Arguments()
+
 // hasExited also accepts a zombie, since a container's first process may never reap one.
 func hasExited(pid int) bool {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
@@ -39,11 +41,11 @@ func TestUp(t *testing.T) {
 		up := exec.CommandContext(t.Context(), binary, append(arguments, extraArguments...)...)
 		up.Stderr = t.Output()
 		output, err := up.StdoutPipe()
-		requireNoError(t, err)
-		requireNoError(t, up.Start())
+		clustertest.RequireNoError(t, err)
+		clustertest.RequireNoError(t, up.Start())
 		t.Cleanup(func() { _ = up.Wait() })
 		_, err = output.Read(make([]byte, 4096)) // up prints once cluster.env is written.
-		requireNoError(t, err)
+		clustertest.RequireNoError(t, err)
 		return up
 	}
 	runShell := func(script string) string {
@@ -56,7 +58,7 @@ func TestUp(t *testing.T) {
 	getPIDs := func() (pids []int) {
 		for text := range strings.SplitSeq(runShell(`echo $RINGCACHE_WORKER_PIDS,$RINGCACHE_STORE_PID`), ",") {
 			pid, err := strconv.Atoi(text)
-			requireNoError(t, err)
+			clustertest.RequireNoError(t, err)
 			pids = append(pids, pid)
 		}
 		return pids
@@ -65,15 +67,15 @@ func TestUp(t *testing.T) {
 	up := startUp("--dataset=prefix=few/,count=7,size=1KiB")
 	runShell(`echo kept | "$ringcache" cp - s3://$RINGCACHE_BUCKET/file`)
 	output, _ := exec.Command(binary, arguments...).CombinedOutput()
-	requireContains(t, string(output), "in use by another cluster")
+	clustertest.RequireContains(t, string(output), "in use by another cluster")
 
 	killed := getPIDs()[0]
-	requireNoError(t, syscall.Kill(killed, syscall.SIGKILL))
+	clustertest.RequireNoError(t, syscall.Kill(killed, syscall.SIGKILL))
 	storetest.WaitUntil(t, "cluster.env names the restarted worker", func() bool { return getPIDs()[0] != killed })
 
 	pids := getPIDs()
-	requireNoError(t, up.Process.Signal(syscall.SIGTERM))
-	requireNoError(t, up.Wait())
+	clustertest.RequireNoError(t, up.Process.Signal(syscall.SIGTERM))
+	clustertest.RequireNoError(t, up.Wait())
 	for _, pid := range pids {
 		if !hasExited(pid) {
 			t.Errorf("process %d outlived up", pid)
@@ -81,15 +83,15 @@ func TestUp(t *testing.T) {
 	}
 
 	configPath := filepath.Join(t.TempDir(), "ringcache.toml")
-	requireNoError(t, os.WriteFile(configPath, []byte("[worker]\nlog-format = \"json\"\n"), 0o600))
+	clustertest.RequireNoError(t, os.WriteFile(configPath, []byte("[worker]\nlog-format = \"json\"\n"), 0o600))
 	up = startUp("--config", configPath)
 	log, err := os.ReadFile(filepath.Join(directory, "logs", "worker-0.log"))
-	requireNoError(t, err)
-	requireContains(t, string(log), `"msg":"worker started"`)
-	requireContains(t, runShell(`"$ringcache" cat s3://$RINGCACHE_BUCKET/file; "$ringcache" ls s3://$RINGCACHE_BUCKET/few/ | wc -l`), "kept\n7")
+	clustertest.RequireNoError(t, err)
+	clustertest.RequireContains(t, string(log), `"msg":"worker started"`)
+	clustertest.RequireContains(t, runShell(`"$ringcache" cat s3://$RINGCACHE_BUCKET/file; "$ringcache" ls s3://$RINGCACHE_BUCKET/few/ | wc -l`), "kept\n7")
 	pids = getPIDs()
-	requireNoError(t, syscall.Kill(pids[0], syscall.SIGSTOP))
-	requireNoError(t, up.Process.Kill())
+	clustertest.RequireNoError(t, syscall.Kill(pids[0], syscall.SIGSTOP))
+	clustertest.RequireNoError(t, up.Process.Kill())
 	for _, pid := range pids {
 		storetest.WaitUntil(t, fmt.Sprint("process ", pid, " has exited with up"), func() bool { return hasExited(pid) })
 	}
@@ -109,34 +111,17 @@ func TestUpWithTLSExportsHTTPSEndpoints(t *testing.T) {
 	up := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), arguments...)
 	up.Cancel = func() error { return up.Process.Signal(os.Interrupt) }
 	output, err := up.StdoutPipe()
-	requireNoError(t, err)
-	requireNoError(t, up.Start())
+	clustertest.RequireNoError(t, err)
+	clustertest.RequireNoError(t, up.Start())
 	t.Cleanup(func() { _ = up.Wait() })
 	_, err = output.Read(make([]byte, 4096)) // up prints once cluster.env is written.
-	requireNoError(t, err)
+	clustertest.RequireNoError(t, err)
 	environment, err := os.ReadFile(filepath.Join(directory, "cluster.env"))
-	requireNoError(t, err)
-	requireContains(t, string(environment), "AWS_ENDPOINT_URL=https://", "RINGCACHE_S3_ENDPOINTS=https://", "RINGCACHE_ADMIN_ENDPOINTS=http://",
+	clustertest.RequireNoError(t, err)
+	clustertest.RequireContains(t, string(environment), "AWS_ENDPOINT_URL=https://", "RINGCACHE_S3_ENDPOINTS=https://", "RINGCACHE_ADMIN_ENDPOINTS=http://",
 		"AWS_CA_BUNDLE=")
 	listing, _ := exec.Command("sh", "-ec", `. "$1/cluster.env"; "$2" ls s3://sample/`, "sh", directory, up.Path).CombinedOutput()
-	requireContains(t, string(listing), "few/")
-}
-
-func TestUpDefaultsYieldToTablesOfItsProcesses(t *testing.T) {
-	t.Parallel()
-	path := filepath.Join(t.TempDir(), "ringcache.toml")
-	requireNoError(t, os.WriteFile(path, []byte("[worker]\nstaleness-bound = '1s'\nmemory-limit = '1GiB'\n[emulator]\nstore-latency = '1ms'\n"), 0o600))
-	up, _, err := newRootCommand().Find([]string{"up"})
-	requireNoError(t, err)
-	requireNoError(t, up.ParseFlags([]string{"--config", path, "--memory-limit=256MiB", "--data-dir", t.TempDir()}))
-	flags := &upFlags{}
-	flags.options.DataDirectory = t.TempDir()
-	requireNoError(t, flags.completeOptions(up))
-	arguments := strings.Join(append(flags.options.WorkerArguments, flags.options.EmulatorArguments...), " ")
-	requireContains(t, arguments, "--memory-limit=", "--disk-limit=", "--store-list-latency=")
-	if strings.Contains(arguments, "--staleness-bound=") || strings.Contains(arguments, "--store-latency=") {
-		t.Errorf("the arguments %s override the file, expected no --staleness-bound and no --store-latency", arguments)
-	}
+	clustertest.RequireContains(t, string(listing), "few/")
 }
 
 // startUpInShell runs script, and then up with one worker in the same shell. It returns when the cluster is ready.
@@ -150,11 +135,11 @@ func startUpInShell(t *testing.T, script, directory string, arguments ...string)
 	}, fastStoreArguments, arguments)...)
 	up.Stderr, up.Cancel = t.Output(), func() error { return up.Process.Signal(os.Interrupt) }
 	output, err := up.StdoutPipe()
-	requireNoError(t, err)
-	requireNoError(t, up.Start())
+	clustertest.RequireNoError(t, err)
+	clustertest.RequireNoError(t, up.Start())
 	t.Cleanup(func() { _ = up.Wait() })
 	_, err = output.Read(make([]byte, 4096)) // up prints once cluster.env is written.
-	requireNoError(t, err)
+	clustertest.RequireNoError(t, err)
 	return up
 }
 
@@ -179,18 +164,18 @@ func TestUpIgnoresVariablesOfEarlierCluster(t *testing.T) {
 			name, path, _ := strings.Cut(strings.TrimPrefix(argument, "--"), "=")
 			text += fmt.Sprintf("%s = %q\n", name, path)
 		}
-		return authorityPath, "--config=" + writeTemporaryFile(t, []byte(text))
+		return authorityPath, "--config=" + clustertest.WriteTemporaryFile(t, []byte(text))
 	}
 	earlier := t.TempDir()
 	earlierAuthority, argument := writeConfiguration()
 	up := startUpInShell(t, "", earlier, datasetFlag, argument)
-	requireNoError(t, errors.Join(up.Process.Signal(os.Interrupt), up.Wait(), os.Remove(earlierAuthority)))
+	clustertest.RequireNoError(t, errors.Join(up.Process.Signal(os.Interrupt), up.Wait(), os.Remove(earlierAuthority)))
 	source := ". " + shellescape.Quote(filepath.Join(earlier, "cluster.env"))
 
 	later := t.TempDir()
 	laterAuthority, argument := writeConfiguration()
 	startUpInShell(t, source, later, datasetFlag, argument)
-	requireContains(t, runInClusterShell(t, later, `echo "$RINGCACHE_TLS_CA"; "$ringcache" ls s3://sample/`), laterAuthority, "few/")
+	clustertest.RequireContains(t, runInClusterShell(t, later, `echo "$RINGCACHE_TLS_CA"; "$ringcache" ls s3://sample/`), laterAuthority, "few/")
 }
 
 func TestUpKeepsAuthorityThatUserExported(t *testing.T) {
@@ -204,9 +189,9 @@ func TestUpKeepsAuthorityThatUserExported(t *testing.T) {
 	}
 	directory := t.TempDir()
 	up := startUpInShell(t, script, directory, "--dataset=prefix=few/,count=1,size=1")
-	requireNoError(t, errors.Join(up.Process.Signal(os.Interrupt), up.Wait()))
+	clustertest.RequireNoError(t, errors.Join(up.Process.Signal(os.Interrupt), up.Wait()))
 	startUpInShell(t, script+". "+shellescape.Quote(filepath.Join(directory, "cluster.env")), directory)
-	requireContains(t, runInClusterShell(t, directory, `echo "$RINGCACHE_TLS_CA"; "$ringcache" ls s3://sample/`), authorityPath, "few/")
+	clustertest.RequireContains(t, runInClusterShell(t, directory, `echo "$RINGCACHE_TLS_CA"; "$ringcache" ls s3://sample/`), authorityPath, "few/")
 }
 
 func TestUpLogsCauseOfUnreadyWorker(t *testing.T) {
@@ -223,17 +208,17 @@ func TestUpLogsCauseOfUnreadyWorker(t *testing.T) {
 			up.Arguments = append(up.Arguments, "--worker-flag="+argument)
 		}
 	}
-	requireNoError(t, up.Start())
+	clustertest.RequireNoError(t, up.Start())
 	defer up.Kill()
-	waitForLog(t, up, "cannot join the ring")
+	clustertest.WaitForLog(t, up, "cannot join the ring")
 }
 
 func TestUpAddsConfiguredDatasetsOnlyAtItsStart(t *testing.T) {
 	t.Parallel()
 	const spec = "prefix=d/,count=3,size=100"
 	for name, argument := range map[string]string{
-		"top level":     "--config=" + writeTemporaryFile(t, []byte("dataset = ['"+spec+"']")),
-		"table":         "--config=" + writeTemporaryFile(t, []byte("[emulator]\ndataset = ['"+spec+"']")),
+		"top level":     "--config=" + clustertest.WriteTemporaryFile(t, []byte("dataset = ['"+spec+"']")),
+		"table":         "--config=" + clustertest.WriteTemporaryFile(t, []byte("[emulator]\ndataset = ['"+spec+"']")),
 		"emulator flag": "--emulator-flag=--dataset=" + spec,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -251,7 +236,7 @@ func TestUpAddsConfiguredDatasetsOnlyAtItsStart(t *testing.T) {
 			}
 			expectObjectCount("3")
 			control := emulator.NewClient(getVariable("RINGCACHE_STORE_ENDPOINT"), getVariable("AWS_ACCESS_KEY_ID"), getVariable("AWS_SECRET_ACCESS_KEY"))
-			requireNoError(t, control.AddDataset(t.Context(), dataset.Spec{Bucket: "sample", Prefix: "d/", Count: 5, MinSize: 200}))
+			clustertest.RequireNoError(t, control.AddDataset(t.Context(), dataset.Spec{Bucket: "sample", Prefix: "d/", Count: 5, MinSize: 200}))
 			killed := getVariable("RINGCACHE_STORE_PID")
 			runInClusterShell(t, directory, "kill -KILL "+killed)
 			storetest.WaitUntil(t, "cluster.env names the restarted emulator", func() bool { return getVariable("RINGCACHE_STORE_PID") != killed })
@@ -270,9 +255,9 @@ func TestUpWithoutTLSIgnoresExportedAuthority(t *testing.T) {
 	up.Env, up.Stderr = append(os.Environ(), "RINGCACHE_TLS_CA="+authorityPath), t.Output()
 	up.Cancel = func() error { return up.Process.Signal(os.Interrupt) }
 	output, err := up.StdoutPipe()
-	requireNoError(t, err)
-	requireNoError(t, up.Start())
+	clustertest.RequireNoError(t, err)
+	clustertest.RequireNoError(t, up.Start())
 	t.Cleanup(func() { _ = up.Wait() })
 	_, err = output.Read(make([]byte, 4096)) // up prints once its workers are ready.
-	requireNoError(t, err)
+	clustertest.RequireNoError(t, err)
 }
