@@ -35,3 +35,17 @@ At a worker of 256 MiB, which keeps about 1,800 small pages, with one file in ea
 Before the summary rules a version out, the endpoint now measures the store's lag, with at most one LIST and 1 s of delay a minute. A PUT of 16 MiB or more counts as sent at 1 MB/s, so such files are refused for that much longer.
 With a proxy that set the clock back by 60 s, a real worker deleted the omitted file before, and now answers 412. Two cases of `TestDeletesAfterEvictedPages` fail without that. An allowance for every size was tried first, and refused the delete of a 10 MiB file 34 s after its write, which that test requires to pass.
 A slow, small PUT has the same fingerprint as an old, fast one, so it stays open (`TestKnownIssues`).
+
+## The audit
+
+The audit's S3 requests come from one client that lists all the time, so its pages are evicted. Its rule against needless refusals was not changed, and now **fails**.
+These runs had `-all-interfaces`, `dea9a3c` and 12 cores. None had a violation of P1 to P6.
+
+| Scenario | Deletes refused for a direct write | Of those, needless | Other failures |
+|---|---|---|---|
+| `general` | 418 | 28 | None |
+| `takeover` | 61 | 8 | 2 [refused Python deletes](../../docs/python.md#deletes-after-a-read), which the audit does not yet check against their rule |
+| `overlap` | 14 | 9 | None |
+| `general`, with the summary disabled | 416 | 0 | None |
+
+The fix stays, because a refusal is better than the loss that it prevents.
