@@ -75,3 +75,26 @@ A pickled writer shares its bytes through a hard link. Putting the cache's targe
 **Tests.** `test_local_cache.py` runs its cases under both caches, and 31 failed before. The tester's 21 cases hold, as do the five earlier scripts.
 
 **Cost.** Each append outside a transaction downloads the object. `mv` of a file that its transaction has yet to store raises `FileNotFoundError`, as it does without a local cache.
+
+## What the tester of the single writer found (partly open)
+
+| Program | Result | New with that fix | Fix |
+|---|---|---|---|
+| A transaction repeats `write_text(path, read_text(path) + row)` | Only the last row was stored | Yes | `read_text`, `read_bytes`, `size`, `sizes` and `get_file` use the transaction's file if the path has one. `ls` lists it once. |
+| `write_text`, then `mv`, `put` or `rm`, then a read | `simplecache::` served the written bytes | Yes | A write leaves no cached copy. |
+| `put` of two sources to one destination in a transaction | One was stored | Yes | It raises before it writes. |
+| `put_file(mode="create")` in a transaction | Another writer's object was replaced | Yes | It opens the file in mode `xb`. |
+| A transaction appends to an exclusive file after it has written `_SUCCESS`, and the file's upload fails | The marker was stored alone | Yes | The commit sorts all files by their marker stage. |
+| `put` of a tree in a transaction, and the upload of `v2` fails | `v10` was stored | No | It uses the order of the file system's own `put`. |
+| The local disk fails in `writelines`, and the program goes on to `close` | The partial file was stored | No | `writelines` calls `write`. |
+
+**Cause.** The fix had moved writes into the transaction and the cached copy, while fsspec still forwarded some reads, and `mv`, `put` and `rm`, to the target. Its `put` was the base class's, which has no checks.
+
+**Tests.** 15 new cases of `test_local_cache.py` failed before. Four of the tester's five scripts hold, and four of the five cases of the other.
+
+**Cost.** The first read after a write downloads the object, and a stored file's `name` no longer exists. An exclusive commit marker does not guard the other files of its transaction, because it follows them.
+
+**What remains.** Each has a test that is expected to fail. No fix was attempted.
+
+- `open_files` stores a marker before the files that follow it in the list, which is new with the single writer (`test_open_files_stores_a_marker_last`). fsspec closes the files in that order before it calls the cache, as it does without one.
+- `glob`, `find` and `walk` omit a transaction's new files (`test_glob_of_a_transaction_has_its_new_files`), as they do without a local cache. Raising was rejected: it would refuse a program that lists its input beside its output.

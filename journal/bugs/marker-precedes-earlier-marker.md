@@ -20,3 +20,9 @@ The order of Last-Modified was rejected: it has whole seconds, and an earlier pa
 
 The tester of this fix copied Iceberg's `v1` to `v12.metadata.json`. The copy failed at `v5`, and the destination had 1 to 4 and 10 to 12, because names were compared as bytes.
 Numbers in names now compare by value, also in Python's `put` and `get` of a tree. The cases with 12 commits, and `test_put_stores_unpadded_markers_in_numeric_order`, failed before. The tester's script holds.
+
+## Hexadecimal numbers
+
+The tester of the numeric order copied `0008.done` to `000b.done`. The copy failed at `0009`, and the destination had `000a` and `000b`, whose digits have the value 0. In Python's `put`, that was new with the numeric order.
+The markers of a directory and stage now compare as text if their names have equal lengths. The cases with 11 commits, and `test_put_stores_markers_in_order`, failed before. Both cases of the tester's script hold.
+Hexadecimal names beside a marker of the same stage and another length still compare by their decimal digits.

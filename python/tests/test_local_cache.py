@@ -329,3 +329,110 @@ def test_archive_writers_can_seek(client, local_cache, path):
     with local_cache.open(path, "r+b") as file, zipfile.ZipFile(file, "a") as archive:
         archive.writestr("second", b"2")
     assert zipfile.ZipFile(io.BytesIO(client.read(path))).namelist() == ["first.npy", "second"]
+
+
+def test_transaction_reads_its_writes_with_forwarded_methods(client, local_cache, directory, path, tmp_path):
+    local_cache.cat_file(path)
+    client.write(path, b"header;")  # The local copy is outdated now.
+    with local_cache.transaction:
+        for row in "abc":
+            local_cache.write_text(path, local_cache.read_text(path) + row)
+        local_cache.get(path, str(tmp_path / "copy"))
+        assert (local_cache.read_bytes(path), (tmp_path / "copy").read_bytes()) == (b"header;abc", b"header;abc")
+        assert (local_cache.size(path), local_cache.sizes([path])) == (10, [10])
+        assert [(info["name"], info["size"]) for info in local_cache.ls(directory)] == [(path, 10)]
+    assert client.read(path) == b"header;abc"
+
+
+@pytest.mark.xfail(strict=False, reason="glob, find and walk list only the stored objects")
+def test_glob_of_a_transaction_has_its_new_files(local_cache, directory):
+    with local_cache.transaction:
+        local_cache.touch(directory + "/new")
+        assert local_cache.glob(directory + "/*") == [directory + "/new"]
+
+
+def test_write_leaves_no_cached_copy(local_cache, path):
+    local_cache.write_text(path, "first")
+    local_cache.write_text(path + ".tmp", "second")
+    local_cache.mv(path + ".tmp", path)
+    assert local_cache.cat_file(path) == b"second"
+    with pytest.raises(FileNotFoundError):
+        local_cache.cat_file(path + ".tmp")
+
+
+def test_put_of_a_transaction_refuses_two_sources_of_one_destination(local_cache, directory, tmp_path):
+    sources = [tmp_path / name / "part" for name in "ab"]
+    for source in sources:
+        source.parent.mkdir()
+        source.touch()
+    with local_cache.transaction, pytest.raises(OSError, match="destination"):
+        local_cache.put(list(map(str, sources)), directory + "/")
+    assert local_cache.fs.find(directory) == []
+
+
+def test_exclusive_put_of_a_transaction_replaces_no_object(client, local_cache, path, tmp_path):
+    (source := tmp_path / "source").write_bytes(b"second")
+    with local_cache.transaction:
+        local_cache.put(str(source), path + ".other", mode="create")
+    local_cache.start_transaction()
+    local_cache.put_file(str(source), path + ".new", mode="create")
+    client.write(path + ".new", b"first")
+    with pytest.raises(FileExistsError):
+        local_cache.end_transaction()
+    assert client.read_batch([path + ".new", path + ".other"]) == [b"first", b"second"]
+
+
+@pytest.mark.parametrize("has_directory_file_system", [False, True])
+def test_transaction_stores_a_marker_after_an_exclusive_file(cluster, client, directory, has_directory_file_system):
+    chain = "simplecache::dir://::" if has_directory_file_system else "simplecache::"
+    file_system, _ = fsspec.core.url_to_fs(f"{chain}ringcache://{directory}")
+    prefix = "" if has_directory_file_system else directory + "/"
+    file_system.start_transaction()
+    write_file(file_system, prefix + "part", "xb", b"header;")
+    file_system.touch(prefix + "_SUCCESS")
+    write_file(file_system, prefix + "part", "ab", b"row")
+    with cluster.deny_requests("PutObject", directory + "/part"), pytest.raises(PermissionError):
+        file_system.end_transaction()
+    assert list(client.list_entries(directory + "/")) == []
+
+
+@pytest.mark.parametrize("is_transaction", [False, True])
+@pytest.mark.parametrize("versions", [("1", "2", "10"), ("08", "09", "0a")])
+def test_put_stores_markers_in_order(cluster, local_cache, directory, tmp_path, versions, is_transaction):
+    for name in ["part", *(f"{version}.done" for version in versions)]:
+        (tmp_path / name).touch()
+    transaction = local_cache.transaction if is_transaction else contextlib.nullcontext()
+    denial = cluster.deny_requests("PutObject", f"{directory}/{versions[1]}.done")
+    with denial, pytest.raises(PermissionError), transaction:
+        local_cache.put(f"{tmp_path}/", directory + "/", recursive=True)
+    assert local_cache.fs.find(directory) == [f"{directory}/{versions[0]}.done", f"{directory}/part"]
+
+
+@pytest.mark.xfail(strict=False, reason="fsspec closes the files in the order of the list")
+def test_open_files_stores_a_marker_last(cluster, client, directory):
+    open_files = fsspec.open_files([f"simplecache::ringcache://{directory}/{name}" for name in ("_DONE", "part")], "wb")
+    with cluster.deny_requests("PutObject", directory + "/part"), pytest.raises(PermissionError), open_files:
+        pass
+    assert list(client.list_entries(directory + "/")) == []
+
+
+def test_failed_writelines_leaves_the_object(client, local_cache, path):
+    file = local_cache.open(path, "wb")
+    with open(file.name, "wb") as local_file, open("/dev/full", "wb") as full_device:
+        os.dup2(full_device.fileno(), file.fileno())
+        with pytest.raises(OSError, match="No space left"):
+            file.writelines([b"x" * (1 << 20)])
+        if not file.fh.closed:  # The disk has free space again.
+            os.dup2(local_file.fileno(), file.fileno())
+    with pytest.raises(OSError, match="No space left"):
+        file.close()
+    assert client.read(path) == b"complete"
+
+
+@pytest.mark.xfail(strict=False, reason="names of unequal lengths compare by their decimal digits")
+def test_put_orders_hexadecimal_markers_beside_a_longer_name(cluster, file_system, directory, tmp_path):
+    for name in ("09.done", "0a.done", "summary.done"):
+        (tmp_path / name).touch()
+    with cluster.deny_requests("PutObject", directory + "/09.done"), pytest.raises(PermissionError):
+        file_system.put(f"{tmp_path}/", directory + "/", recursive=True)
+    assert file_system.find(directory) == []

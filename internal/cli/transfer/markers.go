@@ -106,6 +106,27 @@ func padNumbers(name string) string {
 	return digitsPattern.ReplaceAllStringFunc(name, func(digits string) string { return fmt.Sprintf("%020s", digits) })
 }
 
+// getSortKeys returns the sort key of each marker. If the markers of a directory have paths of equal lengths, they compare
+// as text, because their digits can be hexadecimal.
+func getSortKeys[Item any](order MarkerOrder, markers []Item, getPath func(Item) object.Path) map[object.Path]string {
+	pathsByDirectory := map[object.Path][]object.Path{}
+	for _, marker := range markers {
+		directory, _ := order.matchMarker(getPath(marker))
+		pathsByDirectory[directory] = append(pathsByDirectory[directory], getPath(marker))
+	}
+	sortKeys := map[object.Path]string{}
+	for _, paths := range pathsByDirectory {
+		hasUnequalLengths := slices.ContainsFunc(paths, func(path object.Path) bool { return len(path) != len(paths[0]) })
+		for _, path := range paths {
+			sortKeys[path] = string(path)
+			if hasUnequalLengths {
+				sortKeys[path] = padNumbers(string(path))
+			}
+		}
+	}
+	return sortKeys
+}
+
 // groupForWriting is groupByStage for destinations. Markers of one directory and stage, such as the commits of a table's
 // log, publish each other in the numeric order of their names, so each of the last maxOrderedCount gets a later group.
 func groupForWriting[Item any](order MarkerOrder, items []Item, getPath func(Item) object.Path) (groups [][]Item) {
@@ -114,10 +135,7 @@ func groupForWriting[Item any](order MarkerOrder, items []Item, getPath func(Ite
 			groups = append(groups, stage)
 			continue
 		}
-		sortKeys := map[object.Path]string{}
-		for _, item := range stage {
-			sortKeys[getPath(item)] = padNumbers(string(getPath(item)))
-		}
+		sortKeys := getSortKeys(order, stage, getPath)
 		slices.SortFunc(stage, func(a, b Item) int {
 			return cmp.Or(cmp.Compare(sortKeys[getPath(a)], sortKeys[getPath(b)]), cmp.Compare(getPath(a), getPath(b)))
 		})

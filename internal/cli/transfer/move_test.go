@@ -451,7 +451,7 @@ func TestMarkersOfOneDirectoryAreWrittenInOrder(t *testing.T) {
 		},
 	} {
 		for commitCount, keyFormat := range map[int]string{
-			5: "/_delta_log/%020d.json", 12: "/metadata/v%d.metadata.json", 40: "/_delta_log/%020d.json",
+			5: "/_delta_log/%020d.json", 11: "/%04x.done", 12: "/metadata/v%d.metadata.json", 40: "/_delta_log/%020d.json",
 		} {
 			t.Run(fmt.Sprint(name, "-", commitCount), func(t *testing.T) {
 				f := newFixture(t, cluster)

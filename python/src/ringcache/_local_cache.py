@@ -5,16 +5,21 @@ every method that writes is replaced by one that goes through `_open_file`. Each
 """
 
 import contextlib
+import errno
 import functools
+import os
+import shutil
 import sys
 import traceback
 from collections.abc import Callable
 from typing import Any
 
 from fsspec import AbstractFileSystem
+from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.implementations import cached
 
-from ._local_writer import LocalTransaction, LocalWriter, find_pending_file, remove_cached_copy
+from ._local_writer import LocalTransaction, LocalWriter, find_pending_file, get_marker_stages, remove_cached_copy
+from ._transfer_order import order_listed_paths
 
 
 def is_filling_local_cache() -> bool:
@@ -63,12 +68,59 @@ def _find_local_file(cache: Any, path: str) -> Any:
     return {"original": file.path, "fn": file.fn, "blocks": True}, file.fn
 
 
-def _put_files(cache: Any, lpath: Any, rpath: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
-    """The base class would omit the files of directories, and the rest of the longer list."""
+def _read_file(method_name: str, cache: Any, *arguments: Any, **options: Any) -> Any:
+    """A local cache forwards `method_name` to its target, which lacks the files of the transaction."""
+    path = arguments[0] if arguments else options.get("path", options.get("rpath"))
+    if find_pending_file(cache, cache._strip_protocol(path)):
+        return getattr(AbstractFileSystem, method_name)(cache, *arguments, **options)
+    return getattr(cache.fs, method_name)(*arguments, **options)
+
+
+def _list_directory(cache: Any, path: str, detail: bool = True, **options: Any) -> list[Any]:
+    """fsspec appends the files of the transaction, also those that replace a listed object."""
+    infos = {(info["name"], info["type"]): info for info in cached.SimpleCacheFileSystem.ls(cache, path, **options)}
+    return list(infos.values()) if detail else sorted(name for name, _ in infos)
+
+
+def _put_file(
+    cache: Any, lpath: Any, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **options: Any
+) -> None:
+    if (planned_pairs := options.get("planned_pairs")) is not None:
+        planned_pairs.append((os.path.abspath(lpath), cache._strip_protocol(rpath)))
+    elif mode == "create" and not os.path.isdir(lpath):  # The base class checks now, and overwrites at the commit.
+        with open(lpath, "rb") as source, cache.open(rpath, "xb", **options) as destination:
+            callback.set_size(os.path.getsize(lpath))
+            shutil.copyfileobj(source, destination)
+            callback.relative_update(source.tell())
+    else:
+        AbstractFileSystem.put_file(cache, lpath, rpath, callback, mode=mode, **options)
+
+
+def _put_files(
+    cache: Any,
+    lpath: Any,
+    rpath: Any,
+    recursive: bool = False,
+    callback: Any = DEFAULT_CALLBACK,
+    maxdepth: int | None = None,
+    **options: Any,
+) -> None:
+    """The base class would omit the files of directories, the rest of the longer list, and colliding sources."""
     lpath, rpath = (list(paths) if isinstance(paths, tuple) else paths for paths in (lpath, rpath))
-    if isinstance(lpath, list) and isinstance(rpath, list) and (recursive or len(lpath) != len(rpath)):
+    are_lists = isinstance(lpath, list) and isinstance(rpath, list)
+    if are_lists and (recursive or len(lpath) != len(rpath)):
         raise ValueError("in a transaction of a local cache, two lists need equal lengths and recursive=False")
-    AbstractFileSystem.put(cache, lpath, rpath, recursive, *arguments, **options)
+    pairs: list[tuple[str, str]] = []
+    AbstractFileSystem.put(cache, lpath, rpath, recursive, maxdepth=maxdepth, planned_pairs=pairs, **options)
+    sources: dict[str, str] = {}
+    for source, destination in pairs:
+        if not os.path.isdir(source) and (other := sources.setdefault(destination, source)) != source:
+            raise OSError(errno.EINVAL, f"the sources {other!r} and {source!r} have the same destination", destination)
+    destinations = list(sources)
+    if not are_lists:
+        indexes = order_listed_paths(destinations, get_marker_stages(cache, destinations))
+        destinations = [destinations[index] for index in indexes]
+    AbstractFileSystem.put(cache, [sources[path] for path in destinations], destinations, callback=callback, **options)
 
 
 _METHODS: dict[str, Callable[..., Any]] = {
@@ -85,9 +137,11 @@ _METHODS: dict[str, Callable[..., Any]] = {
 _TRANSACTION_METHODS: dict[str, Callable[..., Any]] = _METHODS | {
     "_check_file": _find_local_file,
     "info": cached.SimpleCacheFileSystem.info,
-    "ls": cached.SimpleCacheFileSystem.ls,
+    "ls": _list_directory,
     "put": _put_files,
-    "put_file": AbstractFileSystem.put_file,
+    "put_file": _put_file,
+    "sizes": AbstractFileSystem.sizes,
+    **{name: functools.partial(_read_file, name) for name in ("get_file", "read_bytes", "read_text", "size")},
 }
 
 

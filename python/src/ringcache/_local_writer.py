@@ -10,10 +10,11 @@ import itertools
 import os
 import shutil
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any, Self
 
 from fsspec.implementations import cached
+from fsspec.implementations.dirfs import DirFileSystem
 
 from ._compression import adapt_codecs
 from ._writer import AtomicWriter, ExitCheckingTransaction
@@ -32,6 +33,16 @@ def find_pending_file(cache: Any, path: str) -> "LocalWriter | None":
     """Return the closed file that the current transaction will store at `path`."""
     files = list(cache.transaction.files) if cache._intrans else []
     return next((file for file in files if file.path == path and file._is_pending), None)
+
+
+def get_marker_stages(cache: Any, paths: list[str]) -> list[int]:
+    """Return a sort key for each of `paths` that puts commit markers last."""
+    file_system = cache
+    while hasattr(file_system, "fs"):
+        if isinstance(file_system, DirFileSystem):
+            paths = file_system._join(paths)
+        file_system = file_system.fs
+    return list(file_system.client._plan_transfer((path + "/", path) for path in file_system._strip_protocol(paths)))
 
 
 class _PrivateFile:
@@ -83,12 +94,12 @@ class LocalWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ig
             raise
         self.fs, self.fh, self.mode, self.autocommit = cache, private.file, mode, autocommit
         self.size: int | None = None
-        self._is_exclusive, self._is_shared, self._is_closed = "x" in mode, bool(pickled_name), False
+        self._is_exclusive, self._is_closed = "x" in mode, False
         super().__init__(private, path, autocommit=autocommit)
 
     def __reduce__(self) -> Any:
         self._flush_file()
-        self._is_pickled = self._is_shared = True
+        self._is_pickled = True
         return LocalWriter, (self.fs, self.path, self.mode, self.autocommit, self.tell(), self.fn)
 
     def __del__(self) -> None:
@@ -110,7 +121,7 @@ class LocalWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ig
 
     @property
     def fn(self) -> str:
-        return get_cached_name(self.fs, self.path) if self._is_stored else str(self.fh.name)
+        return str(self.fh.name)
 
     def tell(self) -> int:
         """The `ls` of a transaction calls this on closed files too."""
@@ -119,6 +130,10 @@ class LocalWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ig
     def write(self, data: Any) -> Any:
         with self._abort_on_os_error():
             return self.fh.write(data)
+
+    def writelines(self, lines: Iterable[Any]) -> None:
+        for line in lines:
+            self.write(line)
 
     @contextlib.contextmanager
     def _abort_on_os_error(self) -> Iterator[None]:
@@ -173,11 +188,7 @@ class LocalWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ig
         if session is None:
             return
         with contextlib.closing(session):
-            # Another writer can still change a shared file. With `compression`, the cache holds decompressed bytes.
-            if not (self._is_shared or self._process_id != os.getpid() or self.fs.compression):
-                with contextlib.suppress(OSError):
-                    os.replace(session.name, self.fn)
-                    return
+            # A copy of the written bytes would outlive a later `mv`, `put` or `rm`, which bypass the local cache.
             remove_cached_copy(self.fs, self.path)
 
     def _leave_transaction(self) -> None:
@@ -216,6 +227,8 @@ def _store_files(cache: Any, files: list[LocalWriter]) -> None:
             raise ValueError(f"{file.path!r} is still open, so no file of the transaction is stored")
         if file._session is None:
             raise ValueError(f"{file.path!r} was discarded after it had replaced an earlier write of the transaction")
+    stages = get_marker_stages(cache, [file.path for file in files])
+    files = [files[index] for index in sorted(range(len(files)), key=stages.__getitem__)]
     for is_exclusive, grouped_files in itertools.groupby(files, lambda file: file._is_exclusive):
         group = list(grouped_files)
         if is_exclusive:
@@ -224,6 +237,6 @@ def _store_files(cache: Any, files: list[LocalWriter]) -> None:
             continue
         for file in group:  # A failed `put` can have stored any of them.
             remove_cached_copy(cache, file.path)
-        cache.fs.put([file.fn for file in group], [file.path for file in group])  # It stores commit markers last.
+        cache.fs.put([file.fn for file in group], [file.path for file in group])
         for file in group:
             file._mark_stored()

@@ -27,6 +27,7 @@ from ._errors import VersionChangedError, unwrap_result
 from ._local_cache import adapt_local_caches, is_filling_local_cache
 from ._ranges import FILE_BOUNDARIES, FILE_END, RangeHistory, get_positions, new_mixed_versions_error
 from ._reader import FileReader
+from ._transfer_order import order_listed_paths
 from ._types import Entry, Range, Version, strip_scheme
 from ._writer import ExitCheckingTransaction, FileWriter, TextWriter, TransactionEntry
 
@@ -65,12 +66,6 @@ def _check_directories_are_expanded(file_system: AbstractFileSystem, sources: li
         if directory.rpartition("/")[0] not in directories and not names.issuperset(file_system.find(directory)):
             message = "two lists of paths pair single files, also with recursive=True: use one call for each directory"
             raise OSError(errno.EISDIR, message, directory)
-
-
-def _sort_listed_pairs(pairs: _Pairs, sources: Any, destinations: Any) -> None:
-    """Markers of one stage publish each other, so v2 precedes v10. Two lists keep the caller's order."""
-    if not _are_lists(sources, destinations):
-        pairs.sort(key=lambda pair: re.sub("[0-9]+", lambda digits: digits[0].zfill(20), pair[0]))
 
 
 def _new_error(number: int, path: str) -> OSError:
@@ -509,13 +504,19 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             raise _new_error(errno.EISDIR, min(directories))
         self.client._move_pairs([pair for pair in pairs if pair[0] != pair[1]], markers)
 
-    def _order_transfer(self, pairs: _Pairs, names: _Pairs, directories: set[str]) -> tuple[list[str], list[str]]:
+    def _order_transfer(
+        self, pairs: _Pairs, names: _Pairs, directories: set[str], *, is_listed: bool
+    ) -> tuple[list[str], list[str]]:
         """Return the sources and the destinations of `pairs`, markers last. `names` has their canonical paths."""
         stages = self.client._plan_transfer(
             (source + "/", destination + "/") if source in directories else (source, destination)
             for source, destination in names
         )
-        ordered = [pairs[index] for index in sorted(range(len(pairs)), key=stages.__getitem__)]
+        if is_listed:
+            indexes = order_listed_paths([source for source, _ in names], stages)
+        else:  # Within a stage, two lists keep the caller's order.
+            indexes = sorted(range(len(pairs)), key=stages.__getitem__)
+        ordered = [pairs[index] for index in indexes]
         return [source for source, _ in ordered], [destination for _, destination in ordered]
 
     def get(
@@ -532,14 +533,12 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         pairs, markers = self._list_pairs(
             plan, self._get_listed_prefixes(rpath, lpath, recursive), can_omit_markers=True
         )
-        _sort_listed_pairs(pairs, rpath, lpath)
         names = [(source, repr(output) if isfilelike(output) else os.path.abspath(output)) for source, output in pairs]
         directories = self._find_directories([source for source, _ in names])
         if recursive and _are_lists(rpath, lpath):
             _check_directories_are_expanded(self, rpath, directories)
-        super().get(
-            *self._order_transfer(pairs, names, directories), callback=callback, listed_markers=markers, **options
-        )
+        ordered = self._order_transfer(pairs, names, directories, is_listed=not _are_lists(rpath, lpath))
+        super().get(*ordered, callback=callback, listed_markers=markers, **options)
 
     def put(
         self,
@@ -553,12 +552,12 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         lpath, rpath = _convert_path_lists(lpath, rpath)
         pairs: _Pairs = []
         super().put(lpath, rpath, recursive=recursive, maxdepth=maxdepth, planned_pairs=pairs, **options)
-        _sort_listed_pairs(pairs, lpath, rpath)
         names = [(os.path.abspath(source), destination) for source, destination in pairs]
         directories = {source for source, _ in names if os.path.isdir(source)}
         if recursive and _are_lists(lpath, rpath):
             _check_directories_are_expanded(LocalFileSystem(), lpath, directories)
-        super().put(*self._order_transfer(pairs, names, directories), callback=callback, **options)
+        ordered = self._order_transfer(pairs, names, directories, is_listed=not _are_lists(lpath, rpath))
+        super().put(*ordered, callback=callback, **options)
 
     def rm_file(self, path: str) -> None:
         self.client.delete(self._strip_protocol(path))
