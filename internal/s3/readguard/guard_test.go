@@ -29,6 +29,7 @@ type fakeCluster struct {
 	ignoresConditions       bool
 	writtenAt               time.Time
 	clockLagSeconds         int64
+	clockErr                error
 }
 
 func (c *fakeCluster) TryStat(native.StatRequest, clock.Time) (object.Info, bool) {
@@ -46,7 +47,7 @@ func (c *fakeCluster) CallOwner(_ context.Context, _ object.Path, call func(*nat
 func (c *fakeCluster) GetStalenessBound() time.Duration { return 30 * time.Second }
 
 func (c *fakeCluster) ReadStoreClock(context.Context, object.Path) (int64, error) {
-	return time.Now().Unix() - c.clockLagSeconds, nil
+	return time.Now().Unix() - c.clockLagSeconds, c.clockErr
 }
 
 func (c *fakeCluster) GetSuccessor(object.Path) *native.Remote { return nil }
@@ -154,6 +155,12 @@ func (s *script) runStep(ctx context.Context, step string) error {
 		return nil
 	case "lagging-clock": // The store's clock is that many seconds behind, and was at the last write.
 		s.clockLagSeconds, s.stored.LastModified = first, s.stored.LastModified-first
+		return nil
+	case "fail-probes":
+		s.clockErr = context.DeadlineExceeded
+		return nil
+	case "allow-probes":
+		s.clockErr = nil
 		return nil
 	case "remove":
 		s.stored, s.cached = object.Info{}, object.Info{}
@@ -435,6 +442,8 @@ func TestDeletesAfterEvictedPages(t *testing.T) {
 		"of a slow PUT":                                      "remove, direct 100, slow-put 60, list, list-directories, discover, list, delete!",
 		"with a lagging store clock":                         "remove, direct 1, lagging-clock 60, list, list-directories, discover, list, delete!",
 		"of an old file with a lagging store clock":          "direct 1, lagging-clock 60, discover, sleep 36, list, list-directories, list, delete",
+		"with a lagging store clock and a failed probe":      "remove, direct 1, lagging-clock 60, list, list-directories, discover, list, fail-probes, delete!, allow-probes, delete!, sleep 6, delete!",
+		"of an old file after a failed probe":                "direct 1, discover, sleep 36, list, list-directories, list, fail-probes, delete!, allow-probes, sleep 6, delete",
 		"of a long multipart upload":                         "remove, direct 10, multipart 600, list, list-directories, discover, list, delete!",
 		"after the pages of another client":                  "remove, direct 10, list, client b, list-directories, client a, discover, list, delete!",
 		"of a listed file after the pages of another client": "direct 10, discover, list, client b, list-directories, client a, list, delete",

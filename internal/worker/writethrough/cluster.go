@@ -52,7 +52,7 @@ func (c Cluster) WasWrittenSince(ctx context.Context, path object.Path, version 
 	if c.Sync(ctx, path) != nil { // It updates an outdated ring. A stat would count as a client's lookup.
 		return false
 	}
-	query := versionQuery{Path: path, ETag: version.ETag.Quoted(), LastModified: version.LastModified, StalenessBound: c.GetStalenessBound()}
+	query := versionQuery{Path: path, ETag: version.ETag.Quoted(), LastModified: version.LastModified}
 	if !since.IsZero() {
 		query.MaxAge = max(time.Since(since), 1)
 	}

@@ -1,9 +1,7 @@
 package writethrough
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -23,12 +21,6 @@ const (
 	maxPendingWait = time.Second
 	// maxClockLagSeconds is how far this host's wall clock may be behind the store's.
 	maxClockLagSeconds = 2
-	// maxRetryInterval is how long after an attempt with an unknown outcome a write can count as its retry.
-	maxRetryInterval = 5 * time.Minute
-	// maxUploadSeconds is how long after its Last-Modified, which is its start, a multipart upload is taken to end.
-	maxUploadSeconds = 15 * 60
-	// defaultMinDirectAge replaces a zero versionQuery.StalenessBound.
-	defaultMinDirectAge = 15 * time.Minute
 )
 
 // replacementLog remembers which versions this worker's mutations have replaced, by object.HashVersion. Such a version
@@ -38,20 +30,6 @@ type replacementLog struct {
 	entries *recentmap.Map[uint64, replacement]
 	// creations has the versions that the mutations have created.
 	creations *recentmap.Map[uint64, creation]
-	// unknownOutcomes is indexed by the hash of a path. Its next successful mutation clears an entry.
-	unknownOutcomes *recentmap.Map[uint64, unknownOutcome]
-}
-
-// unknownOutcome is a write that the store may have applied.
-type unknownOutcome struct {
-	// replacedHash is 0 if the path was absent.
-	replacedHash uint64
-	bodySize     int64
-	expiresAt    clock.Time
-}
-
-func (o unknownOutcome) isRetriedBy(m *mutation) bool {
-	return clock.Now() < o.expiresAt && o.bodySize == m.bodySize
 }
 
 type creation struct {
@@ -59,8 +37,6 @@ type creation struct {
 	storedAt int64
 	// A lookup or a listing that starts after syncedAt has the version, unless a later write has replaced it.
 	syncedAt clock.Time
-	// directWriteAt is 0 unless the mutation has rewritten the bytes of a write that the log lacks. It is the latest Unix time of that write.
-	directWriteAt int64
 }
 
 type replacement struct {
@@ -98,88 +74,48 @@ func (l *replacementLog) containsFunc(versionHashes []uint64, matches func(repla
 // findReplacedETag returns the version that m would replace, or the zero ETag.
 func (w *Writer) findReplacedETag(ctx context.Context, m *mutation, conditions object.WriteConditions) object.ETag {
 	if !m.IsUnconditional {
-		if m.Kind != KindDelete && m.Conditions.IfMatch != "" && !m.observed.Exists() {
-			m.observed = w.peekVersion(ctx, m.path)
-		}
 		return object.ParseETag(conditions.IfMatch)
 	}
 	if m.Kind == KindDelete { // It cannot keep the bytes, so the cached version will do even if it is outdated.
-		return w.peekVersion(ctx, m.path).ETag
+		ctx, cancel := context.WithTimeout(ctx, peekTimeout)
+		defer cancel()
+		version, _, _ := w.config.Metadata.Peek(ctx, m.path) // As for the HEAD.
+		return version.ETag
 	}
 	ctx, cancel := context.WithTimeout(ctx, optionalReadTimeout)
 	defer cancel()
 	info, _ := w.config.Store.Head(ctx, m.path) // After a failure, m counts as a direct write for the readers of that version.
-	m.observed = info.Fingerprint
 	return info.ETag
-}
-
-// peekVersion returns the cached version of path, or the zero value.
-func (w *Writer) peekVersion(ctx context.Context, path object.Path) object.Fingerprint {
-	ctx, cancel := context.WithTimeout(ctx, peekTimeout)
-	defer cancel()
-	version, _, _ := w.config.Metadata.Peek(ctx, path) // A failure can only cause a needless refusal.
-	return version
 }
 
 // sendAndLog sends m once, and logs the versions that it replaces and creates.
 func (l *replacementLog) sendAndLog(
 	ctx context.Context, m *mutation, conditions object.WriteConditions, replacedETag object.ETag,
-) (object.ETag, error) {
-	var replacedHash uint64
-	if !replacedETag.IsZero() {
-		replacedHash = object.HashVersion(m.path, replacedETag)
-		l.update(replacedHash, func(entry *replacement) { entry.pendingCount++ })
-		// The entry can have been evicted by then.
-		defer l.update(replacedHash, func(entry *replacement) { entry.pendingCount = max(entry.pendingCount-1, 0) })
+) (etag object.ETag, err error) {
+	defer func() {
+		if err == nil && !etag.IsZero() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			// A direct write does not become a write through the cache by being rewritten.
+			if createdHash := object.HashVersion(m.path, etag); createdHash != m.replacedHash || l.creations.Get(createdHash).storedAt != 0 {
+				l.creations.Set(createdHash, creation{time.Now().Unix(), clock.Now().Add(syncTimeout)})
+			}
+		}
+	}()
+	if replacedETag.IsZero() {
+		return m.send(ctx, conditions)
 	}
-	etag, err := m.send(ctx, conditions)
-	if err == nil {
-		l.logSuccess(m, replacedHash, etag)
-	} else if errors.Is(err, object.ErrInternal) && m.Kind != KindDelete {
-		l.logUnknownOutcome(m, replacedHash)
-	}
+	versionHash := object.HashVersion(m.path, replacedETag)
+	l.update(versionHash, func(entry *replacement) { entry.pendingCount++ })
+	etag, err = m.send(ctx, conditions)
+	l.update(versionHash, func(entry *replacement) {
+		entry.pendingCount = max(entry.pendingCount-1, 0) // The entry can have been evicted.
+		if err == nil {
+			m.replacedHash = versionHash
+			entry.setShownUntil(object.HashVersion(m.path, etag) == versionHash, clock.Now().Add(syncTimeout))
+		}
+	})
 	return etag, err
-}
-
-func (l *replacementLog) logUnknownOutcome(m *mutation, replacedHash uint64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if !l.unknownOutcomes.Get(m.path.Hash()).isRetriedBy(m) { // Only the first attempt has the version before all of them.
-		l.unknownOutcomes.Set(m.path.Hash(), unknownOutcome{replacedHash, m.bodySize, clock.Now().Add(maxRetryInterval)})
-	}
-}
-
-// logSuccess sets m.replacedHash. etag is zero for a delete.
-func (l *replacementLog) logSuccess(m *mutation, replacedHash uint64, etag object.ETag) {
-	createdHash := object.HashVersion(m.path, etag)
-	l.mutex.Lock()
-	if attempt, ok := l.unknownOutcomes.Lookup(m.path.Hash()); ok {
-		if replacedHash == createdHash && attempt.isRetriedBy(m) { // That attempt has written these bytes.
-			replacedHash = attempt.replacedHash
-		}
-		l.unknownOutcomes.Set(m.path.Hash(), unknownOutcome{})
-	}
-	if !etag.IsZero() {
-		created := creation{storedAt: time.Now().Unix(), syncedAt: clock.Now().Add(syncTimeout)}
-		switch earlier, isLogged := l.creations.Lookup(createdHash); {
-		case replacedHash != createdHash:
-		case isLogged:
-			created.directWriteAt = earlier.directWriteAt
-		case m.observed.ETag != etag:
-			created.directWriteAt = created.storedAt
-		case etag.IsSinglePart():
-			created.directWriteAt = m.observed.LastModified + 1
-		default:
-			created.directWriteAt = m.observed.LastModified + maxUploadSeconds
-		}
-		l.creations.Set(createdHash, created)
-	}
-	l.mutex.Unlock()
-	if m.replacedHash = replacedHash; replacedHash != 0 {
-		l.update(replacedHash, func(entry *replacement) {
-			entry.setShownUntil(replacedHash == createdHash, clock.Now().Add(syncTimeout))
-		})
-	}
 }
 
 // logSync follows the sync of m.
@@ -192,8 +128,7 @@ func (l *replacementLog) logSync(m *mutation) {
 	defer l.mutex.Unlock()
 	createdHash := object.HashVersion(m.path, m.etag)
 	if created, ok := l.creations.Lookup(createdHash); ok {
-		created.syncedAt = clock.Now()
-		l.creations.Set(createdHash, created)
+		l.creations.Set(createdHash, creation{created.storedAt, clock.Now()})
 	}
 }
 
@@ -231,8 +166,6 @@ type versionQuery struct {
 	LastModified int64
 	// MaxAge, unless it is 0, excludes a write that was visible everywhere that long ago.
 	MaxAge time.Duration
-	// StalenessBound is 0 if the caller does not know it.
-	StalenessBound time.Duration
 }
 
 // wasWritten returns false if a later write, which the log does not have, has restored the ETag.
@@ -241,11 +174,6 @@ func (l *replacementLog) wasWritten(query versionQuery) bool {
 	defer l.mutex.Unlock()
 	created := l.creations.Get(object.HashVersion(query.Path, object.ParseETag(query.ETag)))
 	isRecent := query.MaxAge == 0 || created.syncedAt > computeOldestTime(query.MaxAge)
-	// A direct write that a read can have missed just before its rewrite stays a direct write.
-	minDirectAge := int64(cmp.Or(query.StalenessBound, defaultMinDirectAge)/time.Second) + maxClockLagSeconds
-	if created.directWriteAt != 0 && query.LastModified-created.directWriteAt <= minDirectAge {
-		return false
-	}
 	return created.storedAt != 0 && query.LastModified <= created.storedAt+maxClockLagSeconds && isRecent
 }
 

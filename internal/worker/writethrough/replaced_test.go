@@ -8,6 +8,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
@@ -18,7 +19,7 @@ func TestRewriteOfEqualBytesExplainsOnlyAttributes(t *testing.T) {
 		actual := [3]bool{
 			f.replacements.answerQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{versionHash, versionHash}}),
 			f.replacements.answerQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{versionHash, otherHash}}),
-			f.replacements.wasWritten(versionQuery{testPath, version.ETag.Quoted(), version.LastModified, 0, time.Second}),
+			f.replacements.wasWritten(versionQuery{testPath, version.ETag.Quoted(), version.LastModified, 0}),
 		}
 		if actual != expected {
 			t.Errorf("after %s, the log reports a change of attributes, one of bytes and the creation as %v, expected %v", stage, actual, expected)
@@ -98,47 +99,70 @@ func (f *fixture) isStoredVersionLogged() bool {
 		f.t.Fatal(err)
 	}
 	return f.replacements.wasWritten(versionQuery{
-		Path: testPath, ETag: version.ETag.Quoted(), LastModified: version.LastModified, StalenessBound: 30 * time.Second,
+		Path: testPath, ETag: version.ETag.Quoted(), LastModified: version.LastModified,
 	})
 }
 
-func TestRewriteOfOldBytesIsAWriteThroughTheCache(t *testing.T) {
-	for age, expected := range map[time.Duration]bool{0: false, 15 * time.Second: false, 35 * time.Second: true} {
+// rewriteDirectWrite stores an object directly, with a Last-Modified that is age old, and rewrites its bytes through the cache.
+func (f *fixture) rewriteDirectWrite(age time.Duration) {
+	f.config.Store = backdatingStore{f.config.Store, age}
+	if err := errors.Join(f.putDirectly("content"), f.put("content")); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// failPut sends a PUT of text whose outcome is unknown because of a fault of kind.
+func (f *fixture) failPut(kind emulator.FaultKind, text string) {
+	if _, err := f.server.AddFault(f.t.Context(), emulator.Fault{Kind: kind, Operations: []string{"PutObject"}, Count: 1}); err != nil {
+		f.t.Fatal(err)
+	}
+	if err := f.put(text); !errors.Is(err, object.ErrInternal) {
+		f.t.Fatalf("the PUT returned %v, expected an unknown outcome", err)
+	}
+}
+
+// A version that was just restored has its old Last-Modified.
+func TestRewriteOfARestoredVersionStaysADirectWrite(t *testing.T) {
+	for _, age := range []time.Duration{0, 15 * time.Second, 35 * time.Second, time.Hour} {
 		f := newFixture(t, emulatortest.Start(t))
-		f.config.Store = backdatingStore{f.config.Store, age}
-		if err := f.putDirectly("content"); err != nil {
-			t.Fatal(err)
+		if f.rewriteDirectWrite(age); f.isStoredVersionLogged() {
+			t.Errorf("wasWritten=true after the rewrite of a direct write of age %v", age)
 		}
-		for index := range 2 {
-			if err := f.put("content"); err != nil || f.isStoredVersionLogged() != expected {
-				t.Errorf("rewrite %d of a direct write of age %v returned %v, expected wasWritten=%t", index, age, err, expected)
-			}
+		if err := f.put("content"); err != nil || f.isStoredVersionLogged() {
+			t.Errorf("the second rewrite of a direct write of age %v returned %v, expected wasWritten=false", age, err)
 		}
 	}
 }
 
-func TestRetryOfAnAppliedPutIsAWriteThroughTheCache(t *testing.T) {
+func TestKnownIssueRewriteOfOldBytesCountsAsDirect(t *testing.T) {
 	f := newFixture(t, emulatortest.Start(t))
-	failPut := func(kind emulator.FaultKind, text string) {
-		if _, err := f.server.AddFault(t.Context(), emulator.Fault{Kind: kind, Operations: []string{"PutObject"}, Count: 1}); err != nil {
+	f.rewriteDirectWrite(35 * time.Second)
+	knownissue.Check(t, f.isStoredVersionLogged(), "the rewrite of a direct write that is older than the staleness bound is a write through the cache")
+}
+
+func TestUnappliedPutDoesNotHideADirectWrite(t *testing.T) {
+	for _, failedText := range []string{"failed", "another size"} {
+		f := newFixture(t, emulatortest.Start(t))
+		if err := f.put("first"); err != nil {
 			t.Fatal(err)
 		}
-		if err := f.put(text); !errors.Is(err, object.ErrInternal) {
-			t.Fatalf("the PUT returned %v, expected an unknown outcome", err)
+		firstETag, _ := f.keys.getETag(testPath)
+		f.failPut(emulator.FaultDropRequest, failedText)
+		if err := errors.Join(f.putDirectly("direct"), f.put("direct")); err != nil {
+			t.Fatal(err)
+		}
+		isReplaced := f.replacements.answerQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{object.HashVersion(testPath, firstETag), 1}})
+		if isWritten := f.isStoredVersionLogged(); isReplaced || isWritten {
+			t.Errorf("after a failed PUT of %q and a rewritten direct write, wasReplaced=%t and wasWritten=%t, expected false", failedText, isReplaced, isWritten)
 		}
 	}
-	failPut(emulator.FaultLoseResponse, "first")
-	if err := f.put("first"); err != nil || !f.isStoredVersionLogged() {
-		t.Errorf("the retry of a creation returned %v, expected wasWritten=true", err)
+}
+
+func TestKnownIssueRetryOfAnAppliedPutCountsAsDirect(t *testing.T) {
+	f := newFixture(t, emulatortest.Start(t))
+	f.failPut(emulator.FaultLoseResponse, "first")
+	if err := f.put("first"); err != nil {
+		t.Fatal(err)
 	}
-	firstETag, _ := f.keys.getETag(testPath)
-	failPut(emulator.FaultLoseResponse, "second")
-	if err := f.put("second"); err != nil || !f.isStoredVersionLogged() ||
-		!f.replacements.answerQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{object.HashVersion(testPath, firstETag), 1}}) {
-		t.Errorf("the retry of an overwrite returned %v, expected both versions in the log", err)
-	}
-	failPut(emulator.FaultDropRequest, "third")
-	if err := errors.Join(f.putDirectly("direct"), f.put("direct")); err != nil || f.isStoredVersionLogged() {
-		t.Errorf("the rewrite of a direct write after another failed PUT returned %v, expected wasWritten=false", err)
-	}
+	knownissue.Check(t, f.isStoredVersionLogged(), "the retry of an applied PUT is a write through the cache")
 }

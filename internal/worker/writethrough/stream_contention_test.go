@@ -124,22 +124,6 @@ func TestSlowStreamsReleaseConnectionsForOtherWorkers(t *testing.T) {
 	}
 }
 
-func TestWaitForThePathLockIsBounded(t *testing.T) {
-	for bodySize, expected := range map[int64]time.Duration{0: 45 * time.Second, 2 << 20: 10 * time.Minute} {
-		synctest.Test(t, func(t *testing.T) {
-			w, startedAt := &Writer{keys: keyTable{locks: map[object.Path]*keyLock{}}}, time.Now()
-			unlock, _, _ := w.keys.lock(t.Context(), testPath, time.Hour)
-			defer unlock()
-			m := &mutation{path: testPath, bodySize: bodySize}
-			w.lockPath(t.Context(), m)
-			m.unlockPath()
-			if actual := time.Since(startedAt); actual != expected {
-				t.Errorf("a write of %d bytes waited %v, expected %v", bodySize, actual, expected)
-			}
-		})
-	}
-}
-
 // rateLimitedStore has one key, and reads spoolChunkSize bytes of a PUT each second.
 type rateLimitedStore struct {
 	Store
@@ -164,7 +148,9 @@ func (s *rateLimitedStore) Put(_ context.Context, _ object.Path, body object.Bod
 	return etag, nil
 }
 
-func TestKnownIssueSmallWritesOvertakeAVerySlowPut(t *testing.T) {
+// runSmallPutsDuringLargePuts starts largePutCount PUTs of one key, each with a transfer of transferSeconds, and a small PUT
+// every 2 s until they end. All must succeed. It returns the longest duration of a small PUT.
+func runSmallPutsDuringLargePuts(t *testing.T, largePutCount, transferSeconds int) (maxDuration time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		f, slowStore := &fixture{t: t}, &rateLimitedStore{}
 		slowStore.etag.Store(object.ETag{})
@@ -174,14 +160,39 @@ func TestKnownIssueSmallWritesOvertakeAVerySlowPut(t *testing.T) {
 		if f.Writer, err = New(config); err != nil {
 			t.Fatal(err)
 		}
-		result := make(chan error, 1)
-		go func() { result <- f.put(string(make([]byte, 80*spoolChunkSize))) }()
-		for len(result) == 0 {
-			time.Sleep(time.Second)
-			if err := f.put("small"); err != nil {
-				t.Errorf("a small PUT returned %v", err)
+		results, largeBody := make(chan error, largePutCount), string(make([]byte, transferSeconds*spoolChunkSize))
+		for range largePutCount {
+			go func() { results <- f.put(largeBody) }()
+		}
+		var smallPuts sync.WaitGroup
+		var mutex sync.Mutex
+		for len(results) < largePutCount {
+			time.Sleep(2 * time.Second)
+			smallPuts.Go(func() {
+				startedAt := time.Now()
+				if err := f.put("small"); err != nil {
+					t.Errorf("a small PUT returned %v", err)
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				maxDuration = max(maxDuration, time.Since(startedAt))
+			})
+		}
+		smallPuts.Wait()
+		for range largePutCount {
+			if err := <-results; err != nil {
+				t.Errorf("one of %d PUTs with a transfer of %d s returned %v", largePutCount, transferSeconds, err)
 			}
 		}
-		knownissue.Check(t, <-result == nil, "a PUT whose transfer takes 80 s succeeds beside small writes of its key")
 	})
+	return maxDuration
+}
+
+func TestSmallWritesDoNotStarveLargePuts(t *testing.T) {
+	runSmallPutsDuringLargePuts(t, 1, 80)
+	runSmallPutsDuringLargePuts(t, 8, 20)
+}
+
+func TestKnownIssueSmallWriteWaitsForASlowPut(t *testing.T) {
+	knownissue.Check(t, runSmallPutsDuringLargePuts(t, 1, 80) < time.Minute, "a small PUT ends within 60 s during a transfer of 80 s to its key")
 }

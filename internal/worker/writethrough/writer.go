@@ -39,9 +39,6 @@ const (
 	maxGuessedSize = 64 << 20
 	// A writer without progress holds its path's lock for baseLockDuration plus lockDurationPerByte, which is 20 MB/s.
 	baseLockDuration, lockDurationPerByte = time.Second, 50 * time.Nanosecond
-	// maxLockWait ends a wait for the lock before a client's read timeout. A large PUT waits for up to maxLargeLockWait,
-	// because it would overtake no transfer that slow, and only waste its own.
-	maxLockWait, maxLargeLockWait = 45 * time.Second, 10 * time.Minute
 )
 
 // Store is the part of the store client that write-through uses. A mutation's object.ErrInternal is an unknown outcome.
@@ -107,9 +104,8 @@ func New(config Config) (*Writer, error) {
 			etags: recentmap.New[object.Path, object.ETag](recentWriteCount),
 		},
 		replacements: replacementLog{
-			entries:         recentmap.New[uint64, replacement](recentWriteCount),
-			creations:       recentmap.New[uint64, creation](recentWriteCount),
-			unknownOutcomes: recentmap.New[uint64, unknownOutcome](recentWriteCount),
+			entries:   recentmap.New[uint64, replacement](recentWriteCount),
+			creations: recentmap.New[uint64, creation](recentWriteCount),
 		},
 	}, nil
 }
@@ -130,8 +126,6 @@ type mutation struct {
 	etag      object.ETag
 	// wasUnknown is true if there was no version to guess.
 	wasUnknown bool
-	// observed is the latest version of path that the mutation has looked up, or the zero value.
-	observed object.Fingerprint
 	// replacedHash is the object.HashVersion of the version that the mutation has replaced, or 0.
 	replacedHash uint64
 }
@@ -173,19 +167,13 @@ func (w *Writer) run(ctx context.Context, m *mutation) (object.ETag, error) {
 }
 
 // lockPath queues m behind the other writers of its path. A stream runs at its client's pace, so its size does not extend
-// the lock: if it then loses a race, it is resent from the spool. After its longest wait, m continues without the lock.
+// the lock: if it then loses a race, it is resent from the spool.
 func (w *Writer) lockPath(ctx context.Context, m *mutation) (hasWaited bool) {
 	if m.unlock == nil {
 		startedAt, maxDuration := clock.Now(), baseLockDuration
 		if !m.isStreaming() {
 			maxDuration += time.Duration(m.bodySize) * lockDurationPerByte
 		}
-		maxWait := maxLockWait
-		if m.bodySize > maxAdmittedBodySize {
-			maxWait = maxLargeLockWait
-		}
-		ctx, cancel := context.WithTimeout(ctx, maxWait)
-		defer cancel()
 		m.unlock, m.renewLock, hasWaited = w.keys.lock(ctx, m.path, maxDuration)
 		m.deadline = m.deadline.Add(clock.Now().Sub(startedAt))
 	}
@@ -220,7 +208,7 @@ func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETa
 		if version, isCached, err := w.config.Metadata.Peek(peekCtx, m.path); err != nil {
 			shouldStat = false // the upload does not wait for a takeover
 		} else if isCached {
-			etag, isKnown, m.observed = version.ETag, true, version
+			etag, isKnown = version.ETag, true
 		}
 	}
 	if !isKnown && m.Kind != KindDelete {
@@ -229,7 +217,6 @@ func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETa
 	// A stat costs the same HEAD as the machine's. Hit or miss, it counts as demand, so range sync can supply the next ETags.
 	if shouldStat {
 		if version, err := w.config.Metadata.GuessVersion(ctx, m.path); err == nil {
-			m.observed = version
 			return version.ETag, true
 		}
 	}
@@ -243,7 +230,6 @@ func (w *Writer) headVersion(ctx context.Context, m *mutation) (object.ETag, err
 	}
 	w.lockPath(ctx, m)
 	info, err := w.config.Store.Head(ctx, m.path)
-	m.observed = info.Fingerprint
 	if m.Kind == KindDelete && errors.Is(err, object.ErrNotFound) {
 		// A HEAD does not tell a missing key from a missing bucket, and no DELETE follows that would.
 		if bucketErr := w.config.Store.HeadBucket(ctx, m.path.Bucket()); errors.Is(bucketErr, object.ErrNoSuchBucket) {
