@@ -85,8 +85,11 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A copy and a removal deleted an undeleted file that the copy had missed](undeleted-file-counted-as-written.md)
 - [A copy within the store admitted the delete of a later direct write](copy-admitted-delete-of-later-write.md)
 - [A rewrite of equal bytes made the read guard miss a direct write (partly open)](equal-rewrite-disabled-read-guard.md)
-- [A rerun that wrote equal bytes counted as a new direct write](equal-rewrite-caused-refusal.md)
-- [The retry of an applied PUT counted as a direct write](retried-put-counted-as-direct-write.md)
+- [A rerun that wrote equal bytes counted as a new direct write (open)](equal-rewrite-caused-refusal.md)
+- [The retry of an applied PUT counted as a direct write (open)](retried-put-counted-as-direct-write.md)
+- [A failed write made a later direct write count as a write through the cache](failed-write-hid-direct-write.md)
+- [A rewrite just after a direct restore admitted the delete of an omitted file](rewrite-hid-restored-version.md)
+- [A failed probe of the store's clock counted as no lag](failed-clock-probe-meant-no-lag.md)
 - [A copy from an invalid key lost the store's error code](copy-lost-error-code.md)
 - [A walk of many directories evicted the record of its own first listing](evicted-pages-lost-omissions.md)
 - [The read guard cannot tell some right requests from wrong ones (open)](read-guard-ambiguous-requests.md)
@@ -122,7 +125,8 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [The end of one overload starts the next](release-starts-the-next-overload.md)
 - [Slow readers took five times the memory limit](slow-readers-memory.md)
 - [A store with 25 connections stalled all reads for 15 s](few-store-connections-stalled-reads.md)
-- [Slow uploads held admission and store connections](slow-uploads-blocked-other-writes.md)
+- [Slow uploads held admission and store connections (partly open)](slow-uploads-blocked-other-writes.md)
+- [Small writes starved the queued PUTs of their key](lock-timeout-starved-queued-puts.md)
 - [On MinIO, a streamed PUT blocked the reads of its key](stream-blocks-reads-on-minio.md)
 - [A streamed PUT made other writers of its key wait for minutes (partly open)](stream-held-key-lock.md)
 - [Streamed uploads took all connections of a store that has few](streams-took-store-connections.md)

@@ -6,9 +6,7 @@
 
 **Cause.** The owner logged no creation for a rewrite of bytes that its log lacked, but the rewrite advanced Last-Modified.
 
-**Fix.** The owner logs the rewrite with the Last-Modified of the version that it replaced, which it has from its guess or its HEAD. The rewrite counts as a write through the cache if that is over a staleness bound
-plus 3 s before the new one, since no read has missed those bytes within 2 s of the rewrite. Both times are the store's.
+**Failed attempt.** The rewrite counted as a write through the cache if the replaced version's Last-Modified was over a staleness bound plus 3 s old.
+A version that was just restored has such a date too, so that [lost a file](rewrite-hid-restored-version.md), and was undone.
 
-**Test.** `TestRewriteOfOldBytesIsAWriteThroughTheCache` fails without the rule. The tester's script holds, and so do both variants of the earlier bug's.
-
-**Cost.** Eight more bytes for each logged write. A rewrite of a more recent direct write still counts as direct. So does one with the client's own `If-Match` if the owner has not cached the version.
+**Open.** `TestKnownIssueRewriteOfOldBytesCountsAsDirect` shows it.

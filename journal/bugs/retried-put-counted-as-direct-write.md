@@ -6,8 +6,7 @@
 
 **Cause.** The first attempt had failed, and the retry kept the ETag, so the owner logged neither as the creation.
 
-**Fix.** The owner remembers a write with an unknown outcome for 5 minutes, with its size and the version that it would have replaced. The path's next write, if it has that size and keeps the ETag, is logged as replacing that version.
+**Failed attempt.** The owner remembered a write with an unknown outcome for 5 minutes. It took the path's next write for the retry if that had the same size and kept the ETag.
+That [hid a direct write](failed-write-hid-direct-write.md), and was undone. Comparing a digest of the bodies instead of their size has not been tried.
 
-**Test.** `TestRetryOfAnAppliedPutIsAWriteThroughTheCache` fails without the fix. The tester's script holds.
-
-**Cost.** A third table, of as many entries as the other two at most. If the attempt was not applied, and a direct write of its size is rewritten within those 5 minutes, that counts as written through the cache.
+**Open.** `TestKnownIssueRetryOfAnAppliedPutCountsAsDirect` shows it.

@@ -14,6 +14,5 @@ abandoned call, and 641 a minute later.
 
 **Cost.** An overloaded worker reads the body of a PUT that it then refuses.
 
-**That wait had no bound.** The tester of the endpoint's fixes saw small writes wait 78 s, longer than the usual read timeout of S3 clients. A write now waits for at most 45 s, and a PUT of over 1 MiB for 10 minutes, and then goes on without the lock.
-`TestWaitForThePathLockIsBounded` fails without that. The cost is that small writes can again overtake each attempt of a PUT whose transfer takes over 45 s, which then gets 503 (`TestKnownIssueSmallWritesOvertakeAVerySlowPut`).
-The store applies a conditional PUT only at its end, so one of the two must wait or lose.
+**Open: that wait has no bound.** The tester of the endpoint's fixes saw small writes wait 78 s, longer than the usual read timeout of S3 clients (`TestKnownIssueSmallWriteWaitsForASlowPut`).
+A bound of 45 s [starved queued PUTs](lock-timeout-starved-queued-puts.md), and was undone. The store applies a conditional PUT only at its end, so one of the two must wait or lose.
