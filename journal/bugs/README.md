@@ -223,7 +223,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A chained IterableFileDataset ignored set_epoch](chained-dataset-ignores-epoch.md)
 - [Two more kinds of cleanup in Python stored partial files](cleanup-in-wrapper-or-thread.md)
 - [pyarrow's destructor and a coroutine's cleanup stored partial files (partly open)](destructor-or-coroutine-stored-partial-file.md)
-- [Under simplecache::, partial files were stored or served, and compressed ones were lost](local-cache-stored-partial-files.md)
+- [Under simplecache::, partial files were stored or served, and compressed ones were lost (partly open)](local-cache-stored-partial-files.md)
 - [A transaction that ended in cleanup stored a file that was still open](transaction-in-cleanup-stored-open-file.md)
 - [fsspec's transfers of two lists omitted files](transfer-of-two-lists-omitted-files.md)
 - [close discarded a file for an exception raised before its open](close-discards-for-older-exception.md)

@@ -1,4 +1,4 @@
-# Under simplecache::, partial files were stored or served, and compressed ones were lost
+# Under simplecache::, partial files were stored or served, and compressed ones were lost (partly open)
 
 **Found by** the testers of the follow-up fixes and of the clients, and by reading fsspec's classes for the fix.
 
