@@ -83,7 +83,7 @@ A pickled writer shares its bytes through a hard link. Putting the cache's targe
 | A transaction repeats `write_text(path, read_text(path) + row)` | Only the last row was stored | Yes | `read_text`, `read_bytes`, `size`, `sizes` and `get_file` use the transaction's file if the path has one. `ls` lists it once. |
 | `write_text`, then `mv`, `put` or `rm`, then a read | `simplecache::` served the written bytes | Yes | A write leaves no cached copy. |
 | `put` of two sources to one destination in a transaction | One was stored | Yes | It raises before it writes. |
-| `put_file(mode="create")` in a transaction | Another writer's object was replaced | Yes | It opens the file in mode `xb`. |
+| `put_file(mode="create")` in a transaction | Another writer's object was replaced | Yes | It opens the file in mode `xb`. So does the file system's own `put_file`, which had the same race during its upload (`test_exclusive_put_outside_a_transaction_replaces_no_object` failed before). |
 | A transaction appends to an exclusive file after it has written `_SUCCESS`, and the file's upload fails | The marker was stored alone | Yes | The commit sorts all files by their marker stage. |
 | `put` of a tree in a transaction, and the upload of `v2` fails | `v10` was stored | No | It uses the order of the file system's own `put`. |
 | The local disk fails in `writelines`, and the program goes on to `close` | The partial file was stored | No | `writelines` calls `write`. |

@@ -436,3 +436,15 @@ def test_put_orders_hexadecimal_markers_beside_a_longer_name(cluster, file_syste
     with cluster.deny_requests("PutObject", directory + "/09.done"), pytest.raises(PermissionError):
         file_system.put(f"{tmp_path}/", directory + "/", recursive=True)
     assert file_system.find(directory) == []
+
+
+def test_exclusive_put_outside_a_transaction_replaces_no_object(client, local_cache, path, tmp_path):
+    class CompetingCallback(fsspec.Callback):
+        def set_size(self, _size):
+            client.write(path + ".new", b"first")
+
+    (source := tmp_path / "source").write_bytes(b"second")
+    local_cache.put(str(source), path + ".other", mode="create")
+    with pytest.raises(FileExistsError):
+        local_cache.put_file(str(source), path + ".new", CompetingCallback(), mode="create")
+    assert client.read_batch([path + ".new", path + ".other"]) == [b"first", b"second"]

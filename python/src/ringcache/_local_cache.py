@@ -8,7 +8,6 @@ import contextlib
 import errno
 import functools
 import os
-import shutil
 import sys
 import traceback
 from collections.abc import Callable
@@ -20,6 +19,7 @@ from fsspec.implementations import cached
 
 from ._local_writer import LocalTransaction, LocalWriter, find_pending_file, get_marker_stages, remove_cached_copy
 from ._transfer_order import order_listed_paths
+from ._upload import upload_file
 
 
 def is_filling_local_cache() -> bool:
@@ -82,18 +82,11 @@ def _list_directory(cache: Any, path: str, detail: bool = True, **options: Any) 
     return list(infos.values()) if detail else sorted(name for name, _ in infos)
 
 
-def _put_file(
-    cache: Any, lpath: Any, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **options: Any
-) -> None:
-    if (planned_pairs := options.get("planned_pairs")) is not None:
-        planned_pairs.append((os.path.abspath(lpath), cache._strip_protocol(rpath)))
-    elif mode == "create" and not os.path.isdir(lpath):  # The base class checks now, and overwrites at the commit.
-        with open(lpath, "rb") as source, cache.open(rpath, "xb", **options) as destination:
-            callback.set_size(os.path.getsize(lpath))
-            shutil.copyfileobj(source, destination)
-            callback.relative_update(source.tell())
+def _put_file(cache: Any, lpath: Any, rpath: str, *arguments: Any, planned_pairs: Any = None, **options: Any) -> None:
+    if planned_pairs is None:
+        upload_file(cache, lpath, rpath, *arguments, **options)
     else:
-        AbstractFileSystem.put_file(cache, lpath, rpath, callback, mode=mode, **options)
+        planned_pairs.append((os.path.abspath(lpath), cache._strip_protocol(rpath)))
 
 
 def _put_files(

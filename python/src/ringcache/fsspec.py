@@ -29,6 +29,7 @@ from ._ranges import FILE_BOUNDARIES, FILE_END, RangeHistory, get_positions, new
 from ._reader import FileReader
 from ._transfer_order import order_listed_paths
 from ._types import Entry, Range, Version, strip_scheme
+from ._upload import upload_file
 from ._writer import ExitCheckingTransaction, FileWriter, TextWriter, TransactionEntry
 
 __all__ = ["RingcacheFileSystem"]
@@ -384,7 +385,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def put_file(self, lpath: Any, rpath: str, *args: Any, planned_pairs: Any = None, **options: Any) -> None:
         if planned_pairs is None:
-            super().put_file(lpath, rpath, *args, **options)
+            upload_file(self, lpath, rpath, *args, **options)
         else:
             planned_pairs.append((lpath, self._strip_protocol(rpath)))
 
