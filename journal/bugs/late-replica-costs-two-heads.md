@@ -1,6 +1,6 @@
 # A replica that followed a new file's first read cost two HEADs
 
-**Found by** the fixer of the S3 endpoint, when `TestHealthyCluster/NewObjectTakesTwoStoreRequests` failed once on busy cores: a listed file took 3 store requests.
+**Found by** the developer of the S3 endpoint, when `TestHealthyCluster/NewObjectTakesTwoStoreRequests` failed once on busy cores: a listed file took 3 store requests.
 
 **How it showed.** 177 copies of that case, beside the other cases and six busy loops on three cores, failed twice. 240 copies without the other cases did not.
 
