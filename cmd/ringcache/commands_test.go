@@ -13,45 +13,21 @@ import (
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
-	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
 var (
-	fastStoreArguments = emulator.Settings{}.Arguments()
+	fastStoreArguments = clustertest.FastStoreArguments
 
 	requireNoError     = clustertest.RequireNoError
 	requireContains    = clustertest.RequireContains
 	writeTemporaryFile = clustertest.WriteTemporaryFile
-	waitForLog         = clustertest.WaitForLog
+	newS3Client        = clustertest.NewS3Client
+	putObject          = clustertest.PutObject
+	runFailingCommand  = clustertest.RunFailingCommand
 )
-
-// newS3Client returns a client that sends each request once.
-func newS3Client(t *testing.T, endpoint, accessKeyID, secret string) *store.Client {
-	c, err := store.New(t.Context(), store.Config{
-		Endpoint: endpoint, Region: localcluster.Region, AccessKeyID: accessKeyID, SecretAccessKey: secret, IsUnlimited: true, IsSingleAttempt: true,
-	})
-	requireNoError(t, err)
-	t.Cleanup(c.Close)
-	return c
-}
-
-func putObject(t *testing.T, backend object.Writer, path object.Path, content string) error {
-	_, err := backend.Put(t.Context(), path, object.Body{Reader: strings.NewReader(content), Size: int64(len(content))}, object.PutOptions{})
-	return err
-}
-
-func runFailingCommand(t *testing.T, cluster *localcluster.Cluster, arguments ...string) string {
-	t.Helper()
-	output, err := clustertest.NewCommand(t, cluster, arguments...).CombinedOutput()
-	if err == nil {
-		t.Fatalf("ringcache %q succeeded, expected a failure:\n%s", arguments, output)
-	}
-	return string(output)
-}
 
 func readTree(t *testing.T, root string) map[string]string {
 	files := map[string]string{}

@@ -1,2 +1,2 @@
-// Package up tests `ringcache up` as a process. With these tests, cmd/ringcache would near the timeout of `go test` on two cores.
+// Package up tests `ringcache up` as a process.
 package up

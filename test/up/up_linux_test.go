@@ -23,8 +23,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
-var fastStoreArguments = emulator.Settings{}.Arguments()
-
 // hasExited also accepts a zombie, since a container's first process may never reap one.
 func hasExited(pid int) bool {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
@@ -36,7 +34,7 @@ func TestUp(t *testing.T) {
 	clustertest.AcquireSlot(t)
 	binary, directory := clustertest.BuildBinary(t), filepath.Join(t.TempDir(), "data directory")
 	environmentPath := filepath.Join(directory, "cluster.env")
-	arguments := append([]string{"up", "--workers=2", "--base-port=0", "--restart-delay=10ms", "--memory-limit=256MiB", "--data-dir", directory}, fastStoreArguments...)
+	arguments := append([]string{"up", "--workers=2", "--base-port=0", "--restart-delay=10ms", "--memory-limit=256MiB", "--data-dir", directory}, clustertest.FastStoreArguments...)
 	startUp := func(extraArguments ...string) *exec.Cmd {
 		up := exec.CommandContext(t.Context(), binary, append(arguments, extraArguments...)...)
 		up.Stderr = t.Output()
@@ -104,7 +102,7 @@ func TestUpWithTLSExportsHTTPSEndpoints(t *testing.T) {
 	authorityPath, tlsArguments := clustertest.WriteCertificates(t)
 	arguments := append([]string{
 		"up", "--workers=1", "--base-port=0", "--memory-limit=256MiB", "--dataset=prefix=few/,count=1,size=1", "--data-dir", directory,
-	}, fastStoreArguments...)
+	}, clustertest.FastStoreArguments...)
 	for _, argument := range append(tlsArguments, "--tls-ca="+authorityPath) {
 		arguments = append(arguments, "--worker-flag="+argument)
 	}
@@ -132,7 +130,7 @@ func startUpInShell(t *testing.T, script, directory string, arguments ...string)
 	up := exec.CommandContext(ctx, "sh", slices.Concat([]string{
 		"-ec", script + "\n" + `exec "$@"`, "sh", clustertest.BuildBinary(t),
 		"up", "--workers=1", "--base-port=0", "--memory-limit=256MiB", "--restart-delay=10ms", "--data-dir", directory,
-	}, fastStoreArguments, arguments)...)
+	}, clustertest.FastStoreArguments, arguments)...)
 	up.Stderr, up.Cancel = t.Output(), func() error { return up.Process.Signal(os.Interrupt) }
 	output, err := up.StdoutPipe()
 	clustertest.RequireNoError(t, err)
@@ -202,7 +200,7 @@ func TestUpLogsCauseOfUnreadyWorker(t *testing.T) {
 	up := &localcluster.Process{Name: "up", Binary: clustertest.BuildBinary(t), LogPath: filepath.Join(directory, "up.log")}
 	up.Arguments = slices.Concat([]string{
 		"up", "--workers=2", "--base-port=0", "--memory-limit=256MiB", "--dataset=prefix=few/,count=1,size=1", "--data-dir", directory,
-	}, fastStoreArguments)
+	}, clustertest.FastStoreArguments)
 	for _, argument := range arguments {
 		if !strings.HasPrefix(argument, "--tls-ca=") { // Without it, the workers reject each other's certificates.
 			up.Arguments = append(up.Arguments, "--worker-flag="+argument)
@@ -251,7 +249,7 @@ func TestUpWithoutTLSIgnoresExportedAuthority(t *testing.T) {
 	authorityPath, _ := clustertest.WriteCertificates(t)
 	up := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), append([]string{
 		"up", "--workers=1", "--base-port=0", "--memory-limit=256MiB", "--dataset=prefix=few/,count=1,size=1", "--data-dir", t.TempDir(),
-	}, fastStoreArguments...)...)
+	}, clustertest.FastStoreArguments...)...)
 	up.Env, up.Stderr = append(os.Environ(), "RINGCACHE_TLS_CA="+authorityPath), t.Output()
 	up.Cancel = func() error { return up.Process.Signal(os.Interrupt) }
 	output, err := up.StdoutPipe()

@@ -4,11 +4,16 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/native/rpc"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
@@ -23,6 +28,29 @@ func Dial(t testing.TB, cluster *localcluster.Cluster) *client.Client {
 	}
 	t.Cleanup(func() { _ = c.Close() })
 	return c
+}
+
+// NewS3Client returns a client that sends each request once.
+func NewS3Client(t *testing.T, endpoint, accessKeyID, secret string) *store.Client {
+	c, err := store.New(t.Context(), store.Config{
+		Endpoint: endpoint, Region: localcluster.Region, AccessKeyID: accessKeyID, SecretAccessKey: secret, IsUnlimited: true, IsSingleAttempt: true,
+	})
+	RequireNoError(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
+// PutObject writes content to path.
+func PutObject(t *testing.T, backend object.Writer, path object.Path, content string) error {
+	_, err := backend.Put(t.Context(), path, object.Body{Reader: strings.NewReader(content), Size: int64(len(content))}, object.PutOptions{})
+	return err
+}
+
+// DialWorker returns a native connection to worker alone, which is closed when the test ends.
+func DialWorker(t *testing.T, worker *localcluster.Worker, keyID, secret string) *native.Remote {
+	remote := native.NewRemote(worker.NativeAddress, rpc.DialConfig{KeyID: keyID, Secret: secret})
+	t.Cleanup(remote.Close)
+	return remote
 }
 
 // StartGateway starts a gateway and returns its S3 host:port.

@@ -19,10 +19,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
 const startTimeout = 2 * time.Minute
+
+// FastStoreArguments make the emulator answer without latency or rate limits.
+var FastStoreArguments = emulator.Settings{}.Arguments()
 
 var buildBinary = sync.OnceValues(func() (string, error) {
 	output, err := exec.Command("go", "env", "GOMOD").Output()

@@ -44,3 +44,13 @@ func WaitForLog(t *testing.T, process *localcluster.Process, text string) {
 		}
 	}
 }
+
+// RunFailingCommand runs a subcommand, fails the test if it succeeds, and returns its combined output.
+func RunFailingCommand(t *testing.T, cluster *localcluster.Cluster, arguments ...string) string {
+	t.Helper()
+	output, err := NewCommand(t, cluster, arguments...).CombinedOutput()
+	if err == nil {
+		t.Fatalf("ringcache %q succeeded, expected a failure:\n%s", arguments, output)
+	}
+	return string(output)
+}

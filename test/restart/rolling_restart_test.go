@@ -1,4 +1,4 @@
-package main
+package restart
 
 import (
 	"bytes"
@@ -46,7 +46,7 @@ func newClientMethod(t *testing.T, cluster *localcluster.Cluster) accessMethod {
 }
 
 func newGatewayMethod(t *testing.T, cluster *localcluster.Cluster) accessMethod {
-	c := newS3Client(t, "http://"+clustertest.StartGateway(t, cluster), cluster.AccessKeyID, cluster.Secret)
+	c := clustertest.NewS3Client(t, "http://"+clustertest.StartGateway(t, cluster), cluster.AccessKeyID, cluster.Secret)
 	return accessMethod{
 		read: func(path object.Path) ([]byte, error) {
 			result, err := c.Get(t.Context(), path, object.GetOptions{})
@@ -56,7 +56,9 @@ func newGatewayMethod(t *testing.T, cluster *localcluster.Cluster) accessMethod 
 			defer result.Body.Close()
 			return io.ReadAll(result.Body)
 		},
-		write: func(path object.Path, content []byte) error { return putObject(t, c, path, string(content)) },
+		write: func(path object.Path, content []byte) error {
+			return clustertest.PutObject(t, c, path, string(content))
+		},
 		countEntries: func(directory object.Path) (int, error) {
 			page, err := c.List(t.Context(), object.ListRequest{Prefix: directory, MaxKeys: object.StorePageSize})
 			return page.Count, err
@@ -93,9 +95,9 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 	t.Parallel()
 	const specText, fileCount, callerCount = "bucket=sample,prefix=train/,count=200,size=1KiB-3MiB", 200, 4
 	spec, err := dataset.ParseSpec(specText)
-	requireNoError(t, err)
+	clustertest.RequireNoError(t, err)
 	files, err := dataset.New(spec)
-	requireNoError(t, err)
+	clustertest.RequireNoError(t, err)
 	cluster := clustertest.Start(t, localcluster.Options{Datasets: []string{specText}})
 
 	var callers sync.WaitGroup
@@ -131,13 +133,13 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 				clustertest.RunCommand(t, cluster, "drain", worker.Name)
 				waitForProgress()
 				clustertest.RunCommand(t, cluster, "drain", worker.Name)
-				requireContains(t, clustertest.RunCommand(t, cluster, "status", "--json"), `"serving_count":2`, `"state":"drained"`)
+				clustertest.RequireContains(t, clustertest.RunCommand(t, cluster, "status", "--json"), `"serving_count":2`, `"state":"drained"`)
 				worker.Kill()
 			} else {
-				requireNoError(t, worker.Stop(t.Context()))
+				clustertest.RequireNoError(t, worker.Stop(t.Context()))
 			}
 			waitForProgress()
-			requireNoError(t, worker.Restart(t.Context()))
+			clustertest.RequireNoError(t, worker.Restart(t.Context()))
 		}
 	}
 	waitForProgress()

@@ -1,6 +1,6 @@
 //go:build fuse
 
-package main
+package restart
 
 import (
 	"os"
@@ -16,7 +16,7 @@ func init() { accessMethods["mount"] = newMountMethod }
 
 func newMountMethod(t *testing.T, cluster *localcluster.Cluster) accessMethod {
 	_, root := clustertest.StartMount(t, cluster, "s3://"+cluster.Bucket)
-	requireNoError(t, os.MkdirAll(filepath.Join(root, "checkpoints"), 0o777))
+	clustertest.RequireNoError(t, os.MkdirAll(filepath.Join(root, "checkpoints"), 0o777))
 	return accessMethod{
 		read: func(path object.Path) ([]byte, error) { return os.ReadFile(filepath.Join(root, path.Key())) },
 		write: func(path object.Path, content []byte) error {

@@ -1,4 +1,4 @@
-package main
+package restart
 
 import (
 	"context"
@@ -21,23 +21,23 @@ import (
 
 func TestWorkerWithAnotherStoreOrSettingStaysOut(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: fastStoreArguments})
+	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: clustertest.FastStoreArguments})
 	method, changed := newClientMethod(t, cluster), cluster.Workers[2]
-	direct := newS3Client(t, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
+	direct := clustertest.NewS3Client(t, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
 	copyAddress, err := cluster.ReserveAddress()
-	requireNoError(t, err)
+	clustertest.RequireNoError(t, err)
 	copyProcess := clustertest.NewProcess(t, cluster, "store-copy", slices.Concat([]string{"emulator", "--listen", copyAddress,
-		"--data-dir", t.TempDir(), "--bucket", cluster.Bucket, "--bucket", localcluster.ControlBucket}, fastStoreArguments)...)
+		"--data-dir", t.TempDir(), "--bucket", cluster.Bucket, "--bucket", localcluster.ControlBucket}, clustertest.FastStoreArguments)...)
 	copyProcess.ReadyURL = "http://" + copyAddress + "/_emulator/stats"
-	requireNoError(t, copyProcess.Restart(t.Context()))
+	clustertest.RequireNoError(t, copyProcess.Restart(t.Context()))
 	for _, name := range []object.Path{"/ring.json", "/peer-secret"} {
 		result, err := direct.Get(t.Context(), localcluster.ControlBucket+name, object.GetOptions{})
-		requireNoError(t, err)
+		clustertest.RequireNoError(t, err)
 		content, err := io.ReadAll(result.Body)
-		requireNoError(t, err)
-		requireNoError(t, result.Body.Close())
-		storeCopy := newS3Client(t, "http://"+copyAddress, cluster.AccessKeyID, cluster.Secret)
-		requireNoError(t, putObject(t, storeCopy, localcluster.ControlBucket+name, string(content)))
+		clustertest.RequireNoError(t, err)
+		clustertest.RequireNoError(t, result.Body.Close())
+		storeCopy := clustertest.NewS3Client(t, "http://"+copyAddress, cluster.AccessKeyID, cluster.Secret)
+		clustertest.RequireNoError(t, clustertest.PutObject(t, storeCopy, localcluster.ControlBucket+name, string(content)))
 	}
 
 	arguments := changed.Arguments
@@ -46,13 +46,13 @@ func TestWorkerWithAnotherStoreOrSettingStaysOut(t *testing.T) {
 		{"--staleness-bound", "5s", "--staleness-bound is 5s, but 30s on the ring's workers"},
 		{"--commit-markers", "default,READY", "only on this worker"},
 	} {
-		requireNoError(t, changed.Stop(t.Context()))
+		clustertest.RequireNoError(t, changed.Stop(t.Context()))
 		changed.Arguments = slices.Concat(arguments, []string{test.flag, test.value})
-		requireNoError(t, changed.Start())
-		waitForLog(t, changed.Process, test.expectedLog)
+		clustertest.RequireNoError(t, changed.Start())
+		clustertest.WaitForLog(t, changed.Process, test.expectedLog)
 		for fileIndex := range 20 {
 			path := object.Path(fmt.Sprintf("sample/%d-%d", index, fileIndex))
-			requireNoError(t, method.write(path, []byte("content")))
+			clustertest.RequireNoError(t, method.write(path, []byte("content")))
 			if _, err := direct.Head(t.Context(), path); err != nil {
 				t.Errorf("with %s, the acknowledged write of %s is not in the store: %v", test.flag, path, err)
 			}
@@ -66,10 +66,10 @@ func TestWorkerWithAnotherStoreOrSettingStaysOut(t *testing.T) {
 // The worker keeps its connections to its peers and for the ring document.
 func TestWorkerWithoutDescriptorsLeavesAndReturns(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: fastStoreArguments})
+	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: clustertest.FastStoreArguments})
 	method, limited := newClientMethod(t, cluster), cluster.Workers[2]
 	var original unix.Rlimit
-	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, nil, &original))
+	clustertest.RequireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, nil, &original))
 	readMissingFiles := func(prefix string) {
 		for index := range 30 {
 			if _, err := method.read(object.Path(fmt.Sprint(prefix, index))); err == nil || !strings.Contains(err.Error(), "NoSuchKey") {
@@ -78,46 +78,46 @@ func TestWorkerWithoutDescriptorsLeavesAndReturns(t *testing.T) {
 		}
 	}
 	readMissingFiles("sample/before/")
-	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 1, Max: original.Max}, nil))
+	clustertest.RequireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 1, Max: original.Max}, nil))
 	// The idle connections of data requests expire meanwhile.
 	time.Sleep(17 * time.Second)
 	readMissingFiles("sample/during/")
-	waitForLog(t, limited.Process, "cannot open connections to the store")
-	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &original, nil))
-	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	clustertest.WaitForLog(t, limited.Process, "cannot open connections to the store")
+	clustertest.RequireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &original, nil))
+	clustertest.RequireNoError(t, cluster.WaitUntilReady(t.Context()))
 }
 
 // No request reaches the worker, so none of its connections to the store fails.
 func TestWorkerThatCannotAcceptLeavesAndReturns(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: fastStoreArguments})
+	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: clustertest.FastStoreArguments})
 	limited := cluster.Workers[2]
 	var original unix.Rlimit
-	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, nil, &original))
-	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 1, Max: original.Max}, nil))
+	clustertest.RequireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, nil, &original))
+	clustertest.RequireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 1, Max: original.Max}, nil))
 	connection, err := net.Dial("tcp", limited.NativeAddress)
-	requireNoError(t, err)
+	clustertest.RequireNoError(t, err)
 	defer connection.Close()
-	waitForLog(t, limited.Process, "cannot open connections to the store")
-	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &original, nil))
-	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	clustertest.WaitForLog(t, limited.Process, "cannot open connections to the store")
+	clustertest.RequireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &original, nil))
+	clustertest.RequireNoError(t, cluster.WaitUntilReady(t.Context()))
 }
 
 func TestWorkerThatLeftForConnectionsReturnsToSlowStore(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: fastStoreArguments})
+	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: clustertest.FastStoreArguments})
 	limited := cluster.Workers[2]
 	var original unix.Rlimit
-	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, nil, &original))
-	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 1, Max: original.Max}, nil))
+	clustertest.RequireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, nil, &original))
+	clustertest.RequireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 1, Max: original.Max}, nil))
 	connection, err := net.Dial("tcp", limited.NativeAddress)
-	requireNoError(t, err)
+	clustertest.RequireNoError(t, err)
 	defer connection.Close()
-	waitForLog(t, limited.Process, "cannot open connections to the store")
+	clustertest.WaitForLog(t, limited.Process, "cannot open connections to the store")
 	control := storetest.Control{T: t, Client: emulator.NewClient(cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)}
 	control.Inject(emulator.Fault{Kind: emulator.FaultHoldResponse, Operations: []string{"HeadObject"}, Delay: 1500 * time.Millisecond})
-	requireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &original, nil))
+	clustertest.RequireNoError(t, unix.Prlimit(limited.PID(), unix.RLIMIT_NOFILE, &original, nil))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	requireNoError(t, cluster.WaitUntilReady(ctx))
+	clustertest.RequireNoError(t, cluster.WaitUntilReady(ctx))
 }

@@ -1,4 +1,4 @@
-package main
+package shutdown
 
 import (
 	"context"
@@ -15,31 +15,31 @@ import (
 
 func TestDrainWithoutStoreReportsNoRemoval(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 2, EmulatorArguments: fastStoreArguments})
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 2, EmulatorArguments: clustertest.FastStoreArguments})
 	cluster.Emulator.Pause()
 	output := clustertest.RunCommand(t, cluster, "drain", cluster.Workers[0].NativeAddress)
-	requireContains(t, output, "can be stopped, but has not seen its removal")
+	clustertest.RequireContains(t, output, "can be stopped, but has not seen its removal")
 }
 
 func TestDrainReportsRemovalInJSON(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 3, EmulatorArguments: fastStoreArguments})
-	requireContains(t, clustertest.RunCommand(t, cluster, "drain", "--json", cluster.Workers[0].NativeAddress), `"is_removal_confirmed":true`)
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 3, EmulatorArguments: clustertest.FastStoreArguments})
+	clustertest.RequireContains(t, clustertest.RunCommand(t, cluster, "drain", "--json", cluster.Workers[0].NativeAddress), `"is_removal_confirmed":true`)
 	cluster.Emulator.Pause()
-	requireContains(t, clustertest.RunCommand(t, cluster, "drain", "--json", cluster.Workers[1].NativeAddress), `"is_removal_confirmed":false`)
+	clustertest.RequireContains(t, clustertest.RunCommand(t, cluster, "drain", "--json", cluster.Workers[1].NativeAddress), `"is_removal_confirmed":false`)
 }
 
 func TestKnownIssueDrainedEndpointNamesNoMember(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, EmulatorArguments: fastStoreArguments})
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, EmulatorArguments: clustertest.FastStoreArguments})
 	idle, err := router.Dial(t.Context(), cluster.NativeAddresses(), router.Config{
 		Dial: rpc.DialConfig{KeyID: cluster.AccessKeyID, Secret: cluster.Secret},
 	})
-	requireNoError(t, err)
+	clustertest.RequireNoError(t, err)
 	defer idle.Close()
 	added, err := cluster.AddWorker()
-	requireNoError(t, err)
-	requireNoError(t, added.WaitUntilReady(t.Context()))
+	clustertest.RequireNoError(t, err)
+	clustertest.RequireNoError(t, added.WaitUntilReady(t.Context()))
 	clustertest.RunCommand(t, cluster, "drain", cluster.Workers[0].NativeAddress)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
@@ -50,13 +50,13 @@ func TestKnownIssueEvictMissesWorkerOutsideRing(t *testing.T) {
 	t.Parallel()
 	const prefix = "s3://sample/d/"
 	cluster := clustertest.Start(t, localcluster.Options{
-		WorkerCount: 2, EmulatorArguments: fastStoreArguments, Datasets: []string{"prefix=d/,count=20,size=1KiB"},
+		WorkerCount: 2, EmulatorArguments: clustertest.FastStoreArguments, Datasets: []string{"prefix=d/,count=20,size=1KiB"},
 	})
 	absent := cluster.Workers[0]
 	clustertest.RunCommand(t, cluster, "preload", prefix)
-	requireNoError(t, absent.Stop(t.Context()))
+	clustertest.RequireNoError(t, absent.Stop(t.Context()))
 	clustertest.RunCommand(t, cluster, "evict", prefix)
-	requireNoError(t, absent.Restart(t.Context()))
+	clustertest.RequireNoError(t, absent.Restart(t.Context()))
 	isEvicted := strings.Contains(clustertest.RunCommand(t, cluster, "status", prefix), ": 0 objects")
 	knownissue.Check(t, isEvicted, "evicted blocks do not return with a worker that was outside the ring")
 }

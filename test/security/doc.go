@@ -1,0 +1,2 @@
+// Package security tests TLS, certificates and credentials on worker and gateway processes.
+package security

@@ -1,0 +1,2 @@
+// Package shutdown tests drains and stops of worker processes.
+package shutdown
