@@ -55,6 +55,7 @@ func newMountCommand() *cobra.Command {
 		}
 		defer cluster.Close()
 		mount.WasWrittenThrough = writethrough.Cluster{Router: cluster}.WasWrittenSince
+		mount.ListTags = cluster.ListTags
 		mount.ProbeStore = func(ctx context.Context, prefix object.Path) (storeprobe.Result, error) {
 			return storeprobe.ProbePrefix(ctx, cluster, prefix)
 		}

@@ -31,6 +31,8 @@ type Config struct {
 	WasWrittenThrough func(ctx context.Context, path object.Path, version object.Fingerprint, since time.Time) bool
 	// ProbeStore asks the store itself about a prefix.
 	ProbeStore func(ctx context.Context, prefix object.Path) (storeprobe.Result, error)
+	// ListTags reads an object's tags from the store.
+	ListTags func(ctx context.Context, path object.Path) ([]object.Tag, error)
 	// Prefix is the root directory. It ends in a slash.
 	Prefix     object.Path
 	MountPoint string

@@ -18,6 +18,10 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (
 	if in.Flags&syscall.O_APPEND != 0 && !isMapped {
 		offset, s.hasAppend = s.size.Load(), true
 	}
+	// munmap cannot report a refusal, so that would lose the changes to a mapping instead of the tags.
+	if !isMapped && s.spoolError == nil {
+		s.spoolError = f.checkUntaggedLocked(s)
+	}
 	err := f.changeLocked(s, math.MaxInt64, func() (err error) {
 		if isMapped {
 			err = s.pages.writeBack(s.spool, data, offset)
@@ -87,6 +91,9 @@ func (f *fileSystem) truncatePath(n *node, key reservationKey, size int64) error
 		return object.ErrNotFound
 	}
 	// A failure up to here leaves the file usable for its other writers.
+	if err := f.checkUntaggedLocked(s); err != nil {
+		return err
+	}
 	if err := f.loadSpoolLocked(s, size); err != nil {
 		return err
 	}

@@ -131,6 +131,7 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("marker-last", testMarkerIsRenamedLast)
 	f.runInDirectory("directory-times", testDirectoryTimes)
 	f.runInDirectory("exclusive-mkdir", testExclusiveMkdir)
+	f.runInDirectory("append-with-unreadable-tags", testAppendWithUnreadableTags)
 	f.runInDirectory("queued-overwrites", testQueuedOverwrites)
 	f.runInDirectory("missed-direct-write", testMissedDirectWrite)
 	f.runInDirectory("copy-of-empty-directory", testCopyOfEmptyDirectory)

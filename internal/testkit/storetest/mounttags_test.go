@@ -3,8 +3,11 @@
 package storetest_test
 
 import (
-	"os/exec"
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
@@ -16,7 +19,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
-func TestKnownIssueAppendOnMountDropsTags(t *testing.T) {
+func TestTaggedObjectOnMount(t *testing.T) {
 	external := startVersityGateway(t)
 	store := storetest.Dial(t, external.Endpoint, external.AccessKeyID, external.Secret)
 	direct := storetest.Session{T: t, Backend: store, Bucket: localcluster.DefaultBucket, Name: "versitygw"}
@@ -27,14 +30,81 @@ func TestKnownIssueAppendOnMountDropsTags(t *testing.T) {
 		BaseEndpoint: &external.Endpoint, Region: localcluster.Region, UsePathStyle: true,
 		Credentials: credentials.NewStaticCredentialsProvider(external.AccessKeyID, external.Secret, ""),
 	})
-	_, err := sdk.PutObject(t.Context(), &s3.PutObjectInput{
-		Bucket: &direct.Bucket, Key: new("log"), Body: strings.NewReader("a"), Tagging: new("retain=yes"),
-	})
-	direct.ExpectError("PutObject", err, nil)
 	_, root := clustertest.StartMount(t, clustertest.Start(t, localcluster.Options{ExternalStore: external}), "s3://"+direct.Bucket+"/")
-	direct.ExpectError("the append", exec.Command("sh", "-c", `printf b >> "$1/log"`, "sh", root).Run(), nil)
-	direct.ExpectContent("log", "ab")
-	tags, err := store.ListTags(t.Context(), direct.Path("log"))
-	direct.ExpectError("ListTags", err, nil)
-	knownissue.Check(t, len(tags) == 1, "an append on a mount keeps the object's tags")
+	// changeObject stores "ab" with tagging, applies change to its file, and returns how many tags remain.
+	changeObject := func(t *testing.T, tagging string, change func(path string) error, expectedErr error, expectedContent string) int {
+		direct, key := direct, filepath.Base(t.Name())
+		direct.T = t
+		_, err := sdk.PutObject(t.Context(), &s3.PutObjectInput{
+			Bucket: &direct.Bucket, Key: &key, Body: strings.NewReader("ab"), Tagging: &tagging,
+		})
+		direct.ExpectError("PutObject", err, nil)
+		if err := change(filepath.Join(root, key)); !errors.Is(err, expectedErr) {
+			t.Errorf("the change returned %v, expected %v", err, expectedErr)
+		}
+		direct.ExpectContent(key, expectedContent)
+		tags, err := store.ListTags(t.Context(), direct.Path(key))
+		direct.ExpectError("ListTags", err, nil)
+		return len(tags)
+	}
+	for name, test := range map[string]struct {
+		change  func(path string) error
+		content string
+	}{
+		"append":    {newFileChange(os.O_WRONLY|os.O_APPEND, writeByte), "abx"},
+		"write":     {newFileChange(os.O_RDWR, writeByte), "xb"},
+		"ftruncate": {newFileChange(os.O_RDWR, func(file *os.File) error { return file.Truncate(1) }), "a"},
+		"truncate":  {func(path string) error { return os.Truncate(path, 1) }, "a"},
+	} {
+		t.Run("tagged-"+name, func(t *testing.T) {
+			if count := changeObject(t, "retain=yes", test.change, syscall.EPERM, "ab"); count != 1 {
+				t.Errorf("the object has %d tags, expected 1", count)
+			}
+		})
+		t.Run("untagged-"+name, func(t *testing.T) { changeObject(t, "", test.change, nil, test.content) })
+	}
+	t.Run("overwrite", func(t *testing.T) {
+		changeObject(t, "retain=yes", newFileChange(os.O_WRONLY|os.O_TRUNC, writeByte), nil, "x")
+	})
+	t.Run("read-through-writable-descriptor", func(t *testing.T) {
+		readByte := func(file *os.File) error { _, err := file.Read(make([]byte, 1)); return err }
+		if count := changeObject(t, "retain=yes", newFileChange(os.O_RDWR, readByte), nil, "ab"); count != 1 {
+			t.Errorf("the object has %d tags, expected 1", count)
+		}
+	})
+	t.Run("KnownIssueMappingDropsTags", func(t *testing.T) {
+		writeMapping := func(file *os.File) error {
+			mapping, err := syscall.Mmap(int(file.Fd()), 0, 1, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+			if errors.Is(err, syscall.ENODEV) {
+				t.Skip("the kernel is older than Linux 6.6")
+			} else if err != nil {
+				return err
+			}
+			mapping[0] = 'x'
+			return errors.Join(file.Sync(), syscall.Munmap(mapping))
+		}
+		count := changeObject(t, "retain=yes", newFileChange(os.O_RDWR, writeMapping), nil, "xb")
+		knownissue.Check(t, count == 1, "a change through a shared mapping keeps the object's tags")
+	})
+}
+
+func writeByte(file *os.File) error {
+	_, err := file.WriteString("x")
+	return err
+}
+
+// newFileChange returns a function that opens its path with flags, applies change, and closes it. The error of change
+// takes precedence, and one that only the close reports matches no errno, since shells ignore it.
+func newFileChange(flags int, change func(*os.File) error) func(path string) error {
+	return func(path string) error {
+		file, err := os.OpenFile(path, flags, 0)
+		if err != nil {
+			return err
+		}
+		err = change(file)
+		if closeErr := file.Close(); err == nil && closeErr != nil {
+			return errors.New("only the close failed: " + closeErr.Error())
+		}
+		return err
+	}
 }
