@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -39,19 +40,20 @@ type readRecord struct {
 	readAt, writtenAt int64
 }
 
-// omission has the start and the end of the last listing without an entry, and the end of the next one.
+// omission has the latest start and the latest end of the listings without an entry, and the end of the next one.
 type omission struct{ startedAt, omittedAt, shownAt int64 }
 
 // directoryRecord is what the complete listings of a directory have shown.
 type directoryRecord struct {
 	// entries are the sorted hashEntry values of the last listing.
 	entries []uint64
-	// omissions covers those entries that an earlier listing lacked.
+	// omissions covers those entries that an earlier listing lacked. It also has the start for each unlisted entry to which
+	// startedAt does not apply.
 	omissions               map[uint64]omission
 	firstListedAt, listedAt int64
 	// copiedAt is the last open of a file under the directory, at any depth, or its last listing that was empty.
 	copiedAt int64
-	// startedAt is the start of the last listing.
+	// startedAt is the latest start of a listing. If listings overlap, it is not that of the last.
 	startedAt int64
 }
 
@@ -62,7 +64,22 @@ func (r *directoryRecord) getOmission(entry uint64, now time.Time) omission {
 	if _, isListed := slices.BinarySearch(r.entries, entry); isListed {
 		return r.omissions[entry]
 	}
-	return omission{r.startedAt, r.listedAt, now.UnixNano()}
+	last, hasOwnStart := r.omissions[entry]
+	if !hasOwnStart {
+		last.startedAt = r.startedAt
+	}
+	return omission{last.startedAt, r.listedAt, now.UnixNano()}
+}
+
+// mergeLaterStart keeps the starts of previous, which has a listing that began after the one of r and ended before it.
+func (r *directoryRecord) mergeLaterStart(previous *directoryRecord) {
+	// The listing that began last may have shown these entries, so its start does not apply to them.
+	for _, entry := range slices.AppendSeq(slices.Clone(previous.entries), maps.Keys(previous.omissions)) {
+		if _, isListed := slices.BinarySearch(r.entries, entry); !isListed {
+			r.omissions[entry] = omission{startedAt: max(r.startedAt, previous.omissions[entry].startedAt)}
+		}
+	}
+	r.startedAt = previous.startedAt
 }
 
 // hashEntry identifies a version of a file, or a directory, whose path ends in a slash.
@@ -152,6 +169,9 @@ func (h *readHistory) recordListing(directory object.Path, entries []uint64, dur
 				record.omissions[entry] = last
 			}
 		}
+		if previous.startedAt > record.startedAt {
+			record.mergeLaterStart(previous)
+		}
 	}
 	if len(entries) == 0 {
 		record.copiedAt = record.listedAt
@@ -171,7 +191,7 @@ func (h *readHistory) isListedDirectory(directory object.Path) bool {
 	return isListed
 }
 
-// getOmissionStart returns the start of the last listing without that version of path, or the zero time.
+// getOmissionStart returns the latest start of a listing without that version of path, or the zero time.
 func (h *readHistory) getOmissionStart(path object.Path, etag object.ETag) (startedAt time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

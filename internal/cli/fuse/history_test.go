@@ -172,3 +172,41 @@ func TestEachListingHasItsOwnStart(t *testing.T) {
 		t.Error("isUncopied is false, expected true: a listing that began after the write has omitted the file")
 	}
 }
+
+// A slow listing begins before the mount writes a file, and ends after a later listing.
+func TestOverlappingListingsKeepTheLatestOmissionOfEachEntry(t *testing.T) {
+	const path = "b/d/file"
+	version := object.Fingerprint{ETag: object.ParseETag("current"), LastModified: time.Now().Unix()}
+	type listing struct{ isSlow, hasFile bool }
+	slowOmission, laterOmission, laterHit := listing{isSlow: true}, listing{}, listing{hasFile: true}
+	for name, test := range map[string]struct {
+		listings   []listing
+		isUncopied bool
+	}{
+		"omitted by both":                  {[]listing{laterOmission, slowOmission}, true},
+		"omitted by both, then shown":      {[]listing{laterOmission, slowOmission, laterHit}, true},
+		"shown between the omissions":      {[]listing{laterOmission, laterHit, slowOmission, slowOmission}, true},
+		"omitted by the slow one":          {[]listing{laterHit, slowOmission}, false},
+		"omitted by two slow ones":         {[]listing{laterHit, slowOmission, slowOmission, laterHit}, false},
+		"omitted again after the slow one": {[]listing{laterHit, slowOmission, laterOmission}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, now := newReadHistory(4, 100), time.Now()
+			h.recordWrite(path, version.ETag)
+			for _, next := range test.listings {
+				entries, duration := []uint64{hashEntry("b/d/other", version.ETag)}, time.Second
+				if next.hasFile {
+					entries = append(entries, hashEntry(path, version.ETag))
+				}
+				if next.isSlow {
+					duration = time.Hour
+				}
+				now = now.Add(time.Minute)
+				h.recordListing("b/d/", entries, duration, now)
+			}
+			if actual := h.isUncopied(path, version, now); actual != test.isUncopied {
+				t.Errorf("isUncopied is %v, expected %v", actual, test.isUncopied)
+			}
+		})
+	}
+}
