@@ -38,6 +38,8 @@ type readRecord struct {
 	versionHash, directoryHash uint64
 	// readAt is 0 for a write, and writtenAt for a read.
 	readAt, writtenAt int64
+	// lookupStartedAt is the start of a lookup that has returned the version to a read, or 0.
+	lookupStartedAt int64
 }
 
 // omission has the latest start and the latest end of the listings without an entry, and the end of the next one.
@@ -131,13 +133,13 @@ func getParent(path object.Path) object.Path {
 	return path[:strings.LastIndexByte(string(path[:len(path)-1]), '/')+1]
 }
 
-func (h *readHistory) recordRead(path object.Path, etag object.ETag, now time.Time) {
+func (h *readHistory) recordRead(path object.Path, etag object.ETag, lookupStartedAt int64, now time.Time) {
 	if path == "" { // unlinked
 		return
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.reads.Set(path.Hash(), readRecord{object.HashVersion(path, etag), getParent(path).Hash(), now.UnixNano(), 0})
+	h.reads.Set(path.Hash(), readRecord{object.HashVersion(path, etag), getParent(path).Hash(), now.UnixNano(), 0, lookupStartedAt})
 	for directory := getParent(path); directory != ""; directory = getParent(directory) {
 		if record := h.directories.Get(directory.Hash()); record != nil {
 			record.copiedAt = now.UnixNano()
@@ -191,11 +193,15 @@ func (h *readHistory) isListedDirectory(directory object.Path) bool {
 	return isListed
 }
 
-// getOmissionStart returns the latest start of a listing without that version of path, or the zero time.
+// getOmissionStart returns the latest start of a listing without that version of path, or of the lookup for an open of
+// another version, or the zero time.
 func (h *readHistory) getOmissionStart(path object.Path, etag object.ETag) (startedAt time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	entry := object.HashVersion(path, etag)
+	if read := h.reads.Get(path.Hash()); read.versionHash != entry && read.lookupStartedAt != 0 {
+		startedAt = time.Unix(0, read.lookupStartedAt)
+	}
 	for directory := getParent(path); directory != ""; entry, directory = directory.Hash(), getParent(directory) {
 		if record := h.directories.Get(directory.Hash()); record != nil {
 			last := record.getOmission(entry, time.Now())

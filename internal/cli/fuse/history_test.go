@@ -26,7 +26,7 @@ func TestHistory(t *testing.T) {
 		for index := range 20 {
 			directory := object.Path(fmt.Sprintf("other/%d/", index))
 			list(h, time.Minute, directory, old, "file")
-			h.recordRead(directory+"file", old, storedAt.Add(time.Minute))
+			h.recordRead(directory+"file", old, 0, storedAt.Add(time.Minute))
 		}
 	}
 	for _, test := range []struct {
@@ -53,16 +53,16 @@ func TestHistory(t *testing.T) {
 		{"empty listing long ago", func(h *readHistory) { list(h, 0, "b/d/", old) }, time.Hour, true},
 		{"omitted by a copy days ago, and listed since", func(h *readHistory) {
 			list(h, 0, "b/d/", old, "other")
-			h.recordRead("b/d/other", old, storedAt.Add(time.Second))
+			h.recordRead("b/d/other", old, 0, storedAt.Add(time.Second))
 			list(h, time.Minute, "b/d/", old, "other", "new/")
 			list(h, time.Hour, "b/d/", old, "other", "new/")
 		}, 100 * time.Hour, true},
 		{"omitted, then opened", func(h *readHistory) {
 			list(h, 0, "b/d/", old, "other")
-			h.recordRead(path, current, storedAt.Add(time.Second))
+			h.recordRead(path, current, 0, storedAt.Add(time.Second))
 		}, time.Minute, false},
 		{"omitted after an open of equal bytes", func(h *readHistory) {
-			h.recordRead(path, current, storedAt.Add(-time.Hour))
+			h.recordRead(path, current, 0, storedAt.Add(-time.Hour))
 			list(h, 0, "b/d/", old, "other")
 		}, time.Minute, true},
 		{"omitted after a write of another version", func(h *readHistory) {
@@ -73,10 +73,10 @@ func TestHistory(t *testing.T) {
 			list(h, 0, "b/d/", old, "other")
 			h.recordWrite(path, current)
 		}, time.Minute, false},
-		{"evicted open of another version", func(h *readHistory) { h.recordRead(path, old, storedAt); evict(h) }, time.Hour, true},
+		{"evicted open of another version", func(h *readHistory) { h.recordRead(path, old, 0, storedAt); evict(h) }, time.Hour, true},
 		{"evicted listing", func(h *readHistory) { list(h, 0, "b/d/", old, "other"); evict(h) }, time.Hour, true},
 		{"evicted open long after the write", func(h *readHistory) {
-			h.recordRead(path, current, storedAt.Add(time.Hour))
+			h.recordRead(path, current, 0, storedAt.Add(time.Hour))
 			evict(h)
 		}, 2 * time.Hour, false},
 	} {
@@ -153,13 +153,6 @@ func TestKnownIssueOldListingOnlyCopyIsForgotten(t *testing.T) {
 	h.recordListing("b/d/", []uint64{copied, hashEntry("b/d/missed", version.ETag)}, 0, storedAt.Add(time.Minute))
 	knownissue.Check(t, h.isUncopied("b/d/missed", version, storedAt.Add(time.Hour)),
 		"a removal keeps a direct write that an incremental copy missed an hour before, and that a listing has shown since")
-}
-
-func TestKnownIssueRestoredWriteExplainsOutdatedRead(t *testing.T) {
-	h, writtenAt := newReadHistory(4, 100), time.Unix(1e9, 0)
-	h.recordRead("b/d/file", object.ParseETag("removed"), writtenAt.Add(time.Hour))
-	knownissue.Check(t, h.getOmissionStart("b/d/file", object.ParseETag("restored")).After(writtenAt),
-		"a write through the cache does not explain a read of another version an hour later")
 }
 
 func TestEachListingHasItsOwnStart(t *testing.T) {

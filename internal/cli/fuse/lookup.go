@@ -168,7 +168,7 @@ func (f *fileSystem) findSharedFile(key reservationKey) (*sharedFile, error) {
 }
 
 func (f *fileSystem) lookUpStored(path object.Path, out *gofuse.EntryOut) error {
-	timeout := f.Timeout
+	timeout, startedAt := f.Timeout, time.Now()
 	isKnownDirectory := f.nodes.findDirectory(path+"/") != nil
 	if isKnownDirectory {
 		timeout = revalidationTimeout
@@ -188,6 +188,7 @@ func (f *fileSystem) lookUpStored(path object.Path, out *gofuse.EntryOut) error 
 	n := f.nodes.reference(key)
 	f.fillEntry(n, key.path, out)
 	if n.kind == versionNode {
+		n.lookupStartedAt.Store(startedAt.UnixNano())
 		f.nodes.recordDescendant(path)
 		return nil
 	}

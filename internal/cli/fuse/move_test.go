@@ -8,7 +8,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"syscall"
+	"time"
 
+	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
@@ -180,4 +182,40 @@ func testTreeWalk(f fixture) {
 	if count := fault.TriggerCount; count != 0 {
 		f.Fatalf("the walk sent %d HEAD requests for the names of directories, expected none", count)
 	}
+}
+
+// The store keeps no versions, so equal bytes within the same second stand for a restore with the old Last-Modified.
+func testRestoredWriteAfterOutdatedRead(f fixture) {
+	getStoredVersion := func() object.Fingerprint {
+		info, err := f.direct.Head(f.Context(), f.getObjectPath("f"))
+		f.check(err)
+		return info.Fingerprint
+	}
+	f.waitUntil("the write and its restore fall into one second", func() bool {
+		f.put("f", []byte("restored"))
+		written := getStoredVersion()
+		f.putDirectly("f", "removed")
+		f.check(f.client.Sync(f.Context(), f.getObjectPath("f")))
+		f.checkMounted("f", "removed")
+		f.putDirectly("f", "restored")
+		return getStoredVersion() == written
+	})
+	time.Sleep(1100 * time.Millisecond) // The owner allows 1 s for the transit of the mount's query.
+	copied := f.readFile(f.getPath("f"))
+	f.check(f.client.Sync(f.Context(), f.getObjectPath("f")))
+	if copied != "restored" {
+		f.checkError(syscall.Unlink(f.getPath("f")), syscall.EBUSY)
+		f.checkContent("f", "restored")
+	}
+	f.check(syscall.Unlink(f.getPath("f")))
+
+	// A reopened descriptor reads an outdated version without a lookup, which says nothing against the write.
+	f.put("g", []byte("old"))
+	link := fmt.Sprint("/proc/self/fd/", f.open("g", os.O_RDONLY).Fd())
+	f.put("g", []byte("new"))
+	time.Sleep(1100 * time.Millisecond)
+	reopened, err := os.Open(link)
+	f.check(err)
+	f.check(reopened.Close())
+	f.check(syscall.Unlink(f.getPath("g")))
 }

@@ -86,6 +86,7 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Open
 	key := reservationKey{path, in.Pid}
 	switch {
 	case n.kind == versionNode && !isWriter:
+		f.history.recordRead(path, n.version.ETag, n.lookupStartedAt.Load(), time.Now())
 		f.openVersion(path, n.version, out)
 		return gofuse.OK
 	case n.kind == sharedNode && f.joinShared(n.file, key, in.Flags, isWriter, out):
@@ -164,7 +165,7 @@ func (f *fileSystem) openSharedLocked(s *sharedFile, pid, flags uint32, isWriter
 		}
 		s.markChanged(h, 0)
 	} else if s.base.Exists() {
-		f.history.recordRead(s.owner.path, s.base.ETag, time.Now())
+		f.history.recordRead(s.owner.path, s.base.ETag, 0, time.Now())
 	}
 	s.handles = append(s.handles, h)
 	*out = gofuse.OpenOut{Fh: f.handles.add(h), OpenFlags: gofuse.FOPEN_DIRECT_IO}

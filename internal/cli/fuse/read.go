@@ -38,7 +38,6 @@ type reader struct {
 func (f *fileSystem) openVersion(path object.Path, version object.Fingerprint, out *gofuse.OpenOut) {
 	r := &reader{version: version, path: path, nextOffset: -1}
 	r.file.Store(f.Client.OpenVersion(context.Background(), path, version))
-	f.history.recordRead(path, version.ETag, time.Now())
 	h := &handle{path: f.paths.acquire(path), reader: r}
 	*out = gofuse.OpenOut{Fh: f.handles.add(h), OpenFlags: gofuse.FOPEN_KEEP_CACHE | gofuse.FOPEN_NOFLUSH}
 	if f.DirectReadSize > 0 && version.Size >= f.DirectReadSize && f.canMapDirectFiles {

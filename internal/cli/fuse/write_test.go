@@ -134,6 +134,7 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("append-with-unreadable-tags", testAppendWithUnreadableTags)
 	f.runInDirectory("queued-overwrites", testQueuedOverwrites)
 	f.runInDirectory("missed-direct-write", testMissedDirectWrite)
+	f.runInDirectory("restored-write-after-outdated-read", testRestoredWriteAfterOutdatedRead)
 	f.runInDirectory("copy-of-empty-directory", testCopyOfEmptyDirectory)
 	f.runInDirectory("listing-beside-new-file", testListingBesideNewFile)
 	f.runInDirectory("marker-rewritten", testMarkerRewrittenDuringRename)
