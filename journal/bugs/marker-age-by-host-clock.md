@@ -11,5 +11,6 @@ of over 10 s hid a marker that was new at the sync.
 Python asks its sidecar, instead of having its own rule. Always waiting was rejected: a loop over 1,000 old partitions would take 18 minutes longer.
 
 **Test.** Three cases of `TestMarkerAgeFollowsTheClockOfTheStore` failed without the fix. The tester's script holds.
+`TestRenameWaitsForMarkerThatIsRecentByTheStoreClock` fails if the mount's rename goes by the host's clock.
 
 **Cost.** One LIST for each copy of a tree whose markers are old. The Go client has a new method, `ReadStoreClock`.

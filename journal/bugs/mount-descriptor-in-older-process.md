@@ -22,4 +22,4 @@ writing. Otherwise `: > log` beside a logger would be stored after its `close`.
 emptying. Storing every emptying at the release, as `64f86ac` did, is [the worse bug](mount-emptying-replaces-later-write.md). `TestKnownIssuesOfMount/descriptor-in-socket-queue` shows it.
 
 **A bug of the fix.** The tester of these fixes emptied files from 24 processes on a host with 16,000 descriptors. The searches took so much CPU time that the others timed out, and closes returned before their uploads.
-Only one such search now runs at a time, and a close that has waited 100 ms goes without. No test in the project covers this, since it depends on the load.
+Only one such search now runs at a time, and a close that has waited 100 ms goes without. `TestOnlyOneReceiverSearchRunsAtATime` fails without that limit.

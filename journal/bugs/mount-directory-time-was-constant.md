@@ -18,4 +18,8 @@
 
 **Still open.** Another client's changes do not advance the time. `TestKnownIssuesOfMount/directory-changed-elsewhere` shows it.
 
+**Failed attempt.** A prototype listed a directory at each `stat`, and took the newest Last-Modified of its files. The time then advanced for another client's new file, but not for a deletion or a new subdirectory, and
+wrongly for an overwrite. In one run on the emulator, on a busy machine, the first `stat` of a directory of 40,000 files took 3.3 s instead of 0.07 s, and later ones 17 to 33 ms instead of under 1 ms.
+No listing can find every change: a directory from which a file was just deleted leaves the same keys and times in the store as one that never had it.
+
 **A bug of the fix.** The tester of these fixes found that a rename reset the times of subdirectories, or gave them those of removed ones. They now move with it, which the same test checks.

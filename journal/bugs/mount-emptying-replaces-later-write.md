@@ -45,3 +45,11 @@ reused it. The mount now uses the handle. The test failed in 8 of 10 runs before
 The tester of the mount's last fixes emptied files from 40 processes on 3 cores. After 5 to 25 of 240 closes the store still had the previous bytes, because a search of `/proc` that exceeds 1 s counts as finding a holder.
 Another open of the file in the same process and mode does too. Storing in doubt would empty the file under a live duplicate, and failing in doubt would fail correct programs, so neither was built.
 `TestKnownIssuesOfMount/emptying-in-doubt` shows it with the other open.
+
+Counting the descriptors against the opens does not decide it. A process has the opens A and B, and closes a descriptor of A:
+
+| Must store the empty file | Must keep the stored bytes |
+|---|---|
+| That was the last descriptor of A, and B has one | A has a duplicate, and another thread has closed B, whose FLUSH the mount has not read yet |
+
+In both, the mount has received the same requests, and `/proc` shows one descriptor with the same inode, flags and offset.

@@ -14,5 +14,19 @@ and `aws s3 rm` or `rm -r` deleted it.
 **Cost.** Eight more bytes for each logged write.
 
 **What remains.** The [summary of evicted pages](evicted-pages-lost-omissions.md) goes by Last-Modified, so it does not protect a restored version with an old one.
-On the mount and in Python, any logged write still explains an outdated *read*, so a restore by removing a later version is not protected there. A read can use a version that its caller looked up long before,
-and no record has the time of that lookup, so the same rule would refuse deletes after ordinary writes through the cache (`TestKnownIssueRestoredWriteExplainsOutdatedRead`).
+
+## Overlapping listings on the mount
+
+The tester of the clients paused one `scandir` from before a write until after the copy's listing, and `rm` deleted the restored file. The listing that ended last had replaced the later start of the other.
+The mount now keeps the latest start. Taking the maximum for the whole directory would refuse the removal of a new file that only the slow listing has omitted, so entries that the later one has shown keep their own.
+Three cases of `TestOverlappingListingsKeepTheLatestOmissionOfEachEntry` failed before that, and the tester's script holds. It costs one record for each such entry, until the next listing that overlaps no other.
+
+## An outdated read
+
+Any logged write also explained an outdated *read*, so a restore by removing a later version was not protected. The time of the read is no bound, because a read can use a version that was looked up long before.
+
+The mount now keeps the start of each version's last lookup, and a write explains the read only if it ended after that. `TestNamespace/restored-write-after-outdated-read` failed before the fix. It also requires that
+a descriptor which is reopened after a write through the cache causes no refusal. It costs 8 bytes for each inode and each recorded open.
+
+In Python it remains, and no fix was built. A `Version` reaches the sidecar without the time of its lookup. So a read of a cached version after a restore, and a read of a `Version` that the program has kept
+since before an ordinary write, are the same call. `test_rm_keeps_a_restored_write_after_an_outdated_read` is marked as expected to fail. Left to try: the rule for those reads that the sidecar resolves itself.

@@ -84,3 +84,26 @@ def test_rm_is_refused_after_an_outdated_read_of_another_process(cluster, client
     program = "import ringcache, sys; ringcache.Client().delete(sys.argv[1])"
     result = subprocess.run([sys.executable, "-c", program, path], capture_output=True, text=True)
     assert "VersionChangedError" in result.stderr
+
+
+@pytest.mark.xfail(strict=False, reason="any write that the owner remembers explains an outdated read")
+def test_rm_keeps_a_restored_write_after_an_outdated_read(cluster, client, path):
+    def get_stored_time():
+        bucket, key = path.split("/", 1)
+        return cluster.store.head_object(Bucket=bucket, Key=key)["LastModified"]
+
+    # The store keeps no versions, so equal bytes within the same second stand for a restore.
+    def restore_within_one_second():
+        client.write(path, b"restored")
+        written_at = get_stored_time()
+        cluster.write_to_store(path, b"removed")
+        client.sync(path)
+        client.read(path)
+        cluster.write_to_store(path, b"restored")
+        return get_stored_time() == written_at
+
+    wait_until(restore_within_one_second)
+    time.sleep(1.1)  # The owner allows 1 s for the transit of a query.
+    assert client.read(path) == b"removed"
+    with pytest.raises(ringcache.VersionChangedError):
+        client.delete(path)
