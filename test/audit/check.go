@@ -31,6 +31,7 @@ type write struct {
 	outcome  outcome
 	// lacksSeedHeader is true for the interfaces that cannot set user metadata.
 	lacksSeedHeader bool
+	isFromPython    bool
 }
 
 // An observation's version is the index of a write, or one of these.
@@ -47,7 +48,9 @@ type observation struct {
 	isFromStore bool
 	// hasContent is true for a read whose body arrived in full.
 	hasContent bool
-	source     *string
+	// isPythonRead is true for an open or a read, but not a stat or a listing, by the Python package.
+	isPythonRead bool
+	source       *string
 }
 
 // history is the record of one key. writes[0] is its initial absence, and syncs has only those that succeeded.
@@ -58,8 +61,10 @@ type history struct {
 	// publications run from the start of the write of a commit marker above the key until it was shown or acknowledged.
 	publications []interval
 	// lostResponses are the periods in which an S3 endpoint can have sent a response that the client did not get.
-	lostResponses  []interval
-	refusedDeletes []refusedDelete
+	lostResponses []interval
+	// lostPythonReads are the periods in which the Python package can have read a version that the audit did not get.
+	lostPythonReads []interval
+	refusedDeletes  []refusedDelete
 }
 
 type violation struct{ promise, detail string }

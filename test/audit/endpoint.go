@@ -44,7 +44,8 @@ func classifyOutcome(err error) outcome {
 	case err == nil:
 		return applied
 	case errors.As(err, &dialError) && dialError.Op == "dial", status/100 == 4, status == 501, status == 503,
-		errors.Is(err, client.ErrThrottled), errors.Is(err, client.ErrUnavailable), errors.Is(err, errNotApplied):
+		errors.Is(err, client.ErrThrottled), errors.Is(err, client.ErrUnavailable), errors.Is(err, errNotApplied),
+		errors.Is(err, errPythonDeleteRefused):
 		return rejected
 	}
 	return unknown

@@ -19,7 +19,7 @@ import (
 // rounding of Last-Modified.
 const guardMargin = 3 * time.Second
 
-// refusedDelete is a delete through endpointName that got ObjectChanged.
+// refusedDelete is a delete through endpointName that got ObjectChanged or errPythonDeleteRefused.
 type refusedDelete struct {
 	interval
 	endpointName string
@@ -34,7 +34,7 @@ func isS3Source(source string) bool {
 // findKeptVersion returns the index of the direct write that a refused delete has kept, or -1 if err is no such refusal.
 // earlier has the key's previous writes.
 func findKeptVersion(operation string, err error, earlier []write) int {
-	if operation != "delete" || minio.ToErrorResponse(err).Code != "ObjectChanged" {
+	if operation != "delete" || minio.ToErrorResponse(err).Code != "ObjectChanged" && !errors.Is(err, errPythonDeleteRefused) {
 		return -1
 	}
 	for index, w := range slices.Backward(earlier) {
@@ -62,39 +62,50 @@ func recordLostResponse(source string, start time.Duration, err error, keys ...*
 	}
 }
 
-// findNeedlessRefusals returns the refused deletes whose client was not shown an outdated version, or has since read the
-// new one at the same endpoint.
+// findNeedlessRefusals returns the refused deletes whose client was not shown an outdated version, or has since ended the
+// refusal in a documented way.
 func (h *history) findNeedlessRefusals() (violations []violation) {
 	for _, refused := range h.refusedDeletes {
-		outdatedUntil, rereadAt := -never, -never
-		noteOutdated := func(response interval) {
-			if response.start < refused.end {
-				outdatedUntil = max(outdatedUntil, response.end)
-			}
+		findTimes, margin := h.findS3GuardTimes, guardMargin
+		if refused.endpointName == pythonEndpointName {
+			findTimes, margin = h.findPythonGuardTimes, pythonGuardMargin
 		}
-		for _, response := range h.lostResponses {
-			noteOutdated(response)
-		}
-		for _, earlier := range h.refusedDeletes {
-			if earlier.version < refused.version { // A refusal counts as a response that shows the version which it kept.
-				noteOutdated(earlier.interval)
-			}
-		}
-		for _, o := range h.observations {
-			switch isCurrent := int(o.version) == refused.version; {
-			case !isS3Source(*o.source):
-			case int(o.version) < refused.version && (o.version >= 0 || strings.HasSuffix(*o.source, " list")):
-				noteOutdated(o.interval)
-			case isCurrent && o.hasContent && *o.source == refused.endpointName && o.end < refused.start:
-				rereadAt = max(rereadAt, o.start)
-			}
-		}
+		outdatedUntil, rereadAt := findTimes(refused)
 		description := fmt.Sprintf("%s refused the delete of version %d from %v to %v", refused.endpointName, refused.version, refused.start, refused.end)
-		if outdatedUntil < h.writes[refused.version].start-guardMargin {
+		if outdatedUntil < h.writes[refused.version].start-margin {
 			violations = append(violations, violation{"read guard", description + ", but the client was shown no outdated version"})
 		} else if rereadAt > outdatedUntil {
-			violations = append(violations, violation{"read guard", fmt.Sprintf("%s, but the client had read it at %v", description, rereadAt)})
+			violations = append(violations, violation{"read guard", fmt.Sprintf("%s, but the client had read or written the key at %v", description, rereadAt)})
 		}
 	}
 	return violations
+}
+
+// findS3GuardTimes returns the end of the last response that can have been outdated, and the start of the last read of
+// the kept version at the endpoint that refused.
+func (h *history) findS3GuardTimes(refused refusedDelete) (outdatedUntil, rereadAt time.Duration) {
+	outdatedUntil, rereadAt = -never, -never
+	noteOutdated := func(response interval) {
+		if response.start < refused.end {
+			outdatedUntil = max(outdatedUntil, response.end)
+		}
+	}
+	for _, response := range h.lostResponses {
+		noteOutdated(response)
+	}
+	for _, earlier := range h.refusedDeletes {
+		if isS3Source(earlier.endpointName) && earlier.version < refused.version { // A refusal counts as a response that shows the version which it kept.
+			noteOutdated(earlier.interval)
+		}
+	}
+	for _, o := range h.observations {
+		switch isCurrent := int(o.version) == refused.version; {
+		case !isS3Source(*o.source):
+		case int(o.version) < refused.version && (o.version >= 0 || strings.HasSuffix(*o.source, " list")):
+			noteOutdated(o.interval)
+		case isCurrent && o.hasContent && *o.source == refused.endpointName && o.end < refused.start:
+			rereadAt = max(rereadAt, o.start)
+		}
+	}
+	return outdatedUntil, rereadAt
 }

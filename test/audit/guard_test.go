@@ -19,12 +19,14 @@ func TestOnlyADeleteOfADirectWriteIsGuarded(t *testing.T) {
 		second    write
 		expected  int
 	}{
-		"direct overwrite":        {"delete", refusal, directPut, 2},
-		"write through the cache": {"delete", refusal, newWrite(10, 20, "b", false, applied), -1},
-		"direct delete":           {"delete", refusal, newWrite(10, 20, "", true, applied), -1},
-		"rejected direct write":   {"delete", refusal, newWrite(10, 20, "b", true, rejected), 1},
-		"another operation":       {"put", refusal, directPut, -1},
-		"another error":           {"delete", minio.ErrorResponse{Code: "PreconditionFailed"}, directPut, -1},
+		"direct overwrite":                       {"delete", refusal, directPut, 2},
+		"write through the cache":                {"delete", refusal, newWrite(10, 20, "b", false, applied), -1},
+		"direct delete":                          {"delete", refusal, newWrite(10, 20, "", true, applied), -1},
+		"rejected direct write":                  {"delete", refusal, newWrite(10, 20, "b", true, rejected), 1},
+		"Python after a direct overwrite":        {"delete", errPythonDeleteRefused, directPut, 2},
+		"Python after a write through the cache": {"delete", errPythonDeleteRefused, newWrite(10, 20, "b", false, applied), -1},
+		"another operation":                      {"put", refusal, directPut, -1},
+		"another error":                          {"delete", minio.ErrorResponse{Code: "PreconditionFailed"}, directPut, -1},
 	} {
 		earlier := []write{{outcome: applied}, newWrite(1, 2, "a", true, applied), c.second}
 		if actual := findKeptVersion(c.operation, c.err, earlier); actual != c.expected {

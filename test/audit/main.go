@@ -105,7 +105,7 @@ func runAudit(ctx context.Context, directory string, selected scenario) (err err
 		return err
 	}
 	defer func() { err = errors.Join(err, w.python.stopProcess()) }()
-	w.endpoints["python"] = w.python
+	w.endpoints[pythonEndpointName] = w.python
 	if *hasAllInterfaces {
 		if err := w.addProgramEndpoints(ctx, c); err != nil {
 			return err
@@ -154,7 +154,9 @@ func reportResults(w *workload, c *cluster, requiredEvents []string) error {
 	for _, g := range w.groups {
 		for _, k := range g.keys {
 			totals["observations"] += len(k.observations)
-			totals["deletes refused for a direct write"] += len(k.refusedDeletes)
+			for _, refused := range k.refusedDeletes {
+				totals[getInterfaceName(refused.endpointName)+"deletes refused for a direct write"]++
+			}
 			for _, record := range k.writes[1:] {
 				totals["writes "+[]string{"with an unknown outcome", "applied", "rejected"}[record.outcome]]++
 			}

@@ -22,6 +22,12 @@ import (
 
 var pythonCommand = flag.String("python", "python3", "interpreter, 3.11 or later, that runs the Python package")
 
+const (
+	pythonEndpointName = "python"
+	// maxBufferedPythonRead is the size above which a batch can open a file and stream it.
+	maxBufferedPythonRead = 8 << 20
+)
+
 //go:embed python_driver.py
 var pythonDriver string
 
@@ -185,6 +191,9 @@ func (e *pythonEndpoint) copyObject(ctx context.Context, name, sourceName string
 
 func (e *pythonEndpoint) deleteObject(ctx context.Context, name string) error {
 	_, err := e.call(ctx, "delete", pythonRequest{}, name)
+	if hasMessage(err, "VersionChangedError: ") {
+		return fmt.Errorf("%w: %w", errPythonDeleteRefused, err)
+	}
 	return err
 }
 
@@ -198,7 +207,10 @@ func (w *workload) readPythonBatch(ctx context.Context, g *group) {
 	}
 	start := getTime()
 	results, err := w.python.call(ctx, "read", pythonRequest{}, names...)
-	o := observation{interval: interval{start, getTime()}, source: &source}
+	o := observation{interval: interval{start, getTime()}, isPythonRead: true, source: &source}
+	if mayHideVersion(err) {
+		recordLostPythonRead(start, keys...)
+	}
 	for index, result := range results {
 		k, fileError := keys[index], result.Error.toError()
 		switch {
@@ -208,7 +220,9 @@ func (w *workload) readPythonBatch(ctx context.Context, g *group) {
 		case errors.Is(fileError, client.ErrNotFound):
 			w.recordAnswer(k, o, &answer{})
 		default:
-			err = fileError
+			if err = fileError; g.maxSize > maxBufferedPythonRead { // The open can have succeeded.
+				recordLostPythonRead(start, k)
+			}
 		}
 	}
 	w.countRequest(source, err)

@@ -194,6 +194,9 @@ func (w *workload) readKey(ctx context.Context, g *group, k *key, source *string
 	operation, a, err := e.readKey(ctx, k.name, offset, length)
 	o := observation{interval: interval{start, getTime()}, hasContent: len(a.data) > 0 && a.readError == nil, source: source}
 	recordLostResponse(*source, start, cmp.Or(err, a.readError), k)
+	if o.isPythonRead = e == w.python && operation == "open"; o.isPythonRead && mayHideVersion(err) {
+		recordLostPythonRead(start, k)
+	}
 	if ctx.Err() == nil || o.end-start > requestTimeout/2 { // otherwise shortTimeout has expired
 		w.recordLatency(g, getInterfaceName(*source)+"read", start, err)
 	}
@@ -277,7 +280,7 @@ func (w *workload) writeKey(ctx context.Context, g *group, k *key, endpointName 
 	if !k.writeMutex.TryLock() {
 		return
 	}
-	record := write{seed: rand.Uint64(), size: g.minSize + rand.N(g.maxSize-g.minSize), isDirect: e == w.store}
+	record := write{seed: rand.Uint64(), size: g.minSize + rand.N(g.maxSize-g.minSize), isDirect: e == w.store, isFromPython: e == w.python}
 	if _, isS3 := e.(s3Endpoint); !isS3 {
 		record.lacksSeedHeader = e != w.native && e != w.python
 		record.size = min(record.size, 8<<20) // above this the client chooses the parts, and so the ETag
