@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -15,6 +17,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+	"github.com/loxbridge/ringcache/internal/tools/bench/meter"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
@@ -160,4 +163,26 @@ func TestKnownIssueOverloadedSmallWorkerExceedsMemoryLimit(t *testing.T) {
 	resident := c.getGauge("process_resident_memory_bytes")
 	t.Logf("%.0f MiB are resident", resident/(1<<20))
 	knownissue.Check(t, resident <= 1.2*smallLimit, "an overloaded worker of 64 MiB stays within 20% of its limit")
+}
+
+// The seed gives the clients a timeout of 2 s. The first report is of the closed loop that finds the store's capacity.
+func TestKnownIssueClosedLoopOnSlowStoreTimesOut(t *testing.T) {
+	c := startLoadedCluster(t, localcluster.Options{WorkerArguments: []string{"--memory-limit=1GiB"}})
+	// A failed call makes the exit status nonzero.
+	output, err := clustertest.NewCommand(t, c.cluster, "bench", "overload", "--json", "--phases=slow", "--seed=17").Output()
+	var reports []meter.Report
+	for line := range bytes.Lines(output) {
+		var report meter.Report
+		c.check(json.Unmarshal(line, &report))
+		t.Logf("%s: %d errors, %d operations", report.Name, report.Summary.Errors, report.Summary.Operations)
+		if report.WrongAnswers > 0 {
+			t.Errorf("%s has %d wrong answers: %q", report.Name, report.WrongAnswers, report.Messages)
+		}
+		reports = append(reports, report)
+	}
+	if len(reports) != 4 || reports[3].Figures["client_timeout_seconds"] != 2 {
+		t.Fatalf("bench returned %v and %d reports, expected 4 with a client timeout of 2 s", err, len(reports))
+	}
+	closedLoop, before, after := reports[0].Summary, reports[1].Summary, reports[3].Summary
+	knownissue.Check(t, closedLoop.Errors+before.Errors+after.Errors == 0, "no call times out in a closed loop on a slow store, or at a quarter of its rate")
 }
