@@ -1,22 +1,16 @@
 package faultsuite
 
 import (
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -34,9 +28,7 @@ const (
 	shortFault, longFault = 4 * time.Second, 12 * time.Second
 	crashDelayLimit       = 2 * time.Second
 	silenceDelayLimit     = 3 * time.Second
-	// minRemovalStall is the ring's silence timeout of 1.2 s, less a heartbeat interval and the interval of watchStalls.
-	minRemovalStall = 950 * time.Millisecond
-	diskErrorMetric = "ringcache_cache_disk_errors_total"
+	diskErrorMetric       = "ringcache_cache_disk_errors_total"
 )
 
 // fault is one failure and its repair.
@@ -250,57 +242,4 @@ func (h *harness) checkRoutingFromOutside(worker *localcluster.Worker) {
 			h.t.Fatalf("a HEAD through %s returned %v, expected %v", worker.Name, err, object.ErrNotFound)
 		}
 	}
-}
-
-// startDuplicate runs a second worker with the fault target's ID until it has reported the conflict. The first must
-// keep its ID for as long as it answers.
-func (h *harness) startDuplicate(faultTarget *localcluster.Worker) {
-	before := h.readIncarnations()
-	arguments := slices.Concat(faultTarget.Arguments, []string{"--data-dir", h.t.TempDir(), "--advertise-host", "127.0.0.1"})
-	var address string
-	for _, flag := range []string{"--s3-listen", "--admin-listen", "--native-listen"} {
-		var err error
-		address, err = h.ReserveAddress()
-		h.check(err)
-		arguments = append(arguments, flag, address)
-	}
-	isReplaced := func() bool { return h.readIncarnations()[faultTarget.Name] != before[faultTarget.Name] }
-	stopWatch := watchStalls(faultTarget)
-	defer stopWatch()
-	duplicate := clustertest.NewProcess(h.t, h.Cluster, "duplicate", arguments...)
-	h.check(duplicate.Start())
-	defer duplicate.Kill()
-	h.waitUntil("the second worker's error", func() bool {
-		return strings.Contains(duplicate.ReadLogTail(4096), "is in use by the running worker") || isReplaced()
-	})
-	expected := fmt.Sprintf("%s cannot join the ring: worker ID %q is in use", address, faultTarget.Name)
-	status, err := clustertest.NewCommand(h.t, h.Cluster, "status", "--endpoints", address+","+faultTarget.NativeAddress).Output()
-	time.Sleep(time.Second)
-	switch wasReplaced, longestStall := isReplaced(), stopWatch(); {
-	case wasReplaced && longestStall >= minRemovalStall:
-		h.t.Logf("%s stalled for %v, so it has rightly lost its ID", faultTarget.Name, longestStall)
-	case wasReplaced:
-		h.t.Errorf("the second worker has replaced %s, which stalled for at most %v", faultTarget.Name, longestStall)
-	case err != nil || !strings.Contains(string(status), expected):
-		h.t.Errorf("the status has the error %v, and is:\n%s\nexpected it to contain: %s", err, status, expected)
-	}
-}
-
-// watchStalls polls worker until stop, which returns the longest wait for a response. The status and the error of a
-// response do not count, since the loss of the worker's ID could cause them.
-func watchStalls(worker *localcluster.Worker) (stop func() time.Duration) {
-	ctx, cancel := context.WithCancel(context.Background())
-	result, client := make(chan time.Duration), http.Client{Timeout: 2 * minRemovalStall}
-	go func() {
-		var longestStall time.Duration
-		for clock.Sleep(ctx, 20*time.Millisecond) == nil {
-			sentAt := time.Now()
-			if response, err := client.Get(worker.AdminEndpoint + "/healthz"); err == nil {
-				_ = response.Body.Close()
-			}
-			longestStall = max(longestStall, time.Since(sentAt))
-		}
-		result <- longestStall
-	}()
-	return sync.OnceValue(func() time.Duration { cancel(); return <-result })
 }
