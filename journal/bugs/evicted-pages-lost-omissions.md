@@ -44,8 +44,22 @@ These runs had `-all-interfaces`, `dea9a3c` and 12 cores. None had a violation o
 | Scenario | Deletes refused for a direct write | Of those, needless | Other failures |
 |---|---|---|---|
 | `general` | 418 | 28 | None |
-| `takeover` | 61 | 8 | 2 [refused Python deletes](../../docs/python.md#deletes-after-a-read), which the audit does not yet check against their rule |
+| `takeover` | 61 | 8 | 2 [refused Python deletes](../../docs/python.md#deletes-after-a-read), which the audit then took for errors |
 | `overlap` | 14 | 9 | None |
 | `general`, with the summary disabled | 416 | 0 | None |
 
 The fix stays, because a refusal is better than the loss that it prevents.
+
+### Python's refused deletes
+
+The audit took the `VersionChangedError` of a Python delete for a failure with an unknown outcome, and stopped writing that key. It now checks it against
+[its rule](../../docs/python.md#deletes-after-a-read), and the store must still hold the kept version:
+
+| A refusal is a violation if | As for S3 |
+|---|---|
+| Python has not opened or read an older version, at most 5 s before the direct write or later. A stat, a listing, an absent key or another client's read does not count | The margin is 3 s there, and listings count |
+| Python has since opened or read the kept version, or written or copied to the key | Only a GET counts there |
+
+A read whose result the audit did not get counts as outdated, unless it raised `UnavailableError`. A refusal that keeps a write through the cache still counts as a failed request.
+`TestRefusedPythonDeleteNeedsAnOutdatedRead` has the excused and the needless cases. One run with `-group hot/ -duration 80s` on two cores had 9 refusals in Python
+and 31 over S3, none needless, and no violation. The scenarios above were not rerun.
