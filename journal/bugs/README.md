@@ -92,6 +92,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A failed probe of the store's clock counted as no lag](failed-clock-probe-meant-no-lag.md)
 - [A copy from an invalid key lost the store's error code](copy-lost-error-code.md)
 - [A walk of many directories evicted the record of its own first listing](evicted-pages-lost-omissions.md)
+- [Repeated listings of one directory caused needless refusals of deletes](repeated-listings-evicted-their-pages.md)
 - [The read guard cannot tell some right requests from wrong ones (open)](read-guard-ambiguous-requests.md)
 - [A refused bulk delete looked successful](refused-bulk-delete-looked-successful.md)
 - [A tab in a metadata value got 403](tab-in-metadata-was-rejected.md)

@@ -38,7 +38,7 @@ A slow, small PUT has the same fingerprint as an old, fast one, so it stays open
 
 ## The audit
 
-The audit's S3 requests come from one client that lists all the time, so its pages are evicted. Its rule against needless refusals was not changed, and now **fails**.
+The audit's S3 requests come from one client that lists all the time, so its pages were evicted. Its rule against needless refusals was not changed, and **failed**.
 These runs had `-all-interfaces`, `dea9a3c` and 12 cores. None had a violation of P1 to P6.
 
 | Scenario | Deletes refused for a direct write | Of those, needless | Other failures |
@@ -48,7 +48,7 @@ These runs had `-all-interfaces`, `dea9a3c` and 12 cores. None had a violation o
 | `overlap` | 14 | 9 | None |
 | `general`, with the summary disabled | 416 | 0 | None |
 
-The fix stays, because a refusal is better than the loss that it prevents.
+[Repeated listings now replace each other](repeated-listings-evicted-their-pages.md), which ends that.
 
 ### Python's refused deletes
 

@@ -136,6 +136,9 @@ func (s *script) runStep(ctx context.Context, step string) error {
 	case "list":
 		s.listPage(arguments)
 		return nil
+	case "list-repeatedly":
+		s.listRepeatedly()
+		return nil
 	case "list-directories":
 		for index := range 1000 {
 			s.guard.NoteListing(&s.request, &object.ListRequest{Prefix: object.Path(fmt.Sprint("bucket/", arguments, index, "/"))}, &object.ListPage{})
@@ -466,7 +469,7 @@ func TestPageTableStaysWithinItsLimit(t *testing.T) {
 		table.add(random.Uint64N(uint64(1+index/20)), &listedPage{
 			section: object.Section{Query: object.Query{Prefix: prefix}}, hashes: make([]uint32, random.IntN(100)),
 			shownAt: timestamp(time.Hour + time.Duration(index/3)*time.Second),
-		})
+		}, nil)
 		size := len(table.clients) * clientOverhead
 		for _, client := range table.clients {
 			for _, pages := range client.directories {

@@ -121,7 +121,7 @@ func (g *Guard) NoteListing(request *Request, listing *object.ListRequest, page 
 			return
 		}
 	}
-	g.pages.add(request.ClientHash, shown)
+	g.pages.add(request.ClientHash, shown, page.Entries)
 }
 
 // checkListedSize returns ErrObjectChanged if selected, a range of current, ends at another size that an outdated listing

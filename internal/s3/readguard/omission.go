@@ -52,7 +52,9 @@ func (g *Guard) checkOmission(ctx context.Context, request *Request, current *st
 		maxWrittenAt = max(maxWrittenAt, page.maxWrittenAt)
 	}
 	doPagesDiffer := len(pages) > 1 && slices.ContainsFunc(pages, func(page *listedPage) bool { return !page.shows(path, listedHash) })
-	if !doPagesDiffer && !g.canEvictedPageOmit(ctx, request, &evicted, maxWrittenAt) {
+	// A replaced page can have shown any version.
+	hasReplacedPage := slices.ContainsFunc(pages, func(page *listedPage) bool { return page.hasReplacedPageOf(path) })
+	if !doPagesDiffer && !hasReplacedPage && !g.canEvictedPageOmit(ctx, request, &evicted, maxWrittenAt) {
 		return nil
 	}
 	// A listing shows all of an empty object, and clients wait for such a flag file and then delete it.
@@ -60,15 +62,14 @@ func (g *Guard) checkOmission(ctx context.Context, request *Request, current *st
 		return err
 	}
 	version, versionHash := &current.Info.Fingerprint, object.HashVersion(path, current.Info.ETag)
-	isShown := getMaxWrittenAt(version) <= evicted.maxWrittenAt && mayFollowWrite(evicted.lastShownAt, version)
+	isShown := hasReplacedPage || getMaxWrittenAt(version) <= evicted.maxWrittenAt && mayFollowWrite(evicted.lastShownAt, version)
 	isOmitted := mayFollowWrite(evicted.lastShownAt, version) && g.canEvictedPageOmit(ctx, request, &evicted, getMaxWrittenAt(version))
 	var omittedAt time.Time
 	for _, page := range pages {
-		if page.shows(path, versionHash) {
-			isShown = true
-		} else if mayFollowWrite(page.shownAt, version) {
+		isShown = isShown || page.shows(path, versionHash)
+		if o := page.findOmission(path, versionHash); mayFollowWrite(o.shownAt, version) && !isExpired(o.shownAt, toTimestamp(request.Now)) {
 			isOmitted = true
-			if requestedAt := time.Unix(0, int64(page.requestedAt)); requestedAt.After(omittedAt) {
+			if requestedAt := time.Unix(0, int64(o.requestedAt)); requestedAt.After(omittedAt) {
 				omittedAt = requestedAt
 			}
 		}

@@ -18,6 +18,8 @@ const (
 	clientOverhead = 512
 	// One directory of one client takes at most one in directoryShare bytes of a pageTable, because its pages are scanned.
 	directoryShare = 4
+	// Once a client has over one in replacementShare bytes of a pageTable, its new pages replace earlier ones.
+	replacementShare = 2 * directoryShare
 )
 
 // listedPage is one response to a listing. It is immutable.
@@ -27,12 +29,26 @@ type listedPage struct {
 	hashes               []uint32
 	digest               uint64
 	requestedAt, shownAt timestamp
-	// maxWrittenAt is the maximum of getMaxWrittenAt over the entries.
+	// maxWrittenAt is the maximum of getMaxWrittenAt over the entries, with those of replaced pages.
 	maxWrittenAt timestamp
+	replaced     *replacedPages
 }
 
 func (p *listedPage) getSize() int {
-	return pageOverhead + len(p.section.Prefix) + len(p.section.Delimiter) + len(p.section.Start) + len(p.section.End) + 4*cap(p.hashes)
+	return pageOverhead + len(p.section.Prefix) + len(p.section.Delimiter) + len(p.section.Start) + len(p.section.End) + 4*cap(p.hashes) +
+		p.replaced.getSize()
+}
+
+func (p *listedPage) getFirstShownAt() timestamp {
+	if p.replaced != nil {
+		return p.replaced.firstShownAt
+	}
+	return p.shownAt
+}
+
+// repeats reports whether p has all that earlier has.
+func (p *listedPage) repeats(earlier *listedPage) bool {
+	return earlier.digest == p.digest && earlier.section == p.section && earlier.replaced == nil
 }
 
 func (p *listedPage) covers(path object.Path) bool {
@@ -40,15 +56,24 @@ func (p *listedPage) covers(path object.Path) bool {
 		return false
 	}
 	name, _ := p.section.GetName(path.Key())
+	return p.coversName(name)
+}
+
+func (p *listedPage) coversName(name string) bool {
 	return name > p.section.Start && (p.section.End == "" || name <= p.section.End)
 }
 
 // shows reports whether p, which covers path, has the version with versionHash or a common prefix of path.
 func (p *listedPage) shows(path object.Path, versionHash uint64) bool {
+	return slices.Contains(p.hashes, p.hashEntry(path, versionHash))
+}
+
+// hashEntry returns the element of hashes by which p would show the version of path with versionHash.
+func (p *listedPage) hashEntry(path object.Path, versionHash uint64) uint32 {
 	if name, isPrefix := p.section.GetName(path.Key()); isPrefix {
 		versionHash = object.HashVersion(p.section.GetPath(name), object.ETag{})
 	}
-	return slices.Contains(p.hashes, uint32(versionHash))
+	return uint32(versionHash)
 }
 
 func isExpired(shownAt, now timestamp) bool { return now > shownAt+timestamp(retention) }
@@ -72,7 +97,7 @@ func (s *evictionSummary) addPage(page *listedPage, now timestamp) {
 		*s = evictionSummary{start: start, firstShownAt: page.shownAt}
 	}
 	s.start, s.end = min(s.start, start), max(s.end, end+"\xff") // UTF-8 has no such byte.
-	s.firstShownAt, s.lastShownAt = min(s.firstShownAt, page.shownAt), max(s.lastShownAt, page.shownAt)
+	s.firstShownAt, s.lastShownAt = min(s.firstShownAt, page.getFirstShownAt()), max(s.lastShownAt, page.shownAt)
 	s.maxWrittenAt = max(s.maxWrittenAt, page.maxWrittenAt)
 }
 
@@ -124,7 +149,8 @@ func newPageTable(memoryLimit int64) *pageTable {
 	return &pageTable{clients: map[uint64]*clientPages{}, sizeLimit: max(int(memoryLimit), 64<<10)}
 }
 
-func (t *pageTable) add(clientHash uint64, page *listedPage) {
+// add records page, whose hashes are those of entries.
+func (t *pageTable) add(clientHash uint64, page *listedPage, entries object.Entries) {
 	prefix, now := string(page.section.Prefix), page.shownAt
 	key := xxhash.Sum64String(prefix[:strings.LastIndexByte(prefix, '/')+1])
 	t.mutex.Lock()
@@ -136,9 +162,13 @@ func (t *pageTable) add(clientHash uint64, page *listedPage) {
 	} else {
 		t.size -= client.size
 	}
-	pages, directorySize := append(make([]*listedPage, 0, len(client.directories[key])+1), page), page.getSize()
-	for _, earlier := range client.directories[key] {
-		if earlier.digest == page.digest && earlier.section == page.section {
+	earlierPages := client.directories[key]
+	if client.size > t.sizeLimit/replacementShare {
+		earlierPages = client.replacePages(earlierPages, page, entries)
+	}
+	pages, directorySize := append(make([]*listedPage, 0, len(earlierPages)+1), page), page.getSize()
+	for _, earlier := range earlierPages {
+		if page.repeats(earlier) {
 			client.size -= earlier.getSize()
 		} else if directorySize += earlier.getSize(); isExpired(earlier.shownAt, now) || directorySize > t.sizeLimit/directoryShare {
 			client.evictPage(earlier, now)
