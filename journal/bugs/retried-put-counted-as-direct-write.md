@@ -9,4 +9,4 @@
 **Failed attempt.** The owner remembered a write with an unknown outcome for 5 minutes. It took the path's next write for the retry if that had the same size and kept the ETag.
 That [hid a direct write](failed-write-hid-direct-write.md), and was undone. Comparing a digest of the bodies instead of their size has not been tried.
 
-**Open.** `TestKnownIssueRetryOfAnAppliedPutCountsAsDirect` shows it.
+**Open.** `TestKnownIssueRetryOfAnAppliedPutCountsAsDirect` shows it for a creation and an overwrite. `TestRetriedPutsDoNotHideALaterDirectWrite` has what must hold with any fix.

@@ -134,12 +134,6 @@ func TestRewriteOfARestoredVersionStaysADirectWrite(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRewriteOfOldBytesCountsAsDirect(t *testing.T) {
-	f := newFixture(t, emulatortest.Start(t))
-	f.rewriteDirectWrite(35 * time.Second)
-	knownissue.Check(t, f.isStoredVersionLogged(), "the rewrite of a direct write that is older than the staleness bound is a write through the cache")
-}
-
 func TestUnappliedPutDoesNotHideADirectWrite(t *testing.T) {
 	for _, failedText := range []string{"failed", "another size"} {
 		f := newFixture(t, emulatortest.Start(t))
@@ -158,11 +152,38 @@ func TestUnappliedPutDoesNotHideADirectWrite(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRetryOfAnAppliedPutCountsAsDirect(t *testing.T) {
-	f := newFixture(t, emulatortest.Start(t))
-	f.failPut(emulator.FaultLoseResponse, "first")
-	if err := f.put("first"); err != nil {
-		t.Fatal(err)
+// retryAppliedPut sends a PUT of text whose response is lost, and repeats it.
+func (f *fixture) retryAppliedPut(text string) {
+	f.failPut(emulator.FaultLoseResponse, text)
+	if err := f.put(text); err != nil || f.readStored() != text {
+		f.t.Fatalf("the retry of the PUT of %q returned %v, and the store has %q", text, err, f.readStored())
 	}
-	knownissue.Check(t, f.isStoredVersionLogged(), "the retry of an applied PUT is a write through the cache")
+}
+
+func TestRetriedPutsDoNotHideALaterDirectWrite(t *testing.T) {
+	f := newFixture(t, emulatortest.Start(t))
+	f.retryAppliedPut("first")
+	f.retryAppliedPut("second")
+	f.failPut(emulator.FaultDropRequest, "third")
+	if err := errors.Join(f.putDirectly("direct"), f.put("direct")); err != nil || f.isStoredVersionLogged() {
+		t.Errorf("the rewrite of a direct write after another failed PUT returned %v, expected wasWritten=false", err)
+	}
+}
+
+func TestKnownIssueRetryOfAnAppliedPutCountsAsDirect(t *testing.T) {
+	t.Run("creation", func(t *testing.T) {
+		f := newFixture(t, emulatortest.Start(t))
+		f.retryAppliedPut("first")
+		knownissue.Check(t, f.isStoredVersionLogged(), "the retry of an applied PUT is a write through the cache")
+	})
+	t.Run("overwrite", func(t *testing.T) {
+		f := newFixture(t, emulatortest.Start(t))
+		if err := f.put("first"); err != nil {
+			t.Fatal(err)
+		}
+		firstETag, _ := f.keys.getETag(testPath)
+		f.retryAppliedPut("second")
+		isReplaced := f.replacements.answerQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{object.HashVersion(testPath, firstETag), 1}})
+		knownissue.Check(t, isReplaced && f.isStoredVersionLogged(), "after the retry of an applied overwrite, the log has both versions")
+	})
 }
