@@ -261,6 +261,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [Go's FS showed a directory that an object hides](go-fs-shows-hidden-directory.md)
 - [Tree copies published the commit marker before the data](marker-copied-before-data.md)
 - [Tree copies published the marker of a run that they had not listed](marker-of-an-unlisted-run.md)
+- [On MinIO, the copy of a commit marker loses its storage class (open)](copied-marker-loses-storage-class.md)
 - [cp -r copied the marker of a run published between two pages](marker-on-a-later-page.md)
 - [A move kept a rewritten marker and deleted its files](move-deletes-files-of-kept-marker.md)
 - [A move watched one commit marker per directory (partly open)](move-watches-one-marker.md)

@@ -259,3 +259,35 @@ func TestKnownIssueKeyUnderObjectIsNotListedOnMinIO(t *testing.T) {
 	entries, err := s.TryList(s.NewListRequest("d/", ""))
 	knownissue.Check(t, err != nil || len(entries) == 2, "a listing has every key, or fails")
 }
+
+func TestKnownIssueCopiedMarkerLosesStorageClassOnMinIO(t *testing.T) {
+	external := startMinIOServer(t, t.TempDir())
+	client := storetest.Dial(t, external.Endpoint, external.AccessKeyID, external.Secret)
+	direct := storetest.Session{T: t, Backend: client, Bucket: localcluster.DefaultBucket, Name: "minio"}
+	for _, bucket := range []string{direct.Bucket, localcluster.ControlBucket} {
+		direct.ExpectError("CreateBucket", client.CreateBucket(t.Context(), bucket), nil)
+	}
+	sdk := s3.New(s3.Options{
+		BaseEndpoint: &external.Endpoint, Region: localcluster.Region, UsePathStyle: true,
+		Credentials: credentials.NewStaticCredentialsProvider(external.AccessKeyID, external.Secret, ""),
+	})
+	const class = types.StorageClassReducedRedundancy
+	for _, key := range []string{"source/part", "source/_SUCCESS"} {
+		_, err := sdk.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &direct.Bucket, Key: &key, Body: strings.NewReader("a"), StorageClass: class})
+		direct.ExpectError("PutObject", err, nil)
+	}
+	cluster := clustertest.Start(t, localcluster.Options{
+		ExternalStore: external, WorkerCount: 1,
+		ConfigureWorker: func(_ *localcluster.Cluster, worker *localcluster.Worker) {
+			worker.Arguments = append(worker.Arguments, "--allow-unconditional-writes")
+		},
+	})
+	clustertest.RunCommand(t, cluster, "cp", "-r", "s3://"+string(direct.Path("source/")), "s3://"+string(direct.Path("copy/")))
+	getClass := func(key string) types.StorageClass {
+		return types.StorageClass(direct.Head(key).Attributes.GetStorageClass().String())
+	}
+	if actual := getClass("copy/part"); actual != class {
+		t.Fatalf("the copy of a file has the storage class %s, expected %s", actual, class)
+	}
+	knownissue.Check(t, getClass("copy/_SUCCESS") == class, "the copy of a commit marker keeps its storage class, as that of a file does")
+}
