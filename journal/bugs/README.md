@@ -90,6 +90,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A failed write made a later direct write count as a write through the cache](failed-write-hid-direct-write.md)
 - [A rewrite just after a direct restore admitted the delete of an omitted file](rewrite-hid-restored-version.md)
 - [A failed probe of the store's clock counted as no lag](failed-clock-probe-meant-no-lag.md)
+- [A backward step of the wall clock turns a write through the cache into a 412 (open)](backward-clock-step-causes-refusal.md)
 - [A copy from an invalid key lost the store's error code](copy-lost-error-code.md)
 - [A walk of many directories evicted the record of its own first listing](evicted-pages-lost-omissions.md)
 - [Repeated listings of one directory caused needless refusals of deletes](repeated-listings-evicted-their-pages.md)
