@@ -104,6 +104,29 @@ func TestScriptNewViewAtOwnerSyncsRestoredMarker(t *testing.T) {
 	}
 }
 
+// The listing between the two restores covers the marker, but shows it to no client.
+func TestScriptSyncedMarkerIsRememberedForNextRestore(t *testing.T) {
+	s, data, marker := newRestoreScript(t)
+	s.putDirectly(data, marker)
+	s.wait(time.Minute)
+	s.stat(marker)
+	laterData, laterMarker := data.getLatest(), marker.getLatest()
+	s.restoreVersion(data)
+	s.restoreVersion(marker)
+	owner := findOwner(marker.path.Hash(), s.workers...)
+	s.finish(s.startOpen(owner, newOpenRequest(newQuery("d/", "/"))))
+	s.expectBranch("changed_markers_synced")
+	s.wait(20 * time.Second)
+	s.stat(data)
+	s.restoreVersion(data)
+	s.restoreVersion(marker)
+	data.versions[len(data.versions)-1].Fingerprint, marker.versions[len(marker.versions)-1].Fingerprint = laterData, laterMarker
+	s.wait(11 * time.Second)
+	s.stat(marker)
+	s.wait(time.Millisecond)
+	s.stat(data)
+}
+
 func TestScriptOwnerSyncsRestoredMarkerOfAnotherWorkersView(t *testing.T) {
 	for holderIndex := range 3 {
 		s, data, marker := newRememberedMarkerScript(t)
@@ -218,6 +241,26 @@ func TestKnownIssueRestoredMarkerIsNewToItsListing(t *testing.T) {
 	s.list(s.findMarkerQuery(marker, false))
 	cached, _, isCached := s.lookUpCachedVersion(data)
 	knownissue.Check(t, !isCached || cached == data.getLatest(), "a listing at another worker than the marker's owner publishes a restored marker's files")
+}
+
+func TestKnownIssueRestoredMarkerWasShownFromAListing(t *testing.T) {
+	s, data, marker := newRestoreScript(t)
+	s.putDirectly(data, marker)
+	s.wait(time.Minute)
+	owner := findOwner(marker.path.Hash(), s.workers...)
+	s.finish(s.startOpen(owner, newOpenRequest(newQuery("d/", "/"))))
+	for range 2 { // The first lookup of another path creates the replica.
+		s.stat(s.addKeyOwnedBy("d/other", owner))
+	}
+	s.stat(marker)
+	s.wait(20 * time.Second)
+	s.stat(data)
+	s.restoreVersion(data)
+	s.restoreVersion(marker)
+	s.wait(11 * time.Second)
+	s.stat(marker)
+	cached, _, isCached := s.lookUpCachedVersion(data)
+	knownissue.Check(t, !isCached || cached == data.getLatest(), "a worker remembers a marker that it has shown from a replica")
 }
 
 func (s *script) lookUpCachedVersion(k *keyHistory) (object.Fingerprint, object.StorageClass, bool) {

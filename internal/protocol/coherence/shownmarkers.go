@@ -46,12 +46,15 @@ func (e *Engine) addReplacedMarkers(next *snapshot, bounds span.Span) (paths []o
 	return paths
 }
 
-// removeReplacedMarkers keeps later listings from repeating the syncs of paths, which a LIST that started at listedAt has
-// caused. A version that was shown since then can be the later one, and stays.
-func (e *Engine) removeReplacedMarkers(paths []object.Path, listedAt clock.Time) {
+// rememberSyncedMarkers keeps later listings from repeating the syncs of paths, which the listing next has caused. Their
+// entries take its versions, and are expired. A version that was shown since listedAt can be the later one, and stays.
+func (e *Engine) rememberSyncedMarkers(next *snapshot, paths []object.Path, listedAt clock.Time) {
 	for _, path := range paths {
-		if cached, ok := e.entries.markers.Get(path); ok && clock.Time(cached.shownAt.Load()) < listedAt {
-			e.entries.remove(cached)
+		cached, _ := e.entries.markers.Get(path)
+		if listed := next.findVersion(path); cached.isReplacedBy(listed) {
+			if shownAt := cached.shownAt.Load(); clock.Time(shownAt) < listedAt {
+				e.entries.set(path, listed).shownAt.Store(shownAt)
+			}
 		}
 	}
 }

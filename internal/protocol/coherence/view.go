@@ -173,7 +173,7 @@ func (e *Engine) listView(v *view, apply func(next *snapshot, changed span.Set))
 			e.network.CountEvent("changed_markers_synced")
 			e.syncMarkers(next, changedMarkers, func(err error) { // R14
 				if err == nil {
-					e.removeReplacedMarkers(changedMarkers, u.startedAt)
+					e.rememberSyncedMarkers(next, changedMarkers, u.startedAt)
 				}
 				finish(err)
 			})

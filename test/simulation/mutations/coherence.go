@@ -237,6 +237,8 @@ var coherenceMutations = []mutation{
 		"len(changedMarkers) == 0 ||", "len(changedMarkers) >= 0 ||"),
 	removeRule("R14 A view compares old markers with those that its holder has shown", "protocol/coherence/view.go",
 		"changedMarkers = append(changedMarkers, e.addReplacedMarkers(next, v.bounds)...)", ""),
+	removeRule("R14 An owner remembers a marker that a view has synced", "protocol/coherence/shownmarkers.go",
+		"e.entries.set(path, listed).shownAt.Store(shownAt)", "e.entries.remove(cached)"),
 	removeRule("R14 A replica omits a marker that its owner has shown as another version", "protocol/coherence/fetch.go",
 		"accepted = accepted.Subtract(replaced)", ""),
 	removeRule("R14 A holder answers no miss of a marker that its owner has shown as another version", "protocol/coherence/search.go",
