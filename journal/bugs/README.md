@@ -25,6 +25,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [One refused write failed everyone's listings of its directory](refused-name-fails-listing.md)
 - [A restored commit marker was shown with the data that the restore had replaced](restored-marker-precedes-its-data.md)
 - [A new listing showed a restored marker without a sync](new-listing-ignored-shown-marker.md)
+- [A worker forgot a restored marker once a listing had synced it](synced-marker-was-forgotten.md)
 - [The default commit markers were from memory, and one was missing](unchecked-default-markers.md)
 - [After a tree walk, the cache rejected its own continuation token](walk-issues-invalid-token.md)
 - [A write through the cache made a later first lookup return 404](write-hides-first-lookup.md)
