@@ -408,12 +408,27 @@ def test_put_stores_markers_in_order(cluster, local_cache, directory, tmp_path, 
     assert local_cache.fs.find(directory) == [f"{directory}/{versions[0]}.done", f"{directory}/part"]
 
 
-@pytest.mark.xfail(strict=False, reason="fsspec closes the files in the order of the list")
-def test_open_files_stores_a_marker_last(cluster, client, directory):
-    open_files = fsspec.open_files([f"simplecache::ringcache://{directory}/{name}" for name in ("_DONE", "part")], "wb")
-    with cluster.deny_requests("PutObject", directory + "/part"), pytest.raises(PermissionError), open_files:
-        pass
-    assert list(client.list_entries(directory + "/")) == []
+@pytest.mark.parametrize("chain", ["", "dir://::", "simplecache::", "filecache::", "simplecache::dir://::"])
+@pytest.mark.parametrize(("denied_name", "expected"), [("part", []), ("_DONE", [b"part"])])
+def test_open_files_stores_a_marker_last(cluster, file_system, directory, chain, denied_name, expected):
+    target, _ = fsspec.core.url_to_fs(f"{chain}ringcache://{directory}")
+    prefix = "" if "dir" in chain else directory + "/"
+    members = [fsspec.core.OpenFile(target, prefix + name, "w") for name in ("_DONE", "part")]
+    open_files = fsspec.core.OpenFiles(members, mode="w", fs=target)
+    denial = cluster.deny_requests("PutObject", f"{directory}/{denied_name}")
+    with denial, pytest.raises(PermissionError), open_files as files:
+        files[1].write("part")
+    assert list(map(file_system.cat_file, file_system.find(directory))) == expected
+    assert open_files == members
+
+
+@pytest.mark.parametrize("chain", ["", "simplecache::"])
+def test_open_files_stores_a_marker_that_the_block_closes(client, directory, chain):
+    with fsspec.open_files([f"{chain}ringcache://{directory}/{name}" for name in ("_DONE", "part")], "wb") as files:
+        files[0].close()
+        assert client.read(directory + "/_DONE") == b""
+        files[1].write(b"part")
+    assert client.read(directory + "/part") == b"part"
 
 
 def test_failed_writelines_leaves_the_object(client, local_cache, path):

@@ -17,7 +17,8 @@ from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.implementations import cached
 
-from ._local_writer import LocalTransaction, LocalWriter, find_pending_file, get_marker_stages, remove_cached_copy
+from ._chain import chain_contains, get_marker_stages
+from ._local_writer import LocalTransaction, LocalWriter, find_pending_file, remove_cached_copy
 from ._transfer_order import order_listed_paths
 from ._upload import upload_file
 
@@ -141,13 +142,10 @@ _TRANSACTION_METHODS: dict[str, Callable[..., Any]] = _METHODS | {
 def adapt_local_caches(file_system_type: type) -> None:
     """The instances for other file systems stay as they are."""
 
-    def is_adapted(fs: Any) -> bool:
-        return fs is not None and (isinstance(fs, file_system_type) or is_adapted(getattr(fs, "fs", None)))
-
     def get_attribute(cache: Any, name: str) -> Any:
         state = object.__getattribute__(cache, "__dict__")
         method = (_TRANSACTION_METHODS if state.get("_intrans") else _METHODS).get(name)
-        if method is not None and is_adapted(state.get("fs")):
+        if method is not None and chain_contains(state.get("fs"), file_system_type):
             return functools.partial(method, cache)
         return cached.CachingFileSystem.__getattribute__(cache, name)
 

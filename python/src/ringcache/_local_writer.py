@@ -14,8 +14,8 @@ from collections.abc import Iterable, Iterator
 from typing import Any, Self
 
 from fsspec.implementations import cached
-from fsspec.implementations.dirfs import DirFileSystem
 
+from ._chain import get_marker_stages
 from ._compression import adapt_codecs
 from ._writer import AtomicWriter, ExitCheckingTransaction
 
@@ -33,16 +33,6 @@ def find_pending_file(cache: Any, path: str) -> "LocalWriter | None":
     """Return the closed file that the current transaction will store at `path`."""
     files = list(cache.transaction.files) if cache._intrans else []
     return next((file for file in files if file.path == path and file._is_pending), None)
-
-
-def get_marker_stages(cache: Any, paths: list[str]) -> list[int]:
-    """Return a sort key for each of `paths` that puts commit markers last."""
-    file_system = cache
-    while hasattr(file_system, "fs"):
-        if isinstance(file_system, DirFileSystem):
-            paths = file_system._join(paths)
-        file_system = file_system.fs
-    return list(file_system.client._plan_transfer((path + "/", path) for path in file_system._strip_protocol(paths)))
 
 
 class _PrivateFile:

@@ -25,6 +25,7 @@ from ._client import Client
 from ._compression import adapt_codecs
 from ._errors import VersionChangedError, unwrap_result
 from ._local_cache import adapt_local_caches, is_filling_local_cache
+from ._open_files import adapt_open_files
 from ._ranges import FILE_BOUNDARIES, FILE_END, RangeHistory, get_positions, new_mixed_versions_error
 from ._reader import FileReader
 from ._transfer_order import order_listed_paths
@@ -572,3 +573,4 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
 
 adapt_local_caches(RingcacheFileSystem)
+adapt_open_files(RingcacheFileSystem)
