@@ -16,6 +16,14 @@ def chain_contains(file_system: Any, file_system_type: type) -> bool:
     return any(isinstance(layer, file_system_type) for layer in iterate_chain(file_system))
 
 
+def get_outer_path(file_system: Any, path: str) -> str:
+    """Return the name in `file_system` of `path`, which is a name in the last file system of its chain."""
+    for layer in reversed(list(iterate_chain(file_system))):
+        if isinstance(layer, DirFileSystem) and layer.path:
+            path = path.removeprefix(layer.path + "/")
+    return path
+
+
 def get_marker_stages(file_system: Any, paths: list[str]) -> list[int]:
     """Return a sort key for each of `paths` that puts commit markers last."""
     *wrappers, target = iterate_chain(file_system)

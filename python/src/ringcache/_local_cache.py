@@ -17,8 +17,10 @@ from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.implementations import cached
 
-from ._chain import chain_contains, get_marker_stages
-from ._local_writer import LocalTransaction, LocalWriter, find_pending_file, remove_cached_copy
+from ._cached_copies import mark_copy_outdated, remove_cached_copy, remove_outdated_copy
+from ._chain import chain_contains, get_marker_stages, get_outer_path
+from ._changed_paths import collect_changed_paths
+from ._local_writer import LocalTransaction, LocalWriter, find_pending_file
 from ._transfer_order import order_listed_paths
 from ._upload import upload_file
 
@@ -59,10 +61,27 @@ def _pipe_file(cache: Any, path: str, value: bytes, mode: str = "overwrite", **_
         file.write(value)
 
 
+def _change_objects(method_name: str, cache: Any, *arguments: Any, **options: Any) -> Any:
+    """A local cache forwards `method_name` to its target, and would go on serving its copies of the changed objects."""
+    with collect_changed_paths() as paths:
+        try:
+            return getattr(cache.fs, method_name)(*arguments, **options)
+        finally:
+            for path in paths:
+                mark_copy_outdated(cache, get_outer_path(cache, path))
+
+
+def _read_ranges(cache: Any, paths: list[str], *arguments: Any, **options: Any) -> Any:
+    """`simplecache::` would keep a second copy under the URL of a path, which no change removes."""
+    return type(cache).cat_ranges(cache, list(map(cache._strip_protocol, paths)), *arguments, **options)
+
+
 def _find_local_file(cache: Any, path: str) -> Any:
     """A transaction reads its own writes from their private files."""
-    file = find_pending_file(cache, cache._strip_protocol(path))
+    path = cache._strip_protocol(path)
+    file = find_pending_file(cache, path)
     if file is None:
+        remove_outdated_copy(cache, path)
         return type(cache)._check_file(cache, path)
     if isinstance(cache, cached.SimpleCacheFileSystem):
         return file.fn
@@ -118,18 +137,24 @@ def _put_files(
 
 
 _METHODS: dict[str, Callable[..., Any]] = {
+    "_check_file": _find_local_file,
     "_open": _open_file,
+    "cat_ranges": _read_ranges,
     "open_many": _open_files,
     "commit_many": lambda _cache, files: [file.close() for file in files],
     "pipe_file": _pipe_file,
     "transaction_type": lambda _cache, file_system: LocalTransaction(file_system),
     # A local cache forwards these to its target, past its copy and its transaction.
     "touch": AbstractFileSystem.touch,
+    "upload": AbstractFileSystem.upload,
     "write_bytes": AbstractFileSystem.write_bytes,
     "write_text": AbstractFileSystem.write_text,
+    **{
+        name: functools.partial(_change_objects, name)
+        for name in ("copy", "cp", "cp_file", "delete", "move", "mv", "put", "put_file", "rename", "rm", "rm_file")
+    },
 }
 _TRANSACTION_METHODS: dict[str, Callable[..., Any]] = _METHODS | {
-    "_check_file": _find_local_file,
     "info": cached.SimpleCacheFileSystem.info,
     "ls": _list_directory,
     "put": _put_files,

@@ -15,18 +15,10 @@ from typing import Any, Self
 
 from fsspec.implementations import cached
 
+from ._cached_copies import get_cached_name, remove_cached_copy
 from ._chain import get_marker_stages
 from ._compression import adapt_codecs
 from ._writer import AtomicWriter, ExitCheckingTransaction
-
-
-def get_cached_name(cache: Any, path: str) -> str:
-    return str(os.path.join(cache.storage[-1], cache._mapper(path)))
-
-
-def remove_cached_copy(cache: Any, path: str) -> None:
-    with contextlib.suppress(FileNotFoundError):
-        os.remove(get_cached_name(cache, path))
 
 
 def find_pending_file(cache: Any, path: str) -> "LocalWriter | None":
@@ -178,7 +170,6 @@ class LocalWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ig
         if session is None:
             return
         with contextlib.closing(session):
-            # A copy of the written bytes would outlive a later `mv`, `put` or `rm`, which bypass the local cache.
             remove_cached_copy(self.fs, self.path)
 
     def _leave_transaction(self) -> None:

@@ -21,6 +21,7 @@ from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import infer_compression, isfilelike
 
 from ._batches import call_in_batches
+from ._changed_paths import report_changed_paths
 from ._client import Client
 from ._compression import adapt_codecs
 from ._errors import VersionChangedError, unwrap_result
@@ -273,6 +274,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if mode == "xb" and self.isfile(path):
             raise _new_error(errno.EEXIST, path)
         _range_history.record_write(self._get_history_key(path))
+        report_changed_paths([path])
         return self.client.create(path, exclusive=mode == "xb", autocommit=autocommit)
 
     def _get_history_key(self, path: str) -> tuple[object, str]:
@@ -489,6 +491,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         path1, path2 = _convert_path_lists(path1, path2)
         skip_absent = recursive if on_error is None else on_error != "raise"
         pairs, _directories, markers = self._plan_copy(path1, path2, recursive, maxdepth, can_omit_markers=True)
+        report_changed_paths(destination for _, destination in pairs)
         self.client._copy_pairs(pairs, markers, skip_absent=skip_absent)
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
@@ -504,6 +507,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         pairs, directories, markers = self._plan_copy(path1, path2, recursive, maxdepth, can_omit_markers=False)
         if directories and (not recursive or isinstance(destination, list)):  # Their files are not among the pairs.
             raise _new_error(errno.EISDIR, min(directories))
+        report_changed_paths(itertools.chain.from_iterable(pairs))
         self.client._move_pairs([pair for pair in pairs if pair[0] != pair[1]], markers)
 
     def _order_transfer(
@@ -562,13 +566,16 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         super().put(*ordered, callback=callback, **options)
 
     def rm_file(self, path: str) -> None:
-        self.client.delete(self._strip_protocol(path))
+        path = self._strip_protocol(path)
+        report_changed_paths([path])
+        self.client.delete(path)
 
     def rm(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None) -> None:
         names = self.expand_path(path, recursive=recursive, maxdepth=maxdepth)
         directories = self._find_directories(names)
         if directories and not recursive and names == [self._strip_protocol(path)]:
             raise _new_error(errno.EISDIR, names[0])
+        report_changed_paths(names)
         self.client._delete_paths(name + "/" if name in directories else name for name in names if "/" in name)
 
 
