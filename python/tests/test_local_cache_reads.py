@@ -1,10 +1,13 @@
 """Reads and listings under simplecache:: and filecache::, after changes through the same file system."""
 
 import contextlib
+import gzip
 import pathlib
 
 import fsspec
 import pytest
+
+import ringcache
 
 
 @pytest.fixture(params=["simplecache", "filecache", "simplecache::dir", "filecache::simplecache"])
@@ -82,9 +85,7 @@ def test_read_follows_a_failed_put(cluster, cache, directory, root, source):
 
 def test_change_keeps_the_other_copies(client, cache, directory, root, source):
     cache.put(str(source), root + "/")
-    cache.cat_file(root + "/a")
-    for name in "ab":
-        client.delete(f"{directory}/{name}")
+    client.delete(directory + "/b")
     assert read_files(cache, root) == {"a": b"new", "b": b"b"}
 
 
@@ -107,3 +108,50 @@ def test_upload_is_part_of_the_transaction(client, cache, directory, root, sourc
         cache.upload(str(source), root + "/a")
         assert (client.read(directory + "/a"), cache.cat_file(root + "/a")) == (b"a", b"new")
     assert client.read(directory + "/a") == b"new"
+
+
+def run_during_next_download(monkeypatch, action):
+    """Call `action` once, when a download has received its first bytes and has yet to write them."""
+    actions, read = [action], ringcache.FileReader.read
+
+    def read_and_run(file, *arguments):
+        data = read(file, *arguments)
+        if actions:
+            actions.pop()()
+        return data
+
+    monkeypatch.setattr(ringcache.FileReader, "read", read_and_run)
+
+
+READERS = {
+    "open": lambda cache, path: cache.cat_file(path),
+    "cat": lambda cache, path: cache.cat(path),
+    "cat_ranges": lambda cache, path: cache.cat_ranges([path], [0], [100])[0],
+}
+
+
+@pytest.mark.parametrize("reader", READERS)
+def test_reader_gets_no_unfinished_download(cache, root, monkeypatch, reader):
+    cache.pipe(root + "/a", b"complete")
+    results = []
+    run_during_next_download(monkeypatch, lambda: results.append(cache.cat_file(root + "/a")))
+    assert (READERS[reader](cache, root + "/a"), results) == (b"complete", [b"complete"])
+
+
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
+def test_reader_gets_no_unfinished_decompression(client, directory, monkeypatch, protocol):
+    cache, path = fsspec.filesystem(protocol, target_protocol="ringcache", compression="infer"), directory + "/a.gz"
+    client.write(path, gzip.compress(b"complete"))
+    results = []
+    run_during_next_download(monkeypatch, lambda: results.append(cache.cat_file(path)))
+    assert (cache.cat_file(path), results) == (b"complete", [b"complete"])
+
+
+@pytest.mark.parametrize("reader", READERS)
+@pytest.mark.parametrize("method", ["put", "pipe"])
+def test_read_follows_a_change_during_a_download(cache, root, source, monkeypatch, method, reader):
+    arguments = (str(source), root + "/a") if method == "put" else (root + "/a", b"new")
+    cache.pipe(root + "/a", b"old")
+    run_during_next_download(monkeypatch, lambda: getattr(cache, method)(*arguments))
+    assert READERS[reader](cache, root + "/a") in (b"old", b"new")
+    assert cache.cat_file(root + "/a") == b"new"

@@ -4,10 +4,10 @@ fsspec's classes write into the cached copy, upload after an exception too, and 
 every method that writes is replaced by one that goes through `_open_file`. Each takes the local cache as `cache`.
 """
 
-import contextlib
 import errno
 import functools
 import os
+import shutil
 import sys
 import traceback
 from collections.abc import Callable
@@ -17,7 +17,7 @@ from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.implementations import cached
 
-from ._cached_copies import mark_copy_outdated, remove_cached_copy, remove_outdated_copy
+from ._cached_copies import get_cached_name, is_copy_outdated, mark_copy_outdated, replace_cached_copy
 from ._chain import chain_contains, get_marker_stages, get_outer_path
 from ._changed_paths import collect_changed_paths
 from ._local_writer import LocalTransaction, LocalWriter, find_pending_file
@@ -35,15 +35,32 @@ def _is_read_only(mode: str) -> bool:
     return "r" in mode and "+" not in mode
 
 
-def _open_file(cache: Any, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
+def _open_cached_copy(cache: Any, path: str) -> Any:
+    """fsspec would decompress straight into the copy, and fail if that has expired by the end of its download."""
+
+    def download(name: str) -> None:
+        with cache.fs.open(path, "rb", compression=cache.compression) as source, open(name, "wb") as destination:
+            shutil.copyfileobj(source, destination, AbstractFileSystem.blocksize)
+
+    has_index = not isinstance(cache, cached.SimpleCacheFileSystem)
+    if found := cache._check_file(path):
+        cached_name = found[1] if has_index else found
+    else:
+        cached_name = cache._make_local_details(path) if has_index else get_cached_name(cache, path)
+        cache._mkcache()
+        replace_cached_copy(cache.fs, path, cached_name, download)
+        cache._cache_size = None
+        cache.save_cache()
+    file: Any = open(cached_name, "rb")  # noqa: SIM115
+    if has_index:
+        file.original = path
+    return file
+
+
+def _open_file(cache: Any, path: str, mode: str = "rb", autocommit: bool = True, **_: Any) -> Any:
     path = cache._strip_protocol(path)
     if _is_read_only(mode):
-        try:
-            return type(cache)._open(cache, path, mode=mode, **options)
-        except BaseException:
-            with contextlib.suppress(OSError):  # The cache's directory can be read-only.
-                remove_cached_copy(cache, path)  # It can be a partial download.
-            raise
+        return _open_cached_copy(cache, path)
     file = LocalWriter(cache, path, mode, autocommit)
     if not autocommit and "r" in mode:  # The caller adds the files of the other modes.
         cache.transaction.files.append(file)
@@ -81,8 +98,7 @@ def _find_local_file(cache: Any, path: str) -> Any:
     path = cache._strip_protocol(path)
     file = find_pending_file(cache, path)
     if file is None:
-        remove_outdated_copy(cache, path)
-        return type(cache)._check_file(cache, path)
+        return False if is_copy_outdated(cache, path) else type(cache)._check_file(cache, path)
     if isinstance(cache, cached.SimpleCacheFileSystem):
         return file.fn
     return {"original": file.path, "fn": file.fn, "blocks": True}, file.fn

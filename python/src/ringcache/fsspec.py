@@ -21,6 +21,7 @@ from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import infer_compression, isfilelike
 
 from ._batches import call_in_batches
+from ._cached_copies import replace_cached_copy
 from ._changed_paths import report_changed_paths
 from ._client import Client
 from ._compression import adapt_codecs
@@ -375,11 +376,15 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             listed = options.pop("listed_markers", {}).get(rpath)
             if listed is not None and self.client.stat(rpath) != listed:
                 raise _new_rewritten_marker_error(rpath)
+            if is_filling_local_cache():
+                get_file = super().get_file
+                replace_cached_copy(self, rpath, lpath, lambda name: get_file(rpath, name, *args, **options))
+                return
             is_new_file = isinstance(lpath, str | os.PathLike) and not os.path.lexists(lpath)
             try:
                 super().get_file(rpath, lpath, *args, **options)
             except BaseException:
-                if is_new_file or is_filling_local_cache():  # A local cache would serve the file to later reads.
+                if is_new_file:
                     with contextlib.suppress(OSError):
                         os.remove(lpath)
                 raise
