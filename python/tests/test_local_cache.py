@@ -344,11 +344,21 @@ def test_transaction_reads_its_writes_with_forwarded_methods(client, local_cache
     assert client.read(path) == b"header;abc"
 
 
-@pytest.mark.xfail(strict=False, reason="glob, find and walk list only the stored objects")
 def test_glob_of_a_transaction_has_its_new_files(local_cache, directory):
     with local_cache.transaction:
         local_cache.touch(directory + "/new")
         assert local_cache.glob(directory + "/*") == [directory + "/new"]
+
+
+def test_append_after_a_cleared_cache_keeps_the_object(client, local_cache, path):
+    local_cache.start_transaction()
+    write_file(local_cache, path, "ab", b"first")
+    local_cache.clear_cache()
+    with pytest.raises(FileNotFoundError):
+        write_file(local_cache, path, "ab", b"second")
+    with pytest.raises(FileNotFoundError):
+        local_cache.end_transaction()
+    assert client.read(path) == b"complete"
 
 
 def test_write_leaves_no_cached_copy(local_cache, path):

@@ -2,6 +2,7 @@
 
 import contextlib
 import gzip
+import itertools
 import pathlib
 
 import fsspec
@@ -155,3 +156,87 @@ def test_read_follows_a_change_during_a_download(cache, root, source, monkeypatc
     run_during_next_download(monkeypatch, lambda: getattr(cache, method)(*arguments))
     assert READERS[reader](cache, root + "/a") in (b"old", b"new")
     assert cache.cat_file(root + "/a") == b"new"
+
+
+def test_failed_cat_validates_no_old_copy(cluster, client, directory):
+    cache = fsspec.filesystem("filecache", target_protocol="ringcache", check_files=True)
+    paths = [f"{directory}/{name}" for name in "ab"]
+    cache.pipe(dict.fromkeys(paths, b"old"))
+    cache.cat(paths)
+    for path in paths:
+        cluster.write_to_store(path, b"x" * (20 << 20) if path == paths[0] else b"new")
+        client.sync(path)
+        client.stat(path)
+    with cluster.deny_requests("GetObject", paths[0]), pytest.raises(PermissionError):
+        cache.cat(paths)
+    assert cache.cat_file(paths[1]) == b"new"
+
+
+@pytest.mark.parametrize("method", ["exists", "lexists", "isfile", "isdir"])
+@pytest.mark.parametrize("is_transaction", [False, True])
+def test_failed_request_is_no_absence(cache, root, monkeypatch, method, is_transaction):
+    def fail_stat(*_):
+        raise TimeoutError
+
+    with cache.transaction if is_transaction else contextlib.nullcontext():
+        results = [getattr(cache, method)(root + name) for name in ("", "/a", "/absent")]
+        assert results == [method != "isfile", method != "isdir", False]
+        monkeypatch.setattr(ringcache.Client, "stat", fail_stat)
+        with pytest.raises(TimeoutError):
+            getattr(cache, method)(root + "/a")
+
+
+def read_tree(directory):
+    return {str(path.relative_to(directory)): path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def list_tree(cache, root):
+    results = [cache.glob(root + pattern) for pattern in ("/*", "/**", "/new/*/d", "/new/**/*", "/absent/*")]
+    for path, maxdepth, withdirs in itertools.product([root, root + "/new", root + "/c"], [None, 1, 2], [False, True]):
+        walked = [(name, sorted(directories), sorted(files)) for name, directories, files in cache.walk(path, maxdepth)]
+        results += [cache.find(path, maxdepth=maxdepth, withdirs=withdirs), sorted(walked)]
+    names = sorted(cache.listdir(root, detail=False))
+    return [*results, names, cache.du(root), cache.disk_usage(root), cache.stat(root + "/a")["size"]]
+
+
+# fsspec forwards no `find` through two local caches.
+@pytest.mark.parametrize("create_cache", ["simplecache", "filecache", "simplecache::dir"], indirect=True)
+def test_listings_of_a_transaction_equal_those_after_it(cache, root):
+    with cache.transaction:
+        cache.pipe({f"{root}/{name}": b"new" for name in ("a", "c", "new/c", "new/inner/d")})
+        listings = list_tree(cache, root)
+        assert cache.cat([root + "/new/**/d"]) == {root + "/new/inner/d": b"new"}
+    assert listings == list_tree(cache, root)
+    assert listings[0] == [f"{root}/{name}" for name in ("a", "b", "c", "new")]
+
+
+def test_tree_of_a_transaction_has_no_open_file(cache, root):
+    with cache.transaction, cache.open(root + "/log", "wb"):
+        cache.touch(root + "/c")
+        assert cache.find(root) == [f"{root}/{name}" for name in "abc"]
+        assert list(cache.walk(root)) == [(root, [], ["a", "b", "c"])]
+
+
+@pytest.mark.parametrize("method", ["get", "download"])
+@pytest.mark.parametrize("is_transaction", [False, True])
+def test_get_of_a_tree_is_complete(cluster, cache, directory, root, tmp_path, method, is_transaction):
+    (output := tmp_path / "output").mkdir()
+    with cache.transaction if is_transaction else contextlib.nullcontext():
+        cache.pipe({root + "/a": b"new", root + "/new/c": b"c"})
+        fsspec.filesystem("ringcache").find(directory)
+        cluster.write_to_store(directory + "/b", b"direct")
+        getattr(cache, method)(root + "/", str(output), recursive=True)
+    assert read_tree(output) == {"a": b"new", "b": b"direct", "new/c": b"c"}
+
+
+@pytest.mark.parametrize("is_transaction", [False, True])
+def test_get_checks_and_orders_its_pairs(cluster, cache, directory, root, tmp_path, is_transaction):
+    (output := tmp_path / "output").mkdir()
+    cluster.write_to_store(directory + "/table/part", b"x" * (20 << 20))
+    with cache.transaction if is_transaction else contextlib.nullcontext():
+        cache.pipe({root + "/table/_SUCCESS": b"", root + "/new/a": b""})
+        with pytest.raises(OSError, match="destination"):
+            cache.get([root + "/a", root + "/new/a"], f"{output}/")
+        with cluster.deny_requests("GetObject", directory + "/table/part"), pytest.raises(PermissionError):
+            cache.get(root + "/table/", f"{output}/", recursive=True)
+    assert read_tree(output) == {}

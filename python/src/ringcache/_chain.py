@@ -24,10 +24,16 @@ def get_outer_path(file_system: Any, path: str) -> str:
     return path
 
 
-def get_marker_stages(file_system: Any, paths: list[str]) -> list[int]:
-    """Return a sort key for each of `paths` that puts commit markers last."""
+def resolve_paths(file_system: Any, paths: list[str]) -> tuple[Any, list[str]]:
+    """Return the last file system of the chain, and its name for each of `paths`."""
     *wrappers, target = iterate_chain(file_system)
     for wrapper in wrappers:
         if isinstance(wrapper, DirFileSystem):
             paths = wrapper._join(paths)
-    return list(target.client._plan_transfer((path + "/", path) for path in target._strip_protocol(paths)))
+    return target, target._strip_protocol(paths)
+
+
+def get_marker_stages(file_system: Any, paths: list[str]) -> list[int]:
+    """Return a sort key for each of `paths` that puts commit markers last."""
+    target, paths = resolve_paths(file_system, paths)
+    return list(target.client._plan_transfer((path + "/", path) for path in paths))

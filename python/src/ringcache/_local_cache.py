@@ -7,6 +7,7 @@ every method that writes is replaced by one that goes through `_open_file`. Each
 import errno
 import functools
 import os
+import re
 import shutil
 import sys
 import traceback
@@ -18,9 +19,11 @@ from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.implementations import cached
 
 from ._cached_copies import get_cached_name, is_copy_outdated, mark_copy_outdated, replace_cached_copy
-from ._chain import chain_contains, get_marker_stages, get_outer_path
+from ._chain import chain_contains, get_marker_stages, get_outer_path, resolve_paths
 from ._changed_paths import collect_changed_paths
-from ._local_writer import LocalTransaction, LocalWriter, find_pending_file
+from ._local_listing import find_entries, get_entry_type, list_directory, list_pending_entries, walk_entries
+from ._local_writer import LocalTransaction, LocalWriter, find_pending_file, get_pending_files
+from ._path_lists import are_lists, check_directories_are_expanded, convert_path_lists, get_output_name
 from ._transfer_order import order_listed_paths
 from ._upload import upload_file
 
@@ -88,6 +91,12 @@ def _change_objects(method_name: str, cache: Any, *arguments: Any, **options: An
                 mark_copy_outdated(cache, get_outer_path(cache, path))
 
 
+def _update_index(cache: Any, path: str) -> Any:
+    """`filecache::` records the new version before its download, and would take the old copy for that version."""
+    mark_copy_outdated(cache, path)
+    return type(cache)._make_local_details(cache, path)
+
+
 def _read_ranges(cache: Any, paths: list[str], *arguments: Any, **options: Any) -> Any:
     """`simplecache::` would keep a second copy under the URL of a path, which no change removes."""
     return type(cache).cat_ranges(cache, list(map(cache._strip_protocol, paths)), *arguments, **options)
@@ -107,15 +116,50 @@ def _find_local_file(cache: Any, path: str) -> Any:
 def _read_file(method_name: str, cache: Any, *arguments: Any, **options: Any) -> Any:
     """A local cache forwards `method_name` to its target, which lacks the files of the transaction."""
     path = arguments[0] if arguments else options.get("path", options.get("rpath"))
-    if find_pending_file(cache, cache._strip_protocol(path)):
+    if list_pending_entries(cache, cache._strip_protocol(path), maxdepth=1):
         return getattr(AbstractFileSystem, method_name)(cache, *arguments, **options)
     return getattr(cache.fs, method_name)(*arguments, **options)
 
 
-def _list_directory(cache: Any, path: str, detail: bool = True, **options: Any) -> list[Any]:
-    """fsspec appends the files of the transaction, also those that replace a listed object."""
-    infos = {(info["name"], info["type"]): info for info in cached.SimpleCacheFileSystem.ls(cache, path, **options)}
-    return list(infos.values()) if detail else sorted(name for name, _ in infos)
+def _get_file(
+    cache: Any, rpath: str, lpath: Any = None, *arguments: Any, planned_pairs: Any = None, **options: Any
+) -> None:
+    if planned_pairs is None:
+        _read_file("get_file", cache, rpath, lpath, *arguments, **options)
+    else:
+        planned_pairs.append((cache._strip_protocol(rpath), lpath))
+
+
+def _get_files(
+    cache: Any,
+    rpath: Any,
+    lpath: Any,
+    recursive: bool = False,
+    callback: Any = DEFAULT_CALLBACK,
+    maxdepth: int | None = None,
+    **options: Any,
+) -> None:
+    """fsspec's `get` syncs no directory, writes markers in name order, and accepts two sources of one destination."""
+    rpath, lpath = convert_path_lists(rpath, lpath)
+    sources = cache._strip_protocol(rpath if isinstance(rpath, list) else [rpath])
+    target, target_sources = resolve_paths(cache, sources)
+    literal_prefixes = tuple(re.split(r"[*?[]", source)[0] for source in sources)
+    if cache.fs is target and not any(file.path.startswith(literal_prefixes) for file in get_pending_files(cache)):
+        target.get(rpath, lpath, recursive, callback, maxdepth, **options)
+        return
+    # The target lacks the files of the transaction, and `dir::` would drop the final slash of `rpath`.
+    is_listed = not are_lists(rpath, lpath)
+    for prefix in target._get_listed_prefixes(target_sources, None, recursive) if is_listed else ():
+        target.client.sync_prefix(prefix)
+    pairs: list[tuple[str, Any]] = []
+    AbstractFileSystem.get(cache, rpath, lpath, recursive, maxdepth=maxdepth, planned_pairs=pairs, **options)
+    directories = {source for source, _ in pairs if recursive and cache.isdir(source)}
+    if not is_listed:
+        check_directories_are_expanded(cache, sources, directories)
+    target_names = resolve_paths(cache, [source for source, _ in pairs])[1]
+    names = [(name, get_output_name(output)) for name, (_, output) in zip(target_names, pairs, strict=True)]
+    ordered = target._order_transfer(pairs, names, set(resolve_paths(cache, list(directories))[1]), is_listed=is_listed)
+    AbstractFileSystem.get(cache, *ordered, callback=callback, **options)
 
 
 def _put_file(cache: Any, lpath: Any, rpath: str, *arguments: Any, planned_pairs: Any = None, **options: Any) -> None:
@@ -136,8 +180,7 @@ def _put_files(
 ) -> None:
     """The base class would omit the files of directories, the rest of the longer list, and colliding sources."""
     lpath, rpath = (list(paths) if isinstance(paths, tuple) else paths for paths in (lpath, rpath))
-    are_lists = isinstance(lpath, list) and isinstance(rpath, list)
-    if are_lists and (recursive or len(lpath) != len(rpath)):
+    if are_lists(lpath, rpath) and (recursive or len(lpath) != len(rpath)):
         raise ValueError("in a transaction of a local cache, two lists need equal lengths and recursive=False")
     pairs: list[tuple[str, str]] = []
     AbstractFileSystem.put(cache, lpath, rpath, recursive, maxdepth=maxdepth, planned_pairs=pairs, **options)
@@ -146,7 +189,7 @@ def _put_files(
         if not os.path.isdir(source) and (other := sources.setdefault(destination, source)) != source:
             raise OSError(errno.EINVAL, f"the sources {other!r} and {source!r} have the same destination", destination)
     destinations = list(sources)
-    if not are_lists:
+    if not are_lists(lpath, rpath):
         indexes = order_listed_paths(destinations, get_marker_stages(cache, destinations))
         destinations = [destinations[index] for index in indexes]
     AbstractFileSystem.put(cache, [sources[path] for path in destinations], destinations, callback=callback, **options)
@@ -154,29 +197,39 @@ def _put_files(
 
 _METHODS: dict[str, Callable[..., Any]] = {
     "_check_file": _find_local_file,
+    "_make_local_details": _update_index,
     "_open": _open_file,
     "cat_ranges": _read_ranges,
+    "exists": lambda cache, path, **_: get_entry_type(cache, path) is not None,
+    "get": _get_files,
+    "get_file": _get_file,
+    "info": cached.SimpleCacheFileSystem.info,
+    "isdir": lambda cache, path: get_entry_type(cache, path) == "directory",
+    "isfile": lambda cache, path: get_entry_type(cache, path) == "file",
     "open_many": _open_files,
     "commit_many": lambda _cache, files: [file.close() for file in files],
     "pipe_file": _pipe_file,
     "transaction_type": lambda _cache, file_system: LocalTransaction(file_system),
     # A local cache forwards these to its target, past its copy and its transaction.
-    "touch": AbstractFileSystem.touch,
-    "upload": AbstractFileSystem.upload,
-    "write_bytes": AbstractFileSystem.write_bytes,
-    "write_text": AbstractFileSystem.write_text,
+    **{
+        name: getattr(AbstractFileSystem, name) for name in ("download", "touch", "upload", "write_bytes", "write_text")
+    },
     **{
         name: functools.partial(_change_objects, name)
         for name in ("copy", "cp", "cp_file", "delete", "move", "mv", "put", "put_file", "rename", "rm", "rm_file")
     },
 }
 _TRANSACTION_METHODS: dict[str, Callable[..., Any]] = _METHODS | {
-    "info": cached.SimpleCacheFileSystem.info,
-    "ls": _list_directory,
+    "find": find_entries,
+    "ls": list_directory,
     "put": _put_files,
     "put_file": _put_file,
-    "sizes": AbstractFileSystem.sizes,
-    **{name: functools.partial(_read_file, name) for name in ("get_file", "read_bytes", "read_text", "size")},
+    "walk": walk_entries,
+    **{name: functools.partial(_read_file, name) for name in ("read_bytes", "read_text", "size")},
+    **{
+        name: getattr(AbstractFileSystem, name)
+        for name in ("disk_usage", "du", "expand_path", "glob", "lexists", "listdir", "sizes", "stat")
+    },
 }
 
 

@@ -21,10 +21,13 @@ from ._compression import adapt_codecs
 from ._writer import AtomicWriter, ExitCheckingTransaction
 
 
+def get_pending_files(cache: Any) -> list["LocalWriter"]:
+    """Return the closed files that the current transaction will store."""
+    return [file for file in list(cache.transaction.files) if file._is_pending] if cache._intrans else []
+
+
 def find_pending_file(cache: Any, path: str) -> "LocalWriter | None":
-    """Return the closed file that the current transaction will store at `path`."""
-    files = list(cache.transaction.files) if cache._intrans else []
-    return next((file for file in files if file.path == path and file._is_pending), None)
+    return next((file for file in get_pending_files(cache) if file.path == path), None)
 
 
 class _PrivateFile:
@@ -62,12 +65,11 @@ class LocalWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ig
         try:
             if pickled_name:  # The two writers share their bytes, so neither's `close` undoes the other's writes.
                 os.link(pickled_name, private.name)
+            elif ("a" in mode or "r" in mode) and (pending := find_pending_file(cache, path)):
+                shutil.copyfile(pending.fn, private.name)
             elif "a" in mode or "r" in mode:
                 with contextlib.suppress(*[FileNotFoundError] if "a" in mode else []):
-                    if pending := find_pending_file(cache, path):
-                        shutil.copyfile(pending.fn, private.name)
-                    else:
-                        cache.fs.get_file(path, private.name)
+                    cache.fs.get_file(path, private.name)
             private.file = open(private.name, "r+b" if pickled_name else mode)  # noqa: SIM115
             if offset:
                 private.file.seek(offset)

@@ -18,7 +18,7 @@ from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
 from fsspec.implementations.local import LocalFileSystem
-from fsspec.utils import infer_compression, isfilelike
+from fsspec.utils import infer_compression
 
 from ._batches import call_in_batches
 from ._cached_copies import replace_cached_copy
@@ -28,11 +28,13 @@ from ._compression import adapt_codecs
 from ._errors import VersionChangedError, unwrap_result
 from ._local_cache import adapt_local_caches, is_filling_local_cache
 from ._open_files import adapt_open_files
+from ._path_lists import are_lists, check_directories_are_expanded, convert_path_lists, get_output_name
 from ._ranges import FILE_BOUNDARIES, FILE_END, RangeHistory, get_positions, new_mixed_versions_error
 from ._reader import FileReader
 from ._transfer_order import order_listed_paths
 from ._types import Entry, Range, Version, strip_scheme
 from ._upload import upload_file
+from ._walk import raise_unless_absent, walk_tree
 from ._writer import ExitCheckingTransaction, FileWriter, TextWriter, TransactionEntry
 
 __all__ = ["RingcacheFileSystem"]
@@ -49,27 +51,6 @@ _Bounds = int | list[int | None] | None
 _Pairs = list[tuple[str, str]]
 _Markers = dict[str, Version]
 _Slice = tuple[str, int | None, int | None]
-
-
-def _convert_path_lists(sources: Any, destinations: Any) -> tuple[Any, Any]:
-    """The base class pairs two sequences by index only if they are lists, and ignores the rest of the longer one."""
-    sources, destinations = (list(paths) if isinstance(paths, tuple) else paths for paths in (sources, destinations))
-    if _are_lists(sources, destinations) and len(sources) != len(destinations):
-        raise ValueError(f"there are {len(sources)} sources and {len(destinations)} destinations, expected as many")
-    return sources, destinations
-
-
-def _are_lists(sources: Any, destinations: Any) -> bool:
-    return isinstance(sources, list) and isinstance(destinations, list)
-
-
-def _check_directories_are_expanded(file_system: AbstractFileSystem, sources: list[Any], directories: set[str]) -> None:
-    """The base class takes two lists for single files even with `recursive`, and so would omit a directory's files."""
-    names = set(map(file_system._strip_protocol, sources))
-    for directory in sorted(directories):
-        if directory.rpartition("/")[0] not in directories and not names.issuperset(file_system.find(directory)):
-            message = "two lists of paths pair single files, also with recursive=True: use one call for each directory"
-            raise OSError(errno.EISDIR, message, directory)
 
 
 def _new_error(number: int, path: str) -> OSError:
@@ -93,11 +74,6 @@ def _convert_slice(path: str, start: int | None, end: int | None) -> Range | Non
     if end is None:
         return Range(path, start)
     return Range(path, start, max(end - start, 0)) if start >= 0 and end >= 0 else None
-
-
-def _raise_unless_absent(error: OSError) -> None:
-    if not isinstance(error, FileNotFoundError):
-        raise error
 
 
 class _Transaction(ExitCheckingTransaction):
@@ -187,39 +163,8 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             infos = [_describe_entry(path, self.client.stat(path))] if "/" in path else []
         return infos if detail else [info["name"] for info in infos]
 
-    def walk(
-        self,
-        path: str,
-        maxdepth: int | None = None,
-        topdown: bool = True,
-        on_error: str | Callable[[OSError], None] = _raise_unless_absent,
-        detail: bool = False,
-        **_: Any,
-    ) -> Iterator[tuple[str, Any, Any]]:
-        """A name starts with a slash if its key has two in a row. The base class would merge it with another name."""
-        if maxdepth is not None and maxdepth < 1:
-            raise ValueError(f"maxdepth is {maxdepth}, expected at least 1")
-        path = self._strip_protocol(path)
-        try:
-            infos = self.ls(path)
-        except OSError as error:
-            if on_error == "raise":
-                raise
-            if callable(on_error):
-                on_error(error)
-            return
-        directory_infos, file_infos = (
-            {info["name"][len(path) + bool(path) :]: info for info in infos if info["type"] == kind}
-            for kind in ("directory", "file")
-        )
-        directories = dict(directory_infos) if detail else list(directory_infos)
-        result = path, directories, file_infos if detail else list(file_infos)
-        if topdown:
-            yield result
-        for name in directories if maxdepth != 1 else ():
-            yield from self.walk(directory_infos[name]["name"], maxdepth and maxdepth - 1, topdown, on_error, detail)
-        if not topdown:
-            yield result
+    def walk(self, path: str, *arguments: Any, **options: Any) -> Iterator[tuple[str, Any, Any]]:
+        return walk_tree(self.ls, self._strip_protocol(path), *arguments, **options)
 
     def find(
         self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **_: Any
@@ -402,14 +347,14 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         absent = []
         for path, version in zip(keys, call_in_batches(self.client.stat_batch, keys), strict=True):
             if not isinstance(version, Version):
-                _raise_unless_absent(version)
+                raise_unless_absent(version)
                 absent.append(path)
         buckets = {path for path in paths if "/" not in path and self.isdir(path)}
         return buckets.union(self.client._find_nonempty_directories(absent))
 
     def _get_listed_prefixes(self, sources: Any, destinations: Any, recursive: bool) -> tuple[str, ...]:
         """Return the directories under which a transfer finds its sources by a listing."""
-        if _are_lists(sources, destinations):
+        if are_lists(sources, destinations):
             return ()
         prefixes = set()
         for path in self._strip_protocol(sources if isinstance(sources, list) else [sources]):
@@ -446,7 +391,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 if isinstance(version, Version):
                     versions[path] = version
                 else:
-                    _raise_unless_absent(version)
+                    raise_unless_absent(version)
             new_versions = {path: versions[path] for path in unseen if path in versions}
             if self.client._has_recent_marker(new_versions, time.monotonic() - synced_at):
                 # The next listing needs the files of each rewrite that keeps the version.
@@ -468,8 +413,8 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         plan = functools.partial(super().copy, path1, path2, recursive=recursive, maxdepth=maxdepth)
         pairs, listed_markers = self._list_pairs(plan, prefixes, can_omit_markers=can_omit_markers)
         directories = self._find_directories([source for source, _ in pairs])
-        if recursive and _are_lists(path1, path2):
-            _check_directories_are_expanded(self, path1, directories)
+        if recursive and are_lists(path1, path2):
+            check_directories_are_expanded(self, path1, directories)
         # A directory has an object only if a writer has stored a marker, whose key ends in a slash.
         markers = [(old + "/", new + "/") for old, new in pairs if old in directories and "/" in old and "/" in new]
         versions = call_in_batches(self.client.stat_batch, [source for source, _ in markers])
@@ -478,7 +423,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             if isinstance(version, Version):
                 objects.append(pair)
             else:
-                _raise_unless_absent(version)
+                raise_unless_absent(version)
         for _, destination in objects:
             _range_history.record_write(self._get_history_key(destination))
         return list(dict.fromkeys(objects)), directories, listed_markers
@@ -493,7 +438,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **_: Any,
     ) -> None:
         """Copy commit markers last, and nothing if a destination is also a source or has two sources."""
-        path1, path2 = _convert_path_lists(path1, path2)
+        path1, path2 = convert_path_lists(path1, path2)
         skip_absent = recursive if on_error is None else on_error != "raise"
         pairs, _directories, markers = self._plan_copy(path1, path2, recursive, maxdepth, can_omit_markers=True)
         report_changed_paths(destination for _, destination in pairs)
@@ -501,7 +446,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """Copy as `copy` does, and then delete exactly the versions that were copied."""
-        path1, path2 = _convert_path_lists(path1, path2)
+        path1, path2 = convert_path_lists(path1, path2)
         source, destination = self._strip_protocol([path1, path2])
         if source == destination:
             return
@@ -539,16 +484,16 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
-        rpath, lpath = _convert_path_lists(rpath, lpath)
+        rpath, lpath = convert_path_lists(rpath, lpath)
         plan = functools.partial(super().get, rpath, lpath, recursive=recursive, maxdepth=maxdepth, **options)
         pairs, markers = self._list_pairs(
             plan, self._get_listed_prefixes(rpath, lpath, recursive), can_omit_markers=True
         )
-        names = [(source, repr(output) if isfilelike(output) else os.path.abspath(output)) for source, output in pairs]
+        names = [(source, get_output_name(output)) for source, output in pairs]
         directories = self._find_directories([source for source, _ in names])
-        if recursive and _are_lists(rpath, lpath):
-            _check_directories_are_expanded(self, rpath, directories)
-        ordered = self._order_transfer(pairs, names, directories, is_listed=not _are_lists(rpath, lpath))
+        if recursive and are_lists(rpath, lpath):
+            check_directories_are_expanded(self, rpath, directories)
+        ordered = self._order_transfer(pairs, names, directories, is_listed=not are_lists(rpath, lpath))
         super().get(*ordered, callback=callback, listed_markers=markers, **options)
 
     def put(
@@ -560,14 +505,14 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
-        lpath, rpath = _convert_path_lists(lpath, rpath)
+        lpath, rpath = convert_path_lists(lpath, rpath)
         pairs: _Pairs = []
         super().put(lpath, rpath, recursive=recursive, maxdepth=maxdepth, planned_pairs=pairs, **options)
         names = [(os.path.abspath(source), destination) for source, destination in pairs]
         directories = {source for source, _ in names if os.path.isdir(source)}
-        if recursive and _are_lists(lpath, rpath):
-            _check_directories_are_expanded(LocalFileSystem(), lpath, directories)
-        ordered = self._order_transfer(pairs, names, directories, is_listed=not _are_lists(lpath, rpath))
+        if recursive and are_lists(lpath, rpath):
+            check_directories_are_expanded(LocalFileSystem(), lpath, directories)
+        ordered = self._order_transfer(pairs, names, directories, is_listed=not are_lists(lpath, rpath))
         super().put(*ordered, callback=callback, **options)
 
     def rm_file(self, path: str) -> None:
