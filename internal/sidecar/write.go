@@ -7,9 +7,9 @@ import (
 
 var errNoOpenWrite = object.ErrInvalidArgument.Withf("the session has no open write")
 
-// startWrite takes a path, the value of If-None-Match, and pairs of an attribute's name and value.
+// startWrite takes a path, the values of If-None-Match and If-Match, and pairs of an attribute's name and value.
 func (s *session) startWrite(a *arguments) (message, error) {
-	path, conditions := a.takePath(), client.WriteConditions{IfNoneMatch: a.takeString()}
+	path, conditions := a.takePath(), client.WriteConditions{IfNoneMatch: a.takeString(), IfMatch: a.takeString()}
 	headers := map[string]string{}
 	for len(a.fields) > 0 {
 		headers[a.takeString()] = a.takeString()

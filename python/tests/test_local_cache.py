@@ -473,3 +473,48 @@ def test_exclusive_put_outside_a_transaction_replaces_no_object(client, local_ca
     with pytest.raises(FileExistsError):
         local_cache.put_file(str(source), path + ".new", CompetingCallback(), mode="create")
     assert client.read_batch([path + ".new", path + ".other"]) == [b"first", b"second"]
+
+
+def test_append_keeps_an_earlier_direct_write(cluster, client, local_cache, path):
+    client.read(path)
+    cluster.write_to_store(path, b"direct")
+    write_file(local_cache, path, "ab", b"!")
+    assert client.read(path) == b"direct!"
+
+
+@pytest.mark.parametrize("is_transaction", [False, True])
+@pytest.mark.parametrize(
+    ("suffix", "mode", "error"),
+    [
+        ("", "ab", ringcache.VersionChangedError),
+        ("", "r+b", ringcache.VersionChangedError),
+        (".new", "ab", FileExistsError),
+    ],
+)
+def test_update_replaces_no_later_write(client, local_cache, path, suffix, mode, error, is_transaction):
+    def update_file():
+        with local_cache.transaction if is_transaction else contextlib.nullcontext():
+            with local_cache.open(path + suffix, mode):
+                client.write(path + suffix, b"later")
+            write_file(local_cache, path + suffix, "ab", b"!")
+
+    with pytest.raises(error):
+        update_file()
+    assert client.read(path + suffix) == b"later"
+
+
+def test_appends_to_a_multipart_object(client, local_cache, path):
+    client.write(path, data := b"x" * (20 << 20))
+    for _ in range(2):
+        write_file(local_cache, path, "ab", b"!")
+    assert client.read(path) == data + b"!!"
+
+
+@pytest.mark.parametrize("mode", ["ab", "r+b"])
+def test_decompressing_cache_refuses_an_update(client, local_cache, path, mode):
+    file_system = fsspec.filesystem(local_cache.protocol, target_protocol="ringcache", compression="infer")
+    client.write(path + ".gz", data := gzip.compress(b"first"))
+    with pytest.raises(ValueError, match="decompresses"):
+        write_file(file_system, path + ".gz", mode, b"second")
+    write_file(file_system, path, "ab", b"!")
+    assert client.read_batch([path + ".gz", path]) == [data, b"complete!"]

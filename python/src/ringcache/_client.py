@@ -194,9 +194,16 @@ class Client:
 
         `attributes` are the headers stored with the object, such as content-type and x-amz-meta-*.
         """
-        headers = [encode_text(text) for header in (attributes or {}).items() for text in header]
+        return self._start_write(path, attributes or {}, exclusive=exclusive, autocommit=autocommit)
+
+    def _start_write(
+        self, path: str, attributes: Mapping[str, str], *, exclusive: bool, autocommit: bool, etag: str | None = None
+    ) -> FileWriter:
+        """With `etag`, only that version is replaced."""
+        conditions = [b"*" if exclusive else b"", encode_text(f'"{etag}"') if etag else b""]
+        headers = [encode_text(text) for header in attributes.items() for text in header]
         session = self._sidecar.acquire_session()
-        session.call([b"create", encode_path(path), b"*" if exclusive else b"", *headers], path)
+        session.call([b"create", encode_path(path), *conditions, *headers], path)
         return FileWriter(session, path, autocommit=autocommit)
 
     def write(self, path: str, data: bytes | bytearray | memoryview, *, exclusive: bool = False) -> None:

@@ -16,6 +16,7 @@ from typing import Any
 
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.core import get_compression
 from fsspec.implementations import cached
 
 from ._cached_copies import get_cached_name, is_copy_outdated, mark_copy_outdated, replace_cached_copy
@@ -64,6 +65,10 @@ def _open_file(cache: Any, path: str, mode: str = "rb", autocommit: bool = True,
     path = cache._strip_protocol(path)
     if _is_read_only(mode):
         return _open_cached_copy(cache, path)
+    if ("a" in mode or "r" in mode) and get_compression(path, cache.compression):
+        raise ValueError(f"mode {mode!r} would damage {path!r}, which the local cache decompresses")
+    if cache._intrans and not autocommit:
+        cache.transaction.check_process(path)
     file = LocalWriter(cache, path, mode, autocommit)
     if not autocommit and "r" in mode:  # The caller adds the files of the other modes.
         cache.transaction.files.append(file)

@@ -16,8 +16,9 @@ from typing import Any, Self
 from fsspec.implementations import cached
 
 from ._cached_copies import get_cached_name, remove_cached_copy
-from ._chain import get_marker_stages
+from ._chain import get_marker_stages, resolve_paths
 from ._compression import adapt_codecs
+from ._errors import VersionChangedError
 from ._writer import AtomicWriter, ExitCheckingTransaction
 
 
@@ -52,6 +53,7 @@ class LocalWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ig
     fh: Any = None
     _is_pickled = _is_pending = _has_replaced_pending_file = False
     _local_error: OSError | None = None
+    _replaced_etag: str | None = None  # The version that the bytes start from, which is the only one to replace
 
     def __init__(
         self, cache: Any, path: str, mode: str, autocommit: bool, offset: int = 0, pickled_name: str | None = None
@@ -60,6 +62,7 @@ class LocalWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ig
         if "x" in mode and (find_pending_file(cache, path) or cache.fs.isfile(path)):
             raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
         cache._mkcache()
+        self._is_exclusive = "x" in mode
         directory, base_name = os.path.split(get_cached_name(cache, path))
         private = _PrivateFile(os.path.dirname(os.path.dirname(pickled_name)) if pickled_name else directory, base_name)
         try:
@@ -68,8 +71,7 @@ class LocalWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ig
             elif ("a" in mode or "r" in mode) and (pending := find_pending_file(cache, path)):
                 shutil.copyfile(pending.fn, private.name)
             elif "a" in mode or "r" in mode:
-                with contextlib.suppress(*[FileNotFoundError] if "a" in mode else []):
-                    cache.fs.get_file(path, private.name)
+                self._download_object(cache, path, private.name, is_required="r" in mode)
             private.file = open(private.name, "r+b" if pickled_name else mode)  # noqa: SIM115
             if offset:
                 private.file.seek(offset)
@@ -78,12 +80,25 @@ class LocalWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ig
             raise
         self.fs, self.fh, self.mode, self.autocommit = cache, private.file, mode, autocommit
         self.size: int | None = None
-        self._is_exclusive, self._is_closed = "x" in mode, False
+        self._is_closed = False
         super().__init__(private, path, autocommit=autocommit)
+
+    def _download_object(self, cache: Any, path: str, name: str, *, is_required: bool) -> None:
+        target, (target_path,) = resolve_paths(cache, [path])
+        target.client.sync(target_path)
+        try:
+            self._replaced_etag = cache.fs.info(path).get("etag")
+        except FileNotFoundError:
+            if is_required:
+                raise
+            self._is_exclusive = True
+        else:
+            cache.fs.get_file(path, name)
 
     def __reduce__(self) -> Any:
         self._flush_file()
         self._is_pickled = True
+        self._is_exclusive, self._replaced_etag = "x" in self.mode, None  # The unpickled writer can store first.
         return LocalWriter, (self.fs, self.path, self.mode, self.autocommit, self.tell(), self.fn)
 
     def __del__(self) -> None:
@@ -149,20 +164,26 @@ class LocalWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ig
         if not self._autocommit and self.fs._intrans and self in self.fs.transaction.files:
             if previous := find_pending_file(self.fs, self.path):
                 self._is_exclusive |= previous._is_exclusive
+                self._replaced_etag = previous._replaced_etag
                 self._has_replaced_pending_file = True
                 previous._leave_transaction()
                 previous.discard()
             self._is_pending = True
 
     def _store_object(self, session: _PrivateFile) -> None:
+        mode = "xb" if self._is_exclusive else "wb"
         try:
             with (
                 open(session.name, "rb") as source,
-                self.fs.fs.open(self.path, "xb" if self._is_exclusive else "wb") as destination,
+                self.fs.fs.open(self.path, mode, _replaced_etag=self._replaced_etag) as destination,
             ):
                 shutil.copyfileobj(source, destination)
-        except BaseException:
+        except BaseException as error:
             remove_cached_copy(self.fs, self.path)  # A failed upload can have been applied.
+            is_conflict = isinstance(error, FileExistsError | FileNotFoundError) and error.filename != session.name
+            if self._replaced_etag and is_conflict:
+                message = "the object was written or removed since this file was opened: open it again"
+                raise VersionChangedError(errno.ESTALE, message, self.path) from error
             raise
         self._mark_stored()
 
@@ -212,9 +233,10 @@ def _store_files(cache: Any, files: list[LocalWriter]) -> None:
             raise ValueError(f"{file.path!r} was discarded after it had replaced an earlier write of the transaction")
     stages = get_marker_stages(cache, [file.path for file in files])
     files = [files[index] for index in sorted(range(len(files)), key=stages.__getitem__)]
-    for is_exclusive, grouped_files in itertools.groupby(files, lambda file: file._is_exclusive):
+    groups = itertools.groupby(files, lambda file: file._is_exclusive or file._replaced_etag is not None)
+    for is_conditional, grouped_files in groups:
         group = list(grouped_files)
-        if is_exclusive:
+        if is_conditional:
             for file in group:
                 file.commit()
             continue

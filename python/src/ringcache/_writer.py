@@ -371,6 +371,22 @@ class TextWriter(_WriterLayer, io.TextIOWrapper):
 class ExitCheckingTransaction(Transaction):  # type: ignore[misc]
     """Its files are AtomicWriter or TransactionEntry objects."""
 
+    def __init__(self, file_system: Any, **options: Any) -> None:
+        super().__init__(file_system, **options)
+        self._process_id = os.getpid()
+
+    def start(self) -> None:
+        super().start()
+        self._process_id = os.getpid()
+
+    def check_process(self, path: str) -> None:
+        """A fork has a copy of the transaction, which the parent's commit does not store."""
+        if self._process_id != os.getpid():
+            raise RuntimeError(
+                f"cannot write {path!r} in a transaction of process {self._process_id}: "
+                "fork before the transaction starts, or start another in this process"
+            )
+
     def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None, trace: object) -> None:
         writers = (getattr(file, "_writer", file) for file in self.files)
         unfinished_path = next((writer.path for writer in writers if writer._is_unfinished()), None)
@@ -382,8 +398,8 @@ class ExitCheckingTransaction(Transaction):  # type: ignore[misc]
 class TransactionEntry:
     """A file of an fsspec transaction, which leaves it out if the program has discarded it already."""
 
-    def __init__(self, file: FileWriter | CompressedWriter | TextWriter) -> None:
-        self._file = file
+    def __init__(self, file: FileWriter | CompressedWriter | TextWriter, *, is_exclusive: bool) -> None:
+        self._file, self.is_exclusive = file, is_exclusive
         self._writer = file if isinstance(file, FileWriter) else file._writer
         self.discard = file.discard
         frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))

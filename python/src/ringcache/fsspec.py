@@ -22,6 +22,7 @@ from fsspec.utils import infer_compression
 
 from ._batches import call_in_batches
 from ._cached_copies import replace_cached_copy
+from ._chain import get_marker_stages
 from ._changed_paths import report_changed_paths
 from ._client import Client
 from ._compression import adapt_codecs
@@ -77,12 +78,23 @@ def _convert_slice(path: str, start: int | None, end: int | None) -> Range | Non
 
 
 class _Transaction(ExitCheckingTransaction):
+    files: collections.deque[TransactionEntry]
+
+    def _move_markers_last(self) -> None:
+        """An exclusive marker can be a lock on the files that follow it, so its transaction keeps its order."""
+        entries = list(self.files)
+        stages = get_marker_stages(self.fs, [entry._writer.path for entry in entries])
+        if not any(stage and entry.is_exclusive for stage, entry in zip(stages, entries, strict=True)):
+            self.files = collections.deque(entries[i] for i in sorted(range(len(stages)), key=stages.__getitem__))
+
     def complete(self, commit: bool = True) -> None:
         """Some versions of fsspec stay in a transaction whose commit has failed, and so never store later writes."""
         file_system = self.fs
         try:
             for entry in self.files if commit else ():
                 entry.close()
+            if commit and len(self.files) > 1:
+                self._move_markers_last()
         except BaseException:
             super().complete(commit=False)
             raise
@@ -200,16 +212,19 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if "r" in mode:
             return super().open(path, mode, compression=compression, **options)
         autocommit = options.get("autocommit", not self._intrans)
-        file: Any = self._open(path, mode.replace("t", "").replace("b", "") + "b", autocommit)
+        if self._intrans and not autocommit:
+            self.transaction.check_process(path)
+        binary_mode = mode.replace("t", "").replace("b", "") + "b"
+        file: Any = self._open(path, binary_mode, autocommit, _replaced_etag=options.get("_replaced_etag"))
         if compression is not None:
             file = compr[compression](file, mode=mode[0])
         if "b" not in mode:
             file = TextWriter(file, **{name: options.get(name) for name in ("encoding", "errors", "newline")})
         if not autocommit:
-            self.transaction.files.append(TransactionEntry(file))
+            self.transaction.files.append(TransactionEntry(file, is_exclusive="x" in mode))
         return file
 
-    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **_: Any) -> FileReader | FileWriter:
+    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> FileReader | FileWriter:
         if mode == "rb":
             file = self.client.open(path)
             file._is_wrapped = infer_compression(path) is not None  # The program may decompress it.
@@ -221,7 +236,8 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             raise _new_error(errno.EEXIST, path)
         _range_history.record_write(self._get_history_key(path))
         report_changed_paths([path])
-        return self.client.create(path, exclusive=mode == "xb", autocommit=autocommit)
+        etag = options.get("_replaced_etag")
+        return self.client._start_write(path, {}, exclusive=mode == "xb", autocommit=autocommit, etag=etag)
 
     def _get_history_key(self, path: str) -> tuple[object, str]:
         return self.client._sidecar, path
