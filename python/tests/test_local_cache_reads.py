@@ -3,6 +3,7 @@
 import contextlib
 import gzip
 import itertools
+import os
 import pathlib
 
 import fsspec
@@ -240,3 +241,27 @@ def test_get_checks_and_orders_its_pairs(cluster, cache, directory, root, tmp_pa
         with cluster.deny_requests("GetObject", directory + "/table/part"), pytest.raises(PermissionError):
             cache.get(root + "/table/", f"{output}/", recursive=True)
     assert read_tree(output) == {}
+
+
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
+@pytest.mark.parametrize(
+    "is_cached", [True, pytest.param(False, marks=pytest.mark.xfail(strict=False, reason="no copy gets a tombstone"))]
+)
+def test_overtaken_download_is_never_served(client, directory, source, monkeypatch, protocol, is_cached):
+    def replace_and_read(*names):
+        monkeypatch.undo()
+        os.replace(*names)
+        results.append(cache.cat_file(path))
+
+    def write_object():
+        cache.put(str(source), path)
+        monkeypatch.setattr(os, "replace", replace_and_read)
+
+    cache, path, results = fsspec.filesystem(protocol, target_protocol="ringcache"), directory + "/a", []
+    client.write(path, b"old")
+    if is_cached:
+        cache.cat_file(path)
+        cache.pipe(path, b"old")
+    run_during_next_download(monkeypatch, write_object)
+    cache.cat_file(path)
+    assert results == [b"new"]

@@ -19,7 +19,7 @@ from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.core import get_compression
 from fsspec.implementations import cached
 
-from ._cached_copies import get_cached_name, is_copy_outdated, mark_copy_outdated, replace_cached_copy
+from ._cached_copies import get_cached_name, is_copy_outdated, mark_copy_outdated, record_change, replace_cached_copy
 from ._chain import chain_contains, get_marker_stages, get_outer_path, resolve_paths
 from ._changed_paths import collect_changed_paths
 from ._local_listing import find_entries, get_entry_type, list_directory, list_pending_entries, walk_entries
@@ -93,7 +93,7 @@ def _change_objects(method_name: str, cache: Any, *arguments: Any, **options: An
             return getattr(cache.fs, method_name)(*arguments, **options)
         finally:
             for path in paths:
-                mark_copy_outdated(cache, get_outer_path(cache, path))
+                record_change(cache, get_outer_path(cache, path))
 
 
 def _update_index(cache: Any, path: str) -> Any:
