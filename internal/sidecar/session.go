@@ -20,7 +20,8 @@ type session struct {
 }
 
 // operations return the fields of the last message of their response. Those that stream send the others themselves,
-// and end with no fields.
+// and end with no fields. An operation gets a new name when its fields change: after an upgrade in place, a running
+// program starts the new binary.
 var operations = map[string]func(*session, *arguments) (message, error){
 	"stat":              (*session).statPaths,
 	"open":              (*session).openVersion,
@@ -30,12 +31,13 @@ var operations = map[string]func(*session, *arguments) (message, error){
 	"list_buckets":      (*session).listBuckets,
 	"sync":              callWithPath((*client.Client).Sync),
 	"sync_prefix":       callWithPath((*client.Client).SyncPrefix),
-	"delete":            (*session).deleteObjects,
-	"copy":              (*session).copyObjects,
-	"move":              (*session).moveObjects,
+	"delete_batch":      (*session).deleteObjects,
+	"copy_batch":        (*session).copyObjects,
+	"move_batch":        (*session).moveObjects,
 	"plan":              (*session).planTransfer,
 	"has_recent_marker": (*session).findRecentMarker,
 	"create":            (*session).startWrite,
+	"replace":           (*session).startReplacement,
 	"write":             (*session).appendBytes,
 	"commit":            (*session).commitWrite,
 }

@@ -7,9 +7,17 @@ import (
 
 var errNoOpenWrite = object.ErrInvalidArgument.Withf("the session has no open write")
 
-// startWrite takes a path, the values of If-None-Match and If-Match, and pairs of an attribute's name and value.
+// startWrite takes a path, the value of If-None-Match, and pairs of an attribute's name and value.
 func (s *session) startWrite(a *arguments) (message, error) {
-	path, conditions := a.takePath(), client.WriteConditions{IfNoneMatch: a.takeString(), IfMatch: a.takeString()}
+	return s.createWriter(a.takePath(), client.WriteConditions{IfNoneMatch: a.takeString()}, a)
+}
+
+// startReplacement takes what startWrite does, with the value of If-Match as the condition.
+func (s *session) startReplacement(a *arguments) (message, error) {
+	return s.createWriter(a.takePath(), client.WriteConditions{IfMatch: a.takeString()}, a)
+}
+
+func (s *session) createWriter(path client.Path, conditions client.WriteConditions, a *arguments) (message, error) {
 	headers := map[string]string{}
 	for len(a.fields) > 0 {
 		headers[a.takeString()] = a.takeString()

@@ -265,3 +265,20 @@ def test_overtaken_download_is_never_served(client, directory, source, monkeypat
     run_during_next_download(monkeypatch, write_object)
     cache.cat_file(path)
     assert results == [b"new"]
+
+
+@pytest.mark.xfail(strict=False, reason="only the copy in the last directory expires")
+def test_write_expires_the_copy_of_a_read_only_directory(client, directory, tmp_path):
+    storage, path = [str(tmp_path / name) for name in ("first", "last")], directory + "/a"
+    client.write(path, b"old")
+    fsspec.filesystem("simplecache", target_protocol="ringcache", cache_storage=storage[0]).cat_file(path)
+    cache = fsspec.filesystem("simplecache", target_protocol="ringcache", cache_storage=storage)
+    cache.pipe(path, b"new")
+    assert cache.cat_file(path) == b"new"
+
+
+@pytest.mark.xfail(strict=False, reason="fsspec's cat downloads without decompressing")
+def test_cat_decompresses(client, directory):
+    client.write(path := directory + "/a", gzip.compress(b"text"))
+    cache = fsspec.filesystem("simplecache", target_protocol="ringcache", compression="gzip")
+    assert (cache.cat(path), cache.cat_file(path)) == (b"text", b"text")

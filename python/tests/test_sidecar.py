@@ -7,6 +7,8 @@ import textwrap
 
 import pytest
 
+import ringcache
+
 PRELUDE = """
 import gc, os, signal, sys
 import psutil, pytest, ringcache
@@ -263,3 +265,11 @@ def test_exit_inside_a_block(run_program, block, exit_code, expected):
             {block}
     """
     assert run_program(source, exit_code, "(?s).*is not stored.*" if exit_code == 1 else "") == expected
+
+
+@pytest.mark.parametrize("operation", [b"copy", b"move", b"delete"])
+def test_request_of_an_earlier_package_is_refused(client, directory, operation):
+    """A running job gets a newer sidecar after an upgrade in place. These requests had other fields."""
+    client.write(directory + "/source", b"data")
+    with pytest.raises(ringcache.RingcacheError, match="is unknown"):
+        client._sidecar.call([operation, f"{directory}/source".encode(), f"{directory}/destination".encode()])

@@ -53,7 +53,8 @@ def record_change(cache: Any, path: str) -> None:
 
 
 def remove_cached_copy(cache: Any, path: str) -> None:
-    record_change(cache, path)
+    with contextlib.suppress(OSError):  # A full disk must not fail a write that is stored.
+        record_change(cache, path)
     with contextlib.suppress(FileNotFoundError):
         os.remove(get_cached_name(cache, path))
 

@@ -200,10 +200,12 @@ class Client:
         self, path: str, attributes: Mapping[str, str], *, exclusive: bool, autocommit: bool, etag: str | None = None
     ) -> FileWriter:
         """With `etag`, only that version is replaced."""
-        conditions = [b"*" if exclusive else b"", encode_text(f'"{etag}"') if etag else b""]
+        operation, condition = b"create", b"*" if exclusive else b""
+        if etag and not exclusive:
+            operation, condition = b"replace", encode_text(f'"{etag}"')
         headers = [encode_text(text) for header in attributes.items() for text in header]
         session = self._sidecar.acquire_session()
-        session.call([b"create", encode_path(path), *conditions, *headers], path)
+        session.call([operation, encode_path(path), condition, *headers], path)
         return FileWriter(session, path, autocommit=autocommit)
 
     def write(self, path: str, data: bytes | bytearray | memoryview, *, exclusive: bool = False) -> None:
@@ -234,13 +236,15 @@ class Client:
         self, pairs: Iterable[tuple[str, str]], markers: Mapping[str, Version], *, skip_absent: bool
     ) -> None:
         """A source in `markers` is copied only while it has that version."""
-        self._change_objects([b"copy", b"1" if skip_absent else b"", *_encode_markers(markers), *_encode_pairs(pairs)])
+        self._change_objects(
+            [b"copy_batch", b"1" if skip_absent else b"", *_encode_markers(markers), *_encode_pairs(pairs)]
+        )
 
     def _move_pairs(self, pairs: Iterable[tuple[str, str]], markers: Mapping[str, Version]) -> None:
-        self._change_objects([b"move", *_encode_markers(markers), *_encode_pairs(pairs)])
+        self._change_objects([b"move_batch", *_encode_markers(markers), *_encode_pairs(pairs)])
 
     def _delete_paths(self, paths: Iterable[str]) -> None:
-        self._change_objects([b"delete", *map(encode_path, paths)])
+        self._change_objects([b"delete_batch", *map(encode_path, paths)])
 
     def _change_objects(self, request: list[bytes]) -> None:
         if failure := self._sidecar.call(request):
