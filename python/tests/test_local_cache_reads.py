@@ -277,8 +277,9 @@ def test_write_expires_the_copy_of_a_read_only_directory(client, directory, tmp_
     assert cache.cat_file(path) == b"new"
 
 
-@pytest.mark.xfail(strict=False, reason="fsspec's cat downloads without decompressing")
-def test_cat_decompresses(client, directory):
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
+@pytest.mark.parametrize("reader", READERS)
+def test_every_read_decompresses(client, directory, protocol, reader):
     client.write(path := directory + "/a", gzip.compress(b"text"))
-    cache = fsspec.filesystem("simplecache", target_protocol="ringcache", compression="gzip")
-    assert (cache.cat(path), cache.cat_file(path)) == (b"text", b"text")
+    cache = fsspec.filesystem(protocol, target_protocol="ringcache", compression="gzip")
+    assert (READERS[reader](cache, path), cache.cat_file(path)) == (b"text", b"text")

@@ -102,9 +102,14 @@ def _update_index(cache: Any, path: str) -> Any:
     return type(cache)._make_local_details(cache, path)
 
 
+def _get_reader_type(cache: Any) -> Any:
+    """The `cat` and `cat_ranges` of a local cache would put compressed bytes into its copies."""
+    return AbstractFileSystem if cache.compression else type(cache)
+
+
 def _read_ranges(cache: Any, paths: list[str], *arguments: Any, **options: Any) -> Any:
     """`simplecache::` would keep a second copy under the URL of a path, which no change removes."""
-    return type(cache).cat_ranges(cache, list(map(cache._strip_protocol, paths)), *arguments, **options)
+    return _get_reader_type(cache).cat_ranges(cache, list(map(cache._strip_protocol, paths)), *arguments, **options)
 
 
 def _find_local_file(cache: Any, path: str) -> Any:
@@ -204,6 +209,7 @@ _METHODS: dict[str, Callable[..., Any]] = {
     "_check_file": _find_local_file,
     "_make_local_details": _update_index,
     "_open": _open_file,
+    "cat": lambda cache, *arguments, **options: _get_reader_type(cache).cat(cache, *arguments, **options),
     "cat_ranges": _read_ranges,
     "exists": lambda cache, path, **_: get_entry_type(cache, path) is not None,
     "get": _get_files,
