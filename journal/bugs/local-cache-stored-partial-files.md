@@ -1,4 +1,4 @@
-# Under simplecache::, partial files were stored or served, and compressed ones were lost (partly open)
+# Under simplecache::, partial files were stored or served, and compressed ones were lost
 
 **Found by** the testers of the follow-up fixes and of the clients, and by reading fsspec's classes for the fix.
 
@@ -76,7 +76,7 @@ A pickled writer shares its bytes through a hard link. Putting the cache's targe
 
 **Cost.** Each append outside a transaction downloads the object. `mv` of a file that its transaction has yet to store raises `FileNotFoundError`, as it does without a local cache.
 
-## What the tester of the single writer found (partly open)
+## What the tester of the single writer found
 
 | Program | Result | New with that fix | Fix |
 |---|---|---|---|
@@ -94,7 +94,4 @@ A pickled writer shares its bytes through a hard link. Putting the cache's targe
 
 **Cost.** The first read after a write downloads the object, and a stored file's `name` no longer exists. An exclusive commit marker does not guard the other files of its transaction, because it follows them.
 
-**What remains.** Each has a test that is expected to fail. No fix was attempted.
-
-- `open_files` stores a marker before the files that follow it in the list, which is new with the single writer (`test_open_files_stores_a_marker_last`). fsspec closes the files in that order before it calls the cache, as it does without one.
-- `glob`, `find` and `walk` omit a transaction's new files (`test_glob_of_a_transaction_has_its_new_files`), as they do without a local cache. Raising was rejected: it would refuse a program that lists its input beside its output.
+**Fixed later:** the [order of `open_files`](python-blocks-stored-markers-first.md), [listings in a transaction](local-cache-skipped-checks.md), [old and partial copies](local-cache-served-old-copies.md) and [appends](local-cache-append-undid-writes.md).
