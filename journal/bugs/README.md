@@ -226,7 +226,13 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A chained IterableFileDataset ignored set_epoch](chained-dataset-ignores-epoch.md)
 - [Two more kinds of cleanup in Python stored partial files](cleanup-in-wrapper-or-thread.md)
 - [pyarrow's destructor and a coroutine's cleanup stored partial files (partly open)](destructor-or-coroutine-stored-partial-file.md)
-- [Under simplecache::, partial files were stored or served, and compressed ones were lost (partly open)](local-cache-stored-partial-files.md)
+- [Under simplecache::, partial files were stored or served, and compressed ones were lost](local-cache-stored-partial-files.md)
+- [A local cache served old or partial copies (partly open)](local-cache-served-old-copies.md)
+- [Under a local cache, exists, get, upload and listings skipped the file system's rules](local-cache-skipped-checks.md)
+- [An append under a local cache undid other writes](local-cache-append-undid-writes.md)
+- [open_files and transactions stored a commit marker before its files (partly open)](python-blocks-stored-markers-first.md)
+- [A process that was forked in a transaction lost its writes](fork-lost-writes-in-transaction.md)
+- [After an upgrade in place, Python's mv and cp succeeded without effect](upgraded-sidecar-ignored-move.md)
 - [A transaction that ended in cleanup stored a file that was still open](transaction-in-cleanup-stored-open-file.md)
 - [fsspec's transfers of two lists omitted files](transfer-of-two-lists-omitted-files.md)
 - [close discarded a file for an exception raised before its open](close-discards-for-older-exception.md)
