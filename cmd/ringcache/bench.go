@@ -34,12 +34,12 @@ func newScenarioCommand(scenario *bench.Scenario) *cobra.Command {
 	connection := addClientFlags(command)
 	addScenarioFlags(flags, &options)
 	flags.StringVar(&options.Protocol, "protocol", options.Protocol, "`protocol` of the clients: native, s3 or both")
-	flags.StringSliceVar(&environment.S3Endpoints, "s3-endpoints", nil, "`URLs` of the S3 servers under test")
+	flags.Var(config.NewStringList(&environment.S3Endpoints), "s3-endpoints", "`URLs` of the S3 servers under test")
 	flags.StringVar(&environment.StoreEndpoint, "store-endpoint", "", "`URL` of the store emulator")
 	flags.StringVar(&environment.Bucket, "bucket", "", "`bucket` for the datasets")
 	flags.IntSliceVar(&environment.WorkerPIDs, "worker-pids", nil,
 		"process `IDs` whose CPU time is counted, with their children's")
-	flags.StringSliceVar(&environment.AdminEndpoints, "admin-endpoints", nil,
+	flags.Var(config.NewStringList(&environment.AdminEndpoints), "admin-endpoints",
 		"workers' admin `URLs`, for their CPU time if there are no --worker-pids")
 	flags.DurationVar(&environment.StalenessBound, "staleness-bound", defaultStalenessBound,
 		"age from which an invisible direct write is a wrong answer")
@@ -106,7 +106,7 @@ func addScenarioFlags(flags *pflag.FlagSet, options *bench.Options) {
 		flags.Int64Var(&options.PrefixCount, "prefixes", options.PrefixCount, "number of top-level prefixes of each dataset")
 	}
 	if options.Phases != nil {
-		flags.StringSliceVar(&options.Phases, "phases", options.Phases, "`names` of the phases to run")
+		flags.Var(config.NewStringList(&options.Phases, options.Phases...), "phases", "`names` of the phases to run")
 	}
 	flags.Float64Var(&options.Rate, "rate", options.Rate, "operations per second, or 0 for a closed loop")
 	flags.Float64Var(&options.WriteRate, "write-rate", options.WriteRate, "writes per second, in addition to --rate")

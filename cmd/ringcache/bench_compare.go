@@ -34,9 +34,7 @@ func newComparisonCommand(scenario *bench.Scenario) *cobra.Command {
 		settings.Options.Rate = 0
 	}
 	addScenarioFlags(flags, &settings.Options)
-	flags.StringSliceVar(&settings.Servers, "servers", []string{
-		compare.ServerNative, compare.ServerS3, compare.ServerNginx, compare.ServerVarnish,
-	},
+	flags.Var(config.NewStringList(&settings.Servers, compare.ServerNative, compare.ServerS3, compare.ServerNginx, compare.ServerVarnish), "servers",
 		"`names` in the order of a round: native and s3 (ringcache), nginx, varnish, store")
 	flags.IntVar(&settings.Rounds, "rounds", 3, "number of runs of each server")
 	flags.BoolVar(&settings.ArePeersCold, "cold-peers", false,

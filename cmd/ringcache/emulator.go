@@ -45,7 +45,7 @@ func newEmulatorCommand() *cobra.Command {
 	flags.BoolVar(&f.config.AllowAnonymousReads, "anonymous-reads", false,
 		"accept unsigned reads, for HTTP caches that cannot sign")
 	flags.Var(&f.config.Storage.Shard, "shard", "run one shard of a scaled-out store, which serves frontends instead of S3")
-	flags.StringSliceVar(&f.shardAddresses, "shards", nil,
+	flags.Var(config.NewStringList(&f.shardAddresses), "shards",
 		"run a stateless S3 frontend of the shards at these `addresses`, in index order")
 	f.config.Settings.AddFlags(flags)
 	flags.VisitAll(func(flag *pflag.Flag) {

@@ -30,7 +30,7 @@ type clientSettings struct {
 func addClientFlags(command *cobra.Command) *clientFlags {
 	f := &clientFlags{}
 	flags := command.Flags()
-	flags.StringSliceVar(&f.endpoints, "endpoints", nil, "native `host:port` addresses of one or more workers")
+	flags.Var(config.NewStringList(&f.endpoints), "endpoints", "native `host:port` addresses of one or more workers")
 	flags.BoolVar(&f.usesTLS, "tls", false, "connect to workers with TLS (implied by --tls-ca)")
 	flags.StringVar(&f.authorityPath, "tls-ca", "", "PEM `file` of the authorities that signed the workers' certificates")
 	return f
@@ -68,7 +68,7 @@ func addServerFlags(command *cobra.Command) *serverFlags {
 	flags := command.Flags()
 	flags.StringVar(&f.keysPath, "keys-file", "",
 		"TOML `file` of client access keys (default: the AWS_ACCESS_KEY_ID pair, with full access)")
-	flags.StringSliceVar(&f.domains, "s3-domain", nil,
+	flags.Var(config.NewStringList(&f.domains), "s3-domain",
 		"host `name` whose subdomains are buckets, for virtual-hosted URLs; repeatable")
 	flags.StringVar(&f.certificatePath, "tls-cert", "", "PEM `file` of the certificate chain; turns on TLS")
 	flags.StringVar(&f.privateKeyPath, "tls-key", "", "PEM `file` of the certificate's private key")

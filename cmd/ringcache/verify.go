@@ -65,7 +65,7 @@ func newVerifyCommand() *cobra.Command {
 	flags.StringVar(&f.bucket, "bucket", "", "`bucket` of the default prefix")
 	flags.StringVar(&f.storeEndpoint, "store-endpoint", "", "`URL` of the store, for direct writes (required)")
 	flags.StringVar(&f.storeProfile, "store-profile", "", "AWS `profile` with the store's credentials")
-	flags.StringSliceVar(&f.s3Endpoints, "s3-endpoints", nil, "`URLs` of workers' and gateways' S3 endpoints")
+	flags.Var(config.NewStringList(&f.s3Endpoints), "s3-endpoints", "`URLs` of workers' and gateways' S3 endpoints")
 	flags.StringVar(&f.mountDirectory, "mount-dir", "", "`directory` at which the root of the bucket is mounted, to use it too")
 	flags.DurationVar(&f.duration, "duration", 75*time.Second,
 		"length of the run; it must exceed --staleness-bound to test that bound")

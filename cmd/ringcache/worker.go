@@ -67,7 +67,7 @@ func newWorkerCommand() *cobra.Command {
 	flags.Var(&f.diskLimit, "disk-limit", "size of the disk tier; 0 disables it")
 	flags.DurationVar(&f.config.StalenessBound, "staleness-bound", defaultStalenessBound,
 		"longest time that a direct write to the store stays invisible, equal on every worker")
-	flags.StringSliceVar(&f.markerPatterns, "commit-markers", []string{"default"},
+	flags.Var(config.NewStringList(&f.markerPatterns, "default"), "commit-markers",
 		"`patterns` of the file names that publish their directory, such as default,READY,*.ok; equal on every worker")
 	flags.StringVar(&f.authorityPath, "tls-ca", "", "PEM `file` of the authorities that signed the workers' certificates")
 	return command
