@@ -23,6 +23,9 @@ const (
 	stoppingMoveTimeout = 10 * time.Second
 	// successorPollInterval is the pause between two polls of the members, and the timeout for each answer.
 	successorPollInterval = time.Second
+	// successorOverlap is how long a worker stays in the ring beside its successor. A worker outside the ring that knows no
+	// other member learns of that one meanwhile.
+	successorOverlap = 2 * successorPollInterval
 )
 
 // leaveRing refuses new S3 requests and mutations, and hands this worker's paths to the others. It closes finished when the
@@ -39,7 +42,7 @@ func (w *worker) leaveRing(finished chan struct{}) error {
 	}()
 	select {
 	case <-finished:
-	case <-time.After(w.getDepartureDelay()):
+	case <-time.After(w.getDepartureDelay() - successorOverlap):
 		w.waitForSuccessor(finished)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
@@ -61,8 +64,9 @@ func (w *worker) getDepartureDelay() time.Duration {
 	return min(max(time.Until(w.config.CertificateExpiry), 0), drainTimeout-expiredDrainTimeout) + expiredDrainTimeout
 }
 
-// waitForSuccessor returns when finished is closed, another member has accepted a hold, or finishTimeout has passed. A write
-// needs a ring for its sync, and none would be left if all stopping workers left. The hold lasts until finished is closed.
+// waitForSuccessor returns when finished is closed, successorOverlap after another member has accepted a hold, or after
+// finishTimeout. A write needs a ring for its sync, and none would be left if all stopping workers left. The hold lasts
+// until finished is closed.
 func (w *worker) waitForSuccessor(finished chan struct{}) {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
@@ -73,7 +77,9 @@ func (w *worker) waitForSuccessor(finished chan struct{}) {
 	go w.holdSuccessor(ctx, sync.OnceFunc(func() { close(held) }))
 	select {
 	case <-held:
-		w.config.Logger.Info("accepted requests are still running, and continue outside the ring")
+		if clock.Sleep(ctx, successorOverlap) == nil {
+			w.config.Logger.Info("accepted requests are still running, and continue outside the ring")
+		}
 	case <-ctx.Done():
 	}
 }
@@ -82,6 +88,9 @@ func (w *worker) waitForSuccessor(finished chan struct{}) {
 func (w *worker) holdSuccessor(ctx context.Context, onHold func()) {
 	var successor []ring.Member
 	for ctx.Err() == nil {
+		// Outside the ring, only members can name their replacements. This also keeps the connections for syncs open, which
+		// cannot be opened again once a member's certificate has expired.
+		w.router.RequestRefresh()
 		candidates := slices.Concat(successor, w.router.Ring().Members)
 		if index := slices.IndexFunc(candidates, func(member ring.Member) bool { return w.holdMember(ctx, member) }); index >= 0 {
 			successor = candidates[index : index+1]
@@ -101,7 +110,7 @@ func (w *worker) holdMember(ctx context.Context, member ring.Member) bool {
 	// Outside the ring, a write needs new connections for its sync, which a successor refuses once its certificate has expired.
 	// A worker that stops for another reason accepts any successor, as in a rolling restart that renews the certificates.
 	var minCertificateLifetime time.Duration
-	if expiry := w.config.CertificateExpiry; !expiry.IsZero() && time.Until(expiry) <= 0 {
+	if expiry := w.config.CertificateExpiry; !expiry.IsZero() && time.Until(expiry) <= successorOverlap {
 		minCertificateLifetime = finishTimeout
 	}
 	return w.router.GetRemote(member.Address).Hold(ctx, w.self.Address, minCertificateLifetime) == nil

@@ -124,3 +124,26 @@ func TestLastWorkerWaitsForAWriteOutsideTheRing(t *testing.T) {
 	group.Go(func() error { return last.Stop(t.Context()) })
 	clustertest.RequireNoError(t, group.Wait())
 }
+
+func TestWriteOutsideTheRingOutlastsEveryEarlierMember(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 2, EmulatorArguments: clustertest.FastStoreArguments})
+	first, second := cluster.Workers[0], cluster.Workers[1]
+	writer := clustertest.DialWorker(t, first, cluster.AccessKeyID, cluster.Secret)
+	started, release := make(chan struct{}, 1), make(chan struct{})
+	var group errgroup.Group
+	group.Go(func() error {
+		_, err := writer.Put(t.Context(), "sample/file", object.Body{Reader: clustertest.NewSlowBody(started, release), Size: clustertest.SlowBodySize}, object.PutOptions{})
+		return err
+	})
+	<-started
+	first.Signal(syscall.SIGTERM)
+	clustertest.WaitForLog(t, first.Process, "msg=drained")
+	second.Signal(syscall.SIGTERM)
+	time.Sleep(20 * time.Second) // From now on, second only waits for a successor, so it shares few epochs with that one.
+	_, err := cluster.AddWorker()
+	clustertest.RequireNoError(t, err)
+	clustertest.WaitForLog(t, second.Process, "msg=drained")
+	close(release)
+	clustertest.RequireNoError(t, group.Wait())
+}

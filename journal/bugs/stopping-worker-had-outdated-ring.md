@@ -1,0 +1,17 @@
+# A stopping worker failed its writes with an outdated ring
+
+**Found by** the tester of the operator's tools, with two triggers.
+
+**How it showed.** A worker left the ring during slow uploads. Before they ended, all other members were replaced by workers at new addresses, or their certificates expired.
+The store got each write, but it ended with 500 after 30 s, since its sync found no owner.
+
+**Cause.** A worker does not adopt the epoch that removes it, and its router asked for the ring only after a request had failed. By then every member that it knew had left, and those name no ring.
+With expired certificates the successor was still a member. But by the code, the hold uses a bulk connection, and the ring and the sync need one of the other lane, which could no longer be opened.
+
+**Fix.** Each renewal of the hold, once a second, also refreshes the ring, which keeps those connections open too. That alone leaves a race, found by reading: the last earlier member
+left as soon as a new one had joined, which can be between two refreshes. So a worker now stays for 2 s beside its successor. It looks for one 2 s earlier, so the usual departure is still after 20 s.
+
+**Tests.** `TestWriteOutsideTheRingOutlastsEveryEarlierMember` and `TestWriteOutsideTheRingOutlastsCertificateOfSuccessor` failed without the fix. Both of the tester's scripts hold.
+No upload failed either when 4 or 12 workers all had slow uploads at the expiry.
+
+**Cost.** Two questions for the ring each second from such a worker. One that had to wait for a successor leaves 2 s later.
