@@ -81,10 +81,14 @@ func (f *gatewayFlags) run(ctx context.Context) error {
 	go worker.LimitHeap(ctx, int64(f.readAheadLimit+f.readAheadLimit/8)+gatewayGuardBytes+gatewayRequestBytes)
 	failures, metrics := make(chan error, 3), []prometheus.Collector{server}
 	if serverTLS != nil {
-		expiry := serverTLS.Certificates[0].Leaf.NotAfter
-		metrics = append(metrics, admin.NewExpiryCollector(expiry))
+		chainExpiry, err := config.GetServedChainExpiry(serverTLS)
+		if err != nil {
+			return err
+		}
+		metrics = append(metrics, admin.NewExpiryCollector(chainExpiry))
 		go func() {
-			if err := worker.WatchCertificate(ctx, expiry); err != nil {
+			// Only the leaf's expiry stops every client: one that trusts another authority can skip the rest of the chain.
+			if err := worker.WatchCertificate(ctx, serverTLS.Certificates[0].Leaf.NotAfter); err != nil {
 				failures <- err
 			}
 		}()

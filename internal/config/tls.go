@@ -53,23 +53,44 @@ func LoadClientTLS(authorityPath string) (*tls.Config, error) {
 // GetCertificateExpiry returns the time from which client rejects the certificate of server: the first expiry in the chain
 // that lasts longest. Without a chain to an authority of client, that is the leaf's. It fails if the chain has expired.
 func GetCertificateExpiry(server, client *tls.Config) (expiry time.Time, err error) {
-	certificate, intermediates := server.Certificates[0], x509.NewCertPool()
-	for _, encoded := range certificate.Certificate[1:] {
-		intermediate, err := x509.ParseCertificate(encoded)
-		if err != nil {
-			return expiry, fmt.Errorf("--tls-cert: %w", err)
-		}
+	served, err := parseServedChain(server)
+	if err != nil {
+		return expiry, err
+	}
+	leaf, intermediates := served[0], x509.NewCertPool()
+	for _, intermediate := range served[1:] {
 		intermediates.AddCert(intermediate)
 	}
-	chains, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: client.RootCAs, Intermediates: intermediates})
+	chains, err := leaf.Verify(x509.VerifyOptions{Roots: client.RootCAs, Intermediates: intermediates})
 	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && time.Now().After(invalid.Cert.NotAfter) {
 		return expiry, fmt.Errorf("%q in the chain of --tls-cert and --tls-ca expired at %s", invalid.Cert.Subject, invalid.Cert.NotAfter.Format(time.RFC3339))
 	}
 	for _, chain := range chains {
-		first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
-		if first.NotAfter.After(expiry) {
-			expiry = first.NotAfter
+		if first := findFirstExpiry(chain); first.After(expiry) {
+			expiry = first
 		}
 	}
-	return cmp.Or(expiry, certificate.Leaf.NotAfter), nil
+	return cmp.Or(expiry, leaf.NotAfter), nil
+}
+
+// GetServedChainExpiry returns the first expiry among the certificates that server sends. Whether a client rejects the
+// server from then on depends on the authorities that it trusts.
+func GetServedChainExpiry(server *tls.Config) (time.Time, error) {
+	served, err := parseServedChain(server)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return findFirstExpiry(served), nil
+}
+
+func parseServedChain(server *tls.Config) ([]*x509.Certificate, error) {
+	chain, err := x509.ParseCertificates(slices.Concat(server.Certificates[0].Certificate...))
+	if err != nil {
+		return nil, fmt.Errorf("--tls-cert: %w", err)
+	}
+	return chain, nil
+}
+
+func findFirstExpiry(chain []*x509.Certificate) time.Time {
+	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 }

@@ -16,7 +16,7 @@ func NewStartingCollector() prometheus.Collector {
 // NewExpiryCollector returns the metric of a worker or gateway whose certificate expires at expiry.
 func NewExpiryCollector(expiry time.Time) prometheus.Collector {
 	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "ringcache_tls_certificate_expiry_timestamp_seconds", Help: "Unix time at which the certificate expires and the process exits.",
+		Name: "ringcache_tls_certificate_expiry_timestamp_seconds", Help: "Unix time at which the certificate, or one in its chain, expires.",
 	}, func() float64 { return float64(expiry.Unix()) })
 }
 
