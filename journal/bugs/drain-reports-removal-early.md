@@ -12,3 +12,6 @@
 The tester of the core's fixes found that `--json` still hid the difference. It now has `is_removal_confirmed`, and `TestDrainReportsRemovalInJSON` failed without that.
 
 **Cost.** None.
+
+**A repeated `drain`** still says that the removal is unconfirmed, and `status` keeps that worker's last error of the store, as the same tester saw 15 s after the outage.
+A drained worker no longer reads the ring document, so both report what it saw last. Neither claims a removal that has not happened, so they stay, and the manual says to read the other workers' epoch in `status`.

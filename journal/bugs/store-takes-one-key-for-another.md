@@ -18,3 +18,7 @@ empty, `.` and `..` segments, final slashes, and objects with the names of direc
 
 **Not reproduced.** The tester once saw versitygw answer 4 of 18,000 GETs with 404 during overwrites. That did not recur in about 90,000 reads, direct and through the cache,
 beside one or three writers with PUTs, copies and multipart uploads. The cache cannot tell such a 404 from a direct delete, and would keep it for up to the staleness bound.
+
+**A limit of the probe,** which the tester of the operator's tools found by reading. The spelling with a leading slash is outside a grant on the control prefix, and a 403 counts as "no alias".
+A store that checks its policy before it drops that slash would pass wrongly. None is known: MinIO and versitygw refused such keys under a policy of that kind too. Taking the 403 for an alias
+was rejected: a store that keeps the two keys apart gives the same answer, and all its keys with a leading slash would get 400. A grant on the whole control bucket lets the probe tell them apart.
