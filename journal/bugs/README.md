@@ -153,6 +153,9 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A virtual machine that was resumed with its clock stopped showed old versions](resumed-virtual-machine.md)
 - [A rollback stranded clients that had an endpoint without a worker](rollback-strands-clients.md)
 - [A carriage return in `--control` formed a second ring](carriage-return-formed-second-ring.md)
+- [A list option with a line break kept only its first line](list-option-dropped-later-lines.md)
+- [A stopping worker failed its writes with an outdated ring](stopping-worker-had-outdated-ring.md)
+- [The rollback failed with a shared configuration file, and had no step for `up`](rollback-steps-were-incomplete.md)
 - [A returning worker restored removed pins](returning-worker-restored-pins.md)
 - [A backup at a former store URL got a client's writes](backup-at-former-url-got-writes.md)
 - [An acknowledged pin lost to an earlier unpin](pin-lost-to-earlier-unpin.md)
@@ -178,6 +181,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 
 - [A certificate's expiry stalled that worker's paths for 18 s](expired-certificate-stalls-paths.md)
 - [Certificates that expired seconds apart failed accepted writes](staggered-expiries-failed-writes.md)
+- [A gateway's expiry metric ignored its intermediate certificate](gateway-metric-ignored-chain.md)
 - [A worker with an expired certificate stayed in the ring](expired-certificate-stays-in-ring.md)
 - [One `[[Key]]` in a keys file dropped the `[[key]]` tables before it](letter-case-drops-keys.md)
 - [A client key reached another cluster's control objects](neighbor-control-objects.md)
