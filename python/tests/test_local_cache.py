@@ -454,7 +454,6 @@ def test_failed_writelines_leaves_the_object(client, local_cache, path):
     assert client.read(path) == b"complete"
 
 
-@pytest.mark.xfail(strict=False, reason="names of unequal lengths compare by their decimal digits")
 def test_put_orders_hexadecimal_markers_beside_a_longer_name(cluster, file_system, directory, tmp_path):
     for name in ("09.done", "0a.done", "summary.done"):
         (tmp_path / name).touch()

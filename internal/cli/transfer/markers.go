@@ -23,9 +23,6 @@ const (
 	MarkerSettleTime = 1100 * time.Millisecond
 	// maxRecentMarkerAge covers MarkerSettleTime and the disagreement of the store's Date with its Last-Modified.
 	maxRecentMarkerAge = 10 * time.Second
-	// maxOrderedCount bounds the markers of one directory that are written one after another. A table's log can have
-	// thousands, of which a reader needs those after the last checkpoint.
-	maxOrderedCount = 32
 )
 
 var defaultMarkers, _ = object.ParseMarkers("default")
@@ -99,58 +96,73 @@ func groupByStage[Item any](order MarkerOrder, items []Item, getPath func(Item) 
 	return groups
 }
 
-var digitsPattern = regexp.MustCompile(`[0-9]+`)
+var digitsPattern, hexNumberPattern = regexp.MustCompile(`[0-9]+`), regexp.MustCompile(`[a-fA-F]*[0-9][0-9a-fA-F]*`)
 
 // padNumbers pads each number in name to the 20 digits of a uint64, so that v2 sorts before v10.
 func padNumbers(name string) string {
 	return digitsPattern.ReplaceAllStringFunc(name, func(digits string) string { return fmt.Sprintf("%020s", digits) })
 }
 
-// getSortKeys returns the sort key of each marker. If the markers of a directory have paths of equal lengths, they compare
-// as text, because their digits can be hexadecimal.
-func getSortKeys[Item any](order MarkerOrder, markers []Item, getPath func(Item) object.Path) map[object.Path]string {
-	pathsByDirectory := map[object.Path][]object.Path{}
-	for _, marker := range markers {
-		directory, _ := order.matchMarker(getPath(marker))
-		pathsByDirectory[directory] = append(pathsByDirectory[directory], getPath(marker))
+// getSortKeys returns the sort key of each of the markers of one directory. A number of fixed width need not be decimal,
+// so it is padded only if another path has one of another width after the same prefix, and the paths' lengths differ.
+func getSortKeys(paths []object.Path) map[object.Path]string {
+	hasUnequalLengths := slices.ContainsFunc(paths, func(path object.Path) bool { return len(path) != len(paths[0]) })
+	widths, isVariableWidth := map[object.Path]int{}, map[object.Path]bool{}
+	for _, path := range paths {
+		for _, span := range hexNumberPattern.FindAllStringIndex(string(path), -1) {
+			prefix, width := path[:span[0]], span[1]-span[0]
+			if other, isFound := widths[prefix]; isFound && other != width {
+				isVariableWidth[prefix] = hasUnequalLengths
+			}
+			widths[prefix] = width
+		}
 	}
 	sortKeys := map[object.Path]string{}
-	for _, paths := range pathsByDirectory {
-		hasUnequalLengths := slices.ContainsFunc(paths, func(path object.Path) bool { return len(path) != len(paths[0]) })
-		for _, path := range paths {
-			sortKeys[path] = string(path)
-			if hasUnequalLengths {
-				sortKeys[path] = padNumbers(string(path))
+	for _, path := range paths {
+		key := string(path)
+		for _, span := range slices.Backward(hexNumberPattern.FindAllStringIndex(key, -1)) {
+			if isVariableWidth[path[:span[0]]] {
+				key = key[:span[0]] + padNumbers(key[span[0]:span[1]]) + key[span[1]:]
 			}
 		}
+		sortKeys[path] = key
 	}
 	return sortKeys
 }
 
+// sortMarkers sorts the markers of one directory and stage by getSortKeys.
+func sortMarkers[Item any](markers []Item, getPath func(Item) object.Path) {
+	paths := make([]object.Path, len(markers))
+	for index, marker := range markers {
+		paths[index] = getPath(marker)
+	}
+	sortKeys := getSortKeys(paths)
+	slices.SortFunc(markers, func(a, b Item) int {
+		return cmp.Or(cmp.Compare(sortKeys[getPath(a)], sortKeys[getPath(b)]), cmp.Compare(getPath(a), getPath(b)))
+	})
+}
+
 // groupForWriting is groupByStage for destinations. Markers of one directory and stage, such as the commits of a table's
-// log, publish each other in the numeric order of their names, so each of the last maxOrderedCount gets a later group.
+// log, publish each other in the order of sortMarkers, so no group has two of them.
 func groupForWriting[Item any](order MarkerOrder, items []Item, getPath func(Item) object.Path) (groups [][]Item) {
 	for _, stage := range groupByStage(order, items, getPath) {
 		if order.GetStage(getPath(stage[0])) == 0 {
 			groups = append(groups, stage)
 			continue
 		}
-		sortKeys := getSortKeys(order, stage, getPath)
-		slices.SortFunc(stage, func(a, b Item) int {
-			return cmp.Or(cmp.Compare(sortKeys[getPath(a)], sortKeys[getPath(b)]), cmp.Compare(getPath(a), getPath(b)))
-		})
-		var itemsByLaterCount [maxOrderedCount + 1][]Item
-		laterCounts := map[object.Path]int{}
-		for _, item := range slices.Backward(stage) {
-			directory, _ := order.matchMarker(getPath(item))
-			laterCount := min(laterCounts[directory], maxOrderedCount)
-			itemsByLaterCount[laterCount] = append(itemsByLaterCount[laterCount], item)
-			laterCounts[directory]++
+		markersByDirectory := map[object.Path][]Item{}
+		for _, marker := range stage {
+			directory, _ := order.matchMarker(getPath(marker))
+			markersByDirectory[directory] = append(markersByDirectory[directory], marker)
 		}
-		for _, group := range slices.Backward(itemsByLaterCount[:]) {
-			if len(group) > 0 {
-				slices.Reverse(group)
-				groups = append(groups, group)
+		firstIndex := len(groups)
+		for _, directory := range slices.Sorted(maps.Keys(markersByDirectory)) {
+			sortMarkers(markersByDirectory[directory], getPath)
+			for index, marker := range markersByDirectory[directory] {
+				if firstIndex+index == len(groups) {
+					groups = append(groups, nil)
+				}
+				groups[firstIndex+index] = append(groups[firstIndex+index], marker)
 			}
 		}
 	}

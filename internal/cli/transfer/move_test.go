@@ -473,11 +473,8 @@ func TestMarkersOfOneDirectoryAreWrittenInOrder(t *testing.T) {
 						copied = append(copied, version)
 					}
 				}
-				if commitCount <= 32 && !slices.Equal(copied, []int{0, 1}) || slices.ContainsFunc(copied, func(version int) bool { return version >= 8 }) {
-					t.Fatalf("the commits %v were copied, expected none of the last 32 to follow commit 2", copied)
-				}
-				if commitCount == 40 {
-					knownissue.Check(t, len(copied) <= 2, "no commit follows a failed one that precedes the last 32")
+				if !slices.Equal(copied, []int{0, 1}) {
+					t.Fatalf("the commits %v were copied, expected only those before commit 2", copied)
 				}
 			})
 		}
