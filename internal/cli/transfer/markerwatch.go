@@ -7,6 +7,7 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
@@ -16,11 +17,10 @@ import (
 )
 
 const (
-	// maxCheckedCount bounds the markers of one directory that are checked before each deletion, which would otherwise take
-	// quadratic time where each file has its own marker.
-	maxCheckedCount = 32
-	// fixedCheckedCount is how many markers of the highest stages, such as _SUCCESS, are in every check.
-	fixedCheckedCount = 4
+	// maxSingleCheckCount is the most markers that a check lists one by one. Above it, they share listings.
+	maxSingleCheckCount = 32
+	// maxEntriesPerMarker ends a shared listing once it has taken about as long as one listing for each of its markers.
+	maxEntriesPerMarker = object.StorePageSize / pairParallelism
 )
 
 // markerWatch finds the commit markers that another client writes again after a move has deleted them. Such a marker may
@@ -32,18 +32,12 @@ type markerWatch struct {
 	// under it are deleted after them.
 	markersByDirectory map[object.Path][]object.Path
 	checks             singleflight.Group
-	// failure is that of the first failed check. The next check of its directory can select other markers.
+	// failure is that of the first failed check. It ends all later deletions.
 	failure atomic.Pointer[error]
-
-	mutex sync.Mutex
-	// rotations counts the markers of each directory that have been selected in rotation.
-	rotations map[object.Path]int
 }
 
 func newMarkerWatch(mover *Mover, order MarkerOrder, pairs []Pair) *markerWatch {
-	w := &markerWatch{
-		mover: mover, order: order, markersByDirectory: map[object.Path][]object.Path{}, rotations: map[object.Path]int{},
-	}
+	w := &markerWatch{mover: mover, order: order, markersByDirectory: map[object.Path][]object.Path{}}
 	lowestStages := map[object.Path]int{}
 	for _, pair := range pairs {
 		stage := order.GetStage(pair.Source)
@@ -86,7 +80,7 @@ func (w *markerWatch) checkPublishers(ctx context.Context, source object.Path) e
 		count := sort.Search(len(markers), func(index int) bool { return w.order.GetStage(markers[index]) <= stage })
 		group.Go(func() {
 			_, _, _ = w.checks.Do(string(directory), func() (any, error) {
-				if err := w.checkMarkers(ctx, w.selectMarkers(directory, markers[:count])); err != nil {
+				if err := w.checkMarkers(ctx, markers[:count]); err != nil {
 					w.failure.CompareAndSwap(nil, &err)
 				}
 				return nil, nil
@@ -100,27 +94,15 @@ func (w *markerWatch) checkPublishers(ctx context.Context, source object.Path) e
 	return nil
 }
 
-// selectMarkers returns at most maxCheckedCount of markers: the first fixedCheckedCount, and the others in rotation.
-func (w *markerWatch) selectMarkers(directory object.Path, markers []object.Path) []object.Path {
-	if len(markers) <= maxCheckedCount {
-		return markers
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	selected, others := slices.Clone(markers[:fixedCheckedCount]), markers[fixedCheckedCount:]
-	for len(selected) < maxCheckedCount {
-		selected = append(selected, others[w.rotations[directory]%len(others)])
-		w.rotations[directory]++
-	}
-	return selected
-}
-
 // checkAll follows the last deletion.
 func (w *markerWatch) checkAll(ctx context.Context) error {
 	return w.checkMarkers(ctx, slices.Concat(slices.Collect(maps.Values(w.markersByDirectory))...))
 }
 
 func (w *markerWatch) checkMarkers(ctx context.Context, markers []object.Path) error {
+	if len(markers) > maxSingleCheckCount {
+		markers = w.excludeAbsentMarkers(ctx, markers)
+	}
 	var group errgroup.Group
 	group.SetLimit(pairParallelism)
 	for _, marker := range markers {
@@ -132,6 +114,56 @@ func (w *markerWatch) checkMarkers(ctx context.Context, markers []object.Path) e
 		})
 	}
 	return group.Wait()
+}
+
+// excludeAbsentMarkers returns those of markers that no shared listing has shown absent. The markers of a listing have
+// the same parent and first byte of their names, so that it can leave out the files with other names.
+func (w *markerWatch) excludeAbsentMarkers(ctx context.Context, markers []object.Path) (remaining []object.Path) {
+	markersByPrefix := map[object.Path][]object.Path{}
+	for _, marker := range markers {
+		prefix := marker[:min(len(marker)-len(getBaseName(marker))+1, len(marker))]
+		markersByPrefix[prefix] = append(markersByPrefix[prefix], marker)
+	}
+	var group errgroup.Group
+	var mutex sync.Mutex
+	group.SetLimit(pairParallelism)
+	for _, siblings := range markersByPrefix {
+		group.Go(func() error {
+			if len(siblings) == 1 || !w.confirmAbsence(ctx, slices.Sorted(slices.Values(siblings))) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				remaining = append(remaining, siblings...)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
+	return remaining
+}
+
+// confirmAbsence reports whether one synced listing has shown all of the sorted siblings absent. It is false after an
+// error too, which checkAbsent then retries or reports.
+func (w *markerWatch) confirmAbsence(ctx context.Context, siblings []object.Path) bool {
+	ctx, cancel := w.mover.limitRequest(ctx)
+	defer cancel()
+	prefix, last := siblings[0], siblings[len(siblings)-1]
+	for !last.HasPrefix(prefix) || !utf8.ValidString(string(prefix)) {
+		prefix = prefix[:len(prefix)-1]
+	}
+	if w.mover.Client.SyncPrefix(ctx, prefix) != nil {
+		return false
+	}
+	remainingCount := maxEntriesPerMarker * len(siblings)
+	options := client.ListOptions{Delimiter: "/", PageSize: min(remainingCount, object.StorePageSize)}
+	for entry, err := range w.mover.Client.List(ctx, prefix, options) {
+		if remainingCount--; err != nil || remainingCount == 0 {
+			return false
+		}
+		if _, isMarker := slices.BinarySearch(siblings, object.NewPath(prefix.Bucket(), entry.Key)); isMarker {
+			return false
+		}
+	}
+	return true
 }
 
 // checkAbsent lists marker. After a stat had found it absent, a client's first lookup could miss its next version.

@@ -1,38 +1,56 @@
 package transfer
 
 import (
+	"errors"
 	"fmt"
-	"slices"
+	"strings"
 	"testing"
 
+	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
 func TestChecksCoverEveryMarker(t *testing.T) {
-	for markerCount, checkCount := range map[int]int{32: 1, 60: 2, 100: 4} {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1})
+	cache := clustertest.Dial(t, cluster)
+	direct, err := store.New(t.Context(), store.Config{
+		Endpoint: cluster.StoreEndpoint, Region: localcluster.Region, AccessKeyID: cluster.AccessKeyID, SecretAccessKey: cluster.Secret,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer direct.Close()
+	for _, markerCount := range []int{32, 60, 100} {
 		t.Run(fmt.Sprint(markerCount), func(t *testing.T) {
-			watch, markers := newMarkerWatch(nil, MarkerOrder{}, nil), make([]object.Path, markerCount)
-			for index := range markers {
-				markers[index] = object.Path(fmt.Sprintf("bucket/a/%d.done", index))
+			directory := object.NewPath(cluster.Bucket, t.Name()+"/")
+			// The first two markers share only one byte of a character, and the third shares no prefix.
+			pairs := []Pair{{Source: directory + "ä.done"}, {Source: directory + "ö.done"}, {Source: directory + "z.done"}}
+			for len(pairs) < markerCount {
+				pairs = append(pairs, Pair{Source: directory + object.Path(fmt.Sprintf("part-%d.done", len(pairs)))})
 			}
-			for range markerCount { // Each round starts at another position of the rotation.
-				checked := map[object.Path]bool{}
-				for range checkCount {
-					selected := watch.selectMarkers("bucket/a/", markers)
-					if !slices.Equal(selected[:4], markers[:4]) {
-						t.Fatalf("a check has %v, expected the first 4 markers in each", selected)
-					}
-					for _, marker := range selected {
-						checked[marker] = true
-					}
-				}
-				if len(checked) != markerCount {
-					t.Fatalf("%d checks cover %d markers, expected %d", checkCount, len(checked), markerCount)
-				}
+			file := directory + "part-50"
+			if _, err := cache.Put(t.Context(), file, nil, client.PutOptions{}); err != nil {
+				t.Fatal(err)
 			}
-			if markerCount == 100 {
-				knownissue.Check(t, len(watch.selectMarkers("bucket/a/", markers)) == markerCount, "each check covers every marker")
+			for _, index := range []int{0, 2, 3, markerCount / 2, markerCount - 1} {
+				watch := newMarkerWatch(&Mover{Client: cache}, MarkerOrder{}, append(pairs, Pair{Source: file}))
+				if err := watch.checkPublishers(t.Context(), file); err != nil {
+					t.Fatalf("the check of absent markers returned %v, expected nil", err)
+				}
+				marker := pairs[index].Source
+				if _, err := direct.Put(t.Context(), marker, object.Body{Reader: strings.NewReader("")}, object.PutOptions{}); err != nil {
+					t.Fatal(err)
+				}
+				if err := watch.checkPublishers(t.Context(), file); !errors.Is(err, object.ErrVersionChanged) {
+					t.Errorf("the first check after a direct write of %q returned %v, expected ErrVersionChanged", marker, err)
+				}
+				if err := cache.Delete(t.Context(), marker); err != nil {
+					t.Fatal(err)
+				}
 			}
 		})
 	}
