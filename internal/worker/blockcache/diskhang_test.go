@@ -113,3 +113,19 @@ func TestLastReaderOfEvictedSegmentDoesNotWaitForFrozenDisk(t *testing.T) {
 	})
 	storetest.WaitUntil(t, "the segment is freed", func() bool { return cache.GetStats().Disk.UsedBytes == 0 })
 }
+
+func TestEvictOnFrozenDiskCountsAsStall(t *testing.T) {
+	t.Parallel()
+	cache := openCache(t, Config{MemoryLimit: 32 * mebibyte, DiskLimit: 32 * mebibyte})
+	putBlocks(cache, "block", 1, 4096)
+	frozen, done := freezeDisk(cache), make(chan error)
+	go func() { done <- cache.Evict(t.Context(), func(Key) bool { return true }, func(Residence) {}) }()
+	<-frozen.hasStarted
+	time.Sleep(10 * time.Millisecond)
+	stallTime := cache.GetDiskStallTime()
+	close(frozen.isReleased)
+	if err := <-done; err != nil || stallTime < 10*time.Millisecond || cache.GetDiskStallTime() != 0 {
+		t.Errorf("Evict returned %v, with a stall time of %v and then %v, expected at least 10ms and then 0",
+			err, stallTime, cache.GetDiskStallTime())
+	}
+}

@@ -7,23 +7,39 @@ import (
 	"time"
 )
 
-// diskSlots bounds the disk operations of one kind, and knows how long they have run.
-type diskSlots struct {
-	tokens chan struct{}
-
+// operationTimer knows how long the operations in progress have run.
+type operationTimer struct {
 	mutex sync.Mutex
 	// starts has the time.Time at which each operation in progress started, oldest first.
 	starts list.List
 }
 
+func (d *operationTimer) startOperation() *list.Element {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.starts.PushBack(time.Now())
+}
+
+func (d *operationTimer) endOperation(operation *list.Element) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.starts.Remove(operation)
+}
+
 // getAges returns for how long the oldest and the newest operation have run, or zeros.
-func (d *diskSlots) getAges() (oldest, newest time.Duration) {
+func (d *operationTimer) getAges() (oldest, newest time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.starts.Len() == 0 {
 		return 0, 0
 	}
 	return time.Since(d.starts.Front().Value.(time.Time)), time.Since(d.starts.Back().Value.(time.Time))
+}
+
+// diskSlots bounds the disk operations of one kind.
+type diskSlots struct {
+	operationTimer
+	tokens chan struct{}
 }
 
 // acquire fails if the disk is so slow that the store is the better source. It does not wait for a disk that hangs.
@@ -40,14 +56,10 @@ func (d *diskSlots) acquire() (*list.Element, error) {
 			return nil, fmt.Errorf("%d operations have kept another waiting for %v", cap(d.tokens), diskQueueTimeout)
 		}
 	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.starts.PushBack(time.Now()), nil
+	return d.startOperation(), nil
 }
 
 func (d *diskSlots) release(slot *list.Element) {
-	d.mutex.Lock()
-	d.starts.Remove(slot)
-	d.mutex.Unlock()
+	d.endOperation(slot)
 	<-d.tokens
 }

@@ -37,6 +37,9 @@ type tier struct {
 	pinnedCount, pinnedBytes      atomic.Int64
 	evictionCount, rejectionCount atomic.Int64
 
+	// maintenance times each step of a walk, and the calls of Cache.TimeDiskOperation.
+	maintenance operationTimer
+
 	slotsMu   sync.Mutex
 	freeSlots []uint32
 	slotCount uint32 // slots that were ever used

@@ -17,6 +17,8 @@ type Residence struct {
 func (t *tier) walk(
 	ctx context.Context, match func(Key) bool, visit func(key Key, e entry, dataLength int), finish func(*segment),
 ) error {
+	step := t.maintenance.startOperation()
+	defer func() { t.maintenance.endOperation(step) }()
 	t.mu.Lock()
 	segments := slices.Clone(t.segments)
 	t.mu.Unlock()
@@ -24,6 +26,8 @@ func (t *tier) walk(
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
+		t.maintenance.endOperation(step)
+		step = t.maintenance.startOperation()
 		if !t.acquireSegment(s) {
 			continue
 		}

@@ -33,7 +33,7 @@ func (s *Service) changePins(ctx context.Context, change func() (hasChanged bool
 	if !change() {
 		return nil
 	}
-	s.pins.save()
+	s.cache.TimeDiskOperation(s.pins.save)
 	// The rules are in force, so the blocks must follow even if the caller has left.
 	return s.cache.SetPinnedPrefixes(context.WithoutCancel(ctx), s.pins.GetPrefixes())
 }

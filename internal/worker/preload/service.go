@@ -53,12 +53,12 @@ func StartService(
 		reads: reads, cache: cache, workers: workers, pins: pins, loadSlots: semaphore.NewWeighted(loadSlots),
 		walkSlot: semaphore.NewWeighted(1),
 	}
-	native.RegisterMethod(server, loadCall, auth.Read, s.serveLoad)
-	native.RegisterMethod(server, usageCall, auth.Read, s.serveUsage)
-	native.RegisterMethod(server, evictCall, auth.Read, s.serveEvict)
-	native.RegisterMethod(server, pinCall, auth.Read, s.servePin)
+	native.RegisterMethod(server, loadCall, auth.Read, withDiskTimeout(s, s.serveLoad))
+	native.RegisterMethod(server, usageCall, auth.Read, withDiskTimeout(s, s.serveUsage))
+	native.RegisterMethod(server, evictCall, auth.Read, withDiskTimeout(s, s.serveEvict))
+	native.RegisterMethod(server, pinCall, auth.Read, withDiskTimeout(s, s.servePin))
 	native.RegisterMethod(server, listPinsCall, auth.Read, s.serveListPins)
-	native.RegisterMethod(server, exchangePinsCall, native.PeerOnly, s.serveExchangePins)
+	native.RegisterMethod(server, exchangePinsCall, native.PeerOnly, withDiskTimeout(s, s.serveExchangePins))
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(context.Background())
 	s.background.Go(func() { s.exchangePinsPeriodically(ctx) })

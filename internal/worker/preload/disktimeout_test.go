@@ -1,0 +1,49 @@
+package preload
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/worker/blockcache"
+)
+
+func TestDiskTimeoutBoundsOneOperation(t *testing.T) {
+	for _, test := range []struct {
+		name                            string
+		operationTime, expectedDuration time.Duration
+		expectedError                   error
+	}{
+		{"slow", diskTimeout - time.Second, 3 * (diskTimeout - time.Second), nil},
+		{"hung", time.Hour, diskTimeout + diskCheckInterval, object.ErrUnavailable},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cache, err := blockcache.Open(blockcache.Config{MemoryLimit: 32 << 20})
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer cache.Close()
+				s, startedAt := &Service{cache: cache}, time.Now()
+				defer s.background.Wait()
+				serve := withDiskTimeout(s, func(_ context.Context, _ *auth.Key, operationCount int) (int, error) {
+					for range operationCount {
+						cache.TimeDiskOperation(func() { time.Sleep(test.operationTime) })
+					}
+					return operationCount, nil
+				})
+				response, err := serve(t.Context(), nil, 3)
+				if duration := time.Since(startedAt); !errors.Is(err, test.expectedError) || duration != test.expectedDuration {
+					t.Errorf("the call returned %v after %v, expected %v after %v", err, duration, test.expectedError, test.expectedDuration)
+				}
+				if err == nil && response != 3 {
+					t.Errorf("the response is %d, expected 3", response)
+				}
+			})
+		})
+	}
+}
