@@ -276,7 +276,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [On MinIO, the copy of a commit marker loses its storage class (open)](copied-marker-loses-storage-class.md)
 - [cp -r copied the marker of a run published between two pages](marker-on-a-later-page.md)
 - [A move kept a rewritten marker and deleted its files](move-deletes-files-of-kept-marker.md)
-- [A move watched one commit marker per directory (partly open)](move-watches-one-marker.md)
+- [A move watched one commit marker per directory](move-watches-one-marker.md)
 - [A failed copy had written the later commit markers of its directory](marker-precedes-earlier-marker.md)
 - [With a lagging store clock, a copy published a marker over part of a run](marker-age-by-host-clock.md)
 - [A copy wrote a custom commit marker although that of a default one had failed](custom-marker-before-default-marker.md)

@@ -23,5 +23,18 @@ got `SlowDown` after waiting 18 s for the store's capacity. A stall of the store
 **Cost.** Up to 32 syncs and listings per shared check, instead of 4. A move of 400 files with a marker each took 950 LISTs instead of 634, and, with [its last markers in order](marker-precedes-earlier-marker.md),
 11.4 s instead of 9.2 s (one run each, on the emulator and busy cores).
 
-**What remains.** With M markers, over 32, a rewrite is found within (M - 4) / 28 checks, each of which admits up to 32 deletions. `TestChecksCoverEveryMarker/100` is expected to fail. Checking all each time is quadratic, and so is one listing
-of the directory, which has the files too. No number of checks covers [the deletions in flight](move-deletes-files-of-kept-marker.md).
+## More than 32 markers
+
+With M markers, the rotation found a rewrite only within (M - 4) / 28 checks, each of which admitted up to 32 deletions.
+
+**Fix.** The rotation is gone, and each check covers every marker. Above 32, markers with the same parent and first byte share one synced listing of their common prefix. If that shows one of them, fails, or exceeds
+31 entries per marker, they are listed one by one as before.
+
+**Rejected.** Always listing them one by one took 33,995 LISTs and 221 s for the move below.
+
+**Tests.** `TestChecksCoverEveryMarker` tested the rotation, and is replaced: on a cluster, the first check after a direct write of a marker must fail. Its cases of 60 and 100 markers failed before.
+
+**Cost.** The move of a Delta log of 1,000 commits and 1,000 `.crc` files took 75 LISTs instead of 2,072, and 37 s longer than its copy instead of 12 s (one run each, at a store latency of 20 ms).
+The checks are still quadratic: about one page per 1,000 remaining files of that prefix for each 32 deletions.
+
+No number of checks covers [the deletions in flight](move-deletes-files-of-kept-marker.md).
