@@ -39,6 +39,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [Deleted objects stayed pinned until nothing else could be](deleted-objects-stay-pinned.md)
 - [Old versions of evicted files returned after a restart](evicted-versions-return.md)
 - [Reads of large files waited for a hung disk](hung-disk-blocks-read-ahead.md)
+- [`status`, `evict`, `pin` and `preload` waited for a hung disk without a limit](hung-disk-blocks-commands.md)
 - [A hung disk tier made writes hang](hung-disk-blocks-writes.md)
 - [A worker with a hung disk stayed in the ring, and its cold reads hung](hung-disk-stays-in-ring.md)
 - [A join during a drain stranded blocks](join-during-drain-strands-blocks.md)

@@ -12,7 +12,7 @@ took that mutex to grow the read-ahead window, after its fetch had claimed the b
 - `SetMemoryLimit` trimmed the disk tier's index first, so the memory tier and the heap limit stopped adapting. It now waits at most 1 s for that trim, once.
 - The last reader of an evicted segment deleted its files. That now happens in the background.
 
-`status PREFIX/`, `evict`, `pin`, `preload` and the move of blocks still wait for the disk, which they read or write. No read or write of an object waits for them.
+`status PREFIX/`, `evict`, `pin`, `preload` ([for up to 30 s](hung-disk-blocks-commands.md)) and the move of blocks still wait for the disk, which they read or write. No read or write of an object waits for them.
 
 **Rejected.** `TryLock` in `GrowWindow` would lose its calls on a healthy disk that is busy, which is when they matter.
 
