@@ -20,3 +20,6 @@
 
 `io.Copy` prefers the source's `WriteTo`, so the writer receives some calls of `Write` and then `Close`. A complete stream of that length gives exactly the same calls, and must be stored, so no fix is possible in the writer.
 The manual now names `ReadFrom` and `defer writer.Abort()`. `TestKnownIssueFailedWriteToDoesNotAbortWriter` is expected to fail.
+
+The `Writer`'s own `ReadFrom` does not help: `io.Copy` tests the source first, and returns the error of its `WriteTo` only to the caller. The one remedy is a `Close` that stores nothing without a separate commit call,
+which would discard the files of every program that follows the manual of `64f86ac`.
