@@ -133,6 +133,7 @@ func New(ctx context.Context, settings Config) (*Client, error) {
 	options.EndpointResolverV2 = &regionResolver{EndpointResolverV2: options.EndpointResolverV2}
 	options.UsePathStyle = options.BaseEndpoint != nil
 	options.Retryer, options.RetryMaxAttempts = aws.NopRetryer{}, 0
+	options.DisableClockSkewCorrection = true // skewSigner adds the offset.
 	options.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 	options.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 	options.ContinueHeaderThresholdBytes = -1

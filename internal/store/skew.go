@@ -20,7 +20,7 @@ const (
 	signingTimeFormat = "20060102T150405Z"
 )
 
-// skewSigner signs with the store's time. The SDK's own correction is part of its retries, which this package replaces.
+// skewSigner signs with the store's time. The SDK's own correction is disabled, because it covers only the calls that the SDK sends.
 type skewSigner struct {
 	s3.HTTPSignerV4
 	// offset is the store's clock minus this machine's.

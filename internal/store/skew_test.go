@@ -48,6 +48,22 @@ func TestRequestsFollowTheClockOfTheStore(t *testing.T) {
 	}
 }
 
+// The SDK can learn the offset too, from the response to any call that it sends.
+func TestClockOffsetIsAddedOnce(t *testing.T) {
+	var skew atomic.Int64
+	client := connectToSkewedMock(t, &skew, func(response http.ResponseWriter, _ *http.Request) {
+		_, _ = fmt.Fprint(response, "<ListMultipartUploadsResult></ListMultipartUploadsResult>")
+	})
+	for _, offset := range []time.Duration{20 * time.Minute, -20 * time.Minute, 0} {
+		skew.Store(int64(offset))
+		for index := range 3 {
+			if _, err := client.ListUploads(t.Context(), amazonPath); err != nil {
+				t.Fatalf("call %d of ListUploads with the store %v ahead returned %v, expected success", index, offset, err)
+			}
+		}
+	}
+}
+
 func TestDenialByAStoreWithAnotherClockIsFinal(t *testing.T) {
 	var skew, requestCount atomic.Int64
 	skew.Store(int64(10 * time.Minute))
