@@ -49,9 +49,34 @@ func (h *handler) serveAdmin(ctx context.Context, request *rpc.Request, reply *r
 	return err
 }
 
+// ServeAtOwner answers the call name, whose result depends on the state at the owner of path. It runs serve if this worker is
+// the owner, and otherwise passes request on. The owner then sees a peer, so caller must have been authorized for request.
+func ServeAtOwner[Response any](
+	ctx context.Context, server *Server, caller *auth.Key, path object.Path, name string, request any, serve func() (Response, error),
+) (response Response, err error) {
+	relay := server.config.Relay
+	if relay == nil || relay.IsOwner(path) {
+		return serve()
+	}
+	// A client with an outdated ring sets no relayBit. A peer retries instead, so that two workers with different rings do not loop.
+	if rpc.IsPeer(caller) && !IsRelayed(ctx) {
+		return response, object.ErrNotOwner
+	}
+	ctx = markRelayed(ctx)
+	err = relay.CallOwner(ctx, path, func(owner *Remote) (err error) {
+		if owner == nil {
+			response, err = serve()
+		} else {
+			response, err = CallMethod[Response](ctx, owner, name, request)
+		}
+		return err
+	})
+	return response, err
+}
+
 // CallMethod makes a call that the worker added with RegisterMethod. The request is limited to rpc.MaxRequestSize.
 func CallMethod[Response any](ctx context.Context, remote *Remote, name string, request any) (response Response, err error) {
-	call := rpc.NewCall(methodAdmin)
+	call := rpc.NewCall(methodAdmin | remote.methodBits)
 	call.Request = appendString(call.Request, name)
 	err = exchangeCBOR(call, request, &response, func() error { return remote.client.Call(ctx, rpc.BulkLane, call) })
 	return response, err

@@ -15,9 +15,16 @@ type Relay interface {
 	SyncPath(ctx context.Context, path object.Path, isRemoval bool) error
 	SyncPrefix(ctx context.Context, prefix object.Path) error
 	Peek(ctx context.Context, path object.Path) (version object.Fingerprint, isKnown bool, err error)
+	IsOwner(path object.Path) bool
+	// CallOwner passes nil for the local worker.
+	CallOwner(ctx context.Context, path object.Path, call func(remote *Remote) error) error
 }
 
 type relayedKey struct{}
+
+func markRelayed(ctx context.Context) context.Context {
+	return context.WithValue(ctx, relayedKey{}, true)
+}
 
 // IsRelayed reports whether ctx belongs to a call that was relayed. Such a call is not relayed again.
 func IsRelayed(ctx context.Context) bool { return ctx.Value(relayedKey{}) != nil }

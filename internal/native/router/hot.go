@@ -63,7 +63,8 @@ func newRound() *round {
 func (r *Router) RelayLookup(ctx context.Context, lookup native.Lookup) (result native.LookupResult, err error) {
 	hash := lookup.Path.Hash()
 	var shared *round
-	if r.getRemoteOwner(hash) != nil {
+	// A round has no Reader, and only for a hot path may the owner miss one.
+	if (lookup.Reader.EndpointID == 0 || r.hotPaths.contains(hash)) && r.getRemoteOwner(hash) != nil {
 		shared = r.joinRound(lookup)
 		select {
 		case <-shared.done:

@@ -33,8 +33,14 @@ func (r *Router) lookup(ctx context.Context, lookup *native.Lookup, destination 
 		*result, err = r.RelayLookup(ctx, *lookup)
 		return err
 	}
-	if worker := r.selectRandomTarget(); worker != nil && worker.relay.remote.Lookup(ctx, lookup, destination, result) == nil {
-		return nil
+	if worker := r.selectRandomTarget(); worker != nil {
+		relayed := *lookup
+		if worker != r.table.Load().getOwner(hash) {
+			relayed.Reader = native.Reader{} // A relay combines the lookups that have none.
+		}
+		if worker.relay.remote.Lookup(ctx, &relayed, destination, result) == nil {
+			return nil
+		}
 	}
 	return r.lookupAtOwner(ctx, hash, lookup, destination, result)
 }

@@ -71,6 +71,12 @@ func (r *Router) selectRoute(ctx context.Context, routes *table, hash uint64) (w
 	return owner, owner
 }
 
+// IsOwner reports whether the local worker owns path in the router's ring.
+func (r *Router) IsOwner(path object.Path) bool {
+	owner := r.table.Load().getOwner(path.Hash())
+	return owner != nil && owner.remote == nil
+}
+
 // GetSuccessor returns the worker that inherits path from the local one. It returns nil if the local worker is not the
 // owner, or if no other is reachable.
 func (r *Router) GetSuccessor(path object.Path) *native.Remote {

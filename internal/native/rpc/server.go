@@ -52,7 +52,10 @@ type Request struct {
 }
 
 // IsFromPeer reports whether the caller proved the peer secret.
-func (r *Request) IsFromPeer() bool { return r.Caller == peerKey }
+func (r *Request) IsFromPeer() bool { return IsPeer(r.Caller) }
+
+// IsPeer is IsFromPeer for a Request.Caller.
+func IsPeer(caller *auth.Key) bool { return caller == peerKey }
 
 // Reply is a successful response.
 type Reply struct {

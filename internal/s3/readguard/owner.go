@@ -134,7 +134,11 @@ func (o *Owner) Register(server *native.Server) {
 		if err := native.AuthorizeObject(caller, access, query.Path); err != nil {
 			return storeVersion{}, err
 		}
-		return o.answerQuery(ctx, &query)
+		answer := func() (storeVersion, error) { return o.answerQuery(ctx, &query) }
+		if query.IsForSuccessor {
+			return answer()
+		}
+		return native.ServeAtOwner(ctx, server, caller, query.Path, mutationCall, query, answer)
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 const (
 	wasReplacedCall = "was-replaced"
 	wasWrittenCall  = "was-written"
+	logWriteCall    = "log-write"
 	headInStoreCall = "head-in-store"
 	// maxPendingWait is how long a query waits for the store's answers to mutations of the version.
 	maxPendingWait = time.Second
@@ -177,15 +178,33 @@ func (l *replacementLog) wasWritten(query versionQuery) bool {
 	return created.storedAt != 0 && query.LastModified <= created.storedAt+maxClockLagSeconds && isRecent
 }
 
+// searchLogs answers the call name from this worker's log, which has the mutations that it runs for an unreachable owner
+// before the owner does, or else from the owner's.
+func searchLogs(
+	ctx context.Context, server *native.Server, caller *auth.Key, path object.Path, name string, query any, searchLocalLog func() bool,
+) (bool, error) {
+	if err := native.AuthorizeObject(caller, auth.Read, path); err != nil {
+		return false, err
+	}
+	if searchLocalLog() {
+		return true, nil
+	}
+	return native.ServeAtOwner(ctx, server, caller, path, name, query, func() (bool, error) { return false, nil })
+}
+
 // Register adds the calls of w to server.
 func (w *Writer) Register(server *native.Server) {
 	native.RegisterMethod(server, wasReplacedCall, auth.Read, func(ctx context.Context, caller *auth.Key, query replacementQuery) (bool, error) {
-		err := native.AuthorizeObject(caller, auth.Read, query.Path)
-		return err == nil && w.replacements.answerQuery(ctx, query), err
+		return searchLogs(ctx, server, caller, query.Path, wasReplacedCall, query, func() bool { return w.replacements.answerQuery(ctx, query) })
 	})
-	native.RegisterMethod(server, wasWrittenCall, auth.Read, func(_ context.Context, caller *auth.Key, query versionQuery) (bool, error) {
-		err := native.AuthorizeObject(caller, auth.Read, query.Path)
-		return err == nil && w.replacements.wasWritten(query), err
+	native.RegisterMethod(server, wasWrittenCall, auth.Read, func(ctx context.Context, caller *auth.Key, query versionQuery) (bool, error) {
+		return searchLogs(ctx, server, caller, query.Path, wasWrittenCall, query, func() bool { return w.replacements.wasWritten(query) })
+	})
+	native.RegisterMethod(server, logWriteCall, native.PeerOnly, func(ctx context.Context, caller *auth.Key, report writeReport) (struct{}, error) {
+		return native.ServeAtOwner(ctx, server, caller, report.Path, logWriteCall, report, func() (struct{}, error) {
+			w.replacements.logReport(&report)
+			return struct{}{}, nil
+		})
 	})
 	native.RegisterMethod(server, headInStoreCall, auth.Read, func(ctx context.Context, caller *auth.Key, path object.Path) (object.Info, error) {
 		if err := native.AuthorizeObject(caller, auth.Read, path); err != nil {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
@@ -58,6 +59,8 @@ type Metadata interface {
 	// GuessVersion can take a HEAD. It returns the zero version for an absent path, and is no client's lookup.
 	GuessVersion(ctx context.Context, path object.Path) (object.Fingerprint, error)
 	Sync(ctx context.Context, path object.Path, isRemoval bool) error
+	IsOwner(path object.Path) bool
+	CallOwner(ctx context.Context, path object.Path, call func(remote *native.Remote) error) error
 }
 
 // Config is the configuration of a Writer.
@@ -157,9 +160,13 @@ func (w *Writer) run(ctx context.Context, m *mutation) (object.ETag, error) {
 		case StepSync:
 			m.unlockPath()
 			syncCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), syncTimeout)
-			action = m.HandleSync(w.config.Metadata.Sync(syncCtx, m.path, action.IsRemoval))
-			cancel()
+			err := w.config.Metadata.Sync(syncCtx, m.path, action.IsRemoval)
+			action = m.HandleSync(err)
 			w.replacements.logSync(m)
+			if err == nil {
+				w.reportToOwner(syncCtx, m)
+			}
+			cancel()
 		case StepReply:
 			return m.etag, action.Err
 		}
