@@ -15,7 +15,12 @@ const (
 	probeInterval = 200 * time.Millisecond
 	// maxRelayedWait is how long a relayed call waits for a probe before it tries the unreachable owner itself.
 	maxRelayedWait = 3 * probeInterval
+	// relayTimeout is how long a relay tries to reach the owner. It outlasts most takeovers.
+	relayTimeout = 2 * time.Second
 )
+
+// errOwnerUnreachable makes the caller of a relay try the next one.
+var errOwnerUnreachable = object.ErrNotOwner.Withf("neither this client nor its relay can reach the owner")
 
 // isReachable reports whether worker may be called. If not, it makes sure that a probe is on its way.
 func (r *Router) isReachable(worker *target) bool {
@@ -56,17 +61,25 @@ func (r *Router) waitForProbe(ctx context.Context, routes *table, owner *target)
 }
 
 // selectRoute returns the worker to connect to for the owner of hash, and the target to call: the owner itself, or a
-// relay if the owner is unreachable. Both are nil if the ring is empty.
-func (r *Router) selectRoute(ctx context.Context, routes *table, hash uint64) (worker, called *target) {
+// relay if the owner is unreachable. Both are nil if the ring is empty. failedRelayCount relays have not reached the owner.
+func (r *Router) selectRoute(ctx context.Context, routes *table, hash uint64, failedRelayCount int) (worker, called *target) {
 	owner := routes.getOwner(hash)
 	if owner == nil || r.isReachable(owner) || native.IsRelayed(ctx) {
 		return owner, owner
 	}
 	// The next member in rank inherits the path if the owner has crashed.
+	var skipped []*target
 	for _, index := range routes.RankMembers(hash) {
 		if worker := routes.targets[index]; worker.relay != nil && r.isReachable(worker) {
-			return worker, worker.relay
+			if len(skipped) == failedRelayCount {
+				return worker, worker.relay
+			}
+			skipped = append(skipped, worker)
 		}
+	}
+	if len(skipped) > 0 {
+		worker = skipped[failedRelayCount%len(skipped)]
+		return worker, worker.relay
 	}
 	return owner, owner
 }

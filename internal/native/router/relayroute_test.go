@@ -74,6 +74,27 @@ func TestBrokenLinkIsBypassed(t *testing.T) {
 	}
 }
 
+func TestRelayWithBrokenLinkIsBypassed(t *testing.T) {
+	t.Parallel()
+	relays := map[*nativetest.Worker]*router.Router{}
+	cluster := nativetest.Start(t, 3, func(worker *nativetest.Worker, config *native.ServerConfig) {
+		relays[worker] = newLocalRouter(t, worker)
+		config.Relay = relays[worker]
+	})
+	storeObject(t, cluster, 1, 100)
+	ranks := cluster.Ring().RankMembers(testPath.Hash())
+	owner, document := cluster.Workers[ranks[0]], cluster.Ring().Document
+	owner.Proxy.Redirect("127.0.0.1:0")
+	relays[cluster.Workers[ranks[1]]].SetRing(cluster.Ring())
+	document.Members = slices.Clone(document.Members)
+	document.Members[ranks[0]].Address = owner.Proxy.Upstream
+	relays[cluster.Workers[ranks[2]]].SetRing(ring.New(document))
+
+	if _, err := dialCluster(t, cluster, router.Config{}).Stat(t.Context(), testPath); err != nil {
+		t.Errorf("Stat returned %v, expected success through the only worker that reaches the owner", err)
+	}
+}
+
 func TestStatBatchAsksForHitsTogether(t *testing.T) {
 	cluster := nativetest.Start(t, 3)
 	spec, err := dataset.ParseSpec("bucket=test,prefix=d/,count=1500,size=1")

@@ -29,8 +29,8 @@ var (
 
 // retrier holds the state of one request across its attempts.
 type retrier struct {
-	failureCount, refusalCount int
-	firstFailure               time.Time
+	failureCount, refusalCount, failedRelayCount int
+	firstFailure                                 time.Time
 }
 
 func isRoutingError(err error) bool {
@@ -92,7 +92,7 @@ func hideRoutingError(err error) error {
 func (r *Router) callOwner(ctx context.Context, hash uint64, call func(worker *target) error) error {
 	for state := (retrier{}); ; {
 		routes := r.table.Load()
-		worker, called := r.selectRoute(ctx, routes, hash)
+		worker, called := r.selectRoute(ctx, routes, hash, state.failedRelayCount)
 		if worker != nil && worker.isUnreachable.Load() && native.IsRelayed(ctx) && r.waitForProbe(ctx, routes, worker) {
 			continue
 		}
@@ -102,8 +102,15 @@ func (r *Router) callOwner(ctx context.Context, hash uint64, call func(worker *t
 				return nil
 			}
 		}
-		if err = r.waitToRetry(ctx, &state, routes, worker, err); err != nil {
-			return err
+		if finalErr := r.waitToRetry(ctx, &state, routes, worker, err); finalErr != nil {
+			return finalErr
+		}
+		switch {
+		case called != worker && errors.Is(err, errOwnerUnreachable):
+			state.failedRelayCount++
+		case native.IsRelayed(ctx) && errors.Is(err, rpc.ErrDisconnected) && routes == r.table.Load() &&
+			time.Since(state.firstFailure) >= relayTimeout:
+			return errOwnerUnreachable
 		}
 	}
 }
