@@ -1,0 +1,22 @@
+# A relay answered the read guard in place of the owner
+
+**Found by** the tester who recorded clients' requests under faults.
+
+**How it showed.** An endpoint's link to one worker dropped packets, or one connection to it was reset. After an outdated read at another endpoint, the first DELETE then removed
+the unread direct write, for 19 of 20 keys after one reset. Ranges of two versions mixed, and a PUT through the affected endpoint made another client's DELETE fail with 412.
+
+**Cause.** After a disconnect, a router sends its calls for the owner to the next member. That relay had three faults:
+
+- It answered `guard-mutation`, `was-replaced` and `was-written` from its own tables.
+- It combined every lookup as if its path were hot, which drops the reader.
+- It ran the endpoint's writes, and kept them in its own log of replaced versions.
+
+**Fix.** A worker that is not the owner authorizes the three calls and passes them on (`native.ServeAtOwner`), also for a client with an outdated ring. Its own log can still confirm a write.
+It combines a lookup that has a reader only if the path is hot. It reports a write to the owner before the acknowledgment, with the new peer call `log-write`.
+The other calls to an owner, `head-in-store` and `probe-prefix`, return the store's answer, which any worker can give.
+
+**Test.** `TestOnlyTheOwnerAdmitsADelete`, `TestWriteThroughCacheIsKnownAcrossBrokenLink` and `TestWorkersWithDifferentRingsDoNotLoop` fail without the fix.
+Both of the tester's scripts pass. In a loop of reads, writes and deletes through a broken link, a kill, a join, a pause and a drain, needless refusals fell from 70 to 0.
+
+**Cost.** A copy whose source's owner has failed waits for the takeover, as a read does. A write at another worker than the owner takes one more call, of at most 1 s. If that fails, or
+a reader at another endpoint is faster, the write still counts as a direct one.
