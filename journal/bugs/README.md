@@ -100,6 +100,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A refused bulk delete looked successful](refused-bulk-delete-looked-successful.md)
 - [A tab in a metadata value got 403](tab-in-metadata-was-rejected.md)
 - [A multipart move dropped the tags](tags-were-invented.md)
+- [A relay answered the read guard in place of the owner](relay-answered-for-the-owner.md)
 
 ## The store client
 
@@ -110,6 +111,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [On versitygw and MinIO, one object had several keys](store-takes-one-key-for-another.md)
 - [A short stall of the store deadlocked a worker's fetches](resumed-body-deadlock.md)
 - [The limit on store connections collapsed and stayed low](store-connection-limit-collapsed.md)
+- [The offset of the store's clock was added twice](clock-offset-was-added-twice.md)
 
 ## Overload and memory
 
@@ -177,6 +179,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A worker on a restored copy of the store joined the original ring](worker-on-a-copy-of-the-store.md)
 - [A worker that could not accept connections stayed in the ring](worker-that-could-not-accept-stayed-in-the-ring.md)
 - [A worker that could not open store connections stayed in the ring](worker-without-store-connections.md)
+- [Two broken links of one worker failed cached reads](second-relay-was-never-tried.md)
 
 ## Keys and certificates
 
