@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/bench/meter"
+	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
@@ -185,4 +187,27 @@ func TestKnownIssueClosedLoopOnSlowStoreTimesOut(t *testing.T) {
 	}
 	closedLoop, before, after := reports[0].Summary, reports[1].Summary, reports[3].Summary
 	knownissue.Check(t, closedLoop.Errors+before.Errors+after.Errors == 0, "no call times out in a closed loop on a slow store, or at a quarter of its rate")
+}
+
+// Without the limit, the listing takes about 2,150 LISTs.
+func TestKnownIssueThrottledListingIsSlowOrFails(t *testing.T) {
+	const fileCount, maxListCount = 2_000_000, 2400
+	c := startLoadedCluster(t, localcluster.Options{
+		WorkerArguments: []string{"--memory-limit=1GiB"}, Datasets: []string{fmt.Sprint("prefix=big/,size=1KiB,count=", fileCount)},
+	})
+	settings := emulator.DefaultSettings()
+	settings.RequestRate = 25
+	c.SetSettings(settings)
+	startedAt := time.Now()
+	var errorOutput strings.Builder
+	command := clustertest.NewCommand(t, c.cluster, "ls", "s3://sample/big/")
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	lineCount, stats := bytes.Count(output, []byte("\n")), c.GetStats()
+	if err == nil && lineCount != fileCount || err != nil && !strings.Contains(errorOutput.String(), "SlowDown") {
+		t.Fatalf("ls returned %v after %d lines, expected %d lines or SlowDown: %s", err, lineCount, fileCount, &errorOutput)
+	}
+	listCount := stats.Requests["ListObjectsV2"] - stats.Throttled
+	t.Logf("ls returned %v after %v, %d lines and %d served LISTs", err, time.Since(startedAt), lineCount, listCount)
+	knownissue.Check(t, err == nil && listCount <= maxListCount, "a listing of 2,000 pages ends within 2,400 LISTs at 25 requests a second")
 }
