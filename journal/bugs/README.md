@@ -302,6 +302,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [`up` undid a replaced dataset when it restarted the emulator](emulator-restart-reverted-dataset.md)
 - [The test of the benchmark's checker depends on the machine's speed](mix-test-depends-on-machine-speed.md)
 - [Verdicts on the limits and failures that were on record at 64f86ac](recorded-bugs.md)
+- [A long listing on a store with 25 requests a second is slow or fails](throttled-listing-is-slow-or-fails.md)
 - [A resized dataset kept its ETags](resized-dataset-kept-etags.md)
 - [Three tests failed when a worker stalled for a second](tests-fail-when-a-worker-stalls.md)
 - [`verify` failed on a healthy cluster, with refused deletes](verify-failed-on-refused-deletes.md)

@@ -3,6 +3,7 @@
 **Found by** a reading of the manual and the journal. The first 15 rows are limits that entered the manual after a failed run or a change of design. The others are failures and gaps from the journal.
 
 For a fixed row, the named file has the cause, the fix and the tests. A known issue names the test of its row in the README, and what a partly fixed row leaves has one too.
+One "without a test" is a rare failure that no run has reproduced or ruled out. "Unverified" is a gap in the evidence, with no observed failure of the present code, which stays open.
 "Not rerun" means that the case was not run for this table. A rerun is one run of `bee29c9` or a commit just before it, on three cores of a busy machine, which the workers shared with
 the emulator and the load. Other figures come from the named files and from the earlier records.
 
@@ -22,11 +23,11 @@ the emulator and the load. Other figures come from the named files and from the 
 | Clients near their timeout keep failing after a stall | Partly fixed | [release-starts-the-next-overload.md](release-starts-the-next-overload.md). It remains from a latency of three quarters of the timeout. |
 | Calls that are always slow keep admission at 64 | Known issue | `TestKnownIssueSlowCallsKeepTheLimitAtItsMinimum`. A fix caused a worse bug and was undone ([admission-stays-at-its-minimum.md](admission-stays-at-its-minimum.md)). |
 | An overflow of admission shortens other access keys' wait | Fixed | [one-keys-excess-refuses-others.md](one-keys-excess-refuses-others.md) |
-| Recovery from a zone's loss is shown on only 30 workers | Needs many machines | It has since run with 60 on one machine ([large-ring-on-one-machine.md](large-ring-on-one-machine.md)). The README calls 300 unverified. |
+| Recovery from a zone's loss is shown on only 30 workers | Unverified | It has since run with 60 on one machine ([large-ring-on-one-machine.md](large-ring-on-one-machine.md)). The README calls 300 unverified. That needs many machines. |
 | A large ring collapses when it loses a zone at peak load | Known issue | `TestKnownIssueRingChangesAtPeakLoadCostThroughput`. 300 workers served 3 to 25% for over 100 s, before the recovery was reworked. That size needs many machines. |
 | Admission refuses most calls for as long as they are slow | Known issue | `TestKnownIssueSlowCallsKeepTheLimitAtItsMinimum`. The same bug as the limit that stays at 64 ([admission-stays-at-its-minimum.md](admission-stays-at-its-minimum.md)). |
 | A cold start collapses on slow machines | Fixed | [congested-ring-collapses.md](congested-ring-collapses.md), on one machine. |
-| The target's scale and bandwidth are not demonstrated | Needs many machines | One machine cannot run it. The README's limits say so. |
+| The target's scale and bandwidth are not demonstrated | Unverified | One machine cannot run it. The README's limits say so. |
 | An abandoned write replaces a later one | Partly fixed | [late-mutation-undid-later-write.md](late-mutation-undid-later-write.md). It remains with `--allow-unconditional-writes`. |
 | A move over S3 deletes a direct write that it has not copied | Partly fixed | [read-guard-gaps.md](read-guard-gaps.md), [guard-records-were-per-endpoint.md](guard-records-were-per-endpoint.md), [repeated-delete-removes-unread-version.md](repeated-delete-removes-unread-version.md). It remains if both records are lost. |
 | A move out of a mount does the same | Partly fixed | [mount-move-deletes-missed-write.md](mount-move-deletes-missed-write.md). It remains after a remount, or beside another reader. |
@@ -34,25 +35,25 @@ the emulator and the load. Other figures come from the named files and from the 
 | Large uploads have no checksum | Fixed | [uploads-without-checksum.md](uploads-without-checksum.md) |
 | Ranges without `If-Match` mix versions across a restart | Partly fixed | [guard-records-were-per-endpoint.md](guard-records-were-per-endpoint.md). An audit run still had 6 such reads, against 65 before. |
 | 42 reads failed after a zone's loss on 100 workers | Known issue | `TestKnownIssueRingChangesAtPeakLoadCostThroughput`. That run needs 100 machines. No read failed after a zone's loss on one machine, with 30 or 60 workers. |
-| 413 reads failed after the throttling of an overload audit had ended | No bug found | In the reruns on three cores, the audit's own load exceeded them without any fault ([refusals-after-audit-overload.md](refusals-after-audit-overload.md)). |
+| 413 reads failed after the throttling of an overload audit had ended | Known issue, without a test | In the reruns on three cores, the audit's own load exceeded them without any fault ([refusals-after-audit-overload.md](refusals-after-audit-overload.md)). No bug was found, and none was ruled out. |
 | One access key's excess fails other keys' calls | Fixed | [one-keys-excess-refuses-others.md](one-keys-excess-refuses-others.md) |
 | A fixed set of clients keeps failing 1% of its calls | Partly fixed | [release-starts-the-next-overload.md](release-starts-the-next-overload.md). Two of its five modelled loads no longer fail. |
-| Only its author reviewed the last change to admission | Partly reviewed | A tester broke one of the three later fixes, which was undone ([admission-baseline-collapse.md](admission-baseline-collapse.md)). The per-key shares were read but not run. |
+| Only its author reviewed the last change to admission | Unverified | A tester broke one of the three later fixes, which was undone ([admission-baseline-collapse.md](admission-baseline-collapse.md)). The per-key shares were read but not run. |
 | 757 overwrites on a mount got `ESTALE` in an audit | Fixed | [mount-nodes-keep-old-paths.md](mount-nodes-keep-old-paths.md). An audit that overloaded the mount again had no `ESTALE`, although writes queued for up to 230 s. |
 | Reads on a mount take up to 18 s in faults | Known issue | `TestKnownIssueLookupWaitsForUnlinkAtPausedWorker`. The cause is confirmed ([reads-in-faults-exceed-stated-delays.md](reads-in-faults-exceed-stated-delays.md)). |
 | The audit with partitions fails on busy cores | Known issue | `TestKnownIssueOverloadThatExhaustsCPULosesThroughput`. The rerun of `-scenario pipelines -partitions`, beside a compiler, had reads of 34 s before its first kill. All 36,657 violations were of availability, and none was a wrong answer. |
-| A listing passes the limit of 3 s in a partition | Did not recur | It took 3.38 s once, and 3.34 s later. The likely causes were changed without proof, and the slowest read in the last two [long runs](miss-waits-for-overlapping-listings.md#the-long-runs) took 2.79 s. |
+| A listing passes the limit of 3 s in a partition | Gone | It took 3.38 s once, and 3.34 s later. The likely causes were changed without proof, and the slowest read in the last two [long runs](miss-waits-for-overlapping-listings.md#the-long-runs) took 2.79 s. In the 60 partitions of the [last runs](#the-last-runs), it took 2.64 s. |
 | Reads pass the limit of 2 s after a crash, and cached reads wait for a paused store | Partly fixed | Six causes are fixed. The long run then passed once, and failed 1 of 79 faults while the host took a third of its CPU time ([miss-waits-for-overlapping-listings.md](miss-waits-for-overlapping-listings.md#the-long-runs)). |
 | A crash among workers of 64 MiB takes up to 8.5 s and refuses stats | Known issue | The row of `TestKnownIssueCrashWithoutSpareCPUExceedsTheDelayLimit` covers scarce memory too. Apart from an overload it was [not reproduced](reads-in-faults-exceed-stated-delays.md): reads took up to 1.4 s, and none failed. |
 | A silent zone takes 3.4 to 6 s on 30 workers | Known issue | `TestKnownIssueSpreadFailuresExceedTheTakeoverTime`. In the rerun, 10 of 30 workers fell silent at once. The slowest read took 2.95 s, and none failed. In the simulator, spread failures take up to 3.3 s each. |
-| One read returned no bytes | Cause unknown | A fourth reading found no cause, and the client's length check makes it an error; not rerun. |
-| One HEAD got 503 after a takeover | Cause unknown | Four possible causes were changed and none confirmed. It did not recur in 24 partitions, in which no read failed. |
+| One read returned no bytes | Known issue, without a test | A fourth reading found no cause, and the client's length check makes it an error. No read failed in the 18 pauses of the [last runs](#the-last-runs), but that command never reproduced it. |
+| One HEAD got 503 after a takeover | Known issue, without a test | It happened in 1 of 66 injections. Four possible causes were changed and none confirmed. No read failed in 24 later partitions, nor in the 60 of the [last runs](#the-last-runs), which is too few to call it gone. |
 | A takeover gives 503 if held calls fill their limit, or a proxy resets store connections | Fixed, and no bug | The second is fixed ([proxy-closes-store-connections.md](proxy-closes-store-connections.md)). The first is the refusal that bounds a worker's memory, as `docs/overload.md` states; not rerun. |
-| One benchmark of a crash had an error of unknown kind | Did not recur | The rerun of `bench worker-death --files 1000000 --rate 10000 --duration 15s` on 10 workers had no error, and its slowest read took 0.95 s. The cause is unknown. |
-| A worker that could not receive once delayed reads for 12 s | Cause unknown | An incomplete partition in the audit, since fixed, could explain it. The long run has that fault, with a limit of 3 s. Not rerun. |
+| One benchmark of a crash had an error of unknown kind | Known issue, without a test | The rerun of `bench worker-death --files 1000000 --rate 10000 --duration 15s` on 10 workers had no error, and its slowest read took 0.95 s. The cause is unknown. |
+| A worker that could not receive once delayed reads for 12 s | Gone | An incomplete partition in the audit, since fixed, could explain it. In the [last runs](#the-last-runs), that fault lasted 4 s, 12 times, and the slowest read took 2.46 s. The audit itself was not rerun. |
 | A rolling restart at peak load costs up to 42% of the rate | Known issue | `TestKnownIssueRingChangesAtPeakLoadCostThroughput`. 60 workers on one machine [served 62%](large-ring-on-one-machine.md). |
 | An overload on too few cores removed a healthy worker | Known issue | `TestKnownIssueOverloadThatExhaustsCPULosesThroughput`. The three reruns of `bench overload` had no ring change, but nothing rules one out. |
-| A closed loop on a saturated store piles up at one worker | Known issue | The README's row on a closed loop. In the reruns, the phase that finds the capacity had 3 errors on the saturated store with a timeout of 5 s, and 785 and 864 on the slow and the throttled one with 2 s. Where the callers waited was not examined. |
+| A closed loop on a saturated store piles up at one worker | Known issue | `TestKnownIssueClosedLoopOnSlowStoreTimesOut`, whose one run had 508 errors beside 7,893 operations. In the reruns, the phase that finds the capacity had 3 errors on the saturated store with a timeout of 5 s, and 785 and 864 on the slow and the throttled one with 2 s. Where the callers waited was not examined. |
 | The listed subdirectories of watched views are not counted as memory | Fixed | [many-directories-exceed-memory.md](many-directories-exceed-memory.md#evicted-views-kept-their-subdirectories). Workers of 256 MiB peaked at 711 MiB, and now at 225. |
 | Workers of 64 or 128 MiB exceed their limit in an overload | Known issue | `TestKnownIssueOverloadedSmallWorkerExceedsMemoryLimit`. [small-workers-exceed-their-limit.md](small-workers-exceed-their-limit.md) has the failed attempts. |
 | A write waited out a partition of 12 s | Known issue | `TestKnownIssueWriteAtCutOffWorkerWaitsForThePartition`. The wait ends in an error after 30 to 36 s ([write-at-a-cut-off-worker.md](write-at-a-cut-off-worker.md)). |
@@ -61,29 +62,43 @@ the emulator and the load. Other figures come from the named files and from the 
 | Equal fingerprints hide a rewrite | Fixed | [marker-with-equal-fingerprint.md](marker-with-equal-fingerprint.md), [attributes-cached-forever.md](attributes-cached-forever.md). The second of two equal multipart uploads of a marker needs a sync to publish what followed its start, as P6 says. |
 | The default marker names are unchecked | Fixed | [unchecked-default-markers.md](unchecked-default-markers.md). They were compared with source code; the writers were not run. |
 | A denied HEAD fails a listing | Fixed | [refused-name-fails-listing.md](refused-name-fails-listing.md) |
-| Nothing has run against Amazon S3 | Cannot be run here | The README's limits say so. It is still assumed that an upload stays valid after a 412. |
-| Some coherence rules were never in the bounded model | Gap in the tests | Only the simulator and its mutations check them. |
+| Nothing has run against Amazon S3 | Unverified | The README's limits say so. It is still assumed that an upload stays valid after a 412. |
+| Some coherence rules were never in the bounded model | Unverified | Only the simulator and its mutations check them. |
 | The auditor's fix and its tolerance of a 412 had no independent review | Fixed | The fix was since replaced. The tolerance has been reviewed and narrowed ([weakened-tests.md](weakened-tests.md#the-review-of-the-audits-refused-deletes)). |
-| The audit leaves some promises out | Gap in the tests | [verify-missed-staleness-bound.md](verify-missed-staleness-bound.md) covers the 30 s in the fault suite. The audit itself is unchanged. |
+| The audit leaves some promises out | Unverified | [verify-missed-staleness-bound.md](verify-missed-staleness-bound.md) covers the 30 s in the fault suite. The audit still has no slow workers, zones, TLS or mount locks, among others. |
 | Some tests are weaker than they were | Known issue | [weakened-tests.md](weakened-tests.md) has each. |
 | The test of abandoned writes failed under the race detector | Fixed | [tests-fail-when-a-worker-stalls.md](tests-fail-when-a-worker-stalls.md) |
 | One key's backlog reorders the calls of two keys | Fixed | [one-keys-excess-refuses-others.md](one-keys-excess-refuses-others.md) |
-| A few stats failed in the benchmark of a scarce budget | Did not recur | Not reproduced: one run on 10 workers had no error in 12 million stats. Its slowest took 17.4 s, so the bound of 18 s on the wait for the store is the likely cause. |
-| A listing at 25 pages a second outlives its views | Seen only in a model | The model [differs from the real scheduler](../listing-pacing.md#open-a-very-scarce-scheduler), and the read-ahead is unchanged. Not rerun. |
-| The earlier protocol collapsed in a stampede of 300 processes and in a closed loop | Needs many machines | That code is gone. A stampede on 60 workers [had no error](large-ring-on-one-machine.md), but was too slow to finish. |
+| A few stats failed in the benchmark of a scarce budget | Known issue, without a test | Not reproduced: one run on 10 workers had no error in 12 million stats. Its slowest took 17.4 s, so the bound of 18 s on the wait for the store is the likely cause. |
+| A listing at 25 pages a second outlives its views | Known issue | `TestKnownIssueThrottledListingIsSlowOrFails`. Real workers take more LISTs too, and can fail ([throttled-listing-is-slow-or-fails.md](throttled-listing-is-slow-or-fails.md)). |
+| The earlier protocol collapsed in a stampede of 300 processes and in a closed loop | Unverified | That code is gone. A stampede on 60 workers [had no error](large-ring-on-one-machine.md), but was too slow to finish. |
 | A drain whose settlement is lost takes a store lease | Gone | With every settlement message dropped, simulated rings of 2, 4 and 20 settle within 2.1 s: `TestScriptDrainSettlesIfEverySettlementIsLost`. |
 | A second worker with the same ID can replace the first | Fixed | [second-worker-replaced-the-first.md](second-worker-replaced-the-first.md) |
 | Kubernetes does not always space restarts | No bug | The manifest and the manual no longer ask for a spacing, which served the removed standby copies. No pod has run. |
-| The overload benchmark has a single error after the excess on a slow store | Known issue | The README's row on a closed loop has it too. The rerun of seed 17 had 3 errors before the excess and 1 after it, with a timeout of 2 s on the slow store. |
+| The overload benchmark has a single error after the excess on a slow store | Known issue | `TestKnownIssueClosedLoopOnSlowStoreTimesOut` checks those phases too, and its one run had no error in them. An earlier rerun of seed 17 had 3 errors before the excess and 1 after it, with a timeout of 2 s on the slow store. |
 | The admin port is open, grants are text prefixes, TLS is optional, and the control prefix holds a secret | No bug | These are the design that `docs/security.md` states. |
 | Four misleading responses | Fixed | [attributes-cached-forever.md](attributes-cached-forever.md) covers archive tiers, and a 200 for a future `If-Modified-Since` is a valid response. The store's 403 or 400 for the worker's own credentials [is now a 503](store-credentials-blamed-on-clients.md), and a hedged HEAD's quick error [no longer wins](hedged-head-returned-quick-error.md). |
 | rclone with one attempt does not retry half of a status line | Known issue | `TestKnownIssueCrashAfterAProbeCutsTheStatusLine`. [Reproduced](write-at-a-cut-off-worker.md#a-crash-during-a-write). |
 | Deviations from HTTP and XML | Fixed | [endpoint-deviates-from-http.md](endpoint-deviates-from-http.md) |
 | A failure of `MADV_REMOVE` panics | No bug | Going on could send one object's bytes as another's, and the call is checked at start. |
-| Descriptors or goroutines grew in two long runs | Did not recur | A later [long run of 85 faults](cached-read-waits-for-paused-store.md#the-long-runs) had no growth of goroutines, descriptors or memory. In 3 minutes of partitions on three busy cores, one worker went from 146 to 190 descriptors, which is too short to tell a leak from connection pools that fill. |
-| A preload fetched one object twice | Did not recur | The test allows it only after a counted retry, which is the unconfirmed cause. It did not recur in two runs without that allowance. |
+| Descriptors or goroutines grew in two long runs | No bug | The descriptors grew again in the [last runs](#the-last-runs), since the disk tier keeps a file open for each segment, and its limit bounds their number. Goroutines stayed between 224 and 238. The single count of 477 did not recur. |
+| A preload fetched one object twice | Known issue, without a test | The test allows it only after a counted retry, which is the unconfirmed cause. It did not recur in two runs without that allowance. |
 | MinIO's list of uploads differed once | No bug | It recurred in 1 of 4 runs. Without a prefix, MinIO 2025-01-20 lists the uploads of every bucket, to a direct client too, so the test saw a parallel test's. Alone it passed 10 of 10. |
 | The preload test fails if a worker stalls | Fixed | [tests-fail-when-a-worker-stalls.md](tests-fail-when-a-worker-stalls.md) |
 | The test of a duplicate ID fails if a worker stalls | Fixed | [tests-fail-when-a-worker-stalls.md](tests-fail-when-a-worker-stalls.md#the-second-worker-with-one-id) |
 | The test of the benchmark's checker fails on a slow machine | Fixed | [mix-test-depends-on-machine-speed.md](mix-test-depends-on-machine-speed.md) |
 | Other tests depend on a seed or on timing | Partly fixed | [read-ahead-splits-at-false-jump.md](read-ahead-splits-at-false-jump.md#scripts-that-depended-on-their-seed). Three limits do not hold for every seed. |
+
+## The last runs
+
+Each is one run of `TestLongRun -bench-rate 0 -readers 8` with the product code of `776716a`, on three cores of a busy machine. Neither had a violation, a failed read or a removal of a healthy worker.
+
+| `-long`, `-faults` | Faults | Slowest read that counts for the limit of 3 s | Result |
+|---|---|---|---|
+| `9m`, the five partitions between workers | 60 | 2.64 s | **Failed** its check of growth: resident memory went from 265 to 437 MiB |
+| `4m`, `pause past both` | 18 | 2.74 s | Passed, and is too short for that check |
+
+The heap did not grow in the first run, and the worker stayed under its limit of 512 MiB. The likely cause is that, without the benchmark's load, the memory tier fills throughout the run.
+In the second run that tier had 125 of its 304 MiB after 4 minutes, and the rest of the process 177 MiB. The failed run was not repeated, and the check is unchanged.
+
+Descriptors went from 177 to 301 in the first run. In three minutes of the second, open segment files went from 2 to 36, and sockets from 98 to 112.

@@ -38,3 +38,14 @@ If the ID is kept, the checks are as before. Nothing is repeated, and no limit i
 | 20 times, each with a stall of 0.7 to 3.2 s | Passed. The worker lost its ID 12 times, always in a stall of 1.7 s or more |
 | 20 times without a stall, and 5 with stalls and the race detector | Passed |
 | A build whose joiner ignores its predecessor's answers | Failed, with a longest wait of 13 ms |
+
+A reviewer found that a run which lost the ID checked nothing more. The test now goes on with whichever process is outside the ring: it must log the error with the holder's address,
+and `status` must show it, while the holder keeps the ID. Each loss needs a stall of its own. A stall of the test's process counts, between two polls too, since that process runs the workers' proxies.
+
+| Run of that form | Result |
+|---|---|
+| 20 times, each with a stall of the worker of 0.8 to 3.0 s | Passed, with 8 losses of the ID |
+| 12 times, each with a stall of the test's process of 1.8 to 3.5 s | Passed, with 1 loss |
+| 20 times without a stall, and 5 with stalls and the race detector | Passed |
+| A build whose joiner ignores its predecessor's answers | Failed: a loss without a stall |
+| A build in which only a new process reports the conflict, with a stall of 3 s | Failed: no error of the first worker |

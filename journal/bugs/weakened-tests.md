@@ -72,4 +72,4 @@ It still excuses a refusal at one endpoint after a read of the new version at an
 |---|---|---|
 | A prefix sync may take 2 more messages per other worker, in `TestScaleOfMessagesPerOperation` and the test of small directories | Known issue | The old limits of 24, 10 and 10 apply again to all other messages, and the announcements must number exactly 2 per other worker. The old total cannot return, since any worker can have final attributes: 300 workers take 612 messages instead of 14. |
 | A busy block's read on its next holder takes one HEAD instead of none | Known issue | `TestBusyBlockSurvivesItsHolder` requires exactly that HEAD and no GET. A new owner cannot know of the syncs before its time, so it must not show attributes from another worker. |
-| The test of a second worker with one ID accepts the loss of that ID after a measured stall of 0.95 s | Known issue | The old form [failed on a legal outcome](tests-fail-when-a-worker-stalls.md#the-second-worker-with-one-id). A reviewer found the new one slightly weaker: a stall of the test's own process counts too, and a run that loses the ID checks neither the error nor the status. |
+| The test of a second worker with one ID accepts the loss of that ID after a measured stall of 0.95 s | Known issue | The old form [failed on a legal outcome](tests-fail-when-a-worker-stalls.md#the-second-worker-with-one-id). A reviewer found the new one weaker in two ways. A run that lost the ID checked neither the error nor the status, and now checks both on the process that is left outside. A stall of the test's own process still counts, because its proxies carry the heartbeats, and such a stall alone has cost a worker its ID. That last change has had no review. |
