@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -32,7 +33,7 @@ func newSidecarCommand() *cobra.Command {
 		// Terminals and job schedulers signal every process of a job, whose handler may still write a checkpoint.
 		signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 		defer holdBallast()()
-		return sidecar.Serve(control, flags.connect, func(ctx context.Context, path object.Path, version object.Fingerprint) bool {
+		return sidecar.Serve(control, flags.connect, func(ctx context.Context, path object.Path, version object.Fingerprint, since time.Time) bool {
 			// Only a deletion that would otherwise be refused asks this, so the connection is not kept.
 			settings, err := flags.loadSettings(ctx)
 			if err != nil {
@@ -43,7 +44,7 @@ func newSidecarCommand() *cobra.Command {
 				return false
 			}
 			defer cluster.Close()
-			return writethrough.Cluster{Router: cluster}.WasWritten(ctx, path, version)
+			return writethrough.Cluster{Router: cluster}.WasWrittenSince(ctx, path, version, since)
 		})
 	}
 	return command

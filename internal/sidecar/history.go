@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,13 +26,15 @@ const (
 var errUnreadVersion = object.ErrVersionChanged.Withf(
 	"the last read of the file missed a direct write, so nothing has been deleted: read the file again first")
 
-// WriteQuery reports whether version of path is known to have been written through the cache.
-type WriteQuery func(ctx context.Context, path object.Path, version object.Fingerprint) bool
+// WriteQuery reports whether version of path is known to come from a write through the cache that ended after since.
+type WriteQuery func(ctx context.Context, path object.Path, version object.Fingerprint, since time.Time) bool
 
 type readRecord struct {
 	versionHash uint64
 	// readAt is 0 in a cleared record.
 	readAt clock.Time
+	// lookupStartedAt is the start of a lookup that has returned the version to a read, or the zero time.
+	lookupStartedAt time.Time
 }
 
 // readHistory has the version that was last read of each path, by the path's hash. A read can miss a direct write, and a
@@ -46,10 +49,15 @@ func newReadHistory(wasWrittenThrough WriteQuery) *readHistory {
 	return &readHistory{wasWrittenThrough: wasWrittenThrough, records: recentmap.New[uint64, readRecord](readHistorySize)}
 }
 
-func (h *readHistory) recordRead(path object.Path, version object.Fingerprint, readAt clock.Time) {
-	record := readRecord{object.HashVersion(path, version.ETag), readAt}
+func (h *readHistory) recordRead(path object.Path, version object.Fingerprint, readAt clock.Time, lookupStartedAt time.Time) {
+	record := readRecord{object.HashVersion(path, version.ETag), readAt, lookupStartedAt}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if lookupStartedAt.IsZero() { // The caller has named the version, as it does for a file that a batch had no room for.
+		if previous := h.records.Get(path.Hash()); previous.versionHash == record.versionHash {
+			record.lookupStartedAt = previous.lookupStartedAt
+		}
+	}
 	h.records.Set(path.Hash(), record)
 }
 
@@ -102,7 +110,8 @@ func (h *readHistory) checkDeletion(ctx context.Context, cache *client.Client, p
 		return err
 	}
 	_, readAt, err := transfer.EstimateStoreTime(ctx, cache, path, record.readAt)
-	if err == nil && current.LastModified > readAt+maxClockSkewSeconds || h.wasWrittenThrough(ctx, path, current) {
+	// The lookup would have returned a write that had ended before it, unless that was replaced and restored directly.
+	if err == nil && current.LastModified > readAt+maxClockSkewSeconds || h.wasWrittenThrough(ctx, path, current, record.lookupStartedAt) {
 		return nil
 	}
 	return errUnreadVersion

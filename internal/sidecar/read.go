@@ -3,6 +3,7 @@ package sidecar
 import (
 	"context"
 	"io"
+	"time"
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -33,14 +34,16 @@ func (s *session) statPaths(a *arguments) (message, error) {
 func (s *session) openVersion(a *arguments) (_ message, err error) {
 	path := a.takePath()
 	var version client.Version
+	var lookupStartedAt time.Time
 	if len(a.fields) > 0 {
 		version = a.takeVersion()
 		err = a.err
 	} else {
+		lookupStartedAt = time.Now()
 		version, err = s.cache.Stat(s.ctx, path)
 	}
 	if err == nil {
-		s.server.history.recordRead(path, version, clock.Now())
+		s.server.history.recordRead(path, version, clock.Now(), lookupStartedAt)
 	}
 	return message{formatVersion(version)}, err
 }
@@ -55,13 +58,14 @@ func (s *session) readRanges(a *arguments) (message, error) {
 	if a.err != nil {
 		return nil, a.err
 	}
+	lookupStartedAt := time.Now()
 	results, err := s.cache.ReadBatch(s.ctx, reads, min(maxBatchBytes, maxBatchBytesPerRead*int64(len(reads))))
 	fields, readAt := make(message, 3*len(results)), clock.Now()
 	for index, result := range results {
 		fields[index], fields[len(results)+index] = formatError(result.Err), result.Data
 		fields[2*len(results)+index] = formatVersion(result.Version)
 		if result.Err == nil {
-			s.server.history.recordRead(reads[index].Path, result.Version, readAt)
+			s.server.history.recordRead(reads[index].Path, result.Version, readAt, lookupStartedAt)
 		}
 	}
 	return fields, err

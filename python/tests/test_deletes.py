@@ -86,8 +86,29 @@ def test_rm_is_refused_after_an_outdated_read_of_another_process(cluster, client
     assert "VersionChangedError" in result.stderr
 
 
-@pytest.mark.xfail(strict=False, reason="any write that the owner remembers explains an outdated read")
-def test_rm_keeps_a_restored_write_after_an_outdated_read(cluster, client, path):
+def test_delete_admits_a_write_that_follows_the_stat_of_a_read_version(client, path):
+    client.write(path, b"old")
+    version = client.stat(path)
+    client.read(path)
+    program = "import ringcache, sys; ringcache.Client().write(sys.argv[1], b'new')"
+    subprocess.run([sys.executable, "-c", program, path], check=True)
+    time.sleep(1.1)  # The owner allows 1 s for the transit of a query.
+    client.open(path, version).close()
+    client.delete(path)
+    with pytest.raises(FileNotFoundError):
+        client.stat(path)
+
+
+@pytest.mark.parametrize(
+    "read_file",
+    [
+        "cat_file",
+        "open",
+        pytest.param("open_version", marks=pytest.mark.xfail(strict=False, reason="a Version has no lookup time")),
+    ],
+    indirect=True,
+)
+def test_rm_keeps_a_restored_write_after_an_outdated_read(cluster, client, path, read_file):
     def get_stored_time():
         bucket, key = path.split("/", 1)
         return cluster.store.head_object(Bucket=bucket, Key=key)["LastModified"]
@@ -102,8 +123,11 @@ def test_rm_keeps_a_restored_write_after_an_outdated_read(cluster, client, path)
         cluster.write_to_store(path, b"restored")
         return get_stored_time() == written_at
 
-    wait_until(restore_within_one_second)
-    time.sleep(1.1)  # The owner allows 1 s for the transit of a query.
-    assert client.read(path) == b"removed"
+    def read_after_restore():
+        wait_until(restore_within_one_second)
+        time.sleep(1.1)  # The owner allows 1 s for the transit of a query.
+        return read_file()
+
+    wait_until(lambda: read_after_restore() == b"removed")  # A refresh can find the write before the read.
     with pytest.raises(ringcache.VersionChangedError):
         client.delete(path)

@@ -41,13 +41,9 @@ func (c Cluster) WasReplaced(ctx context.Context, path object.Path, maxAge time.
 	return err == nil && wasReplaced
 }
 
-// WasWritten reports whether the owner of path remembers a write through the cache that created version.
-func (c Cluster) WasWritten(ctx context.Context, path object.Path, version object.Fingerprint) bool {
-	return c.WasWrittenSince(ctx, path, version, time.Time{})
-}
-
-// WasWrittenSince is WasWritten for a write that a request which started at since can have missed. If the write was earlier,
-// the store has lacked the version in between, as before an undelete. The zero time admits any write.
+// WasWrittenSince reports whether the owner of path remembers a write through the cache that created version, and that a request which
+// started at since can have missed. If the write was earlier, the store has lacked the version in between, as before an undelete.
+// The zero time admits any write.
 func (c Cluster) WasWrittenSince(ctx context.Context, path object.Path, version object.Fingerprint, since time.Time) bool {
 	if c.Sync(ctx, path) != nil { // It updates an outdated ring. A stat would count as a client's lookup.
 		return false

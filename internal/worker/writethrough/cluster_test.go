@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/router"
@@ -159,12 +160,12 @@ func TestWriteThroughCacheIsKnownAcrossBrokenLink(t *testing.T) {
 			nativetest.Check(t, errors.Join(headErr, putErr, err))
 			for name, endpoint := range map[string]Cluster{"healthy": c.healthy, "relayed": gateway} {
 				wasReplaced := endpoint.WasReplaced(t.Context(), guardedPath, native.ReadTimeout, object.HashVersion(guardedPath, replaced.ETag))
-				wasWritten := endpoint.WasWritten(t.Context(), guardedPath, created.Fingerprint)
+				wasWritten := endpoint.WasWrittenSince(t.Context(), guardedPath, created.Fingerprint, time.Time{})
 				if err := admitDelete(t, endpoint); err != nil || !wasReplaced || !wasWritten {
 					t.Errorf("at the %s endpoint, AdmitDelete returned %v, WasReplaced %t and WasWritten %t, expected nil, true and true",
 						name, err, wasReplaced, wasWritten)
 				}
-				if endpoint.WasWritten(t.Context(), guardedPath, replaced.Fingerprint) {
+				if endpoint.WasWrittenSince(t.Context(), guardedPath, replaced.Fingerprint, time.Time{}) {
 					t.Errorf("at the %s endpoint, WasWritten returned true for a direct write", name)
 				}
 			}
