@@ -28,5 +28,7 @@ Any logged write also explained an outdated *read*, so a restore by removing a l
 The mount now keeps the start of each version's last lookup, and a write explains the read only if it ended after that. `TestNamespace/restored-write-after-outdated-read` failed before the fix. It also requires that
 a descriptor which is reopened after a write through the cache causes no refusal. It costs 8 bytes for each inode and each recorded open.
 
-In Python it remains, and no fix was built. A `Version` reaches the sidecar without the time of its lookup. So a read of a cached version after a restore, and a read of a `Version` that the program has kept
-since before an ordinary write, are the same call. `test_rm_keeps_a_restored_write_after_an_outdated_read` is marked as expected to fail. Left to try: the rule for those reads that the sidecar resolves itself.
+Python's sidecar applies the same rule to the reads whose version it looks up itself, which are all of fsspec's. Two cases of `test_rm_keeps_a_restored_write_after_an_outdated_read` failed before. It costs 24 bytes for each recorded read.
+
+It remains for `Client.open` with a `Version`, which reaches the sidecar without the time of its lookup. So a read of a cached version after a restore, and a read of a `Version` that the program has kept
+since before an ordinary write, are the same call. The test's case `open_version` is marked as expected to fail, and `test_delete_admits_a_write_that_follows_the_stat_of_a_read_version` has the other program.
