@@ -40,7 +40,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *gofuse.FlushIn) gofuse
 		if closer.state == stateKilled && h.file.isDirty.Load() {
 			h.file.detachIfOrphaned()
 		}
-		return gofuse.OK
+		return f.toStatus("close", h.path.path, h.tagError)
 	}
 	if index >= 0 {
 		h.lockOwners = slices.Delete(h.lockOwners, index, index+1)
@@ -50,7 +50,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *gofuse.FlushIn) gofuse
 		h.closeError = err
 		h.file.needsRetry = h.file.needsRetry || err != nil && !errors.Is(err, errKilledWriter)
 	}
-	return f.toStatus("close", h.path.path, err)
+	return f.toStatus("close", h.path.path, cmp.Or(err, h.tagError))
 }
 
 // recordKillLocked updates what h knows of killed processes at a close by closer, which may have unstored writes if hasWritten.
@@ -228,7 +228,7 @@ func (f *fileSystem) Fsync(_ <-chan struct{}, in *gofuse.FsyncIn) gofuse.Status 
 	if !h.isWriter {
 		return f.toStatus("fsync", h.path.path, f.storeForNonWriterLocked(s, in.Pid))
 	}
-	return f.toStatus("fsync", h.path.path, f.storeForWriterLocked(h))
+	return f.toStatus("fsync", h.path.path, cmp.Or(f.storeForWriterLocked(h), h.tagError))
 }
 
 // storeForWriterLocked stores the file of h, even if it is empty, without the rights of other opens that have lost a holder.

@@ -50,6 +50,8 @@ type handle struct {
 	hasKilledHolder bool
 	// closeError is the failure with which the last close has reported that the changes are not stored.
 	closeError error
+	// tagError is the failure of the check for tags. Every later write, truncation, fsync and close of the handle returns it.
+	tagError error
 	// isOverwritten is set on a read-only handle once O_TRUNC has discarded the bytes that it was reading.
 	isOverwritten bool
 }

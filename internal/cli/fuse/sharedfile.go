@@ -242,9 +242,6 @@ func (f *fileSystem) changeLocked(s *sharedFile, keptSize int64, change func() e
 
 func (f *fileSystem) truncateLocked(h *handle, lockOwner uint64, size int64) error {
 	defer h.file.markChanged(h, lockOwner)
-	if h.file.spoolError == nil {
-		h.file.spoolError = f.checkUntaggedLocked(h.file)
-	}
 	return f.changeLocked(h.file, size, func() error {
 		err := h.file.spool.Truncate(size)
 		if err == nil {

@@ -7,6 +7,17 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
+// checkHandleChangeLocked is checkUntaggedLocked for a change through h, whose failure persists for h alone.
+//
+// It exempts O_RDWR, except for an append. SQLite changes its files through such descriptors in order to read them, as when it
+// rolls back a journal or resets its WAL index, so a refusal would make the database unreadable.
+func (f *fileSystem) checkHandleChangeLocked(h *handle, isAppend bool) error {
+	if h.tagError == nil && (isAppend || h.description.accessMode != syscall.O_RDWR) {
+		h.tagError = f.checkUntaggedLocked(h.file)
+	}
+	return h.tagError
+}
+
 // checkUntaggedLocked returns EPERM if the first change of s would replace a tagged object, since no upload carries tags.
 // A permanent failure to read them allows the change: otherwise workers without s3:GetObjectTagging would fail every append.
 func (f *fileSystem) checkUntaggedLocked(s *sharedFile) error {

@@ -14,13 +14,16 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (
 	s, offset, isMapped := h.file, int64(in.Offset), in.WriteFlags&gofuse.WRITE_CACHE != 0
 	h.path.mu.Lock()
 	defer h.path.unlock()
-	// The kernel derives the offset of an append from a size that it may have cached before a truncation by path.
-	if in.Flags&syscall.O_APPEND != 0 && !isMapped {
-		offset, s.hasAppend = s.size.Load(), true
-	}
+	isAppend := in.Flags&syscall.O_APPEND != 0 && !isMapped
 	// munmap cannot report a refusal, so that would lose the changes to a mapping instead of the tags.
-	if !isMapped && s.spoolError == nil {
-		s.spoolError = f.checkUntaggedLocked(s)
+	if !isMapped {
+		if err := f.checkHandleChangeLocked(h, isAppend); err != nil {
+			return 0, f.toStatus("write", h.path.path, err)
+		}
+	}
+	// The kernel derives the offset of an append from a size that it may have cached before a truncation by path.
+	if isAppend {
+		offset, s.hasAppend = s.size.Load(), true
 	}
 	err := f.changeLocked(s, math.MaxInt64, func() (err error) {
 		if isMapped {
@@ -57,7 +60,9 @@ func (f *fileSystem) SetAttr(_ <-chan struct{}, in *gofuse.SetAttrIn, out *gofus
 	if hasSize && hasHandle {
 		h := f.handles.get(id)
 		h.path.mu.Lock()
-		err = f.truncateLocked(h, in.LockOwner, int64(size))
+		if err = f.checkHandleChangeLocked(h, false); err == nil {
+			err = f.truncateLocked(h, in.LockOwner, int64(size))
+		}
 		h.path.unlock()
 	} else if hasSize {
 		err = f.truncatePath(n, reservationKey{path, in.Pid}, int64(size))

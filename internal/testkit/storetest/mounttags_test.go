@@ -4,6 +4,7 @@ package storetest_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -31,9 +32,11 @@ func TestTaggedObjectOnMount(t *testing.T) {
 		Credentials: credentials.NewStaticCredentialsProvider(external.AccessKeyID, external.Secret, ""),
 	})
 	_, root := clustertest.StartMount(t, clustertest.Start(t, localcluster.Options{ExternalStore: external}), "s3://"+direct.Bucket+"/")
+	objectCount := 0
 	// changeObject stores "ab" with tagging, applies change to its file, and returns how many tags remain.
 	changeObject := func(t *testing.T, tagging string, change func(path string) error, expectedErr error, expectedContent string) int {
-		direct, key := direct, filepath.Base(t.Name())
+		objectCount++
+		direct, key := direct, fmt.Sprint(filepath.Base(t.Name()), objectCount)
 		direct.T = t
 		_, err := sdk.PutObject(t.Context(), &s3.PutObjectInput{
 			Bucket: &direct.Bucket, Key: &key, Body: strings.NewReader("ab"), Tagging: &tagging,
@@ -51,10 +54,11 @@ func TestTaggedObjectOnMount(t *testing.T) {
 		change  func(path string) error
 		content string
 	}{
-		"append":    {newFileChange(os.O_WRONLY|os.O_APPEND, writeByte), "abx"},
-		"write":     {newFileChange(os.O_RDWR, writeByte), "xb"},
-		"ftruncate": {newFileChange(os.O_RDWR, func(file *os.File) error { return file.Truncate(1) }), "a"},
-		"truncate":  {func(path string) error { return os.Truncate(path, 1) }, "a"},
+		"append":            {newFileChange(os.O_WRONLY|os.O_APPEND, writeByte), "abx"},
+		"read-write-append": {newFileChange(os.O_RDWR|os.O_APPEND, writeByte), "abx"},
+		"write":             {newFileChange(os.O_WRONLY, writeByte), "xb"},
+		"ftruncate":         {newFileChange(os.O_WRONLY, truncateToOneByte), "a"},
+		"truncate":          {func(path string) error { return os.Truncate(path, 1) }, "a"},
 	} {
 		t.Run("tagged-"+name, func(t *testing.T) {
 			if count := changeObject(t, "retain=yes", test.change, syscall.EPERM, "ab"); count != 1 {
@@ -63,6 +67,31 @@ func TestTaggedObjectOnMount(t *testing.T) {
 		})
 		t.Run("untagged-"+name, func(t *testing.T) { changeObject(t, "", test.change, nil, test.content) })
 	}
+	// SQLite needs these changes in order to read a database that has a hot journal or a leftover WAL index.
+	t.Run("KnownIssueReadWriteDescriptorDropsTags", func(t *testing.T) {
+		afterWrite := changeObject(t, "retain=yes", newFileChange(os.O_RDWR, writeByte), nil, "xb")
+		afterTruncation := changeObject(t, "retain=yes", newFileChange(os.O_RDWR, truncateToOneByte), nil, "a")
+		knownissue.Check(t, afterWrite == 1 && afterTruncation == 1, "a change through an O_RDWR descriptor keeps the object's tags")
+	})
+	t.Run("rename-after-refusal", func(t *testing.T) {
+		renameAfterRefusal := func(path string) error {
+			file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+			if err != nil {
+				return err
+			}
+			writeErr := writeByte(file)
+			renameErr := errors.Join(os.Rename(path, path+".1"), os.Rename(path+".1", path))
+			for _, err := range []error{writeErr, writeByte(file), file.Sync(), file.Close()} {
+				if !errors.Is(err, syscall.EPERM) {
+					t.Errorf("a call on the refused descriptor returned %v, expected EPERM", err)
+				}
+			}
+			return renameErr
+		}
+		if count := changeObject(t, "retain=yes", renameAfterRefusal, nil, "ab"); count != 1 {
+			t.Errorf("the object has %d tags, expected 1", count)
+		}
+	})
 	t.Run("overwrite", func(t *testing.T) {
 		changeObject(t, "retain=yes", newFileChange(os.O_WRONLY|os.O_TRUNC, writeByte), nil, "x")
 	})
@@ -87,6 +116,8 @@ func TestTaggedObjectOnMount(t *testing.T) {
 		knownissue.Check(t, count == 1, "a change through a shared mapping keeps the object's tags")
 	})
 }
+
+func truncateToOneByte(file *os.File) error { return file.Truncate(1) }
 
 func writeByte(file *os.File) error {
 	_, err := file.WriteString("x")
