@@ -37,6 +37,8 @@ type sharedFile struct {
 	keepsAttributes bool
 	// spoolError is the first failure to change the spool. Content with a gap is never uploaded.
 	spoolError error
+	// wasChanged is set from the first change until revert, also while the store holds the content.
+	wasChanged bool
 	// isHidden is set from an O_TRUNC of stored bytes until the next close, so that readers get the stored version.
 	isHidden bool
 	// isEmptyingDeferred is set from a close that left an overwrite empty and unstored until the next change. The
@@ -119,6 +121,7 @@ func (p *openPath) getCurrentFileLocked(version object.Fingerprint) *sharedFile 
 func (s *sharedFile) revert() {
 	s.discardSpool()
 	s.markStored()
+	s.wasChanged = false
 	s.size.Store(s.base.Size)
 	s.modifiedAt.Store(s.base.LastModified * int64(time.Second))
 }
@@ -153,7 +156,7 @@ func (s *sharedFile) markChanged(h *handle, lockOwner uint64) {
 	}
 	s.isDirty.Store(true)
 	s.modifiedAt.Store(time.Now().UnixNano())
-	s.isEmptyingDeferred = false
+	s.wasChanged, s.isEmptyingDeferred = true, false
 	h.hasChanges, h.isOverwriting, h.isAbandoned, h.closeError = true, h.isOverwrite, false, nil
 	if lockOwner != 0 && !slices.Contains(h.lockOwners, lockOwner) {
 		h.lockOwners = append(h.lockOwners, lockOwner)
@@ -165,6 +168,7 @@ func (s *sharedFile) markChanged(h *handle, lockOwner uint64) {
 func (s *sharedFile) markChangedByMapping() {
 	s.isDirty.Store(true)
 	s.modifiedAt.Store(time.Now().UnixNano())
+	s.wasChanged = true
 	isOverwrite := !slices.ContainsFunc(s.handles, func(h *handle) bool { return h.isWriter && !h.isOverwrite })
 	for _, h := range s.handles {
 		if h.isWriter && !h.isAbandoned {

@@ -21,7 +21,7 @@ func (f *fileSystem) checkHandleChangeLocked(h *handle, isAppend bool) error {
 // checkUntaggedLocked returns EPERM if the first change of s would replace a tagged object, since no upload carries tags.
 // A permanent failure to read them allows the change: otherwise workers without s3:GetObjectTagging would fail every append.
 func (f *fileSystem) checkUntaggedLocked(s *sharedFile) error {
-	if s.spool != nil || s.isDirty.Load() || !s.base.Exists() || s.owner.path == "" {
+	if s.wasChanged || !s.base.Exists() || s.owner.path == "" {
 		return nil
 	}
 	ctx, cancel := f.newRequestContext()

@@ -36,3 +36,29 @@ func testAppendWithUnreadableTags(f fixture) {
 		f.Fatalf("the mount logged %d warnings about unreadable tags, expected 1", count)
 	}
 }
+
+// A removal downloads an open file first. The failure of GetObjectTagging shows that the append still sends that request.
+func testTagCheckAfterFailedRemoval(f fixture) {
+	f = f.startOwnMount("--timeout=5s")
+	f.put("source", []byte("b"))
+	for key, remove := range map[string]func(path string) error{
+		"unlinked": syscall.Unlink,
+		"replaced": func(path string) error { return syscall.Rename(f.getPath("source"), path) },
+	} {
+		f.put(key, []byte("a"))
+		file := f.open(key, os.O_WRONLY|os.O_APPEND)
+		for status, operations := range map[int][]string{
+			http.StatusForbidden:           {"DeleteObject", "CopyObject"},
+			http.StatusInternalServerError: {"GetObjectTagging"},
+		} {
+			_, err := f.control.AddFault(f.Context(), emulator.Fault{Kind: emulator.FaultError, Status: status, Prefix: f.prefix, Operations: operations})
+			f.check(err)
+		}
+		f.checkError(remove(f.getPath(key)), syscall.EACCES)
+		_, err := file.WriteString("x")
+		f.checkError(err, syscall.EIO)
+		f.checkError(file.Close(), syscall.EIO)
+		f.clearFaults()
+		f.checkStored(key, "a")
+	}
+}

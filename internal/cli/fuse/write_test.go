@@ -132,6 +132,7 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("directory-times", testDirectoryTimes)
 	f.runInDirectory("exclusive-mkdir", testExclusiveMkdir)
 	f.runInDirectory("append-with-unreadable-tags", testAppendWithUnreadableTags)
+	f.runInDirectory("tag-check-after-failed-removal", testTagCheckAfterFailedRemoval)
 	f.runInDirectory("queued-overwrites", testQueuedOverwrites)
 	f.runInDirectory("missed-direct-write", testMissedDirectWrite)
 	f.runInDirectory("restored-write-after-outdated-read", testRestoredWriteAfterOutdatedRead)
