@@ -140,6 +140,7 @@ func (f *fileSystem) findSharedFile(key reservationKey) (*sharedFile, error) {
 	if visible == nil && !isReserved {
 		return nil, nil
 	}
+	startedAt := time.Now().UnixNano()
 	if !isReserved {
 		version, err := f.statFile(key.path)
 		if err != nil {
@@ -147,6 +148,7 @@ func (f *fileSystem) findSharedFile(key reservationKey) (*sharedFile, error) {
 		}
 		visible = f.paths.findVisible(key.path)
 		if visible != nil && visible.etag == version.ETag && !visible.needsExactBase {
+			visible.file.node.lookupStartedAt.Store(startedAt)
 			return visible.file, nil
 		}
 	}
@@ -164,7 +166,11 @@ func (f *fileSystem) findSharedFile(key reservationKey) (*sharedFile, error) {
 	} else if !isShared {
 		return nil, nil
 	}
-	return p.getCurrentFileLocked(version), nil
+	s := p.getCurrentFileLocked(version)
+	if s.base.ETag == version.ETag {
+		s.node.lookupStartedAt.Store(startedAt)
+	}
+	return s, nil
 }
 
 func (f *fileSystem) lookUpStored(path object.Path, out *gofuse.EntryOut) error {

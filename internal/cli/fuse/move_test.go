@@ -184,30 +184,53 @@ func testTreeWalk(f fixture) {
 	}
 }
 
+// checkUnlinkKeepsRestoredWrite opens the file with idleFlags before a restore, and reads it after that.
 // The store keeps no versions, so equal bytes within the same second stand for a restore with the old Last-Modified.
-func testRestoredWriteAfterOutdatedRead(f fixture) {
+func checkUnlinkKeepsRestoredWrite(f fixture, idleFlags int) {
+	var idle *os.File
 	getStoredVersion := func() object.Fingerprint {
 		info, err := f.direct.Head(f.Context(), f.getObjectPath("f"))
 		f.check(err)
 		return info.Fingerprint
 	}
 	f.waitUntil("the write and its restore fall into one second", func() bool {
+		if idle != nil {
+			f.check(idle.Close())
+		}
 		f.put("f", []byte("restored"))
 		written := getStoredVersion()
 		f.putDirectly("f", "removed")
 		f.check(f.client.Sync(f.Context(), f.getObjectPath("f")))
 		f.checkMounted("f", "removed")
+		idle = f.open("f", idleFlags)
 		f.putDirectly("f", "restored")
 		return getStoredVersion() == written
 	})
 	time.Sleep(1100 * time.Millisecond) // The owner allows 1 s for the transit of the mount's query.
 	copied := f.readFile(f.getPath("f"))
+	f.check(idle.Close())
 	f.check(f.client.Sync(f.Context(), f.getObjectPath("f")))
 	if copied != "restored" {
 		f.checkError(syscall.Unlink(f.getPath("f")), syscall.EBUSY)
 		f.checkContent("f", "restored")
 	}
 	f.check(syscall.Unlink(f.getPath("f")))
+}
+
+func testRestoredWriteBesideIdleWriter(f fixture) {
+	checkUnlinkKeepsRestoredWrite(f, os.O_RDWR)
+
+	// A write through the cache that follows the read of a shared file causes no refusal.
+	f.put("g", []byte("old"))
+	f.open("g", os.O_RDWR)
+	f.checkMounted("g", "old")
+	f.put("g", []byte("new"))
+	time.Sleep(1100 * time.Millisecond)
+	f.check(syscall.Unlink(f.getPath("g")))
+}
+
+func testRestoredWriteAfterOutdatedRead(f fixture) {
+	checkUnlinkKeepsRestoredWrite(f, os.O_RDONLY)
 
 	// A reopened descriptor reads an outdated version without a lookup, which says nothing against the write.
 	f.put("g", []byte("old"))

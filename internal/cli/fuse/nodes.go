@@ -26,7 +26,8 @@ type node struct {
 	kind    nodeKind
 	version object.Fingerprint // of a versionNode
 	file    *sharedFile        // of a sharedNode
-	// lookupStartedAt is the start of the last lookup that has returned a versionNode, in Unix nanoseconds.
+	// lookupStartedAt is the start of the last lookup that has found the version of a versionNode, or the base of a
+	// sharedNode, in Unix nanoseconds.
 	lookupStartedAt atomic.Int64
 	// A directory exists without a key while removalCount removals under it are in progress, and from the one that has
 	// emptied it, at emptiedAt (Unix nanoseconds), until a key is seen under it again.

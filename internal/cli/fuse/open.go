@@ -167,7 +167,7 @@ func (f *fileSystem) openSharedLocked(s *sharedFile, pid, flags uint32, isWriter
 		}
 		s.markChanged(h, 0)
 	} else if s.base.Exists() {
-		f.history.recordRead(s.owner.path, s.base.ETag, 0, time.Now())
+		f.history.recordRead(s.owner.path, s.base.ETag, s.node.lookupStartedAt.Load(), time.Now())
 	}
 	s.handles = append(s.handles, h)
 	*out = gofuse.OpenOut{Fh: f.handles.add(h), OpenFlags: gofuse.FOPEN_DIRECT_IO}

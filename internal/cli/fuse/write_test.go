@@ -136,6 +136,7 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("queued-overwrites", testQueuedOverwrites)
 	f.runInDirectory("missed-direct-write", testMissedDirectWrite)
 	f.runInDirectory("restored-write-after-outdated-read", testRestoredWriteAfterOutdatedRead)
+	f.runInDirectory("restored-write-beside-idle-writer", testRestoredWriteBesideIdleWriter)
 	f.runInDirectory("copy-of-empty-directory", testCopyOfEmptyDirectory)
 	f.runInDirectory("listing-beside-new-file", testListingBesideNewFile)
 	f.runInDirectory("marker-rewritten", testMarkerRewrittenDuringRename)
