@@ -195,6 +195,8 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 ## The mount
 
 - [An append on the mount dropped the object's tags and storage class (partly open)](mount-append-drops-tags.md)
+- [A refused write made a tagged SQLite database unreadable](mount-refusal-made-database-unreadable.md)
+- [An append after a failed removal dropped the tags](mount-failed-removal-skips-tag-check.md)
 - [An append or an exclusive file on the mount replaced another client's write](mount-append-replaces-other-write.md)
 - [A close on the mount outlasted --timeout forty times](mount-close-outlasts-timeout.md)
 - [A descriptor that is passed to an older process did not keep a file from being emptied (partly open)](mount-descriptor-in-older-process.md)

@@ -28,6 +28,9 @@ Any logged write also explained an outdated *read*, so a restore by removing a l
 The mount now keeps the start of each version's last lookup, and a write explains the read only if it ended after that. `TestNamespace/restored-write-after-outdated-read` failed before the fix. It also requires that
 a descriptor which is reopened after a write through the cache causes no refusal. It costs 8 bytes for each inode and each recorded open.
 
+The tester of the mount's fixes found that this missed a read beside an idle descriptor with `O_RDWR`. Such a read shares the writer's file, whose open was recorded without a lookup. The lookup of a shared file
+now keeps its start too, if it has found the file's base in the cache. `TestNamespace/restored-write-beside-idle-writer` failed before that, and the tester's script now gets `EBUSY`.
+
 Python's sidecar applies the same rule to the reads whose version it looks up itself, which are all of fsspec's. Two cases of `test_rm_keeps_a_restored_write_after_an_outdated_read` failed before. It costs 24 bytes for each recorded read.
 
 It remains for `Client.open` with a `Version`, which reaches the sidecar without the time of its lookup. So a read of a cached version after a restore, and a read of a `Version` that the program has kept
