@@ -64,7 +64,7 @@ func (w *worker) getDepartureDelay() time.Duration {
 	return min(max(time.Until(w.config.CertificateExpiry), 0), drainTimeout-expiredDrainTimeout) + expiredDrainTimeout
 }
 
-// waitForSuccessor returns when finished is closed, successorOverlap after another member has accepted a hold, or after
+// waitForSuccessor returns when finished is closed, once another member has kept a hold for successorOverlap, or after
 // finishTimeout. A write needs a ring for its sync, and none would be left if all stopping workers left. The hold lasts
 // until finished is closed.
 func (w *worker) waitForSuccessor(finished chan struct{}) {
@@ -77,24 +77,27 @@ func (w *worker) waitForSuccessor(finished chan struct{}) {
 	go w.holdSuccessor(ctx, sync.OnceFunc(func() { close(held) }))
 	select {
 	case <-held:
-		if clock.Sleep(ctx, successorOverlap) == nil {
-			w.config.Logger.Info("accepted requests are still running, and continue outside the ring")
-		}
+		w.config.Logger.Info("accepted requests are still running, and continue outside the ring")
 	case <-ctx.Done():
 	}
 }
 
-// holdSuccessor keeps one other member from exiting until ctx ends, and calls onHold after each success.
+// holdSuccessor keeps one other member from exiting until ctx ends, and calls onHold after each renewal from successorOverlap
+// after that member's first hold on.
 func (w *worker) holdSuccessor(ctx context.Context, onHold func()) {
 	var successor []ring.Member
+	var heldSince time.Time
 	for ctx.Err() == nil {
 		// Outside the ring, only members can name their replacements. This also keeps the connections for syncs open, which
 		// cannot be opened again once a member's certificate has expired.
 		w.router.RequestRefresh()
 		candidates := slices.Concat(successor, w.router.Ring().Members)
 		if index := slices.IndexFunc(candidates, func(member ring.Member) bool { return w.holdMember(ctx, member) }); index >= 0 {
-			successor = candidates[index : index+1]
-			onHold()
+			if len(successor) == 0 || successor[0].Address != candidates[index].Address {
+				successor, heldSince = candidates[index:index+1], time.Now()
+			} else if time.Since(heldSince) >= successorOverlap {
+				onHold()
+			}
 		}
 		_ = clock.Sleep(ctx, successorPollInterval)
 	}

@@ -15,3 +15,15 @@ left as soon as a new one had joined, which can be between two refreshes. So a w
 No upload failed either when 4 or 12 workers all had slow uploads at the expiry.
 
 **Cost.** Two questions for the ring each second from such a worker. One that had to wait for a successor leaves 2 s later.
+
+## The successor died during the overlap
+
+**Found by** the tester of the cluster's fixes. Of two workers, one got SIGTERM during slow uploads, and the other was killed 19 s later. The first left an empty ring, and its uploads ended with 500.
+
+**Cause.** The fix above slept for the 2 s, and did not check that the hold still stood.
+
+**Fix.** The worker leaves only after a renewal at least 2 s after that member's first hold. A successor that dies later still fails the sync, as any loss of the whole ring does.
+
+**Test.** `TestStoppingWorkerStaysIfItsSuccessorFailsDuringTheOverlap` failed without the fix. The tester's script holds.
+
+**Cost.** A change of the successor starts the 2 s again.
