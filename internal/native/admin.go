@@ -55,6 +55,9 @@ func ServeAtOwner[Response any](
 	ctx context.Context, server *Server, caller *auth.Key, path object.Path, name string, request any, serve func() (Response, error),
 ) (response Response, err error) {
 	relay := server.config.Relay
+	if relay != nil && !relay.HoldsLeases() {
+		return response, object.ErrNotOwner
+	}
 	if relay == nil || relay.IsOwner(path) {
 		return serve()
 	}

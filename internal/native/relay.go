@@ -15,6 +15,8 @@ type Relay interface {
 	SyncPath(ctx context.Context, path object.Path, isRemoval bool) error
 	SyncPrefix(ctx context.Context, prefix object.Path) error
 	Peek(ctx context.Context, path object.Path) (version object.Fingerprint, isKnown bool, err error)
+	// HoldsLeases returns false if the worker may have left the ring by which IsOwner answers.
+	HoldsLeases() bool
 	IsOwner(path object.Path) bool
 	// CallOwner passes nil for the local worker.
 	CallOwner(ctx context.Context, path object.Path, call func(remote *Remote) error) error

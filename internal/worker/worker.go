@@ -188,6 +188,7 @@ func (w *worker) assemble(context.Context) (err error) {
 	local, dial := &service{}, rpc.DialConfig{Secret: w.document.PeerSecret(), TLS: config.ClientTLS}
 	w.router = router.NewLocal(router.Config{Dial: dial, ReadAheadBytes: w.budget.readAhead}, router.Local{
 		Address: w.self.Address, Cluster: identity, Service: local, Cached: local,
+		HoldsLeases: func() bool { return w.runtime.HoldsLeases() },
 	})
 	w.document.GetMemberRing = func(ctx context.Context, address string) (ring.Document, error) {
 		member := native.NewRemote(address, dial)

@@ -20,3 +20,25 @@ Both of the tester's scripts pass. In a loop of reads, writes and deletes throug
 
 **Cost.** A copy whose source's owner has failed waits for the takeover, as a read does. A write at another worker than the owner takes one more call, of at most 1 s. If that fails, or
 a reader at another endpoint is faster, the write still counts as a direct one.
+
+## A worker outside the ring answered too
+
+**Found by** the tester of the cluster's fixes. After a drain, a SIGTERM or a removal, the first DELETE at a gateway that had been idle removed an unread version.
+
+**Cause.** A worker does not adopt the epoch that removes it, so its router still named it as the owner, and it answered from its own table.
+
+**Fix.** A worker answers as the owner only while it holds its leases, for other endpoints and for its own. Otherwise it returns `NotOwner`, and the caller refreshes its ring.
+The leases also cover a worker that has not yet learned of its removal.
+
+**Test.** `TestDrainedWorkerAdmitsNoDelete` failed without the fix. The tester's scripts for all three triggers hold.
+
+**Cost.** While an owner's leases have lapsed, the guard's calls are retried for up to 30 s. Lookups and syncs wait then too.
+
+## Still open
+
+These cause refusals, and lose nothing. No fix was attempted.
+
+- A failed or overtaken `log-write` makes a write count as direct (`TestKnownIssueUnreportedWriteCountsAsDirect`). Waiting longer for the report would delay the acknowledgment of a write that has succeeded.
+- By its code, a gateway of `64f86ac` sends `was-replaced` only to the owner, and tries no second relay. Only its upgrade changes that. `TestKnownIssueEarlierGatewayMissesWriteAcrossBrokenLink` models its call.
+- A worker of an unreleased build from before the first fix, such as `776716a`, does not mark the guard's calls as relayed. In a mixed ring, while its link to an owner is broken, its DELETEs of that owner's paths get 503 after 30 s.
+  The relay cannot tell such a call from that of a peer with an outdated ring, which it must refuse to prevent a loop. No code is kept for builds that were never released.

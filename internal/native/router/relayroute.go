@@ -84,6 +84,9 @@ func (r *Router) selectRoute(ctx context.Context, routes *table, hash uint64, fa
 	return owner, owner
 }
 
+// HoldsLeases implements native.Relay. A worker does not adopt the epoch that removes it, so the router's ring cannot tell.
+func (r *Router) HoldsLeases() bool { return r.local.HoldsLeases == nil || r.local.HoldsLeases() }
+
 // IsOwner reports whether the local worker owns path in the router's ring.
 func (r *Router) IsOwner(path object.Path) bool {
 	owner := r.table.Load().getOwner(path.Hash())

@@ -118,7 +118,12 @@ func (r *Router) callOwner(ctx context.Context, hash uint64, call func(worker *t
 // CallOwner runs an idempotent call on the owner of path until it gets an answer, or on another worker while the owner is
 // unreachable. That worker answers by itself, unless its handler uses native.ServeAtOwner. remote is nil for the local worker.
 func (r *Router) CallOwner(ctx context.Context, path object.Path, call func(remote *native.Remote) error) error {
-	return r.callOwner(ctx, path.Hash(), func(worker *target) error { return call(worker.remote) })
+	return r.callOwner(ctx, path.Hash(), func(worker *target) error {
+		if worker.remote == nil && !r.HoldsLeases() {
+			return object.ErrNotOwner
+		}
+		return call(worker.remote)
+	})
 }
 
 // callAny runs a call that any worker serves. It starts at the owner of hash, or at the local worker if isLocalFirst,

@@ -43,6 +43,8 @@ type Local struct {
 	Cluster rpc.ClusterIdentity
 	Service native.Service
 	Cached  native.CachedService
+	// HoldsLeases returns false while other workers may have taken over the worker's paths. It is nil for a worker without leases.
+	HoldsLeases func() bool
 }
 
 // Router is safe for concurrent use.

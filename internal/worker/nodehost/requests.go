@@ -229,6 +229,12 @@ func (r *Runtime) ExpectResponses(path object.Path) {
 	r.queue.push(routine, func() { r.node.Coherence.ExpectResponses(owned) })
 }
 
+// HoldsLeases reports whether the worker is a member whose paths no other worker can have taken over.
+func (r *Runtime) HoldsLeases() (holdsLeases bool) {
+	r.readState(func(_ *coherence.Engine, now clock.Time) { holdsLeases = r.node.Network.HoldsLeases(now) })
+	return holdsLeases
+}
+
 // readState calls read beside the hits if it can, and otherwise as an event.
 func (r *Runtime) readState(read func(*coherence.Engine, clock.Time)) {
 	if r.tryLockShared() {

@@ -8,12 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/s3/readguard"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
 )
 
@@ -186,4 +188,27 @@ func TestWorkersWithDifferentRingsDoNotLoop(t *testing.T) {
 	if err := admitDelete(t, peer); !errors.Is(err, object.ErrNotOwner) {
 		t.Errorf("a peer's call to a worker that is not the owner returned %v, expected ErrNotOwner", err)
 	}
+}
+
+func TestKnownIssueUnreportedWriteCountsAsDirect(t *testing.T) {
+	c := startBrokenLinkCluster(t)
+	native.RegisterMethod(c.ranked[0].Server, logWriteCall, native.PeerOnly, func(context.Context, *auth.Key, writeReport) (struct{}, error) {
+		return struct{}{}, object.ErrUnavailable
+	})
+	sendHead(t, c.healthy)
+	_, err := c.dialGateway(t, nativetest.Unrestricted).Put(t.Context(), guardedPath, newBody([]byte("written")), object.PutOptions{})
+	nativetest.Check(t, err)
+	knownissue.Check(t, admitDelete(t, c.healthy) == nil, "a write through the cache causes no refusal, even if its report to the owner fails")
+}
+
+// A gateway of the earlier release sends was-replaced to the owner's address, and to no relay.
+func TestKnownIssueEarlierGatewayMissesWriteAcrossBrokenLink(t *testing.T) {
+	c := startBrokenLinkCluster(t)
+	replaced, headErr := c.Store.Head(t.Context(), guardedPath)
+	_, err := c.healthy.Put(t.Context(), guardedPath, newBody([]byte("written")), object.PutOptions{})
+	nativetest.Check(t, errors.Join(headErr, err))
+	owner := c.dialGateway(t, nativetest.Unrestricted).GetRemote(c.ranked[0].Member.Address)
+	query := replacementQuery{guardedPath, native.ReadTimeout, []uint64{object.HashVersion(guardedPath, replaced.ETag)}}
+	wasReplaced, err := native.CallMethod[bool](t.Context(), owner, wasReplacedCall, query)
+	knownissue.Check(t, err == nil && wasReplaced, "an earlier gateway learns of a write through the cache while its link to the owner is broken")
 }
