@@ -15,9 +15,9 @@ def get_cached_name(cache: Any, path: str) -> str:
     return str(os.path.join(cache.storage[-1], cache._mapper(path)))
 
 
-def _get_tombstone(cache: Any, path: str) -> Path:
+def _get_tombstone(cached_name: str) -> Path:
     """A copy is outdated unless it is newer than this empty file. Its modification time is its download's start."""
-    directory, base_name = os.path.split(get_cached_name(cache, path))
+    directory, base_name = os.path.split(cached_name)
     return Path(directory, ".ringcache-outdated", base_name)
 
 
@@ -28,35 +28,43 @@ def _get_modification_time(name: str | Path) -> int | None:
         return None
 
 
-def is_copy_outdated(cache: Any, path: str) -> bool:
-    if (changed_at := _get_modification_time(_get_tombstone(cache, path))) is None:
+def is_copy_outdated(cached_name: str) -> bool:
+    if (changed_at := _get_modification_time(_get_tombstone(cached_name))) is None:
         return False
-    return changed_at >= (_get_modification_time(get_cached_name(cache, path)) or 0)
+    return changed_at >= (_get_modification_time(cached_name) or 0)
 
 
-def mark_copy_outdated(cache: Any, path: str) -> None:
+def _remove_copy(cached_name: str) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        os.remove(cached_name)
+
+
+def mark_copy_outdated(cached_name: str) -> None:
     """The copy stays: a reader can be about to open it, and a program can hold its name from `fsspec.open_local`."""
-    downloaded_at = _get_modification_time(get_cached_name(cache, path))
-    if downloaded_at is not None and not is_copy_outdated(cache, path):
-        tombstone = _get_tombstone(cache, path)
+    downloaded_at = _get_modification_time(cached_name)
+    if downloaded_at is None or is_copy_outdated(cached_name):
+        return
+    tombstone = _get_tombstone(cached_name)
+    try:
         tombstone.parent.mkdir(exist_ok=True)
         tombstone.open("a").close()
-        os.utime(tombstone, ns=(downloaded_at, downloaded_at))
+        try:
+            os.utime(tombstone, ns=(downloaded_at, downloaded_at))
+        except PermissionError:  # A user who does not own the tombstone can set only the current time.
+            os.utime(tombstone)
+            if tombstone.stat().st_mtime_ns < downloaded_at:
+                raise
+    except OSError:  # The disk is full, or the tombstone is read-only.
+        _remove_copy(cached_name)
 
 
 def record_change(cache: Any, path: str) -> None:
     """Expire the copy of `path`, and each download that is in progress and would replace it."""
-    mark_copy_outdated(cache, path)
-    with contextlib.suppress(FileNotFoundError):
-        os.utime(_get_tombstone(cache, path))
-    mark_copy_outdated(cache, path)  # The copy's time can be in the future.
-
-
-def remove_cached_copy(cache: Any, path: str) -> None:
-    with contextlib.suppress(OSError):  # A full disk must not fail a write that is stored.
-        record_change(cache, path)
-    with contextlib.suppress(FileNotFoundError):
-        os.remove(get_cached_name(cache, path))
+    cached_name = get_cached_name(cache, path)
+    mark_copy_outdated(cached_name)
+    with contextlib.suppress(OSError):
+        os.utime(_get_tombstone(cached_name))
+    mark_copy_outdated(cached_name)  # The copy's time can be in the future.
 
 
 def _download_atomically(cached_name: str, download: Callable[[str], None]) -> None:
@@ -86,5 +94,5 @@ def replace_cached_copy(file_system: Any, path: str, cached_name: str, download:
                 break
     except BaseException:
         with contextlib.suppress(OSError):  # The object can have been removed during the download.
-            os.remove(cached_name)
+            mark_copy_outdated(cached_name)
         raise

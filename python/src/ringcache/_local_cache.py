@@ -98,7 +98,7 @@ def _change_objects(method_name: str, cache: Any, *arguments: Any, **options: An
 
 def _update_index(cache: Any, path: str) -> Any:
     """`filecache::` records the new version before its download, and would take the old copy for that version."""
-    mark_copy_outdated(cache, path)
+    mark_copy_outdated(get_cached_name(cache, path))
     return type(cache)._make_local_details(cache, path)
 
 
@@ -117,7 +117,7 @@ def _find_local_file(cache: Any, path: str) -> Any:
     path = cache._strip_protocol(path)
     file = find_pending_file(cache, path)
     if file is None:
-        return False if is_copy_outdated(cache, path) else type(cache)._check_file(cache, path)
+        return False if is_copy_outdated(get_cached_name(cache, path)) else type(cache)._check_file(cache, path)
     if isinstance(cache, cached.SimpleCacheFileSystem):
         return file.fn
     return {"original": file.path, "fn": file.fn, "blocks": True}, file.fn

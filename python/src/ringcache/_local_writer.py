@@ -15,7 +15,7 @@ from typing import Any, Self
 
 from fsspec.implementations import cached
 
-from ._cached_copies import get_cached_name, remove_cached_copy
+from ._cached_copies import get_cached_name, record_change
 from ._chain import get_marker_stages, resolve_paths
 from ._compression import adapt_codecs
 from ._errors import VersionChangedError
@@ -179,7 +179,7 @@ class LocalWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ig
             ):
                 shutil.copyfileobj(source, destination)
         except BaseException as error:
-            remove_cached_copy(self.fs, self.path)  # A failed upload can have been applied.
+            record_change(self.fs, self.path)  # A failed upload can have been applied.
             is_conflict = isinstance(error, FileExistsError | FileNotFoundError) and error.filename != session.name
             if self._replaced_etag and is_conflict:
                 message = "the object was written or removed since this file was opened: open it again"
@@ -193,7 +193,7 @@ class LocalWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ig
         if session is None:
             return
         with contextlib.closing(session):
-            remove_cached_copy(self.fs, self.path)
+            record_change(self.fs, self.path)
 
     def _leave_transaction(self) -> None:
         if self.fs._transaction is not None:
@@ -241,7 +241,7 @@ def _store_files(cache: Any, files: list[LocalWriter]) -> None:
                 file.commit()
             continue
         for file in group:  # A failed `put` can have stored any of them.
-            remove_cached_copy(cache, file.path)
+            record_change(cache, file.path)
         cache.fs.put([file.fn for file in group], [file.path for file in group])
         for file in group:
             file._mark_stored()
