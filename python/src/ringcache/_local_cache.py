@@ -61,7 +61,7 @@ def _open_cached_copy(cache: Any, path: str) -> Any:
     return file
 
 
-def _open_file(cache: Any, path: str, mode: str = "rb", autocommit: bool = True, **_: Any) -> Any:
+def _open_file(cache: Any, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
     path = cache._strip_protocol(path)
     if _is_read_only(mode):
         return _open_cached_copy(cache, path)
@@ -70,6 +70,8 @@ def _open_file(cache: Any, path: str, mode: str = "rb", autocommit: bool = True,
     if cache._intrans and not autocommit:
         cache.transaction.check_process(path)
     file = LocalWriter(cache, path, mode, autocommit)
+    if etag := options.get("_replaced_etag"):  # Another local cache stores its append through this one.
+        file._replaced_etag = etag
     if not autocommit and "r" in mode:  # The caller adds the files of the other modes.
         cache.transaction.files.append(file)
     return file

@@ -31,6 +31,11 @@ def find_pending_file(cache: Any, path: str) -> "LocalWriter | None":
     return next((file for file in get_pending_files(cache) if file.path == path), None)
 
 
+def _new_conflict_error(path: str) -> VersionChangedError:
+    message = "the object was written or removed since this file was opened: open it again"
+    return VersionChangedError(errno.ESTALE, message, path)
+
+
 class _PrivateFile:
     def __init__(self, parent_directory: str, base_name: str) -> None:
         self._directory = tempfile.mkdtemp(prefix=".ringcache-", dir=parent_directory)
@@ -52,6 +57,7 @@ class LocalWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ig
 
     fh: Any = None
     _is_pickled = _is_pending = _has_replaced_pending_file = False
+    _base_name: str | None = None  # The private file of the transaction that the bytes start from
     _local_error: OSError | None = None
     _replaced_etag: str | None = None  # The version that the bytes start from, which is the only one to replace
 
@@ -62,15 +68,16 @@ class LocalWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ig
         if "x" in mode and (find_pending_file(cache, path) or cache.fs.isfile(path)):
             raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
         cache._mkcache()
-        self._is_exclusive = "x" in mode
+        self._is_exclusive, self._is_update = "x" in mode, "a" in mode or "r" in mode
         directory, base_name = os.path.split(get_cached_name(cache, path))
         private = _PrivateFile(os.path.dirname(os.path.dirname(pickled_name)) if pickled_name else directory, base_name)
         try:
             if pickled_name:  # The two writers share their bytes, so neither's `close` undoes the other's writes.
                 os.link(pickled_name, private.name)
-            elif ("a" in mode or "r" in mode) and (pending := find_pending_file(cache, path)):
+            elif self._is_update and (pending := find_pending_file(cache, path)):
                 shutil.copyfile(pending.fn, private.name)
-            elif "a" in mode or "r" in mode:
+                self._base_name = pending.fn
+            elif self._is_update:
                 self._download_object(cache, path, private.name, is_required="r" in mode)
             private.file = open(private.name, "r+b" if pickled_name else mode)  # noqa: SIM115
             if offset:
@@ -163,8 +170,12 @@ class LocalWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ig
             self.size = os.path.getsize(self.fn)
         if not self._autocommit and self.fs._intrans and self in self.fs.transaction.files:
             if previous := find_pending_file(self.fs, self.path):
+                if self._is_update and previous.fn != self._base_name:
+                    self._abort(error := _new_conflict_error(self.path))
+                    raise error
                 self._is_exclusive |= previous._is_exclusive
-                self._replaced_etag = previous._replaced_etag
+                if self._is_update:
+                    self._replaced_etag = previous._replaced_etag
                 self._has_replaced_pending_file = True
                 previous._leave_transaction()
                 previous.discard()
@@ -182,8 +193,7 @@ class LocalWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ig
             record_change(self.fs, self.path)  # A failed upload can have been applied.
             is_conflict = isinstance(error, FileExistsError | FileNotFoundError) and error.filename != session.name
             if self._replaced_etag and is_conflict:
-                message = "the object was written or removed since this file was opened: open it again"
-                raise VersionChangedError(errno.ESTALE, message, self.path) from error
+                raise _new_conflict_error(self.path) from error
             raise
         self._mark_stored()
 
