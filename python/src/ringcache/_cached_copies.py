@@ -8,6 +8,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from ._chain import iterate_chain
+
 _MAX_DOWNLOAD_COUNT = 3
 
 
@@ -65,6 +67,9 @@ def record_change(cache: Any, path: str) -> None:
     with contextlib.suppress(OSError):
         os.utime(_get_tombstone(cached_name))
     mark_copy_outdated(cached_name)  # The copy's time can be in the future.
+    *_, target = iterate_chain(cache)
+    if target._intrans:  # The write is stored at the transaction's end, so a read can cache the old bytes until then.
+        target.transaction.changed_copies.append((cache, path))
 
 
 def _download_atomically(cached_name: str, download: Callable[[str], None]) -> None:

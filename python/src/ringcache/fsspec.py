@@ -21,7 +21,7 @@ from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import infer_compression
 
 from ._batches import call_in_batches
-from ._cached_copies import replace_cached_copy
+from ._cached_copies import record_change, replace_cached_copy
 from ._chain import get_marker_stages
 from ._changed_paths import report_changed_paths
 from ._client import Client
@@ -80,6 +80,10 @@ def _convert_slice(path: str, start: int | None, end: int | None) -> Range | Non
 class _Transaction(ExitCheckingTransaction):
     files: collections.deque[TransactionEntry]
 
+    def __init__(self, file_system: Any, **options: Any) -> None:
+        super().__init__(file_system, **options)
+        self.changed_copies: list[tuple[Any, str]] = []  # Pairs of a local cache and its path
+
     def _move_markers_last(self) -> None:
         """An exclusive marker can be a lock on the files that follow it, so its transaction keeps its order."""
         entries = list(self.files)
@@ -102,6 +106,8 @@ class _Transaction(ExitCheckingTransaction):
             super().complete(commit)
         finally:
             file_system._intrans, file_system._transaction = False, None
+            for cache, path in self.changed_copies:
+                record_change(cache, path)
 
 
 class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
