@@ -5,6 +5,8 @@ import gzip
 import itertools
 import os
 import pathlib
+import pickle
+import time
 
 import fsspec
 import pytest
@@ -283,3 +285,121 @@ def test_every_read_decompresses(client, directory, protocol, reader):
     client.write(path := directory + "/a", gzip.compress(b"text"))
     cache = fsspec.filesystem(protocol, target_protocol="ringcache", compression="gzip")
     assert (READERS[reader](cache, path), cache.cat_file(path)) == (b"text", b"text")
+
+
+def refresh_copy(cache, path):
+    """A download that starts in the clock tick of a change is outdated at once."""
+    time.sleep(0.02)
+    return cache.cat_file(path)
+
+
+def run_after_next_lookup(monkeypatch, action):
+    """Call `action` once, between a reader's lookup of its copy and the open."""
+
+    def run_and_open(*arguments):
+        monkeypatch.undo()
+        action()
+        return open(*arguments)
+
+    monkeypatch.setattr("ringcache._local_cache.open", run_and_open, raising=False)
+
+
+def test_write_leaves_the_copy_to_a_concurrent_reader(create_cache, cache, root, monkeypatch):
+    run_after_next_lookup(monkeypatch, lambda: create_cache().pipe(root + "/a", b"new"))
+    assert [cache.cat_file(root + "/a") for _ in range(2)] == [b"a", b"new"]
+
+
+def test_failed_download_leaves_the_copy_to_a_concurrent_reader(create_cache, cache, root, source, monkeypatch):
+    def raise_timeout():
+        raise TimeoutError
+
+    def fail_download():
+        cache.put(str(source), root + "/a")
+        run_during_next_download(monkeypatch, raise_timeout)
+        with pytest.raises(TimeoutError):
+            create_cache().cat_file(root + "/a")
+
+    run_after_next_lookup(monkeypatch, fail_download)
+    assert [cache.cat_file(root + "/a") for _ in range(2)] == [b"a", b"new"]
+
+
+@pytest.mark.parametrize("is_writable", [False, True])
+def test_change_expires_a_copy_beside_the_tombstone_of_another_user(cache, root, source, monkeypatch, is_writable):
+    def set_times(name, times=None, *, set_own_times=os.utime, **options):
+        if ".ringcache-outdated" in str(name) and (options or not is_writable):  # Only an owner can choose the time.
+            raise PermissionError
+        set_own_times(name, times, **options)
+
+    cache.pipe(root + "/a", b"old")
+    assert refresh_copy(cache, root + "/a") == b"old"
+    monkeypatch.setattr(os, "utime", set_times)
+    cache.put(str(source), root + "/a")
+    assert cache.cat_file(root + "/a") == b"new"
+
+
+@pytest.mark.parametrize("method", ["put", "pipe"])
+def test_read_follows_a_transaction_of_the_target(cache, root, source, method):
+    with fsspec.filesystem("ringcache").transaction:
+        getattr(cache, method)(*((str(source), root + "/a") if method == "put" else (root + "/a", b"new")))
+        assert refresh_copy(cache, root + "/a") == b"a"
+    assert cache.cat_file(root + "/a") == b"new"
+
+
+@pytest.mark.parametrize("is_transaction", [False, True])
+def test_append_keeps_an_overlapping_append(client, cache, directory, root, is_transaction):
+    def append_twice():
+        with cache.open(root + "/a", "ab") as first, cache.open(root + "/a", "ab") as second:
+            first.write(b"+first")
+            second.write(b"+second")
+
+    with (
+        pytest.raises(ringcache.VersionChangedError),
+        cache.transaction if is_transaction else contextlib.nullcontext(),
+    ):
+        append_twice()
+    assert client.read(directory + "/a") == (b"a" if is_transaction else b"a+second")
+
+
+def test_transaction_writes_a_removed_file_after_its_append(client, cache, directory, root):
+    with cache.transaction:
+        with cache.open(root + "/a", "ab") as file:
+            file.write(b"+row")
+        cache.rm(root + "/a")
+        cache.pipe(root + "/a", b"new")
+    assert client.read(directory + "/a") == b"new"
+
+
+@pytest.mark.xfail(strict=False, reason="a pickled file is stored unconditionally")
+def test_pickled_append_keeps_a_later_write(client, directory):
+    client.write(path := directory + "/a", b"old")
+    file = fsspec.filesystem("simplecache", target_protocol="ringcache").open(path, "ab")
+    with contextlib.suppress(ringcache.VersionChangedError), pickle.loads(pickle.dumps(file)) as unpickled:
+        unpickled.write(b"+row")
+        client.write(path, b"new")
+    assert client.read(path).startswith(b"new")
+
+
+@pytest.mark.xfail(strict=False, reason="the upload has no attributes")
+def test_append_keeps_the_attributes(cluster, client, directory):
+    with client.create(path := directory + "/a", attributes={"x-amz-meta-owner": "test"}) as file:
+        file.write(b"old")
+    with fsspec.filesystem("simplecache", target_protocol="ringcache").open(path, "ab") as file:
+        file.write(b"+row")
+    bucket, key = path.split("/", 1)
+    assert cluster.store.head_object(Bucket=bucket, Key=key)["Metadata"] == {"owner": "test"}
+
+
+@pytest.mark.xfail(strict=False, reason="only the target's own get checks the listed markers")
+@pytest.mark.parametrize(
+    ("create_cache", "is_transaction"), [("simplecache::dir", False), ("simplecache", True)], indirect=["create_cache"]
+)
+def test_get_omits_a_rewritten_marker(client, cache, directory, root, tmp_path, monkeypatch, is_transaction):
+    (output := tmp_path / "output").mkdir()
+    client.write(directory + "/_SUCCESS", b"1")
+    run_during_next_download(monkeypatch, lambda: [client.write(f"{directory}/{n}", b"2") for n in ("c", "_SUCCESS")])
+    with cache.transaction if is_transaction else contextlib.nullcontext():
+        cache.pipe(root + "/d", b"d")
+        with contextlib.suppress(ringcache.VersionChangedError):
+            cache.get(root + "/", str(output), recursive=True)
+    files = read_tree(output)
+    assert files.get("_SUCCESS") != b"2" or "c" in files
