@@ -319,6 +319,34 @@ func TestMover(t *testing.T) {
 		_, err := f.cache.Stat(f.Context(), f.prefix+"a/part")
 		knownissue.Check(f, err == nil, "a file stays while a commit marker above it exists")
 	})
+	for name, deleteLog := range map[string]func(*fixture, *transfer.Mover, []transfer.Pair) error{
+		"move": func(f *fixture, mover *transfer.Mover, pairs []transfer.Pair) error {
+			_, err := mover.Move(f.Context(), pairs)
+			return err
+		},
+		"rm": func(f *fixture, _ *transfer.Mover, _ []transfer.Pair) error {
+			batch := transfer.NewBatch(f.Context(), f.cache, 32, func(error) {})
+			batch.Delete(f.prefix+"a/", true)
+			return batch.Wait()
+		},
+	} {
+		run("known issue: leaves no gap in a log after a failed "+name, func(f *fixture, mover *transfer.Mover) {
+			var pairs []transfer.Pair
+			for version := range 5 {
+				key := object.Path(fmt.Sprintf("/_delta_log/%020d.json", version))
+				f.putObject("a"+key, "1", "")
+				pairs = append(pairs, f.newPairs("a"+key, "b"+key)...)
+				if version == 1 || version == 3 {
+					f.addFault(emulator.FaultError, "DeleteObject", "a"+key, 0)
+				}
+			}
+			if err := deleteLog(f, mover, pairs); err == nil {
+				f.Fatal("the error is nil, expected that of the denied deletions")
+			}
+			_, err := f.cache.Stat(f.Context(), pairs[2].Source)
+			knownissue.Check(f, err == nil, "commit 2 stays while commits 1 and 3 do")
+		})
+	}
 	for name, content := range map[string]string{"a file": "1", "an empty file": ""} {
 		run("keeps "+name+" that is moved back before the delete", func(f *fixture, mover *transfer.Mover) {
 			f.putObject("a", content, "")
