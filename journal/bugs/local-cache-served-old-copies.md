@@ -32,3 +32,15 @@ with three reading threads beside 79 `put` calls, 718 of 4,910 reads under `simp
 - A change during the first download of its path finds no copy, so it leaves no tombstone, and other readers get the old bytes until the download has been repeated (`test_overtaken_download_is_never_served`).
   A tombstone for every changed or downloaded path would close that. It was rejected, because the directory would grow without a bound.
 - With several `cache_storage` directories, a copy in an earlier one never expires (`test_write_expires_the_copy_of_a_read_only_directory`). fsspec treats those as read-only and searches them first. No fix was attempted.
+
+## Finds of the tester of these fixes
+
+| Program | Result | Cause | Fix | Test |
+|---|---|---|---|---|
+| One process overwrites a zarr array, and another reads it through the same cache directory | 2 of 524 reads had a fill value | A write, or a failed download, removed the copy between another reader's lookup and its open. zarr takes `FileNotFoundError` for an absent chunk | Both leave a tombstone instead | `test_write_leaves_the_copy_to_a_concurrent_reader`, `test_failed_download_leaves_the_copy_to_a_concurrent_reader` |
+| Two Unix users share the directory | `put` raised after it had stored, and the old copy stayed valid. The error was new with the tombstones | Only a file's owner can choose its time | Another user sets the current time. If that fails too, the copy is removed | `test_change_expires_a_copy_beside_the_tombstone_of_another_user` |
+| A file is written and read through the cache inside a transaction of the plain file system | The old copy stayed after the commit | It had expired before the object was stored | The transaction's end expires it again | `test_read_follows_a_transaction_of_the_target` |
+
+Every case of these tests failed before. The tester's three scripts hold, the first with no fill value in 662 reads and 6 `VersionChangedError`. With one of two Python environments, the second user could not read fsspec's own index of `filecache::`.
+
+**Cost.** A written path's old copy takes disk space until its next read. Where no tombstone can be written, as on a full disk, the copy is still removed, and a concurrent reader can get `FileNotFoundError`.

@@ -19,3 +19,5 @@
 **Tests.** 50 cases of `test_local_cache_reads.py` and `test_glob_of_a_transaction_has_its_new_files` failed before, as did `test_upload_is_part_of_the_transaction`. The tester's three scripts hold.
 
 **Cost.** `get` of a directory syncs it under a local cache too. Above `dir::`, or for paths that the transaction has written, it does not list again for a marker that is rewritten meanwhile.
+
+**What remains.** Such a `get` can therefore write the new marker without its new files (`test_get_omits_a_rewritten_marker`, expected to fail). No fix was attempted: the file system's repeated listing works on its own paths, and lacks the transaction's files.

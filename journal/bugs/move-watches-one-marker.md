@@ -38,3 +38,9 @@ With M markers, the rotation found a rewrite only within (M - 4) / 28 checks, ea
 The checks are still quadratic: about one page per 1,000 remaining files of that prefix for each 32 deletions.
 
 No number of checks covers [the deletions in flight](move-deletes-files-of-kept-marker.md).
+
+## The cost with many files (open)
+
+The tester of that fix moved 5,000 files, 100 of which had a marker with the same prefix. The deletions took 135 s instead of 36 s, and with 6,000 files 192 s instead of 42 s. With 1,000 files and 1,000 markers they took 7.5 s either way.
+Each check lists the remaining files in sequential pages (`TestKnownIssueMarkerCheckListsRemainingFiles`). The fix stays, because the rotation deleted files under a marker that existed.
+Falling back to single listings earlier was not tried: they were the slower form above.

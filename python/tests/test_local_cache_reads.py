@@ -323,6 +323,13 @@ def test_failed_download_leaves_the_copy_to_a_concurrent_reader(create_cache, ca
     assert [cache.cat_file(root + "/a") for _ in range(2)] == [b"a", b"new"]
 
 
+def test_copy_from_after_a_change_is_reused(client, cache, directory, root):
+    cache.pipe(root + "/a", b"new")
+    assert refresh_copy(cache, root + "/a") == b"new"
+    client.delete(directory + "/a")
+    assert cache.cat_file(root + "/a") == b"new"
+
+
 @pytest.mark.parametrize("is_writable", [False, True])
 def test_change_expires_a_copy_beside_the_tombstone_of_another_user(cache, root, source, monkeypatch, is_writable):
     def set_times(name, times=None, *, set_own_times=os.utime, **options):

@@ -6,10 +6,14 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
@@ -54,4 +58,46 @@ func TestChecksCoverEveryMarker(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueMarkerCheckListsRemainingFiles(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1})
+	cache, directory := clustertest.Dial(t, cluster), object.NewPath(cluster.Bucket, "source/")
+	control := emulator.NewClient(cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
+	direct, err := store.New(t.Context(), store.Config{
+		Endpoint: cluster.StoreEndpoint, Region: localcluster.Region, AccessKeyID: cluster.AccessKeyID, SecretAccessKey: cluster.Secret,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer direct.Close()
+	file := directory + "part-0"
+	pairs := []Pair{{Source: file}}
+	for index := range 100 {
+		pairs = append(pairs, Pair{Source: directory + object.Path(fmt.Sprintf("part-%d.done", index))})
+	}
+	countListings := func() int64 {
+		before, beforeErr := control.GetStats(t.Context())
+		err := newMarkerWatch(&Mover{Client: cache}, MarkerOrder{}, pairs).checkPublishers(t.Context(), file)
+		after, afterErr := control.GetStats(t.Context())
+		if err = errors.Join(beforeErr, err, afterErr); err != nil {
+			t.Fatal(err)
+		}
+		return after.Requests["ListObjectsV2"] - before.Requests["ListObjectsV2"]
+	}
+	initialCount := countListings()
+	var group errgroup.Group
+	group.SetLimit(pairParallelism)
+	for index := range object.StorePageSize + 1 {
+		group.Go(func() error {
+			path := directory + object.Path(fmt.Sprint("part-", index))
+			_, err := direct.Put(t.Context(), path, object.Body{Reader: strings.NewReader("")}, object.PutOptions{})
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	knownissue.Check(t, countListings() <= initialCount, "the LIST count of a check does not grow with the remaining files")
 }
