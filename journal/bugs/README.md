@@ -284,6 +284,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A move kept a rewritten marker and deleted its files](move-deletes-files-of-kept-marker.md)
 - [A move watched one commit marker per directory](move-watches-one-marker.md)
 - [A failed copy had written the later commit markers of its directory](marker-precedes-earlier-marker.md)
+- [A failed deletion leaves gaps in a table's log (open)](failed-deletion-leaves-gaps-in-log.md)
 - [With a lagging store clock, a copy published a marker over part of a run](marker-age-by-host-clock.md)
 - [A copy wrote a custom commit marker although that of a default one had failed](custom-marker-before-default-marker.md)
 - [A move deleted a version that it had not copied](move-deletes-uncopied-version.md)
