@@ -4,6 +4,7 @@ fsspec's classes write into the cached copy, upload after an exception too, and 
 every method that writes is replaced by one that goes through `_open_file`. Each takes the local cache as `cache`.
 """
 
+import copy
 import errno
 import functools
 import os
@@ -114,12 +115,28 @@ def _read_ranges(cache: Any, paths: list[str], *arguments: Any, **options: Any) 
     return _get_reader_type(cache).cat_ranges(cache, list(map(cache._strip_protocol, paths)), *arguments, **options)
 
 
+def _find_current_copy(cache: Any, path: str) -> Any:
+    """fsspec's lookup, without the expired copies in the directories before the last one of `cache_storage`."""
+    if len(cache.storage) == 1:
+        return type(cache)._check_file(cache, path)
+    cache._check_cache()
+    names = [os.path.join(directory, cache._mapper(path)) for directory in cache.storage]
+    if isinstance(cache, cached.SimpleCacheFileSystem):
+        return next((name for name in names if os.path.exists(name) and not is_copy_outdated(name)), None)
+    metadata = copy.copy(cache._metadata)
+    metadata.cached_files = [
+        {} if path in index and is_copy_outdated(name) else index
+        for name, index in zip(names, metadata.cached_files, strict=False)
+    ]
+    return metadata.check_file(path, cache)
+
+
 def _find_local_file(cache: Any, path: str) -> Any:
     """A transaction reads its own writes from their private files."""
     path = cache._strip_protocol(path)
     file = find_pending_file(cache, path)
     if file is None:
-        return False if is_copy_outdated(get_cached_name(cache, path)) else type(cache)._check_file(cache, path)
+        return False if is_copy_outdated(get_cached_name(cache, path)) else _find_current_copy(cache, path)
     if isinstance(cache, cached.SimpleCacheFileSystem):
         return file.fn
     return {"original": file.path, "fn": file.fn, "blocks": True}, file.fn
