@@ -10,6 +10,7 @@ import itertools
 import os
 import shutil
 import tempfile
+import threading
 from collections.abc import Iterable, Iterator
 from typing import Any, Self
 
@@ -169,17 +170,22 @@ class LocalWriter(AtomicWriter[_PrivateFile], cached.LocalTempFile):  # type: ig
             self.fh.close()
             self.size = os.path.getsize(self.fn)
         if not self._autocommit and self.fs._intrans and self in self.fs.transaction.files:
-            if previous := find_pending_file(self.fs, self.path):
-                if self._is_update and previous.fn != self._base_name:
-                    self._abort(error := _new_conflict_error(self.path))
-                    raise error
-                self._is_exclusive |= previous._is_exclusive
-                if self._is_update:
-                    self._replaced_etag = previous._replaced_etag
-                self._has_replaced_pending_file = True
-                previous._leave_transaction()
-                previous.discard()
-            self._is_pending = True
+            with self.fs.transaction.pending_files_lock:
+                self._replace_pending_file()
+
+    def _replace_pending_file(self) -> None:
+        if previous := find_pending_file(self.fs, self.path):
+            if self._is_update and previous.fn != self._base_name:
+                message = "the transaction wrote the path after this file was opened: repeat the whole transaction"
+                self._abort(error := VersionChangedError(errno.ESTALE, message, self.path))
+                raise error
+            self._is_exclusive |= previous._is_exclusive
+            if self._is_update:
+                self._replaced_etag = previous._replaced_etag
+            self._has_replaced_pending_file = True
+            previous._leave_transaction()
+            previous.discard()
+        self._is_pending = True
 
     def _store_object(self, session: _PrivateFile) -> None:
         mode = "xb" if self._is_exclusive else "wb"
@@ -221,6 +227,10 @@ io.BufferedIOBase.register(LocalWriter)
 
 class LocalTransaction(ExitCheckingTransaction):
     fs: Any
+
+    def __init__(self, file_system: Any) -> None:
+        super().__init__(file_system)
+        self.pending_files_lock = threading.RLock()
 
     def complete(self, commit: bool = True) -> None:
         cache, files = self.fs, list(self.files)
