@@ -240,6 +240,11 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [A local cache served old or partial copies (partly open)](local-cache-served-old-copies.md)
 - [Under a local cache, exists, get, upload and listings skipped the file system's rules](local-cache-skipped-checks.md)
 - [An append under a local cache undid other writes](local-cache-append-undid-writes.md)
+- [An expired copy was served from an earlier cache directory](expired-copy-in-earlier-directory.md)
+- [Two threads' appends in a transaction lost a row](concurrent-appends-in-transaction.md)
+- [A refused append advised a retry that failed its transaction](refused-append-advised-retry.md)
+- [Appends in an inner cache's transaction undo another write (open)](inner-transaction-appends-undo-write.md)
+- [An outer cache serves a write that was rolled back (open)](outer-cache-serves-rolled-back-write.md)
 - [open_files and transactions stored a commit marker before its files (partly open)](python-blocks-stored-markers-first.md)
 - [A process that was forked in a transaction lost its writes](fork-lost-writes-in-transaction.md)
 - [After an upgrade in place, Python's mv and cp succeeded without effect](upgraded-sidecar-ignored-move.md)

@@ -6,6 +6,7 @@ import itertools
 import os
 import pathlib
 import pickle
+import threading
 import time
 
 import fsspec
@@ -410,3 +411,76 @@ def test_get_omits_a_rewritten_marker(client, cache, directory, root, tmp_path, 
             cache.get(root + "/", str(output), recursive=True)
     files = read_tree(output)
     assert files.get("_SUCCESS") != b"2" or "c" in files
+
+
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
+@pytest.mark.parametrize("reader", READERS)
+def test_read_skips_an_expired_copy_of_an_earlier_directory(client, directory, tmp_path, protocol, reader):
+    storage = [str(tmp_path / name) for name in ("first", "last")]
+    changed_path, unchanged_path = directory + "/a", directory + "/b"
+    first_cache = fsspec.filesystem(protocol, target_protocol="ringcache", cache_storage=storage[0])
+    for path in (changed_path, unchanged_path):
+        client.write(path, b"old!")
+        first_cache.cat_file(path)
+    first_cache.pipe(changed_path, b"text")
+    cache = fsspec.filesystem(protocol, target_protocol="ringcache", cache_storage=storage)
+    assert READERS[reader](cache, changed_path) == b"text"
+    for path, expected in ((changed_path, b"text"), (unchanged_path, b"old!")):
+        client.delete(path)  # Only a cached copy can serve the read.
+        assert cache.cat_file(path) == expected
+
+
+def test_transaction_refuses_a_concurrent_close_of_an_append(client, cache, directory, root, monkeypatch):
+    errors = []
+
+    def open_append(row):
+        file = cache.open(root + "/a", "ab")
+        file.write(row)
+        return file
+
+    def close_file(file):
+        try:
+            file.close()
+        except ringcache.VersionChangedError as error:
+            errors.append(str(error))
+
+    def close_concurrently():
+        open_append(b"+base").close()
+        (previous,) = cache.transaction.files
+        first, second = open_append(b"+first"), open_append(b"+second")
+        thread = threading.Thread(target=close_file, args=(second,))
+
+        def start_thread_and_discard(discard=previous.discard):
+            thread.start()
+            thread.join(0.2)  # The timeout expires if the second close waits for the first.
+            discard()
+
+        monkeypatch.setattr(previous, "discard", start_thread_and_discard)
+        first.close()
+        thread.join()
+
+    with pytest.raises(ValueError, match="has failed earlier"), cache.transaction:
+        close_concurrently()
+    assert ["repeat the whole transaction" in error for error in errors] == [True]
+    assert client.read(directory + "/a") == b"a"
+
+
+@pytest.mark.xfail(strict=False, reason="the second append reaches the inner cache as an overwrite")
+@pytest.mark.parametrize("create_cache", ["filecache::simplecache"], indirect=True)
+def test_appends_in_an_inner_transaction_keep_a_later_write(client, cache, directory, root):
+    with contextlib.suppress(ringcache.VersionChangedError), cache.fs.transaction:
+        for row in (b"+first", b"+second"):
+            with cache.open(root + "/a", "ab") as file:
+                file.write(row)
+        client.write(directory + "/a", b"new")
+    assert client.read(directory + "/a").startswith(b"new")
+
+
+@pytest.mark.xfail(strict=False, reason="the rollback does not expire the copy of the outer cache")
+@pytest.mark.parametrize("create_cache", ["filecache::simplecache"], indirect=True)
+def test_read_follows_the_rollback_of_an_inner_transaction(cache, root):
+    with contextlib.suppress(KeyError), cache.fs.transaction:
+        cache.pipe(root + "/a", b"uncommitted")
+        refresh_copy(cache, root + "/a")
+        raise KeyError
+    assert cache.cat_file(root + "/a") == b"a"
