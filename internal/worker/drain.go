@@ -82,8 +82,8 @@ func (w *worker) waitForSuccessor(finished chan struct{}) {
 	}
 }
 
-// holdSuccessor keeps one other member from exiting until ctx ends, and calls onHold after each renewal from successorOverlap
-// after that member's first hold on.
+// holdSuccessor keeps one other member from exiting until ctx ends, and calls onHold after each renewal once that member
+// has accepted every hold for successorOverlap.
 func (w *worker) holdSuccessor(ctx context.Context, onHold func()) {
 	var successor []ring.Member
 	var heldSince time.Time
@@ -92,12 +92,13 @@ func (w *worker) holdSuccessor(ctx context.Context, onHold func()) {
 		// cannot be opened again once a member's certificate has expired.
 		w.router.RequestRefresh()
 		candidates := slices.Concat(successor, w.router.Ring().Members)
-		if index := slices.IndexFunc(candidates, func(member ring.Member) bool { return w.holdMember(ctx, member) }); index >= 0 {
-			if len(successor) == 0 || successor[0].Address != candidates[index].Address {
-				successor, heldSince = candidates[index:index+1], time.Now()
-			} else if time.Since(heldSince) >= successorOverlap {
-				onHold()
-			}
+		switch index := slices.IndexFunc(candidates, func(member ring.Member) bool { return w.holdMember(ctx, member) }); {
+		case index < 0:
+			heldSince = time.Time{} // After a pause, the successor can accept a hold before it learns of its removal.
+		case heldSince.IsZero() || successor[0].Address != candidates[index].Address:
+			successor, heldSince = candidates[index:index+1], time.Now()
+		case time.Since(heldSince) >= successorOverlap:
+			onHold()
 		}
 		_ = clock.Sleep(ctx, successorPollInterval)
 	}

@@ -44,8 +44,13 @@ func TestStoppingWorkerStaysIfItsSuccessorFailsDuringTheOverlap(t *testing.T) {
 	case <-time.After(successorOverlap + successorPollInterval):
 	}
 	hasRecovered.Store(true)
+	recoveredAt := time.Now()
 	select {
 	case <-returned:
+		// A worker that resumes after a pause can accept one hold before it learns of its removal.
+		if elapsed := time.Since(recoveredAt); elapsed < successorOverlap-successorPollInterval/2 {
+			t.Errorf("waitForSuccessor returned %s after its successor's recovery, expected a new overlap of %s", elapsed, successorOverlap)
+		}
 	case <-time.After(time.Minute):
 		t.Fatal("waitForSuccessor has not returned a minute after its successor's recovery")
 	}

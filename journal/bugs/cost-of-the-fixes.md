@@ -31,3 +31,19 @@ The same method, at `cf4dd5b`, which lacks only a few small fixes of the guard, 
 
 The medians of store requests are 17% higher natively and 15% over S3. No pair was undisturbed. The two undisturbed runs have equal p99s, and differ by 2% natively and 12% over S3
 in operations per CPU-second.
+
+## With the last fixes
+
+The same method, at `cfb4837`. Later commits change only Python's local caches and a stopping worker's wait. No run had an error or a wrong answer.
+An earlier series of three pairs also exited with 0, but its summaries were not kept.
+
+| Run | Commit | Wait for the host's CPUs, s | Native: requests per 1,000 | p99, ms | Operations per CPU-second | S3: requests per 1,000 | p99, ms | Operations per CPU-second |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `64f86ac` | 1 | 5.22 | 0.91 | 10,459 | 6.08 | 1.19 | 4,309 |
+| 1 | `cfb4837` | 0 | 5.39 | 0.90 | 10,174 | 6.45 | 1.24 | 3,653 |
+| 2 | `64f86ac` | 1 | 4.52 | 0.86 | 10,151 | 5.53 | 1.25 | 4,212 |
+| 2 | `cfb4837` | 1 | 5.40 | 0.84 | 10,243 | 6.57 | 1.26 | 3,518 |
+| 3 | `64f86ac` | 481 | 4.76 | 10.11 | 7,614 | 5.72 | 12.61 | 3,173 |
+| 3 | `cfb4837` | 27 | 5.40 | 0.83 | 10,181 | 6.50 | 1.29 | 3,666 |
+
+The medians of store requests are 13% higher natively and 14% over S3. In the first two pairs, operations per CPU-second are 1% and 16% lower.

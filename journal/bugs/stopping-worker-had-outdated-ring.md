@@ -27,3 +27,15 @@ No upload failed either when 4 or 12 workers all had slow uploads at the expiry.
 **Test.** `TestStoppingWorkerStaysIfItsSuccessorFailsDuringTheOverlap` failed without the fix. The tester's script holds.
 
 **Cost.** A change of the successor starts the 2 s again.
+
+## The successor was paused during the overlap
+
+**Found by** the tester of the final history. With a pause of 3.3 s in place of the kill, the first worker again left an empty ring, in 7 of 9 runs.
+
+**Cause.** The resumed successor accepted a pending hold before it learned of its removal, and the failed renewals in between did not count.
+
+**Fix.** A failed renewal starts the 2 s again.
+
+**Test.** The same test now requires a new overlap after the recovery, and failed without the fix. The tester's script held in 3 of 3 runs. No second tester has seen this change.
+
+**Cost.** A worker whose holds fail now and then stays in the ring longer.

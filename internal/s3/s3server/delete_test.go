@@ -3,10 +3,12 @@ package s3server
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/s3/readguard"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 // failingDeleteBackend returns the error of each key. If confirmsClient is true, it first makes the endpoint send status 200.
@@ -45,4 +47,14 @@ func TestFailureOfTheCacheFailsDeleteObjects(t *testing.T) {
 		response := startServer(t, Config{Backend: backend}).sendRequest(adminKey, "POST /bucket?delete", document)
 		expectText(t, fmt.Sprintf("DeleteObjects with %+v", test), response, test.expected...)
 	}
+}
+
+// The router returns ErrUnavailable after 30 s of retries, so each call stands for that wait.
+func TestKnownIssueKeysOfABatchWaitInTurn(t *testing.T) {
+	var callCount atomic.Int64
+	_ = runForEachKey(make([]error, 1000), func(int) error {
+		callCount.Add(1)
+		return object.ErrUnavailable
+	})
+	knownissue.Check(t, callCount.Load() <= deleteConcurrency, "DeleteObjects waits only once for an unavailable owner")
 }
