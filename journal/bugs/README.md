@@ -307,6 +307,7 @@ were never released. The README's [known issues](../../README.md#known-issues) l
 - [`bench worker-death` killed an unrelated process](bench-killed-unrelated-process.md)
 - [Benchmark scenarios ignored the `[bench]` table](bench-table-ignored.md)
 - [What the fixes cost the default mix](cost-of-the-fixes.md)
+- [The checks outside CI, on the last fixes](final-checks.md)
 - [`up` undid a replaced dataset when it restarted the emulator](emulator-restart-reverted-dataset.md)
 - [The test of the benchmark's checker depends on the machine's speed](mix-test-depends-on-machine-speed.md)
 - [Verdicts on the limits and failures that were on record at 64f86ac](recorded-bugs.md)
