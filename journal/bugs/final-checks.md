@@ -20,7 +20,7 @@ All runs had `-all-interfaces`. None had a violation of P1 to P6 or a needless r
 |---|---|---|---|
 | `general`, `takeover`, `overlap`, `prefixes` | Passed | | |
 | `pipelines -partitions` | **9,141** | Passed | |
-| `ordered` | **218** | **140** | |
+| `ordered` | **218** | **140** | **261** |
 | `rolling` | **1,478** | **847** | **2,968** |
 | `overload` | **2,883** | **1,959** | **739** |
 
