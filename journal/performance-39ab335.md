@@ -3,7 +3,7 @@
 **Superseded** by [docs/performance.md](../docs/performance.md). This is that page as of `39ab335`, before
 [coherence.md](coherence.md) and [witness-leases.md](witness-leases.md). "Current" means that commit.
 
-[benchmarks.md](../docs/benchmarks.md) describes the workloads and the reports. A figure is the median [range] of three runs at
+[benchmarks.md](../docs/development/benchmarks.md) describes the workloads and the reports. A figure is the median [range] of three runs at
 commit `648e8a6`, with seeds not used for tuning, unless it says otherwise. Every answer was verified, and none was wrong.
 [The journal](final-measurements.md) has the runs.
 

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug: who found it, how it showed, its cause, its fix, its test and what the fix costs. Some arose from another fix and
-were never released. The README's [known issues](../../README.md#known-issues) list what is still open.
+were never released. The README's [known issues](../../docs/known-issues.md) list what is still open.
 
 ## Coherence and listings
 

@@ -44,7 +44,7 @@ These runs had `-all-interfaces`, `dea9a3c` and 12 cores. None had a violation o
 | Scenario | Deletes refused for a direct write | Of those, needless | Other failures |
 |---|---|---|---|
 | `general` | 418 | 28 | None |
-| `takeover` | 61 | 8 | 2 [refused Python deletes](../../docs/python.md#deletes-after-a-read), which the audit then took for errors |
+| `takeover` | 61 | 8 | 2 [refused Python deletes](../../docs/clients/python.md#deletes-after-a-read), which the audit then took for errors |
 | `overlap` | 14 | 9 | None |
 | `general`, with the summary disabled | 416 | 0 | None |
 
@@ -53,7 +53,7 @@ These runs had `-all-interfaces`, `dea9a3c` and 12 cores. None had a violation o
 ### Python's refused deletes
 
 The audit took the `VersionChangedError` of a Python delete for a failure with an unknown outcome, and stopped writing that key. It now checks it against
-[its rule](../../docs/python.md#deletes-after-a-read), and the store must still hold the kept version:
+[its rule](../../docs/clients/python.md#deletes-after-a-read), and the store must still hold the kept version:
 
 | A refusal is a violation if | As for S3 |
 |---|---|

@@ -41,5 +41,5 @@ boto3, s5cmd, rclone and `ringcache cp` stored 1 to 70 MiB correctly on all thre
 
 **Cost.** About 15 requests at each start. A client that pauses for 1 s has the start of its body sent twice. After a failure of the spool's disk, each streamed PUT takes a HEAD.
 
-**What remains.** A body that is [not streamed](../../docs/s3-api.md#bodies-and-checksums), or is resent, still has a silent transfer and needs the spool
+**What remains.** A body that is [not streamed](../../docs/clients/s3-api.md#bodies-and-checksums), or is resent, still has a silent transfer and needs the spool
 (`TestKnownIssueSpooledUploadShowsNoProgress`, `TestKnownIssueStoreWithoutTrailersNeedsTheDisk`).

@@ -12,7 +12,7 @@ import (
 	"github.com/minio/minio-go/v7"
 )
 
-// This file checks refused deletes against "Reads of an outdated version" in docs/clients.md. The audit's requests to all
+// This file checks refused deletes against "Reads of an outdated version" in docs/clients/s3.md. The audit's requests to all
 // S3 endpoints are those of one client.
 
 // guardMargin is how long before a direct write a response can still count as outdated: the documented 2 s, and the

@@ -7,7 +7,7 @@ import (
 	"github.com/loxbridge/ringcache/client"
 )
 
-// This file has the rule of "Deletes after a read" in docs/python.md. The audit's Python calls share one sidecar.
+// This file has the rule of "Deletes after a read" in docs/clients/python.md. The audit's Python calls share one sidecar.
 
 // pythonGuardMargin is how long before a direct write a read can still count as outdated.
 const pythonGuardMargin = 5 * time.Second

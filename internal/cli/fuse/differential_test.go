@@ -52,7 +52,7 @@ type modelOpen struct {
 	writers    []*agent
 	// hasEqualChanges is set from a change that has left the stored content, which the mount may still upload.
 	hasEqualChanges bool
-	// allowedReads are the results that docs/mount.md allows a read-only open beside the local file system's.
+	// allowedReads are the results that docs/clients/mount.md allows a read-only open beside the local file system's.
 	allowedReads []callResult
 }
 
