@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/loxbridge/ringcache/client"
-	"github.com/loxbridge/ringcache/internal/cli/transfer"
+	"github.com/loxbridge/ringcache/internal/transfer"
 )
 
 func addParallelFlag(command *cobra.Command) *int {

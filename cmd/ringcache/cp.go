@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/loxbridge/ringcache/client"
-	"github.com/loxbridge/ringcache/internal/cli/transfer"
 	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/transfer"
 )
 
 // isStandardOutput reports whether name, such as /dev/stdout, is the file that the summary would be printed to.

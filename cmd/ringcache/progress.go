@@ -11,7 +11,7 @@ import (
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 
-	"github.com/loxbridge/ringcache/internal/cli/transfer"
+	"github.com/loxbridge/ringcache/internal/transfer"
 )
 
 // progressLineInterval is how often progress is printed where standard error is not a terminal.

@@ -4,8 +4,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/loxbridge/ringcache/client"
-	"github.com/loxbridge/ringcache/internal/cli/transfer"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/transfer"
 )
 
 func newRmCommand() *cobra.Command {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/client"
-	"github.com/loxbridge/ringcache/internal/cli/transfer"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/transfer"
 )
 
 // takePairs decodes the remaining fields as pairs of a source and a destination.

@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/loxbridge/ringcache/internal/cli/transfer"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/system/recentmap"
+	"github.com/loxbridge/ringcache/internal/transfer"
 )
 
 // directoryTimeCount is the least number of recently changed directories whose times the mount holds.

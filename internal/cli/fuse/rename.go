@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/client"
-	"github.com/loxbridge/ringcache/internal/cli/transfer"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/transfer"
 )
 
 const (

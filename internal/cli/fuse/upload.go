@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/client"
-	"github.com/loxbridge/ringcache/internal/cli/transfer"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/transfer"
 )
 
 // retryDelays precede the further attempts of a mutation. Shells and exiting processes ignore the result of

@@ -6,11 +6,11 @@ import (
 	"testing"
 
 	"github.com/loxbridge/ringcache/client"
-	"github.com/loxbridge/ringcache/internal/cli/transfer"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
+	"github.com/loxbridge/ringcache/internal/transfer"
 )
 
 func TestDeleteVersionOnStoreWithoutConditionalDelete(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/client"
-	"github.com/loxbridge/ringcache/internal/cli/transfer"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
+	"github.com/loxbridge/ringcache/internal/transfer"
 	"github.com/loxbridge/ringcache/internal/worker/storeprobe"
 )
 

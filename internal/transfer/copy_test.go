@@ -10,12 +10,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/client"
-	"github.com/loxbridge/ringcache/internal/cli/transfer"
 	"github.com/loxbridge/ringcache/internal/config"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
+	"github.com/loxbridge/ringcache/internal/transfer"
 )
 
 func TestBatch(t *testing.T) {
