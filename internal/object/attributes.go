@@ -32,7 +32,7 @@ func isInvalidInName(r rune) bool {
 	return r <= ' ' || r >= 0x7f || strings.ContainsRune(`"(),/:;<=>?@[\]{}`, r)
 }
 
-func isInvalidInValue(r rune) bool { return r < ' ' && r != '\t' || r == 0x7f }
+func isInvalidInValue(r rune) bool { return (r < ' ' && r != '\t') || r == 0x7f }
 
 // All iterates over names and values.
 func (a Attributes) All() iter.Seq2[string, string] {
@@ -56,8 +56,46 @@ func (a Attributes) Get(name string) string {
 	return ""
 }
 
+// With returns a with the lowercase name set to value. Both must be valid in an HTTP header.
+func (a Attributes) With(name, value string) Attributes {
+	headers := maps.Collect(a.All())
+	headers[name] = value
+	changed, _ := NewAttributes(headers)
+	return changed
+}
+
+// Without returns a without the headers for which isOmitted is true.
+func (a Attributes) Without(isOmitted func(name, value string) bool) Attributes {
+	var kept strings.Builder
+	for name, value := range a.All() {
+		if !isOmitted(name, value) {
+			kept.WriteString(name + ": " + value + "\r\n")
+		}
+	}
+	return Attributes(kept.String())
+}
+
+// IsSetByStore reports whether the lowercase name is that of an attribute that the store can change without a write. A
+// write ignores these among its Attributes, so it can reuse those of a read. It chooses them with its Properties.
+func IsSetByStore(name string) bool {
+	return name == AttributeStorageClass || name == AttributeRestore || name == AttributeArchiveStatus || IsEncryptionHeader(name)
+}
+
+// IsEncryptionHeader excludes the headers of SSE-C. No read returns those, and a write that ignored them would store
+// the object without the caller's key.
+func IsEncryptionHeader(name string) bool {
+	suffix, ok := strings.CutPrefix(name, HeaderEncryption)
+	return ok && !strings.HasPrefix(suffix, "-customer-")
+}
+
 // Info is the metadata of one version.
 type Info struct {
 	Fingerprint
 	Attributes Attributes
+}
+
+// IsSameWrite reports whether i and other have one fingerprint and the same attributes, other than those that the store sets.
+func (i Info) IsSameWrite(other Info) bool {
+	isIgnored := func(name, _ string) bool { return IsSetByStore(name) }
+	return i.Fingerprint == other.Fingerprint && i.Attributes.Without(isIgnored) == other.Attributes.Without(isIgnored)
 }

@@ -2,8 +2,34 @@ package object
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 )
+
+// The values of Encryption.Algorithm that the code refers to.
+const (
+	EncryptionS3  = "AES256"
+	EncryptionKMS = "aws:kms"
+)
+
+// Encryption is the server-side encryption of an object, as the text of its headers.
+type Encryption struct {
+	Algorithm        string `cbor:",omitzero"`
+	KMSKeyID         string `cbor:",omitzero"`
+	KMSContext       string `cbor:",omitzero"`
+	BucketKeyEnabled string `cbor:",omitzero"`
+}
+
+// WithoutMutableEncryption omits the headers that S3's UpdateObjectEncryption changes under one fingerprint. That call can
+// only lead to SSE-KMS, so this algorithm stays, and still tells clients that the ETag need not be an MD5.
+func (a Attributes) WithoutMutableEncryption() Attributes {
+	return a.Without(func(name, value string) bool {
+		if name == HeaderEncryption {
+			return value == EncryptionS3
+		}
+		return strings.HasPrefix(name, HeaderEncryption)
+	})
+}
 
 // EncryptionReport receives the x-amz-server-side-encryption headers with which the store answered a mutation. S3
 // clients need them to tell whether the ETag is an MD5. It travels in the context, as an httptrace.ClientTrace does,

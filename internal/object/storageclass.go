@@ -1,9 +1,6 @@
 package object
 
-import (
-	"maps"
-	"slices"
-)
+import "slices"
 
 // StorageClass is the tier in which the store keeps an object. The zero value is STANDARD. It is not part of a version:
 // a lifecycle rule changes it and leaves the Fingerprint as it is.
@@ -65,8 +62,5 @@ func (a Attributes) WithStorageClass(class StorageClass) Attributes {
 	if class == StorageClassStandard || class == a.GetStorageClass() {
 		return a
 	}
-	headers := maps.Collect(a.All())
-	headers[AttributeStorageClass] = class.String()
-	a, _ = NewAttributes(headers) // The headers were valid before.
-	return a
+	return a.With(AttributeStorageClass, class.String())
 }

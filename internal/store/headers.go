@@ -20,26 +20,7 @@ func isAttribute(name string) bool {
 		"x-amz-website-redirect-location":
 		return true
 	}
-	return strings.HasPrefix(name, "x-amz-meta-") || isSetByStore(name)
-}
-
-const encryptionHeaderPrefix = "x-amz-server-side-encryption"
-
-// isEncryptionHeader excludes the headers of SSE-C. No read returns those, and a write that ignored them would store
-// the object without the caller's key.
-func isEncryptionHeader(name string) bool {
-	suffix, ok := strings.CutPrefix(name, encryptionHeaderPrefix)
-	return ok && !strings.HasPrefix(suffix, "-customer-")
-}
-
-// isSetByStore reports whether a lowercase header name is an attribute that the bucket's policies determine. A write
-// ignores these, so it can reuse the attributes of a read.
-func isSetByStore(name string) bool {
-	switch name {
-	case object.AttributeStorageClass, object.AttributeRestore, object.AttributeArchiveStatus:
-		return true
-	}
-	return isEncryptionHeader(name)
+	return strings.HasPrefix(name, "x-amz-meta-") || object.IsSetByStore(name)
 }
 
 // validateAttributes keeps a client from sending headers such as x-amz-copy-source under the worker's credentials.
@@ -62,7 +43,7 @@ func withAttributes(attributes object.Attributes) func(*s3.Options) {
 
 func setAttributes(header http.Header, attributes object.Attributes) {
 	for name, value := range attributes.All() {
-		if !isSetByStore(name) {
+		if !object.IsSetByStore(name) {
 			header.Set(name, value)
 		}
 	}
@@ -104,7 +85,7 @@ func collectHeaders(header http.Header, isSelected func(name string) bool) (obje
 
 // reportEncryption passes on the encryption headers of the response to a mutation.
 func reportEncryption(ctx context.Context, response *http.Response) {
-	headers, _ := collectHeaders(response.Header, isEncryptionHeader) // An invalid header must not fail an applied write.
+	headers, _ := collectHeaders(response.Header, object.IsEncryptionHeader) // An invalid header must not fail an applied write.
 	object.ReportEncryption(ctx, headers)
 }
 

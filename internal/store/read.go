@@ -15,6 +15,7 @@ import (
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
 )
@@ -33,20 +34,31 @@ func (c *Client) Head(ctx context.Context, path object.Path) (object.Info, error
 }
 
 // ObserveHead is Head with the timing of the response.
-func (c *Client) ObserveHead(ctx context.Context, path object.Path) (info object.Info, timing Timing, err error) {
+func (c *Client) ObserveHead(ctx context.Context, path object.Path) (object.Info, Timing, error) {
+	details, startedAt, err := c.sendHead(ctx, path)
+	return details.Info, Timing{StartedAt: startedAt, Date: details.Date}, err
+}
+
+// Inspect is Head with the version ID and the store's time.
+func (c *Client) Inspect(ctx context.Context, path object.Path) (object.Details, error) {
+	details, _, err := c.sendHead(ctx, path)
+	return details, err
+}
+
+func (c *Client) sendHead(ctx context.Context, path object.Path) (details object.Details, startedAt clock.Time, err error) {
 	if err := c.validatePath(path); err != nil {
-		return info, timing, err
+		return details, 0, err
 	}
-	timing.StartedAt, err = c.sendRead(ctx, operationHead, path, func(current *attempt) error {
+	startedAt, err = c.sendRead(ctx, operationHead, path, func(current *attempt) error {
 		response, err := c.direct.send(current.ctx, path, newRequest(http.MethodHead, object.WriteConditions{}))
 		if err != nil {
 			return err
 		}
-		timing.Date = parseDate(response.Header)
-		info, err = parseInfo(response.Header, response.ContentLength)
+		details.Date, details.VersionID = parseDate(response.Header), response.Header.Get("X-Amz-Version-Id")
+		details.Info, err = parseInfo(response.Header, response.ContentLength)
 		return markInvalid(err)
 	})
-	return info, timing, err
+	return details, startedAt, err
 }
 
 // Get implements object.Reader.
@@ -163,7 +175,7 @@ func parseGetResponse(response *http.Response, options object.GetOptions) (resul
 	if err != nil {
 		return result, err
 	}
-	if result.Offset != offset || response.ContentLength != length && length != 0 {
+	if result.Offset != offset || (response.ContentLength != length && length != 0) {
 		return result, fmt.Errorf("response has %d bytes at offset %d, expected %d at offset %d",
 			response.ContentLength, result.Offset, length, offset)
 	}
