@@ -49,7 +49,7 @@ func (c *Client) CopyIf(ctx context.Context, destination, source Path, options C
 	}
 	// The store refuses a source above its size limit with status 400. Asking for the size first would cost a round trip.
 	version, copyErr := c.router.Copy(ctx, destination, copySource, object.CopyOptions{
-		ReplaceAttributes: options.Attributes != "", PutOptions: object.PutOptions{Attributes: options.Attributes},
+		ReplaceAttributes: options.Attributes != "", PutOptions: object.PutOptions{Confirmer: object.LocalCaller, Attributes: options.Attributes},
 	})
 	if copyErr == nil && version.ETag != options.ReplacedETag ||
 		copyErr != nil && object.ToError(copyErr).Status != http.StatusBadRequest {

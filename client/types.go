@@ -20,7 +20,7 @@ type (
 	Entry = object.Entry
 	// Bucket has the fields Name and CreatedAt.
 	Bucket = object.Bucket
-	// PutOptions has the fields Attributes and Conditions.
+	// PutOptions has the fields Attributes, Conditions, Retention and KeepsMetadata. The client sets Confirmer.
 	PutOptions = object.PutOptions
 	// WriteConditions has the fields IfMatch (an ETag's text) and IfNoneMatch (only "*"). The store evaluates them.
 	WriteConditions = object.WriteConditions

@@ -37,6 +37,7 @@ type upload struct {
 }
 
 func (c *Client) newUpload(ctx context.Context, path Path, options PutOptions) *upload {
+	options.Confirmer = object.LocalCaller
 	u := &upload{
 		router: c.router, path: path, options: options, retryTimeout: c.retryTimeout, budget: semaphore.NewWeighted(maxBytesInFlight),
 	}
@@ -66,7 +67,7 @@ func (u *upload) startPart(cost int64, onDone func(), send func(upload object.Up
 	u.parts = append(u.parts, part)
 	if part.Number == 1 {
 		u.runStep(func() (err error) {
-			u.id, err = u.router.CreateUpload(u.ctx, u.path, u.options.Attributes)
+			u.id, err = u.router.CreateUpload(u.ctx, u.path, u.options)
 			return err
 		})
 	}
@@ -99,7 +100,7 @@ func (u *upload) complete() (etag ETag, err error) {
 		for index, part := range u.parts {
 			parts[index] = *part
 		}
-		etag, err = u.router.CompleteUpload(u.ctx, object.Upload{Path: u.path, ID: u.id}, parts, u.options.Conditions)
+		etag, err = u.router.CompleteUpload(u.ctx, object.Upload{Path: u.path, ID: u.id}, parts, u.options.GetMutationOptions())
 	}
 	if err != nil {
 		u.abort(err)

@@ -17,6 +17,7 @@ import (
 // Put writes data to path. When it returns nil, the store holds the object and every client sees it.
 func (c *Client) Put(ctx context.Context, path Path, data []byte, options PutOptions) (ETag, error) {
 	if len(data) <= firstPartSize {
+		options.Confirmer = object.LocalCaller
 		return c.router.Put(ctx, path, newBody(data), options)
 	}
 	parts := c.newUpload(ctx, path, options)
@@ -39,7 +40,7 @@ func (c *Client) Delete(ctx context.Context, path Path) error {
 
 // DeleteIf is Delete with conditions.
 func (c *Client) DeleteIf(ctx context.Context, path Path, conditions WriteConditions) error {
-	return c.router.Delete(ctx, path, conditions)
+	return c.router.Delete(ctx, path, object.MutationOptions{Conditions: conditions, Confirmer: object.LocalCaller})
 }
 
 // Writer writes one object. Nothing is visible before Close has succeeded. It is not safe for concurrent use.

@@ -27,6 +27,13 @@ type arguments struct {
 
 func (a *arguments) getUpload() object.Upload { return object.Upload{Path: a.Path, ID: a.UploadID} }
 
+// newMutationArguments is the inverse of Options.GetMutationOptions.
+func newMutationArguments(path object.Path, options object.MutationOptions) arguments {
+	in := arguments{Path: path}
+	in.Options.Conditions, in.Options.Retention, in.Options.Confirmer = options.Conditions, options.Retention, options.Confirmer
+	return in
+}
+
 // results is the response of every CBOR method.
 type results struct {
 	Version  object.Fingerprint     `cbor:"1,keyasint,omitzero"`

@@ -36,10 +36,18 @@ func (r *Remote) sendQuery(ctx context.Context, method uint8, in arguments) (out
 }
 
 func (r *Remote) sendMutation(ctx context.Context, method uint8, in arguments, body io.Reader) (out results, err error) {
+	if needsConfirmation(method) && in.Options.Confirmer == nil {
+		return out, object.ErrNoConfirmer
+	}
 	call := rpc.NewCall(method)
-	err = exchangeCBOR(call, &in, &out, func() error { return r.client.Stream(ctx, call, body) })
+	err = exchangeCBOR(call, &in, &out, func() error { return r.client.Stream(ctx, call, body, in.Options.Confirmer) })
 	object.ReportEncryption(ctx, out.Encryption)
 	return out, err
+}
+
+// needsConfirmation reports whether method changes what a path holds.
+func needsConfirmation(method uint8) bool {
+	return method == methodPut || method == methodCopy || method == methodDelete || method == methodCompleteUpload
 }
 
 // GetRing implements MetadataService.
@@ -108,18 +116,14 @@ func (r *Remote) Copy(
 }
 
 // Delete implements object.Writer.
-func (r *Remote) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
-	in := arguments{Path: path}
-	in.Options.Conditions = conditions
-	_, err := r.sendMutation(ctx, methodDelete, in, nil)
+func (r *Remote) Delete(ctx context.Context, path object.Path, options object.MutationOptions) error {
+	_, err := r.sendMutation(ctx, methodDelete, newMutationArguments(path, options), nil)
 	return err
 }
 
 // CreateUpload implements object.Writer.
-func (r *Remote) CreateUpload(ctx context.Context, path object.Path, attributes object.Attributes) (string, error) {
-	in := arguments{Path: path}
-	in.Options.Attributes = attributes
-	out, err := r.sendMutation(ctx, methodCreateUpload, in, nil)
+func (r *Remote) CreateUpload(ctx context.Context, path object.Path, options object.PutOptions) (string, error) {
+	out, err := r.sendMutation(ctx, methodCreateUpload, arguments{Path: path, Options: object.CopyOptions{PutOptions: options}}, nil)
 	return out.UploadID, err
 }
 
@@ -142,10 +146,10 @@ func (r *Remote) UploadPartCopy(
 
 // CompleteUpload implements object.Writer.
 func (r *Remote) CompleteUpload(
-	ctx context.Context, upload object.Upload, parts []object.Part, conditions object.WriteConditions,
+	ctx context.Context, upload object.Upload, parts []object.Part, options object.MutationOptions,
 ) (object.ETag, error) {
-	in := arguments{Path: upload.Path, UploadID: upload.ID, Parts: parts}
-	in.Options.Conditions = conditions
+	in := newMutationArguments(upload.Path, options)
+	in.UploadID, in.Parts = upload.ID, parts
 	out, err := r.sendMutation(ctx, methodCompleteUpload, in, nil)
 	return out.Version.ETag, err
 }

@@ -66,6 +66,10 @@ func authorizeCall(request *rpc.Request, in *arguments) error {
 func validateArguments(method uint8, in *arguments) error {
 	attributes := in.Options.Attributes
 	switch {
+	case !in.Options.Retention.IsValid():
+		return object.ErrInvalidArgument.Withf("retention %d is unknown", in.Options.Retention)
+	case in.Options.KeepsMetadata && in.Options.Conditions.IfMatch == "":
+		return object.ErrInvalidArgument.Withf("KeepsMetadata needs IfMatch")
 	case len(attributes) > maxAttributesSize:
 		return object.ErrInvalidArgument.Withf("attributes have %d bytes, the limit is %d", len(attributes), maxAttributesSize)
 	case in.Size < 0 || in.Size > maxBodySize:
@@ -131,6 +135,7 @@ func (h *handler) serveMutation(ctx context.Context, request *rpc.Request, in *a
 			return out, err
 		}
 	}
+	in.Options.Confirmer = request.Body
 	ctx, encryption := object.WithEncryptionReport(ctx)
 	switch request.Method {
 	case methodPut:
@@ -138,15 +143,15 @@ func (h *handler) serveMutation(ctx context.Context, request *rpc.Request, in *a
 	case methodCopy:
 		out.Version, err = service.Copy(ctx, in.Path, in.Source, in.Options)
 	case methodDelete:
-		err = service.Delete(ctx, in.Path, in.Options.Conditions)
+		err = service.Delete(ctx, in.Path, in.Options.GetMutationOptions())
 	case methodCreateUpload:
-		out.UploadID, err = service.CreateUpload(ctx, in.Path, in.Options.Attributes)
+		out.UploadID, err = service.CreateUpload(ctx, in.Path, in.Options.PutOptions)
 	case methodUploadPart:
 		out.Version.ETag, err = service.UploadPart(ctx, in.getUpload(), in.PartNumber, body)
 	case methodUploadPartCopy:
 		out.Version, err = service.UploadPartCopy(ctx, in.getUpload(), in.PartNumber, in.Source)
 	case methodCompleteUpload:
-		out.Version.ETag, err = service.CompleteUpload(ctx, in.getUpload(), in.Parts, in.Options.Conditions)
+		out.Version.ETag, err = service.CompleteUpload(ctx, in.getUpload(), in.Parts, in.Options.GetMutationOptions())
 	case methodAbortUpload:
 		err = service.AbortUpload(ctx, in.getUpload())
 	case methodCreateBucket:

@@ -59,17 +59,17 @@ func TestEveryCallIsAuthorized(t *testing.T) {
 				"ListUploads":      getError(remote.ListUploads(ctx, path)),
 				"ListParts":        getError(remote.ListParts(ctx, upload)),
 				"ListTags":         getError(remote.ListTags(ctx, path)),
-				"Copy source":      getError(remote.Copy(ctx, writable, source, object.CopyOptions{})),
+				"Copy source":      getError(remote.Copy(ctx, writable, source, object.CopyOptions{PutOptions: object.PutOptions{Confirmer: object.LocalCaller}})),
 				"Part copy source": getError(remote.UploadPartCopy(ctx, object.Upload{Path: writable}, 1, source)),
 			},
 			auth.Write: {
-				"Put":            getError(remote.Put(ctx, path, newBody(""), object.PutOptions{})),
-				"Copy":           getError(remote.Copy(ctx, path, object.CopySource{Path: writable}, object.CopyOptions{})),
-				"Delete":         remote.Delete(ctx, path, object.WriteConditions{}),
-				"CreateUpload":   getError(remote.CreateUpload(ctx, path, "")),
+				"Put":            getError(remote.Put(ctx, path, newBody(""), object.PutOptions{Confirmer: object.LocalCaller})),
+				"Copy":           getError(remote.Copy(ctx, path, object.CopySource{Path: writable}, object.CopyOptions{PutOptions: object.PutOptions{Confirmer: object.LocalCaller}})),
+				"Delete":         remote.Delete(ctx, path, object.MutationOptions{Confirmer: object.LocalCaller}),
+				"CreateUpload":   getError(remote.CreateUpload(ctx, path, object.PutOptions{})),
 				"UploadPart":     getError(remote.UploadPart(ctx, upload, 1, newBody(""))),
 				"UploadPartCopy": getError(remote.UploadPartCopy(ctx, upload, 1, object.CopySource{Path: writable})),
-				"CompleteUpload": getError(remote.CompleteUpload(ctx, upload, nil, object.WriteConditions{})),
+				"CompleteUpload": getError(remote.CompleteUpload(ctx, upload, nil, object.MutationOptions{Confirmer: object.LocalCaller})),
 				"AbortUpload":    remote.AbortUpload(ctx, upload),
 			},
 		} {
@@ -113,8 +113,8 @@ func TestInvalidArgumentsAreRejected(t *testing.T) {
 		"past the end":         readBlock(2*native.BlockSize, 1),
 		"page size":            getError(remote.List(ctx, object.ListRequest{Prefix: "test/"})),
 		"part number":          getError(remote.UploadPart(ctx, object.Upload{Path: "test/k"}, 0, newBody(""))),
-		"short body":           getError(remote.Put(ctx, "test/k", object.Body{Reader: strings.NewReader("a"), Size: 2}, object.PutOptions{})),
-		"malformed attributes": getError(remote.CreateUpload(ctx, "test/k", "a: b\r\n\r\nbody")),
+		"short body":           getError(remote.Put(ctx, "test/k", object.Body{Reader: strings.NewReader("a"), Size: 2}, object.PutOptions{Confirmer: object.LocalCaller})),
+		"malformed attributes": getError(remote.CreateUpload(ctx, "test/k", object.PutOptions{Attributes: "a: b\r\n\r\nbody"})),
 	} {
 		if err == nil || object.ToError(err).Status != 400 {
 			t.Errorf("%s: the call returned %v, expected status 400", name, err)
@@ -159,7 +159,7 @@ func FuzzRequest(f *testing.F) {
 		call.Request = payload
 		err := client.Call(t.Context(), rpc.SmallLane, call)
 		if native.IsMutation(method) {
-			err = client.Stream(t.Context(), call, nil)
+			err = client.Stream(t.Context(), call, nil, object.LocalCaller)
 		}
 		if errors.Is(err, rpc.ErrDisconnected) || strings.Contains(string(call.Data), "hidden") {
 			t.Errorf("the call returned %q and %v", call.Data, err)

@@ -96,10 +96,27 @@ type CopySource struct {
 	Range      Range // for UploadPartCopy only
 }
 
-// PutOptions are the options of Writer.Put.
+// MutationOptions are the options of Writer.Delete and Writer.CompleteUpload.
+type MutationOptions struct {
+	Conditions WriteConditions
+	Retention  Retention
+	Confirmer  Confirmer `cbor:"-"`
+}
+
+// PutOptions are the options of Writer.Put and Writer.CreateUpload.
 type PutOptions struct {
 	Attributes Attributes
 	Conditions WriteConditions
+	Retention  Retention
+	// KeepsMetadata makes the cache give the new version the tags and the storage class of the one that it replaces.
+	// It needs Conditions.IfMatch.
+	KeepsMetadata bool
+	Confirmer     Confirmer `cbor:"-"`
+}
+
+// GetMutationOptions returns the options that every mutation of a path has.
+func (o *PutOptions) GetMutationOptions() MutationOptions {
+	return MutationOptions{Conditions: o.Conditions, Retention: o.Retention, Confirmer: o.Confirmer}
 }
 
 // CopyOptions are the options of Writer.Copy.
@@ -125,12 +142,13 @@ type Writer interface {
 	Put(ctx context.Context, path Path, body Body, options PutOptions) (ETag, error)
 	// Copy returns a fingerprint whose Size may be unset.
 	Copy(ctx context.Context, path Path, source CopySource, options CopyOptions) (Fingerprint, error)
-	Delete(ctx context.Context, path Path, conditions WriteConditions) error
-	CreateUpload(ctx context.Context, path Path, attributes Attributes) (uploadID string, err error)
+	Delete(ctx context.Context, path Path, options MutationOptions) error
+	// CreateUpload checks no condition. Of the conditions, only KeepsMetadata reads IfMatch.
+	CreateUpload(ctx context.Context, path Path, options PutOptions) (uploadID string, err error)
 	UploadPart(ctx context.Context, upload Upload, partNumber int, body Body) (ETag, error)
 	// UploadPartCopy returns a fingerprint whose Size may be unset.
 	UploadPartCopy(ctx context.Context, upload Upload, partNumber int, source CopySource) (Fingerprint, error)
-	CompleteUpload(ctx context.Context, upload Upload, parts []Part, conditions WriteConditions) (ETag, error)
+	CompleteUpload(ctx context.Context, upload Upload, parts []Part, options MutationOptions) (ETag, error)
 	AbortUpload(ctx context.Context, upload Upload) error
 }
 

@@ -167,11 +167,11 @@ func TestErrorsOfAmazonS3(t *testing.T) {
 		{http.StatusForbidden, "AccessDenied", object.ErrAccessDenied},
 	} {
 		client := connectToMock(t, Config{IsUnlimited: true}, func(response http.ResponseWriter, _ *http.Request) { sendError(response, test.status, test.code) })
-		_, completeErr := client.CompleteUpload(t.Context(), object.Upload{Path: amazonPath, ID: "id"}, []object.Part{{Number: 1}}, object.WriteConditions{IfNoneMatch: "*"})
+		_, completeErr := client.CompleteUpload(t.Context(), object.Upload{Path: amazonPath, ID: "id"}, []object.Part{{Number: 1}}, object.MutationOptions{Conditions: object.WriteConditions{IfNoneMatch: "*"}})
 		_, copyErr := client.Copy(t.Context(), amazonPath, object.CopySource{Path: "bucket/source"}, object.CopyOptions{})
 		errs := []error{completeErr, copyErr}
 		if test.status != http.StatusOK {
-			errs = append(errs, putText(t.Context(), client, amazonPath, ""), client.Delete(t.Context(), amazonPath, object.WriteConditions{}))
+			errs = append(errs, putText(t.Context(), client, amazonPath, ""), client.Delete(t.Context(), amazonPath, object.MutationOptions{}))
 		}
 		for _, err := range errs {
 			if !errors.Is(err, test.expected) || object.ToError(err).Status != test.expected.Status {
@@ -188,12 +188,12 @@ func TestAbortedOperationIsAConflictOnlyForAnObject(t *testing.T) {
 		sendError(response, http.StatusConflict, "OperationAborted")
 	})
 	_, copyErr := client.Copy(t.Context(), amazonPath, object.CopySource{Path: "bucket/source"}, object.CopyOptions{})
-	for _, err := range []error{copyErr, putText(t.Context(), client, amazonPath, ""), client.Delete(t.Context(), amazonPath, object.WriteConditions{})} {
+	for _, err := range []error{copyErr, putText(t.Context(), client, amazonPath, ""), client.Delete(t.Context(), amazonPath, object.MutationOptions{})} {
 		if !errors.Is(err, object.ErrConflict) {
 			t.Errorf("a write returned %v, expected %s", err, object.ErrConflict.Code)
 		}
 	}
-	_, completeErr := client.CompleteUpload(t.Context(), object.Upload{Path: amazonPath, ID: "id"}, []object.Part{{Number: 1}}, object.WriteConditions{})
+	_, completeErr := client.CompleteUpload(t.Context(), object.Upload{Path: amazonPath, ID: "id"}, []object.Part{{Number: 1}}, object.MutationOptions{})
 	for _, err := range []error{completeErr, client.CreateBucket(t.Context(), "bucket")} {
 		if !errors.Is(err, &object.Error{Code: "OperationAborted"}) {
 			t.Errorf("a completion or CreateBucket returned %v, expected OperationAborted", err)
@@ -373,7 +373,7 @@ func TestIncompleteSuccessBodyHasUnknownOutcome(t *testing.T) {
 	isolateConfiguration(t)
 	for _, body := range []string{"<Err", strings.Repeat(" ", maxErrorBodySize) + "<Error><Code>InternalError</Code></Error>"} {
 		client := connectToMock(t, Config{}, func(response http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(response, body) })
-		if err := client.Delete(t.Context(), amazonPath, object.WriteConditions{}); !errors.Is(err, object.ErrInternal) {
+		if err := client.Delete(t.Context(), amazonPath, object.MutationOptions{}); !errors.Is(err, object.ErrInternal) {
 			t.Errorf("status 200 with %d bytes of an error document returned %v, expected %v", len(body), err, object.ErrInternal)
 		}
 	}

@@ -16,7 +16,7 @@ func TestInvalidHeaderIsRejectedWithoutLoweringTheConnectionLimit(t *testing.T) 
 	source := object.CopySource{Path: amazonPath}
 	source.Conditions.IfMatch = invalid
 	for range 100 {
-		deleteErr := client.Delete(t.Context(), amazonPath, object.WriteConditions{IfMatch: invalid})
+		deleteErr := client.Delete(t.Context(), amazonPath, object.MutationOptions{Conditions: object.WriteConditions{IfMatch: invalid}})
 		_, copyErr := client.Copy(t.Context(), amazonPath+"2", source, object.CopyOptions{})
 		if !errors.Is(deleteErr, object.ErrInvalidArgument) || !errors.Is(copyErr, object.ErrInvalidArgument) {
 			t.Fatalf("Delete returned %v and Copy %v, expected %v", deleteErr, copyErr, object.ErrInvalidArgument)

@@ -168,9 +168,9 @@ func TestMutationErrorsTellTheOutcome(t *testing.T) {
 		putObject(t, client, testPath, []byte("a"), "")
 		_, copyErr := client.Copy(t.Context(), testPath+"2", object.CopySource{Path: testPath}, object.CopyOptions{})
 		upload := object.Upload{Path: testPath}
-		upload.ID, _ = client.CreateUpload(t.Context(), testPath, "")
+		upload.ID, _ = client.CreateUpload(t.Context(), testPath, object.PutOptions{})
 		etag, _ := client.UploadPart(t.Context(), upload, 1, newBody([]byte("b")))
-		_, completeErr := client.CompleteUpload(t.Context(), upload, []object.Part{{Number: 1, Fingerprint: object.Fingerprint{ETag: etag}}}, object.WriteConditions{})
+		_, completeErr := client.CompleteUpload(t.Context(), upload, []object.Part{{Number: 1, Fingerprint: object.Fingerprint{ETag: etag}}}, object.MutationOptions{})
 		if stats, _ := server.GetStats(t.Context()); !errors.Is(copyErr, test.expected) || !errors.Is(completeErr, test.expected) || stats.SumRequests() != 5 {
 			t.Errorf("%+v: errors are %v and %v after %v, expected %v and no resend", test.fault, copyErr, completeErr, stats.Requests, test.expected)
 		}
@@ -189,7 +189,7 @@ func TestErrorInBodyFailsPutAndDelete(t *testing.T) {
 			t.Errorf("the PUT of %q returned %v with %d bytes unsent, expected %v", content, err, source.Len(), expected)
 		}
 	}
-	if err := client.Delete(t.Context(), testPath, object.WriteConditions{}); !errors.Is(err, object.ErrInternal) {
+	if err := client.Delete(t.Context(), testPath, object.MutationOptions{}); !errors.Is(err, object.ErrInternal) {
 		t.Errorf("the DELETE returned %v, expected %v", err, object.ErrInternal)
 	}
 }
@@ -200,7 +200,7 @@ func TestRefusedMutationIsNotApplied(t *testing.T) {
 		t.Fatal(err)
 	}
 	_ = listener.Close()
-	if err := newClient(t, "http://"+listener.Addr().String()).Delete(t.Context(), testPath, object.WriteConditions{}); !errors.Is(err, object.ErrUnavailable) {
+	if err := newClient(t, "http://"+listener.Addr().String()).Delete(t.Context(), testPath, object.MutationOptions{}); !errors.Is(err, object.ErrUnavailable) {
 		t.Errorf("DELETE returned %v, expected ErrUnavailable", err)
 	}
 }

@@ -67,7 +67,7 @@ func TestRejectedCredentialsRequestIsNotTheStoresAnswer(t *testing.T) {
 		_, headErr := client.Head(t.Context(), amazonPath)
 		_, getErr := client.Get(t.Context(), amazonPath, object.GetOptions{})
 		_, copyErr := client.Copy(t.Context(), amazonPath, object.CopySource{Path: "bucket/source"}, object.CopyOptions{})
-		for _, err := range []error{headErr, getErr, copyErr, client.Delete(t.Context(), amazonPath, object.WriteConditions{})} {
+		for _, err := range []error{headErr, getErr, copyErr, client.Delete(t.Context(), amazonPath, object.MutationOptions{})} {
 			if !errors.Is(err, object.ErrUnavailable) {
 				t.Errorf("response %d %s of STS returned %v, expected %s", status, code, err, object.ErrUnavailable.Code)
 			}

@@ -155,7 +155,7 @@ func (p *prober) deleteObjects() {
 	for _, path := range slices.Compact(p.written) {
 		group.Go(func() error {
 			for attemptIndex := 0; ; attemptIndex++ { // No later write uses the path, so a late attempt is harmless.
-				err := p.backend.Delete(ctx, path, object.WriteConditions{})
+				err := p.backend.Delete(ctx, path, object.MutationOptions{})
 				if !isTransient(err) || attemptIndex == probeAttemptCount-1 || WaitBeforeRetry(ctx, attemptIndex) != nil {
 					return err
 				}
@@ -295,7 +295,7 @@ func (p *prober) checkListEnd(endsEarly *bool) error {
 func (p *prober) checkDelete(isIgnored *bool) error {
 	path, _, err := p.put("object", object.WriteConditions{})
 	if err == nil {
-		*isIgnored, err = isConditionIgnored(p.backend.Delete(p.ctx, path, object.WriteConditions{IfMatch: mismatchedETag}))
+		*isIgnored, err = isConditionIgnored(p.backend.Delete(p.ctx, path, object.MutationOptions{Conditions: object.WriteConditions{IfMatch: mismatchedETag}}))
 	}
 	return err
 }
@@ -329,7 +329,7 @@ func (p *prober) checkComplete(isIgnored *bool) (err error) {
 	if upload.Path, _, err = p.put("object", object.WriteConditions{}); err != nil {
 		return err
 	}
-	if upload.ID, err = p.backend.CreateUpload(p.ctx, upload.Path, ""); err != nil {
+	if upload.ID, err = p.backend.CreateUpload(p.ctx, upload.Path, object.PutOptions{}); err != nil {
 		return err
 	}
 	defer func() { _ = p.backend.AbortUpload(p.ctx, upload) }() // fails if a condition was ignored
@@ -338,7 +338,7 @@ func (p *prober) checkComplete(isIgnored *bool) (err error) {
 		return err
 	}
 	return checkFalseConditions(isIgnored, func(conditions object.WriteConditions) error {
-		_, err := p.backend.CompleteUpload(p.ctx, upload, []object.Part{part}, conditions)
+		_, err := p.backend.CompleteUpload(p.ctx, upload, []object.Part{part}, object.MutationOptions{Conditions: conditions})
 		return err
 	})
 }

@@ -101,7 +101,7 @@ func TestCompleteWithEmptyETagElement(t *testing.T) {
 		_, _ = io.WriteString(response, "<CompleteMultipartUploadResult><Key>key</Key><ETag></ETag></CompleteMultipartUploadResult>")
 	}))
 	defer server.Close()
-	etag, err := storetest.Dial(t, server.URL, "key", "secret").CompleteUpload(t.Context(), upload.Upload, upload.Parts, object.WriteConditions{})
+	etag, err := storetest.Dial(t, server.URL, "key", "secret").CompleteUpload(t.Context(), upload.Upload, upload.Parts, object.MutationOptions{})
 	if etag != expected || err != nil {
 		t.Errorf("Complete returned %v, %v, expected %v", etag, err, expected)
 	}

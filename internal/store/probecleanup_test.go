@@ -13,7 +13,7 @@ type closingStore struct {
 	deleteCount int
 }
 
-func (s *closingStore) Delete(context.Context, object.Path, object.WriteConditions) error {
+func (s *closingStore) Delete(context.Context, object.Path, object.MutationOptions) error {
 	if s.deleteCount++; s.deleteCount == 1 {
 		return object.ErrInternal
 	}

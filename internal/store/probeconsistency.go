@@ -17,7 +17,7 @@ func (p *prober) checkConsistency() (err error) {
 	for _, step := range []string{"creation", "overwrite", deletion, "second creation"} {
 		var etag object.ETag
 		if step == deletion {
-			err = p.backend.Delete(p.ctx, p.prefix+"object", object.WriteConditions{})
+			err = p.backend.Delete(p.ctx, p.prefix+"object", object.MutationOptions{})
 		} else {
 			_, etag, err = p.put("object", object.WriteConditions{})
 		}

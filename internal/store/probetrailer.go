@@ -45,7 +45,7 @@ func (p *prober) checkTrailerOfPut() error {
 
 func (p *prober) checkTrailerOfPart() (err error) {
 	upload, part := object.Upload{Path: p.addPath("object")}, object.Part{Number: 1}
-	if upload.ID, err = p.backend.CreateUpload(p.ctx, upload.Path, ""); err != nil {
+	if upload.ID, err = p.backend.CreateUpload(p.ctx, upload.Path, object.PutOptions{}); err != nil {
 		return err
 	}
 	content, err := sendWithTrailers(func(body object.Body) (err error) {
@@ -53,7 +53,7 @@ func (p *prober) checkTrailerOfPart() (err error) {
 		return err
 	})
 	if err == nil {
-		_, err = p.backend.CompleteUpload(p.ctx, upload, []object.Part{part}, object.WriteConditions{})
+		_, err = p.backend.CompleteUpload(p.ctx, upload, []object.Part{part}, object.MutationOptions{})
 	}
 	if err != nil {
 		_ = p.backend.AbortUpload(p.ctx, upload) // a leftover probe upload is harmless

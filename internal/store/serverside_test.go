@@ -29,7 +29,7 @@ func TestSilentServerSideOperationTimesOutBySize(t *testing.T) {
 			return err
 		},
 		"CompleteMultipartUploadResult": func(ctx context.Context, c *Client) error {
-			_, err := c.CompleteUpload(ctx, upload, []object.Part{{Number: 1}}, object.WriteConditions{})
+			_, err := c.CompleteUpload(ctx, upload, []object.Part{{Number: 1}}, object.MutationOptions{})
 			return err
 		},
 	} {

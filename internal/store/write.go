@@ -175,28 +175,28 @@ func (c *Client) UploadPartCopy(
 }
 
 // Delete implements object.Writer.
-func (c *Client) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
+func (c *Client) Delete(ctx context.Context, path object.Path, options object.MutationOptions) error {
 	if err := c.validatePath(path); err != nil {
 		return err
 	}
-	if conditions.IfNoneMatch != "" {
+	if options.Conditions.IfNoneMatch != "" {
 		return object.ErrNotImplemented.Withf("DELETE does not support If-None-Match")
 	}
 	return c.sendMutation(ctx, operationDelete, path, mutationTimeout, func(current *attempt) error {
-		_, err := c.direct.send(current.ctx, path, newRequest(http.MethodDelete, c.formatConditions(conditions)))
+		_, err := c.direct.send(current.ctx, path, newRequest(http.MethodDelete, c.formatConditions(options.Conditions)))
 		return err
 	})
 }
 
 // CreateUpload implements object.Writer.
-func (c *Client) CreateUpload(ctx context.Context, path object.Path, attributes object.Attributes) (uploadID string, err error) {
-	if err := cmp.Or(c.validatePath(path), validateAttributes(attributes)); err != nil {
+func (c *Client) CreateUpload(ctx context.Context, path object.Path, options object.PutOptions) (uploadID string, err error) {
+	if err := cmp.Or(c.validatePath(path), validateAttributes(options.Attributes)); err != nil {
 		return "", err
 	}
 	input := new(s3.CreateMultipartUploadInput)
 	input.Bucket, input.Key = splitPath(path)
 	err = c.sendMutation(ctx, operationCreateUpload, path, mutationTimeout, func(current *attempt) error {
-		output, err := c.sdk.CreateMultipartUpload(current.ctx, input, withAttributes(attributes), withoutEchoedKey)
+		output, err := c.sdk.CreateMultipartUpload(current.ctx, input, withAttributes(options.Attributes), withoutEchoedKey)
 		if err != nil || aws.ToString(output.UploadId) == "" {
 			return cmp.Or(err, errMissingResult)
 		}
@@ -209,22 +209,22 @@ func (c *Client) CreateUpload(ctx context.Context, path object.Path, attributes 
 
 // CompleteUpload implements object.Writer.
 func (c *Client) CompleteUpload(
-	ctx context.Context, upload object.Upload, parts []object.Part, conditions object.WriteConditions,
+	ctx context.Context, upload object.Upload, parts []object.Part, options object.MutationOptions,
 ) (etag object.ETag, err error) {
 	if err := c.validateUpload(upload); err != nil {
 		return etag, err
 	}
-	if err := c.rejectHidingWrite(ctx, upload.Path, conditions); err != nil {
+	if err := c.rejectHidingWrite(ctx, upload.Path, options.Conditions); err != nil {
 		return etag, err
 	}
 	completed := make([]types.CompletedPart, len(parts))
 	for i, part := range parts {
 		completed[i] = types.CompletedPart{PartNumber: aws.Int32(int32(part.Number)), ETag: aws.String(part.ETag.Quoted())}
 	}
-	conditions = c.formatConditions(conditions)
+	options.Conditions = c.formatConditions(options.Conditions)
 	input := &s3.CompleteMultipartUploadInput{
 		UploadId: &upload.ID, MultipartUpload: &types.CompletedMultipartUpload{Parts: completed},
-		IfMatch: getOptionalString(conditions.IfMatch), IfNoneMatch: getOptionalString(conditions.IfNoneMatch),
+		IfMatch: getOptionalString(options.Conditions.IfMatch), IfNoneMatch: getOptionalString(options.Conditions.IfNoneMatch),
 	}
 	input.Bucket, input.Key = splitPath(upload.Path)
 	err = c.sendServerSide(ctx, operationCompleteUpload, upload.Path, c.newUploadSizeLookup(upload), func(current *attempt, withWatch func(*s3.Options)) error {

@@ -135,19 +135,19 @@ func (s hiddenStore) Copy(
 	return s.Client.Copy(ctx, path, source, options)
 }
 
-func (s hiddenStore) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
+func (s hiddenStore) Delete(ctx context.Context, path object.Path, options object.MutationOptions) error {
 	if err := s.checkObjects(ctx, path); err != nil {
 		return err
 	}
-	return s.Client.Delete(ctx, path, conditions)
+	return s.Client.Delete(ctx, path, options)
 }
 
 // CreateUpload guards the other multipart calls too, which need an upload of the same path.
-func (s hiddenStore) CreateUpload(ctx context.Context, path object.Path, attributes object.Attributes) (string, error) {
+func (s hiddenStore) CreateUpload(ctx context.Context, path object.Path, options object.PutOptions) (string, error) {
 	if err := s.checkObjects(ctx, path); err != nil {
 		return "", err
 	}
-	return s.Client.CreateUpload(ctx, path, attributes)
+	return s.Client.CreateUpload(ctx, path, options)
 }
 
 func (s hiddenStore) UploadPartCopy(
@@ -160,12 +160,12 @@ func (s hiddenStore) UploadPartCopy(
 }
 
 func (s hiddenStore) CompleteUpload(
-	ctx context.Context, upload object.Upload, parts []object.Part, conditions object.WriteConditions,
+	ctx context.Context, upload object.Upload, parts []object.Part, options object.MutationOptions,
 ) (object.ETag, error) {
 	if err := s.checkObjects(ctx, upload.Path); err != nil {
 		return object.ETag{}, err
 	}
-	return s.Client.CompleteUpload(ctx, upload, parts, conditions)
+	return s.Client.CompleteUpload(ctx, upload, parts, options)
 }
 
 func (s hiddenStore) ListUploads(ctx context.Context, prefix object.Path) ([]object.PendingUpload, error) {

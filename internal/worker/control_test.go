@@ -34,11 +34,11 @@ func TestControlPrefixIsHidden(t *testing.T) {
 		_, errs["Put"] = hidden.Put(ctx, path, object.Body{Reader: strings.NewReader("a"), Size: 1}, object.PutOptions{})
 		_, errs["Copy from"] = hidden.Copy(ctx, "shared/copy", source, object.CopyOptions{})
 		_, errs["Copy to"] = hidden.Copy(ctx, path, object.CopySource{Path: "shared/ops/ring"}, object.CopyOptions{})
-		_, errs["CreateUpload"] = hidden.CreateUpload(ctx, path, "")
+		_, errs["CreateUpload"] = hidden.CreateUpload(ctx, path, object.PutOptions{})
 		_, errs["UploadPartCopy"] = hidden.UploadPartCopy(ctx, object.Upload{Path: "shared/copy", ID: "1"}, 1, source)
-		_, errs["CompleteUpload"] = hidden.CompleteUpload(ctx, object.Upload{Path: path, ID: "1"}, nil, object.WriteConditions{})
+		_, errs["CompleteUpload"] = hidden.CompleteUpload(ctx, object.Upload{Path: path, ID: "1"}, nil, object.MutationOptions{})
 		_, errs["ListTags"] = hidden.ListTags(ctx, path)
-		errs["Delete"] = hidden.Delete(ctx, path, object.WriteConditions{})
+		errs["Delete"] = hidden.Delete(ctx, path, object.MutationOptions{})
 		for operation, err := range errs {
 			if !errors.Is(err, object.ErrAccessDenied) {
 				t.Errorf("%s %q returned %v, expected AccessDenied", operation, path, err)
@@ -79,7 +79,7 @@ func TestControlObjectsOfOtherClustersAreDenied(t *testing.T) {
 		}
 		_, errs["Copy from"] = hidden.Copy(ctx, "other/copy", object.CopySource{Path: path}, object.CopyOptions{})
 		_, errs["Put"] = hidden.Put(ctx, path, object.Body{Reader: strings.NewReader("a"), Size: 1}, object.PutOptions{})
-		errs["Delete"] = hidden.Delete(ctx, path, object.WriteConditions{})
+		errs["Delete"] = hidden.Delete(ctx, path, object.MutationOptions{})
 		for operation, err := range errs {
 			if !errors.Is(err, expected) {
 				t.Errorf("%s %q returned %v, expected %v", operation, path, err, expected)

@@ -115,9 +115,9 @@ func writeInPartition(f *fixture, worker *localcluster.Worker, index int, key st
 	remote := native.NewRemote(address, rpc.DialConfig{KeyID: f.cluster.AccessKeyID, Secret: f.cluster.Secret})
 	var err error
 	if index%2 == 0 {
-		err = remote.Delete(ctx, f.store.Path(key), unconditional)
+		err = remote.Delete(ctx, f.store.Path(key), object.MutationOptions{Conditions: unconditional, Confirmer: object.LocalCaller})
 	} else {
-		_, err = remote.Put(ctx, f.store.Path(key), storetest.NewBody(strings.Repeat("abandoned ", index*1000)), object.PutOptions{})
+		_, err = remote.Put(ctx, f.store.Path(key), storetest.NewBody(strings.Repeat("abandoned ", index*1000)), object.PutOptions{Confirmer: object.LocalCaller})
 	}
 	remote.Close()
 	return link, err

@@ -81,7 +81,7 @@ func checkExcessConnections(f *fixture) {
 func checkExcessWrites(f *fixture) {
 	remote := f.newRemote()
 	put := func() error {
-		_, err := remote.Put(f.ctx, f.store.Path("native"), storetest.NewBody("content"), object.PutOptions{})
+		_, err := remote.Put(f.ctx, f.store.Path("native"), storetest.NewBody("content"), object.PutOptions{Confirmer: object.LocalCaller})
 		return err
 	}
 	storetest.WaitUntil(f.T, "both interfaces have a connection", func() bool {

@@ -283,3 +283,6 @@ func expectObject(session storetest.Session, d *dataset.Dataset, index int64) {
 		session.T.Fatalf("%s: GET %s shows %+v, expected %+v", session.Name, d.Key(index), body.Fingerprint, d.Fingerprint(index))
 	}
 }
+
+// localCopyOptions suit a store, an S3 endpoint and the router alike.
+var localCopyOptions = object.CopyOptions{PutOptions: object.PutOptions{Confirmer: object.LocalCaller}}

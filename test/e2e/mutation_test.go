@@ -48,7 +48,7 @@ func checkFailedCommit(f *fixture, kind emulator.FaultKind) {
 	for _, cache := range f.caches {
 		_, err := cache.TryComplete(upload, unconditional)
 		f.expectServerError(cache.Name+" Complete", err)
-		_, err = cache.Backend.Copy(f.ctx, cache.Path("d/key"), object.CopySource{Path: cache.Path("d/source")}, object.CopyOptions{})
+		_, err = cache.Backend.Copy(f.ctx, cache.Path("d/key"), object.CopySource{Path: cache.Path("d/source")}, localCopyOptions)
 		f.expectServerError(cache.Name+" copy", err)
 	}
 	f.expectVersion("d/key", etag)
@@ -92,7 +92,7 @@ func checkLateMutationPreservesLaterWrite(f *fixture) {
 		"d/1":   func(key string) error { return cache.TryDelete(key, unconditional) },
 		"d/2":   func(key string) error { return cache.TryDelete(key, object.WriteConditions{IfMatch: "*"}) },
 		"d/3": func(key string) error {
-			_, err := cache.Backend.Copy(f.ctx, cache.Path(key), object.CopySource{Path: cache.Path("d/9")}, object.CopyOptions{})
+			_, err := cache.Backend.Copy(f.ctx, cache.Path(key), object.CopySource{Path: cache.Path("d/9")}, localCopyOptions)
 			return err
 		},
 		"d/4": func(key string) error {

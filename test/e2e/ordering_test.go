@@ -36,7 +36,7 @@ var changes = []change{
 		return absent
 	}},
 	{"Copy", "d/3", func(session storetest.Session, key string) object.ETag {
-		version, err := session.Backend.Copy(session.Context(), session.Path(key), object.CopySource{Path: session.Path("d/9")}, object.CopyOptions{})
+		version, err := session.Backend.Copy(session.Context(), session.Path(key), object.CopySource{Path: session.Path("d/9")}, localCopyOptions)
 		session.ExpectError("copy", err, nil)
 		return version.ETag
 	}},

@@ -178,13 +178,13 @@ func checkWriteThroughRefusesNothing(f *fixture, client storetest.Session) {
 // tryCopyStart copies the first length bytes of source to "copy" in a multipart upload.
 func tryCopyStart(f *fixture, client storetest.Session, source string, length int64, conditions object.ReadConditions) (err error) {
 	upload, part := object.Upload{Path: client.Path("copy")}, object.Part{Number: 1}
-	upload.ID, err = client.Backend.CreateUpload(f.ctx, upload.Path, "")
+	upload.ID, err = client.Backend.CreateUpload(f.ctx, upload.Path, object.PutOptions{})
 	f.check(err)
 	part.Fingerprint, err = client.Backend.UploadPartCopy(f.ctx, upload, part.Number, object.CopySource{
 		Path: client.Path(source), Conditions: conditions, Range: object.Range{IsSet: true, Length: length},
 	})
 	if err == nil {
-		_, err = client.Backend.CompleteUpload(f.ctx, upload, []object.Part{part}, unconditional)
+		_, err = client.Backend.CompleteUpload(f.ctx, upload, []object.Part{part}, object.MutationOptions{Conditions: unconditional})
 	}
 	return err
 }

@@ -32,7 +32,7 @@ func checkEncryptionHeaders(f *fixture) {
 				f.check(err)
 			},
 			func(ctx context.Context) {
-				_, err := cache.Backend.Copy(ctx, cache.Path("copy"), object.CopySource{Path: cache.Path("key")}, object.CopyOptions{})
+				_, err := cache.Backend.Copy(ctx, cache.Path("copy"), object.CopySource{Path: cache.Path("key")}, localCopyOptions)
 				f.check(err)
 			},
 		} {

@@ -185,7 +185,7 @@ func (h *costHarness) startProbes(faultTargets []*localcluster.Worker) (stop fun
 			continue
 		}
 		group.Go(func() {
-			_, err := h.routes.Put(ctx, path, object.Body{Reader: strings.NewReader("probe"), Size: 5}, object.PutOptions{})
+			_, err := h.routes.Put(ctx, path, object.Body{Reader: strings.NewReader("probe"), Size: 5}, object.PutOptions{Confirmer: object.LocalCaller})
 			for isCached := false; err == nil; isCached = true {
 				startedAt := time.Now()
 				_, err = h.routes.Stat(ctx, path)

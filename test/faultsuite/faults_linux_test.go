@@ -108,7 +108,7 @@ var ringFaults = []fault{
 		h.injectStoreFaults(longFault, emulator.Fault{Kind: emulator.FaultError, Status: 503, Prefix: documentPath})
 	}},
 	{name: "ring document deleted", endsEveryIncarnation: true, inject: func(h *harness, _ *localcluster.Worker) {
-		h.check(h.workload.Store.Delete(h.t.Context(), documentPath, object.WriteConditions{}))
+		h.check(h.workload.Store.Delete(h.t.Context(), documentPath, object.MutationOptions{}))
 	}},
 	{name: "all workers killed", endsEveryIncarnation: true, killsEveryWorker: true, inject: func(h *harness, _ *localcluster.Worker) {
 		for _, step := range []func(*localcluster.Worker){(*localcluster.Worker).Pause, h.kill, h.start} {
@@ -231,7 +231,7 @@ func (h *harness) checkRoutingFromOutside(worker *localcluster.Worker) {
 	}
 	remote := native.NewRemote(worker.NativeAddress, rpc.DialConfig{KeyID: h.AccessKeyID, Secret: h.Secret})
 	defer remote.Close()
-	err := remote.Delete(h.t.Context(), object.NewPath(h.Bucket, "absent/0"), object.WriteConditions{})
+	err := remote.Delete(h.t.Context(), object.NewPath(h.Bucket, "absent/0"), object.MutationOptions{Confirmer: object.LocalCaller})
 	if !errors.Is(err, native.ErrDraining) {
 		h.t.Errorf("a native delete at %s returned %v, expected %v", worker.Name, err, native.ErrDraining)
 	}

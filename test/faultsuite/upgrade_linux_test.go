@@ -104,7 +104,7 @@ func TestUpgrade(t *testing.T) {
 	}
 
 	runOnEach(h.Workers, (*localcluster.Worker).Kill)
-	h.check(h.workload.Store.Delete(t.Context(), documentPath, object.WriteConditions{}))
+	h.check(h.workload.Store.Delete(t.Context(), documentPath, object.MutationOptions{}))
 	restart(*previousBinary, h.Workers...)
 	h.check(h.WaitUntilReady(t.Context()))
 	checkClients("after the rollback")

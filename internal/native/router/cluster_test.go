@@ -52,7 +52,7 @@ func requireServedBy(t *testing.T, routes *router.Router, cluster *nativetest.Cl
 	t.Helper()
 	for index := range pathCount {
 		path := object.Path(fmt.Sprint("test/", index))
-		_, err := routes.Put(t.Context(), path, object.Body{Reader: strings.NewReader("")}, object.PutOptions{})
+		_, err := routes.Put(t.Context(), path, object.Body{Reader: strings.NewReader("")}, object.PutOptions{Confirmer: object.LocalCaller})
 		check(t, err)
 		if _, err := cluster.Store.Head(t.Context(), path); err != nil {
 			t.Fatalf("the acknowledged write of %s is not in the store: %v", path, err)

@@ -16,7 +16,7 @@ import (
 func hasWriteReachedStore(t *testing.T, writer object.Writer, original, other *nativetest.Cluster) bool {
 	reuseAddress(original.Workers[0], other.Workers[0])
 	for range 2 { // The first write can fail on the closed connection.
-		_, _ = writer.Put(t.Context(), testPath, object.Body{Reader: strings.NewReader("")}, object.PutOptions{})
+		_, _ = writer.Put(t.Context(), testPath, object.Body{Reader: strings.NewReader("")}, object.PutOptions{Confirmer: object.LocalCaller})
 	}
 	_, err := other.Store.Head(t.Context(), testPath)
 	return err == nil

@@ -176,7 +176,7 @@ func TestRefusalsFailOnlyARequestThatWaitedForNoTakeover(t *testing.T) {
 
 func putText(ctx context.Context, routes *router.Router, text string) error {
 	// OneByteReader hides Seek, as a request body does.
-	_, err := routes.Put(ctx, testPath, object.Body{Reader: iotest.OneByteReader(strings.NewReader(text)), Size: int64(len(text))}, object.PutOptions{})
+	_, err := routes.Put(ctx, testPath, object.Body{Reader: iotest.OneByteReader(strings.NewReader(text)), Size: int64(len(text))}, object.PutOptions{Confirmer: object.LocalCaller})
 	return err
 }
 
@@ -191,7 +191,7 @@ func TestMutationWithUnknownOutcomeIsNotSentAgain(t *testing.T) {
 				if method == "Put" {
 					return putText(ctx, routes, "")
 				}
-				return routes.Delete(ctx, testPath, object.WriteConditions{})
+				return routes.Delete(ctx, testPath, object.MutationOptions{Confirmer: object.LocalCaller})
 			})
 			waitUntil(t, "the mutation is applied", func() bool { return heldCount.Load() == 1 })
 			if fault == "crash" {
@@ -259,7 +259,7 @@ func TestBodyErrorAbortsPut(t *testing.T) {
 		badDigest:                 {Reader: io.MultiReader(strings.NewReader("data"), iotest.ErrReader(badDigest)), Size: 4},
 		object.ErrInvalidArgument: {Reader: dataset.NewReader(1, 20<<20), Size: 4},
 	} {
-		if _, err := routes.Put(t.Context(), testPath, body, object.PutOptions{}); !errors.Is(err, expected) {
+		if _, err := routes.Put(t.Context(), testPath, body, object.PutOptions{Confirmer: object.LocalCaller}); !errors.Is(err, expected) {
 			t.Errorf("Put returned %v, expected %v", err, expected)
 		}
 		waitUntil(t, "the worker has finished", func() bool { return cluster.Workers[0].Server.GetStats().InFlight == 0 })

@@ -90,16 +90,16 @@ func (r *Router) syncRejectedSource(ctx context.Context, source *object.CopySour
 }
 
 // Delete implements object.Writer.
-func (r *Router) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
+func (r *Router) Delete(ctx context.Context, path object.Path, options object.MutationOptions) error {
 	return r.callAny(ctx, path.Hash(), false, nil, func(service native.Service) error {
-		return service.Delete(ctx, path, conditions)
+		return service.Delete(ctx, path, options)
 	})
 }
 
 // CreateUpload implements object.Writer.
-func (r *Router) CreateUpload(ctx context.Context, path object.Path, attributes object.Attributes) (string, error) {
+func (r *Router) CreateUpload(ctx context.Context, path object.Path, options object.PutOptions) (string, error) {
 	return callAnywhere(ctx, r, nil, func(service native.Service) (string, error) {
-		return service.CreateUpload(ctx, path, attributes)
+		return service.CreateUpload(ctx, path, options)
 	})
 }
 
@@ -123,10 +123,10 @@ func (r *Router) UploadPartCopy(
 
 // CompleteUpload implements object.Writer.
 func (r *Router) CompleteUpload(
-	ctx context.Context, upload object.Upload, parts []object.Part, conditions object.WriteConditions,
+	ctx context.Context, upload object.Upload, parts []object.Part, options object.MutationOptions,
 ) (object.ETag, error) {
 	return callOnPath(ctx, r, upload.Path, nil, func(service native.Service) (object.ETag, error) {
-		return service.CompleteUpload(ctx, upload, parts, conditions)
+		return service.CompleteUpload(ctx, upload, parts, options)
 	})
 }
 

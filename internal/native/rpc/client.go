@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/object"
 )
 
 // Lane selects the connections of a call, so that no small response waits behind bulk data.
@@ -138,8 +139,9 @@ func (c *Client) visitLaneConnections(visit func(*connection)) {
 
 // Stream sends call with body, which may be nil. It reads body only after the server has accepted the call, and
 // returns an error of body unchanged. object.ErrInternal means that the outcome is unknown. ErrDisconnected,
-// ErrOverloaded and ctx.Err() mean that the server did not get the end of the body.
-func (c *Client) Stream(ctx context.Context, call *Call, body io.Reader) error {
+// ErrOverloaded and ctx.Err() mean that the server did not get the end of the body. confirmer answers the server's
+// requests for confirmation; nil refuses them.
+func (c *Client) Stream(ctx context.Context, call *Call, body io.Reader, confirmer object.Confirmer) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -148,7 +150,7 @@ func (c *Client) Stream(ctx context.Context, call *Call, body io.Reader) error {
 		return &disconnectError{c.address, errClientClosed}
 	}
 	defer c.releaseStream(stream)
-	return stream.runStream(ctx, call, body)
+	return stream.runStream(ctx, call, body, confirmer)
 }
 
 func (c *Client) acquireStream() (stream *connection) {

@@ -205,11 +205,11 @@ func TestStreamReadsBodyOnlyWhenAccepted(t *testing.T) {
 	server, address := startServer(t, rpc.ServerConfig{})
 	client, content := newClient(t, address, user), dataset.Generate(1, 3<<20)
 	body := bytes.NewReader(content)
-	if err := client.Stream(t.Context(), rpc.NewCall(methodFail), body); !errors.Is(err, object.ErrNotFound) || body.Len() != len(content) {
+	if err := client.Stream(t.Context(), rpc.NewCall(methodFail), body, nil); !errors.Is(err, object.ErrNotFound) || body.Len() != len(content) {
 		t.Errorf("a refused stream returned %v with %d bytes unread, expected ErrNotFound and %d", err, body.Len(), len(content))
 	}
 	call := rpc.NewCall(methodEcho)
-	check(t, client.Stream(t.Context(), call, body))
+	check(t, client.Stream(t.Context(), call, body, nil))
 	if !bytes.Equal(call.Data, content) || server.GetStats().Connections != 1 {
 		t.Errorf("the echo has %d bytes over %d connections, expected the body over 1", len(call.Data), server.GetStats().Connections)
 	}

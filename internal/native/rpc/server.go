@@ -46,7 +46,7 @@ type Request struct {
 	// IsFirst and IsLast give the position of the request among those that arrived in one read.
 	IsFirst, IsLast bool
 	// Body is nil unless the call is a stream. The first Read tells the client to send it.
-	Body io.Reader
+	Body Body
 	// AfterReply, if Handler.Serve sets it, runs once the response has been written.
 	AfterReply func()
 }

@@ -14,6 +14,12 @@ const confirmationTimeout = continuedSilenceTicks * tickInterval
 
 var errUnconfirmed = errors.New("the client did not confirm the mutation")
 
+// Body is the body of a stream. Once it has been read to its end, it can confirm that the client still waits.
+type Body interface {
+	io.Reader
+	object.Confirmer
+}
+
 // requestBody reads the chunks of a stream from the connection.
 type requestBody struct {
 	connection  *serverConnection

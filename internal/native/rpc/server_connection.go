@@ -12,7 +12,6 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/clock"
-	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/system/descriptors"
 )
 
@@ -274,7 +273,6 @@ func (c *serverConnection) startCall(frame header, head, payload []byte, body *r
 	request := &Request{Caller: c.request.Caller, Method: frame.method, Payload: payload, Now: c.request.Now}
 	if body != nil {
 		request.Body, body.cancelled = body, ctx.Done()
-		ctx = object.WithConfirmer(ctx, body)
 	}
 	server.startTask(func() {
 		defer refund()

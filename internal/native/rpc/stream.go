@@ -39,7 +39,7 @@ func (c *connection) abortUnlessContinued(cause error) {
 }
 
 // runStream performs a stream on a connection that carries nothing else. body may be nil.
-func (c *connection) runStream(ctx context.Context, call *Call, body io.Reader) error {
+func (c *connection) runStream(ctx context.Context, call *Call, body io.Reader, confirmer object.Confirmer) error {
 	call.continued = make(chan struct{}, 1)
 	if err := c.startCall(call, frameStream); err != nil {
 		return err
@@ -72,7 +72,7 @@ func (c *connection) runStream(ctx context.Context, call *Call, body io.Reader) 
 		<-call.done
 		return preferContextError(ctx, call.err)
 	}
-	c.confirmUntilDone(ctx, call, end)
+	c.confirmUntilDone(ctx, call, end, confirmer)
 	if errors.Is(call.err, ErrDisconnected) {
 		return object.ErrInternal.Withf("the outcome of the mutation is unknown: %s",
 			object.ToError(preferContextError(ctx, call.err)).Message)
@@ -81,7 +81,7 @@ func (c *connection) runStream(ctx context.Context, call *Call, body io.Reader) 
 }
 
 // confirmUntilDone answers the server's requests for confirmation until call is complete.
-func (c *connection) confirmUntilDone(ctx context.Context, call *Call, confirmation header) {
+func (c *connection) confirmUntilDone(ctx context.Context, call *Call, confirmation header, confirmer object.Confirmer) {
 	for {
 		select {
 		case <-call.done:
@@ -89,7 +89,7 @@ func (c *connection) confirmUntilDone(ctx context.Context, call *Call, confirmat
 		case <-call.continued:
 		}
 		answer := confirmation
-		if object.ConfirmClient(ctx) != nil {
+		if object.ConfirmClient(ctx, confirmer) != nil {
 			answer.frameType = frameCancel
 		}
 		if _, err := c.stream.Write(answer.append(nil)); err != nil {

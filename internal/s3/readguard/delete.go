@@ -35,15 +35,15 @@ func (d *Deletion) admit(ctx context.Context) error {
 }
 
 // Run deletes the path. It returns ErrObjectChanged if the path has changed since, and AdmitDelete would now refuse.
-func (d *Deletion) Run(ctx context.Context) error {
-	err := d.deleteAdmittedVersion(ctx)
+func (d *Deletion) Run(ctx context.Context, confirmer object.Confirmer) error {
+	err := d.deleteAdmittedVersion(ctx, confirmer)
 	if err == nil {
 		d.guard.finishMutation(ctx, &d.request, finishedWrite)
 	}
 	return err
 }
 
-func (d *Deletion) deleteAdmittedVersion(ctx context.Context) error {
+func (d *Deletion) deleteAdmittedVersion(ctx context.Context, confirmer object.Confirmer) error {
 	cluster, path := d.guard.cluster, d.request.Path
 	for attempt := 0; d.current.IsKnown; attempt++ {
 		if !d.current.Info.Exists() {
@@ -52,7 +52,8 @@ func (d *Deletion) deleteAdmittedVersion(ctx context.Context) error {
 		if attempt == maxDeleteAttempts {
 			break
 		}
-		err := cluster.Delete(ctx, path, object.WriteConditions{IfMatch: d.current.Info.ETag.Quoted()})
+		conditions := object.WriteConditions{IfMatch: d.current.Info.ETag.Quoted()}
+		err := cluster.Delete(ctx, path, object.MutationOptions{Conditions: conditions, Confirmer: confirmer})
 		if errors.Is(err, object.ErrNotImplemented) { // The store has no conditional delete.
 			break
 		} else if errors.Is(err, object.ErrNotFound) {
@@ -64,7 +65,7 @@ func (d *Deletion) deleteAdmittedVersion(ctx context.Context) error {
 			return err
 		}
 	}
-	return cluster.Delete(ctx, path, object.WriteConditions{})
+	return cluster.Delete(ctx, path, object.MutationOptions{Confirmer: confirmer})
 }
 
 // noteRefusedDelete records that the client has yet to read current. A HEAD will not do: rclone sends one before it repeats

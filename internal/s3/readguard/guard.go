@@ -42,7 +42,7 @@ type Cluster interface {
 	CallOwner(ctx context.Context, path object.Path, call func(remote *native.Remote) error) error
 	// GetSuccessor returns the next owner of path if the endpoint's own worker is the owner, and otherwise nil.
 	GetSuccessor(path object.Path) *native.Remote
-	Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error
+	Delete(ctx context.Context, path object.Path, options object.MutationOptions) error
 	// ReadStoreClock returns the store's Date in Unix seconds, or 0. It lists prefix, and leaves the cache as it is.
 	ReadStoreClock(ctx context.Context, prefix object.Path) (int64, error)
 	// GetStalenessBound returns 0 if the ring does not state it.

@@ -69,11 +69,11 @@ func (c *fakeCluster) Sync(context.Context, object.Path) error {
 	return nil
 }
 
-func (c *fakeCluster) Delete(_ context.Context, _ object.Path, conditions object.WriteConditions) error {
+func (c *fakeCluster) Delete(_ context.Context, _ object.Path, options object.MutationOptions) error {
 	switch {
-	case conditions.IfMatch != "" && c.ignoresConditions:
+	case options.Conditions.IfMatch != "" && c.ignoresConditions:
 		return object.ErrNotImplemented
-	case conditions.IfMatch != "" && !object.MatchETag(conditions.IfMatch, c.stored.ETag):
+	case options.Conditions.IfMatch != "" && !object.MatchETag(options.Conditions.IfMatch, c.stored.ETag):
 		c.cached = c.stored
 		return object.ErrPreconditionFailed
 	}
@@ -205,7 +205,7 @@ func (s *script) runStep(ctx context.Context, step string) error {
 	case "delete":
 		deletion, err := s.guard.AdmitDelete(ctx, &s.request)
 		if err == nil {
-			err = deletion.Run(ctx)
+			err = deletion.Run(ctx, object.LocalCaller)
 		}
 		if s.stored.Exists() == (err == nil) {
 			return fmt.Errorf("the store has %+v after the result %q", s.stored, fmt.Sprint(err))

@@ -90,8 +90,8 @@ func (b *recordingBackend) Copy(
 	return testInfo.Fingerprint, b.recordCall("Copy", path, source.Path)
 }
 
-func (b *recordingBackend) Delete(_ context.Context, path object.Path, conditions object.WriteConditions) error {
-	return b.recordCall("Delete", path, conditions.IfMatch)
+func (b *recordingBackend) Delete(_ context.Context, path object.Path, options object.MutationOptions) error {
+	return b.recordCall("Delete", path, options.Conditions.IfMatch)
 }
 
 func (b *recordingBackend) ListBuckets(context.Context) ([]object.Bucket, error) {

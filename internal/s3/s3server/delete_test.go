@@ -18,9 +18,9 @@ type failingDeleteBackend struct {
 	confirmsClient bool
 }
 
-func (b failingDeleteBackend) Delete(ctx context.Context, path object.Path, _ object.WriteConditions) error {
+func (b failingDeleteBackend) Delete(ctx context.Context, path object.Path, options object.MutationOptions) error {
 	if b.confirmsClient {
-		if err := object.ConfirmClient(ctx); err != nil {
+		if err := object.ConfirmClient(ctx, options.Confirmer); err != nil {
 			return err
 		}
 	}

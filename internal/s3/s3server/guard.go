@@ -43,9 +43,11 @@ func (c *call) noteListing(listing *object.ListRequest, page *object.ListPage) {
 func (c *call) admitDelete(path object.Path, conditions object.WriteConditions) (func(context.Context) error, error) {
 	if guard := c.server.config.Guard; guard != nil && conditions == (object.WriteConditions{}) {
 		deletion, err := guard.AdmitDelete(c.ctx, new(c.newGuardRequest(path)))
-		return deletion.Run, err
+		return func(ctx context.Context) error { return deletion.Run(ctx, c) }, err
 	}
-	return func(ctx context.Context) error { return c.backend.Delete(ctx, path, conditions) }, nil
+	return func(ctx context.Context) error {
+		return c.backend.Delete(ctx, path, object.MutationOptions{Conditions: conditions, Confirmer: c})
+	}, nil
 }
 
 // finishWrite ends the client's read of path if err, the result of a write of path, is nil. It returns err.

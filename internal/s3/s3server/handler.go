@@ -237,7 +237,7 @@ func (h *handler) runCall(c *call) (err error) {
 			return object.ErrThrottled.Withf("the server is near its limit of file descriptors")
 		}
 		c.exchange.WatchDisconnect()
-		c.ctx, c.encryption = object.WithEncryptionReport(object.WithConfirmer(c.ctx, c))
+		c.ctx, c.encryption = object.WithEncryptionReport(c.ctx)
 	}
 	if config.CheckSessionToken != nil {
 		if err := config.CheckSessionToken(request.Headers.Get("x-amz-security-token")); err != nil {

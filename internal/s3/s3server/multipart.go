@@ -42,7 +42,7 @@ func (c *call) createUpload(path object.Path) error {
 	if err != nil {
 		return err
 	}
-	uploadID, err := c.backend.CreateUpload(c.ctx, path, attributes)
+	uploadID, err := c.backend.CreateUpload(c.ctx, path, object.PutOptions{Attributes: attributes})
 	if err != nil {
 		return err
 	}
@@ -101,7 +101,7 @@ func (c *call) completeUpload(path object.Path) error {
 		return err
 	}
 	etag, err := runWithKeepAlive(c, func() (object.ETag, error) {
-		return c.backend.CompleteUpload(c.ctx, upload, request.Parts, c.request.ParseWriteConditions())
+		return c.backend.CompleteUpload(c.ctx, upload, request.Parts, object.MutationOptions{Conditions: c.request.ParseWriteConditions(), Confirmer: c})
 	})
 	if c.finishWrite(path, etag, err) != nil {
 		return err

@@ -88,6 +88,7 @@ func (c *call) putObject(path object.Path) error {
 	}
 	return c.receiveUpload(func(body object.Body) (object.ETag, error) {
 		etag, err := c.backend.Put(c.ctx, path, body, object.PutOptions{
+			Confirmer:  c,
 			Attributes: attributes, Conditions: c.request.ParseWriteConditions(),
 		})
 		return etag, c.finishWrite(path, etag, err)
@@ -110,7 +111,7 @@ func (c *call) copyObject(path object.Path) error {
 	if source.Range.IsSet {
 		return object.ErrInvalidArgument.Withf("x-amz-copy-source-range is valid only for UploadPartCopy")
 	}
-	options := object.CopyOptions{PutOptions: object.PutOptions{Conditions: c.request.ParseWriteConditions()}}
+	options := object.CopyOptions{PutOptions: object.PutOptions{Conditions: c.request.ParseWriteConditions(), Confirmer: c}}
 	switch directive := c.request.Headers.Get("x-amz-metadata-directive"); directive {
 	case "", "COPY":
 	case "REPLACE":

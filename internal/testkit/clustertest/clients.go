@@ -42,7 +42,7 @@ func NewS3Client(t *testing.T, endpoint, accessKeyID, secret string) *store.Clie
 
 // PutObject writes content to path.
 func PutObject(t *testing.T, backend object.Writer, path object.Path, content string) error {
-	_, err := backend.Put(t.Context(), path, object.Body{Reader: strings.NewReader(content), Size: int64(len(content))}, object.PutOptions{})
+	_, err := backend.Put(t.Context(), path, object.Body{Reader: strings.NewReader(content), Size: int64(len(content))}, object.PutOptions{Confirmer: object.LocalCaller})
 	return err
 }
 

@@ -235,8 +235,8 @@ func (w *Worker) Put(ctx context.Context, path object.Path, body object.Body, op
 }
 
 // Delete implements object.Writer.
-func (w *Worker) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
-	return w.runHook(ctx, "Delete", path, w.Storage.Delete(ctx, path, conditions))
+func (w *Worker) Delete(ctx context.Context, path object.Path, options object.MutationOptions) error {
+	return w.runHook(ctx, "Delete", path, w.Storage.Delete(ctx, path, options))
 }
 
 // Prefetch implements native.CachedService.

@@ -13,7 +13,7 @@ func expectRefusedKeys(s storetest.Session, keys ...string) {
 		_, headErr := s.Backend.Head(s.Context(), s.Path(key))
 		_, _, getErr := s.TryGet(key, object.GetOptions{})
 		_, putErr := s.TryPut(key, "", object.WriteConditions{})
-		_, createErr := s.Backend.CreateUpload(s.Context(), s.Path(key), "")
+		_, createErr := s.Backend.CreateUpload(s.Context(), s.Path(key), object.PutOptions{})
 		_, sourceErr := s.Backend.Copy(s.Context(), s.Path("d/copy"), object.CopySource{Path: s.Path(key)}, object.CopyOptions{})
 		_, copyErr := s.Backend.Copy(s.Context(), s.Path(key), object.CopySource{Path: s.Path("d/a")}, object.CopyOptions{})
 		for name, err := range map[string]error{

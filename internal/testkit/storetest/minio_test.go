@@ -188,7 +188,7 @@ func TestWriteUnderDeleteMarkerOnMinIOIsRefused(t *testing.T) {
 	})
 	s.ExpectError("PutBucketVersioning", err, nil)
 	s.Put("d/out", "")
-	s.ExpectError("DELETE", s.Backend.Delete(t.Context(), s.Path("d/out"), object.WriteConditions{}), nil)
+	s.ExpectError("DELETE", s.Backend.Delete(t.Context(), s.Path("d/out"), object.MutationOptions{}), nil)
 	if _, err := s.TryPut("d/out/part", "", object.WriteConditions{}); err == nil || object.ToError(err).Code != "ObjectParentIsFile" {
 		t.Errorf("PUT under a delete marker returned %v, expected ObjectParentIsFile", err)
 	}

@@ -70,7 +70,7 @@ func NewBody(content string) object.Body {
 
 // TryPut writes content with conditions.
 func (s Session) TryPut(key, content string, conditions object.WriteConditions) (object.ETag, error) {
-	return s.Backend.Put(s.Context(), s.Path(key), NewBody(content), object.PutOptions{Conditions: conditions})
+	return s.Backend.Put(s.Context(), s.Path(key), NewBody(content), object.PutOptions{Confirmer: object.LocalCaller, Conditions: conditions})
 }
 
 // Put writes content unconditionally.
@@ -82,14 +82,14 @@ func (s Session) Put(key, content string) object.ETag {
 // PutWithAttributes writes content and attributes unconditionally.
 func (s Session) PutWithAttributes(key, content string, attributes object.Attributes) object.ETag {
 	s.T.Helper()
-	etag, err := s.Backend.Put(s.Context(), s.Path(key), NewBody(content), object.PutOptions{Attributes: attributes})
+	etag, err := s.Backend.Put(s.Context(), s.Path(key), NewBody(content), object.PutOptions{Confirmer: object.LocalCaller, Attributes: attributes})
 	s.ExpectError("PUT "+key, err, nil)
 	return etag
 }
 
 // TryDelete deletes key with conditions.
 func (s Session) TryDelete(key string, conditions object.WriteConditions) error {
-	return s.Backend.Delete(s.Context(), s.Path(key), conditions)
+	return s.Backend.Delete(s.Context(), s.Path(key), object.MutationOptions{Conditions: conditions, Confirmer: object.LocalCaller})
 }
 
 // Delete deletes key unconditionally.
@@ -192,7 +192,7 @@ type Upload struct {
 // UploadParts creates an upload and sends one part for each of contents.
 func (s Session) UploadParts(key string, contents ...string) Upload {
 	s.T.Helper()
-	id, err := s.Backend.CreateUpload(s.Context(), s.Path(key), "")
+	id, err := s.Backend.CreateUpload(s.Context(), s.Path(key), object.PutOptions{})
 	s.ExpectError("CreateMultipartUpload "+key, err, nil)
 	upload := Upload{Upload: object.Upload{Path: s.Path(key), ID: id}}
 	for index, content := range contents {
@@ -206,5 +206,5 @@ func (s Session) UploadParts(key string, contents ...string) Upload {
 
 // TryComplete completes upload with conditions.
 func (s Session) TryComplete(upload Upload, conditions object.WriteConditions) (object.ETag, error) {
-	return s.Backend.CompleteUpload(s.Context(), upload.Upload, upload.Parts, conditions)
+	return s.Backend.CompleteUpload(s.Context(), upload.Upload, upload.Parts, object.MutationOptions{Conditions: conditions, Confirmer: object.LocalCaller})
 }

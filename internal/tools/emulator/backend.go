@@ -82,14 +82,14 @@ func (b backend) Copy(
 	})
 }
 
-func (b backend) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
+func (b backend) Delete(ctx context.Context, path object.Path, options object.MutationOptions) error {
 	r := b.newRequest(ctx, path)
-	path, conditions = path.Clone(), r.cloneWriteConditions(conditions)
-	return r.run(func() error { return b.storage.Delete(ctx, path, conditions) })
+	path, options.Conditions = path.Clone(), r.cloneWriteConditions(options.Conditions)
+	return r.run(func() error { return b.storage.Delete(ctx, path, options) })
 }
 
-func (b backend) CreateUpload(ctx context.Context, path object.Path, attributes object.Attributes) (string, error) {
-	return runRequest(b.newRequest(ctx, path), func() (string, error) { return b.storage.CreateUpload(ctx, path, attributes) })
+func (b backend) CreateUpload(ctx context.Context, path object.Path, options object.PutOptions) (string, error) {
+	return runRequest(b.newRequest(ctx, path), func() (string, error) { return b.storage.CreateUpload(ctx, path, options) })
 }
 
 func (b backend) UploadPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
@@ -112,11 +112,11 @@ func (b backend) UploadPartCopy(
 }
 
 func (b backend) CompleteUpload(
-	ctx context.Context, upload object.Upload, parts []object.Part, conditions object.WriteConditions,
+	ctx context.Context, upload object.Upload, parts []object.Part, options object.MutationOptions,
 ) (object.ETag, error) {
 	r := b.newRequest(ctx, upload.Path)
-	upload, conditions = object.Upload{Path: upload.Path.Clone(), ID: strings.Clone(upload.ID)}, r.cloneWriteConditions(conditions)
-	return runRequest(r, func() (object.ETag, error) { return b.storage.CompleteUpload(ctx, upload, parts, conditions) })
+	upload, options.Conditions = object.Upload{Path: upload.Path.Clone(), ID: strings.Clone(upload.ID)}, r.cloneWriteConditions(options.Conditions)
+	return runRequest(r, func() (object.ETag, error) { return b.storage.CompleteUpload(ctx, upload, parts, options) })
 }
 
 func (b backend) AbortUpload(ctx context.Context, upload object.Upload) error {

@@ -77,16 +77,16 @@ func (b shardedBackend) sendCopy(ctx context.Context, call shardCall) (object.Fi
 	return reply.Info.Fingerprint, err
 }
 
-func (b shardedBackend) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
+func (b shardedBackend) Delete(ctx context.Context, path object.Path, options object.MutationOptions) error {
 	call := shardCall{Method: methodDelete, Path: path}
-	call.Write.Conditions = conditions
+	call.Write.Conditions = options.Conditions
 	_, err := b.callHolder(ctx, call, nil)
 	return err
 }
 
-func (b shardedBackend) CreateUpload(ctx context.Context, path object.Path, attributes object.Attributes) (string, error) {
+func (b shardedBackend) CreateUpload(ctx context.Context, path object.Path, options object.PutOptions) (string, error) {
 	call := shardCall{Method: methodCreateUpload, Path: path}
-	call.Write.Attributes = attributes
+	call.Write.Attributes = options.Attributes
 	reply, err := b.callHolder(ctx, call, nil)
 	return reply.UploadID, err
 }
@@ -102,10 +102,10 @@ func (b shardedBackend) UploadPart(
 }
 
 func (b shardedBackend) CompleteUpload(
-	ctx context.Context, upload object.Upload, parts []object.Part, conditions object.WriteConditions,
+	ctx context.Context, upload object.Upload, parts []object.Part, options object.MutationOptions,
 ) (object.ETag, error) {
 	call := shardCall{Method: methodCompleteUpload, Path: upload.Path, UploadID: upload.ID, Parts: parts}
-	call.Write.Conditions = conditions
+	call.Write.Conditions = options.Conditions
 	reply, err := b.callHolder(ctx, call, nil)
 	return reply.Info.ETag, err
 }

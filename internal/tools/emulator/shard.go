@@ -96,15 +96,15 @@ func (b backend) applyCall(
 	case methodCopy:
 		reply.Info.Fingerprint, err = b.Copy(ctx, path, call.Source, call.Write)
 	case methodDelete:
-		err = b.Delete(ctx, path, call.Write.Conditions)
+		err = b.Delete(ctx, path, object.MutationOptions{Conditions: call.Write.Conditions})
 	case methodCreateUpload:
-		reply.UploadID, err = b.CreateUpload(ctx, path, call.Write.Attributes)
+		reply.UploadID, err = b.CreateUpload(ctx, path, object.PutOptions{Attributes: call.Write.Attributes})
 	case methodUploadPart:
 		reply.Info.ETag, err = b.UploadPart(ctx, upload, call.PartNumber, body)
 	case methodUploadPartCopy:
 		reply.Info.Fingerprint, err = b.UploadPartCopy(ctx, upload, call.PartNumber, call.Source)
 	case methodCompleteUpload:
-		reply.Info.ETag, err = b.CompleteUpload(ctx, upload, call.Parts, call.Write.Conditions)
+		reply.Info.ETag, err = b.CompleteUpload(ctx, upload, call.Parts, object.MutationOptions{Conditions: call.Write.Conditions})
 	case methodAbortUpload:
 		err = b.AbortUpload(ctx, upload)
 	case methodListBuckets:

@@ -71,7 +71,7 @@ type contentTable struct {
 
 func (t *contentTable) detectETagScheme(ctx context.Context, writer object.Writer, path object.Path) error {
 	sample := content{version: 1, size: commonSize}
-	etag, err := writer.Put(ctx, path, sample.getBody(), object.PutOptions{})
+	etag, err := writer.Put(ctx, path, sample.getBody(), object.PutOptions{Confirmer: object.LocalCaller})
 	t.hasOpaqueETags = etag != dataset.ComputeETag(uint64(sample.version), sample.size)
 	return err
 }

@@ -212,7 +212,7 @@ func (s *Session) deleteKeys(parent context.Context) error {
 	})
 	err = errors.Join(err,
 		runInParallel(ctx, s, paths, func(ctx context.Context, path object.Path) error {
-			return s.config.Store.Delete(ctx, path, object.WriteConditions{})
+			return s.config.Store.Delete(ctx, path, object.MutationOptions{})
 		}),
 		runInParallel(ctx, s, uploads, func(ctx context.Context, pending object.PendingUpload) error {
 			if err := s.config.Store.AbortUpload(ctx, pending.Upload); !errors.Is(err, object.ErrNoSuchUpload) {

@@ -65,7 +65,7 @@ func (c truncatingCache) List(ctx context.Context, request object.ListRequest) (
 
 type deleteLosingCache struct{ object.Backend }
 
-func (deleteLosingCache) Delete(context.Context, object.Path, object.WriteConditions) error {
+func (deleteLosingCache) Delete(context.Context, object.Path, object.MutationOptions) error {
 	return nil
 }
 

@@ -38,6 +38,7 @@ func (c *client) put(ctx context.Context, k key, conditions object.WriteConditio
 	written, request := c.contents.create(k.class), c.checker.Begin(c.name)
 	err := c.write(k, written.version, func() error {
 		_, err := c.target.Writer.Put(ctx, k.path, written.getBody(), object.PutOptions{
+			Confirmer:  object.LocalCaller,
 			Attributes: written.getAttributes(), Conditions: conditions,
 		})
 		return err
@@ -62,7 +63,9 @@ func (c *client) delete(ctx context.Context, k key) error {
 			conditions.IfMatch = "*"
 		}
 		request := c.checker.Begin(c.name)
-		err := c.write(k, history.Absent, func() error { return c.target.Writer.Delete(ctx, k.path, conditions) })
+		err := c.write(k, history.Absent, func() error {
+			return c.target.Writer.Delete(ctx, k.path, object.MutationOptions{Conditions: conditions, Confirmer: object.LocalCaller})
+		})
 		isAbsent := conditions.IfMatch != "" && errors.Is(err, object.ErrNotFound)
 		endCondition(request, k, history.Absent, isAbsent)
 		if isAbsent {
@@ -87,7 +90,7 @@ func (c *client) copy(ctx context.Context, k key) error {
 	}
 	source.Conditions.IfMatch = etag.Quoted()
 	return c.write(k, written.version, func() error {
-		_, err := c.target.Writer.Copy(ctx, k.path, source, object.CopyOptions{})
+		_, err := c.target.Writer.Copy(ctx, k.path, source, object.CopyOptions{PutOptions: object.PutOptions{Confirmer: object.LocalCaller}})
 		return err
 	})
 }
@@ -97,13 +100,13 @@ func (c *client) uploadInParts(ctx context.Context, k key) error {
 	written, writer := c.contents.create(k.class), c.target.Writer
 	err := c.write(k, written.version, func() (err error) {
 		upload, part := object.Upload{Path: k.path}, object.Part{Number: 1}
-		if upload.ID, err = writer.CreateUpload(ctx, k.path, written.getAttributes()); err == nil {
+		if upload.ID, err = writer.CreateUpload(ctx, k.path, object.PutOptions{Attributes: written.getAttributes()}); err == nil {
 			part.ETag, err = writer.UploadPart(ctx, upload, part.Number, written.getBody())
 		}
 		if err != nil {
 			return object.ErrUnavailable.Withf("before the upload was completed: %v", err)
 		}
-		_, err = writer.CompleteUpload(ctx, upload, []object.Part{part}, object.WriteConditions{})
+		_, err = writer.CompleteUpload(ctx, upload, []object.Part{part}, object.MutationOptions{Confirmer: object.LocalCaller})
 		return err
 	})
 	if errors.Is(err, object.ErrConflict) { // another write of the key came between the start and the completion

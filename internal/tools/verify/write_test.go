@@ -20,11 +20,11 @@ type faultyWriter struct {
 	getError func(path object.Path, isDelete bool, conditions object.WriteConditions) error
 }
 
-func (c faultyWriter) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
-	if err := c.getError(path, true, conditions); err != nil {
+func (c faultyWriter) Delete(ctx context.Context, path object.Path, options object.MutationOptions) error {
+	if err := c.getError(path, true, options.Conditions); err != nil {
 		return err
 	}
-	return c.Backend.Delete(ctx, path, conditions)
+	return c.Backend.Delete(ctx, path, options)
 }
 
 func (c faultyWriter) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
@@ -83,14 +83,14 @@ func (c readRequiringCache) Get(ctx context.Context, path object.Path, options o
 	return c.Backend.Get(ctx, path, options)
 }
 
-func (c readRequiringCache) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
-	if conditions.IfMatch != "" {
+func (c readRequiringCache) Delete(ctx context.Context, path object.Path, options object.MutationOptions) error {
+	if options.Conditions.IfMatch != "" {
 		return object.ErrNotImplemented
 	}
 	if isRead, _ := c.isRead.LoadOrStore(path, false); isRead != true {
 		return object.ErrPreconditionFailed
 	}
-	return c.Backend.Delete(ctx, path, conditions)
+	return c.Backend.Delete(ctx, path, options)
 }
 
 func TestRefusedDeleteIsRepeatedAfterARead(t *testing.T) {

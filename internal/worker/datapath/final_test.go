@@ -43,7 +43,7 @@ func (c *testCluster) startUpload(key string) storetest.Upload {
 // putMultipart writes an object with a multipart ETag, and has its holder list the bucket's uploads.
 func (c *testCluster) putMultipart(key string) (object.Path, object.Fingerprint) {
 	upload := c.startUpload(key)
-	if _, err := c.CompleteUpload(c.t.Context(), upload.Upload, upload.Parts, object.WriteConditions{}); err != nil {
+	if _, err := c.CompleteUpload(c.t.Context(), upload.Upload, upload.Parts, object.MutationOptions{}); err != nil {
 		c.t.Fatal(err)
 	}
 	service := c.getHolder(upload.Path, 0)

@@ -183,7 +183,7 @@ func TestChangedVersionIsSyncedAndNeverSpliced(t *testing.T) {
 	changes := map[string]func(path object.Path){
 		"overwritten": func(path object.Path) { c.put(path.Key(), 2, 10*block) },
 		"shortened":   func(path object.Path) { c.put(path.Key(), 2, 10) },
-		"deleted":     func(path object.Path) { _ = c.server.Store.Delete(t.Context(), path, object.WriteConditions{}) },
+		"deleted":     func(path object.Path) { _ = c.server.Store.Delete(t.Context(), path, object.MutationOptions{}) },
 	}
 	for name, change := range changes {
 		path, version := c.put(name, 1, 10*block)

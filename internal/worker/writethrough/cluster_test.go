@@ -157,7 +157,7 @@ func TestWriteThroughCacheIsKnownAcrossBrokenLink(t *testing.T) {
 			sendHead(t, c.healthy)
 			replaced, headErr := c.Store.Head(t.Context(), guardedPath)
 			writer := map[string]Cluster{"relay": gateway, "owner": c.healthy}[writerName]
-			_, putErr := writer.Put(t.Context(), guardedPath, newBody([]byte("written")), object.PutOptions{})
+			_, putErr := writer.Put(t.Context(), guardedPath, newBody([]byte("written")), object.PutOptions{Confirmer: object.LocalCaller})
 			created, err := c.Store.Head(t.Context(), guardedPath)
 			nativetest.Check(t, errors.Join(headErr, putErr, err))
 			for name, endpoint := range map[string]Cluster{"healthy": c.healthy, "relayed": gateway} {
@@ -196,7 +196,7 @@ func TestKnownIssueUnreportedWriteCountsAsDirect(t *testing.T) {
 		return struct{}{}, object.ErrUnavailable
 	})
 	sendHead(t, c.healthy)
-	_, err := c.dialGateway(t, nativetest.Unrestricted).Put(t.Context(), guardedPath, newBody([]byte("written")), object.PutOptions{})
+	_, err := c.dialGateway(t, nativetest.Unrestricted).Put(t.Context(), guardedPath, newBody([]byte("written")), object.PutOptions{Confirmer: object.LocalCaller})
 	nativetest.Check(t, err)
 	knownissue.Check(t, admitDelete(t, c.healthy) == nil, "a write through the cache causes no refusal, even if its report to the owner fails")
 }
@@ -205,7 +205,7 @@ func TestKnownIssueUnreportedWriteCountsAsDirect(t *testing.T) {
 func TestKnownIssueEarlierGatewayMissesWriteAcrossBrokenLink(t *testing.T) {
 	c := startBrokenLinkCluster(t)
 	replaced, headErr := c.Store.Head(t.Context(), guardedPath)
-	_, err := c.healthy.Put(t.Context(), guardedPath, newBody([]byte("written")), object.PutOptions{})
+	_, err := c.healthy.Put(t.Context(), guardedPath, newBody([]byte("written")), object.PutOptions{Confirmer: object.LocalCaller})
 	nativetest.Check(t, errors.Join(headErr, err))
 	owner := c.dialGateway(t, nativetest.Unrestricted).GetRemote(c.ranked[0].Member.Address)
 	query := replacementQuery{guardedPath, native.ReadTimeout, []uint64{object.HashVersion(guardedPath, replaced.ETag)}}

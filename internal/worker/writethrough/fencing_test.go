@@ -16,7 +16,7 @@ import (
 )
 
 func TestLatePutOfAnyVersionIsFenced(t *testing.T) {
-	f, options := newFixture(t, emulatortest.Start(t)), object.PutOptions{Conditions: object.WriteConditions{IfMatch: "*"}}
+	f, options := newFixture(t, emulatortest.Start(t)), object.PutOptions{Conditions: object.WriteConditions{IfMatch: "*"}, Confirmer: object.LocalCaller}
 	if _, err := f.Put(t.Context(), testPath, newBody(nil), options); !errors.Is(err, object.ErrNotFound) {
 		t.Errorf("PUT of an absent key returned %v, expected ErrNotFound", err)
 	}
@@ -66,7 +66,7 @@ func TestEachConditionIsConfirmedOnce(t *testing.T) {
 	for range 4 {
 		f.addFault(emulator.FaultError, 503)
 	}
-	if _, err := f.Put(object.WithConfirmer(t.Context(), confirmer), testPath, newBody(nil), object.PutOptions{}); err != nil || confirmer.count != 2 {
+	if _, err := f.Put(t.Context(), testPath, newBody(nil), object.PutOptions{Confirmer: confirmer}); err != nil || confirmer.count != 2 {
 		t.Errorf("PUT returned %v after %d confirmations, expected one for the guess and one for the HEAD's ETag", err, confirmer.count)
 	}
 }
@@ -75,7 +75,7 @@ func TestInterruptedUploadReportsAFalseConditionOfTheClient(t *testing.T) {
 	f := newFixture(t, emulatortest.Start(t))
 	_ = f.putDirectly("old")
 	f.config.Store = resettingStore{localStore{f.server.Store}, false}
-	_, err := f.Put(t.Context(), testPath, newBody(make([]byte, 2<<20)), object.PutOptions{Conditions: object.WriteConditions{IfNoneMatch: "*"}})
+	_, err := f.Put(t.Context(), testPath, newBody(make([]byte, 2<<20)), object.PutOptions{Confirmer: object.LocalCaller, Conditions: object.WriteConditions{IfNoneMatch: "*"}})
 	if !errors.Is(err, object.ErrPreconditionFailed) {
 		t.Errorf("PUT returned %v, expected ErrPreconditionFailed", err)
 	}

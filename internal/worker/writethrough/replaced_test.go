@@ -42,7 +42,7 @@ func TestRewriteOfEqualBytesExplainsOnlyAttributes(t *testing.T) {
 
 func TestWriteExplainsNoLaterOmission(t *testing.T) {
 	f, startedAt := newFixture(t, emulatortest.Start(t)), time.Now()
-	etag, err := f.Put(t.Context(), testPath, newBody([]byte("content")), object.PutOptions{})
+	etag, err := f.Put(t.Context(), testPath, newBody([]byte("content")), object.PutOptions{Confirmer: object.LocalCaller})
 	time.Sleep(maxPendingWait + 100*time.Millisecond)
 	for maxAge, expected := range map[time.Duration]bool{0: true, time.Since(startedAt): true, time.Millisecond: false} {
 		if actual := f.replacements.wasWritten(versionQuery{Path: testPath, ETag: etag.Quoted(), MaxAge: maxAge}); actual != expected || err != nil {
@@ -56,11 +56,11 @@ func TestUnconditionalMutationsLogWhatTheyReplace(t *testing.T) {
 	f := newFixture(t, emulatortest.Start(t))
 	f.config.AllowsUnconditionalWrites = true
 	f.config.Capabilities.IgnoresCopyConditions, f.config.Capabilities.IgnoresDeleteConditions = true, true
-	if _, err := f.Put(t.Context(), sourcePath, newBody([]byte("source")), object.PutOptions{}); err != nil {
+	if _, err := f.Put(t.Context(), sourcePath, newBody([]byte("source")), object.PutOptions{Confirmer: object.LocalCaller}); err != nil {
 		t.Fatal(err)
 	}
 	copyFrom := func(path object.Path) error {
-		_, err := f.Copy(t.Context(), testPath, object.CopySource{Path: path}, object.CopyOptions{ReplaceAttributes: true})
+		_, err := f.Copy(t.Context(), testPath, object.CopySource{Path: path}, object.CopyOptions{PutOptions: object.PutOptions{Confirmer: object.LocalCaller}, ReplaceAttributes: true})
 		return err
 	}
 	for name, mutate := range map[string]func() error{

@@ -159,9 +159,9 @@ func (s *spool) convertRejection(err error) error {
 }
 
 // open returns the body from its first byte. The client of ctx confirms a stream before its last bytes, if needsConfirmation.
-func (s *spool) open(ctx context.Context, needsConfirmation bool) object.Body {
+func (s *spool) open(ctx context.Context, confirmer object.Confirmer) object.Body {
 	s.hasReaderFailed = false
-	body := object.Body{Reader: &spoolReader{spool: s, ctx: ctx, needsConfirmation: needsConfirmation}, Size: s.size}
+	body := object.Body{Reader: &spoolReader{spool: s, ctx: ctx, confirmer: confirmer}, Size: s.size}
 	if checksum, ok := s.digest.(hash.Hash32); ok {
 		body.GetCRC32 = checksum.Sum32
 	} else {

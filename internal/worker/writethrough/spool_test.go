@@ -51,7 +51,7 @@ func TestDamagedUploadsAreRejected(t *testing.T) {
 	f := newFixture(t, emulatortest.Start(t))
 	f.damageUploads()
 	upload := object.Upload{Path: testPath}
-	upload.ID, _ = f.server.Store.CreateUpload(t.Context(), testPath, "")
+	upload.ID, _ = f.server.Store.CreateUpload(t.Context(), testPath, object.PutOptions{})
 	for index, isMemoryTaken := range []bool{false, false, true, true} {
 		f.config.Capabilities.IgnoresTrailingChecksum = index%2 == 0
 		for isMemoryTaken && (f.spoolMemory.TryAcquire(1) || f.smallSpoolMemory.TryAcquire(1)) {
@@ -70,7 +70,7 @@ func TestDamagedUploadsAreRejected(t *testing.T) {
 func TestDamagedFramingIsNotTheClientsError(t *testing.T) {
 	f := newFixture(t, emulatortest.Start(t))
 	upload := object.Upload{Path: testPath}
-	upload.ID, _ = f.server.Store.CreateUpload(t.Context(), testPath, "")
+	upload.ID, _ = f.server.Store.CreateUpload(t.Context(), testPath, object.PutOptions{})
 	for _, marker := range []string{"0\r\nx-amz-checksum", "checksum-crc32:", "=\r\n\r\n"} {
 		f.damageUploadsAt(func(_ http.Header, data []byte) int { return bytes.LastIndex(data, []byte(marker)) })
 		_, partErr := f.UploadPart(t.Context(), upload, 1, newBody(streamedData))
@@ -82,7 +82,7 @@ func TestDamagedFramingIsNotTheClientsError(t *testing.T) {
 	}
 	short := object.Body{Reader: bytes.NewReader(streamedData), Size: int64(len(streamedData)) + 1}
 	f = newFixture(t, f.server)
-	if _, err := f.Put(t.Context(), testPath, short, object.PutOptions{}); !errors.Is(err, store.ErrIncompleteBody) {
+	if _, err := f.Put(t.Context(), testPath, short, object.PutOptions{Confirmer: object.LocalCaller}); !errors.Is(err, store.ErrIncompleteBody) {
 		t.Errorf("a PUT with a short body returned %v, expected %v", err, store.ErrIncompleteBody)
 	}
 }
@@ -100,10 +100,10 @@ func (interruptingStore) UploadPart(context.Context, object.Upload, int, object.
 
 func TestInterruptedUploadReportsWhatIsMissing(t *testing.T) {
 	f := newFixture(t, emulatortest.Start(t))
-	uploadID, _ := f.server.Store.CreateUpload(t.Context(), testPath, "")
+	uploadID, _ := f.server.Store.CreateUpload(t.Context(), testPath, object.PutOptions{})
 	f.config.Store = interruptingStore{f.config.Store}
 	for path, expected := range map[object.Path]error{"missing/key": object.ErrNoSuchBucket, testPath: object.ErrUnavailable} {
-		if _, err := f.Put(t.Context(), path, newBody(streamedData), object.PutOptions{}); !errors.Is(err, expected) {
+		if _, err := f.Put(t.Context(), path, newBody(streamedData), object.PutOptions{Confirmer: object.LocalCaller}); !errors.Is(err, expected) {
 			t.Errorf("PUT of %s returned %v, expected %v", path, err, expected)
 		}
 	}
@@ -141,7 +141,7 @@ func TestBodyThatIsStillArrivingHoldsNoAdmissionOrConnection(t *testing.T) {
 	reader, writer := io.Pipe()
 	result := make(chan error)
 	go func() {
-		_, err := f.Put(context.Background(), testPath, object.Body{Reader: reader, Size: int64(len(data))}, object.PutOptions{})
+		_, err := f.Put(context.Background(), testPath, object.Body{Reader: reader, Size: int64(len(data))}, object.PutOptions{Confirmer: object.LocalCaller})
 		result <- err
 	}()
 	_, _ = writer.Write(data[1:])

@@ -114,8 +114,8 @@ type spoolReader struct {
 	*spool
 	ctx    context.Context
 	offset int64
-	// needsConfirmation is true if the attempt began before the end of the body, when the client could not confirm it.
-	needsConfirmation bool
+	// confirmer is set if the attempt began before the end of the body, when the client could not confirm it.
+	confirmer object.Confirmer
 }
 
 func (r *spoolReader) Read(buffer []byte) (int, error) {
@@ -139,11 +139,11 @@ func (r *spoolReader) readNext(buffer []byte) (int, error) {
 		}
 		r.clientWaitDuration += time.Since(startedAt)
 	}
-	if r.needsConfirmation && r.isComplete() { // The store gets no byte of the last chunk before this.
-		if err := object.ConfirmClient(r.ctx); err != nil {
+	if r.confirmer != nil && r.isComplete() { // The store gets no byte of the last chunk before this.
+		if err := object.ConfirmClient(r.ctx, r.confirmer); err != nil {
 			return 0, err
 		}
-		r.needsConfirmation = false
+		r.confirmer = nil
 	}
 	chunkOffset := r.receivedSize - int64(len(r.chunk))
 	switch {

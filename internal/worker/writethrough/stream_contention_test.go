@@ -43,7 +43,7 @@ func TestStreamsDoNotStarveAResendOfTheirKey(t *testing.T) {
 	for range 2 {
 		writers.Go(func() {
 			for index := 0; index <= maxLargeRejectionCount+1 && ctx.Err() == nil; index++ {
-				if _, err := f.Put(ctx, testPath, newBody(content), object.PutOptions{}); err != nil {
+				if _, err := f.Put(ctx, testPath, newBody(content), object.PutOptions{Confirmer: object.LocalCaller}); err != nil {
 					t.Errorf("PUT %d returned %v", index, err)
 					cancel()
 				}
@@ -100,7 +100,7 @@ func TestSlowStreamsReleaseConnectionsForOtherWorkers(t *testing.T) {
 		return storetest.Dial(t, proxy.URL, emulatortest.AccessKeyID, emulatortest.SecretAccessKey)
 	}
 	f := newFixture(t, server)
-	uploadID, err := f.CreateUpload(t.Context(), testPath, "")
+	uploadID, err := f.CreateUpload(t.Context(), testPath, object.PutOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}

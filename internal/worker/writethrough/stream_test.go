@@ -50,10 +50,10 @@ func TestLargeUploadIsReadAtTheStoresPace(t *testing.T) {
 		}
 	}, func(error) {}}
 	upload, body := object.Upload{Path: testPath}, object.Body{Reader: source, Size: source.Size()}
-	upload.ID, _ = f.server.Store.CreateUpload(t.Context(), testPath, "")
+	upload.ID, _ = f.server.Store.CreateUpload(t.Context(), testPath, object.PutOptions{})
 	_, partErr := f.UploadPart(t.Context(), upload, 1, body)
 	source.Reset(streamedData)
-	if _, err := f.Put(t.Context(), testPath, body, object.PutOptions{}); err != nil || partErr != nil || f.readStored() != string(streamedData) {
+	if _, err := f.Put(t.Context(), testPath, body, object.PutOptions{Confirmer: object.LocalCaller}); err != nil || partErr != nil || f.readStored() != string(streamedData) {
 		t.Errorf("the part returned %v and the PUT %v, and the store has %d bytes", partErr, err, len(f.readStored()))
 	}
 }
@@ -98,7 +98,7 @@ func TestStalledStreamReleasesItsConnectionAndIsSpooled(t *testing.T) {
 		storetest.WaitUntil(t, "no stream is counted", func() bool { return f.streamCount.Load() == 0 })
 		_, _ = writer.Write(streamedData[1<<20:])
 	}()
-	_, err := f.Put(t.Context(), testPath, object.Body{Reader: reader, Size: int64(len(streamedData))}, object.PutOptions{})
+	_, err := f.Put(t.Context(), testPath, object.Body{Reader: reader, Size: int64(len(streamedData))}, object.PutOptions{Confirmer: object.LocalCaller})
 	if err != nil || f.readStored() != string(streamedData) {
 		t.Errorf("PUT returned %v, and the store has %d bytes", err, len(f.readStored()))
 	}
@@ -112,7 +112,7 @@ func TestUploadBeyondTheStreamLimitIsSpooled(t *testing.T) {
 			t.Errorf("the store's request began with %d bytes unread, expected none", source.Len())
 		}
 	}, func(error) {}}
-	if _, err := f.Put(t.Context(), testPath, object.Body{Reader: source, Size: source.Size()}, object.PutOptions{}); err != nil || f.readStored() != string(streamedData) {
+	if _, err := f.Put(t.Context(), testPath, object.Body{Reader: source, Size: source.Size()}, object.PutOptions{Confirmer: object.LocalCaller}); err != nil || f.readStored() != string(streamedData) {
 		t.Errorf("PUT returned %v, and the store has %d bytes", err, len(f.readStored()))
 	}
 }
@@ -125,7 +125,7 @@ func TestPutIsSpooledIfItWouldBlockReads(t *testing.T) {
 			t.Errorf("the store's request began with %d bytes unread, expected none", source.Len())
 		}
 	}, func(error) {}}
-	if _, err := f.Put(t.Context(), testPath, object.Body{Reader: source, Size: source.Size()}, object.PutOptions{}); err != nil || f.readStored() != string(streamedData) {
+	if _, err := f.Put(t.Context(), testPath, object.Body{Reader: source, Size: source.Size()}, object.PutOptions{Confirmer: object.LocalCaller}); err != nil || f.readStored() != string(streamedData) {
 		t.Errorf("PUT returned %v, and the store has %d bytes", err, len(f.readStored()))
 	}
 }
@@ -147,7 +147,7 @@ func TestStreamIsSpooledWhenTheLimitFalls(t *testing.T) {
 		maxStreamCount.Store(0)
 		unreadSizes = append(unreadSizes, source.Len())
 	}, func(error) {}}
-	if _, err := f.Put(t.Context(), testPath, object.Body{Reader: source, Size: source.Size()}, object.PutOptions{}); err != nil || f.readStored() != string(streamedData) {
+	if _, err := f.Put(t.Context(), testPath, object.Body{Reader: source, Size: source.Size()}, object.PutOptions{Confirmer: object.LocalCaller}); err != nil || f.readStored() != string(streamedData) {
 		t.Errorf("PUT returned %v, and the store has %d bytes", err, len(f.readStored()))
 	}
 	if len(unreadSizes) != 2 || unreadSizes[1] != 0 || f.streamCount.Load() != 0 {
@@ -173,12 +173,12 @@ func TestStreamDoesNotDelayOtherWritersOfItsKey(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() {
 		defer close(finished)
-		_, _ = f.Put(ctx, testPath, object.Body{Reader: pacedReader{ctx, 50 * time.Millisecond}, Size: 2 << 30}, object.PutOptions{})
+		_, _ = f.Put(ctx, testPath, object.Body{Reader: pacedReader{ctx, 50 * time.Millisecond}, Size: 2 << 30}, object.PutOptions{Confirmer: object.LocalCaller})
 	}()
 	<-started
 	smallCtx, cancelSmall := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancelSmall()
-	if _, err := f.Put(smallCtx, testPath, newBody([]byte("small")), object.PutOptions{}); err != nil || f.readStored() != "small" {
+	if _, err := f.Put(smallCtx, testPath, newBody([]byte("small")), object.PutOptions{Confirmer: object.LocalCaller}); err != nil || f.readStored() != "small" {
 		t.Errorf("a PUT during a stream returned %v, and the store has %q", err, f.readStored())
 	}
 	cancel()
@@ -207,15 +207,15 @@ func (f confirmerFunc) ConfirmClient() error { return f() }
 
 func TestStreamIsNotAppliedWithoutItsClient(t *testing.T) {
 	f, source := newFixture(t, emulatortest.Start(t)), bytes.NewReader(streamedData)
-	ctx := object.WithConfirmer(t.Context(), confirmerFunc(func() error {
+	confirmer := confirmerFunc(func() error {
 		if source.Len() > 0 {
 			t.Errorf("the confirmation came with %d bytes unread, expected none", source.Len())
 		}
 		return os.ErrClosed
-	}))
-	_, unconfirmedErr := f.Put(ctx, testPath, object.Body{Reader: source, Size: source.Size()}, object.PutOptions{})
+	})
+	_, unconfirmedErr := f.Put(t.Context(), testPath, object.Body{Reader: source, Size: source.Size()}, object.PutOptions{Confirmer: confirmer})
 	damaged := io.MultiReader(bytes.NewReader(streamedData), iotest.ErrReader(object.ErrInvalidArgument))
-	_, damagedErr := f.Put(t.Context(), testPath, object.Body{Reader: damaged, Size: source.Size()}, object.PutOptions{})
+	_, damagedErr := f.Put(t.Context(), testPath, object.Body{Reader: damaged, Size: source.Size()}, object.PutOptions{Confirmer: object.LocalCaller})
 	if !errors.Is(unconfirmedErr, object.ErrUnavailable) || !errors.Is(damagedErr, object.ErrInvalidArgument) || f.readStored() != object.ErrNotFound.Code {
 		t.Errorf("the PUTs returned %v and %v, expected their clients' failures and no object", unconfirmedErr, damagedErr)
 	}
@@ -233,7 +233,7 @@ func TestLateStreamIsFenced(t *testing.T) {
 
 func TestObjectWithItsOwnEncodingKeepsIt(t *testing.T) {
 	f, attributes := newFixture(t, emulatortest.Start(t)), object.Attributes("content-encoding: gzip\r\n")
-	_, err := f.Put(t.Context(), testPath, newBody(streamedData), object.PutOptions{Attributes: attributes})
+	_, err := f.Put(t.Context(), testPath, newBody(streamedData), object.PutOptions{Confirmer: object.LocalCaller, Attributes: attributes})
 	if info, _ := f.server.Store.Head(t.Context(), testPath); err != nil || info.Attributes.Get("content-encoding") != "gzip" {
 		t.Errorf("PUT returned %v, and the store has the attributes %q", err, info.Attributes)
 	}

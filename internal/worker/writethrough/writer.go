@@ -117,6 +117,7 @@ func New(config Config) (*Writer, error) {
 type mutation struct {
 	Machine
 	path     object.Path
+	options  object.MutationOptions
 	bodySize int64
 	body     *spool // nil unless it is a PUT
 	send     func(context.Context, object.WriteConditions) (object.ETag, error)
@@ -140,6 +141,9 @@ func (m *mutation) isStreaming() bool { return m.body != nil && !m.body.isComple
 func (w *Writer) run(ctx context.Context, m *mutation) (object.ETag, error) {
 	if err := m.path.Validate(); err != nil {
 		return object.ETag{}, err
+	}
+	if m.options.Confirmer == nil {
+		return object.ETag{}, object.ErrNoConfirmer
 	}
 	ctx, cancel := w.outage.deriveContext(ctx)
 	defer cancel()
@@ -268,7 +272,7 @@ func (m *mutation) confirmSend(ctx context.Context, conditions object.WriteCondi
 		err = object.ErrUnavailable.Withf("it is replaced faster than %d bytes are uploaded", m.bodySize)
 	case m.isStreaming(): // spoolReader confirms it.
 	case m.confirmed == nil || *m.confirmed != conditions || ctx.Err() != nil:
-		err, m.confirmed = object.ConfirmClient(ctx), &conditions
+		err, m.confirmed = object.ConfirmClient(ctx, m.options.Confirmer), &conditions
 	}
 	if err != nil && m.rejectionCount > immediateRetryCount {
 		return object.ErrUnavailable.Withf("another writer changed the key during %d attempts in a row: %s",
@@ -331,13 +335,21 @@ func (w *Writer) Put(ctx context.Context, path object.Path, body object.Body, op
 		canStream = canStream && isAlone
 	}
 	return w.sendUpload(path, body, canStream, func(spooled *spool) (object.ETag, error) {
-		m := &mutation{Machine: Machine{Kind: KindPut, Conditions: options.Conditions}, path: path, bodySize: body.Size, body: spooled}
+		m := &mutation{
+			Machine: Machine{Kind: KindPut, Conditions: options.Conditions},
+			path:    path, options: options.GetMutationOptions(), bodySize: body.Size, body: spooled,
+		}
 		m.send = func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
-			attemptBody := spooled.open(ctx, m.isStreaming())
+			var lateConfirmer object.Confirmer
+			if m.isStreaming() {
+				lateConfirmer = options.Confirmer
+			}
+			attemptBody := spooled.open(ctx, lateConfirmer)
 			if m.renewLock != nil && !m.isStreaming() {
 				attemptBody.Reader = progressReader{attemptBody.Reader, m.renewLock}
 			}
-			return w.config.Store.Put(ctx, path, attemptBody, object.PutOptions{Attributes: options.Attributes, Conditions: conditions})
+			options.Conditions = conditions
+			return w.config.Store.Put(ctx, path, attemptBody, options)
 		}
 		if body.Size > maxAdmittedBodySize {
 			return w.run(ctx, m)
@@ -369,7 +381,7 @@ func (w *Writer) Copy(
 	machine := Machine{
 		Kind: KindPut, Conditions: options.Conditions, IsUnconditional: w.config.Capabilities.IgnoresCopyConditions,
 	}
-	_, err = w.run(ctx, &mutation{Machine: machine, path: path, send: func(ctx context.Context, conditions object.WriteConditions) (_ object.ETag, err error) {
+	_, err = w.run(ctx, &mutation{Machine: machine, path: path, options: options.GetMutationOptions(), send: func(ctx context.Context, conditions object.WriteConditions) (_ object.ETag, err error) {
 		options.Conditions = conditions
 		version, err = w.config.Store.Copy(ctx, path, source, options)
 		if errors.Is(err, object.ErrNotFound) ||
@@ -390,11 +402,11 @@ func (w *Writer) Copy(
 }
 
 // Delete implements object.Writer.
-func (w *Writer) Delete(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
-	machine := Machine{Kind: KindDelete, Conditions: conditions, IsUnconditional: w.config.Capabilities.IgnoresDeleteConditions}
+func (w *Writer) Delete(ctx context.Context, path object.Path, options object.MutationOptions) error {
+	machine := Machine{Kind: KindDelete, Conditions: options.Conditions, IsUnconditional: w.config.Capabilities.IgnoresDeleteConditions}
 	_, err := w.config.Admit(ctx, path, func(ctx context.Context) (object.ETag, error) {
-		return w.run(ctx, &mutation{Machine: machine, path: path, send: func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
-			return object.ETag{}, w.config.Store.Delete(ctx, path, conditions)
+		return w.run(ctx, &mutation{Machine: machine, path: path, options: options, send: func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
+			return object.ETag{}, w.config.Store.Delete(ctx, path, object.MutationOptions{Conditions: conditions})
 		}})
 	})
 	return err
@@ -402,13 +414,13 @@ func (w *Writer) Delete(ctx context.Context, path object.Path, conditions object
 
 // CompleteUpload implements object.Writer.
 func (w *Writer) CompleteUpload(
-	ctx context.Context, upload object.Upload, parts []object.Part, conditions object.WriteConditions,
+	ctx context.Context, upload object.Upload, parts []object.Part, options object.MutationOptions,
 ) (object.ETag, error) {
 	machine := Machine{
-		Kind: KindComplete, Conditions: conditions, IsUnconditional: w.config.Capabilities.IgnoresCompleteConditions,
+		Kind: KindComplete, Conditions: options.Conditions, IsUnconditional: w.config.Capabilities.IgnoresCompleteConditions,
 	}
-	return w.run(ctx, &mutation{Machine: machine, path: upload.Path, send: func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
-		return w.config.Store.CompleteUpload(ctx, upload, parts, conditions)
+	return w.run(ctx, &mutation{Machine: machine, path: upload.Path, options: options, send: func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
+		return w.config.Store.CompleteUpload(ctx, upload, parts, object.MutationOptions{Conditions: conditions})
 	}})
 }
 
@@ -424,19 +436,19 @@ func retryThrottled[Result any](ctx context.Context, send func() (Result, error)
 }
 
 // CreateUpload implements object.Writer.
-func (w *Writer) CreateUpload(ctx context.Context, path object.Path, attributes object.Attributes) (string, error) {
+func (w *Writer) CreateUpload(ctx context.Context, path object.Path, options object.PutOptions) (string, error) {
 	completion := mutation{Machine: Machine{Kind: KindComplete, IsUnconditional: w.config.Capabilities.IgnoresCompleteConditions}}
 	if err := w.checkFencing(&completion, false); err != nil {
 		return "", err
 	}
-	return retryThrottled(ctx, func() (string, error) { return w.config.Store.CreateUpload(ctx, path, attributes) })
+	return retryThrottled(ctx, func() (string, error) { return w.config.Store.CreateUpload(ctx, path, options) })
 }
 
 // UploadPart implements object.Writer.
 func (w *Writer) UploadPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
 	return w.sendUpload(upload.Path, body, true, func(spooled *spool) (object.ETag, error) {
 		etag, err := retryThrottled(ctx, func() (object.ETag, error) {
-			return w.config.Store.UploadPart(ctx, upload, partNumber, spooled.open(ctx, false))
+			return w.config.Store.UploadPart(ctx, upload, partNumber, spooled.open(ctx, nil))
 		})
 		if body.Size > store.MaxSmallBodySize && errors.Is(err, object.ErrUnavailable) && !spooled.hasReaderFailed {
 			err = w.explainPartInterruption(ctx, upload, err)

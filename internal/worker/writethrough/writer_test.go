@@ -94,7 +94,7 @@ func newBody(data []byte) object.Body {
 }
 
 func (f *fixture) put(text string) error {
-	_, err := f.Put(f.t.Context(), testPath, newBody([]byte(text)), object.PutOptions{})
+	_, err := f.Put(f.t.Context(), testPath, newBody([]byte(text)), object.PutOptions{Confirmer: object.LocalCaller})
 	return err
 }
 
@@ -104,7 +104,7 @@ func (f *fixture) putDirectly(text string) error {
 }
 
 func (f *fixture) delete(ifMatch string) error {
-	return f.Delete(f.t.Context(), testPath, object.WriteConditions{IfMatch: ifMatch})
+	return f.Delete(f.t.Context(), testPath, object.MutationOptions{Conditions: object.WriteConditions{IfMatch: ifMatch}, Confirmer: object.LocalCaller})
 }
 
 func (f *fixture) addFault(kind emulator.FaultKind, status int) int64 {
@@ -127,15 +127,15 @@ func (f *fixture) readStored() string {
 
 func (f *fixture) uploadInParts(text string) error {
 	upload, part := object.Upload{Path: testPath}, object.Part{Number: 1}
-	upload.ID, _ = f.server.Store.CreateUpload(f.t.Context(), testPath, "")
+	upload.ID, _ = f.server.Store.CreateUpload(f.t.Context(), testPath, object.PutOptions{})
 	part.ETag, _ = f.UploadPart(f.t.Context(), upload, 1, newBody([]byte(text)))
-	_, err := f.CompleteUpload(f.t.Context(), upload, []object.Part{part}, object.WriteConditions{})
+	_, err := f.CompleteUpload(f.t.Context(), upload, []object.Part{part}, object.MutationOptions{Confirmer: object.LocalCaller})
 	return err
 }
 
 func (f *fixture) copyFrom(source object.CopySource) error {
 	_, _ = f.server.Store.Put(f.t.Context(), "test/source", newBody([]byte("copied")), object.PutOptions{})
-	_, err := f.Copy(f.t.Context(), testPath, source, object.CopyOptions{})
+	_, err := f.Copy(f.t.Context(), testPath, source, object.CopyOptions{PutOptions: object.PutOptions{Confirmer: object.LocalCaller}})
 	return err
 }
 
@@ -167,14 +167,16 @@ func TestOutcomes(t *testing.T) {
 			return errors.Join(f.put("late"), f.put("b"), f.server.RemoveFault(f.t.Context(), id))
 		}, object.ErrInternal, "b", 2, false},
 		{"client's condition", "old", func(f *fixture) error {
-			_, err := f.Put(f.t.Context(), testPath, newBody(nil), object.PutOptions{Conditions: object.WriteConditions{IfNoneMatch: "*"}})
+			_, err := f.Put(f.t.Context(), testPath, newBody(nil), object.PutOptions{Confirmer: object.LocalCaller, Conditions: object.WriteConditions{IfNoneMatch: "*"}})
 			return err
 		}, object.ErrPreconditionFailed, "old", 1, true},
 		{"delete cached as absent", "old", func(f *fixture) error { f.peeked = new(object.Fingerprint); return f.delete("") }, nil, absent, 2, true},
 		{"delete stale version", "old", func(f *fixture) error { f.peeked = stale; return f.delete("") }, nil, absent, 3, true},
 		{"delete absent", "", func(f *fixture) error { return f.delete("") }, nil, absent, 2, true},
 		{"delete any version of absent", "", func(f *fixture) error { return f.delete("*") }, object.ErrNotFound, absent, 2, true},
-		{"delete in a missing bucket", "", func(f *fixture) error { return f.Delete(f.t.Context(), "missing/key", object.WriteConditions{}) }, object.ErrNoSuchBucket, absent, 2, true},
+		{"delete in a missing bucket", "", func(f *fixture) error {
+			return f.Delete(f.t.Context(), "missing/key", object.MutationOptions{Confirmer: object.LocalCaller})
+		}, object.ErrNoSuchBucket, absent, 2, true},
 		{"store ignores conditions", "old", func(f *fixture) error {
 			f.config.Capabilities.IgnoresDeleteConditions, f.config.AllowsUnconditionalWrites = true, true
 			return errors.Join(f.delete(`"x"`), f.delete(""))
@@ -214,7 +216,7 @@ func TestGuessAdaptsToOverwrites(t *testing.T) {
 	}{{"", 3*3 + 17*2}, {"-new", 3*2 + 17*1}} {
 		before, _ := f.server.GetStats(t.Context())
 		for entry := range page.Entries.All() {
-			if _, err := f.Put(t.Context(), object.NewPath("test", entry.Key+test.suffix), newBody(nil), object.PutOptions{}); err != nil {
+			if _, err := f.Put(t.Context(), object.NewPath("test", entry.Key+test.suffix), newBody(nil), object.PutOptions{Confirmer: object.LocalCaller}); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -243,7 +245,7 @@ func TestOverwritesTakeTheirConditionFromTheOwner(t *testing.T) {
 			}
 			f.stat = func(object.Path) (object.Fingerprint, error) { return entry.Fingerprint, test.statErr }
 			before, _ := f.server.GetStats(t.Context())
-			if _, err := f.Put(t.Context(), object.NewPath("test", entry.Key), newBody(nil), object.PutOptions{}); err != nil {
+			if _, err := f.Put(t.Context(), object.NewPath("test", entry.Key), newBody(nil), object.PutOptions{Confirmer: object.LocalCaller}); err != nil {
 				t.Fatalf("%s: %v", name, err)
 			}
 			after, _ := f.server.GetStats(t.Context())
@@ -266,7 +268,7 @@ func TestOverwritesOfCachedPathsDoNotCostNewPathsAHead(t *testing.T) {
 	put := func(key string, peeked *object.Fingerprint) (requestCount int64) {
 		f.peeked = peeked
 		before, _ := f.server.GetStats(t.Context())
-		if _, err := f.Put(t.Context(), object.NewPath("test", key), newBody(nil), object.PutOptions{}); err != nil {
+		if _, err := f.Put(t.Context(), object.NewPath("test", key), newBody(nil), object.PutOptions{Confirmer: object.LocalCaller}); err != nil {
 			t.Fatal(err)
 		}
 		after, _ := f.server.GetStats(t.Context())
@@ -289,7 +291,7 @@ func TestLargeWritesSkipTheHeadAfterNewKeys(t *testing.T) {
 	f := newFixture(t, emulatortest.Start(t))
 	for index, expectedRequests := range []int64{2, 2, 2, 1} {
 		before, _ := f.server.GetStats(t.Context())
-		_, err := f.Put(t.Context(), object.NewPath("test", "d/"+strconv.Itoa(index)), newBody(make([]byte, costlyResendSize)), object.PutOptions{})
+		_, err := f.Put(t.Context(), object.NewPath("test", "d/"+strconv.Itoa(index)), newBody(make([]byte, costlyResendSize)), object.PutOptions{Confirmer: object.LocalCaller})
 		if after, _ := f.server.GetStats(t.Context()); err != nil || after.SumRequests()-before.SumRequests() != expectedRequests {
 			t.Errorf("write %d returned %v after %d requests, expected %d", index, err, after.SumRequests()-before.SumRequests(), expectedRequests)
 		}
@@ -312,7 +314,7 @@ func TestNoResendAfterTheClientHasGone(t *testing.T) {
 	_ = f.putDirectly("newer")
 	ctx, cancel := context.WithCancel(t.Context())
 	f.config.Store = cancellingStore{localStore{f.server.Store}, cancel}
-	_, err := f.Put(ctx, testPath, newBody([]byte("older")), object.PutOptions{})
+	_, err := f.Put(ctx, testPath, newBody([]byte("older")), object.PutOptions{Confirmer: object.LocalCaller})
 	if !errors.Is(err, object.ErrUnavailable) || f.readStored() != "newer" || len(f.removals) != 1 {
 		t.Errorf("error is %v, the store has %q after %d syncs, expected ErrUnavailable, \"newer\" and 1", err, f.readStored(), len(f.removals))
 	}

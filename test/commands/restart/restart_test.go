@@ -54,7 +54,7 @@ func TestClientFollowsRestartWithoutOneControlObject(t *testing.T) {
 			for _, worker := range cluster.Workers {
 				worker.Kill()
 			}
-			clustertest.RequireNoError(t, direct.Delete(t.Context(), localcluster.ControlBucket+"/"+name, object.WriteConditions{}))
+			clustertest.RequireNoError(t, direct.Delete(t.Context(), localcluster.ControlBucket+"/"+name, object.MutationOptions{}))
 			for _, worker := range cluster.Workers {
 				clustertest.RequireNoError(t, worker.Start())
 			}
@@ -72,7 +72,7 @@ func TestIdleClientFollowsNewRingDocumentAndLaterSecret(t *testing.T) {
 	restartWithout := func(names ...object.Path) {
 		clustertest.RequireNoError(t, worker.Stop(t.Context()))
 		for _, name := range names {
-			clustertest.RequireNoError(t, direct.Delete(t.Context(), localcluster.ControlBucket+"/"+name, object.WriteConditions{}))
+			clustertest.RequireNoError(t, direct.Delete(t.Context(), localcluster.ControlBucket+"/"+name, object.MutationOptions{}))
 		}
 		clustertest.RequireNoError(t, worker.Start())
 		clustertest.RequireNoError(t, cluster.WaitUntilReady(t.Context()))
@@ -107,7 +107,7 @@ func TestWorkersFollowReplacedPeerSecret(t *testing.T) {
 	// This is the state after the control prefix was emptied, and a starting worker has generated a secret.
 	clustertest.RequireNoError(t, cluster.Workers[0].Stop(t.Context()))
 	clustertest.RequireNoError(t, clustertest.PutObject(t, direct, localcluster.ControlBucket+"/peer-secret", "another secret"))
-	clustertest.RequireNoError(t, direct.Delete(t.Context(), localcluster.ControlBucket+"/ring.json", object.WriteConditions{}))
+	clustertest.RequireNoError(t, direct.Delete(t.Context(), localcluster.ControlBucket+"/ring.json", object.MutationOptions{}))
 	clustertest.RequireNoError(t, cluster.Workers[0].Start())
 	for _, worker := range cluster.Workers[1:] {
 		clustertest.WaitForLog(t, worker.Process, "peer-secret under the control prefix was replaced")

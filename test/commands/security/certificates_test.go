@@ -83,7 +83,7 @@ func startWriteAtExpiringWorker(t *testing.T, successorLifetime time.Duration) (
 	var group errgroup.Group
 	group.Go(func() error {
 		body := clustertest.NewSlowBody(make(chan struct{}, 1), release)
-		_, err := writer.Put(t.Context(), "sample/file", object.Body{Reader: body, Size: clustertest.SlowBodySize}, object.PutOptions{})
+		_, err := writer.Put(t.Context(), "sample/file", object.Body{Reader: body, Size: clustertest.SlowBodySize}, object.PutOptions{Confirmer: object.LocalCaller})
 		return err
 	})
 	return expiring, expiry, func() {

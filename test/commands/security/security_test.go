@@ -65,7 +65,7 @@ func TestTLSAndAccessKeys(t *testing.T) {
 			_, err = c.List(ctx, object.ListRequest{Prefix: "sample/private/", MaxKeys: 10})
 			checkDenied(t, "list", err)
 			checkDenied(t, "put", clustertest.PutObject(t, c, "sample/data/file", "x"))
-			checkDenied(t, "delete", c.Delete(ctx, "sample/data/file", object.WriteConditions{}))
+			checkDenied(t, "delete", c.Delete(ctx, "sample/data/file", object.MutationOptions{}))
 		})
 	}
 

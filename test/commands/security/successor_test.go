@@ -35,7 +35,7 @@ func TestWriteOutsideTheRingOutlastsCertificateOfSuccessor(t *testing.T) {
 	var group errgroup.Group
 	group.Go(func() error {
 		body := object.Body{Reader: clustertest.NewSlowBody(started, release), Size: clustertest.SlowBodySize}
-		_, err := writer.Put(t.Context(), "sample/file", body, object.PutOptions{})
+		_, err := writer.Put(t.Context(), "sample/file", body, object.PutOptions{Confirmer: object.LocalCaller})
 		return err
 	})
 	<-started

@@ -33,7 +33,7 @@ func TestDrainAndSignalFinishLongWrites(t *testing.T) {
 	started, release, results := make(chan struct{}, len(writers)), make(chan struct{}), make(chan error, len(writers))
 	for path, writer := range writers {
 		go func() {
-			_, err := writer.Put(t.Context(), path, object.Body{Reader: clustertest.NewSlowBody(started, release), Size: clustertest.SlowBodySize}, object.PutOptions{})
+			_, err := writer.Put(t.Context(), path, object.Body{Reader: clustertest.NewSlowBody(started, release), Size: clustertest.SlowBodySize}, object.PutOptions{Confirmer: object.LocalCaller})
 			results <- annotateWithPath(path, err)
 		}()
 	}
@@ -71,7 +71,7 @@ func TestLastWorkerFinishesLongWrite(t *testing.T) {
 	var group errgroup.Group
 	group.Go(func() error {
 		_, err := writer.Put(t.Context(), "sample/file",
-			object.Body{Reader: clustertest.NewSlowBody(started, release), Size: clustertest.SlowBodySize}, object.PutOptions{})
+			object.Body{Reader: clustertest.NewSlowBody(started, release), Size: clustertest.SlowBodySize}, object.PutOptions{Confirmer: object.LocalCaller})
 		return err
 	})
 	<-started
@@ -93,7 +93,7 @@ func TestStoppingClusterFinishesLongWritesOfEveryWorker(t *testing.T) {
 		} {
 			path := object.Path(fmt.Sprint("sample/", worker.Name, "-", index))
 			group.Go(func() error {
-				_, err := writer.Put(t.Context(), path, object.Body{Reader: clustertest.NewSlowBody(started, release), Size: clustertest.SlowBodySize}, object.PutOptions{})
+				_, err := writer.Put(t.Context(), path, object.Body{Reader: clustertest.NewSlowBody(started, release), Size: clustertest.SlowBodySize}, object.PutOptions{Confirmer: object.LocalCaller})
 				return annotateWithPath(path, err)
 			})
 			<-started
@@ -114,7 +114,7 @@ func TestLastWorkerWaitsForAWriteOutsideTheRing(t *testing.T) {
 	started, release := make(chan struct{}, 1), make(chan struct{})
 	var group errgroup.Group
 	group.Go(func() error {
-		_, err := writer.Put(t.Context(), "sample/file", object.Body{Reader: clustertest.NewSlowBody(started, release), Size: clustertest.SlowBodySize}, object.PutOptions{})
+		_, err := writer.Put(t.Context(), "sample/file", object.Body{Reader: clustertest.NewSlowBody(started, release), Size: clustertest.SlowBodySize}, object.PutOptions{Confirmer: object.LocalCaller})
 		return err
 	})
 	<-started
@@ -133,7 +133,7 @@ func TestWriteOutsideTheRingOutlastsEveryEarlierMember(t *testing.T) {
 	started, release := make(chan struct{}, 1), make(chan struct{})
 	var group errgroup.Group
 	group.Go(func() error {
-		_, err := writer.Put(t.Context(), "sample/file", object.Body{Reader: clustertest.NewSlowBody(started, release), Size: clustertest.SlowBodySize}, object.PutOptions{})
+		_, err := writer.Put(t.Context(), "sample/file", object.Body{Reader: clustertest.NewSlowBody(started, release), Size: clustertest.SlowBodySize}, object.PutOptions{Confirmer: object.LocalCaller})
 		return err
 	})
 	<-started

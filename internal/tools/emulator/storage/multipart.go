@@ -120,15 +120,15 @@ func (t *transaction) deleteUpload(upload object.Upload, retained map[int]bool) 
 }
 
 // CreateUpload implements object.Writer.
-func (s *Storage) CreateUpload(_ context.Context, path object.Path, attributes object.Attributes) (uploadID string, err error) {
-	if attributes, err = s.completeAttributes(attributes); err != nil {
+func (s *Storage) CreateUpload(_ context.Context, path object.Path, options object.PutOptions) (uploadID string, err error) {
+	if options.Attributes, err = s.completeAttributes(options.Attributes); err != nil {
 		return "", err
 	}
 	err = s.mutate(func(tx *transaction) error {
 		if _, err := s.findObject(tx.Tx, path); err != nil {
 			return err
 		}
-		upload := uploadRecord{initiatedAt: time.Now().Unix(), attributes: attributes}
+		upload := uploadRecord{initiatedAt: time.Now().Unix(), attributes: options.Attributes}
 		upload.rank, tx.err = tx.Bucket(uploadTable).NextSequence()
 		uploadID = fmt.Sprintf("%016x%s", upload.rank, rand.Text())
 		upload.Upload = object.Upload{Path: path, ID: uploadID}
@@ -206,7 +206,7 @@ func assembleParts(stored map[int]record, requested []object.Part) (assembled re
 
 // CompleteUpload implements object.Writer. The object's Last-Modified is the time at which the upload was created.
 func (s *Storage) CompleteUpload(
-	_ context.Context, upload object.Upload, parts []object.Part, conditions object.WriteConditions,
+	_ context.Context, upload object.Upload, parts []object.Part, options object.MutationOptions,
 ) (etag object.ETag, err error) {
 	err = s.mutate(func(tx *transaction) error {
 		pending, err := findUpload(tx.Tx, upload)
@@ -217,12 +217,12 @@ func (s *Storage) CompleteUpload(
 		if err != nil {
 			return err
 		}
-		current, err := s.checkWrite(tx.Tx, upload.Path, conditions)
+		current, err := s.checkWrite(tx.Tx, upload.Path, options.Conditions)
 		if err != nil {
 			return err
 		}
-		if conditions.IfMatch != "" && pending.events&pathWritten != 0 ||
-			conditions.IfNoneMatch != "" && pending.events&pathDeleted != 0 {
+		if options.Conditions.IfMatch != "" && pending.events&pathWritten != 0 ||
+			options.Conditions.IfNoneMatch != "" && pending.events&pathDeleted != 0 {
 			return object.ErrConflict
 		}
 		etag, next.Attributes, next.LastModified = next.ETag, pending.attributes, pending.initiatedAt

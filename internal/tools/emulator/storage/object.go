@@ -206,12 +206,12 @@ func (s *Storage) Copy(
 }
 
 // Delete implements object.Writer.
-func (s *Storage) Delete(_ context.Context, path object.Path, conditions object.WriteConditions) error {
-	if conditions.IfNoneMatch != "" {
+func (s *Storage) Delete(_ context.Context, path object.Path, options object.MutationOptions) error {
+	if options.Conditions.IfNoneMatch != "" {
 		return object.ErrNotImplemented.Withf("DELETE does not accept If-None-Match")
 	}
 	return s.mutate(func(tx *transaction) error {
-		current, err := s.checkConditions(tx.Tx, path, conditions)
+		current, err := s.checkConditions(tx.Tx, path, options.Conditions)
 		if err == nil && current.Exists() {
 			s.replaceObject(tx, path, &current, &record{}, highestRank)
 		}
