@@ -158,7 +158,7 @@ func TestErrorsOfAmazonS3(t *testing.T) {
 		{http.StatusOK, "NoSuchKey", object.ErrNotFound},
 		{http.StatusOK, "InvalidPart", &object.Error{Code: "InvalidPart", Status: http.StatusBadRequest}},
 		{http.StatusOK, "InternalError", object.ErrInternal},
-		{http.StatusOK, "SlowDown", object.ErrInternal},
+		{http.StatusOK, "SlowDown", object.ErrThrottled},
 		{http.StatusTemporaryRedirect, "TemporaryRedirect", object.ErrUnavailable},
 		{http.StatusBadRequest, "ExpiredToken", object.ErrUnavailable},
 		{http.StatusBadRequest, "RequestTimeout", object.ErrUnavailable},

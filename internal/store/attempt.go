@@ -147,7 +147,7 @@ func (c *Client) classifyResult(current *attempt) *object.Error {
 	failure, bucket := convertError(current.err), current.call.Path.Bucket()
 	c.credentials.discardIfExpired(current.err)
 	switch response := getResponse(current.err); {
-	case c.regions.learnRegion(bucket, response):
+	case c.learnRegion(current.ctx, bucket, current.err):
 		// Like a throttled request, it was not applied and its caller sends it again. The rate limit stays as it is.
 		return object.ErrThrottled.Withf("bucket %q is in another region, to which the next request goes", bucket)
 	case c.signer.learnSkew(current.err):

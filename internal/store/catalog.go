@@ -39,8 +39,11 @@ func readAllPages[Page any](
 
 // ListBuckets implements object.Catalog.
 func (c *Client) ListBuckets(ctx context.Context) (buckets []object.Bucket, err error) {
-	err = readAllPages(ctx, c, operationListBuckets, "/", s3.NewListBucketsPaginator(c.sdk,
-		nil), func(page *s3.ListBucketsOutput) {
+	// S3 rejects a request without a page size from an account whose quota exceeds 10,000 buckets.
+	pages := s3.NewListBucketsPaginator(c.sdk, nil, func(options *s3.ListBucketsPaginatorOptions) {
+		options.Limit, options.StopOnDuplicateToken = object.StorePageSize, true
+	})
+	err = readAllPages(ctx, c, operationListBuckets, "/", pages, func(page *s3.ListBucketsOutput) {
 		for _, bucket := range page.Buckets {
 			buckets = append(buckets, object.Bucket{
 				Name: aws.ToString(bucket.Name), CreatedAt: aws.ToTime(bucket.CreationDate),

@@ -7,12 +7,11 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"regexp"
+	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -20,7 +19,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/net/http/httpguts"
-	"golang.org/x/sys/unix"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
@@ -28,12 +26,10 @@ import (
 
 const (
 	defaultRegion = "us-east-1"
-	dialTimeout   = 3 * time.Second
 	// idleConnectionTimeout is well below the store lease: on a store with few connections, another worker may need
 	// this one for its polls.
 	idleConnectionTimeout = 4 * time.Second
 	defaultReadTimeout    = 2 * time.Second
-	maxUnsentSize         = 256 << 10
 )
 
 // Config selects the store. Empty strings are filled from the standard AWS configuration chain.
@@ -125,7 +121,7 @@ func New(ctx context.Context, settings Config) (*Client, error) {
 		func(o *s3.Options) { o.HTTPSignerV4 = &skewSigner{HTTPSignerV4: o.HTTPSignerV4} }).Options()
 	if settings.Endpoint != "" {
 		endpoint, err := url.Parse(settings.Endpoint)
-		if err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+		if err != nil || endpoint.Host == "" || (endpoint.Scheme != "http" && endpoint.Scheme != "https") {
 			return nil, fmt.Errorf("store endpoint %q is not a URL that starts with http:// or https://", settings.Endpoint)
 		}
 		options.BaseEndpoint = &settings.Endpoint
@@ -145,14 +141,6 @@ func New(ctx context.Context, settings Config) (*Client, error) {
 	return newClient(settings, options, configureTransport(transport), transport), nil
 }
 
-// limitUnsentBytes keeps the kernel from taking megabytes of an upload ahead of a slow store. The client of a stream
-// would see no progress while they drain.
-func limitUnsentBytes(_, _ string, socket syscall.RawConn) error {
-	return socket.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize) // Uploads work without it.
-	})
-}
-
 // configureTransport selects HTTP/1.1, on which net/http resends a mutation only if it has written none of it.
 func configureTransport(transport *http.Transport) *http.Transport {
 	transport.Protocols = new(http.Protocols)
@@ -161,7 +149,7 @@ func configureTransport(transport *http.Transport) *http.Transport {
 	if transport.TLSClientConfig != nil {
 		transport.TLSClientConfig.NextProtos = nil
 	}
-	transport.DialContext = (&net.Dialer{Timeout: dialTimeout, Control: limitUnsentBytes}).DialContext
+	transport.DialContext = newSpreadingDialer().DialContext
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = scheduler.MaxConnections, scheduler.MaxConnections
 	transport.MaxConnsPerHost = 0
 	transport.IdleConnTimeout = idleConnectionTimeout
@@ -226,7 +214,18 @@ func validatePrefix(prefix object.Path) error {
 	if !bucketPattern.MatchString(prefix.Bucket()) {
 		return object.ErrInvalidBucketName.Withf("bucket name %q is not valid", prefix.Bucket())
 	}
+	if isDirectoryBucket(prefix.Bucket()) {
+		err := object.ErrNotImplemented.Withf("bucket %q is a directory bucket (S3 Express One Zone), which is not supported: "+
+			"its listings are unordered, so they cannot prove that a key is absent", prefix.Bucket())
+		logUnsupportedBucket(err)
+		return err
+	}
 	return nil
+}
+
+// isDirectoryBucket recognizes the suffixes that S3 reserves for directory buckets and for their access points.
+func isDirectoryBucket(bucket string) bool {
+	return strings.HasSuffix(bucket, "--x-s3") || strings.HasSuffix(bucket, "--xa-s3")
 }
 
 func (c *Client) validatePath(path object.Path) error {

@@ -97,7 +97,7 @@ func isExpiredTokenCode(code string) bool {
 func (p *credentialsProvider) discardIfExpired(err error) {
 	apiError, ok := errors.AsType[smithy.APIError](err)
 	cache, isCached := p.source.(interface{ Invalidate() })
-	if !ok || !isCached || !isExpiredTokenCode(apiError.ErrorCode()) && apiError.ErrorCode() != "BadRequest" {
+	if !ok || !isCached || (!isExpiredTokenCode(apiError.ErrorCode()) && apiError.ErrorCode() != "BadRequest") {
 		return
 	}
 	if dueAt, now := p.nextDiscardAt.Load(), clock.Now(); int64(now) >= dueAt &&

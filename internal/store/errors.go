@@ -4,17 +4,20 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"golang.org/x/time/rate"
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// ErrInvalidResponse accompanies object.ErrUnavailable when a complete response to a read contradicted its request.
+// ErrInvalidResponse accompanies an *object.Error when a complete response to a read contradicted its request.
 var ErrInvalidResponse = errors.New("invalid response")
 
 func markInvalid(err error) error {
@@ -22,6 +25,32 @@ func markInvalid(err error) error {
 		return nil
 	}
 	return fmt.Errorf("%w: %w", ErrInvalidResponse, err)
+}
+
+// describeInvalidResponse returns the error of a read whose every attempt got a response like the one that cause describes.
+func describeInvalidResponse(path object.Path, cause error) error {
+	failure := object.ErrUnavailable.Withf("store: %v", cause)
+	if errors.Is(cause, errListOrder) {
+		failure = object.ErrNotImplemented.Withf("the listings of bucket %q are unordered, which is not supported, "+
+			"because they cannot prove that a key is absent: %v", path.Bucket(), cause)
+		logUnsupportedBucket(failure)
+	}
+	return describedError{failure, cause}
+}
+
+// describedError has the text of failure, and also matches cause.
+type describedError struct {
+	failure *object.Error
+	cause   error
+}
+
+func (e describedError) Error() string   { return e.failure.Error() }
+func (e describedError) Unwrap() []error { return []error{e.failure, e.cause} }
+
+var unsupportedBucketLog = rate.Sometimes{Interval: time.Minute}
+
+func logUnsupportedBucket(err error) {
+	unsupportedBucketLog.Do(func() { slog.Warn("refused a request for an unsupported bucket", "error", err) })
 }
 
 const checksumMismatchMessage = "the upload was damaged on its way to the store"
@@ -37,6 +66,7 @@ var embeddedErrorStatuses = map[string]int{
 	object.ErrConflict.Code:           http.StatusConflict,
 	object.ErrNotFound.Code:           http.StatusNotFound,
 	object.ErrNoSuchUpload.Code:       http.StatusNotFound,
+	object.ErrThrottled.Code:          http.StatusServiceUnavailable,
 	"EntityTooSmall":                  http.StatusBadRequest,
 	"InvalidPart":                     http.StatusBadRequest,
 	"InvalidPartOrder":                http.StatusBadRequest,

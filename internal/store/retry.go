@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -94,7 +93,7 @@ func (c *Client) sendReadCall(ctx context.Context, pending *call, send func(*att
 				clock.Now() < reconnectUntil
 			if !isOutage && !c.canRetry(ctx, current, failedCount) {
 				if errors.Is(current.err, ErrInvalidResponse) {
-					return 0, fmt.Errorf("%w: %w", object.ErrUnavailable, current.err)
+					return 0, describeInvalidResponse(pending.Path, current.err)
 				}
 				return 0, object.ErrUnavailable.Withf("%s", failure.Message)
 			}
