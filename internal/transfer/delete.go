@@ -54,11 +54,11 @@ func (b *Batch) walkMarkersFirst(directory object.Path, submit func(object.Path,
 	if err != nil {
 		return err
 	}
-	stages := groupByStage(b.order, slices.Collect(maps.Keys(versionByMarker)), func(path object.Path) object.Path { return path })
-	for _, stage := range slices.Backward(stages) {
+	markers := slices.Collect(maps.Keys(versionByMarker))
+	for _, group := range groupForDeleting(b.order, markers, func(path object.Path) object.Path { return path }) {
 		b.unfinished.Wait()
 		failureCount := b.failureCount.Load()
-		for _, path := range stage {
+		for _, path := range group {
 			submit(path, "", versionByMarker[path])
 		}
 		b.unfinished.Wait()

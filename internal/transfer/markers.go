@@ -142,28 +142,41 @@ func sortMarkers[Item any](markers []Item, getPath func(Item) object.Path) {
 	})
 }
 
-// groupForWriting is groupByStage for destinations. Markers of one directory and stage, such as the commits of a table's
-// log, publish each other in the order of sortMarkers, so no group has two of them.
+// groupForWriting returns the groups of destinations in the order of their writes.
 func groupForWriting[Item any](order MarkerOrder, items []Item, getPath func(Item) object.Path) (groups [][]Item) {
 	for _, stage := range groupByStage(order, items, getPath) {
-		if order.GetStage(getPath(stage[0])) == 0 {
-			groups = append(groups, stage)
-			continue
-		}
-		markersByDirectory := map[object.Path][]Item{}
-		for _, marker := range stage {
-			directory, _ := order.matchMarker(getPath(marker))
-			markersByDirectory[directory] = append(markersByDirectory[directory], marker)
-		}
-		firstIndex := len(groups)
-		for _, directory := range slices.Sorted(maps.Keys(markersByDirectory)) {
-			sortMarkers(markersByDirectory[directory], getPath)
-			for index, marker := range markersByDirectory[directory] {
-				if firstIndex+index == len(groups) {
-					groups = append(groups, nil)
-				}
-				groups[firstIndex+index] = append(groups[firstIndex+index], marker)
+		groups = append(groups, splitStage(order, stage, getPath)...)
+	}
+	return groups
+}
+
+// groupForDeleting returns the groups of paths in the order of their deletions. It reverses the stages, but not the commits
+// of a log: a reader rejects a log without its oldest commits, but takes one without its newest for an older table.
+func groupForDeleting[Item any](order MarkerOrder, items []Item, getPath func(Item) object.Path) (groups [][]Item) {
+	for _, stage := range slices.Backward(groupByStage(order, items, getPath)) {
+		groups = append(groups, splitStage(order, stage, getPath)...)
+	}
+	return groups
+}
+
+// splitStage returns groups that have no two markers of one directory. Such markers, like the commits of a table's log,
+// publish each other in the order of sortMarkers.
+func splitStage[Item any](order MarkerOrder, stage []Item, getPath func(Item) object.Path) (groups [][]Item) {
+	if order.GetStage(getPath(stage[0])) == 0 {
+		return [][]Item{stage}
+	}
+	markersByDirectory := map[object.Path][]Item{}
+	for _, marker := range stage {
+		directory, _ := order.matchMarker(getPath(marker))
+		markersByDirectory[directory] = append(markersByDirectory[directory], marker)
+	}
+	for _, directory := range slices.Sorted(maps.Keys(markersByDirectory)) {
+		sortMarkers(markersByDirectory[directory], getPath)
+		for index, marker := range markersByDirectory[directory] {
+			if index == len(groups) {
+				groups = append(groups, nil)
 			}
+			groups[index] = append(groups[index], marker)
 		}
 	}
 	return groups

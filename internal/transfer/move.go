@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -132,9 +131,7 @@ func (m *Mover) Move(ctx context.Context, pairs []Pair) ([]*Result, error) {
 }
 
 func runDeletions(order MarkerOrder, results []*Result, step func(*Result) error) error {
-	stages := groupByStage(order, results, (*Result).getSource)
-	slices.Reverse(stages)
-	return runStages(stages, step)
+	return runStages(groupForDeleting(order, results, (*Result).getSource), step)
 }
 
 func newResults(pairs []Pair) []*Result {

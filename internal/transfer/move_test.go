@@ -13,7 +13,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 	"github.com/loxbridge/ringcache/internal/transfer"
@@ -297,31 +296,19 @@ func TestMover(t *testing.T) {
 			f.expectObjects(expected)
 		})
 	}
-	run("known issue: keeps a rewrite of equal bytes", func(f *fixture, _ *transfer.Mover) {
-		f.putObject("a", "1", "")
-		f.moveAround(f.newPairs("a", "b"), "DeleteObject", "a", func() { f.putObject("a", "1", "x-amz-meta-label: new\r\n") })
-		_, err := f.cache.Stat(f.Context(), f.prefix+"a")
-		knownissue.Check(f, err == nil, "a move keeps a source that is rewritten after its copy")
-	})
-	run("known issue: deletes no file after its marker is written again", func(f *fixture, mover *transfer.Mover) {
-		f.putObject("a/_SUCCESS", "", "")
-		f.putObject("a/part", "1", "")
-		id, done := f.addFault(emulator.FaultHoldRequest, "DeleteObject", "a/part", 1), make(chan error, 1)
-		go func() {
-			mover.AllowUnconditionalDelete = true
-			_, err := mover.Move(f.Context(), f.newPairs("a/_SUCCESS", "b/_SUCCESS", "a/part", "b/part"))
-			done <- err
-		}()
-		f.expectError(f.control.WaitForFault(f.Context(), id, 1), nil)
-		f.putObject("a/_SUCCESS", "", "")
-		f.expectError(f.control.RemoveFault(f.Context(), id), nil)
-		f.expectError(<-done, object.ErrVersionChanged)
-		_, err := f.cache.Stat(f.Context(), f.prefix+"a/part")
-		knownissue.Check(f, err == nil, "a file stays while a commit marker above it exists")
-	})
+	run("deletes an equal rewrite, as the store does", func(f *fixture, _ *transfer.Mover) { checkEqualRewrite(f, cluster) })
+	run("deletes a file under a new marker, as the store does", func(f *fixture, _ *transfer.Mover) { checkRewrittenMarker(f, cluster) })
 	for name, deleteLog := range map[string]func(*fixture, *transfer.Mover, []transfer.Pair) error{
 		"move": func(f *fixture, mover *transfer.Mover, pairs []transfer.Pair) error {
 			_, err := mover.Move(f.Context(), pairs)
+			return err
+		},
+		"deletion": func(f *fixture, mover *transfer.Mover, pairs []transfer.Pair) error {
+			var paths []object.Path
+			for _, pair := range slices.Backward(pairs) {
+				paths = append(paths, pair.Source)
+			}
+			_, err := mover.Delete(f.Context(), paths)
 			return err
 		},
 		"rm": func(f *fixture, _ *transfer.Mover, _ []transfer.Pair) error {
@@ -330,7 +317,7 @@ func TestMover(t *testing.T) {
 			return batch.Wait()
 		},
 	} {
-		run("known issue: leaves no gap in a log after a failed "+name, func(f *fixture, mover *transfer.Mover) {
+		run("leaves no gap in a log after a failed "+name, func(f *fixture, mover *transfer.Mover) {
 			var pairs []transfer.Pair
 			for version := range 5 {
 				key := object.Path(fmt.Sprintf("/_delta_log/%020d.json", version))
@@ -343,8 +330,11 @@ func TestMover(t *testing.T) {
 			if err := deleteLog(f, mover, pairs); err == nil {
 				f.Fatal("the error is nil, expected that of the denied deletions")
 			}
-			_, err := f.cache.Stat(f.Context(), pairs[2].Source)
-			knownissue.Check(f, err == nil, "commit 2 stays while commits 1 and 3 do")
+			for version, pair := range pairs {
+				if _, err := f.cache.Stat(f.Context(), pair.Source); (err == nil) != (version > 0) {
+					f.Errorf("Stat of commit %d returned %v, expected only commit 0 to be deleted", version, err)
+				}
+			}
 		})
 	}
 	for name, content := range map[string]string{"a file": "1", "an empty file": ""} {
