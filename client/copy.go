@@ -28,6 +28,8 @@ type CopyOptions struct {
 	ReplacedETag ETag
 	// Attributes, unless they are empty, are given to the copy instead of the source's.
 	Attributes Attributes
+	// Retention applies to the destination's previous version.
+	Retention Retention
 }
 
 // Copy copies source, with its attributes, to destination within the store. The result's Size may be unset.
@@ -49,10 +51,12 @@ func (c *Client) CopyIf(ctx context.Context, destination, source Path, options C
 	}
 	// The store refuses a source above its size limit with status 400. Asking for the size first would cost a round trip.
 	version, copyErr := c.router.Copy(ctx, destination, copySource, object.CopyOptions{
-		ReplaceAttributes: options.Attributes != "", PutOptions: object.PutOptions{Confirmer: object.LocalCaller, Attributes: options.Attributes},
+		ReplaceAttributes: options.Attributes != "",
+		PutOptions:        PutOptions{Attributes: options.Attributes, Retention: options.Retention, Confirmer: object.LocalCaller},
 	})
-	if copyErr == nil && version.ETag != options.ReplacedETag ||
-		copyErr != nil && object.ToError(copyErr).Status != http.StatusBadRequest {
+	isFinished := copyErr == nil && version.ETag != options.ReplacedETag
+	hasFailed := copyErr != nil && object.ToError(copyErr).Status != http.StatusBadRequest
+	if isFinished || hasFailed {
 		return version, copyErr
 	}
 	if err := c.Sync(ctx, source); err != nil {
@@ -72,12 +76,12 @@ func (c *Client) CopyIf(ctx context.Context, destination, source Path, options C
 			return Version{}, err
 		}
 	}
-	info.Attributes = cmp.Or(options.Attributes, info.Attributes)
+	putOptions := PutOptions{Attributes: cmp.Or(options.Attributes, info.Attributes), Retention: options.Retention}
 	partSize := max(minCopyPartSize, (info.Size+maxPartCount-1)/maxPartCount)
 	for conflictCount := 1; ; conflictCount++ {
-		copied, err := c.copyParts(ctx, destination, source, info, partSize)
+		copied, err := c.copyParts(ctx, destination, source, info.Fingerprint, partSize, putOptions)
 		if err == nil && copied.ETag == options.ReplacedETag {
-			copied, err = c.copyInOtherLayout(ctx, destination, source, info, partSize)
+			copied, err = c.copyInOtherLayout(ctx, destination, source, info.Fingerprint, partSize, putOptions)
 		}
 		if copyErr != nil || !errors.Is(err, object.ErrConflict) || conflictCount == maxConflictCount {
 			return copied, err
@@ -100,15 +104,17 @@ func (c *Client) checkUntagged(ctx context.Context, source Path) error {
 }
 
 // copyInOtherLayout copies the version info of source so that it gets another ETag than from copyParts with partSize.
-func (c *Client) copyInOtherLayout(ctx context.Context, destination, source Path, info Info, partSize int64) (Version, error) {
+func (c *Client) copyInOtherLayout(
+	ctx context.Context, destination, source Path, info Version, partSize int64, options PutOptions,
+) (Version, error) {
 	switch {
 	case info.Size > partSize:
-		return c.copyParts(ctx, destination, source, info, partSize+1)
+		return c.copyParts(ctx, destination, source, info, partSize+1, options)
 	case info.Size > firstPartSize:
-		return c.copyParts(ctx, destination, source, info, info.Size-1)
+		return c.copyParts(ctx, destination, source, info, info.Size-1, options)
 	}
 	// Two parts need over 5 MiB, so a small object is written in one PUT.
-	file := c.OpenVersion(ctx, source, info.Fingerprint)
+	file := c.OpenVersion(ctx, source, info)
 	defer file.Close()
 	data, err := io.ReadAll(file)
 	if errors.Is(err, ErrVersionChanged) {
@@ -116,13 +122,15 @@ func (c *Client) copyInOtherLayout(ctx context.Context, destination, source Path
 	} else if err != nil {
 		return Version{}, err
 	}
-	etag, err := c.Put(ctx, destination, data, PutOptions{Attributes: info.Attributes})
+	etag, err := c.Put(ctx, destination, data, options)
 	return Version{ETag: etag, Size: info.Size}, err
 }
 
 // copyParts copies the version info of source by a multipart upload.
-func (c *Client) copyParts(ctx context.Context, destination, source Path, info Info, partSize int64) (Version, error) {
-	parts := c.newUpload(ctx, destination, PutOptions{Attributes: info.Attributes})
+func (c *Client) copyParts(
+	ctx context.Context, destination, source Path, info Version, partSize int64, options PutOptions,
+) (Version, error) {
+	parts := c.newUpload(ctx, destination, options)
 	if info.Size == 0 {
 		parts.sendPart(nil, func() {})
 	}

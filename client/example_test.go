@@ -58,7 +58,7 @@ func ExampleClient_Create() {
 		log.Print(err)
 		return
 	}
-	if err := writer.Close(); err != nil {
+	if err := writer.Commit(); err != nil {
 		log.Print(err)
 	}
 }

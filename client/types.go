@@ -20,12 +20,25 @@ type (
 	Entry = object.Entry
 	// Bucket has the fields Name and CreatedAt.
 	Bucket = object.Bucket
-	// PutOptions has the fields Attributes, Conditions, Retention and KeepsMetadata. The client sets Confirmer.
+	// PutOptions has the fields Attributes, Conditions, Retention and KeepsMetadata, which keeps the tags and the storage
+	// class of the version that Conditions.IfMatch names. The client sets Confirmer.
 	PutOptions = object.PutOptions
 	// WriteConditions has the fields IfMatch (an ETag's text) and IfNoneMatch (only "*"). The store evaluates them.
 	WriteConditions = object.WriteConditions
+	// Retention says whether the version that a mutation replaces or deletes is first copied to the trash.
+	Retention = object.Retention
 	// Error is an error of a worker or the store, with the fields Code (S3's), Status (HTTP's) and Message.
 	Error = object.Error
+)
+
+// The values of Retention.
+const (
+	// RetainDefault keeps a recent version that was written directly to the store, because a read can have missed it.
+	RetainDefault = object.RetainDefault
+	// RetainAlways keeps any version.
+	RetainAlways = object.RetainReplaced
+	// RetainNothing makes the mutation permanent.
+	RetainNothing = object.RetainNothing
 )
 
 // NewPath joins a bucket and a key.

@@ -33,17 +33,30 @@ func newBody(data []byte) object.Body {
 	return object.Body{Reader: bytes.NewReader(data), Size: int64(len(data))}
 }
 
+// DeleteOptions are the options of Client.DeleteWith.
+type DeleteOptions struct {
+	Conditions WriteConditions
+	Retention  Retention
+}
+
 // Delete removes path. An absent path is not an error.
 func (c *Client) Delete(ctx context.Context, path Path) error {
-	return c.DeleteIf(ctx, path, WriteConditions{})
+	return c.DeleteWith(ctx, path, DeleteOptions{})
 }
 
 // DeleteIf is Delete with conditions.
 func (c *Client) DeleteIf(ctx context.Context, path Path, conditions WriteConditions) error {
-	return c.router.Delete(ctx, path, object.MutationOptions{Conditions: conditions, Confirmer: object.LocalCaller})
+	return c.DeleteWith(ctx, path, DeleteOptions{Conditions: conditions})
 }
 
-// Writer writes one object. Nothing is visible before Close has succeeded. It is not safe for concurrent use.
+// DeleteWith is Delete with options.
+func (c *Client) DeleteWith(ctx context.Context, path Path, options DeleteOptions) error {
+	return c.router.Delete(ctx, path, object.MutationOptions{
+		Conditions: options.Conditions, Retention: options.Retention, Confirmer: object.LocalCaller,
+	})
+}
+
+// Writer writes one object. Nothing is visible before Commit or Close has succeeded. It is not safe for concurrent use.
 type Writer struct {
 	upload *upload
 	buffer []byte
@@ -54,7 +67,7 @@ type Writer struct {
 }
 
 // Create returns a writer of path. An object over 8 MiB is sent as a multipart upload, with up to 256 MiB in flight.
-// The caller calls Close or Abort.
+// The caller defers Abort, and calls Commit after the last write.
 func (c *Client) Create(ctx context.Context, path Path, options PutOptions) *Writer {
 	return &Writer{
 		upload: c.newUpload(ctx, path, options), freeBuffers: make(chan []byte, maxBytesInFlight/firstPartSize),
@@ -112,7 +125,7 @@ func (w *Writer) Write(data []byte) (total int, err error) {
 	return total, w.err
 }
 
-// ReadFrom implements io.ReaderFrom. An error of reader aborts the write, so that Close cannot store a truncated object.
+// ReadFrom implements io.ReaderFrom. An error of reader aborts the write, so that no truncated object is stored.
 func (w *Writer) ReadFrom(reader io.Reader) (total int64, err error) {
 	for {
 		count, err := w.readOnce(reader)
@@ -145,8 +158,17 @@ func (w *Writer) readOnce(reader io.Reader) (int, error) {
 	return count, err
 }
 
-// Close stores the object. When it returns nil, the store holds the object and every client sees it.
-func (w *Writer) Close() (err error) {
+// Close is Commit, but first has the version that it replaces copied to the trash, unless the options set a Retention.
+// A deferred call or a wrapper also calls Close after a failure that w cannot see, and so stores a partial object.
+func (w *Writer) Close() error {
+	if w.err == nil && w.upload.options.Retention == RetainDefault {
+		w.upload.options.Retention = object.RetainClose
+	}
+	return w.Commit()
+}
+
+// Commit stores the object. When it returns nil, the store holds the object and every client sees it.
+func (w *Writer) Commit() (err error) {
 	if w.err != nil {
 		return w.err
 	}
@@ -166,7 +188,7 @@ func (w *Writer) Close() (err error) {
 	return err
 }
 
-// Abort discards what was written. After Close it does nothing, so it can be deferred.
+// Abort discards what was written. After Commit or Close it does nothing, so it can be deferred.
 func (w *Writer) Abort() {
 	if w.err == nil {
 		w.fail(fs.ErrClosed)
@@ -178,7 +200,7 @@ func (w *Writer) fail(cause error) {
 	w.buffer, w.err = nil, cause
 }
 
-// ETag returns the ETag of the object once Close has succeeded.
+// ETag returns the ETag of the object once it has been stored.
 func (w *Writer) ETag() ETag { return w.etag }
 
 // retryIdempotent repeats a step of an upload that has no visible effect, even if its outcome is unknown.
@@ -187,8 +209,9 @@ func retryIdempotent(ctx context.Context, timeout time.Duration, step func() err
 	deadline := clock.Now().Add(timeout)
 	for backoff := 50 * time.Millisecond; ; backoff *= 2 {
 		err := step()
-		if backoff > time.Second || errors.Is(err, ErrUnavailable) && clock.Now() >= deadline ||
-			!errors.Is(err, ErrInternal) && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrThrottled) {
+		isTransient := errors.Is(err, ErrInternal) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrThrottled)
+		hasTimedOut := errors.Is(err, ErrUnavailable) && clock.Now() >= deadline
+		if !isTransient || hasTimedOut || backoff > time.Second {
 			return err
 		}
 		if clock.Sleep(ctx, backoff+rand.N(backoff)) != nil {

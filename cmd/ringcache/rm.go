@@ -11,11 +11,16 @@ import (
 func newRmCommand() *cobra.Command {
 	command := &cobra.Command{Use: "rm s3://BUCKET/KEY...", Short: "Delete objects", Args: cobra.MinimumNArgs(1)}
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "delete every object under each path, taken as a directory")
+	isPermanent := command.Flags().Bool("permanent", false, "keep no copy in the trash, even of a version that no client has read")
 	parallelism := addParallelFlag(command)
 	return runWithRemotePaths(command, func(c *client.Client, paths []object.Path) error {
+		options := transfer.DeleteOptions{IsRecursive: *isRecursive}
+		if *isPermanent {
+			options.Retention = client.RetainNothing
+		}
 		return runBatch(command, c, *parallelism, "deleted", func(batch *transfer.Batch) {
 			for _, path := range paths {
-				batch.Delete(path, *isRecursive)
+				batch.Delete(path, options)
 			}
 		})
 	})

@@ -11,17 +11,24 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// Delete adds the deletion of the object at path or, if isRecursive, of every object under the directory path.
-func (b *Batch) Delete(path object.Path, isRecursive bool) {
+// DeleteOptions are the options of Batch.Delete.
+type DeleteOptions struct {
+	// IsRecursive takes the path for a directory, and deletes every object under it.
+	IsRecursive bool
+	Retention   client.Retention
+}
+
+// Delete adds the deletion of the object or the directory at path.
+func (b *Batch) Delete(path object.Path, options DeleteOptions) {
 	submit := func(path object.Path, _ string, version object.Fingerprint) {
 		b.submit(config.FormatRemotePath(path), 0, func(progress *progressCounter) error {
 			progress.add(version.Size)
-			return b.client.Delete(b.ctx, path)
+			return b.client.DeleteWith(b.ctx, path, client.DeleteOptions{Retention: options.Retention})
 		})
 		b.foundBytes.Add(version.Size)
 	}
 	// The syncs keep a recent direct write from surviving a deletion that reports success.
-	if isRecursive {
+	if options.IsRecursive {
 		if slices.ContainsFunc(b.deletedDirectories, config.ToDirectory(path).HasPrefix) {
 			return
 		}

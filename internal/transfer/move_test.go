@@ -313,7 +313,7 @@ func TestMover(t *testing.T) {
 		},
 		"rm": func(f *fixture, _ *transfer.Mover, _ []transfer.Pair) error {
 			batch := transfer.NewBatch(f.Context(), f.cache, 32, func(error) {})
-			batch.Delete(f.prefix+"a/", true)
+			batch.Delete(f.prefix+"a/", transfer.DeleteOptions{IsRecursive: true})
 			return batch.Wait()
 		},
 	} {
@@ -374,7 +374,7 @@ func TestCustomMarkerIsWrittenLastAndDeletedFirst(t *testing.T) {
 	f.expectError(err, object.ErrAccessDenied)
 	f.addFault(emulator.FaultError, "DeleteObject", "a/READY", 0)
 	batch := transfer.NewBatch(t.Context(), f.cache, 4, func(error) {})
-	batch.Delete(f.prefix+"a/", true)
+	batch.Delete(f.prefix+"a/", transfer.DeleteOptions{IsRecursive: true})
 	if batch.Wait() == nil {
 		t.Error("the deletion succeeded, expected that of READY to fail")
 	}

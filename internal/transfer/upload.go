@@ -117,10 +117,10 @@ func Upload(
 ) (object.ETag, error) {
 	options.Attributes = cmp.Or(options.Attributes, InferAttributes(destination))
 	writer := c.Create(ctx, destination, options)
+	defer writer.Abort()
 	if _, err := io.Copy(writer, source); err != nil {
-		writer.Abort()
 		return object.ETag{}, err
 	}
-	err := writer.Close()
+	err := writer.Commit()
 	return writer.ETag(), err
 }

@@ -190,7 +190,7 @@ func runColdFile(ctx context.Context, r *run) error {
 		upload := shared.Create(ctx, path, client.PutOptions{})
 		count, err := io.Copy(upload, dataset.NewReader(r.shardSeed, r.FileSize))
 		if err == nil {
-			err = upload.Close()
+			err = upload.Commit()
 		} else {
 			upload.Abort()
 		}
