@@ -16,10 +16,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/worker/storeprobe"
 )
 
 // Config is the configuration of a Client.
@@ -120,10 +120,26 @@ func (c *Client) SyncPrefix(ctx context.Context, prefix Path) error {
 	return c.router.SyncPrefix(ctx, prefix)
 }
 
+// PrefixProbe has the fields HasKey, and Date, which is the store's clock in Unix seconds or 0.
+type PrefixProbe = native.PrefixProbe
+
+// ProbePrefix asks the store whether any key has prefix. It costs one store request, and leaves the cache as it is.
+func (c *Client) ProbePrefix(ctx context.Context, prefix Path) (PrefixProbe, error) {
+	return c.router.ProbePrefix(ctx, prefix)
+}
+
+// Tag has the fields Key and Value.
+type Tag = object.Tag
+
+// ListTags reads the tags of path from the store, or returns ErrNotFound.
+func (c *Client) ListTags(ctx context.Context, path Path) ([]Tag, error) {
+	return c.router.ListTags(ctx, path)
+}
+
 // ReadStoreClock returns the store's Date, truncated to seconds, for comparisons with LastModified. It costs one store
 // request: a listing of prefix, which leaves the cache as it is.
 func (c *Client) ReadStoreClock(ctx context.Context, prefix Path) (time.Time, error) {
-	result, err := storeprobe.ProbePrefix(ctx, c.router, prefix)
+	result, err := c.ProbePrefix(ctx, prefix)
 	if err == nil && result.Date == 0 {
 		err = object.ErrNotImplemented.Withf("the store's listing of %q has no Date", prefix)
 	}

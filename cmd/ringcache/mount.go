@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"log/slog"
 	"os"
 	"time"
@@ -11,8 +10,6 @@ import (
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/cli/fuse"
 	"github.com/loxbridge/ringcache/internal/config"
-	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/worker/storeprobe"
 	"github.com/loxbridge/ringcache/internal/worker/writethrough"
 )
 
@@ -55,10 +52,7 @@ func newMountCommand() *cobra.Command {
 		}
 		defer cluster.Close()
 		mount.WasWrittenThrough = writethrough.Cluster{Router: cluster}.WasWrittenSince
-		mount.ListTags = cluster.ListTags
-		mount.ProbeStore = func(ctx context.Context, prefix object.Path) (storeprobe.Result, error) {
-			return storeprobe.ProbePrefix(ctx, cluster, prefix)
-		}
+		mount.ListTags, mount.ProbeStore = c.ListTags, c.ProbePrefix
 		mount.Client, mount.Prefix, mount.MountPoint, mount.Logger = c, config.ToDirectory(prefix), arguments[1], slog.Default()
 		mount.DirectReadSize = int64(directReadSize)
 		return fuse.Serve(command.Context(), mount, func() {

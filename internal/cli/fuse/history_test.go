@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
-	"github.com/loxbridge/ringcache/internal/worker/storeprobe"
 )
 
 func TestHistory(t *testing.T) {
@@ -98,8 +98,8 @@ func TestMissedWriteOnStoreWhoseClockIsAhead(t *testing.T) {
 			f := &fileSystem{history: newReadHistory(4, 100), Config: Config{
 				Timeout:           time.Minute,
 				WasWrittenThrough: func(context.Context, object.Path, object.Fingerprint, time.Time) bool { return false },
-				ProbeStore: func(context.Context, object.Path) (storeprobe.Result, error) {
-					return storeprobe.Result{Date: time.Now().Add(lead).Unix()}, nil
+				ProbeStore: func(context.Context, object.Path) (client.PrefixProbe, error) {
+					return client.PrefixProbe{Date: time.Now().Add(lead).Unix()}, nil
 				},
 			}}
 			version := object.Fingerprint{ETag: object.ParseETag("current"), LastModified: time.Now().Add(lead).Unix()}
@@ -121,8 +121,8 @@ func TestWriteThroughTheCacheExplainsOnlyAListingThatBeganBeforeIt(t *testing.T)
 				WasWrittenThrough: func(_ context.Context, _ object.Path, _ object.Fingerprint, since time.Time) bool {
 					return writtenAt.After(since)
 				},
-				ProbeStore: func(context.Context, object.Path) (storeprobe.Result, error) {
-					return storeprobe.Result{Date: time.Now().Unix()}, nil
+				ProbeStore: func(context.Context, object.Path) (client.PrefixProbe, error) {
+					return client.PrefixProbe{Date: time.Now().Unix()}, nil
 				},
 			}}
 			f.history.recordListing(directory, nil, duration, writtenAt.Add(10*time.Second))

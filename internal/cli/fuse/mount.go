@@ -16,7 +16,6 @@ import (
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/worker/storeprobe"
 )
 
 // readAheadSize is how far the kernel reads ahead of a sequential reader, in parallel requests.
@@ -30,7 +29,7 @@ type Config struct {
 	// WasWrittenThrough reports whether a version is known to come from a write through the cache that ended after since.
 	WasWrittenThrough func(ctx context.Context, path object.Path, version object.Fingerprint, since time.Time) bool
 	// ProbeStore asks the store itself about a prefix.
-	ProbeStore func(ctx context.Context, prefix object.Path) (storeprobe.Result, error)
+	ProbeStore func(ctx context.Context, prefix object.Path) (client.PrefixProbe, error)
 	// ListTags reads an object's tags from the store.
 	ListTags func(ctx context.Context, path object.Path) ([]object.Tag, error)
 	// Prefix is the root directory. It ends in a slash.

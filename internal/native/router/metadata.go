@@ -70,3 +70,12 @@ func (r *Router) Peek(ctx context.Context, path object.Path) (version object.Fin
 	})
 	return version, isKnown, err
 }
+
+// ProbePrefix asks the store whether any key has prefix. It leaves the cache as it is.
+func (r *Router) ProbePrefix(ctx context.Context, prefix object.Path) (probe native.PrefixProbe, err error) {
+	err = r.CallOwner(ctx, prefix, func(remote *native.Remote) (err error) {
+		probe, err = native.CallMethod[native.PrefixProbe](ctx, remote, native.ProbePrefixCall, prefix)
+		return err
+	})
+	return probe, err
+}

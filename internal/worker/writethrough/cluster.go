@@ -8,7 +8,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/worker/storeprobe"
 )
 
 // Cluster is a router that can also ask the Writer of a path's owner. It implements readguard.Cluster.
@@ -82,7 +81,7 @@ func (c Cluster) ReadStoreClock(ctx context.Context, prefix object.Path) (int64,
 		page, err := c.Local.config.Store.List(ctx, object.ListRequest{Prefix: prefix, MaxKeys: 1})
 		return page.Date, err
 	}
-	result, err := storeprobe.ProbePrefix(ctx, c.Router, prefix)
+	result, err := c.ProbePrefix(ctx, prefix)
 	return result.Date, err
 }
 
