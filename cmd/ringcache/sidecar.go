@@ -24,6 +24,7 @@ func newSidecarCommand() *cobra.Command {
 		Args:   cobra.NoArgs,
 	}
 	flags := addClientFlags(command)
+	protocolVersion := command.Flags().Int("protocol-version", 1, "the caller's version of the sidecar protocol")
 	command.RunE = func(*cobra.Command, []string) error {
 		socket, err := net.FileConn(os.Stdin)
 		control, isUnixSocket := socket.(*net.UnixConn)
@@ -33,7 +34,7 @@ func newSidecarCommand() *cobra.Command {
 		// Terminals and job schedulers signal every process of a job, whose handler may still write a checkpoint.
 		signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 		defer holdBallast()()
-		return sidecar.Serve(control, flags.connect, func(ctx context.Context, path object.Path, version object.Fingerprint, since time.Time) bool {
+		return sidecar.Serve(control, *protocolVersion, flags.connect, func(ctx context.Context, path object.Path, version object.Fingerprint, since time.Time) bool {
 			// Only a deletion that would otherwise be refused asks this, so the connection is not kept.
 			settings, err := flags.loadSettings(ctx)
 			if err != nil {

@@ -83,6 +83,18 @@ func (a *arguments) takeString() string { return string(a.takeBytes()) }
 
 func (a *arguments) takePath() client.Path { return client.Path(a.takeBytes()) }
 
+// takePaths decodes the remaining fields.
+func (a *arguments) takePaths() []client.Path {
+	paths := make([]client.Path, len(a.fields))
+	for index := range paths {
+		paths[index] = a.takePath()
+	}
+	return paths
+}
+
+// takeFlag decodes a field that is nonempty for true.
+func (a *arguments) takeFlag() bool { return len(a.takeBytes()) > 0 }
+
 func (a *arguments) takeInteger() int64 { return a.parseInteger(a.takeString()) }
 
 func (a *arguments) takeVersion() client.Version {

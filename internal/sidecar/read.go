@@ -18,11 +18,7 @@ const (
 
 // statPaths takes paths. It returns the error of each, and then the version of each.
 func (s *session) statPaths(a *arguments) (message, error) {
-	paths := make([]client.Path, len(a.fields))
-	for index := range paths {
-		paths[index] = a.takePath()
-	}
-	results, err := s.cache.StatEach(s.ctx, paths)
+	results, err := s.cache.StatEach(s.ctx, a.takePaths())
 	fields := make(message, 2*len(results))
 	for index, result := range results {
 		fields[index], fields[len(results)+index] = formatError(result.Err), formatVersion(result.Version)

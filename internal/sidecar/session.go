@@ -20,8 +20,7 @@ type session struct {
 }
 
 // operations return the fields of the last message of their response. Those that stream send the others themselves,
-// and end with no fields. An operation gets a new name when its fields change: after an upgrade in place, a running
-// program starts the new binary.
+// and end with no fields. A change of their fields needs a new protocolVersion.
 var operations = map[string]func(*session, *arguments) (message, error){
 	"stat":              (*session).statPaths,
 	"open":              (*session).openVersion,
@@ -34,10 +33,11 @@ var operations = map[string]func(*session, *arguments) (message, error){
 	"delete_batch":      (*session).deleteObjects,
 	"copy_batch":        (*session).copyObjects,
 	"move_batch":        (*session).moveObjects,
+	"marker_stages":     (*session).getMarkerStages,
 	"plan":              (*session).planTransfer,
 	"has_recent_marker": (*session).findRecentMarker,
 	"create":            (*session).startWrite,
-	"replace":           (*session).startReplacement,
+	"update":            (*session).startUpdate,
 	"write":             (*session).appendBytes,
 	"commit":            (*session).commitWrite,
 }
@@ -56,6 +56,9 @@ func (s *session) serveRequest(request message) error {
 }
 
 func (s *session) runOperation(a *arguments) (fields message, err error) {
+	if s.server.versionErr != nil {
+		return nil, s.server.versionErr
+	}
 	name := a.takeString()
 	if operations[name] == nil {
 		return nil, object.ErrNotImplemented.Withf("operation %q is unknown", name)

@@ -31,13 +31,27 @@ func (a *arguments) takeListedMarkers() map[client.Path]client.Version {
 	return versions
 }
 
-// planTransfer takes pairs that the caller will upload or download. It checks them, and returns the stage of each.
-func (s *session) planTransfer(a *arguments) (stages message, err error) {
-	pairs, order := a.takePairs(), transfer.NewMarkerOrder(s.cache)
-	for _, pair := range pairs {
-		stages = append(stages, []byte(strconv.Itoa(order.GetStage(pair.Destination))))
+// getMarkerStages takes paths. It returns the stage of each.
+func (s *session) getMarkerStages(a *arguments) (stages message, err error) {
+	order := transfer.NewMarkerOrder(s.cache)
+	for _, path := range a.takePaths() {
+		stages = append(stages, []byte(strconv.Itoa(order.GetStage(path))))
 	}
-	return stages, transfer.CheckPairs(pairs)
+	return stages, nil
+}
+
+// planTransfer takes a flag that a listing has found the sources, and pairs that the caller will upload or download.
+// It checks the pairs, and returns their indexes in the order of writing.
+func (s *session) planTransfer(a *arguments) (indexes message, err error) {
+	isListed, pairs := a.takeFlag(), a.takePairs()
+	destinations := make([]client.Path, len(pairs))
+	for index, pair := range pairs {
+		destinations[index] = pair.Destination
+	}
+	for _, index := range transfer.NewMarkerOrder(s.cache).OrderWrites(destinations, isListed) {
+		indexes = append(indexes, []byte(strconv.Itoa(index)))
+	}
+	return indexes, transfer.CheckPairs(pairs)
 }
 
 // findRecentMarker takes the milliseconds since the sync of a listing, and its markers. It returns one field if
@@ -50,10 +64,10 @@ func (s *session) findRecentMarker(a *arguments) (message, error) {
 	return nil, nil
 }
 
-// copyObjects takes a field that is nonempty to skip absent sources, listed markers and pairs.
+// copyObjects takes a flag to skip absent sources, listed markers and pairs.
 // It returns what formatOutcome does.
 func (s *session) copyObjects(a *arguments) (message, error) {
-	mover := transfer.Mover{Client: s.cache, SkipAbsentSources: a.takeString() != "", ListedMarkers: a.takeListedMarkers()}
+	mover := transfer.Mover{Client: s.cache, SkipAbsentSources: a.takeFlag(), ListedMarkers: a.takeListedMarkers()}
 	return s.reportOutcome(mover.Copy(s.ctx, a.takePairs()))
 }
 
@@ -73,10 +87,7 @@ func (s *session) moveObjects(a *arguments) (message, error) {
 
 // deleteObjects takes paths. It returns what formatOutcome does.
 func (s *session) deleteObjects(a *arguments) (message, error) {
-	paths := make([]client.Path, len(a.fields))
-	for index := range paths {
-		paths[index] = a.takePath()
-	}
+	paths := a.takePaths()
 	if err := s.server.history.checkDeletions(s.ctx, s.cache, paths); err != nil {
 		return formatOutcome(nil, err)
 	}

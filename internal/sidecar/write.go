@@ -7,28 +7,45 @@ import (
 
 var errNoOpenWrite = object.ErrInvalidArgument.Withf("the session has no open write")
 
-// startWrite takes a path, the value of If-None-Match, and pairs of an attribute's name and value.
-func (s *session) startWrite(a *arguments) (message, error) {
-	return s.createWriter(a.takePath(), client.WriteConditions{IfNoneMatch: a.takeString()}, a)
-}
-
-// startReplacement takes what startWrite does, with the value of If-Match as the condition.
-func (s *session) startReplacement(a *arguments) (message, error) {
-	return s.createWriter(a.takePath(), client.WriteConditions{IfMatch: a.takeString()}, a)
-}
-
-func (s *session) createWriter(path client.Path, conditions client.WriteConditions, a *arguments) (message, error) {
-	headers := map[string]string{}
+// startWrite takes a path, a flag that the object must not exist, and pairs of an attribute's name and value.
+func (s *session) startWrite(a *arguments) (_ message, err error) {
+	path, options, headers := a.takePath(), client.PutOptions{}, map[string]string{}
+	if a.takeFlag() {
+		options.Conditions.IfNoneMatch = "*"
+	}
 	for len(a.fields) > 0 {
 		headers[a.takeString()] = a.takeString()
 	}
-	attributes, err := client.NewAttributes(headers)
-	if err != nil {
+	if options.Attributes, err = client.NewAttributes(headers); err != nil {
 		return nil, err
 	}
+	return s.createWriter(path, options)
+}
+
+// startUpdate takes a path, and the version that the new bytes derive from. The write replaces only an object with that
+// ETag, and keeps its metadata.
+func (s *session) startUpdate(a *arguments) (message, error) {
+	path, base := a.takePath(), a.takeVersion()
+	if a.err != nil {
+		return nil, a.err
+	}
+	if err := s.cache.Sync(s.ctx, path); err != nil { // A copy onto itself changes the attributes, and keeps the ETag.
+		return nil, err
+	}
+	current, err := s.cache.Head(s.ctx, path)
+	if err != nil {
+		return nil, err
+	} else if current.ETag != base.ETag {
+		return nil, object.ErrPreconditionFailed
+	}
+	conditions := client.WriteConditions{IfMatch: base.ETag.Quoted()}
+	return s.createWriter(path, client.PutOptions{Attributes: current.Attributes, Conditions: conditions})
+}
+
+func (s *session) createWriter(path client.Path, options client.PutOptions) (message, error) {
 	s.abortWrite()
 	s.writerPath = path
-	s.writer = s.cache.Create(s.ctx, path, client.PutOptions{Attributes: attributes, Conditions: conditions})
+	s.writer = s.cache.Create(s.ctx, path, options)
 	return nil, path.Validate()
 }
 

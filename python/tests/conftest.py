@@ -1,5 +1,6 @@
 import uuid
 
+import fsspec
 import pytest
 from local_cluster import UNLIMITED_STORE, run_cluster
 
@@ -27,3 +28,10 @@ def file_system(cluster):
 @pytest.fixture
 def directory():
     return f"sample/{uuid.uuid4()}"
+
+
+@pytest.fixture(params=["file_system.open", "fsspec.open"])
+def open_file(request, file_system):
+    if request.param == "fsspec.open":
+        return lambda path, *arguments, **options: fsspec.open("ringcache://" + path, *arguments, **options)
+    return file_system.open

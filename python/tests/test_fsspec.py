@@ -329,3 +329,15 @@ def test_put_stores_unpadded_markers_in_numeric_order(cluster, file_system, dire
     with cluster.deny_requests("PutObject", f"{directory}/{names[1]}"), pytest.raises(PermissionError):
         file_system.put(f"{tmp_path}/", directory + "/", recursive=True)
     assert file_system.find(directory) == [f"{directory}/{names[0]}"]
+
+
+def test_exclusive_put_replaces_no_object(client, file_system, directory, tmp_path):
+    class CompetingCallback(fsspec.Callback):
+        def set_size(self, _size):
+            client.write(directory + "/new", b"first")
+
+    (source := tmp_path / "source").write_bytes(b"second")
+    file_system.put(str(source), directory + "/other", mode="create")
+    with pytest.raises(FileExistsError):
+        file_system.put_file(str(source), directory + "/new", CompetingCallback(), mode="create")
+    assert client.read_batch([directory + "/new", directory + "/other"]) == [b"first", b"second"]

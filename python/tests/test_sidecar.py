@@ -250,7 +250,8 @@ def test_close_during_an_exit(run_program, ending, exit_code, expected):
         ("with file_system.open(path, 'wb') as file: file.discard(); sys.exit(0)", 0, b"first"),
         ("with file_system.open(path, 'wb') as file: sys.exit(3)", 3, b"first"),
         ("with file_system.transaction: file_system.pipe(path, b'second'); sys.exit(0)", 1, b"first"),
-        ("with local_cache.transaction: local_cache.pipe(path, b'second'); sys.exit(0)", 1, b"first"),
+        ("with file_system.open(path, 'ab') as file: file.write(b'!'); sys.exit(0)", 1, b"first"),
+        ("with file_system.open(path, 'ab') as f: f.write(b'!'); os.wait() if os.fork() else sys.exit()", 0, b"first!"),
         ("with file_system.transaction: sys.exit(0)", 0, b"first"),
         ("with client.create(path) as file: file.write(b'%d' % os.wait()[1]) if os.fork() else sys.exit(0)", 0, b"0"),
     ],
@@ -260,16 +261,19 @@ def test_exit_inside_a_block(run_program, block, exit_code, expected):
         import contextlib, fsspec, os, warnings
         warnings.simplefilter("ignore", DeprecationWarning)
         file_system = fsspec.filesystem("ringcache")
-        local_cache = fsspec.filesystem("simplecache", target_protocol="ringcache")
         with contextlib.suppress(Exception):
             {block}
     """
     assert run_program(source, exit_code, "(?s).*is not stored.*" if exit_code == 1 else "") == expected
 
 
-@pytest.mark.parametrize("operation", [b"copy", b"move", b"delete"])
-def test_request_of_an_earlier_package_is_refused(client, directory, operation):
-    """A running job gets a newer sidecar after an upgrade in place. These requests had other fields."""
-    client.write(directory + "/source", b"data")
-    with pytest.raises(ringcache.RingcacheError, match="is unknown"):
-        client._sidecar.call([operation, f"{directory}/source".encode(), f"{directory}/destination".encode()])
+@pytest.mark.parametrize("version", [1, 1000])
+def test_other_protocol_version_is_refused(client, directory, monkeypatch, version):
+    """A running job gets a newer sidecar after an upgrade in place."""
+    client.write(path := directory + "/file", b"data")
+    message = f"protocol version {version}, but .* has version {ringcache._sidecar._PROTOCOL_VERSION}: restart"
+    monkeypatch.setattr(ringcache._sidecar, "_PROTOCOL_VERSION", version)
+    monkeypatch.setattr(ringcache._sidecar, "_sidecars", {})
+    with pytest.raises(ringcache.RingcacheError, match=message):
+        ringcache.Client().delete(path)
+    assert client.read(path) == b"data"

@@ -17,13 +17,6 @@ import pytest
 WRAPPINGS = [("wb", None), ("wt", None), ("wb", "gzip"), ("wt", "gzip"), ("wb", "bz2"), ("wb", "xz"), ("wb", "zip")]
 
 
-@pytest.fixture(params=["file_system.open", "fsspec.open"])
-def open_file(request, file_system):
-    if request.param == "fsspec.open":
-        return lambda path, *arguments, **options: fsspec.open("ringcache://" + path, *arguments, **options)
-    return file_system.open
-
-
 def write_text(file, mode, text):
     file.write(text.encode() if "b" in mode else text)
 
@@ -90,12 +83,6 @@ def test_close_at_the_start_of_a_write_is_refused(file_system, directory, compre
         file.flush()
         assert sys.getprofile() is None
     assert file_system.open(f"{directory}/file", compression=compression).read() == b"buffered"
-
-
-def test_transaction_commits_buffered_text(file_system, directory):
-    with file_system.transaction:
-        file_system.open(f"{directory}/file", "w", compression="gzip").write("text")
-    assert file_system.open(f"{directory}/file", compression="gzip").read() == b"text"
 
 
 def test_text_read_does_not_continue_after_a_failure(cluster, client, open_file, directory):
@@ -235,30 +222,6 @@ def test_block_that_raises_the_handled_exception_again_leaves_the_object(client,
     assert client.read(f"{directory}/file") == b"complete"
 
 
-@pytest.mark.filterwarnings("ignore:the write of .* was discarded")
-@pytest.mark.parametrize("has_open_file", [False, True])
-def test_failed_block_of_a_local_cache_leaves_the_object(client, directory, has_open_file):
-    def write_file(data, error=None):
-        file_system = fsspec.filesystem("simplecache", target_protocol="ringcache")
-        with (
-            fsspec.open("simplecache::ringcache://" + path, "wb")
-            if has_open_file
-            else file_system.open(path, "wb") as file
-        ):
-            file.write(data)
-            if error:
-                raise error
-
-    path = f"{directory}/file"
-    try:
-        raise OSError
-    except OSError:
-        write_file(b"complete")
-    with pytest.raises(KeyError):
-        write_file(b"partial", KeyError())
-    assert client.read(path) == b"complete"
-
-
 ARROW_EXPORT = """
 import contextlib, fsspec, pyarrow.fs, sys
 def open_stream():
@@ -353,41 +316,12 @@ def test_handler_of_a_coroutine_stores_its_own_file(client, directory, is_opened
     assert client.read(path) == b"checkpoint"
 
 
-@pytest.mark.filterwarnings("ignore:the write of .* was discarded")
-@pytest.mark.parametrize("form", ["text", "open_files"])
-def test_failed_block_of_a_wrapped_local_cache_leaves_the_object(client, directory, form):
-    def write_file(text, error=None):
-        file_system, _ = fsspec.core.url_to_fs(url)
-        with file_system.open(path, "w") if form == "text" else fsspec.open_files([url], "wb") as opened:
-            opened.write(text) if form == "text" else opened[0].write(text.encode())
-            if error:
-                raise error
-
-    path = f"{directory}/file"
-    url = "simplecache::ringcache://" + path
-    try:
-        raise OSError
-    except OSError:
-        write_file("complete")
-    with pytest.raises(KeyError):
-        write_file("partial", KeyError())
-    assert client.read(path) == b"complete"
-
-
 @pytest.mark.parametrize("compression", sorted(filter(None, fsspec.available_compressions())))
 def test_empty_compressed_file_is_readable(open_file, directory, compression):
     with open_file(f"{directory}/file", "wb", compression=compression):
         pass
     with open_file(f"{directory}/file", "rb", compression=compression) as file:
         assert file.read() == b""
-
-
-@pytest.mark.parametrize(("mode", "compression"), WRAPPINGS)
-def test_transaction_commits_all_of_a_file_that_is_still_open(file_system, directory, mode, compression):
-    with file_system.transaction:
-        file = fsspec.open(f"ringcache://{directory}/file", mode, compression=compression).open()
-        write_text(file, mode, "new")
-    assert file_system.open(f"{directory}/file", compression=compression).read() == b"new"
 
 
 @pytest.mark.filterwarnings("ignore:the write of .* was discarded")
@@ -417,7 +351,7 @@ def test_transaction_that_ends_in_cleanup_stores_no_open_file(file_system, open_
 
     contents = {f"{directory}/{name}": b"complete" for name in ("first", "second")}
     file_system.pipe(contents)
-    with pytest.raises(KeyError):
+    with pytest.raises(ValueError, match="still open"):
         write_files()
     assert file_system.cat(list(contents)) == contents
 
@@ -431,11 +365,3 @@ def test_transaction_that_ends_in_a_handler_stores_closed_files(file_system, ope
     except KeyError:
         file_system.end_transaction()
     assert file_system.cat_file(f"{directory}/file") == b"new"
-
-
-def test_transaction_commits_a_detached_text_file(file_system, directory):
-    with file_system.transaction:
-        file = fsspec.open(f"ringcache://{directory}/file", "w").open()
-        file.write("text ")
-        file.detach().write(b"bytes")
-    assert file_system.cat_file(f"{directory}/file") == b"text bytes"

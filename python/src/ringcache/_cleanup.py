@@ -4,6 +4,7 @@ import gc
 import opcode
 import sys
 import traceback
+from collections.abc import Iterator
 from types import FrameType
 from typing import Any
 
@@ -26,14 +27,22 @@ def count_finalizers() -> int:
     return sum(frame.f_code.co_name == "__del__" or _is_releasing_exception(frame) for frame in frames)
 
 
-def find_block_error() -> BaseException | None:
-    """Return the exception of a `with` block that fsspec is ending in this thread. It closes the file regardless."""
+def _walk_block_exits() -> Iterator[FrameType]:
+    """Yield the frame of each `with` block that fsspec is ending in this thread. It calls `close` in any case."""
     for frame, _ in traceback.walk_stack(sys._getframe()):
         if frame.f_code.co_qualname in ("OpenFile.__exit__", "OpenFiles.__exit__"):
-            error = next(iter(frame.f_locals["args"][1:]), None)
-            if isinstance(error, BaseException):
-                return error
-    return None
+            yield frame
+
+
+def find_block_error() -> BaseException | None:
+    """Return the exception of a `with` block that fsspec is ending."""
+    errors = (next(iter(frame.f_locals["args"][1:]), None) for frame in _walk_block_exits())
+    return next((error for error in errors if isinstance(error, BaseException)), None)
+
+
+def find_ending_files() -> list[Any]:
+    """Return the files of the `with` blocks that fsspec is ending."""
+    return [file for frame in _walk_block_exits() for file in getattr(frame.f_locals["self"], "fobjects", ())]
 
 
 def _get_handled_exceptions() -> dict[int, Any]:

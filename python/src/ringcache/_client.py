@@ -14,6 +14,7 @@ from ._types import (
     Version,
     decode_text,
     decode_version,
+    encode_flag,
     encode_path,
     encode_prefix,
     encode_read,
@@ -197,15 +198,19 @@ class Client:
         return self._start_write(path, attributes or {}, exclusive=exclusive, autocommit=autocommit)
 
     def _start_write(
-        self, path: str, attributes: Mapping[str, str], *, exclusive: bool, autocommit: bool, etag: str | None = None
+        self,
+        path: str,
+        attributes: Mapping[str, str],
+        *,
+        exclusive: bool,
+        autocommit: bool = True,
+        base: Version | None = None,
     ) -> FileWriter:
-        """With `etag`, only that version is replaced."""
-        operation, condition = b"create", b"*" if exclusive else b""
-        if etag and not exclusive:
-            operation, condition = b"replace", encode_text(f'"{etag}"')
+        """With `base`, only that version is replaced, and its metadata is kept in place of `attributes`."""
         headers = [encode_text(text) for header in attributes.items() for text in header]
+        request = [b"create", encode_path(path), encode_flag(exclusive), *headers]
         session = self._sidecar.acquire_session()
-        session.call([operation, encode_path(path), condition, *headers], path)
+        session.call([b"update", encode_path(path), encode_version(base)] if base else request, path)
         return FileWriter(session, path, autocommit=autocommit)
 
     def write(self, path: str, data: bytes | bytearray | memoryview, *, exclusive: bool = False) -> None:
@@ -237,7 +242,7 @@ class Client:
     ) -> None:
         """A source in `markers` is copied only while it has that version."""
         self._change_objects(
-            [b"copy_batch", b"1" if skip_absent else b"", *_encode_markers(markers), *_encode_pairs(pairs)]
+            [b"copy_batch", encode_flag(skip_absent), *_encode_markers(markers), *_encode_pairs(pairs)]
         )
 
     def _move_pairs(self, pairs: Iterable[tuple[str, str]], markers: Mapping[str, Version]) -> None:
@@ -250,9 +255,13 @@ class Client:
         if failure := self._sidecar.call(request):
             raise decode_error(failure[0], decode_text(failure[1]))
 
-    def _plan_transfer(self, pairs: Iterable[tuple[str, str]]) -> list[int]:
-        """Raise if two sources have one destination, or return a sort key for each pair that puts markers last."""
-        return list(map(int, self._sidecar.call([b"plan", *_encode_pairs(pairs)])))
+    def _get_marker_stages(self, paths: Iterable[str]) -> list[int]:
+        """Return a sort key for each path that puts commit markers last. It is 0 for any other file."""
+        return list(map(int, self._sidecar.call([b"marker_stages", *map(encode_path, paths)])))
+
+    def _plan_transfer(self, pairs: Iterable[tuple[str, str]], *, is_listed: bool) -> list[int]:
+        """Raise if two sources have one destination, or return the indexes of `pairs` in the order of writing."""
+        return list(map(int, self._sidecar.call([b"plan", encode_flag(is_listed), *_encode_pairs(pairs)])))
 
     def _has_recent_marker(self, markers: Mapping[str, Version], sync_age: float) -> bool:
         """Return whether a rewrite since a sync, `sync_age` seconds ago, can keep a version in `markers`."""

@@ -1,4 +1,4 @@
-"""The sources and destinations of a transfer, for this package's file system and for a local cache."""
+"""The sources and destinations of a transfer."""
 
 import errno
 import os

@@ -16,6 +16,7 @@ from typing import Self
 from ._errors import InternalError, decode_error
 
 _BINARY = Path(__file__).parent / "bin" / "ringcache"
+_PROTOCOL_VERSION = 2  # protocolVersion in Go package `sidecar`
 _READ_BUFFER_SIZE = 64 << 10
 _EXIT_TIMEOUT_MILLISECONDS = 5000
 
@@ -142,7 +143,7 @@ class Sidecar:
     def _start_process(self) -> socket.socket:
         local, remote = _create_socket_pair()
         environment = {name: value for name, value in os.environ.items() if not _is_setting(name)} | self._variables
-        command = [str(_BINARY), "sidecar"]
+        command = [str(_BINARY), "sidecar", f"--protocol-version={_PROTOCOL_VERSION}"]
         if (environment.get("RINGCACHE_TLS"), environment.get("RINGCACHE_TLS_CA")) == ("False", ""):
             command.append("--tls-ca=")  # An empty variable does not override the configuration file.
         with remote:

@@ -30,6 +30,10 @@ def encode_text(text: str) -> bytes:
     return text.encode("utf-8", "surrogateescape")
 
 
+def encode_flag(is_set: bool) -> bytes:
+    return b"1" if is_set else b""
+
+
 def decode_text(field: bytes) -> str:
     return field.decode("utf-8", "surrogateescape")
 

@@ -1,4 +1,4 @@
-"""The traversal of a tree, for this package's file system and for a transaction of a local cache."""
+"""The traversal of a tree."""
 
 from collections.abc import Callable, Iterator
 from typing import Any

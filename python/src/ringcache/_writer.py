@@ -10,18 +10,18 @@ import traceback
 import types
 import warnings
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeVar
+from typing import TYPE_CHECKING, Any, Generic, NoReturn, Protocol, TypeVar
 
 from fsspec.core import OpenFile
-from fsspec.transaction import Transaction
 
-from ._cleanup import check_exit_status, count_finalizers, find_block_error, get_old_exceptions
+from ._cleanup import check_exit_status, count_finalizers, find_block_error, find_ending_files, get_old_exceptions
 from ._sidecar import Session
+from ._types import encode_flag
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
 
-_WRITE_CHUNK_SIZE = 1 << 20
+WRITE_CHUNK_SIZE = 1 << 20
 
 
 class _Upload(Protocol):
@@ -44,23 +44,27 @@ class _CloseMethod:
     def __get__(self, file: Any, _owner: object = None) -> Callable[..., None]:
         if file is None:
             return self._close_file
-        writer, thread_id = getattr(file, "_writer", file), threading.get_ident()
+        writer, thread_id = get_atomic_writer(file), threading.get_ident()
         error = writer._get_new_exception() if thread_id == writer._thread_id else None
         if error is None:
             return types.MethodType(self._close_file, file)
         return lambda: self._close_file(file, None if threading.get_ident() == thread_id else error)
 
 
-class AtomicWriter(Generic[_U]):
+def get_atomic_writer(file: Any) -> "AtomicWriter[Any]":
+    """Return the AtomicWriter under the layers of `file`. Any other file is returned as it is."""
+    writer: AtomicWriter[Any] = getattr(file, "_writer", file)
+    return writer
+
+
+class AtomicWriter(io.BufferedIOBase, Generic[_U]):
     """Decides which call stores a file. A subclass has its bytes."""
 
+    mode = "wb"
     _session: _U | None = None  # None once the file is stored, has failed or is discarded
-    _thread_id = 0
-
-    if TYPE_CHECKING:
-
-        @property
-        def closed(self) -> bool: ...
+    _thread_id = _offset = 0
+    # A bare `close` can be cleanup that nothing here recognizes, so the replaced version goes to the trash.
+    _retains_replaced = False
 
     def __init__(self, session: _U, path: str, *, autocommit: bool) -> None:
         self.path = path
@@ -72,14 +76,40 @@ class AtomicWriter(Generic[_U]):
         self._exceptions_at_open, self._finalizer_count_at_open = get_old_exceptions(), count_finalizers()
         self._session, self._thread_id = session, threading.get_ident()
 
-    def _store_object(self, session: _U) -> None:
+    def _write_bytes(self, session: _U, view: memoryview) -> None:
         raise NotImplementedError
 
-    def _flush_file(self) -> None:
+    def _store_object(self, session: _U) -> None:
+        """Store the bytes, and free `session`."""
         raise NotImplementedError
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError(f"cannot pickle the open file {self.path!r}: pass its path, or the result of fsspec.open")
+
+    def writable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return self._offset
+
+    def _check_open(self) -> None:
+        if self.closed:
+            raise ValueError(f"I/O operation on closed file {self.path!r}")
+
+    def write(self, data: "ReadableBuffer") -> int:
+        view = memoryview(data)
+        view = view.cast("B") if view.nbytes else memoryview(b"")
+        with self._lock:
+            self._check_open()
+            self._run_call(lambda session: self._write_and_advance(session, view))
+        return len(view)
+
+    def _write_and_advance(self, session: _U, view: memoryview) -> None:
+        self._write_bytes(session, view)
+        self._offset += len(view)
 
     def _close_file(self) -> None:
-        raise NotImplementedError
+        io.BufferedIOBase.close(self)
 
     def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None = None, *_: object) -> None:
         if error_type is None:
@@ -112,7 +142,7 @@ class AtomicWriter(Generic[_U]):
 
     def flush(self) -> None:
         """fsspec's ZipFileSystem leaves the file that it has opened to its finalizer, so its `close` ends here."""
-        self._flush_file()
+        super().flush()
         caller = sys._getframe().f_back
         if caller is None or caller.f_code.co_qualname != "ZipFile._write_end_record":
             return
@@ -129,25 +159,28 @@ class AtomicWriter(Generic[_U]):
     def _check_no_write_is_suspended(self) -> None:
         """A signal handler can also run before `write` has set `_is_in_call`, and so miss that call's bytes."""
         self._check_reentrancy()
+        write_codes = (AtomicWriter.write.__code__, CompressedWriter.write.__code__)
         for frame, _ in traceback.walk_stack(sys._getframe()):
-            if frame.f_code in (FileWriter.write.__code__, CompressedWriter.write.__code__):
-                file = frame.f_locals["self"]
-                if getattr(file, "_writer", file) is self:
-                    raise RuntimeError(f"reentrant call inside a write of file {self.path!r}")
+            if frame.f_code in write_codes and get_atomic_writer(frame.f_locals["self"]) is self:
+                raise RuntimeError(f"reentrant call inside a write of file {self.path!r}")
 
     def _check_failure(self) -> None:
         if self._failure is not None:
             raise ValueError(f"the write of {self.path!r} has failed earlier, with {self._failure}")
 
-    def _run_call(self, call: Callable[[_U], None]) -> None:
-        """Run `call` under the lock. Any exception ends the write, so a file with missing bytes is never stored."""
+    def _get_session(self) -> _U:
         self._check_reentrancy()
         self._check_failure()
         if self._session is None:
             raise ValueError(f"the write of {self.path!r} was discarded")
+        return self._session
+
+    def _run_call(self, call: Callable[[_U], None]) -> None:
+        """Run `call` under the lock. Any exception ends the write, so a file with missing bytes is never stored."""
+        session = self._get_session()
         try:
             self._is_in_call = True
-            call(self._session)
+            call(session)
         except BaseException as error:
             self._abort(error)
             raise
@@ -183,7 +216,8 @@ class AtomicWriter(Generic[_U]):
             block_error = find_block_error()
             errors = (block_error, self._get_new_exception(), caller_error)
             error = next((error for error in errors if error is not None), None)
-            if error is not None and (self._failure or (self._session and not self.closed)):
+            is_open = self._session is not None and not self.closed
+            if error is not None and (self._failure or is_open):
                 self._is_discarded = True
                 if self._session:
                     self._abort(error)
@@ -193,6 +227,8 @@ class AtomicWriter(Generic[_U]):
                 if block_error is not None:  # The block raises it, once fsspec has closed its other files too.
                     return
                 raise error  # It is on its way out of a `with` block already. A handler must not see a success.
+            if is_open and not any(get_atomic_writer(file) is self for file in find_ending_files()):
+                self._retains_replaced = True
             self._close_normally()
 
     close = _CloseMethod(_close_unless_cleanup)
@@ -200,7 +236,7 @@ class AtomicWriter(Generic[_U]):
     def _close_normally(self) -> None:
         with self._lock:
             if self._autocommit and self._session is not None:
-                self.commit()
+                self._store_once()
             self._close_file()
             self._check_failure()
 
@@ -208,9 +244,19 @@ class AtomicWriter(Generic[_U]):
         """Close the file and store the object. When this returns, every client sees it."""
         with self._lock:
             self._check_no_write_is_suspended()
+            self._retains_replaced = False
+            self._store_once()
+
+    def _store_once(self) -> None:
+        with self._lock:
+            self._check_no_write_is_suspended()
             self._close_file()
             if not self._is_stored:
-                self._run_call(self._store_object)
+                self._run_call(self._store_and_finish)
+
+    def _store_and_finish(self, session: _U) -> None:
+        self._store_object(session)
+        self._session, self._is_stored = None, True
 
     def discard(self) -> None:
         """Close the file and leave the object unchanged."""
@@ -221,7 +267,7 @@ class AtomicWriter(Generic[_U]):
             self._close_file()
 
 
-class FileWriter(AtomicWriter[Session], io.BufferedIOBase):
+class FileWriter(AtomicWriter[Session]):
     """A sequentially written file, which replaces the object atomically when it is closed.
 
     It is discarded if a `with` block ends in an exception, if `close` is called while an exception raised since
@@ -229,34 +275,15 @@ class FileWriter(AtomicWriter[Session], io.BufferedIOBase):
     After a failed call, every `write`, `close` and `commit` raises.
     """
 
-    mode = "wb"
-
     def __init__(self, session: Session, path: str, *, autocommit: bool) -> None:
         self._buffer = bytearray()
-        self._size = 0
         super().__init__(session, path, autocommit=autocommit)
 
-    def writable(self) -> bool:
-        return True
-
-    def tell(self) -> int:
-        return self._size
-
-    def write(self, data: "ReadableBuffer") -> int:
-        view = memoryview(data)
-        view = view.cast("B") if view.nbytes else memoryview(b"")
-        with self._lock:
-            if self.closed:
-                raise ValueError(f"write to closed file {self.path!r}")
-            self._run_call(lambda session: self._append_bytes(session, view))
-        return len(view)
-
-    def _append_bytes(self, session: Session, view: memoryview) -> None:
-        for offset in range(0, len(view), _WRITE_CHUNK_SIZE):
-            self._buffer += view[offset : offset + _WRITE_CHUNK_SIZE]
-            if len(self._buffer) >= _WRITE_CHUNK_SIZE:
+    def _write_bytes(self, session: Session, view: memoryview) -> None:
+        for offset in range(0, len(view), WRITE_CHUNK_SIZE):
+            self._buffer += view[offset : offset + WRITE_CHUNK_SIZE]
+            if len(self._buffer) >= WRITE_CHUNK_SIZE:
                 self._send_buffer(session)
-        self._size += len(view)
 
     def _send_buffer(self, session: Session) -> None:
         session.call([b"write", self._buffer], self.path)
@@ -264,15 +291,9 @@ class FileWriter(AtomicWriter[Session], io.BufferedIOBase):
 
     def _store_object(self, session: Session) -> None:
         self._send_buffer(session)
-        session.call([b"commit"], self.path)
-        self._session, self._is_stored = None, True
+        session.call([b"commit", encode_flag(self._retains_replaced)], self.path)
+        self._session, self._is_stored = None, True  # An interrupt must not close a session that is in the pool.
         session.release()
-
-    def _flush_file(self) -> None:
-        io.BufferedIOBase.flush(self)
-
-    def _close_file(self) -> None:
-        io.BufferedIOBase.close(self)
 
 
 class _WriterLayer:
@@ -357,8 +378,8 @@ class CompressedWriter(_WriterLayer, io.BufferedIOBase):
 class TextWriter(_WriterLayer, io.TextIOWrapper):
     """Text mode. The base class closes its buffer even after it has failed to flush."""
 
-    def __init__(self, buffer: FileWriter | CompressedWriter, **options: Any) -> None:
-        self._writer = buffer if isinstance(buffer, FileWriter) else buffer._writer
+    def __init__(self, buffer: AtomicWriter[Any] | CompressedWriter, **options: Any) -> None:
+        self._writer = get_atomic_writer(buffer)
         super().__init__(buffer, **options)  # type: ignore[arg-type]
 
     def _drain_buffers(self) -> None:
@@ -366,56 +387,3 @@ class TextWriter(_WriterLayer, io.TextIOWrapper):
             self.flush()
         if isinstance(self.buffer, CompressedWriter):
             self.buffer._drain_buffers()
-
-
-class ExitCheckingTransaction(Transaction):  # type: ignore[misc]
-    """Its files are AtomicWriter or TransactionEntry objects."""
-
-    def __init__(self, file_system: Any, **options: Any) -> None:
-        super().__init__(file_system, **options)
-        self._process_id = os.getpid()
-
-    def start(self) -> None:
-        super().start()
-        self._process_id = os.getpid()
-
-    def check_process(self, path: str) -> None:
-        """A fork has a copy of the transaction, which the parent's commit does not store."""
-        if self._process_id != os.getpid():
-            raise RuntimeError(
-                f"cannot write {path!r} in a transaction of process {self._process_id}: "
-                "fork before the transaction starts, or start another in this process"
-            )
-
-    def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None, trace: object) -> None:
-        writers = (getattr(file, "_writer", file) for file in self.files)
-        unfinished_path = next((writer.path for writer in writers if writer._is_unfinished()), None)
-        super().__exit__(error_type, error, trace)
-        if unfinished_path is not None:
-            check_exit_status(error, unfinished_path)
-
-
-class TransactionEntry:
-    """A file of an fsspec transaction, which leaves it out if the program has discarded it already."""
-
-    def __init__(self, file: FileWriter | CompressedWriter | TextWriter, *, is_exclusive: bool) -> None:
-        self._file, self.is_exclusive = file, is_exclusive
-        self._writer = file if isinstance(file, FileWriter) else file._writer
-        self.discard = file.discard
-        frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
-        self._open_files = [frame.f_locals["self"] for frame in frames if frame.f_code is OpenFile.__enter__.__code__]
-
-    def close(self) -> None:
-        """A file that is still open can be partial, so this raises in cleanup, as its own `close` does."""
-        if self._writer._is_discarded:
-            return
-        for open_file in self._open_files:  # The wrappers that `fsspec.open` has added can still hold bytes.
-            if self._file in open_file.fobjects[:1]:
-                for wrapper in reversed(open_file.fobjects):
-                    if getattr(wrapper, "buffer", wrapper) is not None:  # `detach` has flushed a text wrapper.
-                        wrapper.close()
-        self._file.close()
-
-    def commit(self) -> None:
-        if not self._writer._is_discarded:
-            self._file.commit()

@@ -21,22 +21,21 @@ from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import infer_compression
 
 from ._batches import call_in_batches
-from ._cached_copies import record_change, replace_cached_copy
-from ._chain import get_marker_stages
-from ._changed_paths import report_changed_paths
 from ._client import Client
 from ._compression import adapt_codecs
 from ._errors import VersionChangedError, unwrap_result
-from ._local_cache import adapt_local_caches, is_filling_local_cache
+from ._local_cache import adapt_local_caches
+from ._modes import get_binary_mode, get_transfer_mode
 from ._open_files import adapt_open_files
 from ._path_lists import are_lists, check_directories_are_expanded, convert_path_lists, get_output_name
 from ._ranges import FILE_BOUNDARIES, FILE_END, RangeHistory, get_positions, new_mixed_versions_error
 from ._reader import FileReader
-from ._transfer_order import order_listed_paths
+from ._spooled_writer import SpooledWriter
+from ._transaction import MarkerLastTransaction
 from ._types import Entry, Range, Version, strip_scheme
 from ._upload import upload_file
 from ._walk import raise_unless_absent, walk_tree
-from ._writer import ExitCheckingTransaction, FileWriter, TextWriter, TransactionEntry
+from ._writer import AtomicWriter, TextWriter
 
 __all__ = ["RingcacheFileSystem"]
 
@@ -77,39 +76,6 @@ def _convert_slice(path: str, start: int | None, end: int | None) -> Range | Non
     return Range(path, start, max(end - start, 0)) if start >= 0 and end >= 0 else None
 
 
-class _Transaction(ExitCheckingTransaction):
-    files: collections.deque[TransactionEntry]
-
-    def __init__(self, file_system: Any, **options: Any) -> None:
-        super().__init__(file_system, **options)
-        self.changed_copies: list[tuple[Any, str]] = []  # Pairs of a local cache and its path
-
-    def _move_markers_last(self) -> None:
-        """An exclusive marker can be a lock on the files that follow it, so its transaction keeps its order."""
-        entries = list(self.files)
-        stages = get_marker_stages(self.fs, [entry._writer.path for entry in entries])
-        if not any(stage and entry.is_exclusive for stage, entry in zip(stages, entries, strict=True)):
-            self.files = collections.deque(entries[i] for i in sorted(range(len(stages)), key=stages.__getitem__))
-
-    def complete(self, commit: bool = True) -> None:
-        """Some versions of fsspec stay in a transaction whose commit has failed, and so never store later writes."""
-        file_system = self.fs
-        try:
-            for entry in self.files if commit else ():
-                entry.close()
-            if commit and len(self.files) > 1:
-                self._move_markers_last()
-        except BaseException:
-            super().complete(commit=False)
-            raise
-        else:
-            super().complete(commit)
-        finally:
-            file_system._intrans, file_system._transaction = False, None
-            for cache, path in self.changed_copies:
-                record_change(cache, path)
-
-
 class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
     """Objects as files, and their common prefixes as directories. The options are those of `ringcache.Client`.
 
@@ -117,7 +83,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
     """
 
     protocol = "ringcache"
-    transaction_type = _Transaction
+    transaction_type = MarkerLastTransaction
 
     def __init__(self, endpoints: str | Sequence[str] | None = None, **options: Any) -> None:
         super().__init__()
@@ -215,35 +181,34 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         path = self._strip_protocol(path)
         compression = get_compression(path, compression)
         adapt_codecs()
-        if "r" in mode:
+        binary_mode = get_binary_mode(mode)
+        if binary_mode == "rb":
             return super().open(path, mode, compression=compression, **options)
         autocommit = options.get("autocommit", not self._intrans)
         if self._intrans and not autocommit:
-            self.transaction.check_process(path)
-        binary_mode = mode.replace("t", "").replace("b", "") + "b"
-        file: Any = self._open(path, binary_mode, autocommit, _replaced_etag=options.get("_replaced_etag"))
+            self.transaction.check_open(path, binary_mode)
+        file: Any = self._open(path, binary_mode, autocommit)
         if compression is not None:
             file = compr[compression](file, mode=mode[0])
         if "b" not in mode:
             file = TextWriter(file, **{name: options.get(name) for name in ("encoding", "errors", "newline")})
         if not autocommit:
-            self.transaction.files.append(TransactionEntry(file, is_exclusive="x" in mode))
+            self.transaction.add_file(file, binary_mode)
         return file
 
-    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> FileReader | FileWriter:
+    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **_: Any) -> FileReader | AtomicWriter[Any]:
+        mode = get_binary_mode(mode)
         if mode == "rb":
             file = self.client.open(path)
             file._is_wrapped = infer_compression(path) is not None  # The program may decompress it.
             file._check_first_read = functools.partial(self._check_first_read, file.version)
             return file
-        if mode not in ("wb", "xb"):
-            raise NotImplementedError(f"mode is {mode!r}, expected 'rb', 'wb' or 'xb'")
-        if mode == "xb" and self.isfile(path):
+        if "x" in mode and self.isfile(path):
             raise _new_error(errno.EEXIST, path)
         _range_history.record_write(self._get_history_key(path))
-        report_changed_paths([path])
-        etag = options.get("_replaced_etag")
-        return self.client._start_write(path, {}, exclusive=mode == "xb", autocommit=autocommit, etag=etag)
+        if mode not in ("wb", "xb"):
+            return SpooledWriter(self.client, path, mode, autocommit=autocommit)
+        return self.client._start_write(path, {}, exclusive=mode == "xb", autocommit=autocommit)
 
     def _get_history_key(self, path: str) -> tuple[object, str]:
         return self.client._sidecar, path
@@ -326,7 +291,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return contents
 
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **_: Any) -> None:
-        with self.open(path, "xb" if mode == "create" else "wb") as file:
+        with self.open(path, get_transfer_mode(mode)) as file:
             file.write(value)
 
     # The base class derives the pairs of a tree, and calls cp_file, get_file or put_file on each. With `planned_pairs`,
@@ -343,10 +308,6 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             listed = options.pop("listed_markers", {}).get(rpath)
             if listed is not None and self.client.stat(rpath) != listed:
                 raise _new_rewritten_marker_error(rpath)
-            if is_filling_local_cache():
-                get_file = super().get_file
-                replace_cached_copy(self, rpath, lpath, lambda name: get_file(rpath, name, *args, **options))
-                return
             is_new_file = isinstance(lpath, str | os.PathLike) and not os.path.lexists(lpath)
             try:
                 super().get_file(rpath, lpath, *args, **options)
@@ -403,7 +364,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             pairs: _Pairs = []
             plan(planned_pairs=pairs)
             sources = list({source for source, _ in pairs if source.startswith(prefixes)})
-            stages = self.client._plan_transfer((source + "/", source) for source in sources)
+            stages = self.client._get_marker_stages(sources)
             markers = {source: stage for source, stage in zip(sources, stages, strict=True) if stage}
             previous_stage = max((markers.get(path, 0) for path in unseen), default=0)
             unseen = [path for path in markers if path not in versions]
@@ -463,7 +424,6 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         path1, path2 = convert_path_lists(path1, path2)
         skip_absent = recursive if on_error is None else on_error != "raise"
         pairs, _directories, markers = self._plan_copy(path1, path2, recursive, maxdepth, can_omit_markers=True)
-        report_changed_paths(destination for _, destination in pairs)
         self.client._copy_pairs(pairs, markers, skip_absent=skip_absent)
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
@@ -479,22 +439,17 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         pairs, directories, markers = self._plan_copy(path1, path2, recursive, maxdepth, can_omit_markers=False)
         if directories and (not recursive or isinstance(destination, list)):  # Their files are not among the pairs.
             raise _new_error(errno.EISDIR, min(directories))
-        report_changed_paths(itertools.chain.from_iterable(pairs))
         self.client._move_pairs([pair for pair in pairs if pair[0] != pair[1]], markers)
 
     def _order_transfer(
         self, pairs: _Pairs, names: _Pairs, directories: set[str], *, is_listed: bool
     ) -> tuple[list[str], list[str]]:
         """Return the sources and the destinations of `pairs`, markers last. `names` has their canonical paths."""
-        stages = self.client._plan_transfer(
+        object_pairs = (
             (source + "/", destination + "/") if source in directories else (source, destination)
             for source, destination in names
         )
-        if is_listed:
-            indexes = order_listed_paths([source for source, _ in names], stages)
-        else:  # Within a stage, two lists keep the caller's order.
-            indexes = sorted(range(len(pairs)), key=stages.__getitem__)
-        ordered = [pairs[index] for index in indexes]
+        ordered = [pairs[index] for index in self.client._plan_transfer(object_pairs, is_listed=is_listed)]
         return [source for source, _ in ordered], [destination for _, destination in ordered]
 
     def get(
@@ -538,16 +493,13 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         super().put(*ordered, callback=callback, **options)
 
     def rm_file(self, path: str) -> None:
-        path = self._strip_protocol(path)
-        report_changed_paths([path])
-        self.client.delete(path)
+        self.client.delete(self._strip_protocol(path))
 
     def rm(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None) -> None:
         names = self.expand_path(path, recursive=recursive, maxdepth=maxdepth)
         directories = self._find_directories(names)
         if directories and not recursive and names == [self._strip_protocol(path)]:
             raise _new_error(errno.EISDIR, names[0])
-        report_changed_paths(names)
         self.client._delete_paths(name + "/" if name in directories else name for name in names if "/" in name)
 
 
