@@ -48,7 +48,10 @@ func newWorkerCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&f.control, "control", "",
 		"s3://BUCKET/PREFIX `path` of the ring document, equal on every worker (required)")
-	flags.StringVar(&f.config.StoreEndpoint, "store-endpoint", "", "`URL` of the store (default: from the AWS configuration)")
+	flags.StringVar(&f.config.StoreEndpoint, "store-endpoint", "",
+		"`URL` of the store, equal on every worker (default: from the AWS configuration)")
+	flags.StringVar(&f.config.StoreName, "store-name", "",
+		"`name` that workers compare instead of the URL, if several URLs lead to one store; never give a replica the same name")
 	flags.BoolVar(&f.config.AllowsUnconditionalWrites, "allow-unconditional-writes", false,
 		"send the mutations whose conditions the store ignores, although one that arrives late can undo a later write")
 	flags.StringVar(&f.config.DataDirectory, "data-dir", "", "`directory` of the disk tier and the worker's ID (required)")

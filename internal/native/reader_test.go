@@ -9,23 +9,21 @@ import (
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
 )
 
-// readerRejectingService answers as a release without native.Reader does, and reports each Reader that it receives.
-type readerRejectingService struct {
+// readerReportingService reports each Reader that it receives.
+type readerReportingService struct {
 	native.Service
 	readers chan native.Reader
 }
 
-func (s readerRejectingService) Stat(_ context.Context, request native.StatRequest) (object.Info, error) {
-	if s.readers <- request.Reader; request.Reader != (native.Reader{}) {
-		return object.Info{}, object.ErrInvalidArgument
-	}
+func (s readerReportingService) Stat(_ context.Context, request native.StatRequest) (object.Info, error) {
+	s.readers <- request.Reader
 	return object.Info{Fingerprint: object.Fingerprint{ETag: object.ParseETag("version")}}, nil
 }
 
-func TestRejectedLookupIsRepeatedWithoutItsReader(t *testing.T) {
+func TestLookupCarriesItsReader(t *testing.T) {
 	readers := make(chan native.Reader, 2)
 	cluster := nativetest.Start(t, 1, func(worker *nativetest.Worker, config *native.ServerConfig) {
-		config.Service = readerRejectingService{worker, readers}
+		config.Service = readerReportingService{worker, readers}
 	})
 	remote := native.NewRemote(cluster.GetAddresses()[0], nativetest.Unrestricted)
 	defer remote.Close()

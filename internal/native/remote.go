@@ -2,7 +2,6 @@ package native
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 
 	"github.com/loxbridge/ringcache/internal/native/rpc"
@@ -75,11 +74,6 @@ func (r *Remote) lookupOnLane(
 	call.Request = appendReader(call.Request, &lookup.Reader)
 	call.Destination, call.IsDataPooled = destination, true
 	if err := r.client.Call(ctx, lane, call); err != nil {
-		// During an upgrade, the worker can be of a release that takes a Reader for a malformed payload.
-		if lookup.Reader.EndpointID != 0 && errors.Is(err, errMalformed) {
-			lookup.Reader = Reader{}
-			return r.lookupOnLane(ctx, lane, lookup, destination, result)
-		}
 		return false, err
 	}
 	bits, err := decodeInfo(call.Head, &result.Info, &r.recentAttributes)

@@ -34,9 +34,9 @@ type ServerConfig struct {
 	// PeerSecret authenticates other workers, which may make every call. If it is empty, no peer is accepted.
 	PeerSecret string
 	Cluster    rpc.ClusterIdentity
-	// StoreHash is that of the worker's ring.Member.
-	StoreHash uint64
-	TLS       *tls.Config
+	// DirectoryID is that of the worker's ring.Member.
+	DirectoryID uint64
+	TLS         *tls.Config
 	// OnPeerMessage runs in the read loop of the sender's lane, and owns payload.
 	OnPeerMessage func(payload []byte)
 	// Overload, if it is not nil, refuses late stats and reads. It exempts the later blocks of a read, listings and
@@ -67,7 +67,8 @@ func NewServer(config ServerConfig) *Server {
 	s.transport = rpc.NewServer(rpc.ServerConfig{
 		Keys: config.Keys, PeerSecret: config.PeerSecret, TLS: config.TLS, OnPeerMessage: config.OnPeerMessage,
 		Overload: config.Overload, SheddableMethods: []uint8{methodStat, methodRead, methodReadHits},
-		AcceptsCluster: s.acceptsCluster, Limits: config.Limits, Logger: config.Logger,
+		AcceptsCluster: s.acceptsCluster, WorkerIdentity: config.Cluster.Narrow(config.DirectoryID),
+		Limits: config.Limits, Logger: config.Logger,
 	}, (*handler)(s))
 	return s
 }

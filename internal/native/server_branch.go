@@ -21,11 +21,11 @@ func (s *Server) AcceptBranch(document *ring.Document) {
 	if s.branches.isAccepted == nil || s.branches.clusterID != document.ClusterID {
 		s.branches.clusterID, s.branches.isAccepted = document.ClusterID, map[rpc.ClusterIdentity]bool{}
 	}
-	s.branches.isAccepted[s.config.Cluster.WithStore(s.config.StoreHash, document.BranchID)] = true
+	s.branches.isAccepted[s.config.Cluster.Narrow(document.BranchID)] = true
 }
 
 func (s *Server) acceptsCluster(expected rpc.ClusterIdentity) bool {
 	s.branches.mutex.Lock()
 	defer s.branches.mutex.Unlock()
-	return s.branches.isAccepted[expected] || expected == s.config.Cluster.WithStore(s.config.StoreHash, 0)
+	return s.branches.isAccepted[expected]
 }

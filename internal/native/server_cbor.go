@@ -100,9 +100,7 @@ func (h *handler) serveQuery(ctx context.Context, request *rpc.Request, in *argu
 			(in.MemberDigest == 0 || in.MemberDigest == hashMembers(out.Ring.Members)) {
 			out.Ring.Members = nil
 		}
-		if !request.IsFromPeer() { // The peer secret already identifies the cluster.
-			out.Cluster = h.config.Cluster
-		}
+		out.Cluster = h.config.Cluster
 	case methodSync:
 		err = service.Sync(ctx, in.Path, in.IsRemoval || !request.IsFromPeer())
 	case methodSyncPrefix:

@@ -15,7 +15,7 @@ import (
 
 // FormatVersion is the version of the ring document's JSON format. It also changes with the protocol between workers, since
 // those of two formats never share a ring.
-const FormatVersion = 4
+const FormatVersion = 5
 
 // MaxWeight is the largest Member.Weight. A placement costs one multiplication per unit of weight in the ring.
 const MaxWeight = 16
@@ -34,12 +34,22 @@ type Member struct {
 	Weight    int    `json:"weight"`
 	// Zone names the workers that can fail together. It does not affect placement.
 	Zone string `json:"zone,omitempty"`
-	// StoreHash is a hash of the worker's store endpoint. Clients tell a cluster from one on a copy of its store by it.
-	StoreHash uint64 `json:"store_hash,string,omitempty"`
+	// DirectoryID is random, and names the worker's data directory for as long as that serves one cluster. Clients tell a
+	// restart of their cluster from a cluster on a copy of its store by it.
+	DirectoryID uint64 `json:"directory_id,string"`
 }
 
-// Settings are the options of a worker that the coherence protocol needs to be equal on all members.
+// Location says where a worker keeps its ring document.
+type Location struct {
+	// Store is the name of the store: its URL by default, which is empty for Amazon S3.
+	Store string `json:"store"`
+	// Control is the bucket and the prefix of the document.
+	Control string `json:"control"`
+}
+
+// Settings are the options of a worker that must be equal on all members.
 type Settings struct {
+	Location       Location      `json:"location"`
 	StalenessBound time.Duration `json:"staleness_bound_ns"`
 	// CommitMarkers are sorted patterns.
 	CommitMarkers []string `json:"commit_markers"`
@@ -55,13 +65,9 @@ type Document struct {
 	// different epochs can have one number.
 	EpochID         uint64 `json:"epoch_id,string"`
 	PreviousEpochID uint64 `json:"previous_epoch_id,string"`
-	// BranchID is the EpochID of the latest epoch in which a worker has added itself, or 0 in a document without one.
+	// BranchID is the EpochID of the latest epoch in which a worker has added itself.
 	// Every ring on a copy of the store starts with such an epoch, so it never has the BranchID of the original.
-	BranchID uint64 `json:"branch_id,string,omitempty"`
-	// OriginID outlasts branches and cluster IDs on one store (S13), or is 0 in a document without one.
-	OriginID uint64 `json:"origin_id,string,omitempty"`
-	// WriterStoreHash is the StoreHash of the worker that wrote this epoch, which can have no members.
-	WriterStoreHash uint64 `json:"writer_store_hash,string,omitempty"`
+	BranchID uint64 `json:"branch_id,string"`
 	// Settings are those of every member.
 	Settings Settings `json:"settings"`
 	// LivenessProbe is odd while a joiner that reaches no member asks, through the store, whether any is alive.

@@ -22,6 +22,8 @@ type Config struct {
 
 	// StoreEndpoint is the store's URL. If it is empty, the AWS configuration chain selects the endpoint.
 	StoreEndpoint string
+	// StoreName is equal on every worker. If it is empty, the store's URL is the name.
+	StoreName string
 	// AllowsUnconditionalWrites permits the mutations whose conditions the store ignores.
 	AllowsUnconditionalWrites bool
 	// Control is the prefix, ending in a slash, that holds the ring document. Clients cannot reach it.

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -125,7 +124,7 @@ func (w *worker) listen(ctx context.Context) error {
 		return err
 	}
 	w.self.Address, w.self.S3Address, w.self.Weight = w.getAdvertisedAddress(w.nativeListener), w.getAdvertisedAddress(w.s3Listener), w.config.Weight
-	w.self.Zone, w.self.StoreHash = w.config.Zone, xxhash.Sum64String(w.store.GetEndpoint())
+	w.self.Zone = w.config.Zone
 	return nil
 }
 
@@ -173,10 +172,12 @@ func (w *worker) connectStore(ctx context.Context) (err error) {
 }
 
 // assemble connects the parts. The router and the service refer to each other, so the service is filled in last.
-func (w *worker) assemble(context.Context) (err error) {
+func (w *worker) assemble(ctx context.Context) (err error) {
 	config, visible := &w.config, hiddenStore{w.store, w.config.Control}
 	identity := rpc.NewClusterIdentity(string(config.Control), w.document.PeerSecret())
-	pins, origin := preload.LoadPins(w.claimPinsFile(identity), config.Logger), w.openOriginFile(identity)
+	directory := w.claimDirectory(ctx, identity)
+	w.self.DirectoryID = directory.owner.DirectoryID
+	pins := preload.LoadPins(directory.pinsPath, config.Logger)
 	w.cache, err = blockcache.Open(blockcache.Config{
 		MemoryLimit: w.budget.cacheable, DiskLimit: config.DiskLimit,
 		Directory: filepath.Join(config.DataDirectory, "blocks"), Logger: config.Logger,
@@ -190,11 +191,7 @@ func (w *worker) assemble(context.Context) (err error) {
 		Address: w.self.Address, Cluster: identity, Service: local, Cached: local,
 		HoldsLeases: func() bool { return w.runtime.HoldsLeases() },
 	})
-	w.document.GetMemberRing = func(ctx context.Context, address string) (ring.Document, error) {
-		member := native.NewRemote(address, dial)
-		defer member.Close()
-		return member.GetRing(ctx)
-	}
+	w.document.Dial = dial
 	w.mover = rebalance.Start(rebalance.Config{Self: w.self, Cache: w.cache, Workers: w.router, Logger: config.Logger})
 	messenger := rpc.NewMessenger(dial, func(address string) { w.runtime.HandleRefused(address) })
 	overloadController := overload.NewController(overload.DefaultMaxDelay)
@@ -226,7 +223,7 @@ func (w *worker) assemble(context.Context) (err error) {
 		Node: node.Config{
 			Membership: membership.Config{
 				Self: w.self, OnStoreUnreachable: writer.HandleStoreUnreachable, MeasureLoadDelay: w.cache.MeasureDiskDelay,
-				Previous:    membership.Status{OriginID: origin.originID.Load()},
+				Settings:    ring.Settings{Location: w.getLocation()},
 				OnBranch:    func(document *ring.Document) { w.nativeServer.AcceptBranch(document) },
 				OnJoinError: func(err error) { config.Logger.Error("cannot join the ring", "error", err) },
 			},
@@ -243,7 +240,7 @@ func (w *worker) assemble(context.Context) (err error) {
 			w.disconnectDepartedPeers(messenger, w.router.Ring(), current)
 			w.router.SetRing(current)
 			w.mover.SetRing(current)
-			origin.saveOriginID(current.OriginID)
+			directory.saveClusterID(current.ClusterID)
 			w.store.SetMemberCount(len(current.Members))
 		},
 		Logger: config.Logger,
@@ -259,7 +256,7 @@ func (w *worker) assemble(context.Context) (err error) {
 	*local = service{guarded, guarded, w.reads.WrapMetadata(w.runtime), writer, visible}
 	w.nativeServer = native.NewServer(native.ServerConfig{
 		Service: local, Cached: local, TryList: w.runtime.TryList, Relay: w.router, Keys: config.Keys,
-		PeerSecret: dial.Secret, Cluster: identity, StoreHash: w.self.StoreHash, TLS: config.ServerTLS,
+		PeerSecret: dial.Secret, Cluster: identity, DirectoryID: w.self.DirectoryID, TLS: config.ServerTLS,
 		OnPeerMessage: w.runtime.HandleMessage, Overload: overloadController, Logger: config.Logger,
 		Limits: rpc.Limits{MaxInFlight: w.budget.getMaxWaitingRequests(), MaxBufferedBytes: w.budget.total / 8},
 	})

@@ -30,7 +30,7 @@ func TestPrefixSyncEndsFinalAttributes(t *testing.T) {
 			}
 			proxy := httptest.NewServer(reverseProxy)
 			t.Cleanup(proxy.Close)
-			worker.Arguments = append(worker.Arguments, "--store-endpoint", proxy.URL)
+			worker.Arguments = append(worker.Arguments, "--store-endpoint", proxy.URL, "--store-name", cluster.StoreEndpoint)
 		},
 	}))
 	keys := getKeys(f.addCachedFiles())

@@ -89,10 +89,13 @@ func newHello(argument int) []byte {
 	return append([]byte{'R', 'N', 'G', 'C', rpc.FormatVersion, byte(argument)}, make([]byte, 16)...)
 }
 
-func computeProof(secret, role string, clientHello, serverHello []byte) []byte {
-	mac := hmac.New(sha256.New, []byte(secret))
-	mac.Write(slices.Concat([]byte(role), clientHello, serverHello))
-	return mac.Sum(nil)
+const proofSize = len(rpc.ClusterIdentity{}) + sha256.Size
+
+// computeProof returns a zero identity and the HMAC that follows it.
+func computeProof(secret, role string, transcript ...[]byte) []byte {
+	mac, identity := hmac.New(sha256.New, []byte(secret)), make([]byte, len(rpc.ClusterIdentity{}))
+	mac.Write(slices.Concat([]byte(role), slices.Concat(transcript...), identity))
+	return mac.Sum(identity)
 }
 
 // exchangeBytes writes sent, and then fills received.
@@ -109,7 +112,7 @@ func authenticateToWorker(worker net.Conn, keyID, secret string) error {
 	if err := exchangeBytes(worker, clientHello, serverHello); err != nil {
 		return err
 	}
-	return exchangeBytes(worker, computeProof(secret, "client", clientHello, serverHello), make([]byte, 1+sha256.Size))
+	return exchangeBytes(worker, computeProof(secret, "client", clientHello, serverHello), make([]byte, 1+proofSize))
 }
 
 func acceptClient(client net.Conn, keyID, secret string) error {
@@ -117,9 +120,10 @@ func acceptClient(client net.Conn, keyID, secret string) error {
 	if _, err := io.ReadFull(client, clientHello); err != nil {
 		return err
 	}
-	if err := exchangeBytes(client, serverHello, make([]byte, sha256.Size)); err != nil {
+	clientProof := make([]byte, proofSize)
+	if err := exchangeBytes(client, serverHello, clientProof); err != nil {
 		return err
 	}
-	_, err := client.Write(append([]byte{0}, computeProof(secret, "server", clientHello, serverHello)...))
+	_, err := client.Write(append([]byte{0}, computeProof(secret, "server", clientHello, serverHello, clientProof[:proofSize-sha256.Size])...))
 	return err
 }

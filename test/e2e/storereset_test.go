@@ -55,7 +55,7 @@ func checkReadsOutlastClosingProxy(t *testing.T, keepsPolls bool) {
 			}
 			proxy.Start()
 			t.Cleanup(proxy.Close)
-			worker.Arguments = append(worker.Arguments, "--store-endpoint", proxy.URL)
+			worker.Arguments = append(worker.Arguments, "--store-endpoint", proxy.URL, "--store-name", cluster.StoreEndpoint)
 		},
 	}))
 	keys := getKeys(f.addDataset("prefix=d/,count=60,size=100"))

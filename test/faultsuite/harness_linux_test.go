@@ -98,7 +98,8 @@ func startHarness(t *testing.T, options harnessOptions) *harness {
 			h.mutex.Unlock()
 			h.openPeerProxy(worker)
 			h.openStoreProxy(worker, cluster.StoreEndpoint)
-			worker.Arguments = append(worker.Arguments, "--store-endpoint", "http://"+h.storeProxies[worker.Index].Addr().String())
+			worker.Arguments = append(worker.Arguments, "--store-name", cluster.StoreEndpoint,
+				"--store-endpoint", "http://"+h.storeProxies[worker.Index].Addr().String())
 		},
 	})
 	h.connect(options, h.Workers)

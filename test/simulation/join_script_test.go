@@ -13,12 +13,12 @@ import (
 
 // restartMemberOnCopy restarts a member on a copy of the store, and delays its messages. It calls check with each ring that
 // the worker adopts.
-func restartMemberOnCopy(t *testing.T, storeHash uint64, check func(s *script, adopted *ring.Ring)) {
+func restartMemberOnCopy(t *testing.T, storeName string, check func(s *script, adopted *ring.Ring)) {
 	s := newScript(t, 3)
 	backup, moved := s.copyControlPrefix(), s.workers[0]
 	s.crash(false, moved)
 	s.waitUntilSettledWithout(moved)
-	moved.storeHash = storeHash
+	moved.location.Store = storeName
 	s.applyEffect(effectHold, matchCut(moved))
 	s.startOnCopy(moved, backup)
 	s.waitUntil("the worker has a ring of its own", 30*time.Second, func() bool {
@@ -31,7 +31,7 @@ func restartMemberOnCopy(t *testing.T, storeHash uint64, check func(s *script, a
 }
 
 func TestScriptUnansweredWorkerOnCopyAdoptsNoOriginalMember(t *testing.T) {
-	restartMemberOnCopy(t, 1, func(_ *script, adopted *ring.Ring) {
+	restartMemberOnCopy(t, "copy", func(_ *script, adopted *ring.Ring) {
 		if len(adopted.Members) > 1 {
 			t.Fatal("the worker on the copy adopted a ring with members of the original")
 		}
@@ -39,7 +39,7 @@ func TestScriptUnansweredWorkerOnCopyAdoptsNoOriginalMember(t *testing.T) {
 }
 
 func TestScriptUnansweredWorkerOnCopyAtOriginalStoreURLHasItsOwnBranch(t *testing.T) {
-	restartMemberOnCopy(t, 0, func(s *script, adopted *ring.Ring) {
+	restartMemberOnCopy(t, "", func(s *script, adopted *ring.Ring) {
 		for _, original := range s.workers[1:] {
 			if original.process.acceptedBranches[adopted.BranchID] {
 				t.Fatalf("%s accepts the requests of the worker on the copy", original.id)
@@ -67,31 +67,28 @@ func TestScriptRollingRestartKeepsBranch(t *testing.T) {
 }
 
 // Each store shows every put under the other's control prefix, so the worker gets the answers of a single store.
-func TestKnownIssueReplicatedControlPrefixJoinsTwoStores(t *testing.T) {
-	s := newScript(t, 3)
-	backup, visitor := s.copyControlPrefix(), s.addWorker()
-	backup.joinTokens = s.store.joinTokens
-	s.startOnCopy(visitor, backup)
-	for range 100 {
-		s.wait(50 * time.Millisecond)
-		backup.document, backup.documentETag = s.store.document, s.store.documentETag
+func TestScriptReplicatedControlPrefixJoinsNoTwoStores(t *testing.T) {
+	for flag, location := range map[string]ring.Location{"--store-endpoint": {Store: "replica"}, "--control": {Control: "replica/"}} {
+		s := newScript(t, 3)
+		backup, visitor := s.copyControlPrefix(), s.addWorker()
+		backup.joinTokens, visitor.location = s.store.joinTokens, location
+		s.startOnCopy(visitor, backup)
+		for range 600 {
+			s.waitWithoutEpoch(50 * time.Millisecond)
+			backup.document, backup.documentETag = s.store.document, s.store.documentETag
+			if visitor.process.holdsLeases() || len(visitor.process.acceptedBranches) > 0 {
+				t.Fatalf("the worker with another %s holds a lease or accepts a branch", flag)
+			}
+		}
+		s.expectJoinError(visitor, flag)
 	}
-	knownissue.Check(t, !visitor.process.holdsLeases(), "workers on two stores share no ring")
 }
 
-// Until the next put under the control prefix, the copy gives the answers of the original.
-func TestKnownIssueStoreReplacedUnderRunningWorker(t *testing.T) {
-	s := newScript(t, 3)
-	s.store.copies = map[*worker]*controlPrefix{s.workers[0]: s.copyControlPrefix()}
-	s.wait(30 * time.Second)
-	knownissue.Check(t, !s.workers[0].process.holdsLeases(), "workers on two stores share no ring")
-}
-
-func TestScriptWorkersWithDistinctStoreEndpointsRecoverFromCrash(t *testing.T) {
+func TestScriptStoreEndpointChangesWithAllMembers(t *testing.T) {
 	s := newScript(t, 3)
 	s.crash(false, s.workers...)
-	for index, w := range s.workers {
-		w.storeHash = uint64(index + 1)
+	for _, w := range s.workers {
+		w.location.Store = "renamed"
 	}
 	s.startWorkers(s.workers)
 	t.Log(s.waitUntil("the workers serve", 18*time.Second, s.isConverged))
@@ -220,34 +217,4 @@ func TestKnownIssueUnreachableFirstWorkerKeepsTheRing(t *testing.T) {
 	s.startWorkers(members)
 	s.wait(time.Minute)
 	knownissue.Check(t, s.isSettledWithout(unreachable), "workers that reach each other take the ring from one that started first and is unreachable")
-}
-
-func TestScriptOriginOutlastsEventsOnOneStore(t *testing.T) {
-	s := newScript(t, 3)
-	first := *s.store.document
-	expectOrigin := func(event string) {
-		t.Helper()
-		s.waitUntil("the workers serve after "+event, 40*time.Second, func() bool { return s.store.document != nil && s.isConverged() })
-		if originID := s.store.document.OriginID; originID == 0 || originID != first.OriginID {
-			t.Fatalf("OriginID is %d after %s, expected %d and not 0", originID, event, first.OriginID)
-		}
-	}
-	for _, w := range s.workers {
-		w.storeHash = 1
-		s.restartWorker(w)
-	}
-	expectOrigin("a rolling change of the store endpoint")
-	s.crash(false, s.workers...)
-	s.startWorkers(s.workers)
-	expectOrigin("a restart of all workers")
-	s.deleteDocument()
-	expectOrigin("the deletion of the document")
-}
-
-func TestScriptWorkerOnCopyHasItsOwnOrigin(t *testing.T) {
-	restartMemberOnCopy(t, 1, func(s *script, adopted *ring.Ring) {
-		if adopted.OriginID == s.store.document.OriginID {
-			t.Fatalf("the ring on the copy has the original's OriginID %d", adopted.OriginID)
-		}
-	})
 }

@@ -23,8 +23,8 @@ type worker struct {
 	hasLowMemoryLimit bool
 	// diskDelay is the duration of disk reads that the worker reports.
 	diskDelay time.Duration
-	// storeHash stands for the store endpoint of the next incarnation.
-	storeHash uint64
+	// location is that of the next incarnation.
+	location ring.Location
 }
 
 // process runs one incarnation after another, as the real worker does. It is the node.Host of each.
@@ -88,11 +88,12 @@ func (s *simulation) startProcess(w *worker) {
 func (p *process) startIncarnation() {
 	s, config := p.s, p.s.config.node
 	config.Membership.Self = ring.Member{
-		ID: p.id, Incarnation: ring.Incarnation(s.random.Uint64() | 1), Address: p.address, Weight: p.weight, StoreHash: p.storeHash,
+		ID: p.id, Incarnation: ring.Incarnation(s.random.Uint64() | 1), Address: p.address, Weight: p.weight,
 	}
 	config.Membership.Self.Zone = fmt.Sprint(p.index % max(s.config.zoneCount, 1))
 	config.Membership.MeasureLoadDelay = func() time.Duration { return p.diskDelay }
 	config.Membership.OnBranch = func(document *ring.Document) { p.acceptedBranches[document.BranchID] = true }
+	config.Membership.Settings.Location = p.location
 	config.Membership.Seed = s.random.Uint64()
 	if p.hasLowMemoryLimit {
 		config.MemoryLimit = 2<<10 + s.random.Int64N(24<<10)

@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,9 +29,11 @@ func startOtherCluster(t *testing.T, control, clusterID string, hasSameKeys bool
 			config.Keys = auth.Keyring{}
 		}
 	})
-	document := other.Ring().Document
-	document.ClusterID = clusterID
-	other.SetRing(document)
+	editRing(other, func(document *ring.Document) {
+		if document.ClusterID = clusterID; control != "control/" {
+			document.Settings.Location.Control = control
+		}
+	})
 	return other
 }
 
@@ -91,15 +94,8 @@ func TestOtherClusterAtReusedAddressGetsNoCall(t *testing.T) {
 }
 
 func TestClusterOnCopyOfStoreGetsNoCall(t *testing.T) {
-	startOnStore := func(workerCount int, getHash func(*nativetest.Worker) uint64) *nativetest.Cluster {
-		return nativetest.Start(t, workerCount, func(worker *nativetest.Worker, config *native.ServerConfig) {
-			worker.Member.StoreHash, config.StoreHash = getHash(worker), getHash(worker)
-		})
-	}
-	// Each worker of the original knows the store by another endpoint.
-	original := startOnStore(3, func(worker *nativetest.Worker) uint64 { return uint64(worker.Member.Incarnation) })
-	copied := startOnStore(1, func(*nativetest.Worker) uint64 { return 99 })
-	copied.SetRing(ring.Document{ClusterID: original.Ring().ClusterID, Epoch: 99, Members: copied.Ring().Members})
+	original, copied := startBranch(t, 3, 10), startBranch(t, 1, 99)
+	editRing(copied, func(document *ring.Document) { document.Settings.Location.Store = "copy" })
 	moved := original.Workers[2]
 	routes := dialSeeds(t, 3*time.Second, moved.Member.Address)
 	original.SetMembership(moved, false)
@@ -119,21 +115,61 @@ func TestClusterOnCopyOfStoreGetsNoCall(t *testing.T) {
 
 // startBranch starts workers whose ring has the identity, the cluster ID and the store endpoint of every other one.
 func startBranch(t *testing.T, workerCount int, branchID uint64) *nativetest.Cluster {
-	cluster := nativetest.Start(t, workerCount, func(worker *nativetest.Worker, config *native.ServerConfig) {
-		worker.Member.StoreHash, config.StoreHash = 1, 1
-	})
+	cluster := nativetest.Start(t, workerCount)
 	setBranch(cluster, branchID)
 	return cluster
 }
 
+func editRing(cluster *nativetest.Cluster, edit func(*ring.Document)) {
+	document := cluster.Ring().Document
+	document.Members = slices.Clone(document.Members)
+	edit(&document)
+	cluster.SetRing(document)
+}
+
 // setBranch starts a branch whose first epoch has the number branchID.
 func setBranch(cluster *nativetest.Cluster, branchID uint64) {
-	document := cluster.Ring().Document
-	document.Epoch, document.BranchID = branchID, branchID
-	for _, worker := range cluster.Workers {
-		worker.Server.AcceptBranch(&document)
+	editRing(cluster, func(document *ring.Document) { document.Epoch, document.BranchID = branchID, branchID })
+}
+
+// inheritDirectory gives the first member of successor the data directory of worker.
+func inheritDirectory(worker *nativetest.Worker, successor *nativetest.Cluster) {
+	editRing(successor, func(document *ring.Document) { document.Members[0].DirectoryID = worker.Member.DirectoryID })
+}
+
+// The client gets the answers of TestRouterFollowsRestartOfAllWorkers, except for the data directories.
+func TestCopyAtOriginalStoreURLGetsNoWriteWhileTheOriginalIsDown(t *testing.T) {
+	t.Parallel()
+	original, copied := startBranch(t, 1, 10), startBranch(t, 1, 20)
+	routes := dialSeeds(t, 2*time.Second, original.GetAddresses()...)
+	reuseAddress(original.Workers[0], copied.Workers[0])
+	requireRefusal(t, routes, copied, "other data directories: restart this client")
+}
+
+func TestRemoteWithoutClusterIsBoundToItsFirstWorker(t *testing.T) {
+	t.Parallel()
+	for name, other := range map[string]*nativetest.Cluster{
+		"other cluster": startOtherCluster(t, "other/", "other", true), "copy of the store": nativetest.Start(t, 1),
+	} {
+		original := nativetest.Start(t, 1)
+		remote := native.NewRemote(original.GetAddresses()[0], nativetest.Unrestricted)
+		defer remote.Close()
+		_, err := remote.GetRing(t.Context())
+		check(t, err)
+		reuseAddress(original.Workers[0], other.Workers[0])
+		_, err = remote.Put(t.Context(), testPath, object.Body{Reader: strings.NewReader("")}, object.PutOptions{Confirmer: object.LocalCaller})
+		if _, headErr := other.Store.Head(t.Context(), testPath); !errors.Is(err, rpc.ErrOtherCluster) || headErr == nil {
+			t.Errorf("%s: Put returned %v and Head in its store %v, expected ErrOtherCluster and ErrNotFound", name, err, headErr)
+		}
 	}
-	cluster.SetRing(document)
+}
+
+func TestDialRefusesRingWithoutIdentity(t *testing.T) {
+	cluster := nativetest.Start(t, 1, func(_ *nativetest.Worker, config *native.ServerConfig) { config.Cluster = rpc.ClusterIdentity{} })
+	_, err := router.Dial(t.Context(), cluster.GetAddresses(), router.Config{Dial: nativetest.Unrestricted})
+	if !strings.Contains(fmt.Sprint(err), "without a cluster identity") {
+		t.Errorf("Dial returned %v, expected an error about the missing identity", err)
+	}
 }
 
 func TestCopyAtOriginalStoreURLGetsNoCall(t *testing.T) {
@@ -159,35 +195,36 @@ func TestCopyAtOriginalStoreURLGetsNoCall(t *testing.T) {
 // The client's only seed is gone, so it finds the restarted workers at the address of a member.
 func TestRouterFollowsRestartOfAllWorkers(t *testing.T) {
 	cluster, restarted := startBranch(t, 2, 10), startBranch(t, 2, 20)
+	inheritDirectory(cluster.Workers[0], restarted)
 	routes := dialSeeds(t, 0, cluster.Workers[0].Member.Address)
 	cluster.Workers[0].Server.Close()
 	reuseAddress(cluster.Workers[1], restarted.Workers[1])
 	requireServedBy(t, routes, restarted)
 }
 
-// The router has made no call between the two events that it must follow.
-func TestIdleRouterFollowsItsOrigin(t *testing.T) {
+// The router has made no call between the events that it must follow.
+func TestIdleRouterFollowsItsDataDirectories(t *testing.T) {
 	for _, test := range []struct {
-		name, control, secret, clusterID, cause string
-		storeHash, originID                     uint64
+		name, store, control, secret, clusterID, cause string
+		hasKnownDirectory                              bool
 	}{
-		{"backup at a former store endpoint", "control/", nativetest.Peer.Secret, "cluster", "another --store-endpoint", 2, 7},
-		{"new peer secret and ring document", "control/", "other", "other", "", 1, 7},
-		{"copy of the store", "control/", nativetest.Peer.Secret, "cluster", "another --store-endpoint", 2, 8},
-		{"other cluster", "control/", "other", "other", "peer secret: restart", 1, 8},
-		{"copy of the control prefix", "other/", nativetest.Peer.Secret, "cluster", "another --control", 1, 7},
+		{"new peer secret and ring document", "", "", "other", "other", "", true},
+		{"copy of the store", "copy", "", nativetest.Peer.Secret, "cluster", "another --store-endpoint", true},
+		{"copy of the control prefix", "", "other/", nativetest.Peer.Secret, "cluster", "another --control", true},
+		{"other cluster", "", "", "other", "other", "peer secret: restart", false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			cluster := startBranch(t, 1, 10)
-			next := nativetest.Start(t, 1, func(worker *nativetest.Worker, config *native.ServerConfig) {
-				worker.Member.StoreHash, config.StoreHash = test.storeHash, test.storeHash
-				config.Cluster = rpc.NewClusterIdentity(test.control, test.secret)
+			next := nativetest.Start(t, 1, func(_ *nativetest.Worker, config *native.ServerConfig) {
+				config.Cluster = rpc.NewClusterIdentity(cmp.Or(test.control, "control/"), test.secret)
 			})
-			known, offered := cluster.Ring().Document, next.Ring().Document
-			known.OriginID, offered.OriginID, offered.ClusterID = 7, test.originID, test.clusterID
-			cluster.SetRing(known)
-			next.SetRing(offered)
+			editRing(next, func(document *ring.Document) {
+				document.ClusterID, document.Settings.Location = test.clusterID, ring.Location{Store: test.store, Control: test.control}
+			})
+			if test.hasKnownDirectory {
+				inheritDirectory(cluster.Workers[0], next)
+			}
 			setBranch(next, 20)
 			routes := dialSeeds(t, 3*time.Second, cluster.GetAddresses()...)
 			reuseAddress(cluster.Workers[0], next.Workers[0])
@@ -199,16 +236,6 @@ func TestIdleRouterFollowsItsOrigin(t *testing.T) {
 			requireServedBy(t, routes, next)
 		})
 	}
-}
-
-func TestRouterWithoutBranchAdoptsRestoredRing(t *testing.T) {
-	t.Parallel()
-	cluster := startBranch(t, 3, 0)
-	cluster.SetRing(ring.Document{ClusterID: cluster.Ring().ClusterID, Epoch: 9, Members: cluster.Ring().Members[:2]})
-	routes := dialSeeds(t, 5*time.Second, cluster.Workers[0].Member.Address)
-	cluster.SetMembership(cluster.Workers[2], true)
-	setBranch(cluster, 2)
-	requireServedBy(t, routes, cluster)
 }
 
 func TestRouterFollowsBranchOfItsMembers(t *testing.T) {
@@ -256,6 +283,7 @@ func TestRouterChangesIdentityOnlyWithItsRingDocument(t *testing.T) {
 				seeds = seeds[:1]
 			}
 			if test.cause == "" {
+				inheritDirectory(cluster.Workers[0], other)
 				retryTimeout = router.DefaultRetryTimeout
 			}
 			routes := dialSeeds(t, retryTimeout, seeds...)
@@ -273,31 +301,16 @@ func TestRouterChangesIdentityOnlyWithItsRingDocument(t *testing.T) {
 	}
 }
 
-// rollBack lets the addresses of the first workerCount workers of cluster lead to workers with their IDs and no identity,
-// under another cluster ID. It stops the other workers.
-func rollBack(t *testing.T, cluster *nativetest.Cluster, workerCount int) *nativetest.Cluster {
-	earlier := nativetest.Start(t, workerCount, func(worker *nativetest.Worker, config *native.ServerConfig) {
-		worker.Member.Address, config.Cluster = cluster.Workers[worker.Member.Incarnation-1].Member.Address, rpc.ClusterIdentity{}
-	})
-	earlier.SetRing(ring.Document{ClusterID: "earlier", Epoch: 1, Members: earlier.Ring().Members})
-	for index, worker := range cluster.Workers {
-		if index < workerCount {
-			reuseAddress(worker, earlier.Workers[index])
-		}
-		worker.Server.Close()
-	}
-	return earlier
-}
-
-// A rollback looks like another cluster of the earlier release that has taken the workers.
-func TestRouterRefusesEarlierRelease(t *testing.T) {
-	for _, workerCount := range []int{2, 3} {
-		t.Run(fmt.Sprint(workerCount, " of 3 workers"), func(t *testing.T) {
-			t.Parallel()
-			cluster := nativetest.Start(t, 3)
-			routes := dialSeeds(t, 2*time.Second, cluster.GetAddresses()...)
-			requireRefusal(t, routes, rollBack(t, cluster, workerCount), "an earlier release")
-		})
+func TestRouterRefusesWorkerOfAnotherVersion(t *testing.T) {
+	t.Parallel()
+	const cause = "the worker has protocol version 2, and this program has version 3"
+	cluster := nativetest.Start(t, 1)
+	routes := dialSeeds(t, time.Second, cluster.GetAddresses()...)
+	cluster.Workers[0].Proxy.Redirect(nativetest.StartWorkerOfVersion(t, 2))
+	cluster.Workers[0].Server.Close()
+	requireRefusal(t, routes, cluster, cause)
+	if _, err := router.Dial(t.Context(), cluster.GetAddresses(), router.Config{Dial: nativetest.Unrestricted}); !strings.Contains(fmt.Sprint(err), cause) {
+		t.Errorf("Dial returned %v, expected %q", err, cause)
 	}
 }
 

@@ -97,7 +97,7 @@ func (r *Router) refreshFromAddress(known *table, address string) {
 	if err != nil {
 		return
 	}
-	if difference := findOriginDifference(known, &update); difference != "" {
+	if difference := findClusterDifference(known.toUpdate(), &update); difference != "" && len(update.Members) > 0 {
 		known.refusal.Store(new(fmt.Sprintf(
 			"%s belongs to another cluster, with %s: restart this client to use that cluster", address, difference)))
 	}
@@ -106,7 +106,7 @@ func (r *Router) refreshFromAddress(known *table, address string) {
 
 // applyUpdate processes the answer to a question about known. isFromMember is true if a member of known has given it.
 func (r *Router) applyUpdate(known *table, update *native.RingUpdate, isFromMember bool) {
-	if len(update.Members) > 0 && findOriginDifference(known, update) == "" && !r.adoptSuccessor(update, isFromMember) {
+	if len(update.Members) > 0 && !r.adoptSuccessor(update, isFromMember) && findClusterDifference(known.toUpdate(), update) == "" {
 		r.replaceRing(known, update)
 	}
 }
@@ -124,7 +124,7 @@ func (r *Router) adoptSuccessor(update *native.RingUpdate, isFromMember bool) bo
 	defer r.mutex.Unlock()
 	current := r.table.Load()
 	isSuccessor := update.ClusterID == current.ClusterID && update.Epoch > current.Epoch &&
-		(update.Cluster == current.cluster || current.cluster.IsZero()) && (isFromMember || update.BranchID == current.BranchID)
+		update.Cluster == current.cluster && (isFromMember || update.BranchID == current.BranchID)
 	if isSuccessor {
 		r.setRingLocked(ring.New(update.Document), update.Cluster)
 	}

@@ -14,9 +14,12 @@ import (
 	"github.com/loxbridge/ringcache/internal/ring"
 )
 
-// A router never follows another cluster: a ring must have the origin of the known one. Even then, one that does not succeed
-// it can come from a worker that lags, or from a copy of the store. But all workers can also have restarted, or the ring
-// document have been deleted or restored. Only then is the known ring gone from every member.
+// A router never follows another cluster. A copy of the store has the control prefix, the peer secret and the cluster ID of the
+// original, and can have its URL, but its ring is another branch, on other data directories. So a ring of another branch must
+// come from a member, or have a member whose data directory the router knows.
+//
+// Even then, a ring that does not succeed the known one can come from a worker that lags. But all workers can also have
+// restarted, or the ring document have been deleted or restored. Only then is the known ring gone from every member.
 
 const (
 	// replacementInterval is the shortest time between two attempts to replace the ring.
@@ -27,22 +30,37 @@ const (
 
 var errObjection = errors.New("a worker's answer rules out the replacement")
 
-// findOriginDifference returns what shows that candidate is of another cluster than known, or "" if nothing does.
-func findOriginDifference(known *table, candidate *native.RingUpdate) string {
-	// An idle router can have missed several changes. The origin does not show the store, since a backup has it too.
-	hasEqualOrigin := known.OriginID != 0 && candidate.OriginID == known.OriginID
+// findClusterDifference returns what shows that candidate can be of another cluster than known, or "" if nothing does.
+func findClusterDifference(known, candidate *native.RingUpdate) string {
 	switch {
-	case known.cluster.HasOtherLocation(candidate.Cluster):
+	case isSameBranch(known, candidate):
+		return ""
+	case candidate.Settings.Location.Control != known.Settings.Location.Control:
 		return "another --control"
-	case candidate.Cluster != known.cluster && candidate.ClusterID != known.ClusterID && !hasEqualOrigin:
-		if candidate.Cluster.IsZero() {
-			return "another ring document and an earlier release"
-		}
-		return "another ring document and peer secret"
-	case hasOtherStore(&known.Document, candidate):
+	case candidate.Settings.Location.Store != known.Settings.Location.Store:
 		return "another --store-endpoint"
+	case sharesDirectory(known.Members, candidate.Members):
+		return ""
+	case candidate.Cluster != known.Cluster && candidate.ClusterID != known.ClusterID:
+		return "another ring document and peer secret"
 	}
-	return ""
+	return "other data directories"
+}
+
+func isSameBranch(first, second *native.RingUpdate) bool {
+	return first.Cluster == second.Cluster && first.ClusterID == second.ClusterID && first.BranchID == second.BranchID
+}
+
+func sharesDirectory(known, others []ring.Member) bool {
+	isKnown := make(map[uint64]bool, len(known))
+	for _, member := range known {
+		isKnown[member.DirectoryID] = true
+	}
+	return slices.ContainsFunc(others, func(member ring.Member) bool { return isKnown[member.DirectoryID] })
+}
+
+func (t *table) toUpdate() *native.RingUpdate {
+	return &native.RingUpdate{Document: t.Document, Cluster: t.cluster}
 }
 
 // replaceRing adopts candidate in place of known, unless a member gives a reason to keep known.
@@ -72,10 +90,9 @@ func (r *Router) isRingInUse(known *table, candidate *native.RingUpdate) bool {
 		}
 		group.Go(func() error {
 			update, err := askMember(ctx, known.targets[index], known)
-			// Every worker accepts a ring without a branch, so those of candidate answer too.
-			isOfCandidate := known.BranchID == 0 && update.BranchID != 0 && update.BranchID == candidate.BranchID
-			if errors.Is(err, rpc.ErrOverloaded) || err == nil && update.ClusterID == known.ClusterID &&
-				(isForeign && !isOfCandidate || len(update.Members) == 0 || update.Epoch > known.Epoch) {
+			hasKnownClusterID := err == nil && update.ClusterID == known.ClusterID
+			isCurrent := len(update.Members) == 0 || update.Epoch > known.Epoch
+			if errors.Is(err, rpc.ErrOverloaded) || (hasKnownClusterID && (isForeign || isCurrent)) {
 				return errObjection
 			}
 			return nil
@@ -85,19 +102,4 @@ func (r *Router) isRingInUse(known *table, candidate *native.RingUpdate) bool {
 		}
 	}
 	return group.Wait() != nil || r.ctx.Err() != nil
-}
-
-// hasOtherStore reports whether no member of update has the store endpoint of a member of known. It is false if either has
-// no hashes, or if the members were omitted. The members of one branch share a store, whatever their endpoints.
-func hasOtherStore(known *ring.Document, update *native.RingUpdate) bool {
-	if known.BranchID != 0 && known.BranchID == update.BranchID {
-		return false
-	}
-	isKnown := map[uint64]bool{}
-	for _, member := range known.Members {
-		isKnown[member.StoreHash] = true
-	}
-	return len(update.Members) > 0 && !isKnown[0] && !slices.ContainsFunc(update.Members, func(member ring.Member) bool {
-		return member.StoreHash == 0 || isKnown[member.StoreHash]
-	})
 }

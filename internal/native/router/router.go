@@ -112,6 +112,9 @@ type table struct {
 	refusal atomic.Pointer[string]
 }
 
+// getIdentity returns what every connection under this ring expects.
+func (t *table) getIdentity() rpc.ClusterIdentity { return t.cluster.Narrow(t.BranchID) }
+
 // getOwner returns nil if the ring is empty.
 func (t *table) getOwner(hash uint64) *target {
 	if index := t.GetOwnerIndex(hash); index >= 0 {
@@ -137,6 +140,7 @@ func newRouter(config Config, local *Local) *Router {
 // out of the ring, the router asks the members, as that of a client does.
 func NewLocal(config Config, local Local) *Router {
 	r := newRouter(config, &local)
+	r.table.Load().cluster = local.Cluster
 	r.tasks.Go(r.refreshOnRequest)
 	return r
 }
@@ -171,11 +175,8 @@ func (r *Router) setRingLocked(next *ring.Ring, cluster rpc.ClusterIdentity) {
 		}
 	}
 	updated := &table{Ring: next, cluster: cluster, replaced: make(chan struct{})}
-	if r.local != nil {
-		cluster = r.local.Cluster
-	}
+	identity := updated.getIdentity()
 	for _, member := range next.Members {
-		identity := cluster.WithStore(member.StoreHash, next.BranchID)
 		if worker := r.targets[member.Address]; worker != nil && worker.identity != identity {
 			removed = append(removed, worker)
 			delete(r.targets, member.Address)
@@ -198,7 +199,12 @@ func (t *target) close() {
 func (r *Router) getTarget(address string) *target {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.getTargetLocked(address, r.table.Load().cluster)
+	identity := r.table.Load().getIdentity()
+	if worker := r.targets[address]; worker != nil && worker.identity != identity { // It is not a member, and predates this branch.
+		worker.close()
+		delete(r.targets, address)
+	}
+	return r.getTargetLocked(address, identity)
 }
 
 func (r *Router) getTargetLocked(address string, identity rpc.ClusterIdentity) *target {

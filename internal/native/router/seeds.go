@@ -95,11 +95,15 @@ func (r *Router) askBusySeed(ctx context.Context, seed string) seedAnswer {
 	}
 }
 
-// askSeed uses a connection of its own, which accepts any cluster and so must carry no other call.
+// askSeed uses a connection of its own, which expects no cluster and so must carry no other call.
 func (r *Router) askSeed(ctx context.Context, seed string, known *ring.Document) (native.RingUpdate, error) {
 	remote := native.NewRemote(seed, r.config.Dial)
 	defer remote.Close()
-	return remote.GetRingUpdate(ctx, known)
+	update, err := remote.GetRingUpdate(ctx, known)
+	if err == nil && update.Cluster.IsZero() {
+		err = object.ErrUnavailable.Withf("worker %s has returned a ring without a cluster identity", seed)
+	}
+	return update, err
 }
 
 // checkOtherSeeds fails if a seed belongs to another cluster than first, since either could be the intended one.
@@ -113,7 +117,7 @@ func (r *Router) checkOtherSeeds(ctx context.Context, first *seedAnswer) error {
 	for _, seed := range others[:min(len(others), maxCheckedSeeds)] {
 		group.Go(func() error {
 			other, err := r.askSeed(ctx, seed, &first.Document)
-			if err == nil && areSeparateClusters(&first.RingUpdate, &other) {
+			if err == nil && findClusterDifference(&first.RingUpdate, &other) != "" {
 				return object.ErrInvalidArgument.Withf("the endpoints %s and %s belong to different clusters", first.seed, seed)
 			}
 			return nil
@@ -124,11 +128,4 @@ func (r *Router) checkOtherSeeds(ctx context.Context, first *seedAnswer) error {
 
 func hasAddress(document *ring.Document, address string) bool {
 	return slices.ContainsFunc(document.Members, func(member ring.Member) bool { return member.Address == address })
-}
-
-// areSeparateClusters takes two branches that share an address for one cluster, some of whose workers lag.
-func areSeparateClusters(first, other *native.RingUpdate) bool {
-	isShared := func(member ring.Member) bool { return hasAddress(&first.Document, member.Address) }
-	return other.Cluster != first.Cluster && other.ClusterID != first.ClusterID || hasOtherStore(&first.Document, other) ||
-		other.BranchID != first.BranchID && !slices.ContainsFunc(other.Members, isShared)
 }

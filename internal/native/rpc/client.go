@@ -51,6 +51,9 @@ type Client struct {
 // NewClient returns a client of address. onStall, if it is not nil, is called every 200 ms while a call has been in
 // flight for about half a second. It must not block.
 func NewClient(address string, config DialConfig, onStall func()) *Client {
+	if config.Cluster.IsZero() {
+		config.binding = new(workerBinding)
+	}
 	c := &Client{address: address, config: config, onStall: onStall}
 	for lane := range c.permits {
 		c.permits[lane] = make(chan struct{}, maxCallsPerLane)

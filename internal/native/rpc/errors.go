@@ -46,10 +46,17 @@ func (e *disconnectError) Error() string { return e.Unwrap().Error() }
 func (e *disconnectError) Is(target error) bool {
 	if target == ErrTimeout {
 		failure, isNetworkError := errors.AsType[net.Error](e.cause)
-		return isNetworkError && failure.Timeout() || errors.Is(e.cause, errHandshakeTimeout) || errors.Is(e.cause, errSilent)
+		return (isNetworkError && failure.Timeout()) || errors.Is(e.cause, errHandshakeTimeout) || errors.Is(e.cause, errSilent)
 	}
-	return target == ErrDisconnected || target == ErrOtherCluster && errors.Is(e.cause, ErrOtherCluster)
+	return target == ErrDisconnected || (target == ErrOtherCluster && errors.Is(e.cause, ErrOtherCluster))
 }
+
+// As reveals a *VersionError, and no other cause.
+func (e *disconnectError) As(target any) bool {
+	_, isVersionError := target.(**VersionError)
+	return isVersionError && errors.As(e.cause, target)
+}
+
 func (e *disconnectError) Unwrap() error {
 	return object.ErrUnavailable.Withf("worker %s is unreachable: %v", e.address, e.cause)
 }

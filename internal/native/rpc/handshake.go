@@ -21,11 +21,12 @@ import (
 
 // The handshake:
 //
-//	client: magic, version, key ID length, nonce, key ID (empty for a peer), and with boundVersion a cluster identity
+//	client: magic, version, key ID length, nonce, key ID (empty for a peer)
 //	server: magic, version, status, nonce
-//	client: HMAC(secret, "client" + transcript)
-//	server: status, HMAC(secret, "server" + transcript)
+//	client: the expected identity, HMAC(secret, "client" + transcript)
+//	server: status, the worker's identity, HMAC(secret, "server" + transcript)
 //
+// The first two messages have this layout in every version, so that each side can name the other's version.
 // The client proves itself first, so a caller without a secret gets nothing to test guesses against. Under TLS the
 // transcript includes keying material of the session, so a proof cannot be relayed to another session.
 const (
@@ -35,8 +36,10 @@ const (
 	helloSize        = argumentOffset + 1 + 16
 	connectTimeout   = 2 * time.Second
 	handshakeTimeout = 10 * time.Second
-	// boundVersion is FormatVersion on a connection whose client names the cluster that it expects.
-	boundVersion = FormatVersion | 0x80
+	// versionMask omits the highest bit of the version byte, which is not part of the number.
+	versionMask = 0x7f
+	// proofSize is the size of an identity and the HMAC that follows it.
+	proofSize = identitySize + sha256.Size
 )
 
 const (
@@ -52,9 +55,29 @@ type DialConfig struct {
 	KeyID, Secret string
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
-	// Cluster, unless it is zero, makes a worker with another identity unreachable. Addresses are reused, and clusters can
-	// share access keys.
+	// Cluster makes a worker with another identity unreachable. Addresses are reused, and clusters can share access keys.
+	// If it is zero, a Client is bound to the worker that it reaches first.
 	Cluster ClusterIdentity
+	binding *workerBinding
+}
+
+// VersionError means that the other side of a connection runs a release with another FormatVersion.
+type VersionError struct {
+	// Side names that side, and Version is its FormatVersion.
+	Side    string
+	Version byte
+}
+
+func (e *VersionError) Error() string {
+	return fmt.Sprintf("the %s has protocol version %d, and this program has version %d: run one release of ringcache on all workers and clients",
+		e.Side, e.Version, FormatVersion)
+}
+
+func checkVersion(side string, hello []byte) error {
+	if hello[versionOffset] != FormatVersion {
+		return &VersionError{side, hello[versionOffset] & versionMask}
+	}
+	return nil
 }
 
 // peerKey is the identity of a connection that proved the peer secret.
@@ -79,21 +102,20 @@ func readHello(connection net.Conn) ([]byte, error) {
 	return hello, nil
 }
 
-func computeProofs(connection net.Conn, secret string, transcript []byte) (clientProof, serverProof []byte, err error) {
+// computeProof returns the HMAC with which role proves that it has secret and has seen the messages of transcript.
+func computeProof(connection net.Conn, secret, role string, transcript ...[]byte) ([]byte, error) {
+	mac := hmac.New(sha256.New, []byte(secret))
+	mac.Write([]byte(role))
+	mac.Write(slices.Concat(transcript...))
 	if session, ok := connection.(*tls.Conn); ok {
 		state := session.ConnectionState()
-		binding, err := state.ExportKeyingMaterial("EXPORTER-ringcache-handshake", nil, sha256.Size)
+		keyingMaterial, err := state.ExportKeyingMaterial("EXPORTER-ringcache-handshake", nil, sha256.Size)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		transcript = append(transcript, binding...)
+		mac.Write(keyingMaterial)
 	}
-	computeProof := func(role string) []byte {
-		mac := hmac.New(sha256.New, []byte(secret))
-		mac.Write(append([]byte(role), transcript...))
-		return mac.Sum(nil)
-	}
-	return computeProof("client"), computeProof("server"), nil
+	return mac.Sum(nil), nil
 }
 
 // dial connects and authenticates. An *object.Error is a rejection that another attempt would repeat, or ErrOverloaded.
@@ -130,41 +152,41 @@ func dial(ctx context.Context, address string, config DialConfig) (net.Conn, err
 	return connection, nil
 }
 
-func authenticateToServer(connection net.Conn, config DialConfig) error {
-	clientHello := append(newHello(byte(len(config.KeyID))), config.KeyID...)
-	isBound := !config.Cluster.IsZero()
-	if isBound {
-		clientHello = append(clientHello, config.Cluster[:]...)
-		clientHello[versionOffset] = boundVersion
-	}
+// exchangeHellos returns the first two messages, if the server has this version and admits the client.
+func exchangeHellos(connection net.Conn, keyID string) ([]byte, error) {
+	clientHello := append(newHello(byte(len(keyID))), keyID...)
 	if _, err := connection.Write(clientHello); err != nil {
-		return err
+		return nil, err
 	}
 	serverHello, err := readHello(connection)
-	switch {
-	case err != nil:
-		return err
-	case isBound && serverHello[versionOffset] != boundVersion:
-		return fmt.Errorf("it has protocol version %d, which cannot identify its cluster", serverHello[versionOffset])
-	case serverHello[argumentOffset] == statusOtherCluster:
-		return ErrOtherCluster
-	case serverHello[versionOffset] != clientHello[versionOffset]:
-		return object.ErrNotImplemented.Withf("worker %s has protocol version %d, expected %d",
-			connection.RemoteAddr(), serverHello[versionOffset], FormatVersion)
-	case serverHello[argumentOffset] == statusOverloaded:
-		return ErrOverloaded
+	if err == nil {
+		err = checkVersion("worker", serverHello)
 	}
-	clientProof, serverProof, err := computeProofs(connection, config.Secret, slices.Concat(clientHello, serverHello))
+	if err == nil && serverHello[argumentOffset] == statusOverloaded {
+		err = ErrOverloaded
+	}
+	return append(clientHello, serverHello...), err
+}
+
+func authenticateToServer(connection net.Conn, config DialConfig) error {
+	hellos, err := exchangeHellos(connection, config.KeyID)
 	if err != nil {
 		return err
 	}
-	if _, err := connection.Write(clientProof); err != nil {
+	expected := config.getExpectedIdentity()
+	clientProof, err := computeProof(connection, config.Secret, "client", hellos, expected[:])
+	if err != nil {
 		return err
 	}
-	result := make([]byte, 1+sha256.Size)
+	if _, err := connection.Write(append(expected[:], clientProof...)); err != nil {
+		return err
+	}
+	result := make([]byte, 1+proofSize)
 	switch _, err := io.ReadFull(connection, result); {
 	case err != nil:
 		return err
+	case result[0] == statusOtherCluster:
+		return ErrOtherCluster
 	case result[0] != statusOK && config.KeyID == "":
 		// A worker's clients must not get this denial: for them, a member is unreachable.
 		return fmt.Errorf("%w: %w", ErrDisconnected,
@@ -172,70 +194,92 @@ func authenticateToServer(connection net.Conn, config DialConfig) error {
 	case result[0] != statusOK:
 		return object.ErrAccessDenied.Withf("worker %s rejected access key ID %q or its secret",
 			connection.RemoteAddr(), config.KeyID)
-	case !hmac.Equal(result[1:], serverProof):
+	}
+	identity := ClusterIdentity(result[1:])
+	switch serverProof, err := computeProof(connection, config.Secret, "server", hellos, expected[:], identity[:]); {
+	case err != nil:
+		return err
+	case !hmac.Equal(result[1+identitySize:], serverProof):
 		return object.ErrAccessDenied.Withf("server %s did not prove that it has the secret", connection.RemoteAddr())
+	case !config.binding.bind(identity):
+		return ErrOtherCluster
 	}
 	return nil
 }
 
-// authenticateClient runs the server's side. It refuses a client other than a peer unless admitClient returns true.
-func authenticateClient(connection net.Conn, config *ServerConfig, admitClient func(keyID string) bool) (*auth.Key, error) {
+// answerHello returns the first two messages and the key ID. It refuses a client other than a peer unless admitClient
+// returns true.
+func answerHello(connection net.Conn, admitClient func(keyID string) bool) (hellos, keyID []byte, err error) {
 	clientHello, err := readHello(connection)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	keyID := make([]byte, clientHello[argumentOffset])
+	if err := checkVersion("client", clientHello); err != nil {
+		// Closing with unread bytes would reset the connection, and the client could then miss this version.
+		_, _ = connection.Write(newHello(statusDenied))
+		_, _ = io.CopyN(io.Discard, connection, MaxInlineRequestSize)
+		return nil, nil, err
+	}
+	keyID = make([]byte, clientHello[argumentOffset])
 	if _, err := io.ReadFull(connection, keyID); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	status := statusOK
 	if len(keyID) > 0 && !admitClient(string(keyID)) {
-		status = statusOverloaded
+		_, _ = connection.Write(newHello(statusOverloaded))
+		return nil, nil, ErrOverloaded
 	}
-	version, expectedCluster := byte(FormatVersion), []byte(nil)
-	if clientHello[versionOffset] == boundVersion {
-		version, expectedCluster = boundVersion, make([]byte, identitySize)
-		if _, err := io.ReadFull(connection, expectedCluster); err != nil {
-			return nil, err
-		}
-		if config.AcceptsCluster == nil || !config.AcceptsCluster(ClusterIdentity(expectedCluster)) {
-			status = statusOtherCluster
-		}
-	}
-	serverHello := newHello(status)
-	serverHello[versionOffset] = version
-	switch _, err := connection.Write(serverHello); {
-	case err != nil:
-		return nil, err
-	case clientHello[versionOffset] != version:
-		return nil, fmt.Errorf("client has protocol version %d, expected %d", clientHello[versionOffset], FormatVersion)
-	case status == statusOtherCluster:
-		return nil, errors.New("the client expects a worker of another cluster")
-	case status != statusOK:
-		return nil, ErrOverloaded
-	}
-	key, secret := peerKey, config.PeerSecret
-	if len(keyID) > 0 {
-		key, secret = config.Keys.FindKey(string(keyID)), ""
-		if key != nil {
-			secret = key.Secret
-		}
-	}
-	clientProof, serverProof, err := computeProofs(connection, secret,
-		slices.Concat(clientHello, keyID, expectedCluster, serverHello))
+	serverHello := newHello(statusOK)
+	_, err = connection.Write(serverHello)
+	return slices.Concat(clientHello, keyID, serverHello), keyID, err
+}
+
+// authenticateClient runs the server's side.
+func authenticateClient(connection net.Conn, config *ServerConfig, admitClient func(keyID string) bool) (*auth.Key, error) {
+	hellos, keyID, err := answerHello(connection, admitClient)
 	if err != nil {
 		return nil, err
 	}
-	receivedProof := make([]byte, sha256.Size)
-	if _, err := io.ReadFull(connection, receivedProof); err != nil {
+	received := make([]byte, proofSize)
+	if _, err := io.ReadFull(connection, received); err != nil {
 		return nil, err
 	}
-	if !hmac.Equal(receivedProof, clientProof) || secret == "" {
-		_, err := connection.Write(append([]byte{statusDenied}, make([]byte, sha256.Size)...))
-		return nil, errors.Join(object.ErrAccessDenied.Withf("access key ID %q or its secret is not valid", keyID), err)
+	refuse := func(status byte, cause error) (*auth.Key, error) {
+		_, _ = connection.Write(append([]byte{status}, make([]byte, proofSize)...))
+		return nil, cause
 	}
-	_, err = connection.Write(append([]byte{statusOK}, serverProof...))
+	// The identity comes first, so that a client of another cluster does not take this worker's denial for that of its own.
+	expected := ClusterIdentity(received)
+	if !config.acceptsIdentity(expected) {
+		return refuse(statusOtherCluster, errors.New("the client expects a worker of another cluster"))
+	}
+	key, secret := config.findKey(string(keyID))
+	clientProof, err := computeProof(connection, secret, "client", hellos, expected[:])
+	if err != nil {
+		return nil, err
+	}
+	if !hmac.Equal(received[identitySize:], clientProof) || secret == "" {
+		return refuse(statusDenied, object.ErrAccessDenied.Withf("access key ID %q or its secret is not valid", keyID))
+	}
+	serverProof, err := computeProof(connection, secret, "server", hellos, expected[:], config.WorkerIdentity[:])
+	if err == nil {
+		_, err = connection.Write(slices.Concat([]byte{statusOK}, config.WorkerIdentity[:], serverProof))
+	}
 	return key, err
+}
+
+func (c *ServerConfig) acceptsIdentity(expected ClusterIdentity) bool {
+	return expected.IsZero() || expected == c.WorkerIdentity || (c.AcceptsCluster != nil && c.AcceptsCluster(expected))
+}
+
+// findKey returns an empty secret for an unknown key.
+func (c *ServerConfig) findKey(keyID string) (key *auth.Key, secret string) {
+	if keyID == "" {
+		return peerKey, c.PeerSecret
+	}
+	if key = c.Keys.FindKey(keyID); key == nil {
+		return nil, ""
+	}
+	return key, key.Secret
 }
 
 // getSocket returns the TCP connection under connection. Closing it never blocks, unlike closing a TLS session.

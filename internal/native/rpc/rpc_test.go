@@ -153,8 +153,8 @@ func TestClientRejectsServerWithoutTheSecret(t *testing.T) {
 	go func() {
 		if connection, err := listener.Accept(); err == nil {
 			defer connection.Close()
-			// A hello with status OK, then a result with status OK and a proof of zeros.
-			_, _ = connection.Write(append([]byte{'R', 'N', 'G', 'C', rpc.FormatVersion}, make([]byte, 1+16+1+32)...))
+			// A hello with status OK, then a result with status OK, and an identity and a proof of zeros.
+			_, _ = connection.Write(append([]byte{'R', 'N', 'G', 'C', rpc.FormatVersion}, make([]byte, 1+16+1+24+32)...))
 			_, _ = io.Copy(io.Discard, connection)
 		}
 	}()

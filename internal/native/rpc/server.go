@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -100,6 +102,8 @@ type ServerConfig struct {
 	PeerSecret string
 	// AcceptsCluster checks the DialConfig.Cluster of each caller that has one. If it is nil, they are all refused.
 	AcceptsCluster func(ClusterIdentity) bool
+	// WorkerIdentity is what the later connections of a caller without a DialConfig.Cluster expect.
+	WorkerIdentity ClusterIdentity
 	TLS            *tls.Config
 	// OnPeerMessage runs in the read loop of the sender's lane, and owns payload.
 	OnPeerMessage func(payload []byte)
@@ -137,7 +141,8 @@ type Server struct {
 
 	callShares, connectionShares *auth.Shares
 
-	sweeper sweeper
+	sweeper         sweeper
+	versionLogLimit rate.Sometimes
 
 	mutex       sync.Mutex
 	connections map[*serverConnection]struct{}
@@ -154,6 +159,7 @@ func NewServer(config ServerConfig, handler Handler) *Server {
 	s := &Server{
 		config: config, handler: handler, connections: map[*serverConnection]struct{}{}, idleGoroutines: make(chan func()),
 		callShares: auth.NewShares(config.Keys), connectionShares: auth.NewShares(config.Keys),
+		versionLogLimit: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.sweeper = sweeper{connections: map[*serverConnection]struct{}{}, wake: make(chan struct{}, 1)}
@@ -200,17 +206,25 @@ func (s *Server) startConnection(socket *rawsocket.Conn) {
 			return ok
 		})
 		share.Release()
-		if errors.Is(err, object.ErrAccessDenied) {
-			s.config.Logger.Warn("native connection denied", "client", socket.RemoteAddr(), "error", err)
-		} else if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
-			s.config.Logger.Debug("native connection failed", "client", socket.RemoteAddr(), "error", err)
-		}
+		s.logConnectionError(socket.RemoteAddr(), err)
 		connection.close()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.connections, connection)
 		connection.addStats(&s.closedStats)
 	})
+}
+
+func (s *Server) logConnectionError(client net.Addr, err error) {
+	_, hasOtherVersion := errors.AsType[*VersionError](err)
+	switch {
+	case hasOtherVersion: // A client of another release retries several times a second.
+		s.versionLogLimit.Do(func() { s.config.Logger.Warn("native connection refused", "client", client, "error", err) })
+	case errors.Is(err, object.ErrAccessDenied):
+		s.config.Logger.Warn("native connection denied", "client", client, "error", err)
+	case !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed):
+		s.config.Logger.Debug("native connection failed", "client", client, "error", err)
+	}
 }
 
 // countFreeConnections returns how many clients could still connect if socket were closed.

@@ -133,7 +133,6 @@ func (m *Machine) adoptAsMember(previous *ring.Ring, isConsecutive bool) {
 	if m.phase == PhaseJoining {
 		m.phase, m.joinedAt, m.contacts, m.witnesses = PhaseMember, m.adoptedAt, nil, nil
 	}
-	m.originID = current.OriginID // S13
 	m.acceptBranch()
 	m.recordSlowDepartures(previous)
 	for _, witness := range m.rebuildContacts() {

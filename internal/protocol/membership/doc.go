@@ -33,7 +33,7 @@
 //
 // S8, one store. A member adds a joiner only after it has read, from its own store, the token that the joiner has
 // written. So a worker on a copy of the store is never added, although the copy has the document and the peer secret.
-// A joiner adds itself only beside members that have its store endpoint.
+// A joiner that a member has rejected does not add itself beside it.
 //
 // S9, one history. Each epoch has a random ID and that of its predecessor. A worker acts on a message only if it knows
 // the sender's epoch under that ID, or else has the sender as a member. If the store returns an epoch that is older than
@@ -44,18 +44,14 @@
 // instead counts as following a skipped one (S6).
 //
 // S10, settings. A worker enters an epoch beside other members only if the document has its settings. A process that
-// a member with other settings has answered writes no document until it has read one with its own.
+// a member with other settings has answered writes no document until it has read one with its own. The settings
+// name the store and the control prefix, so replication between two of them gives their workers no common ring.
 //
 // S11, clock. Once there is a sign that its clock has stood still, an incarnation has no lease, and ends.
 //
 // S12, branches. An epoch in which a joiner adds itself has a new branch ID, and every other epoch keeps its
-// predecessor's. A worker accepts the connections of a branch only once it is a member, or a member has read its token.
-// So no request passes between a ring and one on a copy of its store, whatever their store endpoints.
-//
-// S13, origins. An epoch keeps its predecessor's origin ID, unless a joiner adds itself whose store endpoint is not that
-// of the predecessor's writer. A former member that replaces a missing or restored document keeps the ID too, and so does
-// a later process with its data directory, peer secret and store endpoint. So a client recognizes its cluster after several changes.
-// A backup has the ID too, so a client still compares the store endpoints.
+// predecessor's. A worker accepts the connections of a branch only once it is a member, or a member with its settings has
+// read its token. So no request passes between a ring and one on a copy of its store, whatever their store endpoints.
 //
 // Why a fenced member has no lease under e: a store request that returned e started before f was written, so its
 // arbitration lease has ended. And k+1 of its witnesses never grant under e again, and their last grants have ended.

@@ -83,9 +83,10 @@ func (m *Machine) advanceJoin() {
 	isRingDead := m.watchLivenessProbe(m.hasStore(now))
 	m.checkSentProbe()
 	isFallbackDue := m.tickCount >= m.fallbackTick
+	canReplacePredecessor := len(others) < len(m.current.Members) && hasRingSettings && m.rejectionCount == 0 // S8, S10
 	switch {
 	case mustWait || m.settingsRefusal != nil || !m.canWrite(now) || !m.hasStore(now):
-	case len(others) == 0, isFallbackDue && len(others) < len(m.current.Members) && hasRingSettings && m.canShareStoreWith(others):
+	case len(others) == 0, isFallbackDue && canReplacePredecessor:
 		m.writeOwnJoin(nil)
 	case isRingDead:
 		m.writeOwnJoin(others)

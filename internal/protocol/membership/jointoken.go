@@ -3,7 +3,6 @@ package membership
 import (
 	"fmt"
 	"maps"
-	"slices"
 
 	"github.com/loxbridge/ringcache/internal/ring"
 )
@@ -60,18 +59,12 @@ func (m *Machine) recordTokenVerdict(reply *Message) {
 	}
 }
 
-// acceptBranch is for a worker that has the store of the current epoch's members (S12).
+// acceptBranch is for a member, and for a joiner whose token a member has read (S12). Replication can have carried that token
+// to another store, so the settings must be equal too.
 func (m *Machine) acceptBranch() {
-	if m.config.OnBranch != nil {
+	if m.config.OnBranch != nil && m.checkSettings() == nil {
 		m.config.OnBranch(&m.current.Document)
 	}
-}
-
-// canShareStoreWith reports whether this joiner may add itself beside members that have not read its token (S8). Clients
-// would take their store endpoint for that of its ring. Silence is no evidence: they can be slow, or not have been asked yet.
-func (m *Machine) canShareStoreWith(members []ring.Member) bool {
-	hasOtherEndpoint := func(member ring.Member) bool { return member.StoreHash != m.config.Self.StoreHash }
-	return m.rejectionCount == 0 && !slices.ContainsFunc(members, hasOtherEndpoint)
 }
 
 // verifyJoiner reports whether this worker has read the token of the sender. Otherwise it reads it, and then handles the

@@ -71,8 +71,6 @@ type Status struct {
 	EndReason string
 	// RestoredClusterID is that of the document which later incarnations must replace (S9), or empty.
 	RestoredClusterID string
-	// OriginID is that of the latest ring that had this process as a member (S13), or 0.
-	OriginID uint64
 	// SettingsRefusal, if it is not nil, keeps later incarnations from starting a ring (S10).
 	SettingsRefusal error
 	// AwaitsConnection keeps the next incarnation out until it has opened a connection to the store.
@@ -107,8 +105,6 @@ type Machine struct {
 	flapCount, slowCount            int
 	// settingsRefusal is not nil from the reply of a member with other settings until a document has those of this worker.
 	settingsRefusal error
-	// originID is Status.OriginID.
-	originID uint64
 
 	leaseState
 	pollState
@@ -137,7 +133,7 @@ func New(config Config, host Host, listener Listener) *Machine {
 	m.onTick, m.documents = m.runTick, map[uint64]ring.Document{}
 	m.tokenReads, m.awaitsConnection = map[ring.Incarnation]*tokenRead{}, config.Previous.AwaitsConnection
 	m.settingsRefusal = config.Previous.SettingsRefusal
-	m.isUnreachable, m.originID = config.Previous.IsUnreachable, config.Previous.OriginID
+	m.isUnreachable = config.Previous.IsUnreachable
 	if config.GetStepCount != nil {
 		m.stepCount = config.GetStepCount()
 	}
@@ -186,7 +182,6 @@ func (m *Machine) GetStatus() Status {
 		Phase: m.phase, IsDraining: m.isDraining, SettledEpoch: m.settledEpoch, EndReason: m.endReason,
 		StoreError: m.pollError, FlapCount: m.flapCount, SlowCount: m.slowCount, RestoredClusterID: m.restoredClusterID,
 		AwaitsConnection: m.awaitsConnection, SettingsRefusal: m.settingsRefusal, IsUnreachable: m.isUnreachable && m.joinedAt == 0,
-		OriginID: m.originID,
 	}
 	if now.Sub(m.writeErrorAt) < m.config.StoreLease { // a put that is still needed is repeated sooner
 		status.WriteError = m.writeError

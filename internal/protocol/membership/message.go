@@ -67,8 +67,7 @@ type RemainingGrant struct {
 	Duration time.Duration
 }
 
-// Message is a message between the membership machines of two workers. It is encoded as CBOR. The keys from 8 to 19
-// belong to format 1 of the ring document.
+// Message is a message between the membership machines of two workers. It is encoded as CBOR.
 type Message struct {
 	Kind Kind     `cbor:"1,keyasint,omitempty"`
 	From Endpoint `cbor:"2,keyasint"`

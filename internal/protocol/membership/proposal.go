@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -87,13 +86,9 @@ func (m *Machine) writeEpoch(joiners []ring.Member, failed, leaving []ring.Incar
 		FormatVersion: ring.FormatVersion, ClusterID: m.current.ClusterID, Epoch: m.current.Epoch + 1,
 		EpochID: m.random.Uint64(), PreviousEpochID: m.current.EpochID, Settings: m.config.Settings,
 		Members: append(members, joiners...), BackoffSeconds: m.getNextBackoffSeconds(), BranchID: m.current.BranchID,
-		OriginID: m.current.OriginID, WriterStoreHash: m.config.Self.StoreHash,
 	}
 	if m.phase == PhaseJoining { // S12
 		m.proposal.document.BranchID = m.proposal.document.EpochID
-		if m.config.Self.StoreHash != m.current.WriterStoreHash { // S13
-			m.proposal.document.OriginID = m.proposal.document.EpochID
-		}
 	}
 	m.write(m.proposal.document, m.storedETag)
 }
@@ -115,7 +110,6 @@ func (m *Machine) writeFirstEpoch(clusterID string, epoch uint64, expectedETag o
 		epochID := m.random.Uint64()
 		m.write(ring.Document{
 			FormatVersion: ring.FormatVersion, ClusterID: clusterID, Epoch: epoch, EpochID: epochID, BranchID: epochID,
-			OriginID: cmp.Or(m.originID, epochID), WriterStoreHash: m.config.Self.StoreHash, // S13
 			Members: []ring.Member{m.config.Self}, Settings: m.config.Settings,
 		}, expectedETag)
 	}

@@ -11,16 +11,26 @@ import (
 // once they have stopped, and only if none has refused its process.
 func (m *Machine) checkSettings() error {
 	const remedy = "all workers need the same value: correct it, or stop every worker, this one too, and then start them with the new one"
-	own, current := m.config.Settings, m.current.Settings
-	switch {
-	case len(m.current.Members) == 0:
-	case own.StalenessBound != current.StalenessBound:
-		return fmt.Errorf("--staleness-bound is %v, but %v on the ring's workers; %s", own.StalenessBound, current.StalenessBound, remedy)
-	case !slices.Equal(own.CommitMarkers, current.CommitMarkers):
-		return fmt.Errorf("--commit-markers has %q only on this worker, and %q only on the ring's workers; %s",
-			subtractPatterns(own.CommitMarkers, current.CommitMarkers), subtractPatterns(current.CommitMarkers, own.CommitMarkers), remedy)
+	if difference := findSettingsDifference(m.config.Settings, m.current.Settings); difference != "" && len(m.current.Members) > 0 {
+		return fmt.Errorf("%s; %s", difference, remedy)
 	}
 	return nil
+}
+
+// findSettingsDifference describes the first setting that differs, or returns "".
+func findSettingsDifference(own, members ring.Settings) string {
+	switch {
+	case own.Location.Store != members.Location.Store:
+		return fmt.Sprintf("--store-endpoint (or --store-name) is %q, but %q on the ring's workers", own.Location.Store, members.Location.Store)
+	case own.Location.Control != members.Location.Control:
+		return fmt.Sprintf("--control is s3://%s, but s3://%s on the ring's workers", own.Location.Control, members.Location.Control)
+	case own.StalenessBound != members.StalenessBound:
+		return fmt.Sprintf("--staleness-bound is %v, but %v on the ring's workers", own.StalenessBound, members.StalenessBound)
+	case !slices.Equal(own.CommitMarkers, members.CommitMarkers):
+		return fmt.Sprintf("--commit-markers has %q only on this worker, and %q only on the ring's workers",
+			subtractPatterns(own.CommitMarkers, members.CommitMarkers), subtractPatterns(members.CommitMarkers, own.CommitMarkers))
+	}
+	return ""
 }
 
 // recordSettingsRefusal keeps this process from starting a ring, once a member with other settings has answered it.
@@ -33,8 +43,7 @@ func (m *Machine) recordSettingsRefusal(reply *Message) {
 
 // clearSettingsRefusal ends the refusal if document has this worker's settings.
 func (m *Machine) clearSettingsRefusal(document ring.Document) {
-	own, stored := m.config.Settings, document.Settings
-	if m.settingsRefusal != nil && own.StalenessBound == stored.StalenessBound && slices.Equal(own.CommitMarkers, stored.CommitMarkers) {
+	if m.settingsRefusal != nil && findSettingsDifference(m.config.Settings, document.Settings) == "" {
 		m.settingsRefusal = nil
 	}
 }

@@ -61,7 +61,8 @@ var Methods = slices.Concat(peer.Methods, coherence.Methods, rangesync.Methods)
 // New returns a Node that has not joined yet.
 func New(config Config, host Host) *Node {
 	n := &Node{host: host}
-	config.Membership.Settings = ring.Settings{StalenessBound: config.StalenessBound, CommitMarkers: config.Markers.GetPatterns()}
+	config.Membership.Settings.StalenessBound = config.StalenessBound
+	config.Membership.Settings.CommitMarkers = config.Markers.GetPatterns()
 	n.Membership = membership.New(config.Membership, membershipHost{host}, (*listener)(n))
 	n.Network = peer.NewNetwork(config.Membership.Self, host, n.Membership, config.RequestTimeout)
 	previous := config.Membership.Previous

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -53,9 +54,10 @@ func Start(t testing.TB, workerCount int, configure ...func(*Worker, *native.Ser
 		worker.Proxy = StartProxy(t, listener.Addr().String())
 		worker.Member = ring.Member{
 			ID: fmt.Sprint("worker-", index), Incarnation: ring.Incarnation(index + 1), Address: worker.Proxy.Address,
+			DirectoryID: rand.Uint64(),
 		}
 		config := native.ServerConfig{
-			Cluster: rpc.NewClusterIdentity("control/", Peer.Secret),
+			Cluster: rpc.NewClusterIdentity("control/", Peer.Secret), DirectoryID: worker.Member.DirectoryID,
 			Service: worker, Cached: worker, PeerSecret: Peer.Secret, Logger: slog.New(slog.DiscardHandler),
 			Keys: auth.Keyring{
 				Unrestricted.KeyID: auth.NewUnrestrictedKey(Unrestricted.KeyID, Unrestricted.Secret),
@@ -72,7 +74,7 @@ func Start(t testing.TB, workerCount int, configure ...func(*Worker, *native.Ser
 		go worker.Server.Serve(listener) //nolint:errcheck // returns nil after Close
 		c.Workers, document.Members = append(c.Workers, worker), append(document.Members, worker.Member)
 	}
-	c.ring.Store(ring.New(document))
+	c.SetRing(document)
 	return c
 }
 
@@ -80,7 +82,12 @@ func Start(t testing.TB, workerCount int, configure ...func(*Worker, *native.Ser
 func (c *Cluster) Ring() *ring.Ring { return c.ring.Load() }
 
 // SetRing replaces the ring of every worker.
-func (c *Cluster) SetRing(document ring.Document) { c.ring.Store(ring.New(document)) }
+func (c *Cluster) SetRing(document ring.Document) {
+	for _, worker := range c.Workers {
+		worker.Server.AcceptBranch(&document)
+	}
+	c.ring.Store(ring.New(document))
+}
 
 // GetAddresses returns the address of every worker.
 func (c *Cluster) GetAddresses() (addresses []string) {
@@ -123,6 +130,21 @@ func Listen(t testing.TB) net.Listener {
 	Check(t, err)
 	t.Cleanup(func() { listener.Close() })
 	return listener
+}
+
+// StartWorkerOfVersion returns the address of a server that refuses each handshake as a worker with that protocol version does.
+func StartWorkerOfVersion(t testing.TB, version byte) string {
+	listener := Listen(t)
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			go func() {
+				defer connection.Close()
+				_, _ = connection.Write(append([]byte{'R', 'N', 'G', 'C', version}, make([]byte, 17)...))
+				_, _ = io.Copy(io.Discard, connection)
+			}()
+		}
+	}()
+	return listener.Addr().String()
 }
 
 // Proxy forwards TCP connections, and can go silent as a paused process does.

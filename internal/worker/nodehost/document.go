@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/store"
@@ -35,8 +36,8 @@ const maxThrottledRetries = 4
 
 // DocumentStore reads and writes the objects under the control prefix. Only a throttled poll is sent again.
 type DocumentStore struct {
-	// GetMemberRing asks the worker at address for its ring.
-	GetMemberRing func(ctx context.Context, address string) (ring.Document, error)
+	// Dial reaches the members of a ring of an earlier format.
+	Dial rpc.DialConfig
 
 	backend    object.Backend
 	control    object.Path
@@ -76,6 +77,12 @@ func OpenDocumentStore(
 
 // PeerSecret returns the secret of the peer protocol.
 func (d *DocumentStore) PeerSecret() string { return d.peerSecret }
+
+// ReadClusterID returns that of the ring document, or "" if that cannot be read.
+func (d *DocumentStore) ReadClusterID(ctx context.Context) string {
+	document, _, _ := d.get(ctx, object.ETag{})
+	return document.ClusterID
+}
 
 func (d *DocumentStore) readObject(ctx context.Context, name object.Path, knownETag object.ETag) ([]byte, object.ETag, error) {
 	ctx, cancel := context.WithTimeout(ctx, documentTimeout)

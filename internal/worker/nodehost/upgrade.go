@@ -2,12 +2,15 @@ package nodehost
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/ring"
 )
 
@@ -31,10 +34,13 @@ func (d *DocumentStore) checkFormat(ctx context.Context, document ring.Document)
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(groupContext, memberQueryTimeout)
 			defer cancel()
-			running, err := d.GetMemberRing(ctx, member.Address)
-			if err == nil && running.FormatVersion == document.FormatVersion {
-				return fmt.Errorf("worker %q at %s runs an earlier release (ring format %d): stop every worker, then start this release",
-					member.ID, member.Address, document.FormatVersion)
+			remote := native.NewRemote(member.Address, d.Dial)
+			defer remote.Close()
+			_, err := remote.GetRing(ctx)
+			if mismatch, ok := errors.AsType[*rpc.VersionError](err); ok {
+				return fmt.Errorf("worker %q at %s runs an earlier release (ring format %d and protocol version %d, expected %d and %d): "+
+					"stop every worker, then start this release",
+					member.ID, member.Address, document.FormatVersion, mismatch.Version, ring.FormatVersion, rpc.FormatVersion)
 			}
 			return nil
 		})

@@ -41,13 +41,14 @@ func TestWorkerWithAnotherStoreOrSettingStaysOut(t *testing.T) {
 	}
 
 	arguments := changed.Arguments
-	for index, test := range []struct{ flag, value, expectedLog string }{
-		{"--store-endpoint", "http://" + copyAddress, "uses another store"},
-		{"--staleness-bound", "5s", "--staleness-bound is 5s, but 30s on the ring's workers"},
-		{"--commit-markers", "default,READY", "only on this worker"},
+	for index, test := range []struct{ flag, value, storeName, expectedLog string }{
+		{"--store-endpoint", "http://" + copyAddress, cluster.StoreEndpoint, "uses another store"},
+		{"--store-endpoint", strings.Replace(cluster.StoreEndpoint, "127.0.0.1", "localhost", 1), "", "--store-endpoint (or --store-name) is"},
+		{"--staleness-bound", "5s", "", "--staleness-bound is 5s, but 30s on the ring's workers"},
+		{"--commit-markers", "default,READY", "", "only on this worker"},
 	} {
 		clustertest.RequireNoError(t, changed.Stop(t.Context()))
-		changed.Arguments = slices.Concat(arguments, []string{test.flag, test.value})
+		changed.Arguments = slices.Concat(arguments, []string{test.flag, test.value, "--store-name", test.storeName})
 		clustertest.RequireNoError(t, changed.Start())
 		clustertest.WaitForLog(t, changed.Process, test.expectedLog)
 		for fileIndex := range 20 {

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
@@ -102,7 +104,7 @@ func TestWorkersFollowReplacedPeerSecret(t *testing.T) {
 		return dialed
 	}
 	earlier := dialRouter()
-	originID := earlier.Ring().OriginID
+	earlierMembers := earlier.Ring().Members
 	clustertest.RunCommand(t, cluster, "pin", "--no-preload", "s3://sample/pinned/")
 	// This is the state after the control prefix was emptied, and a starting worker has generated a secret.
 	clustertest.RequireNoError(t, cluster.Workers[0].Stop(t.Context()))
@@ -114,8 +116,11 @@ func TestWorkersFollowReplacedPeerSecret(t *testing.T) {
 	}
 	clustertest.RequireNoError(t, cluster.WaitUntilReady(t.Context()))
 	requireWritesAndReads(t, newClientMethod(t, cluster))
-	// A running worker that replaces the ring document keeps its origin. If the starting one does, it is another cluster for a client.
-	if err := clustertest.PutObject(t, earlier, "sample/file", "content"); dialRouter().Ring().OriginID == originID {
+	// A running worker that was a member under the new ring document keeps its directory's ID. If none was, it is another cluster for a client.
+	hasKnownDirectory := func(member ring.Member) bool {
+		return slices.ContainsFunc(earlierMembers, func(known ring.Member) bool { return known.DirectoryID == member.DirectoryID })
+	}
+	if err := clustertest.PutObject(t, earlier, "sample/file", "content"); slices.ContainsFunc(dialRouter().Ring().Members, hasKnownDirectory) {
 		clustertest.RequireNoError(t, err)
 	} else {
 		clustertest.RequireContains(t, fmt.Sprint(err), "another ring document and peer secret: restart this client")

@@ -2,7 +2,7 @@ package main
 
 const membershipDirectory = "protocol/membership/"
 
-// membershipMutations weaken the rules S1 to S11 of package membership.
+// membershipMutations weaken the rules S1 to S12 of package membership.
 var membershipMutations = []mutation{
 	removeRule("S1: another cluster id ends the incarnation", membershipDirectory+"poll.go",
 		"case document.ClusterID != m.current.ClusterID:", "case document.ClusterID != m.current.ClusterID && m.phase == PhaseJoining:"),
@@ -84,8 +84,6 @@ var membershipMutations = []mutation{
 		"case stored == joiner.Incarnation:", "case true:"),
 	removeRule("S8: a token belongs to one incarnation", membershipDirectory+"jointoken.go",
 		"case stored == joiner.Incarnation:", "case stored != 0:"),
-	removeRule("S8: a joiner does not add itself beside another store endpoint", membershipDirectory+"jointoken.go",
-		"member.StoreHash != m.config.Self.StoreHash", "false"),
 
 	removeRule("S9: a message of another history is ignored", membershipDirectory+"history.go",
 		"return m.documents[message.Epoch].EpochID == message.EpochID", "return true"),
@@ -107,6 +105,10 @@ var membershipMutations = []mutation{
 	removeRule("S9: a restore within an epoch replaces the ETag", membershipDirectory+"poll.go",
 		" || knownETag == m.storedETag", ""),
 
+	removeRule("S10: the store is a setting", membershipDirectory+"settings.go",
+		"own.Location.Store != members.Location.Store", "false"),
+	removeRule("S10: the control prefix is a setting", membershipDirectory+"settings.go",
+		"own.Location.Control != members.Location.Control", "false"),
 	removeRule("S10: a joiner with other settings is not added", membershipDirectory+"join.go",
 		"!mustWait && hasRingSettings", "!mustWait"),
 	removeRule("S10: a joiner with other settings does not add itself", membershipDirectory+"join.go",
@@ -127,9 +129,6 @@ var membershipMutations = []mutation{
 		"m.phase == PhaseJoining", "false"),
 	removeRule("S12: a rejected joiner accepts no branch", membershipDirectory+"join.go",
 		"m.recordTokenVerdict(message)", "m.recordTokenVerdict(message); m.acceptBranch()"),
-
-	removeRule("S13: a joiner with another store endpoint starts an origin", membershipDirectory+"proposal.go",
-		"m.config.Self.StoreHash != m.current.WriterStoreHash", "false"),
-	removeRule("S13: a former member keeps the origin in a new document", membershipDirectory+"adoption.go",
-		"m.originID = current.OriginID", ""),
+	removeRule("S12: a joiner with other settings accepts no branch", membershipDirectory+"jointoken.go",
+		" && m.checkSettings() == nil", ""),
 }
