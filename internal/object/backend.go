@@ -106,12 +106,15 @@ type MutationOptions struct {
 // PutOptions are the options of Writer.Put and Writer.CreateUpload.
 type PutOptions struct {
 	Attributes Attributes
+	Properties Properties `cbor:",omitzero"`
 	Conditions WriteConditions
 	Retention  Retention
-	// KeepsMetadata makes the cache give the new version the tags and the storage class of the one that it replaces.
-	// It needs Conditions.IfMatch.
+	// KeepsMetadata makes the cache give the new version the tags, the storage class and the encryption of the one that
+	// it replaces. It needs Conditions.IfMatch.
 	KeepsMetadata bool
-	Confirmer     Confirmer `cbor:"-"`
+	// Inheritance does the same for another object, such as the source of a move. Both fill only the empty Properties.
+	Inheritance Inheritance `cbor:"-"`
+	Confirmer   Confirmer   `cbor:"-"`
 }
 
 // GetMutationOptions returns the options that every mutation of a path has.
@@ -121,7 +124,10 @@ func (o *PutOptions) GetMutationOptions() MutationOptions {
 
 // CopyOptions are the options of Writer.Copy.
 type CopyOptions struct {
-	ReplaceAttributes bool
+	// Without ReplaceAttributes and ReplaceTags, the copy has the attributes and the tags of its source.
+	ReplaceAttributes, ReplaceTags bool
+	// AnnotationDirective and ChecksumAlgorithm are the text of S3's headers of those names.
+	AnnotationDirective, ChecksumAlgorithm string `cbor:",omitzero"`
 	PutOptions
 }
 

@@ -120,7 +120,10 @@ const (
 // inherits nothing.
 type Inheritance struct {
 	Path Path
-	// IfMatch is required. The write fails with ErrPreconditionFailed unless the object at Path matches it.
+	// IfMatch is required. The write fails with ErrSourceChanged unless the object at Path matches it.
 	IfMatch    string
 	Properties PropertySet
 }
+
+// ErrSourceChanged is the failure of an Inheritance's condition, as opposed to one on the path that is written.
+var ErrSourceChanged = &Error{"SourceChanged", 412, "the object whose properties the write inherits has changed"}

@@ -155,29 +155,3 @@ func (c *Client) ListParts(ctx context.Context, upload object.Upload) (parts []o
 	}, withoutEchoedKey)
 	return parts, err
 }
-
-// ListTags implements object.Catalog.
-func (c *Client) ListTags(ctx context.Context, path object.Path) (tags []object.Tag, err error) {
-	if err := c.validatePath(path); err != nil {
-		return nil, err
-	}
-	input := new(s3.GetObjectTaggingInput)
-	input.Bucket, input.Key = splitPath(path)
-	_, err = c.sendRead(ctx, operationListTags, path, func(current *attempt) error {
-		output, err := c.sdk.GetObjectTagging(current.ctx, input)
-		if err != nil {
-			return err
-		}
-		for _, row := range output.TagSet {
-			tags = append(tags, object.Tag{Key: aws.ToString(row.Key), Value: aws.ToString(row.Value)})
-		}
-		return nil
-	})
-	if errors.Is(err, object.ErrNotImplemented) { // The store has no tags.
-		_, err = c.Head(ctx, path)
-	} else if errors.Is(err, object.ErrAccessDenied) { // A HEAD is no substitute: x-amz-tagging-count needs the same permission.
-		err = object.ErrAccessDenied.Withf("the store denies the workers' credentials s3:GetObjectTagging on %q, "+
-			"which a multipart copy needs in order not to drop tags: %s", path, object.ToError(err).Message)
-	}
-	return tags, err
-}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/middleware"
@@ -17,7 +18,7 @@ import (
 func isAttribute(name string) bool {
 	switch name {
 	case "cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires",
-		"x-amz-website-redirect-location":
+		redirectAttribute:
 		return true
 	}
 	return strings.HasPrefix(name, "x-amz-meta-") || object.IsSetByStore(name)
@@ -33,19 +34,22 @@ func validateAttributes(attributes object.Attributes) error {
 	return nil
 }
 
-// withAttributes sends attributes byte for byte, which the SDK's typed fields do not, and no default Content-Type.
-func withAttributes(attributes object.Attributes) func(*s3.Options) {
+// withObjectHeaders sends attributes byte for byte, which the SDK's typed fields do not, and no default Content-Type.
+func withObjectHeaders(options *object.PutOptions) func(*s3.Options) {
 	return withRequestChange(func(request *smithyhttp.Request) {
 		request.Header.Del("Content-Type")
-		setAttributes(request.Header, attributes)
+		setObjectHeaders(request.Header, options)
 	})
 }
 
-func setAttributes(header http.Header, attributes object.Attributes) {
-	for name, value := range attributes.All() {
+func setObjectHeaders(header http.Header, options *object.PutOptions) {
+	for name, value := range options.Attributes.All() {
 		if !object.IsSetByStore(name) {
 			header.Set(name, value)
 		}
+	}
+	for name, value := range options.Properties.Headers() {
+		header.Set(name, value)
 	}
 }
 
@@ -83,10 +87,22 @@ func collectHeaders(header http.Header, isSelected func(name string) bool) (obje
 	return object.NewAttributes(values)
 }
 
-// reportEncryption passes on the encryption headers of the response to a mutation.
-func reportEncryption(ctx context.Context, response *http.Response) {
+type responseDateKey struct{}
+
+// WithResponseDate returns a context for one PUT, copy or completion of an upload. After a success, date holds the store's
+// time of the response in Unix seconds, or 0.
+func WithResponseDate(ctx context.Context) (_ context.Context, date *atomic.Int64) {
+	date = new(atomic.Int64)
+	return context.WithValue(ctx, responseDateKey{}, date), date
+}
+
+// reportResponse passes on the encryption headers and the date of the response to a mutation.
+func reportResponse(ctx context.Context, response *http.Response) {
 	headers, _ := collectHeaders(response.Header, object.IsEncryptionHeader) // An invalid header must not fail an applied write.
 	object.ReportEncryption(ctx, headers)
+	if date, ok := ctx.Value(responseDateKey{}).(*atomic.Int64); ok {
+		date.Store(parseDate(response.Header))
+	}
 }
 
 // parseDate returns the Date header in Unix seconds, or 0.

@@ -29,18 +29,20 @@ const (
 	operationCreateBucket
 	operationDeleteBucket
 	operationListTags
+	operationListAnnotations
 )
 
 var operationNames = [...]string{
 	"HeadObject", "GetObject", "ListObjectsV2", "PutObject", "CopyObject", "DeleteObject", "CreateMultipartUpload",
 	"UploadPart", "UploadPartCopy", "CompleteMultipartUpload", "AbortMultipartUpload", "ListMultipartUploads",
 	"ListParts", "ListBuckets", "HeadBucket", "CreateBucket", "DeleteBucket", "GetObjectTagging",
+	"ListObjectAnnotations",
 }
 
 // getKind returns the kind of the operation, if its body is small. Operations of unpredictable duration are transfers.
 func (op operation) getKind() scheduler.Kind {
 	switch op {
-	case operationHead, operationHeadBucket, operationListTags:
+	case operationHead, operationHeadBucket, operationListTags, operationListAnnotations:
 		return scheduler.KindHead
 	case operationGet:
 		return scheduler.KindGet

@@ -59,7 +59,7 @@ func ReadBody(body io.Reader, buffer []byte, remaining int64) (count int, err er
 			return 0, ErrIncompleteBody.Withf("the body is longer than its declared size")
 		}
 	}
-	if err == nil || isComplete && err == io.EOF { //nolint:errorlint // a wrapped io.EOF is a failure
+	if err == nil || (isComplete && err == io.EOF) { //nolint:errorlint // a wrapped io.EOF is a failure
 		return count, nil
 	}
 	// A body that failed was not applied, so the error must not read as an unknown outcome.
@@ -133,7 +133,7 @@ func (c *Client) sendBody(
 			return err
 		}
 		c.counters.writtenBytes.Add(body.Size)
-		reportEncryption(ctx, response)
+		reportResponse(ctx, response)
 		etag, err = parseResultETag(new(response.Header.Get("Etag")))
 		return err
 	})

@@ -69,14 +69,14 @@ func (c *Client) formatConditions(conditions object.WriteConditions) object.Writ
 
 // Put implements object.Writer.
 func (c *Client) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
-	if err := cmp.Or(c.validatePath(path), validateAttributes(options.Attributes)); err != nil {
+	if _, err := c.resolveProperties(ctx, path, &options); err != nil {
 		return object.ETag{}, err
 	}
 	if err := c.rejectHidingWrite(ctx, path, options.Conditions); err != nil {
 		return object.ETag{}, err
 	}
 	request := newRequest(http.MethodPut, c.formatConditions(options.Conditions))
-	setAttributes(request.Header, options.Attributes)
+	setObjectHeaders(request.Header, &options)
 	return c.sendBody(ctx, operationPut, path, request, body)
 }
 
@@ -111,7 +111,7 @@ func parseCopyResult(etagText *string, lastModified *time.Time) (object.Fingerpr
 func (c *Client) Copy(
 	ctx context.Context, path object.Path, source object.CopySource, options object.CopyOptions,
 ) (version object.Fingerprint, err error) {
-	if err := cmp.Or(c.validatePath(path), c.validatePath(source.Path), validateAttributes(options.Attributes)); err != nil {
+	if err := cmp.Or(c.validatePath(source.Path), c.resolveCopyProperties(ctx, path, &options)); err != nil {
 		return version, err
 	}
 	if err := c.rejectHidingWrite(ctx, path, options.Conditions); err != nil {
@@ -127,18 +127,24 @@ func (c *Client) Copy(
 		CopySourceIfModifiedSince:   getOptionalTime(conditions.IfModifiedSince),
 		IfMatch:                     getOptionalString(options.Conditions.IfMatch),
 		IfNoneMatch:                 getOptionalString(options.Conditions.IfNoneMatch),
+		AnnotationDirective:         types.AnnotationDirective(options.AnnotationDirective),
+		ChecksumAlgorithm:           types.ChecksumAlgorithm(options.ChecksumAlgorithm),
 	}
 	input.Bucket, input.Key = splitPath(path)
-	var attributes object.Attributes
 	if options.ReplaceAttributes {
-		input.MetadataDirective, attributes = types.MetadataDirectiveReplace, options.Attributes
+		input.MetadataDirective = types.MetadataDirectiveReplace
+	} else {
+		options.Attributes = ""
+	}
+	if options.ReplaceTags {
+		input.TaggingDirective = types.TaggingDirectiveReplace
 	}
 	err = c.sendServerSide(ctx, operationCopy, path, c.newSourceSizeLookup(source), func(current *attempt, withWatch func(*s3.Options)) error {
-		output, err := c.sdk.CopyObject(current.ctx, input, withAttributes(attributes), withWatch)
+		output, err := c.sdk.CopyObject(current.ctx, input, withObjectHeaders(&options.PutOptions), withWatch)
 		if err != nil || output.CopyObjectResult == nil {
 			return cmp.Or(err, errMissingResult)
 		}
-		reportEncryption(ctx, getRawResponse(output.ResultMetadata))
+		reportResponse(ctx, getRawResponse(output.ResultMetadata))
 		version, err = parseCopyResult(output.CopyObjectResult.ETag, output.CopyObjectResult.LastModified)
 		return err
 	})
@@ -167,7 +173,7 @@ func (c *Client) UploadPartCopy(
 		if err != nil || output.CopyPartResult == nil {
 			return cmp.Or(err, errMissingResult)
 		}
-		reportEncryption(ctx, getRawResponse(output.ResultMetadata))
+		reportResponse(ctx, getRawResponse(output.ResultMetadata))
 		version, err = parseCopyResult(output.CopyPartResult.ETag, output.CopyPartResult.LastModified)
 		return err
 	})
@@ -190,17 +196,17 @@ func (c *Client) Delete(ctx context.Context, path object.Path, options object.Mu
 
 // CreateUpload implements object.Writer.
 func (c *Client) CreateUpload(ctx context.Context, path object.Path, options object.PutOptions) (uploadID string, err error) {
-	if err := cmp.Or(c.validatePath(path), validateAttributes(options.Attributes)); err != nil {
+	if _, err := c.resolveProperties(ctx, path, &options); err != nil {
 		return "", err
 	}
 	input := new(s3.CreateMultipartUploadInput)
 	input.Bucket, input.Key = splitPath(path)
 	err = c.sendMutation(ctx, operationCreateUpload, path, mutationTimeout, func(current *attempt) error {
-		output, err := c.sdk.CreateMultipartUpload(current.ctx, input, withAttributes(options.Attributes), withoutEchoedKey)
+		output, err := c.sdk.CreateMultipartUpload(current.ctx, input, withObjectHeaders(&options), withoutEchoedKey)
 		if err != nil || aws.ToString(output.UploadId) == "" {
 			return cmp.Or(err, errMissingResult)
 		}
-		reportEncryption(ctx, getRawResponse(output.ResultMetadata))
+		reportResponse(ctx, getRawResponse(output.ResultMetadata))
 		uploadID = *output.UploadId
 		return nil
 	})
@@ -230,7 +236,7 @@ func (c *Client) CompleteUpload(
 	err = c.sendServerSide(ctx, operationCompleteUpload, upload.Path, c.newUploadSizeLookup(upload), func(current *attempt, withWatch func(*s3.Options)) error {
 		output, err := c.sdk.CompleteMultipartUpload(current.ctx, input, withoutEchoedKey, withWatch)
 		if err == nil {
-			reportEncryption(ctx, getRawResponse(output.ResultMetadata))
+			reportResponse(ctx, getRawResponse(output.ResultMetadata))
 			if output.ETag != nil && *output.ETag == "" && output.Key != nil { // Ceph 16 leaves the element empty.
 				output.ETag = new(object.ComputeMultipartETag(parts).String())
 			}

@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"net/http"
 	slashpath "path"
@@ -12,10 +14,11 @@ import (
 	"github.com/loxbridge/ringcache/internal/worker/nodehost"
 )
 
-// hiddenStore is the store without the control prefix. Every client request reaches the store through it, so no key,
-// whatever its grants, can read the peer secret or change the ring document.
+// hiddenStore is the store without the control prefix and the trash of any cluster. Every client request reaches the store
+// through it, so no key, whatever its grants, can read the peer secret or deleted data, or change the ring document.
+// It must not embed the client: a new method of that would skip the checks.
 type hiddenStore struct {
-	*store.Client
+	client  *store.Client
 	control object.Path
 }
 
@@ -28,9 +31,22 @@ func resolvePath(path object.Path) object.Path {
 	return object.Path(resolved)
 }
 
-// checkOutside denies the paths under control, and those that a store could resolve to one.
+// isInTrash reports whether a directory in prefix has the reserved name of the trash.
+func isInTrash(prefix object.Path) bool {
+	return strings.Contains(string(prefix), "/"+object.TrashDirectory+"/")
+}
+
+// isUnlisted reports whether listings omit the key or common prefix path.
+func (s hiddenStore) isUnlisted(path object.Path) bool {
+	return path.HasPrefix(s.control) || isInTrash(path+"/")
+}
+
+// checkOutside denies the paths under control or in a trash, and those that a store could resolve to one.
 func checkOutside(control object.Path, paths ...object.Path) error {
 	for _, path := range paths {
+		if isInTrash(path) {
+			return object.ErrAccessDenied.Withf("the name %s is reserved for the trash; use the command ringcache trash", object.TrashDirectory)
+		}
 		if path.HasPrefix(control) || resolvePath(path).HasPrefix(resolvePath(control)) {
 			return object.ErrAccessDenied.Withf("s3://%s is the cluster's control location", control)
 		}
@@ -46,6 +62,9 @@ func (s hiddenStore) checkObjects(ctx context.Context, paths ...object.Path) err
 	}
 	for _, path := range paths {
 		directory, name := slashpath.Split(slashpath.Clean(string(path)))
+		if directory != "" && name == object.TrashDirectory { // On some stores, such an object would block the keys under its name.
+			return checkOutside(s.control, object.Path(directory+name+"/"))
+		}
 		if directory != "" && name == nodehost.PeerSecretName {
 			return object.ErrAccessDenied.Withf("s3://%s has the name of a cluster's peer secret, which is reserved", path)
 		}
@@ -56,7 +75,7 @@ func (s hiddenStore) checkObjects(ctx context.Context, paths ...object.Path) err
 		if written, ok := strings.CutSuffix(string(path), name); ok {
 			directory = written
 		}
-		_, err := s.Client.Head(ctx, object.Path(directory+nodehost.PeerSecretName))
+		_, err := s.client.Head(ctx, object.Path(directory+nodehost.PeerSecretName))
 		if err == nil {
 			return object.ErrAccessDenied.Withf("s3://%s belongs to the control location of a cluster", path)
 		}
@@ -71,14 +90,26 @@ func (s hiddenStore) Head(ctx context.Context, path object.Path) (object.Info, e
 	if err := s.checkObjects(ctx, path); err != nil {
 		return object.Info{}, err
 	}
-	return s.Client.Head(ctx, path)
+	return s.client.Head(ctx, path)
+}
+
+func (s hiddenStore) Inspect(ctx context.Context, path object.Path) (object.Details, error) {
+	if err := s.checkObjects(ctx, path); err != nil {
+		return object.Details{}, err
+	}
+	return s.client.Inspect(ctx, path)
+}
+
+func (s hiddenStore) Get(ctx context.Context, path object.Path, options object.GetOptions) (object.GetResult, error) {
+	result, _, err := s.ObserveGet(ctx, path, options)
+	return result, err
 }
 
 func (s hiddenStore) ObserveHead(ctx context.Context, path object.Path) (object.Info, store.Timing, error) {
 	if err := s.checkObjects(ctx, path); err != nil {
 		return object.Info{}, store.Timing{}, err
 	}
-	return s.Client.ObserveHead(ctx, path)
+	return s.client.ObserveHead(ctx, path)
 }
 
 func (s hiddenStore) ObserveGet(
@@ -87,7 +118,7 @@ func (s hiddenStore) ObserveGet(
 	if err := s.checkObjects(ctx, path); err != nil {
 		return object.GetResult{}, store.Timing{}, err
 	}
-	return s.Client.ObserveGet(ctx, path, options)
+	return s.client.ObserveGet(ctx, path, options)
 }
 
 func (s hiddenStore) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
@@ -101,15 +132,15 @@ func (s hiddenStore) ObserveList(ctx context.Context, request object.ListRequest
 	}
 	var timing store.Timing
 	page, err := store.ListCurrent(ctx, request, func(ctx context.Context, request object.ListRequest) (page object.ListPage, err error) {
-		page, timing, err = s.Client.ObserveList(ctx, request)
+		page, timing, err = s.client.ObserveList(ctx, request)
 		return page, err
 	})
-	if err != nil || !s.control.HasPrefix(request.Prefix) {
+	if err != nil || (!s.control.HasPrefix(request.Prefix) && !bytes.Contains(page.Entries, []byte(object.TrashDirectory))) {
 		return page, timing, err
 	}
 	visible := object.ListPage{NextToken: page.NextToken, Date: page.Date}
 	for entry := range page.Entries.All() {
-		if !object.NewPath(s.control.Bucket(), entry.Key).HasPrefix(s.control) {
+		if !s.isUnlisted(object.NewPath(request.Prefix.Bucket(), entry.Key)) {
 			visible.Entries = visible.Entries.AppendWithClass(entry.Key, entry.Fingerprint, entry.StorageClass)
 			visible.Count++
 		}
@@ -120,43 +151,49 @@ func (s hiddenStore) ObserveList(ctx context.Context, request object.ListRequest
 func (s hiddenStore) Put(
 	ctx context.Context, path object.Path, body object.Body, options object.PutOptions,
 ) (object.ETag, error) {
-	if err := s.checkObjects(ctx, path); err != nil {
+	if err := s.checkObjects(ctx, path, options.Inheritance.Path); err != nil {
 		return object.ETag{}, err
 	}
-	return s.Client.Put(ctx, path, body, options)
+	return s.client.Put(ctx, path, body, options)
 }
 
 func (s hiddenStore) Copy(
 	ctx context.Context, path object.Path, source object.CopySource, options object.CopyOptions,
 ) (object.Fingerprint, error) {
-	if err := s.checkObjects(ctx, path, source.Path); err != nil {
+	if err := s.checkObjects(ctx, path, source.Path, options.Inheritance.Path); err != nil {
 		return object.Fingerprint{}, err
 	}
-	return s.Client.Copy(ctx, path, source, options)
+	return s.client.Copy(ctx, path, source, options)
 }
 
 func (s hiddenStore) Delete(ctx context.Context, path object.Path, options object.MutationOptions) error {
 	if err := s.checkObjects(ctx, path); err != nil {
 		return err
 	}
-	return s.Client.Delete(ctx, path, options)
+	return s.client.Delete(ctx, path, options)
 }
 
-// CreateUpload guards the other multipart calls too, which need an upload of the same path.
 func (s hiddenStore) CreateUpload(ctx context.Context, path object.Path, options object.PutOptions) (string, error) {
-	if err := s.checkObjects(ctx, path); err != nil {
+	if err := s.checkObjects(ctx, path, options.Inheritance.Path); err != nil {
 		return "", err
 	}
-	return s.Client.CreateUpload(ctx, path, options)
+	return s.client.CreateUpload(ctx, path, options)
+}
+
+func (s hiddenStore) UploadPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
+	if err := checkOutside(s.control, upload.Path); err != nil {
+		return object.ETag{}, err
+	}
+	return s.client.UploadPart(ctx, upload, partNumber, body)
 }
 
 func (s hiddenStore) UploadPartCopy(
 	ctx context.Context, upload object.Upload, partNumber int, source object.CopySource,
 ) (object.Fingerprint, error) {
-	if err := s.checkObjects(ctx, source.Path); err != nil {
+	if err := cmp.Or(checkOutside(s.control, upload.Path), s.checkObjects(ctx, source.Path)); err != nil {
 		return object.Fingerprint{}, err
 	}
-	return s.Client.UploadPartCopy(ctx, upload, partNumber, source)
+	return s.client.UploadPartCopy(ctx, upload, partNumber, source)
 }
 
 func (s hiddenStore) CompleteUpload(
@@ -165,23 +202,37 @@ func (s hiddenStore) CompleteUpload(
 	if err := s.checkObjects(ctx, upload.Path); err != nil {
 		return object.ETag{}, err
 	}
-	return s.Client.CompleteUpload(ctx, upload, parts, options)
+	return s.client.CompleteUpload(ctx, upload, parts, options)
+}
+
+func (s hiddenStore) AbortUpload(ctx context.Context, upload object.Upload) error {
+	if err := checkOutside(s.control, upload.Path); err != nil {
+		return err
+	}
+	return s.client.AbortUpload(ctx, upload)
+}
+
+func (s hiddenStore) ListParts(ctx context.Context, upload object.Upload) ([]object.Part, error) {
+	if err := checkOutside(s.control, upload.Path); err != nil {
+		return nil, err
+	}
+	return s.client.ListParts(ctx, upload)
 }
 
 func (s hiddenStore) ListUploads(ctx context.Context, prefix object.Path) ([]object.PendingUpload, error) {
-	uploads, err := s.Client.ListUploads(ctx, prefix)
-	return slices.DeleteFunc(uploads, func(upload object.PendingUpload) bool { return upload.Path.HasPrefix(s.control) }), err
+	uploads, err := s.client.ListUploads(ctx, prefix)
+	return slices.DeleteFunc(uploads, func(upload object.PendingUpload) bool { return s.isUnlisted(upload.Path) }), err
 }
 
 func (s hiddenStore) ListTags(ctx context.Context, path object.Path) ([]object.Tag, error) {
 	if err := s.checkObjects(ctx, path); err != nil {
 		return nil, err
 	}
-	return s.Client.ListTags(ctx, path)
+	return s.client.ListTags(ctx, path)
 }
 
 func (s hiddenStore) ListBuckets(ctx context.Context) ([]object.Bucket, error) {
-	buckets, err := s.Client.ListBuckets(ctx)
+	buckets, err := s.client.ListBuckets(ctx)
 	return slices.DeleteFunc(buckets,
 		func(bucket object.Bucket) bool { return object.NewPath(bucket.Name, "") == s.control }), err
 }
@@ -190,5 +241,21 @@ func (s hiddenStore) DeleteBucket(ctx context.Context, bucket string) error {
 	if bucket == s.control.Bucket() {
 		return checkOutside(s.control, s.control)
 	}
-	return s.Client.DeleteBucket(ctx, bucket)
+	return s.client.DeleteBucket(ctx, bucket)
+}
+
+// The other calls name no object.
+
+func (s hiddenStore) HeadBucket(ctx context.Context, bucket string) error {
+	return s.client.HeadBucket(ctx, bucket)
+}
+
+func (s hiddenStore) CreateBucket(ctx context.Context, bucket string) error {
+	return s.client.CreateBucket(ctx, bucket)
+}
+
+func (s hiddenStore) GetMaxStreamCount() int { return s.client.GetMaxStreamCount() }
+
+func (s hiddenStore) CheckConnectionShortage(bucket string) bool {
+	return s.client.CheckConnectionShortage(bucket)
 }

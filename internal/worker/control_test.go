@@ -10,13 +10,13 @@ import (
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 )
 
-func TestControlPrefixIsHidden(t *testing.T) {
+func TestControlPrefixAndTrashAreHidden(t *testing.T) {
 	ctx, server := t.Context(), emulatortest.Start(t)
 	client := storetest.Dial(t, server.Endpoint, emulatortest.AccessKeyID, emulatortest.SecretAccessKey)
 	direct := storetest.Session{T: t, Backend: client, Bucket: "shared", Name: "store"}
 	direct.ExpectError("CreateBucket", client.CreateBucket(ctx, direct.Bucket), nil)
-	visibleKeys := []string{"ops//a", "ops/ring", "ops/ring-2/a"}
-	for _, key := range append(visibleKeys, "ops/ring/peer-secret") {
+	visibleKeys := []string{".ringcache-trash-2", "ops//a", "ops/ring", "ops/ring-2/a"}
+	for _, key := range append(visibleKeys, "ops/ring/peer-secret", ".ringcache-trash/a", "ops/ring-2/.ringcache-trash/a") {
 		direct.Put(key, "content")
 	}
 	hidden := hiddenStore{client, "shared/ops/ring/"}
@@ -25,6 +25,7 @@ func TestControlPrefixIsHidden(t *testing.T) {
 	for _, path := range []object.Path{
 		"shared/ops/ring/peer-secret", "shared//ops/ring/peer-secret", "shared/ops//ring/peer-secret",
 		"shared/./ops/ring/peer-secret", "shared/a/../ops/ring/peer-secret", "other/../shared/ops/ring/peer-secret", "shared/ops/ring/../a",
+		"shared/.ringcache-trash/a", "shared/ops/ring-2/.ringcache-trash/a", "other/.ringcache-trash/a", "shared/.ringcache-trash//",
 	} {
 		errs, source := map[string]error{}, object.CopySource{Path: path}
 		_, errs["Head"] = hidden.Head(ctx, path)
@@ -37,6 +38,15 @@ func TestControlPrefixIsHidden(t *testing.T) {
 		_, errs["CreateUpload"] = hidden.CreateUpload(ctx, path, object.PutOptions{})
 		_, errs["UploadPartCopy"] = hidden.UploadPartCopy(ctx, object.Upload{Path: "shared/copy", ID: "1"}, 1, source)
 		_, errs["CompleteUpload"] = hidden.CompleteUpload(ctx, object.Upload{Path: path, ID: "1"}, nil, object.MutationOptions{})
+		_, errs["Inspect"] = hidden.Inspect(ctx, path)
+		_, errs["Get"] = hidden.Get(ctx, path, object.GetOptions{})
+		upload, inheriting := object.Upload{Path: path, ID: "1"}, object.PutOptions{Inheritance: object.Inheritance{Path: path}}
+		_, errs["UploadPart"] = hidden.UploadPart(ctx, upload, 1, object.Body{})
+		_, errs["UploadPartCopy to"] = hidden.UploadPartCopy(ctx, upload, 1, object.CopySource{Path: "shared/ops/ring"})
+		_, errs["ListParts"] = hidden.ListParts(ctx, upload)
+		errs["AbortUpload"] = hidden.AbortUpload(ctx, upload)
+		_, errs["Put that inherits"] = hidden.Put(ctx, "shared/copy", object.Body{}, inheriting)
+		_, errs["CreateUpload that inherits"] = hidden.CreateUpload(ctx, "shared/copy", inheriting)
 		_, errs["ListTags"] = hidden.ListTags(ctx, path)
 		errs["Delete"] = hidden.Delete(ctx, path, object.MutationOptions{})
 		for operation, err := range errs {
@@ -49,6 +59,10 @@ func TestControlPrefixIsHidden(t *testing.T) {
 	session := storetest.Session{T: t, Backend: hidden, Bucket: direct.Bucket, Name: "hidden"}
 	session.ExpectNames(session.NewListRequest("", ""), visibleKeys...)
 	session.ExpectNames(session.NewListRequest("ops/ring", "/"), "ops/ring", "ops/ring-2/")
+	session.ExpectNames(session.NewListRequest("ops/ring-2/", "/"), "ops/ring-2/a")
+	session.ExpectNames(session.NewListRequest(".ringcache-trash", "/"), ".ringcache-trash-2")
+	_, err := hidden.Put(ctx, "shared/.ringcache-trash", object.Body{}, object.PutOptions{})
+	session.ExpectError("Put of the trash's name", err, object.ErrAccessDenied)
 	for _, key := range visibleKeys {
 		_, err := hidden.Head(ctx, direct.Path(key))
 		session.ExpectError("Head "+key, err, nil)

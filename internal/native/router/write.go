@@ -98,9 +98,14 @@ func (r *Router) Delete(ctx context.Context, path object.Path, options object.Mu
 
 // CreateUpload implements object.Writer.
 func (r *Router) CreateUpload(ctx context.Context, path object.Path, options object.PutOptions) (string, error) {
-	return callAnywhere(ctx, r, nil, func(service native.Service) (string, error) {
+	uploadID, err := callAnywhere(ctx, r, nil, func(service native.Service) (string, error) {
 		return service.CreateUpload(ctx, path, options)
 	})
+	if options.KeepsMetadata {
+		replaced := object.CopySource{Path: path, Conditions: object.ReadConditions{IfMatch: options.Conditions.IfMatch}}
+		err = r.syncRejectedSource(ctx, &replaced, err)
+	}
+	return uploadID, err
 }
 
 // UploadPart implements object.Writer.

@@ -37,10 +37,8 @@ var unsupportedHeaders = []struct {
 	{"object-lock-", nil},
 	{"object-ownership", []string{"BucketOwnerEnforced"}},
 	{"rename-source", nil},
-	{"server-side-encryption", nil},
+	{"server-side-encryption-customer-", nil},
 	{"source-expected-bucket-owner", nil},
-	{"storage-class", []string{"STANDARD"}},
-	{"tagging", []string{"COPY", "REPLACE"}}, // the values of x-amz-tagging-directive
 	{"website-redirect-location", nil},
 	{"write-offset-bytes", nil},
 }
@@ -94,6 +92,24 @@ func (r *Request) ParseAttributes() (object.Attributes, error) {
 		return "", ErrMetadataTooLarge.Withf("user metadata has %d bytes, the limit is %d", metadataSize, MaxMetadataSize)
 	}
 	return object.NewAttributes(headers)
+}
+
+// ParseProperties returns the storage class, encryption, tags and ACL that a write asks for.
+func (r *Request) ParseProperties() (object.Properties, error) {
+	properties := object.ParseProperties(r.Headers.Get)
+	if properties.ACL == "private" { // It is every object's default, and some stores reject the header.
+		properties.ACL = ""
+	}
+	return properties, properties.Validate()
+}
+
+// ParseDirective reports whether the header name, such as x-amz-metadata-directive, is REPLACE.
+func (r *Request) ParseDirective(name string) (isReplaced bool, err error) {
+	directive := r.Headers.Get(name)
+	if directive != "" && directive != "COPY" && directive != "REPLACE" {
+		return false, object.ErrInvalidArgument.Withf("%s is %q, expected COPY or REPLACE", name, directive)
+	}
+	return directive == "REPLACE", nil
 }
 
 // ParseResponseOverrides returns the headers that the response-* parameters of a read replace.

@@ -38,11 +38,11 @@ func (c *call) startUploadDocument(root string, path object.Path) *s3api.Documen
 }
 
 func (c *call) createUpload(path object.Path) error {
-	attributes, err := c.request.ParseAttributes()
+	options, err := c.parsePutOptions()
 	if err != nil {
 		return err
 	}
-	uploadID, err := c.backend.CreateUpload(c.ctx, path, object.PutOptions{Attributes: attributes})
+	uploadID, err := c.backend.CreateUpload(c.ctx, path, options)
 	if err != nil {
 		return err
 	}

@@ -81,18 +81,36 @@ func (c *call) receiveUpload(store func(body object.Body) (object.ETag, error)) 
 	return nil
 }
 
+func (c *call) parsePutOptions() (object.PutOptions, error) {
+	attributes, attributesErr := c.request.ParseAttributes()
+	properties, err := c.request.ParseProperties()
+	return object.PutOptions{
+		Attributes: attributes, Properties: properties, Conditions: c.request.ParseWriteConditions(), Confirmer: c,
+	}, cmp.Or(attributesErr, err)
+}
+
 func (c *call) putObject(path object.Path) error {
-	attributes, err := c.request.ParseAttributes()
+	options, err := c.parsePutOptions()
 	if err != nil {
 		return err
 	}
 	return c.receiveUpload(func(body object.Body) (object.ETag, error) {
-		etag, err := c.backend.Put(c.ctx, path, body, object.PutOptions{
-			Confirmer:  c,
-			Attributes: attributes, Conditions: c.request.ParseWriteConditions(),
-		})
+		etag, err := c.backend.Put(c.ctx, path, body, options)
 		return etag, c.finishWrite(path, etag, err)
 	})
+}
+
+func (c *call) parseCopyOptions() (options object.CopyOptions, err error) {
+	var attributesErr, tagsErr error
+	options.PutOptions, err = c.parsePutOptions()
+	options.ReplaceAttributes, attributesErr = c.request.ParseDirective("x-amz-metadata-directive")
+	options.ReplaceTags, tagsErr = c.request.ParseDirective("x-amz-tagging-directive")
+	options.AnnotationDirective = c.request.Headers.Get("x-amz-object-annotation-directive")
+	options.ChecksumAlgorithm = c.request.Headers.Get("x-amz-checksum-algorithm")
+	if !options.ReplaceAttributes {
+		options.Attributes = "" // S3 ignores them too.
+	}
+	return options, cmp.Or(err, attributesErr, tagsErr)
 }
 
 func (c *call) parseCopySource() (object.CopySource, error) {
@@ -111,16 +129,9 @@ func (c *call) copyObject(path object.Path) error {
 	if source.Range.IsSet {
 		return object.ErrInvalidArgument.Withf("x-amz-copy-source-range is valid only for UploadPartCopy")
 	}
-	options := object.CopyOptions{PutOptions: object.PutOptions{Conditions: c.request.ParseWriteConditions(), Confirmer: c}}
-	switch directive := c.request.Headers.Get("x-amz-metadata-directive"); directive {
-	case "", "COPY":
-	case "REPLACE":
-		options.ReplaceAttributes = true
-		if options.Attributes, err = c.request.ParseAttributes(); err != nil {
-			return err
-		}
-	default:
-		return object.ErrInvalidArgument.Withf("x-amz-metadata-directive is %q, expected COPY or REPLACE", directive)
+	options, err := c.parseCopyOptions()
+	if err != nil {
+		return err
 	}
 	guard, sourceRequest := c.server.config.Guard, c.newGuardRequest(source.Path)
 	if err := guard.AdmitCopy(c.ctx, &sourceRequest, &options); err != nil {

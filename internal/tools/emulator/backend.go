@@ -14,12 +14,10 @@ import (
 type backend struct{ *Emulator }
 
 func (b backend) Head(ctx context.Context, path object.Path) (object.Info, error) {
-	return runRequest(b.newRequest(ctx, path), func() (object.Info, error) {
+	r := b.newRequest(ctx, path)
+	return runRequest(r, func() (object.Info, error) {
 		info, err := b.storage.Head(ctx, path)
-		if err == nil && b.isArchived(path) {
-			info.Attributes = info.Attributes.WithStorageClass(object.StorageClassGlacier)
-		}
-		return info, err
+		return r.addResponseHeaders(info), err
 	})
 }
 
@@ -27,16 +25,18 @@ func (b backend) Get(ctx context.Context, path object.Path, options object.GetOp
 	r := b.newRequest(ctx, path)
 	options.Conditions = filterConditions(r, options.Conditions)
 	result, err := runRequest(r, func() (object.GetResult, error) {
-		if err := r.checkReadable(path); err != nil {
-			return object.GetResult{}, err
+		result, err := b.storage.Get(ctx, path, options)
+		if r.isUnreadable(path, result.Info) {
+			return object.GetResult{Body: result.Body}, errArchived
 		}
-		return b.storage.Get(ctx, path, options)
+		result.Info = r.addResponseHeaders(result.Info)
+		return result, err
 	})
 	switch {
 	case err == nil:
 		result.Body = &responseBody{Closer: result.Body, source: b.paceStream(result.Body), request: r, length: result.Length}
 	case result.Body != nil:
-		_ = result.Body.Close() // The response is lost, and err says so.
+		_ = result.Body.Close() // The response is lost or refused, and err says so.
 		result.Body = nil
 	}
 	return result, err
@@ -51,7 +51,7 @@ func (r request) cloneWriteConditions(conditions object.WriteConditions) object.
 func (r request) clonePutOptions(options object.PutOptions) object.PutOptions {
 	return object.PutOptions{
 		Attributes: object.Attributes(strings.Clone(string(options.Attributes))),
-		Conditions: r.cloneWriteConditions(options.Conditions),
+		Properties: options.Properties, Conditions: r.cloneWriteConditions(options.Conditions),
 	}
 }
 
@@ -75,7 +75,7 @@ func (b backend) Copy(
 	path, source.Path, options.PutOptions = path.Clone(), source.Path.Clone(), r.clonePutOptions(options.PutOptions)
 	source.Conditions.IfMatch, source.Conditions.IfNoneMatch = strings.Clone(source.Conditions.IfMatch), strings.Clone(source.Conditions.IfNoneMatch)
 	return runRequest(r, func() (object.Fingerprint, error) {
-		if err := r.checkReadable(source.Path); err != nil {
+		if err := r.checkCopySource(source.Path); err != nil {
 			return object.Fingerprint{}, err
 		}
 		return b.storage.Copy(ctx, path, source, options)
@@ -104,7 +104,7 @@ func (b backend) UploadPartCopy(
 ) (object.Fingerprint, error) {
 	r := b.newRequest(ctx, upload.Path)
 	return runRequest(r, func() (object.Fingerprint, error) {
-		if err := r.checkReadable(source.Path); err != nil {
+		if err := r.checkCopySource(source.Path); err != nil {
 			return object.Fingerprint{}, err
 		}
 		return b.storage.UploadPartCopy(ctx, upload, partNumber, source)

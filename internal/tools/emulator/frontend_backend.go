@@ -86,7 +86,7 @@ func (b shardedBackend) Delete(ctx context.Context, path object.Path, options ob
 
 func (b shardedBackend) CreateUpload(ctx context.Context, path object.Path, options object.PutOptions) (string, error) {
 	call := shardCall{Method: methodCreateUpload, Path: path}
-	call.Write.Attributes = options.Attributes
+	call.Write.PutOptions = options
 	reply, err := b.callHolder(ctx, call, nil)
 	return reply.UploadID, err
 }
@@ -121,8 +121,8 @@ func (b shardedBackend) ListParts(ctx context.Context, upload object.Upload) ([]
 }
 
 func (b shardedBackend) ListTags(ctx context.Context, path object.Path) ([]object.Tag, error) {
-	_, err := b.Head(ctx, path)
-	return nil, err
+	reply, err := b.callHolder(ctx, shardCall{Method: methodListTags, Path: path}, nil)
+	return reply.Tags, err
 }
 
 func (b shardedBackend) ListBuckets(ctx context.Context) ([]object.Bucket, error) {

@@ -1,7 +1,10 @@
 package emulator
 
 import (
+	"fmt"
+
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/s3/s3server"
 	"github.com/loxbridge/ringcache/internal/tools/emulator/storage"
 )
 
@@ -31,15 +34,33 @@ func (e *Emulator) isArchived(path object.Path) bool {
 	return e.limits.Load().ArchivedPrefixes.findPrefix(path) != ""
 }
 
-// checkReadable rejects a read of the bytes of an archived object.
-func (r request) checkReadable(path object.Path) error {
-	if !r.isArchived(path) {
-		return nil
+// isUnreadable reports whether info, the stored version of path, is archived.
+func (r request) isUnreadable(path object.Path, info object.Info) bool {
+	return info.Exists() && (r.isArchived(path) || info.Attributes.GetStorageClass().IsArchived())
+}
+
+// checkCopySource rejects an archived object. The copy reports every other error.
+func (r request) checkCopySource(path object.Path) error {
+	if info, _ := r.storage.Head(r.ctx, path); r.isUnreadable(path, info) {
+		return errArchived
 	}
-	if _, err := r.storage.Head(r.ctx, path); err != nil {
-		return err
+	return nil
+}
+
+// addResponseHeaders returns the stored info of the request's path as a read reports it.
+func (r request) addResponseHeaders(info object.Info) object.Info {
+	if !info.Exists() || r.operation == s3server.Unknown { // A copy on another shard needs the tags.
+		return info
 	}
-	return errArchived
+	info.Attributes = storage.ReplaceTagsWithCount(info.Attributes)
+	if r.isArchived(r.path) {
+		info.Attributes = info.Attributes.WithStorageClass(object.StorageClassGlacier)
+	}
+	if r.limits.Load().VersionedPrefixes.findPrefix(r.path) != "" {
+		versionID := fmt.Sprintf("%x.%x", object.HashVersion(r.path, info.ETag), info.LastModified)
+		info.Attributes = info.Attributes.With("x-amz-version-id", versionID)
+	}
+	return info
 }
 
 func (e *Emulator) setStorageClasses(bucket string, compact storage.CompactPage) (storage.CompactPage, error) {

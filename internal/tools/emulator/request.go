@@ -9,7 +9,6 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/s3/s3server"
-	"github.com/loxbridge/ringcache/internal/tools/emulator/storage"
 )
 
 // request is one call of the backend, with the faults that apply to it.
@@ -65,9 +64,6 @@ func runRequest[T any](r request, apply func() (T, error)) (result T, err error)
 		return result, object.ErrInternal.Withf("injected fault: the write may be applied later")
 	}
 	result, err = apply()
-	if err == nil && current.EncryptsWithKMS {
-		object.ReportEncryption(r.ctx, storage.EncryptionHeaders)
-	}
 	if errors.Is(err, object.ErrNotFound) && (r.operation == s3server.HeadObject || r.operation == s3server.GetObject) {
 		err = cmp.Or(r.checkListPermission(), err)
 	}

@@ -37,6 +37,8 @@ type Settings struct {
 	ListablePrefixes PrefixList `json:"listable_prefixes"`
 	// ArchivedPrefixes hold objects of the storage class GLACIER, whose bytes cannot be read.
 	ArchivedPrefixes PrefixList `json:"archived_prefixes"`
+	// VersionedPrefixes hold objects whose reads report a version ID. Their earlier versions are not kept.
+	VersionedPrefixes PrefixList `json:"versioned_prefixes"`
 	// EncryptsWithKMS is the default encryption SSE-KMS: a new object has encryption headers and an ETag that is no MD5.
 	EncryptsWithKMS bool `json:"kms"`
 	// KeepsETagOnCopy gives a copy the ETag of its source, also if that is of a multipart upload.
@@ -109,6 +111,7 @@ func (s *Settings) AddFlags(flags *pflag.FlagSet) {
 	addPrefixes(&s.SharedPrefixes, "store-shared-prefixes", "each with one request rate for everything under it")
 	addPrefixes(&s.ListablePrefixes, "store-listable-prefixes", "outside which listings are denied")
 	addPrefixes(&s.ArchivedPrefixes, "store-archived-prefixes", "whose objects have the storage class GLACIER")
+	addPrefixes(&s.VersionedPrefixes, "store-versioned-prefixes", "whose objects have a version ID")
 	flags.BoolVar(&s.EncryptsWithKMS, "store-kms", s.EncryptsWithKMS, "give new objects the headers and ETags of SSE-KMS")
 	flags.BoolVar(&s.KeepsETagOnCopy, "store-keeps-etag-on-copy", s.KeepsETagOnCopy, "give a copy the ETag of its source")
 	flags.StringVar(&s.ExpiredToken, "store-expired-token", s.ExpiredToken, "session `token` that gets 400 ExpiredToken")

@@ -98,7 +98,7 @@ func (b backend) applyCall(
 	case methodDelete:
 		err = b.Delete(ctx, path, object.MutationOptions{Conditions: call.Write.Conditions})
 	case methodCreateUpload:
-		reply.UploadID, err = b.CreateUpload(ctx, path, object.PutOptions{Attributes: call.Write.Attributes})
+		reply.UploadID, err = b.CreateUpload(ctx, path, call.Write.PutOptions)
 	case methodUploadPart:
 		reply.Info.ETag, err = b.UploadPart(ctx, upload, call.PartNumber, body)
 	case methodUploadPartCopy:
@@ -119,6 +119,8 @@ func (b backend) applyCall(
 		reply.Uploads, err = b.ListUploads(ctx, path)
 	case methodListParts:
 		reply.Parts, err = b.ListParts(ctx, upload)
+	case methodListTags:
+		reply.Tags, err = b.ListTags(ctx, path)
 	default:
 		err = object.ErrNotImplemented.Withf("method %d is unknown", call.Method)
 	}

@@ -44,6 +44,7 @@ const (
 	methodDeleteBucket
 	methodListUploads
 	methodListParts
+	methodListTags
 )
 
 // shardCall has the arguments of every method.
@@ -95,6 +96,7 @@ type shardReply struct {
 	Buckets      []object.Bucket        `cbor:"10,keyasint,omitzero"`
 	Uploads      []object.PendingUpload `cbor:"11,keyasint,omitzero"`
 	Parts        []object.Part          `cbor:"12,keyasint,omitzero"`
+	Tags         []object.Tag           `cbor:"13,keyasint,omitzero"`
 }
 
 // responseFaults are the errors that tell the S3 server how to fail, and have no S3 code.

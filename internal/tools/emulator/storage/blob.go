@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"crypto/md5"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -65,9 +64,6 @@ func (s *Storage) storeBody(body object.Body, link func(*transaction, *record) e
 	if err != nil {
 		s.removeFiles([]blob{received})
 		return object.Fingerprint{}, err
-	}
-	if s.IsEncrypting.Load() {
-		rand.Read(etag.Digest[:])
 	}
 	stored := record{blobs: []blob{received}}
 	stored.ETag, stored.Size = etag, body.Size

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"sort"
 
 	bolt "go.etcd.io/bbolt"
@@ -65,6 +66,14 @@ func (c *objectCursor) getCurrent() (path object.Path, version object.Fingerprin
 	}
 	object.DecodeFingerprint(c.storedValue, &version)
 	return c.storedPath, version
+}
+
+// getStorageClass returns that of the current object.
+func (c *objectCursor) getStorageClass() object.StorageClass {
+	if c.isProcedural() || !bytes.Contains(c.storedValue, []byte(object.AttributeStorageClass)) {
+		return object.StorageClassStandard
+	}
+	return decodeRecord(c.storedValue).Attributes.GetStorageClass()
 }
 
 func (c *objectCursor) advance() {

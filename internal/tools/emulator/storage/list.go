@@ -52,7 +52,7 @@ func (s *Storage) listPage(tx *bolt.Tx, request object.ListRequest) (CompactPage
 			page.NextToken = EncodeToken(page.lastName)
 			return page.CompactPage, nil
 		case commonPrefix != "":
-			page.addEntry(commonPrefix.Key(), object.Fingerprint{})
+			page.addEntry(commonPrefix.Key(), object.Fingerprint{}, object.StorageClassStandard)
 			cursor.seek(computePrefixEnd(commonPrefix))
 		case cursor.isProcedural() && (delimiter == "" || delimiter == "/"):
 			// The keys of a dataset have their slashes at equal positions, so none in the range has a common prefix.
@@ -60,7 +60,7 @@ func (s *Storage) listPage(tx *bolt.Tx, request object.ListRequest) (CompactPage
 			page.addRange(cursor.datasets[0].Dataset, cursor.index, count)
 			cursor.skipProcedural(count)
 		default:
-			page.addEntry(path.Key(), version)
+			page.addEntry(path.Key(), version, cursor.getStorageClass())
 			cursor.advance()
 		}
 	}

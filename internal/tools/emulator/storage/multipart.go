@@ -120,8 +120,8 @@ func (t *transaction) deleteUpload(upload object.Upload, retained map[int]bool) 
 }
 
 // CreateUpload implements object.Writer.
-func (s *Storage) CreateUpload(_ context.Context, path object.Path, options object.PutOptions) (uploadID string, err error) {
-	if options.Attributes, err = s.completeAttributes(options.Attributes); err != nil {
+func (s *Storage) CreateUpload(ctx context.Context, path object.Path, options object.PutOptions) (uploadID string, err error) {
+	if options.Attributes, err = s.completeAttributes(&options); err != nil {
 		return "", err
 	}
 	err = s.mutate(func(tx *transaction) error {
@@ -133,20 +133,23 @@ func (s *Storage) CreateUpload(_ context.Context, path object.Path, options obje
 		uploadID = fmt.Sprintf("%016x%s", upload.rank, rand.Text())
 		upload.Upload = object.Upload{Path: path, ID: uploadID}
 		tx.putUpload(upload)
+		applyEncryption(ctx, upload.attributes, nil)
 		return nil
 	})
 	return uploadID, err
 }
 
-func (s *Storage) putPart(upload object.Upload, partNumber int, body object.Body) (object.Fingerprint, error) {
+func (s *Storage) putPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.Fingerprint, error) {
 	if partNumber < 1 || partNumber > maxPartNumber {
 		return object.Fingerprint{}, object.ErrInvalidArgument.Withf("part number is %d, expected 1 to %d",
 			partNumber, maxPartNumber)
 	}
 	return s.storeBody(body, func(tx *transaction, part *record) error {
-		if _, err := findUpload(tx.Tx, upload); err != nil {
+		pending, err := findUpload(tx.Tx, upload)
+		if err != nil {
 			return err
 		}
+		applyEncryption(ctx, pending.attributes, part)
 		key := encodePartKey(upload, partNumber)
 		tx.deleteBlobs(decodeRecord(tx.Bucket(partTable).Get(key)).blobs)
 		part.LastModified = time.Now().Unix()
@@ -156,8 +159,8 @@ func (s *Storage) putPart(upload object.Upload, partNumber int, body object.Body
 }
 
 // UploadPart implements object.Writer.
-func (s *Storage) UploadPart(_ context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
-	version, err := s.putPart(upload, partNumber, body)
+func (s *Storage) UploadPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
+	version, err := s.putPart(ctx, upload, partNumber, body)
 	return version.ETag, err
 }
 
@@ -173,7 +176,7 @@ func (s *Storage) UploadPartCopy(
 	if source.Range.IsSet && source.Range.Length > result.Length {
 		return object.Fingerprint{}, object.ErrInvalidArgument.Withf("the copy range ends beyond the source's size of %d bytes", result.Size)
 	}
-	return s.putPart(upload, partNumber, object.Body{Reader: result.Body, Size: result.Length})
+	return s.putPart(ctx, upload, partNumber, object.Body{Reader: result.Body, Size: result.Length})
 }
 
 // assembleParts returns the object made of the requested parts, and the set of their numbers.
@@ -206,7 +209,7 @@ func assembleParts(stored map[int]record, requested []object.Part) (assembled re
 
 // CompleteUpload implements object.Writer. The object's Last-Modified is the time at which the upload was created.
 func (s *Storage) CompleteUpload(
-	_ context.Context, upload object.Upload, parts []object.Part, options object.MutationOptions,
+	ctx context.Context, upload object.Upload, parts []object.Part, options object.MutationOptions,
 ) (etag object.ETag, err error) {
 	err = s.mutate(func(tx *transaction) error {
 		pending, err := findUpload(tx.Tx, upload)
@@ -221,10 +224,11 @@ func (s *Storage) CompleteUpload(
 		if err != nil {
 			return err
 		}
-		if options.Conditions.IfMatch != "" && pending.events&pathWritten != 0 ||
-			options.Conditions.IfNoneMatch != "" && pending.events&pathDeleted != 0 {
+		if (options.Conditions.IfMatch != "" && pending.events&pathWritten != 0) ||
+			(options.Conditions.IfNoneMatch != "" && pending.events&pathDeleted != 0) {
 			return object.ErrConflict
 		}
+		applyEncryption(ctx, pending.attributes, nil)
 		etag, next.Attributes, next.LastModified = next.ETag, pending.attributes, pending.initiatedAt
 		if pending.events&uploadSuperseded != 0 {
 			tx.deleteUpload(upload, nil)

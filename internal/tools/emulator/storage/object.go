@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"strings"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -15,11 +14,8 @@ import (
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 )
 
-const (
-	maxUserMetadataSize = 2048
-	// maxOpenAttempts bounds how often Get looks up an object again because an overwrite removed its file.
-	maxOpenAttempts = 100
-)
+// maxOpenAttempts bounds how often Get looks up an object again because an overwrite removed its file.
+const maxOpenAttempts = 100
 
 // findObject returns the current version at path, which may be "absent". A procedural object has no blobs.
 func (s *Storage) findObject(tx *bolt.Tx, path object.Path) (record, error) {
@@ -84,36 +80,10 @@ func (s *Storage) Get(_ context.Context, path object.Path, options object.GetOpt
 	return result, err
 }
 
-// EncryptionHeaders are the attributes of an object under SSE-KMS.
-const EncryptionHeaders object.Attributes = "x-amz-server-side-encryption: aws:kms\r\n" +
-	"x-amz-server-side-encryption-aws-kms-key-id: arn:aws:kms:us-east-1:000000000000:key/emulator\r\n"
-
-// completeAttributes validates attributes, and adds S3's default Content-Type and the default encryption.
-func (s *Storage) completeAttributes(attributes object.Attributes) (object.Attributes, error) {
-	headers, userMetadataSize := map[string]string{"content-type": "binary/octet-stream"}, 0
-	for name, value := range attributes.All() {
-		headers[name] = value
-		if userName, isUserMetadata := strings.CutPrefix(name, "x-amz-meta-"); isUserMetadata {
-			userMetadataSize += len(userName) + len(value)
-		}
-	}
-	if userMetadataSize > maxUserMetadataSize {
-		return "", errMetadataTooLarge.Withf("user metadata has %d bytes, the limit is %d",
-			userMetadataSize, maxUserMetadataSize)
-	}
-	for name, value := range EncryptionHeaders.All() {
-		delete(headers, name) // A copy does not inherit them.
-		if s.IsEncrypting.Load() {
-			headers[name] = value
-		}
-	}
-	return object.NewAttributes(headers)
-}
-
 // checkWrite evaluates the conditions of a PUT, a copy or a Complete, and returns the version that it would replace.
 func (s *Storage) checkWrite(tx *bolt.Tx, path object.Path, conditions object.WriteConditions) (record, error) {
-	if conditions.IfMatch == "*" ||
-		conditions.IfNoneMatch != "" && (conditions.IfNoneMatch != "*" || conditions.IfMatch != "") {
+	isExclusiveCreate := conditions == object.WriteConditions{IfNoneMatch: "*"}
+	if conditions.IfMatch == "*" || (conditions.IfNoneMatch != "" && !isExclusiveCreate) {
 		return record{}, object.ErrNotImplemented.Withf("If-Match is %q and If-None-Match is %q, expected either If-Match with an ETag or If-None-Match: *",
 			conditions.IfMatch, conditions.IfNoneMatch)
 	}
@@ -144,14 +114,17 @@ func (s *Storage) replaceObject(tx *transaction, path object.Path, current, next
 	tx.notifyUploads(path, !next.Exists(), rank)
 }
 
-func (s *Storage) putObject(path object.Path, body object.Body, options object.PutOptions, etag object.ETag) (object.Fingerprint, error) {
-	attributes, err := s.completeAttributes(options.Attributes)
+func (s *Storage) putObject(
+	ctx context.Context, path object.Path, body object.Body, options object.PutOptions, etag object.ETag,
+) (object.Fingerprint, error) {
+	attributes, err := s.completeAttributes(&options)
 	if err != nil {
 		return object.Fingerprint{}, err
 	}
 	return s.storeBody(body, func(tx *transaction, next *record) error {
 		current, err := s.checkWrite(tx.Tx, path, options.Conditions)
 		if err == nil {
+			applyEncryption(ctx, attributes, next)
 			next.Attributes, next.LastModified, next.ETag = attributes, time.Now().Unix(), cmp.Or(etag, next.ETag)
 			s.replaceObject(tx, path, &current, next, highestRank)
 		}
@@ -160,8 +133,8 @@ func (s *Storage) putObject(path object.Path, body object.Body, options object.P
 }
 
 // Put implements object.Writer.
-func (s *Storage) Put(_ context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
-	version, err := s.putObject(path, body, options, object.ETag{})
+func (s *Storage) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
+	version, err := s.putObject(ctx, path, body, options, object.ETag{})
 	return version.ETag, err
 }
 
@@ -193,16 +166,19 @@ func (s *Storage) Copy(
 	}
 	defer result.Body.Close()
 	if !options.ReplaceAttributes {
-		if path == source.Path {
-			return object.Fingerprint{}, errInvalidRequest.Withf("a copy of key %q onto itself must replace its metadata", path.Key())
+		if properties := options.Properties; path == source.Path && properties.StorageClass == "" && properties.Encryption.Algorithm == "" {
+			return object.Fingerprint{}, errInvalidRequest.Withf("a copy of key %q onto itself must replace its metadata, storage class or encryption", path.Key())
 		}
 		options.Attributes = result.Attributes
+	}
+	if !options.ReplaceTags {
+		options.Properties.Tags = result.Attributes.Get(object.HeaderTags)
 	}
 	var etag object.ETag
 	if s.KeepsETagOnCopy.Load() {
 		etag = result.ETag
 	}
-	return s.putObject(path, object.Body{Reader: result.Body, Size: result.Length}, options.PutOptions, etag)
+	return s.putObject(ctx, path, object.Body{Reader: result.Body, Size: result.Length}, options.PutOptions, etag)
 }
 
 // Delete implements object.Writer.

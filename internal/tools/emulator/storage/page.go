@@ -56,9 +56,9 @@ type pageBuilder struct {
 	lastName    string
 }
 
-func (b *pageBuilder) addEntry(name string, version object.Fingerprint) {
+func (b *pageBuilder) addEntry(name string, version object.Fingerprint, class object.StorageClass) {
 	last := &b.Segments[len(b.Segments)-1]
-	last.Entries, b.lastName = last.Entries.Append(name, version), name
+	last.Entries, b.lastName = last.Entries.AppendWithClass(name, version, class), name
 	b.Count++
 }
 

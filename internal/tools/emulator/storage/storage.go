@@ -7,7 +7,6 @@
 package storage
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -37,7 +36,7 @@ var (
 type Storage struct {
 	// KeepsETagOnCopy gives a copy the ETag of its source.
 	KeepsETagOnCopy atomic.Bool
-	// IsEncrypting gives new objects EncryptionHeaders and random ETags, as SSE-KMS does. Their bytes are stored as they are.
+	// IsEncrypting makes SSE-KMS the default encryption, which gives random ETags. The bytes are stored as they are.
 	IsEncrypting atomic.Bool
 
 	database      *bolt.DB
@@ -120,10 +119,4 @@ func (s *Storage) Close() error {
 	close(s.closing)
 	<-s.finished
 	return s.database.Close()
-}
-
-// ListTags implements object.Catalog. No object has tags, because no write accepts any.
-func (s *Storage) ListTags(ctx context.Context, path object.Path) ([]object.Tag, error) {
-	_, err := s.Head(ctx, path)
-	return nil, err
 }
