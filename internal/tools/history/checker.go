@@ -131,7 +131,11 @@ func (c *Checker) showLocked(path object.Path, shown Event) {
 	if shown.Version == Present {
 		check = c.getPathLocked(path).checkPresence
 	}
-	if violation := check(shown); violation != nil {
+	violation := check(shown)
+	if violation == nil && shown.IsStrict {
+		violation = c.getPathLocked(path).checkStrict(shown)
+	}
+	if violation != nil {
 		c.reportLocked(*violation)
 	}
 }

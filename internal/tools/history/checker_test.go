@@ -21,10 +21,10 @@ func parseVersion(text string) Version {
 
 // runScript runs commands separated by semicolons. Keys are in the bucket b, version 0 is absent, and * is Present.
 //
-//	put|direct|read|firstread|store KEY VERSION, sync KEY, syncprefix PREFIX, wait SECONDS: one whole request
-//	begin; end KEY VERSION: a read that overlaps other requests
+//	put|direct|read|firstread|strictread|store KEY VERSION, sync KEY, syncprefix PREFIX, wait SECONDS: one whole request
+//	begin|beginstrict; end KEY VERSION: a read that overlaps other requests
 //	beginput KEY VERSION; ack|reject VERSION: a write-through that overlaps other requests
-//	list|firstlist PREFIX DELIMITER START_AFTER ("-" is empty); next; page|last NAME[=VERSION]...: a listing
+//	list|firstlist|strictlist PREFIX DELIMITER START_AFTER ("-" is empty); next; page|last NAME[=VERSION]...: a listing
 func runScript(script string) *Checker {
 	var now time.Duration
 	markers, _ := object.ParseMarkers("default")
@@ -44,6 +44,10 @@ func runScript(script string) *Checker {
 			checker.Begin("reader").EndRead(path, version)
 		case "firstread":
 			checker.Begin("reader").EndFirstRead(path, version)
+		case "strictread":
+			checker.Begin("reader").MarkStrict().EndRead(path, version)
+		case "beginstrict":
+			request = checker.Begin("slow").MarkStrict()
 		case "store":
 			checker.Begin("auditor").EndStoreRead(path, version)
 		case "sync":
@@ -64,10 +68,12 @@ func runScript(script string) *Checker {
 			writes[arguments[0]].End(Acknowledged)
 		case "reject":
 			writes[arguments[0]].End(Rejected)
-		case "list", "firstlist":
+		case "list", "firstlist", "strictlist":
 			listing = checker.BeginListing("lister", path, strings.Trim(arguments[1], "-"), strings.Trim(arguments[2], "-"))
 			if fields[0] == "firstlist" {
 				listing.MarkFirst()
+			} else if fields[0] == "strictlist" {
+				listing.MarkStrict()
 			}
 		case "next":
 			listing.BeginPage()
@@ -98,6 +104,14 @@ func TestScripts(t *testing.T) {
 		{"stale after acknowledged delete", P2, "put k 1; put k 0; read k 1"},
 		{"absent after acknowledgment", P2, "put k 1; read k 0"},
 		{"read that overlaps the write", "", "put k 1; begin; put k 2; read k 2; end k 1"},
+		{"strict read of a replaced version", P3, "direct k 1; direct k 2; strictread k 1"},
+		{"strict read misses a new file", P3, "direct k 1; strictread k 0"},
+		{"strict read that overlaps the write", "", "direct k 1; beginstrict; direct k 2; end k 1; strictread k 2"},
+		{"going back after a strict read", P2, "direct k 1; direct k 2; strictread k 2; read k 1"},
+		{"strict listing of a replaced version", P3, "direct k 1; direct k 2; strictlist - - -; last k=1"},
+		{"strict listing omits a new file", P3, "direct a 1; direct b 2; strictlist - - -; page a=1; next; last"},
+		{"strict listing of a removed directory", P3, "direct d/k 1; direct d/k 0; strictlist - / -; last d/"},
+		{"strict listing that overlaps the writes", "", "direct d/k 1; strictlist - / -; direct d/k 0; direct k 2; last d/"},
 		{"going back", P2, "direct k 1; direct k 2; read k 2; read k 1"},
 		{"going back during a write", P2, "put k 1; beginput k 2; read k 2; read k 1"},
 		{"repeated version", "", "direct k 1; direct k 2; direct k 1; read k 1; read k 2; read k 1"},

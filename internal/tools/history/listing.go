@@ -31,6 +31,7 @@ type Listing struct {
 	// isFirst is true until the first page of a first listing has ended. publications are those of the current page.
 	isFirst      bool
 	publications []publication
+	isStrict     bool
 }
 
 // BeginListing starts a listing and the request for its first page. The caller must call Close.
@@ -78,7 +79,7 @@ func (l *Listing) EndPage(entries []Entry, isLast bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	page := l.current.event
-	page.Kind, page.End = KindList, c.tickLocked()
+	page.Kind, page.End, page.IsStrict = KindList, c.tickLocked(), l.isStrict
 	c.checkedCount++
 	if l.checkNamesLocked(entries, page) {
 		l.publishMarkersLocked(entries, page)
@@ -153,6 +154,9 @@ func (l *Listing) checkDirectoryLocked(directory object.Path, page Event) {
 	c := l.checker
 	paths := c.getPathsUnderLocked(directory, "")
 	if slices.ContainsFunc(paths, func(path object.Path) bool { return c.paths[path].canExist(page.Start) }) {
+		if page.IsStrict {
+			c.checkStrictDirectoryLocked(directory, page)
+		}
 		return
 	}
 	violation := Violation{

@@ -15,7 +15,7 @@ type Promise string
 const (
 	P1 Promise = "P1" // an acknowledged write is in the store
 	P2 Promise = "P2" // no path goes back to a version older than one acknowledged or shown
-	P3 Promise = "P3" // a direct write is visible within the staleness bound, or after a sync
+	P3 Promise = "P3" // a direct write is visible within the staleness bound, after a sync, or to a strict read
 	P4 Promise = "P4" // a read returns the bytes of the version that its metadata names
 	P5 Promise = "P5" // no answer is guessed or mixed
 	P6 Promise = "P6" // a first lookup finds a new path, and a commit marker publishes its directory
@@ -42,11 +42,12 @@ const (
 
 // Event is one request.
 type Event struct {
-	Start   time.Duration `json:"start_ns"`
-	End     time.Duration `json:"end_ns"`
-	Client  string        `json:"client"`
-	Kind    Kind          `json:"kind"`
-	Version Version       `json:"version"`
+	Start    time.Duration `json:"start_ns"`
+	End      time.Duration `json:"end_ns"`
+	Client   string        `json:"client"`
+	Kind     Kind          `json:"kind"`
+	Version  Version       `json:"version"`
+	IsStrict bool          `json:"is_strict,omitempty"`
 	// Marker is the path of a KindMarker.
 	Marker object.Path `json:"marker,omitempty"`
 }

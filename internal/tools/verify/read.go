@@ -15,6 +15,14 @@ import (
 // maxPageCount bounds the pages that one listing operation reads.
 const maxPageCount = 8
 
+func (c *client) beginRead() history.Request {
+	request := c.checker.Begin(c.name)
+	if c.target.isStrict {
+		return request.MarkStrict()
+	}
+	return request
+}
+
 // endRead records the answer to a stat or read, and returns the content that it names.
 func (c *client) endRead(request history.Request, k key, fingerprint object.Fingerprint, err error) (content, error) {
 	if errors.Is(err, object.ErrNotFound) {
@@ -58,14 +66,14 @@ func (c *client) stat(ctx context.Context, k key) error {
 	if c.target.router == nil {
 		return c.head(ctx, k)
 	}
-	request := c.checker.Begin(c.name)
+	request := c.beginRead()
 	fingerprint, err := c.target.router.Stat(ctx, k.path)
 	_, err = c.endRead(request, k, fingerprint, err)
 	return err
 }
 
 func (c *client) head(ctx context.Context, k key) error {
-	request := c.checker.Begin(c.name)
+	request := c.beginRead()
 	info, err := c.target.Reader.Head(ctx, k.path)
 	shown, err := c.endRead(request, k, info.Fingerprint, err)
 	c.checkAttributes(k, shown, info.Attributes)
@@ -85,7 +93,7 @@ func pickRange(k key) object.Range {
 }
 
 func (c *client) get(ctx context.Context, k key) error {
-	options, request := object.GetOptions{Range: pickRange(k)}, c.checker.Begin(c.name)
+	options, request := object.GetOptions{Range: pickRange(k)}, c.beginRead()
 	if options.Range.IsSet {
 		options.Conditions.IfMatch = "*" // The range is no part of a longer read, so any version will do.
 	}
@@ -127,7 +135,7 @@ func (c *client) ignoreIfReplaced(ctx context.Context, k key, version object.Fin
 
 // readPinned reads as an open file does: first the version, then bytes of that version.
 func (c *client) readPinned(ctx context.Context, k key) error {
-	request := c.checker.Begin(c.name)
+	request := c.beginRead()
 	fingerprint, err := c.target.router.Stat(ctx, k.path)
 	shown, err := c.endRead(request, k, fingerprint, err)
 	if shown.size == 0 {
@@ -163,6 +171,9 @@ func (c *client) beginListing(request object.ListRequest) *history.Listing {
 	listing := c.checker.BeginListing(c.name, request.Prefix, request.Delimiter, request.StartAfter)
 	if c.isFirst {
 		listing.MarkFirst()
+	}
+	if c.target.isStrict {
+		listing.MarkStrict()
 	}
 	return listing
 }

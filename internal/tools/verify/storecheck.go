@@ -33,7 +33,7 @@ func CheckStore(ctx context.Context, config Config, duration time.Duration) (Rep
 	for index := range config.Targets {
 		config.Targets[index] = Target{
 			Name: fmt.Sprint("no-cache", index), Reader: currentReader{config.Store}, Writer: config.Store,
-			Syncer: noopSyncer{},
+			StrictReader: currentReader{config.Store}, Syncer: noopSyncer{},
 		}
 	}
 	session, err := Start(ctx, config)

@@ -13,13 +13,22 @@ import (
 type Target struct {
 	Name   string
 	Reader object.Reader
+	// StrictReader is nil for a mount.
+	StrictReader object.Reader
 	// Writer and Syncer are nil for a mount, and for a target that is only read.
 	Writer object.Writer
 	Syncer object.Syncer
 
-	router  *router.Router
-	mount   *mount
-	isStore bool
+	router            *router.Router
+	mount             *mount
+	isStore, isStrict bool
+}
+
+// newStrictTarget returns the target whose reads are the strict ones of t.
+func (t Target) newStrictTarget() Target {
+	strict := Target{Name: t.Name, Reader: t.StrictReader, isStrict: true}
+	strict.router, _ = t.StrictReader.(*router.Router)
+	return strict
 }
 
 // NewNativeTarget returns the target that uses the native protocol, as the Go client does.

@@ -44,6 +44,8 @@ type Config struct {
 	// ReaderCount and WriterCount are the concurrent clients of each target, beside one that reads only stable keys
 	// and one that probes the staleness bound. The store gets WriterCount writers too.
 	ReaderCount, WriterCount int
+	// StrictReaderCount is the concurrent strict readers of each target that has a StrictReader.
+	StrictReaderCount int
 	// OutageTimeout is how long the creation, final check and deletion of the keys wait for the store or a target.
 	OutageTimeout time.Duration
 	// OnResult, if it is not nil, is called concurrently after each operation of the workload.
@@ -98,6 +100,9 @@ func Start(ctx context.Context, config Config) (*Session, error) {
 		startClients(target, config.ReaderCount, "r", (*client).readRandomKey)
 		startClients(target, 1, "s", (*client).readStableKey)
 		startClients(target, 1, "p", (*client).probeStaleness)
+		if target.StrictReader != nil {
+			startClients(target.newStrictTarget(), config.StrictReaderCount, "strict", (*client).readStrictly)
+		}
 		if target.Writer != nil {
 			startClients(target, config.WriterCount, "w", (*client).writeRandomKey)
 		} else if target.mount != nil {

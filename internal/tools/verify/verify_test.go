@@ -92,9 +92,9 @@ func runSession(
 	cache := wrap(backend)
 	var resultCount atomic.Int64
 	session, err := Start(t.Context(), Config{
-		Store: backend, Targets: []Target{{Name: "cache", Reader: cache, Writer: cache}}, Prefix: emulatortest.Bucket + "/v/",
-		StalenessBound: time.Second, ReaderCount: 1, WriterCount: 4, OnResult: func(result Result) {
-			if !result.Operation.IsRead() {
+		Store: backend, Targets: []Target{{Name: "cache", Reader: cache, StrictReader: cache, Writer: cache}}, Prefix: emulatortest.Bucket + "/v/",
+		StalenessBound: time.Second, ReaderCount: 1, StrictReaderCount: 1, WriterCount: 4, OnResult: func(result Result) {
+			if !result.Operation.IsRead() && !strings.HasPrefix(string(result.Operation), "strict") {
 				resultCount.Add(1)
 			}
 		},
@@ -178,5 +178,50 @@ func TestOutageBetweenSessionsIsAwaited(t *testing.T) {
 	backend.failureCount.Store(2)
 	if _, err := session.Stop(t.Context()); err != nil {
 		t.Errorf("Stop returned %v, expected it to wait for the store", err)
+	}
+}
+
+// firstHeadCache repeats its first answer for each path, so that no path goes back. It serves only HEADs.
+type firstHeadCache struct {
+	store object.Reader
+	infos sync.Map
+}
+
+func (c *firstHeadCache) Head(ctx context.Context, path object.Path) (object.Info, error) {
+	info, err := c.store.Head(ctx, path)
+	if err != nil {
+		return info, object.ErrUnavailable
+	}
+	first, _ := c.infos.LoadOrStore(path, info)
+	return first.(object.Info), nil
+}
+
+func (*firstHeadCache) Get(context.Context, object.Path, object.GetOptions) (object.GetResult, error) {
+	return object.GetResult{}, object.ErrUnavailable
+}
+
+func (*firstHeadCache) List(context.Context, object.ListRequest) (object.ListPage, error) {
+	return object.ListPage{}, object.ErrUnavailable
+}
+
+// A cache whose entries never expire keeps every promise until the bound, unless it also serves strict reads from them.
+func TestCachedAnswerToStrictReadIsCaught(t *testing.T) {
+	backend := emulatortest.Start(t).Store
+	session, err := Start(t.Context(), Config{
+		Store: backend, Prefix: emulatortest.Bucket + "/v/", StalenessBound: time.Hour, MarkerName: "none", StrictReaderCount: 8, WriterCount: 4,
+		Targets: []Target{{Name: "cache", Reader: backend, StrictReader: &firstHeadCache{store: backend}}},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	isStrictViolation := func(violation history.Violation) bool {
+		return strings.Contains(violation.Summary, "a strict read showed")
+	}
+	var violations []history.Violation
+	for start := time.Now(); time.Since(start) < time.Minute && len(violations) == 0; time.Sleep(10 * time.Millisecond) {
+		violations, _ = session.checker.Violations()
+	}
+	if report, err := session.Stop(t.Context()); err != nil || !slices.ContainsFunc(report.Violations, isStrictViolation) {
+		t.Errorf("Stop returned %v, expected the violation of a strict read in:\n%v", err, report)
 	}
 }

@@ -52,7 +52,7 @@ const (
 	OperationReadDirectory Operation = "mount readdir"
 )
 
-// IsRead reports whether o is a stat, read or listing through the cache.
+// IsRead reports whether o is a stat, read or listing that the cache may answer without the store.
 func (o Operation) IsRead() bool {
 	return o == OperationStat || o == OperationHead || o == OperationGet || o == OperationPinnedRead ||
 		o == OperationList || o == OperationReadDirectory

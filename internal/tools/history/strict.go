@@ -1,0 +1,42 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// MarkStrict returns r as a strict read, whose staleness bound is zero.
+func (r Request) MarkStrict() Request {
+	r.event.IsStrict = true
+	return r
+}
+
+// MarkStrict declares that the requests for all pages of l are strict.
+func (l *Listing) MarkStrict() { l.isStrict = true }
+
+// checkStrict requires that the store can have held the version of a strict request during that request.
+func (h *pathHistory) checkStrict(shown Event) *Violation {
+	write, isReplaced := h.findReplacement(shown, shown.Start)
+	if !isReplaced {
+		return nil
+	}
+	summary := fmt.Sprintf("a strict %s showed %v, which the store had replaced before the request", shown.Kind, shown.Version)
+	return &Violation{Promise: P3, Path: h.path, Summary: summary, Timeline: []Event{write, shown}}
+}
+
+// checkStrictDirectoryLocked requires that the store can have held a file under a directory during the page that lists it.
+func (c *Checker) checkStrictDirectoryLocked(directory object.Path, page Event) {
+	canHaveExisted := func(state *versionState) bool {
+		return state.write.Version != Absent && state.overwritten.at >= page.Start
+	}
+	for _, path := range c.getPathsUnderLocked(directory, "") {
+		if slices.ContainsFunc(c.paths[path].versions, canHaveExisted) {
+			return
+		}
+	}
+	page.Kind = kindListedDirectory
+	summary := "a strict listing had the directory, whose files the store had removed before the request"
+	c.reportLocked(Violation{Promise: P3, Path: directory, Summary: summary, Timeline: []Event{page}})
+}
