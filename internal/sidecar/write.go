@@ -39,7 +39,7 @@ func (s *session) startUpdate(a *arguments) (message, error) {
 		return nil, object.ErrPreconditionFailed
 	}
 	conditions := client.WriteConditions{IfMatch: base.ETag.Quoted()}
-	return s.createWriter(path, client.PutOptions{Attributes: current.Attributes, Conditions: conditions})
+	return s.createWriter(path, client.PutOptions{Attributes: current.Attributes, Conditions: conditions, KeepsMetadata: true})
 }
 
 func (s *session) createWriter(path client.Path, options client.PutOptions) (message, error) {
@@ -57,11 +57,16 @@ func (s *session) appendBytes(a *arguments) (message, error) {
 	return nil, err
 }
 
-func (s *session) commitWrite(*arguments) (message, error) {
+// commitWrite takes a flag that the write ends in a bare close, which keeps the replaced version in the trash.
+func (s *session) commitWrite(a *arguments) (message, error) {
 	if s.writer == nil {
 		return nil, errNoOpenWrite
 	}
-	err := s.writer.Close()
+	store := s.writer.Commit
+	if a.takeFlag() {
+		store = s.writer.Close
+	}
+	err := store()
 	s.writer = nil
 	if err == nil {
 		s.server.history.clearRecord(s.writerPath)
