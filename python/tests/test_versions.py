@@ -1,10 +1,15 @@
 """Reads of one file in several ranges, around an overwrite."""
 
+import functools
 import io
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
 
 import pyarrow.dataset
+import pyarrow.fs
 import pyarrow.parquet
 import pytest
+from fsspec.implementations.arrow import ArrowFSWrapper
 
 import ringcache
 
@@ -97,13 +102,41 @@ def test_parquet_footer_is_not_applied_to_another_version(client, file_system, p
     assert open_dataset().to_table(filter=is_second_day).num_rows == 1
 
 
-@pytest.mark.xfail(strict=True, reason="the second reader's range is the same call as the first reader's")
-def test_reader_is_refused_after_another_has_started_over(client, path, read_range):
-    assert read_range(-9) == b"old index"
-    client.write(path, b"new chunk, new index")
-    assert read_range(-9) == b"new index"  # another reader of this process
-    with pytest.raises(ringcache.VersionChangedError):
-        read_range(1, 9)
+@pytest.fixture
+def store_file_system(cluster):
+    """pyarrow's S3 client, on the store itself."""
+    variables = cluster.read_variables()
+    store = pyarrow.fs.S3FileSystem(
+        endpoint_override=variables["RINGCACHE_STORE_ENDPOINT"],
+        region=variables["AWS_REGION"],
+        access_key=variables["AWS_ACCESS_KEY_ID"],
+        secret_key=variables["AWS_SECRET_ACCESS_KEY"],
+    )
+    return ArrowFSWrapper(store)
+
+
+@pytest.mark.parametrize("is_index_from_another_process", [False, True])
+@pytest.mark.parametrize("method", ["cat_file", "open"])
+def test_interleaved_readers_get_the_same_ranges_as_from_the_store(
+    cluster, client, file_system, store_file_system, directory, method, is_index_from_another_process
+):
+    """Nothing tells the first reader's range from the second reader's, so it is of the new version on both."""
+
+    def run_readers(target, write_object, path):
+        read_range = functools.partial(read_open_file, target) if method == "open" else target.cat_file
+        write_object(path, b"old chunk, old index")
+        if is_index_from_another_process:
+            with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+                first_index = executor.submit(read_range, path, 11, 20).result()
+        else:
+            first_index = read_range(path, 11, 20)
+        write_object(path, b"new chunk, new index")
+        second_index = None if is_index_from_another_process else read_range(path, 11, 20)
+        return first_index, second_index, read_range(path, 1, 9)
+
+    from_store = run_readers(store_file_system, cluster.write_to_store, directory + "/store")
+    assert run_readers(file_system, client.write, directory + "/cache") == from_store
+    assert (from_store[0], from_store[2]) == (b"old index", b"ew chunk")
 
 
 @pytest.mark.parametrize(
