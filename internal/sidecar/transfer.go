@@ -85,13 +85,17 @@ func (s *session) moveObjects(a *arguments) (message, error) {
 	return s.reportOutcome(results, err)
 }
 
-// deleteObjects takes paths. It returns what formatOutcome does.
+// deleteObjects takes a flag to skip the trash, and paths. It returns what formatOutcome does.
 func (s *session) deleteObjects(a *arguments) (message, error) {
+	mover := transfer.Mover{Client: s.cache}
+	if a.takeFlag() {
+		mover.DeleteRetention = object.RetainNothing
+	}
 	paths := a.takePaths()
 	if err := s.server.history.checkDeletions(s.ctx, s.cache, paths); err != nil {
 		return formatOutcome(nil, err)
 	}
-	return s.reportOutcome((&transfer.Mover{Client: s.cache}).Delete(s.ctx, paths))
+	return s.reportOutcome(mover.Delete(s.ctx, paths))
 }
 
 func (s *session) reportOutcome(results []*transfer.Result, err error) (message, error) {

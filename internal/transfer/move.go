@@ -35,6 +35,8 @@ type Mover struct {
 	AllowUnconditionalDelete bool
 	// SkipAbsentSources makes Copy leave out a source that does not exist, instead of failing.
 	SkipAbsentSources bool
+	// DeleteRetention is the retention of Delete. A move never skips the trash.
+	DeleteRetention client.Retention
 	// ListedMarkers has the version of each source that is a commit marker of a listed tree. The copy of another version
 	// fails with object.ErrVersionChanged.
 	ListedMarkers map[object.Path]object.Fingerprint
@@ -85,7 +87,7 @@ func (m *Mover) Delete(ctx context.Context, paths []object.Path) ([]*Result, err
 		results[index] = &Result{Pair: Pair{Source: path}}
 	}
 	return results, runDeletions(NewMarkerOrder(m.Client), results, func(result *Result) error {
-		err := m.Client.Delete(ctx, result.Source)
+		err := m.Client.DeleteWith(ctx, result.Source, client.DeleteOptions{Retention: m.DeleteRetention})
 		result.IsSourceDeleted = err == nil
 		return err
 	})

@@ -230,12 +230,12 @@ class Client:
         else:
             self._move_pairs([(source, destination)], {})
 
-    def delete(self, path: str) -> None:
-        """Delete an object. An absent path is not an error.
+    def delete(self, path: str, *, permanent: bool = False) -> None:
+        """Delete an object. An absent path is not an error. With `permanent`, the trash gets no copy.
 
         This raises VersionChangedError if the last read of `path` has missed a direct write.
         """
-        self._delete_paths([path])
+        self._delete_paths([path], permanent=permanent)
 
     def _copy_pairs(
         self, pairs: Iterable[tuple[str, str]], markers: Mapping[str, Version], *, skip_absent: bool
@@ -248,8 +248,8 @@ class Client:
     def _move_pairs(self, pairs: Iterable[tuple[str, str]], markers: Mapping[str, Version]) -> None:
         self._change_objects([b"move_batch", *_encode_markers(markers), *_encode_pairs(pairs)])
 
-    def _delete_paths(self, paths: Iterable[str]) -> None:
-        self._change_objects([b"delete_batch", *map(encode_path, paths)])
+    def _delete_paths(self, paths: Iterable[str], *, permanent: bool) -> None:
+        self._change_objects([b"delete_batch", encode_flag(permanent), *map(encode_path, paths)])
 
     def _change_objects(self, request: list[bytes]) -> None:
         if failure := self._sidecar.call(request):

@@ -492,15 +492,19 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         ordered = self._order_transfer(pairs, names, directories, is_listed=not are_lists(lpath, rpath))
         super().put(*ordered, callback=callback, **options)
 
-    def rm_file(self, path: str) -> None:
-        self.client.delete(self._strip_protocol(path))
+    def rm_file(self, path: str, *, permanent: bool = False) -> None:
+        self.client.delete(self._strip_protocol(path), permanent=permanent)
 
-    def rm(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None) -> None:
+    def rm(
+        self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None, *, permanent: bool = False
+    ) -> None:
+        """Delete commit markers first. With `permanent`, the trash gets no copies."""
         names = self.expand_path(path, recursive=recursive, maxdepth=maxdepth)
         directories = self._find_directories(names)
         if directories and not recursive and names == [self._strip_protocol(path)]:
             raise _new_error(errno.EISDIR, names[0])
-        self.client._delete_paths(name + "/" if name in directories else name for name in names if "/" in name)
+        paths = (name + "/" if name in directories else name for name in names if "/" in name)
+        self.client._delete_paths(paths, permanent=permanent)
 
 
 adapt_local_caches(RingcacheFileSystem)
