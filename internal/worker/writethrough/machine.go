@@ -26,6 +26,8 @@ const (
 	StepGuess Step = iota
 	// StepHead: send a HEAD to the store, then call HandleHead.
 	StepHead
+	// StepRetain: copy the version that the latest HEAD found to the trash, then call HandleRetain.
+	StepRetain
 	// StepSend: send the mutation once with Action.Conditions, then call HandleResponse. Unless the client has proved, since
 	// they were chosen, that it still waits, do not complete the request, and pass object.ErrUnavailable.
 	StepSend
@@ -45,6 +47,14 @@ type Action struct {
 	Err       error
 }
 
+// Version is what a guess or a HEAD says about the version that a mutation would destroy.
+type Version struct {
+	// ETag is zero for an absent or unknown path.
+	ETag object.ETag
+	// NeedsCopy says that nothing exempts the version from the trash.
+	NeedsCopy bool
+}
+
 const (
 	maxThrottleCount = 10
 	// The first rejections are more likely a stale guess than contention, and are retried at once.
@@ -57,6 +67,9 @@ const (
 // Every mutation carries a condition that was chosen while its client still waited. So however late it reaches the store,
 // it cannot overwrite a write that started after the client gave up.
 // A mutation is resent only after a response that proves it was not applied.
+//
+// With a trash, the order is HEAD, copy, and the mutation under the copied ETag. So a copy that fails destroys nothing,
+// and the mutation cannot destroy another version than the one that was judged.
 type Machine struct {
 	Kind Kind
 	// Conditions are the client's. The store evaluates them.
@@ -65,6 +78,15 @@ type Machine struct {
 	IsUnconditional bool
 	// PrefersHead makes an unknown version cost a HEAD instead of a possibly wasted upload.
 	PrefersHead bool
+	// HasTrash says that a version with NeedsCopy is copied before it is destroyed.
+	HasTrash bool
+	// RetainsConcurrentVersions extends that to the versions after the one that the first HEAD finds. They are concurrent
+	// with the mutation, and copying each could starve it.
+	RetainsConcurrentVersions bool
+
+	// firstFound and latestFound are the results of the first and the latest HEAD, and copied is the ETag in the trash.
+	firstFound          *object.ETag
+	latestFound, copied object.ETag
 
 	sent                          object.WriteConditions
 	rejectionCount, throttleCount int
@@ -79,6 +101,10 @@ func (m *Machine) Start() Action {
 		return Action{Step: StepHead} // The condition decides only the reply: an absent key stays absent either way.
 	case m.IsUnconditional && hasConditions:
 		return Action{Step: StepReply, Err: object.ErrNotImplemented.Withf("the store does not enforce conditions on this operation")}
+	case m.HasTrash && m.Conditions.IfNoneMatch != "" && m.Conditions.IfNoneMatch != "*":
+		return Action{Step: StepReply, Err: object.ErrNotImplemented.Withf("If-None-Match is %q, expected *", m.Conditions.IfNoneMatch)}
+	case m.HasTrash && m.Conditions.IfNoneMatch == "" && (m.Kind == KindDelete || m.IsUnconditional):
+		return Action{Step: StepHead}
 	case m.choosesCondition():
 		return Action{Step: StepGuess}
 	}
@@ -86,9 +112,15 @@ func (m *Machine) Start() Action {
 }
 
 // choosesCondition reports whether the condition sent is the cache's own. If-Match: * would replace any later version,
-// so it is narrowed to an ETag too.
+// so it is narrowed to an ETag too. With a trash, every If-Match is: it proves a stat, not a read, so it exempts nothing.
 func (m *Machine) choosesCondition() bool {
-	return !m.IsUnconditional && (m.Conditions == object.WriteConditions{} || m.Conditions == object.WriteConditions{IfMatch: "*"})
+	namesVersion := m.Conditions.IfMatch != "" && m.Conditions.IfMatch != "*"
+	return !m.IsUnconditional && m.Conditions.IfNoneMatch == "" && (m.HasTrash || !namesVersion)
+}
+
+// matchesClient reports whether the client's If-Match, if it has one, admits etag.
+func (m *Machine) matchesClient(etag object.ETag) bool {
+	return m.Conditions.IfMatch == "" || (!etag.IsZero() && object.MatchETag(m.Conditions.IfMatch, etag))
 }
 
 func (m *Machine) send(conditions object.WriteConditions) Action {
@@ -97,33 +129,64 @@ func (m *Machine) send(conditions object.WriteConditions) Action {
 }
 
 func (m *Machine) sendIfVersion(etag object.ETag) Action {
-	if etag.IsZero() {
+	switch {
+	case m.IsUnconditional:
+		return m.send(object.WriteConditions{})
+	case etag.IsZero():
 		return m.send(object.WriteConditions{IfNoneMatch: "*"})
 	}
 	return m.send(object.WriteConditions{IfMatch: etag.Quoted()})
 }
 
-// HandleGuess takes the last known ETag, which is zero for an absent or unknown path.
-func (m *Machine) HandleGuess(etag object.ETag, isKnown bool) Action {
-	if m.Kind == KindDelete && etag.IsZero() || m.Conditions.IfMatch != "" && etag.IsZero() || m.PrefersHead && !isKnown {
+// HandleGuess takes the last known version.
+func (m *Machine) HandleGuess(guess Version, isKnown bool) Action {
+	couldSkipDelete := m.Kind == KindDelete && guess.ETag.IsZero()
+	if couldSkipDelete || !m.matchesClient(guess.ETag) || (m.PrefersHead && !isKnown) || (m.HasTrash && guess.NeedsCopy) {
 		return Action{Step: StepHead}
 	}
-	return m.sendIfVersion(etag)
+	return m.sendIfVersion(guess.ETag)
 }
 
 // HandleHead takes the result of the HEAD.
-func (m *Machine) HandleHead(etag object.ETag, err error) Action {
+func (m *Machine) HandleHead(found Version, err error) Action {
+	if m.latestFound = found.ETag; m.firstFound == nil {
+		m.firstFound = &found.ETag
+	}
 	switch {
-	case err == nil && m.IsUnconditional:
-		return m.send(object.WriteConditions{})
-	case err == nil:
-		return m.sendIfVersion(etag)
 	case errors.Is(err, object.ErrNotFound):
 		return m.handleAbsent()
 	case errors.Is(err, object.ErrInternal):
-		return m.finish(object.ErrUnavailable.Withf("%v", err))
+		return m.failUnsent(object.ErrUnavailable.Withf("%v", err))
+	case scheduler.IsShed(err), errors.Is(err, object.ErrUnavailable):
+		return m.failUnsent(err)
+	case err != nil:
+		return m.finish(err)
+	case !m.matchesClient(found.ETag):
+		return m.finish(object.ErrPreconditionFailed)
+	case m.mustRetain(found):
+		return Action{Step: StepRetain}
 	}
-	return m.finish(err)
+	return m.sendIfVersion(found.ETag)
+}
+
+func (m *Machine) mustRetain(found Version) bool {
+	isConcurrent := found.ETag != *m.firstFound
+	return m.HasTrash && found.NeedsCopy && found.ETag != m.copied && (m.RetainsConcurrentVersions || !isConcurrent)
+}
+
+// HandleRetain takes the result of the copy, which is object.ErrVersionChanged if the version was replaced first.
+func (m *Machine) HandleRetain(err error) Action {
+	switch {
+	case errors.Is(err, object.ErrVersionChanged):
+		return m.handleRejection()
+	case err != nil:
+		return m.failUnsent(err)
+	}
+	m.copied = m.latestFound
+	if m.IsUnconditional { // Only a write after this HEAD is destroyed unseen, however long the copy took.
+		return Action{Step: StepHead}
+	}
+	return m.sendIfVersion(m.copied)
 }
 
 // handleAbsent takes an observation of absence that started after the client's request arrived.
@@ -141,11 +204,8 @@ func (m *Machine) handleAbsent() Action {
 func (m *Machine) HandleResponse(err error) (next Action) {
 	isConflict := errors.Is(err, object.ErrConflict) && m.Kind != KindComplete // a 409 invalidates a multipart upload
 	switch {
-	case m.rejectionCount == 0 && (scheduler.IsShed(err) || errors.Is(err, object.ErrUnavailable)):
-		// It was not applied and shows nothing about the path. A sync would be more work for an overloaded worker.
-		return Action{Step: StepReply, Err: err}
-	case scheduler.IsShed(err):
-		return m.finish(err)
+	case scheduler.IsShed(err), errors.Is(err, object.ErrUnavailable):
+		return m.failUnsent(err)
 	case errors.Is(err, object.ErrThrottled), isConflict && !m.choosesCondition():
 		if m.throttleCount++; m.throttleCount > maxThrottleCount {
 			return m.finish(err)
@@ -158,8 +218,21 @@ func (m *Machine) HandleResponse(err error) (next Action) {
 	case errors.Is(err, object.ErrNotFound) && m.sent.IfMatch != "":
 		return m.handleAbsent()
 	case isConflict, errors.Is(err, object.ErrPreconditionFailed):
-		m.rejectionCount++
-		return Action{Step: StepHead, Backoff: min(max(m.rejectionCount-immediateRetryCount, 0), maxRejectionBackoff)}
+		return m.handleRejection()
+	}
+	return m.finish(err)
+}
+
+func (m *Machine) handleRejection() Action {
+	m.rejectionCount++
+	return Action{Step: StepHead, Backoff: min(max(m.rejectionCount-immediateRetryCount, 0), maxRejectionBackoff)}
+}
+
+// failUnsent takes an error that proves that the mutation was not applied, and tells nothing about the path. Unless a
+// rejection has preceded it, a sync would only be more work for an overloaded worker.
+func (m *Machine) failUnsent(err error) Action {
+	if m.rejectionCount == 0 {
+		return Action{Step: StepReply, Err: err}
 	}
 	return m.finish(err)
 }

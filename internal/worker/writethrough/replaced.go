@@ -77,6 +77,9 @@ func (w *Writer) findReplacedETag(ctx context.Context, m *mutation, conditions o
 	if !m.IsUnconditional {
 		return object.ParseETag(conditions.IfMatch)
 	}
+	if m.firstFound != nil {
+		return m.latestFound
+	}
 	if m.Kind == KindDelete { // It cannot keep the bytes, so the cached version will do even if it is outdated.
 		ctx, cancel := context.WithTimeout(ctx, peekTimeout)
 		defer cancel()

@@ -42,10 +42,13 @@ const (
 	baseLockDuration, lockDurationPerByte = time.Second, 50 * time.Nanosecond
 )
 
+var errSendWindowEnded = object.ErrUnavailable.Withf("the write could not be applied within %v", sendWindow)
+
 // Store is the part of the store client that write-through uses. A mutation's object.ErrInternal is an unknown outcome.
 type Store interface {
 	object.Writer
 	Head(ctx context.Context, path object.Path) (object.Info, error)
+	Inspect(ctx context.Context, path object.Path) (object.Details, error)
 	HeadBucket(ctx context.Context, bucket string) error
 	List(ctx context.Context, request object.ListRequest) (object.ListPage, error)
 	ListParts(ctx context.Context, upload object.Upload) ([]object.Part, error)
@@ -70,6 +73,10 @@ type Config struct {
 	Capabilities store.Capabilities
 	// AllowsUnconditionalWrites permits the mutations whose conditions the store ignores.
 	AllowsUnconditionalWrites bool
+	// Trash is nil if no version is copied.
+	Trash Trash
+	// ProofMemoryLimit bounds the records that exempt this worker's writes from the trash.
+	ProofMemoryLimit int64
 	// Admit runs a delete, or a small PUT whose body has arrived, once the worker has capacity for it. The steps of a
 	// multipart upload are exempt, because refusing one would waste the others.
 	Admit func(ctx context.Context, path object.Path, run func(context.Context) (object.ETag, error)) (object.ETag, error)
@@ -84,6 +91,7 @@ type Writer struct {
 	spoolMemory, smallSpoolMemory *semaphore.Weighted
 	keys                          keyTable
 	replacements                  replacementLog
+	proofs                        proofLog
 	outage                        outageSignal
 	streamCount                   atomic.Int64
 	// hasLostStream is true once the spool has failed during a stream.
@@ -106,6 +114,7 @@ func New(config Config) (*Writer, error) {
 			locks: map[object.Path]*keyLock{}, largePutCounts: map[object.Path]int{},
 			etags: recentmap.New[object.Path, object.ETag](recentWriteCount),
 		},
+		proofs: proofLog{entries: recentmap.New[uint64, proof](max(int(config.ProofMemoryLimit/proofSize/2), 1))},
 		replacements: replacementLog{
 			entries:   recentmap.New[uint64, replacement](recentWriteCount),
 			creations: recentmap.New[uint64, creation](recentWriteCount),
@@ -124,7 +133,9 @@ type mutation struct {
 
 	// unlock and renewLock are nil until the mutation has waited for its path's lock.
 	unlock, renewLock func()
-	deadline          clock.Time
+	startedAt, deadline clock.Time
+	// found is the result of the latest HEAD.
+	found object.Details
 	// confirmed is the last condition that the client has confirmed, or nil.
 	confirmed *object.WriteConditions
 	etag      object.ETag
@@ -148,7 +159,9 @@ func (w *Writer) run(ctx context.Context, m *mutation) (object.ETag, error) {
 	ctx, cancel := w.outage.deriveContext(ctx)
 	defer cancel()
 	m.path = m.path.Clone()
-	m.deadline = clock.Now().Add(sendWindow)
+	m.startedAt = clock.Now()
+	m.deadline = m.startedAt.Add(sendWindow)
+	w.configureRetention(m)
 	defer m.unlockPath()
 	for action := m.Start(); ; {
 		if action.Backoff > 0 {
@@ -159,6 +172,8 @@ func (w *Writer) run(ctx context.Context, m *mutation) (object.ETag, error) {
 			action = m.HandleGuess(w.guessVersion(ctx, m))
 		case StepHead:
 			action = m.HandleHead(w.headVersion(ctx, m))
+		case StepRetain:
+			action = m.HandleRetain(w.retainVersion(ctx, m))
 		case StepSend:
 			action = m.HandleResponse(w.sendMutation(ctx, m, action.Conditions))
 		case StepSync:
@@ -166,6 +181,7 @@ func (w *Writer) run(ctx context.Context, m *mutation) (object.ETag, error) {
 			syncCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), syncTimeout)
 			err := w.config.Metadata.Sync(syncCtx, m.path, action.IsRemoval)
 			action = m.HandleSync(err)
+			w.proofs.recordSync(m.path, m.etag, err == nil)
 			w.replacements.logSync(m)
 			if err == nil {
 				w.reportToOwner(syncCtx, m)
@@ -198,17 +214,23 @@ func (m *mutation) unlockPath() {
 	}
 }
 
-func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETag, isKnown bool) {
+func (w *Writer) guessVersion(ctx context.Context, m *mutation) (guess Version, isKnown bool) {
+	version, isKnown := w.findLastKnownVersion(ctx, m)
+	return Version{version.ETag, version.Exists() && !w.isGuessExempt(m, version)}, isKnown
+}
+
+// findLastKnownVersion returns only an ETag unless the version is from the owner's valid entry.
+func (w *Writer) findLastKnownVersion(ctx context.Context, m *mutation) (known object.Fingerprint, isKnown bool) {
 	hasWaited := w.lockPath(ctx, m)
 	if m.Kind != KindDelete && w.checkFencing(m, true) != nil {
 		m.PrefersHead = true // Only the store can tell whether this is an overwrite, which is refused.
-		return object.ETag{}, false
+		return known, false
 	}
 	if m.isStreaming() && (m.body.storageErr != nil || w.hasLostStream.Load()) {
 		m.PrefersHead = true // With a full disk, the body could not be resent after a wrong guess.
-		return object.ETag{}, false
+		return known, false
 	}
-	etag, isKnown = w.keys.getETag(m.path)
+	known.ETag, isKnown = w.keys.getETag(m.path)
 	score := w.keys.getOverwriteScore(m.path)
 	shouldStat := !isKnown && score.isOverwriting()
 	// After a wait, the previous writer's ETag is newer than the owner's. Otherwise the owner is asked even before a stat,
@@ -219,7 +241,7 @@ func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETa
 		if version, isCached, err := w.config.Metadata.Peek(peekCtx, m.path); err != nil {
 			shouldStat = false // the upload does not wait for a takeover
 		} else if isCached {
-			etag, isKnown = version.ETag, true
+			known, isKnown = version, true
 		}
 	}
 	if !isKnown && m.Kind != KindDelete {
@@ -228,26 +250,27 @@ func (w *Writer) guessVersion(ctx context.Context, m *mutation) (etag object.ETa
 	// A stat costs the same HEAD as the machine's. Hit or miss, it counts as demand, so range sync can supply the next ETags.
 	if shouldStat {
 		if version, err := w.config.Metadata.GuessVersion(ctx, m.path); err == nil {
-			return version.ETag, true
+			return version, true
 		}
 	}
-	return etag, isKnown
+	return known, isKnown
 }
 
-func (w *Writer) headVersion(ctx context.Context, m *mutation) (object.ETag, error) {
+func (w *Writer) headVersion(ctx context.Context, m *mutation) (_ Version, err error) {
 	if m.rejectionCount > 0 && m.unlock != nil && m.bodySize > store.MaxSmallBodySize {
 		m.unlock() // the rejected upload has used up the lock's duration
 		m.unlock = nil
 	}
 	w.lockPath(ctx, m)
-	info, err := w.config.Store.Head(ctx, m.path)
+	m.found, err = w.config.Store.Inspect(ctx, m.path)
+	w.proofs.recordStoreDate(m.found.Date)
 	if m.Kind == KindDelete && errors.Is(err, object.ErrNotFound) {
 		// A HEAD does not tell a missing key from a missing bucket, and no DELETE follows that would.
 		if bucketErr := w.config.Store.HeadBucket(ctx, m.path.Bucket()); errors.Is(bucketErr, object.ErrNoSuchBucket) {
 			err = bucketErr
 		}
 	}
-	return info.ETag, err
+	return Version{m.found.ETag, err == nil && w.needsCopy(m)}, err
 }
 
 // checkFencing refuses a mutation that could replace a later write if it reached the store after its client gave up.
@@ -267,7 +290,7 @@ func (w *Writer) checkFencing(m *mutation, isOverwrite bool) error {
 func (m *mutation) confirmSend(ctx context.Context, conditions object.WriteConditions) (err error) {
 	switch {
 	case clock.Now() > m.deadline:
-		err = object.ErrUnavailable.Withf("the write could not be applied within %v", sendWindow)
+		err = errSendWindowEnded
 	case m.bodySize > store.MaxSmallBodySize && m.rejectionCount >= maxLargeRejectionCount:
 		err = object.ErrUnavailable.Withf("it is replaced faster than %d bytes are uploaded", m.bodySize)
 	case m.isStreaming(): // spoolReader confirms it.
@@ -307,7 +330,8 @@ func (w *Writer) sendMutation(ctx context.Context, m *mutation, conditions objec
 		return err
 	}
 	wasStreaming := m.isStreaming()
-	m.etag, err = w.replacements.sendAndLog(ctx, m, conditions, replacedETag)
+	sendCtx, responseDate := store.WithResponseDate(ctx)
+	m.etag, err = w.replacements.sendAndLog(sendCtx, m, conditions, replacedETag)
 	if m.bodySize > store.MaxSmallBodySize {
 		if m.rejectionCount == 0 || wasStreaming {
 			m.deadline = clock.Now().Add(sendWindow)
@@ -317,6 +341,7 @@ func (w *Writer) sendMutation(ctx context.Context, m *mutation, conditions objec
 		}
 	}
 	if err == nil {
+		w.proofs.recordWrite(m.path, replacedETag, m.etag, responseDate.Load())
 		w.keys.setETag(m.path, m.etag)
 		if m.wasUnknown {
 			w.keys.recordUnknownPath(m.path, conditions.IfMatch != "")
@@ -378,10 +403,7 @@ func (e sourceError) Error() string { return e.cause.Error() }
 func (w *Writer) Copy(
 	ctx context.Context, path object.Path, source object.CopySource, options object.CopyOptions,
 ) (version object.Fingerprint, err error) {
-	machine := Machine{
-		Kind: KindPut, Conditions: options.Conditions, IsUnconditional: w.config.Capabilities.IgnoresCopyConditions,
-	}
-	_, err = w.run(ctx, &mutation{Machine: machine, path: path, options: options.GetMutationOptions(), send: func(ctx context.Context, conditions object.WriteConditions) (_ object.ETag, err error) {
+	_, err = w.Commit(ctx, path, OperationCopy, options.GetMutationOptions(), func(ctx context.Context, conditions object.WriteConditions) (_ object.ETag, err error) {
 		options.Conditions = conditions
 		version, err = w.config.Store.Copy(ctx, path, source, options)
 		if errors.Is(err, object.ErrNotFound) ||
@@ -394,7 +416,7 @@ func (w *Writer) Copy(
 			}
 		}
 		return version.ETag, err
-	}})
+	})
 	if failure, ok := errors.AsType[sourceError](err); ok {
 		err = failure.cause
 	}
@@ -416,12 +438,35 @@ func (w *Writer) Delete(ctx context.Context, path object.Path, options object.Mu
 func (w *Writer) CompleteUpload(
 	ctx context.Context, upload object.Upload, parts []object.Part, options object.MutationOptions,
 ) (object.ETag, error) {
-	machine := Machine{
-		Kind: KindComplete, Conditions: options.Conditions, IsUnconditional: w.config.Capabilities.IgnoresCompleteConditions,
-	}
-	return w.run(ctx, &mutation{Machine: machine, path: upload.Path, options: options, send: func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
+	return w.Commit(ctx, upload.Path, OperationComplete, options, func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
 		return w.config.Store.CompleteUpload(ctx, upload, parts, object.MutationOptions{Conditions: conditions})
-	}})
+	})
+}
+
+// Operation is the request with which a mutation reaches the store.
+type Operation int
+
+// The operations that Commit takes.
+const (
+	OperationPut Operation = iota
+	OperationCopy
+	OperationComplete
+)
+
+// Commit runs a write of path whose request send sends, once for each attempt. A restore uses it to read a source that
+// Config.Store hides, so the caller must have checked that path is not hidden too.
+func (w *Writer) Commit(
+	ctx context.Context, path object.Path, operation Operation, options object.MutationOptions,
+	send func(context.Context, object.WriteConditions) (object.ETag, error),
+) (object.ETag, error) {
+	machine := Machine{Kind: KindPut, Conditions: options.Conditions}
+	switch operation {
+	case OperationCopy:
+		machine.IsUnconditional = w.config.Capabilities.IgnoresCopyConditions
+	case OperationComplete:
+		machine.Kind, machine.IsUnconditional = KindComplete, w.config.Capabilities.IgnoresCompleteConditions
+	}
+	return w.run(ctx, &mutation{Machine: machine, path: path, options: options, send: send})
 }
 
 // retryThrottled repeats a request that changes no visible object while the store throttles it.

@@ -1,0 +1,113 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// TrashEntry is a copy of a version that was deleted or overwritten. It has the fields Path, ID, Size, Reason, RetainedAt
+// and ExpiresAt.
+type TrashEntry = native.TrashEntry
+
+// RestoreOptions are the options of Client.RestoreFromTrash.
+type RestoreOptions struct {
+	// ID selects a copy. The default is the newest.
+	ID string
+	// Destination is where the copy is written. The default is its own path.
+	Destination Path
+	// Replace permits an existing destination, whose version is first copied to the trash.
+	Replace bool
+}
+
+// ListTrash returns the copies whose paths start with prefix, by path and from the oldest to the newest.
+// Like the other calls of the trash, it needs a read-write grant.
+func (c *Client) ListTrash(ctx context.Context, prefix Path) ([]TrashEntry, error) {
+	var entries []TrashEntry
+	if err := c.visitTrash(ctx, native.ListTrashCall, prefix, func(page []TrashEntry) { entries = append(entries, page...) }); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(entries, native.CompareTrashEntries)
+	return entries, nil
+}
+
+// PurgeTrash permanently deletes the copies whose paths start with prefix, and returns their number and total size.
+func (c *Client) PurgeTrash(ctx context.Context, prefix Path) (copyCount, byteCount int64, err error) {
+	err = c.visitTrash(ctx, native.PurgeTrashCall, prefix, func(page []TrashEntry) {
+		for _, entry := range page {
+			copyCount, byteCount = copyCount+1, byteCount+entry.Size
+		}
+	})
+	return copyCount, byteCount, err
+}
+
+// visitTrash reads the shards in parallel, and calls visit for one page at a time.
+func (c *Client) visitTrash(ctx context.Context, callName string, prefix Path, visit func([]TrashEntry)) error {
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	for shardIndex := range native.TrashShardCount {
+		group.Go(func() error {
+			return c.router.VisitTrashShard(ctx, callName, native.TrashPageRequest{Prefix: prefix, ShardIndex: shardIndex}, func(page []TrashEntry) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				visit(page)
+			})
+		})
+	}
+	return group.Wait()
+}
+
+// RestoreFromTrash writes a copy of path back, and returns its entry. The copy stays in the trash. The error is ErrNotFound
+// without such a copy, and ErrPreconditionFailed if the destination exists without options.Replace, or changes meanwhile.
+func (c *Client) RestoreFromTrash(ctx context.Context, path Path, options RestoreOptions) (TrashEntry, error) {
+	entry, err := c.findTrashEntry(ctx, path, options.ID)
+	if err != nil {
+		return TrashEntry{}, err
+	}
+	destination := cmp.Or(options.Destination, path)
+	if err := c.Sync(ctx, destination); err != nil {
+		return TrashEntry{}, err
+	}
+	current, err := c.Stat(ctx, destination)
+	switch {
+	case err != nil && !errors.Is(err, ErrNotFound):
+		return TrashEntry{}, err
+	case current.Exists() && !options.Replace:
+		return TrashEntry{}, object.ErrPreconditionFailed.Withf("s3://%s exists", destination)
+	}
+	_, err = c.router.RestoreFromTrash(ctx, native.RestoreRequest{Path: path, ID: entry.ID, Destination: destination, ReplacedETag: current.ETag})
+	if err != nil {
+		return TrashEntry{}, err
+	}
+	return entry, nil
+}
+
+// findTrashEntry returns the newest copy of path if id is empty.
+func (c *Client) findTrashEntry(ctx context.Context, path Path, id string) (TrashEntry, error) {
+	if err := path.Validate(); err != nil {
+		return TrashEntry{}, err
+	}
+	var entries []TrashEntry
+	request := native.TrashPageRequest{Prefix: path, IsExact: true, ShardIndex: native.GetTrashShard(path)}
+	err := c.router.VisitTrashShard(ctx, native.ListTrashCall, request, func(page []TrashEntry) { entries = append(entries, page...) })
+	if err != nil {
+		return TrashEntry{}, err
+	}
+	if len(entries) == 0 {
+		return TrashEntry{}, object.ErrNotFound.Withf("the trash has no copy of s3://%s", path)
+	}
+	if id == "" {
+		return slices.MaxFunc(entries, native.CompareTrashEntries), nil
+	}
+	if index := slices.IndexFunc(entries, func(entry TrashEntry) bool { return entry.ID == id }); index >= 0 {
+		return entries[index], nil
+	}
+	return TrashEntry{}, object.ErrNotFound.Withf("the trash has no copy of s3://%s with ID %q", path, id)
+}

@@ -1,0 +1,142 @@
+package trash
+
+import (
+	"context"
+	"errors"
+	"iter"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// maxPageSize is the most entries that one call lists or purges.
+const maxPageSize = 1000
+
+// Register adds the calls of t to server. Any worker serves them.
+func (t *Trash) Register(server *native.Server, writer Writer) {
+	native.RegisterMethod(server, native.ListTrashCall, auth.Read, t.listPage)
+	native.RegisterMethod(server, native.PurgeTrashCall, auth.Read, t.purgePage)
+	native.RegisterMethod(server, native.RestoreTrashCall, auth.Read,
+		func(ctx context.Context, caller *auth.Key, request native.RestoreRequest) (object.ETag, error) {
+			return t.restore(ctx, writer, caller, request)
+		})
+}
+
+func (t *Trash) listPage(ctx context.Context, caller *auth.Key, request native.TrashPageRequest) (native.TrashPage, error) {
+	return t.visitPage(ctx, caller, request, func(storedObject) {})
+}
+
+func (t *Trash) purgePage(ctx context.Context, caller *auth.Key, request native.TrashPageRequest) (native.TrashPage, error) {
+	var deletes errgroup.Group
+	deletes.SetLimit(deleteConcurrency)
+	page, err := t.visitPage(ctx, caller, request, func(stored storedObject) {
+		deletes.Go(func() error { return t.removeCopy(ctx, stored, causePurged) })
+	})
+	if err = errors.Join(err, deletes.Wait()); err == nil && page.Next == nil {
+		err = t.purgeUploads(ctx, caller, request)
+	}
+	if len(page.Entries) > 0 {
+		t.config.Logger.Info("purged copies from the trash",
+			"prefix", "s3://"+string(request.Prefix), "count", len(page.Entries), "key_id", caller.ID, "error", err)
+	}
+	return page, err
+}
+
+// purgeUploads aborts the unfinished copies that request selects. One in progress fails, and so does its mutation.
+func (t *Trash) purgeUploads(ctx context.Context, caller *auth.Key, request native.TrashPageRequest) (err error) {
+	for _, location := range t.listLocations(request.Prefix.Bucket()) {
+		if s := getShard(location, request.ShardIndex); s.canEmbed(request.Prefix) {
+			err = errors.Join(err, t.abortUploads(ctx, object.Path(s)+request.Prefix, func(upload object.PendingUpload) bool {
+				stored, ok := s.parseName(upload.Path, object.Fingerprint{})
+				return ok && isSelected(caller, &request, s.getEmbeddedPath(stored))
+			}))
+		}
+	}
+	return err
+}
+
+// validateBucket keeps a name that a client has chosen inside its shard.
+func validateBucket(path object.Path) error {
+	if bucket := path.Bucket(); bucket == "." || bucket == ".." || bucket+"/" == hashedDirectory {
+		return object.ErrInvalidBucketName.Withf("bucket name %q is not valid", bucket)
+	}
+	return nil
+}
+
+// isSelected checks the grant for each path, because a key under a granted prefix can leave it by "..".
+func isSelected(caller *auth.Key, request *native.TrashPageRequest, path object.Path) bool {
+	return path.HasPrefix(request.Prefix) && (!request.IsExact || path == request.Prefix) && caller.Allows(auth.Write, path)
+}
+
+// visitPage calls visit for each entry of the page that it returns.
+func (t *Trash) visitPage(
+	ctx context.Context, caller *auth.Key, request native.TrashPageRequest, visit func(storedObject),
+) (page native.TrashPage, err error) {
+	if err := errors.Join(native.AuthorizePrefix(caller, auth.Write, request.Prefix), validateBucket(request.Prefix)); err != nil {
+		return page, err
+	}
+	if request.ShardIndex < 0 || request.ShardIndex >= native.TrashShardCount || request.Cursor.LocationIndex < 0 {
+		return page, object.ErrInvalidArgument.Withf("shard index %d or location index %d is out of range", request.ShardIndex, request.Cursor.LocationIndex)
+	}
+	locations := t.listLocations(request.Prefix.Bucket())
+	for ; request.Cursor.LocationIndex < len(locations); request.Cursor = (native.TrashCursor{LocationIndex: request.Cursor.LocationIndex + 1}) {
+		s := getShard(locations[request.Cursor.LocationIndex], request.ShardIndex)
+		for stored, err := range t.listCandidates(ctx, s, &request) {
+			var path object.Path
+			if err == nil {
+				path, err = t.getPath(ctx, s, stored)
+			}
+			if errors.Is(err, object.ErrNotFound) || (err == nil && !isSelected(caller, &request, path)) {
+				continue // Without a record, the copy has been deleted since the listing.
+			} else if err != nil {
+				return page, err
+			}
+			visit(stored)
+			if page.Entries = append(page.Entries, stored.toEntry(path)); len(page.Entries) == maxPageSize {
+				page.Next = &native.TrashCursor{LocationIndex: request.Cursor.LocationIndex, Path: path, ID: stored.String()}
+				return page, nil
+			}
+		}
+	}
+	return page, nil
+}
+
+func (t *Trash) getPath(ctx context.Context, s shard, stored storedObject) (object.Path, error) {
+	if stored.isHashed {
+		return t.readRecord(ctx, stored.name)
+	}
+	return s.getEmbeddedPath(stored), nil
+}
+
+// listCandidates iterates over a superset of the copies in s that request selects: first those whose names have their
+// paths, then the hashed ones. An error is the last element.
+func (t *Trash) listCandidates(ctx context.Context, s shard, request *native.TrashPageRequest) iter.Seq2[storedObject, error] {
+	var startAfter object.Path
+	cursorDirectory, isCursorHashed := s.getDirectory(request.Cursor.Path)
+	if request.Cursor.ID != "" {
+		startAfter = cursorDirectory + object.Path(request.Cursor.ID)
+	}
+	prefixes := []object.Path{object.Path(s) + request.Prefix, s.getHashedPrefix(request.Prefix.Bucket())}
+	switch {
+	case request.IsExact:
+		directory, _ := s.getDirectory(request.Prefix)
+		prefixes = []object.Path{directory}
+	case !s.canEmbed(request.Prefix), startAfter != "" && isCursorHashed:
+		prefixes = prefixes[1:]
+	}
+	return func(yield func(storedObject, error) bool) {
+		for _, prefix := range prefixes {
+			if !startAfter.HasPrefix(prefix) {
+				startAfter = ""
+			}
+			for stored, err := range t.newLister().listObjects(ctx, s, prefix, startAfter) {
+				if !stored.isRecord && (!yield(stored, err) || err != nil) {
+					return
+				}
+			}
+		}
+	}
+}

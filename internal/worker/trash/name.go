@@ -1,0 +1,132 @@
+package trash
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// The stored format, version 1, which docs/development/trash-format.md specifies:
+//
+//	LOCATION/.ringcache-trash/1/SHARD/BUCKET/KEY/ID                a copy
+//	LOCATION/.ringcache-trash/1/SHARD/_hashed/BUCKET/HASH/ID       a copy whose key cannot be part of a name
+//	LOCATION/.ringcache-trash/1/SHARD/_hashed/BUCKET/HASH/ID.path  its record, which holds BUCKET/KEY
+const (
+	formatVersion = "1"
+	// hashedDirectory is no valid bucket name.
+	hashedDirectory = "_hashed/"
+	recordSuffix    = ".path"
+	// maxIDLength is the length of the longest match of idPattern.
+	maxIDLength = 12 + 1 + 16 + 1 + 22 + 2
+)
+
+var idPattern = regexp.MustCompile(`^([0-9]{1,12})-([a-z]{1,16})-([0-9a-f]{22})(-r)?$`)
+
+// copyID is the last segment of a copy's name.
+type copyID struct {
+	// expiry is in Unix seconds of the store's clock.
+	expiry int64
+	reason string
+	// nonce is the worker's time in microseconds, and 32 random bits.
+	nonce string
+	// isRedundant marks a copy that exists only at a client's request, and may be removed after a day. See thinner.
+	isRedundant bool
+}
+
+func newNonce() string {
+	var random [4]byte
+	_, _ = rand.Read(random[:]) // It never fails.
+	return fmt.Sprintf("%014x%x", time.Now().UnixMicro(), random)
+}
+
+func (id copyID) String() string {
+	text := fmt.Sprintf("%d-%s-%s", id.expiry, id.reason, id.nonce)
+	if id.isRedundant {
+		return text + "-r"
+	}
+	return text
+}
+
+func parseCopyID(text string) (id copyID, ok bool) {
+	fields := idPattern.FindStringSubmatch(text)
+	if fields == nil {
+		return id, false
+	}
+	expiry, _ := strconv.ParseInt(fields[1], 10, 64) // 12 digits cannot overflow.
+	return copyID{expiry, fields[2], fields[3], fields[4] != ""}, true
+}
+
+// shard is the prefix of one shard in one location, with its final slash.
+type shard object.Path
+
+func getShard(location object.Path, shardIndex int) shard {
+	return shard(fmt.Sprintf("%s%s/%s/%x/", location, object.TrashDirectory, formatVersion, shardIndex))
+}
+
+// isUnsafeSegment reports whether a store on a file system could resolve segment, or confuse it with a copy.
+func isUnsafeSegment(segment string) bool {
+	return segment == "" || segment == "." || segment == ".." || idPattern.MatchString(segment)
+}
+
+// hasUnsafeDirectory checks each segment of path that ends with a slash.
+func hasUnsafeDirectory(path object.Path) bool {
+	segments := strings.Split(string(path), "/")
+	return slices.ContainsFunc(segments[:len(segments)-1], isUnsafeSegment)
+}
+
+// canEmbed reports whether the names of copies can start with s and prefix.
+func (s shard) canEmbed(prefix object.Path) bool {
+	return len(object.Path(s).Key())+len(prefix)+maxIDLength <= object.MaxKeyLength && !hasUnsafeDirectory(prefix)
+}
+
+func (s shard) getHashedPrefix(bucket string) object.Path {
+	return object.Path(string(s) + hashedDirectory + bucket + "/")
+}
+
+// getDirectory returns the prefix that an ID completes to the name of a copy of path.
+func (s shard) getDirectory(path object.Path) (directory object.Path, isHashed bool) {
+	if s.canEmbed(path + "/") {
+		return object.Path(s) + path + "/", false
+	}
+	return s.getHashedPrefix(path.Bucket()) + object.Path(fmt.Sprintf("%x/", sha256.Sum256([]byte(path)))), true
+}
+
+// storedObject is a copy or a record, as a listing of a shard has it.
+type storedObject struct {
+	copyID
+	name, directory    object.Path
+	isHashed, isRecord bool
+	object.Fingerprint
+}
+
+// parseName returns false for an object under s that is not in the format.
+func (s shard) parseName(name object.Path, version object.Fingerprint) (parsed storedObject, ok bool) {
+	directory := name[:strings.LastIndexByte(string(name), '/')+1]
+	parsed = storedObject{name: name, directory: directory, isHashed: name.HasPrefix(object.Path(s) + hashedDirectory), Fingerprint: version}
+	idText := string(name[len(directory):])
+	if parsed.isHashed {
+		idText, parsed.isRecord = strings.CutSuffix(idText, recordSuffix)
+	}
+	parsed.copyID, ok = parseCopyID(idText)
+	return parsed, ok && len(directory) > len(s)
+}
+
+// getEmbeddedPath returns the path in the name of a copy that is not hashed.
+func (s shard) getEmbeddedPath(stored storedObject) object.Path {
+	return stored.directory[len(s) : len(stored.directory)-1]
+}
+
+func (o storedObject) toEntry(path object.Path) native.TrashEntry {
+	return native.TrashEntry{
+		Path: path, ID: o.String(), Size: o.Size, Reason: o.reason,
+		RetainedAt: time.Unix(o.LastModified, 0).UTC(), ExpiresAt: time.Unix(o.expiry, 0).UTC(),
+	}
+}

@@ -1,0 +1,120 @@
+package trash
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/worker/writethrough"
+)
+
+// maxPutSize is S3's limit on one PUT.
+const maxPutSize = 5 << 30
+
+// Writer is the part of a writethrough.Writer that a restore uses.
+type Writer interface {
+	// HeadInStore returns the zero value for an absent path, and denies a path that clients cannot reach.
+	HeadInStore(ctx context.Context, path object.Path) (object.Info, error)
+	Commit(
+		ctx context.Context, path object.Path, operation writethrough.Operation, options object.MutationOptions,
+		send func(context.Context, object.WriteConditions) (object.ETag, error),
+	) (object.ETag, error)
+}
+
+// restore leaves the copy in the trash. The caller needs a write grant on its path too: a delete has revoked readers' access.
+func (t *Trash) restore(ctx context.Context, writer Writer, caller *auth.Key, request native.RestoreRequest) (object.ETag, error) {
+	if err := cmp.Or(native.AuthorizeObject(caller, auth.Write, request.Path),
+		native.AuthorizeObject(caller, auth.Write, request.Destination)); err != nil {
+		return object.ETag{}, err
+	}
+	source, err := t.findCopy(ctx, request.Path, request.ID)
+	if err != nil {
+		return object.ETag{}, err
+	}
+	switch current, err := writer.HeadInStore(ctx, request.Destination); {
+	case err != nil:
+		return object.ETag{}, err
+	case current.ETag != request.ReplacedETag:
+		return object.ETag{}, object.ErrPreconditionFailed.Withf("s3://%s has ETag %q, expected %q", request.Destination, current.ETag, request.ReplacedETag)
+	}
+	options := object.MutationOptions{Conditions: object.WriteConditions{IfNoneMatch: "*"}, Confirmer: object.LocalCaller}
+	if !request.ReplacedETag.IsZero() {
+		options.Conditions, options.Retention = object.WriteConditions{IfMatch: request.ReplacedETag.Quoted()}, object.RetainReplaced
+	}
+	etag, err := t.copyOut(ctx, writer, request.Destination, source, options)
+	if err == nil {
+		t.config.Logger.Info("restored a copy from the trash",
+			"path", "s3://"+string(request.Path), "id", request.ID, "destination", "s3://"+string(request.Destination), "key_id", caller.ID)
+	}
+	return etag, err
+}
+
+func (t *Trash) findCopy(ctx context.Context, path object.Path, id string) (sourceVersion, error) {
+	if _, ok := parseCopyID(id); !ok {
+		return sourceVersion{}, object.ErrInvalidArgument.Withf("ID %q is not valid: `ringcache trash ls` prints the IDs", id)
+	}
+	if err := validateBucket(path); err != nil {
+		return sourceVersion{}, err
+	}
+	for _, location := range t.listLocations(path.Bucket()) {
+		directory, _ := getShard(location, native.GetTrashShard(path)).getDirectory(path)
+		name := directory + object.Path(id)
+		if details, err := t.inspectObject(ctx, name); !errors.Is(err, object.ErrNotFound) {
+			return sourceVersion{path: name, limitedName: name, Info: details.Info}, err
+		}
+	}
+	return sourceVersion{}, object.ErrNotFound.Withf("the trash has no copy of s3://%s with ID %s", path, id)
+}
+
+// copyOut writes source to destination with an operation whose conditions the store enforces.
+func (t *Trash) copyOut(
+	ctx context.Context, writer Writer, destination object.Path, source sourceVersion, options object.MutationOptions,
+) (object.ETag, error) {
+	commit := func(operation writethrough.Operation, send func(context.Context, object.WriteConditions) (object.ETag, error)) (object.ETag, error) {
+		for {
+			if etag, err := writer.Commit(ctx, destination, operation, options, send); !errors.Is(err, object.ErrTrashCopyPending) {
+				return etag, err
+			}
+		}
+	}
+	capabilities := t.config.Capabilities
+	switch isSmall := source.Size <= t.minPartSize; {
+	case isSmall && !capabilities.IgnoresCopyConditions:
+		return commit(writethrough.OperationCopy, func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
+			if err := t.waitForRateLimit(ctx, source.path); err != nil {
+				return object.ETag{}, err
+			}
+			return t.copyWhole(ctx, destination, source, conditions)
+		})
+	case isSmall, capabilities.IgnoresCompleteConditions && source.Size <= maxPutSize:
+		putOptions, err := t.readUploadOptions(ctx, source)
+		if err != nil {
+			return object.ETag{}, err
+		}
+		return commit(writethrough.OperationPut, func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
+			putOptions.Conditions = conditions
+			return t.streamOut(ctx, destination, source, putOptions)
+		})
+	}
+	return t.copyInParts(ctx, destination, source, func(upload object.Upload, parts []object.Part) (object.ETag, error) {
+		return commit(writethrough.OperationComplete, func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
+			return t.config.Store.CompleteUpload(ctx, upload, parts, object.MutationOptions{Conditions: conditions})
+		})
+	})
+}
+
+// streamOut reads source, and writes it with one PUT.
+func (t *Trash) streamOut(ctx context.Context, destination object.Path, source sourceVersion, options object.PutOptions) (object.ETag, error) {
+	if err := t.waitForRateLimit(ctx, source.path); err != nil {
+		return object.ETag{}, err
+	}
+	result, err := t.config.Store.Get(ctx, source.path, object.GetOptions{})
+	if err != nil {
+		return object.ETag{}, err
+	}
+	defer result.Body.Close()
+	return t.config.Store.Put(ctx, destination, object.Body{Reader: result.Body, Size: result.Length}, options)
+}

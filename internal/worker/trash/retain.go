@@ -1,0 +1,213 @@
+package trash
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/worker/writethrough"
+)
+
+const (
+	// defaultMaxWait is how long a request waits for its copy. It is well below the read timeouts of S3 clients.
+	defaultMaxWait = 20 * time.Second
+	// maxReuseAge is how long after its end a copy still serves a repeated request.
+	maxReuseAge = 10 * time.Minute
+	// recentCopyCount is the least number of paths whose latest copy is remembered.
+	recentCopyCount = 4096
+)
+
+// ErrCopyFailed means that the store has refused a copy, and would refuse it again. The mutation was not sent.
+var ErrCopyFailed = &object.Error{Code: "TrashCopyFailed", Status: http.StatusForbidden, Message: "the version cannot be copied to the trash"}
+
+// copyTask is a copy that is in progress or has succeeded.
+type copyTask struct {
+	writethrough.RetainRequest
+	name     object.Path
+	isHashed bool
+	done     chan struct{}
+	// err and endedAt are valid once done is closed.
+	err     error
+	endedAt clock.Time
+}
+
+func (c *copyTask) hasEnded() bool {
+	select {
+	case <-c.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// Retain returns nil once the trash holds a copy of request.Version. The copy outlives ctx, and a later call for the same
+// version continues to wait for it, so an object of any size can be deleted by a client with a short timeout.
+//
+// It returns object.ErrVersionChanged if the store no longer has the version, and object.ErrTrashCopyPending after
+// defaultMaxWait. No error is object.ErrInternal, which would mean that the caller's mutation may have been applied.
+func (t *Trash) Retain(ctx context.Context, request writethrough.RetainRequest) error {
+	waitCtx, cancel := context.WithTimeout(ctx, t.maxWait)
+	defer cancel()
+	task, err := t.findOrStartCopy(waitCtx, request)
+	if err != nil {
+		return explainFailure(request.Path, err)
+	}
+	select {
+	case <-task.done:
+		return task.err
+	case <-waitCtx.Done():
+	}
+	if ctx.Err() != nil {
+		return object.ToError(ctx.Err())
+	}
+	return object.ErrTrashCopyPending.Withf("the %d bytes of s3://%s are being copied to the trash first; repeat the request",
+		request.Version.Size, request.Path)
+}
+
+func (t *Trash) findOrStartCopy(ctx context.Context, request writethrough.RetainRequest) (*copyTask, error) {
+	t.mutex.Lock()
+	latest := t.copies.Get(request.Path)
+	t.mutex.Unlock()
+	if t.canReuse(ctx, latest, request) {
+		return latest, nil
+	}
+	location := t.listLocations(request.Path.Bucket())[0]
+	if err := t.checkRegion(ctx, request.Path.Bucket(), location); err != nil {
+		return nil, err
+	}
+	// Only a request that still waits can queue a copy, so the copies that outlive their requests form no backlog.
+	if err := t.waitForRateLimit(ctx, location); err != nil {
+		return nil, err
+	}
+	id := copyID{getStoreTime(request.Version.Date).Add(t.config.Retention).Unix(), request.Reason, newNonce(), request.IsRedundant}
+	directory, isHashed := getShard(location, native.GetTrashShard(request.Path)).getDirectory(request.Path)
+	task := &copyTask{RetainRequest: request, name: directory + object.Path(id.String()), isHashed: isHashed, done: make(chan struct{})}
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if current := t.copies.Get(request.Path); current != latest && current.isCopyFor(request) {
+		return current, nil
+	}
+	if t.ctx.Err() != nil {
+		return nil, object.ErrUnavailable.Withf("the worker is stopping")
+	}
+	t.copies.Set(request.Path, task)
+	copyCtx := auth.WithKeyID(t.ctx, strings.Clone(auth.GetKeyID(ctx)))
+	t.tasks.Go(func() {
+		defer close(task.done)
+		task.err, task.endedAt = t.runCopy(copyCtx, task, id), clock.Now()
+	})
+	return task, nil
+}
+
+// isCopyFor accepts a nil c.
+func (c *copyTask) isCopyFor(request writethrough.RetainRequest) bool {
+	return c != nil && c.Version.Info == request.Version.Info && c.Reason == request.Reason && c.IsRedundant == request.IsRedundant
+}
+
+// canReuse checks that a finished copy has been neither purged nor expired, and has most of its retention left.
+func (t *Trash) canReuse(ctx context.Context, task *copyTask, request writethrough.RetainRequest) bool {
+	if !task.isCopyFor(request) {
+		return false
+	}
+	if !task.hasEnded() {
+		return true
+	}
+	if task.err != nil || clock.Now().Sub(task.endedAt) > min(maxReuseAge, t.config.Retention/sweepsPerRetention) {
+		return false
+	}
+	_, err := t.inspectObject(ctx, task.name)
+	return err == nil
+}
+
+// runCopy makes the copy, and reports its outcome in the log and the metrics.
+func (t *Trash) runCopy(ctx context.Context, task *copyTask, id copyID) error {
+	err := t.copyVersion(ctx, task)
+	logger := t.config.Logger.With("path", "s3://"+string(task.Path), "reason", task.Reason, "size", task.Version.Size, "key_id", auth.GetKeyID(ctx))
+	switch {
+	case errors.Is(err, object.ErrVersionChanged):
+		return err
+	case err != nil:
+		t.metrics.failedCopies.Inc()
+		logger.Warn("cannot copy a version to the trash, so it is not destroyed", "error", err)
+		return explainFailure(task.Path, err)
+	}
+	t.metrics.copies.WithLabelValues(task.Reason).Inc()
+	t.metrics.copiedBytes.Add(float64(task.Version.Size))
+	level, message := slog.LevelInfo, "copied a version to the trash"
+	if task.Reason == object.RetainMissed.String() {
+		level, message = slog.LevelWarn, "copied a version to the trash that the deleting client can have missed"
+	}
+	logger.Log(ctx, level, message, "id", id.String())
+	return nil
+}
+
+func explainFailure(path object.Path, err error) error {
+	failure := object.ToError(err)
+	switch {
+	case errors.Is(err, object.ErrThrottled):
+		return err
+	case isTransient(failure):
+		return object.ErrUnavailable.Withf("s3://%s is unchanged, because its copy to the trash failed: %s", path, failure.Message)
+	}
+	return ErrCopyFailed.Withf("s3://%s is unchanged, because it cannot be copied to the trash (%v). To destroy it without a copy, "+
+		"run `ringcache rm --permanent`, or start the workers with --no-trash for its prefix", path, failure)
+}
+
+// copyVersion returns nil only if the copy has the bytes of task.Version.
+func (t *Trash) copyVersion(ctx context.Context, task *copyTask) error {
+	if task.isHashed {
+		if err := t.putText(ctx, task.name+recordSuffix, string(task.Path)); err != nil {
+			return err
+		}
+	}
+	etag, err := t.sendCopy(ctx, task)
+	isRejected := errors.Is(err, object.ErrPreconditionFailed) || errors.Is(err, object.ErrNotFound) || errors.Is(err, object.ErrInvalidRange)
+	isUnverified := err == nil && etag != task.Version.ETag
+	if !isRejected && !isUnverified {
+		return err
+	}
+	// A store can ignore the condition on a copy's source, or reject it wrongly. Only the source tells what has happened.
+	current, headErr := t.config.Store.Head(ctx, task.Path)
+	switch {
+	case headErr == nil && current.Fingerprint == task.Version.Fingerprint:
+		return err
+	case headErr == nil, errors.Is(headErr, object.ErrNotFound):
+		headErr = object.ErrVersionChanged
+	}
+	if isUnverified || task.isHashed {
+		_ = t.deleteCopy(ctx, task.name, task.isHashed) // A leftover expires.
+	}
+	return headErr
+}
+
+// sendCopy has already waited for the rate limit once.
+func (t *Trash) sendCopy(ctx context.Context, task *copyTask) (etag object.ETag, err error) {
+	source := sourceVersion{path: task.Path, limitedName: task.name, Info: task.Version.Info}
+	if source.Size > t.minPartSize {
+		return t.copyInParts(ctx, task.name, source, func(upload object.Upload, parts []object.Part) (etag object.ETag, err error) {
+			err = t.sendLimited(ctx, task.name, func() (err error) {
+				etag, err = t.config.Store.CompleteUpload(ctx, upload, parts, object.MutationOptions{})
+				return err
+			})
+			if errors.Is(err, object.ErrNoSuchUpload) { // An attempt whose response was lost can have completed it.
+				if details, headErr := t.inspectObject(ctx, task.name); headErr == nil {
+					return details.ETag, nil
+				}
+			}
+			return etag, err
+		})
+	}
+	err = t.sendWithRetries(ctx, task.name, func() (err error) {
+		etag, err = t.copyWhole(ctx, task.name, source, object.WriteConditions{})
+		return err
+	})
+	return etag, err
+}

@@ -1,0 +1,131 @@
+package trash
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+const (
+	// A sweep lists its shards whole, so it runs only sweepsPerRetention times in a short retention, and otherwise hourly.
+	sweepsPerRetention, minSweepInterval, maxSweepInterval = 8, time.Second, time.Hour
+	// maxFirstSweepDelay lets a worker that is restarted often still sweep.
+	maxFirstSweepDelay = 5 * time.Minute
+	// thinningAge is how long every redundant copy is kept.
+	thinningAge = 24 * time.Hour
+	// maxUploadAge is when a multipart copy counts as left by a crashed worker.
+	maxUploadAge = 24 * time.Hour
+	// deleteConcurrency is also the most requests that a sweep or a purge puts ahead of a copy at the rate limit.
+	deleteConcurrency = 16
+)
+
+func (t *Trash) sweepPeriodically(ctx context.Context) {
+	interval := min(max(t.config.Retention/sweepsPerRetention, minSweepInterval), maxSweepInterval)
+	for delay := min(interval, maxFirstSweepDelay); clock.Sleep(ctx, delay) == nil; delay = interval {
+		t.sweepOwnedShards(ctx)
+	}
+}
+
+// sweepOwnedShards needs no exclusion: two workers that sweep one shard delete the same objects.
+func (t *Trash) sweepOwnedShards(ctx context.Context) {
+	for _, location := range t.listAllLocations() {
+		for shardIndex := range native.TrashShardCount {
+			if !t.config.IsOwner(native.GetTrashShardKey(shardIndex)) {
+				continue
+			}
+			s := getShard(location, shardIndex)
+			if err := t.sweepShard(ctx, s); err != nil && ctx.Err() == nil {
+				t.metrics.failedSweeps.Inc()
+				t.config.Logger.Warn("cannot expire the copies in the trash", "shard", "s3://"+string(s), "error", err)
+			}
+		}
+	}
+}
+
+// sweepShard continues after a copy that cannot be deleted, and returns the first error.
+func (t *Trash) sweepShard(ctx context.Context, s shard) error {
+	var deletes errgroup.Group
+	deletes.SetLimit(deleteConcurrency)
+	remove := func(stored storedObject, cause string) {
+		deletes.Go(func() error { return t.removeCopy(ctx, stored, cause) })
+	}
+	lister, redundant := t.newLister(), thinner{}
+	var previous storedObject
+	for stored, err := range lister.listObjects(ctx, s, object.Path(s), "") {
+		now := getStoreTime(lister.date)
+		switch {
+		case err != nil:
+			return errors.Join(err, deletes.Wait())
+		case stored.isRecord && stored.name == previous.name+recordSuffix: // It is deleted with its copy.
+		case stored.expiry < now.Unix():
+			remove(stored, causeExpired)
+		case stored.isRedundant && !stored.isRecord:
+			for _, superseded := range redundant.add(stored) {
+				if now.Sub(time.Unix(superseded.LastModified, 0)) > thinningAge {
+					remove(superseded, causeThinned)
+				}
+			}
+		}
+		previous = stored
+	}
+	oldest := getStoreTime(lister.date).Add(-maxUploadAge)
+	return errors.Join(deletes.Wait(), t.abortUploads(ctx, object.Path(s), func(upload object.PendingUpload) bool {
+		return upload.InitiatedAt.Before(oldest)
+	}))
+}
+
+// getStoreTime falls back on the worker's clock for a store that sends no Date.
+func getStoreTime(date int64) time.Time { return time.Unix(cmp.Or(date, time.Now().Unix()), 0) }
+
+// removeCopy also takes a record that has no copy.
+func (t *Trash) removeCopy(ctx context.Context, stored storedObject, cause string) error {
+	err := t.deleteCopy(ctx, stored.name, stored.isHashed && !stored.isRecord)
+	if err == nil && !stored.isRecord {
+		t.metrics.removals.WithLabelValues(cause).Inc()
+	}
+	return err
+}
+
+// abortUploads deletes the parts of the selected multipart copies under prefix.
+func (t *Trash) abortUploads(ctx context.Context, prefix object.Path, isSelected func(object.PendingUpload) bool) error {
+	if err := t.waitForRateLimit(ctx, prefix); err != nil {
+		return err
+	}
+	uploads, err := t.config.Store.ListUploads(ctx, prefix)
+	for _, upload := range uploads {
+		if isSelected(upload) {
+			abortErr := t.sendLimited(ctx, prefix, func() error { return t.config.Store.AbortUpload(ctx, upload.Upload) })
+			if !errors.Is(abortErr, object.ErrNoSuchUpload) {
+				err = cmp.Or(err, abortErr)
+			}
+		}
+	}
+	return err
+}
+
+// thinner finds the redundant copies that are neither the newest nor the largest of their path. A job that rewrites a
+// checkpoint would otherwise keep every one for the whole retention. It maps a directory to those two copies so far.
+type thinner map[object.Path][2]storedObject
+
+// add takes the copies of a shard in the order of their names, and returns those that stored has superseded, or stored itself.
+func (t thinner) add(stored storedObject) (superseded []storedObject) {
+	maps.DeleteFunc(t, func(directory object.Path, _ [2]storedObject) bool { return !stored.name.HasPrefix(directory) })
+	candidates := []storedObject{stored}
+	if kept, ok := t[stored.directory]; ok {
+		candidates = slices.Compact(append(candidates, kept[:]...))
+	}
+	compareAge := func(a, b storedObject) int { return native.CompareTrashEntries(a.toEntry(""), b.toEntry("")) }
+	newest := slices.MaxFunc(candidates, compareAge)
+	largest := slices.MaxFunc(candidates, func(a, b storedObject) int { return cmp.Or(cmp.Compare(a.Size, b.Size), compareAge(a, b)) })
+	t[stored.directory] = [2]storedObject{newest, largest}
+	return slices.DeleteFunc(candidates, func(candidate storedObject) bool { return candidate == newest || candidate == largest })
+}

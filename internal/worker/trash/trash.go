@@ -1,0 +1,118 @@
+// Package trash keeps copies of the versions that mutations destroy, and lists, restores, purges and expires them.
+// Package writethrough decides which versions need a copy. journal/trash.md has the reasons for the design.
+//
+// All durable state is in the names of the copies, so any worker can continue the work of one that has crashed.
+package trash
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/system/recentmap"
+)
+
+// The default and the limit of Policy.Retention.
+const (
+	DefaultRetention = 7 * 24 * time.Hour
+	MaxRetention     = 100 * 365 * 24 * time.Hour
+)
+
+// Policy is the operator's settings of the trash.
+type Policy struct {
+	// Retention is how long a new copy is kept.
+	Retention time.Duration
+	// ExcludedPrefixes hold the paths that are destroyed without a copy.
+	ExcludedPrefixes []object.Path
+	// Locations maps a bucket to the prefix, ending in a slash, that holds its copies in place of the control prefix.
+	Locations map[string]object.Path
+}
+
+// Config is the configuration of a Trash.
+type Config struct {
+	Policy
+	// Control is the cluster's control prefix, which is the default location.
+	Control object.Path
+	// Store must not hide the trash.
+	Store        *store.Client
+	Capabilities store.Capabilities
+	// IsOwner reports whether this worker owns a key in the ring.
+	IsOwner func(object.Path) bool
+	Logger  *slog.Logger
+}
+
+// Trash is one worker's access to the trash. It is safe for concurrent use.
+type Trash struct {
+	config Config
+	// controlLimiter paces the requests to the default location.
+	controlLimiter *rate.Limiter
+	// reachedBuckets has the buckets of the locations whose regions the store client has learned.
+	reachedBuckets sync.Map
+	metrics        metrics
+	// maxWait and minPartSize are constant, except in tests. An object above minPartSize is copied in parts.
+	maxWait     time.Duration
+	minPartSize int64
+
+	// ctx ends at Close, which waits for tasks.
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	mutex sync.Mutex
+	// copies has the latest copy of each path whose mutation can still be repeated.
+	copies *recentmap.Map[object.Path, *copyTask]
+}
+
+// New returns a Trash. It sends no request before Start or Retain.
+func New(config Config) *Trash {
+	config.Retention = cmp.Or(config.Retention, DefaultRetention)
+	t := &Trash{
+		config: config, controlLimiter: rate.NewLimiter(maxControlRate, maxControlRate), metrics: newMetrics(),
+		maxWait: defaultMaxWait, minPartSize: object.MinCopyPartSize,
+		copies: recentmap.New[object.Path, *copyTask](recentCopyCount),
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	return t
+}
+
+// Start checks the locations and expires copies in the background, until Close.
+func (t *Trash) Start() {
+	t.tasks.Go(func() {
+		for _, location := range t.listAllLocations() {
+			t.checkLocation(t.ctx, location)
+		}
+		t.sweepPeriodically(t.ctx)
+	})
+}
+
+// Close ends the copies in progress, whose mutations then fail.
+func (t *Trash) Close() {
+	t.mutex.Lock() // startCopy adds no task afterwards.
+	t.cancel()
+	t.mutex.Unlock()
+	t.tasks.Wait()
+}
+
+// Covers reports whether versions of path are copied before they are destroyed.
+func (t *Trash) Covers(path object.Path) bool {
+	return !slices.ContainsFunc(t.config.ExcludedPrefixes, path.HasPrefix)
+}
+
+// listLocations returns the location of new copies of bucket, and then the default if that differs: it can hold earlier ones.
+func (t *Trash) listLocations(bucket string) []object.Path {
+	return slices.Compact([]object.Path{cmp.Or(t.config.Locations[bucket], t.config.Control), t.config.Control})
+}
+
+func (t *Trash) listAllLocations() []object.Path {
+	locations := append(slices.Collect(maps.Values(t.config.Locations)), t.config.Control)
+	slices.Sort(locations)
+	return slices.Compact(locations)
+}

@@ -1,0 +1,158 @@
+package writethrough
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/system/recentmap"
+	"github.com/loxbridge/ringcache/internal/worker/admission"
+)
+
+// A client can have been served a version that a direct write had already replaced. If it then deletes or overwrites the
+// path, it destroys bytes that it has never seen. This file decides for which versions that is excluded. The others are
+// copied to the trash first.
+
+const (
+	// A version older than maxUnprovenAge has been visible for long enough, whatever the trash's retention.
+	maxUnprovenAge = 7 * 24 * time.Hour
+	// proofSize is the memory of one entry of a proofLog, with its map's overhead.
+	proofSize = 48
+)
+
+// The reasons of the copies that no client has requested.
+const (
+	ReasonDeleted     = "deleted"
+	ReasonOverwritten = "overwritten"
+)
+
+// Trash keeps copies of versions.
+type Trash interface {
+	Covers(path object.Path) bool
+	// Retain returns nil once the copy exists, or object.ErrVersionChanged if the version no longer does.
+	Retain(ctx context.Context, request RetainRequest) error
+}
+
+// RetainRequest asks for a copy of one version.
+type RetainRequest struct {
+	// Path does not alias a request buffer.
+	Path object.Path
+	// Version is the result of a recent HEAD of Path.
+	Version object.Details
+	// Reason is up to 16 lowercase letters.
+	Reason string
+	// IsRedundant says that the version is exempt, and only the client's doubt about its own write asks for the copy.
+	IsRedundant bool
+}
+
+// proof describes a write by this worker.
+type proof struct {
+	// storeDate is the Date of the store's response. A later Last-Modified belongs to another write of the same bytes.
+	storeDate int64
+	// syncedAt is when the write became visible on every worker, or 0 before that.
+	syncedAt clock.Time
+}
+
+// proofLog has the versions that this worker has written, by object.HashVersion. No client is served an earlier version
+// once such a write is acknowledged. Losing an entry costs only a copy.
+type proofLog struct {
+	mutex   sync.Mutex
+	entries *recentmap.Map[uint64, proof]
+	// storeDate is the store's time at some moment in the past.
+	storeDate atomic.Int64
+}
+
+func (l *proofLog) recordStoreDate(date int64) {
+	if date != 0 {
+		l.storeDate.Store(date)
+	}
+}
+
+// recordWrite follows the store's response to a mutation. Either ETag can be zero.
+func (l *proofLog) recordWrite(path object.Path, replaced, created object.ETag, storeDate int64) {
+	l.recordStoreDate(storeDate)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.entries.Delete(object.HashVersion(path, replaced))
+	if !created.IsZero() {
+		l.entries.Set(object.HashVersion(path, created), proof{storeDate: storeDate})
+	}
+}
+
+// recordSync follows the sync of a mutation that has created a version, or none.
+func (l *proofLog) recordSync(path object.Path, created object.ETag, hasSucceeded bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	versionHash := object.HashVersion(path, created)
+	if entry, ok := l.entries.Lookup(versionHash); ok && hasSucceeded {
+		l.entries.Set(versionHash, proof{entry.storeDate, clock.Now()})
+	} else {
+		l.entries.Delete(versionHash)
+	}
+}
+
+func (l *proofLog) find(path object.Path, etag object.ETag) (entry proof, ok bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.entries.Lookup(object.HashVersion(path, etag))
+}
+
+func (w *Writer) configureRetention(m *mutation) {
+	isRefused := m.IsUnconditional && !w.config.AllowsUnconditionalWrites // checkFencing gives the error.
+	m.HasTrash = w.config.Trash != nil && m.options.Retention != object.RetainNothing && !isRefused && w.config.Trash.Covers(m.path)
+	m.RetainsConcurrentVersions = m.Kind == KindDelete || m.options.Retention.IsRequested()
+}
+
+// isExempt reports whether no client can have missed version. Its LastModified is from a HEAD or a valid entry.
+func (w *Writer) isExempt(path object.Path, version object.Fingerprint) bool {
+	isDirectoryMarker := version.Size == 0 && strings.HasSuffix(string(path), "/")
+	isOld := time.Unix(w.proofs.storeDate.Load(), 0).Sub(time.Unix(version.LastModified, 0)) > maxUnprovenAge
+	written, ok := w.proofs.find(path, version.ETag)
+	isProven := ok && written.syncedAt != 0 && version.LastModified <= written.storeDate
+	return isDirectoryMarker || isOld || isProven
+}
+
+// isConcurrent reports whether m may overwrite etag because this worker's write of it was unacknowledged when m started.
+// The writers that queue for one path then take neither a HEAD nor a copy each.
+func (w *Writer) isConcurrent(m *mutation, etag object.ETag) bool {
+	written, ok := w.proofs.find(m.path, etag)
+	return ok && !m.RetainsConcurrentVersions && (written.syncedAt == 0 || written.syncedAt > m.startedAt)
+}
+
+// isGuessExempt takes a version whose LastModified is 0 if only its ETag is known. A direct write can have restored that.
+func (w *Writer) isGuessExempt(m *mutation, version object.Fingerprint) bool {
+	isExempt := version.LastModified != 0 && w.isExempt(m.path, version)
+	return !m.options.Retention.IsRequested() && (isExempt || w.isConcurrent(m, version.ETag))
+}
+
+// needsCopy judges the version that m has found. A store that names a version ID keeps the version itself.
+func (w *Writer) needsCopy(m *mutation) bool {
+	return !m.found.IsVersioned() && !w.isGuessExempt(m, m.found.Fingerprint)
+}
+
+func (w *Writer) retainVersion(ctx context.Context, m *mutation) error {
+	if err := w.checkFencing(m, true); err != nil {
+		return err
+	}
+	if clock.Now() > m.deadline {
+		return errSendWindowEnded
+	}
+	request := RetainRequest{Path: m.path, Version: m.found, Reason: ReasonOverwritten}
+	switch retention := m.options.Retention; {
+	case retention.IsRequested():
+		isDoubt := retention == object.RetainClose || retention == object.RetainTruncation
+		request.Reason, request.IsRedundant = retention.String(), isDoubt && w.isExempt(m.path, m.found.Fingerprint)
+	case m.Kind == KindDelete:
+		request.Reason = ReasonDeleted
+	}
+	admission.ReleaseSlot(ctx) // The time of a copy says nothing about the worker's load.
+	err := w.config.Trash.Retain(ctx, request)
+	if m.rejectionCount <= 1 { // A wrong guess precedes the first copy. Later copies must not prolong a contended mutation.
+		m.deadline = clock.Now().Add(sendWindow)
+	}
+	return err
+}
