@@ -48,7 +48,7 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newUpCommand(), newWorkerCommand(), newGatewayCommand(), newMountCommand(), newEmulatorCommand(), newSidecarCommand(),
-		newLsCommand(), newStatCommand(), newCatCommand(), newCpCommand(), newRmCommand(), newSyncCommand(),
+		newLsCommand(), newStatCommand(), newCatCommand(), newCpCommand(), newRmCommand(), newTrashCommand(), newSyncCommand(),
 		newPreloadCommand(), newPinCommand(), newUnpinCommand(), newEvictCommand(),
 		newStatusCommand(), newDrainCommand(), newBenchCommand(), newVerifyCommand(), newVersionCommand(),
 	)

@@ -18,6 +18,8 @@ type memoryBudget struct {
 	fetches, readAhead, spool int64
 	// pages bounds the XML of hot listing pages, and guard the records of what S3 clients were shown.
 	pages, guard int64
+	// proofs bounds the records that exempt this worker's writes from the trash.
+	proofs int64
 	// cacheable is shared: metadata takes what it needs, up to its limit, and the memory tier has the rest.
 	cacheable, metadata int64
 }
@@ -27,10 +29,10 @@ const maxBufferBudget = 1 << 30
 
 func newMemoryBudget(total int64) memoryBudget {
 	buffer := min(total/16, maxBufferBudget)
-	pages, guard := buffer/8, buffer/4
+	pages, guard, proofs := buffer/8, buffer/4, total/128
 	// The rest is for the runtime, connections and garbage.
-	cacheable := total - 3*buffer - pages - guard - min(total/4, 64<<20+total/16)
-	return memoryBudget{total, buffer, buffer, buffer, pages, guard, cacheable, cacheable * 3 / 4}
+	cacheable := total - 3*buffer - pages - guard - proofs - min(total/4, 64<<20+total/16)
+	return memoryBudget{total, buffer, buffer, buffer, pages, guard, proofs, cacheable, cacheable * 3 / 4}
 }
 
 // divideCacheable returns the least memory of the block cache, and the most of metadata, while pins need pinnedBytes.

@@ -25,6 +25,11 @@ type mutation struct {
 	// appliedIndex is the version that the mutation wrote, or 0.
 	appliedIndex int
 	hasFailed    bool
+	// startedAt is when a worker received the mutation. found is the result of its latest HEAD.
+	startedAt time.Duration
+	found     object.ETag
+	// copies are the contents that it has put in the trash.
+	copies []object.ETag
 
 	process *process
 	reply   func(error, func(time.Duration))
@@ -35,12 +40,28 @@ func (s *simulation) newMutation(
 ) operation {
 	m := &mutation{s: s, k: k, content: content, abandonedAt: abandonedAt}
 	m.Machine = writethrough.Machine{Kind: writethrough.KindPut, Conditions: conditions, PrefersHead: s.drawChance(0.2)}
-	name := "put"
-	if content.IsZero() {
-		m.Kind, name = writethrough.KindDelete, "delete"
+	if len(s.clients) > 0 { // A script chooses these itself.
+		m.HasTrash, m.RetainsConcurrentVersions = s.drawChance(0.8), s.drawChance(0.2)
 	}
-	return operation{name: name, path: k.path, hash: k.path.Hash(), serve: func(p *process, reply func(error, func(time.Duration))) {
-		m.process, m.reply = p, reply
+	return m.toOperation()
+}
+
+// needsCopy stands for the worker's exemptions, which the machine takes as given. It exempts half of all contents.
+func needsCopy(content object.ETag) bool {
+	return !content.IsZero() && object.HashVersion("", content)%2 == 0
+}
+
+func describeForMachine(content object.ETag) writethrough.Version {
+	return writethrough.Version{ETag: content, NeedsCopy: needsCopy(content)}
+}
+
+func (m *mutation) toOperation() operation {
+	name, path := "put", m.k.path
+	if m.content.IsZero() {
+		m.Kind, m.RetainsConcurrentVersions, name = writethrough.KindDelete, true, "delete"
+	}
+	return operation{name: name, path: path, hash: path.Hash(), serve: func(p *process, reply func(error, func(time.Duration))) {
+		m.process, m.reply, m.startedAt = p, reply, m.s.now
 		m.perform(m.Start())
 	}}
 }
@@ -55,14 +76,17 @@ func (m *mutation) perform(action writethrough.Action) {
 	switch action.Step {
 	case writethrough.StepGuess:
 		status := p.node.Coherence.Peek(m.k.path, p.Now())
-		m.perform(m.HandleGuess(status.Version.ETag, status.IsKnown))
+		m.perform(m.HandleGuess(describeForMachine(status.Version.ETag), status.IsKnown))
 	case writethrough.StepHead:
 		p.SubmitObserve(m.k.path, nil, storescheduler.Demand{}, func(observed storescheduler.ObserveResult, err error) {
 			if err == nil && !observed.Version.Exists() {
 				err = object.ErrNotFound
 			}
-			m.perform(m.HandleHead(observed.Version.ETag, err))
+			m.found = observed.Version.ETag
+			m.perform(m.HandleHead(describeForMachine(m.found), err))
 		})
+	case writethrough.StepRetain:
+		m.copyToTrash(m.found)
 	case writethrough.StepSend:
 		if s.now >= m.abandonedAt {
 			m.perform(m.HandleResponse(object.ErrUnavailable))
@@ -76,6 +100,33 @@ func (m *mutation) perform(action writethrough.Action) {
 		own.route(s.newSync(m.k, action.IsRemoval), s.now+syncTimeout, func(err error) { m.perform(m.HandleSync(err)) })
 	case writethrough.StepReply:
 		m.finish(action.Err)
+	}
+}
+
+// copyToTrash copies the key under the condition that it has content.
+func (m *mutation) copyToTrash(content object.ETag) {
+	m.process.callStore(storeMutation, m.k.path, func() error {
+		if m.k.getLatest().ETag != content {
+			m.s.count("trash_source_changed")
+			return object.ErrVersionChanged
+		}
+		m.s.count("trash_copied")
+		m.copies = append(m.copies, content)
+		return nil
+	}, func(err error) {
+		if errors.Is(err, object.ErrInternal) {
+			err = object.ErrUnavailable
+		}
+		m.perform(m.HandleRetain(err))
+	})
+}
+
+// checkRetained runs when m destroys the latest version.
+func (m *mutation) checkRetained() {
+	destroyed := m.k.versions[len(m.k.versions)-1]
+	isConcurrent := destroyed.writtenAt >= m.startedAt && !m.RetainsConcurrentVersions
+	if m.HasTrash && needsCopy(destroyed.ETag) && !isConcurrent && !slices.Contains(m.copies, destroyed.ETag) {
+		m.s.failf("trash: a write of %q destroys a version without a copy%s", m.k.key, m.k.describe())
 	}
 }
 
@@ -98,9 +149,12 @@ func (m *mutation) apply(conditions object.WriteConditions) error {
 		s.failf("P1: one write of %q is applied twice%s", m.k.key, m.k.describe())
 	case m.hasFailed:
 		s.failf("P1: a write of %q is applied after an error that excludes that%s", m.k.key, m.k.describe())
+	case m.Conditions.IfMatch != "" && (!latest.Exists() || !object.MatchETag(m.Conditions.IfMatch, latest.ETag)):
+		s.failf("P1: a write of %q is applied although its If-Match is false%s", m.k.key, m.k.describe())
 	case !slices.ContainsFunc(m.k.versions, isEarlier):
 		s.failf("P1: a write of %q, abandoned at %v, replaces a later write%s", m.k.key, m.abandonedAt, m.k.describe())
 	}
+	m.checkRetained()
 	m.appliedIndex = len(m.k.versions)
 	s.writeObject(m.k, m.content)
 	return nil

@@ -84,6 +84,11 @@ func (c *call) sendWhitespace() {
 	_ = c.exchange.SendPart([]byte(text)) // The exchange keeps the error, and the disconnect cancels the request.
 }
 
+// HasKeepAlive implements object.TimeoutReporter.
+func (c *call) HasKeepAlive() bool {
+	return c.operation == CopyObject || c.operation == CompleteMultipartUpload
+}
+
 // ConfirmClient implements object.Confirmer. Concurrent calls, as for the keys of DeleteObjects, share probes.
 func (c *call) ConfirmClient() error {
 	earlierProbeCount := c.probeCount.Load()

@@ -36,6 +36,15 @@ func (m *Map[Key, Value]) Get(key Key) Value {
 	return value
 }
 
+// Delete removes the value of key, if m has one.
+func (m *Map[Key, Value]) Delete(key Key) {
+	if removed, ok := m.current[key]; ok {
+		m.weight -= m.getWeight(removed)
+	}
+	delete(m.current, key)
+	delete(m.previous, key)
+}
+
 // Set adds or replaces the value of key.
 func (m *Map[Key, Value]) Set(key Key, value Value) {
 	if m.weight >= m.generationWeight {

@@ -116,10 +116,18 @@ func Run[Result any](
 		if err != nil {
 			return result, err
 		}
-		defer time.AfterFunc(slotTimeFactor*queued.targetRunTime, func() { c.endCall(queued, true) }).Stop()
-		ctx = context.WithValue(ctx, admittedKey{}, true)
+		releaseSlot := func() { c.endCall(queued, true) }
+		defer time.AfterFunc(slotTimeFactor*queued.targetRunTime, releaseSlot).Stop()
+		ctx = context.WithValue(ctx, admittedKey{}, releaseSlot)
 	}
 	return serve(ctx)
+}
+
+// ReleaseSlot frees the slot of the call of ctx, if it has one, before a wait whose length does not depend on the load.
+func ReleaseSlot(ctx context.Context) {
+	if release, ok := ctx.Value(admittedKey{}).(func()); ok {
+		release()
+	}
 }
 
 func (c *Controller) isOverloaded() bool {

@@ -16,8 +16,6 @@ const maxPutSize = 5 << 30
 
 // Writer is the part of a writethrough.Writer that a restore uses.
 type Writer interface {
-	// HeadInStore returns the zero value for an absent path, and denies a path that clients cannot reach.
-	HeadInStore(ctx context.Context, path object.Path) (object.Info, error)
 	Commit(
 		ctx context.Context, path object.Path, operation writethrough.Operation, options object.MutationOptions,
 		send func(context.Context, object.WriteConditions) (object.ETag, error),
@@ -34,8 +32,8 @@ func (t *Trash) restore(ctx context.Context, writer Writer, caller *auth.Key, re
 	if err != nil {
 		return object.ETag{}, err
 	}
-	switch current, err := writer.HeadInStore(ctx, request.Destination); {
-	case err != nil:
+	switch current, err := t.config.VisibleStore.Head(ctx, request.Destination); {
+	case err != nil && !errors.Is(err, object.ErrNotFound):
 		return object.ETag{}, err
 	case current.ETag != request.ReplacedETag:
 		return object.ETag{}, object.ErrPreconditionFailed.Withf("s3://%s has ETag %q, expected %q", request.Destination, current.ETag, request.ReplacedETag)

@@ -41,8 +41,9 @@ type Config struct {
 	Policy
 	// Control is the cluster's control prefix, which is the default location.
 	Control object.Path
-	// Store must not hide the trash.
+	// Store reaches the trash. VisibleStore denies the paths that clients cannot reach.
 	Store        *store.Client
+	VisibleStore object.Reader
 	Capabilities store.Capabilities
 	// IsOwner reports whether this worker owns a key in the ring.
 	IsOwner func(object.Path) bool

@@ -85,6 +85,11 @@ func newFixture(t *testing.T, server *emulatortest.Server) *fixture {
 // localStore is the emulator's storage without HTTP.
 type localStore struct{ *storage.Storage }
 
+func (s localStore) Inspect(ctx context.Context, path object.Path) (object.Details, error) {
+	info, err := s.Head(ctx, path)
+	return object.Details{Info: info}, err
+}
+
 func (localStore) GetMaxStreamCount() int { return 1 }
 
 func (localStore) CheckConnectionShortage(string) bool { return false }
@@ -304,9 +309,9 @@ type cancellingStore struct {
 	cancel func()
 }
 
-func (s cancellingStore) Head(ctx context.Context, path object.Path) (object.Info, error) {
+func (s cancellingStore) Inspect(ctx context.Context, path object.Path) (object.Details, error) {
 	defer s.cancel()
-	return s.Store.Head(ctx, path)
+	return s.Store.Inspect(ctx, path)
 }
 
 func TestNoResendAfterTheClientHasGone(t *testing.T) {
@@ -323,7 +328,7 @@ func TestNoResendAfterTheClientHasGone(t *testing.T) {
 func TestCompleteIsNotResentAfterAConflict(t *testing.T) {
 	machine := Machine{Kind: KindComplete}
 	machine.Start()
-	machine.HandleGuess(object.ETag{}, false)
+	machine.HandleGuess(Version{}, false)
 	if action := machine.HandleResponse(object.ErrConflict); action.Step != StepSync || !errors.Is(machine.HandleSync(nil).Err, object.ErrConflict) {
 		t.Errorf("action is %+v, expected a sync and then the conflict", action)
 	}
