@@ -22,7 +22,7 @@ var observedBranches = []string{
 	"ended: the ring document was deleted", "ended: the ring document has another cluster id",
 	"ended: the store is unreachable from this worker",
 	"write_published_by_marker", "first_listing_checked", "attributes_outlasted_record",
-	"page_hit", "mutation_rejected", "delete_skipped", "write_applied_late",
+	"page_hit", "mutation_rejected", "delete_skipped", "trash_copied", "trash_source_changed", "write_applied_late",
 	"fault_pause_within_event", "fault_one_way", "fault_loss", "fault_delay", "fault_duplication",
 	"fault_store_throttling", "fault_store_lost_responses", "fault_store_outage",
 }

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -55,7 +56,7 @@ type Emulator struct {
 	faults  faultTable
 	closing chan struct{}
 
-	requestCounts                                [s3server.OperationCount]atomic.Int64
+	requestCounts, trashCounts                                [s3server.OperationCount]atomic.Int64
 	throttledCount, controlCount, bytesServedSum atomic.Int64
 }
 
@@ -139,11 +140,17 @@ func (e *Emulator) admitRequest(ctx context.Context, operation s3server.Operatio
 	if !current.acceptConnection(ctx) {
 		return s3server.ErrDropConnection
 	}
-	partition := e.config.Control
-	if isControl {
+	isTrash := strings.Contains(string(path), "/"+object.TrashDirectory+"/")
+	switch {
+	case isTrash:
+		e.trashCounts[operation].Add(1)
+	case isControl:
 		e.controlCount.Add(1)
-	} else {
+	default:
 		e.requestCounts[operation].Add(1)
+	}
+	partition := e.config.Control
+	if !isControl {
 		partition = cmp.Or(current.SharedPrefixes.findPrefix(path), path.TopPrefix())
 	}
 	isAllowed := current.allowRequest(partition)
@@ -153,7 +160,7 @@ func (e *Emulator) admitRequest(ctx context.Context, operation s3server.Operatio
 	if isAllowed {
 		return nil
 	}
-	if !isControl {
+	if !isControl && !isTrash {
 		e.throttledCount.Add(1)
 	}
 	return object.ErrThrottled
@@ -179,6 +186,8 @@ type Stats struct {
 	// Throttled counts those of Requests that were answered with 503 SlowDown.
 	Throttled       int64 `json:"throttled"`
 	ControlRequests int64 `json:"control_requests"`
+	// TrashRequests counts the requests on names in a trash by S3 operation. They are in no other count.
+	TrashRequests map[string]int64 `json:"trash_requests"`
 	// BytesServed counts the object bytes sent from outside the control location.
 	BytesServed int64 `json:"bytes_served"`
 }
@@ -195,11 +204,14 @@ func (s Stats) SumRequests() (sum int64) {
 func (e *Emulator) GetStats() Stats {
 	stats := Stats{
 		Requests: map[string]int64{}, Throttled: e.throttledCount.Load(), ControlRequests: e.controlCount.Load(),
-		BytesServed: e.bytesServedSum.Load(),
+		BytesServed: e.bytesServedSum.Load(), TrashRequests: map[string]int64{},
 	}
 	for operation := range s3server.OperationCount {
 		if count := e.requestCounts[operation].Load(); count > 0 || operation != s3server.Unknown && operation < s3server.Sync {
 			stats.Requests[operation.String()] = count
+		}
+		if count := e.trashCounts[operation].Load(); count > 0 {
+			stats.TrashRequests[operation.String()] = count
 		}
 	}
 	return stats

@@ -52,10 +52,13 @@ func newBroadcastHandler[Result any](f *Frontend, combine func([]Result) Result)
 }
 
 func sumStats(shards []Stats) Stats {
-	sum := Stats{Requests: map[string]int64{}}
+	sum := Stats{Requests: map[string]int64{}, TrashRequests: map[string]int64{}}
 	for _, stats := range shards {
 		for operation, count := range stats.Requests {
 			sum.Requests[operation] += count
+		}
+		for operation, count := range stats.TrashRequests {
+			sum.TrashRequests[operation] += count
 		}
 		sum.Throttled += stats.Throttled
 		sum.ControlRequests += stats.ControlRequests
