@@ -27,6 +27,7 @@ type workerFlags struct {
 	server                 *serverFlags
 	control, authorityPath string
 	memoryLimit, diskLimit config.ByteSize
+	trash                  trashFlags
 	markerPatterns         []string
 }
 
@@ -72,6 +73,7 @@ func newWorkerCommand() *cobra.Command {
 		"longest time that a direct write to the store stays invisible, equal on every worker")
 	flags.Var(config.NewStringList(&f.markerPatterns, "default"), "commit-markers",
 		"`patterns` of the file names that publish their directory, such as default,READY,*.ok; equal on every worker")
+	f.trash.add(flags)
 	flags.StringVar(&f.authorityPath, "tls-ca", "", "PEM `file` of the authorities that signed the workers' certificates")
 	return command
 }
@@ -117,6 +119,9 @@ func (f *workerFlags) completeConfig(ctx context.Context) (err error) {
 	c.Markers, err = object.ParseMarkers(f.markerPatterns...)
 	if err != nil {
 		return fmt.Errorf("--commit-markers: %w", err)
+	}
+	if c.Trash, err = f.trash.parsePolicy(); err != nil {
+		return err
 	}
 	c.Control = config.ToDirectory(c.Control)
 	c.MemoryLimit, c.DiskLimit, c.Logger = int64(f.memoryLimit), int64(f.diskLimit), slog.Default()

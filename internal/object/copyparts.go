@@ -2,7 +2,7 @@ package object
 
 const (
 	// MinCopyPartSize is the smallest part size of a multipart copy.
-	MinCopyPartSize = 256 << 20
+	MinCopyPartSize  = 256 << 20
 	maxCopyPartCount = 10000
 )
 

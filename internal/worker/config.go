@@ -8,6 +8,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/worker/trash"
 )
 
 // Config is the configuration of a worker.
@@ -28,6 +29,7 @@ type Config struct {
 	AllowsUnconditionalWrites bool
 	// Control is the prefix, ending in a slash, that holds the ring document. Clients cannot reach it.
 	Control object.Path
+	Trash   trash.Policy
 
 	// NativeAddress serves the native and peer protocols, and AdminAddress serves metrics and health checks.
 	NativeAddress, S3Address, AdminAddress string

@@ -30,6 +30,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/worker/nodehost"
 	"github.com/loxbridge/ringcache/internal/worker/preload"
 	"github.com/loxbridge/ringcache/internal/worker/rebalance"
+	"github.com/loxbridge/ringcache/internal/worker/trash"
 	"github.com/loxbridge/ringcache/internal/worker/writethrough"
 )
 
@@ -61,6 +62,7 @@ type worker struct {
 	runtime                *nodehost.Runtime
 	reads                  *datapath.Service
 	mover                  *rebalance.Service
+	trash                  *trash.Trash
 	preloader              *preload.Service
 	router                 *router.Router
 	nativeServer           *native.Server
@@ -196,10 +198,15 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	messenger := rpc.NewMessenger(dial, func(address string) { w.runtime.HandleRefused(address) })
 	overloadController := overload.NewController(overload.DefaultMaxDelay)
 	w.router.SetRingListener(overloadController.HandleRingChange)
+	w.trash = trash.New(trash.Config{
+		Policy: config.Trash, Control: config.Control, Store: w.store, VisibleStore: visible, Capabilities: w.capabilities,
+		IsOwner: w.router.IsOwner, Logger: config.Logger,
+	})
+	w.closers = append(w.closers, w.trash.Close)
 	writer, err := writethrough.New(writethrough.Config{
 		Store: visible, Metadata: routedMetadata{w.router, w}, Capabilities: w.capabilities,
 		SpoolDirectory: filepath.Join(config.DataDirectory, "spool"), SpoolMemoryLimit: w.budget.spool,
-		AllowsUnconditionalWrites: config.AllowsUnconditionalWrites,
+		AllowsUnconditionalWrites: config.AllowsUnconditionalWrites, Trash: w.trash, ProofMemoryLimit: w.budget.proofs,
 		Admit: func(ctx context.Context, path object.Path, run func(context.Context) (object.ETag, error)) (object.ETag, error) {
 			return admission.Run(ctx, w.admission, admission.KindWrite, path, run)
 		},
@@ -242,6 +249,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 			w.mover.SetRing(current)
 			directory.saveClusterID(current.ClusterID)
 			w.store.SetMemberCount(len(current.Members))
+			w.trash.SetMemberCount(len(current.Members))
 		},
 		Logger: config.Logger,
 	})
@@ -262,6 +270,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	})
 	w.reads.Register(w.nativeServer)
 	writer.Register(w.nativeServer)
+	w.trash.Register(w.nativeServer, writer)
 	guarded.Register(w.nativeServer)
 	w.mover.Register(w.nativeServer)
 	w.preloader = preload.StartService(w.nativeServer, w.reads, w.cache, w.router, pins)
@@ -331,6 +340,7 @@ func (w *worker) serve(ctx context.Context) error {
 		return nil // A restart would undo the drain.
 	})
 	w.runtime.Start()
+	w.trash.Start()
 	w.config.Logger.Info("worker started", "id", w.self.ID, "native", w.self.Address, "s3", w.self.S3Address, "admin",
 		w.admin.address)
 	<-groupContext.Done()

@@ -56,7 +56,7 @@ type Emulator struct {
 	faults  faultTable
 	closing chan struct{}
 
-	requestCounts, trashCounts                                [s3server.OperationCount]atomic.Int64
+	requestCounts, trashCounts                   [s3server.OperationCount]atomic.Int64
 	throttledCount, controlCount, bytesServedSum atomic.Int64
 }
 

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -229,6 +231,22 @@ func (f *fixture) getStats() emulator.Stats {
 	stats, err := f.server.GetStats(f.t.Context())
 	f.check(err)
 	return stats
+}
+
+// getMetric returns the counter ringcache_trash_NAME whose label has labelValue.
+func (f *fixture) getMetric(name, labelValue string) (value float64) {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(f.Trash)
+	families, err := registry.Gather()
+	f.check(err)
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			if family.GetName() == "ringcache_trash_"+name && metric.GetLabel()[0].GetValue() == labelValue {
+				value += metric.GetCounter().GetValue()
+			}
+		}
+	}
+	return value
 }
 
 func (f *fixture) expectError(err, expected error, text string) {

@@ -15,7 +15,7 @@ const (
 )
 
 type metrics struct {
-	copies, removals                      *prometheus.CounterVec
+	copies, removals                        *prometheus.CounterVec
 	copiedBytes, failedCopies, failedSweeps prometheus.Counter
 }
 
@@ -28,7 +28,7 @@ func newMetrics() metrics {
 		removals:     prometheus.NewCounterVec(options("removals_total", "Copies deleted from the trash."), []string{"cause"}),
 		copiedBytes:  prometheus.NewCounter(options("copied_bytes_total", "Bytes copied to the trash.")),
 		failedCopies: prometheus.NewCounter(options("failed_copies_total", "Copies that failed, and with them their mutations.")),
-		failedSweeps:   prometheus.NewCounter(options("failed_sweeps_total", "Failed searches of a shard for expired copies.")),
+		failedSweeps: prometheus.NewCounter(options("failed_sweeps_total", "Failed searches of a shard for expired copies.")),
 	}
 	// An alert needs a series before its first increase.
 	for _, reason := range []string{writethrough.ReasonDeleted, writethrough.ReasonOverwritten, object.RetainMissed.String()} {

@@ -14,12 +14,12 @@ func TestShedMutationIsNotResentAndSyncsOnlyAfterARejection(t *testing.T) {
 	for wasRejected, expected := range map[bool]Step{false: StepReply, true: StepSync} {
 		m := Machine{Kind: KindPut}
 		m.Start()
-		m.HandleGuess(object.ETag{}, false)
+		m.HandleGuess(Version{}, false)
 		if wasRejected {
 			m.HandleResponse(object.ErrPreconditionFailed)
-			m.HandleHead(object.ETag{Opaque: "other"}, nil)
+			m.HandleHead(Version{ETag: object.ETag{Opaque: "other"}}, nil)
 		}
-		if action := m.HandleResponse(scheduler.ErrQueueFull); action.Step != expected || !wasRejected && !errors.Is(action.Err, object.ErrThrottled) {
+		if action := m.HandleResponse(scheduler.ErrQueueFull); action.Step != expected || (!wasRejected && !errors.Is(action.Err, object.ErrThrottled)) {
 			t.Errorf("with wasRejected = %t, the action is %+v, expected step %d", wasRejected, action, expected)
 		}
 	}

@@ -132,7 +132,7 @@ type mutation struct {
 	send     func(context.Context, object.WriteConditions) (object.ETag, error)
 
 	// unlock and renewLock are nil until the mutation has waited for its path's lock.
-	unlock, renewLock func()
+	unlock, renewLock   func()
 	startedAt, deadline clock.Time
 	// found is the result of the latest HEAD.
 	found object.Details

@@ -1,0 +1,376 @@
+package trash
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
+	"github.com/loxbridge/ringcache/internal/tools/dataset"
+	"github.com/loxbridge/ringcache/internal/tools/emulator"
+)
+
+const absent = "NoSuchKey"
+
+// inTrash selects the requests of a fault that write the default location.
+func inTrash(kind emulator.FaultKind, operation string, count int64) emulator.Fault {
+	return emulator.Fault{Kind: kind, Operations: []string{operation}, Prefix: testControl, Count: count}
+}
+
+func waitForNextSecond() {
+	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1050 * time.Millisecond)))
+}
+
+func (f *fixture) cacheStoredVersion(path object.Path) {
+	info, err := f.server.Store.Head(f.t.Context(), path)
+	f.check(err)
+	f.cached = &info.Fingerprint
+}
+
+func (f *fixture) uploadInParts(path object.Path, text string) error {
+	ctx, upload, part := f.t.Context(), object.Upload{Path: path}, object.Part{Number: 1}
+	upload.ID, _ = f.writer.CreateUpload(ctx, path, object.PutOptions{})
+	part.ETag, _ = f.writer.UploadPart(ctx, upload, 1, newBody(text))
+	_, err := f.writer.CompleteUpload(ctx, upload, []object.Part{part}, object.MutationOptions{Confirmer: object.LocalCaller})
+	return err
+}
+
+func TestEveryMutationRetainsADirectWrite(t *testing.T) {
+	ifMatch := func(etag object.ETag) object.WriteConditions { return object.WriteConditions{IfMatch: etag.Quoted()} }
+	for name, mutate := range map[string]func(f *fixture, etag object.ETag) error{
+		"deleted":         func(f *fixture, _ object.ETag) error { return f.delete(testPath, object.RetainDefault) },
+		"overwritten put": func(f *fixture, _ object.ETag) error { return f.put(testPath, "new", object.RetainDefault) },
+		"overwritten stream": func(f *fixture, _ object.ETag) error {
+			return f.put(testPath, strings.Repeat("n", 3<<20), object.RetainDefault)
+		},
+		"overwritten upload": func(f *fixture, _ object.ETag) error { return f.uploadInParts(testPath, "new") },
+		"overwritten copy": func(f *fixture, _ object.ETag) error {
+			f.putDirectly(testBucket+"source", "new")
+			_, err := f.writer.Copy(f.t.Context(), testPath, object.CopySource{Path: testBucket + "source"},
+				object.CopyOptions{PutOptions: object.PutOptions{Confirmer: object.LocalCaller}})
+			return err
+		},
+		"overwritten if-match": func(f *fixture, etag object.ETag) error {
+			_, err := f.writer.Put(f.t.Context(), testPath, newBody("new"), object.PutOptions{Conditions: ifMatch(etag), Confirmer: object.LocalCaller})
+			return err
+		},
+		"deleted if-match": func(f *fixture, etag object.ETag) error {
+			return f.writer.Delete(f.t.Context(), testPath, object.MutationOptions{Conditions: ifMatch(etag), Confirmer: object.LocalCaller})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, reason := newFixture(t), strings.Fields(name)[0]
+			f.check(f.put(testPath, "served", object.RetainDefault))
+			f.cacheStoredVersion(testPath)
+			f.check(mutate(f, f.putDirectly(testPath, "missed")))
+			if f.cached = nil; f.readStored(testPath) == "missed" {
+				t.Error("the mutation was not applied")
+			}
+			f.expectCopies(reason + ":missed")
+			if count := f.getMetric("copies_total", reason); count != 1 || !strings.Contains(f.log.String(), "path=s3://test/dir/key reason="+reason) {
+				t.Errorf("the metric is %v, expected 1 and a line in the log %q", count, f.log.String())
+			}
+		})
+	}
+}
+
+func TestExemptions(t *testing.T) {
+	const old, marker, versioned, excluded = testBucket + "old/", testBucket + "dir/", testBucket + "versioned/key", testBucket + "scratch/key"
+	for _, test := range []struct {
+		name string
+		// prepare returns the path that is then destroyed.
+		prepare func(f *fixture) object.Path
+		// isCopied is the outcome by default, and isCopiedOnRequest that with a requested retention.
+		isCopied, isCopiedOnRequest bool
+	}{
+		{"write through this worker", func(f *fixture) object.Path { f.check(f.put(testPath, "a", 0)); return testPath }, false, true},
+		{"upload through this worker", func(f *fixture) object.Path { f.check(f.uploadInParts(testPath, "a")); return testPath }, false, true},
+		{"write through another worker", func(f *fixture) object.Path {
+			f.check(newWorker(f.t, f.server, Config{}).put(testPath, "a", 0))
+			return testPath
+		}, true, true},
+		{"write whose sync failed", func(f *fixture) object.Path {
+			f.onSync = func() error { f.onSync = nil; return object.ErrUnavailable }
+			f.expectError(f.put(testPath, "a", 0), object.ErrInternal, "synced")
+			return testPath
+		}, true, true},
+		{"direct write of the same bytes", func(f *fixture) object.Path {
+			f.check(f.put(testPath, "a", 0))
+			waitForNextSecond()
+			f.putDirectly(testPath, "a")
+			return testPath
+		}, true, true},
+		{"old version", func(f *fixture) object.Path { return testBucket + object.Path(f.listStoredNames(old)[0]) }, false, true},
+		{"empty directory marker", func(f *fixture) object.Path { f.putDirectly(marker, ""); return marker }, false, true},
+		{"directory marker with bytes", func(f *fixture) object.Path { f.putDirectly(marker, "a"); return marker }, true, true},
+		{"empty file", func(f *fixture) object.Path { f.putDirectly(testPath, ""); return testPath }, true, true},
+		{"version with an ID", func(f *fixture) object.Path { f.putDirectly(versioned, "a"); return versioned }, false, false},
+		{"excluded prefix", func(f *fixture) object.Path { f.putDirectly(excluded, "a"); return excluded }, false, false},
+	} {
+		for retention, isCopied := range map[object.Retention]bool{
+			object.RetainDefault: test.isCopied, object.RetainClose: test.isCopiedOnRequest, object.RetainNothing: false,
+		} {
+			t.Run(test.name+" with "+retention.String(), func(t *testing.T) {
+				t.Parallel()
+				for _, isDelete := range []bool{false, true} {
+					f := newWorker(t, emulatortest.Start(t, "prefix=old/,count=1,size=1KiB"), Config{Policy: Policy{ExcludedPrefixes: []object.Path{testBucket + "scratch/"}}})
+					f.check(f.server.SetSettings(t.Context(), emulator.Settings{VersionedPrefixes: "test/versioned/"}))
+					if path := test.prepare(f); isDelete {
+						f.check(f.delete(path, retention))
+					} else {
+						f.check(f.put(path, "new", retention))
+					}
+					if entries := f.list(testBucket); (len(entries) == 1) != isCopied {
+						t.Errorf("with isDelete %t the trash has %+v, expected a copy: %t", isDelete, entries, isCopied)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestValidEntryOfAnExemptVersionSavesTheHead(t *testing.T) {
+	f := newFixture(t)
+	f.check(f.put(testPath, "a", object.RetainDefault))
+	f.cacheStoredVersion(testPath)
+	f.check(f.put(testPath, "b", object.RetainDefault))
+	if stats := f.getStats(); stats.SumRequests() != 2 || len(stats.TrashRequests) > 0 {
+		t.Errorf("the requests are %v and %v, expected two PUTs", stats.Requests, stats.TrashRequests)
+	}
+}
+
+func TestQueuedWritersOfOneKeyMakeNoCopy(t *testing.T) {
+	f := newFixture(t)
+	f.onSync = func() error { time.Sleep(20 * time.Millisecond); return nil }
+	var writers sync.WaitGroup
+	for writerIndex := range 8 {
+		writers.Go(func() {
+			for index := range 5 {
+				if err := f.put(testPath, strconv.Itoa(100*writerIndex+index), object.RetainDefault); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	f.expectCopies()
+}
+
+func TestFailedCopyDestroysNothing(t *testing.T) {
+	large := string(dataset.Generate(1, testPartSize+1))
+	for _, test := range []struct {
+		operation, content string
+		status             int
+		expected           error
+	}{
+		{"CopyObject", "a", 500, object.ErrUnavailable}, {"CopyObject", "a", 503, object.ErrThrottled}, {"CopyObject", "a", 403, ErrCopyFailed},
+		{"CopyObject", "a", 412, ErrCopyFailed}, {"CopyObject", "a", 404, ErrCopyFailed}, {"CreateMultipartUpload", large, 403, ErrCopyFailed},
+		{"UploadPartCopy", large, 500, object.ErrUnavailable}, {"CompleteMultipartUpload", large, 500, object.ErrUnavailable},
+	} {
+		t.Run(test.operation+strconv.Itoa(test.status), func(t *testing.T) {
+			f, fault, remedy := newFixture(t), inTrash(emulator.FaultError, test.operation, 0), ""
+			if fault.Status = test.status; errors.Is(test.expected, ErrCopyFailed) {
+				remedy = "rm --permanent"
+			}
+			f.putDirectly(testPath, test.content)
+			_, removeFault := f.addFault(fault)
+			f.expectError(f.delete(testPath, object.RetainDefault), test.expected, remedy)
+			f.expectError(f.put(testPath, "new", object.RetainDefault), test.expected, remedy)
+			if uploads, _ := f.server.Store.ListUploads(t.Context(), testControl); f.readStored(testPath) != test.content || len(uploads) > 0 {
+				t.Fatalf("the store has %.20q and the uploads %v, expected the old bytes and none", f.readStored(testPath), uploads)
+			}
+			removeFault()
+			f.check(f.delete(testPath, object.RetainDefault))
+			f.expectCopies("deleted:" + test.content)
+		})
+	}
+}
+
+func TestArchivedObjectIsDeletedOnlyPermanently(t *testing.T) {
+	f := newFixture(t)
+	f.putDirectly(testPath, "a")
+	f.check(f.server.SetSettings(t.Context(), emulator.Settings{ArchivedPrefixes: "test/"}))
+	f.expectError(f.delete(testPath, object.RetainDefault), ErrCopyFailed, "--no-trash")
+	f.check(f.delete(testPath, object.RetainNothing))
+}
+
+func TestLostResponseOfACopyIsRepeated(t *testing.T) {
+	for operation, content := range map[string]string{"CopyObject": "a", "CompleteMultipartUpload": string(dataset.Generate(1, testPartSize+1))} {
+		t.Run(operation, func(t *testing.T) {
+			f := newFixture(t)
+			f.addFault(inTrash(emulator.FaultLoseResponse, operation, 1))
+			f.putAndDelete(testPath, content)
+			f.expectCopies("deleted:" + content)
+		})
+	}
+}
+
+func TestVersionWrittenDuringACopyIsRetainedByADelete(t *testing.T) {
+	for _, test := range []struct {
+		name                    string
+		hold                    emulator.FaultKind
+		ignoredOperation        string
+		ignoresDeleteConditions bool
+		expected                []string
+	}{
+		{"before the copy", emulator.FaultHoldRequest, "", false, []string{"deleted:second"}},
+		{"after the copy", emulator.FaultHoldResponse, "", false, []string{"deleted:first", "deleted:second"}},
+		{"source condition ignored", emulator.FaultHoldRequest, "CopyObject", false, []string{"deleted:second"}},
+		{"delete condition ignored", emulator.FaultHoldResponse, "DeleteObject", true, []string{"deleted:first", "deleted:second"}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			f := newWorker(t, emulatortest.Start(t), Config{Capabilities: store.Capabilities{IgnoresDeleteConditions: test.ignoresDeleteConditions}})
+			if test.ignoredOperation != "" {
+				f.addFault(emulator.Fault{Kind: emulator.FaultIgnoreConditions, Operations: []string{test.ignoredOperation}})
+			}
+			f.putDirectly(testPath, "first")
+			id, release := f.addFault(inTrash(test.hold, "CopyObject", 1))
+			result := make(chan error)
+			go func() { result <- f.delete(testPath, object.RetainDefault) }()
+			f.check(f.server.WaitForFault(t.Context(), id, 1))
+			f.putDirectly(testPath, "second")
+			release()
+			f.check(<-result)
+			f.expectCopies(test.expected...)
+		})
+	}
+}
+
+func TestSlowCopyOutlivesItsRequests(t *testing.T) {
+	f := newFixture(t)
+	f.maxWait = 200 * time.Millisecond
+	f.putDirectly(testPath, "a")
+	id, release := f.addFault(inTrash(emulator.FaultHoldRequest, "CopyObject", 1))
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { _ = f.server.WaitForFault(ctx, id, 1); cancel() }()
+	if err := f.writer.Delete(ctx, testPath, object.MutationOptions{Confirmer: object.LocalCaller}); err == nil {
+		t.Fatal("the abandoned delete succeeded")
+	}
+	f.expectError(f.delete(testPath, object.RetainDefault), object.ErrTrashCopyPending, "repeat")
+	release()
+	<-f.copies.Get(testPath).done
+	if f.readStored(testPath) != "a" {
+		t.Fatal("a delete was applied after its client had gone")
+	}
+	f.maxWait = defaultMaxWait
+	f.check(f.delete(testPath, object.RetainDefault))
+	if count := f.getStats().TrashRequests["CopyObject"]; count != 1 || f.readStored(testPath) != absent {
+		t.Errorf("the store has %q after %d copies, expected nothing after 1", f.readStored(testPath), count)
+	}
+	f.expectCopies("deleted:a")
+}
+
+func TestPurgedCopyIsNotReused(t *testing.T) {
+	f := newFixture(t)
+	f.putDirectly(testPath, "a")
+	f.addFault(emulator.Fault{Kind: emulator.FaultError, Operations: []string{"DeleteObject"}, Prefix: testPath, Count: 1})
+	f.expectError(f.delete(testPath, object.RetainDefault), object.ErrInternal, "")
+	_, err := f.readAllPages(f.purgePage, administrator, testBucket)
+	f.check(errors.Join(err, f.delete(testPath, object.RetainDefault)))
+	f.expectCopies("deleted:a")
+}
+
+func TestCopyAndRestoreKeepMetadataTagsAndKey(t *testing.T) {
+	for name, test := range map[string]struct {
+		size         int64
+		capabilities store.Capabilities
+	}{
+		"copy": {size: 10}, "parts": {size: 2*testPartSize + 1},
+		"put":       {10, store.Capabilities{IgnoresCopyConditions: true}},
+		"large put": {testPartSize + 1, store.Capabilities{IgnoresCopyConditions: true, IgnoresCompleteConditions: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, ctx, content := newWorker(t, emulatortest.Start(t), Config{Capabilities: test.capabilities}), t.Context(), string(dataset.Generate(1, test.size))
+			attributes, _ := object.NewAttributes(map[string]string{"content-type": "text/csv", "x-amz-meta-owner": "ingest"})
+			properties := object.Properties{Tags: "team=a%20b", Encryption: object.Encryption{Algorithm: "aws:kms", KMSKeyID: "own-key"}}
+			source := properties
+			source.StorageClass = "STANDARD_IA"
+			_, err := f.config.Store.Put(ctx, testPath, newBody(content), object.PutOptions{Attributes: attributes, Properties: source})
+			f.check(errors.Join(err, f.delete(testPath, object.RetainDefault)))
+			f.check(f.restoreTo(administrator, f.list(testPath)[0], testPath, object.ETag{}))
+			for _, path := range []object.Path{f.copies.Get(testPath).name, testPath} {
+				info, headErr := f.config.Store.Head(ctx, path)
+				tags, err := f.config.Store.ListTags(ctx, path)
+				f.check(errors.Join(headErr, err))
+				actual, headers := info.Attributes.GetProperties(), maps.Collect(info.Attributes.All())
+				actual.Tags = object.EncodeTags(tags)
+				if actual != properties || headers["content-type"] != "text/csv" || headers["x-amz-meta-owner"] != "ingest" || f.readStored(path) != content {
+					t.Errorf("%s has %+v, %q and %d bytes, expected %+v and the source's", path, actual, info.Attributes, info.Size, properties)
+				}
+			}
+		})
+	}
+}
+
+func TestDefaultLocationIsRateLimited(t *testing.T) {
+	t.Parallel()
+	const otherBucket = "other"
+	f := newWorker(t, emulatortest.Start(t), Config{Policy: Policy{Locations: map[string]object.Path{otherBucket: otherBucket + "/"}}})
+	f.check(f.server.Store.CreateBucket(t.Context(), otherBucket))
+	f.SetMemberCount(1000 * maxControlRate) // The burst of one request is all that this test gets.
+	for _, key := range []object.Path{"a", "b"} {
+		f.putAndDelete(otherBucket+"/"+key, "a")
+	}
+	f.putAndDelete(testBucket+"first", "a")
+	f.putDirectly(testPath, "a")
+	f.expectError(f.delete(testPath, object.RetainDefault), object.ErrThrottled, "--trash")
+	if f.readStored(testPath) != "a" || len(f.listStoredNames(testControl)) != 1 || len(f.listStoredNames(otherBucket+"/")) != 2 {
+		t.Errorf("the store has %q, and the locations %q and %q", f.readStored(testPath), f.listStoredNames(testControl), f.listStoredNames(otherBucket+"/"))
+	}
+}
+
+func TestCopyBetweenRegionsIsRefused(t *testing.T) {
+	t.Parallel()
+	server := emulatortest.Start(t)
+	target, _ := url.Parse(server.Endpoint)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	var copyCount atomic.Int64
+	regions := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("X-Amz-Copy-Source") != "" {
+			copyCount.Add(1)
+		}
+		if strings.HasPrefix(request.URL.Path, "/"+string(testControl)) && !strings.Contains(request.Header.Get("Authorization"), "/eu-west-1/") {
+			_, _ = io.Copy(io.Discard, request.Body)
+			response.Header().Set("X-Amz-Bucket-Region", "eu-west-1")
+			response.WriteHeader(http.StatusMovedPermanently)
+			return
+		}
+		proxy.ServeHTTP(response, request)
+	}))
+	defer regions.Close()
+	f := newWorker(t, server, Config{Store: newStoreClient(t, regions.URL)})
+	f.putDirectly(testPath, "a")
+	f.expectError(f.delete(testPath, object.RetainDefault), ErrCopyFailed, "--trash test=LOCATION")
+	if copyCount.Load() > 0 || f.readStored(testPath) != "a" {
+		t.Errorf("the store has %q after %d copies, expected no change", f.readStored(testPath), copyCount.Load())
+	}
+}
+
+func TestProbeWarnsOfALocationThatErasesNothing(t *testing.T) {
+	f := newFixture(t)
+	if f.checkLocation(t.Context(), testControl); f.log.String() != "" || len(f.listStoredNames(testControl)) > 0 {
+		t.Fatalf("the probe of a good location logged %q and left %q", f.log.String(), f.listStoredNames(testControl))
+	}
+	f.check(f.server.SetSettings(t.Context(), emulator.Settings{VersionedPrefixes: emulator.PrefixList(testControl)}))
+	f.checkLocation(t.Context(), testControl)
+	f.addFault(emulator.Fault{Kind: emulator.FaultError, Status: http.StatusForbidden, Operations: []string{"DeleteObject"}})
+	f.checkLocation(t.Context(), testControl)
+	if log := f.log.String(); !strings.Contains(log, "noncurrent versions") || !strings.Contains(log, "will not expire") {
+		t.Errorf("the log is %q, expected warnings of versioning and of a failed DELETE", log)
+	}
+}
