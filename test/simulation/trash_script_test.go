@@ -85,6 +85,7 @@ func TestOnlyDeleteCopiesVersionWrittenDuringItsCopy(t *testing.T) {
 	for name, content := range map[string]object.ETag{"deleted": {}, "overwritten": s.store.newETag()} {
 		k := s.addKey(name)
 		expected := []object.ETag{s.putForTrash(k, false)}
+		s.stat(k)
 		release := s.holdFirst(matchResponse(storeMutation))
 		m, write := s.startWriteWithTrash(k, content, object.WriteConditions{})
 		s.expectWaiting(write, time.Second)

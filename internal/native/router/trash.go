@@ -2,22 +2,10 @@ package router
 
 import (
 	"context"
-	"errors"
 
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 )
-
-// repeatWhileCopying repeats a mutation for as long as its worker copies the replaced version to the trash, if the client can
-// wait. The worker continues that copy, and ends it once it makes no progress. rewind is as for callAny.
-func repeatWhileCopying[Result any](confirmer object.Confirmer, rewind func() bool, mutate func() (Result, error)) (Result, error) {
-	for {
-		result, err := mutate()
-		if !errors.Is(err, object.ErrTrashCopyPending) || !object.CanWaitWithoutLimit(confirmer) || (rewind != nil && !rewind()) {
-			return result, err
-		}
-	}
-}
 
 func callTrash[Response any](ctx context.Context, r *Router, key object.Path, name string, request any) (response Response, err error) {
 	err = r.CallOwner(ctx, key, func(remote *native.Remote) (err error) {

@@ -322,6 +322,7 @@ func TestDefaultLocationIsRateLimited(t *testing.T) {
 	const otherBucket = "other"
 	f := newWorker(t, emulatortest.Start(t), Config{Policy: Policy{Locations: map[string]object.Path{otherBucket: otherBucket + "/"}}})
 	f.check(f.server.Store.CreateBucket(t.Context(), otherBucket))
+	f.checkLocation(t.Context(), testControl)
 	f.SetMemberCount(1000 * maxControlRate) // The burst of one request is all that this test gets.
 	for _, key := range []object.Path{"a", "b"} {
 		f.putAndDelete(otherBucket+"/"+key, "a")
