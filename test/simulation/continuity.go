@@ -16,7 +16,7 @@ type attributeResponse struct {
 // syncedSince is the key's explicitlySyncedSince at the arrival of the stat, which may ignore the syncs that overlap it.
 func (p *process) checkFinalAttributes(k *keyHistory, syncedSince time.Duration) {
 	response, ok := k.finalResponses[p]
-	if !ok || !p.node.Coherence.CanShowFinalAttributes(k.path, response.clockTime) {
+	if !ok || !p.node.Coherence.CanServeFinalAttributes(k.path, response.clockTime) {
 		if k.finalResponses == nil {
 			k.finalResponses = map[*process]attributeResponse{}
 		}
@@ -31,7 +31,7 @@ func (p *process) checkFinalAttributes(k *keyHistory, syncedSince time.Duration)
 func (p *process) checkAttributes(k *keyHistory) {
 	s, engine, now := p.s, p.node.Coherence, p.clock.read(p.s.now)
 	response, ok := p.responses[k]
-	if canShow, _ := engine.CanShowResponse(k.path, response.clockTime, true, now); !ok || !canShow {
+	if canServe, _ := engine.CanServeResponse(k.path, response.clockTime, true, now); !ok || !canServe {
 		if p.responses == nil {
 			p.responses = map[*keyHistory]attributeResponse{}
 		}
@@ -39,7 +39,7 @@ func (p *process) checkAttributes(k *keyHistory) {
 		s.schedule(p, 0, func() { engine.ExpectResponses(k.path) })
 		return
 	}
-	if hasRecord, _ := engine.CanShowResponse(k.path, response.clockTime, false, now); !hasRecord {
+	if hasRecord, _ := engine.CanServeResponse(k.path, response.clockTime, false, now); !hasRecord {
 		s.count("attributes_outlasted_record")
 	}
 	if response.startedAt < k.syncedSince || s.now-response.startedAt > s.config.node.StalenessBound {

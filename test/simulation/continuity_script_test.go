@@ -9,8 +9,8 @@ import (
 	"github.com/loxbridge/ringcache/internal/protocol/membership"
 )
 
-func (s *replicaScript) checkResponse(k *keyHistory, startedAt clock.Time) (canShow, needsRefresh bool) {
-	return s.owner.process.node.Coherence.CanShowResponse(k.path, startedAt, false, s.owner.clock.read(s.now))
+func (s *replicaScript) checkResponse(k *keyHistory, startedAt clock.Time) (canServe, needsRefresh bool) {
+	return s.owner.process.node.Coherence.CanServeResponse(k.path, startedAt, false, s.owner.clock.read(s.now))
 }
 
 func TestScriptResponseEndsOnlyWithTheRecordOfItsPath(t *testing.T) {
@@ -20,22 +20,22 @@ func TestScriptResponseEndsOnlyWithTheRecordOfItsPath(t *testing.T) {
 	s.waitForRefresh()
 	s.wait(time.Second)
 	startedAt := s.owner.clock.read(s.now)
-	if canShow, needsRefresh := s.checkResponse(written, startedAt); !canShow || needsRefresh {
-		t.Fatalf("a new response can be shown: %t, and needs a refresh: %t, expected true and false", canShow, needsRefresh)
+	if canServe, needsRefresh := s.checkResponse(written, startedAt); !canServe || needsRefresh {
+		t.Fatalf("a new response can be shown: %t, and needs a refresh: %t, expected true and false", canServe, needsRefresh)
 	}
 	s.putThrough(written)
 	hasRefreshed, hasNewRecord := false, false
-	for canShow := true; canShow; s.wait(100 * time.Millisecond) {
+	for canServe := true; canServe; s.wait(100 * time.Millisecond) {
 		s.listDirectory()
 		s.stat(s.key, written)
-		if canShowWritten, _ := s.checkResponse(written, startedAt); canShowWritten {
+		if canServeWritten, _ := s.checkResponse(written, startedAt); canServeWritten {
 			t.Fatal("a response from before a write can be shown")
 		}
 		var needsRefresh bool
-		canShow, needsRefresh = s.checkResponse(s.key, startedAt)
-		hasRefreshed = hasRefreshed || canShow && needsRefresh
+		canServe, needsRefresh = s.checkResponse(s.key, startedAt)
+		hasRefreshed = hasRefreshed || (canServe && needsRefresh)
 		_, isReplicated := s.checkResponse(written, startedAt)
-		hasNewRecord = hasNewRecord || canShow && isReplicated
+		hasNewRecord = hasNewRecord || (canServe && isReplicated)
 	}
 	if !hasRefreshed || !hasNewRecord {
 		t.Errorf("the response for another path lasted until its refresh: %t, and after the written path was replicated again: %t",
@@ -46,7 +46,7 @@ func TestScriptResponseEndsOnlyWithTheRecordOfItsPath(t *testing.T) {
 func TestScriptResponseOutlastsNewViewsButNoSync(t *testing.T) {
 	for name, test := range map[string]struct {
 		interrupt func(*replicaScript)
-		canShow   bool
+		canServe  bool
 	}{
 		"nothing":             {func(*replicaScript) {}, true},
 		"sync of another key": {func(s *replicaScript) { s.finish(s.start(s.newPrefixSync("other/"))) }, true},
@@ -69,24 +69,24 @@ func TestScriptResponseOutlastsNewViewsButNoSync(t *testing.T) {
 		test.interrupt(s)
 		s.finish(s.startOpen(s.successor, newOpenRequest(newQuery(s.directory, "/"))))
 		s.stat(s.key)
-		if canShow, _ := s.checkResponse(s.key, startedAt); canShow {
+		if canServe, _ := s.checkResponse(s.key, startedAt); canServe {
 			t.Errorf("after %s and a new view, a response whose fingerprint can recur can be shown", name)
 		}
-		if canShow, _ := engine.CanShowResponse(s.key.path, startedAt, true, s.owner.clock.read(s.now)); canShow != test.canShow {
-			t.Errorf("after %s and a new view, the response can be shown: %t, expected %t", name, canShow, test.canShow)
+		if canServe, _ := engine.CanServeResponse(s.key.path, startedAt, true, s.owner.clock.read(s.now)); canServe != test.canServe {
+			t.Errorf("after %s and a new view, the response can be shown: %t, expected %t", name, canServe, test.canServe)
 		}
 	}
 }
 
-func (s *script) canShowFinalAttributes(w *worker, k *keyHistory, startedAt clock.Time) bool {
-	return w.process.node.Coherence.CanShowFinalAttributes(k.path, startedAt)
+func (s *script) canServeFinalAttributes(w *worker, k *keyHistory, startedAt clock.Time) bool {
+	return w.process.node.Coherence.CanServeFinalAttributes(k.path, startedAt)
 }
 
 // The owner has neither an entry nor a registration, as after an idle minute.
 func TestScriptFinalAttributesEndOnlyWithAPossibleSync(t *testing.T) {
 	for name, test := range map[string]struct {
 		interrupt func(*replicaScript)
-		canShow   bool
+		canServe  bool
 	}{
 		"two idle minutes":       {func(s *replicaScript) { s.wait(2 * time.Minute) }, true},
 		"sync of another prefix": {func(s *replicaScript) { s.finish(s.start(s.newPrefixSync(s.key.key + "0"))) }, true},
@@ -112,10 +112,10 @@ func TestScriptFinalAttributesEndOnlyWithAPossibleSync(t *testing.T) {
 		startedAt := s.owner.clock.read(s.now)
 		s.wait(time.Millisecond)
 		test.interrupt(s)
-		if canShow := s.canShowFinalAttributes(s.owner, s.key, startedAt); canShow != test.canShow {
-			t.Errorf("after %s, final attributes can be shown: %t, expected %t", name, canShow, test.canShow)
+		if canServe := s.canServeFinalAttributes(s.owner, s.key, startedAt); canServe != test.canServe {
+			t.Errorf("after %s, final attributes can be shown: %t, expected %t", name, canServe, test.canServe)
 		}
-		if s.wait(time.Millisecond); !s.canShowFinalAttributes(s.owner, s.key, s.owner.clock.read(s.now)) {
+		if s.wait(time.Millisecond); !s.canServeFinalAttributes(s.owner, s.key, s.owner.clock.read(s.now)) {
 			t.Errorf("after %s, new final attributes cannot be shown", name)
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/loxbridge/ringcache/internal/protocol/recovery"
 )
 
 // The owner does not share the subdirectory, so the listing's round reaches its replica only by a recall.
@@ -241,4 +243,25 @@ func TestScriptMissDoesNotWaitForAPoll(t *testing.T) {
 		t.Errorf("a miss took %v beside a poll, expected at most 100ms", elapsed)
 	}
 	release()
+}
+
+func TestScriptRecoveryStatusFollowsACrash(t *testing.T) {
+	s := newReopeningScript(t)
+	s.wait(s.config.node.StalenessBound / 10)
+	s.stat(s.nested, s.addKeyOwnedBy(s.directory+"unlisted", s.nextHolder)) // The view is in use at its next server.
+	w := s.nextHolder
+	getStatus := func() recovery.Status { return w.process.node.Coherence.GetRecoveryStatus(w.clock.read(s.now)) }
+	if status := getStatus(); status != (recovery.Status{}) {
+		t.Fatalf("the status before the crash is %+v, expected the zero value", status)
+	}
+	release := s.hold(matchReply("report", s.owner))
+	s.crash(false, s.holder)
+	s.waitUntil("the takeover starts", time.Minute, func() bool { return getStatus().IsTakingOver })
+	s.waitUntil("the takeover ends", time.Minute, func() bool { return !getStatus().IsTakingOver })
+	s.wait(100 * time.Millisecond)
+	if status := getStatus(); !status.IsRebuildingHome || status.PendingReopeningCount != 1 {
+		t.Fatalf("the status without one report is %+v, expected a rebuild and one reopening", status)
+	}
+	release()
+	s.waitUntil("the recovery ends", 10*time.Second, func() bool { return getStatus() == recovery.Status{} })
 }

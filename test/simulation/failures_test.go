@@ -29,7 +29,7 @@ func runOnRings(t *testing.T, minWorkerCount int, scenario func(s *script) time.
 		if err != nil {
 			t.Fatalf("-failure-ring-sizes has %q, expected a number", text)
 		}
-		if workerCount < minWorkerCount || workerCount > 30 && testing.Short() {
+		if workerCount < minWorkerCount || (workerCount > 30 && testing.Short()) {
 			continue
 		}
 		t.Run(text, func(t *testing.T) {

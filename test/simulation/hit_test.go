@@ -49,7 +49,7 @@ func TestHitsRunConcurrently(t *testing.T) {
 			for index := range 500 {
 				k, now := keys[index%len(keys)], ownerTime.Add(time.Duration(index)*time.Millisecond)
 				owner.Prefetch([]uint64{k.path.Hash()})
-				owner.CanShowResponse(k.path, now.Add(-10*time.Second), true, now)
+				owner.CanServeResponse(k.path, now.Add(-10*time.Second), true, now)
 				shown, _, isHit := owner.TryLookup(k.path, now)
 				_, _, isPageHit := holder.TryList(newQuery(s.directory, ""), holderTime)
 				if !isHit || !isPageHit || shown != k.getLatest() || owner.Peek(k.path, now).Version != shown {

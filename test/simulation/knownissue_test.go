@@ -15,8 +15,8 @@ func TestKnownIssueNewViewEndsAttributesOfNewFile(t *testing.T) {
 	startedAt := s.owner.clock.read(s.now)
 	s.finish(s.startOpen(s.successor, newOpenRequest(newQuery(s.directory, "/"))))
 	s.stat(s.key)
-	canShow, _ := s.checkResponse(s.key, startedAt)
-	knownissue.Check(t, canShow, "the cached attributes of a file whose fingerprint can recur need no store request after a listing")
+	canServe, _ := s.checkResponse(s.key, startedAt)
+	knownissue.Check(t, canServe, "the cached attributes of a file whose fingerprint can recur need no store request after a listing")
 }
 
 // The store returns empty pages for 90 s.

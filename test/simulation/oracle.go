@@ -113,7 +113,7 @@ func (s *simulation) checkPage(position *listingPosition, page object.ListPage, 
 	for entry := range page.Entries.All() {
 		entries = append(entries, *entry)
 	}
-	if len(entries) != page.Count || page.Count > request.MaxKeys || page.Count == 0 && page.NextToken != "" {
+	if len(entries) != page.Count || page.Count > request.MaxKeys || (page.Count == 0 && page.NextToken != "") {
 		s.failf("P5: the page of %+v has %d entries, Count %d and NextToken %q",
 			request, len(entries), page.Count, page.NextToken)
 		return

@@ -378,7 +378,7 @@ func TestScriptSkippedDeleteSyncs(t *testing.T) {
 func TestScriptBrokenLinkToHolderIsRelayed(t *testing.T) {
 	s := newViewScript(t)
 	s.applyEffect(effectDrop, func(t *transit) bool {
-		return t.from == s.owner && t.to == s.holder || t.from == s.holder && t.to == s.owner
+		return (t.from == s.owner && t.to == s.holder) || (t.from == s.holder && t.to == s.owner)
 	})
 	s.list(s.query)
 	if elapsed := s.finish(s.startWrite(s.k, s.store.newETag())); elapsed > time.Second {

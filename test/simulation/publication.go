@@ -41,8 +41,8 @@ func (s *simulation) allowCachedAbsence(k *keyHistory, foundAbsentAt time.Durati
 	k.absenceCachedUntil = max(k.absenceCachedUntil, foundAbsentAt+2*s.config.node.StalenessBound)
 }
 
-// canShowAbsent reports whether the store lacked k at some time since arrivedAt, or a stat can have cached its absence.
-func (s *simulation) canShowAbsent(k *keyHistory, arrivedAt time.Duration) bool {
+// canServeAbsent reports whether the store lacked k at some time since arrivedAt, or a stat can have cached its absence.
+func (s *simulation) canServeAbsent(k *keyHistory, arrivedAt time.Duration) bool {
 	isAbsent := func(v version) bool { return !v.Exists() }
 	isStat := func(r *request) bool { return r.name == "stat" && r.path == k.path }
 	hasStat := func(w *worker) bool { return w.process != nil && slices.ContainsFunc(w.process.requests, isStat) }
@@ -57,7 +57,7 @@ func (s *simulation) checkLookupOrder(k *keyHistory, shown object.Fingerprint, a
 		s.recordMarker(k, shown, arrivedAt)
 		return
 	}
-	if !s.canShowAbsent(k, arrivedAt) {
+	if !s.canServeAbsent(k, arrivedAt) {
 		s.failf("P6: a first lookup that arrived at %v shows %q absent%s", arrivedAt, k.key, k.describe())
 	}
 	s.allowCachedAbsence(k, s.now)
@@ -156,7 +156,7 @@ func (s *simulation) recordPageOrder(request object.ListRequest, entries []objec
 
 // checkPageOrder checks P6 for one key that a page lists or omits.
 func (s *simulation) checkPageOrder(order *pageOrder, k *keyHistory, shown object.Fingerprint) {
-	if order.isFirstListing && !shown.Exists() && !s.canShowAbsent(k, order.arrivedAt) {
+	if order.isFirstListing && !shown.Exists() && !s.canServeAbsent(k, order.arrivedAt) {
 		s.failf("P6: a first listing that arrived at %v omits %q%s", order.arrivedAt, k.key, k.describe())
 	}
 	if _, isMarker := s.config.node.Markers.MatchKey(k.key); isMarker {

@@ -31,7 +31,7 @@ func TestScriptNoVersionReplacesTheAttributesOfALaterWrite(t *testing.T) {
 		engine, floors := s.owner.process.node.Coherence, new(call)
 		result := &storescheduler.ObserveResult{Version: first}
 		result.StartedAt, result.Date = s.owner.clock.read(s.now), s.getStoreDate()
-		s.schedule(s.owner.process, 0, func() { engine.SetFloors(s.key.path, result, func(err error) { *floors = call{true, err} }) })
+		s.schedule(s.owner.process, 0, func() { engine.SetWatermarks(s.key.path, result, func(err error) { *floors = call{true, err} }) })
 		s.finish(floors)
 		if shown, _, ok := engine.TryLookup(s.key.path, s.owner.clock.read(s.now)); !ok || shown != first {
 			t.Fatalf("%s: the owner has %s (%t) after it has set the floors, expected the first version", name, describeVersion(shown), ok)

@@ -229,7 +229,7 @@ func (r *router) route(o operation, deadline time.Duration, done func(error)) {
 		attemptCount++
 		number := attemptCount
 		finish := func(err error) {
-			if isDone || err != nil && number != attemptCount {
+			if isDone || (err != nil && number != attemptCount) {
 				return
 			}
 			isDone = err == nil || s.now >= deadline

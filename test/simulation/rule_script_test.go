@@ -171,7 +171,7 @@ func TestScriptWriteWaitsForDepartureOfRemovedHolder(t *testing.T) {
 	s.replicate()
 	s.holdPolls(s.holder)
 	s.applyEffect(effectDrop, func(t *transit) bool {
-		return matchRequest("revoke", s.holder)(t) || t.to == s.holder && matchKind(membership.KindAnnouncement)(t)
+		return matchRequest("revoke", s.holder)(t) || (t.to == s.holder && matchKind(membership.KindAnnouncement)(t))
 	})
 	write := s.startWrite(s.key, s.store.newETag())
 	s.startReplacement(s.holder)

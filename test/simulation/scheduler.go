@@ -16,7 +16,7 @@ type event struct {
 }
 
 func (e *event) isBefore(other *event) bool {
-	return e.at < other.at || e.at == other.at && e.sequence < other.sequence
+	return e.at < other.at || (e.at == other.at && e.sequence < other.sequence)
 }
 
 // eventQueue is a binary heap. container/heap would allocate for each event.

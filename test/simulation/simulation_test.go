@@ -45,7 +45,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 func readStateMachines(t *testing.T) map[string]string {
 	t.Helper()
 	sources := map[string]string{}
-	for _, name := range []string{"membership", "peer", "coherence", "policy", "span", "readahead", "rangesync", "node"} {
+	for _, name := range []string{"membership", "peer", "coherence", "policy", "span", "readahead", "recovery", "rangesync", "node"} {
 		files, err := filepath.Glob(filepath.Join("../../internal/protocol", name, "*.go"))
 		if err != nil || len(files) == 0 {
 			t.Fatalf("package %s has no files: %v", name, err)

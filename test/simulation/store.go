@@ -65,7 +65,7 @@ func (s *store) getKeysUnder(prefix string) []*keyHistory {
 
 // refuseSomeReads denies every read of a quarter of the paths, and the GETs of another quarter, until the faults end.
 func (s *simulation) refuseSomeReads(path object.Path, isGet bool) error {
-	if remainder := path.Hash() % 4; s.now < s.faultsEndAt && (remainder == 0 || remainder == 1 && isGet) {
+	if remainder := path.Hash() % 4; s.now < s.faultsEndAt && (remainder == 0 || (remainder == 1 && isGet)) {
 		return object.ErrAccessDenied
 	}
 	return nil

@@ -1,80 +1,96 @@
-// Package coherence decides which version of a path a worker may show. It is a state machine without I/O.
+// Package coherence decides which version of a path a worker may serve. It is a state machine without I/O.
 //
-// A path has one source that can be shown: its owner's entry, or a view, which is the result of listing a range. A miss
-// and a LIST become the source by one procedure: register, read the store, revoke every other source, show. Two that do
+// A path has one source that can be served: its owner's entry, or a view, which is the result of listing a range. A miss
+// and a LIST become the source by one procedure: register, read the store, revoke every other source, serve. Two that do
 // so at the same time, with the same version, can both become sources.
 // A sync omits the read. Owners keep replicas of a view's entries, so a stat takes one round trip.
 //
 // A directory's home records its sharers and its views. A view's extent is its range without the contents of its listed
-// common prefixes. The names that it may show are clean, and the rest of its range is dirty. A watch is a sharer's
-// record of a view. A floor is the time at which a worker last revoked a name.
+// common prefixes. The names that it may serve are clean, and the rest of its range is dirty. A watch is a sharer's
+// record of a view, and its partition is the view's paths that it owns. A watermark is the time at which a worker last
+// revoked a name.
+//
+// # Roles
+//
+// An Engine has one value of each of these types. Each owns its fields and the files with its prefix, and calls only
+// the methods of the others. All share the environment: the settings, the network and the epochs.
+//
+//   - owner: entries, flights, syncs of one path, and the conditions on attributes.
+//   - sharer: registrations, watches, and replicas of this worker's partition of each view.
+//   - viewServer (server_*.go): views, their refreshes, and the recalls of their replicas.
+//   - home: the sharers and views of directories.
+//   - pageReader (page*.go): listings.
+//   - roundRunner (round*.go): rounds, prefix syncs and watermarks.
+//   - memoryManager: the division of the memory limit.
+//   - recoveryDriver: carries out the plans of package recovery after a ring change.
 //
 // # Safety rules
 //
-// The code cites each rule where it checks it. Every other decision is policy, and has its values in package policy.
+// The code cites each rule where it checks it. Every other decision is policy, and is in package policy or recovery, or has its values there.
 //
-//   - R1 Show. Answer clients, finish rounds and replicate only under the membership leases, and show a cached version
+//   - R1 Serve. Answer clients, finish rounds and replicate only under the membership leases, and serve a cached version
 //     only within the staleness of its store request's start. Entries, replicas and operations on one path need
 //     uninterrupted ownership since a settled epoch.
 //   - R2 Register. Before a store read or a sync starts, its worker shares its directory and every ancestor. The home's
 //     reply lists the directory's views, which become watches. A registration outlives all that needs it.
-//   - R3 Publish. Before its first LIST, a view is published at its home, which returns the sharers. A prefix sync
-//     asks for the sharers too.
-//   - R4 Round. After the response, or when a sync starts, revoke the extent at this worker, at the holders of
+//   - R3 Publish. Before its first LIST, a view is published at its home, which returns the sharers. A prefix sync asks
+//     for the sharers too.
+//   - R4 Round. After the response, or when a sync starts, revoke the extent at this worker, at the servers of
 //     overlapping watches, at those sharers and at the view's revokers. Then acknowledge the sync, or give the response
-//     to the requests that arrived before it started. Cache it, except for conflicts, including local ones so far.
-//     A delete or an explicit sync also revokes the listed common prefixes above it.
-//   - R5 Revoke. In one step, in any epoch and without leases, a target reports its floors, sets the floor to now, drops
-//     the names from its entries, replicas and views, and records the sender as their revoker. It replies once its
-//     recalls of the names are acknowledged. A floor that can be later than the store request's start is a conflict. The
-//     floor of a store response at its own worker conflicts only where the two responses differ. A round's floors at
-//     other workers are ignored if its own worker has replied since that round started.
-//   - R6 Refresh. A view runs one LIST or round at a time, and closes if it abandons a round. A later LIST sets the
-//     holder's floor, and renews the unchanged clean names at once. Other names take a round whose targets are the
-//     holder and the revokers. A revoker stays recorded until such a round, even for a clean name, of which it can be a
-//     second source. An extent never changes.
-//   - R7 Replicate. A sharer may fetch the clean paths that it owns. It rejects those that were revoked or recalled
-//     after it sent the fetch. The holder records every recipient.
-//   - R8 Recall. When a replicated path changes or becomes dirty, the holder recalls it. Each reply to a fetch renews the
-//     replica, and carries the unacknowledged recalls, which are applied first.
+//     to the requests that arrived before it started. Cache it, except for conflicts, including local ones so far. A
+//     delete or an explicit sync also revokes the listed common prefixes above it.
+//   - R5 Revoke. In one step, in any epoch and without leases, a target reports its watermarks, sets the watermark to
+//     now, drops the names from its entries, replicas and views, and records the sender as their revoker. It replies once
+//     its recalls of the names are acknowledged. A watermark that can be later than the store request's start is a
+//     conflict. The watermark of a store response at its own worker conflicts only where the two responses differ. A
+//     round's watermarks at other workers are ignored if its own worker has replied since that round started.
+//   - R6 Refresh. A view runs one LIST or round at a time, and closes if it abandons a round. A later LIST sets the view
+//     server's watermark, and renews the unchanged clean names at once. Other names take a round whose targets are the
+//     view server and the revokers. A revoker stays recorded until such a round, even for a clean name, of which it can
+//     be a second source. An extent never changes.
+//   - R7 Replicate. A sharer may fetch the clean paths that it owns. It rejects those that were revoked or recalled after
+//     it sent the fetch. The view server records every recipient.
+//   - R8 Recall. When a replicated path changes or becomes dirty, the view server recalls it. Each reply to a fetch
+//     renews the replica, and carries the unacknowledged recalls, which are applied first.
 //   - R9 Departure. A worker has departed once an epoch without it is settled, and only then does a round stop waiting
-//     for it. It conflicts on everything unless the store request started later, and the sender recalls the names in
-//     its place. It need not if the first round of a view has revoked them, and that view was published after the
-//     departure in a directory that every recipient shared. The departed worker's views stay published and watched for
-//     another staleness.
+//     for it. It conflicts on everything unless the store request started later, and the sender recalls the names in its
+//     place. It need not if the first round of a view has revoked them, and that view was published after the departure
+//     in a directory that every recipient shared. The departed worker's views stay published and watched for another
+//     staleness.
 //   - R10 Rebuild. A home needs the leases and ownership, and answers only members. Before it answers for directories
-//     that it has gained, it collects every member's registrations and views, and their watches of departed holders.
-//   - R11 Forget. Entries and replicas may be evicted at any time, and floors merged upward, though not into that of a
-//     store request which started before them. A view is withdrawn only after its replicas are recalled, and its holder
-//     remains a target of the store requests that started before. A watch or a floor may have a view's whole range for
-//     its extent, and a home may record a worker as a sharer of all its directories.
+//     that it has gained, it collects every member's registrations and views, and their watches of departed view servers.
+//   - R11 Forget. Entries and replicas may be evicted at any time, and watermarks merged upward, though not into that of
+//     a store request which started before them. A view is withdrawn only after its replicas are recalled, and its server
+//     remains a target of the store requests that started before. A watch or a watermark may have a view's whole range
+//     for its extent, and a home may record a worker as a sharer of all its directories.
 //   - R12 Page. A page covers a range without gaps, and reads each name during the request: from a view where it is
 //     clean, or else from its owner.
 //   - R13 First lookup. A client is told from the cache that a path is absent only if one was told so within two
-//     stalenesses. A directory's first listing asks the store unless a view has all of it, with only old files.
-//     A worker's internal listing does not count as one.
-//   - R14 Commit marker. A recent marker is dirty in every view. Its owner syncs the marker's directory before it shows
-//     or acknowledges a new version, or one whose fingerprint a further write can still get, and at each sync of the marker.
-//     The worker that has listed a marker may sync in the owner's place, for the requests
-//     that the response answers. A page is read again if it has a new marker, unless that came with its first slice from
-//     one store page. The last pass keeps the markers of the one before, and ends where that did.
-//     An old marker is new to an owner or a view that has had another version, or none. The view syncs before its round,
-//     also for the markers that its holder has shown as their owner. An owner takes no such marker from a view.
-//   - R15 Attributes. An owner shows a response's attributes within its staleness, while the path's entry or replica has
+//     stalenesses. A directory's first listing asks the store unless a view has all of it, with only old files. A
+//     worker's internal listing does not count as one.
+//   - R14 Commit marker. A recent marker is dirty in every view. Its owner syncs the marker's directory before it serves
+//     or acknowledges a new version, or one whose fingerprint a further write can still get, and at each sync of the
+//     marker. The worker that has listed a marker may sync in the owner's place, for the requests that the response
+//     answers. A page is read again if it has a new marker, unless that came with its first slice from one store page.
+//     The last pass keeps the markers of the one before, and ends where that did. An old marker is new to an owner or a
+//     view that has had another version, or none. The view syncs before its round, also for the markers that its server
+//     has served as their owner. An owner takes no such marker from a view.
+//   - R15 Attributes. An owner serves a response's attributes within its staleness, while the path's entry or replica has
 //     existed since its request. If the path cannot return to that fingerprint, it also may while it has owned the path
 //     and shared the directory, and has received no sync there.
-//   - R16 Final attributes. They have no staleness, so a client's prefix sync is also announced to every member of a settled
-//     epoch, under its leases. An owner shows them only if their request started after the last announcement for the path,
-//     after its own first settled epoch, and after the departure of every member that can have owned the path.
+//   - R16 Final attributes. They have no staleness, so a client's prefix sync is also announced to every member of a
+//     settled epoch, under its leases. An owner serves them only if their request started after the last announcement for
+//     the path, after its own first settled epoch, and after the departure of every member that can have owned the path.
 //   - R17 Recurrence. Attributes from a response without a round can be those of a later write with the source's
-//     fingerprint. Before an owner first shows them, it sets the path's floor here and at the holders of its watches, and
-//     then finds that fingerprint in the source. It need not for a single-part version that is older than every source.
+//     fingerprint. Before an owner first serves them, it sets the path's watermark here and at the servers of its
+//     watches, and then finds that fingerprint in the source. It need not for a single-part version that is older than
+//     every source.
 //
 // Two operations that overlap always contact a common worker: the owner, or else the home orders the publication of one
-// against the registration of the other. There the later revocation either removes the earlier result or finds its floor.
+// against the registration of the other. There the later revocation either removes the earlier result or finds its watermark.
 //
 // # Concurrency
 //
 // Each call of a method or a callback is one event, and events do not overlap. Between events, TryLookup, TryList, Peek,
-// CanShowResponse, CanShowFinalAttributes and Prefetch may run concurrently with each other.
+// CanServeResponse, CanServeFinalAttributes and Prefetch may run concurrently with each other.
 package coherence

@@ -1,9 +1,6 @@
 package coherence
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 // maxPartBytes bounds each list of paths, entries or views in a peer message. The transport drops a message over 16 MiB,
 // and no message has more than a few lists.
@@ -11,12 +8,6 @@ const maxPartBytes = 2 << 20
 
 // maxForwardedKeys of the longest entries take 9 MB.
 const maxForwardedKeys = 8192
-
-func (info *ViewInfo) getID() viewID { return viewID{info.Holder.Incarnation, info.Sequence} }
-
-func (id viewID) compare(other viewID) int {
-	return cmp.Or(cmp.Compare(id.Holder, other.Holder), cmp.Compare(id.Sequence, other.Sequence))
-}
 
 // viewPage is the views that fit one reply, in order of their IDs. A view that exists throughout a series of calls is in
 // one of their pages, whichever worker answers each.

@@ -16,7 +16,7 @@ type epoch struct {
 	joiners *ring.Ring
 	// isInterrupted means that a later epoch was skipped, or that joiners is no longer maintained.
 	isInterrupted bool
-	// missingPercent is the part of the settled epoch's share that a replica of this epoch lacks.
+	// missingPercent is the part of the settled epoch's partition that a replica of this epoch lacks.
 	missingPercent int
 	// transition maps the placement of transitionSource to that of this epoch.
 	transition       *ring.Transition

@@ -2,8 +2,12 @@ package coherence
 
 import (
 	"errors"
+	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
+
+	"github.com/tidwall/btree"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -12,12 +16,36 @@ import (
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
 )
 
+// pageReader builds the pages of the listings that hash to this worker, from the slices of views (R12).
+type pageReader struct {
+	*environment
+	owner      *owner
+	sharer     *sharer
+	viewServer *viewServer
+	recovery   *recoveryDriver
+
+	// listedPages has the pages for which a client's listing has asked the store within two stalenesses, or was a
+	// repetition. Forgetting one costs a LIST (R13).
+	listedPages expiringMap[pageKey, struct{}]
+	// forwardCounts has the first pages that were forwarded to other workers in the last second.
+	forwardCounts expiringMap[object.Query, *int]
+	// pageReads has the clients' page requests in progress, by their numbers, which are at most lastPageNumber.
+	pageReads      btree.Map[uint64, *pageRead]
+	lastPageNumber uint64
+}
+
+func (pr *pageReader) initialize(e *Engine) {
+	*pr = pageReader{environment: e.environment, owner: &e.owner, sharer: &e.sharer, viewServer: &e.viewServer, recovery: &e.recovery}
+	pr.listedPages.initialize(pr.network, pr.getTombstoneLifetime())
+	pr.forwardCounts.initialize(pr.network, time.Second)
+}
+
 // pageRead is a page request in progress.
 type pageRead struct {
 	pageBuilder
 	// start is the state from which each pass begins.
-	start  pageBuilder
-	demand scheduler.Demand
+	start    pageBuilder
+	priority scheduler.Demand
 	// isClient is false for the listing that resolves a common prefix.
 	isClient bool
 	// isInternal is that of the request, which leaves no record in listedPages (R13).
@@ -32,14 +60,14 @@ type pageRead struct {
 	avoidsResolution bool
 	// isPrepared means that the planner has been asked, and isWalk is its answer.
 	isPrepared, isWalk bool
-	// A request waits at most once for the replacement of a departed holder's view.
+	// A request waits at most once for the replacement of a departed server's view.
 	awaitsReopening, hasAwaitedReopening bool
 	// refused is the watches that have no slice at the position.
 	refused []*watch
 	pagePasses
 	// awaited is the view whose update the request waits for, or nil.
 	awaited *view
-	// number is the key in the Engine's pageReads, or 0.
+	// number is the key in the pageReader's pageReads, or 0.
 	number uint64
 	// hedge is the second read of this page, or nil. isHedge is true for that read.
 	hedge   *pageRead
@@ -48,45 +76,43 @@ type pageRead struct {
 	done func(object.ListPage, error)
 }
 
-// List calls done, now or in a later event, with one page. It runs on the owner of the request's hash, and keeps the
-// request's strings. cancel fails the request, and drops its LIST if no other needs it.
-func (e *Engine) List(request object.ListRequest, demand scheduler.Demand, done func(object.ListPage, error)) (cancel func()) {
-	b, err := e.newPageBuilder(&request)
-	if err == nil && e.network.IsOwnedElsewhere(b.query.HashSection(b.cursor.SectionStart)) {
+func (pr *pageReader) readPage(request object.ListRequest, priority scheduler.Demand, done func(object.ListPage, error)) (cancel func()) {
+	b, err := pr.newPageBuilder(&request)
+	if err == nil && pr.network.IsOwnedElsewhere(b.query.HashSection(b.cursor.SectionStart)) {
 		err = object.ErrNotOwner
 	}
-	r := &pageRead{pageBuilder: b, start: b, demand: demand, isClient: true, isRepeated: !b.hasToken && b.cursor.After != "", readSince: e.network.Now(), deadline: e.network.NewDeadline(), done: done}
+	r := &pageRead{pageBuilder: b, start: b, priority: priority, isClient: true, isRepeated: !b.hasToken && b.cursor.After != "", readSince: pr.network.Now(), deadline: pr.network.NewDeadline(), done: done}
 	r.isInternal = request.IsInternal
-	e.lastPageNumber++
-	r.number, r.arrivedAt = e.lastPageNumber, r.readSince
-	e.pageReads.Set(r.number, r)
+	pr.lastPageNumber++
+	r.number, r.arrivedAt = pr.lastPageNumber, r.readSince
+	pr.pageReads.Set(r.number, r)
 	if err != nil {
-		e.finishPage(r, err)
+		pr.finishPage(r, err)
 	}
-	e.checkRepetition(r, r.readSince)
-	e.continuePage(r)
-	return func() { e.cancelPage(r) }
+	pr.checkRepetition(r, r.readSince)
+	pr.continuePage(r)
+	return func() { pr.cancelPage(r) }
 }
 
-func (e *Engine) cancelPage(r *pageRead) {
-	e.finishPage(r, errCancelled)
+func (pr *pageReader) cancelPage(r *pageRead) {
+	pr.finishPage(r, errCancelled)
 	if v := r.awaited; v != nil && v.snapshot == nil && v.update != nil && len(v.update.waiters) == 1 {
-		e.closeView(v, nil)
+		pr.viewServer.closeView(v, nil)
 	}
 }
 
-func (e *Engine) finishPage(r *pageRead, err error) {
+func (pr *pageReader) finishPage(r *pageRead, err error) {
 	done := r.done
 	if done == nil {
 		return
 	}
 	r.done = nil
-	e.pageReads.Delete(r.number)
+	pr.pageReads.Delete(r.number)
 	if r.hedge != nil {
-		e.cancelPage(r.hedge)
+		pr.cancelPage(r.hedge)
 	}
 	if r.registration != nil {
-		e.releaseReference(r.registration)
+		pr.sharer.releaseReference(r.registration)
 	}
 	if err != nil {
 		done(object.ListPage{}, err)
@@ -96,164 +122,153 @@ func (e *Engine) finishPage(r *pageRead, err error) {
 }
 
 // continuePage finishes the page, or gets its next slice: from a watched view, or else from the store.
-func (e *Engine) continuePage(r *pageRead) {
+func (pr *pageReader) continuePage(r *pageRead) {
 	if r.done == nil {
 		return
 	}
-	e.waitForLeases(r.deadline, func(now clock.Time, err error) { // R1
-		if r.isComplete() && r.needsPass && e.hasNewMarker(r) { // R14
-			e.startPass(r, now)
+	pr.waitForLeases(r.deadline, func(now clock.Time, err error) { // R1
+		if r.isComplete() && r.needsPass && pr.hasNewMarker(r) { // R14
+			pr.startPass(r, now)
 		}
 		if err != nil || r.done == nil || r.isComplete() {
-			e.finishPage(r, err)
+			pr.finishPage(r, err)
 			return
 		}
-		skipsViews := r.needsStore || r.avoidsResolution || len(r.refused) > 0 && e.isOverdue(r)
-		if w := e.findSource(&r.pageBuilder, r.refused); w != nil && !skipsViews {
-			e.readSliceAtHolder(r, w, now)
+		skipsViews := r.needsStore || r.avoidsResolution || (len(r.refused) > 0 && pr.isOverdue(r))
+		if w := pr.findSource(&r.pageBuilder, r.refused); w != nil && !skipsViews {
+			pr.readSliceAtServer(r, w, now)
 			return
 		}
-		if e.waitForReopening(r, now) {
+		if pr.waitForReopening(r, now) {
 			return
 		}
 		if r.registration != nil {
-			e.prepareStoreRead(r)
+			pr.prepareStoreRead(r)
 			return
 		}
 		// The registration returns the views in the directory itself.
-		r.registration = e.retainRegistration(getDirectory(r.query.Prefix))
-		e.activateRegistration(r.registration, func(err error) {
+		r.registration = pr.sharer.retainRegistration(getDirectory(r.query.Prefix))
+		pr.sharer.activateRegistration(r.registration, func(err error) {
 			if err != nil {
-				e.finishPage(r, err)
+				pr.finishPage(r, err)
 			}
-			e.continuePage(r)
+			pr.continuePage(r)
 		})
 	})
 }
 
+// waitForReopening reports whether r now waits for the view that replaces a departed server's at its position.
+func (pr *pageReader) waitForReopening(r *pageRead, now clock.Time) bool {
+	if !r.isClient || r.hasAwaitedReopening || r.needsStore || slices.ContainsFunc(r.refused, pr.isLive) {
+		return false
+	}
+	r.awaitsReopening = pr.recovery.waitForReopening(r.query.Prefix, r.position, now, func() {
+		if r.awaitsReopening {
+			r.awaitsReopening, r.refused = false, nil
+			pr.continuePage(r)
+		}
+	})
+	r.hasAwaitedReopening = r.awaitsReopening
+	return r.awaitsReopening
+}
+
 // isOverdue reports whether r has taken so long that the next names which a view lacks end its search: one LIST then
 // returns all the rest. Otherwise a page of many small views and gaps would take one LIST's latency after another.
-func (e *Engine) isOverdue(r *pageRead) bool {
-	return r.isHedge || e.network.Now().Sub(r.arrivedAt) > e.network.ScaleTimeout(e.timing.MaxWait/10)
+func (pr *pageReader) isOverdue(r *pageRead) bool {
+	return r.isHedge || pr.network.Now().Sub(r.arrivedAt) > pr.network.ScaleTimeout(pr.timing.MaxWait/10)
 }
 
 // prepareStoreRead lets the planner open a wider view before the first page of a directory asks the store.
-func (e *Engine) prepareStoreRead(r *pageRead) {
+func (pr *pageReader) prepareStoreRead(r *pageRead) {
 	isDirectory := r.query.Delimiter == "/" && strings.HasSuffix(r.query.Prefix.Key(), "/") && r.position == r.query.Prefix
-	if !isDirectory || !r.isClient || r.isPrepared || r.needsStore || e.findOwnView(r) != nil {
-		e.readSliceFromStore(r)
+	if !isDirectory || !r.isClient || r.isPrepared || r.needsStore || pr.findOwnView(r) != nil {
+		pr.readSliceFromStore(r)
 		return
 	}
-	e.planner.PrepareListing(r.query.Prefix, func(isWalk bool) {
+	pr.planner.PrepareListing(r.query.Prefix, func(isWalk bool) {
 		r.isPrepared, r.isWalk = true, isWalk
 		if isWalk {
 			r.refused = nil
 		}
-		e.continuePage(r)
+		pr.continuePage(r)
 	})
 }
 
-// FindListedPrefixes returns up to count ascending common prefixes after key that watched views of query have listed.
-func (e *Engine) FindListedPrefixes(query object.Query, key string, count int) (prefixes []string) {
-	for rest := span.OfSection(object.Section{Query: query, Start: key}); !rest.IsEmpty() && len(prefixes) < count; {
-		var listed *watch
-		for w := range e.watchTree.Containing(rest.Start) {
-			if w.Query == query && w.HasExtent {
-				listed = w
-			}
-		}
-		if listed == nil {
-			break
-		}
-		parts := listed.extent.GetOverlapping(rest)
-		for _, part := range parts[:min(len(parts), count-len(prefixes))] {
-			if part.End < listed.bounds.End {
-				prefixes = append(prefixes, part.End.Key())
-			}
-		}
-		rest.Start = listed.bounds.End
-	}
-	return prefixes
-}
-
 // checkRepetition looks for an earlier request for the page of r, which has no slice yet (R13).
-func (e *Engine) checkRepetition(r *pageRead, now clock.Time) {
-	if _, isListed := e.listedPages.get(r.getKey(), now); isListed && r.isClient {
+func (pr *pageReader) checkRepetition(r *pageRead, now clock.Time) {
+	if _, isListed := pr.listedPages.get(r.getKey(), now); isListed && r.isClient {
 		r.isRepeated, r.needsStore = true, false
-		e.recordListedPage(r, r.getKey(), now)
+		pr.recordListedPage(r, r.getKey(), now)
 	}
 }
 
 // recordListedPage makes later requests for key repeated ones, if r is a client's (R13).
-func (e *Engine) recordListedPage(r *pageRead, key pageKey, now clock.Time) {
+func (pr *pageReader) recordListedPage(r *pageRead, key pageKey, now clock.Time) {
 	if r.isClient && !r.isInternal {
-		e.listedPages.set(key, struct{}{}, now)
+		pr.listedPages.set(key, struct{}{}, now)
 	}
 }
 
-func (e *Engine) readSliceAtHolder(r *pageRead, w *watch, now clock.Time) {
+func (pr *pageReader) readSliceAtServer(r *pageRead, w *watch, now clock.Time) {
 	request := new(r.newSliceRequest(w.Sequence, r.isRepeated || r.start.continuesIn(w)))
 	request.MayWait = r.position == r.start.position
 	handleSlice := func(found *slice, err error) {
 		switch {
 		case err != nil:
 		case found.Outcome == sliceFound:
-			if !w.hasListings && w.IsRangeSync {
-				w.pollAt = now // for the split keys
-			}
-			w.hasListings, w.usedAt, w.registration.usedAt = true, now, max(w.registration.usedAt, now)
-			e.resolveSlice(r, found, nil)
+			w.recordListing(now)
+			pr.resolveSlice(r, found, nil)
 			return
 		case found.GapEnd != "":
 			r.gapEnd = found.GapEnd
 		case found.Outcome == sliceWithdrawn:
-			e.closeWatch(w)
+			pr.sharer.closeWatch(w)
 		case found.Outcome == sliceNeedsStore:
-			e.network.CountEvent("first_listing")
+			pr.network.CountEvent("first_listing")
 			r.needsStore = true
 		}
 		r.refused = append(r.refused, w)
-		e.continuePage(r)
+		pr.continuePage(r)
 	}
-	if w.Holder.Incarnation == e.network.Self.Incarnation {
+	if w.Server.Incarnation == pr.network.Self.Incarnation {
 		// A request that waits for its own view's update gets the response, even if that cannot be cached.
-		if v := e.findOwnView(r); v != nil && v.Sequence == w.Sequence &&
-			e.readCachedSlice(v, request, now).Outcome == sliceStale {
-			e.recordPageUse(v, request, true)
+		if v := pr.findOwnView(r); v != nil && v.Sequence == w.Sequence &&
+			pr.viewServer.readCachedSlice(v, request, now).Outcome == sliceStale {
+			pr.viewServer.recordPageUse(v, request, true)
 			handleSlice(&slice{Outcome: sliceStale}, nil)
 		} else {
-			e.handleSlice(w.Holder, request, handleSlice)
+			pr.viewServer.handleSlice(w.Server, request, handleSlice)
 		}
 		return
 	}
-	if r.isClient && r.position == r.query.Prefix && e.recordForward(r.query, now) {
-		e.network.CountEvent("hot_listing_moved")
+	if r.isClient && r.position == r.query.Prefix && pr.recordForward(r.query, now) {
+		pr.network.CountEvent("hot_listing_moved")
 		r.needsStore = true
-		e.continuePage(r)
+		pr.continuePage(r)
 		return
 	}
-	e.network.CountEvent("page_forwarded")
+	pr.network.CountEvent("page_forwarded")
 	request.MaxKeys = min(request.MaxKeys, maxForwardedKeys)
-	sliceMethod.Call(e.network, w.Holder, request, r.deadline, handleSlice)
+	sliceMethod.Call(pr.network, w.Server, request, r.deadline, handleSlice)
 }
 
 // recordForward counts a forwarded listing, and returns true for one of them if there are many.
-func (e *Engine) recordForward(query object.Query, now clock.Time) (isHot bool) {
-	count, ok := e.forwardCounts.get(query, now)
+func (pr *pageReader) recordForward(query object.Query, now clock.Time) (isHot bool) {
+	count, ok := pr.forwardCounts.get(query, now)
 	if !ok {
 		count = new(int)
-		e.forwardCounts.set(query, count, now)
+		pr.forwardCounts.set(query, count, now)
 	}
 	*count++
-	return *count == min(policy.HotForwardCount, 4*e.config.PageSize)
+	return *count == min(policy.HotForwardCount, 4*pr.config.PageSize)
 }
 
 // findOwnView returns the view of r's listing whose update would answer r, if that is running or worth starting.
-func (e *Engine) findOwnView(r *pageRead) *view {
+func (pr *pageReader) findOwnView(r *pageRead) *view {
 	position := span.GetPositionAfter(r.query, r.cursor.After)
 	for _, start := range []string{r.cursor.After, r.cursor.SectionStart} {
-		v := e.viewsByStart[viewStart{r.query, start, false}]
-		if v != nil && !v.isRetired && v.bounds.Contains(position) && (v.update != nil || e.isWhollyStale(v)) {
+		v := pr.viewServer.findViewAt(viewStart{r.query, start, policy.ListingView})
+		if v != nil && !v.isRetired && v.bounds.Contains(position) && (v.update != nil || pr.viewServer.isWhollyStale(v)) {
 			return v
 		}
 	}
@@ -261,8 +276,8 @@ func (e *Engine) findOwnView(r *pageRead) *view {
 }
 
 // readSliceFromStore waits for an update of this worker's view at the cursor, which it opens if there is none.
-func (e *Engine) readSliceFromStore(r *pageRead) {
-	isOverdue := e.isOverdue(r)
+func (pr *pageReader) readSliceFromStore(r *pageRead) {
+	isOverdue := pr.isOverdue(r)
 	// The view of a first slice ends where the next begins, unless the page would then need that view too.
 	mayEndEarly := r.position == r.start.position && (r.hasToken || !isOverdue) && !r.isHedge
 	// The first LIST of a directory usually returns all of it, so it is not cut to a gap.
@@ -270,62 +285,63 @@ func (e *Engine) readSliceFromStore(r *pageRead) {
 		!r.needsStore && !isOverdue
 	r.listCount++
 	r.position = span.GetPositionAfter(r.query, r.cursor.After)
-	v := e.findOwnView(r)
+	v := pr.findOwnView(r)
 	if r.isHedge && !r.isLikelyCompletedBy(v) {
 		v = nil
 	}
 	// Only a gap is listed, so that the clean names around it stay where they are.
-	if v == nil || isGap && v.bounds.End > span.GetPositionAfter(r.query, r.gapEnd.Key()) ||
-		!isGap && !mayEndEarly && v.End != "" {
+	exceedsGap := v != nil && isGap && v.bounds.End > span.GetPositionAfter(r.query, r.gapEnd.Key())
+	endsTooEarly := v != nil && !isGap && !mayEndEarly && v.End != ""
+	if v == nil || exceedsGap || endsTooEarly {
 		// The cursor can alias the snapshot of another view.
 		plan := Plan{
-			Section: object.Section{Query: r.query, Start: strings.Clone(r.cursor.After)}, LastLimit: e.config.PageSize,
+			Section: object.Section{Query: r.query, Start: strings.Clone(r.cursor.After)}, LastLimit: pr.config.PageSize,
 		}
 		if !r.hasToken {
-			plan.LastLimit = min(max(r.maxKeys, policy.MinListKeys), e.config.PageSize)
+			plan.LastLimit = min(max(r.maxKeys, policy.MinListKeys), pr.config.PageSize)
 		}
 		// A view's end becomes the start-after of a LIST, in which S3 accepts only UTF-8.
 		if isGap && r.gapEnd.HasPrefix(r.query.Prefix) && utf8.ValidString(r.gapEnd.Key()) {
 			plan.End = strings.TrimSuffix(r.gapEnd.Key(), "\x00")
 		} else if mayEndEarly {
-			plan.End = e.findSectionEnd(plan.Section, false)
+			plan.End = pr.viewServer.findSectionEnd(plan.Section, policy.ListingView)
 		}
-		e.makeRoomForView(estimateViewBytes(&plan), true)
-		v = e.openView(&OpenRequest{Plan: plan}, r.demand)
+		pr.viewServer.evictForView(estimateViewBytes(&plan), true)
+		v = pr.viewServer.openView(&OpenRequest{Plan: plan}, r.priority)
 	} else if v.update == nil {
-		e.refreshView(v, r.demand)
+		pr.viewServer.refreshView(v, r.priority)
 	}
 	u := v.update
 	if u.clientCount == 0 && r.hasToken {
-		e.planner.RecordProgress(v.Query, v.Start, true)
+		pr.planner.RecordProgress(v.Query, v.Start, true)
 	}
-	waitingSince := e.network.Now()
+	waitingSince := pr.network.Now()
 	r.awaited = v
-	u.addClient(r.demand, func(err error) {
+	u.addClient(r.priority, func(err error) {
 		r.awaited, r.refused = nil, nil
-		now := e.network.Now()
+		now := pr.network.Now()
 		// The store has kept answering. A new request would start at the first of its empty pages again.
 		if err == nil && u.hasShortPages {
 			r.deadline = r.deadline.Add(now.Sub(waitingSince))
 		}
 		if err != nil && !errors.Is(err, errViewReplaced) && r.readSince < u.createdAt { // else the error can be older than r
-			e.finishPage(r, err)
+			pr.finishPage(r, err)
 		}
 		if err != nil || r.readSince >= u.startedAt || !u.isAnswerable || !v.bounds.Contains(r.position) { // R4
 			if r.position == r.start.position && r.passIndex == 0 {
-				e.checkRepetition(r, now)
+				pr.checkRepetition(r, now)
 			}
-			e.continuePage(r)
+			pr.continuePage(r)
 			return
 		}
-		e.recordListedPage(r, r.start.getKey(), now)
+		pr.recordListedPage(r, r.start.getKey(), now)
 		r.needsStore = !r.isRepeated && r.start.position == r.query.Prefix
 		if r.isClient && !r.isWalk && v.Start == "" && v.End == "" && u.clientCount == 1 {
-			e.planner.RecordMiss(r.query.Prefix, ListingMiss)
+			pr.planner.RecordMiss(r.query.Prefix, ListingMiss)
 		}
 		if u.isCutShort {
 			r.minCount = 1
 		}
-		e.readResponse(r, v, u)
+		pr.readResponse(r, v, u)
 	})
 }

@@ -1,7 +1,6 @@
 package coherence
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -11,6 +10,30 @@ import (
 	"github.com/loxbridge/ringcache/internal/protocol/span"
 	"github.com/loxbridge/ringcache/internal/ring"
 )
+
+// roundRunner runs this worker's rounds and prefix syncs, and is its part in those of other workers (R4, R5).
+type roundRunner struct {
+	*environment
+	owner      *owner
+	sharer     *sharer
+	viewServer *viewServer
+
+	// watermarks has, for every name, a time that is not before its latest revocation at this worker (R5, R11).
+	watermarks watermarkLog
+	// prefixSyncs has a key for each prefix whose round is running. Its value is the next round, or nil.
+	prefixSyncs map[object.Path]*prefixSync
+	// batchedRounds is not empty exactly while its timer is set.
+	batchedRounds []func()
+}
+
+func (rr *roundRunner) initialize(e *Engine) {
+	*rr = roundRunner{
+		environment: e.environment, owner: &e.owner, sharer: &e.sharer, viewServer: &e.viewServer,
+		prefixSyncs: map[object.Path]*prefixSync{},
+	}
+	revokeMethod.Handle(rr.network, rr.handleRevoke)
+	watermarkMethod.Handle(rr.network, rr.handleWatermark)
+}
 
 // round revokes names at every other source (R4).
 type round struct {
@@ -47,12 +70,12 @@ type target struct {
 	names span.Set
 }
 
-// targetReply has those floors of names at a target that can be later than the store request's start. They include the
-// floors of the target's first roundCount rounds.
+// targetReply has those watermarks of names at a target that can be later than the store request's start. They include the
+// watermarks of the target's first roundCount rounds.
 type targetReply struct {
 	names      span.Set
 	roundCount uint64
-	floors     []floorReport
+	watermarks []watermarkReport
 }
 
 func (r *round) addTargets(workers ...peer.Worker) {
@@ -61,34 +84,34 @@ func (r *round) addTargets(workers ...peer.Worker) {
 	}
 }
 
-// addWatchedHolders adds the holders of the overlapping watches. One whose view was withdrawn during the store request
-// still has the floors of that view's refreshes (R11).
-func (e *Engine) addWatchedHolders(r *round) {
-	for w := range e.watchTree.OverlappingSet(r.names) {
-		wasOpen := w.closedAt == 0 || r.startedAt != 0 && w.closedAt >= r.startedAt
+// addWatchedServers adds the servers of the overlapping watches. One whose view was withdrawn during the store request
+// still has the watermarks of that view's refreshes (R11).
+func (rr *roundRunner) addWatchedServers(r *round) {
+	for w := range rr.sharer.findWatchesIn(r.names...) {
+		wasOpen := w.closedAt == 0 || (r.startedAt != 0 && w.closedAt >= r.startedAt)
 		if wasOpen && len(w.selectRevoked(r.names, r.isRemoval)) > 0 {
-			r.addTargets(w.Holder)
+			r.addTargets(w.Server)
 		}
 	}
 }
 
 // runRound calls done, possibly at once, when every target has replied and this worker holds its leases (R1).
-func (e *Engine) runRound(r *round, done func(now clock.Time, err error)) {
-	self := e.network.GetSelf()
-	r.deadline, r.replies = e.network.NewDeadline(), map[ring.Incarnation]targetReply{}
-	e.setOwnFloor(r)
+func (rr *roundRunner) runRound(r *round, done func(now clock.Time, err error)) {
+	self := rr.network.GetSelf()
+	r.deadline, r.replies = rr.network.NewDeadline(), map[ring.Incarnation]targetReply{}
+	rr.setOwnWatermark(r)
 	if r.startedAt == 0 {
-		e.recordSync(r.names)
+		rr.sharer.recordSync(r.names)
 	}
-	e.revokeNames(self, r.names, r.isRemoval, r.view, r.getOpening())
+	rr.revokeNames(self, r.names, r.isRemoval, r.view, r.getOpening())
 	conclude := func(err error) {
 		if err != nil {
 			done(0, err)
 			return
 		}
-		e.waitForLeases(r.deadline, func(now clock.Time, err error) {
+		rr.waitForLeases(r.deadline, func(now clock.Time, err error) {
 			if r.startedAt != 0 {
-				e.findConflicts(r)
+				rr.findConflicts(r)
 			}
 			done(now, err)
 		})
@@ -97,7 +120,7 @@ func (e *Engine) runRound(r *round, done func(now clock.Time, err error)) {
 		if err != nil {
 			done(0, err)
 		} else {
-			e.recallForDeparted(r, conclude)
+			rr.recallForDeparted(r, conclude)
 		}
 	})
 	isSent := map[ring.Incarnation]bool{self.Incarnation: true}
@@ -106,10 +129,10 @@ func (e *Engine) runRound(r *round, done func(now clock.Time, err error)) {
 			finish(nil)
 		} else {
 			isSent[t.Incarnation] = true
-			e.sendRevocation(r, t, finish)
+			rr.sendRevocation(r, t, finish)
 		}
 	}
-	e.waitForRecalls(r.names, finish)
+	rr.viewServer.waitForRecalls(r.names, finish)
 }
 
 func (r *round) getOpening() *ViewInfo {
@@ -119,55 +142,19 @@ func (r *round) getOpening() *ViewInfo {
 	return r.opening
 }
 
-// setOwnFloor gives r its number, and sets its floor at this worker.
-func (e *Engine) setOwnFloor(r *round) {
-	e.floors.roundCount++
-	r.number = e.floors.roundCount
-	own := &floor{
-		names: r.names, isRemoval: r.isRemoval, sender: e.network.Self.Incarnation, roundNumber: r.number,
-		response: r.response, startedAt: r.startedAt,
-	}
-	if len(r.renewed) > 0 {
-		own.names = r.renewed // R6
-	}
-	e.setFloor(own)
-	if r.view != nil {
-		own.viewSequence = r.view.Sequence
-		e.network.AfterFunc(e.network.ScaleTimeout(e.timing.Lead), func() { e.expireFloorResponse(own) })
-	}
-}
-
-// keptResponseDivisor gives the part of the memory limit that the snapshots of old floors may take in addition.
-const keptResponseDivisor = 64
-
-// expireFloorResponse drops the snapshot of f, which the memory limit does not count once its view has dropped it. Without
-// it, a slow LIST conflicts on unchanged names and leaves them in no view. So small ones last as long as their floors.
-func (e *Engine) expireFloorResponse(f *floor) {
-	if f.response == nil {
-		return
-	}
-	size := f.response.countBytes()
-	if f.node == nil || size > maxComparedBytes || e.floors.keptBytes+size > e.config.MemoryLimit/keptResponseDivisor {
-		f.response = nil
-		return
-	}
-	e.floors.keptBytes += size
-	e.network.AfterFunc(e.timing.Staleness/2-e.timing.Lead, func() { e.floors.keptBytes, f.response = e.floors.keptBytes-size, nil })
-}
-
-// sendRevocation needs no synchronized clocks. The target reports the ages of its floors, and the reply's arrival less
-// an age is an upper bound on that floor by this worker's clock.
-func (e *Engine) sendRevocation(r *round, t target, done func(error)) {
+// sendRevocation needs no synchronized clocks. The target reports the ages of its watermarks, and the reply's arrival less
+// an age is an upper bound on that watermark by this worker's clock.
+func (rr *roundRunner) sendRevocation(r *round, t target, done func(error)) {
 	request := &revokeRequest{IsRemoval: r.isRemoval, Opening: r.getOpening(), RoundNumber: r.number}
 	if !r.isOpening {
 		request.Names = t.names.Coarsen(maxPartBytes)
 	}
 	if r.startedAt != 0 {
-		request.MaxAge = 2*e.network.Now().Sub(r.startedAt) + e.network.ScaleTimeout(e.timing.Margin/4)
+		request.MaxAge = 2*rr.network.Now().Sub(r.startedAt) + rr.network.ScaleTimeout(rr.timing.Margin/4)
 	}
-	revokeMethod.Call(e.network, t.Worker, request, r.deadline, func(reply *revokeReply, err error) {
-		if departedAt := e.network.GetDepartureTime(t.Worker); err != nil && departedAt != 0 {
-			e.replaceDepartedTarget(r, t, departedAt)
+	revokeMethod.Call(rr.network, t.Worker, request, r.deadline, func(reply *revokeReply, err error) {
+		if departedAt := rr.network.GetDepartureTime(t.Worker); err != nil && departedAt != 0 {
+			rr.replaceDepartedTarget(r, t, departedAt)
 			done(nil)
 			return
 		}
@@ -178,23 +165,30 @@ func (e *Engine) sendRevocation(r *round, t target, done func(error)) {
 			done(err)
 			return
 		}
-		elapsed := e.network.Now().Sub(r.startedAt)
+		elapsed := rr.network.Now().Sub(r.startedAt)
 		canFollowStart := func(age time.Duration) bool { return clock.SubtractDrift(age+reply.Delay) <= elapsed }
 		if canFollowStart(request.MaxAge) {
-			e.network.CountEvent("revocation_repeated")
-			e.sendRevocation(r, t, done)
+			rr.network.CountEvent("revocation_repeated")
+			rr.sendRevocation(r, t, done)
 			return
 		}
-		floors := slices.DeleteFunc(slices.Clone(reply.Floors), func(f floorReport) bool { return !canFollowStart(f.Age) })
-		r.replies[t.Incarnation] = targetReply{t.names, reply.RoundCount, floors}
+		watermarks := slices.DeleteFunc(slices.Clone(reply.Watermarks), func(f watermarkReport) bool { return !canFollowStart(f.Age) })
+		r.replies[t.Incarnation] = targetReply{t.names, reply.RoundCount, watermarks}
 		done(nil)
 	})
 }
 
-// isRefusal reports whether err is a 4xx status, with which the store can answer one kind of request and not another.
-func isRefusal(err error) bool { return err != nil && object.ToError(err).Status/100 == 4 }
-
-// isRetryable reports whether a request that failed with err should be routed again.
-func (e *Engine) isRetryable(err error) bool {
-	return errors.Is(err, object.ErrNotOwner) && !e.network.IsStopped()
+// batchRound delays a step that sends to every member, so that the messages of many such steps travel together.
+func (rr *roundRunner) batchRound(start func()) {
+	rr.batchedRounds = append(rr.batchedRounds, start)
+	if len(rr.batchedRounds) > 1 {
+		return
+	}
+	rr.network.AfterFunc(rr.sharer.getPollInterval()/2, func() {
+		starts := rr.batchedRounds
+		rr.batchedRounds = nil
+		for _, start := range starts {
+			start()
+		}
+	})
 }

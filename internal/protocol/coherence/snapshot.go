@@ -262,7 +262,7 @@ func compareSnapshots(previous, next *snapshot, owners ownerIndex) (changed span
 		hasBoth := i < previous.countEntries() && j < next.countEntries()
 		isEqual := hasBoth && bytes.Equal(previous.getEntries(i, i+1), next.getEntries(j, j+1))
 		switch {
-		case isEqual || hasBoth && previous.getKey(i) == next.getKey(j):
+		case isEqual || (hasBoth && previous.getKey(i) == next.getKey(j)):
 			if !isEqual {
 				addChange(next.getKey(j))
 			}
@@ -271,7 +271,7 @@ func compareSnapshots(previous, next *snapshot, owners ownerIndex) (changed span
 				nextOwners.setOwner(j, owners.getOwner(i))
 			}
 			i, j = i+1, j+1
-		case j == next.countEntries() || hasBoth && previous.getKey(i) < next.getKey(j):
+		case j == next.countEntries() || (hasBoth && previous.getKey(i) < next.getKey(j)):
 			addChange(previous.getKey(i))
 			i++
 		default:

@@ -148,7 +148,7 @@ type Descriptor interface {
 type Empty struct{}
 
 func (n *Network) abortIfTargetIsGone(c *call) (isGone bool) {
-	isGone = n.isStopped || n.HasLeft(c.request.To) && (!c.awaitsDeparture || n.GetDepartureTime(c.request.To) != 0) // R9
+	isGone = n.isStopped || (n.HasLeft(c.request.To) && (!c.awaitsDeparture || n.GetDepartureTime(c.request.To) != 0)) // R9
 	if isGone {
 		n.AfterFunc(0, func() { n.finishCall(c, nil, object.ErrNotOwner) })
 	}

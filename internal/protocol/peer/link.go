@@ -82,7 +82,7 @@ func (n *Network) scheduleRetransmission(c *call, sentAt clock.Time) {
 		now, l := n.Now(), n.getLink(c.request.To)
 		// If the link works, the target is only busy, and a copy would add to its backlog.
 		// While it answers only earlier calls, c is still in that backlog.
-		isWorking := l.repliedAt > scheduledAt || now.Sub(max(l.repliedAt, sentAt)) < n.ScaleTimeout(delay) && n.IsCongested()
+		isWorking := l.repliedAt > scheduledAt || (now.Sub(max(l.repliedAt, sentAt)) < n.ScaleTimeout(delay) && n.IsCongested())
 		isBusy := isWorking && (l.answeredCallAt < sentAt || now.Sub(sentAt) < n.ScaleTimeout(maxRetransmissionDelay))
 		switch {
 		case now >= c.deadline:

@@ -32,7 +32,7 @@ func TestSteadyDemandPredictsItsRateAtAnyAge(t *testing.T) {
 	const interval = 100 * time.Millisecond
 	random, timing := rand.New(rand.NewPCG(1, 0)), NewTiming(30*time.Second)
 	for range 100 {
-		demand, now, missCount := NewDemand(&timing, startTime), startTime, 1+100*random.Float64()
+		demand, now, missCount := NewMissRate(&timing, startTime), startTime, 1+100*random.Float64()
 		for range 10 + random.IntN(1000) {
 			now = now.Add(interval)
 			demand.Record(missCount, now)
@@ -60,7 +60,7 @@ func TestViewsThatAreDueTogetherAreSpreadOverThePeriod(t *testing.T) {
 		limit := max(int(maxRefreshBurst*float64(viewCount*viewPages)/refreshSlotCount), ListingViewPages) + viewPages
 		for index := range viewCount {
 			startAt := schedule.Reserve(viewPages, viewCount*viewPages, startTime, dueAt)
-			if startAt <= startTime || startAt > dueAt || index == 0 && startAt != dueAt {
+			if startAt <= startTime || startAt > dueAt || (index == 0 && startAt != dueAt) {
 				t.Fatalf("refresh %d starts %v before it is due", index, dueAt.Sub(startAt))
 			}
 			pagesBySlot[startAt] += viewPages

@@ -13,7 +13,7 @@ const BusyFactor = 16
 // GetBusyRefreshLead returns the store outage that a busy view or entry outlasts at any time.
 func (t Timing) GetBusyRefreshLead() time.Duration { return t.Staleness * 3 / 16 }
 
-// RefreshSchedule spreads a holder's refreshes over the period. Views that opened together would otherwise be listed in
+// RefreshSchedule spreads a view server's refreshes over the period. Views that opened together would otherwise be listed in
 // one burst in every period. A refresh is early once, and keeps its new phase from then on.
 type RefreshSchedule struct {
 	slotLength time.Duration
@@ -25,7 +25,7 @@ func NewRefreshSchedule(timing Timing) RefreshSchedule {
 	return RefreshSchedule{timing.Staleness / refreshSlotCount, map[clock.Time]int{}}
 }
 
-// Reserve returns the latest time from now to dueAt at which the holder, which has heldPageCount pages in all, is not
+// Reserve returns the latest time from now to dueAt at which the view server, which has heldPageCount pages in all, is not
 // yet listing much more than its mean rate. Without one, it returns the time at which it lists least.
 func (s *RefreshSchedule) Reserve(pageCount, heldPageCount int, now, dueAt clock.Time) clock.Time {
 	length := clock.Time(s.slotLength)

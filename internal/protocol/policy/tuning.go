@@ -24,9 +24,9 @@ const (
 	ProbeShare = 0.025
 	// MaxGrowthFactor bounds the pages that one dense page pays for.
 	MaxGrowthFactor = 16
-	// ReopeningCost is the cost, per member and page, of the round and the shares of a view that has to be opened again.
+	// ReopeningCost is the cost, per member and page, of the round and the partitions of a view that has to be opened again.
 	// A view is credited with it for its first WarmUpPeriodCount periods, in which its clients still wait for other views.
-	// For as long after a removal, the refreshes of shared views count at ScarceListCost.
+	// For as long after a removal, the refreshes of prefetched views count at ScarceListCost.
 	ReopeningCost, WarmUpPeriodCount = 0.06, 4
 	// ProofFactor is the demand, as a multiple of a view's cost, from which its neighbors are expected to be in demand.
 	ProofFactor = 2
@@ -36,7 +36,7 @@ const (
 const (
 	// MaxViewPages is the size of a full view. Every sharer handles every view, so it doubles in the largest rings.
 	MaxViewPages = 32
-	// ViewPagesPerWorker makes views smaller in a small ring, because hits wait while an owner installs its share.
+	// ViewPagesPerWorker makes views smaller in a small ring, because hits wait while an owner installs its partition.
 	ViewPagesPerWorker = 7
 	// MaxMergeFactor is how much larger than a full view a merged one may be.
 	MaxMergeFactor = 1.5
@@ -74,7 +74,7 @@ const (
 // Bounds on a worker's state.
 const (
 	// ViewMemoryPercent is the share of the memory limit that views may take, and ReplicaMemoryPercent is the total use
-	// above which no share is fetched.
+	// above which no partition is fetched.
 	ViewMemoryPercent, ReplicaMemoryPercent = 70, 90
 	// DirectoryMemoryPercent is the share that registrations and the records of a home may take.
 	DirectoryMemoryPercent = 50
@@ -84,21 +84,21 @@ const (
 	ExtentMemoryPercent = 20
 	// MaxFlightCount bounds the paths that wait for the store.
 	MaxFlightCount = 1 << 16
-	// An owner has up to MaxSharePollCount polls for shares in progress. Each asks for about SharePollSize entries, which
-	// one event installs. Its misses fetch shares while those have under MaxMissShareSize entries together.
-	MaxSharePollCount, SharePollSize, MaxMissShareSize = 4, 1 << 12, 1 << 11
-	// OutdatedReplicaPercent is the part of a share that must be missing after removals before polls fetch it. Extending a
-	// replica takes a pass over the share, so below that it is better left to the misses, which spread the work over time.
+	// An owner has up to MaxPartitionPollCount polls for partitions in progress. Each asks for about PartitionPollSize entries, which
+	// one event installs. Its misses fetch partitions while those have under MaxMissPartitionSize entries together.
+	MaxPartitionPollCount, PartitionPollSize, MaxMissPartitionSize = 4, 1 << 12, 1 << 11
+	// OutdatedReplicaPercent is the part of a partition that must be missing after removals before polls fetch it. Extending a
+	// replica takes a pass over the partition, so below that it is better left to the misses, which spread the work over time.
 	OutdatedReplicaPercent = 15
-	// MaxFloorCount bounds the floors. Older ones merge into one floor for all paths.
-	MaxFloorCount = 1 << 15
+	// MaxWatermarkCount bounds the revocation watermarks. Older ones merge into one watermark for all paths.
+	MaxWatermarkCount = 1 << 15
 	// BatchSize bounds the records that one event expires, and the views in one poll.
 	BatchSize = 256
 )
 
 // Timing is the durations that scale with the staleness bound.
 type Timing struct {
-	// Staleness is how long a store response may be shown. It is also the period over which demand is counted.
+	// Staleness is how long a store response may be served. It is also the period over which demand is counted.
 	Staleness time.Duration
 	// Lead is how far ahead of its readers a range is listed, and the time constant of range sync's estimates.
 	Lead time.Duration
@@ -128,13 +128,13 @@ const (
 	pollSpacing, reportSpacing = 12 * time.Millisecond, 2 * time.Millisecond
 	// watchScanSpacing is the mean time between two watches that a worker examines for its polls.
 	watchScanSpacing = 10 * time.Microsecond
-	// A period has refreshSlotCount slots, in each of which a holder starts up to maxRefreshBurst times its mean of LISTs.
+	// A period has refreshSlotCount slots, in each of which a view server starts up to maxRefreshBurst times its mean of LISTs.
 	refreshSlotCount, maxRefreshBurst = 64, 1.5
 	// refreshLatencyCount is the number of LIST latencies by which a refresh starts early.
 	refreshLatencyCount = 3
 )
 
-// GetPollInterval returns the time between two polls of one holder.
+// GetPollInterval returns the time between two polls of one view server.
 func (t Timing) GetPollInterval(memberCount, watchCount int) time.Duration {
 	return min(max(minMessageInterval, time.Duration(memberCount)*pollSpacing,
 		time.Duration(watchCount)*watchScanSpacing), t.MaxWait)

@@ -62,7 +62,7 @@ func (c *coordinator) getListCost() float64 {
 		return policy.LatencyBoundListCost
 	}
 	missRate := c.getMissRate(now) + c.sparseMisses.Get(now, 2*period)/(2*period).Seconds()
-	if missRate > policy.ScarceMissRate || c.scarceAt != 0 && now.Sub(c.scarceAt) < period {
+	if missRate > policy.ScarceMissRate || (c.scarceAt != 0 && now.Sub(c.scarceAt) < period) {
 		return policy.ScarceListCost
 	}
 	return policy.ListCost
@@ -81,7 +81,7 @@ func (c *coordinator) passToSubdirectories(report *missReport) {
 
 // openView counts the plan's whole section as covered until the view is open. Then it calls onOpened, unless that is nil.
 func (c *coordinator) openView(request *coherence.OpenRequest, onOpened func(*coherence.OpenReply)) {
-	request.Query, request.IsRangeSync, request.ListCost = c.query, true, c.getListCost()
+	request.Query, request.Kind, request.ListCost = c.query, policy.RangeSyncView, c.getListCost()
 	bounds := span.OfSection(request.Section)
 	if bounds.IsEmpty() {
 		return
@@ -98,7 +98,7 @@ func (c *coordinator) openView(request *coherence.OpenRequest, onOpened func(*co
 		}
 		if errors.Is(err, object.ErrThrottled) {
 			c.plannedAt = c.network.Now().Add(c.timing.Margin)
-			if request.IsShared && !request.IsReplacement {
+			if request.IsPrefetched && !request.IsReplacement {
 				c.earnedCredit.Add(pageCount, c.network.Now(), c.timing.Lead)
 			}
 		}

@@ -99,7 +99,7 @@ func (c *coordinator) addMisses(report *missReport) {
 		}
 	}
 	for len(c.arrivals) > policy.CoordinatorSampleCount ||
-		len(c.arrivals) > 0 && now.Sub(c.arrivals[0].arrivedAt) > c.timing.Staleness {
+		(len(c.arrivals) > 0 && now.Sub(c.arrivals[0].arrivedAt) > c.timing.Staleness) {
 		c.removeSample(c.arrivals[0])
 		c.arrivals[0], c.arrivals = nil, c.arrivals[1:]
 	}
@@ -265,7 +265,7 @@ func (c *coordinator) openSampledView(plan coherence.Plan, density float64) floa
 	request := &coherence.OpenRequest{
 		Plan: plan, PredictedMisses: density * expectedPages, IsLikelySparse: c.isProbingWasteful(c.network.Now()),
 	}
-	request.IsShared = len(plan.SplitKeys) > 0 && c.lookupSurplus.Get(c.network.Now(), c.timing.Lead) > 0
+	request.IsPrefetched = len(plan.SplitKeys) > 0 && c.lookupSurplus.Get(c.network.Now(), c.timing.Lead) > 0
 	c.openView(request, func(reply *coherence.OpenReply) {
 		now, cost := c.network.Now(), 0.0
 		var covered []*sample

@@ -8,7 +8,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/protocol/policy"
 )
 
-// dueView is a view in the second half of its period. Its holder waits for the decision.
+// dueView is a view in the second half of its period. Its server waits for the decision.
 type dueView struct {
 	*coherence.ViewReport
 	decide func(isMerged bool)
@@ -61,8 +61,8 @@ func (c *coordinator) mergeViews(due *dueView) {
 		// A view of under a page is often not worth its LIST alone, so it may join a full one.
 		return neighbor != nil && !due.isSparserThan(neighbor) && !neighbor.isSparserThan(due) &&
 			(c.toPageCount(entryCount+neighbor.ExpectedCount) <= policy.MaxMergeFactor*float64(c.getViewPages()) ||
-				c.toPageCount(min(entryCount, neighbor.ExpectedCount)) < 1 &&
-					c.toPageCount(max(entryCount, neighbor.ExpectedCount)) < 2*float64(c.getViewPages()))
+				(c.toPageCount(min(entryCount, neighbor.ExpectedCount)) < 1 &&
+					c.toPageCount(max(entryCount, neighbor.ExpectedCount)) < 2*float64(c.getViewPages())))
 	}
 	for next := c.dueViews.byStart[due.End]; fits(next) && next.Start != ""; next = c.dueViews.byStart[next.End] {
 		group, entryCount = append(group, next), entryCount+next.ExpectedCount
@@ -72,13 +72,13 @@ func (c *coordinator) mergeViews(due *dueView) {
 		group, entryCount = slices.Insert(group, 0, previous), entryCount+previous.ExpectedCount
 	}
 	// Every owner fetches its share of the merged view again, which only several views fewer are worth.
-	if len(group) == 1 || 3*c.toPageCount(entryCount) > float64(len(group)*c.getViewPages()) &&
-		!slices.ContainsFunc(group, c.isUnsustainable) {
+	if len(group) == 1 || (3*c.toPageCount(entryCount) > float64(len(group)*c.getViewPages()) &&
+		!slices.ContainsFunc(group, c.isUnsustainable)) {
 		c.dueViews.remove(due, false)
 		return
 	}
 	c.network.CountEvent("views_merged")
-	request := &coherence.OpenRequest{IsReplacement: true, IsShared: due.HasReplicas}
+	request := &coherence.OpenRequest{IsReplacement: true, IsPrefetched: due.HasReplicas}
 	request.Start, request.End, request.ExpectedCount = group[0].Start, group[len(group)-1].End, entryCount
 	for _, member := range group {
 		c.dueViews.remove(member, true)

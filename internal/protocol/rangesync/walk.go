@@ -185,8 +185,8 @@ func (s *Syncer) handleWalk(_ peer.Worker, request *walkRequest, reply func(*wal
 		// The directory was listed when its siblings were, so its parent has not seen the walk enter it.
 		s.PrepareListing(w.query.Prefix, func(bool) { finish() })
 	default:
-		isStarting := key == firstKey[0] || w.visitCount > 1 && w.visitCount < policy.MinSampleCount
-		reply(&walkReply{IsWalk: isStarting || w.descendingCount > 1 && w.descendingCount < maxDescendingCount}, nil)
+		isStarting := key == firstKey[0] || (w.visitCount > 1 && w.visitCount < policy.MinSampleCount)
+		reply(&walkReply{IsWalk: isStarting || (w.descendingCount > 1 && w.descendingCount < maxDescendingCount)}, nil)
 	}
 }
 

@@ -33,7 +33,7 @@ func (k *keySpace) learnKey(key string) {
 		alphabet := slices.Clone(seen)
 		for _, member := range seen {
 			class := slices.IndexFunc(characterClasses, func(class string) bool { return strings.IndexByte(class, member) >= 0 })
-			if class == 0 || class > 0 && len(seen) > 1 {
+			if class == 0 || (class > 0 && len(seen) > 1) {
 				alphabet = append(alphabet, characterClasses[class]...)
 			}
 		}

@@ -229,7 +229,7 @@ func (p *Planner) RecordResult(task Task, result Result, now clock.Time) {
 		p.window.recordWaiting(now)
 	}
 	continued := p.learnResult(s.run, task.Start, result)
-	// A view that its holder had already can pass the task's end.
+	// A view that its server had already can pass the task's end.
 	for index+1 < len(p.spans) && p.spans[index+1].state != opening && !object.IsEarlierEnd(result.End, p.getEnd(index+1)) {
 		p.spans = slices.Delete(p.spans, index+1, index+2)
 	}

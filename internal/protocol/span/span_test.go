@@ -51,7 +51,7 @@ func TestSetEqualsBitMask(t *testing.T) {
 			"Contains":                 first.Contains(getBound(index)) == (a>>index&1 == 1),
 			"Coarsen":                  coarse.Covers(first...) && coarse.GetBounds() == first.GetBounds() && (len(coarse) == 1 || coarse.CountBytes() <= maxBytes),
 			"Truncate":                 first.Covers(truncated...) && truncated.CountBytes() <= maxBytes,
-			"a size limit that is met": !fits || slices.Equal(coarse, first) && slices.Equal(truncated, first),
+			"a size limit that is met": !fits || (slices.Equal(coarse, first) && slices.Equal(truncated, first)),
 			"an operand afterwards":    slices.Equal(first, toSet(a)) && slices.Equal(second, toSet(b)),
 		} {
 			if !isCorrect {

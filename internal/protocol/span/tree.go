@@ -26,7 +26,7 @@ type Node[Value any] struct {
 
 // getSide returns the index of the child of n that other belongs under.
 func (n *Node[Value]) getSide(other *Node[Value]) int {
-	if other.span.Start < n.span.Start || other.span.Start == n.span.Start && other.sequence < n.sequence {
+	if other.span.Start < n.span.Start || (other.span.Start == n.span.Start && other.sequence < n.sequence) {
 		return 0
 	}
 	return 1
@@ -105,7 +105,7 @@ func (n *Node[Value]) visit(s *search, yield func(Value) bool) bool {
 	if n.span.Start < s.minStart {
 		return n.children[1].visit(s, yield)
 	}
-	if n.span.Start > s.end || n.span.Start == s.end && !s.includesEnd {
+	if n.span.Start > s.end || (n.span.Start == s.end && !s.includesEnd) {
 		return n.children[0].visit(s, yield)
 	}
 	return n.children[s.firstSide].visit(s, yield) && (n.span.End <= s.start || yield(n.value)) &&

@@ -1,0 +1,120 @@
+package coherence
+
+import (
+	"sync/atomic"
+
+	"github.com/tidwall/btree"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/span"
+)
+
+// version is what a listing has of a path. The zero value is "absent".
+type version struct {
+	object.Fingerprint
+	StorageClass object.StorageClass
+}
+
+// entry is the response to a HEAD or GET of an owned path. An absent entry that a client has read is also the path's
+// tombstone (R13), and remains as that after its expiry or revocation. That of a commit marker remains as long (R14).
+type entry struct {
+	path object.Path
+	version
+	expiresAt clock.Time
+	// servedAt is when a client was last served the version, or 0. Concurrent hits write it.
+	servedAt     atomic.Int64
+	isRefreshing bool
+}
+
+type entryTable struct {
+	byPath map[object.Path]*entry
+	// unrevoked orders the entries that a revocation has to find.
+	unrevoked btree.Map[object.Path, *entry]
+	// markers orders the entries of the commit markers that have been served.
+	markers   btree.Map[object.Path, *entry]
+	expiry    expiryQueue[*entry]
+	pathBytes int64
+}
+
+// set returns the entry of path, with the given version and without a change of its expiry.
+func (t *entryTable) set(path object.Path, served version) *entry {
+	cached := t.byPath[path]
+	if cached == nil {
+		cached = &entry{path: path}
+		t.byPath[path] = cached
+		t.pathBytes += int64(len(path))
+		t.expiry.push(cached)
+	}
+	if cached.Fingerprint != served.Fingerprint {
+		cached.expiresAt = 0
+		cached.servedAt.Store(0)
+	}
+	cached.version = served
+	return cached
+}
+
+// cache makes an entry the source of path until expiresAt.
+func (t *entryTable) cache(path object.Path, served version, expiresAt clock.Time) {
+	cached := t.set(path, served)
+	cached.expiresAt, cached.isRefreshing = expiresAt, false
+	t.unrevoked.Set(cached.path, cached)
+}
+
+func (t *entryTable) remove(cached *entry) {
+	if t.byPath[cached.path] == cached {
+		delete(t.byPath, cached.path)
+		t.unrevoked.Delete(cached.path)
+		t.markers.Delete(cached.path)
+		t.pathBytes -= int64(len(cached.path))
+	}
+}
+
+func (t *entryTable) revoke(names span.Set) {
+	for _, cached := range collectValues(&t.unrevoked, names) {
+		cached.expiresAt = 0
+		t.unrevoked.Delete(cached.path)
+	}
+}
+
+// removeLost removes the entries of the paths that this worker has lost since the epoch previous.
+func (t *entryTable) removeLost(previous *epoch) {
+	for _, cached := range t.unrevoked.Values() {
+		if !previous.retains(cached.path.Hash()) {
+			t.remove(cached)
+		}
+	}
+}
+
+// collectValues returns the values whose paths are in names.
+func collectValues[Value any](tree *btree.Map[object.Path, Value], names span.Set) (values []Value) {
+	for _, part := range names {
+		tree.Ascend(part.Start, func(path object.Path, value Value) bool {
+			if path < part.End {
+				values = append(values, value)
+			}
+			return path < part.End
+		})
+	}
+	return values
+}
+
+// isTombstone reports whether a client has recently been told that the path of cached, which can be nil, is absent.
+func (o *owner) isTombstone(cached *entry, now clock.Time) bool {
+	return cached != nil && !cached.Exists() && o.isRecentlyServed(cached, now)
+}
+
+func (o *owner) isRecentlyServed(cached *entry, now clock.Time) bool {
+	servedAt := clock.Time(cached.servedAt.Load())
+	return servedAt != 0 && now.Sub(servedAt) < o.getTombstoneLifetime()
+}
+
+func (o *owner) expireEntry(cached *entry) bool {
+	now := o.network.Now()
+	isRemembered := o.isRecentlyServed(cached, now) && (!cached.Exists() || o.isMarkerKey(cached.path.Key())) // R13, R14
+	if o.entries.byPath[cached.path] == cached && (now < cached.expiresAt || isRemembered) {
+		return false
+	}
+	o.entries.remove(cached)
+	return true
+}

@@ -1,0 +1,247 @@
+package coherence
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/span"
+	"github.com/loxbridge/ringcache/internal/store/scheduler"
+)
+
+// flight is the miss of one path, which concurrent lookups share. It registers, asks the servers of the views that
+// contain the path, reads the store if they have no answer, and runs a round.
+type flight struct {
+	path         object.Path
+	hash         uint64
+	hint         any
+	priority     scheduler.Demand
+	waiters      []*lookup
+	registration *registration
+	createdAt    clock.Time
+	// asked is the watches whose view servers have been asked, and awaited is those whose running fetch has been waited for.
+	asked, awaited []*watch
+	// request is not nil while the store is being read.
+	request scheduler.Handle
+	isEnded bool
+}
+
+func (o *owner) startFlight(f *flight) {
+	f.hash, f.createdAt, f.registration = f.path.Hash(), o.network.Now(), o.sharer.retainRegistration(getDirectory(f.path))
+	o.flights.Set(f.path, f)
+	// The view of an ancestor can answer without a registration of the path's own directory.
+	o.searchViews(f, true, func() {
+		o.sharer.activateRegistration(f.registration, func(err error) { // R2
+			if err != nil {
+				o.failFlight(f, err)
+				return
+			}
+			o.searchViews(f, true, func() { o.readStore(f) })
+		})
+	})
+}
+
+func (f *flight) addWaiter(l *lookup) {
+	f.waiters = append(f.waiters, l)
+	if bits.OnesCount(uint(len(f.waiters))) == 1 {
+		f.priority.Class, f.priority.Weight = min(f.priority.Class, l.priority.Class), float64(len(f.waiters))
+		if f.request != nil {
+			f.request.SetDemand(f.priority)
+		}
+	}
+}
+
+// isAbandoned reports whether f has had waiters, and all of them were cancelled.
+func (f *flight) isAbandoned() bool {
+	return len(f.waiters) > 0 && !slices.ContainsFunc(f.waiters, func(l *lookup) bool { return l.done != nil })
+}
+
+// recordMiss tells the planner of f, unless a view would not have saved its store request.
+func (o *owner) recordMiss(f *flight) {
+	switch hint, ok := f.hint.(FetchHint); {
+	case ok && hint.NeedsStore() && !o.isTombstone(o.entries.byPath[f.path], o.network.Now()):
+	case ok && hint.IsLatencyBound():
+		o.planner.RecordMiss(f.path, LatencyBoundMiss)
+	default:
+		o.planner.RecordMiss(f.path, LookupMiss)
+	}
+}
+
+// isAnsweredByReplica reports whether every lookup of f's path is now a hit.
+func (o *owner) isAnsweredByReplica(f *flight) bool {
+	now := o.network.Now()
+	found, r := o.sharer.findInReplicas(f.path, f.hash, now)
+	mayBeAbsent := !o.config.ListingsOmitKeys && o.isTombstone(o.entries.byPath[f.path], now)
+	return r != nil && (found.Exists() || mayBeAbsent)
+}
+
+func (o *owner) readStore(f *flight) {
+	if o.isAnsweredByReplica(f) || f.isAbandoned() {
+		o.abortFlight(f)
+		return
+	}
+	isCovered := false
+	for w := range o.sharer.findOpenWatchesAt(f.path) {
+		isCovered = isCovered || (o.isLive(w) && w.extent.Contains(f.path))
+	}
+	if !isCovered {
+		o.recordMiss(f)
+	}
+	o.submitObservation(f)
+}
+
+func (o *owner) submitObservation(f *flight) {
+	f.request = o.host.SubmitObserve(f.path, f.hint, f.priority, func(result scheduler.ObserveResult, err error) {
+		f.request = nil
+		// The hint is one waiter's. A store can refuse its GET, as of an archived object, and answer the HEAD of the others.
+		if isRefusal(err) && f.hint != nil && !f.isEnded {
+			f.hint = nil
+			o.submitObservation(f)
+			return
+		}
+		if err != nil {
+			o.failFlight(f, err)
+			return
+		}
+		// A view that has opened meanwhile probably has the same version, and a round would make the path dirty there.
+		o.searchViews(f, false, func() { o.handleResponse(f, &result, result.Payload == nil) })
+	})
+}
+
+// handleResponse ends f with result. isOrdered means that its payload may be served beside a replica's version (R17).
+func (o *owner) handleResponse(f *flight, result *scheduler.ObserveResult, isOrdered bool) {
+	now := o.network.Now()
+	if found, r := o.sharer.findInReplicas(f.path, f.hash, now); r != nil && found.Fingerprint == result.Version && o.network.HoldsLeases(now) {
+		if !isOrdered {
+			o.setWatermarks(f.path, result, func(err error) {
+				if err != nil || f.isEnded {
+					o.failFlight(f, err)
+				} else {
+					o.handleResponse(f, result, true)
+				}
+			})
+			return
+		}
+		o.network.CountEvent("replica_confirmed")
+		o.finishFlight(f, result.StartedAt, found, result.Payload)
+		return
+	}
+	directory, isMarker := o.config.Markers.MatchPath(f.path)
+	if !isMarker || !o.needsMarkerSync(f, result, now) {
+		o.runFlightRound(f, result)
+		return
+	}
+	o.network.CountEvent("marker_synced")
+	o.rounds.syncPrefix(directory, false, func(err error) { // R14
+		if err != nil || f.isEnded {
+			o.failFlight(f, err)
+			return
+		}
+		o.recordSyncedMarker(f.path, result.Version, result.Date, now)
+		o.runFlightRound(f, result) // The sync's watermark conflicts with the response, which is therefore not cached.
+	})
+}
+
+// needsMarkerSync reports whether the directory of f's commit marker must be synced before result is served (R14).
+// A restore can keep an old Last-Modified, so any version is new if this worker has seen another one, or none, in its place.
+func (o *owner) needsMarkerSync(f *flight, result *scheduler.ObserveResult, now clock.Time) bool {
+	previous, r := o.sharer.findInReplicas(f.path, f.hash, now)
+	isKnown := r != nil
+	if cached := o.entries.byPath[f.path]; !isKnown && cached != nil {
+		previous, isKnown = cached.version, true
+	}
+	if isKnown && result.Version.Exists() && previous.Fingerprint != result.Version {
+		return true
+	}
+	return !o.isMarkerSynced(f.path, result.Version, now) && result.Version.IsModifiedWithin(o.getMarkerAge(result.StartedAt), result.Date)
+}
+
+func (o *owner) runFlightRound(f *flight, result *scheduler.ObserveResult) {
+	served := version{result.Version, result.StorageClass}
+	r := &round{names: span.Set{span.OfPath(f.path)}, isOwnPath: true, startedAt: result.StartedAt}
+	r.response = newPathSnapshot(f.path, served)
+	o.rounds.addWatchedServers(r)
+	o.rounds.runRound(r, func(_ clock.Time, err error) {
+		if err != nil || f.isEnded {
+			o.failFlight(f, err)
+			return
+		}
+		if len(r.conflicts) == 0 { // R4
+			o.entries.cache(f.path, served, result.StartedAt.Add(o.timing.Staleness))
+		}
+		o.finishFlight(f, result.StartedAt, served, result.Payload)
+		o.memory.enforceMemoryLimit()
+	})
+}
+
+// endFlight passes each waiter that arrived before startedAt to answer (R4), and serves the others again.
+func (o *owner) endFlight(f *flight, startedAt clock.Time, answer func(*lookup)) {
+	if f.isEnded {
+		return
+	}
+	f.isEnded = true
+	o.flights.Delete(f.path)
+	o.sharer.releaseReference(f.registration)
+	if f.request != nil {
+		f.request.Cancel()
+	}
+	for _, l := range f.waiters {
+		if l.done != nil && l.arrivedAt < startedAt {
+			answer(l)
+		}
+	}
+	for _, l := range f.waiters {
+		if l.done != nil {
+			o.serveLookup(l)
+		}
+	}
+}
+
+// finishFlight serves a version that was current at some time after startedAt.
+func (o *owner) finishFlight(f *flight, startedAt clock.Time, served version, payload any) {
+	o.endFlight(f, startedAt, func(l *lookup) {
+		if (l.isClient && !served.Exists()) || (served.Exists() && o.isMarkerKey(f.path.Key())) {
+			cached := o.entries.set(f.path, served)
+			cached.servedAt.Store(int64(o.network.Now())) // R13, R14
+			if o.isMarkerKey(f.path.Key()) {
+				o.entries.markers.Set(cached.path, cached)
+			}
+		}
+		l.finish(served, payload, nil)
+	})
+}
+
+// failFlight fails only the lookups that are older than the flight, because the error can be older than the others.
+func (o *owner) failFlight(f *flight, err error) {
+	o.endFlight(f, f.createdAt, func(l *lookup) { l.finish(version{}, nil, err) })
+}
+
+func (o *owner) abortFlight(f *flight) { o.endFlight(f, 0, nil) }
+
+// abortLostFlights keeps every flight's path owned since before the flight started (R1).
+func (o *owner) abortLostFlights() {
+	for _, f := range o.flights.Values() {
+		if o.network.IsStopped() || !o.ownership.ownsPath(f.hash) {
+			o.abortFlight(f)
+		}
+	}
+}
+
+// fetchForWaitingFlights fetches the partition of a new view if misses in its extent wait for the store.
+func (o *owner) fetchForWaitingFlights(w *watch) {
+	if waiting := collectValues(&o.flights, w.extent); len(waiting) > 0 && w.fetch == nil && w.replica == nil {
+		o.sharer.fetchPath(w, waiting[0], func(*version) {})
+	}
+}
+
+// abortReplicatedFlights cancels the store requests in names that replicas have made unnecessary.
+func (o *owner) abortReplicatedFlights(names span.Set) {
+	for _, f := range collectValues(&o.flights, names) {
+		hint, _ := f.hint.(FetchHint)
+		if f.request != nil && (hint == nil || !hint.NeedsStore()) && o.isAnsweredByReplica(f) {
+			o.network.CountEvent("miss_answered_by_replica")
+			o.abortFlight(f)
+		}
+	}
+}

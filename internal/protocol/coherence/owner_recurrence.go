@@ -1,0 +1,44 @@
+package coherence
+
+import (
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/peer"
+	"github.com/loxbridge/ringcache/internal/protocol/span"
+	"github.com/loxbridge/ringcache/internal/store/scheduler"
+)
+
+// This file is R17. A store can return to a fingerprint, so a response can be that of a later write than the source which
+// has the same fingerprint. A version from in between must then not replace that source.
+
+// canFollowSource reports whether a source that is still fresh can be older than the write that result describes.
+// The Last-Modified of a multipart upload is its start.
+func (o *owner) canFollowSource(result *scheduler.ObserveResult) bool {
+	return result.Version.Exists() &&
+		(!result.Version.ETag.IsSinglePart() || result.Version.IsModifiedWithin(o.getMarkerAge(result.StartedAt), result.Date))
+}
+
+func (o *owner) setWatermarks(path object.Path, result *scheduler.ObserveResult, done func(error)) {
+	if !o.canFollowSource(result) {
+		done(nil)
+		return
+	}
+	o.runAsOwner(path, done, func(finish func(clock.Time, error)) {
+		r := &round{names: span.Set{span.OfPath(path)}, startedAt: result.StartedAt}
+		r.response = newPathSnapshot(path, version{result.Version, result.StorageClass})
+		o.rounds.setOwnWatermark(r)
+		o.rounds.addWatchedServers(r)
+		servers := map[peer.Worker]bool{}
+		join := peer.Join(len(r.targets), func(err error) { finish(0, err) })
+		for _, t := range r.targets {
+			if t.Incarnation == o.network.Self.Incarnation || servers[t.Worker] {
+				join(nil)
+				continue
+			}
+			servers[t.Worker] = true
+			watermarkMethod.Call(o.network, t.Worker, &watermarkRequest{path, r.number}, o.network.NewDeadline(), func(_ *peer.Empty, err error) {
+				join(o.ignoreIfDeparted(t.Worker, err))
+			})
+		}
+	})
+}

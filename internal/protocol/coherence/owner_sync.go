@@ -1,0 +1,51 @@
+package coherence
+
+import (
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/span"
+)
+
+func (o *owner) syncPath(path object.Path, isRemoval bool, done func(error)) {
+	if directory, isMarker := o.config.Markers.MatchPath(path); isMarker {
+		o.waitForOwnership(path.Hash(), o.ownership.ownsPath, o.network.NewDeadline(), func(_ clock.Time, err error) {
+			if err != nil {
+				done(err)
+			} else {
+				o.rounds.syncPrefix(directory, false, done) // R14
+			}
+		})
+		return
+	}
+	o.runAsOwner(path, done, func(finish func(clock.Time, error)) {
+		r := &round{names: span.Set{span.OfPath(path)}, isRemoval: isRemoval, isOwnPath: true}
+		o.rounds.addWatchedServers(r)
+		o.rounds.runRound(r, finish)
+	})
+}
+
+// runAsOwner starts operation once this worker owns path and shares its directory, and passes its result to done.
+func (o *owner) runAsOwner(path object.Path, done func(error), operation func(finish func(clock.Time, error))) {
+	hash := path.Hash()
+	o.waitForOwnership(hash, o.ownership.ownsPath, o.network.NewDeadline(), func(_ clock.Time, err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		ownedSince, shared := o.ownership.settled, o.sharer.retainRegistration(getDirectory(path))
+		finish := func(_ clock.Time, err error) {
+			o.sharer.releaseReference(shared)
+			if err == nil && !ownedSince.retains(hash) { // R1
+				err = object.ErrNotOwner
+			}
+			done(err)
+		}
+		o.sharer.activateRegistration(shared, func(err error) { // R2
+			if err != nil {
+				finish(0, err)
+				return
+			}
+			operation(finish)
+		})
+	})
+}

@@ -1,0 +1,60 @@
+package coherence
+
+import (
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/span"
+)
+
+// A page that waits for a failed worker would read its remaining slices, and list its gaps, only after the takeover.
+// So a second read of the page, its hedge, lists all of it meanwhile. Either answers. None of this affects safety.
+
+// scheduleHedges runs from an epoch that has removed a member until its settlement, which for a drain precedes the first
+// check. It hedges the pages that have waited for a whole interval. They include new ones, which can have waited for
+// the removed member before.
+func (pr *pageReader) scheduleHedges(interval time.Duration) {
+	current, lastNumber := pr.network.Ring, pr.lastPageNumber
+	pr.network.AfterFunc(interval, func() {
+		if pr.network.Ring != current || pr.network.IsSettled() || pr.network.IsStopped() {
+			return
+		}
+		for _, r := range pr.pageReads.Values() {
+			if r.number <= lastNumber && r.done != nil && r.hedge == nil && !r.awaitsReopening && !r.isLikelyCompletedBy(r.awaited) {
+				pr.startHedge(r)
+			}
+		}
+		pr.scheduleHedges(interval)
+	})
+}
+
+// isLikelyCompletedBy reports whether v, which can be nil, has an update after which r needs no other slice.
+func (r *pageRead) isLikelyCompletedBy(v *view) bool {
+	if v == nil || v.update == nil {
+		return false
+	}
+	u, missingCount := v.update, r.minCount-r.count
+	switch {
+	case u.startedAt != 0 && u.startedAt <= r.readSince, !v.bounds.Contains(r.position):
+		return false
+	case u.snapshot == nil:
+		return r.hasToken || (u.plan.End == "" && u.plan.LastLimit >= missingCount)
+	}
+	first, end := u.snapshot.findEntries(span.New(r.position, v.bounds.End))
+	return v.End == "" || end-first >= missingCount
+}
+
+func (pr *pageReader) startHedge(r *pageRead) {
+	pr.network.CountEvent("page_hedged")
+	r.hedge = &pageRead{
+		pageBuilder: r.start, start: r.start, priority: r.priority, isClient: true, isRepeated: r.isRepeated,
+		readSince: r.readSince, deadline: r.deadline, needsStore: true, isHedge: true, isInternal: r.isInternal,
+	}
+	r.hedge.done = func(page object.ListPage, err error) {
+		if done := r.done; done != nil && err == nil {
+			r.done = func(object.ListPage, error) { done(page, nil) }
+			pr.cancelPage(r)
+		}
+	}
+	pr.continuePage(r.hedge)
+}

@@ -1,0 +1,181 @@
+package coherence
+
+import (
+	"slices"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/peer"
+	"github.com/loxbridge/ringcache/internal/protocol/span"
+)
+
+// This file is the owner's side of R7 and R8.
+
+// fetch is the one request of a watch that is in progress.
+type fetch struct {
+	// names is the paths that are asked for. They complete replica, or start a new one if that is nil.
+	names   span.Set
+	replica *replica
+	// isExtension means that names is the whole view, of which replica lacks the paths that this worker has gained.
+	isExtension bool
+	// isForMiss is false for a poll, which both ends can defer.
+	isForMiss bool
+	// superseded is the paths that were revoked or recalled here since the request was sent.
+	superseded span.Set
+	waiters    []func()
+}
+
+func (s *sharer) estimatePartition(w *watch) int { return w.EntryCount/len(s.network.Ring.Members) + 1 }
+
+// startFetch asks for the missing paths of the replica of w, or with needsPartition for the whole partition if memory allows.
+// An existing replica is extended if it can be, so a removal costs only the paths that move.
+func (s *sharer) startFetch(w *watch, needsPartition bool) viewRequest {
+	w.fetch = &fetch{replica: w.replica}
+	request := viewRequest{Sequence: w.Sequence, NeedsExtent: !w.HasExtent, NeedsSplitKeys: s.needsSplitKeys(w), HasReplica: w.replica != nil}
+	switch {
+	case !w.registration.isActive() || s.ownership.settled == nil: // R7
+	case needsPartition && !w.isWidened && s.memory.hasMemoryForPartition():
+		w.fetch = &fetch{names: span.Set{w.bounds}}
+		if r := w.replica; r != nil && !r.isMostlyGarbage() && r.epoch.canExtendTo(s.ownership.settled) {
+			w.fetch.replica, w.fetch.isExtension, request.HeldEpoch = r, true, r.epoch.Epoch
+		}
+	case w.replica != nil:
+		w.fetch.names = slices.Clone(w.replica.missing.Truncate(maxPartBytes))
+	}
+	request.Names = w.fetch.names
+	return request
+}
+
+// sendFetch applies the reply to watches, which match request.Views. done receives nil if the call has failed.
+func (s *sharer) sendFetch(method peer.Method[fetchRequest, fetchReply], server peer.Worker, request *fetchRequest, watches []*watch, done func(*fetchReply)) {
+	sentAt, placement := s.network.Now(), s.ownership.settled
+	if placement != nil {
+		request.Epoch = placement.Epoch
+	}
+	method.Call(s.network, server, request, s.network.NewDeadline(), func(reply *fetchReply, err error) {
+		if err == nil {
+			s.applyRecall(reply.Recalls) // R8
+		}
+		var waiters []func()
+		var accepted span.Set
+		for index, w := range watches {
+			f := w.fetch
+			w.fetch, waiters = nil, append(waiters, f.waiters...)
+			if err == nil && w.closedAt == 0 {
+				accepted.AddAll(s.applyStatus(w, f, &reply.Views[index], sentAt, placement))
+			}
+		}
+		s.owner.abortReplicatedFlights(accepted)
+		done(reply)
+		for _, waiter := range waiters {
+			waiter()
+		}
+		s.memory.enforceMemoryLimit()
+	})
+}
+
+// applyStatus returns the paths that have been added to a replica.
+func (s *sharer) applyStatus(w *watch, f *fetch, status *viewStatus, sentAt clock.Time, placement *epoch) (accepted span.Set) {
+	if status.IsWithdrawn {
+		s.closeWatch(w)
+		return nil
+	}
+	if status.Info != nil {
+		s.recordWatch(status.Info)
+	}
+	if len(status.SplitKeys) > 0 {
+		w.splitKeys, s.splitKeyBytes = status.SplitKeys, s.splitKeyBytes+countKeyBytes(status.SplitKeys)
+	}
+	accepted = status.Granted.Subtract(f.superseded)                                             // R7
+	if replaced := s.owner.findReplacedMarkers(w, accepted, status.Entries); len(replaced) > 0 { // R14
+		accepted = accepted.Subtract(replaced)
+	}
+	if f.replica == nil && len(accepted) > 0 && !w.isWidened {
+		s.network.CountEvent("share_fetched")
+		s.createReplica(w, placement)
+		f.replica = w.replica
+	}
+	w.expiresAt, w.isProven, w.isPrefetched = sentAt.Add(status.Life), status.IsProven, status.IsPrefetched
+	switch r := w.replica; {
+	case r == nil || r != f.replica || len(accepted) == 0:
+	case f.isExtension:
+		s.extendReplica(w, accepted, status, placement)
+	default:
+		s.addToReplica(r, accepted, status, func(path object.Path) bool {
+			return placement == r.epoch || r.epoch.owns(path.Hash())
+		})
+	}
+	if r := w.replica; r != nil {
+		r.expiresAt = max(r.expiresAt, w.expiresAt) // R8
+	}
+	switch {
+	case !w.HasExtent:
+		w.pollAt = sentAt.Add(s.timing.MaxWait)
+	case status.Life == 0:
+		w.pollAt = sentAt.Add(s.timing.Staleness / 2)
+	case w.replica != nil:
+		w.pollAt = w.expiresAt.Add(-s.getPollInterval() - s.timing.Margin)
+	default:
+		w.pollAt = w.expiresAt.Add(s.timing.Margin)
+	}
+	return accepted
+}
+
+// fetchPath asks the server of w for the path of f, together with this worker's partition unless another fetch is in progress
+// or the misses already wait for many entries. done receives the version that the view server could serve after the call, if
+// that is present.
+func (s *sharer) fetchPath(w *watch, f *flight, done func(*version)) {
+	hint, ok := f.hint.(FetchHint)
+	isLatencyBound := ok && hint.IsLatencyBound() && !hint.NeedsStore()
+	miss := &viewMiss{Sequence: w.Sequence, Path: f.path, IsLatencyBound: isLatencyBound}
+	request := &fetchRequest{Miss: miss}
+	var watches []*watch
+	method, release := fetchMethod, func() {}
+	if w.fetch == nil {
+		needsPartition := w.replica == nil || !w.replica.epoch.owns(f.hash)
+		if needsPartition {
+			release, needsPartition = s.recovery.reserveMissFetch(s.estimatePartition(w))
+		}
+		watches, request.Views = []*watch{w}, []viewRequest{s.startFetch(w, needsPartition)}
+		w.fetch.isForMiss, method.IsBulk = true, len(w.fetch.names) > 0
+	}
+	s.sendFetch(method, w.Server, request, watches, func(reply *fetchReply) {
+		release()
+		if reply == nil {
+			done(nil)
+		} else {
+			done(reply.Version)
+		}
+	})
+}
+
+func (s *sharer) handleRecall(_ peer.Worker, request *recallRequest, reply func(*peer.Empty, error)) {
+	s.applyRecall(request.Names)
+	reply(&peer.Empty{}, nil)
+}
+
+// applyRecall drops names from every replica, and from every fetch in progress (R7).
+func (s *sharer) applyRecall(names span.Set) {
+	for w := range s.watchTree.OverlappingSet(names) {
+		if w.fetch == nil && w.replica == nil {
+			continue
+		}
+		recalled := names.Intersect(w.extent...)
+		if w.fetch != nil {
+			w.fetch.superseded.AddAll(recalled)
+		}
+		if w.replica != nil {
+			s.removeFromReplica(w, recalled)
+		}
+	}
+}
+
+// waitForMissFetch reports whether another miss has a fetch in progress that can add paths to the replica of w. If so,
+// done runs after its reply.
+func (w *watch) waitForMissFetch(done func()) bool {
+	if w.fetch == nil || !w.fetch.isForMiss || (w.replica == nil && len(w.fetch.names) == 0) {
+		return false
+	}
+	w.fetch.waiters = append(w.fetch.waiters, done)
+	return true
+}

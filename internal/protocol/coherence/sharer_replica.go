@@ -1,0 +1,349 @@
+package coherence
+
+import (
+	"slices"
+	"sort"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/span"
+	"github.com/loxbridge/ringcache/internal/system/cpucache"
+	"github.com/loxbridge/ringcache/internal/system/hashtable"
+)
+
+// replica is an owner's partition of one view: the clean paths that epoch places on it. Such a path is absent if it has no
+// record and is not missing.
+type replica struct {
+	// records has no pointers for the garbage collector to scan. A record is a tick, then one encoded object.Entry, padded
+	// to the tick's alignment. Records are only appended.
+	records   []byte
+	expiresAt clock.Time // 0 once the replica is dropped
+	epoch     *epoch
+	// root is the bucket and a slash.
+	root object.Path
+	// isUsed and missCount are the hits since the last report to the view server. Concurrent hits write them.
+	isUsed    atomic.Bool
+	missCount atomic.Int32
+
+	index   uint32
+	offsets []uint32 // of the current records, by key
+	// missing is the paths of the extent that were dirty or have been recalled.
+	missing      span.Set
+	removedCount int
+	watch        *watch
+	additions    []addition
+}
+
+// A record's tick is the time at which a hit last counted as a saved miss, in units of about 67 ms, or 0.
+const (
+	tickSize  = 4
+	tickShift = 26
+)
+
+// decodeRecord decodes the record at offset into decoded, and returns its tick.
+func (r *replica) decodeRecord(offset uint32, decoded *object.Entry) *atomic.Uint32 {
+	object.Entries(r.records[offset+tickSize:]).DecodeFirst(decoded)
+	return (*atomic.Uint32)(unsafe.Pointer(&r.records[offset]))
+}
+
+func (r *replica) getKey(offset uint32) string {
+	return object.Entries(r.records[offset+tickSize:]).GetFirstKey()
+}
+
+// findRecords returns the indexes in offsets of the records in part.
+func (r *replica) findRecords(part span.Span) (first, end int) {
+	getKey := func(index int) string { return r.getKey(r.offsets[index]) }
+	return searchPosition(len(r.offsets), getKey, r.root, part.Start), searchPosition(len(r.offsets), getKey, r.root, part.End)
+}
+
+// searchPosition returns how many of count sorted keys in the bucket of root are before position, which is not before root.
+func searchPosition(count int, getKey func(index int) string, root, position object.Path) int {
+	if !position.HasPrefix(root) {
+		return count
+	}
+	return sort.Search(count, func(index int) bool { return getKey(index) >= string(position[len(root):]) })
+}
+
+func (r *replica) countBytes() int64 {
+	return int64(cap(r.records) + 4*cap(r.offsets) + 16*cap(r.additions))
+}
+
+func (r *replica) isMostlyGarbage() bool { return 2*r.removedCount > len(r.offsets) }
+
+// pathBuilder joins a bucket's root and keys without allocating.
+type pathBuilder []byte
+
+// join returns a path that is valid until the next call.
+func (b *pathBuilder) join(root object.Path, key string) object.Path {
+	*b = append(append((*b)[:0], root...), key...)
+	return object.Path(unsafe.String(unsafe.SliceData(*b), len(*b)))
+}
+
+func (b *pathBuilder) hash(root object.Path, key string) uint64 {
+	b.join(root, key)
+	return xxhash.Sum64(*b)
+}
+
+func getRoot(path object.Path) object.Path { return path[:len(path.Bucket())+1] }
+
+// recordID addresses a record.
+type recordID struct {
+	replica, offset uint32
+}
+
+type recordShard = hashtable.Table[recordID]
+
+// replicaTable indexes the records of all replicas by the hash of their paths. Its shards resize one at a time, so a
+// resize never stalls hits for long.
+type replicaTable struct {
+	shards      [256]recordShard
+	byIndex     []*replica
+	freeIndexes []uint32
+	// dropped has the replicas whose records are still indexed.
+	dropped []*replica
+	// recordCount and bytes leave out the dropped replicas.
+	recordCount   int
+	bytes         int64
+	evictionStart int
+	paths         pathBuilder
+}
+
+func (t *replicaTable) getShard(hash uint64) *recordShard {
+	return &t.shards[uint8(hash)]
+}
+
+// updateIndex inserts or removes records of r. Each slot is a CPU cache miss, so those of a batch are loaded together.
+func (t *replicaTable) updateIndex(r *replica, offsets []uint32, update func(*recordShard, uint64, recordID)) {
+	var hashes [32]uint64
+	for batch := range slices.Chunk(offsets, len(hashes)) {
+		for index, offset := range batch {
+			hashes[index] = t.paths.hash(r.root, r.getKey(offset))
+		}
+		for _, hash := range hashes[:len(batch)] {
+			t.getShard(hash).Prefetch(hash)
+		}
+		for index, offset := range batch {
+			update(t.getShard(hashes[index]), hashes[index], recordID{r.index, offset})
+		}
+	}
+}
+
+// createReplica replaces the replica of w by one in which every path is missing.
+func (s *sharer) createReplica(w *watch, placement *epoch) {
+	s.dropReplica(w)
+	t := &s.replicas
+	r := &replica{
+		epoch: placement, root: getRoot(w.Prefix), missing: slices.Clone(w.extent), watch: w, index: uint32(len(t.byIndex)),
+	}
+	if last := len(t.freeIndexes) - 1; last >= 0 {
+		r.index, t.freeIndexes = t.freeIndexes[last], t.freeIndexes[:last]
+	} else {
+		t.byIndex = append(t.byIndex, nil)
+	}
+	t.byIndex[r.index], w.replica = r, r
+	placement.replicaCount++
+}
+
+// extendReplica moves the replica of w to a later placement. status has the entries in names that this worker has gained.
+func (s *sharer) extendReplica(w *watch, names span.Set, status *viewStatus, placement *epoch) {
+	r, previous := w.replica, w.replica.epoch
+	s.removeFromReplica(w, w.extent.Subtract(names)) // R7
+	if w.replica == nil {
+		return
+	}
+	s.network.CountEvent("replica_extended")
+	if !previous.retainsAll() {
+		s.replicas.removeLost(r) // R1
+	}
+	r.epoch = placement
+	previous.replicaCount--
+	placement.replicaCount++
+	s.addToReplica(r, names.Subtract(r.missing), status, func(path object.Path) bool {
+		return previous.GetOwner(path.Hash()).Incarnation != previous.self
+	})
+}
+
+// removeLost removes the records of the paths that joiners have taken.
+func (t *replicaTable) removeLost(r *replica) {
+	var lost []uint32
+	r.offsets = slices.DeleteFunc(r.offsets, func(offset uint32) bool {
+		isLost := !r.epoch.retains(t.paths.hash(r.root, r.getKey(offset)))
+		if isLost {
+			lost = append(lost, offset)
+		}
+		return isLost
+	})
+	t.updateIndex(r, lost, (*recordShard).Remove)
+	t.recordCount, r.removedCount = t.recordCount-len(lost), r.removedCount+len(lost)
+}
+
+// addToReplica accepts the paths in names, with those entries of status that pass isAccepted. r has none of them.
+func (s *sharer) addToReplica(r *replica, names span.Set, status *viewStatus, isAccepted func(object.Path) bool) {
+	entries, entryCount := status.Entries, status.EntryCount
+	t, previousCount := &s.replicas, len(r.offsets)
+	t.bytes -= r.countBytes()
+	if size := len(r.records) + len(entries) + entryCount*(2*tickSize-1); size > cap(r.records) {
+		r.records = append(make([]byte, 0, size+len(r.records)/16), r.records...)
+	}
+	added := make([]uint32, 0, entryCount)
+	var decoded object.Entry
+	for rest, ok := entries.DecodeFirst(&decoded); ok; rest, ok = entries.DecodeFirst(&decoded) {
+		path := t.paths.join(r.root, decoded.Key)
+		if names.Contains(path) && isAccepted(path) {
+			offset := (len(r.records) + tickSize - 1) &^ (tickSize - 1)
+			r.records = append(r.records[:offset+tickSize], entries[:len(entries)-len(rest)]...)
+			added = append(added, uint32(offset))
+		}
+		entries = rest
+	}
+	t.updateIndex(r, added, (*recordShard).Insert)
+	r.insertOffsets(added)
+	if len(added) > 0 {
+		r.additions = append(r.additions, addition{added[0], s.network.Now()})
+	}
+	r.missing = r.missing.Subtract(names)
+	t.bytes += r.countBytes()
+	t.recordCount += len(r.offsets) - previousCount
+}
+
+// insertOffsets merges added, which is in key order, into offsets, from the back.
+func (r *replica) insertOffsets(added []uint32) {
+	end := len(r.offsets)
+	r.offsets = append(r.offsets, added...)
+	for remaining := len(added); remaining > 0; remaining-- {
+		key := r.getKey(added[remaining-1])
+		first := sort.Search(end, func(index int) bool { return r.getKey(r.offsets[index]) > key })
+		copy(r.offsets[first+remaining:], r.offsets[first:end])
+		r.offsets[first+remaining-1], end = added[remaining-1], first
+	}
+}
+
+// removeFromReplica makes names missing. It drops a replica that would be mostly garbage.
+func (s *sharer) removeFromReplica(w *watch, names span.Set) {
+	r := w.replica
+	for _, part := range names {
+		first, end := r.findRecords(part)
+		r.removedCount += end - first
+		if r.isMostlyGarbage() {
+			s.dropReplica(w)
+			return
+		}
+		s.replicas.updateIndex(r, r.offsets[first:end], (*recordShard).Remove)
+		s.replicas.recordCount -= end - first
+		r.offsets = slices.Delete(r.offsets, first, end)
+		r.missing.Add(part)
+	}
+}
+
+// dropReplica takes effect at once. The records leave the index later, one replica per event, because a prefix sync can
+// drop millions.
+func (s *sharer) dropReplica(w *watch) {
+	r, t := w.replica, &s.replicas
+	if r == nil {
+		return
+	}
+	w.replica, r.watch, r.expiresAt = nil, nil, 0
+	w.unreportedCount += int(r.missCount.Load())
+	r.epoch.replicaCount--
+	t.bytes, t.recordCount = t.bytes-r.countBytes(), t.recordCount-len(r.offsets)
+	t.dropped = append(t.dropped, r)
+	if len(t.dropped) == 1 {
+		s.network.AfterFunc(0, s.unindexDroppedReplica)
+	}
+}
+
+func (s *sharer) unindexDroppedReplica() {
+	t := &s.replicas
+	r := t.dropped[0]
+	t.dropped[0], t.dropped = nil, t.dropped[1:]
+	t.updateIndex(r, r.offsets, (*recordShard).Remove)
+	t.byIndex[r.index], t.freeIndexes = nil, append(t.freeIndexes, r.index)
+	if len(t.dropped) > 0 {
+		s.network.AfterFunc(0, s.unindexDroppedReplica)
+	}
+}
+
+// addition is the time at which the records of a replica from offset on were added.
+type addition struct {
+	offset uint32
+	time   clock.Time
+}
+
+// getAdditionTime returns when the record that starts with tick was added.
+func (r *replica) getAdditionTime(tick *atomic.Uint32) clock.Time {
+	offset := uint32(uintptr(unsafe.Pointer(tick)) - uintptr(unsafe.Pointer(&r.records[0])))
+	return r.additions[sort.Search(len(r.additions), func(index int) bool { return r.additions[index].offset > offset })-1].time
+}
+
+// findRecord returns an unexpired replica in which path is present, or nil. It sets found to the path's entry.
+func (s *sharer) findRecord(path object.Path, hash uint64, now clock.Time, found *object.Entry) (*replica, *atomic.Uint32) {
+	for id := range s.replicas.getShard(hash).GetCandidates(hash) {
+		r := s.replicas.byIndex[id.replica]
+		if now >= r.expiresAt { // R1
+			continue
+		}
+		tick := r.decodeRecord(id.offset, found)
+		if path.HasPrefix(r.root) && string(path[len(r.root):]) == found.Key && r.epoch.retains(hash) {
+			return r, tick
+		}
+	}
+	return nil, nil
+}
+
+// hasPath reports whether r, which can be nil, knows whether a path of its view's extent is present.
+func (r *replica) hasPath(path object.Path, hash uint64, now clock.Time) bool {
+	return r != nil && now < r.expiresAt && !r.missing.Contains(path) && r.epoch.owns(hash)
+}
+
+// findInReplicas returns a replica that has path, present or absent, or nil.
+func (s *sharer) findInReplicas(path object.Path, hash uint64, now clock.Time) (version, *replica) {
+	var found object.Entry
+	if r, _ := s.findRecord(path, hash, now, &found); r != nil {
+		return version{found.Fingerprint, found.StorageClass}, r
+	}
+	for w := range s.openWatchTree.Containing(path) {
+		if w.replica.hasPath(path, hash, now) && w.extent.Contains(path) {
+			return version{}, w.replica
+		}
+	}
+	return version{}, nil
+}
+
+func (r *replica) recordHit(savesMiss bool) {
+	if !r.isUsed.Load() {
+		r.isUsed.Store(true)
+	}
+	if savesMiss {
+		r.missCount.Add(1)
+	}
+}
+
+func (s *sharer) prefetch(pathHashes []uint64) {
+	const typicalRecordSize = 112
+	for _, hash := range pathHashes {
+		s.replicas.getShard(hash).Prefetch(hash)
+	}
+	for _, hash := range pathHashes {
+		for id := range s.replicas.getShard(hash).GetCandidates(hash) {
+			cpucache.Prefetch(unsafe.Pointer(&s.replicas.byIndex[id.replica].records[id.offset]), typicalRecordSize)
+		}
+	}
+}
+
+// evictReplica drops the next replica in rotation, unless no replica has a record (R11).
+func (s *sharer) evictReplica() bool {
+	t := &s.replicas
+	for t.recordCount > 0 {
+		t.evictionStart = (t.evictionStart + 1) % len(t.byIndex)
+		if r := t.byIndex[t.evictionStart]; r != nil && r.watch != nil {
+			s.network.CountEvent("replica_evicted")
+			s.dropReplica(r.watch)
+			return true
+		}
+	}
+	return false
+}
