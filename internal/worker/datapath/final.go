@@ -134,7 +134,7 @@ func (s *Service) endFinalAttributes(path object.Path) {
 // getFinalAttributes returns the attributes stored with hit, if they are those of version and no sync has ended them.
 func (s *Service) getFinalAttributes(path object.Path, hit blockcache.Hit, version object.Fingerprint) (object.Attributes, bool) {
 	attributes, requestedAt := s.cache.GetAttributes(hit, version)
-	if requestedAt == 0 || !s.owner.CanShowFinalAttributes(path, requestedAt) {
+	if requestedAt == 0 || !s.owner.CanServeFinalAttributes(path, requestedAt) {
 		return "", false
 	}
 	return attributes, true

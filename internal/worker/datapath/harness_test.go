@@ -37,12 +37,12 @@ type testCluster struct {
 	refreshBefore atomic.Int64
 	// prefixSyncedAt is the latest sync of a prefix of every path.
 	prefixSyncedAt atomic.Int64
-	// beforeFloors, unless nil, runs before SetFloors returns.
-	beforeFloors  atomic.Pointer[func()]
-	ring          atomic.Pointer[ring.Ring]
-	services      map[string]*Service
-	counted       map[string]int64
-	lastGetTicket atomic.Pointer[store.Ticket]
+	// beforeWatermarks, unless nil, runs before SetWatermarks returns.
+	beforeWatermarks atomic.Pointer[func()]
+	ring             atomic.Pointer[ring.Ring]
+	services         map[string]*Service
+	counted          map[string]int64
+	lastGetTicket    atomic.Pointer[store.Ticket]
 
 	mu      sync.RWMutex
 	entries map[object.Path]*testEntry
@@ -113,17 +113,17 @@ func (c *testCluster) getEntry(path object.Path) *testEntry {
 	return c.entries[path]
 }
 
-func (c *testCluster) CanShowResponse(path object.Path, startedAt clock.Time, _ bool) (canShow, needsRefresh bool) {
+func (c *testCluster) CanServeResponse(path object.Path, startedAt clock.Time, _ bool) (canServe, needsRefresh bool) {
 	entry := c.getEntry(path)
 	return entry != nil && entry.createdAt <= startedAt, int64(startedAt) < c.refreshBefore.Load()
 }
 
-func (c *testCluster) CanShowFinalAttributes(_ object.Path, startedAt clock.Time) bool {
+func (c *testCluster) CanServeFinalAttributes(_ object.Path, startedAt clock.Time) bool {
 	return int64(startedAt) > c.prefixSyncedAt.Load()
 }
 
-func (c *testCluster) SetFloors(context.Context, object.Path, *scheduler.ObserveResult) error {
-	if hook := c.beforeFloors.Load(); hook != nil {
+func (c *testCluster) SetWatermarks(context.Context, object.Path, *scheduler.ObserveResult) error {
+	if hook := c.beforeWatermarks.Load(); hook != nil {
 		(*hook)()
 	}
 	return nil

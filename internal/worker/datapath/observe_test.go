@@ -71,7 +71,7 @@ func TestAttributesAreNotShownBeforeOlderResponsesAreExcluded(t *testing.T) {
 		t.Errorf("a hit showed %+v before the floors were set", info)
 	}
 	_, other := c.put("object", 2, 100)
-	c.beforeFloors.Store(new(sync.OnceFunc(func() { c.setVersion(path, other) })))
+	c.beforeWatermarks.Store(new(sync.OnceFunc(func() { c.setVersion(path, other) })))
 	if info, err := service.Stat(t.Context(), stat); err != nil || info.Fingerprint != other {
 		t.Errorf("the answer is %+v, %v, expected the owner's version %+v", info, err, other)
 	}

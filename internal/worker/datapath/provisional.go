@@ -143,8 +143,8 @@ func (s *Service) findProvisionalAttributes(
 	if !record.isReused.Load() && !record.isReused.Swap(true) {
 		s.owner.ExpectResponses(path)
 	}
-	canShow, needsRefresh := s.owner.CanShowResponse(path, record.startedAt, record.isLastWrite)
-	if !canShow {
+	canServe, needsRefresh := s.owner.CanServeResponse(path, record.startedAt, record.isLastWrite)
+	if !canServe {
 		// A record that was never shown can have preceded the replica of an existing view, which predicts no further view.
 		if record.wasShown.Load() {
 			record.hasEnded.Store(true)

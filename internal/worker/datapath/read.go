@@ -133,14 +133,14 @@ func (r *reader) attemptRead(ctx context.Context, isFirst, isLatencyBound bool) 
 // isAnsweredBy reports whether observed, which can be nil, has attributes of version that r may show.
 func (r *reader) isAnsweredBy(observed *response, version object.Fingerprint) bool {
 	return observed != nil && observed.info.Fingerprint == version && (observed.timing.StartedAt > r.arrivedAt ||
-		r.isFinalAndUnsynced(r.path, observed) && r.owner.CanShowFinalAttributes(r.path, observed.timing.StartedAt))
+		r.isFinalAndUnsynced(r.path, observed) && r.owner.CanServeFinalAttributes(r.path, observed.timing.StartedAt))
 }
 
 // confirmVersion follows provisional attributes that did not come with the lookup. The store can return to a fingerprint, so
 // they can be those of a later write than the version that the owner now shows or is about to, and the path would go back.
 func (r *reader) confirmVersion(ctx context.Context, version object.Fingerprint, needed *confirmation) (err error) {
 	if needed.isPending() {
-		if err := r.owner.SetFloors(ctx, r.path, &needed.result); err != nil {
+		if err := r.owner.SetWatermarks(ctx, r.path, &needed.result); err != nil {
 			return err
 		}
 	}

@@ -53,15 +53,15 @@ type Owner interface {
 	// Lookup passes hint to Service.Observe if it needs a store request. It returns the payload of that observation
 	// only if the call arrived before the observation started, and version is the observed one.
 	Lookup(ctx context.Context, path object.Path, hint any) (version object.Fingerprint, class object.StorageClass, payload any, err error)
-	// CanShowResponse reports whether no sync or expiry has ended a response whose store request started at startedAt.
+	// CanServeResponse reports whether no sync or expiry has ended a response whose store request started at startedAt.
 	// needsRefresh means that it expires soon, and that the owner will not renew it.
 	// isLastWrite means that the path cannot return to the response's fingerprint.
-	CanShowResponse(path object.Path, startedAt clock.Time, isLastWrite bool) (canShow, needsRefresh bool)
-	// CanShowFinalAttributes reports whether no prefix sync, and no sync of path at another owner, can have followed the
+	CanServeResponse(path object.Path, startedAt clock.Time, isLastWrite bool) (canServe, needsRefresh bool)
+	// CanServeFinalAttributes reports whether no prefix sync, and no sync of path at another owner, can have followed the
 	// start of a store request at startedAt.
-	CanShowFinalAttributes(path object.Path, startedAt clock.Time) bool
-	// SetFloors returns once no store response that is older than result, and differs from it, can replace the version of path.
-	SetFloors(ctx context.Context, path object.Path, result *scheduler.ObserveResult) error
+	CanServeFinalAttributes(path object.Path, startedAt clock.Time) bool
+	// SetWatermarks returns once no store response that is older than result, and differs from it, can replace the version of path.
+	SetWatermarks(ctx context.Context, path object.Path, result *scheduler.ObserveResult) error
 	// ExpectResponses lets later responses for path outlast a change of its version's source. It does not block.
 	ExpectResponses(path object.Path)
 }

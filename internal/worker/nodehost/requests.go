@@ -185,10 +185,10 @@ func (r *Runtime) SyncPrefix(ctx context.Context, prefix object.Path) error {
 	return err
 }
 
-// SetFloors waits for coherence.Engine.SetFloors.
-func (r *Runtime) SetFloors(ctx context.Context, path object.Path, result *scheduler.ObserveResult) error {
+// SetWatermarks waits for coherence.Engine.SetWatermarks.
+func (r *Runtime) SetWatermarks(ctx context.Context, path object.Path, result *scheduler.ObserveResult) error {
 	owned := path.Clone()
-	_, err := awaitResult(ctx, r, shared, wrapSync(func(done func(error)) { r.node.Coherence.SetFloors(owned, result, done) }))
+	_, err := awaitResult(ctx, r, shared, wrapSync(func(done func(error)) { r.node.Coherence.SetWatermarks(owned, result, done) }))
 	return err
 }
 
@@ -199,28 +199,28 @@ func (r *Runtime) Peek(_ context.Context, path object.Path) (version object.Fing
 	return status.Version, status.IsKnown, nil
 }
 
-// CanShowResponse is coherence.Engine.CanShowResponse at the current time. Beside the hits it does not allocate.
-func (r *Runtime) CanShowResponse(path object.Path, startedAt clock.Time, isLastWrite bool) (canShow, needsRefresh bool) {
+// CanServeResponse is coherence.Engine.CanServeResponse at the current time. Beside the hits it does not allocate.
+func (r *Runtime) CanServeResponse(path object.Path, startedAt clock.Time, isLastWrite bool) (canServe, needsRefresh bool) {
 	if r.tryLockShared() {
 		defer r.mutex.RUnlock()
-		return r.node.Coherence.CanShowResponse(path, startedAt, isLastWrite, max(clock.Now(), r.unlockedAt))
+		return r.node.Coherence.CanServeResponse(path, startedAt, isLastWrite, max(clock.Now(), r.unlockedAt))
 	}
-	var result struct{ canShow, needsRefresh bool }
+	var result struct{ canServe, needsRefresh bool }
 	r.Inspect(func(n *node.Node) {
-		result.canShow, result.needsRefresh = n.Coherence.CanShowResponse(path, startedAt, isLastWrite, n.Network.Now())
+		result.canServe, result.needsRefresh = n.Coherence.CanServeResponse(path, startedAt, isLastWrite, n.Network.Now())
 	})
-	return result.canShow, result.needsRefresh
+	return result.canServe, result.needsRefresh
 }
 
-// CanShowFinalAttributes is coherence.Engine.CanShowFinalAttributes. Beside the hits it does not allocate.
-func (r *Runtime) CanShowFinalAttributes(path object.Path, startedAt clock.Time) bool {
+// CanServeFinalAttributes is coherence.Engine.CanServeFinalAttributes. Beside the hits it does not allocate.
+func (r *Runtime) CanServeFinalAttributes(path object.Path, startedAt clock.Time) bool {
 	if r.tryLockShared() {
 		defer r.mutex.RUnlock()
-		return r.node.Coherence.CanShowFinalAttributes(path, startedAt)
+		return r.node.Coherence.CanServeFinalAttributes(path, startedAt)
 	}
-	canShow := false
-	r.Inspect(func(n *node.Node) { canShow = n.Coherence.CanShowFinalAttributes(path, startedAt) })
-	return canShow
+	canServe := false
+	r.Inspect(func(n *node.Node) { canServe = n.Coherence.CanServeFinalAttributes(path, startedAt) })
+	return canServe
 }
 
 // ExpectResponses runs coherence.Engine.ExpectResponses as a later event.

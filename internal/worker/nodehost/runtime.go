@@ -220,7 +220,7 @@ func (r *Runtime) lockExclusive() {
 
 func (r *Runtime) unlockExclusive() {
 	r.unlockedAt = r.lastTime
-	r.isSettled.Store(r.node.Network.IsSettled() && r.node.Network.HoldsLeases(r.lastTime))
+	r.isSettled.Store(!r.node.Coherence.GetRecoveryStatus(r.lastTime).IsTakingOver)
 	r.mutex.Unlock()
 	close(*r.unlocked.Load())
 }
