@@ -28,32 +28,55 @@ type CopyOptions struct {
 	ReplacedETag ETag
 	// Attributes, unless they are empty, are given to the copy instead of the source's.
 	Attributes Attributes
+	// KeptProperties are those of the source that the copy gets. It always gets the tags, and otherwise the store's defaults.
+	// It needs SourceETag.
+	KeptProperties PropertySet
 	// Retention applies to the destination's previous version.
 	Retention Retention
 }
 
-// Copy copies source, with its attributes, to destination within the store. The result's Size may be unset.
+// Copy copies source, with its attributes and tags, to destination within the store. The result's Size may be unset.
 func (c *Client) Copy(ctx context.Context, destination, source Path) (Version, error) {
 	return c.CopyIf(ctx, destination, source, CopyOptions{})
 }
 
 // CopyIf is Copy with options.
 func (c *Client) CopyIf(ctx context.Context, destination, source Path, options CopyOptions) (Version, error) {
-	copySource := object.CopySource{Path: source}
-	if !options.SourceETag.IsZero() {
-		copySource.Conditions.IfMatch = options.SourceETag.Quoted()
+	if options.KeptProperties != 0 && options.SourceETag.IsZero() {
+		return Version{}, object.ErrInvalidArgument.Withf("KeptProperties needs SourceETag")
 	}
-	needsParts := options.SourceETag.IsSinglePart() && options.SourceETag == options.ReplacedETag
-	if needsParts { // The refusal must precede the first copy, which replaces the destination's attributes and tags.
-		if err := c.checkUntagged(ctx, source); err != nil {
-			return Version{}, err
-		}
+	version, err := c.copyVersion(ctx, destination, source, options)
+	if errors.Is(err, object.ErrSourceChanged) {
+		return Version{}, cmp.Or(c.Sync(ctx, source), ErrPreconditionFailed)
 	}
-	// The store refuses a source above its size limit with status 400. Asking for the size first would cost a round trip.
-	version, copyErr := c.router.Copy(ctx, destination, copySource, object.CopyOptions{
+	return version, err
+}
+
+// copyWhole copies source with one request.
+func (c *Client) copyWhole(ctx context.Context, destination, source Path, options CopyOptions) (version Version, err error) {
+	copySource, copyOptions := object.CopySource{Path: source}, object.CopyOptions{
 		ReplaceAttributes: options.Attributes != "",
 		PutOptions:        PutOptions{Attributes: options.Attributes, Retention: options.Retention, Confirmer: object.LocalCaller},
+	}
+	if !options.SourceETag.IsZero() {
+		copySource.Conditions.IfMatch = options.SourceETag.Quoted()
+		copyOptions.Inheritance = object.Inheritance{Path: source, IfMatch: options.SourceETag.Quoted(), Properties: options.KeptProperties}
+	}
+	if options.SourceETag.IsSinglePart() && options.SourceETag == options.ReplacedETag {
+		// A multipart copy follows. If that cannot keep the tags, the refusal must precede the change of the destination.
+		copyOptions.ReplaceTags = true
+		copyOptions.Inheritance.Properties |= object.PropertyTags
+	}
+	err = retryUnapplied(ctx, c.retryTimeout, func() (err error) {
+		version, err = c.router.Copy(ctx, destination, copySource, copyOptions)
+		return err
 	})
+	return version, err
+}
+
+func (c *Client) copyVersion(ctx context.Context, destination, source Path, options CopyOptions) (Version, error) {
+	// The store refuses a source above its size limit with status 400. Asking for the size first would cost a round trip.
+	version, copyErr := c.copyWhole(ctx, destination, source, options)
 	isFinished := copyErr == nil && version.ETag != options.ReplacedETag
 	hasFailed := copyErr != nil && object.ToError(copyErr).Status != http.StatusBadRequest
 	if isFinished || hasFailed {
@@ -71,12 +94,10 @@ func (c *Client) CopyIf(ctx context.Context, destination, source Path, options C
 	case !options.SourceETag.IsZero() && info.ETag != options.SourceETag:
 		return Version{}, ErrPreconditionFailed
 	}
-	if !needsParts {
-		if err := c.checkUntagged(ctx, source); err != nil {
-			return Version{}, err
-		}
+	putOptions := PutOptions{
+		Attributes: cmp.Or(options.Attributes, info.Attributes), Retention: options.Retention,
+		Inheritance: object.Inheritance{Path: source, IfMatch: info.ETag.Quoted(), Properties: options.KeptProperties | object.PropertyTags},
 	}
-	putOptions := PutOptions{Attributes: cmp.Or(options.Attributes, info.Attributes), Retention: options.Retention}
 	partSize := max(minCopyPartSize, (info.Size+maxPartCount-1)/maxPartCount)
 	for conflictCount := 1; ; conflictCount++ {
 		copied, err := c.copyParts(ctx, destination, source, info.Fingerprint, partSize, putOptions)
@@ -93,14 +114,6 @@ func (c *Client) CopyIf(ctx context.Context, destination, source Path, options C
 			}
 		}
 	}
-}
-
-func (c *Client) checkUntagged(ctx context.Context, source Path) error {
-	tags, err := c.router.ListTags(ctx, source)
-	if len(tags) > 0 {
-		return object.ErrNotImplemented.Withf("s3://%s has %d tags, which a multipart copy would lose", source, len(tags))
-	}
-	return err
 }
 
 // copyInOtherLayout copies the version info of source so that it gets another ETag than from copyParts with partSize.

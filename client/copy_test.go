@@ -3,42 +3,33 @@ package client_test
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"testing"
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
 )
 
-// largeTaggedService has only tagged objects, which are too large for one copy request.
-type largeTaggedService struct{ native.Service }
-
-func (largeTaggedService) Stat(context.Context, native.StatRequest) (object.Info, error) {
-	return object.Info{Fingerprint: object.Fingerprint{ETag: object.ParseETag("large"), Size: 6 << 30}}, nil
+// largeObjectService has only objects that are too large for one copy request. It records the uploads that are created.
+type largeObjectService struct {
+	native.Service
+	uploads chan object.PutOptions
 }
 
-func (largeTaggedService) Copy(context.Context, object.Path, object.CopySource, object.CopyOptions) (object.Fingerprint, error) {
+var largeETag = object.ParseETag("large")
+
+func (largeObjectService) Stat(context.Context, native.StatRequest) (object.Info, error) {
+	return object.Info{Fingerprint: object.Fingerprint{ETag: largeETag, Size: 6 << 30}}, nil
+}
+
+func (largeObjectService) Copy(context.Context, object.Path, object.CopySource, object.CopyOptions) (object.Fingerprint, error) {
 	return object.Fingerprint{}, object.ErrInvalidArgument
 }
 
-func (largeTaggedService) ListTags(context.Context, object.Path) ([]object.Tag, error) {
-	return []object.Tag{{Key: "retention", Value: "long"}}, nil
-}
-
-// smallTaggedService has only tagged objects with equal bytes.
-type smallTaggedService struct{ largeTaggedService }
-
-var smallVersion = object.Fingerprint{ETag: object.ParseETag("0123456789abcdef0123456789abcdef"), Size: 1}
-
-func (smallTaggedService) Stat(context.Context, native.StatRequest) (object.Info, error) {
-	return object.Info{Fingerprint: smallVersion}, nil
-}
-
-func (smallTaggedService) Copy(context.Context, object.Path, object.CopySource, object.CopyOptions) (object.Fingerprint, error) {
-	return smallVersion, nil
+func (s largeObjectService) CreateUpload(_ context.Context, _ object.Path, options object.PutOptions) (string, error) {
+	s.uploads <- options
+	return "", object.ErrSourceChanged
 }
 
 func dialWrappedService(t *testing.T, wrap func(native.Service) native.Service) *client.Client {
@@ -53,40 +44,17 @@ func dialWrappedService(t *testing.T, wrap func(native.Service) native.Service) 
 	return cache
 }
 
-func TestKnownIssueTaggedObjectReplacesEqualBytes(t *testing.T) {
-	cache := dialWrappedService(t, func(worker native.Service) native.Service { return smallTaggedService{largeTaggedService{worker}} })
+func TestMultipartCopyInheritsFromItsSource(t *testing.T) {
+	uploads := make(chan object.PutOptions, 1)
+	cache := dialWrappedService(t, func(worker native.Service) native.Service { return largeObjectService{worker, uploads} })
 	defer cache.Close()
-	_, err := cache.CopyIf(t.Context(), "test/copy", "test/source", client.CopyOptions{ReplacedETag: smallVersion.ETag})
-	knownissue.Check(t, !errors.Is(err, object.ErrNotImplemented), "a move of a tagged object onto equal bytes succeeds")
-}
-
-// countingCopyService counts the copies of smallTaggedService.
-type countingCopyService struct {
-	smallTaggedService
-	copyCount *atomic.Int32
-}
-
-func (s countingCopyService) Copy(context.Context, object.Path, object.CopySource, object.CopyOptions) (object.Fingerprint, error) {
-	s.copyCount.Add(1)
-	return smallVersion, nil
-}
-
-func TestTaggedObjectIsRefusedBeforeItReplacesEqualBytes(t *testing.T) {
-	var copyCount atomic.Int32
-	cache := dialWrappedService(t, func(worker native.Service) native.Service {
-		return countingCopyService{smallTaggedService{largeTaggedService{worker}}, &copyCount}
-	})
-	defer cache.Close()
-	_, err := cache.CopyIf(t.Context(), "test/copy", "test/source", client.CopyOptions{SourceETag: smallVersion.ETag, ReplacedETag: smallVersion.ETag})
-	if !errors.Is(err, object.ErrNotImplemented) || copyCount.Load() != 0 {
-		t.Errorf("CopyIf returned %v after %d copies, expected NotImplemented after none", err, copyCount.Load())
-	}
-}
-
-func TestMultipartCopyRefusesTaggedSource(t *testing.T) {
-	cache := dialWrappedService(t, func(worker native.Service) native.Service { return largeTaggedService{worker} })
-	defer cache.Close()
-	if _, err := cache.Copy(t.Context(), "test/copy", "test/source"); !errors.Is(err, object.ErrNotImplemented) {
-		t.Errorf("Copy returned %v, expected NotImplemented", err)
+	for kept, expected := range map[client.PropertySet]object.PropertySet{0: object.PropertyTags, client.AllProperties: object.AllProperties} {
+		_, err := cache.CopyIf(t.Context(), "test/copy", "test/source", client.CopyOptions{SourceETag: largeETag, KeptProperties: kept})
+		if !errors.Is(err, client.ErrPreconditionFailed) {
+			t.Fatalf("CopyIf of a source that has changed returned %v, expected PreconditionFailed", err)
+		}
+		if actual := (<-uploads).Inheritance; actual != (object.Inheritance{Path: "test/source", IfMatch: largeETag.Quoted(), Properties: expected}) {
+			t.Errorf("the upload inherits %+v, expected the properties %b of the source's version", actual, expected)
+		}
 	}
 }

@@ -12,10 +12,13 @@ import (
 )
 
 const (
-	// Parts start at firstPartSize and double every partsPerSize, so maxPartCount parts hold S3's largest object.
-	firstPartSize = 8 << 20
-	partsPerSize  = 1000
-	maxPartCount  = 10000
+	// Parts start at firstPartSize and double every partsPerSize, so maxPartCount parts hold maxGrowingUploadSize, which is
+	// 7.8 TiB. A larger object needs equal parts from the start, which reach S3's limit of maxPartCount * maxPartSize.
+	firstPartSize        = 8 << 20
+	partsPerSize         = 1000
+	maxPartCount         = 10000
+	maxPartSize          = 5 << 30
+	maxGrowingUploadSize = firstPartSize * partsPerSize * (1<<(maxPartCount/partsPerSize) - 1)
 	// maxBytesInFlight limits the parts being sent. A larger part is sent alone.
 	maxBytesInFlight = 256 << 20
 	abortTimeout     = 10 * time.Second
@@ -45,7 +48,22 @@ func (c *Client) newUpload(ctx context.Context, path Path, options PutOptions) *
 	return u
 }
 
-func (u *upload) getNextPartSize() int { return firstPartSize << (len(u.parts) / partsPerSize) }
+func (u *upload) getNextPartSize() int {
+	if size := u.options.ExpectedSize; size > maxGrowingUploadSize {
+		return int(min((size-1)/maxPartCount+1, maxPartSize))
+	}
+	return firstPartSize << (min(len(u.parts), maxPartCount-1) / partsPerSize)
+}
+
+// putWhole stores data with one request, instead of parts.
+func (u *upload) putWhole(data []byte) (etag ETag, err error) {
+	defer u.cancel(nil)
+	err = retryUnapplied(u.ctx, u.retryTimeout, func() (err error) {
+		etag, err = u.router.Put(u.ctx, u.path, newBody(data), u.options)
+		return err
+	})
+	return etag, err
+}
 
 // sendPart calls onDone once it no longer uses data.
 func (u *upload) sendPart(data []byte, onDone func()) {
@@ -64,6 +82,11 @@ func (u *upload) copyPart(source object.CopySource) {
 // startPart blocks until the part's cost fits in the budget. A failure ends u.ctx.
 func (u *upload) startPart(cost int64, onDone func(), send func(upload object.Upload, number int) (ETag, error)) {
 	part := &object.Part{Number: len(u.parts) + 1}
+	if part.Number > maxPartCount || u.options.ExpectedSize > maxPartCount*maxPartSize {
+		u.cancel(object.ErrInvalidArgument.Withf("s3://%s is too large: the limit is %d bytes, or %d if the size is not known in advance",
+			u.path, int64(maxPartCount*maxPartSize), int64(maxGrowingUploadSize)))
+		return
+	}
 	u.parts = append(u.parts, part)
 	if part.Number == 1 {
 		u.runStep(func() (err error) {
@@ -100,7 +123,10 @@ func (u *upload) complete() (etag ETag, err error) {
 		for index, part := range u.parts {
 			parts[index] = *part
 		}
-		etag, err = u.router.CompleteUpload(u.ctx, object.Upload{Path: u.path, ID: u.id}, parts, u.options.GetMutationOptions())
+		err = retryUnapplied(u.ctx, u.retryTimeout, func() (err error) {
+			etag, err = u.router.CompleteUpload(u.ctx, object.Upload{Path: u.path, ID: u.id}, parts, u.options.GetMutationOptions())
+			return err
+		})
 	}
 	if err != nil {
 		u.abort(err)

@@ -4,22 +4,18 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"io/fs"
-	"math/rand/v2"
-	"time"
 
-	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
 // Put writes data to path. When it returns nil, the store holds the object and every client sees it.
 func (c *Client) Put(ctx context.Context, path Path, data []byte, options PutOptions) (ETag, error) {
 	if len(data) <= firstPartSize {
-		options.Confirmer = object.LocalCaller
-		return c.router.Put(ctx, path, newBody(data), options)
+		return c.newUpload(ctx, path, options).putWhole(data)
 	}
+	options.ExpectedSize = int64(len(data))
 	parts := c.newUpload(ctx, path, options)
 	for len(data) > 0 && parts.ctx.Err() == nil {
 		size := min(len(data), parts.getNextPartSize())
@@ -51,8 +47,10 @@ func (c *Client) DeleteIf(ctx context.Context, path Path, conditions WriteCondit
 
 // DeleteWith is Delete with options.
 func (c *Client) DeleteWith(ctx context.Context, path Path, options DeleteOptions) error {
-	return c.router.Delete(ctx, path, object.MutationOptions{
-		Conditions: options.Conditions, Retention: options.Retention, Confirmer: object.LocalCaller,
+	return retryUnapplied(ctx, c.retryTimeout, func() error {
+		return c.router.Delete(ctx, path, object.MutationOptions{
+			Conditions: options.Conditions, Retention: options.Retention, Confirmer: object.LocalCaller,
+		})
 	})
 }
 
@@ -173,8 +171,7 @@ func (w *Writer) Commit() (err error) {
 		return w.err
 	}
 	if len(w.upload.parts) == 0 {
-		w.etag, err = w.upload.router.Put(w.upload.ctx, w.upload.path, newBody(w.buffer), w.upload.options)
-		w.upload.cancel(nil)
+		w.etag, err = w.upload.putWhole(w.buffer)
 	} else {
 		if len(w.buffer) > 0 {
 			w.sendBuffer()
@@ -202,20 +199,3 @@ func (w *Writer) fail(cause error) {
 
 // ETag returns the ETag of the object once it has been stored.
 func (w *Writer) ETag() ETag { return w.etag }
-
-// retryIdempotent repeats a step of an upload that has no visible effect, even if its outcome is unknown.
-// After timeout, ErrUnavailable is final: the router has then repeated the request for that long already.
-func retryIdempotent(ctx context.Context, timeout time.Duration, step func() error) error {
-	deadline := clock.Now().Add(timeout)
-	for backoff := 50 * time.Millisecond; ; backoff *= 2 {
-		err := step()
-		isTransient := errors.Is(err, ErrInternal) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrThrottled)
-		hasTimedOut := errors.Is(err, ErrUnavailable) && clock.Now() >= deadline
-		if !isTransient || hasTimedOut || backoff > time.Second {
-			return err
-		}
-		if clock.Sleep(ctx, backoff+rand.N(backoff)) != nil {
-			return err
-		}
-	}
-}

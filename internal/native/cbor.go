@@ -36,15 +36,16 @@ func newMutationArguments(path object.Path, options object.MutationOptions) argu
 
 // results is the response of every CBOR method.
 type results struct {
-	Version  object.Fingerprint     `cbor:"1,keyasint,omitzero"`
-	IsKnown  bool                   `cbor:"2,keyasint,omitzero"`
-	UploadID string                 `cbor:"3,keyasint,omitzero"`
-	Buckets  []object.Bucket        `cbor:"4,keyasint,omitzero"`
-	Uploads  []object.PendingUpload `cbor:"5,keyasint,omitzero"`
-	Parts    []object.Part          `cbor:"6,keyasint,omitzero"`
-	Ring     ring.Document          `cbor:"7,keyasint,omitzero"`
-	Tags     []object.Tag           `cbor:"8,keyasint,omitzero"`
-	Cluster  rpc.ClusterIdentity    `cbor:"15,keyasint,omitzero"`
+	Version    object.Fingerprint     `cbor:"1,keyasint,omitzero"`
+	IsKnown    bool                   `cbor:"2,keyasint,omitzero"`
+	UploadID   string                 `cbor:"3,keyasint,omitzero"`
+	Buckets    []object.Bucket        `cbor:"4,keyasint,omitzero"`
+	Uploads    []object.PendingUpload `cbor:"5,keyasint,omitzero"`
+	Parts      []object.Part          `cbor:"6,keyasint,omitzero"`
+	Ring       ring.Document          `cbor:"7,keyasint,omitzero"`
+	Versioning object.Versioning      `cbor:"9,keyasint,omitzero"`
+	Tags       []object.Tag           `cbor:"8,keyasint,omitzero"`
+	Cluster    rpc.ClusterIdentity    `cbor:"15,keyasint,omitzero"`
 	// Encryption holds the headers of a mutation's object.EncryptionReport.
 	Encryption object.Attributes `cbor:"20,keyasint,omitzero"`
 }

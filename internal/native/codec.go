@@ -8,7 +8,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// The methods. Those from methodGetRing to methodDeleteBucket, and methodListTags, use CBOR, and the others have
+// The methods. Those from methodGetRing to methodDeleteBucket, and from methodListTags on, use CBOR, and the others have
 // hand-written encodings. The numbers and encodings are part of rpc.FormatVersion.
 const (
 	methodStat uint8 = iota
@@ -37,6 +37,7 @@ const (
 	methodDeleteBucket
 	methodReadHits
 	methodListTags
+	methodGetVersioning
 	methodCount
 )
 
@@ -50,7 +51,7 @@ var methodNames = [methodCount]string{
 	"Stat", "Read", "ReadBlock", "List", "StatHits", "GetRing", "Sync", "SyncPrefix", "Peek", "ListBuckets",
 	"HeadBucket", "ListUploads",
 	"ListParts", "Admin", "Put", "Copy", "Delete", "CreateUpload", "UploadPart", "UploadPartCopy", "CompleteUpload",
-	"AbortUpload", "CreateBucket", "DeleteBucket", "ReadHits", "ListTags",
+	"AbortUpload", "CreateBucket", "DeleteBucket", "ReadHits", "ListTags", "GetVersioning",
 }
 
 // MaxListKeys is the most entries in one page. A server lowers a larger ListRequest.MaxKeys to it.

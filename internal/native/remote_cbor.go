@@ -171,6 +171,12 @@ func (r *Remote) HeadBucket(ctx context.Context, bucket string) error {
 	return r.callOnBucket(ctx, methodHeadBucket, bucket)
 }
 
+// GetVersioning implements object.Catalog.
+func (r *Remote) GetVersioning(ctx context.Context, bucket string) (object.Versioning, error) {
+	out, err := r.sendQuery(ctx, methodGetVersioning, arguments{Path: object.NewPath(bucket, "")})
+	return out.Versioning, err
+}
+
 // CreateBucket implements object.Catalog.
 func (r *Remote) CreateBucket(ctx context.Context, bucket string) error {
 	return r.callOnBucket(ctx, methodCreateBucket, bucket)

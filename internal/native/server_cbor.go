@@ -44,12 +44,17 @@ func (h *handler) serveCBOR(ctx context.Context, request *rpc.Request, reply *rp
 
 func authorizeCall(request *rpc.Request, in *arguments) error {
 	caller := request.Caller
+	if inheritance := in.Options.Inheritance; inheritance != (object.Inheritance{}) {
+		if err := AuthorizeObject(caller, auth.Read, inheritance.Path); err != nil {
+			return err
+		}
+	}
 	switch request.Method {
 	case methodGetRing, methodListBuckets:
 		return nil
 	case methodPeek:
 		return cmp.Or(in.Path.Validate(), checkAccess(request.IsFromPeer(), caller, in.Path))
-	case methodHeadBucket:
+	case methodHeadBucket, methodGetVersioning:
 		return cmp.Or(in.Path.ValidatePrefix(), checkAccess(caller.AllowsBucket(in.Path.Bucket()), caller, in.Path))
 	case methodCreateBucket, methodDeleteBucket:
 		return AuthorizePrefix(caller, auth.Write, object.NewPath(in.Path.Bucket(), ""))
@@ -114,6 +119,8 @@ func (h *handler) serveQuery(ctx context.Context, request *rpc.Request, in *argu
 		})
 	case methodHeadBucket:
 		err = service.HeadBucket(ctx, in.Path.Bucket())
+	case methodGetVersioning:
+		out.Versioning, err = service.GetVersioning(ctx, in.Path.Bucket())
 	case methodListUploads:
 		out.Uploads, err = service.ListUploads(ctx, in.Path)
 	case methodListParts:

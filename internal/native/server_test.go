@@ -60,6 +60,7 @@ func TestEveryCallIsAuthorized(t *testing.T) {
 				"ListParts":        getError(remote.ListParts(ctx, upload)),
 				"ListTags":         getError(remote.ListTags(ctx, path)),
 				"Copy source":      getError(remote.Copy(ctx, writable, source, object.CopyOptions{PutOptions: object.PutOptions{Confirmer: object.LocalCaller}})),
+				"Inheritance":      getError(remote.CreateUpload(ctx, writable, object.PutOptions{Inheritance: object.Inheritance{Path: path}})),
 				"Part copy source": getError(remote.UploadPartCopy(ctx, object.Upload{Path: writable}, 1, source)),
 			},
 			auth.Write: {
@@ -82,7 +83,8 @@ func TestEveryCallIsAuthorized(t *testing.T) {
 	}
 	_, _, peekErr := remote.Peek(ctx, writable)
 	for name, err := range map[string]error{
-		"Peek": peekErr, "HeadBucket": remote.HeadBucket(ctx, "other"), "CreateBucket": remote.CreateBucket(ctx, "new"),
+		"Peek": peekErr, "GetVersioning": getError(remote.GetVersioning(ctx, "other")),
+		"HeadBucket": remote.HeadBucket(ctx, "other"), "CreateBucket": remote.CreateBucket(ctx, "new"),
 		"DeleteBucket":       remote.DeleteBucket(ctx, "test"),
 		"List above a grant": getError(remote.List(ctx, object.ListRequest{Prefix: "test/readable", MaxKeys: 1})),
 	} {

@@ -113,8 +113,10 @@ type PutOptions struct {
 	// it replaces. It needs Conditions.IfMatch.
 	KeepsMetadata bool
 	// Inheritance does the same for another object, such as the source of a move. Both fill only the empty Properties.
-	Inheritance Inheritance `cbor:"-"`
-	Confirmer   Confirmer   `cbor:"-"`
+	Inheritance Inheritance `cbor:",omitzero"`
+	// ExpectedSize, if it is not 0, lets the Go client choose parts that hold an object of over 7.8 TiB. It is not checked.
+	ExpectedSize int64     `cbor:"-"`
+	Confirmer    Confirmer `cbor:"-"`
 }
 
 // GetMutationOptions returns the options that every mutation of a path has.
@@ -175,10 +177,17 @@ type Tag struct {
 	Key, Value string
 }
 
+// Versioning is the result of Catalog.GetVersioning. The zero value is a bucket that has never had versioning.
+type Versioning struct {
+	// Status is "Enabled" or "Suspended", and MFADelete is "Enabled" or "Disabled".
+	Status, MFADelete string
+}
+
 // Catalog holds the calls that the cache passes to the store without caching. Each list call returns every row.
 type Catalog interface {
 	ListBuckets(ctx context.Context) ([]Bucket, error)
 	HeadBucket(ctx context.Context, bucket string) error
+	GetVersioning(ctx context.Context, bucket string) (Versioning, error)
 	CreateBucket(ctx context.Context, bucket string) error
 	DeleteBucket(ctx context.Context, bucket string) error
 	ListUploads(ctx context.Context, prefix Path) ([]PendingUpload, error)

@@ -69,6 +69,28 @@ func (c *Client) HeadBucket(ctx context.Context, bucket string) error {
 	return err
 }
 
+// errVersioningNotConfigured is the answer of a versitygw without versioning.
+var errVersioningNotConfigured = &object.Error{Code: "VersioningNotConfigured"}
+
+// GetVersioning implements object.Catalog.
+func (c *Client) GetVersioning(ctx context.Context, bucket string) (versioning object.Versioning, err error) {
+	root := object.NewPath(bucket, "")
+	if err := validatePrefix(root); err != nil {
+		return versioning, err
+	}
+	_, err = c.sendRead(ctx, operationGetVersioning, root, func(current *attempt) error {
+		output, err := c.sdk.GetBucketVersioning(current.ctx, &s3.GetBucketVersioningInput{Bucket: &bucket})
+		if err == nil {
+			versioning = object.Versioning{Status: string(output.Status), MFADelete: string(output.MFADelete)}
+		}
+		return err
+	})
+	if errors.Is(err, object.ErrNotImplemented) || errors.Is(err, errVersioningNotConfigured) {
+		err = c.HeadBucket(ctx, bucket)
+	}
+	return versioning, explainDenial(err, "s3:GetBucketVersioning", root)
+}
+
 // CreateBucket implements object.Catalog.
 func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
 	c.regions.byBucket.Delete(bucket) // an earlier bucket of this name may have been elsewhere

@@ -30,19 +30,20 @@ const (
 	operationDeleteBucket
 	operationListTags
 	operationListAnnotations
+	operationGetVersioning
 )
 
 var operationNames = [...]string{
 	"HeadObject", "GetObject", "ListObjectsV2", "PutObject", "CopyObject", "DeleteObject", "CreateMultipartUpload",
 	"UploadPart", "UploadPartCopy", "CompleteMultipartUpload", "AbortMultipartUpload", "ListMultipartUploads",
 	"ListParts", "ListBuckets", "HeadBucket", "CreateBucket", "DeleteBucket", "GetObjectTagging",
-	"ListObjectAnnotations",
+	"ListObjectAnnotations", "GetBucketVersioning",
 }
 
 // getKind returns the kind of the operation, if its body is small. Operations of unpredictable duration are transfers.
 func (op operation) getKind() scheduler.Kind {
 	switch op {
-	case operationHead, operationHeadBucket, operationListTags, operationListAnnotations:
+	case operationHead, operationHeadBucket, operationListTags, operationListAnnotations, operationGetVersioning:
 		return scheduler.KindHead
 	case operationGet:
 		return scheduler.KindGet

@@ -229,13 +229,15 @@ func checkListedMarker(
 }
 
 // copyListedMarker copies the version listed of a commit marker, or nothing. The store compares only the ETag, so the
-// request names the attributes too.
+// request names the attributes too. MinIO then resets the storage class, which it keeps for the other files.
 func copyListedMarker(ctx context.Context, c *client.Client, pair Pair, listed object.Fingerprint) (client.Version, error) {
 	attributes, err := checkListedMarker(ctx, c, pair.Source, listed, false)
 	if err != nil {
 		return client.Version{}, err
 	}
-	copied, err := c.CopyIf(ctx, pair.Destination, pair.Source, client.CopyOptions{SourceETag: listed.ETag, Attributes: attributes})
+	copied, err := c.CopyIf(ctx, pair.Destination, pair.Source, client.CopyOptions{
+		SourceETag: listed.ETag, Attributes: attributes, KeptProperties: client.PropertyStorageClass,
+	})
 	if errors.Is(err, object.ErrPreconditionFailed) {
 		err = errMarkerRewritten
 	}

@@ -220,7 +220,7 @@ func (m *Mover) copyCurrentVersion(ctx context.Context, result *Result) error {
 			replaced, err = m.Client.Stat(ctx, result.Destination)
 			return ignoreNotFound(err)
 		})
-		options := client.CopyOptions{SourceETag: result.SourceInfo.ETag, ReplacedETag: replaced.ETag}
+		options := client.CopyOptions{SourceETag: result.SourceInfo.ETag, ReplacedETag: replaced.ETag, KeptProperties: client.AllProperties}
 		if listed, isListed := m.ListedMarkers[result.Source]; err == nil && isListed {
 			if listed != result.SourceInfo.Fingerprint {
 				return errMarkerRewritten
@@ -251,7 +251,7 @@ func (m *Mover) deleteCopiedVersion(ctx context.Context, result *Result) error {
 	err := m.retry(ctx, isUnapplied, func() error {
 		if err := m.runIdempotent(ctx, headSource); err != nil {
 			return err
-		} else if current != result.SourceInfo {
+		} else if !current.IsSameWrite(result.SourceInfo) {
 			return object.ErrPreconditionFailed
 		}
 		ctx, cancel := m.limitRequest(ctx)

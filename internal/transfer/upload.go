@@ -76,7 +76,10 @@ func (b *Batch) submitUpload(name string, size int64, destination object.Path) {
 
 func (b *Batch) upload(file *os.File, destination object.Path, progress *progressCounter) error {
 	source := io.TeeReader(newInterruptibleReader(b.ctx, file), progress)
-	_, err := Upload(b.ctx, b.client, destination, source, client.PutOptions{})
+	status, err := file.Stat()
+	if err == nil {
+		_, err = Upload(b.ctx, b.client, destination, source, client.PutOptions{ExpectedSize: status.Size()})
+	}
 	return err
 }
 

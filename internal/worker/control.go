@@ -250,6 +250,10 @@ func (s hiddenStore) HeadBucket(ctx context.Context, bucket string) error {
 	return s.client.HeadBucket(ctx, bucket)
 }
 
+func (s hiddenStore) GetVersioning(ctx context.Context, bucket string) (object.Versioning, error) {
+	return s.client.GetVersioning(ctx, bucket)
+}
+
 func (s hiddenStore) CreateBucket(ctx context.Context, bucket string) error {
 	return s.client.CreateBucket(ctx, bucket)
 }

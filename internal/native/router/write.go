@@ -154,6 +154,13 @@ func (r *Router) HeadBucket(ctx context.Context, bucket string) error {
 	return r.runAnywhere(ctx, func(service native.Service) error { return service.HeadBucket(ctx, bucket) })
 }
 
+// GetVersioning implements object.Catalog.
+func (r *Router) GetVersioning(ctx context.Context, bucket string) (object.Versioning, error) {
+	return callAnywhere(ctx, r, nil, func(service native.Service) (object.Versioning, error) {
+		return service.GetVersioning(ctx, bucket)
+	})
+}
+
 // CreateBucket implements object.Catalog.
 func (r *Router) CreateBucket(ctx context.Context, bucket string) error {
 	return r.runAnywhere(ctx, func(service native.Service) error { return service.CreateBucket(ctx, bucket) })

@@ -5,6 +5,7 @@ package storetest_test
 import (
 	"context"
 	cryptorand "crypto/rand"
+	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -35,10 +36,13 @@ func startMinIOServer(t *testing.T, dataDirectory string) *localcluster.External
 	_ = listener.Close() // Only its port is needed.
 	process := &localcluster.Process{
 		Name: "minio", Binary: "minio",
-		Arguments:   []string{"server", "--quiet", "--address", address, "--certs-dir", t.TempDir(), dataDirectory},
-		Environment: []string{"MINIO_ROOT_USER=test-access-key", "MINIO_ROOT_PASSWORD=" + secret, "MINIO_BROWSER=off", "MINIO_UPDATE=off", "HOME=" + t.TempDir()},
-		LogPath:     filepath.Join(t.TempDir(), "minio.log"),
-		ReadyURL:    "http://" + address + "/minio/health/cluster",
+		Arguments: []string{"server", "--quiet", "--address", address, "--certs-dir", t.TempDir(), dataDirectory},
+		Environment: []string{
+			"MINIO_ROOT_USER=test-access-key", "MINIO_ROOT_PASSWORD=" + secret, "MINIO_BROWSER=off", "MINIO_UPDATE=off", "HOME=" + t.TempDir(),
+			"MINIO_KMS_SECRET_KEY=own-key:" + base64.StdEncoding.EncodeToString(make([]byte, 32)),
+		},
+		LogPath:  filepath.Join(t.TempDir(), "minio.log"),
+		ReadyURL: "http://" + address + "/minio/health/cluster",
 	}
 	t.Cleanup(process.Kill)
 	if err := process.Restart(t.Context()); err != nil {
@@ -260,21 +264,12 @@ func TestKnownIssueKeyUnderObjectIsNotListedOnMinIO(t *testing.T) {
 	knownissue.Check(t, err != nil || len(entries) == 2, "a listing has every key, or fails")
 }
 
-func TestKnownIssueCopiedMarkerLosesStorageClassOnMinIO(t *testing.T) {
+func TestClusterOnMinIO(t *testing.T) {
 	external := startMinIOServer(t, t.TempDir())
 	client := storetest.Dial(t, external.Endpoint, external.AccessKeyID, external.Secret)
 	direct := storetest.Session{T: t, Backend: client, Bucket: localcluster.DefaultBucket, Name: "minio"}
 	for _, bucket := range []string{direct.Bucket, localcluster.ControlBucket} {
 		direct.ExpectError("CreateBucket", client.CreateBucket(t.Context(), bucket), nil)
-	}
-	sdk := s3.New(s3.Options{
-		BaseEndpoint: &external.Endpoint, Region: localcluster.Region, UsePathStyle: true,
-		Credentials: credentials.NewStaticCredentialsProvider(external.AccessKeyID, external.Secret, ""),
-	})
-	const class = types.StorageClassReducedRedundancy
-	for _, key := range []string{"source/part", "source/_SUCCESS"} {
-		_, err := sdk.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &direct.Bucket, Key: &key, Body: strings.NewReader("a"), StorageClass: class})
-		direct.ExpectError("PutObject", err, nil)
 	}
 	cluster := clustertest.Start(t, localcluster.Options{
 		ExternalStore: external, WorkerCount: 1,
@@ -282,12 +277,16 @@ func TestKnownIssueCopiedMarkerLosesStorageClassOnMinIO(t *testing.T) {
 			worker.Arguments = append(worker.Arguments, "--allow-unconditional-writes")
 		},
 	})
-	clustertest.RunCommand(t, cluster, "cp", "-r", "s3://"+string(direct.Path("source/")), "s3://"+string(direct.Path("copy/")))
-	getClass := func(key string) types.StorageClass {
-		return types.StorageClass(direct.Head(key).Attributes.GetStorageClass().String())
-	}
-	if actual := getClass("copy/part"); actual != class {
-		t.Fatalf("the copy of a file has the storage class %s, expected %s", actual, class)
-	}
-	knownissue.Check(t, getClass("copy/_SUCCESS") == class, "the copy of a commit marker keeps its storage class, as that of a file does")
+	t.Run("CopiedMarkerKeepsItsStorageClass", func(t *testing.T) {
+		_, direct := dialSessions(t, cluster)
+		options := object.PutOptions{Properties: object.Properties{StorageClass: "REDUCED_REDUNDANCY"}}
+		for _, name := range []string{"part", "_SUCCESS"} {
+			direct.ExpectError("Put", uploadFunctions["put"](direct, "tree/"+name, options), nil)
+		}
+		clustertest.RunCommand(t, cluster, "cp", "-r", "s3://"+string(direct.Path("tree/")), "s3://"+string(direct.Path("copy/")))
+		for _, name := range []string{"part", "_SUCCESS"} {
+			expectProperties(direct, "copy/"+name, options.Properties)
+		}
+	})
+	t.Run("PropertiesAreKept", func(t *testing.T) { checkPropertiesAreKept(t, cluster, testProperties) })
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
@@ -56,6 +57,9 @@ func TestClusterRunsOnVersityGateway(t *testing.T) {
 		workers = append(workers, storetest.Session{T: t, Backend: storetest.Dial(t, worker.S3Endpoint, cluster.AccessKeyID, cluster.Secret), Bucket: direct.Bucket, Name: worker.Name})
 	}
 	t.Run("Contract", func(t *testing.T) { storetest.RunContract(t, workers[0].Backend) })
+	t.Run("PropertiesAreKept", func(t *testing.T) { // It has one storage class and no encryption.
+		checkPropertiesAreKept(t, cluster, object.Properties{StorageClass: "STANDARD", Tags: testProperties.Tags})
+	})
 
 	// Each round follows a direct write and a write-through of a multi-block object. The last has lost a worker.
 	for round := range 3 {

@@ -131,6 +131,16 @@ func (b backend) HeadBucket(ctx context.Context, bucket string) error {
 	return b.newRequest(ctx, object.NewPath(bucket, "")).run(func() error { return b.storage.HeadBucket(ctx, bucket) })
 }
 
+func (b backend) GetVersioning(ctx context.Context, bucket string) (object.Versioning, error) {
+	return runRequest(b.newRequest(ctx, object.NewPath(bucket, "")), func() (object.Versioning, error) {
+		versioning, err := b.storage.GetVersioning(ctx, bucket)
+		if b.limits.Load().VersionedPrefixes.hasBucket(bucket) {
+			versioning.Status = "Enabled"
+		}
+		return versioning, err
+	})
+}
+
 func (b backend) CreateBucket(ctx context.Context, bucket string) error {
 	return b.newRequest(ctx, object.NewPath(bucket, "")).run(func() error { return b.storage.CreateBucket(ctx, bucket) })
 }

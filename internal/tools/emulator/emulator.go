@@ -207,7 +207,7 @@ func (e *Emulator) GetStats() Stats {
 		BytesServed: e.bytesServedSum.Load(), TrashRequests: map[string]int64{},
 	}
 	for operation := range s3server.OperationCount {
-		if count := e.requestCounts[operation].Load(); count > 0 || operation != s3server.Unknown && operation < s3server.Sync {
+		if count := e.requestCounts[operation].Load(); count > 0 || (operation != s3server.Unknown && operation < s3server.Sync) {
 			stats.Requests[operation.String()] = count
 		}
 		if count := e.trashCounts[operation].Load(); count > 0 {

@@ -135,6 +135,11 @@ func (b shardedBackend) HeadBucket(ctx context.Context, bucket string) error {
 	return err
 }
 
+func (b shardedBackend) GetVersioning(ctx context.Context, bucket string) (object.Versioning, error) {
+	reply, err := b.callHolder(ctx, shardCall{Method: methodGetVersioning, Path: object.NewPath(bucket, "")}, nil)
+	return reply.Versioning, err
+}
+
 // CreateBucket creates the bucket on every shard. After a failure, another attempt completes the work.
 func (b shardedBackend) CreateBucket(ctx context.Context, bucket string) error {
 	call := shardCall{Method: methodCreateBucket, Path: object.NewPath(bucket, "")}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,7 +38,8 @@ type Settings struct {
 	ListablePrefixes PrefixList `json:"listable_prefixes"`
 	// ArchivedPrefixes hold objects of the storage class GLACIER, whose bytes cannot be read.
 	ArchivedPrefixes PrefixList `json:"archived_prefixes"`
-	// VersionedPrefixes hold objects whose reads report a version ID. Their earlier versions are not kept.
+	// VersionedPrefixes hold objects whose reads report a version ID. Their buckets report versioning as enabled,
+	// but keep no earlier versions.
 	VersionedPrefixes PrefixList `json:"versioned_prefixes"`
 	// EncryptsWithKMS is the default encryption SSE-KMS: a new object has encryption headers and an ETag that is no MD5.
 	EncryptsWithKMS bool `json:"kms"`
@@ -58,6 +60,13 @@ func (l PrefixList) findPrefix(path object.Path) object.Path {
 		}
 	}
 	return ""
+}
+
+// hasBucket reports whether a prefix in l is in bucket.
+func (l PrefixList) hasBucket(bucket string) bool {
+	return slices.ContainsFunc(strings.Split(string(l), ","), func(text string) bool {
+		return object.Path(strings.TrimSpace(text)).HasPrefix(object.NewPath(bucket, ""))
+	})
 }
 
 // DefaultSettings returns limits like those of Amazon S3.

@@ -119,6 +119,8 @@ func (b backend) applyCall(
 		reply.Uploads, err = b.ListUploads(ctx, path)
 	case methodListParts:
 		reply.Parts, err = b.ListParts(ctx, upload)
+	case methodGetVersioning:
+		reply.Versioning, err = b.GetVersioning(ctx, path.Bucket())
 	case methodListTags:
 		reply.Tags, err = b.ListTags(ctx, path)
 	default:

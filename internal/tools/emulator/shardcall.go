@@ -45,6 +45,7 @@ const (
 	methodListUploads
 	methodListParts
 	methodListTags
+	methodGetVersioning
 )
 
 // shardCall has the arguments of every method.
@@ -77,7 +78,7 @@ func (c *shardCall) isCounted() bool {
 	case s3server.CompleteMultipartUpload:
 		return c.Method == methodCompleteUpload
 	}
-	return true
+	return c.Method != methodGetVersioning || c.Operation == s3server.GetBucketVersioning
 }
 
 // shardReply has the results of every method.
@@ -97,6 +98,7 @@ type shardReply struct {
 	Uploads      []object.PendingUpload `cbor:"11,keyasint,omitzero"`
 	Parts        []object.Part          `cbor:"12,keyasint,omitzero"`
 	Tags         []object.Tag           `cbor:"13,keyasint,omitzero"`
+	Versioning   object.Versioning      `cbor:"14,keyasint,omitzero"`
 }
 
 // responseFaults are the errors that tell the S3 server how to fail, and have no S3 code.

@@ -106,6 +106,22 @@ func TestFinalAttributesOutlastTheirEntry(t *testing.T) {
 	}
 }
 
+// S3's UpdateObjectEncryption changes the key, or SSE-S3 to SSE-KMS, and keeps the fingerprint.
+func TestFinalAttributesOmitEncryptionThatCanChange(t *testing.T) {
+	const algorithm, keyID = "x-amz-server-side-encryption: aws:kms\r\n", "x-amz-server-side-encryption-aws-kms-key-id: old\r\n"
+	for encryption, expected := range map[object.Attributes]object.Attributes{
+		algorithm + keyID: algorithm, "x-amz-server-side-encryption: AES256\r\n": "",
+	} {
+		c := startCluster(t, 1)
+		c.replaceAttributes(newAttributes(1) + encryption)
+		path, version := c.put("object", 1, 100)
+		c.expectAttributes("the first read", path, newAttributes(1)+expected)
+		c.setVersion(path, version)
+		c.expectAttributes("after a listing", path, newAttributes(1)+expected)
+		c.expectRequests("the reads", 1, 0)
+	}
+}
+
 // findCollidingPath returns another path with the index of path in any table of 2^n slots, for n up to 16.
 func findCollidingPath(path object.Path) object.Path {
 	for index := 0; ; index++ {

@@ -34,6 +34,9 @@ type response struct {
 // info, and keeps these if they are provisional.
 func (s *Service) recordResponse(path object.Path, info object.Info, timing store.Timing) *response {
 	observed := &response{info: info, timing: timing, isFinal: s.areAttributesFinal(path, info, timing)}
+	if observed.isFinal {
+		observed.info.Attributes = info.Attributes.WithoutMutableEncryption()
+	}
 	s.provisional.recordResponse(path, observed)
 	s.removeContradictedAttributes(path, observed)
 	return observed

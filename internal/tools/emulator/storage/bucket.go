@@ -39,6 +39,11 @@ func (s *Storage) HeadBucket(_ context.Context, bucket string) error {
 	return s.database.View(func(tx *bolt.Tx) error { return checkBucket(tx, bucket) })
 }
 
+// GetVersioning implements object.Catalog. The storage keeps one version of each object.
+func (s *Storage) GetVersioning(ctx context.Context, bucket string) (object.Versioning, error) {
+	return object.Versioning{}, s.HeadBucket(ctx, bucket)
+}
+
 // CreateBucket implements object.Catalog. As in every S3 region but us-east-1, an existing bucket is an error.
 func (s *Storage) CreateBucket(_ context.Context, bucket string) error {
 	if !bucketNamePattern.MatchString(bucket) {
