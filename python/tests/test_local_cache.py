@@ -129,6 +129,14 @@ def test_pandas_reads_through_the_cache_and_writes_without_it(directory, file_fo
     pandas.testing.assert_frame_equal(getattr(pandas, f"read_{file_format}")("simplecache::" + url), frame)
 
 
+def test_block_cache_is_refused(client, directory):
+    client.write(path := directory + "/a", b"a")
+    with pytest.raises(ringcache.RingcacheError, match="use filecache::"):
+        create_cache("blockcache").cat_file(path)
+    with pytest.raises(ringcache.RingcacheError, match=REMEDY):
+        create_cache("blockcache").pipe(path, b"new")
+
+
 def test_other_file_systems_keep_their_behavior():
     file = fsspec.filesystem("simplecache", target_protocol="memory").open("/file", "wb")
     assert type(file) is LocalTempFile

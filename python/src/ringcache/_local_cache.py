@@ -1,4 +1,4 @@
-"""Makes `simplecache::` and `filecache::` read-only above this package's file system.
+"""Makes fsspec's local caches, such as `simplecache::`, read-only above this package's file system.
 
 fsspec's classes upload a file after an exception too, append without a condition, and go on serving their copies of
 changed objects. They have no hook, so their attribute lookup is replaced. `cache` is always the local cache.
@@ -30,9 +30,11 @@ _MUTATING_METHODS = (
 
 
 def _refuse_mutation(operation: str, cache: Any, *_arguments: Any, **_options: Any) -> NoReturn:
+    protocols = type(cache).protocol  # In some versions of fsspec, the instance has the protocol of its target.
+    prefix = (protocols if isinstance(protocols, str) else protocols[0]) + "::"
     raise RingcacheError(
         errno.EROFS,
-        f"{operation} is refused, because {cache.protocol}:: is read-only above ringcache: remove '{cache.protocol}::' "
+        f"{operation} is refused, because {prefix} is read-only above ringcache: remove {prefix!r} "
         "from the URL to change files. ringcache:// itself can append and seek, in modes 'ab', 'r+b' and 'w+b'",
     )
 
@@ -45,6 +47,10 @@ class _RefusedTransaction(Transaction):  # type: ignore[misc]
 def _open_file(cache: Any, path: str, mode: str = "rb", **_: Any) -> Any:
     if not is_read_only(mode):
         _refuse_mutation(f"opening {path!r} in mode {mode!r}", cache)
+    if not isinstance(cache, WholeFileCacheFileSystem):
+        raise RingcacheError(
+            errno.ENOTSUP, "blockcache:: cannot read from ringcache: remove it, or use filecache::", path
+        )
     return open_cached_copy(cache, cache._strip_protocol(path))
 
 
@@ -60,8 +66,8 @@ def _get_files(cache: Any, rpath: Any, lpath: Any, recursive: bool = False, *arg
     if is_listed and chain_contains(cache.fs, DirFileSystem):  # It drops the final slash of a source.
         raise RingcacheError(
             errno.ENOTSUP,
-            f"a recursive or glob get of {rpath!r} is refused under {cache.protocol}::dir::, which cannot check commit "
-            "markers: call get of fsspec.filesystem('ringcache') with the full path",
+            f"a recursive or glob get of {rpath!r} is refused under a local cache above dir::, which cannot check "
+            "commit markers: call get of fsspec.filesystem('ringcache') with the full path",
         )
     cache.fs.get(sources if isinstance(rpath, tuple) else rpath, lpath, recursive, *arguments, **options)
 
@@ -81,6 +87,7 @@ _METHODS: dict[str, Callable[..., Any]] = {
 
 def adapt_local_caches(file_system_type: type) -> None:
     """The instances for other file systems stay as they are."""
+    get_original_attribute = CachingFileSystem.__getattribute__
 
     def get_attribute(cache: Any, name: str) -> Any:
         method = _METHODS.get(name)
@@ -88,6 +95,6 @@ def adapt_local_caches(file_system_type: type) -> None:
             object.__getattribute__(cache, "__dict__").get("fs"), file_system_type
         ):
             return functools.partial(method, cache)
-        return CachingFileSystem.__getattribute__(cache, name)
+        return get_original_attribute(cache, name)
 
-    WholeFileCacheFileSystem.__getattribute__ = get_attribute
+    CachingFileSystem.__getattribute__ = get_attribute
