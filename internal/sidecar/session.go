@@ -36,6 +36,8 @@ var operations = map[string]func(*session, *arguments) (message, error){
 	"marker_stages":     (*session).getMarkerStages,
 	"plan":              (*session).planTransfer,
 	"has_recent_marker": (*session).findRecentMarker,
+	"list_trash":        (*session).listTrash,
+	"restore":           (*session).restoreCopy,
 	"create":            (*session).startWrite,
 	"update":            (*session).startUpdate,
 	"write":             (*session).appendBytes,

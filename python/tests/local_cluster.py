@@ -10,11 +10,19 @@ import shlex
 import subprocess
 import time
 import urllib.request
+import uuid
 
 import boto3
 
 BINARY = str(importlib.resources.files("ringcache") / "bin" / "ringcache")
 UNLIMITED_STORE = ["--store-latency=0", "--store-list-latency=0", "--store-bandwidth=0", "--store-request-rate=0"]
+METADATA = {
+    "Metadata": {"owner": "test"},
+    "ContentType": "text/csv",
+    "StorageClass": "STANDARD_IA",
+    "ServerSideEncryption": "aws:kms",
+    "SSEKMSKeyId": "own-key",
+}
 
 
 def wait_until(condition, timeout=120):
@@ -23,6 +31,16 @@ def wait_until(condition, timeout=120):
         if time.monotonic() > deadline:
             raise TimeoutError(f"{condition} is false after {timeout} s")
         time.sleep(0.02)
+
+
+def read_retained_copies(client, path):
+    """Restore each copy of `path` in the trash to a new path, and return their bytes from the oldest to the newest."""
+    contents = []
+    for entry in client.list_trash(path):
+        if entry.path == path:
+            client.restore(path, entry_id=entry.id, destination=(destination := f"sample/restored/{uuid.uuid4()}"))
+            contents.append(client.read(destination))
+    return contents
 
 
 class Cluster:
@@ -47,6 +65,18 @@ class Cluster:
     def read_from_store(self, path):
         bucket, key = path.split("/", 1)
         return self.store.get_object(Bucket=bucket, Key=key)["Body"].read()
+
+    def write_with_metadata(self, path, data):
+        """Write an object to the store, with a value other than the default for each part of `get_metadata`."""
+        bucket, key = path.split("/", 1)
+        self.store.put_object(Bucket=bucket, Key=key, Body=data, Tagging="scan=clean", **METADATA)
+        assert self.get_metadata(path) == (METADATA, [{"Key": "scan", "Value": "clean"}])
+
+    def get_metadata(self, path):
+        bucket, key = path.split("/", 1)
+        headers = self.store.head_object(Bucket=bucket, Key=key)
+        tags = self.store.get_object_tagging(Bucket=bucket, Key=key)["TagSet"]
+        return {name: headers.get(name) for name in METADATA}, tags
 
     def call_emulator(self, method, resource, body=None):
         variables = self.read_variables()

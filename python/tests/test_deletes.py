@@ -5,7 +5,7 @@ import sys
 import time
 
 import pytest
-from local_cluster import wait_until
+from local_cluster import read_retained_copies, wait_until
 
 import ringcache
 
@@ -76,14 +76,20 @@ def test_delete_admits_a_direct_write_that_no_read_has_missed(cluster, client, p
         cluster.read_from_store(path)
 
 
-@pytest.mark.xfail(strict=False, reason="only the reading process has a record of the read")
-def test_rm_is_refused_after_an_outdated_read_of_another_process(cluster, client, path):
-    client.write(path, b"old")
-    client.read(path)
-    cluster.write_to_store(path, b"direct")
+def test_rm_after_an_outdated_read_of_another_process_keeps_the_unread_version(cluster, client, path):
+    def read_after_direct_write():
+        client.write(path, b"old")
+        client.read(path)
+        cluster.write_to_store(path, b"direct")
+        return client.read(path)
+
+    wait_until(lambda: read_after_direct_write() == b"old")  # A refresh can find the write before the read.
+    earlier_copies = read_retained_copies(client, path)
     program = "import ringcache, sys; ringcache.Client().delete(sys.argv[1])"
-    result = subprocess.run([sys.executable, "-c", program, path], capture_output=True, text=True)
-    assert "VersionChangedError" in result.stderr
+    subprocess.run([sys.executable, "-c", program, path], check=True)
+    with pytest.raises(FileNotFoundError):
+        client.stat(path)
+    assert read_retained_copies(client, path) == [*earlier_copies, b"direct"]
 
 
 def test_delete_admits_a_write_that_follows_the_stat_of_a_read_version(client, path):

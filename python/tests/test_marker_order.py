@@ -50,3 +50,14 @@ def test_open_files_stores_a_marker_that_the_block_closes(client, directory):
         assert client.read(directory + "/_DONE") == b""
         files[1].write(b"part")
     assert client.read(directory + "/part") == b"part"
+
+
+@pytest.mark.parametrize("method", ["rm", "mv"])
+def test_failed_removal_leaves_no_gap_in_a_log(cluster, file_system, directory, method):
+    commits = [f"{directory}/table/_delta_log/{version:020}.json" for version in range(6)]
+    for path in (part := directory + "/table/part", *commits):
+        cluster.write_to_store(path, b"")
+    arguments = [directory + "/table"] + ([directory + "/moved"] if method == "mv" else [])
+    with cluster.deny_requests("DeleteObject", commits[2]), pytest.raises(PermissionError):
+        getattr(file_system, method)(*arguments, recursive=True)
+    assert file_system.find(directory + "/table") == [*commits[2:], part]

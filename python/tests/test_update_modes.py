@@ -144,13 +144,11 @@ def test_unchanged_file_is_not_stored(cluster, file_system, path):
 
 @pytest.mark.parametrize("size", [1, 9 << 20])
 def test_append_keeps_the_metadata(cluster, client, file_system, path, size):
-    location = dict(zip(("Bucket", "Key"), path.split("/", 1), strict=True))
-    metadata = {"Metadata": {"owner": "test"}, "ContentType": "text/csv"}
-    cluster.store.put_object(**location, Body=b"old", **metadata)
+    cluster.write_with_metadata(path, b"old")
+    expected = cluster.get_metadata(path)
     for _ in range(2):
         write_file(file_system, path, "ab", b"x" * size)
-    stored = cluster.store.head_object(**location)
-    assert {name: stored.get(name) for name in metadata} == metadata
+    assert cluster.get_metadata(path) == expected
     assert client.read(path) == b"old" + b"x" * 2 * size
 
 

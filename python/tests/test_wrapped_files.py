@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import pytest
+from local_cluster import read_retained_copies
 
 WRAPPINGS = [("wb", None), ("wt", None), ("wb", "gzip"), ("wt", "gzip"), ("wb", "bz2"), ("wb", "xz"), ("wb", "zip")]
 
@@ -243,15 +244,16 @@ ARROW_CALLERS = {
 
 
 @pytest.mark.parametrize("caller", ARROW_CALLERS)
-def test_destructor_of_an_arrow_stream_leaves_the_object(client, directory, request, caller):
-    if caller == "outlives_handler":
-        request.applymarker(pytest.mark.xfail(strict=False, reason="the destructor's close is an ordinary one"))
+def test_destructor_of_an_arrow_stream_loses_no_version(client, directory, caller):
     client.write(path := f"{directory}/file", b"complete")
     program = ARROW_EXPORT + ARROW_CALLERS[caller]
     result = subprocess.run([sys.executable, "-c", program, path], capture_output=True, text=True)
     assert result.returncode == (caller == "unhandled"), result.stderr
     assert ("KeyError" in result.stderr) == (caller == "unhandled"), result.stderr
-    assert client.read(path) == b"complete"
+    if caller == "outlives_handler":  # The destructor's close is an ordinary one.
+        assert (gzip.decompress(client.read(path)), read_retained_copies(client, path)) == (b"partial", [b"complete"])
+    else:
+        assert client.read(path) == b"complete"
 
 
 def test_write_after_a_failed_transaction_is_stored(cluster, client, file_system, directory, monkeypatch):
@@ -280,11 +282,10 @@ def test_failed_exit_of_an_exit_stack_leaves_the_object(client, directory):
 
 @pytest.mark.filterwarnings("ignore:the write of .* was discarded")
 @pytest.mark.parametrize("mode", ["wb", "wt"])
-@pytest.mark.parametrize(
-    "is_opened_in_thread",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=False, reason="the exception can precede the open"))],
-)
-def test_cleanup_of_a_coroutine_in_another_thread_leaves_the_object(file_system, directory, mode, is_opened_in_thread):
+@pytest.mark.parametrize("is_opened_in_thread", [False, True])
+def test_cleanup_of_a_coroutine_in_another_thread_loses_no_version(
+    client, file_system, directory, mode, is_opened_in_thread
+):
     async def write_file(text, error=None):
         open_file = functools.partial(file_system.open, f"{directory}/file", mode)
         file = await asyncio.to_thread(open_file) if is_opened_in_thread else open_file()
@@ -298,7 +299,24 @@ def test_cleanup_of_a_coroutine_in_another_thread_leaves_the_object(file_system,
     asyncio.run(write_file("complete"))
     with pytest.raises(KeyError):
         asyncio.run(write_file("partial", KeyError()))
-    assert file_system.cat_file(f"{directory}/file") == b"complete"
+    outcome = client.read(f"{directory}/file"), read_retained_copies(client, f"{directory}/file")
+    # With the open in another thread too, the exception can have preceded it.
+    assert outcome == ((b"partial", [b"complete"]) if is_opened_in_thread else (b"complete", []))
+
+
+def test_cleanup_that_another_thread_runs_through_a_function_keeps_the_previous_version(client, directory):
+    async def write_partial_file():
+        file = client.create(path)
+        try:
+            file.write(b"partial")
+            raise KeyError
+        finally:
+            await asyncio.to_thread(lambda: file.close())
+
+    client.write(path := f"{directory}/file", b"complete")
+    with pytest.raises(KeyError):
+        asyncio.run(write_partial_file())
+    assert (client.read(path), read_retained_copies(client, path)) == (b"partial", [b"complete"])
 
 
 @pytest.mark.parametrize("is_opened_in_thread", [False, True])

@@ -4,7 +4,7 @@ from ._batches import MAX_BATCH_SIZE
 from ._client import Client
 from ._errors import InternalError, RingcacheError, UnavailableError, VersionChangedError
 from ._reader import FileReader
-from ._types import Entry, Range, Version
+from ._types import Entry, Range, TrashEntry, Version
 from ._writer import FileWriter
 
 __all__ = [
@@ -16,6 +16,7 @@ __all__ = [
     "InternalError",
     "Range",
     "RingcacheError",
+    "TrashEntry",
     "UnavailableError",
     "Version",
     "VersionChangedError",

@@ -11,8 +11,10 @@ from ._sidecar import Session, get_sidecar
 from ._types import (
     Entry,
     Range,
+    TrashEntry,
     Version,
     decode_text,
+    decode_trash_entry,
     decode_version,
     encode_flag,
     encode_path,
@@ -236,6 +238,21 @@ class Client:
         This raises VersionChangedError if the last read of `path` has missed a direct write.
         """
         self._delete_paths([path], permanent=permanent)
+
+    def list_trash(self, prefix: str) -> list[TrashEntry]:
+        """Return the retained copies whose path starts with `prefix`, by path and from the oldest to the newest."""
+        fields = self._sidecar.call([b"list_trash", encode_prefix(prefix)], prefix)
+        return list(map(decode_trash_entry, fields[::2], fields[1::2]))
+
+    def restore(
+        self, path: str, *, entry_id: str | None = None, destination: str | None = None, replace: bool = False
+    ) -> TrashEntry:
+        """Write a retained copy of `path`, by default the newest, to `destination`, by default `path`.
+
+        An existing destination raises FileExistsError. With `replace`, it goes to the trash instead.
+        """
+        options = [encode_text(entry_id or ""), encode_path(destination or ""), encode_flag(replace)]
+        return decode_trash_entry(*self._sidecar.call([b"restore", encode_path(path), *options], path))
 
     def _copy_pairs(
         self, pairs: Iterable[tuple[str, str]], markers: Mapping[str, Version], *, skip_absent: bool

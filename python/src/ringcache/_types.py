@@ -26,6 +26,17 @@ class Range(NamedTuple):
     length: int | None = None
 
 
+class TrashEntry(NamedTuple):
+    """A copy of a deleted or overwritten version of `path`. The times are in Unix seconds."""
+
+    path: str
+    id: str
+    size: int
+    reason: str
+    retained_at: int
+    expires_at: int
+
+
 def encode_text(text: str) -> bytes:
     return text.encode("utf-8", "surrogateescape")
 
@@ -74,3 +85,8 @@ def encode_version(version: Version) -> bytes:
 def decode_version(field: bytes) -> Version:
     size, last_modified, etag = field.split(b" ", 2)
     return Version(decode_text(etag), int(size), int(last_modified))
+
+
+def decode_trash_entry(path: bytes, details: bytes) -> TrashEntry:
+    size, retained_at, expires_at, reason, entry_id = decode_text(details).split(" ", 4)
+    return TrashEntry(decode_text(path), entry_id, int(size), reason, int(retained_at), int(expires_at))
