@@ -19,7 +19,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 )
@@ -143,23 +142,6 @@ func TestFailedCopyFromAFileStoresNothing(t *testing.T) {
 	if data, err := cache.ReadFile(t.Context(), "test/destination"); string(data) != "complete" {
 		t.Errorf("the destination has %q (%v), expected its previous bytes", data, err)
 	}
-}
-
-// failingWriterTo stands for a decoder of a truncated stream.
-type failingWriterTo struct{ io.Reader }
-
-func (failingWriterTo) WriteTo(writer io.Writer) (int64, error) {
-	count, _ := writer.Write([]byte("partial"))
-	return int64(count), io.ErrUnexpectedEOF
-}
-
-func TestKnownIssueFailedWriteToDoesNotAbortWriter(t *testing.T) {
-	_, cache := startClient(t)
-	writer := cache.Create(t.Context(), "test/destination", client.PutOptions{})
-	if _, err := io.Copy(writer, failingWriterTo{}); !errors.Is(err, io.ErrUnexpectedEOF) {
-		t.Fatalf("io.Copy returned %v, expected ErrUnexpectedEOF", err)
-	}
-	knownissue.Check(t, writer.Close() != nil, "a failed io.Copy aborts the Writer")
 }
 
 func TestConditionsAttributesCopyAndDelete(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/readhistory"
 	"github.com/loxbridge/ringcache/internal/system/recentmap"
 )
 
@@ -24,23 +25,65 @@ func (g *Guard) AdmitCopy(ctx context.Context, request *Request, options *object
 	if g == nil {
 		return nil
 	}
-	var current storeVersion
-	if err := ignoreRejection(g.fetchSource(ctx, request, &current)); err != nil || !options.ReplaceAttributes {
+	var state mutationState
+	if err := ignoreRejection(g.fetchSource(ctx, request, &state)); err != nil || !options.ReplaceAttributes {
 		return err
 	}
-	return g.admitMutation(ctx, request, replacingCopy, &current)
+	return g.admitMutation(ctx, request, replacingCopy, &state)
 }
 
 // fetchSource sets request.copiedHash. The result of a copy cannot: its ETag differs for a multipart or encrypted object.
-func (g *Guard) fetchSource(ctx context.Context, request *Request, current *storeVersion) error {
-	err := g.fetchVersion(ctx, request.Path, current)
-	if errors.Is(err, object.ErrNotImplemented) { // During an upgrade, a gateway can ask a worker of a release without that call.
-		return nil
-	}
+func (g *Guard) fetchSource(ctx context.Context, request *Request, state *mutationState) error {
+	err := g.fetchVersion(ctx, request.Path, state)
 	if err == nil {
-		request.copiedHash = object.HashVersion(request.Path, current.Info.ETag)
+		request.copiedHash = object.HashVersion(request.Path, state.current.ETag)
 	}
 	return err
+}
+
+// checkCopy returns ErrObjectChanged if a copy takes its ranges or attributes from shown, and that can have been outdated.
+func (g *Guard) checkCopy(ctx context.Context, request *Request, shown *record, kind mutationKind, state *mutationState) error {
+	if shown.ShownAt == 0 || (kind == replacingCopy && !shown.hasSize) {
+		return nil
+	}
+	if err := g.fetchVersion(ctx, request.Path, state); err != nil {
+		return err
+	}
+	current := &state.current
+	hasBytes, hasAttributes := shown.HasBytes(request.Path, &current.Info), shown.HasAttributes(&current.Info)
+	if !hasBytes && request.listed.RequestedAt > shown.ShownAt && request.listed.HasBytes(request.Path, &current.Info) {
+		g.recordCopy(request) // The client has started over with a listing.
+		return nil
+	}
+	isOutdated := !hasBytes || !hasAttributes
+	switch kind {
+	case replacingCopy:
+		isOutdated = !hasAttributes
+	case conditionalPartCopy: // The store evaluates the ETag, but that does not cover the attributes.
+		isOutdated = hasBytes && !hasAttributes
+	}
+	if isOutdated && current.MayPrecede(shown.ShownAt) {
+		// The client's next attempt must find current. The sync also updates an outdated ring.
+		if err := g.cluster.Sync(ctx, request.Path); err != nil {
+			return err
+		}
+		if !readhistory.WasReplaced(ctx, g.cluster, request.Path, &shown.Record, current.ETag) {
+			return ErrObjectChanged
+		}
+	}
+	g.table.update(request, func(r record) record {
+		r.resemblesCopy, r.isUnread = false, false // The client copies the file again.
+		return r
+	})
+	return nil
+}
+
+// recordCopy notes that the store copies its own version for the client, which may then delete that.
+func (g *Guard) recordCopy(request *Request) {
+	g.table.update(request, func(r record) record {
+		r.isCopied, r.isUnread, r.resemblesCopy = true, false, false
+		return r
+	})
 }
 
 // ignoreRejection returns nil if the store has rejected the HEAD of a source. That response has no error code, so the copy
@@ -72,28 +115,29 @@ func (g *Guard) AdmitPartCopy(ctx context.Context, request *Request, part *PartC
 	if g == nil {
 		return nil
 	}
-	var current storeVersion
+	var state mutationState
 	needsSize := part.Source.Range.IsSet && part.Source.Conditions.IfMatch == ""
-	if err := g.fetchSource(ctx, request, &current); err != nil && (needsSize || ignoreRejection(err) != nil) {
+	if err := g.fetchSource(ctx, request, &state); err != nil && (needsSize || ignoreRejection(err) != nil) {
 		return err
 	}
 	if part.Source.Conditions.IfMatch != "" {
-		if !object.MatchETag(part.Source.Conditions.IfMatch, current.Info.ETag) {
+		if !object.MatchETag(part.Source.Conditions.IfMatch, state.current.ETag) {
 			request.copiedHash = 0 // The store will reject it.
 		}
-		return g.admitMutation(ctx, request, conditionalPartCopy, &current)
+		return g.admitMutation(ctx, request, conditionalPartCopy, &state)
 	}
-	request.listed = g.listings.get(request.ClientHash, request.Path)
-	if part.Source.Range.IsSet && current.Info.Exists() {
-		if err := g.checkListedSize(ctx, request, part.Source.Range, &current.Info.Fingerprint); err != nil {
+	request.listed = g.listings.get(request.ClientHash, request.Path).toRecord()
+	if part.Source.Range.IsSet && state.current.Exists() {
+		if err := g.checkListedSize(ctx, request, part.Source.Range, &state.current.Fingerprint); err != nil {
 			return err
 		}
 	}
-	if err := g.admitMutation(ctx, request, partCopy, &current); err != nil || !part.Source.Range.IsSet {
+	if err := g.admitMutation(ctx, request, partCopy, &state); err != nil || !part.Source.Range.IsSet {
 		return err
 	}
-	if request.Now.Sub(time.Unix(current.Info.LastModified, 0)) < retention {
-		g.uploads.notePart(part, &current.Info.Fingerprint)
+	storeTime := time.Unix(0, state.current.Clock.GetDate(readhistory.Now()))
+	if storeTime.Sub(time.Unix(state.current.LastModified, 0)) < retention {
+		g.uploads.notePart(part, &state.current.Fingerprint)
 	}
 	return nil
 }

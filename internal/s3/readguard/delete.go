@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/readhistory"
 )
 
 // maxDeleteAttempts bounds the conditional deletes of a path that keeps changing.
@@ -17,7 +18,7 @@ var errUnreadVersion = ErrObjectChanged.Withf("the object changed in the store, 
 type Deletion struct {
 	guard   *Guard
 	request Request
-	current storeVersion
+	state   mutationState
 }
 
 // AdmitDelete returns ErrObjectChanged if the client has only been shown an outdated version, or an outdated listing.
@@ -27,11 +28,11 @@ func (g *Guard) AdmitDelete(ctx context.Context, request *Request) (*Deletion, e
 }
 
 func (d *Deletion) admit(ctx context.Context) error {
-	d.current = storeVersion{}
-	if err := d.guard.admitMutation(ctx, &d.request, deletion, &d.current); err != nil {
+	d.state = mutationState{}
+	if err := d.guard.admitMutation(ctx, &d.request, deletion, &d.state); err != nil {
 		return err
 	}
-	return d.guard.checkOmission(ctx, &d.request, &d.current)
+	return d.guard.checkOmission(ctx, &d.request, &d.state)
 }
 
 // Run deletes the path. It returns ErrObjectChanged if the path has changed since, and AdmitDelete would now refuse.
@@ -45,15 +46,19 @@ func (d *Deletion) Run(ctx context.Context, confirmer object.Confirmer) error {
 
 func (d *Deletion) deleteAdmittedVersion(ctx context.Context, confirmer object.Confirmer) error {
 	cluster, path := d.guard.cluster, d.request.Path
-	for attempt := 0; d.current.IsKnown; attempt++ {
-		if !d.current.Info.Exists() {
+	sendDelete := func(conditions object.WriteConditions) error {
+		return cluster.Delete(ctx, path, object.MutationOptions{
+			Conditions: conditions, Retention: d.state.verdict.GetRetention(), Confirmer: confirmer,
+		})
+	}
+	for attempt := 0; d.state.isKnown; attempt++ {
+		if !d.state.current.Exists() {
 			return cluster.Sync(ctx, path)
 		}
 		if attempt == maxDeleteAttempts {
 			break
 		}
-		conditions := object.WriteConditions{IfMatch: d.current.Info.ETag.Quoted()}
-		err := cluster.Delete(ctx, path, object.MutationOptions{Conditions: conditions, Confirmer: confirmer})
+		err := sendDelete(object.WriteConditions{IfMatch: d.state.current.ETag.Quoted()})
 		if errors.Is(err, object.ErrNotImplemented) { // The store has no conditional delete.
 			break
 		} else if errors.Is(err, object.ErrNotFound) {
@@ -65,18 +70,48 @@ func (d *Deletion) deleteAdmittedVersion(ctx context.Context, confirmer object.C
 			return err
 		}
 	}
-	return cluster.Delete(ctx, path, object.MutationOptions{Confirmer: confirmer})
+	return sendDelete(object.WriteConditions{})
+}
+
+// checkRead returns ErrObjectChanged if shown, the client's last read of the path, can have missed the store's version.
+func (g *Guard) checkRead(ctx context.Context, request *Request, shown *record, state *mutationState) error {
+	if shown.ShownAt == 0 || shown.isCopied {
+		return nil
+	}
+	isRecentlyRefused := readhistory.ToTime(request.Now) < shown.refusedAt.Add(retention)
+	if isRecentlyRefused && shown.resemblesCopy && shown.hasSize {
+		return errUnreadVersion
+	}
+	if err := g.fetchVersion(ctx, request.Path, state); err != nil {
+		return err
+	}
+	if request.refusesUnread && shown.isUnread && shown.HasBytes(request.Path, &state.current.Info) {
+		if isRecentlyRefused {
+			return errUnreadVersion
+		}
+		state.verdict = readhistory.Retain
+	}
+	verdict, err := readhistory.CheckRead(ctx, g.cluster, &shown.Record, &state.current)
+	if err != nil {
+		return err
+	}
+	if verdict == readhistory.Refuse {
+		g.noteRefusedDelete(request, &state.current.Info)
+		return errUnreadVersion
+	}
+	state.verdict = max(state.verdict, verdict)
+	return nil
 }
 
 // noteRefusedDelete records that the client has yet to read current. A HEAD will not do: rclone sends one before it repeats
 // a delete, and with equal sizes it mistakes its outdated copy for current.
 func (g *Guard) noteRefusedDelete(request *Request, current *object.Info) {
+	now := readhistory.ToTime(request.Now)
+	refused := readhistory.Record{
+		VersionHash: object.HashVersion(request.Path, current.ETag), AttributesHash: readhistory.HashAttributes(current.Attributes),
+		RequestedAt: now, ShownAt: now,
+	}
 	g.table.update(request, func(shown record) record {
-		now := toTimestamp(request.Now)
-		return record{
-			versionHash: object.HashVersion(request.Path, current.ETag), size: current.Size,
-			attributesHash: hashAttributes(current.Attributes),
-			requestedAt:    now, shownAt: now, refusedAt: now, isUnread: true, resemblesCopy: current.Size == shown.size,
-		}
+		return record{Record: refused, size: current.Size, refusedAt: now, isUnread: true, resemblesCopy: current.Size == shown.size}
 	})
 }

@@ -7,7 +7,7 @@
 // option: no path may go back to an older version.
 //
 // The owner of the path keeps a second record, for a client whose next request reaches another endpoint, or one that has
-// restarted or evicted its record.
+// restarted or evicted its record. Package readhistory has the rules for deletes.
 package readguard
 
 import (
@@ -23,6 +23,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/readhistory"
 	"github.com/loxbridge/ringcache/internal/system/recentmap"
 )
 
@@ -34,24 +35,13 @@ var ErrObjectChanged = &object.Error{
 
 // Cluster is the cache behind an endpoint.
 type Cluster interface {
-	// HeadInStore returns the store's version of path, or the zero value if it is absent. It is no client's lookup.
-	HeadInStore(ctx context.Context, path object.Path) (object.Info, error)
+	readhistory.Cluster
 	ListParts(ctx context.Context, upload object.Upload) ([]object.Part, error)
-	Sync(ctx context.Context, path object.Path) error
 	// CallOwner runs call for the owner of path. remote is nil for the endpoint's own worker.
 	CallOwner(ctx context.Context, path object.Path, call func(remote *native.Remote) error) error
 	// GetSuccessor returns the next owner of path if the endpoint's own worker is the owner, and otherwise nil.
 	GetSuccessor(path object.Path) *native.Remote
 	Delete(ctx context.Context, path object.Path, options object.MutationOptions) error
-	// ReadStoreClock returns the store's Date in Unix seconds, or 0. It lists prefix, and leaves the cache as it is.
-	ReadStoreClock(ctx context.Context, prefix object.Path) (int64, error)
-	// GetStalenessBound returns 0 if the ring does not state it.
-	GetStalenessBound() time.Duration
-	// WasReplaced reports whether, within maxAge, a write through the cache replaced a version of path whose
-	// object.HashVersion is one of versionHashes.
-	WasReplaced(ctx context.Context, path object.Path, maxAge time.Duration, versionHashes ...uint64) bool
-	// WasWrittenSince reports whether a write through the cache that ended after since is known to have created the version.
-	WasWrittenSince(ctx context.Context, path object.Path, version object.Fingerprint, since time.Time) bool
 }
 
 // Guard is safe for concurrent use. A nil Guard admits every read.
@@ -62,17 +52,17 @@ type Guard struct {
 	endpointID     uint32
 	table          table
 	listings       listingTable
-	pages          *pageTable
+	pages          *readhistory.Listings
 	successorReads readQueue
 	uploads        uploadTable
-	storeClock     storeClock
 }
 
 // New returns a Guard whose records take memoryLimit bytes. localOwner is nil outside a worker.
 func New(cluster Cluster, localOwner *Owner, memoryLimit int64) *Guard {
 	return &Guard{
 		cluster: cluster, localOwner: localOwner, endpointID: rand.Uint32() | 1,
-		table: newTable(memoryLimit / 2), listings: newListingTable(memoryLimit / 4), pages: newPageTable(memoryLimit / 4),
+		table: newTable(memoryLimit / 2), listings: newListingTable(memoryLimit / 4),
+		pages:   readhistory.NewListings(memoryLimit/4, retention),
 		uploads: uploadTable{parts: recentmap.New[uint64, copiedPart](recentUploadCount)},
 	}
 }
@@ -90,7 +80,7 @@ type Request struct {
 	// refusesUnread is set only for a delete at the path's owner, because no other record sees the reads of all endpoints.
 	refusesUnread bool
 	// listed is set only for a part copy.
-	listed listedVersion
+	listed readhistory.Record
 	// copiedHash is set only for a copy. It is the store's version of the path just before.
 	copiedHash uint64
 }
@@ -145,7 +135,7 @@ func (g *Guard) admit(ctx context.Context, request *Request, response *Response)
 		return shown, isAdmitted
 	}
 	cause := directWrite
-	if g.wasReplacedThroughCache(ctx, request, &shown, versionHash) {
+	if readhistory.WasReplaced(ctx, g.cluster, request.Path, &shown.Record, response.Version.ETag) {
 		cause = writeThrough
 	}
 	return g.tryAdmit(request, response, versionHash, cause)
@@ -164,11 +154,11 @@ const (
 func (g *Guard) tryAdmit(
 	request *Request, response *Response, versionHash uint64, cause changeCause,
 ) (shown record, isAdmitted bool) {
-	now := toTimestamp(request.Now)
+	now := readhistory.ToTime(request.Now)
 	s, key := g.table.lockSet(request)
 	defer s.mutex.Unlock()
 	key, r := s.findForConnection(key, request)
-	if r.versionHash != versionHash {
+	if r.VersionHash != versionHash {
 		if cause != writeThrough && r.wouldMix(response, versionHash, now) {
 			if cause == directWrite {
 				r.noteRefusal(versionHash, now)
@@ -176,11 +166,11 @@ func (g *Guard) tryAdmit(
 			}
 			return r, false
 		}
-		next := record{versionHash: versionHash, size: response.Version.Size, splitAt: r.splitAt}
-		isUnfinished := r.holdsPart() && r.refusedHash != versionHash && mayFollowWrite(r.shownAt, &response.Version)
-		if isUnfinished && toTimestamp(request.ConnectedAt) > r.shownAt {
+		next := record{Record: readhistory.Record{VersionHash: versionHash}, size: response.Version.Size, splitAt: r.splitAt}
+		isUnfinished := r.holdsPart() && r.refusedHash != versionHash && mayFollowWrite(r.ShownAt, &response.Version)
+		if isUnfinished && readhistory.ToTime(request.ConnectedAt) > r.ShownAt {
 			// A new connection can belong to another process, so the read stays unfinished on the older ones.
-			next.splitAt, r.splitAt = r.shownAt, 0
+			next.splitAt, r.splitAt = r.ShownAt, 0
 			s.store(key|olderConnectionsBit, &r)
 		}
 		r = next
@@ -199,16 +189,9 @@ func (g *Guard) Finish(request *Request, response *Response, isComplete bool) {
 		return
 	}
 	g.table.update(request, func(r record) record {
-		if r.versionHash == object.HashVersion(request.Path, response.Version.ETag) {
-			r.noteEnd(isComplete, toTimestamp(time.Now()))
+		if r.VersionHash == object.HashVersion(request.Path, response.Version.ETag) {
+			r.noteEnd(isComplete, readhistory.Now())
 		}
 		return r
 	})
-}
-
-// wasReplacedThroughCache reports whether the switch was immediate, as it is on the store. It asks about both versions,
-// because concurrent responses can be admitted in either order.
-func (g *Guard) wasReplacedThroughCache(ctx context.Context, request *Request, shown *record, versionHash uint64) bool {
-	return g.cluster.WasReplaced(ctx, request.Path, time.Since(time.Unix(0, int64(shown.requestedAt))), shown.versionHash,
-		versionHash)
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/md5"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -29,7 +28,9 @@ type fakeCluster struct {
 	ignoresConditions       bool
 	writtenAt               time.Time
 	clockLagSeconds         int64
-	clockErr                error
+	headCount               int
+	// retention is that of the last delete.
+	retention object.Retention
 }
 
 func (c *fakeCluster) TryStat(native.StatRequest, clock.Time) (object.Info, bool) {
@@ -44,16 +45,11 @@ func (c *fakeCluster) CallOwner(_ context.Context, _ object.Path, call func(*nat
 	return call(nil)
 }
 
-func (c *fakeCluster) GetStalenessBound() time.Duration { return 30 * time.Second }
-
-func (c *fakeCluster) ReadStoreClock(context.Context, object.Path) (int64, error) {
-	return time.Now().Unix() - c.clockLagSeconds, c.clockErr
-}
-
 func (c *fakeCluster) GetSuccessor(object.Path) *native.Remote { return nil }
 
-func (c *fakeCluster) HeadInStore(context.Context, object.Path) (object.Info, error) {
-	return c.stored, nil
+func (c *fakeCluster) HeadInStore(context.Context, object.Path) (object.Details, error) {
+	c.headCount++
+	return object.Details{Info: c.stored, Date: time.Now().Unix() - c.clockLagSeconds}, nil
 }
 
 func (c *fakeCluster) ListParts(context.Context, object.Upload) ([]object.Part, error) {
@@ -77,7 +73,7 @@ func (c *fakeCluster) Delete(_ context.Context, _ object.Path, options object.Mu
 		c.cached = c.stored
 		return object.ErrPreconditionFailed
 	}
-	c.stored, c.cached = object.Info{}, object.Info{}
+	c.stored, c.cached, c.retention = object.Info{}, object.Info{}, options.Retention
 	return nil
 }
 
@@ -86,7 +82,8 @@ func (c *fakeCluster) WasReplaced(_ context.Context, _ object.Path, maxAge time.
 }
 
 // script runs steps that are separated by commas. Sizes and offsets are in MiB. A step that ends in "!" must be refused.
-// One that ends in "?" should be but is not, and one that ends in "!?" should not be but is.
+// A delete must ask for a copy in the trash if, and only if, it is "delete missed". A step that ends in "?" should be
+// refused but is not, and one that ends in "!?" should not be but is.
 type script struct {
 	fakeCluster
 	owner       *Owner
@@ -159,12 +156,6 @@ func (s *script) runStep(ctx context.Context, step string) error {
 	case "lagging-clock": // The store's clock is that many seconds behind, and was at the last write.
 		s.clockLagSeconds, s.stored.LastModified = first, s.stored.LastModified-first
 		return nil
-	case "fail-probes":
-		s.clockErr = context.DeadlineExceeded
-		return nil
-	case "allow-probes":
-		s.clockErr = nil
-		return nil
 	case "remove":
 		s.stored, s.cached = object.Info{}, object.Info{}
 		return nil
@@ -210,7 +201,15 @@ func (s *script) runStep(ctx context.Context, step string) error {
 		if s.stored.Exists() == (err == nil) {
 			return fmt.Errorf("the store has %+v after the result %q", s.stored, fmt.Sprint(err))
 		}
+		if err == nil && (s.retention == object.RetainMissed) != (arguments == "missed") {
+			return fmt.Errorf("the delete had the retention %q", s.retention)
+		}
 		return err
+	case "expect-heads":
+		if int64(s.headCount) != first {
+			return fmt.Errorf("the store has had %d HEADs", s.headCount)
+		}
+		return nil
 	case "forget":
 		s.guard.FinishWrite(ctx, &s.request, s.stored.ETag)
 		return nil
@@ -340,22 +339,22 @@ func TestDeletes(t *testing.T) {
 			"without a read":                                   "direct 10, delete",
 			"of an undiscovered version":                       "direct 10, get, delete!, delete!, get, delete",
 			"that is repeated":                                 "direct 12, get, delete!, list, delete!, sleep 800, delete!, sleep 101, delete",
-			"that is repeated after a HEAD of another size":    "direct 12, get, delete!, head, delete!, sleep 800, head, sleep 101, delete",
+			"that is repeated after a HEAD of another size":    "direct 12, get, delete!, head, delete!, sleep 800, head, sleep 101, delete missed",
 			"that is repeated after a copy and a HEAD":         "direct 10, get, delete!, copy, head, delete",
 			"that is repeated after a copy":                    "direct 12, get, delete!, copy, delete",
-			"that is repeated after a write through the cache": "direct 12, get, delete!, through 12, delete",
+			"that is repeated after a write through the cache": "direct 12, get, delete!, through 12, delete missed",
 			"of a discovered version":                          "direct 10, conditional 0 10, discover, delete!, get, delete",
 			"after a comparison by HEAD":                       "direct 10, head, delete!",
 			"after a HEAD of equal size":                       "direct 10, discover, sleep 5, direct 10, get, delete!, head, delete!, get, delete",
 			"by another client":                                "direct 10, get, client b, delete",
-			"after a read before the write":                    "get, sleep 5, direct 10, delete",
-			"after a write through the cache":                  "get, through 10, delete",
+			"after a read before the write":                    "get, sleep 5, direct 10, delete missed",
+			"after a write through the cache":                  "get, through 10, delete missed",
 			"after a copy within the store":                    "direct 10, head, copy, delete",
 			"after a read that follows a copy":                 "head, copy, direct 10, get, delete!",
 			"after the client's own write":                     "direct 10, head, forget, delete",
 			"after a direct change of metadata":                "attribute x-amz-meta-a, get, delete!",
 			"after a change of storage class":                  "attribute x-amz-storage-class, get, delete",
-			"after a write through the cache during a body":    "start 0 9, through 10, sleep 3, finish, delete",
+			"after a write through the cache during a body":    "start 0 9, through 10, sleep 3, finish, delete missed",
 		})
 	}
 }
@@ -408,7 +407,7 @@ func TestDeletesAfterAnOutdatedListing(t *testing.T) {
 	const created = "remove, direct 10, sleep 5, "
 	const omitted = created + "list, discover, list, "
 	runScripts(t, false, map[string]string{
-		"of an omitted file":                                     omitted + "delete!, list, head, delete!, sleep 901, delete",
+		"of an omitted file":                                     omitted + "delete!, list, head, delete!, sleep 901, delete missed",
 		"of an overwritten file":                                 "direct 12, list, discover, list, delete!",
 		"under a partial prefix":                                 created + "list prefix, discover, list, delete!",
 		"in an omitted subdirectory":                             created + "list delimiter, discover, list, delete!",
@@ -427,7 +426,7 @@ func TestDeletesAfterAnOutdatedListing(t *testing.T) {
 		"of an undeleted write through the cache":                "remove, undelete, list, discover, list, delete!",
 		"after a refused part":                                   "direct 12, list, discover, part 0 10!, list, delete!",
 		"by another client":                                      omitted + "client b, list, delete",
-		"of a file that no listing has shown":                    created + "list, list prefix, delete",
+		"of a file that no listing has shown":                    created + "list, list prefix, delete missed",
 		"of an empty file":                                       "remove, direct 0, list, discover, list, delete",
 		"of a file that was written after the listing":           "remove, list, sleep 5, direct 10, discover, list, delete",
 		"of a file that was written through the cache":           "remove, list, through 10, list, delete",
@@ -437,51 +436,37 @@ func TestDeletesAfterAnOutdatedListing(t *testing.T) {
 	})
 }
 
-func TestDeletesAfterEvictedPages(t *testing.T) {
-	const evicted = "remove, direct 10, sleep 29, list, list-directories, discover, "
+// A delete without a record is admitted, whatever was lost. The workers keep a copy of every recent direct write.
+func TestDeletesAfterLostRecords(t *testing.T) {
 	runScripts(t, false, map[string]string{
-		"of an omitted file":                                 evicted + "list, delete!, sleep 901, delete",
-		"after the eviction of both listings":                evicted + "list, list-directories, delete!",
-		"of a slow PUT":                                      "remove, direct 100, slow-put 60, list, list-directories, discover, list, delete!",
-		"with a lagging store clock":                         "remove, direct 1, lagging-clock 60, list, list-directories, discover, list, delete!",
-		"of an old file with a lagging store clock":          "direct 1, lagging-clock 60, discover, sleep 36, list, list-directories, list, delete",
-		"with a lagging store clock and a failed probe":      "remove, direct 1, lagging-clock 60, list, list-directories, discover, list, fail-probes, delete!, allow-probes, delete!, sleep 6, delete!",
-		"of an old file after a failed probe":                "direct 1, discover, sleep 36, list, list-directories, list, fail-probes, delete!, allow-probes, sleep 6, delete",
-		"of a long multipart upload":                         "remove, direct 10, multipart 600, list, list-directories, discover, list, delete!",
-		"after the pages of another client":                  "remove, direct 10, list, client b, list-directories, client a, discover, list, delete!",
-		"of a listed file after the pages of another client": "direct 10, discover, list, client b, list-directories, client a, list, delete",
-		"after a read":                                       evicted + "list, get, delete",
-		"after a copy":                                       evicted + "list, copy, delete",
-		"after the client's own write":                       evicted + "forget, list, delete",
-		"of a file that no listing has shown":                evicted + "delete",
-		"of a file that is older than the staleness bound":   "direct 10, discover, sleep 34, list, list-directories, list, delete",
-		"of a file that was written afterwards":              "list, list-directories, sleep 5, direct 12, discover, list, delete",
-		"of a file that was written through the cache":       "through 12, list, list-directories, list, delete",
-		"beyond the evicted pages":                           "direct 10, discover, list before, list-directories, list, delete",
-		"before the evicted pages":                           "direct 10, discover, list-directories other/, list, delete",
+		"of every record":                      "direct 10, get, takeover, endpoint 2, delete",
+		"of another endpoint's listing":        "remove, direct 10, list, discover, endpoint 2, list, delete",
+		"of evicted pages":                     "remove, direct 1, list, list-directories, discover, list, delete",
+		"of a recent file after many pages":    "direct 10, discover, list, list-directories, list, delete",
+		"but not after another client's pages": "remove, direct 10, list, client b, list-directories, client a, discover, list, delete!",
 	})
 }
 
-func TestPageTableStaysWithinItsLimit(t *testing.T) {
-	random, table := rand.New(rand.NewPCG(1, 2)), newPageTable(0)
-	for index := range 20_000 {
-		prefix := object.Path(fmt.Sprint("bucket/", random.IntN(50), "/", random.IntN(50)))
-		table.add(random.Uint64N(uint64(1+index/20)), &listedPage{
-			section: object.Section{Query: object.Query{Prefix: prefix}}, hashes: make([]uint32, random.IntN(100)),
-			shownAt: timestamp(time.Hour + time.Duration(index/3)*time.Second),
-		}, nil)
-		size := len(table.clients) * clientOverhead
-		for _, client := range table.clients {
-			for _, pages := range client.directories {
-				for _, page := range pages {
-					size += page.getSize()
-				}
-			}
-		}
-		if size != table.size || size > table.sizeLimit {
-			t.Fatalf("after page %d the table has %d bytes and counts %d, with a limit of %d", index, size, table.size, table.sizeLimit)
-		}
-	}
+func TestRecordsAreDatedByTheStore(t *testing.T) {
+	runScripts(t, false, map[string]string{
+		"a read after the write":       "direct 10, lagging-clock -60, get, delete!",
+		"a read at another endpoint":   "direct 10, lagging-clock -60, get, endpoint 2, delete!",
+		"a listing after the write":    "remove, direct 10, lagging-clock -60, list, discover, list, delete!",
+		"a HEAD before a part copy":    "direct 12, lagging-clock -60, head, part 0 5!",
+		"a read before the write":      "get, sleep 5, direct 10, lagging-clock 60, delete missed",
+		"a listing before the write":   "list, sleep 5, direct 12, lagging-clock 60, discover, list, delete",
+		"a later rewrite of the bytes": "direct 10, get, sleep 5, rewrite, delete missed",
+		"a slow PUT":                   "remove, direct 1, slow-put 60, list, discover, list, delete!",
+		"a long multipart upload":      "remove, direct 10, multipart 600, list, discover, list, delete!",
+	})
+}
+
+func TestDeleteWithoutConflictingRecordsTakesNoHead(t *testing.T) {
+	runScripts(t, false, map[string]string{
+		"without a record":           "delete, expect-heads 0",
+		"after equal listings":       "list, list, list prefix, delete, expect-heads 0",
+		"of a file that is unlisted": "remove, list, through 10, delete, expect-heads 0",
+	})
 }
 
 func TestRecordAtTheOwner(t *testing.T) {
@@ -497,7 +482,7 @@ func TestRecordAtTheOwner(t *testing.T) {
 		"the first range starts over":                              "direct 10, range 9 1, endpoint 2, range 1 1, discover, range 2 1!, range 9 1, range 1 1",
 		"refusals end":                                             outdated + "endpoint 2, range 2 1!, sleep 5, range 2 1",
 		"another client":                                           outdated + "endpoint 2, client b, range 2 1, delete",
-		"a write through the cache":                                "range 9 1, through 10, endpoint 2, range 2 1, through 10, endpoint 1, delete",
+		"a write through the cache":                                "range 9 1, through 10, endpoint 2, range 2 1, through 10, endpoint 1, delete missed",
 		"a read before the write":                                  "range 9 1, sleep 5, direct 10, discover, endpoint 2, range 2 1",
 		"a delete at another endpoint":                             "direct 12, get, endpoint 2, delete!, delete!, get, delete",
 		"one read ends the refusals of both":                       "direct 12, get, endpoint 2, get, delete!, get, delete",
@@ -519,23 +504,18 @@ func TestRecordAtTheOwner(t *testing.T) {
 // A step that ends with "?" should be refused.
 func TestKnownIssues(t *testing.T) {
 	runScripts(t, false, map[string]string{
-		"a range after the loss of every record":                     "direct 10, range 9 1, discover, takeover, endpoint 2, range 2 1?",
-		"a delete after the loss of every record":                    "direct 10, get, takeover, endpoint 2, delete?",
-		"a delete of a file that another endpoint's listing omitted": "remove, direct 10, list, discover, endpoint 2, list, delete?",
-		"a delete after a later rewrite of the unread bytes":         "direct 10, get, sleep 5, rewrite, delete?",
-		"a delete of a small, slow PUT after evicted pages":          "remove, direct 1, slow-put 60, list, list-directories, discover, list, delete?",
-		"a HEAD in the middle of a read":                             "direct 10, range 9 1, discover, head, range 2 1?",
-		"a listed size at another endpoint":                          "direct 12, list, discover, endpoint 2, range 0 10?",
-		"a round size after another process's listing":               "direct 12, list, discover, connection 2, list, connection 1, range 0 10?",
-		"a copy of a long upload at another endpoint":                "direct 12, sleep 901, list, endpoint 2, part 0 10, complete?",
+		"a range after the loss of every record":       "direct 10, range 9 1, discover, takeover, endpoint 2, range 2 1?",
+		"a HEAD in the middle of a read":               "direct 10, range 9 1, discover, head, range 2 1?",
+		"a listed size at another endpoint":            "direct 12, list, discover, endpoint 2, range 0 10?",
+		"a round size after another process's listing": "direct 12, list, discover, connection 2, list, connection 1, range 0 10?",
+		"a copy of a long upload at another endpoint":  "direct 12, sleep 901, list, endpoint 2, part 0 10, complete?",
 	})
 }
 
 func TestKnownIssueDeleteAfterAnotherProgramsReadIsRefused(t *testing.T) {
 	runScripts(t, false, map[string]string{
-		"a delete after only HEADs":      "direct 12, head, delete!, head, delete!?",
-		"a consumer of two programs":     "remove, direct 10, list, discover, list, client b, get, client a, delete!?",
-		"a recent file after many pages": "direct 10, discover, list, list-directories, list, delete!?",
+		"a delete after only HEADs":  "direct 12, head, delete!, head, delete!?",
+		"a consumer of two programs": "remove, direct 10, list, discover, list, client b, get, client a, delete!?",
 	})
 }
 
@@ -587,8 +567,8 @@ type failingCluster struct {
 	headErr error
 }
 
-func (c *failingCluster) HeadInStore(context.Context, object.Path) (object.Info, error) {
-	return object.Info{}, c.headErr
+func (c *failingCluster) HeadInStore(context.Context, object.Path) (object.Details, error) {
+	return object.Details{}, c.headErr
 }
 
 func TestCopyOfARejectedSourceIsLeftToTheStore(t *testing.T) {

@@ -8,17 +8,22 @@ import (
 	"unsafe"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/readhistory"
 )
 
 // A client can take the size of a file from a listing, and compute its ranges without a HEAD. Its last range then ends at
 // that size. Only the endpoint has these records, in a table of their own, so that a long listing evicts no read.
 
-// listedVersion is what the latest listing showed one client of one path. The zero value is no record.
+// listedVersion is what the latest listing showed one client of one path. It is a readhistory.Record with the size in place of
+// the attributes. The zero value is no record.
 type listedVersion struct {
-	VersionHash uint64
-	Size        int64
-	// RequestedAt and ShownAt are as in record.
-	RequestedAt, ShownAt timestamp
+	VersionHash          uint64
+	Size                 int64
+	RequestedAt, ShownAt readhistory.Time
+}
+
+func (l listedVersion) toRecord() readhistory.Record {
+	return readhistory.Record{VersionHash: l.VersionHash, RequestedAt: l.RequestedAt, ShownAt: l.ShownAt}
 }
 
 // listingTable is a set-associative cache without pointers. The oldest record of a set is evicted first, and none
@@ -81,7 +86,7 @@ func (t listingTable) findSize(request *Request, size int64) listedVersion {
 		return latest
 	}
 	earlier := t.get(hashOtherProcesses(request.ClientHash), request.Path)
-	if earlier.Size != size || toTimestamp(request.Now) > earlier.ShownAt+timestamp(retention) {
+	if earlier.Size != size || readhistory.ToTime(request.Now) > earlier.ShownAt.Add(retention) {
 		return listedVersion{}
 	}
 	return earlier
@@ -92,23 +97,21 @@ func (g *Guard) NoteListing(request *Request, listing *object.ListRequest, page 
 	if g == nil {
 		return
 	}
-	requestedAt, shownAt := toTimestamp(request.ReceivedAt), toTimestamp(request.Now)
+	requestedAt, shownAt := readhistory.ToTime(request.ReceivedAt), readhistory.ToTime(request.Now)
 	cursor, _ := listing.ParseCursor() // The cache has accepted it.
-	shown := &listedPage{
-		section: object.Section{Query: object.Query{Prefix: listing.Prefix.Clone(), Delimiter: strings.Clone(listing.Delimiter)}, Start: cursor.After},
-		hashes:  make([]uint32, 0, page.Count), requestedAt: requestedAt, shownAt: shownAt,
-	}
+	query := object.Query{Prefix: listing.Prefix.Clone(), Delimiter: strings.Clone(listing.Delimiter)}
+	shown := &readhistory.Page{Section: object.Section{Query: query, Start: cursor.After}, RequestedAt: requestedAt, ShownAt: shownAt}
+	hashes := make([]uint32, 0, page.Count)
 	bucketRoot := append(append(make([]byte, 0, 256), request.Path.Bucket()...), '/')
 	var entry object.Entry
 	for rest, ok := page.Entries.DecodeFirst(&entry); ok; rest, ok = rest.DecodeFirst(&entry) {
 		text := append(bucketRoot, entry.Key...)
 		path := object.Path(unsafe.String(&text[0], len(text))) // It is only hashed.
 		versionHash := object.HashVersion(path, entry.ETag)
-		shown.hashes, shown.digest = append(shown.hashes, uint32(versionHash)), shown.digest+versionHash
+		hashes = append(hashes, uint32(versionHash))
 		if entry.IsPrefix() {
 			continue
 		}
-		shown.maxWrittenAt = max(shown.maxWrittenAt, getMaxWrittenAt(&entry.Fingerprint))
 		listed := listedVersion{versionHash, entry.Size, requestedAt, shownAt}
 		replaced := g.listings.set(request.ClientHash, path, listed)
 		if replaced.Size != listed.Size && mayFollowWrite(replaced.ShownAt, &entry.Fingerprint) && !isBlockBoundary(replaced.Size) {
@@ -117,11 +120,11 @@ func (g *Guard) NoteListing(request *Request, listing *object.ListRequest, page 
 	}
 	if page.NextToken != "" {
 		next, _ := (&object.ListRequest{Token: page.NextToken}).ParseCursor() // The cache has issued it.
-		if shown.section.End = next.After; next.After == "" {                 // The page covers no name.
+		if shown.Section.End = next.After; next.After == "" {                 // The page covers no name.
 			return
 		}
 	}
-	g.pages.add(request.ClientHash, shown, page.Entries)
+	g.pages.Add(request.ClientHash, shown, hashes, page.Entries)
 }
 
 // checkListedSize returns ErrObjectChanged if selected, a range of current, ends at another size that an outdated listing
@@ -136,20 +139,15 @@ func (g *Guard) checkListedSize(ctx context.Context, request *Request, selected 
 		return nil
 	}
 	versionHash := object.HashVersion(request.Path, current.ETag)
-	if shown := g.table.get(request); shown.versionHash == versionHash && shown.hasSize && shown.shownAt > listed.ShownAt {
+	if shown := g.table.get(request); shown.VersionHash == versionHash && shown.hasSize && shown.ShownAt > listed.ShownAt {
 		return nil // A HEAD has shown the current size.
 	}
 	if err := g.cluster.Sync(ctx, request.Path); err != nil { // The client's next listing must have current.
 		return err
 	}
-	if g.wasReplacedThroughCache(ctx, request, &record{versionHash: listed.VersionHash, requestedAt: listed.RequestedAt}, versionHash) {
+	if readhistory.WasReplaced(ctx, g.cluster, request.Path, new(listed.toRecord()), current.ETag) {
 		return nil
 	}
 	return ErrObjectChanged.Withf("the range ends at the listed size %d, but the object has changed in the store and has %d bytes; "+
 		"list it again, or send a HEAD", listed.Size, current.Size)
-}
-
-// isRelisted reports whether a listing has shown current since shown, the record of another version.
-func (l *listedVersion) isRelisted(path object.Path, shown *record, current *object.Info) bool {
-	return l.RequestedAt > shown.shownAt && l.VersionHash != shown.versionHash && l.VersionHash == object.HashVersion(path, current.ETag)
 }

@@ -3,13 +3,13 @@ package readguard
 import (
 	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/readhistory"
 )
 
 const mutationCall = "guard-mutation"
@@ -114,7 +114,9 @@ type mutationQuery struct {
 	Path   object.Path
 	Reader native.Reader
 	Kind   mutationKind
-	Listed listedVersion
+	// ListedHash and ListedAge describe Request.listed, whose times have no meaning in another process.
+	ListedHash uint64
+	ListedAge  time.Duration
 	// ShownHash is the version that the endpoint has last shown if it has sent its content, or 0. An owner misses the reads of a hot path.
 	ShownHash uint64
 	// CopiedHash is Request.copiedHash.
@@ -123,18 +125,41 @@ type mutationQuery struct {
 	IsForSuccessor bool
 }
 
+// mutationAnswer is a mutationState for another process.
+type mutationAnswer struct {
+	Info object.Info
+	// Date is the store's clock in Unix nanoseconds when the answer was sent, or 0 if Info is unknown.
+	Date    int64
+	Verdict readhistory.Verdict
+}
+
+func (s *mutationState) toAnswer() mutationAnswer {
+	answer := mutationAnswer{Verdict: s.verdict}
+	if s.isKnown {
+		answer.Info, answer.Date = s.current.Info, s.current.Clock.GetDate(readhistory.Now())
+	}
+	return answer
+}
+
+func (s *mutationState) merge(path object.Path, answer *mutationAnswer) {
+	s.verdict = max(s.verdict, answer.Verdict)
+	if !s.isKnown && answer.Date != 0 {
+		s.current, s.isKnown = readhistory.StoreVersion{Path: path, Info: answer.Info, Clock: readhistory.NewStoreClock(answer.Date)}, true
+	}
+}
+
 // Register adds the calls of o to server.
 func (o *Owner) Register(server *native.Server) {
 	native.RegisterMethod(server, readsCall, native.PeerOnly, o.answerReads)
-	native.RegisterMethod(server, mutationCall, auth.Read, func(ctx context.Context, caller *auth.Key, query mutationQuery) (storeVersion, error) {
+	native.RegisterMethod(server, mutationCall, auth.Read, func(ctx context.Context, caller *auth.Key, query mutationQuery) (mutationAnswer, error) {
 		access := auth.Read
 		if query.Kind == deletion || query.Kind == finishedWrite || query.Kind == refusedDeletion {
 			access = auth.Write
 		}
 		if err := native.AuthorizeObject(caller, access, query.Path); err != nil {
-			return storeVersion{}, err
+			return mutationAnswer{}, err
 		}
-		answer := func() (storeVersion, error) { return o.answerQuery(ctx, &query) }
+		answer := func() (mutationAnswer, error) { return o.answerQuery(ctx, &query) }
 		if query.IsForSuccessor {
 			return answer()
 		}
@@ -142,50 +167,54 @@ func (o *Owner) Register(server *native.Server) {
 	})
 }
 
-func (o *Owner) answerQuery(ctx context.Context, query *mutationQuery) (current storeVersion, err error) {
+func (o *Owner) answerQuery(ctx context.Context, query *mutationQuery) (mutationAnswer, error) {
 	now := time.Now()
 	request := newOwnerRequest(query.Path, &query.Reader, now, now)
-	request.listed, request.copiedHash = query.Listed, query.CopiedHash
+	request.copiedHash = query.CopiedHash
+	request.listed = readhistory.Record{VersionHash: query.ListedHash, RequestedAt: readhistory.ToTime(now).Add(-query.ListedAge)}
 	shown := o.guard.table.get(&request)
 	kind := query.Kind
 	switch {
 	case kind != refusedDeletion:
-		shown.shownAt = shown.getForeignShownAt(&request)
+		shown.ShownAt = shown.getForeignShownAt(&request)
 	case query.IsForSuccessor:
 		kind = finishedWrite
 	default: // The owner now judges the endpoint's own responses too, so that it refuses a repetition.
 		kind = deletion
 	}
-	request.refusesUnread = kind == deletion && !query.IsForSuccessor && query.ShownHash != shown.versionHash
-	err = o.guard.applyMutation(ctx, &request, &shown, kind, &current)
-	return current, err
+	request.refusesUnread = kind == deletion && !query.IsForSuccessor && query.ShownHash != shown.VersionHash
+	var state mutationState
+	err := o.guard.applyMutation(ctx, &request, &shown, kind, &state)
+	return state.toAnswer(), err
 }
 
 // askOwner applies a mutation to the record at the owner of the path. shown is the endpoint's record.
-func (g *Guard) askOwner(ctx context.Context, request *Request, shown *record, kind mutationKind) (current storeVersion, err error) {
-	query := mutationQuery{Path: request.Path, Reader: g.newReader(request, shown), Kind: kind, Listed: request.listed, CopiedHash: request.copiedHash}
-	if shown.hasContent {
-		query.ShownHash = shown.versionHash
+func (g *Guard) askOwner(ctx context.Context, request *Request, shown *record, kind mutationKind, state *mutationState) error {
+	query := mutationQuery{
+		Path: request.Path, Reader: g.newReader(request, shown), Kind: kind, CopiedHash: request.copiedHash,
+		ListedHash: request.listed.VersionHash, ListedAge: request.listed.RequestedAt.GetAge(),
 	}
-	err = g.cluster.CallOwner(ctx, request.Path, func(remote *native.Remote) (err error) {
+	if shown.hasContent {
+		query.ShownHash = shown.VersionHash
+	}
+	var answer mutationAnswer
+	err := g.cluster.CallOwner(ctx, request.Path, func(remote *native.Remote) (err error) {
 		if remote == nil {
-			current, err = g.localOwner.answerQuery(ctx, &query)
+			answer, err = g.localOwner.answerQuery(ctx, &query)
 		} else {
-			current, err = native.CallMethod[storeVersion](ctx, remote, mutationCall, query)
+			answer, err = native.CallMethod[mutationAnswer](ctx, remote, mutationCall, query)
 		}
 		return err
 	})
-	if errors.Is(err, object.ErrNotImplemented) { // During an upgrade, the owner can be of a release without records.
-		err = nil
-	}
+	state.merge(request.Path, &answer)
 	if kind != omittedDeletion { // There a missing record refuses, and the successor has few.
-		err = cmp.Or(err, g.askSuccessor(ctx, &query, &current))
+		err = cmp.Or(err, g.askSuccessor(ctx, &query, state))
 	}
-	return current, err
+	return err
 }
 
 func (g *Guard) newReader(request *Request, shown *record) native.Reader {
-	return native.Reader{ClientHash: request.ClientHash, EndpointID: g.endpointID, IsNew: shown.shownAt == 0}
+	return native.Reader{ClientHash: request.ClientHash, EndpointID: g.endpointID, IsNew: shown.ShownAt == 0}
 }
 
 // NewReader returns what the owner of the path needs to know with the lookup of a HEAD or a GET.

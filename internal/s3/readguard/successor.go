@@ -116,8 +116,8 @@ func (g *Guard) admitAtSuccessor(ctx context.Context, request *Request, response
 	return nil
 }
 
-// askSuccessor is askOwner for the successor. It fills in current, unless that is known.
-func (g *Guard) askSuccessor(ctx context.Context, query *mutationQuery, current *storeVersion) error {
+// askSuccessor is askOwner for the successor.
+func (g *Guard) askSuccessor(ctx context.Context, query *mutationQuery, state *mutationState) error {
 	successor := g.cluster.GetSuccessor(query.Path)
 	if successor == nil {
 		return nil
@@ -126,11 +126,9 @@ func (g *Guard) askSuccessor(ctx context.Context, query *mutationQuery, current 
 		g.successorReads.waitForFlush() // A read must not arrive after the mutation that ends its record.
 	}
 	query.IsForSuccessor = true
-	found, err := native.CallMethod[storeVersion](ctx, successor, mutationCall, query)
-	if !current.IsKnown {
-		*current = found
-	}
-	if errors.Is(err, rpc.ErrDisconnected) || errors.Is(err, object.ErrNotImplemented) {
+	answer, err := native.CallMethod[mutationAnswer](ctx, successor, mutationCall, query)
+	state.merge(query.Path, &answer)
+	if errors.Is(err, rpc.ErrDisconnected) {
 		return nil
 	}
 	return err

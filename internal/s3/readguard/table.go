@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 	"unsafe"
+
+	"github.com/loxbridge/ringcache/internal/readhistory"
 )
 
 const (
@@ -22,7 +24,7 @@ type set struct {
 	mutex sync.Mutex
 	keys  [recordsPerSet]uint64
 	// The record with the lowest of priorities is evicted first.
-	priorities [recordsPerSet]timestamp
+	priorities [recordsPerSet]readhistory.Time
 	records    [recordsPerSet]record
 }
 
@@ -52,7 +54,7 @@ func (t table) get(request *Request) record {
 func (t table) update(request *Request, change func(record) record) {
 	s, key := t.lockSet(request)
 	defer s.mutex.Unlock()
-	if key, r := s.findForConnection(key, request); r.shownAt != 0 {
+	if key, r := s.findForConnection(key, request); r.ShownAt != 0 {
 		s.store(key, new(change(r)))
 	}
 }
@@ -61,7 +63,7 @@ func (t table) remove(request *Request) { t.update(request, func(record) record 
 
 func (s *set) find(key uint64, request *Request) record {
 	index := slices.Index(s.keys[:], key)
-	if index < 0 || toTimestamp(request.Now) > s.records[index].shownAt+timestamp(retention) {
+	if index < 0 || readhistory.ToTime(request.Now) > s.records[index].ShownAt.Add(retention) {
 		return record{}
 	}
 	return s.records[index]
@@ -70,7 +72,7 @@ func (s *set) find(key uint64, request *Request) record {
 // findForConnection returns the record that applies to the request's connection, and its key.
 func (s *set) findForConnection(key uint64, request *Request) (uint64, record) {
 	r := s.find(key, request)
-	if toTimestamp(request.ConnectedAt) > r.splitAt {
+	if readhistory.ToTime(request.ConnectedAt) > r.splitAt {
 		return key, r
 	}
 	return key | olderConnectionsBit, s.find(key|olderConnectionsBit, request)
@@ -81,8 +83,8 @@ func (s *set) store(key uint64, r *record) {
 	if index < 0 {
 		index = slices.Index(s.priorities[:], slices.Min(s.priorities[:]))
 	}
-	s.keys[index], s.priorities[index], s.records[index] = key, r.shownAt, *r
+	s.keys[index], s.priorities[index], s.records[index] = key, r.ShownAt, *r
 	if r.holdsPart() {
-		s.priorities[index] += timestamp(partBonus)
+		s.priorities[index] = r.ShownAt.Add(partBonus)
 	}
 }

@@ -10,7 +10,8 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// Cluster is a router that can also ask the Writer of a path's owner. It implements readguard.Cluster.
+// Cluster is a router that can also ask the Writer of a path's owner. It implements readguard.Cluster and
+// readhistory.Cluster.
 type Cluster struct {
 	*router.Router
 	// Local is the Writer of the router's own worker, or nil outside a worker.
@@ -56,34 +57,21 @@ func (c Cluster) WasWrittenSince(ctx context.Context, path object.Path, version 
 }
 
 // HeadInStore returns the store's version of path, or the zero value if it is absent. It leaves the cache as it is.
-func (c Cluster) HeadInStore(ctx context.Context, path object.Path) (object.Info, error) {
+func (c Cluster) HeadInStore(ctx context.Context, path object.Path) (object.Details, error) {
 	if c.Local != nil {
 		return c.Local.headInStore(ctx, path)
 	}
-	return callWriter[object.Info](ctx, c, path, headInStoreCall, path, nil)
+	return callWriter[object.Details](ctx, c, path, headInStoreCall, path, nil)
 }
 
-func (w *Writer) headInStore(ctx context.Context, path object.Path) (object.Info, error) {
-	info, err := w.config.Store.Head(ctx, path)
+func (w *Writer) headInStore(ctx context.Context, path object.Path) (object.Details, error) {
+	details, err := w.config.Store.Inspect(ctx, path)
 	if !errors.Is(err, object.ErrNotFound) {
-		return info, err
+		return details, err
 	}
 	// A HEAD does not tell a missing key from a missing bucket.
 	if err := w.config.Store.HeadBucket(ctx, path.Bucket()); errors.Is(err, object.ErrNoSuchBucket) {
-		return object.Info{}, err
+		return object.Details{}, err
 	}
-	return object.Info{}, nil
+	return object.Details{}, nil
 }
-
-// ReadStoreClock returns the store's Date in Unix seconds, or 0 if the store sends none.
-func (c Cluster) ReadStoreClock(ctx context.Context, prefix object.Path) (int64, error) {
-	if c.Local != nil {
-		page, err := c.Local.config.Store.List(ctx, object.ListRequest{Prefix: prefix, MaxKeys: 1})
-		return page.Date, err
-	}
-	result, err := c.ProbePrefix(ctx, prefix)
-	return result.Date, err
-}
-
-// GetStalenessBound returns 0 for a ring document of a release that does not state it.
-func (c Cluster) GetStalenessBound() time.Duration { return c.Ring().Settings.StalenessBound }

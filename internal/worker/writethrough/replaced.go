@@ -209,9 +209,9 @@ func (w *Writer) Register(server *native.Server) {
 			return struct{}{}, nil
 		})
 	})
-	native.RegisterMethod(server, headInStoreCall, auth.Read, func(ctx context.Context, caller *auth.Key, path object.Path) (object.Info, error) {
+	native.RegisterMethod(server, headInStoreCall, auth.Read, func(ctx context.Context, caller *auth.Key, path object.Path) (object.Details, error) {
 		if err := native.AuthorizeObject(caller, auth.Read, path); err != nil {
-			return object.Info{}, err
+			return object.Details{}, err
 		}
 		return w.headInStore(ctx, path)
 	})
