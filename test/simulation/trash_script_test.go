@@ -43,7 +43,7 @@ func (s *script) waitForError(c *call, expected error) {
 	}
 }
 
-func TestWriteCopiesTheVersionThatItDestroys(t *testing.T) {
+func TestScriptWriteCopiesTheVersionThatItDestroys(t *testing.T) {
 	s := newScript(t, 3)
 	k := s.addKey("k")
 	for _, isCachedVersionExempt := range []bool{false, true} {
@@ -61,7 +61,7 @@ func TestWriteCopiesTheVersionThatItDestroys(t *testing.T) {
 	}
 }
 
-func TestFailedCopyDestroysNothing(t *testing.T) {
+func TestScriptFailedCopyDestroysNothing(t *testing.T) {
 	s := newScript(t, 3)
 	k := s.addKey("k")
 	original := s.putForTrash(k, false)
@@ -80,7 +80,7 @@ func TestFailedCopyDestroysNothing(t *testing.T) {
 	}
 }
 
-func TestOnlyDeleteCopiesVersionWrittenDuringItsCopy(t *testing.T) {
+func TestScriptOnlyDeleteCopiesVersionWrittenDuringItsCopy(t *testing.T) {
 	s := newScript(t, 3)
 	for name, content := range map[string]object.ETag{"deleted": {}, "overwritten": s.store.newETag()} {
 		k := s.addKey(name)
@@ -98,7 +98,7 @@ func TestOnlyDeleteCopiesVersionWrittenDuringItsCopy(t *testing.T) {
 	}
 }
 
-func TestVersionThatReturnsAfterItsRejectedCopyIsCopied(t *testing.T) {
+func TestScriptVersionThatReturnsAfterItsRejectedCopyIsCopied(t *testing.T) {
 	s := newScript(t, 3)
 	k := s.addKey("k")
 	original := s.putForTrash(k, false)
@@ -116,7 +116,7 @@ func TestVersionThatReturnsAfterItsRejectedCopyIsCopied(t *testing.T) {
 	s.expectCopies(m, original)
 }
 
-func TestIfMatchHoldsWithTrashAndExemptsNothing(t *testing.T) {
+func TestScriptIfMatchHoldsWithTrashAndExemptsNothing(t *testing.T) {
 	s := newScript(t, 3)
 	k := s.addKey("k")
 	s.putForTrash(k, true)

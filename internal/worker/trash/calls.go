@@ -12,8 +12,8 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// maxPageSize is the most entries that one call lists or purges.
-const maxPageSize = 1000
+// defaultMaxPageSize is the most entries that one call lists or purges.
+const defaultMaxPageSize = 1000
 
 // Register adds the calls of t to server. Any worker serves them.
 func (t *Trash) Register(server *native.Server, writer Writer) {
@@ -95,7 +95,7 @@ func (t *Trash) visitPage(
 				return page, err
 			}
 			visit(stored)
-			if page.Entries = append(page.Entries, stored.toEntry(path)); len(page.Entries) == maxPageSize {
+			if page.Entries = append(page.Entries, stored.toEntry(path)); len(page.Entries) == t.maxPageSize {
 				page.Next = &native.TrashCursor{LocationIndex: request.Cursor.LocationIndex, Path: path, ID: stored.String()}
 				return page, nil
 			}

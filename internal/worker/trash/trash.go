@@ -58,9 +58,10 @@ type Trash struct {
 	// reachedBuckets has the buckets of the locations whose regions the store client has learned.
 	reachedBuckets sync.Map
 	metrics        metrics
-	// maxWait and minPartSize are constant, except in tests. An object above minPartSize is copied in parts.
+	// These are constant, except in tests. An object above minPartSize is copied in parts.
 	maxWait     time.Duration
 	minPartSize int64
+	maxPageSize int
 
 	// ctx ends at Close, which waits for tasks.
 	ctx    context.Context
@@ -77,7 +78,7 @@ func New(config Config) *Trash {
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
 	t := &Trash{
 		config: config, controlLimiter: rate.NewLimiter(maxControlRate, maxControlRate), metrics: newMetrics(),
-		maxWait: defaultMaxWait, minPartSize: object.MinCopyPartSize,
+		maxWait: defaultMaxWait, minPartSize: object.MinCopyPartSize, maxPageSize: defaultMaxPageSize,
 		copies: recentmap.New[object.Path, *copyTask](recentCopyCount),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())

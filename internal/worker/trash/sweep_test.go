@@ -1,0 +1,80 @@
+package trash
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
+)
+
+// newFixtureWithStoreClock returns a function that puts the store's Date ahead of the real time.
+func newFixtureWithStoreClock(t *testing.T) (f *fixture, setOffset func(time.Duration)) {
+	t.Parallel()
+	server := emulatortest.Start(t)
+	target, _ := url.Parse(server.Endpoint)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	var offset atomic.Int64
+	proxy.ModifyResponse = func(response *http.Response) error {
+		response.Header.Set("Date", time.Now().Add(time.Duration(offset.Load())).UTC().Format(http.TimeFormat))
+		return nil
+	}
+	shifted := httptest.NewServer(proxy)
+	t.Cleanup(shifted.Close)
+	return newWorker(t, server, Config{Store: newStoreClient(t, shifted.URL)}), func(duration time.Duration) { offset.Store(int64(duration)) }
+}
+
+func TestCopiesExpireByTheStoreClock(t *testing.T) {
+	f, setOffset := newFixtureWithStoreClock(t)
+	const foreign = testControl + object.TrashDirectory + "/1/0/test/not-a-copy"
+	f.putDirectly(foreign, "")
+	f.putAndDelete(testPath, "plain")
+	f.putAndDelete(testBucket+"a//b", "hashed")
+	directory, _ := getShard(testControl, 0).getDirectory(testBucket + "crashed//b")
+	name := directory + object.Path(copyID{time.Now().Add(DefaultRetention).Unix(), "deleted", newNonce(), false}.String())
+	f.putDirectly(name+recordSuffix, "")
+	_, err := f.server.Store.CreateUpload(t.Context(), name, object.PutOptions{})
+	f.check(err)
+
+	for _, step := range []struct {
+		offset                 time.Duration
+		isOwner                bool
+		nameCount, uploadCount int
+	}{
+		{maxUploadAge - time.Minute, true, 5, 1}, {DefaultRetention - time.Minute, true, 5, 0},
+		{DefaultRetention + time.Minute, false, 5, 0}, {DefaultRetention + time.Minute, true, 1, 0},
+	} {
+		setOffset(step.offset)
+		f.config.IsOwner = func(object.Path) bool { return step.isOwner }
+		f.sweepOwnedShards(t.Context())
+		uploads, _ := f.server.Store.ListUploads(t.Context(), testControl)
+		if names := f.listStoredNames(testControl); len(names) != step.nameCount || len(uploads) != step.uploadCount {
+			t.Fatalf("after %+v the store has %q and the uploads %v", step, names, uploads)
+		}
+	}
+	if count := f.getMetric("removals_total", causeExpired); count != 2 {
+		t.Errorf("the metric counts %v expired copies, expected 2", count)
+	}
+}
+
+func TestOnlyTheNewestAndLargestRedundantCopiesOutlastADay(t *testing.T) {
+	f, setOffset := newFixtureWithStoreClock(t)
+	f.putDirectly(testPath, "direct")
+	for _, content := range []string{"first", "the largest", "third", "fourth", "last", "current"} {
+		f.check(f.put(testPath, content, object.RetainClose))
+		f.check(f.put(testPath+"/1", content[:1], object.RetainTruncation))
+	}
+	f.check(f.delete(testPath, object.RetainMissed))
+	setOffset(thinningAge - time.Minute)
+	if f.sweepOwnedShards(t.Context()); f.getMetric("removals_total", causeThinned) != 0 {
+		t.Fatal("a copy was removed within a day")
+	}
+	setOffset(thinningAge + time.Minute)
+	f.sweepOwnedShards(t.Context())
+	f.expectCopies("close:direct", "close:the largest", "close:last", "missed:current", "truncation:l")
+}
