@@ -13,14 +13,21 @@ import (
 // A mutation that changes a path goes to the path's owner, which queues the writers of one key and syncs locally.
 // Every other call goes to the local worker, or else to a random one.
 
-func callOnPath[Result any](
-	ctx context.Context, r *Router, path object.Path, rewind func() bool, call func(native.Service) (Result, error),
+// mutatePath repeats call for as long as its worker copies the replaced version to the trash, if the client can wait.
+// The worker continues that copy, and ends it once it makes no progress.
+func mutatePath[Result any](
+	ctx context.Context, r *Router, path object.Path, confirmer object.Confirmer, rewind func() bool, call func(native.Service) (Result, error),
 ) (result Result, err error) {
-	err = r.callAny(ctx, path.Hash(), false, rewind, func(service native.Service) (err error) {
-		result, err = call(service)
-		return err
-	})
-	return result, err
+	for {
+		err = r.callAny(ctx, path.Hash(), false, rewind, func(service native.Service) (err error) {
+			result, err = call(service)
+			return err
+		})
+		canRepeat := errors.Is(err, object.ErrTrashCopyPending) && object.CanWaitWithoutLimit(confirmer)
+		if !canRepeat || (rewind != nil && !rewind()) {
+			return result, err
+		}
+	}
 }
 
 func callAnywhere[Result any](
@@ -63,7 +70,7 @@ func (t *trackedReader) rewind() bool {
 // Put implements object.Writer.
 func (r *Router) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
 	reader := &trackedReader{source: body.Reader}
-	return callOnPath(ctx, r, path, reader.rewind, func(service native.Service) (object.ETag, error) {
+	return mutatePath(ctx, r, path, options.Confirmer, reader.rewind, func(service native.Service) (object.ETag, error) {
 		return service.Put(ctx, path, object.Body{Reader: reader, Size: body.Size}, options)
 	})
 }
@@ -72,7 +79,7 @@ func (r *Router) Put(ctx context.Context, path object.Path, body object.Body, op
 func (r *Router) Copy(
 	ctx context.Context, path object.Path, source object.CopySource, options object.CopyOptions,
 ) (object.Fingerprint, error) {
-	version, err := callOnPath(ctx, r, path, nil, func(service native.Service) (object.Fingerprint, error) {
+	version, err := mutatePath(ctx, r, path, options.Confirmer, nil, func(service native.Service) (object.Fingerprint, error) {
 		return service.Copy(ctx, path, source, options)
 	})
 	return version, r.syncRejectedSource(ctx, &source, err)
@@ -91,9 +98,10 @@ func (r *Router) syncRejectedSource(ctx context.Context, source *object.CopySour
 
 // Delete implements object.Writer.
 func (r *Router) Delete(ctx context.Context, path object.Path, options object.MutationOptions) error {
-	return r.callAny(ctx, path.Hash(), false, nil, func(service native.Service) error {
-		return service.Delete(ctx, path, options)
+	_, err := mutatePath(ctx, r, path, options.Confirmer, nil, func(service native.Service) (struct{}, error) {
+		return struct{}{}, service.Delete(ctx, path, options)
 	})
+	return err
 }
 
 // CreateUpload implements object.Writer.
@@ -130,7 +138,7 @@ func (r *Router) UploadPartCopy(
 func (r *Router) CompleteUpload(
 	ctx context.Context, upload object.Upload, parts []object.Part, options object.MutationOptions,
 ) (object.ETag, error) {
-	return callOnPath(ctx, r, upload.Path, nil, func(service native.Service) (object.ETag, error) {
+	return mutatePath(ctx, r, upload.Path, options.Confirmer, nil, func(service native.Service) (object.ETag, error) {
 		return service.CompleteUpload(ctx, upload, parts, options)
 	})
 }

@@ -101,6 +101,9 @@ func (t *Trash) abortUploads(ctx context.Context, prefix object.Path, isSelected
 		return err
 	}
 	uploads, err := t.config.Store.ListUploads(ctx, prefix)
+	if errors.Is(err, object.ErrAccessDenied) || errors.Is(err, object.ErrNotImplemented) {
+		return nil // The permission is optional: parts cannot be read, and a lifecycle rule deletes them too.
+	}
 	for _, upload := range uploads {
 		if isSelected(upload) {
 			abortErr := t.sendLimited(ctx, prefix, func() error { return t.config.Store.AbortUpload(ctx, upload.Upload) })
