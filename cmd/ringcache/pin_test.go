@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -21,6 +22,28 @@ func TestDrainOfTheOnlyWorkerWithThePinsKeepsThem(t *testing.T) {
 	clustertest.RunCommand(t, cluster, "drain", cluster.Workers[0].Name)
 	cluster.Workers[0].Kill()
 	requireContains(t, clustertest.RunCommand(t, cluster, "pin"), "s3://sample/data/")
+}
+
+func TestPinsOutlastEveryDataDirectory(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 2, EmulatorArguments: fastStoreArguments})
+	run := func(arguments ...string) string { t.Helper(); return clustertest.RunCommand(t, cluster, arguments...) }
+	file, absent := writeTemporaryFile(t, []byte("bytes")), cluster.Workers[1]
+	run("pin", "--no-preload", "s3://sample/kept/", "s3://sample/removed/")
+	requireNoError(t, absent.Stop(t.Context()))
+	run("unpin", "s3://sample/removed/")
+	requireNoError(t, absent.Restart(t.Context()))
+	requireNoError(t, cluster.Workers[0].Stop(t.Context()))
+	if pins := run("pin"); pins != "s3://sample/kept/\n" {
+		t.Errorf("the worker that missed the unpin lists %q, expected only s3://sample/kept/", pins)
+	}
+	requireNoError(t, os.RemoveAll(cluster.Workers[0].DataDirectory))
+	requireNoError(t, cluster.Workers[0].Restart(t.Context()))
+	absent.Kill()
+	for prefix, expected := range map[string]string{"s3://sample/kept/": "pinned 5 B", "s3://sample/removed/": "pinned 0 B"} {
+		run("cp", file, prefix+"file")
+		run("preload", prefix)
+		requireContains(t, run("status", prefix), expected)
+	}
 }
 
 func TestListingEvictsNoPinnedBlock(t *testing.T) {

@@ -2,8 +2,6 @@ package main
 
 import (
 	"encoding/json"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -69,11 +67,10 @@ func TestPreloadPinAndEvict(t *testing.T) {
 	requireContains(t, run("status", "s3://sample/other/"), "0 objects (0 B)")
 	countedBytes = control.GetStats().BytesServed
 
-	// The pin comes back from the other workers, and the blocks from the disk tier.
+	// The pin comes back from the store, and the blocks from the disk tier.
 	restarted := cluster.Workers[0]
 	unfreeze()
 	restarted.Kill()
-	requireNoError(t, os.Remove(filepath.Join(restarted.DataDirectory, "pins.json")))
 	requireNoError(t, restarted.Start())
 	requireNoError(t, restarted.WaitUntilReady(t.Context()))
 	unfreeze = clustertest.FreezeRing(t, cluster)

@@ -57,9 +57,6 @@ func (w *worker) registerOperator(moveContext context.Context) *admin.Worker {
 	finished := make(chan struct{})
 	leave := sync.OnceValue(func() error {
 		operator.IsDraining.Store(true)
-		var sharing sync.WaitGroup
-		defer sharing.Wait()
-		sharing.Go(func() { w.preloader.SharePins(context.Background()) })
 		return w.mover.Drain(moveContext, func() error { return w.leaveRing(finished) })
 	})
 	operator.Drain = func(ctx context.Context) error { return cmp.Or(leave(), w.waitForRequests(ctx, finished)) }

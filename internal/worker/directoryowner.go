@@ -38,7 +38,7 @@ type directoryOwner struct {
 type claimedDirectory struct {
 	owner     directoryOwner
 	ownerPath string
-	// pinsPath is the pins file of this cluster, which can be absent, or "".
+	// pinsPath is where an earlier release has kept the pins of this cluster, or "".
 	pinsPath string
 	logger   *slog.Logger
 	// clusterID is the latest one. Each write reads it under writeMutex, so the last write has it.

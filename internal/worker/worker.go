@@ -63,7 +63,6 @@ type worker struct {
 	reads                  *datapath.Service
 	mover                  *rebalance.Service
 	trash                  *trash.Trash
-	preloader              *preload.Service
 	router                 *router.Router
 	nativeServer           *native.Server
 	s3Server               *s3server.Server
@@ -179,7 +178,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	identity := rpc.NewClusterIdentity(string(config.Control), w.document.PeerSecret())
 	directory := w.claimDirectory(ctx, identity)
 	w.self.DirectoryID = directory.owner.DirectoryID
-	pins := preload.LoadPins(directory.pinsPath, config.Logger)
+	pins := preload.LoadPins(ctx, w.document, directory.pinsPath, config.Logger)
 	w.cache, err = blockcache.Open(blockcache.Config{
 		MemoryLimit: w.budget.cacheable, DiskLimit: config.DiskLimit,
 		Directory: filepath.Join(config.DataDirectory, "blocks"), Logger: config.Logger,
@@ -273,8 +272,8 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	w.trash.Register(w.nativeServer, writer)
 	guarded.Register(w.nativeServer)
 	w.mover.Register(w.nativeServer)
-	w.preloader = preload.StartService(w.nativeServer, w.reads, w.cache, w.router, pins)
-	w.closers = append(w.closers, w.preloader.Close)
+	preloader := preload.StartService(w.nativeServer, w.reads, w.cache, w.router, pins)
+	w.closers = append(w.closers, preloader.Close)
 	w.s3Server = s3server.New(s3server.Config{
 		Backend: w.router, Keys: config.Keys, Domains: config.S3Domains, TLS: config.ServerTLS, Overload: overloadController,
 		PageCacheBytes: w.budget.pages, Logger: config.Logger,

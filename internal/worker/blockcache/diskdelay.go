@@ -25,13 +25,6 @@ func (c *Cache) MeasureDiskDelay() time.Duration {
 	return delay
 }
 
-// TimeDiskOperation calls operation, which uses the same disk as the cache, and includes it in GetDiskStallTime.
-func (c *Cache) TimeDiskOperation(operation func()) {
-	timer := &c.getLowestTier().maintenance
-	defer timer.endOperation(timer.startOperation())
-	operation()
-}
-
 // GetDiskStallTime returns the age of the oldest read, write or walk of one segment that is in progress, or 0.
 func (c *Cache) GetDiskStallTime() time.Duration {
 	readAge, _ := c.diskReaders.getAges()

@@ -37,7 +37,7 @@ type tier struct {
 	pinnedCount, pinnedBytes      atomic.Int64
 	evictionCount, rejectionCount atomic.Int64
 
-	// maintenance times each step of a walk, and the calls of Cache.TimeDiskOperation.
+	// maintenance times each step of a walk.
 	maintenance operationTimer
 
 	slotsMu   sync.Mutex

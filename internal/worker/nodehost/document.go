@@ -58,11 +58,11 @@ func OpenDocumentStore(
 		backend: backend, control: control, logger: logger, logLimit: rate.Sometimes{Interval: 10 * time.Second},
 		secretChecks: make(chan struct{}, 1),
 	}
-	secret, _, err := d.readObject(ctx, PeerSecretName, object.ETag{})
+	secret, _, err := d.ReadObject(ctx, PeerSecretName, object.ETag{})
 	if errors.Is(err, object.ErrNotFound) {
 		secret = []byte(rand.Text())
-		if _, err = d.writeObject(ctx, PeerSecretName, secret, object.ETag{}); errors.Is(err, object.ErrPreconditionFailed) {
-			secret, _, err = d.readObject(ctx, PeerSecretName, object.ETag{})
+		if _, err = d.WriteObject(ctx, PeerSecretName, secret, object.ETag{}); errors.Is(err, object.ErrPreconditionFailed) {
+			secret, _, err = d.ReadObject(ctx, PeerSecretName, object.ETag{})
 		}
 	}
 	if err == nil && len(secret) == 0 {
@@ -84,7 +84,8 @@ func (d *DocumentStore) ReadClusterID(ctx context.Context) string {
 	return document.ClusterID
 }
 
-func (d *DocumentStore) readObject(ctx context.Context, name object.Path, knownETag object.ETag) ([]byte, object.ETag, error) {
+// ReadObject reads an object under the control prefix. With a nonzero knownETag, it can return object.ErrNotModified.
+func (d *DocumentStore) ReadObject(ctx context.Context, name object.Path, knownETag object.ETag) ([]byte, object.ETag, error) {
 	ctx, cancel := context.WithTimeout(ctx, documentTimeout)
 	defer cancel()
 	var options object.GetOptions
@@ -100,7 +101,8 @@ func (d *DocumentStore) readObject(ctx context.Context, name object.Path, knownE
 	return data, result.ETag, err
 }
 
-func (d *DocumentStore) writeObject(
+// WriteObject writes an object under the control prefix, with If-Match, or with If-None-Match: * if expectedETag is zero.
+func (d *DocumentStore) WriteObject(
 	ctx context.Context, name object.Path, data []byte, expectedETag object.ETag,
 ) (object.ETag, error) {
 	ctx, cancel := context.WithTimeout(ctx, documentTimeout)
@@ -115,10 +117,10 @@ func (d *DocumentStore) writeObject(
 }
 
 func (d *DocumentStore) get(ctx context.Context, knownETag object.ETag) (document ring.Document, etag object.ETag, err error) {
-	data, etag, err := d.readObject(ctx, DocumentName, knownETag)
+	data, etag, err := d.ReadObject(ctx, DocumentName, knownETag)
 	for retry := 0; retry < maxThrottledRetries && errors.Is(err, object.ErrThrottled) &&
 		store.WaitBeforeRetry(ctx, retry) == nil; retry++ {
-		data, etag, err = d.readObject(ctx, DocumentName, knownETag)
+		data, etag, err = d.ReadObject(ctx, DocumentName, knownETag)
 	}
 	if err == nil {
 		err = json.Unmarshal(data, &document)
@@ -134,7 +136,7 @@ func (d *DocumentStore) get(ctx context.Context, knownETag object.ETag) (documen
 func (d *DocumentStore) put(ctx context.Context, document ring.Document, expectedETag object.ETag) (etag object.ETag, err error) {
 	if expectedETag.IsZero() {
 		// If the whole control prefix was deleted, a worker that starts later must still find the secret in use.
-		_, err = d.writeObject(ctx, PeerSecretName, []byte(d.peerSecret), object.ETag{})
+		_, err = d.WriteObject(ctx, PeerSecretName, []byte(d.peerSecret), object.ETag{})
 		d.logFailure("cannot restore the peer secret", err, object.ErrPreconditionFailed, object.ErrConflict)
 		if err != nil {
 			d.requestSecretCheck()
@@ -142,7 +144,7 @@ func (d *DocumentStore) put(ctx context.Context, document ring.Document, expecte
 	}
 	data, err := json.Marshal(document)
 	if err == nil {
-		etag, err = d.writeObject(ctx, DocumentName, data, expectedETag)
+		etag, err = d.WriteObject(ctx, DocumentName, data, expectedETag)
 	}
 	d.logFailure("cannot write the ring document", err, object.ErrPreconditionFailed, object.ErrConflict)
 	return etag, err

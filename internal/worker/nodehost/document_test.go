@@ -42,7 +42,7 @@ func TestLargeDocumentHasAChecksum(t *testing.T) {
 	}))
 	defer server.Close()
 	documents := &DocumentStore{backend: storetest.Dial(t, server.URL, "key", "secret"), control: "bucket/"}
-	if _, err := documents.writeObject(t.Context(), DocumentName, make([]byte, store.MaxSmallBodySize+1), object.ETag{}); err != nil {
+	if _, err := documents.WriteObject(t.Context(), DocumentName, make([]byte, store.MaxSmallBodySize+1), object.ETag{}); err != nil {
 		t.Error(err)
 	}
 }

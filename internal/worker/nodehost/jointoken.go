@@ -28,7 +28,7 @@ func (d *DocumentStore) putJoinToken(ctx context.Context, address string, incarn
 }
 
 func (d *DocumentStore) getJoinToken(ctx context.Context, address string) (ring.Incarnation, error) {
-	data, _, err := d.readObject(ctx, getJoinTokenName(address), object.ETag{})
+	data, _, err := d.ReadObject(ctx, getJoinTokenName(address), object.ETag{})
 	if errors.Is(err, object.ErrNotFound) {
 		return 0, nil
 	}

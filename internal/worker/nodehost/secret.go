@@ -40,7 +40,7 @@ func (d *DocumentStore) WatchSecret(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		stored, _, err := d.readObject(ctx, PeerSecretName, object.ETag{})
+		stored, _, err := d.ReadObject(ctx, PeerSecretName, object.ETag{})
 		if err == nil && len(stored) > 0 && string(stored) != d.peerSecret {
 			return ErrSecretChanged
 		}

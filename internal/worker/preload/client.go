@@ -16,6 +16,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/worker/prefixpolicy"
 )
 
 const (
@@ -135,8 +136,8 @@ func callAnyWorker[Response any](
 
 // SetPinned pins or unpins prefixes on every worker. It needs write access, and loads nothing.
 func SetPinned(ctx context.Context, workers *router.Router, prefixes []object.Path, isPinned bool) error {
-	if len(prefixes) > MaxPinCount {
-		return object.ErrInvalidArgument.Withf("%d prefixes were given, the limit is %d", len(prefixes), MaxPinCount)
+	if len(prefixes) > prefixpolicy.MaxPinCount {
+		return object.ErrInvalidArgument.Withf("%d prefixes were given, the limit is %d", len(prefixes), prefixpolicy.MaxPinCount)
 	}
 	_, err := callAnyWorker[struct{}](ctx, workers, pinCall, pinRequest{prefixes, isPinned})
 	return err

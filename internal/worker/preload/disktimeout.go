@@ -36,7 +36,7 @@ func withDiskTimeout[Request, Response any](
 				return response, err
 			case <-time.After(diskCheckInterval):
 			}
-			stallTime := s.cache.GetDiskStallTime()
+			stallTime := s.getDiskStallTime()
 			if wasStalled && stallTime >= diskTimeout {
 				return noResponse, object.ErrUnavailable.Withf("an operation on the disk of a worker's --data-dir has not ended "+
 					"within %v; the call may still take effect when that disk responds", stallTime.Truncate(time.Second))

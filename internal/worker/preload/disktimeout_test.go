@@ -9,7 +9,6 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 )
 
 func TestDiskTimeoutBoundsOneOperation(t *testing.T) {
@@ -23,17 +22,11 @@ func TestDiskTimeoutBoundsOneOperation(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				cache, err := blockcache.Open(blockcache.Config{MemoryLimit: 32 << 20})
-				if err != nil {
-					t.Fatal(err)
-				}
-				defer cache.Close()
-				s, startedAt := &Service{cache: cache}, time.Now()
+				startedAt := time.Now()
+				s := &Service{getDiskStallTime: func() time.Duration { return time.Since(startedAt) % test.operationTime }}
 				defer s.background.Wait()
 				serve := withDiskTimeout(s, func(_ context.Context, _ *auth.Key, operationCount int) (int, error) {
-					for range operationCount {
-						cache.TimeDiskOperation(func() { time.Sleep(test.operationTime) })
-					}
+					time.Sleep(time.Duration(operationCount) * test.operationTime)
 					return operationCount, nil
 				})
 				response, err := serve(t.Context(), nil, 3)

@@ -2,7 +2,8 @@ package preload
 
 import (
 	"context"
-	"math/rand/v2"
+	"errors"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -10,75 +11,74 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/worker/prefixpolicy"
 )
 
-const (
-	// A worker exchanges rules with a random other worker once per pinExchangeInterval, so one that joins learns them.
-	pinExchangeInterval = time.Second
-	pinExchangeTimeout  = 5 * time.Second
-)
+// policyPollInterval bounds the delay of a change at a worker that was not told of it, such as one that was joining.
+const policyPollInterval = 10 * time.Second
 
-// applyRules merges the rules of another worker.
-func (s *Service) applyRules(ctx context.Context, rules []pinRule) error {
-	return s.changePins(ctx, func() bool { return s.pins.merge(rules) })
+// Pins is a worker's copy of the pins in the cluster's policy.
+type Pins struct {
+	policy *prefixpolicy.Store
+	logger *slog.Logger
+	// importPath is the pins file of an earlier release until it has been imported, and then "".
+	importPath string
 }
 
-// changePins calls change, saves the rules, and pins or unpins the cached blocks.
-func (s *Service) changePins(ctx context.Context, change func() (hasChanged bool)) error {
+// LoadPins imports the file at importPath, if there is one, and reads the policy. It logs a failure, which the polls of the
+// Service make up for: a worker without pins still gives right answers.
+func LoadPins(ctx context.Context, objects prefixpolicy.ControlObjects, importPath string, logger *slog.Logger) *Pins {
+	p := &Pins{policy: prefixpolicy.NewStore(objects), logger: logger, importPath: importPath}
+	p.poll(ctx)
+	return p
+}
+
+// GetPrefixes returns the pinned prefixes in order.
+func (p *Pins) GetPrefixes() []object.Path { return p.policy.GetLatest().GetPinnedPrefixes() }
+
+// poll must not run concurrently with itself.
+func (p *Pins) poll(ctx context.Context) {
+	if p.importPath != "" {
+		err := p.policy.ImportPinsFile(ctx, p.importPath)
+		if err != nil {
+			p.logger.Warn("cannot import the pins of an earlier release", "path", p.importPath, "error", err)
+		}
+		if _, isStoreError := errors.AsType[*object.Error](err); !isStoreError {
+			p.importPath = ""
+		}
+	}
+	if err := p.policy.Refresh(ctx); err != nil && ctx.Err() == nil {
+		p.logger.Warn("cannot read the pins", "error", err)
+	}
+}
+
+func (s *Service) pollPinsPeriodically(ctx context.Context) {
+	for clock.Sleep(ctx, policyPollInterval) == nil {
+		s.pins.poll(ctx)
+		_ = s.applyPins(ctx) // The next poll repeats it.
+	}
+}
+
+// applyPins pins and unpins the cached blocks by the latest policy.
+func (s *Service) applyPins(ctx context.Context) error {
 	if err := s.walkSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.walkSlot.Release(1)
-	if !change() {
+	prefixes := s.pins.GetPrefixes()
+	if slices.Equal(prefixes, s.appliedPrefixes) {
 		return nil
 	}
-	s.cache.TimeDiskOperation(s.pins.save)
-	// The rules are in force, so the blocks must follow even if the caller has left.
-	return s.cache.SetPinnedPrefixes(context.WithoutCancel(ctx), s.pins.GetPrefixes())
+	s.appliedPrefixes = prefixes
+	// The policy is in force, so the blocks must follow even if the caller has left.
+	return s.cache.SetPinnedPrefixes(context.WithoutCancel(ctx), prefixes)
 }
 
-func (s *Service) serveExchangePins(ctx context.Context, _ *auth.Key, rules []pinRule) ([]pinRule, error) {
-	err := s.applyRules(ctx, rules)
-	return s.pins.getRules(), err
-}
-
-func (s *Service) exchangePins(ctx context.Context, address string) error {
-	remote := s.workers.GetRemote(address)
-	if remote == nil {
-		return nil // address is this worker's
+func (s *Service) serveRefreshPins(ctx context.Context, _ *auth.Key, _ struct{}) (struct{}, error) {
+	if err := s.pins.policy.Refresh(ctx); err != nil {
+		return struct{}{}, err
 	}
-	rules, err := native.CallMethod[[]pinRule](ctx, remote, exchangePinsCall, s.pins.getRules())
-	if err != nil {
-		return err
-	}
-	return s.applyRules(ctx, rules)
-}
-
-// SharePins gives the rules to every member that answers in time. A worker that leaves can be the only one with them.
-func (s *Service) SharePins(ctx context.Context) {
-	if len(s.pins.getRules()) == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, pinExchangeTimeout)
-	defer cancel()
-	_ = callMembers(ctx, s.workers.Ring().Members, func(ctx context.Context, _ int, address string) error {
-		_ = s.exchangePins(ctx, address) // An error would cancel the other exchanges.
-		return nil
-	})
-}
-
-func (s *Service) exchangePinsPeriodically(ctx context.Context) {
-	for clock.Sleep(ctx, pinExchangeInterval) == nil {
-		others := slices.DeleteFunc(slices.Clone(s.workers.Ring().Members), func(member ring.Member) bool {
-			return s.workers.GetRemote(member.Address) == nil
-		})
-		if len(others) > 0 {
-			exchangeCtx, cancel := context.WithTimeout(ctx, pinExchangeTimeout)
-			_ = s.exchangePins(exchangeCtx, others[rand.N(len(others))].Address) // a later exchange repeats it
-			cancel()
-		}
-	}
+	return struct{}{}, s.applyPins(ctx)
 }
 
 type pinRequest struct {
@@ -86,38 +86,36 @@ type pinRequest struct {
 	IsPinned bool
 }
 
-// servePin returns once every worker has applied the change.
+// servePin returns once the store has the change, and every member has applied it.
 func (s *Service) servePin(ctx context.Context, caller *auth.Key, request pinRequest) (struct{}, error) {
 	for _, prefix := range request.Prefixes {
 		if err := native.AuthorizePrefix(caller, auth.Write, prefix); err != nil {
 			return struct{}{}, err
 		}
 	}
-	exchangeWithAll := func() error {
-		err := callMembers(ctx, s.workers.Ring().Members, func(ctx context.Context, _ int, address string) error {
-			return s.exchangePins(ctx, address)
-		})
-		if err != nil {
-			return toObjectError(err)
+	edit := func(document *prefixpolicy.Document) error {
+		return document.SetPinned(request.Prefixes, request.IsPinned)
+	}
+	if err := s.pins.policy.Update(ctx, edit); err != nil {
+		return struct{}{}, err
+	}
+	err := callMembers(ctx, s.workers.Ring().Members, func(ctx context.Context, _ int, address string) error {
+		remote := s.workers.GetRemote(address)
+		if remote == nil { // address is this worker's
+			return s.applyPins(ctx)
 		}
-		return nil
+		_, err := native.CallMethod[struct{}](ctx, remote, refreshPinsCall, struct{}{})
+		return err
+	})
+	if err != nil {
+		return struct{}{}, toObjectError(err)
 	}
-	// The new rules must have a higher revision than every rule that any worker has.
-	if err := exchangeWithAll(); err != nil {
-		return struct{}{}, err
-	}
-	if pinCount := len(slices.Compact(slices.Sorted(slices.Values(append(s.pins.GetPrefixes(),
-		request.Prefixes...))))); request.IsPinned && pinCount > MaxPinCount {
-		return struct{}{}, object.ErrInvalidArgument.Withf("%d prefixes would be pinned, the limit is %d",
-			pinCount, MaxPinCount)
-	}
-	if err := s.changePins(ctx, func() bool { return s.pins.addRules(request.Prefixes, request.IsPinned) }); err != nil {
-		return struct{}{}, err
-	}
-	return struct{}{}, exchangeWithAll()
+	return struct{}{}, nil
 }
 
-func (s *Service) serveListPins(_ context.Context, caller *auth.Key, _ struct{}) ([]object.Path, error) {
-	return slices.DeleteFunc(s.pins.GetPrefixes(),
-		func(prefix object.Path) bool { return !caller.Allows(auth.Read, prefix) }), nil
+func (s *Service) serveListPins(ctx context.Context, caller *auth.Key, _ struct{}) ([]object.Path, error) {
+	if err := s.pins.policy.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(s.pins.GetPrefixes(), func(prefix object.Path) bool { return !caller.Allows(auth.Read, prefix) }), nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -19,8 +20,8 @@ import (
 )
 
 const (
-	loadCall, usageCall, evictCall          = "preload", "cache-usage", "evict"
-	pinCall, listPinsCall, exchangePinsCall = "pin", "list-pins", "exchange-pins"
+	loadCall, usageCall, evictCall         = "preload", "cache-usage", "evict"
+	pinCall, listPinsCall, refreshPinsCall = "pin", "list-pins", "refresh-pins"
 
 	// A worker loads at most loadSlots small objects at once. A full run takes fullRunSlots of them.
 	loadSlots, fullRunSlots = 256, 16
@@ -35,9 +36,13 @@ type Service struct {
 	workers *router.Router
 	pins    *Pins
 
+	getDiskStallTime func() time.Duration
+
 	loadSlots *semaphore.Weighted
 	// walkSlot lets one call at a time walk the whole cache.
 	walkSlot *semaphore.Weighted
+	// appliedPrefixes are the pins of the cache. walkSlot guards them.
+	appliedPrefixes []object.Path
 	// searchedRefusalCount is the cache's count of refused pins at the last search for deleted objects.
 	searchedRefusalCount atomic.Int64
 
@@ -45,23 +50,23 @@ type Service struct {
 	background sync.WaitGroup
 }
 
-// StartService adds the calls to server, before Serve, and starts keeping pins equal to those of the other workers.
+// StartService adds the calls to server, before Serve, and starts polling the pins. cache has those of pins.
 func StartService(
 	server *native.Server, reads *datapath.Service, cache *blockcache.Cache, workers *router.Router, pins *Pins,
 ) *Service {
 	s := &Service{
 		reads: reads, cache: cache, workers: workers, pins: pins, loadSlots: semaphore.NewWeighted(loadSlots),
-		walkSlot: semaphore.NewWeighted(1),
+		walkSlot: semaphore.NewWeighted(1), appliedPrefixes: pins.GetPrefixes(), getDiskStallTime: cache.GetDiskStallTime,
 	}
 	native.RegisterMethod(server, loadCall, auth.Read, withDiskTimeout(s, s.serveLoad))
 	native.RegisterMethod(server, usageCall, auth.Read, withDiskTimeout(s, s.serveUsage))
 	native.RegisterMethod(server, evictCall, auth.Read, withDiskTimeout(s, s.serveEvict))
 	native.RegisterMethod(server, pinCall, auth.Read, withDiskTimeout(s, s.servePin))
 	native.RegisterMethod(server, listPinsCall, auth.Read, s.serveListPins)
-	native.RegisterMethod(server, exchangePinsCall, native.PeerOnly, withDiskTimeout(s, s.serveExchangePins))
+	native.RegisterMethod(server, refreshPinsCall, native.PeerOnly, withDiskTimeout(s, s.serveRefreshPins))
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(context.Background())
-	s.background.Go(func() { s.exchangePinsPeriodically(ctx) })
+	s.background.Go(func() { s.pollPinsPeriodically(ctx) })
 	s.background.Go(func() { s.freePinnedSpacePeriodically(ctx) })
 	return s
 }

@@ -1,0 +1,123 @@
+package prefixpolicy
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"reflect"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/store"
+)
+
+// maxAttempts bounds the attempts of one Update that lose a race or meet a transient error.
+const maxAttempts = 10
+
+// ControlObjects reads and writes the objects under the control prefix, once for each call.
+type ControlObjects interface {
+	// ReadObject returns object.ErrNotModified if the object has knownETag, and object.ErrNotFound if it is absent.
+	ReadObject(ctx context.Context, name object.Path, knownETag object.ETag) ([]byte, object.ETag, error)
+	// WriteObject requires that the object has expectedETag, or that it is absent if expectedETag is zero.
+	WriteObject(ctx context.Context, name object.Path, data []byte, expectedETag object.ETag) (object.ETag, error)
+}
+
+// Store is a worker's access to the Document. It is safe for concurrent use.
+type Store struct {
+	objects ControlObjects
+	// requestSlot lets one request run at a time, so latest never returns to an earlier answer of the store.
+	requestSlot *semaphore.Weighted
+	latest      atomic.Pointer[storedDocument]
+}
+
+type storedDocument struct {
+	Document
+	etag object.ETag
+}
+
+// NewStore returns a Store that has no rules until its first Refresh or Update.
+func NewStore(objects ControlObjects) *Store {
+	s := &Store{objects: objects, requestSlot: semaphore.NewWeighted(1)}
+	s.latest.Store(new(storedDocument))
+	return s
+}
+
+// GetLatest returns the Document that was last read or written. The caller must not modify it.
+func (s *Store) GetLatest() Document { return s.latest.Load().Document }
+
+// Refresh makes GetLatest return a Document that the store has held since the call.
+func (s *Store) Refresh(ctx context.Context) error {
+	return s.Update(ctx, func(*Document) error { return nil })
+}
+
+// Update applies edit to the store's Document, and writes the result if it differs. It can call edit several times, also on
+// a Document that an earlier attempt has written, so edit must be idempotent.
+func (s *Store) Update(ctx context.Context, edit func(*Document) error) error {
+	if err := s.requestSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.requestSlot.Release(1)
+	for attempt := 1; ; attempt++ {
+		err := s.tryUpdate(ctx, edit)
+		if !isTransient(err) {
+			return err
+		}
+		if attempt == maxAttempts || store.WaitBeforeRetry(ctx, attempt) != nil {
+			return object.ErrUnavailable.Withf("access %s under the control prefix: %v", ObjectName, err)
+		}
+	}
+}
+
+func isTransient(err error) bool {
+	failure, isStoreError := errors.AsType[*object.Error](err)
+	if !isStoreError {
+		return false
+	}
+	// A conditional PUT of an object that was deleted meanwhile gets 404.
+	hasLostRace := errors.Is(err, object.ErrPreconditionFailed) || errors.Is(err, object.ErrConflict) || errors.Is(err, object.ErrNotFound)
+	return hasLostRace || failure.Status >= http.StatusInternalServerError
+}
+
+func (s *Store) tryUpdate(ctx context.Context, edit func(*Document) error) error {
+	if err := s.read(ctx); err != nil {
+		return err
+	}
+	previous := s.latest.Load()
+	next := previous.clone()
+	if err := edit(&next); err != nil || reflect.DeepEqual(next, previous.clone()) {
+		return err
+	}
+	next.FormatVersion, next.Version = FormatVersion, next.Version+1
+	data, err := json.Marshal(next)
+	if err != nil {
+		return err
+	}
+	etag, err := s.objects.WriteObject(ctx, ObjectName, data, previous.etag)
+	if err == nil {
+		s.latest.Store(&storedDocument{next, etag})
+	}
+	return err
+}
+
+func (s *Store) read(ctx context.Context) error {
+	data, etag, err := s.objects.ReadObject(ctx, ObjectName, s.latest.Load().etag)
+	switch {
+	case errors.Is(err, object.ErrNotModified):
+		return nil
+	case errors.Is(err, object.ErrNotFound):
+		s.latest.Store(new(storedDocument))
+		return nil
+	case err != nil:
+		return err
+	}
+	document, err := decodeDocument(data)
+	if err != nil {
+		return object.ErrInvalidArgument.Withf("%s under the control prefix is not valid: %v; restore it, or delete it and lose its rules",
+			ObjectName, err)
+	}
+	s.latest.Store(&storedDocument{document, etag})
+	return nil
+}
