@@ -22,7 +22,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
@@ -251,19 +250,6 @@ func TestKeyThatMinIODoesNotListIsReadable(t *testing.T) {
 	}
 }
 
-func TestKnownIssueKeyUnderObjectIsNotListedOnMinIO(t *testing.T) {
-	external := startMinIOServer(t, t.TempDir())
-	client := storetest.Dial(t, external.Endpoint, external.AccessKeyID, external.Secret)
-	s := storetest.Session{T: t, Backend: client, Bucket: "data", Name: "minio"}
-	s.ExpectError("CreateBucket", client.CreateBucket(t.Context(), s.Bucket), nil)
-	s.Put("d/out", "") // Before its probe, client writes as a direct writer does.
-	s.Put("d/out/part", "")
-	_, err := store.Probe(t.Context(), client, s.Path("control/"))
-	s.ExpectError("Probe", err, nil)
-	entries, err := s.TryList(s.NewListRequest("d/", ""))
-	knownissue.Check(t, err != nil || len(entries) == 2, "a listing has every key, or fails")
-}
-
 func TestClusterOnMinIO(t *testing.T) {
 	external := startMinIOServer(t, t.TempDir())
 	client := storetest.Dial(t, external.Endpoint, external.AccessKeyID, external.Secret)
@@ -286,6 +272,15 @@ func TestClusterOnMinIO(t *testing.T) {
 		clustertest.RunCommand(t, cluster, "cp", "-r", "s3://"+string(direct.Path("tree/")), "s3://"+string(direct.Path("copy/")))
 		for _, name := range []string{"part", "_SUCCESS"} {
 			expectProperties(direct, "copy/"+name, options.Properties)
+		}
+	})
+	t.Run("KeyUnderObjectIsListedAsByTheStore", func(t *testing.T) {
+		cached, direct := dialSessions(t, cluster)
+		direct.Put("d/out", "") // Without a probe, the store's client does not refuse such keys.
+		direct.Put("d/out/part", "content")
+		for _, s := range []storetest.Session{direct, cached} {
+			s.ExpectNames(s.NewListRequest("d/", ""), "d/out")
+			s.ExpectContent("d/out/part", "content")
 		}
 	})
 	t.Run("PropertiesAreKept", func(t *testing.T) { checkPropertiesAreKept(t, cluster, testProperties) })
