@@ -3,9 +3,9 @@ package s3api
 import (
 	"encoding/base64"
 	"encoding/binary"
-	"encoding/xml"
 	"hash/crc32"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -22,17 +22,18 @@ type CompleteRequest struct {
 	checksums map[string][]string
 }
 
+// listedPartElements are those that a client repeats if it sends back the rows of ListParts. The ETag implies them.
+var listedPartElements = []string{"Size", "LastModified"}
+
 // ParseCompleteRequest decodes the body of CompleteMultipartUpload.
 func ParseCompleteRequest(body io.Reader) (request CompleteRequest, err error) {
 	var document struct {
 		Parts []struct {
 			PartNumber int
 			ETag       string
-			Others     []struct {
-				XMLName xml.Name
-				Text    string `xml:",chardata"`
-			} `xml:",any"`
+			Others     []element `xml:",any"`
 		} `xml:"Part"`
+		Others []element `xml:",any"`
 	}
 	if err := decodeDocument(body, &document, MaxPartNumber); err != nil {
 		return request, err
@@ -52,14 +53,16 @@ func ParseCompleteRequest(body io.Reader) (request CompleteRequest, err error) {
 		request.Parts = append(request.Parts, object.Part{
 			Number: part.PartNumber, Fingerprint: object.Fingerprint{ETag: object.ParseETag(part.ETag)},
 		})
-		for _, element := range part.Others {
-			if algorithm, ok := strings.CutPrefix(strings.ToLower(element.XMLName.Local), "checksum"); ok &&
-				element.Text != "" {
-				request.checksums[algorithm] = append(request.checksums[algorithm], element.Text)
+		for _, other := range part.Others {
+			switch algorithm, isChecksum := strings.CutPrefix(strings.ToLower(other.XMLName.Local), "checksum"); {
+			case isChecksum && other.Text != "":
+				request.checksums[algorithm] = append(request.checksums[algorithm], other.Text)
+			case !isChecksum && !slices.Contains(listedPartElements, other.XMLName.Local):
+				return request, rejectElements(other)
 			}
 		}
 	}
-	return request, nil
+	return request, rejectElements(document.Others...)
 }
 
 // Verify checks the headers that describe the assembled object: its size and its checksum. The checksum is derived
@@ -133,7 +136,7 @@ func (r *CompleteRequest) verifyChecksum(header http1.Header, sizes []int64) err
 	}
 	encode := base64.StdEncoding.EncodeToString
 	if strings.TrimSuffix(header.Value, "-"+strconv.Itoa(len(r.Parts))) == encode(composite.Sum(nil)) ||
-		isCRC && header.Value == encode(binary.BigEndian.AppendUint64(nil, wholeCRC)[8-composite.Size():]) {
+		(isCRC && header.Value == encode(binary.BigEndian.AppendUint64(nil, wholeCRC)[8-composite.Size():])) {
 		return nil
 	}
 	return ErrBadDigest.Withf("%s does not match the checksums of the parts", header.Name)

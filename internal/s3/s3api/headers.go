@@ -15,54 +15,14 @@ import (
 // MaxMetadataSize is S3's limit on the names and values of an object's user metadata, in bytes.
 const MaxMetadataSize = 2048
 
-const metadataPrefix = "x-amz-meta-"
+const (
+	metadataPrefix         = "x-amz-meta-"
+	sourceVersionSeparator = "?versionId="
+)
 
 // standardAttributes are the headers, other than user metadata, that are stored with an object.
 var standardAttributes = []string{
 	"cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires",
-}
-
-// unsupportedHeaders maps the prefix of a header name, after "x-amz-", to the values that ask for the default behavior.
-var unsupportedHeaders = []struct {
-	prefix        string
-	defaultValues []string
-}{
-	{"acl", []string{"private", "bucket-owner-full-control"}},
-	{"bucket-object-lock-enabled", []string{"false", "False"}},
-	{"copy-source-server-side-encryption", nil},
-	{"expected-bucket-owner", nil},
-	{"grant-", nil},
-	{"if-match-", nil},
-	{"mfa", nil},
-	{"object-lock-", nil},
-	{"object-ownership", []string{"BucketOwnerEnforced"}},
-	{"rename-source", nil},
-	{"server-side-encryption-customer-", nil},
-	{"source-expected-bucket-owner", nil},
-	{"website-redirect-location", nil},
-	{"write-offset-bytes", nil},
-}
-
-// CheckHeaders returns ErrNotImplemented if a header asks for a feature that the endpoint does not have, and
-// ErrInvalidArgument for a condition that no store could be sent.
-func (r *Request) CheckHeaders() error {
-	for _, header := range r.Headers {
-		if strings.HasSuffix(header.Name, "if-match") || strings.HasSuffix(header.Name, "if-none-match") {
-			if err := object.ValidateETagLists(header.Value); err != nil {
-				return err
-			}
-		}
-		name, isAmazon := strings.CutPrefix(header.Name, "x-amz-")
-		if !isAmazon || name == "date" || name == "content-sha256" || header.Value == "" {
-			continue
-		}
-		for _, unsupported := range unsupportedHeaders {
-			if strings.HasPrefix(name, unsupported.prefix) && !slices.Contains(unsupported.defaultValues, header.Value) {
-				return object.ErrNotImplemented.Withf("header %s asks for functionality that is not implemented", header.Name)
-			}
-		}
-	}
-	return nil
 }
 
 // ParseAttributes returns the headers to store with an object.
@@ -96,11 +56,21 @@ func (r *Request) ParseAttributes() (object.Attributes, error) {
 
 // ParseProperties returns the storage class, encryption, tags and ACL that a write asks for.
 func (r *Request) ParseProperties() (object.Properties, error) {
-	properties := object.ParseProperties(r.Headers.Get)
+	properties := object.ParseProperties(r.joinHeaders)
 	if properties.ACL == "private" { // It is every object's default, and some stores reject the header.
 		properties.ACL = ""
 	}
 	return properties, properties.Validate()
+}
+
+// joinHeaders returns the values of a repeated header as one list, so that none is dropped.
+func (r *Request) joinHeaders(name string) (list string) {
+	for _, header := range r.Headers {
+		if header.Name == name {
+			list = r.joinList(list, header.Value)
+		}
+	}
+	return list
 }
 
 // ParseDirective reports whether the header name, such as x-amz-metadata-directive, is REPLACE.
@@ -208,10 +178,15 @@ func (r *Request) ParseWriteConditions() object.WriteConditions {
 	return object.WriteConditions{IfMatch: conditions.IfMatch, IfNoneMatch: conditions.IfNoneMatch}
 }
 
+// HasSourceVersionID reports whether x-amz-copy-source names a version.
+func (r *Request) HasSourceVersionID() bool {
+	return strings.Contains(r.Headers.Get("x-amz-copy-source"), sourceVersionSeparator)
+}
+
 // ParseCopySource reads the x-amz-copy-source headers.
 func (r *Request) ParseCopySource(now time.Time) (source object.CopySource, err error) {
 	header := r.Headers.Get("x-amz-copy-source")
-	escapedPath, versionID, hasVersion := strings.Cut(header, "?versionId=")
+	escapedPath, versionID, hasVersion := strings.Cut(header, sourceVersionSeparator)
 	if hasVersion {
 		if err := CheckVersionID(versionID); err != nil {
 			return source, err
@@ -234,7 +209,7 @@ func (r *Request) ParseCopySource(now time.Time) (source object.CopySource, err 
 
 // CheckVersionID accepts only the ID that S3 gives the objects of an unversioned bucket.
 func CheckVersionID(versionID string) error {
-	if versionID != "null" {
+	if versionID != object.NullVersionID {
 		return object.ErrNotImplemented.Withf(`versionId is %q, but only the current version ("null") is served`, versionID)
 	}
 	return nil

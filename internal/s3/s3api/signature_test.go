@@ -191,7 +191,7 @@ func FuzzAuthenticate(f *testing.F) {
 		if identity.Key != nil {
 			t.Fatalf("the request was authenticated, with error %v", err)
 		}
-		_ = request.CheckHeaders()
+		_, _ = request.ParseProperties()
 		if source, err := request.ParseCopySource(time.Now()); err == nil && source.Path.Validate() != nil {
 			t.Fatalf("copy source %q was accepted", source.Path)
 		}

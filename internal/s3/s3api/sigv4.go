@@ -35,6 +35,13 @@ type Identity struct {
 	payloadHash, timestamp, scope, signature string
 }
 
+// GetRegion returns the region for which the request is signed, or "" if its signature has none.
+func (i *Identity) GetRegion() string {
+	_, rest, _ := strings.Cut(i.scope, "/")
+	region, _, _ := strings.Cut(rest, "/")
+	return region
+}
+
 // signingKey is an HMAC-SHA256 key as its two padded blocks. crypto/hmac would allocate for each signature.
 type signingKey struct {
 	owner        *auth.Key
@@ -242,8 +249,8 @@ func (v *Verifier) checkTime(fields *signatureV4, now time.Time) error {
 func checkSignedHeaders(headers http1.Headers, signedNames []string) error {
 	for i := range headers {
 		name := headers[i].Name
-		if (name == "host" || strings.HasPrefix(name, "x-amz-") && name != "x-amz-content-sha256") &&
-			!slices.Contains(signedNames, name) {
+		needsSignature := name == "host" || (strings.HasPrefix(name, "x-amz-") && name != "x-amz-content-sha256")
+		if needsSignature && !slices.Contains(signedNames, name) {
 			return object.ErrAccessDenied.Withf("header %s is not signed", name)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 const (
 	MaxPartNumber     = 10000
 	MaxDeleteKeyCount = 1000
+	maxBucketTagCount = 50
 )
 
 // Document is an XML response under construction. encoding/xml would replace the control characters of a key, and
@@ -139,12 +140,28 @@ type DeleteRequest struct {
 	XMLName xml.Name `xml:"Delete"`
 	Quiet   bool
 	Objects []DeleteTarget `xml:"Object"`
+	Others  []element      `xml:",any"`
 }
 
 // DeleteTarget is one key of DeleteObjects, with its optional conditions.
 type DeleteTarget struct {
 	Key, ETag, LastModifiedTime, Size string
-	VersionID                         string `xml:"VersionId"`
+	VersionID                         string    `xml:"VersionId"`
+	Others                            []element `xml:",any"`
+}
+
+// element is a child for which a request document has no field.
+type element struct {
+	XMLName xml.Name
+	Text    string `xml:",chardata"`
+}
+
+// rejectElements fails unless elements is empty, because the request would succeed without their meaning.
+func rejectElements(elements ...element) error {
+	if len(elements) > 0 {
+		return object.ErrNotImplemented.Withf("the XML element %s is not implemented", elements[0].XMLName.Local)
+	}
+	return nil
 }
 
 // maxTagsPerItem bounds the tags of one key or part, and so the memory that a document of empty elements decodes to.
@@ -173,5 +190,20 @@ func ParseDeleteRequest(body io.Reader) (request DeleteRequest, err error) {
 	if keyCount := len(request.Objects); keyCount == 0 || keyCount > MaxDeleteKeyCount {
 		return request, ErrMalformedXML.Withf("the request has %d keys, expected 1 to %d", keyCount, MaxDeleteKeyCount)
 	}
-	return request, nil
+	for _, target := range request.Objects {
+		request.Others = append(request.Others, target.Others...)
+	}
+	return request, rejectElements(request.Others...)
+}
+
+// ParseLocationConstraint decodes the body of CreateBucket.
+func ParseLocationConstraint(body io.Reader) (string, error) {
+	var document struct {
+		LocationConstraint string
+		Others             []element `xml:",any"`
+	}
+	if err := decodeDocument(body, &document, maxBucketTagCount); err != nil {
+		return "", err
+	}
+	return document.LocationConstraint, rejectElements(document.Others...)
 }

@@ -100,6 +100,13 @@ func (b *recordingBackend) ListBuckets(context.Context) ([]object.Bucket, error)
 
 func (b *recordingBackend) HeadBucket(context.Context, string) error { return nil }
 
+func (b *recordingBackend) GetVersioning(_ context.Context, bucket string) (versioning object.Versioning, _ error) {
+	if bucket == "versioned" {
+		versioning.Status = "Suspended"
+	}
+	return versioning, nil
+}
+
 func (b *recordingBackend) ListUploads(context.Context, object.Path) ([]object.PendingUpload, error) {
 	return append([]object.PendingUpload{}, b.uploads...), nil
 }

@@ -2,12 +2,12 @@ package s3server
 
 import (
 	"cmp"
-	"io"
 	"net/http"
 	"slices"
 	"strings"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/s3/s3api"
 )
 
 const maxBucketsPerPage = 10000
@@ -25,6 +25,9 @@ func (c *call) listBuckets(object.Path) error {
 	buckets = slices.DeleteFunc(buckets, func(bucket object.Bucket) bool {
 		return !c.identity.Key.AllowsBucket(bucket.Name) || !strings.HasPrefix(bucket.Name, prefix) || bucket.Name <= token
 	})
+	if region := c.request.Query.Get("bucket-region"); region != "" && region != c.server.config.Region {
+		buckets = nil // The endpoint presents every bucket in its own region.
+	}
 	slices.SortFunc(buckets, func(a, b object.Bucket) int { return cmp.Compare(a.Name, b.Name) })
 	document := c.startDocument(http.StatusOK, "ListAllMyBucketsResult")
 	document.Bytes = append(document.Bytes, ownerElement...)
@@ -57,13 +60,20 @@ func (c *call) headBucket(root object.Path) error {
 	return nil
 }
 
-// createBucket discards the location constraint: the backend creates buckets in its own region.
+// createBucket uses the backend's region. S3 requires a request to repeat the region of its endpoint as the location
+// constraint, so a constraint is a choice only if it differs from the region of the signature.
 func (c *call) createBucket(root object.Path) error {
-	body, err := c.openBody(maxDocumentSize)
-	if err != nil {
+	err := c.withDocument(func(body *s3api.Body) error {
+		if body.Size == 0 {
+			return nil
+		}
+		region, err := s3api.ParseLocationConstraint(body)
+		if err == nil && region != "" && region != c.identity.GetRegion() {
+			return object.ErrNotImplemented.Withf("LocationConstraint is %q, but a bucket can be created only in the store's region", region)
+		}
 		return err
-	}
-	if _, err := io.Copy(io.Discard, body); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	return c.sendOutcome(http.StatusOK, c.backend.CreateBucket(c.ctx, root.Bucket()))
@@ -73,24 +83,14 @@ func (c *call) deleteBucket(root object.Path) error {
 	return c.sendOutcome(http.StatusNoContent, c.backend.DeleteBucket(c.ctx, root.Bucket()))
 }
 
-func (c *call) sendBucketProperty(root object.Path, element, text string) error {
+func (c *call) getBucketLocation(root object.Path) error {
 	if err := c.backend.HeadBucket(c.ctx, root.Bucket()); err != nil {
 		return err
 	}
-	c.startDocument(http.StatusOK, element).AppendText(text)
-	c.endDocument(element)
-	return nil
-}
-
-func (c *call) getBucketLocation(root object.Path) error {
-	constraint := c.server.config.Region
-	if constraint == defaultRegion {
-		constraint = ""
+	document := c.startDocument(http.StatusOK, "LocationConstraint")
+	if region := c.server.config.Region; region != defaultRegion {
+		document.AppendText(region)
 	}
-	return c.sendBucketProperty(root, "LocationConstraint", constraint)
-}
-
-// getBucketVersioning reports an unversioned bucket, which is how the endpoint presents every bucket.
-func (c *call) getBucketVersioning(root object.Path) error {
-	return c.sendBucketProperty(root, "VersioningConfiguration", "")
+	c.endDocument("LocationConstraint")
+	return nil
 }

@@ -29,6 +29,9 @@ func (c *call) deleteObject(path object.Path) error {
 func (c *call) deleteObjects(bucketRoot object.Path) error {
 	return c.withDocument(func(body *s3api.Body) error {
 		request, err := s3api.ParseDeleteRequest(body)
+		if err == nil {
+			err = c.checkDeletedVersions(&request)
+		}
 		if err != nil {
 			return err
 		}

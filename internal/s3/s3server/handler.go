@@ -54,7 +54,7 @@ func (s *Server) newHandler(connection *http1.Connection) http1.Handler {
 
 // countConnection reports whether keyID, which is empty for an unauthenticated request, may keep the connection open.
 func (h *handler) countConnection(keyID string) (ok bool) {
-	if h.isAuthenticated || h.isCounted && keyID == "" {
+	if h.isAuthenticated || (h.isCounted && keyID == "") {
 		return true
 	}
 	h.share.Release()
@@ -225,7 +225,7 @@ func (h *handler) runCall(c *call) (err error) {
 	if err := c.authorize(definition, path); err != nil {
 		return err
 	}
-	if err := request.CheckHeaders(); err != nil {
+	if err := c.checkHeaders(definition.access == auth.Write); err != nil {
 		return err
 	}
 	if cached := h.contexts[c.operation]; cached == nil || cached.keyID.(string) != c.identity.Key.ID {
@@ -248,6 +248,9 @@ func (h *handler) runCall(c *call) (err error) {
 		if err := config.BeforeOperation(c.ctx, c.operation, path); err != nil {
 			return err
 		}
+	}
+	if err := c.checkVersionParameter(); err != nil {
+		return err
 	}
 	return definition.serve(c, path)
 }

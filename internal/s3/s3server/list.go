@@ -38,6 +38,9 @@ func (c *call) listPage(request object.ListRequest) (object.ListPage, error) {
 	}
 	page, err := c.backend.List(c.ctx, request)
 	if err == nil {
+		err = c.checkRestoreStatus(&page)
+	}
+	if err == nil {
 		c.noteListing(&request, &page)
 	}
 	return page, err
@@ -174,7 +177,7 @@ func (c *call) listObjectsV1(prefix object.Path) error {
 	return nil
 }
 
-// listObjectVersions shows each object as the only version of an unversioned bucket.
+// listObjectVersions lists each object as the only version of a bucket that checkVersionParameter has found unversioned.
 func (c *call) listObjectVersions(prefix object.Path) error {
 	request, err := c.parseListRequest(prefix, "key-marker", "max-keys")
 	if err != nil {

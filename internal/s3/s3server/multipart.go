@@ -136,7 +136,6 @@ func (c *call) listParts(path object.Path) error {
 	page := parts[:min(len(parts), maxParts)]
 	document := c.startUploadDocument("ListPartsResult", path)
 	document.AddText("UploadId", upload.ID)
-	document.AddText("StorageClass", "STANDARD")
 	document.AddInteger("PartNumberMarker", int64(marker))
 	document.AddInteger("MaxParts", int64(maxParts))
 	document.AddBoolean("IsTruncated", len(page) > 0 && len(page) < len(parts))
@@ -173,7 +172,7 @@ func selectUploads(
 	})
 	return slices.DeleteFunc(slices.Compact(uploads), func(upload object.PendingUpload) bool {
 		key := upload.Path.Key()
-		return key < keyMarker || key == keyMarker && (idMarker == "" || upload.ID <= idMarker)
+		return key < keyMarker || (key == keyMarker && (idMarker == "" || upload.ID <= idMarker))
 	})
 }
 
@@ -207,7 +206,6 @@ func (c *call) listUploads(prefix object.Path) error {
 		document.Open("Upload")
 		document.AddKey("Key", upload.Path.Key())
 		document.AddText("UploadId", upload.ID)
-		document.AddText("StorageClass", "STANDARD")
 		document.AddTime("Initiated", upload.InitiatedAt.Unix())
 		document.Close("Upload")
 		if !c.flushDocument() {

@@ -68,7 +68,7 @@ func (c *call) endDocument(root string) {
 }
 
 func (c *call) sendError(err error) {
-	if c.exchange.HasSent() && !c.hasSentWhitespace || errors.Is(err, ErrDropConnection) {
+	if (c.exchange.HasSent() && !c.hasSentWhitespace) || errors.Is(err, ErrDropConnection) {
 		c.status = 0
 		c.exchange.Abort()
 		return

@@ -118,7 +118,10 @@ func (c *call) parseCopySource() (object.CopySource, error) {
 	if err != nil {
 		return source, err
 	}
-	return source, c.checkAccess(auth.Read, source.Path)
+	if err = c.checkAccess(auth.Read, source.Path); err == nil && c.request.HasSourceVersionID() {
+		err = c.checkUnversioned(source.Path.Bucket())
+	}
+	return source, err
 }
 
 func (c *call) copyObject(path object.Path) error {
