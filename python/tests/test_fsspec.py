@@ -341,3 +341,15 @@ def test_exclusive_put_replaces_no_object(client, file_system, directory, tmp_pa
     with pytest.raises(FileExistsError):
         file_system.put_file(str(source), directory + "/new", CompetingCallback(), mode="create")
     assert client.read_batch([directory + "/new", directory + "/other"]) == [b"first", b"second"]
+
+
+@pytest.mark.parametrize("name", ["part", "_SUCCESS"])
+@pytest.mark.parametrize("method", ["move", "mv"])
+def test_move_keeps_the_metadata(cluster, client, file_system, directory, name, method):
+    cluster.write_with_metadata(source := f"{directory}/old/{name}", b"data")
+    expected, destination = cluster.get_metadata(source), f"{directory}/new/{name}"
+    if method == "move":
+        client.move(source, destination)
+    else:
+        file_system.mv(directory + "/old", directory + "/new", recursive=True)
+    assert cluster.get_metadata(destination) == expected
