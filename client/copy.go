@@ -13,8 +13,6 @@ import (
 const (
 	// maxCopySize is S3's limit on the source of one copy request.
 	maxCopySize = 5 << 30
-	// minCopyPartSize is the smallest part size of a multipart copy.
-	minCopyPartSize = 256 << 20
 	// maxConflictCount bounds the repetitions of a multipart copy whose destination other clients keep writing.
 	maxConflictCount = 32
 )
@@ -98,7 +96,7 @@ func (c *Client) copyVersion(ctx context.Context, destination, source Path, opti
 		Attributes: cmp.Or(options.Attributes, info.Attributes), Retention: options.Retention,
 		Inheritance: object.Inheritance{Path: source, IfMatch: info.ETag.Quoted(), Properties: options.KeptProperties | object.PropertyTags},
 	}
-	partSize := max(minCopyPartSize, (info.Size+maxPartCount-1)/maxPartCount)
+	partSize := object.ComputeCopyPartSize(info.Size, object.MinCopyPartSize)
 	for conflictCount := 1; ; conflictCount++ {
 		copied, err := c.copyParts(ctx, destination, source, info.Fingerprint, partSize, putOptions)
 		if err == nil && copied.ETag == options.ReplacedETag {
@@ -147,12 +145,8 @@ func (c *Client) copyParts(
 	if info.Size == 0 {
 		parts.sendPart(nil, func() {})
 	}
-	for offset := int64(0); offset < info.Size; offset += partSize {
-		parts.copyPart(object.CopySource{
-			Path: source, Conditions: object.ReadConditions{IfMatch: info.ETag.Quoted()},
-			// S3 refuses a range of a source of at most 5 MB.
-			Range: object.Range{IsSet: info.Size > partSize, Offset: offset, Length: min(partSize, info.Size-offset)},
-		})
+	for _, partSource := range object.SplitCopySource(source, info, partSize) {
+		parts.copyPart(partSource)
 	}
 	etag, err := parts.complete()
 	if err != nil {

@@ -1,7 +1,7 @@
 package object
 
 // ErrTrashCopyPending means that a mutation was not applied, because the version that it destroys is still being copied
-// to the trash. The copy continues, and a repeated request waits for it again.
+// to the trash. The copy continues, and a repeated request waits for it again. Only a router receives it.
 var ErrTrashCopyPending = &Error{"TrashCopyPending", 503, "the current version is being copied to the trash"}
 
 // TimeoutReporter is a Confirmer whose client can time out while it waits for a response.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -62,9 +61,8 @@ func checkSlowTrashCopy(f *fixture) {
 	hold := f.holdTrashCopies(emulator.FaultHoldRequest, "file")
 	waitForNative := storetest.Start(func() (struct{}, error) { return struct{}{}, f.native.TryDelete("file", unconditional) })
 	hold.Wait(1)
-	if err := f.workers[0].TryDelete("file", unconditional); err == nil || object.ToError(err).Status != http.StatusServiceUnavailable {
-		f.T.Fatalf("the S3 delete returned %v, expected status 503", err)
-	}
+	// This S3 client has the status of a 503 only in its message.
+	clustertest.RequireContains(f.T.(*testing.T), fmt.Sprint(f.workers[0].TryDelete("file", unconditional)), "503 ServiceUnavailable", "being copied to the trash")
 	f.store.ExpectContent("file", "content")
 	hold.Remove()
 	_, err := waitForNative()

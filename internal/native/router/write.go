@@ -23,9 +23,11 @@ func mutatePath[Result any](
 			result, err = call(service)
 			return err
 		})
-		canRepeat := errors.Is(err, object.ErrTrashCopyPending) && object.CanWaitWithoutLimit(confirmer)
-		if !canRepeat || (rewind != nil && !rewind()) {
+		if !errors.Is(err, object.ErrTrashCopyPending) {
 			return result, err
+		}
+		if !object.CanWaitWithoutLimit(confirmer) || (rewind != nil && !rewind()) {
+			return result, object.ErrUnavailable.Withf("%s", object.ToError(err).Message) // Clients know only this code.
 		}
 	}
 }

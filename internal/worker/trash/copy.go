@@ -2,7 +2,6 @@ package trash
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,36 +29,32 @@ func (s *sourceVersion) getEncryption() object.Properties {
 	return object.Properties{Encryption: s.Attributes.GetProperties().Encryption}
 }
 
-// copyWhole sends one CopyObject, which keeps the attributes and the tags.
-func (t *Trash) copyWhole(ctx context.Context, destination object.Path, source sourceVersion, conditions object.WriteConditions) (object.ETag, error) {
-	version, err := t.config.Store.Copy(ctx, destination,
-		object.CopySource{Path: source.path, Conditions: object.ReadConditions{IfMatch: source.ETag.Quoted()}},
-		object.CopyOptions{PutOptions: object.PutOptions{Properties: source.getEncryption(), Conditions: conditions}})
-	return version.ETag, err
+// getUploadOptions returns the options that give an upload what CopyObject keeps.
+func (s *sourceVersion) getUploadOptions() object.PutOptions {
+	return object.PutOptions{
+		Attributes: s.Attributes, Properties: s.getEncryption(),
+		Inheritance: object.Inheritance{Path: s.path, IfMatch: s.ETag.Quoted(), Properties: object.PropertyTags},
+	}
 }
 
-// readUploadOptions returns the options that give an upload what CopyObject keeps.
-func (t *Trash) readUploadOptions(ctx context.Context, source sourceVersion) (object.PutOptions, error) {
-	options := object.PutOptions{Attributes: source.Attributes, Properties: source.getEncryption()}
-	tags, err := t.config.Store.ListTags(ctx, source.path)
-	if errors.Is(err, object.ErrNotImplemented) { // The store has no tags.
-		return options, nil
+// copyWhole sends one CopyObject, which keeps the tags, and every attribute but a redirect.
+func (t *Trash) copyWhole(ctx context.Context, destination object.Path, source sourceVersion, conditions object.WriteConditions) (object.ETag, error) {
+	options := object.CopyOptions{PutOptions: object.PutOptions{Properties: source.getEncryption(), Conditions: conditions}}
+	if source.Attributes.Get("x-amz-website-redirect-location") != "" {
+		options.ReplaceAttributes, options.Attributes = true, source.Attributes
 	}
-	options.Properties.Tags = object.EncodeTags(tags)
-	return options, err
+	version, err := t.config.Store.Copy(ctx, destination,
+		object.CopySource{Path: source.path, Conditions: object.ReadConditions{IfMatch: source.ETag.Quoted()}}, options)
+	return version.ETag, err
 }
 
 // copyInParts copies the parts of source to a new upload of destination, which complete commits. It aborts a failed upload.
 func (t *Trash) copyInParts(
 	ctx context.Context, destination object.Path, source sourceVersion, complete func(object.Upload, []object.Part) (object.ETag, error),
 ) (etag object.ETag, err error) {
-	options, err := t.readUploadOptions(ctx, source)
-	if err != nil {
-		return etag, err
-	}
 	upload := object.Upload{Path: destination}
 	if err := t.sendLimited(ctx, source.limitedName, func() (err error) {
-		upload.ID, err = t.config.Store.CreateUpload(ctx, destination, options)
+		upload.ID, err = t.config.Store.CreateUpload(ctx, destination, source.getUploadOptions())
 		return err
 	}); err != nil {
 		return etag, err

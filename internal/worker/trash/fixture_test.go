@@ -6,6 +6,10 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -64,6 +68,18 @@ func (b *lockedBuffer) String() string {
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	return newWorker(t, emulatortest.Start(t), Config{})
+}
+
+// newFixtureWithProxy sends the worker's store requests through intercept, whose next is the emulator.
+func newFixtureWithProxy(t *testing.T, intercept func(response http.ResponseWriter, request *http.Request, next http.Handler)) *fixture {
+	t.Parallel()
+	server := emulatortest.Start(t)
+	target, _ := url.Parse(server.Endpoint)
+	next := httputil.NewSingleHostReverseProxy(target)
+	next.ModifyResponse = func(response *http.Response) error { response.Header.Del("Date"); return nil } // The proxy sends its own.
+	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) { intercept(response, request, next) }))
+	t.Cleanup(proxy.Close)
+	return newWorker(t, server, Config{Store: newStoreClient(t, proxy.URL)})
 }
 
 // newWorker fills in config. The Writer may send unconditional mutations.

@@ -88,13 +88,8 @@ func (t *Trash) copyOut(
 			return t.copyWhole(ctx, destination, source, conditions)
 		})
 	case isSmall, capabilities.IgnoresCompleteConditions && source.Size <= maxPutSize:
-		putOptions, err := t.readUploadOptions(ctx, source)
-		if err != nil {
-			return object.ETag{}, err
-		}
 		return commit(writethrough.OperationPut, func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
-			putOptions.Conditions = conditions
-			return t.streamOut(ctx, destination, source, putOptions)
+			return t.streamOut(ctx, destination, source, conditions)
 		})
 	}
 	return t.copyInParts(ctx, destination, source, func(upload object.Upload, parts []object.Part) (object.ETag, error) {
@@ -105,7 +100,7 @@ func (t *Trash) copyOut(
 }
 
 // streamOut reads source, and writes it with one PUT.
-func (t *Trash) streamOut(ctx context.Context, destination object.Path, source sourceVersion, options object.PutOptions) (object.ETag, error) {
+func (t *Trash) streamOut(ctx context.Context, destination object.Path, source sourceVersion, conditions object.WriteConditions) (object.ETag, error) {
 	if err := t.waitForRateLimit(ctx, source.path); err != nil {
 		return object.ETag{}, err
 	}
@@ -114,5 +109,7 @@ func (t *Trash) streamOut(ctx context.Context, destination object.Path, source s
 		return object.ETag{}, err
 	}
 	defer result.Body.Close()
+	options := source.getUploadOptions()
+	options.Conditions = conditions
 	return t.config.Store.Put(ctx, destination, object.Body{Reader: result.Body, Size: result.Length}, options)
 }

@@ -169,7 +169,8 @@ func (t *Trash) copyVersion(ctx context.Context, task *copyTask) error {
 		}
 	}
 	etag, err := t.sendCopy(ctx, task)
-	isRejected := errors.Is(err, object.ErrPreconditionFailed) || errors.Is(err, object.ErrNotFound) || errors.Is(err, object.ErrInvalidRange)
+	isRejected := errors.Is(err, object.ErrPreconditionFailed) || errors.Is(err, object.ErrNotFound) ||
+		errors.Is(err, object.ErrSourceChanged) || errors.Is(err, object.ErrInvalidRange)
 	isUnverified := err == nil && etag != task.Version.ETag
 	if !isRejected && !isUnverified {
 		return err

@@ -4,11 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
-	"maps"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"strconv"
 	"strings"
 	"sync"
@@ -307,13 +303,33 @@ func TestCopyAndRestoreKeepMetadataTagsAndKey(t *testing.T) {
 				info, headErr := f.config.Store.Head(ctx, path)
 				tags, err := f.config.Store.ListTags(ctx, path)
 				f.check(errors.Join(headErr, err))
-				actual, headers := info.Attributes.GetProperties(), maps.Collect(info.Attributes.All())
+				actual, hasAttributes := info.Attributes.GetProperties(), true
+				for name, value := range attributes.All() {
+					hasAttributes = hasAttributes && info.Attributes.Get(name) == value
+				}
 				actual.Tags = object.EncodeTags(tags)
-				if actual != properties || headers["content-type"] != "text/csv" || headers["x-amz-meta-owner"] != "ingest" || f.readStored(path) != content {
+				if actual != properties || !hasAttributes || f.readStored(path) != content {
 					t.Errorf("%s has %+v, %q and %d bytes, expected %+v and the source's", path, actual, info.Attributes, info.Size, properties)
 				}
 			}
 		})
+	}
+}
+
+// CopyObject drops a redirect unless the request names it. The emulator has none, so a proxy adds one.
+func TestCopyNamesTheRedirect(t *testing.T) {
+	const header = "X-Amz-Website-Redirect-Location"
+	var sent atomic.Value
+	f := newFixtureWithProxy(t, func(response http.ResponseWriter, request *http.Request, next http.Handler) {
+		if request.Header.Get("X-Amz-Copy-Source") != "" {
+			sent.Store(request.Header.Get(header))
+		}
+		response.Header().Set(header, "/target")
+		next.ServeHTTP(response, request)
+	})
+	f.putDirectly(testPath, "a")
+	if _ = f.delete(testPath, object.RetainDefault); sent.Load() != "/target" {
+		t.Errorf("the copy has the redirect %q, expected /target", sent.Load())
 	}
 }
 
@@ -336,12 +352,8 @@ func TestDefaultLocationIsRateLimited(t *testing.T) {
 }
 
 func TestCopyBetweenRegionsIsRefused(t *testing.T) {
-	t.Parallel()
-	server := emulatortest.Start(t)
-	target, _ := url.Parse(server.Endpoint)
-	proxy := httputil.NewSingleHostReverseProxy(target)
 	var copyCount atomic.Int64
-	regions := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	f := newFixtureWithProxy(t, func(response http.ResponseWriter, request *http.Request, next http.Handler) {
 		if request.Header.Get("X-Amz-Copy-Source") != "" {
 			copyCount.Add(1)
 		}
@@ -351,10 +363,8 @@ func TestCopyBetweenRegionsIsRefused(t *testing.T) {
 			response.WriteHeader(http.StatusMovedPermanently)
 			return
 		}
-		proxy.ServeHTTP(response, request)
-	}))
-	defer regions.Close()
-	f := newWorker(t, server, Config{Store: newStoreClient(t, regions.URL)})
+		next.ServeHTTP(response, request)
+	})
 	f.putDirectly(testPath, "a")
 	f.expectError(f.delete(testPath, object.RetainDefault), ErrCopyFailed, "--trash test=LOCATION")
 	if copyCount.Load() > 0 || f.readStored(testPath) != "a" {

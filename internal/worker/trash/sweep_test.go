@@ -2,31 +2,21 @@ package trash
 
 import (
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
 )
 
 // newFixtureWithStoreClock returns a function that puts the store's Date ahead of the real time.
 func newFixtureWithStoreClock(t *testing.T) (f *fixture, setOffset func(time.Duration)) {
-	t.Parallel()
-	server := emulatortest.Start(t)
-	target, _ := url.Parse(server.Endpoint)
-	proxy := httputil.NewSingleHostReverseProxy(target)
 	var offset atomic.Int64
-	proxy.ModifyResponse = func(response *http.Response) error {
-		response.Header.Set("Date", time.Now().Add(time.Duration(offset.Load())).UTC().Format(http.TimeFormat))
-		return nil
-	}
-	shifted := httptest.NewServer(proxy)
-	t.Cleanup(shifted.Close)
-	return newWorker(t, server, Config{Store: newStoreClient(t, shifted.URL)}), func(duration time.Duration) { offset.Store(int64(duration)) }
+	f = newFixtureWithProxy(t, func(response http.ResponseWriter, request *http.Request, next http.Handler) {
+		response.Header().Set("Date", time.Now().Add(time.Duration(offset.Load())).UTC().Format(http.TimeFormat))
+		next.ServeHTTP(response, request)
+	})
+	return f, func(duration time.Duration) { offset.Store(int64(duration)) }
 }
 
 func TestCopiesExpireByTheStoreClock(t *testing.T) {
