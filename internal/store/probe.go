@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	probeAttemptCount   = 8
+	probeAttemptCount = 8
+	// probeCleanupTimeout is how long the deletion of its objects can outlast a canceled probe.
 	probeCleanupTimeout = 5 * time.Second
 	// mismatchedETag is the ETag of no probe object.
 	mismatchedETag = `"00000000000000000000000000000000"`
@@ -119,6 +120,9 @@ func runChecks(ctx context.Context, backend *Client, controlPrefix object.Path) 
 	if errors.Is(trailerErr, object.ErrUnavailable) { // The store can have come up during the other checks' last attempts.
 		trailerErr = probeTrailers(ctx, backend, controlPrefix)
 	}
+	if errors.Is(trailerErr, object.ErrThrottled) { // That says nothing about the store's support.
+		return Capabilities{}, fmt.Errorf("probe the store under %q: %w", controlPrefix, trailerErr)
+	}
 	capabilities.IgnoresTrailingChecksum = trailerErr != nil
 	return capabilities, nil
 }
@@ -126,7 +130,7 @@ func runChecks(ctx context.Context, backend *Client, controlPrefix object.Path) 
 // runCheck repeats a check after a server error, each time under a new prefix, where no earlier write can land late.
 func runCheck(ctx context.Context, backend object.Backend, controlPrefix object.Path, check func(*prober) error) error {
 	for attemptIndex := 0; ; attemptIndex++ {
-		p := &prober{ctx: ctx, backend: backend, prefix: controlPrefix + object.Path("probe/"+rand.Text()+"/")}
+		p := &prober{ctx: ctx, backend: probeBackend{Backend: backend}, prefix: controlPrefix + object.Path("probe/"+rand.Text()+"/")}
 		err := check(p)
 		p.deleteObjects()
 		if !isTransient(err) || attemptIndex == probeAttemptCount-1 || WaitBeforeRetry(ctx, attemptIndex+2) != nil {
@@ -141,15 +145,16 @@ func isTransient(err error) bool {
 
 type prober struct {
 	ctx     context.Context
-	backend object.Backend
+	backend probeBackend
 	prefix  object.Path
 	// written holds the paths that may exist.
 	written []object.Path
 }
 
 func (p *prober) deleteObjects() {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(p.ctx), probeCleanupTimeout)
+	ctx, cancel := context.WithCancel(context.WithoutCancel(p.ctx))
 	defer cancel()
+	defer context.AfterFunc(p.ctx, func() { time.AfterFunc(probeCleanupTimeout, cancel) })()
 	var group errgroup.Group
 	slices.Sort(p.written)
 	for _, path := range slices.Compact(p.written) {

@@ -64,10 +64,13 @@ func (p *prober) checkReadDuringPut(client *Client, isBlocked *bool) error {
 		}
 	})
 	digest := md5.Sum(content)
-	_, err := p.backend.Put(p.ctx, path, object.Body{
-		Reader: io.MultiReader(bytes.NewReader(content[:encodedChunkSize]), pause, bytes.NewReader(content[encodedChunkSize:])),
-		Size:   int64(len(content)), MD5: digest[:],
-	}, object.PutOptions{Conditions: object.WriteConditions{IfNoneMatch: "*"}})
+	_, err := repeatThrottled(p.ctx, p.backend, func() (object.ETag, error) { // p.backend.Put would read the body ahead.
+		lateResult = nil
+		return client.Put(p.ctx, path, object.Body{
+			Reader: io.MultiReader(bytes.NewReader(content[:encodedChunkSize]), pause, bytes.NewReader(content[encodedChunkSize:])),
+			Size:   int64(len(content)), MD5: digest[:],
+		}, object.PutOptions{Conditions: object.WriteConditions{IfNoneMatch: "*"}})
+	})
 	*isBlocked = lateResult != nil && !errors.Is(<-lateResult, object.ErrNotFound)
 	return err
 }

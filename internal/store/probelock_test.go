@@ -38,7 +38,7 @@ func TestProbeDoesNotTakeConnectionShortageForLock(t *testing.T) {
 		t.Fatal(err)
 	}
 	var isBlocked bool
-	err = (&prober{ctx: t.Context(), backend: client, prefix: "bucket/control/"}).checkReadDuringPut(client, &isBlocked)
+	err = (&prober{ctx: t.Context(), backend: probeBackend{Backend: client}, prefix: "bucket/control/"}).checkReadDuringPut(client, &isBlocked)
 	if err != nil || isBlocked {
 		t.Errorf("checkReadDuringPut returned %v with isBlocked=%t, expected nil and false", err, isBlocked)
 	}
@@ -76,7 +76,7 @@ func TestProbeFindsLockAfterConnectionShortage(t *testing.T) {
 		t.Fatal(err)
 	}
 	var isBlocked bool
-	err = (&prober{ctx: t.Context(), backend: client, prefix: "bucket/control/"}).checkReadDuringPut(client, &isBlocked)
+	err = (&prober{ctx: t.Context(), backend: probeBackend{Backend: client}, prefix: "bucket/control/"}).checkReadDuringPut(client, &isBlocked)
 	if err != nil || !isBlocked {
 		t.Errorf("checkReadDuringPut returned %v with isBlocked=%t, expected nil and true", err, isBlocked)
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// trailerProbeTimeout bounds the start-up on a store that does not answer such a request.
+// trailerProbeTimeout bounds the start-up on a store that does not answer such a request. Throttling restarts it.
 const trailerProbeTimeout = 20 * time.Second
 
 var errTrailerIgnored = errors.New("the store does not decode or verify a trailing checksum")
@@ -22,8 +22,11 @@ var errTrailerIgnored = errors.New("the store does not decode or verify a traili
 // probeTrailers returns nil if the store decodes and verifies a trailing checksum, in a PUT and in a part. A store
 // without that support can fail in any way.
 func probeTrailers(ctx context.Context, backend object.Backend, controlPrefix object.Path) error {
-	ctx, cancel := context.WithTimeout(ctx, trailerProbeTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	timer := time.AfterFunc(trailerProbeTimeout, cancel)
+	defer timer.Stop()
+	backend = probeBackend{Backend: backend, onThrottle: func() { timer.Reset(trailerProbeTimeout) }}
 	var group errgroup.Group
 	for _, check := range []func(*prober) error{(*prober).checkTrailerOfPut, (*prober).checkTrailerOfPart} {
 		group.Go(func() error { return runCheck(ctx, backend, controlPrefix, check) })
