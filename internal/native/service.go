@@ -62,7 +62,7 @@ type MetadataService interface {
 
 // CachedService answers hits in memory without blocking or allocating, so that a connection's read loop can call it.
 // If ok is false the caller makes the call of ReadService instead. now is a clock reading taken after the request
-// arrived. An absent path gives ok and a fingerprint that does not exist.
+// arrived. An absent path gives ok and a fingerprint that does not exist. A strict lookup is never a hit.
 type CachedService interface {
 	// Prefetch starts loading into the CPU cache the entries of paths, and block 0 of firstBlocks. Both hold path hashes.
 	Prefetch(paths, firstBlocks cpucache.Batch)
@@ -78,6 +78,7 @@ type StatRequest struct {
 	// IsLatencyBound means that the client sends each request as soon as an earlier one has finished.
 	IsLatencyBound bool
 	Reader         Reader
+	Caller         object.Caller
 }
 
 // ReadRequest is the argument of ReadService.Read.
@@ -106,6 +107,8 @@ type BlockRequest struct {
 	IsForwarded bool
 	// IsCachedOnly makes a miss return ErrBlockNotCached.
 	IsCachedOnly bool
+	// Caller.IsStrict has no effect, because the request names its version.
+	Caller object.Caller
 }
 
 // ErrBlockNotCached is the result of a miss with BlockRequest.IsCachedOnly.

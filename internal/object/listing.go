@@ -20,6 +20,8 @@ type ListRequest struct {
 	NeedsStorageClasses bool
 	// IsInternal marks a worker's own listing, after which a client's listing is still the first.
 	IsInternal bool
+	// Caller is ignored by a store.
+	Caller Caller `cbor:"-"`
 }
 
 // ListPage is one page of a listing. Only an empty NextToken ends the listing: a page from a store can be short or empty.

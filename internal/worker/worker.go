@@ -237,7 +237,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 			MemoryLimit: w.budget.metadata, StorePageSize: object.StorePageSize, ListingsOmitKeys: w.capabilities.HidesKeysUnderObjects,
 		},
 		Document: w.document, Store: w.store,
-		Observe: func(ctx context.Context, path object.Path, hint any) (scheduler.ObserveResult, error) {
+		Observe: func(ctx context.Context, path object.Path, hint *scheduler.ObserveHint) (scheduler.ObserveResult, error) {
 			return w.reads.Observe(ctx, path, hint)
 		},
 		List: visible.ObserveList, GetEstimate: w.store.GetEstimate, Admission: w.admission,

@@ -21,7 +21,7 @@ var observedBranches = []string{
 	"ended: drained", "ended: drained before joining", "ended: the drain timed out", "ended: removed from the ring by another worker",
 	"ended: the ring document was deleted", "ended: the ring document has another cluster id",
 	"ended: the store is unreachable from this worker",
-	"write_published_by_marker", "first_listing_checked", "attributes_outlasted_record",
+	"write_published_by_marker", "first_listing_checked", "strict_checked", "attributes_outlasted_record",
 	"page_hit", "mutation_rejected", "delete_skipped", "trash_copied", "trash_source_changed", "write_applied_late",
 	"fault_pause_within_event", "fault_one_way", "fault_loss", "fault_delay", "fault_duplication",
 	"fault_store_throttling", "fault_store_lost_responses", "fault_store_outage",

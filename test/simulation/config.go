@@ -26,6 +26,8 @@ type config struct {
 	deleteChance, focusChance, repeatChance float64
 	// probeChance is the probability that a version which is shown for the first time, or has become stale, is probed.
 	probeChance float64
+	// strictChance is the probability that a client's stat or listing is strict.
+	strictChance float64
 	// hasEpochReader adds a client that only scans keys, which keeps range sync going.
 	hasEpochReader bool
 	// keyRoot starts every key.
@@ -125,6 +127,8 @@ func drawConfig(random *rand.Rand) config {
 	}
 	c.hasMemoryPressure, c.checksIdleState = random.IntN(10) == 0, random.IntN(16) == 0
 	c.refusesReads, c.checksAttributes = random.IntN(16) == 0, random.IntN(4) == 0
+	// The third of the runs with the most clients has strict requests, since their races need concurrent ones.
+	c.strictChance = map[int]float64{6: 0.1, 7: 0.5}[c.clientCount]
 	// The slowest recovery: a worker backs off for as long as it has flapped, detects a dead ring, settles by timeout,
 	// and waits for the ring's views to expire.
 	c.recoveryBound, c.healthyRequestBound = max(c.node.RequestTimeout, c.faultDuration)+3*storeLease+staleness, 10*time.Second

@@ -42,13 +42,13 @@ func (s *costScript) runClosedLoop(callerCount int, isDone func() bool, newOpera
 }
 
 // statInClosedLoop has 8 callers stat random files.
-func (s *costScript) statInClosedLoop(duration time.Duration, hint fetchHint) storeCost {
+func (s *costScript) statInClosedLoop(duration time.Duration, hint storescheduler.ObserveHint) storeCost {
 	s.t.Helper()
 	endAt := s.now + duration
 	return s.runClosedLoop(8, func() bool { return s.now >= endAt }, func(int) operation {
 		k := pick(s.random, s.keys...)
 		return operation{name: "stat", path: k.path, hash: k.path.Hash(), serve: func(p *process, reply func(error, func(time.Duration))) {
-			p.node.Coherence.Lookup(k.path, hint, storescheduler.Demand{}, func(shown object.Fingerprint, _ object.StorageClass, _ any, err error) {
+			p.node.Coherence.Lookup(k.path, &hint, storescheduler.Demand{}, func(shown object.Fingerprint, _ object.StorageClass, _ storescheduler.Payload, err error) {
 				reply(err, func(arrivedAt time.Duration) { s.checkShown(k, shown, arrivedAt, "stat") })
 			})
 		}}
@@ -56,13 +56,13 @@ func (s *costScript) statInClosedLoop(duration time.Duration, hint fetchHint) st
 }
 
 func TestCostOfClosedLoop(t *testing.T) {
-	for _, hint := range []fetchHint{{isLatencyBound: true}, {isLatencyBound: true, needsStore: true}, {}} {
+	for _, hint := range []storescheduler.ObserveHint{{IsLatencyBound: true}, {IsLatencyBound: true, IsCold: true}, {}} {
 		t.Run(fmt.Sprintf("%+v", hint), func(t *testing.T) {
 			// The misses alone are about one per page and period.
 			s := newCostScriptWithPageSize(t, 3, 30, "count=300000,naming=sequential")
 			s.statInClosedLoop(12*time.Second, hint)
 			cost := s.statInClosedLoop(time.Second, hint)
-			if hint.isLatencyBound && !hint.needsStore {
+			if hint.IsLatencyBound && !hint.IsCold {
 				if cost.getPerThousand() > 50 {
 					t.Errorf("%+v, expected at most 50 requests per 1,000", cost)
 				}
@@ -74,7 +74,7 @@ func TestCostOfClosedLoop(t *testing.T) {
 }
 
 func TestCostOfClosedLoopAfterAPause(t *testing.T) {
-	s, hint := newCostScriptWithPageSize(t, 3, 30, "count=300000,naming=sequential"), fetchHint{isLatencyBound: true}
+	s, hint := newCostScriptWithPageSize(t, 3, 30, "count=300000,naming=sequential"), storescheduler.ObserveHint{IsLatencyBound: true}
 	s.statInClosedLoop(12*time.Second, hint)
 	s.wait(35 * time.Second) // The views have expired, and are still published.
 	s.statInClosedLoop(12*time.Second, hint)

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -71,6 +72,14 @@ func (s *simulation) checkShown(k *keyHistory, shown object.Fingerprint, arrived
 		promise, operation, arrivedAt, k.key, describeVersion(shown), k.describe())
 }
 
+// checkStrict checks that the store has held the version of a strict reply at some time since arrivedAt.
+func (s *simulation) checkStrict(k *keyHistory, shown object.Fingerprint, arrivedAt time.Duration, operation string) {
+	s.count("strict_checked")
+	if !slices.ContainsFunc(k.versions[k.findOldest(arrivedAt, getWrittenAt):], func(v version) bool { return v.Fingerprint == shown }) {
+		s.failf("R18: a strict %s that arrived at %v shows %q as %s%s", operation, arrivedAt, k.key, describeVersion(shown), k.describe())
+	}
+}
+
 // requireVersion records that v has been shown or acknowledged. The first time is when an older copy is likeliest to
 // remain somewhere, so some runs look for one at once.
 func (s *simulation) requireVersion(k *keyHistory, v *version) {
@@ -123,6 +132,12 @@ func (s *simulation) checkPage(position *listingPosition, page object.ListPage, 
 		absentSince = position.gapSince
 	}
 	order := s.recordPageOrder(request, entries, arrivedAt)
+	checkListed := func(k *keyHistory, shown object.Fingerprint, since time.Duration) {
+		if request.Caller.IsStrict {
+			s.checkStrict(k, shown, since, "listing")
+		}
+		s.checkShown(k, shown, since, "listing")
+	}
 	for keys := s.store.getKeysUnder(prefix); len(keys) > 0 && (len(entries) > 0 || page.NextToken == ""); {
 		name, isPrefix := getListedName(keys[0].key, prefix, request.Delimiter)
 		count := 1
@@ -134,16 +149,16 @@ func (s *simulation) checkPage(position *listingPosition, page object.ListPage, 
 		case name <= position.lastName:
 		case len(entries) == 0 || entries[0].Key != name:
 			for _, k := range group {
-				s.checkShown(k, object.Fingerprint{}, absentSince, "listing")
+				checkListed(k, object.Fingerprint{}, absentSince)
 				if absentSince == arrivedAt {
 					s.checkPageOrder(&order, k, object.Fingerprint{})
 				}
 			}
 		case isPrefix == entries[0].IsPrefix():
 			if isPrefix {
-				s.checkListedPrefix(name, group, arrivedAt)
+				s.checkListedPrefix(name, group, arrivedAt, request.Caller.IsStrict)
 			} else {
-				s.checkShown(group[0], entries[0].Fingerprint, arrivedAt, "listing")
+				checkListed(group[0], entries[0].Fingerprint, arrivedAt)
 				s.checkPageOrder(&order, group[0], entries[0].Fingerprint)
 			}
 			entries, absentSince, position.lastName = entries[1:], arrivedAt, name
@@ -155,11 +170,16 @@ func (s *simulation) checkPage(position *listingPosition, page object.ListPage, 
 	position.request.Token, position.gapSince = page.NextToken, arrivedAt
 }
 
-// checkListedPrefix checks that a common prefix is gone once the removal of its last key was acknowledged or is stale.
-func (s *simulation) checkListedPrefix(name string, keys []*keyHistory, arrivedAt time.Duration) {
+// checkListedPrefix checks that a common prefix is gone once the removal of its last key was acknowledged or is stale,
+// and at once for a strict listing.
+func (s *simulation) checkListedPrefix(name string, keys []*keyHistory, arrivedAt time.Duration, isStrict bool) {
+	getTime := getSyncedAt
+	if isStrict {
+		getTime = getWrittenAt
+	}
 	var timelines strings.Builder
 	for _, k := range keys {
-		for _, v := range k.versions[k.findOldest(arrivedAt, getSyncedAt):] {
+		for _, v := range k.versions[k.findOldest(arrivedAt, getTime):] {
 			if v.Exists() {
 				return
 			}

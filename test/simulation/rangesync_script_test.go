@@ -68,12 +68,6 @@ func TestScriptRangeSyncEndsWithItsDemand(t *testing.T) {
 	}
 }
 
-type fetchHint struct{ needsStore, isLatencyBound bool }
-
-func (h fetchHint) NeedsStore() bool { return h.needsStore }
-
-func (h fetchHint) IsLatencyBound() bool { return h.isLatencyBound }
-
 func TestScriptNewViewCancelsOnlyTheStoreRequestsThatItReplaces(t *testing.T) {
 	for _, fetchesData := range []bool{false, true} {
 		s := newScript(t, 1)
@@ -81,7 +75,7 @@ func TestScriptNewViewCancelsOnlyTheStoreRequestsThatItReplaces(t *testing.T) {
 		s.putDirectly(k)
 		s.holdFirst(matchResponse(storeHead))
 		p.runEvent(func() {
-			p.node.Coherence.Lookup(k.path, fetchHint{needsStore: fetchesData}, storescheduler.Demand{}, func(object.Fingerprint, object.StorageClass, any, error) { isAnswered = true })
+			p.node.Coherence.Lookup(k.path, &storescheduler.ObserveHint{IsCold: fetchesData}, storescheduler.Demand{}, func(object.Fingerprint, object.StorageClass, storescheduler.Payload, error) { isAnswered = true })
 		})
 		s.wait(300 * time.Millisecond)
 		s.list(newQuery("d/", ""))

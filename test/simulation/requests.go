@@ -97,14 +97,22 @@ func (p *process) serveRequest(r *request, o operation, done func(error)) {
 
 // newStat returns a stat, or with isRead a read, whose body must be that of the version shown.
 func (s *simulation) newStat(k *keyHistory, isRead bool) operation {
+	return s.newLookup(k, isRead, false)
+}
+
+// newLookup is newStat for a strict request too.
+func (s *simulation) newLookup(k *keyHistory, isRead, isStrict bool) operation {
 	result := new(readReply)
 	return operation{name: "stat", path: k.path, hash: k.path.Hash(), reply: result, serve: func(p *process, reply func(error, func(time.Duration))) {
 		syncedSince := k.explicitlySyncedSince
-		finish := func(shown object.Fingerprint, _ object.StorageClass, body any, err error) {
+		finish := func(shown object.Fingerprint, _ object.StorageClass, payload storescheduler.Payload, err error) {
 			reply(err, func(arrivedAt time.Duration) {
+				if isStrict {
+					s.checkStrict(k, shown, arrivedAt, "stat")
+				}
 				s.checkShown(k, shown, arrivedAt, "stat")
-				if body != nil && body != any(shown) {
-					s.failf("P4: a read of %q shows %s with the body of %+v", k.key, describeVersion(shown), body)
+				if payload != nil && payload.GetVersion() != shown {
+					s.failf("P4: a read of %q shows %s with the body of %+v", k.key, describeVersion(shown), payload)
 				}
 				s.checkLookupOrder(k, shown, arrivedAt)
 				if s.config.checksAttributes {
@@ -117,11 +125,13 @@ func (s *simulation) newStat(k *keyHistory, isRead bool) operation {
 				}
 			})
 		}
-		var hint any
+		var hint *storescheduler.ObserveHint
 		if isRead {
-			hint = true
+			hint = &storescheduler.ObserveHint{NeedsData: true}
 		}
-		if shown, class, ok := p.node.Coherence.TryLookup(k.path, p.clock.read(s.now)); ok {
+		if isStrict {
+			p.node.Coherence.LookupStrictly(k.path, hint, storescheduler.Demand{}, finish)
+		} else if shown, class, ok := p.node.Coherence.TryLookup(k.path, p.clock.read(s.now)); ok {
 			finish(shown, class, nil, nil)
 		} else {
 			p.node.Coherence.Lookup(k.path, hint, storescheduler.Demand{}, finish)

@@ -123,8 +123,14 @@ func (r *storeRead) handleResult(err error) {
 	}
 }
 
+// body stands for the body of a GET.
+type body struct{ version object.Fingerprint }
+
+// GetVersion implements storescheduler.Payload.
+func (b body) GetVersion() object.Fingerprint { return b.version }
+
 // SubmitObserve implements storescheduler.Store. With a hint it is a GET, and its payload stands for the body.
-func (p *process) SubmitObserve(path object.Path, hint any, demand storescheduler.Demand,
+func (p *process) SubmitObserve(path object.Path, hint *storescheduler.ObserveHint, demand storescheduler.Demand,
 	done func(storescheduler.ObserveResult, error),
 ) storescheduler.Handle {
 	var result storescheduler.ObserveResult
@@ -142,7 +148,7 @@ func (p *process) SubmitObserve(path object.Path, hint any, demand storeschedule
 		if err != nil {
 			result = storescheduler.ObserveResult{}
 		} else if hint != nil {
-			result.Payload = result.Version
+			result.Payload = body{result.Version}
 		}
 		done(result, err)
 	})

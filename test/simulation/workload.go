@@ -161,8 +161,19 @@ func (c *client) sendRecorded(o operation, end func(history.Request), next func(
 }
 
 func (c *client) sendStat(k *keyHistory, next func()) {
-	o := c.s.newStat(k, c.s.drawChance(0.5))
-	c.sendRecorded(o, func(request history.Request) { request.EndRead(k.path, toHistoryVersion(o.reply.version.ETag)) }, next)
+	isStrict := c.s.drawStrict()
+	o := c.s.newLookup(k, c.s.drawChance(0.5), isStrict)
+	c.sendRecorded(o, func(request history.Request) {
+		if isStrict {
+			request = request.MarkStrict()
+		}
+		request.EndRead(k.path, toHistoryVersion(o.reply.version.ETag))
+	}, next)
+}
+
+// drawStrict makes no draw in a run without strict requests.
+func (s *simulation) drawStrict() bool {
+	return s.config.strictChance > 0 && s.drawChance(s.config.strictChance)
 }
 
 func (c *client) statKey() { c.sendStat(c.s.drawKey(), c.finishAction) }
@@ -218,6 +229,10 @@ func (c *client) sendListing(request object.ListRequest) {
 		request.StartAfter = request.StartAfter[:1+s.random.IntN(len(request.StartAfter))]
 	}
 	record := s.history.BeginListing(clientName, request.Prefix, request.Delimiter, request.StartAfter)
+	if s.drawStrict() {
+		request.Caller.IsStrict = true
+		record.MarkStrict()
+	}
 	c.readPages(newListingPosition(request), pick(s.random, 1, 3, 8, 100), record)
 }
 

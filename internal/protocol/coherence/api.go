@@ -36,8 +36,13 @@ func (e *Engine) Peek(path object.Path, now clock.Time) PathStatus {
 
 // Lookup calls done, now or in a later event, with the version of path that a client may be served. If that takes a store
 // request, hint and priority are passed to it. cancel fails the lookup, and drops the store request if no other needs it.
-func (e *Engine) Lookup(path object.Path, hint any, priority scheduler.Demand, done LookupCallback) (cancel func()) {
+func (e *Engine) Lookup(path object.Path, hint *scheduler.ObserveHint, priority scheduler.Demand, done LookupCallback) (cancel func()) {
 	return e.owner.lookUp(path, hint, priority, done)
+}
+
+// LookupStrictly is Lookup, except that only a store request which starts after the call answers it (R18).
+func (e *Engine) LookupStrictly(path object.Path, hint *scheduler.ObserveHint, priority scheduler.Demand, done LookupCallback) (cancel func()) {
+	return e.owner.lookUpStrictly(path, hint, priority, done)
 }
 
 // GuessVersion is Lookup for the condition of a mutation. No client sees the result, so it leaves no tombstone, and can

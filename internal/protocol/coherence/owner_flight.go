@@ -15,7 +15,7 @@ import (
 type flight struct {
 	path         object.Path
 	hash         uint64
-	hint         any
+	hint         *scheduler.ObserveHint
 	priority     scheduler.Demand
 	waiters      []*lookup
 	registration *registration
@@ -24,7 +24,9 @@ type flight struct {
 	asked, awaited []*watch
 	// request is not nil while the store is being read.
 	request scheduler.Handle
-	isEnded bool
+	// isStrict means that a waiter is strict, so no view server or replica ends the flight in place of the store (R18).
+	isStrict bool
+	isEnded  bool
 }
 
 func (o *owner) startFlight(f *flight) {
@@ -43,7 +45,7 @@ func (o *owner) startFlight(f *flight) {
 }
 
 func (f *flight) addWaiter(l *lookup) {
-	f.waiters = append(f.waiters, l)
+	f.waiters, f.isStrict = append(f.waiters, l), f.isStrict || l.isStrict
 	if bits.OnesCount(uint(len(f.waiters))) == 1 {
 		f.priority.Class, f.priority.Weight = min(f.priority.Class, l.priority.Class), float64(len(f.waiters))
 		if f.request != nil {
@@ -57,11 +59,15 @@ func (f *flight) isAbandoned() bool {
 	return len(f.waiters) > 0 && !slices.ContainsFunc(f.waiters, func(l *lookup) bool { return l.done != nil })
 }
 
+// isCold reports whether the store request of f also fetches data or attributes that a waiter needs.
+func (f *flight) isCold() bool { return f.hint != nil && f.hint.IsCold }
+
 // recordMiss tells the planner of f, unless a view would not have saved its store request.
 func (o *owner) recordMiss(f *flight) {
-	switch hint, ok := f.hint.(FetchHint); {
-	case ok && hint.NeedsStore() && !o.isTombstone(o.entries.byPath[f.path], o.network.Now()):
-	case ok && hint.IsLatencyBound():
+	switch {
+	case f.isStrict:
+	case f.isCold() && !o.isTombstone(o.entries.byPath[f.path], o.network.Now()):
+	case f.hint != nil && f.hint.IsLatencyBound:
 		o.planner.RecordMiss(f.path, LatencyBoundMiss)
 	default:
 		o.planner.RecordMiss(f.path, LookupMiss)
@@ -73,7 +79,7 @@ func (o *owner) isAnsweredByReplica(f *flight) bool {
 	now := o.network.Now()
 	found, r := o.sharer.findInReplicas(f.path, f.hash, now)
 	mayBeAbsent := !o.config.ListingsOmitKeys && o.isTombstone(o.entries.byPath[f.path], now)
-	return r != nil && (found.Exists() || mayBeAbsent)
+	return !f.isStrict && r != nil && (found.Exists() || mayBeAbsent)
 }
 
 func (o *owner) readStore(f *flight) {
@@ -112,7 +118,9 @@ func (o *owner) submitObservation(f *flight) {
 // handleResponse ends f with result. isOrdered means that its payload may be served beside a replica's version (R17).
 func (o *owner) handleResponse(f *flight, result *scheduler.ObserveResult, isOrdered bool) {
 	now := o.network.Now()
-	if found, r := o.sharer.findInReplicas(f.path, f.hash, now); r != nil && found.Fingerprint == result.Version && o.network.HoldsLeases(now) {
+	found, r := o.sharer.findInReplicas(f.path, f.hash, now)
+	hasOutdatedClass := f.isStrict && found.StorageClass != result.StorageClass // R18
+	if r != nil && found.Fingerprint == result.Version && !hasOutdatedClass && o.network.HoldsLeases(now) {
 		if !isOrdered {
 			o.setWatermarks(f.path, result, func(err error) {
 				if err != nil || f.isEnded {
@@ -199,7 +207,7 @@ func (o *owner) endFlight(f *flight, startedAt clock.Time, answer func(*lookup))
 }
 
 // finishFlight serves a version that was current at some time after startedAt.
-func (o *owner) finishFlight(f *flight, startedAt clock.Time, served version, payload any) {
+func (o *owner) finishFlight(f *flight, startedAt clock.Time, served version, payload scheduler.Payload) {
 	o.endFlight(f, startedAt, func(l *lookup) {
 		if (l.isClient && !served.Exists()) || (served.Exists() && o.isMarkerKey(f.path.Key())) {
 			cached := o.entries.set(f.path, served)
@@ -238,8 +246,7 @@ func (o *owner) fetchForWaitingFlights(w *watch) {
 // abortReplicatedFlights cancels the store requests in names that replicas have made unnecessary.
 func (o *owner) abortReplicatedFlights(names span.Set) {
 	for _, f := range collectValues(&o.flights, names) {
-		hint, _ := f.hint.(FetchHint)
-		if f.request != nil && (hint == nil || !hint.NeedsStore()) && o.isAnsweredByReplica(f) {
+		if f.request != nil && !f.isCold() && o.isAnsweredByReplica(f) {
 			o.network.CountEvent("miss_answered_by_replica")
 			o.abortFlight(f)
 		}

@@ -8,41 +8,39 @@ import (
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
 )
 
-// FetchHint is a hint that describes the lookup's caller.
-type FetchHint interface {
-	// NeedsStore reports whether the store request also fetches bytes or attributes that the caller needs.
-	NeedsStore() bool
-	// IsLatencyBound reports whether the caller sends its next request as soon as this one has finished.
-	IsLatencyBound() bool
-}
-
 // LookupCallback receives a version, which is the zero value for an absent path. payload is that of a store request
 // which started after the lookup arrived and returned this version, or nil.
-type LookupCallback func(version object.Fingerprint, class object.StorageClass, payload any, err error)
+type LookupCallback func(version object.Fingerprint, class object.StorageClass, payload scheduler.Payload, err error)
 
 type lookup struct {
 	path     object.Path
-	hint     any
+	hint     *scheduler.ObserveHint
 	priority scheduler.Demand
 	// isClient is false for the dirty name of a page, and for the condition of a mutation.
-	isClient  bool
+	isClient bool
+	// isStrict means that only a store request which starts after arrivedAt may answer (R18).
+	isStrict  bool
 	arrivedAt clock.Time
 	// done is nil once the lookup is answered.
-	done func(version, any, error)
+	done func(version, scheduler.Payload, error)
 }
 
 // errCancelled answers a request whose client has left.
 var errCancelled = object.ErrUnavailable.Withf("the request was cancelled")
 
-func (l *lookup) finish(served version, payload any, err error) {
+func (l *lookup) finish(served version, payload scheduler.Payload, err error) {
 	if done := l.done; done != nil {
 		l.done = nil
 		done(served, payload, err)
 	}
 }
 
-func (o *owner) lookUp(path object.Path, hint any, priority scheduler.Demand, done LookupCallback) (cancel func()) {
+func (o *owner) lookUp(path object.Path, hint *scheduler.ObserveHint, priority scheduler.Demand, done LookupCallback) (cancel func()) {
 	return o.startLookup(&lookup{path: path, hint: hint, priority: priority, isClient: true}, done)
+}
+
+func (o *owner) lookUpStrictly(path object.Path, hint *scheduler.ObserveHint, priority scheduler.Demand, done LookupCallback) (cancel func()) {
+	return o.startLookup(&lookup{path: path, hint: hint, priority: priority, isClient: true, isStrict: true}, done)
 }
 
 func (o *owner) guessVersion(path object.Path, priority scheduler.Demand, done LookupCallback) (cancel func()) {
@@ -51,7 +49,7 @@ func (o *owner) guessVersion(path object.Path, priority scheduler.Demand, done L
 
 func (o *owner) startLookup(l *lookup, done LookupCallback) (cancel func()) {
 	l.arrivedAt = o.network.Now()
-	l.done = func(served version, payload any, err error) {
+	l.done = func(served version, payload scheduler.Payload, err error) {
 		done(served.Fingerprint, served.StorageClass, payload, err)
 	}
 	o.serveLookup(l)
@@ -72,8 +70,13 @@ func (o *owner) serveLookup(l *lookup) {
 			return
 		}
 		f, hasFlight := o.flights.Get(l.path)
-		switch served, needsRefresh, ok := o.serveCached(l.path, hash, l.isClient, now); {
-		case ok:
+		var served version
+		var needsRefresh, isHit bool
+		if !l.isStrict { // R18
+			served, needsRefresh, isHit = o.serveCached(l.path, hash, l.isClient, now)
+		}
+		switch {
+		case isHit:
 			if needsRefresh {
 				o.entries.byPath[l.path].isRefreshing = true
 			}
@@ -90,14 +93,15 @@ func (o *owner) serveLookup(l *lookup) {
 			l.finish(version{}, nil,
 				object.ErrThrottled.Withf("%d store requests are already waiting on this worker", policy.MaxFlightCount))
 		default:
-			o.startFlight(&flight{path: l.path, hint: l.hint, priority: l.priority, waiters: []*lookup{l}})
+			o.startFlight(&flight{path: l.path, hint: l.hint, priority: l.priority, waiters: []*lookup{l}, isStrict: l.isStrict})
 		}
 	})
 }
 
 // statRequest asks an owner for the versions of the dirty names of a page (R12).
 type statRequest struct {
-	Paths []object.Path
+	Paths    []object.Path
+	IsStrict bool
 }
 
 type statReply struct {
@@ -110,7 +114,7 @@ func (o *owner) handleStat(_ peer.Worker, request *statRequest, reply func(*stat
 	versions := make([]version, len(request.Paths))
 	finish := peer.Join(len(request.Paths), func(err error) { reply(&statReply{versions}, err) })
 	for index, path := range request.Paths {
-		o.serveLookup(&lookup{path: path, arrivedAt: o.network.Now(), done: func(served version, _ any, err error) {
+		o.serveLookup(&lookup{path: path, isStrict: request.IsStrict, arrivedAt: o.network.Now(), done: func(served version, _ scheduler.Payload, err error) {
 			versions[index] = served
 			finish(err)
 		}})

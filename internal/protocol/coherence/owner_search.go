@@ -7,7 +7,7 @@ import (
 )
 
 // search asks the servers of the views that contain the path of a flight, newest first, until a replica has the path.
-// Except for R14, none of it affects safety.
+// Except for R14 and R18, none of it affects safety.
 type search struct {
 	*flight
 	// mayAnswer means that a version from a view server ends the flight.
@@ -29,6 +29,10 @@ func (s *search) finish() {
 // can follow another. It dates from the arrival of the first lookup, which can have waited for a takeover or an earlier
 // flight. A search that starts later still gets the time for a fetch.
 func (o *owner) searchViews(f *flight, mayAnswer bool, next func()) {
+	if mayAnswer && f.isStrict {
+		next()
+		return
+	}
 	s := &search{flight: f, mayAnswer: mayAnswer, next: next}
 	o.continueSearch(s, false)
 	if s.isRunning() {
@@ -83,7 +87,7 @@ func (o *owner) continueSearch(s *search, isHedge bool) {
 	isPending, shouldWait := true, o.shouldWaitForServer(s.flight, newest, now)
 	o.queryServer(s.flight, newest, func(served *version) {
 		isPending = false
-		if served != nil && s.mayAnswer && !o.isReplacedMarker(s.path, *served) { // R14
+		if served != nil && s.mayAnswer && !s.isStrict && !o.isReplacedMarker(s.path, *served) { // R14, R18
 			o.network.CountEvent("miss_answered_by_holder")
 			o.finishFlight(s.flight, now, *served, nil)
 		}

@@ -76,6 +76,9 @@ type pageRead struct {
 	done func(object.ListPage, error)
 }
 
+// bypassesViews reports whether only LISTs that start during the request may answer r (R13, R18).
+func (r *pageRead) bypassesViews() bool { return r.needsStore || r.isStrict }
+
 func (pr *pageReader) readPage(request object.ListRequest, priority scheduler.Demand, done func(object.ListPage, error)) (cancel func()) {
 	b, err := pr.newPageBuilder(&request)
 	if err == nil && pr.network.IsOwnedElsewhere(b.query.HashSection(b.cursor.SectionStart)) {
@@ -134,7 +137,7 @@ func (pr *pageReader) continuePage(r *pageRead) {
 			pr.finishPage(r, err)
 			return
 		}
-		skipsViews := r.needsStore || r.avoidsResolution || (len(r.refused) > 0 && pr.isOverdue(r))
+		skipsViews := r.bypassesViews() || r.avoidsResolution || (len(r.refused) > 0 && pr.isOverdue(r))
 		if w := pr.findSource(&r.pageBuilder, r.refused); w != nil && !skipsViews {
 			pr.readSliceAtServer(r, w, now)
 			return
@@ -159,7 +162,7 @@ func (pr *pageReader) continuePage(r *pageRead) {
 
 // waitForReopening reports whether r now waits for the view that replaces a departed server's at its position.
 func (pr *pageReader) waitForReopening(r *pageRead, now clock.Time) bool {
-	if !r.isClient || r.hasAwaitedReopening || r.needsStore || slices.ContainsFunc(r.refused, pr.isLive) {
+	if !r.isClient || r.hasAwaitedReopening || r.bypassesViews() || slices.ContainsFunc(r.refused, pr.isLive) {
 		return false
 	}
 	r.awaitsReopening = pr.recovery.waitForReopening(r.query.Prefix, r.position, now, func() {
@@ -181,7 +184,7 @@ func (pr *pageReader) isOverdue(r *pageRead) bool {
 // prepareStoreRead lets the planner open a wider view before the first page of a directory asks the store.
 func (pr *pageReader) prepareStoreRead(r *pageRead) {
 	isDirectory := r.query.Delimiter == "/" && strings.HasSuffix(r.query.Prefix.Key(), "/") && r.position == r.query.Prefix
-	if !isDirectory || !r.isClient || r.isPrepared || r.needsStore || pr.findOwnView(r) != nil {
+	if !isDirectory || !r.isClient || r.isPrepared || r.bypassesViews() || pr.findOwnView(r) != nil {
 		pr.readSliceFromStore(r)
 		return
 	}
@@ -312,7 +315,7 @@ func (pr *pageReader) readSliceFromStore(r *pageRead) {
 		pr.viewServer.refreshView(v, r.priority)
 	}
 	u := v.update
-	if u.clientCount == 0 && r.hasToken {
+	if u.clientCount == 0 && r.hasToken && !r.isStrict {
 		pr.planner.RecordProgress(v.Query, v.Start, true)
 	}
 	waitingSince := pr.network.Now()
@@ -336,7 +339,7 @@ func (pr *pageReader) readSliceFromStore(r *pageRead) {
 		}
 		pr.recordListedPage(r, r.start.getKey(), now)
 		r.needsStore = !r.isRepeated && r.start.position == r.query.Prefix
-		if r.isClient && !r.isWalk && v.Start == "" && v.End == "" && u.clientCount == 1 {
+		if r.isClient && !r.isStrict && !r.isWalk && v.Start == "" && v.End == "" && u.clientCount == 1 {
 			pr.planner.RecordMiss(r.query.Prefix, ListingMiss)
 		}
 		if u.isCutShort {

@@ -18,6 +18,8 @@ type pageBuilder struct {
 	// it, because many clients read no other.
 	minCount int
 	hasToken bool
+	// isStrict means that no cached view answers the page, and that it causes no read-ahead (R18).
+	isStrict bool
 	entries  object.Entries
 	count    int
 	// position is the end of the slices so far. cursor is at or before it, and no name exists between the two.
@@ -33,7 +35,7 @@ func (pr *pageReader) newPageBuilder(request *object.ListRequest) (pageBuilder, 
 	position := span.GetPositionAfter(query, cursor.After)
 	b := pageBuilder{
 		query: query, maxKeys: max(request.MaxKeys, 1), minCount: 1, hasToken: request.Token != "", position: position,
-		cursor: cursor,
+		cursor: cursor, isStrict: request.Caller.IsStrict,
 	}
 	if !b.hasToken {
 		b.minCount = min(b.maxKeys, pr.config.PageSize)
@@ -110,6 +112,9 @@ func (pr *pageReader) findSource(b *pageBuilder, excluded []*watch) (best *watch
 }
 
 func (pr *pageReader) tryReadPage(request object.ListRequest, now clock.Time) (page object.ListPage, recordUse func(), ok bool) {
+	if request.Caller.IsStrict { // R18
+		return page, nil, false
+	}
 	b, err := pr.newPageBuilder(&request)
 	if err != nil || pr.network.IsOwnedElsewhere(b.query.HashSection(b.cursor.SectionStart)) {
 		return page, nil, false

@@ -76,7 +76,7 @@ func (pr *pageReader) resolveKeys(p *resolution, keys []string, done func(error)
 }
 
 func (pr *pageReader) resolveKeysAtOwner(p *resolution, owner peer.Worker, keys []string, done func(error)) {
-	request := new(statRequest)
+	request := &statRequest{IsStrict: p.isStrict} // R18
 	for _, key := range keys {
 		request.Paths = append(request.Paths, p.query.GetPath(key))
 	}
@@ -99,7 +99,7 @@ func (pr *pageReader) resolveKeysAtOwner(p *resolution, owner peer.Worker, keys 
 func (pr *pageReader) resolvePrefix(p *resolution, prefix string, done func(error)) {
 	pr.network.CountEvent("common_prefix_resolved")
 	path := p.query.GetPath(prefix)
-	b := pageBuilder{query: object.Query{Prefix: path, Delimiter: "/"}, maxKeys: 1, minCount: 1, position: path}
+	b := pageBuilder{query: object.Query{Prefix: path, Delimiter: "/"}, maxKeys: 1, minCount: 1, position: path, isStrict: p.isStrict}
 	r := &pageRead{
 		pageBuilder: b, start: b, priority: p.priority, isRepeated: true, arrivedAt: p.arrivedAt, readSince: pr.network.Now(), deadline: p.deadline,
 	}

@@ -125,8 +125,7 @@ func (s *sharer) applyStatus(w *watch, f *fetch, status *viewStatus, sentAt cloc
 // or the misses already wait for many entries. done receives the version that the view server could serve after the call, if
 // that is present.
 func (s *sharer) fetchPath(w *watch, f *flight, done func(*version)) {
-	hint, ok := f.hint.(FetchHint)
-	isLatencyBound := ok && hint.IsLatencyBound() && !hint.NeedsStore()
+	isLatencyBound := f.hint != nil && f.hint.IsLatencyBound && !f.isCold()
 	miss := &viewMiss{Sequence: w.Sequence, Path: f.path, IsLatencyBound: isLatencyBound}
 	request := &fetchRequest{Miss: miss}
 	var watches []*watch

@@ -47,7 +47,24 @@ type ObserveResult struct {
 	// Version is zero for an absent path.
 	Version      object.Fingerprint
 	StorageClass object.StorageClass
-	Payload      any
+	// Payload can be nil.
+	Payload Payload
+}
+
+// Payload is the rest of the response in an ObserveResult: its attributes and its body. Only the host can read those.
+type Payload interface {
+	GetVersion() object.Fingerprint
+}
+
+// ObserveHint is what a lookup needs besides the version. The host selects the store request by it.
+type ObserveHint struct {
+	NeedsAttributes, NeedsData bool
+	// Range selects the needed data.
+	Range object.Range
+	// IsCold means that no version of the needed data or attributes is cached, so a view would not save the store request.
+	IsCold bool
+	// IsLatencyBound means that the caller sends its next request as soon as this one has finished.
+	IsLatencyBound bool
 }
 
 // ListResult is the response to a LIST.
@@ -81,7 +98,7 @@ type Handle interface {
 // object.ErrThrottled, and must not be submitted again without a delay.
 type Store interface {
 	// SubmitObserve reads the current version of path. A nil hint asks for a HEAD.
-	SubmitObserve(path object.Path, hint any, demand Demand, done func(ObserveResult, error)) Handle
+	SubmitObserve(path object.Path, hint *ObserveHint, demand Demand, done func(ObserveResult, error)) Handle
 	// SubmitList reads one page.
 	SubmitList(request object.ListRequest, demand Demand, done func(ListResult, error)) Handle
 	// GetEstimate takes a mutex and two map lookups. path can be a prefix.

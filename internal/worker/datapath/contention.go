@@ -8,11 +8,11 @@ import "github.com/loxbridge/ringcache/internal/object"
 type contention struct {
 	path        object.Path
 	readerCount int
-	needed      demand
+	needed      readOptions
 	recent      [4]*response
 }
 
-func (s *Service) joinContention(path object.Path, needed *demand) *contention {
+func (s *Service) joinContention(path object.Path, needed *readOptions) *contention {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := s.contentions[path]
@@ -21,7 +21,7 @@ func (s *Service) joinContention(path object.Path, needed *demand) *contention {
 		s.contentions[c.path] = c
 	}
 	c.readerCount++
-	if needed.needsData || !c.needed.needsData {
+	if needed.NeedsData || !c.needed.NeedsData {
 		c.needed = *needed
 	}
 	return c

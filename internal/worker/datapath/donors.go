@@ -12,9 +12,9 @@ func (s *Service) hasDonor(path object.Path, blockIndex int64) bool {
 	return s.cluster.HasDonor(blockcache.Key{Path: path, Index: blockIndex})
 }
 
-// pullForDemand precedes the lookup of a path, which would fetch the uncached bytes from the store.
-func (s *Service) pullForDemand(ctx context.Context, path object.Path, needed *demand) {
-	if !needed.needsData || !s.hasDonor(path, 0) {
+// pullForLookup precedes the lookup of a path, which would fetch the uncached bytes from the store.
+func (s *Service) pullForLookup(ctx context.Context, path object.Path, needed *readOptions) {
+	if !needed.NeedsData || !s.hasDonor(path, 0) {
 		return
 	}
 	version, hasFirstBlock := s.cache.Peek(blockcache.Key{Path: path})
@@ -22,7 +22,7 @@ func (s *Service) pullForDemand(ctx context.Context, path object.Path, needed *d
 		s.cluster.PullBlocks(ctx, path, []int64{attributesIndex, 0})
 		version = s.findSeenVersion(path)
 	}
-	offset, _, _ := needed.selected.Resolve(version.Size)
+	offset, _, _ := needed.Range.Resolve(version.Size)
 	if index := offset / native.BlockSize; index > 0 && s.getRemoteHolder(path, index) == nil &&
 		!s.isCached(path, version, index) {
 		s.cluster.PullBlocks(ctx, path, []int64{index})

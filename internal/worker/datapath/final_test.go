@@ -211,7 +211,7 @@ func TestRevalidationForAReadReportsTheStorageClass(t *testing.T) {
 	path, _ := c.put("object", 1, 100)
 	c.expectRead(path, object.Range{}, 1)
 	c.replaceAttributes("x-amz-storage-class: STANDARD_IA\r\n")
-	result, err := c.getHolder(path, 0).Observe(t.Context(), path, &demand{needsData: true})
+	result, err := c.getHolder(path, 0).Observe(t.Context(), path, &readOptions{NeedsData: true})
 	if err != nil || result.StorageClass.String() != "STANDARD_IA" {
 		t.Errorf("the revalidation returned %v, %v, expected STANDARD_IA", result.StorageClass, err)
 	}

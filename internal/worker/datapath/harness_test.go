@@ -53,7 +53,7 @@ type testEntry struct {
 	createdAt clock.Time
 	done      chan struct{}
 	version   object.Fingerprint
-	payload   any
+	payload   scheduler.Payload
 	err       error
 }
 
@@ -145,10 +145,11 @@ func (c *testCluster) TryLookup(path object.Path, _ clock.Time) (object.Fingerpr
 }
 
 func (c *testCluster) Lookup(
-	ctx context.Context, path object.Path, hint any,
-) (object.Fingerprint, object.StorageClass, any, error) {
+	ctx context.Context, caller object.Caller, path object.Path, hint *scheduler.ObserveHint,
+) (object.Fingerprint, object.StorageClass, scheduler.Payload, error) {
 	c.mu.Lock()
 	entry, isShared := c.entries[path]
+	isShared = isShared && !caller.IsStrict
 	if !isShared {
 		entry = &testEntry{createdAt: clock.Now(), done: make(chan struct{})}
 		c.entries[path] = entry

@@ -21,6 +21,9 @@ func (s *Service) Prefetch(paths, firstBlocks cpucache.Batch) {
 
 // TryStat implements native.CachedService.
 func (s *Service) TryStat(request native.StatRequest, now clock.Time) (info object.Info, ok bool) {
+	if request.Caller.IsStrict {
+		return info, false
+	}
 	var class object.StorageClass
 	if info.Fingerprint, class, ok = s.owner.TryLookup(request.Path, now); !ok || !info.Exists() || !request.NeedsAttributes {
 		return info, ok
@@ -33,6 +36,9 @@ func (s *Service) TryStat(request native.StatRequest, now clock.Time) (info obje
 
 // TryRead implements native.CachedService.
 func (s *Service) TryRead(request native.ReadRequest, now clock.Time) (result native.ReadResult, ok bool) {
+	if request.Caller.IsStrict {
+		return result, false
+	}
 	var class object.StorageClass
 	if result.Fingerprint, class, ok = s.owner.TryLookup(request.Path, now); !ok || !result.Exists() {
 		return result, ok

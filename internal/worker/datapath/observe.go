@@ -42,22 +42,21 @@ func (s *Service) recordResponse(path object.Path, info object.Info, timing stor
 	return observed
 }
 
-// Observe makes the store request of the metadata owner. hint is that of a Lookup, or nil for a HEAD.
+// Observe makes the store request of the metadata owner. needed is the hint of a Lookup, or nil for a HEAD.
 // It returns with the response's headers; a body is received in the background.
-func (s *Service) Observe(ctx context.Context, path object.Path, hint any) (_ scheduler.ObserveResult, err error) {
-	needed, _ := hint.(*demand)
+func (s *Service) Observe(ctx context.Context, path object.Path, needed *scheduler.ObserveHint) (_ scheduler.ObserveResult, err error) {
 	s.mu.Lock()
 	contended := s.contentions[path]
-	if contended != nil && (needed == nil || !needed.needsData) {
+	if contended != nil && (needed == nil || !needed.NeedsData) {
 		needed = new(contended.needed)
 	}
 	s.mu.Unlock()
 	if needed == nil {
-		needed = new(demand)
+		needed = new(readOptions)
 	}
 	var observed *response
 	path = path.Clone()
-	if contended != nil && needed.needsData {
+	if contended != nil && needed.NeedsData {
 		observed, err = s.observeByGet(ctx, path, needed)
 	} else {
 		observed, err = s.observePath(ctx, path, needed)
@@ -77,14 +76,17 @@ func (s *Service) Observe(ctx context.Context, path object.Path, hint any) (_ sc
 	return result, nil
 }
 
+// GetVersion implements scheduler.Payload.
+func (r *response) GetVersion() object.Fingerprint { return r.info.Fingerprint }
+
 func (r *response) describe() scheduler.ObserveResult {
 	return scheduler.ObserveResult{Timing: r.timing, Version: r.info.Fingerprint, StorageClass: r.info.Attributes.GetStorageClass()}
 }
 
 // observePath makes the one request that is most likely to supply everything that is needed and not cached.
 // It revalidates cached bytes with a HEAD, because a 304 has neither the attributes, the storage class nor the size.
-func (s *Service) observePath(ctx context.Context, path object.Path, needed *demand) (*response, error) {
-	if !needed.needsData || s.findCachedVersion(path, needed.selected).Exists() {
+func (s *Service) observePath(ctx context.Context, path object.Path, needed *readOptions) (*response, error) {
+	if !needed.NeedsData || s.findCachedVersion(path, needed.Range).Exists() {
 		return s.observeByHead(ctx, path)
 	}
 	return s.observeByGet(ctx, path, needed)
@@ -160,8 +162,8 @@ func (s *Service) selectObservedRange(path object.Path, selected object.Range) (
 }
 
 // observeByGet fetches the needed blocks.
-func (s *Service) observeByGet(ctx context.Context, path object.Path, needed *demand) (*response, error) {
-	blocks, ok := s.selectObservedRange(path, needed.selected)
+func (s *Service) observeByGet(ctx context.Context, path object.Path, needed *readOptions) (*response, error) {
+	blocks, ok := s.selectObservedRange(path, needed.Range)
 	if !ok {
 		return s.observeByHead(ctx, path)
 	}

@@ -72,7 +72,7 @@ func (s *Service) LoadRun(ctx context.Context, run *Run) error {
 	if err != nil || run.Index > 0 || !s.selfCopyChangesVersion || time.Since(time.Unix(run.Version.LastModified, 0)) < minFinalAge {
 		return err
 	}
-	r := reader{Service: s, demand: &demand{needsAttributes: true}, path: run.Path, arrivedAt: clock.Now()}
+	r := reader{Service: s, readOptions: &readOptions{NeedsAttributes: true}, path: run.Path, arrivedAt: clock.Now()}
 	_, _, _, err = r.getAttributes(ctx, run.Version, nil)
 	s.cache.Retain(blockcache.Key{Path: run.Path, Index: attributesIndex}, run.Version)
 	return err

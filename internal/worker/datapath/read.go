@@ -8,45 +8,34 @@ import (
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/store/scheduler"
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 )
 
 // maxReadAttempts bounds the restarts of a read whose path keeps changing. The third attempt normally succeeds.
 const maxReadAttempts = 16
 
-// demand is what a request needs besides the version. It is the hint of a lookup.
-type demand struct {
-	needsAttributes, needsData bool
-	selected                   object.Range
-	// isCold is true if no version of the needed bytes or final attributes was cached when the request missed. The owner's event
-	// loop reads it, and must not wait for the disk. observePath looks again, because another fetch can come between.
-	isCold bool
-	// isLatencyBound is as in native.StatRequest.
-	isLatencyBound bool
-}
-
-// NeedsStore implements coherence.FetchHint.
-func (d *demand) NeedsStore() bool { return d.isCold }
-
-// IsLatencyBound implements coherence.FetchHint.
-func (d *demand) IsLatencyBound() bool { return d.isLatencyBound }
+// readOptions is what a request needs besides the version, and the hint of its lookup. IsCold is set when the request misses,
+// because the owner's event loop must not wait for the disk. observePath looks again, because another fetch can come between.
+type readOptions = scheduler.ObserveHint
 
 // Stat implements native.ReadService.
 func (s *Service) Stat(ctx context.Context, request native.StatRequest) (object.Info, error) {
-	result, err := s.serveDemand(ctx, request, &demand{needsAttributes: request.NeedsAttributes})
+	result, err := s.serveLookup(ctx, request, &readOptions{NeedsAttributes: request.NeedsAttributes})
 	return result.Info, err
 }
 
 // Read implements native.ReadService.
 func (s *Service) Read(ctx context.Context, request native.ReadRequest) (native.ReadResult, error) {
-	return s.serveDemand(ctx, request.StatRequest,
-		&demand{needsAttributes: request.NeedsAttributes, needsData: true, selected: request.Range})
+	return s.serveLookup(ctx, request.StatRequest,
+		&readOptions{NeedsAttributes: request.NeedsAttributes, NeedsData: true, Range: request.Range})
 }
 
 // reader is the state of one Stat or Read.
 type reader struct {
 	*Service
-	*demand
+	*readOptions
+	caller    object.Caller
 	path      object.Path
 	arrivedAt clock.Time
 	// class is the owner's. A lifecycle rule can have changed it since the version's attributes were cached.
@@ -55,12 +44,12 @@ type reader struct {
 	contention *contention
 }
 
-func (s *Service) serveDemand(
-	ctx context.Context, request native.StatRequest, needed *demand,
+func (s *Service) serveLookup(
+	ctx context.Context, request native.StatRequest, needed *readOptions,
 ) (result native.ReadResult, err error) {
 	path := request.Path
-	r := reader{Service: s, demand: needed, path: path, arrivedAt: clock.Now()}
-	s.pullForDemand(ctx, path, needed)
+	r := reader{Service: s, readOptions: needed, caller: request.Caller, path: path, arrivedAt: clock.Now()}
+	s.pullForLookup(ctx, path, needed)
 	for attempt := range maxReadAttempts {
 		if result, err = r.attemptRead(ctx, attempt == 0, request.IsLatencyBound); !errors.Is(err, object.ErrVersionChanged) {
 			return result, err
@@ -78,16 +67,16 @@ func (s *Service) serveDemand(
 func (r *reader) attemptRead(ctx context.Context, isFirst, isLatencyBound bool) (result native.ReadResult, err error) {
 	var observed *response
 	isKnown := false
-	if isFirst {
+	if isFirst && !r.caller.IsStrict {
 		result.Fingerprint, r.class, isKnown = r.owner.TryLookup(r.path, r.arrivedAt)
 	}
 	if !isKnown {
-		var payload any
-		hint := *r.demand
-		hint.isLatencyBound = isLatencyBound
-		hint.isCold = hint.needsData && !r.findCachedVersion(r.path, hint.selected).Exists() ||
-			hint.needsAttributes && !r.hasCachedAttributes(r.path, r.findSeenVersion(r.path))
-		if result.Fingerprint, r.class, payload, err = r.owner.Lookup(ctx, r.path, &hint); err != nil {
+		var payload scheduler.Payload
+		hint := *r.readOptions
+		hint.IsLatencyBound = isLatencyBound
+		hint.IsCold = hint.NeedsData && !r.findCachedVersion(r.path, hint.Range).Exists() ||
+			hint.NeedsAttributes && !r.hasCachedAttributes(r.path, r.findSeenVersion(r.path))
+		if result.Fingerprint, r.class, payload, err = r.owner.Lookup(ctx, r.caller, r.path, &hint); err != nil {
 			return native.ReadResult{}, err
 		}
 		if observed, _ = payload.(*response); observed != nil && observed.confirmation != nil {
@@ -101,12 +90,12 @@ func (r *reader) attemptRead(ctx context.Context, isFirst, isLatencyBound bool) 
 		return native.ReadResult{}, object.ErrNotFound
 	}
 	hasAttributes, fromOwner := false, observed
-	if r.needsData {
+	if r.NeedsData {
 		if hasAttributes, observed, err = r.readFirstBlock(ctx, &result, observed); err != nil {
 			return native.ReadResult{}, err
 		}
 	}
-	if r.needsAttributes && (!hasAttributes || hasArchiveStatus(r.class)) {
+	if r.NeedsAttributes && (!hasAttributes || hasArchiveStatus(r.class)) {
 		var needed *confirmation
 		result.Attributes, needed, observed, err = r.getAttributes(ctx, result.Fingerprint, observed)
 		if err == nil && needed != nil && (needed.isPending() || observed != fromOwner || !r.isAnsweredBy(observed, result.Fingerprint)) {
@@ -117,10 +106,10 @@ func (r *reader) attemptRead(ctx context.Context, isFirst, isLatencyBound bool) 
 			return native.ReadResult{}, err
 		}
 	}
-	if r.needsAttributes {
+	if r.NeedsAttributes {
 		result.Attributes = result.Attributes.WithStorageClass(r.class)
 	}
-	if r.needsData && observed != nil && observed.handover != nil {
+	if r.NeedsData && observed != nil && observed.handover != nil {
 		// The caller's next request goes to the holder, which would otherwise fetch the same block.
 		select {
 		case <-observed.handover:
@@ -132,8 +121,13 @@ func (r *reader) attemptRead(ctx context.Context, isFirst, isLatencyBound bool) 
 
 // isAnsweredBy reports whether observed, which can be nil, has attributes of version that r may show.
 func (r *reader) isAnsweredBy(observed *response, version object.Fingerprint) bool {
-	return observed != nil && observed.info.Fingerprint == version && (observed.timing.StartedAt > r.arrivedAt ||
-		r.isFinalAndUnsynced(r.path, observed) && r.owner.CanServeFinalAttributes(r.path, observed.timing.StartedAt))
+	if observed == nil || observed.info.Fingerprint != version {
+		return false
+	}
+	if observed.timing.StartedAt > r.arrivedAt {
+		return true
+	}
+	return !r.caller.IsStrict && r.isFinalAndUnsynced(r.path, observed) && r.owner.CanServeFinalAttributes(r.path, observed.timing.StartedAt)
 }
 
 // confirmVersion follows provisional attributes that did not come with the lookup. The store can return to a fingerprint, so
@@ -146,7 +140,7 @@ func (r *reader) confirmVersion(ctx context.Context, version object.Fingerprint,
 	}
 	current, _, ok := r.owner.TryLookup(r.path, clock.Now())
 	if !ok {
-		current, _, _, err = r.owner.Lookup(ctx, r.path, new(demand))
+		current, _, _, err = r.owner.Lookup(ctx, object.Caller{KeyID: r.caller.KeyID}, r.path, new(readOptions))
 	}
 	if err != nil {
 		return err
@@ -163,7 +157,7 @@ func (r *reader) confirmVersion(ctx context.Context, version object.Fingerprint,
 func (r *reader) readFirstBlock(
 	ctx context.Context, result *native.ReadResult, observed *response,
 ) (hasAttributes bool, _ *response, err error) {
-	offset, length := native.ResolveInFirstBlock(r.selected, result.Size)
+	offset, length := native.ResolveInFirstBlock(r.Range, result.Size)
 	if length == 0 {
 		return false, observed, nil
 	}
@@ -173,14 +167,14 @@ func (r *reader) readFirstBlock(
 			return false, observed, nil
 		}
 	}
-	_, totalLength, _ := r.selected.Resolve(result.Size)
+	_, totalLength, _ := r.Range.Resolve(result.Size)
 	request := native.BlockRequest{
 		Path: r.path, Version: result.Fingerprint, Offset: offset, Length: length, ReadAhead: totalLength - length,
 		IsForwarded: true,
 	}
 	var fetched *flight
 	result.Data, fetched, err = r.readBlock(ctx, &request, func(hit blockcache.Hit) {
-		if r.needsAttributes {
+		if r.NeedsAttributes && !r.caller.IsStrict {
 			result.Attributes, hasAttributes = r.getFinalAttributes(r.path, hit, result.Fingerprint)
 		}
 	})
@@ -197,13 +191,10 @@ func (r *reader) getAttributes(
 ) (object.Attributes, *confirmation, *response, error) {
 	// A shared probe can have started before this request arrived. The one after it cannot.
 	for !r.isAnsweredBy(observed, version) {
-		if attributes, ok := r.findAttributes(r.path, version, true); ok && !hasArchiveStatus(r.class) {
-			return attributes, nil, observed, nil
+		if attributes, needed, ok := r.findCachedAttributes(version); ok {
+			return attributes, needed, observed, nil
 		}
-		if record := r.findProvisionalAttributes(r.path, version, r.class, clock.Now()); record != nil {
-			return record.attributes, record.confirmation, observed, nil
-		}
-		probe, err := r.joinProbe(newFetch(ctx, false), r.path, version, r.demand)
+		probe, err := r.joinProbe(newFetch(ctx, false), r.path, version, r.readOptions)
 		if err == nil {
 			err = probe.wait(ctx, r.arrivedAt)
 		}
@@ -216,9 +207,23 @@ func (r *reader) getAttributes(
 	return observed.info.Attributes, observed.confirmation, observed, nil
 }
 
+// findCachedAttributes returns final attributes, or provisional ones with their confirmation. A strict request gets neither.
+func (r *reader) findCachedAttributes(version object.Fingerprint) (_ object.Attributes, _ *confirmation, ok bool) {
+	if r.caller.IsStrict {
+		return "", nil, false
+	}
+	if attributes, ok := r.findAttributes(r.path, version, true); ok && !hasArchiveStatus(r.class) {
+		return attributes, nil, true
+	}
+	if record := r.findProvisionalAttributes(r.path, version, r.class, clock.Now()); record != nil {
+		return record.attributes, record.confirmation, true
+	}
+	return "", nil, false
+}
+
 // joinProbe returns the flight that asks the store for the attributes of version. A new one sends request.
-func (s *Service) joinProbe(request *fetch, path object.Path, version object.Fingerprint, needed *demand) (*flight, error) {
-	key := flightKey{path: path, version: version, blockIndex: attributesIndex, needsData: needed.needsData}
+func (s *Service) joinProbe(request *fetch, path object.Path, version object.Fingerprint, needed *readOptions) (*flight, error) {
+	key := flightKey{path: path, version: version, blockIndex: attributesIndex, needsData: needed.NeedsData}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if existing := s.flights[key]; existing != nil {

@@ -372,7 +372,7 @@ func TestColdReadKeepsTheTicketOfItsLookup(t *testing.T) {
 	c := startCluster(t, 1)
 	path, _ := c.put("object", 1, 100)
 	ticket := new(store.Ticket)
-	_, err := c.getHolder(path, 0).Observe(store.WithTicket(t.Context(), ticket), path, &demand{needsData: true})
+	_, err := c.getHolder(path, 0).Observe(store.WithTicket(t.Context(), ticket), path, &readOptions{NeedsData: true})
 	if actual := c.lastGetTicket.Load(); err != nil || actual != ticket {
 		t.Errorf("the GET had ticket %p and returned %v, expected %p", actual, err, ticket)
 	}

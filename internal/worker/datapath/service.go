@@ -50,9 +50,10 @@ type Owner interface {
 	Prefetch(paths cpucache.Batch)
 	// TryLookup neither blocks nor allocates.
 	TryLookup(path object.Path, now clock.Time) (version object.Fingerprint, class object.StorageClass, ok bool)
-	// Lookup passes hint to Service.Observe if it needs a store request. It returns the payload of that observation
+	// Lookup answers a strict caller only from a store request that starts after the call.
+	// It passes hint to Service.Observe if it needs a store request. It returns the payload of that observation
 	// only if the call arrived before the observation started, and version is the observed one.
-	Lookup(ctx context.Context, path object.Path, hint any) (version object.Fingerprint, class object.StorageClass, payload any, err error)
+	Lookup(ctx context.Context, caller object.Caller, path object.Path, hint *scheduler.ObserveHint) (version object.Fingerprint, class object.StorageClass, payload scheduler.Payload, err error)
 	// CanServeResponse reports whether no sync or expiry has ended a response whose store request started at startedAt.
 	// needsRefresh means that it expires soon, and that the owner will not renew it.
 	// isLastWrite means that the path cannot return to the response's fingerprint.

@@ -56,7 +56,7 @@ var _ scheduler.Store = (*host)(nil)
 // SubmitObserve hedges the HEADs that have no hint, which are those for the dirty keys of pages and for early refreshes,
 // unless the store's capacity is scarce.
 func (h *host) SubmitObserve(
-	path object.Path, hint any, demand scheduler.Demand, done func(scheduler.ObserveResult, error),
+	path object.Path, hint *scheduler.ObserveHint, demand scheduler.Demand, done func(scheduler.ObserveResult, error),
 ) scheduler.Handle {
 	ticket, submittedAt := store.NewTicket(demand), h.Now()
 	observe := func(ctx context.Context) (scheduler.ObserveResult, error) {

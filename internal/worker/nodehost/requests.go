@@ -106,23 +106,27 @@ func getDemand(ctx context.Context) scheduler.Demand {
 	return scheduler.Demand{AccessKeyID: auth.GetKeyID(ctx)}
 }
 
-// Lookup returns the version of path, as coherence.Engine.Lookup does.
+// Lookup returns the version of path, as coherence.Engine.Lookup or LookupStrictly does.
 func (r *Runtime) Lookup(
-	ctx context.Context, path object.Path, hint any,
-) (version object.Fingerprint, class object.StorageClass, payload any, err error) {
-	isHit := false
-	r.readNode(r.tryLockShared, func(now clock.Time) { version, class, isHit = r.node.Coherence.TryLookup(path, now) })
-	if isHit {
-		return version, class, nil, nil
+	ctx context.Context, caller object.Caller, path object.Path, hint *scheduler.ObserveHint,
+) (version object.Fingerprint, class object.StorageClass, payload scheduler.Payload, err error) {
+	lookUp := (*coherence.Engine).LookupStrictly
+	if !caller.IsStrict {
+		isHit := false
+		r.readNode(r.tryLockShared, func(now clock.Time) { version, class, isHit = r.node.Coherence.TryLookup(path, now) })
+		if isHit {
+			return version, class, nil, nil
+		}
+		lookUp = (*coherence.Engine).Lookup
 	}
 	type answer struct {
 		version object.Fingerprint
 		class   object.StorageClass
-		payload any
+		payload scheduler.Payload
 	}
 	owned := path.Clone()
 	result, err := awaitAdmitted(ctx, r, admission.KindRead, owned, func(done func(answer, error)) func() {
-		return r.node.Coherence.Lookup(owned, hint, getDemand(ctx), func(version object.Fingerprint, class object.StorageClass, payload any, err error) {
+		return lookUp(r.node.Coherence, owned, hint, getDemand(ctx), func(version object.Fingerprint, class object.StorageClass, payload scheduler.Payload, err error) {
 			done(answer{version, class, payload}, err)
 		})
 	})
@@ -133,7 +137,7 @@ func (r *Runtime) Lookup(
 func (r *Runtime) GuessVersion(ctx context.Context, path object.Path) (object.Fingerprint, error) {
 	owned := path.Clone()
 	return awaitAdmitted(ctx, r, admission.KindRead, owned, func(done func(object.Fingerprint, error)) func() {
-		return r.node.Coherence.GuessVersion(owned, getDemand(ctx), func(version object.Fingerprint, _ object.StorageClass, _ any, err error) {
+		return r.node.Coherence.GuessVersion(owned, getDemand(ctx), func(version object.Fingerprint, _ object.StorageClass, _ scheduler.Payload, err error) {
 			done(version, err)
 		})
 	})

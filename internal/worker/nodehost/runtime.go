@@ -35,7 +35,7 @@ type Config struct {
 	// Store, if it is not nil, is the client of the data requests, whose connections membership watches.
 	Store *store.Client
 	// Observe reads the version of a path from the store, and List reads one page.
-	Observe func(ctx context.Context, path object.Path, hint any) (scheduler.ObserveResult, error)
+	Observe func(ctx context.Context, path object.Path, hint *scheduler.ObserveHint) (scheduler.ObserveResult, error)
 	List    func(ctx context.Context, request object.ListRequest) (object.ListPage, scheduler.Timing, error)
 	// GetEstimate returns the state of the store's capacity for a path.
 	GetEstimate func(path object.Path) scheduler.Estimate
