@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -65,7 +67,6 @@ func testEmptyingKeepsLaterWrite(f fixture) {
 	f.putDirectly("f", "earlier")
 	f.closeInAgent(a, descriptor, 0)
 	f.closeInAgent(a, duplicate, 0)
-	f.waitForRelease("f")
 	f.checkStored("f", "")
 }
 
@@ -75,9 +76,9 @@ func testFailedEmptying(f fixture) {
 	descriptor := f.openLocked(a, "f", unix.O_WRONLY|unix.O_TRUNC)
 	f.addFault(emulator.FaultError, 0, "PutObject")
 	result := f.callAgent(a, systemCall{Operation: "close", Descriptor: descriptor})
+	f.checkError(result.Errno, unix.EIO)
 	f.waitForRelease("f")
 	f.checkStored("f", "old")
-	f.checkOutsideSidecar(result.Errno == unix.EIO, "close reports that the empty file was not stored")
 }
 
 // The other open stands for every search of /proc that ends in doubt, as after a timeout.
@@ -85,12 +86,57 @@ func testEmptyingInDoubt(f fixture) {
 	a := f.newAgent()
 	f.put("f", []byte("old"))
 	f.openInAgent(a, "f", unix.O_WRONLY)
-	descriptor := f.openLocked(a, "f", unix.O_WRONLY|unix.O_TRUNC)
+	descriptor := f.openInAgent(a, "f", unix.O_WRONLY|unix.O_TRUNC)
 	f.addFault(emulator.FaultError, 0, "PutObject")
-	result := f.callAgent(a, systemCall{Operation: "close", Descriptor: descriptor})
+	f.closeInAgent(a, descriptor, unix.EIO)
 	f.clearFaults()
-	f.waitForRelease("f")
-	knownissue.Check(f.T, result.Errno == unix.EIO, "the last close of an emptied file returns the result of its upload")
+
+	f.put("g", []byte("old"))
+	f.openInAgent(a, "g", unix.O_WRONLY)
+	f.closeInAgent(a, f.openInAgent(a, "g", unix.O_WRONLY|unix.O_TRUNC), 0)
+	f.checkStored("g", "")
+	f.checkRetained("g", "old")
+}
+
+// Only an upload that the writer may not have intended costs a copy, and only for bytes that the file has not stored itself.
+func testCopiesToTrash(f fixture) {
+	a, copiesPerOverwrite := f.newAgent(), 0
+	if f.isSidecar {
+		copiesPerOverwrite = 1
+	}
+	for key, test := range map[string]struct {
+		previous  string
+		flags     int
+		operation string
+		expected  int
+	}{
+		"closed":    {"old", unix.O_TRUNC, "close", copiesPerOverwrite},
+		"synced":    {"old", unix.O_TRUNC, "fsync", 0},
+		"was-empty": {"", unix.O_TRUNC, "close", 0},
+		"appended":  {"old", unix.O_APPEND, "close", 0},
+		"in-place":  {"old", 0, "close", 0},
+	} {
+		f.put(key, []byte(test.previous))
+		descriptor := f.openInAgent(a, key, unix.O_WRONLY|test.flags)
+		duplicate := f.checkCall(a, systemCall{Operation: "dup", Descriptor: descriptor}, 0)
+		f.writeInAgent(a, descriptor, "first")
+		f.checkCall(a, systemCall{Operation: test.operation, Descriptor: duplicate}, 0)
+		f.writeInAgent(a, descriptor, "second")
+		f.closeInAgent(a, descriptor, 0)
+		f.checkCopyCount(key, test.expected)
+	}
+}
+
+// The job hangs after a first close, as that of a shell's redirection, and is killed after its rerun has finished.
+func testJobKilledAfterRerun(f fixture) {
+	job := f.newAgent()
+	f.put("f", []byte("old"))
+	descriptor := f.openInAgent(job, "f", unix.O_WRONLY|unix.O_TRUNC)
+	f.closeInAgent(job, f.checkCall(job, systemCall{Operation: "dup", Descriptor: descriptor}, 0), 0)
+	f.writeInAgent(job, descriptor, "half")
+	f.put("f", []byte("rerun"))
+	f.check(job.kill())
+	f.checkProtected("f", "rerun", "half")
 }
 
 func testSignalDuringEmptying(f fixture) {
@@ -113,7 +159,8 @@ func testSignalDuringEmptying(f fixture) {
 	isClosed.Store(true)
 	group.Wait()
 	f.check(err)
-	f.checkOutsideSidecar(result.Errno == 0, "a handled signal does not fail the close of an emptied file")
+	f.checkError(result.Errno, syscall.Errno(0))
+	f.checkStored("f", "")
 }
 
 func testEmptyingBesideHolder(f fixture) {
@@ -122,25 +169,20 @@ func testEmptyingBesideHolder(f fixture) {
 	descriptor := f.openLocked(parent, "f", unix.O_WRONLY|unix.O_TRUNC)
 	child := f.forkAgent(parent, descriptor)
 	f.closeInAgent(parent, descriptor, 0)
-	f.checkStored("f", "old")
+	f.checkProtected("f", "old", "")
 	child.exit()
-	if f.isSidecar {
-		f.waitForRelease("f")
-	}
 	f.checkStored("f", "")
+	f.checkRetained("f", "old")
 }
 
 func testCrashedWriter(f fixture) {
-	keptCount, signals := 0, []string{"SEGV", "ABRT", "BUS"}
-	for _, signal := range signals {
-		f.put("f", []byte("old"))
-		f.runShell(fmt.Sprintf(`sh -c 'ulimit -c 0; exec 3> f; kill -%s $$' || true`, signal))
-		f.waitUntil("the mount has released the file", func() bool { return f.countDiscards() > keptCount || f.readStored("f") == "" })
-		if f.readStored("f") == "old" {
-			keptCount++
-		}
+	for _, signal := range []string{"SEGV", "ABRT", "BUS", "KILL", "TERM"} {
+		f.put(signal, []byte("old"))
+		discardCount := f.countDiscards()
+		f.runShell(fmt.Sprintf(`sh -c 'ulimit -c 0; exec 3> %s; kill -%[1]s $$' || true`, signal))
+		f.waitUntil("the mount has released the file", func() bool { return f.isSidecar || f.countDiscards() > discardCount })
+		f.checkProtected(signal, "old", "")
 	}
-	f.checkOutsideSidecar(keptCount == len(signals), "a crash before the first write keeps the previous version")
 }
 
 func testKilledCreator(f fixture) {
@@ -149,14 +191,14 @@ func testKilledCreator(f fixture) {
 	f.put("f", []byte("another client's"))
 	f.check(a.kill())
 	f.waitForRelease("f")
-	f.checkContent("f", "another client's")
+	f.checkProtected("f", "another client's", "")
 }
 
 func testKilledOverwriter(f fixture) {
 	for _, hasChild := range []bool{false, true} {
-		parent := f.newAgent()
-		f.put("f", []byte("complete"))
-		descriptor := f.openLocked(parent, "f", unix.O_WRONLY|unix.O_TRUNC)
+		parent, key := f.newAgent(), fmt.Sprint("f-", hasChild)
+		f.put(key, []byte("complete"))
+		descriptor := f.openLocked(parent, key, unix.O_WRONLY|unix.O_TRUNC)
 		f.writeInAgent(parent, descriptor, "half")
 		last := parent
 		if hasChild {
@@ -164,9 +206,11 @@ func testKilledOverwriter(f fixture) {
 		}
 		f.check(parent.kill())
 		last.exit()
-		f.runShell("printf + >> f")
-		f.waitForRelease("f")
-		f.checkOutsideSidecar(f.readStored("f") == "complete+", "a writer that is killed after its first write keeps the previous version")
+		f.checkProtected(key, "complete", "half")
+		stored := f.readStored(key)
+		f.runShell("printf + >> " + key)
+		f.waitForRelease(key)
+		f.checkStored(key, stored+"+")
 	}
 }
 
@@ -277,20 +321,25 @@ func testRenameAfterKilledChild(f fixture) {
 	f.closeInAgent(parent, descriptor, 0)
 }
 
-// The close of the remaining process still replaces another client's write, whether or not the file is new.
+// The close of the remaining process stores the file, but not over another client's write.
 func testCloseAfterKilledParent(f fixture) {
-	f.put("existing", []byte("old"))
-	for _, key := range []string{"existing", "new"} {
+	for key, expected := range map[string]syscall.Errno{"existing": unix.ESTALE, "new": unix.EEXIST, "unchanged": 0} {
+		if key != "new" {
+			f.put(key, []byte("old"))
+		}
 		parent := f.newAgent()
 		descriptor := f.openInAgent(parent, key, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
 		f.writeInAgent(parent, descriptor, "parent")
-		child := f.forkAgent(parent, descriptor)
-		f.put(key, []byte("another client's"))
+		child, stored := f.forkAgent(parent, descriptor), "parent"
+		if expected != 0 {
+			stored = "another client's"
+			f.put(key, []byte(stored))
+		}
 		f.check(parent.kill())
-		f.checkStored(key, "another client's")
-		f.closeInAgent(child, descriptor, 0)
-		f.checkStored(key, "parent")
+		f.closeInAgent(child, descriptor, expected)
+		f.checkStored(key, stored)
 	}
+	f.checkRetained("unchanged", "old")
 }
 
 func testRenameOfEmptiedFile(f fixture) {
@@ -312,6 +361,7 @@ func testKilledCommand(f fixture) {
 	f.writeInAgent(a, duplicate, "output")
 	f.check(a.kill())
 	f.checkStored("log", "output")
+	f.checkRetained("log", "old")
 }
 
 func testAppendBesideOverwriter(f fixture) {
@@ -337,10 +387,17 @@ func testEqualVersionOfAnotherClient(f fixture) {
 	}{{"lock", "", "", unix.O_CREAT | unix.O_EXCL}, {"log", "b", "ab", unix.O_APPEND}} {
 		descriptor := f.openInAgent(a, test.key, unix.O_WRONLY|test.flags)
 		f.writeInAgent(a, descriptor, test.written)
+		failUpload := func() {
+			f.addFault(emulator.FaultError, 0, "PutObject")
+			f.checkCall(a, systemCall{Operation: "fsync", Descriptor: descriptor}, unix.EIO)
+			f.clearFaults()
+		}
+		// The worker reads the object's properties before an append, and then refuses one to a replaced version for certain.
+		if test.flags == unix.O_APPEND {
+			failUpload()
+		}
 		f.put(test.key, []byte(test.stored))
-		f.addFault(emulator.FaultError, 0, "PutObject")
-		f.checkCall(a, systemCall{Operation: "fsync", Descriptor: descriptor}, unix.EIO)
-		f.clearFaults()
+		failUpload()
 		f.writeInAgent(a, descriptor, "more")
 		f.closeInAgent(a, descriptor, unix.EIO)
 		f.checkStored(test.key, test.stored)
@@ -520,41 +577,77 @@ func testKillBesideMapping(f fixture) {
 	}
 }
 
-func testMappingAfterClose(f fixture) {
+// changeAfterClose stores "a", and changes it to "b" through a mapping whose descriptor is closed.
+func (f fixture) changeAfterClose(key string) *agent {
+	f.Helper()
 	a := f.newAgent()
-	f.put("f", []byte("a"))
-	f.closeInAgent(a, f.mapFile(a, "f", 1), 0)
+	f.put(key, []byte("a"))
+	f.closeInAgent(a, f.mapFile(a, key, 1), 0)
 	f.checkCall(a, systemCall{Operation: "increment", Length: 1}, 0)
-	f.checkCall(a, systemCall{Operation: "munmap"}, 0)
-	f.waitForRelease("f")
-	f.checkStored("f", "b")
+	return a
+}
 
-	f.closeInAgent(a, f.mapFile(a, "f", 1), 0)
-	f.checkCall(a, systemCall{Operation: "increment", Length: 1}, 0)
-	f.addFault(emulator.FaultError, 0, "PutObject")
-	result := f.callAgent(a, systemCall{Operation: "munmap"})
-	f.waitForRelease("f")
-	knownissue.Check(f.T, result.Errno != 0 || f.readStored("f") == "c", "munmap stores the changes or reports a failure")
+// waitForSavedFile returns the name of the file in which the mount has saved the unstored content of key.
+func (f fixture) waitForSavedFile(key string) (name string) {
+	f.Helper()
+	pattern := regexp.MustCompile(regexp.QuoteMeta(string(f.getObjectPath(key))) + ` saved_file=(\S+)`)
+	f.waitUntil("the mount has logged the saved file", func() bool {
+		if match := pattern.FindStringSubmatch(f.readFile(f.mount.LogPath)); match != nil {
+			name = match[1]
+		}
+		return name != ""
+	})
+	f.Cleanup(func() { _ = os.Remove(name) })
+	return name
+}
+
+// The mount has downloaded the file only if it was changed before.
+func testRefusedMappingAfterClose(f fixture) {
+	var result callResult
+	pageSize := os.Getpagesize()
+	for key, expected := range map[string]string{"downloaded": "b" + strings.Repeat("x", 2*pageSize), "not-downloaded": "b" + strings.Repeat("x", pageSize-1)} {
+		a := f.newAgent()
+		f.put(key, []byte("a"+strings.Repeat("x", 2*pageSize)))
+		descriptor := f.mapFile(a, key, 1)
+		if key == "downloaded" {
+			f.writeInAgent(a, descriptor, "a")
+		}
+		f.closeInAgent(a, descriptor, 0)
+		f.checkCall(a, systemCall{Operation: "increment", Length: 1}, 0)
+		f.put(key, []byte("another client's"))
+		result = f.callAgent(a, systemCall{Operation: "munmap"})
+		f.waitForRelease(key)
+		f.checkStored(key, "another client's")
+		f.checkEqual("the saved file", f.readFile(f.waitForSavedFile(key)), expected)
+	}
+	knownissue.Check(f.T, result.Errno != 0, "munmap reports that the changes to its mapping were refused")
 }
 
 // No call can report these failures, so the mount must outlast them.
 func testOutageAfterClose(f fixture) {
-	const failureCount = 5 // above the attempts of one upload
-	a := f.newAgent()
-	f.put("mapped", []byte("a"))
-	f.closeInAgent(a, f.mapFile(a, "mapped", 1), 0)
-	f.checkCall(a, systemCall{Operation: "increment", Length: 1}, 0)
-	f.addFault(emulator.FaultError, failureCount, "PutObject")
-	f.checkCall(a, systemCall{Operation: "munmap"}, 0)
-	f.waitForRelease("mapped")
-	f.checkStored("mapped", "b")
+	const timeout = 500 * time.Millisecond
+	f = f.startOwnMount(fmt.Sprint("--timeout=", timeout))
+	f.checkCall(f.changeAfterClose("without-fault"), systemCall{Operation: "munmap"}, 0)
+	f.waitForRelease("without-fault")
+	f.checkStored("without-fault", "b")
 
-	if f.isSidecar {
-		f.put("emptied", []byte("old"))
-		descriptor := f.openLocked(a, "emptied", unix.O_WRONLY|unix.O_TRUNC)
-		f.addFault(emulator.FaultError, failureCount, "PutObject")
-		f.closeInAgent(a, descriptor, 0)
-		f.waitForRelease("emptied")
-		f.checkStored("emptied", "")
+	a := f.changeAfterClose("f")
+	f.addFault(emulator.FaultError, 0, "PutObject")
+	f.checkCall(a, systemCall{Operation: "munmap"}, 0)
+	savedName := f.waitForSavedFile("f")
+	time.Sleep(3 * timeout)
+	f.clearFaults()
+	f.waitForRelease("f")
+	f.checkStored("f", "b")
+	f.checkEqual("the saved file after the upload", f.readFile(savedName), absent)
+
+	a = f.changeAfterClose("at-shutdown")
+	f.addFault(emulator.FaultError, 0, "PutObject")
+	f.checkCall(a, systemCall{Operation: "munmap"}, 0)
+	savedName = f.waitForSavedFile("at-shutdown")
+	f.mount.Signal(syscall.SIGTERM)
+	if exit, _ := errors.AsType[*exec.ExitError](f.mount.Wait()); exit == nil || exit.ExitCode() != 1 {
+		f.Fatalf("the mount ended with %v, expected the exit status 1", exit)
 	}
+	f.checkEqual("the saved file after the shutdown", f.readFile(savedName), "b")
 }

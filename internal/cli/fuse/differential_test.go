@@ -36,7 +36,8 @@ type modelFile struct {
 	// mayOverwrite is set from a change through an open with O_TRUNC, and mayBeHidden from an O_TRUNC of stored bytes,
 	// until an upload is seen. isHidden also ends with any close.
 	mayOverwrite, mayBeHidden, isHidden bool
-	// mayBeEmptied is set from the last close of an open with hasEqualChanges, if the file is empty then, until the next upload.
+	// mayBeEmptied is set until the next upload by a close of the empty file that the mount may take for the last: the last
+	// one of an open with hasEqualChanges, and any that allowEmptying covers.
 	mayBeEmptied bool
 	// isExclusive is set if the file was created with O_EXCL.
 	isExclusive bool
@@ -47,6 +48,7 @@ type modelOpen struct {
 	file        *modelFile
 	isWriter    bool
 	isOverwrite bool
+	accessMode  int
 	// hasChanges is set while the store lacks changes made through this open, and writers are the agents that made them.
 	hasChanges bool
 	writers    []*agent
@@ -342,6 +344,7 @@ func (c *comparison) openFile(a *agent, name string) {
 		c.allowStaleReads(file)
 	}
 	open := &modelOpen{file: file, isWriter: isWriter || isCreated, hasChanges: isCreated || flags&unix.O_TRUNC != 0}
+	open.accessMode = flags & unix.O_ACCMODE
 	open.isOverwrite = flags&unix.O_TRUNC != 0 && flags&unix.O_EXCL == 0
 	file.mayOverwrite = file.mayOverwrite || open.isOverwrite
 	d := &descriptor{open, a, local.Number, mounted.Number}
@@ -395,6 +398,7 @@ func (c *comparison) forkWithDescriptors(parent *agent) {
 	inherited, call := c.findDescriptors(func(d *descriptor) bool { return d.agent == parent }), systemCall{Operation: "fork"}
 	for _, d := range inherited {
 		d.file.isHidden = false
+		c.allowEmptying(d) // The child closes duplicates before its exec.
 		call.Inherited = append(call.Inherited, d.local, d.mounted)
 	}
 	result := c.callOnMount(&descriptor{agent: parent}, call)
@@ -407,12 +411,25 @@ func (c *comparison) forkWithDescriptors(parent *agent) {
 	c.checkStore()
 }
 
+// allowEmptying precedes a close of d. A sidecar finds no duplicate, and no mount can tell one from a descriptor of another
+// open in the same mode.
+func (c *comparison) allowEmptying(d *descriptor) {
+	isAlike := func(other *descriptor) bool {
+		return other.modelOpen != d.modelOpen && other.accessMode == d.accessMode
+	}
+	isInDoubt := c.isSidecar || slices.ContainsFunc(c.findWriters(d.file), isAlike)
+	if d.isWriter && isInDoubt && d.file.name != "" && c.readLocal(d.file.name) == "" {
+		d.file.mayBeEmptied = true
+	}
+}
+
 // removeDescriptor prepares the close of d. On the mount, that of a read-only one may keep the process's locks.
 func (c *comparison) removeDescriptor(d *descriptor) {
 	if !d.isWriter {
 		c.compare(d, systemCall{Operation: "process lock", Flags: unix.F_UNLCK}, false)
 	}
 	d.file.isHidden = false
+	c.allowEmptying(d)
 	c.descriptors = c.findDescriptors(func(other *descriptor) bool { return other != d })
 }
 
@@ -427,21 +444,16 @@ func (c *comparison) checkClosed(closed ...*descriptor) {
 			continue
 		}
 		isEmptied := c.readLocal(d.file.name) == "" && d.file.stored != absent
-		d.file.mayBeEmptied = d.file.mayBeEmptied || isLast && isEmptied && d.hasEqualChanges
+		d.file.mayBeEmptied = d.file.mayBeEmptied || (isLast && isEmptied && d.hasEqualChanges)
 		if !d.hasChanges {
 			continue
-		}
-		if isLast && isEmptied {
-			c.waitUntil(d.file.name+" is empty in the store", func() bool { return c.readStored(d.file.name) == "" })
-			// That upload may not have been acknowledged yet, and the second mount reads through the cache.
-			c.check(c.client.Sync(c.Context(), c.getObjectPath(d.file.name)))
 		}
 		if isEmptied { // None of the bytes that this process has written remain.
 			d.writers = slices.DeleteFunc(d.writers, func(a *agent) bool { return a == d.agent })
 		}
 		// Only a close that a writer has ahead of it excuses another process's. The model loses the writers of equal bytes.
-		isDue := slices.Contains(d.writers, d.agent) || len(d.writers) == 0 && !d.hasEqualChanges
-		if isLast || !isEmptied && isDue {
+		isDue := slices.Contains(d.writers, d.agent) || (len(d.writers) == 0 && !d.hasEqualChanges)
+		if isLast || (!isEmptied && isDue) {
 			synced = append(synced, d.file)
 		}
 	}
@@ -465,7 +477,7 @@ func (c *comparison) exitAgent(a *agent) {
 }
 
 func (c *comparison) closeDescriptor(d *descriptor, hasFault bool) {
-	// From another PID namespace, an emptied file is stored after close has returned, so no call could report the fault.
+	// testFailedEmptying covers the faults at the close of an emptied file.
 	hasFault = hasFault && d.file.name != "" && c.readLocal(d.file.name) != ""
 	c.removeDescriptor(d)
 	discardCount, repetitionCount := 0, 0

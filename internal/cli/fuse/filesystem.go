@@ -6,10 +6,10 @@
 //     pages of an unchanged file stay cached across opens.
 //   - The writers of a path share one further inode, a sharedFile, whose bytes reach the store as a whole. A close
 //     stores the changes of its handle, unless another close that will is certain to follow.
-//   - A close replaces stored bytes with an empty object only if it is known to be the last, and deliberate.
+//   - An upload that the writer may not have intended leaves the replaced version in the trash. See closemachine.go.
 //   - Every upload and delete is conditional on the version that it replaces, unless it stores changes that were made
 //     through an open with O_TRUNC, in a call that returns the result to a live process.
-//   - A caller in another PID namespace has no PID. What /proc shows of the others only refines which close stores.
+//   - A caller in another PID namespace has no PID. What /proc shows of the others can only spare an upload.
 //   - The kernel caches the entry of a busy directory, which is only a step towards a key. A stat or open of the
 //     directory itself checks it, and answers ESTALE if it is gone, which makes the kernel look the name up again.
 package fuse

@@ -5,6 +5,7 @@ package fuse_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -20,7 +21,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
@@ -152,13 +152,31 @@ func (f fixture) startOwnMount(arguments ...string) fixture {
 	return f
 }
 
-// checkOutsideSidecar checks a promise that needs the closer's entry in /proc, and is a known issue without it.
-func (f fixture) checkOutsideSidecar(holds bool, promise string) {
+// checkRetained restores expected from the trash, where the mount must have asked for it.
+func (f fixture) checkRetained(key, expected string) {
+	f.Helper()
+	entry := clustertest.RequireRetained(f, f.cluster, f.getObjectPath(key), []byte(expected))
+	f.checkEqual("the reason for the copy of "+key, fmt.Sprint(entry.Reason), object.RetainTruncation.String())
+}
+
+func (f fixture) checkCopyCount(key string, expected int) {
+	f.Helper()
+	entries, err := f.client.ListTrash(f.Context(), f.getObjectPath(key))
+	f.check(err)
+	if len(entries) != expected {
+		f.Fatalf("the trash has the copies %+v, expected %d", entries, expected)
+	}
+}
+
+// checkProtected follows a close that was not meant to store key. A mount that sees the closer has kept previous. A sidecar
+// has stored unfinished, as a local file system does, and previous is in the trash.
+func (f fixture) checkProtected(key, previous, unfinished string) {
 	f.Helper()
 	if f.isSidecar {
-		knownissue.Check(f.T, holds, promise)
-	} else if !holds {
-		f.Fatalf("this does not hold: %s", promise)
+		f.checkStored(key, unfinished)
+		f.checkRetained(key, previous)
+	} else {
+		f.checkStored(key, previous)
 	}
 }
 

@@ -157,7 +157,7 @@ func (f *fileSystem) findSharedFile(key reservationKey) (*sharedFile, error) {
 	defer unlock()
 	version, err := f.statOpenPathLocked(p)
 	isShared := p.file != nil && p.file.isVisible() && p.file.isCurrent(version)
-	if err != nil || !version.Exists() && !isShared {
+	if err != nil || (!version.Exists() && !isShared) {
 		f.reservations.complete(key)
 		return nil, err
 	}

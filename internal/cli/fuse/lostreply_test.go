@@ -43,10 +43,10 @@ func (f fixture) breakConnections() {
 }
 
 // syncWithLostReply calls fsync in a, and requires EIO. The mount is paused while the worker finishes the upload of key,
-// and loses its connections before it resumes.
-func (f fixture) syncWithLostReply(a *agent, descriptor int, key string) {
+// and loses its connections before it resumes. The store holds the upload as hold says while duringHold runs.
+func (f fixture) syncWithLostReply(a *agent, descriptor int, key string, hold emulator.FaultKind, duringHold func()) {
 	id, err := f.control.AddFault(f.Context(), emulator.Fault{
-		Kind: emulator.FaultHoldResponse, Prefix: f.prefix, Operations: []string{"PutObject"}, Count: 1,
+		Kind: hold, Prefix: f.prefix, Operations: []string{"PutObject"}, Count: 1,
 	})
 	f.check(err)
 	f.check(a.encoder.Encode(systemCall{Operation: "fsync", Descriptor: descriptor}))
@@ -54,6 +54,7 @@ func (f fixture) syncWithLostReply(a *agent, descriptor int, key string) {
 		fault, err := f.control.GetFault(f.Context(), id)
 		return err == nil && fault.TriggerCount > 0
 	})
+	duringHold()
 	func() {
 		f.mount.Signal(syscall.SIGSTOP)
 		defer f.mount.Signal(syscall.SIGCONT)
@@ -78,7 +79,7 @@ func testAppendAfterLostReply(f fixture) {
 	f.put("log", []byte("1"))
 	descriptor := f.openInAgent(a, "log", unix.O_WRONLY|unix.O_APPEND)
 	f.writeInAgent(a, descriptor, "2")
-	f.syncWithLostReply(a, descriptor, "log")
+	f.syncWithLostReply(a, descriptor, "log", emulator.FaultHoldResponse, func() {})
 	f.writeInAgent(a, descriptor, "3")
 	f.closeInAgent(a, descriptor, 0)
 	f.checkContent("log", "123")
@@ -91,8 +92,7 @@ func testEqualAppendBeforeLostReply(f fixture) {
 	f.put("log", []byte("1"))
 	descriptor := f.openInAgent(a, "log", unix.O_WRONLY|unix.O_APPEND)
 	f.writeInAgent(a, descriptor, "+")
-	f.put("log", []byte("1+"))
-	f.syncWithLostReply(a, descriptor, "log")
+	f.syncWithLostReply(a, descriptor, "log", emulator.FaultHoldRequest, func() { f.putDirectly("log", "1+") })
 	f.closeInAgent(a, descriptor, unix.EIO)
 	f.checkContent("log", "1+")
 }

@@ -20,6 +20,8 @@ type pageTracker struct {
 	hasSnapshot map[int64]bool
 	// snapshots is a sparse file with those bytes for the other pages, or nil.
 	snapshots *os.File
+	// unapplied is a sparse file with the pages whose write-back the spool could not take, or nil.
+	unapplied *os.File
 }
 
 // listPages yields the offset of each page that overlaps a range.
@@ -31,11 +33,16 @@ func listPages(offset int64, length int) iter.Seq[int64] {
 }
 
 func (t *pageTracker) reset() {
-	if t.snapshots != nil {
-		_ = t.snapshots.Close()
+	for _, file := range []*os.File{t.snapshots, t.unapplied} {
+		if file != nil {
+			_ = file.Close()
+		}
 	}
 	*t = pageTracker{}
 }
+
+// isMapped reports whether the kernel has read pages of the file, which it does only for a mapping.
+func (t *pageTracker) isMapped() bool { return t.hasSnapshot != nil }
 
 // recordFill notes that the kernel has read a range into its cache.
 func (t *pageTracker) recordFill(offset int64, length int) {
@@ -83,6 +90,14 @@ func (t *pageTracker) writeBack(spool *os.File, data []byte, offset int64) error
 	}
 	_, err := spool.WriteAt(data, offset)
 	return err
+}
+
+// keepUnapplied keeps the data of a failed write-back, as when the base can no longer be downloaded. The kernel drops it.
+func (t *pageTracker) keepUnapplied(spoolDirectory string, data []byte, offset int64) {
+	if t.unapplied == nil {
+		t.unapplied, _ = createSpool(spoolDirectory)
+	}
+	_, _ = t.unapplied.WriteAt(data, offset) // The write-back reports its own error.
 }
 
 // mergePage makes data the snapshot, and then replaces its unchanged bytes with those of spool.

@@ -1,11 +1,13 @@
 package fuse
 
 import (
+	"errors"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -28,30 +30,7 @@ type handle struct {
 
 	// The fields below are guarded by path.mu.
 
-	// hasChanges is set while the store lacks changes that were made through the handle.
-	hasChanges bool
-	// lockOwners identifies the processes that have made such changes and have not closed the handle since.
-	lockOwners []uint64
-	// isOverwriting is set while such changes may replace any version, which requires isOverwrite.
-	isOverwriting bool
-	// isAbandoned is set from the kill of a process that opened the handle or wrote through it, until the next change or
-	// deliberate close. Meanwhile the exit of a process that only inherited the handle counts as a kill too.
-	isAbandoned bool
-	// hasLostOpener is set once a signal has ended the opener. If that has closed its descriptors, the kill of another
-	// holder while a writer has unstored changes sets it too.
-	hasLostOpener bool
-	// isOpenerKilled is set once a signal has ended the opener itself.
-	isOpenerKilled bool
-	// hasSeenKill is set once a signal has ended any process that had the handle.
-	hasSeenKill bool
-	// hasKilledHolder is set then too, unless that process had no unstored writes, for as long as the opener keeps the
-	// handle. The remaining processes may never finish its changes, so only their own close or fsync can store those over
-	// another client's write.
-	hasKilledHolder bool
-	// closeError is the failure with which the last close has reported that the changes are not stored.
-	closeError error
-	// tagError is the failure of the check for tags. Every later write, truncation, fsync and close of the handle returns it.
-	tagError error
+	state openState
 	// isOverwritten is set on a read-only handle once O_TRUNC has discarded the bytes that it was reading.
 	isOverwritten bool
 }
@@ -98,16 +77,34 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Open
 	}
 	f.reservations.add(key)
 	if n.kind == versionNode && in.Flags&syscall.O_TRUNC == 0 {
-		// A change to a version that a direct write has replaced would fail at close, which shells do not check.
-		ctx, cancel := f.newRequestContext()
-		defer cancel()
-		err := f.Client.Sync(ctx, path)
-		if err != nil {
+		if err := f.prepareChangeInPlace(path); err != nil {
 			f.reservations.complete(key)
 			return f.toStatus("open", path, err)
 		}
 	}
 	return statusStale
+}
+
+// prepareChangeInPlace finds at the open what would otherwise fail the close, which shells and mappings do not check: a
+// direct write that has replaced the cached version, or workers that cannot read the tags which the upload must keep.
+func (f *fileSystem) prepareChangeInPlace(path object.Path) error {
+	ctx, cancel := f.newRequestContext()
+	defer cancel()
+	var group errgroup.Group
+	group.Go(func() error { return f.Client.Sync(ctx, path) })
+	group.Go(func() error {
+		_, err := f.ListTags(ctx, path)
+		switch {
+		case errors.Is(err, object.ErrAccessDenied):
+			f.Logger.Error("refused a change in place, which would drop the object's tags; grant the workers s3:GetObjectTagging and "+
+				"s3:PutObjectTagging", "path", path, "error", err)
+			return syscall.EPERM
+		case errors.Is(err, object.ErrNotFound), errors.Is(err, object.ErrNotImplemented):
+			return nil
+		}
+		return err
+	})
+	return group.Wait()
 }
 
 // joinShared opens s, and returns false if the kernel must look the path up again.
@@ -122,8 +119,8 @@ func (f *fileSystem) joinShared(s *sharedFile, key reservationKey, flags uint32,
 		f.reservations.complete(key)
 	}
 	canWrite := isReserved || s.hasWriter() || s == s.owner.file
-	canRead := s.isVisible() || isReserved && key.pid == unknownPID && !s.isDirty.Load()
-	if isWriter && !canWrite || !isWriter && !canRead {
+	canRead := s.isVisible() || (isReserved && key.pid == unknownPID && !s.isDirty.Load())
+	if (isWriter && !canWrite) || (!isWriter && !canRead) {
 		f.paths.release(s.owner)
 		return false
 	}
@@ -147,7 +144,6 @@ func (f *fileSystem) reopenForReading(s *sharedFile, key reservationKey, out *go
 func (f *fileSystem) openSharedLocked(s *sharedFile, pid, flags uint32, isWriter bool, out *gofuse.OpenOut) *handle {
 	h := &handle{path: s.owner, file: s, isWriter: isWriter}
 	if isWriter {
-		s.restrictKilledOverwrites(nil)
 		h.description = openDescription{
 			opener: f.processes.find(pid), openedAt: clock.Now(),
 			inodeNumber: s.inodeNumber.Load(), accessMode: uint64(flags & syscall.O_ACCMODE), device: f.device.Load(),
@@ -158,8 +154,9 @@ func (f *fileSystem) openSharedLocked(s *sharedFile, pid, flags uint32, isWriter
 		s.discardSpool()
 		s.size.Store(0)
 		s.hasAppend = false
+		s.truncation = truncationVisible
 		if s.base.Size > 0 && s.owner.path != "" {
-			s.isHidden = true
+			s.truncation = truncationUnclosed
 			s.clearChanges()
 			for _, other := range s.handles {
 				other.isOverwritten = !other.isWriter

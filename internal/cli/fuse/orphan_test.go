@@ -6,14 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
@@ -43,7 +40,6 @@ func testTwoKilledOverwriters(f fixture) {
 
 // A launcher opens the file for a job and closes its own descriptor. The job is killed and leaves an idle child.
 func testKilledJobOfLauncher(f fixture) {
-	var staleErr error
 	for command, suffix := range map[string]string{"printf + >> f": "+", "sync f": "", "mv f g && mv g f": ""} {
 		for _, variant := range []string{"close before write", "close after write", "equal bytes", "only the child writes"} {
 			launcher, expected := f.newAgent(), "later"
@@ -65,29 +61,13 @@ func testKilledJobOfLauncher(f fixture) {
 			}
 			f.put("f", []byte(expected))
 			f.check(job.kill())
-			if err := f.runShellUnlessStale(command); err != nil {
-				if writer != orphan || suffix != "" {
-					f.Fatalf("%q with %s: %v", command, variant, err)
-				}
-				staleErr = err
-			}
+			f.runShell(command)
 			f.checkEqual(fmt.Sprintf("f after %q with %s", command, variant), f.readStored("f"), expected+suffix)
 			f.checkStored("g", absent)
 			f.check(orphan.kill())
 			f.runShell("rm f")
 		}
 	}
-	knownissue.Check(f.T, staleErr == nil, "the unstored write of a launched and killed job's child fails no rename or fsync of a rerun")
-}
-
-// runShellUnlessStale is runShell, but returns a failure with ESTALE.
-func (f fixture) runShellUnlessStale(script string) error {
-	f.Helper()
-	output, err := exec.Command("sh", "-ec", `export LC_ALL=C; cd "$1"; `+script, "sh", f.root).CombinedOutput()
-	if err != nil && !strings.Contains(string(output), "Stale file handle") {
-		f.Fatalf("%s: %v\n%s", script, err, output)
-	}
-	return err
 }
 
 // A rerun stores the bytes of the version that a killed job was overwriting, and the job's child writes.
@@ -155,8 +135,14 @@ func testRenameOfLiveJob(f fixture) {
 		f.check(f.forkAgent(job, descriptor).kill())
 		f.writeInAgent(job, descriptor, "last")
 		f.put(key, []byte("later"))
-		f.checkError(os.Rename(f.getPath(key), f.getPath("g")), unix.ESTALE)
+		for _, renamer := range []*agent{job, f.forkAgent(job)} {
+			f.checkCall(renamer, systemCall{Operation: "rename", Name: key, NewName: "g"}, unix.ESTALE)
+		}
 		f.checkStored(key, "later")
+		// Any other process moves the stored version, and the job's close reports that its writes are not in it.
+		f.check(os.Rename(f.getPath(key), f.getPath("g")))
+		f.closeInAgent(job, descriptor, unix.ESTALE)
+		f.checkStored("g", "later")
 	}
 }
 
@@ -287,13 +273,17 @@ func testOverwriteOfUndiscoveredVersion(f fixture) {
 }
 
 func testUndiscoveredVersionAndKilledWriter(f fixture) {
-	job, descriptor := f.openOverUndiscoveredVersion("f", false)
-	f.writeInAgent(job, descriptor, "parent;")
-	child := f.forkAgent(job, descriptor)
-	f.writeInAgent(child, descriptor, "child;")
-	f.check(child.kill())
-	err := os.Rename(f.getPath("f"), f.getPath("g"))
-	knownissue.Check(f.T, err == nil, "an overwrite whose writing child was killed replaces a direct write that preceded its open")
+	for _, isCachedAsAbsent := range []bool{false, true} {
+		key := fmt.Sprint("f-", isCachedAsAbsent)
+		job, descriptor := f.openOverUndiscoveredVersion(key, isCachedAsAbsent)
+		f.writeInAgent(job, descriptor, "parent;")
+		child := f.forkAgent(job, descriptor)
+		f.writeInAgent(child, descriptor, "child;")
+		f.check(child.kill())
+		f.check(os.Rename(f.getPath(key), f.getPath("g")))
+		f.closeInAgent(job, descriptor, 0)
+		f.checkStored("g", "parent;child;")
+	}
 }
 
 // The launcher closes its descriptor only after the job, which has not written, is killed.
@@ -371,7 +361,8 @@ func testDescriptorInSocketQueue(f fixture) {
 	receive()
 	f.check(receiver.kill())
 	f.waitForRelease("f")
-	knownissue.Check(f.T, f.readStored("f") == "old", "a close keeps the stored bytes while a duplicate is in the queue of a socket")
+	f.checkStored("f", "")
+	f.checkRetained("f", "old")
 }
 
 // The descriptor of an older process belongs to another open, so the close is the last.

@@ -80,7 +80,7 @@ func (s *sharedFile) recordUncertainUpload(uploadErr error, appendID string) upl
 // exclusive creation would succeed twice, and two equal appends would count as one. So an append needs its ID too.
 func (f *fileSystem) adoptUploadLocked(s *sharedFile, version object.Fingerprint) (_ uploadIdentity, isAdopted bool) {
 	hasSize := func(upload uploadIdentity) bool { return upload.size == version.Size }
-	if !version.Exists() || s.isExclusive && !s.isOverwrite() || !slices.ContainsFunc(s.uncertain.uploads, hasSize) {
+	if !version.Exists() || (s.isExclusive && !s.mayReplaceAnyVersion()) || !slices.ContainsFunc(s.uncertain.uploads, hasSize) {
 		return uploadIdentity{}, false
 	}
 	ctx, cancel := f.newRequestContext()

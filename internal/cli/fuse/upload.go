@@ -48,41 +48,51 @@ func retryUnapplied[Result any](send func() (Result, error)) (Result, error) {
 	return result, err
 }
 
-// wouldEmpty reports whether an upload would replace stored bytes with an empty object.
-func (s *sharedFile) wouldEmpty() bool {
-	return s.isDirty.Load() && s.spoolError == nil && s.size.Load() == 0 && s.base.Size > 0 && s.owner.path != ""
+// errBaseReplaced is the failure of an upload with replaceBaseFirst.
+var errBaseReplaced = errors.New("another client has replaced the version that the file was opened on")
+
+// storeLocked returns nil once the store holds the content, or the file is unlinked.
+func (f *fileSystem) storeLocked(s *sharedFile, cause uploadCause) error {
+	err := f.tryStoreLocked(s, cause)
+	if errors.Is(err, errBaseReplaced) {
+		return f.tryStoreLocked(s, cause)
+	}
+	return err
 }
 
-// storeLocked returns nil once the store holds the content, or the file is unlinked. Unless mayEmpty is true, it also
-// returns nil, and leaves the file dirty, instead of replacing stored bytes with an empty object.
-func (f *fileSystem) storeLocked(s *sharedFile, mayEmpty bool) error {
+// tryStoreLocked is storeLocked, but returns errBaseReplaced instead of planning the upload again. That happens at most
+// once for the same content.
+func (f *fileSystem) tryStoreLocked(s *sharedFile, cause uploadCause) error {
 	switch {
 	case s.spoolError != nil:
 		return s.spoolError
-	case !s.isDirty.Load(), s.wouldEmpty() && !mayEmpty:
+	case !s.isDirty.Load():
 		return nil
 	case s.owner.path == "":
 		s.markStored()
 		return nil
 	}
-	isConditional := !s.isOverwrite() || !mayEmpty && s.size.Load() == 0
+	plan := planUpload(s.describe(nil), cause)
 	err := f.loadSpoolLocked(s, 0)
 	if err == nil {
-		err = f.uploadLocked(s, isConditional)
+		err = f.uploadLocked(s, plan)
 	}
 	if isFailedCondition(err) {
 		if _, isAdopted := f.adoptCurrentUploadLocked(s); isAdopted {
-			return f.storeLocked(s, mayEmpty)
+			return f.tryStoreLocked(s, cause)
 		}
 	}
+	// A store without conditional writes cannot tell whether the base has been replaced.
+	mayBeReplaced := isFailedCondition(err) || errors.Is(err, object.ErrNotImplemented)
 	switch {
-	case err == nil, isFailedCondition(err) && s.isEmptyingDeferred:
+	case err == nil, isFailedCondition(err) && s.truncation == truncationDeferred:
 		s.markStored()
 		return nil
+	case mayBeReplaced && plan.condition == replaceBaseFirst:
+		s.isBaseReplaced = true
+		return errBaseReplaced
 	case !isFailedCondition(err):
 		return err
-	case s.isOverwrite() && isConditional:
-		return nil // The empty content would have replaced another client's bytes.
 	case s.uncertain.err != nil:
 		return s.uncertain.err // ESTALE and EEXIST would claim that nothing was stored.
 	case s.base.Exists():
@@ -92,9 +102,9 @@ func (f *fileSystem) storeLocked(s *sharedFile, mayEmpty bool) error {
 }
 
 // revalidateBaseLocked covers a later write of the same bytes, which a condition on the ETag does not detect. That
-// supersedes a deferred emptying and a killed job's overwrite, and gives its attributes to a file that is changed in place.
-func (f *fileSystem) revalidateBaseLocked(s *sharedFile) error {
-	if isKilledOverwrite := !s.isOverwrite() && s.needsExactBase(); isKilledOverwrite || s.isEmptyingDeferred {
+// supersedes a deferred truncation and a killed job's overwrite, and gives its attributes to a file that is changed in place.
+func (f *fileSystem) revalidateBaseLocked(s *sharedFile, plan uploadPlan) error {
+	if isKilledOverwrite := plan.condition == replaceBase && s.needsExactBase(); isKilledOverwrite || s.truncation == truncationDeferred {
 		stat := f.statFile
 		if isKilledOverwrite {
 			stat = f.statCurrentFile
@@ -120,18 +130,11 @@ func (f *fileSystem) revalidateBaseLocked(s *sharedFile) error {
 // uploadLocked uploads the content, at most once, and makes it the base. After an attempt with an unknown outcome,
 // further ones replace only the base. A new file gets none: another client may have read and deleted it since.
 // If a further one succeeds, the call still fails, because the earlier one can yet replace a later write of base's bytes.
-func (f *fileSystem) uploadLocked(s *sharedFile, isConditional bool) error {
-	if err := f.revalidateBaseLocked(s); err != nil {
+func (f *fileSystem) uploadLocked(s *sharedFile, plan uploadPlan) error {
+	if err := f.revalidateBaseLocked(s, plan); err != nil {
 		return err
 	}
-	options, appendID := client.PutOptions{Attributes: s.attributes}, ""
-	if s.hasAppend && !s.isOverwrite() {
-		appendID = rand.Text()
-		options.Attributes = addAppendID(cmp.Or(s.attributes, transfer.InferAttributes(s.owner.path)), appendID)
-	}
-	if isConditional {
-		options.Conditions = requireVersion(s.base)
-	}
+	options, appendID := s.newPutOptions(plan)
 	var unknownOutcome error
 	unknownCount := 0
 	for attempt, deadline := 0, time.Now().Add(f.Timeout); ; attempt++ {
@@ -158,11 +161,27 @@ func (f *fileSystem) uploadLocked(s *sharedFile, isConditional bool) error {
 		// Equal bytes may be another client's, which only an overwrite can report as its own.
 		uploaded := s.recordUncertainUpload(unknownOutcome, appendID)
 		stored, isAdopted := f.adoptCurrentUploadLocked(s)
-		if isAdopted && stored == uploaded && unknownCount == 1 && (s.isOverwrite() || s.isEmptyingDeferred) {
+		if isAdopted && stored == uploaded && unknownCount == 1 && (s.mayReplaceAnyVersion() || s.truncation == truncationDeferred) {
 			return nil
 		}
 		return unknownOutcome
 	}
+}
+
+// newPutOptions also returns the ID that it has given to an append, or "".
+func (s *sharedFile) newPutOptions(plan uploadPlan) (options client.PutOptions, appendID string) {
+	options.Attributes, options.ExpectedSize = s.attributes, s.size.Load()
+	if s.hasAppend && !s.mayReplaceAnyVersion() {
+		appendID = rand.Text()
+		options.Attributes = addAppendID(cmp.Or(s.attributes, transfer.InferAttributes(s.owner.path)), appendID)
+	}
+	if plan.condition != replaceAny {
+		options.Conditions, options.KeepsMetadata = requireVersion(s.base), s.isChangedInPlace()
+	}
+	if plan.retainsReplaced {
+		options.Retention = object.RetainTruncation
+	}
+	return options, appendID
 }
 
 func (s *sharedFile) newSpoolReader() io.Reader {
@@ -170,7 +189,7 @@ func (s *sharedFile) newSpoolReader() io.Reader {
 }
 
 func (f *fileSystem) setBaseLocked(s *sharedFile, version object.Fingerprint) {
-	s.base, s.hasExactBase = version, false
+	s.base, s.hasExactBase, s.wasBaseSynced = version, false, true
 	f.history.recordWrite(s.owner.path, version.ETag)
 	f.nodes.recordKey(s.owner.path)
 }

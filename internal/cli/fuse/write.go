@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"math"
+	"slices"
 	"syscall"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
@@ -15,11 +16,8 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (
 	h.path.mu.Lock()
 	defer h.path.unlock()
 	isAppend := in.Flags&syscall.O_APPEND != 0 && !isMapped
-	// munmap cannot report a refusal, so that would lose the changes to a mapping instead of the tags.
 	if !isMapped {
-		if err := f.checkHandleChangeLocked(h, isAppend); err != nil {
-			return 0, f.toStatus("write", h.path.path, err)
-		}
+		f.prepareChangeLocked(h, in.Pid, in.LockOwner)
 	}
 	// The kernel derives the offset of an append from a size that it may have cached before a truncation by path.
 	if isAppend {
@@ -36,6 +34,9 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (
 		}
 		return err
 	})
+	if isMapped && err != nil {
+		s.pages.keepUnapplied(f.SpoolDirectory, data, offset)
+	}
 	if isMapped {
 		s.markChangedByMapping()
 	} else {
@@ -43,9 +44,18 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (
 	}
 	// The kernel sends no FSYNC for a synchronous write that bypasses the page cache. O_SYNC includes O_DSYNC.
 	if err == nil && in.Flags&syscall.O_DSYNC != 0 {
-		err = f.storeForWriterLocked(h)
+		err = f.storeLocked(s, causeRequest)
 	}
 	return uint32(len(data)), f.toStatus("write", h.path.path, err)
+}
+
+// prepareChangeLocked precedes a write or a truncation through h by the thread callerID of the process lockOwner.
+func (f *fileSystem) prepareChangeLocked(h *handle, callerID uint32, lockOwner uint64) {
+	if h.isOverwrite && !h.file.wasBaseSynced && !slices.Contains(h.state.writers, lockOwner) {
+		if caller := f.processes.find(callerID); caller.state != processUnknown && !caller.isSame(h.description.opener) {
+			f.refreshBaseLocked(h.file)
+		}
+	}
 }
 
 // SetAttr changes the size. It accepts and discards modes, owners and times, which checkpoint writers set.
@@ -60,9 +70,8 @@ func (f *fileSystem) SetAttr(_ <-chan struct{}, in *gofuse.SetAttrIn, out *gofus
 	if hasSize && hasHandle {
 		h := f.handles.get(id)
 		h.path.mu.Lock()
-		if err = f.checkHandleChangeLocked(h, false); err == nil {
-			err = f.truncateLocked(h, in.LockOwner, int64(size))
-		}
+		f.prepareChangeLocked(h, in.Pid, in.LockOwner)
+		err = f.truncateLocked(h, in.LockOwner, int64(size))
 		h.path.unlock()
 	} else if hasSize {
 		err = f.truncatePath(n, reservationKey{path, in.Pid}, int64(size))
@@ -87,7 +96,7 @@ func (f *fileSystem) truncatePath(n *node, key reservationKey, size int64) error
 	if err != nil {
 		return err
 	}
-	if n.kind == sharedNode && n.file.owner != p || n.kind == versionNode && f.nodes.find(nodeKey{key.path, version}) != n {
+	if (n.kind == sharedNode && n.file.owner != p) || (n.kind == versionNode && f.nodes.find(nodeKey{key.path, version}) != n) {
 		f.reservations.add(key)
 		return syscall.ESTALE
 	}
@@ -96,20 +105,16 @@ func (f *fileSystem) truncatePath(n *node, key reservationKey, size int64) error
 		return object.ErrNotFound
 	}
 	// A failure up to here leaves the file usable for its other writers.
-	if err := f.checkUntaggedLocked(s); err != nil {
-		return err
-	}
 	if err := f.loadSpoolLocked(s, size); err != nil {
 		return err
 	}
-	s.restrictKilledOverwrites(nil)
 	h := &handle{path: p, file: s, isWriter: true}
 	s.handles = append(s.handles, h)
-	defer f.releaseSharedLocked(h)
+	defer f.leaveSharedLocked(h)
 	err = f.truncateLocked(h, 0, size)
 	if err == nil {
-		err = f.storeLocked(s, true)
+		err = f.storeLocked(s, causeRequest)
 	}
-	h.closeError, s.needsRetry = err, s.isDirty.Load()
+	s.needsRetry = s.isDirty.Load()
 	return err
 }

@@ -32,7 +32,14 @@ func TestWritePath(t *testing.T) {
 		f.runInDirectory("failed-child-upload", testFailedUploadOfChild)
 		f.runInDirectory("lost-response", testLostResponse)
 		f.runInDirectory("failed-overwrite", testFailedOverwrite)
-		f.runInDirectory("killed-writer", testKilledWriter)
+		f.runInDirectory("crashed-writer", testCrashedWriter)
+		f.runInDirectory("killed-overwriter", testKilledOverwriter)
+		f.runInDirectory("job-killed-after-rerun", testJobKilledAfterRerun)
+		f.runInDirectory("copies-to-trash", testCopiesToTrash)
+		f.runInDirectory("failed-emptying", testFailedEmptying)
+		f.runInDirectory("emptying-in-doubt", testEmptyingInDoubt)
+		f.runInDirectory("signal-during-emptying", testSignalDuringEmptying)
+		f.runInDirectory("descriptor-in-socket-queue", testDescriptorInSocketQueue)
 		f.runInDirectory("emptying", testEmptying)
 		f.runInDirectory("emptying-and-later-write", testEmptyingKeepsLaterWrite)
 		f.runInDirectory("emptying-beside-holder", testEmptyingBesideHolder)
@@ -51,7 +58,6 @@ func TestWritePath(t *testing.T) {
 		f.runInDirectory("retry-by-another-open", testRetryByAnotherOpen)
 		f.runInDirectory("failed-download", testFailedDownload)
 		f.runInDirectory("writes-beside-mapping", testWritesBesideMapping)
-		f.runInDirectory("outage-after-close", testOutageAfterClose)
 		f.runInDirectory("truncate-through-descriptor", testTruncateThroughDescriptor)
 		f.runInDirectory("readers-of-overwrite", testReadersOfOverwrite)
 		f.runInDirectory("rename-conflicts", testRenameConflicts)
@@ -74,7 +80,6 @@ func TestWritePath(t *testing.T) {
 		cluster.T = t
 		f := cluster.startMount()
 		runTests(f)
-		runCloserTests(f)
 		f.runInDirectory("close-after-killed-parent", testCloseAfterKilledParent)
 		f.runInDirectory("orphan-of-killed-overwriter", testOrphanOfKilledOverwriter)
 	})
@@ -87,36 +92,16 @@ func TestWritePath(t *testing.T) {
 	})
 }
 
-// runCloserTests runs the tests that need the closer's entry in /proc.
-func runCloserTests(f fixture) {
-	f.runInDirectory("failed-emptying", testFailedEmptying)
-	f.runInDirectory("crashed-writer", testCrashedWriter)
-	f.runInDirectory("killed-overwriter", testKilledOverwriter)
-	f.runInDirectory("signal-during-emptying", testSignalDuringEmptying)
-}
-
 func TestKnownIssuesOfMount(t *testing.T) {
 	t.Parallel()
-	// The mount repeats an upload after the last close for this long.
-	const timeout = "--timeout=3s"
-	f := startCluster(t).startMount(timeout)
-	f.runInDirectory("mapping-after-close", testMappingAfterClose)
+	f := startCluster(t).startMount("--timeout=3s")
+	f.runInDirectory("refused-mapping-after-close", testRefusedMappingAfterClose)
 	f.runInDirectory("rename-of-dirty-mapping", testRenameOfDirtyMapping)
 	f.runInDirectory("reader-across-wal-checkpoint", testReaderAcrossWALCheckpoint)
-	f.runInDirectory("emptying-in-doubt", testEmptyingInDoubt)
-	f.runInDirectory("descriptor-in-socket-queue", testDescriptorInSocketQueue)
-	f.runInDirectory("undiscovered-version-and-killed-writer", testUndiscoveredVersionAndKilledWriter)
 	f.runInDirectory("first-lookup-with-slow-store", testFirstLookupWithSlowStore)
 	f.runInDirectory("directory-changed-elsewhere", testTimeOfDirectoryChangedElsewhere)
 	f.runInDirectory("move-across-remount", testMoveAcrossRemount)
 	f.runInDirectory("move-beside-reader", testMoveBesideReader)
-	t.Run("own PID namespace", func(t *testing.T) {
-		if os.Geteuid() != 0 {
-			t.Skip("a new PID namespace needs root")
-		}
-		f.T = t
-		runCloserTests(f.startSidecar(timeout))
-	})
 }
 
 func TestNamespace(t *testing.T) {
@@ -131,8 +116,10 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("marker-last", testMarkerIsRenamedLast)
 	f.runInDirectory("directory-times", testDirectoryTimes)
 	f.runInDirectory("exclusive-mkdir", testExclusiveMkdir)
-	f.runInDirectory("append-with-unreadable-tags", testAppendWithUnreadableTags)
-	f.runInDirectory("tag-check-after-failed-removal", testTagCheckAfterFailedRemoval)
+	f.runInDirectory("properties", testChangesKeepProperties)
+	f.runInDirectory("unreadable-tags", testUnreadableTags)
+	f.runInDirectory("outage-after-close", testOutageAfterClose)
+	f.runInDirectory("undiscovered-version-and-killed-writer", testUndiscoveredVersionAndKilledWriter)
 	f.runInDirectory("queued-overwrites", testQueuedOverwrites)
 	f.runInDirectory("missed-direct-write", testMissedDirectWrite)
 	f.runInDirectory("restored-write-after-outdated-read", testRestoredWriteAfterOutdatedRead)
@@ -215,39 +202,33 @@ func testFailedOverwrite(f fixture) {
 	f.put("f", []byte("old"))
 	f.addFault(emulator.FaultError, 0, "CompleteMultipartUpload")
 	f.runShell("if (exec head -c 9000000 /dev/zero > f); then exit 1; fi")
-	f.checkContent("f", "old")
+	f.checkProtected("f", "old", "")
+	stored := f.readStored("f")
+	f.checkContent("f", stored)
 	f.clearFaults()
 	f.waitUntil("the mount has released the file", func() bool { return f.countDiscards() == 1 })
-	f.checkContent("f", "old")
-}
-
-func testKilledWriter(f fixture) {
-	f.put("f", []byte("old"))
-	for index, signal := range []string{"KILL", "TERM"} {
-		f.runShell(fmt.Sprintf(`sh -c 'exec 3> f; kill -%s $$' || true`, signal))
-		f.waitUntil("the mount has released the file", func() bool { return f.countDiscards() > index || f.readStored("f") == "" })
-		f.checkContent("f", "old")
-	}
+	f.checkContent("f", stored)
 }
 
 func testEmptying(f fixture) {
 	for _, script := range []string{": > f", "truncate -s 0 f", "cp /dev/null f"} {
-		f.put("f", []byte("old"))
+		f.put("f", []byte(script))
 		f.runShell(script)
-		f.checkMounted("f", "")
-		f.waitUntil("the store holds the empty file", func() bool { return f.readStored("f") == "" })
+		f.checkContent("f", "")
+		f.checkRetained("f", script)
 	}
-	for _, flags := range []int{os.O_TRUNC, 0} {
-		f.put("f", []byte("old"))
-		file := f.open("f", os.O_WRONLY|flags)
-		f.check(file.Truncate(0))
-		duplicate, err := syscall.Dup(int(file.Fd()))
-		f.check(errors.Join(err, syscall.Close(duplicate)))
-		f.runShell("true")
-		f.checkStored("f", "old")
-		f.check(file.Sync())
-		f.checkStored("f", "")
-		f.check(file.Close())
+	a := f.newAgent()
+	for _, flags := range []int{unix.O_TRUNC, 0} {
+		key := fmt.Sprint("g", flags)
+		f.put(key, []byte("old"))
+		descriptor := f.openInAgent(a, key, unix.O_WRONLY|flags)
+		f.checkCall(a, systemCall{Operation: "ftruncate", Descriptor: descriptor}, 0)
+		f.closeInAgent(a, f.checkCall(a, systemCall{Operation: "dup", Descriptor: descriptor}, 0), 0)
+		f.forkAgent(a).exit()
+		f.checkProtected(key, "old", "")
+		f.checkCall(a, systemCall{Operation: "fsync", Descriptor: descriptor}, 0)
+		f.checkStored(key, "")
+		f.closeInAgent(a, descriptor, 0)
 	}
 }
 

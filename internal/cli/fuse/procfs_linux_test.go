@@ -22,24 +22,24 @@ func TestOnlyOneReceiverSearchRunsAtATime(t *testing.T) {
 	device, err := readDeviceNumber(fmt.Sprint("/proc/self/fd/", writer.Fd()))
 	nativetest.Check(t, err)
 	open := openDescription{
-		opener: process{os.Getpid(), stateRunning}, inodeNumber: info.Sys().(*syscall.Stat_t).Ino, accessMode: syscall.O_WRONLY, device: device,
+		opener: process{os.Getpid(), processRunning}, inodeNumber: info.Sys().(*syscall.Stat_t).Ino, accessMode: syscall.O_WRONLY, device: device,
 	}
 	synctest.Test(t, func(t *testing.T) {
-		table := newProcessTable()
-		checkSearch := func(situation string, expected bool, expectedDelay time.Duration) {
+		table := newProcessTable().(procTable)
+		checkSearch := func(situation string, expected presence, expectedDelay time.Duration) {
 			t.Helper()
 			startedAt := time.Now()
-			if isFound, delay := table.hasReceiver(open), time.Since(startedAt); isFound != expected || delay != expectedDelay {
-				t.Fatalf("%s, hasReceiver returned %v after %v, expected %v after %v", situation, isFound, delay, expected, expectedDelay)
+			if result, delay := table.findInReceivers(open, nil), time.Since(startedAt); result != expected || delay != expectedDelay {
+				t.Fatalf("%s, findInReceivers returned %v after %v, expected %v after %v", situation, result, delay, expected, expectedDelay)
 			}
 		}
-		checkSearch("without another search", true, 0)
+		checkSearch("without another search", present, 0)
 
 		nativetest.Check(t, table.receiverScans.Acquire(t.Context(), 1))
-		checkSearch("while another search runs", false, receiverQueueTimeout)
+		checkSearch("while another search runs", absent, receiverQueueTimeout)
 
 		time.AfterFunc(receiverQueueTimeout/2, func() { table.receiverScans.Release(1) })
-		checkSearch("behind a search that ends in time", true, receiverQueueTimeout/2)
-		checkSearch("after all other searches", true, 0)
+		checkSearch("behind a search that ends in time", present, receiverQueueTimeout/2)
+		checkSearch("after all other searches", present, 0)
 	})
 }

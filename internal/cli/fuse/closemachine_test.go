@@ -1,0 +1,209 @@
+package fuse
+
+import (
+	"iter"
+	"reflect"
+	"slices"
+	"testing"
+)
+
+// The lock owners of the closer and of another process.
+const closerOwner, otherOwner = 1, 2
+
+var (
+	inPlaceFile   = fileState{}
+	unclosedFile  = fileState{truncation: truncationUnclosed, dropsStoredBytes: true}
+	rewrittenFile = fileState{truncation: truncationVisible, dropsStoredBytes: true}
+	emptiedFile   = fileState{truncation: truncationUnclosed, dropsStoredBytes: true, isEmpty: true}
+
+	noHolders      = holders{}
+	unknownHolders = holders{undetermined, undetermined, undetermined}
+	openerHolds    = holders{opener: present, anyProcess: present}
+	closerHolds    = holders{closer: present, anyProcess: present}
+	orphanHolds    = holders{anyProcess: present}
+)
+
+func newOverwrite(phase closePhase, job jobState, writers ...uint64) openState {
+	return openState{changeOverwrite, phase, job, writers}
+}
+
+// runClose answers actionSearch with found.
+func runClose(state openState, file fileState, event closeEvent, found holders) (_ openState, _ closeAction, hasSearched bool) {
+	event.lockOwner = closerOwner
+	next, action := state.close(file, event)
+	if hasSearched = action == actionSearch; hasSearched {
+		event.holders = &found
+		next, action = next.close(file, event)
+	}
+	if len(next.writers) == 0 {
+		next.writers = nil
+	}
+	return next, action, hasSearched
+}
+
+func TestCloseTransitions(t *testing.T) {
+	opener, child := closeEvent{closer: processRunning, isOpener: true}, closeEvent{closer: processRunning}
+	killedOpener, killedChild := closeEvent{closer: processKilled, isOpener: true}, closeEvent{closer: processKilled}
+	exitingChild, unseen := closeEvent{closer: processExiting}, closeEvent{closer: processUnknown}
+	unwritten := newOverwrite(phasePending, jobIntact)
+	written, writtenByOther := newOverwrite(phasePending, jobIntact, closerOwner), newOverwrite(phasePending, jobIntact, otherOwner)
+	abandoned := newOverwrite(phaseAbandoned, jobLostOpener)
+	for _, test := range []struct {
+		name  string
+		state openState
+		file  fileState
+		event closeEvent
+		// found is nil if the close must not search /proc.
+		found          *holders
+		expectedState  openState
+		expectedAction closeAction
+	}{
+		{"no changes", openState{}, inPlaceFile, opener, nil, openState{}, actionSkip},
+		{"retry for another open", openState{}, fileState{needsRetry: true}, opener, nil, openState{}, actionStore},
+		{"writer", written, unclosedFile, opener, nil, unwritten, actionStore},
+		{"writer that exits", written, unclosedFile, exitingChild, nil, unwritten, actionStore},
+		{"child beside a writer", writtenByOther, unclosedFile, child, nil, writtenByOther, actionSkip},
+		{"retry after a failure", newOverwrite(phaseFailed, jobIntact), unclosedFile, child, nil, unwritten, actionStore},
+		{"unlinked", written, fileState{isUnlinked: true}, killedOpener, nil, newOverwrite(phasePending, jobLostOpener), actionStore},
+
+		{"unseen writer", written, unclosedFile, unseen, nil, unwritten, actionStoreInDoubt},
+		{"unseen close of an emptied file", unwritten, emptiedFile, unseen, nil, unwritten, actionStoreInDoubt},
+		{"unseen child beside a writer", writtenByOther, unclosedFile, unseen, nil, writtenByOther, actionSkip},
+
+		{"last close of an emptied file", unwritten, emptiedFile, opener, &noHolders, unwritten, actionStoreInDoubt},
+		{"emptied file, failed search", unwritten, emptiedFile, opener, &unknownHolders, unwritten, actionStoreInDoubt},
+		{"redirection by a shell", unwritten, emptiedFile, opener, &openerHolds, unwritten, actionDefer},
+		{"redirection by a child", unwritten, emptiedFile, child, &closerHolds, unwritten, actionDefer},
+		{"unrelated command", unwritten, emptiedFile, child, &openerHolds, unwritten, actionSkip},
+
+		{"killed overwriter", written, unclosedFile, killedOpener, &noHolders, abandoned, actionDiscard},
+		{"killed before a write", unwritten, emptiedFile, killedOpener, &noHolders, abandoned, actionDiscard},
+		{"killed beside an orphan", written, unclosedFile, killedOpener, &orphanHolds, abandoned, actionRefuse},
+		{"killed, failed search", written, unclosedFile, killedOpener, &unknownHolders, abandoned, actionRefuse},
+		{"killed beside another open", written, fileState{truncation: truncationUnclosed, hasOtherOpen: true}, killedOpener, nil, abandoned, actionRefuse},
+		{"killed command", written, rewrittenFile, killedOpener, nil, abandoned, actionStoreAfterKill},
+		{"killed writing child", written, unclosedFile, killedChild, &openerHolds, newOverwrite(phaseAbandoned, jobLostWriter), actionRefuse},
+		{"killed idle child", writtenByOther, unclosedFile, killedChild, &openerHolds, newOverwrite(phasePending, jobLostIdleProcess, otherOwner), actionSkip},
+		{"killed child of a mapped file", openState{}, fileState{isMapped: true}, killedChild, &openerHolds, openState{job: jobLostWriter}, actionSkip},
+		{"killed job of a launcher", openState{}, inPlaceFile, killedChild, &orphanHolds, openState{job: jobLostWriter}, actionSkip},
+		{"the same beside a writer", writtenByOther, unclosedFile, killedChild, &orphanHolds, newOverwrite(phasePending, jobLostOpener, otherOwner), actionSkip},
+		{
+			"launcher closes after a kill", newOverwrite(phasePending, jobLostIdleProcess, otherOwner), unclosedFile, opener, &orphanHolds,
+			newOverwrite(phasePending, jobLostWriter, otherOwner), actionSkip,
+		},
+		{
+			"writing opener closes after a kill", newOverwrite(phasePending, jobLostIdleProcess, closerOwner), unclosedFile, opener, nil,
+			newOverwrite(phasePending, jobLostIdleProcess), actionStore,
+		},
+
+		{"exit of an orphan", abandoned, unclosedFile, exitingChild, &noHolders, abandoned, actionDiscard},
+		{"command of an orphan", abandoned, unclosedFile, child, &orphanHolds, abandoned, actionSkip},
+		{"last close by an orphan", abandoned, unclosedFile, child, &noHolders, newOverwrite(phasePending, jobLostOpener), actionStoreInDoubt},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			var found holders
+			if test.found != nil {
+				found = *test.found
+			}
+			state, action, hasSearched := runClose(test.state, test.file, test.event, found)
+			if !reflect.DeepEqual(state, test.expectedState) || action != test.expectedAction || hasSearched != (test.found != nil) {
+				t.Errorf("got %+v and action %d, hasSearched %t; expected %+v and action %d, hasSearched %t",
+					state, action, hasSearched, test.expectedState, test.expectedAction, test.found != nil)
+			}
+		})
+	}
+}
+
+func TestUploadPlans(t *testing.T) {
+	overwrite := func(file fileState) fileState {
+		file.mayReplaceAnyVersion = true
+		return file
+	}
+	for _, test := range []struct {
+		name     string
+		file     fileState
+		cause    uploadCause
+		expected uploadPlan
+	}{
+		{"fsync of an overwrite", overwrite(unclosedFile), causeRequest, uploadPlan{replaceAny, false}},
+		{"fsync of an emptied file", overwrite(emptiedFile), causeRequest, uploadPlan{replaceAny, false}},
+		{"close of an overwrite", overwrite(unclosedFile), causeClose, uploadPlan{replaceAny, false}},
+		{"close of an emptied file", overwrite(emptiedFile), causeClose, uploadPlan{replaceAny, true}},
+		{"close of a new, empty file", overwrite(fileState{isEmpty: true}), causeClose, uploadPlan{replaceBaseFirst, false}},
+		{"first close in doubt", overwrite(unclosedFile), causeInDoubt, uploadPlan{replaceAny, true}},
+		{"later close in doubt", overwrite(fileState{}), causeInDoubt, uploadPlan{replaceBaseFirst, false}},
+		{"append in doubt", inPlaceFile, causeInDoubt, uploadPlan{replaceBase, false}},
+		{"ftruncate in doubt", rewrittenFile, causeInDoubt, uploadPlan{replaceBase, true}},
+		{"killed command", overwrite(rewrittenFile), causeAfterKill, uploadPlan{replaceBase, true}},
+		{"mapping after the last close", overwrite(fileState{}), causeRelease, uploadPlan{replaceBase, false}},
+		{"emptied file after the last close", overwrite(emptiedFile), causeRelease, uploadPlan{replaceBase, true}},
+	} {
+		if plan := planUpload(test.file, test.cause); plan != test.expected {
+			t.Errorf("%s: got %+v, expected %+v", test.name, plan, test.expected)
+		}
+	}
+}
+
+type closeInput struct {
+	state openState
+	file  fileState
+	event closeEvent
+	found holders
+}
+
+// listCloseInputs yields every combination of the inputs of a close.
+func listCloseInputs() iter.Seq[closeInput] {
+	writerSets := [][]uint64{nil, {closerOwner}, {otherOwner}, {otherOwner, closerOwner}}
+	searchResults := []holders{noHolders, unknownHolders, openerHolds, closerHolds, orphanHolds}
+	return func(yield func(closeInput) bool) {
+		for index := 0; ; index++ {
+			remainder := index
+			choose := func(count int) (digit int) {
+				digit, remainder = remainder%count, remainder/count
+				return digit
+			}
+			chooseBool := func() bool { return choose(2) == 1 }
+			input := closeInput{
+				openState{changeKind(choose(3)), closePhase(choose(3)), jobState(choose(4)), writerSets[choose(len(writerSets))]},
+				fileState{
+					truncation: truncationState(choose(4)), isEmpty: chooseBool(), dropsStoredBytes: chooseBool(), needsRetry: chooseBool(),
+					isMapped: chooseBool(), hasOtherOpen: chooseBool(),
+				},
+				closeEvent{closer: processState(choose(4)), isOpener: chooseBool()},
+				searchResults[choose(len(searchResults))],
+			}
+			if remainder > 0 || !yield(input) {
+				return
+			}
+		}
+	}
+}
+
+func TestEveryCloseFollowsTheRules(t *testing.T) {
+	for input := range listCloseInputs() {
+		state, file, closer := input.state, input.file, input.event.closer
+		next, action, hasSearched := runClose(state, file, input.event, input.found)
+		isLeftToLaterClose := (action == actionSkip || action == actionDefer) && state.change != changeNone
+		isLaterCloseCertain := slices.Contains(next.writers, otherOwner) || (hasSearched && input.found.anyProcess == present)
+		isStore := action == actionStore || action == actionStoreInDoubt || action == actionStoreAfterKill
+		isUnfinished := file.truncation == truncationUnclosed || file.wouldEmpty()
+		var violation string
+		switch {
+		case action == actionSearch:
+			violation = "searches twice"
+		case next.job < state.job:
+			violation = "forgets a kill"
+		case isLeftToLaterClose && !isLaterCloseCertain:
+			violation = "succeeds without an upload, although no later close is certain"
+		case closer == processKilled && isStore && (isUnfinished || action != actionStoreAfterKill):
+			violation = "stores an unfinished overwrite after a kill, or without the condition"
+		case action == actionStore && (closer == processUnknown || file.wouldEmpty()):
+			violation = "takes an upload in doubt for an intended one"
+		case action == actionDiscard && (!hasSearched || input.found.anyProcess != absent || len(next.writers) > 0):
+			violation = "discards content that a process can still finish"
+		}
+		if violation != "" {
+			t.Fatalf("the close %+v with the action %d %s", input, action, violation)
+		}
+	}
+}
