@@ -33,6 +33,8 @@ type Config struct {
 	ReadAheadBytes int64
 	// RetryTimeout (default 30 s) is how long a request is sent again while its worker is unreachable.
 	RetryTimeout time.Duration
+	// Strict makes every stat, read and listing strict. See Client.Strict.
+	Strict bool
 }
 
 // ConfigFromEnvironment reads RINGCACHE_ENDPOINTS (comma-separated), AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
@@ -80,7 +82,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{routes, cmp.Or(config.RetryTimeout, router.DefaultRetryTimeout)}, nil
+	return &Client{routes.ForCaller(object.Caller{IsStrict: config.Strict}), cmp.Or(config.RetryTimeout, router.DefaultRetryTimeout)}, nil
 }
 
 // Close closes the connections. Calls in flight fail, except writes that a worker has accepted. It returns nil.
@@ -88,6 +90,18 @@ func (c *Client) Close() error {
 	c.router.Close()
 	return nil
 }
+
+// Strict returns a client whose stats, reads and listings are strict: each is answered by a store request that starts after
+// the call, so it sees every direct write that the store has acknowledged. Bytes of that version still come from the cache.
+// The result shares the connections of c and costs no request. Closing either closes both.
+func (c *Client) Strict() *Client {
+	strict := *c
+	strict.router = c.router.ForCaller(object.Caller{IsStrict: true})
+	return &strict
+}
+
+// IsStrict reports whether c is strict: by Config.Strict, by Strict, or by its access key.
+func (c *Client) IsStrict() bool { return c.router.IsStrict() }
 
 // Stat returns the current version of path, or ErrNotFound.
 func (c *Client) Stat(ctx context.Context, path Path) (Version, error) {

@@ -19,12 +19,13 @@ func (f *clientFlags) connect(ctx context.Context) (*client.Client, error) {
 	}
 	return client.Dial(ctx, client.Config{
 		Endpoints: settings.endpoints, AccessKeyID: settings.accessKeyID, SecretAccessKey: settings.secret, TLS: settings.tls,
+		Strict: settings.isStrict,
 	})
 }
 
 // runWithClient adds the client flags to command, and makes it call run with a connected client.
 func runWithClient(command *cobra.Command, run func(c *client.Client, arguments []string) error) *cobra.Command {
-	flags := addClientFlags(command)
+	flags := addReaderFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		c, err := flags.connect(command.Context())
 		if err != nil {
@@ -63,5 +64,9 @@ func (s clientSettings) getDialConfig() rpc.DialConfig {
 
 // dialRouter connects below the public client. A readAheadBytes of 0 selects the default.
 func (s clientSettings) dialRouter(ctx context.Context, readAheadBytes int64) (*router.Router, error) {
-	return router.Dial(ctx, s.endpoints, router.Config{Dial: s.getDialConfig(), ReadAheadBytes: readAheadBytes})
+	cluster, err := router.Dial(ctx, s.endpoints, router.Config{Dial: s.getDialConfig(), ReadAheadBytes: readAheadBytes})
+	if err != nil {
+		return nil, err
+	}
+	return cluster.ForCaller(object.Caller{IsStrict: s.isStrict}), nil
 }

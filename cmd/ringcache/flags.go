@@ -15,9 +15,9 @@ import (
 
 // clientFlags holds the flags of every subcommand that talks to workers over the native protocol.
 type clientFlags struct {
-	endpoints     []string
-	usesTLS       bool
-	authorityPath string
+	endpoints         []string
+	usesTLS, isStrict bool
+	authorityPath     string
 }
 
 // clientSettings is what a native connection needs.
@@ -25,6 +25,7 @@ type clientSettings struct {
 	endpoints           []string
 	accessKeyID, secret string
 	tls                 *tls.Config // nil for plain TCP
+	isStrict            bool
 }
 
 func addClientFlags(command *cobra.Command) *clientFlags {
@@ -36,7 +37,16 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 	return f
 }
 
+// addReaderFlags is addClientFlags for a subcommand that stats, reads or lists objects.
+func addReaderFlags(command *cobra.Command) *clientFlags {
+	f := addClientFlags(command)
+	command.Flags().BoolVar(&f.isStrict, "strict", false,
+		"ask the store on every stat, read and listing, so that direct writes are seen at once; bytes still come from the cache")
+	return f
+}
+
 func (f *clientFlags) loadSettings(ctx context.Context) (settings clientSettings, err error) {
+	settings.isStrict = f.isStrict
 	settings.endpoints = strings.Fields(strings.Join(f.endpoints, " "))
 	if len(settings.endpoints) == 0 {
 		return settings, errors.New("--endpoints is not set: name a worker in it or in RINGCACHE_ENDPOINTS, " +

@@ -42,7 +42,7 @@ func newGatewayCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return f.run(command.Context()) },
 	}
-	f.client, f.server = addClientFlags(command), addServerFlags(command)
+	f.client, f.server = addReaderFlags(command), addServerFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&f.address, "listen", "127.0.0.1:9390", "`host:port` of the S3 endpoint")
 	flags.StringVar(&f.adminAddress, "admin-listen", "",

@@ -28,7 +28,7 @@ func newMountCommand() *cobra.Command {
 	flags.Var(&directReadSize, "direct-read-size", "file size from which reads bypass the page cache; 0 means never")
 	flags.BoolVar(&mount.AllowsOtherUsers, "allow-other", false, "give every local user the access of the key")
 	flags.BoolVar(&mount.IsReadOnly, "read-only", false, "mount read-only")
-	clientFlags := addClientFlags(command)
+	clientFlags := addReaderFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		prefix, err := config.ParseRemotePath(arguments[0])
 		if err != nil {
@@ -40,6 +40,7 @@ func newMountCommand() *cobra.Command {
 		}
 		c, err := client.Dial(command.Context(), client.Config{
 			Endpoints: settings.endpoints, AccessKeyID: settings.accessKeyID, SecretAccessKey: settings.secret, TLS: settings.tls,
+			Strict:       settings.isStrict,
 			RetryTimeout: max(mount.Timeout, 0), // Serve reports a negative one by the flag's name.
 		})
 		if err != nil {

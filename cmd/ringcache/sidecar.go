@@ -23,7 +23,7 @@ func newSidecarCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.NoArgs,
 	}
-	flags := addClientFlags(command)
+	flags := addReaderFlags(command)
 	protocolVersion := command.Flags().Int("protocol-version", 1, "the caller's version of the sidecar protocol")
 	command.RunE = func(*cobra.Command, []string) error {
 		socket, err := net.FileConn(os.Stdin)

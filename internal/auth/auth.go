@@ -34,6 +34,8 @@ type Key struct {
 	ID     string
 	Secret string
 	Grants []Grant
+	// IsStrict makes every lookup and listing of the key strict.
+	IsStrict bool
 	// source is nil unless a RotatingKey can revoke the key.
 	source *RotatingKey
 }

@@ -20,6 +20,7 @@ type keyRecord struct {
 	Secret    string   `toml:"secret"`
 	ReadOnly  []string `toml:"read-only"`
 	ReadWrite []string `toml:"read-write"`
+	Strict    bool     `toml:"strict"`
 }
 
 // LoadKeyring reads the access keys file. If path is empty, the only key is the result of LoadCredentials, with write
@@ -95,7 +96,7 @@ func parseKey(record keyRecord) (*auth.Key, error) {
 	case len(record.ReadOnly)+len(record.ReadWrite) == 0:
 		return nil, errors.New("the key has neither read-only nor read-write grants")
 	}
-	key := &auth.Key{ID: record.ID, Secret: record.Secret}
+	key := &auth.Key{ID: record.ID, Secret: record.Secret, IsStrict: record.Strict}
 	for index, text := range append(record.ReadOnly, record.ReadWrite...) {
 		grant := auth.Grant{Access: auth.Read}
 		if index >= len(record.ReadOnly) {

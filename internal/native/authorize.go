@@ -2,8 +2,14 @@ package native
 
 import (
 	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 )
+
+// identifyCaller completes caller, which has been decoded from the payload of request.
+func identifyCaller(request *rpc.Request, caller *object.Caller) {
+	caller.KeyID, caller.IsStrict = request.KeyID, caller.IsStrict || request.Caller.IsStrict
+}
 
 // AuthorizeObject returns an error unless path can name an object and caller has access to it.
 func AuthorizeObject(caller *auth.Key, access auth.Access, path object.Path) error {

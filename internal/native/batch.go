@@ -53,9 +53,10 @@ func (r *Remote) StatHits(ctx context.Context, paths []object.Path, onHit func(i
 // serveStatHits appends, for each path, a zero byte, or a one and a fingerprint.
 func (h *handler) serveStatHits(request *rpc.Request, reply *rpc.Reply) {
 	for d := (decoder{data: request.Payload}); len(d.data) > 0 && len(reply.Head) < maxBatchHeadSize; {
-		path, info, isHit := object.Path(d.readString()), object.Info{}, false
-		if !d.isTruncated && AuthorizeObject(request.Caller, auth.Read, path) == nil {
-			info, isHit = h.config.Cached.TryStat(StatRequest{Path: path}, request.Now)
+		stat, info, isHit := StatRequest{Path: object.Path(d.readString())}, object.Info{}, false
+		identifyCaller(request, &stat.Caller)
+		if !d.isTruncated && AuthorizeObject(request.Caller, auth.Read, stat.Path) == nil {
+			info, isHit = h.config.Cached.TryStat(stat, request.Now)
 		}
 		reply.Head = append(reply.Head, byte(setIf(isHit, 1)))
 		if isHit {

@@ -98,6 +98,7 @@ func (h *handler) tryAppendReadHit(request *rpc.Request, lookup *Lookup, reply *
 	if AuthorizeObject(request.Caller, auth.Read, lookup.Path) != nil {
 		return false
 	}
+	identifyCaller(request, &lookup.Caller)
 	result, ok := lookup.tryOn(h.config.Cached, request.Now)
 	if !ok {
 		return false

@@ -46,6 +46,8 @@ type results struct {
 	Versioning object.Versioning      `cbor:"9,keyasint,omitzero"`
 	Tags       []object.Tag           `cbor:"8,keyasint,omitzero"`
 	Cluster    rpc.ClusterIdentity    `cbor:"15,keyasint,omitzero"`
+	// IsStrictKey is that of the access key which has called GetRing.
+	IsStrictKey bool `cbor:"21,keyasint,omitzero"`
 	// Encryption holds the headers of a mutation's object.EncryptionReport.
 	Encryption object.Attributes `cbor:"20,keyasint,omitzero"`
 }

@@ -62,20 +62,28 @@ const MaxSmallSize = 128 << 10
 
 type flags uint8
 
-// The flags of requests.
+// The flags of a lookup.
 const (
 	flagNeedsAttributes flags = 1 << iota
 	flagRangeIsSet
 	flagRangeIsSuffix
 	flagOnSmallLane
-	flagIsForwarded
-	flagNeedsStorageClasses
-	flagIsCachedOnly
 	flagIsLatencyBound
+	flagIsStrictLookup
 )
 
-// flagIsInternalListing reuses a bit that no other flag of a listing has.
-const flagIsInternalListing flags = 1
+// The flags of a BlockRequest.
+const (
+	flagIsForwarded flags = 1 << iota
+	flagIsCachedOnly
+)
+
+// The flags of a listing.
+const (
+	flagNeedsStorageClasses flags = 1 << iota
+	flagIsInternalListing
+	flagIsStrictListing
+)
 
 // The flags of responses. The low bits hold a Heat.
 const (
@@ -162,7 +170,7 @@ func (d *decoder) readRange(bits flags) object.Range {
 
 func appendLookup(buffer []byte, lookup *Lookup, extra flags) []byte {
 	bits := extra | setIf(lookup.NeedsAttributes, flagNeedsAttributes) | setIf(lookup.IsLatencyBound, flagIsLatencyBound) |
-		getRangeFlags(&lookup.Range)
+		setIf(lookup.Caller.IsStrict, flagIsStrictLookup) | getRangeFlags(&lookup.Range)
 	return appendRange(appendString(append(buffer, byte(bits)), string(lookup.Path)), &lookup.Range)
 }
 
@@ -178,6 +186,7 @@ func (d *decoder) readLookup(lookup *Lookup) flags {
 	bits := d.readFlags()
 	lookup.Path, lookup.NeedsAttributes = object.Path(d.readString()), bits.has(flagNeedsAttributes)
 	lookup.IsLatencyBound, lookup.Range = bits.has(flagIsLatencyBound), d.readRange(bits)
+	lookup.Caller.IsStrict = bits.has(flagIsStrictLookup)
 	return bits
 }
 
@@ -232,12 +241,9 @@ func appendListRequest(buffer []byte, request *object.ListRequest) []byte {
 	for _, text := range [...]string{string(request.Prefix), request.Delimiter, request.StartAfter, request.Token} {
 		buffer = appendString(buffer, text)
 	}
-	buffer = appendInt(buffer, int64(request.MaxKeys))
-	listFlags := setIf(request.NeedsStorageClasses, flagNeedsStorageClasses) | setIf(request.IsInternal, flagIsInternalListing)
-	if listFlags != 0 { // The flags are omitted if none is set.
-		buffer = append(buffer, byte(listFlags))
-	}
-	return buffer
+	bits := setIf(request.NeedsStorageClasses, flagNeedsStorageClasses) | setIf(request.IsInternal, flagIsInternalListing) |
+		setIf(request.Caller.IsStrict, flagIsStrictListing)
+	return append(appendInt(buffer, int64(request.MaxKeys)), byte(bits))
 }
 
 func decodeListRequest(payload []byte) (object.ListRequest, error) {
@@ -246,10 +252,9 @@ func decodeListRequest(payload []byte) (object.ListRequest, error) {
 		Prefix: object.Path(d.readString()), Delimiter: d.readString(), StartAfter: d.readString(), Token: d.readString(),
 		MaxKeys: int(min(d.readInt(), MaxListKeys)),
 	}
-	if len(d.data) > 0 {
-		listFlags := d.readFlags()
-		request.NeedsStorageClasses, request.IsInternal = listFlags.has(flagNeedsStorageClasses), listFlags.has(flagIsInternalListing)
-	}
+	bits := d.readFlags()
+	request.NeedsStorageClasses, request.IsInternal = bits.has(flagNeedsStorageClasses), bits.has(flagIsInternalListing)
+	request.Caller.IsStrict = bits.has(flagIsStrictListing)
 	if err := d.finish(); err != nil {
 		return request, err
 	}

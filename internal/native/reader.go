@@ -1,7 +1,6 @@
 package native
 
 import (
-	"context"
 	"encoding/binary"
 
 	"github.com/loxbridge/ringcache/internal/object"
@@ -19,15 +18,10 @@ type Reader struct {
 	Range object.Range
 }
 
-// ReaderContextKey is the key of a *Reader in the context of a router's Head or Get.
-type ReaderContextKey struct{}
-
-// GetReader returns the Reader of ctx, or the zero value.
-func GetReader(ctx context.Context) Reader {
-	if reader, ok := ctx.Value(ReaderContextKey{}).(*Reader); ok {
-		return *reader
-	}
-	return Reader{}
+// A CallerBinder is a Backend with a cache. An S3 endpoint binds it to the caller of each request.
+type CallerBinder interface {
+	// BindCaller returns the backend for the requests of caller. Its Head and Get send the value that reader has during the call.
+	BindCaller(caller object.Caller, reader *Reader) object.Backend
 }
 
 const flagIsNew flags = 1

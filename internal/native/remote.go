@@ -71,7 +71,7 @@ func (r *Remote) lookupOnLane(
 		call.Method = methodStat | r.methodBits
 	}
 	call.Request = appendLookup(call.Request, lookup, setIf(lane == rpc.SmallLane, flagOnSmallLane))
-	call.Request = appendReader(call.Request, &lookup.Reader)
+	call.Request, call.KeyID = appendReader(call.Request, &lookup.Reader), lookup.Caller.KeyID
 	call.Destination, call.IsDataPooled = destination, true
 	if err := r.client.Call(ctx, lane, call); err != nil {
 		return false, err
@@ -133,6 +133,7 @@ func (r *Remote) ReadBlockInto(ctx context.Context, request *BlockRequest, desti
 	call := rpc.NewCall(methodReadBlock)
 	defer call.Release()
 	call.Request, call.Destination, call.IsDataPooled = appendBlockRequest(call.Request, request), destination, true
+	call.KeyID = request.Caller.KeyID
 	if err := r.client.Call(ctx, selectLane(request.Length > MaxSmallSize), call); err != nil {
 		return Buffer{}, err
 	}
@@ -144,7 +145,7 @@ func (r *Remote) ReadBlockInto(ctx context.Context, request *BlockRequest, desti
 func (r *Remote) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
 	call := rpc.NewCall(methodList | r.methodBits)
 	defer call.Release()
-	call.Request = appendListRequest(call.Request, &request)
+	call.Request, call.KeyID = appendListRequest(call.Request, &request), request.Caller.KeyID
 	if err := r.client.Call(ctx, selectLane(request.MaxKeys > maxSmallPageKeys), call); err != nil {
 		return object.ListPage{}, err
 	}

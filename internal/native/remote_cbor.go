@@ -65,13 +65,15 @@ func (r *Remote) GetRingAfter(ctx context.Context, clusterID string, epoch uint6
 type RingUpdate struct {
 	ring.Document
 	Cluster rpc.ClusterIdentity
+	// IsStrictKey means that the worker makes every lookup and listing of the access key strict.
+	IsStrictKey bool
 }
 
 // GetRingUpdate is GetRingAfter, but omits the members only if they are those of known.
 func (r *Remote) GetRingUpdate(ctx context.Context, known *ring.Document) (RingUpdate, error) {
 	out, err := r.sendQuery(ctx, methodGetRing,
 		arguments{ClusterID: known.ClusterID, Epoch: known.Epoch, MemberDigest: hashMembers(known.Members)})
-	return RingUpdate{out.Ring, out.Cluster}, err
+	return RingUpdate{out.Ring, out.Cluster, out.IsStrictKey}, err
 }
 
 // hashMembers tells apart two rings that have one epoch, as they can after a restore. Incarnations are random.

@@ -35,6 +35,7 @@ func parseListRequest(request *rpc.Request) (object.ListRequest, error) {
 	if err != nil {
 		return listRequest, err
 	}
+	identifyCaller(request, &listRequest.Caller)
 	return listRequest, AuthorizePrefix(request.Caller, auth.Read, listRequest.Prefix)
 }
 

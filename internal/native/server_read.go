@@ -147,6 +147,7 @@ func parseLookup(request *rpc.Request, lookup *Lookup) (flags, error) {
 	if err != nil {
 		return 0, err
 	}
+	identifyCaller(request, &lookup.Caller)
 	return bits, AuthorizeObject(request.Caller, auth.Read, lookup.Path)
 }
 
@@ -154,6 +155,7 @@ func parseBlockRequest(request *rpc.Request, block *BlockRequest) error {
 	if err := decodeBlockRequest(request.Payload, block); err != nil {
 		return err
 	}
+	identifyCaller(request, &block.Caller)
 	return AuthorizeObject(request.Caller, auth.Read, block.Path)
 }
 

@@ -48,6 +48,8 @@ type Config struct {
 	MaxQueueLength int
 	// IsSingleAttempt disables the retries of reads. Mutations are never retried.
 	IsSingleAttempt bool
+	// IsStrict asks a ringcache endpoint for strict reads and listings.
+	IsStrict bool
 	// ReadTimeout is how long the first attempt of a read may make no progress. It doubles with each timeout.
 	// The default is 2 s. With IsSingleAttempt, only the context limits a read.
 	ReadTimeout time.Duration
@@ -161,6 +163,9 @@ func configureTransport(transport *http.Transport) *http.Transport {
 func newClient(settings Config, options s3.Options, transport *http.Transport, pool connectionPool) *Client {
 	settings.ReadTimeout = cmp.Or(settings.ReadTimeout, defaultReadTimeout)
 	validated := headerValidator{pool}
+	if settings.IsStrict {
+		validated.next = strictTransport{pool}
+	}
 	options.HTTPClient = smithyhttp.ClientDoFunc(validated.RoundTrip) // follows no redirect
 	return &Client{
 		config: settings, sdk: s3.New(options), direct: directSender{options, validated}, pool: pool,

@@ -57,26 +57,26 @@ func newBatchResult(data []byte, version object.Fingerprint, err error) BatchRes
 
 // statPaths calls onResult concurrently, once for each path, until it returns an error.
 func (r *Router) statPaths(ctx context.Context, paths []object.Path, onResult func(int, object.Fingerprint, error) error) error {
-	r.recordStart(ctx)
-	defer r.recordFinish(ctx)
+	r.recordStart()
+	defer r.recordFinish()
 	isHit := make([]bool, len(paths))
 	r.callGroups(ctx, paths, native.CountStatHitsPaths, func(ctx context.Context, group *pathGroup) {
 		_ = group.owner.StatHits(ctx, group.paths, func(index int, version object.Fingerprint) {
 			isHit[group.indexes[index]] = onResult(group.indexes[index], version, nil) == nil
 		})
 	})
-	return r.callMisses(ctx, isHit, func(ctx context.Context, index int) error {
+	return r.callMisses(ctx, isHit, func(ctx context.Context, batch *Router, index int) error {
 		lookup, result := native.Lookup{IsStat: true}, native.LookupResult{}
 		lookup.Path = paths[index]
-		err := r.lookup(ctx, &lookup, nil, &result)
+		err := batch.lookup(ctx, &lookup, nil, &result)
 		return onResult(index, result.Fingerprint, err)
 	})
 }
 
 // ReadBatch reads each range from the current version of its path. The results hold at most maxBytes together.
 func (r *Router) ReadBatch(ctx context.Context, reads []native.PathRange, maxBytes int64) []BatchResult {
-	r.recordStart(ctx)
-	defer r.recordFinish(ctx)
+	r.recordStart()
+	defer r.recordFinish()
 	results, isHit, paths := make([]BatchResult, len(reads)), make([]bool, len(reads)), make([]object.Path, len(reads))
 	for index := range reads {
 		paths[index] = reads[index].Path
@@ -96,8 +96,8 @@ func (r *Router) ReadBatch(ctx context.Context, reads []native.PathRange, maxByt
 			}
 		})
 	})
-	_ = r.callMisses(ctx, isHit, func(ctx context.Context, index int) error {
-		results[index] = newBatchResult(r.readRange(ctx, reads[index], quota))
+	_ = r.callMisses(ctx, isHit, func(ctx context.Context, batch *Router, index int) error {
+		results[index] = newBatchResult(batch.readRange(ctx, reads[index], quota))
 		return nil
 	})
 	return results
@@ -134,6 +134,9 @@ type pathGroup struct {
 func (r *Router) callGroups(
 	ctx context.Context, paths []object.Path, countPaths func([]object.Path) int, call func(context.Context, *pathGroup),
 ) {
+	if r.IsStrict() {
+		return // No path is a hit.
+	}
 	byOwner := map[*native.Remote]*pathGroup{}
 	for index, path := range paths {
 		if owner := r.getRemoteOwner(path.Hash()); owner != nil {
@@ -160,7 +163,7 @@ func (r *Router) callGroups(
 }
 
 // callMisses runs call in parallel on each index whose isHit is false, and stops at the first error.
-func (r *Router) callMisses(ctx context.Context, isHit []bool, call func(ctx context.Context, index int) error) error {
+func (r *Router) callMisses(ctx context.Context, isHit []bool, call func(ctx context.Context, batch *Router, index int) error) error {
 	var missed []int
 	for index := range isHit {
 		if !isHit[index] {
@@ -170,8 +173,9 @@ func (r *Router) callMisses(ctx context.Context, isHit []bool, call func(ctx con
 	if len(missed) == 0 {
 		return nil
 	}
-	ctx = context.WithValue(ctx, batchKey{}, true)
+	batch := *r
+	batch.isInBatch = true
 	return r.runInParallel(ctx, len(missed), batchConcurrency, func(ctx context.Context, index int) error {
-		return call(ctx, missed[index])
+		return call(ctx, &batch, missed[index])
 	})
 }

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,21 +30,18 @@ type loopDetector struct {
 	sampleCount           int
 }
 
-// batchKey marks the context of the lookups of a batch, which counts as one request.
-type batchKey struct{}
-
 // getUptime reads the monotonic clock without the system call of clock.Now.
 func (r *Router) getUptime() time.Duration { return time.Since(r.createdAt) }
 
-func (r *Router) recordStart(ctx context.Context) {
-	if r.loop.isSampling.Load() && ctx.Value(batchKey{}) == nil {
+func (r *Router) recordStart() {
+	if r.loop.isSampling.Load() && !r.isInBatch {
 		r.loop.continueSample(r.getUptime())
 	}
 }
 
-func (r *Router) recordFinish(ctx context.Context) {
+func (r *Router) recordFinish() {
 	now := r.getUptime()
-	if r.loop.isSampleDue(now) && ctx.Value(batchKey{}) == nil {
+	if r.loop.isSampleDue(now) && !r.isInBatch {
 		r.loop.startSample(now)
 	}
 }

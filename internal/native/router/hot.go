@@ -101,7 +101,7 @@ func (r *Router) getRemoteOwner(hash uint64) *native.Remote {
 
 func (r *Router) joinRound(lookup native.Lookup) *round {
 	c := &r.combiner
-	lookup.Reader = native.Reader{} // A round is for many clients.
+	lookup.Reader, lookup.Caller.KeyID = native.Reader{}, "" // A round is for many clients.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	shared, isInFlight := c.waiting[lookup]

@@ -22,8 +22,9 @@ const (
 
 // lookup makes a stat or a read. The data may or may not be in destination.
 func (r *Router) lookup(ctx context.Context, lookup *native.Lookup, destination []byte, result *native.LookupResult) (err error) {
-	r.recordStart(ctx)
-	defer r.recordFinish(ctx)
+	r.recordStart()
+	defer r.recordFinish()
+	r.applyCaller(&lookup.Caller)
 	hash := lookup.Path.Hash()
 	if !r.hotPaths.contains(hash) {
 		lookup.IsLatencyBound = r.loop.isLatencyBound.Load()
@@ -95,6 +96,7 @@ func (r *Router) ReadBlockFrom(ctx context.Context, member ring.Member, request 
 func (r *Router) readAtHolder(
 	ctx context.Context, request *native.BlockRequest, destination []byte,
 ) (data native.Buffer, err error) {
+	r.applyCaller(&request.Caller)
 	hash := native.HashBlock(request.Path, request.Offset/native.BlockSize)
 	err = r.callOwner(ctx, hash, func(worker *target) (err error) {
 		data, err = r.readHedged(ctx, hash, worker, request, destination)
@@ -127,6 +129,7 @@ func hashHotBlock(path object.Path, offset int64) uint64 {
 // readBlockSpread reads a hot block from the local or a random worker, which keeps a copy, and others from their holder.
 // The data may or may not be in destination.
 func (r *Router) readBlockSpread(ctx context.Context, request *native.BlockRequest, destination []byte) (native.Buffer, error) {
+	r.applyCaller(&request.Caller)
 	hash := hashHotBlock(request.Path, request.Offset)
 	if r.hotBlocks.contains(hash) {
 		worker := r.selectRandomTarget()

@@ -9,7 +9,7 @@ import (
 
 // Head implements object.Reader.
 func (r *Router) Head(ctx context.Context, path object.Path) (object.Info, error) {
-	return r.statExisting(ctx, native.StatRequest{Path: path, NeedsAttributes: true, Reader: native.GetReader(ctx)})
+	return r.statExisting(ctx, r.newAttributesRequest(path))
 }
 
 // Stat is Head without the attributes, so a listing alone can answer it.
@@ -32,8 +32,9 @@ func (r *Router) statExisting(ctx context.Context, request native.StatRequest) (
 
 // List implements object.Reader. A page has at most native.MaxListKeys entries.
 func (r *Router) List(ctx context.Context, request object.ListRequest) (page object.ListPage, err error) {
-	r.recordStart(ctx)
-	defer r.recordFinish(ctx)
+	r.recordStart()
+	defer r.recordFinish()
+	r.applyCaller(&request.Caller)
 	hash, err := request.Hash()
 	if err != nil {
 		return page, err

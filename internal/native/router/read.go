@@ -61,7 +61,7 @@ func (r *Router) lookupForRead(
 // Get implements object.Reader. The first bytes have been read when it returns. If the version changes later, the body
 // fails with object.ErrVersionChanged. The caller closes the body exactly once, and keeps ctx alive until then.
 func (r *Router) Get(ctx context.Context, path object.Path, options object.GetOptions) (object.GetResult, error) {
-	isSynced := false
+	isSynced := r.IsStrict()
 	for range maxRestarts {
 		result, err := r.getOnce(ctx, path, &options)
 		switch {
@@ -82,9 +82,7 @@ func (r *Router) Get(ctx context.Context, path object.Path, options object.GetOp
 
 func (r *Router) getOnce(ctx context.Context, path object.Path, options *object.GetOptions) (result object.GetResult, err error) {
 	var first native.LookupResult
-	request := native.ReadRequest{
-		StatRequest: native.StatRequest{Path: path, NeedsAttributes: true, Reader: native.GetReader(ctx)}, Range: options.Range,
-	}
+	request := native.ReadRequest{StatRequest: r.newAttributesRequest(path), Range: options.Range}
 	if err := r.lookupForRead(ctx, request, nil, &first); err != nil {
 		return result, err
 	}

@@ -47,8 +47,18 @@ type Local struct {
 	HoldsLeases func() bool
 }
 
-// Router is safe for concurrent use.
+// Router makes the requests of one caller. It is safe for concurrent use.
 type Router struct {
+	*routing
+	caller object.Caller
+	// reader is nil unless the caller is an S3 client.
+	reader *native.Reader
+	// isInBatch is true for the lookups of a batch, which counts as one request.
+	isInBatch bool
+}
+
+// routing is the state that the Routers of all callers share.
+type routing struct {
 	config Config
 	local  *Local // nil outside a worker
 	seeds  []string
@@ -79,9 +89,10 @@ type Router struct {
 }
 
 var (
-	_ object.Backend = (*Router)(nil)
-	_ object.Syncer  = (*Router)(nil)
-	_ native.Relay   = (*Router)(nil)
+	_ object.Backend      = (*Router)(nil)
+	_ object.Syncer       = (*Router)(nil)
+	_ native.CallerBinder = (*Router)(nil)
+	_ native.Relay        = (*Router)(nil)
 )
 
 // target is one worker.
@@ -126,11 +137,11 @@ func (t *table) getOwner(hash uint64) *target {
 func newRouter(config Config, local *Local) *Router {
 	config.ReadAheadBytes = cmp.Or(config.ReadAheadBytes, DefaultReadAheadBytes)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
-	r := &Router{
+	r := &Router{routing: &routing{
 		config: config, local: local, targets: map[string]*target{}, createdAt: time.Now(),
 		refreshRequests: make(chan struct{}, 1),
 		parallelBudget:  semaphore.NewWeighted(maxParallelGoroutines), hedgeBudget: semaphore.NewWeighted(maxHedgeCount),
-	}
+	}}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.table.Store(&table{Ring: ring.New(ring.Document{}), replaced: make(chan struct{})})
 	return r

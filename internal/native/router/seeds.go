@@ -44,6 +44,7 @@ func Dial(ctx context.Context, seeds []string, config Config) (*Router, error) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.caller.IsStrict = first.IsStrictKey
 	r.setRingLocked(ring.New(first.Document), first.Cluster)
 	r.tasks.Go(r.refreshOnRequest)
 	return r, nil

@@ -7,6 +7,8 @@ type Call struct {
 	Method uint8
 	// Request is an empty buffer to which the caller appends the payload.
 	Request []byte
+	// KeyID is the access key for which a peer makes the call. A client's is ignored.
+	KeyID string
 	// Destination receives the data of the response if it is large enough.
 	Destination []byte
 	// IsDataPooled puts data that is not in Destination in a Buffer. Otherwise the garbage collector owns it.
@@ -18,7 +20,6 @@ type Call struct {
 	Data   []byte
 	Buffer *Buffer
 
-	keyID     string // the head of the request
 	id        uint32
 	startTick uint32
 	err       error

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -83,8 +84,10 @@ func (c *Client) Call(ctx context.Context, lane Lane, call *Call) error {
 // CallAhead is Call without the wait for a turn. It is for the few calls on which the waiting ones depend.
 func (c *Client) CallAhead(ctx context.Context, lane Lane, call *Call) error {
 	if c.config.KeyID == "" && len(call.Request) <= MaxInlineRequestSize {
-		keyID := auth.GetKeyID(ctx)
-		call.keyID = keyID[:min(len(keyID), maxRequestHeadSize)]
+		keyID := cmp.Or(call.KeyID, auth.GetKeyID(ctx))
+		call.KeyID = keyID[:min(len(keyID), maxRequestHeadSize)]
+	} else {
+		call.KeyID = ""
 	}
 	var best *connection
 	for index := range c.lanes[lane] {

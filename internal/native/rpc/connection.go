@@ -168,7 +168,7 @@ func (c *connection) startCall(call *Call, frameType frameType) error {
 		c.watchdog.Reset(tickInterval)
 	}
 	isAlone := (len(c.calls) == 1 || c.canPace) && c.lastFrameCount <= 1 && len(call.Request) <= MaxInlineRequestSize
-	c.queueFrameWithHead(header{frameType: frameType, callID: call.id, method: call.Method}, call.keyID, call.Request)
+	c.queueFrameWithHead(header{frameType: frameType, callID: call.id, method: call.Method}, call.KeyID, call.Request)
 	c.flushAndUnlock(isAlone)
 	return nil
 }

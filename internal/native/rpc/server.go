@@ -47,6 +47,8 @@ type Request struct {
 	Now clock.Time
 	// IsFirst and IsLast give the position of the request among those that arrived in one read.
 	IsFirst, IsLast bool
+	// KeyID is the ID of Caller or, for a peer, its Call.KeyID. Only Handler.Serve gets it.
+	KeyID string
 	// Body is nil unless the call is a stream. The first Read tells the client to send it.
 	Body Body
 	// AfterReply, if Handler.Serve sets it, runs once the response has been written.

@@ -270,7 +270,7 @@ func (c *serverConnection) startCall(frame header, head, payload []byte, body *r
 	c.mutex.Unlock()
 	server.sweeper.add(c)
 
-	request := &Request{Caller: c.request.Caller, Method: frame.method, Payload: payload, Now: c.request.Now}
+	request := &Request{Caller: c.request.Caller, KeyID: keyID, Method: frame.method, Payload: payload, Now: c.request.Now}
 	if body != nil {
 		request.Body, body.cancelled = body, ctx.Done()
 	}

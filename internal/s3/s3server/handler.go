@@ -33,6 +33,8 @@ type handler struct {
 	isCounted, isAuthenticated bool
 	// contexts are immutable and created on first use, so a request allocates none.
 	contexts [OperationCount]*operationContext
+	// backends holds the bound backend of the last cached request, and that of the last strict one.
+	backends [2]boundBackend
 }
 
 // origin describes the connection of a request.
@@ -69,8 +71,7 @@ type operationContext struct {
 	connection *http1.Connection
 	operation  Operation
 	// keyID is a string, which is converted once so that Value does not allocate.
-	keyID  any
-	reader *native.Reader
+	keyID any
 }
 
 func (c *operationContext) Value(key any) any {
@@ -79,10 +80,6 @@ func (c *operationContext) Value(key any) any {
 		return c.operation
 	case auth.KeyIDContextKey:
 		return c.keyID
-	case native.ReaderContextKey:
-		if c.operation == HeadObject || c.operation == GetObject {
-			return c.reader
-		}
 	}
 	return c.Context.Value(key)
 }
@@ -229,8 +226,9 @@ func (h *handler) runCall(c *call) (err error) {
 		return err
 	}
 	if cached := h.contexts[c.operation]; cached == nil || cached.keyID.(string) != c.identity.Key.ID {
-		h.contexts[c.operation] = &operationContext{h.connection.Context(), h.connection, c.operation, c.identity.Key.ID, &h.origin.reader}
+		h.contexts[c.operation] = &operationContext{h.connection.Context(), h.connection, c.operation, c.identity.Key.ID}
 	}
+	c.backend = h.bindBackend(c.getCaller())
 	c.ctx = h.contexts[c.operation]
 	if definition.access == auth.Write {
 		if !descriptors.CanStartWrite(h.connection.GetRaw()) {

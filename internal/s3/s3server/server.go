@@ -47,7 +47,7 @@ func New(config Config) *Server {
 	s.syncer, _ = config.Backend.(object.Syncer)
 	s.calls.New = func() any {
 		shard := &s.shards[s.nextShard.Add(1)%statisticsShardCount]
-		return &call{server: s, backend: config.Backend, statistics: shard, verifier: s3api.Verifier{Keys: config.Keys}}
+		return &call{server: s, statistics: shard, verifier: s3api.Verifier{Keys: config.Keys}}
 	}
 	s.http = http1.Server{
 		NewHandler:     s.newHandler,

@@ -70,9 +70,10 @@ func runScript(script string) *Checker {
 			writes[arguments[0]].End(Rejected)
 		case "list", "firstlist", "strictlist":
 			listing = checker.BeginListing("lister", path, strings.Trim(arguments[1], "-"), strings.Trim(arguments[2], "-"))
-			if fields[0] == "firstlist" {
+			switch fields[0] {
+			case "firstlist":
 				listing.MarkFirst()
-			} else if fields[0] == "strictlist" {
+			case "strictlist":
 				listing.MarkStrict()
 			}
 		case "next":

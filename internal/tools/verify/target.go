@@ -33,13 +33,19 @@ func (t Target) newStrictTarget() Target {
 
 // NewNativeTarget returns the target that uses the native protocol, as the Go client does.
 func NewNativeTarget(routes *router.Router) Target {
-	return Target{Name: "native", Reader: routes, Writer: routes, Syncer: routes, router: routes}
+	strict := routes.ForCaller(object.Caller{IsStrict: true})
+	return Target{Name: "native", Reader: routes, StrictReader: strict, Writer: routes, Syncer: routes, router: routes}
 }
 
 // NewS3Target returns the target for the S3 endpoint of a worker or a gateway. It never repeats a request.
 func NewS3Target(ctx context.Context, config store.Config) (Target, error) {
 	config.IsUnlimited, config.IsSingleAttempt = true, true
 	endpoint, err := store.New(ctx, config)
+	if err != nil {
+		return Target{}, err
+	}
+	config.IsStrict = true
+	strict, err := store.New(ctx, config)
 	_, host, _ := strings.Cut(config.Endpoint, "://")
-	return Target{Name: host, Reader: endpoint, Writer: endpoint, Syncer: store.CacheSyncer{Client: endpoint}}, err
+	return Target{Name: host, Reader: endpoint, StrictReader: strict, Writer: endpoint, Syncer: store.CacheSyncer{Client: endpoint}}, err
 }

@@ -1,12 +1,10 @@
 package shutdown
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"testing"
 
-	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -43,10 +41,10 @@ func TestDrainedWorkerAdmitsNoDelete(t *testing.T) {
 	readerRouter, readerGuard := dialEndpoint(t, cluster)
 	clustertest.RequireNoError(t, clustertest.PutObject(t, store, path, "old"))
 	reader := readerGuard.NewReader(&readguard.Request{Path: path}, readguard.Head, object.Range{})
-	_, err := readerRouter.Head(context.WithValue(t.Context(), native.ReaderContextKey{}, &reader), path)
+	_, err := readerRouter.BindCaller(object.Caller{}, &reader).Head(t.Context(), path)
 	clustertest.RequireNoError(t, err)
 	clustertest.RequireNoError(t, clustertest.PutObject(t, store, path, "unread"))
-	_, err = readerRouter.Head(context.WithValue(t.Context(), native.ReaderContextKey{}, &reader), path)
+	_, err = readerRouter.BindCaller(object.Caller{}, &reader).Head(t.Context(), path)
 	clustertest.RequireNoError(t, err)
 
 	if _, err := idleGuard.AdmitDelete(t.Context(), &readguard.Request{Path: path}); !errors.Is(err, readguard.ErrObjectChanged) {

@@ -1,0 +1,38 @@
+package router
+
+import (
+	"cmp"
+
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// ForCaller returns a Router for caller that shares the ring and the connections of r. It is strict if either is.
+func (r *Router) ForCaller(caller object.Caller) *Router {
+	r.applyCaller(&caller)
+	return &Router{routing: r.routing, caller: caller}
+}
+
+// BindCaller implements native.CallerBinder.
+func (r *Router) BindCaller(caller object.Caller, reader *native.Reader) object.Backend {
+	bound := r.ForCaller(caller)
+	bound.reader = reader
+	return bound
+}
+
+// IsStrict reports whether the lookups and listings of r are strict, by its caller or by its access key.
+func (r *Router) IsStrict() bool { return r.caller.IsStrict }
+
+// applyCaller completes the caller of a request with that of r.
+func (r *Router) applyCaller(caller *object.Caller) {
+	caller.KeyID, caller.IsStrict = cmp.Or(caller.KeyID, r.caller.KeyID), caller.IsStrict || r.caller.IsStrict
+}
+
+// newAttributesRequest returns the request of a Head or a Get.
+func (r *Router) newAttributesRequest(path object.Path) native.StatRequest {
+	request := native.StatRequest{Path: path, NeedsAttributes: true}
+	if r.reader != nil {
+		request.Reader = *r.reader
+	}
+	return request
+}
