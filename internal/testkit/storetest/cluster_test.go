@@ -4,6 +4,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
@@ -50,6 +53,48 @@ func checkPropertiesAreKept(t *testing.T, cluster *localcluster.Cluster, chosen 
 	}
 }
 
+func newSDKClient(cluster *localcluster.Cluster, endpoint string) *s3.Client {
+	return s3.New(s3.Options{
+		BaseEndpoint: &endpoint, Region: localcluster.Region, UsePathStyle: true,
+		Credentials: credentials.NewStaticCredentialsProvider(cluster.AccessKeyID, cluster.Secret, ""),
+	})
+}
+
+// checkNullVersion names the version "null" before enableVersioning and, unless that is nil, after it and an overwrite.
+func checkNullVersion(t *testing.T, cluster *localcluster.Cluster, enableVersioning func()) {
+	ctx, bucket, key, null := t.Context(), &cluster.Bucket, new("versions"), new("null")
+	cached, direct := dialSessions(t, cluster)
+	sdk := newSDKClient(cluster, cluster.Workers[0].S3Endpoint)
+	sendRequests := func() map[string]error {
+		errs := map[string]error{}
+		_, errs["HEAD"] = sdk.HeadObject(ctx, &s3.HeadObjectInput{Bucket: bucket, Key: key, VersionId: null})
+		_, errs["LIST"] = sdk.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: bucket, Prefix: key})
+		_, errs["copy"] = sdk.CopyObject(ctx, &s3.CopyObjectInput{Bucket: bucket, Key: new("version-copy"), CopySource: new(*bucket + "/versions?versionId=null")})
+		_, errs["DELETE"] = sdk.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: bucket, Key: key, VersionId: null})
+		return errs
+	}
+	cached.Put(*key, "old")
+	for name, err := range sendRequests() {
+		cached.ExpectError(name+" without versioning", err, nil)
+	}
+	direct.ExpectAbsent(*key)
+	if enableVersioning == nil {
+		return
+	}
+	cached.Put(*key, "old")
+	enableVersioning()
+	cached.Put(*key, "new")
+	for name, err := range sendRequests() {
+		if err == nil || !strings.Contains(err.Error(), "StatusCode: 501") {
+			t.Errorf("%s with versioning returned %v, expected status 501", name, err)
+		}
+	}
+	direct.ExpectContent(*key, "new")
+	if output, err := sdk.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: bucket}); err != nil || output.Status != "Enabled" {
+		t.Errorf("GetBucketVersioning returned %+v, %v, expected Enabled", output, err)
+	}
+}
+
 func TestClusterOnEmulator(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 2})
 	control := storetest.Control{T: t, Client: emulator.NewClient(cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)}
@@ -70,6 +115,11 @@ func TestClusterOnEmulator(t *testing.T) {
 		_, err := clustertest.Dial(t, cluster).Put(t.Context(), direct.Path("stale"), multipartContent, options)
 		direct.ExpectError("Put", err, object.ErrPreconditionFailed)
 		cached.ExpectContent("stale", "new")
+	})
+	t.Run("VersionsNeedAnUnversionedBucket", func(t *testing.T) {
+		checkNullVersion(t, cluster, func() {
+			control.SetSettings(emulator.Settings{VersionedPrefixes: emulator.PrefixList(cluster.Bucket + "/")})
+		})
 	})
 	t.Run("TransientRejectionIsRetried", func(t *testing.T) { checkTransientRejections(t, cluster, control) })
 }

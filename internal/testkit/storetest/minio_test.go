@@ -284,4 +284,12 @@ func TestClusterOnMinIO(t *testing.T) {
 		}
 	})
 	t.Run("PropertiesAreKept", func(t *testing.T) { checkPropertiesAreKept(t, cluster, testProperties) })
+	t.Run("VersionsNeedAnUnversionedBucket", func(t *testing.T) {
+		checkNullVersion(t, cluster, func() {
+			_, err := newSDKClient(cluster, external.Endpoint).PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+				Bucket: &cluster.Bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+			})
+			clustertest.RequireNoError(t, err)
+		})
+	})
 }
