@@ -26,11 +26,14 @@ type CopyOptions struct {
 	ReplacedETag ETag
 	// Attributes, unless they are empty, are given to the copy instead of the source's.
 	Attributes Attributes
-	// KeptProperties are those of the source that the copy gets. It always gets the tags, and otherwise the store's defaults.
-	// It needs SourceETag.
+	// KeptProperties are those of the source that the copy gets, unless Attributes name them. It needs SourceETag. The copy
+	// always gets the tags, and otherwise the store's defaults.
 	KeptProperties PropertySet
 	// Retention applies to the destination's previous version.
 	Retention Retention
+
+	// properties are those that Attributes name.
+	properties Properties
 }
 
 // Copy copies source, with its attributes and tags, to destination within the store. The result's Size may be unset.
@@ -39,9 +42,12 @@ func (c *Client) Copy(ctx context.Context, destination, source Path) (Version, e
 }
 
 // CopyIf is Copy with options.
-func (c *Client) CopyIf(ctx context.Context, destination, source Path, options CopyOptions) (Version, error) {
+func (c *Client) CopyIf(ctx context.Context, destination, source Path, options CopyOptions) (_ Version, err error) {
 	if options.KeptProperties != 0 && options.SourceETag.IsZero() {
 		return Version{}, object.ErrInvalidArgument.Withf("KeptProperties needs SourceETag")
+	}
+	if options.properties, err = mergeProperties(Properties{}, options.Attributes); err != nil {
+		return Version{}, err
 	}
 	version, err := c.copyVersion(ctx, destination, source, options)
 	if errors.Is(err, object.ErrSourceChanged) {
@@ -54,7 +60,9 @@ func (c *Client) CopyIf(ctx context.Context, destination, source Path, options C
 func (c *Client) copyWhole(ctx context.Context, destination, source Path, options CopyOptions) (version Version, err error) {
 	copySource, copyOptions := object.CopySource{Path: source}, object.CopyOptions{
 		ReplaceAttributes: options.Attributes != "",
-		PutOptions:        PutOptions{Attributes: options.Attributes, Retention: options.Retention, Confirmer: object.LocalCaller},
+		PutOptions: PutOptions{
+			Attributes: options.Attributes, Properties: options.properties, Retention: options.Retention, Confirmer: object.LocalCaller,
+		},
 	}
 	if !options.SourceETag.IsZero() {
 		copySource.Conditions.IfMatch = options.SourceETag.Quoted()
@@ -93,7 +101,7 @@ func (c *Client) copyVersion(ctx context.Context, destination, source Path, opti
 		return Version{}, ErrPreconditionFailed
 	}
 	putOptions := PutOptions{
-		Attributes: cmp.Or(options.Attributes, info.Attributes), Retention: options.Retention,
+		Attributes: cmp.Or(options.Attributes, info.Attributes).WithoutStoreHeaders(), Properties: options.properties, Retention: options.Retention,
 		Inheritance: object.Inheritance{Path: source, IfMatch: info.ETag.Quoted(), Properties: options.KeptProperties | object.PropertyTags},
 	}
 	partSize := object.ComputeCopyPartSize(info.Size, object.MinCopyPartSize)

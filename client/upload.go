@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -45,6 +46,12 @@ func (c *Client) newUpload(ctx context.Context, path Path, options PutOptions) *
 		router: c.router, path: path, options: options, retryTimeout: c.retryTimeout, budget: semaphore.NewWeighted(maxBytesInFlight),
 	}
 	u.ctx, u.cancel = context.WithCancelCause(ctx)
+	if !options.KeepsMetadata { // Otherwise the attributes are those of a read, and the store has the current properties.
+		var err error
+		if u.options.Properties, err = mergeProperties(options.Properties, options.Attributes); err != nil {
+			u.cancel(err)
+		}
+	}
 	return u
 }
 
@@ -58,6 +65,9 @@ func (u *upload) getNextPartSize() int {
 // putWhole stores data with one request, instead of parts.
 func (u *upload) putWhole(data []byte) (etag ETag, err error) {
 	defer u.cancel(nil)
+	if cause := context.Cause(u.ctx); errors.Is(cause, ErrInvalidArgument) {
+		return etag, cause
+	}
 	err = retryUnapplied(u.ctx, u.retryTimeout, func() (err error) {
 		etag, err = u.router.Put(u.ctx, u.path, newBody(data), u.options)
 		return err

@@ -75,8 +75,13 @@ func (a Attributes) Without(isOmitted func(name, value string) bool) Attributes 
 	return Attributes(kept.String())
 }
 
-// IsSetByStore reports whether the lowercase name is that of an attribute that the store can change without a write. A
-// write ignores these among its Attributes, so it can reuse those of a read. It chooses them with its Properties.
+// WithoutStoreHeaders returns a without the attributes for which IsSetByStore is true.
+func (a Attributes) WithoutStoreHeaders() Attributes {
+	return a.Without(func(name, _ string) bool { return IsSetByStore(name) })
+}
+
+// IsSetByStore reports whether the lowercase name is that of an attribute that the store can change without a write.
+// A Writer ignores these among the Attributes of a write, and takes them from its Properties.
 func IsSetByStore(name string) bool {
 	return name == AttributeStorageClass || name == AttributeRestore || name == AttributeArchiveStatus || IsEncryptionHeader(name)
 }
@@ -96,6 +101,5 @@ type Info struct {
 
 // IsSameWrite reports whether i and other have one fingerprint and the same attributes, other than those that the store sets.
 func (i Info) IsSameWrite(other Info) bool {
-	isIgnored := func(name, _ string) bool { return IsSetByStore(name) }
-	return i.Fingerprint == other.Fingerprint && i.Attributes.Without(isIgnored) == other.Attributes.Without(isIgnored)
+	return i.Fingerprint == other.Fingerprint && i.Attributes.WithoutStoreHeaders() == other.Attributes.WithoutStoreHeaders()
 }

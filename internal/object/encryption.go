@@ -20,6 +20,9 @@ type Encryption struct {
 	BucketKeyEnabled string `cbor:",omitzero"`
 }
 
+// UsesKMS is true for SSE-KMS and its dual-layer form.
+func (e Encryption) UsesKMS() bool { return strings.HasPrefix(e.Algorithm, EncryptionKMS) }
+
 // WithoutMutableEncryption omits the headers that S3's UpdateObjectEncryption changes under one fingerprint. That call can
 // only lead to SSE-KMS, so this algorithm stays, and still tells clients that the ETag need not be an MD5.
 func (a Attributes) WithoutMutableEncryption() Attributes {

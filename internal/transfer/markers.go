@@ -225,7 +225,7 @@ func checkListedMarker(
 	if err == nil && current.Fingerprint != listed {
 		return "", errMarkerRewritten
 	}
-	return current.Attributes, err
+	return current.Attributes.WithoutStoreHeaders(), err
 }
 
 // copyListedMarker copies the version listed of a commit marker, or nothing. The store compares only the ETag, so the

@@ -225,7 +225,7 @@ func (m *Mover) copyCurrentVersion(ctx context.Context, result *Result) error {
 			if listed != result.SourceInfo.Fingerprint {
 				return errMarkerRewritten
 			}
-			options.Attributes = result.SourceInfo.Attributes
+			options.Attributes = result.SourceInfo.Attributes.WithoutStoreHeaders()
 		}
 		if err == nil {
 			err = m.copyObject(ctx, result, func() (client.Version, error) {

@@ -1,6 +1,7 @@
 package storetest_test
 
 import (
+	"maps"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/must"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
@@ -106,6 +108,22 @@ func TestClusterOnEmulator(t *testing.T) {
 		if _, direct := dialSessions(t, cluster); direct.Head("equal").ETag.IsSinglePart() {
 			t.Error("the move onto equal bytes made no multipart copy")
 		}
+	})
+	t.Run("AttributesCanNameProperties", func(t *testing.T) {
+		_, direct := dialSessions(t, cluster)
+		cache, expected := clustertest.Dial(t, cluster), testProperties
+		expected.Tags = ""
+		attributes := must.Get(client.NewAttributes(maps.Collect(expected.Headers())))
+		for _, content := range [][]byte{[]byte("a"), multipartContent} {
+			_, err := cache.Put(t.Context(), direct.Path("named"), content, client.PutOptions{Attributes: attributes})
+			direct.ExpectError("Put", err, nil)
+			expectProperties(direct, "named", expected)
+			_, err = cache.Put(t.Context(), direct.Path("keyless"), content, client.PutOptions{Attributes: attributes.WithoutMutableEncryption()})
+			direct.ExpectError("Put without the KMS key", err, object.ErrInvalidArgument)
+		}
+		_, err := cache.CopyIf(t.Context(), direct.Path("named-copy"), direct.Path("named"), client.CopyOptions{Attributes: attributes})
+		direct.ExpectError("CopyIf", err, nil)
+		expectProperties(direct, "named-copy", expected)
 	})
 	t.Run("RejectedUploadSyncsItsPath", func(t *testing.T) {
 		cached, direct := dialSessions(t, cluster)

@@ -47,7 +47,7 @@ func (s *Storage) completeAttributes(options *object.PutOptions) (object.Attribu
 	if s.IsEncrypting.Load() {
 		properties.Encryption.Algorithm = cmp.Or(properties.Encryption.Algorithm, object.EncryptionKMS)
 	}
-	if usesKMS(properties.Encryption.Algorithm) {
+	if properties.Encryption.UsesKMS() {
 		properties.Encryption.KMSKeyID = cmp.Or(properties.Encryption.KMSKeyID, defaultKMSKeyID)
 	}
 	if properties.StorageClass == object.StorageClassStandard.String() {
@@ -58,8 +58,6 @@ func (s *Storage) completeAttributes(options *object.PutOptions) (object.Attribu
 	return object.NewAttributes(headers)
 }
 
-func usesKMS(algorithm string) bool { return strings.HasPrefix(algorithm, object.EncryptionKMS) }
-
 func validateProperties(properties *object.Properties) error {
 	class, encryption := properties.StorageClass, properties.Encryption
 	switch {
@@ -67,7 +65,7 @@ func validateProperties(properties *object.Properties) error {
 		return errInvalidStorageClass.Withf("storage class %q is not one that S3 defines", class)
 	case !slices.Contains([]string{"", object.EncryptionS3, object.EncryptionKMS, "aws:kms:dsse"}, encryption.Algorithm):
 		return object.ErrInvalidArgument.Withf("%s is %q, expected AES256, aws:kms or aws:kms:dsse", object.HeaderEncryption, encryption.Algorithm)
-	case encryption.KMSKeyID != "" && !usesKMS(encryption.Algorithm):
+	case encryption.KMSKeyID != "" && !encryption.UsesKMS():
 		return object.ErrInvalidArgument.Withf("%s needs %s: aws:kms", object.HeaderKMSKeyID, object.HeaderEncryption)
 	}
 	_, err := decodeTags(properties.Tags)
@@ -111,7 +109,7 @@ func ReplaceTagsWithCount(attributes object.Attributes) object.Attributes {
 
 // applyEncryption reports the encryption in attributes, and gives body the random ETag of SSE-KMS if that applies.
 func applyEncryption(ctx context.Context, attributes object.Attributes, body *record) {
-	if usesKMS(attributes.Get(object.HeaderEncryption)) && body != nil {
+	if body != nil && attributes.GetProperties().Encryption.UsesKMS() {
 		rand.Read(body.ETag.Digest[:])
 	}
 	object.ReportEncryption(ctx, attributes.Without(func(name, _ string) bool { return !object.IsEncryptionHeader(name) }))
