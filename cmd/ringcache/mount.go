@@ -10,7 +10,6 @@ import (
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/cli/fuse"
 	"github.com/loxbridge/ringcache/internal/config"
-	"github.com/loxbridge/ringcache/internal/worker/writethrough"
 )
 
 func newMountCommand() *cobra.Command {
@@ -47,12 +46,6 @@ func newMountCommand() *cobra.Command {
 			return err
 		}
 		defer c.Close()
-		cluster, err := settings.dialRouter(command.Context(), 0)
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
-		mount.WasWrittenThrough = writethrough.Cluster{Router: cluster}.WasWrittenSince
 		mount.ListTags, mount.ProbeStore = c.ListTags, c.ProbePrefix
 		mount.Client, mount.Prefix, mount.MountPoint, mount.Logger = c, config.ToDirectory(prefix), arguments[1], slog.Default()
 		mount.DirectReadSize = int64(directReadSize)

@@ -1,19 +1,15 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"net"
 	"os"
 	"os/signal"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/sidecar"
-	"github.com/loxbridge/ringcache/internal/worker/writethrough"
 )
 
 func newSidecarCommand() *cobra.Command {
@@ -34,19 +30,7 @@ func newSidecarCommand() *cobra.Command {
 		// Terminals and job schedulers signal every process of a job, whose handler may still write a checkpoint.
 		signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 		defer holdBallast()()
-		return sidecar.Serve(control, *protocolVersion, flags.connect, func(ctx context.Context, path object.Path, version object.Fingerprint, since time.Time) bool {
-			// Only a deletion that would otherwise be refused asks this, so the connection is not kept.
-			settings, err := flags.loadSettings(ctx)
-			if err != nil {
-				return false
-			}
-			cluster, err := settings.dialRouter(ctx, 0)
-			if err != nil {
-				return false
-			}
-			defer cluster.Close()
-			return writethrough.Cluster{Router: cluster}.WasWrittenSince(ctx, path, version, since)
-		})
+		return sidecar.Serve(control, *protocolVersion, flags.connect)
 	}
 	return command
 }

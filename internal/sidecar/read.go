@@ -3,11 +3,10 @@ package sidecar
 import (
 	"context"
 	"io"
-	"time"
 
 	"github.com/loxbridge/ringcache/client"
-	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/readhistory"
 )
 
 // A batch buffers at most these many bytes. The caller streams the reads that do not fit, with read_version.
@@ -30,16 +29,16 @@ func (s *session) statPaths(a *arguments) (message, error) {
 func (s *session) openVersion(a *arguments) (_ message, err error) {
 	path := a.takePath()
 	var version client.Version
-	var lookupStartedAt time.Time
+	var lookupStartedAt readhistory.Time
 	if len(a.fields) > 0 {
 		version = a.takeVersion()
 		err = a.err
 	} else {
-		lookupStartedAt = time.Now()
+		lookupStartedAt = readhistory.Now()
 		version, err = s.cache.Stat(s.ctx, path)
 	}
 	if err == nil {
-		s.server.history.recordRead(path, version, clock.Now(), lookupStartedAt)
+		s.server.history.RecordRead(path, version.ETag, lookupStartedAt)
 	}
 	return message{formatVersion(version)}, err
 }
@@ -54,14 +53,14 @@ func (s *session) readRanges(a *arguments) (message, error) {
 	if a.err != nil {
 		return nil, a.err
 	}
-	lookupStartedAt := time.Now()
+	lookupStartedAt := readhistory.Now()
 	results, err := s.cache.ReadBatch(s.ctx, reads, min(maxBatchBytes, maxBatchBytesPerRead*int64(len(reads))))
-	fields, readAt := make(message, 3*len(results)), clock.Now()
+	fields := make(message, 3*len(results))
 	for index, result := range results {
 		fields[index], fields[len(results)+index] = formatError(result.Err), result.Data
 		fields[2*len(results)+index] = formatVersion(result.Version)
 		if result.Err == nil {
-			s.server.history.recordRead(reads[index].Path, result.Version, readAt, lookupStartedAt)
+			s.server.history.RecordRead(reads[index].Path, result.Version.ETag, lookupStartedAt)
 		}
 	}
 	return fields, err

@@ -23,6 +23,7 @@ import (
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/readhistory"
 )
 
 // sendBufferSize lets a block or a typical batch be written without waiting for the reader (journal/python-client.md).
@@ -48,18 +49,18 @@ type server struct {
 	dials      singleflight.Group
 	client     atomic.Pointer[client.Client]
 	cursors    cursorCache
-	history    *readHistory
+	history    *readhistory.History
 }
 
 // Serve runs until every holder has closed the other end of control. It calls dial for each request until that succeeds.
 func Serve(
-	control *net.UnixConn, callerVersion int, dial func(context.Context) (*client.Client, error), wasWrittenThrough WriteQuery,
+	control *net.UnixConn, callerVersion int, dial func(context.Context) (*client.Client, error),
 ) error {
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	s := &server{dial: func() (*client.Client, error) { return dial(ctx) }, history: newReadHistory(wasWrittenThrough)}
+	s := &server{dial: func() (*client.Client, error) { return dial(ctx) }, history: readhistory.New()}
 	s.versionErr = checkProtocolVersion(callerVersion)
 	for rights := make([]byte, syscall.CmsgSpace(4)); ; {
 		_, rightsSize, _, _, err := control.ReadMsgUnix(make([]byte, 1), rights)

@@ -87,19 +87,20 @@ func (s *session) moveObjects(a *arguments) (message, error) {
 
 // deleteObjects takes a flag to skip the trash, and paths. It returns what formatOutcome does.
 func (s *session) deleteObjects(a *arguments) (message, error) {
-	mover := transfer.Mover{Client: s.cache}
+	var retention object.Retention
 	if a.takeFlag() {
-		mover.DeleteRetention = object.RetainNothing
+		retention = object.RetainNothing
 	}
 	paths := a.takePaths()
-	if err := s.server.history.checkDeletions(s.ctx, s.cache, paths); err != nil {
+	deletions, err := s.checkDeletions(paths, retention)
+	if err != nil {
 		return formatOutcome(nil, err)
 	}
-	return s.reportOutcome(mover.Delete(s.ctx, paths))
+	return s.reportOutcome((&transfer.Mover{Client: s.cache}).Delete(s.ctx, deletions))
 }
 
 func (s *session) reportOutcome(results []*transfer.Result, err error) (message, error) {
-	s.server.history.recordResults(results)
+	s.recordResults(results)
 	return formatOutcome(results, err)
 }
 

@@ -69,7 +69,7 @@ func (s *session) commitWrite(a *arguments) (message, error) {
 	err := store()
 	s.writer = nil
 	if err == nil {
-		s.server.history.clearRecord(s.writerPath)
+		s.server.history.RecordWrite(s.writerPath, object.ETag{})
 	}
 	return nil, err
 }

@@ -81,10 +81,10 @@ func (b *Batch) walkMarkersFirst(directory object.Path, submit func(object.Path,
 
 // DeleteVersion makes path absent, or returns object.ErrPreconditionFailed if the store holds another version than
 // etag. On a store that has no conditional DELETE, the comparison and the deletion are separate requests.
-func DeleteVersion(ctx context.Context, c *client.Client, path object.Path, etag object.ETag) error {
-	err := c.DeleteIf(ctx, path, object.WriteConditions{IfMatch: etag.Quoted()})
+func DeleteVersion(ctx context.Context, c *client.Client, path object.Path, etag object.ETag, retention client.Retention) error {
+	err := c.DeleteWith(ctx, path, client.DeleteOptions{Conditions: object.WriteConditions{IfMatch: etag.Quoted()}, Retention: retention})
 	if errors.Is(err, object.ErrNotImplemented) {
-		err = compareAndDelete(ctx, c, path, etag)
+		err = compareAndDelete(ctx, c, path, etag, retention)
 	}
 	if errors.Is(err, object.ErrNotFound) {
 		return nil
@@ -92,7 +92,7 @@ func DeleteVersion(ctx context.Context, c *client.Client, path object.Path, etag
 	return err
 }
 
-func compareAndDelete(ctx context.Context, c *client.Client, path object.Path, etag object.ETag) error {
+func compareAndDelete(ctx context.Context, c *client.Client, path object.Path, etag object.ETag, retention client.Retention) error {
 	if err := c.Sync(ctx, path); err != nil {
 		return err
 	}
@@ -103,5 +103,5 @@ func compareAndDelete(ctx context.Context, c *client.Client, path object.Path, e
 	if current.ETag != etag {
 		return object.ErrPreconditionFailed
 	}
-	return c.Delete(ctx, path)
+	return c.DeleteWith(ctx, path, client.DeleteOptions{Retention: retention})
 }

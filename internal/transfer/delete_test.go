@@ -35,13 +35,13 @@ func TestDeleteVersionOnStoreWithoutConditionalDelete(t *testing.T) {
 	err = cache.DeleteIf(ctx, path, client.WriteConditions{IfMatch: newETag.Quoted()})
 	expectError("DeleteIf", err, object.ErrNotImplemented)
 
-	expectError("DeleteVersion of the old version", transfer.DeleteVersion(ctx, cache, path, oldETag), object.ErrPreconditionFailed)
+	expectError("DeleteVersion of the old version", transfer.DeleteVersion(ctx, cache, path, oldETag, client.RetainDefault), object.ErrPreconditionFailed)
 	_, err = cache.Stat(ctx, path)
 	expectError("Stat of the new version", err, nil)
-	expectError("DeleteVersion of the new version", transfer.DeleteVersion(ctx, cache, path, newETag), nil)
+	expectError("DeleteVersion of the new version", transfer.DeleteVersion(ctx, cache, path, newETag, client.RetainDefault), nil)
 	_, err = cache.Stat(ctx, path)
 	expectError("Stat of the deleted path", err, object.ErrNotFound)
-	expectError("DeleteVersion of the deleted path", transfer.DeleteVersion(ctx, cache, path, newETag), nil)
+	expectError("DeleteVersion of the deleted path", transfer.DeleteVersion(ctx, cache, path, newETag, client.RetainDefault), nil)
 }
 
 func TestMoveOnStoreWithoutConditionalDeleteNeedsTheFlag(t *testing.T) {

@@ -35,8 +35,6 @@ type Mover struct {
 	AllowUnconditionalDelete bool
 	// SkipAbsentSources makes Copy leave out a source that does not exist, instead of failing.
 	SkipAbsentSources bool
-	// DeleteRetention is the retention of Delete. A move never skips the trash.
-	DeleteRetention client.Retention
 	// ListedMarkers has the version of each source that is a commit marker of a listed tree. The copy of another version
 	// fails with object.ErrVersionChanged.
 	ListedMarkers map[object.Path]object.Fingerprint
@@ -51,6 +49,8 @@ type Result struct {
 	CopyETag object.ETag
 	// IsSourceDeleted is false after a successful Move if the source was overwritten after its copy, and so was kept.
 	IsSourceDeleted bool
+	// retention is that of a Deletion.
+	retention client.Retention
 	// err is the failure of the pair's last step.
 	err error
 }
@@ -80,14 +80,20 @@ func (m *Mover) Copy(ctx context.Context, pairs []Pair) ([]*Result, error) {
 	})
 }
 
+// Deletion is one path of Mover.Delete.
+type Deletion struct {
+	Path      object.Path
+	Retention client.Retention
+}
+
 // Delete deletes any version of each path, commit markers first. It returns one result per path, also with an error.
-func (m *Mover) Delete(ctx context.Context, paths []object.Path) ([]*Result, error) {
-	results := make([]*Result, len(paths))
-	for index, path := range paths {
-		results[index] = &Result{Pair: Pair{Source: path}}
+func (m *Mover) Delete(ctx context.Context, deletions []Deletion) ([]*Result, error) {
+	results := make([]*Result, len(deletions))
+	for index, deletion := range deletions {
+		results[index] = &Result{Pair: Pair{Source: deletion.Path}, retention: deletion.Retention}
 	}
 	return results, runDeletions(NewMarkerOrder(m.Client), results, func(result *Result) error {
-		err := m.Client.DeleteWith(ctx, result.Source, client.DeleteOptions{Retention: m.DeleteRetention})
+		err := m.Client.DeleteWith(ctx, result.Source, client.DeleteOptions{Retention: result.retention})
 		result.IsSourceDeleted = err == nil
 		return err
 	})
@@ -256,7 +262,7 @@ func (m *Mover) deleteCopiedVersion(ctx context.Context, result *Result) error {
 		}
 		ctx, cancel := m.limitRequest(ctx)
 		defer cancel()
-		return DeleteVersion(ctx, m.Client, result.Source, current.ETag)
+		return DeleteVersion(ctx, m.Client, result.Source, current.ETag, client.RetainDefault)
 	})
 	if errors.Is(err, object.ErrInternal) && errors.Is(m.runIdempotent(ctx, headSource), object.ErrNotFound) {
 		err = nil

@@ -304,11 +304,11 @@ func TestMover(t *testing.T) {
 			return err
 		},
 		"deletion": func(f *fixture, mover *transfer.Mover, pairs []transfer.Pair) error {
-			var paths []object.Path
+			var deletions []transfer.Deletion
 			for _, pair := range slices.Backward(pairs) {
-				paths = append(paths, pair.Source)
+				deletions = append(deletions, transfer.Deletion{Path: pair.Source})
 			}
-			_, err := mover.Delete(f.Context(), paths)
+			_, err := mover.Delete(f.Context(), deletions)
 			return err
 		},
 		"rm": func(f *fixture, _ *transfer.Mover, _ []transfer.Pair) error {

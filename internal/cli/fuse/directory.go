@@ -14,6 +14,7 @@ import (
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/readhistory"
 )
 
 // directoryStream is an open directory. It holds one page of the listing, and a hash of each earlier name.
@@ -77,14 +78,14 @@ func (f *fileSystem) listEntries(ctx context.Context, directory object.Path) ite
 			return yield(entry, nil)
 		}
 		localNames, names := map[string]bool{}, []string{"./", "../"}
-		var entryHashes []uint64
-		startedAt := time.Now()
+		var entryHashes []uint32
+		startedAt := readhistory.Now()
 		for _, path := range f.paths.listUnstored(directory) {
 			relativePath := string(path[len(directory):])
 			if name, _, isDirectory := strings.Cut(relativePath, "/"); !localNames[name] {
 				localNames[name], names = true, append(names, strings.SplitAfter(relativePath, "/")[0])
 				if isDirectory {
-					entryHashes = append(entryHashes, hashEntry(directory+object.Path(name+"/"), object.ETag{}))
+					entryHashes = append(entryHashes, readhistory.HashEntry(directory+object.Path(name+"/"), object.ETag{}))
 				}
 			}
 		}
@@ -110,12 +111,12 @@ func (f *fileSystem) listEntries(ctx context.Context, directory object.Path) ite
 			if !entry.IsPrefix() {
 				fileNames = append(fileNames, name)
 			}
-			entryHashes = append(entryHashes, hashEntry(directory+object.Path(name), entry.ETag))
+			entryHashes = append(entryHashes, readhistory.HashEntry(directory+object.Path(name), entry.ETag))
 			if !yieldName(name, entry.Fingerprint) {
 				return
 			}
 		}
-		f.history.recordListing(directory, entryHashes, time.Since(startedAt), time.Now())
+		f.history.RecordListing(directory, entryHashes, startedAt)
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/readhistory"
 )
 
 const (
@@ -50,8 +51,7 @@ type fileSystem struct {
 	nodes        *nodeTable
 	paths        *pathTable
 	reservations reservationTable
-	history      *readHistory
-	storeClock   storeClock
+	history      *readhistory.History
 	handles      handleTable[handle]
 	directories  handleTable[directoryStream]
 	// device is the mount's device number, which is known once it serves.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/readhistory"
 )
 
 const (
@@ -92,7 +93,7 @@ func (f *fileSystem) resolve(path object.Path, timeout time.Duration) (nodeKey, 
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	directory := nodeKey{path: path + "/"}
-	isListed := f.history.isListedDirectory(directory.path)
+	isListed := f.isListedDirectory(directory.path)
 	if isListed {
 		exists, err := f.hasDirectory(ctx, directory.path)
 		if exists || err != nil {
@@ -140,7 +141,7 @@ func (f *fileSystem) findSharedFile(key reservationKey) (*sharedFile, error) {
 	if visible == nil && !isReserved {
 		return nil, nil
 	}
-	startedAt := time.Now().UnixNano()
+	startedAt := int64(readhistory.Now())
 	if !isReserved {
 		version, err := f.statFile(key.path)
 		if err != nil {
@@ -194,7 +195,7 @@ func (f *fileSystem) lookUpStored(path object.Path, out *gofuse.EntryOut) error 
 	n := f.nodes.reference(key)
 	f.fillEntry(n, key.path, out)
 	if n.kind == versionNode {
-		n.lookupStartedAt.Store(startedAt.UnixNano())
+		n.lookupStartedAt.Store(int64(readhistory.ToTime(startedAt)))
 		f.nodes.recordDescendant(path)
 		return nil
 	}

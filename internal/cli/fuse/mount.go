@@ -16,6 +16,7 @@ import (
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/readhistory"
 )
 
 // readAheadSize is how far the kernel reads ahead of a sequential reader, in parallel requests.
@@ -26,8 +27,6 @@ var errOpenWriters = errors.New("unmounted with files open for writing: their co
 // Config is the configuration of a mount.
 type Config struct {
 	Client *client.Client
-	// WasWrittenThrough reports whether a version is known to come from a write through the cache that ended after since.
-	WasWrittenThrough func(ctx context.Context, path object.Path, version object.Fingerprint, since time.Time) bool
 	// ProbeStore asks the store itself about a prefix.
 	ProbeStore func(ctx context.Context, prefix object.Path) (client.PrefixProbe, error)
 	// ListTags reads an object's tags from the store.
@@ -67,7 +66,7 @@ func Serve(ctx context.Context, config Config, onMounted func()) (err error) {
 		processes:      newProcessTable(),
 		nodes:          nodes,
 		paths:          paths,
-		history:        newReadHistory(readHistorySize, listingHistorySize),
+		history:        readhistory.New(),
 		reservations:   reservationTable{paths: paths, nodes: nodes, timeout: config.Timeout, byKey: map[reservationKey]*reservation{}},
 	}
 	server, err := gofuse.NewServer(f, config.MountPoint, newMountOptions(config))

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
@@ -131,17 +131,30 @@ func testListingBesideNewFile(f fixture) {
 	f.checkStored("data/day-1/part", absent)
 }
 
+// removeMissedWrite runs rm -r on the directory "d" of mounted, and restores the direct write from the trash.
+func (f fixture) removeMissedWrite(mounted fixture, key, reason string) {
+	f.Helper()
+	f.check(exec.Command("rm", "-r", mounted.getPath("d")).Run())
+	f.checkStored(key, absent)
+	f.checkEqual("the reason of the copy", clustertest.RequireRetained(f, f.cluster, f.getObjectPath(key), []byte("x")).Reason, reason)
+}
+
 func testMoveAcrossRemount(f fixture) {
-	isCopied := f.readFile(filepath.Join(f.copyWithoutDirectWrite("d", "cp * $out"), "missed")) != absent
-	_ = exec.Command("rm", "-r", f.startOwnMount().getPath("d")).Run()
-	knownissue.Check(f.T, isCopied || f.readStored("d/missed") != absent, "a removal keeps a direct write that a copy on an earlier mount has missed")
+	f.checkEqual("the copy of the direct write", f.readFile(filepath.Join(f.copyWithoutDirectWrite("d", "cp * $out"), "missed")), absent)
+	f.removeMissedWrite(f.startOwnMount(), "d/missed", "deleted")
 }
 
 func testMoveBesideReader(f fixture) {
-	isCopied := f.readFile(filepath.Join(f.copyWithoutDirectWrite("d", "cp * $out"), "missed")) != absent
+	f.checkEqual("the copy of the direct write", f.readFile(filepath.Join(f.copyWithoutDirectWrite("d", "cp * $out"), "missed")), absent)
 	f.checkMounted("d/missed", "x")
-	_ = exec.Command("rm", "-r", f.getPath("d")).Run()
-	knownissue.Check(f.T, isCopied || f.readStored("d/missed") != absent, "a removal keeps a direct write that only another program has read")
+	f.removeMissedWrite(f, "d/missed", "deleted")
+}
+
+func testRemovalAfterReadOfAnotherVersion(f fixture) {
+	f.put("d/f", []byte("old"))
+	f.checkMounted("d/f", "old")
+	f.put("d/f", []byte("x"))
+	f.removeMissedWrite(f, "d/f", "missed")
 }
 
 func testRemovalWithoutCopy(f fixture) {

@@ -131,11 +131,12 @@ func (f *fileSystem) removeFile(path object.Path) error {
 	p, unlock := f.paths.lock(path)
 	defer unlock()
 	version, err := f.statFile(path)
-	if version.Exists() && f.isUncopiedDirectWrite(path, version) {
-		err = object.ErrPreconditionFailed
-	} else if version.Exists() {
-		f.preserveContentLocked(p)
-		err = f.deleteVersion(path, version)
+	if version.Exists() {
+		var retention object.Retention
+		if retention, err = f.checkRemoval(path, version); err == nil {
+			f.preserveContentLocked(p)
+			err = f.deleteVersion(path, version, retention)
+		}
 	}
 	if errors.Is(err, object.ErrPreconditionFailed) {
 		f.Logger.Warn("kept a version that this mount has not read; read the file first, or delete it with `ringcache rm`", "path", path)
@@ -143,19 +144,10 @@ func (f *fileSystem) removeFile(path object.Path) error {
 	}
 	if err == nil {
 		f.nodes.unlink(nodeKey{path, version})
-		f.history.recordWrite(path, object.ETag{})
+		f.history.RecordWrite(path, object.ETag{})
 		f.paths.moveLocked(p, "")
 	}
 	return err
-}
-
-func (f *fileSystem) isUncopiedDirectWrite(path object.Path, version object.Fingerprint) bool {
-	shifted := version
-	shifted.LastModified -= f.measureExcessLead(getParent(path))
-	ctx, cancel := f.newRequestContext()
-	defer cancel()
-	return f.history.isUncopied(path, shifted, time.Now()) &&
-		!f.WasWrittenThrough(ctx, path, version, f.history.getOmissionStart(path, version.ETag))
 }
 
 // preserveContentLocked downloads an open file whose stored version is about to be removed. If that fails, its reads
@@ -168,11 +160,11 @@ func (f *fileSystem) preserveContentLocked(p *openPath) {
 
 // deleteVersion makes path absent, or returns object.ErrPreconditionFailed if the store holds another version. It does
 // not repeat an attempt with an unknown outcome, which could yet delete a later write of the same bytes.
-func (f *fileSystem) deleteVersion(path object.Path, version object.Fingerprint) error {
+func (f *fileSystem) deleteVersion(path object.Path, version object.Fingerprint, retention object.Retention) error {
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
 	_, err := retryUnapplied(func() (struct{}, error) {
-		return struct{}{}, transfer.DeleteVersion(ctx, f.Client, path, version.ETag)
+		return struct{}{}, transfer.DeleteVersion(ctx, f.Client, path, version.ETag, retention)
 	})
 	if errors.Is(err, object.ErrInternal) && f.Client.Sync(ctx, path) == nil {
 		if current, statErr := f.statFileContext(ctx, path); statErr == nil && !current.Exists() {

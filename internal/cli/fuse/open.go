@@ -11,6 +11,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/readhistory"
 )
 
 // handle is one open of a file. Duplicated and inherited descriptors share it.
@@ -67,7 +68,7 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Open
 	key := reservationKey{path, in.Pid}
 	switch {
 	case n.kind == versionNode && !isWriter:
-		f.history.recordRead(path, n.version.ETag, n.lookupStartedAt.Load(), time.Now())
+		f.history.RecordRead(path, n.version.ETag, readhistory.Time(n.lookupStartedAt.Load()))
 		f.openVersion(path, n.version, out)
 		return gofuse.OK
 	case n.kind == sharedNode && f.joinShared(n.file, key, in.Flags, isWriter, out):
@@ -164,7 +165,7 @@ func (f *fileSystem) openSharedLocked(s *sharedFile, pid, flags uint32, isWriter
 		}
 		s.markChanged(h, 0)
 	} else if s.base.Exists() {
-		f.history.recordRead(s.owner.path, s.base.ETag, s.node.lookupStartedAt.Load(), time.Now())
+		f.history.RecordRead(s.owner.path, s.base.ETag, readhistory.Time(s.node.lookupStartedAt.Load()))
 	}
 	s.handles = append(s.handles, h)
 	*out = gofuse.OpenOut{Fh: f.handles.add(h), OpenFlags: gofuse.FOPEN_DIRECT_IO}

@@ -197,8 +197,8 @@ func (f *fileSystem) followMoveLocked(source, destination *openPath, result *tra
 	source.renames.add(copied.ETag, result.CopyETag)
 	f.nodes.unlink(nodeKey{result.Source, copied})
 	f.nodes.recordKey(result.Destination)
-	f.history.recordWrite(result.Source, object.ETag{})
-	f.history.recordWrite(result.Destination, result.CopyETag)
+	f.history.RecordWrite(result.Source, object.ETag{})
+	f.history.RecordWrite(result.Destination, result.CopyETag)
 	f.paths.moveLocked(destination, "")
 	f.paths.moveLocked(source, result.Destination)
 }

@@ -190,6 +190,6 @@ func (s *sharedFile) newSpoolReader() io.Reader {
 
 func (f *fileSystem) setBaseLocked(s *sharedFile, version object.Fingerprint) {
 	s.base, s.hasExactBase, s.wasBaseSynced = version, false, true
-	f.history.recordWrite(s.owner.path, version.ETag)
+	f.history.RecordWrite(s.owner.path, version.ETag)
 	f.nodes.recordKey(s.owner.path)
 }

@@ -100,8 +100,6 @@ func TestKnownIssuesOfMount(t *testing.T) {
 	f.runInDirectory("reader-across-wal-checkpoint", testReaderAcrossWALCheckpoint)
 	f.runInDirectory("first-lookup-with-slow-store", testFirstLookupWithSlowStore)
 	f.runInDirectory("directory-changed-elsewhere", testTimeOfDirectoryChangedElsewhere)
-	f.runInDirectory("move-across-remount", testMoveAcrossRemount)
-	f.runInDirectory("move-beside-reader", testMoveBesideReader)
 }
 
 func TestNamespace(t *testing.T) {
@@ -122,6 +120,9 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("undiscovered-version-and-killed-writer", testUndiscoveredVersionAndKilledWriter)
 	f.runInDirectory("queued-overwrites", testQueuedOverwrites)
 	f.runInDirectory("missed-direct-write", testMissedDirectWrite)
+	f.runInDirectory("move-across-remount", testMoveAcrossRemount)
+	f.runInDirectory("move-beside-reader", testMoveBesideReader)
+	f.runInDirectory("removal-after-read-of-another-version", testRemovalAfterReadOfAnotherVersion)
 	f.runInDirectory("restored-write-after-outdated-read", testRestoredWriteAfterOutdatedRead)
 	f.runInDirectory("restored-write-beside-idle-writer", testRestoredWriteBesideIdleWriter)
 	f.runInDirectory("copy-of-empty-directory", testCopyOfEmptyDirectory)
