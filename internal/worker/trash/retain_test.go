@@ -109,6 +109,11 @@ func TestExemptions(t *testing.T) {
 			f.putDirectly(testPath, "a")
 			return testPath
 		}, true, true},
+		{"direct write of bytes that this worker has deleted", func(f *fixture) object.Path {
+			f.check(errors.Join(f.put(testPath, "a", 0), f.delete(testPath, 0)))
+			f.putDirectly(testPath, "a")
+			return testPath
+		}, true, true},
 		{"old version", func(f *fixture) object.Path { return testBucket + object.Path(f.listStoredNames(old)[0]) }, false, true},
 		{"empty directory marker", func(f *fixture) object.Path { f.putDirectly(marker, ""); return marker }, false, true},
 		{"directory marker with bytes", func(f *fixture) object.Path { f.putDirectly(marker, "a"); return marker }, true, true},
@@ -136,6 +141,33 @@ func TestExemptions(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestDeleteRetainsAWriteThatIsNotSyncedYet(t *testing.T) {
+	f := newFixture(t)
+	f.onSync = func() error { f.onSync = nil; return f.delete(testPath, object.RetainDefault) }
+	f.check(f.put(testPath, "a", object.RetainDefault))
+	f.expectCopies("deleted:a")
+}
+
+// The store copies another version than the one named, and the named one then returns.
+func TestCopyUnderAnIgnoredSourceConditionDoesNotCount(t *testing.T) {
+	var f *fixture
+	var wasCopied, wasRestored atomic.Bool
+	f = newFixtureWithProxy(t, func(response http.ResponseWriter, request *http.Request, next http.Handler) {
+		if request.Header.Get("X-Amz-Copy-Source") != "" && !wasCopied.Swap(true) {
+			f.putDirectly(testPath, "second")
+			etag := f.putDirectly(object.Path(request.URL.Path[1:]), "second")
+			_, _ = io.WriteString(response, "<CopyObjectResult><ETag>"+etag.String()+"</ETag></CopyObjectResult>")
+			return
+		}
+		if request.Method == http.MethodDelete && !wasRestored.Swap(true) {
+			f.putDirectly(testPath, "first")
+		}
+		next.ServeHTTP(response, request)
+	})
+	f.putAndDelete(testPath, "first")
+	f.expectCopies("deleted:first")
 }
 
 func TestValidEntryOfAnExemptVersionSavesTheHead(t *testing.T) {
@@ -224,7 +256,6 @@ func TestVersionWrittenDuringACopyIsRetainedByADelete(t *testing.T) {
 	}{
 		{"before the copy", emulator.FaultHoldRequest, "", false, []string{"deleted:second"}},
 		{"after the copy", emulator.FaultHoldResponse, "", false, []string{"deleted:first", "deleted:second"}},
-		{"source condition ignored", emulator.FaultHoldRequest, "CopyObject", false, []string{"deleted:second"}},
 		{"delete condition ignored", emulator.FaultHoldResponse, "DeleteObject", true, []string{"deleted:first", "deleted:second"}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
