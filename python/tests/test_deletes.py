@@ -106,15 +106,11 @@ def test_delete_admits_a_write_that_follows_the_stat_of_a_read_version(client, p
 
 
 @pytest.mark.parametrize(
-    "read_file",
-    [
-        "cat_file",
-        "open",
-        pytest.param("open_version", marks=pytest.mark.xfail(strict=False, reason="a Version has no lookup time")),
-    ],
-    indirect=True,
+    ("read_file", "is_refused"), [("cat_file", True), ("open", True), ("open_version", False)], indirect=["read_file"]
 )
-def test_rm_keeps_a_restored_write_after_an_outdated_read(cluster, client, path, read_file):
+def test_rm_loses_no_restored_write_after_an_outdated_read(cluster, client, path, read_file, is_refused):
+    """A Version has no lookup time, so the write through the cache seems to have followed its read."""
+
     def get_stored_time():
         bucket, key = path.split("/", 1)
         return cluster.store.head_object(Bucket=bucket, Key=key)["LastModified"]
@@ -135,5 +131,10 @@ def test_rm_keeps_a_restored_write_after_an_outdated_read(cluster, client, path,
         return read_file()
 
     wait_until(lambda: read_after_restore() == b"removed")  # A refresh can find the write before the read.
-    with pytest.raises(ringcache.VersionChangedError):
+    if is_refused:
+        with pytest.raises(ringcache.VersionChangedError):
+            client.delete(path)
+        assert cluster.read_from_store(path) == b"restored"
+    else:
         client.delete(path)
+        assert (client.list_trash(path)[-1].reason, read_retained_copies(client, path)[-1]) == ("missed", b"restored")
