@@ -75,6 +75,7 @@ func newVerifyCommand() *cobra.Command {
 		"file `name` that the workers' --commit-markers match, or none")
 	flags.IntVar(&f.config.ReaderCount, "readers", 16,
 		"concurrent readers of each S3 endpoint, of the native client and of the mount")
+	flags.IntVar(&f.config.StrictReaderCount, "strict-readers", 2, "concurrent strict readers of each S3 endpoint and of the native client")
 	flags.IntVar(&f.config.WriterCount, "writers", 2,
 		"concurrent writers of each S3 endpoint, of the native client, of the mount and of the store")
 	flags.BoolVar(&f.allowsErrors, "allow-errors", false,

@@ -19,6 +19,9 @@ type session struct {
 	writerPath client.Path
 }
 
+// strictPrefix is a field before the name of an operation, which makes the stats, reads and listings of that request strict.
+const strictPrefix = "strict"
+
 // operations return the fields of the last message of their response. Those that stream send the others themselves,
 // and end with no fields. A change of their fields needs a new protocolVersion.
 var operations = map[string]func(*session, *arguments) (message, error){
@@ -62,12 +65,19 @@ func (s *session) runOperation(a *arguments) (fields message, err error) {
 		return nil, s.server.versionErr
 	}
 	name := a.takeString()
+	isStrict := name == strictPrefix
+	if isStrict {
+		name = a.takeString()
+	}
 	if operations[name] == nil {
 		return nil, object.ErrNotImplemented.Withf("operation %q is unknown", name)
 	}
 	s.cache, err = s.server.getClient()
 	if err != nil {
 		return nil, err
+	}
+	if isStrict {
+		s.cache = s.cache.Strict()
 	}
 	return operations[name](s, a)
 }

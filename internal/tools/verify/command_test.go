@@ -16,8 +16,9 @@ func TestCommand(t *testing.T) {
 
 	var report verify.Report
 	output := clustertest.RunCommand(t, cluster, append(arguments, "--duration=3s", "--json")...)
-	if err := json.Unmarshal([]byte(output), &report); err != nil || report.Operations[verify.OperationGet].Count == 0 {
-		t.Errorf("output is %q (%v), expected a report with reads", output, err)
+	if err := json.Unmarshal([]byte(output), &report); err != nil ||
+		report.Operations[verify.OperationGet].Count == 0 || report.Operations[verify.OperationStrictGet].Count == 0 {
+		t.Errorf("output is %q (%v), expected a report with cached and strict reads", output, err)
 	}
 
 	// The cluster's bound is 30 s, so it cannot keep a shorter one.

@@ -33,6 +33,10 @@ def _encode_markers(versions: Mapping[str, Version]) -> list[bytes]:
     return [b"%d" % len(versions), *fields]
 
 
+def _encode_operation(name: bytes, strict: bool) -> list[bytes]:
+    return [b"strict", name] if strict else [name]
+
+
 def _encode_pairs(pairs: Iterable[tuple[str, str]]) -> list[bytes]:
     return [encode_path(path) for pair in pairs for path in pair]
 
@@ -41,8 +45,11 @@ class Client:
     """A client of a cluster. It caches nothing, is thread-safe, and can be forked and pickled.
 
     A path is "bucket/key", optionally after "ringcache://" or "s3://". An argument that is None is read as the
-    `ringcache` command reads it: from RINGCACHE_ENDPOINTS, RINGCACHE_TLS, RINGCACHE_TLS_CA or RINGCACHE_CONFIG, and
-    from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or the AWS profile.
+    `ringcache` command reads it: from RINGCACHE_ENDPOINTS, RINGCACHE_TLS, RINGCACHE_TLS_CA, RINGCACHE_STRICT or
+    RINGCACHE_CONFIG, and from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or the AWS profile.
+
+    With `strict`, on the client or on one call, a stat, read or listing is answered by a store request that starts
+    after the call, so it sees every direct write. The bytes of that version still come from the cache.
     """
 
     def __init__(
@@ -53,6 +60,7 @@ class Client:
         secret_access_key: str | None = None,
         tls: bool | None = None,
         tls_ca: str | os.PathLike[str] | None = None,
+        strict: bool | None = None,
     ) -> None:
         if (access_key_id, secret_access_key) != (None, None) and not (access_key_id and secret_access_key):
             raise ValueError("access_key_id and secret_access_key must both be nonempty, or both be None")
@@ -60,6 +68,7 @@ class Client:
             "RINGCACHE_ENDPOINTS": endpoints if isinstance(endpoints, str | None) else ",".join(endpoints),
             "AWS_ACCESS_KEY_ID": access_key_id,
             "AWS_SECRET_ACCESS_KEY": secret_access_key,
+            "RINGCACHE_STRICT": strict,
             "RINGCACHE_TLS": tls,
             "RINGCACHE_TLS_CA": "" if tls is False and tls_ca is None else tls_ca,  # An authority implies TLS.
         }
@@ -73,41 +82,43 @@ class Client:
         (self._overrides,) = state
         self._sidecar = get_sidecar(self._overrides)
 
-    def stat(self, path: str) -> Version:
+    def stat(self, path: str, *, strict: bool = False) -> Version:
         """Return the current version of `path`, or raise FileNotFoundError."""
-        return unwrap_result(self.stat_batch([path])[0])
+        return unwrap_result(self.stat_batch([path], strict=strict)[0])
 
-    def stat_batch(self, paths: Iterable[str]) -> list[Version | OSError]:
+    def stat_batch(self, paths: Iterable[str], *, strict: bool = False) -> list[Version | OSError]:
         """Return the version or the error of each of at most MAX_BATCH_SIZE paths."""
         batch = collect_batch(paths)
-        fields = self._sidecar.call([b"stat", *map(encode_path, batch)])
+        fields = self._sidecar.call([*_encode_operation(b"stat", strict), *map(encode_path, batch)])
         return [
             decode_error(error, path) if error else decode_version(version)
             for path, error, version in zip(batch, fields[: len(batch)], fields[len(batch) :], strict=True)
         ]
 
-    def read(self, path: str, offset: int = 0, length: int | None = None) -> bytes:
+    def read(self, path: str, offset: int = 0, length: int | None = None, *, strict: bool = False) -> bytes:
         """Return the bytes of `Range(path, offset, length)` in the current version."""
-        return unwrap_result(self.read_batch([Range(path, offset, length)])[0])
+        return unwrap_result(self.read_batch([Range(path, offset, length)], strict=strict)[0])
 
-    def read_batch(self, reads: Iterable[str | Range]) -> list[bytes | OSError]:
+    def read_batch(self, reads: Iterable[str | Range], *, strict: bool = False) -> list[bytes | OSError]:
         """Return the bytes or the error of each of at most MAX_BATCH_SIZE paths or ranges, of one version per path."""
         batch = collect_batch(reads)
-        return self._receive_batch(self._send_batch(batch), batch)
+        return self._receive_batch(self._send_batch(batch, strict=strict), batch)
 
-    def read_batches(self, batches: Iterable[Iterable[str | Range]]) -> Iterator[list[bytes | OSError]]:
+    def read_batches(
+        self, batches: Iterable[Iterable[str | Range]], *, strict: bool = False
+    ) -> Iterator[list[bytes | OSError]]:
         """Yield `read_batch` of each batch. The next batch is fetched while the caller uses the current one."""
         pending: collections.deque[tuple[Session, list[str | Range]]] = collections.deque()
         for reads in batches:
             batch = collect_batch(reads)
-            pending.append((self._send_batch(batch), batch))
+            pending.append((self._send_batch(batch, strict=strict), batch))
             if len(pending) > 1:
                 yield self._receive_batch(*pending.popleft())
         if pending:
             yield self._receive_batch(*pending.popleft())
 
-    def _send_batch(self, batch: list[str | Range]) -> Session:
-        request = [b"read", *itertools.chain.from_iterable(map(encode_read, batch))]
+    def _send_batch(self, batch: list[str | Range], *, strict: bool = False) -> Session:
+        request = [*_encode_operation(b"read", strict), *itertools.chain.from_iterable(map(encode_read, batch))]
         session = self._sidecar.acquire_session()
         session.send_request(request)
         return session
@@ -148,21 +159,26 @@ class Client:
         except OSError as error:
             return error
 
-    def open(self, path: str, version: Version | None = None) -> FileReader:
+    def open(self, path: str, version: Version | None = None, *, strict: bool = False) -> FileReader:
         """Open `version`, by default the current one, for reading."""
         (field,) = self._sidecar.call(
-            [b"open", encode_path(path), *([encode_version(version)] if version else [])], path
+            [*_encode_operation(b"open", strict), encode_path(path), *([encode_version(version)] if version else [])],
+            path,
         )
         return FileReader(self._sidecar, path, version or decode_version(field))
 
-    def list_entries(self, prefix: str, *, delimiter: str = "", limit: int | None = None) -> Iterator[Entry]:
+    def list_entries(
+        self, prefix: str, *, delimiter: str = "", limit: int | None = None, strict: bool = False
+    ) -> Iterator[Entry]:
         """Yield, in byte order, at most `limit` entries whose path starts with `prefix`."""
         if limit is not None and limit < 1:
             raise ValueError(f"limit is {limit}, expected at least 1")
         prefix_field = encode_prefix(prefix)
         bucket = decode_text(prefix_field[: prefix_field.index(b"/") + 1])
         with self._sidecar.acquire_session() as session:
-            session.send_request([b"list", prefix_field, encode_text(delimiter), b"%d" % (limit or 0)])
+            session.send_request(
+                [*_encode_operation(b"list", strict), prefix_field, encode_text(delimiter), b"%d" % (limit or 0)]
+            )
             while fields := session.receive_fields(prefix):
                 for key, version in zip(fields[::2], fields[1::2], strict=True):
                     yield Entry(bucket + decode_text(key), decode_version(version) if version else None)
