@@ -12,8 +12,9 @@ const discoveryRetryDelay = 250 * time.Millisecond
 // discoverDirectory reports whether the store has a key under a directory that the cache lacks, and if so syncs it.
 // A LOOKUP does not carry the rest of its path, so any may be part of the first lookup of a file that was written directly.
 // Without an answer from the store, the cached absence stands, which is within the staleness bound.
+// A strict mount has already asked the store.
 func (f *fileSystem) discoverDirectory(ctx context.Context, directory object.Path) (bool, error) {
-	if len(directory.Key()) > object.MaxKeyLength || f.isDiscoverySuspended.Load() {
+	if len(directory.Key()) > object.MaxKeyLength || f.isDiscoverySuspended.Load() || f.Client.IsStrict() {
 		return false, nil
 	}
 	hasKey, isAvailable := f.probeDirectory(directory)

@@ -93,7 +93,7 @@ func (f *fileSystem) resolve(path object.Path, timeout time.Duration) (nodeKey, 
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	directory := nodeKey{path: path + "/"}
-	isListed := f.isListedDirectory(directory.path)
+	isListed := !f.Client.IsStrict() && f.isListedDirectory(directory.path)
 	if isListed {
 		exists, err := f.hasDirectory(ctx, directory.path)
 		if exists || err != nil {
@@ -177,12 +177,14 @@ func (f *fileSystem) findSharedFile(key reservationKey) (*sharedFile, error) {
 func (f *fileSystem) lookUpStored(path object.Path, out *gofuse.EntryOut) error {
 	timeout, startedAt := f.Timeout, time.Now()
 	isKnownDirectory := f.nodes.findDirectory(path+"/") != nil
-	if isKnownDirectory {
+	// A strict mount asks the store about each directory of a path, and the kernel caches none.
+	isStrict := f.Client.IsStrict()
+	if isKnownDirectory && !isStrict {
 		timeout = revalidationTimeout
 	}
 	key, err := f.resolve(path, timeout)
 	// A directory is only a step towards a key, whose own lookup decides. A cached one is checked by stat and opendir.
-	isUnchecked := isKnownDirectory && err != nil && isTransient(object.ToError(err))
+	isUnchecked := isKnownDirectory && !isStrict && err != nil && isTransient(object.ToError(err))
 	if isUnchecked {
 		key, err = nodeKey{path: path + "/"}, nil
 	}
@@ -200,7 +202,7 @@ func (f *fileSystem) lookUpStored(path object.Path, out *gofuse.EntryOut) error 
 		return nil
 	}
 	excessCount := n.totalLookupCount.Add(1) - busyLookupCount
-	if excessCount > 0 || isUnchecked {
+	if !isStrict && (excessCount > 0 || isUnchecked) {
 		n.isCached.Store(true)
 		out.SetEntryTimeout(min(time.Duration(max(excessCount, 1))*time.Second, maxDirectoryTimeout))
 		out.SetAttrTimeout(0)
