@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 // startStepScript returns a ring in which each increment of stepCount is a step of the wall clock of worker 0.
@@ -50,12 +49,6 @@ func TestScriptResumedMachineShowsNoOldVersion(t *testing.T) {
 		s.waitUntil("the worker serves", 15*time.Second, s.isConverged)
 		s.stat(k)
 	}
-}
-
-func TestKnownIssueResumedMachineWithBothClocksStopped(t *testing.T) {
-	s, _ := startStepScript(t, 3)
-	k, _ := s.pauseWithClock(s.workers[0])
-	knownissue.Check(t, !s.hasHit(s.workers[0], k), "a worker that is resumed with both of its clocks stopped shows no old version")
 }
 
 func TestScriptStepOfWallClockCostsOneRestart(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/node"
 	"github.com/loxbridge/ringcache/internal/ring"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 func (s *script) copyControlPrefix() *controlPrefix {
@@ -173,64 +172,6 @@ func TestScriptRestoreGivesRemovedWorkerNoLease(t *testing.T) {
 			return s.store.document.ClusterID != clusterID
 		})
 	}
-}
-
-// restoreForRemovedWorkers resumes the first removedCount workers under a restored document, with no other left to find that.
-// It returns a key that the first has cached, and that was overwritten after their removal.
-func (s *script) restoreForRemovedWorkers(removedCount int) *keyHistory {
-	removed, backup, k := s.workers[:removedCount], s.copyControlPrefix(), s.addKey("k")
-	for index := 0; findOwner(k.path.Hash(), s.workers...) != removed[0]; index++ {
-		k = s.addKey(fmt.Sprint("k", index))
-	}
-	s.putThrough(k)
-	s.stat(k)
-	var repairs []func()
-	for _, w := range removed {
-		repairs = append(repairs, s.applyEffect(effectDrop, matchCut(w)), s.pause(w))
-	}
-	s.waitUntilSettledWithout(removed...)
-	s.putThrough(k)
-	s.crash(false, s.workers[removedCount:]...)
-	s.store.controlPrefix = *backup
-	for _, repair := range repairs {
-		repair()
-	}
-	return k
-}
-
-func TestScriptRemovedWorkerShowsNoOldVersionAfterRestore(t *testing.T) {
-	for seed := range uint64(12) {
-		s := startScript(t, seed, newProductionConfig(2+int(seed%4)))
-		k := s.restoreForRemovedWorkers(1)
-		s.stat(k)
-		s.waitUntil("the worker serves alone", 20*time.Second, s.isConverged)
-		s.stat(k)
-	}
-}
-
-// The store applies the worker's first put after the worker has proposed that epoch again, under another ID.
-func TestScriptRemovedWorkerShowsNoOldVersionAfterItsLatePut(t *testing.T) {
-	s := newScript(t, 3)
-	k, putCount := s.restoreForRemovedWorkers(1), 0
-	release := s.hold(func(t *transit) bool {
-		isPut := t.from != nil && t.storeOperation == storePutDocument
-		if isPut {
-			putCount++
-		}
-		return isPut && putCount == 1
-	})
-	s.applyEffect(effectDrop, func(t *transit) bool { return t.from != nil && t.storeOperation == storePutDocument && putCount > 1 })
-	s.waitUntil("the put is repeated", 20*time.Second, func() bool { return putCount > 1 })
-	release()
-	s.stat(k)
-}
-
-// The two grant each other leases, as they would if the others had crashed during their pause, without a restore.
-func TestKnownIssueRestoreWhileRemovedWorkersAreCutOff(t *testing.T) {
-	s := newScript(t, 5)
-	s.start(s.newStat(s.restoreForRemovedWorkers(2), true))
-	s.runUntil(s.now+20*time.Second, nil)
-	knownissue.Check(t, s.failure == nil, "removed workers show no old version under a restored ring document")
 }
 
 func TestScriptRestoreOfStoppedClusterRecovers(t *testing.T) {

@@ -15,28 +15,28 @@ type adoptionState struct {
 	documents map[uint64]ring.Document
 	// adoptedAt is when the current epoch was adopted.
 	adoptedAt clock.Time
-	// notedEpoch is the latest epoch that a peer has shown, and documentSource the last peer that was ahead, or nil.
-	notedEpoch     uint64
+	// reportedEpoch is the latest epoch that a peer has reported, and documentSource the last peer that was ahead, or nil.
+	reportedEpoch  uint64
 	documentSource *Endpoint
 }
 
 // NoteEpoch reports that a peer is at epoch. If that is later than this worker's, the document is polled at once.
 func (m *Machine) NoteEpoch(epoch uint64) {
-	if m.phase >= PhaseDeparted || m.current == nil || epoch <= max(m.current.Epoch, m.notedEpoch) {
+	if m.phase >= PhaseDeparted || m.current == nil || epoch <= max(m.current.Epoch, m.reportedEpoch) {
 		return
 	}
-	m.notedEpoch = epoch
+	m.reportedEpoch = epoch
 	m.poll()
-	var askPeers func()
-	askPeers = func() {
+	var queryPeers func()
+	queryPeers = func() {
 		if m.phase < PhaseDeparted && m.current.Epoch < epoch {
 			m.requestDocuments(m.current.Epoch + 1)
-			if epoch == m.notedEpoch {
-				m.host.AfterFunc(catchUpRetryInterval, askPeers)
+			if epoch == m.reportedEpoch {
+				m.host.AfterFunc(catchUpRetryInterval, queryPeers)
 			}
 		}
 	}
-	m.host.AfterFunc(catchUpTimeout, askPeers)
+	m.host.AfterFunc(catchUpTimeout, queryPeers)
 }
 
 func (m *Machine) requestDocuments(firstEpoch uint64) {
@@ -98,7 +98,8 @@ func (m *Machine) adoptStoredDocument() {
 		}
 	}
 	isMember := next.FindMember(m.config.Self.Incarnation) != nil
-	if m.phase == PhaseMember && isMember || m.phase == PhaseJoining && m.hasOffered && !isMember {
+	mayHaveBeenMember := m.phase == PhaseJoining && m.hasOffered && !isMember
+	if (m.phase == PhaseMember && isMember) || mayHaveBeenMember {
 		m.requestDocuments(m.current.Epoch + 1)
 		m.host.AfterFunc(catchUpTimeout, skip)
 	} else {
@@ -107,6 +108,10 @@ func (m *Machine) adoptStoredDocument() {
 }
 
 func (m *Machine) adoptEpoch(next *ring.Ring) {
+	if m.detectLapse(); m.isForkPossible(next) { // S13
+		m.end("a worker has added itself to the ring during a lapse of the lease")
+		return
+	}
 	previous := m.current
 	isConsecutive := previous != nil && next.Epoch == previous.Epoch+1
 	m.current, m.adoptedAt, m.nextWriteAt = next, m.host.Now(), 0
@@ -124,14 +129,17 @@ func (m *Machine) adoptEpoch(next *ring.Ring) {
 	default:
 		m.restartJoin()
 	}
-	m.answerAnnouncements()
+	m.acknowledgeAnnouncements()
 	m.concludeProposal()
 }
 
 func (m *Machine) adoptAsMember(previous *ring.Ring, isConsecutive bool) {
-	current, hasSkipped := m.current, m.endIsolation() || m.phase == PhaseJoining || !isConsecutive // S6
+	// The store can have applied a put of this worker late, on a document that was restored during the lapse (S13).
+	isLatePutPossible := m.isUnproven() && m.proposal != nil
+	current, hasSkipped := m.current, isLatePutPossible || m.phase == PhaseJoining || !isConsecutive // S6
 	if m.phase == PhaseJoining {
 		m.phase, m.joinedAt, m.contacts, m.witnesses = PhaseMember, m.adoptedAt, nil, nil
+		m.startProof()
 	}
 	m.acceptBranch()
 	m.recordSlowDepartures(previous)
@@ -143,6 +151,7 @@ func (m *Machine) adoptAsMember(previous *ring.Ring, isConsecutive bool) {
 		m.unsettledRings = nil
 	}
 	m.unsettledRings = append(m.unsettledRings, current)
+	m.acceptQuorumProof()
 	m.leaseExpiry = m.computeLeaseExpiry() // S2: with the new witnesses
 	m.listener.HandleEpoch(current, hasSkipped)
 	m.listener.HandleLeaseRenewed()

@@ -56,8 +56,8 @@ func (m *Machine) recordEvictions(members []*ring.Member) {
 	}
 }
 
-// notePrematureRemoval receives the heartbeats of workers that are not members. Each epoch counts once at most.
-func (m *Machine) notePrematureRemoval(heartbeat *Message) {
+// recordPrematureRemoval receives the heartbeats of workers that are not members. Each epoch counts once at most.
+func (m *Machine) recordPrematureRemoval(heartbeat *Message) {
 	index := slices.IndexFunc(m.evictions, func(e eviction) bool {
 		return e.member.Incarnation == heartbeat.From.Incarnation && m.tickCount <= e.endTick && e.member.ID != m.countedID
 	})

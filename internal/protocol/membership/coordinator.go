@@ -104,7 +104,7 @@ func (m *Machine) recordEvidence(peer *contact, evidence Evidence, endTick int) 
 }
 
 // isOverdue reports whether the contact has refused a probe, or left one unanswered at the next tick.
-func (c *contact) isOverdue() bool { return c.probeCount > 1 || c.probeCount > 0 && c.isRefusing }
+func (c *contact) isOverdue() bool { return c.probeCount > 1 || (c.probeCount > 0 && c.isRefusing) }
 
 // investigate sends the probes of this tick that have not been sent, and writes an epoch if one is due.
 func (m *Machine) investigate() {
@@ -125,7 +125,7 @@ func (m *Machine) probeMembers() {
 		if peer.isOverdue() {
 			suspectCount++
 		}
-		needsRollCall = needsRollCall || m.tickCount <= peer.missedEndTick && (peer.isOverdue() || peer.isRefusing)
+		needsRollCall = needsRollCall || (m.tickCount <= peer.missedEndTick && (peer.isOverdue() || peer.isRefusing))
 	}
 	switch {
 	case !needsRollCall || now.Sub(m.storedReadAt) >= 2*m.getStoreTimeout():
@@ -180,10 +180,10 @@ func (m *Machine) hasMissedProbes(peer *contact) bool {
 
 func (m *Machine) hasFailed(peer *contact, now clock.Time) bool {
 	isRefusalConfirmed := peer.isRefusing && m.tickCount <= peer.refusedEndTick
-	haveRelaysFailed := len(m.peers) == 1 || peer.relayedAt != 0 && now.Sub(peer.relayedAt) >= refusalTimeout
+	haveRelaysFailed := len(m.peers) == 1 || (peer.relayedAt != 0 && now.Sub(peer.relayedAt) >= refusalTimeout)
 	return peer.probeCount >= m.getSilenceTicks() ||
-		m.tickCount <= peer.silentEndTick && m.hasMissedProbes(peer) ||
-		isRefusalConfirmed && haveRelaysFailed
+		(m.tickCount <= peer.silentEndTick && m.hasMissedProbes(peer)) ||
+		(isRefusalConfirmed && haveRelaysFailed)
 }
 
 // findFailedMembers returns the members to remove now, against their will.

@@ -38,10 +38,7 @@
 // S9, one history. Each epoch has a random ID and that of its predecessor. A worker acts on a message only if it knows
 // the sender's epoch under that ID, or else has the sender as a member. If the store returns an epoch that is older than
 // one known before the request, or contradicts a known one, the incarnation ends and the next starts a new cluster ID.
-// A restored document of the current epoch only replaces the liveness probe and the ETag. A worker that has long had
-// neither grants nor a read gets no arbitration lease until the others have had time to replace a restored document.
-// If no witness has granted it a lease meanwhile, it gets none under that epoch until one does, and an epoch that it writes
-// instead counts as following a skipped one (S6).
+// A restored document of the current epoch only replaces the liveness probe and the ETag.
 //
 // S10, settings. A worker enters an epoch beside other members only if the document has its settings. A process that
 // a member with other settings has answered writes no document until it has read one with its own. The settings
@@ -53,11 +50,18 @@
 // predecessor's. A worker accepts the connections of a branch only once it is a member, or a member with its settings has
 // read its token. So no request passes between a ring and one on a copy of its store, whatever their store endpoints.
 //
+// S13, proof. A member's lease has lapsed if its store lease has ended, or if it has had neither the rest of its lease nor
+// fresh confirmations from a majority. Another member confirms by answering a heartbeat without having a later epoch. After a
+// lapse, the worker holds no lease and writes no epoch until a member that holds a lease has confirmed, or all members have.
+// If its store lease has lasted, the grants of S2 or a majority suffice. It ends if it gets no proof, or finds another branch.
+// So a restored document revives no removed worker, unless the backup's whole ring has missed the later epochs, or most of it
+// has and the restore falls within its store lease.
+//
 // Why a fenced member has no lease under e: a store request that returned e started before f was written, so its
 // arbitration lease has ended. And k+1 of its witnesses never grant under e again, and their last grants have ended.
 //
-// witness.go, lease.go, poll.go, adoption.go, settlement.go, jointoken.go, history.go, proposal.go and settings.go check
-// these rules.
+// witness.go, lease.go, poll.go, adoption.go, settlement.go, jointoken.go, history.go, proposal.go, settings.go and
+// proof.go check these rules.
 //
 // # Policy
 //

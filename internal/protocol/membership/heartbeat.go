@@ -19,6 +19,8 @@ type contact struct {
 	isWitness  bool
 	// grantExpiry ends the latest grant from the contact.
 	grantExpiry clock.Time
+	// confirmedAt is the SentAt of the latest heartbeat that the contact has answered without a later epoch (S13).
+	confirmedAt clock.Time
 	// echoOffset is the SentAt of a heartbeat from the contact, less its arrival time here. That heartbeat is the
 	// oldest unanswered one, if there is any. unansweredSentAt is the SentAt of the latest, or 0.
 	echoOffset       time.Duration
@@ -95,7 +97,7 @@ func (m *Machine) sendHeartbeats() {
 func (m *Machine) sendHeartbeat(peer *contact, via *Endpoint, needsReply bool) {
 	now := m.host.Now()
 	heartbeat := Message{
-		Kind: KindHeartbeat, SentAt: now, NeedsReply: needsReply,
+		Kind: KindHeartbeat, SentAt: now, NeedsReply: needsReply, HoldsLease: m.LeaseExpiry() > now,
 		LacksStore: m.lacksStore(now), ReadAge: now.Sub(m.storedReadAt), Delay: m.referenceDelay,
 		LacksConnections: m.lacksConnections, CanConnect: m.canConnect(),
 	}
@@ -122,7 +124,7 @@ func (m *Machine) handleHeartbeat(heartbeat *Message) {
 	now, peer := m.host.Now(), m.contacts[heartbeat.From.Incarnation]
 	if peer == nil {
 		peer = &contact{Endpoint: heartbeat.From}
-		m.notePrematureRemoval(heartbeat)
+		m.recordPrematureRemoval(heartbeat)
 	}
 	m.grantLease(heartbeat)
 	if peer.unansweredSentAt == 0 {
@@ -155,4 +157,7 @@ func (m *Machine) handleHeartbeat(heartbeat *Message) {
 		m.shortGrantTick = m.tickCount + longGrantTicks
 	}
 	m.acceptGrant(peer, heartbeat)
+	if m.contacts[peer.Incarnation] != nil { // S13
+		m.acceptConfirmation(peer, heartbeat)
+	}
 }

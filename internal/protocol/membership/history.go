@@ -8,9 +8,9 @@ import "github.com/loxbridge/ringcache/internal/ring"
 // contradictsHistory reports whether document cannot be in one sequence with the known epochs.
 func (m *Machine) contradictsHistory(document ring.Document) bool {
 	epoch := document.Epoch
-	return m.hasDocument(epoch) && m.documents[epoch].EpochID != document.EpochID ||
-		m.hasDocument(epoch-1) && m.documents[epoch-1].EpochID != document.PreviousEpochID ||
-		m.hasDocument(epoch+1) && m.documents[epoch+1].PreviousEpochID != document.EpochID
+	return (m.hasDocument(epoch) && m.documents[epoch].EpochID != document.EpochID) ||
+		(m.hasDocument(epoch-1) && m.documents[epoch-1].EpochID != document.PreviousEpochID) ||
+		(m.hasDocument(epoch+1) && m.documents[epoch+1].PreviousEpochID != document.EpochID)
 }
 
 // isRestored reports whether an earlier incarnation has found the cluster of document restored.
@@ -31,7 +31,7 @@ func (m *Machine) isFromOwnHistory(message *Message) bool {
 
 // pollForUnknownEpoch asks only the store about the epoch of a sender that is not trusted, which has usually just joined.
 func (m *Machine) pollForUnknownEpoch(message *Message) {
-	isAhead := message.Epoch > max(m.current.Epoch, m.notedEpoch) && !message.IsTokenMissing
+	isAhead := message.Epoch > max(m.current.Epoch, m.reportedEpoch) && !message.IsTokenMissing
 	if isAhead && m.phase < PhaseDeparted && m.host.Now().Sub(m.polledAt) >= urgentPollInterval {
 		m.poll()
 	}

@@ -35,7 +35,7 @@ func (m *Machine) restartJoin() {
 		m.rebuildContacts()
 	}
 	// A backoff spaces the joins, so all joiners return to one member and share its next epoch.
-	if m.backoffLevel > 0 || m.joinTarget != nil && m.current.FindMember(m.joinTarget.Incarnation) == nil {
+	if m.backoffLevel > 0 || (m.joinTarget != nil && m.current.FindMember(m.joinTarget.Incarnation) == nil) {
 		m.joinTarget = nil
 	}
 	m.postponeFallback(unansweredJoinTicks)

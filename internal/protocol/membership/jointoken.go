@@ -33,7 +33,7 @@ const rejectionLimit = 2 * tokenRetryTicks
 
 // writeJoinToken writes the token until a put has succeeded, and again while members reject it.
 func (m *Machine) writeJoinToken() {
-	if m.hasJoinToken && m.rejectionCount == 0 || m.tickCount < m.nextTokenTick {
+	if (m.hasJoinToken && m.rejectionCount == 0) || m.tickCount < m.nextTokenTick {
 		return
 	}
 	m.nextTokenTick = m.tickCount + tokenRetryTicks

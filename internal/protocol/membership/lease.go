@@ -15,9 +15,6 @@ const (
 	// arbitrationLease is how long a read of the document stands in for the witnesses. It is part of the document's format.
 	arbitrationLease = 600 * time.Millisecond
 
-	// longLapse without the witnesses and the store is enough for a removal. restoreDetectionTime covers a poll and a put.
-	longLapse, restoreDetectionTime = 800 * time.Millisecond, 2 * maxPollInterval
-
 	never clock.Time = math.MaxInt64
 )
 
@@ -32,11 +29,7 @@ type leaseState struct {
 	leaseExpiry clock.Time
 	// readAt is the latest start of a store request that returned the current epoch or an earlier one.
 	readAt clock.Time
-	// arbitrationStartsAt is the earliest readAt that gives an arbitration lease.
-	arbitrationStartsAt clock.Time
-	// isIsolated is true from the end of a long lapse in which no witness has granted a lease, until a grant or the next epoch.
-	isIsolated bool
-	grants     []grant
+	grants []grant
 	// stepCount is the result of Config.GetStepCount at the start of the incarnation.
 	stepCount uint64
 }
@@ -75,7 +68,7 @@ func (m *Machine) updateLease() {
 
 // computeLeaseExpiry is S2.
 func (m *Machine) computeLeaseExpiry() clock.Time {
-	if m.phase != PhaseMember {
+	if m.phase != PhaseMember || m.isUnproven() { // S13
 		return 0
 	}
 	return min(m.readAt.Add(m.config.StoreLease), m.getConfirmationExpiry())
@@ -83,30 +76,7 @@ func (m *Machine) computeLeaseExpiry() clock.Time {
 
 // getConfirmationExpiry returns the time until which the witnesses or the arbitration lease confirm the current epoch.
 func (m *Machine) getConfirmationExpiry() clock.Time {
-	if m.isIsolated || m.readAt < m.arbitrationStartsAt {
-		return m.getWitnessExpiry()
-	}
 	return max(m.readAt.Add(arbitrationLease), m.getWitnessExpiry())
-}
-
-// suspendArbitrationAfterLapse precedes a renewal of readAt. In a long lapse this worker can have been removed, and the
-// document restored to the one that it knows. The other workers then need time to find that and replace it (S9).
-// They can have stopped instead, so an isolated worker must not take its metadata for current.
-func (m *Machine) suspendArbitrationAfterLapse() {
-	lapsedBy := m.storedReadAt.Add(-longLapse)
-	if lapsedBy > max(m.readAt.Add(arbitrationLease), m.getWitnessExpiry()) {
-		m.arbitrationStartsAt = m.storedReadAt.Add(restoreDetectionTime)
-		hasGranted := func(witness *contact) bool { return witness.grantExpiry >= lapsedBy }
-		m.isIsolated = m.phase == PhaseMember && !slices.ContainsFunc(m.witnesses, hasGranted)
-	}
-}
-
-// endIsolation follows the adoption of an epoch. It reports whether an isolated worker can have written that epoch itself, which
-// then counts as following a skipped one (S9). The store can apply any of its puts late, and each has another epoch ID.
-func (m *Machine) endIsolation() (hasSkipped bool) {
-	hasSkipped = m.isIsolated && m.proposal != nil
-	m.isIsolated = false
-	return hasSkipped
 }
 
 // getWitnessExpiry returns the time until which the grants of all but the spare witnesses last.
@@ -139,8 +109,8 @@ func (m *Machine) grantLease(heartbeat *Message) {
 // acceptGrant counts a grant from the time at which this worker asked for it (S2).
 func (m *Machine) acceptGrant(grantor *contact, heartbeat *Message) {
 	if heartbeat.GrantedUntil > grantor.grantExpiry {
+		m.detectLapse()
 		grantor.grantExpiry = heartbeat.GrantedUntil
-		m.isIsolated = m.isIsolated && grantor.grantExpiry <= m.host.Now()
 		m.updateLease()
 	}
 }

@@ -107,6 +107,7 @@ type Machine struct {
 	settingsRefusal error
 
 	leaseState
+	proofState
 	pollState
 	adoptionState
 	settlementState
@@ -215,7 +216,7 @@ func (m *Machine) runTick() {
 		return
 	}
 	m.tickCount++
-	now, lateness := m.noteStall()
+	now, lateness := m.recordStall()
 	if m.endTick != 0 && m.tickCount >= m.endTick {
 		m.end(EndReasonDrainTimeout)
 		return
@@ -240,6 +241,7 @@ func (m *Machine) runTick() {
 		m.reportIfDue()
 		m.investigate()
 		m.collectIfOverdue(now)
+		m.awaitProof(now)
 	case PhaseDeparted, PhaseEnded:
 	}
 	m.repeatAnnouncements()
@@ -253,7 +255,7 @@ func (m *Machine) handleRemoval(removalEpoch uint64) {
 	}
 	m.phase, m.removalEpoch, m.endTick = PhaseDeparted, removalEpoch, m.tickCount+departureTicks
 	m.updateLease()
-	m.answerAnnouncements()
+	m.acknowledgeAnnouncements()
 	switch {
 	case m.isDraining:
 		m.endReason = cmp.Or(m.endReason, "drained")
@@ -268,8 +270,8 @@ func (m *Machine) handleRemoval(removalEpoch uint64) {
 	m.markSettled(m.settledEpoch)
 }
 
-// noteStall returns the time, and by how much the next tick is overdue.
-func (m *Machine) noteStall() (now clock.Time, lateness time.Duration) {
+// recordStall returns the time, and by how much the next tick is overdue.
+func (m *Machine) recordStall() (now clock.Time, lateness time.Duration) {
 	now = m.host.Now()
 	elapsed := now.Sub(cmp.Or(m.lastTickAt, now))
 	if elapsed > shortGrant {
@@ -282,7 +284,7 @@ func (m *Machine) noteStall() (now clock.Time, lateness time.Duration) {
 // countFlap counts a removal soon after the join. One that a pause explains counts half, and a single one delays no join,
 // because a pause is over once the worker runs. A machine that keeps stalling still backs off.
 func (m *Machine) countFlap() {
-	now, _ := m.noteStall()
+	now, _ := m.recordStall()
 	if m.joinedAt == 0 || now.Sub(m.joinedAt) < 2*m.config.StoreLease {
 		m.flapCount = m.config.Previous.FlapCount + 1
 		if m.stalledAt <= m.joinedAt {

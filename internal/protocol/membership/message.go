@@ -92,6 +92,8 @@ type Message struct {
 	// AnsweredSentAt is the SentAt of the target's latest heartbeat, or 0 if that has been answered before.
 	AnsweredSentAt clock.Time `cbor:"36,keyasint,omitempty"`
 	NeedsReply     bool       `cbor:"24,keyasint,omitempty"`
+	// HoldsLease is set if the sender holds its lease, which proves that no epoch after its own is settled.
+	HoldsLease bool `cbor:"41,keyasint,omitempty"`
 	// LacksStore is set while the sender's polls fail. ReadAge is the time since the start of the last that succeeded.
 	LacksStore bool          `cbor:"25,keyasint,omitempty"`
 	ReadAge    time.Duration `cbor:"26,keyasint,omitempty"`

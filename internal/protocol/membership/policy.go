@@ -25,6 +25,9 @@ const (
 	urgentPollInterval = 90 * time.Millisecond
 	maxPendingPolls    = 6
 	urgentPollPeriod   = 2 * time.Second
+	// A worker whose lease has lapsed joins again if it has had the store for proofTimeoutTicks, and no proof of its epoch.
+	// From witnessProofTicks on, it asks all members and not only its witnesses.
+	witnessProofTicks, proofTimeoutTicks = 2, 10
 )
 
 // Epochs.

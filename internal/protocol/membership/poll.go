@@ -38,7 +38,7 @@ func (m *Machine) hasStore(now clock.Time) bool {
 
 // lacksStore reports whether the latest polls have failed or are overdue.
 func (m *Machine) lacksStore(now clock.Time) bool {
-	return m.pollError != nil || m.unansweredSince != 0 && now.Sub(m.unansweredSince) >= storeSilenceTimeout
+	return m.pollError != nil || (m.unansweredSince != 0 && now.Sub(m.unansweredSince) >= storeSilenceTimeout)
 }
 
 // schedulePolls runs in each tick. A lease that is about to need the store is checked between the ticks too.
@@ -54,10 +54,10 @@ func (m *Machine) needsArbitration(now clock.Time) bool {
 }
 
 func (m *Machine) pollIfDue(now clock.Time) {
-	isUrgent := m.needsArbitration(now) || m.phase == PhaseMember && m.lacksStore(now) && !m.isStoreFailureShared(nil)
+	isUrgent := m.needsArbitration(now) || (m.phase == PhaseMember && m.lacksStore(now) && !m.isStoreFailureShared(nil))
 	hasBudget := m.pendingPollCount < maxPendingPolls && now.Sub(m.polledAt) >= urgentPollInterval &&
 		(m.unansweredSince == 0 || now.Sub(m.unansweredSince) < urgentPollPeriod)
-	if m.phase < PhaseDeparted && (now >= m.nextPollAt || isUrgent && hasBudget) {
+	if m.phase < PhaseDeparted && (now >= m.nextPollAt || (isUrgent && hasBudget)) {
 		m.poll()
 	}
 }
@@ -119,19 +119,25 @@ func (m *Machine) applyRead(document ring.Document, etag, knownETag object.ETag,
 	m.pollError, m.missingCount, m.unansweredSince = nil, 0, 0
 	// A restore can lower LivenessProbe within one epoch, and every put needs the ETag of the restored document (S9).
 	isLaterInEpoch := document.LivenessProbe >= m.stored.LivenessProbe || knownETag == m.storedETag
-	if document.Epoch > m.stored.Epoch || document.Epoch == m.stored.Epoch && isLaterInEpoch {
+	if document.Epoch > m.stored.Epoch || (document.Epoch == m.stored.Epoch && isLaterInEpoch) {
 		m.stored, m.storedETag = document, etag
 	}
 	m.storedReadAt = max(m.storedReadAt, startedAt)
 	m.adoptStoredDocument()
 	m.countStoredRead()
 	m.updateLease()
+	if m.phase == PhaseMember && m.unprovenAt >= startedAt && m.unprovenTicks == 0 {
+		m.requestProof()
+	}
 }
 
 // countStoredRead renews the store and arbitration leases, unless the store has returned a later epoch (S2).
 func (m *Machine) countStoredRead() {
 	if m.current.Epoch >= m.stored.Epoch {
-		m.suspendArbitrationAfterLapse()
+		m.detectLapse()
 		m.readAt = m.storedReadAt
+		if m.current.FindMember(m.config.Self.Incarnation) == nil {
+			m.absentAt = m.readAt
+		}
 	}
 }

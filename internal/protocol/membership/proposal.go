@@ -31,13 +31,14 @@ type proposalState struct {
 
 // canWrite reports whether a put may start, and this worker has the ETag of the current epoch.
 func (m *Machine) canWrite(now clock.Time) bool {
-	return now >= m.nextWriteAt && m.stored.Epoch == m.current.Epoch
+	m.detectLapse()
+	return !m.isUnproven() && now >= m.nextWriteAt && m.stored.Epoch == m.current.Epoch
 }
 
 // propose writes one epoch with all the pending joins and removals, if it is time for one.
 func (m *Machine) propose() {
 	isProbeOpen := m.stored.LivenessProbe%2 == 1 && !m.isUnreachable
-	if m.phase != PhaseMember || len(m.joiners) == 0 && !m.isInvestigating() && !isProbeOpen {
+	if m.phase != PhaseMember || (len(m.joiners) == 0 && !m.isInvestigating() && !isProbeOpen) {
 		return
 	}
 	now := m.host.Now()
@@ -48,7 +49,7 @@ func (m *Machine) propose() {
 	if m.isInvestigating() {
 		failed, leaving = m.findFailedMembers(now), m.findLeavingMembers(now)
 	}
-	hasChange := len(failed)+len(leaving) > 0 || len(m.joiners) > 0 && now >= m.getJoinTime()
+	hasChange := len(failed)+len(leaving) > 0 || (len(m.joiners) > 0 && now >= m.getJoinTime())
 	if hasChange && now.Sub(m.adoptedAt) >= time.Duration(len(m.order))*spacingPerMember {
 		m.writeEpoch(m.joiners, failed, leaving)
 	} else if isProbeOpen {

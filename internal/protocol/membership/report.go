@@ -21,7 +21,7 @@ func (c *contact) isSuspect() bool { return c.silentTicks >= suspicionTicks || c
 // ReportRefused reports that a peer refused a connection.
 func (m *Machine) ReportRefused(incarnation ring.Incarnation) {
 	peer := m.contacts[incarnation]
-	if m.phase != PhaseMember || peer == nil || peer.isRefusing || !peer.isWitness && peer.probeCount == 0 {
+	if m.phase != PhaseMember || peer == nil || peer.isRefusing || (!peer.isWitness && peer.probeCount == 0) {
 		return
 	}
 	peer.isRefusing = true
@@ -69,7 +69,7 @@ func (m *Machine) sendReport() {
 		index = m.orderIndex
 	}
 	for _, candidate := range m.order.getGroup(index) {
-		if peer := m.contacts[candidate.Incarnation]; m.reportAttempt > 0 || peer != nil && peer.isSuspect() {
+		if peer := m.contacts[candidate.Incarnation]; m.reportAttempt > 0 || (peer != nil && peer.isSuspect()) {
 			m.sendTwice(getEndpoint(candidate), report)
 		} else {
 			m.send(getEndpoint(candidate), nil, report)

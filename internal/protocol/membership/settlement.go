@@ -134,17 +134,17 @@ func (m *Machine) repeatAnnouncements() {
 func (m *Machine) handleAnnouncement(message *Message) {
 	m.announcements = append(slices.DeleteFunc(m.announcements, func(other *Message) bool {
 		isSameRoute := other.From == message.From && (other.Via == nil) == (message.Via == nil)
-		return isSameRoute && other.SubjectEpoch == message.SubjectEpoch || other.SubjectEpoch <= m.settledEpoch
+		return (isSameRoute && other.SubjectEpoch == message.SubjectEpoch) || other.SubjectEpoch <= m.settledEpoch
 	}), message)
 	if message.IsRemoved && message.SubjectEpoch > m.current.Epoch {
 		// Giving up the leases is always safe, so this needs no poll. A worker without the store leaves this way.
 		m.handleRemoval(message.SubjectEpoch)
 	}
-	m.answerAnnouncements()
+	m.acknowledgeAnnouncements()
 }
 
-// answerAnnouncements is S4. A departed worker acknowledges every epoch, since it will never serve or grant again.
-func (m *Machine) answerAnnouncements() {
+// acknowledgeAnnouncements is S4. A departed worker acknowledges every epoch, since it will never serve or grant again.
+func (m *Machine) acknowledgeAnnouncements() {
 	if m.phase == PhaseEnded {
 		return
 	}

@@ -51,7 +51,7 @@ func (m *Machine) drainIfStoreIsUnreachable(now clock.Time) {
 		tickLimit = sharedStoreFailureTicks
 	}
 	m.storeFailureCount++
-	if !m.lacksStore(now) || m.unansweredSince == 0 || isShared && !hasProof {
+	if !m.lacksStore(now) || m.unansweredSince == 0 || (isShared && !hasProof) {
 		m.storeFailureCount = 0
 	}
 	if m.storeFailureCount >= tickLimit && hasProof && !m.isDraining {

@@ -2,7 +2,7 @@ package main
 
 const membershipDirectory = "protocol/membership/"
 
-// membershipMutations weaken the rules S1 to S12 of package membership.
+// membershipMutations weaken the rules S1 to S13 of package membership.
 var membershipMutations = []mutation{
 	removeRule("S1: another cluster id ends the incarnation", membershipDirectory+"poll.go",
 		"case document.ClusterID != m.current.ClusterID:", "case document.ClusterID != m.current.ClusterID && m.phase == PhaseJoining:"),
@@ -94,12 +94,6 @@ var membershipMutations = []mutation{
 		"!m.hasDocument(epoch) && m.documents[epoch-1].EpochID != document.PreviousEpochID"),
 	removeRule("S9: an epoch follows its own predecessor", membershipDirectory+"history.go",
 		"m.documents[epoch-1].EpochID != document.PreviousEpochID", "false"),
-	removeRule("S9: arbitration waits after a long lapse", membershipDirectory+"poll.go",
-		"m.suspendArbitrationAfterLapse()", ""),
-	removeRule("S9: an isolated worker has no arbitration lease", membershipDirectory+"lease.go",
-		"m.isIsolated || m.readAt < m.arbitrationStartsAt", "m.readAt < m.arbitrationStartsAt"),
-	removeRule("S9: an isolated worker can have skipped epochs", membershipDirectory+"lease.go",
-		"return hasSkipped", "return false"),
 	removeRule("S9: a restored document is replaced", membershipDirectory+"poll.go",
 		"m.isRestored(document)", "false"),
 	removeRule("S9: a restore within an epoch replaces the ETag", membershipDirectory+"poll.go",
@@ -131,4 +125,31 @@ var membershipMutations = []mutation{
 		"m.recordTokenVerdict(message)", "m.recordTokenVerdict(message); m.acceptBranch()"),
 	removeRule("S12: a joiner with other settings accepts no branch", membershipDirectory+"jointoken.go",
 		" && m.checkSettings() == nil", ""),
+
+	removeRule("S13: an unproven worker has no lease", membershipDirectory+"lease.go",
+		" || m.isUnproven() {", " {"),
+	removeRule("S13: an unproven worker writes no epoch", membershipDirectory+"proposal.go",
+		"!m.isUnproven() && ", ""),
+	removeRule("S13: a lapse within the store lease counts", membershipDirectory+"proof.go",
+		"now > m.getConfirmationExpiry() && !m.hasMajority(now)", "false"),
+	removeRule("S13: a lapse of the store lease counts beside a majority", membershipDirectory+"proof.go",
+		"case now > m.readAt.Add(m.config.StoreLease):", "case now > m.readAt.Add(m.config.StoreLease) && !m.hasMajority(now):"),
+	removeRule("S13: a majority is no proof after a store lease", membershipDirectory+"proof.go",
+		"!m.isUnproven() || m.hasStoreLapsed {", "!m.isUnproven() {"),
+	removeRule("S13: half is no majority", membershipDirectory+"proof.go",
+		"2*confirmedCount > len", "2*confirmedCount >= len"),
+	removeRule("S13: a confirmation expires", membershipDirectory+"proof.go",
+		"now < peer.confirmedAt.Add(shortGrant)", "peer.confirmedAt != 0"),
+	removeRule("S13: one member proves only with a lease", membershipDirectory+"proof.go",
+		"(heartbeat.HoldsLease ||", "(true ||"),
+	removeRule("S13: a proof follows the lapse", membershipDirectory+"proof.go",
+		"heartbeat.AnsweredSentAt >= m.unprovenAt", "true"),
+	removeRule("S13: a member with a later epoch does not confirm", membershipDirectory+"proof.go",
+		"heartbeat.Epoch > m.current.Epoch", "false"),
+	removeRule("S13: an unproven worker follows no other branch", membershipDirectory+"adoption.go",
+		"m.isForkPossible(next)", "false"),
+	removeRule("S13: a joiner can have had a lapse", membershipDirectory+"proof.go",
+		"now > m.absentAt.Add(m.config.StoreLease)", "false"),
+	removeRule("S13: a late put counts as a skipped epoch", membershipDirectory+"adoption.go",
+		"m.isUnproven() && m.proposal != nil", "false"),
 }
