@@ -44,7 +44,9 @@ def test_epoch_yields_each_file_once(expected_samples, dataset_type, start_metho
 
 def test_batch_takes_one_call(client, expected_samples, monkeypatch):
     batch_sizes, read_batch = [], client.read_batch
-    monkeypatch.setattr(client, "read_batch", lambda paths: batch_sizes.append(len(paths)) or read_batch(paths))
+    monkeypatch.setattr(
+        client, "read_batch", lambda paths, **options: batch_sizes.append(len(paths)) or read_batch(paths, **options)
+    )
     dataset = FileDataset([path for path, _ in expected_samples * 3], pair_with_path, client=client)
     assert collect_samples(DataLoader(dataset, 5000)) == expected_samples * 3
     assert batch_sizes == [4096, 904, 1300]
@@ -222,3 +224,17 @@ def test_loader_with_the_same_seed_does_not_choose_the_epoch(expected_samples):
         assert list(training) == list(dataset)
         list(validation)
         dataset.set_epoch(epoch + 1)
+
+
+@pytest.mark.parametrize("dataset_type", [FileDataset, IterableFileDataset])
+def test_strict_dataset_sees_direct_writes(cluster, client, directory, dataset_type):
+    def load_samples(dataset):
+        return list(torch.utils.data.DataLoader(dataset, batch_size=None, num_workers=1))
+
+    client.write(directory + "/a", b"old")
+    assert load_samples(dataset_type(directory)) == [b"old"]
+    cluster.write_to_store(directory + "/b", b"old")
+    dataset = dataset_type(directory, strict=True)
+    assert load_samples(dataset) == [b"old", b"old"]
+    cluster.write_to_store(directory + "/a", b"new")
+    assert load_samples(dataset) == [b"new", b"old"]

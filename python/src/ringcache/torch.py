@@ -2,6 +2,7 @@
 
 import array
 import errno
+import functools
 import itertools
 import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -42,10 +43,10 @@ class _PathArray:
         return map(self.__getitem__, self._indexes)
 
 
-def _collect_paths(client: Client, source: str | Iterable[str]) -> _PathArray:
+def _collect_paths(client: Client, source: str | Iterable[str], *, strict: bool) -> _PathArray:
     if not isinstance(source, str):
         return _PathArray(source)
-    entries = client.list_entries(source.removesuffix("/") + "/")
+    entries = client.list_entries(source.removesuffix("/") + "/", strict=strict)
     paths = _PathArray(entry.path for entry in entries if not entry.path.endswith("/"))
     if not paths:
         raise FileNotFoundError(errno.ENOENT, "the directory has no files", source)
@@ -64,14 +65,20 @@ class FileDataset(Dataset[Any]):
     """A map-style dataset that reads each batch of a DataLoader with one call.
 
     `source` is a directory, whose files are listed recursively in byte order, or the paths themselves. A sample is
-    `transform(path, data)`, by default the bytes. A file that cannot be read raises its error.
+    `transform(path, data)`, by default the bytes. A file that cannot be read raises its error. With `strict`, the
+    listing and every read ask the store, and so see direct writes at once.
     """
 
     def __init__(
-        self, source: str | Iterable[str], transform: Transform | None = None, *, client: Client | None = None
+        self,
+        source: str | Iterable[str],
+        transform: Transform | None = None,
+        *,
+        client: Client | None = None,
+        strict: bool = False,
     ) -> None:
-        self.client, self.transform = client or Client(), transform
-        self.paths = _collect_paths(self.client, source)
+        self.client, self.transform, self.strict = client or Client(), transform, strict
+        self.paths = _collect_paths(self.client, source, strict=strict)
 
     def __len__(self) -> int:
         return len(self.paths)
@@ -86,15 +93,16 @@ class FileDataset(Dataset[Any]):
 
     def _read_samples(self, indexes: Sequence[int]) -> list[Any]:
         paths = [self.paths[index] for index in indexes]
-        return list(_make_samples(paths, call_in_batches(self.client.read_batch, paths), self.transform))
+        results = call_in_batches(functools.partial(self.client.read_batch, strict=self.strict), paths)
+        return list(_make_samples(paths, results, self.transform))
 
 
 class IterableFileDataset(IterableDataset[Any]):
     """An iterable dataset that reads `read_batch_size` files per call, and prefetches the next call.
 
-    `source` and `transform` are those of FileDataset. The files are divided among the ranks of torch.distributed as
-    DistributedSampler does, which repeats a few to give every rank the same count, and then among DataLoader workers.
-    With `shuffle`, the order depends only on `seed` and `set_epoch`.
+    `source`, `transform` and `strict` are those of FileDataset. The files are divided among the ranks of
+    torch.distributed as DistributedSampler does, which repeats a few to give every rank the same count, and then among
+    DataLoader workers. With `shuffle`, the order depends only on `seed` and `set_epoch`.
     """
 
     def __init__(
@@ -108,11 +116,12 @@ class IterableFileDataset(IterableDataset[Any]):
         rank: int | None = None,
         world_size: int | None = None,
         read_batch_size: int = 256,
+        strict: bool = False,
     ) -> None:
         if not 1 <= read_batch_size <= MAX_BATCH_SIZE:
             raise ValueError(f"read_batch_size is {read_batch_size}, expected 1 to {MAX_BATCH_SIZE}")
         self.client, self.transform, self._read_batch_size = client or Client(), transform, read_batch_size
-        self._files = FileDataset(source, client=self.client)
+        self._files = FileDataset(source, client=self.client, strict=strict)
         self.paths = self._files.paths
         self._shuffle, self._seed, self._rank, self._world_size = shuffle, seed, rank, world_size
         self._last_process_group: tuple[int, int] | None = None
@@ -154,5 +163,6 @@ class IterableFileDataset(IterableDataset[Any]):
         if worker := get_worker_info():
             indexes = itertools.islice(indexes, worker.id, None, worker.num_workers)
         batches, requests = itertools.tee(split_batches(map(self.paths.__getitem__, indexes), self._read_batch_size))
-        for paths, results in zip(batches, self.client.read_batches(requests), strict=True):
+        responses = self.client.read_batches(requests, strict=self._files.strict)
+        for paths, results in zip(batches, responses, strict=True):
             yield from _make_samples(paths, results, self.transform)
