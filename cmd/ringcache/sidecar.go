@@ -20,7 +20,6 @@ func newSidecarCommand() *cobra.Command {
 		Args:   cobra.NoArgs,
 	}
 	flags := addReaderFlags(command)
-	protocolVersion := command.Flags().Int("protocol-version", 1, "the caller's version of the sidecar protocol")
 	command.RunE = func(*cobra.Command, []string) error {
 		socket, err := net.FileConn(os.Stdin)
 		control, isUnixSocket := socket.(*net.UnixConn)
@@ -30,7 +29,7 @@ func newSidecarCommand() *cobra.Command {
 		// Terminals and job schedulers signal every process of a job, whose handler may still write a checkpoint.
 		signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 		defer holdBallast()()
-		return sidecar.Serve(control, *protocolVersion, flags.connect)
+		return sidecar.Serve(control, flags.connect)
 	}
 	return command
 }

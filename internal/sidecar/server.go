@@ -3,8 +3,8 @@
 // The parent holds the other end of a control socket. To open a session, it or a fork passes one end of a new socket
 // pair over that. So the sidecar has no address, and only holders of the control socket can use its credentials.
 //
-// A session carries one request at a time: a message whose first field names an operation. The first field of each
-// response message is an error, which ends the response, or is empty.
+// A session carries one request at a time: a message that starts with the protocol version and an operation's name.
+// The first field of each response message is an error, which ends the response, or is empty.
 package sidecar
 
 import (
@@ -30,38 +30,21 @@ import (
 // The kernel lowers it to net.core.wmem_max.
 const sendBufferSize = 4 << 20
 
-// protocolVersion is _PROTOCOL_VERSION of the Python package. The package contains the binary that it starts, but after an
-// upgrade in place, a running program starts the new one. The framing of messages and errors is the same in every version.
-const protocolVersion = 2
-
-func checkProtocolVersion(callerVersion int) error {
-	if callerVersion == protocolVersion {
-		return nil
-	}
-	return object.ErrNotImplemented.Withf("the Python package in this process has sidecar protocol version %d, but the installed "+
-		"ringcache binary has version %d: restart the program, or install the package again", callerVersion, protocolVersion)
-}
-
 type server struct {
-	// versionErr, unless it is nil, is the response to every request.
-	versionErr error
-	dial       func() (*client.Client, error)
-	dials      singleflight.Group
-	client     atomic.Pointer[client.Client]
-	cursors    cursorCache
-	history    *readhistory.History
+	dial    func() (*client.Client, error)
+	dials   singleflight.Group
+	client  atomic.Pointer[client.Client]
+	cursors cursorCache
+	history *readhistory.History
 }
 
 // Serve runs until every holder has closed the other end of control. It calls dial for each request until that succeeds.
-func Serve(
-	control *net.UnixConn, callerVersion int, dial func(context.Context) (*client.Client, error),
-) error {
+func Serve(control *net.UnixConn, dial func(context.Context) (*client.Client, error)) error {
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	s := &server{dial: func() (*client.Client, error) { return dial(ctx) }, history: readhistory.New()}
-	s.versionErr = checkProtocolVersion(callerVersion)
 	for rights := make([]byte, syscall.CmsgSpace(4)); ; {
 		_, rightsSize, _, _, err := control.ReadMsgUnix(make([]byte, 1), rights)
 		if errors.Is(err, io.EOF) {

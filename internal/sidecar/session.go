@@ -3,6 +3,7 @@ package sidecar
 import (
 	"context"
 	"net"
+	"strconv"
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -17,6 +18,21 @@ type session struct {
 	writer *client.Writer
 	// writerPath is the path of writer.
 	writerPath client.Path
+}
+
+// protocolVersion is _PROTOCOL_VERSION of the Python package. The package contains the binary that it starts, but after an
+// upgrade in place, a running program starts the new one. The framing of messages and errors is the same in every version.
+const protocolVersion = "2"
+
+func checkProtocolVersion(callerVersion string) error {
+	if callerVersion == protocolVersion {
+		return nil
+	}
+	if _, err := strconv.Atoi(callerVersion); err != nil {
+		callerVersion = "1" // Its requests start with the operation.
+	}
+	return object.ErrNotImplemented.Withf("the Python package in this process has sidecar protocol version %s, but the installed "+
+		"ringcache binary has version %s: restart the program, or install the package again", callerVersion, protocolVersion)
 }
 
 // strictPrefix is a field before the name of an operation, which makes the stats, reads and listings of that request strict.
@@ -61,8 +77,8 @@ func (s *session) serveRequest(request message) error {
 }
 
 func (s *session) runOperation(a *arguments) (fields message, err error) {
-	if s.server.versionErr != nil {
-		return nil, s.server.versionErr
+	if err := checkProtocolVersion(a.takeString()); err != nil {
+		return nil, err
 	}
 	name := a.takeString()
 	isStrict := name == strictPrefix

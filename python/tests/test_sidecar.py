@@ -267,13 +267,13 @@ def test_exit_inside_a_block(run_program, block, exit_code, expected):
     assert run_program(source, exit_code, "(?s).*is not stored.*" if exit_code == 1 else "") == expected
 
 
-@pytest.mark.parametrize("version", [1, 1000])
-def test_other_protocol_version_is_refused(client, directory, monkeypatch, version):
-    """A running job gets a newer sidecar after an upgrade in place."""
+@pytest.mark.parametrize(("first_field", "version"), [(b"delete_batch", 1), (b"1000", 1000)])
+def test_other_protocol_version_is_refused(client, directory, monkeypatch, first_field, version):
+    """A running job gets a newer sidecar after an upgrade in place. Version 1 sends its operation first."""
     client.write(path := directory + "/file", b"data")
-    message = f"protocol version {version}, but .* has version {ringcache._sidecar._PROTOCOL_VERSION}: restart"
-    monkeypatch.setattr(ringcache._sidecar, "_PROTOCOL_VERSION", version)
-    monkeypatch.setattr(ringcache._sidecar, "_sidecars", {})
-    with pytest.raises(ringcache.RingcacheError, match=message):
-        ringcache.Client().delete(path)
+    message = f"protocol version {version}, but .* has version {ringcache._sidecar._PROTOCOL_VERSION.decode()}: restart"
+    with monkeypatch.context() as patch:
+        patch.setattr(ringcache._sidecar, "_PROTOCOL_VERSION", first_field)
+        with pytest.raises(ringcache.RingcacheError, match=message):
+            client.delete(path)
     assert client.read(path) == b"data"

@@ -16,7 +16,7 @@ from typing import Self
 from ._errors import InternalError, decode_error
 
 _BINARY = Path(__file__).parent / "bin" / "ringcache"
-_PROTOCOL_VERSION = 2  # protocolVersion in Go package `sidecar`
+_PROTOCOL_VERSION = b"2"  # protocolVersion in Go package `sidecar`
 _READ_BUFFER_SIZE = 64 << 10
 _EXIT_TIMEOUT_MILLISECONDS = 5000
 
@@ -69,6 +69,7 @@ class Session:
 
     def send_request(self, fields: Sequence[bytes | bytearray]) -> None:
         self._check_open()
+        fields = [_PROTOCOL_VERSION, *fields]
         header = struct.pack(f"<{1 + len(fields)}I", len(fields), *map(len, fields))
         try:
             self._socket.sendall(b"".join([header, *fields]), socket.MSG_NOSIGNAL)
@@ -143,7 +144,7 @@ class Sidecar:
     def _start_process(self) -> socket.socket:
         local, remote = _create_socket_pair()
         environment = {name: value for name, value in os.environ.items() if not _is_setting(name)} | self._variables
-        command = [str(_BINARY), "sidecar", f"--protocol-version={_PROTOCOL_VERSION}"]
+        command = [str(_BINARY), "sidecar"]
         if (environment.get("RINGCACHE_TLS"), environment.get("RINGCACHE_TLS_CA")) == ("False", ""):
             command.append("--tls-ca=")  # An empty variable does not override the configuration file.
         with remote:
