@@ -37,7 +37,7 @@ func (c *Client) newCall(ctx context.Context, op operation, kind scheduler.Kind,
 	if !c.config.IsUnlimited {
 		created.scheduler, created.admissions = c.scheduler, make(chan error, 1)
 		created.OnAdmit = func(err error) { created.admissions <- err }
-		applyTicket(ctx, c.scheduler, &created.Request)
+		applyRequestHandle(ctx, c.scheduler, &created.Request)
 	}
 	return created
 }

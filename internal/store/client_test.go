@@ -145,7 +145,7 @@ func TestInterruptedBodyResumesTheSameVersion(t *testing.T) {
 			}
 			actual, err := io.ReadAll(result.Body)
 			_ = result.Body.Close()
-			if !bytes.HasPrefix(data, actual) || errors.Is(err, object.ErrVersionChanged) != isOverwritten || !isOverwritten && len(actual) != len(data) {
+			if !bytes.HasPrefix(data, actual) || errors.Is(err, object.ErrVersionChanged) != isOverwritten || (!isOverwritten && len(actual) != len(data)) {
 				t.Errorf("%s, overwritten %t: read %d bytes with error %v", kind, isOverwritten, len(actual), err)
 			}
 		}

@@ -52,7 +52,7 @@ func parseListPage(document []byte, request object.ListRequest) (object.ListPage
 		return object.ListPage{}, fmt.Errorf("LIST response has IsTruncated %q and no new continuation token", p.isTruncated)
 	}
 	// Some stores leave common prefixes out of KeyCount.
-	if count, err := strconv.Atoi(p.keyCount); err == nil && count > page.Count || page.Count > request.MaxKeys {
+	if count, err := strconv.Atoi(p.keyCount); (err == nil && count > page.Count) || page.Count > request.MaxKeys {
 		return object.ListPage{}, fmt.Errorf("LIST response has %d entries, with KeyCount %q and max-keys %d",
 			page.Count, p.keyCount, request.MaxKeys)
 	}
@@ -208,7 +208,7 @@ func (p *listParser) mergeEntries(page *object.ListPage, request object.ListRequ
 	keys, prefixes, prefix, previous := p.keys, p.prefixes, request.Prefix.Key(), ""
 	for len(keys)+len(prefixes) > 0 {
 		var entry *object.Entry
-		if len(prefixes) == 0 || len(keys) > 0 && keys[0].Key < prefixes[0].Key {
+		if len(prefixes) == 0 || (len(keys) > 0 && keys[0].Key < prefixes[0].Key) {
 			entry, keys = &keys[0], keys[1:]
 		} else {
 			entry, prefixes = &prefixes[0], prefixes[1:]
@@ -242,7 +242,7 @@ func validateName(entry *object.Entry, prefix, delimiter string) error {
 	if delimiter != "" {
 		index = strings.Index(suffix, delimiter)
 	}
-	if entry.IsPrefix() != (index >= 0) || index >= 0 && index+len(delimiter) != len(suffix) {
+	if entry.IsPrefix() != (index >= 0) || (index >= 0 && index+len(delimiter) != len(suffix)) {
 		return fmt.Errorf("LIST response does not group %q by the delimiter %q under the prefix %q",
 			entry.Key, delimiter, prefix)
 	}

@@ -24,7 +24,7 @@ func newResponseCache(isCached func(*http.Response) bool) func(*http.Response) {
 	return func(response *http.Response) {
 		request := response.Request
 		key := request.Method + request.URL.String()
-		if request.Method != http.MethodGet && request.Method != http.MethodHead || request.Header.Get("If-Match") != "" {
+		if (request.Method != http.MethodGet && request.Method != http.MethodHead) || request.Header.Get("If-Match") != "" {
 			return
 		}
 		if isCached(response) {

@@ -54,7 +54,7 @@ func (w *silenceWatch) restart() {
 	if w.stop != nil {
 		w.stop()
 	}
-	// The lookup must not share the scheduler's ticket in the attempt's context.
+	// The lookup must not share the scheduler's handle in the attempt's context.
 	silence, endSilence := context.WithCancel(context.Background())
 	timer := time.AfterFunc(w.timeout, func() {
 		if clock.Sleep(silence, getExtraSilence(silence, w.getSize)) == nil && silence.Err() == nil {

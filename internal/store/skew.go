@@ -61,7 +61,7 @@ func (s *skewSigner) learnSkew(err error) bool {
 	apiError, ok := errors.AsType[smithy.APIError](err)
 	// The response to a HEAD has no error code.
 	if response == nil || !ok || response.StatusCode != http.StatusForbidden ||
-		apiError.ErrorCode() != skewErrorCode && response.Request.Method != http.MethodHead {
+		(apiError.ErrorCode() != skewErrorCode && response.Request.Method != http.MethodHead) {
 		return false
 	}
 	storeTime, dateErr := http.ParseTime(response.Header.Get("Date"))

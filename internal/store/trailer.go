@@ -86,6 +86,6 @@ func IsFramingRejection(err error) bool {
 		return false
 	}
 	return slices.Contains([]string{ErrIncompleteBody.Code, "MalformedTrailerError", "InvalidChunkSizeError"}, rejection.Code) ||
-		rejection.Code == "BadRequest" && strings.Contains(rejection.Message, "chunked encoding") ||
-		rejection.Code == "InvalidRequest" && strings.Contains(rejection.Message, trailerName)
+		(rejection.Code == "BadRequest" && strings.Contains(rejection.Message, "chunked encoding")) ||
+		(rejection.Code == "InvalidRequest" && strings.Contains(rejection.Message, trailerName))
 }

@@ -76,7 +76,7 @@ func (s *xmlScanner) readChild(parent element) (child element, ok bool) {
 		return child, false
 	}
 	end := 1
-	for end < len(s.rest) && (s.rest[end]|0x20-'a' < 26 || end > 1 && s.rest[end]-'0' < 10) {
+	for end < len(s.rest) && (s.rest[end]|0x20-'a' < 26 || (end > 1 && s.rest[end]-'0' < 10)) {
 		end++
 	}
 	child.name, s.rest = s.rest[1:end], s.rest[end:]
@@ -85,7 +85,7 @@ func (s *xmlScanner) readChild(parent element) (child element, ok bool) {
 	}
 	attributes, rest, isClosed := cutAttributes(s.rest)
 	attributes, child.isEmpty = strings.CutSuffix(attributes, "/")
-	if child.name == "" || !isClosed || attributes != "" && attributes[0] > ' ' {
+	if child.name == "" || !isClosed || (attributes != "" && attributes[0] > ' ') {
 		s.failSyntax("the end of a start tag")
 		return child, false
 	}

@@ -80,7 +80,7 @@ func TestBodyWithholdsItsEndUnlessEveryCheckPasses(t *testing.T) {
 			corrupted[index] ^= 1
 			for _, damaged := range [][]byte{corrupted, encoded[:index]} {
 				content, err := decodeBody(head, damaged)
-				if err == nil && string(content) != checkText || err != nil && (len(content) >= len(checkText) || object.ToError(err).Status >= 500) {
+				if (err == nil && string(content) != checkText) || (err != nil && (len(content) >= len(checkText) || object.ToError(err).Status >= 500)) {
 					t.Errorf("%s: %q decoded to %q, %v", name, damaged, content, err)
 				}
 			}

@@ -38,7 +38,7 @@ func TestParsePath(t *testing.T) {
 		var request Request
 		head := &http1.Request{Target: test.target, Headers: http1.Headers{{Name: "host", Value: test.host}}}
 		err := request.Parse(head, []string{"localhost", "example.com", "s3.example.com"})
-		if !errors.Is(err, test.err) || err == nil && request.Path != test.expected {
+		if !errors.Is(err, test.err) || (err == nil && request.Path != test.expected) {
 			t.Errorf("%s %.40s: parsed %.40q, %v; expected %q, %v", test.host, test.target, request.Path, err, test.expected, test.err)
 		}
 	}
@@ -92,13 +92,13 @@ func FuzzEntryEncoding(f *testing.F) {
 	f.Add("key", "0123456789abcdeff0e1d2c3b4a59687", uint32(86399))
 	isText := func(text string) bool {
 		return utf8.ValidString(text) && !strings.ContainsFunc(text, func(r rune) bool {
-			return r < ' ' && !strings.ContainsRune("\r\n\t", r) || r == 0xfffe || r == 0xffff
+			return (r < ' ' && !strings.ContainsRune("\r\n\t", r)) || r == 0xfffe || r == 0xffff
 		})
 	}
 	f.Fuzz(func(t *testing.T, key, etag string, seconds uint32) {
 		entry := object.Entry{Key: key, Fingerprint: object.Fingerprint{ETag: object.ParseETag(etag), Size: 7, LastModified: int64(seconds)}}
 		for _, encodesKeys := range []bool{true, false} {
-			if !isText(etag) || !encodesKeys && !isText(key) {
+			if !isText(etag) || (!encodesKeys && !isText(key)) {
 				continue
 			}
 			var document Document
@@ -134,7 +134,7 @@ func FuzzRequestDocuments(f *testing.F) {
 		parts := request.Parts
 		_ = request.Verify(http1.Headers{{Name: "x-amz-checksum-crc32"}}, func() ([]object.Part, error) { return parts, nil })
 		for i, part := range parts {
-			if part.Number < 1 || part.Number > MaxPartNumber || i > 0 && part.Number <= parts[i-1].Number {
+			if part.Number < 1 || part.Number > MaxPartNumber || (i > 0 && part.Number <= parts[i-1].Number) {
 				t.Fatalf("part number %d at index %d was accepted", part.Number, i)
 			}
 		}

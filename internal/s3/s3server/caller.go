@@ -22,7 +22,7 @@ func (h *handler) bindBackend(caller object.Caller) object.Backend {
 	if bound.Backend == nil || bound.keyID != caller.KeyID {
 		*bound = boundBackend{h.server.config.Backend, caller.KeyID}
 		if binder, hasCache := bound.Backend.(native.CallerBinder); hasCache {
-			bound.Backend = binder.BindCaller(caller, &h.origin.reader)
+			bound.Backend = binder.BindCaller(caller, &h.info.reader)
 		}
 	}
 	return bound.Backend

@@ -11,8 +11,8 @@ import (
 // newGuardRequest reads no clock. After a wait, the caller of Admit updates Now.
 func (c *call) newGuardRequest(path object.Path) readguard.Request {
 	return readguard.Request{
-		ClientHash: readguard.HashClient(c.origin.hostHash, c.identity.Key.ID, c.request.Headers.Get("user-agent")),
-		Path:       path, ConnectedAt: c.origin.connectedAt, ReceivedAt: c.exchange.ReceivedAt, Now: c.exchange.ReceivedAt,
+		ClientHash: readguard.HashClient(c.connectionInfo.hostHash, c.identity.Key.ID, c.request.Headers.Get("user-agent")),
+		Path:       path, ConnectedAt: c.connectionInfo.connectedAt, ReceivedAt: c.exchange.ReceivedAt, Now: c.exchange.ReceivedAt,
 	}
 }
 
@@ -29,11 +29,11 @@ func (c *call) classifyGet(options *object.GetOptions) readguard.Kind {
 // startRead returns the guard's request for a HEAD or a GET, and describes the client to the owner of path.
 func (c *call) startRead(path object.Path, kind readguard.Kind, selected object.Range) readguard.Request {
 	request := c.newGuardRequest(path)
-	c.origin.reader = c.server.config.Guard.NewReader(&request, kind, selected)
+	c.connectionInfo.reader = c.server.config.Guard.NewReader(&request, kind, selected)
 	return request
 }
 
-func (c *call) noteListing(listing *object.ListRequest, page *object.ListPage) {
+func (c *call) recordListing(listing *object.ListRequest, page *object.ListPage) {
 	request := c.newGuardRequest(listing.Prefix)
 	request.Now = time.Now()
 	c.server.config.Guard.NoteListing(&request, listing, page)

@@ -25,7 +25,7 @@ var errOverloaded = object.ErrThrottled.Withf("the server is overloaded")
 type handler struct {
 	server     *Server
 	connection *http1.Connection
-	origin     origin
+	info       connectionInfo
 	// idleSince is when the previous request ended.
 	idleSince time.Time
 	// share counts the connection toward the first access key that it has proved, or else toward the unauthenticated ones.
@@ -37,8 +37,8 @@ type handler struct {
 	backends [2]boundBackend
 }
 
-// origin describes the connection of a request.
-type origin struct {
+// connectionInfo describes the connection of a request.
+type connectionInfo struct {
 	hostHash    uint64
 	connectedAt time.Time
 	// reader describes the HeadObject or GetObject in progress.
@@ -48,7 +48,7 @@ type origin struct {
 func (s *Server) newHandler(connection *http1.Connection) http1.Handler {
 	h := &handler{
 		server: s, connection: connection,
-		origin: origin{hostHash: readguard.HashHost(connection.GetRemoteIP()), connectedAt: time.Now()},
+		info: connectionInfo{hostHash: readguard.HashHost(connection.GetRemoteIP()), connectedAt: time.Now()},
 	}
 	connection.OnClose = func() { h.share.Release() }
 	return h
@@ -102,11 +102,11 @@ type call struct {
 	request    s3api.Request
 	document   s3api.Document
 
-	ctx       context.Context
-	exchange  *http1.Exchange
-	origin    *origin
-	identity  s3api.Identity
-	operation Operation
+	ctx            context.Context
+	exchange       *http1.Exchange
+	connectionInfo *connectionInfo
+	identity       s3api.Identity
+	operation      Operation
 	// encryption is nil unless the request is a mutation.
 	encryption *object.EncryptionReport
 	// status is 0 if the request got no response.
@@ -124,7 +124,7 @@ type call struct {
 func (h *handler) startCall(exchange *http1.Exchange) *call {
 	c := h.server.calls.Get().(*call)
 	c.exchange, c.operation, c.status, c.receivedSize, c.sentSize = exchange, Unknown, 0, 0, 0
-	c.origin, c.hasSentWhitespace = &h.origin, false
+	c.connectionInfo, c.hasSentWhitespace = &h.info, false
 	return c
 }
 

@@ -41,7 +41,7 @@ func (c *call) listPage(request object.ListRequest) (object.ListPage, error) {
 		err = c.checkRestoreStatus(&page)
 	}
 	if err == nil {
-		c.noteListing(&request, &page)
+		c.recordListing(&request, &page)
 	}
 	return page, err
 }

@@ -65,7 +65,7 @@ func (c *pageCache) getText(format pageFormat, entries object.Entries, encode fu
 		page = &encodedPage{bytes.Clone(entries), weak.Make(&entries[0]), encode()}
 		c.storePage(key, page)
 	}
-	if page == nil || page.source.Value() != &entries[0] && !bytes.Equal(page.entries, entries) {
+	if page == nil || (page.source.Value() != &entries[0] && !bytes.Equal(page.entries, entries)) {
 		return nil
 	}
 	return page.text

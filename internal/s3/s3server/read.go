@@ -45,9 +45,9 @@ func (c *call) headObject(path object.Path) (err error) {
 		result.Offset, result.Length, err = options.Range.Resolve(result.Size)
 	}
 	if err == nil || errors.Is(err, object.ErrNotModified) {
-		shown := readguard.Response{Kind: readguard.Head, Version: result.Fingerprint, Attributes: result.Attributes}
+		served := readguard.Response{Kind: readguard.Head, Version: result.Fingerprint, Attributes: result.Attributes}
 		request.Now = time.Now()
-		err = cmp.Or(c.server.config.Guard.Admit(c.ctx, &request, &shown), err)
+		err = cmp.Or(c.server.config.Guard.Admit(c.ctx, &request, &served), err)
 	}
 	if err != nil {
 		return c.sendReadError(&result.Info, err)
@@ -80,17 +80,17 @@ func (c *call) getObject(path object.Path) error {
 		guard.NoteOwnerRefusal(&request)
 	}
 	request.Now = time.Now()
-	shown := readguard.Response{
+	served := readguard.Response{
 		Kind: c.classifyGet(&options), Version: result.Fingerprint, Attributes: result.Attributes,
 		Range: options.Range, Length: result.Length,
 	}
 	isNotModified := errors.Is(err, object.ErrNotModified)
 	if isNotModified {
-		shown.Kind = readguard.Independent
+		served.Kind = readguard.Independent
 	}
 	// A client can take a range past the end of a shorter version for the end of the one that it was reading.
-	if err == nil || (isNotModified || errors.Is(err, object.ErrInvalidRange)) && result.Exists() {
-		err = cmp.Or(guard.Admit(c.ctx, &request, &shown), err)
+	if err == nil || ((isNotModified || errors.Is(err, object.ErrInvalidRange)) && result.Exists()) {
+		err = cmp.Or(guard.Admit(c.ctx, &request, &served), err)
 	}
 	if err != nil {
 		return c.sendReadError(&result.Info, err)
@@ -99,7 +99,7 @@ func (c *call) getObject(path object.Path) error {
 		return err
 	}
 	c.sentSize, err = io.Copy(c.exchange, result.Body)
-	guard.Finish(&request, &shown, c.sentSize == result.Length)
+	guard.Finish(&request, &served, c.sentSize == result.Length)
 	if c.sentSize > 0 && c.sentSize < result.Length {
 		c.status = 0
 		return nil // The exchange sends what it has and closes the connection, which tells the client of the failure.

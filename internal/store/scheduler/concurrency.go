@@ -18,7 +18,7 @@ import (
 //
 // The connection limit also counts bodies in transfer (connections.go).
 type concurrencyLimit struct {
-	gate
+	limiter
 	window, connectionLimit        float64
 	awaitingCount, connectionCount int
 
@@ -52,14 +52,14 @@ func (l *concurrencyLimit) advanceProbe(s *Scheduler) {
 		}
 		isLatencyHigh := l.queueing > max(l.roundTrip/4, latencySlack/2)
 		l.owedProbeCount = max(l.owedProbeCount-1, 0)
-		if isLatencyHigh || l.owedProbeCount > 0 || index%backlogProbeInterval == 0 && l.getDelay(s.now) > backlogDelay {
+		if isLatencyHigh || l.owedProbeCount > 0 || (index%backlogProbeInterval == 0 && l.getDelay(s.now) > backlogDelay) {
 			l.probeWindow = max(min(float64(l.awaitingCount), l.window), s.getMinWindow()) / 2
 		}
 	}
 	if phase > min(max(probeRoundTrips*l.roundTrip, minProbeDuration), maxProbeDuration) {
 		l.probeWindow = 0
 	} else if l.probeWindow > 0 && float64(l.awaitingCount) >= l.probeWindow && !l.hasProbeTimer {
-		// If all requests in flight hang, no response dispatches the gate after the probe.
+		// If all requests in flight hang, no response dispatches the limiter after the probe.
 		l.hasProbeTimer = true
 		s.startTimer(probeTimerPhase-phase, func() { l.hasProbeTimer = false })
 	}

@@ -91,7 +91,7 @@ func (l *concurrencyLimit) recoverConnectionLimit(s *Scheduler) {
 func (d *dialHistory) takeIdleClosing(now clock.Time, response Response) bool {
 	isScarce := d.scarceAt != 0 && now.Sub(d.scarceAt) < scarcityDuration
 	isSuspect := response.Outcome == OutcomeUnanswered && !response.IsRefused
-	if !isScarce && !isSuspect || now.Sub(d.idleClosedAt) < idleClosingInterval {
+	if (!isScarce && !isSuspect) || now.Sub(d.idleClosedAt) < idleClosingInterval {
 		return false
 	}
 	d.idleClosedAt = now

@@ -30,7 +30,7 @@ type flowHeap []*flow
 func (h flowHeap) Len() int { return len(h) }
 
 func (h flowHeap) Less(i, j int) bool {
-	return h[i].tag < h[j].tag || h[i].tag == h[j].tag && h[i].sequence < h[j].sequence
+	return h[i].tag < h[j].tag || (h[i].tag == h[j].tag && h[i].sequence < h[j].sequence)
 }
 
 func (h flowHeap) Swap(i, j int) {

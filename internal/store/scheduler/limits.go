@@ -10,7 +10,7 @@ import (
 
 // rateLimit is the request limit of a top-level prefix, or the one that the prefixes of a bucket share.
 type rateLimit struct {
-	gate
+	limiter
 	controller rateController
 	// throttledAt is the time of the latest 503 that lowered the rate.
 	throttledAt clock.Time
@@ -22,7 +22,7 @@ type rateLimit struct {
 	recentThrottles [maxSeparatePrefixes]prefixThrottle
 	// A prefix passes the shared limit for its next remainingTrial requests, which were trialLength after its last 503.
 	remainingTrial, trialLength int
-	// waitingCount, of a prefix, is the number of its requests at any gate.
+	// waitingCount, of a prefix, is the number of its requests at any limiter.
 	waitingCount int
 	// unansweredCount, of a prefix, is the number of its attempts without an answer since the last that had one.
 	unansweredCount int
@@ -78,7 +78,7 @@ func (l *rateLimit) isAvailable(s *Scheduler) bool {
 	if l.getDelay(s.now) > backlogDelay {
 		l.controller.shortenCycle(l.arrivals.Len())
 	}
-	if l.controller.tokens >= 1 || l.isShared && !l.controller.isBackingOff() {
+	if l.controller.tokens >= 1 || (l.isShared && !l.controller.isBackingOff()) {
 		return true
 	}
 	if !l.hasTimer {
@@ -86,7 +86,7 @@ func (l *rateLimit) isAvailable(s *Scheduler) bool {
 		delay := time.Duration(l.controller.getTokenDelay()*float64(time.Second)) + time.Microsecond
 		s.startTimer(min(delay, maxTimerDelay), func() {
 			l.hasTimer = false
-			s.dispatch(&l.gate)
+			s.dispatch(&l.limiter)
 		})
 	}
 	return false
@@ -126,7 +126,7 @@ func (l *rateLimit) recordPrefixThrottle(prefixHash uint64) bool {
 	if index < 0 {
 		index = len(recent) - 1
 		oldest := recent[index]
-		isAttributed = oldest.prefixHash != 0 && now-oldest.time < sharingWindow || l.controller.isBackingOff()
+		isAttributed = (oldest.prefixHash != 0 && now-oldest.time < sharingWindow) || l.controller.isBackingOff()
 	}
 	copy(recent[1:], recent[:index])
 	recent[0] = prefixThrottle{prefixHash, now}

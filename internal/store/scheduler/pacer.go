@@ -9,7 +9,7 @@ import (
 // pacer spaces the LISTs with Demand.IsPaced evenly, so that parsing their pages takes 1/pacingFactor of one processor.
 // A parse is timed with its wait for a processor, so a worker that is short of CPU sends fewer.
 type pacer struct {
-	gate
+	limiter
 	// parseDuration is the smoothed Response.LocalDuration of LISTs.
 	parseDuration time.Duration
 	// nextSendAt is the earliest time at which a request may pass.
@@ -26,7 +26,7 @@ func (p *pacer) isAvailable(s *Scheduler) bool {
 		p.hasTimer = true
 		s.startTimer(p.nextSendAt.Sub(s.now), func() {
 			p.hasTimer = false
-			s.dispatch(&p.gate)
+			s.dispatch(&p.limiter)
 		})
 	}
 	return false

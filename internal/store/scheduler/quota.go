@@ -8,7 +8,7 @@ import (
 // quota is a resource of which requests hold different amounts until they are released. The last one to pass can
 // exceed the limit, so that no request is too large.
 type quota struct {
-	gate
+	limiter
 	used     int64
 	getLimit func() int64
 }

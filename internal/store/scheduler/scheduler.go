@@ -78,14 +78,14 @@ type Request struct {
 	// After a nil error, the caller sends one attempt and calls Release.
 	OnAdmit func(error)
 
-	prefixLimit, sharedLimit                             *rateLimit
-	firstSubmittedAt, submittedAt, enteredGateAt, sentAt clock.Time
-	// gate is where the request waits, or nil. arrival and gateArrival are its elements in the arrival lists.
-	stage                stage
-	gate                 *gate
-	leaf                 flow
-	arrival, gateArrival *list.Element
-	probeIndex           int64
+	prefixLimit, sharedLimit                                *rateLimit
+	firstSubmittedAt, submittedAt, enteredLimiterAt, sentAt clock.Time
+	// limiter is where the request waits, or nil. arrival and limiterArrival are its elements in the arrival lists.
+	stage                   stage
+	limiter                 *limiter
+	leaf                    flow
+	arrival, limiterArrival *list.Element
+	probeIndex              int64
 	// isBurst is true for a LIST that has one of the LISTs' own tokens.
 	isBurst, isProbe, isCancelled bool
 	holdsConnection, isAwaiting   bool
@@ -152,10 +152,10 @@ func (s *Scheduler) lock() {
 
 // unlock first passes on the resources that were released.
 func (s *Scheduler) unlock() {
-	s.dispatch(&s.concurrency.gate)
-	s.dispatch(&s.transfers.gate)
-	s.dispatch(&s.memory.gate)
-	s.dispatch(&s.unanswered.gate)
+	s.dispatch(&s.concurrency.limiter)
+	s.dispatch(&s.transfers.limiter)
+	s.dispatch(&s.memory.limiter)
+	s.dispatch(&s.unanswered.limiter)
 	s.mutex.Unlock()
 }
 
@@ -177,7 +177,7 @@ func (s *Scheduler) SetMemberCount(count int) {
 }
 
 // RecordExcess reports that the worker has refused a call of accessKeyID for path for lack of capacity, before its store
-// request. The gates cannot see such an excess, and would serve that key's backlog in the top-level prefix long after its end.
+// request. The limiters cannot see such an excess, and would serve that key's backlog in the top-level prefix long after its end.
 func (s *Scheduler) RecordExcess(accessKeyID string, path object.Path) {
 	s.lock()
 	defer s.mutex.Unlock()
@@ -203,8 +203,8 @@ func (s *Scheduler) Submit(r *Request) {
 	r.sharedLimit = s.limits.findOrCreate(getSharedName(r.Path), s.now)
 	r.prefixLimit.advance(s)
 	r.isBurst = r.Kind == KindList && r.prefixLimit.controller.takeListToken()
-	s.passGates(r, stagePrefixRate)
-	if r.gate == nil {
+	s.passLimiters(r, stagePrefixRate)
+	if r.limiter == nil {
 		return
 	}
 	r.arrival = s.arrivals.PushBack(r)
@@ -251,7 +251,7 @@ func (s *Scheduler) admit(r *Request) {
 }
 
 func (s *Scheduler) reject(r *Request, err error) {
-	r.leaveGate(0)
+	r.leaveLimiter(0)
 	s.releaseResources(r)
 	s.endWait(r, err)
 }
@@ -269,7 +269,7 @@ func (s *Scheduler) endWait(r *Request, err error) {
 func (s *Scheduler) Cancel(r *Request) {
 	s.lock()
 	defer s.unlock()
-	if r.gate != nil {
+	if r.limiter != nil {
 		s.reject(r, ErrCancelled)
 	} else if delay := r.sentAt.Sub(r.submittedAt); r.isAwaiting && !r.isCancelled && delay >= minClientTimeout {
 		s.clientTimeout, s.lifoCredit = delay, min(s.lifoCredit+lifoCreditPerTimeout, maxLIFOCredit)
@@ -284,15 +284,15 @@ func (s *Scheduler) SetDemand(r *Request, demand Demand) {
 	previous := r.Demand
 	r.Demand = demand
 	switch {
-	case r.gate == nil:
-	case r.gate == &s.pacer.gate && !demand.IsPaced:
-		r.leaveGate(0)
-		s.passGates(r, r.stage+1)
+	case r.limiter == nil:
+	case r.limiter == &s.pacer.limiter && !demand.IsPaced:
+		r.leaveLimiter(0)
+		s.passLimiters(r, r.stage+1)
 	case demand.Class == previous.Class && demand.AccessKeyID == previous.AccessKeyID:
 		r.leaf.setTag(r.getRank())
 	default:
 		r.leaf.remove(0)
-		r.gate.flows.insert(r)
+		r.limiter.flows.insert(r)
 	}
 }
 
@@ -359,7 +359,7 @@ func (s *Scheduler) GetEstimate(path object.Path) Estimate {
 		}
 		limit.advance(s)
 		estimate.QueueDelay = max(estimate.QueueDelay, limit.getDelay(s.now))
-		estimate.IsScarce = estimate.IsScarce || limit.controller.isBackingOff() && limit.controller.isBinding()
+		estimate.IsScarce = estimate.IsScarce || (limit.controller.isBackingOff() && limit.controller.isBinding())
 		if limit.remainingTrial == 0 {
 			break
 		}

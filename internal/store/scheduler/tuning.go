@@ -11,7 +11,7 @@ const (
 	// After agingDelay, the oldest request takes one in agingPeriod turns. Equal shares give each of many flows a
 	// queue of random length, and the longest would time out at a load that is no excess.
 	agingDelay, agingPeriod = MaxQueueDelay / 2, 8
-	// A gate compares its arrivals with its capacity over trendPeriod and at least minTrendCount requests. Below
+	// A limiter compares its arrivals with its capacity over trendPeriod and at least minTrendCount requests. Below
 	// drainingLoad, new requests pass the backlog. Above excessLoad they do so once it is older than maxFIFODelay.
 	minTrendCount            = 64
 	trendPeriod              = probePeriod
@@ -22,7 +22,7 @@ const (
 	minClientTimeout     = 250 * time.Millisecond
 	lifoCreditPerTimeout = 32
 	maxLIFOCredit        = 4096
-	// directoryDepth is the number of directory levels that share a gate fairly.
+	// directoryDepth is the number of directory levels that share a limiter fairly.
 	directoryDepth = 3
 	// A flow's share is within a factor of maxWeight of that of single clients' requests, so that neither starves.
 	maxWeight = 16

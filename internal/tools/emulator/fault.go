@@ -134,7 +134,7 @@ func newActiveFault(fault Fault) (*activeFault, error) {
 }
 
 func (f *activeFault) claimRequest(operation s3server.Operation, path object.Path) bool {
-	if !f.operations[operation] || !path.HasPrefix(f.Prefix) || f.Probability > 0 && rand.Float64() >= f.Probability {
+	if !f.operations[operation] || !path.HasPrefix(f.Prefix) || (f.Probability > 0 && rand.Float64() >= f.Probability) {
 		return false
 	}
 	ordinal := f.matchCount.Add(1) - f.Skip

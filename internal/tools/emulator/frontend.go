@@ -106,7 +106,7 @@ func (f *Frontend) waitForShard(ctx context.Context, shardIndex int) error {
 // admitRequest counts DeleteObjects once. Every other request is counted with its call.
 func (f *Frontend) admitRequest(ctx context.Context, operation s3server.Operation, path object.Path) (err error) {
 	if operation == s3server.DeleteObjects {
-		_, err = f.callHolder(ctx, shardCall{Path: path}, nil)
+		_, err = f.callOwningShard(ctx, shardCall{Path: path}, nil)
 	}
 	return err
 }
@@ -124,13 +124,13 @@ func (f *Frontend) runOnShards(run func(shardIndex int) error) error {
 	return group.Wait()
 }
 
-// callHolder sends the S3 request of ctx to the shard that holds call.Path.
-func (f *Frontend) callHolder(ctx context.Context, call shardCall, upload io.Reader) (shardReply, error) {
+// callOwningShard sends the S3 request of ctx to the shard that holds call.Path.
+func (f *Frontend) callOwningShard(ctx context.Context, call shardCall, upload io.Reader) (shardReply, error) {
 	call.Operation = s3server.GetOperation(ctx)
 	return f.callShard(ctx, f.findShardIndex(call.Path), call, upload)
 }
 
-// callOthers sends call to the shards that do not hold call.Path. The holder's element of the result is zero.
+// callOthers sends call to the shards that do not hold call.Path. The other element of the result is zero.
 func (f *Frontend) callOthers(ctx context.Context, call shardCall, ignored error) ([]shardReply, error) {
 	replies := make([]shardReply, len(f.config.ShardAddresses))
 	return replies, f.runOnShards(func(shardIndex int) (err error) {

@@ -16,7 +16,7 @@ import (
 type shardedBackend struct{ *Frontend }
 
 func (b shardedBackend) Head(ctx context.Context, path object.Path) (object.Info, error) {
-	reply, err := b.callHolder(ctx, shardCall{Method: methodHead, Path: path}, nil)
+	reply, err := b.callOwningShard(ctx, shardCall{Method: methodHead, Path: path}, nil)
 	return reply.Info, err
 }
 
@@ -42,7 +42,7 @@ func (b shardedBackend) Put(
 	ctx context.Context, path object.Path, body object.Body, options object.PutOptions,
 ) (object.ETag, error) {
 	call := shardCall{Method: methodPut, Path: path, BodySize: body.Size, Write: object.CopyOptions{PutOptions: options}}
-	reply, err := b.callHolder(ctx, call, body)
+	reply, err := b.callOwningShard(ctx, call, body)
 	return reply.Info.ETag, err
 }
 
@@ -73,21 +73,21 @@ func (b shardedBackend) sendCopy(ctx context.Context, call shardCall) (object.Fi
 		defer result.Body.Close()
 		upload, call.SourceInfo, call.BodySize = result.Body, result.Info, result.Length
 	}
-	reply, err := b.callHolder(ctx, call, upload)
+	reply, err := b.callOwningShard(ctx, call, upload)
 	return reply.Info.Fingerprint, err
 }
 
 func (b shardedBackend) Delete(ctx context.Context, path object.Path, options object.MutationOptions) error {
 	call := shardCall{Method: methodDelete, Path: path}
 	call.Write.Conditions = options.Conditions
-	_, err := b.callHolder(ctx, call, nil)
+	_, err := b.callOwningShard(ctx, call, nil)
 	return err
 }
 
 func (b shardedBackend) CreateUpload(ctx context.Context, path object.Path, options object.PutOptions) (string, error) {
 	call := shardCall{Method: methodCreateUpload, Path: path}
 	call.Write.PutOptions = options
-	reply, err := b.callHolder(ctx, call, nil)
+	reply, err := b.callOwningShard(ctx, call, nil)
 	return reply.UploadID, err
 }
 
@@ -97,7 +97,7 @@ func (b shardedBackend) UploadPart(
 	call := shardCall{
 		Method: methodUploadPart, Path: upload.Path, UploadID: upload.ID, PartNumber: partNumber, BodySize: body.Size,
 	}
-	reply, err := b.callHolder(ctx, call, body)
+	reply, err := b.callOwningShard(ctx, call, body)
 	return reply.Info.ETag, err
 }
 
@@ -106,44 +106,44 @@ func (b shardedBackend) CompleteUpload(
 ) (object.ETag, error) {
 	call := shardCall{Method: methodCompleteUpload, Path: upload.Path, UploadID: upload.ID, Parts: parts}
 	call.Write.Conditions = options.Conditions
-	reply, err := b.callHolder(ctx, call, nil)
+	reply, err := b.callOwningShard(ctx, call, nil)
 	return reply.Info.ETag, err
 }
 
 func (b shardedBackend) AbortUpload(ctx context.Context, upload object.Upload) error {
-	_, err := b.callHolder(ctx, shardCall{Method: methodAbortUpload, Path: upload.Path, UploadID: upload.ID}, nil)
+	_, err := b.callOwningShard(ctx, shardCall{Method: methodAbortUpload, Path: upload.Path, UploadID: upload.ID}, nil)
 	return err
 }
 
 func (b shardedBackend) ListParts(ctx context.Context, upload object.Upload) ([]object.Part, error) {
-	reply, err := b.callHolder(ctx, shardCall{Method: methodListParts, Path: upload.Path, UploadID: upload.ID}, nil)
+	reply, err := b.callOwningShard(ctx, shardCall{Method: methodListParts, Path: upload.Path, UploadID: upload.ID}, nil)
 	return reply.Parts, err
 }
 
 func (b shardedBackend) ListTags(ctx context.Context, path object.Path) ([]object.Tag, error) {
-	reply, err := b.callHolder(ctx, shardCall{Method: methodListTags, Path: path}, nil)
+	reply, err := b.callOwningShard(ctx, shardCall{Method: methodListTags, Path: path}, nil)
 	return reply.Tags, err
 }
 
 func (b shardedBackend) ListBuckets(ctx context.Context) ([]object.Bucket, error) {
-	reply, err := b.callHolder(ctx, shardCall{Method: methodListBuckets}, nil)
+	reply, err := b.callOwningShard(ctx, shardCall{Method: methodListBuckets}, nil)
 	return reply.Buckets, err
 }
 
 func (b shardedBackend) HeadBucket(ctx context.Context, bucket string) error {
-	_, err := b.callHolder(ctx, shardCall{Method: methodHeadBucket, Path: object.NewPath(bucket, "")}, nil)
+	_, err := b.callOwningShard(ctx, shardCall{Method: methodHeadBucket, Path: object.NewPath(bucket, "")}, nil)
 	return err
 }
 
 func (b shardedBackend) GetVersioning(ctx context.Context, bucket string) (object.Versioning, error) {
-	reply, err := b.callHolder(ctx, shardCall{Method: methodGetVersioning, Path: object.NewPath(bucket, "")}, nil)
+	reply, err := b.callOwningShard(ctx, shardCall{Method: methodGetVersioning, Path: object.NewPath(bucket, "")}, nil)
 	return reply.Versioning, err
 }
 
 // CreateBucket creates the bucket on every shard. After a failure, another attempt completes the work.
 func (b shardedBackend) CreateBucket(ctx context.Context, bucket string) error {
 	call := shardCall{Method: methodCreateBucket, Path: object.NewPath(bucket, "")}
-	_, err := b.callHolder(ctx, call, nil)
+	_, err := b.callOwningShard(ctx, call, nil)
 	if err != nil && !errors.Is(err, storage.ErrBucketExists) {
 		return err
 	}
@@ -170,7 +170,7 @@ func (b shardedBackend) DeleteBucket(ctx context.Context, bucket string) error {
 	call := shardCall{Method: methodDeleteBucket, Path: root}
 	_, err = b.callOthers(ctx, call, object.ErrNoSuchBucket)
 	if err == nil {
-		_, err = b.callHolder(ctx, call, nil)
+		_, err = b.callOwningShard(ctx, call, nil)
 	}
 	if err == nil || errors.Is(err, object.ErrNoSuchBucket) {
 		return err

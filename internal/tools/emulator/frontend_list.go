@@ -11,7 +11,7 @@ import (
 
 // callUnderPrefix sends call to each shard that can hold a path under call.Path: one, unless the prefix has no slash.
 func (b shardedBackend) callUnderPrefix(ctx context.Context, call shardCall) ([]shardReply, error) {
-	reply, err := b.callHolder(ctx, call, nil)
+	reply, err := b.callOwningShard(ctx, call, nil)
 	if err != nil || strings.Contains(call.Path.Key(), "/") {
 		return []shardReply{reply}, err
 	}

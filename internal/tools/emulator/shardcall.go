@@ -51,7 +51,7 @@ const (
 // shardCall has the arguments of every method.
 type shardCall struct {
 	Method shardMethod `cbor:"1,keyasint"`
-	// Operation is that of the S3 request. It is Unknown for the parts of a request that other shards than the holder of
+	// Operation is that of the S3 request. It is Unknown for the parts of a request that other shards than the one that holds
 	// its path serve, which have no latency, limit or fault and are not counted.
 	Operation  s3server.Operation `cbor:"2,keyasint"`
 	Shard      storage.Shard      `cbor:"3,keyasint"`

@@ -134,7 +134,7 @@ func (s *Service) joinFlight(
 		defer onEnd()
 		s.pullForFlights(ctx, claimed)
 		if needed := s.releaseUnneeded(ctx, &owned, claimed, admission); len(needed) > 0 {
-			s.fetchBlocks(store.WithTicket(ctx, shared.ticket), &owned, needed, admission)
+			s.fetchBlocks(store.WithRequestHandle(ctx, shared.handle), &owned, needed, admission)
 		}
 	})
 }

@@ -12,7 +12,7 @@ import (
 // fetch is the store request that completes one or more flights. It keeps the scheduler informed of its waiters, and
 // is dropped from the queue when the last one leaves, unless it began as a prefetch.
 type fetch struct {
-	ticket *store.Ticket
+	handle *store.RequestHandle
 	// initial is the demand without waiters.
 	initial scheduler.Demand
 
@@ -26,7 +26,7 @@ func newFetch(ctx context.Context, isPrefetch bool) *fetch {
 	if isPrefetch {
 		initial.Class = scheduler.ClassSpeculative
 	}
-	return &fetch{ticket: store.NewTicket(initial), initial: initial}
+	return &fetch{handle: store.NewRequestHandle(initial), initial: initial}
 }
 
 // waitUntilDone counts as a waiter until done is closed or ctx ends.
@@ -45,10 +45,10 @@ func (f *fetch) addWaiters(count int) {
 	f.waiterCount += count
 	switch {
 	case f.waiterCount > 0:
-		f.ticket.SetDemand(scheduler.Demand{Weight: float64(f.waiterCount), AccessKeyID: f.initial.AccessKeyID})
+		f.handle.SetDemand(scheduler.Demand{Weight: float64(f.waiterCount), AccessKeyID: f.initial.AccessKeyID})
 	case f.initial.Class == scheduler.ClassSpeculative:
-		f.ticket.SetDemand(f.initial)
+		f.handle.SetDemand(f.initial)
 	default:
-		f.ticket.Cancel()
+		f.handle.Cancel()
 	}
 }

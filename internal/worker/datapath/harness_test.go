@@ -38,11 +38,11 @@ type testCluster struct {
 	// prefixSyncedAt is the latest sync of a prefix of every path.
 	prefixSyncedAt atomic.Int64
 	// beforeWatermarks, unless nil, runs before SetWatermarks returns.
-	beforeWatermarks atomic.Pointer[func()]
-	ring             atomic.Pointer[ring.Ring]
-	services         map[string]*Service
-	counted          map[string]int64
-	lastGetTicket    atomic.Pointer[store.Ticket]
+	beforeWatermarks     atomic.Pointer[func()]
+	ring                 atomic.Pointer[ring.Ring]
+	services             map[string]*Service
+	counted              map[string]int64
+	lastGetRequestHandle atomic.Pointer[store.RequestHandle]
 
 	mu      sync.RWMutex
 	entries map[object.Path]*testEntry
@@ -94,7 +94,7 @@ func (c *testCluster) ObserveHead(ctx context.Context, path object.Path) (object
 func (c *testCluster) ObserveGet(
 	ctx context.Context, path object.Path, options object.GetOptions,
 ) (object.GetResult, store.Timing, error) {
-	c.lastGetTicket.Store(store.GetTicket(ctx))
+	c.lastGetRequestHandle.Store(store.GetRequestHandle(ctx))
 	result, timing, err := c.Client.ObserveGet(ctx, path, options)
 	c.modifyResponse(&result.Info, &timing)
 	return result, timing, err

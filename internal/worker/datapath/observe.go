@@ -168,8 +168,8 @@ func (s *Service) observeByGet(ctx context.Context, path object.Path, needed *re
 		return s.observeByHead(ctx, path)
 	}
 	// ctx cancels the request only until the headers have arrived.
-	bodyCtx, cancelBody := context.WithTimeout(store.WithTicket(auth.WithKeyID(s.ctx, auth.GetKeyID(ctx)),
-		store.GetTicket(ctx)), fetchTimeout)
+	bodyCtx, cancelBody := context.WithTimeout(store.WithRequestHandle(auth.WithKeyID(s.ctx, auth.GetKeyID(ctx)),
+		store.GetRequestHandle(ctx)), fetchTimeout)
 	detach := context.AfterFunc(ctx, cancelBody)
 	result, timing, err := s.store.ObserveGet(bodyCtx, path, object.GetOptions{Range: blocks})
 	if !detach() && err == nil {

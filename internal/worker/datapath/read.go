@@ -236,7 +236,7 @@ func (s *Service) joinProbe(request *fetch, path object.Path, version object.Fin
 	probe := s.addFlightLocked(key)
 	probe.fetch = request
 	err := s.startTaskLocked(func(ctx context.Context) {
-		probe.response, probe.err = s.observePath(store.WithTicket(ctx, request.ticket), key.path, needed)
+		probe.response, probe.err = s.observePath(store.WithRequestHandle(ctx, request.handle), key.path, needed)
 		if probe.err == nil && probe.response.info.Fingerprint != version {
 			probe.err = s.syncChangedPath(ctx, key.path)
 		}

@@ -368,13 +368,13 @@ func TestPreloadDoesNotFailWithAnEarlierFetch(t *testing.T) {
 	}
 }
 
-func TestColdReadKeepsTheTicketOfItsLookup(t *testing.T) {
+func TestColdReadKeepsTheRequestHandleOfItsLookup(t *testing.T) {
 	c := startCluster(t, 1)
 	path, _ := c.put("object", 1, 100)
-	ticket := new(store.Ticket)
-	_, err := c.getHolder(path, 0).Observe(store.WithTicket(t.Context(), ticket), path, &readOptions{NeedsData: true})
-	if actual := c.lastGetTicket.Load(); err != nil || actual != ticket {
-		t.Errorf("the GET had ticket %p and returned %v, expected %p", actual, err, ticket)
+	handle := new(store.RequestHandle)
+	_, err := c.getHolder(path, 0).Observe(store.WithRequestHandle(t.Context(), handle), path, &readOptions{NeedsData: true})
+	if actual := c.lastGetRequestHandle.Load(); err != nil || actual != handle {
+		t.Errorf("the GET had handle %p and returned %v, expected %p", actual, err, handle)
 	}
 }
 

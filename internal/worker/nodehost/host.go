@@ -58,9 +58,9 @@ var _ scheduler.Store = (*host)(nil)
 func (h *host) SubmitObserve(
 	path object.Path, hint *scheduler.ObserveHint, demand scheduler.Demand, done func(scheduler.ObserveResult, error),
 ) scheduler.Handle {
-	ticket, submittedAt := store.NewTicket(demand), h.Now()
+	handle, submittedAt := store.NewRequestHandle(demand), h.Now()
 	observe := func(ctx context.Context) (scheduler.ObserveResult, error) {
-		result, err := h.config.Observe(store.WithTicket(ctx, ticket), path, hint)
+		result, err := h.config.Observe(store.WithRequestHandle(ctx, handle), path, hint)
 		result.StartedAt = max(result.StartedAt, submittedAt)
 		return result, err
 	}
@@ -74,7 +74,7 @@ func (h *host) SubmitObserve(
 		}
 		return func() { done(result, err) }
 	})
-	return ticket
+	return handle
 }
 
 // pacingDuration is how long after a hit a worker paces its read-ahead.
@@ -85,13 +85,13 @@ func (h *host) SubmitList(
 ) scheduler.Handle {
 	submittedAt := h.Now()
 	demand.IsPaced = demand.Class == scheduler.ClassSpeculative && submittedAt < clock.Time(h.pacedUntil.Load())
-	ticket := store.NewTicket(demand)
+	handle := store.NewRequestHandle(demand)
 	h.startTask(shared, func(ctx context.Context) func() {
-		page, timing, err := h.config.List(store.WithTicket(ctx, ticket), request)
+		page, timing, err := h.config.List(store.WithRequestHandle(ctx, handle), request)
 		timing.StartedAt = max(timing.StartedAt, submittedAt)
 		return func() { done(scheduler.ListResult{Timing: timing, Page: page}, err) }
 	})
-	return ticket
+	return handle
 }
 
 func (h *host) GetEstimate(path object.Path) scheduler.Estimate { return h.config.GetEstimate(path) }
