@@ -13,7 +13,7 @@ type Cluster interface {
 	HeadInStore(ctx context.Context, path object.Path) (object.Details, error)
 	Sync(ctx context.Context, path object.Path) error
 	// WasReplaced reports whether, within maxAge, a write through the cache replaced a version of path whose
-	// object.HashVersion is one of versionHashes.
+	// object.HashVersion is one of versionHashes. A write that kept the ETag counts only if they are all equal.
 	WasReplaced(ctx context.Context, path object.Path, maxAge time.Duration, versionHashes ...uint64) bool
 	// WasWrittenSince reports whether a write through the cache that ended after since is known to have created the version.
 	// The zero time admits any write.
@@ -34,8 +34,8 @@ func CheckRead(ctx context.Context, cluster Cluster, read *Record, current *Stor
 	if err := cluster.Sync(ctx, current.Path); err != nil { // It also updates an outdated ring.
 		return Refuse, err
 	}
-	isReplaced := read.RequestedAt != 0 && WasReplaced(ctx, cluster, current.Path, read, current.ETag)
-	return judgeRead(read, current, isReplaced || wasWrittenSince(ctx, cluster, read, current)), nil
+	isWrittenThrough := wasReadReplaced(ctx, cluster, read, current) || wasWrittenSince(ctx, cluster, read, current)
+	return judgeRead(read, current, isWrittenThrough), nil
 }
 
 // CheckOmissions returns the verdict on a delete of current by a client that has not read it.
@@ -53,6 +53,16 @@ func CheckOmissions(ctx context.Context, cluster Cluster, omissions []Omission, 
 // about both versions, because concurrent responses can be recorded in either order.
 func WasReplaced(ctx context.Context, cluster Cluster, path object.Path, shown *Record, etag object.ETag) bool {
 	return cluster.WasReplaced(ctx, path, shown.RequestedAt.GetAge(), shown.VersionHash, object.HashVersion(path, etag))
+}
+
+// wasReadReplaced is WasReplaced for a version that was fetched after read. It does not ask about that version: an earlier
+// write of the same bytes can have been replaced just before the read.
+func wasReadReplaced(ctx context.Context, cluster Cluster, read *Record, current *StoreVersion) bool {
+	versionHashes := []uint64{read.VersionHash}
+	if !read.HasBytes(current.Path, &current.Info) {
+		versionHashes = append(versionHashes, 0) // No version has this hash, and a rewrite of equal bytes now does not count.
+	}
+	return read.RequestedAt != 0 && cluster.WasReplaced(ctx, current.Path, read.RequestedAt.GetAge(), versionHashes...)
 }
 
 func wasWrittenSince(ctx context.Context, cluster Cluster, record *Record, current *StoreVersion) bool {

@@ -115,15 +115,24 @@ func (h *History) IsListedDirectory(parent, directory object.Path, maxAge time.D
 
 // CheckDelete returns the verdict on a delete of any version of path.
 func (h *History) CheckDelete(ctx context.Context, cluster Cluster, path object.Path) (Verdict, error) {
-	read, omissions := h.findEvidence(path, object.ETag{})
-	if read.ShownAt == 0 && len(omissions) == 0 {
+	return h.CheckDeleteOfVersion(ctx, cluster, path, object.ETag{})
+}
+
+// CheckDeleteOfVersion is CheckDelete for a delete with a condition on etag. It takes no request if all records agree with that.
+func (h *History) CheckDeleteOfVersion(ctx context.Context, cluster Cluster, path object.Path, etag object.ETag) (Verdict, error) {
+	// The records must not be later than the HEAD, or they could be of a later version.
+	h.mutex.Lock()
+	last := h.paths.Get(path.Hash())
+	h.mutex.Unlock()
+	pages := h.listings.Find(0, path)
+	if read, omissions := findEvidence(&last, pages, path, etag); read.ShownAt == 0 && len(omissions) == 0 {
 		return Admit, nil
 	}
 	current, err := FetchVersion(ctx, cluster, path)
 	if err != nil {
 		return Refuse, err
 	}
-	read, omissions = h.findEvidence(path, current.ETag)
+	read, omissions := findEvidence(&last, pages, path, current.ETag)
 	h.mutex.Lock()
 	for index := range omissions {
 		omission := &omissions[index]
@@ -138,22 +147,11 @@ func (h *History) CheckDelete(ctx context.Context, cluster Cluster, path object.
 	return max(verdict, CheckOmissions(ctx, cluster, omissions, &current)), nil
 }
 
-// CheckDeleteOfVersion is CheckDelete for a delete with a condition on etag. It takes no request if all records agree with that.
-func (h *History) CheckDeleteOfVersion(ctx context.Context, cluster Cluster, path object.Path, etag object.ETag) (Verdict, error) {
-	if read, omissions := h.findEvidence(path, etag); read.ShownAt == 0 && len(omissions) == 0 {
-		return Admit, nil
-	}
-	return h.CheckDelete(ctx, cluster, path)
-}
-
-// findEvidence returns the last read of path unless it was of the version with etag, and the omissions of that version
-// since the client has last read or written it.
-func (h *History) findEvidence(path object.Path, etag object.ETag) (read Record, omissions []Omission) {
-	h.mutex.Lock()
-	last := h.paths.Get(path.Hash())
-	h.mutex.Unlock()
+// findEvidence returns last if it is a read of another version than that with etag, and the omissions of that version since
+// the client has last read or written it.
+func findEvidence(last *pathRecord, pages Pages, path object.Path, etag object.ETag) (read Record, omissions []Omission) {
 	versionHash := object.HashVersion(path, etag)
-	omissions = h.listings.Find(0, path).FindOmissions(path, versionHash)
+	omissions = pages.FindOmissions(path, versionHash)
 	switch {
 	case last.VersionHash == versionHash && last.isWrite:
 		omissions = slices.DeleteFunc(omissions, func(o Omission) bool { return o.RequestedAt < last.ShownAt.Add(maxPublicationDelay) })

@@ -3,6 +3,7 @@ package readhistory
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -32,8 +33,9 @@ func (s *script) HeadInStore(context.Context, object.Path) (object.Details, erro
 
 func (s *script) Sync(context.Context, object.Path) error { return nil }
 
-func (s *script) WasReplaced(context.Context, object.Path, time.Duration, ...uint64) bool {
-	return false
+// WasReplaced answers as if the current bytes had also been in an earlier version, which explains no outdated read.
+func (s *script) WasReplaced(_ context.Context, _ object.Path, _ time.Duration, versionHashes ...uint64) bool {
+	return slices.Contains(versionHashes, object.HashVersion(testPath, currentETag))
 }
 
 func (s *script) WasWrittenSince(_ context.Context, _ object.Path, _ object.Fingerprint, since time.Time) bool {
