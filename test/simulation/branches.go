@@ -6,7 +6,8 @@ import "slices"
 var protocolBranches = []string{
 	"call_relayed", "call_retransmitted", "call_started_at_relay", "common_prefix_resolved", "conflict",
 	"conflict_excused", "entry_evicted", "entry_refreshed", "extent_widened", "first_listing", "home_rebuilt", "hot_listing_moved",
-	"changed_markers_synced", "listed_markers_synced", "marker_synced", "miss_answered_by_holder", "miss_answered_by_replica", "page_forwarded",
+	"directory_confirmed", "listed_marker_replaced", "listed_markers_confirmed", "marker_confirmed", "marker_evicted", "markers_confirmed_ahead", "marker_synced",
+	"miss_answered_by_holder", "miss_answered_by_replica", "page_forwarded",
 	"page_hedged", "page_kept_markers", "page_read_again", "page_resolution_refused", "page_resolved",
 	"range_denied", "range_dense", "range_probed", "range_read_ahead", "range_widened",
 	"readers_overtaken", "registration_evicted", "registration_merged", "replica_confirmed", "replica_evicted", "replica_extended",
@@ -21,7 +22,7 @@ var observedBranches = []string{
 	"ended: drained", "ended: drained before joining", "ended: the drain timed out", "ended: removed from the ring by another worker",
 	"ended: the ring document was deleted", "ended: the ring document has another cluster id",
 	"ended: the store is unreachable from this worker",
-	"write_published_by_marker", "first_listing_checked", "strict_checked", "attributes_outlasted_record",
+	"write_published_by_marker", "restore_published", "first_listing_checked", "strict_checked", "attributes_outlasted_record",
 	"page_hit", "mutation_rejected", "delete_skipped", "trash_copied", "trash_source_changed", "write_applied_late",
 	"fault_pause_within_event", "fault_one_way", "fault_loss", "fault_delay", "fault_duplication",
 	"fault_store_throttling", "fault_store_lost_responses", "fault_store_outage",

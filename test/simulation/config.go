@@ -111,6 +111,7 @@ func drawConfig(random *rand.Rand) config {
 	c.probeChance, c.hasEpochReader = pick(random, 0, 0.2, 0.6), random.IntN(3) == 0
 	c.initialAge = pick(random, 0, time.Hour)
 	c.markerPatterns = markerPatterns[:pick(random, 0, 0, 1, len(markerPatterns))]
+	c.node.MarkerRetention = pick(random, staleness, 4*staleness)
 
 	if random.IntN(5) == 0 {
 		c.drawDataset(random)

@@ -30,12 +30,18 @@ func newCostScript(t *testing.T, workerCount int, specText string) *costScript {
 
 func newCostScriptWithPageSize(t *testing.T, workerCount, pageSize int, specText string) *costScript {
 	t.Helper()
+	c := newProductionConfig(workerCount)
+	c.node.StorePageSize = pageSize
+	return newCostScriptWithConfig(t, c, specText)
+}
+
+func newCostScriptWithConfig(t *testing.T, c config, specText string) *costScript {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("the dataset is large")
 	}
 	t.Parallel()
-	c := newProductionConfig(workerCount)
-	c.node.StorePageSize, c.storeLatency = pageSize, 20*time.Millisecond
+	c.storeLatency = 20 * time.Millisecond
 	s := &costScript{script: startScript(t, 1, c)}
 	s.store.rateLimit = rate.NewLimiter(3500, 3500)
 	spec, err := dataset.ParseSpec("prefix=d/,size=1," + specText)

@@ -267,5 +267,5 @@ func TestScriptSyncOfOldMarkerPublishesItsDirectory(t *testing.T) {
 	s.finish(s.start(s.newSync(marker, true)))
 	data.versions[len(data.versions)-1].requiredAt = s.now
 	s.wait(time.Millisecond)
-	s.stat(marker, data)
+	s.stat(data, marker, data)
 }

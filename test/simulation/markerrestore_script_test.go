@@ -8,8 +8,8 @@ import (
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
-// restoreVersion makes the first version of k current again with its Last-Modified, as removing the later versions does.
-func (s *script) restoreVersion(k *keyHistory) {
+// restoreFirstVersion makes the first version of k current again with its Last-Modified, as removing the later versions does.
+func (s *script) restoreFirstVersion(k *keyHistory) {
 	s.wait(time.Millisecond)
 	s.putDirectly(k)
 	k.versions[len(k.versions)-1].Fingerprint = k.versions[1].Fingerprint
@@ -54,8 +54,8 @@ func TestScriptRestoredMarkerPublishesItsDirectory(t *testing.T) {
 			c.show(s, marker)
 			s.wait(c.interval)
 			s.stat(data)
-			s.restoreVersion(data)
-			s.restoreVersion(marker)
+			s.restoreFirstVersion(data)
+			s.restoreFirstVersion(marker)
 			s.wait(time.Millisecond)
 			c.show(s, marker)
 			s.wait(time.Millisecond)
@@ -65,7 +65,7 @@ func TestScriptRestoredMarkerPublishesItsDirectory(t *testing.T) {
 	}
 }
 
-// newRememberedMarkerScript restores a file and its marker. The marker's owner remembers the later version, and no view has it.
+// newRememberedMarkerScript restores a file and its marker. The directory's home has confirmed the later version, and no view has it.
 func newRememberedMarkerScript(t *testing.T) (s *script, data, marker *keyHistory) {
 	s, data, marker = newRestoreScript(t)
 	s.putDirectly(data, marker)
@@ -73,8 +73,8 @@ func newRememberedMarkerScript(t *testing.T) (s *script, data, marker *keyHistor
 	s.stat(marker)
 	s.wait(20 * time.Second)
 	s.stat(data)
-	s.restoreVersion(data)
-	s.restoreVersion(marker)
+	s.restoreFirstVersion(data)
+	s.restoreFirstVersion(marker)
 	s.wait(11 * time.Second)
 	return s, data, marker
 }
@@ -93,13 +93,14 @@ func (s *script) findMarkerQuery(marker *keyHistory, isAtOwner bool) object.List
 
 func TestScriptNewViewAtOwnerSyncsRestoredMarker(t *testing.T) {
 	s, data, marker := newRememberedMarkerScript(t)
+	previousCount := s.branchCounts["marker_synced"]
 	for range 3 {
 		s.list(s.findMarkerQuery(marker, true))
 		s.wait(time.Millisecond)
 		s.stat(data)
 		s.finish(s.start(s.newPrefixSync("d/")))
 	}
-	if count := s.branchCounts["changed_markers_synced"]; count != 1 {
+	if count := s.branchCounts["marker_synced"] - previousCount; count != 1 {
 		t.Errorf("the restored marker caused %d syncs, expected 1", count)
 	}
 }
@@ -111,15 +112,15 @@ func TestScriptSyncedMarkerIsRememberedForNextRestore(t *testing.T) {
 	s.wait(time.Minute)
 	s.stat(marker)
 	laterData, laterMarker := data.getLatest(), marker.getLatest()
-	s.restoreVersion(data)
-	s.restoreVersion(marker)
+	s.restoreFirstVersion(data)
+	s.restoreFirstVersion(marker)
 	owner := findOwner(marker.path.Hash(), s.workers...)
 	s.finish(s.startOpen(owner, newOpenRequest(newQuery("d/", "/"))))
-	s.expectBranch("changed_markers_synced")
+	s.expectBranch("listed_marker_replaced")
 	s.wait(20 * time.Second)
 	s.stat(data)
-	s.restoreVersion(data)
-	s.restoreVersion(marker)
+	s.restoreFirstVersion(data)
+	s.restoreFirstVersion(marker)
 	data.versions[len(data.versions)-1].Fingerprint, marker.versions[len(marker.versions)-1].Fingerprint = laterData, laterMarker
 	s.wait(11 * time.Second)
 	s.stat(marker)
@@ -139,7 +140,7 @@ func TestScriptOwnerSyncsRestoredMarkerOfAnotherWorkersView(t *testing.T) {
 	}
 }
 
-// The owner has synced the directory for this version already, before it was deleted.
+// The home has synced the directory for this version already, before it was deleted.
 func TestScriptUndeletedMarkerIsSyncedAgain(t *testing.T) {
 	s, data, marker := newRestoreScript(t)
 	s.stat(marker)
@@ -152,7 +153,7 @@ func TestScriptUndeletedMarkerIsSyncedAgain(t *testing.T) {
 	s.wait(31 * time.Second)
 	s.stat(data)
 	s.putDirectly(data)
-	s.restoreVersion(marker)
+	s.restoreFirstVersion(marker)
 	marker.versions[len(marker.versions)-1].Fingerprint = synced
 	s.wait(time.Millisecond)
 	s.stat(marker)
@@ -166,7 +167,7 @@ func TestScriptFirstLookupOfUnlistedOldMarkerPublishesItsDirectory(t *testing.T)
 	s.list(newQuery("d/", "/"))
 	s.stat(data)
 	s.putDirectly(data)
-	s.restoreVersion(marker)
+	s.restoreFirstVersion(marker)
 	s.wait(time.Millisecond)
 	s.stat(marker)
 	s.wait(time.Millisecond)
@@ -197,8 +198,8 @@ func TestScriptRestoredMarkerInLaterListHasPageReadAgain(t *testing.T) {
 	})
 	listing := s.startAt(holder, page)
 	s.wait(time.Second)
-	s.restoreVersion(data)
-	s.restoreVersion(marker)
+	s.restoreFirstVersion(data)
+	s.restoreFirstVersion(marker)
 	release()
 	s.finish(listing)
 	shown := map[string]object.Fingerprint{}
@@ -210,40 +211,24 @@ func TestScriptRestoredMarkerInLaterListHasPageReadAgain(t *testing.T) {
 	}
 }
 
-func TestScriptUnchangedOldMarkersAreNotSynced(t *testing.T) {
-	s := newMarkerScript(t, 1000)
-	s.addMarkers(100)
-	s.wait(time.Minute)
-	for range 4 {
-		s.stat(s.store.getKeysUnder("d/m000")...)
-		s.wait(35 * time.Second)
-		s.list(newQuery("d/", ""))
-	}
-	if count := s.branchCounts["marker_synced"] + s.branchCounts["changed_markers_synced"]; count > 0 {
-		t.Errorf("old markers caused %d syncs, expected none", count)
-	}
-}
-
-func TestKnownIssueRestoredMarkerIsNewToItsOwner(t *testing.T) {
+func TestScriptRestoredMarkerPublishesAtItsFirstLookup(t *testing.T) {
 	s, data, marker := newRestoreScript(t)
 	s.putDirectly(data, marker)
 	s.stat(data)
-	s.restoreVersion(data)
-	s.restoreVersion(marker)
+	s.restoreFirstVersion(data)
+	s.restoreFirstVersion(marker)
 	s.wait(time.Millisecond)
 	s.stat(marker)
-	cached, _, isCached := s.lookUpCachedVersion(data)
-	knownissue.Check(t, !isCached || cached == data.getLatest(), "a restored marker is not shown with the file that the restore has replaced")
+	s.expectNotStale(data)
 }
 
-func TestKnownIssueRestoredMarkerIsNewToItsListing(t *testing.T) {
+func TestScriptRestoredMarkerPublishesInListingAtAnotherWorker(t *testing.T) {
 	s, data, marker := newRememberedMarkerScript(t)
 	s.list(s.findMarkerQuery(marker, false))
-	cached, _, isCached := s.lookUpCachedVersion(data)
-	knownissue.Check(t, !isCached || cached == data.getLatest(), "a listing at another worker than the marker's owner publishes a restored marker's files")
+	s.expectNotStale(data)
 }
 
-func TestKnownIssueRestoredMarkerWasShownFromAListing(t *testing.T) {
+func TestScriptRestoredMarkerPublishesAfterItsViewHasExpired(t *testing.T) {
 	s, data, marker := newRestoreScript(t)
 	s.putDirectly(data, marker)
 	s.wait(time.Minute)
@@ -255,15 +240,37 @@ func TestKnownIssueRestoredMarkerWasShownFromAListing(t *testing.T) {
 	s.stat(marker)
 	s.wait(20 * time.Second)
 	s.stat(data)
-	s.restoreVersion(data)
-	s.restoreVersion(marker)
+	s.restoreFirstVersion(data)
+	s.restoreFirstVersion(marker)
 	s.wait(11 * time.Second)
 	s.stat(marker)
-	cached, _, isCached := s.lookUpCachedVersion(data)
-	knownissue.Check(t, !isCached || cached == data.getLatest(), "a worker remembers a marker that it has shown from a replica")
+	s.expectNotStale(data)
 }
 
-func (s *script) lookUpCachedVersion(k *keyHistory) (object.Fingerprint, object.StorageClass, bool) {
-	owner := findOwner(k.path.Hash(), s.workers...)
-	return owner.process.node.Coherence.TryLookup(k.path, owner.clock.read(s.now))
+// isStale reports whether the owner of k would serve another version than the store's.
+func (s *script) isStale(k *keyHistory) bool {
+	owner := s.workersByAddress[s.getRing().GetOwner(k.path.Hash()).Address]
+	cached, _, isCached := owner.process.node.Coherence.TryLookup(k.path, owner.clock.read(s.now))
+	return isCached && cached != k.getLatest()
+}
+
+func (s *script) expectNotStale(k *keyHistory) {
+	s.t.Helper()
+	if s.isStale(k) {
+		s.t.Fatalf("the owner of %q still serves the version that a restore has replaced", k.key)
+	}
+}
+
+// Both reads of the marker get the same response, so only a sync after every such response could tell them apart.
+func TestKnownIssueMarkerIsRewrittenAndRestoredUnread(t *testing.T) {
+	s, data, marker := newRestoreScript(t)
+	s.stat(marker)
+	s.putDirectly(data, marker)
+	s.wait(time.Minute)
+	s.stat(data)
+	s.restoreVersion(data, data.versions[1].Fingerprint)
+	s.restoreVersion(marker, marker.versions[1].Fingerprint)
+	s.wait(time.Millisecond)
+	s.stat(marker)
+	knownissue.Check(t, !s.isStale(data), "a restored marker publishes its directory although no request has read the version in between")
 }

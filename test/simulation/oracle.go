@@ -21,6 +21,12 @@ type version struct {
 	requiredAt, syncedAt time.Duration
 	// marker is the commit marker that set requiredAt, or nil.
 	marker *keyHistory
+	// requestedAt is the latest arrival of a request that was served this version.
+	requestedAt time.Duration
+	// isRestored means that an earlier version has this fingerprint, and that the store has kept its Last-Modified.
+	// replacementRequestedAt is the latest requestedAt, at the time of the restore, of the versions between the two.
+	isRestored             bool
+	replacementRequestedAt time.Duration
 }
 
 // keyHistory is every version of one key, starting with its absence.
@@ -58,6 +64,7 @@ func (s *simulation) checkShown(k *keyHistory, shown object.Fingerprint, arrived
 	oldest := k.findOldest(arrivedAt, getRequiredAt)
 	for index := oldest; index < len(k.versions); index++ {
 		if v := &k.versions[index]; v.Fingerprint == shown {
+			v.requestedAt = max(v.requestedAt, arrivedAt)
 			s.requireVersion(k, v)
 			return
 		}

@@ -103,10 +103,10 @@ type publication struct {
 }
 
 // recordMarker requires the earlier writes in the directory, if k is a commit marker that is shown or acknowledged. Of
-// the writes with an equal fingerprint it assumes the last before arrivedAt, or else the first.
+// the writes with an equal fingerprint it assumes the last before arrivedAt that the cache must notice, or else the first.
 func (s *simulation) recordMarker(k *keyHistory, shown object.Fingerprint, arrivedAt time.Duration) (published publication, ok bool) {
 	directory, isMarker := s.config.node.Markers.MatchKey(k.key)
-	if !isMarker || !shown.Exists() || s.store.hasClockStepped() {
+	if !isMarker || !shown.Exists() {
 		return published, false
 	}
 	index := slices.IndexFunc(k.versions, func(v version) bool { return v.Fingerprint == shown })
@@ -115,7 +115,7 @@ func (s *simulation) recordMarker(k *keyHistory, shown object.Fingerprint, arriv
 	}
 	writtenAt := k.versions[index].writtenAt
 	for _, v := range k.versions[index:] {
-		if v.Fingerprint == shown && v.writtenAt < arrivedAt {
+		if v.Fingerprint == shown && v.writtenAt < arrivedAt && s.mustNoticeWrite(&v) {
 			writtenAt = v.writtenAt
 		}
 	}
@@ -129,6 +129,29 @@ func (s *simulation) recordMarker(k *keyHistory, shown object.Fingerprint, arriv
 		v.syncedAt = min(v.syncedAt, s.now)
 	}
 	return publication{k, directory, writtenAt}, true
+}
+
+// mustNoticeWrite reports whether v, a marker with the fingerprint of an earlier write, must publish its directory again.
+// A restore must if a client has read a version in between, and no read of the earlier write was confirmed after that.
+func (s *simulation) mustNoticeWrite(v *version) bool {
+	if v.isRestored {
+		return v.replacementRequestedAt > s.markerConfirmedAt
+	}
+	return !s.store.hasClockStepped()
+}
+
+// restoreVersion makes an earlier version of k current again with its Last-Modified, as removing the later ones does.
+func (s *simulation) restoreVersion(k *keyHistory, restored object.Fingerprint) {
+	var requestedAt time.Duration
+	for index := len(k.versions) - 1; index > 0 && k.versions[index].Fingerprint != restored; index-- {
+		requestedAt = max(requestedAt, k.versions[index].requestedAt)
+	}
+	s.writeDirectly(k, restored.ETag)
+	v := &k.versions[len(k.versions)-1]
+	v.Fingerprint, v.isRestored, v.replacementRequestedAt = restored, true, requestedAt
+	if s.mustNoticeWrite(v) {
+		s.count("restore_published")
+	}
 }
 
 // pageOrder is what P6 requires of the names in one page.
@@ -172,8 +195,9 @@ func (s *simulation) checkPageOrder(order *pageOrder, k *keyHistory, shown objec
 	}
 }
 
-// commitDirectory changes a directory directly, writes its commit marker from either side, and looks for the marker.
-func (c *client) commitDirectory() {
+// changeDirectory changes the directory of a commit marker directly, and then calls writeMarker. That ends the action, or
+// calls findMarker, which looks the marker up or lists it.
+func (c *client) changeDirectory(writeMarker func(marker *keyHistory, findMarker func())) {
 	s := c.s
 	markers := slices.DeleteFunc(slices.Clone(s.store.keys), func(k *keyHistory) bool {
 		_, isMarker := s.config.node.Markers.MatchKey(k.key)
@@ -185,13 +209,7 @@ func (c *client) commitDirectory() {
 	}
 	marker := pick(s.random, markers...)
 	directory, _ := s.config.node.Markers.MatchKey(marker.key)
-	s.writeUnderPrefix(directory, 1+s.random.IntN(4))
-	s.schedule(nil, 1+s.drawLatency(), func() {
-		if s.drawChance(0.3) {
-			c.sendWrite(marker, s.drawContent(marker))
-			return
-		}
-		s.writeDirectly(marker, s.drawContent(marker))
+	findMarker := func() {
 		if s.drawChance(0.5) {
 			c.sendStat(marker, c.finishAction)
 			return
@@ -200,6 +218,35 @@ func (c *client) commitDirectory() {
 		c.sendListing(object.ListRequest{
 			Prefix: object.NewPath(bucket, pick(s.random, directory, prefix)), Delimiter: pick(s.random, "", "/"),
 		})
+	}
+	s.writeUnderPrefix(directory, 1+s.random.IntN(4))
+	s.schedule(nil, 1+s.drawLatency(), func() { writeMarker(marker, findMarker) })
+}
+
+// commitDirectory changes a directory, and writes its commit marker from either side.
+func (c *client) commitDirectory() {
+	s := c.s
+	c.changeDirectory(func(marker *keyHistory, findMarker func()) {
+		if s.drawChance(0.3) {
+			c.sendWrite(marker, s.drawContent(marker))
+			return
+		}
+		s.writeDirectly(marker, s.drawContent(marker))
+		findMarker()
+	})
+}
+
+// restoreDirectory is commitDirectory with a marker that keeps an old Last-Modified: one of its earlier versions, or one
+// from before the run.
+func (c *client) restoreDirectory() {
+	s := c.s
+	c.changeDirectory(func(marker *keyHistory, findMarker func()) {
+		restored := pick(s.random, marker.versions[max(len(marker.versions)-3, 0):]...).Fingerprint
+		if !restored.Exists() {
+			restored = object.Fingerprint{ETag: s.store.newETag(), LastModified: 1}
+		}
+		s.restoreVersion(marker, restored)
+		findMarker()
 	})
 }
 

@@ -46,6 +46,8 @@ type traffic struct {
 }
 
 type simulation struct {
+	// markerConfirmedAt is when a home last confirmed a version of any commit marker.
+	markerConfirmedAt time.Duration
 	scheduler
 	config     config
 	trace      io.Writer
@@ -215,6 +217,9 @@ const idlePeriodCount = 8
 
 func (s *simulation) checkIdleState() {
 	staleness := s.config.node.StalenessBound
+	if len(s.config.markerPatterns) > 0 { // The records of markers expire first, and are checked twice per retention.
+		s.runUntil(s.now+s.config.node.MarkerRetention*3/2, nil)
+	}
 	s.runUntil(s.now+idlePeriodCount*staleness, nil)
 	before := s.traffic
 	s.runUntil(s.now+staleness, nil)

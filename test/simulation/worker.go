@@ -187,6 +187,9 @@ func (p *process) Compute(work, done func()) {
 
 func (p *process) CountEvent(name string) {
 	p.s.count(name)
+	if name == "marker_confirmed" {
+		p.s.markerConfirmedAt = p.s.now
+	}
 	if p.s.trace != nil {
 		p.s.tracef("%s: %s", p.id, name)
 	}

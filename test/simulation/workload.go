@@ -87,15 +87,15 @@ type client struct {
 
 // These bound the weights that a seed gives to the actions of startAction.
 var (
-	maxActionWeights        = []int{30, 2, 20, 12, 12, 4, 3, 1, 8, 4}
-	maxDatasetActionWeights = []int{30, 1, 3, 20, 30, 8, 2, 1, 1, 2}
+	maxActionWeights        = []int{30, 2, 20, 12, 12, 4, 3, 1, 8, 4, 8}
+	maxDatasetActionWeights = []int{30, 1, 3, 20, 30, 8, 2, 1, 1, 2, 1}
 )
 
 // startAction starts a random action, which ends by calling finishAction.
 func (c *client) startAction() {
 	actions := [...]func(){
 		c.statKey, c.scanKeys, c.listPrefix, c.writeThrough, c.writeDirectly, c.syncKey, c.syncPrefix, c.rewritePrefix,
-		c.commitDirectory, c.createFile,
+		c.commitDirectory, c.createFile, c.restoreDirectory,
 	}
 	c.isBusy = true
 	if c.isEpochReader {

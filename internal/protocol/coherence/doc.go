@@ -18,7 +18,7 @@
 //   - owner: entries, flights, syncs of one path, and the conditions on attributes.
 //   - sharer: registrations, watches, and replicas of this worker's partition of each view.
 //   - viewServer (server_*.go): views, their refreshes, and the recalls of their replicas.
-//   - home: the sharers and views of directories.
+//   - home: the sharers and views of directories, and the confirmed versions of their commit markers.
 //   - pageReader (page*.go): listings.
 //   - roundRunner (round*.go): rounds, prefix syncs and watermarks.
 //   - memoryManager: the division of the memory limit.
@@ -68,13 +68,14 @@
 //   - R13 First lookup. A client is told from the cache that a path is absent only if one was told so within two
 //     stalenesses. A directory's first listing asks the store unless a view has all of it, with only old files. A
 //     worker's internal listing does not count as one.
-//   - R14 Commit marker. A recent marker is dirty in every view. Its owner syncs the marker's directory before it serves
-//     or acknowledges a new version, or one whose fingerprint a further write can still get, and at each sync of the
-//     marker. The worker that has listed a marker may sync in the owner's place, for the requests that the response
-//     answers. A page is read again if it has a new marker, unless that came with its first slice from one store page.
-//     The last pass keeps the markers of the one before, and ends where that did. An old marker is new to an owner or a
-//     view that has had another version, or none. The view syncs before its round, also for the markers that its server
-//     has served as their owner. An owner takes no such marker from a view.
+//   - R14 Commit marker. Whatever its age, a marker's version is dirty in every view, and no owner or page serves it,
+//     until the home of the marker's directory has confirmed it. For a version that it has not, the home syncs the
+//     directory, and records it once no further write can get that fingerprint. While it has the record, it shares the
+//     directory that contains the marker, and reports the record to each view's round. Another version or an absence,
+//     from an owner or a view, clears the record before it is served. So do a sync of the marker, which also syncs the
+//     directory, and the loss of the directory. A page is read again if it has a new marker, unless that came with its
+//     first slice from one store page or was clean there. The last pass keeps the markers of the one before, and ends
+//     where that did.
 //   - R15 Attributes. An owner serves a response's attributes within its staleness, while the path's entry or replica has
 //     existed since its request. If the path cannot return to that fingerprint, it also may while it has owned the path
 //     and shared the directory, and has received no sync there.

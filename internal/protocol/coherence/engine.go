@@ -1,6 +1,7 @@
 package coherence
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -53,6 +54,8 @@ type Config struct {
 	// MemoryLimit bounds the entries, replicas and views together, in bytes.
 	MemoryLimit int64
 	Markers     *object.Markers
+	// MarkerRetention is how long a home keeps the confirmation of an unused marker. 0 selects policy.MarkerRetention.
+	MarkerRetention time.Duration
 	// ListingsOmitKeys means that the store's listings can lack existing keys, so a view never tells a client that a path is absent.
 	ListingsOmitKeys bool
 }
@@ -74,11 +77,12 @@ type Engine struct {
 // Methods lists this package's calls, for decoding.
 var Methods = []peer.Descriptor{
 	registerMethod, publishMethod, reportMethod, revokeMethod, recallMethod, fetchMethod, pollMethod, OpenMethod,
-	sliceMethod, statMethod, announceSyncMethod, watermarkMethod,
+	sliceMethod, statMethod, announceSyncMethod, watermarkMethod, confirmMethod,
 }
 
 // New returns an Engine without state, and registers its calls on network.
 func New(config Config, network *peer.Network, host Host, planner Planner) *Engine {
+	config.MarkerRetention = cmp.Or(config.MarkerRetention, policy.MarkerRetention)
 	e := &Engine{environment: &environment{
 		config: config, timing: policy.NewTiming(clock.SubtractDrift(config.StalenessBound)),
 		network: network, host: host, planner: planner,
@@ -99,6 +103,7 @@ func (e *Engine) AdoptEpoch(current *ring.Ring, hasSkipped bool) {
 	previous := e.ownership.adoptEpoch(current, e.network.Self.Incarnation, hasSkipped)
 	e.owner.adoptEpoch(previous, current, hasSkipped)
 	if previous != nil && !previous.retainsAll() {
+		e.home.forgetLostMarkers(previous)
 		e.recovery.handleTransition(recovery.Join)
 	}
 	if previous != nil && e.ownership.lastGain == current.Epoch {

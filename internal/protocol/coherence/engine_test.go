@@ -11,8 +11,8 @@ import (
 
 // manualHost runs timers only in runNextTimer, and drops every message.
 type manualHost struct {
-	now    clock.Time
-	timers []timedValue[func()] // by due time
+	now, leaseExpiry clock.Time
+	timers           []timedValue[func()] // by due time
 }
 
 func (h *manualHost) Now() clock.Time {
@@ -24,6 +24,10 @@ func (h *manualHost) AfterFunc(delay time.Duration, callback func()) {
 	h.timers = append(h.timers, timedValue[func()]{callback, h.now.Add(delay)})
 	slices.SortStableFunc(h.timers, func(a, b timedValue[func()]) int { return int(a.dueAt - b.dueAt) })
 }
+
+func (h *manualHost) LeaseExpiry() clock.Time { return h.leaseExpiry }
+
+func (*manualHost) NoteEpoch(uint64) {}
 
 func (*manualHost) SendPeer(ring.Member, *peer.Envelope) {}
 
@@ -42,7 +46,7 @@ func (h *manualHost) runNextTimer() time.Duration {
 func newIsolatedEngine() (*Engine, *manualHost) {
 	host := new(manualHost)
 	self := ring.Member{ID: "self", Incarnation: 1, Weight: 1}
-	network := peer.NewNetwork(self, host, nil, time.Minute)
+	network := peer.NewNetwork(self, host, host, time.Minute)
 	network.AdoptEpoch(ring.New(ring.Document{Members: []ring.Member{self}}))
 	return New(Config{StalenessBound: 30 * time.Second}, network, nil, nil), host
 }

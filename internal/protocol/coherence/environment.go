@@ -82,12 +82,6 @@ func (e *environment) isRetryable(err error) bool {
 	return errors.Is(err, object.ErrNotOwner) && !e.network.IsStopped()
 }
 
-// getMarkerAge returns the age, at its response, above which a commit marker was written over a staleness bound before
-// the store request that started at startedAt. P3 then covers everything that was written before the marker (R14).
-func (e *environment) getMarkerAge(startedAt clock.Time) time.Duration {
-	return e.config.StalenessBound + clock.AddDrift(e.network.Now().Sub(startedAt))
-}
-
 // ignoreIfDeparted returns err, which is that of a call to target, or nil if target has departed (R9).
 func (e *environment) ignoreIfDeparted(target peer.Worker, err error) error {
 	if err != nil && e.network.GetDepartureTime(target) != 0 {

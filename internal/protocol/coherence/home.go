@@ -3,15 +3,19 @@ package coherence
 import (
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/peer"
 	"github.com/loxbridge/ringcache/internal/protocol/policy"
 )
 
-// home records the sharers and views of the directories that hash to this worker.
+// home records the sharers and views of the directories that hash to this worker, and confirms their commit markers.
 type home struct {
 	*environment
+	sharer *sharer
+	rounds *roundRunner
 	memory *memoryManager
 
 	// directories may have more sharers and views than exist. For a directory of the rebuilt epoch, it never has fewer (R10).
@@ -23,18 +27,26 @@ type home struct {
 	due []*memberRecord
 	// queriesEarly means that the memory is full, and that those calls are about to start.
 	queriesEarly bool
+
+	// markers has a present version only for a directory that this worker has owned since it recorded that (R14).
+	// idleMarkers has exactly the same records, and markerBytes is their memory.
+	markers     btree.Map[object.Path, *markerRecord]
+	idleMarkers expiryQueue[*markerRecord]
+	markerBytes int64
 }
 
 func (h *home) initialize(e *Engine) {
-	*h = home{environment: e.environment, memory: &e.memory, directories: map[object.Path][]*memberRecord{}}
+	*h = home{environment: e.environment, sharer: &e.sharer, rounds: &e.rounds, memory: &e.memory, directories: map[object.Path][]*memberRecord{}}
 	h.unchecked = newExpiryQueue(h.network, h.getRetention(), h.checkRecord)
+	h.idleMarkers = newExpiryQueue(h.network, h.config.MarkerRetention/2, h.expireMarkerRecord)
+	confirmMethod.Handle(h.network, h.handleConfirm)
 	registerMethod.Handle(h.network, h.handleRegister)
 	publishMethod.Handle(h.network, h.handlePublish)
 }
 
 func (h *home) addStats(stats *Stats) {
 	stats.DirectoryCount += len(h.directories)
-	stats.EntryBytes += h.recordBytes
+	stats.EntryBytes += h.recordBytes + h.markerBytes
 }
 
 func (h *home) getRecordBytes() int64 { return h.recordBytes }

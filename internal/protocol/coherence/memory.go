@@ -14,6 +14,8 @@ const (
 	viewOverheadBytes = 1200
 	// directoryOverheadBytes is that of a registration or of a home's record, without the path.
 	directoryOverheadBytes = 300
+	// markerRecordBytes is that of a markerRecord, without the path.
+	markerRecordBytes = 200
 	// listedEntryBytes is the expected size of an entry in a view, without the query's prefix.
 	listedEntryBytes = 80
 )
@@ -111,4 +113,9 @@ func (m *memoryManager) evictDirectories() {
 		m.sharer.evictRegistration(0)
 		m.home.checkOldestRecord()
 	}
+}
+
+// evictMarkerRecords follows each addition of a home's records of markers.
+func (m *memoryManager) evictMarkerRecords() {
+	m.home.evictMarkerRecords(m.config.MemoryLimit * policy.MarkerMemoryPercent / 100)
 }

@@ -20,8 +20,6 @@ type owner struct {
 	entries entryTable
 	// flights has at most one flight for each owned path. Each holds a reference to the registration of its directory.
 	flights btree.Map[object.Path, *flight]
-	// syncedMarkers may forget any marker, which costs another sync (R14).
-	syncedMarkers expiringMap[object.Path, syncedMarker]
 	// membershipInterval and syncLog bound the time of the latest sync that this worker can have missed (R15, R16).
 	membershipInterval membershipInterval
 	syncLog            syncLog
@@ -30,7 +28,6 @@ type owner struct {
 func (o *owner) initialize(e *Engine) {
 	*o = owner{environment: e.environment, sharer: &e.sharer, rounds: &e.rounds, memory: &e.memory}
 	o.entries = entryTable{byPath: map[object.Path]*entry{}, expiry: newExpiryQueue(o.network, o.getRetention(), o.expireEntry)}
-	o.syncedMarkers.initialize(o.network, o.getTombstoneLifetime())
 	statMethod.Handle(o.network, o.handleStat)
 	announceSyncMethod.Handle(o.network, o.handleAnnounceSync)
 }

@@ -17,7 +17,7 @@ type version struct {
 }
 
 // entry is the response to a HEAD or GET of an owned path. An absent entry that a client has read is also the path's
-// tombstone (R13), and remains as that after its expiry or revocation. That of a commit marker remains as long (R14).
+// tombstone (R13), and remains as that after its expiry or revocation.
 type entry struct {
 	path object.Path
 	version
@@ -31,8 +31,6 @@ type entryTable struct {
 	byPath map[object.Path]*entry
 	// unrevoked orders the entries that a revocation has to find.
 	unrevoked btree.Map[object.Path, *entry]
-	// markers orders the entries of the commit markers that have been served.
-	markers   btree.Map[object.Path, *entry]
 	expiry    expiryQueue[*entry]
 	pathBytes int64
 }
@@ -65,7 +63,6 @@ func (t *entryTable) remove(cached *entry) {
 	if t.byPath[cached.path] == cached {
 		delete(t.byPath, cached.path)
 		t.unrevoked.Delete(cached.path)
-		t.markers.Delete(cached.path)
 		t.pathBytes -= int64(len(cached.path))
 	}
 }
@@ -101,18 +98,16 @@ func collectValues[Value any](tree *btree.Map[object.Path, Value], names span.Se
 
 // isTombstone reports whether a client has recently been told that the path of cached, which can be nil, is absent.
 func (o *owner) isTombstone(cached *entry, now clock.Time) bool {
-	return cached != nil && !cached.Exists() && o.isRecentlyServed(cached, now)
-}
-
-func (o *owner) isRecentlyServed(cached *entry, now clock.Time) bool {
+	if cached == nil || cached.Exists() {
+		return false
+	}
 	servedAt := clock.Time(cached.servedAt.Load())
 	return servedAt != 0 && now.Sub(servedAt) < o.getTombstoneLifetime()
 }
 
 func (o *owner) expireEntry(cached *entry) bool {
 	now := o.network.Now()
-	isRemembered := o.isRecentlyServed(cached, now) && (!cached.Exists() || o.isMarkerKey(cached.path.Key())) // R13, R14
-	if o.entries.byPath[cached.path] == cached && (now < cached.expiresAt || isRemembered) {
+	if o.entries.byPath[cached.path] == cached && (now < cached.expiresAt || o.isTombstone(cached, now)) { // R13
 		return false
 	}
 	o.entries.remove(cached)

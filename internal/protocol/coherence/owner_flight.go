@@ -135,34 +135,17 @@ func (o *owner) handleResponse(f *flight, result *scheduler.ObserveResult, isOrd
 		o.finishFlight(f, result.StartedAt, found, result.Payload)
 		return
 	}
-	directory, isMarker := o.config.Markers.MatchPath(f.path)
-	if !isMarker || !o.needsMarkerSync(f, result, now) {
+	if !o.isMarkerKey(f.path.Key()) {
 		o.runFlightRound(f, result)
 		return
 	}
-	o.network.CountEvent("marker_synced")
-	o.rounds.syncPrefix(directory, false, func(err error) { // R14
+	o.confirmMarkers([]markerVersion{{Path: f.path, Version: result.Version}}, result.Date, func(err error) { // R14
 		if err != nil || f.isEnded {
 			o.failFlight(f, err)
 			return
 		}
-		o.recordSyncedMarker(f.path, result.Version, result.Date, now)
-		o.runFlightRound(f, result) // The sync's watermark conflicts with the response, which is therefore not cached.
+		o.runFlightRound(f, result) // If the home has synced, the response conflicts and is not cached.
 	})
-}
-
-// needsMarkerSync reports whether the directory of f's commit marker must be synced before result is served (R14).
-// A restore can keep an old Last-Modified, so any version is new if this worker has seen another one, or none, in its place.
-func (o *owner) needsMarkerSync(f *flight, result *scheduler.ObserveResult, now clock.Time) bool {
-	previous, r := o.sharer.findInReplicas(f.path, f.hash, now)
-	isKnown := r != nil
-	if cached := o.entries.byPath[f.path]; !isKnown && cached != nil {
-		previous, isKnown = cached.version, true
-	}
-	if isKnown && result.Version.Exists() && previous.Fingerprint != result.Version {
-		return true
-	}
-	return !o.isMarkerSynced(f.path, result.Version, now) && result.Version.IsModifiedWithin(o.getMarkerAge(result.StartedAt), result.Date)
 }
 
 func (o *owner) runFlightRound(f *flight, result *scheduler.ObserveResult) {
@@ -209,12 +192,8 @@ func (o *owner) endFlight(f *flight, startedAt clock.Time, answer func(*lookup))
 // finishFlight serves a version that was current at some time after startedAt.
 func (o *owner) finishFlight(f *flight, startedAt clock.Time, served version, payload scheduler.Payload) {
 	o.endFlight(f, startedAt, func(l *lookup) {
-		if (l.isClient && !served.Exists()) || (served.Exists() && o.isMarkerKey(f.path.Key())) {
-			cached := o.entries.set(f.path, served)
-			cached.servedAt.Store(int64(o.network.Now())) // R13, R14
-			if o.isMarkerKey(f.path.Key()) {
-				o.entries.markers.Set(cached.path, cached)
-			}
+		if l.isClient && !served.Exists() {
+			o.entries.set(f.path, served).servedAt.Store(int64(o.network.Now())) // R13
 		}
 		l.finish(served, payload, nil)
 	})

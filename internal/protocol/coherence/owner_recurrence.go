@@ -14,8 +14,8 @@ import (
 // canFollowSource reports whether a source that is still fresh can be older than the write that result describes.
 // The Last-Modified of a multipart upload is its start.
 func (o *owner) canFollowSource(result *scheduler.ObserveResult) bool {
-	return result.Version.Exists() &&
-		(!result.Version.ETag.IsSinglePart() || result.Version.IsModifiedWithin(o.getMarkerAge(result.StartedAt), result.Date))
+	maxSourceAge := o.config.StalenessBound + clock.AddDrift(o.network.Now().Sub(result.StartedAt))
+	return result.Version.Exists() && (!result.Version.ETag.IsSinglePart() || result.Version.IsModifiedWithin(maxSourceAge, result.Date))
 }
 
 func (o *owner) setWatermarks(path object.Path, result *scheduler.ObserveResult, done func(error)) {

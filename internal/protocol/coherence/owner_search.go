@@ -7,7 +7,7 @@ import (
 )
 
 // search asks the servers of the views that contain the path of a flight, newest first, until a replica has the path.
-// Except for R14 and R18, none of it affects safety.
+// Except for R18, none of it affects safety.
 type search struct {
 	*flight
 	// mayAnswer means that a version from a view server ends the flight.
@@ -87,7 +87,7 @@ func (o *owner) continueSearch(s *search, isHedge bool) {
 	isPending, shouldWait := true, o.shouldWaitForServer(s.flight, newest, now)
 	o.queryServer(s.flight, newest, func(served *version) {
 		isPending = false
-		if served != nil && s.mayAnswer && !s.isStrict && !o.isReplacedMarker(s.path, *served) { // R14, R18
+		if served != nil && s.mayAnswer && !s.isStrict { // R18
 			o.network.CountEvent("miss_answered_by_holder")
 			o.finishFlight(s.flight, now, *served, nil)
 		}

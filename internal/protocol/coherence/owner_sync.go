@@ -3,6 +3,7 @@ package coherence
 import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/peer"
 	"github.com/loxbridge/ringcache/internal/protocol/span"
 )
 
@@ -11,9 +12,12 @@ func (o *owner) syncPath(path object.Path, isRemoval bool, done func(error)) {
 		o.waitForOwnership(path.Hash(), o.ownership.ownsPath, o.network.NewDeadline(), func(_ clock.Time, err error) {
 			if err != nil {
 				done(err)
-			} else {
-				o.rounds.syncPrefix(directory, false, done) // R14
+				return
 			}
+			// R14. The caller has written the marker, or knows of a write, so a return to the confirmed version is another one.
+			finish := peer.Join(2, done)
+			o.rounds.syncPrefix(directory, false, finish)
+			o.forgetMarkers(span.Set{span.OfPath(path)}, finish)
 		})
 		return
 	}

@@ -19,7 +19,6 @@ import (
 // pageReader builds the pages of the listings that hash to this worker, from the slices of views (R12).
 type pageReader struct {
 	*environment
-	owner      *owner
 	sharer     *sharer
 	viewServer *viewServer
 	recovery   *recoveryDriver
@@ -35,7 +34,7 @@ type pageReader struct {
 }
 
 func (pr *pageReader) initialize(e *Engine) {
-	*pr = pageReader{environment: e.environment, owner: &e.owner, sharer: &e.sharer, viewServer: &e.viewServer, recovery: &e.recovery}
+	*pr = pageReader{environment: e.environment, sharer: &e.sharer, viewServer: &e.viewServer, recovery: &e.recovery}
 	pr.listedPages.initialize(pr.network, pr.getTombstoneLifetime())
 	pr.forwardCounts.initialize(pr.network, time.Second)
 }
@@ -220,7 +219,7 @@ func (pr *pageReader) readSliceAtServer(r *pageRead, w *watch, now clock.Time) {
 		case err != nil:
 		case found.Outcome == sliceFound:
 			w.recordListing(now)
-			pr.resolveSlice(r, found, nil)
+			pr.resolveSlice(r, found)
 			return
 		case found.GapEnd != "":
 			r.gapEnd = found.GapEnd

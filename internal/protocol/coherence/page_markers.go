@@ -3,7 +3,6 @@ package coherence
 import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/protocol/policy"
 	"github.com/loxbridge/ringcache/internal/protocol/span"
 )
 
@@ -33,16 +32,15 @@ func (pr *pageReader) recordMarker(p *resolution, path object.Path, served versi
 	if p.markers == nil {
 		p.markers = map[string]version{}
 	}
-	p.markers[path.Key()], p.readSince = served, pr.network.Now()
-	p.needsPass = p.needsPass || p.response == nil || p.response.findVersion(path).Fingerprint != served.Fingerprint
+	p.markers[path.Key()], p.readSince, p.needsPass = served, pr.network.Now(), true
 }
 
-// recordOldMarkers looks for a marker among the clean entries of a slice other than the page's first. Such a marker was
-// old when it was listed, which can be long after the earlier slices were read.
-func (pr *pageReader) recordOldMarkers(r *pageRead, entries object.Entries) {
+// recordCleanMarkers looks for a marker among the clean entries of a slice. It can have been confirmed after the earlier
+// slices were read, and after the start of a LIST that would return a later one.
+func (pr *pageReader) recordCleanMarkers(r *pageRead, entries object.Entries) {
 	for listed := range entries.All() {
 		if r.isClient && pr.isMarkerEntry(listed) {
-			r.needsPass = true
+			r.readSince, r.needsPass = pr.network.Now(), r.needsPass || r.position != r.start.position
 			return
 		}
 	}
@@ -105,43 +103,33 @@ func (pr *pageReader) addResolvedSlice(r *pageRead, found *slice) {
 	}
 }
 
-// markerSync is the sync of the directories of the recent markers that an update has listed. Its clients share it.
-type markerSync struct {
+// sharedConfirmation is the confirmation of the dirty markers that an update has listed. Its clients share it.
+type sharedConfirmation struct {
 	waiters []func(error)
 	isDone  bool
 	err     error
 }
 
-// readResponse adds a slice of u, a finished update of v that started during the request, to the page of r. Its recent
-// markers are read at their owners, unless all the clients of u together would then make too many lookups,
-// or the store has refused one.
+// readResponse adds a slice of u, a finished update of v that started during the request, to the page of r.
 func (pr *pageReader) readResponse(r *pageRead, v *view, u *update) {
-	var response *snapshot
-	if u.requestCount == 1 && r.position == r.start.position {
-		response = u.snapshot
+	found := new(v.cutSlice(new(r.newSliceRequest(0, true)), u.snapshot, nil))
+	if !r.isClient || r.passIndex == lastPassIndex || !u.dirtyMarkers.Overlaps(span.New(r.position, found.End)) {
+		pr.resolveSlice(r, found)
+		return
 	}
-	request := new(r.newSliceRequest(0, true))
-	found := new(v.cutSlice(request, u.snapshot, nil))
-	switch markerCount := len(u.snapshot.recentMarkers.GetOverlapping(span.New(r.position, found.End))); {
-	case markerCount == 0, r.passIndex == lastPassIndex:
-		pr.resolveSlice(r, found, response)
-	case !r.avoidsResolution && markerCount*u.clientCount <= min(policy.MaxDirtyCost, pr.config.PageSize):
-		pr.resolveSlice(r, new(v.cutSlice(request, u.snapshot, u.snapshot.recentMarkers)), response)
-	default:
-		pr.syncListedMarkers(u, func(err error) {
-			if err != nil {
-				pr.finishPage(r, err)
-				return
-			}
-			r.readSince, r.needsPass = pr.network.Now(), r.needsPass || (r.isClient && response == nil)
-			pr.resolveSlice(r, found, response)
-		})
-	}
+	pr.confirmListedMarkers(u, func(err error) {
+		if err != nil {
+			pr.finishPage(r, err)
+			return
+		}
+		r.needsPass = r.needsPass || u.requestCount > 1
+		pr.resolveSlice(r, found)
+	})
 }
 
-// syncListedMarkers calls done, which can be at once, when the recent markers in the snapshot of u may be served.
-func (pr *pageReader) syncListedMarkers(u *update, done func(error)) {
-	shared := &u.markerSync
+// confirmListedMarkers calls done, which can be at once, when the markers in the snapshot of u may be served.
+func (pr *pageReader) confirmListedMarkers(u *update, done func(error)) {
+	shared := &u.confirmation
 	if shared.isDone {
 		done(shared.err)
 		return
@@ -150,19 +138,8 @@ func (pr *pageReader) syncListedMarkers(u *update, done func(error)) {
 	if len(shared.waiters) > 1 {
 		return
 	}
-	pr.network.CountEvent("listed_markers_synced")
-	var unsynced []object.Path
-	now := pr.network.Now()
-	for _, part := range u.snapshot.recentMarkers {
-		first, end := u.snapshot.findEntries(part)
-		for listed := range u.snapshot.getEntries(first, end).All() {
-			path := u.plan.GetPath(listed.Key)
-			if !pr.owner.isMarkerSynced(path, listed.Fingerprint, now) {
-				unsynced = append(unsynced, path)
-			}
-		}
-	}
-	pr.owner.syncMarkers(u.snapshot, unsynced, func(err error) {
+	pr.network.CountEvent("listed_markers_confirmed")
+	pr.confirmMarkers(u.snapshot.getMarkerVersions(u.dirtyMarkers), u.snapshot.date, func(err error) {
 		shared.isDone, shared.err = true, err
 		pr.runWaiters(shared.waiters, err)
 	})

@@ -13,24 +13,20 @@ import (
 // resolution reads the dirty names of one slice (R12). The answers are never kept, because nobody would revoke them.
 type resolution struct {
 	*pageRead
-	// response is the single store page that the slice was cut from, if that started during the request, or nil.
-	response *snapshot
 	resolved []object.Entry
 }
 
 // resolveSlice adds found to the page, and continues it.
-func (pr *pageReader) resolveSlice(r *pageRead, found *slice, response *snapshot) {
+func (pr *pageReader) resolveSlice(r *pageRead, found *slice) {
 	r.refused = nil
-	if r.position != r.start.position {
-		pr.recordOldMarkers(r, found.Entries) // R14
-	}
+	pr.recordCleanMarkers(r, found.Entries) // R14
 	if len(found.DirtyKeys)+len(found.DirtyPrefixes) == 0 {
 		pr.addResolvedSlice(r, found)
 		pr.continuePage(r)
 		return
 	}
 	pr.network.CountEvent("page_resolved")
-	p := &resolution{pageRead: r, response: response}
+	p := &resolution{pageRead: r}
 	finish := peer.Join(1+len(found.DirtyPrefixes), func(err error) {
 		if isRefusal(err) && !r.avoidsResolution {
 			pr.network.CountEvent("page_resolution_refused")

@@ -17,6 +17,7 @@ type roundRunner struct {
 	owner      *owner
 	sharer     *sharer
 	viewServer *viewServer
+	home       *home
 
 	// watermarks has, for every name, a time that is not before its latest revocation at this worker (R5, R11).
 	watermarks watermarkLog
@@ -28,7 +29,7 @@ type roundRunner struct {
 
 func (rr *roundRunner) initialize(e *Engine) {
 	*rr = roundRunner{
-		environment: e.environment, owner: &e.owner, sharer: &e.sharer, viewServer: &e.viewServer,
+		environment: e.environment, owner: &e.owner, sharer: &e.sharer, viewServer: &e.viewServer, home: &e.home,
 		prefixSyncs: map[object.Path]*prefixSync{},
 	}
 	revokeMethod.Handle(rr.network, rr.handleRevoke)
@@ -62,6 +63,20 @@ type round struct {
 	// departed is the targets whose replicas may still need a recall, and publications is those that the others report (R9).
 	departed     []target
 	publications []publication
+	// markerReports has the records of the homes among the targets of a view's round, this worker included (R14).
+	markerReports []homeReport
+}
+
+// homeReport is the markers that one home has in the names of a round.
+type homeReport struct {
+	peer.Worker
+	reports []markerReport
+}
+
+func (r *round) addMarkerReports(home peer.Worker, reports []markerReport) {
+	if len(reports) > 0 {
+		r.markerReports = append(r.markerReports, homeReport{home, reports})
+	}
 }
 
 // target is a worker with the names that are revoked there, or that it has revoked.
@@ -104,6 +119,9 @@ func (rr *roundRunner) runRound(r *round, done func(now clock.Time, err error)) 
 		rr.sharer.recordSync(r.names)
 	}
 	rr.revokeNames(self, r.names, r.isRemoval, r.view, r.getOpening())
+	if r.view != nil {
+		r.addMarkerReports(self, rr.home.reportMarkers(r.names))
+	}
 	conclude := func(err error) {
 		if err != nil {
 			done(0, err)
@@ -145,7 +163,7 @@ func (r *round) getOpening() *ViewInfo {
 // sendRevocation needs no synchronized clocks. The target reports the ages of its watermarks, and the reply's arrival less
 // an age is an upper bound on that watermark by this worker's clock.
 func (rr *roundRunner) sendRevocation(r *round, t target, done func(error)) {
-	request := &revokeRequest{IsRemoval: r.isRemoval, Opening: r.getOpening(), RoundNumber: r.number}
+	request := &revokeRequest{IsRemoval: r.isRemoval, Opening: r.getOpening(), RoundNumber: r.number, NeedsMarkers: r.view != nil}
 	if !r.isOpening {
 		request.Names = t.names.Coarsen(maxPartBytes)
 	}
@@ -173,6 +191,7 @@ func (rr *roundRunner) sendRevocation(r *round, t target, done func(error)) {
 			return
 		}
 		watermarks := slices.DeleteFunc(slices.Clone(reply.Watermarks), func(f watermarkReport) bool { return !canFollowStart(f.Age) })
+		r.addMarkerReports(t.Worker, reply.Markers)
 		r.replies[t.Incarnation] = targetReply{t.names, reply.RoundCount, watermarks}
 		done(nil)
 	})

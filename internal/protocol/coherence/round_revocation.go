@@ -17,6 +17,8 @@ type revokeRequest struct {
 	MaxAge time.Duration
 	// RoundNumber counts the rounds of the sender.
 	RoundNumber uint64
+	// NeedsMarkers is true for the round of a view.
+	NeedsMarkers bool
 }
 
 type revokeReply struct {
@@ -28,6 +30,8 @@ type revokeReply struct {
 	RoundCount uint64
 	// Publications are those of the target's views whose first rounds have revoked all the names (R9).
 	Publications []publication
+	// Markers are those in the names whose home the target is (R14).
+	Markers []markerReport
 }
 
 var revokeMethod = peer.Method[revokeRequest, revokeReply]{
@@ -46,6 +50,9 @@ func (rr *roundRunner) handleRevoke(from peer.Worker, request *revokeRequest, re
 	result := &revokeReply{RoundCount: rr.watermarks.roundCount}
 	if !names.GetBounds().IsPath() {
 		result.Publications = rr.viewServer.findPublications(names)
+	}
+	if request.NeedsMarkers {
+		result.Markers = rr.home.reportMarkers(names)
 	}
 	if request.MaxAge > 0 {
 		watermarks := rr.watermarks.findSince(rr.network.Now().Add(-request.MaxAge), names, removalScope, from.Incarnation)

@@ -11,7 +11,6 @@ import (
 // viewServer lists ranges, and serves the resulting views to the owners as partitions and to the page readers as slices.
 type viewServer struct {
 	*environment
-	owner    *owner
 	sharer   *sharer
 	rounds   *roundRunner
 	memory   *memoryManager
@@ -42,7 +41,7 @@ type viewServer struct {
 
 func (vs *viewServer) initialize(e *Engine) {
 	*vs = viewServer{
-		environment: e.environment, owner: &e.owner, sharer: &e.sharer, rounds: &e.rounds, memory: &e.memory, recovery: &e.recovery,
+		environment: e.environment, sharer: &e.sharer, rounds: &e.rounds, memory: &e.memory, recovery: &e.recovery,
 		viewsByStart: map[viewStart]*view{}, unsentRecalls: map[ring.Incarnation]*recall{},
 		refreshSchedule: policy.NewRefreshSchedule(e.timing),
 	}

@@ -120,6 +120,7 @@ func (vs *viewServer) handleFetch(from peer.Worker, request *fetchRequest, reply
 		return
 	}
 	vs.recordUse(v, 1)
+	vs.recordMarkerRequest(v, span.OfPath(request.Miss.Path), now)
 	// A single dirty path is cheaper to read at its owner.
 	dirty := v.dirty.GetOverlapping(span.OfPath(request.Miss.Path))
 	isOnlyPathDirty, isServable := len(dirty) > 0 && dirty[0].IsPath(), len(dirty) == 0 && vs.network.Now() < v.expiresAt

@@ -60,6 +60,9 @@ func (vs *viewServer) markDirty(v *view, names span.Set) {
 		recalled = names.Subtract(v.dirty).Intersect(v.extent...)
 	}
 	v.dirty.AddAll(names)
+	if v.unconfirmed.Overlaps(names...) {
+		v.unconfirmed = v.unconfirmed.Subtract(names)
+	}
 	for _, group := range v.recipients {
 		for _, part := range recalled {
 			first, end := 0, len(group.isRecipient)

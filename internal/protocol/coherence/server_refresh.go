@@ -27,6 +27,8 @@ type viewUsage struct {
 	refreshAt, retryAt clock.Time
 	// takenCount is the entries that other views have taken since the last refresh.
 	takenCount int
+	// markerRequestCount is the requests for unconfirmed markers since the last confirmAhead.
+	markerRequestCount int
 	// stallCount is the requests that have found a dirty range since the last refresh.
 	stallCount int
 	// earlyRefreshAt is the earliest time of a refresh that is not due. Its delay doubles with each such refresh.

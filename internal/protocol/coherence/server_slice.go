@@ -1,6 +1,7 @@
 package coherence
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -67,7 +68,9 @@ func (vs *viewServer) handleSlice(_ peer.Worker, request *sliceRequest, reply fu
 		reply(&slice{Outcome: sliceWithdrawn}, nil)
 		return
 	}
-	found := vs.readCachedSlice(v, request, vs.network.Now())
+	now := vs.network.Now()
+	found := vs.readCachedSlice(v, request, now)
+	vs.recordMarkerRequest(v, span.New(request.Position, cmp.Or(found.End, span.OfPrefix(request.Query.Prefix).End)), now)
 	if found.Outcome <= sliceStale {
 		vs.recordPageUse(v, request, found.Outcome == sliceStale)
 	}

@@ -25,6 +25,8 @@ type view struct {
 	dirty      span.Set
 	revokers   []target
 	recipients []*recipientGroup
+	// unconfirmed is the dirty markers that lack only their confirmation (R14).
+	unconfirmed span.Set
 	// update is the LIST or round in progress, or nil (R6).
 	update      *update
 	publication publication
@@ -52,7 +54,9 @@ type update struct {
 	// isAnswerable means that the round has revoked the whole extent, except what was clean and unchanged.
 	isAnswerable bool
 	snapshot     *snapshot
-	markerSync   markerSync
+	// dirtyMarkers is the markers of snapshot that the round has left dirty. A client needs their confirmation (R14).
+	dirtyMarkers span.Set
+	confirmation sharedConfirmation
 }
 
 // errViewReplaced ends an update whose waiters should start again without the view.
@@ -138,11 +142,10 @@ func (vs *viewServer) listView(v *view, apply func(next *snapshot, changed span.
 			return
 		}
 		pages, section, previous, owners, placement := u.takePages(), u.plan.Section, v.snapshot, v.owners, vs.network.Settled
-		markerAge, expectsLookups := vs.getMarkerAge(u.startedAt), v.getPolicy().ExpectsLookups
+		expectsLookups := v.getPolicy().ExpectsLookups
 		var next *snapshot
 		var changed span.Set
-		var changedMarkers []object.Path
-		finish := func(err error) {
+		finish := func() {
 			switch {
 			case v.update != u:
 			case err != nil:
@@ -155,30 +158,13 @@ func (vs *viewServer) listView(v *view, apply func(next *snapshot, changed span.
 			}
 		}
 		vs.host.Compute(func() {
-			next, err = newSnapshot(section, pages, vs.config.Markers, markerAge)
+			next, err = newSnapshot(section, pages, vs.config.Markers)
 			if err == nil && previous != nil {
 				changed, owners = compareSnapshots(previous, next, owners)
-				changedMarkers = next.addChangedMarkers(previous, changed, vs.config.Markers)
 			} else if err == nil && expectsLookups {
 				owners = owners.moveTo(placement, next)
 			}
-		}, func() {
-			if err == nil && v.update == u {
-				changedMarkers = append(changedMarkers, vs.owner.addReplacedMarkers(next, v.bounds)...)
-			}
-			if len(changedMarkers) == 0 || v.update != u {
-				finish(err)
-				return
-			}
-			// Their owners can lack the earlier versions, and would then take them for old markers.
-			vs.network.CountEvent("changed_markers_synced")
-			vs.owner.syncMarkers(next, changedMarkers, func(err error) { // R14
-				if err == nil {
-					vs.owner.rememberSyncedMarkers(next, changedMarkers, u.startedAt)
-				}
-				finish(err)
-			})
-		})
+		}, finish)
 	})
 }
 
@@ -226,7 +212,6 @@ func (vs *viewServer) refreshView(v *view, priority scheduler.Demand) {
 // runViewRound renews the clean names of v from next, and makes those of reclaimed clean once r has finished (R4).
 func (vs *viewServer) runViewRound(v *view, r *round, next *snapshot, reclaimed span.Set) {
 	u := v.update
-	vs.markDirty(v, next.recentMarkers) // R14
 	v.snapshot, u.snapshot, v.expiresAt = next, next, u.startedAt.Add(vs.timing.Staleness)
 	vs.setViewSize(v, next.countBytes()+ownerIndexEntryBytes*int64(len(v.owners.hashes)), next.countEntries())
 	r.view, r.response = v, next
@@ -234,17 +219,30 @@ func (vs *viewServer) runViewRound(v *view, r *round, next *snapshot, reclaimed 
 	if r.isOpening && v.getPolicy().IsSpeculative {
 		stopTiming = vs.timeRound()
 	}
-	vs.rounds.runRound(r, func(_ clock.Time, err error) {
-		stopTiming()
+	finish := func(err error) {
 		if err != nil || v.update != u {
 			vs.closeView(v, err) // R6
 			return
 		}
-		v.dirty = v.dirty.Subtract(reclaimed.Subtract(r.conflicts).Subtract(next.recentMarkers))
-		v.isOpened = true
 		vs.scheduleRefresh(v)
 		vs.finishUpdate(v, nil)
 		vs.memory.enforceMemoryLimit()
+	}
+	vs.rounds.runRound(r, func(_ clock.Time, err error) {
+		stopTiming()
+		if err != nil || v.update != u {
+			finish(err)
+			return
+		}
+		confirmed, replaced := vs.compareMarkers(v, r) // R14
+		cached := reclaimed.Subtract(r.conflicts).Subtract(replaced)
+		v.unconfirmed = next.markers.Intersect(cached...).Subtract(confirmed)
+		v.dirty = v.dirty.Subtract(cached.Subtract(v.unconfirmed))
+		v.isOpened, u.dirtyMarkers = true, next.markers.Intersect(v.dirty...)
+		if len(replaced) > 0 {
+			vs.network.CountEvent("listed_marker_replaced")
+		}
+		vs.forgetMarkers(replaced, finish)
 	})
 }
 
@@ -297,6 +295,7 @@ func (vs *viewServer) closeView(v *view, err error) {
 		delete(vs.viewsByStart, start)
 	}
 	vs.viewBytes, vs.heldPageCount = vs.viewBytes-v.bytes, vs.heldPageCount-v.pageCount
+	v.unconfirmed = nil
 	v.node, v.snapshot, v.owners, v.expiresAt, v.missRate = nil, nil, ownerIndex{}, 0, policy.NewMissRate(&vs.timing, 0)
 	vs.waitForRecalls(v.extent, func(error) {
 		vs.views.Delete(v.Sequence)

@@ -86,10 +86,7 @@ func (s *sharer) applyStatus(w *watch, f *fetch, status *viewStatus, sentAt cloc
 	if len(status.SplitKeys) > 0 {
 		w.splitKeys, s.splitKeyBytes = status.SplitKeys, s.splitKeyBytes+countKeyBytes(status.SplitKeys)
 	}
-	accepted = status.Granted.Subtract(f.superseded)                                             // R7
-	if replaced := s.owner.findReplacedMarkers(w, accepted, status.Entries); len(replaced) > 0 { // R14
-		accepted = accepted.Subtract(replaced)
-	}
+	accepted = status.Granted.Subtract(f.superseded) // R7
 	if f.replica == nil && len(accepted) > 0 && !w.isWidened {
 		s.network.CountEvent("share_fetched")
 		s.createReplica(w, placement)

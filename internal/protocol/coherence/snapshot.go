@@ -21,15 +21,15 @@ type snapshot struct {
 	offsets []uint32 // of each entry, and then len(entries)
 	// listedPrefixes is the common prefixes among the entries.
 	listedPrefixes []string
-	// youngIndexes is the entries under youngFileAge, and recentMarkers is the commit markers that P3 does not cover yet.
-	youngIndexes  []int32
-	recentMarkers span.Set
+	// youngIndexes is the entries under youngFileAge, and markers is the commit markers among the entries.
+	youngIndexes []int32
+	markers      span.Set
 	// date is the latest Date of the store's pages, or 0.
 	date int64
 }
 
-// newSnapshot joins the pages of section. A marker is recent if it is at most markerAge older than its page.
-func newSnapshot(section object.Section, pages []object.ListPage, markers *object.Markers, markerAge time.Duration) (*snapshot, error) {
+// newSnapshot joins the pages of section.
+func newSnapshot(section object.Section, pages []object.ListPage, markers *object.Markers) (*snapshot, error) {
 	size, count := 0, 0
 	for _, page := range pages {
 		size, count = size+len(page.Entries), count+page.Count
@@ -49,35 +49,13 @@ func newSnapshot(section object.Section, pages []object.ListPage, markers *objec
 			if decoded.IsModifiedWithin(youngFileAge, page.Date) {
 				s.youngIndexes = append(s.youngIndexes, int32(s.countEntries()))
 			}
-			if decoded.IsModifiedWithin(markerAge, page.Date) {
-				if _, isMarker := markers.MatchKey(decoded.Key); isMarker {
-					s.recentMarkers.Add(span.OfPath(section.GetPath(decoded.Key)))
-				}
+			if _, isMarker := markers.MatchKey(decoded.Key); isMarker && !decoded.IsPrefix() {
+				s.markers.Add(span.OfPath(section.GetPath(decoded.Key)))
 			}
 			previous, s.offsets = decoded.Key, append(s.offsets, uint32(len(s.entries)-len(rest)))
 		}
 	}
 	return s, nil
-}
-
-// addChangedMarkers makes the old markers among changed recent if previous lacks their versions, and returns them.
-// A restore can keep an old Last-Modified. It completes a snapshot that is not shared yet.
-func (s *snapshot) addChangedMarkers(previous *snapshot, changed span.Set, markers *object.Markers) (paths []object.Path) {
-	var added span.Set
-	for _, part := range changed {
-		for listed := range s.getEntries(s.findEntries(part)).All() {
-			if _, isMarker := markers.MatchKey(listed.Key); !isMarker || listed.IsPrefix() {
-				continue
-			}
-			path := s.root + object.Path(listed.Key)
-			if !s.recentMarkers.Contains(path) && previous.findVersion(path).Fingerprint != listed.Fingerprint {
-				paths = append(paths, path)
-				added.Add(span.OfPath(path))
-			}
-		}
-	}
-	s.recentMarkers.AddAll(added)
-	return paths
 }
 
 // indexEntries returns a snapshot of ascending entries, for comparisons.
@@ -120,7 +98,10 @@ func (s *snapshot) countBytes() int64 {
 	// Each listed prefix ends one span and starts another, in the extents of the view and of its watch.
 	const prefixCopyCount = 4
 	prefixBytes := prefixCopyCount * (countKeyBytes(s.listedPrefixes) + len(s.root)*len(s.listedPrefixes))
-	return int64(len(s.entries) + 4*len(s.offsets) + 4*cap(s.youngIndexes) + prefixBytes)
+	// Each marker is a span here, and in the view's dirty and unconfirmed names or in its revokers.
+	const markerSpanBytes = 3 * 32
+	markerBytes := s.markers.CountBytes() + markerSpanBytes*len(s.markers)
+	return int64(len(s.entries) + 4*len(s.offsets) + 4*cap(s.youngIndexes) + prefixBytes + markerBytes)
 }
 
 func (s *snapshot) getEntries(first, end int) object.Entries {

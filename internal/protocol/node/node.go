@@ -36,6 +36,8 @@ type Config struct {
 	StalenessBound time.Duration
 	// Markers recognizes commit markers. A worker joins only a ring with its Markers and StalenessBound.
 	Markers *object.Markers
+	// MarkerRetention is as in coherence.Config.
+	MarkerRetention time.Duration
 	// RequestTimeout bounds the waits of a request.
 	RequestTimeout time.Duration
 	// MemoryLimit bounds the metadata, in bytes.
@@ -70,7 +72,7 @@ func New(config Config, host Host) *Node {
 	planner := rangesync.New(n.Network, host)
 	n.Coherence = coherence.New(coherence.Config{
 		StalenessBound: config.StalenessBound, PageSize: config.StorePageSize, MemoryLimit: config.MemoryLimit, Markers: config.Markers,
-		ListingsOmitKeys: config.ListingsOmitKeys,
+		MarkerRetention: config.MarkerRetention, ListingsOmitKeys: config.ListingsOmitKeys,
 	}, n.Network, host, planner)
 	planner.Start(n.Coherence)
 	return n

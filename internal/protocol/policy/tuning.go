@@ -58,6 +58,8 @@ const (
 	MaxDirtyCost = 64
 	// MaxGapListCount is the dirty ranges that one page lists separately, before it lists all the rest.
 	MaxGapListCount = 3
+	// MaxMarkersAhead bounds the commit markers that a view confirms at once, each of which can cost a sync.
+	MaxMarkersAhead = 1024
 	// HotForwardCount is the forwarded requests per second from which a listing gets a view at its own worker.
 	HotForwardCount = 100
 	// ReportSampleCount and CoordinatorSampleCount bound the misses in one report and at one coordinator.
@@ -82,6 +84,11 @@ const (
 	MaxDirectoryMemoryPercent = 75
 	// ExtentMemoryPercent is the share that the common prefixes of other workers' views may take.
 	ExtentMemoryPercent = 20
+	// MarkerMemoryPercent is the share that a home's records of commit markers may take.
+	MarkerMemoryPercent = 10
+	// MarkerRetention is how long a home keeps the record of a commit marker that no lookup or view has read. A marker that
+	// is read less often costs a sync of its directory each time. Until then, the home shares that directory.
+	MarkerRetention = time.Hour
 	// MaxFlightCount bounds the paths that wait for the store.
 	MaxFlightCount = 1 << 16
 	// An owner has up to MaxPartitionPollCount polls for partitions in progress. Each asks for about PartitionPollSize entries, which

@@ -1,0 +1,97 @@
+package coherence
+
+import (
+	"slices"
+
+	"github.com/loxbridge/ringcache/internal/protocol/policy"
+	"github.com/loxbridge/ringcache/internal/store/scheduler"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/span"
+)
+
+// This file is the view server's side of R14. A view compares its listing with the reports of the homes, which its round
+// reaches as sharers or as revokers. So it sends nothing about a marker that no client has asked for.
+
+// compareMarkers follows the round r of v. confirmed is the markers whose listed versions need no sync, and replaced is
+// those of which a home has another version than the response.
+func (vs *viewServer) compareMarkers(v *view, r *round) (confirmed, replaced span.Set) {
+	var confirmedPaths, replacedPaths []object.Path
+	for _, home := range r.markerReports {
+		var recorded span.Set
+		for _, report := range home.reports {
+			switch {
+			case !v.extent.Contains(report.Path): // A large set of names is sent as fewer ranges.
+			case r.response.findVersion(report.Path).Fingerprint != report.Version:
+				replacedPaths = append(replacedPaths, report.Path)
+			case report.IsConfirmed:
+				confirmedPaths = append(confirmedPaths, report.Path)
+				fallthrough
+			default:
+				recorded.Add(span.OfPath(report.Path))
+			}
+		}
+		// As a revoker, the home is a target of each later round for these markers, so it learns of their changes (R6).
+		if len(recorded) > 0 && home.Incarnation != vs.network.Self.Incarnation {
+			v.recordRevoker(home.Worker, recorded)
+		}
+	}
+	return newPathSet(confirmedPaths), newPathSet(replacedPaths)
+}
+
+// newPathSet sorts paths.
+func newPathSet(paths []object.Path) (names span.Set) {
+	slices.Sort(paths)
+	for _, path := range paths {
+		names.Add(span.OfPath(path))
+	}
+	return names
+}
+
+// recordMarkerRequest follows a client's request for names. If those have a marker that v would serve once confirmed, it
+// can have others confirmed with it. Nothing waits for that, and it affects only the cost.
+func (vs *viewServer) recordMarkerRequest(v *view, names span.Span, now clock.Time) {
+	if !v.unconfirmed.Overlaps(names) || !vs.canServe(v, now) {
+		return
+	}
+	v.markerRequestCount++
+	if v.markerRequestCount >= max(v.pageCount, policy.MinSampleCount) {
+		vs.confirmAhead(v, names.Start)
+	} else if names.IsPath() {
+		vs.confirmDirectory(v, names.Start)
+	}
+}
+
+// confirmDirectory confirms the markers that publish the same directory as path. Otherwise each would cost its own sync.
+func (vs *viewServer) confirmDirectory(v *view, path object.Path) {
+	directory, _ := vs.config.Markers.MatchPath(path)
+	markers := slices.DeleteFunc(v.snapshot.getMarkerVersions(v.unconfirmed.Intersect(span.OfPrefix(directory))), func(marker markerVersion) bool {
+		published, _ := vs.config.Markers.MatchPath(marker.Path)
+		return published != directory
+	})
+	if len(markers) > 1 { // else the owner's own call suffices
+		vs.network.CountEvent("directory_confirmed")
+		v.unconfirmed = v.unconfirmed.Subtract(span.Set{span.OfPrefix(directory)})
+		vs.confirmMarkers(markers, v.snapshot.date, func(error) {})
+	}
+}
+
+// confirmAhead confirms the markers of v from position on, and then from its start, and lists v again. The requests for
+// single directories have by now cost as many LISTs as that does.
+func (vs *viewServer) confirmAhead(v *view, position object.Path) {
+	vs.network.CountEvent("markers_confirmed_ahead")
+	later := v.unconfirmed.GetOverlapping(span.New(position, v.bounds.End))
+	later = later[:min(len(later), policy.MaxMarkersAhead)]
+	selected := slices.Clone(v.unconfirmed[:min(len(v.unconfirmed), policy.MaxMarkersAhead)-len(later)])
+	selected.AddAll(later)
+	v.unconfirmed, v.markerRequestCount = v.unconfirmed.Subtract(selected), 0
+	vs.confirmMarkers(v.snapshot.getMarkerVersions(selected), v.snapshot.date, func(err error) {
+		// A LIST that started at once would conflict with the last sync, whose time it knows only to within the drift.
+		vs.network.AfterFunc(vs.timing.Margin/16, func() {
+			if err == nil && v.snapshot != nil && v.update == nil && !v.isRetired {
+				vs.refreshView(v, scheduler.Demand{})
+			}
+		})
+	})
+}
