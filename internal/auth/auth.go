@@ -36,6 +36,8 @@ type Key struct {
 	Grants []Grant
 	// IsStrict makes every lookup and listing of the key strict.
 	IsStrict bool
+	// IsPeer means that another worker calls, with the peer secret. ID is then that of the client for which it calls, or empty.
+	IsPeer bool
 	// source is nil unless a RotatingKey can revoke the key.
 	source *RotatingKey
 }
@@ -44,6 +46,9 @@ type Key struct {
 func NewUnrestrictedKey(id, secret string) *Key {
 	return &Key{ID: id, Secret: secret, Grants: []Grant{{Access: Write}}}
 }
+
+// GetCaller returns the caller of a request that k has signed.
+func (k *Key) GetCaller() object.Caller { return object.Caller{KeyID: k.ID, IsStrict: k.IsStrict} }
 
 // Allows reports whether k has the given access to path. For a prefix, it reports access to everything under it.
 func (k *Key) Allows(access Access, path object.Path) bool {

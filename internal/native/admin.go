@@ -62,11 +62,11 @@ func ServeAtOwner[Response any](
 		return serve()
 	}
 	// A client with an outdated ring sets no relayBit. A peer retries instead, so that two workers with different rings do not loop.
-	if rpc.IsPeer(caller) && !IsRelayed(ctx) {
+	if caller.IsPeer && !IsRelayed(ctx) {
 		return response, object.ErrNotOwner
 	}
 	ctx = markRelayed(ctx)
-	err = relay.CallOwner(ctx, path, func(owner *Remote) (err error) {
+	err = relay.BindRelay(caller.GetCaller()).CallOwner(ctx, path, func(owner *Remote) (err error) {
 		if owner == nil {
 			response, err = serve()
 		} else {
@@ -80,7 +80,7 @@ func ServeAtOwner[Response any](
 // CallMethod makes a call that the worker added with RegisterMethod. The request is limited to rpc.MaxRequestSize.
 func CallMethod[Response any](ctx context.Context, remote *Remote, name string, request any) (response Response, err error) {
 	call := rpc.NewCall(methodAdmin | remote.methodBits)
-	call.Request = appendString(call.Request, name)
+	call.Request, call.KeyID = appendString(call.Request, name), remote.keyID
 	err = exchangeCBOR(call, request, &response, func() error { return remote.client.Call(ctx, rpc.BulkLane, call) })
 	return response, err
 }

@@ -19,6 +19,8 @@ type arguments struct {
 	Options    object.CopyOptions `cbor:"6,keyasint,omitzero"`
 	Parts      []object.Part      `cbor:"7,keyasint,omitzero"`
 	IsRemoval  bool               `cbor:"8,keyasint,omitzero"`
+	// KeyID is the rpc.Call.KeyID of a mutation, whose frame has no head.
+	KeyID string `cbor:"16,keyasint,omitzero"`
 	// ClusterID, Epoch and MemberDigest name the ring that the caller of GetRing already has.
 	ClusterID    string `cbor:"9,keyasint,omitzero"`
 	Epoch        uint64 `cbor:"10,keyasint,omitzero"`

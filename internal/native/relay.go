@@ -15,6 +15,8 @@ type Relay interface {
 	SyncPath(ctx context.Context, path object.Path, isRemoval bool) error
 	SyncPrefix(ctx context.Context, prefix object.Path) error
 	Peek(ctx context.Context, path object.Path) (version object.Fingerprint, isKnown bool, err error)
+	// BindRelay returns the Relay for the calls of caller.
+	BindRelay(caller object.Caller) Relay
 	// HoldsLeases returns false if the worker may have left the ring by which IsOwner answers.
 	HoldsLeases() bool
 	IsOwner(path object.Path) bool
@@ -54,10 +56,15 @@ func (s relayedService) Peek(ctx context.Context, path object.Path) (object.Fing
 }
 
 func (h *handler) getService(ctx context.Context) Service {
+	return h.getCallerService(ctx, object.Caller{})
+}
+
+func (h *handler) getCallerService(ctx context.Context, caller object.Caller) Service {
+	service := BindService(h.config.Service, caller)
 	if IsRelayed(ctx) {
-		return relayedService{h.config.Service, h.config.Relay}
+		return relayedService{service, h.config.Relay.BindRelay(caller)}
 	}
-	return h.config.Service
+	return service
 }
 
 // NewRelayed returns a Remote on the same connections, whose worker passes calls on to their owner.

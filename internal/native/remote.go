@@ -17,8 +17,10 @@ const maxSmallPageKeys = 100
 // Remote is the Service of another process. It connects on demand. Its errors are the worker's, ctx.Err(),
 // rpc.ErrDisconnected or rpc.ErrOverloaded. A mutation returns object.ErrInternal if its outcome is unknown.
 type Remote struct {
-	client           *rpc.Client
-	methodBits       uint8
+	client     *rpc.Client
+	methodBits uint8
+	// keyID is the access key for which a peer makes the calls whose arguments name no caller.
+	keyID            string
 	largeReadCount   atomic.Int32
 	recentAttributes atomic.Pointer[object.Attributes]
 }
@@ -32,6 +34,17 @@ func NewRemote(address string, config rpc.DialConfig) *Remote {
 
 // WrapClient returns the Service that client reaches.
 func WrapClient(client *rpc.Client) *Remote { return &Remote{client: client} }
+
+// ForCaller implements CallerService.
+func (r *Remote) ForCaller(caller object.Caller) Service { return r.ChargeTo(caller) }
+
+// ChargeTo returns a Remote on the same connections for the calls of caller. A nil r gives nil.
+func (r *Remote) ChargeTo(caller object.Caller) *Remote {
+	if r == nil || caller.KeyID == "" {
+		return r
+	}
+	return &Remote{client: r.client, methodBits: r.methodBits, keyID: caller.KeyID}
+}
 
 // Close fails the calls in flight, except mutations that the worker has accepted.
 func (r *Remote) Close() { r.client.Close() }

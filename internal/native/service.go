@@ -35,6 +35,19 @@ type Service interface {
 	object.Catalog
 }
 
+// A CallerService is a Service that can charge to a caller the calls whose arguments name none.
+type CallerService interface {
+	ForCaller(caller object.Caller) Service
+}
+
+// BindService returns the Service for the calls of caller, which is service itself unless it is a CallerService.
+func BindService(service Service, caller object.Caller) Service {
+	if binder, ok := service.(CallerService); ok && caller.KeyID != "" {
+		return binder.ForCaller(caller)
+	}
+	return service
+}
+
 // ReadService serves metadata and bytes of objects.
 type ReadService interface {
 	// Stat goes to the owner of the path. It returns object.ErrNotFound for an absent path.

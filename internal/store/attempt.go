@@ -32,12 +32,12 @@ type call struct {
 	admissions chan error
 }
 
-func (c *Client) newCall(ctx context.Context, op operation, kind scheduler.Kind, path object.Path) *call {
+func (c *Client) newCall(op operation, kind scheduler.Kind, path object.Path) *call {
 	created := &call{Request: scheduler.Request{Path: path, Kind: kind}, operation: op}
 	if !c.config.IsUnlimited {
 		created.scheduler, created.admissions = c.scheduler, make(chan error, 1)
 		created.OnAdmit = func(err error) { created.admissions <- err }
-		applyRequestHandle(ctx, c.scheduler, &created.Request)
+		c.applyRequestHandle(&created.Request)
 	}
 	return created
 }

@@ -66,6 +66,14 @@ type Config struct {
 // Client is an object.Backend over an S3 endpoint. A mutation is sent once: object.ErrInternal means that its outcome
 // is unknown, and any other error proves that it was not applied.
 type Client struct {
+	*clientState
+	// A request is under handle or, if that is nil, a foreground request of caller.
+	handle *RequestHandle
+	caller object.Caller
+}
+
+// clientState is what the Clients of all callers and handles share.
+type clientState struct {
 	config      Config
 	sdk         *s3.Client
 	direct      directSender
@@ -167,12 +175,12 @@ func newClient(settings Config, options s3.Options, transport *http.Transport, p
 		validated.next = strictTransport{pool}
 	}
 	options.HTTPClient = smithyhttp.ClientDoFunc(validated.RoundTrip) // follows no redirect
-	return &Client{
+	return &Client{clientState: &clientState{
 		config: settings, sdk: s3.New(options), direct: directSender{options, validated}, pool: pool,
 		regions: options.EndpointResolverV2.(*regionResolver), signer: options.HTTPSignerV4.(*skewSigner), transport: transport,
 		credentials: options.Credentials.(*credentialsProvider), retryBudget: newRetryBudget(), unquotesETags: new(atomic.Bool),
 		scheduler: scheduler.New(systemHost{}, settings.MaxQueueLength),
-	}
+	}}
 }
 
 // NewControlClient returns a client of the same store with its own connections, no scheduler and no retries.

@@ -124,7 +124,7 @@ func newGetRequest(options object.GetOptions) *http.Request {
 }
 
 func (b *resumingBody) open(options object.GetOptions) (result object.GetResult, timing Timing, err error) {
-	pending := b.client.newCall(b.ctx, operationGet, scheduler.KindGet, b.path)
+	pending := b.client.newCall(operationGet, scheduler.KindGet, b.path)
 	pending.IsResumption = b.reservation != nil
 	if options.Conditions.IfMatch != "" && options.Range.IsSet { // whoever knows the version asks for bytes that exist
 		pending.BodySize = max(options.Range.Length, 0)

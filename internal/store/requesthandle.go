@@ -1,14 +1,13 @@
 package store
 
 import (
-	"context"
 	"sync"
 
-	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
 )
 
-// RequestHandle is the scheduler.Handle of the store requests of a context, which all use one Client. Unlike the end of the
+// RequestHandle is the scheduler.Handle of the store requests of Client.WithRequestHandle. Unlike the end of their
 // context, Cancel lets an attempt that was sent finish: the store does that work anyway, and aborting the attempt
 // would close its connection.
 type RequestHandle struct {
@@ -22,18 +21,14 @@ type RequestHandle struct {
 // NewRequestHandle returns a RequestHandle with the given demand.
 func NewRequestHandle(demand scheduler.Demand) *RequestHandle { return &RequestHandle{demand: demand} }
 
-type requestHandleKey struct{}
-
-// WithRequestHandle returns a context whose store requests handle controls. Without one, or with nil, each is a foreground
-// request of the context's access key.
-func WithRequestHandle(ctx context.Context, handle *RequestHandle) context.Context {
-	return context.WithValue(ctx, requestHandleKey{}, handle)
+// WithRequestHandle returns a Client whose requests handle controls. It shares the connections and the scheduler of c.
+func (c *Client) WithRequestHandle(handle *RequestHandle) *Client {
+	return &Client{clientState: c.clientState, handle: handle, caller: c.caller}
 }
 
-// GetRequestHandle returns the RequestHandle of ctx, or nil.
-func GetRequestHandle(ctx context.Context) *RequestHandle {
-	handle, _ := ctx.Value(requestHandleKey{}).(*RequestHandle)
-	return handle
+// ForCaller returns a Client whose requests are charged to caller. It shares the connections and the scheduler of c.
+func (c *Client) ForCaller(caller object.Caller) *Client {
+	return &Client{clientState: c.clientState, caller: caller}
 }
 
 // Cancel implements scheduler.Handle.
@@ -56,11 +51,11 @@ func (h *RequestHandle) SetDemand(demand scheduler.Demand) {
 	}
 }
 
-// applyRequestHandle sets the demand of a request that has not been submitted, and puts it under the RequestHandle of ctx.
-func applyRequestHandle(ctx context.Context, owner *scheduler.Scheduler, request *scheduler.Request) {
-	h := GetRequestHandle(ctx)
+// applyRequestHandle sets the demand of a request that has not been submitted, and puts it under the handle of c.
+func (c *Client) applyRequestHandle(request *scheduler.Request) {
+	h, owner := c.handle, c.scheduler
 	if h == nil {
-		request.Demand.AccessKeyID = auth.GetKeyID(ctx)
+		request.Demand.AccessKeyID = c.caller.KeyID
 		return
 	}
 	h.mutex.Lock()

@@ -58,7 +58,7 @@ func (c *Client) canRetry(ctx context.Context, failed *attempt, failedCount int)
 }
 
 func (c *Client) sendRead(ctx context.Context, op operation, path object.Path, send func(*attempt) error) (clock.Time, error) {
-	return c.sendReadCall(ctx, c.newCall(ctx, op, op.getKind(), path), send)
+	return c.sendReadCall(ctx, c.newCall(op, op.getKind(), path), send)
 }
 
 // sendReadCall sends an idempotent request until the store gives a definite answer, and returns the start of the last attempt.

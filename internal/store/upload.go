@@ -114,7 +114,7 @@ func (c *Client) sendBody(
 	if body.Size <= MaxSmallBodySize {
 		kind = scheduler.KindWrite
 	}
-	err = c.sendMutationCall(ctx, c.newCall(ctx, op, kind, path), mutationTimeout, func(current *attempt) error {
+	err = c.sendMutationCall(ctx, c.newCall(op, kind, path), mutationTimeout, func(current *attempt) error {
 		reader := &uploadReader{current: current, source: body.Reader, remaining: body.Size}
 		request.ContentLength = body.Size
 		if body.GetCRC32 != nil {

@@ -30,7 +30,7 @@ var errMissingResult = errors.New("the response has no result")
 func (c *Client) sendMutation(
 	ctx context.Context, op operation, path object.Path, timeout time.Duration, send func(*attempt) error,
 ) error {
-	return c.sendMutationCall(ctx, c.newCall(ctx, op, op.getKind(), path), timeout, send)
+	return c.sendMutationCall(ctx, c.newCall(op, op.getKind(), path), timeout, send)
 }
 
 // sendMutationCall sends one attempt. An attempt that never had a connection was not applied.

@@ -22,6 +22,11 @@ type hiddenStore struct {
 	control object.Path
 }
 
+func (s hiddenStore) forCaller(caller object.Caller) hiddenStore {
+	s.client = s.client.ForCaller(caller)
+	return s
+}
+
 // resolvePath removes empty, "." and ".." segments, as a store on a file system or behind a proxy can.
 func resolvePath(path object.Path) object.Path {
 	resolved := slashpath.Clean(string(path))
@@ -101,38 +106,40 @@ func (s hiddenStore) Inspect(ctx context.Context, path object.Path) (object.Deta
 }
 
 func (s hiddenStore) Get(ctx context.Context, path object.Path, options object.GetOptions) (object.GetResult, error) {
-	result, _, err := s.ObserveGet(ctx, path, options)
+	result, _, err := s.ObserveGet(ctx, nil, path, options)
 	return result, err
 }
 
-func (s hiddenStore) ObserveHead(ctx context.Context, path object.Path) (object.Info, store.Timing, error) {
+func (s hiddenStore) ObserveHead(ctx context.Context, handle *store.RequestHandle, path object.Path) (object.Info, store.Timing, error) {
 	if err := s.checkObjects(ctx, path); err != nil {
 		return object.Info{}, store.Timing{}, err
 	}
-	return s.client.ObserveHead(ctx, path)
+	return s.client.WithRequestHandle(handle).ObserveHead(ctx, path)
 }
 
 func (s hiddenStore) ObserveGet(
-	ctx context.Context, path object.Path, options object.GetOptions,
+	ctx context.Context, handle *store.RequestHandle, path object.Path, options object.GetOptions,
 ) (object.GetResult, store.Timing, error) {
 	if err := s.checkObjects(ctx, path); err != nil {
 		return object.GetResult{}, store.Timing{}, err
 	}
-	return s.client.ObserveGet(ctx, path, options)
+	return s.client.WithRequestHandle(handle).ObserveGet(ctx, path, options)
 }
 
 func (s hiddenStore) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
-	page, _, err := s.ObserveList(ctx, request)
+	page, _, err := s.ObserveList(ctx, nil, request)
 	return page, err
 }
 
-func (s hiddenStore) ObserveList(ctx context.Context, request object.ListRequest) (object.ListPage, store.Timing, error) {
+func (s hiddenStore) ObserveList(
+	ctx context.Context, handle *store.RequestHandle, request object.ListRequest,
+) (object.ListPage, store.Timing, error) {
 	if err := checkOutside(s.control, request.Prefix); err != nil {
 		return object.ListPage{}, store.Timing{}, err
 	}
 	var timing store.Timing
 	page, err := store.ListCurrent(ctx, request, func(ctx context.Context, request object.ListRequest) (page object.ListPage, err error) {
-		page, timing, err = s.client.ObserveList(ctx, request)
+		page, timing, err = s.client.WithRequestHandle(handle).ObserveList(ctx, request)
 		return page, err
 	})
 	if err != nil || (!s.control.HasPrefix(request.Prefix) && !bytes.Contains(page.Entries, []byte(object.TrashDirectory))) {

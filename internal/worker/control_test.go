@@ -29,8 +29,8 @@ func TestControlPrefixAndTrashAreHidden(t *testing.T) {
 	} {
 		errs, source := map[string]error{}, object.CopySource{Path: path}
 		_, errs["Head"] = hidden.Head(ctx, path)
-		_, _, errs["ObserveHead"] = hidden.ObserveHead(ctx, path)
-		_, _, errs["ObserveGet"] = hidden.ObserveGet(ctx, path, object.GetOptions{})
+		_, _, errs["ObserveHead"] = hidden.ObserveHead(ctx, nil, path)
+		_, _, errs["ObserveGet"] = hidden.ObserveGet(ctx, nil, path, object.GetOptions{})
 		_, errs["List"] = hidden.List(ctx, object.ListRequest{Prefix: path[:len(path)-1], MaxKeys: 1})
 		_, errs["Put"] = hidden.Put(ctx, path, object.Body{Reader: strings.NewReader("a"), Size: 1}, object.PutOptions{})
 		_, errs["Copy from"] = hidden.Copy(ctx, "shared/copy", source, object.CopyOptions{})
@@ -88,7 +88,7 @@ func TestControlObjectsOfOtherClustersAreDenied(t *testing.T) {
 	for path, expected := range expectedErrors {
 		errs := map[string]error{}
 		var result object.GetResult
-		if result, _, errs["ObserveGet"] = hidden.ObserveGet(ctx, path, object.GetOptions{}); result.Body != nil {
+		if result, _, errs["ObserveGet"] = hidden.ObserveGet(ctx, nil, path, object.GetOptions{}); result.Body != nil {
 			result.Body.Close()
 		}
 		_, errs["Copy from"] = hidden.Copy(ctx, "other/copy", object.CopySource{Path: path}, object.CopyOptions{})

@@ -68,15 +68,6 @@ type worker struct {
 	s3Server               *s3server.Server
 }
 
-// service is the worker's native.Service.
-type service struct {
-	native.ReadService
-	native.CachedService
-	native.MetadataService
-	object.Writer
-	object.Catalog
-}
-
 // Run runs a worker until ctx ends, and then drains it.
 func Run(ctx context.Context, config Config) error {
 	for {
@@ -202,14 +193,14 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 		IsOwner: w.router.IsOwner, Logger: config.Logger,
 	})
 	w.closers = append(w.closers, w.trash.Close)
-	writer, err := writethrough.New(writethrough.Config{
-		Store: visible, Metadata: routedMetadata{w.router, w}, Capabilities: w.capabilities,
+	writerConfig := writethrough.Config{
+		Capabilities:   w.capabilities,
 		SpoolDirectory: filepath.Join(config.DataDirectory, "spool"), SpoolMemoryLimit: w.budget.spool,
 		AllowsUnconditionalWrites: config.AllowsUnconditionalWrites, Trash: w.trash, ProofMemoryLimit: w.budget.proofs,
-		Admit: func(ctx context.Context, path object.Path, run func(context.Context) (object.ETag, error)) (object.ETag, error) {
-			return admission.Run(ctx, w.admission, admission.KindWrite, path, run)
-		},
-	})
+		Bind: w.bindWriter,
+	}
+	w.bindWriter(&writerConfig, object.Caller{})
+	writer, err := writethrough.New(writerConfig)
 	if err != nil {
 		return err
 	}
@@ -237,8 +228,8 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 			MemoryLimit: w.budget.metadata, StorePageSize: object.StorePageSize, ListingsOmitKeys: w.capabilities.HidesKeysUnderObjects,
 		},
 		Document: w.document, Store: w.store,
-		Observe: func(ctx context.Context, path object.Path, hint *scheduler.ObserveHint) (scheduler.ObserveResult, error) {
-			return w.reads.Observe(ctx, path, hint)
+		Observe: func(ctx context.Context, handle *store.RequestHandle, path object.Path, hint *scheduler.ObserveHint) (scheduler.ObserveResult, error) {
+			return w.reads.Observe(ctx, handle, path, hint)
 		},
 		List: visible.ObserveList, GetEstimate: w.store.GetEstimate, Admission: w.admission,
 		Send: messenger.Send,
@@ -260,7 +251,10 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	w.closers = append(w.closers, w.cache.Close, w.router.Close, w.mover.Close, messenger.Close, w.reads.Close, w.runtime.Close)
 	cluster := writethrough.Cluster{Router: w.router, Local: writer}
 	guarded := readguard.NewOwner(cluster, w.reads, w.budget.guard/2)
-	*local = service{guarded, guarded, w.reads.WrapMetadata(w.runtime), writer, visible}
+	*local = service{
+		ReadService: guarded, CachedService: guarded, MetadataService: w.reads.WrapMetadata(w.runtime), Writer: writer, Catalog: visible,
+		worker: w, writer: writer,
+	}
 	w.nativeServer = native.NewServer(native.ServerConfig{
 		Service: local, Cached: local, TryList: w.runtime.TryList, Relay: w.router, Keys: config.Keys,
 		PeerSecret: dial.Secret, Cluster: identity, DirectoryID: w.self.DirectoryID, TLS: config.ServerTLS,
@@ -295,21 +289,6 @@ func (w *worker) disconnectDepartedPeers(messenger *rpc.Messenger, previous, cur
 			})
 		}
 	}
-}
-
-// routedMetadata gives write-through the owner of a path, wherever it is.
-type routedMetadata struct {
-	*router.Router
-	worker *worker
-}
-
-// GuessVersion fails unless this worker owns path. A mutation runs at its path's owner.
-func (m routedMetadata) GuessVersion(ctx context.Context, path object.Path) (object.Fingerprint, error) {
-	return m.worker.runtime.GuessVersion(ctx, path)
-}
-
-func (m routedMetadata) Sync(ctx context.Context, path object.Path, isRemoval bool) error {
-	return m.SyncPath(ctx, path, isRemoval)
 }
 
 func (w *worker) serve(ctx context.Context) error {

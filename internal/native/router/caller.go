@@ -20,6 +20,14 @@ func (r *Router) BindCaller(caller object.Caller, reader *native.Reader) object.
 	return bound
 }
 
+// BindRelay implements native.Relay.
+func (r *Router) BindRelay(caller object.Caller) native.Relay { return r.ForCaller(caller) }
+
+// bindService returns the service of worker for the calls of r whose arguments name no caller.
+func (r *Router) bindService(worker *target) native.Service {
+	return native.BindService(worker.service, r.caller)
+}
+
 // IsStrict reports whether the lookups and listings of r are strict, by its caller or by its access key.
 func (r *Router) IsStrict() bool { return r.caller.IsStrict }
 

@@ -55,18 +55,18 @@ func (r *Router) Sync(ctx context.Context, path object.Path) error {
 
 // SyncPath is native.MetadataService.Sync on the owner of path.
 func (r *Router) SyncPath(ctx context.Context, path object.Path, isRemoval bool) error {
-	return r.callOwner(ctx, path.Hash(), func(worker *target) error { return worker.service.Sync(ctx, path, isRemoval) })
+	return r.callOwner(ctx, path.Hash(), func(worker *target) error { return r.bindService(worker).Sync(ctx, path, isRemoval) })
 }
 
 // SyncPrefix implements object.Syncer.
 func (r *Router) SyncPrefix(ctx context.Context, prefix object.Path) error {
-	return r.callOwner(ctx, prefix.Hash(), func(worker *target) error { return worker.service.SyncPrefix(ctx, prefix) })
+	return r.callOwner(ctx, prefix.Hash(), func(worker *target) error { return r.bindService(worker).SyncPrefix(ctx, prefix) })
 }
 
 // Peek is native.MetadataService.Peek on the owner of path.
 func (r *Router) Peek(ctx context.Context, path object.Path) (version object.Fingerprint, isKnown bool, err error) {
 	err = r.callOwner(ctx, path.Hash(), func(worker *target) (err error) {
-		version, isKnown, err = worker.service.Peek(ctx, path)
+		version, isKnown, err = r.bindService(worker).Peek(ctx, path)
 		return err
 	})
 	return version, isKnown, err

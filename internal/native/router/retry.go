@@ -122,7 +122,7 @@ func (r *Router) CallOwner(ctx context.Context, path object.Path, call func(remo
 		if worker.remote == nil && !r.HoldsLeases() {
 			return object.ErrNotOwner
 		}
-		return call(worker.remote)
+		return call(worker.remote.ChargeTo(r.caller))
 	})
 }
 
@@ -133,13 +133,13 @@ func (r *Router) callAny(
 	ctx context.Context, hash uint64, isLocalFirst bool, rewind func() bool, call func(service native.Service) error,
 ) error {
 	if isLocalFirst && r.local != nil {
-		return hideRoutingError(call(r.local.Service))
+		return hideRoutingError(call(native.BindService(r.local.Service, r.caller)))
 	}
 	for state := (retrier{}); ; {
 		routes := r.table.Load()
 		worker, err := r.selectAny(routes, hash, state.failureCount), error(errEmptyRing)
 		if worker != nil {
-			if err = call(worker.service); err == nil {
+			if err = call(r.bindService(worker)); err == nil {
 				return nil
 			}
 		}

@@ -1,14 +1,12 @@
 package rpc
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
 
-	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -84,8 +82,7 @@ func (c *Client) Call(ctx context.Context, lane Lane, call *Call) error {
 // CallAhead is Call without the wait for a turn. It is for the few calls on which the waiting ones depend.
 func (c *Client) CallAhead(ctx context.Context, lane Lane, call *Call) error {
 	if c.config.KeyID == "" && len(call.Request) <= MaxInlineRequestSize {
-		keyID := cmp.Or(call.KeyID, auth.GetKeyID(ctx))
-		call.KeyID = keyID[:min(len(keyID), maxRequestHeadSize)]
+		call.KeyID = call.KeyID[:min(len(call.KeyID), maxRequestHeadSize)]
 	} else {
 		call.KeyID = ""
 	}

@@ -81,7 +81,7 @@ func checkVersion(side string, hello []byte) error {
 }
 
 // peerKey is the identity of a connection that proved the peer secret.
-var peerKey = auth.NewUnrestrictedKey("", "")
+var peerKey = &auth.Key{IsPeer: true, Grants: []auth.Grant{{Access: auth.Write}}}
 
 func newHello(argument byte) []byte {
 	hello := make([]byte, helloSize)

@@ -57,7 +57,7 @@ func (testHandler) Serve(ctx context.Context, request *rpc.Request, reply *rpc.R
 	case request.Method == methodFail:
 		return object.ErrNotFound.Withf("key %s is absent", request.Payload)
 	case request.Method == methodGetKeyID:
-		reply.Data = []byte(auth.GetKeyID(ctx))
+		reply.Data = []byte(request.Caller.ID)
 	case request.Method == methodLarge:
 		reply.Data = largeData
 	case request.Body != nil:
@@ -83,7 +83,12 @@ func newClient(t testing.TB, address string, config rpc.DialConfig) *rpc.Client 
 }
 
 func callMethod(ctx context.Context, client *rpc.Client, method uint8, payload []byte) error {
+	return callForKey(ctx, client, "", method, payload)
+}
+
+func callForKey(ctx context.Context, client *rpc.Client, keyID string, method uint8, payload []byte) error {
 	call := rpc.NewCall(method)
+	call.KeyID = keyID
 	defer call.Release()
 	call.Request = append(call.Request, payload...)
 	if err := client.Call(ctx, rpc.SmallLane, call); err != nil {
@@ -191,13 +196,13 @@ func TestSheddingAndCancellation(t *testing.T) {
 
 func TestOnlyAPeerCallsOnBehalfOfAnotherKey(t *testing.T) {
 	_, address := startServer(t, rpc.ServerConfig{})
-	ctx := auth.WithKeyID(t.Context(), "tenant")
+	ctx := t.Context()
 	for expected, config := range map[string]rpc.DialConfig{"tenant": peer, user.KeyID: user} {
 		client := newClient(t, address, config)
 		// callMethod expects the response to equal the payload.
-		check(t, callMethod(ctx, client, methodGetKeyID, []byte(expected)))
-		check(t, callMethod(ctx, client, methodEchoInline, make([]byte, rpc.MaxInlineRequestSize)))
-		check(t, callMethod(ctx, client, methodEcho, largeData))
+		check(t, callForKey(ctx, client, "tenant", methodGetKeyID, []byte(expected)))
+		check(t, callForKey(ctx, client, "tenant", methodEchoInline, make([]byte, rpc.MaxInlineRequestSize)))
+		check(t, callForKey(ctx, client, "tenant", methodEcho, largeData))
 	}
 }
 

@@ -47,8 +47,6 @@ type Request struct {
 	Now clock.Time
 	// IsFirst and IsLast give the position of the request among those that arrived in one read.
 	IsFirst, IsLast bool
-	// KeyID is the ID of Caller or, for a peer, its Call.KeyID. Only Handler.Serve gets it.
-	KeyID string
 	// Body is nil unless the call is a stream. The first Read tells the client to send it.
 	Body Body
 	// AfterReply, if Handler.Serve sets it, runs once the response has been written.
@@ -56,10 +54,14 @@ type Request struct {
 }
 
 // IsFromPeer reports whether the caller proved the peer secret.
-func (r *Request) IsFromPeer() bool { return IsPeer(r.Caller) }
+func (r *Request) IsFromPeer() bool { return r.Caller.IsPeer }
 
-// IsPeer is IsFromPeer for a Request.Caller.
-func IsPeer(caller *auth.Key) bool { return caller == peerKey }
+// SetForwardedKeyID names the access key for which a peer makes the call. It ignores that of a client.
+func (r *Request) SetForwardedKeyID(keyID string) {
+	if r.IsFromPeer() && keyID != "" {
+		r.Caller = &auth.Key{ID: keyID, IsPeer: true, Grants: r.Caller.Grants}
+	}
+}
 
 // Reply is a successful response.
 type Reply struct {

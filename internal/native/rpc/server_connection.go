@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/system/descriptors"
 )
@@ -265,12 +264,13 @@ func (c *serverConnection) startCall(frame header, head, payload []byte, body *r
 		c.shedCall(frame)
 		return false
 	}
-	ctx, cancel := context.WithCancel(auth.WithKeyID(context.Background(), keyID))
+	ctx, cancel := context.WithCancel(context.Background())
 	c.cancels[frame.callID] = cancel
 	c.mutex.Unlock()
 	server.sweeper.add(c)
 
-	request := &Request{Caller: c.request.Caller, KeyID: keyID, Method: frame.method, Payload: payload, Now: c.request.Now}
+	request := &Request{Caller: c.request.Caller, Method: frame.method, Payload: payload, Now: c.request.Now}
+	request.SetForwardedKeyID(keyID)
 	if body != nil {
 		request.Body, body.cancelled = body, ctx.Done()
 	}

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 )
 
@@ -21,7 +20,7 @@ func TestOneAccessKeyCannotTakeEveryCall(t *testing.T) {
 	}
 	waitUntil(t, "each call is held or shed", func() bool { stats := server.GetStats(); return stats.InFlight+stats.ShedCalls == limit })
 	relay := newClient(t, address, peer)
-	if err := callMethod(auth.WithKeyID(ctx, user.KeyID), relay, methodEcho, nil); !errors.Is(err, rpc.ErrOverloaded) {
+	if err := callForKey(ctx, relay, user.KeyID, methodEcho, nil); !errors.Is(err, rpc.ErrOverloaded) {
 		t.Errorf("a forwarded call of the same key returned %v, expected ErrOverloaded", err)
 	}
 	check(t, callMethod(ctx, newClient(t, address, otherUser), methodEcho, nil))

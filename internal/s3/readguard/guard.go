@@ -44,9 +44,20 @@ type Cluster interface {
 	Delete(ctx context.Context, path object.Path, options object.MutationOptions) error
 }
 
+// A CallerCluster is a Cluster that can charge its requests to a caller.
+type CallerCluster interface {
+	ChargeTo(caller object.Caller) Cluster
+}
+
 // Guard is safe for concurrent use. A nil Guard admits every read.
 type Guard struct {
-	cluster    Cluster
+	*guardState
+	cluster Cluster
+	caller  object.Caller
+}
+
+// guardState is what the Guards of all callers share.
+type guardState struct {
 	localOwner *Owner
 	// endpointID is random and not 0, so it differs after a restart.
 	endpointID     uint32
@@ -59,12 +70,22 @@ type Guard struct {
 
 // New returns a Guard whose records take memoryLimit bytes. localOwner is nil outside a worker.
 func New(cluster Cluster, localOwner *Owner, memoryLimit int64) *Guard {
-	return &Guard{
-		cluster: cluster, localOwner: localOwner, endpointID: rand.Uint32() | 1,
+	return &Guard{cluster: cluster, guardState: &guardState{
+		localOwner: localOwner, endpointID: rand.Uint32() | 1,
 		table: newTable(memoryLimit / 2), listings: newListingTable(memoryLimit / 4),
 		pages:   readhistory.NewListings(memoryLimit/4, retention),
 		uploads: uploadTable{parts: recentmap.New[uint64, copiedPart](recentUploadCount)},
+	}}
+}
+
+// ForCaller returns the Guard whose requests are charged to caller. It shares the records of g.
+func (g *Guard) ForCaller(caller object.Caller) *Guard {
+	if g != nil {
+		if cluster, ok := g.cluster.(CallerCluster); ok {
+			return &Guard{g.guardState, cluster.ChargeTo(caller), caller}
+		}
 	}
+	return g
 }
 
 // Request says who asks for which path, and when.

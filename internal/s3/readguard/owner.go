@@ -32,7 +32,11 @@ type Owner struct {
 
 // NewOwner returns an Owner whose records take memoryLimit bytes.
 func NewOwner(cluster Cluster, reads Reads, memoryLimit int64) *Owner {
-	return &Owner{Reads: reads, guard: &Guard{cluster: cluster, table: newTable(memoryLimit)}}
+	return &Owner{Reads: reads, guard: &Guard{guardState: &guardState{table: newTable(memoryLimit)}, cluster: cluster}}
+}
+
+func (o *Owner) forCaller(caller object.Caller) *Owner {
+	return &Owner{o.Reads, o.guard.ForCaller(caller)}
 }
 
 // newOwnerRequest returns the Request of reader, as if all of its requests used one old connection.
@@ -159,7 +163,7 @@ func (o *Owner) Register(server *native.Server) {
 		if err := native.AuthorizeObject(caller, access, query.Path); err != nil {
 			return mutationAnswer{}, err
 		}
-		answer := func() (mutationAnswer, error) { return o.answerQuery(ctx, &query) }
+		answer := func() (mutationAnswer, error) { return o.forCaller(caller.GetCaller()).answerQuery(ctx, &query) }
 		if query.IsForSuccessor {
 			return answer()
 		}
@@ -200,7 +204,7 @@ func (g *Guard) askOwner(ctx context.Context, request *Request, shown *record, k
 	var answer mutationAnswer
 	err := g.cluster.CallOwner(ctx, request.Path, func(remote *native.Remote) (err error) {
 		if remote == nil {
-			answer, err = g.localOwner.answerQuery(ctx, &query)
+			answer, err = g.localOwner.forCaller(g.caller).answerQuery(ctx, &query)
 		} else {
 			answer, err = native.CallMethod[mutationAnswer](ctx, remote, mutationCall, query)
 		}

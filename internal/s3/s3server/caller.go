@@ -5,27 +5,34 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/s3/readguard"
 )
 
-// boundBackend is the backend for the requests of one access key on one connection.
-type boundBackend struct {
-	object.Backend
-	keyID string
+// binding serves the requests of one caller on one connection.
+type binding struct {
+	keyID   string
+	backend object.Backend
+	// syncer and guard are nil if the backend has no cache.
+	syncer object.Syncer
+	guard  *readguard.Guard
 }
 
-// bindBackend allocates only for the first request of caller on the connection.
-func (h *handler) bindBackend(caller object.Caller) object.Backend {
-	bound := &h.backends[0]
+// bindCaller allocates only for the first request of caller on the connection.
+func (h *handler) bindCaller(caller object.Caller) *binding {
+	slot := &h.bindings[0]
 	if caller.IsStrict {
-		bound = &h.backends[1]
+		slot = &h.bindings[1]
 	}
-	if bound.Backend == nil || bound.keyID != caller.KeyID {
-		*bound = boundBackend{h.server.config.Backend, caller.KeyID}
-		if binder, hasCache := bound.Backend.(native.CallerBinder); hasCache {
-			bound.Backend = binder.BindCaller(caller, &h.info.reader)
+	if *slot == nil || (*slot).keyID != caller.KeyID {
+		config := &h.server.config
+		bound := &binding{keyID: caller.KeyID, backend: config.Backend, guard: config.Guard.ForCaller(caller)}
+		if binder, hasCache := config.Backend.(native.CallerBinder); hasCache {
+			bound.backend = binder.BindCaller(caller, &h.info.reader)
 		}
+		bound.syncer, _ = bound.backend.(object.Syncer)
+		*slot = bound
 	}
-	return bound.Backend
+	return *slot
 }
 
 // getCaller returns the caller of an authenticated request. In a mutation, Cache-Control is an attribute of the object.

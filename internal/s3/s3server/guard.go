@@ -29,19 +29,19 @@ func (c *call) classifyGet(options *object.GetOptions) readguard.Kind {
 // startRead returns the guard's request for a HEAD or a GET, and describes the client to the owner of path.
 func (c *call) startRead(path object.Path, kind readguard.Kind, selected object.Range) readguard.Request {
 	request := c.newGuardRequest(path)
-	c.connectionInfo.reader = c.server.config.Guard.NewReader(&request, kind, selected)
+	c.connectionInfo.reader = c.guard.NewReader(&request, kind, selected)
 	return request
 }
 
 func (c *call) recordListing(listing *object.ListRequest, page *object.ListPage) {
 	request := c.newGuardRequest(listing.Prefix)
 	request.Now = time.Now()
-	c.server.config.Guard.NoteListing(&request, listing, page)
+	c.guard.NoteListing(&request, listing, page)
 }
 
 // admitDelete returns the function that deletes path, or the guard's refusal.
 func (c *call) admitDelete(path object.Path, conditions object.WriteConditions) (func(context.Context) error, error) {
-	if guard := c.server.config.Guard; guard != nil && conditions == (object.WriteConditions{}) {
+	if guard := c.guard; guard != nil && conditions == (object.WriteConditions{}) {
 		deletion, err := guard.AdmitDelete(c.ctx, new(c.newGuardRequest(path)))
 		return func(ctx context.Context) error { return deletion.Run(ctx, c) }, err
 	}
@@ -53,7 +53,7 @@ func (c *call) admitDelete(path object.Path, conditions object.WriteConditions) 
 // finishWrite ends the client's read of path if err, the result of a write of path, is nil. It returns err.
 func (c *call) finishWrite(path object.Path, etag object.ETag, err error) error {
 	if err == nil {
-		c.server.config.Guard.FinishWrite(c.ctx, new(c.newGuardRequest(path)), etag)
+		c.guard.FinishWrite(c.ctx, new(c.newGuardRequest(path)), etag)
 	}
 	return err
 }

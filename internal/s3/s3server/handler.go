@@ -33,8 +33,8 @@ type handler struct {
 	isCounted, isAuthenticated bool
 	// contexts are immutable and created on first use, so a request allocates none.
 	contexts [OperationCount]*operationContext
-	// backends holds the bound backend of the last cached request, and that of the last strict one.
-	backends [2]boundBackend
+	// bindings holds the binding of the last cached request, and that of the last strict one.
+	bindings [2]*binding
 }
 
 // connectionInfo describes the connection of a request.
@@ -70,16 +70,11 @@ type operationContext struct {
 	context.Context
 	connection *http1.Connection
 	operation  Operation
-	// keyID is a string, which is converted once so that Value does not allocate.
-	keyID any
 }
 
 func (c *operationContext) Value(key any) any {
-	switch key.(type) {
-	case operationKey:
+	if key == (operationKey{}) {
 		return c.operation
-	case auth.KeyIDContextKey:
-		return c.keyID
 	}
 	return c.Context.Value(key)
 }
@@ -94,8 +89,8 @@ func (c *operationContext) Err() error {
 
 // call is the state of one request. It is pooled for its buffers.
 type call struct {
-	server  *Server
-	backend object.Backend
+	server *Server
+	*binding
 	// statistics belongs to the call because the pool keeps a call on one core, and a connection moves between cores.
 	statistics *statistics
 	verifier   s3api.Verifier
@@ -225,10 +220,10 @@ func (h *handler) runCall(c *call) (err error) {
 	if err := c.checkHeaders(definition.access == auth.Write); err != nil {
 		return err
 	}
-	if cached := h.contexts[c.operation]; cached == nil || cached.keyID.(string) != c.identity.Key.ID {
-		h.contexts[c.operation] = &operationContext{h.connection.Context(), h.connection, c.operation, c.identity.Key.ID}
+	if h.contexts[c.operation] == nil {
+		h.contexts[c.operation] = &operationContext{h.connection.Context(), h.connection, c.operation}
 	}
-	c.backend = h.bindBackend(c.getCaller())
+	c.binding = h.bindCaller(c.getCaller())
 	c.ctx = h.contexts[c.operation]
 	if definition.access == auth.Write {
 		if !descriptors.CanStartWrite(h.connection.GetRaw()) {

@@ -34,8 +34,8 @@ func TestOneAccessKeyCannotTakeEveryRequest(t *testing.T) {
 	isDecided := make(chan struct{}, limit)
 	server := startServer(t, Config{
 		Backend: &recordingBackend{}, MaxActiveRequests: limit,
-		BeforeOperation: func(ctx context.Context, _ Operation, _ object.Path) error {
-			if auth.GetKeyID(ctx) == scopedKey.ID {
+		BeforeOperation: func(ctx context.Context, _ Operation, path object.Path) error {
+			if path == "bucket/read/a" {
 				isDecided <- struct{}{}
 				<-ctx.Done()
 			}

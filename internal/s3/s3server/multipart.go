@@ -71,7 +71,7 @@ func (c *call) uploadPartCopy(path object.Path) error {
 		return err
 	}
 	part := readguard.PartCopy{Upload: upload, Number: partNumber, Source: source}
-	if err := c.server.config.Guard.AdmitPartCopy(c.ctx, new(c.newGuardRequest(source.Path)), &part); err != nil {
+	if err := c.guard.AdmitPartCopy(c.ctx, new(c.newGuardRequest(source.Path)), &part); err != nil {
 		return err
 	}
 	version, err := runWithKeepAlive(c, func() (object.Fingerprint, error) {
@@ -97,7 +97,7 @@ func (c *call) completeUpload(path object.Path) error {
 		func() ([]object.Part, error) { return c.backend.ListParts(c.ctx, upload) }); err != nil {
 		return err
 	}
-	if err := c.server.config.Guard.AdmitCompletion(c.ctx, upload, request.Parts); err != nil {
+	if err := c.guard.AdmitCompletion(c.ctx, upload, request.Parts); err != nil {
 		return err
 	}
 	etag, err := runWithKeepAlive(c, func() (object.ETag, error) {

@@ -32,9 +32,9 @@ func (c *call) headObject(path object.Path) (err error) {
 	request := c.startRead(path, readguard.Head, object.Range{})
 	var result object.GetResult
 	result.Info, err = c.headWithConditions(path, &options.Conditions)
-	if errors.Is(err, object.ErrPreconditionFailed) && c.server.syncer != nil {
+	if errors.Is(err, object.ErrPreconditionFailed) && c.syncer != nil {
 		// The client may have its ETag from a direct write that the cache has not seen yet.
-		if err = c.server.syncer.Sync(c.ctx, path); err == nil {
+		if err = c.syncer.Sync(c.ctx, path); err == nil {
 			result.Info, err = c.headWithConditions(path, &options.Conditions)
 		}
 	}
@@ -47,7 +47,7 @@ func (c *call) headObject(path object.Path) (err error) {
 	if err == nil || errors.Is(err, object.ErrNotModified) {
 		served := readguard.Response{Kind: readguard.Head, Version: result.Fingerprint, Attributes: result.Attributes}
 		request.Now = time.Now()
-		err = cmp.Or(c.server.config.Guard.Admit(c.ctx, &request, &served), err)
+		err = cmp.Or(c.guard.Admit(c.ctx, &request, &served), err)
 	}
 	if err != nil {
 		return c.sendReadError(&result.Info, err)
@@ -65,7 +65,7 @@ func (c *call) headWithConditions(path object.Path, conditions *object.ReadCondi
 
 func (c *call) getObject(path object.Path) error {
 	options := c.parseGetOptions()
-	guard, request := c.server.config.Guard, c.startRead(path, c.classifyGet(&options), options.Range)
+	guard, request := c.guard, c.startRead(path, c.classifyGet(&options), options.Range)
 	result, err := c.backend.Get(c.ctx, path, options)
 	if options.Range.IsSet && (err == nil || errors.Is(err, object.ErrInvalidRange)) && c.isRangeStale(&result.Fingerprint) {
 		if err == nil {
@@ -200,15 +200,15 @@ func (c *call) getObjectTagging(path object.Path) error {
 var errNoSyncer = object.ErrNotImplemented.Withf("sync is not implemented, because this endpoint has no cache")
 
 func (c *call) syncPath(path object.Path) error {
-	if c.server.syncer == nil {
+	if c.syncer == nil {
 		return errNoSyncer
 	}
-	return c.sendOutcome(http.StatusOK, c.server.syncer.Sync(c.ctx, path))
+	return c.sendOutcome(http.StatusOK, c.syncer.Sync(c.ctx, path))
 }
 
 func (c *call) syncPrefix(prefix object.Path) error {
-	if c.server.syncer == nil {
+	if c.syncer == nil {
 		return errNoSyncer
 	}
-	return c.sendOutcome(http.StatusOK, c.server.syncer.SyncPrefix(c.ctx, prefix))
+	return c.sendOutcome(http.StatusOK, c.syncer.SyncPrefix(c.ctx, prefix))
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/auth"
-	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/s3/http1"
 	"github.com/loxbridge/ringcache/internal/s3/s3api"
 )
@@ -20,7 +19,6 @@ const defaultRegion = "us-east-1"
 // Server is an S3 endpoint. It is also a prometheus.Collector.
 type Server struct {
 	config Config
-	syncer object.Syncer // nil if the backend has no cache
 	http   http1.Server
 
 	keepAliveInterval               time.Duration
@@ -44,7 +42,6 @@ func New(config Config) *Server {
 		requestShares: auth.NewShares(config.Keys), connectionShares: auth.NewShares(config.Keys),
 	}
 	s.pages.pages, s.pages.freeBytes = map[pageKey]*encodedPage{}, config.PageCacheBytes
-	s.syncer, _ = config.Backend.(object.Syncer)
 	s.calls.New = func() any {
 		shard := &s.shards[s.nextShard.Add(1)%statisticsShardCount]
 		return &call{server: s, statistics: shard, verifier: s3api.Verifier{Keys: config.Keys}}

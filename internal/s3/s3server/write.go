@@ -136,7 +136,7 @@ func (c *call) copyObject(path object.Path) error {
 	if err != nil {
 		return err
 	}
-	guard, sourceRequest := c.server.config.Guard, c.newGuardRequest(source.Path)
+	guard, sourceRequest := c.guard, c.newGuardRequest(source.Path)
 	if err := guard.AdmitCopy(c.ctx, &sourceRequest, &options); err != nil {
 		return err
 	}

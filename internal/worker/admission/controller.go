@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
 )
@@ -93,13 +92,13 @@ type admittedKey struct{}
 // Run calls serve once c admits it, or returns ErrRefused or the error of ctx. Calls with the context that serve gets
 // are part of the same call, so they do not wait again.
 func Run[Result any](
-	ctx context.Context, c *Controller, kind Kind, path object.Path, serve func(context.Context) (Result, error),
+	ctx context.Context, c *Controller, caller object.Caller, kind Kind, path object.Path, serve func(context.Context) (Result, error),
 ) (result Result, err error) {
 	if ctx.Value(admittedKey{}) != nil {
 		return serve(ctx)
 	}
 	arrivedAt := time.Now()
-	queued := c.submitCall(ctx, kind, path)
+	queued := c.submitCall(caller, kind, path)
 	defer func() { c.recordWaste(ctx, arrivedAt, queued, err) }()
 	if queued != nil {
 		defer func() {
@@ -142,7 +141,7 @@ func (c *Controller) isLimiting(now time.Time) bool {
 }
 
 // submitCall returns nil outside an overload.
-func (c *Controller) submitCall(ctx context.Context, kind Kind, path object.Path) *call {
+func (c *Controller) submitCall(caller object.Caller, kind Kind, path object.Path) *call {
 	if !c.isOverloaded() {
 		return nil
 	}
@@ -156,7 +155,7 @@ func (c *Controller) submitCall(ctx context.Context, kind Kind, path object.Path
 	defer c.mutex.Unlock()
 	now := time.Now()
 	submitted.arrivedAt = now
-	submitted.joinFlows(&c.root, getFlowNames(auth.GetKeyID(ctx), kind, path))
+	submitted.joinFlows(&c.root, getFlowNames(caller.KeyID, kind, path))
 	if key := submitted.getKey(); key.waiting.Len() > c.busiestKey.waiting.Len() {
 		c.busiestKey = key
 	}

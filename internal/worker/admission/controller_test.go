@@ -12,7 +12,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
@@ -71,11 +70,11 @@ func hang(ctx context.Context) error {
 }
 
 func (m *model) runCall(accessKeyID string, timeout time.Duration, serve func(context.Context) error) (time.Duration, error) {
-	ctx, cancel := context.WithTimeout(auth.WithKeyID(context.Background(), accessKeyID), timeout)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	startedAt := time.Now()
 	path := object.Path(fmt.Sprintf("bucket/table/%d/file", m.callCount.Add(1)%m.directoryCount))
-	_, err := Run(ctx, m.Controller, KindRead, path, func(ctx context.Context) (struct{}, error) {
+	_, err := Run(ctx, m.Controller, object.Caller{KeyID: accessKeyID}, KindRead, path, func(ctx context.Context) (struct{}, error) {
 		return struct{}{}, serve(ctx)
 	})
 	if err == nil {
@@ -366,7 +365,7 @@ func TestNestedCallNeedsNoSlot(t *testing.T) {
 			m.clients.Go(func() {
 				latency, err := m.runCall("busy", noTimeout, func(ctx context.Context) error {
 					time.Sleep(time.Millisecond)
-					_, err := Run(ctx, m.Controller, KindRead, "bucket/file", func(context.Context) (int, error) { return 0, nil })
+					_, err := Run(ctx, m.Controller, object.Caller{}, KindRead, "bucket/file", func(context.Context) (int, error) { return 0, nil })
 					return err
 				})
 				if err != nil || latency > 2*time.Millisecond {

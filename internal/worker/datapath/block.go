@@ -22,7 +22,7 @@ func (s *Service) ReadBlock(ctx context.Context, request native.BlockRequest) (n
 			request.Length, request.Offset, request.Version.Size)
 	}
 	if request.Length == 0 {
-		s.startPrefetch(ctx, &request)
+		s.startPrefetch(&request)
 		return native.Buffer{}, nil
 	}
 	data, _, err := s.readBlock(ctx, &request, func(blockcache.Hit) {})
@@ -30,12 +30,12 @@ func (s *Service) ReadBlock(ctx context.Context, request native.BlockRequest) (n
 }
 
 // startPrefetch does nothing if too many prefetches are in progress, or if their blocks are being evicted unread.
-func (s *Service) startPrefetch(ctx context.Context, request *native.BlockRequest) {
+func (s *Service) startPrefetch(request *native.BlockRequest) {
 	if s.speculation.isPaused() || !s.speculation.prefetchSlots.TryAcquire(1) {
 		return
 	}
 	release := func() { s.speculation.prefetchSlots.Release(1) }
-	if _, isStarted, _ := s.joinFlight(ctx, request, blockcache.AdmitByPolicy, release); !isStarted {
+	if _, isStarted, _ := s.joinFlight(request, blockcache.AdmitByPolicy, release); !isStarted {
 		release()
 	}
 }
@@ -55,7 +55,7 @@ func (s *Service) readBlock(
 		if request.IsCachedOnly {
 			return native.Buffer{}, nil, native.ErrBlockNotCached
 		}
-		f, _, err := s.joinFlight(ctx, request, blockcache.AdmitByPolicy, func() {})
+		f, _, err := s.joinFlight(request, blockcache.AdmitByPolicy, func() {})
 		if err == nil {
 			err = f.wait(ctx, arrivedAt)
 		}
@@ -86,7 +86,7 @@ func (s *Service) serveFetched(f *flight, offset, length int64) native.Buffer {
 // no other flight has, so that concurrent requests for them share one store request.
 // If it starts a fetch from the store, onEnd runs after the last block of that fetch.
 func (s *Service) joinFlight(
-	ctx context.Context, request *native.BlockRequest, admission blockcache.Admission, onEnd func(),
+	request *native.BlockRequest, admission blockcache.Admission, onEnd func(),
 ) (_ *flight, isStarted bool, _ error) {
 	index := request.Offset / native.BlockSize
 	key := newBlockKey(request.Path, request.Version, index)
@@ -124,7 +124,7 @@ func (s *Service) joinFlight(
 		first--
 	}
 	var claimed []*flight
-	shared := newFetch(ctx, request.Length == 0)
+	shared := newFetch(request.Caller, request.Length == 0)
 	for next := first; next < min(runEnd, countBlocks(owned.Version.Size)) && isUnclaimed(next); next++ {
 		f := s.addFlightLocked(key)
 		f.fetch, claimed = shared, append(claimed, f)
@@ -134,7 +134,7 @@ func (s *Service) joinFlight(
 		defer onEnd()
 		s.pullForFlights(ctx, claimed)
 		if needed := s.releaseUnneeded(ctx, &owned, claimed, admission); len(needed) > 0 {
-			s.fetchBlocks(store.WithRequestHandle(ctx, shared.handle), &owned, needed, admission)
+			s.fetchBlocks(ctx, shared.handle, &owned, needed, admission)
 		}
 	})
 }
@@ -174,10 +174,10 @@ func (s *Service) releaseUnneeded(
 
 // fetchBlocks completes flights, which are consecutive, with one store request.
 func (s *Service) fetchBlocks(
-	ctx context.Context, request *native.BlockRequest, flights []*flight, admission blockcache.Admission,
+	ctx context.Context, handle *store.RequestHandle, request *native.BlockRequest, flights []*flight, admission blockcache.Admission,
 ) {
 	offset := flights[0].key.blockIndex * native.BlockSize
-	result, timing, err := s.store.ObserveGet(ctx, request.Path, object.GetOptions{
+	result, timing, err := s.store.ObserveGet(ctx, handle, request.Path, object.GetOptions{
 		Range: object.Range{
 			IsSet: true, Offset: offset, Length: min(int64(len(flights))*native.BlockSize, request.Version.Size-offset),
 		},

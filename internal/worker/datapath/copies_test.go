@@ -41,7 +41,7 @@ func TestBlocksFromHoldersStayWithinTheirBudget(t *testing.T) {
 		version := object.Fingerprint{ETag: object.ParseETag("etag"), Size: blockCount * native.BlockSize}
 		for index := range int64(blockCount) {
 			request := native.BlockRequest{Path: "bucket/object", Version: version, Offset: index * native.BlockSize, Length: 1}
-			if _, _, err := service.joinFlight(t.Context(), &request, blockcache.AdmitByPolicy, func() {}); err != nil {
+			if _, _, err := service.joinFlight(&request, blockcache.AdmitByPolicy, func() {}); err != nil {
 				t.Fatal(err)
 			}
 		}

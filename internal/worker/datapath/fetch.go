@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
 )
@@ -20,9 +20,9 @@ type fetch struct {
 	waiterCount int
 }
 
-// newFetch returns a fetch on behalf of the access key of ctx.
-func newFetch(ctx context.Context, isPrefetch bool) *fetch {
-	initial := scheduler.Demand{AccessKeyID: auth.GetKeyID(ctx)}
+// newFetch returns a fetch on behalf of caller.
+func newFetch(caller object.Caller, isPrefetch bool) *fetch {
+	initial := scheduler.Demand{AccessKeyID: caller.KeyID}
 	if isPrefetch {
 		initial.Class = scheduler.ClassSpeculative
 	}

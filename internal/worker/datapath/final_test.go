@@ -192,7 +192,7 @@ func TestFinalAttributesEndWithASyncThatOvertakesTheirResponse(t *testing.T) {
 	path, version := c.put("object", 1, 100)
 	service, held, isDone := c.getHolder(path, 0), c.holdResponse("HeadObject"), make(chan error)
 	go func() {
-		_, err := service.Observe(t.Context(), path, nil)
+		_, err := service.Observe(t.Context(), nil, path, nil)
 		isDone <- err
 	}()
 	held.Wait(1)
@@ -211,7 +211,7 @@ func TestRevalidationForAReadReportsTheStorageClass(t *testing.T) {
 	path, _ := c.put("object", 1, 100)
 	c.expectRead(path, object.Range{}, 1)
 	c.replaceAttributes("x-amz-storage-class: STANDARD_IA\r\n")
-	result, err := c.getHolder(path, 0).Observe(t.Context(), path, &readOptions{NeedsData: true})
+	result, err := c.getHolder(path, 0).Observe(t.Context(), nil, path, &readOptions{NeedsData: true})
 	if err != nil || result.StorageClass.String() != "STANDARD_IA" {
 		t.Errorf("the revalidation returned %v, %v, expected STANDARD_IA", result.StorageClass, err)
 	}

@@ -85,17 +85,17 @@ func startCluster(t *testing.T, workerCount int) *testCluster {
 	return c
 }
 
-func (c *testCluster) ObserveHead(ctx context.Context, path object.Path) (object.Info, store.Timing, error) {
-	info, timing, err := c.Client.ObserveHead(ctx, path)
+func (c *testCluster) ObserveHead(ctx context.Context, handle *store.RequestHandle, path object.Path) (object.Info, store.Timing, error) {
+	info, timing, err := c.WithRequestHandle(handle).ObserveHead(ctx, path)
 	c.modifyResponse(&info, &timing)
 	return info, timing, err
 }
 
 func (c *testCluster) ObserveGet(
-	ctx context.Context, path object.Path, options object.GetOptions,
+	ctx context.Context, handle *store.RequestHandle, path object.Path, options object.GetOptions,
 ) (object.GetResult, store.Timing, error) {
-	c.lastGetRequestHandle.Store(store.GetRequestHandle(ctx))
-	result, timing, err := c.Client.ObserveGet(ctx, path, options)
+	c.lastGetRequestHandle.Store(handle)
+	result, timing, err := c.WithRequestHandle(handle).ObserveGet(ctx, path, options)
 	c.modifyResponse(&result.Info, &timing)
 	return result, timing, err
 }
@@ -161,7 +161,7 @@ func (c *testCluster) Lookup(
 	}
 	// The real owner cancels this context once the observation has returned.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	observed, err := c.getHolder(path, 0).Observe(ctx, path, hint)
+	observed, err := c.getHolder(path, 0).Observe(ctx, nil, path, hint)
 	entry.version, entry.payload, entry.err = observed.Version, observed.Payload, err
 	cancel()
 	close(entry.done)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 
-	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
@@ -44,7 +43,7 @@ func (s *Service) recordResponse(path object.Path, info object.Info, timing stor
 
 // Observe makes the store request of the metadata owner. needed is the hint of a Lookup, or nil for a HEAD.
 // It returns with the response's headers; a body is received in the background.
-func (s *Service) Observe(ctx context.Context, path object.Path, needed *scheduler.ObserveHint) (_ scheduler.ObserveResult, err error) {
+func (s *Service) Observe(ctx context.Context, handle *store.RequestHandle, path object.Path, needed *scheduler.ObserveHint) (_ scheduler.ObserveResult, err error) {
 	s.mu.Lock()
 	contended := s.contentions[path]
 	if contended != nil && (needed == nil || !needed.NeedsData) {
@@ -57,9 +56,9 @@ func (s *Service) Observe(ctx context.Context, path object.Path, needed *schedul
 	var observed *response
 	path = path.Clone()
 	if contended != nil && needed.NeedsData {
-		observed, err = s.observeByGet(ctx, path, needed)
+		observed, err = s.observeByGet(ctx, handle, path, needed)
 	} else {
-		observed, err = s.observePath(ctx, path, needed)
+		observed, err = s.observePath(ctx, handle, path, needed)
 	}
 	if err != nil {
 		return scheduler.ObserveResult{}, err
@@ -85,11 +84,11 @@ func (r *response) describe() scheduler.ObserveResult {
 
 // observePath makes the one request that is most likely to supply everything that is needed and not cached.
 // It revalidates cached bytes with a HEAD, because a 304 has neither the attributes, the storage class nor the size.
-func (s *Service) observePath(ctx context.Context, path object.Path, needed *readOptions) (*response, error) {
+func (s *Service) observePath(ctx context.Context, handle *store.RequestHandle, path object.Path, needed *readOptions) (*response, error) {
 	if !needed.NeedsData || s.findCachedVersion(path, needed.Range).Exists() {
-		return s.observeByHead(ctx, path)
+		return s.observeByHead(ctx, handle, path)
 	}
-	return s.observeByGet(ctx, path, needed)
+	return s.observeByGet(ctx, handle, path, needed)
 }
 
 func (s *Service) hasCachedAttributes(path object.Path, version object.Fingerprint) bool {
@@ -125,8 +124,8 @@ func (s *Service) findCachedVersion(path object.Path, selected object.Range) obj
 	return object.Fingerprint{}
 }
 
-func (s *Service) observeByHead(ctx context.Context, path object.Path) (*response, error) {
-	info, timing, err := s.store.ObserveHead(ctx, path)
+func (s *Service) observeByHead(ctx context.Context, handle *store.RequestHandle, path object.Path) (*response, error) {
+	info, timing, err := s.store.ObserveHead(ctx, handle, path)
 	if errors.Is(err, object.ErrNotFound) {
 		return &response{timing: timing}, nil
 	}
@@ -162,16 +161,15 @@ func (s *Service) selectObservedRange(path object.Path, selected object.Range) (
 }
 
 // observeByGet fetches the needed blocks.
-func (s *Service) observeByGet(ctx context.Context, path object.Path, needed *readOptions) (*response, error) {
+func (s *Service) observeByGet(ctx context.Context, handle *store.RequestHandle, path object.Path, needed *readOptions) (*response, error) {
 	blocks, ok := s.selectObservedRange(path, needed.Range)
 	if !ok {
-		return s.observeByHead(ctx, path)
+		return s.observeByHead(ctx, handle, path)
 	}
 	// ctx cancels the request only until the headers have arrived.
-	bodyCtx, cancelBody := context.WithTimeout(store.WithRequestHandle(auth.WithKeyID(s.ctx, auth.GetKeyID(ctx)),
-		store.GetRequestHandle(ctx)), fetchTimeout)
+	bodyCtx, cancelBody := context.WithTimeout(s.ctx, fetchTimeout)
 	detach := context.AfterFunc(ctx, cancelBody)
-	result, timing, err := s.store.ObserveGet(bodyCtx, path, object.GetOptions{Range: blocks})
+	result, timing, err := s.store.ObserveGet(bodyCtx, handle, path, object.GetOptions{Range: blocks})
 	if !detach() && err == nil {
 		result.Body.Close()
 		err = ctx.Err()
@@ -184,7 +182,7 @@ func (s *Service) observeByGet(ctx context.Context, path object.Path, needed *re
 	case errors.Is(err, object.ErrNotFound):
 		return &response{timing: timing}, nil
 	case errors.Is(err, object.ErrInvalidRange):
-		return s.observeByHead(ctx, path)
+		return s.observeByHead(ctx, handle, path)
 	}
 	return nil, err
 }

@@ -64,7 +64,7 @@ func TestAttributesAreNotShownBeforeOlderResponsesAreExcluded(t *testing.T) {
 	path, version := c.put("object", 1, 100)
 	c.setVersion(path, version)
 	service, stat := c.getHolder(path, 0), native.StatRequest{Path: path, NeedsAttributes: true}
-	if _, err := service.observeByHead(t.Context(), path); err != nil { // as a renewal in the background does
+	if _, err := service.observeByHead(t.Context(), nil, path); err != nil { // as a renewal in the background does
 		t.Fatal(err)
 	}
 	if info, ok := service.TryStat(stat, clock.Now()); ok {

@@ -24,6 +24,8 @@ type Run struct {
 	Path    object.Path
 	Version object.Fingerprint
 	Index   int64
+	// Caller is set by the worker that serves the run.
+	Caller object.Caller `cbor:"-"`
 }
 
 // CountRuns returns the number of runs of an object of size bytes.
@@ -57,7 +59,7 @@ func (s *Service) IsHolder(key blockcache.Key) bool {
 func (s *Service) LoadRun(ctx context.Context, run *Run) error {
 	if !run.Version.Exists() {
 		// A read, not a stat, so that the request that finds the version also fetches the run.
-		result, err := s.Read(ctx, native.ReadRequest{StatRequest: native.StatRequest{Path: run.Path}})
+		result, err := s.Read(ctx, native.ReadRequest{StatRequest: native.StatRequest{Path: run.Path, Caller: run.Caller}})
 		if err != nil {
 			return err
 		}
@@ -72,7 +74,7 @@ func (s *Service) LoadRun(ctx context.Context, run *Run) error {
 	if err != nil || run.Index > 0 || !s.selfCopyChangesVersion || time.Since(time.Unix(run.Version.LastModified, 0)) < minFinalAge {
 		return err
 	}
-	r := reader{Service: s, readOptions: &readOptions{NeedsAttributes: true}, path: run.Path, arrivedAt: clock.Now()}
+	r := reader{Service: s, readOptions: &readOptions{NeedsAttributes: true}, caller: run.Caller, path: run.Path, arrivedAt: clock.Now()}
 	_, _, _, err = r.getAttributes(ctx, run.Version, nil)
 	s.cache.Retain(blockcache.Key{Path: run.Path, Index: attributesIndex}, run.Version)
 	return err
@@ -81,7 +83,7 @@ func (s *Service) LoadRun(ctx context.Context, run *Run) error {
 func (s *Service) loadBlock(ctx context.Context, run *Run, index int64) error {
 	// A Length of 0 gives the fetch the priority of a prefetch, below that of reads.
 	request := native.BlockRequest{
-		Path: run.Path, Version: run.Version, Offset: index * native.BlockSize, ReadAhead: native.RunSize,
+		Path: run.Path, Version: run.Version, Offset: index * native.BlockSize, ReadAhead: native.RunSize, Caller: run.Caller,
 	}
 	arrivedAt := clock.Now()
 	s.mu.Lock()
@@ -106,7 +108,7 @@ func (s *Service) loadBlock(ctx context.Context, run *Run, index int64) error {
 			return nil
 		}
 		var err error
-		if f, _, err = s.joinFlight(ctx, &request, blockcache.AdmitAlways, func() {}); err != nil {
+		if f, _, err = s.joinFlight(&request, blockcache.AdmitAlways, func() {}); err != nil {
 			return err
 		}
 	}
@@ -116,7 +118,7 @@ func (s *Service) loadBlock(ctx context.Context, run *Run, index int64) error {
 // If run has no version, CheckRun sets the current one.
 func (s *Service) CheckRun(ctx context.Context, run *Run) error {
 	if !run.Version.Exists() {
-		info, err := s.Stat(ctx, native.StatRequest{Path: run.Path})
+		info, err := s.Stat(ctx, native.StatRequest{Path: run.Path, Caller: run.Caller})
 		if err != nil {
 			return err
 		}

@@ -157,7 +157,7 @@ func (s *Service) findProvisionalAttributes(
 	// The next new view would end these attributes too, and those of a new request outlast it.
 	needsRefresh = needsRefresh || !record.isLastWrite && record.hasEnded.Load() && record.followsQuickWrites(version, clock.Now())
 	if needsRefresh && !record.isRefreshing.Load() && !record.isRefreshing.Swap(true) {
-		_, _ = s.joinProbe(newFetch(s.ctx, true), path, version, new(readOptions)) // after a failure, the record's expiry causes another
+		_, _ = s.joinProbe(newFetch(object.Caller{}, true), path, version, new(readOptions)) // after a failure, the record's expiry causes another
 	}
 	return record
 }

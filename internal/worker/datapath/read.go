@@ -7,7 +7,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 )
@@ -170,7 +169,7 @@ func (r *reader) readFirstBlock(
 	_, totalLength, _ := r.Range.Resolve(result.Size)
 	request := native.BlockRequest{
 		Path: r.path, Version: result.Fingerprint, Offset: offset, Length: length, ReadAhead: totalLength - length,
-		IsForwarded: true,
+		IsForwarded: true, Caller: r.caller,
 	}
 	var fetched *flight
 	result.Data, fetched, err = r.readBlock(ctx, &request, func(hit blockcache.Hit) {
@@ -194,7 +193,7 @@ func (r *reader) getAttributes(
 		if attributes, needed, ok := r.findCachedAttributes(version); ok {
 			return attributes, needed, observed, nil
 		}
-		probe, err := r.joinProbe(newFetch(ctx, false), r.path, version, r.readOptions)
+		probe, err := r.joinProbe(newFetch(r.caller, false), r.path, version, r.readOptions)
 		if err == nil {
 			err = probe.wait(ctx, r.arrivedAt)
 		}
@@ -236,7 +235,7 @@ func (s *Service) joinProbe(request *fetch, path object.Path, version object.Fin
 	probe := s.addFlightLocked(key)
 	probe.fetch = request
 	err := s.startTaskLocked(func(ctx context.Context) {
-		probe.response, probe.err = s.observePath(store.WithRequestHandle(ctx, request.handle), key.path, needed)
+		probe.response, probe.err = s.observePath(ctx, request.handle, key.path, needed)
 		if probe.err == nil && probe.response.info.Fingerprint != version {
 			probe.err = s.syncChangedPath(ctx, key.path)
 		}

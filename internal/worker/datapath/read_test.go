@@ -372,7 +372,7 @@ func TestColdReadKeepsTheRequestHandleOfItsLookup(t *testing.T) {
 	c := startCluster(t, 1)
 	path, _ := c.put("object", 1, 100)
 	handle := new(store.RequestHandle)
-	_, err := c.getHolder(path, 0).Observe(store.WithRequestHandle(t.Context(), handle), path, &readOptions{NeedsData: true})
+	_, err := c.getHolder(path, 0).Observe(t.Context(), handle, path, &readOptions{NeedsData: true})
 	if actual := c.lastGetRequestHandle.Load(); err != nil || actual != handle {
 		t.Errorf("the GET had handle %p and returned %v, expected %p", actual, err, handle)
 	}

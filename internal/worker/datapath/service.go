@@ -39,8 +39,8 @@ const (
 
 // Store is the backing store.
 type Store interface {
-	ObserveHead(ctx context.Context, path object.Path) (object.Info, store.Timing, error)
-	ObserveGet(ctx context.Context, path object.Path, options object.GetOptions) (object.GetResult, store.Timing, error)
+	ObserveHead(ctx context.Context, handle *store.RequestHandle, path object.Path) (object.Info, store.Timing, error)
+	ObserveGet(ctx context.Context, handle *store.RequestHandle, path object.Path, options object.GetOptions) (object.GetResult, store.Timing, error)
 	ListUploads(ctx context.Context, prefix object.Path) ([]object.PendingUpload, error)
 }
 

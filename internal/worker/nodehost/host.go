@@ -60,7 +60,7 @@ func (h *host) SubmitObserve(
 ) scheduler.Handle {
 	handle, submittedAt := store.NewRequestHandle(demand), h.Now()
 	observe := func(ctx context.Context) (scheduler.ObserveResult, error) {
-		result, err := h.config.Observe(store.WithRequestHandle(ctx, handle), path, hint)
+		result, err := h.config.Observe(ctx, handle, path, hint)
 		result.StartedAt = max(result.StartedAt, submittedAt)
 		return result, err
 	}
@@ -87,7 +87,7 @@ func (h *host) SubmitList(
 	demand.IsPaced = demand.Class == scheduler.ClassSpeculative && submittedAt < clock.Time(h.pacedUntil.Load())
 	handle := store.NewRequestHandle(demand)
 	h.startTask(shared, func(ctx context.Context) func() {
-		page, timing, err := h.config.List(store.WithRequestHandle(ctx, handle), request)
+		page, timing, err := h.config.List(ctx, handle, request)
 		timing.StartedAt = max(timing.StartedAt, submittedAt)
 		return func() { done(scheduler.ListResult{Timing: timing, Page: page}, err) }
 	})

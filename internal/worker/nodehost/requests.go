@@ -4,7 +4,6 @@ import (
 	"context"
 	"strings"
 
-	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/coherence"
@@ -87,9 +86,9 @@ func awaitResult[Result any](ctx context.Context, r *Runtime, level priority, st
 
 // awaitAdmitted is awaitResult for a routine event, which is queued once Config.Admission has admitted the call.
 func awaitAdmitted[Result any](
-	ctx context.Context, r *Runtime, kind admission.Kind, path object.Path, start startFunc[Result],
+	ctx context.Context, r *Runtime, caller object.Caller, kind admission.Kind, path object.Path, start startFunc[Result],
 ) (Result, error) {
-	return admission.Run(ctx, r.config.Admission, kind, path, func(ctx context.Context) (Result, error) {
+	return admission.Run(ctx, r.config.Admission, caller, kind, path, func(ctx context.Context) (Result, error) {
 		return awaitResult(ctx, r, routine, start)
 	})
 }
@@ -102,8 +101,8 @@ func wrapSync(start func(done func(error))) startFunc[struct{}] {
 	}
 }
 
-func getDemand(ctx context.Context) scheduler.Demand {
-	return scheduler.Demand{AccessKeyID: auth.GetKeyID(ctx)}
+func getDemand(caller object.Caller) scheduler.Demand {
+	return scheduler.Demand{AccessKeyID: caller.KeyID}
 }
 
 // Lookup returns the version of path, as coherence.Engine.Lookup or LookupStrictly does.
@@ -125,8 +124,8 @@ func (r *Runtime) Lookup(
 		payload scheduler.Payload
 	}
 	owned := path.Clone()
-	result, err := awaitAdmitted(ctx, r, admission.KindRead, owned, func(done func(answer, error)) func() {
-		return lookUp(r.node.Coherence, owned, hint, getDemand(ctx), func(version object.Fingerprint, class object.StorageClass, payload scheduler.Payload, err error) {
+	result, err := awaitAdmitted(ctx, r, caller, admission.KindRead, owned, func(done func(answer, error)) func() {
+		return lookUp(r.node.Coherence, owned, hint, getDemand(caller), func(version object.Fingerprint, class object.StorageClass, payload scheduler.Payload, err error) {
 			done(answer{version, class, payload}, err)
 		})
 	})
@@ -134,10 +133,10 @@ func (r *Runtime) Lookup(
 }
 
 // GuessVersion returns the version of path, as coherence.Engine.GuessVersion does.
-func (r *Runtime) GuessVersion(ctx context.Context, path object.Path) (object.Fingerprint, error) {
+func (r *Runtime) GuessVersion(ctx context.Context, caller object.Caller, path object.Path) (object.Fingerprint, error) {
 	owned := path.Clone()
-	return awaitAdmitted(ctx, r, admission.KindRead, owned, func(done func(object.Fingerprint, error)) func() {
-		return r.node.Coherence.GuessVersion(owned, getDemand(ctx), func(version object.Fingerprint, _ object.StorageClass, _ scheduler.Payload, err error) {
+	return awaitAdmitted(ctx, r, caller, admission.KindRead, owned, func(done func(object.Fingerprint, error)) func() {
+		return r.node.Coherence.GuessVersion(owned, getDemand(caller), func(version object.Fingerprint, _ object.StorageClass, _ scheduler.Payload, err error) {
 			done(version, err)
 		})
 	})
@@ -169,8 +168,8 @@ func (r *Runtime) List(ctx context.Context, request object.ListRequest) (page ob
 	}
 	request.Prefix, request.Delimiter = request.Prefix.Clone(), strings.Clone(request.Delimiter)
 	request.StartAfter, request.Token = strings.Clone(request.StartAfter), strings.Clone(request.Token)
-	return awaitAdmitted(ctx, r, admission.KindList, request.Prefix, func(done func(object.ListPage, error)) func() {
-		return r.node.Coherence.List(request, getDemand(ctx), done)
+	return awaitAdmitted(ctx, r, request.Caller, admission.KindList, request.Prefix, func(done func(object.ListPage, error)) func() {
+		return r.node.Coherence.List(request, getDemand(request.Caller), done)
 	})
 }
 
@@ -183,9 +182,14 @@ func (r *Runtime) Sync(ctx context.Context, path object.Path, isRemoval bool) er
 
 // SyncPrefix implements native.MetadataService.
 func (r *Runtime) SyncPrefix(ctx context.Context, prefix object.Path) error {
+	return r.SyncPrefixFor(ctx, object.Caller{}, prefix)
+}
+
+// SyncPrefixFor is SyncPrefix, admitted as a call of caller.
+func (r *Runtime) SyncPrefixFor(ctx context.Context, caller object.Caller, prefix object.Path) error {
 	owned := prefix.Clone()
 	start := wrapSync(func(done func(error)) { r.node.Coherence.SyncPrefix(owned, done) })
-	_, err := awaitAdmitted(ctx, r, admission.KindList, owned, start)
+	_, err := awaitAdmitted(ctx, r, caller, admission.KindList, owned, start)
 	return err
 }
 

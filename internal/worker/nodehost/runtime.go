@@ -35,8 +35,8 @@ type Config struct {
 	// Store, if it is not nil, is the client of the data requests, whose connections membership watches.
 	Store *store.Client
 	// Observe reads the version of a path from the store, and List reads one page.
-	Observe func(ctx context.Context, path object.Path, hint *scheduler.ObserveHint) (scheduler.ObserveResult, error)
-	List    func(ctx context.Context, request object.ListRequest) (object.ListPage, scheduler.Timing, error)
+	Observe func(ctx context.Context, handle *store.RequestHandle, path object.Path, hint *scheduler.ObserveHint) (scheduler.ObserveResult, error)
+	List    func(ctx context.Context, handle *store.RequestHandle, request object.ListRequest) (object.ListPage, scheduler.Timing, error)
 	// GetEstimate returns the state of the store's capacity for a path.
 	GetEstimate func(path object.Path) scheduler.Estimate
 	// Admission starts the lookups and listings that are not hits, and the prefix syncs.

@@ -110,6 +110,7 @@ func (s *Service) serveLoad(ctx context.Context, caller *auth.Key, request loadR
 		}
 		group.Go(func() {
 			defer s.loadSlots.Release(slotCount)
+			run.Caller = caller.GetCaller()
 			results[i].Error = object.ToError(serveRun(ctx, &run))
 			if !request.Runs[i].Version.Exists() {
 				results[i].Version = run.Version

@@ -10,26 +10,28 @@ import (
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/worker/writethrough"
 )
 
 // defaultMaxPageSize is the most entries that one call lists or purges.
 const defaultMaxPageSize = 1000
 
 // Register adds the calls of t to server. Any worker serves them.
-func (t *Trash) Register(server *native.Server, writer Writer) {
+func (t *Trash) Register(server *native.Server, writer *writethrough.Writer) {
 	native.RegisterMethod(server, native.ListTrashCall, auth.Read, t.listPage)
 	native.RegisterMethod(server, native.PurgeTrashCall, auth.Read, t.purgePage)
 	native.RegisterMethod(server, native.RestoreTrashCall, auth.Read,
 		func(ctx context.Context, caller *auth.Key, request native.RestoreRequest) (object.ETag, error) {
-			return t.restore(ctx, writer, caller, request)
+			return t.forCaller(caller.GetCaller()).restore(ctx, writer.ForCaller(caller.GetCaller()), caller, request)
 		})
 }
 
 func (t *Trash) listPage(ctx context.Context, caller *auth.Key, request native.TrashPageRequest) (native.TrashPage, error) {
-	return t.visitPage(ctx, caller, request, func(storedObject) {})
+	return t.forCaller(caller.GetCaller()).visitPage(ctx, caller, request, func(storedObject) {})
 }
 
 func (t *Trash) purgePage(ctx context.Context, caller *auth.Key, request native.TrashPageRequest) (native.TrashPage, error) {
+	t = t.forCaller(caller.GetCaller())
 	var deletes errgroup.Group
 	deletes.SetLimit(deleteConcurrency)
 	page, err := t.visitPage(ctx, caller, request, func(stored storedObject) {

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"strings"
 	"time"
 
-	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -55,7 +53,7 @@ func (c *copyTask) hasEnded() bool {
 func (t *Trash) Retain(ctx context.Context, request writethrough.RetainRequest) error {
 	waitCtx, cancel := context.WithTimeout(ctx, t.maxWait)
 	defer cancel()
-	task, err := t.findOrStartCopy(waitCtx, request)
+	task, err := t.forCaller(request.Caller).findOrStartCopy(waitCtx, request)
 	if err != nil {
 		return explainFailure(request.Path, err)
 	}
@@ -99,10 +97,9 @@ func (t *Trash) findOrStartCopy(ctx context.Context, request writethrough.Retain
 		return nil, object.ErrUnavailable.Withf("the worker is stopping")
 	}
 	t.copies.Set(request.Path, task)
-	copyCtx := auth.WithKeyID(t.ctx, strings.Clone(auth.GetKeyID(ctx)))
 	t.tasks.Go(func() {
 		defer close(task.done)
-		task.err, task.endedAt = t.runCopy(copyCtx, task, id), clock.Now()
+		task.err, task.endedAt = t.runCopy(t.ctx, task, id), clock.Now()
 	})
 	return task, nil
 }
@@ -130,7 +127,7 @@ func (t *Trash) canReuse(ctx context.Context, task *copyTask, request writethrou
 // runCopy makes the copy, and reports its outcome in the log and the metrics.
 func (t *Trash) runCopy(ctx context.Context, task *copyTask, id copyID) error {
 	err := t.copyVersion(ctx, task)
-	logger := t.config.Logger.With("path", "s3://"+string(task.Path), "reason", task.Reason, "size", task.Version.Size, "key_id", auth.GetKeyID(ctx))
+	logger := t.config.Logger.With("path", "s3://"+string(task.Path), "reason", task.Reason, "size", task.Version.Size, "key_id", task.Caller.KeyID)
 	switch {
 	case errors.Is(err, object.ErrVersionChanged):
 		return err

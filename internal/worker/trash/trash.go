@@ -52,7 +52,12 @@ type Config struct {
 
 // Trash is one worker's access to the trash. It is safe for concurrent use.
 type Trash struct {
+	*trashState
 	config Config
+}
+
+// trashState is what the Trashes of all callers share.
+type trashState struct {
 	// controlLimiter paces the requests to the default location.
 	controlLimiter *rate.Limiter
 	// reachedBuckets has the buckets of the locations whose regions the store client has learned.
@@ -76,13 +81,20 @@ type Trash struct {
 // New returns a Trash. It sends no request before Start or Retain.
 func New(config Config) *Trash {
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
-	t := &Trash{
-		config: config, controlLimiter: rate.NewLimiter(maxControlRate, maxControlRate), metrics: newMetrics(),
+	t := &Trash{config: config, trashState: &trashState{
+		controlLimiter: rate.NewLimiter(maxControlRate, maxControlRate), metrics: newMetrics(),
 		maxWait: defaultMaxWait, minPartSize: object.MinCopyPartSize, maxPageSize: defaultMaxPageSize,
 		copies: recentmap.New[object.Path, *copyTask](recentCopyCount),
-	}
+	}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t
+}
+
+// forCaller returns the Trash whose store requests are charged to caller.
+func (t *Trash) forCaller(caller object.Caller) *Trash {
+	bound := *t
+	bound.config.Store = t.config.Store.ForCaller(caller)
+	return &bound
 }
 
 // Start checks the locations and expires copies in the background, until Close.

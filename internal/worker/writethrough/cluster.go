@@ -8,6 +8,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/s3/readguard"
 )
 
 // Cluster is a router that can also ask the Writer of a path's owner. It implements readguard.Cluster and
@@ -16,6 +17,15 @@ type Cluster struct {
 	*router.Router
 	// Local is the Writer of the router's own worker, or nil outside a worker.
 	Local *Writer
+}
+
+// ChargeTo implements readguard.CallerCluster.
+func (c Cluster) ChargeTo(caller object.Caller) readguard.Cluster {
+	c.Router = c.ForCaller(caller)
+	if c.Local != nil {
+		c.Local = c.Local.ForCaller(caller)
+	}
+	return c
 }
 
 // callWriter makes the call name at the owner of path, or runs callLocal if that is the router's own worker.

@@ -213,6 +213,6 @@ func (w *Writer) Register(server *native.Server) {
 		if err := native.AuthorizeObject(caller, auth.Read, path); err != nil {
 			return object.Details{}, err
 		}
-		return w.headInStore(ctx, path)
+		return w.ForCaller(caller.GetCaller()).headInStore(ctx, path)
 	})
 }

@@ -39,6 +39,7 @@ type Trash interface {
 
 // RetainRequest asks for a copy of one version.
 type RetainRequest struct {
+	Caller object.Caller
 	// Path does not alias a request buffer.
 	Path object.Path
 	// Version is the result of a recent HEAD of Path.
@@ -141,7 +142,7 @@ func (w *Writer) retainVersion(ctx context.Context, m *mutation) error {
 	if clock.Now() > m.deadline {
 		return errSendWindowEnded
 	}
-	request := RetainRequest{Path: m.path, Version: m.found, Reason: ReasonOverwritten}
+	request := RetainRequest{Path: m.path, Version: m.found, Reason: ReasonOverwritten, Caller: w.caller}
 	switch retention := m.options.Retention; {
 	case retention.IsRequested():
 		isDoubt := retention == object.RetainClose || retention == object.RetainTruncation

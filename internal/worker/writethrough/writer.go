@@ -80,6 +80,8 @@ type Config struct {
 	// Admit runs a delete, or a small PUT whose body has arrived, once the worker has capacity for it. The steps of a
 	// multipart upload are exempt, because refusing one would waste the others.
 	Admit func(ctx context.Context, path object.Path, run func(context.Context) (object.ETag, error)) (object.ETag, error)
+	// Bind, unless it is nil, gives a copy of the Config the Store, Metadata and Admit that charge caller.
+	Bind func(config *Config, caller object.Caller)
 	// SpoolDirectory holds the bodies that exceed SpoolMemoryLimit bytes in total.
 	SpoolDirectory   string
 	SpoolMemoryLimit int64
@@ -87,7 +89,13 @@ type Config struct {
 
 // Writer is an object.Writer whose acknowledged writes are in the store and visible on every worker.
 type Writer struct {
-	config                        Config
+	*writerState
+	config Config
+	caller object.Caller
+}
+
+// writerState is what the Writers of all callers share.
+type writerState struct {
 	spoolMemory, smallSpoolMemory *semaphore.Weighted
 	keys                          keyTable
 	replacements                  replacementLog
@@ -106,8 +114,7 @@ func New(config Config) (*Writer, error) {
 		return nil, fmt.Errorf("create the spool directory: %w", err)
 	}
 	smallSpoolLimit := config.SpoolMemoryLimit / smallSpoolShare
-	return &Writer{
-		config:           config,
+	return &Writer{config: config, writerState: &writerState{
 		spoolMemory:      semaphore.NewWeighted(config.SpoolMemoryLimit - smallSpoolLimit),
 		smallSpoolMemory: semaphore.NewWeighted(smallSpoolLimit),
 		keys: keyTable{
@@ -119,7 +126,16 @@ func New(config Config) (*Writer, error) {
 			entries:   recentmap.New[uint64, replacement](recentWriteCount),
 			creations: recentmap.New[uint64, creation](recentWriteCount),
 		},
-	}, nil
+	}}, nil
+}
+
+// ForCaller returns the Writer for the mutations of caller.
+func (w *Writer) ForCaller(caller object.Caller) *Writer {
+	bound := &Writer{w.writerState, w.config, caller}
+	if w.config.Bind != nil {
+		w.config.Bind(&bound.config, caller)
+	}
+	return bound
 }
 
 // mutation is one write-through in progress.
