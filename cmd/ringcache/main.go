@@ -47,7 +47,8 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w (see %s --help)", err, command.CommandPath())
 	})
 	root.AddCommand(
-		newUpCommand(), newWorkerCommand(), newGatewayCommand(), newMountCommand(), newEmulatorCommand(), newSidecarCommand(),
+		newUpCommand(), newWorkerCommand(), newGatewayCommand(), newEmulatorCommand(), newSidecarCommand(),
+		newMountCommand(), newMountWriteBackCommand(),
 		newLsCommand(), newStatCommand(), newCatCommand(), newCpCommand(), newRmCommand(), newTrashCommand(), newSyncCommand(),
 		newPreloadCommand(), newPinCommand(), newUnpinCommand(), newEvictCommand(),
 		newStatusCommand(), newDrainCommand(), newBenchCommand(), newVerifyCommand(), newVersionCommand(),

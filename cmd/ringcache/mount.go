@@ -3,6 +3,7 @@ package main
 import (
 	"log/slog"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -46,7 +47,6 @@ func newMountCommand() *cobra.Command {
 			return err
 		}
 		defer c.Close()
-		mount.ListTags, mount.ProbeStore = c.ListTags, c.ProbePrefix
 		mount.Client, mount.Prefix, mount.MountPoint, mount.Logger = c, config.ToDirectory(prefix), arguments[1], slog.Default()
 		mount.DirectReadSize = int64(directReadSize)
 		return fuse.Serve(command.Context(), mount, func() {
@@ -54,4 +54,20 @@ func newMountCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+func newMountWriteBackCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    fuse.WriteBackCommand + " DEVICE",
+		Short:  "Write back the mapped files that a mount is about to rename",
+		Hidden: true,
+		Args:   cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			device, err := strconv.ParseUint(arguments[0], 10, 64)
+			if err != nil {
+				return err
+			}
+			return fuse.WriteBack(device, command.InOrStdin())
+		},
+	}
 }

@@ -27,7 +27,8 @@ type Mover struct {
 	Client *client.Client
 	// RetryDelays are the delays before each repetition of a step that has failed transiently and is safe to repeat.
 	RetryDelays []time.Duration
-	// RequestTimeout, unless it is 0, bounds each step other than a copy, whose duration grows with the object.
+	// RequestTimeout, unless it is 0, bounds each step other than a copy and a deletion, which can copy to the trash.
+	// Their durations grow with the object.
 	RequestTimeout time.Duration
 	// AllowUnconditionalDelete omits the check, before the first copy, that the workers will delete a source. On a store
 	// without a conditional DELETE they do so only with --allow-unconditional-writes, and a write of a source between its
@@ -260,8 +261,6 @@ func (m *Mover) deleteCopiedVersion(ctx context.Context, result *Result) error {
 		} else if !current.IsSameWrite(result.SourceInfo) {
 			return object.ErrPreconditionFailed
 		}
-		ctx, cancel := m.limitRequest(ctx)
-		defer cancel()
 		return DeleteVersion(ctx, m.Client, result.Source, current.ETag, client.RetainDefault)
 	})
 	if errors.Is(err, object.ErrInternal) && errors.Is(m.runIdempotent(ctx, headSource), object.ErrNotFound) {

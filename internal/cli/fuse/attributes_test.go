@@ -4,6 +4,7 @@ package fuse_test
 
 import (
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
@@ -35,7 +36,63 @@ func testDirectoryTimes(f fixture) {
 }
 
 func testTimeOfDirectoryChangedElsewhere(f fixture) {
+	f.put("old/f", nil)
+	f = f.startOwnMount()
+	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) // Last-Modified is in seconds.
+	startedAt := time.Now().Truncate(time.Second)
+	checkTime := func(key string, isExpectedNew bool) time.Time {
+		f.Helper()
+		modifiedAt := f.getModificationTime(key)
+		if isNew := !modifiedAt.Before(startedAt); isNew != isExpectedNew {
+			f.Fatalf("the time of %s is %v, expected that it is before %v: %t", key, modifiedAt, startedAt, !isExpectedNew)
+		}
+		return modifiedAt
+	}
+	f.put("with-file/f", nil)
+	f.put("with-subdirectory/a/b/f", nil)
+	checkTime("with-file", true)
+	checkTime("with-subdirectory", true)
+	previous := checkTime("old", false)
+
+	remove := func(key string) { f.check(f.client.Delete(f.Context(), f.getObjectPath(key))) }
+	for index, step := range []struct {
+		change        func()
+		shouldAdvance bool
+	}{
+		{func() {}, false},
+		{func() { f.put("old/f", []byte("overwritten")) }, false},
+		{func() { f.put("old/g", nil) }, true},
+		{func() { f.put("old/h", nil) }, true},
+		{func() { f.put("old/d/f", nil) }, true},
+		{func() { f.put("old/d/g", nil) }, false},
+		{func() { remove("old/g") }, true},
+		{func() { remove("old/h"); f.put("old/i", nil) }, true},
+	} {
+		step.change()
+		current := checkTime("old", index >= 2)
+		if current.After(previous) != step.shouldAdvance {
+			f.Fatalf("after step %d the time went from %v to %v, expected that it advances: %t", index, previous, current, step.shouldAdvance)
+		}
+		previous = current
+	}
+}
+
+// The directory has 1,001 files.
+func testTimeOfLargeDirectory(f fixture) {
+	f.getModificationTime("large-directory")
+	f.open("large-directory", os.O_RDONLY)
+	time.Sleep(20 * time.Millisecond)
+	reference := filepath.Join(f.TempDir(), "reference")
+	f.check(os.WriteFile(reference, nil, 0o644))
+	f.runShell(`test "$(find large-directory -maxdepth 0 -newer ` + reference + `)"`)
+	f.runShell("tar --exclude='large-directory/*' -cf " + reference + " large-directory")
+}
+
+func testDeletionBeforeFirstStat(f fixture) {
+	f.put("d/kept", nil)
+	f.put("d/deleted", nil)
+	time.Sleep(1100 * time.Millisecond) // Last-Modified is in seconds.
 	startedAt := time.Now()
-	f.put("d/f", nil)
-	knownissue.Check(f.T, f.getModificationTime("d").After(startedAt.Add(-time.Second)), "a directory is no older than another client's file in it")
+	f.check(f.client.Delete(f.Context(), f.getObjectPath("d/deleted")))
+	knownissue.Check(f.T, !f.getModificationTime("d").Before(startedAt), "a directory is no older than another client's deletion in it")
 }

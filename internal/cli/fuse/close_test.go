@@ -509,12 +509,17 @@ func testFailedDownload(f fixture) {
 func (f fixture) mapFile(a *agent, key string, length int64) (descriptor int) {
 	f.Helper()
 	descriptor = f.openLocked(a, key, unix.O_RDWR)
+	f.mapDescriptor(a, descriptor, length)
+	return descriptor
+}
+
+func (f fixture) mapDescriptor(a *agent, descriptor int, length int64) {
+	f.Helper()
 	result := f.callAgent(a, systemCall{Operation: "mmap", Descriptor: descriptor, Length: length})
 	if result.Errno == unix.ENODEV {
 		f.Skip("the kernel is older than Linux 6.6")
 	}
 	f.checkError(result.Errno, syscall.Errno(0))
-	return descriptor
 }
 
 func testWritesBesideMapping(f fixture) {

@@ -41,6 +41,8 @@ type modelFile struct {
 	mayBeEmptied bool
 	// isExclusive is set if the file was created with O_EXCL.
 	isExclusive bool
+	// changeCount counts the calls that may have changed the file.
+	changeCount int
 }
 
 // modelOpen is an open file description.
@@ -56,6 +58,10 @@ type modelOpen struct {
 	hasEqualChanges bool
 	// allowedReads are the results that docs/clients/mount.md allows a read-only open beside the local file system's.
 	allowedReads []callResult
+	// hasLockedVersion is set once an open of a stored version has had an fcntl lock.
+	hasLockedVersion  bool
+	changeCountAtOpen int
+	hadWriterAtOpen   bool
 }
 
 // descriptor is a pair of descriptors of one agent.
@@ -189,8 +195,11 @@ func (c *comparison) runStep(operations []string, data string) {
 		c.compare(d, systemCall{Operation: "fsync"}, hasFault)
 		c.checkStore(d.file)
 	case choice == "truncate", choice == "fsync":
-		c.compare(&descriptor{agent: a}, systemCall{Operation: "truncate", Name: name, Length: length}, hasFault)
-		c.checkStore(c.files[name])
+		if c.compare(&descriptor{agent: a}, systemCall{Operation: "truncate", Name: name, Length: length}, hasFault) {
+			c.files[name].changeCount++
+			c.checkStore(c.files[name])
+		}
+		c.checkStore()
 	case choice == "rename":
 		c.moveFile(a, systemCall{Operation: "rename", Name: name, NewName: pick(c, fileNames...)}, hasFault)
 	default:
@@ -217,8 +226,28 @@ func (c *comparison) call(d *descriptor, call systemCall, hasFault bool) (local,
 		defer c.clearFaults()
 	}
 	mounted = c.callOnMount(d, call)
+	if c.isRefusalAllowed(d, call, mounted.Errno) {
+		return mounted, mounted
+	}
 	call.Root, call.Descriptor = c.localRoot, d.local
 	return c.callAgent(d.agent, call), mounted
+}
+
+// isRefusalAllowed covers the rules of versionlocks.go. The local file system does not get a call that they have refused.
+func (c *comparison) isRefusalAllowed(d *descriptor, call systemCall, errno unix.Errno) bool {
+	file := c.files[call.Name]
+	if d.modelOpen != nil {
+		file = d.file
+	}
+	switch call.Operation {
+	case "process lock", "description lock":
+		isVersionLock := len(d.allowedReads) > 0 && call.Flags != unix.F_UNLCK
+		d.hasLockedVersion = d.hasLockedVersion || (isVersionLock && errno == 0)
+		return errno == unix.ESTALE && isVersionLock && (file.changeCount > d.changeCountAtOpen || d.hadWriterAtOpen)
+	case "write", "pwrite", "ftruncate", "truncate":
+		return errno == unix.EBUSY && len(c.findDescriptors(func(other *descriptor) bool { return other.file == file && other.hasLockedVersion })) > 0
+	}
+	return false
 }
 
 // compare requires equal results, and reports whether the call succeeded. It repeats a call that a fault has failed.
@@ -344,6 +373,10 @@ func (c *comparison) openFile(a *agent, name string) {
 		c.allowStaleReads(file)
 	}
 	open := &modelOpen{file: file, isWriter: isWriter || isCreated, hasChanges: isCreated || flags&unix.O_TRUNC != 0}
+	if isWriter {
+		file.changeCount++
+	}
+	open.changeCountAtOpen, open.hadWriterAtOpen = file.changeCount, len(c.findWriters(file)) > 0
 	open.accessMode = flags & unix.O_ACCMODE
 	open.isOverwrite = flags&unix.O_TRUNC != 0 && flags&unix.O_EXCL == 0
 	file.mayOverwrite = file.mayOverwrite || open.isOverwrite

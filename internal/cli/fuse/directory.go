@@ -19,6 +19,11 @@ import (
 
 // directoryStream is an open directory. It holds one page of the listing, and a hash of each earlier name.
 type directoryStream struct {
+	nodeID uint64
+	// openerID is the thread that has opened the directory.
+	openerID uint32
+	openedAt time.Time
+
 	mu sync.Mutex
 	// path is the one that next lists. The directory's own changes with a rename.
 	path   object.Path
@@ -124,7 +129,7 @@ func (f *fileSystem) OpenDir(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.O
 	n, _ := f.nodes.get(in.NodeId)
 	status := f.checkCachedDirectory(n)
 	if status.Ok() {
-		*out = gofuse.OpenOut{Fh: f.directories.add(&directoryStream{})}
+		*out = gofuse.OpenOut{Fh: f.directories.add(&directoryStream{nodeID: in.NodeId, openerID: in.Pid, openedAt: time.Now()})}
 	}
 	return status
 }

@@ -9,53 +9,102 @@ import (
 	"github.com/loxbridge/ringcache/internal/transfer"
 )
 
-// directoryTimeCount is the least number of recently changed directories whose times the mount holds.
+// directoryTimeCount is the least number of recently used directories whose times the mount holds.
 const directoryTimeCount = 1 << 16
 
+// entrySummary is what one listing shows of a directory. The hashes are sums over the names.
+type entrySummary struct {
+	fileCount                  int
+	fileHash, subdirectoryHash uint64
+	// newestAt is the latest Last-Modified, in Unix nanoseconds.
+	newestAt int64
+}
+
+// directoryTime is the record of one directory. Its times are Unix nanoseconds.
+type directoryTime struct {
+	modifiedAt int64
+	// entries are those at the last stat. They are nil before the first, and after a change by this mount.
+	entries *entrySummary
+	// overflowedAt is when the last stat found too many entries to compare.
+	overflowedAt int64
+}
+
 // directoryTimes supplies the modification times of directories, which the store lacks. It outlives the kernel's inodes.
-// A time advances only with a change: programs that keep their newest checkpoint sort by it, and tar fails if it changes.
+// A time advances only with a change, and to the time of that change where it is known: programs that keep their newest
+// checkpoint sort by it, and tar fails if it changes.
 type directoryTimes struct {
 	mountedAt time.Time
 	mu        sync.Mutex
-	// changedAt maps the hash of a path to Unix nanoseconds.
-	changedAt *recentmap.Map[uint64, int64]
+	// byHash is indexed by the hash of the path.
+	byHash *recentmap.Map[uint64, directoryTime]
 }
 
 func newDirectoryTimes() *directoryTimes {
-	return &directoryTimes{mountedAt: time.Now().Truncate(time.Second), changedAt: recentmap.New[uint64, int64](directoryTimeCount)}
+	return &directoryTimes{mountedAt: time.Now().Truncate(time.Second), byHash: recentmap.New[uint64, directoryTime](directoryTimeCount)}
+}
+
+func (t *directoryTimes) get(directory object.Path) directoryTime {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.getLocked(directory)
+}
+
+func (t *directoryTimes) getLocked(directory object.Path) directoryTime {
+	record := t.byHash.Get(directory.Hash())
+	record.modifiedAt = max(record.modifiedAt, t.mountedAt.UnixNano())
+	return record
+}
+
+func (t *directoryTimes) update(directory object.Path, change func(*directoryTime)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	record := t.getLocked(directory)
+	change(&record)
+	t.byHash.Set(directory.Hash(), record)
+}
+
+// getTime returns the time of the last known change of directory, or else the start of the mount.
+func (t *directoryTimes) getTime(directory object.Path) time.Time {
+	return time.Unix(0, t.get(directory).modifiedAt)
 }
 
 // recordChange notes that this mount has created the directories, or has added or removed their entries.
 func (t *directoryTimes) recordChange(directories ...object.Path) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
 	for _, directory := range directories {
-		t.changedAt.Set(directory.Hash(), time.Now().UnixNano())
+		t.update(directory, func(record *directoryTime) { record.modifiedAt, record.entries = time.Now().UnixNano(), nil })
 	}
 }
 
-// getTime returns the time of the last recorded change of directory, or else the start of the mount.
-func (t *directoryTimes) getTime(directory object.Path) time.Time {
+// recordEntries advances the time for what has changed since the last stat. If that cannot be compared, subdirectoriesAt is
+// a time at which all the subdirectories existed.
+func (r *directoryTime) recordEntries(entries entrySummary, subdirectoriesAt int64, now time.Time) {
+	previous := r.entries
+	r.entries = &entries
+	switch {
+	case previous == nil:
+		r.modifiedAt = max(r.modifiedAt, entries.newestAt, subdirectoriesAt)
+	case entries.subdirectoryHash != previous.subdirectoryHash:
+		r.modifiedAt = max(r.modifiedAt+1, now.UnixNano())
+	case entries.fileHash == previous.fileHash:
+	case entries.fileCount > previous.fileCount && entries.newestAt > previous.newestAt:
+		r.modifiedAt = max(r.modifiedAt+1, entries.newestAt)
+	default: // A deletion leaves no time.
+		r.modifiedAt = max(r.modifiedAt+1, now.UnixNano())
+	}
+}
+
+// moveDirectory gives destination the record of source, and likewise for the directories of the moved keys.
+func (t *directoryTimes) moveDirectory(source, destination object.Path, moved []transfer.Pair) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if changedAt := t.changedAt.Get(directory.Hash()); changedAt != 0 {
-		return time.Unix(0, changedAt)
-	}
-	return t.mountedAt
-}
-
-// moveDirectory gives destination the time of source, and likewise for the directories of the moved keys.
-func (t *directoryTimes) moveDirectory(source, destination object.Path, moved []transfer.Pair) {
-	times := map[object.Path]time.Time{source: t.getTime(source)}
+	records := map[object.Path]directoryTime{source: t.getLocked(source)}
 	for _, pair := range moved {
 		// The suffix makes a directory's own key count as a file in it.
-		for directory := getParent(pair.Source + "_"); times[directory].IsZero(); directory = getParent(directory) {
-			times[directory] = t.getTime(directory)
+		for directory := getParent(pair.Source + "_"); records[directory].modifiedAt == 0; directory = getParent(directory) {
+			records[directory] = t.getLocked(directory)
 		}
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for directory, changedAt := range times {
-		t.changedAt.Set((destination + directory[len(source):]).Hash(), changedAt.UnixNano())
+	for directory, record := range records {
+		t.byHash.Set((destination + directory[len(source):]).Hash(), record)
 	}
 }

@@ -56,8 +56,6 @@ type fileSystem struct {
 	directories  handleTable[directoryStream]
 	// device is the mount's device number, which is known once it serves.
 	device atomic.Uint64
-	// isDiscoverySuspended is set while the store is too slow or unavailable for discoverDirectory.
-	isDiscoverySuspended atomic.Bool
 }
 
 func (f *fileSystem) newRequestContext() (context.Context, context.CancelFunc) {

@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"iter"
 	"sync"
 	"sync/atomic"
 )
@@ -29,9 +30,15 @@ func (t *handleTable[T]) remove(id uint64) *T {
 	return t.get(id)
 }
 
+func (t *handleTable[T]) all() iter.Seq[*T] {
+	return func(yield func(*T) bool) {
+		t.values.Range(func(_, value any) bool { return yield(value.(*T)) })
+	}
+}
+
 func (t *handleTable[T]) containsFunc(isMatch func(*T) bool) bool {
-	for _, value := range t.values.Range {
-		if isMatch(value.(*T)) {
+	for value := range t.all() {
+		if isMatch(value) {
 			return true
 		}
 	}

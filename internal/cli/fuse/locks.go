@@ -89,22 +89,36 @@ func (t *lockTable) tryLock(request fileLock, isQuery bool) (conflict fileLock, 
 		}
 		return fileLock{}, nil
 	}
+	return t.locks[index], t.watchLocked()
+}
+
+func (t *lockTable) watchLocked() <-chan struct{} {
 	if t.changed == nil {
 		t.changed = make(chan struct{})
 	}
-	return t.locks[index], t.changed
+	return t.changed
 }
 
-// tryLockAfterRelease is tryLock, but gives a holder that may have been closed the time to be released.
-func (t *lockTable) tryLockAfterRelease(request fileLock, isQuery bool) (conflict fileLock, hasConflict bool) {
+// watchIf returns a channel that signals the next change, or nil unless the locks satisfy isMatch.
+func (t *lockTable) watchIf(isMatch func([]fileLock) bool) <-chan struct{} {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !isMatch(t.locks) {
+		return nil
+	}
+	return t.watchLocked()
+}
+
+// findConflict gives a holder that may have been closed the time to be released.
+func (t *lockTable) findConflict(request fileLock) (conflict fileLock, hasConflict bool) {
 	for startedAt := time.Now(); ; {
-		conflict, changed := t.tryLock(request, isQuery)
+		conflict, changed := t.tryLock(request, true)
 		if changed == nil {
 			return fileLock{}, false
 		}
-		// The close of a version's handle sends no FLUSH.
+		// The close of a read-only handle sends no FLUSH.
 		closedAt := startedAt
-		if conflict.handle.reader == nil {
+		if conflict.handle.isWriter {
 			closedAt = time.Unix(0, min(conflict.handle.closedAt.Load(), startedAt.UnixNano()))
 		}
 		select {
@@ -137,7 +151,7 @@ func (t *lockTable) beginConversion(request fileLock) {
 
 func (f *fileSystem) GetLk(_ <-chan struct{}, in *gofuse.LkIn, out *gofuse.LkOut) gofuse.Status {
 	table, request := f.parseLockRequest(in)
-	conflict, hasConflict := table.tryLockAfterRelease(request, true)
+	conflict, hasConflict := table.findConflict(request)
 	out.Lk = conflict.FileLock
 	if !hasConflict {
 		out.Lk.Typ = syscall.F_UNLCK
@@ -148,20 +162,23 @@ func (f *fileSystem) GetLk(_ <-chan struct{}, in *gofuse.LkIn, out *gofuse.LkOut
 func (f *fileSystem) SetLk(_ <-chan struct{}, in *gofuse.LkIn) gofuse.Status {
 	table, request := f.parseLockRequest(in)
 	table.beginConversion(request)
-	_, hasConflict := table.tryLockAfterRelease(request, false)
-	if hasConflict {
-		return gofuse.EAGAIN
+	for {
+		if _, hasConflict := table.findConflict(request); hasConflict {
+			return gofuse.EAGAIN
+		}
+		if changed, err := f.acquireLock(request); changed == nil {
+			return f.toStatus("lock", f.paths.getPath(request.handle.path), err)
+		}
 	}
-	return gofuse.OK
 }
 
 func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *gofuse.LkIn) gofuse.Status {
 	table, request := f.parseLockRequest(in)
 	table.beginConversion(request)
 	for {
-		_, changed := table.tryLock(request, false)
+		changed, err := f.acquireLock(request)
 		if changed == nil {
-			return gofuse.OK
+			return f.toStatus("lock", f.paths.getPath(request.handle.path), err)
 		}
 		select {
 		case <-changed:

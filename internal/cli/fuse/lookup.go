@@ -114,7 +114,7 @@ func (f *fileSystem) resolve(path object.Path, timeout time.Duration) (nodeKey, 
 			return directory, err
 		}
 	}
-	if exists, err := f.discoverDirectory(ctx, directory.path); exists || err != nil {
+	if exists, err := f.discoverDirectory(directory.path); exists || err != nil {
 		return directory, err
 	}
 	return nodeKey{}, cmp.Or[error](statErr, object.ErrNotFound)
@@ -205,7 +205,6 @@ func (f *fileSystem) lookUpStored(path object.Path, out *gofuse.EntryOut) error 
 	if !isStrict && (excessCount > 0 || isUnchecked) {
 		n.isCached.Store(true)
 		out.SetEntryTimeout(min(time.Duration(max(excessCount, 1))*time.Second, maxDirectoryTimeout))
-		out.SetAttrTimeout(0)
 	}
 	return nil
 }
@@ -213,7 +212,8 @@ func (f *fileSystem) lookUpStored(path object.Path, out *gofuse.EntryOut) error 
 func (f *fileSystem) fillEntry(n *node, path object.Path, out *gofuse.EntryOut) {
 	*out = gofuse.EntryOut{NodeId: n.id}
 	f.fillAttributes(n, path, &out.Attr)
-	if n.kind != sharedNode {
+	// A lookup does not compare a directory's entries, so a stat must send GETATTR.
+	if n.kind == versionNode {
 		out.SetAttrTimeout(constantAttributeTimeout)
 	}
 }
@@ -237,14 +237,25 @@ func (f *fileSystem) checkCachedDirectory(n *node) gofuse.Status {
 
 func (f *fileSystem) GetAttr(_ <-chan struct{}, in *gofuse.GetAttrIn, out *gofuse.AttrOut) gofuse.Status {
 	n, path := f.nodes.get(in.NodeId)
-	f.fillAttributeReply(n, path, out)
-	return f.checkCachedDirectory(n)
+	status := f.checkCachedDirectory(n)
+	if status.Ok() {
+		f.fillAttributeReply(n, path, in.Pid, out)
+	}
+	return status
 }
 
-func (f *fileSystem) fillAttributeReply(n *node, path object.Path, out *gofuse.AttrOut) {
+func (f *fileSystem) fillAttributeReply(n *node, path object.Path, callerID uint32, out *gofuse.AttrOut) {
 	*out = gofuse.AttrOut{}
 	f.fillAttributes(n, path, &out.Attr)
-	if n.kind == versionNode {
+	switch n.kind {
+	case versionNode:
 		out.SetTimeout(constantAttributeTimeout)
+	case directoryNode:
+		// During a rename of the directory, its keys are spread over two prefixes. After a timeout, the known time stands.
+		f.serveInDirectory("stat", n.id, "", func(directory object.Path) error {
+			modifiedAt := f.readDirectoryTime(directory, n.id, callerID)
+			out.SetTimes(&modifiedAt, &modifiedAt, &modifiedAt)
+			return nil
+		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -27,10 +28,6 @@ var errOpenWriters = errors.New("unmounted with files open for writing: their co
 // Config is the configuration of a mount.
 type Config struct {
 	Client *client.Client
-	// ProbeStore asks the store itself about a prefix.
-	ProbeStore func(ctx context.Context, prefix object.Path) (client.PrefixProbe, error)
-	// ListTags reads an object's tags from the store.
-	ListTags func(ctx context.Context, path object.Path) ([]object.Tag, error)
 	// Prefix is the root directory. It ends in a slash.
 	Prefix     object.Path
 	MountPoint string
@@ -106,6 +103,21 @@ func Serve(ctx context.Context, config Config, onMounted func()) (err error) {
 		}
 	}
 	return f.waitForWriters(unmounted)
+}
+
+// Init finds the descriptor of the process's one mount, which go-fuse does not expose. It also notes whether the kernel
+// allows mmap of a file whose reads bypass the page cache, as Linux does from 6.6.
+func (f *fileSystem) Init(server *gofuse.Server) {
+	links, _ := filepath.Glob("/proc/self/fd/*")
+	for _, link := range links {
+		if target, _ := os.Readlink(link); target == "/dev/fuse" {
+			descriptor, _ := strconv.Atoi(filepath.Base(link))
+			// A direct mount of go-fuse omits this. A child with the descriptor would keep a killed mount's requests waiting.
+			unix.CloseOnExec(descriptor)
+			f.poller.enable(descriptor)
+		}
+	}
+	f.canMapDirectFiles = server.KernelSettings().Flags64()&gofuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 }
 
 // waitForWriters serves for up to Timeout while any file is open for writing, so that a checkpoint in progress can finish.

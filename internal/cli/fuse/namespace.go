@@ -3,18 +3,23 @@ package fuse
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/transfer"
 )
 
 // emptinessTimeout bounds the check whether a removal has emptied a directory, which delays the removal's reply.
 const emptinessTimeout = time.Second
+
+// deletePollDelay separates the checks whether the store has applied a delete that is still unanswered.
+const deletePollDelay = time.Second
 
 // Mkdir stores an empty object whose key ends in a slash, as S3 consoles do, so that other clients see the directory.
 // The condition makes it exclusive across mounts, for programs that use a directory as a lock.
@@ -159,17 +164,30 @@ func (f *fileSystem) preserveContentLocked(p *openPath) {
 }
 
 // deleteVersion makes path absent, or returns object.ErrPreconditionFailed if the store holds another version. It does
-// not repeat an attempt with an unknown outcome, which could yet delete a later write of the same bytes.
+// not repeat an attempt with an unknown outcome, which could yet delete a later write of the same bytes. Like an upload, it
+// has no timeout of its own, since the time of a copy to the trash grows with the object.
 func (f *fileSystem) deleteVersion(path object.Path, version object.Fingerprint, retention object.Retention) error {
-	ctx, cancel := f.newRequestContext()
+	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	isAbsent := func() bool {
+		current, err := f.statCurrentFile(path)
+		return err == nil && !current.Exists()
+	}
+	// The kernel locks the directory until the reply, so that must not wait for a worker that has paused after the delete.
+	var wasSeenAbsent atomic.Bool
+	go func() {
+		for clock.Sleep(ctx, deletePollDelay) == nil {
+			if isAbsent() {
+				wasSeenAbsent.Store(true)
+				cancel()
+			}
+		}
+	}()
 	_, err := retryUnapplied(func() (struct{}, error) {
 		return struct{}{}, transfer.DeleteVersion(ctx, f.Client, path, version.ETag, retention)
 	})
-	if errors.Is(err, object.ErrInternal) && f.Client.Sync(ctx, path) == nil {
-		if current, statErr := f.statFileContext(ctx, path); statErr == nil && !current.Exists() {
-			return nil
-		}
+	if wasSeenAbsent.Load() || (errors.Is(err, object.ErrInternal) && isAbsent()) {
+		return nil
 	}
 	return err
 }

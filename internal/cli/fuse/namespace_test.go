@@ -15,8 +15,10 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
+	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
 // listOpenDirectory returns the sorted names of an open directory, separated by spaces.
@@ -181,6 +183,24 @@ func testRenameWithOpenMarker(f fixture) {
 	f.check(syscall.Rename(f.getPath("tmp"), f.getPath("out")))
 	f.checkStored("out/_SUCCESS", "run 2")
 	f.closeInAgent(a, descriptor, 0)
+}
+
+// The worker copies a recent direct write to the trash before it deletes it.
+func testRemovalOutlastsSlowTrash(f fixture) {
+	f = f.startOwnMount("--timeout=1s")
+	f.putDirectly("removed", "x")
+	f.putDirectly("moved", "y")
+	f.checkMounted("removed", "x")
+	id, err := f.control.AddFault(f.Context(), emulator.Fault{
+		Kind: emulator.FaultHoldRequest, Delay: 1500 * time.Millisecond, Operations: []string{"CopyObject"},
+		Prefix: object.NewPath(localcluster.ControlBucket, ""),
+	})
+	f.check(err)
+	f.check(errors.Join(syscall.Unlink(f.getPath("removed")), syscall.Rename(f.getPath("moved"), f.getPath("destination"))))
+	fault, err := f.control.GetFault(f.Context(), id)
+	f.check(err)
+	f.checkEqual("the number of delayed copies", fmt.Sprint(fault.TriggerCount), "2")
+	f.checkNames("", "destination")
 }
 
 func testExclusiveMkdir(f fixture) {

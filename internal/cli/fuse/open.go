@@ -94,7 +94,7 @@ func (f *fileSystem) prepareChangeInPlace(path object.Path) error {
 	var group errgroup.Group
 	group.Go(func() error { return f.Client.Sync(ctx, path) })
 	group.Go(func() error {
-		_, err := f.ListTags(ctx, path)
+		_, err := f.Client.ListTags(ctx, path)
 		switch {
 		case errors.Is(err, object.ErrAccessDenied):
 			f.Logger.Error("refused a change in place, which would drop the object's tags; grant the workers s3:GetObjectTagging and "+
@@ -169,5 +169,9 @@ func (f *fileSystem) openSharedLocked(s *sharedFile, pid, flags uint32, isWriter
 	}
 	s.handles = append(s.handles, h)
 	*out = gofuse.OpenOut{Fh: f.handles.add(h), OpenFlags: gofuse.FOPEN_DIRECT_IO}
+	if !isWriter {
+		// A FLUSH would wait for the inode's lock, which a rename holds during writeBackMappings.
+		out.OpenFlags |= gofuse.FOPEN_NOFLUSH
+	}
 	return h
 }

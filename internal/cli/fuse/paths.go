@@ -74,13 +74,14 @@ type visibleFile struct {
 	etag object.ETag
 	// needsExactBase is set if the ETag alone does not show that the file is current.
 	needsExactBase bool
+	isMapped       bool
 }
 
 // unlock publishes the state of the file to lookups, and unlocks p.mu.
 func (p *openPath) unlock() {
 	var visible *visibleFile
 	if p.file != nil && p.file.isVisible() {
-		visible = &visibleFile{p.file, p.file.base.ETag, p.file.needsExactBase()}
+		visible = &visibleFile{p.file, p.file.base.ETag, p.file.needsExactBase(), p.file.pages.isMapped()}
 	}
 	p.visible.Store(visible)
 	p.mu.Unlock()
@@ -185,14 +186,21 @@ func (t *pathTable) findVisible(path object.Path) *visibleFile {
 	return nil
 }
 
-// listUnstored returns the new files, at any depth under directory, that the store does not hold yet.
-func (t *pathTable) listUnstored(directory object.Path) (paths []object.Path) {
+// listVisible returns the paths whose lookups return a file that is open for writing and satisfies isMatch.
+func (t *pathTable) listVisible(isMatch func(object.Path, *visibleFile) bool) (paths []object.Path) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for path, p := range t.byPath {
-		if visible := p.visible.Load(); visible != nil && visible.etag.IsZero() && path.HasPrefix(directory) {
+		if visible := p.visible.Load(); visible != nil && isMatch(path, visible) {
 			paths = append(paths, path)
 		}
 	}
 	return paths
+}
+
+// listUnstored returns the new files, at any depth under directory, that the store does not hold yet.
+func (t *pathTable) listUnstored(directory object.Path) []object.Path {
+	return t.listVisible(func(path object.Path, visible *visibleFile) bool {
+		return visible.etag.IsZero() && path.HasPrefix(directory)
+	})
 }

@@ -16,31 +16,46 @@ import (
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
-// The kernel locks a directory for as long as an unlink in it waits, here for the worker that has accepted the delete.
-func TestKnownIssueLookupWaitsForUnlinkAtPausedWorker(t *testing.T) {
+const lookupPromise = "a paused worker delays a lookup on a mount by no more than its takeover"
+
+func TestLookupBesideUnlinkAtPausedWorker(t *testing.T) {
 	t.Parallel()
+	if !isLookupServedInTime(t, "d/removed", "DeleteObject", os.Remove) {
+		t.Error("this does not hold: " + lookupPromise)
+	}
+}
+
+// The mount cannot tell the marker of its own mkdir from another's, so it must wait for the reply.
+func TestKnownIssueLookupWaitsForMkdirAtPausedWorker(t *testing.T) {
+	t.Parallel()
+	mkdir := func(path string) error { return os.Mkdir(path, 0o755) }
+	knownissue.Check(t, isLookupServedInTime(t, "d/created/", "PutObject", mkdir), lookupPromise)
+}
+
+// isLookupServedInTime pauses the worker whose operation the store has applied for a change of changedKey. The kernel locks
+// the directory for as long as that change waits.
+func isLookupServedInTime(t *testing.T, changedKey, operation string, change func(path string) error) bool {
 	f := startCluster(t).startMount()
 	routes, err := router.Dial(t.Context(), []string{f.cluster.Workers[0].NativeAddress},
 		router.Config{Dial: rpc.DialConfig{KeyID: f.cluster.AccessKeyID, Secret: f.cluster.Secret}})
 	f.check(err)
 	defer routes.Close()
 	getOwnerID := func(key string) string { return routes.Ring().GetOwner(f.getObjectPath(key).Hash()).ID }
-	const removedKey = "d/removed"
-	otherKey := removedKey
-	for index := 0; getOwnerID(otherKey) == getOwnerID(removedKey); index++ {
+	otherKey := changedKey
+	for index := 0; getOwnerID(otherKey) == getOwnerID(changedKey); index++ {
 		otherKey = fmt.Sprint("d/", index)
 	}
-	f.put(removedKey, nil)
+	f.put("d/removed", nil)
 	f.put(otherKey, nil)
 	id, err := f.control.AddFault(t.Context(), emulator.Fault{
-		Kind: emulator.FaultHoldResponse, Delay: time.Second, Prefix: f.getObjectPath(removedKey), Operations: []string{"DeleteObject"},
+		Kind: emulator.FaultHoldResponse, Delay: time.Second, Prefix: f.getObjectPath(changedKey), Operations: []string{operation},
 	})
 	f.check(err)
-	removed := make(chan error)
-	go func() { removed <- os.Remove(f.getPath(removedKey)) }()
+	changed := make(chan error)
+	go func() { changed <- change(f.getPath(changedKey)) }()
 	f.check(f.control.WaitForFault(t.Context(), id, 1))
 	for _, worker := range f.cluster.Workers {
-		if worker.Name == getOwnerID(removedKey) {
+		if worker.Name == getOwnerID(changedKey) {
 			worker.Pause()
 			defer worker.Resume()
 		}
@@ -48,8 +63,8 @@ func TestKnownIssueLookupWaitsForUnlinkAtPausedWorker(t *testing.T) {
 	startedAt := time.Now()
 	_, err = os.Stat(f.getPath(otherKey))
 	elapsed := time.Since(startedAt)
-	t.Logf("the lookup returned %v after %v, and the unlink %v", err, elapsed, <-removed)
-	knownissue.Check(t, err == nil && elapsed < 4*time.Second, "a paused worker delays a lookup on a mount by no more than its takeover")
+	t.Logf("the lookup returned %v after %v, and the change %v", err, elapsed, <-changed)
+	return err == nil && elapsed < 4*time.Second
 }
 
 func TestFirstLookupsBesidePausedWorker(t *testing.T) {

@@ -1,10 +1,7 @@
 package fuse
 
 import (
-	"os"
-	"path/filepath"
 	"runtime"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -23,16 +20,9 @@ type requestPoller struct {
 	isAvailable atomic.Bool
 }
 
-// enable finds the descriptor of the process's one mount, which go-fuse does not expose.
-func (p *requestPoller) enable() {
-	links, _ := filepath.Glob("/proc/self/fd/*")
-	for _, link := range links {
-		if target, _ := os.Readlink(link); target == "/dev/fuse" && runtime.GOMAXPROCS(0) > 1 {
-			descriptor, _ := strconv.ParseInt(filepath.Base(link), 10, 32)
-			p.device = int32(descriptor)
-			p.isAvailable.Store(true)
-		}
-	}
+func (p *requestPoller) enable(device int) {
+	p.device = int32(device)
+	p.isAvailable.Store(runtime.GOMAXPROCS(0) > 1)
 }
 
 // waitForRequest returns once the kernel has queued any request, or after maxPollTime.

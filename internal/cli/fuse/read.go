@@ -45,12 +45,6 @@ func (f *fileSystem) openVersion(path object.Path, version object.Fingerprint, o
 	}
 }
 
-// Init notes whether the kernel allows mmap of a file whose reads bypass the page cache, as Linux does from 6.6.
-func (f *fileSystem) Init(server *gofuse.Server) {
-	f.poller.enable()
-	f.canMapDirectFiles = server.KernelSettings().Flags64()&gofuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
-}
-
 func (f *fileSystem) Read(_ <-chan struct{}, in *gofuse.ReadIn, buffer []byte) (gofuse.ReadResult, gofuse.Status) {
 	h := f.handles.get(in.Fh)
 	var result gofuse.ReadResult

@@ -33,6 +33,10 @@ func (f *fileSystem) Rename(_ <-chan struct{}, in *gofuse.RenameIn, sourceName, 
 	if in.Flags != 0 {
 		return gofuse.EINVAL
 	}
+	if err := f.writeBackMappings(f.getChildPath(in.NodeId, sourceName)); err != nil {
+		f.Logger.Error("refused a rename, since the changes to a mapping are not written back", "path", f.getChildPath(in.NodeId, sourceName), "error", err)
+		return gofuse.EBUSY
+	}
 	leave, err := f.nodes.enterDirectories(f.Timeout, in.NodeId, in.Newdir)
 	source, destination := f.getChildPath(in.NodeId, sourceName), f.getChildPath(in.Newdir, destinationName)
 	if err == nil {

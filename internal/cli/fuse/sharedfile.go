@@ -60,10 +60,16 @@ func (s *sharedFile) describe(h *handle) fileState {
 	}
 }
 
-// isVisible reports whether lookups return the file instead of the stored version.
+// isVisible reports whether lookups return the file instead of the stored version. A mapped file is visible even before its
+// first close and after a failed one, because writeBackMappings reaches it by its name.
 func (s *sharedFile) isVisible() bool {
-	return s.truncation != truncationUnclosed &&
-		slices.ContainsFunc(s.handles, func(h *handle) bool { return h.isWriter && h.state.phase == phasePending })
+	hasWriterUpTo := func(phase closePhase) bool {
+		return slices.ContainsFunc(s.handles, func(h *handle) bool { return h.isWriter && h.state.phase <= phase })
+	}
+	if s.pages.isMapped() {
+		return hasWriterUpTo(phaseFailed)
+	}
+	return s.truncation != truncationUnclosed && hasWriterUpTo(phasePending)
 }
 
 func (s *sharedFile) hasWriter() bool {

@@ -17,7 +17,9 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (
 	defer h.path.unlock()
 	isAppend := in.Flags&syscall.O_APPEND != 0 && !isMapped
 	if !isMapped {
-		f.prepareChangeLocked(h, in.Pid, in.LockOwner)
+		if err := f.prepareChangeLocked(h, in.Pid, in.LockOwner); err != nil {
+			return 0, f.toStatus("write", h.path.path, err)
+		}
 	}
 	// The kernel derives the offset of an append from a size that it may have cached before a truncation by path.
 	if isAppend {
@@ -50,12 +52,13 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (
 }
 
 // prepareChangeLocked precedes a write or a truncation through h by the thread callerID of the process lockOwner.
-func (f *fileSystem) prepareChangeLocked(h *handle, callerID uint32, lockOwner uint64) {
+func (f *fileSystem) prepareChangeLocked(h *handle, callerID uint32, lockOwner uint64) error {
 	if h.isOverwrite && !h.file.wasBaseSynced && !slices.Contains(h.state.writers, lockOwner) {
 		if caller := f.processes.find(callerID); caller.state != processUnknown && !caller.isSame(h.description.opener) {
 			f.refreshBaseLocked(h.file)
 		}
 	}
+	return h.path.locks.checkChangeIsUnlocked(h, lockOwner)
 }
 
 // SetAttr changes the size. It accepts and discards modes, owners and times, which checkpoint writers set.
@@ -70,20 +73,21 @@ func (f *fileSystem) SetAttr(_ <-chan struct{}, in *gofuse.SetAttrIn, out *gofus
 	if hasSize && hasHandle {
 		h := f.handles.get(id)
 		h.path.mu.Lock()
-		f.prepareChangeLocked(h, in.Pid, in.LockOwner)
-		err = f.truncateLocked(h, in.LockOwner, int64(size))
+		if err = f.prepareChangeLocked(h, in.Pid, in.LockOwner); err == nil {
+			err = f.truncateLocked(h, in.LockOwner, int64(size))
+		}
 		h.path.unlock()
 	} else if hasSize {
-		err = f.truncatePath(n, reservationKey{path, in.Pid}, int64(size))
+		err = f.truncatePath(n, reservationKey{path, in.Pid}, in.LockOwner, int64(size))
 	}
 	// The reply for a version keeps its size, since the inode remains that version.
-	f.fillAttributeReply(n, path, out)
+	f.fillAttributeReply(n, path, in.Pid, out)
 	return f.toStatus("truncate", path, err)
 }
 
 // truncatePath serves truncate(2) of n as an open, an ftruncate, an fsync and a close. If the path now names another
 // file, it returns ESTALE. The kernel then repeats the lookup, unless it has reached n through /proc/self/fd.
-func (f *fileSystem) truncatePath(n *node, key reservationKey, size int64) error {
+func (f *fileSystem) truncatePath(n *node, key reservationKey, lockOwner uint64, size int64) error {
 	if key.path == "" {
 		return syscall.ESTALE
 	}
@@ -104,11 +108,14 @@ func (f *fileSystem) truncatePath(n *node, key reservationKey, size int64) error
 	if !version.Exists() && !s.hasWriter() {
 		return object.ErrNotFound
 	}
+	h := &handle{path: p, file: s, isWriter: true}
+	if err := p.locks.checkChangeIsUnlocked(h, lockOwner); err != nil {
+		return err
+	}
 	// A failure up to here leaves the file usable for its other writers.
 	if err := f.loadSpoolLocked(s, size); err != nil {
 		return err
 	}
-	h := &handle{path: p, file: s, isWriter: true}
 	s.handles = append(s.handles, h)
 	defer f.leaveSharedLocked(h)
 	err = f.truncateLocked(h, 0, size)

@@ -57,6 +57,9 @@ func TestWritePath(t *testing.T) {
 		f.runInDirectory("append-and-new-attributes", testAppendKeepsNewAttributes)
 		f.runInDirectory("retry-by-another-open", testRetryByAnotherOpen)
 		f.runInDirectory("failed-download", testFailedDownload)
+		f.runInDirectory("rename-of-dirty-mapping", testRenameOfDirtyMapping)
+		f.runInDirectory("reader-across-wal-checkpoint", testReaderAcrossWALCheckpoint)
+		f.runInDirectory("lock-of-outdated-version", testLockOfOutdatedVersion)
 		f.runInDirectory("writes-beside-mapping", testWritesBesideMapping)
 		f.runInDirectory("truncate-through-descriptor", testTruncateThroughDescriptor)
 		f.runInDirectory("readers-of-overwrite", testReadersOfOverwrite)
@@ -96,15 +99,12 @@ func TestKnownIssuesOfMount(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t).startMount("--timeout=3s")
 	f.runInDirectory("refused-mapping-after-close", testRefusedMappingAfterClose)
-	f.runInDirectory("rename-of-dirty-mapping", testRenameOfDirtyMapping)
-	f.runInDirectory("reader-across-wal-checkpoint", testReaderAcrossWALCheckpoint)
-	f.runInDirectory("first-lookup-with-slow-store", testFirstLookupWithSlowStore)
-	f.runInDirectory("directory-changed-elsewhere", testTimeOfDirectoryChangedElsewhere)
+	f.runInDirectory("deletion-before-first-stat", testDeletionBeforeFirstStat)
 }
 
 func TestNamespace(t *testing.T) {
 	t.Parallel()
-	f := startCluster(t, "prefix=marker-on-later-page/tmp/1/,count=1001,size=1").startMount()
+	f := startCluster(t, "prefix=marker-on-later-page/tmp/1/,count=1001,size=1", "prefix=large-directory/,count=1001,size=1").startMount()
 	f.runInDirectory("rename-above-removed-directory", testRenameAboveRemovedDirectory)
 	f.runInDirectory("directory-removed-elsewhere", testDirectoryRemovedElsewhere)
 	f.runInDirectory("open-directory-after-rename", testOpenDirectoryAfterRename)
@@ -113,6 +113,7 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("write-during-rename", testWriteDuringRename)
 	f.runInDirectory("marker-last", testMarkerIsRenamedLast)
 	f.runInDirectory("directory-times", testDirectoryTimes)
+	f.runInDirectory("slow-trash", testRemovalOutlastsSlowTrash)
 	f.runInDirectory("exclusive-mkdir", testExclusiveMkdir)
 	f.runInDirectory("properties", testChangesKeepProperties)
 	f.runInDirectory("unreadable-tags", testUnreadableTags)
@@ -141,7 +142,16 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("equal-append", testEqualDirectAppend)
 	f.runInDirectory("append-with-full-metadata", testAppendWithFullMetadata)
 	f.runInDirectory("first-lookup", testFirstLookupUnderAbsentDirectory)
-	f.runInDirectory("misses-during-outage", testCachedMissesDuringOutage)
+	f.runInDirectory("misses-during-outage", testMissesDuringOutage)
+	f.runInDirectory("first-lookup-with-slow-store", testFirstLookupWithSlowStore)
+	f.runInDirectory("directory-changed-elsewhere", testTimeOfDirectoryChangedElsewhere)
+	t.Run("large-directory", func(t *testing.T) {
+		f := f
+		f.T = t
+		testTimeOfLargeDirectory(f)
+	})
+	f.runInDirectory("rename-without-write-back", testRenameWithoutWriteBack)
+	f.runInDirectory("kill-during-write-back", testKillDuringWriteBack)
 	f.runInDirectory("mkdir-with-slow-store", testMkdirOfRemovedDirectoryWithSlowStore)
 	f.runInDirectory("writing-orphan", testAppendBesideWritingOrphan)
 	f.runInDirectory("write-before-orphan", testWriteBeforeOrphanWrites)

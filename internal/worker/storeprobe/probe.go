@@ -14,13 +14,8 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-const (
-	// storeTimeout bounds a probe's wait for the store. The worker applies it, so that a client can tell a slow store from
-	// a silent worker, whose probes the next owner answers.
-	storeTimeout = time.Second
-	// listTimeout bounds a shared listing, which no single caller can cancel.
-	listTimeout = 30 * time.Second
-)
+// listTimeout bounds a shared listing, which no single caller can cancel.
+const listTimeout = 30 * time.Second
 
 // Prober serves the probes on a worker.
 type Prober struct {
@@ -46,14 +41,12 @@ type listing struct {
 
 // probePrefix waits out a listing that is in flight, which can miss a write that preceded the call, and shares the next.
 func (p *Prober) probePrefix(ctx context.Context, prefix object.Path) (native.PrefixProbe, error) {
-	for arrivedAt, timeout := clock.Now(), time.After(storeTimeout); ; {
+	for arrivedAt := clock.Now(); ; {
 		select {
 		case shared := <-p.listings.DoChan(string(prefix), func() (any, error) { return p.listFirstKey(prefix) }):
 			if listed := shared.Val.(listing); listed.startedAt >= arrivedAt {
 				return listed.PrefixProbe, shared.Err
 			}
-		case <-timeout:
-			return native.PrefixProbe{}, object.ErrUnavailable.Withf("the store has not listed %s within %s", prefix, storeTimeout)
 		case <-ctx.Done():
 			return native.PrefixProbe{}, ctx.Err()
 		}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
@@ -49,14 +50,20 @@ func TestProbeContinuesAfterEmptyPage(t *testing.T) {
 	}
 }
 
-func TestProbeOfSlowStoreFails(t *testing.T) {
-	prober := &Prober{ListStore: func(context.Context, object.ListRequest) (object.ListPage, error) {
-		<-t.Context().Done()
-		return object.ListPage{}, t.Context().Err()
-	}}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	if _, err := prober.probePrefix(ctx, "bucket/out/"); !errors.Is(err, object.ErrUnavailable) {
-		t.Errorf("the probe gave %v, expected %v", err, object.ErrUnavailable)
-	}
+func TestProbeWaitsForSlowStoreUntilItsDeadline(t *testing.T) {
+	const latency = 5 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		prober := &Prober{ListStore: func(context.Context, object.ListRequest) (object.ListPage, error) {
+			time.Sleep(latency)
+			return object.ListPage{Count: 1}, nil
+		}}
+		ctx, cancel := context.WithTimeout(t.Context(), latency/2)
+		defer cancel()
+		if _, err := prober.probePrefix(ctx, "bucket/out/"); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("the probe with a deadline gave %v, expected %v", err, context.DeadlineExceeded)
+		}
+		if result, err := prober.probePrefix(t.Context(), "bucket/out/"); err != nil || !result.HasKey {
+			t.Errorf("the probe gave %+v and %v, expected a key", result, err)
+		}
+	})
 }
