@@ -32,3 +32,8 @@ only when the probe is canceled, and none remained.
 
 Not built: one probe per ring, with its result in the ring document. It would save the 9 s, but the probe also checks each worker's own credentials and its path to the store.
 While many workers probe, running members' polls of the ring document share the throttled prefix. That is unchanged, and was not measured.
+
+## On 100 machines
+
+With the fix, all 300 workers served after 15.5 s. But 27 took the busy store for one that blocks reads during a PUT, because one HEAD was over a second late.
+Such a worker spools every PUT. The check now needs three PUTs in a row that show it, which costs a store with that lock about 2 s more at each start. That was not run on many machines.

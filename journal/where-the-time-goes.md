@@ -29,12 +29,12 @@ The 71 million verified operations had no wrong answer.
 | | Start of 300 workers | Cold start under load | Steady load, 115 to 150 s | A zone killed |
 |---|---|---|---|---|
 | Took | 15.5 s | 98 s to load; never the full rate | 833,000 operations/s of 1.2 million, at 260 µs of worker CPU time each | 75 s to reload; 1 to 7% of the rate for all 90 s |
-| Limit | 8 s, plus the store lease of 10 s from the first probe's end | About 3 s | 1.2 million, at about 30 µs | About 2.5 s |
+| Limit | About 11 s | About 3 s | 1.2 million, at about 30 µs | About 2.5 s |
 | Half of the workers finished | 15.2 s | 56 s | | 59 s |
 | 90% | 15.4 s | 64 s | | 61 s |
 | The last | 15.5 s | 98 s | | 75 s |
 | Long tail | 0.1 s | 34 s | | 14 s |
-| A request with the generator's backlog: median, p99 | | 40 s, 57 s | About 7 s, 16 s | 28 s, 75 s |
+| A request with the generator's backlog: median, p99 | | 40 s, 57 s | 5.8 s, 17 s | 28 s, 75 s |
 | The network's round trip: median, p99 | | 3.9 ms, 86 ms | 30 ms, 89 ms | 2.3 ms, 41 ms |
 | Worker machines until 90% had finished: the workers computing | Not measured | 26% | 20% | 28% |
 | The workers in the kernel: sockets and page faults | | 18% | 7% | 8% |
@@ -58,9 +58,9 @@ The limits are calculated.
 
 ## What it shows
 
-**The cold start takes 20 times its limit until 90% have finished, and the machines are busy with other work than the pages.** It took 5.6 million LISTs in 60 s for 2 million pages, because
-views of the first 30 s are refreshed before the load has ended. The workers used 21,000 core-seconds, or 11 ms a page. A third of the profile is receiving and parsing pages, and 23% is the event loop.
-Clearing new memory, mostly page faults, is 22%, within those and the snapshots. The workers sent 810,000 messages a second, of which 463,000 were revocations: every new view goes to every sharer.
+**The cold start takes 20 times its limit until 90% have finished, and the machines are busy with other work than the pages.** It took 5.6 million LISTs in 60 s for 2 million pages.
+Refreshes of the earliest views can explain up to 2 million of the excess; the rest was not traced. The workers used 21,000 core-seconds, or 11 ms a page. A third of the profile is receiving and parsing pages, and 23% is the event loop.
+Clearing new memory, probably page faults, is 22%, within those and the snapshots. The workers sent 810,000 messages a second, of which 463,000 were revocations: every new view goes to every sharer.
 So give each less to do: no refresh of an unchanged page at full cost, memory that is faulted in before the load, and one round for many views.
 
 **Its tail is slow machines.** 23 workers on 13 machines left the ring for slowness between 40 and 100 s, in 23 epochs. The host took a median of 12% of their CPU time, against 0.7% of the others'.
@@ -76,7 +76,7 @@ Peers sent 373,000 messages a second, or 0.45 per operation. Fewer packets would
 One store shard of 15, whose host took 44% of its CPU time, had fallen behind in the burst of LISTs. It grew to 8 GB and stopped answering. Each caller soon drew a path of that shard, and waited
 until its timeout. 109,000 reads failed. That is a fault of the test's store, so **this run does not show how long the recovery takes with a sound store.** It does show two things that a real store can cause too:
 
-- Workers kept about 500 requests each in progress, 95,000 in all, and their windows stayed above 1,000 in the one worker that was examined. Slowness without a 503 did not make them back off, and their retries kept the shard down.
+- Workers kept about 500 requests each in progress, 95,000 in all, and their windows stayed above 1,000 in the one worker that was examined. Slowness without a 503 did not make them back off, and their retries probably kept the shard down.
 - A fifteenth of the store that hangs takes nearly the whole rate, because nothing fails those requests early and so frees their callers.
 
 ## Runs that failed, and wrong guesses

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/md5"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 const (
 	// The probe sends several HEADs during a PUT, because the first can overtake it.
 	overlappingHeadCount, overlappingHeadInterval = 3, 30 * time.Millisecond
+	// lockConfirmationCount is the number of PUTs, each of which a HEAD must have waited for.
+	lockConfirmationCount = 3
 	// blockedHeadTimeout is how long the PUT stays open for one HEAD. It is below defaultReadTimeout.
 	blockedHeadTimeout = time.Second
 	// secondConnectionTimeout is how long the PUT stays open until the HEADs have a connection. It outlasts the idle ones
@@ -35,11 +38,22 @@ func (c *Client) newSerialClient() *Client {
 	return newClient(c.getControlConfig(), c.sdk.Options(), transport, transport)
 }
 
-// checkReadDuringPut pauses a conditional PUT of a new key halfway, and sends HEADs meanwhile. A HEAD that finds the key
+// checkReadDuringPut takes a store for one with a lock only if every try shows that. When many workers start at once, a
+// single HEAD can be late without one.
+func (p *prober) checkReadDuringPut(client *Client, isBlocked *bool) (err error) {
+	for tryIndex := range lockConfirmationCount {
+		if err = p.tryReadDuringPut(client, fmt.Sprintf("%d/object", tryIndex), isBlocked); err != nil || !*isBlocked {
+			break
+		}
+	}
+	return err
+}
+
+// tryReadDuringPut pauses a conditional PUT of a new key halfway, and sends HEADs meanwhile. A HEAD that finds the key
 // has waited for the rest of the body. One that is only slow does not find it. One that waits for a connection would, so
 // a HEAD of another key opens that first.
-func (p *prober) checkReadDuringPut(client *Client, isBlocked *bool) error {
-	path, content, reader := p.addPath("object"), make([]byte, 2*encodedChunkSize), client.newSerialClient()
+func (p *prober) tryReadDuringPut(client *Client, name string, isBlocked *bool) error {
+	path, content, reader := p.addPath(name), make([]byte, 2*encodedChunkSize), client.newSerialClient()
 	defer reader.Close()
 	var lateResult chan error
 	pause := callbackReader(func() {

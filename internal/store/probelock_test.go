@@ -81,3 +81,33 @@ func TestProbeFindsLockAfterConnectionShortage(t *testing.T) {
 		t.Errorf("checkReadDuringPut returned %v with isBlocked=%t, expected nil and true", err, isBlocked)
 	}
 }
+
+// The store has no lock, and is slow only for the first HEAD of the PUT's key.
+func TestProbeDoesNotTakeOneLateHeadForLock(t *testing.T) {
+	var storedPaths sync.Map
+	var headCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			_, _ = io.Copy(io.Discard, r.Body) // The probe's result shows a failure.
+			storedPaths.Store(r.URL.Path, true)
+		} else if strings.HasSuffix(r.URL.Path, "/object") && headCount.Add(1) == 1 {
+			time.Sleep(blockedHeadTimeout * 3 / 2)
+		}
+		w.Header().Set("Content-Length", "0")
+		w.Header().Set("ETag", `"d41d8cd98f00b204e9800998ecf8427e"`)
+		w.Header().Set("Last-Modified", "Thu, 01 Jan 2026 00:00:00 GMT")
+		if _, isStored := storedPaths.Load(r.URL.Path); !isStored {
+			w.WriteHeader(http.StatusNotFound)
+		}
+	}))
+	defer server.Close()
+	client, err := New(t.Context(), Config{Endpoint: server.URL, AccessKeyID: "key", SecretAccessKey: "secret"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var isBlocked bool
+	err = (&prober{ctx: t.Context(), backend: probeBackend{Backend: client}, prefix: "bucket/control/"}).checkReadDuringPut(client, &isBlocked)
+	if err != nil || isBlocked {
+		t.Errorf("checkReadDuringPut returned %v with isBlocked=%t, expected nil and false", err, isBlocked)
+	}
+}
