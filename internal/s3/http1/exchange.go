@@ -29,7 +29,7 @@ var (
 // A response is StartResponse, any appends to Output, EndHeader, and then the body through Write or ReadFrom.
 type Exchange struct {
 	Request
-	// ReceivedAt is when the head was complete. It is also the response's Date.
+	// ReceivedAt is when the head was complete. It is also the Date of the response to a read.
 	ReceivedAt time.Time
 	// Output holds the response bytes that are not yet sent. Handlers append "name: value\r\n" lines to it.
 	Output []byte
@@ -87,7 +87,11 @@ func (e *Exchange) StartResponse(status int) {
 		e.Output = strconv.AppendInt(append(e.Output[:0], "HTTP/1.1 "...), int64(status), 10)
 		e.Output = append(append(e.Output, ' '), http.StatusText(status)...)
 	}
-	if second := e.ReceivedAt.Unix(); second != e.dateSecond {
+	second := e.ReceivedAt.Unix()
+	if e.Method == http.MethodPut || e.Method == http.MethodPost { // As on S3, a write's Last-Modified is not after its response's Date.
+		second = time.Now().Unix()
+	}
+	if second != e.dateSecond {
 		e.dateLine, e.dateSecond = append(AppendDate(append(e.dateLine[:0], "\r\nDate: "...), second), "\r\n"...), second
 	}
 	e.Output = append(e.Output, e.dateLine...)

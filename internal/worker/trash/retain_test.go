@@ -143,6 +143,13 @@ func TestExemptions(t *testing.T) {
 	}
 }
 
+func TestWriteThatTakesOverASecondIsExempt(t *testing.T) {
+	f := newFixture(t)
+	f.addFault(emulator.Fault{Kind: emulator.FaultHoldRequest, Operations: []string{"PutObject"}, Delay: 1100 * time.Millisecond, Count: 1})
+	f.check(errors.Join(f.put(testPath, "a", object.RetainDefault), f.delete(testPath, object.RetainDefault)))
+	f.expectCopies()
+}
+
 func TestDeleteRetainsAWriteThatIsNotSyncedYet(t *testing.T) {
 	f := newFixture(t)
 	f.onSync = func() error { f.onSync = nil; return f.delete(testPath, object.RetainDefault) }
