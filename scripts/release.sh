@@ -1,16 +1,16 @@
 #!/usr/bin/env bash
 # Builds dist/ringcache-VERSION-linux-ARCH.tar.gz, each with one static binary, and dist/SHA256SUMS.
-# Usage: scripts/release.sh [VERSION]
+# VERSION is releaseVersion in cmd/ringcache/version.go.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-version=${1:-$(git describe --tags --match 'v*' --always --dirty)}
+version=$(go run ./cmd/ringcache version | cut -d ' ' -f 2)
 rm -rf dist
 for architecture in amd64 arm64; do
   name=ringcache-$version-linux-$architecture
   mkdir -p "dist/$name"
   CGO_ENABLED=0 GOOS=linux GOARCH=$architecture \
-    go build -trimpath -ldflags "-s -w -X main.releaseVersion=$version" -o "dist/$name/ringcache" ./cmd/ringcache
+    go build -trimpath -ldflags '-s -w' -o "dist/$name/ringcache" ./cmd/ringcache
   git archive HEAD -- '*.md' deploy ':!journal' | tar -x -C "dist/$name"
   tar -C dist --sort=name --owner=0 --group=0 --mtime="$(git log -1 --format=%cI)" -czf "dist/$name.tar.gz" "$name"
   rm -r "dist/$name"

@@ -1,19 +1,25 @@
 package main
 
 import (
-	"cmp"
 	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
 )
 
-// releaseVersion is set by the linker in a release build.
-var releaseVersion string
+// releaseVersion is also in python/pyproject.toml, and a test compares the two. scripts/release.sh names its archives by it.
+const releaseVersion = "0.2.0"
 
-func getVersion() string {
-	info, _ := debug.ReadBuildInfo()
-	return cmp.Or(releaseVersion, info.Main.Version)
+// getRevision returns the commit of the build, or "" if the build has not recorded it.
+func getRevision() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return setting.Value
+			}
+		}
+	}
+	return ""
 }
 
 func newVersionCommand() *cobra.Command {
@@ -23,8 +29,8 @@ func newVersionCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			platform := runtime.GOOS + "/" + runtime.GOARCH
-			record := map[string]string{"version": getVersion(), "go": runtime.Version(), "platform": platform}
-			return printResult(command, record, "ringcache %s (%s, %s)", getVersion(), runtime.Version(), platform)
+			record := map[string]string{"version": releaseVersion, "revision": getRevision(), "go": runtime.Version(), "platform": platform}
+			return printResult(command, record, "ringcache %s (%s, %s)", releaseVersion, runtime.Version(), platform)
 		},
 	}
 }

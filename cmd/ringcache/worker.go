@@ -125,7 +125,7 @@ func (f *workerFlags) completeConfig(ctx context.Context) (err error) {
 	}
 	c.Control = config.ToDirectory(c.Control)
 	c.MemoryLimit, c.DiskLimit, c.Logger = int64(f.memoryLimit), int64(f.diskLimit), slog.Default()
-	c.S3Domains, c.Version = f.server.domains, getVersion()
+	c.S3Domains, c.Version = f.server.domains, releaseVersion
 	var keys auth.Keyring
 	if keys, c.ServerTLS, err = f.server.load(ctx); err != nil {
 		return err

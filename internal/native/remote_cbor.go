@@ -52,12 +52,7 @@ func needsConfirmation(method uint8) bool {
 
 // GetRing implements MetadataService.
 func (r *Remote) GetRing(ctx context.Context) (ring.Document, error) {
-	return r.GetRingAfter(ctx, "", 0)
-}
-
-// GetRingAfter is GetRing, but omits the members if the worker's ring is not newer than epoch of the same cluster.
-func (r *Remote) GetRingAfter(ctx context.Context, clusterID string, epoch uint64) (ring.Document, error) {
-	out, err := r.sendQuery(ctx, methodGetRing, arguments{ClusterID: clusterID, Epoch: epoch})
+	out, err := r.sendQuery(ctx, methodGetRing, arguments{})
 	return out.Ring, err
 }
 
@@ -69,7 +64,7 @@ type RingUpdate struct {
 	IsStrictKey bool
 }
 
-// GetRingUpdate is GetRingAfter, but omits the members only if they are those of known.
+// GetRingUpdate is GetRing, but omits the members if they are those of known, and the epoch is not later.
 func (r *Remote) GetRingUpdate(ctx context.Context, known *ring.Document) (RingUpdate, error) {
 	out, err := r.sendQuery(ctx, methodGetRing,
 		arguments{ClusterID: known.ClusterID, Epoch: known.Epoch, MemberDigest: hashMembers(known.Members)})

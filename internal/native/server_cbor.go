@@ -102,8 +102,7 @@ func (h *handler) serveQuery(ctx context.Context, request *rpc.Request, in *argu
 	case methodGetRing:
 		out.Ring, err = service.GetRing(ctx)
 		out.IsStrictKey = request.Caller.IsStrict
-		if out.Ring.ClusterID == in.ClusterID && out.Ring.Epoch <= in.Epoch &&
-			(in.MemberDigest == 0 || in.MemberDigest == hashMembers(out.Ring.Members)) {
+		if out.Ring.ClusterID == in.ClusterID && out.Ring.Epoch <= in.Epoch && in.MemberDigest == hashMembers(out.Ring.Members) {
 			out.Ring.Members = nil
 		}
 		out.Cluster = h.config.Cluster

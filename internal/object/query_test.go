@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// Clients of earlier releases parse tokens and route by these hashes, so the values must never change.
+// Programs keep tokens, and the hashes place the blocks on the disks, so the values must never change.
 func TestTokensAndHashesAreStable(t *testing.T) {
 	for _, c := range []struct {
 		cursor Cursor

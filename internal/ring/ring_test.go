@@ -50,7 +50,7 @@ func TestSecondChoiceInherits(t *testing.T) {
 	for range 1000 {
 		hash := random.Uint64()
 		ranks := full.RankMembers(hash)
-		if ranks[0] != full.GetOwnerIndex(hash) || ranks[0] == 3 && ranks[1] != reduced.GetOwnerIndex(hash) {
+		if ranks[0] != full.GetOwnerIndex(hash) || (ranks[0] == 3 && ranks[1] != reduced.GetOwnerIndex(hash)) {
 			t.Fatalf("hash %x has ranks %v, expected owner %d and then successor %d", hash, ranks, full.GetOwnerIndex(hash), reduced.GetOwnerIndex(hash))
 		}
 	}

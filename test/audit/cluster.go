@@ -71,15 +71,6 @@ func (c *cluster) getClientEnvironment() []string {
 	return environment
 }
 
-// swapBinary replaces the executable that workers restart with by -other-binary if isOther, and otherwise restores it.
-func (c *cluster) swapBinary(isOther bool) error {
-	binary, saved := c.command.Path, c.command.Path+".saved"
-	if !isOther {
-		return os.Rename(saved, binary)
-	}
-	return errors.Join(os.Link(binary, saved), os.Symlink(*otherBinary, binary+".other"), os.Rename(binary+".other", binary))
-}
-
 var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
 
 // checkLogs reports the crashes that a restart has hidden, and the data races of a build with GOFLAGS=-race.

@@ -77,11 +77,6 @@ func (c *cluster) injectFaults(ctx context.Context, faults []fault, r *recorder)
 		rand.Shuffle(len(c.workers), func(i, j int) { c.workers[i], c.workers[j] = c.workers[j], c.workers[i] })
 		log.Printf("%.1f s: fault: %s", getTime().Seconds(), f.name)
 		r.startPhase(f)
-		if *otherBinary != "" && index > 0 {
-			if err := c.swapBinary(index%2 == 1); err != nil {
-				return err
-			}
-		}
 		if err := f.inject(); err != nil && ctx.Err() == nil {
 			return fmt.Errorf("%s: %w", f.name, err)
 		}

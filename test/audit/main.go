@@ -39,7 +39,6 @@ var (
 	workerCount    = flag.Int("workers", 4, "worker count, at least 2, and 4 for overlap")
 	stalenessBound = flag.Duration("staleness-bound", 30*time.Second, "the cluster's staleness bound")
 	groupPrefix    = flag.String("group", "", "run only the scenario's groups whose prefix starts with this text, to attribute the protocol events")
-	otherBinary    = flag.String("other-binary", "", "absolute path of another ringcache release, which the workers restart with during every second fault")
 )
 
 // scenario is the traffic and the fault schedule of a run.

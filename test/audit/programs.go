@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -15,18 +14,13 @@ import (
 	"time"
 )
 
-var (
-	hasAllInterfaces = flag.Bool("all-interfaces", false, "also use a gateway, the CLI and two mounts; needs /dev/fuse")
-	clientBinary     = flag.String("client-binary", "", "executable of the programs of -all-interfaces (default: that of the workers)")
-)
+var hasAllInterfaces = flag.Bool("all-interfaces", false, "also use a gateway, the CLI and two mounts; needs /dev/fuse")
 
 // minDelays limits the rate of each client, by endpoint, where a request starts a process or blocks a thread.
 var minDelays = map[string]time.Duration{"cli": time.Second, "mount": 30 * time.Millisecond}
 
 // errNotApplied marks an error of a program that proves that its write was not applied.
 var errNotApplied = errors.New("not applied")
-
-func (c *cluster) getClientBinary() string { return cmp.Or(*clientBinary, c.command.Path) }
 
 // startProgram starts a ringcache command that runs until stopProcesses, and waits until checkReady succeeds.
 func (c *cluster) startProgram(ctx context.Context, name string, checkReady func() error, arguments ...string) error {
@@ -35,7 +29,7 @@ func (c *cluster) startProgram(ctx context.Context, name string, checkReady func
 		return err
 	}
 	defer logFile.Close()
-	command := exec.Command(c.getClientBinary(), arguments...)
+	command := exec.Command(c.command.Path, arguments...)
 	command.Env, command.Stderr = c.getClientEnvironment(), logFile
 	if err := command.Start(); err != nil {
 		return err
@@ -70,7 +64,7 @@ func (w *workload) addProgramEndpoints(ctx context.Context, c *cluster) error {
 		err = errors.Join(err, os.Mkdir(root, 0o755), c.startProgram(ctx, filepath.Base(root), checkMount, "mount", bucketURL, root))
 	}
 	w.endpoints["gateway"], w.endpoints["mount"] = gateway, mount
-	w.endpoints["cli"] = &cliEndpoint{c.getClientBinary(), c.getClientEnvironment()}
+	w.endpoints["cli"] = &cliEndpoint{c.command.Path, c.getClientEnvironment()}
 	return err
 }
 

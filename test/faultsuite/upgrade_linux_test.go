@@ -3,6 +3,7 @@ package faultsuite
 import (
 	"context"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,41 +14,57 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
+	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
-var previousBinary = flag.String("previous-binary", "", "executable of a release with ring format 1 or 2, for TestUpgrade, which is skipped by default")
+var previousBinary = flag.String("previous-binary", "", "executable of an earlier release, for TestUpgrade, which is skipped by default")
 
 // TestUpgrade follows the changelog's steps, after a rolling update by mistake and with one worker left running, and
-// then rolls back. The clients of the previous release run throughout.
+// then rolls back. The clients of each release are refused by the workers of the other.
 func TestUpgrade(t *testing.T) {
 	if *previousBinary == "" {
 		t.Skip("set -previous-binary to run it")
 	}
 	h := &harness{t: t, Cluster: clustertest.Start(t, localcluster.Options{Binary: *previousBinary, Datasets: []string{"prefix=d/,count=200,size=64KiB"}})}
-	h.connect(harnessOptions{}, nil)
-	gateway := storetest.Dial(t, "http://"+clustertest.StartGateway(t, h.Cluster), h.AccessKeyID, h.Secret)
-	_, mountDirectory := clustertest.StartMount(t, h.Cluster, "s3://"+h.Bucket)
-	path := object.NewPath(h.Bucket, "step")
-	runPrevious := func(arguments ...string) string {
-		command := exec.CommandContext(t.Context(), *previousBinary, arguments...)
+	h.control = emulator.NewClient(h.StoreEndpoint, h.AccessKeyID, h.Secret)
+	h.workload.Store = clustertest.NewS3Client(t, h.StoreEndpoint, h.AccessKeyID, h.Secret)
+	path, current := object.NewPath(h.Bucket, "step"), clustertest.BuildBinary(t)
+	tryRun := func(binary string, arguments ...string) (string, error) {
+		command := exec.CommandContext(t.Context(), binary, arguments...)
 		command.Env = append(os.Environ(), h.Environment()...)
-		output, err := command.Output()
-		h.check(err)
-		return string(output)
+		output, err := command.CombinedOutput()
+		return string(output), err
 	}
-	checkClients := func(step string) {
-		_, err := gateway.Put(t.Context(), path, object.Body{Reader: strings.NewReader(step), Size: int64(len(step))}, object.PutOptions{})
-		h.check(err)
-		mounted, err := os.ReadFile(filepath.Join(mountDirectory, path.Key()))
-		h.check(err)
-		printed := runPrevious("cat", "s3://"+string(path))
-		if string(mounted) != step || printed != step {
-			t.Fatalf("the mount read %q and cat %q, expected %q", mounted, printed, step)
+	run := func(binary string, arguments ...string) string {
+		output, err := tryRun(binary, arguments...)
+		if err != nil {
+			t.Fatalf("%s %q returned %v: %s", binary, arguments, err, output)
+		}
+		return output
+	}
+	expectRefusal := func(binary, cause string) {
+		if output, err := tryRun(binary, "cat", "s3://"+string(path)); err == nil || !strings.Contains(output, cause) {
+			t.Errorf("%s returned %v and printed %q, expected %q", binary, err, output, cause)
 		}
 	}
+	startClients := func(binary string) (checkClients func(step string), gateway *store.Client) {
+		h.SetBinary(binary)
+		gateway = storetest.Dial(t, "http://"+clustertest.StartGateway(t, h.Cluster), h.AccessKeyID, h.Secret)
+		_, mountDirectory := clustertest.StartMount(t, h.Cluster, "s3://"+h.Bucket)
+		return func(step string) {
+			h.check(clustertest.PutObject(t, gateway, path, step))
+			mounted, err := os.ReadFile(filepath.Join(mountDirectory, path.Key()))
+			h.check(err)
+			if printed := run(binary, "cat", "s3://"+string(path)); string(mounted) != step || printed != step {
+				t.Fatalf("the mount read %q and cat %q, expected %q", mounted, printed, step)
+			}
+		}, gateway
+	}
+	checkPreviousClients, previousGateway := startClients(*previousBinary)
 	const zoneFlag = "--zone=a" // The release of ring format 1 rejects it.
 	restart := func(binary string, workers ...*localcluster.Worker) {
 		runOnEach(workers, func(worker *localcluster.Worker) { _ = worker.Stop(t.Context()) })
@@ -62,21 +79,28 @@ func TestUpgrade(t *testing.T) {
 	waitForLog := func(worker *localcluster.Worker, text string) {
 		h.waitUntil(worker.Name+" to log "+text, func() bool { return strings.Contains(worker.ReadLogTail(maxLogSize), text) })
 	}
-	checkClients("before")
-	runPrevious("preload", "s3://"+h.Bucket+"/d/")
+	checkPreviousClients("before")
+	run(*previousBinary, "pin", "s3://"+h.Bucket+"/d/")
+	expectRefusal(current, "the worker has protocol version 2, and this program has version 3")
 	before, err := h.readDocument()
 	h.check(err)
 
-	current, forgotten := clustertest.BuildBinary(t), h.Workers[0]
+	forgotten := h.Workers[0]
+	// A client without cluster identities that meets the new protocol at a member's address fails, and asks for no new ring.
+	h.check(h.Workers[2].Stop(t.Context()))
+	if before.FormatVersion < 3 {
+		checkPreviousClients, previousGateway = startClients(*previousBinary)
+	}
 	restart(current, h.Workers[2])
 	waitForLog(h.Workers[2], "runs an earlier release")
-	checkClients("during a rolling update")
+	checkPreviousClients("during a rolling update")
 
 	h.check(h.Workers[1].Stop(t.Context()))
-	checkClients("with one worker")
+	checkPreviousClients("with one worker")
 	forgotten.Pause()
 	restart(current, h.Workers[1])
 	h.check(h.Workers[1].WaitUntilReady(t.Context()))
+	checkClients, _ := startClients(current)
 	checkClients("after the upgrade")
 	forgotten.Resume()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
@@ -85,12 +109,22 @@ func TestUpgrade(t *testing.T) {
 	if err == nil {
 		t.Fatalf("a worker of the previous release answered beside the new ring, with %+v", info)
 	}
-	waitForLog(forgotten, "format_version is 4")
+	waitForLog(forgotten, fmt.Sprint("format_version is ", ring.FormatVersion))
 	restart(current, forgotten)
 	h.check(h.WaitUntilReady(t.Context()))
 	after, err := h.readDocument()
 	if err != nil || after.FormatVersion != ring.FormatVersion || after.ClusterID != before.ClusterID {
 		t.Fatalf("the ring is %+v (%v), expected format %d and the cluster ID %s", after, err, ring.FormatVersion, before.ClusterID)
+	}
+	expectRefusal(*previousBinary, "has protocol version 3, expected 2")
+	ctx, cancel = context.WithTimeout(t.Context(), 3*time.Second) // The gateway can retry for longer.
+	defer cancel()
+	if _, err := previousGateway.Put(ctx, path, storetest.NewBody("refused"), object.PutOptions{}); err == nil {
+		t.Error("a write through the gateway of the previous release has succeeded")
+	}
+	waitForLog(h.Workers[1], "the client has protocol version 2, and this program has version 3")
+	if content, pins := run(current, "cat", "s3://"+string(path)), run(current, "pin"); content != "after the upgrade" || pins != "s3://"+h.Bucket+"/d/\n" {
+		t.Errorf("the object is %q and the pins are %q, expected the last acknowledged write and the pin of the previous release", content, pins)
 	}
 	countGets := func() int64 {
 		stats, err := h.control.GetStats(t.Context())
@@ -98,7 +132,7 @@ func TestUpgrade(t *testing.T) {
 		return stats.Requests["GetObject"]
 	}
 	getCount := countGets()
-	runPrevious("preload", "s3://"+h.Bucket+"/d/")
+	run(current, "preload", "s3://"+h.Bucket+"/d/")
 	if refetched := countGets() - getCount; refetched > 0 {
 		t.Errorf("%d of 200 cached files were fetched again, expected none", refetched)
 	}
@@ -107,5 +141,7 @@ func TestUpgrade(t *testing.T) {
 	h.check(h.workload.Store.Delete(t.Context(), documentPath, object.MutationOptions{}))
 	restart(*previousBinary, h.Workers...)
 	h.check(h.WaitUntilReady(t.Context()))
-	checkClients("after the rollback")
+	checkPreviousClients, _ = startClients(*previousBinary)
+	checkPreviousClients("after the rollback")
+	expectRefusal(current, "the worker has protocol version 2")
 }

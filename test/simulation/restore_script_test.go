@@ -246,3 +246,20 @@ func TestScriptDocumentOfFormatTwoIsReplaced(t *testing.T) {
 		t.Fatalf("the ring is %+v, expected a later epoch of the same cluster, with the current format and settings", next)
 	}
 }
+
+func TestScriptLateReadOfReplacedFormatIsNoRestore(t *testing.T) {
+	s := newScript(t, 1)
+	s.crash(false, s.workers...)
+	previous := *s.store.document
+	previous.FormatVersion = 4
+	s.store.document = &previous
+	release := s.holdFirst(matchResponse(storeGetDocument))
+	s.startWorkers(s.workers)
+	s.waitUntil("the document is replaced", 3*time.Second, func() bool { return s.getEpoch() > previous.Epoch })
+	s.wait(100 * time.Millisecond)
+	release()
+	s.waitUntil("the worker serves", 12*time.Second, s.isConverged)
+	if clusterID := s.store.document.ClusterID; clusterID != previous.ClusterID {
+		t.Fatalf("the cluster ID is %s, expected %s", clusterID, previous.ClusterID)
+	}
+}

@@ -100,7 +100,40 @@ func TestScriptLateResponsesRenewNothing(t *testing.T) {
 	replace()
 	s.waitUntilSettledWithout(holder)
 	release()
+	s.wait(100 * time.Millisecond)
+	s.expectNoPeerLease(holder)
+	s.wait(900 * time.Millisecond)
+}
+
+// expectNoPeerLease checks S2 by itself. After a lapse, S13 would also keep a wrong renewal from giving w its lease.
+func (s *script) expectNoPeerLease(w *worker) {
+	s.t.Helper()
+	if remaining := w.process.node.Membership.GetStatus().PeerLeaseRemaining; remaining > 0 {
+		s.t.Fatalf("the witnesses or the arbitration lease cover %s for %v, expected neither", w.id, remaining)
+	}
+}
+
+// The holder has missed two epochs, and waits for a peer to send it the first.
+func TestScriptReadOfLaterEpochRenewsNothing(t *testing.T) {
+	s := newScript(t, 5)
+	holder, epoch := s.workers[0], s.getEpoch()
+	s.applyEffect(effectDrop, func(t *transit) bool {
+		return (t.to == holder && matchKind(membership.KindAnnouncement, membership.KindDocuments, membership.KindJoin)(t)) ||
+			(t.from == holder && matchKind(membership.KindReport)(t))
+	})
+	repair := s.applyEffect(effectDrop, matchStore(holder))
+	for _, w := range s.workers[1:3] {
+		w.process.drain()
+		s.waitUntil("the worker has left", 3*time.Second, func() bool { return !s.isMember(w) })
+	}
 	s.wait(time.Second)
+	repair()
+	s.waitForTransit(func(t *transit) bool { return t.to == holder && t.storeOperation == storeGetDocument })
+	s.wait(100 * time.Millisecond)
+	if actual := holder.process.node.Membership.GetStatus().Epoch; actual != epoch {
+		t.Fatalf("the holder is at epoch %d, expected %d", actual, epoch)
+	}
+	s.expectNoPeerLease(holder)
 }
 
 func TestScriptOneWitnessDoesNotFenceAMemberThatHasASpare(t *testing.T) {
@@ -148,6 +181,7 @@ func TestScriptLateDocumentFromPeerRenewsNothing(t *testing.T) {
 	if actual := holder.process.node.Membership.GetStatus().Epoch; actual != epoch+1 {
 		t.Fatalf("the holder is at epoch %d, expected %d", actual, epoch+1)
 	}
+	s.expectNoPeerLease(holder)
 }
 
 func TestScriptGrantOfFormerWitnessDoesNotCount(t *testing.T) {
@@ -164,6 +198,7 @@ func TestScriptGrantOfFormerWitnessDoesNotCount(t *testing.T) {
 	if holder.process.holdsLeases() {
 		t.Fatal("the holder has a lease without a grant from its new witness")
 	}
+	s.expectNoPeerLease(holder)
 }
 
 func TestScriptMissedEpochsAreAdoptedInOrder(t *testing.T) {

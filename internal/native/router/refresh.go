@@ -69,7 +69,7 @@ func (r *Router) refreshRing() {
 	if isSuspected {
 		r.tasks.Go(func() { r.refreshFromSeed(known) })
 	}
-	update, err := askMember(r.ctx, source, known)
+	update, err := queryMember(r.ctx, source, known)
 	if errors.Is(err, rpc.ErrDisconnected) {
 		source.suspectedAt.Store(time.Now().UnixNano())
 	}
@@ -93,7 +93,7 @@ func (r *Router) refreshFromSeed(known *table) {
 func (r *Router) refreshFromAddress(known *table, address string) {
 	ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
 	defer cancel()
-	update, err := r.askSeed(ctx, address, &known.Document)
+	update, err := r.querySeed(ctx, address, &known.Document)
 	if err != nil {
 		return
 	}
@@ -111,7 +111,7 @@ func (r *Router) applyUpdate(known *table, update *native.RingUpdate, isFromMemb
 	}
 }
 
-func askMember(ctx context.Context, member *target, known *table) (native.RingUpdate, error) {
+func queryMember(ctx context.Context, member *target, known *table) (native.RingUpdate, error) {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	return member.remote.GetRingUpdate(ctx, &known.Document)

@@ -33,8 +33,7 @@ func (r *Router) isReachable(worker *target) bool {
 			defer worker.isProbing.Store(false)
 			ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
 			defer cancel()
-			known := r.Ring()
-			if _, err := worker.remote.GetRingAfter(ctx, known.ClusterID, known.Epoch); err == nil {
+			if _, err := worker.remote.GetRingUpdate(ctx, &r.Ring().Document); err == nil {
 				worker.isUnreachable.Store(false)
 				close(*worker.probeSucceeded.Swap(new(make(chan struct{}))))
 			} else {

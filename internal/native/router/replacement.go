@@ -89,7 +89,7 @@ func (r *Router) isRingInUse(known *table, candidate *native.RingUpdate) bool {
 			continue
 		}
 		group.Go(func() error {
-			update, err := askMember(ctx, known.targets[index], known)
+			update, err := queryMember(ctx, known.targets[index], known)
 			hasKnownClusterID := err == nil && update.ClusterID == known.ClusterID
 			isCurrent := len(update.Members) == 0 || update.Epoch > known.Epoch
 			if errors.Is(err, rpc.ErrOverloaded) || (hasKnownClusterID && (isForeign || isCurrent)) {

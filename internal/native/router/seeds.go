@@ -64,7 +64,7 @@ func (r *Router) fetchFirstRing(ctx context.Context) (seedAnswer, error) {
 	for startedCount := 0; len(failures) < len(r.seeds); {
 		if startedCount < len(r.seeds) {
 			seed := r.seeds[startedCount]
-			r.tasks.Go(func() { answers <- r.askBusySeed(ctx, seed) })
+			r.tasks.Go(func() { answers <- r.queryBusySeed(ctx, seed) })
 			startedCount++
 		}
 		select {
@@ -85,10 +85,10 @@ func (r *Router) fetchFirstRing(ctx context.Context) (seedAnswer, error) {
 	return seedAnswer{}, errors.Join(failures...)
 }
 
-// askBusySeed tries again while seed is busy, as it is when thousands of clients start at once.
-func (r *Router) askBusySeed(ctx context.Context, seed string) seedAnswer {
+// queryBusySeed tries again while seed is busy, as it is when thousands of clients start at once.
+func (r *Router) queryBusySeed(ctx context.Context, seed string) seedAnswer {
 	for attempt := 1; ; attempt++ {
-		update, err := r.askSeed(ctx, seed, &ring.Document{})
+		update, err := r.querySeed(ctx, seed, &ring.Document{})
 		isBusy := errors.Is(err, rpc.ErrTimeout) || errors.Is(err, rpc.ErrOverloaded)
 		if !isBusy || attempt == maxSeedAttempts || clock.Sleep(ctx, rand.N(seedDelay)) != nil {
 			return seedAnswer{update, seed, err}
@@ -96,8 +96,8 @@ func (r *Router) askBusySeed(ctx context.Context, seed string) seedAnswer {
 	}
 }
 
-// askSeed uses a connection of its own, which expects no cluster and so must carry no other call.
-func (r *Router) askSeed(ctx context.Context, seed string, known *ring.Document) (native.RingUpdate, error) {
+// querySeed uses a connection of its own, which expects no cluster and so must carry no other call.
+func (r *Router) querySeed(ctx context.Context, seed string, known *ring.Document) (native.RingUpdate, error) {
 	remote := native.NewRemote(seed, r.config.Dial)
 	defer remote.Close()
 	update, err := remote.GetRingUpdate(ctx, known)
@@ -117,7 +117,7 @@ func (r *Router) checkOtherSeeds(ctx context.Context, first *seedAnswer) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, seed := range others[:min(len(others), maxCheckedSeeds)] {
 		group.Go(func() error {
-			other, err := r.askSeed(ctx, seed, &first.Document)
+			other, err := r.querySeed(ctx, seed, &first.Document)
 			if err == nil && findClusterDifference(&first.RingUpdate, &other) != "" {
 				return object.ErrInvalidArgument.Withf("the endpoints %s and %s belong to different clusters", first.seed, seed)
 			}

@@ -5,7 +5,7 @@
 //   - Calls: one request frame and one response frame. Many are in flight, and both sides coalesce their writes.
 //   - Streams: a call with a body, alone on its connection, so that TCP is its flow control. The client sends the body
 //     only after the server's continue frame, and the server acts only after the end frame. A stream that fails before
-//     the end frame was sent is therefore proven not applied. With an empty chunk, the client offers to answer each
+//     the end frame was sent is therefore proven not applied. The client then answers each
 //     further continue frame with another end frame for as long as its caller waits (object.ConfirmClient).
 //   - Messages: one-way and lossy, between peers.
 package rpc

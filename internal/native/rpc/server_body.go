@@ -32,7 +32,6 @@ type requestBody struct {
 
 	mutex       sync.Mutex
 	isContinued bool
-	canConfirm  bool
 	remaining   int // bytes of the current chunk
 	err         error
 }
@@ -79,13 +78,13 @@ func (b *requestBody) Read(destination []byte) (count int, err error) {
 	return count, b.err
 }
 
-// ConfirmClient implements object.Confirmer. For a client that has not offered confirmations, it proves nothing.
+// ConfirmClient implements object.Confirmer. It fails until the body has been read to its end.
 func (b *requestBody) ConfirmClient() error {
 	b.mutex.Lock()
-	canConfirm := b.canConfirm
+	isComplete := errors.Is(b.err, io.EOF)
 	b.mutex.Unlock()
-	if !canConfirm {
-		return nil
+	if !isComplete {
+		return errUnconfirmed
 	}
 	b.connection.send(header{frameType: frameContinue, callID: b.callID}, nil, nil)
 	select {
@@ -110,7 +109,7 @@ func (b *requestBody) readChunk(destination []byte) (count int, isEnd bool, err 
 			frame.dataSize > maxChunkSize:
 			return 0, false, frame.newProtocolError()
 		}
-		b.remaining, b.canConfirm = int(frame.dataSize), frame.dataSize == 0
+		b.remaining = int(frame.dataSize)
 	}
 	count, err = b.connection.reader.Read(destination[:min(len(destination), b.remaining)])
 	b.remaining -= count

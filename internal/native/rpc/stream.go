@@ -66,8 +66,8 @@ func (c *connection) runStream(ctx context.Context, call *Call, body io.Reader, 
 			return preferContextError(ctx, call.err)
 		}
 	}
-	offer, end := header{frameType: frameChunk, callID: call.id}, header{frameType: frameEnd, callID: call.id}
-	if _, err := c.stream.Write(end.append(offer.append(nil))); err != nil {
+	end := header{frameType: frameEnd, callID: call.id}
+	if _, err := c.stream.Write(end.append(nil)); err != nil {
 		c.fail(err)
 		<-call.done
 		return preferContextError(ctx, call.err)

@@ -27,7 +27,7 @@ func (h *manualHost) AfterFunc(delay time.Duration, callback func()) {
 
 func (h *manualHost) LeaseExpiry() clock.Time { return h.leaseExpiry }
 
-func (*manualHost) NoteEpoch(uint64) {}
+func (*manualHost) HandlePeerEpoch(uint64) {}
 
 func (*manualHost) SendPeer(ring.Member, *peer.Envelope) {}
 

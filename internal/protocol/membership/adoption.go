@@ -20,8 +20,8 @@ type adoptionState struct {
 	documentSource *Endpoint
 }
 
-// NoteEpoch reports that a peer is at epoch. If that is later than this worker's, the document is polled at once.
-func (m *Machine) NoteEpoch(epoch uint64) {
+// HandlePeerEpoch reports that a peer is at epoch. If that is later than this worker's, the document is polled at once.
+func (m *Machine) HandlePeerEpoch(epoch uint64) {
 	if m.phase >= PhaseDeparted || m.current == nil || epoch <= max(m.current.Epoch, m.reportedEpoch) {
 		return
 	}

@@ -171,7 +171,7 @@ func (m *Machine) HandleMessage(message *Message) {
 	// Even a message for an earlier incarnation at this address tells a joiner that the ring has changed.
 	isTrusted := m.isFromOwnHistory(message)
 	if isTrusted {
-		m.NoteEpoch(message.Epoch)
+		m.HandlePeerEpoch(message.Epoch)
 	} else {
 		m.pollForUnknownEpoch(message)
 	}

@@ -99,7 +99,7 @@ func (m *Machine) applyRead(document ring.Document, etag, knownETag object.ETag,
 	m.clearSettingsRefusal(document)
 	switch {
 	case m.current == nil && document.FormatVersion != ring.FormatVersion: // S7
-		m.writeFirstEpoch(document.ClusterID, document.Epoch+1, etag)
+		m.writeFirstEpoch(document, etag)
 		return
 	case m.current == nil && m.isRestored(document): // S9
 		m.startNewCluster(etag)

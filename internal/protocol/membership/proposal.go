@@ -102,15 +102,17 @@ func (m *Machine) advanceLivenessProbe() {
 
 // startNewCluster replaces a missing or restored document.
 func (m *Machine) startNewCluster(expectedETag object.ETag) {
-	m.writeFirstEpoch(fmt.Sprintf("%016x%016x", m.random.Uint64(), m.random.Uint64()), 1, expectedETag)
+	m.writeFirstEpoch(ring.Document{ClusterID: fmt.Sprintf("%016x%016x", m.random.Uint64(), m.random.Uint64())}, expectedETag)
 }
 
 // writeFirstEpoch starts a ring of this worker alone, in place of a document that it must not adopt (S7, S9).
-func (m *Machine) writeFirstEpoch(clusterID string, epoch uint64, expectedETag object.ETag) {
+// The epoch names previous as its predecessor, or a late read of that would look like a restore.
+func (m *Machine) writeFirstEpoch(previous ring.Document, expectedETag object.ETag) {
 	if m.host.Now() >= m.nextWriteAt && m.settingsRefusal == nil { // S10
 		epochID := m.random.Uint64()
 		m.write(ring.Document{
-			FormatVersion: ring.FormatVersion, ClusterID: clusterID, Epoch: epoch, EpochID: epochID, BranchID: epochID,
+			FormatVersion: ring.FormatVersion, ClusterID: previous.ClusterID, Epoch: previous.Epoch + 1,
+			EpochID: epochID, PreviousEpochID: previous.EpochID, BranchID: epochID,
 			Members: []ring.Member{m.config.Self}, Settings: m.config.Settings,
 		}, expectedETag)
 	}

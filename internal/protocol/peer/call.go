@@ -185,7 +185,7 @@ func (n *Network) HandleEnvelope(envelope *Envelope) {
 		return
 	}
 	if n.Ring == nil || envelope.From.Epoch > n.Ring.Epoch {
-		n.membership.NoteEpoch(envelope.From.Epoch)
+		n.membership.HandlePeerEpoch(envelope.From.Epoch)
 	}
 	if envelope.Kind == KindRequest {
 		n.serveRequest(envelope)

@@ -24,7 +24,7 @@ type Host interface {
 // Membership is the part of the membership machine that a Network uses.
 type Membership interface {
 	LeaseExpiry() clock.Time
-	NoteEpoch(epoch uint64)
+	HandlePeerEpoch(epoch uint64)
 }
 
 // RetryDelay is the pause before a request is routed again after object.ErrNotOwner.

@@ -278,3 +278,6 @@ func (c *Cluster) Kill() {
 	}
 	c.locks = nil
 }
+
+// SetBinary selects the executable of the processes that are created from now on.
+func (c *Cluster) SetBinary(binary string) { c.options.Binary = binary }

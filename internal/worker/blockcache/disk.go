@@ -24,9 +24,9 @@ import (
 //	20  uint16  path length
 //	22          path
 const (
-	// indexMagic ends in the format version. Segments of any other version are deleted.
-	indexMagic   = "ringcache blocks v1\n"
-	fixedRowSize = 22
+	// indexMagic ends in the format version. Format 1 differs only in formatOneFlags. Segments of any other version are deleted.
+	indexMagic, formatOneIndexMagic = "ringcache blocks v2\n", "ringcache blocks v1\n"
+	fixedRowSize                    = 22
 
 	dataSuffix, indexSuffix = ".data", ".index"
 )
@@ -115,6 +115,9 @@ func appendRows(s *segment, rows []byte) error {
 // part, which is 0 for another format version. Keys alias index.
 func decodeRows(index []byte, visit func(key Key, e entry, dataLength int)) (intactLength int) {
 	rows, ok := bytes.CutPrefix(index, []byte(indexMagic))
+	if !ok {
+		rows, ok = bytes.CutPrefix(index, []byte(formatOneIndexMagic))
+	}
 	if !ok {
 		return 0
 	}
@@ -205,13 +208,13 @@ func (d *diskMedium) loadSegmentLocked(t *tier, name string, shouldPin func(t *t
 			e.isPinned = shouldPin(t, key, int(e.size))
 			s.hashes = append(s.hashes, hash)
 			if previous, replaced := t.publish(hash, e, s, nil); replaced != nil && replaced != s {
-				d.removeRecord(replaced, key, previous) // A crash or an earlier release has left it.
+				d.removeRecord(replaced, key, previous) // A crash can leave it.
 			}
 		}
 	})
 	t.advanceClockLocked(s.length)
 	// Rows that are appended later must follow an intact row.
-	if s.liveBytes.Load() == 0 || intactLength < len(index) && os.Truncate(name+indexSuffix, int64(intactLength)) != nil {
+	if s.liveBytes.Load() == 0 || (intactLength < len(index) && os.Truncate(name+indexSuffix, int64(intactLength)) != nil) {
 		t.evictLocked(s, nil)
 	}
 	return nil

@@ -63,8 +63,8 @@ func (c *Cache) readFromDisk(key Key, offset, length int, isAccess bool, accept 
 	defer reader.runAfterReads(func() { c.diskReaders.release(slot) })
 	// A block that is read in pieces is read whole, and offered to the memory tier, on the second piece.
 	isWhole := isAccess && (e.size <= wholeReadSize || length > int(e.size)/2 ||
-		c.recentPartialReads[hash%uint64(len(c.recentPartialReads))].Swap(hash) == hash &&
-			c.memory.checkAdmission(hash, int(e.size)))
+		(c.recentPartialReads[hash%uint64(len(c.recentPartialReads))].Swap(hash) == hash &&
+			c.memory.checkAdmission(hash, int(e.size))))
 	bufferSize := int(e.size)
 	if !isWhole {
 		bufferSize = min(bufferSize, maxHeaderSize+length+2*chunkSize)

@@ -38,7 +38,7 @@ func NewPrefixSet(prefixes []object.Path) (set PrefixSet) {
 // Matches reports whether path starts with one of the prefixes.
 func (s PrefixSet) Matches(path object.Path) bool {
 	position, isFound := slices.BinarySearch(s, path)
-	return isFound || position > 0 && path.HasPrefix(s[position-1])
+	return isFound || (position > 0 && path.HasPrefix(s[position-1]))
 }
 
 func (c *Cache) isPinned(key Key) bool {
@@ -95,7 +95,7 @@ func (c *Cache) updatePins(ctx context.Context) error {
 
 func (c *Cache) updatePin(t *tier, key Key, isAccess bool) {
 	t.updateEntry(key.hash(), func(e *entry) bool {
-		e.isPinned = e.isPinned && c.isPinned(key) || c.shouldPin(t, key, int(e.size))
+		e.isPinned = (e.isPinned && c.isPinned(key)) || c.shouldPin(t, key, int(e.size))
 		if isAccess {
 			e.tick = t.tick.Load()
 		}

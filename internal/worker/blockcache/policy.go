@@ -150,8 +150,8 @@ func (t *tier) sampleVictimLocked(isProtecting bool) (victim *segment) {
 		}
 		idleTicks := max(now-s.getMeanTick(), 0)
 		score := (idleTicks + 2 - frequentBytes/length) * length / float64(max(s.liveBytes.Load(), 1))
-		isBeingWritten := t.open[s.stream] == s || s.liveBytes.Load() == 0 && s.referenceCount.Load() > 1
-		if isBeingWritten || isProtecting && frequentBytes > length/2 && idleTicks < protectionTicks {
+		isBeingWritten := t.open[s.stream] == s || (s.liveBytes.Load() == 0 && s.referenceCount.Load() > 1)
+		if isBeingWritten || (isProtecting && frequentBytes > length/2 && idleTicks < protectionTicks) {
 			score = min(score/protectionTicks/2, 0.5) // below the score of any other segment
 		}
 		if score > bestScore {
@@ -177,7 +177,7 @@ func (t *tier) evictOneLocked(isProven bool) bool {
 		entries = slices.DeleteFunc(entries, func(e hashedEntry) bool {
 			isProtected := isProtecting && e.isFrequent() && now-e.tick < protectionTicks
 			isRecent := e.hitCount > 0 && float64(e.tick) > recentTick
-			return !e.isPinned && (victim.stream == windowStream || !isProtected && !isRecent)
+			return !e.isPinned && (victim.stream == windowStream || (!isProtected && !isRecent))
 		})
 		slices.SortFunc(entries, func(a, b hashedEntry) int { return cmp.Compare(b.hitCount, a.hitCount) })
 		// Copying at most half of a segment bounds the write amplification at two.

@@ -20,7 +20,7 @@ import (
 //	12  uint16  path length
 //	14  uint16  content ID length
 //	16  uint16  attributes length, or noAttributes
-//	18  int64   Last-Modified, plus finalMarker if there are attributes
+//	18  int64   Last-Modified
 //	26          path, content ID, attributes, one CRC32C for each chunk of the data (the header ends here), data
 //
 // The content ID is the encoded ETag and size. The attributes start with a stamp: the uint64 ID of the Cache that wrote
@@ -29,11 +29,12 @@ const (
 	fixedHeaderSize = 26
 	noAttributes    = 0xffff
 	stampSize       = 16
-	// finalMarker keeps earlier releases from taking a stamp for attributes. Some of them have set formerMarker in its place.
-	finalMarker, formerMarker = 1 << 61, 1 << 62
-	maxHeaderSize             = 16 << 10
-	chunkSize                 = 16 << 10
-	maxRecordSize             = maxHeaderSize + MaxBlockSize
+	// formatOneFlags are bits of Last-Modified that a record of format 1 can have set. They mean nothing: its attributes
+	// lack the stamp of this Cache, so they are never used.
+	formatOneFlags = 1<<61 | 1<<62
+	maxHeaderSize  = 16 << 10
+	chunkSize      = 16 << 10
+	maxRecordSize  = maxHeaderSize + MaxBlockSize
 )
 
 // MaxBlockSize is the limit on the length of Block.Data.
@@ -85,12 +86,12 @@ func (c *Cache) encodeHeader(block *Block) record {
 	if size > maxHeaderSize || len(block.Data) > MaxBlockSize {
 		return nil
 	}
-	attributes, attributesLength, lastModified := []byte(nil), noAttributes, block.Info.LastModified
-	if block.RequestedAt != 0 && size+stampSize+len(block.Info.Attributes) <= maxHeaderSize && lastModified >= 0 {
+	attributes, attributesLength := []byte(nil), noAttributes
+	if block.RequestedAt != 0 && size+stampSize+len(block.Info.Attributes) <= maxHeaderSize {
 		attributes = binary.LittleEndian.AppendUint64(attributes, c.id)
 		attributes = binary.LittleEndian.AppendUint64(attributes, uint64(block.RequestedAt))
 		attributes = append(attributes, block.Info.Attributes...)
-		attributesLength, lastModified = len(attributes), lastModified+finalMarker
+		attributesLength = len(attributes)
 	}
 	header := make([]byte, 4, size+len(attributes))
 	header = binary.LittleEndian.AppendUint32(header, uint32(len(block.Data)))
@@ -98,7 +99,7 @@ func (c *Cache) encodeHeader(block *Block) record {
 	header = binary.LittleEndian.AppendUint16(header, uint16(len(block.Path)))
 	header = binary.LittleEndian.AppendUint16(header, uint16(len(contentID)))
 	header = binary.LittleEndian.AppendUint16(header, uint16(attributesLength))
-	header = binary.LittleEndian.AppendUint64(header, uint64(lastModified))
+	header = binary.LittleEndian.AppendUint64(header, uint64(block.Info.LastModified))
 	header = append(append(append(header, block.Path...), contentID...), attributes...)
 	for chunk := range slices.Chunk(block.Data, chunkSize) {
 		header = binary.LittleEndian.AppendUint32(header, computeChecksum(chunk))
@@ -121,7 +122,7 @@ func (r record) lastModified() int64 {
 	if seconds < 0 {
 		return seconds
 	}
-	return seconds &^ (finalMarker | formerMarker)
+	return seconds &^ formatOneFlags
 }
 
 // decodeAttributes returns a requestedAt of 0 unless the Cache with cacheID has written attributes to r. Those from before a

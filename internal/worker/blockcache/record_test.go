@@ -33,8 +33,8 @@ func expectBytesWithoutAttributes(t *testing.T, cache *Cache, expected *Block) {
 	}
 }
 
-func TestRecordOfAnEarlierReleaseHasBytesAndNoAttributes(t *testing.T) {
-	for _, marker := range []int64{0, formerMarker} {
+func TestRecordOfFormatOneHasBytesAndNoAttributes(t *testing.T) {
+	for _, marker := range []int64{0, 1 << 61, 1 << 62} {
 		config, block := Config{MemoryLimit: 16 * mebibyte, DiskLimit: 32 * mebibyte, Directory: t.TempDir()}, newBlockWithAttributes()
 		cache := openCache(t, config)
 		header := cache.encodeHeader(block)
@@ -49,16 +49,13 @@ func TestRecordOfAnEarlierReleaseHasBytesAndNoAttributes(t *testing.T) {
 }
 
 func TestBlockFromAnotherWorkerHasNoAttributes(t *testing.T) {
-	earlier := map[string]any{"HasAttributes": true, "HasFinalAttributes": true, "Data": []byte("bytes")}
-	for _, sent := range []any{earlier, newBlockWithAttributes()} {
-		encoded, err := cbor.Marshal(sent)
-		var block Block
-		if err == nil {
-			err = cbor.Unmarshal(encoded, &block)
-		}
-		if err != nil || block.RequestedAt != 0 || string(block.Data) != "bytes" {
-			t.Errorf("the block is %+v (%v), expected bytes without attributes", block, err)
-		}
+	encoded, err := cbor.Marshal(newBlockWithAttributes())
+	var block Block
+	if err == nil {
+		err = cbor.Unmarshal(encoded, &block)
+	}
+	if err != nil || block.RequestedAt != 0 || string(block.Data) != "bytes" {
+		t.Errorf("the block is %+v (%v), expected bytes without attributes", block, err)
 	}
 }
 

@@ -1,7 +1,9 @@
 package nodehost
 
 import (
+	"encoding/json"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -34,6 +36,20 @@ func TestPreviousFormatIsAcceptedOnceItsWorkersHaveStopped(t *testing.T) {
 		err := documents.checkFormat(t.Context(), ring.Document{FormatVersion: test.format, Members: members})
 		if (err == nil) != (test.expectedError == "") || !strings.Contains(fmt.Sprint(err), test.expectedError) {
 			t.Errorf("%+v: checkFormat returned %v", test, err)
+		}
+	}
+}
+
+// The files were written by workers of those formats.
+func TestDocumentOfEachEarlierFormatIsDecoded(t *testing.T) {
+	for format := 1; format < ring.FormatVersion; format++ {
+		content, err := os.ReadFile(fmt.Sprintf("testdata/ring-format-%d.json", format))
+		nativetest.Check(t, err)
+		var document ring.Document
+		nativetest.Check(t, json.Unmarshal(content, &document))
+		if document.FormatVersion != format || len(document.ClusterID) != 32 || document.Epoch != 2 ||
+			len(document.Members) != 2 || document.Members[1].ID != "worker-0" || document.Members[1].Address == "" {
+			t.Errorf("the document of format %d is %+v, expected its cluster ID, epoch 2 and two members", format, document)
 		}
 	}
 }

@@ -166,7 +166,7 @@ func (q *queue) addObject(j *job, version object.Fingerprint, firstRun int64) {
 		run := datapath.Run{Path: j.path, Version: version, Index: index}
 		q.tasks, q.batchBytes = append(q.tasks, task{j, run}), q.batchBytes+run.Length()
 		if len(q.tasks) >= batchRunsPerWorker*workerCount ||
-			!q.isChecking && q.batchBytes >= batchBytesPerWorker*int64(workerCount) {
+			(!q.isChecking && q.batchBytes >= batchBytesPerWorker*int64(workerCount)) {
 			q.flush()
 		}
 	}

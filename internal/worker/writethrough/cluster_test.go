@@ -200,15 +200,3 @@ func TestKnownIssueUnreportedWriteCountsAsDirect(t *testing.T) {
 	nativetest.Check(t, err)
 	knownissue.Check(t, admitDelete(t, c.healthy) == nil, "a write through the cache causes no refusal, even if its report to the owner fails")
 }
-
-// A gateway of the earlier release sends was-replaced to the owner's address, and to no relay.
-func TestKnownIssueEarlierGatewayMissesWriteAcrossBrokenLink(t *testing.T) {
-	c := startBrokenLinkCluster(t)
-	replaced, headErr := c.Store.Head(t.Context(), guardedPath)
-	_, err := c.healthy.Put(t.Context(), guardedPath, newBody([]byte("written")), object.PutOptions{Confirmer: object.LocalCaller})
-	nativetest.Check(t, errors.Join(headErr, err))
-	owner := c.dialGateway(t, nativetest.Unrestricted).GetRemote(c.ranked[0].Member.Address)
-	query := replacementQuery{guardedPath, native.ReadTimeout, []uint64{object.HashVersion(guardedPath, replaced.ETag)}}
-	wasReplaced, err := native.CallMethod[bool](t.Context(), owner, wasReplacedCall, query)
-	knownissue.Check(t, err == nil && wasReplaced, "an earlier gateway learns of a write through the cache while its link to the owner is broken")
-}
