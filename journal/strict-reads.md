@@ -26,7 +26,7 @@ In the simulator, 21 concurrent strict lookups take 2 HEADs, and 21 listings 2 L
 - A strict page ignores views as sources, but opens or refreshes its own. It tells the planner nothing, so it causes no read-ahead and no range sync.
 - The hot-path combiner needed no change: it already shares only the *next* request, and the flag is part of its key. The S3 page cache holds XML by content.
 - The mount drops three shortcuts: the entry timeout of busy directories, the known directory that stands while the store is down, and "a name that was just listed as a
-  directory is one". The test showed that the first and third are real wrong answers for a strict mount: a file that hides the directory was missed.
+  directory is one". With them, `TestStrictMount` missed a new file that hides a directory.
 - Python's per-call `strict=True` is a prefix field of the sidecar request. A second sidecar with `RINGCACHE_STRICT` would have been one line, but has its own
   read history: a strict reread would not have cleared the first sidecar's refusal of a delete, which is the obvious remedy for that refusal.
 

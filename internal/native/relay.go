@@ -55,11 +55,7 @@ func (s relayedService) Peek(ctx context.Context, path object.Path) (object.Fing
 	return s.relay.Peek(ctx, path)
 }
 
-func (h *handler) getService(ctx context.Context) Service {
-	return h.getCallerService(ctx, object.Caller{})
-}
-
-func (h *handler) getCallerService(ctx context.Context, caller object.Caller) Service {
+func (h *handler) getService(ctx context.Context, caller object.Caller) Service {
 	service := BindService(h.config.Service, caller)
 	if IsRelayed(ctx) {
 		return relayedService{service, h.config.Relay.BindRelay(caller)}

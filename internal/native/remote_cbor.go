@@ -26,6 +26,7 @@ func exchangeCBOR(call *rpc.Call, request, response any, send func() error) erro
 
 func (r *Remote) sendQuery(ctx context.Context, method uint8, in arguments) (out results, err error) {
 	call := rpc.NewCall(method | r.methodBits)
+	call.KeyID = r.keyID
 	lane := selectLane(method == methodListUploads || method == methodListParts)
 	send := r.client.Call
 	if method == methodGetRing { // it also probes a worker, and would time out behind the calls that a fault has delayed
@@ -40,6 +41,7 @@ func (r *Remote) sendMutation(ctx context.Context, method uint8, in arguments, b
 		return out, object.ErrNoConfirmer
 	}
 	call := rpc.NewCall(method)
+	in.KeyID = r.keyID
 	err = exchangeCBOR(call, &in, &out, func() error { return r.client.Stream(ctx, call, body, in.Options.Confirmer) })
 	object.ReportEncryption(ctx, out.Encryption)
 	return out, err

@@ -25,6 +25,7 @@ func (h *handler) serveCBOR(ctx context.Context, request *rpc.Request, reply *rp
 	if err := decodeCBORRequest(request.Payload, &in); err != nil {
 		return err
 	}
+	request.SetForwardedKeyID(in.KeyID)
 	if err := cmp.Or(authorizeCall(request, &in), validateArguments(request.Method, &in)); err != nil {
 		return err
 	}
@@ -97,7 +98,7 @@ func validateArguments(method uint8, in *arguments) error {
 }
 
 func (h *handler) serveQuery(ctx context.Context, request *rpc.Request, in *arguments) (out results, err error) {
-	service := h.getService(ctx)
+	service := h.getService(ctx, request.Caller.GetCaller())
 	switch request.Method {
 	case methodGetRing:
 		out.Ring, err = service.GetRing(ctx)
@@ -132,7 +133,7 @@ func (h *handler) serveQuery(ctx context.Context, request *rpc.Request, in *argu
 }
 
 func (h *handler) serveMutation(ctx context.Context, request *rpc.Request, in *arguments) (out results, err error) {
-	service := h.config.Service
+	service := BindService(h.config.Service, request.Caller.GetCaller())
 	body := object.Body{Reader: &sizedReader{source: request.Body, size: in.Size}, Size: in.Size}
 	if request.Method != methodPut && request.Method != methodUploadPart {
 		// The end of the empty body is the client's confirmation: until it is sent, the client may go to another worker.

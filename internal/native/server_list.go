@@ -25,7 +25,7 @@ func (h *handler) serveList(ctx context.Context, request *rpc.Request, reply *rp
 	if err != nil {
 		return err
 	}
-	page, err := h.getCallerService(ctx, listRequest.Caller).List(ctx, listRequest)
+	page, err := h.getService(ctx, listRequest.Caller).List(ctx, listRequest)
 	setPageReply(reply, &listRequest, &page)
 	return err
 }

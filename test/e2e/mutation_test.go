@@ -15,6 +15,8 @@ import (
 )
 
 var mutationCases = []testCase{
+	{"MutationsKeepTheirCaller", checkMutationsKeepTheirCaller},
+	{"MutationNeedsAConfirmer", checkMutationNeedsAConfirmer},
 	{"P1/ErrorInBodyIsNoSuccess", func(f *fixture) { checkFailedCommit(f, emulator.FaultErrorInBody) }},
 	{"P1/DroppedRequestIsNoSuccess", func(f *fixture) { checkFailedCommit(f, emulator.FaultDropRequest) }},
 	{"P1/LostResponseIsNoPreconditionFailure", checkLostResponseOfConditionalPut},

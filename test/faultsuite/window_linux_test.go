@@ -88,7 +88,7 @@ func (w *window) hasProgressSince(since time.Time, workload verify.Config) bool 
 			count++
 		}
 	}
-	return count == len(workload.Targets)*(workload.ReaderCount+2+workload.WriterCount)
+	return count == len(workload.Targets)*(workload.ReaderCount+workload.StrictReaderCount+2+workload.WriterCount)
 }
 
 func (w *window) close(before, after map[string]ring.Incarnation) {
