@@ -18,6 +18,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -54,6 +55,8 @@ type fileSystem struct {
 	history      *readhistory.History
 	handles      handleTable[handle]
 	directories  handleTable[directoryStream]
+	// releases is locked for reading during each RELEASE of a shared file.
+	releases sync.RWMutex
 	// device is the mount's device number, which is known once it serves.
 	device atomic.Uint64
 }

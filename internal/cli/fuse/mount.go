@@ -128,20 +128,32 @@ func (f *fileSystem) waitForWriters(unmounted <-chan struct{}) error {
 			return f.checkFilesAreStored()
 		case <-time.After(100 * time.Millisecond):
 		}
+		isLast := time.Now().After(deadline)
+		if isLast {
+			f.releases.Lock() // The process exits next, so it must not begin another upload.
+		}
 		if !f.handles.containsFunc(func(h *handle) bool { return h.isWriter }) {
 			return nil
 		}
-		if time.Now().After(deadline) {
+		if isLast {
 			return errOpenWriters
 		}
 	}
 }
 
-func (f *fileSystem) checkFilesAreStored() error {
-	if f.handles.containsFunc(func(h *handle) bool { return h.file != nil && h.file.isDirty.Load() }) {
-		return errOpenWriters
+// checkFilesAreStored follows the unmount, which drops a RELEASE that the kernel has not sent yet.
+func (f *fileSystem) checkFilesAreStored() (err error) {
+	for h := range f.handles.all() {
+		if h.isWriter && h.file.isDirty.Load() {
+			err = errOpenWriters
+			h.path.mu.Lock()
+			if h.file.pages.isMapped() {
+				f.saveContentLocked(h, err)
+			}
+			h.path.unlock()
+		}
 	}
-	return nil
+	return err
 }
 
 func newMountOptions(config Config) *gofuse.MountOptions {

@@ -32,6 +32,8 @@ type handle struct {
 	// The fields below are guarded by path.mu.
 
 	state openState
+	// savedName is the file that saveContentLocked has created, or "".
+	savedName string
 	// isOverwritten is set on a read-only handle once O_TRUNC has discarded the bytes that it was reading.
 	isOverwritten bool
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
@@ -68,7 +69,8 @@ func testKillDuringWriteBack(f fixture) {
 	f.putDirectly("f", "a")
 	f.mapFile(a, "f", 1)
 	f.checkCall(a, systemCall{Operation: "increment", Length: 1}, 0)
-	id, err := f.control.AddFault(f.Context(), emulator.Fault{Kind: emulator.FaultHoldRequest, Prefix: f.prefix, Operations: []string{"HeadObject"}})
+	clustertest.RunCommand(f, f.cluster, "evict", "s3://"+string(f.prefix))
+	id, err := f.control.AddFault(f.Context(), emulator.Fault{Kind: emulator.FaultHoldRequest, Prefix: f.prefix, Operations: []string{"GetObject"}})
 	f.check(err)
 	f.check(a.encoder.Encode(systemCall{Operation: "rename", Root: f.root, Name: "f", NewName: "g"}))
 	f.check(f.control.WaitForFault(f.Context(), id, 1))

@@ -29,57 +29,61 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {
 		removeHandle()
 		return
 	}
+	// The mount exits only after this first attempt, which leaves the content either stored or saved.
+	f.releases.RLock()
+	defer f.releases.RUnlock()
 	h.path.mu.Lock()
-	release := func() {
-		f.storeAfterCloseLocked(h)
+	finish := func() {
 		f.leaveSharedLocked(h)
 		h.path.unlock()
 		removeHandle()
 	}
-	if h.hasPendingChanges() {
-		// The kernel limits the RELEASE requests in progress together with the reads ahead, so none may wait for an outage.
-		go release()
-	} else {
-		release()
+	if !f.storeAfterCloseLocked(h) {
+		finish()
+		return
 	}
+	// The kernel limits the RELEASE requests in progress together with the reads ahead, so none may wait for an outage.
+	go func() {
+		for delay, shouldRetry := minReleaseRetryDelay, true; shouldRetry; delay = min(2*delay, maxReleaseRetryDelay) {
+			h.path.unlock()
+			time.Sleep(delay)
+			h.path.mu.Lock()
+			shouldRetry = f.storeAfterCloseLocked(h)
+		}
+		finish()
+	}()
 }
 
-// hasPendingChanges reports whether the store lacks changes of h that no close has reported as failed.
-func (h *handle) hasPendingChanges() bool {
-	return h.state.change != changeNone && h.state.phase == phasePending
-}
-
-// storeAfterCloseLocked stores what no close could, such as the changes to a mapping that has outlived its descriptor.
-// No caller is left to get a failure. So it repeats transient ones without limit, and unlocks the path between the
-// attempts. From the first failure until a success, a named file has the content, which also outlasts the mount's exit.
-func (f *fileSystem) storeAfterCloseLocked(h *handle) {
-	s, savedName := h.file, ""
-	for delay := minReleaseRetryDelay; h.hasPendingChanges(); delay = min(2*delay, maxReleaseRetryDelay) {
-		err := f.storeLocked(s, causeRelease)
-		if !s.isDirty.Load() {
-			break
-		}
-		if savedName == "" {
-			savedName = f.saveContentLocked(s, err)
-		}
-		if !isTransient(err) || s.spoolError != nil {
-			f.Logger.Error("the upload after the last close was refused", "path", s.owner.path, "saved_file", savedName, "error", err)
+// storeAfterCloseLocked stores what no close could, such as the changes to a mapping that has outlived its descriptor. It
+// omits changes whose close has failed. No caller is left to get a failure, so from the first one until a success, the file
+// h.savedName has the content.
+func (f *fileSystem) storeAfterCloseLocked(h *handle) (shouldRetry bool) {
+	s := h.file
+	if h.state.change != changeNone && h.state.phase == phasePending {
+		if err := f.storeLocked(s, causeRelease); s.isDirty.Load() {
+			f.saveContentLocked(h, err)
+			if isTransient(err) && s.spoolError == nil {
+				return true
+			}
+			f.Logger.Error("gave up the upload after the last close", "path", s.owner.path, "saved_file", h.savedName, "error", err)
 			s.needsRetry = true
-			return
+			return false
 		}
-		h.path.unlock()
-		time.Sleep(delay)
-		h.path.mu.Lock()
 	}
-	if savedName != "" {
-		f.Logger.Info("removing the saved copy of changes that are no longer pending", "path", s.owner.path, "saved_file", savedName)
-		_ = os.Remove(savedName)
+	if h.savedName != "" {
+		f.Logger.Info("removing the saved copy of changes that are no longer pending", "path", s.owner.path, "saved_file", h.savedName)
+		_ = os.Remove(h.savedName)
 	}
+	return false
 }
 
-// saveContentLocked copies the content of s to a file in SpoolDirectory, and returns its name, or "" if that fails. Of a
-// file whose spool has failed, it saves the pages that a mapping has changed since, at their offsets.
-func (f *fileSystem) saveContentLocked(s *sharedFile, uploadErr error) string {
+// saveContentLocked copies the content of h to a file in SpoolDirectory, once. Of a file whose spool has failed, it saves the
+// pages that a mapping has changed since, at their offsets.
+func (f *fileSystem) saveContentLocked(h *handle, uploadErr error) {
+	if h.savedName != "" {
+		return
+	}
+	s := h.file
 	isComplete, source := s.spoolError == nil, s.pages.unapplied
 	if isComplete {
 		source = s.spool
@@ -90,12 +94,12 @@ func (f *fileSystem) saveContentLocked(s *sharedFile, uploadErr error) string {
 		if err = errors.Join(err, saved.Sync(), saved.Close()); err == nil {
 			f.Logger.Error("saved changes whose upload after the last close has failed",
 				"path", s.owner.path, "saved_file", saved.Name(), "is_complete", isComplete, "error", uploadErr)
-			return saved.Name()
+			h.savedName = saved.Name()
+			return
 		}
 		_ = os.Remove(saved.Name())
 	}
 	f.Logger.Error("cannot save changes whose upload after the last close has failed", "path", s.owner.path, "error", err)
-	return ""
 }
 
 // leaveSharedLocked removes h from its file. The unstored changes of a file end with its last writer.

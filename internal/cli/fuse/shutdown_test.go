@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
 func testShutdownWaitsForWriter(f fixture) {
@@ -29,6 +30,26 @@ func testShutdownWaitsForWriter(f fixture) {
 	f.closeInAgent(a, descriptor, 0)
 	f.check(f.mount.Wait())
 	f.checkStored("f", "late")
+}
+
+// The upload of a mapping's changes begins after munmap has returned, and outlasts the unmount or --timeout.
+func testShutdownAfterMunmap(f fixture) {
+	for key, stop := range map[string]func(fixture){
+		"unmounted": func(f fixture) { f.check(exec.Command("fusermount3", "-u", "-z", f.root).Run()) },
+		"signalled": func(f fixture) { f.mount.Signal(syscall.SIGTERM) },
+	} {
+		f := f.startOwnMount("--timeout=500ms")
+		a := f.changeAfterClose(key)
+		id, err := f.control.AddFault(f.Context(), emulator.Fault{
+			Kind: emulator.FaultHoldRequest, Delay: 1500 * time.Millisecond, Prefix: f.getObjectPath(key), Operations: []string{"GetObjectTagging"},
+		})
+		f.check(err)
+		f.checkCall(a, systemCall{Operation: "munmap"}, 0)
+		f.check(f.control.WaitForFault(f.Context(), id, 1))
+		stop(f)
+		f.check(f.mount.Wait())
+		f.checkStored(key, "b")
+	}
 }
 
 func testShutdownKeepsNewerMount(f fixture) {

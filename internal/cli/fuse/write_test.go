@@ -175,6 +175,7 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("command-before-first-write", testCommandBeforeFirstWrite)
 	f.runInDirectory("kill-beside-mapping", testKillBesideMapping)
 	f.runInDirectory("shutdown-with-writer", testShutdownWaitsForWriter)
+	f.runInDirectory("shutdown-after-munmap", testShutdownAfterMunmap)
 	f.runInDirectory("shutdown-under-newer-mount", testShutdownKeepsNewerMount)
 }
 
