@@ -61,3 +61,5 @@ client count, without a draw, so two thirds of the seeds run as before.
 
 `verify` sends strict reads only for its hot, wide and large keys. On the other classes they would reveal the direct writes with which it tests the staleness bound.
 For the same reason the existing fault tests keep their workload, and `TestStrictReadsUnderFaults` is a test of its own.
+Its first run failed in the harness, which waits for an exact number of clients and did not count the strict ones. With them counted, it checked 38,142 requests, of which 2,124 were
+successful strict ones, through a kill, a pause, a partition and lost store responses, and found no violation.
