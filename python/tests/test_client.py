@@ -169,9 +169,10 @@ def test_failed_read_consumes_nothing(cluster, client, directory, method):
 
 def test_move_that_has_copied_does_not_report_not_applied(cluster, client, directory):
     client.write(f"{directory}/source", b"data")
-    fault = cluster.inject_store_fault(kind="error", status=503, operations=["DeleteObject"], prefix=directory, skip=1)
+    fault = cluster.inject_store_fault(kind="error", status=503, operations=["DeleteObject"], prefix=directory)
     with fault, pytest.raises(ringcache.InternalError, match="applied in part"):
         client.move(f"{directory}/source", f"{directory}/destination")
+    assert client.read_batch([f"{directory}/source", f"{directory}/destination"]) == [b"data", b"data"]
 
 
 def test_tls_argument_overrides_an_authority_in_the_environment(monkeypatch, tmp_path):
