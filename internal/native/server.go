@@ -7,17 +7,17 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/system/overload"
+	"github.com/loxbridge/ringcache/internal/timeouts"
 )
 
 // ReadTimeout is the longest that a worker holds a stat, a read or a page, for a lease or for the store.
-const ReadTimeout = time.Minute
+const ReadTimeout = timeouts.NativeRead
 
 // ErrDraining means that the worker did nothing, and that another worker must get the mutation.
 var ErrDraining = &object.Error{Code: "Draining", Status: 503, Message: "the worker is draining and accepts no mutation"}

@@ -22,13 +22,12 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
+	"github.com/loxbridge/ringcache/internal/timeouts"
 )
 
 const (
-	defaultRegion = "us-east-1"
-	// idleConnectionTimeout is well below the store lease: on a store with few connections, another worker may need
-	// this one for its polls.
-	idleConnectionTimeout = 4 * time.Second
+	defaultRegion         = "us-east-1"
+	idleConnectionTimeout = timeouts.IdleStoreConnection
 	defaultReadTimeout    = 2 * time.Second
 )
 

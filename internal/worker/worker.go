@@ -24,6 +24,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
 	"github.com/loxbridge/ringcache/internal/system/overload"
+	"github.com/loxbridge/ringcache/internal/timeouts"
 	"github.com/loxbridge/ringcache/internal/worker/admission"
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 	"github.com/loxbridge/ringcache/internal/worker/datapath"
@@ -32,14 +33,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/worker/rebalance"
 	"github.com/loxbridge/ringcache/internal/worker/trash"
 	"github.com/loxbridge/ringcache/internal/worker/writethrough"
-)
-
-const (
-	// requestTimeout covers the longest takeover, a store lease, and the store's retries after it.
-	requestTimeout = 30 * time.Second
-	// storeReconnectPeriod outlasts the store lease. If only this worker cannot connect to the store, it has left the ring
-	// by then, and its misses have gone to other workers.
-	storeReconnectPeriod = 12 * time.Second
 )
 
 // worker is the running parts of one worker process.
@@ -130,7 +123,7 @@ func (w *worker) getAdvertisedAddress(listener net.Listener) string {
 // connectStore waits for a store that is unreachable, and refuses one that cannot keep the promises.
 func (w *worker) connectStore(ctx context.Context) (err error) {
 	w.store, err = store.New(ctx, store.Config{
-		Endpoint: w.config.StoreEndpoint, ReconnectPeriod: storeReconnectPeriod, MaxQueueLength: w.budget.getMaxQueueLength(),
+		Endpoint: w.config.StoreEndpoint, ReconnectPeriod: timeouts.StoreReconnect, MaxQueueLength: w.budget.getMaxQueueLength(),
 	})
 	if err != nil {
 		return err
@@ -221,10 +214,11 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 			Membership: membership.Config{
 				Self: w.self, OnStoreUnreachable: writer.HandleStoreUnreachable, MeasureLoadDelay: w.cache.MeasureDiskDelay,
 				Settings:    ring.Settings{Location: w.getLocation()},
+				IsStoreNew:  findNewStoreProof(config.DataDirectory),
 				OnBranch:    func(document *ring.Document) { w.nativeServer.AcceptBranch(document) },
 				OnJoinError: func(err error) { config.Logger.Error("cannot join the ring", "error", err) },
 			},
-			StalenessBound: config.StalenessBound, Markers: config.Markers, RequestTimeout: requestTimeout,
+			StalenessBound: config.StalenessBound, Markers: config.Markers, RequestTimeout: timeouts.Request,
 			MemoryLimit: w.budget.metadata, StorePageSize: object.StorePageSize, ListingsOmitKeys: w.capabilities.HidesKeysUnderObjects,
 		},
 		Document: w.document, Store: w.store,

@@ -40,6 +40,7 @@ func startLoadedCluster(t *testing.T, options localcluster.Options) *loadedClust
 	options.ConfigureWorker = func(_ *localcluster.Cluster, worker *localcluster.Worker) {
 		worker.Binary, worker.Arguments = "taskset", append([]string{"--cpu-list", *clusterCores, worker.Binary}, worker.Arguments...)
 	}
+	options.WaitsForStoreLease = true // Overload control is lenient for a while after the joins.
 	c := &loadedCluster{fixture: newFixture(t, clustertest.Start(t, options))}
 	c.check(exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", *clusterCores, strconv.Itoa(c.cluster.Emulator.PID())).Run())
 	var stop context.CancelFunc

@@ -51,6 +51,7 @@ func TestFaultCosts(t *testing.T) {
 	h.startPacketFilter()
 	h.Cluster = clustertest.Start(t, localcluster.Options{
 		WorkerCount: *workerCount, ZoneCount: zoneCount, WorkerArguments: strings.Fields(*workerFlags), ConfigureWorker: assignGroup,
+		WaitsForStoreLease: true,
 	})
 	h.routes = h.connect(harnessOptions{readerCount: 2, stalenessBound: 30 * time.Second}, h.Workers[:1])
 	_, mountDirectory := clustertest.StartMount(t, h.Cluster, "s3://"+h.Bucket)

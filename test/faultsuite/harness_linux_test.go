@@ -91,6 +91,8 @@ func startHarness(t *testing.T, options harnessOptions) *harness {
 		return pids
 	}
 	h.Cluster = clustertest.Start(t, localcluster.Options{
+		WaitsForStoreLease: true,
+
 		WorkerCount: options.workerCount, WorkerArguments: []string{"--advertise-host", proxyHost, "--staleness-bound", options.stalenessBound.String()},
 		ConfigureWorker: func(cluster *localcluster.Cluster, worker *localcluster.Worker) {
 			h.mutex.Lock()

@@ -48,6 +48,8 @@ type config struct {
 	// recoveryBound is the time from the end of the faults by which the ring has converged and every request succeeds.
 	// healthyRequestBound is the time within which a request succeeds after that.
 	recoveryBound, healthyRequestBound time.Duration
+	// hasNewStore tells the workers that the store is new, until its first ring document is gone.
+	hasNewStore bool
 	// checksIdleState makes the run end with a check that an idle cluster frees its state and only polls.
 	checksIdleState bool
 }
@@ -130,6 +132,7 @@ func drawConfig(random *rand.Rand) config {
 	c.refusesReads, c.checksAttributes = random.IntN(16) == 0, random.IntN(4) == 0
 	// The third of the runs with the most clients has strict requests, since their races need concurrent ones.
 	c.strictChance = map[int]float64{6: 0.1, 7: 0.5}[c.clientCount]
+	c.hasNewStore = c.queryCount == 1 // a quarter of the runs
 	// The slowest recovery: a worker backs off for as long as it has flapped, detects a dead ring, settles by timeout,
 	// and waits for the ring's views to expire.
 	c.recoveryBound, c.healthyRequestBound = max(c.node.RequestTimeout, c.faultDuration)+3*storeLease+staleness, 10*time.Second

@@ -7,11 +7,9 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	storescheduler "github.com/loxbridge/ringcache/internal/store/scheduler"
+	"github.com/loxbridge/ringcache/internal/timeouts"
 	"github.com/loxbridge/ringcache/internal/worker/writethrough"
 )
-
-// syncTimeout is how long a write-through tries to sync.
-const syncTimeout = 45 * time.Second
 
 // mutation drives the production machine of one write-through.
 type mutation struct {
@@ -97,7 +95,7 @@ func (m *mutation) perform(action writethrough.Action) {
 		})
 	case writethrough.StepSync:
 		own := &router{s: s, ring: p.node.Network.Ring, process: p}
-		own.route(s.newSync(m.k, action.IsRemoval), s.now+syncTimeout, func(err error) { m.perform(m.HandleSync(err)) })
+		own.route(s.newSync(m.k, action.IsRemoval), s.now+timeouts.WriteSync, func(err error) { m.perform(m.HandleSync(err)) })
 	case writethrough.StepReply:
 		m.finish(action.Err)
 	}

@@ -93,6 +93,9 @@ func (p *process) startIncarnation() {
 	config.Membership.Self.Zone = fmt.Sprint(p.index % max(s.config.zoneCount, 1))
 	config.Membership.MeasureLoadDelay = func() time.Duration { return p.diskDelay }
 	config.Membership.OnBranch = func(document *ring.Document) { p.acceptedBranches[document.BranchID] = true }
+	config.Membership.IsStoreNew = func() bool {
+		return s.config.hasNewStore && s.store.document != nil && len(s.store.generations) == 1
+	}
 	config.Membership.Settings.Location = p.location
 	config.Membership.Seed = s.random.Uint64()
 	if p.hasLowMemoryLimit {

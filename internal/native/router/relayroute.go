@@ -15,8 +15,6 @@ const (
 	probeInterval = 200 * time.Millisecond
 	// maxRelayedWait is how long a relayed call waits for a probe before it tries the unreachable owner itself.
 	maxRelayedWait = 3 * probeInterval
-	// relayTimeout is how long a relay tries to reach the owner. It outlasts most takeovers.
-	relayTimeout = 2 * time.Second
 )
 
 // errOwnerUnreachable makes the caller of a relay try the next one.

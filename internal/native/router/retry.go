@@ -9,6 +9,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/timeouts"
 )
 
 const (
@@ -17,9 +18,9 @@ const (
 	maxBackoff = 200 * time.Millisecond
 	// A refusal costs an overloaded worker CPU time, so its backoff starts at maxBackoff, and doubles this often.
 	maxRefusalDoublings = 2
-	// overloadTimeout covers a takeover, during which held requests can fill a worker's limit on calls in flight.
-	// It applies only to a request that has had nothing but refusals: one that has waited for a takeover keeps waiting.
-	overloadTimeout = 2 * time.Second
+	// overloadTimeout applies only to a request that has had nothing but refusals: one that has waited for a takeover
+	// keeps waiting.
+	overloadTimeout = timeouts.OverloadRetry
 )
 
 var (
@@ -109,7 +110,7 @@ func (r *Router) callOwner(ctx context.Context, hash uint64, call func(worker *t
 		case called != worker && errors.Is(err, errOwnerUnreachable):
 			state.failedRelayCount++
 		case native.IsRelayed(ctx) && errors.Is(err, rpc.ErrDisconnected) && routes == r.table.Load() &&
-			time.Since(state.firstFailure) >= relayTimeout:
+			time.Since(state.firstFailure) >= timeouts.Relay:
 			return errOwnerUnreachable
 		}
 	}

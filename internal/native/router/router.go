@@ -18,12 +18,13 @@ import (
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/timeouts"
 )
 
 // The defaults of Config.
 const (
 	DefaultReadAheadBytes = 128 << 20
-	DefaultRetryTimeout   = 30 * time.Second
+	DefaultRetryTimeout   = timeouts.ClientRetry
 )
 
 // Config is the configuration of a Router.

@@ -25,6 +25,7 @@
 // it. It is settled sooner if, for every epoch e from a settled one to f-1 and every member x of e, either x has
 // acknowledged f, or x is fenced: k+1 witnesses of x in e have acknowledged f, the grants to x that they reported have
 // expired, and an arbitration lease has passed since the collector received f. Every wait allows for drift.
+// Epoch 1 is settled at once only on a store that is known to have had no other document.
 //
 // S6, ownership. The Listener answers for a path only if that was placed on this incarnation in every epoch from a
 // settled one to the current one. It is told of each skipped epoch.

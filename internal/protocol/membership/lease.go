@@ -7,11 +7,12 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/timeouts"
 )
 
 const (
 	// DefaultStoreLease is the default of Config.StoreLease.
-	DefaultStoreLease = 10 * time.Second
+	DefaultStoreLease = timeouts.StoreLease
 	// arbitrationLease is how long a read of the document stands in for the witnesses. It is part of the document's format.
 	arbitrationLease = 600 * time.Millisecond
 

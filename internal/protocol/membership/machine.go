@@ -16,8 +16,12 @@ type Config struct {
 	Settings ring.Settings
 	// Seed must differ between incarnations: it yields the cluster id of a new document.
 	Seed uint64
-	// StoreLease defaults to DefaultStoreLease, and must be equal on every worker of a cluster.
+	// StoreLease defaults to DefaultStoreLease. Only simulations set it: it must be equal on every worker that has ever
+	// used the control prefix.
 	StoreLease time.Duration
+	// IsStoreNew, if it is not nil, reports whether it is certain that no ring document has been deleted from the store
+	// or restored to it, and that no other store has had its address and key (S5).
+	IsStoreNew func() bool
 	// Previous is the final Status of the previous incarnation in this process, if any. A worker that keeps getting
 	// removed waits longer and longer before it joins again.
 	Previous Status

@@ -47,8 +47,11 @@ type settlementState struct {
 
 // startSettlementTimeout settles the current epoch once every store lease on an earlier one has expired (S5).
 func (m *Machine) startSettlementTimeout() {
-	epoch := m.current.Epoch
-	m.host.AfterFunc(clock.AddDrift(m.config.StoreLease), func() {
+	epoch, timeout := m.current.Epoch, clock.AddDrift(m.config.StoreLease)
+	if epoch == 1 && m.config.IsStoreNew != nil && m.config.IsStoreNew() { // There has been no earlier epoch.
+		timeout = 0
+	}
+	m.host.AfterFunc(timeout, func() {
 		if m.phase != PhaseEnded {
 			m.markSettled(epoch)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/timeouts"
 )
 
 // If a worker is both the endpoint and the owner, one crash loses both records. So its successor for the path, which
@@ -17,9 +18,8 @@ import (
 
 const (
 	readsCall = "guard-reads"
-	// verdictTimeout outlasts the removal of a paused successor, so that a busy one is not taken for failed.
-	// flushTimeout is shorter, because a flush delays the next for every successor.
-	verdictTimeout, flushTimeout = 5 * time.Second, time.Second
+	// flushTimeout is shorter than verdictTimeout, because a flush delays the next for every successor.
+	verdictTimeout, flushTimeout = timeouts.SuccessorVerdict, time.Second
 	// A read whose verdict the endpoint does not need is sent within flushDelay, unless maxQueuedReads are waiting.
 	flushDelay, maxQueuedReads = 10 * time.Millisecond, 1024
 )

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/timeouts"
 )
 
-// defaultKeepAliveInterval is below the read timeouts of common clients, and above the longest takeover.
-const defaultKeepAliveInterval = 15 * time.Second
+const defaultKeepAliveInterval = timeouts.S3KeepAlive
 
 // uploadKeepAliveDivisor shortens that interval for uploads, whose keep-alive does not commit the response to a status.
 const uploadKeepAliveDivisor = 3

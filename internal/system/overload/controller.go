@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/loxbridge/ringcache/internal/timeouts"
 )
 
 // DefaultMaxDelay is well below the peer lease, whose heartbeats wait in the same queue as requests.
@@ -26,7 +28,7 @@ const (
 	maxRefusalsPerCoreSecond = 1500
 	// An overload is taken for the backlog of a takeover if it begins at most detectionPeriod before a ring change, while
 	// requests are retried, or at most takeoverPeriod after one, which covers a takeover that waits for a store lease.
-	detectionPeriod, takeoverPeriod = 2 * time.Second, 15 * time.Second
+	detectionPeriod, takeoverPeriod = timeouts.UsualTakeover, timeouts.LongestTakeover
 	// backlogPeriod is how long such an overload is served without refusals. Later ring changes do not extend it.
 	backlogPeriod = 10 * time.Second
 )

@@ -15,7 +15,7 @@ func TestOverloadChangesNoRingAndLeavesNoWork(t *testing.T) {
 		t.Skip("takes 45 s")
 	}
 	t.Parallel()
-	environment := startCluster(t, localcluster.Options{WorkerArguments: []string{"--memory-limit=256MiB"}})
+	environment := startCluster(t, localcluster.Options{WorkerArguments: []string{"--memory-limit=256MiB"}, WaitsForStoreLease: true})
 	options := overloadSuite.Defaults
 	options.Duration, options.Clients = 1500*time.Millisecond, 2048
 	reports, err := runAndCollect(t, overloadSuite, environment, options)

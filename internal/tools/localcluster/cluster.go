@@ -38,6 +38,8 @@ type Options struct {
 	Datasets, DefaultDatasets []string
 	// ExternalStore replaces the emulator. It must already have DefaultBucket and ControlBucket.
 	ExternalStore *ExternalStore
+	// WaitsForStoreLease makes the first ring on a new emulator wait for a store lease, as on any other store.
+	WaitsForStoreLease bool
 	// EmulatorArguments and WorkerArguments follow the cluster's own flags, so they override them.
 	EmulatorArguments, WorkerArguments []string
 	// ClientEnvironment has further NAME=value pairs for Cluster.Environment.
@@ -73,8 +75,10 @@ type Cluster struct {
 	Datasets            []string
 
 	options Options
-	mu      sync.Mutex // guards locks and the writing of cluster.env
-	locks   []io.Closer
+	// isStoreNew is true while Start runs on an emulator that it has created.
+	isStoreNew bool
+	mu         sync.Mutex // guards locks and the writing of cluster.env
+	locks      []io.Closer
 }
 
 // Start returns once every worker serves and cluster.env is written. ctx bounds only the start.
@@ -107,12 +111,16 @@ func (c *Cluster) start(ctx context.Context) error {
 	} else if err := c.startEmulator(ctx, state); err != nil {
 		return err
 	}
+	c.isStoreNew = state.isNew && c.Emulator != nil && !c.options.WaitsForStoreLease
 	for range c.options.WorkerCount {
 		if _, err := c.AddWorker(); err != nil {
 			return err
 		}
 	}
 	if err := c.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	if err := c.removeNewStoreFiles(); err != nil {
 		return err
 	}
 	return c.WriteEnvironment()
@@ -181,6 +189,9 @@ func (c *Cluster) AddWorker() (*Worker, error) {
 	worker.ReadyURL = worker.AdminEndpoint + "/readyz"
 	if c.options.ConfigureWorker != nil {
 		c.options.ConfigureWorker(c, worker)
+	}
+	if err := c.writeNewStoreFile(worker); err != nil {
+		return nil, err
 	}
 	c.Workers = append(c.Workers, worker)
 	return worker, worker.Start()

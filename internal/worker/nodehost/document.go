@@ -19,6 +19,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/timeouts"
 )
 
 // The objects under the control prefix.
@@ -26,9 +27,6 @@ const (
 	DocumentName   = "ring.json"
 	PeerSecretName = "peer-secret"
 )
-
-// documentTimeout is shorter than the store lease, whose renewal is useless once it is that late.
-const documentTimeout = 5 * time.Second
 
 // maxThrottledRetries take under 400 ms. The control prefix can share its request limit with the data, and a worker
 // whose polls alone fail for a second leaves the ring.
@@ -86,7 +84,7 @@ func (d *DocumentStore) ReadClusterID(ctx context.Context) string {
 
 // ReadObject reads an object under the control prefix. With a nonzero knownETag, it can return object.ErrNotModified.
 func (d *DocumentStore) ReadObject(ctx context.Context, name object.Path, knownETag object.ETag) ([]byte, object.ETag, error) {
-	ctx, cancel := context.WithTimeout(ctx, documentTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.ControlRequest)
 	defer cancel()
 	var options object.GetOptions
 	if !knownETag.IsZero() {
@@ -105,7 +103,7 @@ func (d *DocumentStore) ReadObject(ctx context.Context, name object.Path, knownE
 func (d *DocumentStore) WriteObject(
 	ctx context.Context, name object.Path, data []byte, expectedETag object.ETag,
 ) (object.ETag, error) {
-	ctx, cancel := context.WithTimeout(ctx, documentTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.ControlRequest)
 	defer cancel()
 	conditions := object.WriteConditions{IfNoneMatch: "*"}
 	if !expectedETag.IsZero() {

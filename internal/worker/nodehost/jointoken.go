@@ -10,6 +10,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/timeouts"
 )
 
 // getJoinTokenName returns the name under the control prefix. There is one token per address, so restarts add no objects.
@@ -18,7 +19,7 @@ func getJoinTokenName(address string) object.Path {
 }
 
 func (d *DocumentStore) putJoinToken(ctx context.Context, address string, incarnation ring.Incarnation) error {
-	ctx, cancel := context.WithTimeout(ctx, documentTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.ControlRequest)
 	defer cancel()
 	data := strconv.AppendUint(nil, uint64(incarnation), 10)
 	_, err := d.backend.Put(ctx, d.control+getJoinTokenName(address),

@@ -18,6 +18,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
 	"github.com/loxbridge/ringcache/internal/system/recentmap"
+	"github.com/loxbridge/ringcache/internal/timeouts"
 )
 
 const (
@@ -25,8 +26,8 @@ const (
 	peekTimeout = 50 * time.Millisecond
 	// optionalReadTimeout bounds a read that only explains a mutation, so that an outage of the store does not delay that for long.
 	optionalReadTimeout = time.Second
-	// syncTimeout outlasts a takeover and the expiry of an unreachable holder's view.
-	syncTimeout = 45 * time.Second
+	// syncTimeout also outlasts the view of an unreachable server, at the default staleness bound.
+	syncTimeout = timeouts.WriteSync
 	// sendWindow is how long after its turn at its path's lock a mutation may still be sent or resent. It is the common
 	// read timeout of S3 clients.
 	sendWindow = 60 * time.Second

@@ -1,0 +1,42 @@
+package localcluster_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/storetest"
+	"github.com/loxbridge/ringcache/internal/timeouts"
+	"github.com/loxbridge/ringcache/internal/tools/localcluster"
+)
+
+func TestOnlyTheFirstRingOfANewStoreSkipsTheStoreLease(t *testing.T) {
+	t.Parallel()
+	clustertest.AcquireSlot(t)
+	options := localcluster.Options{Binary: clustertest.BuildBinary(t), WorkerCount: 1, DataDirectory: t.TempDir()}
+	measureStart := func() (*localcluster.Cluster, time.Duration) {
+		startedAt := time.Now()
+		cluster, err := localcluster.Start(t.Context(), options)
+		clustertest.RequireNoError(t, err)
+		t.Cleanup(cluster.Kill)
+		return cluster, time.Since(startedAt)
+	}
+	cluster, duration := measureStart()
+	if duration >= timeouts.StoreLease {
+		t.Errorf("a cluster on a new store started in %v, expected less than the store lease", duration)
+	}
+
+	worker, direct := cluster.Workers[0], storetest.Dial(t, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
+	worker.Kill()
+	clustertest.RequireNoError(t, direct.Delete(t.Context(), localcluster.ControlBucket+"/ring.json", object.MutationOptions{}))
+	cluster.Kill()
+	// An interrupted start leaves this file.
+	clustertest.RequireNoError(t, os.WriteFile(filepath.Join(worker.DataDirectory, ring.NewStoreFileName), nil, 0o600))
+	if _, duration := measureStart(); duration < timeouts.StoreLease {
+		t.Errorf("a cluster whose ring document was deleted started in %v, expected at least the store lease", duration)
+	}
+}
