@@ -250,7 +250,7 @@ of stats, small reads and listings that the pattern has.
 
 ### Overload, refreshes and a crash
 
-At `f3871e1`, natively, with the clusters of [overload.md](../docs/operations/overload.md#benchmarks). Only the crash changed the ring.
+At `f3871e1`, natively, with the clusters of [the overload scenarios](../docs/development/benchmarks.md#overload). Only the crash changed the ring.
 
 | Scenario | Cores | Runs |
 |---|---|---|

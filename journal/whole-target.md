@@ -125,7 +125,7 @@ rate, and generators on slow machines fell behind. So the run has no usable p99.
 A run at c3c2282 had a crash, a tenth and a zone. `verify` checked 42,074 requests with no violation or error. Its other reports were lost unread.
 
 The next was at 505468b, with 30 workers and 10 generators of four cores, and 4 store shards of three. It had 200 million files and 120,000 operations/s
-from 1,500 callers. `docs/scaling.svg` is its plot. There was no wrong answer or error, and no ring change without a fault. 2.7 million of 27.6 million operations
+from 1,500 callers. [scaling-505468b.svg](scaling-505468b.svg) is its plot. There was no wrong answer or error, and no ring change without a fault. 2.7 million of 27.6 million operations
 after the ramp were never sent. `verify` checked 118,419 requests from second 60 on, with no violation or error. Its slowest stat took 1.9 s,
 listing 3.4 s and commit 5.5 s.
 
@@ -158,3 +158,24 @@ most steps of 2 s, with 20 ms at worst. After two of them crashed, the slowest r
 | 3,000 clients list 5 million cold entries, beside 150,000 operations/s on 12 million files | 300, 5bf02db | Every first page within 0.73 s, and 203 million entries/s, with no error or ring change. It was stopped after 60 s, 81% done. Both loads took 46,800 LISTs. |
 | The default mix, 67,000 operations/s on 400,000 files under one prefix | 100, 6d14c75 with the change of e964bcd | Slowest request 1.0 s after a crash, and 10.0 and 11.5 s after a tenth was killed or paused. After a zone, 28.6 s, a third of the rate for 27 s, and 42 reads failed with `SlowDown`. `verify`: 109,000 requests, no violation or error, slowest 3.4 s. |
 | `peak` | 30, 5bf02db | Full rate after 32 s, and two departures for slowness. A tenth and a zone each halved the rate for over 30 s. `verify`: 29,000 requests, no violation, three failed writes, slowest stat 7.2 s and listing 26 s. |
+
+## Simulated costs by ring size
+
+The simulator counts the messages of single operations in an otherwise idle ring, with their registrations and demand reports.
+These figures are from one seed at `6d2fc87`. They include no CPU time or bandwidth.
+
+```sh
+go test ./test/simulation -run Scale -v -ring-sizes 8,300,1000
+```
+
+| Simulated | 8 workers | 300 | 1,000 |
+|---|---|---|---|
+| Messages for a cached stat or page, or a write outside any view | 0 | 0 | 0 |
+| For the first miss in a directory | 7 | 9 | 9 |
+| For a cold listing page | 13 | 13 | 13 |
+| For a write inside a view | 2 | 8 | 8 |
+| For a prefix sync with five sharers, without its two for each other member | 10 | 14 | 14 |
+| Takeover after one crash; after a tenth crashes, s | 0.77; 0.80 | 0.82; 0.83 | 0.75; 0.83 |
+| The same after a power loss, s | 1.70; 1.83 | 1.79; 1.84 | 1.68; 1.83 |
+| Restart of all workers, s | 11.8 | 11.7 | 11.8 |
+| Largest share of paths, over the worker's weight | 1.04 | 1.06 | 1.08 |
