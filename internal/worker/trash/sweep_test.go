@@ -2,6 +2,7 @@ package trash
 
 import (
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -60,6 +61,9 @@ func TestOnlyTheNewestAndLargestRedundantCopiesOutlastADay(t *testing.T) {
 		f.check(f.put(testPath+"/1", content[:1], object.RetainTruncation))
 	}
 	f.check(f.delete(testPath, object.RetainMissed))
+	if log := f.log.String(); strings.Count(log, "level=WARN") != 1 {
+		t.Errorf("the log is %q, expected one warning, of the missed version", log)
+	}
 	setOffset(thinningAge - time.Minute)
 	if f.sweepOwnedShards(t.Context()); f.getMetric("removals_total", causeThinned) != 0 {
 		t.Fatal("a copy was removed within a day")

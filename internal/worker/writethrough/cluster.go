@@ -47,7 +47,7 @@ func callWriter[Response any](
 func (c Cluster) WasReplaced(ctx context.Context, path object.Path, maxAge time.Duration, versionHashes ...uint64) bool {
 	query := replacementQuery{path, maxAge, versionHashes}
 	wasReplaced, err := callWriter(ctx, c, path, wasReplacedCall, query,
-		func() bool { return c.Local.replacements.answerQuery(ctx, query) })
+		func() bool { return c.Local.replacements.handleQuery(ctx, query) })
 	return err == nil && wasReplaced
 }
 

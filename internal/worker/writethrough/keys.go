@@ -25,7 +25,7 @@ func (s overwriteScore) isOverwriting() bool { return s > maxOverwriteScore/2 }
 // requests, where guessing that the path is absent costs one or three. A small write does so while paths are being
 // overwritten, and a large one unless several unknown paths in a row have been absent.
 func (s overwriteScore) shouldHeadFirst(size int64) bool {
-	return s.isOverwriting() || size >= costlyResendSize && s > minOverwriteScore || size > maxGuessedSize
+	return s.isOverwriting() || (size >= costlyResendSize && s > minOverwriteScore) || size > maxGuessedSize
 }
 
 // keyTable queues the writers of each path, so that they do not invalidate each other's conditions, and remembers the

@@ -21,7 +21,7 @@ type outageSignal struct {
 }
 
 func (s *outageSignal) renewLocked() {
-	if s.reachable == nil || s.reachable.Err() != nil && clock.Now() >= s.refusedUntil {
+	if s.reachable == nil || (s.reachable.Err() != nil && clock.Now() >= s.refusedUntil) {
 		s.reachable, s.cancel = context.WithCancel(context.Background())
 	}
 }

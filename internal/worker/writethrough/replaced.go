@@ -25,7 +25,7 @@ const (
 )
 
 // replacementLog remembers which versions this worker's mutations have replaced, by object.HashVersion. Such a version
-// was never shown after the acknowledgment of its successor, unlike one that a direct write replaced.
+// was never served after the acknowledgment of its successor, unlike one that a direct write replaced.
 type replacementLog struct {
 	mutex   sync.Mutex
 	entries *recentmap.Map[uint64, replacement]
@@ -43,16 +43,16 @@ type creation struct {
 type replacement struct {
 	// pendingCount counts the mutations at the store. A read can find the new version before their responses arrive.
 	pendingCount int
-	// shownUntil is 0 unless one has replaced the bytes. rewrittenUntil is the same for one that has kept the ETag, and so
+	// servedUntil is 0 unless one has replaced the bytes. rewrittenUntil is the same for one that has kept the ETag, and so
 	// explains only a change of attributes.
-	shownUntil, rewrittenUntil clock.Time
+	servedUntil, rewrittenUntil clock.Time
 }
 
-func (r *replacement) setShownUntil(keepsETag bool, instant clock.Time) {
+func (r *replacement) setServedUntil(keepsETag bool, instant clock.Time) {
 	if keepsETag {
 		r.rewrittenUntil = instant
 	} else {
-		r.shownUntil = instant
+		r.servedUntil = instant
 	}
 }
 
@@ -116,7 +116,7 @@ func (l *replacementLog) sendAndLog(
 		entry.pendingCount = max(entry.pendingCount-1, 0) // The entry can have been evicted.
 		if err == nil {
 			m.replacedHash = versionHash
-			entry.setShownUntil(object.HashVersion(m.path, etag) == versionHash, clock.Now().Add(syncTimeout))
+			entry.setServedUntil(object.HashVersion(m.path, etag) == versionHash, clock.Now().Add(syncTimeout))
 		}
 	})
 	return etag, err
@@ -126,7 +126,7 @@ func (l *replacementLog) sendAndLog(
 func (l *replacementLog) logSync(m *mutation) {
 	if m.replacedHash != 0 {
 		keepsETag := object.HashVersion(m.path, m.etag) == m.replacedHash
-		l.update(m.replacedHash, func(entry *replacement) { entry.setShownUntil(keepsETag, clock.Now()) })
+		l.update(m.replacedHash, func(entry *replacement) { entry.setServedUntil(keepsETag, clock.Now()) })
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -147,11 +147,11 @@ func computeOldestTime(maxAge time.Duration) clock.Time {
 	return max(clock.Now().Add(-clock.AddDrift(maxAge)-maxPendingWait), 0)
 }
 
-func (l *replacementLog) answerQuery(ctx context.Context, query replacementQuery) bool {
+func (l *replacementLog) handleQuery(ctx context.Context, query replacementQuery) bool {
 	startedAt, oldest := clock.Now(), computeOldestTime(query.MaxAge)
 	hasOneETag := len(slices.Compact(slices.Clone(query.VersionHashes))) == 1
 	isRecent := func(entry replacement) bool {
-		return entry.shownUntil > oldest || hasOneETag && entry.rewrittenUntil > oldest
+		return entry.servedUntil > oldest || (hasOneETag && entry.rewrittenUntil > oldest)
 	}
 	for {
 		isPending := l.containsFunc(query.VersionHashes, func(entry replacement) bool { return entry.pendingCount > 0 })
@@ -198,7 +198,7 @@ func searchLogs(
 // Register adds the calls of w to server.
 func (w *Writer) Register(server *native.Server) {
 	native.RegisterMethod(server, wasReplacedCall, auth.Read, func(ctx context.Context, caller *auth.Key, query replacementQuery) (bool, error) {
-		return searchLogs(ctx, server, caller, query.Path, wasReplacedCall, query, func() bool { return w.replacements.answerQuery(ctx, query) })
+		return searchLogs(ctx, server, caller, query.Path, wasReplacedCall, query, func() bool { return w.replacements.handleQuery(ctx, query) })
 	})
 	native.RegisterMethod(server, wasWrittenCall, auth.Read, func(ctx context.Context, caller *auth.Key, query versionQuery) (bool, error) {
 		return searchLogs(ctx, server, caller, query.Path, wasWrittenCall, query, func() bool { return w.replacements.wasWritten(query) })

@@ -17,8 +17,8 @@ func TestRewriteOfEqualBytesExplainsOnlyAttributes(t *testing.T) {
 	checkLog := func(stage string, version object.Info, otherHash uint64, expected [3]bool) {
 		versionHash := object.HashVersion(testPath, version.ETag)
 		actual := [3]bool{
-			f.replacements.answerQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{versionHash, versionHash}}),
-			f.replacements.answerQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{versionHash, otherHash}}),
+			f.replacements.handleQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{versionHash, versionHash}}),
+			f.replacements.handleQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{versionHash, otherHash}}),
 			f.replacements.wasWritten(versionQuery{testPath, version.ETag.Quoted(), version.LastModified, 0}),
 		}
 		if actual != expected {
@@ -73,7 +73,7 @@ func TestUnconditionalMutationsLogWhatTheyReplace(t *testing.T) {
 		if err := errors.Join(putErr, mutate()); err != nil {
 			t.Fatal(err)
 		}
-		wasReplaced := f.replacements.answerQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{object.HashVersion(testPath, etag), 1}})
+		wasReplaced := f.replacements.handleQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{object.HashVersion(testPath, etag), 1}})
 		wasWritten := f.replacements.wasWritten(versionQuery{Path: testPath, ETag: etag.Quoted()})
 		if wasReplaced != (name != "self-copy") || wasWritten {
 			t.Errorf("after a %s, the log has the direct write as replaced=%t and written=%t", name, wasReplaced, wasWritten)
@@ -145,7 +145,7 @@ func TestUnappliedPutDoesNotHideADirectWrite(t *testing.T) {
 		if err := errors.Join(f.putDirectly("direct"), f.put("direct")); err != nil {
 			t.Fatal(err)
 		}
-		isReplaced := f.replacements.answerQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{object.HashVersion(testPath, firstETag), 1}})
+		isReplaced := f.replacements.handleQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{object.HashVersion(testPath, firstETag), 1}})
 		if isWritten := f.isStoredVersionLogged(); isReplaced || isWritten {
 			t.Errorf("after a failed PUT of %q and a rewritten direct write, wasReplaced=%t and wasWritten=%t, expected false", failedText, isReplaced, isWritten)
 		}
@@ -183,7 +183,7 @@ func TestKnownIssueRetryOfAnAppliedPutCountsAsDirect(t *testing.T) {
 		}
 		firstETag, _ := f.keys.getETag(testPath)
 		f.retryAppliedPut("second")
-		isReplaced := f.replacements.answerQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{object.HashVersion(testPath, firstETag), 1}})
+		isReplaced := f.replacements.handleQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{object.HashVersion(testPath, firstETag), 1}})
 		knownissue.Check(t, isReplaced && f.isStoredVersionLogged(), "after the retry of an applied overwrite, the log has both versions")
 	})
 }

@@ -43,7 +43,7 @@ func (w *Writer) reportToOwner(ctx context.Context, m *mutation) {
 func (l *replacementLog) logReport(report *writeReport) {
 	if report.ReplacedHash != 0 {
 		keepsETag := report.CreatedHash == report.ReplacedHash
-		l.update(report.ReplacedHash, func(entry *replacement) { entry.setShownUntil(keepsETag, clock.Now()) })
+		l.update(report.ReplacedHash, func(entry *replacement) { entry.setServedUntil(keepsETag, clock.Now()) })
 	}
 	if report.StoredAt != 0 {
 		l.mutex.Lock()
