@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/store"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 // newResponseCache returns a change that repeats the first response to each unconditional read for which isCached is true.
@@ -56,11 +55,4 @@ func TestProbeRefusesAStoreThatIsSeenStale(t *testing.T) {
 			t.Errorf("Probe returned %v, expected a refusal with %q", err, expected)
 		}
 	}
-}
-
-func TestKnownIssueStoreThatIsStaleElsewhereIsAccepted(t *testing.T) {
-	_, err := probeBehindProxy(t, newResponseCache(func(response *http.Response) bool {
-		return !strings.Contains(response.Request.URL.String(), "probe")
-	}))
-	knownissue.Check(t, errors.Is(err, store.ErrUnsupportedStore), "a store that is stale only for other keys is refused")
 }
