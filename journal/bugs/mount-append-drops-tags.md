@@ -31,3 +31,5 @@ In a bucket whose scanner tags every object, appends fail.
 
 The storage class becomes the bucket's default, as with every write through the cache. The mount cannot tell a class that the writer chose from one that a lifecycle rule assigned,
 and a refusal would fail every append to an old log. `TestTaggedObjectOnMount/KnownIssueReadWriteDescriptorDropsTags` and `/KnownIssueMappingDropsTags` show the first two cases, and are marked as expected to fail.
+
+**Later.** [mount-tags.md](../mount-tags.md) has what replaced this state.

@@ -23,3 +23,5 @@ wrongly for an overwrite. In one run on the emulator, on a busy machine, the fir
 No listing can find every change: a directory from which a file was just deleted leaves the same keys and times in the store as one that never had it.
 
 **A bug of the fix.** The tester of these fixes found that a rename reset the times of subdirectories, or gave them those of removed ones. They now move with it, which the same test checks.
+
+**Later.** [mount-lookups.md](../mount-lookups.md) has what replaced this state.

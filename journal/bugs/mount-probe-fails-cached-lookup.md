@@ -18,3 +18,5 @@ there was a probe, because the cache's own listing outlasts the 500 ms.
 **A paused worker.** The tester of the follow-up fixes got `ENOENT` from 1 or 2 of about 750 first lookups, 1 to 1.5 s after a worker was paused. `discoverDirectory` took the worker's silence for the store's,
 and suspended discovery for the whole mount. The worker now applies the 1 s itself and answers 503, so the mount waits out a takeover as for any lookup. `TestFirstLookupsBesidePausedWorker` failed before that, and the tester's script
 had no `ENOENT` in 875 lookups. The cost is that a miss whose probe goes to a silent worker waits for the takeover instead of 1 s.
+
+**Later.** [mount-lookups.md](../mount-lookups.md) has what replaced this state.

@@ -17,3 +17,5 @@ are shared. After the checkpoint has emptied the log, the reader takes the page 
 [keep a killed mount from exiting](mount-write-beside-mapping.md).
 
 **Test.** `TestKnownIssuesOfMount/reader-across-wal-checkpoint` repeats the reads and writes without SQLite, and is marked as expected to fail. It also requires the right value for a reader that opens for writing.
+
+**Later.** [mount-locks.md](../mount-locks.md) has what replaced this state.

@@ -25,3 +25,5 @@ The `rename` failed because the refusal marked the shared file as changed and un
 is marked as expected to fail. The tester's script holds on both stores. With SQLite itself, the INSERT and a SELECT on two mounts succeed in all six modes, also with every file tagged before the SELECT.
 
 **Cost.** A change in place through `O_RDWR` drops the tags, as it did in `64f86ac`.
+
+**Later.** [mount-tags.md](../mount-tags.md) has what replaced this state.

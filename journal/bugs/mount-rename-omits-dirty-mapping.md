@@ -15,3 +15,5 @@ succeeds, and other clients get zeros of the full size, still after 45 s. The ri
 On other kernels, a child process without `/dev/fuse` could call `sync_file_range`, if it can reach the inode while the rename holds the directory's lock.
 
 **Test.** `TestKnownIssuesOfMount/rename-of-dirty-mapping` is marked as expected to fail. It also requires the right bytes if `fsync` precedes the rename, and after the writer's exit.
+
+**Later.** [mount-write-back.md](../mount-write-back.md) has what replaced this state.

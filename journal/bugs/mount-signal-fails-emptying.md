@@ -7,3 +7,5 @@
 **No fix was built.** A killed process and a live one that handles a signal send the same FLUSH, INTERRUPT and RELEASE. Ignoring the INTERRUPT would let the first empty a good file, while the second now gets an error and loses nothing.
 
 **Test.** `TestKnownIssuesOfMount/own_PID_namespace/signal-during-emptying` is marked as expected to fail.
+
+**Later.** [mount-close.md](../mount-close.md) has what replaced this state.
