@@ -2,6 +2,8 @@ package router_test
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/native"
@@ -10,19 +12,22 @@ import (
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
 )
 
-// strictOnlyService refuses the stats and listings that are not strict.
-type strictOnlyService struct{ native.Service }
+// cachedCallCounter counts the stats and listings that are not strict.
+type cachedCallCounter struct {
+	native.Service
+	count *atomic.Int64
+}
 
-func (s strictOnlyService) Stat(ctx context.Context, request native.StatRequest) (object.Info, error) {
+func (s cachedCallCounter) Stat(ctx context.Context, request native.StatRequest) (object.Info, error) {
 	if !request.Caller.IsStrict {
-		return object.Info{}, object.ErrAccessDenied
+		s.count.Add(1)
 	}
 	return s.Service.Stat(ctx, request)
 }
 
-func (s strictOnlyService) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
+func (s cachedCallCounter) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
 	if !request.Caller.IsStrict {
-		return object.ListPage{}, object.ErrAccessDenied
+		s.count.Add(1)
 	}
 	return s.Service.List(ctx, request)
 }
@@ -30,10 +35,11 @@ func (s strictOnlyService) List(ctx context.Context, request object.ListRequest)
 // A relay combines lookups, as it does those of a hot path.
 func TestRelayedRequestsStayStrict(t *testing.T) {
 	t.Parallel()
+	var cachedCount atomic.Int64
 	var relays []*router.Router
 	cluster := nativetest.Start(t, 3, func(worker *nativetest.Worker, config *native.ServerConfig) {
 		relays = append(relays, newLocalRouter(t, worker))
-		config.Service, config.Relay = strictOnlyService{config.Service}, relays[len(relays)-1]
+		config.Service, config.Relay = cachedCallCounter{config.Service, &cachedCount}, relays[len(relays)-1]
 	})
 	for _, relay := range relays {
 		relay.SetRing(cluster.Ring())
@@ -48,8 +54,9 @@ func TestRelayedRequestsStayStrict(t *testing.T) {
 		}
 		_, statErr := getRelay(testPath.Hash()).Stat(t.Context(), native.StatRequest{Path: testPath, Caller: request.Caller})
 		_, listErr := getRelay(listHash).List(t.Context(), request)
-		if (statErr == nil) != isStrict || (listErr == nil) != isStrict {
-			t.Errorf("with IsStrict %t, the stat returned %v and the listing %v, expected success only if strict", isStrict, statErr, listErr)
+		check(t, errors.Join(statErr, listErr))
+		if count := cachedCount.Load(); count != 2 {
+			t.Errorf("after the calls with IsStrict %t, the owners have had %d that were not strict, expected the first 2", isStrict, count)
 		}
 	}
 }
