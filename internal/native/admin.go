@@ -81,6 +81,6 @@ func ServeAtOwner[Response any](
 func CallMethod[Response any](ctx context.Context, remote *Remote, name string, request any) (response Response, err error) {
 	call := rpc.NewCall(methodAdmin | remote.methodBits)
 	call.Request, call.KeyID = appendString(call.Request, name), remote.keyID
-	err = exchangeCBOR(call, request, &response, func() error { return remote.client.Call(ctx, rpc.BulkLane, call) })
+	err = exchangeCBOR(call, request, &response, func() error { return remote.client.Call(ctx, rpc.BulkClass, call) })
 	return response, err
 }

@@ -34,7 +34,7 @@ func (r *Remote) StatHits(ctx context.Context, paths []object.Path, onHit func(i
 	for _, path := range paths {
 		call.Request = appendString(call.Request, string(path))
 	}
-	if err := r.client.Call(ctx, rpc.SmallLane, call); err != nil {
+	if err := r.client.Call(ctx, rpc.SmallClass, call); err != nil {
 		return err
 	}
 	d := decoder{data: call.Head}

@@ -45,7 +45,7 @@ func (r *Remote) ReadHits(
 	for _, read := range reads {
 		call.Request = appendLookup(call.Request, &Lookup{ReadRequest: read.ToRequest()}, 0)
 	}
-	if err := r.client.Call(ctx, rpc.BulkLane, call); err != nil {
+	if err := r.client.Call(ctx, rpc.BulkClass, call); err != nil {
 		return err
 	}
 	head, body := decoder{data: call.Head}, decoder{data: call.Data}

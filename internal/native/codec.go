@@ -57,7 +57,7 @@ var methodNames = [methodCount]string{
 // MaxListKeys is the most entries in one page. A server lowers a larger ListRequest.MaxKeys to it.
 const MaxListKeys = 16000
 
-// MaxSmallSize is the most bytes of an object that a cache hit returns on rpc.SmallLane.
+// MaxSmallSize is the most bytes of an object that a cache hit returns on rpc.SmallClass.
 const MaxSmallSize = 128 << 10
 
 type flags uint8
@@ -67,7 +67,7 @@ const (
 	flagNeedsAttributes flags = 1 << iota
 	flagRangeIsSet
 	flagRangeIsSuffix
-	flagOnSmallLane
+	flagOnSmallClass
 	flagIsLatencyBound
 	flagIsStrictLookup
 )
@@ -85,12 +85,12 @@ const (
 	flagIsStrictListing
 )
 
-// The flags of responses. The low bits hold a Heat.
+// The flags of responses. The low bits hold a LoadLevel.
 const (
-	heatMask          flags = 3
-	flagIsDataHot     flags = 4
-	flagNeedsBulkLane flags = 8
-	flagWasFetched    flags = 16
+	loadLevelMask      flags = 3
+	flagIsDataHot      flags = 4
+	flagNeedsBulkClass flags = 8
+	flagWasFetched     flags = 16
 )
 
 func (f flags) has(flag flags) bool { return f&flag != 0 }

@@ -10,7 +10,7 @@ func EncodeSampleRequests(path object.Path, version object.Fingerprint) map[uint
 	lookup := Lookup{ReadRequest: ReadRequest{StatRequest{Path: path}, object.Range{IsSet: true, Offset: 1, Length: 100}}}
 	payloads := map[uint8][]byte{
 		methodStat:      appendLookup(nil, &lookup, 0),
-		methodRead:      appendLookup(nil, &lookup, flagOnSmallLane),
+		methodRead:      appendLookup(nil, &lookup, flagOnSmallClass),
 		methodReadBlock: appendBlockRequest(nil, &BlockRequest{Path: path, Version: version, Length: version.Size}),
 		methodStatHits:  appendString(appendString(nil, string(path)), "test/k"),
 		methodReadHits:  appendLookup(appendLookup(nil, &lookup, 0), &lookup, 0),

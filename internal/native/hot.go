@@ -30,12 +30,12 @@ const (
 	classificationLifetime = time.Second
 )
 
-// Heat is how much of its owner's work a path causes.
-type Heat uint8
+// LoadLevel is how much of its owner's work a path causes.
+type LoadLevel uint8
 
-// The levels of heat.
+// The load levels.
 const (
-	NotHot Heat = iota
+	NotHot LoadLevel = iota
 	// Hot is a large share of the owner's work.
 	Hot
 	// Heavy is Hot at a rate that takes a noticeable part of a core.
@@ -55,13 +55,13 @@ type hotPathDetector struct {
 type hotClassification struct {
 	hash      uint64
 	expiresAt clock.Time
-	heat      Heat
+	loadLevel LoadLevel
 }
 
-// recordLookup counts a lookup of path and returns its heat.
-func (d *hotPathDetector) recordLookup(path object.Path, request *rpc.Request) Heat {
+// recordLookup counts a lookup of path and returns its load level.
+func (d *hotPathDetector) recordLookup(path object.Path, request *rpc.Request) LoadLevel {
 	now := request.Now
-	if unit := rand.Uint32() % samplingPeriod; (unit == 0 || request.IsFirst && unit <= batchCost) && d.mutex.TryLock() {
+	if unit := rand.Uint32() % samplingPeriod; (unit == 0 || (request.IsFirst && unit <= batchCost)) && d.mutex.TryLock() {
 		if unit == 0 || request.IsLast {
 			d.addSample(path.Hash(), now)
 		} else {
@@ -71,7 +71,7 @@ func (d *hotPathDetector) recordLookup(path object.Path, request *rpc.Request) H
 	}
 	if classification := d.classification.Load(); classification != nil && now < classification.expiresAt &&
 		classification.hash == path.Hash() {
-		return classification.heat
+		return classification.loadLevel
 	}
 	return NotHot
 }
@@ -94,13 +94,13 @@ func (d *hotPathDetector) addSample(hash uint64, now clock.Time) {
 		count := float64(end - first)
 		if rate := count * samplingPeriod / max(now.Sub(d.windowStart), 1).Seconds(); count >= hotShare*windowSize &&
 			rate >= hotRate {
-			heat := Hot
+			loadLevel := Hot
 			if rate >= heavyRate {
-				heat = Heavy
+				loadLevel = Heavy
 			}
-			if old := d.classification.Load(); old == nil || old.hash != hash || old.heat != heat ||
+			if old := d.classification.Load(); old == nil || old.hash != hash || old.loadLevel != loadLevel ||
 				old.expiresAt.Sub(now) < classificationLifetime/2 {
-				d.classification.Store(&hotClassification{hash, now.Add(classificationLifetime), heat})
+				d.classification.Store(&hotClassification{hash, now.Add(classificationLifetime), loadLevel})
 			}
 			return
 		}

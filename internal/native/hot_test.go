@@ -14,7 +14,7 @@ func TestPathIsHotOnlyIfItDominatesTheCost(t *testing.T) {
 	for _, test := range []struct {
 		share           float64
 		batchSize, rate int
-		expected        Heat
+		expected        LoadLevel
 	}{
 		{0.7, 1, 5000, Hot}, {0.7, 1, 50000, Heavy}, {0.2, 1, 100000, NotHot}, {1, 1, 300, NotHot}, {0.7, 3, 30000, NotHot}, {0.9, 64, 500000, Heavy},
 	} {
@@ -34,7 +34,7 @@ func TestPathIsHotOnlyIfItDominatesTheCost(t *testing.T) {
 			}
 		}
 		if matchCount < hotCount/2 {
-			t.Errorf("%+v: %d of %d lookups had the expected heat", test, matchCount, hotCount)
+			t.Errorf("%+v: %d of %d lookups had the expected load level", test, matchCount, hotCount)
 		}
 	}
 }

@@ -18,8 +18,8 @@ type Lookup struct {
 // LookupResult is the result of a Lookup. An absent path has a fingerprint that does not exist.
 type LookupResult struct {
 	ReadResult
-	// Heat tells the caller whether to relay further requests for the path.
-	Heat Heat
+	// LoadLevel tells the caller whether to relay further requests for the path.
+	LoadLevel LoadLevel
 }
 
 // TryOn answers l from cached, as CachedService does.

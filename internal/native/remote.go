@@ -8,10 +8,10 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// largeReadStreak is how many large reads in a row send the next read of unknown size straight to the bulk lane.
+// largeReadStreak is how many large reads in a row send the next read of unknown size straight to the bulk connection class.
 const largeReadStreak = 4
 
-// maxSmallPageKeys keeps a page on the small lane within MaxSmallSize, even with the longest keys.
+// maxSmallPageKeys keeps a page on the small connection class within MaxSmallSize, even with the longest keys.
 const maxSmallPageKeys = 100
 
 // Remote is the Service of another process. It connects on demand. Its errors are the worker's, ctx.Err(),
@@ -51,21 +51,21 @@ func (r *Remote) Close() { r.client.Close() }
 
 // Lookup makes a Stat or a Read. The data goes to destination if it fits.
 //
-// The size of the data is usually unknown, so a read starts on the small lane and the worker redirects a large hit to
-// the bulk lane.
+// The size of the data is usually unknown, so a read starts on the small connection class and the worker redirects a large hit to
+// the bulk connection class.
 func (r *Remote) Lookup(ctx context.Context, lookup *Lookup, destination []byte, result *LookupResult) error {
 	mayBeLarge := !lookup.IsStat && (!lookup.Range.IsSet || lookup.Range.Length < 0 || lookup.Range.Length > MaxSmallSize)
 	if !mayBeLarge {
-		_, err := r.lookupOnLane(ctx, rpc.SmallLane, lookup, destination, result)
+		_, err := r.lookupOnClass(ctx, rpc.SmallClass, lookup, destination, result)
 		return err
 	}
-	streak, lane := r.largeReadCount.Load(), rpc.SmallLane
+	streak, class := r.largeReadCount.Load(), rpc.SmallClass
 	if streak >= largeReadStreak {
-		lane = rpc.BulkLane
+		class = rpc.BulkClass
 	}
-	needsBulkLane, err := r.lookupOnLane(ctx, lane, lookup, destination, result)
-	if needsBulkLane {
-		_, err = r.lookupOnLane(ctx, rpc.BulkLane, lookup, destination, result)
+	needsBulkClass, err := r.lookupOnClass(ctx, class, lookup, destination, result)
+	if needsBulkClass {
+		_, err = r.lookupOnClass(ctx, rpc.BulkClass, lookup, destination, result)
 	}
 	if isLarge := len(result.Data.Bytes) > MaxSmallSize; isLarge && streak < largeReadStreak {
 		r.largeReadCount.Add(1)
@@ -75,29 +75,29 @@ func (r *Remote) Lookup(ctx context.Context, lookup *Lookup, destination []byte,
 	return err
 }
 
-func (r *Remote) lookupOnLane(
-	ctx context.Context, lane rpc.Lane, lookup *Lookup, destination []byte, result *LookupResult,
-) (needsBulkLane bool, err error) {
+func (r *Remote) lookupOnClass(
+	ctx context.Context, class rpc.ConnectionClass, lookup *Lookup, destination []byte, result *LookupResult,
+) (needsBulkClass bool, err error) {
 	call := rpc.NewCall(methodRead | r.methodBits)
 	defer call.Release()
 	if lookup.IsStat {
 		call.Method = methodStat | r.methodBits
 	}
-	call.Request = appendLookup(call.Request, lookup, setIf(lane == rpc.SmallLane, flagOnSmallLane))
+	call.Request = appendLookup(call.Request, lookup, setIf(class == rpc.SmallClass, flagOnSmallClass))
 	call.Request, call.KeyID = appendReader(call.Request, &lookup.Reader), lookup.Caller.KeyID
 	call.Destination, call.IsDataPooled = destination, true
-	if err := r.client.Call(ctx, lane, call); err != nil {
+	if err := r.client.Call(ctx, class, call); err != nil {
 		return false, err
 	}
 	bits, err := decodeInfo(call.Head, &result.Info, &r.recentAttributes)
-	if err != nil || bits.has(flagNeedsBulkLane) && lane == rpc.SmallLane {
+	if err != nil || (bits.has(flagNeedsBulkClass) && class == rpc.SmallClass) {
 		return err == nil, err
 	}
 	var expectedSize int64
 	if !lookup.IsStat {
 		_, expectedSize = ResolveInFirstBlock(lookup.Range, result.Size)
 	}
-	result.Heat = Heat(bits & heatMask)
+	result.LoadLevel = LoadLevel(bits & loadLevelMask)
 	result.Data, err = takeData(call, bits, expectedSize)
 	return false, err
 }
@@ -147,7 +147,7 @@ func (r *Remote) ReadBlockInto(ctx context.Context, request *BlockRequest, desti
 	defer call.Release()
 	call.Request, call.Destination, call.IsDataPooled = appendBlockRequest(call.Request, request), destination, true
 	call.KeyID = request.Caller.KeyID
-	if err := r.client.Call(ctx, selectLane(request.Length > MaxSmallSize), call); err != nil {
+	if err := r.client.Call(ctx, selectClass(request.Length > MaxSmallSize), call); err != nil {
 		return Buffer{}, err
 	}
 	d := decoder{data: call.Head}
@@ -159,15 +159,15 @@ func (r *Remote) List(ctx context.Context, request object.ListRequest) (object.L
 	call := rpc.NewCall(methodList | r.methodBits)
 	defer call.Release()
 	call.Request, call.KeyID = appendListRequest(call.Request, &request), request.Caller.KeyID
-	if err := r.client.Call(ctx, selectLane(request.MaxKeys > maxSmallPageKeys), call); err != nil {
+	if err := r.client.Call(ctx, selectClass(request.MaxKeys > maxSmallPageKeys), call); err != nil {
 		return object.ListPage{}, err
 	}
 	return decodePage(call.Head, call.Data)
 }
 
-func selectLane(isLarge bool) rpc.Lane {
+func selectClass(isLarge bool) rpc.ConnectionClass {
 	if isLarge {
-		return rpc.BulkLane
+		return rpc.BulkClass
 	}
-	return rpc.SmallLane
+	return rpc.SmallClass
 }

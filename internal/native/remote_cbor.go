@@ -27,12 +27,12 @@ func exchangeCBOR(call *rpc.Call, request, response any, send func() error) erro
 func (r *Remote) sendQuery(ctx context.Context, method uint8, in arguments) (out results, err error) {
 	call := rpc.NewCall(method | r.methodBits)
 	call.KeyID = r.keyID
-	lane := selectLane(method == methodListUploads || method == methodListParts)
+	class := selectClass(method == methodListUploads || method == methodListParts)
 	send := r.client.Call
 	if method == methodGetRing { // it also probes a worker, and would time out behind the calls that a fault has delayed
 		send = r.client.CallAhead
 	}
-	err = exchangeCBOR(call, &in, &out, func() error { return send(ctx, lane, call) })
+	err = exchangeCBOR(call, &in, &out, func() error { return send(ctx, class, call) })
 	return out, err
 }
 

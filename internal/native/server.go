@@ -37,7 +37,7 @@ type ServerConfig struct {
 	// DirectoryID is that of the worker's ring.Member.
 	DirectoryID uint64
 	TLS         *tls.Config
-	// OnPeerMessage runs in the read loop of the sender's lane, and owns payload.
+	// OnPeerMessage runs in the read loop of the sender's connection, and owns payload.
 	OnPeerMessage func(payload []byte)
 	// Overload, if it is not nil, refuses late stats and reads. It exempts the later blocks of a read, listings and
 	// mutations, whose refusal would waste work already done.

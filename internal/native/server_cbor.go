@@ -178,7 +178,7 @@ type sizedReader struct {
 func (r *sizedReader) Read(destination []byte) (int, error) {
 	count, err := r.source.Read(destination)
 	r.readCount += int64(count)
-	if r.readCount > r.size || err == io.EOF && r.readCount < r.size {
+	if r.readCount > r.size || (err == io.EOF && r.readCount < r.size) {
 		return 0, object.ErrInvalidArgument.Withf("read %d bytes of a body whose declared size is %d", r.readCount, r.size)
 	}
 	return count, err

@@ -49,9 +49,9 @@ func (h *handler) TryServe(request *rpc.Request, reply *rpc.Reply) bool {
 			return false
 		}
 		responseBits := flags(h.hotPaths.recordLookup(lookup.Path, request))
-		if bits.has(flagOnSmallLane) && len(result.Data.Bytes) > MaxSmallSize {
+		if bits.has(flagOnSmallClass) && len(result.Data.Bytes) > MaxSmallSize {
 			result.Data.Release()
-			result.Data, responseBits = Buffer{}, responseBits|flagNeedsBulkLane
+			result.Data, responseBits = Buffer{}, responseBits|flagNeedsBulkClass
 		}
 		setLookupReply(reply, &result, responseBits)
 		return true
@@ -121,11 +121,11 @@ func (h *handler) serveRead(ctx context.Context, request *rpc.Request, reply *rp
 	case IsRelayed(ctx):
 		result, err = h.config.Relay.RelayLookup(ctx, lookup)
 	default:
-		// A miss sends its data on the lane of the request: asking again would count as a second use of the block.
+		// A miss sends its data on the connection class of the request: asking again would count as a second use of the block.
 		result.ReadResult, err = lookup.CallOn(ctx, h.config.Service)
 	}
 	if err == nil {
-		setLookupReply(reply, &result.ReadResult, flags(result.Heat))
+		setLookupReply(reply, &result.ReadResult, flags(result.LoadLevel))
 	}
 	return err
 }

@@ -159,7 +159,7 @@ func FuzzRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, method uint8, payload []byte) {
 		call := rpc.NewCall(method)
 		call.Request = payload
-		err := client.Call(t.Context(), rpc.SmallLane, call)
+		err := client.Call(t.Context(), rpc.SmallClass, call)
 		if native.IsMutation(method) {
 			err = client.Stream(t.Context(), call, nil, object.LocalCaller)
 		}

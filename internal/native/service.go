@@ -16,14 +16,14 @@ import (
 // BlockSize is the unit of caching.
 const BlockSize = 1 << 20
 
-// A run is BlocksPerRun consecutive blocks, aligned to RunSize. It is the unit of placement, so that its holder can
+// A run is BlocksPerRun consecutive blocks, aligned to RunSize. It is the unit of placement, so that its owner can
 // fetch all of it with one store request.
 const (
 	BlocksPerRun = 8
 	RunSize      = BlocksPerRun * BlockSize
 )
 
-// Service is one worker, local or remote. A call that must reach a path's owner or a section's holder returns
+// Service is one worker, local or remote. A call that must reach a path's owner or a section's view server returns
 // object.ErrNotOwner from any other worker. During a takeover or a lapsed lease, calls wait until ctx ends.
 //
 // Strings in arguments may alias the caller's request buffer: an implementation clones what it keeps after returning.
@@ -54,7 +54,7 @@ type ReadService interface {
 	Stat(ctx context.Context, request StatRequest) (object.Info, error)
 	// Read goes to the owner of the path. It returns object.ErrNotFound for an absent path.
 	Read(ctx context.Context, request ReadRequest) (ReadResult, error)
-	// ReadBlock is served by any worker: one that is not the block's holder copies the block from the holder.
+	// ReadBlock is served by any worker: one that is not the block's owner copies it from there.
 	// It returns object.ErrVersionChanged, after a sync of the path, if the version is neither cached nor in the store.
 	ReadBlock(ctx context.Context, request BlockRequest) (Buffer, error)
 }
@@ -69,7 +69,7 @@ type MetadataService interface {
 	// SyncPrefix goes to the owner of prefix.Hash().
 	SyncPrefix(ctx context.Context, prefix object.Path) error
 	// Peek goes to the owner of path and returns its last known version, however old, without a store request.
-	// The result is a guess for the condition of a mutation, and is never shown to a client.
+	// The result is a guess for the condition of a mutation, and is never served to a client.
 	Peek(ctx context.Context, path object.Path) (version object.Fingerprint, isKnown bool, err error)
 }
 
@@ -113,10 +113,10 @@ type BlockRequest struct {
 	Version        object.Fingerprint
 	Offset, Length int64
 	// ReadBehind and ReadAhead are how many bytes before and after this request the caller also reads. On a miss, the
-	// holder fetches those that lie in the same run with the same store request. A Length of 0 starts that fetch and
+	// block owner fetches those that lie in the same run with the same store request. A Length of 0 starts that fetch and
 	// returns at once.
 	ReadBehind, ReadAhead int64
-	// IsForwarded makes a worker that misses ask the store, even if it is not the holder.
+	// IsForwarded makes a worker that misses ask the store, even if it is not the block owner.
 	IsForwarded bool
 	// IsCachedOnly makes a miss return ErrBlockNotCached.
 	IsCachedOnly bool

@@ -11,10 +11,10 @@ import (
 	"github.com/loxbridge/ringcache/internal/native"
 )
 
-// A block names its version, so any worker can serve it. While a holder is slow, a read that it does not answer promptly
+// A block names its version, so any worker can serve it. While a block owner is slow, a read that it does not answer promptly
 // also goes to the block's second choice, which fetches it from the store and keeps it.
 //
-// Only hits count as evidence, and a miss at a holder that answers is not hedged. Otherwise a slow store would get every
+// Only hits count as evidence, and a miss at a block owner that answers is not hedged. Otherwise a slow store would get every
 // request twice.
 
 const (
@@ -26,7 +26,7 @@ const (
 	// over slowThreshold ahead: from its third slow hit within 2 s, until at most 6 s after its last. Hits that overlap
 	// count once, so that a single stall does not make a worker slow.
 	slowHitCredit, slowThreshold, maxSlowCredit = 2 * time.Second, 4 * time.Second, 10 * time.Second
-	// A slow holder has minHedgeDelay, or hedgeDelayFactor times the second choice's latency, to answer.
+	// A slow owner has minHedgeDelay, or hedgeDelayFactor times the second choice's latency, to answer.
 	minHedgeDelay, hedgeDelayFactor = 3 * time.Millisecond, 2
 	maxHedgeCount                   = 256
 	departureCheckInterval          = time.Second
@@ -56,52 +56,52 @@ func (l *hitLatency) recordSlowHit(startedAt, now clock.Time) {
 	l.creditEnd.Store(int64(min(max(clock.Time(l.creditEnd.Load()), now).Add(slowHitCredit), now.Add(maxSlowCredit))))
 }
 
-// getSecondary returns the second choice for hash, or nil unless that is reachable and holder is the first.
-func (r *Router) getSecondary(hash uint64, holder *target) *target {
+// getSecondary returns the second choice for hash, or nil unless that is reachable and blockOwner is the first.
+func (r *Router) getSecondary(hash uint64, blockOwner *target) *target {
 	routes := r.table.Load()
 	if len(routes.targets) < 2 {
 		return nil
 	}
 	ranks := routes.RankMembers(hash)
-	if secondary := routes.targets[ranks[1]]; routes.targets[ranks[0]] == holder && r.isReachable(secondary) {
+	if secondary := routes.targets[ranks[1]]; routes.targets[ranks[0]] == blockOwner && r.isReachable(secondary) {
 		return secondary
 	}
 	return nil
 }
 
-// readHedged makes one attempt on holder, the first choice for hash. The data may or may not be in destination.
+// readHedged makes one attempt on blockOwner, the first choice for hash. The data may or may not be in destination.
 func (r *Router) readHedged(
-	ctx context.Context, hash uint64, holder *target, request *native.BlockRequest, destination []byte,
+	ctx context.Context, hash uint64, blockOwner *target, request *native.BlockRequest, destination []byte,
 ) (native.Buffer, error) {
 	startedAt := clock.Now()
-	if holder.hits.isSlow(startedAt) && request.Length > 0 {
-		r.checkForDeparture(holder, startedAt)
-		if secondary := r.getSecondary(hash, holder); secondary != nil && !secondary.hits.isSlow(startedAt) {
-			data, err := r.raceReads(ctx, hash, holder, secondary, *request)
+	if blockOwner.hits.isSlow(startedAt) && request.Length > 0 {
+		r.checkForDeparture(blockOwner, startedAt)
+		if secondary := r.getSecondary(hash, blockOwner); secondary != nil && !secondary.hits.isSlow(startedAt) {
+			data, err := r.raceReads(ctx, hash, blockOwner, secondary, *request)
 			if !errors.Is(err, native.ErrBlockNotCached) {
 				return data, err
 			}
 		}
 	}
-	return r.readAndMeasure(ctx, hash, holder, request, destination)
+	return r.readAndMeasure(ctx, hash, blockOwner, request, destination)
 }
 
 // checkForDeparture asks for the ring once per departureCheckInterval. A slow worker leaves the ring but still serves
 // blocks, so nothing else would tell a client that only reads open files.
-func (r *Router) checkForDeparture(holder *target, now clock.Time) {
-	if now.Sub(clock.Time(holder.hits.checkedAt.Load())) > departureCheckInterval {
-		holder.hits.checkedAt.Store(int64(now))
-		r.markSuspected(holder)
+func (r *Router) checkForDeparture(blockOwner *target, now clock.Time) {
+	if now.Sub(clock.Time(blockOwner.hits.checkedAt.Load())) > departureCheckInterval {
+		blockOwner.hits.checkedAt.Store(int64(now))
+		r.markSuspected(blockOwner)
 	}
 }
 
-// readAndMeasure reads from holder, and records the latency of a hit, or of a read that lost a race.
+// readAndMeasure reads from blockOwner, and records the latency of a hit, or of a read that lost a race.
 func (r *Router) readAndMeasure(
-	ctx context.Context, hash uint64, holder *target, request *native.BlockRequest, destination []byte,
+	ctx context.Context, hash uint64, blockOwner *target, request *native.BlockRequest, destination []byte,
 ) (native.Buffer, error) {
-	hits := &holder.hits
+	hits := &blockOwner.hits
 	startedAt, earlierBytes := clock.Now(), hits.receivedBytes.Load()
-	data, err := r.readFromTarget(ctx, holder, request, destination)
+	data, err := r.readFromTarget(ctx, blockOwner, request, destination)
 	concurrentBytes := hits.receivedBytes.Add(int64(len(data.Bytes))) - earlierBytes
 	isHit := len(data.Bytes) > 0 && !data.WasFetched
 	if !isHit && (!request.IsCachedOnly || ctx.Err() == nil) {
@@ -110,7 +110,7 @@ func (r *Router) readAndMeasure(
 	now := clock.Now()
 	latency := now.Sub(startedAt)
 	if latency > minSlowHit+time.Duration(concurrentBytes)*timePerByte {
-		if secondary := r.getSecondary(hash, holder); secondary != nil && latency > slowHitFactor*secondary.hits.getAverage() {
+		if secondary := r.getSecondary(hash, blockOwner); secondary != nil && latency > slowHitFactor*secondary.hits.getAverage() {
 			hits.recordSlowHit(startedAt, now)
 		}
 	}
@@ -122,15 +122,15 @@ func (r *Router) readAndMeasure(
 	return data, err
 }
 
-// raceReads asks holder for a cached block, and after a delay also secondary. It returns the first data, or holder's error.
+// raceReads asks blockOwner for a cached block, and after a delay also secondary. It returns the first data, or blockOwner's error.
 func (r *Router) raceReads(
-	ctx context.Context, hash uint64, holder, secondary *target, request native.BlockRequest,
+	ctx context.Context, hash uint64, blockOwner, secondary *target, request native.BlockRequest,
 ) (native.Buffer, error) {
 	type outcome struct {
 		data native.Buffer
 		err  error
 	}
-	// The loser runs on for long enough to show whether holder is still slow.
+	// The loser runs on for long enough to show whether blockOwner is still slow.
 	raceCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer time.AfterFunc(2*minSlowHit, cancel)
 	request.Path, request.IsForwarded = request.Path.Clone(), true
@@ -145,7 +145,7 @@ func (r *Router) raceReads(
 	}
 	cachedOnly := request
 	cachedOnly.IsCachedOnly = true
-	go func() { deliver(r.readAndMeasure(raceCtx, hash, holder, &cachedOnly, nil)) }()
+	go func() { deliver(r.readAndMeasure(raceCtx, hash, blockOwner, &cachedOnly, nil)) }()
 	hedge := time.AfterFunc(max(minHedgeDelay, hedgeDelayFactor*secondary.hits.getAverage()), func() {
 		if !r.hedgeBudget.TryAcquire(1) {
 			return

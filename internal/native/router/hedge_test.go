@@ -25,27 +25,27 @@ func (w missingWorker) ReadBlock(ctx context.Context, request native.BlockReques
 	return data, err
 }
 
-// slowHolderTest has a holder of testPath that answers block reads after slowBlockDelay.
-type slowHolderTest struct {
+// slowBlockOwnerTest has a block owner of testPath that answers block reads after slowBlockDelay.
+type slowBlockOwnerTest struct {
 	cluster    *nativetest.Cluster
 	routes     *router.Router
-	holder     *nativetest.Worker
+	blockOwner *nativetest.Worker
 	hedgeCount atomic.Int32
 	readBlock  func()
 }
 
-func startSlowHolderTest(t *testing.T, configure ...func(*nativetest.Worker, *native.ServerConfig)) *slowHolderTest {
+func startSlowBlockOwnerTest(t *testing.T, configure ...func(*nativetest.Worker, *native.ServerConfig)) *slowBlockOwnerTest {
 	cluster := nativetest.Start(t, 3, configure...)
 	storeObject(t, cluster, 1, 4096)
 	routes := dialCluster(t, cluster, router.Config{})
-	test := &slowHolderTest{cluster: cluster, routes: routes, holder: cluster.GetOwner(testPath.Hash())}
+	test := &slowBlockOwnerTest{cluster: cluster, routes: routes, blockOwner: cluster.GetOwner(testPath.Hash())}
 	cluster.SetHook(func(_ context.Context, _ string, argument any) error {
 		if request, _ := argument.(native.BlockRequest); request.IsForwarded && !request.IsCachedOnly {
 			test.hedgeCount.Add(1)
 		}
 		return nil
 	})
-	test.holder.SetHook(func(ctx context.Context, _ string, _ any) error { return clock.Sleep(ctx, slowBlockDelay) })
+	test.blockOwner.SetHook(func(ctx context.Context, _ string, _ any) error { return clock.Sleep(ctx, slowBlockDelay) })
 	version, err := routes.Stat(t.Context(), testPath)
 	check(t, err)
 	test.readBlock = func() {
@@ -58,33 +58,33 @@ func startSlowHolderTest(t *testing.T, configure ...func(*nativetest.Worker, *na
 	return test
 }
 
-func (s *slowHolderTest) readUntilHedged(t *testing.T) {
+func (s *slowBlockOwnerTest) readUntilHedged(t *testing.T) {
 	waitUntil(t, "a read is hedged", func() bool { s.readBlock(); return s.hedgeCount.Load() > 0 })
 }
 
-func TestBlockReadsAreHedgedAroundASlowHolder(t *testing.T) {
+func TestBlockReadsAreHedgedAroundASlowBlockOwner(t *testing.T) {
 	t.Parallel()
-	test := startSlowHolderTest(t)
+	test := startSlowBlockOwnerTest(t)
 	test.readUntilHedged(t)
-	holdMethod(test.holder, "ReadBlock")
+	holdMethod(test.blockOwner, "ReadBlock")
 	for range 20 {
 		test.readBlock()
 	}
 }
 
-func TestBlockReaderLearnsThatASlowHolderHasLeft(t *testing.T) {
+func TestBlockReaderLearnsThatASlowBlockOwnerHasLeft(t *testing.T) {
 	t.Parallel()
-	test := startSlowHolderTest(t)
-	test.cluster.SetMembership(test.holder, false)
+	test := startSlowBlockOwnerTest(t)
+	test.cluster.SetMembership(test.blockOwner, false)
 	waitUntil(t, "the router has the new ring", func() bool { test.readBlock(); return len(test.routes.Ring().Members) == 2 })
 }
 
-func TestMissAtASlowHolderIsFetchedThere(t *testing.T) {
+func TestMissAtASlowBlockOwnerIsFetchedThere(t *testing.T) {
 	t.Parallel()
-	test := startSlowHolderTest(t)
+	test := startSlowBlockOwnerTest(t)
 	test.readUntilHedged(t)
 	var hasMissed, hasFetched atomic.Bool
-	test.holder.SetHook(func(_ context.Context, _ string, argument any) error {
+	test.blockOwner.SetHook(func(_ context.Context, _ string, argument any) error {
 		if argument.(native.BlockRequest).IsCachedOnly {
 			hasMissed.Store(true)
 			return native.ErrBlockNotCached
@@ -92,19 +92,19 @@ func TestMissAtASlowHolderIsFetchedThere(t *testing.T) {
 		hasFetched.Store(hasMissed.Load())
 		return nil
 	})
-	waitUntil(t, "the holder fetches a block that it has missed", func() bool { test.readBlock(); return hasFetched.Load() })
+	waitUntil(t, "the block owner fetches a block that it has missed", func() bool { test.readBlock(); return hasFetched.Load() })
 }
 
 func TestOneStallCausesNoHedge(t *testing.T) {
 	t.Parallel()
-	test := startSlowHolderTest(t)
+	test := startSlowBlockOwnerTest(t)
 	for _, readCount := range []int32{20, 1} {
-		heldCount, release := holdMethod(test.holder, "ReadBlock")
+		heldCount, release := holdMethod(test.blockOwner, "ReadBlock")
 		var readers sync.WaitGroup
 		for range readCount {
 			readers.Go(test.readBlock)
 		}
-		waitUntil(t, "the holder has every read", func() bool { return heldCount.Load() == readCount })
+		waitUntil(t, "the block owner has every read", func() bool { return heldCount.Load() == readCount })
 		time.Sleep(slowBlockDelay)
 		close(release)
 		readers.Wait()
@@ -116,7 +116,7 @@ func TestOneStallCausesNoHedge(t *testing.T) {
 
 func TestSlowStoreCausesNoHedge(t *testing.T) {
 	t.Parallel()
-	test := startSlowHolderTest(t, func(worker *nativetest.Worker, config *native.ServerConfig) { config.Service = missingWorker{worker} })
+	test := startSlowBlockOwnerTest(t, func(worker *nativetest.Worker, config *native.ServerConfig) { config.Service = missingWorker{worker} })
 	for range 8 {
 		test.readBlock()
 	}

@@ -73,8 +73,8 @@ func (r *Router) lookupAtOwner(
 		return err
 	})
 	memberCount := len(r.table.Load().targets)
-	if result.Heat == native.Heavy && memberCount >= minMembersToRelayHeavy ||
-		result.Heat == native.Hot && memberCount >= minMembersToRelayHot {
+	if (result.LoadLevel == native.Heavy && memberCount >= minMembersToRelayHeavy) ||
+		(result.LoadLevel == native.Hot && memberCount >= minMembersToRelayHot) {
 		r.hotPaths.add(hash)
 	}
 	if result.Data.IsHot && len(result.Data.Bytes) >= minSpreadSize && memberCount > 1 {
@@ -83,9 +83,9 @@ func (r *Router) lookupAtOwner(
 	return err
 }
 
-// ReadBlock reads from the block's holder, and follows ring changes.
+// ReadBlock reads from the block's owner, and follows ring changes.
 func (r *Router) ReadBlock(ctx context.Context, request native.BlockRequest) (native.Buffer, error) {
-	return r.readAtHolder(ctx, &request, nil)
+	return r.readAtBlockOwner(ctx, &request, nil)
 }
 
 // ReadBlockFrom makes one attempt on member.
@@ -93,7 +93,7 @@ func (r *Router) ReadBlockFrom(ctx context.Context, member ring.Member, request 
 	return r.readFromTarget(ctx, r.getTarget(member.Address), &request, nil)
 }
 
-func (r *Router) readAtHolder(
+func (r *Router) readAtBlockOwner(
 	ctx context.Context, request *native.BlockRequest, destination []byte,
 ) (data native.Buffer, err error) {
 	r.applyCaller(&request.Caller)
@@ -126,7 +126,7 @@ func hashHotBlock(path object.Path, offset int64) uint64 {
 	return path.Hash() + uint64(offset/native.BlockSize)*0x9e3779b97f4a7c15
 }
 
-// readBlockSpread reads a hot block from the local or a random worker, which keeps a copy, and others from their holder.
+// readBlockSpread reads a hot block from the local or a random worker, which keeps a copy, and others from their owner.
 // The data may or may not be in destination.
 func (r *Router) readBlockSpread(ctx context.Context, request *native.BlockRequest, destination []byte) (native.Buffer, error) {
 	r.applyCaller(&request.Caller)
@@ -142,7 +142,7 @@ func (r *Router) readBlockSpread(ctx context.Context, request *native.BlockReque
 			}
 		}
 	}
-	data, err := r.readAtHolder(ctx, request, destination)
+	data, err := r.readAtBlockOwner(ctx, request, destination)
 	if data.IsHot {
 		r.hotBlocks.add(hash)
 	}

@@ -40,18 +40,18 @@ func TestBatchesShareOneLimitOnGoroutines(t *testing.T) {
 }
 
 func TestRingQueryDoesNotWaitBehindCalls(t *testing.T) {
-	const callsPerLane = 14336
+	const callsPerClass = 14336
 	cluster := nativetest.Start(t, 1)
 	routes := dialCluster(t, cluster, router.Config{})
 	_, release := holdMethod(cluster.Workers[0], "Stat")
 	var callers errgroup.Group
-	for range callsPerLane + 100 {
+	for range callsPerClass + 100 {
 		callers.Go(func() error {
 			_, err := routes.StatBatch(t.Context(), []object.Path{testPath})
 			return err
 		})
 	}
-	waitUntil(t, "the lane is full", func() bool { return cluster.Workers[0].Server.GetStats().InFlight >= callsPerLane })
+	waitUntil(t, "the connection class is full", func() bool { return cluster.Workers[0].Server.GetStats().InFlight >= callsPerClass })
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	_, err := routes.GetRemote(cluster.Workers[0].Member.Address).GetRing(ctx)

@@ -25,7 +25,7 @@ const (
 	minSequenceSize = 2 << 20
 )
 
-// prefetcher asks holders to fetch the runs ahead of a sequential reader. It holds no data.
+// prefetcher asks block owners to fetch the runs ahead of a sequential reader. It holds no data.
 type prefetcher struct {
 	runsAhead, prefetchedTo int64
 }
@@ -47,7 +47,7 @@ func (p *prefetcher) prefetchRuns(ctx context.Context, r *Router, selected span,
 			ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 			defer cancel()
 			// A failure costs only time: the read of the block itself reports it.
-			if data, err := r.readAtHolder(ctx, &request, nil); err == nil {
+			if data, err := r.readAtBlockOwner(ctx, &request, nil); err == nil {
 				data.Release()
 			}
 		}()

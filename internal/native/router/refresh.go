@@ -117,7 +117,7 @@ func queryMember(ctx context.Context, member *target, known *table) (native.Ring
 	return member.remote.GetRingUpdate(ctx, &known.Document)
 }
 
-// adoptSuccessor reports whether update is a later epoch of the router's ring, and if so adopts it. Only a member can show
+// adoptSuccessor reports whether update is a later epoch of the router's ring, and if so adopts it. Only a member can prove
 // that another branch continues that ring, and is not on a copy of the store.
 func (r *Router) adoptSuccessor(update *native.RingUpdate, isFromMember bool) bool {
 	r.mutex.Lock()

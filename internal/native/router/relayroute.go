@@ -108,7 +108,7 @@ func (r *Router) GetSuccessor(path object.Path) *native.Remote {
 // selectAny returns the first reachable member in the rank of hash after skipping skipCount, or nil if the ring is empty.
 func (r *Router) selectAny(routes *table, hash uint64, skipCount int) *target {
 	owner := routes.getOwner(hash)
-	if owner == nil || skipCount == 0 && r.isReachable(owner) {
+	if owner == nil || (skipCount == 0 && r.isReachable(owner)) {
 		return owner
 	}
 	ranks := routes.RankMembers(hash)

@@ -13,9 +13,9 @@ import (
 )
 
 // A stream reads ahead in two ways. Blocks in flight hide the round trip to the workers, and are charged to the
-// router's budget. Prefetch requests, which start a holder's fetch of a run and return no bytes, hide the store.
+// router's budget. Prefetch requests, which start a block owner's fetch of a run and return no bytes, hide the store.
 const (
-	// maxBlocksAhead is two runs, so that a second holder sends while the first one's run is read.
+	// maxBlocksAhead is two runs, so that a second block owner sends while the first one's run is read.
 	maxBlocksAhead = 2 * native.BlocksPerRun
 	// A window is refilled once 1/refillDivisor of it is free, so that most reads wake no other thread.
 	refillDivisor = 4

@@ -52,7 +52,7 @@ type trackedReader struct {
 func (t *trackedReader) Read(destination []byte) (int, error) {
 	count, err := t.source.Read(destination)
 	t.readCount += int64(count)
-	t.hasFailed = t.hasFailed || err != nil && err != io.EOF
+	t.hasFailed = t.hasFailed || (err != nil && err != io.EOF)
 	return count, err
 }
 
@@ -90,7 +90,7 @@ func (r *Router) Copy(
 // syncRejectedSource returns the error of a copy. If that shows that the source has changed, it first syncs the source,
 // so that the client's next attempt does not start from the same cached version.
 func (r *Router) syncRejectedSource(ctx context.Context, source *object.CopySource, err error) error {
-	if errors.Is(err, object.ErrNotFound) || errors.Is(err, object.ErrPreconditionFailed) && source.Conditions != (object.ReadConditions{}) {
+	if errors.Is(err, object.ErrNotFound) || (errors.Is(err, object.ErrPreconditionFailed) && source.Conditions != (object.ReadConditions{})) {
 		if syncErr := r.Sync(ctx, source.Path); syncErr != nil {
 			return object.ErrUnavailable.Withf("the store rejected the copy, and its source could not be synced: %v", syncErr)
 		}
@@ -176,7 +176,7 @@ func (r *Router) CreateBucket(ctx context.Context, bucket string) error {
 	return r.runAnywhere(ctx, func(service native.Service) error { return service.CreateBucket(ctx, bucket) })
 }
 
-// DeleteBucket implements object.Catalog. Once it has found the bucket absent, no worker shows a listing or a file of it.
+// DeleteBucket implements object.Catalog. Once it has found the bucket absent, no worker serves a listing or a file of it.
 func (r *Router) DeleteBucket(ctx context.Context, bucket string) error {
 	err := r.runAnywhere(ctx, func(service native.Service) error { return service.DeleteBucket(ctx, bucket) })
 	if err == nil || errors.Is(err, object.ErrNoSuchBucket) {

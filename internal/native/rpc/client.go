@@ -10,25 +10,25 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// Lane selects the connections of a call, so that no small response waits behind bulk data.
-type Lane int
+// ConnectionClass selects the connections of a call, so that no small response waits behind bulk data.
+type ConnectionClass int
 
-// The lanes of a Client.
+// The connection classes of a Client.
 const (
-	SmallLane Lane = iota
-	BulkLane
-	laneCount
+	SmallClass ConnectionClass = iota
+	BulkClass
+	classCount
 )
 
 const (
-	connectionsPerLane = 4
-	// maxCallsPerLane stays under the server's limit, which also counts calls that the client has abandoned.
-	maxCallsPerLane = connectionsPerLane * maxCallsPerConnection * 7 / 8
-	maxIdleStreams  = 64
+	connectionsPerClass = 4
+	// maxCallsPerClass stays under the server's limit, which also counts calls that the client has abandoned.
+	maxCallsPerClass = connectionsPerClass * maxCallsPerConnection * 7 / 8
+	maxIdleStreams   = 64
 )
 
-// spillThresholds holds, for each lane, the number of calls in flight at which the next connection is used.
-var spillThresholds = [laneCount]int32{SmallLane: 128, BulkLane: 1}
+// spillThresholds holds, for each connection class, the number of calls in flight at which the next connection is used.
+var spillThresholds = [classCount]int32{SmallClass: 128, BulkClass: 1}
 
 var errClientClosed = errors.New("the client is closed")
 
@@ -37,9 +37,9 @@ type Client struct {
 	address string
 	config  DialConfig
 	onStall func()
-	lanes   [laneCount][connectionsPerLane]atomic.Pointer[connection]
+	classes [classCount][connectionsPerClass]atomic.Pointer[connection]
 	// permits holds one value for each call in flight.
-	permits [laneCount]chan struct{}
+	permits [classCount]chan struct{}
 
 	mutex         sync.Mutex
 	isClosed      bool
@@ -54,44 +54,44 @@ func NewClient(address string, config DialConfig, onStall func()) *Client {
 		config.binding = new(workerBinding)
 	}
 	c := &Client{address: address, config: config, onStall: onStall}
-	for lane := range c.permits {
-		c.permits[lane] = make(chan struct{}, maxCallsPerLane)
+	for class := range c.permits {
+		c.permits[class] = make(chan struct{}, maxCallsPerClass)
 	}
 	return c
 }
 
-// Call sends call and waits for its response. While the lane is full, it first waits for its turn.
+// Call sends call and waits for its response. While the connection class is full, it first waits for its turn.
 // The server's error is an *object.Error.
-func (c *Client) Call(ctx context.Context, lane Lane, call *Call) error {
+func (c *Client) Call(ctx context.Context, class ConnectionClass, call *Call) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	select {
-	case c.permits[lane] <- struct{}{}:
+	case c.permits[class] <- struct{}{}:
 	default: // a select with one case is several times cheaper
 		select {
-		case c.permits[lane] <- struct{}{}:
+		case c.permits[class] <- struct{}{}:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	defer func() { <-c.permits[lane] }()
-	return c.CallAhead(ctx, lane, call)
+	defer func() { <-c.permits[class] }()
+	return c.CallAhead(ctx, class, call)
 }
 
 // CallAhead is Call without the wait for a turn. It is for the few calls on which the waiting ones depend.
-func (c *Client) CallAhead(ctx context.Context, lane Lane, call *Call) error {
+func (c *Client) CallAhead(ctx context.Context, class ConnectionClass, call *Call) error {
 	if c.config.KeyID == "" && len(call.Request) <= MaxInlineRequestSize {
 		call.KeyID = call.KeyID[:min(len(call.KeyID), maxRequestHeadSize)]
 	} else {
 		call.KeyID = ""
 	}
 	var best *connection
-	for index := range c.lanes[lane] {
-		slot := &c.lanes[lane][index]
+	for index := range c.classes[class] {
+		slot := &c.classes[class][index]
 		candidate := slot.Load()
 		if candidate == nil || candidate.hasFailed() {
-			candidate = c.replaceConnection(lane, slot, candidate)
+			candidate = c.replaceConnection(class, slot, candidate)
 			if candidate == nil {
 				return &disconnectError{c.address, errClientClosed}
 			}
@@ -99,7 +99,7 @@ func (c *Client) CallAhead(ctx context.Context, lane Lane, call *Call) error {
 		if best == nil || candidate.callCount.Load() < best.callCount.Load() {
 			best = candidate
 		}
-		if best.callCount.Load() < spillThresholds[lane] {
+		if best.callCount.Load() < spillThresholds[class] {
 			break
 		}
 	}
@@ -107,33 +107,33 @@ func (c *Client) CallAhead(ctx context.Context, lane Lane, call *Call) error {
 }
 
 // replaceConnection returns nil if c is closed.
-func (c *Client) replaceConnection(lane Lane, slot *atomic.Pointer[connection], previous *connection) *connection {
+func (c *Client) replaceConnection(class ConnectionClass, slot *atomic.Pointer[connection], previous *connection) *connection {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed {
 		return nil
 	}
 	if slot.Load() == previous {
-		slot.Store(newConnection(c.address, c.config, lane == SmallLane, c.handleStall, nil))
+		slot.Store(newConnection(c.address, c.config, class == SmallClass, c.handleStall, nil))
 	}
 	return slot.Load()
 }
 
-// handleStall ends the handshakes of both lanes once an open connection has timed out. Their longer timeout is for a server
+// handleStall ends the handshakes of both connection classes once an open connection has timed out. Their longer timeout is for a server
 // that is busy with other handshakes, which still sends heartbeats.
 func (c *Client) handleStall(isSilent bool) {
 	if c.onStall != nil {
 		c.onStall()
 	}
 	if isSilent {
-		c.visitLaneConnections(func(open *connection) { open.failIfConnecting(errSilent) })
+		c.visitClassConnections(func(open *connection) { open.failIfConnecting(errSilent) })
 	}
 }
 
-func (c *Client) visitLaneConnections(visit func(*connection)) {
-	for lane := range c.lanes {
-		for index := range c.lanes[lane] {
-			if open := c.lanes[lane][index].Load(); open != nil {
+func (c *Client) visitClassConnections(visit func(*connection)) {
+	for class := range c.classes {
+		for index := range c.classes[class] {
+			if open := c.classes[class][index].Load(); open != nil {
 				visit(open)
 			}
 		}
@@ -194,7 +194,7 @@ func (c *Client) Close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isClosed = true
-	c.visitLaneConnections(func(open *connection) { open.fail(errClientClosed) })
+	c.visitClassConnections(func(open *connection) { open.fail(errClientClosed) })
 	for _, stream := range c.idleStreams {
 		stream.fail(errClientClosed)
 	}

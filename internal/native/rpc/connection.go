@@ -231,7 +231,7 @@ func (c *connection) checkProgress() {
 	}
 	hasStalled := c.isReceiving.Load() && c.tick-c.lastReadTick >= stallTicks
 	for _, call := range c.calls {
-		hasStalled = hasStalled || c.tick-call.startTick >= stallTicks && !c.isContinued
+		hasStalled = hasStalled || (c.tick-call.startTick >= stallTicks && !c.isContinued)
 	}
 	var cause error
 	switch {
@@ -241,7 +241,7 @@ func (c *connection) checkProgress() {
 		if c.stream == nil {
 			cause = errHandshakeTimeout
 		}
-	case isWaiting || c.isTicking && c.wasUsed:
+	case isWaiting || (c.isTicking && c.wasUsed):
 		c.watchdog.Reset(tickInterval)
 	case c.isTicking || c.wasUsed:
 		c.isTicking = false

@@ -39,11 +39,11 @@ func ServeFrames(listener net.Listener, secret string, frames []byte) {
 	}
 }
 
-// MaxCallsPerLane is the number of calls that a client sends on one lane before it makes callers wait.
-const MaxCallsPerLane = maxCallsPerLane
+// MaxCallsPerClass is the number of calls that a client sends on one connection class before it makes callers wait.
+const MaxCallsPerClass = maxCallsPerClass
 
-// IsSmallLaneFull reports whether a further call would wait.
-func (c *Client) IsSmallLaneFull() bool { return len(c.permits[SmallLane]) == maxCallsPerLane }
+// IsSmallClassFull reports whether a further call would wait.
+func (c *Client) IsSmallClassFull() bool { return len(c.permits[SmallClass]) == maxCallsPerClass }
 
 // HeartbeatFrame is what a server sends while a call is in flight.
 var HeartbeatFrame = header{frameType: frameHeartbeat}.append(nil)

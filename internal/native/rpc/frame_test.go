@@ -90,7 +90,7 @@ func FuzzClient(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		go rpc.ServeFrames(listener, peer.Secret, input)
 		call := rpc.NewCall(methodEcho)
-		err := newClient(t, listener.Addr().String(), peer).Call(t.Context(), rpc.SmallLane, call)
+		err := newClient(t, listener.Addr().String(), peer).Call(t.Context(), rpc.SmallClass, call)
 		if err == nil && !bytes.Contains(input, append(call.Head, call.Data...)) {
 			t.Errorf("the response %q, %q is not in the input", call.Head, call.Data)
 		}

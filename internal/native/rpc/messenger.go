@@ -10,44 +10,44 @@ import (
 )
 
 const (
-	// redialInterval is the shortest time between two connection attempts on one lane.
+	// redialInterval is the shortest time between two connection attempts on one connection class.
 	redialInterval = 20 * time.Millisecond
-	// acknowledgmentTimeout is how long sent messages may stay unacknowledged before a lane reconnects. Without it,
-	// TCP's retransmission backoff would keep a lane silent for up to a minute after a partition has healed.
+	// acknowledgmentTimeout is how long sent messages may stay unacknowledged before a connection class reconnects. Without it,
+	// TCP's retransmission backoff would keep a connection class silent for up to a minute after a partition has healed.
 	acknowledgmentTimeout = 3 * time.Second
 )
 
-type laneKey struct {
+type classKey struct {
 	address string
-	lane    uint8
+	class   uint8
 }
 
-type messageLane struct {
+type messageClass struct {
 	*connection
 	dialedAt time.Time
 }
 
-// Messenger sends one-way messages to peers. Each lane to each address has its own connection. Messages of a lane
+// Messenger sends one-way messages to peers. Each connection class has its own connection to each address. Messages of a class
 // arrive in order while its connection lasts, and any may be lost.
 type Messenger struct {
 	config    DialConfig
 	onRefused func(address string)
 
-	mutex sync.Mutex
-	lanes map[laneKey]messageLane // nil after Close
+	mutex   sync.Mutex
+	classes map[classKey]messageClass // nil after Close
 }
 
 // NewMessenger returns a messenger. onRefused, if it is not nil, is called on another goroutine whenever an address
 // refuses a connection, or ends it during the handshake.
 func NewMessenger(config DialConfig, onRefused func(address string)) *Messenger {
-	return &Messenger{config: config, onRefused: onRefused, lanes: map[laneKey]messageLane{}}
+	return &Messenger{config: config, onRefused: onRefused, classes: map[classKey]messageClass{}}
 }
 
 // Send queues a copy of payload and never blocks. It drops the message and returns false if payload is over
-// MaxMessageSize, if 32 MiB are queued on the lane, or if the lane has just failed to connect.
-// isAlone means that no other message follows at once, so that Send can write it instead of waking the lane's writer.
-func (m *Messenger) Send(address string, lane uint8, payload []byte, isAlone bool) bool {
-	target := m.getConnection(laneKey{address, lane})
+// MaxMessageSize, if 32 MiB are queued on the connection class, or if the connection class has just failed to connect.
+// isAlone means that no other message follows at once, so that Send can write it instead of waking the connection's writer.
+func (m *Messenger) Send(address string, class uint8, payload []byte, isAlone bool) bool {
+	target := m.getConnection(classKey{address, class})
 	if target == nil || len(payload) > MaxMessageSize {
 		return false
 	}
@@ -64,21 +64,21 @@ func (m *Messenger) Send(address string, lane uint8, payload []byte, isAlone boo
 	return true
 }
 
-func (m *Messenger) getConnection(key laneKey) *connection {
+func (m *Messenger) getConnection(key classKey) *connection {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	lane, ok := m.lanes[key]
-	if m.lanes != nil && (!ok || lane.hasFailed() && time.Since(lane.dialedAt) >= redialInterval) {
-		lane = messageLane{dialedAt: time.Now(), connection: newConnection(key.address, m.config, false, nil, func(stream net.Conn, err error) {
+	class, ok := m.classes[key]
+	if m.classes != nil && (!ok || (class.hasFailed() && time.Since(class.dialedAt) >= redialInterval)) {
+		class = messageClass{dialedAt: time.Now(), connection: newConnection(key.address, m.config, false, nil, func(stream net.Conn, err error) {
 			if err == nil {
 				setAcknowledgmentTimeout(getSocket(stream).TCPConn, acknowledgmentTimeout)
 			} else if isRefusal(err) && m.onRefused != nil {
 				m.onRefused(key.address)
 			}
 		})}
-		m.lanes[key] = lane
+		m.classes[key] = class
 	}
-	return lane.connection
+	return class.connection
 }
 
 // isRefusal reports whether the error of a dial shows that no worker listens at the address. A TCP proxy, such as that of a
@@ -87,24 +87,24 @@ func isRefusal(err error) bool {
 	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 
-// Disconnect closes the lanes to address and drops their queues. A later Send connects again.
+// Disconnect closes the connection classes to address and drops their queues. A later Send connects again.
 func (m *Messenger) Disconnect(address string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for key, lane := range m.lanes {
+	for key, class := range m.classes {
 		if key.address == address {
-			lane.fail(errClientClosed)
-			delete(m.lanes, key)
+			class.fail(errClientClosed)
+			delete(m.classes, key)
 		}
 	}
 }
 
-// Close closes every lane. Later messages are dropped.
+// Close closes every connection class. Later messages are dropped.
 func (m *Messenger) Close() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, lane := range m.lanes {
-		lane.fail(errClientClosed)
+	for _, class := range m.classes {
+		class.fail(errClientClosed)
 	}
-	m.lanes = nil
+	m.classes = nil
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 )
 
-// The messages exceed the socket's buffers, so one of them is written in part, and the lane's writer takes over.
+// The messages exceed the socket's buffers, so one of them is written in part, and the connection's writer takes over.
 func TestLoneMessagesNeverBlockAndArriveInOrder(t *testing.T) {
 	const messageCount, messageSize = 3000, rpc.MaxInlineRequestSize - 1
 	received := make(chan []byte)

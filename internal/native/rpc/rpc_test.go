@@ -91,7 +91,7 @@ func callForKey(ctx context.Context, client *rpc.Client, keyID string, method ui
 	call.KeyID = keyID
 	defer call.Release()
 	call.Request = append(call.Request, payload...)
-	if err := client.Call(ctx, rpc.SmallLane, call); err != nil {
+	if err := client.Call(ctx, rpc.SmallClass, call); err != nil {
 		return err
 	}
 	if !bytes.Equal(call.Data, payload) {
@@ -241,10 +241,10 @@ func TestMessages(t *testing.T) {
 			t.Fatalf("received another message than the %d bytes sent", len(expected))
 		}
 	}
-	waitUntil(t, "the blocked lane drops messages", func() bool { return !messenger.Send(address, 0, largeData, true) })
-	messenger.Send(address, 1, []byte("other lane"), true)
-	if string(<-received) != "other lane" {
-		t.Error("received another message than the one sent on lane 1")
+	waitUntil(t, "the blocked connection class drops messages", func() bool { return !messenger.Send(address, 0, largeData, true) })
+	messenger.Send(address, 1, []byte("other connection class"), true)
+	if string(<-received) != "other connection class" {
+		t.Error("received another message than the one sent on connection class 1")
 	}
 	waitUntil(t, "the client key's connection is closed", func() bool { return server.GetStats().Connections == 2 })
 }
@@ -261,7 +261,7 @@ func TestMessengerReportsRefusal(t *testing.T) {
 	messenger.Send(address, 0, nil, true)
 	waitUntil(t, "the message arrives", func() bool { return receivedCount.Load() == 1 })
 	server.Close()
-	waitUntil(t, "the lane has dialed twice", func() bool {
+	waitUntil(t, "the connection class has dialed twice", func() bool {
 		messenger.Send(address, 0, nil, true)
 		return refusalCount.Load() >= 2
 	})
@@ -273,10 +273,10 @@ func TestCallersPastTheLimitOfAClientWait(t *testing.T) {
 	proxy.SetSilent(true)
 	client := newClient(t, proxy.Address, user)
 	var callers errgroup.Group
-	for range rpc.MaxCallsPerLane + 100 {
+	for range rpc.MaxCallsPerClass + 100 {
 		callers.Go(func() error { return callMethod(t.Context(), client, methodEchoInline, nil) })
 	}
-	waitUntil(t, "the lane is full", client.IsSmallLaneFull)
+	waitUntil(t, "the connection class is full", client.IsSmallClassFull)
 	proxy.SetSilent(false)
 	check(t, callers.Wait())
 }
@@ -297,7 +297,7 @@ func TestTimeoutOfOpenConnectionEndsHandshakes(t *testing.T) {
 	<-hasStalled
 	call := rpc.NewCall(methodEchoInline)
 	defer call.Release()
-	err := client.Call(t.Context(), rpc.BulkLane, call)
+	err := client.Call(t.Context(), rpc.BulkClass, call)
 	if expected := <-firstResult; !errors.Is(err, rpc.ErrTimeout) || err.Error() != fmt.Sprint(expected) {
 		t.Errorf("the call on a new connection returned %q, expected the timeout of the open connection: %q", err, expected)
 	}

@@ -109,7 +109,7 @@ type ServerConfig struct {
 	// WorkerIdentity is what the later connections of a caller without a DialConfig.Cluster expect.
 	WorkerIdentity ClusterIdentity
 	TLS            *tls.Config
-	// OnPeerMessage runs in the read loop of the sender's lane, and owns payload.
+	// OnPeerMessage runs in the read loop of the sender's connection, and owns payload.
 	OnPeerMessage func(payload []byte)
 	// Overload, if it is not nil, refuses late calls of SheddableMethods with ErrOverloaded.
 	Overload         *overload.Controller

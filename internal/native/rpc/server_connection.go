@@ -123,7 +123,7 @@ func (c *serverConnection) serveBufferedRequests() bool {
 }
 
 func (h header) isServedInline() bool {
-	return h.frameType == frameRequest && h.headSize <= maxRequestHeadSize && h.dataSize <= MaxInlineRequestSize ||
+	return (h.frameType == frameRequest && h.headSize <= maxRequestHeadSize && h.dataSize <= MaxInlineRequestSize) ||
 		h == header{frameType: framePing}
 }
 

@@ -32,7 +32,7 @@ func (r *run) checkOpenFileLimit(ctx context.Context, scenario *Scenario) error 
 	defer routes.Close()
 	clientCount, workerCount := (int(callerCount)-1)/r.CallersPerConnection+1, len(routes.Ring().Members)
 	connectionCount := uint64(clientCount) * uint64(workerCount)
-	if scenario.usesBothLanes {
+	if scenario.usesBothClasses {
 		connectionCount *= 2
 	}
 	if connectionCount > limit.Cur {

@@ -30,7 +30,7 @@ var overloadScenarios = []*Scenario{
 	},
 	{
 		Name: "sync-storm", Summary: "A busy prefix is synced every second, beside cached stats of another",
-		NeedsCluster: true, usesBothLanes: true, run: runSyncStorm,
+		NeedsCluster: true, usesBothClasses: true, run: runSyncStorm,
 		Defaults: newPatternDefaults(100_000, 10_000, 10, 20, withoutWrites, func(o *Options) { o.Clients = 8192 }),
 	},
 	{

@@ -29,7 +29,7 @@ const (
 
 var overloadSuite = &Scenario{
 	Name: "overload", Summary: "Seeded mixes at up to 10 times the capacity of a limited store, and the recovery from them",
-	NeedsCluster: true, usesBothLanes: true, run: overloadPattern.run,
+	NeedsCluster: true, usesBothClasses: true, run: overloadPattern.run,
 	Defaults: newPatternDefaults(dataset.MaxCount, 0, 0, 20, withoutWrites, func(o *Options) {
 		o.Phases = []string{phaseThrottled, phaseSaturated, phaseSlow, phaseFewConnections}
 		o.PrefixCount, o.Clients = 20, 32_768

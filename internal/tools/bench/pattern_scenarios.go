@@ -28,7 +28,7 @@ func withManyPrefixes(o *Options) { o.PrefixCount, o.FanOut = 400, 1000 }
 var patternScenarios = []*Scenario{
 	{
 		Name: "peak", Summary: "Skewed stats of 2 billion files, listings of a million directories, and writes",
-		IsShardable: true, usesBothLanes: true,
+		IsShardable: true, usesBothClasses: true,
 		Defaults: newPatternDefaults(dataset.MaxCount, 1_200_000, 120, 300, withManyPrefixes, func(o *Options) {
 			o.Clients, o.CallersPerConnection, o.WriteRate = 15_000, 8, 500
 		}),
@@ -56,7 +56,7 @@ var patternScenarios = []*Scenario{
 	},
 	{
 		Name: "probes", Summary: "Hadoop's probes of Zipf directories: a HEAD, two keys, a listing and a stat",
-		IsShardable: true, usesBothLanes: true,
+		IsShardable: true, usesBothClasses: true,
 		Defaults: newPatternDefaults(100_000, 5000, 35, 60), run: probesPattern.run,
 	},
 	{
@@ -104,7 +104,7 @@ var patternScenarios = []*Scenario{
 	},
 	{
 		Name: "sliding-window", Summary: "Listings and stats of the recent partitions of a table, as its newest one advances",
-		Defaults: newPatternDefaults(1_000_000, 5000, 35, 60), run: slidingWindowPattern.run, usesBothLanes: true,
+		Defaults: newPatternDefaults(1_000_000, 5000, 35, 60), run: slidingWindowPattern.run, usesBothClasses: true,
 	},
 	{
 		Name: "globs", Summary: "Zipf listings of parts of names in one flat directory",
@@ -112,6 +112,6 @@ var patternScenarios = []*Scenario{
 	},
 	{
 		Name: "log-tail", Summary: "Polls for the next commit of many logs that are written straight to the store",
-		Defaults: newPatternDefaults(20_000, 2000, 35, 60), run: logTailPattern.run, usesBothLanes: true,
+		Defaults: newPatternDefaults(20_000, 2000, 35, 60), run: logTailPattern.run, usesBothClasses: true,
 	},
 }

@@ -18,9 +18,9 @@ type Scenario struct {
 	// NeedsCluster means that the scenario has no meaning for another server.
 	NeedsCluster bool
 
-	// usesBothLanes means that a native client needs a second connection to each worker, for listings or large reads.
-	usesBothLanes bool
-	run           func(context.Context, *run) error
+	// usesBothClasses means that a native client needs a second connection to each worker, for listings or large reads.
+	usesBothClasses bool
+	run             func(context.Context, *run) error
 }
 
 const (
@@ -54,13 +54,13 @@ var Scenarios = slices.Concat(coreScenarios, patternScenarios, overloadScenarios
 var coreScenarios = []*Scenario{
 	{
 		Name: "mix", Summary: "The main job: training epochs, skewed queries, and writes from both sides",
-		IsShardable: true, usesBothLanes: true,
+		IsShardable: true, usesBothClasses: true,
 		Defaults: newDefaults(func(o *Options) { o.FileSize, o.FanOut = 8*kibibyte, 1000 }),
 		run:      func(ctx context.Context, r *run) error { return runMix(ctx, r, false) },
 	},
 	{
 		Name: "metadata", Summary: "The mix with stats in place of reads, over part of a 2-billion-object dataset",
-		IsShardable: true, usesBothLanes: true,
+		IsShardable: true, usesBothClasses: true,
 		Defaults: newDefaults(func(o *Options) {
 			o.Files, o.DatasetFiles, o.FileSize, o.FanOut, o.Rate = 1_000_000, 2_000_000_000, 8*kibibyte, 1000, 20_000
 		}),

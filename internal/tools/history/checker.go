@@ -3,7 +3,7 @@
 // A client calls Begin before it sends a request, and an End method after the reply. The checker knows only that each
 // request took effect between the two calls, so it needs no access to the store or the workers, allows concurrent
 // writes and repeated versions, and reports nothing that some legal order of events explains. It keeps a version only
-// while a request can still show it, so its memory does not grow with the number of operations.
+// while a request can still serve it, so its memory does not grow with the number of operations.
 package history
 
 import (
@@ -125,15 +125,15 @@ func (c *Checker) getPathsUnderLocked(prefix, first object.Path) []object.Path {
 	return c.sortedPaths[start : start+count]
 }
 
-// showLocked checks that a request may show its version, and records what follows from that.
-func (c *Checker) showLocked(path object.Path, shown Event) {
-	check := c.getPathLocked(path).show
-	if shown.Version == Present {
+// recordServedLocked checks that a request may serve its version, and records what follows from that.
+func (c *Checker) recordServedLocked(path object.Path, served Event) {
+	check := c.getPathLocked(path).recordServed
+	if served.Version == Present {
 		check = c.getPathLocked(path).checkPresence
 	}
-	violation := check(shown)
-	if violation == nil && shown.IsStrict {
-		violation = c.getPathLocked(path).checkStrict(shown)
+	violation := check(served)
+	if violation == nil && served.IsStrict {
+		violation = c.getPathLocked(path).checkStrict(served)
 	}
 	if violation != nil {
 		c.reportLocked(*violation)
@@ -168,24 +168,24 @@ func (r Request) end(kind Kind, version Version, apply func(Event)) {
 	r.checker.openRequests.Remove(r.open)
 }
 
-// Abandon ends a request that failed, and so showed and promised nothing.
+// Abandon ends a request that failed, and so served and promised nothing.
 func (r Request) Abandon() {
 	r.checker.mutex.Lock()
 	defer r.checker.mutex.Unlock()
 	r.checker.openRequests.Remove(r.open)
 }
 
-// EndRead ends a stat or read through the cache that showed version.
+// EndRead ends a stat or read through the cache that served version.
 func (r Request) EndRead(path object.Path, version Version) {
 	r.end(KindRead, version, func(event Event) {
-		r.checker.showLocked(path, event)
+		r.checker.recordServedLocked(path, event)
 		r.checker.publishLocked(path, event)
 	})
 }
 
 // EndStoreRead ends a read straight from the store, which must hold every acknowledged write.
 func (r Request) EndStoreRead(path object.Path, version Version) {
-	r.end(KindStoreRead, version, func(event Event) { r.checker.showLocked(path, event) })
+	r.end(KindStoreRead, version, func(event Event) { r.checker.recordServedLocked(path, event) })
 }
 
 // EndSync ends a successful sync of one path.

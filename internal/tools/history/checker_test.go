@@ -99,7 +99,7 @@ func TestScripts(t *testing.T) {
 		script   string
 	}{
 		{"lost write", P1, "put k 1; put k 2; store k 1"},
-		{"shown write missing from the store", P1, "beginput k 1; read k 1; store k 0"},
+		{"served write missing from the store", P1, "beginput k 1; read k 1; store k 0"},
 		{"store holds a write in progress", "", "put k 1; beginput k 2; store k 1; store k 2; read k 1"},
 		{"stale after acknowledgment", P2, "put k 1; put k 2; read k 1"},
 		{"stale after acknowledged delete", P2, "put k 1; put k 0; read k 1"},
@@ -130,15 +130,15 @@ func TestScripts(t *testing.T) {
 		{"stale after prefix sync", P3, "direct d/k 1; syncprefix d/; read d/k 0"},
 		{"sync of another prefix", "", "direct d/k 1; direct e/k 1; direct c 1; syncprefix d/; read e/k 0; read c 0"},
 		{"invented version", P5, "put k 1; read k 7"},
-		{"rejected write shown later", P5, "beginput k 1; reject 1; read k 1"},
-		{"rejected write shown earlier", P5, "beginput k 1; read k 1; reject 1"},
+		{"rejected write served later", P5, "beginput k 1; reject 1; read k 1"},
+		{"rejected write served earlier", P5, "beginput k 1; read k 1; reject 1"},
 
 		{"listing omits a file", P2, "put a 1; put b 2; put c 3; list - - -; last a=1 c=3"},
 		{"listing ends early", P2, "put a 1; put b 2; list - - -; last a=1"},
 		{"truncated page", "", "put a 1; put b 2; list - - -; page a=1; next; last b=2"},
 		{"listing has an old version", P2, "put a 1; put a 2; list - - -; last a=1"},
-		{"listing after stat showed absent", P2, "put a 1; direct a 0; read a 0; list - - -; last a=1"},
-		{"stat after listing showed absent", P2, "put a 1; direct a 0; list - - -; last; read a 1"},
+		{"listing after stat served absent", P2, "put a 1; direct a 0; read a 0; list - - -; last a=1"},
+		{"stat after listing served absent", P2, "put a 1; direct a 0; list - - -; last; read a 1"},
 		{"name of a file", "", "put a 1; put a 2; direct a 0; beginput b 3; list - - -; last a=* b=*"},
 		{"name of a deleted file", P2, "put a 1; put a 0; list - - -; last a=*"},
 		{"name of a file deleted past the bound", P3, "put a 1; direct a 0; wait 30; list - - -; last a=*"},
@@ -153,10 +153,10 @@ func TestScripts(t *testing.T) {
 		{"write inside the second page", P2, "put a 1; put b 2; put d 4; list - - -; page a=1; put c 3; next; last b=2 d=4"},
 		{"start-after", "", "put a 1; put d/z 2; put e 3; list - / d/m; last e=3"},
 		{"directory omitted", P2, "put d/a 1; list - / -; last"},
-		{"omitted directory shows its files absent", P2, "put d/a 1; direct d/a 0; list - / -; last; read d/a 1"},
+		{"omitted directory serves its files absent", P2, "put d/a 1; direct d/a 0; list - / -; last; read d/a 1"},
 		{"directory after its last delete", P2, "put d/a 1; put d/a 0; list - / -; last d/"},
 		{"directory with another file", "", "put d/a 1; put d/b 2; put d/a 0; list - / -; last d/"},
-		{"directory after a direct delete was shown", "", "put d/a 1; direct d/a 0; read d/a 0; list - / -; last d/"},
+		{"directory after a direct delete was served", "", "put d/a 1; direct d/a 0; read d/a 0; list - / -; last d/"},
 		{"directory past the bound", P3, "put d/a 1; direct d/a 0; wait 30; list - / -; last d/"},
 		{"directory after sync", P3, "put d/a 1; direct d/a 0; sync d/a; list - / -; last d/"},
 		{"invented directory", P5, "list - / -; last d/"},
@@ -190,7 +190,7 @@ func TestViolationPrintsTimeline(t *testing.T) {
 	}
 }
 
-func TestPruningKeepsWhatAnOpenRequestMayShow(t *testing.T) {
+func TestPruningKeepsWhatAnOpenRequestMayServe(t *testing.T) {
 	writes := strings.Repeat("put k 2; put k 3; ", 200)
 	checker := runScript("put k 1; begin; " + writes + "end k 1; " + writes + "read k 3")
 	if violations, count := checker.Violations(); count != 0 {

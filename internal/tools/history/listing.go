@@ -18,8 +18,8 @@ type Entry struct {
 
 // Listing is a paged listing through the cache.
 //
-// A page shows every path that it omits between two of its entries as absent, and so every path under an omitted
-// common prefix. A path omitted between two pages may have been shown absent by either request.
+// A page serves every path that it omits between two of its entries as absent, and so every path under an omitted
+// common prefix. A path omitted between two pages may have been served absent by either request.
 type Listing struct {
 	checker   *Checker
 	client    string
@@ -85,16 +85,16 @@ func (l *Listing) EndPage(entries []Entry, isLast bool) {
 		l.publishMarkersLocked(entries, page)
 		l.checkOmittedPathsLocked(entries, isLast, page)
 		for _, entry := range entries {
-			path, shown := object.NewPath(l.prefix.Bucket(), entry.Name), page
-			switch shown.Version = entry.Version; entry.Version {
+			path, served := object.NewPath(l.prefix.Bucket(), entry.Name), page
+			switch served.Version = entry.Version; entry.Version {
 			case Absent:
 				l.checkDirectoryLocked(path, page)
 			case Present:
-				l.checkOrderLocked(path, shown)
-				c.showLocked(path, shown)
+				l.checkOrderLocked(path, served)
+				c.recordServedLocked(path, served)
 			default:
-				l.checkOrderLocked(path, shown)
-				c.showLocked(path, shown)
+				l.checkOrderLocked(path, served)
+				c.recordServedLocked(path, served)
 			}
 		}
 	}
@@ -144,7 +144,7 @@ func (l *Listing) checkOmittedPathsLocked(entries []Entry, isLast bool, page Eve
 			if omitted == page {
 				l.checkOrderLocked(path, omitted)
 			}
-			l.checker.showLocked(path, omitted)
+			l.checker.recordServedLocked(path, omitted)
 		}
 	}
 }

@@ -13,13 +13,13 @@ import (
 const (
 	// never is later than every time, and adding a duration to it does not overflow.
 	never = time.Duration(math.MaxInt64 / 2)
-	// retainedVersionCount versions outlive their use, so that a violation can say why one may not be shown.
+	// retainedVersionCount versions outlive their use, so that a violation can say why one may not be served.
 	retainedVersionCount = 16
 	// timelineWriteCount bounds the later writes in a timeline.
 	timelineWriteCount = 4
 )
 
-// deadline is the time after which a request that starts may not show a version, with the event that proves it.
+// deadline is the time after which a request that starts may not serve a version, with the event that proves it.
 type deadline struct {
 	at    time.Duration
 	proof Event
@@ -34,13 +34,13 @@ func (d *deadline) lower(at time.Duration, proof Event) {
 // versionState is what is known about one write. Every time is an upper bound, and only decreases.
 type versionState struct {
 	write Event
-	// By appliedAt the store had applied the write. By visibleAt the cache showed it or a newer one.
+	// By appliedAt the store had applied the write. By visibleAt the cache served it or a newer one.
 	appliedAt, visibleAt time.Duration
-	// firstShow is the first request that can only have shown this write.
-	firstShow Event
+	// firstServed is the first request that can only have served this write.
+	firstServed Event
 	// overwritten binds the store, and the cache one staleness bound later. superseded binds the cache.
 	overwritten, superseded deadline
-	// retired is superseded by an acknowledgment or a sync only. It binds directories, which have no version to show.
+	// retired is superseded by an acknowledgment or a sync only. It binds directories, which have no version to serve.
 	retired deadline
 	// isPublished means that the version is a commit marker whose directory has been treated as synced.
 	isPublished bool
@@ -48,8 +48,8 @@ type versionState struct {
 
 // pathHistory holds the versions of one path in the order in which their writes started.
 //
-// Write A precedes write B if A was applied before B started, or if A was visible before a request that showed B
-// started. Once B is known to be visible, no request that starts later may show A.
+// Write A precedes write B if A was applied before B started, or if A was visible before a request that served B
+// started. Once B is known to be visible, no request that starts later may serve A.
 type pathHistory struct {
 	path           object.Path
 	stalenessBound time.Duration
@@ -71,12 +71,12 @@ func (h *pathHistory) addVersion(write Event) *versionState {
 	return state
 }
 
-// getExpiry returns the time after which a request that starts may not show state, not even as a directory.
+// getExpiry returns the time after which a request that starts may not serve state, not even as a directory.
 func (h *pathHistory) getExpiry(state *versionState) time.Duration {
 	return min(state.retired.at, state.overwritten.at+h.stalenessBound)
 }
 
-// prune drops the versions that no request that started at oldestStart or later may show.
+// prune drops the versions that no request that started at oldestStart or later may serve.
 func (h *pathHistory) prune(oldestStart time.Duration) {
 	if len(h.versions) < h.pruneThreshold {
 		return
@@ -110,9 +110,9 @@ func (h *pathHistory) reject(rejected *versionState) *Violation {
 	if rejected.appliedAt == never {
 		return nil
 	}
-	summary := fmt.Sprintf("%v was shown, but its write failed with an error that says it was not applied",
+	summary := fmt.Sprintf("%v was served, but its write failed with an error that says it was not applied",
 		rejected.write.Version)
-	return &Violation{Promise: P5, Path: h.path, Summary: summary, Timeline: []Event{rejected.write, rejected.firstShow}}
+	return &Violation{Promise: P5, Path: h.path, Summary: summary, Timeline: []Event{rejected.write, rejected.firstServed}}
 }
 
 func (h *pathHistory) sync(event Event) {
@@ -127,60 +127,60 @@ func (h *pathHistory) sync(event Event) {
 	}
 }
 
-func (h *pathHistory) canShow(state *versionState, shown Event) bool {
-	if shown.Kind == KindStoreRead {
-		return state.write.Version == shown.Version && shown.Start < state.overwritten.at
+func (h *pathHistory) canServe(state *versionState, served Event) bool {
+	if served.Kind == KindStoreRead {
+		return state.write.Version == served.Version && served.Start < state.overwritten.at
 	}
-	return state.write.Version == shown.Version && shown.Start < min(state.superseded.at, h.getExpiry(state))
+	return state.write.Version == served.Version && served.Start < min(state.superseded.at, h.getExpiry(state))
 }
 
-// show handles a request that showed a version. Several writes can have that version, as every delete does.
-func (h *pathHistory) show(shown Event) *Violation {
+// recordServed handles a request that served a version. Several writes can have that version, as every delete does.
+func (h *pathHistory) recordServed(served Event) *Violation {
 	var first *versionState
 	candidateCount := 0
 	for _, state := range h.versions {
-		if h.canShow(state, shown) {
+		if h.canServe(state, served) {
 			first = cmp.Or(first, state)
 			candidateCount++
 		}
 	}
 	if first == nil {
-		return h.explain(shown)
+		return h.explain(served)
 	}
-	appliedAt, visibleAt := shown.End, shown.End
+	appliedAt, visibleAt := served.End, served.End
 	if candidateCount == 1 {
-		if first.firstShow.End == 0 {
-			first.firstShow = shown
+		if first.firstServed.End == 0 {
+			first.firstServed = served
 		}
-		first.appliedAt = min(first.appliedAt, shown.End)
-		if shown.Kind != KindStoreRead {
-			first.visibleAt = min(first.visibleAt, shown.End)
+		first.appliedAt = min(first.appliedAt, served.End)
+		if served.Kind != KindStoreRead {
+			first.visibleAt = min(first.visibleAt, served.End)
 		}
 		appliedAt, visibleAt = first.appliedAt, first.visibleAt
 	}
 	// Only a write that precedes every candidate is known to be replaced.
 	for _, other := range h.versions {
 		switch {
-		case h.canShow(other, shown):
-		case shown.Kind == KindStoreRead:
-			if other.appliedAt < shown.Start {
-				other.overwritten.lower(appliedAt, shown)
+		case h.canServe(other, served):
+		case served.Kind == KindStoreRead:
+			if other.appliedAt < served.Start {
+				other.overwritten.lower(appliedAt, served)
 			}
-		case other.appliedAt < first.write.Start, min(other.visibleAt, other.appliedAt+h.stalenessBound) < shown.Start:
-			other.overwritten.lower(appliedAt, shown)
-			other.superseded.lower(visibleAt, shown)
+		case other.appliedAt < first.write.Start, min(other.visibleAt, other.appliedAt+h.stalenessBound) < served.Start:
+			other.overwritten.lower(appliedAt, served)
+			other.superseded.lower(visibleAt, served)
 		}
 	}
 	return nil
 }
 
-// checkPresence handles a request that showed that the path exists, but not its version.
-func (h *pathHistory) checkPresence(shown Event) *Violation {
-	lastWritten := shown
+// checkPresence handles a request that reported that the path exists, but not its version.
+func (h *pathHistory) checkPresence(served Event) *Violation {
+	lastWritten := served
 	for _, state := range h.versions {
 		if state.write.Version != Absent {
 			lastWritten.Version = state.write.Version
-			if h.canShow(state, lastWritten) {
+			if h.canServe(state, lastWritten) {
 				return nil
 			}
 		}
@@ -195,19 +195,19 @@ func (h *pathHistory) canExist(start time.Duration) bool {
 	})
 }
 
-// explain describes why no write justifies shown, starting from the last write of its version.
-func (h *pathHistory) explain(shown Event) *Violation {
-	violation := &Violation{Promise: P5, Path: h.path, Timeline: []Event{shown}}
+// explain describes why no write justifies served, starting from the last write of its version.
+func (h *pathHistory) explain(served Event) *Violation {
+	violation := &Violation{Promise: P5, Path: h.path, Timeline: []Event{served}}
 	index := len(h.versions) - 1
-	for index >= 0 && h.versions[index].write.Version != shown.Version {
+	for index >= 0 && h.versions[index].write.Version != served.Version {
 		index--
 	}
 	if index < 0 {
-		violation.Summary = fmt.Sprintf("%v was shown, which was never written or was replaced long ago", shown.Version)
+		violation.Summary = fmt.Sprintf("%v was served, which was never written or was replaced long ago", served.Version)
 		index = max(len(h.versions)-timelineWriteCount, 0)
 	} else {
 		var proof Event
-		violation.Promise, violation.Summary, proof = h.findCause(h.versions[index], shown)
+		violation.Promise, violation.Summary, proof = h.findCause(h.versions[index], served)
 		violation.Timeline = append(violation.Timeline, proof)
 	}
 	for _, state := range h.versions[index:min(index+1+timelineWriteCount, len(h.versions))] {
@@ -220,23 +220,23 @@ func (h *pathHistory) explain(shown Event) *Violation {
 	return violation
 }
 
-func (h *pathHistory) findCause(stale *versionState, shown Event) (promise Promise, summary string, proof Event) {
+func (h *pathHistory) findCause(stale *versionState, served Event) (promise Promise, summary string, proof Event) {
 	proof = stale.superseded.proof
 	switch {
-	case shown.Kind == KindStoreRead:
-		return P1, fmt.Sprintf("the store holds %v after a later write was acknowledged or shown",
-			shown.Version), stale.overwritten.proof
-	case shown.Start < stale.superseded.at:
-		summary = fmt.Sprintf("%v was shown %v after the store replaced it",
-			shown.Version, (shown.Start - stale.overwritten.at).Round(time.Millisecond))
+	case served.Kind == KindStoreRead:
+		return P1, fmt.Sprintf("the store holds %v after a later write was acknowledged or served",
+			served.Version), stale.overwritten.proof
+	case served.Start < stale.superseded.at:
+		summary = fmt.Sprintf("%v was served %v after the store replaced it",
+			served.Version, (served.Start - stale.overwritten.at).Round(time.Millisecond))
 		return P3, summary, stale.overwritten.proof
 	case proof.Kind == KindSync || proof.Kind == KindPrefixSync:
-		return P3, fmt.Sprintf("%v was shown although the store had replaced it before a sync", shown.Version), proof
+		return P3, fmt.Sprintf("%v was served although the store had replaced it before a sync", served.Version), proof
 	case proof.Kind == KindMarker:
-		return P6, fmt.Sprintf("%v was shown although the store had replaced it before a visible commit marker",
-			shown.Version), proof
+		return P6, fmt.Sprintf("%v was served although the store had replaced it before a visible commit marker",
+			served.Version), proof
 	case proof.Kind == KindWrite:
-		return P2, fmt.Sprintf("%v was shown after a later write was acknowledged", shown.Version), proof
+		return P2, fmt.Sprintf("%v was served after a later write was acknowledged", served.Version), proof
 	}
-	return P2, fmt.Sprintf("%v was shown after the newer %v had been shown", shown.Version, proof.Version), proof
+	return P2, fmt.Sprintf("%v was served after the newer %v had been served", served.Version, proof.Version), proof
 }

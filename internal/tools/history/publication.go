@@ -8,26 +8,26 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// publication is a commit marker that was shown or acknowledged.
+// publication is a commit marker that was served or acknowledged.
 type publication struct {
 	directory object.Path
-	// event runs from the start of the marker's write to the end of the request that showed it.
+	// event runs from the start of the marker's write to the end of the request that served it.
 	event Event
 }
 
-// publishLocked treats a commit marker that shown has shown or written as a sync of its directory, from the start of
+// publishLocked treats a commit marker that the event served has returned or written as a sync of its directory, from the start of
 // the first write that can have produced it. ok is false for any other path.
-func (c *Checker) publishLocked(path object.Path, shown Event) (published publication, ok bool) {
+func (c *Checker) publishLocked(path object.Path, served Event) (published publication, ok bool) {
 	directory, isMarker := c.config.Markers.MatchPath(path)
-	if !isMarker || shown.Version == Absent {
+	if !isMarker || served.Version == Absent {
 		return published, false
 	}
 	history := c.getPathLocked(path)
-	index := slices.IndexFunc(history.versions, func(state *versionState) bool { return state.matchesVersion(shown.Version) })
+	index := slices.IndexFunc(history.versions, func(state *versionState) bool { return state.matchesVersion(served.Version) })
 	if index < 0 {
 		return published, false
 	}
-	marker, event := history.versions[index], shown
+	marker, event := history.versions[index], served
 	event.Kind, event.Start, event.Marker = KindMarker, marker.write.Start, history.path
 	if !marker.isPublished {
 		marker.isPublished = true
@@ -38,15 +38,15 @@ func (c *Checker) publishLocked(path object.Path, shown Event) (published public
 	return publication{directory, event}, true
 }
 
-func (s *versionState) matchesVersion(shown Version) bool {
-	return s.write.Version == shown || shown == Present && s.write.Version != Absent
+func (s *versionState) matchesVersion(served Version) bool {
+	return s.write.Version == served || (served == Present && s.write.Version != Absent)
 }
 
-// findReplacement returns the write that had replaced the version of shown in the store before since. isReplaced is
+// findReplacement returns the write that had replaced the version of served in the store before since. isReplaced is
 // false if the store can have held that version later, or never did.
-func (h *pathHistory) findReplacement(shown Event, since time.Duration) (replacement Event, isReplaced bool) {
+func (h *pathHistory) findReplacement(served Event, since time.Duration) (replacement Event, isReplaced bool) {
 	for _, state := range h.versions {
-		if !state.matchesVersion(shown.Version) {
+		if !state.matchesVersion(served.Version) {
 			continue
 		}
 		if state.overwritten.at >= since {
@@ -57,15 +57,15 @@ func (h *pathHistory) findReplacement(shown Event, since time.Duration) (replace
 	return replacement, isReplaced
 }
 
-// checkFirstRequestLocked requires that a first lookup or listing shows path absent only if the store can have lacked it
+// checkFirstRequestLocked requires that a first lookup or listing serves path absent only if the store can have lacked it
 // during the request.
-func (c *Checker) checkFirstRequestLocked(path object.Path, shown Event) {
-	if shown.Version != Absent {
+func (c *Checker) checkFirstRequestLocked(path object.Path, served Event) {
+	if served.Version != Absent {
 		return
 	}
-	if write, isReplaced := c.getPathLocked(path).findReplacement(shown, shown.Start); isReplaced {
-		summary := fmt.Sprintf("the first %s showed the path absent after it had been written", shown.Kind)
-		c.reportLocked(Violation{Promise: P6, Path: path.Clone(), Summary: summary, Timeline: []Event{write, shown}})
+	if write, isReplaced := c.getPathLocked(path).findReplacement(served, served.Start); isReplaced {
+		summary := fmt.Sprintf("the first %s served the path absent after it had been written", served.Kind)
+		c.reportLocked(Violation{Promise: P6, Path: path.Clone(), Summary: summary, Timeline: []Event{write, served}})
 	}
 }
 
@@ -73,7 +73,7 @@ func (c *Checker) checkFirstRequestLocked(path object.Path, shown Event) {
 func (r Request) EndFirstRead(path object.Path, version Version) {
 	r.end(KindRead, version, func(event Event) {
 		r.checker.checkFirstRequestLocked(path, event)
-		r.checker.showLocked(path, event)
+		r.checker.recordServedLocked(path, event)
 		r.checker.publishLocked(path, event)
 	})
 }
@@ -97,10 +97,10 @@ func (l *Listing) publishMarkersLocked(entries []Entry, page Event) {
 }
 
 // checkOrderLocked checks P6 for one path that the current page lists or omits.
-func (l *Listing) checkOrderLocked(path object.Path, shown Event) {
+func (l *Listing) checkOrderLocked(path object.Path, served Event) {
 	c := l.checker
 	if l.isFirst {
-		c.checkFirstRequestLocked(path, shown)
+		c.checkFirstRequestLocked(path, served)
 	}
 	if _, isMarker := c.config.Markers.MatchPath(path); isMarker {
 		return
@@ -109,9 +109,9 @@ func (l *Listing) checkOrderLocked(path object.Path, shown Event) {
 		if !path.HasPrefix(published.directory) {
 			continue
 		}
-		if write, isReplaced := c.getPathLocked(path).findReplacement(shown, published.event.Start); isReplaced {
-			summary := fmt.Sprintf("%v was listed beside a commit marker that was written after its replacement", shown.Version)
-			timeline := []Event{write, published.event, shown}
+		if write, isReplaced := c.getPathLocked(path).findReplacement(served, published.event.Start); isReplaced {
+			summary := fmt.Sprintf("%v was listed beside a commit marker that was written after its replacement", served.Version)
+			timeline := []Event{write, published.event, served}
 			c.reportLocked(Violation{Promise: P6, Path: path.Clone(), Summary: summary, Timeline: timeline})
 			return
 		}

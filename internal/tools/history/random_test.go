@@ -15,7 +15,7 @@ type referenceCache struct {
 	random     *rand.Rand
 	now        time.Duration
 	canRegress bool
-	// stored is the store's order of versions, and visibleIndex the one that the cache shows.
+	// stored is the store's order of versions, and visibleIndex the one that the cache serves.
 	stored       []Version
 	storedAt     []time.Duration
 	visibleIndex int

@@ -17,13 +17,13 @@ func (r Request) MarkStrict() Request {
 func (l *Listing) MarkStrict() { l.isStrict = true }
 
 // checkStrict requires that the store can have held the version of a strict request during that request.
-func (h *pathHistory) checkStrict(shown Event) *Violation {
-	write, isReplaced := h.findReplacement(shown, shown.Start)
+func (h *pathHistory) checkStrict(served Event) *Violation {
+	write, isReplaced := h.findReplacement(served, served.Start)
 	if !isReplaced {
 		return nil
 	}
-	summary := fmt.Sprintf("a strict %s showed %v, which the store had replaced before the request", shown.Kind, shown.Version)
-	return &Violation{Promise: P3, Path: h.path, Summary: summary, Timeline: []Event{write, shown}}
+	summary := fmt.Sprintf("a strict %s served %v, which the store had replaced before the request", served.Kind, served.Version)
+	return &Violation{Promise: P3, Path: h.path, Summary: summary, Timeline: []Event{write, served}}
 }
 
 // checkStrictDirectoryLocked requires that the store can have held a file under a directory during the page that lists it.

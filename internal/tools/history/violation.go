@@ -14,7 +14,7 @@ type Promise string
 // The promises.
 const (
 	P1 Promise = "P1" // an acknowledged write is in the store
-	P2 Promise = "P2" // no path goes back to a version older than one acknowledged or shown
+	P2 Promise = "P2" // no path goes back to a version older than one acknowledged or served
 	P3 Promise = "P3" // a direct write is visible within the staleness bound, after a sync, or to a strict read
 	P4 Promise = "P4" // a read returns the bytes of the version that its metadata names
 	P5 Promise = "P5" // no answer is guessed or mixed
@@ -34,7 +34,7 @@ const (
 	KindRead        Kind = "read"
 	KindList        Kind = "listing"
 	KindStoreRead   Kind = "store read"
-	// KindMarker runs from the start of a commit marker's write until the marker was shown or acknowledged.
+	// KindMarker runs from the start of a commit marker's write until the marker was served or acknowledged.
 	KindMarker Kind = "commit marker"
 
 	kindListedDirectory Kind = "listing has the directory"

@@ -31,33 +31,33 @@ func (c *client) endRead(request history.Request, k key, fingerprint object.Fing
 		request.Abandon()
 		return content{}, err
 	}
-	shown := c.contents.identify(fingerprint)
+	served := c.contents.identify(fingerprint)
 	switch {
 	case c.target.isStore:
-		request.EndStoreRead(k.path, shown.version)
+		request.EndStoreRead(k.path, served.version)
 	case c.isFirst:
-		request.EndFirstRead(k.path, shown.version)
+		request.EndFirstRead(k.path, served.version)
 	default:
-		request.EndRead(k.path, shown.version)
+		request.EndRead(k.path, served.version)
 	}
-	if shown.version == unknownVersion {
+	if served.version == unknownVersion {
 		c.checker.ReportViolation(history.P4, k.path, "%s got the ETag %s with size %d, which no write has",
 			c.name, fingerprint.ETag, fingerprint.Size)
 	}
-	return shown, nil
+	return served, nil
 }
 
-func (c *client) checkAttributes(k key, shown content, attributes object.Attributes) {
-	if actual := attributes.Get(versionAttribute); shown.size > 0 && actual != shown.getAttributeValue() &&
+func (c *client) checkAttributes(k key, served content, attributes object.Attributes) {
+	if actual := attributes.Get(versionAttribute); served.size > 0 && actual != served.getAttributeValue() &&
 		c.target.mount == nil {
 		c.checker.ReportViolation(history.P4, k.path, "%s got %v with the attributes of version %q",
-			c.name, shown.version, actual)
+			c.name, served.version, actual)
 	}
 }
 
-func (c *client) checkBytes(k key, shown content, data []byte, offset int64) {
-	if err := dataset.Verify(data, uint64(shown.version), offset); err != nil {
-		c.checker.ReportViolation(history.P4, k.path, "%s got other bytes than those of %v: %v", c.name, shown.version, err)
+func (c *client) checkBytes(k key, served content, data []byte, offset int64) {
+	if err := dataset.Verify(data, uint64(served.version), offset); err != nil {
+		c.checker.ReportViolation(history.P4, k.path, "%s got other bytes than those of %v: %v", c.name, served.version, err)
 	}
 }
 
@@ -75,8 +75,8 @@ func (c *client) stat(ctx context.Context, k key) error {
 func (c *client) head(ctx context.Context, k key) error {
 	request := c.beginRead()
 	info, err := c.target.Reader.Head(ctx, k.path)
-	shown, err := c.endRead(request, k, info.Fingerprint, err)
-	c.checkAttributes(k, shown, info.Attributes)
+	served, err := c.endRead(request, k, info.Fingerprint, err)
+	c.checkAttributes(k, served, info.Attributes)
 	return err
 }
 
@@ -101,25 +101,25 @@ func (c *client) get(ctx context.Context, k key) error {
 	if err == nil {
 		defer result.Body.Close()
 	}
-	shown, err := c.endRead(request, k, result.Fingerprint, err)
-	if shown.size == 0 {
+	served, err := c.endRead(request, k, result.Fingerprint, err)
+	if served.size == 0 {
 		return err
 	}
-	c.checkAttributes(k, shown, result.Attributes)
-	offset, length, _ := options.Range.Resolve(shown.size)
+	c.checkAttributes(k, served, result.Attributes)
+	offset, length, _ := options.Range.Resolve(served.size)
 	data, count := make([]byte, length+1), 0
 	for err == nil && count < len(data) {
 		var readCount int
 		readCount, err = result.Body.Read(data[count:])
 		count += readCount
 	}
-	c.checkBytes(k, shown, data[:count], offset)
+	c.checkBytes(k, served, data[:count], offset)
 	switch {
 	case err != nil && !errors.Is(err, io.EOF):
 		return c.ignoreIfReplaced(ctx, k, result.Fingerprint, err)
 	case int64(count) != length:
 		c.checker.ReportViolation(history.P4, k.path, "%s got %d bytes of %v and no error, expected %d",
-			c.name, count, shown.version, length)
+			c.name, count, served.version, length)
 	}
 	return nil
 }
@@ -127,7 +127,7 @@ func (c *client) get(ctx context.Context, k key) error {
 // ignoreIfReplaced returns nil if the store no longer has version: a read of it may then fail halfway.
 func (c *client) ignoreIfReplaced(ctx context.Context, k key, version object.Fingerprint, err error) error {
 	info, headErr := c.config.Store.Head(ctx, k.path)
-	if errors.Is(headErr, object.ErrNotFound) || headErr == nil && info.ETag != version.ETag {
+	if errors.Is(headErr, object.ErrNotFound) || (headErr == nil && info.ETag != version.ETag) {
 		return nil
 	}
 	return err
@@ -137,19 +137,19 @@ func (c *client) ignoreIfReplaced(ctx context.Context, k key, version object.Fin
 func (c *client) readPinned(ctx context.Context, k key) error {
 	request := c.beginRead()
 	fingerprint, err := c.target.router.Stat(ctx, k.path)
-	shown, err := c.endRead(request, k, fingerprint, err)
-	if shown.size == 0 {
+	served, err := c.endRead(request, k, fingerprint, err)
+	if served.size == 0 {
 		return err
 	}
-	offset := rand.Int64N(shown.size)
-	data := make([]byte, 1+rand.Int64N(shown.size-offset))
+	offset := rand.Int64N(served.size)
+	data := make([]byte, 1+rand.Int64N(served.size-offset))
 	count, err := c.target.router.ReadAt(ctx, k.path, fingerprint, data, offset, nil)
-	c.checkBytes(k, shown, data[:count], offset)
+	c.checkBytes(k, served, data[:count], offset)
 	if count == len(data) {
 		return nil
 	} else if err == nil || errors.Is(err, io.EOF) {
 		c.checker.ReportViolation(history.P4, k.path, "%s got %d bytes of %v at offset %d, expected %d",
-			c.name, count, shown.version, offset, len(data))
+			c.name, count, served.version, offset, len(data))
 	}
 	return c.ignoreIfReplaced(ctx, k, fingerprint, err)
 }
@@ -161,7 +161,7 @@ func (c *client) list(ctx context.Context, k key) (slowest time.Duration, err er
 		Prefix:    pickElement(directory, directory, directory, k.path[:len(directory)+1], c.keys.root),
 		Delimiter: pickElement("", "/"), MaxKeys: pickElement(1, 3, 7, 100, object.StorePageSize),
 	}
-	if k.class != ClassWide && rand.IntN(4) == 0 || rand.IntN(50) == 0 {
+	if (k.class != ClassWide && rand.IntN(4) == 0) || rand.IntN(50) == 0 {
 		request.StartAfter = k.path.Key()
 	}
 	return c.readPages(ctx, request)

@@ -25,7 +25,7 @@ func (s *Session) prepareProbeKeys(ctx context.Context) error {
 		return nil
 	}
 	reader := &client{Session: s, target: s.config.Targets[index], name: "setup"}
-	// A GET whose bytes are not cached shows a direct write at once.
+	// A GET whose bytes are not cached serves a direct write at once.
 	keys := s.keys.byClass[ClassUnlisted]
 	if err := runInParallel(ctx, s, keys, reader.get); err != nil {
 		return err

@@ -125,7 +125,7 @@ func (s *Session) retry(ctx context.Context, send func(context.Context) error) e
 		requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 		err := send(requestCtx)
 		cancel()
-		if err == nil || object.ToError(err).Status < 500 || attemptCount >= minAttemptCount && clock.Now() > deadline {
+		if err == nil || object.ToError(err).Status < 500 || (attemptCount >= minAttemptCount && clock.Now() > deadline) {
 			return err
 		}
 		if attemptCount == minAttemptCount {

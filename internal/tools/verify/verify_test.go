@@ -32,7 +32,7 @@ func (c *neverExpiringCache) Head(ctx context.Context, path object.Path) (object
 	return info, err
 }
 
-// absenceInferringCache shows the files that a commit creates absent, as an older listing would.
+// absenceInferringCache serves the files that a commit creates absent, as an older listing would.
 type absenceInferringCache struct{ object.Backend }
 
 func (c absenceInferringCache) Head(ctx context.Context, path object.Path) (object.Info, error) {
@@ -215,7 +215,7 @@ func TestCachedAnswerToStrictReadIsCaught(t *testing.T) {
 		t.Fatal(err)
 	}
 	isStrictViolation := func(violation history.Violation) bool {
-		return strings.Contains(violation.Summary, "a strict read showed")
+		return strings.Contains(violation.Summary, "a strict read served")
 	}
 	var violations []history.Violation
 	for start := time.Now(); time.Since(start) < time.Minute && len(violations) == 0; time.Sleep(10 * time.Millisecond) {

@@ -25,10 +25,10 @@ func (c *client) write(k key, version history.Version, send func() error) error 
 	return err
 }
 
-// endCondition records the store's version that a false condition has shown, or only ends request if isFalse is false.
-func endCondition(request history.Request, k key, shown history.Version, isFalse bool) {
+// endCondition records the store's version that a false condition has revealed, or only ends request if isFalse is false.
+func endCondition(request history.Request, k key, served history.Version, isFalse bool) {
 	if isFalse {
-		request.EndStoreRead(k.path, shown)
+		request.EndStoreRead(k.path, served)
 	} else {
 		request.Abandon()
 	}
@@ -45,7 +45,7 @@ func (c *client) put(ctx context.Context, k key, conditions object.WriteConditio
 	})
 	isPresent := conditions.IfNoneMatch != "" && errors.Is(err, object.ErrPreconditionFailed)
 	endCondition(request, k, history.Present, isPresent)
-	if isPresent || conditions.IfNoneMatch != "" && errors.Is(err, object.ErrConflict) {
+	if isPresent || (conditions.IfNoneMatch != "" && errors.Is(err, object.ErrConflict)) {
 		return nil
 	}
 	return err

@@ -63,7 +63,7 @@ func TestRefusedWritesAreChecked(t *testing.T) {
 			}
 			report := runSession(t, keepBackend, func(b object.Backend) object.Backend { return faultyWriter{b, getError} },
 				func(violations []history.Violation, writeCount int64) bool {
-					return len(violations) > 0 || !c.hasViolations && writeCount > 500
+					return len(violations) > 0 || (!c.hasViolations && writeCount > 500)
 				})
 			if report.ViolationCount > 0 != c.hasViolations || report.ErrorCount() > 0 != c.hasErrors {
 				t.Errorf("expected violations to be %v and errors to be %v:\n%v", c.hasViolations, c.hasErrors, report)

@@ -184,7 +184,7 @@ func (c *Controller) getOldestOfExcess() *call {
 func (c *Controller) recordWaste(ctx context.Context, arrivedAt time.Time, queued *call, err error) {
 	now := time.Now()
 	isAbandoned := err != nil && ctx.Err() != nil && now.Sub(arrivedAt) >= minClientTimeout
-	if !isAbandoned && !scheduler.IsShed(err) || !c.config.IsRingSettled() {
+	if (!isAbandoned && !scheduler.IsShed(err)) || !c.config.IsRingSettled() {
 		return
 	}
 	c.mutex.Lock()
@@ -266,7 +266,7 @@ func (c *Controller) resizeLimit(sample *call, hasFailed bool, now time.Time) {
 	change := runTimeRatio * max(1-runTimeRatio, -maxDecrease)
 	if now.After(c.overloadedUntil) {
 		c.limit += max(change, releaseStep)
-	} else if change < 0 || !hasFailed && c.root.waiting.Len() > 0 && now.Sub(c.memoryFullAt) > overloadPeriod {
+	} else if change < 0 || (!hasFailed && c.root.waiting.Len() > 0 && now.Sub(c.memoryFullAt) > overloadPeriod) {
 		c.limit = max(c.limit+change, minLimit)
 	}
 }
@@ -280,7 +280,7 @@ func (c *Controller) findExpiredCall(now time.Time) *call {
 		}
 		oldest := f.getOldest()
 		isExcess := !oldest.arrivedAt.After(c.shedAt) && minorKeyRatio*oldest.getKey().maxWaitingCount >= c.shedBacklog
-		if age := now.Sub(oldest.arrivedAt); age > scheduler.MaxQueueDelay || age > overloadPeriod && isExcess {
+		if age := now.Sub(oldest.arrivedAt); age > scheduler.MaxQueueDelay || (age > overloadPeriod && isExcess) {
 			return oldest
 		}
 	}

@@ -85,7 +85,7 @@ func (f *flow) selectCall(now time.Time) *call {
 		best, comparedCount := getNext(f).flows[level+1], 0
 		for _, child := range f.children {
 			if child.waiting.Len() > 0 && (child.runningCount < best.runningCount ||
-				child.runningCount == best.runningCount && getNext(child).arrivedAt.Compare(getNext(best).arrivedAt) == order) {
+				(child.runningCount == best.runningCount && getNext(child).arrivedAt.Compare(getNext(best).arrivedAt) == order)) {
 				best = child
 			}
 			comparedCount++

@@ -90,10 +90,10 @@ func (s *Service) joinFlight(
 ) (_ *flight, isStarted bool, _ error) {
 	index := request.Offset / native.BlockSize
 	key := newBlockKey(request.Path, request.Version, index)
-	var holder *ring.Member
+	var blockOwner *ring.Member
 	if !request.IsForwarded && request.Length > 0 {
-		holder = s.getRemoteHolder(request.Path, index)
-		key.isFromPeer = holder != nil
+		blockOwner = s.getRemoteBlockOwner(request.Path, index)
+		key.isFromPeer = blockOwner != nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -109,9 +109,9 @@ func (s *Service) joinFlight(
 	owned := *request
 	owned.Path = request.Path.Clone()
 	key.path = owned.Path
-	if holder != nil {
+	if blockOwner != nil {
 		f := s.addFlightLocked(key)
-		return f, false, s.startTaskLocked(func(ctx context.Context) { s.copyFromHolder(ctx, *holder, owned, f) })
+		return f, false, s.startTaskLocked(func(ctx context.Context) { s.copyFromBlockOwner(ctx, *blockOwner, owned, f) })
 	}
 	isUnclaimed := func(index int64) bool {
 		key.blockIndex = index

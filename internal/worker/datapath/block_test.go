@@ -41,7 +41,7 @@ func useHungDisk(t *testing.T, service *Service) {
 func TestHungDiskWriteDoesNotBlockTheRestOfAFetch(t *testing.T) {
 	c := startCluster(t, 1)
 	path, _ := c.put("object", 1, 2*block)
-	service := c.getHolder(path, 0)
+	service := c.getBlockOwner(path, 0)
 	useHungDisk(t, service)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
@@ -55,7 +55,7 @@ func TestHungDiskWriteDoesNotBlockASyncOrABlockFromAPeer(t *testing.T) {
 	c := startCluster(t, 1)
 	c.replaceAttributes(newAttributes(1))
 	path, version := c.put("object", 1, 100)
-	service := c.getHolder(path, 0)
+	service := c.getBlockOwner(path, 0)
 	useHungDisk(t, service)
 	c.expectAttributes("the first read", path, newAttributes(1))
 	var finishedCount atomic.Int32

@@ -13,23 +13,23 @@ import (
 
 const copyBlockCall = "copy-block"
 
-// Donors reaches the workers whose blocks are moving to this one after a ring change.
-type Donors interface {
-	// HasDonor reports whether the previous holder of key is such a worker. It does not block.
-	HasDonor(key blockcache.Key) bool
-	// PullBlocks caches those of the blocks at indexes, which lie in one run, that their donor has.
+// TransferSources reaches the workers whose blocks are moving to this one after a ring change.
+type TransferSources interface {
+	// HasTransferSource reports whether the previous owner of key is such a worker. It does not block.
+	HasTransferSource(key blockcache.Key) bool
+	// PullBlocks caches those of the blocks at indexes, which lie in one run, that their transfer source has.
 	PullBlocks(ctx context.Context, path object.Path, indexes []int64)
 }
 
 type routedCluster struct {
 	*router.Router
-	Donors
+	TransferSources
 	ownAddress string
 }
 
 // NewCluster returns the Cluster of the worker that listens on ownAddress.
-func NewCluster(workers *router.Router, donors Donors, ownAddress string) Cluster {
-	return routedCluster{workers, donors, ownAddress}
+func NewCluster(workers *router.Router, transferSources TransferSources, ownAddress string) Cluster {
+	return routedCluster{workers, transferSources, ownAddress}
 }
 
 func (c routedCluster) IsSelf(member ring.Member) bool { return member.Address == c.ownAddress }

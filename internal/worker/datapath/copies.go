@@ -11,7 +11,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 )
 
-// maxConcurrentCopies bounds the busy blocks that are being sent to their next holders.
+// maxConcurrentCopies bounds the busy blocks that are being sent to their next owners.
 const maxConcurrentCopies = 4
 
 // BlockCopy is a block that one worker sends to another.
@@ -38,7 +38,7 @@ func (s *Service) AcceptBlock(block BlockCopy) error {
 		return object.ErrInvalidArgument.Withf("%d bytes are not block %d of an object of %d bytes",
 			len(block.Data), block.Index, block.Info.Size)
 	}
-	// Finding the block counts as an access, which keeps a copy cached while its holder keeps sending it.
+	// Finding the block counts as an access, which keeps a copy cached while its owner keeps sending it.
 	if hit, _, ok := s.findBlock(block.Key, block.Info.Fingerprint, 0, 0); ok {
 		hit.Owner.Release()
 		return nil
@@ -47,14 +47,14 @@ func (s *Service) AcceptBlock(block BlockCopy) error {
 	return nil
 }
 
-// handOver sends a block that an observation fetched to its holder. It returns false if this worker should keep it.
+// handOver sends a block that an observation fetched to its owner. It returns false if this worker should keep it.
 func (s *Service) handOver(ctx context.Context, block *blockcache.Block) bool {
-	holder := s.getRemoteHolder(block.Path, block.Index)
-	return holder != nil && s.sendBlock(ctx, *holder, block)
+	blockOwner := s.getRemoteBlockOwner(block.Path, block.Index)
+	return blockOwner != nil && s.sendBlock(ctx, *blockOwner, block)
 }
 
-// copyFromHolder completes f with the whole block from its holder, or from the store if the holder does not answer.
-func (s *Service) copyFromHolder(ctx context.Context, holder ring.Member, request native.BlockRequest, f *flight) {
+// copyFromBlockOwner completes f with the whole block from its owner, or from the store if the block owner does not answer.
+func (s *Service) copyFromBlockOwner(ctx context.Context, blockOwner ring.Member, request native.BlockRequest, f *flight) {
 	if s.isCached(request.Path, request.Version, f.key.blockIndex) {
 		s.failFlights(ctx, []*flight{f}, errRetryLookup)
 		return
@@ -69,9 +69,9 @@ func (s *Service) copyFromHolder(ctx context.Context, holder ring.Member, reques
 	}
 	defer s.copyMemory.Release(length)
 	peerCtx, cancel := context.WithTimeout(ctx, peerTimeout)
-	data, err := s.cluster.ReadBlockFrom(peerCtx, holder, request)
+	data, err := s.cluster.ReadBlockFrom(peerCtx, blockOwner, request)
 	cancel()
-	isFromHolder := err == nil
+	isFromBlockOwner := err == nil
 	if err != nil && !errors.Is(err, object.ErrVersionChanged) {
 		data, _, err = s.readBlock(ctx, &request, func(blockcache.Hit) {})
 	}
@@ -79,7 +79,7 @@ func (s *Service) copyFromHolder(ctx context.Context, holder ring.Member, reques
 		f.data = slices.Clone(data.Bytes)
 		if int64(len(f.data)) != length {
 			err = object.ErrInternal.Withf("worker %s returned %d bytes of a block, expected %d",
-				holder.ID, len(f.data), length)
+				blockOwner.ID, len(f.data), length)
 		}
 		data.Release()
 	}
@@ -88,7 +88,7 @@ func (s *Service) copyFromHolder(ctx context.Context, holder ring.Member, reques
 		return
 	}
 	defer s.removeFlight(f)
-	if !isFromHolder {
+	if !isFromBlockOwner {
 		close(f.done)
 		return
 	}
@@ -99,9 +99,9 @@ func (s *Service) copyFromHolder(ctx context.Context, holder ring.Member, reques
 	s.putBlock(&block, blockcache.AdmitByPolicy, func() { close(f.done) })
 }
 
-// copyToNextHolder sends a busy block to the member that inherits it when this worker leaves the ring.
+// copyToNextBlockOwner sends a busy block to the member that inherits it when this worker leaves the ring.
 // It returns false if too many copies are in progress.
-func (s *Service) copyToNextHolder(current *ring.Ring, path object.Path, version object.Fingerprint, blockIndex int64) bool {
+func (s *Service) copyToNextBlockOwner(current *ring.Ring, path object.Path, version object.Fingerprint, blockIndex int64) bool {
 	ranks := current.RankMembers(native.HashBlock(path, blockIndex))
 	if blockIndex == attributesIndex || len(ranks) < 2 || !s.cluster.IsSelf(current.Members[ranks[0]]) {
 		return true

@@ -12,20 +12,20 @@ import (
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 )
 
-// stalledHolders answers no request for a block until release is closed.
-type stalledHolders struct {
+// stalledBlockOwners answers no request for a block until release is closed.
+type stalledBlockOwners struct {
 	testMember
 	requestCount *atomic.Int64
 	release      chan struct{}
 }
 
-func (h stalledHolders) ReadBlockFrom(context.Context, ring.Member, native.BlockRequest) (native.Buffer, error) {
+func (h stalledBlockOwners) ReadBlockFrom(context.Context, ring.Member, native.BlockRequest) (native.Buffer, error) {
 	h.requestCount.Add(1)
 	<-h.release
 	return native.Buffer{Bytes: make([]byte, native.BlockSize)}, nil
 }
 
-func TestBlocksFromHoldersStayWithinTheirBudget(t *testing.T) {
+func TestBlocksFromBlockOwnersStayWithinTheirBudget(t *testing.T) {
 	const blockCount, budgetBlockCount = 16, 4
 	cache, err := blockcache.Open(blockcache.Config{MemoryLimit: 128 << 20})
 	if err != nil {
@@ -34,9 +34,9 @@ func TestBlocksFromHoldersStayWithinTheirBudget(t *testing.T) {
 	defer cache.Close()
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{}
-		c.ring.Store(ring.New(ring.Document{Members: []ring.Member{{ID: "holder"}}}))
-		holders := stalledHolders{testMember{c, "reader"}, &atomic.Int64{}, make(chan struct{})}
-		service := New(Config{Cache: cache, Owner: c, Cluster: holders, FetchMemoryLimit: budgetBlockCount * native.BlockSize})
+		c.ring.Store(ring.New(ring.Document{Members: []ring.Member{{ID: "block owner"}}}))
+		blockOwners := stalledBlockOwners{testMember{c, "reader"}, &atomic.Int64{}, make(chan struct{})}
+		service := New(Config{Cache: cache, Owner: c, Cluster: blockOwners, FetchMemoryLimit: budgetBlockCount * native.BlockSize})
 		defer service.Close()
 		version := object.Fingerprint{ETag: object.ParseETag("etag"), Size: blockCount * native.BlockSize}
 		for index := range int64(blockCount) {
@@ -46,10 +46,10 @@ func TestBlocksFromHoldersStayWithinTheirBudget(t *testing.T) {
 			}
 		}
 		synctest.Wait()
-		stalledCount := holders.requestCount.Load()
-		close(holders.release)
+		stalledCount := blockOwners.requestCount.Load()
+		close(blockOwners.release)
 		synctest.Wait()
-		if count := holders.requestCount.Load(); stalledCount != budgetBlockCount || count != blockCount {
+		if count := blockOwners.requestCount.Load(); stalledCount != budgetBlockCount || count != blockCount {
 			t.Errorf("%d blocks were requested at once and %d in all, expected %d and %d", stalledCount, count, budgetBlockCount, blockCount)
 		}
 	})

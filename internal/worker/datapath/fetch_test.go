@@ -31,7 +31,7 @@ func TestQueuedFetchIsDroppedWithItsLastWaiter(t *testing.T) {
 	c.expectRequests("the first GET", 1, 0)
 	startRead := func(ctx context.Context) func() (native.Buffer, error) {
 		wait := storetest.Start(func() (native.Buffer, error) {
-			return c.getHolder(path, 0).ReadBlock(ctx, native.BlockRequest{Path: path, Version: version, Length: 100})
+			return c.getBlockOwner(path, 0).ReadBlock(ctx, native.BlockRequest{Path: path, Version: version, Length: 100})
 		})
 		storetest.WaitUntil(t, "the fetch is queued", func() bool { return c.Stats().Queued == 1 })
 		return wait

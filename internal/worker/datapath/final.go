@@ -151,8 +151,8 @@ func (s *Service) newBlock(observed *response, key blockcache.Key, data []byte) 
 
 // keepAttributes caches the version of a response without block 0, with its attributes if they are final.
 func (s *Service) keepAttributes(path object.Path, observed *response) {
-	if observed.isFinal && s.hasCachedAttributes(path, observed.info.Fingerprint) ||
-		!observed.isFinal && s.isCached(path, observed.info.Fingerprint, attributesIndex) {
+	if (observed.isFinal && s.hasCachedAttributes(path, observed.info.Fingerprint)) ||
+		(!observed.isFinal && s.isCached(path, observed.info.Fingerprint, attributesIndex)) {
 		return
 	}
 	block := s.newBlock(observed, blockcache.Key{Path: path, Index: attributesIndex}, nil)

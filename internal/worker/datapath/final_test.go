@@ -21,7 +21,7 @@ func (c *testCluster) replaceAttributes(attributes object.Attributes) {
 // expectAttributes checks a read and a stat, and each hit that there is.
 func (c *testCluster) expectAttributes(step string, path object.Path, expected object.Attributes) {
 	c.t.Helper()
-	service, request := c.getHolder(path, 0), native.StatRequest{Path: path, NeedsAttributes: true}
+	service, request := c.getBlockOwner(path, 0), native.StatRequest{Path: path, NeedsAttributes: true}
 	if hit, ok := service.TryRead(native.ReadRequest{StatRequest: request}, clock.Now()); ok {
 		hit.Data.Release()
 		if hit.Attributes != expected {
@@ -40,13 +40,13 @@ func (c *testCluster) startUpload(key string) storetest.Upload {
 	return session.UploadParts(key, string(dataset.Generate(1, 100)))
 }
 
-// putMultipart writes an object with a multipart ETag, and has its holder list the bucket's uploads.
+// putMultipart writes an object with a multipart ETag, and has its owner list the bucket's uploads.
 func (c *testCluster) putMultipart(key string) (object.Path, object.Fingerprint) {
 	upload := c.startUpload(key)
 	if _, err := c.CompleteUpload(c.t.Context(), upload.Upload, upload.Parts, object.MutationOptions{}); err != nil {
 		c.t.Fatal(err)
 	}
-	service := c.getHolder(upload.Path, 0)
+	service := c.getBlockOwner(upload.Path, 0)
 	service.renewUploadListing(upload.Path)
 	storetest.WaitUntil(c.t, "the uploads are listed", func() bool { return service.getUploadListing(upload.Path).pathHashes != nil })
 	info, _ := c.server.Store.Head(context.Background(), upload.Path)
@@ -133,7 +133,7 @@ func findCollidingPath(path object.Path) object.Path {
 
 // syncDuringWrite syncs syncedPaths between the store request for the attributes of path and their write to the cache.
 func (c *testCluster) syncDuringWrite(path object.Path, version object.Fingerprint, syncedPaths ...object.Path) {
-	service := c.getHolder(path, 0)
+	service := c.getBlockOwner(path, 0)
 	late := blockcache.Block{
 		Key: blockcache.Key{Path: path, Index: attributesIndex}, RequestedAt: clock.Now(),
 		Info: object.Info{Fingerprint: version, Attributes: newAttributes(1)},
@@ -148,7 +148,7 @@ func (c *testCluster) syncDuringWrite(path object.Path, version object.Fingerpri
 func TestFinalAttributesEndWithASyncOrANewerResponse(t *testing.T) {
 	for name, end := range map[string]func(*testCluster, object.Path, object.Fingerprint){
 		"sync": func(c *testCluster, path object.Path, version object.Fingerprint) {
-			c.getHolder(path, 0).endFinalAttributes(path)
+			c.getBlockOwner(path, 0).endFinalAttributes(path)
 			c.setVersion(path, version)
 		},
 		"sync that a write of the block outlasts": func(c *testCluster, path object.Path, version object.Fingerprint) {
@@ -181,7 +181,7 @@ func TestSyncsOfOtherPathsKeepFinalAttributes(t *testing.T) {
 	c := startCluster(t, 1)
 	path, version := c.put("object", 1, 100)
 	c.expectAttributes("the first read", path, newAttributes(1))
-	c.getHolder(path, 0).endFinalAttributes(findCollidingPath(path))
+	c.getBlockOwner(path, 0).endFinalAttributes(findCollidingPath(path))
 	c.setVersion(path, version)
 	c.expectAttributes("after the sync of a path with an equal slot", path, newAttributes(1))
 	c.expectRequests("the reads", 1, 0)
@@ -190,7 +190,7 @@ func TestSyncsOfOtherPathsKeepFinalAttributes(t *testing.T) {
 func TestFinalAttributesEndWithASyncThatOvertakesTheirResponse(t *testing.T) {
 	c := startCluster(t, 1)
 	path, version := c.put("object", 1, 100)
-	service, held, isDone := c.getHolder(path, 0), c.holdResponse("HeadObject"), make(chan error)
+	service, held, isDone := c.getBlockOwner(path, 0), c.holdResponse("HeadObject"), make(chan error)
 	go func() {
 		_, err := service.Observe(t.Context(), nil, path, nil)
 		isDone <- err
@@ -211,7 +211,7 @@ func TestRevalidationForAReadReportsTheStorageClass(t *testing.T) {
 	path, _ := c.put("object", 1, 100)
 	c.expectRead(path, object.Range{}, 1)
 	c.replaceAttributes("x-amz-storage-class: STANDARD_IA\r\n")
-	result, err := c.getHolder(path, 0).Observe(t.Context(), nil, path, &readOptions{NeedsData: true})
+	result, err := c.getBlockOwner(path, 0).Observe(t.Context(), nil, path, &readOptions{NeedsData: true})
 	if err != nil || result.StorageClass.String() != "STANDARD_IA" {
 		t.Errorf("the revalidation returned %v, %v, expected STANDARD_IA", result.StorageClass, err)
 	}

@@ -161,7 +161,7 @@ func (c *testCluster) Lookup(
 	}
 	// The real owner cancels this context once the observation has returned.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	observed, err := c.getHolder(path, 0).Observe(ctx, nil, path, hint)
+	observed, err := c.getBlockOwner(path, 0).Observe(ctx, nil, path, hint)
 	entry.version, entry.payload, entry.err = observed.Version, observed.Payload, err
 	cancel()
 	close(entry.done)
@@ -196,11 +196,11 @@ func (m testMember) SendBlock(_ context.Context, member ring.Member, block Block
 	return m.services[member.ID].AcceptBlock(block)
 }
 
-func (testMember) HasDonor(blockcache.Key) bool { return false }
+func (testMember) HasTransferSource(blockcache.Key) bool { return false }
 
 func (testMember) PullBlocks(context.Context, object.Path, []int64) {}
 
-func (c *testCluster) getHolder(path object.Path, blockIndex int64) *Service {
+func (c *testCluster) getBlockOwner(path object.Path, blockIndex int64) *Service {
 	return c.services[c.ring.Load().GetOwner(native.HashBlock(path, blockIndex)).ID]
 }
 
@@ -226,7 +226,7 @@ func (c *testCluster) putContent(key string, content []byte, attributes object.A
 func (c *testCluster) read(
 	ctx context.Context, path object.Path, selected object.Range,
 ) (info object.Info, content []byte, err error) {
-	result, err := c.getHolder(path, 0).Read(ctx, native.ReadRequest{StatRequest: native.StatRequest{Path: path, NeedsAttributes: true}, Range: selected})
+	result, err := c.getBlockOwner(path, 0).Read(ctx, native.ReadRequest{StatRequest: native.StatRequest{Path: path, NeedsAttributes: true}, Range: selected})
 	if err != nil {
 		return info, nil, err
 	}
@@ -237,7 +237,7 @@ func (c *testCluster) read(
 		offset, remaining := start+int64(len(content)), length-int64(len(content))
 		request := native.BlockRequest{Path: path, Version: result.Fingerprint, Offset: offset, Length: min(remaining, native.BlockSize-offset%native.BlockSize)}
 		request.ReadAhead = remaining - request.Length
-		data, err := c.getHolder(path, offset/native.BlockSize).ReadBlock(ctx, request)
+		data, err := c.getBlockOwner(path, offset/native.BlockSize).ReadBlock(ctx, request)
 		if err != nil {
 			return info, nil, err
 		}

@@ -111,5 +111,5 @@ func (s *Service) Collect(metrics chan<- prometheus.Metric) {
 	send("block_version_changes_total", "Fetches that found another version in the store.", counter,
 		stats.VersionChangeCount, nil)
 	send("read_restarts_total", "Stats and reads restarted on a new version.", counter, stats.RestartCount, nil)
-	send("block_copies_sent_total", "Blocks sent to their holder or next holder.", counter, stats.SentBlockCount, nil)
+	send("block_copies_sent_total", "Blocks sent to their owner or next owner.", counter, stats.SentBlockCount, nil)
 }

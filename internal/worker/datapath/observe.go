@@ -12,7 +12,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 )
 
-// maxHandoverBlocks is the most blocks that an owner fetches for another holder.
+// maxHandoverBlocks is the most blocks that a path's owner fetches for another worker.
 const maxHandoverBlocks = 2
 
 // response is what one store request said about a path. It is immutable.
@@ -118,7 +118,7 @@ func (s *Service) findCachedVersion(path object.Path, selected object.Range) obj
 	version := s.findSeenVersion(path)
 	offset, length, _ := selected.Resolve(version.Size)
 	index = offset / native.BlockSize
-	if length == 0 || s.getRemoteHolder(path, index) != nil || s.isCached(path, version, index) {
+	if length == 0 || s.getRemoteBlockOwner(path, index) != nil || s.isCached(path, version, index) {
 		return version
 	}
 	return object.Fingerprint{}
@@ -157,7 +157,7 @@ func (s *Service) selectObservedRange(path object.Path, selected object.Range) (
 		end = min(end, countBlocks(selected.Offset+min(selected.Length, native.RunSize)))
 	}
 	blocks := object.Range{IsSet: true, Offset: first * native.BlockSize, Length: (end - first) * native.BlockSize}
-	return blocks, end-first <= maxHandoverBlocks || s.getRemoteHolder(path, first) == nil
+	return blocks, end-first <= maxHandoverBlocks || s.getRemoteBlockOwner(path, first) == nil
 }
 
 // observeByGet fetches the needed blocks.
@@ -202,7 +202,7 @@ func (s *Service) receiveObservedBody(
 	if first > 0 || end == 0 {
 		s.keepAttributes(path, observed)
 	}
-	if first > 0 && first < end && (s.getRemoteHolder(path, first) != nil || s.getRemoteHolder(path, end-1) != nil) {
+	if first > 0 && first < end && (s.getRemoteBlockOwner(path, first) != nil || s.getRemoteBlockOwner(path, end-1) != nil) {
 		observed.handover = make(chan struct{})
 	}
 	var flights []*flight

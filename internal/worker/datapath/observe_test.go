@@ -21,7 +21,7 @@ func TestStatDoesNotShareTheGetOfAProbe(t *testing.T) {
 		return info, err
 	})
 	held.Wait(1)
-	_, err := c.getHolder(path, 0).Stat(t.Context(), native.StatRequest{Path: path, NeedsAttributes: true})
+	_, err := c.getBlockOwner(path, 0).Stat(t.Context(), native.StatRequest{Path: path, NeedsAttributes: true})
 	if headCount := c.Control.GetStats().Requests["HeadObject"]; err != nil || headCount == 0 {
 		t.Errorf("the stat returned %v after %d HEADs, expected a HEAD of its own", err, headCount)
 	}
@@ -32,13 +32,13 @@ func TestStatDoesNotShareTheGetOfAProbe(t *testing.T) {
 }
 
 // The store can return to a fingerprint. Its attributes are then those of a later write than the owner's version.
-func TestAttributesAreNotShownForAVersionThatTheOwnerHasLeft(t *testing.T) {
+func TestAttributesAreNotServedForAVersionThatTheOwnerHasLeft(t *testing.T) {
 	for _, operation := range []string{"HeadObject", "GetObject"} {
 		c := startCluster(t, 1)
 		c.dateOffset.Store(0)
 		path, version := c.put("object", 1, 100)
 		c.setVersion(path, version)
-		service, stat := c.getHolder(path, 0), native.StatRequest{Path: path, NeedsAttributes: true}
+		service, stat := c.getBlockOwner(path, 0), native.StatRequest{Path: path, NeedsAttributes: true}
 		held := c.holdResponse(operation)
 		waitForInfo := storetest.Start(func() (object.Info, error) {
 			if operation == "HeadObject" {
@@ -58,17 +58,17 @@ func TestAttributesAreNotShownForAVersionThatTheOwnerHasLeft(t *testing.T) {
 }
 
 // The owner applies an older response while the floors are being set.
-func TestAttributesAreNotShownBeforeOlderResponsesAreExcluded(t *testing.T) {
+func TestAttributesAreNotServedBeforeOlderResponsesAreExcluded(t *testing.T) {
 	c := startCluster(t, 1)
 	c.dateOffset.Store(0)
 	path, version := c.put("object", 1, 100)
 	c.setVersion(path, version)
-	service, stat := c.getHolder(path, 0), native.StatRequest{Path: path, NeedsAttributes: true}
+	service, stat := c.getBlockOwner(path, 0), native.StatRequest{Path: path, NeedsAttributes: true}
 	if _, err := service.observeByHead(t.Context(), nil, path); err != nil { // as a renewal in the background does
 		t.Fatal(err)
 	}
 	if info, ok := service.TryStat(stat, clock.Now()); ok {
-		t.Errorf("a hit showed %+v before the floors were set", info)
+		t.Errorf("a hit served %+v before the floors were set", info)
 	}
 	_, other := c.put("object", 2, 100)
 	c.beforeWatermarks.Store(new(sync.OnceFunc(func() { c.setVersion(path, other) })))
@@ -86,7 +86,7 @@ func TestHitIgnoresAttributesThatFollowItsLookup(t *testing.T) {
 	path, _ := c.put("object", 1, 100)
 	arrivedAt := clock.Now()
 	c.expectRead(path, object.Range{}, 1)
-	if _, ok := c.getHolder(path, 0).TryStat(native.StatRequest{Path: path, NeedsAttributes: true}, arrivedAt); ok {
-		t.Error("a hit showed attributes that can have arrived after the owner had left their version")
+	if _, ok := c.getBlockOwner(path, 0).TryStat(native.StatRequest{Path: path, NeedsAttributes: true}, arrivedAt); ok {
+		t.Error("a hit served attributes that can have arrived after the owner had left their version")
 	}
 }

@@ -43,15 +43,15 @@ func (s *Service) getBlocks(run *Run) (first, end int64, err error) {
 		return 0, 0, object.ErrInvalidArgument.Withf("an object of %d bytes has no run %d", run.Version.Size, run.Index)
 	}
 	first = run.Index * native.BlocksPerRun
-	if !s.IsHolder(blockcache.Key{Path: run.Path, Index: first}) {
+	if !s.IsBlockOwner(blockcache.Key{Path: run.Path, Index: first}) {
 		return 0, 0, object.ErrNotOwner
 	}
 	return first, min(getRunEnd(first), countBlocks(run.Version.Size)), nil
 }
 
-// IsHolder reports whether reads of a block go to this worker.
-func (s *Service) IsHolder(key blockcache.Key) bool {
-	return s.getRemoteHolder(key.Path, key.Index) == nil
+// IsBlockOwner reports whether reads of a block go to this worker.
+func (s *Service) IsBlockOwner(key blockcache.Key) bool {
+	return s.getRemoteBlockOwner(key.Path, key.Index) == nil
 }
 
 // LoadRun caches run whatever the admission policy says, with the final attributes if it is the first. It makes no

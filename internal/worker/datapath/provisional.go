@@ -10,7 +10,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
 )
 
-// Attributes that can change without a new fingerprint are provisional. Only the path's owner shows them, under the
+// Attributes that can change without a new fingerprint are provisional. Only the path's owner serves them, under the
 // rules for a version: they end with a sync or the staleness bound, and never go back.
 
 const (
@@ -49,9 +49,9 @@ type provisionalAttributes struct {
 	// isLastWrite means that no later write can return to this fingerprint.
 	isLastWrite  bool
 	confirmation *confirmation
-	// Only these fields change. isReused means that a request has found the record, and wasShown that one could show it.
-	// hasEnded means that this record, or an earlier one of its version, was shown and then could not be.
-	isRefreshing, isReused, wasShown, hasEnded atomic.Bool
+	// Only these fields change. isReused means that a request has found the record, and wasServed that one could serve it.
+	// hasEnded means that this record, or an earlier one of its version, was served and then could not be.
+	isRefreshing, isReused, wasServed, hasEnded atomic.Bool
 }
 
 // followsQuickWrites reports whether a request that starts at startedAt follows every write of version, by this worker's clock.
@@ -98,7 +98,7 @@ func (t *provisionalTable) recordResponse(path object.Path, observed *response) 
 		latest.hasEnded.Store(earlier.hasEnded.Load())
 	}
 	latest.isLastWrite = latest.followsQuickWrites(key.version, latest.startedAt) ||
-		key.version.ETag.IsSinglePart() && !key.version.IsModifiedWithin(now.Sub(latest.startedAt), observed.timing.Date)
+		(key.version.ETag.IsSinglePart() && !key.version.IsModifiedWithin(now.Sub(latest.startedAt), observed.timing.Date))
 	if earlier != nil && earlier.attributes == latest.attributes {
 		observed.confirmation = earlier.confirmation
 	} else {
@@ -121,7 +121,7 @@ func (t *provisionalTable) recordResponse(path object.Path, observed *response) 
 	t.current[key] = latest
 }
 
-// findAttributes returns the record of a version, or nil if it cannot be shown.
+// findAttributes returns the record of a version, or nil if it cannot be served.
 func (t *provisionalTable) findAttributes(key provisionalKey) *provisionalAttributes {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
@@ -145,17 +145,17 @@ func (s *Service) findProvisionalAttributes(
 	}
 	canServe, needsRefresh := s.owner.CanServeResponse(path, record.startedAt, record.isLastWrite)
 	if !canServe {
-		// A record that was never shown can have preceded the replica of an existing view, which predicts no further view.
-		if record.wasShown.Load() {
+		// A record that was never served can have preceded the replica of an existing view, which predicts no further view.
+		if record.wasServed.Load() {
 			record.hasEnded.Store(true)
 		}
 		return nil
 	}
-	if !record.wasShown.Load() {
-		record.wasShown.Store(true)
+	if !record.wasServed.Load() {
+		record.wasServed.Store(true)
 	}
 	// The next new view would end these attributes too, and those of a new request outlast it.
-	needsRefresh = needsRefresh || !record.isLastWrite && record.hasEnded.Load() && record.followsQuickWrites(version, clock.Now())
+	needsRefresh = needsRefresh || (!record.isLastWrite && record.hasEnded.Load() && record.followsQuickWrites(version, clock.Now()))
 	if needsRefresh && !record.isRefreshing.Load() && !record.isRefreshing.Swap(true) {
 		_, _ = s.joinProbe(newFetch(object.Caller{}, true), path, version, new(readOptions)) // after a failure, the record's expiry causes another
 	}

@@ -81,11 +81,11 @@ func TestAttributesThatANewViewHasEndedAreRenewedOnceTheyCanOutlastOne(t *testin
 	c.expectAttributes("after a new view", path, newAttributes(1))
 	storetest.WaitUntil(t, "the attributes outlast a new view", func() bool {
 		c.expectAttributes("without a further view", path, newAttributes(1))
-		return c.getHolder(path, 0).provisional.findAttributes(provisionalKey{path, version}).isLastWrite
+		return c.getBlockOwner(path, 0).provisional.findAttributes(provisionalKey{path, version}).isLastWrite
 	})
 }
 
-// The owner's replica of a view arrives just after the first read, which the view's holder has answered.
+// The owner's replica of a view arrives just after the first read, which the view's server has answered.
 func TestAttributesThatEndBeforeTheirFirstReuseAreNotRenewed(t *testing.T) {
 	c := startCluster(t, 1)
 	c.dateOffset.Store(-60) // so that the version stays new by the store's clock

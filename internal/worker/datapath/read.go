@@ -73,8 +73,8 @@ func (r *reader) attemptRead(ctx context.Context, isFirst, isLatencyBound bool) 
 		var payload scheduler.Payload
 		hint := *r.readOptions
 		hint.IsLatencyBound = isLatencyBound
-		hint.IsCold = hint.NeedsData && !r.findCachedVersion(r.path, hint.Range).Exists() ||
-			hint.NeedsAttributes && !r.hasCachedAttributes(r.path, r.findSeenVersion(r.path))
+		hint.IsCold = (hint.NeedsData && !r.findCachedVersion(r.path, hint.Range).Exists()) ||
+			(hint.NeedsAttributes && !r.hasCachedAttributes(r.path, r.findSeenVersion(r.path)))
 		if result.Fingerprint, r.class, payload, err = r.owner.Lookup(ctx, r.caller, r.path, &hint); err != nil {
 			return native.ReadResult{}, err
 		}
@@ -109,7 +109,7 @@ func (r *reader) attemptRead(ctx context.Context, isFirst, isLatencyBound bool) 
 		result.Attributes = result.Attributes.WithStorageClass(r.class)
 	}
 	if r.NeedsData && observed != nil && observed.handover != nil {
-		// The caller's next request goes to the holder, which would otherwise fetch the same block.
+		// The caller's next request goes to the block owner, which would otherwise fetch the same block.
 		select {
 		case <-observed.handover:
 		case <-ctx.Done():
@@ -118,7 +118,7 @@ func (r *reader) attemptRead(ctx context.Context, isFirst, isLatencyBound bool) 
 	return result, nil
 }
 
-// isAnsweredBy reports whether observed, which can be nil, has attributes of version that r may show.
+// isAnsweredBy reports whether observed, which can be nil, has attributes of version that r may serve.
 func (r *reader) isAnsweredBy(observed *response, version object.Fingerprint) bool {
 	if observed == nil || observed.info.Fingerprint != version {
 		return false
@@ -130,7 +130,7 @@ func (r *reader) isAnsweredBy(observed *response, version object.Fingerprint) bo
 }
 
 // confirmVersion follows provisional attributes that did not come with the lookup. The store can return to a fingerprint, so
-// they can be those of a later write than the version that the owner now shows or is about to, and the path would go back.
+// they can be those of a later write than the version that the owner now serves or is about to, and the path would go back.
 func (r *reader) confirmVersion(ctx context.Context, version object.Fingerprint, needed *confirmation) (err error) {
 	if needed.isPending() {
 		if err := r.owner.SetWatermarks(ctx, r.path, &needed.result); err != nil {

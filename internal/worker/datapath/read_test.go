@@ -93,7 +93,7 @@ func checkHitsDoNotAllocate(t *testing.T, dateOffset int64) {
 	c.dateOffset.Store(dateOffset)
 	path, version := c.put("object", 1, 2*block)
 	c.expectRead(path, object.Range{}, 1)
-	service, stat, now := c.getHolder(path, 0), native.StatRequest{Path: path, NeedsAttributes: true}, clock.Now()
+	service, stat, now := c.getBlockOwner(path, 0), native.StatRequest{Path: path, NeedsAttributes: true}, clock.Now()
 	allocationCount := testing.AllocsPerRun(200, func() {
 		_, hasStat := service.TryStat(stat, now)
 		result, hasRead := service.TryRead(native.ReadRequest{StatRequest: stat, Range: newRange(0, 4096)}, now)
@@ -122,13 +122,13 @@ func (c *testCluster) rewriteDuringStat(attempt int) rewrite {
 	path, first := c.putContent(key, []byte("content"), newAttributes(1))
 	c.setVersion(path, first)
 	stat := func() (object.Info, error) {
-		return c.getHolder(path, 0).Stat(context.Background(), native.StatRequest{Path: path, NeedsAttributes: true})
+		return c.getBlockOwner(path, 0).Stat(context.Background(), native.StatRequest{Path: path, NeedsAttributes: true})
 	}
 	held := c.holdResponse("HeadObject")
 	waitForEarly := storetest.Start(stat)
 	held.Wait(1)
 	_, second := c.putContent(key, []byte("content"), newAttributes(2))
-	c.setVersion(path, first) // the write is synced, and a listing shows the same fingerprint again
+	c.setVersion(path, first) // the write is synced, and a listing serves the same fingerprint again
 	return rewrite{path, stat, waitForEarly, held, first == second}
 }
 
@@ -148,10 +148,10 @@ func TestAttributesOfARecentWriteAreNotKeptOrSharedWithLaterRequests(t *testing.
 		if earlyErr != nil || lateErr != nil || early.Attributes != newAttributes(1) || late.Attributes != newAttributes(2) {
 			t.Errorf("attributes before the write %q (%v), and after it %q (%v)", early.Attributes, earlyErr, late.Attributes, lateErr)
 		}
-		if c.getHolder(r.path, 0).hasCachedAttributes(r.path, late.Fingerprint) {
+		if c.getBlockOwner(r.path, 0).hasCachedAttributes(r.path, late.Fingerprint) {
 			t.Error("attributes that can still change were cached as final")
 		}
-		if hit, ok := c.getHolder(r.path, 0).TryStat(native.StatRequest{Path: r.path, NeedsAttributes: true}, clock.Now()); ok && hit.Attributes != newAttributes(2) {
+		if hit, ok := c.getBlockOwner(r.path, 0).TryStat(native.StatRequest{Path: r.path, NeedsAttributes: true}, clock.Now()); ok && hit.Attributes != newAttributes(2) {
 			t.Errorf("a hit has the attributes %q, expected %q", hit.Attributes, newAttributes(2))
 		}
 		return
@@ -270,7 +270,7 @@ func TestSecondMissInARunFetchesTheRest(t *testing.T) {
 func TestReadAheadPausesOnceItsBlocksAreEvictedUnread(t *testing.T) {
 	c := startCluster(t, 1)
 	path, version := c.put("object", 1, 2*native.RunSize)
-	service := c.getHolder(path, 0)
+	service := c.getBlockOwner(path, 0)
 	readBlock := func(index, length int64) {
 		data, err := service.ReadBlock(t.Context(), native.BlockRequest{Path: path, Version: version, Offset: index * block, Length: length, ReadAhead: native.RunSize})
 		data.Release()
@@ -296,7 +296,7 @@ func TestReadAheadPausesOnceItsBlocksAreEvictedUnread(t *testing.T) {
 func TestColdReadWithoutAStreamSlotTakesOnlyItsFirstBlock(t *testing.T) {
 	c := startCluster(t, 1)
 	path, _ := c.put("object", 1, native.RunSize)
-	service := c.getHolder(path, 0)
+	service := c.getBlockOwner(path, 0)
 	if !service.streamSlots.TryAcquire(minStreamSlots) {
 		t.Fatal("an idle service has no stream slots")
 	}
@@ -331,7 +331,7 @@ func TestReadDoesNotFailWithAnEarlierFetch(t *testing.T) {
 		c := startCluster(t, 1)
 		path, version := c.put("object", 1, 2*block)
 		c.setVersion(path, version)
-		service, key := c.getHolder(path, 0), newBlockKey(path, version, 0)
+		service, key := c.getBlockOwner(path, 0), newBlockKey(path, version, 0)
 		if selected.IsSet { // The read needs no byte of block 0, so a probe gets its attributes.
 			key = flightKey{path: path, version: version, blockIndex: attributesIndex, needsData: true}
 		}
@@ -360,7 +360,7 @@ func TestPreloadDoesNotFailWithAnEarlierFetch(t *testing.T) {
 	for _, blockIndex := range []int64{0, 1} {
 		c := startCluster(t, 1)
 		path, version := c.put("object", 1, 2*block)
-		service, run := c.getHolder(path, 0), &Run{Path: path, Version: version}
+		service, run := c.getBlockOwner(path, 0), &Run{Path: path, Version: version}
 		addFailingFlight(service, newBlockKey(path, version, blockIndex))
 		if err := errors.Join(service.LoadRun(t.Context(), run), service.CheckRun(t.Context(), run)); err != nil {
 			t.Errorf("with an earlier fetch of block %d, the preload returned %v, expected a cached run", blockIndex, err)
@@ -372,7 +372,7 @@ func TestColdReadKeepsTheRequestHandleOfItsLookup(t *testing.T) {
 	c := startCluster(t, 1)
 	path, _ := c.put("object", 1, 100)
 	handle := new(store.RequestHandle)
-	_, err := c.getHolder(path, 0).Observe(t.Context(), handle, path, &readOptions{NeedsData: true})
+	_, err := c.getBlockOwner(path, 0).Observe(t.Context(), handle, path, &readOptions{NeedsData: true})
 	if actual := c.lastGetRequestHandle.Load(); err != nil || actual != handle {
 		t.Errorf("the GET had handle %p and returned %v, expected %p", actual, err, handle)
 	}
@@ -389,33 +389,33 @@ func TestCutBodyIsAnErrorAndIsNotCached(t *testing.T) {
 	c.expectRead(path, object.Range{}, 1)
 }
 
-func TestBusyBlockSurvivesItsHolder(t *testing.T) {
+func TestBusyBlockSurvivesItsBlockOwner(t *testing.T) {
 	c := startCluster(t, 3)
 	path, version := c.put("object", 1, 4096)
 	c.expectRead(path, object.Range{}, 1)
 	c.expectRequests("cold read", 1, 0)
-	holder, isHot := c.getHolder(path, 0), false
+	blockOwner, isHot := c.getBlockOwner(path, 0), false
 	storetest.WaitUntil(t, "the block is hot and copied", func() bool {
 		for range 5000 {
-			data, _ := holder.TryReadBlock(native.BlockRequest{Path: path, Version: version, Length: 1})
+			data, _ := blockOwner.TryReadBlock(native.BlockRequest{Path: path, Version: version, Length: 1})
 			isHot = isHot || data.IsHot
 			data.Release()
 		}
-		return isHot && holder.GetStats().SentBlockCount > 0
+		return isHot && blockOwner.GetStats().SentBlockCount > 0
 	})
 	current := c.ring.Load()
 	index := current.GetOwnerIndex(path.Hash())
 	c.ring.Store(ring.New(ring.Document{Members: slices.Delete(slices.Clone(current.Members), index, index+1)}))
 	c.expectRead(path, object.Range{}, 1)
-	c.expectRequests("read on the next holder, which has no attributes", 0, 1)
+	c.expectRequests("read on the next owner, which has no attributes", 0, 1)
 }
 
 func TestOneSequentialReaderMakesNoBlockBusy(t *testing.T) {
-	var h heat
+	var h load
 	for _, period := range []uint8{10, 10, 10, 11, 11, 30, 30, 60} {
 		h = h.addSample(7, 17, period)
 		if h.isHot || h.activePeriodCount >= busyPeriodCount {
-			t.Errorf("period %d: heat = %+v", period, h)
+			t.Errorf("period %d: load = %+v", period, h)
 		}
 	}
 }
@@ -423,7 +423,7 @@ func TestOneSequentialReaderMakesNoBlockBusy(t *testing.T) {
 func TestInvalidBlockArgumentsAreRejected(t *testing.T) {
 	c := startCluster(t, 1)
 	path, version := c.put("object", 1, block+10)
-	service := c.getHolder(path, 0)
+	service := c.getBlockOwner(path, 0)
 	for _, bounds := range [][2]int64{{-1, 1}, {0, -1}, {block - 1, 2}, {block, 11}, {block + 10, 0}, {1, math.MaxInt64}} {
 		if _, err := service.ReadBlock(t.Context(), native.BlockRequest{Path: path, Version: version, Offset: bounds[0], Length: bounds[1]}); !errors.Is(err, object.ErrInvalidArgument) {
 			t.Errorf("offset %d and length %d: error = %v", bounds[0], bounds[1], err)

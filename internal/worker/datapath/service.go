@@ -1,6 +1,6 @@
 // Package datapath serves the bytes and attributes of objects on a worker.
 //
-// The metadata owner decides which version of a path is shown. Blocks are immutable data under (path, ETag, size), so
+// The metadata owner decides which version of a path is served. Blocks are immutable data under (path, ETag, size), so
 // they are never invalidated, and can be copied between workers. Attributes are either final or provisional.
 package datapath
 
@@ -69,7 +69,7 @@ type Owner interface {
 
 // Cluster reaches the other workers.
 type Cluster interface {
-	Donors
+	TransferSources
 	// Ring returns nil before the worker has a ring.
 	Ring() *ring.Ring
 	IsSelf(member ring.Member) bool
@@ -103,13 +103,13 @@ type Service struct {
 	uploads                uploadListings
 
 	fetchMemory *semaphore.Weighted
-	// copyMemory is for blocks from their holders. It is apart from fetchMemory, which a holder may need to answer, because
+	// copyMemory is for blocks from their owners. It is apart from fetchMemory, which a block owner may need to answer, because
 	// two workers can copy from each other.
 	copyMemory *semaphore.Weighted
 	// streamSlots bounds the observations that receive several blocks, whose size was not known when memory was reserved.
 	streamSlots *semaphore.Weighted
 	copySlots   *semaphore.Weighted
-	heat        heatTable
+	load        loadTable
 	speculation speculation
 	provisional provisionalTable
 	counters    counters
@@ -174,14 +174,14 @@ func (s *Service) startTaskLocked(task func(ctx context.Context)) error {
 	return nil
 }
 
-// getRemoteHolder returns the holder of a block, or nil if that is this worker.
-func (s *Service) getRemoteHolder(path object.Path, blockIndex int64) *ring.Member {
+// getRemoteBlockOwner returns the owner of a block, or nil if that is this worker.
+func (s *Service) getRemoteBlockOwner(path object.Path, blockIndex int64) *ring.Member {
 	current := s.cluster.Ring()
 	if current == nil {
 		return nil
 	}
-	if holder := current.GetOwner(native.HashBlock(path, blockIndex)); holder != nil && !s.cluster.IsSelf(*holder) {
-		return holder
+	if blockOwner := current.GetOwner(native.HashBlock(path, blockIndex)); blockOwner != nil && !s.cluster.IsSelf(*blockOwner) {
+		return blockOwner
 	}
 	return nil
 }

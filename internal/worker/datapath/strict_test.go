@@ -15,7 +15,7 @@ func TestStrictReadBypassesFinalAttributesAndKeepsTheBlock(t *testing.T) {
 	path, _ := c.put("object", 1, 100)
 	c.expectAttributes("the first read", path, newAttributes(1))
 	c.expectRequests("the first read", 1, 0)
-	service := c.getHolder(path, 0)
+	service := c.getBlockOwner(path, 0)
 	request := native.StatRequest{Path: path, NeedsAttributes: true, Caller: object.Caller{IsStrict: true}}
 	_, isStatHit := service.TryStat(request, clock.Now())
 	if _, isReadHit := service.TryRead(native.ReadRequest{StatRequest: request}, clock.Now()); isStatHit || isReadHit {

@@ -62,7 +62,7 @@ func TestEveryPeerMethodSurvivesEncoding(t *testing.T) {
 				fillRandomly(t, random, reflect.ValueOf(sent.Body).Elem())
 				values = append(values, sent.Body)
 			}
-			r.sendMessage(outgoingMessage{lane: controlLane, values: values}, true)
+			r.sendMessage(outgoingMessage{class: controlClass, values: values}, true)
 			received, err := decodeMessage(payload)
 			clear(payload) // the transport reuses its buffer
 			if err != nil || !reflect.DeepEqual(received, sent) {

@@ -14,12 +14,12 @@ import (
 	"github.com/loxbridge/ringcache/internal/ring"
 )
 
-// Each lane has its own connection, so that heartbeats never queue behind calls, nor revocations behind shares and pages.
-// A payload is its lane, then a CBOR membership.Message, or a CBOR peer.Envelope followed by its CBOR body, if any.
+// Each connection class has its own connection, so that heartbeats never queue behind calls, nor revocations behind shares and pages.
+// A payload is its connection class, then a CBOR membership.Message, or a CBOR peer.Envelope followed by its CBOR body, if any.
 const (
-	membershipLane uint8 = iota
-	controlLane
-	bulkLane
+	membershipClass uint8 = iota
+	controlClass
+	bulkClass
 )
 
 // decoding accepts any bytes in a string, because keys are opaque.
@@ -27,20 +27,20 @@ var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements
 
 type outgoingMessage struct {
 	address string
-	lane    uint8
+	class   uint8
 	values  []any
 }
 
 func (h *host) SendMembership(to ring.Member, message *membership.Message) {
 	h.messageCounts["membership"]++
-	h.outbox = append(h.outbox, outgoingMessage{to.Address, membershipLane, []any{message}})
+	h.outbox = append(h.outbox, outgoingMessage{to.Address, membershipClass, []any{message}})
 }
 
 func (h *host) SendPeer(to ring.Member, envelope *peer.Envelope) {
 	h.messageCounts[envelope.Method]++
-	message := outgoingMessage{to.Address, controlLane, []any{envelope}}
+	message := outgoingMessage{to.Address, controlClass, []any{envelope}}
 	if envelope.IsBulk {
-		message.lane = bulkLane
+		message.class = bulkClass
 	}
 	if envelope.Body != nil {
 		message.values = append(message.values, envelope.Body)
@@ -51,13 +51,13 @@ func (h *host) SendPeer(to ring.Member, envelope *peer.Envelope) {
 func (r *Runtime) sendMessage(message outgoingMessage, isAlone bool) {
 	payload := &r.encoded
 	payload.Reset()
-	payload.WriteByte(message.lane)
+	payload.WriteByte(message.class)
 	for _, value := range message.values {
 		if err := cbor.MarshalToBuffer(value, payload); err != nil {
 			panic(fmt.Sprintf("nodehost: encode %T: %v", value, err))
 		}
 	}
-	r.config.Send(message.address, message.lane, payload.Bytes(), isAlone)
+	r.config.Send(message.address, message.class, payload.Bytes(), isAlone)
 }
 
 // maxInlineMessageSize admits heartbeats, revocations, and shares of about a hundred entries.
@@ -123,7 +123,7 @@ func decodeMessage(payload []byte) (any, error) {
 	if len(payload) == 0 {
 		return nil, errors.New("the payload is empty")
 	}
-	if payload[0] == membershipLane {
+	if payload[0] == membershipClass {
 		message := new(membership.Message)
 		if err := decoding.Unmarshal(payload[1:], message); err != nil {
 			return nil, err

@@ -42,7 +42,7 @@ type Config struct {
 	// Admission starts the lookups and listings that are not hits, and the prefix syncs.
 	Admission *admission.Controller
 	// Send queues a copy of a message without blocking, and can lose it. isAlone is true if few others go out with it.
-	Send func(address string, lane uint8, payload []byte, isAlone bool) (isQueued bool)
+	Send func(address string, class uint8, payload []byte, isAlone bool) (isQueued bool)
 	// OnRing receives each adopted epoch. It must not block or call the Runtime.
 	OnRing func(*ring.Ring)
 	Logger *slog.Logger

@@ -204,16 +204,16 @@ func (p *pass) runBatch(ctx context.Context, tasks []task) {
 	}
 }
 
-// sendTasks sends each task to its holder. A failed call becomes the result of each of its tasks.
+// sendTasks sends each task to its owner. A failed call becomes the result of each of its tasks.
 func (p *pass) sendTasks(ctx context.Context, tasks []task) []loadResult {
 	current, results := p.Workers.Ring(), make([]loadResult, len(tasks))
 	positions := make([][]int, len(current.Members))
 	for position := range tasks {
-		holder := current.GetOwnerIndex(tasks[position].run.Hash())
-		positions[holder] = append(positions[holder], position)
+		blockOwner := current.GetOwnerIndex(tasks[position].run.Hash())
+		positions[blockOwner] = append(positions[blockOwner], position)
 	}
-	_ = callMembers(ctx, current.Members, func(ctx context.Context, holder int, address string) error {
-		for remaining := positions[holder]; len(remaining) > 0; {
+	_ = callMembers(ctx, current.Members, func(ctx context.Context, blockOwner int, address string) error {
+		for remaining := positions[blockOwner]; len(remaining) > 0; {
 			sent, request := remaining[:min(len(remaining), maxRunsPerCall)], loadRequest{IsCheckOnly: p.isChecking}
 			for _, position := range sent {
 				request.Runs = append(request.Runs, tasks[position].run)

@@ -140,7 +140,7 @@ func newMatcher(caller *auth.Key, access auth.Access, selection Selection) (func
 	return func(key blockcache.Key) bool { return paths[key.Path] || prefixes.Matches(key.Path) }, nil
 }
 
-// Usage is the cached part of a selection. It counts each block at its holder only, whatever its version.
+// Usage is the cached part of a selection. It counts each block at its owner only, whatever its version.
 type Usage struct {
 	// ObjectCount is the number of objects whose first block is cached.
 	ObjectCount int64 `json:"objects"`
@@ -172,7 +172,7 @@ func (s *Service) sumUsage(
 	}
 	defer s.walkSlot.Release(1)
 	err = walk(ctx, match, func(block blockcache.Residence) {
-		if !s.reads.IsHolder(block.Key) {
+		if !s.reads.IsBlockOwner(block.Key) {
 			return
 		}
 		length := int64(block.DataLength)

@@ -1,8 +1,8 @@
 // Package rebalance moves cached blocks to their new holders after a join or a planned drain, so that the store does
 // not serve them again.
 //
-// The previous holder, the donor, walks its cache and offers keys. The new holder pulls the blocks that it lacks, at its
-// own pace. While a donor is active, a miss also pulls from it first. Blocks are immutable and name their version, so a
+// The previous owner, the transfer source, walks its cache and offers keys. The new owner pulls the blocks that it lacks, at its
+// own pace. While a transfer source is active, a miss also pulls from it first. Blocks are immutable and name their version, so a
 // failed or repeated move costs only store requests.
 package rebalance
 
@@ -33,9 +33,9 @@ const (
 	batchSize, maxBatchKeys = 2 << 20, 512
 	// A worker sends, and receives, at most backgroundBatchCount offered batches at once. Misses have missBatchCount more.
 	backgroundBatchCount, missBatchCount = 4, 8
-	// A donor sends an empty offer once per announcementInterval, and counts as active for donorLease after each.
-	announcementInterval, donorLease = 500 * time.Millisecond, 2 * time.Second
-	minRetryDelay, maxRetryDelay     = 5 * time.Millisecond, time.Second
+	// A transfer source sends an empty offer once per announcementInterval, and counts as active for transferSourceLease after each.
+	announcementInterval, transferSourceLease = 500 * time.Millisecond, 2 * time.Second
+	minRetryDelay, maxRetryDelay              = 5 * time.Millisecond, time.Second
 )
 
 // Config is the configuration of a Service.
@@ -52,9 +52,9 @@ type Service struct {
 
 	offerSlots, missSlots, exportSlots *semaphore.Weighted
 	missPulls                          singleflight.Group
-	// donors is replaced under mutex.
-	donors     atomic.Pointer[donorSet]
-	isDraining atomic.Bool
+	// transferSources is replaced under mutex.
+	transferSources atomic.Pointer[transferSourceSet]
+	isDraining      atomic.Bool
 
 	ringChanged chan struct{}
 	stopJoins   context.CancelFunc
@@ -77,7 +77,7 @@ func Start(config Config) *Service {
 		offerSlots: semaphore.NewWeighted(backgroundBatchCount), missSlots: semaphore.NewWeighted(missBatchCount),
 		exportSlots: semaphore.NewWeighted(backgroundBatchCount + missBatchCount),
 	}
-	s.donors.Store(new(donorSet))
+	s.transferSources.Store(new(transferSourceSet))
 	var ctx context.Context
 	ctx, s.stopJoins = context.WithCancel(context.Background())
 	s.background.Go(func() { s.followRing(ctx) })

@@ -27,25 +27,25 @@ func TestBlocksOfADrainReachALaterJoiner(t *testing.T) {
 		t.Cleanup(func() { service.Close(); workers.Close() })
 		services = append(services, service)
 	}
-	donor, member, joiner := services[0], services[1], services[2]
-	donor.SetRing(newPlacement(excludeMembers(cluster.Ring().Members, joiner.Self.ID)))
-	final := newPlacement(excludeMembers(cluster.Ring().Members, donor.Self.ID))
+	transferSource, member, joiner := services[0], services[1], services[2]
+	transferSource.SetRing(newPlacement(excludeMembers(cluster.Ring().Members, joiner.Self.ID)))
+	final := newPlacement(excludeMembers(cluster.Ring().Members, transferSource.Self.ID))
 	member.SetRing(final)
 	joiner.SetRing(final)
 	var expected []blockcache.Key
 	for number := range 100 {
 		key := blockcache.Key{Path: object.Path(fmt.Sprint("test/", number))}
 		hash := native.HashBlock(key.Path, 0)
-		if donor.isHolderIn(newPlacement(donor.members), hash) && joiner.isHolderIn(final, hash) {
+		if transferSource.isHolderIn(newPlacement(transferSource.members), hash) && joiner.isHolderIn(final, hash) {
 			version := object.Fingerprint{ETag: object.ParseETag("a"), Size: 1}
-			donor.Cache.Put(&blockcache.Block{Key: key, Info: object.Info{Fingerprint: version}, Data: []byte("x")}, blockcache.AdmitAlways, nil)
+			transferSource.Cache.Put(&blockcache.Block{Key: key, Info: object.Info{Fingerprint: version}, Data: []byte("x")}, blockcache.AdmitAlways, nil)
 			expected = append(expected, key)
 		}
 	}
 	if len(expected) == 0 {
-		t.Fatal("no block of the donor belongs to the joiner")
+		t.Fatal("no block of the transfer source belongs to the joiner")
 	}
-	nativetest.Check(t, donor.Drain(t.Context(), func() error { return nil }))
+	nativetest.Check(t, transferSource.Drain(t.Context(), func() error { return nil }))
 	storetest.WaitUntil(t, "the joiner has its blocks", func() bool {
 		return joiner.Cache.GetStats().Memory.BlockCount == int64(len(expected))
 	})

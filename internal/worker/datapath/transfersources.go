@@ -8,13 +8,13 @@ import (
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 )
 
-func (s *Service) hasDonor(path object.Path, blockIndex int64) bool {
-	return s.cluster.HasDonor(blockcache.Key{Path: path, Index: blockIndex})
+func (s *Service) hasTransferSource(path object.Path, blockIndex int64) bool {
+	return s.cluster.HasTransferSource(blockcache.Key{Path: path, Index: blockIndex})
 }
 
 // pullForLookup precedes the lookup of a path, which would fetch the uncached bytes from the store.
 func (s *Service) pullForLookup(ctx context.Context, path object.Path, needed *readOptions) {
-	if !needed.NeedsData || !s.hasDonor(path, 0) {
+	if !needed.NeedsData || !s.hasTransferSource(path, 0) {
 		return
 	}
 	version, hasFirstBlock := s.cache.Peek(blockcache.Key{Path: path})
@@ -23,7 +23,7 @@ func (s *Service) pullForLookup(ctx context.Context, path object.Path, needed *r
 		version = s.findSeenVersion(path)
 	}
 	offset, _, _ := needed.Range.Resolve(version.Size)
-	if index := offset / native.BlockSize; index > 0 && s.getRemoteHolder(path, index) == nil &&
+	if index := offset / native.BlockSize; index > 0 && s.getRemoteBlockOwner(path, index) == nil &&
 		!s.isCached(path, version, index) {
 		s.cluster.PullBlocks(ctx, path, []int64{index})
 	}
@@ -32,7 +32,7 @@ func (s *Service) pullForLookup(ctx context.Context, path object.Path, needed *r
 // pullForFlights precedes the store request for flights, which are of one run.
 func (s *Service) pullForFlights(ctx context.Context, flights []*flight) {
 	key := flights[0].key
-	if !s.hasDonor(key.path, key.blockIndex) {
+	if !s.hasTransferSource(key.path, key.blockIndex) {
 		return
 	}
 	var indexes []int64

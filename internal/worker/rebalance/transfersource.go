@@ -66,7 +66,7 @@ func (s *Service) Drain(ctx context.Context, leaveRing func() error) error {
 		defer s.mutex.Unlock()
 		return s.newPass(excludeMembers(s.members, excludedIDs...), s.joinerIDs)
 	}
-	stopAnnouncing := newPass().startAnnouncing(ctx) // so that the first misses after the ring change find a donor
+	stopAnnouncing := newPass().startAnnouncing(ctx) // so that the first misses after the ring change find a transfer source
 	err := leaveRing()
 	stopAnnouncing()
 	// The share of a member that fails or drains too goes to the others.
@@ -192,7 +192,7 @@ func (p *pass) offerBlocks(ctx context.Context, isHot bool, isSelected func(bloc
 
 // sendOffer returns once r has pulled the blocks that it lacks, or has failed.
 func (p *pass) sendOffer(ctx context.Context, r *recipient, batch offer) {
-	batch.Donor = p.Self
+	batch.TransferSource = p.Self
 	for attempt := 1; !r.hasFailed.Load() && ctx.Err() == nil; attempt++ {
 		callCtx, cancel := context.WithTimeout(ctx, offerTimeout)
 		byteCount, err := callMember[int64](callCtx, p.Service, r.Member, offerCall, batch)

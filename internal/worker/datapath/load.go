@@ -10,7 +10,7 @@ import (
 
 // One request in sampleInterval is counted, in periods of about a second. A block is hot, so that its readers spread
 // over the workers, from about 4,000 small requests or 256 MB in a period. It is busy, so that it is copied to its next
-// holder, once it has been sampled in busyPeriodCount periods with short gaps: a few requests a second.
+// block owner, once it has been sampled in busyPeriodCount periods with short gaps: a few requests a second.
 const (
 	sampleInterval  = 8
 	periodShift     = 30
@@ -22,21 +22,21 @@ const (
 	copyPeriodShift = 6
 )
 
-// heatTable tracks the most requested blocks. Requests for a slot's other blocks decrement its counts until one of
+// loadTable tracks the most requested blocks. Requests for a slot's other blocks decrement its counts until one of
 // them replaces it. Concurrent updates can be lost.
-type heatTable [1 << 14]atomic.Uint64
+type loadTable [1 << 14]atomic.Uint64
 
-type heat struct {
+type load struct {
 	tag, weight                          uint16
 	period, activePeriodCount, copyStamp uint8
 	isHot                                bool
 }
 
-func decodeHeat(word uint64) heat {
-	return heat{uint16(word), uint16(word >> 16), uint8(word >> 32), uint8(word >> 40), uint8(word >> 48), word>>56 != 0}
+func decodeLoad(word uint64) load {
+	return load{uint16(word), uint16(word >> 16), uint8(word >> 32), uint8(word >> 40), uint8(word >> 48), word>>56 != 0}
 }
 
-func (h heat) encode() uint64 {
+func (h load) encode() uint64 {
 	word := uint64(h.tag) | uint64(h.weight)<<16 | uint64(h.period)<<32 | uint64(h.activePeriodCount)<<40 | uint64(h.copyStamp)<<48
 	if h.isHot {
 		word |= 1 << 56
@@ -44,10 +44,10 @@ func (h heat) encode() uint64 {
 	return word
 }
 
-func (h heat) addSample(tag, weight uint16, period uint8) heat {
+func (h load) addSample(tag, weight uint16, period uint8) load {
 	switch gap := period - h.period; {
 	case gap > maxPeriodGap, h.tag != tag && h.weight <= weight && h.activePeriodCount <= 1:
-		return heat{tag: tag, weight: weight, period: period, activePeriodCount: 1}
+		return load{tag: tag, weight: weight, period: period, activePeriodCount: 1}
 	case h.tag != tag && h.weight > weight:
 		h.weight -= weight
 	case h.tag != tag:
@@ -68,8 +68,8 @@ func (s *Service) recordRequest(path object.Path, version object.Fingerprint, bl
 	if blockIndex > 0 {
 		s.speculation.recordRead(hash)
 	}
-	slot, tag := &s.heat[hash>>50], uint16(hash>>32)
-	old := decodeHeat(slot.Load())
+	slot, tag := &s.load[hash>>50], uint16(hash>>32)
+	old := decodeLoad(slot.Load())
 	if rand.Uint32()%sampleInterval != 0 {
 		return old.isHot && old.tag == tag
 	}
@@ -79,7 +79,7 @@ func (s *Service) recordRequest(path object.Path, version object.Fingerprint, bl
 		if current := s.cluster.Ring(); current != nil {
 			// The tag spreads the repeated copies over time. The stamp of a new slot, 0, never matches.
 			stamp := uint8((period+uint64(tag))>>copyPeriodShift+current.Epoch*37) | 0x80
-			if updated.copyStamp != stamp && s.copyToNextHolder(current, path, version, blockIndex) {
+			if updated.copyStamp != stamp && s.copyToNextBlockOwner(current, path, version, blockIndex) {
 				updated.copyStamp = stamp
 			}
 		}
