@@ -180,7 +180,7 @@ func checkScript(t *testing.T, script string, expected Promise) {
 
 func TestViolationPrintsTimeline(t *testing.T) {
 	violations, _ := runScript("direct k 1; direct k 2; read k 2; read other 0; read k 1").Violations()
-	expected := `P2 violated on "b/k": v1 was shown after the newer v2 had been shown
+	expected := `P2 violated on "b/k": v1 was served after the newer v2 had been served
      0.001000 to    0.001000 s  writer               store write v1
      0.002000 to    0.002000 s  writer               store write v2
      0.003000 to    0.003000 s  reader               read v2
