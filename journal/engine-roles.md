@@ -50,3 +50,9 @@ The simulated clock advances by 1 ns at each reading, and a pause fault strikes 
 timer that is set one reading later, changes a trace. Only 3 and 2 of those seeds differed in their events or branch counts.
 For the same reason the planner takes one orphaned view per call, not all of a settlement at once. A redesign that sorts them is
 free to change that.
+
+All 210 mutations are caught after the split. Most ran with `-seeds 200`, which is several times faster: at the default, a rule that only a
+script's own assertion catches first takes 20,000 seeds. Two rules needed more, and failed at seeds 277 and 5,999.
+
+The review expected 100 lines fewer. `internal/protocol` grew by about 880, for the roles' constructors and accessors, the forwarding
+methods in `api.go`, the planner's types and the imports of more files.

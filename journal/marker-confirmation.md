@@ -72,12 +72,12 @@ that, and `confirmAhead` waits 30 ms.
 
 The simulator's clients now restore markers. The oracle requires a restore to publish if the cache has never had that fingerprint,
 or if a client has read a version in between by a request that arrived after the latest confirmation of any marker. It no longer
-exempts markers after a step of the store's clock, except for equal fingerprints. 30,000 seeds had no failure, and 4,356 of them had
+exempts markers after a step of the store's clock, except for equal fingerprints. 30,000 seeds had no failure, nor had 40,000 more on the final code. 4,356 of the first had
 a restore that must publish.
 
-The first run of the new mutations missed six. Four had scripts that failed without the rule, but took over the second after which the
+The first run of the new mutations missed six. Four had scripts that took over the second after which the
 mutation tool skips a script. One needed a new script. For the last, an existing script read the marker before the file, which now
-syncs by itself.
+syncs by itself. All 161 mutations of coherence, 34 of them of R14, are now caught.
 
 A home without leases reports no confirmation. A script could not force that case, because a member that does not acknowledge an epoch
 is removed before it settles. `TestHomeWithoutLeasesReportsNoConfirmation` is a unit test instead.
