@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [versitygw, minio, realclients, fuse, allclients, peers, tables]
+  build-tags: [long, versitygw, minio, realclients, fuse, allclients, peers, tables]
 linters:
   default: none
   enable: [errcheck, errorlint, govet, ineffassign, misspell, staticcheck, unconvert, unused]

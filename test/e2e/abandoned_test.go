@@ -14,6 +14,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
@@ -24,6 +25,7 @@ var abandonedWriteCount = flag.Int("abandoned-writes", 100, "tries of each sched
 const faultCount = 2
 
 func TestAbandonedWrites(t *testing.T) {
+	longtest.Require(t)
 	runInOrder(t, startCluster(t, 3),
 		testCase{"AtPausedWorker", func(f *fixture) { checkAbandonedWrites(f, abandonAtPausedWorker) }},
 		testCase{"InPartition", func(f *fixture) { checkAbandonedWrites(f, abandonInPartition) }})

@@ -12,12 +12,14 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
 func TestProcessFailures(t *testing.T) {
+	longtest.Require(t)
 	runInOrder(t, startCluster(t, 3, "--memory-limit=128MiB"),
 		testCase{"P1/OwnerKilledAfterAcknowledgment", checkOwnerKilledAfterAcknowledgment},
 		testCase{"P1/PausedWriterPreservesLaterWrite", checkPausedWriter},

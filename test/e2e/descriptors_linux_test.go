@@ -16,12 +16,14 @@ import (
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 )
 
 const descriptorLimit = 400
 
 func TestDescriptorLimit(t *testing.T) {
+	longtest.Require(t)
 	runInOrder(t, startCluster(t, 2),
 		testCase{"ExcessConnections", checkExcessConnections}, testCase{"ExcessWrites", checkExcessWrites})
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
@@ -21,6 +22,7 @@ const (
 )
 
 func TestShortStalenessBound(t *testing.T) {
+	longtest.Require(t)
 	cluster := startCluster(t, 3, "--staleness-bound="+shortStalenessBound.String())
 	cases := []testCase{
 		{"P3/DirectWritesUnderReads", checkDirectWritesUnderReads},

@@ -14,6 +14,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
@@ -157,6 +158,7 @@ func checkCrashDuringTrashCopy(f *fixture) {
 
 // Each client writes a key directly and destroys it through the cache. Whatever the outcome, the bytes must still exist.
 func TestNoDirectWriteIsLostWhileWorkersCrash(t *testing.T) {
+	longtest.Require(t)
 	f := newFixture(t, startCluster(t, 3))
 	f.SetSettings(emulator.Settings{Latency: 10 * time.Millisecond})
 	c := clustertest.Dial(t, f.cluster)

@@ -10,10 +10,12 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 )
 
 func TestKnownIssueWriteAtCutOffWorkerWaitsForThePartition(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	h := startHarness(t, harnessOptions{workerCount: 3, stalenessBound: 30 * time.Second})
 	cutOff := h.Workers[1]

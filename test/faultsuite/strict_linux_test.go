@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/tools/verify"
 )
 
 // Strict readers reveal direct writes early, so they would weaken TestFaults. The checker gives them a bound of zero.
 func TestStrictReadsUnderFaults(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	names := []string{"kill -9", "pause past both leases", "worker cut off from peers", "store loses and delays"}
 	faults := slices.DeleteFunc(slices.Concat(workerFaults, networkFaults, storeFaults), func(f fault) bool { return !slices.Contains(names, f.name) })

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 	"github.com/loxbridge/ringcache/internal/tools/verify"
 )
@@ -48,6 +49,7 @@ func canMount(t *testing.T) bool {
 }
 
 func TestFaults(t *testing.T) {
+	longtest.Require(t)
 	groups := map[string][]fault{"workers and store": slices.Concat(workerFaults, storeFaults), "network and ring": slices.Concat(operatorFaults, networkFaults, ringFaults)}
 	if canMount(t) {
 		groups["workers and store"] = slices.Concat(workerFaults, privilegedFaults, storeFaults)

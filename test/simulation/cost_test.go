@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 )
 
@@ -37,8 +38,8 @@ func newCostScriptWithPageSize(t *testing.T, workerCount, pageSize int, specText
 
 func newCostScriptWithConfig(t *testing.T, c config, specText string) *costScript {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("the dataset is large")
+	if !longtest.IsFullSize() {
+		t.Skip("the dataset is large: set -tags long, without -short, to run it")
 	}
 	t.Parallel()
 	c.storeLatency = 20 * time.Millisecond

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 )
 
 var failureRingSizes = flag.String("failure-ring-sizes", "3,30,300", "the comma-separated numbers of workers in the failure tests")
@@ -29,7 +31,7 @@ func runOnRings(t *testing.T, minWorkerCount int, scenario func(s *script) time.
 		if err != nil {
 			t.Fatalf("-failure-ring-sizes has %q, expected a number", text)
 		}
-		if workerCount < minWorkerCount || (workerCount > 30 && testing.Short()) {
+		if workerCount < minWorkerCount || (workerCount > 30 && !longtest.IsFullSize()) {
 			continue
 		}
 		t.Run(text, func(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 )
 
 // These tests cover what failure detection promises beyond safety. Their limits are in simulated time, so they do not
@@ -18,7 +20,7 @@ func runScenario(t *testing.T, workerCounts []int, scenario func(s *script) time
 	t.Helper()
 	t.Parallel()
 	seedCount := uint64(seedsPerSize)
-	if testing.Short() {
+	if !longtest.IsFullSize() {
 		seedCount = 2
 	}
 	for _, workerCount := range workerCounts {

@@ -11,6 +11,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/peer"
 	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 )
 
 // script is a simulation that a test drives step by step, with production durations. The oracle and the lease
@@ -325,7 +326,7 @@ func (s *script) deleteThrough(k *keyHistory) {
 
 func skipIfShort(t *testing.T) {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("the script takes seconds")
+	if !longtest.IsFullSize() {
+		t.Skip("the script takes seconds: set -tags long, without -short, to run it")
 	}
 }

@@ -11,19 +11,21 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 )
 
 func TestSeedsKeepPromisesAndReachEveryBranch(t *testing.T) {
 	t.Parallel()
 	config := SweepConfig{FirstSeed: 1, SeedCount: 1000, Parallelism: runtime.GOMAXPROCS(0), FailureLimit: 3}
-	if testing.Short() {
+	if !longtest.IsFullSize() {
 		config.SeedCount = 100 // too few to reach every branch
 	}
 	summary := RunSweep(t.Context(), config)
 	for _, failure := range summary.Failures {
 		t.Errorf("go run ./test/simulation/simulate -replay %d\n%v", failure.Seed, failure.Err)
 	}
-	if unreached := summary.FindUnreachedBranches(); len(unreached) > 0 && !t.Failed() && !testing.Short() {
+	if unreached := summary.FindUnreachedBranches(); len(unreached) > 0 && !t.Failed() && longtest.IsFullSize() {
 		t.Errorf("no seed reached the branches %q", unreached)
 	}
 }

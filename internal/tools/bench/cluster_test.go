@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
@@ -24,6 +25,7 @@ func startCluster(t *testing.T, options localcluster.Options) Environment {
 }
 
 func TestEveryScenarioRunsOnAClusterWithoutAWrongAnswer(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	environment := startCluster(t, localcluster.Options{})
 	t.Run("too many connections", func(t *testing.T) {

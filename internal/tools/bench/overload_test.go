@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
 // The scheduler's own tests check the targets for throughput and recovery, in virtual time.
 func TestOverloadChangesNoRingAndLeavesNoWork(t *testing.T) {
+	longtest.Require(t)
 	if testing.Short() {
 		t.Skip("takes 45 s")
 	}

@@ -9,12 +9,14 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/timeouts"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
 func TestOnlyTheFirstRingOfANewStoreSkipsTheStoreLease(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	clustertest.AcquireSlot(t)
 	options := localcluster.Options{Binary: clustertest.BuildBinary(t), WorkerCount: 1, DataDirectory: t.TempDir()}

@@ -6,11 +6,13 @@ import (
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 	"github.com/loxbridge/ringcache/internal/tools/verify"
 )
 
 func TestCommand(t *testing.T) {
+	longtest.Require(t)
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 2})
 	arguments := []string{"verify", "--readers=1", "--s3-endpoints", cluster.Workers[0].S3Endpoint + ",http://" + clustertest.StartGateway(t, cluster)}
 

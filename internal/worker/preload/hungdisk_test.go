@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
@@ -36,6 +37,7 @@ func blockIndexFiles(t *testing.T, worker *localcluster.Worker) (release func())
 }
 
 func TestCommandsFailAtHungDisk(t *testing.T) {
+	longtest.Require(t)
 	for name, commands := range map[string][]string{
 		"read":  {"status s3://sample/data/", "evict s3://sample/data/1/", "pin --no-preload s3://sample/data/2/"},
 		"write": {"preload s3://sample/data/2/"},

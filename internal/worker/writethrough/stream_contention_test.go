@@ -20,6 +20,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 )
 
@@ -36,6 +37,7 @@ func (s longTransferStore) Put(ctx context.Context, path object.Path, body objec
 }
 
 func TestStreamsDoNotStarveAResendOfTheirKey(t *testing.T) {
+	longtest.Require(t)
 	f, content := newFixture(t, emulatortest.Start(t)), make([]byte, 16<<20)
 	f.config.Store = longTransferStore{f.config.Store}
 	ctx, cancel := context.WithCancel(t.Context())

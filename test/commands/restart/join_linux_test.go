@@ -14,12 +14,14 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
 func TestWorkerWithAnotherStoreOrSettingStaysOut(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: clustertest.FastStoreArguments})
 	method, changed := newClientMethod(t, cluster), cluster.Workers[2]
@@ -66,6 +68,7 @@ func TestWorkerWithAnotherStoreOrSettingStaysOut(t *testing.T) {
 
 // The worker keeps its connections to its peers and for the ring document.
 func TestWorkerWithoutDescriptorsLeavesAndReturns(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: clustertest.FastStoreArguments})
 	method, limited := newClientMethod(t, cluster), cluster.Workers[2]
@@ -90,6 +93,7 @@ func TestWorkerWithoutDescriptorsLeavesAndReturns(t *testing.T) {
 
 // No request reaches the worker, so none of its connections to the store fails.
 func TestWorkerThatCannotAcceptLeavesAndReturns(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: clustertest.FastStoreArguments})
 	limited := cluster.Workers[2]
@@ -105,6 +109,7 @@ func TestWorkerThatCannotAcceptLeavesAndReturns(t *testing.T) {
 }
 
 func TestWorkerThatLeftForConnectionsReturnsToSlowStore(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: clustertest.FastStoreArguments})
 	limited := cluster.Workers[2]

@@ -8,11 +8,13 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
 // A worker keeps its address and its data directory, and moves to a cluster whose store is another with the same keys.
 func TestMovedWorkerTakesNoClientOrPinAlong(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: clustertest.FastStoreArguments})
 	methods := map[string]accessMethod{}

@@ -14,10 +14,12 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
 func TestHealthChecksAnswerWithoutStore(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, EmulatorArguments: clustertest.FastStoreArguments})
 	worker := cluster.Workers[0]
@@ -47,6 +49,7 @@ func requireWritesAndReads(t *testing.T, method accessMethod) {
 }
 
 func TestClientFollowsRestartWithoutOneControlObject(t *testing.T) {
+	longtest.Require(t)
 	for _, name := range []object.Path{"peer-secret", "ring.json"} {
 		t.Run(string(name), func(t *testing.T) {
 			t.Parallel()
@@ -68,6 +71,7 @@ func TestClientFollowsRestartWithoutOneControlObject(t *testing.T) {
 
 // The second deletion is that of all control objects, as for a separate cluster on a copy of the store.
 func TestIdleClientFollowsNewRingDocumentAndLaterSecret(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, EmulatorArguments: clustertest.FastStoreArguments})
 	worker, direct := cluster.Workers[0], clustertest.NewS3Client(t, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
@@ -92,6 +96,7 @@ func TestIdleClientFollowsNewRingDocumentAndLaterSecret(t *testing.T) {
 }
 
 func TestWorkersFollowReplacedPeerSecret(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: clustertest.FastStoreArguments})
 	direct := clustertest.NewS3Client(t, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)

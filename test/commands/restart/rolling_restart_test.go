@@ -13,6 +13,7 @@ import (
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
@@ -92,6 +93,7 @@ func (m accessMethod) runIteration(random *rand.Rand, files *dataset.Dataset, fi
 }
 
 func TestRollingRestartFailsNoRequest(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	const specText, fileCount, callerCount = "bucket=sample,prefix=train/,count=200,size=1KiB-3MiB", 200, 4
 	spec, err := dataset.ParseSpec(specText)

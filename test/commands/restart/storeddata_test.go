@@ -8,6 +8,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
@@ -17,6 +18,7 @@ import (
 // Through its cache, the objects below were written, an upload was left open, d/7 was deleted and everything was read over S3.
 // Then d/ and removed/ were pinned, removed/ was unpinned, and the workers were stopped in turn.
 func TestDataDirectoryOfEarlierReleaseOpensWhole(t *testing.T) {
+	longtest.Require(t)
 	// Release 0.1.0 has changed the ETags of procedural datasets, so their earlier blocks are of other versions.
 	for archive, expectedFetchCount := range map[string]int64{"data-ring-format-2.tar.gz": 7, "data-0.1.0.tar.gz": 0} {
 		t.Run(archive, func(t *testing.T) {

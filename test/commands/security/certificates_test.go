@@ -18,10 +18,12 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
 func TestWorkerExitsWhenItsAuthorityExpires(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, EmulatorArguments: clustertest.FastStoreArguments})
 	worker := cluster.Workers[0]
@@ -38,6 +40,7 @@ func TestWorkerExitsWhenItsAuthorityExpires(t *testing.T) {
 }
 
 func TestWorkerLeavesWhenItsCertificateExpires(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	authority := clustertest.NewAuthority(t)
 	cluster := clustertest.Start(t, localcluster.Options{
@@ -93,6 +96,7 @@ func startWriteAtExpiringWorker(t *testing.T, successorLifetime time.Duration) (
 }
 
 func TestLongWriteDoesNotKeepExpiredWorkerInRing(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	const drainTimeout = 20 * time.Second
 	expiring, expiry, finishWrite := startWriteAtExpiringWorker(t, time.Hour)
@@ -104,6 +108,7 @@ func TestLongWriteDoesNotKeepExpiredWorkerInRing(t *testing.T) {
 }
 
 func TestKnownIssueExpiredWorkerHasNoSuccessor(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	expiring, expiry, finishWrite := startWriteAtExpiringWorker(t, 10*time.Minute)
 	time.Sleep(time.Until(expiry.Add(10 * time.Second)))
@@ -113,6 +118,7 @@ func TestKnownIssueExpiredWorkerHasNoSuccessor(t *testing.T) {
 }
 
 func TestStaggeredCertificateExpiriesFailNoAcceptedWrite(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	const firstLifetime, interval, workerCount, writeCount = 25 * time.Second, 4 * time.Second, 4, 6
 	authority := clustertest.NewAuthority(t)

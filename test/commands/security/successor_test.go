@@ -12,10 +12,12 @@ import (
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
 func TestWriteOutsideTheRingOutlastsCertificateOfSuccessor(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	const lifetime = 45 * time.Second
 	authority := clustertest.NewAuthority(t)

@@ -10,10 +10,12 @@ import (
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
 func TestDrainWithoutStoreReportsNoRemoval(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 2, EmulatorArguments: clustertest.FastStoreArguments})
 	cluster.Emulator.Pause()

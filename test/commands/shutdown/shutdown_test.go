@@ -11,6 +11,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
@@ -22,6 +23,7 @@ func annotateWithPath(path object.Path, err error) error {
 }
 
 func TestDrainAndSignalFinishLongWrites(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: clustertest.FastStoreArguments})
 	stopped, drained := cluster.Workers[0], cluster.Workers[1]
@@ -64,6 +66,7 @@ func TestDrainAndSignalFinishLongWrites(t *testing.T) {
 }
 
 func TestLastWorkerFinishesLongWrite(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 2, EmulatorArguments: clustertest.FastStoreArguments})
 	writer := clustertest.DialWorker(t, cluster.Workers[0], cluster.AccessKeyID, cluster.Secret)
@@ -83,6 +86,7 @@ func TestLastWorkerFinishesLongWrite(t *testing.T) {
 }
 
 func TestStoppingClusterFinishesLongWritesOfEveryWorker(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: clustertest.FastStoreArguments})
 	started, release := make(chan struct{}, 2*len(cluster.Workers)), make(chan struct{})
@@ -107,6 +111,7 @@ func TestStoppingClusterFinishesLongWritesOfEveryWorker(t *testing.T) {
 }
 
 func TestLastWorkerWaitsForAWriteOutsideTheRing(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 2, EmulatorArguments: clustertest.FastStoreArguments})
 	first, last := cluster.Workers[0], cluster.Workers[1]
@@ -126,6 +131,7 @@ func TestLastWorkerWaitsForAWriteOutsideTheRing(t *testing.T) {
 }
 
 func TestWriteOutsideTheRingOutlastsEveryEarlierMember(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 2, EmulatorArguments: clustertest.FastStoreArguments})
 	first, second := cluster.Workers[0], cluster.Workers[1]

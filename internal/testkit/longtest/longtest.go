@@ -1,0 +1,16 @@
+// Package longtest keeps `go test ./...` short. The tests that wait for real timeouts or need much CPU time run only with
+// the build tag long, as in .ci/run. They are compiled and vetted without it too.
+package longtest
+
+import "testing"
+
+// Require skips the test unless it was built with the tag long.
+func Require(t testing.TB) {
+	t.Helper()
+	if !hasTag {
+		t.Skip("set -tags long to run it")
+	}
+}
+
+// IsFullSize reports whether a test with a choice of sizes uses the full one: with the tag long, and without -short.
+func IsFullSize() bool { return hasTag && !testing.Short() }
