@@ -45,8 +45,8 @@ So a strict client is served as the store would serve it, except that it can get
 
 | Check | Result |
 |---|---|
-| Simulator, a third of the seeds with 10% or 50% strict requests | 40,000 seeds, 21.7 million replies, 0 failures |
-| Mutations of R18 | 8 of 8 caught: 6 by scripts, 2 by seeds 49 and 115 in the first run |
+| Simulator, a third of the seeds with 10% or 50% strict requests | 40,000 seeds, 21.7 million replies, 0 failures; and 20,000 with 0 after the new marker rules |
+| Mutations of R18 | 8 of 8 caught by scripts. Two were at first caught only by seeds, one as late as 2,186: my script had let the strict lookup join after the view server was asked, which R4 already handles |
 
 Three further mutations were not caught, and are not in the table:
 

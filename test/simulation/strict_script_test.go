@@ -45,43 +45,66 @@ func TestScriptStrictLookupOfAnUnchangedReplicaRevokesNothing(t *testing.T) {
 	}
 }
 
-func TestScriptStrictLookupsShareOnlyTheNextStoreRequest(t *testing.T) {
-	s := newScript(t, 3)
-	k := s.addKey("d/k")
-	s.putDirectly(k)
-	release := s.startHeld(s.newStrictStat(k), storeHead)
-	s.putDirectly(k)
-	var calls []*call
-	for range 20 {
-		calls = append(calls, s.start(s.newStrictStat(k)))
-	}
-	s.wait(settleTime)
-	release()
-	s.finish(calls...)
-	if count := s.traffic.storeRequests[storeHead]; count != 2 {
-		t.Errorf("21 lookups took %d store requests, expected 2", count)
+func TestScriptStrictRequestsShareOnlyTheNextStoreRequest(t *testing.T) {
+	for _, kind := range []storeOperation{storeHead, storeList} {
+		s := newScript(t, 3)
+		k := s.addKey("d/k")
+		newRequest := func() operation {
+			if kind == storeList {
+				return s.newFirstPage(makeStrict(newQuery("d/", "")))
+			}
+			return s.newStrictStat(k)
+		}
+		s.putDirectly(k)
+		release := s.startHeld(newRequest(), kind)
+		s.putDirectly(k)
+		var calls []*call
+		for range 20 {
+			calls = append(calls, s.start(newRequest()))
+		}
+		s.wait(settleTime)
+		release()
+		s.finish(calls...)
+		if count := s.traffic.storeRequests[kind]; count != 2 {
+			t.Errorf("21 requests took %d store requests of kind %v, expected 2", count, kind)
+		}
 	}
 }
 
-// A cached lookup asks the server of a view, and a strict one joins its flight before the outdated reply arrives.
-func TestScriptViewServerDoesNotAnswerTheFlightOfAStrictLookup(t *testing.T) {
-	for _, isRequestHeld := range []bool{false, true} {
-		s := newReplicaScript(t)
-		s.stat(s.addSibling("other"))
-		s.listDirectory()
-		s.putDirectly(s.key)
-		matches := matchReply("fetch", s.holder)
-		if isRequestHeld {
-			matches = matchRequest("fetch", s.holder)
-		}
-		release := s.hold(matches)
-		cached := s.start(s.newStat(s.key, false))
-		s.wait(10 * time.Millisecond)
-		strict := s.start(s.newStrictStat(s.key))
-		s.wait(10 * time.Millisecond)
-		release()
-		s.finish(cached, strict)
-	}
+// joinCachedLookup starts a cached lookup, and then a strict one that joins its flight.
+func (s *replicaScript) joinCachedLookup() []*call {
+	cached := s.start(s.newStat(s.key, false))
+	s.wait(10 * time.Millisecond)
+	strict := s.start(s.newStrictStat(s.key))
+	s.wait(10 * time.Millisecond)
+	return []*call{cached, strict}
+}
+
+// The flight learns of an outdated view only from its registration, after the strict lookup has joined.
+func TestScriptStrictLookupMakesItsFlightStrict(t *testing.T) {
+	s := newReplicaScript(t)
+	s.listDirectory()
+	s.putDirectly(s.key)
+	release := s.hold(func(t *transit) bool { return t.envelope != nil && t.envelope.Method == "register" })
+	calls := s.joinCachedLookup()
+	release()
+	s.finish(calls...)
+}
+
+// The flight first asks a new view that has no snapshot yet, and the outdated view only after the strict lookup has joined.
+func TestScriptViewServerDoesNotAnswerAStrictFlight(t *testing.T) {
+	s := newReplicaScript(t)
+	s.listDirectory()
+	s.putDirectly(s.key)
+	release := s.hold(matchResponse(storeList))
+	s.startOpen(s.successor, newOpenRequest(newQuery(s.directory, "/")))
+	s.wait(settleTime)
+	releaseReply := s.hold(matchReply("fetch", s.successor))
+	calls := s.joinCachedLookup()
+	releaseReply()
+	s.wait(settleTime)
+	release()
+	s.finish(calls...)
 }
 
 func TestScriptStrictListingBypassesViews(t *testing.T) {
@@ -101,24 +124,6 @@ func TestScriptStrictListingBypassesViews(t *testing.T) {
 			s.stat(k)
 			s.wait(2 * time.Second)
 		}
-	}
-}
-
-func TestScriptStrictListingsShareOnlyTheNextList(t *testing.T) {
-	s := newScript(t, 3)
-	k, query := s.addKey("d/k"), makeStrict(newQuery("d/", ""))
-	s.putDirectly(k)
-	release := s.startHeld(s.newFirstPage(query), storeList)
-	s.putDirectly(k)
-	var calls []*call
-	for range 20 {
-		calls = append(calls, s.start(s.newFirstPage(query)))
-	}
-	s.wait(settleTime)
-	release()
-	s.finish(calls...)
-	if count := s.traffic.storeRequests[storeList]; count != 2 {
-		t.Errorf("21 listings took %d LISTs, expected 2", count)
 	}
 }
 
