@@ -121,7 +121,7 @@ func (f *File) consumeStream(keepsBuffer bool, consume func(*router.Stream) (int
 	}
 	count, err := consume(f.stream)
 	f.offset += count
-	if err != nil || f.offset >= f.version.Size && !keepsBuffer {
+	if err != nil || (f.offset >= f.version.Size && !keepsBuffer) {
 		f.closeStream()
 	}
 	return count, err

@@ -49,10 +49,10 @@ func CheckOmissions(ctx context.Context, cluster Cluster, omissions []Omission, 
 	return verdict
 }
 
-// WasReplaced reports whether the switch from shown to the version with etag was immediate, as it is on the store. It asks
+// WasReplaced reports whether the switch from served to the version with etag was immediate, as it is on the store. It asks
 // about both versions, because concurrent responses can be recorded in either order.
-func WasReplaced(ctx context.Context, cluster Cluster, path object.Path, shown *Record, etag object.ETag) bool {
-	return cluster.WasReplaced(ctx, path, shown.RequestedAt.GetAge(), shown.VersionHash, object.HashVersion(path, etag))
+func WasReplaced(ctx context.Context, cluster Cluster, path object.Path, served *Record, etag object.ETag) bool {
+	return cluster.WasReplaced(ctx, path, served.RequestedAt.GetAge(), served.VersionHash, object.HashVersion(path, etag))
 }
 
 // wasReadReplaced is WasReplaced for a version that was fetched after read. It does not ask about that version: an earlier

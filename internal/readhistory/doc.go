@@ -1,7 +1,7 @@
 // Package readhistory is the delete guard of the S3 endpoint, the mount and the Python sidecar.
 //
 // A read or a listing can miss a direct write, but a delete acts on the store. So a program that copies a file and then
-// deletes it can destroy a version that it has never seen. The package keeps a Record of what each client was shown, and
+// deletes it can destroy a version that it has never seen. The package keeps a Record of what each client was served, and
 // gives a delete one of three verdicts:
 //
 //   - Refuse, if a record shows that the client can have missed the store's version.

@@ -15,7 +15,7 @@ const (
 	historyPathCount = 1 << 18
 	// historyListingBytes holds about 16 million listed names, or 250,000 small directories.
 	historyListingBytes = 64 << 20
-	// maxComparisonAge is how long a listing that no read has followed counts as part of a copy, once another has shown
+	// maxComparisonAge is how long a listing that no read has followed counts as part of a copy, once another has served
 	// what it omitted. An incremental copy that finds nothing to do makes such a listing, and so does every program that
 	// polls a directory.
 	maxComparisonAge = 10 * time.Minute
@@ -59,7 +59,7 @@ func (h *History) RecordRead(path object.Path, etag object.ETag, requestedAt Tim
 	if path == "" {
 		return
 	}
-	read := Record{VersionHash: object.HashVersion(path, etag), RequestedAt: requestedAt, ShownAt: Now()}
+	read := Record{VersionHash: object.HashVersion(path, etag), RequestedAt: requestedAt, ServedAt: Now()}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if requestedAt == 0 { // The caller has named the version, as it does for a file that a batch had no room for.
@@ -73,7 +73,7 @@ func (h *History) RecordRead(path object.Path, etag object.ETag, requestedAt Tim
 	}
 	for directory := range iterateDirectories(path) {
 		if _, isListed := h.copiedAt.Lookup(directory.Hash()); isListed {
-			h.copiedAt.Set(directory.Hash(), read.ShownAt)
+			h.copiedAt.Set(directory.Hash(), read.ServedAt)
 		}
 	}
 }
@@ -85,19 +85,19 @@ func (h *History) RecordWrite(path object.Path, etag object.ETag) {
 	defer h.mutex.Unlock()
 	// Without listings, a write only ends a read. Its record would evict those of other reads.
 	if _, isRecorded := h.paths.Lookup(path.Hash()); isRecorded || h.hasListings {
-		h.paths.Set(path.Hash(), pathRecord{Record{VersionHash: object.HashVersion(path, etag), ShownAt: Now()}, true})
+		h.paths.Set(path.Hash(), pathRecord{Record{VersionHash: object.HashVersion(path, etag), ServedAt: Now()}, true})
 	}
 }
 
 // RecordListing follows a complete listing of directory with the delimiter "/". hashes has the HashEntry value of each entry.
 func (h *History) RecordListing(directory object.Path, hashes []uint32, requestedAt Time) {
-	page := &Page{Section: object.Section{Query: object.Query{Prefix: directory, Delimiter: "/"}}, RequestedAt: requestedAt, ShownAt: Now()}
+	page := &Page{Section: object.Section{Query: object.Query{Prefix: directory, Delimiter: "/"}}, RequestedAt: requestedAt, ServedAt: Now()}
 	h.listings.Add(0, page, hashes, nil)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	copiedAt := h.copiedAt.Get(directory.Hash())
 	if len(hashes) == 0 {
-		copiedAt = page.ShownAt
+		copiedAt = page.ServedAt
 	}
 	h.copiedAt.Set(directory.Hash(), copiedAt)
 	h.hasListings = true
@@ -107,7 +107,7 @@ func (h *History) RecordListing(directory object.Path, hashes []uint32, requeste
 func (h *History) IsListedDirectory(parent, directory object.Path, maxAge time.Duration) bool {
 	for _, page := range h.listings.Find(0, directory) {
 		if page.Section.Prefix == parent {
-			return page.ShownAt.GetAge() <= maxAge && page.hasEntry(HashEntry(directory, object.ETag{}))
+			return page.ServedAt.GetAge() <= maxAge && page.hasEntry(HashEntry(directory, object.ETag{}))
 		}
 	}
 	return false
@@ -125,7 +125,7 @@ func (h *History) CheckDeleteOfVersion(ctx context.Context, cluster Cluster, pat
 	last := h.paths.Get(path.Hash())
 	h.mutex.Unlock()
 	pages := h.listings.Find(0, path)
-	if read, omissions := findEvidence(&last, pages, path, etag); read.ShownAt == 0 && len(omissions) == 0 {
+	if read, omissions := findEvidence(&last, pages, path, etag); read.ServedAt == 0 && len(omissions) == 0 {
 		return Admit, nil
 	}
 	current, err := FetchVersion(ctx, cluster, path)
@@ -154,9 +154,9 @@ func findEvidence(last *pathRecord, pages Pages, path object.Path, etag object.E
 	omissions = pages.FindOmissions(path, versionHash)
 	switch {
 	case last.VersionHash == versionHash && last.isWrite:
-		omissions = slices.DeleteFunc(omissions, func(o Omission) bool { return o.RequestedAt < last.ShownAt.Add(maxPublicationDelay) })
+		omissions = slices.DeleteFunc(omissions, func(o Omission) bool { return o.RequestedAt < last.ServedAt.Add(maxPublicationDelay) })
 	case last.VersionHash == versionHash:
-		omissions = slices.DeleteFunc(omissions, func(o Omission) bool { return o.ShownAt <= last.ShownAt })
+		omissions = slices.DeleteFunc(omissions, func(o Omission) bool { return o.ServedAt <= last.ServedAt })
 	case !last.isWrite:
 		read = last.Record
 	}

@@ -92,14 +92,14 @@ func TestHistory(t *testing.T) {
 		laterOmission      = "list b/d/new/ other"
 		slowOmission       = "list-for-an-hour b/d/new/ other"
 		laterHit           = "list b/d/new/ other file"
-		omittedThenShown   = "direct, " + omit + ", sleep 1m, " + show
+		omittedThenServed  = "direct, " + omit + ", sleep 1m, " + show
 		omittedAndCopiedBy = "direct, " + omit + ", read-sibling, sleep 1m, " + show
 	)
 	for name, test := range map[string]struct {
 		steps    string
 		expected Verdict
 	}{
-		"nothing was shown":                            {"direct", Admit},
+		"nothing was served":                           {"direct", Admit},
 		"read":                                         {"direct, read current", Admit},
 		"read as another version":                      {"direct, read old, sleep 100h", Refuse},
 		"read just before the write":                   {"read old, sleep 1s, direct", Refuse},
@@ -114,10 +114,10 @@ func TestHistory(t *testing.T) {
 		"listed before the write":                      {"list b/d/new/ other, sleep 1m, direct", Admit},
 		"listed as another version":                    {"direct, list b/d/new/ old-file", Refuse},
 		"parent omitted":                               {"direct, " + omit, Refuse},
-		"omitted, and shown recently":                  {omittedThenShown + ", sleep 9m", Refuse},
-		"omitted, and shown long ago":                  {omittedThenShown + ", sleep 1h, " + show, Retain},
+		"omitted, and served recently":                 {omittedThenServed + ", sleep 9m", Refuse},
+		"omitted, and served long ago":                 {omittedThenServed + ", sleep 1h, " + show, Retain},
 		"omitted by the last listing, long ago":        {"direct, " + omit + ", sleep 1h", Refuse},
-		"omitted long ago, and shown by the removal":   {"direct, " + omit + ", sleep 1h, " + show, Refuse},
+		"omitted long ago, and served by the removal":  {"direct, " + omit + ", sleep 1h, " + show, Refuse},
 		"empty listing long ago":                       {"direct, list b/d/, " + show + ", sleep 1h", Refuse},
 		"omitted by a copy days ago, and listed since": {omittedAndCopiedBy + ", sleep 1h, " + show + ", sleep 100h", Refuse},
 		"omitted, then opened":                         {"direct, " + omit + ", read current", Admit},
@@ -128,8 +128,8 @@ func TestHistory(t *testing.T) {
 		"omitted after a write through the cache":      {"through, sleep 1m, list b/", Refuse},
 		"omitted by a listing before the own write":    {"list b/, direct, write current, sleep 1m, list-for-an-hour b/d/new/", Admit},
 		"omitted by overlapping listings":              {"list b/ d/, " + afterOwnWrite + laterOmission + ", " + slowOmission, Refuse},
-		"omitted by both, then shown":                  {afterOwnWrite + laterOmission + ", " + slowOmission + ", " + laterHit, Refuse},
-		"shown between the omissions":                  {afterOwnWrite + laterOmission + ", " + laterHit + ", " + slowOmission, Refuse},
+		"omitted by both, then served":                 {afterOwnWrite + laterOmission + ", " + slowOmission + ", " + laterHit, Refuse},
+		"served between the omissions":                 {afterOwnWrite + laterOmission + ", " + laterHit + ", " + slowOmission, Refuse},
 		"omitted by the slow one":                      {afterOwnWrite + laterHit + ", " + slowOmission, Admit},
 		"omitted by two slow ones":                     {afterOwnWrite + laterHit + ", " + slowOmission + ", " + slowOmission + ", " + laterHit, Admit},
 		"omitted again after the slow one":             {afterOwnWrite + laterHit + ", " + slowOmission + ", " + laterOmission, Refuse},
@@ -152,7 +152,7 @@ func TestHistory(t *testing.T) {
 	}
 }
 
-func TestDeleteOfTheShownVersionTakesNoRequest(t *testing.T) {
+func TestDeleteOfTheServedVersionTakesNoRequest(t *testing.T) {
 	s := &script{History: New()}
 	for _, step := range []string{"direct", "list b/d/ new/", "list b/d/new/ file", "read current"} {
 		s.runStep(t, step)

@@ -47,7 +47,7 @@ func (l *Listings) Add(clientHash uint64, page *Page, hashes []uint32, entries o
 	slices.Sort(page.hashes)
 	var oldest Time
 	if l.maxAge != 0 {
-		oldest = page.ShownAt.Add(-l.maxAge)
+		oldest = page.ServedAt.Add(-l.maxAge)
 	}
 	prefix := page.Section.Prefix
 	key := prefix[:strings.LastIndexByte(string(prefix), '/')+1].Hash()
@@ -64,7 +64,7 @@ func (l *Listings) Add(clientHash uint64, page *Page, hashes []uint32, entries o
 		if page.canReplace(earlier) {
 			earlier = page.replace(earlier, hashes, entries, oldest)
 		}
-		if earlier != nil && earlier.ShownAt > oldest {
+		if earlier != nil && earlier.ServedAt > oldest {
 			pages = append(pages, earlier)
 		}
 	}
@@ -117,7 +117,7 @@ func (l *Listings) evictOlderHalf(clientHash uint64, client *clientPages) {
 	var times []Time
 	for _, pages := range client.directories {
 		for _, page := range pages {
-			times = append(times, page.ShownAt)
+			times = append(times, page.ServedAt)
 		}
 	}
 	slices.Sort(times)
@@ -125,7 +125,7 @@ func (l *Listings) evictOlderHalf(clientHash uint64, client *clientPages) {
 	l.size -= client.size - clientOverhead
 	*client = clientPages{directories: map[uint64][]*Page{}, size: clientOverhead} // A map does not shrink.
 	for key, pages := range directories {
-		if pages = slices.DeleteFunc(slices.Clone(pages), func(page *Page) bool { return page.ShownAt <= median }); len(pages) > 0 {
+		if pages = slices.DeleteFunc(slices.Clone(pages), func(page *Page) bool { return page.ServedAt <= median }); len(pages) > 0 {
 			l.setPages(client, key, pages)
 		}
 	}

@@ -43,10 +43,10 @@ func listRandomly(random *rand.Rand, keys []string, versionByKey map[string]obje
 }
 
 // addPage records the response to request as an S3 endpoint does, and returns a copy that has replaced no page.
-func addPage(listings *Listings, request *object.ListRequest, response *object.ListPage, requestedAt, shownAt Time) *Page {
+func addPage(listings *Listings, request *object.ListRequest, response *object.ListPage, requestedAt, servedAt Time) *Page {
 	start, _ := request.ParseCursor()
 	end, _ := (&object.ListRequest{Token: response.NextToken}).ParseCursor()
-	page := Page{Section: object.Section{Query: request.GetQuery(), Start: start.After, End: end.After}, RequestedAt: requestedAt, ShownAt: shownAt}
+	page := Page{Section: object.Section{Query: request.GetQuery(), Start: start.After, End: end.After}, RequestedAt: requestedAt, ServedAt: servedAt}
 	var entry object.Entry
 	for rest, ok := response.Entries.DecodeFirst(&entry); ok; rest, ok = rest.DecodeFirst(&entry) {
 		page.hashes = append(page.hashes, HashEntry(page.Section.GetPath(entry.Key), entry.ETag))
@@ -58,7 +58,7 @@ func addPage(listings *Listings, request *object.ListRequest, response *object.L
 
 func findLatestOmission(pages Pages, path object.Path, etag object.ETag) (latest Record) {
 	for _, omission := range pages.FindOmissions(path, object.HashVersion(path, etag)) {
-		latest.RequestedAt, latest.ShownAt = max(latest.RequestedAt, omission.RequestedAt), max(latest.ShownAt, omission.ShownAt)
+		latest.RequestedAt, latest.ServedAt = max(latest.RequestedAt, omission.RequestedAt), max(latest.ServedAt, omission.ServedAt)
 	}
 	return latest
 }
@@ -126,7 +126,7 @@ func TestListingsStayWithinTheirLimit(t *testing.T) {
 	random, listings := rand.New(rand.NewPCG(1, 2)), NewListings(0, 15*time.Minute)
 	for index := range 20_000 {
 		prefix := object.Path(fmt.Sprint("bucket/", random.IntN(50), "/", random.IntN(50)))
-		page := &Page{Section: object.Section{Query: object.Query{Prefix: prefix}}, ShownAt: Time(time.Hour + time.Duration(index/3)*time.Second)}
+		page := &Page{Section: object.Section{Query: object.Query{Prefix: prefix}}, ServedAt: Time(time.Hour + time.Duration(index/3)*time.Second)}
 		listings.Add(random.Uint64N(uint64(1+index/20)), page, make([]uint32, random.IntN(100)), nil)
 		checkSize(t, listings)
 	}

@@ -21,12 +21,12 @@ const (
 )
 
 // omissionTimes are the fields of an Omission that differ between the entries of a page.
-type omissionTimes struct{ requestedAt, shownAt, revealedAt Time }
+type omissionTimes struct{ requestedAt, servedAt, revealedAt Time }
 
 // Page is one response to a listing. It is immutable once it is in a Listings.
 type Page struct {
-	Section              object.Section
-	RequestedAt, ShownAt Time
+	Section               object.Section
+	RequestedAt, ServedAt Time
 	// hashes has the sorted HashEntry values of the entries.
 	hashes []uint32
 	// omissions is indexed by an element of hashes.
@@ -74,22 +74,22 @@ func (p *Page) findOmission(hash uint32) omissionTimes {
 	if p.hasEntry(hash) {
 		return p.omissions[hash]
 	}
-	return omissionTimes{requestedAt: p.RequestedAt, shownAt: p.ShownAt}
+	return omissionTimes{requestedAt: p.RequestedAt, servedAt: p.ServedAt}
 }
 
 // canReplace reports whether p covers the start of earlier, and is at least as recent. It never splits a page in two.
 func (p *Page) canReplace(earlier *Page) bool {
 	coversStart := p.Section.Start <= earlier.Section.Start && (p.Section.End == "" || earlier.Section.Start < p.Section.End)
-	return p.Section.Query == earlier.Section.Query && coversStart && earlier.RequestedAt <= p.RequestedAt && earlier.ShownAt <= p.ShownAt
+	return p.Section.Query == earlier.Section.Query && coversStart && earlier.RequestedAt <= p.RequestedAt && earlier.ServedAt <= p.ServedAt
 }
 
-// replace gives p the omissions of earlier that were shown after oldest. hashes and entries are as in Listings.Add.
+// replace gives p the omissions of earlier that were served after oldest. hashes and entries are as in Listings.Add.
 // It returns the part of earlier beyond p, or nil.
 func (p *Page) replace(earlier *Page, hashes []uint32, entries object.Entries, oldest Time) (remainder *Page) {
 	hasSameSection := p.Section == earlier.Section
 	if hasSameSection && p.omissions == nil && slices.Equal(p.hashes, earlier.hashes) {
 		p.omissions = maps.Clone(earlier.omissions)
-		maps.DeleteFunc(p.omissions, func(_ uint32, times omissionTimes) bool { return times.shownAt <= oldest })
+		maps.DeleteFunc(p.omissions, func(_ uint32, times omissionTimes) bool { return times.servedAt <= oldest })
 		return nil
 	}
 	var entry object.Entry
@@ -99,7 +99,7 @@ func (p *Page) replace(earlier *Page, hashes []uint32, entries object.Entries, o
 				continue
 			}
 		}
-		if times := earlier.findOmission(hash); times.shownAt > oldest {
+		if times := earlier.findOmission(hash); times.servedAt > oldest {
 			p.addOmission(hash, times)
 		}
 	}
@@ -112,26 +112,26 @@ func (p *Page) replace(earlier *Page, hashes []uint32, entries object.Entries, o
 
 func (p *Page) addOmission(hash uint32, times omissionTimes) {
 	if times.revealedAt == 0 {
-		times.revealedAt = p.ShownAt
+		times.revealedAt = p.ServedAt
 	}
 	if p.omissions == nil {
 		p.omissions = map[uint32]omissionTimes{}
 	}
 	other := p.omissions[hash]
 	p.omissions[hash] = omissionTimes{
-		max(times.requestedAt, other.requestedAt), max(times.shownAt, other.shownAt), max(times.revealedAt, other.revealedAt),
+		max(times.requestedAt, other.requestedAt), max(times.servedAt, other.servedAt), max(times.revealedAt, other.revealedAt),
 	}
 }
 
 // Pages are the pages of one client that cover one path.
 type Pages []*Page
 
-// Show reports whether a page has the version of path with versionHash, or a common prefix of path.
-func (pages Pages) Show(path object.Path, versionHash uint64) bool {
+// HaveVersion reports whether a page has the version of path with versionHash, or a common prefix of path.
+func (pages Pages) HaveVersion(path object.Path, versionHash uint64) bool {
 	return slices.ContainsFunc(pages, func(page *Page) bool { return page.hasEntry(page.hashEntry(path, versionHash)) })
 }
 
-// MayDiffer reports whether the client can have been shown an entry that another listing omitted.
+// MayDiffer reports whether the client can have been served an entry that another listing omitted.
 func (pages Pages) MayDiffer() bool {
 	return len(pages) > 1 || (len(pages) == 1 && len(pages[0].omissions) > 0)
 }
@@ -139,9 +139,9 @@ func (pages Pages) MayDiffer() bool {
 // FindOmissions returns, for each page, the latest omission of the version of path with versionHash. CanRefuse is false in each.
 func (pages Pages) FindOmissions(path object.Path, versionHash uint64) (omissions []Omission) {
 	for _, page := range pages {
-		if times := page.findOmission(page.hashEntry(path, versionHash)); times.shownAt != 0 {
+		if times := page.findOmission(page.hashEntry(path, versionHash)); times.servedAt != 0 {
 			omissions = append(omissions, Omission{
-				Record: Record{RequestedAt: times.requestedAt, ShownAt: times.shownAt},
+				Record: Record{RequestedAt: times.requestedAt, ServedAt: times.servedAt},
 				Prefix: page.Section.Prefix, RevealedAt: times.revealedAt,
 			})
 		}

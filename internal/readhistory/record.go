@@ -38,13 +38,13 @@ func (t Time) GetAge() time.Duration { return time.Duration(Now() - t) }
 
 // Record is one response to a client, about one path. The zero value is no record.
 type Record struct {
-	// VersionHash is the object.HashVersion of the version that was shown, or 0 for a listing that omitted the path.
+	// VersionHash is the object.HashVersion of the version that was served, or 0 for a listing that omitted the path.
 	VersionHash uint64
 	// AttributesHash is the result of HashAttributes, or 0 if the response had no attributes.
 	AttributesHash uint64
-	// The response was the cache's answer at some time after RequestedAt, and was being sent to the client until ShownAt.
+	// The response was the cache's answer at some time after RequestedAt, and was being sent to the client until ServedAt.
 	// RequestedAt is 0 if the client has named the version itself.
-	RequestedAt, ShownAt Time
+	RequestedAt, ServedAt Time
 }
 
 // HasBytes reports whether r is of the ETag of version.
@@ -52,7 +52,7 @@ func (r *Record) HasBytes(path object.Path, version *object.Info) bool {
 	return r.VersionHash == object.HashVersion(path, version.ETag)
 }
 
-// HasAttributes reports whether the attributes that r has shown, if any, are those of version.
+// HasAttributes reports whether the attributes that r has served, if any, are those of version.
 func (r *Record) HasAttributes(version *object.Info) bool {
 	return r.AttributesHash == 0 || r.AttributesHash == HashAttributes(version.Attributes)
 }
@@ -70,7 +70,7 @@ func HashAttributes(attributes object.Attributes) uint64 {
 
 // StoreClock converts a Time to the store's clock, by which Last-Modified is set.
 type StoreClock struct {
-	// The store's clock showed date, in Unix nanoseconds, at readAt.
+	// The store's clock served date, in Unix nanoseconds, at readAt.
 	date   int64
 	readAt Time
 }
@@ -84,7 +84,7 @@ func NewStoreClock(date int64) StoreClock {
 	return StoreClock{date, ToTime(now)}
 }
 
-// GetDate returns what the store's clock showed at instant, in Unix nanoseconds.
+// GetDate returns what the store's clock served at instant, in Unix nanoseconds.
 func (c StoreClock) GetDate(instant Time) int64 { return c.date + int64(instant-c.readAt) }
 
 // MayFollowWrite reports whether instant can be later than the write of version.

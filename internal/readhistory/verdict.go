@@ -38,9 +38,9 @@ type Omission struct {
 func judgeRead(read *Record, current *StoreVersion, isWrittenThrough bool) Verdict {
 	isCurrent := read.HasBytes(current.Path, &current.Info) && read.HasAttributes(&current.Info)
 	switch {
-	case read.ShownAt == 0, !current.Exists(), isCurrent:
+	case read.ServedAt == 0, !current.Exists(), isCurrent:
 		return Admit
-	case isWrittenThrough, !current.MayPrecede(read.ShownAt):
+	case isWrittenThrough, !current.MayPrecede(read.ServedAt):
 		return Retain
 	}
 	return Refuse
@@ -50,7 +50,7 @@ func judgeRead(read *Record, current *StoreVersion, isWrittenThrough bool) Verdi
 // through the cache after the listing began. Every new file is omitted by the listings before it, so those retain nothing.
 func judgeOmission(omission *Omission, current *StoreVersion, isWrittenThrough bool) Verdict {
 	switch {
-	case isWrittenThrough, !current.MayPrecede(omission.ShownAt):
+	case isWrittenThrough, !current.MayPrecede(omission.ServedAt):
 		return Admit
 	case !omission.CanRefuse:
 		return Retain

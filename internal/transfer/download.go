@@ -47,7 +47,7 @@ func (b *Batch) submitDownloads(source object.Path, destination string, options 
 		return err
 	}
 	info, err := os.Stat(destination)
-	if err == nil && info.IsDir() || strings.HasSuffix(destination, "/") {
+	if (err == nil && info.IsDir()) || strings.HasSuffix(destination, "/") {
 		return submit(destination, getBaseName(source), source, version)
 	}
 	if err == nil && !info.Mode().IsRegular() {

@@ -41,17 +41,17 @@ func (g *Guard) fetchSource(ctx context.Context, request *Request, state *mutati
 	return err
 }
 
-// checkCopy returns ErrObjectChanged if a copy takes its ranges or attributes from shown, and that can have been outdated.
-func (g *Guard) checkCopy(ctx context.Context, request *Request, shown *record, kind mutationKind, state *mutationState) error {
-	if shown.ShownAt == 0 || (kind == replacingCopy && !shown.hasSize) {
+// checkCopy returns ErrObjectChanged if a copy takes its ranges or attributes from served, and that can have been outdated.
+func (g *Guard) checkCopy(ctx context.Context, request *Request, served *record, kind mutationKind, state *mutationState) error {
+	if served.ServedAt == 0 || (kind == replacingCopy && !served.hasSize) {
 		return nil
 	}
 	if err := g.fetchVersion(ctx, request.Path, state); err != nil {
 		return err
 	}
 	current := &state.current
-	hasBytes, hasAttributes := shown.HasBytes(request.Path, &current.Info), shown.HasAttributes(&current.Info)
-	if !hasBytes && request.listed.RequestedAt > shown.ShownAt && request.listed.HasBytes(request.Path, &current.Info) {
+	hasBytes, hasAttributes := served.HasBytes(request.Path, &current.Info), served.HasAttributes(&current.Info)
+	if !hasBytes && request.listed.RequestedAt > served.ServedAt && request.listed.HasBytes(request.Path, &current.Info) {
 		g.recordCopy(request) // The client has started over with a listing.
 		return nil
 	}
@@ -62,12 +62,12 @@ func (g *Guard) checkCopy(ctx context.Context, request *Request, shown *record, 
 	case conditionalPartCopy: // The store evaluates the ETag, but that does not cover the attributes.
 		isOutdated = hasBytes && !hasAttributes
 	}
-	if isOutdated && current.MayPrecede(shown.ShownAt) {
+	if isOutdated && current.MayPrecede(served.ServedAt) {
 		// The client's next attempt must find current. The sync also updates an outdated ring.
 		if err := g.cluster.Sync(ctx, request.Path); err != nil {
 			return err
 		}
-		if !readhistory.WasReplaced(ctx, g.cluster, request.Path, &shown.Record, current.ETag) {
+		if !readhistory.WasReplaced(ctx, g.cluster, request.Path, &served.Record, current.ETag) {
 			return ErrObjectChanged
 		}
 	}
@@ -109,7 +109,7 @@ type PartCopy struct {
 	Source object.CopySource
 }
 
-// AdmitPartCopy returns ErrObjectChanged if the client has only been shown an outdated version of the source.
+// AdmitPartCopy returns ErrObjectChanged if the client has only been served an outdated version of the source.
 // request is for the source.
 func (g *Guard) AdmitPartCopy(ctx context.Context, request *Request, part *PartCopy) error {
 	if g == nil {
@@ -137,7 +137,7 @@ func (g *Guard) AdmitPartCopy(ctx context.Context, request *Request, part *PartC
 	}
 	storeTime := time.Unix(0, state.current.Clock.GetDate(readhistory.Now()))
 	if storeTime.Sub(time.Unix(state.current.LastModified, 0)) < retention {
-		g.uploads.notePart(part, &state.current.Fingerprint)
+		g.uploads.recordPart(part, &state.current.Fingerprint)
 	}
 	return nil
 }
@@ -200,7 +200,7 @@ func (t *uploadTable) get(upload object.Upload) copiedPart {
 	return t.parts.Get(hashUpload(upload))
 }
 
-func (t *uploadTable) notePart(part *PartCopy, version *object.Fingerprint) {
+func (t *uploadTable) recordPart(part *PartCopy, version *object.Fingerprint) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if key := hashUpload(part.Upload); part.Number >= t.parts.Get(key).partNumber {

@@ -21,7 +21,7 @@ type Deletion struct {
 	state   mutationState
 }
 
-// AdmitDelete returns ErrObjectChanged if the client has only been shown an outdated version, or an outdated listing.
+// AdmitDelete returns ErrObjectChanged if the client has only been served an outdated version, or an outdated listing.
 func (g *Guard) AdmitDelete(ctx context.Context, request *Request) (*Deletion, error) {
 	d := &Deletion{guard: g, request: *request}
 	return d, d.admit(ctx)
@@ -73,45 +73,45 @@ func (d *Deletion) deleteAdmittedVersion(ctx context.Context, confirmer object.C
 	return sendDelete(object.WriteConditions{})
 }
 
-// checkRead returns ErrObjectChanged if shown, the client's last read of the path, can have missed the store's version.
-func (g *Guard) checkRead(ctx context.Context, request *Request, shown *record, state *mutationState) error {
-	if shown.ShownAt == 0 || shown.isCopied {
+// checkRead returns ErrObjectChanged if served, the client's last read of the path, can have missed the store's version.
+func (g *Guard) checkRead(ctx context.Context, request *Request, served *record, state *mutationState) error {
+	if served.ServedAt == 0 || served.isCopied {
 		return nil
 	}
-	isRecentlyRefused := readhistory.ToTime(request.Now) < shown.refusedAt.Add(retention)
-	if isRecentlyRefused && shown.resemblesCopy && shown.hasSize {
+	isRecentlyRefused := readhistory.ToTime(request.Now) < served.refusedAt.Add(retention)
+	if isRecentlyRefused && served.resemblesCopy && served.hasSize {
 		return errUnreadVersion
 	}
 	if err := g.fetchVersion(ctx, request.Path, state); err != nil {
 		return err
 	}
-	if request.refusesUnread && shown.isUnread && shown.HasBytes(request.Path, &state.current.Info) {
+	if request.refusesUnread && served.isUnread && served.HasBytes(request.Path, &state.current.Info) {
 		if isRecentlyRefused {
 			return errUnreadVersion
 		}
 		state.verdict = readhistory.Retain
 	}
-	verdict, err := readhistory.CheckRead(ctx, g.cluster, &shown.Record, &state.current)
+	verdict, err := readhistory.CheckRead(ctx, g.cluster, &served.Record, &state.current)
 	if err != nil {
 		return err
 	}
 	if verdict == readhistory.Refuse {
-		g.noteRefusedDelete(request, &state.current.Info)
+		g.recordRefusedDelete(request, &state.current.Info)
 		return errUnreadVersion
 	}
 	state.verdict = max(state.verdict, verdict)
 	return nil
 }
 
-// noteRefusedDelete records that the client has yet to read current. A HEAD will not do: rclone sends one before it repeats
+// recordRefusedDelete records that the client has yet to read current. A HEAD will not do: rclone sends one before it repeats
 // a delete, and with equal sizes it mistakes its outdated copy for current.
-func (g *Guard) noteRefusedDelete(request *Request, current *object.Info) {
+func (g *Guard) recordRefusedDelete(request *Request, current *object.Info) {
 	now := readhistory.ToTime(request.Now)
 	refused := readhistory.Record{
 		VersionHash: object.HashVersion(request.Path, current.ETag), AttributesHash: readhistory.HashAttributes(current.Attributes),
-		RequestedAt: now, ShownAt: now,
+		RequestedAt: now, ServedAt: now,
 	}
-	g.table.update(request, func(shown record) record {
-		return record{Record: refused, size: current.Size, refusedAt: now, isUnread: true, resemblesCopy: current.Size == shown.size}
+	g.table.update(request, func(served record) record {
+		return record{Record: refused, size: current.Size, refusedAt: now, isUnread: true, resemblesCopy: current.Size == served.size}
 	})
 }

@@ -3,7 +3,7 @@
 // The cache can show a version for a while after a direct write has replaced it, and then switch. A client that reads a
 // file in ranges would combine the two, and one that moves the file would delete a version that it has not copied.
 // Neither happens on the store itself once the write has finished. So an endpoint remembers which version of each path it
-// showed to each client, and refuses a request that builds on an outdated one. Serving the rest of the old version is no
+// served to each client, and refuses a request that builds on an outdated one. Serving the rest of the old version is no
 // option: no path may go back to an older version.
 //
 // The owner of the path keeps a second record, for a client whose next request reaches another endpoint, or one that has
@@ -129,7 +129,7 @@ func HashClient(hostHash uint64, accessKeyID, userAgent string) uint64 {
 func combineHashes(first, second uint64) uint64 { return first*0x9e3779b97f4a7c15 + second }
 
 // Admit records that response is about to be sent, or returns ErrObjectChanged. It allocates and blocks only if the
-// client was last shown another version, or if the endpoint's own worker is the owner of the path.
+// client was last served another version, or if the endpoint's own worker is the owner of the path.
 func (g *Guard) Admit(ctx context.Context, request *Request, response *Response) error {
 	if g == nil {
 		return nil
@@ -149,14 +149,14 @@ func (g *Guard) Admit(ctx context.Context, request *Request, response *Response)
 }
 
 // admit is tryAdmit with the cause that the owner's log gives.
-func (g *Guard) admit(ctx context.Context, request *Request, response *Response) (shown record, isAdmitted bool) {
+func (g *Guard) admit(ctx context.Context, request *Request, response *Response) (served record, isAdmitted bool) {
 	versionHash := object.HashVersion(request.Path, response.Version.ETag)
-	shown, isAdmitted = g.tryAdmit(request, response, versionHash, unknownWrite)
-	if isAdmitted || shown.refusedHash == versionHash {
-		return shown, isAdmitted
+	served, isAdmitted = g.tryAdmit(request, response, versionHash, unknownWrite)
+	if isAdmitted || served.refusedHash == versionHash {
+		return served, isAdmitted
 	}
 	cause := directWrite
-	if readhistory.WasReplaced(ctx, g.cluster, request.Path, &shown.Record, response.Version.ETag) {
+	if readhistory.WasReplaced(ctx, g.cluster, request.Path, &served.Record, response.Version.ETag) {
 		cause = writeThrough
 	}
 	return g.tryAdmit(request, response, versionHash, cause)
@@ -174,7 +174,7 @@ const (
 // tryAdmit records response, or returns the record with which it would mix.
 func (g *Guard) tryAdmit(
 	request *Request, response *Response, versionHash uint64, cause changeCause,
-) (shown record, isAdmitted bool) {
+) (served record, isAdmitted bool) {
 	now := readhistory.ToTime(request.Now)
 	s, key := g.table.lockSet(request)
 	defer s.mutex.Unlock()
@@ -182,16 +182,16 @@ func (g *Guard) tryAdmit(
 	if r.VersionHash != versionHash {
 		if cause != writeThrough && r.wouldMix(response, versionHash, now) {
 			if cause == directWrite {
-				r.noteRefusal(versionHash, now)
+				r.recordRefusal(versionHash, now)
 				s.store(key, &r)
 			}
 			return r, false
 		}
 		next := record{Record: readhistory.Record{VersionHash: versionHash}, size: response.Version.Size, splitAt: r.splitAt}
-		isUnfinished := r.holdsPart() && r.refusedHash != versionHash && mayFollowWrite(r.ShownAt, &response.Version)
-		if isUnfinished && readhistory.ToTime(request.ConnectedAt) > r.ShownAt {
+		isUnfinished := r.holdsPart() && r.refusedHash != versionHash && mayFollowWrite(r.ServedAt, &response.Version)
+		if isUnfinished && readhistory.ToTime(request.ConnectedAt) > r.ServedAt {
 			// A new connection can belong to another process, so the read stays unfinished on the older ones.
-			next.splitAt, r.splitAt = r.ShownAt, 0
+			next.splitAt, r.splitAt = r.ServedAt, 0
 			s.store(key|olderConnectionsBit, &r)
 		}
 		r = next
@@ -199,7 +199,7 @@ func (g *Guard) tryAdmit(
 	if r.splitAt != 0 && response.Kind == Head && s.find(key|olderConnectionsBit, request).refusedHash == versionHash {
 		r.splitAt = 0
 	}
-	r.noteResponse(request, response)
+	r.recordResponse(request, response)
 	s.store(key, &r)
 	return r, true
 }
@@ -211,7 +211,7 @@ func (g *Guard) Finish(request *Request, response *Response, isComplete bool) {
 	}
 	g.table.update(request, func(r record) record {
 		if r.VersionHash == object.HashVersion(request.Path, response.Version.ETag) {
-			r.noteEnd(isComplete, readhistory.Now())
+			r.recordEnd(isComplete, readhistory.Now())
 		}
 		return r
 	})

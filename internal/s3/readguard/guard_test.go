@@ -138,7 +138,7 @@ func (s *script) runStep(ctx context.Context, step string) error {
 		return nil
 	case "list-directories":
 		for index := range 1000 {
-			s.guard.NoteListing(&s.request, &object.ListRequest{Prefix: object.Path(fmt.Sprint("bucket/", arguments, index, "/"))}, &object.ListPage{})
+			s.guard.RecordListing(&s.request, &object.ListRequest{Prefix: object.Path(fmt.Sprint("bucket/", arguments, index, "/"))}, &object.ListPage{})
 		}
 		return nil
 	case "undelete":
@@ -256,7 +256,7 @@ func (s *script) listPage(form string) {
 	if s.cached.Exists() && entry.Key != "" {
 		page.Entries = page.Entries.Append(entry.Key, entry.Fingerprint)
 	}
-	s.guard.NoteListing(&s.request, &listing, &page)
+	s.guard.RecordListing(&s.request, &listing, &page)
 }
 
 // admit makes the lookup at the owner, and then admits response at the endpoint.
@@ -264,7 +264,7 @@ func (s *script) admit(ctx context.Context, response *Response) error {
 	lookup := native.StatRequest{Path: testPath, Reader: s.guard.NewReader(&s.request, response.Kind, response.Range)}
 	if _, isHit := s.owner.TryStat(lookup, 0); !isHit {
 		if _, err := s.owner.Stat(ctx, lookup); err != nil {
-			s.guard.NoteOwnerRefusal(&s.request)
+			s.guard.RecordOwnerRefusal(&s.request)
 			return err
 		}
 	}
@@ -361,7 +361,7 @@ func TestDeletes(t *testing.T) {
 
 func TestCopies(t *testing.T) {
 	runScripts(t, false, map[string]string{
-		"of the version that was shown":        "head, part 0 5, part 5 5, complete, delete",
+		"of the version that was served":       "head, part 0 5, part 5 5, complete, delete",
 		"with an outdated size":                "direct 12, head, part 0 5!, part 5 5!, delete!",
 		"with an outdated size, started over":  "direct 12, head, part 0 5!, head, part 0 12",
 		"with outdated metadata":               "attribute x-amz-meta-a, head, conditional-part 0 5!, head, conditional-part 0 5",
@@ -426,7 +426,7 @@ func TestDeletesAfterAnOutdatedListing(t *testing.T) {
 		"of an undeleted write through the cache":                "remove, undelete, list, discover, list, delete!",
 		"after a refused part":                                   "direct 12, list, discover, part 0 10!, list, delete!",
 		"by another client":                                      omitted + "client b, list, delete",
-		"of a file that no listing has shown":                    created + "list, list prefix, delete missed",
+		"of a file that no listing has served":                   created + "list, list prefix, delete missed",
 		"of an empty file":                                       "remove, direct 0, list, discover, list, delete",
 		"of a file that was written after the listing":           "remove, list, sleep 5, direct 10, discover, list, delete",
 		"of a file that was written through the cache":           "remove, list, through 10, list, delete",
@@ -542,7 +542,7 @@ func BenchmarkNoteListing(b *testing.B) {
 		entries = entries.Append(fmt.Sprintf("directory/%04d", index), object.Fingerprint{ETag: object.ETag{Form: 1}})
 	}
 	for b.Loop() {
-		guard.NoteListing(&request, &object.ListRequest{Prefix: "bucket/"}, &object.ListPage{Entries: entries, Count: object.StorePageSize})
+		guard.RecordListing(&request, &object.ListRequest{Prefix: "bucket/"}, &object.ListPage{Entries: entries, Count: object.StorePageSize})
 	}
 }
 

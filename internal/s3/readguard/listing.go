@@ -14,16 +14,16 @@ import (
 // A client can take the size of a file from a listing, and compute its ranges without a HEAD. Its last range then ends at
 // that size. Only the endpoint has these records, in a table of their own, so that a long listing evicts no read.
 
-// listedVersion is what the latest listing showed one client of one path. It is a readhistory.Record with the size in place of
+// listedVersion is what the latest listing served one client of one path. It is a readhistory.Record with the size in place of
 // the attributes. The zero value is no record.
 type listedVersion struct {
-	VersionHash          uint64
-	Size                 int64
-	RequestedAt, ShownAt readhistory.Time
+	VersionHash           uint64
+	Size                  int64
+	RequestedAt, ServedAt readhistory.Time
 }
 
 func (l listedVersion) toRecord() readhistory.Record {
-	return readhistory.Record{VersionHash: l.VersionHash, RequestedAt: l.RequestedAt, ShownAt: l.ShownAt}
+	return readhistory.Record{VersionHash: l.VersionHash, RequestedAt: l.RequestedAt, ServedAt: l.ServedAt}
 }
 
 // listingTable is a set-associative cache without pointers. The oldest record of a set is evicted first, and none
@@ -79,28 +79,28 @@ func hashOtherProcesses(clientHash uint64) uint64 { return ^clientHash }
 // isBlockBoundary reports whether a client that has the current size is likely to end a range at offset too.
 func isBlockBoundary(offset int64) bool { return offset%1024 == 0 || offset%1000 == 0 }
 
-// findSize returns the record of a listing that has shown size to the client, or the zero value.
+// findSize returns the record of a listing that has served size to the client, or the zero value.
 func (t listingTable) findSize(request *Request, size int64) listedVersion {
 	latest := t.get(request.ClientHash, request.Path)
-	if latest.ShownAt == 0 || latest.Size == size {
+	if latest.ServedAt == 0 || latest.Size == size {
 		return latest
 	}
 	earlier := t.get(hashOtherProcesses(request.ClientHash), request.Path)
-	if earlier.Size != size || readhistory.ToTime(request.Now) > earlier.ShownAt.Add(retention) {
+	if earlier.Size != size || readhistory.ToTime(request.Now) > earlier.ServedAt.Add(retention) {
 		return listedVersion{}
 	}
 	return earlier
 }
 
-// NoteListing records that page, the answer to listing, is about to be sent. request.Path is its prefix.
-func (g *Guard) NoteListing(request *Request, listing *object.ListRequest, page *object.ListPage) {
+// RecordListing records that page, the answer to listing, is about to be sent. request.Path is its prefix.
+func (g *Guard) RecordListing(request *Request, listing *object.ListRequest, page *object.ListPage) {
 	if g == nil {
 		return
 	}
-	requestedAt, shownAt := readhistory.ToTime(request.ReceivedAt), readhistory.ToTime(request.Now)
+	requestedAt, servedAt := readhistory.ToTime(request.ReceivedAt), readhistory.ToTime(request.Now)
 	cursor, _ := listing.ParseCursor() // The cache has accepted it.
 	query := object.Query{Prefix: listing.Prefix.Clone(), Delimiter: strings.Clone(listing.Delimiter)}
-	shown := &readhistory.Page{Section: object.Section{Query: query, Start: cursor.After}, RequestedAt: requestedAt, ShownAt: shownAt}
+	served := &readhistory.Page{Section: object.Section{Query: query, Start: cursor.After}, RequestedAt: requestedAt, ServedAt: servedAt}
 	hashes := make([]uint32, 0, page.Count)
 	bucketRoot := append(append(make([]byte, 0, 256), request.Path.Bucket()...), '/')
 	var entry object.Entry
@@ -112,35 +112,35 @@ func (g *Guard) NoteListing(request *Request, listing *object.ListRequest, page 
 		if entry.IsPrefix() {
 			continue
 		}
-		listed := listedVersion{versionHash, entry.Size, requestedAt, shownAt}
+		listed := listedVersion{versionHash, entry.Size, requestedAt, servedAt}
 		replaced := g.listings.set(request.ClientHash, path, listed)
-		if replaced.Size != listed.Size && mayFollowWrite(replaced.ShownAt, &entry.Fingerprint) && !isBlockBoundary(replaced.Size) {
+		if replaced.Size != listed.Size && mayFollowWrite(replaced.ServedAt, &entry.Fingerprint) && !isBlockBoundary(replaced.Size) {
 			g.listings.set(hashOtherProcesses(request.ClientHash), path, replaced)
 		}
 	}
 	if page.NextToken != "" {
 		next, _ := (&object.ListRequest{Token: page.NextToken}).ParseCursor() // The cache has issued it.
-		if shown.Section.End = next.After; next.After == "" {                 // The page covers no name.
+		if served.Section.End = next.After; next.After == "" {                // The page covers no name.
 			return
 		}
 	}
-	g.pages.Add(request.ClientHash, shown, hashes, page.Entries)
+	g.pages.Add(request.ClientHash, served, hashes, page.Entries)
 }
 
 // checkListedSize returns ErrObjectChanged if selected, a range of current, ends at another size that an outdated listing
-// has shown to the client. The refusal has no time limit, because a client that repeats the range still has that size.
+// has served to the client. The refusal has no time limit, because a client that repeats the range still has that size.
 func (g *Guard) checkListedSize(ctx context.Context, request *Request, selected object.Range, current *object.Fingerprint) error {
 	end := selected.Offset + selected.Length
 	if selected.IsSuffix || selected.Length <= 0 || end == current.Size {
 		return nil
 	}
 	listed := g.listings.findSize(request, end)
-	if !mayFollowWrite(listed.ShownAt, current) {
+	if !mayFollowWrite(listed.ServedAt, current) {
 		return nil
 	}
 	versionHash := object.HashVersion(request.Path, current.ETag)
-	if shown := g.table.get(request); shown.VersionHash == versionHash && shown.hasSize && shown.ShownAt > listed.ShownAt {
-		return nil // A HEAD has shown the current size.
+	if served := g.table.get(request); served.VersionHash == versionHash && served.hasSize && served.ServedAt > listed.ServedAt {
+		return nil // A HEAD has served the current size.
 	}
 	if err := g.cluster.Sync(ctx, request.Path); err != nil { // The client's next listing must have current.
 		return err

@@ -45,29 +45,29 @@ func (g *Guard) fetchVersion(ctx context.Context, path object.Path, state *mutat
 
 // admitMutation returns ErrObjectChanged if the record at the endpoint or at the owner is of an outdated version.
 func (g *Guard) admitMutation(ctx context.Context, request *Request, kind mutationKind, state *mutationState) error {
-	shown := g.table.get(request)
+	served := g.table.get(request)
 	// One read must end the refusal of a delete, so the other record is updated too.
-	if err := g.askOwner(ctx, request, &shown, kind, state); err != nil {
+	if err := g.queryOwner(ctx, request, &served, kind, state); err != nil {
 		if kind == deletion && errors.Is(err, ErrObjectChanged) {
 			g.table.remove(request)
 		}
 		return err
 	}
-	err := g.applyMutation(ctx, request, &shown, kind, state)
+	err := g.applyMutation(ctx, request, &served, kind, state)
 	if kind == deletion && errors.Is(err, ErrObjectChanged) {
-		_ = g.askOwner(ctx, request, &shown, refusedDeletion, state) // After a failure, the owner can admit a repetition.
+		_ = g.queryOwner(ctx, request, &served, refusedDeletion, state) // After a failure, the owner can admit a repetition.
 	}
 	return err
 }
 
 // finishMutation applies finishedCopy or finishedWrite, which cannot fail, to both records.
 func (g *Guard) finishMutation(ctx context.Context, request *Request, kind mutationKind) {
-	shown := g.table.get(request)
+	served := g.table.get(request)
 	// Few writes follow a read, and the owner's log of replaced versions covers most of those.
-	if shown.ShownAt != 0 || kind == finishedCopy {
+	if served.ServedAt != 0 || kind == finishedCopy {
 		var state mutationState
-		_ = g.askOwner(ctx, request, &shown, kind, &state) // A failure can only cause a needless refusal.
-		_ = g.applyMutation(ctx, request, &shown, kind, &state)
+		_ = g.queryOwner(ctx, request, &served, kind, &state) // A failure can only cause a needless refusal.
+		_ = g.applyMutation(ctx, request, &served, kind, &state)
 	}
 }
 
@@ -79,15 +79,15 @@ func (g *Guard) FinishWrite(ctx context.Context, request *Request, etag object.E
 	g.finishMutation(ctx, request, finishedWrite)
 	// The owner forgets at a restart that this was no direct write.
 	if len(g.pages.Find(request.ClientHash, request.Path)) > 0 {
-		g.noteContent(request, object.HashVersion(request.Path, etag))
+		g.recordContent(request, object.HashVersion(request.Path, etag))
 	}
 }
 
-// applyMutation checks a mutation against shown, and updates the record in g's table.
-func (g *Guard) applyMutation(ctx context.Context, request *Request, shown *record, kind mutationKind, state *mutationState) (err error) {
+// applyMutation checks a mutation against served, and updates the record in g's table.
+func (g *Guard) applyMutation(ctx context.Context, request *Request, served *record, kind mutationKind, state *mutationState) (err error) {
 	switch kind {
 	case deletion:
-		err = g.checkRead(ctx, request, shown, state)
+		err = g.checkRead(ctx, request, served, state)
 	case omittedDeletion:
 		err = g.checkContent(ctx, request, state)
 	case finishedWrite:
@@ -95,10 +95,10 @@ func (g *Guard) applyMutation(ctx context.Context, request *Request, shown *reco
 	case finishedCopy:
 		g.recordCopy(request)
 	default:
-		err = g.checkCopy(ctx, request, shown, kind, state)
+		err = g.checkCopy(ctx, request, served, kind, state)
 	}
 	if err == nil && kind != replacingCopy && request.copiedHash != 0 {
-		g.noteContent(request, request.copiedHash)
+		g.recordContent(request, request.copiedHash)
 	}
 	return err
 }

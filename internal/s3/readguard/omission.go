@@ -11,7 +11,7 @@ import (
 var errOmittedVersion = ErrObjectChanged.Withf("an earlier listing of this client can have omitted this version, which may be a direct write, " +
 	"and the client has neither read nor copied it; do that first, or send If-Match: * to delete any version")
 
-// checkOmission returns ErrObjectChanged if a page can have missed the store's version of the path, another has shown it,
+// checkOmission returns ErrObjectChanged if a page can have missed the store's version of the path, another has served it,
 // and the client does not have its bytes.
 func (g *Guard) checkOmission(ctx context.Context, request *Request, state *mutationState) error {
 	path := request.Path
@@ -28,16 +28,16 @@ func (g *Guard) checkOmission(ctx context.Context, request *Request, state *muta
 		return nil
 	}
 	versionHash := object.HashVersion(path, state.current.ETag)
-	omissions, isShown := pages.FindOmissions(path, versionHash), versionHash == listedHash || pages.Show(path, versionHash)
+	omissions, isServed := pages.FindOmissions(path, versionHash), versionHash == listedHash || pages.HaveVersion(path, versionHash)
 	for index := range omissions {
-		omissions[index].CanRefuse = isShown && omissions[index].ShownAt.GetAge() <= retention
+		omissions[index].CanRefuse = isServed && omissions[index].ServedAt.GetAge() <= retention
 	}
 	verdict := readhistory.CheckOmissions(ctx, g.cluster, omissions, &state.current)
 	if verdict == readhistory.Admit {
 		return nil
 	}
 	// The client can have read the version at another endpoint.
-	if err := g.askOwner(ctx, request, &record{}, omittedDeletion, state); !errors.Is(err, ErrObjectChanged) {
+	if err := g.queryOwner(ctx, request, &record{}, omittedDeletion, state); !errors.Is(err, ErrObjectChanged) {
 		return err
 	}
 	if verdict == readhistory.Refuse {
@@ -54,11 +54,11 @@ func toCopyRequest(request *Request) *Request {
 	return &copyRequest
 }
 
-// noteContent records a write or a copy of the version with versionHash.
-func (g *Guard) noteContent(request *Request, versionHash uint64) {
+// recordContent records a write or a copy of the version with versionHash.
+func (g *Guard) recordContent(request *Request, versionHash uint64) {
 	s, key := g.table.lockSet(toCopyRequest(request))
 	defer s.mutex.Unlock()
-	s.store(key, &record{Record: readhistory.Record{VersionHash: versionHash, ShownAt: readhistory.ToTime(request.Now)}})
+	s.store(key, &record{Record: readhistory.Record{VersionHash: versionHash, ServedAt: readhistory.ToTime(request.Now)}})
 }
 
 // checkContent returns ErrObjectChanged unless g's table says that the client has read or copied the store's version.
@@ -66,8 +66,8 @@ func (g *Guard) checkContent(ctx context.Context, request *Request, state *mutat
 	if err := g.fetchVersion(ctx, request.Path, state); err != nil {
 		return err
 	}
-	shown, copied := g.table.get(request), g.table.get(toCopyRequest(request))
-	isRead := shown.hasContent && shown.HasBytes(request.Path, &state.current.Info)
+	served, copied := g.table.get(request), g.table.get(toCopyRequest(request))
+	isRead := served.hasContent && served.HasBytes(request.Path, &state.current.Info)
 	if isRead || copied.HasBytes(request.Path, &state.current.Info) {
 		return nil
 	}

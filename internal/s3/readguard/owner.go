@@ -20,7 +20,7 @@ type Reads interface {
 	native.CachedService
 }
 
-// Owner wraps a worker's Reads, and keeps a second record of what S3 clients were shown of the worker's paths.
+// Owner wraps a worker's Reads, and keeps a second record of what S3 clients were served of the worker's paths.
 //
 // It refuses a request only for a response that the request's endpoint cannot know of: one of another endpoint, or one
 // whose record the endpoint has lost. An endpoint judges its own responses better, because it knows the connections, and
@@ -68,8 +68,8 @@ func (o *Owner) tryAdmit(lookup *native.StatRequest, info *object.Info) bool {
 
 func (o *Owner) admit(ctx context.Context, lookup *native.StatRequest, info *object.Info, receivedAt time.Time) error {
 	request, response := newOwnerRequest(lookup.Path, &lookup.Reader, receivedAt, time.Now()), newOwnerResponse(&lookup.Reader, info)
-	shown, isAdmitted := o.guard.admit(ctx, &request, &response)
-	if isAdmitted || !mayFollowWrite(shown.getForeignShownAt(&request), &info.Fingerprint) {
+	served, isAdmitted := o.guard.admit(ctx, &request, &response)
+	if isAdmitted || !mayFollowWrite(served.getForeignServedAt(&request), &info.Fingerprint) {
 		return nil
 	}
 	return ErrObjectChanged
@@ -121,8 +121,8 @@ type mutationQuery struct {
 	// ListedHash and ListedAge describe Request.listed, whose times have no meaning in another process.
 	ListedHash uint64
 	ListedAge  time.Duration
-	// ShownHash is the version that the endpoint has last shown if it has sent its content, or 0. An owner misses the reads of a hot path.
-	ShownHash uint64
+	// ServedHash is the version that the endpoint has last served if it has sent its content, or 0. An owner misses the reads of a hot path.
+	ServedHash uint64
 	// CopiedHash is Request.copiedHash.
 	CopiedHash uint64
 	// IsForSuccessor is true if the worker is not asked as the path's owner.
@@ -154,7 +154,7 @@ func (s *mutationState) merge(path object.Path, answer *mutationAnswer) {
 
 // Register adds the calls of o to server.
 func (o *Owner) Register(server *native.Server) {
-	native.RegisterMethod(server, readsCall, native.PeerOnly, o.answerReads)
+	native.RegisterMethod(server, readsCall, native.PeerOnly, o.handleReads)
 	native.RegisterMethod(server, mutationCall, auth.Read, func(ctx context.Context, caller *auth.Key, query mutationQuery) (mutationAnswer, error) {
 		access := auth.Read
 		if query.Kind == deletion || query.Kind == finishedWrite || query.Kind == refusedDeletion {
@@ -163,7 +163,7 @@ func (o *Owner) Register(server *native.Server) {
 		if err := native.AuthorizeObject(caller, access, query.Path); err != nil {
 			return mutationAnswer{}, err
 		}
-		answer := func() (mutationAnswer, error) { return o.forCaller(caller.GetCaller()).answerQuery(ctx, &query) }
+		answer := func() (mutationAnswer, error) { return o.forCaller(caller.GetCaller()).handleQuery(ctx, &query) }
 		if query.IsForSuccessor {
 			return answer()
 		}
@@ -171,40 +171,40 @@ func (o *Owner) Register(server *native.Server) {
 	})
 }
 
-func (o *Owner) answerQuery(ctx context.Context, query *mutationQuery) (mutationAnswer, error) {
+func (o *Owner) handleQuery(ctx context.Context, query *mutationQuery) (mutationAnswer, error) {
 	now := time.Now()
 	request := newOwnerRequest(query.Path, &query.Reader, now, now)
 	request.copiedHash = query.CopiedHash
 	request.listed = readhistory.Record{VersionHash: query.ListedHash, RequestedAt: readhistory.ToTime(now).Add(-query.ListedAge)}
-	shown := o.guard.table.get(&request)
+	served := o.guard.table.get(&request)
 	kind := query.Kind
 	switch {
 	case kind != refusedDeletion:
-		shown.ShownAt = shown.getForeignShownAt(&request)
+		served.ServedAt = served.getForeignServedAt(&request)
 	case query.IsForSuccessor:
 		kind = finishedWrite
 	default: // The owner now judges the endpoint's own responses too, so that it refuses a repetition.
 		kind = deletion
 	}
-	request.refusesUnread = kind == deletion && !query.IsForSuccessor && query.ShownHash != shown.VersionHash
+	request.refusesUnread = kind == deletion && !query.IsForSuccessor && query.ServedHash != served.VersionHash
 	var state mutationState
-	err := o.guard.applyMutation(ctx, &request, &shown, kind, &state)
+	err := o.guard.applyMutation(ctx, &request, &served, kind, &state)
 	return state.toAnswer(), err
 }
 
-// askOwner applies a mutation to the record at the owner of the path. shown is the endpoint's record.
-func (g *Guard) askOwner(ctx context.Context, request *Request, shown *record, kind mutationKind, state *mutationState) error {
+// queryOwner applies a mutation to the record at the owner of the path. served is the endpoint's record.
+func (g *Guard) queryOwner(ctx context.Context, request *Request, served *record, kind mutationKind, state *mutationState) error {
 	query := mutationQuery{
-		Path: request.Path, Reader: g.newReader(request, shown), Kind: kind, CopiedHash: request.copiedHash,
+		Path: request.Path, Reader: g.newReader(request, served), Kind: kind, CopiedHash: request.copiedHash,
 		ListedHash: request.listed.VersionHash, ListedAge: request.listed.RequestedAt.GetAge(),
 	}
-	if shown.hasContent {
-		query.ShownHash = shown.VersionHash
+	if served.hasContent {
+		query.ServedHash = served.VersionHash
 	}
 	var answer mutationAnswer
 	err := g.cluster.CallOwner(ctx, request.Path, func(remote *native.Remote) (err error) {
 		if remote == nil {
-			answer, err = g.localOwner.forCaller(g.caller).answerQuery(ctx, &query)
+			answer, err = g.localOwner.forCaller(g.caller).handleQuery(ctx, &query)
 		} else {
 			answer, err = native.CallMethod[mutationAnswer](ctx, remote, mutationCall, query)
 		}
@@ -212,13 +212,13 @@ func (g *Guard) askOwner(ctx context.Context, request *Request, shown *record, k
 	})
 	state.merge(request.Path, &answer)
 	if kind != omittedDeletion { // There a missing record refuses, and the successor has few.
-		err = cmp.Or(err, g.askSuccessor(ctx, &query, state))
+		err = cmp.Or(err, g.querySuccessor(ctx, &query, state))
 	}
 	return err
 }
 
-func (g *Guard) newReader(request *Request, shown *record) native.Reader {
-	return native.Reader{ClientHash: request.ClientHash, EndpointID: g.endpointID, IsNew: shown.ShownAt == 0}
+func (g *Guard) newReader(request *Request, served *record) native.Reader {
+	return native.Reader{ClientHash: request.ClientHash, EndpointID: g.endpointID, IsNew: served.ServedAt == 0}
 }
 
 // NewReader returns what the owner of the path needs to know with the lookup of a HEAD or a GET.
@@ -231,9 +231,9 @@ func (g *Guard) NewReader(request *Request, kind Kind, selected object.Range) na
 	return reader
 }
 
-// NoteOwnerRefusal follows a lookup that failed with ErrObjectChanged. The owner then decides when the client has
+// RecordOwnerRefusal follows a lookup that failed with ErrObjectChanged. The owner then decides when the client has
 // started over, because the endpoint has seen only some of its requests.
-func (g *Guard) NoteOwnerRefusal(request *Request) {
+func (g *Guard) RecordOwnerRefusal(request *Request) {
 	if g != nil {
 		g.table.remove(request)
 	}

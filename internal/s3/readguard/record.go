@@ -55,13 +55,13 @@ func (r *Response) hashPosition() uint64 {
 	return combineHashes(uint64(offset), uint64(r.Range.Length))
 }
 
-// mayFollowWrite reports whether shownAt can be later than the write of version, by this host's clock. A read cannot wait for
+// mayFollowWrite reports whether servedAt can be later than the write of version, by this host's clock. A read cannot wait for
 // the store's.
-func mayFollowWrite(shownAt readhistory.Time, version *object.Fingerprint) bool {
-	return shownAt != 0 && readhistory.NewStoreClock(0).MayFollowWrite(shownAt, version)
+func mayFollowWrite(servedAt readhistory.Time, version *object.Fingerprint) bool {
+	return servedAt != 0 && readhistory.NewStoreClock(0).MayFollowWrite(servedAt, version)
 }
 
-// record is what one client was shown of one version of one path. The zero value is no record.
+// record is what one client was served of one version of one path. The zero value is no record.
 type record struct {
 	// Record has the attributes and the times of the latest response.
 	readhistory.Record
@@ -73,9 +73,9 @@ type record struct {
 	splitAt readhistory.Time
 	// firstPosition is that of the first range, if hasRanges is true.
 	firstPosition uint64
-	// At an Owner, endpointID is that of the latest response, and foreignShownAt the last time that it cannot know of.
-	foreignShownAt readhistory.Time
-	endpointID     uint32
+	// At an Owner, endpointID is that of the latest response, and foreignServedAt the last time that it cannot know of.
+	foreignServedAt readhistory.Time
+	endpointID      uint32
 	// incompleteCount counts the bodies that are being sent or were cut short.
 	incompleteCount uint32
 	hasRanges       bool
@@ -91,13 +91,13 @@ type record struct {
 	isCopied bool
 }
 
-// getForeignShownAt returns the time of the latest response that the endpoint of request has no record of, or 0.
-func (r *record) getForeignShownAt(request *Request) readhistory.Time {
-	isLost := request.isNew && readhistory.ToTime(request.Now) > r.ShownAt.Add(maxAdmissionDelay)
+// getForeignServedAt returns the time of the latest response that the endpoint of request has no record of, or 0.
+func (r *record) getForeignServedAt(request *Request) readhistory.Time {
+	isLost := request.isNew && readhistory.ToTime(request.Now) > r.ServedAt.Add(maxAdmissionDelay)
 	if r.endpointID != request.endpointID || isLost {
-		return r.ShownAt
+		return r.ServedAt
 	}
-	return r.foreignShownAt
+	return r.foreignServedAt
 }
 
 // holdsPart reports whether the client has bytes that it may combine with those of a later range.
@@ -106,7 +106,7 @@ func (r *record) holdsPart() bool { return r.hasRanges || r.incompleteCount > 0 
 // wouldMix reports whether response, of another version, continues a read of r that may have been outdated.
 func (r *record) wouldMix(response *Response, versionHash uint64, now readhistory.Time) bool {
 	dependsOnRecord := r.holdsPart() || (r.hasSize && r.size != response.Version.Size)
-	if response.Kind != Ranged || !dependsOnRecord || !mayFollowWrite(r.ShownAt, &response.Version) {
+	if response.Kind != Ranged || !dependsOnRecord || !mayFollowWrite(r.ServedAt, &response.Version) {
 		return false
 	}
 	isWhole := response.Length == response.Version.Size && response.Length > 0
@@ -119,9 +119,9 @@ func (r *record) wouldMix(response *Response, versionHash uint64, now readhistor
 	return r.incompleteCount > 0 || !isRestart
 }
 
-func (r *record) noteResponse(request *Request, response *Response) {
-	r.foreignShownAt, r.endpointID = r.getForeignShownAt(request), request.endpointID
-	r.RequestedAt, r.ShownAt = max(r.RequestedAt, readhistory.ToTime(request.ReceivedAt)), max(r.ShownAt, readhistory.ToTime(request.Now))
+func (r *record) recordResponse(request *Request, response *Response) {
+	r.foreignServedAt, r.endpointID = r.getForeignServedAt(request), request.endpointID
+	r.RequestedAt, r.ServedAt = max(r.RequestedAt, readhistory.ToTime(request.ReceivedAt)), max(r.ServedAt, readhistory.ToTime(request.Now))
 	r.AttributesHash, r.isCopied = readhistory.HashAttributes(response.Attributes), false
 	r.hasContent = r.hasContent || response.Kind != Head
 	r.isUnread = r.isUnread && response.Kind == Head
@@ -139,14 +139,14 @@ func (r *record) noteResponse(request *Request, response *Response) {
 	}
 }
 
-func (r *record) noteEnd(isComplete bool, now readhistory.Time) {
-	r.ShownAt = max(r.ShownAt, now)
+func (r *record) recordEnd(isComplete bool, now readhistory.Time) {
+	r.ServedAt = max(r.ServedAt, now)
 	if isComplete && r.incompleteCount > 0 {
 		r.incompleteCount--
 	}
 }
 
-func (r *record) noteRefusal(versionHash uint64, now readhistory.Time) {
+func (r *record) recordRefusal(versionHash uint64, now readhistory.Time) {
 	if r.refusedHash != versionHash {
 		r.refusedHash, r.refusedAt = versionHash, now
 	}

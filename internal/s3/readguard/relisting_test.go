@@ -16,14 +16,14 @@ func (s *script) listRepeatedly() {
 			page.Entries = page.Entries.Append(testPath.Key(), s.cached.Fingerprint)
 		}
 		page.Entries = page.Entries.Append("other", object.Fingerprint{ETag: object.ETag{Digest: md5.Sum(fmt.Append(nil, index)), Form: 1}})
-		s.guard.NoteListing(&s.request, &object.ListRequest{Prefix: "bucket/"}, &page)
+		s.guard.RecordListing(&s.request, &object.ListRequest{Prefix: "bucket/"}, &page)
 	}
 }
 
 func TestDeletesAfterRepeatedListings(t *testing.T) {
 	const omitted = "remove, direct 10, list-repeatedly, discover, list-repeatedly, "
 	runScripts(t, false, map[string]string{
-		"of a recent file that all have shown":         "direct 10, discover, list-repeatedly, delete",
+		"of a recent file that all have served":        "direct 10, discover, list-repeatedly, delete",
 		"of a file that was written between them":      "list-repeatedly, sleep 5, direct 12, discover, list-repeatedly, delete",
 		"of a file that was written through the cache": "list-repeatedly, through 12, list-repeatedly, delete",
 		"of an omitted file":                           omitted + "delete!, sleep 800, list-repeatedly, delete!, sleep 101, delete missed",

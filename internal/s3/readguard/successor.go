@@ -24,8 +24,8 @@ const (
 	flushDelay, maxQueuedReads = 10 * time.Millisecond, 1024
 )
 
-// shownRead is a response that an endpoint tells a successor of.
-type shownRead struct {
+// servedRead is a response that an endpoint tells a successor of.
+type servedRead struct {
 	_      struct{} `cbor:",toarray"`
 	Path   object.Path
 	Reader native.Reader
@@ -36,14 +36,14 @@ type shownRead struct {
 type readQueue struct {
 	// flushMutex keeps the batches in order.
 	flushMutex, mutex sync.Mutex
-	reads             map[*native.Remote][]shownRead
+	reads             map[*native.Remote][]servedRead
 	count             int
 	// flushed is closed once the latest batch has been sent. It is nil before the first.
 	flushed chan struct{}
 }
 
-// answerReads returns the verdict on the last of reads.
-func (o *Owner) answerReads(ctx context.Context, _ *auth.Key, reads []shownRead) (_ struct{}, err error) {
+// handleReads returns the verdict on the last of reads.
+func (o *Owner) handleReads(ctx context.Context, _ *auth.Key, reads []servedRead) (_ struct{}, err error) {
 	receivedAt := time.Now().Add(-maxAdmissionDelay)
 	for i := range reads {
 		err = o.admit(ctx, &native.StatRequest{Path: reads[i].Path, Reader: reads[i].Reader}, &reads[i].Info, receivedAt)
@@ -51,18 +51,18 @@ func (o *Owner) answerReads(ctx context.Context, _ *auth.Key, reads []shownRead)
 	return struct{}{}, err
 }
 
-func sendReads(ctx context.Context, successor *native.Remote, timeout time.Duration, reads ...shownRead) error {
+func sendReads(ctx context.Context, successor *native.Remote, timeout time.Duration, reads ...servedRead) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	_, err := native.CallMethod[struct{}](ctx, successor, readsCall, reads)
 	return err
 }
 
-func (q *readQueue) add(successor *native.Remote, read *shownRead) {
+func (q *readQueue) add(successor *native.Remote, read *servedRead) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.reads == nil {
-		q.reads, q.flushed = map[*native.Remote][]shownRead{}, make(chan struct{})
+		q.reads, q.flushed = map[*native.Remote][]servedRead{}, make(chan struct{})
 		time.AfterFunc(flushDelay, q.flush)
 	}
 	if q.count < maxQueuedReads {
@@ -104,7 +104,7 @@ func (g *Guard) admitAtSuccessor(ctx context.Context, request *Request, response
 	if successor == nil {
 		return nil
 	}
-	read := shownRead{
+	read := servedRead{
 		Path: request.Path.Clone(), Reader: g.NewReader(request, response.Kind, response.Range),
 		Info: object.Info{Fingerprint: response.Version, Attributes: response.Attributes},
 	}
@@ -116,8 +116,8 @@ func (g *Guard) admitAtSuccessor(ctx context.Context, request *Request, response
 	return nil
 }
 
-// askSuccessor is askOwner for the successor.
-func (g *Guard) askSuccessor(ctx context.Context, query *mutationQuery, state *mutationState) error {
+// querySuccessor is queryOwner for the successor.
+func (g *Guard) querySuccessor(ctx context.Context, query *mutationQuery, state *mutationState) error {
 	successor := g.cluster.GetSuccessor(query.Path)
 	if successor == nil {
 		return nil

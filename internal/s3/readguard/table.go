@@ -54,7 +54,7 @@ func (t table) get(request *Request) record {
 func (t table) update(request *Request, change func(record) record) {
 	s, key := t.lockSet(request)
 	defer s.mutex.Unlock()
-	if key, r := s.findForConnection(key, request); r.ShownAt != 0 {
+	if key, r := s.findForConnection(key, request); r.ServedAt != 0 {
 		s.store(key, new(change(r)))
 	}
 }
@@ -63,7 +63,7 @@ func (t table) remove(request *Request) { t.update(request, func(record) record 
 
 func (s *set) find(key uint64, request *Request) record {
 	index := slices.Index(s.keys[:], key)
-	if index < 0 || readhistory.ToTime(request.Now) > s.records[index].ShownAt.Add(retention) {
+	if index < 0 || readhistory.ToTime(request.Now) > s.records[index].ServedAt.Add(retention) {
 		return record{}
 	}
 	return s.records[index]
@@ -83,8 +83,8 @@ func (s *set) store(key uint64, r *record) {
 	if index < 0 {
 		index = slices.Index(s.priorities[:], slices.Min(s.priorities[:]))
 	}
-	s.keys[index], s.priorities[index], s.records[index] = key, r.ShownAt, *r
+	s.keys[index], s.priorities[index], s.records[index] = key, r.ServedAt, *r
 	if r.holdsPart() {
-		s.priorities[index] = r.ShownAt.Add(partBonus)
+		s.priorities[index] = r.ServedAt.Add(partBonus)
 	}
 }

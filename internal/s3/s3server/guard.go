@@ -36,7 +36,7 @@ func (c *call) startRead(path object.Path, kind readguard.Kind, selected object.
 func (c *call) recordListing(listing *object.ListRequest, page *object.ListPage) {
 	request := c.newGuardRequest(listing.Prefix)
 	request.Now = time.Now()
-	c.guard.NoteListing(&request, listing, page)
+	c.guard.RecordListing(&request, listing, page)
 }
 
 // admitDelete returns the function that deletes path, or the guard's refusal.

@@ -77,7 +77,7 @@ func (c *call) getObject(path object.Path) error {
 	if err == nil {
 		defer result.Body.Close()
 	} else if errors.Is(err, readguard.ErrObjectChanged) {
-		guard.NoteOwnerRefusal(&request)
+		guard.RecordOwnerRefusal(&request)
 	}
 	request.Now = time.Now()
 	served := readguard.Response{
