@@ -12,7 +12,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 	"github.com/loxbridge/ringcache/internal/transfer"
-	"github.com/loxbridge/ringcache/internal/worker/writethrough"
 )
 
 // The steps are those of a mount under an incremental copy that opens no file, a later ls, and a much later rm.
@@ -40,7 +39,7 @@ func TestVersionThatAnOldListingOmittedIsRetained(t *testing.T) {
 	clustertest.RequireNoError(t, cache.SyncPrefix(t.Context(), directory))
 	listDirectory(2)
 	expectVerdict := func(expected readhistory.Verdict) object.Retention {
-		verdict, err := history.CheckDeleteOfVersion(t.Context(), writethrough.Cluster{Router: clientrouter.Get(cache)}, path, etag)
+		verdict, err := history.CheckDeleteOfVersion(t.Context(), readhistory.Workers{Router: clientrouter.Get(cache)}, path, etag)
 		if verdict != expected || err != nil {
 			t.Fatalf("the verdict is %d (%v), expected %d", verdict, err, expected)
 		}

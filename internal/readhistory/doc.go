@@ -12,6 +12,6 @@
 // A refusal always rests on a record. Records are bounded and are lost in a restart, and nothing estimates what a lost one
 // had: the trash covers that case.
 //
-// verdict.go has the decisions, which do no I/O, and check.go fetches their inputs. History holds the records of one client.
+// verdict.go has the decisions, which do no I/O, and check.go fetches their inputs from Workers. History holds the records of one client.
 // Package readguard holds those of all S3 clients.
 package readhistory

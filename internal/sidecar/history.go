@@ -9,7 +9,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/readhistory"
 	"github.com/loxbridge/ringcache/internal/transfer"
-	"github.com/loxbridge/ringcache/internal/worker/writethrough"
 )
 
 const checkParallelism = 32
@@ -30,7 +29,7 @@ func (s *session) recordResults(results []*transfer.Result) {
 // checkDeletions returns the deletion of each of paths, with retention unless that is the default. It returns a
 // *transfer.PairError if the last read of one of them has missed the version in the store.
 func (s *session) checkDeletions(paths []object.Path, retention object.Retention) ([]transfer.Deletion, error) {
-	cluster, deletions := writethrough.Cluster{Router: clientrouter.Get(s.cache)}, make([]transfer.Deletion, len(paths))
+	cluster, deletions := readhistory.Workers{Router: clientrouter.Get(s.cache)}, make([]transfer.Deletion, len(paths))
 	group, ctx := errgroup.WithContext(s.ctx)
 	group.SetLimit(checkParallelism)
 	for index, path := range paths {

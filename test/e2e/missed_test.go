@@ -14,6 +14,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/must"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
@@ -25,6 +26,7 @@ const slowUploadKey = "d/slow-upload"
 
 // TestMissedVersionIsRetained has S3 clients move a direct write that they have missed, where no record can refuse the delete.
 func TestMissedVersionIsRetained(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{
 		WorkerCount: 1, WorkerArguments: []string{"--memory-limit=128MiB"}, EmulatorArguments: emulator.Settings{}.Arguments(),

@@ -7,7 +7,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/clientrouter"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/readhistory"
-	"github.com/loxbridge/ringcache/internal/worker/writethrough"
 )
 
 // maxHintAge is how long a listing decides that a name is a directory rather than an object.
@@ -28,7 +27,7 @@ func (f *fileSystem) isListedDirectory(directory object.Path) bool {
 func (f *fileSystem) checkRemoval(path object.Path, version object.Fingerprint) (object.Retention, error) {
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
-	cluster := writethrough.Cluster{Router: clientrouter.Get(f.Client)}
+	cluster := readhistory.Workers{Router: clientrouter.Get(f.Client)}
 	verdict, err := retryUnapplied(func() (readhistory.Verdict, error) {
 		return f.history.CheckDeleteOfVersion(ctx, cluster, path, version.ETag)
 	})

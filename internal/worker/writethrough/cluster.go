@@ -5,14 +5,13 @@ import (
 	"errors"
 	"time"
 
-	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/readhistory"
 	"github.com/loxbridge/ringcache/internal/s3/readguard"
 )
 
-// Cluster is a router that can also ask the Writer of a path's owner. It implements readguard.Cluster and
-// readhistory.Cluster.
+// Cluster is a router that can also ask the Writer of a path's owner. It implements readguard.Cluster.
 type Cluster struct {
 	*router.Router
 	// Local is the Writer of the router's own worker, or nil outside a worker.
@@ -28,50 +27,42 @@ func (c Cluster) ChargeTo(caller object.Caller) readguard.Cluster {
 	return c
 }
 
-// callWriter makes the call name at the owner of path, or runs callLocal if that is the router's own worker.
-func callWriter[Response any](
-	ctx context.Context, c Cluster, path object.Path, name string, request any, callLocal func() Response,
-) (response Response, err error) {
-	err = c.CallOwner(ctx, path, func(remote *native.Remote) (err error) {
-		if remote == nil {
-			response = callLocal()
-			return nil
-		}
-		response, err = native.CallMethod[Response](ctx, remote, name, request)
-		return err
-	})
-	return response, err
-}
-
-// WasReplaced returns false if the owner does not answer.
-func (c Cluster) WasReplaced(ctx context.Context, path object.Path, maxAge time.Duration, versionHashes ...uint64) bool {
-	query := replacementQuery{path, maxAge, versionHashes}
-	wasReplaced, err := callWriter(ctx, c, path, wasReplacedCall, query,
-		func() bool { return c.Local.replacements.handleQuery(ctx, query) })
-	return err == nil && wasReplaced
-}
-
-// WasWrittenSince reports whether the owner of path remembers a write through the cache that created version, and that a request which
-// started at since can have missed. If the write was earlier, the store has lacked the version in between, as before an undelete.
-// The zero time admits any write.
-func (c Cluster) WasWrittenSince(ctx context.Context, path object.Path, version object.Fingerprint, since time.Time) bool {
-	if c.Sync(ctx, path) != nil { // It updates an outdated ring. A stat would count as a client's lookup.
-		return false
-	}
-	query := versionQuery{Path: path, ETag: version.ETag.Quoted(), LastModified: version.LastModified}
-	if !since.IsZero() {
-		query.MaxAge = max(time.Since(since), 1)
-	}
-	wasWritten, err := callWriter(ctx, c, path, wasWrittenCall, query, func() bool { return c.Local.replacements.wasWritten(query) })
-	return err == nil && wasWritten
-}
-
-// HeadInStore returns the store's version of path, or the zero value if it is absent. It leaves the cache as it is.
-func (c Cluster) HeadInStore(ctx context.Context, path object.Path) (object.Details, error) {
+func (c Cluster) getWorkers() readhistory.Workers {
+	workers := readhistory.Workers{Router: c.Router}
 	if c.Local != nil {
-		return c.Local.headInStore(ctx, path)
+		workers.Local = localLog{c.Local}
 	}
-	return callWriter[object.Details](ctx, c, path, headInStoreCall, path, nil)
+	return workers
+}
+
+// WasReplaced implements readhistory.Cluster.
+func (c Cluster) WasReplaced(ctx context.Context, path object.Path, maxAge time.Duration, versionHashes ...uint64) bool {
+	return c.getWorkers().WasReplaced(ctx, path, maxAge, versionHashes...)
+}
+
+// WasWrittenSince implements readhistory.Cluster.
+func (c Cluster) WasWrittenSince(ctx context.Context, path object.Path, version object.Fingerprint, since time.Time) bool {
+	return c.getWorkers().WasWrittenSince(ctx, path, version, since)
+}
+
+// HeadInStore implements readhistory.Cluster.
+func (c Cluster) HeadInStore(ctx context.Context, path object.Path) (object.Details, error) {
+	return c.getWorkers().HeadInStore(ctx, path)
+}
+
+// localLog implements readhistory.WriteLog.
+type localLog struct{ writer *Writer }
+
+func (l localLog) WasReplaced(ctx context.Context, query readhistory.ReplacementQuery) bool {
+	return l.writer.replacements.handleQuery(ctx, query)
+}
+
+func (l localLog) WasWritten(query readhistory.VersionQuery) bool {
+	return l.writer.replacements.wasWritten(query)
+}
+
+func (l localLog) HeadInStore(ctx context.Context, path object.Path) (object.Details, error) {
+	return l.writer.headInStore(ctx, path)
 }
 
 func (w *Writer) headInStore(ctx context.Context, path object.Path) (object.Details, error) {

@@ -10,14 +10,12 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/readhistory"
 	"github.com/loxbridge/ringcache/internal/system/recentmap"
 )
 
 const (
-	wasReplacedCall = "was-replaced"
-	wasWrittenCall  = "was-written"
-	logWriteCall    = "log-write"
-	headInStoreCall = "head-in-store"
+	logWriteCall = "log-write"
 	// maxPendingWait is how long a query waits for the store's answers to mutations of the version.
 	maxPendingWait = time.Second
 	// maxClockLagSeconds is how far this host's wall clock may be behind the store's.
@@ -136,18 +134,12 @@ func (l *replacementLog) logSync(m *mutation) {
 	}
 }
 
-type replacementQuery struct {
-	Path          object.Path
-	MaxAge        time.Duration
-	VersionHashes []uint64
-}
-
 // computeOldestTime converts the maxAge of a query. maxPendingWait also covers the query's time in transit.
 func computeOldestTime(maxAge time.Duration) clock.Time {
 	return max(clock.Now().Add(-clock.AddDrift(maxAge)-maxPendingWait), 0)
 }
 
-func (l *replacementLog) handleQuery(ctx context.Context, query replacementQuery) bool {
+func (l *replacementLog) handleQuery(ctx context.Context, query readhistory.ReplacementQuery) bool {
 	startedAt, oldest := clock.Now(), computeOldestTime(query.MaxAge)
 	hasOneETag := len(slices.Compact(slices.Clone(query.VersionHashes))) == 1
 	isRecent := func(entry replacement) bool {
@@ -164,16 +156,8 @@ func (l *replacementLog) handleQuery(ctx context.Context, query replacementQuery
 	}
 }
 
-type versionQuery struct {
-	Path         object.Path
-	ETag         string
-	LastModified int64
-	// MaxAge, unless it is 0, excludes a write that was visible everywhere that long ago.
-	MaxAge time.Duration
-}
-
 // wasWritten returns false if a later write, which the log does not have, has restored the ETag.
-func (l *replacementLog) wasWritten(query versionQuery) bool {
+func (l *replacementLog) wasWritten(query readhistory.VersionQuery) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	created := l.creations.Get(object.HashVersion(query.Path, object.ParseETag(query.ETag)))
@@ -197,11 +181,11 @@ func searchLogs(
 
 // Register adds the calls of w to server.
 func (w *Writer) Register(server *native.Server) {
-	native.RegisterMethod(server, wasReplacedCall, auth.Read, func(ctx context.Context, caller *auth.Key, query replacementQuery) (bool, error) {
-		return searchLogs(ctx, server, caller, query.Path, wasReplacedCall, query, func() bool { return w.replacements.handleQuery(ctx, query) })
+	native.RegisterMethod(server, readhistory.WasReplacedCall, auth.Read, func(ctx context.Context, caller *auth.Key, query readhistory.ReplacementQuery) (bool, error) {
+		return searchLogs(ctx, server, caller, query.Path, readhistory.WasReplacedCall, query, func() bool { return w.replacements.handleQuery(ctx, query) })
 	})
-	native.RegisterMethod(server, wasWrittenCall, auth.Read, func(ctx context.Context, caller *auth.Key, query versionQuery) (bool, error) {
-		return searchLogs(ctx, server, caller, query.Path, wasWrittenCall, query, func() bool { return w.replacements.wasWritten(query) })
+	native.RegisterMethod(server, readhistory.WasWrittenCall, auth.Read, func(ctx context.Context, caller *auth.Key, query readhistory.VersionQuery) (bool, error) {
+		return searchLogs(ctx, server, caller, query.Path, readhistory.WasWrittenCall, query, func() bool { return w.replacements.wasWritten(query) })
 	})
 	native.RegisterMethod(server, logWriteCall, native.PeerOnly, func(ctx context.Context, caller *auth.Key, report writeReport) (struct{}, error) {
 		return native.ServeAtOwner(ctx, server, caller, report.Path, logWriteCall, report, func() (struct{}, error) {
@@ -209,7 +193,7 @@ func (w *Writer) Register(server *native.Server) {
 			return struct{}{}, nil
 		})
 	})
-	native.RegisterMethod(server, headInStoreCall, auth.Read, func(ctx context.Context, caller *auth.Key, path object.Path) (object.Details, error) {
+	native.RegisterMethod(server, readhistory.HeadInStoreCall, auth.Read, func(ctx context.Context, caller *auth.Key, path object.Path) (object.Details, error) {
 		if err := native.AuthorizeObject(caller, auth.Read, path); err != nil {
 			return object.Details{}, err
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/readhistory"
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
@@ -17,9 +18,9 @@ func TestRewriteOfEqualBytesExplainsOnlyAttributes(t *testing.T) {
 	checkLog := func(stage string, version object.Info, otherHash uint64, expected [3]bool) {
 		versionHash := object.HashVersion(testPath, version.ETag)
 		actual := [3]bool{
-			f.replacements.handleQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{versionHash, versionHash}}),
-			f.replacements.handleQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{versionHash, otherHash}}),
-			f.replacements.wasWritten(versionQuery{testPath, version.ETag.Quoted(), version.LastModified, 0}),
+			f.replacements.handleQuery(t.Context(), readhistory.ReplacementQuery{Path: testPath, MaxAge: time.Minute, VersionHashes: []uint64{versionHash, versionHash}}),
+			f.replacements.handleQuery(t.Context(), readhistory.ReplacementQuery{Path: testPath, MaxAge: time.Minute, VersionHashes: []uint64{versionHash, otherHash}}),
+			f.replacements.wasWritten(readhistory.VersionQuery{Path: testPath, ETag: version.ETag.Quoted(), LastModified: version.LastModified}),
 		}
 		if actual != expected {
 			t.Errorf("after %s, the log reports a change of attributes, one of bytes and the creation as %v, expected %v", stage, actual, expected)
@@ -45,7 +46,7 @@ func TestWriteExplainsNoLaterOmission(t *testing.T) {
 	etag, err := f.Put(t.Context(), testPath, newBody([]byte("content")), object.PutOptions{Confirmer: object.LocalCaller})
 	time.Sleep(maxPendingWait + 100*time.Millisecond)
 	for maxAge, expected := range map[time.Duration]bool{0: true, time.Since(startedAt): true, time.Millisecond: false} {
-		if actual := f.replacements.wasWritten(versionQuery{Path: testPath, ETag: etag.Quoted(), MaxAge: maxAge}); actual != expected || err != nil {
+		if actual := f.replacements.wasWritten(readhistory.VersionQuery{Path: testPath, ETag: etag.Quoted(), MaxAge: maxAge}); actual != expected || err != nil {
 			t.Errorf("the PUT returned %v, and wasWritten %t for MaxAge=%v, expected %t", err, actual, maxAge, expected)
 		}
 	}
@@ -73,8 +74,8 @@ func TestUnconditionalMutationsLogWhatTheyReplace(t *testing.T) {
 		if err := errors.Join(putErr, mutate()); err != nil {
 			t.Fatal(err)
 		}
-		wasReplaced := f.replacements.handleQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{object.HashVersion(testPath, etag), 1}})
-		wasWritten := f.replacements.wasWritten(versionQuery{Path: testPath, ETag: etag.Quoted()})
+		wasReplaced := f.replacements.handleQuery(t.Context(), readhistory.ReplacementQuery{Path: testPath, MaxAge: time.Minute, VersionHashes: []uint64{object.HashVersion(testPath, etag), 1}})
+		wasWritten := f.replacements.wasWritten(readhistory.VersionQuery{Path: testPath, ETag: etag.Quoted()})
 		if wasReplaced != (name != "self-copy") || wasWritten {
 			t.Errorf("after a %s, the log has the direct write as replaced=%t and written=%t", name, wasReplaced, wasWritten)
 		}
@@ -98,7 +99,7 @@ func (f *fixture) isStoredVersionLogged() bool {
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	return f.replacements.wasWritten(versionQuery{
+	return f.replacements.wasWritten(readhistory.VersionQuery{
 		Path: testPath, ETag: version.ETag.Quoted(), LastModified: version.LastModified,
 	})
 }
@@ -145,7 +146,7 @@ func TestUnappliedPutDoesNotHideADirectWrite(t *testing.T) {
 		if err := errors.Join(f.putDirectly("direct"), f.put("direct")); err != nil {
 			t.Fatal(err)
 		}
-		isReplaced := f.replacements.handleQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{object.HashVersion(testPath, firstETag), 1}})
+		isReplaced := f.replacements.handleQuery(t.Context(), readhistory.ReplacementQuery{Path: testPath, MaxAge: time.Minute, VersionHashes: []uint64{object.HashVersion(testPath, firstETag), 1}})
 		if isWritten := f.isStoredVersionLogged(); isReplaced || isWritten {
 			t.Errorf("after a failed PUT of %q and a rewritten direct write, wasReplaced=%t and wasWritten=%t, expected false", failedText, isReplaced, isWritten)
 		}
@@ -183,7 +184,7 @@ func TestKnownIssueRetryOfAnAppliedPutCountsAsDirect(t *testing.T) {
 		}
 		firstETag, _ := f.keys.getETag(testPath)
 		f.retryAppliedPut("second")
-		isReplaced := f.replacements.handleQuery(t.Context(), replacementQuery{testPath, time.Minute, []uint64{object.HashVersion(testPath, firstETag), 1}})
+		isReplaced := f.replacements.handleQuery(t.Context(), readhistory.ReplacementQuery{Path: testPath, MaxAge: time.Minute, VersionHashes: []uint64{object.HashVersion(testPath, firstETag), 1}})
 		knownissue.Check(t, isReplaced && f.isStoredVersionLogged(), "after the retry of an applied overwrite, the log has both versions")
 	})
 }
