@@ -49,7 +49,7 @@ follows the record. A delete now asks only about the version that was read. One 
 and written again within 1 s before the read. That delete is now retained as `missed`, and not refused.
 
 **That the code would shrink.** The review expected 600 fewer lines. Without tests, the guard had 2,395 lines in the three interfaces and `writethrough/cluster.go`, and has 2,503.
-About 700 lines of duplicates and fallbacks went. The shared package has about as many: it keeps every refusal of the three that rested on a record, and adds the third verdict,
+The old files lost 736 lines, and the shared package has 844 with its glue: it keeps every refusal of the three that rested on a record, and adds the third verdict,
 the conversion of times between processes, and a documented interface.
 
 ## N9: refusals beside a lister
