@@ -29,7 +29,7 @@ descriptor that `/proc` shows. A search now has three results. Before, doubt cou
 | `restrictKilledOverwrites`, at six call sites | Gone. From `jobLostWriter` on, every upload of the open requires the base. |
 | The wait for INTERRUPT, `mayEmpty`, `wasChanged`, `tagError`, `tags.go` | Gone |
 
-**Lines.** The commit removed 726 lines of product code and added 1,129; about 350 of each are moves to `procfs.go` and `spool.go`. So the mount did not shrink. The design's "548 removed" assumed
+**Lines.** The commit removed 726 lines of product code and added 1,129; about 350 of each moved to `procfs.go` and `spool.go`, partly rewritten. So the mount did not shrink. The design's "548 removed" assumed
 that `/proc` goes entirely. What was gained is that the decisions are tested in 0.2 s: 31 transitions, 12 upload plans, and the rules over all 737,280 combinations of inputs.
 
 ## Where this departs from the design
@@ -41,8 +41,8 @@ that `/proc` goes entirely. What was gained is that the decisions are tested in 
 - **One flag became four ordered states.** With one, the termination of a process pool would make the parent's `close` conditional.
 - **The spool is copied at the first failure,** not after the refusal. That also covers a shutdown or a crash during the retries.
 - **A refused mapping often has no spool.** The mount downloads a file at its first change, which for a mapping is the write-back, when the base may be gone. My first test found no saved file for that
-  reason. The mount now keeps the changed pages in a sparse file. Downloading at the first page fault would cost every reader with `numpy.memmap(mode="r+")` the whole file. A download that fails
-  transiently is not repeated either, since `msync` sends the same WRITE and must not hang; its pages are saved too.
+  reason. The mount now keeps the changed pages in a sparse file. Downloading at the first page fault would cost every reader with `numpy.memmap(mode="r+")` the whole file. After an outage, the next
+  upload downloads the base again and applies those pages. The write-back itself cannot wait, since `msync` sends the same WRITE and must not hang.
 
 ## Failures 6 and 7
 

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
@@ -645,6 +646,24 @@ func testOutageAfterClose(f fixture) {
 	f.waitForRelease("f")
 	f.checkStored("f", "b")
 	f.checkEqual("the saved file after the upload", f.readFile(savedName), absent)
+
+	// The write-back itself needs the download of the file.
+	for _, kind := range []emulator.FaultKind{emulator.FaultError, emulator.FaultHoldRequest} {
+		key, suffix := string(kind), strings.Repeat("x", 2*os.Getpagesize())
+		f.put(key, []byte("a"+suffix))
+		f.closeInAgent(a, f.mapFile(a, key, 1), 0)
+		f.checkCall(a, systemCall{Operation: "increment", Length: 1}, 0)
+		clustertest.RunCommand(f, f.cluster, "evict", "s3://"+string(f.prefix))
+		f.addFault(kind, 0, "GetObject", "HeadObject")
+		if kind == emulator.FaultHoldRequest {
+			f.check(f.client.SyncPrefix(f.Context(), f.prefix))
+		}
+		f.checkCall(a, systemCall{Operation: "munmap"}, 0)
+		f.waitForSavedFile(key)
+		f.clearFaults()
+		f.waitForRelease(key)
+		f.checkStored(key, "b"+suffix)
+	}
 
 	a = f.changeAfterClose("at-shutdown")
 	f.addFault(emulator.FaultError, 0, "PutObject")

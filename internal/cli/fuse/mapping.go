@@ -22,6 +22,9 @@ type pageTracker struct {
 	snapshots *os.File
 	// unapplied is a sparse file with the pages whose write-back the spool could not take, or nil.
 	unapplied *os.File
+	// unappliedLengths has the length of each such write-back by its offset. It is nil unless the base and those are the
+	// whole content, and the download of the base can still succeed.
+	unappliedLengths map[int64]int
 }
 
 // listPages yields the offset of each page that overlaps a range.
@@ -97,7 +100,23 @@ func (t *pageTracker) keepUnapplied(spoolDirectory string, data []byte, offset i
 	if t.unapplied == nil {
 		t.unapplied, _ = createSpool(spoolDirectory)
 	}
-	_, _ = t.unapplied.WriteAt(data, offset) // The write-back reports its own error.
+	if _, err := t.unapplied.WriteAt(data, offset); err != nil {
+		t.unappliedLengths = nil
+	} else if t.unappliedLengths != nil {
+		t.unappliedLengths[offset] = max(t.unappliedLengths[offset], len(data))
+	}
+}
+
+// replayUnapplied writes the kept write-backs to spool, which has the base.
+func (t *pageTracker) replayUnapplied(spool *os.File) error {
+	for offset, length := range t.unappliedLengths {
+		if _, err := io.Copy(io.NewOffsetWriter(spool, offset), io.NewSectionReader(t.unapplied, offset, int64(length))); err != nil {
+			return err
+		}
+	}
+	_ = t.unapplied.Close()
+	t.unapplied, t.unappliedLengths = nil, nil
+	return nil
 }
 
 // mergePage makes data the snapshot, and then replaces its unchanged bytes with those of spool.

@@ -62,7 +62,7 @@ func (f *fileSystem) storeAfterCloseLocked(h *handle) (shouldRetry bool) {
 	if h.state.change != changeNone && h.state.phase == phasePending {
 		if err := f.storeLocked(s, causeRelease); s.isDirty.Load() {
 			f.saveContentLocked(h, err)
-			if isTransient(err) && s.spoolError == nil {
+			if hasGap := s.spoolError != nil && s.pages.unappliedLengths == nil; isOutage(err) && !hasGap {
 				return true
 			}
 			f.Logger.Error("gave up the upload after the last close", "path", s.owner.path, "saved_file", h.savedName, "error", err)

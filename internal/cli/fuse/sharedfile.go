@@ -174,6 +174,7 @@ func (s *sharedFile) markChanged(h *handle, lockOwner uint64) {
 		p.outdatedFiles = slices.DeleteFunc(p.outdatedFiles, func(other *sharedFile) bool { return other == s })
 	}
 	s.markDirty()
+	s.pages.unappliedLengths = nil // While it is set, every other change fails, and leaves a gap.
 	h.state = h.state.recordChange(h.getChangeKind(), lockOwner)
 }
 

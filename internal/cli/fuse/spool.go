@@ -40,6 +40,26 @@ func (f *fileSystem) loadSpoolLocked(s *sharedFile, maxSize int64) error {
 	return nil
 }
 
+// repairSpoolLocked repeats a download that an outage has failed during the write-back of a mapping, which may have had no
+// caller to tell.
+func (f *fileSystem) repairSpoolLocked(s *sharedFile) {
+	if s.pages.unappliedLengths == nil {
+		return
+	}
+	spool, err := createSpool(f.SpoolDirectory)
+	if err == nil {
+		err = f.downloadBaseLocked(s, spool, s.base.Size)
+	}
+	if err == nil {
+		err = s.pages.replayUnapplied(spool)
+	}
+	if s.spoolError = err; err == nil {
+		s.spool = spool
+	} else {
+		_ = spool.Close()
+	}
+}
+
 func (f *fileSystem) downloadBaseLocked(s *sharedFile, spool *os.File, maxSize int64) error {
 	if s.owner.path == "" {
 		return syscall.ESTALE
@@ -105,10 +125,13 @@ func (f *fileSystem) readShared(h *handle, buffer []byte, offset int64, isDirect
 		s.pages.recordFill(offset, len(buffer))
 	}
 	buffer = buffer[:max(0, min(int64(len(buffer)), s.size.Load()-offset))]
+	f.repairSpoolLocked(s)
 	var err error
 	switch {
 	case h.isOverwritten:
 		err = syscall.ESTALE
+	case s.pages.unappliedLengths != nil: // A page of the base would undo the kept changes at its next write-back.
+		err = s.spoolError
 	case len(buffer) == 0:
 	case s.spool != nil:
 		_, err = s.spool.ReadAt(buffer, offset)

@@ -36,6 +36,9 @@ func isTransient(err error) bool {
 		errors.Is(err, object.ErrThrottled) || errors.Is(err, object.ErrConflict)
 }
 
+// isOutage is isTransient, or the end of Config.Timeout.
+func isOutage(err error) bool { return isTransient(err) || errors.Is(err, context.DeadlineExceeded) }
+
 // retryUnapplied repeats a mutation after each transient failure that proves it was not applied.
 func retryUnapplied[Result any](send func() (Result, error)) (Result, error) {
 	result, err := send()
@@ -63,6 +66,7 @@ func (f *fileSystem) storeLocked(s *sharedFile, cause uploadCause) error {
 // tryStoreLocked is storeLocked, but returns errBaseReplaced instead of planning the upload again. That happens at most
 // once for the same content.
 func (f *fileSystem) tryStoreLocked(s *sharedFile, cause uploadCause) error {
+	f.repairSpoolLocked(s)
 	switch {
 	case s.spoolError != nil:
 		return s.spoolError

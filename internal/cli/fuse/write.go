@@ -25,6 +25,7 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (
 	if isAppend {
 		offset, s.hasAppend = s.size.Load(), true
 	}
+	hadSpoolError := s.spoolError != nil
 	err := f.changeLocked(s, math.MaxInt64, func() (err error) {
 		if isMapped {
 			err = s.pages.writeBack(s.spool, data, offset)
@@ -37,6 +38,9 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (
 		return err
 	})
 	if isMapped && err != nil {
+		if !hadSpoolError && s.spool == nil && isOutage(err) {
+			s.pages.unappliedLengths = map[int64]int{}
+		}
 		s.pages.keepUnapplied(f.SpoolDirectory, data, offset)
 	}
 	if isMapped {
