@@ -179,6 +179,14 @@ def test_copy_is_reused(client, cache, directory, root, read_file):
     assert read_file(cache, root + "/a") == b"a"
 
 
+def test_reads_that_need_the_size_of_a_copy(client, cache, directory, root):
+    """zarr reads the index of a shard with a negative offset."""
+    client.write(directory + "/shard", b"chunk,index")
+    assert cache.cat_file(root + "/shard", -5) == b"index"
+    assert cache.cat_ranges([root + "/shard"], [0], [-6]) == [b"chunk"]
+    assert cache.read_block(root + "/shard", 1, 2) == b"hu"
+
+
 def test_open_local_returns_a_complete_copy(client, directory, tmp_path):
     client.write(directory + "/a", b"a")
     name = fsspec.open_local(f"simplecache::ringcache://{directory}/a", simplecache={"cache_storage": str(tmp_path)})

@@ -43,6 +43,7 @@ def test_random_calls_equal_those_on_a_local_file(client, file_system, path, tmp
     generator = random.Random(seed)
     (local_path := tmp_path / "file").write_bytes(b"complete")
     with file_system.open(path, mode) as file, open(local_path, mode, buffering=0) as local_file:
+        has_sought = False
         for _ in range(200):
             size = generator.randrange(40)
             name, *arguments = generator.choice(
@@ -55,9 +56,33 @@ def test_random_calls_equal_those_on_a_local_file(client, file_system, path, tmp
                     ("tell",),
                 ]
             )
+            if "a" in mode and name == "write" and has_sought:  # Such a write is refused, except at the end.
+                assert file.seek(0, io.SEEK_END) == local_file.seek(0, io.SEEK_END)
+            if name in ("seek", "write", "truncate") or (name != "tell" and file.readable()):
+                has_sought = name == "seek"
             assert call_method(file, name, arguments) == call_method(local_file, name, arguments), (name, arguments)
         assert client.read(path) == b"complete"
     assert client.read(path) == local_path.read_bytes()
+
+
+@pytest.mark.parametrize("mode", ["ab", "a+b", "a", "a+"])
+def test_write_at_a_chosen_offset_is_refused_in_append_mode(client, file_system, path, mode):
+    file = file_system.open(path, mode)
+    file.seek(2)
+    with pytest.raises(OSError, match=r"mode 'r\+b'"), file:
+        file.write(b"header" if "b" in mode else "header")
+    assert client.read(path) == b"complete"
+
+
+@pytest.mark.filterwarnings("ignore:zip and tar do not support mode 'a'")
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_pandas_append_does_not_damage_a_zip_archive(client, path):
+    frame = pandas.DataFrame({"value": [1]})
+    frame.to_csv(f"ringcache://{path}.zip")
+    archive = client.read(path + ".zip")
+    with pytest.raises((OSError, ValueError)):
+        frame.to_csv(f"ringcache://{path}.zip", mode="a")
+    assert client.read(path + ".zip") == archive
 
 
 @pytest.mark.parametrize(

@@ -22,6 +22,14 @@ def write_text(file, mode, text):
     file.write(text.encode() if "b" in mode else text)
 
 
+@pytest.mark.parametrize("encoding", ["utf-16", "UTF32", "utf-8-sig", "utf-16-be"])
+def test_text_has_one_byte_order_mark(client, file_system, directory, encoding):
+    for mode, expected in (("w", "Ä"), ("a", "ÄÄ"), ("w+", "Ä")):
+        with file_system.open(directory + "/file", mode, encoding=encoding) as file:
+            file.write("Ä")
+        assert client.read(directory + "/file") == expected.encode(encoding)
+
+
 @pytest.mark.parametrize(("mode", "compression"), WRAPPINGS)
 def test_with_block_reports_the_outcome(cluster, open_file, directory, mode, compression):
     path = f"{directory}/file"

@@ -62,4 +62,5 @@ def open_cached_copy(cache: Any, path: str) -> Any:
         cached_name = _create_copy(cache, path)
     file: Any = open(cached_name, "rb")  # noqa: SIM115
     file.original = path  # TarFileSystem infers the compression from it.
+    file.size = os.fstat(file.fileno()).st_size  # `read_block`, and `cat_file` with a negative offset, need it.
     return file

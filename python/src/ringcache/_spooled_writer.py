@@ -65,6 +65,8 @@ class SpooledWriter(AtomicWriter[_Spool]):
     Modes `a` and `r+` start from the store's version, replace only that one, and keep its metadata.
     """
 
+    _is_after_seek = False
+
     def __init__(self, client: "Client", path: str, mode: str, *, autocommit: bool) -> None:
         self.mode, self._client, spool = mode, client, _Spool()
         try:
@@ -102,7 +104,7 @@ class SpooledWriter(AtomicWriter[_Spool]):
             origin = {io.SEEK_SET: 0, io.SEEK_CUR: self._offset, io.SEEK_END: self._get_spool().size}.get(whence)
             if origin is None or origin + offset < 0:
                 raise OSError(errno.EINVAL, f"offset {offset} with whence {whence} is not a position", self.path)
-            self._offset = origin + offset
+            self._offset, self._is_after_seek = origin + offset, True
             return self._offset
 
     def _read_at_offset(self, size: int | None) -> bytes:
@@ -114,7 +116,7 @@ class SpooledWriter(AtomicWriter[_Spool]):
     def read(self, size: int | None = -1) -> bytes:
         with self._lock:
             data = self._read_at_offset(size)
-            self._offset += len(data)
+            self._offset, self._is_after_seek = self._offset + len(data), False
             return data
 
     read1 = read
@@ -129,11 +131,16 @@ class SpooledWriter(AtomicWriter[_Spool]):
             self._check_open()
             new_size, self._is_changed = self._offset if size is None else size, True
             self._run_call(lambda spool: spool.truncate(new_size))
+            self._is_after_seek = False
             return new_size
 
     def _write_bytes(self, session: _Spool, view: memoryview) -> None:
         if "a" in self.mode:
-            self._offset = session.size
+            # A local file would append these bytes, which damages formats that rewrite a header, such as zip.
+            if self._is_after_seek and self._offset != session.size:
+                message = f"mode {self.mode!r} cannot write at offset {self._offset}: open the file in mode 'r+b'"
+                raise OSError(errno.EINVAL, message, self.path)
+            self._offset, self._is_after_seek = session.size, False
         self._is_changed |= bool(view)
         session.write_at(self._offset, view)
 

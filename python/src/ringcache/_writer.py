@@ -1,5 +1,6 @@
 """File objects for writing one object. They store it only in a call that returns the result, never in cleanup."""
 
+import codecs
 import contextlib
 import io
 import itertools
@@ -381,6 +382,9 @@ class TextWriter(_WriterLayer, io.TextIOWrapper):
     def __init__(self, buffer: AtomicWriter[Any] | CompressedWriter, **options: Any) -> None:
         self._writer = get_atomic_writer(buffer)
         super().__init__(buffer, **options)  # type: ignore[arg-type]
+        # The base class omits the byte order mark of these encodings from a file that cannot seek.
+        if codecs.lookup(self.encoding).name in ("utf-16", "utf-32") and self._writer.mode == "wb":
+            buffer.write("".encode(self.encoding))
 
     def _drain_buffers(self) -> None:
         if not self.closed:
