@@ -16,7 +16,7 @@ import (
 
 const (
 	probeAttemptCount = 8
-	// probeCleanupTimeout is how long the deletion of its objects can outlast a canceled probe.
+	// probeCleanupTimeout is how long the deletion of its objects can outlast a canceled probe, or a check that the store failed.
 	probeCleanupTimeout = 5 * time.Second
 	// mismatchedETag is the ETag of no probe object.
 	mismatchedETag = `"00000000000000000000000000000000"`
@@ -132,8 +132,9 @@ func runCheck(ctx context.Context, backend object.Backend, controlPrefix object.
 	for attemptIndex := 0; ; attemptIndex++ {
 		p := &prober{ctx: ctx, backend: probeBackend{Backend: backend}, prefix: controlPrefix + object.Path("probe/"+rand.Text()+"/")}
 		err := check(p)
-		p.deleteObjects()
-		if !isTransient(err) || attemptIndex == probeAttemptCount-1 || WaitBeforeRetry(ctx, attemptIndex+2) != nil {
+		isExhausted := errors.Is(err, errPersistentThrottling)
+		p.deleteObjects(isExhausted || errors.Is(err, object.ErrUnavailable) || errors.Is(err, object.ErrInternal))
+		if !isTransient(err) || isExhausted || attemptIndex == probeAttemptCount-1 || WaitBeforeRetry(ctx, attemptIndex+2) != nil {
 			return err
 		}
 	}
@@ -151,17 +152,21 @@ type prober struct {
 	written []object.Path
 }
 
-func (p *prober) deleteObjects() {
+func (p *prober) deleteObjects(hasStoreFailed bool) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(p.ctx))
 	defer cancel()
 	defer context.AfterFunc(p.ctx, func() { time.AfterFunc(probeCleanupTimeout, cancel) })()
+	if hasStoreFailed {
+		defer time.AfterFunc(probeCleanupTimeout, cancel).Stop()
+	}
 	var group errgroup.Group
 	slices.Sort(p.written)
 	for _, path := range slices.Compact(p.written) {
 		group.Go(func() error {
 			for attemptIndex := 0; ; attemptIndex++ { // No later write uses the path, so a late attempt is harmless.
 				err := p.backend.Delete(ctx, path, object.MutationOptions{})
-				if !isTransient(err) || attemptIndex == probeAttemptCount-1 || WaitBeforeRetry(ctx, attemptIndex) != nil {
+				canRetry := isTransient(err) && !errors.Is(err, errPersistentThrottling) && attemptIndex < probeAttemptCount-1
+				if !canRetry || WaitBeforeRetry(ctx, attemptIndex) != nil {
 					return err
 				}
 			}

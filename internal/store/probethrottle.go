@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/loxbridge/ringcache/internal/object"
@@ -11,6 +12,10 @@ import (
 
 // maxThrottledProbeAttempts gives a request of the probe about 45 s.
 const maxThrottledProbeAttempts = 64
+
+// errPersistentThrottling accompanies the error of a request that has used those attempts. Nothing repeats it, so the probe ends
+// and the worker logs the cause.
+var errPersistentThrottling = errors.New("every attempt was throttled")
 
 // probeBackend repeats a mutation that the store has throttled, and so has not applied. The client repeats reads itself.
 //
@@ -25,8 +30,11 @@ type probeBackend struct {
 func repeatThrottled[T any](ctx context.Context, b probeBackend, send func() (T, error)) (T, error) {
 	for attemptIndex := 0; ; attemptIndex++ {
 		result, err := send()
-		if !errors.Is(err, object.ErrThrottled) || attemptIndex == maxThrottledProbeAttempts-1 {
+		if !errors.Is(err, object.ErrThrottled) || errors.Is(err, errPersistentThrottling) {
 			return result, err
+		}
+		if attemptIndex == maxThrottledProbeAttempts-1 {
+			return result, fmt.Errorf("%w: %w", errPersistentThrottling, err)
 		}
 		if b.onThrottle != nil {
 			b.onThrottle()
