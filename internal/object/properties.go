@@ -112,8 +112,10 @@ const (
 	PropertyTags PropertySet = 1 << iota
 	PropertyStorageClass
 	PropertyEncryption
+	// PropertyLock refuses the write if the default retention of its bucket is less strict than the source's Object Lock.
+	PropertyLock
 
-	AllProperties = PropertyTags | PropertyStorageClass | PropertyEncryption
+	AllProperties = PropertyTags | PropertyStorageClass | PropertyEncryption | PropertyLock
 )
 
 // Inheritance makes a worker read properties from an object in the store, and send them with a write. The zero value

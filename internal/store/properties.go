@@ -6,11 +6,14 @@ import (
 	"encoding/xml"
 	"errors"
 	"io"
+	"log/slog"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"golang.org/x/time/rate"
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -50,8 +53,11 @@ func explainDenial(err error, permission string, path object.Path) error {
 	return err
 }
 
+var deniedAnnotationsLog = rate.Sometimes{Interval: time.Hour}
+
 // checkUnannotated fails if path has annotations, which only S3's CopyObject keeps. A store without annotations rejects the
-// request or takes it for a GET of the object.
+// request or takes it for a GET of the object. A denial passes too: otherwise no append, and no delete of a large object, would
+// work without a permission that is of use only where objects have annotations.
 func (c *Client) checkUnannotated(ctx context.Context, path object.Path) error {
 	var document struct {
 		AnnotationCount int
@@ -76,25 +82,35 @@ func (c *Client) checkUnannotated(ctx context.Context, path object.Path) error {
 		return xml.NewDecoder(body).Decode(&document)
 	})
 	switch {
-	case isTransient(err), errors.Is(err, object.ErrAccessDenied):
-		return explainDenial(err, "s3:ListObjectAnnotations", path)
+	case isTransient(err):
+		return err
+	case errors.Is(err, object.ErrAccessDenied):
+		deniedAnnotationsLog.Do(func() {
+			slog.Warn("an upload loses any annotations of its source; grant the workers s3:ListObjectAnnotations to refuse it instead",
+				"source", path, "error", err)
+		})
 	case document.AnnotationCount > 0, len(document.Annotations.Entries) > 0:
 		return object.ErrNotImplemented.Withf("s3://%s has annotations, which an upload in its place would lose", path)
 	}
 	return nil
 }
 
-// readSource returns the attributes and the tags that inheritance selects, or the error of its condition.
-func (c *Client) readSource(ctx context.Context, inheritance object.Inheritance) (_ object.Attributes, tags []object.Tag, _ error) {
+// readSource returns the attributes and the tags that inheritance selects for a write to bucket, or the error of its condition.
+func (c *Client) readSource(
+	ctx context.Context, inheritance object.Inheritance, bucket string,
+) (_ object.Attributes, tags []object.Tag, _ error) {
 	var requests sync.WaitGroup
 	var tagErr, annotationErr error
 	if inheritance.Properties&object.PropertyTags != 0 {
 		requests.Go(func() { tags, tagErr = c.ListTags(ctx, inheritance.Path) })
 		requests.Go(func() { annotationErr = c.checkUnannotated(ctx, inheritance.Path) })
 	}
-	info, err := c.Head(ctx, inheritance.Path)
+	info, header, _, err := c.sendHead(ctx, inheritance.Path)
 	if err == nil && !object.MatchETag(inheritance.IfMatch, info.ETag) {
 		err = object.ErrPreconditionFailed
+	}
+	if err == nil && inheritance.Properties&object.PropertyLock != 0 {
+		err = c.checkLockIsKept(ctx, inheritance.Path, header, bucket)
 	}
 	requests.Wait()
 	return info.Attributes, tags, cmp.Or(err, tagErr, annotationErr)
@@ -106,6 +122,8 @@ func (c *Client) resolveProperties(ctx context.Context, path object.Path, option
 	inheritance := options.Inheritance
 	if options.KeepsMetadata {
 		inheritance = object.Inheritance{Path: path, IfMatch: options.Conditions.IfMatch, Properties: object.AllProperties}
+		// A lock protects one version, which stays under path. A mount would report the refusal at a close, which shells ignore.
+		inheritance.Properties &^= object.PropertyLock
 	}
 	err := cmp.Or(c.validatePath(path), validateAttributes(options.Attributes), options.Properties.Validate())
 	if err != nil || inheritance.Properties == 0 {
@@ -114,7 +132,7 @@ func (c *Client) resolveProperties(ctx context.Context, path object.Path, option
 	if err := c.validatePath(inheritance.Path); err != nil {
 		return "", err
 	}
-	attributes, tags, err := c.readSource(ctx, inheritance)
+	attributes, tags, err := c.readSource(ctx, inheritance, path.Bucket())
 	// The caller would take these errors for those of its conditions on path.
 	if !options.KeepsMetadata && (errors.Is(err, object.ErrNotFound) || errors.Is(err, object.ErrPreconditionFailed)) {
 		return "", object.ErrSourceChanged

@@ -52,7 +52,7 @@ func TestUploadThatWouldLoseAnnotationsIsRefused(t *testing.T) {
 		expected error
 	}{
 		"annotations":  {func(w http.ResponseWriter) { fmt.Fprint(w, annotated) }, object.ErrNotImplemented},
-		"denial":       {func(w http.ResponseWriter) { sendError(w, http.StatusForbidden, "AccessDenied") }, object.ErrAccessDenied},
+		"denial":       {func(w http.ResponseWriter) { sendError(w, http.StatusForbidden, "AccessDenied") }, nil},
 		"cut response": {func(w http.ResponseWriter) { fmt.Fprint(w, annotated[:20]) }, object.ErrUnavailable},
 		"none":         {func(w http.ResponseWriter) { fmt.Fprint(w, "<Result><Annotations/></Result>") }, nil},
 		"no support":   {func(w http.ResponseWriter) { sendError(w, http.StatusNotImplemented, "NotImplemented") }, nil},

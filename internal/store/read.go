@@ -35,30 +35,33 @@ func (c *Client) Head(ctx context.Context, path object.Path) (object.Info, error
 
 // ObserveHead is Head with the timing of the response.
 func (c *Client) ObserveHead(ctx context.Context, path object.Path) (object.Info, Timing, error) {
-	details, startedAt, err := c.sendHead(ctx, path)
+	details, _, startedAt, err := c.sendHead(ctx, path)
 	return details.Info, Timing{StartedAt: startedAt, Date: details.Date}, err
 }
 
 // Inspect is Head with the version ID and the store's time.
 func (c *Client) Inspect(ctx context.Context, path object.Path) (object.Details, error) {
-	details, _, err := c.sendHead(ctx, path)
+	details, _, _, err := c.sendHead(ctx, path)
 	return details, err
 }
 
-func (c *Client) sendHead(ctx context.Context, path object.Path) (details object.Details, startedAt clock.Time, err error) {
+func (c *Client) sendHead(
+	ctx context.Context, path object.Path,
+) (details object.Details, header http.Header, startedAt clock.Time, err error) {
 	if err := c.validatePath(path); err != nil {
-		return details, 0, err
+		return details, nil, 0, err
 	}
 	startedAt, err = c.sendRead(ctx, operationHead, path, func(current *attempt) error {
 		response, err := c.direct.send(current.ctx, path, newRequest(http.MethodHead, object.WriteConditions{}))
 		if err != nil {
 			return err
 		}
-		details.Date, details.VersionID = parseDate(response.Header), response.Header.Get("X-Amz-Version-Id")
-		details.Info, err = parseInfo(response.Header, response.ContentLength)
+		header = response.Header
+		details.Date, details.VersionID = parseDate(header), header.Get("X-Amz-Version-Id")
+		details.Info, err = parseInfo(header, response.ContentLength)
 		return markInvalid(err)
 	})
-	return details, startedAt, err
+	return details, header, startedAt, err
 }
 
 // Get implements object.Reader.

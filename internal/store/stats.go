@@ -31,19 +31,21 @@ const (
 	operationListTags
 	operationListAnnotations
 	operationGetVersioning
+	operationGetLockConfiguration
 )
 
 var operationNames = [...]string{
 	"HeadObject", "GetObject", "ListObjectsV2", "PutObject", "CopyObject", "DeleteObject", "CreateMultipartUpload",
 	"UploadPart", "UploadPartCopy", "CompleteMultipartUpload", "AbortMultipartUpload", "ListMultipartUploads",
 	"ListParts", "ListBuckets", "HeadBucket", "CreateBucket", "DeleteBucket", "GetObjectTagging",
-	"ListObjectAnnotations", "GetBucketVersioning",
+	"ListObjectAnnotations", "GetBucketVersioning", "GetObjectLockConfiguration",
 }
 
 // getKind returns the kind of the operation, if its body is small. Operations of unpredictable duration are transfers.
 func (op operation) getKind() scheduler.Kind {
 	switch op {
-	case operationHead, operationHeadBucket, operationListTags, operationListAnnotations, operationGetVersioning:
+	case operationHead, operationHeadBucket, operationListTags, operationListAnnotations, operationGetVersioning,
+		operationGetLockConfiguration:
 		return scheduler.KindHead
 	case operationGet:
 		return scheduler.KindGet

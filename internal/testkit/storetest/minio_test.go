@@ -284,6 +284,8 @@ func TestClusterOnMinIO(t *testing.T) {
 		}
 	})
 	t.Run("PropertiesAreKept", func(t *testing.T) { checkPropertiesAreKept(t, cluster, testProperties) })
+	t.Run("MoveKeepsObjectLockOrIsRefused", func(t *testing.T) { checkMoveKeepsLock(t, cluster, external.Endpoint) })
+	t.Run("KnownIssueChecksumIsStored", func(t *testing.T) { checkChecksumIsStored(t, cluster, external.Endpoint) })
 	t.Run("VersionsNeedAnUnversionedBucket", func(t *testing.T) {
 		checkNullVersion(t, cluster, func() {
 			_, err := newSDKClient(cluster, external.Endpoint).PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
