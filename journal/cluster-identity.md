@@ -78,3 +78,8 @@ name it, so the ring took the late read for a restore and started again. Formats
 
 **A wrong guess:** that old clients survive a mistaken rolling update. Those of `e32fee3` do. A running client of `64f86ac` that meets the new protocol at an address of its ring fails with the
 version error and asks for no new ring, so the test restarts those.
+
+## Earlier reproductions
+
+Of the 26 scripts of the areas `restore` and `operator`, the 23 that hold on `e32fee3` still hold, and none meets a new refusal. Two stop at the same intended refusals as before,
+and the one that needs a build of `39ab335` was not run.

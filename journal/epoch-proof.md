@@ -59,3 +59,5 @@ The last part of the old isolation rule stays: an unproven worker with a put in 
 ## Checks
 
 13 mutations, each caught by a script. The random faults have no restore, because the lease invariant ranks epochs by number. So the sweeps show that the rule costs no progress, and the scripts that it is safe.
+Two sweeps of 20,000 seeds had no failure, and all 67 membership mutations are caught. A throwaway variant of the scripts, with 3,000 random ring sizes, absences, restarts and repair times,
+served no old version. The fault suite passes on real processes; it has no restore.
