@@ -69,6 +69,7 @@ func TestProbeOfAFailingStoreEnds(t *testing.T) {
 	}{
 		"throttled check":    {failingStore{err: object.ErrThrottled}, runPutCheck, 70 * time.Second},
 		"throttled trailers": {failingStore{err: object.ErrThrottled}, probeTrailers, 70 * time.Second},
+		"slow throttling":    {failingStore{err: object.ErrThrottled, latency: 5 * time.Second}, runPutCheck, 70 * time.Second},
 		"unanswered check":   {failingStore{err: object.ErrInternal, latency: mutationTimeout}, runPutCheck, 5 * time.Minute},
 	} {
 		synctest.Test(t, func(t *testing.T) {

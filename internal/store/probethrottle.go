@@ -6,15 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// maxThrottledProbeAttempts gives a request of the probe about 45 s.
-const maxThrottledProbeAttempts = 64
+// probeThrottlingTimeout is how long a request of the probe is repeated. It is no count, because one attempt of the PUT in
+// tryReadDuringPut can take secondConnectionTimeout.
+const probeThrottlingTimeout = 45 * time.Second
 
-// errPersistentThrottling accompanies the error of a request that has used those attempts. Nothing repeats it, so the probe ends
-// and the worker logs the cause.
+// errPersistentThrottling accompanies the error of a request that has reached that timeout. Nothing repeats it, so the probe
+// ends and the worker logs the cause.
 var errPersistentThrottling = errors.New("every attempt was throttled")
 
 // probeBackend repeats a mutation that the store has throttled, and so has not applied. The client repeats reads itself.
@@ -28,12 +30,13 @@ type probeBackend struct {
 }
 
 func repeatThrottled[T any](ctx context.Context, b probeBackend, send func() (T, error)) (T, error) {
+	deadline := time.Now().Add(probeThrottlingTimeout)
 	for attemptIndex := 0; ; attemptIndex++ {
 		result, err := send()
 		if !errors.Is(err, object.ErrThrottled) || errors.Is(err, errPersistentThrottling) {
 			return result, err
 		}
-		if attemptIndex == maxThrottledProbeAttempts-1 {
+		if time.Now().After(deadline) {
 			return result, fmt.Errorf("%w: %w", errPersistentThrottling, err)
 		}
 		if b.onThrottle != nil {
