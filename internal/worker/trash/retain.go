@@ -1,6 +1,7 @@
 package trash
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -18,14 +19,22 @@ const (
 	defaultMaxWait = 20 * time.Second
 	// maxReuseAge is how long after its end a copy still serves a repeated request.
 	maxReuseAge = 10 * time.Minute
-	// recentCopyCount is the least number of paths whose latest copy is remembered.
+	// recentCopyCount is the least number of ended copies that are remembered.
 	recentCopyCount = 4096
 )
 
 // ErrCopyFailed means that the store has refused a copy, and would refuse it again. The mutation was not sent.
 var ErrCopyFailed = &object.Error{Code: "TrashCopyFailed", Status: http.StatusForbidden, Message: "the version cannot be copied to the trash"}
 
-// copyTask is a copy that is in progress or has succeeded.
+// copyKey is equal for the requests that one copy can serve.
+type copyKey struct {
+	path        object.Path
+	version     object.Info
+	reason      string
+	isRedundant bool
+}
+
+// copyTask is a copy that is in progress or has ended.
 type copyTask struct {
 	writethrough.RetainRequest
 	name     object.Path
@@ -70,10 +79,11 @@ func (t *Trash) Retain(ctx context.Context, request writethrough.RetainRequest) 
 }
 
 func (t *Trash) findOrStartCopy(ctx context.Context, request writethrough.RetainRequest) (*copyTask, error) {
+	key := copyKey{request.Path, request.Version.Info, request.Reason, request.IsRedundant}
 	t.mutex.Lock()
-	latest := t.copies.Get(request.Path)
+	latest := t.getLatestCopyLocked(key)
 	t.mutex.Unlock()
-	if t.canReuse(ctx, latest, request) {
+	if latest != nil && t.canReuse(ctx, latest) {
 		return latest, nil
 	}
 	location := t.listLocations(request.Path.Bucket())[0]
@@ -90,30 +100,31 @@ func (t *Trash) findOrStartCopy(ctx context.Context, request writethrough.Retain
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if current := t.copies.Get(request.Path); current != latest && current.isCopyFor(request) {
+	if current := t.getLatestCopyLocked(key); current != nil && current != latest {
 		return current, nil
 	}
 	if t.ctx.Err() != nil {
 		return nil, object.ErrUnavailable.Withf("the worker is stopping")
 	}
-	t.copies.Set(request.Path, task)
+	t.runningCopies[key] = task
 	t.tasks.Go(func() {
 		defer close(task.done)
 		task.err, task.endedAt = t.runCopy(t.ctx, task, id), clock.Now()
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		delete(t.runningCopies, key)
+		t.endedCopies.Set(key, task)
 	})
 	return task, nil
 }
 
-// isCopyFor accepts a nil c.
-func (c *copyTask) isCopyFor(request writethrough.RetainRequest) bool {
-	return c != nil && c.Version.Info == request.Version.Info && c.Reason == request.Reason && c.IsRedundant == request.IsRedundant
+// getLatestCopyLocked returns nil if no copy is remembered for key.
+func (t *Trash) getLatestCopyLocked(key copyKey) *copyTask {
+	return cmp.Or(t.runningCopies[key], t.endedCopies.Get(key))
 }
 
 // canReuse checks that a finished copy has been neither purged nor expired, and has most of its retention left.
-func (t *Trash) canReuse(ctx context.Context, task *copyTask, request writethrough.RetainRequest) bool {
-	if !task.isCopyFor(request) {
-		return false
-	}
+func (t *Trash) canReuse(ctx context.Context, task *copyTask) bool {
 	if !task.hasEnded() {
 		return true
 	}

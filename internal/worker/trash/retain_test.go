@@ -12,8 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/system/recentmap"
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
@@ -296,7 +298,7 @@ func TestSlowCopyOutlivesItsRequests(t *testing.T) {
 	}
 	f.expectError(f.delete(testPath, object.RetainDefault), object.ErrTrashCopyPending, "repeat")
 	release()
-	<-f.copies.Get(testPath).done
+	f.tasks.Wait()
 	if f.readStored(testPath) != "a" {
 		t.Fatal("a delete was applied after its client had gone")
 	}
@@ -306,6 +308,45 @@ func TestSlowCopyOutlivesItsRequests(t *testing.T) {
 		t.Errorf("the store has %q after %d copies, expected nothing after 1", f.readStored(testPath), count)
 	}
 	f.expectCopies("deleted:a")
+}
+
+// Each repetition of a request must find its copy, or no copy that takes longer than maxWait would ever serve one.
+func TestSlowCopyIsNotRestarted(t *testing.T) {
+	for name, test := range map[string]struct {
+		// interfere runs between the repetitions of a delete.
+		interfere     func(f *fixture)
+		expectedCount int
+	}{
+		"by an overwrite of its path": {func(f *fixture) {
+			f.expectError(f.put(testPath, "new", object.RetainDefault), object.ErrTrashCopyPending, "repeat")
+		}, 2},
+		"by the copies of other paths": {func(f *fixture) {
+			f.maxWait = defaultMaxWait
+			for _, key := range []object.Path{"a", "b", "c"} {
+				f.putAndDelete(testBucket+key, "a")
+			}
+		}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.endedCopies = recentmap.New[copyKey, *copyTask](1)
+			f.putDirectly(testPath, "a")
+			f.checkLocation(t.Context(), testControl)
+			hold := inTrash(emulator.FaultHoldRequest, "CopyObject", 0)
+			hold.Prefix, _ = getShard(testControl, native.GetTrashShard(testPath)).getDirectory(testPath)
+			_, release := f.addFault(hold)
+			for range 3 {
+				f.maxWait = 200 * time.Millisecond
+				f.expectError(f.delete(testPath, object.RetainDefault), object.ErrTrashCopyPending, "repeat")
+				test.interfere(f)
+			}
+			release()
+			f.tasks.Wait()
+			if entries := f.list(testPath); len(entries) != test.expectedCount {
+				t.Errorf("the trash has %+v, expected %d copies", entries, test.expectedCount)
+			}
+		})
+	}
 }
 
 func TestPurgedCopyIsNotReused(t *testing.T) {
@@ -337,7 +378,7 @@ func TestCopyAndRestoreKeepMetadataTagsAndKey(t *testing.T) {
 			_, err := f.config.Store.Put(ctx, testPath, newBody(content), object.PutOptions{Attributes: attributes, Properties: source})
 			f.check(errors.Join(err, f.delete(testPath, object.RetainDefault)))
 			f.check(f.restoreTo(administrator, f.list(testPath)[0], testPath, object.ETag{}))
-			for _, path := range []object.Path{f.copies.Get(testPath).name, testPath} {
+			for _, path := range []object.Path{object.NewPath(testControl.Bucket(), f.listStoredNames(testControl)[0]), testPath} {
 				info, headErr := f.config.Store.Head(ctx, path)
 				tags, err := f.config.Store.ListTags(ctx, path)
 				f.check(errors.Join(headErr, err))

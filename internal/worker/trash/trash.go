@@ -74,8 +74,9 @@ type trashState struct {
 	tasks  sync.WaitGroup
 
 	mutex sync.Mutex
-	// copies has the latest copy of each path whose mutation can still be repeated.
-	copies *recentmap.Map[object.Path, *copyTask]
+	// A copy stays in runningCopies until its end: a request that did not find it would start another, at each repetition.
+	runningCopies map[copyKey]*copyTask
+	endedCopies   *recentmap.Map[copyKey, *copyTask]
 }
 
 // New returns a Trash. It sends no request before Start or Retain.
@@ -84,7 +85,7 @@ func New(config Config) *Trash {
 	t := &Trash{config: config, trashState: &trashState{
 		controlLimiter: rate.NewLimiter(maxControlRate, maxControlRate), metrics: newMetrics(),
 		maxWait: defaultMaxWait, minPartSize: object.MinCopyPartSize, maxPageSize: defaultMaxPageSize,
-		copies: recentmap.New[object.Path, *copyTask](recentCopyCount),
+		runningCopies: map[copyKey]*copyTask{}, endedCopies: recentmap.New[copyKey, *copyTask](recentCopyCount),
 	}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t
@@ -109,7 +110,7 @@ func (t *Trash) Start() {
 
 // Close ends the copies in progress, whose mutations then fail.
 func (t *Trash) Close() {
-	t.mutex.Lock() // startCopy adds no task afterwards.
+	t.mutex.Lock() // findOrStartCopy adds no task afterwards.
 	t.cancel()
 	t.mutex.Unlock()
 	t.tasks.Wait()
