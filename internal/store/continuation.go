@@ -13,6 +13,9 @@ const (
 	storeTokenPrefix    = "token:"
 )
 
+// FormatTokenAfter returns the token with which ListCurrent continues after name.
+func FormatTokenAfter(name string) string { return lastNameTokenPrefix + name }
+
 // ListFunc has the signature of object.Reader.List.
 type ListFunc func(context.Context, object.ListRequest) (object.ListPage, error)
 

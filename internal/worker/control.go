@@ -8,6 +8,7 @@ import (
 	slashpath "path"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
@@ -36,14 +37,28 @@ func resolvePath(path object.Path) object.Path {
 	return object.Path(resolved)
 }
 
+const trashSegment = "/" + object.TrashDirectory + "/"
+
 // isInTrash reports whether a directory in prefix has the reserved name of the trash.
 func isInTrash(prefix object.Path) bool {
-	return strings.Contains(string(prefix), "/"+object.TrashDirectory+"/")
+	return strings.Contains(string(prefix), trashSegment)
 }
 
 // isUnlisted reports whether listings omit the key or common prefix path.
 func (s hiddenStore) isUnlisted(path object.Path) bool {
 	return path.HasPrefix(s.control) || isInTrash(path+"/")
+}
+
+// findSkipPosition returns a start-after that passes the rest of the hidden directory that contains path. A trash can hold
+// millions of copies, and a listing that read them all would time out.
+func (s hiddenStore) findSkipPosition(path object.Path) (startAfter string, ok bool) {
+	directory := s.control
+	if parent, _, found := strings.Cut(string(path), trashSegment); found && !path.HasPrefix(directory) {
+		directory = object.Path(parent + trashSegment)
+	}
+	startAfter = directory.Key() + string(utf8.MaxRune)
+	isInside := path.HasPrefix(directory) && path != directory
+	return startAfter, isInside && startAfter > path.Key() && len(startAfter) <= object.MaxKeyLength
 }
 
 // checkOutside denies the paths under control or in a trash, and those that a store could resolve to one.
@@ -146,11 +161,15 @@ func (s hiddenStore) ObserveList(
 		return page, timing, err
 	}
 	visible := object.ListPage{NextToken: page.NextToken, Date: page.Date}
+	var path object.Path
 	for entry := range page.Entries.All() {
-		if !s.isUnlisted(object.NewPath(request.Prefix.Bucket(), entry.Key)) {
+		if path = object.NewPath(request.Prefix.Bucket(), entry.Key); !s.isUnlisted(path) {
 			visible.Entries = visible.Entries.AppendWithClass(entry.Key, entry.Fingerprint, entry.StorageClass)
 			visible.Count++
 		}
+	}
+	if startAfter, ok := s.findSkipPosition(path); ok && page.NextToken != "" {
+		visible.NextToken = store.FormatTokenAfter(startAfter)
 	}
 	return visible, timing, nil
 }

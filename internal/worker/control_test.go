@@ -2,6 +2,7 @@ package worker
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -66,6 +67,35 @@ func TestControlPrefixAndTrashAreHidden(t *testing.T) {
 	for _, key := range visibleKeys {
 		_, err := hidden.Head(ctx, direct.Path(key))
 		session.ExpectError("Head "+key, err, nil)
+	}
+}
+
+func TestListingSkipsHiddenDirectories(t *testing.T) {
+	server := emulatortest.Start(t, "prefix=bin/.ringcache-trash/1/,count=5000,size=1", "prefix=ring/.ringcache-trash/1/,count=5000,size=1")
+	client := storetest.Dial(t, server.Endpoint, emulatortest.AccessKeyID, emulatortest.SecretAccessKey)
+	direct := storetest.Session{T: t, Backend: client, Bucket: emulatortest.Bucket, Name: "store"}
+	visibleKeys := []string{"bin/.ringcache-trash.a", "bin/.ringcache-trash0", "ring.a", "ring0"}
+	for _, key := range append(visibleKeys, "ring/ring.json", "ring/\U0010FFFFa", "ring/\U0010FFFFb", "ring/\U0010FFFFc") {
+		direct.Put(key, "content")
+	}
+	session := storetest.Session{T: t, Backend: hiddenStore{client, emulatortest.Bucket + "/ring/"}, Bucket: direct.Bucket, Name: "hidden"}
+	for _, maxKeys := range []int{object.StorePageSize, 100, 2} {
+		request, requestCount := object.ListRequest{Prefix: direct.Path(""), MaxKeys: maxKeys}, 0
+		var names []string
+		for ; requestCount == 0 || request.Token != ""; requestCount++ {
+			if requestCount == 8 {
+				t.Fatalf("with MaxKeys %d the listing has not ended after %d requests", maxKeys, requestCount)
+			}
+			page, err := session.Backend.List(t.Context(), request)
+			session.ExpectError("List", err, nil)
+			for entry := range page.Entries.All() {
+				names = append(names, entry.Key)
+			}
+			request.Token = page.NextToken
+		}
+		if !slices.Equal(names, visibleKeys) {
+			t.Errorf("with MaxKeys %d the listing has %q, expected %q", maxKeys, names, visibleKeys)
+		}
 	}
 }
 

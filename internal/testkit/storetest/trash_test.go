@@ -7,10 +7,13 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -58,7 +61,7 @@ func checkTrash(t *testing.T, external *localcluster.ExternalStore, workerArgume
 	shared := startTrashFixture(t, external, append(workerArguments, "--trash-retention="+retention.String(), "--no-trash=s3://sample/scratch/")...)
 	cases := map[string]func(*testing.T, trashFixture){
 		"commands": checkTrashCommands, "unusual keys": checkTrashOfUnusualKeys, "opt-outs": checkTrashOptOuts,
-		"concurrent deletes": checkTrashOfConcurrentDeletes, "expiry": checkTrashExpiry,
+		"concurrent deletes": checkTrashOfConcurrentDeletes, "expiry": checkTrashExpiry, "listing": checkListingPassesTrash,
 	}
 	if *largeObjectSize > 0 {
 		cases = map[string]func(*testing.T, trashFixture){"large object": checkTrashOfLargeObject}
@@ -77,6 +80,23 @@ func checkTrash(t *testing.T, external *localcluster.ExternalStore, workerArgume
 }
 
 func TestTrashOnEmulator(t *testing.T) { checkTrash(t, nil) }
+
+// A page ends inside the trash, so the store must continue after a name that it does not have.
+func checkListingPassesTrash(t *testing.T, f trashFixture) {
+	visibleKeys := []string{"listed/.a", "listed/.ringcache-trash.a", "listed/.ringcache-trash0/a", "listed/z"}
+	keys := slices.Clone(visibleKeys)
+	for index := range object.StorePageSize + 10 {
+		keys = append(keys, fmt.Sprintf("listed/%s/1/%x/%d", object.TrashDirectory, index%16, index))
+	}
+	var puts errgroup.Group
+	puts.SetLimit(4)
+	for _, key := range keys {
+		puts.Go(func() error { return clustertest.PutObject(t, f.direct.Backend, f.direct.Path(key), "") })
+	}
+	clustertest.RequireNoError(t, puts.Wait())
+	clustertest.RunCommand(t, f.cluster, "sync", f.formatURL("listed/"))
+	f.cache.ExpectNames(f.cache.NewListRequest("listed/", ""), visibleKeys...)
+}
 
 func checkTrashCommands(t *testing.T, f trashFixture) {
 	const key = "commands/model"
