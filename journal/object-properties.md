@@ -45,3 +45,5 @@ UpdateObjectEncryption changes the key, or SSE-S3 to SSE-KMS, under one fingerpr
 | **Omit them from final attributes only** | Chosen. Others are renewed within the bound. `aws:kms` stays, since no call leads away from it and clients need it to judge the ETag. |
 
 So two HEADs of one version can differ. The mover compared whole attributes before it deleted a source, and would have kept it; it now uses `Info.IsSameWrite`.
+
+A [later check](bugs/check-of-python-and-request-meaning.md) changed the handling of Object Lock and of a denied listing of annotations.

@@ -37,3 +37,5 @@ While many workers probe, running members' polls of the ring document share the 
 
 With the fix, all 300 workers served after 15.5 s. But 27 took the busy store for one that blocks reads during a PUT, because one HEAD was over a second late.
 Such a worker spools every PUT. The check now needs three PUTs in a row that show it, which costs a store with that lock about 2 s more at each start. That was not run on many machines.
+
+A [later check](bugs/check-of-python-and-request-meaning.md) changed how long a throttled request is repeated.
