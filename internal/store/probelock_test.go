@@ -16,6 +16,7 @@ import (
 
 // The store has no lock, and only one connection, which the PUT occupies.
 func TestProbeDoesNotTakeConnectionShortageForLock(t *testing.T) {
+	t.Parallel()
 	var isStored atomic.Bool
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPut {
@@ -46,6 +47,7 @@ func TestProbeDoesNotTakeConnectionShortageForLock(t *testing.T) {
 
 // The store has a lock, and accepts its second connection only after longer than a HEAD may wait.
 func TestProbeFindsLockAfterConnectionShortage(t *testing.T) {
+	t.Parallel()
 	var keyLock sync.RWMutex
 	var connectionCount atomic.Int64
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -84,6 +86,7 @@ func TestProbeFindsLockAfterConnectionShortage(t *testing.T) {
 
 // The store has no lock, and is slow only for the first HEAD of the PUT's key.
 func TestProbeDoesNotTakeOneLateHeadForLock(t *testing.T) {
+	t.Parallel()
 	var storedPaths sync.Map
 	var headCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -79,6 +79,7 @@ func pollBesideIdleConnection(t *testing.T, timeout time.Duration) error {
 }
 
 func TestIdleConnectionIsReleasedWithinTheStoreLease(t *testing.T) {
+	t.Parallel()
 	if err := pollBesideIdleConnection(t, 7*time.Second); err != nil {
 		t.Errorf("another worker's poll returned %v, expected it to get the idle connection's slot", err)
 	}

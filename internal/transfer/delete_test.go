@@ -13,26 +13,32 @@ import (
 	"github.com/loxbridge/ringcache/internal/transfer"
 )
 
+// startWithoutConditionalDelete starts a cluster whose store ignores the conditions of DELETE when the worker probes it.
+func startWithoutConditionalDelete(t *testing.T, workerArguments ...string) *localcluster.Cluster {
+	return clustertest.Start(t, localcluster.Options{
+		WorkerCount: 1, WorkerArguments: workerArguments,
+		ConfigureWorker: func(cluster *localcluster.Cluster, _ *localcluster.Worker) {
+			control := emulator.NewClient(cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
+			_, err := control.AddFault(t.Context(), emulator.Fault{Kind: emulator.FaultIgnoreConditions, Operations: []string{"DeleteObject"}})
+			clustertest.RequireNoError(t, err)
+		},
+	})
+}
+
 func TestDeleteVersionOnStoreWithoutConditionalDelete(t *testing.T) {
+	t.Parallel()
 	expectError := func(step string, err, expected error) {
 		t.Helper()
 		if !errors.Is(err, expected) {
 			t.Fatalf("%s returned %v, expected %v", step, err, expected)
 		}
 	}
-	cluster, ctx := clustertest.Start(t, localcluster.Options{WorkerCount: 1, WorkerArguments: []string{"--allow-unconditional-writes"}}), t.Context()
-	control := emulator.NewClient(cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
-	_, err := control.AddFault(ctx, emulator.Fault{Kind: emulator.FaultIgnoreConditions, Operations: []string{"DeleteObject"}})
-	expectError("AddFault", err, nil)
-	// A worker probes the store when it starts.
-	expectError("Stop", cluster.Workers[0].Stop(ctx), nil)
-	expectError("Restart", cluster.Workers[0].Restart(ctx), nil)
-
+	cluster, ctx := startWithoutConditionalDelete(t, "--allow-unconditional-writes"), t.Context()
 	cache, path := clustertest.Dial(t, cluster), object.NewPath(cluster.Bucket, "source")
 	oldETag, oldErr := cache.Put(ctx, path, []byte("old"), client.PutOptions{})
 	newETag, newErr := cache.Put(ctx, path, []byte("new"), client.PutOptions{})
 	expectError("Put", errors.Join(oldErr, newErr), nil)
-	err = cache.DeleteIf(ctx, path, client.WriteConditions{IfMatch: newETag.Quoted()})
+	err := cache.DeleteIf(ctx, path, client.WriteConditions{IfMatch: newETag.Quoted()})
 	expectError("DeleteIf", err, object.ErrNotImplemented)
 
 	expectError("DeleteVersion of the old version", transfer.DeleteVersion(ctx, cache, path, oldETag, client.RetainDefault), object.ErrPreconditionFailed)
@@ -49,15 +55,9 @@ func TestMoveOnStoreWithoutConditionalDeleteNeedsTheFlag(t *testing.T) {
 	for name, arguments := range map[string][]string{"default": nil, "flag": {"--allow-unconditional-writes"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, WorkerArguments: arguments})
-			control := emulator.NewClient(cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
-			_, err := control.AddFault(t.Context(), emulator.Fault{Kind: emulator.FaultIgnoreConditions, Operations: []string{"DeleteObject"}})
-			if err = errors.Join(err, cluster.Workers[0].Stop(t.Context()), cluster.Workers[0].Restart(t.Context())); err != nil {
-				t.Fatal(err)
-			}
-			f := newFixture(t, cluster)
+			f := newFixture(t, startWithoutConditionalDelete(t, arguments...))
 			f.putObject("a", "1", "")
-			_, err = (&transfer.Mover{Client: f.cache}).Move(t.Context(), f.newPairs("a", "b"))
+			_, err := (&transfer.Mover{Client: f.cache}).Move(t.Context(), f.newPairs("a", "b"))
 			if arguments != nil {
 				f.expectError(err, nil)
 				f.expectObjects("b=1")

@@ -13,6 +13,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 	"github.com/loxbridge/ringcache/internal/transfer"
@@ -98,6 +99,7 @@ func (f *fixture) moveAround(pairs []transfer.Pair, operation string, key object
 }
 
 func TestMover(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1})
 	run := func(name string, test func(*fixture, *transfer.Mover)) {
 		t.Run(name, func(t *testing.T) {
@@ -197,6 +199,9 @@ func TestMover(t *testing.T) {
 	// With 60 markers, two checks cover all, and each check admits at most the 32 deletions in flight.
 	for markerCount, fileCount := range map[int]int{4: 33, 5: 33, 60: 65} {
 		run(fmt.Sprintf("fails if the first of %d markers is written again", markerCount), func(f *fixture, mover *transfer.Mover) {
+			if markerCount > 5 {
+				longtest.Require(f.T)
+			}
 			var pairs []transfer.Pair
 			for index := range markerCount + fileCount {
 				key := object.Path(fmt.Sprintf("/part-%02d", index))
@@ -472,6 +477,7 @@ func TestMarkersOfOneDirectoryAreWrittenInOrder(t *testing.T) {
 			5: "/_delta_log/%020d.json", 11: "/%04x.done", 12: "/metadata/v%d.metadata.json", 40: "/_delta_log/%020d.json",
 		} {
 			t.Run(fmt.Sprint(name, "-", commitCount), func(t *testing.T) {
+				t.Parallel()
 				f := newFixture(t, cluster)
 				var pairs []transfer.Pair
 				for version := range commitCount {

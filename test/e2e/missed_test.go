@@ -109,6 +109,7 @@ func checkPartialCopyIsRetained(f *fixture, gateway string) {
 }
 
 func checkEvictedListing(f *fixture) {
+	longtest.Require(f.T)
 	f.addDataset("prefix=d/,count=5,size=100")
 	client := dialAsClient(f, "mover", f.cluster.Workers[0].S3Endpoint)
 	f.listWithout(client, slowUploadKey, "unread")
@@ -126,6 +127,7 @@ func checkEvictedListing(f *fixture) {
 }
 
 func checkLostRecords(f *fixture) {
+	longtest.Require(f.T)
 	d, worker := f.addCachedFiles(), f.cluster.Workers[0]
 	client := dialAsClient(f, "mover", worker.S3Endpoint)
 	f.store.Put("d/0", "unread")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
@@ -15,6 +16,7 @@ import (
 const memoryLimit = 512 << 20
 
 func TestOverload(t *testing.T) {
+	longtest.Require(t)
 	runInOrder(t, startCluster(t, 1, fmt.Sprint("--memory-limit=", memoryLimit), "--disk-limit=0"),
 		testCase{"P5/ManyReadersShareStoreRequests", checkManyReaders},
 		testCase{"StalledReadersStayWithinMemoryLimit", checkStalledReaders})

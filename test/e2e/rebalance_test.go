@@ -5,12 +5,14 @@ import (
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 	"github.com/loxbridge/ringcache/internal/worker/preload"
 )
 
 func TestBlocksMoveWithTheRing(t *testing.T) {
+	longtest.Require(t)
 	f := newFixture(t, startCluster(t, 3))
 	datasets := []*dataset.Dataset{
 		f.addDataset("prefix=pinned/large/,count=3,size=20MiB"), f.addDataset("prefix=pinned/small/,count=200,size=1KiB-64KiB"),

@@ -133,7 +133,7 @@ func TestKnownIssueRingChangesAtPeakLoadCostThroughput(t *testing.T) {
 	if measureStatRate(10*time.Second) <= peakStatRate/2 {
 		t.Error("expected over half of the stats to be served 30 s after the loss of a zone")
 	}
-	knownissue.Check(t, min(rateInRestarts, rateAfterLoss) >= 0.8*peakStatRate, "80% of the load is served in a rolling restart and after a zone's loss")
+	knownissue.CheckRace(t, min(rateInRestarts, rateAfterLoss) >= 0.8*peakStatRate, "80% of the load is served in a rolling restart and after a zone's loss")
 }
 
 // startColdStats stats files of a dataset that is too large for hits, with a timeout of a second.
@@ -156,7 +156,7 @@ func TestKnownIssueOverloadThatExhaustsCPULosesThroughput(t *testing.T) {
 	measureExcess := c.startColdStats("excess/", excessRate)
 	time.Sleep(10 * time.Second)
 	usefulRate := measureNormal(5*time.Second) + measureExcess(5*time.Second)
-	knownissue.Check(t, usefulRate >= 0.8*rateBefore, "an overload leaves 80% of the earlier throughput")
+	knownissue.CheckRace(t, usefulRate >= 0.8*rateBefore, "an overload leaves 80% of the earlier throughput")
 }
 
 func TestKnownIssueOverloadedSmallWorkerExceedsMemoryLimit(t *testing.T) {
@@ -165,7 +165,7 @@ func TestKnownIssueOverloadedSmallWorkerExceedsMemoryLimit(t *testing.T) {
 	c.startColdStats("d/", 20_000)(15 * time.Second)
 	resident := c.getGauge("process_resident_memory_bytes")
 	t.Logf("%.0f MiB are resident", resident/(1<<20))
-	knownissue.Check(t, resident <= 1.2*smallLimit, "an overloaded worker of 64 MiB stays within 20% of its limit")
+	knownissue.CheckRace(t, resident <= 1.2*smallLimit, "an overloaded worker of 64 MiB stays within 20% of its limit")
 }
 
 // The seed gives the clients a timeout of 2 s. The first report is of the closed loop that finds the store's capacity.
@@ -187,7 +187,7 @@ func TestKnownIssueClosedLoopOnSlowStoreTimesOut(t *testing.T) {
 		t.Fatalf("bench returned %v and %d reports, expected 4 with a client timeout of 2 s", err, len(reports))
 	}
 	closedLoop, before, after := reports[0].Summary, reports[1].Summary, reports[3].Summary
-	knownissue.Check(t, closedLoop.Errors+before.Errors+after.Errors == 0, "no call times out in a closed loop on a slow store, or at a quarter of its rate")
+	knownissue.CheckRace(t, closedLoop.Errors+before.Errors+after.Errors == 0, "no call times out in a closed loop on a slow store, or at a quarter of its rate")
 }
 
 // Without the limit, the listing takes about 2,150 LISTs.
@@ -210,5 +210,5 @@ func TestKnownIssueThrottledListingIsSlowOrFails(t *testing.T) {
 	}
 	listCount := stats.Requests["ListObjectsV2"] - stats.Throttled
 	t.Logf("ls returned %v after %v, %d lines and %d served LISTs", err, time.Since(startedAt), lineCount, listCount)
-	knownissue.Check(t, err == nil && listCount <= maxListCount, "a listing of 2,000 pages ends within 2,400 LISTs at 25 requests a second")
+	knownissue.CheckRace(t, err == nil && listCount <= maxListCount, "a listing of 2,000 pages ends within 2,400 LISTs at 25 requests a second")
 }

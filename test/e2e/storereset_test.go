@@ -15,6 +15,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 	"github.com/loxbridge/ringcache/internal/worker/nodehost"
@@ -23,6 +24,7 @@ import (
 type openedInFaultKey struct{}
 
 func TestReadsOutlastProxyThatClosesStoreConnections(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	// The ring's polls use connections that stay open, so they go on if only new connections are closed.
 	for name, keepsPolls := range map[string]bool{"All": false, "ExceptOpenPollConnections": true} {

@@ -58,6 +58,7 @@ func checkMissedVersionIsRetained(f *fixture) {
 }
 
 func checkSlowTrashCopy(f *fixture) {
+	longtest.Require(f.T)
 	f.store.Put("file", "content")
 	hold := f.holdTrashCopies(emulator.FaultHoldRequest, "file")
 	waitForNative := storetest.Start(func() (struct{}, error) { return struct{}{}, f.native.TryDelete("file", unconditional) })
@@ -75,6 +76,7 @@ func checkSlowTrashCopy(f *fixture) {
 }
 
 func checkWritesOutlastSlowTrashCopy(f *fixture) {
+	longtest.Require(f.T)
 	const copyDuration = 22 * time.Second // One request waits for 20 s.
 	large := strings.Repeat("n", 6<<20)
 	f.store.Put("source", large)
@@ -111,6 +113,7 @@ func checkWritesOutlastSlowTrashCopy(f *fixture) {
 
 // The store admits little more than the trash's own limit on the control prefix, and far more on the data.
 func checkTrashBurstKeepsLeases(f *fixture) {
+	longtest.Require(f.T)
 	const fileCount, concurrency = 3000, 256
 	runForEachFile := func(run func(key string)) {
 		var group sync.WaitGroup

@@ -24,5 +24,5 @@ func TestKnownIssueCrashWithoutSpareCPUExceedsTheDelayLimit(t *testing.T) {
 		})
 	}
 	waitForBenchmark()
-	knownissue.Check(t, slowestRead <= crashDelayLimit, "no read takes over 2 s after a crash")
+	knownissue.CheckRace(t, slowestRead <= crashDelayLimit, "no read takes over 2 s after a crash")
 }

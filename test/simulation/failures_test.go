@@ -193,6 +193,7 @@ func TestSpreadFailuresThatIncludeTheCoordinator(t *testing.T) {
 }
 
 func TestFailureEveryFourSeconds(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	for _, workerCount := range []int{3, 30} {
 		for _, mode := range failureModes[:2] {

@@ -12,6 +12,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
 	storescheduler "github.com/loxbridge/ringcache/internal/store/scheduler"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 )
 
 // The defaults are small enough for every test run. The overload of the store needs 40 pages per worker, of 100 keys or more.
@@ -153,6 +154,7 @@ func (s *loadScript) expectRecovery(name string, duration time.Duration) {
 }
 
 func TestLoadWithSimultaneousFailures(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	s := startLoadScript(t)
 	tenth := s.workers[:len(s.workers)/10]

@@ -11,6 +11,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 )
 
 var ringSizes = flag.String("ring-sizes", "8,300", "the comma-separated numbers of workers in the scale tests")
@@ -115,6 +116,7 @@ func TestScaleOfRingChanges(t *testing.T) {
 }
 
 func TestScaleOfMessagesPerOperation(t *testing.T) {
+	longtest.Require(t)
 	runAtScale(t, func(t *testing.T, workerCount int) {
 		s := newScript(t, workerCount)
 		keys, query := s.addObjects("d/", 900), newQuery("d/", "")

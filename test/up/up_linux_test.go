@@ -17,6 +17,7 @@ import (
 	"al.essio.dev/pkg/shellescape"
 
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
@@ -177,6 +178,7 @@ func TestUpIgnoresVariablesOfEarlierCluster(t *testing.T) {
 }
 
 func TestUpKeepsAuthorityThatUserExported(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	clustertest.AcquireSlot(t)
 	authorityPath, arguments := clustertest.WriteCertificates(t)
@@ -193,6 +195,7 @@ func TestUpKeepsAuthorityThatUserExported(t *testing.T) {
 }
 
 func TestUpLogsCauseOfUnreadyWorker(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	clustertest.AcquireSlot(t)
 	_, arguments := clustertest.WriteCertificates(t)
@@ -212,6 +215,7 @@ func TestUpLogsCauseOfUnreadyWorker(t *testing.T) {
 }
 
 func TestUpAddsConfiguredDatasetsOnlyAtItsStart(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	const spec = "prefix=d/,count=3,size=100"
 	for name, argument := range map[string]string{
@@ -244,6 +248,7 @@ func TestUpAddsConfiguredDatasetsOnlyAtItsStart(t *testing.T) {
 }
 
 func TestUpWithoutTLSIgnoresExportedAuthority(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	clustertest.AcquireSlot(t)
 	authorityPath, _ := clustertest.WriteCertificates(t)

@@ -11,7 +11,8 @@ func Check(t testing.TB, holds bool, promise string) {
 	t.Errorf("%q is marked as expected to fail, but holds: assert it, and update docs/known-issues.md", promise)
 }
 
-// CheckRace is Check for a bug that depends on a race, and so does not show in every run. It never fails the test.
+// CheckRace is Check for a bug that depends on a race or on CPU load, and so does not show in every run.
+// It never fails the test.
 func CheckRace(t testing.TB, holds bool, promise string) {
 	t.Helper()
 	if !holds {

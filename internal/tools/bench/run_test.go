@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/bench/meter"
 	"github.com/loxbridge/ringcache/internal/tools/bench/target"
@@ -250,6 +251,7 @@ func runShards(t *testing.T, scenario *Scenario, options Options) []meter.Report
 }
 
 func TestShardsShareTheClientsOfAStampede(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	scenario := Scenarios[slices.IndexFunc(Scenarios, func(s *Scenario) bool { return s.Name == "stampede" })]
 	options := getSmallOptions(scenario)
@@ -262,6 +264,7 @@ func TestShardsShareTheClientsOfAStampede(t *testing.T) {
 }
 
 func TestShardsVerifyEachOthersWritesAndMerge(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	options := getSmallOptions(Scenarios[0])
 	options.Duration = 2 * time.Second

@@ -11,6 +11,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/tools/history"
 )
 
@@ -35,6 +36,7 @@ func (c faultyWriter) Put(ctx context.Context, path object.Path, body object.Bod
 }
 
 func TestRefusedWritesAreChecked(t *testing.T) {
+	longtest.Require(t)
 	for name, c := range map[string]struct {
 		// The errors are for an unconditional delete, for one with If-Match, and for a PUT with If-None-Match.
 		deleteError, conditionalDeleteError, createError error

@@ -15,6 +15,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 )
 
 const (
@@ -97,6 +98,7 @@ func (m *model) shedCall() {
 }
 
 func TestThroughputStaysUsefulWhileClientsTimeOut(t *testing.T) {
+	longtest.Require(t)
 	const seconds = 20
 	for _, directoryCount := range []int64{1, 1 << 20} {
 		for _, loadFactor := range []int{2, 10} {
