@@ -22,20 +22,30 @@ type Cluster interface {
 
 // FetchVersion sends a HEAD to the store, whose Date also dates the records.
 func FetchVersion(ctx context.Context, cluster Cluster, path object.Path) (StoreVersion, error) {
+	startedAt := Now()
 	details, err := cluster.HeadInStore(ctx, path)
-	return StoreVersion{Path: path, Info: details.Info, Clock: NewStoreClock(details.Date * int64(time.Second))}, err
+	// The store has set Date at some time during the request. The earliest of those times errs towards Refuse, and is assumed
+	// unless this host's clock agrees with a later one.
+	minDate, hostDate := details.Date*int64(time.Second), time.Now().UnixNano()
+	date := minDate + int64(startedAt.GetAge())
+	if details.Date == 0 || (minDate <= hostDate && hostDate < date) {
+		date = hostDate
+	}
+	return StoreVersion{Path: path, Info: details.Info, Clock: NewStoreClock(date)}, err
 }
 
+// A ChangeQuery reports whether the owner's log attributes the change from read to current to a write through the cache.
+type ChangeQuery func(ctx context.Context, cluster Cluster, read *Record, current *StoreVersion) bool
+
 // CheckRead returns the verdict on a delete of current after read. After Refuse, the client's next read finds current.
-func CheckRead(ctx context.Context, cluster Cluster, read *Record, current *StoreVersion) (Verdict, error) {
+func CheckRead(ctx context.Context, cluster Cluster, read *Record, current *StoreVersion, wasWrittenThrough ChangeQuery) (Verdict, error) {
 	if verdict := judgeRead(read, current, false); verdict != Refuse {
 		return verdict, nil
 	}
 	if err := cluster.Sync(ctx, current.Path); err != nil { // It also updates an outdated ring.
 		return Refuse, err
 	}
-	isWrittenThrough := wasReadReplaced(ctx, cluster, read, current) || wasWrittenSince(ctx, cluster, read, current)
-	return judgeRead(read, current, isWrittenThrough), nil
+	return judgeRead(read, current, wasWrittenThrough(ctx, cluster, read, current)), nil
 }
 
 // CheckOmissions returns the verdict on a delete of current by a client that has not read it.
@@ -55,16 +65,18 @@ func WasReplaced(ctx context.Context, cluster Cluster, path object.Path, served 
 	return cluster.WasReplaced(ctx, path, served.RequestedAt.GetAge(), served.VersionHash, object.HashVersion(path, etag))
 }
 
-// wasReadReplaced is WasReplaced for a version that was fetched after read. It does not ask about that version: an earlier
-// write of the same bytes can have been replaced just before the read.
-func wasReadReplaced(ctx context.Context, cluster Cluster, read *Record, current *StoreVersion) bool {
+// WasReadReplaced is the ChangeQuery of S3, whose records have attributes. Unlike WasReplaced, it does not ask about current:
+// an earlier write of the same bytes can have been replaced just before the read. Nor is it enough that current was written
+// through the cache, because that write can have replaced the version that read has missed.
+func WasReadReplaced(ctx context.Context, cluster Cluster, read *Record, current *StoreVersion) bool {
 	versionHashes := []uint64{read.VersionHash}
 	if !read.HasBytes(current.Path, &current.Info) {
 		versionHashes = append(versionHashes, 0) // No version has this hash, and a rewrite of equal bytes now does not count.
 	}
-	return read.RequestedAt != 0 && cluster.WasReplaced(ctx, current.Path, read.RequestedAt.GetAge(), versionHashes...)
+	return cluster.WasReplaced(ctx, current.Path, read.RequestedAt.GetAge(), versionHashes...)
 }
 
+// wasWrittenSince is the ChangeQuery of a History, whose records can lack the RequestedAt that WasReadReplaced needs.
 func wasWrittenSince(ctx context.Context, cluster Cluster, record *Record, current *StoreVersion) bool {
 	var since time.Time
 	if record.RequestedAt != 0 {

@@ -140,7 +140,7 @@ func (h *History) CheckDeleteOfVersion(ctx context.Context, cluster Cluster, pat
 		omission.CanRefuse = isRecent || current.MayPrecede(h.copiedAt.Get(omission.Prefix.Hash()))
 	}
 	h.mutex.Unlock()
-	verdict, err := CheckRead(ctx, cluster, &read, &current)
+	verdict, err := CheckRead(ctx, cluster, &read, &current, wasWrittenSince)
 	if verdict == Refuse {
 		return verdict, err
 	}

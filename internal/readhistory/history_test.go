@@ -3,7 +3,6 @@ package readhistory
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -19,23 +18,28 @@ var oldETag, currentETag = object.ParseETag("old"), object.ParseETag("current")
 // script is a client's History, and a cluster whose store has the version currentETag of testPath.
 type script struct {
 	*History
-	lastModified     int64
-	clockLead        time.Duration
-	writtenThroughAt time.Time
-	headCount        int
+	lastModified int64
+	clockLead    time.Duration
+	// A HEAD takes requestDelay before the store sets its Date, and responseDelay after that.
+	requestDelay, responseDelay time.Duration
+	writtenThroughAt            time.Time
+	headCount                   int
 }
 
 func (s *script) HeadInStore(context.Context, object.Path) (object.Details, error) {
 	s.headCount++
 	version := object.Fingerprint{ETag: currentETag, LastModified: s.lastModified}
+	time.Sleep(s.requestDelay)
+	defer time.Sleep(s.responseDelay)
 	return object.Details{Info: object.Info{Fingerprint: version}, Date: time.Now().Add(s.clockLead).Unix()}, nil
 }
 
 func (s *script) Sync(context.Context, object.Path) error { return nil }
 
-// WasReplaced answers as if the current bytes had also been in an earlier version, which explains no outdated read.
-func (s *script) WasReplaced(_ context.Context, _ object.Path, _ time.Duration, versionHashes ...uint64) bool {
-	return slices.Contains(versionHashes, object.HashVersion(testPath, currentETag))
+// WasReplaced answers as if a write through the cache had just replaced earlier versions with the old and the current bytes,
+// which explains no outdated read.
+func (s *script) WasReplaced(context.Context, object.Path, time.Duration, ...uint64) bool {
+	return true
 }
 
 func (s *script) WasWrittenSince(_ context.Context, _ object.Path, _ object.Fingerprint, since time.Time) bool {
@@ -147,6 +151,23 @@ func TestHistory(t *testing.T) {
 						t.Errorf("the verdicts are %d (%v) and %d (%v), expected %d", anyVersion, anyErr, oneVersion, oneErr, test.expected)
 					}
 				})
+			})
+		}
+	}
+}
+
+func TestSlowHeadChangesNoVerdict(t *testing.T) {
+	for steps, expected := range map[string]Verdict{"direct, read old": Refuse, "read old, sleep 5s, direct": Retain} {
+		for _, s := range []*script{{requestDelay: time.Minute}, {responseDelay: time.Minute}, {responseDelay: time.Minute, clockLead: time.Hour}} {
+			synctest.Test(t, func(t *testing.T) {
+				s.History = New()
+				for step := range strings.SplitSeq(steps, ", ") {
+					s.runStep(t, step)
+				}
+				if verdict, err := s.CheckDelete(t.Context(), s, testPath); verdict != expected || err != nil {
+					t.Errorf("after %q, with delays of %v before the Date and %v after it, the verdict is %d (%v), expected %d",
+						steps, s.requestDelay, s.responseDelay, verdict, err, expected)
+				}
 			})
 		}
 	}

@@ -91,7 +91,7 @@ func (g *Guard) checkRead(ctx context.Context, request *Request, served *record,
 		}
 		state.verdict = readhistory.Retain
 	}
-	verdict, err := readhistory.CheckRead(ctx, g.cluster, &served.Record, &state.current)
+	verdict, err := readhistory.CheckRead(ctx, g.cluster, &served.Record, &state.current, readhistory.WasReadReplaced)
 	if err != nil {
 		return err
 	}

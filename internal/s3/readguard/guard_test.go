@@ -349,6 +349,7 @@ func TestDeletes(t *testing.T) {
 			"by another client":                                "direct 10, get, client b, delete",
 			"after a read before the write":                    "get, sleep 5, direct 10, delete missed",
 			"after a write through the cache":                  "get, through 10, delete missed",
+			"after a write that replaced a missed version":     "direct 10, get, through 10, delete!",
 			"after a copy within the store":                    "direct 10, head, copy, delete",
 			"after a read that follows a copy":                 "head, copy, direct 10, get, delete!",
 			"after the client's own write":                     "direct 10, head, forget, delete",
