@@ -3,22 +3,13 @@ package recentmap
 
 // Map has two generations, and drops the older one when the newer one is full. It is not safe for concurrent use.
 type Map[Key comparable, Value any] struct {
-	// OnEvict, unless it is nil, is called for each entry that m drops. It must not use m.
-	OnEvict func(Key, Value)
-
-	current, previous        map[Key]Value
-	weight, generationWeight int
-	getWeight                func(Value) int
+	current, previous map[Key]Value
+	generationSize    int
 }
 
 // New returns a Map that holds the last generationSize keys, and at most twice as many.
 func New[Key comparable, Value any](generationSize int) *Map[Key, Value] {
-	return NewWeighted[Key](generationSize, func(Value) int { return 1 })
-}
-
-// NewWeighted is New for values that each count as getWeight(value) keys. The weight of a value must not change.
-func NewWeighted[Key comparable, Value any](generationWeight int, getWeight func(Value) int) *Map[Key, Value] {
-	return &Map[Key, Value]{current: map[Key]Value{}, generationWeight: generationWeight, getWeight: getWeight}
+	return &Map[Key, Value]{current: map[Key]Value{}, generationSize: generationSize}
 }
 
 // Lookup returns the value of key, and whether m has one.
@@ -38,28 +29,14 @@ func (m *Map[Key, Value]) Get(key Key) Value {
 
 // Delete removes the value of key, if m has one.
 func (m *Map[Key, Value]) Delete(key Key) {
-	if removed, ok := m.current[key]; ok {
-		m.weight -= m.getWeight(removed)
-	}
 	delete(m.current, key)
 	delete(m.previous, key)
 }
 
 // Set adds or replaces the value of key.
 func (m *Map[Key, Value]) Set(key Key, value Value) {
-	if m.weight >= m.generationWeight {
-		if m.OnEvict != nil {
-			for oldKey, oldValue := range m.previous {
-				if _, isCurrent := m.current[oldKey]; !isCurrent && oldKey != key {
-					m.OnEvict(oldKey, oldValue)
-				}
-			}
-		}
-		m.current, m.previous, m.weight = map[Key]Value{}, m.current, 0
-	}
-	if replaced, ok := m.current[key]; ok {
-		m.weight -= m.getWeight(replaced)
+	if len(m.current) >= m.generationSize {
+		m.current, m.previous = map[Key]Value{}, m.current
 	}
 	m.current[key] = value
-	m.weight += m.getWeight(value)
 }

@@ -15,20 +15,3 @@ func TestMapKeepsOneToTwoGenerations(t *testing.T) {
 		}
 	}
 }
-
-func TestReplacedValueReleasesItsWeight(t *testing.T) {
-	m := NewWeighted[string](10, func(value int) int { return value })
-	m.Set("first", 1)
-	for range 100 {
-		m.Set("replaced", 8)
-	}
-	if value := m.Get("first"); value != 1 {
-		t.Errorf("the first value is %d, expected 1", value)
-	}
-	for _, key := range []string{"a", "b", "c"} {
-		m.Set(key, 10)
-	}
-	if _, ok := m.Lookup("first"); ok {
-		t.Error("the first key has outlived two full generations")
-	}
-}
