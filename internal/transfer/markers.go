@@ -145,7 +145,7 @@ func sortMarkers[Item any](markers []Item, getPath func(Item) object.Path) {
 // groupForWriting returns the groups of destinations in the order of their writes.
 func groupForWriting[Item any](order MarkerOrder, items []Item, getPath func(Item) object.Path) (groups [][]Item) {
 	for _, stage := range groupByStage(order, items, getPath) {
-		groups = append(groups, splitStage(order, stage, getPath)...)
+		groups = append(groups, splitStage(order, stage, getPath, func(object.Path) bool { return false })...)
 	}
 	return groups
 }
@@ -154,14 +154,22 @@ func groupForWriting[Item any](order MarkerOrder, items []Item, getPath func(Ite
 // of a log: a reader rejects a log without its oldest commits, but takes one without its newest for an older table.
 func groupForDeleting[Item any](order MarkerOrder, items []Item, getPath func(Item) object.Path) (groups [][]Item) {
 	for _, stage := range slices.Backward(groupByStage(order, items, getPath)) {
-		groups = append(groups, splitStage(order, stage, getPath)...)
+		groups = append(groups, splitStage(order, stage, getPath, order.isDoneMarker)...)
 	}
 	return groups
 }
 
+// isDoneMarker reports whether path is a *.done marker, which no reader replays as a commit. A pattern with a directory, such
+// as log/*.done, makes it part of a log.
+func (o MarkerOrder) isDoneMarker(path object.Path) bool {
+	directory, _ := o.matchMarker(path)
+	return strings.HasSuffix(string(path), ".done") && !strings.Contains(string(path[len(directory):]), "/")
+}
+
 // splitStage returns groups that have no two markers of one directory. Such markers, like the commits of a table's log,
-// publish each other in the order of sortMarkers.
-func splitStage[Item any](order MarkerOrder, stage []Item, getPath func(Item) object.Path) (groups [][]Item) {
+// publish each other in the order of sortMarkers. The exception is those that satisfy canShareGroup: only the last of them,
+// which a reader can take for the current state, follows the others.
+func splitStage[Item any](order MarkerOrder, stage []Item, getPath func(Item) object.Path, canShareGroup func(object.Path) bool) (groups [][]Item) {
 	if order.GetStage(getPath(stage[0])) == 0 {
 		return [][]Item{stage}
 	}
@@ -170,13 +178,25 @@ func splitStage[Item any](order MarkerOrder, stage []Item, getPath func(Item) ob
 		directory, _ := order.matchMarker(getPath(marker))
 		markersByDirectory[directory] = append(markersByDirectory[directory], marker)
 	}
+	addToGroup := func(index int, markers ...Item) {
+		if index == len(groups) {
+			groups = append(groups, nil)
+		}
+		groups[index] = append(groups[index], markers...)
+	}
 	for _, directory := range slices.Sorted(maps.Keys(markersByDirectory)) {
 		sortMarkers(markersByDirectory[directory], getPath)
+		var unordered []Item
 		for index, marker := range markersByDirectory[directory] {
-			if index == len(groups) {
-				groups = append(groups, nil)
+			if canShareGroup(getPath(marker)) {
+				unordered = append(unordered, marker)
+			} else {
+				addToGroup(index-len(unordered), marker)
 			}
-			groups[index] = append(groups[index], marker)
+		}
+		if last := len(unordered) - 1; last >= 0 {
+			addToGroup(0, unordered[:last]...)
+			addToGroup(min(last, 1), unordered[last])
 		}
 	}
 	return groups
@@ -204,8 +224,9 @@ func MayKeepFingerprint(ctx context.Context, c *client.Client, listed map[object
 	newest := slices.MaxFunc(slices.Collect(maps.Keys(listed)), func(a, b object.Path) int {
 		return cmp.Compare(listed[a].LastModified, listed[b].LastModified)
 	})
-	earliest, _, err := EstimateStoreTime(ctx, c, newest, syncedAt)
-	return err != nil || time.Duration(earliest-listed[newest].LastModified)*time.Second < maxRecentMarkerAge
+	storeTime, err := c.ReadStoreClock(ctx, newest)
+	minAgeAtSync := storeTime.Sub(time.Unix(listed[newest].LastModified, 0)) - clock.Now().Sub(syncedAt)
+	return err != nil || minAgeAtSync < maxRecentMarkerAge
 }
 
 var errMarkerRewritten = object.ErrVersionChanged.Withf(
