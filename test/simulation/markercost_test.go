@@ -59,7 +59,7 @@ func TestCostOfUnreadMarkersIsNothing(t *testing.T) {
 func TestCostOfWalksWithAMarkerInEachDirectory(t *testing.T) {
 	s, markers := newMarkerCostScript(t, "count=24000,fanout=24,files=40", getLeafDirectory)
 	directories := planWalk("d/", s.keys, false)
-	for _, limit := range []int{len(markers) / 2, 60, 60} {
+	for _, limit := range []int{100, 60, 60} {
 		s.list(newQuery("d/", "/"))
 		firstIndex := s.startedCount
 		cost := s.runClosedLoop(1, func() bool { return s.startedCount == firstIndex+len(directories) }, func(index int) operation {
@@ -69,6 +69,16 @@ func TestCostOfWalksWithAMarkerInEachDirectory(t *testing.T) {
 			t.Errorf("%+v with %d markers, expected at most %d requests", cost, len(markers), limit)
 		}
 		s.wait(5 * time.Minute)
+	}
+}
+
+// Two passes over the pages are the minimum: one finds the markers, and the other follows their syncs.
+func TestCostOfFirstRecursiveListingWithAMarkerInEachDirectory(t *testing.T) {
+	const pageCount = 25
+	s, _ := newMarkerCostScript(t, "count=24000,fanout=24,files=40", getLeafDirectory)
+	s.list(newQuery("d/", ""))
+	if requests := s.traffic.storeRequests; requests[storeHead]+requests[storeList] > 3*pageCount {
+		t.Errorf("%d HEADs and %d LISTs, expected at most %d requests", requests[storeHead], requests[storeList], 3*pageCount)
 	}
 }
 

@@ -12,7 +12,8 @@ import (
 )
 
 // This file is the view server's side of R14. A view compares its listing with the reports of the homes, which its round
-// reaches as sharers or as revokers. So it sends nothing about a marker that no client has asked for.
+// reaches as sharers or as revokers. So it sends nothing about a marker that no client has asked for,
+// unless it was opened for listings.
 
 // compareMarkers follows the round r of v. confirmed is the markers whose listed versions need no sync, and replaced is
 // those of which a home has another version than the response.
@@ -85,13 +86,58 @@ func (vs *viewServer) confirmAhead(v *view, position object.Path) {
 	later = later[:min(len(later), policy.MaxMarkersAhead)]
 	selected := slices.Clone(v.unconfirmed[:min(len(v.unconfirmed), policy.MaxMarkersAhead)-len(later)])
 	selected.AddAll(later)
-	v.unconfirmed, v.markerRequestCount = v.unconfirmed.Subtract(selected), 0
+	v.markerRequestCount = 0
+	vs.confirmForRefresh(v, selected, func(err error) {
+		if err == nil && v.snapshot != nil && v.update == nil && !v.isRetired {
+			vs.refreshView(v, scheduler.Demand{})
+		}
+	})
+}
+
+// confirmForRefresh confirms selected, which are unconfirmed markers of v, and calls done when a refresh can serve them.
+func (vs *viewServer) confirmForRefresh(v *view, selected span.Set, done func(error)) {
+	v.unconfirmed = v.unconfirmed.Subtract(selected)
 	vs.confirmMarkers(v.snapshot.getMarkerVersions(selected), v.snapshot.date, func(err error) {
 		// A LIST that started at once would conflict with the last sync, whose time it knows only to within the drift.
-		vs.network.AfterFunc(vs.timing.Margin/16, func() {
-			if err == nil && v.snapshot != nil && v.update == nil && !v.isRetired {
-				vs.refreshView(v, scheduler.Demand{})
-			}
-		})
+		vs.network.AfterFunc(vs.timing.Margin/16, func() { done(err) })
 	})
+}
+
+// selectMarkersToConfirm returns the unconfirmed markers of v, except those whose directories contain all of v. Such a
+// marker can publish a large dataset, which is synced only for a client's request.
+func (vs *viewServer) selectMarkersToConfirm(v *view) span.Set {
+	return slices.DeleteFunc(slices.Clone(v.unconfirmed), func(marker span.Span) bool {
+		directory, _ := vs.config.Markers.MatchPath(marker.Start)
+		return span.Set{span.OfPrefix(directory)}.Covers(v.bounds)
+	})
+}
+
+// finishFirstUpdate ends the first update of v, which listings are about to read. Each unconfirmed marker would cost them
+// a request for the marker and a LIST of its synced directory, one after another. If that is more than the pages of v, it
+// confirms the markers now, and the listings wait for one refresh that follows all the syncs.
+func (vs *viewServer) finishFirstUpdate(v *view) {
+	const requestsPerMarker = 2
+	remaining := vs.selectMarkersToConfirm(v)
+	if len(remaining) == 0 || requestsPerMarker*len(remaining) < v.pageCount {
+		vs.finishUpdate(v, nil)
+		return
+	}
+	vs.network.CountEvent("markers_confirmed_before_listing")
+	first := v.update
+	refresh := vs.newRefresh(v, first.priority)
+	// A page that took the first response would sync the directories again.
+	first.isAnswerable, refresh.followsConfirmation = false, true
+	var confirmNextBatch func(error)
+	confirmNextBatch = func(err error) {
+		remaining = remaining.Intersect(v.unconfirmed...) // R14: the version of a revoked marker can be outdated.
+		switch {
+		case v.update != refresh:
+		case err != nil || len(remaining) == 0:
+			vs.runRefresh(v)
+		default:
+			vs.confirmForRefresh(v, remaining[:min(len(remaining), policy.MaxMarkersAhead)], confirmNextBatch)
+		}
+	}
+	confirmNextBatch(nil)
+	vs.runWaiters(first.waiters, nil)
 }

@@ -22,6 +22,8 @@ type OpenRequest struct {
 	IsReplacement bool
 	// IsLikelySparse means that the view is a probe whose predecessors were not worth their LISTs.
 	IsLikelySparse bool
+	// IsListedNext means that listings are about to reach the view, and so to ask for its commit markers.
+	IsListedNext bool
 	// PredictedMisses is the misses that the view is expected to save in a period. ListCost is the cost of a LIST, or 0.
 	PredictedMisses, ListCost float64
 	// ReadAheadPages is how far ahead of readers in key order the view is opened: negative for descending order, and 0

@@ -77,7 +77,9 @@ func (vs *viewServer) handleSlice(_ peer.Worker, request *sliceRequest, reply fu
 	readAgain := func() { reply(new(vs.readCachedSlice(v, request, vs.network.Now())), nil) }
 	isDirty := found.Outcome == sliceStale || (found.Outcome == sliceUnsuitable && found.GapEnd != "")
 	// In a congested ring, the listing's own view would take as long as this update, and the two would conflict.
-	if isDirty && v.update != nil && vs.network.IsCongested() {
+	awaitsRound := isDirty && vs.network.IsCongested()
+	awaitsMarkers := v.update != nil && v.update.followsConfirmation && (isDirty || len(found.DirtyKeys)+len(found.DirtyPrefixes) > 0)
+	if v.update != nil && (awaitsRound || awaitsMarkers) {
 		vs.waitForViewUpdate(v, vs.timing.MaxWait, scheduler.Demand{}, readAgain)
 		return
 	}

@@ -57,6 +57,10 @@ type update struct {
 	// dirtyMarkers is the markers of snapshot that the round has left dirty. A client needs their confirmation (R14).
 	dirtyMarkers span.Set
 	confirmation sharedConfirmation
+	// isListedNext is as in OpenRequest, for the first update of a view.
+	isListedNext bool
+	// followsConfirmation is true for the refresh that finishFirstUpdate starts.
+	followsConfirmation bool
 }
 
 // errViewReplaced ends an update whose waiters should start again without the view.
@@ -81,6 +85,7 @@ func (vs *viewServer) openView(request *OpenRequest, priority scheduler.Demand) 
 	vs.idleViews.push(v)
 	vs.setViewSize(v, estimateViewBytes(&request.Plan), request.ExpectedCount)
 	u := vs.newUpdate(v, request.Plan, priority)
+	u.isListedNext = request.IsListedNext
 	// The update ends in a later event, so the caller can add waiters.
 	vs.sharer.activateRegistration(v.registration, func(err error) {
 		if err != nil || v.update != u {
@@ -180,8 +185,18 @@ func (vs *viewServer) failListing(v *view, err error) {
 
 // refreshView lists an open view again (R6). It has no update in progress.
 func (vs *viewServer) refreshView(v *view, priority scheduler.Demand) {
+	vs.newRefresh(v, priority)
+	vs.runRefresh(v)
+}
+
+func (vs *viewServer) newRefresh(v *view, priority scheduler.Demand) *update {
 	vs.network.CountEvent("view_refreshed")
-	u := vs.newUpdate(v, vs.planRefresh(v.Section, v.snapshot, v.hasGrown), priority)
+	return vs.newUpdate(v, vs.planRefresh(v.Section, v.snapshot, v.hasGrown), priority)
+}
+
+// runRefresh runs the LISTs and the round of the update of v, which is from newRefresh.
+func (vs *viewServer) runRefresh(v *view) {
+	u := v.update
 	vs.listView(v, func(next *snapshot, changed span.Set) {
 		vs.forgetDepartedRecipients(v)
 		vs.markDirty(v, changed)
@@ -225,7 +240,11 @@ func (vs *viewServer) runViewRound(v *view, r *round, next *snapshot, reclaimed 
 			return
 		}
 		vs.scheduleRefresh(v)
-		vs.finishUpdate(v, nil)
+		if u.isListedNext {
+			vs.finishFirstUpdate(v)
+		} else {
+			vs.finishUpdate(v, nil)
+		}
 		vs.memory.enforceMemoryLimit()
 	}
 	vs.rounds.runRound(r, func(_ clock.Time, err error) {

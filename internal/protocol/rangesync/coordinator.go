@@ -82,6 +82,7 @@ func (c *coordinator) passToSubdirectories(report *missReport) {
 // openView counts the plan's whole section as covered until the view is open. Then it calls onOpened, unless that is nil.
 func (c *coordinator) openView(request *coherence.OpenRequest, onOpened func(*coherence.OpenReply)) {
 	request.Query, request.Kind, request.ListCost = c.query, policy.RangeSyncView, c.getListCost()
+	request.IsListedNext = c.lookupSurplus.Get(c.network.Now(), c.timing.Lead) < 0 // Most of the misses are listings.
 	bounds := span.OfSection(request.Section)
 	if bounds.IsEmpty() {
 		return

@@ -68,7 +68,7 @@ func (s *Syncer) advanceScan(query object.Query, current *scan) {
 		plan := coherence.Plan{
 			Section: object.Section{Query: query, Start: task.Start, End: task.End}, LastLimit: limit, ExpectedCount: limit,
 		}
-		s.engine.Open(&coherence.OpenRequest{Plan: plan}, func(reply *coherence.OpenReply, err error) {
+		s.engine.Open(&coherence.OpenRequest{Plan: plan, IsListedNext: true}, func(reply *coherence.OpenReply, err error) {
 			if err != nil || (task.Start != "" && !object.IsEarlierEnd(task.Start, reply.End)) {
 				current.planner.RecordFailure(task)
 				return

@@ -250,7 +250,7 @@ func (s *Syncer) openSubtrees(w *walk, key string, done func()) {
 		plan.InnerLimit, plan.LastLimit = policy.SubrangeLimitFactor*pageSize, policy.SubrangeLimitFactor*pageSize
 	}
 	w.isOpening, w.reach = true, planned[len(planned)-1]
-	s.engine.Open(&coherence.OpenRequest{Plan: plan}, func(reply *coherence.OpenReply, err error) {
+	s.engine.Open(&coherence.OpenRequest{Plan: plan, IsListedNext: true}, func(reply *coherence.OpenReply, err error) {
 		if err != nil {
 			w.shape = oversizedShape
 		} else if reply.EntryCount > 0 && reply.SampleKeys[0] > plan.Start { // An existing view can start earlier.
