@@ -185,6 +185,7 @@ func runMixOperations(ctx context.Context, r *run, operationCount int64) error {
 }
 
 func TestMixDetectsEachKindOfWrongAnswer(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	lastEntry := regexp.MustCompile(`<Contents><Key>[^<]*9</Key>.*?</Contents>`)
 	for name, test := range map[string]struct {

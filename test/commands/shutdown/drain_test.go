@@ -24,6 +24,7 @@ func TestDrainWithoutStoreReportsNoRemoval(t *testing.T) {
 }
 
 func TestDrainReportsRemovalInJSON(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 3, EmulatorArguments: clustertest.FastStoreArguments})
 	clustertest.RequireContains(t, clustertest.RunCommand(t, cluster, "drain", "--json", cluster.Workers[0].NativeAddress), `"is_removal_confirmed":true`)
