@@ -66,6 +66,7 @@ func (c *Client) visitTrash(ctx context.Context, callName string, prefix Path, v
 
 // RestoreFromTrash writes a copy of path back, and returns its entry. The copy stays in the trash. The error is ErrNotFound
 // without such a copy, and ErrPreconditionFailed if the destination exists without options.Replace, or changes meanwhile.
+// ErrInternal means that the copy may have been restored.
 func (c *Client) RestoreFromTrash(ctx context.Context, path Path, options RestoreOptions) (TrashEntry, error) {
 	entry, err := c.findTrashEntry(ctx, path, options.ID)
 	if err != nil {

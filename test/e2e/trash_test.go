@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,10 +14,12 @@ import (
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
+	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
 // holdTrashCopies holds the copies of the fixture's key, which is in exactly one shard.
@@ -36,6 +39,7 @@ func TestTrash(t *testing.T) {
 	runInOrder(t, cluster,
 		testCase{"a burst of deletes costs no lease", checkTrashBurstKeepsLeases},
 		testCase{"a crash during the copy destroys nothing", checkCrashDuringTrashCopy},
+		testCase{"a restore that was applied before a crash is not reported as rejected", checkCrashAfterRestore},
 	)
 }
 
@@ -141,16 +145,43 @@ func checkTrashBurstKeepsLeases(f *fixture) {
 	}
 }
 
+func (f *fixture) findWorker(nativeAddress string) *localcluster.Worker {
+	return f.cluster.Workers[slices.Index(f.cluster.NativeAddresses(), nativeAddress)]
+}
+
+func (f *fixture) killOwner(key string) {
+	f.findWorker(f.router.Ring().GetOwner(f.store.Path(key).Hash()).Address).Kill()
+}
+
+func checkCrashAfterRestore(f *fixture) {
+	storetest.WaitUntil(f.T, "the ring has only running workers", func() bool {
+		f.router.RequestRefresh()
+		return !slices.ContainsFunc(f.router.Ring().Members, func(member ring.Member) bool { return !f.findWorker(member.Address).IsRunning() })
+	})
+	f.store.Put("file", "content")
+	f.native.Delete("file")
+	c, hold := clustertest.Dial(f.T, f.cluster), f.holdResponse("CopyObject")
+	waitForRestore := storetest.Start(func() (client.TrashEntry, error) {
+		return c.RestoreFromTrash(f.ctx, f.store.Path("file"), client.RestoreOptions{})
+	})
+	hold.Wait(1)
+	storetest.WaitUntil(f.T, "the store has the restored object", func() bool {
+		_, err := f.store.Backend.Head(f.ctx, f.store.Path("file"))
+		return err == nil
+	})
+	f.killOwner("file")
+	_, err := waitForRestore()
+	hold.Remove()
+	f.native.ExpectError("the restore at the crashed worker", err, object.ErrInternal)
+	f.native.ExpectContent("file", "content")
+}
+
 func checkCrashDuringTrashCopy(f *fixture) {
 	f.store.Put("file", "content")
 	hold := f.holdTrashCopies(emulator.FaultHoldResponse, "file")
 	waitForDelete := storetest.Start(func() (struct{}, error) { return struct{}{}, f.native.TryDelete("file", unconditional) })
 	hold.Wait(1)
-	for _, worker := range f.cluster.Workers {
-		if worker.NativeAddress == f.router.Ring().GetOwner(f.store.Path("file").Hash()).Address {
-			worker.Kill()
-		}
-	}
+	f.killOwner("file")
 	_, err := waitForDelete()
 	f.native.ExpectError("the delete at the crashed worker", err, object.ErrInternal)
 	hold.Remove()
