@@ -76,11 +76,15 @@ func newTrashRestoreCommand() *cobra.Command {
 	}
 	var options client.RestoreOptions
 	command.Flags().StringVar(&options.ID, "id", "", "`ID` of the copy (default: the newest)")
-	destination := command.Flags().String("to", "", "s3://BUCKET/KEY `path` to write instead")
+	config.RestrictToCommandLine(command.Flags().Lookup("id")) // RINGCACHE_ID is a worker's.
+	destination := command.Flags().String("to", "", "s3://BUCKET/KEY `path` to write instead; a final slash makes it a directory")
 	command.Flags().BoolVar(&options.Replace, "replace", false, "replace an existing object, which is first copied to the trash")
 	return runWithRemotePaths(command, func(c *client.Client, paths []object.Path) (err error) {
 		if options.Destination, err = config.ParseRemotePath(cmp.Or(*destination, config.FormatRemotePath(paths[0]))); err != nil {
 			return fmt.Errorf("--to: %w", err)
+		}
+		if options.Destination == config.ToDirectory(options.Destination) { // As for cp, the file keeps its name.
+			options.Destination += paths[0][strings.LastIndexByte(string(paths[0]), '/')+1:]
 		}
 		entry, err := c.RestoreFromTrash(command.Context(), paths[0], options)
 		if errors.Is(err, client.ErrPreconditionFailed) && !options.Replace {

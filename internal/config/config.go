@@ -25,6 +25,22 @@ func getVariableName(flagName string) string {
 	return "RINGCACHE_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
 }
 
+const commandLineOnlyAnnotation = "command-line-only"
+
+// RestrictToCommandLine makes Apply leave flag alone. It is for a flag whose name means something else to another command.
+func RestrictToCommandLine(flag *pflag.Flag) {
+	flag.Annotations = map[string][]string{commandLineOnlyAnnotation: nil}
+}
+
+// isConfigurable reports whether the environment and the file can set flag, which may be nil.
+func isConfigurable(flag *pflag.Flag) bool {
+	if flag == nil {
+		return false
+	}
+	_, isRestricted := flag.Annotations[commandLineOnlyAnnotation]
+	return !isRestricted
+}
+
 // Apply sets each flag of command that the command line left unset: from its environment variable, else from the
 // command's table in the configuration file, else from the file's top level.
 func Apply(command *cobra.Command) error {
@@ -32,7 +48,7 @@ func Apply(command *cobra.Command) error {
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		name := getVariableName(flag.Name)
-		if value := os.Getenv(name); value != "" && !flag.Changed {
+		if value := os.Getenv(name); value != "" && isConfigurable(flag) && !flag.Changed {
 			if err := flags.Set(flag.Name, value); err != nil {
 				errs = append(errs, fmt.Errorf("environment variable %s: %w", name, err))
 			}
@@ -91,7 +107,7 @@ func applyDocument(command *cobra.Command, document map[string]any) error {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(values)) {
-		if flag := command.Flags().Lookup(name); flag != nil && !flag.Changed {
+		if flag := command.Flags().Lookup(name); isConfigurable(flag) && !flag.Changed {
 			if err := setFlag(command.Flags(), flag, values[name]); err != nil {
 				return fmt.Errorf("key %q: %w", name, err)
 			}
@@ -112,7 +128,7 @@ func normalizeKeys(values map[string]any, commands []*cobra.Command) (map[string
 	normalized := make(map[string]any, len(values))
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		name := strings.ToLower(strings.ReplaceAll(key, "_", "-"))
-		if name == FileFlag || !slices.ContainsFunc(listWithSubcommands(commands...), func(c *cobra.Command) bool { return c.Flag(name) != nil }) {
+		if name == FileFlag || !slices.ContainsFunc(listWithSubcommands(commands...), func(c *cobra.Command) bool { return isConfigurable(c.Flag(name)) }) {
 			return nil, fmt.Errorf("unknown key %q: expected the name of a flag", key)
 		}
 		if _, isDuplicate := normalized[name]; isDuplicate {

@@ -122,10 +122,17 @@ func checkTrashCommands(t *testing.T, f trashFixture) {
 		t.Errorf("the restored object has %q and the tags %v (%v), expected the original's", restored, tags, err)
 	}
 	clustertest.RequireContains(t, run("ls", f.formatURL(key)), first.ID, " 5  overwritten", " 7  replaced", f.formatURL(key))
-	run("restore", "--to", f.formatURL("commands/newest"), f.formatURL(key))
+	workerConfig := clustertest.WriteTemporaryFile(t, []byte(`id = "worker-7"`))
+	restore := clustertest.NewCommand(t, f.cluster, "trash", "restore", "--config", workerConfig, "--to", f.formatURL("commands/newest"), f.formatURL(key))
+	restore.Env = append(restore.Env, "RINGCACHE_ID=worker-8")
+	if output, err := restore.CombinedOutput(); err != nil {
+		t.Fatalf("a restore with the settings of a worker failed: %v: %s", err, output)
+	}
 	f.cache.ExpectContent("commands/newest", "partial")
 	run("restore", "--id", first.ID, "--to", f.formatURL("commands/oldest"), f.formatURL(key))
 	f.cache.ExpectContent("commands/oldest", "first")
+	run("restore", "--id", first.ID, "--to", f.formatURL("commands/directory/"), f.formatURL(key))
+	f.cache.ExpectContent("commands/directory/model", "first")
 	for _, hidden := range []string{"s3://" + localcluster.ControlBucket + "/stolen", f.formatURL(object.TrashDirectory + "/planted")} {
 		clustertest.RequireContains(t, clustertest.RunFailingCommand(t, f.cluster, "trash", "restore", "--to", hidden, f.formatURL(key)), "AccessDenied")
 	}
