@@ -27,20 +27,21 @@ type RestoreOptions struct {
 	Replace bool
 }
 
-// ListTrash returns the copies whose paths start with prefix, by path and from the oldest to the newest.
+// ListTrash returns the copies of path and of the objects in the directory of that name: "b/users/42" does not select
+// "b/users/420/file". They are ordered by path, and from the oldest to the newest.
 // Like the other calls of the trash, it needs a read-write grant.
-func (c *Client) ListTrash(ctx context.Context, prefix Path) ([]TrashEntry, error) {
+func (c *Client) ListTrash(ctx context.Context, path Path) ([]TrashEntry, error) {
 	var entries []TrashEntry
-	if err := c.visitTrash(ctx, native.ListTrashCall, prefix, func(page []TrashEntry) { entries = append(entries, page...) }); err != nil {
+	if err := c.visitTrash(ctx, native.ListTrashCall, path, func(page []TrashEntry) { entries = append(entries, page...) }); err != nil {
 		return nil, err
 	}
 	slices.SortFunc(entries, native.CompareTrashEntries)
 	return entries, nil
 }
 
-// PurgeTrash permanently deletes the copies whose paths start with prefix, and returns their number and total size.
-func (c *Client) PurgeTrash(ctx context.Context, prefix Path) (copyCount, byteCount int64, err error) {
-	err = c.visitTrash(ctx, native.PurgeTrashCall, prefix, func(page []TrashEntry) {
+// PurgeTrash permanently deletes the copies that ListTrash returns for path, and returns their number and total size.
+func (c *Client) PurgeTrash(ctx context.Context, path Path) (copyCount, byteCount int64, err error) {
+	err = c.visitTrash(ctx, native.PurgeTrashCall, path, func(page []TrashEntry) {
 		for _, entry := range page {
 			copyCount, byteCount = copyCount+1, byteCount+entry.Size
 		}

@@ -50,7 +50,7 @@ func newTrashRecord(entry client.TrashEntry) trashRecord {
 
 func newTrashLsCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "ls s3://BUCKET/PREFIX", Short: "List the copies whose paths start with a prefix, oldest first for each path",
+		Use: "ls s3://BUCKET/PATH", Short: "List the copies of a key and of the directory of that name, oldest first for each path",
 		Long: "Print each copy's time, size, reason, ID and path.", Args: cobra.ExactArgs(1),
 	}
 	return runWithRemotePaths(command, func(c *client.Client, paths []object.Path) error {
@@ -101,7 +101,7 @@ func newTrashRestoreCommand() *cobra.Command {
 
 func newTrashPurgeCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "purge s3://BUCKET/PREFIX", Short: "Permanently delete the copies whose paths start with a prefix", Args: cobra.ExactArgs(1),
+		Use: "purge s3://BUCKET/PATH", Short: "Permanently delete the copies of a key and of the directory of that name", Args: cobra.ExactArgs(1),
 	}
 	return runWithRemotePaths(command, func(c *client.Client, paths []object.Path) error {
 		copyCount, byteCount, err := c.PurgeTrash(command.Context(), paths[0])

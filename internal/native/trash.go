@@ -52,7 +52,7 @@ func CompareTrashEntries(a, b TrashEntry) int {
 	return cmp.Or(cmp.Compare(a.Path, b.Path), a.RetainedAt.Compare(b.RetainedAt), strings.Compare(a.getNonce(), b.getNonce()))
 }
 
-// TrashPageRequest selects the copies in one shard whose paths start with Prefix.
+// TrashPageRequest selects the copies in one shard of the path Prefix, and of the paths in the directory of that name.
 type TrashPageRequest struct {
 	Prefix object.Path
 	// IsExact selects only the copies of the path Prefix.
@@ -60,6 +60,12 @@ type TrashPageRequest struct {
 	ShardIndex int
 	// Cursor is zero, or TrashPage.Next of the previous page.
 	Cursor TrashCursor
+}
+
+// Selects reports whether r selects the copies of path. The Prefix "b/users/42" does not select "b/users/420/file".
+func (r *TrashPageRequest) Selects(path object.Path) bool {
+	directory := object.Path(strings.TrimSuffix(string(r.Prefix), "/") + "/")
+	return path == r.Prefix || (!r.IsExact && path.HasPrefix(directory))
 }
 
 // TrashCursor is the position after an entry that the caller has received, so it reveals no other name.

@@ -12,7 +12,7 @@ func formatTrashEntry(entry client.TrashEntry) message {
 	return message{[]byte(entry.Path), details}
 }
 
-// listTrash takes a prefix. It returns the fields of each entry.
+// listTrash takes the path of a key or a directory. It returns the fields of each entry.
 func (s *session) listTrash(a *arguments) (fields message, err error) {
 	entries, err := s.cache.ListTrash(s.ctx, a.takePath())
 	for _, entry := range entries {

@@ -11,7 +11,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
-// ListTrash returns the copies whose paths start with prefix, by path and from the oldest to the newest.
+// ListTrash returns the copies of the key prefix and of the directory of that name, by path and from the oldest to the newest.
 func ListTrash(t testing.TB, cluster *localcluster.Cluster, prefix object.Path) []client.TrashEntry {
 	t.Helper()
 	entries, err := Dial(t, cluster).ListTrash(t.Context(), prefix)

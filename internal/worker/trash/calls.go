@@ -70,7 +70,7 @@ func validateBucket(path object.Path) error {
 
 // isSelected checks the grant for each path, because a key under a granted prefix can leave it by "..".
 func isSelected(caller *auth.Key, request *native.TrashPageRequest, path object.Path) bool {
-	return path.HasPrefix(request.Prefix) && (!request.IsExact || path == request.Prefix) && caller.Allows(auth.Write, path)
+	return request.Selects(path) && caller.Allows(auth.Write, path)
 }
 
 // visitPage calls visit for each entry of the page that it returns.

@@ -49,10 +49,10 @@ func TestUnusualKeysAreRetained(t *testing.T) {
 		expected = append(expected, "deleted:"+key)
 	}
 	f.expectCopies(expected...)
-	for _, prefix := range []string{"a", "a/", "a//", "a/.", "a/../", "a/4", "/", longest[:1000]} {
+	for _, prefix := range []string{"a", "a/", "a//", "a/.", "a/../", "a/4", "..", "/", longest[:1000]} {
 		var expected []object.Path
 		for _, key := range keys {
-			if strings.HasPrefix(key, prefix) {
+			if key == prefix || strings.HasPrefix(key, strings.TrimSuffix(prefix, "/")+"/") {
 				expected = append(expected, testBucket+object.Path(key))
 			}
 		}
@@ -62,6 +62,23 @@ func TestUnusualKeysAreRetained(t *testing.T) {
 	}
 	if purged, err := f.readAllPages(f.purgePage, administrator, testBucket); err != nil || len(purged) != len(keys) || len(f.listStoredNames(testControl)) > 0 {
 		t.Errorf("purge returned %d entries and %v, and left %q; expected %d and nothing", len(purged), err, f.listStoredNames(testControl), len(keys))
+	}
+}
+
+func TestPathWithoutSlashSelectsItsKeyAndDirectory(t *testing.T) {
+	f := newFixture(t)
+	selected := []object.Path{testBucket + "users/42", testBucket + "users/42//hashed", testBucket + "users/42/file"}
+	others := []object.Path{testBucket + "users/42.json", testBucket + "users/420//hashed", testBucket + "users/420/file"}
+	for _, path := range slices.Concat(selected, others) {
+		f.putAndDelete(path, "a")
+	}
+	for _, call := range []pageCall{f.listPage, f.purgePage} {
+		if entries, err := f.readAllPages(call, administrator, testBucket+"users/42"); err != nil || !slices.Equal(getPaths(entries), selected) {
+			t.Errorf("the call returned %q and %v, expected %q", getPaths(entries), err, selected)
+		}
+	}
+	if remaining := getPaths(f.list(testBucket)); !slices.Equal(remaining, others) {
+		t.Errorf("the purge left %q, expected %q", remaining, others)
 	}
 }
 
@@ -149,7 +166,7 @@ func TestRestoreIsConditional(t *testing.T) {
 
 func TestPurgeAbortsTheUploadsOfItsPrefix(t *testing.T) {
 	f := newFixture(t)
-	for _, path := range []object.Path{testPath, testBucket + "other"} {
+	for _, path := range []object.Path{testPath, testPath + "-other"} {
 		directory, _ := getShard(testControl, native.GetTrashShard(path)).getDirectory(path)
 		_, err := f.server.Store.CreateUpload(t.Context(), directory+object.Path(fmt.Sprint(copyID{1, "deleted", newNonce(), false})), object.PutOptions{})
 		f.check(err)

@@ -255,9 +255,9 @@ class Client:
         """
         self._delete_paths([path], permanent=permanent)
 
-    def list_trash(self, prefix: str) -> list[TrashEntry]:
-        """Return the retained copies whose path starts with `prefix`, by path and from the oldest to the newest."""
-        fields = self._sidecar.call([b"list_trash", encode_prefix(prefix)], prefix)
+    def list_trash(self, path: str) -> list[TrashEntry]:
+        """Return the copies of the key `path` and of the directory of that name, by path and oldest first."""
+        fields = self._sidecar.call([b"list_trash", encode_prefix(path)], path)
         return list(map(decode_trash_entry, fields[::2], fields[1::2]))
 
     def restore(
