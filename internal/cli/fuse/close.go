@@ -32,7 +32,11 @@ func (f *fileSystem) closeLocked(h *handle, closer process, lockOwner uint64) er
 	var err error
 	for {
 		var action closeAction
-		h.state, action = previous.close(s.describe(h), event)
+		file := s.describe(h)
+		if event.isOpener && file.dropsStoredBytes && !file.isEmpty {
+			event.isOpenersLast = f.processes.findDuplicate(closer, h.description) == absent
+		}
+		h.state, action = previous.close(file, event)
 		if action == actionSearch {
 			event.holders = new(f.processes.findHolders(closer, h.description, h.listOtherOpensLocked()))
 		} else if err = f.executeCloseLocked(s, action); !errors.Is(err, errBaseReplaced) {

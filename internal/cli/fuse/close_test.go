@@ -111,7 +111,7 @@ func testCopiesToTrash(f fixture) {
 		operation string
 		expected  int
 	}{
-		"closed":    {"old", unix.O_TRUNC, "close", copiesPerOverwrite},
+		"closed":    {"old", unix.O_TRUNC, "close", 1},
 		"synced":    {"old", unix.O_TRUNC, "fsync", 0},
 		"was-empty": {"", unix.O_TRUNC, "close", 0},
 		"appended":  {"old", unix.O_APPEND, "close", 0},
@@ -125,6 +125,34 @@ func testCopiesToTrash(f fixture) {
 		f.writeInAgent(a, descriptor, "second")
 		f.closeInAgent(a, descriptor, 0)
 		f.checkCopyCount(key, test.expected)
+	}
+
+	f.put("closed-once", []byte("old"))
+	descriptor := f.openInAgent(a, "closed-once", unix.O_WRONLY|unix.O_TRUNC)
+	f.writeInAgent(a, descriptor, "new")
+	f.closeInAgent(a, descriptor, 0)
+	f.checkCopyCount("closed-once", copiesPerOverwrite)
+}
+
+// The first part is stored by the close of a duplicate, as in numpy.save, or by the exit of a script's first command.
+func testKillAfterEarlyClose(f fixture) {
+	for key, writeFirstPart := range map[string]func(job *agent, descriptor int){
+		"duplicate": func(job *agent, descriptor int) {
+			f.writeInAgent(job, descriptor, "first")
+			f.closeInAgent(job, f.checkCall(job, systemCall{Operation: "dup", Descriptor: descriptor}, 0), 0)
+		},
+		"command": func(job *agent, descriptor int) {
+			command := f.forkAgent(job, descriptor)
+			f.writeInAgent(command, descriptor, "first")
+			command.exit()
+		},
+	} {
+		job := f.newAgent()
+		f.put(key, []byte("old"))
+		writeFirstPart(job, f.openInAgent(job, key, unix.O_WRONLY|unix.O_TRUNC))
+		f.check(job.kill())
+		f.checkStored(key, "first")
+		f.checkRetained(key, "old")
 	}
 }
 

@@ -123,6 +123,9 @@ type closeEvent struct {
 	lockOwner uint64
 	closer    processState
 	isOpener  bool
+	// isOpenersLast is set if /proc shows that the closer is the opener, and has no other descriptor of the open. It matters
+	// only to an upload that drops stored bytes.
+	isOpenersLast bool
 	// holders is nil until the machine has returned actionSearch.
 	holders *holders
 }
@@ -218,6 +221,10 @@ func (o openState) chooseAction(file fileState, event closeEvent, isOwner bool) 
 		return o, actionStoreInDoubt
 	case !isInheritedAfterKill && !file.wouldEmpty():
 		o.phase = phasePending
+		// More content can follow through a duplicate, as in numpy.save, from a script's next command, or through a mapping.
+		if file.dropsStoredBytes && (!event.isOpenersLast || file.isMapped) {
+			return o, actionStoreInDoubt
+		}
 		return o, actionStore
 	case event.holders == nil:
 		return o, actionSearch

@@ -45,6 +45,7 @@ func TestCloseTransitions(t *testing.T) {
 	opener, child := closeEvent{closer: processRunning, isOpener: true}, closeEvent{closer: processRunning}
 	killedOpener, killedChild := closeEvent{closer: processKilled, isOpener: true}, closeEvent{closer: processKilled}
 	exitingChild, unseen := closeEvent{closer: processExiting}, closeEvent{closer: processUnknown}
+	finishedOpener := closeEvent{closer: processRunning, isOpener: true, isOpenersLast: true}
 	unwritten := newOverwrite(phasePending, jobIntact)
 	written, writtenByOther := newOverwrite(phasePending, jobIntact, closerOwner), newOverwrite(phasePending, jobIntact, otherOwner)
 	abandoned := newOverwrite(phaseAbandoned, jobLostOpener)
@@ -60,10 +61,12 @@ func TestCloseTransitions(t *testing.T) {
 	}{
 		{"no changes", openState{}, inPlaceFile, opener, nil, openState{}, actionSkip},
 		{"retry for another open", openState{}, fileState{needsRetry: true}, opener, nil, openState{}, actionStore},
-		{"writer", written, unclosedFile, opener, nil, unwritten, actionStore},
-		{"writer that exits", written, unclosedFile, exitingChild, nil, unwritten, actionStore},
+		{"writer", written, unclosedFile, finishedOpener, nil, unwritten, actionStore},
+		{"writer with a duplicate", written, unclosedFile, opener, nil, unwritten, actionStoreInDoubt},
+		{"first command of a script", written, unclosedFile, exitingChild, nil, unwritten, actionStoreInDoubt},
+		{"later command of a script", written, fileState{}, exitingChild, nil, unwritten, actionStore},
 		{"child beside a writer", writtenByOther, unclosedFile, child, nil, writtenByOther, actionSkip},
-		{"retry after a failure", newOverwrite(phaseFailed, jobIntact), unclosedFile, child, nil, unwritten, actionStore},
+		{"retry after a failure", newOverwrite(phaseFailed, jobIntact), unclosedFile, finishedOpener, nil, unwritten, actionStore},
 		{"unlinked", written, fileState{isUnlinked: true}, killedOpener, nil, newOverwrite(phasePending, jobLostOpener), actionStore},
 
 		{"unseen writer", written, unclosedFile, unseen, nil, unwritten, actionStoreInDoubt},
@@ -92,7 +95,7 @@ func TestCloseTransitions(t *testing.T) {
 			newOverwrite(phasePending, jobLostWriter, otherOwner), actionSkip,
 		},
 		{
-			"writing opener closes after a kill", newOverwrite(phasePending, jobLostIdleProcess, closerOwner), unclosedFile, opener, nil,
+			"writing opener closes after a kill", newOverwrite(phasePending, jobLostIdleProcess, closerOwner), unclosedFile, finishedOpener, nil,
 			newOverwrite(phasePending, jobLostIdleProcess), actionStore,
 		},
 
@@ -169,7 +172,7 @@ func listCloseInputs() iter.Seq[closeInput] {
 					truncation: truncationState(choose(4)), isEmpty: chooseBool(), dropsStoredBytes: chooseBool(), needsRetry: chooseBool(),
 					isMapped: chooseBool(), hasOtherOpen: chooseBool(),
 				},
-				closeEvent{closer: processState(choose(4)), isOpener: chooseBool()},
+				closeEvent{closer: processState(choose(4)), isOpener: chooseBool(), isOpenersLast: chooseBool()},
 				searchResults[choose(len(searchResults))],
 			}
 			if remainder > 0 || !yield(input) {
@@ -199,6 +202,8 @@ func TestEveryCloseFollowsTheRules(t *testing.T) {
 			violation = "stores an unfinished overwrite after a kill, or without the condition"
 		case action == actionStore && (closer == processUnknown || file.wouldEmpty()):
 			violation = "takes an upload in doubt for an intended one"
+		case action == actionStore && file.dropsStoredBytes && (!input.event.isOpenersLast || file.isMapped):
+			violation = "drops stored bytes without a copy, although more content can follow"
 		case action == actionDiscard && (!hasSearched || input.found.anyProcess != absent || len(next.writers) > 0):
 			violation = "discards content that a process can still finish"
 		}

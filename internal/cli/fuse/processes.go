@@ -9,6 +9,8 @@ type processTable interface {
 	// findHolders searches for the descriptors of open that remain after a close by closer. otherOpens are the other opens
 	// of the path. The caller blocks every other FLUSH of the path meanwhile.
 	findHolders(closer process, open openDescription, otherOpens []openDescription) holders
+	// findDuplicate searches only closer for a descriptor of open that remains after its close.
+	findDuplicate(closer process, open openDescription) presence
 	// findInAncestry searches caller and its ancestors for a descriptor of open.
 	findInAncestry(caller process, open openDescription) presence
 }
@@ -64,5 +66,7 @@ func (noProcesses) find(uint32) process { return process{} }
 func (noProcesses) findHolders(process, openDescription, []openDescription) holders {
 	return holders{undetermined, undetermined, undetermined}
 }
+
+func (noProcesses) findDuplicate(process, openDescription) presence { return undetermined }
 
 func (noProcesses) findInAncestry(process, openDescription) presence { return undetermined }

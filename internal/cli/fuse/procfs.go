@@ -136,6 +136,13 @@ func (t procTable) findHolders(closer process, open openDescription, otherOpens 
 	return result
 }
 
+func (t procTable) findDuplicate(closer process, open openDescription) presence {
+	if closer.state != processRunning {
+		return absent
+	}
+	return runScan(scanTimeout, func() presence { return t.findInProcess(closer.id, open, nil) })
+}
+
 func (t procTable) findInAncestry(caller process, open openDescription) presence {
 	if caller.state != processRunning {
 		return undetermined
