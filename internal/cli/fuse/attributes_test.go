@@ -77,6 +77,33 @@ func testTimeOfDirectoryChangedElsewhere(f fixture) {
 	}
 }
 
+// The mount has seen the older checkpoint before another client finished it. A rotation deletes all but the latest.
+func testRotationAcrossMounts(f fixture) {
+	remove := func(key string) { f.check(f.client.Delete(f.Context(), f.getObjectPath(key))) }
+	finishers := map[string]func(directory string){
+		"renamed":      func(directory string) { f.put(directory+"model", nil); remove(directory + "temporary") },
+		"added":        func(directory string) { f.put(directory+"model", nil) },
+		"subdirectory": func(directory string) { f.put(directory+"rank/model", nil) },
+		"deleted":      func(directory string) { remove(directory + "temporary") },
+	}
+	for _, step := range []string{"/older/", "/newer/"} {
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) // Last-Modified is in seconds.
+		for run, finish := range finishers {
+			f.put(run+step+"config", nil)
+			f.put(run+step+"temporary", nil)
+			if step == "/older/" {
+				f.getModificationTime(run + step)
+			}
+			finish(run + step)
+		}
+	}
+	for run := range finishers {
+		if newer, older := f.getModificationTime(run+"/newer"), f.getModificationTime(run+"/older"); !older.Before(newer) {
+			f.Errorf("%s: the older checkpoint has the time %v, expected one before the newer's %v", run, older, newer)
+		}
+	}
+}
+
 // The directory has 1,001 files.
 func testTimeOfLargeDirectory(f fixture) {
 	f.getModificationTime("large-directory")
@@ -95,4 +122,11 @@ func testDeletionBeforeFirstStat(f fixture) {
 	startedAt := time.Now()
 	f.check(f.client.Delete(f.Context(), f.getObjectPath("d/deleted")))
 	knownissue.Check(f.T, !f.getModificationTime("d").Before(startedAt), "a directory is no older than another client's deletion in it")
+}
+
+// Each checkpoint has 1,001 files, and a listing returns the newer one first.
+func testRotationOfLargeCheckpoints(f fixture) {
+	f.runShell("echo > large-checkpoints/step-1000/done")
+	newer, older := f.getModificationTime("large-checkpoints/step-1000"), f.getModificationTime("large-checkpoints/step-900")
+	knownissue.Check(f.T, older.Before(newer), "directories with 1,000 entries or more sort by the times of their changes")
 }

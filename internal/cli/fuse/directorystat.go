@@ -15,7 +15,7 @@ import (
 const (
 	// maxComparedEntries limits the stat of a directory to one page of its listing.
 	maxComparedEntries = object.StorePageSize - 1
-	// maxDatedSubdirectories limits the further listings of a first stat.
+	// maxDatedSubdirectories limits the further listings of a stat that finds other subdirectories.
 	maxDatedSubdirectories = 64
 	// overflowRecheckDelay keeps the stats of a dataset's directory from listing it all the time.
 	overflowRecheckDelay = time.Minute
@@ -48,13 +48,14 @@ func (f *fileSystem) compareEntries(directory object.Path) bool {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), min(f.Timeout, comparisonTimeout))
 	defer cancel()
+	listedAt, entryCount := time.Now(), 0
 	var entries entrySummary
 	var subdirectories []object.Path
 	for entry, err := range f.Client.List(ctx, directory, client.ListOptions{Delimiter: "/"}) {
 		if err != nil {
 			return false
 		}
-		if entries.fileCount+len(subdirectories) == maxComparedEntries {
+		if entryCount++; entryCount > maxComparedEntries {
 			f.directoryTimes.update(directory, func(record *directoryTime) {
 				record.modifiedAt, record.overflowedAt = time.Now().UnixNano(), time.Now().UnixNano()
 			})
@@ -65,15 +66,15 @@ func (f *fileSystem) compareEntries(directory object.Path) bool {
 			entries.subdirectoryHash += nameHash
 			subdirectories = append(subdirectories, object.NewPath(directory.Bucket(), entry.Key))
 		} else {
-			entries.fileCount, entries.fileHash = entries.fileCount+1, entries.fileHash+nameHash
+			entries.fileHash += nameHash
 			entries.newestAt = max(entries.newestAt, entry.LastModified*int64(time.Second))
 		}
 	}
 	var subdirectoriesAt int64
-	if record.entries == nil {
+	if record.entries == nil || record.entries.subdirectoryHash != entries.subdirectoryHash {
 		subdirectoriesAt = f.dateSubdirectories(ctx, subdirectories)
 	}
-	f.directoryTimes.update(directory, func(record *directoryTime) { record.recordEntries(entries, subdirectoriesAt, time.Now()) })
+	f.directoryTimes.update(directory, func(record *directoryTime) { record.recordEntries(entries, subdirectoriesAt, listedAt) })
 	return true
 }
 

@@ -14,7 +14,6 @@ const directoryTimeCount = 1 << 16
 
 // entrySummary is what one listing shows of a directory. The hashes are sums over the names.
 type entrySummary struct {
-	fileCount                  int
 	fileHash, subdirectoryHash uint64
 	// newestAt is the latest Last-Modified, in Unix nanoseconds.
 	newestAt int64
@@ -25,6 +24,8 @@ type directoryTime struct {
 	modifiedAt int64
 	// entries are those at the last stat. They are nil before the first, and after a change by this mount.
 	entries *entrySummary
+	// listedAt is the start of the listing that found entries.
+	listedAt int64
 	// overflowedAt is when the last stat found too many entries to compare.
 	overflowedAt int64
 }
@@ -75,22 +76,19 @@ func (t *directoryTimes) recordChange(directories ...object.Path) {
 	}
 }
 
-// recordEntries advances the time for what has changed since the last stat. If that cannot be compared, subdirectoriesAt is
-// a time at which all the subdirectories existed.
-func (r *directoryTime) recordEntries(entries entrySummary, subdirectoriesAt int64, now time.Time) {
-	previous := r.entries
-	r.entries = &entries
-	switch {
+// recordEntries advances the time for what has changed since the last stat. subdirectoriesAt is a time at which all the
+// subdirectories existed, or 0 if they are those of that stat.
+//
+// A deletion leaves no time, and counts as made just after that stat. The present would put a finished checkpoint after
+// all that have followed it.
+func (r *directoryTime) recordEntries(entries entrySummary, subdirectoriesAt int64, listedAt time.Time) {
+	switch previous := r.entries; {
 	case previous == nil:
 		r.modifiedAt = max(r.modifiedAt, entries.newestAt, subdirectoriesAt)
-	case entries.subdirectoryHash != previous.subdirectoryHash:
-		r.modifiedAt = max(r.modifiedAt+1, now.UnixNano())
-	case entries.fileHash == previous.fileHash:
-	case entries.fileCount > previous.fileCount && entries.newestAt > previous.newestAt:
-		r.modifiedAt = max(r.modifiedAt+1, entries.newestAt)
-	default: // A deletion leaves no time.
-		r.modifiedAt = max(r.modifiedAt+1, now.UnixNano())
+	case entries.subdirectoryHash != previous.subdirectoryHash, entries.fileHash != previous.fileHash:
+		r.modifiedAt = max(r.modifiedAt+1, r.listedAt, entries.newestAt, subdirectoriesAt)
 	}
+	r.entries, r.listedAt = &entries, listedAt.UnixNano()
 }
 
 // moveDirectory gives destination the record of source, and likewise for the directories of the moved keys.
