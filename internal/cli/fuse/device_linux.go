@@ -14,3 +14,6 @@ func readDeviceNumber(path string) (uint64, error) {
 	}
 	return unix.Mkdev(status.Dev_major, status.Dev_minor), nil
 }
+
+// openPathOnly returns a reference to path. Like readDeviceNumber, it sends no request.
+func openPathOnly(path string) (*os.File, error) { return os.OpenFile(path, unix.O_PATH, 0) }

@@ -2,6 +2,13 @@
 
 package fuse
 
-import "errors"
+import (
+	"errors"
+	"os"
+)
 
-func readDeviceNumber(string) (uint64, error) { return 0, errors.New("the mount needs Linux") }
+var errNeedsLinux = errors.New("the mount needs Linux")
+
+func readDeviceNumber(string) (uint64, error) { return 0, errNeedsLinux }
+
+func openPathOnly(string) (*os.File, error) { return nil, errNeedsLinux }

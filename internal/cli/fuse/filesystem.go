@@ -18,6 +18,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -59,6 +60,8 @@ type fileSystem struct {
 	releases sync.RWMutex
 	// device is the mount's device number, which is known once it serves.
 	device atomic.Uint64
+	// detachedRoot is the root directory once a shutdown has taken it from MountPoint.
+	detachedRoot atomic.Pointer[os.File]
 }
 
 func (f *fileSystem) newRequestContext() (context.Context, context.CancelFunc) {

@@ -98,6 +98,11 @@ func Serve(ctx context.Context, config Config, onMounted func()) (err error) {
 		return err
 	}
 	if current == device {
+		// Without this reference, the last munmap would end the session, and the kernel would drop its RELEASE.
+		if root, err := openPathOnly(config.MountPoint); err == nil {
+			defer root.Close()
+			f.detachedRoot.Store(root)
+		}
 		if err := detachMount(config.MountPoint); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ package fuse_test
 import (
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -50,6 +51,29 @@ func testShutdownAfterMunmap(f fixture) {
 		f.check(f.mount.Wait())
 		f.checkStored(key, "b")
 	}
+}
+
+// After the signal, only a mapping or a working directory refers to the detached mount.
+func testMappingDuringShutdown(f fixture) {
+	detach := func(f fixture) {
+		f.mount.Signal(syscall.SIGTERM)
+		f.waitUntil("the mount is detached", func() bool { return !strings.Contains(f.readFile("/proc/self/mountinfo"), f.root) })
+	}
+	f = f.startOwnMount()
+	a := f.changeAfterClose("unmapped")
+	detach(f)
+	f.checkCall(a, systemCall{Operation: "munmap"}, 0)
+	f.check(f.mount.Wait())
+	f.checkStored("unmapped", "b")
+
+	f = f.startOwnMount()
+	a = f.changeAfterClose("temporary")
+	directory := int(f.open("", os.O_RDONLY).Fd())
+	detach(f)
+	f.check(unix.Renameat(directory, "temporary", directory, "renamed"))
+	f.checkStored("renamed", "b")
+	f.checkCall(a, systemCall{Operation: "munmap"}, 0)
+	f.check(f.mount.Wait())
 }
 
 func testShutdownKeepsNewerMount(f fixture) {

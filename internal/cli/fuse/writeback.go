@@ -29,10 +29,13 @@ func (f *fileSystem) writeBackMappings(source object.Path) error {
 		return nil
 	}
 	var names, output bytes.Buffer
-	for _, path := range paths {
-		names.WriteString(filepath.Join(f.MountPoint, string(path[len(f.Prefix):])) + "\x00")
+	command, root := exec.Command("/proc/self/exe", WriteBackCommand, fmt.Sprint(f.device.Load())), f.MountPoint
+	if detachedRoot := f.detachedRoot.Load(); detachedRoot != nil {
+		command.ExtraFiles, root = []*os.File{detachedRoot}, "/proc/self/fd/3"
 	}
-	command := exec.Command("/proc/self/exe", WriteBackCommand, fmt.Sprint(f.device.Load()))
+	for _, path := range paths {
+		names.WriteString(filepath.Join(root, string(path[len(f.Prefix):])) + "\x00")
+	}
 	command.Stdin, command.Stderr, command.Env = &names, &output, []string{}
 	// The child can wait for a lock that the kernel holds until the rename's reply, and no signal ends that wait.
 	result := make(chan error, 1)
