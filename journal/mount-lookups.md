@@ -17,7 +17,7 @@ Two kinds of program delete by this time, and they pull in opposite directions. 
 | First `stat` | The newest Last-Modified of one page | The same, and that of the first key of each subdirectory. Otherwise `run/` with a new `step/` in it seemed old. |
 | Only files were added | The moment of the `stat` | Their Last-Modified, so that the order of checkpoints is not the order of the stats |
 | A file was overwritten | Advances | Does not, as in POSIX |
-| Any other difference | The moment of the `stat` | The same |
+| Any other difference | The moment of the `stat` | The same at first, which [broke rotation](bugs/check-of-the-mount.md). Now the latest time that is known to precede it. |
 | 1,000 entries or more, or no listing within 3 s | New | The present at each `stat` |
 | First `stat` with over 64 subdirectories | | The moment of that `stat` |
 

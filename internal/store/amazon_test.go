@@ -363,10 +363,11 @@ func TestCredentialsThatTheStoreFindsExpiredAreRenewed(t *testing.T) {
 		token := fmt.Sprint(retrievalCount.Add(1))
 		return aws.Credentials{AccessKeyID: "test", SecretAccessKey: "test", SessionToken: token, CanExpire: true, Expires: time.Now().Add(time.Hour)}, nil
 	}))
-	_, firstErr := client.Get(t.Context(), amazonPath, object.GetOptions{})
-	if _, err := client.Head(t.Context(), amazonPath); !errors.Is(firstErr, object.ErrUnavailable) || err != nil {
-		t.Errorf("the requests returned %v and %v, expected ErrUnavailable and nil", firstErr, err)
+	result, err := client.Get(t.Context(), amazonPath, object.GetOptions{})
+	if err != nil || retrievalCount.Load() != 2 {
+		t.Fatalf("the read returned %v after %d retrievals of credentials, expected nil after 2", err, retrievalCount.Load())
 	}
+	_ = result.Body.Close()
 }
 
 func TestIncompleteSuccessBodyHasUnknownOutcome(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"time"
 
@@ -100,6 +101,11 @@ func (c *Client) sendReadCall(ctx context.Context, pending *call, send func(*att
 			if current.hasTimedOut() {
 				timeout *= 2
 			}
+		case failure.Is(object.ErrUnavailable) && hasStatus(current.err, http.StatusBadRequest):
+			// Such as ExpiredToken, after which the next attempt has new credentials.
+			if failedCount++; !c.canRetry(ctx, current, failedCount) {
+				return current.startedAt, failure
+			}
 		default:
 			return current.startedAt, failure
 		}
@@ -108,6 +114,11 @@ func (c *Client) sendReadCall(ctx context.Context, pending *call, send func(*att
 		}
 		c.counters.retried.Add(1)
 	}
+}
+
+func hasStatus(err error, status int) bool {
+	response := getResponse(err)
+	return response != nil && response.StatusCode == status
 }
 
 // GetMaxRetryDelay returns 25 ms, doubled exponent times and capped at 1 s.

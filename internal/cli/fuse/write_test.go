@@ -35,6 +35,7 @@ func TestWritePath(t *testing.T) {
 		f.runInDirectory("crashed-writer", testCrashedWriter)
 		f.runInDirectory("killed-overwriter", testKilledOverwriter)
 		f.runInDirectory("job-killed-after-rerun", testJobKilledAfterRerun)
+		f.runInDirectory("kill-after-early-close", testKillAfterEarlyClose)
 		f.runInDirectory("copies-to-trash", testCopiesToTrash)
 		f.runInDirectory("failed-emptying", testFailedEmptying)
 		f.runInDirectory("emptying-in-doubt", testEmptyingInDoubt)
@@ -97,7 +98,13 @@ func TestWritePath(t *testing.T) {
 
 func TestKnownIssuesOfMount(t *testing.T) {
 	t.Parallel()
-	f := startCluster(t).startMount("--timeout=3s")
+	f := startCluster(t, "prefix=large-checkpoints/step-900/,count=1001,size=1", "prefix=large-checkpoints/step-1000/,count=1001,size=1")
+	f = f.startMount("--timeout=3s")
+	t.Run("rotation-of-large-checkpoints", func(t *testing.T) {
+		f := f
+		f.T = t
+		testRotationOfLargeCheckpoints(f)
+	})
 	f.runInDirectory("refused-mapping-after-close", testRefusedMappingAfterClose)
 	f.runInDirectory("deletion-before-first-stat", testDeletionBeforeFirstStat)
 }
@@ -113,6 +120,7 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("write-during-rename", testWriteDuringRename)
 	f.runInDirectory("marker-last", testMarkerIsRenamedLast)
 	f.runInDirectory("directory-times", testDirectoryTimes)
+	f.runInDirectory("checkpoint-after-rejection", testCheckpointAfterRejection)
 	f.runInDirectory("slow-trash", testRemovalOutlastsSlowTrash)
 	f.runInDirectory("exclusive-mkdir", testExclusiveMkdir)
 	f.runInDirectory("properties", testChangesKeepProperties)
@@ -144,6 +152,7 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("first-lookup", testFirstLookupUnderAbsentDirectory)
 	f.runInDirectory("misses-during-outage", testMissesDuringOutage)
 	f.runInDirectory("first-lookup-with-slow-store", testFirstLookupWithSlowStore)
+	f.runInDirectory("rotation-across-mounts", testRotationAcrossMounts)
 	f.runInDirectory("directory-changed-elsewhere", testTimeOfDirectoryChangedElsewhere)
 	t.Run("large-directory", func(t *testing.T) {
 		f := f
@@ -176,6 +185,7 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("kill-beside-mapping", testKillBesideMapping)
 	f.runInDirectory("shutdown-with-writer", testShutdownWaitsForWriter)
 	f.runInDirectory("shutdown-after-munmap", testShutdownAfterMunmap)
+	f.runInDirectory("mapping-during-shutdown", testMappingDuringShutdown)
 	f.runInDirectory("shutdown-under-newer-mount", testShutdownKeepsNewerMount)
 }
 
@@ -195,6 +205,27 @@ func testFailedUploadOfChild(f fixture) {
 	f.addFault(emulator.FaultError, 0, "PutObject")
 	_ = child.Run()
 	f.checkError(output.Close(), syscall.EIO)
+}
+
+// Each rejection proves that the store has not acted. The SDK reports one in the body of a 200 response with the status 500.
+func testCheckpointAfterRejection(f fixture) {
+	for code, status := range map[string]int{"ExpiredToken": 400, "SlowDown": 500} {
+		for operation, size := range map[string]int{
+			"ListObjectsV2": 1, "PutObject": 1, "UploadPart": 9 << 20, "CompleteMultipartUpload": 9 << 20, "CopyObject": 1, "DeleteObject": 1,
+		} {
+			key, content := code+"-"+operation, strings.Repeat("x", size)
+			f.put(key, []byte("old"))
+			id, err := f.control.AddFault(f.Context(), emulator.Fault{
+				Kind: emulator.FaultError, Status: status, Code: code, Prefix: f.getObjectPath(key), Operations: []string{operation}, Count: 1,
+			})
+			f.check(err)
+			f.check(os.WriteFile(f.getPath(key+".tmp"), []byte(content), 0o644))
+			f.check(os.Rename(f.getPath(key+".tmp"), f.getPath(key)))
+			f.check(f.control.WaitForFault(f.Context(), id, 1))
+			f.checkStored(key, content)
+			f.checkStored(key+".tmp", absent)
+		}
+	}
 }
 
 func testLostResponse(f fixture) {
