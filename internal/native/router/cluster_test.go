@@ -202,6 +202,37 @@ func TestRouterFollowsRestartOfAllWorkers(t *testing.T) {
 	requireServedBy(t, routes, restarted)
 }
 
+// Every worker gets a new data directory, without a failed call. Then all restart on those directories.
+func TestIdleRouterFollowsRestartAfterReplacementOfEveryDisk(t *testing.T) {
+	t.Parallel()
+	cluster, restarted := startBranch(t, 1, 10), startBranch(t, 1, 20)
+	routes, err := router.Dial(t.Context(), cluster.GetAddresses(),
+		router.Config{Dial: nativetest.Unrestricted, RingPollInterval: 50 * time.Millisecond})
+	check(t, err)
+	t.Cleanup(routes.Close)
+	editRing(cluster, func(document *ring.Document) {
+		document.Epoch, document.Members[0].DirectoryID = 11, restarted.Workers[0].Member.DirectoryID
+	})
+	waitUntil(t, "the router has the new ring", func() bool { return routes.Ring().Epoch == 11 })
+	reuseAddress(cluster.Workers[0], restarted.Workers[0])
+	_, _ = routes.Stat(t.Context(), testPath) // A write on a connection that was just closed has an unknown outcome.
+	requireServedBy(t, routes, restarted)
+}
+
+// A mount's deadline is no later than the retry timeout.
+func TestDeadlineNamesTheRefusedCluster(t *testing.T) {
+	t.Parallel()
+	original, other := startBranch(t, 1, 10), startBranch(t, 1, 20)
+	routes := dialSeeds(t, 0, original.GetAddresses()...)
+	reuseAddress(original.Workers[0], other.Workers[0])
+	waitUntil(t, "a deadline names the cause", func() bool { // It does not if it interrupts a handshake.
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		_, err := routes.Stat(ctx, testPath)
+		return errors.Is(err, context.DeadlineExceeded) && strings.Contains(err.Error(), "restart this client")
+	})
+}
+
 // The router has made no call between the events that it must follow.
 func TestIdleRouterFollowsItsDataDirectories(t *testing.T) {
 	for _, test := range []struct {

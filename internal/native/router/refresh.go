@@ -13,9 +13,13 @@ import (
 	"github.com/loxbridge/ringcache/internal/ring"
 )
 
-// A client never polls. It asks for the ring only while one of its requests is failing or stalled, all requests share
-// that question, and an unchanged ring is answered without its members.
+// A client asks for the ring while one of its requests is failing or stalled. All requests share that question, and an
+// unchanged ring is answered without its members.
 const (
+	// defaultRingPollInterval keeps the known data directories current. No request need fail while workers are replaced one at
+	// a time, and a client that had missed all those changes would take the next restart of the ring for another cluster.
+	defaultRingPollInterval = time.Minute
+
 	refreshInterval = 100 * time.Millisecond
 	refreshTimeout  = 2 * time.Second
 	// Each request asks refreshSourceCount random members in turn, since a third of them can be silent or have an old ring.
@@ -44,12 +48,15 @@ func (r *Router) RequestRefresh() {
 // refreshOnRequest does not wait for an answer before it asks the next worker, so a silent one delays nothing.
 func (r *Router) refreshOnRequest() {
 	for {
+		sourceCount := refreshSourceCount
 		select {
 		case <-r.refreshRequests:
+		case <-time.After(r.config.RingPollInterval):
+			sourceCount = 1
 		case <-r.ctx.Done():
 			return
 		}
-		for range refreshSourceCount {
+		for range sourceCount {
 			if !r.isMember() {
 				r.tasks.Go(r.refreshRing)
 			}

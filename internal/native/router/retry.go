@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -70,6 +71,9 @@ func (r *Router) waitToRetry(ctx context.Context, state *retrier, routes *table,
 	case <-time.After(backoff/2 + rand.N(backoff/2)):
 	case <-routes.replaced:
 	case <-ctx.Done():
+		if refusal := routes.refusal.Load(); refusal != nil && isRoutingError(err) {
+			return fmt.Errorf("%w; %s", ctx.Err(), *refusal)
+		}
 		return ctx.Err()
 	case <-r.ctx.Done():
 		return errClosed

@@ -34,6 +34,8 @@ type Config struct {
 	ReadAheadBytes int64
 	// RetryTimeout is how long a request is sent again while its worker is unreachable or is not the owner.
 	RetryTimeout time.Duration
+	// RingPollInterval is the longest time between two questions for the ring.
+	RingPollInterval time.Duration
 }
 
 // Local is the worker in whose process a Router runs.
@@ -138,6 +140,7 @@ func (t *table) getOwner(hash uint64) *target {
 func newRouter(config Config, local *Local) *Router {
 	config.ReadAheadBytes = cmp.Or(config.ReadAheadBytes, DefaultReadAheadBytes)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
+	config.RingPollInterval = cmp.Or(config.RingPollInterval, defaultRingPollInterval)
 	r := &Router{routing: &routing{
 		config: config, local: local, targets: map[string]*target{}, createdAt: time.Now(),
 		refreshRequests: make(chan struct{}, 1),
