@@ -10,6 +10,9 @@ import (
 	"net/url"
 	"slices"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -50,7 +53,11 @@ func (p escapedPrefix) unescape() (object.Path, error) {
 	return object.Path(text), err
 }
 
+// decodeDocument accepts the byte order mark and the encodings that an editor can have saved.
 func decodeDocument(data []byte) (document Document, err error) {
+	if data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data); err != nil {
+		return document, err
+	}
 	var header struct {
 		FormatVersion int `json:"format_version"`
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/timeouts"
 )
 
 // maxAttempts bounds the attempts of one Update that lose a race or meet a transient error.
@@ -54,21 +55,27 @@ func (s *Store) Refresh(ctx context.Context) error {
 }
 
 // Update applies edit to the store's Document, and writes the result if it differs. It can call edit several times, also on
-// a Document that an earlier attempt has written, so edit must be idempotent.
+// a Document that an earlier attempt has written, so edit must be idempotent. Its timeout includes the wait for other calls.
 func (s *Store) Update(ctx context.Context, edit func(*Document) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
+	defer cancel()
 	if err := s.requestSlot.Acquire(ctx, 1); err != nil {
-		return err
+		return newAccessError(err)
 	}
 	defer s.requestSlot.Release(1)
 	for attempt := 1; ; attempt++ {
 		err := s.tryUpdate(ctx, edit)
-		if !isTransient(err) {
+		if err == nil || (!isTransient(err) && ctx.Err() == nil) {
 			return err
 		}
 		if attempt == maxAttempts || store.WaitBeforeRetry(ctx, attempt) != nil {
-			return object.ErrUnavailable.Withf("access %s under the control prefix: %v", ObjectName, err)
+			return newAccessError(err)
 		}
 	}
+}
+
+func newAccessError(cause error) error {
+	return object.ErrUnavailable.Withf("access %s under the control prefix: %v", ObjectName, cause)
 }
 
 func isTransient(err error) bool {
@@ -115,7 +122,7 @@ func (s *Store) read(ctx context.Context) error {
 	}
 	document, err := decodeDocument(data)
 	if err != nil {
-		return object.ErrInvalidArgument.Withf("%s under the control prefix is not valid: %v; restore it, or delete it and lose its rules",
+		return object.ErrInvalidArgument.Withf("%s under the control prefix is not valid: %v; correct or restore it, or delete it and lose its rules",
 			ObjectName, err)
 	}
 	s.latest.Store(&storedDocument{document, etag})

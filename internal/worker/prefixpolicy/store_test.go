@@ -1,6 +1,7 @@
 package prefixpolicy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +12,13 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/timeouts"
 )
 
 // controlObject is a store with one object.
@@ -151,6 +157,39 @@ func TestUnreadableDocumentIsNotOverwritten(t *testing.T) {
 			t.Errorf("on %s, the pin returned %v after %d writes, expected %q and none", content, err, objects.writeCount, cause)
 		}
 	}
+}
+
+func TestDocumentSavedByAnEditorKeepsItsRules(t *testing.T) {
+	const text = "\ufeff{\r\n\"format_version\": 1,\r\n\r\n\"rules\": {\"bucket/a/\": {\"pin\": true}}}\r\n"
+	utf16Text, err := unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM).NewEncoder().String(text)
+	check(t, err)
+	for _, content := range []string{text, utf16Text} {
+		objects := &controlObject{data: []byte(content), etag: object.ParseETag("first")}
+		check(t, setPinned(t, objects, true, "bucket/b/"))
+		expectPins(t, objects, "bucket/a/", "bucket/b/")
+	}
+}
+
+// silentStore lets each read time out.
+type silentStore struct{ ControlObjects }
+
+func (silentStore) ReadObject(ctx context.Context, _ object.Path, _ object.ETag) ([]byte, object.ETag, error) {
+	return nil, object.ETag{}, cmp.Or(clock.Sleep(ctx, timeouts.ControlRequest), error(object.ErrUnavailable))
+}
+
+func TestConcurrentUpdatesFailWithinOneTimeoutOfASilentStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		policy, startedAt := NewStore(silentStore{}), time.Now()
+		var group sync.WaitGroup
+		for range 3 {
+			group.Go(func() {
+				if err := policy.Refresh(t.Context()); !errors.Is(err, object.ErrUnavailable) || time.Since(startedAt) > timeouts.Request {
+					t.Errorf("Refresh returned %v after %v, expected ErrUnavailable within %v", err, time.Since(startedAt), timeouts.Request)
+				}
+			})
+		}
+		group.Wait()
+	})
 }
 
 // The files were written by those releases.
