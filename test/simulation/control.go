@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"maps"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/membership"
@@ -31,6 +32,10 @@ type controlPrefix struct {
 	documentETag object.ETag
 	// joinTokens are keyed by address.
 	joinTokens map[string]ring.Incarnation
+}
+
+func (s *simulation) copyControlPrefix() *controlPrefix {
+	return &controlPrefix{s.store.document, s.store.documentETag, maps.Clone(s.store.joinTokens)}
 }
 
 func (p *process) getControlPrefix() *controlPrefix {

@@ -107,6 +107,34 @@ func TestScriptPartitionedMajorityServesNoOldVersionAfterRestore(t *testing.T) {
 	h.expectRecovery()
 }
 
+// The restore falls within the store lease of the removed workers, so their majority proves the epoch to them.
+func TestScriptRemovedMajorityServesNoOldVersionWhileTheMinorityRuns(t *testing.T) {
+	for _, workerCount := range []int{3, 5, 9} {
+		for seed := range uint64(8) {
+			h := startScript(t, seed, newProductionConfig(workerCount)).prepareLostHistory(workerCount/2 + 1)
+			if workerCount > 3 || seed%2 == 0 {
+				h.pauseRemoved()
+			} else {
+				h.repairs = append(h.repairs, h.isolate(h.removed...))
+			}
+			h.overwriteKey()
+			h.store.controlPrefix = *h.backup
+			h.repair()
+			h.startAt(h.removed[0], h.newStat(h.key, true))
+			h.waitUntil("the document is replaced", 3*time.Second, func() bool { return h.store.document.ClusterID != h.backup.document.ClusterID })
+		}
+	}
+}
+
+func TestSoleMemberWaitsForNoProof(t *testing.T) {
+	runScenario(t, []int{1}, func(s *script) time.Duration {
+		resume, epoch := s.pause(s.workers[0]), s.getEpoch()
+		s.wait(11 * time.Second)
+		resume()
+		return s.waitUntil("the worker joins again", time.Second, func() bool { return s.getEpoch() > epoch })
+	})
+}
+
 // The restarted worker holds a lease, and has the removed ones as members of its own epoch.
 func TestScriptRemovedWorkersFollowNoJoinerAfterRestore(t *testing.T) {
 	for seed := range uint64(8) {
@@ -154,6 +182,29 @@ func TestScriptRemovedWorkerServesNoOldVersionAfterItsLatePut(t *testing.T) {
 		releasePut()
 		h.wait(time.Second)
 		resume()
+		h.expectRecovery()
+	}
+}
+
+// The late put leaves a ring of only the removed workers, so all its members confirm it.
+func TestScriptRemovedWorkersServeNoOldVersionAfterLatePutOfOne(t *testing.T) {
+	for seed := range uint64(8) {
+		h := startScript(t, seed, newProductionConfig(3)).prepareLostHistory(2)
+		hasPut := false
+		releasePut := h.hold(func(t *transit) bool {
+			isPut := slices.Contains(h.removed, t.from) && t.storeOperation == storePutDocument
+			hasPut = hasPut || isPut
+			return isPut
+		})
+		h.applyEffect(effectDrop, matchCut(h.removed...))
+		h.waitUntil("the majority tries to remove the third worker", 5*time.Second, func() bool { return hasPut })
+		h.pauseRemoved()
+		h.overwriteKey()
+		h.wait(11 * time.Second)
+		h.restoreBackup()
+		releasePut()
+		h.wait(time.Second)
+		h.repair()
 		h.expectRecovery()
 	}
 }

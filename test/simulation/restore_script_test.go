@@ -2,20 +2,16 @@ package simulation
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/membership"
 	"github.com/loxbridge/ringcache/internal/protocol/node"
 	"github.com/loxbridge/ringcache/internal/ring"
 )
-
-func (s *script) copyControlPrefix() *controlPrefix {
-	return &controlPrefix{s.store.document, s.store.documentETag, maps.Clone(s.store.joinTokens)}
-}
 
 // startOnCopy starts w with backup as its store.
 func (s *script) startOnCopy(w *worker, backup *controlPrefix) {
@@ -147,6 +143,30 @@ func TestScriptRestoreAndJoinLeaveOneRing(t *testing.T) {
 		s.putThrough(k)
 		s.stat(k)
 	}
+}
+
+// A member that cannot read the restored document answers the joiner, and reports that the next epoch is settled. The joiner
+// then writes another epoch with that number.
+func TestScriptSettlementOfUndoneEpochDoesNotCount(t *testing.T) {
+	s := newScript(t, 2)
+	survivor, restarted, backup := s.workers[0], s.workers[1], s.copyControlPrefix()
+	s.restartWorker(restarted)
+	s.applyEffect(effectDrop, func(t *transit) bool {
+		return (t.from == survivor && t.storeOperation == storeGetDocument) || matchKind(membership.KindDocuments)(t)
+	})
+	s.crash(false, restarted)
+	s.applyEffect(effectDrop, func(t *transit) bool { return t.from == survivor && t.storeOperation == storePutDocument })
+	s.store.controlPrefix = *backup
+	s.startProcess(restarted)
+	s.waitForTransit(func(t *transit) bool { return t.to == restarted && matchKind(membership.KindJoinReply)(t) })
+	s.wait(10 * time.Millisecond)
+	s.crash(false, survivor)
+	s.waitUntil("the joiner adds itself", 3*time.Second, func() bool { return s.getEpoch() > backup.document.Epoch })
+	s.wait(time.Second)
+	if settledEpoch := restarted.process.node.Membership.GetStatus().SettledEpoch; settledEpoch > backup.document.Epoch {
+		t.Fatalf("epoch %d is settled, expected a wait for the store lease of the undone epochs", settledEpoch)
+	}
+	s.waitUntilSettledWithout()
 }
 
 // restoreWithoutWorker removes a worker that is paused and cut off, and restores the only document that it has known.

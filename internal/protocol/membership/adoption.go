@@ -109,7 +109,7 @@ func (m *Machine) adoptStoredDocument() {
 
 func (m *Machine) adoptEpoch(next *ring.Ring) {
 	if m.detectLapse(); m.isForkPossible(next) { // S13
-		m.end("a worker has added itself to the ring during a lapse of the lease")
+		m.end("the ring has changed during a lapse of the lease, possibly after a restore")
 		return
 	}
 	previous := m.current

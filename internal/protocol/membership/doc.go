@@ -37,8 +37,9 @@
 // A joiner that a member has rejected does not add itself beside it.
 //
 // S9, one history. Each epoch has a random ID and that of its predecessor. A worker acts on a message only if it knows
-// the sender's epoch under that ID, or else has the sender as a member. If the store returns an epoch that is older than
-// one known before the request, or contradicts a known one, the incarnation ends and the next starts a new cluster ID.
+// the sender's epoch under that ID, or else has the sender as a member, whose settlements then do not count.
+// If the store returns an epoch that is older than one known before the request, or contradicts a known one, the
+// incarnation ends and the next starts a new cluster ID.
 // A restored document of the current epoch only replaces the liveness probe and the ETag.
 //
 // S10, settings. A worker enters an epoch beside other members only if the document has its settings. A process that
@@ -54,9 +55,11 @@
 // S13, proof. A member's lease has lapsed if its store lease has ended, or if it has had neither the rest of its lease nor
 // fresh confirmations from a majority. Another member confirms by answering a heartbeat without having a later epoch. After a
 // lapse, the worker holds no lease and writes no epoch until a member that holds a lease has confirmed, or all members have.
-// If its store lease has lasted, the grants of S2 or a majority suffice. It ends if it gets no proof, or finds another branch.
+// If its store lease has lasted, the grants of S2 or a majority suffice. It ends if it gets no proof, or finds another branch,
+// or finds a removal after the end of its store lease. After a long time with neither grants nor reads, it serves under no
+// arbitration lease until the others have had time to replace a restored document.
 // So a restored document revives no removed worker, unless the backup's whole ring has missed the later epochs, or most of it
-// has and the restore falls within its store lease.
+// has, the restore falls within its store lease, and no worker with a later epoch replaces the document in time.
 //
 // Why a fenced member has no lease under e: a store request that returned e started before f was written, so its
 // arbitration lease has ended. And k+1 of its witnesses never grant under e again, and their last grants have ended.

@@ -37,10 +37,11 @@ func (m *Machine) pollForUnknownEpoch(message *Message) {
 	}
 }
 
-// getTrustedSettlement limits a sender that is no member to its own epoch, since later ones can be of another sequence.
-func (m *Machine) getTrustedSettlement(message *Message) uint64 {
-	if m.current.FindMember(message.From.Incarnation) == nil {
-		return min(message.SettledEpoch, message.Epoch)
+// acceptSettlement counts a settlement only up to the sender's epoch, and only if that is known. An unknown epoch can be of a
+// sequence that a restore has undone, and its number can be used again. A departed worker needs only to know when to end.
+func (m *Machine) acceptSettlement(message *Message) {
+	if m.hasDocument(message.Epoch) {
+		m.markSettled(min(message.SettledEpoch, message.Epoch))
 	}
-	return message.SettledEpoch
+	m.endIfRemovalIsSettled(message.SettledEpoch)
 }

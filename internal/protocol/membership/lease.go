@@ -30,7 +30,9 @@ type leaseState struct {
 	leaseExpiry clock.Time
 	// readAt is the latest start of a store request that returned the current epoch or an earlier one.
 	readAt clock.Time
-	grants []grant
+	// arbitrationStartsAt is the earliest readAt whose arbitration lease lets this worker serve (S13).
+	arbitrationStartsAt clock.Time
+	grants              []grant
 	// stepCount is the result of Config.GetStepCount at the start of the incarnation.
 	stepCount uint64
 }
@@ -72,7 +74,11 @@ func (m *Machine) computeLeaseExpiry() clock.Time {
 	if m.phase != PhaseMember || m.isUnproven() { // S13
 		return 0
 	}
-	return min(m.readAt.Add(m.config.StoreLease), m.getConfirmationExpiry())
+	confirmationExpiry := m.getConfirmationExpiry()
+	if m.readAt < m.arbitrationStartsAt { // S13
+		confirmationExpiry = m.getWitnessExpiry()
+	}
+	return min(m.readAt.Add(m.config.StoreLease), confirmationExpiry)
 }
 
 // getConfirmationExpiry returns the time until which the witnesses or the arbitration lease confirm the current epoch.

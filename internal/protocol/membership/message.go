@@ -194,7 +194,7 @@ func (m *Machine) HandleMessage(message *Message) {
 	if message.Epoch > m.current.Epoch {
 		m.documentSource = &message.From
 	}
-	m.markSettled(m.getTrustedSettlement(message))
+	m.acceptSettlement(message)
 	if m.phase == PhaseEnded {
 		return
 	}

@@ -135,6 +135,7 @@ func (m *Machine) applyRead(document ring.Document, etag, knownETag object.ETag,
 func (m *Machine) countStoredRead() {
 	if m.current.Epoch >= m.stored.Epoch {
 		m.detectLapse()
+		m.suspendArbitration()
 		m.readAt = m.storedReadAt
 		if m.current.FindMember(m.config.Self.Incarnation) == nil {
 			m.absentAt = m.readAt

@@ -3,6 +3,7 @@ package membership
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/ring"
@@ -10,6 +11,9 @@ import (
 
 // An epoch without a worker settles only while that worker has no lease. If the ring document is then restored from a backup,
 // the store shows the worker its old epoch as if nothing had happened. So after a lapse, only the members can tell (S13).
+
+// longLapse without the witnesses and the store is enough for a removal. restoreDetectionTime covers a poll and a put.
+const longLapse, restoreDetectionTime = 800 * time.Millisecond, 2 * maxPollInterval
 
 type proofState struct {
 	// firstUnprovenAt and unprovenAt are the first and the latest time at which this worker has found a lapse, or 0 once its
@@ -68,9 +72,19 @@ func (m *Machine) hasMajority(now clock.Time) bool {
 	return 2*confirmedCount > len(m.current.Members)
 }
 
-// isForkPossible reports whether next can have been written on a restored document. There, only a joiner can write.
+// suspendArbitration precedes a renewal of readAt. A majority is the weakest proof, since the minority can have removed it.
+// If that minority still runs, it needs time to find the restore and to replace the document (S9).
+func (m *Machine) suspendArbitration() {
+	if m.storedReadAt.Add(-longLapse) > m.getConfirmationExpiry() {
+		m.arbitrationStartsAt = m.storedReadAt.Add(restoreDetectionTime)
+	}
+}
+
+// isForkPossible reports whether next can have been written on a restored document. There, only a joiner can write, or a put
+// from before the lapse arrive late. Such a put can remove the members that would refuse to confirm.
 func (m *Machine) isForkPossible(next *ring.Ring) bool {
-	return m.isUnproven() && next.BranchID != m.current.BranchID
+	isRemoved := func(peer *contact) bool { return next.FindMember(peer.Incarnation) == nil }
+	return m.isUnproven() && (next.BranchID != m.current.BranchID || (m.hasStoreLapsed && slices.ContainsFunc(m.peers, isRemoved)))
 }
 
 // acceptQuorumProof ends a lapse that has been too short for a settlement by timeout.
@@ -116,12 +130,12 @@ func (m *Machine) requestProof() {
 // Otherwise its branch settles by timeout, which outlasts every lease of the epochs that a restore has undone.
 func (m *Machine) awaitProof(now clock.Time) {
 	m.detectLapse()
-	if !m.isUnproven() || m.storedReadAt < m.firstUnprovenAt || !m.hasStore(now) {
-		return
-	}
-	if m.unprovenTicks++; m.unprovenTicks > proofTimeoutTicks {
+	switch {
+	case !m.isUnproven() || !m.hasStore(now):
+	case len(m.peers) == 0 || m.unprovenTicks >= proofTimeoutTicks:
 		m.end("too few members have confirmed the epoch after a lapse of the lease")
-		return
+	case m.storedReadAt >= m.firstUnprovenAt:
+		m.unprovenTicks++
+		m.requestProof()
 	}
-	m.requestProof()
 }

@@ -71,7 +71,11 @@ func (m *Machine) markSettled(epoch uint64) {
 		m.rounds = slices.DeleteFunc(m.rounds, func(r *round) bool { return r.target.Epoch <= m.settledEpoch })
 		m.checkRounds()
 	}
-	if m.phase == PhaseDeparted && m.settledEpoch >= m.removalEpoch && !m.isLingering {
+	m.endIfRemovalIsSettled(m.settledEpoch)
+}
+
+func (m *Machine) endIfRemovalIsSettled(settledEpoch uint64) {
+	if m.phase == PhaseDeparted && settledEpoch >= m.removalEpoch && !m.isLingering {
 		m.end("drained")
 	}
 }
