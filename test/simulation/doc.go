@@ -11,7 +11,7 @@
 //
 //   - Workers: crashes and power losses of one, two, a zone, many or all; restarts at the same or another address; pauses
 //     between events or at a clock reading inside one; memory for only a few views.
-//   - Ring: joins, drains, chains of changes, a worker that misses epochs, a deleted document.
+//   - Ring: joins, drains, chains of changes, a worker that misses epochs, a deleted or restored document.
 //   - Network: full, one-way and partial partitions that drop, refuse or hold messages; loss, delay and duplication.
 //   - Store: outages, throttling, slowness and lost responses; writes that fail and land later; short and empty pages;
 //     denied reads; steps of its wall clock. Only TestLoadWithSimultaneousFailures has a store with a request limit.

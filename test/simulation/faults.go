@@ -39,6 +39,7 @@ var faultKinds = []faultKind{
 		},
 	},
 	{"document_deleted", 1, func(s *simulation, _ time.Duration) { s.deleteDocument() }},
+	{"document_restored", 4, (*simulation).restoreDocumentLater},
 }
 
 // injectFaults starts one random fault after another until faultsEndAt.

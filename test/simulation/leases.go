@@ -9,7 +9,7 @@ import (
 
 // epochRank orders the epochs of all the ring documents of a run.
 type epochRank struct {
-	// generation counts the documents that were created before this one.
+	// generation increases with each epoch that starts a cluster, or that follows a restored one.
 	generation int
 	epoch      uint64
 }
@@ -25,10 +25,6 @@ type leaseRecord struct {
 	adoptedEpoch  uint64
 }
 
-func (s *simulation) rankEpoch(r *ring.Ring) epochRank {
-	return epochRank{s.store.generations[r.ClusterID], r.Epoch}
-}
-
 // checkLeases runs after each event of p. It checks that no worker holds its leases under an epoch below a settled one.
 func (s *simulation) checkLeases(p *process) {
 	if p.usesCopy() {
@@ -37,7 +33,7 @@ func (s *simulation) checkLeases(p *process) {
 	if settled := p.node.Network.Settled; settled != p.leases.settled {
 		p.leases.settled = settled
 		s.probeTakeover(p)
-		if rank := s.rankEpoch(settled); rank.compare(s.settledRank) > 0 {
+		if rank := s.store.ranks[settled.EpochID]; rank.compare(s.settledRank) > 0 {
 			s.settledRank = rank
 			s.recordSettlement(p, settled)
 			for _, w := range s.workers {
@@ -72,7 +68,7 @@ func (s *simulation) checkEpoch(p *process) {
 		return
 	}
 	if current != p.leases.ring {
-		p.leases.ring, p.leases.rank = current, s.rankEpoch(current)
+		p.leases.ring, p.leases.rank = current, s.store.ranks[current.EpochID]
 	}
 	if p.leases.rank.compare(s.settledRank) < 0 && p.holdsLeases() {
 		s.failf("lease invariant: %s holds its leases under epoch %+v, and epoch %+v is settled",

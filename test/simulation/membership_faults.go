@@ -3,10 +3,13 @@ package simulation
 import (
 	"slices"
 	"time"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/ring"
 )
 
 // membershipBranches are the rare outcomes of membership that some seed must reach.
-var membershipBranches = []string{"document_from_peer", "epoch_settled_by_fencing"}
+var membershipBranches = []string{"document_from_peer", "epoch_settled_by_fencing", "earlier_epoch_restored"}
 
 // failSeveralWorkers kills, pauses or isolates two workers, or one zone, at once.
 func (s *simulation) failSeveralWorkers(duration time.Duration) {
@@ -23,4 +26,64 @@ func (s *simulation) failSeveralWorkers(duration time.Duration) {
 	if side != 0 {
 		s.cutBetween(side, s.drawChance(0.5), duration)
 	}
+}
+
+// restoreDocumentLater takes a backup of the control prefix, and hides the later epochs from some workers until it has restored
+// that backup. It waits until the restore is within the assumption of docs/consistency.md.
+func (s *simulation) restoreDocumentLater(delay time.Duration) {
+	backup, side, isPaused := s.copyControlPrefix(), s.random.Uint64(), s.drawChance(0.5)
+	if backup.document == nil {
+		return
+	}
+	isHidden := func(w *worker) bool { return w != nil && side>>w.index&1 != 0 }
+	cut := s.addLinkFault(&linkFault{
+		matches: func(t *transit) bool { return isHidden(t.from) != isHidden(t.to) }, effect: pick(s.random, effectDrop, effectHold),
+	})
+	repairs := []func(){func() { s.removeLinkFault(cut) }}
+	for _, w := range s.workers {
+		if p := w.process; p != nil && isPaused && isHidden(w) {
+			p.pauseCount++
+			repairs = append(repairs, p.resume)
+		}
+	}
+	var tryRestore func()
+	tryRestore = func() {
+		if s.now < s.faultsEndAt {
+			if !s.canRestore(backup.document) {
+				s.endFaultAfter(100*time.Millisecond, tryRestore)
+				return
+			}
+			s.restoreControlPrefix(backup)
+			if s.drawChance(0.5) { // No worker is left to find the restore.
+				for _, w := range slices.DeleteFunc(slices.Clone(s.workers), isHidden) {
+					s.crashWorker(w, delay)
+				}
+			}
+		}
+		for _, repair := range repairs {
+			s.endFaultAfter(pick(s.random, 0, s.drawScaledDuration(3*time.Second)), repair)
+		}
+	}
+	s.endFaultAfter(delay/4, tryRestore)
+}
+
+// canRestore reports whether a restore of backup is within the assumption of docs/consistency.md.
+func (s *simulation) canRestore(backup *ring.Document) bool {
+	if s.now-s.store.epochTimes[s.store.latestRank] < clock.AddDrift(s.config.node.Membership.StoreLease) {
+		return false
+	}
+	hasMovedOn := func(member ring.Member) bool {
+		return !slices.ContainsFunc(s.workers, func(w *worker) bool {
+			return w.process != nil && w.process.incarnation == member.Incarnation && w.process.leases.adoptedEpoch <= backup.Epoch
+		})
+	}
+	return s.store.ranks[backup.EpochID] == s.store.latestRank || slices.ContainsFunc(backup.Members, hasMovedOn)
+}
+
+func (s *simulation) restoreControlPrefix(backup *controlPrefix) {
+	if s.store.ranks[backup.document.EpochID] != s.store.latestRank {
+		s.count("earlier_epoch_restored")
+	}
+	s.store.controlPrefix = *backup
+	s.tracef("store: %s is restored", describeDocument(backup.document))
 }

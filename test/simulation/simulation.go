@@ -84,7 +84,7 @@ func newSimulation(random *rand.Rand, c config, trace io.Writer) *simulation {
 	s := &simulation{
 		config: c, trace: trace, eventLimit: math.MaxInt, faultsEndAt: math.MaxInt64,
 		workersByAddress: map[string]*worker{}, branchCounts: map[string]int{}, listingCounts: map[object.Path]int{},
-		store: store{generations: map[string]int{}, epochTimes: map[epochRank]time.Duration{}},
+		store: store{ranks: map[uint64]epochRank{}, epochTimes: map[epochRank]time.Duration{}},
 	}
 	s.random, s.store.joinTokens = random, map[string]ring.Incarnation{}
 	checks := history.Config{StalenessBound: c.node.StalenessBound, Now: func() time.Duration { return s.now }}

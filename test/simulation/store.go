@@ -47,9 +47,11 @@ type store struct {
 
 	controlPrefix
 	// copies has the control prefix of each worker that uses another store, whose ring the lease invariant ignores.
-	copies      map[*worker]*controlPrefix
-	generations map[string]int
-	epochTimes  map[epochRank]time.Duration
+	copies map[*worker]*controlPrefix
+	// ranks are keyed by epoch ID. latestRank is that of the last epoch that was written.
+	ranks      map[uint64]epochRank
+	latestRank epochRank
+	epochTimes map[epochRank]time.Duration
 }
 
 // searchKeys returns the keys from the first that is at least key on.
@@ -234,13 +236,14 @@ func (p *process) PutDocument(document ring.Document, expectedETag object.ETag, 
 }
 
 func (s *simulation) writeDocument(writer *process, document ring.Document, etag object.ETag) {
-	if s.store.document == nil || s.store.document.ClusterID != document.ClusterID {
-		s.store.generations[document.ClusterID] = len(s.store.generations) + 1
-	}
-	if s.store.document != nil && s.store.document.EpochID == document.EpochID {
+	if previous := s.store.document; previous != nil && previous.EpochID == document.EpochID {
 		s.count("liveness_probe")
 	} else {
-		s.store.epochTimes[epochRank{s.store.generations[document.ClusterID], document.Epoch}] = s.now
+		rank := epochRank{s.store.latestRank.generation, document.Epoch}
+		if previous == nil || previous.ClusterID != document.ClusterID || s.store.ranks[previous.EpochID] != s.store.latestRank {
+			rank.generation++
+		}
+		s.store.ranks[document.EpochID], s.store.latestRank, s.store.epochTimes[rank] = rank, rank, s.now
 	}
 	s.store.document, s.store.documentETag = &document, etag
 	if s.trace != nil {

@@ -34,6 +34,7 @@ type process struct {
 	s    *simulation
 	node *node.Node
 
+	incarnation           ring.Incarnation
 	hasExited, isDraining bool
 	// pauseCount is the number of pauses in effect, and deferred holds the events that wait for their end.
 	pauseCount int
@@ -94,7 +95,7 @@ func (p *process) startIncarnation() {
 	config.Membership.MeasureLoadDelay = func() time.Duration { return p.diskDelay }
 	config.Membership.OnBranch = func(document *ring.Document) { p.acceptedBranches[document.BranchID] = true }
 	config.Membership.IsStoreNew = func() bool {
-		return s.config.hasNewStore && s.store.document != nil && len(s.store.generations) == 1
+		return s.config.hasNewStore && s.store.document != nil && s.store.latestRank.generation == 1
 	}
 	config.Membership.Settings.Location = p.location
 	config.Membership.Seed = s.random.Uint64()
@@ -104,7 +105,7 @@ func (p *process) startIncarnation() {
 	if p.node != nil {
 		config.Membership.Previous = p.node.Membership.GetStatus()
 	}
-	p.node, p.leases = node.New(config, p), leaseRecord{}
+	p.node, p.incarnation, p.leases = node.New(config, p), config.Membership.Self.Incarnation, leaseRecord{}
 	s.tracef("%s starts incarnation %x", p.id, config.Membership.Self.Incarnation)
 	s.schedule(p, 0, p.node.Membership.Start)
 }
