@@ -91,13 +91,13 @@ func (s *script) runStep(t *testing.T, step string) {
 
 func TestHistory(t *testing.T) {
 	const (
-		omit, show         = "list b/d/ other", "list b/d/ other new/"
+		omit, serve        = "list b/d/ other", "list b/d/ other new/"
 		afterOwnWrite      = "through, write current, sleep 1m, "
 		laterOmission      = "list b/d/new/ other"
 		slowOmission       = "list-for-an-hour b/d/new/ other"
 		laterHit           = "list b/d/new/ other file"
-		omittedThenServed  = "direct, " + omit + ", sleep 1m, " + show
-		omittedAndCopiedBy = "direct, " + omit + ", read-sibling, sleep 1m, " + show
+		omittedThenServed  = "direct, " + omit + ", sleep 1m, " + serve
+		omittedAndCopiedBy = "direct, " + omit + ", read-sibling, sleep 1m, " + serve
 	)
 	for name, test := range map[string]struct {
 		steps    string
@@ -119,11 +119,11 @@ func TestHistory(t *testing.T) {
 		"listed as another version":                    {"direct, list b/d/new/ old-file", Refuse},
 		"parent omitted":                               {"direct, " + omit, Refuse},
 		"omitted, and served recently":                 {omittedThenServed + ", sleep 9m", Refuse},
-		"omitted, and served long ago":                 {omittedThenServed + ", sleep 1h, " + show, Retain},
+		"omitted, and served long ago":                 {omittedThenServed + ", sleep 1h, " + serve, Retain},
 		"omitted by the last listing, long ago":        {"direct, " + omit + ", sleep 1h", Refuse},
-		"omitted long ago, and served by the removal":  {"direct, " + omit + ", sleep 1h, " + show, Refuse},
-		"empty listing long ago":                       {"direct, list b/d/, " + show + ", sleep 1h", Refuse},
-		"omitted by a copy days ago, and listed since": {omittedAndCopiedBy + ", sleep 1h, " + show + ", sleep 100h", Refuse},
+		"omitted long ago, and served by the removal":  {"direct, " + omit + ", sleep 1h, " + serve, Refuse},
+		"empty listing long ago":                       {"direct, list b/d/, " + serve + ", sleep 1h", Refuse},
+		"omitted by a copy days ago, and listed since": {omittedAndCopiedBy + ", sleep 1h, " + serve + ", sleep 100h", Refuse},
 		"omitted, then opened":                         {"direct, " + omit + ", read current", Admit},
 		"omitted after an open of equal bytes":         {"read current, sleep 1h, direct, " + omit, Refuse},
 		"omitted after a write of another version":     {"write old, direct, " + omit, Refuse},

@@ -61,7 +61,7 @@ func (p *Page) hasEntry(hash uint32) bool {
 	return isFound
 }
 
-// hashEntry returns the entry by which p, which covers path, would show the version with versionHash.
+// hashEntry returns the entry by which p, which covers path, would return the version with versionHash.
 func (p *Page) hashEntry(path object.Path, versionHash uint64) uint32 {
 	if name, isPrefix := p.Section.GetName(path.Key()); isPrefix {
 		return HashEntry(p.Section.GetPath(name), object.ETag{})

@@ -11,7 +11,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// A store on a file system can accept keys that its listings do not show: it takes one key for another, or omits the keys
+// A store on a file system can accept keys that its listings do not return: it takes one key for another, or omits the keys
 // under the name of an object. This file finds those limits, and refuses the requests that they would affect.
 
 // minioDirectorySuffix replaces the final slash of a key in MinIO's file names.

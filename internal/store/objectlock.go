@@ -22,7 +22,7 @@ const maxRetentionYear = 366 * 24 * time.Hour
 var errNoLockConfiguration = &object.Error{Code: "ObjectLockConfigurationNotFoundError"}
 
 // checkLockIsKept fails if a copy in bucket would lack the Object Lock settings that header, a HEAD response for source, has.
-// A store shows those only to credentials that may read them.
+// A store returns those only to credentials that may read them.
 func (c *Client) checkLockIsKept(ctx context.Context, source object.Path, header http.Header, bucket string) error {
 	refusal := object.ErrAccessDenied.Withf("s3://%s has an Object Lock hold or retention, which its copy in bucket %q would lose; "+
 		"copy it and delete it instead of moving it, and lock the copy at the store", source, bucket)

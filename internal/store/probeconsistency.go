@@ -37,7 +37,7 @@ func (p *prober) checkConsistency() (err error) {
 	return nil
 }
 
-// checkReads requires HEAD, GET and LIST to show expected, which is zero for an absent key. It returns the listed version
+// checkReads requires HEAD, GET and LIST to return expected, which is zero for an absent key. It returns the listed version
 // and the Date of its page.
 func (p *prober) checkReads(path object.Path, expected object.ETag, step string) (listed object.Fingerprint, date int64, _ error) {
 	var group errgroup.Group
@@ -71,7 +71,7 @@ func (p *prober) checkReads(path object.Path, expected object.ETag, step string)
 				return err
 			}
 			if actual != expected {
-				return fmt.Errorf("%w: it is not strongly consistent: a %s of a key after its %s shows the ETag %q, expected %q",
+				return fmt.Errorf("%w: it is not strongly consistent: a %s of a key after its %s returns the ETag %q, expected %q",
 					ErrUnsupportedStore, name, step, actual, expected)
 			}
 			return nil

@@ -12,14 +12,16 @@ import (
 // would close its connection.
 type RequestHandle struct {
 	mutex       sync.Mutex
-	demand      scheduler.Demand
+	priority    scheduler.Demand
 	isCancelled bool
 	scheduler   *scheduler.Scheduler
 	requests    []*scheduler.Request
 }
 
-// NewRequestHandle returns a RequestHandle with the given demand.
-func NewRequestHandle(demand scheduler.Demand) *RequestHandle { return &RequestHandle{demand: demand} }
+// NewRequestHandle returns a RequestHandle with the given priority.
+func NewRequestHandle(priority scheduler.Demand) *RequestHandle {
+	return &RequestHandle{priority: priority}
+}
 
 // WithRequestHandle returns a Client whose requests handle controls. It shares the connections and the scheduler of c.
 func (c *Client) WithRequestHandle(handle *RequestHandle) *Client {
@@ -41,17 +43,17 @@ func (h *RequestHandle) Cancel() {
 	}
 }
 
-// SetDemand implements scheduler.Handle.
-func (h *RequestHandle) SetDemand(demand scheduler.Demand) {
+// SetPriority implements scheduler.Handle.
+func (h *RequestHandle) SetPriority(priority scheduler.Demand) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.demand = demand
+	h.priority = priority
 	for _, request := range h.requests {
-		h.scheduler.SetDemand(request, demand)
+		h.scheduler.SetPriority(request, priority)
 	}
 }
 
-// applyRequestHandle sets the demand of a request that has not been submitted, and puts it under the handle of c.
+// applyRequestHandle sets the priority of a request that has not been submitted, and puts it under the handle of c.
 func (c *Client) applyRequestHandle(request *scheduler.Request) {
 	h, owner := c.handle, c.scheduler
 	if h == nil {
@@ -60,7 +62,7 @@ func (c *Client) applyRequestHandle(request *scheduler.Request) {
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	request.Demand, h.scheduler, h.requests = h.demand, owner, append(h.requests, request)
+	request.Demand, h.scheduler, h.requests = h.priority, owner, append(h.requests, request)
 	if h.isCancelled {
 		owner.Cancel(request)
 	}

@@ -16,7 +16,7 @@ type memoryBudget struct {
 	total int64
 	// fetches, readAhead and spool bound the buffers of store reads, of S3 responses and of uploads.
 	fetches, readAhead, spool int64
-	// pages bounds the XML of hot listing pages, and guard the records of what S3 clients were shown.
+	// pages bounds the XML of hot listing pages, and guard the records of what S3 clients were served.
 	pages, guard int64
 	// proofs bounds the records that exempt this worker's writes from the trash.
 	proofs int64

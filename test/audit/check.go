@@ -37,11 +37,11 @@ type write struct {
 // An observation's version is the index of a write, or one of these.
 const (
 	absent           = -1
-	directoryListed  = -2 // the key was shown without a version, as the only one under a common prefix or by a mount
+	directoryListed  = -2 // the key was served without a version, as the only one under a common prefix or by a mount
 	directoryOmitted = -3
 )
 
-// observation is what one answer showed for one key.
+// observation is what one answer returned for one key.
 type observation struct {
 	interval
 	version     int32
@@ -58,7 +58,7 @@ type history struct {
 	writes       []write
 	syncs        []interval
 	observations []observation
-	// publications run from the start of the write of a commit marker above the key until it was shown or acknowledged.
+	// publications run from the start of the write of a commit marker above the key until it was served or acknowledged.
 	publications []interval
 	// lostResponses are the periods in which an S3 endpoint can have sent a response that the client did not get.
 	lostResponses []interval
@@ -69,7 +69,7 @@ type history struct {
 
 type violation struct{ promise, detail string }
 
-// getVisibleTime returns the time from which no request may show a version older than w, and the promise that says so.
+// getVisibleTime returns the time from which no request may serve a version older than w, and the promise that says so.
 func (h *history) getVisibleTime(w *write, isFromStore bool, stalenessBound time.Duration) (time.Duration, string) {
 	switch {
 	case w.outcome != applied:
@@ -109,7 +109,7 @@ func (h *history) findVersion(o *observation, minIndex int) int {
 	return -1
 }
 
-// bound says that a request which starts after time shows the write at index or a later one.
+// bound says that a request which starts after time returns the write at index or a later one.
 type bound struct {
 	time   time.Duration
 	index  int
@@ -139,7 +139,7 @@ func newBounds(writeCount int) bounds {
 // findViolations assigns each observation the oldest version that can explain it. That constrains later observations
 // least, so an observation without one has none under any assignment.
 func (h *history) findViolations(stalenessBound time.Duration) (violations []violation) {
-	visible, stored, shown := newBounds(len(h.writes)), newBounds(len(h.writes)), newBounds(len(h.writes))
+	visible, stored, served := newBounds(len(h.writes)), newBounds(len(h.writes)), newBounds(len(h.writes))
 	for index := range h.writes {
 		visibleAt, promise := h.getVisibleTime(&h.writes[index], false, stalenessBound)
 		visible.add(bound{visibleAt, index, promise})
@@ -149,27 +149,27 @@ func (h *history) findViolations(stalenessBound time.Duration) (violations []vio
 	slices.SortFunc(h.observations, func(a, b observation) int { return cmp.Compare(a.start, b.start) })
 	for i := range h.observations {
 		o := &h.observations[i]
-		required, previous := visible.find(o.start), shown.find(o.start)
+		required, previous := visible.find(o.start), served.find(o.start)
 		if o.isFromStore {
 			required = stored.find(o.start)
 		} else if o.version == directoryListed {
-			previous = bound{} // a directory can outlast a direct delete that a stat has shown
+			previous = bound{} // a directory can outlast a direct delete that a stat has served
 		}
 		index := h.findVersion(o, max(required.index, previous.index))
 		if index >= 0 {
 			if !o.isFromStore && o.version >= absent {
-				shown.add(bound{o.end, index, *o.source})
+				served.add(bound{o.end, index, *o.source})
 			}
 			continue
 		}
-		answer := fmt.Sprintf("%s from %v to %v showed version %d", *o.source, o.start, o.end, o.version)
+		answer := fmt.Sprintf("%s from %v to %v returned version %d", *o.source, o.start, o.end, o.version)
 		switch {
 		case h.findVersion(o, 0) < 0:
 			violations = append(violations, violation{"P5", answer + ", which was rejected or not yet written"})
 		case h.findVersion(o, required.index) < 0:
 			violations = append(violations, violation{required.reason, fmt.Sprintf("%s, but version %d (%+v) was due at %v", answer, required.index, h.writes[required.index], required.time)})
 		default:
-			violations = append(violations, violation{"P2", fmt.Sprintf("%s, but %s had shown version %d at %v", answer, previous.reason, previous.index, previous.time)})
+			violations = append(violations, violation{"P2", fmt.Sprintf("%s, but %s had served version %d at %v", answer, previous.reason, previous.index, previous.time)})
 		}
 	}
 	return violations

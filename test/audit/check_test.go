@@ -49,7 +49,7 @@ func TestFindViolations(t *testing.T) {
 		"stale after a sync":                {directPut, []interval{{21, 22}}, observations{newObservation(23, 24, 1)}, []string{"P3"}},
 		"stale after an overlapping sync":   {directPut, []interval{{19, 22}}, observations{newObservation(23, 24, 1)}, nil},
 		"version before its write":          {put, nil, observations{newObservation(5, 6, 2)}, []string{"P5"}},
-		"rejected write shown":              {newWrite(10, 20, "b", false, rejected), nil, observations{newObservation(21, 22, 2)}, []string{"P5"}},
+		"rejected write served":             {newWrite(10, 20, "b", false, rejected), nil, observations{newObservation(21, 22, 2)}, []string{"P5"}},
 		"unknown write applied late":        {newWrite(10, 20, "b", false, unknown), nil, observations{newObservation(90, 91, 1), newObservation(92, 93, 2)}, nil},
 		"unknown write undone":              {newWrite(10, 20, "b", false, unknown), nil, observations{newObservation(90, 91, 2), newObservation(92, 93, 1)}, []string{"P2"}},
 		"directory omitted":                 {put, nil, observations{newObservation(21, 22, directoryOmitted)}, []string{"P2"}},
@@ -140,22 +140,22 @@ func TestRecordLatency(t *testing.T) {
 }
 
 func TestMarkerPublishesEarlierWrites(t *testing.T) {
-	// The key is created directly from time 1 to 2, and shown absent at time 10.
+	// The key is created directly from time 1 to 2, and served absent at time 10.
 	for name, c := range map[string]struct {
 		marker   write
-		shown    []observation
+		served   []observation
 		expected []string
 	}{
 		"acknowledged":       {newWrite(3, 4, "m", false, applied), nil, []string{"P6"}},
-		"shown":              {newWrite(3, 4, "m", true, applied), []observation{newObservation(5, 6, 1)}, []string{"P6"}},
+		"served":             {newWrite(3, 4, "m", true, applied), []observation{newObservation(5, 6, 1)}, []string{"P6"}},
 		"hidden":             {newWrite(3, 4, "m", true, applied), []observation{newObservation(5, 6, absent)}, nil},
-		"shown later":        {newWrite(3, 4, "m", true, applied), []observation{newObservation(5, 11, 1)}, nil},
+		"served later":       {newWrite(3, 4, "m", true, applied), []observation{newObservation(5, 11, 1)}, nil},
 		"written beforehand": {newWrite(1, 4, "m", false, applied), nil, nil},
 	} {
 		k := newKey("k")
 		k.writes = append(k.writes, newWrite(1, 2, "a", true, applied))
 		k.addObservation(newObservation(10, 12, absent))
-		publishMarker(&history{writes: []write{{outcome: applied}, c.marker}, observations: c.shown}, []*key{k})
+		publishMarker(&history{writes: []write{{outcome: applied}, c.marker}, observations: c.served}, []*key{k})
 		if violations := k.findViolations(testBound); !slices.Equal(getPromises(violations), c.expected) {
 			t.Errorf("%s: violations are %v, expected %v", name, violations, c.expected)
 		}

@@ -57,7 +57,7 @@ func (w *workload) runCommit(ctx context.Context) {
 	}
 }
 
-// publishMarker tells keys from when each write of marker was acknowledged or shown, and reports whether any was.
+// publishMarker tells keys from when each write of marker was acknowledged or served, and reports whether any was.
 func publishMarker(marker *history, keys []*key) (isPublished bool) {
 	for index := 1; index < len(marker.writes); index++ {
 		written := marker.writes[index]
@@ -112,7 +112,7 @@ func (c *commit) checkFirstRequest(k *key, send func()) {
 	send()
 	for _, o := range k.observations[earlierCount:] {
 		if written := k.writes[len(k.writes)-1]; o.version == absent && written.outcome == applied && written.etag != "" {
-			c.addViolation("P6", "%s: the first %s, from %v, showed it absent after its write at %v", k.name, *o.source, o.start, written.end)
+			c.addViolation("P6", "%s: the first %s, from %v, returned it absent after its write at %v", k.name, *o.source, o.start, written.end)
 		}
 	}
 }

@@ -47,8 +47,8 @@ func findKeptVersion(operation string, err error, earlier []write) int {
 	return -1
 }
 
-// recordLostResponse notes a request that has just ended with err. Its endpoint can have shown any version of keys, even
-// after the client's timeout. A 503 is a complete response that shows none.
+// recordLostResponse records a request that has just ended with err. Its endpoint can have served any version of keys, even
+// after the client's timeout. A 503 is a complete response that returns none.
 func recordLostResponse(source string, start time.Duration, err error, keys ...*key) {
 	failure, isNetworkError := errors.AsType[*net.OpError](err)
 	isRefused := isNetworkError && failure.Op == "dial" || minio.ToErrorResponse(err).StatusCode == http.StatusServiceUnavailable
@@ -62,7 +62,7 @@ func recordLostResponse(source string, start time.Duration, err error, keys ...*
 	}
 }
 
-// findNeedlessRefusals returns the refused deletes whose client was not shown an outdated version, or has since ended the
+// findNeedlessRefusals returns the refused deletes whose client was not served an outdated version, or has since ended the
 // refusal in a documented way.
 func (h *history) findNeedlessRefusals() (violations []violation) {
 	for _, refused := range h.refusedDeletes {
@@ -73,7 +73,7 @@ func (h *history) findNeedlessRefusals() (violations []violation) {
 		outdatedUntil, rereadAt := findTimes(refused)
 		description := fmt.Sprintf("%s refused the delete of version %d from %v to %v", refused.endpointName, refused.version, refused.start, refused.end)
 		if outdatedUntil < h.writes[refused.version].start-margin {
-			violations = append(violations, violation{"read guard", description + ", but the client was shown no outdated version"})
+			violations = append(violations, violation{"read guard", description + ", but the client was served no outdated version"})
 		} else if rereadAt > outdatedUntil {
 			violations = append(violations, violation{"read guard", fmt.Sprintf("%s, but the client had read or written the key at %v", description, rereadAt)})
 		}
@@ -85,24 +85,24 @@ func (h *history) findNeedlessRefusals() (violations []violation) {
 // the kept version at the endpoint that refused.
 func (h *history) findS3GuardTimes(refused refusedDelete) (outdatedUntil, rereadAt time.Duration) {
 	outdatedUntil, rereadAt = -never, -never
-	noteOutdated := func(response interval) {
+	recordOutdated := func(response interval) {
 		if response.start < refused.end {
 			outdatedUntil = max(outdatedUntil, response.end)
 		}
 	}
 	for _, response := range h.lostResponses {
-		noteOutdated(response)
+		recordOutdated(response)
 	}
 	for _, earlier := range h.refusedDeletes {
-		if isS3Source(earlier.endpointName) && earlier.version < refused.version { // A refusal counts as a response that shows the version which it kept.
-			noteOutdated(earlier.interval)
+		if isS3Source(earlier.endpointName) && earlier.version < refused.version { // A refusal counts as a response that returns the version which it kept.
+			recordOutdated(earlier.interval)
 		}
 	}
 	for _, o := range h.observations {
 		switch isCurrent := int(o.version) == refused.version; {
 		case !isS3Source(*o.source):
 		case int(o.version) < refused.version && (o.version >= 0 || strings.HasSuffix(*o.source, " list")):
-			noteOutdated(o.interval)
+			recordOutdated(o.interval)
 		case isCurrent && o.hasContent && *o.source == refused.endpointName && o.end < refused.start:
 			rereadAt = max(rereadAt, o.start)
 		}

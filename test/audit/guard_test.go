@@ -41,10 +41,10 @@ func TestRefusedDeleteNeedsAnOutdatedResponse(t *testing.T) {
 	during := func(second time.Duration) interval {
 		return interval{second * time.Second, second*time.Second + time.Millisecond}
 	}
-	show := func(source string, second time.Duration, version int32, hasContent bool) observation {
+	serve := func(source string, second time.Duration, version int32, hasContent bool) observation {
 		return observation{interval: during(second), version: version, hasContent: hasContent, source: &source}
 	}
-	outdated := show("gateway", 11, 1, true)
+	outdated := serve("gateway", 11, 1, true)
 	for name, c := range map[string]struct {
 		observations  []observation
 		lostResponses []interval
@@ -52,17 +52,17 @@ func TestRefusedDeleteNeedsAnOutdatedResponse(t *testing.T) {
 	}{
 		"no read":                    {nil, nil, true},
 		"outdated read":              {[]observation{outdated}, nil, false},
-		"read just before the write": {[]observation{show("gateway", 8, 1, true)}, nil, false},
-		"read long before the write": {[]observation{show("gateway", 6, 1, true)}, nil, true},
-		"read after the delete":      {[]observation{show("gateway", 21, 1, true)}, nil, true},
-		"read of a later version":    {[]observation{show("gateway", 19, 3, true)}, nil, true},
-		"read by another client":     {[]observation{show("native", 11, 1, true)}, nil, true},
-		"HEAD of an absent key":      {[]observation{show("gateway", 11, absent, false)}, nil, true},
-		"omission by a listing":      {[]observation{show("gateway list", 11, absent, false)}, nil, false},
+		"read just before the write": {[]observation{serve("gateway", 8, 1, true)}, nil, false},
+		"read long before the write": {[]observation{serve("gateway", 6, 1, true)}, nil, true},
+		"read after the delete":      {[]observation{serve("gateway", 21, 1, true)}, nil, true},
+		"read of a later version":    {[]observation{serve("gateway", 19, 3, true)}, nil, true},
+		"read by another client":     {[]observation{serve("native", 11, 1, true)}, nil, true},
+		"HEAD of an absent key":      {[]observation{serve("gateway", 11, absent, false)}, nil, true},
+		"omission by a listing":      {[]observation{serve("gateway list", 11, absent, false)}, nil, false},
 		"lost response":              {nil, []interval{during(11)}, false},
-		"GET of the new version":     {[]observation{outdated, show(endpointName, 12, 2, true)}, nil, true},
-		"HEAD of the new version":    {[]observation{outdated, show(endpointName, 12, 2, false)}, nil, false},
-		"GET at another endpoint":    {[]observation{outdated, show("s3 worker 1", 12, 2, true)}, nil, false},
+		"GET of the new version":     {[]observation{outdated, serve(endpointName, 12, 2, true)}, nil, true},
+		"HEAD of the new version":    {[]observation{outdated, serve(endpointName, 12, 2, false)}, nil, false},
+		"GET at another endpoint":    {[]observation{outdated, serve("s3 worker 1", 12, 2, true)}, nil, false},
 	} {
 		h := history{
 			writes: []write{{}, {interval: during(1)}, {interval: during(10)}}, observations: c.observations, lostResponses: c.lostResponses,

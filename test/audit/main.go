@@ -187,7 +187,7 @@ func reportResults(w *workload, c *cluster, requiredEvents []string) error {
 		}
 	}
 	if w.counts["commit marker visible"] == 0 {
-		return errors.New("no commit marker was shown or acknowledged")
+		return errors.New("no commit marker was served or acknowledged")
 	}
 	fmt.Println("No violation of P1 to P6.")
 	return nil

@@ -50,7 +50,7 @@ func (c *cluster) addListFaults() (err error) {
 }
 
 // newOverlapFaults fails workers while refreshes are in flight, so that their rounds lose targets. It then fails
-// another worker, whose paths the new owners fetch from the holders of those views. It needs 4 workers.
+// another worker, whose paths the new owners fetch from the servers of those views. It needs 4 workers.
 func newOverlapFaults(ctx context.Context, c *cluster, w *workload) []fault {
 	newFault := func(name string, takeoverTime time.Duration, inject func()) fault {
 		return fault{name: name + " during refreshes, then kill another", unaffected: []string{"native read"}, recoveryTime: 3 * time.Second, inject: func() error {

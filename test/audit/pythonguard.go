@@ -16,7 +16,7 @@ const pythonGuardMargin = 5 * time.Second
 var errPythonDeleteRefused = errors.New("the delete was refused")
 
 // mayHideVersion reports whether an open or a batch that ended with err can have read a version. UnavailableError is a
-// complete response that shows none.
+// complete response that returns none.
 func mayHideVersion(err error) bool { return err != nil && !errors.Is(err, client.ErrUnavailable) }
 
 // recordLostPythonRead notes a read that has just failed. The Python process continues it after the audit's timeout.

@@ -131,7 +131,7 @@ func (r *recorder) recordAnswer(k *key, o observation, a *answer) {
 		w := k.writes[index]
 		k.mutex.Unlock()
 		if !isKnown {
-			r.addViolation("P5", "%s: %s at %v showed ETag %s, which was never written", k.name, *o.source, o.end, a.etag)
+			r.addViolation("P5", "%s: %s at %v returned ETag %s, which was never written", k.name, *o.source, o.end, a.etag)
 			return
 		}
 		if err := checkContent(a, &w); err != nil {
@@ -153,7 +153,7 @@ type page struct {
 	isLast                bool
 }
 
-// recordPage records what p shows for each of keys, which are sorted and are all the keys under prefix.
+// recordPage records what p returns for each of keys, which are sorted and are all the keys under prefix.
 func (r *recorder) recordPage(prefix string, keys []*key, p *page, source *string) {
 	position := 0
 	for _, k := range keys {

@@ -23,7 +23,7 @@ func TestProcessFailures(t *testing.T) {
 	runInOrder(t, startCluster(t, 3, "--memory-limit=128MiB"),
 		testCase{"P1/OwnerKilledAfterAcknowledgment", checkOwnerKilledAfterAcknowledgment},
 		testCase{"P1/PausedWriterPreservesLaterWrite", checkPausedWriter},
-		testCase{"P2/PausedOwnerShowsNoOldVersion", checkPausedOwner},
+		testCase{"P2/PausedOwnerServesNoOldVersion", checkPausedOwner},
 		testCase{"P5/ListingAcrossPause", func(f *fixture) { checkListingAcrossFailure(f, 1000, f.cluster.Workers[1].Pause) }},
 		testCase{"P5/ListingAcrossKill", func(f *fixture) { checkListingAcrossFailure(f, 333, f.cluster.Workers[2].Kill) }},
 		testCase{"P5/ReadResumesAfterKill", func(f *fixture) { checkReadResumesAfterKill(f, false) }},
@@ -135,7 +135,7 @@ func checkPausedOwner(f *fixture) {
 		if actual, err := wait(); err != nil {
 			f.expectServerError(name, err)
 		} else if actual != etag {
-			f.T.Errorf("%s at the resumed owner shows ETag %q, expected %q", name, actual, etag)
+			f.T.Errorf("%s at the resumed owner serves ETag %q, expected %q", name, actual, etag)
 		}
 	}
 }

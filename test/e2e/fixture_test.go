@@ -167,7 +167,7 @@ func findETag(entries []object.Entry, key string) object.ETag {
 	return absent
 }
 
-// stat returns the version that the native protocol shows, which needs no attributes.
+// stat returns the version that the native protocol serves, which needs no attributes.
 func (f *fixture) stat(key string) object.Fingerprint {
 	f.T.Helper()
 	versions, err := f.router.StatBatch(f.ctx, []object.Path{f.store.Path(key)})
@@ -175,14 +175,14 @@ func (f *fixture) stat(key string) object.Fingerprint {
 	return versions[0]
 }
 
-// expectVersion checks that every interface shows etag, which may be absent. Listings and stat go first, because a
+// expectVersion checks that every interface serves etag, which may be absent. Listings and stat go first, because a
 // HEAD or a GET could repair a stale entry.
 func (f *fixture) expectVersion(key string, etag object.ETag) {
 	f.T.Helper()
 	expect := func(description string, actual object.ETag) {
 		f.T.Helper()
 		if actual != etag {
-			f.T.Fatalf("%s shows ETag %q for %q, expected %q", description, actual, key, etag)
+			f.T.Fatalf("%s returns ETag %q for %q, expected %q", description, actual, key, etag)
 		}
 	}
 	directory, _ := path.Split(key)
@@ -280,7 +280,7 @@ func expectObject(session storetest.Session, d *dataset.Dataset, index int64) {
 	session.ExpectError("GET "+d.Key(index), err, nil)
 	session.ExpectError("reading "+d.Key(index), body.finish(session.T), nil)
 	if body.Fingerprint != d.Fingerprint(index) {
-		session.T.Fatalf("%s: GET %s shows %+v, expected %+v", session.Name, d.Key(index), body.Fingerprint, d.Fingerprint(index))
+		session.T.Fatalf("%s: GET %s returns %+v, expected %+v", session.Name, d.Key(index), body.Fingerprint, d.Fingerprint(index))
 	}
 }
 

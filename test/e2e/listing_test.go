@@ -41,7 +41,7 @@ var listingCases = []testCase{
 	{"P5/PageOfDeletedKeysIsNotEmpty", checkPageOfDeletedKeys},
 }
 
-// statDataset returns an error unless batch stats show every object of d.
+// statDataset returns an error unless batch stats return every object of d.
 func (f *fixture) statDataset(d *dataset.Dataset) error {
 	const batchSize = 250
 	paths := make([]object.Path, 0, batchSize)
@@ -56,14 +56,14 @@ func (f *fixture) statDataset(d *dataset.Dataset) error {
 		}
 		for offset, path := range paths {
 			if expected := d.Fingerprint(first + int64(offset)); versions[offset] != expected {
-				return fmt.Errorf("stat of %s shows %+v, expected %+v", path, versions[offset], expected)
+				return fmt.Errorf("stat of %s returns %+v, expected %+v", path, versions[offset], expected)
 			}
 		}
 	}
 	return nil
 }
 
-// listDataset returns an error unless a listing shows every object of the flat dataset d once and in order.
+// listDataset returns an error unless a listing returns every object of the flat dataset d once and in order.
 // It calls visit after each entry.
 func listDataset(cache storetest.Session, d *dataset.Dataset, pageSize int, visit func(entryCount int64)) error {
 	var index int64
@@ -152,7 +152,7 @@ func checkListedDirectoryKeepsItsFiles(f *fixture) {
 	for _, directoryIndex := range []int64{0, 998, 999, 1000, 1999, 2000, 2999} {
 		for _, index := range []int64{directoryIndex * 3000, directoryIndex*3000 + 2999} {
 			if version := f.stat(d.Key(index)); version != d.Fingerprint(index) {
-				f.T.Errorf("stat of %s shows %+v, expected %+v", d.Key(index), version, d.Fingerprint(index))
+				f.T.Errorf("stat of %s returns %+v, expected %+v", d.Key(index), version, d.Fingerprint(index))
 			}
 		}
 	}

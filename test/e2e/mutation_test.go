@@ -157,7 +157,7 @@ func checkConcurrentWriters(f *fixture) {
 	f.expectVersion("d/key", f.store.Head("d/key").ETag)
 }
 
-// checkConcurrentUploads completes the older upload last. The store would acknowledge it and never show it.
+// checkConcurrentUploads completes the older upload last. The store would acknowledge it and never return it.
 func checkConcurrentUploads(f *fixture) {
 	older, newer := f.workers[0].UploadParts("d/key", "older"), f.workers[1].UploadParts("d/key", "newer")
 	expected, err := f.workers[1].TryComplete(newer, unconditional)
@@ -205,7 +205,7 @@ func (f *fixture) expectColor(key, expected string) {
 	for _, cache := range f.caches {
 		for _, info := range []object.Info{cache.Head(key), cache.ExpectContent(key, "content")} {
 			if color := info.Attributes.Get("x-amz-meta-color"); color != expected {
-				f.T.Fatalf("%s shows color %q, expected %q", cache.Name, color, expected)
+				f.T.Fatalf("%s returns color %q, expected %q", cache.Name, color, expected)
 			}
 		}
 	}

@@ -73,7 +73,7 @@ func orderingCases() []testCase {
 	cases := []testCase{
 		{"P1/AcknowledgmentWaitsForStore", checkAcknowledgmentWaitsForStore},
 		{"P2/DirectoryFollowsItsLastFile", checkDirectoryFollowsItsLastFile},
-		{"P3/PrefixSyncShowsReplacedPartition", func(f *fixture) { checkReplacedPartition(f, func() { f.syncPrefix("t/") }) }},
+		{"P3/PrefixSyncServesReplacedPartition", func(f *fixture) { checkReplacedPartition(f, func() { f.syncPrefix("t/") }) }},
 	}
 	for index, c := range changes {
 		cases = append(cases, testCase{"P2/CachedVersionAfter" + c.name, func(f *fixture) {
@@ -105,10 +105,10 @@ func orderingCases() []testCase {
 			}
 		}
 		for _, o := range observations {
-			cases = append(cases, testCase{fmt.Sprintf("P2/%sHeldAcrossShownDirect%s", o.name, c.name), func(f *fixture) {
+			cases = append(cases, testCase{fmt.Sprintf("P2/%sHeldAcrossServedDirect%s", o.name, c.name), func(f *fixture) {
 				checkHeldObservation(f, o, c.key, func() object.ETag {
 					etag := c.apply(f.store, c.key)
-					storetest.WaitUntil(f.T, "a recursive listing shows the direct write", func() bool {
+					storetest.WaitUntil(f.T, "a recursive listing returns the direct write", func() bool {
 						return findETag(f.native.List(f.native.NewListRequest("", "")), c.key) == etag
 					})
 					return etag
@@ -119,13 +119,13 @@ func orderingCases() []testCase {
 	return cases
 }
 
-// checkHeldObservation delivers a store response with the old version of key after show has made a new one visible.
-func checkHeldObservation(f *fixture, o observation, key string, show func() object.ETag) {
+// checkHeldObservation delivers a store response with the old version of key after serve has made a new one visible.
+func checkHeldObservation(f *fixture, o observation, key string, serve func() object.ETag) {
 	f.addDataset("prefix=d/,count=10,size=100")
 	hold := f.holdResponse(o.operations...)
 	waitForHeldRequest := storetest.Start(func() (any, error) { return nil, o.send(f.workers[0], key) })
 	hold.Wait(1)
-	etag := show()
+	etag := serve()
 	// This listing arrives after the change, and may share the held response.
 	waitForLaterListing := storetest.Start(func() ([]object.Entry, error) { return f.workers[2].TryList(f.workers[2].NewListRequest("d/", "/")) })
 	time.Sleep(deliveryDelay)
@@ -135,7 +135,7 @@ func checkHeldObservation(f *fixture, o observation, key string, show func() obj
 	}
 	entries, err := waitForLaterListing()
 	if err != nil || findETag(entries, key) != etag {
-		f.T.Fatalf("the later listing shows ETag %q with error %v, expected %q", findETag(entries, key), err, etag)
+		f.T.Fatalf("the later listing returns ETag %q with error %v, expected %q", findETag(entries, key), err, etag)
 	}
 	f.expectVersion(key, etag)
 }

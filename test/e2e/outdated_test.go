@@ -64,7 +64,7 @@ func dialAsClient(f *fixture, name, endpoint string) storetest.Session {
 	return client
 }
 
-// tryReadByte returns the ETag of the version that a ranged GET at offset shows.
+// tryReadByte returns the ETag of the version that a ranged GET at offset returns.
 func tryReadByte(client storetest.Session, key string, offset int64) (object.ETag, error) {
 	result, _, err := client.TryGet(key, object.GetOptions{Range: object.Range{IsSet: true, Offset: offset, Length: 1}})
 	return result.ETag, err
@@ -73,7 +73,7 @@ func tryReadByte(client storetest.Session, key string, offset int64) (object.ETa
 func expectByteOfVersion(client storetest.Session, key string, offset int64, expected object.ETag) {
 	client.T.Helper()
 	if actual, err := tryReadByte(client, key, offset); err != nil || actual != expected {
-		client.T.Fatalf("%s: GET %s at offset %d shows ETag %q, %v; expected %q", client.Name, key, offset, actual, err, expected)
+		client.T.Fatalf("%s: GET %s at offset %d returns ETag %q, %v; expected %q", client.Name, key, offset, actual, err, expected)
 	}
 }
 
@@ -105,7 +105,7 @@ func checkRangeWithListedSize(f *fixture, client storetest.Session) {
 	}
 	listedSize = client.List(client.NewListRequest("d/", "/"))[0].Size
 	if etag, err := readListedSize(listedSize); err != nil || etag != current || listedSize != 150 {
-		f.T.Fatalf("the next read of %d bytes shows ETag %q, %v; expected 150 bytes of %q", listedSize, etag, err, current)
+		f.T.Fatalf("the next read of %d bytes returns ETag %q, %v; expected 150 bytes of %q", listedSize, etag, err, current)
 	}
 	_, err := readListedSize(100)
 	client.ExpectError("the range of a process that still has the first listing", err, object.ErrPreconditionFailed)
@@ -208,13 +208,13 @@ func checkPartCopyWithOutdatedMetadata(f *fixture, client storetest.Session) {
 	time.Sleep(3 * time.Second) // The cache does not keep the attributes of a version that is under 2 s old.
 	f.native.Head("d/0")
 	f.store.PutWithAttributes("d/0", "content", "x-amz-meta-label: new\r\n")
-	shown := client.Head("d/0")
-	conditions := object.ReadConditions{IfMatch: shown.ETag.Quoted()}
-	client.ExpectError("a copy with outdated metadata", tryCopyStart(f, client, "d/0", shown.Size, conditions), object.ErrPreconditionFailed)
+	served := client.Head("d/0")
+	conditions := object.ReadConditions{IfMatch: served.ETag.Quoted()}
+	client.ExpectError("a copy with outdated metadata", tryCopyStart(f, client, "d/0", served.Size, conditions), object.ErrPreconditionFailed)
 	if label := client.Head("d/0").Attributes.Get("x-amz-meta-label"); label != "new" {
 		f.T.Fatalf("the label after the refusal is %q, expected \"new\"", label)
 	}
-	f.check(tryCopyStart(f, client, "d/0", shown.Size, conditions))
+	f.check(tryCopyStart(f, client, "d/0", served.Size, conditions))
 }
 
 // checkPartCopyWithListedSize copies a file as a recursive move does.

@@ -186,7 +186,7 @@ func checkCheckpoint(f *fixture, cache fileAccess) {
 	for _, shard := range shards {
 		// A stat goes first, because a read that needs attributes could repair a stale entry.
 		if key := "checkpoints/" + shard; f.stat(key) != f.store.Head(key).Fingerprint {
-			f.T.Errorf("a stat of %s shows the version from before the marker", key)
+			f.T.Errorf("a stat of %s returns the version from before the marker", key)
 		}
 		expectFile(f, cache, "checkpoints/"+shard, "step 2")
 	}

@@ -77,7 +77,7 @@ func TestBlocksMoveWithTheRing(t *testing.T) {
 			step.change()
 		}()
 		readAll()
-		storetest.WaitUntil(t, "every pinned block is pinned at its holder after "+step.name, func() bool { return getPinnedBytes() == pinnedBytes })
+		storetest.WaitUntil(t, "every pinned block is pinned at its owner after "+step.name, func() bool { return getPinnedBytes() == pinnedBytes })
 		refetchedBytes := f.GetStats().BytesServed - servedBefore
 		t.Logf("%s: the store served %d of %d bytes again", step.name, refetchedBytes, totalBytes)
 		if refetchedBytes*20 >= totalBytes {

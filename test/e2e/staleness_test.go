@@ -96,16 +96,16 @@ func checkDirectDeleteAfterWriteThrough(f *fixture) {
 	f.expectVersion("d/new", absent)
 }
 
-// checkFirstObservation requires every interface to show a direct change as soon as observe has.
+// checkFirstObservation requires every interface to serve a direct change as soon as observe has.
 func checkFirstObservation(f *fixture, c change, observe func() object.ETag) {
 	f.addCachedFiles()
 	etag := c.apply(f.store, c.key)
-	storetest.WaitUntil(f.T, "the direct write is shown", func() bool { return observe() == etag })
+	storetest.WaitUntil(f.T, "the direct write is served", func() bool { return observe() == etag })
 	f.expectVersion(c.key, etag)
 }
 
 // checkOutage makes direct changes and cuts the store off for duration, which is at least the staleness bound.
-// From then on, a request may fail, wait, or show the changes, but not the cached versions.
+// From then on, a request may fail, wait, or return the changes, but not the cached versions.
 func checkOutage(f *fixture, duration time.Duration, startOutage func() (endOutage func())) {
 	f.addCachedFiles()
 	versions := applyDirectChanges(f)
@@ -119,7 +119,7 @@ func checkOutage(f *fixture, duration time.Duration, startOutage func() (endOuta
 			for name, observe := range getObservers(cache.WithContext(ctx), key) {
 				group.Go(func() error {
 					if actual, err := observe(); (err == nil || errors.Is(err, object.ErrNotFound)) && actual != etag {
-						return fmt.Errorf("%s %s shows ETag %q for %s during the outage, expected an error or %q", cache.Name, name, actual, key, etag)
+						return fmt.Errorf("%s %s returns ETag %q for %s during the outage, expected an error or %q", cache.Name, name, actual, key, etag)
 					}
 					return nil
 				})

@@ -91,7 +91,7 @@ func checkStrictSeesDirectChanges(f *fixture, strict storetest.Session) {
 		expected[key] = absent
 	}
 	if actual := strict.Head("d/0").ETag; actual != expected["d/0"] {
-		f.T.Errorf("a strict HEAD shows %q, expected %q", actual, expected["d/0"])
+		f.T.Errorf("a strict HEAD returns %q, expected %q", actual, expected["d/0"])
 	}
 	strict.ExpectContent("d/1", "direct d/1")
 	strict.ExpectContent("d/new", "direct d/new")
@@ -101,7 +101,7 @@ func checkStrictSeesDirectChanges(f *fixture, strict storetest.Session) {
 	listed := strict.List(request)
 	for key, etag := range expected {
 		if actual := findETag(listed, key); actual != etag {
-			f.T.Errorf("a strict listing shows %q for %s, expected %q", actual, key, etag)
+			f.T.Errorf("a strict listing returns %q for %s, expected %q", actual, key, etag)
 		}
 		f.expectVersion(key, etag)
 	}
@@ -154,7 +154,7 @@ func checkStrictIgnoresEarlierRequest(f *fixture, strict storetest.Session) {
 		held.Remove()
 		must.Get(waitForEarlier())
 		if actual, err := waitForLater(); err != nil || actual != expected {
-			f.T.Errorf("during an earlier %s, a strict request shows %q, %v; expected %q", operation, actual, err, expected)
+			f.T.Errorf("during an earlier %s, a strict request returns %q, %v; expected %q", operation, actual, err, expected)
 		}
 	}
 }
@@ -226,7 +226,7 @@ func checkStrictGoClient(f *fixture) {
 				return getSize(cached) != size
 			})
 			if actual := getSize(strict); actual != size {
-				f.T.Errorf("a strict %s shows %d bytes, expected %d", name, actual, size)
+				f.T.Errorf("a strict %s returns %d bytes, expected %d", name, actual, size)
 			}
 		}
 	}
@@ -294,7 +294,7 @@ func TestStrictAccessKey(t *testing.T) {
 	} {
 		for revision := range 3 {
 			if expected, actual := direct.Put("d/file", fmt.Sprint(name, revision)), getETag(); actual != expected {
-				t.Errorf("%s shows %q, expected %q", name, actual, expected)
+				t.Errorf("%s returns %q, expected %q", name, actual, expected)
 			}
 		}
 	}

@@ -48,19 +48,19 @@ func (h *harness) startDuplicate(faultTarget *localcluster.Worker) {
 	h.check(duplicate.Start())
 	defer duplicate.Kill()
 	for ; ; member = h.waitForMember(faultTarget.Name) {
-		holder, refused := first, second
+		idOwner, refused := first, second
 		if member.Address == duplicate.NativeAddress {
-			holder, refused = second, first
+			idOwner, refused = second, first
 		}
-		if h.checkConflictReport(member, holder, refused) {
+		if h.checkConflictReport(member, idOwner, refused) {
 			return
 		}
-		holder.lossCount++
-		if stallCount := holder.countStalls(); stallCount < holder.lossCount {
-			h.t.Errorf("%s has lost its ID %d times, in %d stalls of at least %v", holder.Name, holder.lossCount, stallCount, minRemovalStall)
+		idOwner.lossCount++
+		if stallCount := idOwner.countStalls(); stallCount < idOwner.lossCount {
+			h.t.Errorf("%s has lost its ID %d times, in %d stalls of at least %v", idOwner.Name, idOwner.lossCount, stallCount, minRemovalStall)
 			return
 		}
-		h.t.Logf("%s stalled, so it has rightly lost its ID", holder.Name)
+		h.t.Logf("%s stalled, so it has rightly lost its ID", idOwner.Name)
 	}
 }
 
@@ -78,14 +78,14 @@ func (h *harness) waitForMember(id string) (member ring.Member) {
 	return member
 }
 
-// checkConflictReport checks the error and the status of refused, unless member, which is holder, loses its ID meanwhile.
-func (h *harness) checkConflictReport(member ring.Member, holder, refused *contender) (isIDKept bool) {
+// checkConflictReport checks the error and the status of refused, unless member, which is idOwner, loses its ID meanwhile.
+func (h *harness) checkConflictReport(member ring.Member, idOwner, refused *contender) (isIDKept bool) {
 	isReplaced := func() bool { return h.readIncarnations()[member.ID] != member.Incarnation }
 	countErrors := func() int {
 		return strings.Count(refused.ReadLogTail(maxLogSize), "is in use by the running worker at "+member.Address)
 	}
 	h.waitUntil("the error of "+refused.Name, func() bool { return countErrors() > refused.errorCount || isReplaced() })
-	status, err := clustertest.NewCommand(h.t, h.Cluster, "status", "--endpoints", refused.NativeAddress+","+holder.NativeAddress).Output()
+	status, err := clustertest.NewCommand(h.t, h.Cluster, "status", "--endpoints", refused.NativeAddress+","+idOwner.NativeAddress).Output()
 	time.Sleep(time.Second)
 	if refused.errorCount = countErrors(); isReplaced() {
 		return false

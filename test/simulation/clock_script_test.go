@@ -28,7 +28,7 @@ func (s *script) pauseWithClock(w *worker) (k *keyHistory, resume func()) {
 	s.wait(15 * time.Second)
 	s.putDirectly(k)
 	s.wait(45 * time.Second)
-	w.clock.origin -= clock.Time(w.clock.convert(s.now).Sub(pausedAt))
+	w.clock.initialTime -= clock.Time(w.clock.convert(s.now).Sub(pausedAt))
 	return k, resume
 }
 
@@ -37,7 +37,7 @@ func (s *script) hasHit(w *worker, k *keyHistory) bool {
 	return isHit
 }
 
-func TestScriptResumedMachineShowsNoOldVersion(t *testing.T) {
+func TestScriptResumedMachineServesNoOldVersion(t *testing.T) {
 	for _, workerCount := range []int{1, 3} {
 		s, stepCount := startStepScript(t, workerCount)
 		k, resume := s.pauseWithClock(s.workers[0])

@@ -24,7 +24,7 @@ type config struct {
 	thinkTime                               time.Duration
 	actionWeights                           []int
 	deleteChance, focusChance, repeatChance float64
-	// probeChance is the probability that a version which is shown for the first time, or has become stale, is probed.
+	// probeChance is the probability that a version which is served for the first time, or has become stale, is probed.
 	probeChance float64
 	// strictChance is the probability that a client's stat or listing is strict.
 	strictChance float64

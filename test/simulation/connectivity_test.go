@@ -10,12 +10,12 @@ import (
 type dialer struct {
 	s *script
 	w *worker
-	// isFailing makes new connections fail after failureDelay. Only a worker with hasDemand needs one.
-	isFailing, hasDemand bool
-	failureDelay         time.Duration
+	// isFailing makes new connections fail after failureDelay. Only a worker with needsConnection needs one.
+	isFailing, needsConnection bool
+	failureDelay               time.Duration
 }
 
-func (d *dialer) LacksConnections() bool { return d.hasDemand }
+func (d *dialer) LacksConnections() bool { return d.needsConnection }
 
 func (d *dialer) ProbeConnection(_ bool, done func(bool)) {
 	isFailing, delay := d.isFailing, 2*d.s.config.storeLatency
@@ -42,9 +42,9 @@ func (s *script) restartWithDialers() []*dialer {
 func TestWorkerWithoutConnectionsDrainsItself(t *testing.T) {
 	runScenario(t, []int{2, 3, 8}, func(s *script) time.Duration {
 		faultTarget := s.restartWithDialers()[0]
-		faultTarget.isFailing, faultTarget.hasDemand = true, true
+		faultTarget.isFailing, faultTarget.needsConnection = true, true
 		elapsed := s.waitUntil("the others take over", 3500*time.Millisecond, func() bool { return s.isSettledWithout(faultTarget.w) })
-		faultTarget.hasDemand = false
+		faultTarget.needsConnection = false
 		s.waitWithoutEpoch(20 * time.Second)
 		s.expectJoinError(faultTarget.w, "could not open connections")
 		faultTarget.isFailing = false
@@ -58,7 +58,7 @@ func TestCommonLackOfConnectionsRemovesNobody(t *testing.T) {
 	runScenario(t, []int{2, 8}, func(s *script) time.Duration {
 		dialers := s.restartWithDialers()
 		for index, d := range dialers {
-			d.hasDemand = index == 0 || s.drawChance(0.3)
+			d.needsConnection = index == 0 || s.drawChance(0.3)
 		}
 		s.keepLeases(s.workers...)
 		for round := range 12 {

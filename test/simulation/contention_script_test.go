@@ -65,11 +65,11 @@ func TestScriptOverlappingListingsConflictOnlyWhereTheyDiffer(t *testing.T) {
 }
 
 // listSimultaneously has the directory and the bucket listed by two workers, whose rounds each wait for the other worker.
-func (s *viewScript) listSimultaneously() (wideQuery object.ListRequest, wideHolder *worker) {
+func (s *viewScript) listSimultaneously() (wideQuery object.ListRequest, wideViewServer *worker) {
 	s.t.Helper()
 	wideQuery = newQuery("", "")
-	wideHolder = findOwner(s.newFirstPage(wideQuery).hash, s.workers...)
-	s.stat(s.addKeyOwnedBy(s.directory+"a", s.holder), s.addKeyOwnedBy(s.directory+"b", wideHolder)) // makes both sharers
+	wideViewServer = findOwner(s.newFirstPage(wideQuery).hash, s.workers...)
+	s.stat(s.addKeyOwnedBy(s.directory+"a", s.viewServer), s.addKeyOwnedBy(s.directory+"b", wideViewServer)) // makes both sharers
 	s.putDirectly(s.k)
 	releaseLists := s.hold(matchResponse(storeList))
 	narrow, wide := s.start(s.newFirstPage(s.query)), s.start(s.newFirstPage(wideQuery))
@@ -82,7 +82,7 @@ func (s *viewScript) listSimultaneously() (wideQuery object.ListRequest, wideHol
 	releaseRounds()
 	s.finish(narrow, wide)
 	s.expectBranch("conflict_excused")
-	return wideQuery, wideHolder
+	return wideQuery, wideViewServer
 }
 
 func TestScriptSimultaneousRoundsKeepEqualVersions(t *testing.T) {
@@ -91,7 +91,7 @@ func TestScriptSimultaneousRoundsKeepEqualVersions(t *testing.T) {
 	s.expectCachedStat(s.k)
 }
 
-// The older view has taken the path back, and the holder of the newer one replies late, as it does during a refresh.
+// The older view has taken the path back, and the view server of the newer one replies late, as it does during a refresh.
 func TestScriptMissFindsOlderViewDuringRefresh(t *testing.T) {
 	s := newViewScript(t)
 	s.putDirectly(s.k)
@@ -102,7 +102,7 @@ func TestScriptMissFindsOlderViewDuringRefresh(t *testing.T) {
 	s.list(s.query)
 	s.finish(s.start(s.newPrefixSync("")))
 	s.list(wide)
-	release := s.holdFirst(matchReply("fetch", s.holder))
+	release := s.holdFirst(matchReply("fetch", s.viewServer))
 	s.expectCachedStat(s.k)
 	release()
 }
@@ -126,18 +126,18 @@ func TestScriptOverduePageListsAllItsGapsAtOnce(t *testing.T) {
 	}
 }
 
-// Both views show the key, and each has recorded the other's holder as a revoker. A refresh that finds no change must
+// Both views serve the key, and each has recorded the other's view server as a revoker. A refresh that finds no change must
 // keep that record for the refresh that finds one.
 func TestScriptRefreshKeepsRevokerOfCleanName(t *testing.T) {
 	s := newViewScript(t)
-	wideQuery, wideHolder := s.listSimultaneously()
+	wideQuery, wideViewServer := s.listSimultaneously()
 	s.wait(26 * time.Second)
-	s.finish(s.startOpen(s.holder, newOpenRequest(s.query)))
+	s.finish(s.startOpen(s.viewServer, newOpenRequest(s.query)))
 	s.wait(time.Second)
-	s.finish(s.startOpen(wideHolder, newOpenRequest(wideQuery)))
+	s.finish(s.startOpen(wideViewServer, newOpenRequest(wideQuery)))
 	s.wait(25 * time.Second)
 	s.putDirectly(s.k)
-	s.finish(s.startOpen(s.holder, newOpenRequest(s.query)))
+	s.finish(s.startOpen(s.viewServer, newOpenRequest(s.query)))
 	if count := s.branchCounts["view_refreshed"]; count != 3 {
 		t.Fatalf("the views were refreshed %d times, expected 3", count)
 	}
@@ -180,7 +180,7 @@ func TestScriptMissAfterTakeoverWaitsLessForAListing(t *testing.T) {
 	release()
 }
 
-// holdListingOfOnlyView leaves the key without a source, and holds the LIST that would restore the holder's view of it.
+// holdListingOfOnlyView leaves the key without a source, and holds the LIST that would restore the view of it.
 func (s *ruleScript) holdListingOfOnlyView() (release func()) {
 	s.stat(s.addKeyOwnedBy(s.directory+"other", s.owner)) // makes the owner a sharer
 	s.list(s.query)

@@ -22,7 +22,7 @@ func (p *process) checkFinalAttributes(k *keyHistory, syncedSince time.Duration)
 		}
 		k.finalResponses[p] = attributeResponse{p.s.now, p.clock.read(p.s.now)}
 	} else if response.startedAt < syncedSince {
-		p.s.failf("P3: %s shows the final attributes of %q from %v, and an acknowledged sync arrived at %v",
+		p.s.failf("P3: %s returns the final attributes of %q from %v, and an acknowledged sync arrived at %v",
 			p.id, k.key, response.startedAt, syncedSince)
 	}
 }
@@ -43,6 +43,6 @@ func (p *process) checkAttributes(k *keyHistory) {
 		s.count("attributes_outlasted_record")
 	}
 	if response.startedAt < k.syncedSince || s.now-response.startedAt > s.config.node.StalenessBound {
-		s.failf("P3: %s shows the attributes of %q from %v, and an acknowledged sync arrived at %v", p.id, k.key, response.startedAt, k.syncedSince)
+		s.failf("P3: %s returns the attributes of %q from %v, and an acknowledged sync arrived at %v", p.id, k.key, response.startedAt, k.syncedSince)
 	}
 }

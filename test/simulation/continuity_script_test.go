@@ -21,7 +21,7 @@ func TestScriptResponseEndsOnlyWithTheRecordOfItsPath(t *testing.T) {
 	s.wait(time.Second)
 	startedAt := s.owner.clock.read(s.now)
 	if canServe, needsRefresh := s.checkResponse(written, startedAt); !canServe || needsRefresh {
-		t.Fatalf("a new response can be shown: %t, and needs a refresh: %t, expected true and false", canServe, needsRefresh)
+		t.Fatalf("a new response can be served: %t, and needs a refresh: %t, expected true and false", canServe, needsRefresh)
 	}
 	s.putThrough(written)
 	hasRefreshed, hasNewRecord := false, false
@@ -29,7 +29,7 @@ func TestScriptResponseEndsOnlyWithTheRecordOfItsPath(t *testing.T) {
 		s.listDirectory()
 		s.stat(s.key, written)
 		if canServeWritten, _ := s.checkResponse(written, startedAt); canServeWritten {
-			t.Fatal("a response from before a write can be shown")
+			t.Fatal("a response from before a write can be served")
 		}
 		var needsRefresh bool
 		canServe, needsRefresh = s.checkResponse(s.key, startedAt)
@@ -52,7 +52,7 @@ func TestScriptResponseOutlastsNewViewsButNoSync(t *testing.T) {
 		"sync of another key": {func(s *replicaScript) { s.finish(s.start(s.newPrefixSync("other/"))) }, true},
 		"write":               {func(s *replicaScript) { s.putThrough(s.key) }, false},
 		"sync at the owner":   {func(s *replicaScript) { s.finish(s.startAt(s.owner, s.newPrefixSync(s.directory))) }, false},
-		"sync of an ancestor": {func(s *replicaScript) { s.finish(s.startAt(s.holder, s.newPrefixSync("d"))) }, false},
+		"sync of an ancestor": {func(s *replicaScript) { s.finish(s.startAt(s.viewServer, s.newPrefixSync("d"))) }, false},
 		"write at a joiner": {func(s *replicaScript) {
 			s.startVisitor()
 			s.putThrough(s.key)
@@ -70,10 +70,10 @@ func TestScriptResponseOutlastsNewViewsButNoSync(t *testing.T) {
 		s.finish(s.startOpen(s.successor, newOpenRequest(newQuery(s.directory, "/"))))
 		s.stat(s.key)
 		if canServe, _ := s.checkResponse(s.key, startedAt); canServe {
-			t.Errorf("after %s and a new view, a response whose fingerprint can recur can be shown", name)
+			t.Errorf("after %s and a new view, a response whose fingerprint can recur can be served", name)
 		}
 		if canServe, _ := engine.CanServeResponse(s.key.path, startedAt, true, s.owner.clock.read(s.now)); canServe != test.canServe {
-			t.Errorf("after %s and a new view, the response can be shown: %t, expected %t", name, canServe, test.canServe)
+			t.Errorf("after %s and a new view, the response can be served: %t, expected %t", name, canServe, test.canServe)
 		}
 	}
 }
@@ -93,11 +93,11 @@ func TestScriptFinalAttributesEndOnlyWithAPossibleSync(t *testing.T) {
 		"commit marker":          {func(s *replicaScript) { s.putThrough(s.addKey(s.directory + "_SUCCESS")) }, true},
 		"crash of another":       {func(s *replicaScript) { s.crashAndSettle(s.successor) }, true},
 		"sync at the owner":      {func(s *replicaScript) { s.finish(s.startAt(s.owner, s.newPrefixSync(s.key.key))) }, false},
-		"sync of the bucket":     {func(s *replicaScript) { s.finish(s.startAt(s.holder, s.newPrefixSync(""))) }, false},
+		"sync of the bucket":     {func(s *replicaScript) { s.finish(s.startAt(s.viewServer, s.newPrefixSync(""))) }, false},
 		"visit of another owner": {func(s *replicaScript) { s.startVisitor(); s.crashAndSettle(s.visitor) }, false},
 		"sync during a removal": {func(s *replicaScript) {
 			resume := s.pause(s.owner)
-			s.finish(s.startAt(s.holder, s.newPrefixSync(s.directory)))
+			s.finish(s.startAt(s.viewServer, s.newPrefixSync(s.directory)))
 			resume()
 			s.waitUntil("the owner has rejoined", time.Minute, s.isConverged)
 		}, false},
@@ -113,10 +113,10 @@ func TestScriptFinalAttributesEndOnlyWithAPossibleSync(t *testing.T) {
 		s.wait(time.Millisecond)
 		test.interrupt(s)
 		if canServe := s.canServeFinalAttributes(s.owner, s.key, startedAt); canServe != test.canServe {
-			t.Errorf("after %s, final attributes can be shown: %t, expected %t", name, canServe, test.canServe)
+			t.Errorf("after %s, final attributes can be served: %t, expected %t", name, canServe, test.canServe)
 		}
 		if s.wait(time.Millisecond); !s.canServeFinalAttributes(s.owner, s.key, s.owner.clock.read(s.now)) {
-			t.Errorf("after %s, new final attributes cannot be shown", name)
+			t.Errorf("after %s, new final attributes cannot be served", name)
 		}
 	}
 }
@@ -131,13 +131,13 @@ func (s *script) syncManyPrefixes(parent string) {
 // The owner has been removed and does not know it, so it still answers.
 func TestScriptPrefixSyncWaitsForARemovedOwnerOfFinalAttributes(t *testing.T) {
 	s := newReplicaScript(t)
-	s.finish(s.startAt(s.holder, s.newPrefixSync(s.directory))) // so that the next one needs no other home
+	s.finish(s.startAt(s.viewServer, s.newPrefixSync(s.directory))) // so that the next one needs no other home
 	s.isolate(s.owner)
 	release := s.hold(matchKind(membership.KindAcknowledgment))
-	s.waitUntil("the holder adopts the removal", time.Minute, func() bool { return len(s.holder.process.node.Network.Ring.Members) == 2 })
-	sync := s.startAt(s.holder, s.newPrefixSync(s.directory))
+	s.waitUntil("the view server adopts the removal", time.Minute, func() bool { return len(s.viewServer.process.node.Network.Ring.Members) == 2 })
+	sync := s.startAt(s.viewServer, s.newPrefixSync(s.directory))
 	s.waitUntil("the sync ends", time.Minute, func() bool { return sync.isDone })
-	if sync.err != nil || !s.holder.process.node.Network.IsSettled() {
+	if sync.err != nil || !s.viewServer.process.node.Network.IsSettled() {
 		t.Errorf("the sync has returned %v before the removal was settled", sync.err)
 	}
 	release()

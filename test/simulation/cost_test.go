@@ -102,7 +102,7 @@ func (s *costScript) runOpenLoop(operationRate int, duration time.Duration, newO
 
 func (s *costScript) statUniformly(int) operation { return s.newStat(pick(s.random, s.keys...), false) }
 
-func TestCostOfRefreshesIsNearItsFloor(t *testing.T) {
+func TestCostOfRefreshesIsNearItsLowerBound(t *testing.T) {
 	for _, workerCount := range []int{3, 30} {
 		for _, naming := range []string{"fanout=1000", "naming=hashed"} {
 			t.Run(fmt.Sprint(workerCount, ",", naming), func(t *testing.T) {

@@ -20,7 +20,7 @@ func TestScriptListingRecallsReplicasOfDepartedAncestor(t *testing.T) {
 	nested := s.addSibling(name)
 	s.replicate()
 	repair := s.applyEffect(effectDrop, matchResponse(storeList))
-	s.crashAndSettle(s.holder)
+	s.crashAndSettle(s.viewServer)
 	s.wait(time.Second)
 	repair()
 	s.putDirectly(nested)
@@ -39,7 +39,7 @@ func TestScriptRemovalExtendsReplicaByGainedPaths(t *testing.T) {
 	s.crashAndSettle(s.owner)
 	s.expectStoreRequests(0, s.key)
 	s.expectBranch("replica_extended")
-	s.applyEffect(effectDrop, matchRequest("fetch", s.holder))
+	s.applyEffect(effectDrop, matchRequest("fetch", s.viewServer))
 	s.expectStoreRequests(0, gained, retained)
 }
 
@@ -63,16 +63,16 @@ func TestScriptNewHomeAsksOnlyTheSlowMemberAgain(t *testing.T) {
 	}
 }
 
-// The miss that asks for the share goes on to the store, so only another path is shown from the replica.
-func TestScriptDelayedShareOfAnotherPathExpiresFromItsRequest(t *testing.T) {
+// The miss that asks for the partition goes on to the store, so only another path is served from the replica.
+func TestScriptDelayedPartitionOfAnotherPathExpiresFromItsRequest(t *testing.T) {
 	s := newReplicaScript(t)
 	other := s.addSibling("other")
 	s.listDirectory()
 	s.putDirectly(s.key)
 	staleAt := s.now + s.config.node.StalenessBound
-	release, stat := s.hold(matchReply("fetch", s.holder)), s.start(s.newStat(other, false))
+	release, stat := s.hold(matchReply("fetch", s.viewServer)), s.start(s.newStat(other, false))
 	s.wait(100 * time.Millisecond)
-	repair := s.applyEffect(effectDrop, matchRequest("fetch", s.holder))
+	repair := s.applyEffect(effectDrop, matchRequest("fetch", s.viewServer))
 	s.wait(2500 * time.Millisecond)
 	release()
 	s.finish(stat)
@@ -112,24 +112,24 @@ func TestScriptPathsOfADepartedJoinerAreFetchedAgain(t *testing.T) {
 }
 
 // reopeningScript has a recursive view of a directory, of which the owner has a replica, and a subdirectory whose home
-// is the successor. The listings of the directory's prefix "n" go to nextHolder, which also inherits the view.
+// is the successor. The listings of the directory's prefix "n" go to nextViewServer, which also inherits the view.
 type reopeningScript struct {
 	*script
-	holder, owner, successor, nextHolder *worker
-	directory, subdirectory              string
-	nested                               *keyHistory
+	viewServer, owner, successor, nextViewServer *worker
+	directory, subdirectory                      string
+	nested                                       *keyHistory
 }
 
 func newReopeningScript(t *testing.T) *reopeningScript {
 	t.Helper()
 	base := newScript(t, 4)
-	s := &reopeningScript{script: base, holder: base.workers[0], owner: base.workers[1], successor: base.workers[2], nextHolder: base.workers[3]}
+	s := &reopeningScript{script: base, viewServer: base.workers[0], owner: base.workers[1], successor: base.workers[2], nextViewServer: base.workers[3]}
 	for index := 0; ; index++ {
 		s.directory = fmt.Sprintf("d%d/", index)
 		s.subdirectory = s.directory + "nested/"
 		hash := s.newFirstPage(newQuery(s.directory, "")).hash
-		if findOwner(hash, s.workers...) == s.holder && findOwner(hash, s.workers[1:]...) == s.nextHolder &&
-			findOwner(s.newFirstPage(newQuery(s.directory+"n", "")).hash, s.workers...) == s.nextHolder &&
+		if findOwner(hash, s.workers...) == s.viewServer && findOwner(hash, s.workers[1:]...) == s.nextViewServer &&
+			findOwner(s.newFirstPage(newQuery(s.directory+"n", "")).hash, s.workers...) == s.nextViewServer &&
 			findOwner(s.newFirstPage(newQuery(s.subdirectory, "/")).hash, s.workers...) == s.successor &&
 			findOwner(newQuery(s.directory, "").Prefix.Hash(), s.workers...) == s.successor {
 			break
@@ -155,7 +155,7 @@ func (s *reopeningScript) syncSubdirectory() {
 
 func TestScriptReopenedViewEndsRecallsFromEveryMember(t *testing.T) {
 	s := newReopeningScript(t)
-	s.crashAndSettle(s.holder)
+	s.crashAndSettle(s.viewServer)
 	s.list(newQuery(s.directory, ""))
 	s.syncSubdirectory()
 	if count := s.branchCounts["ring_recalled"]; count > 0 {
@@ -165,9 +165,9 @@ func TestScriptReopenedViewEndsRecallsFromEveryMember(t *testing.T) {
 
 func TestScriptUnfinishedReopeningReplacesNoRecall(t *testing.T) {
 	s := newReopeningScript(t)
-	s.crashAndSettle(s.holder)
+	s.crashAndSettle(s.viewServer)
 	s.applyEffect(effectDrop, func(message *transit) bool {
-		return matchRequest("revoke", s.owner)(message) && message.envelope.From.HostPort == s.nextHolder.address
+		return matchRequest("revoke", s.owner)(message) && message.envelope.From.HostPort == s.nextViewServer.address
 	})
 	s.start(s.newFirstPage(newQuery(s.directory, "")))
 	s.wait(time.Second)
@@ -175,13 +175,13 @@ func TestScriptUnfinishedReopeningReplacesNoRecall(t *testing.T) {
 	s.expectBranch("ring_recalled")
 }
 
-// The older view's first round has revoked the names, but the owner has fetched them from the departed holder since.
+// The older view's first round has revoked the names, but the owner has fetched them from the departed view server since.
 func TestScriptViewFromBeforeDepartureReplacesNoRecall(t *testing.T) {
 	s := newReopeningScript(t)
 	s.list(newQuery(s.directory+"n", ""))
 	s.expectStoreRequests(0, s.nested)
 	s.applyEffect(effectDrop, matchResponse(storeList))
-	s.crashAndSettle(s.nextHolder)
+	s.crashAndSettle(s.nextViewServer)
 	s.syncSubdirectory()
 	s.expectBranch("ring_recalled")
 }
@@ -189,7 +189,7 @@ func TestScriptViewFromBeforeDepartureReplacesNoRecall(t *testing.T) {
 // The subdirectory is a listed common prefix of the new view, whose first round therefore leaves the owner's replica of it.
 func TestScriptViewWithoutTheNamesReplacesNoRecall(t *testing.T) {
 	s := newReopeningScript(t)
-	s.crashAndSettle(s.holder)
+	s.crashAndSettle(s.viewServer)
 	s.list(newQuery(s.directory, "/"))
 	s.syncSubdirectory()
 	s.expectBranch("ring_recalled")
@@ -204,9 +204,9 @@ func TestScriptViewOfAnotherRevokerReplacesNoRecall(t *testing.T) {
 	}
 	// With these, the view keeps most of its entries, and is not retired.
 	for _, name := range []string{"a", "b", "c"} {
-		s.putThrough(s.addKeyOwnedBy(s.directory+name, s.holder))
+		s.putThrough(s.addKeyOwnedBy(s.directory+name, s.viewServer))
 	}
-	s.putThrough(s.addKeyOwnedBy(otherPrefix, s.holder))
+	s.putThrough(s.addKeyOwnedBy(otherPrefix, s.viewServer))
 	cleanPage := newQuery(s.directory, "")
 	cleanPage.MaxKeys = 1
 	waitForRefresh := func() {
@@ -219,7 +219,7 @@ func TestScriptViewOfAnotherRevokerReplacesNoRecall(t *testing.T) {
 	s.wait(5 * time.Second) // so that the owner's next replica outlasts the next refresh
 	s.list(newQuery(s.directory+"n", ""))
 	s.expectStoreRequests(0, s.nested)
-	s.crashAndSettle(s.nextHolder)
+	s.crashAndSettle(s.nextViewServer)
 	s.list(newQuery(otherPrefix, ""))
 	s.putDirectly(s.nested)
 	waitForRefresh()
@@ -234,7 +234,7 @@ func TestScriptMissDoesNotWaitForAPoll(t *testing.T) {
 	s.listDirectory()
 	s.stat(s.addKeyOwnedBy(s.directory+"absent", s.successor))
 	s.crashAndSettle(s.owner)
-	release := s.hold(matchReply("poll", s.holder))
+	release := s.hold(matchReply("poll", s.viewServer))
 	s.stat(s.addKeyOwnedBy(s.directory+"absent", s.successor))
 	s.wait(s.config.node.StalenessBound - 3*time.Second)
 	s.waitForRefresh()
@@ -248,14 +248,14 @@ func TestScriptMissDoesNotWaitForAPoll(t *testing.T) {
 func TestScriptRecoveryStatusFollowsACrash(t *testing.T) {
 	s := newReopeningScript(t)
 	s.wait(s.config.node.StalenessBound / 10)
-	s.stat(s.nested, s.addKeyOwnedBy(s.directory+"unlisted", s.nextHolder)) // The view is in use at its next server.
-	w := s.nextHolder
+	s.stat(s.nested, s.addKeyOwnedBy(s.directory+"unlisted", s.nextViewServer)) // The view is in use at its next server.
+	w := s.nextViewServer
 	getStatus := func() recovery.Status { return w.process.node.Coherence.GetRecoveryStatus(w.clock.read(s.now)) }
 	if status := getStatus(); status != (recovery.Status{}) {
 		t.Fatalf("the status before the crash is %+v, expected the zero value", status)
 	}
 	release := s.hold(matchReply("report", s.owner))
-	s.crash(false, s.holder)
+	s.crash(false, s.viewServer)
 	s.waitUntil("the takeover starts", time.Minute, func() bool { return getStatus().IsTakingOver })
 	s.waitUntil("the takeover ends", time.Minute, func() bool { return !getStatus().IsTakingOver })
 	s.wait(100 * time.Millisecond)

@@ -17,7 +17,7 @@ type faultKind struct {
 
 var faultKinds = []faultKind{
 	{"crash", 10, func(s *simulation, duration time.Duration) { s.crashWorker(s.drawWorker(), duration) }},
-	{"holder_failure", 8, (*simulation).failHolder},
+	{"view_server_failure", 8, (*simulation).failViewServer},
 	{"crash_many", 2, (*simulation).crashMany},
 	{"several_failures", 6, (*simulation).failSeveralWorkers},
 	{"pause", 10, func(s *simulation, duration time.Duration) { s.pauseWorker(s.drawWorker(), duration) }},
@@ -96,19 +96,19 @@ func (s *simulation) restartAfter(w *worker, downtime time.Duration) {
 	})
 }
 
-// failHolder crashes or isolates the worker with the most memory in views, whose replicas then outlive it.
-func (s *simulation) failHolder(duration time.Duration) {
+// failViewServer crashes or isolates the worker with the most memory in views, whose replicas then outlive it.
+func (s *simulation) failViewServer(duration time.Duration) {
 	getViewBytes := func(w *worker) int64 {
 		if w.process == nil {
 			return -1
 		}
 		return w.process.node.Coherence.GetStats().ViewBytes
 	}
-	holder := slices.MaxFunc(s.workers, func(a, b *worker) int { return cmp.Compare(getViewBytes(a), getViewBytes(b)) })
+	viewServer := slices.MaxFunc(s.workers, func(a, b *worker) int { return cmp.Compare(getViewBytes(a), getViewBytes(b)) })
 	if s.drawChance(0.7) {
-		s.crashWorker(holder, duration)
+		s.crashWorker(viewServer, duration)
 	} else {
-		s.cutBetween(1<<holder.index, true, duration)
+		s.cutBetween(1<<viewServer.index, true, duration)
 	}
 }
 

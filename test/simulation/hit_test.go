@@ -28,8 +28,8 @@ func TestHitsAllocateNothing(t *testing.T) {
 		hashes := []uint64{k.path.Hash()}
 		allocationCount := testing.AllocsPerRun(100, func() {
 			engine.Prefetch(hashes)
-			if shown, _, ok := engine.TryLookup(k.path, now); !ok || shown != k.getLatest() {
-				t.Fatalf("the lookup of %q returned (%s, %t), expected a hit%s", k.key, describeVersion(shown), ok, k.describe())
+			if served, _, ok := engine.TryLookup(k.path, now); !ok || served != k.getLatest() {
+				t.Fatalf("the lookup of %q returned (%s, %t), expected a hit%s", k.key, describeVersion(served), ok, k.describe())
 			}
 		})
 		if allocationCount != 0 {
@@ -41,8 +41,8 @@ func TestHitsAllocateNothing(t *testing.T) {
 // The race detector checks the writes that hits make.
 func TestHitsRunConcurrently(t *testing.T) {
 	s, keys := newHitScript(t)
-	owner, holder := s.owner.process.node.Coherence, s.holder.process.node.Coherence
-	ownerTime, holderTime := s.owner.clock.read(s.now), s.holder.clock.read(s.now)
+	owner, viewServer := s.owner.process.node.Coherence, s.viewServer.process.node.Coherence
+	ownerTime, viewServerTime := s.owner.clock.read(s.now), s.viewServer.clock.read(s.now)
 	var group sync.WaitGroup
 	for range 4 {
 		group.Go(func() {
@@ -50,10 +50,10 @@ func TestHitsRunConcurrently(t *testing.T) {
 				k, now := keys[index%len(keys)], ownerTime.Add(time.Duration(index)*time.Millisecond)
 				owner.Prefetch([]uint64{k.path.Hash()})
 				owner.CanServeResponse(k.path, now.Add(-10*time.Second), true, now)
-				shown, _, isHit := owner.TryLookup(k.path, now)
-				_, _, isPageHit := holder.TryList(newQuery(s.directory, ""), holderTime)
-				if !isHit || !isPageHit || shown != k.getLatest() || owner.Peek(k.path, now).Version != shown {
-					t.Errorf("%q is shown as %s, with hit %t and page hit %t%s", k.key, describeVersion(shown), isHit, isPageHit, k.describe())
+				served, _, isHit := owner.TryLookup(k.path, now)
+				_, _, isPageHit := viewServer.TryList(newQuery(s.directory, ""), viewServerTime)
+				if !isHit || !isPageHit || served != k.getLatest() || owner.Peek(k.path, now).Version != served {
+					t.Errorf("%q is served as %s, with hit %t and page hit %t%s", k.key, describeVersion(served), isHit, isPageHit, k.describe())
 					return
 				}
 			}

@@ -58,8 +58,8 @@ func TestScriptRingChangesCostWaitingPagesFewMessages(t *testing.T) {
 	var calls []*call
 	crashTwo(0)
 	c := s.measure(func() {
-		for _, holder := range s.workers[6:] {
-			calls = append(calls, s.startAt(holder, s.newFirstPage(newQuery(s.findDirectoryHeldBy(holder), ""))))
+		for _, viewServer := range s.workers[6:] {
+			calls = append(calls, s.startAt(viewServer, s.newFirstPage(newQuery(s.findDirectoryServedBy(viewServer), ""))))
 		}
 		crashTwo(2)
 		crashTwo(4)

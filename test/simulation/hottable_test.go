@@ -42,8 +42,8 @@ func TestCostOfHotTableAfterCrashes(t *testing.T) {
 	}
 }
 
-// A holder recalls every listed partition from every owner of a share, so a few lookups must not spread shares.
-func TestCostOfListedTableNeedsFewShares(t *testing.T) {
+// A view server recalls every listed table partition from every replica, so a few lookups must not create many replicas.
+func TestCostOfListedTableNeedsFewPartitions(t *testing.T) {
 	const workerCount = 30
 	s := newCostScript(t, workerCount, "count=200000,fanout=10")
 	s.runOpenLoop(1000, 10*time.Second, func(index int) operation {

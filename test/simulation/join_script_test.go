@@ -66,7 +66,7 @@ func TestScriptRollingRestartKeepsBranch(t *testing.T) {
 	}
 }
 
-// Each store shows every put under the other's control prefix, so the worker gets the answers of a single store.
+// Each store returns every put under the other's control prefix, so the worker gets the answers of a single store.
 func TestScriptReplicatedControlPrefixJoinsNoTwoStores(t *testing.T) {
 	for flag, location := range map[string]ring.Location{"--store-endpoint": {Store: "replica"}, "--control": {Control: "replica/"}} {
 		s := newScript(t, 3)

@@ -166,9 +166,9 @@ func TestScriptSkippedEpochDropsEntries(t *testing.T) {
 	s.expectBranch("epoch_skipped")
 }
 
-func TestScriptHolderThatSkipsEpochKeepsWrite(t *testing.T) {
+func TestScriptViewServerThatSkipsEpochKeepsWrite(t *testing.T) {
 	s, visitor := startScriptWithVisitor(t)
-	directory := s.findDirectoryHeldBy(s.workers[0])
+	directory := s.findDirectoryServedBy(s.workers[0])
 	k := s.addKeyOwnedBy(directory, visitor)
 	s.list(newQuery(directory, ""))
 	release := s.holdPolls(s.workers[0])
@@ -195,9 +195,9 @@ func TestScriptRangeThatReturnsIsTakenOverAnew(t *testing.T) {
 	s.stat(cached, inFlight)
 }
 
-func TestScriptHolderAcceptsRevocationFromLaterEpoch(t *testing.T) {
+func TestScriptViewServerAcceptsRevocationFromLaterEpoch(t *testing.T) {
 	s, visitor := startScriptWithVisitor(t)
-	directory := s.findDirectoryHeldBy(s.workers[0])
+	directory := s.findDirectoryServedBy(s.workers[0])
 	k := s.addKeyOwnedBy(directory, visitor)
 	s.list(newQuery(directory, ""))
 	release := s.holdPolls(s.workers[0])
@@ -211,7 +211,7 @@ func TestScriptHolderAcceptsRevocationFromLaterEpoch(t *testing.T) {
 
 func TestScriptJoinerRevokesExistingView(t *testing.T) {
 	s, joiner := startScriptWithVisitor(t)
-	directory := s.findDirectoryHeldBy(s.workers[0])
+	directory := s.findDirectoryServedBy(s.workers[0])
 	k := s.addKeyOwnedBy(directory, joiner)
 	s.putDirectly(k)
 	s.list(newQuery(directory, ""))

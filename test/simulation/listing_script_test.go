@@ -162,7 +162,7 @@ func TestScriptViewOpensDuringPrefixSync(t *testing.T) {
 	s := newViewScript(t)
 	s.putDirectly(s.k)
 	s.list(s.query)
-	release := s.hold(matchRequest("revoke", s.holder))
+	release := s.hold(matchRequest("revoke", s.viewServer))
 	sync := s.start(s.newPrefixSync(s.directory))
 	s.expectWaiting(sync, settleTime)
 	page := s.start(s.newFirstPage(newQuery("", "")))

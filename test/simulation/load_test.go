@@ -69,11 +69,11 @@ func (s *loadScript) startClient() {
 	var startedAt time.Duration
 	var attemptCount int
 	var startRead, sendRead func()
-	finishRead := func(shown object.Fingerprint, err error) {
+	finishRead := func(served object.Fingerprint, err error) {
 		if err != nil {
 			s.failedCount++
 		} else {
-			s.checkShown(k, shown, startedAt, "stat")
+			s.checkServed(k, served, startedAt, "stat")
 		}
 		s.readCount, s.slowestRead = s.readCount+1, max(s.slowestRead, s.now-startedAt)
 		s.schedule(nil, s.drawDuration(s.thinkTime/2, s.thinkTime*3/2), startRead)
@@ -100,20 +100,20 @@ func (s *loadScript) startClient() {
 			retryRead(errConnection)
 			return
 		}
-		if shown, _, ok := w.process.node.Coherence.TryLookup(k.path, w.clock.read(s.now)); ok {
-			finishRead(shown, nil)
+		if served, _, ok := w.process.node.Coherence.TryLookup(k.path, w.clock.read(s.now)); ok {
+			finishRead(served, nil)
 			return
 		}
-		var shown object.Fingerprint
+		var served object.Fingerprint
 		s.callWorker(w, operation{name: "stat", path: k.path, serve: func(p *process, reply func(error, func(time.Duration))) {
 			p.node.Coherence.Lookup(k.path, nil, storescheduler.Demand{}, func(version object.Fingerprint, _ object.StorageClass, _ storescheduler.Payload, err error) {
-				reply(err, func(time.Duration) { shown = version })
+				reply(err, func(time.Duration) { served = version })
 			})
 		}}, func(err error) {
 			if errors.Is(err, errConnection) || errors.Is(err, object.ErrNotOwner) {
 				retryRead(err)
 			} else {
-				finishRead(shown, err)
+				finishRead(served, err)
 			}
 		})
 	}

@@ -18,11 +18,11 @@ func newMarkerScript(t *testing.T, storePageSize int) *script {
 // Each LIST finds a new marker, whose sync makes the view dirty again.
 func TestScriptSteadyMarkersDoNotStarveListing(t *testing.T) {
 	for _, markerInterval := range []time.Duration{100 * time.Millisecond, 1100 * time.Millisecond} {
-		for holderIndex := range 3 {
+		for viewServerIndex := range 3 {
 			s := newMarkerScript(t, 1000)
 			s.addObjects("d/a", 3)
 			query := newQuery("d/", "")
-			s.finish(s.startOpen(s.workers[holderIndex], newOpenRequest(query)))
+			s.finish(s.startOpen(s.workers[viewServerIndex], newOpenRequest(query)))
 			query.Token = object.Cursor{After: "d/a"}.EncodeToken()
 			s.addLinkFault(&linkFault{matches: matchResponse(storeList), effect: effectDelay, minDelay: time.Second, maxDelay: time.Millisecond})
 			for index := range int(time.Minute / markerInterval) {
@@ -115,15 +115,15 @@ func TestScriptSliceAfterListedMarkersIsReadAfterTheirSync(t *testing.T) {
 	query := newQuery("d/", "")
 	query.StartAfter = "d/"
 	page, second := s.newFirstPage(query), newOpenRequest(query)
-	holder := findOwner(page.hash, s.workers...)
+	viewServer := findOwner(page.hash, s.workers...)
 	second.Start = "d/n"
-	s.finish(s.startOpen(holder, second))
+	s.finish(s.startOpen(viewServer, second))
 	s.finish(s.start(s.newPrefixSync("d/")))
 	releaseFirst := s.holdFirst(func(t *transit) bool { return t.storeOperation == storeList })
-	listing := s.startAt(holder, page)
+	listing := s.startAt(viewServer, page)
 	s.wait(50 * time.Millisecond)
 	releaseSecond := s.holdFirst(matchResponse(storeList))
-	s.startOpen(holder, second)
+	s.startOpen(viewServer, second)
 	s.wait(time.Second)
 	s.putDirectly(data)
 	s.addMarkers(70)
@@ -157,7 +157,7 @@ func TestScriptOldMarkerInLaterSliceHasPageReadAgain(t *testing.T) {
 func TestScriptEachVersionOfMarkerPublishesItsDirectory(t *testing.T) {
 	s := newMarkerScript(t, 1000)
 	data, marker := s.addObjects("d/a", 1)[0], s.addKey("d/z.done")
-	for _, showMarker := range []func(){
+	for _, serveMarker := range []func(){
 		func() { s.putDirectly(marker); s.list(newQuery("d/z", "")) },
 		func() { s.putDirectly(marker); s.finish(s.start(s.newSync(marker, true))); s.stat(marker) },
 		func() { s.putThrough(marker) },
@@ -166,7 +166,7 @@ func TestScriptEachVersionOfMarkerPublishesItsDirectory(t *testing.T) {
 		s.stat(data)
 		s.putDirectly(data)
 		s.wait(time.Millisecond)
-		showMarker()
+		serveMarker()
 		s.stat(data)
 	}
 }
@@ -180,11 +180,11 @@ func TestScriptMarkerWithEqualFingerprintPublishesAgain(t *testing.T) {
 			s.wait(time.Second - s.now%time.Second)
 			s.addMarkers(markerCount)
 			markers := s.store.getKeysUnder("d/m")
-			showMarker := func() { s.stat(markers[0]) }
+			serveMarker := func() { s.stat(markers[0]) }
 			if isListed {
-				showMarker = func() { s.list(newQuery("d/", "/")) }
+				serveMarker = func() { s.list(newQuery("d/", "/")) }
 			}
-			showMarker()
+			serveMarker()
 			s.stat(data)
 			s.putDirectly(data)
 			s.wait(time.Millisecond)
@@ -194,7 +194,7 @@ func TestScriptMarkerWithEqualFingerprintPublishesAgain(t *testing.T) {
 					t.Fatal("the second write of the marker has another fingerprint")
 				}
 			}
-			showMarker()
+			serveMarker()
 			s.stat(data)
 		}
 	}

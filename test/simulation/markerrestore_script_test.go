@@ -35,7 +35,7 @@ func TestScriptRestoredMarkerPublishesItsDirectory(t *testing.T) {
 		isDeleted bool
 		// age is the time from the change to the first request, and interval is that from the first to the second.
 		age, interval time.Duration
-		show          func(*script, *keyHistory)
+		serve         func(*script, *keyHistory)
 	}{
 		"stat of a recent version":    {false, 10 * time.Second, 50 * time.Second, stat},
 		"stat of an old version":      {false, time.Minute, 55 * time.Second, stat},
@@ -51,13 +51,13 @@ func TestScriptRestoredMarkerPublishesItsDirectory(t *testing.T) {
 				s.deleteDirectly(marker)
 			}
 			s.wait(c.age)
-			c.show(s, marker)
+			c.serve(s, marker)
 			s.wait(c.interval)
 			s.stat(data)
 			s.restoreFirstVersion(data)
 			s.restoreFirstVersion(marker)
 			s.wait(time.Millisecond)
-			c.show(s, marker)
+			c.serve(s, marker)
 			s.wait(time.Millisecond)
 			s.stat(data)
 			s.expectBranch("write_published_by_marker")
@@ -105,7 +105,7 @@ func TestScriptNewViewAtOwnerSyncsRestoredMarker(t *testing.T) {
 	}
 }
 
-// The listing between the two restores covers the marker, but shows it to no client.
+// The listing between the two restores covers the marker, but returns it to no client.
 func TestScriptSyncedMarkerIsRememberedForNextRestore(t *testing.T) {
 	s, data, marker := newRestoreScript(t)
 	s.putDirectly(data, marker)
@@ -129,9 +129,9 @@ func TestScriptSyncedMarkerIsRememberedForNextRestore(t *testing.T) {
 }
 
 func TestScriptOwnerSyncsRestoredMarkerOfAnotherWorkersView(t *testing.T) {
-	for holderIndex := range 3 {
+	for viewServerIndex := range 3 {
 		s, data, marker := newRememberedMarkerScript(t)
-		s.finish(s.startOpen(s.workers[holderIndex], newOpenRequest(newQuery("d/", "/"))))
+		s.finish(s.startOpen(s.workers[viewServerIndex], newOpenRequest(newQuery("d/", "/"))))
 		s.wait(time.Millisecond)
 		s.stat(marker)
 		s.wait(time.Millisecond)
@@ -185,9 +185,9 @@ func TestScriptRestoredMarkerInLaterListHasPageReadAgain(t *testing.T) {
 	query.StartAfter = firstKeys[400].key
 	query.Token = object.Cursor{After: query.StartAfter}.EncodeToken()
 	page := s.newFirstPage(query)
-	holder := findOwner(page.hash, s.workers...)
-	s.finish(s.startOpen(holder, newOpenRequest(query)))
-	s.finish(s.startAt(holder, s.newFirstPage(query)))
+	viewServer := findOwner(page.hash, s.workers...)
+	s.finish(s.startOpen(viewServer, newOpenRequest(query)))
+	s.finish(s.startAt(viewServer, s.newFirstPage(query)))
 	s.wait(35 * time.Second)
 	listCount := 0
 	release := s.holdFirst(func(t *transit) bool {
@@ -196,18 +196,18 @@ func TestScriptRestoredMarkerInLaterListHasPageReadAgain(t *testing.T) {
 		}
 		return listCount == 2
 	})
-	listing := s.startAt(holder, page)
+	listing := s.startAt(viewServer, page)
 	s.wait(time.Second)
 	s.restoreFirstVersion(data)
 	s.restoreFirstVersion(marker)
 	release()
 	s.finish(listing)
-	shown := map[string]object.Fingerprint{}
+	served := map[string]object.Fingerprint{}
 	for listed := range page.reply.page.Entries.All() {
-		shown[listed.Key] = listed.Fingerprint
+		served[listed.Key] = listed.Fingerprint
 	}
-	if shown[marker.key] != marker.getLatest() || shown[data.key] != data.getLatest() {
-		t.Errorf("the page has the marker as %v and the file as %v, expected the restored versions", shown[marker.key], shown[data.key])
+	if served[marker.key] != marker.getLatest() || served[data.key] != data.getLatest() {
+		t.Errorf("the page has the marker as %v and the file as %v, expected the restored versions", served[marker.key], served[data.key])
 	}
 }
 

@@ -59,11 +59,11 @@ func getWrittenAt(v *version) time.Duration  { return v.writtenAt }
 func getRequiredAt(v *version) time.Duration { return v.requiredAt }
 func getSyncedAt(v *version) time.Duration   { return v.syncedAt }
 
-// checkShown checks P2, P3 and P5 for a reply that shows k as shown. Of equal versions it assumes the oldest allowed.
-func (s *simulation) checkShown(k *keyHistory, shown object.Fingerprint, arrivedAt time.Duration, operation string) {
+// checkServed checks P2, P3 and P5 for a reply in which k has the version served. Of equal versions it assumes the oldest allowed.
+func (s *simulation) checkServed(k *keyHistory, served object.Fingerprint, arrivedAt time.Duration, operation string) {
 	oldest := k.findOldest(arrivedAt, getRequiredAt)
 	for index := oldest; index < len(k.versions); index++ {
-		if v := &k.versions[index]; v.Fingerprint == shown {
+		if v := &k.versions[index]; v.Fingerprint == served {
 			v.requestedAt = max(v.requestedAt, arrivedAt)
 			s.requireVersion(k, v)
 			return
@@ -75,19 +75,19 @@ func (s *simulation) checkShown(k *keyHistory, shown object.Fingerprint, arrived
 	} else if v.marker != nil {
 		promise = fmt.Sprintf("P6, after the marker %q", v.marker.key)
 	}
-	s.failf("%s: a %s that arrived at %v shows %q as %s%s",
-		promise, operation, arrivedAt, k.key, describeVersion(shown), k.describe())
+	s.failf("%s: a %s that arrived at %v returns %q as %s%s",
+		promise, operation, arrivedAt, k.key, describeVersion(served), k.describe())
 }
 
 // checkStrict checks that the store has held the version of a strict reply at some time since arrivedAt.
-func (s *simulation) checkStrict(k *keyHistory, shown object.Fingerprint, arrivedAt time.Duration, operation string) {
+func (s *simulation) checkStrict(k *keyHistory, served object.Fingerprint, arrivedAt time.Duration, operation string) {
 	s.count("strict_checked")
-	if !slices.ContainsFunc(k.versions[k.findOldest(arrivedAt, getWrittenAt):], func(v version) bool { return v.Fingerprint == shown }) {
-		s.failf("R18: a strict %s that arrived at %v shows %q as %s%s", operation, arrivedAt, k.key, describeVersion(shown), k.describe())
+	if !slices.ContainsFunc(k.versions[k.findOldest(arrivedAt, getWrittenAt):], func(v version) bool { return v.Fingerprint == served }) {
+		s.failf("R18: a strict %s that arrived at %v returns %q as %s%s", operation, arrivedAt, k.key, describeVersion(served), k.describe())
 	}
 }
 
-// requireVersion records that v has been shown or acknowledged. The first time is when an older copy is likeliest to
+// requireVersion records that v has been served or acknowledged. The first time is when an older copy is likeliest to
 // remain somewhere, so some runs look for one at once.
 func (s *simulation) requireVersion(k *keyHistory, v *version) {
 	if s.now < v.requiredAt {
@@ -113,7 +113,7 @@ type listingPosition struct {
 	request object.ListRequest
 	// lastName is the last name returned, or the start-after key.
 	lastName string
-	// gapSince is the arrival of the request that returned lastName, or 0. A name between two pages is shown absent by
+	// gapSince is the arrival of the request that returned lastName, or 0. A name between two pages is served absent by
 	// either request.
 	gapSince time.Duration
 }
@@ -139,11 +139,11 @@ func (s *simulation) checkPage(position *listingPosition, page object.ListPage, 
 		absentSince = position.gapSince
 	}
 	order := s.recordPageOrder(request, entries, arrivedAt)
-	checkListed := func(k *keyHistory, shown object.Fingerprint, since time.Duration) {
+	checkListed := func(k *keyHistory, served object.Fingerprint, since time.Duration) {
 		if request.Caller.IsStrict {
-			s.checkStrict(k, shown, since, "listing")
+			s.checkStrict(k, served, since, "listing")
 		}
-		s.checkShown(k, shown, since, "listing")
+		s.checkServed(k, served, since, "listing")
 	}
 	for keys := s.store.getKeysUnder(prefix); len(keys) > 0 && (len(entries) > 0 || page.NextToken == ""); {
 		name, isPrefix := getListedName(keys[0].key, prefix, request.Delimiter)
@@ -195,7 +195,7 @@ func (s *simulation) checkListedPrefix(name string, keys []*keyHistory, arrivedA
 	for _, k := range keys {
 		timelines.WriteString(k.describe())
 	}
-	s.failf("P2: a listing that arrived at %v shows the empty common prefix %q%s", arrivedAt, name, timelines.String())
+	s.failf("P2: a listing that arrived at %v returns the empty common prefix %q%s", arrivedAt, name, timelines.String())
 }
 
 // describe returns the last versions of k as a timeline.

@@ -11,18 +11,18 @@ import (
 // Each script forces one interleaving that broke a draft of the rules for entries, views or writes. The oracle checks
 // every reply.
 
-// viewScript has one key, and the listing of its directory, whose holder is not the key's owner.
+// viewScript has one key, and the listing of its directory, whose view server is not the key's owner.
 type viewScript struct {
 	*script
-	holder, owner, successor *worker
-	directory                string
-	query                    object.ListRequest
-	k                        *keyHistory
+	viewServer, owner, successor *worker
+	directory                    string
+	query                        object.ListRequest
+	k                            *keyHistory
 }
 
 func wrapViewScript(base *script) *viewScript {
-	s := &viewScript{script: base, holder: base.workers[0], owner: base.workers[1], successor: base.workers[2]}
-	s.directory = s.findDirectoryHeldBy(s.holder)
+	s := &viewScript{script: base, viewServer: base.workers[0], owner: base.workers[1], successor: base.workers[2]}
+	s.directory = s.findDirectoryServedBy(s.viewServer)
 	s.query, s.k = newQuery(s.directory, ""), s.addKeyOwnedBy(s.directory, s.owner, s.successor)
 	return s
 }
@@ -137,16 +137,16 @@ func TestScriptRevocationOvertakesReplyToOpening(t *testing.T) {
 	s.expectBranch("page_resolved")
 }
 
-func TestScriptNothingIsShownDuringRevocation(t *testing.T) {
+func TestScriptNothingIsServedDuringRevocation(t *testing.T) {
 	s := newViewScript(t)
 	s.putDirectly(s.k)
 	s.list(s.query)
 	s.putDirectly(s.k)
-	release := s.hold(matchRequest("revoke", s.holder))
+	release := s.hold(matchRequest("revoke", s.viewServer))
 	page := s.start(s.newFirstPage(newQuery("", "")))
 	s.expectWaiting(page, settleTime)
 	// The old view may still answer, so the stat is kept from it, until it has read the new version from the store.
-	s.hold(matchRequest("fetch", s.holder))
+	s.hold(matchRequest("fetch", s.viewServer))
 	stat, sync := s.start(s.newStat(s.k, false)), s.start(s.newPrefixSync(s.k.key))
 	s.waitUntil("the stat reads the store", 2*time.Second, func() bool { return s.traffic.storeRequests[storeHead] > 0 })
 	s.expectWaiting(stat, settleTime)
@@ -164,7 +164,7 @@ func TestScriptStatDuringRevocationAgreesWithOldView(t *testing.T) {
 	s.putDirectly(s.k)
 	s.list(s.query)
 	s.putDirectly(s.k)
-	release := s.hold(matchRequest("revoke", s.holder))
+	release := s.hold(matchRequest("revoke", s.viewServer))
 	page := s.start(s.newFirstPage(newQuery("", "")))
 	s.expectWaiting(page, settleTime)
 	stat, sync := s.start(s.newStat(s.k, false)), s.start(s.newPrefixSync(s.k.key))
@@ -178,13 +178,13 @@ func TestScriptStatDuringRevocationAgreesWithOldView(t *testing.T) {
 	s.stat(s.k)
 }
 
-func TestScriptRevocationOutlastsUnreachableHolder(t *testing.T) {
+func TestScriptRevocationOutlastsUnreachableViewServer(t *testing.T) {
 	s := wrapViewScript(newScript(t, 5))
 	s.list(s.query)
-	s.isolate(s.holder, s.workers[4]) // the pair keeps its leases after it is removed
+	s.isolate(s.viewServer, s.workers[4]) // the pair keeps its leases after it is removed
 	write := s.startWrite(s.k, s.store.newETag())
 	for !write.isDone {
-		s.startAt(s.holder, s.newFirstPage(s.query))
+		s.startAt(s.viewServer, s.newFirstPage(s.query))
 		s.wait(250 * time.Millisecond)
 	}
 	s.finish(write)
@@ -222,7 +222,7 @@ func TestScriptReadThatConflictsStillRevokesOlderList(t *testing.T) {
 	s.expectBranch("conflict")
 }
 
-func TestScriptReadThatConflictsStillSetsFloor(t *testing.T) {
+func TestScriptReadThatConflictsStillSetsWatermark(t *testing.T) {
 	s := newViewScript(t)
 	s.putDirectly(s.k)
 	releaseRequest := s.holdFirst(func(t *transit) bool { return t.storeOperation == storeHead })
@@ -240,7 +240,7 @@ func TestScriptReadThatConflictsStillSetsFloor(t *testing.T) {
 	s.expectBranch("conflict")
 }
 
-func TestScriptListThatConfirmsAbsenceSetsFloor(t *testing.T) {
+func TestScriptListThatConfirmsAbsenceSetsWatermark(t *testing.T) {
 	s := newViewScript(t)
 	s.stat(s.k)
 	s.putDirectly(s.k)
@@ -273,8 +273,8 @@ func TestScriptSteadySyncsDoNotStarveReads(t *testing.T) {
 	s.expectBranch("conflict")
 }
 
-// The owner has no watch yet, and its fast clock overstates the age of the write's floor.
-func TestScriptAgeOfFloorAllowsForDrift(t *testing.T) {
+// The owner has no watch yet, and its fast clock overstates the age of the write's watermark.
+func TestScriptAgeOfWatermarkAllowsForDrift(t *testing.T) {
 	base := newDriftingScript(t, 4)
 	base.config.listLatency, base.config.storeLatency = time.Millisecond, time.Millisecond
 	base.startWorkers(base.workers)
@@ -375,10 +375,10 @@ func TestScriptSkippedDeleteSyncs(t *testing.T) {
 	s.expectBranch("delete_skipped")
 }
 
-func TestScriptBrokenLinkToHolderIsRelayed(t *testing.T) {
+func TestScriptBrokenLinkToViewServerIsRelayed(t *testing.T) {
 	s := newViewScript(t)
 	s.applyEffect(effectDrop, func(t *transit) bool {
-		return (t.from == s.owner && t.to == s.holder) || (t.from == s.holder && t.to == s.owner)
+		return (t.from == s.owner && t.to == s.viewServer) || (t.from == s.viewServer && t.to == s.owner)
 	})
 	s.list(s.query)
 	if elapsed := s.finish(s.startWrite(s.k, s.store.newETag())); elapsed > time.Second {
@@ -391,7 +391,7 @@ func TestScriptBrokenLinkToHolderIsRelayed(t *testing.T) {
 
 func TestScriptSuspendedOwnerKeepsOrder(t *testing.T) {
 	s := newViewScript(t)
-	s.list(newQuery(s.findDirectoryHeldBy(s.holder), ""))
+	s.list(newQuery(s.findDirectoryServedBy(s.viewServer), ""))
 	resume := s.pause(s.owner)
 	s.wait(700 * time.Millisecond)
 	resume()

@@ -5,28 +5,28 @@ import (
 	"time"
 )
 
-// expectPageHitsToEnd lists a directory at holder continuously, runs fault, and requires that its page is a hit until
+// expectPageHitsToEnd lists a directory at viewServer continuously, runs fault, and requires that its page is a hit until
 // isUnsafe, and no longer from then on.
-func (s *script) expectPageHitsToEnd(holder *worker, fault func(), isUnsafe func() bool) {
+func (s *script) expectPageHitsToEnd(viewServer *worker, fault func(), isUnsafe func() bool) {
 	s.t.Helper()
-	directory := s.findDirectoryHeldBy(holder)
+	directory := s.findDirectoryServedBy(viewServer)
 	query := newQuery(directory, "")
 	s.putDirectly(s.addKey(directory + "k"))
 	s.list(query)
 	s.list(query)
 	isHit := func() bool {
-		_, _, ok := holder.process.node.Coherence.TryList(query, holder.clock.read(s.now))
+		_, _, ok := viewServer.process.node.Coherence.TryList(query, viewServer.clock.read(s.now))
 		return ok
 	}
 	fault()
 	wasHit := false
-	s.waitUntil("the holder must stop serving the view", time.Minute, func() bool {
+	s.waitUntil("the view server must stop serving the view", time.Minute, func() bool {
 		if isUnsafe() {
 			return true
 		}
 		wasHit = isHit()
 		if !wasHit {
-			s.startAt(holder, s.newFirstPage(query))
+			s.startAt(viewServer, s.newFirstPage(query))
 		}
 		return false
 	})
@@ -37,6 +37,6 @@ func (s *script) expectPageHitsToEnd(holder *worker, fault func(), isUnsafe func
 
 func TestScriptPageHitNeedsLeases(t *testing.T) {
 	s := newScript(t, 3)
-	holder := s.workers[0]
-	s.expectPageHitsToEnd(holder, func() { s.isolate(holder) }, func() bool { return !holder.process.holdsLeases() })
+	viewServer := s.workers[0]
+	s.expectPageHitsToEnd(viewServer, func() { s.isolate(viewServer) }, func() bool { return !viewServer.process.holdsLeases() })
 }

@@ -168,22 +168,22 @@ func TestPeakViewsOutlastStalledCallers(t *testing.T) {
 
 func TestPeakListingsWaitForReopenedViews(t *testing.T) {
 	s := startPeakScript(t)
-	var holder *worker
+	var viewServer *worker
 	s.applyEffect(effectDrop, func(message *transit) bool {
 		if message.envelope != nil && message.envelope.Method == "slice" && message.envelope.Kind == peer.KindRequest {
-			holder = message.to
+			viewServer = message.to
 		}
 		return false
 	})
 	s.wait(time.Second)
-	s.crash(false, holder)
-	if cost := s.measureRequests("the holder of a table crashes", 5*time.Second); cost.messageCounts["recall"] > 0.05 {
+	s.crash(false, viewServer)
+	if cost := s.measureRequests("the view server of a table crashes", 5*time.Second); cost.messageCounts["recall"] > 0.05 {
 		t.Error("expected at most 0.05 recall messages per request")
 	}
 	s.expectBranch("reopening_awaited")
 }
 
-func TestPeakViewsMoveAfterJoinersHaveTheirShares(t *testing.T) {
+func TestPeakViewsMoveAfterJoinersHaveTheirPartitions(t *testing.T) {
 	s := startPeakScript(t)
 	s.crash(false, s.getZone(1)...)
 	s.measureRequests("a zone crashes", 10*time.Second)
@@ -191,7 +191,7 @@ func TestPeakViewsMoveAfterJoinersHaveTheirShares(t *testing.T) {
 	s.startWorkers(s.getZone(1))
 	s.measureRequests("it restarts", 20*time.Second)
 	if count := s.branchCounts["view_moved"]; count > 0 {
-		t.Errorf("%d views moved to joiners within a staleness, expected 0 while those fetch their shares", count)
+		t.Errorf("%d views moved to joiners within a staleness, expected 0 while those fetch their partitions", count)
 	}
 	s.measureRequests("views move", 50*time.Second)
 	s.expectBranch("view_moved")

@@ -52,13 +52,13 @@ func (s *simulation) canServeAbsent(k *keyHistory, arrivedAt time.Duration) bool
 }
 
 // checkLookupOrder checks P6 for the reply to a stat or read.
-func (s *simulation) checkLookupOrder(k *keyHistory, shown object.Fingerprint, arrivedAt time.Duration) {
-	if shown.Exists() {
-		s.recordMarker(k, shown, arrivedAt)
+func (s *simulation) checkLookupOrder(k *keyHistory, served object.Fingerprint, arrivedAt time.Duration) {
+	if served.Exists() {
+		s.recordMarker(k, served, arrivedAt)
 		return
 	}
 	if !s.canServeAbsent(k, arrivedAt) {
-		s.failf("P6: a first lookup that arrived at %v shows %q absent%s", arrivedAt, k.key, k.describe())
+		s.failf("P6: a first lookup that arrived at %v returns %q absent%s", arrivedAt, k.key, k.describe())
 	}
 	s.allowCachedAbsence(k, s.now)
 }
@@ -102,20 +102,20 @@ type publication struct {
 	writtenAt time.Duration
 }
 
-// recordMarker requires the earlier writes in the directory, if k is a commit marker that is shown or acknowledged. Of
+// recordMarker requires the earlier writes in the directory, if k is a commit marker that is served or acknowledged. Of
 // the writes with an equal fingerprint it assumes the last before arrivedAt that the cache must notice, or else the first.
-func (s *simulation) recordMarker(k *keyHistory, shown object.Fingerprint, arrivedAt time.Duration) (published publication, ok bool) {
+func (s *simulation) recordMarker(k *keyHistory, served object.Fingerprint, arrivedAt time.Duration) (published publication, ok bool) {
 	directory, isMarker := s.config.node.Markers.MatchKey(k.key)
-	if !isMarker || !shown.Exists() {
+	if !isMarker || !served.Exists() {
 		return published, false
 	}
-	index := slices.IndexFunc(k.versions, func(v version) bool { return v.Fingerprint == shown })
+	index := slices.IndexFunc(k.versions, func(v version) bool { return v.Fingerprint == served })
 	if index < 0 {
-		return published, false // checkShown reports it
+		return published, false // checkServed reports it
 	}
 	writtenAt := k.versions[index].writtenAt
 	for _, v := range k.versions[index:] {
-		if v.Fingerprint == shown && v.writtenAt < arrivedAt && s.mustNoticeWrite(&v) {
+		if v.Fingerprint == served && v.writtenAt < arrivedAt && s.mustNoticeWrite(&v) {
 			writtenAt = v.writtenAt
 		}
 	}
@@ -178,19 +178,19 @@ func (s *simulation) recordPageOrder(request object.ListRequest, entries []objec
 }
 
 // checkPageOrder checks P6 for one key that a page lists or omits.
-func (s *simulation) checkPageOrder(order *pageOrder, k *keyHistory, shown object.Fingerprint) {
-	if order.isFirstListing && !shown.Exists() && !s.canServeAbsent(k, order.arrivedAt) {
+func (s *simulation) checkPageOrder(order *pageOrder, k *keyHistory, served object.Fingerprint) {
+	if order.isFirstListing && !served.Exists() && !s.canServeAbsent(k, order.arrivedAt) {
 		s.failf("P6: a first listing that arrived at %v omits %q%s", order.arrivedAt, k.key, k.describe())
 	}
 	if _, isMarker := s.config.node.Markers.MatchKey(k.key); isMarker {
 		return
 	}
-	isShown := func(v version) bool { return v.Fingerprint == shown }
+	isServed := func(v version) bool { return v.Fingerprint == served }
 	for _, p := range order.publications {
 		allowed := k.versions[k.findOldest(p.writtenAt, getWrittenAt):]
-		if strings.HasPrefix(k.key, p.directory) && !slices.ContainsFunc(allowed, isShown) {
-			s.failf("P6: a page that arrived at %v has the marker %q, and shows %q as %s%s%s",
-				order.arrivedAt, p.marker.key, k.key, describeVersion(shown), p.marker.describe(), k.describe())
+		if strings.HasPrefix(k.key, p.directory) && !slices.ContainsFunc(allowed, isServed) {
+			s.failf("P6: a page that arrived at %v has the marker %q, and returns %q as %s%s%s",
+				order.arrivedAt, p.marker.key, k.key, describeVersion(served), p.marker.describe(), k.describe())
 		}
 	}
 }

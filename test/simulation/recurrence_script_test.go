@@ -8,7 +8,7 @@ import (
 )
 
 // The key gets the bytes X, Y and X, and the first and third write one fingerprint. A LIST has read Y, and its response is held while the owner
-// shows the attributes of the third write. The fingerprint alone cannot tell the oracle that, so the script does.
+// returns the attributes of the third write. The fingerprint alone cannot tell the oracle that, so the script does.
 func TestScriptNoVersionReplacesTheAttributesOfALaterWrite(t *testing.T) {
 	for name, startList := range map[string]func(*replicaScript){
 		"refresh":           (*replicaScript).waitForRefresh,
@@ -28,13 +28,13 @@ func TestScriptNoVersionReplacesTheAttributesOfALaterWrite(t *testing.T) {
 		s.writeObject(s.key, first.ETag)
 		s.key.versions[len(s.key.versions)-1].Fingerprint = first
 
-		engine, floors := s.owner.process.node.Coherence, new(call)
+		engine, watermarks := s.owner.process.node.Coherence, new(call)
 		result := &storescheduler.ObserveResult{Version: first}
 		result.StartedAt, result.Date = s.owner.clock.read(s.now), s.getStoreDate()
-		s.schedule(s.owner.process, 0, func() { engine.SetWatermarks(s.key.path, result, func(err error) { *floors = call{true, err} }) })
-		s.finish(floors)
-		if shown, _, ok := engine.TryLookup(s.key.path, s.owner.clock.read(s.now)); !ok || shown != first {
-			t.Fatalf("%s: the owner has %s (%t) after it has set the floors, expected the first version", name, describeVersion(shown), ok)
+		s.schedule(s.owner.process, 0, func() { engine.SetWatermarks(s.key.path, result, func(err error) { *watermarks = call{true, err} }) })
+		s.finish(watermarks)
+		if served, _, ok := engine.TryLookup(s.key.path, s.owner.clock.read(s.now)); !ok || served != first {
+			t.Fatalf("%s: the owner has %s (%t) after it has set the watermarks, expected the first version", name, describeVersion(served), ok)
 		}
 		s.key.versions[len(s.key.versions)-1].requiredAt = s.now
 		release()

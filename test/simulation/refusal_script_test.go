@@ -11,7 +11,7 @@ import (
 func TestScriptRefusedDirtyNameDoesNotFailListing(t *testing.T) {
 	for _, refusal := range []error{object.ErrAccessDenied, object.ErrInvalidArgument} {
 		for _, key := range []string{"d/refused", "d/refused/file"} {
-			for holderIndex := range 3 {
+			for viewServerIndex := range 3 {
 				s := newScript(t, 3)
 				s.addObjects("d/a", 3)
 				refused, query := s.addKey(key), newQuery("d/", "/")
@@ -22,7 +22,7 @@ func TestScriptRefusedDirtyNameDoesNotFailListing(t *testing.T) {
 					return nil
 				}
 				s.list(query)
-				s.finish(s.startOpen(s.workers[holderIndex], newOpenRequest(newQuery("d/", ""))))
+				s.finish(s.startOpen(s.workers[viewServerIndex], newOpenRequest(newQuery("d/", ""))))
 				s.finish(s.start(s.newSync(refused, true)))
 				page := s.newFirstPage(query)
 				s.finish(s.startAt(findOwner(page.hash, s.workers...), page))

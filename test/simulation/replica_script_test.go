@@ -6,20 +6,20 @@ import (
 	"time"
 )
 
-// replicaScript has one stored key, whose owner, successor and view holder are the three workers of a ring. The holder is
+// replicaScript has one stored key, whose owner, successor and view server are the three workers of a ring. The view server is
 // also the home of the key's directory. A visitor that has not started ranks above all of them for the key.
 type replicaScript struct {
 	*script
-	owner, successor, holder, visitor *worker
-	directory                         string
-	key                               *keyHistory
+	owner, successor, viewServer, visitor *worker
+	directory                             string
+	key                                   *keyHistory
 }
 
 func newReplicaScript(t *testing.T) *replicaScript {
 	t.Helper()
 	base, visitor := startScriptWithVisitor(t)
-	s := &replicaScript{script: base, owner: base.workers[0], successor: base.workers[1], holder: base.workers[2], visitor: visitor}
-	s.directory = s.findDirectoryHeldBy(s.holder)
+	s := &replicaScript{script: base, owner: base.workers[0], successor: base.workers[1], viewServer: base.workers[2], visitor: visitor}
+	s.directory = s.findDirectoryServedBy(s.viewServer)
 	s.key = s.addSibling("")
 	// With these, the recall of one key does not drop the whole replica.
 	for _, name := range []string{"x", "y", "z"} {
@@ -41,7 +41,7 @@ func (s *replicaScript) listDirectory() {
 	s.list(newQuery(s.directory, ""))
 }
 
-// replicate opens a view of the directory, and gives the owner its share.
+// replicate opens a view of the directory, and gives the owner its partition.
 func (s *replicaScript) replicate() {
 	s.t.Helper()
 	s.listDirectory()
@@ -150,14 +150,14 @@ func TestScriptReplicaExpiresWithItsList(t *testing.T) {
 	s.stat(s.key)
 }
 
-func TestScriptDelayedShareExpiresFromItsRequest(t *testing.T) {
+func TestScriptDelayedPartitionExpiresFromItsRequest(t *testing.T) {
 	s := newReplicaScript(t)
 	s.listDirectory()
 	s.putDirectly(s.key)
 	staleAt := s.now + s.config.node.StalenessBound
-	release, stat := s.hold(matchReply("fetch", s.holder)), s.start(s.newStat(s.key, false))
+	release, stat := s.hold(matchReply("fetch", s.viewServer)), s.start(s.newStat(s.key, false))
 	s.wait(100 * time.Millisecond)
-	s.applyEffect(effectDrop, matchRequest("fetch", s.holder))
+	s.applyEffect(effectDrop, matchRequest("fetch", s.viewServer))
 	s.wait(2500 * time.Millisecond)
 	release()
 	s.finish(stat)
@@ -174,46 +174,46 @@ func TestScriptIsolatedOwnerDoesNotAnswerFromReplica(t *testing.T) {
 	s.expectWaiting(s.startAt(s.owner, s.newStat(s.key, false)), time.Second)
 }
 
-func TestScriptReplicaOutlivesItsHolder(t *testing.T) {
+func TestScriptReplicaOutlivesItsViewServer(t *testing.T) {
 	s := newReplicaScript(t)
 	s.replicate()
 	s.applyEffect(effectDrop, matchResponse(storeList))
-	s.crashAndSettle(s.holder)
+	s.crashAndSettle(s.viewServer)
 	s.expectStoreRequests(0, s.key)
 	s.putThrough(s.key)
 	s.stat(s.key)
 	s.expectBranch("target_departed")
 }
 
-// Nobody recalls the path from its first owner, because the holder has departed.
+// Nobody recalls the path from its first owner, because the view server has departed.
 func TestScriptReplicaEndsWithOwnership(t *testing.T) {
 	s := newReplicaScript(t)
 	s.replicate()
 	s.applyEffect(effectDrop, matchResponse(storeList))
-	s.crashAndSettle(s.holder)
+	s.crashAndSettle(s.viewServer)
 	s.visit(s.visitor, s.key)
-	s.waitUntilSettledWithout(s.holder)
+	s.waitUntilSettledWithout(s.viewServer)
 	s.expectStoreRequests(1, s.key)
 }
 
 // The owner of the key does not share its directory, because its replica is of a wider view.
-func TestScriptSyncRecallsReplicasOfDepartedHolder(t *testing.T) {
+func TestScriptSyncRecallsReplicasOfDepartedViewServer(t *testing.T) {
 	s := newReplicaScript(t)
 	nested := s.addSibling("nested/")
 	s.replicate()
 	s.applyEffect(effectDrop, matchResponse(storeList))
-	s.crashAndSettle(s.holder)
+	s.crashAndSettle(s.viewServer)
 	s.wait(20 * time.Second)
 	s.putDirectly(nested)
 	s.finish(s.startAt(s.successor, s.newPrefixSync(s.directory+"nested/")))
 	s.stat(nested)
 }
 
-func TestScriptDelayedShareDoesNotUndoWrite(t *testing.T) {
+func TestScriptDelayedPartitionDoesNotUndoWrite(t *testing.T) {
 	s := newReplicaScript(t)
 	other := s.addSibling("other")
 	s.listDirectory()
-	release, stat := s.hold(matchReply("fetch", s.holder)), s.start(s.newStat(other, false))
+	release, stat := s.hold(matchReply("fetch", s.viewServer)), s.start(s.newStat(other, false))
 	s.wait(10 * time.Millisecond)
 	s.putThrough(s.key)
 	release()
@@ -221,7 +221,7 @@ func TestScriptDelayedShareDoesNotUndoWrite(t *testing.T) {
 	s.stat(s.key)
 }
 
-// The refresh finds a new version, and its recall is lost for longer than the old one may be shown.
+// The refresh finds a new version, and its recall is lost for longer than the old one may be served.
 func TestScriptRenewalCarriesItsRecalls(t *testing.T) {
 	s := newReplicaScript(t)
 	s.replicate()
@@ -234,12 +234,14 @@ func TestScriptRenewalCarriesItsRecalls(t *testing.T) {
 	s.expectWaiting(s.startAt(s.owner, s.newStat(s.key, false)), settleTime)
 }
 
-func TestScriptChangedVersionIsShownOnlyAfterItsRecall(t *testing.T) {
+func TestScriptChangedVersionIsServedOnlyAfterItsRecall(t *testing.T) {
 	s := newReplicaScript(t)
 	s.replicate()
 	s.wait(20 * time.Second)
 	s.putDirectly(s.key)
-	s.applyEffect(effectDrop, func(t *transit) bool { return matchRequest("recall", s.owner)(t) || matchRequest("poll", s.holder)(t) })
+	s.applyEffect(effectDrop, func(t *transit) bool {
+		return matchRequest("recall", s.owner)(t) || matchRequest("poll", s.viewServer)(t)
+	})
 	s.waitForRefresh()
 	s.wait(settleTime)
 	s.listDirectory()
@@ -256,7 +258,7 @@ func TestScriptRepeatedLookupOfMissingFileCostsNothing(t *testing.T) {
 	}
 }
 
-// Up to a third of the paths lose their owner and their holder together, and take HEADs until they are listed again.
+// Up to a third of the paths lose their owner and their view server together, and take HEADs until they are listed again.
 func TestScriptCrashCostsRangeSyncOneListOfItsViews(t *testing.T) {
 	s, keys := startRangeSync(t, 3000)
 	_, steadyListCount := s.readShuffled(keys, rangeReadInterval, time.Minute)

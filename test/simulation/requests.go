@@ -95,7 +95,7 @@ func (p *process) serveRequest(r *request, o operation, done func(error)) {
 	})
 }
 
-// newStat returns a stat, or with isRead a read, whose body must be that of the version shown.
+// newStat returns a stat, or with isRead a read, whose body must be that of the version served.
 func (s *simulation) newStat(k *keyHistory, isRead bool) operation {
 	return s.newLookup(k, isRead, false)
 }
@@ -105,23 +105,23 @@ func (s *simulation) newLookup(k *keyHistory, isRead, isStrict bool) operation {
 	result := new(readReply)
 	return operation{name: "stat", path: k.path, hash: k.path.Hash(), reply: result, serve: func(p *process, reply func(error, func(time.Duration))) {
 		syncedSince := k.explicitlySyncedSince
-		finish := func(shown object.Fingerprint, _ object.StorageClass, payload storescheduler.Payload, err error) {
+		finish := func(served object.Fingerprint, _ object.StorageClass, payload storescheduler.Payload, err error) {
 			reply(err, func(arrivedAt time.Duration) {
 				if isStrict {
-					s.checkStrict(k, shown, arrivedAt, "stat")
+					s.checkStrict(k, served, arrivedAt, "stat")
 				}
-				s.checkShown(k, shown, arrivedAt, "stat")
-				if payload != nil && payload.GetVersion() != shown {
-					s.failf("P4: a read of %q shows %s with the body of %+v", k.key, describeVersion(shown), payload)
+				s.checkServed(k, served, arrivedAt, "stat")
+				if payload != nil && payload.GetVersion() != served {
+					s.failf("P4: a read of %q returns %s with the body of %+v", k.key, describeVersion(served), payload)
 				}
-				s.checkLookupOrder(k, shown, arrivedAt)
+				s.checkLookupOrder(k, served, arrivedAt)
 				if s.config.checksAttributes {
 					p.checkAttributes(k)
 					p.checkFinalAttributes(k, syncedSince)
 				}
-				result.version = shown
+				result.version = served
 				if s.trace != nil {
-					s.tracef("  shows %s", describeVersion(shown))
+					s.tracef("  returns %s", describeVersion(served))
 				}
 			})
 		}
@@ -131,8 +131,8 @@ func (s *simulation) newLookup(k *keyHistory, isRead, isStrict bool) operation {
 		}
 		if isStrict {
 			p.node.Coherence.LookupStrictly(k.path, hint, storescheduler.Demand{}, finish)
-		} else if shown, class, ok := p.node.Coherence.TryLookup(k.path, p.clock.read(s.now)); ok {
-			finish(shown, class, nil, nil)
+		} else if served, class, ok := p.node.Coherence.TryLookup(k.path, p.clock.read(s.now)); ok {
+			finish(served, class, nil, nil)
 		} else {
 			p.node.Coherence.Lookup(k.path, hint, storescheduler.Demand{}, finish)
 		}
@@ -180,7 +180,7 @@ func (s *simulation) newPageRead(position listingPosition) operation {
 		finish := func(page object.ListPage, err error) {
 			reply(err, func(arrivedAt time.Duration) {
 				if s.trace != nil {
-					s.tracef("  %+v shows %s", position, describeEntries(page.Entries))
+					s.tracef("  %+v returns %s", position, describeEntries(page.Entries))
 				}
 				result.page, result.next = page, position
 				s.checkPage(&result.next, page, arrivedAt)

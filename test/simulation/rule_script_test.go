@@ -13,11 +13,11 @@ import (
 // Each script forces an interleaving that seeds rarely reach, and in which one clause of the coherence rules is all that
 // keeps a promise. The oracle checks every reply, and the command mutations checks that it objects without the clause.
 
-// ruleScript has a directory whose holder and home are distinct from the owner of its keys and from that owner's
+// ruleScript has a directory whose view server and home are distinct from the owner of its keys and from that owner's
 // successor. The key nested is in a subdirectory, which the owner does not share while its replica answers.
 type ruleScript struct {
 	*script
-	holder, home, owner, successor *worker
+	viewServer, home, owner, successor *worker
 	// joiner has not started, and would become the home.
 	joiner      *worker
 	directory   string
@@ -33,14 +33,14 @@ func newRuleScript(t *testing.T) *ruleScript {
 	c.node.StorePageSize, c.listLatency = rulePageSize, 20*time.Millisecond
 	base := startScript(t, 1, c)
 	w := base.workers
-	s := &ruleScript{script: base, holder: w[0], home: w[1], owner: w[2], successor: w[3], joiner: base.addWorker()}
-	// The holder also coordinates range sync, which makes a worker a sharer.
+	s := &ruleScript{script: base, viewServer: w[0], home: w[1], owner: w[2], successor: w[3], joiner: base.addWorker()}
+	// The view server also coordinates range sync, which makes a worker a sharer.
 	for index, isPlaced := 0, false; !isPlaced; index++ {
 		s.directory = fmt.Sprintf("d%d/", index)
 		s.query = newQuery(s.directory, "")
-		isPlaced = findOwner(s.newFirstPage(s.query).hash, s.workers...) == s.holder && findOwner(s.query.Prefix.Hash(), s.workers...) == s.holder &&
+		isPlaced = findOwner(s.newFirstPage(s.query).hash, s.workers...) == s.viewServer && findOwner(s.query.Prefix.Hash(), s.workers...) == s.viewServer &&
 			s.findHome(s.directory, w...) == s.home && s.findHome(s.directory, s.workers...) == s.joiner &&
-			s.findHome(s.directory, s.holder, s.owner, s.successor) == s.successor
+			s.findHome(s.directory, s.viewServer, s.owner, s.successor) == s.successor
 	}
 	s.key, s.nested = s.addStoredKey("a", s.owner, s.successor), s.addStoredKey("nested/", s.owner, s.successor)
 	// With these, the recall of one key does not drop the whole replica.
@@ -63,7 +63,7 @@ func (s *ruleScript) replicate() {
 	s.expectStoreRequests(0, s.key)
 }
 
-// fetchAt makes w a sharer of the directory, and has it ask the holder about the view.
+// fetchAt makes w a sharer of the directory, and has it ask the view server about the view.
 func (s *ruleScript) fetchAt(w *worker) {
 	s.t.Helper()
 	s.stat(s.addKeyOwnedBy(s.directory+"absent", w))
@@ -91,27 +91,29 @@ func (s *ruleScript) statDuringNestedSync(w *worker, repair func()) {
 func (s *ruleScript) syncAndStat() {
 	s.t.Helper()
 	s.putDirectly(s.key)
-	s.finish(s.startAt(s.holder, s.newPrefixSync(s.directory)))
+	s.finish(s.startAt(s.viewServer, s.newPrefixSync(s.directory)))
 	s.stat(s.key)
 }
 
 // dropRecalls also drops the owner's polls, whose replies carry the recalls.
 func (s *ruleScript) dropRecalls() (repair func()) {
-	return s.applyEffect(effectDrop, func(t *transit) bool { return matchRequest("recall", s.owner)(t) || matchRequest("poll", s.holder)(t) })
+	return s.applyEffect(effectDrop, func(t *transit) bool {
+		return matchRequest("recall", s.owner)(t) || matchRequest("poll", s.viewServer)(t)
+	})
 }
 
-// crashHolder keeps the view from being opened again.
-func (s *ruleScript) crashHolder() {
+// crashViewServer keeps the view from being opened again.
+func (s *ruleScript) crashViewServer() {
 	s.t.Helper()
 	s.applyEffect(effectDrop, matchResponse(storeList))
-	s.crashAndSettle(s.holder)
+	s.crashAndSettle(s.viewServer)
 }
 
 // closeView makes the view too dirty, without a revocation of any of the owner's paths.
 func (s *ruleScript) closeView() {
 	s.t.Helper()
 	for index := range 6 * rulePageSize {
-		s.start(s.newSync(s.addKeyOwnedBy(fmt.Sprintf("%sdirty%d-", s.directory, index), s.holder), true))
+		s.start(s.newSync(s.addKeyOwnedBy(fmt.Sprintf("%sdirty%d-", s.directory, index), s.viewServer), true))
 	}
 	s.wait(10 * time.Millisecond)
 	s.expectBranch("view_too_dirty")
@@ -137,7 +139,7 @@ func TestScriptStalenessAllowsForSlowClock(t *testing.T) {
 }
 
 // The response is newer than the successor's entry, which the removed owner cannot revoke.
-func TestScriptRemovedOwnerDoesNotShowLateResponse(t *testing.T) {
+func TestScriptRemovedOwnerDoesNotServeLateResponse(t *testing.T) {
 	s := newRuleScript(t)
 	release := s.holdFirst(func(t *transit) bool { return t.storeOperation == storeHead })
 	late := s.startAt(s.owner, s.newStat(s.key, false))
@@ -165,36 +167,36 @@ func TestScriptJoinerWaitsForSettlement(t *testing.T) {
 	s.expectWaiting(s.startAt(owner, s.newStat(k, false)), settleTime)
 }
 
-// A worker with the holder's ID removes it from the ring while it has its leases.
-func TestScriptWriteWaitsForDepartureOfRemovedHolder(t *testing.T) {
+// A worker with the view server's ID removes it from the ring while it has its leases.
+func TestScriptWriteWaitsForDepartureOfRemovedViewServer(t *testing.T) {
 	s := newRuleScript(t)
 	s.replicate()
-	s.holdPolls(s.holder)
+	s.holdPolls(s.viewServer)
 	s.applyEffect(effectDrop, func(t *transit) bool {
-		return matchRequest("revoke", s.holder)(t) || (t.to == s.holder && matchKind(membership.KindAnnouncement)(t))
+		return matchRequest("revoke", s.viewServer)(t) || (t.to == s.viewServer && matchKind(membership.KindAnnouncement)(t))
 	})
 	write := s.startWrite(s.key, s.store.newETag())
-	s.startReplacement(s.holder)
+	s.startReplacement(s.viewServer)
 	s.finish(write)
-	s.expectWaiting(s.startAt(s.holder, s.newFirstPage(s.query)), settleTime)
+	s.expectWaiting(s.startAt(s.viewServer, s.newFirstPage(s.query)), settleTime)
 }
 
-func TestScriptRemovedHolderShowsNoPage(t *testing.T) {
+func TestScriptRemovedViewServerServesNoPage(t *testing.T) {
 	s := newRuleScript(t)
 	s.list(s.query)
-	s.isolate(s.holder)
+	s.isolate(s.viewServer)
 	s.putThrough(s.key)
-	s.expectWaiting(s.startAt(s.holder, s.newFirstPage(s.query)), settleTime)
+	s.expectWaiting(s.startAt(s.viewServer, s.newFirstPage(s.query)), settleTime)
 }
 
-// The holder's registration is idle, except for a view, when the home checks its record for the second time.
+// The view server's registration is idle, except for a view, when the home checks its record for the second time.
 func TestScriptViewKeepsItsRegistration(t *testing.T) {
 	s := newRuleScript(t)
 	for _, idleTime := range []time.Duration{10 * time.Second, 28 * time.Second} {
-		s.finish(s.startAt(s.holder, s.newPrefixSync(s.directory)))
+		s.finish(s.startAt(s.viewServer, s.newPrefixSync(s.directory)))
 		s.wait(idleTime)
 	}
-	s.finish(s.startOpen(s.holder, newOpenRequest(s.query)))
+	s.finish(s.startOpen(s.viewServer, newOpenRequest(s.query)))
 	s.expectStoreRequests(0, s.key)
 	s.wait(25 * time.Second)
 	s.finish(s.startNestedSync(s.successor))
@@ -230,7 +232,7 @@ func TestScriptNewViewRevokesAtLateSharer(t *testing.T) {
 func TestScriptViewDatesFromItsFirstPage(t *testing.T) {
 	s := newRuleScript(t)
 	s.addObjects(s.directory+"b", rulePageSize)
-	release, opening := s.holdFirst(matchResponse(storeList)), s.startOpen(s.holder, newOpenRequest(s.query))
+	release, opening := s.holdFirst(matchResponse(storeList)), s.startOpen(s.viewServer, newOpenRequest(s.query))
 	s.wait(settleTime)
 	s.putThrough(s.key)
 	s.wait(settleTime)
@@ -239,8 +241,8 @@ func TestScriptViewDatesFromItsFirstPage(t *testing.T) {
 	s.stat(s.key)
 }
 
-// The owner has no watch yet, so only its floor tells the holder of the write.
-func TestScriptDelayedRevocationFindsOldFloor(t *testing.T) {
+// The owner has no watch yet, so only its watermark tells the view server of the write.
+func TestScriptDelayedRevocationFindsOldWatermark(t *testing.T) {
 	s := newRuleScript(t)
 	s.fetchAt(s.owner)
 	release, page := s.hold(matchRequest("revoke", s.owner)), s.start(s.newFirstPage(s.query))
@@ -259,17 +261,17 @@ func TestScriptSyncWaitsForRecall(t *testing.T) {
 		s.replicate()
 		coordinator := s.successor
 		if isAtHolder {
-			coordinator = s.holder
+			coordinator = s.viewServer
 		}
 		s.statDuringNestedSync(coordinator, s.dropRecalls())
 	}
 }
 
-// A key exists only between two LISTs of a view, and a HEAD finds it. Only the holder knows of the second LIST.
+// A key exists only between two LISTs of a view, and a HEAD finds it. Only the view server knows of the second LIST.
 func TestScriptDelayedHeadDoesNotUndoRefresh(t *testing.T) {
 	for name, endView := range map[string]func(*ruleScript){
 		"open":      func(*ruleScript) {},
-		"departed":  (*ruleScript).crashHolder,
+		"departed":  (*ruleScript).crashViewServer,
 		"withdrawn": func(s *ruleScript) { s.closeView(); s.fetchAt(s.owner) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -311,24 +313,24 @@ func TestScriptRecallFollowsMovedPath(t *testing.T) {
 func TestScriptWriteDropsReplicaFetchedDuringItsRound(t *testing.T) {
 	s := newRuleScript(t)
 	s.replicate()
-	s.applyEffect(effectDrop, matchRequest("revoke", s.holder))
+	s.applyEffect(effectDrop, matchRequest("revoke", s.viewServer))
 	write := s.startWrite(s.key, s.store.newETag())
 	s.expectWaiting(write, settleTime)
 	s.expectStoreRequests(0, s.key)
-	s.crashHolder()
+	s.crashViewServer()
 	s.finish(write)
 	s.stat(s.key)
 }
 
-// The home checks its record of the holder soon after the departure.
-func TestScriptNewSharerWatchesViewOfDepartedHolder(t *testing.T) {
+// The home checks its record of the view server soon after the departure.
+func TestScriptNewSharerWatchesViewOfDepartedViewServer(t *testing.T) {
 	for _, hasNewHome := range []bool{false, true} {
 		s := newRuleScript(t)
-		s.fetchAt(s.holder)
+		s.fetchAt(s.viewServer)
 		checkedAt := s.now + s.config.node.StalenessBound
 		s.wait(20 * time.Second)
 		s.replicate()
-		s.crashHolder()
+		s.crashViewServer()
 		if hasNewHome {
 			s.crashAndSettle(s.home)
 		}
@@ -339,11 +341,11 @@ func TestScriptNewSharerWatchesViewOfDepartedHolder(t *testing.T) {
 	}
 }
 
-// The coordinator has no watch of a subdirectory's view, and its departed holder is no sharer.
-func TestScriptSyncOfParentDropsReplicaOfDepartedHolder(t *testing.T) {
+// The coordinator has no watch of a subdirectory's view, and its departed view server is no sharer.
+func TestScriptSyncOfParentDropsReplicaOfDepartedViewServer(t *testing.T) {
 	s := newRuleScript(t)
 	s.replicate()
-	s.crashHolder()
+	s.crashViewServer()
 	s.putDirectly(s.key)
 	s.finish(s.startAt(s.successor, s.newPrefixSync("")))
 	s.stat(s.key)
@@ -389,9 +391,9 @@ func TestScriptNewHomeKnowsUnansweredRegistration(t *testing.T) {
 	s.syncAndStat()
 }
 
-func TestScriptMergedFloorConflictsWithSlowList(t *testing.T) {
+func TestScriptMergedWatermarkConflictsWithSlowList(t *testing.T) {
 	s := newRuleScript(t)
-	s.fetchAt(s.owner) // its floor starts the period after which the owner merges floors
+	s.fetchAt(s.owner) // its watermark starts the period after which the owner merges watermarks
 	s.wait(10 * time.Second)
 	release := s.startHeld(s.newFirstPage(s.query), storeList)
 	s.putThrough(s.key)
@@ -423,18 +425,18 @@ func TestScriptAbsenceInReplicaExpires(t *testing.T) {
 	s.stat(k)
 }
 
-// The previous owner would recall only its own replica in place of the departed holder.
+// The previous owner would recall only its own replica in place of the departed view server.
 func TestScriptSyncOfLostPathRunsAgainAtNewOwner(t *testing.T) {
 	s := newRuleScript(t)
 	moved := s.addStoredKey("moved", s.joiner, s.owner)
 	s.replicate()
-	s.applyEffect(effectDrop, matchRequest("revoke", s.holder))
+	s.applyEffect(effectDrop, matchRequest("revoke", s.viewServer))
 	write := s.startWrite(moved, s.store.newETag())
 	s.expectWaiting(write, settleTime)
 	s.startProcess(s.joiner)
 	s.waitUntilSettledWithout()
 	s.expectStoreRequests(0, moved)
-	s.crashHolder()
+	s.crashViewServer()
 	s.finish(write)
 	s.stat(moved)
 }
@@ -446,12 +448,12 @@ func TestScriptViewClosesAfterFailedRound(t *testing.T) {
 	s.wait(26 * time.Second)
 	s.putThrough(s.key)
 	s.expectStoreRequests(1, s.key)
-	repair, refresh := s.applyEffect(effectDrop, matchRequest("revoke", s.owner)), s.startOpen(s.holder, newOpenRequest(s.query))
+	repair, refresh := s.applyEffect(effectDrop, matchRequest("revoke", s.owner)), s.startOpen(s.viewServer, newOpenRequest(s.query))
 	s.expectWaiting(refresh, s.config.node.RequestTimeout+2*time.Second)
 	repair()
 	s.putDirectly(s.key)
 	s.wait(4 * time.Second)
-	s.finish(s.startOpen(s.holder, newOpenRequest(s.query)))
+	s.finish(s.startOpen(s.viewServer, newOpenRequest(s.query)))
 	s.list(s.query)
 	s.stat(s.key)
 }
@@ -472,7 +474,7 @@ func TestScriptPartialRefreshAnswersNoPage(t *testing.T) {
 		t.Fatal("the view was refreshed before the page arrived, so the script did not force its interleaving")
 	}
 	releaseSlice, releaseRound := s.hold(matchRequest("slice", s.home)), s.hold(matchRequest("revoke", s.owner))
-	page := s.startAt(s.holder, s.newFirstPage(s.query))
+	page := s.startAt(s.viewServer, s.newFirstPage(s.query))
 	s.waitUntil("the view is refreshed", 10*time.Second, func() bool { return s.branchCounts["view_refreshed"] > 0 })
 	s.expectWaiting(page, 100*time.Millisecond)
 	releaseSlice()
@@ -483,9 +485,9 @@ func TestScriptPartialRefreshAnswersNoPage(t *testing.T) {
 }
 
 // The owner shares the directory, but not yet the bucket's root, so a sync of the bucket does not reach it.
-func TestScriptOwnerFetchesNoShareBeforeItSharesAncestors(t *testing.T) {
+func TestScriptOwnerFetchesNoPartitionBeforeItSharesAncestors(t *testing.T) {
 	s := newRuleScript(t)
-	owner := s.getOtherWorkers(s.holder, s.findHome("", s.home, s.owner, s.successor))[0]
+	owner := s.getOtherWorkers(s.viewServer, s.findHome("", s.home, s.owner, s.successor))[0]
 	k := s.addStoredKey("b", owner)
 	repair := s.applyEffect(effectDrop, func(t *transit) bool {
 		return t.from == owner && t.envelope != nil && t.envelope.Method == "register" && strings.Contains(describeEnvelope(t.envelope), bucket+`/"`)
@@ -494,9 +496,9 @@ func TestScriptOwnerFetchesNoShareBeforeItSharesAncestors(t *testing.T) {
 	s.expectWaiting(first, 10*time.Millisecond)
 	s.list(s.query)
 	s.wait(10 * time.Millisecond)
-	s.crashHolder()
+	s.crashViewServer()
 	s.putDirectly(k)
-	s.finish(s.startAt(s.getOtherWorkers(s.holder, owner)[0], s.newPrefixSync("")))
+	s.finish(s.startAt(s.getOtherWorkers(s.viewServer, owner)[0], s.newPrefixSync("")))
 	second := s.startAt(owner, s.newStat(k, false))
 	s.expectWaiting(second, settleTime)
 	repair()

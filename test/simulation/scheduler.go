@@ -132,13 +132,13 @@ const maxDriftPPM = 10_000
 
 // driftingClock is one machine's CLOCK_BOOTTIME. It runs through pauses, at a constant rate.
 type driftingClock struct {
-	origin   clock.Time
-	driftPPM int64
-	last     clock.Time
+	initialTime clock.Time
+	driftPPM    int64
+	last        clock.Time
 }
 
 func (c *driftingClock) convert(now time.Duration) clock.Time {
-	return c.origin.Add(now + now*time.Duration(c.driftPPM)/1e6)
+	return c.initialTime.Add(now + now*time.Duration(c.driftPPM)/1e6)
 }
 
 func (c *driftingClock) read(now time.Duration) clock.Time {

@@ -218,11 +218,11 @@ func newQuery(prefix, delimiter string) object.ListRequest {
 	return object.ListRequest{Prefix: object.NewPath(bucket, prefix), Delimiter: delimiter, MaxKeys: object.StorePageSize}
 }
 
-// findDirectoryHeldBy returns an unused prefix whose recursive listing is held by holder, whichever other workers are members.
-func (s *script) findDirectoryHeldBy(holder *worker) string {
+// findDirectoryServedBy returns an unused prefix whose recursive listing is served by viewServer, whichever other workers are members.
+func (s *script) findDirectoryServedBy(viewServer *worker) string {
 	for index := 0; ; index++ {
 		prefix := fmt.Sprintf("d%d/", index)
-		if hash, _ := new(newQuery(prefix, "")).Hash(); findOwner(hash, s.workers...) == holder && len(s.store.getKeysUnder(prefix)) == 0 {
+		if hash, _ := new(newQuery(prefix, "")).Hash(); findOwner(hash, s.workers...) == viewServer && len(s.store.getKeysUnder(prefix)) == 0 {
 			return prefix
 		}
 	}

@@ -37,10 +37,10 @@ func newSizeScript(t *testing.T, workerCount int) *script {
 	return s
 }
 
-// startOpen asks holder for a view, as a coordinator does.
-func (s *script) startOpen(holder *worker, request *coherence.OpenRequest) *call {
-	c, network := new(call), holder.process.node.Network
-	holder.process.runEvent(func() {
+// startOpen asks viewServer for a view, as a coordinator does.
+func (s *script) startOpen(viewServer *worker, request *coherence.OpenRequest) *call {
+	c, network := new(call), viewServer.process.node.Network
+	viewServer.process.runEvent(func() {
 		coherence.OpenMethod.Call(network, network.GetSelf(), request, network.NewDeadline(), func(_ *coherence.OpenReply, err error) {
 			c.isDone, c.err = true, err
 		})
@@ -63,14 +63,14 @@ func TestScriptDirectoryWithManyViewsIsSharedAndRebuilt(t *testing.T) {
 	home := s.findHome("d/", s.workers...)
 	successor := s.findHome("d/", s.getOtherWorkers(home)...)
 	others := s.getOtherWorkers(home, successor)
-	holder, sharer := others[0], others[1]
+	viewServer, sharer := others[0], others[1]
 	var queries []object.ListRequest
 	var pages []*call
 	for index := 0; len(queries) < 8500; index++ {
 		query := newQuery(fmt.Sprintf("d/%s%06d", longName, index), "")
 		query.StartAfter = query.Prefix.Key() + "a"
-		if hash, _ := query.Hash(); findOwner(hash, s.workers...) == holder {
-			queries, pages = append(queries, query), append(pages, s.startAt(holder, s.newFirstPage(query)))
+		if hash, _ := query.Hash(); findOwner(hash, s.workers...) == viewServer {
+			queries, pages = append(queries, query), append(pages, s.startAt(viewServer, s.newFirstPage(query)))
 			s.wait(time.Millisecond)
 		}
 	}
@@ -88,26 +88,26 @@ func TestScriptDirectoryWithManyViewsIsSharedAndRebuilt(t *testing.T) {
 
 func TestScriptLargeViewIsReplicatedAndRecalled(t *testing.T) {
 	s := newSizeScript(t, 2)
-	holder, owner := s.workers[0], s.workers[1]
-	directory := s.findDirectoryHeldBy(holder)
+	viewServer, owner := s.workers[0], s.workers[1]
+	directory := s.findDirectoryServedBy(viewServer)
 	keys := s.addObjects(directory+longName, 36_000)
 	first, last := s.addKeyOwnedBy(directory+"a", owner), s.addKeyOwnedBy(directory+"z", owner)
 	s.putDirectly(first, last)
 	request := newOpenRequest(newQuery(directory, ""))
-	s.finish(s.startOpen(holder, request))
+	s.finish(s.startOpen(viewServer, request))
 	s.expectStoreRequests(0, first, last)
 	s.wait(26 * time.Second)
 	s.putDirectly(append(keys, first, last)...)
-	s.finish(s.startOpen(holder, request)) // refreshes the view
+	s.finish(s.startOpen(viewServer, request)) // refreshes the view
 	s.wait(5 * time.Second)
 	s.expectStoreRequests(0, first, last)
 }
 
-// The owner has a floor for each sync during the first LIST, and is the revoker of each later one.
+// The owner has a watermark for each sync during the first LIST, and is the revoker of each later one.
 func TestScriptViewOpensAndRefreshesAfterManySyncs(t *testing.T) {
 	s := newSizeScript(t, 2)
-	holder, owner := s.workers[0], s.workers[1]
-	directory := s.findDirectoryHeldBy(holder)
+	viewServer, owner := s.workers[0], s.workers[1]
+	directory := s.findDirectoryServedBy(viewServer)
 	keys := s.addObjects(directory+longName, 18_000)
 	syncOwnedKeys := func() {
 		var syncs []*call
@@ -122,20 +122,20 @@ func TestScriptViewOpensAndRefreshesAfterManySyncs(t *testing.T) {
 	}
 	s.stat(s.addKeyOwnedBy(directory, owner))
 	request := newOpenRequest(newQuery(directory, ""))
-	release, opening := s.holdFirst(matchResponse(storeList)), s.startOpen(holder, request)
+	release, opening := s.holdFirst(matchResponse(storeList)), s.startOpen(viewServer, request)
 	s.wait(10 * time.Millisecond)
 	syncOwnedKeys()
 	release()
 	s.finish(opening)
 	syncOwnedKeys()
 	s.wait(26 * time.Second)
-	s.finish(s.startOpen(holder, request))
+	s.finish(s.startOpen(viewServer, request))
 	s.expectStoreRequests(0, keys[:10]...)
 }
 
 func TestScriptLargestPageIsForwarded(t *testing.T) {
 	s := newSizeScript(t, 2)
-	directory := s.findDirectoryHeldBy(s.workers[0])
+	directory := s.findDirectoryServedBy(s.workers[0])
 	s.addObjects(directory+longName+"123456789012", 16_000)
 	query := newQuery(directory, "")
 	s.finish(s.startOpen(s.workers[1], newOpenRequest(query)))

@@ -56,7 +56,7 @@ type storeRead struct {
 	isRefused      bool
 }
 
-func (p *process) readStore(operation storeOperation, demand storescheduler.Demand, path object.Path, isGet bool,
+func (p *process) readStore(operation storeOperation, priority storescheduler.Demand, path object.Path, isGet bool,
 	apply func() error, done func(startedAt clock.Time, err error),
 ) storescheduler.Handle {
 	r := &storeRead{p: p, operation: operation, done: done, deadline: p.s.now + storeTimeout}
@@ -69,7 +69,7 @@ func (p *process) readStore(operation storeOperation, demand storescheduler.Dema
 		}
 		return apply()
 	}
-	r.request = storescheduler.Request{Path: path, Kind: storescheduler.KindHead, Demand: demand, OnAdmit: r.send}
+	r.request = storescheduler.Request{Path: path, Kind: storescheduler.KindHead, Demand: priority, OnAdmit: r.send}
 	if operation == storeList {
 		r.request.Kind = storescheduler.KindList
 	}
@@ -82,9 +82,9 @@ func (r *storeRead) submit() { r.p.getStoreScheduler().Submit(&r.request) }
 // Cancel implements storescheduler.Handle.
 func (r *storeRead) Cancel() { r.p.storeScheduler.Cancel(&r.request) }
 
-// SetDemand implements storescheduler.Handle.
-func (r *storeRead) SetDemand(demand storescheduler.Demand) {
-	r.p.storeScheduler.SetDemand(&r.request, demand)
+// SetPriority implements storescheduler.Handle.
+func (r *storeRead) SetPriority(priority storescheduler.Demand) {
+	r.p.storeScheduler.SetPriority(&r.request, priority)
 }
 
 func (r *storeRead) send(admissionErr error) {
@@ -130,11 +130,11 @@ type body struct{ version object.Fingerprint }
 func (b body) GetVersion() object.Fingerprint { return b.version }
 
 // SubmitObserve implements storescheduler.Store. With a hint it is a GET, and its payload stands for the body.
-func (p *process) SubmitObserve(path object.Path, hint *storescheduler.ObserveHint, demand storescheduler.Demand,
+func (p *process) SubmitObserve(path object.Path, hint *storescheduler.ObserveHint, priority storescheduler.Demand,
 	done func(storescheduler.ObserveResult, error),
 ) storescheduler.Handle {
 	var result storescheduler.ObserveResult
-	return p.readStore(storeHead, demand, path, hint != nil, func() error {
+	return p.readStore(storeHead, priority, path, hint != nil, func() error {
 		result.Date = p.s.getStoreDate()
 		if keys := p.s.store.searchKeys(path.Key()); len(keys) > 0 && keys[0].path == path {
 			result.Version = keys[0].getLatest()
@@ -155,11 +155,11 @@ func (p *process) SubmitObserve(path object.Path, hint *storescheduler.ObserveHi
 }
 
 // SubmitList implements storescheduler.Store.
-func (p *process) SubmitList(request object.ListRequest, demand storescheduler.Demand,
+func (p *process) SubmitList(request object.ListRequest, priority storescheduler.Demand,
 	done func(storescheduler.ListResult, error),
 ) storescheduler.Handle {
 	var page object.ListPage
-	return p.readStore(storeList, demand, request.Prefix, false, func() error {
+	return p.readStore(storeList, priority, request.Prefix, false, func() error {
 		if len(request.Prefix.Key()) < p.s.config.minListableLength && p.s.now < p.s.faultsEndAt {
 			return object.ErrAccessDenied
 		}

@@ -36,7 +36,7 @@ func TestScriptStrictLookupOfAnUnchangedReplicaRevokesNothing(t *testing.T) {
 	s := newReplicaScript(t)
 	s.replicate()
 	headCount := s.traffic.storeRequests[storeHead]
-	s.applyEffect(effectDrop, matchRequest("revoke", s.holder))
+	s.applyEffect(effectDrop, matchRequest("revoke", s.viewServer))
 	if elapsed := s.finish(s.start(s.newStrictStat(s.key))); elapsed > settleTime {
 		t.Errorf("the lookup took %v, expected no round", elapsed)
 	}

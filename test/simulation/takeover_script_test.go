@@ -23,10 +23,10 @@ func TestColdListingOutlastsCrashAndRestartByOneList(t *testing.T) {
 	})
 }
 
-func TestScriptMovedSectionIsNotListedByOldHolder(t *testing.T) {
+func TestScriptMovedSectionIsNotListedByOldViewServer(t *testing.T) {
 	s := newScript(t, 3)
 	joiner := s.addWorker()
-	prefix := s.findDirectoryHeldBy(joiner)
+	prefix := s.findDirectoryServedBy(joiner)
 	s.addObjects(prefix, 3)
 	// Each LIST outlasts the client's first attempt.
 	s.addLinkFault(&linkFault{matches: matchResponse(storeList), effect: effectDelay, minDelay: 4 * time.Second})
@@ -35,17 +35,17 @@ func TestScriptMovedSectionIsNotListedByOldHolder(t *testing.T) {
 	s.wait(10 * time.Millisecond)
 	s.startProcess(joiner)
 	s.finish(page)
-	s.wait(settleTime) // The new holder's LIST races with the reply to the first attempt.
+	s.wait(settleTime) // The new view server's LIST races with the reply to the first attempt.
 	if count := s.traffic.storeRequests[storeList] - before; count != 2 {
-		t.Fatalf("the page took %d LISTs, expected the one that the join aborted and the new holder's", count)
+		t.Fatalf("the page took %d LISTs, expected the one that the join aborted and the new view server's", count)
 	}
 }
 
 func TestScriptPageAsksAgainOnlyForKeysOfCrashedOwner(t *testing.T) {
 	s := newScript(t, 3)
-	holder, survivor, faultTarget := s.workers[0], s.workers[1], s.workers[2]
-	prefix := s.findDirectoryHeldBy(holder)
-	kept, moved := s.addKeyOwnedBy(prefix+"a", survivor), s.addKeyOwnedBy(prefix+"b", faultTarget, holder)
+	viewServer, survivor, faultTarget := s.workers[0], s.workers[1], s.workers[2]
+	prefix := s.findDirectoryServedBy(viewServer)
+	kept, moved := s.addKeyOwnedBy(prefix+"a", survivor), s.addKeyOwnedBy(prefix+"b", faultTarget, viewServer)
 	s.list(newQuery(prefix, ""))
 	s.wait(time.Second)
 	s.putThrough(kept)
@@ -66,14 +66,14 @@ func TestScriptPageAsksAgainOnlyForKeysOfCrashedOwner(t *testing.T) {
 
 func TestScriptBrokenLinkDelaysOnlyTheFirstCall(t *testing.T) {
 	s := newScript(t, 3)
-	holder, owner := s.workers[0], s.workers[1]
-	prefix := s.findDirectoryHeldBy(holder)
+	viewServer, owner := s.workers[0], s.workers[1]
+	prefix := s.findDirectoryServedBy(viewServer)
 	k := s.addKeyOwnedBy(prefix, owner)
 	s.list(newQuery(prefix, ""))
 	s.putThrough(k)
 	s.stat(k)
 	readPage := func() time.Duration { return s.finish(s.start(s.newFirstPage(newQuery(prefix, "")))) }
-	repair := s.applyEffect(effectDrop, func(t *transit) bool { return t.from == holder && t.to == owner })
+	repair := s.applyEffect(effectDrop, func(t *transit) bool { return t.from == viewServer && t.to == owner })
 	if first, second := readPage(), readPage(); first < 200*time.Millisecond || second > 20*time.Millisecond {
 		t.Fatalf("the pages took %v and %v, expected only the first to wait for a retransmission", first, second)
 	}

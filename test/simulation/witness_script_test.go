@@ -12,21 +12,21 @@ import (
 // may. The lease invariant fails if one rule is weakened.
 
 // startReplacementScript returns a ring whose worker 0 has the slowest clock, and is replaced soon after replace is called.
-func startReplacementScript(t *testing.T, workerCount int) (s *script, holder *worker, replace func()) {
+func startReplacementScript(t *testing.T, workerCount int) (s *script, leaseHolder *worker, replace func()) {
 	t.Helper()
 	return startSeededReplacementScript(t, 1, workerCount)
 }
 
-func startSeededReplacementScript(t *testing.T, seed uint64, workerCount int) (s *script, holder *worker, replace func()) {
+func startSeededReplacementScript(t *testing.T, seed uint64, workerCount int) (s *script, leaseHolder *worker, replace func()) {
 	t.Helper()
 	s = newSeededDriftingScript(t, seed, workerCount)
-	s.config.storeLatency, holder = time.Millisecond, s.workers[0]
+	s.config.storeLatency, leaseHolder = time.Millisecond, s.workers[0]
 	s.startWorkers(s.workers[1:])
 	s.wait(time.Second)
-	s.startProcess(holder) // last, so that no joiner asks it
+	s.startProcess(leaseHolder) // last, so that no joiner asks it
 	s.waitUntilSettledWithout()
 	s.wait(2 * time.Second)
-	return s, holder, s.prepareReplacement(holder)
+	return s, leaseHolder, s.prepareReplacement(leaseHolder)
 }
 
 // waitForTransit runs until a matching transit has been sent.
@@ -58,13 +58,13 @@ func (s *script) hideNewEpochs(w *worker) {
 func TestScriptFenceWaitsForGrants(t *testing.T) {
 	for _, workerCount := range []int{3, 5, 20} {
 		for delay := time.Duration(0); delay < 200*time.Millisecond; delay += 50 * time.Millisecond {
-			s, holder, replace := startReplacementScript(t, workerCount)
+			s, leaseHolder, replace := startReplacementScript(t, workerCount)
 			release := s.hold(func(t *transit) bool { return t.storeOperation == storePutDocument && t.from != nil })
 			replace()
 			s.wait(300*time.Millisecond + delay)
-			s.isolate(holder)
+			s.isolate(leaseHolder)
 			release()
-			s.waitUntil("the holder is fenced", time.Second, func() bool { return s.isSettledWithout(holder) })
+			s.waitUntil("the lease holder is fenced", time.Second, func() bool { return s.isSettledWithout(leaseHolder) })
 		}
 	}
 }
@@ -79,29 +79,29 @@ func TestScriptWitnessGrantsNothingToOlderEpoch(t *testing.T) {
 }
 
 func TestScriptFenceWaitsForArbitrationLease(t *testing.T) {
-	s, holder, _ := startReplacementScript(t, 3)
+	s, leaseHolder, _ := startReplacementScript(t, 3)
 	s.crash(true, s.workers[3])
 	release := s.hold(func(t *transit) bool { return t.storeOperation == storePutDocument && t.from != nil })
-	s.applyEffect(effectDrop, matchCut(holder))
+	s.applyEffect(effectDrop, matchCut(leaseHolder))
 	s.wait(2500 * time.Millisecond)
-	s.waitForTransit(func(t *transit) bool { return t.to == holder && t.storeOperation == storeGetDocument })
-	s.applyEffect(effectDrop, matchStore(holder))
+	s.waitForTransit(func(t *transit) bool { return t.to == leaseHolder && t.storeOperation == storeGetDocument })
+	s.applyEffect(effectDrop, matchStore(leaseHolder))
 	release()
-	s.waitUntil("the holder is fenced", time.Second, func() bool { return s.isSettledWithout(holder) })
+	s.waitUntil("the lease holder is fenced", time.Second, func() bool { return s.isSettledWithout(leaseHolder) })
 }
 
 func TestScriptLateResponsesRenewNothing(t *testing.T) {
-	s, holder, replace := startReplacementScript(t, 3)
+	s, leaseHolder, replace := startReplacementScript(t, 3)
 	release := s.hold(func(t *transit) bool {
-		return t.to == holder && (t.from == nil || matchKind(membership.KindHeartbeat)(t) && t.message.Epoch == s.settledRank.epoch)
+		return t.to == leaseHolder && (t.from == nil || matchKind(membership.KindHeartbeat)(t) && t.message.Epoch == s.settledRank.epoch)
 	})
 	s.wait(700 * time.Millisecond)
-	s.isolate(holder)
+	s.isolate(leaseHolder)
 	replace()
-	s.waitUntilSettledWithout(holder)
+	s.waitUntilSettledWithout(leaseHolder)
 	release()
 	s.wait(100 * time.Millisecond)
-	s.expectNoPeerLease(holder)
+	s.expectNoPeerLease(leaseHolder)
 	s.wait(900 * time.Millisecond)
 }
 
@@ -113,27 +113,27 @@ func (s *script) expectNoPeerLease(w *worker) {
 	}
 }
 
-// The holder has missed two epochs, and waits for a peer to send it the first.
+// The lease holder has missed two epochs, and waits for a peer to send it the first.
 func TestScriptReadOfLaterEpochRenewsNothing(t *testing.T) {
 	s := newScript(t, 5)
-	holder, epoch := s.workers[0], s.getEpoch()
+	leaseHolder, epoch := s.workers[0], s.getEpoch()
 	s.applyEffect(effectDrop, func(t *transit) bool {
-		return (t.to == holder && matchKind(membership.KindAnnouncement, membership.KindDocuments, membership.KindJoin)(t)) ||
-			(t.from == holder && matchKind(membership.KindReport)(t))
+		return (t.to == leaseHolder && matchKind(membership.KindAnnouncement, membership.KindDocuments, membership.KindJoin)(t)) ||
+			(t.from == leaseHolder && matchKind(membership.KindReport)(t))
 	})
-	repair := s.applyEffect(effectDrop, matchStore(holder))
+	repair := s.applyEffect(effectDrop, matchStore(leaseHolder))
 	for _, w := range s.workers[1:3] {
 		w.process.drain()
 		s.waitUntil("the worker has left", 3*time.Second, func() bool { return !s.isMember(w) })
 	}
 	s.wait(time.Second)
 	repair()
-	s.waitForTransit(func(t *transit) bool { return t.to == holder && t.storeOperation == storeGetDocument })
+	s.waitForTransit(func(t *transit) bool { return t.to == leaseHolder && t.storeOperation == storeGetDocument })
 	s.wait(100 * time.Millisecond)
-	if actual := holder.process.node.Membership.GetStatus().Epoch; actual != epoch {
-		t.Fatalf("the holder is at epoch %d, expected %d", actual, epoch)
+	if actual := leaseHolder.process.node.Membership.GetStatus().Epoch; actual != epoch {
+		t.Fatalf("the lease holder is at epoch %d, expected %d", actual, epoch)
 	}
-	s.expectNoPeerLease(holder)
+	s.expectNoPeerLease(leaseHolder)
 }
 
 func TestScriptOneWitnessDoesNotFenceAMemberThatHasASpare(t *testing.T) {
@@ -168,37 +168,37 @@ func TestScriptOnlyWitnessesFence(t *testing.T) {
 
 func TestScriptLateDocumentFromPeerRenewsNothing(t *testing.T) {
 	s := newScript(t, 3)
-	holder, epoch := s.workers[0], s.getEpoch()
-	release := s.holdFirst(func(t *transit) bool { return t.to == holder && matchKind(membership.KindDocuments)(t) })
-	s.hideNewEpochs(holder)
-	s.applyEffect(effectDrop, func(t *transit) bool { return t.to == holder && matchKind(membership.KindJoin)(t) })
+	leaseHolder, epoch := s.workers[0], s.getEpoch()
+	release := s.holdFirst(func(t *transit) bool { return t.to == leaseHolder && matchKind(membership.KindDocuments)(t) })
+	s.hideNewEpochs(leaseHolder)
+	s.applyEffect(effectDrop, func(t *transit) bool { return t.to == leaseHolder && matchKind(membership.KindJoin)(t) })
 	s.startProcess(s.addWorker())
 	s.wait(time.Second)
-	s.isolate(holder)
-	s.waitUntilSettledWithout(holder)
+	s.isolate(leaseHolder)
+	s.waitUntilSettledWithout(leaseHolder)
 	release()
 	s.wait(100 * time.Millisecond)
-	if actual := holder.process.node.Membership.GetStatus().Epoch; actual != epoch+1 {
-		t.Fatalf("the holder is at epoch %d, expected %d", actual, epoch+1)
+	if actual := leaseHolder.process.node.Membership.GetStatus().Epoch; actual != epoch+1 {
+		t.Fatalf("the lease holder is at epoch %d, expected %d", actual, epoch+1)
 	}
-	s.expectNoPeerLease(holder)
+	s.expectNoPeerLease(leaseHolder)
 }
 
 func TestScriptGrantOfFormerWitnessDoesNotCount(t *testing.T) {
 	s := newScript(t, 2)
-	holder, epoch := s.workers[0], s.getEpoch()
-	// The holder adopts the joiner's epoch from its old witness, and gets neither a grant from the joiner nor a poll.
+	leaseHolder, epoch := s.workers[0], s.getEpoch()
+	// The lease holder adopts the joiner's epoch from its old witness, and gets neither a grant from the joiner nor a poll.
 	joiner := s.addWorker()
 	s.applyEffect(effectDrop, func(t *transit) bool {
-		return matchStore(holder)(t) || t.from == joiner && t.to == holder || t.from == holder && matchKind(membership.KindReport)(t)
+		return matchStore(leaseHolder)(t) || t.from == joiner && t.to == leaseHolder || t.from == leaseHolder && matchKind(membership.KindReport)(t)
 	})
 	s.wait(600 * time.Millisecond)
 	s.startProcess(joiner)
-	s.waitUntil("the holder adopts the epoch", 2*time.Second, func() bool { return holder.process.node.Membership.GetStatus().Epoch > epoch })
-	if holder.process.holdsLeases() {
-		t.Fatal("the holder has a lease without a grant from its new witness")
+	s.waitUntil("the lease holder adopts the epoch", 2*time.Second, func() bool { return leaseHolder.process.node.Membership.GetStatus().Epoch > epoch })
+	if leaseHolder.process.holdsLeases() {
+		t.Fatal("the lease holder has a lease without a grant from its new witness")
 	}
-	s.expectNoPeerLease(holder)
+	s.expectNoPeerLease(leaseHolder)
 }
 
 func TestScriptMissedEpochsAreAdoptedInOrder(t *testing.T) {
@@ -235,17 +235,17 @@ func TestScriptRepeatedStallsLapseOneLease(t *testing.T) {
 }
 
 func TestScriptShortGrantKeepsEarlierLongGrant(t *testing.T) {
-	s, holder, replace := startReplacementScript(t, 3)
+	s, leaseHolder, replace := startReplacementScript(t, 3)
 	release := s.hold(func(t *transit) bool { return t.storeOperation == storePutDocument && t.from != nil })
 	replace()
-	s.pauseWorker(holder, 850*time.Millisecond)
-	s.waitForGrantRequest(holder, false)
+	s.pauseWorker(leaseHolder, 850*time.Millisecond)
+	s.waitForGrantRequest(leaseHolder, false)
 	s.wait(time.Second)
-	s.waitForGrantRequest(holder, true)
+	s.waitForGrantRequest(leaseHolder, true)
 	s.wait(2 * time.Millisecond)
-	s.isolate(holder)
+	s.isolate(leaseHolder)
 	release()
-	s.waitUntil("the holder is fenced", 1400*time.Millisecond, func() bool { return s.isSettledWithout(holder) })
+	s.waitUntil("the lease holder is fenced", 1400*time.Millisecond, func() bool { return s.isSettledWithout(leaseHolder) })
 }
 
 func TestScriptDocumentOfFormatOneIsReplacedAndSettlesByTimeout(t *testing.T) {
@@ -275,25 +275,25 @@ func TestScriptSlowNetworkGetsLongGrants(t *testing.T) {
 	s.waitForGrantRequest(s.workers[0], true)
 }
 
-// The second epoch removes a worker that acknowledges at once, while the first still waits for the grants of the holder.
+// The second epoch removes a worker that acknowledges at once, while the first still waits for the grants of the lease holder.
 func TestScriptSecondEpochWaitsForFirst(t *testing.T) {
 	runSeedsWithPrecondition(t, "the removed worker holds its leases when the next epoch is acknowledged", runSecondEpochRace)
 }
 
 func runSecondEpochRace(t *testing.T, seed uint64) (hasPrecondition bool) {
-	s, holder, replace := startSeededReplacementScript(t, seed, 5)
+	s, leaseHolder, replace := startSeededReplacementScript(t, seed, 5)
 	release := s.hold(func(t *transit) bool { return t.storeOperation == storePutDocument && t.from != nil })
 	replace()
 	s.wait(300 * time.Millisecond)
-	s.isolate(holder)
+	s.isolate(leaseHolder)
 	release()
-	incarnation, drained := holder.process.node.Network.Self.Incarnation, s.workers[1]
-	s.waitUntil("the holder is removed", time.Second, func() bool { return s.getRing().FindMember(incarnation) == nil })
+	incarnation, drained := leaseHolder.process.node.Network.Self.Incarnation, s.workers[1]
+	s.waitUntil("the lease holder is removed", time.Second, func() bool { return s.getRing().FindMember(incarnation) == nil })
 	epoch := s.getEpoch()
 	drained.process.drain()
 	s.waitUntil("another worker leaves", time.Second, func() bool { return s.getEpoch() > epoch })
 	s.wait(50 * time.Millisecond)
-	hasPrecondition = holder.process.holdsLeases()
-	s.waitUntilSettledWithout(holder, drained)
+	hasPrecondition = leaseHolder.process.holdsLeases()
+	s.waitUntilSettledWithout(leaseHolder, drained)
 	return hasPrecondition
 }

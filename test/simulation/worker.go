@@ -71,7 +71,7 @@ func (s *simulation) assignAddress(w *worker) {
 func (s *simulation) resetClock(w *worker) {
 	drift := pick(s.random, -maxDriftPPM, maxDriftPPM, s.random.Int64N(2*maxDriftPPM)-maxDriftPPM)
 	w.clock = driftingClock{driftPPM: drift}
-	w.clock.origin = clock.Time(time.Second+s.drawScaledDuration(time.Hour)) - w.clock.convert(s.now)
+	w.clock.initialTime = clock.Time(time.Second+s.drawScaledDuration(time.Hour)) - w.clock.convert(s.now)
 }
 
 func (s *simulation) startProcess(w *worker) {

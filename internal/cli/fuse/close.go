@@ -38,7 +38,7 @@ func (f *fileSystem) closeLocked(h *handle, closer process, lockOwner uint64) er
 		}
 		h.state, action = previous.close(file, event)
 		if action == actionSearch {
-			event.holders = new(f.processes.findHolders(closer, h.description, h.listOtherOpensLocked()))
+			event.openingProcesses = new(f.processes.findOpeningProcesses(closer, h.description, h.listOtherOpensLocked()))
 		} else if err = f.executeCloseLocked(s, action); !errors.Is(err, errBaseReplaced) {
 			break
 		}

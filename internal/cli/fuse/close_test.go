@@ -39,7 +39,7 @@ func (f fixture) waitForRelease(key string) {
 	f.check(errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_EX), unix.Flock(int(file.Fd()), unix.LOCK_UN), file.Close()))
 }
 
-func testEmptyingKeepsLaterWrite(f fixture) {
+func testTruncationKeepsLaterWrite(f fixture) {
 	a := f.newAgent()
 	for _, put := range []func(key, content string){f.putDirectly, func(key, content string) { f.put(key, []byte(content)) }} {
 		f.put("f", []byte("old"))
@@ -71,7 +71,7 @@ func testEmptyingKeepsLaterWrite(f fixture) {
 	f.checkStored("f", "")
 }
 
-func testFailedEmptying(f fixture) {
+func testFailedTruncation(f fixture) {
 	a := f.newAgent()
 	f.put("f", []byte("old"))
 	descriptor := f.openLocked(a, "f", unix.O_WRONLY|unix.O_TRUNC)
@@ -83,7 +83,7 @@ func testFailedEmptying(f fixture) {
 }
 
 // The other open stands for every search of /proc that ends in doubt, as after a timeout.
-func testEmptyingInDoubt(f fixture) {
+func testTruncationInDoubt(f fixture) {
 	a := f.newAgent()
 	f.put("f", []byte("old"))
 	f.openInAgent(a, "f", unix.O_WRONLY)
@@ -168,7 +168,7 @@ func testJobKilledAfterRerun(f fixture) {
 	f.checkProtected("f", "rerun", "half")
 }
 
-func testSignalDuringEmptying(f fixture) {
+func testSignalDuringTruncation(f fixture) {
 	a := f.newAgent()
 	f.put("f", []byte("old"))
 	descriptor := f.openInAgent(a, "f", unix.O_WRONLY|unix.O_TRUNC)
@@ -192,7 +192,7 @@ func testSignalDuringEmptying(f fixture) {
 	f.checkStored("f", "")
 }
 
-func testEmptyingBesideHolder(f fixture) {
+func testTruncationBesideOpeningProcess(f fixture) {
 	parent := f.newAgent()
 	f.put("f", []byte("old"))
 	descriptor := f.openLocked(parent, "f", unix.O_WRONLY|unix.O_TRUNC)

@@ -126,15 +126,15 @@ type closeEvent struct {
 	// isOpenersLast is set if /proc shows that the closer is the opener, and has no other descriptor of the open. It matters
 	// only to an upload that drops stored bytes.
 	isOpenersLast bool
-	// holders is nil until the machine has returned actionSearch.
-	holders *holders
+	// openingProcesses is nil until the machine has returned actionSearch.
+	openingProcesses *openingProcesses
 }
 
 // closeAction is what a close does.
 type closeAction uint8
 
 const (
-	// actionSearch asks for the same event with its holders. The state is unchanged.
+	// actionSearch asks for the same event with its openingProcesses. The state is unchanged.
 	actionSearch closeAction = iota
 	// actionSkip succeeds without an upload: nothing is unstored, or another close is certain to follow.
 	actionSkip
@@ -156,7 +156,7 @@ func (o openState) close(file fileState, event closeEvent) (openState, closeActi
 	hasWritten := slices.Contains(o.writers, event.lockOwner)
 	isLeftToWriter := !hasWritten && len(o.writers) > 0
 	switch {
-	case event.holders == nil && o.needsOpenerSearch(event):
+	case event.openingProcesses == nil && o.needsOpenerSearch(event):
 		action = actionSearch
 	case file.needsRetry, o.change != changeNone && !isLeftToWriter:
 		next.writers = slices.DeleteFunc(slices.Clone(o.writers), func(writer uint64) bool { return writer == event.lockOwner })
@@ -190,7 +190,7 @@ func (o openState) mayBeLauncherAfterKill(event closeEvent) bool {
 
 func (o openState) recordKill(file fileState, event closeEvent) openState {
 	isKilled := event.closer == processKilled
-	hasOpenerClosed := event.holders != nil && event.holders.opener == absent
+	hasOpenerClosed := event.openingProcesses != nil && event.openingProcesses.opener == absent
 	// The writes to a mapping name no process.
 	mayHaveWritten := slices.Contains(o.writers, event.lockOwner) || file.isMapped
 	switch {
@@ -226,16 +226,16 @@ func (o openState) chooseAction(file fileState, event closeEvent, isOwner bool) 
 			return o, actionStoreInDoubt
 		}
 		return o, actionStore
-	case event.holders == nil:
+	case event.openingProcesses == nil:
 		return o, actionSearch
-	case event.holders.anyProcess == present && isInheritedAfterKill:
+	case event.openingProcesses.anyProcess == present && isInheritedAfterKill:
 		return o, actionSkip
 	}
 	o.phase = phasePending
 	switch {
-	case event.holders.anyProcess != present:
+	case event.openingProcesses.anyProcess != present:
 		return o, actionStoreInDoubt
-	case isOwner, event.holders.closer == present: // A child that keeps a duplicate writes its output there.
+	case isOwner, event.openingProcesses.closer == present: // A child that keeps a duplicate writes its output there.
 		return o, actionDefer
 	}
 	return o, actionSkip
@@ -248,9 +248,9 @@ func (o openState) chooseActionAfterKill(file fileState, event closeEvent) (open
 		return o, actionStoreAfterKill
 	case len(o.writers) > 0, file.hasOtherOpen:
 		return o, actionRefuse
-	case event.holders == nil:
+	case event.openingProcesses == nil:
 		return o, actionSearch
-	case event.holders.anyProcess != absent:
+	case event.openingProcesses.anyProcess != absent:
 		return o, actionRefuse
 	}
 	// A process that the search has missed can still store the content, but only over the base.

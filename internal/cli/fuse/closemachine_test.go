@@ -16,11 +16,11 @@ var (
 	rewrittenFile = fileState{truncation: truncationVisible, dropsStoredBytes: true}
 	emptiedFile   = fileState{truncation: truncationUnclosed, dropsStoredBytes: true, isEmpty: true}
 
-	noHolders      = holders{}
-	unknownHolders = holders{undetermined, undetermined, undetermined}
-	openerHolds    = holders{opener: present, anyProcess: present}
-	closerHolds    = holders{closer: present, anyProcess: present}
-	orphanHolds    = holders{anyProcess: present}
+	noOpeningProcess = openingProcesses{}
+	failedSearch     = openingProcesses{undetermined, undetermined, undetermined}
+	openerHolds      = openingProcesses{opener: present, anyProcess: present}
+	closerHolds      = openingProcesses{closer: present, anyProcess: present}
+	orphanHolds      = openingProcesses{anyProcess: present}
 )
 
 func newOverwrite(phase closePhase, job jobState, writers ...uint64) openState {
@@ -28,11 +28,11 @@ func newOverwrite(phase closePhase, job jobState, writers ...uint64) openState {
 }
 
 // runClose answers actionSearch with found.
-func runClose(state openState, file fileState, event closeEvent, found holders) (_ openState, _ closeAction, hasSearched bool) {
+func runClose(state openState, file fileState, event closeEvent, found openingProcesses) (_ openState, _ closeAction, hasSearched bool) {
 	event.lockOwner = closerOwner
 	next, action := state.close(file, event)
 	if hasSearched = action == actionSearch; hasSearched {
-		event.holders = &found
+		event.openingProcesses = &found
 		next, action = next.close(file, event)
 	}
 	if len(next.writers) == 0 {
@@ -55,7 +55,7 @@ func TestCloseTransitions(t *testing.T) {
 		file  fileState
 		event closeEvent
 		// found is nil if the close must not search /proc.
-		found          *holders
+		found          *openingProcesses
 		expectedState  openState
 		expectedAction closeAction
 	}{
@@ -73,16 +73,16 @@ func TestCloseTransitions(t *testing.T) {
 		{"unseen close of an emptied file", unwritten, emptiedFile, unseen, nil, unwritten, actionStoreInDoubt},
 		{"unseen child beside a writer", writtenByOther, unclosedFile, unseen, nil, writtenByOther, actionSkip},
 
-		{"last close of an emptied file", unwritten, emptiedFile, opener, &noHolders, unwritten, actionStoreInDoubt},
-		{"emptied file, failed search", unwritten, emptiedFile, opener, &unknownHolders, unwritten, actionStoreInDoubt},
+		{"last close of an emptied file", unwritten, emptiedFile, opener, &noOpeningProcess, unwritten, actionStoreInDoubt},
+		{"emptied file, failed search", unwritten, emptiedFile, opener, &failedSearch, unwritten, actionStoreInDoubt},
 		{"redirection by a shell", unwritten, emptiedFile, opener, &openerHolds, unwritten, actionDefer},
 		{"redirection by a child", unwritten, emptiedFile, child, &closerHolds, unwritten, actionDefer},
 		{"unrelated command", unwritten, emptiedFile, child, &openerHolds, unwritten, actionSkip},
 
-		{"killed overwriter", written, unclosedFile, killedOpener, &noHolders, abandoned, actionDiscard},
-		{"killed before a write", unwritten, emptiedFile, killedOpener, &noHolders, abandoned, actionDiscard},
+		{"killed overwriter", written, unclosedFile, killedOpener, &noOpeningProcess, abandoned, actionDiscard},
+		{"killed before a write", unwritten, emptiedFile, killedOpener, &noOpeningProcess, abandoned, actionDiscard},
 		{"killed beside an orphan", written, unclosedFile, killedOpener, &orphanHolds, abandoned, actionRefuse},
-		{"killed, failed search", written, unclosedFile, killedOpener, &unknownHolders, abandoned, actionRefuse},
+		{"killed, failed search", written, unclosedFile, killedOpener, &failedSearch, abandoned, actionRefuse},
 		{"killed beside another open", written, fileState{truncation: truncationUnclosed, hasOtherOpen: true}, killedOpener, nil, abandoned, actionRefuse},
 		{"killed command", written, rewrittenFile, killedOpener, nil, abandoned, actionStoreAfterKill},
 		{"killed writing child", written, unclosedFile, killedChild, &openerHolds, newOverwrite(phaseAbandoned, jobLostWriter), actionRefuse},
@@ -99,12 +99,12 @@ func TestCloseTransitions(t *testing.T) {
 			newOverwrite(phasePending, jobLostIdleProcess), actionStore,
 		},
 
-		{"exit of an orphan", abandoned, unclosedFile, exitingChild, &noHolders, abandoned, actionDiscard},
+		{"exit of an orphan", abandoned, unclosedFile, exitingChild, &noOpeningProcess, abandoned, actionDiscard},
 		{"command of an orphan", abandoned, unclosedFile, child, &orphanHolds, abandoned, actionSkip},
-		{"last close by an orphan", abandoned, unclosedFile, child, &noHolders, newOverwrite(phasePending, jobLostOpener), actionStoreInDoubt},
+		{"last close by an orphan", abandoned, unclosedFile, child, &noOpeningProcess, newOverwrite(phasePending, jobLostOpener), actionStoreInDoubt},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			var found holders
+			var found openingProcesses
 			if test.found != nil {
 				found = *test.found
 			}
@@ -151,13 +151,13 @@ type closeInput struct {
 	state openState
 	file  fileState
 	event closeEvent
-	found holders
+	found openingProcesses
 }
 
 // listCloseInputs yields every combination of the inputs of a close.
 func listCloseInputs() iter.Seq[closeInput] {
 	writerSets := [][]uint64{nil, {closerOwner}, {otherOwner}, {otherOwner, closerOwner}}
-	searchResults := []holders{noHolders, unknownHolders, openerHolds, closerHolds, orphanHolds}
+	searchResults := []openingProcesses{noOpeningProcess, failedSearch, openerHolds, closerHolds, orphanHolds}
 	return func(yield func(closeInput) bool) {
 		for index := 0; ; index++ {
 			remainder := index

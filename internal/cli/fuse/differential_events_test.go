@@ -90,7 +90,7 @@ func (c *comparison) writeRemotely(name, data string) {
 	file, local := c.files[name], c.readLocal(name)
 	writers, discardCount := c.findWriters(file), c.countDiscards()
 	if len(writers) > 0 && local == "" {
-		return // Which of an emptying and the write is later depends on earlier closes: see testEmptyingKeepsLaterWrite.
+		return // Which of a truncation and the write is later depends on earlier closes: see testTruncationKeepsLaterWrite.
 	}
 	c.trace = append(c.trace, "second mount: write "+name)
 	c.check(os.WriteFile(c.getRemotePath(name), []byte(data), 0o644))

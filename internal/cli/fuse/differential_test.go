@@ -37,7 +37,7 @@ type modelFile struct {
 	// until an upload is seen. isHidden also ends with any close.
 	mayOverwrite, mayBeHidden, isHidden bool
 	// mayBeEmptied is set until the next upload by a close of the empty file that the mount may take for the last: the last
-	// one of an open with hasEqualChanges, and any that allowEmptying covers.
+	// one of an open with hasEqualChanges, and any that allowTruncation covers.
 	mayBeEmptied bool
 	// isExclusive is set if the file was created with O_EXCL.
 	isExclusive bool
@@ -431,7 +431,7 @@ func (c *comparison) forkWithDescriptors(parent *agent) {
 	inherited, call := c.findDescriptors(func(d *descriptor) bool { return d.agent == parent }), systemCall{Operation: "fork"}
 	for _, d := range inherited {
 		d.file.isHidden = false
-		c.allowEmptying(d) // The child closes duplicates before its exec.
+		c.allowTruncation(d) // The child closes duplicates before its exec.
 		call.Inherited = append(call.Inherited, d.local, d.mounted)
 	}
 	result := c.callOnMount(&descriptor{agent: parent}, call)
@@ -444,9 +444,9 @@ func (c *comparison) forkWithDescriptors(parent *agent) {
 	c.checkStore()
 }
 
-// allowEmptying precedes a close of d. A sidecar finds no duplicate, and no mount can tell one from a descriptor of another
+// allowTruncation precedes a close of d. A sidecar finds no duplicate, and no mount can tell one from a descriptor of another
 // open in the same mode.
-func (c *comparison) allowEmptying(d *descriptor) {
+func (c *comparison) allowTruncation(d *descriptor) {
 	isAlike := func(other *descriptor) bool {
 		return other.modelOpen != d.modelOpen && other.accessMode == d.accessMode
 	}
@@ -462,7 +462,7 @@ func (c *comparison) removeDescriptor(d *descriptor) {
 		c.compare(d, systemCall{Operation: "process lock", Flags: unix.F_UNLCK}, false)
 	}
 	d.file.isHidden = false
-	c.allowEmptying(d)
+	c.allowTruncation(d)
 	c.descriptors = c.findDescriptors(func(other *descriptor) bool { return other != d })
 }
 
@@ -510,7 +510,7 @@ func (c *comparison) exitAgent(a *agent) {
 }
 
 func (c *comparison) closeDescriptor(d *descriptor, hasFault bool) {
-	// testFailedEmptying covers the faults at the close of an emptied file.
+	// testFailedTruncation covers the faults at the close of an emptied file.
 	hasFault = hasFault && d.file.name != "" && c.readLocal(d.file.name) != ""
 	c.removeDescriptor(d)
 	discardCount, repetitionCount := 0, 0

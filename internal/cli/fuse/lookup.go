@@ -68,7 +68,7 @@ func (f *fileSystem) hasDirectory(ctx context.Context, directory object.Path) (b
 	return hasKey, err
 }
 
-// hasStoredKey reports whether the cache shows a key under directory, whose node is n or nil.
+// hasStoredKey reports whether the cache serves a key under directory, whose node is n or nil.
 func (f *fileSystem) hasStoredKey(ctx context.Context, n *node, directory object.Path) (bool, error) {
 	if n != nil {
 		if descendant := n.descendant.Load(); descendant != nil {
@@ -135,7 +135,7 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, header *gofuse.InHeader, name str
 	})
 }
 
-// findSharedFile returns the file that a lookup shows instead of the stored version, or nil.
+// findSharedFile returns the file that a lookup returns instead of the stored version, or nil.
 func (f *fileSystem) findSharedFile(key reservationKey) (*sharedFile, error) {
 	visible, isReserved := f.paths.findVisible(key.path), f.reservations.has(key)
 	if visible == nil && !isReserved {

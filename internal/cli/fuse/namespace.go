@@ -124,7 +124,7 @@ func (f *fileSystem) removeDirectory(path object.Path) error {
 	return err
 }
 
-// Unlink removes only the version that this mount shows, and none that a copy has missed. It reports another version
+// Unlink removes only the version that this mount serves, and none that a copy has missed. It reports another version
 // with EBUSY, because after ESTALE the kernel would repeat the request.
 func (f *fileSystem) Unlink(_ <-chan struct{}, header *gofuse.InHeader, name string) gofuse.Status {
 	return f.serveInDirectory("unlink", header.NodeId, name, func(path object.Path) error {

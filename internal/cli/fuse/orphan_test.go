@@ -109,7 +109,7 @@ func testRenameBesideWritingOrphan(f fixture) {
 		orphan, descriptor := f.openAndKillParent(key)
 		rerun(key)
 		f.writeInAgent(orphan, descriptor, "orphan")
-		// The holder may be a live job whose launcher was killed, and its child an mv command.
+		// The opening process may be a live job whose launcher was killed, and its child an mv command.
 		for _, renamer := range []*agent{orphan, f.forkAgent(orphan)} {
 			f.checkCall(renamer, systemCall{Operation: "rename", Name: key, NewName: "g"}, unix.ESTALE)
 		}
@@ -366,7 +366,7 @@ func testDescriptorInSocketQueue(f fixture) {
 }
 
 // The descriptor of an older process belongs to another open, so the close is the last.
-func testEmptyingBesideOlderWriter(f fixture) {
+func testTruncationBesideOlderWriter(f fixture) {
 	for _, logMount := range []fixture{f, f.startOwnMount()} {
 		f.put("log", []byte("old"))
 		logger := f.newAgent()

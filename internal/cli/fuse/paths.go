@@ -23,7 +23,7 @@ type openPath struct {
 	mu sync.Mutex
 	// file is the one that new opens join, or nil.
 	file *sharedFile
-	// outdatedFiles were open when another client replaced their base, or when their last holder was killed.
+	// outdatedFiles were open when another client replaced their base, or when their last opening process was killed.
 	outdatedFiles []*sharedFile
 	// orphanedFile is the outdated file whose opener was killed, or nil. Its next change makes it the current file again,
 	// unless the path has got another by then.
@@ -159,7 +159,7 @@ func (t *pathTable) lock(path object.Path) (p *openPath, unlock func()) {
 	return locked[path], unlock
 }
 
-// moveLocked gives p another path, or none if path is empty. The previous holder of path must have been unlinked.
+// moveLocked gives p another path, or none if path is empty. The previous entry at path must have been unlinked.
 func (t *pathTable) moveLocked(p *openPath, path object.Path) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -6,9 +6,9 @@ import "github.com/loxbridge/ringcache/internal/clock"
 type processTable interface {
 	// find returns the process of a thread that is waiting for the reply to a request.
 	find(threadID uint32) process
-	// findHolders searches for the descriptors of open that remain after a close by closer. otherOpens are the other opens
+	// findOpeningProcesses searches for the descriptors of open that remain after a close by closer. otherOpens are the other opens
 	// of the path. The caller blocks every other FLUSH of the path meanwhile.
-	findHolders(closer process, open openDescription, otherOpens []openDescription) holders
+	findOpeningProcesses(closer process, open openDescription, otherOpens []openDescription) openingProcesses
 	// findDuplicate searches only closer for a descriptor of open that remains after its close.
 	findDuplicate(closer process, open openDescription) presence
 	// findInAncestry searches caller and its ancestors for a descriptor of open.
@@ -55,16 +55,16 @@ const (
 	present
 )
 
-// holders tells which processes have a descriptor of an open.
-type holders struct{ opener, closer, anyProcess presence }
+// openingProcesses tells which processes have a descriptor of an open.
+type openingProcesses struct{ opener, closer, anyProcess presence }
 
 // noProcesses is the processTable of a mount that cannot see its callers.
 type noProcesses struct{}
 
 func (noProcesses) find(uint32) process { return process{} }
 
-func (noProcesses) findHolders(process, openDescription, []openDescription) holders {
-	return holders{undetermined, undetermined, undetermined}
+func (noProcesses) findOpeningProcesses(process, openDescription, []openDescription) openingProcesses {
+	return openingProcesses{undetermined, undetermined, undetermined}
 }
 
 func (noProcesses) findDuplicate(process, openDescription) presence { return undetermined }

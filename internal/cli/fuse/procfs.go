@@ -109,13 +109,13 @@ func runScan(timeout time.Duration, scan func() presence) presence {
 	}
 }
 
-func (t procTable) findHolders(closer process, open openDescription, otherOpens []openDescription) holders {
-	result := holders{opener: undetermined}
-	findIn := func(holder process, timeout time.Duration) presence {
-		if holder.id == closer.id && closer.state != processRunning {
+func (t procTable) findOpeningProcesses(closer process, open openDescription, otherOpens []openDescription) openingProcesses {
+	result := openingProcesses{opener: undetermined}
+	findIn := func(openingProcess process, timeout time.Duration) presence {
+		if openingProcess.id == closer.id && closer.state != processRunning {
 			return absent
 		}
-		return runScan(timeout, func() presence { return t.findInProcess(holder.id, open, otherOpens) })
+		return runScan(timeout, func() presence { return t.findInProcess(openingProcess.id, open, otherOpens) })
 	}
 	if open.opener.state != processUnknown {
 		result.opener = findIn(open.opener, scanTimeout)

@@ -37,13 +37,13 @@ func TestWritePath(t *testing.T) {
 		f.runInDirectory("job-killed-after-rerun", testJobKilledAfterRerun)
 		f.runInDirectory("kill-after-early-close", testKillAfterEarlyClose)
 		f.runInDirectory("copies-to-trash", testCopiesToTrash)
-		f.runInDirectory("failed-emptying", testFailedEmptying)
-		f.runInDirectory("emptying-in-doubt", testEmptyingInDoubt)
-		f.runInDirectory("signal-during-emptying", testSignalDuringEmptying)
+		f.runInDirectory("failed-truncation", testFailedTruncation)
+		f.runInDirectory("truncation-in-doubt", testTruncationInDoubt)
+		f.runInDirectory("signal-during-truncation", testSignalDuringTruncation)
 		f.runInDirectory("descriptor-in-socket-queue", testDescriptorInSocketQueue)
-		f.runInDirectory("emptying", testEmptying)
-		f.runInDirectory("emptying-and-later-write", testEmptyingKeepsLaterWrite)
-		f.runInDirectory("emptying-beside-holder", testEmptyingBesideHolder)
+		f.runInDirectory("truncation-to-zero", testTruncationToZero)
+		f.runInDirectory("truncation-and-later-write", testTruncationKeepsLaterWrite)
+		f.runInDirectory("truncation-beside-opening-process", testTruncationBesideOpeningProcess)
 		f.runInDirectory("killed-creator", testKilledCreator)
 		f.runInDirectory("killed-command", testKilledCommand)
 		f.runInDirectory("close-after-killed-child", testCloseAfterKilledChild)
@@ -179,7 +179,7 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("rename-before-close", testRenameBeforeCloseBesideOrphan)
 	f.runInDirectory("launcher-closes-after-kill", testLauncherClosesAfterKill)
 	f.runInDirectory("descriptor-in-older-process", testDescriptorInOlderProcess)
-	f.runInDirectory("emptying-beside-older-writer", testEmptyingBesideOlderWriter)
+	f.runInDirectory("truncation-beside-older-writer", testTruncationBesideOlderWriter)
 	f.runInDirectory("command-of-orphan", testCommandOfOrphan)
 	f.runInDirectory("command-before-first-write", testCommandBeforeFirstWrite)
 	f.runInDirectory("kill-beside-mapping", testKillBesideMapping)
@@ -253,7 +253,7 @@ func testFailedOverwrite(f fixture) {
 	f.checkContent("f", stored)
 }
 
-func testEmptying(f fixture) {
+func testTruncationToZero(f fixture) {
 	for _, script := range []string{": > f", "truncate -s 0 f", "cp /dev/null f"} {
 		f.put("f", []byte(script))
 		f.runShell(script)

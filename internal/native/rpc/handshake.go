@@ -207,9 +207,9 @@ func authenticateToServer(connection net.Conn, config DialConfig) error {
 	return nil
 }
 
-// answerHello returns the first two messages and the key ID. It refuses a client other than a peer unless admitClient
+// handleHello returns the first two messages and the key ID. It refuses a client other than a peer unless admitClient
 // returns true.
-func answerHello(connection net.Conn, admitClient func(keyID string) bool) (hellos, keyID []byte, err error) {
+func handleHello(connection net.Conn, admitClient func(keyID string) bool) (hellos, keyID []byte, err error) {
 	clientHello, err := readHello(connection)
 	if err != nil {
 		return nil, nil, err
@@ -235,7 +235,7 @@ func answerHello(connection net.Conn, admitClient func(keyID string) bool) (hell
 
 // authenticateClient runs the server's side.
 func authenticateClient(connection net.Conn, config *ServerConfig, admitClient func(keyID string) bool) (*auth.Key, error) {
-	hellos, keyID, err := answerHello(connection, admitClient)
+	hellos, keyID, err := handleHello(connection, admitClient)
 	if err != nil {
 		return nil, err
 	}

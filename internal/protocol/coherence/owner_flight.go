@@ -49,7 +49,7 @@ func (f *flight) addWaiter(l *lookup) {
 	if bits.OnesCount(uint(len(f.waiters))) == 1 {
 		f.priority.Class, f.priority.Weight = min(f.priority.Class, l.priority.Class), float64(len(f.waiters))
 		if f.request != nil {
-			f.request.SetDemand(f.priority)
+			f.request.SetPriority(f.priority)
 		}
 	}
 }

@@ -27,11 +27,11 @@ func TestWatermarksAreTrimmedInBatchesAndNeverLowered(t *testing.T) {
 			t.Fatalf("the trim ran after %v, expected isImmediate to be %v", delay, isImmediate)
 		}
 		if l := &e.rounds.watermarks; len(l.watermarks) != expectedCount || len(l.byKey) != expectedCount {
-			t.Fatalf("the log has %d floors and %d keys, expected %d", len(l.watermarks), len(l.byKey), expectedCount)
+			t.Fatalf("the log has %d watermarks and %d keys, expected %d", len(l.watermarks), len(l.byKey), expectedCount)
 		}
 		for _, f := range added {
 			if len(e.rounds.watermarks.findSince(f.time, f.names, f.names, 0)) == 0 {
-				t.Fatalf("%v has no floor since its revocation at %v", f.names, f.time)
+				t.Fatalf("%v has no watermark since its revocation at %v", f.names, f.time)
 			}
 		}
 	}
@@ -44,7 +44,7 @@ func TestWatermarksAreTrimmedInBatchesAndNeverLowered(t *testing.T) {
 	runTrim(remainder+1, true)
 	runTrim(1, true)
 	if expected := added[len(added)-2].time; e.rounds.watermarks.mergedAt != expected {
-		t.Errorf("mergedAt is %v, expected %v, the time of the last trimmed floor", e.rounds.watermarks.mergedAt, expected)
+		t.Errorf("mergedAt is %v, expected %v, the time of the last trimmed watermark", e.rounds.watermarks.mergedAt, expected)
 	}
 	runTrim(0, false)
 	if len(host.timers) > 0 {

@@ -135,7 +135,7 @@ func (l *lister) setPriority(priority scheduler.Demand) {
 	l.priority = priority
 	for _, s := range l.subranges {
 		if s.request != nil {
-			s.request.SetDemand(priority)
+			s.request.SetPriority(priority)
 		}
 	}
 }

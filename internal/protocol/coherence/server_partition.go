@@ -100,13 +100,13 @@ func (vs *viewServer) handleFetch(from peer.Worker, request *fetchRequest, reply
 			vs.recordUse(v, float64(use.MissCount))
 		}
 	}
-	answer := func() { reply(vs.buildFetchReply(from.Incarnation, request), nil) }
+	sendReply := func() { reply(vs.buildFetchReply(from.Incarnation, request), nil) }
 	var v *view
 	if request.Miss != nil {
 		v, _ = vs.views.Get(request.Miss.Sequence)
 	}
 	if v == nil || !v.HasExtent {
-		answer()
+		sendReply()
 		return
 	}
 	// A closed loop that resumes misses too rarely to justify its expired views. It does not wait for this one, so that it
@@ -116,7 +116,7 @@ func (vs *viewServer) handleFetch(from peer.Worker, request *fetchRequest, reply
 	if isIdle && v.getPolicy().ExpectsLookups && request.Miss.IsLatencyBound {
 		vs.refreshView(v, newRefreshPriority(0, now.Add(vs.timing.Staleness)))
 		vs.recordUse(v, 1)
-		answer()
+		sendReply()
 		return
 	}
 	vs.recordUse(v, 1)
@@ -125,11 +125,11 @@ func (vs *viewServer) handleFetch(from peer.Worker, request *fetchRequest, reply
 	dirty := v.dirty.GetOverlapping(span.OfPath(request.Miss.Path))
 	isOnlyPathDirty, isServable := len(dirty) > 0 && dirty[0].IsPath(), len(dirty) == 0 && vs.network.Now() < v.expiresAt
 	if isOnlyPathDirty || isServable {
-		answer()
+		sendReply()
 		return
 	}
 	vs.refreshIfJustified(v)
-	vs.waitForViewUpdate(v, v.getPolicy().GetMissTimeout(&vs.timing), scheduler.Demand{}, answer)
+	vs.waitForViewUpdate(v, v.getPolicy().GetMissTimeout(&vs.timing), scheduler.Demand{}, sendReply)
 }
 
 // canServe reports whether the clean names of v, which can be nil, may be served or replicated (R1).

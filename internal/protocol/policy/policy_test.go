@@ -32,21 +32,21 @@ func TestSteadyDemandPredictsItsRateAtAnyAge(t *testing.T) {
 	const interval = 100 * time.Millisecond
 	random, timing := rand.New(rand.NewPCG(1, 0)), NewTiming(30*time.Second)
 	for range 100 {
-		demand, now, missCount := NewMissRate(&timing, startTime), startTime, 1+100*random.Float64()
+		missRate, now, missCount := NewMissRate(&timing, startTime), startTime, 1+100*random.Float64()
 		for range 10 + random.IntN(1000) {
 			now = now.Add(interval)
-			demand.Record(missCount, now)
+			missRate.Record(missCount, now)
 		}
 		expected := missCount * float64(timing.Staleness/interval)
-		if predicted := demand.PredictMisses(now); math.Abs(predicted/expected-1) > 0.01 {
-			t.Fatalf("at age %v the prediction is %v, expected %v", demand.GetAge(now), predicted, expected)
+		if predicted := missRate.PredictMisses(now); math.Abs(predicted/expected-1) > 0.01 {
+			t.Fatalf("at age %v the prediction is %v, expected %v", missRate.GetAge(now), predicted, expected)
 		}
 		for lifetime, saved := range map[time.Duration]float64{timing.Staleness / 2: expected / 2, 2 * timing.Staleness: expected} {
-			if !demand.JustifiesList(0.9*saved, lifetime, now) || demand.JustifiesList(1.1*saved, lifetime, now) {
+			if !missRate.JustifiesList(0.9*saved, lifetime, now) || missRate.JustifiesList(1.1*saved, lifetime, now) {
 				t.Fatalf("for the lifetime %v, the greatest justified cost is not within 10%% of %v", lifetime, saved)
 			}
 		}
-		if predicted := demand.PredictMisses(now.Add(timing.Staleness)); predicted != 0 {
+		if predicted := missRate.PredictMisses(now.Add(timing.Staleness)); predicted != 0 {
 			t.Fatalf("after an idle period the prediction is %v, expected 0", predicted)
 		}
 	}

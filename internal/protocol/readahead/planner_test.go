@@ -27,7 +27,7 @@ type modelEvent struct {
 	run  func()
 }
 
-// listingModel is one client, the holders and the store, in virtual time.
+// listingModel is one client, the view servers and the store, in virtual time.
 type listingModel struct {
 	keys      []string
 	planner   *Planner
@@ -259,7 +259,7 @@ func TestTaskLimitFollowsTheQueueDelay(t *testing.T) {
 	}
 }
 
-func TestShortViewShowsNoJump(t *testing.T) {
+func TestShortViewHasNoJump(t *testing.T) {
 	var s splitter
 	s.keys.learnKey("0000")
 	s.keys.learnKey("9999")

@@ -1,6 +1,6 @@
 // Package readguard protects S3 clients that send no If-Match from the late discovery of a direct write.
 //
-// The cache can show a version for a while after a direct write has replaced it, and then switch. A client that reads a
+// The cache can serve a version for a while after a direct write has replaced it, and then switch. A client that reads a
 // file in ranges would combine the two, and one that moves the file would delete a version that it has not copied.
 // Neither happens on the store itself once the write has finished. So an endpoint remembers which version of each path it
 // served to each client, and refuses a request that builds on an outdated one. Serving the rest of the old version is no

@@ -20,7 +20,7 @@ func (g *Guard) checkOmission(ctx context.Context, request *Request, state *muta
 	if !mayBeListed || len(pages.FindOmissions(path, listedHash)) == 0 {
 		return nil // Listings that agree cost no HEAD.
 	}
-	// A listing shows all of an empty object, and clients wait for such a flag file and then delete it.
+	// A listing describes an empty object completely, and clients wait for such a flag file and then delete it.
 	if err := g.fetchVersion(ctx, path, state); err != nil || state.current.Size == 0 {
 		return err
 	}

@@ -138,17 +138,17 @@ type mutationAnswer struct {
 }
 
 func (s *mutationState) toAnswer() mutationAnswer {
-	answer := mutationAnswer{Verdict: s.verdict}
+	handle := mutationAnswer{Verdict: s.verdict}
 	if s.isKnown {
-		answer.Info, answer.Date = s.current.Info, s.current.Clock.GetDate(readhistory.Now())
+		handle.Info, handle.Date = s.current.Info, s.current.Clock.GetDate(readhistory.Now())
 	}
-	return answer
+	return handle
 }
 
-func (s *mutationState) merge(path object.Path, answer *mutationAnswer) {
-	s.verdict = max(s.verdict, answer.Verdict)
-	if !s.isKnown && answer.Date != 0 {
-		s.current, s.isKnown = readhistory.StoreVersion{Path: path, Info: answer.Info, Clock: readhistory.NewStoreClock(answer.Date)}, true
+func (s *mutationState) merge(path object.Path, handle *mutationAnswer) {
+	s.verdict = max(s.verdict, handle.Verdict)
+	if !s.isKnown && handle.Date != 0 {
+		s.current, s.isKnown = readhistory.StoreVersion{Path: path, Info: handle.Info, Clock: readhistory.NewStoreClock(handle.Date)}, true
 	}
 }
 
@@ -163,11 +163,11 @@ func (o *Owner) Register(server *native.Server) {
 		if err := native.AuthorizeObject(caller, access, query.Path); err != nil {
 			return mutationAnswer{}, err
 		}
-		answer := func() (mutationAnswer, error) { return o.forCaller(caller.GetCaller()).handleQuery(ctx, &query) }
+		handle := func() (mutationAnswer, error) { return o.forCaller(caller.GetCaller()).handleQuery(ctx, &query) }
 		if query.IsForSuccessor {
-			return answer()
+			return handle()
 		}
-		return native.ServeAtOwner(ctx, server, caller, query.Path, mutationCall, query, answer)
+		return native.ServeAtOwner(ctx, server, caller, query.Path, mutationCall, query, handle)
 	})
 }
 
@@ -201,16 +201,16 @@ func (g *Guard) queryOwner(ctx context.Context, request *Request, served *record
 	if served.hasContent {
 		query.ServedHash = served.VersionHash
 	}
-	var answer mutationAnswer
+	var handle mutationAnswer
 	err := g.cluster.CallOwner(ctx, request.Path, func(remote *native.Remote) (err error) {
 		if remote == nil {
-			answer, err = g.localOwner.forCaller(g.caller).handleQuery(ctx, &query)
+			handle, err = g.localOwner.forCaller(g.caller).handleQuery(ctx, &query)
 		} else {
-			answer, err = native.CallMethod[mutationAnswer](ctx, remote, mutationCall, query)
+			handle, err = native.CallMethod[mutationAnswer](ctx, remote, mutationCall, query)
 		}
 		return err
 	})
-	state.merge(request.Path, &answer)
+	state.merge(request.Path, &handle)
 	if kind != omittedDeletion { // There a missing record refuses, and the successor has few.
 		err = cmp.Or(err, g.querySuccessor(ctx, &query, state))
 	}

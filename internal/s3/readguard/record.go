@@ -24,7 +24,7 @@ type Kind uint8
 
 // The kinds of read.
 const (
-	// Head shows a size, from which the client can compute ranges.
+	// Head returns a size, from which the client can compute ranges.
 	Head Kind = iota
 	// Independent is a GET without a range, or with a condition by which the client selects the version itself, or with
 	// status 304.
@@ -33,7 +33,7 @@ const (
 	Ranged
 )
 
-// Response is what a HEAD or a GET shows.
+// Response is what a HEAD or a GET returns.
 type Response struct {
 	Kind       Kind
 	Version    object.Fingerprint

@@ -29,7 +29,7 @@ func TestDeletesAfterRepeatedListings(t *testing.T) {
 		"of an omitted file":                           omitted + "delete!, sleep 800, list-repeatedly, delete!, sleep 101, delete missed",
 		"of an overwritten file":                       "direct 12, list, discover, list-repeatedly, delete!",
 		"of an undeleted write through the cache":      "list-repeatedly, remove, undelete, list-repeatedly, discover, list-repeatedly, delete!",
-		"of a file that only replaced pages show":      "list-repeatedly, remove, undelete, list-repeatedly, delete!",
+		"of a file that only replaced pages return":    "list-repeatedly, remove, undelete, list-repeatedly, delete!",
 		"after a read":                                 omitted + "get, delete",
 	})
 }

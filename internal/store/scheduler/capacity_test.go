@@ -137,7 +137,7 @@ func TestBacklogIsShedOnlyAfterAnExcessOfItsAccessKeyAndPrefix(t *testing.T) {
 		m := newModel(1)
 		m.limitRate(capacity, 1, object.Path.TopPrefix)
 		load := m.newLoad("").spreadOver("b/p/%d/key", 10_000)
-		load.demand.AccessKeyID = "tenant"
+		load.priority.AccessKeyID = "tenant"
 		load.startOpenLoop(14*capacity, time.Second)
 		m.newLoad("b/other/key").startOpenLoop(10, time.Second)
 		m.runFor(time.Second)
@@ -168,7 +168,7 @@ func TestBacklogDelaysNoOtherTenant(t *testing.T) {
 			m.limitRate(3500, 1, object.Path.TopPrefix)
 			m.newLoad("").spreadOver("b/warehouse/scan/%d/key", 10).startClosedLoop(2048)
 			victim := m.newLoad(test.victimPath)
-			victim.demand.AccessKeyID, victim.kind = test.victimKeyID, test.victimKind
+			victim.priority.AccessKeyID, victim.kind = test.victimKeyID, test.victimKind
 			victim.startOpenLoop(500, time.Minute)
 			m.runFor(5 * time.Second)
 			if median := victim.getQuantile(0.5); median > m.latency*5/4 {
@@ -178,7 +178,7 @@ func TestBacklogDelaysNoOtherTenant(t *testing.T) {
 	}
 }
 
-func TestHolderInLargeRingListsInOneBurst(t *testing.T) {
+func TestViewServerInLargeRingListsInOneBurst(t *testing.T) {
 	m := newModel(300)
 	m.limitRate(AssumedPrefixLimit, 1, object.Path.TopPrefix)
 	load := m.newLoad("b/p/")

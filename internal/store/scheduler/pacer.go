@@ -6,7 +6,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 )
 
-// pacer spaces the LISTs with Demand.IsPaced evenly, so that parsing their pages takes 1/pacingFactor of one processor.
+// pacer spaces the LISTs with Priority.IsPaced evenly, so that parsing their pages takes 1/pacingFactor of one processor.
 // A parse is timed with its wait for a processor, so a worker that is short of CPU sends fewer.
 type pacer struct {
 	limiter

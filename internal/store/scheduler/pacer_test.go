@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-var pacedDemand = Demand{Class: ClassSpeculative, IsPaced: true}
+var pacedPriority = Demand{Class: ClassSpeculative, IsPaced: true}
 
 // newPacerFixture returns a lone worker whose LISTs have taken parseDuration to parse.
 func newPacerFixture(parseDuration time.Duration) *queueFixture {
@@ -25,7 +25,7 @@ func TestPacedListsFollowTheParseDuration(t *testing.T) {
 	} {
 		f := newPacerFixture(parseDuration)
 		for range 1000 {
-			f.enqueue("paced", KindList, pacedDemand)
+			f.enqueue("paced", KindList, pacedPriority)
 		}
 		f.runFor(time.Second)
 		if count := len(f.admitted); count < expected-2 || count > expected+2 {
@@ -36,9 +36,9 @@ func TestPacedListsFollowTheParseDuration(t *testing.T) {
 
 func TestAwaitedListsAreNotPaced(t *testing.T) {
 	f := newPacerFixture(time.Millisecond)
-	f.enqueue("first", KindList, pacedDemand)
-	f.enqueue("second", KindList, pacedDemand)
-	f.SetDemand(f.enqueue("awaited", KindList, pacedDemand), Demand{})
+	f.enqueue("first", KindList, pacedPriority)
+	f.enqueue("second", KindList, pacedPriority)
+	f.SetPriority(f.enqueue("awaited", KindList, pacedPriority), Demand{})
 	f.enqueue("refresh", KindList, Demand{Class: ClassRefresh})
 	if count := f.GetStats().QueuedCount; count != 1 {
 		t.Errorf("%d requests wait, expected 1", count)

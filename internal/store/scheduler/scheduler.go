@@ -72,7 +72,7 @@ type Request struct {
 	// IsResumption means that a GET continues the body of a request which is not yet released. It uses that request's
 	// memory and connection, and waits only for the rates.
 	IsResumption bool
-	// Demand is changed only by Scheduler.SetDemand once the request has been submitted.
+	// Priority is changed only by Scheduler.SetPriority once the request has been submitted.
 	Demand Demand
 	// OnAdmit is called once per submission, possibly within Submit. It must not block or call the Scheduler.
 	// After a nil error, the caller sends one attempt and calls Release.
@@ -277,18 +277,18 @@ func (s *Scheduler) Cancel(r *Request) {
 	r.isCancelled = true
 }
 
-// SetDemand replaces r's Demand.
-func (s *Scheduler) SetDemand(r *Request, demand Demand) {
+// SetPriority replaces r's Priority.
+func (s *Scheduler) SetPriority(r *Request, priority Demand) {
 	s.lock()
 	defer s.mutex.Unlock()
 	previous := r.Demand
-	r.Demand = demand
+	r.Demand = priority
 	switch {
 	case r.limiter == nil:
-	case r.limiter == &s.pacer.limiter && !demand.IsPaced:
+	case r.limiter == &s.pacer.limiter && !priority.IsPaced:
 		r.leaveLimiter(0)
 		s.passLimiters(r, r.stage+1)
-	case demand.Class == previous.Class && demand.AccessKeyID == previous.AccessKeyID:
+	case priority.Class == previous.Class && priority.AccessKeyID == previous.AccessKeyID:
 		r.leaf.setTag(r.getRank())
 	default:
 		r.leaf.remove(0)

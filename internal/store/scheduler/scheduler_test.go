@@ -28,8 +28,8 @@ func newQueueFixture() *queueFixture {
 	return f
 }
 
-func (f *queueFixture) enqueue(name string, kind Kind, demand Demand) *Request {
-	r := &Request{Path: "b/p/key", Kind: kind, Demand: demand}
+func (f *queueFixture) enqueue(name string, kind Kind, priority Demand) *Request {
+	r := &Request{Path: "b/p/key", Kind: kind, Demand: priority}
 	r.OnAdmit = func(err error) {
 		if err != nil {
 			f.rejected[name] = err
@@ -82,12 +82,12 @@ func TestRefreshesAreOrderedByDeadline(t *testing.T) {
 	f.expectOrder(t, "1", "2", "3")
 }
 
-func TestSetDemandReordersAWaitingRequest(t *testing.T) {
+func TestSetPriorityReordersAWaitingRequest(t *testing.T) {
 	f, speculative := newQueueFixture(), Demand{Class: ClassSpeculative}
 	f.enqueue("first", KindList, speculative)
 	f.enqueue("second", KindList, speculative)
-	f.SetDemand(f.enqueue("heavier", KindList, speculative), Demand{Class: ClassSpeculative, Weight: 2})
-	f.SetDemand(f.enqueue("awaited", KindList, speculative), Demand{})
+	f.SetPriority(f.enqueue("heavier", KindList, speculative), Demand{Class: ClassSpeculative, Weight: 2})
+	f.SetPriority(f.enqueue("awaited", KindList, speculative), Demand{})
 	f.expectOrder(t, "heavier", "awaited", "first", "second")
 }
 
@@ -194,7 +194,7 @@ func TestEveryRequestEndsOnceAndReleasesItsResources(t *testing.T) {
 	for range requestCount {
 		load := m.newLoad("").spreadOver("b/%d/d/key", 30)
 		load.kind, load.clientTimeout = Kind(m.random.IntN(int(kindCount))), time.Duration(m.random.IntN(4))*time.Second
-		load.demand = Demand{Class: Class(m.random.IntN(3)), Weight: 4 * m.random.ExpFloat64(), AccessKeyID: fmt.Sprint(m.random.IntN(3))}
+		load.priority = Demand{Class: Class(m.random.IntN(3)), Weight: 4 * m.random.ExpFloat64(), AccessKeyID: fmt.Sprint(m.random.IntN(3))}
 		load.submit(m.workers[m.random.IntN(2)], func() { endedCount++ })
 		m.runFor(500 * time.Microsecond)
 	}

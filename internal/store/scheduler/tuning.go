@@ -52,7 +52,7 @@ const (
 	maxDrainDuration, maxCycleDivisor = 2.0, 8
 	// fastWindow and slowWindow are the time constants of the two averages of the sending rate.
 	fastWindow, slowWindow = 0.25, 1.2
-	// A holder lists whole sections at once, which in a large ring is many seconds of its share. So LISTs have
+	// A view server lists whole sections at once, which in a large ring is many seconds of its share. So LISTs have
 	// listBurst tokens of their own, and a throttled one removes listDecreaseFraction of those that are left.
 	listBurst            = 128
 	listDecreaseFraction = 0.2

@@ -36,9 +36,9 @@ const (
 // Controller is shared by the servers of one process. A nil Controller refuses nothing.
 type Controller struct {
 	maxDelay, refusalInterval time.Duration
-	origin                    time.Time
+	startedAt                 time.Time
 
-	// These times are nanoseconds since origin.
+	// These times are nanoseconds since startedAt.
 	nextSampleAt, overloadedSince, overloadedUntil, takeoverUntil atomic.Int64
 	lateSampleCount                                               atomic.Int64
 	// isBacklog is true if the latest overload began with a takeover.
@@ -48,7 +48,7 @@ type Controller struct {
 // NewController returns a controller that keeps the queueing delay near maxDelay.
 func NewController(maxDelay time.Duration) *Controller {
 	return &Controller{
-		maxDelay: maxDelay, refusalInterval: time.Second / time.Duration(maxRefusalsPerCoreSecond*runtime.GOMAXPROCS(0)), origin: time.Now(),
+		maxDelay: maxDelay, refusalInterval: time.Second / time.Duration(maxRefusalsPerCoreSecond*runtime.GOMAXPROCS(0)), startedAt: time.Now(),
 	}
 }
 
@@ -58,13 +58,13 @@ func (c *Controller) ShouldRefuse(socket syscall.RawConn, idleSince, now time.Ti
 	if c == nil {
 		return false
 	}
-	elapsed := now.Sub(c.origin)
+	elapsed := now.Sub(c.startedAt)
 	return c.claimSample(elapsed) &&
 		c.recordSample(elapsed, now.Sub(idleSince) > c.maxDelay && getInputAge(socket) > c.maxDelay)
 }
 
 // HandleRingChange lets the server work off the backlog of the takeover. It does not affect an established overload.
-func (c *Controller) HandleRingChange() { c.recordRingChange(time.Since(c.origin)) }
+func (c *Controller) HandleRingChange() { c.recordRingChange(time.Since(c.startedAt)) }
 
 func (c *Controller) recordRingChange(now time.Duration) {
 	c.takeoverUntil.Store(int64(now + takeoverPeriod))

@@ -16,7 +16,7 @@ const (
 	syncsPerWorker, writesPerWorker = 25, 8
 	// readDirectoryCount directories are read in the phases of cached pages and of stats.
 	readDirectoryCount = 16
-	// connectingPagesPerWorker cold pages reach 98% of the holders, each of which then connects to every worker.
+	// connectingPagesPerWorker cold pages reach 98% of the view servers, each of which then connects to every worker.
 	connectingPagesPerWorker, connectingCallerCount = 4, 16
 )
 

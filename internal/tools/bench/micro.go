@@ -117,13 +117,13 @@ func runEpochs(ctx context.Context, r *run) error {
 func (c *caller) streamFile(f file) meter.Outcome {
 	seed, _ := dataset.SeedFromETag(f.expected.ETag)
 	verifier := &streamVerifier{dataset.Verifier{Seed: seed}, f.path}
-	shown, err := c.session.Stream(c.ctx, f.path, verifier)
+	served, err := c.session.Stream(c.ctx, f.path, verifier)
 	if err == nil {
-		_, err = c.checkVersion(&f, shown)
+		_, err = c.checkVersion(&f, served)
 	}
-	if err == nil && verifier.Offset != shown.Size {
+	if err == nil && verifier.Offset != served.Size {
 		err = fmt.Errorf("%w: the stream of %s ended after %d bytes, expected %d",
-			target.ErrWrongAnswer, f.path, verifier.Offset, shown.Size)
+			target.ErrWrongAnswer, f.path, verifier.Offset, served.Size)
 	}
 	return meter.Outcome{Operation: meter.ReadFirst, ByteCount: verifier.Offset, Err: err}
 }

@@ -33,7 +33,7 @@ type mutableFile struct {
 	isForeign bool
 	// keyNumber is the meter.Outcome.KeyNumber of the path or of a neighbor in a dataset, or else 0.
 	keyNumber uint64
-	// isMonotonic makes a version that was shown once a lower bound for every later request.
+	// isMonotonic makes a version that was served once a lower bound for every later request.
 	isMonotonic bool
 
 	// writeMu is held during a write. hasUnknownOutcome stops the writes, because the failed one may still be applied.
@@ -48,7 +48,7 @@ type mutableFile struct {
 
 type version struct {
 	etag object.ETag
-	// A request that starts after requiredAt must show this version or a later one.
+	// A request that starts after requiredAt must return this version or a later one.
 	requiredAt time.Duration
 	isRead     bool
 }
@@ -76,7 +76,7 @@ func (m *mutableFile) getContent(generation int) (seed uint64, size int64) {
 	return hashPair(m.path.Hash(), uint64(generation)), m.base.Size + int64(generation)
 }
 
-// beginWrite adds a generation, which may be shown from now on. etag is zero for a delete.
+// beginWrite adds a generation, which may be served from now on. etag is zero for a delete.
 func (m *mutableFile) beginWrite(etag object.ETag) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -105,9 +105,9 @@ func (m *mutableFile) markRead(generation int) (isFirst bool) {
 	return isFirst
 }
 
-// check validates the version shown to a request that started at startedAt and has just ended.
-func (m *mutableFile) check(shown object.Fingerprint, startedAt time.Duration) (generation int, err error) {
-	if m.isForeign && !shown.Exists() {
+// check validates the version served to a request that started at startedAt and has just ended.
+func (m *mutableFile) check(served object.Fingerprint, startedAt time.Duration) (generation int, err error) {
+	if m.isForeign && !served.Exists() {
 		return 0, nil
 	}
 	m.mu.Lock()
@@ -116,8 +116,8 @@ func (m *mutableFile) check(shown object.Fingerprint, startedAt time.Duration) (
 	for oldest > 0 && m.versions[oldest].requiredAt >= startedAt {
 		oldest--
 	}
-	if shown.Exists() {
-		generation = m.findGenerationLocked(shown)
+	if served.Exists() {
+		generation = m.findGenerationLocked(served)
 	} else {
 		// Of several deletes, assume the oldest that is allowed, which constrains later answers least.
 		for generation = oldest; !m.isAbsent(generation); generation++ {
@@ -125,24 +125,24 @@ func (m *mutableFile) check(shown object.Fingerprint, startedAt time.Duration) (
 	}
 	switch {
 	case generation < 0:
-		return 0, fmt.Errorf("%w: %s shown as %s, which was never written", target.ErrWrongAnswer, m.path, formatVersion(shown))
+		return 0, fmt.Errorf("%w: %s served as %s, which was never written", target.ErrWrongAnswer, m.path, formatVersion(served))
 	case generation < oldest, generation >= len(m.versions):
-		return 0, fmt.Errorf("%w: %s shown as %s, but generation %d (size %d) was required %v before the request started", target.ErrWrongAnswer,
-			m.path, formatVersion(shown), oldest, m.base.Size+int64(oldest), startedAt-m.versions[oldest].requiredAt)
+		return 0, fmt.Errorf("%w: %s served as %s, but generation %d (size %d) was required %v before the request started", target.ErrWrongAnswer,
+			m.path, formatVersion(served), oldest, m.base.Size+int64(oldest), startedAt-m.versions[oldest].requiredAt)
 	case generation > oldest && m.isMonotonic:
 		m.versions[generation].requiredAt = min(m.versions[generation].requiredAt, getElapsed())
 	}
 	return generation, nil
 }
 
-// findGenerationLocked returns the generation whose fingerprint is shown, or -1.
-func (m *mutableFile) findGenerationLocked(shown object.Fingerprint) int {
-	if shown == m.base {
+// findGenerationLocked returns the generation whose fingerprint is served, or -1.
+func (m *mutableFile) findGenerationLocked(served object.Fingerprint) int {
+	if served == m.base {
 		return 0
 	}
-	difference := shown.Size - m.base.Size
+	difference := served.Size - m.base.Size
 	if difference < 1 || difference > maxGeneration || m.isAbsent(int(difference)) ||
-		shown.LastModified <= dataset.LastModified {
+		served.LastModified <= dataset.LastModified {
 		return -1
 	}
 	generation := int(difference)
@@ -152,15 +152,15 @@ func (m *mutableFile) findGenerationLocked(shown object.Fingerprint) int {
 	if m.isForeign && m.versions[generation].etag.IsZero() {
 		m.versions[generation].etag = dataset.ComputeETag(m.getContent(generation))
 	}
-	if generation >= len(m.versions) || m.versions[generation].etag != shown.ETag {
+	if generation >= len(m.versions) || m.versions[generation].etag != served.ETag {
 		return -1
 	}
 	return generation
 }
 
-func formatVersion(shown object.Fingerprint) string {
-	if !shown.Exists() {
+func formatVersion(served object.Fingerprint) string {
+	if !served.Exists() {
 		return "absent"
 	}
-	return fmt.Sprintf("ETag %s, size %d, modified %d", shown.ETag, shown.Size, shown.LastModified)
+	return fmt.Sprintf("ETag %s, size %d, modified %d", served.ETag, served.Size, served.LastModified)
 }

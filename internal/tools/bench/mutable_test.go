@@ -20,27 +20,27 @@ func newWrittenFile(isForeign, isMonotonic bool) (*mutableFile, []object.Fingerp
 		if !m.isAbsent(3) {
 			continue
 		}
-		shown := []object.Fingerprint{base, {}, {}, {}}
+		served := []object.Fingerprint{base, {}, {}, {}}
 		for generation := 1; generation <= 3; generation++ {
 			if seed, size := m.getContent(generation); generation < 3 {
-				shown[generation] = object.Fingerprint{ETag: dataset.ComputeETag(seed, size), Size: size, LastModified: dataset.LastModified + 1}
+				served[generation] = object.Fingerprint{ETag: dataset.ComputeETag(seed, size), Size: size, LastModified: dataset.LastModified + 1}
 			}
 			if !isForeign {
-				m.beginWrite(shown[generation].ETag)
+				m.beginWrite(served[generation].ETag)
 				m.requireGeneration(generation, time.Duration(generation)*time.Hour)
 			}
 		}
-		return m, shown
+		return m, served
 	}
 }
 
 func TestCheckRejectsExactlyTheStaleVersions(t *testing.T) {
 	for required := range 4 {
 		for generation := range 4 {
-			m, shown := newWrittenFile(false, true)
-			_, err := m.check(shown[generation], time.Duration(required)*time.Hour+time.Minute)
+			m, served := newWrittenFile(false, true)
+			_, err := m.check(served[generation], time.Duration(required)*time.Hour+time.Minute)
 			if isWrong := errors.Is(err, target.ErrWrongAnswer); isWrong != (generation < required) {
-				t.Errorf("generation %d shown while %d is required: error is %v", generation, required, err)
+				t.Errorf("generation %d served while %d is required: error is %v", generation, required, err)
 			}
 		}
 	}
@@ -48,14 +48,14 @@ func TestCheckRejectsExactlyTheStaleVersions(t *testing.T) {
 
 func TestCheckRejectsGoingBackUnlessTheCacheHasOnlyATTL(t *testing.T) {
 	for _, isMonotonic := range []bool{true, false} {
-		m, shown := newWrittenFile(false, isMonotonic)
+		m, served := newWrittenFile(false, isMonotonic)
 		overlappingStart := getElapsed()
-		_, newerErr := m.check(shown[2], overlappingStart)
-		_, overlappingErr := m.check(shown[1], overlappingStart)
+		_, newerErr := m.check(served[2], overlappingStart)
+		_, overlappingErr := m.check(served[1], overlappingStart)
 		if err := errors.Join(newerErr, overlappingErr); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := m.check(shown[1], getElapsed()+1); (err != nil) != isMonotonic {
+		if _, err := m.check(served[1], getElapsed()+1); (err != nil) != isMonotonic {
 			t.Errorf("isMonotonic is %v: going back returned %v", isMonotonic, err)
 		}
 	}
@@ -63,15 +63,15 @@ func TestCheckRejectsGoingBackUnlessTheCacheHasOnlyATTL(t *testing.T) {
 
 func TestCheckRejectsVersionsThatWereNeverWritten(t *testing.T) {
 	for _, isForeign := range []bool{true, false} {
-		m, shown := newWrittenFile(isForeign, true)
-		mixed, resized, backdated := shown[1], shown[0], shown[1]
-		mixed.ETag, resized.Size, backdated.LastModified = shown[2].ETag, 99, dataset.LastModified
+		m, served := newWrittenFile(isForeign, true)
+		mixed, resized, backdated := served[1], served[0], served[1]
+		mixed.ETag, resized.Size, backdated.LastModified = served[2].ETag, 99, dataset.LastModified
 		for _, invented := range []object.Fingerprint{mixed, resized, backdated} {
 			if _, err := m.check(invented, 0); !errors.Is(err, target.ErrWrongAnswer) {
 				t.Errorf("isForeign is %v: %s returned %v, expected a wrong answer", isForeign, formatVersion(invented), err)
 			}
 		}
-		if generation, err := m.check(shown[2], 0); generation != 2 || err != nil {
+		if generation, err := m.check(served[2], 0); generation != 2 || err != nil {
 			t.Errorf("isForeign is %v: generation is %d and error is %v, expected 2 and nil", isForeign, generation, err)
 		}
 	}

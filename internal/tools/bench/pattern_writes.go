@@ -53,9 +53,9 @@ var newObjectPattern = pattern{newWorkload: func(p *phase) workload {
 	p.addFigures = func(report *meter.Report) {
 		readCount := report.StoreRequests["GetObject"] + report.StoreRequests["HeadObject"]
 		writeCount := report.GetCounts(meter.WriteThrough).Count + report.GetCounts(meter.WriteDirect).Count
-		shownCount := report.GetCounts(meter.ReadFirst).Count
-		report.SetFigure("shown_percent", meter.Divide(100*shownCount, writeCount))
-		report.SetFigure("store_reads_per_shown_object", meter.Divide(readCount, shownCount))
+		servedCount := report.GetCounts(meter.ReadFirst).Count
+		report.SetFigure("shown_percent", meter.Divide(100*servedCount, writeCount))
+		report.SetFigure("store_reads_per_shown_object", meter.Divide(readCount, servedCount))
 	}
 	return func(c *caller, _ int64) meter.Outcome {
 		if m := latest.Load(); m != nil {

@@ -39,7 +39,7 @@ type run struct {
 
 	emulator    *emulator.Client
 	monitor     meter.Monitor
-	demand      *meter.DemandRecorder
+	sampler     *meter.PageSampler
 	firstEpoch  int64
 	s3Endpoints []*url.URL
 	storeURL    *url.URL
@@ -72,7 +72,7 @@ func Run(ctx context.Context, scenario *Scenario, environment Environment, optio
 			return fmt.Errorf("--phases has %q, expected distinct names among %s", name, strings.Join(known, ", "))
 		}
 	}
-	r := &run{Environment: environment, Options: options, name: scenario.Name, emit: emit, demand: meter.NewDemandRecorder()}
+	r := &run{Environment: environment, Options: options, name: scenario.Name, emit: emit, sampler: meter.NewPageSampler()}
 	r.shardSeed = hashPair(uint64(r.Seed), uint64(r.ShardIndex))
 	if err := r.parseEndpoints(); err != nil {
 		return err
@@ -203,7 +203,7 @@ func (r *run) closeSessions() {
 
 // record counts a wrong answer at any time, and everything else during a measured interval.
 func (r *run) record(c *caller, outcome *meter.Outcome, latency time.Duration) {
-	r.demand.Record(c.index, outcome, c.startedAt)
+	r.sampler.Record(c.index, outcome, c.startedAt)
 	recorder := r.recorder.Load()
 	if recorder != nil && outcome.Operation != meter.Unrecorded {
 		recorder.Record(c.index, outcome, latency)
@@ -234,7 +234,7 @@ func (r *run) record(c *caller, outcome *meter.Outcome, latency time.Duration) {
 func (r *run) measure(ctx context.Context, phase string, clientCount int, body func()) (*meter.Report, error) {
 	recorder := meter.NewRecorder()
 	report, err := r.monitor.Measure(ctx, recorder, func() {
-		r.demand.Start(getElapsed())
+		r.sampler.Start(getElapsed())
 		r.recorder.Store(recorder)
 		defer r.recorder.Store(nil)
 		body()
@@ -243,7 +243,7 @@ func (r *run) measure(ctx context.Context, phase string, clientCount int, body f
 		return nil, err
 	}
 	report.Name, report.Target, report.ClientCount = r.name, r.Protocol, clientCount
-	r.demand.AddTotals(report, r.StalenessBound)
+	r.sampler.AddTotals(report, r.StalenessBound)
 	if r.firstEpoch > 0 {
 		report.RingChanges = max(r.getRingEpoch(ctx)-r.firstEpoch, 0)
 	}

@@ -26,22 +26,22 @@ type caller struct {
 	startedAt time.Duration
 }
 
-// checkVersion returns the generation shown, which is 0 for an immutable file.
-func (c *caller) checkVersion(f *file, shown object.Fingerprint) (generation int, err error) {
+// checkVersion returns the generation served, which is 0 for an immutable file.
+func (c *caller) checkVersion(f *file, served object.Fingerprint) (generation int, err error) {
 	if f.mutable != nil {
-		return f.mutable.check(shown, c.startedAt)
+		return f.mutable.check(served, c.startedAt)
 	}
-	if shown != f.expected {
-		err = fmt.Errorf("%w: %s shown as %s, expected %s",
-			target.ErrWrongAnswer, f.path, formatVersion(shown), formatVersion(f.expected))
+	if served != f.expected {
+		err = fmt.Errorf("%w: %s served as %s, expected %s",
+			target.ErrWrongAnswer, f.path, formatVersion(served), formatVersion(f.expected))
 	}
 	return 0, err
 }
 
 func (c *caller) statFile(f file) meter.Outcome {
-	shown, err := c.session.Stat(c.ctx, f.path)
+	served, err := c.session.Stat(c.ctx, f.path)
 	if err == nil {
-		_, err = c.checkVersion(&f, shown)
+		_, err = c.checkVersion(&f, served)
 	}
 	return meter.Outcome{Operation: meter.Stat, KeyNumber: f.keyNumber, Err: err}
 }
@@ -81,20 +81,20 @@ func (c *caller) readRange(f file, selected object.Range) meter.Outcome {
 	}
 	buffer := rpc.NewBuffer(int(capacity))
 	defer buffer.Release()
-	length, shown, err := c.session.Read(c.ctx, f.path, selected, buffer.Bytes)
+	length, served, err := c.session.Read(c.ctx, f.path, selected, buffer.Bytes)
 	generation := 0
 	if err == nil {
-		generation, err = c.checkVersion(&f, shown)
+		generation, err = c.checkVersion(&f, served)
 	}
-	if err == nil && shown.Exists() {
-		seed, _ := dataset.SeedFromETag(shown.ETag)
+	if err == nil && served.Exists() {
+		seed, _ := dataset.SeedFromETag(served.ETag)
 		if generation > 0 {
 			seed, _ = f.mutable.getContent(generation)
 			if f.mutable.markRead(generation) {
 				outcome.Operation, outcome.IsLateReread = meter.ReadFirst, false
 			}
 		}
-		err = checkContent(f.path, buffer.Bytes[:length], seed, shown.Size, selected)
+		err = checkContent(f.path, buffer.Bytes[:length], seed, served.Size, selected)
 	}
 	outcome.ByteCount, outcome.Err = int64(length), err
 	return outcome

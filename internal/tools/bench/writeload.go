@@ -37,7 +37,7 @@ func runBusyDirectory(ctx context.Context, r *run) error {
 		w.writeGeneration(c, files.mutables[random.nextBelow(files.count)], true)
 	})
 	cached, cachedErr := r.newLoad(ctx, func(c *caller, _ int64) meter.Outcome { return c.listDirectory(d, nil) })
-	// The store's listings are not checked: what the store shows first is no lower bound for the cache.
+	// The store's listings are not checked: what the store returns first is no lower bound for the cache.
 	direct, directErr := r.newWriteLoad(ctx, func(w *writer, c *caller, _ int64) {
 		w.runStep(c, meter.List, func() (outcome meter.Outcome) {
 			outcome.Err = c.store.List(c.ctx, d.prefix, d.delimiter, 0, func(*object.Entry) bool {

@@ -125,7 +125,7 @@ func (w *writer) writeNext(c *caller, sequence int64) meter.Outcome {
 	return meter.Outcome{Operation: meter.Unrecorded}
 }
 
-// writeGeneration writes the next version of m, and returns the time from which every request must show it.
+// writeGeneration writes the next version of m, and returns the time from which every request must serve it.
 func (w *writer) writeGeneration(c *caller, m *mutableFile, isWriteThrough bool) (requiredAt time.Duration, isAcknowledged bool) {
 	m.writeMu.Lock()
 	defer m.writeMu.Unlock()

@@ -43,7 +43,7 @@ type FrontendConfig struct {
 }
 
 // Frontend is a stateless S3 endpoint of a sharded store. Each request is decided by the shard that holds its top prefix,
-// so every frontend shows the same state. The frontend only generates the procedural entries and bytes of the answer.
+// so every frontend serves the same state. The frontend only generates the procedural entries and bytes of the answer.
 type Frontend struct {
 	*s3server.Server
 	config FrontendConfig

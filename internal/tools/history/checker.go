@@ -25,7 +25,7 @@ type Version uint64
 // Absent is the version of a path that does not exist, which every path has at first.
 const Absent Version = 0
 
-// Present is the version in an answer that shows only that a path exists, as a mount's listing does. No write has it.
+// Present is the version in an answer that reports only that a path exists, as a mount's listing does. No write has it.
 const Present Version = 1<<64 - 1
 
 func (v Version) String() string {

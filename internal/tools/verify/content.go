@@ -17,7 +17,7 @@ import (
 const (
 	// Half of the small objects have commonSize, so that an overwrite changes nothing but the ETag.
 	minSmallSize, commonSize, maxSmallSize = 32, 1024, 16 << 10
-	// Large objects span several blocks, and some two block holders.
+	// Large objects span several blocks, and some two block owners.
 	minLargeSize, maxLargeSize = 1<<20 + 1, 10 << 20
 	// unknownVersion stands for a fingerprint that no write of the session has.
 	unknownVersion history.Version = 1 << 62

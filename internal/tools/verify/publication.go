@@ -100,7 +100,7 @@ func (m *commit) readNewPaths(ctx context.Context) error {
 	return pickElement(reader.lookUpKey, reader.listParent)(ctx, m.partitioned)
 }
 
-// publishMarker writes the marker through the cache, or writes it directly and has a lookup or a listing show it.
+// publishMarker writes the marker through the cache, or writes it directly and has a lookup or a listing return it.
 func (m *commit) publishMarker(ctx context.Context) error {
 	c := m.pickClient()
 	if c.target.Writer != nil && pickElement(true, false, false) {
@@ -117,7 +117,7 @@ func (m *commit) publishMarker(ctx context.Context) error {
 	return err
 }
 
-// readDirectory varies the order, because either kind of request can repair what the other would show.
+// readDirectory varies the order, because either kind of request can repair what the other would return.
 func (m *commit) readDirectory(ctx context.Context) error {
 	keys := []key{m.replaced, m.removed, m.awaited}
 	earlyCount := pickElement(0, 1, len(keys))

@@ -38,7 +38,7 @@ func (s *Session) prepareProbeKeys(ctx context.Context) error {
 
 // openProbeView makes range sync open a view that starts at the probe keys, before any other key has had a miss. Later
 // views end at its start. A view that also had keys of other clients would be refreshed after their prefix syncs, and
-// would show direct writes early under any staleness bound.
+// would return direct writes early under any staleness bound.
 func (c *client) openProbeView(ctx context.Context) error {
 	return forEachKey(func(k key) error {
 		if err := c.retry(ctx, func(ctx context.Context) error { return c.stat(ctx, k) }); err != nil {

@@ -41,7 +41,7 @@ func TestExportReturnsTheImportedBlock(t *testing.T) {
 	}
 }
 
-func TestPinsFollowTheHolder(t *testing.T) {
+func TestPinsFollowTheBlockOwner(t *testing.T) {
 	cache := openTransferCache(t)
 	cache.Import(new(newTransferBlock("a", 100)), false)
 	for _, isHeld := range []bool{false, true} {

@@ -13,7 +13,7 @@ import (
 // is dropped from the queue when the last one leaves, unless it began as a prefetch.
 type fetch struct {
 	handle *store.RequestHandle
-	// initial is the demand without waiters.
+	// initial is the priority without waiters.
 	initial scheduler.Demand
 
 	mutex       sync.Mutex
@@ -45,9 +45,9 @@ func (f *fetch) addWaiters(count int) {
 	f.waiterCount += count
 	switch {
 	case f.waiterCount > 0:
-		f.handle.SetDemand(scheduler.Demand{Weight: float64(f.waiterCount), AccessKeyID: f.initial.AccessKeyID})
+		f.handle.SetPriority(scheduler.Demand{Weight: float64(f.waiterCount), AccessKeyID: f.initial.AccessKeyID})
 	case f.initial.Class == scheduler.ClassSpeculative:
-		f.handle.SetDemand(f.initial)
+		f.handle.SetPriority(f.initial)
 	default:
 		f.handle.Cancel()
 	}

@@ -48,17 +48,17 @@ type flight struct {
 	err      error
 }
 
-// wait is waitWithoutDemand for a client, which makes the fetch a foreground request.
+// wait is waitInBackground for a client, which makes the fetch a foreground request.
 func (f *flight) wait(ctx context.Context, arrivedAt clock.Time) error {
 	if f.fetch != nil {
 		f.fetch.waitUntilDone(ctx, f.done)
 	}
-	return f.waitWithoutDemand(ctx, arrivedAt)
+	return f.waitInBackground(ctx, arrivedAt)
 }
 
-// waitWithoutDemand returns errRetryLookup for the failure of a flight from before arrivedAt, whose cause can be
+// waitInBackground returns errRetryLookup for the failure of a flight from before arrivedAt, whose cause can be
 // over, and for one that all other waiters had left.
-func (f *flight) waitWithoutDemand(ctx context.Context, arrivedAt clock.Time) error {
+func (f *flight) waitInBackground(ctx context.Context, arrivedAt clock.Time) error {
 	select {
 	case <-f.done:
 		if errors.Is(f.err, scheduler.ErrCancelled) {

@@ -57,7 +57,7 @@ func TestAttributesAreNotServedForAVersionThatTheOwnerHasLeft(t *testing.T) {
 	}
 }
 
-// The owner applies an older response while the floors are being set.
+// The owner applies an older response while the watermarks are being set.
 func TestAttributesAreNotServedBeforeOlderResponsesAreExcluded(t *testing.T) {
 	c := startCluster(t, 1)
 	c.dateOffset.Store(0)
@@ -68,7 +68,7 @@ func TestAttributesAreNotServedBeforeOlderResponsesAreExcluded(t *testing.T) {
 		t.Fatal(err)
 	}
 	if info, ok := service.TryStat(stat, clock.Now()); ok {
-		t.Errorf("a hit served %+v before the floors were set", info)
+		t.Errorf("a hit served %+v before the watermarks were set", info)
 	}
 	_, other := c.put("object", 2, 100)
 	c.beforeWatermarks.Store(new(sync.OnceFunc(func() { c.setVersion(path, other) })))

@@ -91,7 +91,7 @@ func (s *Service) loadBlock(ctx context.Context, run *Run, index int64) error {
 	s.mu.Unlock()
 	for hasFetched := false; ; {
 		if f != nil {
-			err := f.waitWithoutDemand(ctx, arrivedAt)
+			err := f.waitInBackground(ctx, arrivedAt)
 			hasFetched = err == nil
 			if !hasFetched && !errors.Is(err, errRetryLookup) {
 				return err

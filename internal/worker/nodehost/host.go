@@ -56,9 +56,9 @@ var _ scheduler.Store = (*host)(nil)
 // SubmitObserve hedges the HEADs that have no hint, which are those for the dirty keys of pages and for early refreshes,
 // unless the store's capacity is scarce.
 func (h *host) SubmitObserve(
-	path object.Path, hint *scheduler.ObserveHint, demand scheduler.Demand, done func(scheduler.ObserveResult, error),
+	path object.Path, hint *scheduler.ObserveHint, requestPriority scheduler.Demand, done func(scheduler.ObserveResult, error),
 ) scheduler.Handle {
-	handle, submittedAt := store.NewRequestHandle(demand), h.Now()
+	handle, submittedAt := store.NewRequestHandle(requestPriority), h.Now()
 	observe := func(ctx context.Context) (scheduler.ObserveResult, error) {
 		result, err := h.config.Observe(ctx, handle, path, hint)
 		result.StartedAt = max(result.StartedAt, submittedAt)
@@ -81,11 +81,11 @@ func (h *host) SubmitObserve(
 const pacingDuration = time.Second
 
 func (h *host) SubmitList(
-	request object.ListRequest, demand scheduler.Demand, done func(scheduler.ListResult, error),
+	request object.ListRequest, requestPriority scheduler.Demand, done func(scheduler.ListResult, error),
 ) scheduler.Handle {
 	submittedAt := h.Now()
-	demand.IsPaced = demand.Class == scheduler.ClassSpeculative && submittedAt < clock.Time(h.pacedUntil.Load())
-	handle := store.NewRequestHandle(demand)
+	requestPriority.IsPaced = requestPriority.Class == scheduler.ClassSpeculative && submittedAt < clock.Time(h.pacedUntil.Load())
+	handle := store.NewRequestHandle(requestPriority)
 	h.startTask(shared, func(ctx context.Context) func() {
 		page, timing, err := h.config.List(ctx, handle, request)
 		timing.StartedAt = max(timing.StartedAt, submittedAt)

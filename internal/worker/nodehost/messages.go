@@ -14,7 +14,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/ring"
 )
 
-// Each connection class has its own connection, so that heartbeats never queue behind calls, nor revocations behind shares and pages.
+// Each connection class has its own connection, so that heartbeats never queue behind calls, nor revocations behind partitions and pages.
 // A payload is its connection class, then a CBOR membership.Message, or a CBOR peer.Envelope followed by its CBOR body, if any.
 const (
 	membershipClass uint8 = iota
@@ -60,7 +60,7 @@ func (r *Runtime) sendMessage(message outgoingMessage, isAlone bool) {
 	r.config.Send(message.address, message.class, payload.Bytes(), isAlone)
 }
 
-// maxInlineMessageSize admits heartbeats, revocations, and shares of about a hundred entries.
+// maxInlineMessageSize admits heartbeats, revocations, and partitions of about a hundred entries.
 const maxInlineMessageSize = 8 << 10
 
 // HandleMessage receives the payload of a peer message.

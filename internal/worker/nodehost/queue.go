@@ -30,10 +30,10 @@ type eventQueue struct {
 	// ready has an element if an event was pushed since the consumer last received from it.
 	ready chan struct{}
 	// routineCredit is how much longer shared events have run than routine ones, within maxCredit. The two share time,
-	// not turns: installing a share takes a thousand times as long as a lookup. Only the consumer uses it.
+	// not turns: installing a partition takes a thousand times as long as a lookup. Only the consumer uses it.
 	routineCredit time.Duration
 	// backgroundCredit is how much longer those two have run than background events, within maxCredit either way. So
-	// a miss waits for few shares, and a flood of misses leaves half of the time to the shares that end it.
+	// a miss waits for few partitions, and a flood of misses leaves half of the time to the partitions that end it.
 	backgroundCredit time.Duration
 	// envelopeBytes is the size of the peer envelopes among the events.
 	envelopeBytes atomic.Int64

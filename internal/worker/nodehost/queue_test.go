@@ -25,7 +25,7 @@ func TestLookupsDoNotWaitForOneInstallEach(t *testing.T) {
 	}
 }
 
-func TestSharesAndMissesEachGetHalfOfTheTime(t *testing.T) {
+func TestPartitionsAndMissesEachGetHalfOfTheTime(t *testing.T) {
 	queue := eventQueue{ready: make(chan struct{}, 1)}
 	for level, count := range [priorityCount]int{shared: 1000, routine: 1000, background: 100} {
 		for range count {

@@ -14,7 +14,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/worker/admission"
 )
 
-// TryLookup returns the version of path if it can be shown without waiting. now is a clock reading taken after the
+// TryLookup returns the version of path if it can be served without waiting. now is a clock reading taken after the
 // request arrived. It does not allocate.
 func (r *Runtime) TryLookup(path object.Path, now clock.Time) (version object.Fingerprint, class object.StorageClass, ok bool) {
 	if !r.tryLockShared() {
@@ -101,7 +101,7 @@ func wrapSync(start func(done func(error))) startFunc[struct{}] {
 	}
 }
 
-func getDemand(caller object.Caller) scheduler.Demand {
+func getPriority(caller object.Caller) scheduler.Demand {
 	return scheduler.Demand{AccessKeyID: caller.KeyID}
 }
 
@@ -125,7 +125,7 @@ func (r *Runtime) Lookup(
 	}
 	owned := path.Clone()
 	result, err := awaitAdmitted(ctx, r, caller, admission.KindRead, owned, func(done func(answer, error)) func() {
-		return lookUp(r.node.Coherence, owned, hint, getDemand(caller), func(version object.Fingerprint, class object.StorageClass, payload scheduler.Payload, err error) {
+		return lookUp(r.node.Coherence, owned, hint, getPriority(caller), func(version object.Fingerprint, class object.StorageClass, payload scheduler.Payload, err error) {
 			done(answer{version, class, payload}, err)
 		})
 	})
@@ -136,7 +136,7 @@ func (r *Runtime) Lookup(
 func (r *Runtime) GuessVersion(ctx context.Context, caller object.Caller, path object.Path) (object.Fingerprint, error) {
 	owned := path.Clone()
 	return awaitAdmitted(ctx, r, caller, admission.KindRead, owned, func(done func(object.Fingerprint, error)) func() {
-		return r.node.Coherence.GuessVersion(owned, getDemand(caller), func(version object.Fingerprint, _ object.StorageClass, _ scheduler.Payload, err error) {
+		return r.node.Coherence.GuessVersion(owned, getPriority(caller), func(version object.Fingerprint, _ object.StorageClass, _ scheduler.Payload, err error) {
 			done(version, err)
 		})
 	})
@@ -169,7 +169,7 @@ func (r *Runtime) List(ctx context.Context, request object.ListRequest) (page ob
 	request.Prefix, request.Delimiter = request.Prefix.Clone(), strings.Clone(request.Delimiter)
 	request.StartAfter, request.Token = strings.Clone(request.StartAfter), strings.Clone(request.Token)
 	return awaitAdmitted(ctx, r, request.Caller, admission.KindList, request.Prefix, func(done func(object.ListPage, error)) func() {
-		return r.node.Coherence.List(request, getDemand(request.Caller), done)
+		return r.node.Coherence.List(request, getPriority(request.Caller), done)
 	})
 }
 

@@ -19,7 +19,7 @@ import (
 // missTimeout limits the wait of a miss for its turn, and then for each answer of the transfer source.
 const missTimeout = time.Second
 
-// offer names blocks of Donor that the recipient now holds.
+// offer names blocks of a transfer source that the recipient now holds.
 type offer struct {
 	TransferSource ring.Member
 	Keys           []blockcache.Key
@@ -106,9 +106,9 @@ func (s *Service) forwardStrayBlocks(batch *offer) {
 	}
 	placement := newPlacement(excludeMembers(s.members, batch.TransferSource.ID))
 	for _, key := range batch.Keys {
-		holder := placement.GetOwner(native.HashBlock(key.Path, key.Index))
-		if holder != nil && holder.ID != s.Self.ID && !slices.Contains(s.joinerIDs[s.passJoinerCount:], holder.ID) {
-			s.joinerIDs = append(s.joinerIDs, holder.ID)
+		blockOwner := placement.GetOwner(native.HashBlock(key.Path, key.Index))
+		if blockOwner != nil && blockOwner.ID != s.Self.ID && !slices.Contains(s.joinerIDs[s.passJoinerCount:], blockOwner.ID) {
+			s.joinerIDs = append(s.joinerIDs, blockOwner.ID)
 			s.requestPass()
 		}
 	}

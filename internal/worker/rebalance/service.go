@@ -1,4 +1,4 @@
-// Package rebalance moves cached blocks to their new holders after a join or a planned drain, so that the store does
+// Package rebalance moves cached blocks to their new owners after a join or a planned drain, so that the store does
 // not serve them again.
 //
 // The previous owner, the transfer source, walks its cache and offers keys. The new owner pulls the blocks that it lacks, at its
@@ -112,7 +112,7 @@ func (s *Service) SetRing(current *ring.Ring) {
 	}
 	s.members = current.Members
 	if s.isMemberOf(s.members) {
-		s.Cache.LimitPins(func(key blockcache.Key) bool { return s.isHolderIn(current, native.HashBlock(key.Path, key.Index)) })
+		s.Cache.LimitPins(func(key blockcache.Key) bool { return s.isBlockOwnerIn(current, native.HashBlock(key.Path, key.Index)) })
 	}
 	s.requestPass()
 }
@@ -128,7 +128,7 @@ func (s *Service) isMemberOf(members []ring.Member) bool {
 	return slices.ContainsFunc(members, func(member ring.Member) bool { return member.ID == s.Self.ID })
 }
 
-func (s *Service) isHolderIn(placement *ring.Ring, hash uint64) bool {
+func (s *Service) isBlockOwnerIn(placement *ring.Ring, hash uint64) bool {
 	return placement.GetOwner(hash).ID == s.Self.ID
 }
 

@@ -36,7 +36,7 @@ func TestBlocksOfADrainReachALaterJoiner(t *testing.T) {
 	for number := range 100 {
 		key := blockcache.Key{Path: object.Path(fmt.Sprint("test/", number))}
 		hash := native.HashBlock(key.Path, 0)
-		if transferSource.isHolderIn(newPlacement(transferSource.members), hash) && joiner.isHolderIn(final, hash) {
+		if transferSource.isBlockOwnerIn(newPlacement(transferSource.members), hash) && joiner.isBlockOwnerIn(final, hash) {
 			version := object.Fingerprint{ETag: object.ParseETag("a"), Size: 1}
 			transferSource.Cache.Put(&blockcache.Block{Key: key, Info: object.Info{Fingerprint: version}, Data: []byte("x")}, blockcache.AdmitAlways, nil)
 			expected = append(expected, key)

@@ -117,7 +117,7 @@ func (p *pass) getRecipients() []*recipient {
 // findRecipient returns nil for a block that does not move from this worker.
 func (p *pass) findRecipient(key blockcache.Key) *recipient {
 	hash := native.HashBlock(key.Path, key.Index)
-	if r := p.recipients[p.target.GetOwnerIndex(hash)]; r != nil && p.isHolderIn(p.source, hash) {
+	if r := p.recipients[p.target.GetOwnerIndex(hash)]; r != nil && p.isBlockOwnerIn(p.source, hash) {
 		return r
 	}
 	return nil
@@ -140,7 +140,7 @@ func (p *pass) run(ctx context.Context) (failedIDs []string) {
 		}
 	}
 	if byteCount := p.movedBytes.Load(); byteCount > 0 {
-		p.Logger.Info("moved blocks to their new holders", "bytes", byteCount, "duration", time.Since(startedAt),
+		p.Logger.Info("moved blocks to their new owners", "bytes", byteCount, "duration", time.Since(startedAt),
 			"is_complete", ctx.Err() == nil && len(failedIDs) == 0)
 	}
 	return failedIDs

@@ -71,7 +71,7 @@ func (r *Report) computeCosts() Costs {
 	}
 	firstReadCount := min(r.GetCounts(ReadFirst).Count, r.StoreRequests["GetObject"])
 	costs.Measured.NetRequests -= float64(r.StoreRequests["PutObject"] + r.StoreRequests["DeleteObject"] + firstReadCount)
-	costs.Floor, costs.FloorLists = r.Demand.computeFloor()
+	costs.Floor, costs.FloorLists = r.PageSample.computeFloor()
 	for _, operation := range []Operation{ReadFirst, WriteThrough, WriteDirect} {
 		costs.Floor = costs.Floor.add(r.GetCounts(operation).Uncached)
 	}

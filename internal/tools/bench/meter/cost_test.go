@@ -15,19 +15,19 @@ type recordFunc func(second int, outcome Outcome)
 
 // measureOutcomes returns the report of an interval of 90 s, before which warmUp has run.
 func measureOutcomes(warmUp, body func(recordFunc)) *Report {
-	demand, recorder, callerIndex := NewDemandRecorder(), NewRecorder(), 0
+	sampler, recorder, callerIndex := NewPageSampler(), NewRecorder(), 0
 	if warmUp != nil {
-		warmUp(func(_ int, outcome Outcome) { demand.Record(0, &outcome, 0) })
+		warmUp(func(_ int, outcome Outcome) { sampler.Record(0, &outcome, 0) })
 	}
-	demand.Start(time.Hour)
+	sampler.Start(time.Hour)
 	body(func(second int, outcome Outcome) {
 		callerIndex++
-		demand.Record(callerIndex, &outcome, time.Hour+time.Duration(second)*time.Second)
+		sampler.Record(callerIndex, &outcome, time.Hour+time.Duration(second)*time.Second)
 		recorder.Record(callerIndex, &outcome, time.Millisecond)
 	})
 	report := &Report{Seconds: 90}
 	recorder.addTotals(report)
-	demand.AddTotals(report, testStalenessBound)
+	sampler.AddTotals(report, testStalenessBound)
 	return report
 }
 
@@ -110,8 +110,8 @@ func TestMergedSamplesEstimateTheFloorOfAllGenerators(t *testing.T) {
 			}
 		}))
 		var decoded Report
-		if err != nil || json.Unmarshal(text, &decoded) != nil || len(decoded.Demand.Pages) > maxEncodedPages {
-			t.Fatalf("error is %v, with %d pages decoded", err, len(decoded.Demand.Pages))
+		if err != nil || json.Unmarshal(text, &decoded) != nil || len(decoded.PageSample.Pages) > maxEncodedPages {
+			t.Fatalf("error is %v, with %d pages decoded", err, len(decoded.PageSample.Pages))
 		}
 		merged.Merge(&decoded)
 	}

@@ -48,7 +48,7 @@ type Outcome struct {
 	IsLateReread          bool
 	ByteCount, EntryCount int64
 	// KeyNumber identifies the key that was looked up, or the first that was listed. Keys that are consecutive in the
-	// store have consecutive numbers. 0 leaves the operation out of the Demand.
+	// store have consecutive numbers. 0 leaves the operation out of the PageSample.
 	KeyNumber uint64
 	Err       error
 }

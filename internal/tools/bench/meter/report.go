@@ -46,7 +46,7 @@ type Report struct {
 	Workers              []Usage           `json:"workers"`
 	GeneratorCPUSeconds  float64           `json:"generator_cpu_seconds"`
 	Series               []Second          `json:"series"`
-	Demand               Demand            `json:"demand"`
+	PageSample           PageSample        `json:"demand"`
 	Baseline             Baseline          `json:"baseline,omitzero"`
 }
 
@@ -140,7 +140,7 @@ func (r *Report) Merge(other *Report) {
 	r.Baseline.Seconds = max(r.Baseline.Seconds, other.Baseline.Seconds)
 	r.Baseline.WorkerCores += other.Baseline.WorkerCores
 	r.Baseline.ExtraMessages += other.Baseline.ExtraMessages
-	r.Demand.merge(other.Demand)
+	r.PageSample.merge(other.PageSample)
 	if other.StoreRequests != nil {
 		r.StoreRequests, r.StoreThrottled = maps.Clone(other.StoreRequests), other.StoreThrottled
 		r.StoreSettings = other.StoreSettings

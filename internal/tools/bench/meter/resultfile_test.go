@@ -85,7 +85,7 @@ func TestResultFileOfSevenMinutesIsUnder200KB(t *testing.T) {
 		return latencies
 	})
 	for page := range uint64(100_000) {
-		if use := report.Demand.getPage(page); use != nil {
+		if use := report.PageSample.getPage(page); use != nil {
 			for index := range 53 {
 				use.addSeconds(index, byte(random.Uint32()))
 			}

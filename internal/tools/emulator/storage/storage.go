@@ -2,7 +2,7 @@
 //
 // Metadata and small bodies are in one bbolt database, and each large body is a file. A file is synced before the
 // transaction that refers to it commits, and a reader sees only committed transactions, so nothing that was
-// acknowledged or shown is lost in a crash. Procedural datasets lie under the database: a stored record, or a
+// acknowledged or served is lost in a crash. Procedural datasets lie under the database: a stored record, or a
 // tombstone, hides the procedural object at its path.
 package storage
 

@@ -14,9 +14,9 @@ import (
 // A sample keeps at most maxRecordedPages pages, and its JSON form maxEncodedPages.
 const maxRecordedPages, maxEncodedPages = 8192, 512
 
-// Demand is a systematic sample of the store pages that an interval has used. A page is object.StorePageSize
+// PageSample is a systematic sample of the store pages that an interval has used. A page is object.StorePageSize
 // consecutive keys. Generators sample the same pages, so their samples can be merged.
-type Demand struct {
+type PageSample struct {
 	// Pages holds the pages whose number is a multiple of 2 to the power of Shift.
 	Pages            map[uint64]*PageUse `json:"pages"`
 	Shift            int                 `json:"shift"`
@@ -37,7 +37,7 @@ type PageUse struct {
 }
 
 // getPage returns the record of a page, or nil if the page is outside the sample.
-func (d *Demand) getPage(page uint64) *PageUse {
+func (d *PageSample) getPage(page uint64) *PageUse {
 	if bits.TrailingZeros64(page) < d.Shift {
 		return nil
 	}
@@ -53,12 +53,12 @@ func (d *Demand) getPage(page uint64) *PageUse {
 	return use
 }
 
-func (d *Demand) raiseShift(shift int) {
+func (d *PageSample) raiseShift(shift int) {
 	d.Shift = max(d.Shift, shift)
 	maps.DeleteFunc(d.Pages, func(page uint64, _ *PageUse) bool { return bits.TrailingZeros64(page) < d.Shift })
 }
 
-func (d *Demand) limitPages(pageCount int) {
+func (d *PageSample) limitPages(pageCount int) {
 	for len(d.Pages) > pageCount {
 		d.raiseShift(d.Shift + 1)
 	}
@@ -71,7 +71,7 @@ func (u *PageUse) addSeconds(index int, mask byte) {
 	u.Seconds[index] |= mask
 }
 
-func (d *Demand) merge(other Demand) {
+func (d *PageSample) merge(other PageSample) {
 	d.Seconds, d.StalenessSeconds = max(d.Seconds, other.Seconds), max(d.StalenessSeconds, other.StalenessSeconds)
 	d.raiseShift(other.Shift)
 	for page, source := range other.Pages {
@@ -88,8 +88,8 @@ func (d *Demand) merge(other Demand) {
 }
 
 // MarshalJSON implements json.Marshaler.
-func (d Demand) MarshalJSON() ([]byte, error) {
-	type fields Demand
+func (d PageSample) MarshalJSON() ([]byte, error) {
+	type fields PageSample
 	d.Pages = maps.Clone(d.Pages)
 	d.limitPages(maxEncodedPages)
 	return json.Marshal(fields(d))
@@ -97,7 +97,7 @@ func (d Demand) MarshalJSON() ([]byte, error) {
 
 // countFetches returns how often a page is fetched by a cache that waits until a request finds it expired. A fetch
 // counts only for the part of its life that lies in the interval, unless it is the first of a cold page.
-func (d *Demand) countFetches(use *PageUse) (count float64) {
+func (d *PageSample) countFetches(use *PageUse) (count float64) {
 	expiresAt := 0.0
 	for second := range 8 * len(use.Seconds) {
 		now := float64(second)
@@ -115,7 +115,7 @@ func (d *Demand) countFetches(use *PageUse) (count float64) {
 }
 
 // computeFloor returns the least cost of answering the lookups and listings within the staleness bound.
-func (d *Demand) computeFloor() (floor Cost, listCount float64) {
+func (d *PageSample) computeFloor() (floor Cost, listCount float64) {
 	weight := float64(uint64(1) << uint(d.Shift))
 	for _, use := range d.Pages {
 		fetchCount, keyCount := d.countFetches(use), bits.OnesCount64(use.Keys)
@@ -132,24 +132,24 @@ func (d *Demand) computeFloor() (floor Cost, listCount float64) {
 	return floor, listCount
 }
 
-// DemandRecorder accumulates the Demand of successive intervals. It is safe for concurrent use. Times are those of any
+// PageSampler accumulates the PageSample of successive intervals. It is safe for concurrent use. Times are those of any
 // one monotonic clock.
-type DemandRecorder struct{ shards []demandShard }
+type PageSampler struct{ shards []samplerShard }
 
-type demandShard struct {
+type samplerShard struct {
 	mu        sync.Mutex
 	startedAt time.Duration
-	demand    Demand
+	sample    PageSample
 	_         [64]byte // keeps the next shard's mutex off this cache line
 }
 
-// NewDemandRecorder returns a recorder whose first interval starts at time 0.
-func NewDemandRecorder() *DemandRecorder {
-	return &DemandRecorder{make([]demandShard, runtime.GOMAXPROCS(0))}
+// NewPageSampler returns a sampler whose first interval starts at time 0.
+func NewPageSampler() *PageSampler {
+	return &PageSampler{make([]samplerShard, runtime.GOMAXPROCS(0))}
 }
 
 // Record adds the keys of an outcome. callerIndex spreads the callers over locks.
-func (r *DemandRecorder) Record(callerIndex int, outcome *Outcome, startedAt time.Duration) {
+func (r *PageSampler) Record(callerIndex int, outcome *Outcome, startedAt time.Duration) {
 	if outcome.KeyNumber == 0 || outcome.Err != nil {
 		return
 	}
@@ -159,7 +159,7 @@ func (r *DemandRecorder) Record(callerIndex int, outcome *Outcome, startedAt tim
 	second := int(max(startedAt-shard.startedAt, 0) / time.Second)
 	lastKeyNumber := outcome.KeyNumber + uint64(max(outcome.EntryCount-1, 0))
 	for page := outcome.KeyNumber / object.StorePageSize; page <= lastKeyNumber/object.StorePageSize; page++ {
-		switch use := shard.demand.getPage(page); {
+		switch use := shard.sample.getPage(page); {
 		case use == nil, outcome.Operation == ReadFirst: // The GET of a first read also returns the version.
 		case outcome.EntryCount > 0:
 			use.addSeconds(second/8, 1<<(second%8))
@@ -172,25 +172,25 @@ func (r *DemandRecorder) Record(callerIndex int, outcome *Outcome, startedAt tim
 }
 
 // Start begins an interval, in which every page that has been recorded is warm.
-func (r *DemandRecorder) Start(now time.Duration) {
+func (r *PageSampler) Start(now time.Duration) {
 	for index := range r.shards {
 		shard := &r.shards[index]
 		shard.mu.Lock()
 		shard.startedAt = now
-		for _, use := range shard.demand.Pages {
+		for _, use := range shard.sample.Pages {
 			*use = PageUse{IsWarm: true}
 		}
 		shard.mu.Unlock()
 	}
 }
 
-// AddTotals adds the demand of the current interval to report.
-func (r *DemandRecorder) AddTotals(report *Report, stalenessBound time.Duration) {
-	report.Demand = Demand{Seconds: report.Seconds, StalenessSeconds: stalenessBound.Seconds()}
+// AddTotals adds the sample of the current interval to report.
+func (r *PageSampler) AddTotals(report *Report, stalenessBound time.Duration) {
+	report.PageSample = PageSample{Seconds: report.Seconds, StalenessSeconds: stalenessBound.Seconds()}
 	for index := range r.shards {
 		shard := &r.shards[index]
 		shard.mu.Lock()
-		report.Demand.merge(shard.demand)
+		report.PageSample.merge(shard.sample)
 		shard.mu.Unlock()
 	}
 	report.summarize()
