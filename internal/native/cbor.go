@@ -19,6 +19,8 @@ type arguments struct {
 	Options    object.CopyOptions `cbor:"6,keyasint,omitzero"`
 	Parts      []object.Part      `cbor:"7,keyasint,omitzero"`
 	IsRemoval  bool               `cbor:"8,keyasint,omitzero"`
+	// Checksum is that of a completed object, or has the algorithm of a body.
+	Checksum object.Checksum `cbor:"22,keyasint,omitzero"`
 	// KeyID is the rpc.Call.KeyID of a mutation, whose frame has no head.
 	KeyID string `cbor:"16,keyasint,omitzero"`
 	// ClusterID, Epoch and MemberDigest name the ring that the caller of GetRing already has.
@@ -50,7 +52,8 @@ type results struct {
 	Cluster    rpc.ClusterIdentity    `cbor:"15,keyasint,omitzero"`
 	// IsStrictKey is that of the access key which has called GetRing.
 	IsStrictKey bool `cbor:"21,keyasint,omitzero"`
-	// Encryption holds the headers of a mutation's object.EncryptionReport.
+	// Checksum is that of Version. For a mutation, it and Encryption are from its object.WriteReport.
+	Checksum   object.Checksum   `cbor:"22,keyasint,omitzero"`
 	Encryption object.Attributes `cbor:"20,keyasint,omitzero"`
 }
 

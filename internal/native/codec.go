@@ -38,6 +38,7 @@ const (
 	methodReadHits
 	methodListTags
 	methodGetVersioning
+	methodReadChecksum
 	methodCount
 )
 
@@ -51,7 +52,7 @@ var methodNames = [methodCount]string{
 	"Stat", "Read", "ReadBlock", "List", "StatHits", "GetRing", "Sync", "SyncPrefix", "Peek", "ListBuckets",
 	"HeadBucket", "ListUploads",
 	"ListParts", "Admin", "Put", "Copy", "Delete", "CreateUpload", "UploadPart", "UploadPartCopy", "CompleteUpload",
-	"AbortUpload", "CreateBucket", "DeleteBucket", "ReadHits", "ListTags", "GetVersioning",
+	"AbortUpload", "CreateBucket", "DeleteBucket", "ReadHits", "ListTags", "GetVersioning", "ReadChecksum",
 }
 
 // MaxListKeys is the most entries in one page. A server lowers a larger ListRequest.MaxKeys to it.

@@ -44,6 +44,7 @@ func (r *Remote) sendMutation(ctx context.Context, method uint8, in arguments, b
 	in.KeyID = r.keyID
 	err = exchangeCBOR(call, &in, &out, func() error { return r.client.Stream(ctx, call, body, in.Options.Confirmer) })
 	object.ReportEncryption(ctx, out.Encryption)
+	object.ReportChecksum(ctx, out.Version.ETag, out.Checksum)
 	return out, err
 }
 
@@ -101,8 +102,9 @@ func (r *Remote) Peek(ctx context.Context, path object.Path) (object.Fingerprint
 
 // Put implements object.Writer.
 func (r *Remote) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
-	out, err := r.sendMutation(ctx, methodPut,
-		arguments{Path: path, Size: body.Size, Options: object.CopyOptions{PutOptions: options}}, body.Reader)
+	out, err := r.sendMutation(ctx, methodPut, arguments{
+		Path: path, Size: body.Size, Checksum: object.Checksum{Algorithm: body.ChecksumAlgorithm}, Options: object.CopyOptions{PutOptions: options},
+	}, body.Reader)
 	return out.Version.ETag, err
 }
 
@@ -128,8 +130,9 @@ func (r *Remote) CreateUpload(ctx context.Context, path object.Path, options obj
 
 // UploadPart implements object.Writer.
 func (r *Remote) UploadPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
-	out, err := r.sendMutation(ctx, methodUploadPart,
-		arguments{Path: upload.Path, UploadID: upload.ID, PartNumber: partNumber, Size: body.Size}, body.Reader)
+	out, err := r.sendMutation(ctx, methodUploadPart, arguments{
+		Path: upload.Path, UploadID: upload.ID, PartNumber: partNumber, Size: body.Size, Checksum: object.Checksum{Algorithm: body.ChecksumAlgorithm},
+	}, body.Reader)
 	return out.Version.ETag, err
 }
 
@@ -148,7 +151,7 @@ func (r *Remote) CompleteUpload(
 	ctx context.Context, upload object.Upload, parts []object.Part, options object.MutationOptions,
 ) (object.ETag, error) {
 	in := newMutationArguments(upload.Path, options)
-	in.UploadID, in.Parts = upload.ID, parts
+	in.UploadID, in.Parts, in.Checksum = upload.ID, parts, options.Checksum
 	out, err := r.sendMutation(ctx, methodCompleteUpload, in, nil)
 	return out.Version.ETag, err
 }
@@ -209,6 +212,12 @@ func (r *Remote) ListUploads(ctx context.Context, prefix object.Path) ([]object.
 func (r *Remote) ListParts(ctx context.Context, upload object.Upload) ([]object.Part, error) {
 	out, err := r.sendQuery(ctx, methodListParts, arguments{Path: upload.Path, UploadID: upload.ID})
 	return out.Parts, err
+}
+
+// ReadChecksum implements object.ChecksumReader.
+func (r *Remote) ReadChecksum(ctx context.Context, path object.Path) (object.VersionChecksum, error) {
+	out, err := r.sendQuery(ctx, methodReadChecksum, arguments{Path: path})
+	return object.VersionChecksum{Version: out.Version, Checksum: out.Checksum}, err
 }
 
 // ListTags implements object.Catalog.

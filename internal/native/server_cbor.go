@@ -59,7 +59,7 @@ func authorizeCall(request *rpc.Request, in *arguments) error {
 		return cmp.Or(in.Path.ValidatePrefix(), checkAccess(caller.AllowsBucket(in.Path.Bucket()), caller, in.Path))
 	case methodCreateBucket, methodDeleteBucket:
 		return AuthorizePrefix(caller, auth.Write, object.NewPath(in.Path.Bucket(), ""))
-	case methodSync, methodListParts, methodListTags:
+	case methodSync, methodListParts, methodListTags, methodReadChecksum:
 		return AuthorizeObject(caller, auth.Read, in.Path)
 	case methodSyncPrefix, methodListUploads:
 		return AuthorizePrefix(caller, auth.Read, in.Path)
@@ -128,13 +128,17 @@ func (h *handler) serveQuery(ctx context.Context, request *rpc.Request, in *argu
 		out.Parts, err = service.ListParts(ctx, in.getUpload())
 	case methodListTags:
 		out.Tags, err = service.ListTags(ctx, in.Path)
+	case methodReadChecksum:
+		var stored object.VersionChecksum
+		stored, err = service.ReadChecksum(ctx, in.Path)
+		out.Version, out.Checksum = stored.Version, stored.Checksum
 	}
 	return out, err
 }
 
 func (h *handler) serveMutation(ctx context.Context, request *rpc.Request, in *arguments) (out results, err error) {
 	service := BindService(h.config.Service, request.Caller.GetCaller())
-	body := object.Body{Reader: &sizedReader{source: request.Body, size: in.Size}, Size: in.Size}
+	body := object.Body{Reader: &sizedReader{source: request.Body, size: in.Size}, Size: in.Size, ChecksumAlgorithm: in.Checksum.Algorithm}
 	if request.Method != methodPut && request.Method != methodUploadPart {
 		// The end of the empty body is the client's confirmation: until it is sent, the client may go to another worker.
 		if _, err := io.Copy(io.Discard, body.Reader); err != nil {
@@ -142,7 +146,7 @@ func (h *handler) serveMutation(ctx context.Context, request *rpc.Request, in *a
 		}
 	}
 	in.Options.Confirmer = request.Body
-	ctx, encryption := object.WithEncryptionReport(ctx)
+	ctx, report := object.WithWriteReport(ctx)
 	switch request.Method {
 	case methodPut:
 		out.Version.ETag, err = service.Put(ctx, in.Path, body, in.Options.PutOptions)
@@ -157,7 +161,9 @@ func (h *handler) serveMutation(ctx context.Context, request *rpc.Request, in *a
 	case methodUploadPartCopy:
 		out.Version, err = service.UploadPartCopy(ctx, in.getUpload(), in.PartNumber, in.Source)
 	case methodCompleteUpload:
-		out.Version.ETag, err = service.CompleteUpload(ctx, in.getUpload(), in.Parts, in.Options.GetMutationOptions())
+		options := in.Options.GetMutationOptions()
+		options.Checksum = in.Checksum
+		out.Version.ETag, err = service.CompleteUpload(ctx, in.getUpload(), in.Parts, options)
 	case methodAbortUpload:
 		err = service.AbortUpload(ctx, in.getUpload())
 	case methodCreateBucket:
@@ -165,7 +171,7 @@ func (h *handler) serveMutation(ctx context.Context, request *rpc.Request, in *a
 	case methodDeleteBucket:
 		err = service.DeleteBucket(ctx, in.Path.Bucket())
 	}
-	out.Encryption = encryption.GetHeaders()
+	out.Encryption, out.Checksum = report.GetEncryption(), report.GetChecksum(out.Version.ETag)
 	return out, err
 }
 

@@ -58,6 +58,7 @@ func TestEveryCallIsAuthorized(t *testing.T) {
 				"SyncPrefix":       remote.SyncPrefix(ctx, path),
 				"ListUploads":      getError(remote.ListUploads(ctx, path)),
 				"ListParts":        getError(remote.ListParts(ctx, upload)),
+				"ReadChecksum":     getError(remote.ReadChecksum(ctx, path)),
 				"ListTags":         getError(remote.ListTags(ctx, path)),
 				"Copy source":      getError(remote.Copy(ctx, writable, source, object.CopyOptions{PutOptions: object.PutOptions{Confirmer: object.LocalCaller}})),
 				"Inheritance":      getError(remote.CreateUpload(ctx, writable, object.PutOptions{Inheritance: object.Inheritance{Path: path}})),

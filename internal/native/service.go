@@ -30,9 +30,10 @@ const (
 type Service interface {
 	ReadService
 	MetadataService
-	// Writer and Catalog are served by any worker. Writer is write-through.
+	// Writer, Catalog and ChecksumReader are served by any worker. Writer is write-through.
 	object.Writer
 	object.Catalog
+	object.ChecksumReader
 }
 
 // A CallerService is a Service that can charge to a caller the calls whose arguments name none.

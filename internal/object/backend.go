@@ -84,9 +84,11 @@ type Body struct {
 	Size int64
 	// MD5, if it is not nil, is the digest of the bytes, which the store client has the store verify.
 	MD5 []byte
-	// GetCRC32, if it is not nil, returns their checksum after io.EOF, which the store client sends as a trailer.
-	// It needs a positive Size and no content-encoding attribute.
-	GetCRC32 func() uint32
+	// ChecksumAlgorithm is that of the client's checksum, which a worker computes again. The store client sends Checksum as
+	// a header, or the result of GetTrailer after io.EOF. A trailer needs a positive Size and no content-encoding attribute.
+	ChecksumAlgorithm ChecksumAlgorithm
+	Checksum          []byte
+	GetTrailer        func() []byte
 }
 
 // CopySource is the source of a copy.
@@ -100,7 +102,9 @@ type CopySource struct {
 type MutationOptions struct {
 	Conditions WriteConditions
 	Retention  Retention
-	Confirmer  Confirmer `cbor:"-"`
+	// Checksum is that of the object which CompleteUpload assembles.
+	Checksum  Checksum
+	Confirmer Confirmer `cbor:"-"`
 }
 
 // PutOptions are the options of Writer.Put and Writer.CreateUpload.
@@ -114,6 +118,8 @@ type PutOptions struct {
 	KeepsMetadata bool
 	// Inheritance does the same for another object, such as the source of a move. Both fill only the empty Properties.
 	Inheritance Inheritance `cbor:",omitzero"`
+	// Checksum has the algorithm and the type that an S3 client has chosen for CreateUpload. Each part then needs a checksum.
+	Checksum Checksum `cbor:",omitzero"`
 	// ExpectedSize, if it is not 0, lets the Go client choose parts that hold an object of over 7.8 TiB. It is not checked.
 	ExpectedSize int64     `cbor:"-"`
 	Confirmer    Confirmer `cbor:"-"`
@@ -139,10 +145,11 @@ type Upload struct {
 	ID   string
 }
 
-// Part is one part of a multipart upload. Complete needs only Number and ETag.
+// Part is one part of a multipart upload. Complete needs Number, ETag and, if the upload has an algorithm, Checksum.
 type Part struct {
 	Number int
 	Fingerprint
+	Checksum Checksum `cbor:",omitzero"`
 }
 
 // Writer mutates objects. A nil error means that the store holds the change.

@@ -1,10 +1,6 @@
 package object
 
-import (
-	"context"
-	"strings"
-	"sync/atomic"
-)
+import "strings"
 
 // The values of Encryption.Algorithm that the code refers to.
 const (
@@ -32,32 +28,4 @@ func (a Attributes) WithoutMutableEncryption() Attributes {
 		}
 		return strings.HasPrefix(name, HeaderEncryption)
 	})
-}
-
-// EncryptionReport receives the x-amz-server-side-encryption headers with which the store answered a mutation. S3
-// clients need them to tell whether the ETag is an MD5. It travels in the context, as an httptrace.ClientTrace does,
-// because only the two ends of a mutation's path use it.
-type EncryptionReport struct{ headers atomic.Value }
-
-type encryptionReportKey struct{}
-
-// WithEncryptionReport returns the context for one mutation, and its report.
-func WithEncryptionReport(ctx context.Context) (context.Context, *EncryptionReport) {
-	report := new(EncryptionReport)
-	return context.WithValue(ctx, encryptionReportKey{}, report), report
-}
-
-// ReportEncryption sets the headers of ctx's report, if it has one.
-func ReportEncryption(ctx context.Context, headers Attributes) {
-	if report, ok := ctx.Value(encryptionReportKey{}).(*EncryptionReport); ok {
-		report.headers.Store(headers)
-	}
-}
-
-// GetHeaders returns the last reported headers. r may be nil.
-func (r *EncryptionReport) GetHeaders() (headers Attributes) {
-	if r != nil {
-		headers, _ = r.headers.Load().(Attributes)
-	}
-	return headers
 }

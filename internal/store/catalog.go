@@ -172,7 +172,12 @@ func (c *Client) ListParts(ctx context.Context, upload object.Upload) (parts []o
 				ETag: object.ParseETag(aws.ToString(row.ETag)), Size: aws.ToInt64(row.Size),
 				LastModified: aws.ToTime(row.LastModified).Unix(),
 			}
-			parts = append(parts, object.Part{Number: int(aws.ToInt32(row.PartNumber)), Fingerprint: version})
+			part := object.Part{Number: int(aws.ToInt32(row.PartNumber)), Fingerprint: version}
+			// In an upload without an algorithm, a part's checksum can be the worker's own.
+			if object.ParseChecksumAlgorithm(string(page.ChecksumAlgorithm)).IsValid() {
+				part.Checksum = findChecksum(&row, "")
+			}
+			parts = append(parts, part)
 		}
 	}, withoutEchoedKey)
 	return parts, err

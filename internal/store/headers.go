@@ -36,7 +36,7 @@ func validateAttributes(attributes object.Attributes) error {
 
 // withObjectHeaders sends attributes byte for byte, which the SDK's typed fields do not, and no default Content-Type.
 func withObjectHeaders(options *object.PutOptions) func(*s3.Options) {
-	return withRequestChange(func(request *smithyhttp.Request) {
+	return withRequestChange("SetObjectHeaders", func(request *smithyhttp.Request) {
 		request.Header.Del("Content-Type")
 		setObjectHeaders(request.Header, options)
 	})
@@ -53,9 +53,9 @@ func setObjectHeaders(header http.Header, options *object.PutOptions) {
 	}
 }
 
-// withRequestChange changes a request before the SDK signs it.
-func withRequestChange(change func(*smithyhttp.Request)) func(*s3.Options) {
-	step := middleware.BuildMiddlewareFunc("ChangeRequest", func(ctx context.Context, in middleware.BuildInput, next middleware.BuildHandler) (middleware.BuildOutput, middleware.Metadata, error) {
+// withRequestChange changes a request before the SDK signs it. The changes of one request need distinct names.
+func withRequestChange(name string, change func(*smithyhttp.Request)) func(*s3.Options) {
+	step := middleware.BuildMiddlewareFunc(name, func(ctx context.Context, in middleware.BuildInput, next middleware.BuildHandler) (middleware.BuildOutput, middleware.Metadata, error) {
 		change(in.Request.(*smithyhttp.Request))
 		return next.HandleBuild(ctx, in)
 	})

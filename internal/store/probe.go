@@ -38,6 +38,8 @@ type Capabilities struct {
 	HidesKeysUnderObjects bool
 	// IgnoresTrailingChecksum means that an upload needs its checksum before its first byte.
 	IgnoresTrailingChecksum bool
+	// IgnoredChecksums has the algorithms that a store which verifies a trailing CRC32 does not support.
+	IgnoredChecksums ChecksumSet
 	// BlocksReadsDuringPut means that reads of a key wait while the body of a conditional PUT to it is arriving.
 	BlocksReadsDuringPut bool
 }
@@ -61,7 +63,11 @@ func (c Capabilities) Warnings() (warnings []string) {
 		warnings = append(warnings, "the store does not list the keys under a/ while the object a exists: a write that would hide keys gets 409")
 	}
 	if c.IgnoresTrailingChecksum {
-		warnings = append(warnings, "the store does not verify trailing checksums: each upload is spooled whole before it is sent")
+		warnings = append(warnings, "the store does not verify trailing checksums: each upload is spooled whole before it is sent, "+
+			"and a client's checksum is verified but not stored")
+	}
+	if ignored := slices.DeleteFunc(slices.Collect(object.ChecksumAlgorithms()), c.AcceptsChecksum); c.IgnoredChecksums != 0 {
+		warnings = append(warnings, fmt.Sprintf("the store does not support the checksums %v: such a checksum is verified but not stored", ignored))
 	}
 	if c.BlocksReadsDuringPut {
 		warnings = append(warnings, "the store blocks reads of a key during a conditional PUT: each PUT is spooled whole before it is sent")
@@ -69,7 +75,7 @@ func (c Capabilities) Warnings() (warnings []string) {
 	return warnings
 }
 
-// Probe tests the store with about 100 requests on its own keys under controlPrefix, and deletes them afterwards.
+// Probe tests the store with about 130 requests on its own keys under controlPrefix, and deletes them afterwards.
 // It returns ErrUnsupportedStore unless the store has conditional PUT, If-Match on GET and listings in byte order,
 // and shows each of the probe's writes at once.
 // If the store matches only ETags without quotes, client sends those from then on. If it ends listings early, client
@@ -123,7 +129,11 @@ func runChecks(ctx context.Context, backend *Client, controlPrefix object.Path) 
 	if errors.Is(trailerErr, object.ErrThrottled) { // That says nothing about the store's support.
 		return Capabilities{}, fmt.Errorf("probe the store under %q: %w", controlPrefix, trailerErr)
 	}
-	capabilities.IgnoresTrailingChecksum = trailerErr != nil
+	if capabilities.IgnoresTrailingChecksum = trailerErr != nil; trailerErr == nil {
+		if capabilities.IgnoredChecksums, err = probeChecksums(ctx, backend, controlPrefix); err != nil {
+			return Capabilities{}, fmt.Errorf("probe the store under %q: %w", controlPrefix, err)
+		}
+	}
 	return capabilities, nil
 }
 

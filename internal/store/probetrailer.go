@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io"
@@ -70,7 +71,10 @@ func sendWithTrailers(send func(object.Body) error) (content []byte, _ error) {
 	content = make([]byte, encodedChunkSize+1)
 	_, _ = rand.Read(content) // It never fails.
 	sendWithChecksum := func(checksum uint32) error {
-		return send(object.Body{Reader: bytes.NewReader(content), Size: int64(len(content)), GetCRC32: func() uint32 { return checksum }})
+		return send(object.Body{
+			Reader: bytes.NewReader(content), Size: int64(len(content)),
+			ChecksumAlgorithm: object.ChecksumCRC32, GetTrailer: func() []byte { return binary.BigEndian.AppendUint32(nil, checksum) },
+		})
 	}
 	checksum := crc32.ChecksumIEEE(content)
 	if err := sendWithChecksum(^checksum); err == nil {

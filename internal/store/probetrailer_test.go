@@ -5,8 +5,10 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"testing"
 
+	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
 	"github.com/loxbridge/ringcache/internal/testkit/must"
@@ -22,6 +24,22 @@ func probeBehindProxy(t *testing.T, change func(*http.Response)) (store.Capabili
 	server := httptest.NewServer(proxy)
 	defer server.Close()
 	return store.Probe(t.Context(), newClient(t, server.URL), emulatortest.Bucket+"/")
+}
+
+func TestProbeFindsIgnoredChecksums(t *testing.T) {
+	capabilities, err := probeBehindProxy(t, func(response *http.Response) {
+		switch header := response.Request.Header; {
+		case header.Get("X-Amz-Trailer") == object.ChecksumSHA1.GetHeader():
+			response.StatusCode, response.Body, response.Header = http.StatusOK, http.NoBody, http.Header{"Etag": {`"etag"`}}
+		case header.Get(object.ChecksumMD5.GetHeader()) != "", header.Get(object.HeaderChecksumAlgorithm) == "CRC64NVME":
+			response.StatusCode, response.Body, response.Header = http.StatusBadRequest, http.NoBody, http.Header{}
+		}
+	})
+	expected := []object.ChecksumAlgorithm{object.ChecksumCRC64NVME, object.ChecksumSHA1, object.ChecksumMD5}
+	ignored := slices.DeleteFunc(slices.Collect(object.ChecksumAlgorithms()), capabilities.AcceptsChecksum)
+	if err != nil || !slices.Equal(ignored, expected) || len(capabilities.Warnings()) != 1 {
+		t.Errorf("Probe found %v ignored, with %q and %v, expected %v and one warning", ignored, capabilities.Warnings(), err, expected)
+	}
 }
 
 func TestProbeFindsWhetherTrailersAreVerified(t *testing.T) {

@@ -45,14 +45,20 @@ func (c *Client) Inspect(ctx context.Context, path object.Path) (object.Details,
 	return details, err
 }
 
-func (c *Client) sendHead(
-	ctx context.Context, path object.Path,
+func (c *Client) sendHead(ctx context.Context, path object.Path) (object.Details, http.Header, clock.Time, error) {
+	return c.sendHeadWith(ctx, path, func(*http.Request) {})
+}
+
+func (c *Client) sendHeadWith(
+	ctx context.Context, path object.Path, change func(*http.Request),
 ) (details object.Details, header http.Header, startedAt clock.Time, err error) {
 	if err := c.validatePath(path); err != nil {
 		return details, nil, 0, err
 	}
 	startedAt, err = c.sendRead(ctx, operationHead, path, func(current *attempt) error {
-		response, err := c.direct.send(current.ctx, path, newRequest(http.MethodHead, object.WriteConditions{}))
+		request := newRequest(http.MethodHead, object.WriteConditions{})
+		change(request)
+		response, err := c.direct.send(current.ctx, path, request)
 		if err != nil {
 			return err
 		}

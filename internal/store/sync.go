@@ -17,7 +17,7 @@ type CacheSyncer struct{ Client *Client }
 
 // withSyncRequest makes the SDK address and sign a HEAD as POST with the given query.
 func withSyncRequest(query url.Values) func(*s3.Options) {
-	return withRequestChange(func(request *smithyhttp.Request) {
+	return withRequestChange("SetSyncQuery", func(request *smithyhttp.Request) {
 		request.Method, request.URL.RawQuery = http.MethodPost, query.Encode()
 	})
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -16,16 +15,15 @@ import (
 
 const (
 	trailerPayload = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
-	trailerName    = "x-amz-checksum-crc32"
 	// encodedChunkSize is the size that S3 recommends. MinIO refuses a chunk of over 16 MiB.
 	encodedChunkSize = 64 << 10
 )
 
-// chunkEncoder writes a body of a known size in the aws-chunked encoding, with its CRC32 as a trailer. The SDK's encoder
+// chunkEncoder writes a body of a known size in the aws-chunked encoding, with its checksum as a trailer. The SDK's encoder
 // is not exported.
 type chunkEncoder struct {
-	source   io.Reader
-	getCRC32 func() uint32
+	source io.Reader
+	body   object.Body
 	// framing precedes the chunkSize unread bytes of the current chunk. remaining bytes belong to later chunks.
 	framing              strings.Reader
 	chunkSize, remaining int64
@@ -34,8 +32,8 @@ type chunkEncoder struct {
 
 func formatChunkHeader(size int64) string { return strconv.FormatInt(size, 16) + "\r\n" }
 
-func formatTrailer(checksum uint32) string {
-	return fmt.Sprintf("0\r\n%s:%s\r\n\r\n", trailerName, base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, checksum)))
+func formatTrailer(algorithm object.ChecksumAlgorithm, checksum []byte) string {
+	return fmt.Sprintf("0\r\n%s:%s\r\n\r\n", algorithm.GetHeader(), base64.StdEncoding.EncodeToString(checksum))
 }
 
 // setChunkedBody makes request send source, which has the bytes of body. body.Size must be positive.
@@ -43,13 +41,14 @@ func setChunkedBody(request *http.Request, source io.Reader, body object.Body) {
 	request.Header.Set("Content-Encoding", "aws-chunked")
 	request.Header.Set("X-Amz-Content-Sha256", trailerPayload)
 	request.Header.Set("X-Amz-Decoded-Content-Length", strconv.FormatInt(body.Size, 10))
-	request.Header.Set("X-Amz-Trailer", trailerName)
+	request.Header.Set("X-Amz-Trailer", body.ChecksumAlgorithm.GetHeader())
+	trailerSize := len(formatTrailer(body.ChecksumAlgorithm, body.ChecksumAlgorithm.NewHash().Sum(nil)))
 	getFramingSize := func(chunkSize int64) int64 { return int64(len(formatChunkHeader(chunkSize) + "\r\n")) }
-	request.ContentLength = body.Size + body.Size/encodedChunkSize*getFramingSize(encodedChunkSize) + int64(len(formatTrailer(0)))
+	request.ContentLength = body.Size + body.Size/encodedChunkSize*getFramingSize(encodedChunkSize) + int64(trailerSize)
 	if lastSize := body.Size % encodedChunkSize; lastSize > 0 {
 		request.ContentLength += getFramingSize(lastSize)
 	}
-	encoder := &chunkEncoder{source: source, getCRC32: body.GetCRC32, remaining: body.Size}
+	encoder := &chunkEncoder{source: source, body: body, remaining: body.Size}
 	encoder.startChunk("")
 	request.Body = io.NopCloser(encoder)
 }
@@ -58,7 +57,7 @@ func (e *chunkEncoder) startChunk(separator string) {
 	e.chunkSize = min(e.remaining, encodedChunkSize)
 	e.remaining -= e.chunkSize
 	if e.isLast = e.chunkSize == 0; e.isLast {
-		e.framing.Reset(separator + formatTrailer(e.getCRC32()))
+		e.framing.Reset(separator + formatTrailer(e.body.ChecksumAlgorithm, e.body.GetTrailer()))
 	} else {
 		e.framing.Reset(separator + formatChunkHeader(e.chunkSize))
 	}
@@ -87,5 +86,5 @@ func IsFramingRejection(err error) bool {
 	}
 	return slices.Contains([]string{ErrIncompleteBody.Code, "MalformedTrailerError", "InvalidChunkSizeError"}, rejection.Code) ||
 		(rejection.Code == "BadRequest" && strings.Contains(rejection.Message, "chunked encoding")) ||
-		(rejection.Code == "InvalidRequest" && strings.Contains(rejection.Message, trailerName))
+		(rejection.Code == "InvalidRequest" && strings.Contains(rejection.Message, object.ChecksumHeaderPrefix))
 }

@@ -87,7 +87,7 @@ func setContentMD5(header http.Header, body object.Body) {
 	if source, ok := body.Reader.(*bytes.Reader); ok {
 		unread = *source
 	}
-	if body.MD5 == nil && body.GetCRC32 == nil && body.Size == int64(unread.Len()) && body.Size <= MaxSmallBodySize {
+	if body.MD5 == nil && body.GetTrailer == nil && body.Size == int64(unread.Len()) && body.Size <= MaxSmallBodySize {
 		digest := md5.New()
 		_, _ = unread.WriteTo(digest) // Neither side can fail.
 		body.MD5 = digest.Sum(nil)
@@ -110,6 +110,9 @@ func (c *Client) sendBody(
 		}
 	}
 	setContentMD5(request.Header, body)
+	if body.Checksum != nil {
+		request.Header.Set(body.ChecksumAlgorithm.GetHeader(), base64.StdEncoding.EncodeToString(body.Checksum))
+	}
 	kind := scheduler.KindTransfer
 	if body.Size <= MaxSmallBodySize {
 		kind = scheduler.KindWrite
@@ -117,7 +120,7 @@ func (c *Client) sendBody(
 	err = c.sendMutationCall(ctx, c.newCall(op, kind, path), mutationTimeout, func(current *attempt) error {
 		reader := &uploadReader{current: current, source: body.Reader, remaining: body.Size}
 		request.ContentLength = body.Size
-		if body.GetCRC32 != nil {
+		if body.GetTrailer != nil {
 			setChunkedBody(request, reader, body)
 		} else if body.Size > 0 {
 			request.Body = io.NopCloser(reader)

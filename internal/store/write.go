@@ -25,7 +25,12 @@ const (
 	maxServerSideDuration = 15 * time.Minute
 )
 
-var errMissingResult = errors.New("the response has no result")
+var (
+	errMissingResult       = errors.New("the response has no result")
+	errWrongObjectChecksum = &object.Error{
+		Code: "BadDigest", Status: http.StatusBadRequest, Message: "the store has computed another checksum for the assembled object",
+	}
+)
 
 func (c *Client) sendMutation(
 	ctx context.Context, op operation, path object.Path, timeout time.Duration, send func(*attempt) error,
@@ -146,6 +151,7 @@ func (c *Client) Copy(
 		}
 		reportResponse(ctx, getRawResponse(output.ResultMetadata))
 		version, err = parseCopyResult(output.CopyObjectResult.ETag, output.CopyObjectResult.LastModified)
+		object.ReportChecksum(ctx, version.ETag, findChecksum(output.CopyObjectResult, string(output.CopyObjectResult.ChecksumType)))
 		return err
 	})
 	return version, err
@@ -175,6 +181,7 @@ func (c *Client) UploadPartCopy(
 		}
 		reportResponse(ctx, getRawResponse(output.ResultMetadata))
 		version, err = parseCopyResult(output.CopyPartResult.ETag, output.CopyPartResult.LastModified)
+		object.ReportChecksum(ctx, version.ETag, findChecksum(output.CopyPartResult, ""))
 		return err
 	})
 	return version, err
@@ -202,11 +209,12 @@ func (c *Client) CreateUpload(ctx context.Context, path object.Path, options obj
 	input := new(s3.CreateMultipartUploadInput)
 	input.Bucket, input.Key = splitPath(path)
 	err = c.sendMutation(ctx, operationCreateUpload, path, mutationTimeout, func(current *attempt) error {
-		output, err := c.sdk.CreateMultipartUpload(current.ctx, input, withObjectHeaders(&options), withoutEchoedKey)
+		output, err := c.sdk.CreateMultipartUpload(current.ctx, input, withObjectHeaders(&options), withChecksumHeaders(options.Checksum), withoutEchoedKey)
 		if err != nil || aws.ToString(output.UploadId) == "" {
 			return cmp.Or(err, errMissingResult)
 		}
 		reportResponse(ctx, getRawResponse(output.ResultMetadata))
+		object.ReportChecksum(ctx, object.ETag{}, object.ParseChecksum(getRawResponse(output.ResultMetadata).Header.Get))
 		uploadID = *output.UploadId
 		return nil
 	})
@@ -226,6 +234,9 @@ func (c *Client) CompleteUpload(
 	completed := make([]types.CompletedPart, len(parts))
 	for i, part := range parts {
 		completed[i] = types.CompletedPart{PartNumber: aws.Int32(int32(part.Number)), ETag: aws.String(part.ETag.Quoted())}
+		if part.Checksum.Algorithm.IsValid() {
+			*getChecksumField(&completed[i], part.Checksum.Algorithm) = &part.Checksum.Value
+		}
 	}
 	options.Conditions = c.formatConditions(options.Conditions)
 	input := &s3.CompleteMultipartUploadInput{
@@ -234,16 +245,20 @@ func (c *Client) CompleteUpload(
 	}
 	input.Bucket, input.Key = splitPath(upload.Path)
 	err = c.sendServerSide(ctx, operationCompleteUpload, upload.Path, c.newUploadSizeLookup(upload), func(current *attempt, withWatch func(*s3.Options)) error {
-		output, err := c.sdk.CompleteMultipartUpload(current.ctx, input, withoutEchoedKey, withWatch)
+		output, err := c.sdk.CompleteMultipartUpload(current.ctx, input, withChecksumHeaders(options.Checksum), withoutEchoedKey, withWatch)
 		if err == nil {
 			reportResponse(ctx, getRawResponse(output.ResultMetadata))
 			if output.ETag != nil && *output.ETag == "" && output.Key != nil { // Ceph 16 leaves the element empty.
 				output.ETag = new(object.ComputeMultipartETag(parts).String())
 			}
 			etag, err = parseResultETag(output.ETag)
+			object.ReportChecksum(ctx, etag, findChecksum(output, string(output.ChecksumType)))
 		}
 		return err
 	})
+	if options.Checksum.Value != "" && isChecksumMismatch(err) { // The client chose that value, so a repetition would fail too.
+		err = errWrongObjectChecksum
+	}
 	return etag, err
 }
 

@@ -257,6 +257,13 @@ func (s hiddenStore) ListTags(ctx context.Context, path object.Path) ([]object.T
 	return s.client.ListTags(ctx, path)
 }
 
+func (s hiddenStore) ReadChecksum(ctx context.Context, path object.Path) (object.VersionChecksum, error) {
+	if err := s.checkObjects(ctx, path); err != nil {
+		return object.VersionChecksum{}, err
+	}
+	return s.client.ReadChecksum(ctx, path)
+}
+
 func (s hiddenStore) ListBuckets(ctx context.Context) ([]object.Bucket, error) {
 	buckets, err := s.client.ListBuckets(ctx)
 	return slices.DeleteFunc(buckets,

@@ -34,6 +34,10 @@ func (s *service) SyncPrefix(ctx context.Context, prefix object.Path) error {
 	return s.worker.runtime.SyncPrefixFor(ctx, s.caller, prefix)
 }
 
+func (s *service) ReadChecksum(ctx context.Context, path object.Path) (object.VersionChecksum, error) {
+	return s.worker.getVisibleStore(s.caller).ReadChecksum(ctx, path)
+}
+
 func (w *worker) getVisibleStore(caller object.Caller) hiddenStore {
 	return hiddenStore{w.store, w.config.Control}.forCaller(caller)
 }

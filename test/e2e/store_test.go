@@ -36,10 +36,10 @@ func checkEncryptionHeaders(f *fixture) {
 				f.check(err)
 			},
 		} {
-			ctx, report := object.WithEncryptionReport(f.ctx)
+			ctx, report := object.WithWriteReport(f.ctx)
 			write(ctx)
 			for name, headers := range map[string]object.Attributes{
-				"the write": report.GetHeaders(), "HEAD": cache.Head("key").Attributes, "GET": cache.ExpectContent("key", "content").Attributes,
+				"the write": report.GetEncryption(), "HEAD": cache.Head("key").Attributes, "GET": cache.ExpectContent("key", "content").Attributes,
 			} {
 				if !strings.Contains(string(headers), string(storage.EncryptionHeaders)) {
 					f.T.Errorf("%s: %s returned %q, expected %q", cache.Name, name, headers, storage.EncryptionHeaders)

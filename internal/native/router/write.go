@@ -72,8 +72,9 @@ func (t *trackedReader) rewind() bool {
 // Put implements object.Writer.
 func (r *Router) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
 	reader := &trackedReader{source: body.Reader}
+	body.Reader = reader
 	return mutatePath(ctx, r, path, options.Confirmer, reader.rewind, func(service native.Service) (object.ETag, error) {
-		return service.Put(ctx, path, object.Body{Reader: reader, Size: body.Size}, options)
+		return service.Put(ctx, path, body, options)
 	})
 }
 
@@ -121,8 +122,9 @@ func (r *Router) CreateUpload(ctx context.Context, path object.Path, options obj
 // UploadPart implements object.Writer.
 func (r *Router) UploadPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
 	reader := &trackedReader{source: body.Reader}
+	body.Reader = reader
 	return callAnywhere(ctx, r, reader.rewind, func(service native.Service) (object.ETag, error) {
-		return service.UploadPart(ctx, upload, partNumber, object.Body{Reader: reader, Size: body.Size})
+		return service.UploadPart(ctx, upload, partNumber, body)
 	})
 }
 
@@ -198,6 +200,13 @@ func (r *Router) ListUploads(ctx context.Context, prefix object.Path) ([]object.
 func (r *Router) ListParts(ctx context.Context, upload object.Upload) ([]object.Part, error) {
 	return callAnywhere(ctx, r, nil, func(service native.Service) ([]object.Part, error) {
 		return service.ListParts(ctx, upload)
+	})
+}
+
+// ReadChecksum implements object.ChecksumReader.
+func (r *Router) ReadChecksum(ctx context.Context, path object.Path) (object.VersionChecksum, error) {
+	return callAnywhere(ctx, r, nil, func(service native.Service) (object.VersionChecksum, error) {
+		return service.ReadChecksum(ctx, path)
 	})
 }
 

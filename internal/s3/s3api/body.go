@@ -3,47 +3,34 @@ package s3api
 import (
 	"bytes"
 	"crypto/md5"
-	"crypto/sha1"
 	"crypto/sha256"
-	"crypto/sha512"
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"hash"
-	"hash/crc32"
 	"io"
 	"strconv"
 	"strings"
 	"sync/atomic"
 
-	"github.com/cespare/xxhash/v2"
-	"github.com/minio/crc64nvme"
-
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/s3/http1"
 )
 
-const (
-	emptySHA256    = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
-	checksumPrefix = "x-amz-checksum-"
-)
-
-// checksumAlgorithms maps the suffix of an x-amz-checksum-* header to its hash.
-var checksumAlgorithms = map[string]func() hash.Hash{
-	"crc32":     func() hash.Hash { return crc32.NewIEEE() },
-	"crc32c":    func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) },
-	"crc64nvme": func() hash.Hash { return crc64nvme.New() },
-	"md5":       md5.New,
-	"sha1":      sha1.New,
-	"sha256":    sha256.New,
-	"sha512":    sha512.New,
-	"xxhash64":  func() hash.Hash { return xxhash.New() },
-}
+const emptySHA256 = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
 
 // isChecksumHeader reports whether the lowercase name is that of a header whose value is a checksum.
 func isChecksumHeader(name string) bool {
-	suffix, ok := strings.CutPrefix(name, checksumPrefix)
+	suffix, ok := strings.CutPrefix(name, object.ChecksumHeaderPrefix)
 	return ok && suffix != "algorithm" && suffix != "mode" && suffix != "type"
+}
+
+// parseChecksumHeader returns the algorithm whose header has the lowercase name, or 0.
+func parseChecksumHeader(name string) object.ChecksumAlgorithm {
+	if suffix, ok := strings.CutPrefix(name, object.ChecksumHeaderPrefix); ok {
+		return object.ParseChecksumAlgorithm(suffix)
+	}
+	return 0
 }
 
 type digestCheck struct {
@@ -124,9 +111,9 @@ func (b *Body) addChecksumCheck(headers http1.Headers) error {
 		} else if !isChecksumHeader(header.Name) {
 			continue
 		}
-		newHash := checksumAlgorithms[strings.TrimPrefix(header.Name, checksumPrefix)]
+		algorithm := parseChecksumHeader(header.Name)
 		switch {
-		case newHash == nil || !isChecksumHeader(header.Name):
+		case !algorithm.IsValid():
 			return object.ErrNotImplemented.Withf("checksum %q is not implemented", header.Name)
 		case b.checksum.Name != "":
 			return ErrInvalidRequest.Withf("the request has both %s and %s, expected one checksum",
@@ -136,7 +123,7 @@ func (b *Body) addChecksumCheck(headers http1.Headers) error {
 		}
 		b.checksum.Name, b.isTrailer = strings.Clone(header.Name), isTrailer
 		b.checks = append(b.checks, digestCheck{
-			hash: newHash(), mismatch: ErrBadDigest.Withf("%s does not match the body", header.Name),
+			hash: algorithm.NewHash(), mismatch: ErrBadDigest.Withf("%s does not match the body", header.Name),
 		})
 		if !isTrailer {
 			if err := b.setChecksum(strings.Clone(header.Value)); err != nil {
@@ -219,5 +206,7 @@ func (b *Body) Err() error {
 	return nil
 }
 
-// Checksum returns the x-amz-checksum-* header or trailer of a body that was read to its end. Its Name may be empty.
-func (b *Body) Checksum() http1.Header { return b.checksum }
+// GetChecksum returns the x-amz-checksum-* header or trailer, or the zero value. A trailer has its Value at the end of the body.
+func (b *Body) GetChecksum() object.Checksum {
+	return object.Checksum{Algorithm: parseChecksumHeader(b.checksum.Name), Value: b.checksum.Value}
+}

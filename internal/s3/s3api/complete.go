@@ -18,8 +18,6 @@ import (
 // CompleteRequest is the body of CompleteMultipartUpload.
 type CompleteRequest struct {
 	Parts []object.Part
-	// checksums holds, for each algorithm, the checksums of the parts that have one.
-	checksums map[string][]string
 }
 
 // listedPartElements are those that a client repeats if it sends back the rows of ListParts. The ETag implies them.
@@ -41,7 +39,6 @@ func ParseCompleteRequest(body io.Reader) (request CompleteRequest, err error) {
 	if len(document.Parts) == 0 {
 		return request, ErrMalformedXML.Withf("the request has no parts")
 	}
-	request.checksums = map[string][]string{}
 	for i, part := range document.Parts {
 		switch {
 		case part.PartNumber < 1 || part.PartNumber > MaxPartNumber:
@@ -54,15 +51,28 @@ func ParseCompleteRequest(body io.Reader) (request CompleteRequest, err error) {
 			Number: part.PartNumber, Fingerprint: object.Fingerprint{ETag: object.ParseETag(part.ETag)},
 		})
 		for _, other := range part.Others {
-			switch algorithm, isChecksum := strings.CutPrefix(strings.ToLower(other.XMLName.Local), "checksum"); {
+			switch name, isChecksum := strings.CutPrefix(strings.ToLower(other.XMLName.Local), "checksum"); {
 			case isChecksum && other.Text != "":
-				request.checksums[algorithm] = append(request.checksums[algorithm], other.Text)
+				algorithm, checksum := object.ParseChecksumAlgorithm(name), &request.Parts[i].Checksum
+				if !algorithm.IsValid() || checksum.Value != "" { // A part is uploaded with at most one.
+					return request, rejectElements(other)
+				}
+				*checksum = object.Checksum{Algorithm: algorithm, Value: other.Text}
 			case !isChecksum && !slices.Contains(listedPartElements, other.XMLName.Local):
 				return request, rejectElements(other)
 			}
 		}
 	}
 	return request, rejectElements(document.Others...)
+}
+
+// GetChecksum returns what verified headers say about the checksum of the assembled object.
+func (r *CompleteRequest) GetChecksum(headers http1.Headers) object.Checksum {
+	checksum := object.ParseChecksum(headers.Get)
+	if checksum.Value == "" && checksum.Type != "" {
+		checksum.Algorithm = r.Parts[0].Checksum.Algorithm
+	}
+	return checksum
 }
 
 // Verify checks the headers that describe the assembled object: its size and its checksum. The checksum is derived
@@ -115,18 +125,18 @@ func verifySize(header http1.Header, sizes []int64) error {
 
 // verifyChecksum accepts both of S3's checksum types, because only CreateMultipartUpload has to say which is meant.
 func (r *CompleteRequest) verifyChecksum(header http1.Header, sizes []int64) error {
-	algorithm := strings.TrimPrefix(header.Name, checksumPrefix)
-	newHash, partChecksums := checksumAlgorithms[algorithm], r.checksums[algorithm]
-	if newHash == nil || len(partChecksums) != len(r.Parts) {
+	algorithm := parseChecksumHeader(header.Name)
+	if !algorithm.IsValid() || slices.ContainsFunc(r.Parts, func(part object.Part) bool { return part.Checksum.Algorithm != algorithm }) {
 		return object.ErrNotImplemented.Withf("%s can be verified only if every part is listed with that checksum", header.Name)
 	}
-	composite, wholeCRC := newHash(), uint64(0)
+	composite, wholeCRC := algorithm.NewHash(), uint64(0)
 	polynomial, isCRC := crcPolynomials[algorithm]
-	for i, text := range partChecksums {
+	for i, part := range r.Parts {
+		text := part.Checksum.Value
 		digest, err := base64.StdEncoding.DecodeString(text)
 		if err != nil || len(digest) != composite.Size() {
 			return ErrInvalidRequest.Withf("the %s of part %d is %q, expected %d bytes in base64",
-				algorithm, r.Parts[i].Number, text, composite.Size())
+				algorithm, part.Number, text, composite.Size())
 		}
 		composite.Write(digest)
 		if isCRC {
@@ -145,10 +155,10 @@ func (r *CompleteRequest) verifyChecksum(header http1.Header, sizes []int64) err
 // crcPolynomial is the generator of a bit-reflected CRC: one is the representation of 1, and a right shift multiplies by x.
 type crcPolynomial struct{ generator, one uint64 }
 
-var crcPolynomials = map[string]crcPolynomial{
-	"crc32":     {crc32.IEEE, 1 << 31},
-	"crc32c":    {crc32.Castagnoli, 1 << 31},
-	"crc64nvme": {crc64nvme.NVME, 1 << 63},
+var crcPolynomials = map[object.ChecksumAlgorithm]crcPolynomial{
+	object.ChecksumCRC32:     {crc32.IEEE, 1 << 31},
+	object.ChecksumCRC32C:    {crc32.Castagnoli, 1 << 31},
+	object.ChecksumCRC64NVME: {crc64nvme.NVME, 1 << 63},
 }
 
 // shiftCRC multiplies crc by x^(8 × size), so that CRC(a + b) = shiftCRC(CRC(a), len(b)) XOR CRC(b).

@@ -17,9 +17,9 @@ func TestVerifyAssembledObject(t *testing.T) {
 	content := make([]byte, 100_000)
 	must.Get(rand.NewChaCha8([32]byte{}).Read(content))
 	encode := base64.StdEncoding.EncodeToString
-	for algorithm, newHash := range checksumAlgorithms {
+	for algorithm := range object.ChecksumAlgorithms() {
 		computeDigest := func(data []byte) []byte {
-			hash := newHash()
+			hash := algorithm.NewHash()
 			hash.Write(data)
 			return hash.Sum(nil)
 		}
@@ -27,23 +27,23 @@ func TestVerifyAssembledObject(t *testing.T) {
 		var digests []byte
 		for i, data := range [][]byte{content[:65536], content[65536:65537], nil, content[65537:]} {
 			uploadedParts = append(uploadedParts, object.Part{Number: i + 1, Fingerprint: object.Fingerprint{Size: int64(len(data))}})
-			document += fmt.Sprintf("<Part><PartNumber>%d</PartNumber><Checksum%s>%s</Checksum%[2]s></Part>", i+1, strings.ToUpper(algorithm), encode(computeDigest(data)))
+			document += fmt.Sprintf("<Part><PartNumber>%d</PartNumber><Checksum%s>%s</Checksum%[2]s></Part>", i+1, algorithm, encode(computeDigest(data)))
 			digests = append(digests, computeDigest(data)...)
 		}
 		request := must.Get(ParseCompleteRequest(strings.NewReader("<CompleteMultipartUpload>" + document + "</CompleteMultipartUpload>")))
-		name, wholeObjectError := checksumPrefix+algorithm, error(ErrBadDigest)
-		if strings.HasPrefix(algorithm, "crc") {
+		name, wholeObjectError := algorithm.GetHeader(), error(ErrBadDigest)
+		if strings.HasPrefix(algorithm.String(), "CRC") {
 			wholeObjectError = nil
 		}
 		for header, expected := range map[http1.Header]error{
-			{Name: name, Value: encode(computeDigest(content))}:        wholeObjectError,
-			{Name: name, Value: encode(computeDigest(content[1:]))}:    ErrBadDigest,
-			{Name: name, Value: encode(computeDigest(digests))}:        nil,
-			{Name: name, Value: encode(computeDigest(digests)) + "-4"}: nil,
-			{Name: name, Value: encode(computeDigest(digests)) + "-3"}: ErrBadDigest,
-			{Name: checksumPrefix + "other", Value: "AAAAAA=="}:        object.ErrNotImplemented,
-			{Name: "x-amz-mp-object-size", Value: "100000"}:            nil,
-			{Name: "x-amz-mp-object-size", Value: "100001"}:            ErrInvalidRequest,
+			{Name: name, Value: encode(computeDigest(content))}:              wholeObjectError,
+			{Name: name, Value: encode(computeDigest(content[1:]))}:          ErrBadDigest,
+			{Name: name, Value: encode(computeDigest(digests))}:              nil,
+			{Name: name, Value: encode(computeDigest(digests)) + "-4"}:       nil,
+			{Name: name, Value: encode(computeDigest(digests)) + "-3"}:       ErrBadDigest,
+			{Name: object.ChecksumHeaderPrefix + "other", Value: "AAAAAA=="}: object.ErrNotImplemented,
+			{Name: "x-amz-mp-object-size", Value: "100000"}:                  nil,
+			{Name: "x-amz-mp-object-size", Value: "100001"}:                  ErrInvalidRequest,
 		} {
 			err := request.Verify(http1.Headers{header}, func() ([]object.Part, error) { return uploadedParts, nil })
 			if !errors.Is(err, expected) {

@@ -54,6 +54,19 @@ func (r *Request) ParseAttributes() (object.Attributes, error) {
 	return object.NewAttributes(headers)
 }
 
+// ParseUploadChecksum returns the checksum algorithm and type of CreateMultipartUpload.
+func (r *Request) ParseUploadChecksum() (object.Checksum, error) {
+	name, checksumType := r.Headers.Get(object.HeaderChecksumAlgorithm), r.Headers.Get(object.HeaderChecksumType)
+	checksum := object.Checksum{Algorithm: object.ParseChecksumAlgorithm(name), Type: strings.Clone(checksumType)}
+	switch {
+	case name != "" && !checksum.Algorithm.IsValid():
+		return checksum, object.ErrNotImplemented.Withf("%s is %q, which is not implemented", object.HeaderChecksumAlgorithm, name)
+	case name == "" && checksumType != "":
+		return checksum, ErrInvalidRequest.Withf("%s needs %s", object.HeaderChecksumType, object.HeaderChecksumAlgorithm)
+	}
+	return checksum, nil
+}
+
 // ParseProperties returns the storage class, encryption, tags and ACL that a write asks for.
 func (r *Request) ParseProperties() (object.Properties, error) {
 	properties := object.ParseProperties(r.joinHeaders)

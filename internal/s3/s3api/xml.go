@@ -71,6 +71,17 @@ func (d *Document) AddInteger(name string, value int64) {
 	d.AddText(name, strconv.FormatInt(value, 10))
 }
 
+// AddChecksum adds the elements of checksum, if it has a value.
+func (d *Document) AddChecksum(checksum object.Checksum) {
+	if checksum.Value == "" {
+		return
+	}
+	d.AddText(checksum.Algorithm.GetElement(), checksum.Value)
+	if checksum.Type != "" {
+		d.AddText("ChecksumType", checksum.Type)
+	}
+}
+
 // AddBoolean appends an element with "true" or "false".
 func (d *Document) AddBoolean(name string, value bool) { d.AddText(name, strconv.FormatBool(value)) }
 

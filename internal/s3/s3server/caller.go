@@ -15,6 +15,8 @@ type binding struct {
 	// syncer and guard are nil if the backend has no cache.
 	syncer object.Syncer
 	guard  *readguard.Guard
+	// checksumReader is nil also unless the caller is strict.
+	checksumReader object.ChecksumReader
 }
 
 // bindCaller allocates only for the first request of caller on the connection.
@@ -30,6 +32,9 @@ func (h *handler) bindCaller(caller object.Caller) *binding {
 			bound.backend = binder.BindCaller(caller, &h.info.reader)
 		}
 		bound.syncer, _ = bound.backend.(object.Syncer)
+		if caller.IsStrict {
+			bound.checksumReader, _ = bound.backend.(object.ChecksumReader)
+		}
 		*slot = bound
 	}
 	return *slot

@@ -102,8 +102,8 @@ type call struct {
 	connectionInfo *connectionInfo
 	identity       s3api.Identity
 	operation      Operation
-	// encryption is nil unless the request is a mutation.
-	encryption *object.EncryptionReport
+	// report is nil unless the request is a mutation.
+	report *object.WriteReport
 	// status is 0 if the request got no response.
 	status                 int
 	receivedSize, sentSize int64
@@ -133,7 +133,7 @@ func (h *handler) finishCall(c *call, err error) {
 	duration := time.Since(c.exchange.ReceivedAt)
 	c.statistics.record(c, duration)
 	h.idleSince = c.exchange.ReceivedAt.Add(duration)
-	c.ctx, c.exchange, c.encryption = nil, nil, nil
+	c.ctx, c.exchange, c.report = nil, nil, nil
 	h.server.calls.Put(c)
 }
 
@@ -230,7 +230,7 @@ func (h *handler) runCall(c *call) (err error) {
 			return object.ErrThrottled.Withf("the server is near its limit of file descriptors")
 		}
 		c.exchange.WatchDisconnect()
-		c.ctx, c.encryption = object.WithEncryptionReport(c.ctx)
+		c.ctx, c.report = object.WithWriteReport(c.ctx)
 	}
 	if config.CheckSessionToken != nil {
 		if err := config.CheckSessionToken(request.Headers.Get("x-amz-security-token")); err != nil {

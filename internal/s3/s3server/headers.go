@@ -21,9 +21,9 @@ var (
 		"x-amz-signedheaders", "x-amz-signature", "x-amz-decoded-content-length", "x-amz-trailer", "x-amz-sdk-",
 		"x-amz-user-agent", "x-amz-api-version", "x-amz-cf-id",
 	}
-	// These two of a read permit a checksum in the response, and do not require one.
+	// These two of a read permit a checksum in the response, and do not require one. See readChecksum.
 	readHeaders = headerList{"x-amz-checksum-mode", "x-amz-te"}
-	// The endpoint verifies a checksum, or refuses its algorithm.
+	// The endpoint verifies and forwards a checksum, or refuses its algorithm.
 	checksumHeaders = headerList{"x-amz-checksum-"}
 	// objectHeaders reach the store, except for the ACL private, which is every object's default.
 	objectHeaders = headerList{

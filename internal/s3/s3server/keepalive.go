@@ -67,12 +67,13 @@ func (c *call) storeWithKeepAlive(body object.Body, store func(object.Body) (obj
 		return store(body)
 	}
 	watched := &uploadBody{source: body.Reader}
+	body.Reader = watched
 	defer c.startKeepAlive(c.server.keepAliveInterval/uploadKeepAliveDivisor, func() {
 		if watched.isComplete.Load() {
 			_ = c.exchange.SendInterimByte() // The exchange keeps the error, and the disconnect cancels the request.
 		}
 	})()
-	return store(object.Body{Reader: watched, Size: body.Size})
+	return store(body)
 }
 
 func (c *call) sendWhitespace() {

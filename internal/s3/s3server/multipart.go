@@ -42,11 +42,15 @@ func (c *call) createUpload(path object.Path) error {
 	if err != nil {
 		return err
 	}
+	if options.Checksum, err = c.request.ParseUploadChecksum(); err != nil {
+		return err
+	}
 	uploadID, err := c.backend.CreateUpload(c.ctx, path, options)
 	if err != nil {
 		return err
 	}
 	c.startUploadDocument("InitiateMultipartUploadResult", path).AddText("UploadId", uploadID)
+	c.addChecksumHeaders(c.report.GetChecksum(object.ETag{}))
 	c.endDocument("InitiateMultipartUploadResult")
 	return nil
 }
@@ -100,8 +104,9 @@ func (c *call) completeUpload(path object.Path) error {
 	if err := c.guard.AdmitCompletion(c.ctx, upload, request.Parts); err != nil {
 		return err
 	}
+	options := object.MutationOptions{Conditions: c.request.ParseWriteConditions(), Checksum: request.GetChecksum(c.request.Headers), Confirmer: c}
 	etag, err := runWithKeepAlive(c, func() (object.ETag, error) {
-		return c.backend.CompleteUpload(c.ctx, upload, request.Parts, object.MutationOptions{Conditions: c.request.ParseWriteConditions(), Confirmer: c})
+		return c.backend.CompleteUpload(c.ctx, upload, request.Parts, options)
 	})
 	if c.finishWrite(path, etag, err) != nil {
 		return err
@@ -109,6 +114,7 @@ func (c *call) completeUpload(path object.Path) error {
 	document := c.startUploadDocument("CompleteMultipartUploadResult", path)
 	document.AddText("Location", (&url.URL{Path: "/" + string(path)}).EscapedPath())
 	document.AddText("ETag", etag.Quoted())
+	document.AddChecksum(c.report.GetChecksum(etag))
 	c.endDocument("CompleteMultipartUploadResult")
 	return nil
 }
@@ -141,12 +147,16 @@ func (c *call) listParts(path object.Path) error {
 	document.AddBoolean("IsTruncated", len(page) > 0 && len(page) < len(parts))
 	if len(page) > 0 {
 		document.AddInteger("NextPartNumberMarker", int64(page[len(page)-1].Number))
+		if algorithm := page[0].Checksum.Algorithm; algorithm.IsValid() {
+			document.AddText("ChecksumAlgorithm", algorithm.String())
+		}
 	}
 	for _, part := range page {
 		document.Open("Part")
 		document.AddInteger("PartNumber", int64(part.Number))
 		document.AddVersion(part.Fingerprint)
 		document.AddInteger("Size", part.Size)
+		document.AddChecksum(part.Checksum)
 		document.Close("Part")
 		if !c.flushDocument() {
 			return nil

@@ -27,8 +27,12 @@ func (c *call) isRangeStale(version *object.Fingerprint) bool {
 	return validator != "" && object.ParseETag(validator) != version.ETag && s3api.ParseDate(validator) != version.LastModified
 }
 
-func (c *call) headObject(path object.Path) (err error) {
+func (c *call) headObject(path object.Path) error {
 	options := c.parseGetOptions()
+	stored, err := c.readChecksum(path, options.Range)
+	if err != nil {
+		return err
+	}
 	request := c.startRead(path, readguard.Head, object.Range{})
 	var result object.GetResult
 	result.Info, err = c.headWithConditions(path, &options.Conditions)
@@ -52,7 +56,7 @@ func (c *call) headObject(path object.Path) (err error) {
 	if err != nil {
 		return c.sendReadError(&result.Info, err)
 	}
-	return c.writeObjectHeader(&result, options.Range.IsSet)
+	return c.writeObjectHeader(&result, options.Range.IsSet, &stored)
 }
 
 func (c *call) headWithConditions(path object.Path, conditions *object.ReadConditions) (object.Info, error) {
@@ -65,6 +69,10 @@ func (c *call) headWithConditions(path object.Path, conditions *object.ReadCondi
 
 func (c *call) getObject(path object.Path) error {
 	options := c.parseGetOptions()
+	stored, err := c.readChecksum(path, options.Range)
+	if err != nil {
+		return err
+	}
 	guard, request := c.guard, c.startRead(path, c.classifyGet(&options), options.Range)
 	result, err := c.backend.Get(c.ctx, path, options)
 	if options.Range.IsSet && (err == nil || errors.Is(err, object.ErrInvalidRange)) && c.isRangeStale(&result.Fingerprint) {
@@ -95,7 +103,7 @@ func (c *call) getObject(path object.Path) error {
 	if err != nil {
 		return c.sendReadError(&result.Info, err)
 	}
-	if err := c.writeObjectHeader(&result, options.Range.IsSet); err != nil {
+	if err := c.writeObjectHeader(&result, options.Range.IsSet, &stored); err != nil {
 		return err
 	}
 	c.sentSize, err = io.Copy(c.exchange, result.Body)
@@ -148,7 +156,7 @@ func (c *call) addVersionHeaders(version *object.Fingerprint) {
 	}
 }
 
-func (c *call) writeObjectHeader(result *object.GetResult, hasRange bool) error {
+func (c *call) writeObjectHeader(result *object.GetResult, hasRange bool, stored *object.VersionChecksum) error {
 	overrides, err := c.request.ParseResponseOverrides()
 	if err != nil {
 		return err
@@ -163,6 +171,9 @@ func (c *call) writeObjectHeader(result *object.GetResult, hasRange bool) error 
 		c.startResponse(http.StatusOK)
 	}
 	c.addVersionHeaders(&result.Fingerprint)
+	if stored.Version == result.Fingerprint { // Otherwise none was read, or the object has changed since.
+		c.addChecksumHeaders(stored.Checksum)
+	}
 	exchange.Output = append(exchange.Output, "Accept-Ranges: bytes\r\n"...)
 	if overrides == "" {
 		exchange.Output = append(exchange.Output, result.Attributes...)

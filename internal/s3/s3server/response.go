@@ -15,7 +15,7 @@ import (
 func (c *call) startResponse(status int) {
 	c.status = status
 	c.exchange.StartResponse(status)
-	c.exchange.Output = append(c.exchange.Output, c.encryption.GetHeaders()...)
+	c.exchange.Output = append(c.exchange.Output, c.report.GetEncryption()...)
 	if status == http.StatusMethodNotAllowed {
 		c.exchange.AddHeader("Allow", getAllowedMethods(c.request.Path))
 	}

@@ -32,7 +32,7 @@ type argumentBackend struct{ *recordingBackend }
 func (b argumentBackend) Put(_ context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
 	content, err := io.ReadAll(body)
 	options.Confirmer = nil
-	return testInfo.ETag, cmp.Or(err, b.recordCall("Put", path, content, options))
+	return testInfo.ETag, cmp.Or(err, b.recordCall("Put", path, content, body.ChecksumAlgorithm, options))
 }
 
 func (b argumentBackend) Copy(_ context.Context, path object.Path, source object.CopySource, options object.CopyOptions) (object.Fingerprint, error) {
@@ -54,7 +54,7 @@ func (b argumentBackend) UploadPartCopy(ctx context.Context, upload object.Uploa
 }
 
 func (b argumentBackend) CompleteUpload(_ context.Context, upload object.Upload, parts []object.Part, options object.MutationOptions) (object.ETag, error) {
-	return testInfo.ETag, b.recordCall("CompleteUpload", upload, parts, options.Conditions)
+	return testInfo.ETag, b.recordCall("CompleteUpload", upload, parts, options.Conditions, options.Checksum)
 }
 
 func (b argumentBackend) AbortUpload(_ context.Context, upload object.Upload) error {
@@ -217,11 +217,9 @@ var baseFields = map[string][]string{
 var fieldsWithoutEffect = map[string]string{
 	`\.(Bucket|Key|CopySource|UploadId|PartNumber|Body|Parts\.ETag)$|CopyObject\.MetadataDirective`: "every request of the test has it",
 	`\.ContentLength$`:                 "it is the size of the body",
-	`Object\.ChecksumMode`:             "a response need not have a checksum",
+	`Object\.ChecksumMode`:             "only a strict read returns a checksum",
 	`\.BypassGovernanceRetention`:      "no version of a bucket with Object Lock is deleted",
 	`DeleteObjects\.ChecksumAlgorithm`: "the SDK sends a correct checksum",
-	`Upload\.Checksum(Algorithm|Type)`: "each part, and then the object, is verified against the checksum that it names",
-	`Parts\.Checksum`:                  "the upload of the part with this ETag was verified against it",
 	`CreateBucket\.ACL`:                "S3 ignores bucket-owner-full-control for a bucket",
 }
 

@@ -68,15 +68,13 @@ func (c *call) receiveUpload(store func(body object.Body) (object.ETag, error)) 
 	if err != nil {
 		return err
 	}
-	etag, err := c.storeWithKeepAlive(object.Body{Reader: body, Size: body.Size}, store)
+	etag, err := c.storeWithKeepAlive(object.Body{Reader: body, Size: body.Size, ChecksumAlgorithm: body.GetChecksum().Algorithm}, store)
 	if err != nil {
 		return cmp.Or(body.Err(), err) // A backend may have wrapped the body's error in a less exact one.
 	}
 	c.startResponse(http.StatusOK)
 	c.addETagHeader(&etag)
-	if checksum := body.Checksum(); checksum.Value != "" {
-		c.exchange.AddHeader(checksum.Name, checksum.Value)
-	}
+	c.addChecksumHeaders(body.GetChecksum())
 	c.exchange.EndHeader(0)
 	return nil
 }
@@ -106,7 +104,7 @@ func (c *call) parseCopyOptions() (options object.CopyOptions, err error) {
 	options.ReplaceAttributes, attributesErr = c.request.ParseDirective("x-amz-metadata-directive")
 	options.ReplaceTags, tagsErr = c.request.ParseDirective("x-amz-tagging-directive")
 	options.AnnotationDirective = c.request.Headers.Get("x-amz-object-annotation-directive")
-	options.ChecksumAlgorithm = c.request.Headers.Get("x-amz-checksum-algorithm")
+	options.ChecksumAlgorithm = c.request.Headers.Get(object.HeaderChecksumAlgorithm)
 	if !options.ReplaceAttributes {
 		options.Attributes = "" // S3 ignores them too.
 	}
@@ -156,7 +154,9 @@ func (c *call) sendCopyResult(root string, version object.Fingerprint, err error
 	if err != nil {
 		return err
 	}
-	c.startDocument(http.StatusOK, root).AddVersion(version)
+	document := c.startDocument(http.StatusOK, root)
+	document.AddVersion(version)
+	document.AddChecksum(c.report.GetChecksum(version.ETag))
 	c.endDocument(root)
 	return nil
 }

@@ -228,6 +228,12 @@ func (w *Worker) Peek(_ context.Context, path object.Path) (object.Fingerprint, 
 	return result.Fingerprint, ok, w.checkOwner(path.Hash())
 }
 
+// ReadChecksum implements object.ChecksumReader. No object has a checksum.
+func (w *Worker) ReadChecksum(ctx context.Context, path object.Path) (object.VersionChecksum, error) {
+	info, err := w.Stat(ctx, native.StatRequest{Path: path})
+	return object.VersionChecksum{Version: info.Fingerprint}, err
+}
+
 // Put implements object.Writer.
 func (w *Worker) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
 	etag, err := w.Storage.Put(ctx, path, body, options)

@@ -285,7 +285,8 @@ func TestClusterOnMinIO(t *testing.T) {
 	})
 	t.Run("PropertiesAreKept", func(t *testing.T) { checkPropertiesAreKept(t, cluster, testProperties) })
 	t.Run("MoveKeepsObjectLockOrIsRefused", func(t *testing.T) { checkMoveKeepsLock(t, cluster, external.Endpoint) })
-	t.Run("KnownIssueChecksumIsStored", func(t *testing.T) { checkChecksumIsStored(t, cluster, external.Endpoint) })
+	t.Run("AppendLeavesObjectLockAsTheStore", func(t *testing.T) { checkAppendLeavesLockAsTheStore(t, cluster) })
+	t.Run("ChecksumsAreThoseOfTheStore", func(t *testing.T) { checkChecksums(t, cluster, false) })
 	t.Run("VersionsNeedAnUnversionedBucket", func(t *testing.T) {
 		checkNullVersion(t, cluster, func() {
 			_, err := newSDKClient(cluster, external.Endpoint).PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{

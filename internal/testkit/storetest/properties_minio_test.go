@@ -3,6 +3,7 @@
 package storetest_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 	"github.com/loxbridge/ringcache/internal/transfer"
 )
@@ -74,20 +74,23 @@ func checkMoveKeepsLock(t *testing.T, cluster *localcluster.Cluster, storeEndpoi
 	}
 }
 
-func checkChecksumIsStored(t *testing.T, cluster *localcluster.Cluster, storeEndpoint string) {
-	isStored := func(endpoint, key string) bool {
-		_, err := newSDKClient(cluster, endpoint).PutObject(t.Context(), &s3.PutObjectInput{
-			Bucket: &cluster.Bucket, Key: &key, Body: strings.NewReader("content"), ChecksumAlgorithm: types.ChecksumAlgorithmSha256,
+// checkAppendLeavesLockAsTheStore expects the previous version to keep its lock, and the new one to get the bucket's default.
+func checkAppendLeavesLockAsTheStore(t *testing.T, cluster *localcluster.Cluster) {
+	bucket, sdk := new("locked-appends"), newSDKClient(cluster, cluster.StoreEndpoint)
+	createLockedBucket(t, sdk, *bucket)
+	for key, appendByte := range getAppendFunctions(t, cluster, *bucket) {
+		previous, err := sdk.PutObject(t.Context(), &s3.PutObjectInput{
+			Bucket: bucket, Key: &key, Body: strings.NewReader("a"), ObjectLockLegalHoldStatus: types.ObjectLockLegalHoldStatusOn,
+			ObjectLockMode: types.ObjectLockModeCompliance, ObjectLockRetainUntilDate: new(time.Now().AddDate(0, 0, 3)),
 		})
 		clustertest.RequireNoError(t, err)
-		stored, err := newSDKClient(cluster, storeEndpoint).HeadObject(t.Context(), &s3.HeadObjectInput{
-			Bucket: &cluster.Bucket, Key: &key, ChecksumMode: types.ChecksumModeEnabled,
-		})
-		clustertest.RequireNoError(t, err)
-		return stored.ChecksumSHA256 != nil
+		clustertest.RequireNoError(t, appendByte(key))
+		for versionID, expected := range map[*string]string{previous.VersionId: "1 COMPLIANCE ON", nil: "2 GOVERNANCE "} {
+			head, err := sdk.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: bucket, Key: &key, VersionId: versionID})
+			clustertest.RequireNoError(t, err)
+			if actual := fmt.Sprintf("%d %s %s", *head.ContentLength, head.ObjectLockMode, head.ObjectLockLegalHoldStatus); actual != expected {
+				t.Errorf("%s: a version has the size, mode and hold %q, expected %q", key, actual, expected)
+			}
+		}
 	}
-	if !isStored(storeEndpoint, "checksum-direct") {
-		t.Fatal("the store has not kept the SHA-256 checksum of a direct PUT")
-	}
-	knownissue.Check(t, isStored(cluster.Workers[0].S3Endpoint, "checksum-cached"), "the store keeps the checksum of a client's PUT")
 }

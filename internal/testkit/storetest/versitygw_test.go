@@ -57,6 +57,7 @@ func TestClusterRunsOnVersityGateway(t *testing.T) {
 		workers = append(workers, storetest.Session{T: t, Backend: storetest.Dial(t, worker.S3Endpoint, cluster.AccessKeyID, cluster.Secret), Bucket: direct.Bucket, Name: worker.Name})
 	}
 	t.Run("Contract", func(t *testing.T) { storetest.RunContract(t, workers[0].Backend) })
+	t.Run("ChecksumsAreThoseOfTheStore", func(t *testing.T) { checkChecksums(t, cluster, true) })
 	t.Run("NullVersion", func(t *testing.T) { checkNullVersion(t, cluster, nil) })
 	t.Run("PropertiesAreKept", func(t *testing.T) { // It has one storage class and no encryption.
 		checkPropertiesAreKept(t, cluster, object.Properties{StorageClass: "STANDARD", Tags: testProperties.Tags})

@@ -20,12 +20,21 @@ func retryThrottled[Result any](ctx context.Context, send func() (Result, error)
 	}
 }
 
+// filterChecksum returns the zero value for a checksum that the store does not accept.
+func (w *Writer) filterChecksum(checksum object.Checksum) object.Checksum {
+	if !w.config.Capabilities.AcceptsChecksum(checksum.Algorithm) {
+		return object.Checksum{}
+	}
+	return checksum
+}
+
 // CreateUpload implements object.Writer.
 func (w *Writer) CreateUpload(ctx context.Context, path object.Path, options object.PutOptions) (string, error) {
 	completion := mutation{Machine: Machine{Kind: KindComplete, IsUnconditional: w.config.Capabilities.IgnoresCompleteConditions}}
 	if err := w.checkFencing(&completion, false); err != nil {
 		return "", err
 	}
+	options.Checksum = w.filterChecksum(options.Checksum)
 	return retryThrottled(ctx, func() (string, error) { return w.config.Store.CreateUpload(ctx, path, options) })
 }
 

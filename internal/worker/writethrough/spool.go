@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/md5"
 	"hash"
-	"hash/crc32"
 	"io"
 	"os"
 	"slices"
@@ -48,8 +47,11 @@ type spool struct {
 	receivedSize int64
 	// chunk has the last of those bytes.
 	chunk []byte
-	// digest is a CRC32 if the store gets it as a trailer, and otherwise an MD5.
-	digest hash.Hash
+	// checksum has the client's algorithm, if the store accepts it. Otherwise it is a CRC32 for a trailer, or nil.
+	checksum  hash.Hash
+	algorithm object.ChecksumAlgorithm
+	// contentMD5 is nil if the store gets checksum as a trailer.
+	contentMD5 hash.Hash
 	// After storageErr, only chunk can be read.
 	sourceErr, storageErr error
 }
@@ -60,9 +62,17 @@ func (w *Writer) newSpool(body object.Body, hasTrailer bool) (*spool, error) {
 	if body.Size < 0 {
 		return nil, object.ErrInvalidArgument.Withf("body size is %d, expected 0 or more", body.Size)
 	}
-	s := &spool{source: body.Reader, size: body.Size, chunk: make([]byte, 0, min(body.Size, spoolChunkSize)), digest: md5.New()}
+	s := &spool{source: body.Reader, size: body.Size, chunk: make([]byte, 0, min(body.Size, spoolChunkSize))}
+	if w.config.Capabilities.AcceptsChecksum(body.ChecksumAlgorithm) {
+		s.algorithm = body.ChecksumAlgorithm
+	}
 	if hasTrailer {
-		s.digest = crc32.NewIEEE()
+		s.algorithm = cmp.Or(s.algorithm, object.ChecksumCRC32)
+	} else {
+		s.contentMD5 = md5.New()
+	}
+	if s.algorithm.IsValid() {
+		s.checksum = s.algorithm.NewHash()
 	}
 	if budget := w.acquireSpoolMemory(body.Size); budget != nil {
 		memory := spoolBuffers.Get()
@@ -131,7 +141,11 @@ func (s *spool) receiveChunk() error {
 			s.release() // The part that was written is useless, and others need the room.
 		}
 	}
-	s.digest.Write(chunk)
+	for _, digest := range [...]hash.Hash{s.checksum, s.contentMD5} {
+		if digest != nil {
+			digest.Write(chunk)
+		}
+	}
 	s.chunk, s.receivedSize = chunk, s.receivedSize+int64(len(chunk))
 	return nil
 }
@@ -161,11 +175,14 @@ func (s *spool) convertRejection(err error) error {
 // open returns the body from its first byte. The client of ctx confirms a stream before its last bytes, if needsConfirmation.
 func (s *spool) open(ctx context.Context, confirmer object.Confirmer) object.Body {
 	s.hasReaderFailed = false
-	body := object.Body{Reader: &spoolReader{spool: s, ctx: ctx, confirmer: confirmer}, Size: s.size}
-	if checksum, ok := s.digest.(hash.Hash32); ok {
-		body.GetCRC32 = checksum.Sum32
-	} else {
-		body.MD5 = s.digest.Sum(nil)
+	body := object.Body{Reader: &spoolReader{spool: s, ctx: ctx, confirmer: confirmer}, Size: s.size, ChecksumAlgorithm: s.algorithm}
+	if s.contentMD5 == nil {
+		body.GetTrailer = func() []byte { return s.checksum.Sum(nil) }
+		return body
+	}
+	body.MD5 = s.contentMD5.Sum(nil)
+	if s.checksum != nil {
+		body.Checksum = s.checksum.Sum(nil)
 	}
 	return body
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -225,8 +226,12 @@ func (w *Writer) Delete(ctx context.Context, path object.Path, options object.Mu
 func (w *Writer) CompleteUpload(
 	ctx context.Context, upload object.Upload, parts []object.Part, options object.MutationOptions,
 ) (object.ETag, error) {
+	parts, checksum := slices.Clone(parts), w.filterChecksum(options.Checksum)
+	for index := range parts {
+		parts[index].Checksum = w.filterChecksum(parts[index].Checksum)
+	}
 	return w.Commit(ctx, upload.Path, OperationComplete, options, func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
-		return w.config.Store.CompleteUpload(ctx, upload, parts, object.MutationOptions{Conditions: conditions})
+		return w.config.Store.CompleteUpload(ctx, upload, parts, object.MutationOptions{Conditions: conditions, Checksum: checksum})
 	})
 }
 
