@@ -15,9 +15,9 @@ var membershipMutations = []mutation{
 		"message.EpochID != m.current.EpochID ||", ""),
 
 	removeRule("S2: a member needs the store lease", membershipDirectory+"lease.go",
-		"min(m.readAt.Add(m.config.StoreLease), m.getConfirmationExpiry())", "m.getConfirmationExpiry()"),
+		"min(m.readAt.Add(m.config.StoreLease), confirmationExpiry)", "confirmationExpiry"),
 	removeRule("S2: a member needs its witnesses or arbitration", membershipDirectory+"lease.go",
-		"min(m.readAt.Add(m.config.StoreLease), m.getConfirmationExpiry())", "m.readAt.Add(m.config.StoreLease)"),
+		"return min(m.readAt.Add(m.config.StoreLease), confirmationExpiry)", "_ = confirmationExpiry\nreturn m.readAt.Add(m.config.StoreLease)"),
 	removeRule("S2: only k witnesses are spare", membershipDirectory+"lease.go",
 		"expiries[getSpareWitnessCount(len(expiries))]", "expiries[min(getSpareWitnessCount(len(expiries))+1, len(expiries)-1)]"),
 	removeRule("S2: a grant dates from the heartbeat", membershipDirectory+"lease.go",
