@@ -69,7 +69,7 @@ func rejectMissingBucket(ctx context.Context, cluster *router.Router, bucket str
 	defer cancel()
 	// The response to a HEAD has no code, so an invalid name is a bare 400.
 	err := cluster.HeadBucket(ctx, bucket)
-	if errors.Is(err, object.ErrNoSuchBucket) || err != nil && object.ToError(err).Status == http.StatusBadRequest {
+	if errors.Is(err, object.ErrNoSuchBucket) || (err != nil && object.ToError(err).Status == http.StatusBadRequest) {
 		return fmt.Errorf("bucket %q: %w", bucket, err)
 	}
 	return nil

@@ -46,7 +46,7 @@ func TestTokenIsAcceptedExactlyIfItsCursorIsValid(t *testing.T) {
 		cursor := Cursor{drawKey(), drawKey()}
 		isValid := cursor.SectionStart <= cursor.After && max(len(cursor.SectionStart), len(cursor.After)) <= MaxKeyLength
 		parsed, err := (&ListRequest{Prefix: "bucket/", Token: cursor.EncodeToken()}).ParseCursor()
-		if isValid && (err != nil || parsed != cursor) || !isValid && !errors.Is(err, ErrInvalidArgument) {
+		if (isValid && (err != nil || parsed != cursor)) || (!isValid && !errors.Is(err, ErrInvalidArgument)) {
 			t.Fatalf("%q is parsed as (%q, %v), expected validity %t", cursor, parsed, err, isValid)
 		}
 	}

@@ -20,7 +20,7 @@ func listRandomly(random *rand.Rand, keys []string, versionByKey map[string]obje
 	page, pageSize, lastName := object.ListPage{}, 1+random.IntN(12), request.StartAfter
 	for _, key := range keys {
 		version, exists := versionByKey[key]
-		if !exists || request.Prefix != "bucket/" && key[0] != '1' {
+		if !exists || (request.Prefix != "bucket/" && key[0] != '1') {
 			continue
 		}
 		name, isPrefix := request.GetQuery().GetName(key)

@@ -33,7 +33,7 @@ func TestPinsTakeTheirMemoryFromMetadata(t *testing.T) {
 	budget := newMemoryBudget(256 << 20)
 	for _, pinnedBytes := range []int64{0, budget.cacheable / 2, budget.cacheable * 3 / 4} {
 		minBlockLimit, metadataLimit := budget.divideCacheable(pinnedBytes)
-		if minBlockLimit < pinnedBytes || minBlockLimit+metadataLimit > budget.cacheable || pinnedBytes == 0 && metadataLimit != budget.metadata {
+		if minBlockLimit < pinnedBytes || minBlockLimit+metadataLimit > budget.cacheable || (pinnedBytes == 0 && metadataLimit != budget.metadata) {
 			t.Errorf("pins of %d bytes leave blocks %d and metadata %d of %d bytes", pinnedBytes, minBlockLimit, metadataLimit, budget.cacheable)
 		}
 	}

@@ -110,7 +110,7 @@ func (e s3Endpoint) listPages(ctx context.Context, prefix, delimiter string, pag
 		}
 		p := &page{interval: interval{start, getTime()}, previousStart: previousStart, delimiter: delimiter, startAfter: startAfter, isLast: !result.IsTruncated}
 		for objects, prefixes := result.Contents, result.CommonPrefixes; len(objects)+len(prefixes) > 0; {
-			if len(objects) == 0 || len(prefixes) > 0 && prefixes[0].Prefix < objects[0].Key {
+			if len(objects) == 0 || (len(prefixes) > 0 && prefixes[0].Prefix < objects[0].Key) {
 				startAfter, p.answers, prefixes = prefixes[0].Prefix, append(p.answers, answer{}), prefixes[1:]
 			} else {
 				startAfter, p.answers, objects = objects[0].Key, append(p.answers, answer{etag: objects[0].ETag, size: objects[0].Size}), objects[1:]

@@ -34,7 +34,7 @@ func isS3Source(source string) bool {
 // findKeptVersion returns the index of the direct write that a refused delete has kept, or -1 if err is no such refusal.
 // earlier has the key's previous writes.
 func findKeptVersion(operation string, err error, earlier []write) int {
-	if operation != "delete" || minio.ToErrorResponse(err).Code != "ObjectChanged" && !errors.Is(err, errPythonDeleteRefused) {
+	if operation != "delete" || (minio.ToErrorResponse(err).Code != "ObjectChanged" && !errors.Is(err, errPythonDeleteRefused)) {
 		return -1
 	}
 	for index, w := range slices.Backward(earlier) {
@@ -51,7 +51,7 @@ func findKeptVersion(operation string, err error, earlier []write) int {
 // after the client's timeout. A 503 is a complete response that returns none.
 func recordLostResponse(source string, start time.Duration, err error, keys ...*key) {
 	failure, isNetworkError := errors.AsType[*net.OpError](err)
-	isRefused := isNetworkError && failure.Op == "dial" || minio.ToErrorResponse(err).StatusCode == http.StatusServiceUnavailable
+	isRefused := (isNetworkError && failure.Op == "dial") || minio.ToErrorResponse(err).StatusCode == http.StatusServiceUnavailable
 	if err == nil || !isS3Source(source) || isRefused {
 		return
 	}

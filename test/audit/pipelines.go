@@ -154,7 +154,7 @@ func (j *job) readOutdatedRanges(loadContext context.Context) {
 			isRefused := minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed
 			if err == nil && first != second && areRecordsLost() {
 				j.countRequest("s3 two ranges, mixed across a restart of the endpoint and another worker", nil) // a documented limit
-			} else if err == nil && first != second || isRefused && attempt > 0 {
+			} else if (err == nil && first != second) || (isRefused && attempt > 0) {
 				j.addViolation("read guard", "%s: attempt %d through %s at %v got ETags %q and %q, and error %v", k.name, attempt, name, getTime(), first, second, err)
 			}
 			if !isRefused {

@@ -68,7 +68,7 @@ func addKeys(groups []*group) []*group {
 	for _, g := range groups {
 		for index := range g.keyCount {
 			name := fmt.Sprintf("%s%0*d", g.prefix, max(4, len(strconv.Itoa(g.keyCount-1))), index)
-			if g.listDelay != 0 && index%3 == 0 || !strings.HasSuffix(g.prefix, "/") {
+			if (g.listDelay != 0 && index%3 == 0) || !strings.HasSuffix(g.prefix, "/") {
 				name += "/file"
 			}
 			g.keys = append(g.keys, newKey(name))

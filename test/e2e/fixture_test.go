@@ -260,7 +260,7 @@ func (s *stream) Write(data []byte) (count int, _ error) {
 func (s *stream) read(t testing.TB, byteCount int64) error {
 	t.Helper()
 	count, err := io.Copy(s, io.LimitReader(s.Body, byteCount))
-	if s.mismatch != nil || err == nil && count != byteCount {
+	if s.mismatch != nil || (err == nil && count != byteCount) {
 		t.Errorf("the body of version %v gave %d of %d bytes without a read error: %v", s.ETag, count, byteCount, s.mismatch)
 	}
 	return err

@@ -94,7 +94,7 @@ func checkFooterMatchesItsHeaders(f *fixture) {
 			}
 			cache.ExpectError("GET of the footer", err, nil)
 			f.check(body.finish(f.T))
-			if body.Fingerprint != original.Fingerprint && (isPinned || body.Fingerprint != replacement) || body.Offset != body.Size-8 || body.Length != 8 {
+			if (body.Fingerprint != original.Fingerprint && (isPinned || body.Fingerprint != replacement)) || body.Offset != body.Size-8 || body.Length != 8 {
 				f.T.Fatalf("%s: the footer is %d bytes at %d of %+v, expected the last 8 of one version", cache.Name, body.Length, body.Offset, body.Fingerprint)
 			}
 		}

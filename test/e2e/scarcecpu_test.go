@@ -205,7 +205,7 @@ func TestKnownIssueThrottledListingIsSlowOrFails(t *testing.T) {
 	command.Stderr = &errorOutput
 	output, err := command.Output()
 	lineCount, stats := bytes.Count(output, []byte("\n")), c.GetStats()
-	if err == nil && lineCount != fileCount || err != nil && !strings.Contains(errorOutput.String(), "SlowDown") {
+	if (err == nil && lineCount != fileCount) || (err != nil && !strings.Contains(errorOutput.String(), "SlowDown")) {
 		t.Fatalf("ls returned %v after %d lines, expected %d lines or SlowDown: %s", err, lineCount, fileCount, &errorOutput)
 	}
 	listCount := stats.Requests["ListObjectsV2"] - stats.Throttled

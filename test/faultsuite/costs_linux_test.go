@@ -84,7 +84,7 @@ func (h *costHarness) measureFault(f costFault) {
 		}
 	}
 	for name, counts := range report.Operations {
-		if counts.Errors > 0 && !strings.Contains(name, "write") || report.WrongAnswers > 0 {
+		if (counts.Errors > 0 && !strings.Contains(name, "write")) || report.WrongAnswers > 0 {
 			h.t.Errorf("%s: %d wrong answers, and %d errors of %s: %q", f.name, report.WrongAnswers, counts.Errors, name, report.Messages)
 		}
 	}
@@ -164,7 +164,7 @@ func (h *costHarness) startVerify(name string) (stop func() (slowest string)) {
 	h.check(err)
 	return func() (slowest string) {
 		report, err := session.Stop(h.t.Context())
-		if err != nil || report.ViolationCount > 0 && *workerBinary == "" { // Another release can promise less.
+		if err != nil || (report.ViolationCount > 0 && *workerBinary == "") { // Another release can promise less.
 			h.t.Errorf("%s: error: %v\n%v", name, err, report)
 		}
 		for _, target := range h.workload.Targets {

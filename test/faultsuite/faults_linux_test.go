@@ -72,7 +72,7 @@ var networkFaults = []fault{
 	newPartition("worker cannot send", shortFault, silenceDelayLimit, func(faultTarget, from, to int) bool { return from == faultTarget && to >= 0 }),
 	newPartition("worker cannot receive", shortFault, silenceDelayLimit, func(faultTarget, from, to int) bool { return to == faultTarget && from >= 0 }),
 	newPartition("one broken link", shortFault, silenceDelayLimit, func(faultTarget, from, to int) bool {
-		return from == faultTarget && to == 0 || from == 0 && to == faultTarget
+		return (from == faultTarget && to == 0) || (from == 0 && to == faultTarget)
 	}),
 	newPartition("worker cut off from store", longFault, 0, func(faultTarget, from, to int) bool { return from == faultTarget && to == netproxy.StoreNode }),
 	{name: "worker refused by store", maxReadDelay: longFault, inject: func(h *harness, faultTarget *localcluster.Worker) {

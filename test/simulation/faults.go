@@ -185,7 +185,7 @@ func (s *simulation) hideEpochs(duration time.Duration) {
 	s.injectLinkFault(membershipDuration+s.drawDuration(0, 1500*time.Millisecond), pick(s.random, effectDrop,
 		effectHold), func(t *transit) bool {
 		return t.from == target &&
-			(t.storeOperation == storeGetDocument || t.message != nil && slices.Contains(hiddenKinds, t.message.Kind))
+			(t.storeOperation == storeGetDocument || (t.message != nil && slices.Contains(hiddenKinds, t.message.Kind)))
 	})
 	joiner := s.joinWorker()
 	s.schedule(nil, membershipDuration, func() {
@@ -220,7 +220,7 @@ func (s *simulation) cutBetween(side uint64, cutsStore bool, duration time.Durat
 	isInside := func(w *worker) bool { return w != nil && side>>w.index&1 != 0 }
 	s.injectLinkFault(duration, s.drawCutEffect(), func(t *transit) bool {
 		return (cutsStore || t.storeOperation == storeNone) && isInside(t.from) != isInside(t.to) &&
-			(cutsOutbound && isInside(t.from) || cutsInbound && isInside(t.to))
+			((cutsOutbound && isInside(t.from)) || (cutsInbound && isInside(t.to)))
 	})
 }
 
@@ -256,8 +256,8 @@ func (s *simulation) injectMethodFault(duration time.Duration) {
 	s.tracef("  of method %q or membership kind %d", method, kind)
 	s.injectLinkFault(duration, pick(s.random, effectDrop, effectHold, effectDelay), func(t *transit) bool {
 		return (target == nil || t.from == target || t.to == target) &&
-			(t.envelope != nil && t.envelope.Method == method ||
-				t.message != nil && method == "" && int(t.message.Kind) == kind)
+			((t.envelope != nil && t.envelope.Method == method) ||
+				(t.message != nil && method == "" && int(t.message.Kind) == kind))
 	})
 }
 

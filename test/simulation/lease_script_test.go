@@ -102,7 +102,7 @@ func TestScriptGrantOfDrainedWorkerCounts(t *testing.T) {
 	coordinator.process.drain()
 	s.wait(500 * time.Millisecond)
 	s.applyEffect(effectDrop, func(t *transit) bool {
-		return matchStore(other)(t) || matchKind(membership.KindAnnouncement)(t) && t.to == other
+		return matchStore(other)(t) || (matchKind(membership.KindAnnouncement)(t) && t.to == other)
 	})
 	repair()
 	s.expectEpochCount(1, func() time.Duration { return s.waitUntilSettledWithout(coordinator, other) })
@@ -139,8 +139,8 @@ func startScriptWithVisitor(t *testing.T) (s *script, visitor *worker) {
 func (s *script) holdPolls(w *worker) (release func()) {
 	s.applyEffect(effectDrop, func(t *transit) bool { return t.to == w && matchKind(membership.KindDocuments)(t) })
 	return s.hold(func(t *transit) bool {
-		return t.from == w && t.storeOperation == storeGetDocument || t.to == w && matchKind(membership.KindJoin)(t) ||
-			t.from == w && matchKind(membership.KindReport)(t)
+		return (t.from == w && t.storeOperation == storeGetDocument) || (t.to == w && matchKind(membership.KindJoin)(t)) ||
+			(t.from == w && matchKind(membership.KindReport)(t))
 	})
 }
 

@@ -314,7 +314,9 @@ func TestSecondWorkerWithOneIDWaitsForTheFirst(t *testing.T) {
 		first, second := s.drawFaultTarget(), s.addWorker()
 		second.id = first.id
 		if len(s.workers) > 2 && s.drawChance(0.5) {
-			s.applyEffect(effectDrop, func(t *transit) bool { return t.from == first && t.to == second || t.from == second && t.to == first })
+			s.applyEffect(effectDrop, func(t *transit) bool {
+				return (t.from == first && t.to == second) || (t.from == second && t.to == first)
+			})
 		}
 		s.startProcess(second)
 		s.waitWithoutEpoch(time.Minute)

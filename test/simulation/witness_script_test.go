@@ -51,7 +51,7 @@ func (s *script) waitForGrantRequest(w *worker, isShort bool) {
 // hideNewEpochs leaves w its heartbeats and no way to adopt an epoch.
 func (s *script) hideNewEpochs(w *worker) {
 	s.applyEffect(effectDrop, func(t *transit) bool {
-		return matchStore(w)(t) || t.to == w && matchKind(membership.KindAnnouncement, membership.KindDocuments)(t)
+		return matchStore(w)(t) || (t.to == w && matchKind(membership.KindAnnouncement, membership.KindDocuments)(t))
 	})
 }
 
@@ -93,7 +93,7 @@ func TestScriptFenceWaitsForArbitrationLease(t *testing.T) {
 func TestScriptLateResponsesRenewNothing(t *testing.T) {
 	s, leaseHolder, replace := startReplacementScript(t, 3)
 	release := s.hold(func(t *transit) bool {
-		return t.to == leaseHolder && (t.from == nil || matchKind(membership.KindHeartbeat)(t) && t.message.Epoch == s.settledRank.epoch)
+		return t.to == leaseHolder && (t.from == nil || (matchKind(membership.KindHeartbeat)(t) && t.message.Epoch == s.settledRank.epoch))
 	})
 	s.wait(700 * time.Millisecond)
 	s.isolate(leaseHolder)
@@ -190,7 +190,7 @@ func TestScriptGrantOfFormerWitnessDoesNotCount(t *testing.T) {
 	// The lease holder adopts the joiner's epoch from its old witness, and gets neither a grant from the joiner nor a poll.
 	joiner := s.addWorker()
 	s.applyEffect(effectDrop, func(t *transit) bool {
-		return matchStore(leaseHolder)(t) || t.from == joiner && t.to == leaseHolder || t.from == leaseHolder && matchKind(membership.KindReport)(t)
+		return matchStore(leaseHolder)(t) || (t.from == joiner && t.to == leaseHolder) || (t.from == leaseHolder && matchKind(membership.KindReport)(t))
 	})
 	s.wait(600 * time.Millisecond)
 	s.startProcess(joiner)
@@ -205,8 +205,8 @@ func TestScriptMissedEpochsAreAdoptedInOrder(t *testing.T) {
 	s := newScript(t, 5)
 	sleeper := s.workers[0]
 	repair := s.applyEffect(effectDrop, func(t *transit) bool {
-		return t.storeOperation == storeGetDocument && t.from == sleeper || t.to == sleeper && matchKind(membership.KindDocuments, membership.KindJoin)(t) ||
-			t.from == sleeper && matchKind(membership.KindReport)(t)
+		return (t.storeOperation == storeGetDocument && t.from == sleeper) || (t.to == sleeper && matchKind(membership.KindDocuments, membership.KindJoin)(t)) ||
+			(t.from == sleeper && matchKind(membership.KindReport)(t))
 	})
 	epoch := s.getEpoch()
 	s.startProcess(s.addWorker())

@@ -168,7 +168,7 @@ func (c *comparison) runStep(operations []string, data string) {
 	if c.runEvent(choice, a, name, data) {
 		return
 	}
-	if len(c.descriptors) == 0 || choice == "open" && len(c.descriptors) < 10 {
+	if len(c.descriptors) == 0 || (choice == "open" && len(c.descriptors) < 10) {
 		c.openFile(a, name)
 		return
 	}
@@ -407,7 +407,7 @@ func (c *comparison) read(d *descriptor) {
 func (c *comparison) change(d *descriptor, call systemCall) {
 	if c.compare(d, call, false) {
 		d.hasChanges, d.writers = true, append(d.writers, d.agent)
-		d.hasEqualChanges = d.hasEqualChanges || d.file.name != "" && c.readLocal(d.file.name) == d.file.stored
+		d.hasEqualChanges = d.hasEqualChanges || (d.file.name != "" && c.readLocal(d.file.name) == d.file.stored)
 		d.file.mayOverwrite = d.file.mayOverwrite || d.isOverwrite
 	}
 	c.checkStore()

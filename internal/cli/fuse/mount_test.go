@@ -108,7 +108,7 @@ func testDirectReads(f fixture) {
 	buffer := make([]byte, 3<<20)
 	for offset := 0; offset < len(expected); {
 		count, err := file.ReadAt(buffer[:1+random.IntN(len(buffer)>>random.IntN(10))], int64(offset))
-		if err != nil && err != io.EOF || count == 0 || !bytes.Equal(buffer[:count], expected[offset:offset+count]) {
+		if (err != nil && err != io.EOF) || count == 0 || !bytes.Equal(buffer[:count], expected[offset:offset+count]) {
 			f.Fatalf("the %d bytes at offset %d differ from the object: %v", count, offset, err)
 		}
 		offset += count

@@ -142,7 +142,7 @@ func (c *Connection) serveReadable(descriptor uintptr) bool {
 	defer func() { c.isInsideRead = false }()
 	for isDrained := false; ; {
 		for c.parseHead() {
-			if request := &c.exchange.Request; request.hasBody() || request.Method != "GET" && request.Method != "HEAD" {
+			if request := &c.exchange.Request; request.hasBody() || (request.Method != "GET" && request.Method != "HEAD") {
 				return true
 			}
 			c.serveRequest()

@@ -140,7 +140,7 @@ func (r *Request) parseRequestLine(line string) error {
 		target = afterScheme[max(strings.IndexByte(afterScheme, '/'), 0):]
 	}
 	r.isHTTP10 = version == "HTTP/1.0"
-	if method == "" || !strings.HasPrefix(target, "/") || version != "HTTP/1.1" && !r.isHTTP10 {
+	if method == "" || !strings.HasPrefix(target, "/") || (version != "HTTP/1.1" && !r.isHTTP10) {
 		return fmt.Errorf(`%w: expected the request line "METHOD /path HTTP/1.1"`, ErrMalformed)
 	}
 	r.Method, r.Target, r.isLast = method, target, r.isHTTP10
@@ -164,7 +164,7 @@ func (r *Request) parseHeader(line []byte) error {
 	switch name {
 	case "content-length":
 		length, err := strconv.ParseUint(value, 10, 63)
-		if err != nil || r.ContentLength >= 0 && r.ContentLength != int64(length) {
+		if err != nil || (r.ContentLength >= 0 && r.ContentLength != int64(length)) {
 			return fmt.Errorf("%w: invalid Content-Length %q", ErrMalformed, value)
 		}
 		r.ContentLength = int64(length)

@@ -57,7 +57,7 @@ func (t *Table[Value]) GetCandidates(hash uint64) iter.Seq[*Value] {
 		}
 		tag := getTag(hash)
 		for i := t.getHome(tag); ; i = t.getNext(i) {
-			if found := atomic.LoadUint32(&t.slots[i].tag); found == 0 || found == tag && !yield(&t.slots[i].value) {
+			if found := atomic.LoadUint32(&t.slots[i].tag); found == 0 || (found == tag && !yield(&t.slots[i].value)) {
 				return
 			}
 		}

@@ -9,7 +9,7 @@ func TestMapKeepsOneToTwoGenerations(t *testing.T) {
 		m.Set(last, -last)
 		for key := range last + 1 {
 			value, ok := m.Lookup(key)
-			if age := last - key; ok && (value != -key || age >= 2*generationSize) || !ok && age < generationSize {
+			if age := last - key; (ok && (value != -key || age >= 2*generationSize)) || (!ok && age < generationSize) {
 				t.Fatalf("after setting key %d, Lookup(%d) returned %d and %t", last, key, value, ok)
 			}
 		}

@@ -53,7 +53,7 @@ func TestEveryScenarioRunsOnAClusterWithoutAWrongAnswer(t *testing.T) {
 				t.Fatalf("error is %v, with %d reports", err, len(reports))
 			}
 			first := reports[0]
-			if len(first.Workers) != len(environment.AdminEndpoints) || first.Workers[0].ResidentBytes == 0 || first.Summary.Operations == 0 && scenario.Name != "idle" {
+			if len(first.Workers) != len(environment.AdminEndpoints) || first.Workers[0].ResidentBytes == 0 || (first.Summary.Operations == 0 && scenario.Name != "idle") {
 				t.Errorf("expected operations and the usage of every worker:\n%s", first.FormatTable())
 			}
 		})

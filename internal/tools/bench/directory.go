@@ -66,7 +66,7 @@ func (c *caller) listDirectory(d *directory, shouldContinue func(entryCount int6
 	err := c.session.List(c.ctx, d.prefix, d.delimiter, d.pageSize, func(entry *object.Entry) bool {
 		outcome.Err = checker.checkEntry(entry)
 		outcome.EntryCount++
-		isStopped = outcome.Err != nil || shouldContinue != nil && !shouldContinue(outcome.EntryCount)
+		isStopped = outcome.Err != nil || (shouldContinue != nil && !shouldContinue(outcome.EntryCount))
 		return !isStopped
 	})
 	if err != nil {

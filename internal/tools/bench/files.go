@@ -66,7 +66,7 @@ func (r *run) addFiles(ctx context.Context, name string, spec dataset.Spec) (*fi
 
 // syncPrefix makes a new dataset visible: after a recent listing of the bucket, a cluster may serve it as absent.
 func (r *run) syncPrefix(ctx context.Context, prefix object.Path) error {
-	if r.IsTTLCache || r.Protocol == ProtocolS3 && *r.s3Endpoints[0] == *r.storeURL {
+	if r.IsTTLCache || (r.Protocol == ProtocolS3 && *r.s3Endpoints[0] == *r.storeURL) {
 		return nil
 	}
 	callers, err := r.newCallers(ctx, 1, 1)

@@ -25,7 +25,7 @@ func TestOverloadChangesNoRingAndLeavesNoWork(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, report := range reports {
-		if report.RingChanges > 0 || strings.HasSuffix(report.Name, "/excess") && report.Figures["useful_operations_per_second"] == 0 {
+		if report.RingChanges > 0 || (strings.HasSuffix(report.Name, "/excess") && report.Figures["useful_operations_per_second"] == 0) {
 			t.Errorf("expected progress and no ring change:\n%s", report.FormatTable())
 		}
 	}

@@ -170,7 +170,7 @@ func (r *run) newCallers(ctx context.Context, count, callersPerConnection int) (
 	nativeCount, s3Count := 0, r.ShardIndex*count
 	for index := range count {
 		c := &caller{index: index, ctx: ctx}
-		if r.Protocol == ProtocolS3 || r.Protocol == ProtocolBoth && index%2 == 1 {
+		if r.Protocol == ProtocolS3 || (r.Protocol == ProtocolBoth && index%2 == 1) {
 			c.session = r.newS3Session(r.s3Endpoints[s3Count%len(r.s3Endpoints)], r.Attempts)
 			s3Count++
 		} else {

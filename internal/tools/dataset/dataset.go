@@ -86,7 +86,7 @@ func (s Spec) validate() error {
 		return fmt.Errorf("fanout is %d, expected 2 to %d", s.FanOut, MaxCount)
 	case s.FilesPerDirectory < 0 || s.FilesPerDirectory > MaxCount:
 		return fmt.Errorf("files is %d, expected 1 to %d", s.FilesPerDirectory, MaxCount)
-	case s.GroupCount < 0 || s.GroupCount > 0 && s.Count%s.GroupCount != 0:
+	case s.GroupCount < 0 || (s.GroupCount > 0 && s.Count%s.GroupCount != 0):
 		return fmt.Errorf("groups is %d, expected a divisor of the count %d", s.GroupCount, s.Count)
 	case s.Naming != Sequential && s.Naming != Hashed && s.Naming != Clustered:
 		return fmt.Errorf("naming is %q, expected %s, %s or %s", s.Naming, Sequential, Hashed, Clustered)

@@ -35,7 +35,7 @@ func TestKeysAscendAndInvert(t *testing.T) {
 			for range 5000 {
 				index := random.Int64N(d.Count)
 				key := d.Key(index)
-				if index > 0 && d.Key(index-1) >= key || d.KeyLength != 0 && int64(len(key)) != d.KeyLength {
+				if (index > 0 && d.Key(index-1) >= key) || (d.KeyLength != 0 && int64(len(key)) != d.KeyLength) {
 					t.Fatalf("%v: key %q at index %d is out of order or has the wrong length", d.Spec, key, index)
 				}
 				if actual, found := d.Search(key); actual != index || !found {

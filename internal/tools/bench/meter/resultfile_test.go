@@ -111,7 +111,7 @@ func TestMergeNamesTheBadFile(t *testing.T) {
 			t.Fatal(err)
 		}
 		_, err := MergeFiles([]string{good, path})
-		if (err == nil) != (expected == "") || err != nil && (!strings.Contains(err.Error(), expected) || !strings.Contains(err.Error(), path)) {
+		if (err == nil) != (expected == "") || (err != nil && (!strings.Contains(err.Error(), expected) || !strings.Contains(err.Error(), path))) {
 			t.Errorf("error for %q is %v, expected %q", content, err, expected)
 		}
 	}

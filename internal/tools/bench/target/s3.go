@@ -65,7 +65,7 @@ type s3Request struct {
 // ParseEndpoint parses an http or https URL.
 func ParseEndpoint(text string) (*url.URL, error) {
 	endpoint, err := url.Parse(text)
-	if err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+	if err != nil || endpoint.Host == "" || (endpoint.Scheme != "http" && endpoint.Scheme != "https") {
 		return nil, fmt.Errorf("endpoint is %q, expected a URL like http://127.0.0.1:9000", text)
 	}
 	return endpoint, nil

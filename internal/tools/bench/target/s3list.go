@@ -66,7 +66,7 @@ func (s *s3Session) visitPage(page string, visit func(*object.Entry) bool) bool 
 	var file, directory object.Entry
 	contents, prefixes = s.cutFile(contents, &file), cutDirectory(prefixes, &directory)
 	for file.Key != "" || directory.Key != "" {
-		if directory.Key == "" || file.Key != "" && file.Key < directory.Key {
+		if directory.Key == "" || (file.Key != "" && file.Key < directory.Key) {
 			if !visit(&file) {
 				return false
 			}

@@ -79,8 +79,8 @@ func appendAll(buffer []byte, texts ...string) []byte {
 func appendEscaped(buffer []byte, text string, keepsSlash bool) []byte {
 	const digits = "0123456789ABCDEF"
 	for _, c := range []byte(text) {
-		if '0' <= c && c <= '9' || 'a' <= c|0x20 && c|0x20 <= 'z' || c == '-' || c == '.' || c == '_' || c == '~' ||
-			c == '/' && keepsSlash {
+		if ('0' <= c && c <= '9') || ('a' <= c|0x20 && c|0x20 <= 'z') || c == '-' || c == '.' || c == '_' || c == '~' ||
+			(c == '/' && keepsSlash) {
 			buffer = append(buffer, c)
 		} else {
 			buffer = append(buffer, '%', digits[c>>4], digits[c&15])
