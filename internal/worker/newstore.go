@@ -3,6 +3,7 @@ package worker
 import (
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/loxbridge/ringcache/internal/ring"
 )
@@ -11,7 +12,7 @@ import (
 // It is nil without the file, so that the event loop of any other worker never waits for the disk.
 func findNewStoreProof(dataDirectory string) func() bool {
 	path := filepath.Join(dataDirectory, ring.NewStoreFileName)
-	if _, err := os.Stat(path); err != nil {
+	if content, err := os.ReadFile(path); err != nil || string(content) != strconv.Itoa(os.Getppid()) {
 		return nil
 	}
 	return func() bool { return os.Remove(path) == nil }

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/loxbridge/ringcache/internal/ring"
 )
@@ -15,7 +16,7 @@ import (
 func (c *Cluster) writeNewStoreFile(worker *Worker) error {
 	path := filepath.Join(worker.DataDirectory, ring.NewStoreFileName)
 	if c.isStoreNew {
-		return errors.Join(os.MkdirAll(worker.DataDirectory, 0o700), os.WriteFile(path, nil, 0o600))
+		return errors.Join(os.MkdirAll(worker.DataDirectory, 0o700), os.WriteFile(path, []byte(strconv.Itoa(os.Getpid())), 0o600))
 	}
 	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -3,6 +3,7 @@ package localcluster_test
 import (
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -37,7 +38,7 @@ func TestOnlyTheFirstRingOfANewStoreSkipsTheStoreLease(t *testing.T) {
 	clustertest.RequireNoError(t, direct.Delete(t.Context(), localcluster.ControlBucket+"/ring.json", object.MutationOptions{}))
 	cluster.Kill()
 	// An interrupted start leaves this file.
-	clustertest.RequireNoError(t, os.WriteFile(filepath.Join(worker.DataDirectory, ring.NewStoreFileName), nil, 0o600))
+	clustertest.RequireNoError(t, os.WriteFile(filepath.Join(worker.DataDirectory, ring.NewStoreFileName), []byte(strconv.Itoa(os.Getpid())), 0o600))
 	if _, duration := measureStart(); duration < timeouts.StoreLease {
 		t.Errorf("a cluster whose ring document was deleted started in %v, expected at least the store lease", duration)
 	}
