@@ -139,7 +139,7 @@ func (w *worker) connectStore(ctx context.Context) (err error) {
 			w.document, err = nodehost.OpenDocumentStore(ctx, control, w.config.Control, w.config.Logger)
 		}
 		if failure, ok := errors.AsType[*object.Error](err); !ok ||
-			failure.Status < 500 && !errors.Is(err, object.ErrConflict) || errors.Is(err, object.ErrNotImplemented) {
+			(failure.Status < 500 && !errors.Is(err, object.ErrConflict)) || errors.Is(err, object.ErrNotImplemented) {
 			break
 		}
 		w.config.Logger.Warn("the store is not ready; trying again", "error", err)

@@ -1,4 +1,4 @@
-// Package layering checks the directions of the imports between packages.
+// Package layering checks rules for the whole source tree: the directions of imports, and the form of conditions.
 package layering
 
 import (

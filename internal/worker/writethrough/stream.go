@@ -38,7 +38,7 @@ func (w *Writer) sendUpload(path object.Path, body object.Body, canStream bool, 
 			// A stream that waits for the store stays, because its client would see no progress during a second transfer.
 			isPacedByClient := s.clientWaitDuration > max(chunkTimeout, time.Since(startedAt)/2)
 			isEvicted = isEvicted || w.removeStreamAbove(w.config.Store.GetMaxStreamCount()) ||
-				isPacedByClient && w.removeStreamInShortage(path)
+				(isPacedByClient && w.removeStreamInShortage(path))
 			return isEvicted
 		}
 		etag, err := send(s)
