@@ -14,6 +14,19 @@ import (
 	"golang.org/x/net/netutil"
 )
 
+func expectNoLockFound(t *testing.T, endpoint string) {
+	t.Helper()
+	client, err := New(t.Context(), Config{Endpoint: endpoint, AccessKeyID: "key", SecretAccessKey: "secret"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var isBlocked bool
+	err = (&prober{ctx: t.Context(), backend: probeBackend{Backend: client}, prefix: "bucket/control/"}).checkReadDuringPut(client, &isBlocked)
+	if err != nil || isBlocked {
+		t.Errorf("checkReadDuringPut returned %v with isBlocked=%t, expected nil and false", err, isBlocked)
+	}
+}
+
 // The store has no lock, and only one connection, which the PUT occupies.
 func TestProbeDoesNotTakeConnectionShortageForLock(t *testing.T) {
 	t.Parallel()
@@ -34,15 +47,7 @@ func TestProbeDoesNotTakeConnectionShortageForLock(t *testing.T) {
 	server.Listener = netutil.LimitListener(server.Listener, 1)
 	server.Start()
 	defer server.Close()
-	client, err := New(t.Context(), Config{Endpoint: server.URL, AccessKeyID: "key", SecretAccessKey: "secret"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	var isBlocked bool
-	err = (&prober{ctx: t.Context(), backend: probeBackend{Backend: client}, prefix: "bucket/control/"}).checkReadDuringPut(client, &isBlocked)
-	if err != nil || isBlocked {
-		t.Errorf("checkReadDuringPut returned %v with isBlocked=%t, expected nil and false", err, isBlocked)
-	}
+	expectNoLockFound(t, server.URL)
 }
 
 // The store has a lock, and accepts its second connection only after longer than a HEAD may wait.
@@ -104,13 +109,5 @@ func TestProbeDoesNotTakeOneLateHeadForLock(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	client, err := New(t.Context(), Config{Endpoint: server.URL, AccessKeyID: "key", SecretAccessKey: "secret"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	var isBlocked bool
-	err = (&prober{ctx: t.Context(), backend: probeBackend{Backend: client}, prefix: "bucket/control/"}).checkReadDuringPut(client, &isBlocked)
-	if err != nil || isBlocked {
-		t.Errorf("checkReadDuringPut returned %v with isBlocked=%t, expected nil and false", err, isBlocked)
-	}
+	expectNoLockFound(t, server.URL)
 }

@@ -36,11 +36,6 @@ func (t *Table[Value]) getNext(index int) int {
 	return index + 1
 }
 
-// CountBytes returns the size of the slots.
-func (t *Table[Value]) CountBytes() int64 {
-	return int64(len(t.slots)) * int64(unsafe.Sizeof(slot[Value]{}))
-}
-
 // Prefetch starts loading the first two slots that a lookup of hash probes.
 func (t *Table[Value]) Prefetch(hash uint64) {
 	if t.usedCount > 0 {

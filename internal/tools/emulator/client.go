@@ -82,12 +82,6 @@ func (c *Client) AddDataset(ctx context.Context, spec dataset.Spec) error {
 	return c.call(ctx, http.MethodPost, "datasets", spec, nil)
 }
 
-// ListDatasets returns every dataset.
-func (c *Client) ListDatasets(ctx context.Context) (specs []dataset.Spec, err error) {
-	err = c.call(ctx, http.MethodGet, "datasets", nil, &specs)
-	return specs, err
-}
-
 // AddFault installs fault until it is removed or the emulator restarts.
 func (c *Client) AddFault(ctx context.Context, fault Fault) (id int64, err error) {
 	err = c.call(ctx, http.MethodPost, "faults", fault, &id)
