@@ -116,7 +116,7 @@ func (w *markerWatch) checkMarkers(ctx context.Context, markers []object.Path) e
 	return group.Wait()
 }
 
-// excludeAbsentMarkers returns those of markers that no shared listing has shown absent. The markers of a listing have
+// excludeAbsentMarkers returns those of markers that no shared listing has found absent. The markers of a listing have
 // the same parent and first byte of their names, so that it can leave out the files with other names.
 func (w *markerWatch) excludeAbsentMarkers(ctx context.Context, markers []object.Path) (remaining []object.Path) {
 	markersByPrefix := map[object.Path][]object.Path{}
@@ -141,7 +141,7 @@ func (w *markerWatch) excludeAbsentMarkers(ctx context.Context, markers []object
 	return remaining
 }
 
-// confirmAbsence reports whether one synced listing has shown all of the sorted siblings absent. It is false after an
+// confirmAbsence reports whether one synced listing has found all of the sorted siblings absent. It is false after an
 // error too, which checkAbsent then retries or reports.
 func (w *markerWatch) confirmAbsence(ctx context.Context, siblings []object.Path) bool {
 	ctx, cancel := w.mover.limitRequest(ctx)

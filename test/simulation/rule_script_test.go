@@ -256,11 +256,11 @@ func TestScriptDelayedRevocationFindsOldWatermark(t *testing.T) {
 }
 
 func TestScriptSyncWaitsForRecall(t *testing.T) {
-	for _, isAtHolder := range []bool{false, true} {
+	for _, isAtViewServer := range []bool{false, true} {
 		s := newRuleScript(t)
 		s.replicate()
 		coordinator := s.successor
-		if isAtHolder {
+		if isAtViewServer {
 			coordinator = s.viewServer
 		}
 		s.statDuringNestedSync(coordinator, s.dropRecalls())

@@ -536,7 +536,7 @@ func TestWholeReadsDoNotEvictAnUnfinishedRead(t *testing.T) {
 	}
 }
 
-func BenchmarkNoteListing(b *testing.B) {
+func BenchmarkRecordListing(b *testing.B) {
 	guard, request := New(nil, nil, 32<<20), Request{Path: testPath, Now: time.Now()}
 	var entries object.Entries
 	for index := range object.StorePageSize {

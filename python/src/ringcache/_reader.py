@@ -32,11 +32,11 @@ class _RawReader(io.RawIOBase):
         return True
 
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
-        origin = {io.SEEK_SET: 0, io.SEEK_CUR: self._offset, io.SEEK_END: self._size}.get(whence)
-        if origin is None or origin + offset < 0:
+        base_offset = {io.SEEK_SET: 0, io.SEEK_CUR: self._offset, io.SEEK_END: self._size}.get(whence)
+        if base_offset is None or base_offset + offset < 0:
             raise OSError(errno.EINVAL, f"offset {offset} with whence {whence} is not a position", self._path)
-        if origin + offset != self._offset:
-            self._start_sequence(origin + offset)
+        if base_offset + offset != self._offset:
+            self._start_sequence(base_offset + offset)
         return self._offset
 
     def close(self) -> None:

@@ -101,10 +101,10 @@ class SpooledWriter(AtomicWriter[_Spool]):
 
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
         with self._lock:
-            origin = {io.SEEK_SET: 0, io.SEEK_CUR: self._offset, io.SEEK_END: self._get_spool().size}.get(whence)
-            if origin is None or origin + offset < 0:
+            base_offset = {io.SEEK_SET: 0, io.SEEK_CUR: self._offset, io.SEEK_END: self._get_spool().size}.get(whence)
+            if base_offset is None or base_offset + offset < 0:
                 raise OSError(errno.EINVAL, f"offset {offset} with whence {whence} is not a position", self.path)
-            self._offset, self._is_after_seek = origin + offset, True
+            self._offset, self._is_after_seek = base_offset + offset, True
             return self._offset
 
     def _read_at_offset(self, size: int | None) -> bytes:
