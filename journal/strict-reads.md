@@ -51,7 +51,7 @@ So a strict client is served as the store would serve it, except that it can get
 Three further mutations were not caught, and are not in the table:
 
 - *The hedge of a strict page is strict.* Nothing reached it. The flag moved into `pageBuilder`, which a hedge copies, so it cannot be omitted.
-- *A strict page reads its markers strictly.* No seed fails without it. My explanation is that the page's own round has just revoked the owner's entry. It stays, since it costs nothing then.
+- *A strict page reads its markers strictly.* No seed fails without it. A later check found the code unreachable, and removed it (`bugs/check-of-markers-and-strict-reads.md`).
 - *No replica cancels the store request.* Without it the lookup restarts without end and overflows the stack, which the runner does not count.
 
 In the data path, ignoring the flag for the attributes beside block 0 fails no test either: the strict HEAD has already removed cached attributes that contradict it.

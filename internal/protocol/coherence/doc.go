@@ -86,9 +86,9 @@
 //     fingerprint. Before an owner first serves them, it sets the path's watermark here and at the servers of its
 //     watches, and then finds that fingerprint in the source. It need not for a single-part version that is older than
 //     every source.
-//   - R18 Strict. Only store requests that start after a strict lookup or page has arrived answer it, also for the names
-//     that the page reads at their owners. Their responses follow R2 to R5 and R14 like any other, so a strict answer
-//     binds later requests too. A response that a replica confirms, storage class included, needs no round.
+//   - R18 Strict. Only store requests that start after a strict lookup or page has arrived answer it. Their responses
+//     follow R2 to R5 and R14 like any other, so a strict answer binds later requests too.
+//     A response that a replica confirms, storage class included, needs no round.
 //
 // Two operations that overlap always contact a common worker: the owner, or else the home orders the publication of one
 // against the registration of the other. There the later revocation either removes the earlier result or finds its watermark.

@@ -100,8 +100,7 @@ func (o *owner) serveLookup(l *lookup) {
 
 // statRequest asks an owner for the versions of the dirty names of a page (R12).
 type statRequest struct {
-	Paths    []object.Path
-	IsStrict bool
+	Paths []object.Path
 }
 
 type statReply struct {
@@ -114,7 +113,7 @@ func (o *owner) handleStat(_ peer.Worker, request *statRequest, reply func(*stat
 	versions := make([]version, len(request.Paths))
 	finish := peer.Join(len(request.Paths), func(err error) { reply(&statReply{versions}, err) })
 	for index, path := range request.Paths {
-		o.serveLookup(&lookup{path: path, isStrict: request.IsStrict, arrivedAt: o.network.Now(), done: func(served version, _ scheduler.Payload, err error) {
+		o.serveLookup(&lookup{path: path, arrivedAt: o.network.Now(), done: func(served version, _ scheduler.Payload, err error) {
 			versions[index] = served
 			finish(err)
 		}})

@@ -11,6 +11,7 @@ import (
 )
 
 // resolution reads the dirty names of one slice (R12). The answers are never kept, because nobody would revoke them.
+// A strict page has none, since its slices come from store responses (R18).
 type resolution struct {
 	*pageRead
 	resolved []object.Entry
@@ -72,7 +73,7 @@ func (pr *pageReader) resolveKeys(p *resolution, keys []string, done func(error)
 }
 
 func (pr *pageReader) resolveKeysAtOwner(p *resolution, owner peer.Worker, keys []string, done func(error)) {
-	request := &statRequest{IsStrict: p.isStrict} // R18
+	request := new(statRequest)
 	for _, key := range keys {
 		request.Paths = append(request.Paths, p.query.GetPath(key))
 	}
@@ -95,7 +96,7 @@ func (pr *pageReader) resolveKeysAtOwner(p *resolution, owner peer.Worker, keys 
 func (pr *pageReader) resolvePrefix(p *resolution, prefix string, done func(error)) {
 	pr.network.CountEvent("common_prefix_resolved")
 	path := p.query.GetPath(prefix)
-	b := pageBuilder{query: object.Query{Prefix: path, Delimiter: "/"}, maxKeys: 1, minCount: 1, position: path, isStrict: p.isStrict}
+	b := pageBuilder{query: object.Query{Prefix: path, Delimiter: "/"}, maxKeys: 1, minCount: 1, position: path}
 	r := &pageRead{
 		pageBuilder: b, start: b, priority: p.priority, isRepeated: true, arrivedAt: p.arrivedAt, readSince: pr.network.Now(), deadline: p.deadline,
 	}
