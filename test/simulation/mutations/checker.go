@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,9 +23,9 @@ type checker struct {
 	scriptPatterns []string
 }
 
-// scriptDurationLimits group the scripted tests, which run from the fastest group to the slowest. Those above the last
-// limit measure costs, and do not run.
-var scriptDurationLimits = []time.Duration{20 * time.Millisecond, time.Second}
+// scriptDurationLimits group the scripted tests, which run from the fastest group to the slowest. The last has no limit,
+// so that the machine's load cannot decide which scripts run.
+var scriptDurationLimits = []time.Duration{20 * time.Millisecond, time.Second, math.MaxInt64}
 
 // detection is the scripted test or seed that has failed, and its check.
 type detection struct{ source, check string }
@@ -111,7 +112,7 @@ func runGo(arguments ...string) error {
 func runScripts(binary, pattern string, failedAssertion *detection) (violation detection, err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	command := exec.CommandContext(ctx, binary, "-test.v", "-test.short", "-test.timeout=1m", "-test.run", pattern)
+	command := exec.CommandContext(ctx, binary, "-test.v", "-test.short", "-test.timeout=5m", "-test.run", pattern)
 	command.Env = append(os.Environ(), "GOMAXPROCS=2")
 	output, err := command.StdoutPipe()
 	if err == nil {
