@@ -38,7 +38,7 @@ every version, the mount's own table of listings, the second connection of the m
 | One lifetime for all records | Rejected. With S3's 15 minutes, a mount's `mv` of a large tree loses its refusal. Without a limit, an S3 poller could never delete an unread file. |
 | Retain only if no write through the cache explains the other version | Rejected. That explanation is exactly what fails in L4, where the log has the version but it was restored directly. The cost is a copy and a warning when a client deletes a file that another has rewritten since its read. |
 | A HEAD before every delete of a listed file, to warn if both listings were outdated | Not built. It makes three store requests of two. That version is retained with the reason `deleted`, without a warning. |
-| Date a record by the start of the HEAD instead of its response | Rejected on paper. A HEAD that queues for 10 s would widen the refusal by 10 s. A response that is delayed after its `Date` narrows it instead, which gives Retain. |
+| Date a record by the start of the HEAD instead of its response | Rejected on paper. A HEAD that queues for 10 s would widen the refusal by 10 s. A response that is delayed after its `Date` narrows it instead, which gives Retain. That [lost refusals](bugs/check-of-the-delete-guard.md), so both bounds are used now. |
 
 ## Wrong guesses
 
@@ -46,7 +46,7 @@ every version, the mount's own table of listings, the second connection of the m
 I took the union. `TestWritePath/*/move-file` then deleted an unread direct write, because the same bytes had been deleted through the cache in the second before the read.
 It had already landed: my filter of the mount's tests had missed that case. The question about both versions exists for concurrent reads, and is wrong for a delete, whose HEAD
 follows the record. A delete now asks only about the version that was read. One case is still weaker on the mount than before: the read version's bytes were replaced through the cache
-and written again within 1 s before the read. That delete is now retained as `missed`, and not refused.
+and written again within 1 s before the read. That delete was retained as `missed`, until [the check](bugs/check-of-the-delete-guard.md) restored its refusal and two others.
 
 **That the code would shrink.** The review expected 600 fewer lines. Without tests, the guard had 2,395 lines in the three interfaces and `writethrough/cluster.go`, and has 2,503.
 The old files lost 736 lines, and the shared package has 844 with its glue: it keeps every refusal of the three that rested on a record, and adds the third verdict,

@@ -13,7 +13,7 @@ the ones between them were gone, and the log had gaps (W8; [the first report](bu
 | **Oldest first, one at a time, up to the first failure** | Chosen. `groupForDeleting` reverses the stages but keeps the copy's order within each. Different directories still run in parallel. |
 | Only for the patterns of real logs | Not built. The cluster's patterns are the operator's, so nothing says which of them are logs. The copy makes no such distinction either. |
 
-The cost is one delete's latency for each marker of a directory. That includes thousands of per-file markers such as `part-N.done`.
+The cost is one delete's latency for each marker of a directory. That included thousands of per-file markers such as `part-N.done`, which [are now exempt](bugs/check-of-the-delete-guard.md#markers).
 
 `TestMover/leaves_no_gap_in_a_log_after_a_failed_{move,deletion,rm}` deny the deletes of commits 1 and 3, and expect exactly commit 0 to be gone.
 All three failed without the change.
