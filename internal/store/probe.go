@@ -77,7 +77,7 @@ func (c Capabilities) Warnings() (warnings []string) {
 
 // Probe tests the store with about 130 requests on its own keys under controlPrefix, and deletes them afterwards.
 // It returns ErrUnsupportedStore unless the store has conditional PUT, If-Match on GET and listings in byte order,
-// and shows each of the probe's writes at once.
+// and returns each of the probe's writes at once.
 // If the store matches only ETags without quotes, client sends those from then on. If it ends listings early, client
 // confirms them. It also refuses the keys that the store would take for others, or hide. After a success,
 // client reports a rejection of its credentials as object.ErrUnavailable.

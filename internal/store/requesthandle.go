@@ -12,14 +12,14 @@ import (
 // would close its connection.
 type RequestHandle struct {
 	mutex       sync.Mutex
-	priority    scheduler.Demand
+	priority    scheduler.Priority
 	isCancelled bool
 	scheduler   *scheduler.Scheduler
 	requests    []*scheduler.Request
 }
 
 // NewRequestHandle returns a RequestHandle with the given priority.
-func NewRequestHandle(priority scheduler.Demand) *RequestHandle {
+func NewRequestHandle(priority scheduler.Priority) *RequestHandle {
 	return &RequestHandle{priority: priority}
 }
 
@@ -44,7 +44,7 @@ func (h *RequestHandle) Cancel() {
 }
 
 // SetPriority implements scheduler.Handle.
-func (h *RequestHandle) SetPriority(priority scheduler.Demand) {
+func (h *RequestHandle) SetPriority(priority scheduler.Priority) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.priority = priority
@@ -57,12 +57,12 @@ func (h *RequestHandle) SetPriority(priority scheduler.Demand) {
 func (c *Client) applyRequestHandle(request *scheduler.Request) {
 	h, owner := c.handle, c.scheduler
 	if h == nil {
-		request.Demand.AccessKeyID = c.caller.KeyID
+		request.Priority.AccessKeyID = c.caller.KeyID
 		return
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	request.Demand, h.scheduler, h.requests = h.priority, owner, append(h.requests, request)
+	request.Priority, h.scheduler, h.requests = h.priority, owner, append(h.requests, request)
 	if h.isCancelled {
 		owner.Cancel(request)
 	}

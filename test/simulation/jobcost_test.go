@@ -48,7 +48,7 @@ func (s *costScript) statInClosedLoop(duration time.Duration, hint storeschedule
 	return s.runClosedLoop(8, func() bool { return s.now >= endAt }, func(int) operation {
 		k := pick(s.random, s.keys...)
 		return operation{name: "stat", path: k.path, hash: k.path.Hash(), serve: func(p *process, reply func(error, func(time.Duration))) {
-			p.node.Coherence.Lookup(k.path, &hint, storescheduler.Demand{}, func(served object.Fingerprint, _ object.StorageClass, _ storescheduler.Payload, err error) {
+			p.node.Coherence.Lookup(k.path, &hint, storescheduler.Priority{}, func(served object.Fingerprint, _ object.StorageClass, _ storescheduler.Payload, err error) {
 				reply(err, func(arrivedAt time.Duration) { s.checkServed(k, served, arrivedAt, "stat") })
 			})
 		}}

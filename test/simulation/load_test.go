@@ -106,7 +106,7 @@ func (s *loadScript) startClient() {
 		}
 		var served object.Fingerprint
 		s.callWorker(w, operation{name: "stat", path: k.path, serve: func(p *process, reply func(error, func(time.Duration))) {
-			p.node.Coherence.Lookup(k.path, nil, storescheduler.Demand{}, func(version object.Fingerprint, _ object.StorageClass, _ storescheduler.Payload, err error) {
+			p.node.Coherence.Lookup(k.path, nil, storescheduler.Priority{}, func(version object.Fingerprint, _ object.StorageClass, _ storescheduler.Payload, err error) {
 				reply(err, func(time.Duration) { served = version })
 			})
 		}}, func(err error) {

@@ -76,7 +76,7 @@ func (m *mutation) perform(action writethrough.Action) {
 		status := p.node.Coherence.Peek(m.k.path, p.Now())
 		m.perform(m.HandleGuess(describeForMachine(status.Version.ETag), status.IsKnown))
 	case writethrough.StepHead:
-		p.SubmitObserve(m.k.path, nil, storescheduler.Demand{}, func(observed storescheduler.ObserveResult, err error) {
+		p.SubmitObserve(m.k.path, nil, storescheduler.Priority{}, func(observed storescheduler.ObserveResult, err error) {
 			if err == nil && !observed.Version.Exists() {
 				err = object.ErrNotFound
 			}

@@ -75,7 +75,7 @@ func TestScriptNewViewCancelsOnlyTheStoreRequestsThatItReplaces(t *testing.T) {
 		s.putDirectly(k)
 		s.holdFirst(matchResponse(storeHead))
 		p.runEvent(func() {
-			p.node.Coherence.Lookup(k.path, &storescheduler.ObserveHint{IsCold: fetchesData}, storescheduler.Demand{}, func(object.Fingerprint, object.StorageClass, storescheduler.Payload, error) { isAnswered = true })
+			p.node.Coherence.Lookup(k.path, &storescheduler.ObserveHint{IsCold: fetchesData}, storescheduler.Priority{}, func(object.Fingerprint, object.StorageClass, storescheduler.Payload, error) { isAnswered = true })
 		})
 		s.wait(300 * time.Millisecond)
 		s.list(newQuery("d/", ""))

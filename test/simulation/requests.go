@@ -130,11 +130,11 @@ func (s *simulation) newLookup(k *keyHistory, isRead, isStrict bool) operation {
 			hint = &storescheduler.ObserveHint{NeedsData: true}
 		}
 		if isStrict {
-			p.node.Coherence.LookupStrictly(k.path, hint, storescheduler.Demand{}, finish)
+			p.node.Coherence.LookupStrictly(k.path, hint, storescheduler.Priority{}, finish)
 		} else if served, class, ok := p.node.Coherence.TryLookup(k.path, p.clock.read(s.now)); ok {
 			finish(served, class, nil, nil)
 		} else {
-			p.node.Coherence.Lookup(k.path, hint, storescheduler.Demand{}, finish)
+			p.node.Coherence.Lookup(k.path, hint, storescheduler.Priority{}, finish)
 		}
 	}}
 }
@@ -193,7 +193,7 @@ func (s *simulation) newPageRead(position listingPosition) operation {
 			}
 			finish(page, nil)
 		} else {
-			p.node.Coherence.List(position.request, storescheduler.Demand{}, finish)
+			p.node.Coherence.List(position.request, storescheduler.Priority{}, finish)
 		}
 	}}
 }

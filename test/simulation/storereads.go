@@ -56,7 +56,7 @@ type storeRead struct {
 	isRefused      bool
 }
 
-func (p *process) readStore(operation storeOperation, priority storescheduler.Demand, path object.Path, isGet bool,
+func (p *process) readStore(operation storeOperation, priority storescheduler.Priority, path object.Path, isGet bool,
 	apply func() error, done func(startedAt clock.Time, err error),
 ) storescheduler.Handle {
 	r := &storeRead{p: p, operation: operation, done: done, deadline: p.s.now + storeTimeout}
@@ -69,7 +69,7 @@ func (p *process) readStore(operation storeOperation, priority storescheduler.De
 		}
 		return apply()
 	}
-	r.request = storescheduler.Request{Path: path, Kind: storescheduler.KindHead, Demand: priority, OnAdmit: r.send}
+	r.request = storescheduler.Request{Path: path, Kind: storescheduler.KindHead, Priority: priority, OnAdmit: r.send}
 	if operation == storeList {
 		r.request.Kind = storescheduler.KindList
 	}
@@ -83,7 +83,7 @@ func (r *storeRead) submit() { r.p.getStoreScheduler().Submit(&r.request) }
 func (r *storeRead) Cancel() { r.p.storeScheduler.Cancel(&r.request) }
 
 // SetPriority implements storescheduler.Handle.
-func (r *storeRead) SetPriority(priority storescheduler.Demand) {
+func (r *storeRead) SetPriority(priority storescheduler.Priority) {
 	r.p.storeScheduler.SetPriority(&r.request, priority)
 }
 
@@ -130,7 +130,7 @@ type body struct{ version object.Fingerprint }
 func (b body) GetVersion() object.Fingerprint { return b.version }
 
 // SubmitObserve implements storescheduler.Store. With a hint it is a GET, and its payload stands for the body.
-func (p *process) SubmitObserve(path object.Path, hint *storescheduler.ObserveHint, priority storescheduler.Demand,
+func (p *process) SubmitObserve(path object.Path, hint *storescheduler.ObserveHint, priority storescheduler.Priority,
 	done func(storescheduler.ObserveResult, error),
 ) storescheduler.Handle {
 	var result storescheduler.ObserveResult
@@ -155,7 +155,7 @@ func (p *process) SubmitObserve(path object.Path, hint *storescheduler.ObserveHi
 }
 
 // SubmitList implements storescheduler.Store.
-func (p *process) SubmitList(request object.ListRequest, priority storescheduler.Demand,
+func (p *process) SubmitList(request object.ListRequest, priority storescheduler.Priority,
 	done func(storescheduler.ListResult, error),
 ) storescheduler.Handle {
 	var page object.ListPage

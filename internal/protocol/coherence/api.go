@@ -36,18 +36,18 @@ func (e *Engine) Peek(path object.Path, now clock.Time) PathStatus {
 
 // Lookup calls done, now or in a later event, with the version of path that a client may be served. If that takes a store
 // request, hint and priority are passed to it. cancel fails the lookup, and drops the store request if no other needs it.
-func (e *Engine) Lookup(path object.Path, hint *scheduler.ObserveHint, priority scheduler.Demand, done LookupCallback) (cancel func()) {
+func (e *Engine) Lookup(path object.Path, hint *scheduler.ObserveHint, priority scheduler.Priority, done LookupCallback) (cancel func()) {
 	return e.owner.lookUp(path, hint, priority, done)
 }
 
 // LookupStrictly is Lookup, except that only a store request which starts after the call answers it (R18).
-func (e *Engine) LookupStrictly(path object.Path, hint *scheduler.ObserveHint, priority scheduler.Demand, done LookupCallback) (cancel func()) {
+func (e *Engine) LookupStrictly(path object.Path, hint *scheduler.ObserveHint, priority scheduler.Priority, done LookupCallback) (cancel func()) {
 	return e.owner.lookUpStrictly(path, hint, priority, done)
 }
 
 // GuessVersion is Lookup for the condition of a mutation. No client sees the result, so it leaves no tombstone, and can
 // be a cached absence that has none (R13).
-func (e *Engine) GuessVersion(path object.Path, priority scheduler.Demand, done LookupCallback) (cancel func()) {
+func (e *Engine) GuessVersion(path object.Path, priority scheduler.Priority, done LookupCallback) (cancel func()) {
 	return e.owner.guessVersion(path, priority, done)
 }
 
@@ -82,7 +82,7 @@ func (e *Engine) SetMemoryLimit(limit int64) {
 
 // List calls done, now or in a later event, with one page. It runs on the owner of the request's hash, and keeps the
 // request's strings. cancel fails the request, and drops its LIST if no other needs it.
-func (e *Engine) List(request object.ListRequest, priority scheduler.Demand, done func(object.ListPage, error)) (cancel func()) {
+func (e *Engine) List(request object.ListRequest, priority scheduler.Priority, done func(object.ListPage, error)) (cancel func()) {
 	return e.pages.readPage(request, priority, done)
 }
 

@@ -16,7 +16,7 @@ type flight struct {
 	path         object.Path
 	hash         uint64
 	hint         *scheduler.ObserveHint
-	priority     scheduler.Demand
+	priority     scheduler.Priority
 	waiters      []*lookup
 	registration *registration
 	createdAt    clock.Time

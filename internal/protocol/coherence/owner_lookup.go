@@ -15,7 +15,7 @@ type LookupCallback func(version object.Fingerprint, class object.StorageClass, 
 type lookup struct {
 	path     object.Path
 	hint     *scheduler.ObserveHint
-	priority scheduler.Demand
+	priority scheduler.Priority
 	// isClient is false for the dirty name of a page, and for the condition of a mutation.
 	isClient bool
 	// isStrict means that only a store request which starts after arrivedAt may answer (R18).
@@ -35,15 +35,15 @@ func (l *lookup) finish(served version, payload scheduler.Payload, err error) {
 	}
 }
 
-func (o *owner) lookUp(path object.Path, hint *scheduler.ObserveHint, priority scheduler.Demand, done LookupCallback) (cancel func()) {
+func (o *owner) lookUp(path object.Path, hint *scheduler.ObserveHint, priority scheduler.Priority, done LookupCallback) (cancel func()) {
 	return o.startLookup(&lookup{path: path, hint: hint, priority: priority, isClient: true}, done)
 }
 
-func (o *owner) lookUpStrictly(path object.Path, hint *scheduler.ObserveHint, priority scheduler.Demand, done LookupCallback) (cancel func()) {
+func (o *owner) lookUpStrictly(path object.Path, hint *scheduler.ObserveHint, priority scheduler.Priority, done LookupCallback) (cancel func()) {
 	return o.startLookup(&lookup{path: path, hint: hint, priority: priority, isClient: true, isStrict: true}, done)
 }
 
-func (o *owner) guessVersion(path object.Path, priority scheduler.Demand, done LookupCallback) (cancel func()) {
+func (o *owner) guessVersion(path object.Path, priority scheduler.Priority, done LookupCallback) (cancel func()) {
 	return o.startLookup(&lookup{path: path, priority: priority}, done)
 }
 
@@ -83,7 +83,7 @@ func (o *owner) serveLookup(l *lookup) {
 			if needsRefresh && !hasFlight {
 				o.network.CountEvent("entry_refreshed")
 				o.startFlight(&flight{
-					path: l.path, priority: scheduler.Demand{Class: scheduler.ClassRefresh, Deadline: now.Add(o.timing.Margin)},
+					path: l.path, priority: scheduler.Priority{Class: scheduler.ClassRefresh, Deadline: now.Add(o.timing.Margin)},
 				})
 			}
 			l.finish(served, nil, nil)

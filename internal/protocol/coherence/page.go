@@ -44,7 +44,7 @@ type pageRead struct {
 	pageBuilder
 	// start is the state from which each pass begins.
 	start    pageBuilder
-	priority scheduler.Demand
+	priority scheduler.Priority
 	// isClient is false for the listing that resolves a common prefix.
 	isClient bool
 	// isInternal is that of the request, which leaves no record in listedPages (R13).
@@ -78,7 +78,7 @@ type pageRead struct {
 // bypassesViews reports whether only LISTs that start during the request may answer r (R13, R18).
 func (r *pageRead) bypassesViews() bool { return r.needsStore || r.isStrict }
 
-func (pr *pageReader) readPage(request object.ListRequest, priority scheduler.Demand, done func(object.ListPage, error)) (cancel func()) {
+func (pr *pageReader) readPage(request object.ListRequest, priority scheduler.Priority, done func(object.ListPage, error)) (cancel func()) {
 	b, err := pr.newPageBuilder(&request)
 	if err == nil && pr.network.IsOwnedElsewhere(b.query.HashSection(b.cursor.SectionStart)) {
 		err = object.ErrNotOwner

@@ -25,7 +25,7 @@ type lister struct {
 	host      Host
 	pageSize  int
 	plan      Plan
-	priority  scheduler.Demand
+	priority  scheduler.Priority
 	subranges []*subrange
 	done      func(error)
 	// startedAt is the earliest start of a LIST (R4).
@@ -131,7 +131,7 @@ func (l *lister) cancelFrom(index int) {
 	l.subranges = l.subranges[:index]
 }
 
-func (l *lister) setPriority(priority scheduler.Demand) {
+func (l *lister) setPriority(priority scheduler.Priority) {
 	l.priority = priority
 	for _, s := range l.subranges {
 		if s.request != nil {

@@ -89,7 +89,7 @@ func (vs *viewServer) confirmAhead(v *view, position object.Path) {
 	v.markerRequestCount = 0
 	vs.confirmForRefresh(v, selected, func(err error) {
 		if err == nil && v.snapshot != nil && v.update == nil && !v.isRetired {
-			vs.refreshView(v, scheduler.Demand{})
+			vs.refreshView(v, scheduler.Priority{})
 		}
 	})
 }

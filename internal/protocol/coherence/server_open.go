@@ -80,7 +80,7 @@ func (vs *viewServer) handleOpen(from peer.Worker, request *OpenRequest, reply f
 		}
 	}
 	now := vs.network.Now()
-	priority := scheduler.Demand{Class: scheduler.ClassSpeculative, Weight: policy.ListCost}
+	priority := scheduler.Priority{Class: scheduler.ClassSpeculative, Weight: policy.ListCost}
 	// A range that has no view yet is less urgent than any refresh.
 	if missesPerPage := request.PredictedMisses / float64(vs.CountPages(request.ExpectedCount)); request.IsReplacement {
 		priority = newRefreshPriority(missesPerPage, now.Add(vs.timing.Lead))

@@ -129,7 +129,7 @@ func (vs *viewServer) handleFetch(from peer.Worker, request *fetchRequest, reply
 		return
 	}
 	vs.refreshIfJustified(v)
-	vs.waitForViewUpdate(v, v.getPolicy().GetMissTimeout(&vs.timing), scheduler.Demand{}, sendReply)
+	vs.waitForViewUpdate(v, v.getPolicy().GetMissTimeout(&vs.timing), scheduler.Priority{}, sendReply)
 }
 
 // canServe reports whether the clean names of v, which can be nil, may be served or replicated (R1).

@@ -207,8 +207,8 @@ func (v *view) recordStall() bool {
 	return float64(missCount) >= policy.ListCost*float64(v.pageCount) || 2*missCount > v.snapshot.countEntries()
 }
 
-func newRefreshPriority(missesPerPage float64, deadline clock.Time) scheduler.Demand {
-	return scheduler.Demand{
+func newRefreshPriority(missesPerPage float64, deadline clock.Time) scheduler.Priority {
+	return scheduler.Priority{
 		Class: scheduler.ClassRefresh, Weight: max(missesPerPage, policy.MinRefreshWeight), Deadline: deadline,
 	}
 }

@@ -80,7 +80,7 @@ func (vs *viewServer) handleSlice(_ peer.Worker, request *sliceRequest, reply fu
 	awaitsRound := isDirty && vs.network.IsCongested()
 	awaitsMarkers := v.update != nil && v.update.followsConfirmation && (isDirty || len(found.DirtyKeys)+len(found.DirtyPrefixes) > 0)
 	if v.update != nil && (awaitsRound || awaitsMarkers) {
-		vs.waitForViewUpdate(v, vs.timing.MaxWait, scheduler.Demand{}, readAgain)
+		vs.waitForViewUpdate(v, vs.timing.MaxWait, scheduler.Priority{}, readAgain)
 		return
 	}
 	if found.Outcome != sliceStale || !request.MayWait {
@@ -90,10 +90,10 @@ func (vs *viewServer) handleSlice(_ peer.Worker, request *sliceRequest, reply fu
 	// A view of this very listing is read to its end, so all of its pages are needed.
 	if v.belongsTo(request.Query) && v.update == nil && v.snapshot != nil && !v.isRetired &&
 		vs.isWhollyStale(v) {
-		vs.refreshView(v, scheduler.Demand{})
+		vs.refreshView(v, scheduler.Priority{})
 	}
 	vs.refreshIfJustified(v)
-	vs.waitForViewUpdate(v, vs.timing.MaxWait, scheduler.Demand{}, readAgain)
+	vs.waitForViewUpdate(v, vs.timing.MaxWait, scheduler.Priority{}, readAgain)
 }
 
 // isWhollyStale reports whether a refresh of v would list no page that is still usable.

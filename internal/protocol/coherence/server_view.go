@@ -67,7 +67,7 @@ type update struct {
 var errViewReplaced = errors.New("the view is being replaced")
 
 // openView registers (R2), publishes (R3) and lists a new view.
-func (vs *viewServer) openView(request *OpenRequest, priority scheduler.Demand) *view {
+func (vs *viewServer) openView(request *OpenRequest, priority scheduler.Priority) *view {
 	vs.lastSequence++
 	info := ViewInfo{Server: vs.network.GetSelf(), Sequence: vs.lastSequence, Section: request.Section}
 	info.Kind, info.IsPrefetched = request.Kind, request.IsPrefetched
@@ -128,7 +128,7 @@ func (vs *viewServer) openView(request *OpenRequest, priority scheduler.Demand) 
 	return v
 }
 
-func (vs *viewServer) newUpdate(v *view, plan Plan, priority scheduler.Demand) *update {
+func (vs *viewServer) newUpdate(v *view, plan Plan, priority scheduler.Priority) *update {
 	v.update = &update{
 		lister: lister{
 			host: vs.host, pageSize: vs.config.PageSize, plan: plan, priority: priority, shortPageTimeout: vs.network.RequestTimeout / 4,
@@ -184,12 +184,12 @@ func (vs *viewServer) failListing(v *view, err error) {
 }
 
 // refreshView lists an open view again (R6). It has no update in progress.
-func (vs *viewServer) refreshView(v *view, priority scheduler.Demand) {
+func (vs *viewServer) refreshView(v *view, priority scheduler.Priority) {
 	vs.newRefresh(v, priority)
 	vs.runRefresh(v)
 }
 
-func (vs *viewServer) newRefresh(v *view, priority scheduler.Demand) *update {
+func (vs *viewServer) newRefresh(v *view, priority scheduler.Priority) *update {
 	vs.network.CountEvent("view_refreshed")
 	return vs.newUpdate(v, vs.planRefresh(v.Section, v.snapshot, v.hasGrown), priority)
 }
@@ -272,7 +272,7 @@ func (vs *viewServer) finishUpdate(v *view, err error) {
 }
 
 // addClient makes waiter wait for u on behalf of a client, which raises the priority of the LISTs.
-func (u *update) addClient(priority scheduler.Demand, waiter func(error)) {
+func (u *update) addClient(priority scheduler.Priority, waiter func(error)) {
 	u.waiters = append(u.waiters, waiter)
 	u.clientCount++
 	if bits.OnesCount(uint(u.clientCount)) == 1 {
@@ -283,7 +283,7 @@ func (u *update) addClient(priority scheduler.Demand, waiter func(error)) {
 
 // waitForViewUpdate calls done when the update of v has ended or after the scaled timeout, or at once if there is none or its
 // round is likely to wait for a silent member. In a congested ring, the callers' own store requests would delay that round.
-func (vs *viewServer) waitForViewUpdate(v *view, timeout time.Duration, priority scheduler.Demand, done func()) {
+func (vs *viewServer) waitForViewUpdate(v *view, timeout time.Duration, priority scheduler.Priority, done func()) {
 	isInFirstRound := v.update != nil && !v.isRefreshed && v.update.snapshot != nil
 	if v.update == nil || (v.IsPrefetched && isInFirstRound && vs.slowRoundCount > 0 && !vs.network.IsCongested()) {
 		done()

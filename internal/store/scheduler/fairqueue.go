@@ -81,8 +81,8 @@ var flowKinds = [kindCount]byte{KindList: 1, KindWrite: 2, KindTransfer: 2}
 
 // insert adds r under the root f.
 func (f *flow) insert(r *Request) {
-	f = f.findOrAddChild(r.Demand.AccessKeyID)
-	class := [2]byte{byte(r.Demand.Class), flowKinds[r.Kind]}
+	f = f.findOrAddChild(r.Priority.AccessKeyID)
+	class := [2]byte{byte(r.Priority.Class), flowKinds[r.Kind]}
 	f = f.findOrAddChild(string(class[:]))
 	path, end := string(r.Path), len(r.Path.Bucket())+1
 	for range directoryDepth {
@@ -117,7 +117,7 @@ func (f *flow) remove(cost float64) {
 	}
 }
 
-func (d *Demand) getWeight() float64 {
+func (d *Priority) getWeight() float64 {
 	if d.Weight > 0 {
 		return d.Weight
 	}
@@ -125,7 +125,7 @@ func (d *Demand) getWeight() float64 {
 }
 
 // getCost returns the virtual time that sending the request takes, so a flow's share is proportional to its weights.
-func (d *Demand) getCost() float64 {
+func (d *Priority) getCost() float64 {
 	weight := d.getWeight()
 	if d.Class == ClassSpeculative {
 		weight /= speculativeCost
@@ -135,8 +135,8 @@ func (d *Demand) getCost() float64 {
 
 // getRank orders the requests of one flow: refreshes by deadline, and others by age and weight.
 func (r *Request) getRank() float64 {
-	if r.Demand.Class == ClassRefresh {
-		return toSeconds(r.Demand.Deadline)
+	if r.Priority.Class == ClassRefresh {
+		return toSeconds(r.Priority.Deadline)
 	}
-	return toSeconds(r.firstSubmittedAt) - advancePerDoubling.Seconds()*math.Log2(r.Demand.getWeight())
+	return toSeconds(r.firstSubmittedAt) - advancePerDoubling.Seconds()*math.Log2(r.Priority.getWeight())
 }

@@ -67,7 +67,7 @@ func (s *Scheduler) getLimiter(r *Request) *limiter {
 		return &s.transfers.limiter
 	case r.stage == stageQuota && r.Kind == KindGet && s.memory.bufferSize > 0:
 		return &s.memory.limiter
-	case r.stage == stageQuota && r.Kind == KindList && r.Demand.IsPaced:
+	case r.stage == stageQuota && r.Kind == KindList && r.Priority.IsPaced:
 		return &s.pacer.limiter
 	case r.stage == stageConcurrency:
 		return &s.concurrency.limiter
@@ -133,8 +133,8 @@ func (s *Scheduler) dispatch(l *limiter) {
 // getCost returns the charge for passing r's limiter. Concurrency is used for as long as a request takes, and a LIST that
 // no client waits for usually returns a full page.
 func (s *Scheduler) getCost(r *Request) float64 {
-	cost := r.Demand.getCost()
-	if r.stage == stageConcurrency && r.Kind == KindList && r.Demand.Class != ClassForeground {
+	cost := r.Priority.getCost()
+	if r.stage == stageConcurrency && r.Kind == KindList && r.Priority.Class != ClassForeground {
 		page, head := s.concurrency.getLatencies()
 		cost *= max(float64(page)/float64(head), 1)
 	}
@@ -148,7 +148,7 @@ func (r *Request) hasOutdatedToken() bool {
 		(r.stage > stageSharedRate && r.sharedLimit.throttledAt > r.enteredLimiterAt && r.usesSharedLimit())
 }
 
-func (d *Demand) isOneClient() bool { return d.Class == ClassForeground && d.Weight <= 1 }
+func (d *Priority) isOneClient() bool { return d.Class == ClassForeground && d.Weight <= 1 }
 
 // shedExcess sheds the requests that an overload has passed over. They would keep the store saturated long after it.
 func (s *Scheduler) shedExcess(l *limiter) {
@@ -156,7 +156,7 @@ func (s *Scheduler) shedExcess(l *limiter) {
 	for element := l.arrivals.Front(); element != nil && element.Value.(*Request).submittedAt <= cutoff; {
 		r := element.Value.(*Request)
 		element = element.Next()
-		if r.Demand.isOneClient() && r.submittedAt <= max(l.overloadedAt, r.prefixLimit.excessAt[r.Demand.AccessKeyID]) {
+		if r.Priority.isOneClient() && r.submittedAt <= max(l.overloadedAt, r.prefixLimit.excessAt[r.Priority.AccessKeyID]) {
 			s.shedCount++
 			s.reject(r, ErrQueueFull)
 		}
@@ -178,7 +178,7 @@ func (l *limiter) updateTrend(now clock.Time) {
 // and is served in fair order, or by age once a request is at risk of being shed.
 func (s *Scheduler) selectRequest(l *limiter) *Request {
 	if oldest := l.arrivals.Front().Value.(*Request); l.dispatchedCount%agingPeriod == 0 && !l.isOverloaded &&
-		l.getDelay(s.now) > agingDelay && oldest.Demand.Class == ClassForeground {
+		l.getDelay(s.now) > agingDelay && oldest.Priority.Class == ClassForeground {
 		return oldest
 	}
 	flows := &l.flows
@@ -187,7 +187,7 @@ func (s *Scheduler) selectRequest(l *limiter) *Request {
 	}
 	next, newest := flows.getFirst(), l.arrivals.Back().Value.(*Request)
 	switch delay := s.now.Sub(next.submittedAt); {
-	case !next.Demand.isOneClient() || newest.Demand.Class != ClassForeground:
+	case !next.Priority.isOneClient() || newest.Priority.Class != ClassForeground:
 	case l.isOverloaded && delay > maxFIFODelay:
 		l.overloadedAt = s.now
 		return newest

@@ -191,7 +191,7 @@ func (m *model) closeConnections(count int) {
 type modelLoad struct {
 	*model
 	kind     Kind
-	priority Demand
+	priority Priority
 	drawPath func() object.Path
 	// clientTimeout, if it is not 0, is when a client leaves.
 	clientTimeout time.Duration
@@ -212,7 +212,7 @@ func (l *modelLoad) spreadOver(format string, count int) *modelLoad {
 // submit runs one request with the store client's limit on attempts, and then calls done.
 func (l *modelLoad) submit(w *modelWorker, done func()) {
 	const maxAttempts = 12
-	r := &Request{Path: l.drawPath(), Kind: l.kind, Demand: l.priority}
+	r := &Request{Path: l.drawPath(), Kind: l.kind, Priority: l.priority}
 	startedAt, attemptCount := l.now, 0
 	finish := func(isSuccess bool) {
 		if isSuccess && !r.isCancelled {

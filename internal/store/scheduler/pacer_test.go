@@ -5,14 +5,14 @@ import (
 	"time"
 )
 
-var pacedPriority = Demand{Class: ClassSpeculative, IsPaced: true}
+var pacedPriority = Priority{Class: ClassSpeculative, IsPaced: true}
 
 // newPacerFixture returns a lone worker whose LISTs have taken parseDuration to parse.
 func newPacerFixture(parseDuration time.Duration) *queueFixture {
 	m := newModel(1)
 	f := &queueFixture{model: m, Scheduler: m.workers[0].Scheduler, rejected: map[string]error{}}
 	for range 8 * latencySmoothing {
-		f.RecordResponse(f.enqueue("", KindList, Demand{}), Response{LocalDuration: parseDuration})
+		f.RecordResponse(f.enqueue("", KindList, Priority{}), Response{LocalDuration: parseDuration})
 		f.runFor(10 * time.Millisecond)
 	}
 	f.admitted = nil
@@ -38,8 +38,8 @@ func TestAwaitedListsAreNotPaced(t *testing.T) {
 	f := newPacerFixture(time.Millisecond)
 	f.enqueue("first", KindList, pacedPriority)
 	f.enqueue("second", KindList, pacedPriority)
-	f.SetPriority(f.enqueue("awaited", KindList, pacedPriority), Demand{})
-	f.enqueue("refresh", KindList, Demand{Class: ClassRefresh})
+	f.SetPriority(f.enqueue("awaited", KindList, pacedPriority), Priority{})
+	f.enqueue("refresh", KindList, Priority{Class: ClassRefresh})
 	if count := f.GetStats().QueuedCount; count != 1 {
 		t.Errorf("%d requests wait, expected 1", count)
 	}

@@ -47,7 +47,7 @@ func (s *Scheduler) initializeQuotas() {
 }
 
 func (m *bodyMemory) acquire(r *Request) {
-	r.chargedKeyID = r.Demand.AccessKeyID
+	r.chargedKeyID = r.Priority.AccessKeyID
 	m.setShare(r, min(cmp.Or(r.BodySize, m.meanSize), m.bufferSize))
 }
 

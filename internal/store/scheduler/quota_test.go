@@ -9,7 +9,7 @@ func TestFreedBodyMemoryGoesToTheAccessKeyThatHoldsLeast(t *testing.T) {
 	var sent []*Request
 	submit := func(accessKeyID string, bodySize int64, count int) {
 		for range count {
-			r := &Request{Path: "b/p/key", Kind: KindGet, BodySize: bodySize, Demand: Demand{AccessKeyID: accessKeyID}}
+			r := &Request{Path: "b/p/key", Kind: KindGet, BodySize: bodySize, Priority: Priority{AccessKeyID: accessKeyID}}
 			r.OnAdmit = func(error) { sent = append(sent, r) }
 			s.Submit(r)
 		}
@@ -19,7 +19,7 @@ func TestFreedBodyMemoryGoesToTheAccessKeyThatHoldsLeast(t *testing.T) {
 	s.Release(sent[0])
 	sentSmallCount := 0
 	for _, r := range sent {
-		if r.Demand.AccessKeyID == "small" {
+		if r.Priority.AccessKeyID == "small" {
 			sentSmallCount++
 		}
 	}

@@ -73,7 +73,7 @@ type Request struct {
 	// memory and connection, and waits only for the rates.
 	IsResumption bool
 	// Priority is changed only by Scheduler.SetPriority once the request has been submitted.
-	Demand Demand
+	Priority Priority
 	// OnAdmit is called once per submission, possibly within Submit. It must not block or call the Scheduler.
 	// After a nil error, the caller sends one attempt and calls Release.
 	OnAdmit func(error)
@@ -278,11 +278,11 @@ func (s *Scheduler) Cancel(r *Request) {
 }
 
 // SetPriority replaces r's Priority.
-func (s *Scheduler) SetPriority(r *Request, priority Demand) {
+func (s *Scheduler) SetPriority(r *Request, priority Priority) {
 	s.lock()
 	defer s.mutex.Unlock()
-	previous := r.Demand
-	r.Demand = priority
+	previous := r.Priority
+	r.Priority = priority
 	switch {
 	case r.limiter == nil:
 	case r.limiter == &s.pacer.limiter && !priority.IsPaced:

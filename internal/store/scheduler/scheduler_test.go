@@ -28,8 +28,8 @@ func newQueueFixture() *queueFixture {
 	return f
 }
 
-func (f *queueFixture) enqueue(name string, kind Kind, priority Demand) *Request {
-	r := &Request{Path: "b/p/key", Kind: kind, Demand: priority}
+func (f *queueFixture) enqueue(name string, kind Kind, priority Priority) *Request {
+	r := &Request{Path: "b/p/key", Kind: kind, Priority: priority}
 	r.OnAdmit = func(err error) {
 		if err != nil {
 			f.rejected[name] = err
@@ -52,7 +52,7 @@ func (f *queueFixture) expectOrder(t *testing.T, expected ...string) {
 
 // throttle sends one request, reports a 503 for it, and returns it.
 func (f *queueFixture) throttle() *Request {
-	r := f.enqueue("retry", KindHead, Demand{})
+	r := f.enqueue("retry", KindHead, Priority{})
 	f.runFor(100 * time.Millisecond)
 	f.RecordResponse(r, Response{Outcome: OutcomeThrottled})
 	f.admitted = nil
@@ -62,9 +62,9 @@ func (f *queueFixture) throttle() *Request {
 func TestClassesShareTheRateByWeight(t *testing.T) {
 	f := newQueueFixture()
 	for range 200 {
-		f.enqueue("r", KindList, Demand{Class: ClassRefresh, Weight: 1000})
-		f.enqueue("f", KindHead, Demand{})
-		f.enqueue("s", KindGet, Demand{Class: ClassSpeculative})
+		f.enqueue("r", KindList, Priority{Class: ClassRefresh, Weight: 1000})
+		f.enqueue("f", KindHead, Priority{})
+		f.enqueue("s", KindGet, Priority{Class: ClassSpeculative})
 	}
 	f.runFor(time.Minute)
 	const shareSum = 4*maxWeight + 4 + 1
@@ -77,38 +77,38 @@ func TestClassesShareTheRateByWeight(t *testing.T) {
 func TestRefreshesAreOrderedByDeadline(t *testing.T) {
 	f := newQueueFixture()
 	for _, seconds := range []time.Duration{3, 1, 2} {
-		f.enqueue(fmt.Sprint(int(seconds)), KindList, Demand{Class: ClassRefresh, Deadline: f.Now().Add(seconds * time.Second)})
+		f.enqueue(fmt.Sprint(int(seconds)), KindList, Priority{Class: ClassRefresh, Deadline: f.Now().Add(seconds * time.Second)})
 	}
 	f.expectOrder(t, "1", "2", "3")
 }
 
 func TestSetPriorityReordersAWaitingRequest(t *testing.T) {
-	f, speculative := newQueueFixture(), Demand{Class: ClassSpeculative}
+	f, speculative := newQueueFixture(), Priority{Class: ClassSpeculative}
 	f.enqueue("first", KindList, speculative)
 	f.enqueue("second", KindList, speculative)
-	f.SetPriority(f.enqueue("heavier", KindList, speculative), Demand{Class: ClassSpeculative, Weight: 2})
-	f.SetPriority(f.enqueue("awaited", KindList, speculative), Demand{})
+	f.SetPriority(f.enqueue("heavier", KindList, speculative), Priority{Class: ClassSpeculative, Weight: 2})
+	f.SetPriority(f.enqueue("awaited", KindList, speculative), Priority{})
 	f.expectOrder(t, "heavier", "awaited", "first", "second")
 }
 
 func TestRetryPrecedesQueuedRequests(t *testing.T) {
 	f := newQueueFixture()
 	retry := f.throttle()
-	f.enqueue("first", KindHead, Demand{})
-	f.enqueue("second", KindHead, Demand{})
+	f.enqueue("first", KindHead, Priority{})
+	f.enqueue("second", KindHead, Priority{})
 	f.Submit(retry)
 	f.expectOrder(t, "retry", "first", "second")
 }
 
 func TestCancelledRequestIsNeverSent(t *testing.T) {
 	f := newQueueFixture()
-	cancelled := f.enqueue("cancelled", KindHead, Demand{})
+	cancelled := f.enqueue("cancelled", KindHead, Priority{})
 	f.Cancel(cancelled)
 	if err := f.rejected["cancelled"]; !errors.Is(err, ErrCancelled) || f.GetStats().QueuedCount != 0 {
 		t.Errorf("the error is %v and %d requests wait, expected ErrCancelled and none", err, f.GetStats().QueuedCount)
 	}
 	f.Submit(cancelled)
-	f.enqueue("other", KindHead, Demand{})
+	f.enqueue("other", KindHead, Priority{})
 	f.expectOrder(t, "other")
 }
 
@@ -116,7 +116,7 @@ func TestFullQueueShedsItsOldestRequest(t *testing.T) {
 	f := newQueueFixture()
 	f.maxQueueLength = 2
 	for _, name := range []string{"oldest", "second", "third"} {
-		f.enqueue(name, KindHead, Demand{})
+		f.enqueue(name, KindHead, Priority{})
 	}
 	if err := f.rejected["oldest"]; !errors.Is(err, object.ErrThrottled) || !IsShed(err) || f.GetStats().ShedCount != 1 {
 		t.Errorf("the oldest request got %v, and the stats are %+v, expected ErrThrottled and 1 shed", err, f.GetStats())
@@ -130,7 +130,7 @@ func TestRateFollowsDemandAfterThrottle(t *testing.T) {
 		f := newQueueFixture()
 		f.throttle()
 		for range requestCount {
-			f.enqueue("", KindHead, Demand{})
+			f.enqueue("", KindHead, Priority{})
 		}
 		f.runFor(duration)
 		if len(f.admitted) != requestCount {
@@ -194,7 +194,7 @@ func TestEveryRequestEndsOnceAndReleasesItsResources(t *testing.T) {
 	for range requestCount {
 		load := m.newLoad("").spreadOver("b/%d/d/key", 30)
 		load.kind, load.clientTimeout = Kind(m.random.IntN(int(kindCount))), time.Duration(m.random.IntN(4))*time.Second
-		load.priority = Demand{Class: Class(m.random.IntN(3)), Weight: 4 * m.random.ExpFloat64(), AccessKeyID: fmt.Sprint(m.random.IntN(3))}
+		load.priority = Priority{Class: Class(m.random.IntN(3)), Weight: 4 * m.random.ExpFloat64(), AccessKeyID: fmt.Sprint(m.random.IntN(3))}
 		load.submit(m.workers[m.random.IntN(2)], func() { endedCount++ })
 		m.runFor(500 * time.Microsecond)
 	}

@@ -21,7 +21,7 @@ const (
 )
 
 // Priority describes the value of a store request. The zero value is that of one waiting client.
-type Demand struct {
+type Priority struct {
 	Class Class
 	// Weight is the number of client requests that the response is expected to unblock or save. 0 means 1.
 	Weight float64
@@ -89,7 +89,7 @@ type Handle interface {
 	// Cancel drops the request unless it has been sent. Its callback still runs, with a result or any error.
 	Cancel()
 	// SetPriority replaces the request's Priority, as when a client starts to wait for a speculative request.
-	SetPriority(priority Demand)
+	SetPriority(priority Priority)
 }
 
 // Store is the protocol's interface to the scheduled store, in the worker and in the simulator. No method blocks, and
@@ -98,9 +98,9 @@ type Handle interface {
 // object.ErrThrottled, and must not be submitted again without a delay.
 type Store interface {
 	// SubmitObserve reads the current version of path. A nil hint asks for a HEAD.
-	SubmitObserve(path object.Path, hint *ObserveHint, priority Demand, done func(ObserveResult, error)) Handle
+	SubmitObserve(path object.Path, hint *ObserveHint, priority Priority, done func(ObserveResult, error)) Handle
 	// SubmitList reads one page.
-	SubmitList(request object.ListRequest, priority Demand, done func(ListResult, error)) Handle
+	SubmitList(request object.ListRequest, priority Priority, done func(ListResult, error)) Handle
 	// GetEstimate takes a mutex and two map lookups. path can be a prefix.
 	GetEstimate(path object.Path) Estimate
 }

@@ -14,7 +14,7 @@ import (
 type fetch struct {
 	handle *store.RequestHandle
 	// initial is the priority without waiters.
-	initial scheduler.Demand
+	initial scheduler.Priority
 
 	mutex       sync.Mutex
 	waiterCount int
@@ -22,7 +22,7 @@ type fetch struct {
 
 // newFetch returns a fetch on behalf of caller.
 func newFetch(caller object.Caller, isPrefetch bool) *fetch {
-	initial := scheduler.Demand{AccessKeyID: caller.KeyID}
+	initial := scheduler.Priority{AccessKeyID: caller.KeyID}
 	if isPrefetch {
 		initial.Class = scheduler.ClassSpeculative
 	}
@@ -45,7 +45,7 @@ func (f *fetch) addWaiters(count int) {
 	f.waiterCount += count
 	switch {
 	case f.waiterCount > 0:
-		f.handle.SetPriority(scheduler.Demand{Weight: float64(f.waiterCount), AccessKeyID: f.initial.AccessKeyID})
+		f.handle.SetPriority(scheduler.Priority{Weight: float64(f.waiterCount), AccessKeyID: f.initial.AccessKeyID})
 	case f.initial.Class == scheduler.ClassSpeculative:
 		f.handle.SetPriority(f.initial)
 	default:

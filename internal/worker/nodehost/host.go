@@ -56,7 +56,7 @@ var _ scheduler.Store = (*host)(nil)
 // SubmitObserve hedges the HEADs that have no hint, which are those for the dirty keys of pages and for early refreshes,
 // unless the store's capacity is scarce.
 func (h *host) SubmitObserve(
-	path object.Path, hint *scheduler.ObserveHint, requestPriority scheduler.Demand, done func(scheduler.ObserveResult, error),
+	path object.Path, hint *scheduler.ObserveHint, requestPriority scheduler.Priority, done func(scheduler.ObserveResult, error),
 ) scheduler.Handle {
 	handle, submittedAt := store.NewRequestHandle(requestPriority), h.Now()
 	observe := func(ctx context.Context) (scheduler.ObserveResult, error) {
@@ -81,7 +81,7 @@ func (h *host) SubmitObserve(
 const pacingDuration = time.Second
 
 func (h *host) SubmitList(
-	request object.ListRequest, requestPriority scheduler.Demand, done func(scheduler.ListResult, error),
+	request object.ListRequest, requestPriority scheduler.Priority, done func(scheduler.ListResult, error),
 ) scheduler.Handle {
 	submittedAt := h.Now()
 	requestPriority.IsPaced = requestPriority.Class == scheduler.ClassSpeculative && submittedAt < clock.Time(h.pacedUntil.Load())

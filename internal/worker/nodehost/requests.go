@@ -101,8 +101,8 @@ func wrapSync(start func(done func(error))) startFunc[struct{}] {
 	}
 }
 
-func getPriority(caller object.Caller) scheduler.Demand {
-	return scheduler.Demand{AccessKeyID: caller.KeyID}
+func getPriority(caller object.Caller) scheduler.Priority {
+	return scheduler.Priority{AccessKeyID: caller.KeyID}
 }
 
 // Lookup returns the version of path, as coherence.Engine.Lookup or LookupStrictly does.
