@@ -52,3 +52,14 @@ func TestRemoteHitDoesNotAllocate(t *testing.T) {
 		t.Errorf("a remote Stat, ReadInto, ReadAt and Get allocate %v times, expected 0", allocations)
 	}
 }
+
+// The read guard batches reads by the successor's pointer, so a new pointer costs a call for each read.
+func TestSuccessorIsOnePointerForEveryCaller(t *testing.T) {
+	cluster := nativetest.Start(t, 3)
+	routes := newLocalRouter(t, cluster.GetOwner(testPath.Hash()))
+	routes.SetRing(cluster.Ring())
+	expected := routes.GetSuccessor(testPath)
+	if actual := routes.ForCaller(object.Caller{KeyID: "reader"}).GetSuccessor(testPath); actual == nil || actual != expected {
+		t.Errorf("GetSuccessor returned %p for an access key, expected %p as without one, and not nil", actual, expected)
+	}
+}

@@ -99,7 +99,7 @@ func (r *Router) GetSuccessor(path object.Path) *native.Remote {
 	}
 	for _, index := range routes.RankMembers(hash)[1:] {
 		if worker := routes.targets[index]; r.isReachable(worker) {
-			return worker.remote.ChargeTo(r.caller)
+			return worker.remote
 		}
 	}
 	return nil

@@ -40,6 +40,7 @@ type Cluster interface {
 	// CallOwner runs call for the owner of path. remote is nil for the endpoint's own worker.
 	CallOwner(ctx context.Context, path object.Path, call func(remote *native.Remote) error) error
 	// GetSuccessor returns the next owner of path if the endpoint's own worker is the owner, and otherwise nil.
+	// It returns one pointer for each worker, whoever the caller is, because reads are batched by that pointer.
 	GetSuccessor(path object.Path) *native.Remote
 	Delete(ctx context.Context, path object.Path, options object.MutationOptions) error
 }

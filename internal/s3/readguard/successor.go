@@ -110,7 +110,7 @@ func (g *Guard) admitAtSuccessor(ctx context.Context, request *Request, response
 	}
 	if response.Kind != Ranged || !read.Reader.IsNew {
 		g.successorReads.add(successor, &read)
-	} else if errors.Is(sendReads(ctx, successor, verdictTimeout, read), ErrObjectChanged) {
+	} else if errors.Is(sendReads(ctx, successor.ChargeTo(g.caller), verdictTimeout, read), ErrObjectChanged) {
 		return ErrObjectChanged
 	}
 	return nil
@@ -126,7 +126,7 @@ func (g *Guard) querySuccessor(ctx context.Context, query *mutationQuery, state 
 		g.successorReads.waitForFlush() // A read must not arrive after the mutation that ends its record.
 	}
 	query.IsForSuccessor = true
-	answer, err := native.CallMethod[mutationAnswer](ctx, successor, mutationCall, query)
+	answer, err := native.CallMethod[mutationAnswer](ctx, successor.ChargeTo(g.caller), mutationCall, query)
 	state.merge(query.Path, &answer)
 	if errors.Is(err, rpc.ErrDisconnected) {
 		return nil
