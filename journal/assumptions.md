@@ -44,7 +44,7 @@ Resuming at once is right in A and wrong in B. A restart after every outage woul
 
 The 10 s cover the same argument on a smaller scale ([epoch-proof.md](epoch-proof.md)). Run A: a minority crashes during a short outage of the store.
 Run B: that minority removes the majority, accepts a write and crashes, and the document is restored, all within the majority's store lease. They also cover
-a worker that has just joined, and a put that is still in flight. A restore that undoes an epoch within 0.6 s of its put was never detectable, because no lease lapses.
+a worker that has just joined. A put that is still in flight needed [its own rule](bugs/check-of-identity-and-pins.md). A restore that undoes an epoch within 0.6 s of its put was never detectable, because no lease lapses.
 
 ## W19: the store is truthful
 

@@ -33,7 +33,7 @@ Takeover after a crash in the simulator: the median in seconds, and in parenthes
 
 The middle column is the design as ordered. No existing test combined a crash with a slow store, so it passed them. It would have turned the loss of a zone during one bad second of the store into a cold
 restart of the whole ring. **The majority is a departure from the design.** It adds a clause to the [assumption](assumptions.md): a minority that removes the majority must not be undone by a restore within that majority's store lease.
-`e32fee3` was wrong in that case too.
+`e32fee3` was wrong in that case too, if the minority crashed. Otherwise its wait of 2 s saved it, so [a later check](bugs/check-of-identity-and-pins.md) brought that back, and added a random restore fault.
 
 A ring of two has no majority, and pays: half of its silent crashes on a slow store restart it cold. The decision page applies the unmodified rule below three members, but
 `TestLongStoreOutageRemovesNobody` has a ring of two, so two members do confirm each other. A ring of one restarts after each lapse of its store lease.
