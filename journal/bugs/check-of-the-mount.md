@@ -31,7 +31,9 @@ Likewise, `ExpiredToken` for only the data prefix made the mount give up a mappi
 - Kills beside a rerun, `torch.save`, SQLite killed inside a transaction in both journal modes and read on another mount, git, tar, rsync, `sed -i`, and the rename of a directory with five dirty mappings and an open WAL database.
 - `munmap` during 6 s of dropped requests, 503 or lost responses. SIGKILL of the mount with unsent changes or during a write-back kept the previous version, and nothing hung.
 - 100 s of renames, appends and overwrites on both mounts, with 9 killed and 3 paused workers and failing or lost writes: 2,478 calls succeeded and 61 gave `EIO`. After each, the store held an allowed version, and after each success that one.
-- The differential test with the seeds 7001 to 7012 (before the fixes), and all 19 `mount` scripts and 6 `leads`. Passed descriptors were checked only by the existing tests.
+  The repetition after the last fix had 2,590 and 65, and no violation either.
+- The differential test with the seeds 7001 to 7012 before the fixes, and 8001 to 8006 after them. Two earlier runs of the latter failed, on a full disk and in the build.
+- All 19 `mount` scripts and the 6 `leads` with a mount, before and after. Passed descriptors were checked only by the existing tests.
 - Lookups are no slower, so the `ordered` audit needs no fix for them; I did not run it. 16 threads created 11.1, 12.3 and 11.4 files a second in one directory, against 12.0, 11.3 and 10.7 at `e32fee3`.
   Unlinks, which also hold the directory's lock, fell from 23, 25 and 20 a second to 15, 16 and 15, probably by the trash's HEAD.
 
