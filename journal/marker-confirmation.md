@@ -65,6 +65,8 @@ and refreshes. For the same reason, a miss of one marker confirms the others of 
 
 The first row has no extra cost because the sync's LISTs replace a refresh. In a real cluster, clients wait for those LISTs.
 
+`bugs/check-of-markers-and-strict-reads.md` has a later change, which brought that walk to about 4 s.
+
 A LIST that starts within about 1% of its own latency after a sync conflicts with it, because of the allowance for drift. A script found
 that, and `confirmAhead` waits 30 ms.
 

@@ -157,6 +157,20 @@ func TestScriptUnchangedMarkersCostOneSync(t *testing.T) {
 	s.expectSyncCount(1)
 }
 
+// The lookups come before any view, so each marker costs them a sync. Later requests find expired views, which are refreshed.
+func TestScriptUnchangedMarkersAreSyncedOnlyAtTheirFirstRead(t *testing.T) {
+	s := newMarkerScript(t, 1000)
+	s.addMarkers(100)
+	s.wait(time.Minute)
+	markers := s.store.getKeysUnder("d/m000")
+	for range 4 {
+		s.stat(markers...)
+		s.wait(35 * time.Second)
+		s.list(newQuery("d/", ""))
+		s.expectSyncCount(len(markers) + 1)
+	}
+}
+
 func TestScriptViewConfirmsNothingUntilAClientAsks(t *testing.T) {
 	s := newConfirmationScript(t, "m.done")
 	sibling := s.addKeyOwnedBy(s.directory, s.owner)

@@ -112,3 +112,36 @@ func TestScriptViewAheadOfListingsOutlastsTheHomeOfAMarker(t *testing.T) {
 	s.list(newQuery("t/", ""))
 	s.expectSyncCount(syncCount)
 }
+
+// Until the marker's sync arrives, only the marker is dirty in the directory.
+func TestScriptFirstListingWaitsForTheViewAheadOfIt(t *testing.T) {
+	s := newConfirmationScript(t, "m.done")
+	s.wait(newFileAge)
+	release := s.hold(matchRequest("confirm", s.home))
+	s.finish(s.startOpenAhead(s.others[0], "t/"))
+	listing := s.start(s.newFirstPage(s.getMarkerQuery()))
+	s.expectWaiting(listing, 100*time.Millisecond)
+	release()
+	s.finish(listing)
+	s.wait(time.Second)
+	if count := s.traffic.storeRequests[storeList]; count != 2 {
+		t.Errorf("the view and the listing took %d LISTs, expected 2", count)
+	}
+}
+
+// The view of t/ guides a walk, and gets more syncs than it may have dirty names. One of them follows the removal of t/b/.
+func TestScriptSyncsUnderListedPrefixesLeaveTheViewOpen(t *testing.T) {
+	const pageSize = 5
+	s := newMarkerScript(t, pageSize)
+	first, second := s.addKey("t/a/0/data"), s.addKey("t/b/0/data")
+	s.putDirectly(first, second)
+	s.list(newQuery("t/", "/"))
+	s.deleteDirectly(second)
+	for index := range 2 * policy.ListingViewPages * pageSize {
+		s.finish(s.start(s.newPrefixSync(fmt.Sprintf("t/%c/%d/", 'a'+index%2, index/2))))
+	}
+	s.list(newQuery("t/", "/"))
+	if count := s.branchCounts["view_too_dirty"]; count > 0 {
+		t.Errorf("%d views were closed for their dirty names, expected 0", count)
+	}
+}

@@ -267,9 +267,23 @@ func (vs *viewServer) reviewRevokedView(v *view, revoked span.Set, isSync bool) 
 			return
 		}
 	}
-	if len(v.dirty) > count+policy.ListingViewPages*vs.config.PageSize {
+	maxDirtyCount := count + policy.ListingViewPages*vs.config.PageSize
+	if len(v.dirty) > maxDirtyCount {
+		v.mergeDirtyPrefixes()
+	}
+	if len(v.dirty) > maxDirtyCount {
 		vs.network.CountEvent("view_too_dirty")
 		vs.closeView(v, nil)
+	}
+}
+
+// mergeDirtyPrefixes replaces the dirty names under each listed common prefix by one span, which has the same effect. Every
+// sync under a prefix adds a span, so the syncs for the markers of a tree would close the listing that guides its walk.
+func (v *view) mergeDirtyPrefixes() {
+	for _, key := range v.ListedPrefixes {
+		if contents := span.OfPrefix(v.GetPath(key)); v.dirty.Overlaps(contents) {
+			v.dirty.AddAll(span.Set{contents}.Intersect(v.bounds))
+		}
 	}
 }
 

@@ -78,7 +78,9 @@ func (vs *viewServer) handleSlice(_ peer.Worker, request *sliceRequest, reply fu
 	isDirty := found.Outcome == sliceStale || (found.Outcome == sliceUnsuitable && found.GapEnd != "")
 	// In a congested ring, the listing's own view would take as long as this update, and the two would conflict.
 	awaitsRound := isDirty && vs.network.IsCongested()
-	awaitsMarkers := v.update != nil && v.update.followsConfirmation && (isDirty || len(found.DirtyKeys)+len(found.DirtyPrefixes) > 0)
+	// A directory that is partly dirty, if only by its markers, answers no first listing.
+	hasDirtyNames := isDirty || found.Outcome == sliceNeedsStore || len(found.DirtyKeys)+len(found.DirtyPrefixes) > 0
+	awaitsMarkers := hasDirtyNames && v.update != nil && v.update.followsConfirmation
 	if v.update != nil && (awaitsRound || awaitsMarkers) {
 		vs.waitForViewUpdate(v, vs.timing.MaxWait, scheduler.Priority{}, readAgain)
 		return
