@@ -1,9 +1,3 @@
-// Package simulation runs the production state machines (node.Node and writethrough.Machine), unmodified, on one
-// goroutine, with a simulated store and network and a drifting clock per worker. A seed picks the topology, the
-// workload and the faults, and replays exactly.
-//
-// Every reply is checked against the promises, and every event against the lease invariant. Once the faults stop, the
-// ring must converge and every request must succeed within a bound.
 package simulation
 
 import (

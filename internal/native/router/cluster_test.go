@@ -94,6 +94,7 @@ func TestOtherClusterAtReusedAddressGetsNoCall(t *testing.T) {
 }
 
 func TestClusterOnCopyOfStoreGetsNoCall(t *testing.T) {
+	t.Parallel()
 	original, copied := startBranch(t, 3, 10), startBranch(t, 1, 99)
 	editRing(copied, func(document *ring.Document) { document.Settings.Location.Store = "copy" })
 	moved := original.Workers[2]
