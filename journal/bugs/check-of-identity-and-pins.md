@@ -22,6 +22,8 @@ that sentence. After the fixes, 30,000 ordinary seeds and 42,000 with that weigh
 For 4, two other options lost. A refresh at each reconnect misses a client whose idle connections have closed. A list of earlier branches in each data directory would
 follow a disk that left long ago into another cluster. A client can still be stranded if every disk is replaced and the ring restarts within one minute.
 
+The wait of fix 1 hid the mutation "a member with a later epoch does not confirm", whose script watched for only 1.5 s. It now watches for 5 s.
+
 **Wrong guess:** that adding to a lease's expiry is safe. It is the largest integer without witnesses, so every joiner lost its arbitration lease, and three takeover tests failed.
 
 ## Is the wider assumption of W16 acceptable?

@@ -238,7 +238,7 @@ func TestScriptWorkerWithLaterEpochConfirmsNothing(t *testing.T) {
 	})
 	h.store.controlPrefix = *h.backup
 	h.repair()
-	h.wait(1500 * time.Millisecond) // The lease invariant is checked after each event.
+	h.wait(5 * time.Second) // The lease invariant is checked after each event.
 }
 
 // The backup has the joiner as a member, but the joiner has not learned that before its removal.
