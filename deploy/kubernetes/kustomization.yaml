@@ -13,4 +13,4 @@ configMapGenerator:
 images:
   - name: ringcache
     newName: registry.example.com/ringcache
-    newTag: 0.1.0
+    newTag: 0.2.0
