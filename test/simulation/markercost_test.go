@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 // newMarkerCostScript returns a dataset with an old marker in each of the directories that getDirectory returns.
@@ -80,6 +81,17 @@ func TestCostOfFirstRecursiveListingWithAMarkerInEachDirectory(t *testing.T) {
 	if requests := s.traffic.storeRequests; requests[storeHead]+requests[storeList] > 3*pageCount {
 		t.Errorf("%d HEADs and %d LISTs, expected at most %d requests", requests[storeHead], requests[storeList], 3*pageCount)
 	}
+}
+
+// Each marker sorts after its directory's files, so its sync revokes the end of the previous view, which has been listed twice.
+func TestKnownIssueFirstListingOfPageSizedDirectoriesWithMarkersIsSlow(t *testing.T) {
+	const pageCount = 100
+	s, _ := newMarkerCostScript(t, "count=100000,fanout=100,files=1000", getLeafDirectory)
+	startedAt := s.now
+	s.list(newQuery("d/", ""))
+	elapsed := s.now - startedAt
+	t.Logf("%d LISTs in %v", s.traffic.storeRequests[storeList], elapsed)
+	knownissue.Check(t, elapsed < pageCount*s.config.listLatency/2, "a first recursive listing takes under half of the store's time")
 }
 
 func TestCostOfListingsWithAMarkerInEachDirectory(t *testing.T) {
