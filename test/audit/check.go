@@ -152,6 +152,8 @@ func (h *history) findViolations(stalenessBound time.Duration) (violations []vio
 		required, previous := visible.find(o.start), served.find(o.start)
 		if o.isFromStore {
 			required = stored.find(o.start)
+		} else if latest := stored.find(o.start); isStrictSource(*o.source) && latest.index > required.index {
+			required = bound{latest.time, latest.index, "strict read"}
 		} else if o.version == directoryListed {
 			previous = bound{} // a directory can outlast a direct delete that a stat has served
 		}

@@ -161,3 +161,36 @@ func TestMarkerPublishesEarlierWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestStrictReadMustSeeADirectWrite(t *testing.T) {
+	for start, expected := range map[time.Duration][]string{19: nil, 21: {"strict read"}} {
+		stale := newObservation(start, 22, 1)
+		stale.source = new(strictS3Name + " list")
+		writes := []write{{outcome: applied}, newWrite(1, 2, "a", false, applied), newWrite(10, 20, "b", true, applied)}
+		h := history{writes: writes, observations: []observation{stale}}
+		if violations := h.findViolations(testBound); !slices.Equal(getPromises(violations), expected) {
+			t.Errorf("a read from %v has the violations %v, expected %v", start, violations, expected)
+		}
+	}
+}
+
+func TestFindDestroyedVersions(t *testing.T) {
+	absentInStore := newObservation(21, 22, absent)
+	absentInStore.isFromStore = true
+	for name, c := range map[string]struct {
+		second       write
+		observations []observation
+		expected     []int
+	}{
+		"overwrite":              {newWrite(10, 20, "b", false, applied), nil, []int{1}},
+		"direct overwrite":       {newWrite(10, 20, "b", true, applied), nil, nil},
+		"rejected delete":        {newWrite(10, 20, "", false, rejected), nil, nil},
+		"unknown delete":         {newWrite(10, 20, "", false, unknown), nil, nil},
+		"applied unknown delete": {newWrite(10, 20, "", false, unknown), []observation{absentInStore}, []int{1}},
+	} {
+		h := history{writes: []write{{outcome: applied}, newWrite(1, 2, "a", true, applied), c.second}, observations: c.observations}
+		if indexes := h.findDestroyedVersions(); !slices.Equal(indexes, c.expected) {
+			t.Errorf("%s: the destroyed versions are %v, expected %v", name, indexes, c.expected)
+		}
+	}
+}

@@ -53,10 +53,13 @@ func classifyOutcome(err error) outcome {
 
 type s3Endpoint struct{ *minio.Core }
 
-func newS3Endpoint(url, accessKeyID, secret string) (s3Endpoint, error) {
+func newTransport() http.RoundTripper {
+	return &http.Transport{MaxIdleConnsPerHost: 128, ResponseHeaderTimeout: requestTimeout}
+}
+
+func newS3Endpoint(url, accessKeyID, secret string, transport http.RoundTripper) (s3Endpoint, error) {
 	core, err := minio.NewCore(strings.TrimPrefix(url, "http://"), &minio.Options{
-		Creds: credentials.NewStaticV4(accessKeyID, secret, ""), Region: "us-east-1", MaxRetries: 1,
-		Transport: &http.Transport{MaxIdleConnsPerHost: 128, ResponseHeaderTimeout: requestTimeout},
+		Creds: credentials.NewStaticV4(accessKeyID, secret, ""), Region: "us-east-1", MaxRetries: 1, Transport: transport,
 	})
 	return s3Endpoint{core}, err
 }

@@ -1,5 +1,5 @@
 // Command audit checks the promises of docs/consistency.md from outside, on a cluster that it starts and injects faults
-// into. It shares no code with `ringcache verify` or the fault suite. It needs Linux and Python 3.11:
+// into. It shares no code with `ringcache verify` or the fault suite. It needs Linux, and Python 3.11 with fsspec:
 //
 //	go run ./test/audit
 //	go run ./test/audit -scenario takeover
@@ -9,6 +9,7 @@
 //	go run ./test/audit -scenario rolling
 //	go run ./test/audit -scenario pipelines
 //	go run ./test/audit -scenario overload
+//	go run ./test/audit -strict
 //	go run ./test/audit -all-interfaces -partitions -base-port 19400
 package main
 
@@ -110,6 +111,11 @@ func runAudit(ctx context.Context, directory string, selected scenario) (err err
 			return err
 		}
 	}
+	if *hasStrictClients {
+		if err := w.addStrictEndpoints(c); err != nil {
+			return err
+		}
+	}
 	w.seedStore(ctx)
 	loadContext, cancel := context.WithTimeout(ctx, *duration)
 	defer cancel()
@@ -120,7 +126,7 @@ func runAudit(ctx context.Context, directory string, selected scenario) (err err
 	if err = w.readFinalState(ctx); err != nil {
 		err = fmt.Errorf("read after the last fault: %w", err)
 	}
-	return errors.Join(faultError, err, reportResults(w, c, selected.requiredEvents))
+	return errors.Join(faultError, err, w.checkTrash(ctx), reportResults(w, c, selected.requiredEvents))
 }
 
 func connectWorkload(ctx context.Context, c *cluster, groups []*group) (*workload, error) {
@@ -133,11 +139,11 @@ func connectWorkload(ctx context.Context, c *cluster, groups []*group) (*workloa
 	w.cluster = c
 	w.endpoints = map[string]endpoint{"native": w.native}
 	for index, url := range c.getList("RINGCACHE_S3_ENDPOINTS") {
-		if w.endpoints[fmt.Sprintf("s3 worker %d", index)], err = newS3Endpoint(url, accessKeyID, secret); err != nil {
+		if w.endpoints[fmt.Sprintf("s3 worker %d", index)], err = newS3Endpoint(url, accessKeyID, secret, newTransport()); err != nil {
 			return nil, err
 		}
 	}
-	w.store, err = newS3Endpoint(c.getVariable("RINGCACHE_STORE_ENDPOINT"), accessKeyID, secret)
+	w.store, err = newS3Endpoint(c.getVariable("RINGCACHE_STORE_ENDPOINT"), accessKeyID, secret, newTransport())
 	return w, err
 }
 
@@ -189,6 +195,6 @@ func reportResults(w *workload, c *cluster, requiredEvents []string) error {
 	if w.counts["commit marker visible"] == 0 {
 		return errors.New("no commit marker was served or acknowledged")
 	}
-	fmt.Println("No violation of P1 to P6.")
+	fmt.Println("No violation of P1 to P6, and no missing copy in the trash.")
 	return nil
 }

@@ -16,8 +16,10 @@ import (
 
 var hasAllInterfaces = flag.Bool("all-interfaces", false, "also use a gateway, the CLI and two mounts; needs /dev/fuse")
 
-// minDelays limits the rate of each client, by endpoint, where a request starts a process or blocks a thread.
-var minDelays = map[string]time.Duration{"cli": time.Second, "mount": 30 * time.Millisecond}
+// minDelays limits the rate of each client, by endpoint, where a request starts a process or blocks a thread, or reaches the store.
+var minDelays = map[string]time.Duration{
+	"cli": time.Second, "mount": 30 * time.Millisecond, strictNativeName: 30 * time.Millisecond, strictS3Name: 30 * time.Millisecond,
+}
 
 // errNotApplied marks an error of a program that proves that its write was not applied.
 var errNotApplied = errors.New("not applied")
@@ -51,7 +53,7 @@ func (w *workload) addProgramEndpoints(ctx context.Context, c *cluster) error {
 		return err
 	}
 	address := listener.Addr().String()
-	gateway, err := newS3Endpoint(address, c.getVariable("AWS_ACCESS_KEY_ID"), c.getVariable("AWS_SECRET_ACCESS_KEY"))
+	gateway, err := newS3Endpoint(address, c.getVariable("AWS_ACCESS_KEY_ID"), c.getVariable("AWS_SECRET_ACCESS_KEY"), newTransport())
 	err = errors.Join(err, w.store.putObject(ctx, readyName, []byte{0}, 0), listener.Close())
 	if err != nil {
 		return err

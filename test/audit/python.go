@@ -20,7 +20,7 @@ import (
 	"github.com/loxbridge/ringcache/client"
 )
 
-var pythonCommand = flag.String("python", "python3", "interpreter, 3.11 or later, that runs the Python package")
+var pythonCommand = flag.String("python", "python3", "interpreter, 3.11 or later with fsspec, that runs the Python package")
 
 const (
 	pythonEndpointName = "python"
