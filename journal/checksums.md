@@ -28,6 +28,7 @@ the list of parts to each store and through a worker, and got the same outcomes:
 
 Repairing such requests from ListParts would cost a request per completion, and would hide that a client lists a wrong checksum. One case differs by reading: a large part without a checksum
 gets the worker's CRC32 trailer, which an upload of another algorithm rejects, while Amazon S3 may accept the bare part under `FULL_OBJECT`.
+A [later check](bugs/check-of-checksums-and-promises.md) reproduced that on versitygw and fixed it, and repairs a rejected list of parts.
 
 The checksum of a response travels in the `WriteReport` with its ETag, and is returned only with that ETag: after a lost response, the last report can be that of a copy to the trash.
 

@@ -158,7 +158,7 @@ func (l decodingUploadLister) ListMultipartUploads(
 	return page, err
 }
 
-// ListParts implements object.Catalog.
+// ListParts implements object.Catalog. Like CreateUpload, it reports the upload's checksum algorithm to a WriteReport of ctx.
 func (c *Client) ListParts(ctx context.Context, upload object.Upload) (parts []object.Part, err error) {
 	if err := c.validateUpload(upload); err != nil {
 		return nil, err
@@ -167,6 +167,8 @@ func (c *Client) ListParts(ctx context.Context, upload object.Upload) (parts []o
 	input.Bucket, input.Key = splitPath(upload.Path)
 	err = readAllPages(ctx, c, operationListParts, upload.Path, s3.NewListPartsPaginator(c.sdk,
 		input), func(page *s3.ListPartsOutput) {
+		algorithm := object.ParseChecksumAlgorithm(string(page.ChecksumAlgorithm))
+		object.ReportChecksum(ctx, object.ETag{}, object.Checksum{Algorithm: algorithm})
 		for _, row := range page.Parts {
 			version := object.Fingerprint{
 				ETag: object.ParseETag(aws.ToString(row.ETag)), Size: aws.ToInt64(row.Size),
@@ -174,7 +176,7 @@ func (c *Client) ListParts(ctx context.Context, upload object.Upload) (parts []o
 			}
 			part := object.Part{Number: int(aws.ToInt32(row.PartNumber)), Fingerprint: version}
 			// In an upload without an algorithm, a part's checksum can be the worker's own.
-			if object.ParseChecksumAlgorithm(string(page.ChecksumAlgorithm)).IsValid() {
+			if algorithm.IsValid() {
 				part.Checksum = findChecksum(&row, "")
 			}
 			parts = append(parts, part)

@@ -138,6 +138,9 @@ func (c *Client) sendBody(
 		c.counters.writtenBytes.Add(body.Size)
 		reportResponse(ctx, response)
 		etag, err = parseResultETag(new(response.Header.Get("Etag")))
+		if op == operationUploadPart && !body.ChecksumAlgorithm.IsValid() { // The store has computed it for the list of parts.
+			object.ReportChecksum(ctx, etag, object.ParseChecksum(response.Header.Get))
+		}
 		return err
 	})
 	return etag, err

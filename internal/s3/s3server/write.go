@@ -74,7 +74,7 @@ func (c *call) receiveUpload(store func(body object.Body) (object.ETag, error)) 
 	}
 	c.startResponse(http.StatusOK)
 	c.addETagHeader(&etag)
-	c.addChecksumHeaders(body.GetChecksum())
+	c.addChecksumHeaders(cmp.Or(body.GetChecksum(), c.report.GetChecksum(etag)))
 	c.exchange.EndHeader(0)
 	return nil
 }

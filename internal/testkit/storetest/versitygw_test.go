@@ -3,11 +3,17 @@
 package storetest_test
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
@@ -58,6 +64,9 @@ func TestClusterRunsOnVersityGateway(t *testing.T) {
 	}
 	t.Run("Contract", func(t *testing.T) { storetest.RunContract(t, workers[0].Backend) })
 	t.Run("ChecksumsAreThoseOfTheStore", func(t *testing.T) { checkChecksums(t, cluster, true) })
+	for _, algorithm := range []types.ChecksumAlgorithm{"CRC32", "CRC64NVME"} {
+		t.Run("PartsWithout"+string(algorithm), func(t *testing.T) { checkPartsWithoutChecksums(t, cluster, algorithm) })
+	}
 	t.Run("NullVersion", func(t *testing.T) { checkNullVersion(t, cluster, nil) })
 	t.Run("PropertiesAreKept", func(t *testing.T) { // It has one storage class and no encryption.
 		checkPropertiesAreKept(t, cluster, object.Properties{StorageClass: "STANDARD", Tags: testProperties.Tags})
@@ -95,4 +104,42 @@ func TestAliasOfKeyOnVersityGatewayIsRefused(t *testing.T) {
 	expectRefusedKeys(s, "/d/a", "d//a", "d//b", "d/c//")
 	s.ExpectContent("d/a", "content")
 	s.ExpectNames(s.NewListRequest("", ""), "d/a", "d/b__XLDIR__")
+}
+
+// checkPartsWithoutChecksums sends such parts to a FULL_OBJECT upload, and lists them with the checksums of their responses.
+func checkPartsWithoutChecksums(t *testing.T, cluster *localcluster.Cluster, algorithm types.ChecksumAlgorithm) {
+	contents := [][]byte{dataset.Generate(1, 5<<20+1), []byte("content")} // A worker streams the first.
+	withoutChecksum := func(options *s3.Options) {
+		options.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
+	}
+	var responses [2][]string
+	for index, endpoint := range []string{cluster.StoreEndpoint, cluster.Workers[0].S3Endpoint} {
+		ctx, sdk := t.Context(), newSDKClient(cluster, endpoint)
+		w := checksumWriter{t: t, bucket: &cluster.Bucket, key: new(fmt.Sprint("checksums/none", algorithm, index))}
+		upload, err := sdk.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
+			Bucket: w.bucket, Key: w.key, ChecksumAlgorithm: algorithm, ChecksumType: types.ChecksumTypeFullObject,
+		})
+		w.record(upload, err)
+		var completed types.CompletedMultipartUpload
+		for partIndex, content := range contents {
+			number := new(int32(partIndex + 1))
+			part, err := sdk.UploadPart(ctx, &s3.UploadPartInput{
+				Bucket: w.bucket, Key: w.key, UploadId: upload.UploadId, PartNumber: number, Body: bytes.NewReader(content),
+			}, withoutChecksum)
+			clustertest.RequireNoError(t, err)
+			if algorithm != types.ChecksumAlgorithmCrc32 { // A worker cannot tell the CRC32 of a streamed part from its own.
+				w.record(part, nil)
+			}
+			completed.Parts = append(completed.Parts, types.CompletedPart{
+				PartNumber: number, ETag: part.ETag, ChecksumCRC32: part.ChecksumCRC32, ChecksumCRC64NVME: part.ChecksumCRC64NVME,
+			})
+		}
+		w.record(sdk.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+			Bucket: w.bucket, Key: w.key, UploadId: upload.UploadId, MultipartUpload: &completed,
+		}))
+		responses[index] = w.responses
+	}
+	if !slices.Equal(responses[1], responses[0]) {
+		t.Errorf("the responses have %q, expected the store's %q", responses[1], responses[0])
+	}
 }

@@ -3,6 +3,7 @@ package writethrough
 import (
 	"context"
 	"errors"
+	"net/http"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
@@ -41,24 +42,65 @@ func (w *Writer) CreateUpload(ctx context.Context, path object.Path, options obj
 // UploadPart implements object.Writer.
 func (w *Writer) UploadPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
 	return w.sendUpload(upload.Path, body, true, func(spooled *spool) (object.ETag, error) {
-		etag, err := retryThrottled(ctx, func() (object.ETag, error) {
+		sendPart := func() (object.ETag, error) {
 			return w.config.Store.UploadPart(ctx, upload, partNumber, spooled.open(ctx, nil))
-		})
-		if body.Size > store.MaxSmallBodySize && errors.Is(err, object.ErrUnavailable) && !spooled.hasReaderFailed {
-			err = w.explainPartInterruption(ctx, upload, err)
 		}
-		return etag, err
+		etag, err := retryThrottled(ctx, sendPart)
+		if err == nil || spooled.hasReaderFailed {
+			return etag, err
+		}
+		hasOwnTrailer := spooled.algorithm.IsValid() && spooled.algorithm != body.ChecksumAlgorithm
+		isTrailerSuspect := hasOwnTrailer && isBadRequest(err)
+		isInterrupted := body.Size > store.MaxSmallBodySize && errors.Is(err, object.ErrUnavailable)
+		if !isTrailerSuspect && !isInterrupted {
+			return etag, err
+		}
+		algorithm, lookupErr := w.readUploadAlgorithm(ctx, upload)
+		if errors.Is(lookupErr, object.ErrNoSuchUpload) || errors.Is(lookupErr, object.ErrNoSuchBucket) {
+			return etag, lookupErr
+		}
+		if !hasOwnTrailer || !algorithm.IsValid() || algorithm == spooled.algorithm {
+			return etag, err
+		}
+		// An upload of another algorithm rejects the worker's CRC32, but can accept a part that has no checksum.
+		if err := spooled.replaceTrailerWithMD5(); err != nil {
+			return etag, err
+		}
+		return retryThrottled(ctx, sendPart)
 	})
 }
 
-// explainPartInterruption is explainInterruption for a part.
-func (w *Writer) explainPartInterruption(ctx context.Context, upload object.Upload, cause error) error {
+// readUploadAlgorithm returns the checksum algorithm of upload, or 0. It explains the failure of a part, whose response is
+// lost if the store closes the connection before the end of the body.
+func (w *Writer) readUploadAlgorithm(ctx context.Context, upload object.Upload) (object.ChecksumAlgorithm, error) {
 	ctx, cancel := context.WithTimeout(ctx, optionalReadTimeout)
 	defer cancel()
-	if _, err := w.config.Store.ListParts(ctx, upload); errors.Is(err, object.ErrNoSuchUpload) || errors.Is(err, object.ErrNoSuchBucket) {
-		return err
+	ctx, report := object.WithWriteReport(ctx)
+	_, err := w.config.Store.ListParts(ctx, upload)
+	return report.GetChecksum(object.ETag{}).Algorithm, err
+}
+
+func isBadRequest(err error) bool {
+	return err != nil && object.ToError(err).Status == http.StatusBadRequest
+}
+
+// addMissingChecksums sets the store's checksum on each of parts that has none, and reports whether it has set any. A client
+// that sent no checksum with a streamed part has not received one, because that can be the worker's own.
+func (w *Writer) addMissingChecksums(ctx context.Context, upload object.Upload, parts []object.Part) (isChanged bool) {
+	storedParts, err := w.config.Store.ListParts(ctx, upload)
+	if err != nil {
+		return false
 	}
-	return cause
+	storedByNumber := make(map[int]object.Part, len(storedParts))
+	for _, stored := range storedParts {
+		storedByNumber[stored.Number] = stored
+	}
+	for index, part := range parts {
+		if stored := storedByNumber[part.Number]; part.Checksum.Value == "" && stored.Checksum.Value != "" && stored.ETag == part.ETag {
+			parts[index].Checksum, isChanged = stored.Checksum, true
+		}
+	}
+	return isChanged
 }
 
 // UploadPartCopy implements object.Writer.

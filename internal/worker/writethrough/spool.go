@@ -164,6 +164,19 @@ func (s *spool) fill() error {
 	return cmp.Or(s.sourceErr, s.storageErr)
 }
 
+// replaceTrailerWithMD5 spools the rest of the source, and makes later attempts send Content-MD5 and no other checksum.
+func (s *spool) replaceTrailerWithMD5() error {
+	if err := s.fill(); err != nil {
+		return err
+	}
+	digest := md5.New()
+	if _, err := io.Copy(digest, io.NewSectionReader(s.content, 0, s.size)); err != nil {
+		return newSpoolError(err)
+	}
+	s.contentMD5, s.checksum, s.algorithm = digest, nil, 0
+	return nil
+}
+
 // convertRejection returns err, the result of an attempt, or an error that clients retry if it is not the fault of theirs.
 func (s *spool) convertRejection(err error) error {
 	if store.IsFramingRejection(err) && !s.hasReaderFailed {

@@ -230,9 +230,14 @@ func (w *Writer) CompleteUpload(
 	for index := range parts {
 		parts[index].Checksum = w.filterChecksum(parts[index].Checksum)
 	}
-	return w.Commit(ctx, upload.Path, OperationComplete, options, func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
+	complete := func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
 		return w.config.Store.CompleteUpload(ctx, upload, parts, object.MutationOptions{Conditions: conditions, Checksum: checksum})
-	})
+	}
+	etag, err := w.Commit(ctx, upload.Path, OperationComplete, options, complete)
+	if isBadRequest(err) && w.addMissingChecksums(ctx, upload, parts) {
+		return w.Commit(ctx, upload.Path, OperationComplete, options, complete)
+	}
+	return etag, err
 }
 
 // Operation is the request with which a mutation reaches the store.
