@@ -54,4 +54,4 @@ Not run: a broken link between two workers. By reading, a mutation runs whole at
   can copy it. Without the flag the request gets 501.
 - **`checkSlowTrashCopy`: as strict.** The message check pins both the status and the code. The test still requires unchanged bytes, a native delete that succeeds, and exactly one copy.
 - **The author's departures are accepted:** verification of each copy in place of a probe, concurrent own writes, a separate proof log, and thinning of redundant copies only.
-- `trash purge s3://b/users/42` also purges `users/420/`, whereas `rm -r` takes a directory. A prefix is the fixed interface, so it stays, and the manual's example now says so.
+- `trash purge s3://b/users/42` also purges `users/420/`, whereas `rm -r` takes a directory. This check only documented it; [it was fixed afterwards](../standard-names.md#the-paths-of-trash-ls-and-trash-purge).
