@@ -1,7 +1,20 @@
 # Bugs
 
 One file for each bug: who found it, how it showed, its cause, its fix, its test and what the fix costs. Some arose from another fix and
-were never released. The README's [known issues](../../docs/known-issues.md) list what is still open.
+were never released. The [known issues](../../docs/known-issues.md) list what is still open.
+
+## Checks of release 0.2.0
+
+Each was made by a model that had not written the change, and has the bugs that it found.
+
+- [The trash](check-of-the-trash.md)
+- [The delete guard and moves](check-of-the-delete-guard.md)
+- [The mount](check-of-the-mount.md)
+- [The Python package, and the meaning of requests](check-of-python-and-request-meaning.md)
+- [Commit markers and strict reads](check-of-markers-and-strict-reads.md)
+- [Cluster identity, pins and upgrades](check-of-identity-and-pins.md)
+- [Checksums, and the promises under faults](check-of-checksums-and-promises.md)
+- [The late fixes of the protocol](check-of-the-late-protocol-fixes.md)
 
 ## Coherence and listings
 

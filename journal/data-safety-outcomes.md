@@ -1,0 +1,54 @@
+# The outcome of each known loss and wrong answer
+
+At e32fee3 the README listed 22 ways to lose data (L1 to L22, in its order) and 19 wrong answers (W1 to W19). The list had grown from 27 rows while it was fixed
+case by case, because each fix guessed what a caller meant. Release 0.2.0 replaces the guesses by three things: a [trash](trash.md), [strict reads](strict-reads.md),
+and refusals of what cannot be made safe. A model that had not written the change confirmed each row that ends as the reference's behavior, an assumption or open.
+
+| Row | Case | Outcome | Test |
+|---|---|---|---|
+| L1 | A late write on a store that ignores conditions | Refused by default; **open** with the flag | `TestKnownIssuesOfStores/LateDelete` |
+| L2, L3 | An S3 move whose record is lost or evicted | Retained | `TestMissedVersionIsRetained` |
+| L4 | Python removes a restored version | Retained | `test_rm_loses_no_restored_write_after_an_outdated_read` |
+| L5 | A move across mounts, or beside a reader | Retained | `TestNamespace/move-across-remount`, `/move-beside-reader` |
+| L6 | A move after an old listing | Retained | `TestVersionThatAnOldListingOmittedIsRetained` |
+| L7 | A killed writer in another PID namespace | Retained | `TestWritePath//crashed-writer`, `//killed-overwriter` |
+| L8 | A failed truncation, or a mapping after the last close | Fixed; **open** for a refused mapping, whose content is saved | `TestWritePath//failed-truncation`, `TestKnownIssuesOfMount/refused-mapping-after-close` |
+| L9 | Python removes what another process read | Retained | `test_rm_after_an_outdated_read_of_another_process_keeps_the_unread_version` |
+| L10 | A cleanup closes a partial Python file | Retained | `test_destructor_of_an_arrow_stream_loses_no_version` |
+| L11, L13 | Appends under fsspec's local caches | Refused | `test_opening_for_writing_is_refused` |
+| L12, W10 | Transactions of nested local caches | Refused | `test_transaction_of_each_nested_cache_is_refused` |
+| L14 | Go's `Close` after a failed copy | Retained; fixed with `Commit` | `TestRetention`, `TestFailedCopyBeforeCommitStoresNothing` |
+| L15 | A move deletes a rewrite of equal bytes | Same as the store | `TestMover/deletes_an_equal_rewrite,_as_the_store_does` |
+| L16 | A descriptor in a socket's queue | Retained | `TestWritePath//descriptor-in-socket-queue` |
+| L17 | A truncation in doubt | Fixed | `TestWritePath//truncation-in-doubt` |
+| L18 | Tags after a change in place | Fixed; assumes no tagging during the upload | `TestNamespace/properties` |
+| L19 | A marker's storage class on MinIO | Fixed | `TestClusterOnMinIO/CopiedMarkerKeepsItsStorageClass` |
+| L20 | A copy of the store at the original's URL | Refused | `TestCopyAtOriginalStoreURLGetsNoWriteWhileTheOriginalIsDown` |
+| L21 | A client without a cluster identity | Refused | `TestServerRefusesClientOfAnotherVersion` |
+| L22 | A replicated or replaced store | Refused; assumes that one URL names one store | `TestScriptReplicatedControlPrefixJoinsNoTwoStores` |
+| W1 | S3 ranges without `If-Match` | Same as the store when strict; **open** for cached reads | `TestStrictReads`, `TestKnownIssues` |
+| W2 | Ranges of two fsspec readers | Same as the store | `test_interleaved_readers_get_the_same_ranges_as_from_the_store` |
+| W3 | A restored commit marker | Fixed; **open** if the version in between was never read | `TestScriptRestoredMarkerPublishesAtItsFirstLookup`, `TestKnownIssueMarkerIsRewrittenAndRestoredUnread` |
+| W4 | A marker written during a move | Same as the store | `TestMover/deletes_a_file_under_a_new_marker,_as_the_store_does` |
+| W5 | An exclusive marker before its files | Refused | `test_exclusive_marker_before_its_files_is_refused` |
+| W6 | A change during a local cache's download | Refused | `test_overtaken_download_is_never_served` |
+| W7 | A `get` above `dir::` | Refused | `test_listed_get_above_a_directory_file_system_is_refused` |
+| W8 | Gaps in a log after a failed deletion | Fixed | `TestMover/leaves_no_gap_in_a_log_after_a_failed_move`, `test_failed_removal_leaves_no_gap_in_a_log` |
+| W9 | A copy in a read-only cache directory | Refused | `test_change_of_a_copy_in_a_read_only_directory_is_refused` |
+| W11 | The rename of a dirty mapping | Fixed | `TestWritePath//rename-of-dirty-mapping` |
+| W12 | A read-only SQLite connection | Refused | `TestWritePath//reader-across-wal-checkpoint` |
+| W13 | `ENOENT` while the store is slow | Refused | `TestNamespace/misses-during-outage`, `/first-lookup-with-slow-store` |
+| W14 | A directory's time | Fixed for new entries; **open** for a deletion before the first `stat` | `TestNamespace/directory-changed-elsewhere`, `TestKnownIssuesOfMount/deletion-before-first-stat` |
+| W15 | A resumed machine whose clocks stood still | [Assumption](assumptions.md) | |
+| W16 | A restored ring document | Fixed, within an [assumption](epoch-proof.md) | `TestScriptRemovedWorkersServeNoOldVersionAfterRestore` |
+| W17 | Keys under an object on MinIO | Same as the store | `TestClusterOnMinIO/KeyUnderObjectIsListedAsByTheStore` |
+| W18 | A missed `unpin` | Fixed | `TestWorkerThatMissedAnUnpinNeverRestoresThePin` |
+| W19 | A store that is stale after the probe | [Assumption](assumptions.md) | |
+
+## Wrong guesses
+
+- **The code was expected to shrink, and mostly did not.** Python's patch of fsspec went from 732 to 165 lines. But the one delete guard is 78 lines longer than its three copies, the mount's close logic about 400,
+  and the split of the engine added 880. The protections that rest on a record or an observed fact had to stay, and they were most of the code.
+- **Needless 412s of deletes beside another program's listing did not fall:** 20% before and after. Four in five follow a real omission, and look exactly like `aws s3 sync` followed by `rm`.
+- **The fixes had bugs of their own,** which only the second model found: an append mode that destroyed a zip archive, a removed majority that served old versions, three lost refusals,
+  and directory times that inverted a rotation of checkpoints. The checks in [bugs/](bugs/README.md#checks-of-release-020) have each.
