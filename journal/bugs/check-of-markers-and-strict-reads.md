@@ -43,8 +43,11 @@ Three workers and the emulator on three cores, in seconds, three alternating run
 | Recursive | 3.0, 3.0, 3.0 | 13.0, 17.7, 15.8 | 4.5, 4.4, 4.9 |
 | Walk, 6,000 directories | 9.4, 9.2, 9.2 | 43.8, 40.0 with only cause 1 fixed | 12.6, 14.3, 14.3 |
 
-So the small walk under load and the parallel one gained no time that these runs can show. One run of a recursive listing of 800,000 files took 60 s against 15 s,
-before the last two fixes and at a load average of 115; the simulator has 11.4 s against 4.5 s for 240,000.
+So the small walk under load and the parallel one gained no time that these runs can show.
+
+**Open:** on the final code, a first recursive listing of 800,000 files in 20,000 directories took 58.6 and 60.5 s and about 2,950 LISTs, against 13.6 and 12.2 s and 1,095 on e32fee3.
+I did not find the cause. Its 570 confirmed views had 1,100 refreshes, and 315 pages were read again. A guess: the sync for a directory that spans two views revokes the second
+after its refresh. The simulator has 11.4 s against 4.5 s for 240,000 files.
 
 ### Why a second pass stays
 
