@@ -60,7 +60,7 @@ When does a directory change cluster?
 | Also when the peer secret changes | Each rotation would strand all clients |
 | **Also when the secret and the ring document's cluster ID both change** | `owner.json` must record the cluster ID |
 
-A client remembers only the directories of its latest ring, which it [asks for every minute](bugs/check-of-identity-and-pins.md). Remembering all would follow a disk that left long ago into another cluster.
+A client remembers only the directories of its latest ring, which it [asks for every minute](bugs/check-of-identity-and-pins.md). It also keeps those that [left in the last minute](bugs/check-of-checksums-and-promises.md). Remembering all would follow a disk that left long ago into another cluster.
 
 Cost: after a restart of all workers on entirely new disks, as with `emptyDir` volumes, clients need a restart. Two known issues about idle clients are gone: one now follows,
 and the other needed a rolling change of the URL.

@@ -23,3 +23,10 @@ The test is `TestClusterRunsOnVersityGateway/PartsWithout*`; both cases fail wit
 
 Every upload of the 142 that passed at e32fee3 and still fails (34 on versitygw, 60 on MinIO) also fails when sent directly. One passes directly and gets 501, as at e32fee3:
 a streamed CRC32 part that is listed without its checksum, in a completion that names the object's checksum.
+
+## A client refused its own cluster after a drain of all workers
+
+The first `rolling` run had 64 errors with `belongs to another cluster, with other data directories`. The workers had drained one after another, so the client's last ring had one member.
+It refused the restarted ring for 4 s, until that member returned. Had it not returned, the client would have been stranded, although the manual says that it follows a directory
+which the ring had a minute earlier. A client now also knows the directories that have left, until a member answers more than a minute later.
+`TestRouterFollowsOnlyDirectoriesThatLeftRecently/recent` fails without the change, and `/expired` keeps the refusal of a disk that left long ago.

@@ -404,3 +404,35 @@ func TestRouterIgnoresRingOfLaggingWorker(t *testing.T) {
 		t.Errorf("Head returned %v, expected ErrUnavailable", err)
 	}
 }
+
+// The workers drain one after another, and the last does not return. The restarted ring has the directory of the first.
+func TestRouterFollowsOnlyDirectoriesThatLeftRecently(t *testing.T) {
+	for name, pollInterval := range map[string]time.Duration{"recent": time.Minute, "expired": 20 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, restarted := startBranch(t, 2, 10), startBranch(t, 1, 20)
+			inheritDirectory(cluster.Workers[0], restarted)
+			routes, err := router.Dial(t.Context(), cluster.GetAddresses(),
+				router.Config{Dial: nativetest.Unrestricted, RingPollInterval: pollInterval, RetryTimeout: 3 * time.Second})
+			check(t, err)
+			t.Cleanup(routes.Close)
+			advanceEpoch := func() {
+				cluster.SetMembership(cluster.Workers[0], false)
+				routes.RequestRefresh()
+				waitUntil(t, "the router has the new ring", func() bool { return routes.Ring().Epoch == cluster.Ring().Epoch })
+			}
+			advanceEpoch()
+			time.Sleep(50 * time.Millisecond)
+			advanceEpoch()
+			for _, worker := range cluster.Workers {
+				reuseAddress(worker, restarted.Workers[0])
+			}
+			if name == "expired" {
+				requireRefusal(t, routes, restarted, "other data directories")
+				return
+			}
+			_, _ = routes.Stat(t.Context(), testPath) // A write on a connection that was just closed has an unknown outcome.
+			requireServedBy(t, routes, restarted)
+		})
+	}
+}

@@ -82,6 +82,7 @@ func (r *Router) refreshRing() {
 	}
 	switch {
 	case err == nil:
+		r.expireDepartures()
 		r.applyUpdate(known, &update, true)
 	case errors.Is(err, rpc.ErrOtherCluster): // After a restart of all workers, the address has a ring of another branch.
 		r.refreshFromAddress(known, source.address)
@@ -104,7 +105,7 @@ func (r *Router) refreshFromAddress(known *table, address string) {
 	if err != nil {
 		return
 	}
-	if difference := findClusterDifference(known.toUpdate(), &update); difference != "" && len(update.Members) > 0 {
+	if difference := findClusterDifference(r.describeKnownCluster(known), &update); difference != "" && len(update.Members) > 0 {
 		known.refusal.Store(new(fmt.Sprintf(
 			"%s belongs to another cluster, with %s: restart this client to use that cluster", address, difference)))
 	}
@@ -113,7 +114,7 @@ func (r *Router) refreshFromAddress(known *table, address string) {
 
 // applyUpdate processes the answer to a question about known. isFromMember is true if a member of known has given it.
 func (r *Router) applyUpdate(known *table, update *native.RingUpdate, isFromMember bool) {
-	if len(update.Members) > 0 && !r.adoptSuccessor(update, isFromMember) && findClusterDifference(known.toUpdate(), update) == "" {
+	if len(update.Members) > 0 && !r.adoptSuccessor(update, isFromMember) && findClusterDifference(r.describeKnownCluster(known), update) == "" {
 		r.replaceRing(known, update)
 	}
 }

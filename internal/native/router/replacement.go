@@ -2,6 +2,7 @@ package router
 
 import (
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -59,8 +60,25 @@ func sharesDirectory(known, others []ring.Member) bool {
 	return slices.ContainsFunc(others, func(member ring.Member) bool { return isKnown[member.DirectoryID] })
 }
 
-func (t *table) toUpdate() *native.RingUpdate {
-	return &native.RingUpdate{Document: t.Document, Cluster: t.cluster}
+// describeKnownCluster returns known with the directories that have left recently as further members. When all workers drain,
+// the last ring has only the last of them.
+func (r *Router) describeKnownCluster(known *table) *native.RingUpdate {
+	update := &native.RingUpdate{Document: known.Document, Cluster: known.cluster}
+	update.Members = slices.Clone(update.Members)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for directoryID := range r.departures {
+		update.Members = append(update.Members, ring.Member{DirectoryID: directoryID})
+	}
+	return update
+}
+
+// expireDepartures is called when a member answers, so a directory is forgotten only if the ring has outlasted its departure by
+// RingPollInterval. One that left long ago can have joined a cluster on a copy of the store.
+func (r *Router) expireDepartures() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maps.DeleteFunc(r.departures, func(_ uint64, departedAt time.Time) bool { return time.Since(departedAt) > r.config.RingPollInterval })
 }
 
 // replaceRing adopts candidate in place of known, unless a member gives a reason to keep known.

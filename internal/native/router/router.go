@@ -87,6 +87,8 @@ type routing struct {
 
 	mutex   sync.Mutex
 	targets map[string]*target // by address: the members, and addresses passed to GetRemote
+	// departures has, by DirectoryID, when the router of a client saw a member leave. See expireDepartures.
+	departures map[uint64]time.Time
 	// ringListener may be nil.
 	ringListener func()
 }
@@ -143,8 +145,8 @@ func newRouter(config Config, local *Local) *Router {
 	config.RingPollInterval = cmp.Or(config.RingPollInterval, defaultRingPollInterval)
 	r := &Router{routing: &routing{
 		config: config, local: local, targets: map[string]*target{}, createdAt: time.Now(),
-		refreshRequests: make(chan struct{}, 1),
-		parallelBudget:  semaphore.NewWeighted(maxParallelGoroutines), hedgeBudget: semaphore.NewWeighted(maxHedgeCount),
+		refreshRequests: make(chan struct{}, 1), departures: map[uint64]time.Time{},
+		parallelBudget: semaphore.NewWeighted(maxParallelGoroutines), hedgeBudget: semaphore.NewWeighted(maxHedgeCount),
 	}}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.table.Store(&table{Ring: ring.New(ring.Document{}), replaced: make(chan struct{})})
@@ -187,6 +189,9 @@ func (r *Router) setRingLocked(next *ring.Ring, cluster rpc.ClusterIdentity) {
 		if current := next.FindMember(member.Incarnation); current == nil || current.Address != member.Address {
 			removed = append(removed, r.targets[member.Address])
 			delete(r.targets, member.Address)
+			if r.local == nil {
+				r.departures[member.DirectoryID] = time.Now()
+			}
 		}
 	}
 	updated := &table{Ring: next, cluster: cluster, replaced: make(chan struct{})}
