@@ -92,3 +92,34 @@ Fault tests that changed, for a second reader:
 | `outage-after-close` | Outlasts three times `--timeout`, instead of five failures. Its emptying is now `failed-emptying`. |
 | `differential` | Allows an early emptying in a sidecar, or beside another open in the same mode. It no longer waits for a last close's emptying. Seeds and workloads are the same. |
 | `equal-version`, `equal-append-before-lost-reply` | The worker now refuses an append to a replaced version before its PUT, so the other client's write comes after the first failure, or while the PUT is held. |
+
+## Every close is in doubt (second check)
+
+By a model that wrote neither the design nor [its first check](bugs/check-of-the-mount.md). That check left one case, found by reading: the opener closes its last descriptor, and a child or a mapping without
+a page fault writes the rest. I reproduced both, each also over a version that another client had stored after the open. All four left a partial file and no copy (`TestWritePath//kill-after-openers-last-close`).
+
+| Option | Verdict |
+|---|---|
+| Search all processes, and the opener's `maps` | Rejected on paper. It still misses a descriptor in a socket's queue, another user's child, and a child's inherited mapping. |
+| Copy at the first change after the close | Impossible: the close has replaced the version by then |
+| Copy, and purge at a RELEASE without further changes | Rejected on paper. It saves storage but no time, and makes the mount delete from the trash. |
+| No close counts as intended | Chosen |
+
+So `causeClose`, `actionStoreInDoubt`, `isOpenersLast` and the search for a duplicate are gone, and a close plans its upload as in a sidecar. Only a request, such as `fsync` or `rename`, replaces a version without a copy.
+This departs from rule 13. `/proc` now only holds uploads back; it never waives a copy.
+
+**Cost.** 20 overwrites of small files, alternating with the previous build on one busy cluster: 2.27, 2.20 and 2.63 s, against 1.36, 1.39 and 1.10 s. 20 new files: 2.31, 2.36 and 2.44 s, against 2.40, 2.43 and 2.24 s.
+A plain overwrite now also fails where the copy does, as for an archived object.
+
+**Tests that I changed.** `copies-to-trash` requires a copy for a single close on the host too. `TestCloseTransitions` and `TestUploadPlans` each lost the row that had become a duplicate. The two invariants about
+intended closes became one that allows no exception.
+
+| The first check's change | Second reader's verdict |
+|---|---|
+| Copy at an early close | Right, but incomplete, as above. It also missed another client's version under a new file. |
+| Directory times from evidence | Right. [Its remainder](mount-lookups.md#rotation-of-large-directories-second-check) is closed. |
+| Mappings during a shutdown | Accepted, by reading. The reference to the root sends no request, is closed on exec, and is released when `Serve` returns. |
+| Repeating a read after `ExpiredToken` | Accepted, by reading. Only reads are repeated, and `canRetry` bounds them. |
+| `copies-to-trash` | As strict: it requires an exact count, and the case without a duplicate was kept |
+| `TestCloseTransitions` | As strict, except that "retry after a failure" had lost its close by a child. That is restored. |
+| `TestCredentialsThatTheStoreFindsExpiredAreRenewed` | Stricter: the first read must succeed, after exactly two retrievals |

@@ -37,3 +37,35 @@ An unanswered delete is checked each second, and returns once the store lacks th
 mount's, and the delete of a rename is in the shared mover. Both stay open.
 
 The deletes of `unlink` and `rename` also lost their `--timeout`, which a copy of a large object to the trash exceeds (`slow-trash`).
+
+## Rotation of large directories (second check)
+
+This replaces the last two rows of the table above. "The present at each `stat`" sorted directories in the order of their stats, so a rotation deleted `step-10` and kept `step-9`. I reproduced that with 1,001 files,
+10,001 files and 65 subdirectories. Directories older than the mount were tied, which a stable sort resolves by name, with the same result.
+
+| Option | Verdict |
+|---|---|
+| A failed listing fails the `stat` | Taken, after `--timeout` instead of 3 s. The root is exempt: it has no siblings, and health checks stat it. A denied subdirectory only makes its parent a sampled one. |
+| Compare more pages | Taken, up to 9,999 entries. It only moves the limit. |
+| The evidence plus 50 years | Ordered and never old, without any state. Rejected on paper: `rsync -a` and `mv` would copy that time to a local disk, whose own rotation would then delete its newest checkpoint. |
+| The present minus a millionth of the age | Rejected on paper: the time between two stats outweighs the difference |
+| The same from a shared anchor that advances in steps | Rejected on paper: a rotation can straddle a step |
+| The anchor is the present, or the earliest that a later change has had in the last one to two minutes | Taken (`recenttimes.go`) |
+
+With the last, any two stats within a minute are in the order of the evidence, whoever makes them. The newest directory never lags. Under uninterrupted stats each older one can lag two more minutes, so the lag is
+cut off at an hour. No scheme without a future time can order stats at any distance and also stay recent. The same compression, anchored at the mount's start, orders the directories that precede it. Their true times
+would have exposed them to a cleanup that misses a deletion.
+
+**Cost,** with `up`'s latency on busy cores. 3,000,000 files: 2.4 s for the first `stat`, then 1 to 4 ms; the ten pages are read again at most once a minute. 9,000 files: 2.0 s, then 7 to 15 ms.
+
+**A wrong guess.** I expected `large-directory` to pass unchanged. It required a time after a file just created, but its dataset is from 2024, so the time is 95 s before the present. It now requires under 5 minutes, a time that
+advances for other threads, and a constant one for the opener.
+
+**What remains.**
+
+- A sampled directory sorts as newer than a compared one, so a rotation across the limit can delete a smaller, newer checkpoint. That follows from "never seems old".
+- A sample orders checkpoints that were written one after another. It misses another client's later change beyond the first 9,999 entries (999 for a minute after a full sample) or 64 subdirectories.
+- Compressed times differ by microseconds, so a program that compares seconds or milliseconds sees ties or the order of its stats. Other clients' changes within one second are tied.
+- The order can break for stats over a minute apart, or at the cutoff, which takes about 30 sampled directories under an hour of uninterrupted stats.
+- `ls -t` lists an entry whose `stat` fails as the oldest, and only its exit status tells.
+- In a sidecar all threads have ID 0, so one open descriptor of a sampled directory holds its time for everyone.

@@ -3,11 +3,17 @@
 package fuse_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+	"syscall"
+	"testing"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
 func (f fixture) getModificationTime(key string) time.Time {
@@ -104,14 +110,19 @@ func testRotationAcrossMounts(f fixture) {
 	}
 }
 
-// The directory has 1,001 files.
+// The directory has 10,001 files from 2024. Its time follows the present, except for the thread that has it open.
 func testTimeOfLargeDirectory(f fixture) {
-	f.getModificationTime("large-directory")
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	f = f.startMount()
 	f.open("large-directory", os.O_RDONLY)
-	time.Sleep(20 * time.Millisecond)
+	first := f.getModificationTime("large-directory")
+	const delay = 20 * time.Millisecond
+	time.Sleep(delay)
+	f.checkEqual("the time for the opener", f.getModificationTime("large-directory").String(), first.String())
 	reference := filepath.Join(f.TempDir(), "reference")
-	f.check(os.WriteFile(reference, nil, 0o644))
-	f.runShell(`test "$(find large-directory -maxdepth 0 -newer ` + reference + `)"`)
+	f.check(errors.Join(os.WriteFile(reference, nil, 0o644), os.Chtimes(reference, first, first.Add(delay-time.Millisecond))))
+	f.runShell(`test "$(find large-directory -maxdepth 0 -mmin -5 -newer ` + reference + `)"`)
 	f.runShell("tar --exclude='large-directory/*' -cf " + reference + " large-directory")
 }
 
@@ -124,9 +135,84 @@ func testDeletionBeforeFirstStat(f fixture) {
 	knownissue.Check(f.T, !f.getModificationTime("d").Before(startedAt), "a directory is no older than another client's deletion in it")
 }
 
-// Each checkpoint has 1,001 files, and a listing returns the newer one first.
-func testRotationOfLargeCheckpoints(f fixture) {
-	f.runShell("echo > large-checkpoints/step-1000/done")
-	newer, older := f.getModificationTime("large-checkpoints/step-1000"), f.getModificationTime("large-checkpoints/step-900")
-	knownissue.Check(f.T, older.Before(newer), "directories with 1,000 entries or more sort by the times of their changes")
+// checkRotation requires that step-10 is newer than step-9 in run, in either order of the stats.
+func (f fixture) checkRotation(run string) {
+	f.Helper()
+	for range 2 {
+		newer, older := f.getModificationTime(run+"/step-10"), f.getModificationTime(run+"/step-9")
+		if laterNewer := f.getModificationTime(run + "/step-10"); !older.Before(newer) || !older.Before(laterNewer) {
+			f.Errorf("%s: step-9 has the time %v, expected one before step-10's %v and %v", run, older, newer, laterNewer)
+			return
+		}
+	}
+	f.runShell(fmt.Sprintf(`test "$(ls -t %s | head -n 1)" = step-10`, run))
+}
+
+func testRotationAfterRemount(f fixture) {
+	for _, step := range []string{"step-9", "step-10"} {
+		f.putDirectly("run/"+step+"/model", "x")
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) // Last-Modified is in seconds.
+	}
+	f.check(f.client.SyncPrefix(f.Context(), f.prefix))
+	f.startOwnMount().checkRotation("run")
+}
+
+func testStatWithFailedListing(f fixture) {
+	f = f.startOwnMount("--timeout=1s")
+	f.put("step-9/model", nil)
+	expected := f.getModificationTime("step-9")
+	directory := f.open("step-9", os.O_RDONLY)
+	f.addFault(emulator.FaultError, 0, "ListObjectsV2")
+	f.check(f.client.SyncPrefix(f.Context(), f.prefix))
+	_, err := directory.Stat()
+	f.checkError(err, syscall.EIO)
+	f.clearFaults()
+	f.checkEqual("the time after the outage", f.getModificationTime("step-9").String(), expected.String())
+}
+
+// The unreadable subdirectory may be new, so its parent must not seem old.
+func testStatAboveDeniedSubdirectory(f fixture) {
+	f.putDirectly("run/secret/f", "x")
+	_, err := f.control.AddFault(f.Context(), emulator.Fault{
+		Kind: emulator.FaultError, Status: 403, Prefix: f.getObjectPath("run/secret/"), Operations: []string{"ListObjectsV2"},
+	})
+	f.check(errors.Join(err, f.client.SyncPrefix(f.Context(), f.prefix)))
+	f = f.startOwnMount()
+	for range 2 {
+		startedAt := time.Now()
+		if modifiedAt := f.getModificationTime("run"); modifiedAt.Before(startedAt.Add(-time.Millisecond)) {
+			f.Fatalf("the time of run is %v, expected about %v", modifiedAt, startedAt)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func TestTimesOfLargeDirectories(t *testing.T) {
+	t.Parallel()
+	fileCounts := map[string]int{"two-pages": 1001, "too-many-files": 10001}
+	datasets := []string{"prefix=large-directory/,count=10001,size=1"}
+	for run, count := range fileCounts {
+		for _, step := range []string{"step-9", "step-10"} {
+			datasets = append(datasets, fmt.Sprintf("prefix=%s/%s/,count=%d,size=1", run, step, count))
+		}
+	}
+	f := startCluster(t, datasets...)
+	testTimeOfLargeDirectory(f)
+	writer, reader := f.startMount(), f.startMount()
+	for _, step := range []string{"/step-9/", "/step-10/"} {
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) // Last-Modified is in seconds.
+		// The first sorts after the other files, and the second before them.
+		writer.runShell("echo > two-pages" + step + "~done; echo > too-many-files" + step + "+done")
+		for rank := range 65 {
+			writer.putDirectly(fmt.Sprint("too-many-subdirectories", step, "rank-", rank, "/model"), "x")
+		}
+	}
+	f.check(f.client.SyncPrefix(f.Context(), writer.prefix))
+	for _, run := range []string{"two-pages", "too-many-files", "too-many-subdirectories"} {
+		writer.checkRotation(run)
+		reader.checkRotation(run)
+	}
+	expected := reader.getModificationTime("two-pages/step-9")
+	f.checkEqual("the time of an unchanged directory", reader.getModificationTime("two-pages/step-9").String(), expected.String())
+	reader.runShell("tar -cf " + filepath.Join(t.TempDir(), "archive") + " too-many-subdirectories")
 }

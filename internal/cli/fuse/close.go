@@ -32,11 +32,7 @@ func (f *fileSystem) closeLocked(h *handle, closer process, lockOwner uint64) er
 	var err error
 	for {
 		var action closeAction
-		file := s.describe(h)
-		if event.isOpener && file.dropsStoredBytes && !file.isEmpty {
-			event.isOpenersLast = f.processes.findDuplicate(closer, h.description) == absent
-		}
-		h.state, action = previous.close(file, event)
+		h.state, action = previous.close(s.describe(h), event)
 		if action == actionSearch {
 			event.openingProcesses = new(f.processes.findOpeningProcesses(closer, h.description, h.listOtherOpensLocked()))
 		} else if err = f.executeCloseLocked(s, action); !errors.Is(err, errBaseReplaced) {
@@ -60,12 +56,8 @@ func (f *fileSystem) executeCloseLocked(s *sharedFile, action closeAction) error
 	switch action {
 	case actionDefer:
 		return f.deferTruncationLocked(s)
-	case actionStore:
-		return f.tryStoreLocked(s, causeClose)
-	case actionStoreInDoubt:
-		return f.tryStoreLocked(s, causeInDoubt)
-	case actionStoreAfterKill:
-		return f.tryStoreLocked(s, causeAfterKill)
+	case actionStore, actionStoreAfterKill:
+		return f.tryStoreLocked(s, action.getCause())
 	case actionRefuse:
 		return errKilledWriter
 	case actionDiscard:

@@ -99,12 +99,9 @@ func testTruncationInDoubt(f fixture) {
 	f.checkRetained("g", "old")
 }
 
-// Only an upload that the writer may not have intended costs a copy, and only for bytes that the file has not stored itself.
+// A close costs a copy, unlike an fsync, but only for bytes that the file has not stored itself.
 func testCopiesToTrash(f fixture) {
-	a, copiesPerOverwrite := f.newAgent(), 0
-	if f.isSidecar {
-		copiesPerOverwrite = 1
-	}
+	a := f.newAgent()
 	for key, test := range map[string]struct {
 		previous  string
 		flags     int
@@ -131,7 +128,7 @@ func testCopiesToTrash(f fixture) {
 	descriptor := f.openInAgent(a, "closed-once", unix.O_WRONLY|unix.O_TRUNC)
 	f.writeInAgent(a, descriptor, "new")
 	f.closeInAgent(a, descriptor, 0)
-	f.checkCopyCount("closed-once", copiesPerOverwrite)
+	f.checkCopyCount("closed-once", 1)
 }
 
 // The first part is stored by the close of a duplicate, as in numpy.save, or by the exit of a script's first command.
@@ -153,6 +150,38 @@ func testKillAfterEarlyClose(f fixture) {
 		f.check(job.kill())
 		f.checkStored(key, "first")
 		f.checkRetained(key, "old")
+	}
+}
+
+// The opener has closed its last descriptor, and a child or a mapping without a page fault writes the rest. The version at
+// risk precedes the open, or is another client's write since.
+func testKillAfterOpenersLastClose(f fixture) {
+	for _, writer := range []string{"child", "mapping"} {
+		for _, version := range []string{"before-open", "after-open"} {
+			f.runInDirectory(writer+"-"+version, func(f fixture) {
+				job := f.newAgent()
+				if version == "before-open" {
+					f.put("f", []byte("old"))
+				}
+				opener, descriptor := job, f.openLocked(job, "f", unix.O_RDWR|unix.O_CREAT|unix.O_TRUNC)
+				if version == "after-open" {
+					f.put("f", []byte("old"))
+				}
+				f.writeInAgent(opener, descriptor, "aa")
+				change := systemCall{Operation: "increment", Length: 1}
+				if writer == "child" {
+					job, change = f.forkAgent(opener, descriptor), systemCall{Operation: "pwrite", Descriptor: descriptor, Data: "b"}
+				} else {
+					f.mapDescriptor(opener, descriptor, 1)
+				}
+				f.closeInAgent(opener, descriptor, 0)
+				f.checkCall(job, change, 0)
+				f.check(job.kill())
+				f.waitForRelease("f")
+				f.checkStored("f", "ba")
+				f.checkRetained("f", "old")
+			})
+		}
 	}
 }
 

@@ -13,7 +13,7 @@ import "slices"
 //     shows another descriptor of the open.
 //  3. A closer that /proc shows to be killed stores no unfinished overwrite. Once a writer has been killed, every upload of
 //     the open requires the base, so that the job cannot replace the output of its rerun.
-//  4. An upload that the writer may not have intended has the replaced version copied to the trash. See planUpload.
+//  4. No close proves that the content is complete, so the version that it drops is copied to the trash. See planUpload.
 
 // changeKind is what the store lacks of the changes that were made through an open.
 type changeKind uint8
@@ -123,9 +123,6 @@ type closeEvent struct {
 	lockOwner uint64
 	closer    processState
 	isOpener  bool
-	// isOpenersLast is set if /proc shows that the closer is the opener, and has no other descriptor of the open. It matters
-	// only to an upload that drops stored bytes.
-	isOpenersLast bool
 	// openingProcesses is nil until the machine has returned actionSearch.
 	openingProcesses *openingProcesses
 }
@@ -140,9 +137,8 @@ const (
 	actionSkip
 	// actionDefer is actionSkip for an emptied file, and moves it to truncationDeferred.
 	actionDefer
-	// actionStore, actionStoreInDoubt and actionStoreAfterKill upload with the cause of the same name.
+	// actionStore and actionStoreAfterKill upload the file. See getCause.
 	actionStore
-	actionStoreInDoubt
 	actionStoreAfterKill
 	// actionRefuse fails, and leaves the content to the remaining processes.
 	actionRefuse
@@ -216,15 +212,8 @@ func (o openState) chooseAction(file fileState, event closeEvent, isOwner bool) 
 			o.phase = phaseAbandoned
 		}
 		return o.chooseActionAfterKill(file, event)
-	case event.closer == processUnknown:
+	case event.closer == processUnknown, !isInheritedAfterKill && !file.wouldEmpty():
 		o.phase = phasePending
-		return o, actionStoreInDoubt
-	case !isInheritedAfterKill && !file.wouldEmpty():
-		o.phase = phasePending
-		// More content can follow through a duplicate, as in numpy.save, from a script's next command, or through a mapping.
-		if file.dropsStoredBytes && (!event.isOpenersLast || file.isMapped) {
-			return o, actionStoreInDoubt
-		}
 		return o, actionStore
 	case event.openingProcesses == nil:
 		return o, actionSearch
@@ -234,7 +223,7 @@ func (o openState) chooseAction(file fileState, event closeEvent, isOwner bool) 
 	o.phase = phasePending
 	switch {
 	case event.openingProcesses.anyProcess != present:
-		return o, actionStoreInDoubt
+		return o, actionStore
 	case isOwner, event.openingProcesses.closer == present: // A child that keeps a duplicate writes its output there.
 		return o, actionDefer
 	}
@@ -264,14 +253,21 @@ type uploadCause uint8
 const (
 	// causeRequest is a call that asks for the upload, such as fsync.
 	causeRequest uploadCause = iota
-	// causeClose is a close by a process that /proc shows to be running, or exiting by itself.
-	causeClose
-	// causeInDoubt is any other call that returns the result, such as a close by a process that /proc does not show.
+	// causeInDoubt is any other call that returns the result. That includes every close: more content can follow through a
+	// duplicate, a child, a mapping or a descriptor on its way through a socket, and no search of /proc finds them all.
 	causeInDoubt
 	causeAfterKill
 	// causeRelease follows the last close, so no caller gets the result.
 	causeRelease
 )
+
+// getCause returns the cause of the upload for actionStore or actionStoreAfterKill.
+func (a closeAction) getCause() uploadCause {
+	if a == actionStoreAfterKill {
+		return causeAfterKill
+	}
+	return causeInDoubt
+}
 
 // uploadCondition is which version an upload may replace.
 type uploadCondition uint8
@@ -292,8 +288,7 @@ type uploadPlan struct {
 }
 
 func planUpload(file fileState, cause uploadCause) uploadPlan {
-	// Even the last close of an empty file can be unintended: a descriptor may be on its way through a socket.
-	isIntended := cause == causeRequest || (cause == causeClose && !file.isEmpty)
+	isIntended := cause == causeRequest
 	plan := uploadPlan{condition: replaceAny, retainsReplaced: !isIntended && file.dropsStoredBytes}
 	switch {
 	case !file.mayReplaceAnyVersion, cause == causeAfterKill, cause == causeRelease:

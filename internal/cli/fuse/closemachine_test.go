@@ -45,7 +45,6 @@ func TestCloseTransitions(t *testing.T) {
 	opener, child := closeEvent{closer: processRunning, isOpener: true}, closeEvent{closer: processRunning}
 	killedOpener, killedChild := closeEvent{closer: processKilled, isOpener: true}, closeEvent{closer: processKilled}
 	exitingChild, unseen := closeEvent{closer: processExiting}, closeEvent{closer: processUnknown}
-	finishedOpener := closeEvent{closer: processRunning, isOpener: true, isOpenersLast: true}
 	unwritten := newOverwrite(phasePending, jobIntact)
 	written, writtenByOther := newOverwrite(phasePending, jobIntact, closerOwner), newOverwrite(phasePending, jobIntact, otherOwner)
 	abandoned := newOverwrite(phaseAbandoned, jobLostOpener)
@@ -61,20 +60,19 @@ func TestCloseTransitions(t *testing.T) {
 	}{
 		{"no changes", openState{}, inPlaceFile, opener, nil, openState{}, actionSkip},
 		{"retry for another open", openState{}, fileState{needsRetry: true}, opener, nil, openState{}, actionStore},
-		{"writer", written, unclosedFile, finishedOpener, nil, unwritten, actionStore},
-		{"writer with a duplicate", written, unclosedFile, opener, nil, unwritten, actionStoreInDoubt},
-		{"first command of a script", written, unclosedFile, exitingChild, nil, unwritten, actionStoreInDoubt},
+		{"writer", written, unclosedFile, opener, nil, unwritten, actionStore},
+		{"first command of a script", written, unclosedFile, exitingChild, nil, unwritten, actionStore},
 		{"later command of a script", written, fileState{}, exitingChild, nil, unwritten, actionStore},
 		{"child beside a writer", writtenByOther, unclosedFile, child, nil, writtenByOther, actionSkip},
-		{"retry after a failure", newOverwrite(phaseFailed, jobIntact), unclosedFile, finishedOpener, nil, unwritten, actionStore},
+		{"retry after a failure", newOverwrite(phaseFailed, jobIntact), unclosedFile, child, nil, unwritten, actionStore},
 		{"unlinked", written, fileState{isUnlinked: true}, killedOpener, nil, newOverwrite(phasePending, jobLostOpener), actionStore},
 
-		{"unseen writer", written, unclosedFile, unseen, nil, unwritten, actionStoreInDoubt},
-		{"unseen close of an emptied file", unwritten, emptiedFile, unseen, nil, unwritten, actionStoreInDoubt},
+		{"unseen writer", written, unclosedFile, unseen, nil, unwritten, actionStore},
+		{"unseen close of an emptied file", unwritten, emptiedFile, unseen, nil, unwritten, actionStore},
 		{"unseen child beside a writer", writtenByOther, unclosedFile, unseen, nil, writtenByOther, actionSkip},
 
-		{"last close of an emptied file", unwritten, emptiedFile, opener, &noOpeningProcess, unwritten, actionStoreInDoubt},
-		{"emptied file, failed search", unwritten, emptiedFile, opener, &failedSearch, unwritten, actionStoreInDoubt},
+		{"last close of an emptied file", unwritten, emptiedFile, opener, &noOpeningProcess, unwritten, actionStore},
+		{"emptied file, failed search", unwritten, emptiedFile, opener, &failedSearch, unwritten, actionStore},
 		{"redirection by a shell", unwritten, emptiedFile, opener, &openerHolds, unwritten, actionDefer},
 		{"redirection by a child", unwritten, emptiedFile, child, &closerHolds, unwritten, actionDefer},
 		{"unrelated command", unwritten, emptiedFile, child, &openerHolds, unwritten, actionSkip},
@@ -95,13 +93,13 @@ func TestCloseTransitions(t *testing.T) {
 			newOverwrite(phasePending, jobLostWriter, otherOwner), actionSkip,
 		},
 		{
-			"writing opener closes after a kill", newOverwrite(phasePending, jobLostIdleProcess, closerOwner), unclosedFile, finishedOpener, nil,
+			"writing opener closes after a kill", newOverwrite(phasePending, jobLostIdleProcess, closerOwner), unclosedFile, opener, nil,
 			newOverwrite(phasePending, jobLostIdleProcess), actionStore,
 		},
 
 		{"exit of an orphan", abandoned, unclosedFile, exitingChild, &noOpeningProcess, abandoned, actionDiscard},
 		{"command of an orphan", abandoned, unclosedFile, child, &orphanHolds, abandoned, actionSkip},
-		{"last close by an orphan", abandoned, unclosedFile, child, &noOpeningProcess, newOverwrite(phasePending, jobLostOpener), actionStoreInDoubt},
+		{"last close by an orphan", abandoned, unclosedFile, child, &noOpeningProcess, newOverwrite(phasePending, jobLostOpener), actionStore},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			var found openingProcesses
@@ -130,11 +128,10 @@ func TestUploadPlans(t *testing.T) {
 	}{
 		{"fsync of an overwrite", overwrite(unclosedFile), causeRequest, uploadPlan{replaceAny, false}},
 		{"fsync of an emptied file", overwrite(emptiedFile), causeRequest, uploadPlan{replaceAny, false}},
-		{"close of an overwrite", overwrite(unclosedFile), causeClose, uploadPlan{replaceAny, false}},
-		{"close of an emptied file", overwrite(emptiedFile), causeClose, uploadPlan{replaceAny, true}},
-		{"close of a new, empty file", overwrite(fileState{isEmpty: true}), causeClose, uploadPlan{replaceBaseFirst, false}},
-		{"first close in doubt", overwrite(unclosedFile), causeInDoubt, uploadPlan{replaceAny, true}},
-		{"later close in doubt", overwrite(fileState{}), causeInDoubt, uploadPlan{replaceBaseFirst, false}},
+		{"close of an emptied file", overwrite(emptiedFile), causeInDoubt, uploadPlan{replaceAny, true}},
+		{"close of a new, empty file", overwrite(fileState{isEmpty: true}), causeInDoubt, uploadPlan{replaceBaseFirst, false}},
+		{"first close of an overwrite", overwrite(unclosedFile), causeInDoubt, uploadPlan{replaceAny, true}},
+		{"later close of an overwrite", overwrite(fileState{}), causeInDoubt, uploadPlan{replaceBaseFirst, false}},
 		{"append in doubt", inPlaceFile, causeInDoubt, uploadPlan{replaceBase, false}},
 		{"ftruncate in doubt", rewrittenFile, causeInDoubt, uploadPlan{replaceBase, true}},
 		{"killed command", overwrite(rewrittenFile), causeAfterKill, uploadPlan{replaceBase, true}},
@@ -172,7 +169,7 @@ func listCloseInputs() iter.Seq[closeInput] {
 					truncation: truncationState(choose(4)), isEmpty: chooseBool(), dropsStoredBytes: chooseBool(), needsRetry: chooseBool(),
 					isMapped: chooseBool(), hasOtherOpen: chooseBool(),
 				},
-				closeEvent{closer: processState(choose(4)), isOpener: chooseBool(), isOpenersLast: chooseBool()},
+				closeEvent{closer: processState(choose(4)), isOpener: chooseBool()},
 				searchResults[choose(len(searchResults))],
 			}
 			if remainder > 0 || !yield(input) {
@@ -188,7 +185,7 @@ func TestEveryCloseFollowsTheRules(t *testing.T) {
 		next, action, hasSearched := runClose(state, file, input.event, input.found)
 		isLeftToLaterClose := (action == actionSkip || action == actionDefer) && state.change != changeNone
 		isLaterCloseCertain := slices.Contains(next.writers, otherOwner) || (hasSearched && input.found.anyProcess == present)
-		isStore := action == actionStore || action == actionStoreInDoubt || action == actionStoreAfterKill
+		isStore := action == actionStore || action == actionStoreAfterKill
 		isUnfinished := file.truncation == truncationUnclosed || file.wouldEmpty()
 		var violation string
 		switch {
@@ -200,9 +197,7 @@ func TestEveryCloseFollowsTheRules(t *testing.T) {
 			violation = "succeeds without an upload, although no later close is certain"
 		case closer == processKilled && isStore && (isUnfinished || action != actionStoreAfterKill):
 			violation = "stores an unfinished overwrite after a kill, or without the condition"
-		case action == actionStore && (closer == processUnknown || file.wouldEmpty()):
-			violation = "takes an upload in doubt for an intended one"
-		case action == actionStore && file.dropsStoredBytes && (!input.event.isOpenersLast || file.isMapped):
+		case isStore && file.dropsStoredBytes && !planUpload(file, action.getCause()).retainsReplaced:
 			violation = "drops stored bytes without a copy, although more content can follow"
 		case action == actionDiscard && (!hasSearched || input.found.anyProcess != absent || len(next.writers) > 0):
 			violation = "discards content that a process can still finish"

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -22,7 +23,8 @@ type directoryStream struct {
 	nodeID uint64
 	// openerID is the thread that has opened the directory.
 	openerID uint32
-	openedAt time.Time
+	// reportedAt is the first recent time that a stat by that thread has returned, in Unix nanoseconds, or 0.
+	reportedAt atomic.Int64
 
 	mu sync.Mutex
 	// path is the one that next lists. The directory's own changes with a rename.
@@ -129,7 +131,7 @@ func (f *fileSystem) OpenDir(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.O
 	n, _ := f.nodes.get(in.NodeId)
 	status := f.checkCachedDirectory(n)
 	if status.Ok() {
-		*out = gofuse.OpenOut{Fh: f.directories.add(&directoryStream{nodeID: in.NodeId, openerID: in.Pid, openedAt: time.Now()})}
+		*out = gofuse.OpenOut{Fh: f.directories.add(&directoryStream{nodeID: in.NodeId, openerID: in.Pid})}
 	}
 	return status
 }

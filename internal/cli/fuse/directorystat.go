@@ -2,10 +2,12 @@ package fuse
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/client"
@@ -13,53 +15,91 @@ import (
 )
 
 const (
-	// maxComparedEntries limits the stat of a directory to one page of its listing.
-	maxComparedEntries = object.StorePageSize - 1
+	// maxComparedEntries limits the stat of a directory to ten pages of its listing.
+	maxComparedEntries = 10*object.StorePageSize - 1
 	// maxDatedSubdirectories limits the further listings of a stat that finds other subdirectories.
 	maxDatedSubdirectories = 64
-	// overflowRecheckDelay keeps the stats of a dataset's directory from listing it all the time.
+	// overflowRecheckDelay is how long the stats of a directory above maxComparedEntries read only its first page.
 	overflowRecheckDelay = time.Minute
-	// comparisonTimeout keeps the stat of a known directory available in a store outage.
-	comparisonTimeout = 3 * time.Second
+	// rootComparisonTimeout keeps the stat of the mount point available in a store outage.
+	rootComparisonTimeout = 3 * time.Second
 )
 
 // readDirectoryTime returns the modification time for a stat of the directory nodeID by the thread callerID.
 //
-// A directory whose entries cannot be compared counts as just changed, so that no cleanup by age deletes it. For a thread
-// that has it open, that time is the open's: tar fails if it changes meanwhile.
-func (f *fileSystem) readDirectoryTime(directory object.Path, nodeID uint64, callerID uint32) time.Time {
-	if f.compareEntries(directory) {
-		return f.directoryTimes.getTime(directory)
+// A directory that can only be sampled gets a recent time, so that no cleanup by age deletes it. For a thread that has
+// it open, that time is constant: tar fails if it changes meanwhile. A failed listing fails the stat, because any time could
+// misplace the directory in a rotation. The root belongs to none.
+func (f *fileSystem) readDirectoryTime(directory object.Path, nodeID uint64, callerID uint32) (time.Time, error) {
+	timeout, isRoot := f.Timeout, nodeID == gofuse.FUSE_ROOT_ID
+	if isRoot {
+		timeout = min(timeout, rootComparisonTimeout)
 	}
-	modifiedAt := time.Now()
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	isComplete, err := f.compareEntries(ctx, directory)
+	switch {
+	case err != nil && !isRoot:
+		return time.Time{}, err
+	case isComplete:
+		return f.directoryTimes.getTime(directory), nil
+	}
+	modifiedAt := f.directoryTimes.getRecentTime(directory)
 	for stream := range f.directories.all() {
-		if stream.nodeID == nodeID && stream.openerID == callerID && stream.openedAt.Before(modifiedAt) {
-			modifiedAt = stream.openedAt
+		if stream.nodeID == nodeID && stream.openerID == callerID {
+			stream.reportedAt.CompareAndSwap(0, modifiedAt)
+			modifiedAt = min(modifiedAt, stream.reportedAt.Load())
 		}
 	}
-	return modifiedAt
+	return time.Unix(0, modifiedAt), nil
 }
 
-// compareEntries updates the time of directory from the cache's listing, and returns false if it cannot.
-func (f *fileSystem) compareEntries(directory object.Path) bool {
-	record := f.directoryTimes.get(directory)
-	if time.Since(time.Unix(0, record.overflowedAt)) < overflowRecheckDelay && !f.Client.IsStrict() {
-		return false
+// compareEntries updates the time of directory from the cache's listing. Unless isComplete, that time rests on a sample.
+func (f *fileSystem) compareEntries(ctx context.Context, directory object.Path) (isComplete bool, err error) {
+	record, listedAt := f.directoryTimes.get(directory), time.Now()
+	maxEntryCount := maxComparedEntries
+	if listedAt.Sub(time.Unix(0, record.overflowedAt)) < overflowRecheckDelay {
+		maxEntryCount = object.StorePageSize - 1
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), min(f.Timeout, comparisonTimeout))
-	defer cancel()
-	listedAt, entryCount := time.Now(), 0
-	var entries entrySummary
-	var subdirectories []object.Path
-	for entry, err := range f.Client.List(ctx, directory, client.ListOptions{Delimiter: "/"}) {
-		if err != nil {
-			return false
+	entries, subdirectories, isComplete, err := f.summarizeEntries(ctx, directory, maxEntryCount)
+	if err != nil {
+		return false, err
+	}
+	var subdirectoriesAt int64
+	hasDeniedSubdirectory := record.hasDeniedSubdirectory
+	if record.entries == nil || record.entries.subdirectoryHash != entries.subdirectoryHash {
+		subdirectoriesAt, err = f.dateSubdirectories(ctx, subdirectories[:min(len(subdirectories), maxDatedSubdirectories)])
+		if hasDeniedSubdirectory = errors.Is(err, object.ErrAccessDenied); err != nil && !hasDeniedSubdirectory {
+			return false, err
 		}
-		if entryCount++; entryCount > maxComparedEntries {
-			f.directoryTimes.update(directory, func(record *directoryTime) {
-				record.modifiedAt, record.overflowedAt = time.Now().UnixNano(), time.Now().UnixNano()
-			})
-			return false
+	}
+	f.directoryTimes.update(directory, func(record *directoryTime) {
+		record.recordEntries(entries, subdirectoriesAt, listedAt)
+		record.hasDeniedSubdirectory = hasDeniedSubdirectory
+		if !isComplete && maxEntryCount == maxComparedEntries {
+			record.overflowedAt = time.Now().UnixNano()
+		}
+	})
+	return isComplete && len(subdirectories) <= maxDatedSubdirectories && !hasDeniedSubdirectory, nil
+}
+
+// summarizeEntries reads the listing of directory. Above maxEntryCount entries, the hashes cover only the first page, so
+// that they do not depend on maxEntryCount.
+func (f *fileSystem) summarizeEntries(
+	ctx context.Context, directory object.Path, maxEntryCount int,
+) (entries entrySummary, subdirectories []object.Path, isComplete bool, _ error) {
+	var firstPage entrySummary
+	entryCount := 0
+	for entry, err := range f.Client.List(ctx, directory, client.ListOptions{Delimiter: "/", PageSize: object.StorePageSize}) {
+		if err != nil {
+			return entrySummary{}, nil, false, err
+		}
+		if entryCount++; entryCount == object.StorePageSize {
+			firstPage = entries
+		}
+		if entryCount > maxEntryCount {
+			firstPage.newestAt = entries.newestAt
+			return firstPage, subdirectories, false, nil
 		}
 		nameHash := xxhash.Sum64String(entry.Key[len(directory.Key()):])
 		if entry.IsPrefix() {
@@ -70,20 +110,11 @@ func (f *fileSystem) compareEntries(directory object.Path) bool {
 			entries.newestAt = max(entries.newestAt, entry.LastModified*int64(time.Second))
 		}
 	}
-	var subdirectoriesAt int64
-	if record.entries == nil || record.entries.subdirectoryHash != entries.subdirectoryHash {
-		subdirectoriesAt = f.dateSubdirectories(ctx, subdirectories)
-	}
-	f.directoryTimes.update(directory, func(record *directoryTime) { record.recordEntries(entries, subdirectoriesAt, listedAt) })
-	return true
+	return entries, subdirectories, true, nil
 }
 
-// dateSubdirectories returns a time at which all the subdirectories existed, in Unix nanoseconds. It is the present if they
-// are too many or cannot be listed.
-func (f *fileSystem) dateSubdirectories(ctx context.Context, subdirectories []object.Path) int64 {
-	if len(subdirectories) > maxDatedSubdirectories {
-		return time.Now().UnixNano()
-	}
+// dateSubdirectories returns a time at which all the subdirectories existed, in Unix nanoseconds.
+func (f *fileSystem) dateSubdirectories(ctx context.Context, subdirectories []object.Path) (int64, error) {
 	var group errgroup.Group
 	seconds := make([]int64, len(subdirectories)+1)
 	for index, subdirectory := range subdirectories {
@@ -92,10 +123,8 @@ func (f *fileSystem) dateSubdirectories(ctx context.Context, subdirectories []ob
 			return err
 		})
 	}
-	if group.Wait() != nil {
-		return time.Now().UnixNano()
-	}
-	return slices.Max(seconds) * int64(time.Second)
+	err := group.Wait()
+	return slices.Max(seconds) * int64(time.Second), err
 }
 
 // readFirstKeyTime returns the Last-Modified of the first key under directory, or 0 if there is none. It sends the listings

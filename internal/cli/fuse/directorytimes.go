@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -21,27 +22,34 @@ type entrySummary struct {
 
 // directoryTime is the record of one directory. Its times are Unix nanoseconds.
 type directoryTime struct {
+	// modifiedAt is the latest known change, or 0.
 	modifiedAt int64
 	// entries are those at the last stat. They are nil before the first, and after a change by this mount.
 	entries *entrySummary
 	// listedAt is the start of the listing that found entries.
 	listedAt int64
-	// overflowedAt is when the last stat found too many entries to compare.
+	// overflowedAt is when a stat last found more than maxComparedEntries entries.
 	overflowedAt int64
+	// hasDeniedSubdirectory is set if the mount may not list one of the subdirectories in entries.
+	hasDeniedSubdirectory bool
 }
 
 // directoryTimes supplies the modification times of directories, which the store lacks. It outlives the kernel's inodes.
 // A time advances only with a change, and to the time of that change where it is known: programs that keep their newest
 // checkpoint sort by it, and tar fails if it changes.
 type directoryTimes struct {
-	mountedAt time.Time
+	// mountedAt is in Unix nanoseconds.
+	mountedAt int64
 	mu        sync.Mutex
 	// byHash is indexed by the hash of the path.
 	byHash *recentmap.Map[uint64, directoryTime]
+	recent recentTimes
 }
 
 func newDirectoryTimes() *directoryTimes {
-	return &directoryTimes{mountedAt: time.Now().Truncate(time.Second), byHash: recentmap.New[uint64, directoryTime](directoryTimeCount)}
+	return &directoryTimes{
+		mountedAt: time.Now().Truncate(time.Second).UnixNano(), byHash: recentmap.New[uint64, directoryTime](directoryTimeCount),
+	}
 }
 
 func (t *directoryTimes) get(directory object.Path) directoryTime {
@@ -51,9 +59,7 @@ func (t *directoryTimes) get(directory object.Path) directoryTime {
 }
 
 func (t *directoryTimes) getLocked(directory object.Path) directoryTime {
-	record := t.byHash.Get(directory.Hash())
-	record.modifiedAt = max(record.modifiedAt, t.mountedAt.UnixNano())
-	return record
+	return t.byHash.Get(directory.Hash())
 }
 
 func (t *directoryTimes) update(directory object.Path, change func(*directoryTime)) {
@@ -64,9 +70,17 @@ func (t *directoryTimes) update(directory object.Path, change func(*directoryTim
 	t.byHash.Set(directory.Hash(), record)
 }
 
-// getTime returns the time of the last known change of directory, or else the start of the mount.
+// getTime returns the time of the last known change of directory. One that precedes the mount is raised to just before its
+// start, since deletions can have followed it.
 func (t *directoryTimes) getTime(directory object.Path) time.Time {
-	return time.Unix(0, t.get(directory).modifiedAt)
+	return time.Unix(0, raiseTime(cmp.Or(t.get(directory).modifiedAt, t.mountedAt), t.mountedAt))
+}
+
+// getRecentTime is getTime for a directory that can have changed unnoticed at any time. It returns Unix nanoseconds.
+func (t *directoryTimes) getRecentTime(directory object.Path) int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.recent.assignTime(cmp.Or(t.getLocked(directory).modifiedAt, t.mountedAt), time.Now().UnixNano())
 }
 
 // recordChange notes that this mount has created the directories, or has added or removed their entries.
@@ -98,7 +112,10 @@ func (t *directoryTimes) moveDirectory(source, destination object.Path, moved []
 	records := map[object.Path]directoryTime{source: t.getLocked(source)}
 	for _, pair := range moved {
 		// The suffix makes a directory's own key count as a file in it.
-		for directory := getParent(pair.Source + "_"); records[directory].modifiedAt == 0; directory = getParent(directory) {
+		for directory := getParent(pair.Source + "_"); ; directory = getParent(directory) {
+			if _, isRecorded := records[directory]; isRecorded {
+				break
+			}
 			records[directory] = t.getLocked(directory)
 		}
 	}

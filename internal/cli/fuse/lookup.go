@@ -238,24 +238,25 @@ func (f *fileSystem) checkCachedDirectory(n *node) gofuse.Status {
 func (f *fileSystem) GetAttr(_ <-chan struct{}, in *gofuse.GetAttrIn, out *gofuse.AttrOut) gofuse.Status {
 	n, path := f.nodes.get(in.NodeId)
 	status := f.checkCachedDirectory(n)
-	if status.Ok() {
-		f.fillAttributeReply(n, path, in.Pid, out)
+	if !status.Ok() {
+		return status
 	}
-	return status
+	f.fillAttributeReply(n, path, out)
+	if n.kind != directoryNode {
+		return gofuse.OK
+	}
+	// During a rename of the directory, its keys are spread over two prefixes.
+	return f.serveInDirectory("stat", n.id, "", func(directory object.Path) error {
+		modifiedAt, err := f.readDirectoryTime(directory, n.id, in.Pid)
+		out.SetTimes(&modifiedAt, &modifiedAt, &modifiedAt)
+		return err
+	})
 }
 
-func (f *fileSystem) fillAttributeReply(n *node, path object.Path, callerID uint32, out *gofuse.AttrOut) {
+func (f *fileSystem) fillAttributeReply(n *node, path object.Path, out *gofuse.AttrOut) {
 	*out = gofuse.AttrOut{}
 	f.fillAttributes(n, path, &out.Attr)
-	switch n.kind {
-	case versionNode:
+	if n.kind == versionNode {
 		out.SetTimeout(constantAttributeTimeout)
-	case directoryNode:
-		// During a rename of the directory, its keys are spread over two prefixes. After a timeout, the known time stands.
-		f.serveInDirectory("stat", n.id, "", func(directory object.Path) error {
-			modifiedAt := f.readDirectoryTime(directory, n.id, callerID)
-			out.SetTimes(&modifiedAt, &modifiedAt, &modifiedAt)
-			return nil
-		})
 	}
 }

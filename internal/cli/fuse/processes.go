@@ -9,8 +9,6 @@ type processTable interface {
 	// findOpeningProcesses searches for the descriptors of open that remain after a close by closer. otherOpens are the other opens
 	// of the path. The caller blocks every other FLUSH of the path meanwhile.
 	findOpeningProcesses(closer process, open openDescription, otherOpens []openDescription) openingProcesses
-	// findDuplicate searches only closer for a descriptor of open that remains after its close.
-	findDuplicate(closer process, open openDescription) presence
 	// findInAncestry searches caller and its ancestors for a descriptor of open.
 	findInAncestry(caller process, open openDescription) presence
 }
@@ -66,7 +64,5 @@ func (noProcesses) find(uint32) process { return process{} }
 func (noProcesses) findOpeningProcesses(process, openDescription, []openDescription) openingProcesses {
 	return openingProcesses{undetermined, undetermined, undetermined}
 }
-
-func (noProcesses) findDuplicate(process, openDescription) presence { return undetermined }
 
 func (noProcesses) findInAncestry(process, openDescription) presence { return undetermined }

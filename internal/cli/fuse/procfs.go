@@ -136,13 +136,6 @@ func (t procTable) findOpeningProcesses(closer process, open openDescription, ot
 	return result
 }
 
-func (t procTable) findDuplicate(closer process, open openDescription) presence {
-	if closer.state != processRunning {
-		return absent
-	}
-	return runScan(scanTimeout, func() presence { return t.findInProcess(closer.id, open, nil) })
-}
-
 func (t procTable) findInAncestry(caller process, open openDescription) presence {
 	if caller.state != processRunning {
 		return undetermined

@@ -85,7 +85,7 @@ func (f *fileSystem) SetAttr(_ <-chan struct{}, in *gofuse.SetAttrIn, out *gofus
 		err = f.truncatePath(n, reservationKey{path, in.Pid}, in.LockOwner, int64(size))
 	}
 	// The reply for a version keeps its size, since the inode remains that version.
-	f.fillAttributeReply(n, path, in.Pid, out)
+	f.fillAttributeReply(n, path, out)
 	return f.toStatus("truncate", path, err)
 }
 

@@ -36,6 +36,7 @@ func TestWritePath(t *testing.T) {
 		f.runInDirectory("killed-overwriter", testKilledOverwriter)
 		f.runInDirectory("job-killed-after-rerun", testJobKilledAfterRerun)
 		f.runInDirectory("kill-after-early-close", testKillAfterEarlyClose)
+		f.runInDirectory("kill-after-openers-last-close", testKillAfterOpenersLastClose)
 		f.runInDirectory("copies-to-trash", testCopiesToTrash)
 		f.runInDirectory("failed-truncation", testFailedTruncation)
 		f.runInDirectory("truncation-in-doubt", testTruncationInDoubt)
@@ -98,20 +99,14 @@ func TestWritePath(t *testing.T) {
 
 func TestKnownIssuesOfMount(t *testing.T) {
 	t.Parallel()
-	f := startCluster(t, "prefix=large-checkpoints/step-900/,count=1001,size=1", "prefix=large-checkpoints/step-1000/,count=1001,size=1")
-	f = f.startMount("--timeout=3s")
-	t.Run("rotation-of-large-checkpoints", func(t *testing.T) {
-		f := f
-		f.T = t
-		testRotationOfLargeCheckpoints(f)
-	})
+	f := startCluster(t).startMount("--timeout=3s")
 	f.runInDirectory("refused-mapping-after-close", testRefusedMappingAfterClose)
 	f.runInDirectory("deletion-before-first-stat", testDeletionBeforeFirstStat)
 }
 
 func TestNamespace(t *testing.T) {
 	t.Parallel()
-	f := startCluster(t, "prefix=marker-on-later-page/tmp/1/,count=1001,size=1", "prefix=large-directory/,count=1001,size=1").startMount()
+	f := startCluster(t, "prefix=marker-on-later-page/tmp/1/,count=1001,size=1").startMount()
 	f.runInDirectory("rename-above-removed-directory", testRenameAboveRemovedDirectory)
 	f.runInDirectory("directory-removed-elsewhere", testDirectoryRemovedElsewhere)
 	f.runInDirectory("open-directory-after-rename", testOpenDirectoryAfterRename)
@@ -153,12 +148,10 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("misses-during-outage", testMissesDuringOutage)
 	f.runInDirectory("first-lookup-with-slow-store", testFirstLookupWithSlowStore)
 	f.runInDirectory("rotation-across-mounts", testRotationAcrossMounts)
+	f.runInDirectory("rotation-after-remount", testRotationAfterRemount)
+	f.runInDirectory("stat-with-failed-listing", testStatWithFailedListing)
+	f.runInDirectory("stat-above-denied-subdirectory", testStatAboveDeniedSubdirectory)
 	f.runInDirectory("directory-changed-elsewhere", testTimeOfDirectoryChangedElsewhere)
-	t.Run("large-directory", func(t *testing.T) {
-		f := f
-		f.T = t
-		testTimeOfLargeDirectory(f)
-	})
 	f.runInDirectory("rename-without-write-back", testRenameWithoutWriteBack)
 	f.runInDirectory("kill-during-write-back", testKillDuringWriteBack)
 	f.runInDirectory("mkdir-with-slow-store", testMkdirOfRemovedDirectoryWithSlowStore)
