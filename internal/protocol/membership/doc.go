@@ -57,7 +57,8 @@
 // lapse, the worker holds no lease and writes no epoch until a member that holds a lease has confirmed, or all members have.
 // If its store lease has lasted, the grants of S2 or a majority suffice. It ends if it gets no proof, or finds another branch,
 // or finds a removal after the end of its store lease. After a long time with neither grants nor reads, it serves under no
-// arbitration lease until the others have had time to replace a restored document.
+// arbitration lease until the others have had time to replace a restored document. A joiner that has been without the store
+// for a store lease since it asked to join starts with a lapse, even if it has added itself.
 // So a restored document revives no removed worker, unless the backup's whole ring has missed the later epochs, or most of it
 // has, the restore falls within its store lease, and no worker with a later epoch replaces the document in time.
 //

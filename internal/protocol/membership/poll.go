@@ -138,7 +138,7 @@ func (m *Machine) countStoredRead() {
 		m.suspendArbitration()
 		m.readAt = m.storedReadAt
 		if m.current.FindMember(m.config.Self.Incarnation) == nil {
-			m.absentAt = m.readAt
+			m.recordAbsence()
 		}
 	}
 }

@@ -25,7 +25,7 @@ type proofState struct {
 	unprovenTicks int
 	// foundedEpoch is the epoch in which this worker has added itself, or 0.
 	foundedEpoch uint64
-	// absentAt is the latest start of a store request that returned an epoch without this worker.
+	// absentAt is the latest start of a store request that returned an epoch without this worker, before any lapse.
 	absentAt clock.Time
 }
 
@@ -35,26 +35,40 @@ func (m *Machine) markUnproven(now clock.Time, hasStoreLapsed bool) {
 	m.firstUnprovenAt, m.unprovenAt, m.hasStoreLapsed = cmp.Or(m.firstUnprovenAt, now), now, m.hasStoreLapsed || hasStoreLapsed
 }
 
-// startProof follows the join. The worker can have been a member, unawares, since absentAt.
+// recordAbsence follows a read of an epoch without this worker. After a lapse, that epoch can be a restored one, on which a put
+// from before the lapse can still add this worker.
+func (m *Machine) recordAbsence() {
+	if !m.hasOffered || !m.hasAbsenceLapsed() {
+		m.absentAt = m.readAt
+	}
+}
+
+func (m *Machine) hasAbsenceLapsed() bool { return m.host.Now() > m.absentAt.Add(m.config.StoreLease) }
+
+// startProof follows the join. The worker can have been a member, unawares, since absentAt, even if it has added itself.
 func (m *Machine) startProof() {
 	if m.current.BranchID == m.current.EpochID {
 		m.foundedEpoch = m.current.Epoch
-	} else if now := m.host.Now(); now > m.absentAt.Add(m.config.StoreLease) {
-		m.markUnproven(now, true)
+	}
+	isSoleFounder := m.foundedEpoch != 0 && len(m.current.Members) == 1 // It has no metadata, and nobody to confirm an epoch to.
+	if !isSoleFounder && m.hasAbsenceLapsed() {
+		m.markUnproven(m.host.Now(), true)
 	}
 }
 
 // detectLapse precedes everything that can renew the lease or write an epoch.
 //
-// The founder of a branch is exempt until that has a settled epoch. It has served nothing, no worker with a lapse follows it,
-// and it must be able to remove the members of a ring that has crashed, however slow the store is.
+// The founder of a branch is exempt from a short lapse until that has a settled epoch. It has served nothing, no worker with a lapse
+// follows it, and it must be able to remove the members of a ring that has crashed, even on a slow store. Its store lease has no
+// exemption, because its lease proves the epoch to the workers that followed it before their own lapse.
 func (m *Machine) detectLapse() {
-	if m.phase != PhaseMember || m.settledEpoch < m.foundedEpoch {
+	if m.phase != PhaseMember {
 		return
 	}
 	switch now := m.host.Now(); {
 	case now > m.readAt.Add(m.config.StoreLease):
 		m.markUnproven(now, true)
+	case m.settledEpoch < m.foundedEpoch:
 	case now > m.getConfirmationExpiry() && !m.hasMajority(now):
 		m.markUnproven(now, false)
 	}
