@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 )
 
 const allowedPath object.Path = "control/allowed"
@@ -38,6 +39,7 @@ func sendEachKindOfRequest(ctx context.Context, client *Client) map[string]error
 }
 
 func TestRejectedCredentialsAreNotTheCallersFault(t *testing.T) {
+	longtest.Require(t)
 	for code, status := range map[string]int{
 		"InvalidAccessKeyId": 403, "SignatureDoesNotMatch": 403, "AccessDenied": 403, "UserSuspended": 403, "InvalidToken": 400, "ExpiredToken": 400,
 	} {

@@ -166,6 +166,7 @@ func TestStaggeredCertificateExpiriesFailNoAcceptedWrite(t *testing.T) {
 }
 
 func TestGatewayWatchesItsCertificate(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	cluster, authority := clustertest.Start(t, localcluster.Options{WorkerCount: 1}), clustertest.NewAuthority(t)
 	adminAddress, err := cluster.ReserveAddress()
