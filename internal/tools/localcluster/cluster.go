@@ -111,7 +111,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	} else if err := c.startEmulator(ctx, state); err != nil {
 		return err
 	}
-	c.isStoreNew = state.isNew && c.Emulator != nil && !c.options.WaitsForStoreLease
+	c.isStoreNew = state.isNew && c.usesOwnEmulator() && !c.options.WaitsForStoreLease
 	for range c.options.WorkerCount {
 		if _, err := c.AddWorker(); err != nil {
 			return err

@@ -5,10 +5,18 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/loxbridge/ringcache/internal/ring"
 )
+
+// usesOwnEmulator reports whether the cluster has an emulator, and Options.WorkerArguments name no other store.
+func (c *Cluster) usesOwnEmulator() bool {
+	namesStore := func(argument string) bool { return strings.HasPrefix(argument, "--store-endpoint") }
+	return c.Emulator != nil && !slices.ContainsFunc(c.options.WorkerArguments, namesStore)
+}
 
 // writeNewStoreFile tells worker that the store has had no ring, if Start has created the store and has not returned yet.
 // Until then only the workers have the store's new secret, so nobody can have deleted or restored the ring document.

@@ -16,6 +16,30 @@ import (
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
+func TestWorkersOnAnotherStoreWaitForTheStoreLease(t *testing.T) {
+	longtest.Require(t)
+	t.Parallel()
+	clustertest.AcquireSlot(t)
+	options := localcluster.Options{Binary: clustertest.BuildBinary(t), WorkerCount: 1, DataDirectory: t.TempDir()}
+	other, err := localcluster.Start(t.Context(), options)
+	clustertest.RequireNoError(t, err)
+	t.Cleanup(other.Kill)
+
+	// The worker would find no ring document, as after a deletion.
+	options.DataDirectory = t.TempDir()
+	options.WorkerArguments = []string{"--store-endpoint=" + other.StoreEndpoint, "--control=s3://" + localcluster.ControlBucket + "/other/"}
+	options.ConfigureWorker = func(_ *localcluster.Cluster, worker *localcluster.Worker) {
+		worker.Environment = append(worker.Environment, "AWS_SECRET_ACCESS_KEY="+other.Secret)
+	}
+	startedAt := time.Now()
+	cluster, err := localcluster.Start(t.Context(), options)
+	clustertest.RequireNoError(t, err)
+	t.Cleanup(cluster.Kill)
+	if duration := time.Since(startedAt); duration < timeouts.StoreLease {
+		t.Errorf("workers on an existing store started in %v, expected at least the store lease", duration)
+	}
+}
+
 func TestOnlyTheFirstRingOfANewStoreSkipsTheStoreLease(t *testing.T) {
 	longtest.Require(t)
 	t.Parallel()
