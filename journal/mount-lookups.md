@@ -57,13 +57,15 @@ cut off at an hour. No scheme without a future time can order stats at any dista
 would have exposed them to a cleanup that misses a deletion.
 
 **Cost,** with `up`'s latency on busy cores. 3,000,000 files: 2.4 s for the first `stat`, then 1 to 4 ms; the ten pages are read again at most once a minute. 9,000 files: 2.0 s, then 7 to 15 ms.
+`tar` and `rsync -a` succeeded on 10,500 files, most of them excluded by a pattern.
 
 **A wrong guess.** I expected `large-directory` to pass unchanged. It required a time after a file just created, but its dataset is from 2024, so the time is 95 s before the present. It now requires under 5 minutes, a time that
 advances for other threads, and a constant one for the opener.
 
 **What remains.**
 
-- A sampled directory sorts as newer than a compared one, so a rotation across the limit can delete a smaller, newer checkpoint. That follows from "never seems old".
+- A sampled directory sorts as newer than a compared one, so a rotation across the limit can delete a smaller, newer checkpoint. That follows from "never seems old". At `e32fee3` the writing mount had that order
+  right. Marked in `TestKnownIssuesOfMount/rotation-across-sampling-limit`.
 - A sample orders checkpoints that were written one after another. It misses another client's later change beyond the first 9,999 entries (999 for a minute after a full sample) or 64 subdirectories.
 - Compressed times differ by microseconds, so a program that compares seconds or milliseconds sees ties or the order of its stats. Other clients' changes within one second are tied.
 - The order can break for stats over a minute apart, or at the cutoff, which takes about 30 sampled directories under an hour of uninterrupted stats.

@@ -135,6 +135,17 @@ func testDeletionBeforeFirstStat(f fixture) {
 	knownissue.Check(f.T, !f.getModificationTime("d").Before(startedAt), "a directory is no older than another client's deletion in it")
 }
 
+// The job has shrunk from 65 ranks to one.
+func testRotationAcrossSamplingLimit(f fixture) {
+	for rank := range 65 {
+		f.put(fmt.Sprint("step-9/rank-", rank, "/model"), nil)
+	}
+	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) // Last-Modified is in seconds.
+	f.put("step-10/rank-0/model", nil)
+	newer, older := f.getModificationTime("step-10"), f.getModificationTime("step-9")
+	knownissue.Check(f.T, older.Before(newer), "a sampled directory is older than a smaller one that has followed it")
+}
+
 // checkRotation requires that step-10 is newer than step-9 in run, in either order of the stats.
 func (f fixture) checkRotation(run string) {
 	f.Helper()

@@ -101,6 +101,7 @@ func TestKnownIssuesOfMount(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t).startMount("--timeout=3s")
 	f.runInDirectory("refused-mapping-after-close", testRefusedMappingAfterClose)
+	f.runInDirectory("rotation-across-sampling-limit", testRotationAcrossSamplingLimit)
 	f.runInDirectory("deletion-before-first-stat", testDeletionBeforeFirstStat)
 }
 
