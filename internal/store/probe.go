@@ -144,7 +144,9 @@ func runCheck(ctx context.Context, backend object.Backend, controlPrefix object.
 		err := check(p)
 		isExhausted := errors.Is(err, errPersistentThrottling)
 		p.deleteObjects(isExhausted || errors.Is(err, object.ErrUnavailable) || errors.Is(err, object.ErrInternal))
-		if !isTransient(err) || isExhausted || attemptIndex == probeAttemptCount-1 || WaitBeforeRetry(ctx, attemptIndex+2) != nil {
+		// MinIO has denied a single request of concurrent probes, and a denial stops the worker.
+		isRetriable := isTransient(err) || (attemptIndex == 0 && errors.Is(err, object.ErrAccessDenied))
+		if !isRetriable || isExhausted || attemptIndex == probeAttemptCount-1 || WaitBeforeRetry(ctx, attemptIndex+2) != nil {
 			return err
 		}
 	}

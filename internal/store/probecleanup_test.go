@@ -81,3 +81,18 @@ func TestProbeOfAFailingStoreEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestProbeRepeatsADeniedCheckOnce(t *testing.T) {
+	for denialCount, expected := range []error{nil, nil, object.ErrAccessDenied} {
+		attemptCount := 0
+		err := runCheck(t.Context(), &closingStore{}, "bucket/control/", func(*prober) error {
+			if attemptCount++; attemptCount <= denialCount {
+				return object.ErrAccessDenied
+			}
+			return nil
+		})
+		if !errors.Is(err, expected) {
+			t.Errorf("after %d denials the check returned %v, expected %v", denialCount, err, expected)
+		}
+	}
+}
