@@ -38,7 +38,7 @@ and refusals of what cannot be made safe. A model that had not written the chang
 | W11 | The rename of a dirty mapping | Fixed | `TestWritePath//rename-of-dirty-mapping` |
 | W12 | A read-only SQLite connection | Refused | `TestWritePath//reader-across-wal-checkpoint` |
 | W13 | `ENOENT` while the store is slow | Refused | `TestNamespace/misses-during-outage`, `/first-lookup-with-slow-store` |
-| W14 | A directory's time | Fixed for new entries; **open** for a deletion before the first `stat` | `TestNamespace/directory-changed-elsewhere`, `TestKnownIssuesOfMount/deletion-before-first-stat` |
+| W14 | A directory's time | Fixed for new entries; **open** for a deletion before the first `stat`, and for a rotation across the [sampling limit](mount-lookups.md), which the fix introduced | `TestNamespace/directory-changed-elsewhere`, `TestKnownIssuesOfMount/deletion-before-first-stat` |
 | W15 | A resumed machine whose clocks stood still | [Assumption](assumptions.md) | |
 | W16 | A restored ring document | Fixed, within an [assumption](epoch-proof.md) | `TestScriptRemovedWorkersServeNoOldVersionAfterRestore` |
 | W17 | Keys under an object on MinIO | Same as the store | `TestClusterOnMinIO/KeyUnderObjectIsListedAsByTheStore` |
@@ -52,3 +52,19 @@ and refusals of what cannot be made safe. A model that had not written the chang
 - **Needless 412s of deletes beside another program's listing did not fall:** 20% before and after. Four in five follow a real omission, and look exactly like `aws s3 sync` followed by `rm`.
 - **The fixes had bugs of their own,** which only the second model found: an append mode that destroyed a zip archive, a removed majority that served old versions, three lost refusals,
   and directory times that inverted a rotation of checkpoints. The checks in [bugs/](bugs/README.md#checks-of-release-020) have each.
+
+## The reproductions of earlier bugs
+
+109 of the 119 scripts held at e32fee3. At e634c9b, on a heavily loaded machine, 108 held.
+
+| Scripts | Result |
+|---|---|
+| Three of the PUT that a direct writer starves | They show that bug, as before. |
+| Four | They stop at the same intended refusals as before. |
+| `leads/s3fs_move_truncates` | Not run: that Python lacked s3fs. |
+| `operator/listing_evicts_pinned_blocks` | Its `pin` was refused, as before with more than three cores. On three, it holds. |
+| `stress/new_store_connections_refused` | It gives one worker another store URL, which is now refused. That is as safe, since a worker outside the ring serves nothing. With `--store-name`, it holds. |
+| `restore/minio_listing_truncated` | One worker exited, because MinIO answered a request of its probe with `AccessDenied`. The script held in a second run, and 42 starts of each release on MinIO showed no denial, so the cause is unknown. The probe now repeats a denied check once. |
+
+One test of this release became looser when large directories got ordered times: such a directory must be under five minutes old, instead of newer than a file that was just created.
+A second model accepted that, since a time that keeps an order cannot also be the present. A cleanup by an age under five minutes can therefore take such a directory for old.
