@@ -36,7 +36,7 @@ then fires after the restore. My first script for that did not catch its mutatio
 | A removal after a store lapse ends a worker | Right, but it covered only late puts that remove (1) | Its mutation violates P2 |
 | The lease invariant ranks epochs by ID | As strict. Without a restore the order is the same. After one, the undone epochs rank below the new ones, as they must; by number, their leases passed | It still catches mutations of S2, S4, S9 and S13 |
 | The restore fault | Adds cases and changes no limit. It shifts the seeds | Every mutation is still caught |
-| The script that watches for 5 s | Stricter: the same steps, and the invariant for longer | It catches three mutations, "a member with a later epoch does not confirm" among them |
+| The script that watches for 5 s | Stricter: the same steps, and the invariant for longer | It catches four mutations, "a member with a later epoch does not confirm" among them |
 | Clients ask for the ring every minute | Safe, by reading: the same checks accept the answer, and a client's ring only routes | |
 | The `new-store` file | Sound after 3. It counts once, only for epoch 1, and only from the parent, which removes it before it writes `cluster.env` | By reading, and the test of 3 |
 | Markers are confirmed ahead of listings | Safe: they stay dirty until a refresh that follows their syncs, whose round compares them again | Both mutations violate P6. I found no interleaving |
