@@ -84,6 +84,48 @@ syncs by itself. All 161 mutations of coherence, 34 of them of R14, are now caug
 A home without leases reports no confirmation. A script could not force that case, because a member that does not acknowledge an epoch
 is removed before it settles. `TestHomeWithoutLeasesReportsNoConfirmation` is a unit test instead.
 
+## A directory that spans two read-ahead views
+
+The first recursive listing of 800,000 files in 20,000 directories, each with an old marker, took 60 s against 13 s on e32fee3.
+A trace of every slice and store read showed that the client met a dirty range at one end of many views, and waited for one LIST
+at each: about 210 in a row. The sync for a directory's marker in one view also revokes that directory's part of the adjacent view. That stayed dirty for two reasons:
+
+1. **The sync came after the view's second pass.** That is the rule if the marker sorts last, since the next view opens later.
+2. **The range was empty.** A view that starts after a directory's last file still covers the rest of that directory. A refresh without
+   waiters leaves an empty range to whoever took it, so the second pass did not reclaim it. With 40 keys in a directory and the marker first, every full page ends there.
+
+Both fixes are policy, and use the existing refresh and round. A refresh that follows a confirmation reclaims empty ranges, as one with waiters does.
+A recursive listing's view that nobody has read yet is refreshed when a sync leaves it a dirty range, at most twice (`repairUnreadView`).
+
+Simulator, as LISTs and seconds:
+
+| Files, files in a directory, marker | Before | Only fix 1 | Both |
+|---|---|---|---|
+| 800,000, 40, no markers | 1,199, 6.7 | | |
+| 800,000, 40, last | 3,275, 63.6 | 2,514, 15.1 | 2,526, 13.8 |
+| 800,000, 40, first | 2,132, 13.2 | 2,022, 13.6 | 2,100, 13.3 |
+| 240,000, 40, last | 635, 15.0 | 637, 8.4 | 607, 8.4 |
+| 240,000, 40, first | 576, 11.4 | 718, 10.4 | 626, 7.7 |
+| 100,000, 1,000, last | 312, 16.9 | 316, 5.0 | 312, 4.7 |
+| 100,000, 1,000, first | 231, 6.7 | 262, 6.4 | 238, 6.9 |
+
+Three workers and the emulator on three cores, with 800,000 files and the marker first. The machine's load average was 65 to 165 on 32 cores.
+
+| Build | Seconds | LISTs |
+|---|---|---|
+| e32fee3, alternating with the last row | 34.2, 15.6, 16.2 | About 1,080 |
+| Before | 68.2, 59.5, 58.8, 56.9 | About 2,900 |
+| Only fix 1 | 61.7 | 3,648 |
+| Only fix 2 | 30.2 | 2,102 |
+| Both | 23.6, 20.8, 18.6 | About 2,090 |
+
+**Wrong guess:** the simulator's 63.6 s looked like the real 60 s, and fix 1 cured it there. On real processes it changed nothing. There the marker
+was one of the 40 files, so pages ended at directory ends, and the simulator's 41 keys did not. Only a trace of the real run showed cause 2. It probably also explains why an earlier
+third pass made Spark's order slower. Repairing views that have been read too gained nothing clear (14.5 against 15.1 s), and was left out.
+
+Checks: two scripts and the former known-issue test, which keeps its limit. Each part of the change fails one of them when it is removed. 10,000 seeds had no failure.
+The second pass stays, so a first listing still takes twice the LISTs.
+
 ## What remains
 
 A marker that is rewritten and restored while the cache reads nothing in between looks unchanged

@@ -48,6 +48,7 @@ So the small walk under load and the parallel one gained no time that these runs
 **Open:** on the final code, a first recursive listing of 800,000 files in 20,000 directories took 58.6 and 60.5 s and about 2,950 LISTs, against 13.6 and 12.2 s and 1,095 on e32fee3.
 I did not find the cause. Its 570 confirmed views had 1,100 refreshes, and 315 pages were read again. A guess: the sync for a directory that spans two views revokes the second
 after its refresh. The simulator has 11.4 s against 4.5 s for 240,000 files.
+`../marker-confirmation.md` has the causes and the later fix, of this case and of the open simulator row.
 
 ### Why a second pass stays
 

@@ -12,7 +12,7 @@ var protocolBranches = []string{
 	"range_denied", "range_dense", "range_probed", "range_read_ahead", "range_widened",
 	"readers_overtaken", "registration_evicted", "registration_merged", "replica_confirmed", "replica_evicted", "replica_extended",
 	"reopening_awaited", "revocation_repeated", "ring_recalled", "section_read_ahead", "share_fetched", "sharer_forgotten",
-	"target_departed", "view_evicted", "view_moved", "view_outgrown", "view_postponed", "view_refreshed",
+	"target_departed", "unread_view_repaired", "view_evicted", "view_moved", "view_outgrown", "view_postponed", "view_refreshed",
 	"view_refused", "view_reopened", "view_superseded", "view_too_dirty", "views_merged", "watch_reported",
 }
 

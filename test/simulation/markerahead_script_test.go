@@ -145,3 +145,47 @@ func TestScriptSyncsUnderListedPrefixesLeaveTheViewOpen(t *testing.T) {
 		t.Errorf("%d views were closed for their dirty names, expected 0", count)
 	}
 }
+
+// The syncs stand for those of markers in adjacent views. t/a/ has a file in this view, and t/b/ has none.
+func TestScriptUnreadViewIsRepairedAfterASync(t *testing.T) {
+	for _, directory := range []string{"t/a/", "t/b/"} {
+		s := newMarkerScript(t, 1000)
+		s.putDirectly(s.addKey("t/a/data"), s.addKey("t/c/data"))
+		s.wait(newFileAge + time.Minute)
+		s.finish(s.startOpenAhead(s.workers[0], "t/"))
+		s.finish(s.start(s.newPrefixSync(directory)))
+		s.wait(time.Second)
+		repairedCount := s.traffic.storeRequests[storeList]
+		s.list(newQuery("t/", ""))
+		if count := s.traffic.storeRequests[storeList]; repairedCount != 2 || count != 2 {
+			t.Errorf("after a sync of %s, there were %d LISTs before the listing and %d after it, expected 2 and 2",
+				directory, repairedCount, count)
+		}
+	}
+}
+
+// The repair's LIST has the file from before the second sync, so its response must not serve that directory.
+func TestScriptSyncDuringARepairCausesAnotherUpToTheLimit(t *testing.T) {
+	s := newMarkerScript(t, 1000)
+	file := s.addKey("t/a/data")
+	s.putDirectly(file, s.addKey("t/c/data"))
+	s.wait(newFileAge + time.Minute)
+	s.finish(s.startOpenAhead(s.workers[0], "t/"))
+	release := s.holdFirst(func(t *transit) bool { return t.storeOperation == storeList && t.from == nil })
+	s.finish(s.start(s.newPrefixSync("t/a/")))
+	s.wait(500 * time.Millisecond)
+	s.putDirectly(file)
+	s.finish(s.start(s.newPrefixSync("t/a/")))
+	release()
+	s.wait(time.Second)
+	if count := s.branchCounts["unread_view_repaired"]; count != 2 {
+		t.Errorf("the view had %d repairs after a sync during the first, expected 2", count)
+	}
+	s.finish(s.start(s.newPrefixSync("t/c/")))
+	s.wait(time.Second)
+	if count := s.branchCounts["unread_view_repaired"]; count != policy.MaxRepairCount {
+		t.Errorf("the view had %d repairs after a third sync, expected %d", count, policy.MaxRepairCount)
+	}
+	s.stat(file)
+	s.list(newQuery("t/", ""))
+}

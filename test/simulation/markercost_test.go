@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 // newMarkerCostScript returns a dataset with an old marker in each of the directories that getDirectory returns.
@@ -84,14 +83,14 @@ func TestCostOfFirstRecursiveListingWithAMarkerInEachDirectory(t *testing.T) {
 }
 
 // Each marker sorts after its directory's files, so its sync revokes the end of the previous view, which has been listed twice.
-func TestKnownIssueFirstListingOfPageSizedDirectoriesWithMarkersIsSlow(t *testing.T) {
+func TestCostOfFirstListingOfPageSizedDirectoriesWithMarkers(t *testing.T) {
 	const pageCount = 100
 	s, _ := newMarkerCostScript(t, "count=100000,fanout=100,files=1000", getLeafDirectory)
 	startedAt := s.now
 	s.list(newQuery("d/", ""))
-	elapsed := s.now - startedAt
-	t.Logf("%d LISTs in %v", s.traffic.storeRequests[storeList], elapsed)
-	knownissue.Check(t, elapsed < pageCount*s.config.listLatency/2, "a first recursive listing takes under half of the store's time")
+	if elapsed, limit := s.now-startedAt, pageCount*s.config.listLatency/2; elapsed >= limit {
+		t.Errorf("%d LISTs took %v, expected under %v, half of the store's time", s.traffic.storeRequests[storeList], elapsed, limit)
+	}
 }
 
 func TestCostOfListingsWithAMarkerInEachDirectory(t *testing.T) {

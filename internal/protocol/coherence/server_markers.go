@@ -98,9 +98,13 @@ func (vs *viewServer) confirmAhead(v *view, position object.Path) {
 func (vs *viewServer) confirmForRefresh(v *view, selected span.Set, done func(error)) {
 	v.unconfirmed = v.unconfirmed.Subtract(selected)
 	vs.confirmMarkers(v.snapshot.getMarkerVersions(selected), v.snapshot.date, func(err error) {
-		// A LIST that started at once would conflict with the last sync, whose time it knows only to within the drift.
-		vs.network.AfterFunc(vs.timing.Margin/16, func() { done(err) })
+		vs.waitAfterSync(func() { done(err) })
 	})
+}
+
+// waitAfterSync delays a LIST that would conflict with the last sync, whose time it knows only to within the drift.
+func (vs *viewServer) waitAfterSync(done func()) {
+	vs.network.AfterFunc(vs.timing.Margin/16, done)
 }
 
 // selectMarkersToConfirm returns the unconfirmed markers of v, except those whose directories contain all of v. Such a
@@ -117,6 +121,9 @@ func (vs *viewServer) selectMarkersToConfirm(v *view) span.Set {
 // confirms the markers now, and the listings wait for one refresh that follows all the syncs.
 func (vs *viewServer) finishFirstUpdate(v *view) {
 	const requestsPerMarker = 2
+	if v.getPolicy().BelongsToListing && v.Delimiter == "" {
+		v.remainingRepairCount = policy.MaxRepairCount
+	}
 	remaining := vs.selectMarkersToConfirm(v)
 	if len(remaining) == 0 || requestsPerMarker*len(remaining) < v.pageCount {
 		vs.finishUpdate(v, nil)
@@ -140,4 +147,24 @@ func (vs *viewServer) finishFirstUpdate(v *view) {
 	}
 	confirmNextBatch(nil)
 	vs.runWaiters(first.waiters, nil)
+}
+
+// repairUnreadView refreshes a view that a recursive listing has yet to reach, if it has a dirty range. A directory can span
+// two such views, and the sync for its marker in one revokes a range of the other. The listing would otherwise wait for
+// one LIST in each view, one after another.
+func (vs *viewServer) repairUnreadView(v *view) {
+	isIdle := v.snapshot != nil && v.update == nil && !v.isRetired
+	if v.remainingRepairCount == 0 || !isIdle || v.missRate.UsedAt != 0 ||
+		!slices.ContainsFunc(v.dirty, func(part span.Span) bool { return !part.IsPath() }) {
+		return
+	}
+	vs.network.CountEvent("unread_view_repaired")
+	v.remainingRepairCount--
+	refresh := vs.newRefresh(v, scheduler.Priority{Class: scheduler.ClassSpeculative, Weight: policy.ListCost})
+	refresh.followsConfirmation = true
+	vs.waitAfterSync(func() {
+		if v.update == refresh {
+			vs.runRefresh(v)
+		}
+	})
 }

@@ -29,6 +29,8 @@ type viewUsage struct {
 	takenCount int
 	// markerRequestCount is the requests for unconfirmed markers since the last confirmAhead.
 	markerRequestCount int
+	// remainingRepairCount is the refreshes that repairUnreadView may still start.
+	remainingRepairCount int
 	// stallCount is the requests that have found a dirty range since the last refresh.
 	stallCount int
 	// earlyRefreshAt is the earliest time of a refresh that is not due. Its delay doubles with each such refresh.
@@ -274,6 +276,8 @@ func (vs *viewServer) reviewRevokedView(v *view, revoked span.Set, isSync bool) 
 	if len(v.dirty) > maxDirtyCount {
 		vs.network.CountEvent("view_too_dirty")
 		vs.closeView(v, nil)
+	} else if isSync {
+		vs.repairUnreadView(v)
 	}
 }
 

@@ -59,7 +59,7 @@ type update struct {
 	confirmation sharedConfirmation
 	// isListedNext is as in OpenRequest, for the first update of a view.
 	isListedNext bool
-	// followsConfirmation is true for the refresh that finishFirstUpdate starts.
+	// followsConfirmation is true for the refreshes that finishFirstUpdate and repairUnreadView start.
 	followsConfirmation bool
 }
 
@@ -201,9 +201,11 @@ func (vs *viewServer) runRefresh(v *view) {
 		vs.forgetDepartedRecipients(v)
 		vs.markDirty(v, changed)
 		// An empty range that another view has taken stays there, or the two would revoke each other at every refresh.
+		// A listing would need a LIST for that range, so it is reclaimed if one is waiting or about to arrive.
+		hasReaders := len(u.waiters) > 0 || u.followsConfirmation
 		reclaimed := slices.DeleteFunc(slices.Clone(v.dirty), func(part span.Span) bool {
 			first, end := next.findEntries(part)
-			return first == end && !part.IsPath() && len(u.waiters) == 0 && v.extent.Covers(part)
+			return first == end && !part.IsPath() && !hasReaders && v.extent.Covers(part)
 		})
 		// A name that conflicts would only be lost to its present source.
 		if len(u.waiters) == 0 {
@@ -244,6 +246,9 @@ func (vs *viewServer) runViewRound(v *view, r *round, next *snapshot, reclaimed 
 			vs.finishFirstUpdate(v)
 		} else {
 			vs.finishUpdate(v, nil)
+		}
+		if u.followsConfirmation {
+			vs.repairUnreadView(v) // A sync can have arrived during the LISTs.
 		}
 		vs.memory.enforceMemoryLimit()
 	}

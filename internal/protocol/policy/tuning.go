@@ -60,6 +60,8 @@ const (
 	MaxGapListCount = 3
 	// MaxMarkersAhead bounds the commit markers that a view confirms at once, each of which can cost a sync.
 	MaxMarkersAhead = 1024
+	// MaxRepairCount bounds the refreshes of an unread view ahead of a listing after syncs: one for each adjacent view.
+	MaxRepairCount = 2
 	// HotForwardCount is the forwarded requests per second from which a listing gets a view at its own worker.
 	HotForwardCount = 100
 	// ReportSampleCount and CoordinatorSampleCount bound the misses in one report and at one coordinator.
