@@ -1,6 +1,6 @@
 # Check of checksums and promises
 
-A model that wrote none of the checked code made these runs, on a machine whose load average was 70 to 95 on 32 cores.
+A model that wrote none of the checked code made these runs, on a machine whose load average was 70 to 180 on 32 cores.
 
 ## Parts without a checksum failed
 
@@ -30,3 +30,67 @@ The first `rolling` run had 64 errors with `belongs to another cluster, with oth
 It refused the restarted ring for 4 s, until that member returned. Had it not returned, the client would have been stranded, although the manual says that it follows a directory
 which the ring had a minute earlier. A client now also knows the directories that have left, until a member answers more than a minute later.
 `TestRouterFollowsOnlyDirectoriesThatLeftRecently/recent` fails without the change, and `/expired` keeps the refusal of a disk that left long ago.
+In `rolling`, that message appeared 38 times in another run without the change, and never in the run with it.
+
+## Checksums under faults
+
+On each store, four writers used three workers for 70 s, with all eight algorithms as headers and trailers, in PUTs and multipart uploads, and five in copies. A worker was killed every 8 s, and a
+proxy dropped one in eight responses to PUT and POST. Readers sent strict, cached and range reads, also of a key that was overwritten directly about 30 times a second. These runs, at 2cf5113, precede both fixes.
+
+| Store | Acknowledged writes | Multipart uploads across a kill | Lost responses | Reads with a checksum | Wrong bytes or checksums |
+|---|---|---|---|---|---|
+| MinIO | 345 | 11 | 140 | 1,217 | 0 |
+| versitygw | 430 | 15 | 141 | 2,019 | 0 |
+| Emulator | 394 | 12 | 131 | It keeps none | 0 |
+
+No range or cached read had a checksum, and no body with a wrong one was stored. The store had the client's checksum, except for the three algorithms that MinIO lacks.
+With the fix, uploads of 20 MB by the AWS CLI, boto3, PyArrow, rclone and s5cmd, and copies by the first two, passed on MinIO and versitygw.
+300 simultaneous probes at 3,500 requests/s passed in 13.2 s, with 41,347 requests.
+
+| Outcome "same as the reference" | Verdict |
+|---|---|
+| The ACL after a move or append | Confirmed. The test passes on moto and runs both sides; the default ACL grants nothing to others. CI does not run it. |
+| Object Lock after an append | Confirmed. The test passes on MinIO and runs both sides; the locked version stays. By reading, the mount and Python send the tested `KeepsMetadata` write. |
+
+## The promises
+
+| Promise of the brief or the manual | Checked by |
+|---|---|
+| P1: the store holds an acknowledged write | A HEAD at the store after each write, and of every key at the end |
+| P2: no older version, also in listings. P3: the staleness bound, and syncs | Each key's history, in the audit and in `verify` |
+| P4, P5: the bytes and attributes of one version; errors, never guesses; a rejected write is not applied | Every answer against its write |
+| P6: first lookups, first listings and commit markers. An abandoned write expires | The audit's commits, and `pipelines` |
+| A strict read or listing sees every acknowledged direct write | `verify`, and the audit's new `-strict` |
+| A direct write that the cache deletes or overwrites is in the trash | New in every scenario: a copy's ETag must be the MD5 of that version |
+| Reads through other workers do not fail in a single fault | The audit's `availability` |
+
+Both new checks can fail: with `--no-trash` and without the strict setting, 15 s gave 1,012 and 462 violations. Each run had three cores.
+
+| Run | Commit | Answers | Required copies | Wrong or lost | Result |
+|---|---|---|---|---|---|
+| `rolling` | 2cf5113 | 1,153,677 | Not checked | 0 | Failed: Python did not start without fsspec, which the manual now names |
+| `-all-interfaces -partitions` | 2cf5113 | 747,559 | 2,787 | 0 | Passed |
+| `-strict` | 2cf5113 | 1,249,149 | 5,475 | 0 | Passed |
+| `takeover` | 2cf5113 | 6,711,258 | 4,777 | 0 | Passed |
+| `pipelines` | 2cf5113 | 813,764 | 615 | 0 | Passed |
+| `overlap -workers 5 -strict` | 2cf5113 | 3,957,063 | 4,143 | 0 | Passed |
+| `rolling` | 2cf5113 | 1,090,366 | 9,047 | 0 | **Failed:** 1,725 reads got `SlowDown` |
+| `rolling` | 27888b5 | 1,188,253 | 9,144 | 0 | **Failed:** 24 reads got `SlowDown` |
+| `ordered` | 27888b5 | 577,518 | 35,585 | 0 | Passed |
+| `prefixes` | 27888b5 | 1,410,095 | 8,504 | 0 | Passed |
+| `overload` | 27888b5 | 598,193 | 13,537 | 0 | **Failed:** 1,108 failed requests; the 40 printed got `SlowDown` |
+| `verify`, 150 s | 2cf5113 and the checksum fix | 294,949 | | 0 | Passed with `--allow-errors`; 10,588 errors |
+| **`-all-interfaces -strict -partitions`** | **2a2ead1** | 813,317 | 2,994 | 0 | Passed |
+| **`verify`, 150 s** | **2a2ead1** | 328,630 | | 0 | Passed with `--allow-errors`; 12,562 errors |
+
+`rolling` and `overload` [failed so before](final-checks.md), and are not fixed. The load average reached 180 during the two last `rolling` runs, so their counts do not compare.
+`verify` used a mount, under kills of one, two and all workers, pauses of a worker and of the store, store errors and lost responses.
+Four runs could not build on a full disk, and I stopped one `ordered` run that lacked fsspec.
+
+## Not run
+
+- Anything against Amazon S3, or on several machines.
+- Under faults: the trash's `close`, `truncation` and `replaced` copies, restores, purges and expiry; strict mounts, gateways and Python clients; a restored ring document and damaged disks.
+- The two checksum repairs under faults, and any test of them on a store other than versitygw.
+
+Only `rolling`, `ordered`, `prefixes` and `overload` had answers older than 3/4 of the staleness bound, so the other runs say little about its last quarter.
