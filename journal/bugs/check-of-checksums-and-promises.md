@@ -82,6 +82,8 @@ Both new checks can fail: with `--no-trash` and without the strict setting, 15 s
 | `verify`, 150 s | 2cf5113 and the checksum fix | 294,949 | | 0 | Passed with `--allow-errors`; 10,588 errors |
 | **`-all-interfaces -strict -partitions`** | **2a2ead1** | 813,317 | 2,994 | 0 | Passed |
 | **`verify`, 150 s** | **2a2ead1** | 328,630 | | 0 | Passed with `--allow-errors`; 12,562 errors |
+| **`-all-interfaces -strict -partitions`** | **6cea524** | 652,341 | 2,541 | 0 | Passed |
+| **`verify`, 150 s** | **6cea524** | 282,773 | | 0 | Passed with `--allow-errors`; 11,308 errors |
 
 `rolling` and `overload` [failed so before](final-checks.md), and are not fixed. The load average reached 180 during the two last `rolling` runs, so their counts do not compare.
 `verify` used a mount, under kills of one, two and all workers, pauses of a worker and of the store, store errors and lost responses.
