@@ -22,6 +22,9 @@ type ListRequest struct {
 	IsInternal bool
 	// Caller is ignored by a store.
 	Caller Caller `cbor:"-"`
+	// Known, if it is not nil, asks the store client for ListPage.Runs. It has the Entries and some Runs of an earlier listing
+	// with the same Prefix and Delimiter, or none. It makes the response cheaper to parse, and never changes its entries.
+	Known *ListPage `cbor:"-"`
 }
 
 // ListPage is one page of a listing. Only an empty NextToken ends the listing: a page from a store can be short or empty.
@@ -31,6 +34,8 @@ type ListPage struct {
 	NextToken string
 	// Date is the Date header of a store's response in Unix seconds, or 0. It is not sent to clients.
 	Date int64
+	// Runs describe parts of Entries, in ascending order, if ListRequest.Known has asked for them.
+	Runs []EntryRun `cbor:"-"`
 }
 
 // Entry is a key or a common prefix in a listing.

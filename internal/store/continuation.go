@@ -32,7 +32,11 @@ func ListCurrent(ctx context.Context, request object.ListRequest, list ListFunc)
 		return page, err
 	}
 	prefix, position := storeTokenPrefix, page.NextToken
-	for entry := range page.Entries.All() {
+	tail := page.Entries
+	if len(page.Runs) > 0 {
+		tail = tail[page.Runs[len(page.Runs)-1].LastStart:]
+	}
+	for entry := range tail.All() {
 		prefix, position = lastNameTokenPrefix, entry.Key
 	}
 	page.NextToken = prefix + position

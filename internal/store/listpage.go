@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -17,15 +16,22 @@ import (
 // errListOrder marks a listing that is not in byte order. A cache would take a key that it skips as absent.
 var errListOrder = errors.New("LIST response is not in byte order")
 
+func newOrderError(key, previous string) error {
+	return fmt.Errorf("%w: %q follows %q", errListOrder, key, previous)
+}
+
 // listParser turns a ListObjectsV2 response into an object.ListPage. Its buffers are reused between pages.
 type listParser struct {
 	xmlScanner
+	runFinder
 	// keys and prefixes hold the names as sent, since EncodingType can follow them.
 	keys, prefixes        []object.Entry
 	isTruncated, keyCount string
 	nextToken             string
 	isURLEncoded          bool
 	decodedNames          []byte
+	// parsed has the encoded entries of keys and prefixes.
+	parsed object.Entries
 }
 
 var listParsers = sync.Pool{New: func() any { return new(listParser) }}
@@ -33,18 +39,29 @@ var listParsers = sync.Pool{New: func() any { return new(listParser) }}
 // parseListPage returns a page that does not alias document.
 func parseListPage(document []byte, request object.ListRequest) (object.ListPage, error) {
 	p := listParsers.Get().(*listParser)
-	defer listParsers.Put(p)
-	*p = listParser{
-		xmlScanner: xmlScanner{rest: asString(document)}, keys: p.keys[:0], prefixes: p.prefixes[:0],
-		decodedNames: p.decodedNames[:0],
+	defer func() {
+		*p = listParser{
+			runFinder: runFinder{runs: p.runs[:0]}, keys: p.keys[:0], prefixes: p.prefixes[:0], decodedNames: p.decodedNames[:0],
+			parsed: p.parsed[:0],
+		}
+		listParsers.Put(p)
+	}()
+	p.rest, p.known = asString(document), request.Known
+	if p.known != nil {
+		p.candidates = p.known.Runs
 	}
 	p.readResult()
+	// Common prefixes can belong inside a known run.
+	if p.knownCount > 0 && (len(p.prefixes) > 0 || p.hasOtherEncoding(p.isURLEncoded)) {
+		request.Known = new(object.ListPage)
+		return parseListPage(document, request)
+	}
 	p.decodeNames(p.keys)
 	p.decodeNames(p.prefixes)
 	if p.err != nil {
 		return object.ListPage{}, fmt.Errorf("LIST response is malformed: %w", p.err)
 	}
-	page := object.ListPage{Count: len(p.keys) + len(p.prefixes)}
+	page := object.ListPage{Count: len(p.keys) + len(p.prefixes) + p.knownCount}
 	switch {
 	case p.isTruncated == "true" && p.nextToken != "" && p.nextToken != request.Token:
 		page.NextToken = p.nextToken
@@ -56,8 +73,15 @@ func parseListPage(document []byte, request object.ListRequest) (object.ListPage
 		return object.ListPage{}, fmt.Errorf("LIST response has %d entries, with KeyCount %q and max-keys %d",
 			page.Count, p.keyCount, request.MaxKeys)
 	}
-	err := p.mergeEntries(&page, request)
-	return page, err
+	if err := p.mergeEntries(&page, request); err != nil {
+		return object.ListPage{}, err
+	}
+	if len(p.runs) == 0 || len(p.prefixes) > 0 {
+		page.Entries = append(page.Entries, p.parsed...)
+		return page, nil
+	}
+	page.Entries, page.Runs = p.joinRuns(p.parsed, p.isURLEncoded)
+	return page, checkRunOrder(&page, request.StartAfter)
 }
 
 // entriesPerYield entries take about 50 µs to parse.
@@ -72,12 +96,7 @@ func (p *listParser) readResult() {
 	for child, ok := p.readChild(root); ok; child, ok = p.readChild(root) {
 		switch child.name {
 		case "Contents":
-			for p.readObject(child); p.consume("<Contents>"); {
-				p.readObject(element{name: "Contents"})
-				if len(p.keys)%entriesPerYield == 0 {
-					cpulimit.Yield()
-				}
-			}
+			p.readObjects(child)
 		case "CommonPrefixes":
 			p.readCommonPrefixes(child)
 		case "IsTruncated":
@@ -110,22 +129,40 @@ func (p *listParser) readCommonPrefixes(parent element) {
 	}
 }
 
-func (p *listParser) readObject(parent element) {
-	var key, lastModified, etag, size string
-	var class object.StorageClass
-	if !parent.isEmpty {
-		// Most stores send exactly these fields in this order, which is faster to match than to tokenize.
-		key, lastModified = p.readField("<Key>", "</Key>"), p.readField("<LastModified>", "</LastModified>")
-		etag, size = p.readField("<ETag>", "</ETag>"), p.readField("<Size>", "</Size>")
-		if size == "" {
-			// Amazon S3 gives every new object a checksum.
-			p.readField("<ChecksumAlgorithm>", "</ChecksumAlgorithm>")
-			p.readField("<ChecksumType>", "</ChecksumType>")
-			size = p.readField("<Size>", "</Size>")
-		}
-		p.consume("<StorageClass>STANDARD</StorageClass>")
-		parent.isEmpty = p.consume("</Contents>")
+// readObjects reads the object whose start tag is first, and those that follow it directly.
+func (p *listParser) readObjects(first element) {
+	if first.isEmpty {
+		p.failf("it holds an empty Contents element")
 	}
+	for hasNext := true; hasNext; hasNext = p.consume("<Contents>") {
+		text := p.rest
+		if size := p.skipKnownRun(text, len(p.keys)); size > 0 {
+			p.rest = text[size:]
+		} else {
+			p.readObject(first)
+			p.addParsedObject(text, p.rest, len(p.keys)-1)
+			if len(p.keys)%entriesPerYield == 0 {
+				cpulimit.Yield()
+			}
+		}
+		p.skipSpace()
+	}
+	p.closeRun()
+}
+
+func (p *listParser) readObject(parent element) {
+	var class object.StorageClass
+	// Most stores send exactly these fields in this order, which is faster to match than to tokenize.
+	key, lastModified := p.readField("<Key>", "</Key>"), p.readField("<LastModified>", "</LastModified>")
+	etag, size := p.readField("<ETag>", "</ETag>"), p.readField("<Size>", "</Size>")
+	if size == "" {
+		// Amazon S3 gives every new object a checksum.
+		p.readField("<ChecksumAlgorithm>", "</ChecksumAlgorithm>")
+		p.readField("<ChecksumType>", "</ChecksumType>")
+		size = p.readField("<Size>", "</Size>")
+	}
+	p.consume("<StorageClass>STANDARD</StorageClass>")
+	parent.isEmpty = p.consume("</Contents>")
 	for child, ok := p.readChild(parent); ok; child, ok = p.readChild(parent) {
 		switch child.name {
 		case "Key":
@@ -196,15 +233,8 @@ func (p *listParser) decodeURL(name string) string {
 	return asString(p.decodedNames[start:])
 }
 
-// mergeEntries merges keys and common prefixes, and checks each name against the request.
+// mergeEntries merges keys and common prefixes into p.parsed, and checks each name against the request.
 func (p *listParser) mergeEntries(page *object.ListPage, request object.ListRequest) error {
-	size, overhead := 0, len(object.Entries(nil).Append("", object.Fingerprint{ETag: object.ETag{Form: 1}}))
-	for _, entries := range [][]object.Entry{p.keys, p.prefixes} {
-		for i := range entries {
-			size += overhead + len(entries[i].Key)
-		}
-	}
-	page.Entries = slices.Grow(page.Entries, size)
 	keys, prefixes, prefix, previous := p.keys, p.prefixes, request.Prefix.Key(), ""
 	for len(keys)+len(prefixes) > 0 {
 		var entry *object.Entry
@@ -217,12 +247,12 @@ func (p *listParser) mergeEntries(page *object.ListPage, request object.ListRequ
 			return err
 		}
 		if entry.Key <= previous {
-			return fmt.Errorf("%w: %q follows %q", errListOrder, entry.Key, previous)
+			return newOrderError(entry.Key, previous)
 		}
 		previous = entry.Key
 		switch {
 		case entry.Key > request.StartAfter:
-			page.Entries = page.Entries.AppendWithClass(entry.Key, entry.Fingerprint, entry.StorageClass)
+			p.parsed = p.parsed.AppendWithClass(entry.Key, entry.Fingerprint, entry.StorageClass)
 		case entry.IsPrefix() && strings.HasPrefix(request.StartAfter, entry.Key):
 			page.Count-- // S3 omits the common prefix that contains start-after, and some other stores list it
 		default:

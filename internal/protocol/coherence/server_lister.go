@@ -1,6 +1,7 @@
 package coherence
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -22,10 +23,12 @@ type Plan struct {
 
 // lister reads the pages of a Plan.
 type lister struct {
-	host      Host
-	pageSize  int
-	plan      Plan
-	priority  scheduler.Priority
+	host     Host
+	pageSize int
+	plan     Plan
+	priority scheduler.Priority
+	// previous is the view's latest snapshot, or nil.
+	previous  *snapshot
 	subranges []*subrange
 	done      func(error)
 	// startedAt is the earliest start of a LIST (R4).
@@ -64,7 +67,7 @@ func (l *lister) requestPage(index int, token string) {
 	s := l.subranges[index]
 	request := object.ListRequest{
 		Prefix: l.plan.Prefix, Delimiter: l.plan.Delimiter, StartAfter: s.start, Token: token,
-		MaxKeys: min(max(s.remainingCount, 1), l.pageSize),
+		MaxKeys: min(max(s.remainingCount, 1), l.pageSize), Known: l.previous.getKnownPage(cmp.Or(s.lastKey, s.start), l.pageSize),
 	}
 	l.requestCount++
 	s.request = l.host.SubmitList(request, l.priority, func(result scheduler.ListResult, err error) {
@@ -106,16 +109,18 @@ func (s *subrange) addPage(page object.ListPage) (hasReachedEnd bool) {
 	var decoded object.Entry
 	// Some stores list the common prefix that contains start-after.
 	if rest, ok := page.Entries.DecodeFirst(&decoded); ok && decoded.IsPrefix() && strings.HasPrefix(s.start, decoded.Key) {
-		page.Entries = rest
+		page.Entries, page.Runs = rest, nil
 	}
-	unread := page.Entries
-	page.Count = 0
-	for rest, ok := unread.DecodeFirst(&decoded); ok &&
-		(s.end == "" || decoded.Key <= s.end); rest, ok = unread.DecodeFirst(&decoded) {
-		unread, s.lastKey = rest, decoded.Key
-		page.Count++
+	contains := func(entries object.Entries) bool { return s.end == "" || entries.GetFirstKey() <= s.end }
+	unread, runs := page.Entries, page.Runs
+	for page.Count = 0; len(unread) > 0 && contains(unread); page.Count++ {
+		if len(runs) > 0 && int(runs[0].Start) == len(page.Entries)-len(unread) && contains(page.Entries[runs[0].LastStart:]) {
+			unread, page.Count, runs = page.Entries[runs[0].LastStart:], page.Count+int(runs[0].Count)-1, runs[1:]
+		}
+		unread, _ = unread.DecodeFirst(&decoded)
+		s.lastKey = decoded.Key
 	}
-	page.Entries = page.Entries[:len(page.Entries)-len(unread)]
+	page.Entries, page.Runs = page.Entries[:len(page.Entries)-len(unread)], page.Runs[:len(page.Runs)-len(runs)]
 	s.pages, s.remainingCount = append(s.pages, page), s.remainingCount-page.Count
 	return page.NextToken == "" || len(unread) > 0 || (s.end != "" && s.lastKey == s.end)
 }

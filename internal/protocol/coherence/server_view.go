@@ -132,6 +132,7 @@ func (vs *viewServer) newUpdate(v *view, plan Plan, priority scheduler.Priority)
 	v.update = &update{
 		lister: lister{
 			host: vs.host, pageSize: vs.config.PageSize, plan: plan, priority: priority, shortPageTimeout: vs.network.RequestTimeout / 4,
+			previous: v.snapshot,
 		},
 		createdAt: vs.network.Now(), isAnswerable: true,
 	}
@@ -163,7 +164,7 @@ func (vs *viewServer) listView(v *view, apply func(next *snapshot, changed span.
 			}
 		}
 		vs.host.Compute(func() {
-			next, err = newSnapshot(section, pages, vs.config.Markers)
+			next, err = newSnapshot(section, pages, previous, vs.config.Markers)
 			if err == nil && previous != nil {
 				changed, owners = compareSnapshots(previous, next, owners)
 			} else if err == nil && expectsLookups {

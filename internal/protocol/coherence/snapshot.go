@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unsafe"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/span"
@@ -26,36 +27,8 @@ type snapshot struct {
 	markers      span.Set
 	// date is the latest Date of the store's pages, or 0.
 	date int64
-}
-
-// newSnapshot joins the pages of section.
-func newSnapshot(section object.Section, pages []object.ListPage, markers *object.Markers) (*snapshot, error) {
-	size, count := 0, 0
-	for _, page := range pages {
-		size, count = size+len(page.Entries), count+page.Count
-	}
-	s := &snapshot{root: getRoot(section.Prefix), entries: make(object.Entries, 0, size), offsets: make([]uint32, 1, count+1)}
-	previous, prefix := section.Start, section.Prefix.Key()
-	var decoded object.Entry
-	for _, page := range pages {
-		s.entries, s.date = append(s.entries, page.Entries...), max(s.date, page.Date)
-		for rest, ok := page.Entries.DecodeFirst(&decoded); ok; rest, ok = rest.DecodeFirst(&decoded) {
-			if decoded.Key <= previous || !strings.HasPrefix(decoded.Key, prefix) {
-				return nil, object.ErrInternal.Withf("the store listed %q after %q under the prefix %q, expected byte order", decoded.Key, previous, prefix)
-			}
-			if decoded.IsPrefix() {
-				s.listedPrefixes = append(s.listedPrefixes, strings.Clone(decoded.Key))
-			}
-			if decoded.IsModifiedWithin(youngFileAge, page.Date) {
-				s.youngIndexes = append(s.youngIndexes, int32(s.countEntries()))
-			}
-			if _, isMarker := markers.MatchKey(decoded.Key); isMarker && !decoded.IsPrefix() {
-				s.markers.Add(span.OfPath(section.GetPath(decoded.Key)))
-			}
-			previous, s.offsets = decoded.Key, append(s.offsets, uint32(len(s.entries)-len(rest)))
-		}
-	}
-	return s, nil
+	// runs lets the store client skip the unchanged text of the next listing.
+	runs []object.EntryRun
 }
 
 // indexEntries returns a snapshot of ascending entries, for comparisons.
@@ -101,7 +74,8 @@ func (s *snapshot) countBytes() int64 {
 	// Each marker is a span here, and in the view's dirty and unconfirmed names or in its revokers.
 	const markerSpanBytes = 3 * 32
 	markerBytes := s.markers.CountBytes() + markerSpanBytes*len(s.markers)
-	return int64(len(s.entries) + 4*len(s.offsets) + 4*cap(s.youngIndexes) + prefixBytes + markerBytes)
+	runBytes := cap(s.runs) * int(unsafe.Sizeof(object.EntryRun{}))
+	return int64(len(s.entries) + 4*len(s.offsets) + 4*cap(s.youngIndexes) + prefixBytes + markerBytes + runBytes)
 }
 
 func (s *snapshot) getEntries(first, end int) object.Entries {
@@ -223,12 +197,21 @@ func (o ownerIndex) moveTo(placement *ring.Ring, s *snapshot) ownerIndex {
 	return moved
 }
 
+// countEqualEntries returns a number of entries that are equal in a from i on and in b from j on. It is 0 only if the first are not.
+func countEqualEntries(a *snapshot, i int, b *snapshot, j int) (count int) {
+	for step := 1; max(i+step-a.countEntries(), j+step-b.countEntries()) <= 0; step *= 2 {
+		if !bytes.Equal(a.getEntries(i, i+step), b.getEntries(j, j+step)) {
+			break
+		}
+		i, j, count = i+step, j+step, count+step
+	}
+	return count
+}
+
 // compareSnapshots returns the paths whose entries differ, and owners, which is the index of previous, for next.
 // Only new keys are hashed.
 func compareSnapshots(previous, next *snapshot, owners ownerIndex) (changed span.Set, nextOwners ownerIndex) {
 	if bytes.Equal(previous.entries, next.entries) {
-		// Keeping the old memory lets the new die young.
-		next.entries, next.offsets = previous.entries, previous.offsets
 		return nil, owners
 	}
 	if owners.ring != nil {
@@ -239,18 +222,22 @@ func compareSnapshots(previous, next *snapshot, owners ownerIndex) (changed span
 		changed.Add(part)
 		return part
 	}
+	copyOwners := func(i, j, count int) {
+		if owners.ring != nil {
+			copy(nextOwners.hashes[j:j+count], owners.hashes[i:])
+			copy(nextOwners.lowBytes[j:j+count], owners.lowBytes[i:])
+			copy(nextOwners.highBytes[j:j+count], owners.highBytes[i:])
+		}
+	}
 	for i, j := 0, 0; i < previous.countEntries() || j < next.countEntries(); {
 		hasBoth := i < previous.countEntries() && j < next.countEntries()
-		isEqual := hasBoth && bytes.Equal(previous.getEntries(i, i+1), next.getEntries(j, j+1))
-		switch {
-		case isEqual || (hasBoth && previous.getKey(i) == next.getKey(j)):
-			if !isEqual {
-				addChange(next.getKey(j))
-			}
-			if owners.ring != nil {
-				nextOwners.hashes[j] = owners.hashes[i]
-				nextOwners.setOwner(j, owners.getOwner(i))
-			}
+		switch equalCount := countEqualEntries(previous, i, next, j); {
+		case equalCount > 0:
+			copyOwners(i, j, equalCount)
+			i, j = i+equalCount, j+equalCount
+		case hasBoth && previous.getKey(i) == next.getKey(j):
+			addChange(next.getKey(j))
+			copyOwners(i, j, 1)
 			i, j = i+1, j+1
 		case j == next.countEntries() || (hasBoth && previous.getKey(i) < next.getKey(j)):
 			addChange(previous.getKey(i))

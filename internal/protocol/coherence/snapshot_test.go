@@ -19,7 +19,7 @@ func TestPagesThatAreOutOfOrderAreRejected(t *testing.T) {
 		for _, key := range keys {
 			pages = append(pages, object.ListPage{Entries: object.Entries{}.Append(key, object.Fingerprint{ETag: object.ParseETag("a")}), Count: 1})
 		}
-		if _, err := newSnapshot(section, pages, nil); !errors.Is(err, object.ErrInternal) {
+		if _, err := newSnapshot(section, pages, nil, nil); !errors.Is(err, object.ErrInternal) {
 			t.Errorf("a key that is %s gives the error %v, expected %v", name, err, object.ErrInternal)
 		}
 	}
