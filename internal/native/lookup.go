@@ -73,3 +73,9 @@ func ResolveInFirstBlock(selected object.Range, size int64) (offset, length int6
 	}
 	return offset, min(length, BlockSize-offset)
 }
+
+// CanOmitData reports whether selected is so long that a Read may leave an uncached block 0 to ReadBlock.
+func CanOmitData(selected object.Range, size int64) bool {
+	_, length, _ := selected.Resolve(size)
+	return length > PartSize
+}

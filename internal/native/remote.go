@@ -94,7 +94,7 @@ func (r *Remote) lookupOnClass(
 		return err == nil, err
 	}
 	var expectedSize int64
-	if !lookup.IsStat {
+	if !lookup.IsStat && (len(call.Data) > 0 || !CanOmitData(lookup.Range, result.Size)) {
 		_, expectedSize = ResolveInFirstBlock(lookup.Range, result.Size)
 	}
 	result.LoadLevel = LoadLevel(bits & loadLevelMask)

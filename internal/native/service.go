@@ -23,6 +23,13 @@ const (
 	RunSize      = BlocksPerRun * BlockSize
 )
 
+const (
+	// PartSize is the length of the parallel store requests for a run that a reader waits for.
+	PartSize = 2 * BlockSize
+	// InitialWindowSize is how much of a long read is requested at once, and so is awaited as a whole.
+	InitialWindowSize = 8 * RunSize
+)
+
 // Service is one worker, local or remote. A call that must reach a path's owner or a section's view server returns
 // object.ErrNotOwner from any other worker. During a takeover or a lapsed lease, calls wait until ctx ends.
 //
@@ -102,7 +109,7 @@ type ReadRequest struct {
 }
 
 // ReadResult is the current version with the bytes of the requested range that lie in block 0. Data is empty if the
-// range starts after block 0 or is not satisfiable. The caller reads the other bytes with ReadBlock.
+// range starts after block 0 or is not satisfiable, and can be if CanOmitData. The caller reads the other bytes with ReadBlock.
 type ReadResult struct {
 	object.Info
 	Data Buffer
@@ -115,7 +122,7 @@ type BlockRequest struct {
 	Offset, Length int64
 	// ReadBehind and ReadAhead are how many bytes before and after this request the caller also reads. On a miss, the
 	// block owner fetches those that lie in the same run with the same store request. A Length of 0 starts that fetch and
-	// returns at once.
+	// returns at once. The fetch is urgent if ReadBehind is below InitialWindowSize.
 	ReadBehind, ReadAhead int64
 	// IsForwarded makes a worker that misses ask the store, even if it is not the block owner.
 	IsForwarded bool
@@ -136,6 +143,9 @@ func (r *BlockRequest) IsInOneBlock() bool {
 
 // HashBlock returns the placement hash of a block. The first run lives with the path's owner.
 func HashBlock(path object.Path, blockIndex int64) uint64 {
+	if blockIndex >= FirstPageIndex {
+		blockIndex = (blockIndex - FirstPageIndex) / (BlockSize / PageSize)
+	}
 	if blockIndex < BlocksPerRun {
 		return path.Hash()
 	}

@@ -52,6 +52,13 @@ func (s *Service) readBlock(
 			data.WasFetched = hasWaited
 			return data, nil, nil
 		}
+		if first, end, ok := s.selectPages(request); ok {
+			data, err := s.readPages(ctx, request, first, end, arrivedAt)
+			if errors.Is(err, errRetryLookup) {
+				continue
+			}
+			return data, nil, err
+		}
 		if request.IsCachedOnly {
 			return native.Buffer{}, nil, native.ErrBlockNotCached
 		}
@@ -113,6 +120,10 @@ func (s *Service) joinFlight(
 		f := s.addFlightLocked(key)
 		return f, false, s.startTaskLocked(func(ctx context.Context) { s.copyFromBlockOwner(ctx, *blockOwner, owned, f) })
 	}
+	getNextFetch := s.getFetchPlanLocked(request, admission)
+	if native.HasPages(owned.Path, owned.Version.Size) {
+		trimToWholeBlocks(&owned)
+	}
 	isUnclaimed := func(index int64) bool {
 		key.blockIndex = index
 		return s.flights[key] == nil
@@ -124,18 +135,15 @@ func (s *Service) joinFlight(
 		first--
 	}
 	var claimed []*flight
-	shared := newFetch(request.Caller, request.Length == 0)
 	for next := first; next < min(runEnd, countBlocks(owned.Version.Size)) && isUnclaimed(next); next++ {
 		f := s.addFlightLocked(key)
-		f.fetch, claimed = shared, append(claimed, f)
+		f.fetch, claimed = getNextFetch(), append(claimed, f)
 	}
 	requested := claimed[index-first]
 	return requested, true, s.startTaskLocked(func(ctx context.Context) {
 		defer onEnd()
 		s.pullForFlights(ctx, claimed)
-		if needed := s.releaseUnneeded(ctx, &owned, claimed, admission); len(needed) > 0 {
-			s.fetchBlocks(ctx, shared.handle, &owned, needed, admission)
-		}
+		s.fetchParts(ctx, &owned, s.releaseUnneeded(ctx, &owned, claimed, admission), admission)
 	})
 }
 
@@ -151,7 +159,7 @@ func (s *Service) releaseUnneeded(
 	var isCached [native.BlocksPerRun]bool
 	for other := runStart; other < runEnd; other++ {
 		isCached[other-runStart] = s.isCached(request.Path, request.Version, other)
-		if isCached[other-runStart] {
+		if isCached[other-runStart] && !native.HasPages(request.Path, request.Version.Size) {
 			limit = runEnd // the second miss in a run predicts more
 		}
 	}
@@ -176,27 +184,36 @@ func (s *Service) releaseUnneeded(
 func (s *Service) fetchBlocks(
 	ctx context.Context, handle *store.RequestHandle, request *native.BlockRequest, flights []*flight, admission blockcache.Admission,
 ) {
-	offset := flights[0].key.blockIndex * native.BlockSize
-	result, timing, err := s.store.ObserveGet(ctx, handle, request.Path, object.GetOptions{
-		Range: object.Range{
-			IsSet: true, Offset: offset, Length: min(int64(len(flights))*native.BlockSize, request.Version.Size-offset),
-		},
-		Conditions: object.ReadConditions{IfMatch: request.Version.ETag.Quoted()},
-	})
-	switch {
-	case errors.Is(err, object.ErrPreconditionFailed), errors.Is(err, object.ErrNotFound), errors.Is(err,
-		object.ErrInvalidRange):
-		err = object.ErrVersionChanged
-	case err == nil:
-		defer result.Body.Close()
-		// Another Last-Modified is no error: the same bytes were written again.
-		err = object.ErrVersionChanged
-		if hasSameContent(result.Fingerprint, request.Version) {
-			flights, err = s.receiveBlocks(ctx, result.Body, flights,
-				s.recordResponse(request.Path, result.Info, timing), admission, false)
-		}
+	body, from, err := s.openBlocks(ctx, handle, request.Path, request.Version, flights)
+	if err == nil {
+		defer body.Close()
+		flights, err = s.receiveBlocks(ctx, body, flights, from, admission, false)
 	}
 	s.failFlights(ctx, flights, err)
+}
+
+// openBlocks returns the store's bytes for flights, which are consecutive blocks or pages of version.
+func (s *Service) openBlocks(
+	ctx context.Context, handle *store.RequestHandle, path object.Path, version object.Fingerprint, flights []*flight,
+) (io.ReadCloser, *response, error) {
+	offset, _ := native.GetBlockExtent(version.Size, flights[0].key.blockIndex)
+	lastOffset, lastLength := native.GetBlockExtent(version.Size, flights[len(flights)-1].key.blockIndex)
+	submittedAt := clock.Now()
+	result, timing, err := s.store.ObserveGet(ctx, handle, path, object.GetOptions{
+		Range:      object.Range{IsSet: true, Offset: offset, Length: lastOffset + lastLength - offset},
+		Conditions: object.ReadConditions{IfMatch: version.ETag.Quoted()},
+	})
+	s.splitter.recordQueueDelay(submittedAt, timing.StartedAt)
+	switch {
+	case errors.Is(err, object.ErrPreconditionFailed), errors.Is(err, object.ErrNotFound), errors.Is(err, object.ErrInvalidRange):
+		return nil, nil, object.ErrVersionChanged
+	case err != nil:
+		return nil, nil, err
+	case !hasSameContent(result.Fingerprint, version): // Another Last-Modified is no error: the same bytes were written again.
+		result.Body.Close()
+		return nil, nil, object.ErrVersionChanged
+	}
+	return result.Body, s.recordResponse(path, result.Info, timing), nil
 }
 
 // receiveBlocks completes flights in order from body. On an error it returns those that remain.

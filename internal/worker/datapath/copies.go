@@ -3,6 +3,7 @@ package datapath
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/loxbridge/ringcache/internal/native"
@@ -33,8 +34,8 @@ func (s *Service) AcceptBlock(block BlockCopy) error {
 	if block.Index != attributesIndex {
 		expectedLength = getBlockLength(block.Info.Size, block.Index)
 	}
-	if block.Info.Size > maxObjectSize || block.Index < attributesIndex ||
-		block.Index >= countBlocks(block.Info.Size) || int64(len(block.Data)) != expectedLength {
+	if block.Info.Size > maxObjectSize || block.Index < attributesIndex || block.Index > math.MaxInt32 ||
+		(block.Index >= 0 && expectedLength <= 0) || int64(len(block.Data)) != expectedLength {
 		return object.ErrInvalidArgument.Withf("%d bytes are not block %d of an object of %d bytes",
 			len(block.Data), block.Index, block.Info.Size)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
@@ -25,6 +26,8 @@ type response struct {
 	confirmation *confirmation
 	// firstBlock is set if an observation fetches block 0.
 	firstBlock *flight
+	// bodyLength is the number of bytes that an observation fetches.
+	bodyLength int64
 	// handover, if not nil, is closed once the blocks that other workers hold have been sent to them.
 	handover chan struct{}
 }
@@ -85,10 +88,15 @@ func (r *response) describe() scheduler.ObserveResult {
 // observePath makes the one request that is most likely to supply everything that is needed and not cached.
 // It revalidates cached bytes with a HEAD, because a 304 has neither the attributes, the storage class nor the size.
 func (s *Service) observePath(ctx context.Context, handle *store.RequestHandle, path object.Path, needed *readOptions) (*response, error) {
-	if !needed.NeedsData || s.findCachedVersion(path, needed.Range).Exists() {
+	if !s.needsBytesWithVersion(path, needed) {
 		return s.observeByHead(ctx, handle, path)
 	}
 	return s.observeByGet(ctx, handle, path, needed)
+}
+
+// needsBytesWithVersion reports whether the request that finds the version of path should be a GET.
+func (s *Service) needsBytesWithVersion(path object.Path, needed *readOptions) bool {
+	return needed.NeedsData && !isColumnRange(path, needed.Range) && !s.findCachedVersion(path, needed.Range).Exists()
 }
 
 func (s *Service) hasCachedAttributes(path object.Path, version object.Fingerprint) bool {
@@ -142,7 +150,7 @@ func (s *Service) observeByHead(ctx context.Context, handle *store.RequestHandle
 // selectObservedRange returns the whole blocks to GET when the size is unknown, or false if a HEAD is better.
 func (s *Service) selectObservedRange(path object.Path, selected object.Range) (object.Range, bool) {
 	if !selected.IsSet {
-		return object.Range{IsSet: true, Length: s.speculation.getFetchBlockLimit() * native.BlockSize}, true
+		return object.Range{IsSet: true, Length: s.getObservedBlockLimit(selected) * native.BlockSize}, true
 	}
 	if selected.IsSuffix {
 		// Wherever the range starts, this suffix includes the start of that block.
@@ -152,7 +160,7 @@ func (s *Service) selectObservedRange(path object.Path, selected object.Range) (
 		return object.Range{}, false
 	}
 	first := selected.Offset / native.BlockSize
-	end := min(getRunEnd(first), first+s.speculation.getFetchBlockLimit())
+	end := min(getRunEnd(first), first+s.getObservedBlockLimit(selected))
 	if selected.Length > 0 {
 		end = min(end, countBlocks(selected.Offset+min(selected.Length, native.RunSize)))
 	}
@@ -169,7 +177,9 @@ func (s *Service) observeByGet(ctx context.Context, handle *store.RequestHandle,
 	// ctx cancels the request only until the headers have arrived.
 	bodyCtx, cancelBody := context.WithTimeout(s.ctx, fetchTimeout)
 	detach := context.AfterFunc(ctx, cancelBody)
+	submittedAt := clock.Now()
 	result, timing, err := s.store.ObserveGet(bodyCtx, handle, path, object.GetOptions{Range: blocks})
+	s.splitter.recordQueueDelay(submittedAt, timing.StartedAt)
 	if !detach() && err == nil {
 		result.Body.Close()
 		err = ctx.Err()
@@ -212,7 +222,7 @@ func (s *Service) receiveObservedBody(
 		flights = append(flights, s.addFlightLocked(newBlockKey(path, result.Fingerprint, index)))
 	}
 	if first == 0 && end > 0 {
-		observed.firstBlock = flights[0]
+		observed.firstBlock, observed.bodyLength = flights[0], result.Length
 	}
 	handover := observed.handover
 	err := s.startTaskLocked(func(context.Context) {

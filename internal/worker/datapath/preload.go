@@ -59,7 +59,9 @@ func (s *Service) IsBlockOwner(key blockcache.Key) bool {
 func (s *Service) LoadRun(ctx context.Context, run *Run) error {
 	if !run.Version.Exists() {
 		// A read, not a stat, so that the request that finds the version also fetches the run.
-		result, err := s.Read(ctx, native.ReadRequest{StatRequest: native.StatRequest{Path: run.Path, Caller: run.Caller}})
+		result, err := s.Read(ctx, native.ReadRequest{
+			StatRequest: native.StatRequest{Path: run.Path, Caller: run.Caller}, Range: object.Range{IsSet: true, Length: native.RunSize},
+		})
 		if err != nil {
 			return err
 		}

@@ -73,7 +73,7 @@ func (r *reader) attemptRead(ctx context.Context, isFirst, isLatencyBound bool) 
 		var payload scheduler.Payload
 		hint := *r.readOptions
 		hint.IsLatencyBound = isLatencyBound
-		hint.IsCold = (hint.NeedsData && !r.findCachedVersion(r.path, hint.Range).Exists()) ||
+		hint.IsCold = r.needsBytesWithVersion(r.path, &hint) ||
 			(hint.NeedsAttributes && !r.hasCachedAttributes(r.path, r.findSeenVersion(r.path)))
 		if result.Fingerprint, r.class, payload, err = r.owner.Lookup(ctx, r.caller, r.path, &hint); err != nil {
 			return native.ReadResult{}, err
@@ -157,7 +157,7 @@ func (r *reader) readFirstBlock(
 	ctx context.Context, result *native.ReadResult, observed *response,
 ) (hasAttributes bool, _ *response, err error) {
 	offset, length := native.ResolveInFirstBlock(r.Range, result.Size)
-	if length == 0 {
+	if length == 0 || r.shouldOmitData(result.Fingerprint, observed) {
 		return false, observed, nil
 	}
 	if observed != nil && observed.firstBlock != nil {

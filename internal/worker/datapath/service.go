@@ -111,6 +111,7 @@ type Service struct {
 	copySlots   *semaphore.Weighted
 	load        loadTable
 	speculation speculation
+	splitter    splitter
 	provisional provisionalTable
 	counters    counters
 
@@ -141,6 +142,7 @@ func New(config Config) *Service {
 		selfCopyChangesVersion: config.SelfCopyChangesVersion,
 	}
 	s.speculation.prefetchSlots = semaphore.NewWeighted(streamCount / 2)
+	s.splitter.flightLimit = int(min(config.FetchMemoryLimit/native.BlockSize, maxSplitFlights))
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -189,7 +191,8 @@ func (s *Service) getRemoteBlockOwner(path object.Path, blockIndex int64) *ring.
 func countBlocks(size int64) int64 { return (size + native.BlockSize - 1) / native.BlockSize }
 
 func getBlockLength(size, blockIndex int64) int64 {
-	return min(native.BlockSize, size-blockIndex*native.BlockSize)
+	_, length := native.GetBlockExtent(size, blockIndex)
+	return length
 }
 
 // getRunEnd returns the index after the last block in the run of blockIndex.
