@@ -47,3 +47,15 @@ UpdateObjectEncryption changes the key, or SSE-S3 to SSE-KMS, under one fingerpr
 So two HEADs of one version can differ. The mover compared whole attributes before it deleted a source, and would have kept it; it now uses `Info.IsSameWrite`.
 
 A [later check](bugs/check-of-python-and-request-meaning.md) changed the handling of Object Lock and of a denied listing of annotations.
+
+## Settings that the workers may not read
+
+That check had let a write pass when the store denied the listing of annotations, to spare upgraders one permission, and a HEAD omits a lock for credentials that may not read it. Both dropped a setting silently.
+The rule is now the one that tags had: **a write that must keep a setting fails unless the setting was read.** The upgrade already needs the permissions for tags, so it gains no step.
+
+| Way to see a hidden lock | Result |
+|---|---|
+| Read the bucket's lock configuration at each move | Every move in every bucket would need a new permission. |
+| **Read the retention and the legal hold, only if the source has a version ID** | Chosen. Object Lock requires versioning, which any HEAD shows. It costs two concurrent requests per move in such a bucket, and none elsewhere. |
+
+The mount's `open` for a change in place now makes the same check as the upload, because shells ignore a failed `close`. The denials were tested on mocks only; MinIO's moves pass as before.

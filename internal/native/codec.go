@@ -39,6 +39,7 @@ const (
 	methodListTags
 	methodGetVersioning
 	methodReadChecksum
+	methodCheckChangeInPlace
 	methodCount
 )
 
@@ -53,6 +54,7 @@ var methodNames = [methodCount]string{
 	"HeadBucket", "ListUploads",
 	"ListParts", "Admin", "Put", "Copy", "Delete", "CreateUpload", "UploadPart", "UploadPartCopy", "CompleteUpload",
 	"AbortUpload", "CreateBucket", "DeleteBucket", "ReadHits", "ListTags", "GetVersioning", "ReadChecksum",
+	"CheckChangeInPlace",
 }
 
 // MaxListKeys is the most entries in one page. A server lowers a larger ListRequest.MaxKeys to it.

@@ -225,3 +225,9 @@ func (r *Remote) ListTags(ctx context.Context, path object.Path) ([]object.Tag, 
 	out, err := r.sendQuery(ctx, methodListTags, arguments{Path: path})
 	return out.Tags, err
 }
+
+// CheckChangeInPlace implements Service.
+func (r *Remote) CheckChangeInPlace(ctx context.Context, path object.Path) error {
+	_, err := r.sendQuery(ctx, methodCheckChangeInPlace, arguments{Path: path})
+	return err
+}

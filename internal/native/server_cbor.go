@@ -59,7 +59,7 @@ func authorizeCall(request *rpc.Request, in *arguments) error {
 		return cmp.Or(in.Path.ValidatePrefix(), checkAccess(caller.AllowsBucket(in.Path.Bucket()), caller, in.Path))
 	case methodCreateBucket, methodDeleteBucket:
 		return AuthorizePrefix(caller, auth.Write, object.NewPath(in.Path.Bucket(), ""))
-	case methodSync, methodListParts, methodListTags, methodReadChecksum:
+	case methodSync, methodListParts, methodListTags, methodReadChecksum, methodCheckChangeInPlace:
 		return AuthorizeObject(caller, auth.Read, in.Path)
 	case methodSyncPrefix, methodListUploads:
 		return AuthorizePrefix(caller, auth.Read, in.Path)
@@ -128,6 +128,8 @@ func (h *handler) serveQuery(ctx context.Context, request *rpc.Request, in *argu
 		out.Parts, err = service.ListParts(ctx, in.getUpload())
 	case methodListTags:
 		out.Tags, err = service.ListTags(ctx, in.Path)
+	case methodCheckChangeInPlace:
+		err = service.CheckChangeInPlace(ctx, in.Path)
 	case methodReadChecksum:
 		var stored object.VersionChecksum
 		stored, err = service.ReadChecksum(ctx, in.Path)

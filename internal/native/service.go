@@ -41,6 +41,9 @@ type Service interface {
 	object.Writer
 	object.Catalog
 	object.ChecksumReader
+	// CheckChangeInPlace returns the error that a PUT of path with KeepsMetadata would get for its tags and annotations.
+	// Any worker serves it.
+	CheckChangeInPlace(ctx context.Context, path object.Path) error
 }
 
 // A CallerService is a Service that can charge to a caller the calls whose arguments name none.

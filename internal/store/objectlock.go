@@ -9,6 +9,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -21,13 +22,24 @@ const maxRetentionYear = 366 * 24 * time.Hour
 
 var errNoLockConfiguration = &object.Error{Code: "ObjectLockConfigurationNotFoundError"}
 
+// lockSettings have the header that shows each setting, and the request that reads it, which is named like its permission.
+var lockSettings = [...]struct {
+	header, query string
+	operation     operation
+}{
+	{"X-Amz-Object-Lock-Mode", "retention=", operationGetRetention},
+	{"X-Amz-Object-Lock-Legal-Hold", "legal-hold=", operationGetLegalHold},
+}
+
 // checkLockIsKept fails if a copy in bucket would lack the Object Lock settings that header, a HEAD response for source, has.
-// A store returns those only to credentials that may read them.
 func (c *Client) checkLockIsKept(ctx context.Context, source object.Path, header http.Header, bucket string) error {
 	refusal := object.ErrAccessDenied.Withf("s3://%s has an Object Lock hold or retention, which its copy in bucket %q would lose; "+
 		"copy it and delete it instead of moving it, and lock the copy at the store", source, bucket)
 	if header.Get("X-Amz-Object-Lock-Legal-Hold") == "ON" || header.Get("X-Amz-Object-Lock-Event-Hold") == "ON" {
 		return refusal
+	}
+	if err := c.checkLockIsReadable(ctx, source, header); err != nil {
+		return err
 	}
 	mode := types.ObjectLockRetentionMode(header.Get("X-Amz-Object-Lock-Mode"))
 	if mode == "" {
@@ -51,6 +63,30 @@ func (c *Client) checkLockIsKept(ctx context.Context, source object.Path, header
 		return refusal
 	}
 	return nil
+}
+
+// checkLockIsReadable fails if header, a HEAD response for source, can have omitted a lock: a store returns each setting only
+// to credentials that may read it. Object Lock requires versioning, so an object without a version ID has none.
+func (c *Client) checkLockIsReadable(ctx context.Context, source object.Path, header http.Header) error {
+	if header.Get("X-Amz-Version-Id") == "" {
+		return nil
+	}
+	var group errgroup.Group
+	for _, setting := range lockSettings {
+		if header.Get(setting.header) != "" {
+			continue
+		}
+		group.Go(func() error {
+			_, err := c.sendRead(ctx, setting.operation, source, func(current *attempt) error {
+				return c.readSubresource(current, source, setting.query, new(struct{}))
+			})
+			if isTransient(err) || errors.Is(err, object.ErrAccessDenied) {
+				return explainDenial(err, "s3:"+operationNames[setting.operation], source)
+			}
+			return nil // Other errors mean that the store, the bucket or the object has no such setting.
+		})
+	}
+	return group.Wait()
 }
 
 // getDefaultRetention returns the zero value for a bucket that has none.

@@ -6,14 +6,11 @@ import (
 	"encoding/xml"
 	"errors"
 	"io"
-	"log/slog"
 	"net/http"
 	"sync"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"golang.org/x/time/rate"
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -53,11 +50,26 @@ func explainDenial(err error, permission string, path object.Path) error {
 	return err
 }
 
-var deniedAnnotationsLog = rate.Sometimes{Interval: time.Hour}
+// CheckChangeInPlace returns the error that a PUT of path with KeepsMetadata would get for its tags and annotations.
+func (c *Client) CheckChangeInPlace(ctx context.Context, path object.Path) error {
+	if err := c.validatePath(path); err != nil {
+		return err
+	}
+	_, err := c.readKeptTags(ctx, path)
+	return err
+}
+
+// readKeptTags returns the tags for an upload that stands in for path. It fails unless that upload can keep all that
+// object.PropertyTags selects.
+func (c *Client) readKeptTags(ctx context.Context, path object.Path) ([]object.Tag, error) {
+	annotationErr := make(chan error, 1)
+	go func() { annotationErr <- c.checkUnannotated(ctx, path) }()
+	tags, err := c.ListTags(ctx, path)
+	return tags, cmp.Or(err, <-annotationErr)
+}
 
 // checkUnannotated fails if path has annotations, which only S3's CopyObject keeps. A store without annotations rejects the
-// request or takes it for a GET of the object. A denial passes too: otherwise no append, and no delete of a large object, would
-// work without a permission that is of use only where objects have annotations.
+// request or takes it for a GET of the object. A denial fails, because nothing else shows whether there are any.
 func (c *Client) checkUnannotated(ctx context.Context, path object.Path) error {
 	var document struct {
 		AnnotationCount int
@@ -66,33 +78,34 @@ func (c *Client) checkUnannotated(ctx context.Context, path object.Path) error {
 		}
 	}
 	_, err := c.sendRead(ctx, operationListAnnotations, path, func(current *attempt) error {
-		request := newRequest(http.MethodGet, object.WriteConditions{})
-		request.URL.RawQuery = "annotation=&max-annotation-results=1"
-		request.Header.Set("Range", "bytes=0-0")
-		response, err := c.direct.open(current.ctx, path, request)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		body := io.LimitReader(response.Body, maxErrorBodySize)
-		if response.Header.Get("Etag") != "" {
-			_, err = io.Copy(io.Discard, body)
-			return err
-		}
-		return xml.NewDecoder(body).Decode(&document)
+		return c.readSubresource(current, path, "annotation=&max-annotation-results=1", &document)
 	})
 	switch {
-	case isTransient(err):
-		return err
-	case errors.Is(err, object.ErrAccessDenied):
-		deniedAnnotationsLog.Do(func() {
-			slog.Warn("an upload loses any annotations of its source; grant the workers s3:ListObjectAnnotations to refuse it instead",
-				"source", path, "error", err)
-		})
+	case isTransient(err), errors.Is(err, object.ErrAccessDenied):
+		return explainDenial(err, "s3:ListObjectAnnotations", path)
 	case document.AnnotationCount > 0, len(document.Annotations.Entries) > 0:
 		return object.ErrNotImplemented.Withf("s3://%s has annotations, which an upload in its place would lose", path)
 	}
 	return nil
+}
+
+// readSubresource decodes the XML response to a GET of path with query. It leaves document unchanged if the store ignores
+// query and returns the object.
+func (c *Client) readSubresource(current *attempt, path object.Path, query string, document any) error {
+	request := newRequest(http.MethodGet, object.WriteConditions{})
+	request.URL.RawQuery = query
+	request.Header.Set("Range", "bytes=0-0")
+	response, err := c.direct.open(current.ctx, path, request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body := io.LimitReader(response.Body, maxErrorBodySize)
+	if response.Header.Get("Etag") != "" {
+		_, err = io.Copy(io.Discard, body)
+		return err
+	}
+	return xml.NewDecoder(body).Decode(document)
 }
 
 // readSource returns the attributes and the tags that inheritance selects for a write to bucket, or the error of its condition.
@@ -100,10 +113,9 @@ func (c *Client) readSource(
 	ctx context.Context, inheritance object.Inheritance, bucket string,
 ) (_ object.Attributes, tags []object.Tag, _ error) {
 	var requests sync.WaitGroup
-	var tagErr, annotationErr error
+	var tagErr error
 	if inheritance.Properties&object.PropertyTags != 0 {
-		requests.Go(func() { tags, tagErr = c.ListTags(ctx, inheritance.Path) })
-		requests.Go(func() { annotationErr = c.checkUnannotated(ctx, inheritance.Path) })
+		requests.Go(func() { tags, tagErr = c.readKeptTags(ctx, inheritance.Path) })
 	}
 	info, header, _, err := c.sendHead(ctx, inheritance.Path)
 	if err == nil && !object.MatchETag(inheritance.IfMatch, info.ETag) {
@@ -113,7 +125,7 @@ func (c *Client) readSource(
 		err = c.checkLockIsKept(ctx, inheritance.Path, header, bucket)
 	}
 	requests.Wait()
-	return info.Attributes, tags, cmp.Or(err, tagErr, annotationErr)
+	return info.Attributes, tags, cmp.Or(err, tagErr)
 }
 
 // resolveProperties validates options for a write to path, and adds the properties that it inherits to those that it names.

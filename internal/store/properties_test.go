@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/object"
@@ -52,7 +53,7 @@ func TestUploadThatWouldLoseAnnotationsIsRefused(t *testing.T) {
 		expected error
 	}{
 		"annotations":  {func(w http.ResponseWriter) { fmt.Fprint(w, annotated) }, object.ErrNotImplemented},
-		"denial":       {func(w http.ResponseWriter) { sendError(w, http.StatusForbidden, "AccessDenied") }, nil},
+		"denial":       {func(w http.ResponseWriter) { sendError(w, http.StatusForbidden, "AccessDenied") }, object.ErrAccessDenied},
 		"cut response": {func(w http.ResponseWriter) { fmt.Fprint(w, annotated[:20]) }, object.ErrUnavailable},
 		"none":         {func(w http.ResponseWriter) { fmt.Fprint(w, "<Result><Annotations/></Result>") }, nil},
 		"no support":   {func(w http.ResponseWriter) { sendError(w, http.StatusNotImplemented, "NotImplemented") }, nil},
@@ -62,6 +63,40 @@ func TestUploadThatWouldLoseAnnotationsIsRefused(t *testing.T) {
 		_, err := client.Put(t.Context(), "bucket/copy", object.Body{}, inheritingOptions)
 		if !errors.Is(err, test.expected) || (len(puts) == 1) != (test.expected == nil) {
 			t.Errorf("%s: Put returned %v after %d PUTs, expected %v", name, err, len(puts), test.expected)
+		}
+		if err := client.CheckChangeInPlace(t.Context(), amazonPath); !errors.Is(err, test.expected) {
+			t.Errorf("%s: CheckChangeInPlace returned %v, expected %v", name, err, test.expected)
+		}
+	}
+}
+
+// The mock's HEAD omits the lock, as S3 does for credentials that may not read it.
+func TestMoveThatCouldLoseUnreadableLockIsRefused(t *testing.T) {
+	isolateConfiguration(t)
+	for _, test := range []struct{ versionID, deniedQuery, expectedPermission string }{
+		{"v1", "retention", "s3:GetObjectRetention"}, {"null", "legal-hold", "s3:GetObjectLegalHold"}, {"v1", "", ""}, {"", "retention", ""},
+	} {
+		var putCount atomic.Int32
+		client := connectToMock(t, Config{IsSingleAttempt: true}, func(response http.ResponseWriter, request *http.Request) {
+			switch query := request.URL.Query(); {
+			case query.Has(test.deniedQuery):
+				sendError(response, http.StatusForbidden, "AccessDenied")
+			case query.Has("retention"), query.Has("legal-hold"):
+				sendError(response, http.StatusBadRequest, "InvalidRequest")
+			default:
+				if request.Method == http.MethodPut {
+					putCount.Add(1)
+				}
+				response.Header().Set("X-Amz-Version-Id", test.versionID)
+				sendObjectHeaders(response)
+			}
+		})
+		options := inheritingOptions
+		options.Inheritance.Properties = object.PropertyLock
+		_, err := client.Put(t.Context(), "bucket/copy", object.Body{}, options)
+		isRefused := errors.Is(err, object.ErrAccessDenied) && strings.Contains(err.Error(), test.expectedPermission) && putCount.Load() == 0
+		if isRefused != (test.expectedPermission != "") || (err == nil) == isRefused {
+			t.Errorf("%+v: Put returned %v after %d PUTs", test, err, putCount.Load())
 		}
 	}
 }

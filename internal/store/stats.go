@@ -32,20 +32,22 @@ const (
 	operationListAnnotations
 	operationGetVersioning
 	operationGetLockConfiguration
+	operationGetRetention
+	operationGetLegalHold
 )
 
 var operationNames = [...]string{
 	"HeadObject", "GetObject", "ListObjectsV2", "PutObject", "CopyObject", "DeleteObject", "CreateMultipartUpload",
 	"UploadPart", "UploadPartCopy", "CompleteMultipartUpload", "AbortMultipartUpload", "ListMultipartUploads",
 	"ListParts", "ListBuckets", "HeadBucket", "CreateBucket", "DeleteBucket", "GetObjectTagging",
-	"ListObjectAnnotations", "GetBucketVersioning", "GetObjectLockConfiguration",
+	"ListObjectAnnotations", "GetBucketVersioning", "GetObjectLockConfiguration", "GetObjectRetention", "GetObjectLegalHold",
 }
 
 // getKind returns the kind of the operation, if its body is small. Operations of unpredictable duration are transfers.
 func (op operation) getKind() scheduler.Kind {
 	switch op {
 	case operationHead, operationHeadBucket, operationListTags, operationListAnnotations, operationGetVersioning,
-		operationGetLockConfiguration:
+		operationGetLockConfiguration, operationGetRetention, operationGetLegalHold:
 		return scheduler.KindHead
 	case operationGet:
 		return scheduler.KindGet

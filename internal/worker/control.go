@@ -257,6 +257,13 @@ func (s hiddenStore) ListTags(ctx context.Context, path object.Path) ([]object.T
 	return s.client.ListTags(ctx, path)
 }
 
+func (s hiddenStore) CheckChangeInPlace(ctx context.Context, path object.Path) error {
+	if err := s.checkObjects(ctx, path); err != nil {
+		return err
+	}
+	return s.client.CheckChangeInPlace(ctx, path)
+}
+
 func (s hiddenStore) ReadChecksum(ctx context.Context, path object.Path) (object.VersionChecksum, error) {
 	if err := s.checkObjects(ctx, path); err != nil {
 		return object.VersionChecksum{}, err

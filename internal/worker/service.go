@@ -38,6 +38,10 @@ func (s *service) ReadChecksum(ctx context.Context, path object.Path) (object.Ve
 	return s.worker.getVisibleStore(s.caller).ReadChecksum(ctx, path)
 }
 
+func (s *service) CheckChangeInPlace(ctx context.Context, path object.Path) error {
+	return s.worker.getVisibleStore(s.caller).CheckChangeInPlace(ctx, path)
+}
+
 func (w *worker) getVisibleStore(caller object.Caller) hiddenStore {
 	return hiddenStore{w.store, w.config.Control}.forCaller(caller)
 }

@@ -9,6 +9,7 @@ import (
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/loxbridge/ringcache/internal/clientrouter"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/readhistory"
@@ -89,20 +90,19 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Open
 }
 
 // prepareChangeInPlace finds at the open what would otherwise fail the close, which shells and mappings do not check: a
-// direct write that has replaced the cached version, or workers that cannot read the tags which the upload must keep.
+// direct write that has replaced the cached version, or tags and annotations that the upload could not keep.
 func (f *fileSystem) prepareChangeInPlace(path object.Path) error {
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
 	var group errgroup.Group
 	group.Go(func() error { return f.Client.Sync(ctx, path) })
 	group.Go(func() error {
-		_, err := f.Client.ListTags(ctx, path)
+		err := clientrouter.Get(f.Client).CheckChangeInPlace(ctx, path)
 		switch {
-		case errors.Is(err, object.ErrAccessDenied):
-			f.Logger.Error("refused a change in place, which would drop the object's tags; grant the workers s3:GetObjectTagging and "+
-				"s3:PutObjectTagging", "path", path, "error", err)
+		case errors.Is(err, object.ErrAccessDenied), errors.Is(err, object.ErrNotImplemented):
+			f.Logger.Error("refused a change in place, which could drop the object's tags or annotations", "path", path, "error", err)
 			return syscall.EPERM
-		case errors.Is(err, object.ErrNotFound), errors.Is(err, object.ErrNotImplemented):
+		case errors.Is(err, object.ErrNotFound):
 			return nil
 		}
 		return err

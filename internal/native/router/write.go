@@ -214,3 +214,11 @@ func (r *Router) ReadChecksum(ctx context.Context, path object.Path) (object.Ver
 func (r *Router) ListTags(ctx context.Context, path object.Path) ([]object.Tag, error) {
 	return callAnywhere(ctx, r, nil, func(service native.Service) ([]object.Tag, error) { return service.ListTags(ctx, path) })
 }
+
+// CheckChangeInPlace implements native.Service.
+func (r *Router) CheckChangeInPlace(ctx context.Context, path object.Path) error {
+	_, err := callAnywhere(ctx, r, nil, func(service native.Service) (struct{}, error) {
+		return struct{}{}, service.CheckChangeInPlace(ctx, path)
+	})
+	return err
+}

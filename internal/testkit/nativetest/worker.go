@@ -247,3 +247,9 @@ func (w *Worker) Delete(ctx context.Context, path object.Path, options object.Mu
 
 // Prefetch implements native.CachedService.
 func (w *Worker) Prefetch(_, _ cpucache.Batch) {}
+
+// CheckChangeInPlace implements native.Service. No object has annotations.
+func (w *Worker) CheckChangeInPlace(ctx context.Context, path object.Path) error {
+	_, err := w.ListTags(ctx, path)
+	return err
+}
