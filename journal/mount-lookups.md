@@ -71,3 +71,20 @@ advances for other threads, and a constant one for the opener.
 - The order can break for stats over a minute apart, or at the cutoff, which takes about 30 sampled directories under an hour of uninterrupted stats.
 - `ls -t` lists an entry whose `stat` fails as the oldest, and only its exit status tells.
 - In a sidecar all threads have ID 0, so one open descriptor of a sampled directory holds its time for everyone.
+
+## A rotation across the sampling limit
+
+This was the one loss that the fix of directory times had added. Without the whole listing of a sampled directory, any time for it is wrong for some content: an old one lets a cleanup by age
+delete it, and a recent one lets a rotation delete its newer sibling.
+
+| Option | Result |
+|---|---|
+| No sampling | The `stat` of a dataset's root would list all of it: 3,000 LISTs for 3 million files. Rejected. |
+| Higher limits | They move the case, and each `stat` of a growing directory pays. Rejected. |
+| Report the sample's own time, and check the whole listing at the first delete | Only the sampled directory could then be wrongly chosen. But its time would stop advancing, which breaks programs that reread a directory when its time changes. Rejected. |
+| List the rest only when a sibling's time conflicts | `ls -l` of a bucket's root would list every dataset, and a fallback is still needed above some size. Rejected. |
+| **Keep the times, and copy to the trash what a wrong order can have condemned** | Chosen |
+
+A delete keeps a copy, with the reason `misordered`, if the file or a directory above it changed after all that the sample of a sibling shows, and the mount has reported both times in the last 15 minutes.
+Each such delete renews that period. A rotation among checkpoints of one size, sampled or not, takes no copy. The cost falls on a program that examines a large dataset and a newer directory
+beside it, and then deletes in the latter. The order itself stays wrong, and is a known issue. Two sampled siblings are still ordered by their samples, without a copy.

@@ -13,6 +13,8 @@ const (
 	RetainClose
 	// RetainTruncation is for a file that a mount stores after a truncation.
 	RetainTruncation
+	// RetainMisordered is for a delete on a mount that can follow from a wrong order of directory times.
+	RetainMisordered
 	// RetainReplaced is for a version that a restore from the trash replaces.
 	RetainReplaced
 	// RetainNothing makes the mutation permanent.
@@ -20,7 +22,7 @@ const (
 )
 
 // retentionNames are part of the stored names of the copies in the trash, so they must not change.
-var retentionNames = [...]string{"default", "missed", "close", "truncation", "replaced", "permanent"}
+var retentionNames = [...]string{"default", "missed", "close", "truncation", "misordered", "replaced", "permanent"}
 
 // IsValid reports whether r is one of the constants.
 func (r Retention) IsValid() bool { return int(r) < len(retentionNames) }

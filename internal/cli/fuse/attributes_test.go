@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
@@ -144,6 +145,24 @@ func testRotationAcrossSamplingLimit(f fixture) {
 	f.put("step-10/rank-0/model", nil)
 	newer, older := f.getModificationTime("step-10"), f.getModificationTime("step-9")
 	knownissue.Check(f.T, older.Before(newer), "a sampled directory is older than a smaller one that has followed it")
+}
+
+// The mount cannot order step-9, which it samples. Only the checkpoint that has followed that one needs a copy.
+func testMisorderedRotationKeepsCopy(f fixture) {
+	f.put("step-8/rank-0/model", []byte("8"))
+	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) // Last-Modified is in seconds.
+	for rank := range 65 {
+		f.put(fmt.Sprint("step-9/rank-", rank, "/model"), nil)
+	}
+	f.put("step-10/rank-0/model", []byte("10"))
+	f.put("step-11", []byte("11"))
+	f.runShell("ls -t | tail -n +2 | xargs rm -r")
+	f.checkStored("step-9/rank-0/model", "")
+	var copies []string
+	for _, entry := range clustertest.ListTrash(f, f.cluster, f.prefix) {
+		copies = append(copies, fmt.Sprint(entry.Path[len(f.prefix):], " ", entry.Size, " ", entry.Reason))
+	}
+	f.checkEqual("the trash", fmt.Sprint(copies), "[step-10/rank-0/model 2 misordered step-11 2 misordered]")
 }
 
 // checkRotation requires that step-10 is newer than step-9 in run, in either order of the stats.

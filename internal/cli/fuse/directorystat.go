@@ -38,10 +38,13 @@ func (f *fileSystem) readDirectoryTime(directory object.Path, nodeID uint64, cal
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	isComplete, err := f.compareEntries(ctx, directory)
-	switch {
-	case err != nil && !isRoot:
+	if err != nil && !isRoot {
 		return time.Time{}, err
-	case isComplete:
+	}
+	if !isRoot {
+		f.directoryTimes.recordStat(directory, isComplete, time.Now())
+	}
+	if isComplete {
 		return f.directoryTimes.getTime(directory), nil
 	}
 	modifiedAt := f.directoryTimes.getRecentTime(directory)

@@ -32,6 +32,9 @@ type directoryTime struct {
 	overflowedAt int64
 	// hasDeniedSubdirectory is set if the mount may not list one of the subdirectories in entries.
 	hasDeniedSubdirectory bool
+	// exactStat is the last stat of this directory if it was not sampled. sampledStat has the last stat of a sampled
+	// subdirectory, and the earliest change among those in misorderingTimeout.
+	exactStat, sampledStat statRecord
 }
 
 // directoryTimes supplies the modification times of directories, which the store lacks. It outlives the kernel's inodes.

@@ -149,6 +149,7 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("misses-during-outage", testMissesDuringOutage)
 	f.runInDirectory("first-lookup-with-slow-store", testFirstLookupWithSlowStore)
 	f.runInDirectory("rotation-across-mounts", testRotationAcrossMounts)
+	f.runInDirectory("misordered-rotation", testMisorderedRotationKeepsCopy)
 	f.runInDirectory("rotation-after-remount", testRotationAfterRemount)
 	f.runInDirectory("stat-with-failed-listing", testStatWithFailedListing)
 	f.runInDirectory("stat-above-denied-subdirectory", testStatAboveDeniedSubdirectory)
