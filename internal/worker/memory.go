@@ -117,7 +117,8 @@ func (w *worker) balanceMemory(ctx context.Context) {
 		})
 		// An eighth more covers the garbage of refreshes, and growth until the next tick.
 		blockLimit := w.budget.cacheable - metadataBytes*9/8
-		sharedBytes := w.budget.total + w.cache.GetStats().HeapBytes - unmanagedBytes
+		cacheStats := w.cache.GetStats()
+		sharedBytes := w.budget.total + cacheStats.HeapBytes - cacheStats.BufferBytes - unmanagedBytes
 		liveBytes, neededBytes := w.budget.measureHeap()
 		blockLimit = max(min(blockLimit, sharedBytes-neededBytes), minBlockLimit)
 		if liveBytes > (sharedBytes-minBlockLimit)*9/10 {

@@ -26,6 +26,8 @@ func (a *arena) discard(offset, length int) {
 	}
 }
 
+func populatePages([]byte) {}
+
 func (a *arena) close() {
 	_ = unix.Munmap(a.bytes) // fails only for a range that is not mapped
 }

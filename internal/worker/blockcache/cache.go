@@ -46,10 +46,11 @@ type Config struct {
 type Cache struct {
 	config Config
 	// id differs at each start.
-	id     uint64
-	arena  *arena
-	memory *tier
-	disk   *tier // nil if disabled
+	id       uint64
+	arena    *arena
+	slotPool *memoryMedium
+	memory   *tier
+	disk     *tier // nil if disabled
 
 	pinnedPrefixes           atomic.Pointer[PrefixSet]
 	isHeld                   atomic.Pointer[func(Key) bool]
@@ -80,7 +81,7 @@ func Open(config Config) (*Cache, error) {
 		return nil, fmt.Errorf("block cache: %w", err)
 	}
 	c := &Cache{
-		config: config, id: rand.Uint64(), arena: memory.arena, diskWriters: diskSlots{tokens: make(chan struct{}, maxDiskWriters)},
+		config: config, id: rand.Uint64(), arena: memory.arena, slotPool: memory, diskWriters: diskSlots{tokens: make(chan struct{}, maxDiskWriters)},
 		diskReaders: diskSlots{tokens: make(chan struct{}, maxDiskReaders)},
 	}
 	c.pinnedPrefixes.Store(new(NewPrefixSet(config.PinnedPrefixes)))
@@ -111,7 +112,7 @@ func (c *Cache) Close() {
 	for len(c.memory.segments) > 0 {
 		c.memory.evictLocked(c.memory.segments[0], nil)
 	}
-	if c.memory.chargedBytes.Load() == 0 {
+	if c.memory.chargedBytes.Load() == 0 && !c.slotPool.hasDetached() {
 		c.arena.close()
 	}
 }
@@ -137,6 +138,7 @@ func (c *Cache) SetMemoryLimit(limit int64) {
 		}
 	}
 	c.memory.trim()
+	c.slotPool.decayBuffers()
 }
 
 // trimDisk starts a trim unless one is running, and waits for it for at most diskQueueTimeout.
@@ -214,36 +216,39 @@ func (c *Cache) Peek(key Key) (version object.Fingerprint, ok bool) {
 // Put offers a copy of block to the memory tier, calls onReadable if it is not nil, and offers the block to the disk
 // tier. It replaces any other version of the block's key.
 func (c *Cache) Put(block *Block, admission Admission, onReadable func()) {
-	header := c.encodeHeader(block)
-	if header != nil {
-		c.putInMemory(header, block.Data, admission, c.checkRequestTime(header))
+	c.putInTiers(content{header: c.encodeHeader(block), data: block.Data}, admission, onReadable)
+}
+
+func (c *Cache) putInTiers(stored content, admission Admission, onReadable func()) {
+	if stored.header != nil {
+		c.putInMemory(stored, admission, c.checkRequestTime(stored.header))
 	}
 	if onReadable != nil {
 		onReadable()
 	}
-	if header != nil && c.disk != nil {
-		c.putOnDisk(header, block.Data, admission, c.checkRequestTime(header))
+	if stored.header != nil && c.disk != nil {
+		c.putOnDisk(stored, admission, c.checkRequestTime(stored.header))
 	}
 }
 
-func (c *Cache) putInMemory(header record, data []byte, admission Admission, check attributeCheck) {
-	key := header.key()
+func (c *Cache) putInMemory(stored content, admission Admission, check attributeCheck) {
+	key := stored.header.key()
 	if c.disk != nil && admission == AdmitAlways {
 		admission = AdmitByPolicy
 	}
-	if c.putAndPin(c.memory, header, data, admission, check) != nil {
+	if c.putAndPin(c.memory, stored, admission, check) != nil {
 		c.memory.updateEntry(key.hash(), func(*entry) bool { return false }) // Peek must not find an older version
 	}
 }
 
-func (c *Cache) putOnDisk(header record, data []byte, admission Admission, check attributeCheck) {
+func (c *Cache) putOnDisk(stored content, admission Admission, check attributeCheck) {
 	slot, err := c.diskWriters.acquire()
 	if err != nil {
 		c.reportDiskError(err)
 		return
 	}
 	defer c.diskWriters.release(slot)
-	err = c.putAndPin(c.disk, header, data, admission, check)
+	err = c.putAndPin(c.disk, stored, admission, check)
 	if err == nil || errors.Is(err, errNoSpace) {
 		return
 	}

@@ -87,7 +87,7 @@ func TestLookupNeedsTheExactKeyAndContent(t *testing.T) {
 	block := newBlock(key, version)
 	// Storing the record under the hash of another key is what a collision does.
 	for _, tier := range []*tier{cache.memory, cache.disk} {
-		if err := tier.put(other.hash(), cache.encodeHeader(block), block.Data, AdmitAlways, false, nil); err != nil {
+		if err := tier.put(other.hash(), content{header: cache.encodeHeader(block), data: block.Data}, AdmitAlways, false, nil); err != nil {
 			t.Fatal(err)
 		}
 	}

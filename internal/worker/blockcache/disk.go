@@ -76,7 +76,8 @@ func (d *diskMedium) getRecordOverhead(header record) int64 { return getRowOverh
 
 func getRowOverhead(key Key) int64 { return 2 * int64(fixedRowSize+len(key.Path)) }
 
-func (d *diskMedium) writeRecord(s *segment, offset int, header record, data []byte) error {
+func (d *diskMedium) writeRecord(s *segment, offset int, stored content) error {
+	header, data := stored.header, stored.data
 	if _, err := s.file.WriteAt(header, int64(offset)); err != nil {
 		return err
 	}

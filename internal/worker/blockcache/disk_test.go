@@ -125,11 +125,11 @@ type fullMedium struct {
 	capacity int64
 }
 
-func (m fullMedium) writeRecord(s *segment, offset int, header record, data []byte) error {
+func (m fullMedium) writeRecord(s *segment, offset int, stored content) error {
 	if s.tier.chargedBytes.Load() > m.capacity {
 		return &os.PathError{Op: "write", Path: s.name, Err: syscall.ENOSPC}
 	}
-	return m.medium.writeRecord(s, offset, header, data)
+	return m.medium.writeRecord(s, offset, stored)
 }
 
 func TestFullDiskKeepsCachingRecentBlocks(t *testing.T) {

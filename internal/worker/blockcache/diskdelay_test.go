@@ -27,10 +27,10 @@ type hangingMedium struct {
 	hasStarted, isReleased chan struct{}
 }
 
-func (m hangingMedium) writeRecord(s *segment, offset int, header record, data []byte) error {
+func (m hangingMedium) writeRecord(s *segment, offset int, stored content) error {
 	m.hasStarted <- struct{}{}
 	<-m.isReleased
-	return m.medium.writeRecord(s, offset, header, data)
+	return m.medium.writeRecord(s, offset, stored)
 }
 
 func TestHungWritesCountAsDelayAndBlockNoPut(t *testing.T) {

@@ -86,7 +86,7 @@ func (c *Cache) readFromDisk(key Key, offset, length int, isAccess bool, accept 
 	hit.hasAttributes = e.hasAttributes
 	// A record that was replaced or removed during the read must not return to the cache.
 	if current, ok := c.disk.find(hash); isWhole && ok && current.hasLocation(e) {
-		c.putInMemory(hit.header, buffer.bytes[len(hit.header):e.size], admitOrSkip, func() bool {
+		c.putInMemory(content{header: hit.header, data: buffer.bytes[len(hit.header):e.size]}, admitOrSkip, func() bool {
 			current, _ := c.disk.find(hash)
 			return current.hasAttributes && current.hasLocation(e)
 		})

@@ -24,6 +24,9 @@ type memoryMedium struct {
 	mu         sync.Mutex
 	spareSlots []uint32
 	spareLimit int
+	// detachedCount is the number of segments outside the tier. Up to its recent maximum, bufferCount, their slots stay
+	// spare too.
+	detachedCount, bufferCount int
 }
 
 // newMemoryMedium keeps spare slots in at most 1/128 of limit.
@@ -37,21 +40,79 @@ func newMemoryMedium(limit int64) (m *memoryMedium, err error) {
 }
 
 func (m *memoryMedium) createSegment(s *segment, firstRecordSize int) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if position := slices.Index(m.spareSlots, s.slot); position >= 0 {
-		m.spareSlots = slices.Delete(m.spareSlots, position, position+1)
-		if firstRecordSize < MaxBlockSize {
-			m.discardSlot(s.slot)
-		}
-	}
-	s.memory = m.arena.bytes[int(s.slot)*memorySegmentCapacity:][:memorySegmentCapacity]
+	m.mapSegment(s, firstRecordSize)
 	return nil
 }
 
-func (m *memoryMedium) writeRecord(s *segment, offset int, header record, data []byte) error {
-	copy(s.memory[offset:], header)
-	copy(s.memory[offset+len(header):], data)
+// mapSegment reports whether s has the pages of a full block.
+func (m *memoryMedium) mapSegment(s *segment, firstRecordSize int) (hasPages bool) {
+	s.memory = m.arena.bytes[int(s.slot)*memorySegmentCapacity:][:memorySegmentCapacity]
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	position := slices.Index(m.spareSlots, s.slot)
+	if position < 0 {
+		return false
+	}
+	m.spareSlots = slices.Delete(m.spareSlots, position, position+1)
+	if firstRecordSize < MaxBlockSize {
+		m.discardSlot(s.slot)
+	}
+	return firstRecordSize >= MaxBlockSize
+}
+
+// createDetached is createSegment for a segment outside the tier, whose length is set.
+func (m *memoryMedium) createDetached(s *segment) {
+	if !m.mapSegment(s, s.length) {
+		populatePages(s.memory[:s.length])
+	}
+	m.setDetached(s, true)
+}
+
+func (m *memoryMedium) setDetached(s *segment, isDetached bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if isDetached {
+		m.detachedCount++
+	} else if s.isDetached {
+		m.detachedCount--
+	}
+	s.isDetached, m.bufferCount = isDetached, max(m.bufferCount, m.detachedCount)
+}
+
+func (m *memoryMedium) hasDetached() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.detachedCount > 0
+}
+
+func (m *memoryMedium) getBufferBytes() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return int64(m.bufferCount) * memorySegmentCapacity
+}
+
+// decayBuffers returns the pages of some idle buffers to the kernel.
+func (m *memoryMedium) decayBuffers() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.bufferCount = max(m.bufferCount*15/16, m.detachedCount)
+	m.trimSparesLocked()
+}
+
+func (m *memoryMedium) trimSparesLocked() {
+	for len(m.spareSlots) > m.spareLimit+m.bufferCount-m.detachedCount {
+		m.discardSlot(m.spareSlots[0])
+		m.spareSlots = slices.Delete(m.spareSlots, 0, 1)
+	}
+}
+
+func (m *memoryMedium) writeRecord(s *segment, offset int, stored content) error {
+	if stored.buffer == s {
+		m.setDetached(s, false)
+		return nil
+	}
+	copy(s.memory[offset:], stored.header)
+	copy(s.memory[offset+len(stored.header):], stored.data)
 	return nil
 }
 
@@ -82,6 +143,7 @@ func (m *memoryMedium) visitRecords(s *segment, visit func(key Key, e entry, dat
 func (m *memoryMedium) removeRecord(*segment, Key, entry) {}
 
 func (m *memoryMedium) destroySegment(s *segment) {
+	m.setDetached(s, false)
 	isSentByReference := m.sentBytes[s.slot].Swap(0) > zeroCopyThreshold
 	if isSentByReference || s.length < MaxBlockSize || s.length > MaxBlockSize+segmentOverhead/2 {
 		m.discardSlot(s.slot)
@@ -90,10 +152,7 @@ func (m *memoryMedium) destroySegment(s *segment) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.spareSlots = append(m.spareSlots, s.slot)
-	if len(m.spareSlots) > m.spareLimit {
-		m.discardSlot(m.spareSlots[0])
-		m.spareSlots = slices.Delete(m.spareSlots, 0, 1)
-	}
+	m.trimSparesLocked()
 }
 
 func (m *memoryMedium) discardSlot(slot uint32) {

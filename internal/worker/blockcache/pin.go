@@ -65,10 +65,10 @@ func (c *Cache) shouldPin(t *tier, key Key, size int) bool {
 }
 
 // putAndPin stores a record in t. If the rules change meanwhile, their walk can miss the record, so it is updated here.
-func (c *Cache) putAndPin(t *tier, header record, data []byte, admission Admission, check attributeCheck) error {
-	key, prefixes, isHeld := header.key(), c.pinnedPrefixes.Load(), c.isHeld.Load()
-	isPinned := c.shouldPin(t, key, len(header)+len(data))
-	err := t.put(key.hash(), header, data, admission, isPinned, check)
+func (c *Cache) putAndPin(t *tier, stored content, admission Admission, check attributeCheck) error {
+	key, prefixes, isHeld := stored.header.key(), c.pinnedPrefixes.Load(), c.isHeld.Load()
+	isPinned := c.shouldPin(t, key, stored.getSize())
+	err := t.put(key.hash(), stored, admission, isPinned, check)
 	if !isPinned && t == c.getLowestTier() && c.isPinned(key) {
 		c.refusedPinCount.Add(1)
 	}
@@ -122,9 +122,9 @@ func (c *Cache) Retain(key Key, version object.Fingerprint) bool {
 	isRecent := c.checkRequestTime(header)
 	check := func() bool { return hit.hasAttributes && isRecent() }
 	if t == c.disk {
-		c.putOnDisk(header, hit.Data, AdmitAlways, check)
+		c.putOnDisk(content{header: header, data: hit.Data}, AdmitAlways, check)
 	} else {
-		c.putInMemory(header, hit.Data, AdmitAlways, check)
+		c.putInMemory(content{header: header, data: hit.Data}, AdmitAlways, check)
 	}
 	return true
 }

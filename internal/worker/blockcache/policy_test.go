@@ -13,10 +13,10 @@ type discardingMedium struct {
 	header record
 }
 
-func (*discardingMedium) createSegment(*segment, int) error               { return nil }
-func (*discardingMedium) destroySegment(*segment)                         {}
-func (*discardingMedium) writeRecord(*segment, int, record, []byte) error { return nil }
-func (m *discardingMedium) readRecord(*segment, entry) record             { return m.header }
+func (*discardingMedium) createSegment(*segment, int) error        { return nil }
+func (*discardingMedium) destroySegment(*segment)                  {}
+func (*discardingMedium) writeRecord(*segment, int, content) error { return nil }
+func (m *discardingMedium) readRecord(*segment, entry) record      { return m.header }
 
 // trace replays accesses to numbered blocks of one size.
 type trace struct {
@@ -43,7 +43,7 @@ func (r *trace) replay(numbers []int) (hitRate float64) {
 		if _, s, _ := r.tier.acquire(hash, true); s != nil {
 			s.Release()
 			hitCount++
-		} else if err := r.tier.put(hash, r.header, r.data, AdmitByPolicy, false, nil); err != nil {
+		} else if err := r.tier.put(hash, content{header: r.header, data: r.data}, AdmitByPolicy, false, nil); err != nil {
 			panic(err)
 		}
 	}

@@ -81,9 +81,18 @@ func countChunks(dataLength int) int { return (dataLength + chunkSize - 1) / chu
 
 // encodeHeader omits attributes that do not fit. It returns nil if the block still exceeds the format's limits.
 func (c *Cache) encodeHeader(block *Block) record {
+	header := c.encodeHeaderFields(block, len(block.Data))
+	if header != nil {
+		header.setChecksums(block.Data)
+	}
+	return header
+}
+
+// encodeHeaderFields is encodeHeader with zeros for the checksums.
+func (c *Cache) encodeHeaderFields(block *Block, dataLength int) record {
 	contentID := appendContentID(nil, block.Info.Fingerprint)
-	size := fixedHeaderSize + len(block.Path) + len(contentID) + 4*countChunks(len(block.Data))
-	if size > maxHeaderSize || len(block.Data) > MaxBlockSize {
+	size := fixedHeaderSize + len(block.Path) + len(contentID) + 4*countChunks(dataLength)
+	if size > maxHeaderSize || dataLength > MaxBlockSize {
 		return nil
 	}
 	attributes, attributesLength := []byte(nil), noAttributes
@@ -94,19 +103,33 @@ func (c *Cache) encodeHeader(block *Block) record {
 		attributesLength = len(attributes)
 	}
 	header := make([]byte, 4, size+len(attributes))
-	header = binary.LittleEndian.AppendUint32(header, uint32(len(block.Data)))
+	header = binary.LittleEndian.AppendUint32(header, uint32(dataLength))
 	header = binary.LittleEndian.AppendUint32(header, uint32(block.Index))
 	header = binary.LittleEndian.AppendUint16(header, uint16(len(block.Path)))
 	header = binary.LittleEndian.AppendUint16(header, uint16(len(contentID)))
 	header = binary.LittleEndian.AppendUint16(header, uint16(attributesLength))
 	header = binary.LittleEndian.AppendUint64(header, uint64(block.Info.LastModified))
 	header = append(append(append(header, block.Path...), contentID...), attributes...)
-	for chunk := range slices.Chunk(block.Data, chunkSize) {
+	return header[:size+len(attributes)]
+}
+
+func (r record) setChecksums(data []byte) {
+	header := r[:r.attributesEnd()]
+	for chunk := range slices.Chunk(data, chunkSize) {
 		header = binary.LittleEndian.AppendUint32(header, computeChecksum(chunk))
 	}
 	binary.LittleEndian.PutUint32(header, computeChecksum(header[4:]))
-	return header
 }
+
+// content is a record that is to be stored.
+type content struct {
+	header record
+	data   []byte
+	// buffer, if not nil, is a segment of the arena that starts with header and data, followed by zeros up to ioAlignment.
+	buffer *segment
+}
+
+func (c content) getSize() int { return len(c.header) + len(c.data) }
 
 // record is the bytes of a record from its start. Its methods need a complete header, except where noted.
 type record []byte

@@ -41,7 +41,7 @@ func TestRecordOfFormatOneHasBytesAndNoAttributes(t *testing.T) {
 		copy(header[header.contentIDEnd():], "x-amz-meta-a: \r\n") // in place of the stamp
 		binary.LittleEndian.PutUint64(header[18:], uint64(block.Info.LastModified+marker))
 		binary.LittleEndian.PutUint32(header, computeChecksum(header[4:]))
-		if err := cache.disk.put(block.hash(), header, block.Data, AdmitAlways, false, cache.checkRequestTime(header)); err != nil {
+		if err := cache.disk.put(block.hash(), content{header: header, data: block.Data}, AdmitAlways, false, cache.checkRequestTime(header)); err != nil {
 			t.Fatal(err)
 		}
 		expectBytesWithoutAttributes(t, openCache(t, config), block)

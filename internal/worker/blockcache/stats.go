@@ -18,13 +18,15 @@ type Stats struct {
 	DiskErrorCount int64     `json:"disk_error_count"`
 	// HeapBytes is the part of Memory.UsedBytes that is in the Go heap.
 	HeapBytes int64 `json:"heap_bytes"`
+	// BufferBytes is the memory of Buffers, in use or kept for reuse. It is outside both the Go heap and Memory.UsedBytes.
+	BufferBytes int64 `json:"buffer_bytes"`
 }
 
 // GetStats returns current sizes, and counts since Open.
 func (c *Cache) GetStats() Stats {
 	return Stats{
 		Memory: c.memory.getStats(), Disk: c.disk.getStats(), DiskErrorCount: c.diskErrorCount.Load(),
-		HeapBytes: c.getIndexBytes() + c.memory.entryCount.Load()*indexEntryMemory,
+		HeapBytes: c.getIndexBytes() + c.memory.entryCount.Load()*indexEntryMemory, BufferBytes: c.slotPool.getBufferBytes(),
 	}
 }
 

@@ -69,7 +69,7 @@ const (
 type medium interface {
 	createSegment(s *segment, firstRecordSize int) error
 	// writeRecord may run concurrently for different offsets.
-	writeRecord(s *segment, offset int, header record, data []byte) error
+	writeRecord(s *segment, offset int, stored content) error
 	// readRecord returns a whole record with an intact header, or nil.
 	readRecord(s *segment, e entry) record
 	// visitRecords calls visit for each record that was written to s, unless its key was lost.
@@ -100,8 +100,10 @@ type segment struct {
 	stream stream
 	// memory is set in the memory tier. file and name are set in the disk tier.
 	memory []byte
-	file   segmentFile
-	name   string
+	// isDetached is guarded by memoryMedium.mu.
+	isDetached bool
+	file       segmentFile
+	name       string
 
 	referenceCount atomic.Int32
 	isEvicted      atomic.Bool
@@ -183,19 +185,24 @@ func (t *tier) addSegmentLocked(stream stream, create func(*segment) error) (*se
 			return nil, errNoSpace
 		}
 	}
-	s := &segment{tier: t, slot: slot, stream: stream, position: len(t.segments)}
+	s := &segment{tier: t, slot: slot}
 	if err := create(s); err != nil {
 		t.freeSlot(slot)
 		return nil, err
 	}
-	s.referenceCount.Store(1)
-	t.slots[slot].Store(s)
+	t.attachLocked(s, stream)
+	return s, nil
+}
+
+func (t *tier) attachLocked(s *segment, stream stream) {
+	s.stream, s.position = stream, len(t.segments)
+	s.referenceCount.Add(1)
+	t.slots[s.slot].Store(s)
 	t.segments = append(t.segments, s)
 	if stream == windowStream {
 		t.window = append(t.window, s)
 	}
 	t.chargeLocked(s, segmentOverhead)
-	return s, nil
 }
 
 func (t *tier) chargeLocked(s *segment, byteCount int64) {
@@ -207,11 +214,15 @@ func (t *tier) chargeLocked(s *segment, byteCount int64) {
 }
 
 // reserveLocked returns space for a record, and a reference to its segment.
-func (t *tier) reserveLocked(stream stream, hash uint64, header record) (s *segment, offset int, err error) {
-	size := len(header) + header.dataLength()
+func (t *tier) reserveLocked(stream stream, hash uint64, stored content) (s *segment, offset int, err error) {
+	size := stored.getSize()
 	isLarge := size > t.largeRecordSize
 	s = t.open[stream]
-	if isLarge || s == nil || s.length+size > t.segmentCapacity {
+	if stored.buffer != nil && stored.buffer.tier == t {
+		s = stored.buffer
+		s.length = 0
+		t.attachLocked(s, stream)
+	} else if isLarge || s == nil || s.length+size > t.segmentCapacity {
 		if s, err = t.addSegmentLocked(stream, func(s *segment) error { return t.medium.createSegment(s, size) }); err != nil {
 			return nil, 0, err
 		}
@@ -223,13 +234,13 @@ func (t *tier) reserveLocked(stream stream, hash uint64, header record) (s *segm
 	s.length += size
 	s.hashes = append(s.hashes, hash)
 	s.referenceCount.Add(1)
-	t.chargeLocked(s, int64(size)+t.medium.getRecordOverhead(header))
+	t.chargeLocked(s, int64(size)+t.medium.getRecordOverhead(stored.header))
 	return s, offset, nil
 }
 
 // put stores a record, unless the admission policy rejects it.
-func (t *tier) put(hash uint64, header record, data []byte, admission Admission, isPinned bool, check attributeCheck) error {
-	size := len(header) + len(data)
+func (t *tier) put(hash uint64, stored content, admission Admission, isPinned bool, check attributeCheck) error {
+	header, size := stored.header, stored.getSize()
 	t.mu.Lock()
 	stream, isProven := t.admitLocked(hash, size, admission)
 	if isPinned {
@@ -246,13 +257,13 @@ func (t *tier) put(hash uint64, header record, data []byte, admission Admission,
 		t.mu.Unlock()
 		return errNoSpace
 	}
-	s, offset, err := t.reserveLocked(stream, hash, header)
+	s, offset, err := t.reserveLocked(stream, hash, stored)
 	t.mu.Unlock()
 	if err != nil {
 		return err
 	}
 	defer s.Release()
-	if err := t.medium.writeRecord(s, offset, header, data); err != nil {
+	if err := t.medium.writeRecord(s, offset, stored); err != nil {
 		t.retire(s)
 		return err
 	}
@@ -364,13 +375,13 @@ func (t *tier) moveLocked(source *segment, survivor hashedEntry) {
 	if whole == nil {
 		return
 	}
-	header := whole[:whole.headerSize()]
-	target, offset, err := t.reserveLocked(stream, survivor.hash, header)
+	stored := content{header: whole[:whole.headerSize()], data: whole[whole.headerSize():]}
+	target, offset, err := t.reserveLocked(stream, survivor.hash, stored)
 	if err != nil {
 		return
 	}
 	defer target.Release()
-	if t.medium.writeRecord(target, offset, header, whole[len(header):]) != nil {
+	if t.medium.writeRecord(target, offset, stored) != nil {
 		return
 	}
 	t.updateEntry(survivor.hash, func(e *entry) bool {

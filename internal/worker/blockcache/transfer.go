@@ -43,6 +43,6 @@ func (c *Cache) Import(block *Block, isHot bool) {
 		c.Put(block, AdmitByPolicy, nil)
 	} else if header := c.encodeHeader(block); header != nil {
 		c.memory.updateEntry(block.hash(), func(*entry) bool { return false }) // Peek must not find an older version
-		c.putOnDisk(header, block.Data, AdmitByPolicy, c.checkRequestTime(header))
+		c.putOnDisk(content{header: header, data: block.Data}, AdmitByPolicy, c.checkRequestTime(header))
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
@@ -63,11 +62,12 @@ func (s *Service) readBlock(
 			return native.Buffer{}, nil, native.ErrBlockNotCached
 		}
 		f, _, err := s.joinFlight(request, blockcache.AdmitByPolicy, func() {})
+		var data native.Buffer
 		if err == nil {
-			err = f.wait(ctx, arrivedAt)
+			data, err = s.waitForData(ctx, f, arrivedAt, offset, request.Length)
 		}
 		if err == nil {
-			return s.serveFetched(f, offset, request.Length), f, nil
+			return data, f, nil
 		}
 		if !errors.Is(err, errRetryLookup) {
 			return native.Buffer{}, nil, err
@@ -75,6 +75,22 @@ func (s *Service) readBlock(
 	}
 }
 
+// waitForData returns errRetryLookup if f has already released its buffer.
+func (s *Service) waitForData(ctx context.Context, f *flight, arrivedAt clock.Time, offset, length int64) (native.Buffer, error) {
+	hasReference := f.tryAcquire()
+	if hasReference {
+		defer f.Release()
+	}
+	if err := f.wait(ctx, arrivedAt); err != nil {
+		return native.Buffer{}, err
+	}
+	if f.buffer != nil && !hasReference {
+		return native.Buffer{}, errRetryLookup
+	}
+	return s.serveFetched(f, offset, length), nil
+}
+
+// serveFetched needs a reference to f, unless f has no buffer.
 func (s *Service) serveFetched(f *flight, offset, length int64) native.Buffer {
 	from := sourceStore
 	if f.key.isFromPeer {
@@ -84,7 +100,11 @@ func (s *Service) serveFetched(f *flight, offset, length int64) native.Buffer {
 	s.speculation.recordRead(hashBlockVersion(f.key.path, f.key.version, f.key.blockIndex))
 	data := f.data[offset : offset+length : offset+length]
 	if len(data) < len(f.data)/2 { // A slow reader would keep the whole block, and be charged only for these bytes.
-		data = slices.Clone(data)
+		return native.Buffer{Bytes: slices.Clone(data), WasFetched: true}
+	}
+	if f.buffer != nil {
+		f.referenceCount.Add(1)
+		return native.Buffer{Bytes: data, Owner: f, WasFetched: true}
 	}
 	return native.Buffer{Bytes: data, WasFetched: true}
 }
@@ -156,15 +176,19 @@ func (s *Service) releaseUnneeded(
 	runEnd := min(getRunEnd(index), countBlocks(request.Version.Size))
 	runStart := index / native.BlocksPerRun * native.BlocksPerRun
 	limit := countBlocks(request.Offset + max(request.Length, 1) + min(max(request.ReadAhead, 0), native.RunSize))
+	if s.isCached(request.Path, request.Version, index) { // Each look at a block on disk is a read.
+		s.failFlights(ctx, claimed, errRetryLookup)
+		return nil
+	}
 	var isCached [native.BlocksPerRun]bool
 	for other := runStart; other < runEnd; other++ {
-		isCached[other-runStart] = s.isCached(request.Path, request.Version, other)
+		isCached[other-runStart] = other != index && s.isCached(request.Path, request.Version, other)
 		if isCached[other-runStart] && !native.HasPages(request.Path, request.Version.Size) {
 			limit = runEnd // the second miss in a run predicts more
 		}
 	}
 	blockLimit := int64(native.BlocksPerRun)
-	if !isCached[index-runStart] && admission == blockcache.AdmitByPolicy {
+	if admission == blockcache.AdmitByPolicy {
 		s.speculation.recordMiss(hashBlockVersion(request.Path, request.Version, index), s.cache)
 		blockLimit = s.speculation.getFetchBlockLimit()
 	}
@@ -214,53 +238,4 @@ func (s *Service) openBlocks(
 		return nil, nil, object.ErrVersionChanged
 	}
 	return result.Body, s.recordResponse(path, result.Info, timing), nil
-}
-
-// receiveBlocks completes flights in order from body. On an error it returns those that remain.
-func (s *Service) receiveBlocks(
-	ctx context.Context, body io.Reader, flights []*flight, from *response, admission blockcache.Admission, isHandover bool,
-) ([]*flight, error) {
-	for i, f := range flights {
-		length := getBlockLength(from.info.Size, f.key.blockIndex)
-		if err := s.fetchMemory.Acquire(ctx, length); err != nil {
-			return flights[i:], err
-		}
-		data := make([]byte, length)
-		if _, err := io.ReadFull(body, data); err != nil {
-			s.fetchMemory.Release(length)
-			return flights[i:], err
-		}
-		s.counters.fetchedBytes.Add(length)
-		block := s.newBlock(from, blockcache.Key{Path: f.key.path, Index: f.key.blockIndex}, data)
-		// Clearing flights[i] lets the garbage collector free each block before the rest of the run has arrived.
-		f.data, f.response, flights[i] = data, from, nil
-		if block.Index > 0 && admission == blockcache.AdmitByPolicy && !isHandover {
-			s.speculation.recordUnread(hashBlockVersion(block.Path, from.info.Fingerprint, block.Index))
-		}
-		if isHandover && s.handOver(ctx, block) {
-			close(f.done)
-		} else {
-			s.putBlock(block, admission, func() { close(f.done) })
-		}
-		s.removeFlight(f)
-		s.fetchMemory.Release(length)
-	}
-	return nil, nil
-}
-
-// putBlock is Cache.Put with a bounded wait, so that a write which hangs does not keep the next blocks from their readers.
-// block must stay unchanged.
-func (s *Service) putBlock(block *blockcache.Block, admission blockcache.Admission, onReadable func()) {
-	isDone := make(chan struct{})
-	task := func(context.Context) {
-		defer close(isDone)
-		s.cache.Put(block, admission, onReadable)
-	}
-	if s.startTask(task) != nil { // after Close
-		task(s.ctx)
-	}
-	select {
-	case <-isDone:
-	case <-time.After(diskWriteTimeout):
-	}
 }

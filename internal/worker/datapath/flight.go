@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
+	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 )
 
 var (
@@ -46,6 +48,26 @@ type flight struct {
 	data     []byte
 	response *response // nil for a copy from a peer
 	err      error
+	// buffer, if not nil, owns data, which is then valid only with a reference. The flight has one until its removal.
+	buffer         *blockcache.Buffer
+	referenceCount atomic.Int32
+}
+
+// tryAcquire adds a reference, unless the last one has been released.
+func (f *flight) tryAcquire() bool {
+	for count := f.referenceCount.Load(); count > 0; count = f.referenceCount.Load() {
+		if f.referenceCount.CompareAndSwap(count, count+1) {
+			return true
+		}
+	}
+	return false
+}
+
+// Release drops one reference.
+func (f *flight) Release() {
+	if f.referenceCount.Add(-1) == 0 && f.buffer != nil {
+		f.buffer.Release()
+	}
 }
 
 // wait is waitInBackground for a client, which makes the fetch a foreground request.
@@ -76,11 +98,13 @@ func (f *flight) waitInBackground(ctx context.Context, arrivedAt clock.Time) err
 // addFlightLocked replaces any other flight of key, which still ends by itself.
 func (s *Service) addFlightLocked(key flightKey) *flight {
 	f := &flight{key: key, createdAt: clock.Now(), done: make(chan struct{}), removed: make(chan struct{})}
+	f.referenceCount.Store(1)
 	s.flights[key] = f
 	return f
 }
 
 func (s *Service) removeFlight(f *flight) {
+	defer f.Release()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	close(f.removed)

@@ -1,0 +1,64 @@
+package blockcache
+
+// ioAlignment is the alignment of offsets, lengths and memory for direct I/O.
+const ioAlignment = 4096
+
+func alignUp(size int) int { return (size + ioAlignment - 1) &^ (ioAlignment - 1) }
+
+// Buffer receives a block. A large one is a slot of the arena, which the memory tier adopts and from which the disk tier
+// writes, so that the block is neither zeroed nor copied.
+type Buffer struct {
+	cache *Cache
+	block *Block
+	// header and segment are nil if block.Data is in the Go heap.
+	header  record
+	segment *segment
+}
+
+// NewBuffer sets block.Data to length bytes of undefined content, which are valid until Release.
+func (c *Cache) NewBuffer(block *Block, length int) *Buffer {
+	b := &Buffer{cache: c, block: block}
+	if length > c.memory.largeRecordSize {
+		if header := c.encodeHeaderFields(block, length); header != nil {
+			size := len(header) + length
+			if b.segment = c.allocateDetached(size); b.segment != nil {
+				b.header = b.segment.memory[:copy(b.segment.memory, header)]
+				block.Data = b.segment.memory[len(header):size:size]
+				clear(b.segment.memory[size:alignUp(size)])
+				return b
+			}
+		}
+	}
+	block.Data = make([]byte, length)
+	return b
+}
+
+// Put is Cache.Put for the block of b, which must stay unchanged afterwards. It is called at most once.
+func (b *Buffer) Put(admission Admission, onReadable func()) {
+	if b.segment == nil {
+		b.cache.Put(b.block, admission, onReadable)
+		return
+	}
+	b.header.setChecksums(b.block.Data)
+	b.cache.putInTiers(content{b.header, b.block.Data, b.segment}, admission, onReadable)
+}
+
+// Release is called once, and not before Put has returned.
+func (b *Buffer) Release() {
+	if b.segment != nil {
+		b.segment.Release()
+	}
+}
+
+// allocateDetached returns a segment for one record of size bytes, or nil. It is outside the memory tier and its limit
+// until tier.put adopts it.
+func (c *Cache) allocateDetached(size int) *segment {
+	slot, ok := c.memory.allocateSlot()
+	if !ok {
+		return nil
+	}
+	s := &segment{tier: c.memory, slot: slot, length: size}
+	s.referenceCount.Store(1)
+	c.slotPool.createDetached(s)
+	return s
+}
