@@ -159,6 +159,7 @@ func (p *process) SubmitList(request object.ListRequest, priority storescheduler
 	done func(storescheduler.ListResult, error),
 ) storescheduler.Handle {
 	var page object.ListPage
+	request.Known = nil // only a parser uses it, and the trace would have its address
 	return p.readStore(storeList, priority, request.Prefix, false, func() error {
 		if len(request.Prefix.Key()) < p.s.config.minListableLength && p.s.now < p.s.faultsEndAt {
 			return object.ErrAccessDenied
