@@ -11,11 +11,13 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/loxbridge/ringcache/internal/freshness"
 )
 
 // FormatVersion is the version of the ring document's JSON format. It also changes with the protocol between workers, since
 // those of two formats never share a ring.
-const FormatVersion = 5
+const FormatVersion = 6
 
 // MaxWeight is the largest Member.Weight. A placement costs one multiplication per unit of weight in the ring.
 const MaxWeight = 16
@@ -55,7 +57,7 @@ type Settings struct {
 	CommitMarkers []string `json:"commit_markers"`
 }
 
-// Document is the ring document. It changes only by conditional put, and each change of Members increments Epoch.
+// Document is the ring document. It changes only by conditional put, and each change of Members or Policy increments Epoch.
 type Document struct {
 	FormatVersion int      `json:"format_version"`
 	ClusterID     string   `json:"cluster_id"`
@@ -70,6 +72,8 @@ type Document struct {
 	BranchID uint64 `json:"branch_id,string"`
 	// Settings are those of every member.
 	Settings Settings `json:"settings"`
+	// Policy has the freshness rules in force. Clients do not receive it.
+	Policy *freshness.Policy `json:"policy,omitempty"`
 	// LivenessProbe is odd while a joiner that reaches no member asks, through the store, whether any is alive.
 	LivenessProbe uint64 `json:"liveness_probe,omitempty"`
 	// BackoffSeconds is how long after this epoch failure detection stays slower, because it has removed live workers.

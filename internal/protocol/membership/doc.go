@@ -62,11 +62,15 @@
 // So a restored document revives no removed worker, unless the backup's whole ring has missed the later epochs, or most of it
 // has, the restore falls within its store lease, and no worker with a later epoch replaces the document in time.
 //
+// S14, policy. Each epoch has freshness rules, and never a lower version of them than its predecessor. A change is first
+// written to the store's policy object, then to an epoch, and is acknowledged once that is settled. A first epoch has the
+// rules that the policy object has held since the document was found missing, restored or of an earlier format.
+//
 // Why a fenced member has no lease under e: a store request that returned e started before f was written, so its
 // arbitration lease has ended. And k+1 of its witnesses never grant under e again, and their last grants have ended.
 //
-// witness.go, lease.go, poll.go, adoption.go, settlement.go, jointoken.go, history.go, proposal.go, settings.go and
-// proof.go check these rules.
+// witness.go, lease.go, poll.go, adoption.go, settlement.go, jointoken.go, history.go, proposal.go, settings.go,
+// proof.go and freshness.go check these rules.
 //
 // # Policy
 //

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/ring"
 )
 
@@ -22,6 +23,9 @@ type Config struct {
 	// IsStoreNew, if it is not nil, reports whether it is certain that no ring document has been deleted from the store
 	// or restored to it, and that no other store has had its address and key (S5).
 	IsStoreNew func() bool
+	// ReadPolicy, if it is not nil, reads the freshness rules from the store's policy object for a first epoch (S14). done runs
+	// as a later event.
+	ReadPolicy func(done func(*freshness.Policy, error))
 	// Previous is the final Status of the previous incarnation in this process, if any. A worker that keeps getting
 	// removed waits longer and longer before it joins again.
 	Previous Status

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
 )
@@ -27,6 +28,8 @@ type proposalState struct {
 	writeErrorAt clock.Time
 	// joiners have not been members of any epoch up to the current one since they asked.
 	joiners []ring.Member
+	// proposedPolicy is the latest argument of ProposePolicy.
+	proposedPolicy *freshness.Policy
 }
 
 // canWrite reports whether a put may start, and this worker has the ETag of the current epoch.
@@ -35,10 +38,10 @@ func (m *Machine) canWrite(now clock.Time) bool {
 	return !m.isUnproven() && now >= m.nextWriteAt && m.stored.Epoch == m.current.Epoch
 }
 
-// propose writes one epoch with all the pending joins and removals, if it is time for one.
+// propose writes one epoch with all the pending joins, removals and rules, if it is time for one.
 func (m *Machine) propose() {
 	isProbeOpen := m.stored.LivenessProbe%2 == 1 && !m.isUnreachable
-	if m.phase != PhaseMember || (len(m.joiners) == 0 && !m.isInvestigating() && !isProbeOpen) {
+	if m.phase != PhaseMember || (len(m.joiners) == 0 && !m.isInvestigating() && !isProbeOpen && !m.hasProposedPolicy()) {
 		return
 	}
 	now := m.host.Now()
@@ -49,7 +52,7 @@ func (m *Machine) propose() {
 	if m.isInvestigating() {
 		failed, leaving = m.findFailedMembers(now), m.findLeavingMembers(now)
 	}
-	hasChange := len(failed)+len(leaving) > 0 || (len(m.joiners) > 0 && now >= m.getJoinTime())
+	hasChange := len(failed)+len(leaving) > 0 || m.hasProposedPolicy() || (len(m.joiners) > 0 && now >= m.getJoinTime())
 	if hasChange && now.Sub(m.adoptedAt) >= time.Duration(len(m.order))*spacingPerMember {
 		m.writeEpoch(m.joiners, failed, leaving)
 	} else if isProbeOpen {
@@ -87,6 +90,7 @@ func (m *Machine) writeEpoch(joiners []ring.Member, failed, leaving []ring.Incar
 		FormatVersion: ring.FormatVersion, ClusterID: m.current.ClusterID, Epoch: m.current.Epoch + 1,
 		EpochID: m.random.Uint64(), PreviousEpochID: m.current.EpochID, Settings: m.config.Settings,
 		Members: append(members, joiners...), BackoffSeconds: m.getNextBackoffSeconds(), BranchID: m.current.BranchID,
+		Policy: m.current.Policy.SelectNewer(m.proposedPolicy), // S14
 	}
 	if m.phase == PhaseJoining { // S12
 		m.proposal.document.BranchID = m.proposal.document.EpochID
@@ -109,12 +113,14 @@ func (m *Machine) startNewCluster(expectedETag object.ETag) {
 // The epoch names previous as its predecessor, or a late read of that would look like a restore.
 func (m *Machine) writeFirstEpoch(previous ring.Document, expectedETag object.ETag) {
 	if m.host.Now() >= m.nextWriteAt && m.settingsRefusal == nil { // S10
-		epochID := m.random.Uint64()
-		m.write(ring.Document{
-			FormatVersion: ring.FormatVersion, ClusterID: previous.ClusterID, Epoch: previous.Epoch + 1,
-			EpochID: epochID, PreviousEpochID: previous.EpochID, BranchID: epochID,
-			Members: []ring.Member{m.config.Self}, Settings: m.config.Settings,
-		}, expectedETag)
+		m.readPolicy(func(policy *freshness.Policy) { // S14
+			epochID := m.random.Uint64()
+			m.write(ring.Document{
+				FormatVersion: ring.FormatVersion, ClusterID: previous.ClusterID, Epoch: previous.Epoch + 1,
+				EpochID: epochID, PreviousEpochID: previous.EpochID, BranchID: epochID,
+				Members: []ring.Member{m.config.Self}, Settings: m.config.Settings, Policy: previous.Policy.SelectNewer(policy),
+			}, expectedETag)
+		})
 	}
 }
 

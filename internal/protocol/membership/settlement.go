@@ -33,6 +33,8 @@ type settlementState struct {
 	settledEpoch uint64
 	// settledAt is when the latest adopted epoch that is settled was reported to the listener.
 	settledAt clock.Time
+	// settledPolicyVersion is that of the same epoch.
+	settledPolicyVersion uint64
 	// removalEpoch is an epoch without this incarnation, once it has departed.
 	removalEpoch uint64
 	// unsettledRings have been adopted and not yet reported as settled, oldest first.
@@ -65,6 +67,7 @@ func (m *Machine) markSettled(epoch uint64) {
 	for m.phase == PhaseMember && len(m.unsettledRings) > 0 && m.unsettledRings[0].Epoch <= m.settledEpoch { // S6
 		settled := m.unsettledRings[0]
 		m.unsettledRings, m.settledAt = m.unsettledRings[1:], m.host.Now()
+		m.settledPolicyVersion = settled.Policy.GetVersion() // S14
 		m.listener.HandleSettled(settled)
 	}
 	if hasAdvanced {

@@ -133,6 +133,7 @@ func (h *host) GetJoinToken(address string, done func(ring.Incarnation, error)) 
 
 func (h *host) HandleRing(current *ring.Ring) {
 	h.document.Store(&current.Document)
+	h.policy.Store(current.Policy)
 	h.config.OnRing(current)
 	h.group.Go(func() {
 		h.config.Logger.Info("adopted a ring epoch", "epoch", current.Epoch, "members", len(current.Members))

@@ -256,7 +256,9 @@ func (r *Runtime) readState(read func(*coherence.Engine, clock.Time)) {
 // GetRing implements native.MetadataService.
 func (r *Runtime) GetRing(context.Context) (ring.Document, error) {
 	if document := r.document.Load(); document != nil {
-		return *document, nil
+		withoutRules := *document // Their prefixes can be those of other access keys.
+		withoutRules.Policy = nil
+		return withoutRules, nil
 	}
 	return ring.Document{}, object.ErrUnavailable.Withf("the worker is not a member of a ring")
 }

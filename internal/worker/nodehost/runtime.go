@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/node"
 	"github.com/loxbridge/ringcache/internal/ring"
@@ -72,6 +73,8 @@ type Runtime struct {
 	isSettled atomic.Bool
 	// document is the current epoch, or nil between incarnations.
 	document atomic.Pointer[ring.Document]
+	// policy is that of the latest epoch, also between incarnations.
+	policy atomic.Pointer[freshness.Policy]
 
 	// consumer is held by the goroutine that runs events and sends their messages, and for good once it has stopped.
 	consumer sync.Mutex
@@ -104,6 +107,7 @@ func (r *Runtime) createNode() {
 	config := r.config.Node
 	config.Membership.Self.Incarnation, config.Membership.Seed = ring.Incarnation(rand.Uint64()|1), rand.Uint64()
 	config.Membership.GetStepCount = clock.GetStepCount
+	config.Membership.ReadPolicy = (*host)(r).readPolicy
 	if r.config.Store != nil {
 		config.Membership.Connectivity = (*host)(r)
 	}

@@ -24,10 +24,11 @@ func TestPreviousFormatIsAcceptedOnceItsWorkersHaveStopped(t *testing.T) {
 		{2, current, ""},
 		{3, current, ""},
 		{4, current, ""},
+		{5, current, ""},
 		{1, earlier, "runs an earlier release"},
 		{2, earlier, "runs an earlier release"},
 		{3, earlier, "runs an earlier release"},
-		{4, earlier, earlier + " runs an earlier release (ring format 4 and protocol version 2, expected 5 and 3)"},
+		{4, earlier, earlier + " runs an earlier release (ring format 4 and protocol version 2, expected 6 and 3)"},
 		{0, current, "format_version is 0"},
 		{ring.FormatVersion, earlier, ""},
 		{ring.FormatVersion + 1, current, fmt.Sprint("format_version is ", ring.FormatVersion+1)},
@@ -48,7 +49,7 @@ func TestDocumentOfEachEarlierFormatIsDecoded(t *testing.T) {
 		var document ring.Document
 		nativetest.Check(t, json.Unmarshal(content, &document))
 		if document.FormatVersion != format || len(document.ClusterID) != 32 || document.Epoch != 2 ||
-			len(document.Members) != 2 || document.Members[1].ID != "worker-0" || document.Members[1].Address == "" {
+			len(document.Members) != 2 || min(document.Members[0].ID, document.Members[1].ID) != "worker-0" || document.Members[1].Address == "" {
 			t.Errorf("the document of format %d is %+v, expected its cluster ID, epoch 2 and two members", format, document)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -20,7 +21,7 @@ const (
 	// ObjectName is the name of the Document under the control prefix.
 	ObjectName = "policy.json"
 	// FormatVersion must increase with each new field, because a worker that rewrites the Document would drop that field.
-	FormatVersion = 1
+	FormatVersion = 2
 	// MaxPinCount is the limit on pinned prefixes.
 	MaxPinCount = 1024
 )
@@ -30,6 +31,8 @@ type Document struct {
 	FormatVersion int `json:"format_version"`
 	// Version increases with each write, so no two writes have one ETag.
 	Version uint64 `json:"version"`
+	// FreshnessVersion increases with each change of a freshness rule. The ring adopts only a higher one than it has.
+	FreshnessVersion uint64 `json:"freshness_version,omitempty"`
 	// Rules has no zero Rule.
 	Rules     map[escapedPrefix]Rule `json:"rules"`
 	PinImport pinImport              `json:"pin_import,omitzero"`
@@ -39,13 +42,16 @@ type Document struct {
 type Rule struct {
 	// IsPinned exempts the blocks under the prefix from eviction.
 	IsPinned bool `json:"pin,omitempty"`
+	// Staleness, such as "1h30m", or else IsImmutable is the field for freshness.
+	Staleness   string `json:"staleness,omitempty"`
+	IsImmutable bool   `json:"immutable,omitempty"`
 }
 
 // escapedPrefix is a prefix as in the path of a URL. JSON text must be UTF-8, and a key need not be.
 type escapedPrefix string
 
 func escapePrefix(prefix object.Path) escapedPrefix {
-	return escapedPrefix((&url.URL{Path: string(prefix)}).EscapedPath())
+	return escapedPrefix(freshness.EscapePrefix(prefix))
 }
 
 func (p escapedPrefix) unescape() (object.Path, error) {
@@ -64,7 +70,7 @@ func decodeDocument(data []byte) (document Document, err error) {
 	if err := json.Unmarshal(data, &header); err != nil {
 		return document, err
 	}
-	if header.FormatVersion != FormatVersion {
+	if header.FormatVersion < 1 || header.FormatVersion > FormatVersion {
 		return document, fmt.Errorf("format_version is %d, expected %d", header.FormatVersion, FormatVersion)
 	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
@@ -72,9 +78,13 @@ func decodeDocument(data []byte) (document Document, err error) {
 	if err := decoder.Decode(&document); err != nil {
 		return document, err
 	}
-	for escaped := range document.Rules {
-		if prefix, err := escaped.unescape(); err != nil || escapePrefix(prefix) != escaped || prefix.ValidatePrefix() != nil {
+	for escaped, rule := range document.Rules {
+		prefix, err := escaped.unescape()
+		if err != nil || escapePrefix(prefix) != escaped || prefix.ValidatePrefix() != nil {
 			return document, fmt.Errorf("rule %q has no valid prefix, expected BUCKET/PREFIX with the escapes of a URL", escaped)
+		}
+		if _, err := rule.parseFreshness(prefix); err != nil {
+			return document, fmt.Errorf("rule %q: %w", escaped, err)
 		}
 	}
 	return document, nil
@@ -113,8 +123,13 @@ func (d *Document) SetPinned(prefixes []object.Path, isPinned bool) error {
 }
 
 func (d *Document) setPinField(prefix escapedPrefix, isPinned bool) {
+	d.editRule(prefix, func(rule *Rule) { rule.IsPinned = isPinned })
+}
+
+// editRule changes fields of the rule of prefix, and removes a rule that has none left.
+func (d *Document) editRule(prefix escapedPrefix, edit func(*Rule)) {
 	rule := d.Rules[prefix]
-	rule.IsPinned = isPinned
+	edit(&rule)
 	if d.Rules[prefix] = rule; rule == (Rule{}) {
 		delete(d.Rules, prefix)
 	}

@@ -1,0 +1,35 @@
+package membership
+
+import "github.com/loxbridge/ringcache/internal/freshness"
+
+// This file is S14. The store's policy object has the rules that operators have asked for, and the ring document those in force.
+
+// ProposePolicy has this worker write an epoch with policy, unless an epoch gets that or a later version first.
+func (m *Machine) ProposePolicy(policy *freshness.Policy) {
+	m.proposedPolicy = m.proposedPolicy.SelectNewer(policy)
+	m.propose()
+}
+
+// HasSettledPolicy reports whether every worker that can still answer has version or a later one.
+func (m *Machine) HasSettledPolicy(version uint64) bool { return m.settledPolicyVersion >= version }
+
+func (m *Machine) hasProposedPolicy() bool {
+	return m.proposedPolicy.GetVersion() > m.current.Policy.GetVersion()
+}
+
+// readPolicy calls done, possibly at once, with a policy that the store has held since the call. It does not after an error.
+func (m *Machine) readPolicy(done func(*freshness.Policy)) {
+	if m.config.ReadPolicy == nil {
+		done(nil)
+		return
+	}
+	m.nextWriteAt = m.host.Now().Add(m.getStoreTimeout())
+	m.config.ReadPolicy(func(policy *freshness.Policy, err error) {
+		switch {
+		case err != nil:
+			m.writeError, m.writeErrorAt, m.nextWriteAt = err, m.host.Now(), m.host.Now().Add(m.addJitter(tickInterval))
+		case m.phase == PhaseJoining && m.current == nil:
+			done(policy)
+		}
+	})
+}

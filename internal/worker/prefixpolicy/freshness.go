@@ -1,0 +1,84 @@
+package prefixpolicy
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/freshness"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// Every epoch of the ring document has all freshness rules, so they have these limits.
+const (
+	MaxFreshnessRuleCount   = 1024
+	MaxFreshnessPrefixBytes = 64 << 10
+)
+
+// parseFreshness returns the freshness field of r, or nil if it has none.
+func (r Rule) parseFreshness(prefix object.Path) (rule *freshness.Rule, err error) {
+	if r.Staleness == "" && !r.IsImmutable {
+		return nil, nil
+	}
+	rule = &freshness.Rule{Prefix: prefix, IsImmutable: r.IsImmutable}
+	if rule.Staleness, err = time.ParseDuration(cmp.Or(r.Staleness, "0")); err != nil {
+		return nil, err
+	}
+	return rule, rule.Validate()
+}
+
+// GetFreshness returns the freshness rules, or nil if there has never been one.
+func (d Document) GetFreshness() *freshness.Policy {
+	policy := &freshness.Policy{Version: d.FreshnessVersion}
+	for escaped, fields := range d.Rules {
+		prefix, _ := escaped.unescape() // decodeDocument has checked the rule.
+		if rule, _ := fields.parseFreshness(prefix); rule != nil {
+			policy.Rules = append(policy.Rules, *rule)
+		}
+	}
+	if policy.Version == 0 {
+		return nil
+	}
+	slices.SortFunc(policy.Rules, func(a, b freshness.Rule) int { return cmp.Compare(a.Prefix, b.Prefix) })
+	return policy
+}
+
+// SetFreshness gives prefix the rule, or removes its rule if that is nil. inForce is the ring's policy, which replaces the
+// rules of a Document that was deleted or restored from a backup. d is of no use after an error.
+func (d *Document) SetFreshness(prefix object.Path, rule *freshness.Rule, inForce *freshness.Policy) error {
+	if inForce.GetVersion() > d.FreshnessVersion {
+		for escaped := range d.Rules {
+			d.setFreshnessField(escaped, nil)
+		}
+		for _, kept := range inForce.Rules {
+			d.setFreshnessField(escapePrefix(kept.Prefix), &kept)
+		}
+		d.FreshnessVersion = inForce.Version
+	}
+	escaped := escapePrefix(prefix)
+	previous := d.Rules[escaped]
+	d.setFreshnessField(escaped, rule)
+	// An edit by hand changes the rules without their version.
+	isEdited := d.FreshnessVersion == inForce.GetVersion() && !slices.Equal(d.GetFreshness().GetRules(), inForce.GetRules())
+	if d.Rules[escaped] != previous || isEdited || (rule != nil && d.FreshnessVersion == 0) {
+		d.FreshnessVersion++
+	}
+	rules, size := d.GetFreshness().GetRules(), 0
+	for _, kept := range rules {
+		size += len(escapePrefix(kept.Prefix))
+	}
+	if rule != nil && (len(rules) > MaxFreshnessRuleCount || size > MaxFreshnessPrefixBytes) {
+		return object.ErrInvalidArgument.Withf("there would be %d freshness rules with %d bytes of prefixes, the limits are %d and %d",
+			len(rules), size, MaxFreshnessRuleCount, MaxFreshnessPrefixBytes)
+	}
+	return nil
+}
+
+func (d *Document) setFreshnessField(prefix escapedPrefix, rule *freshness.Rule) {
+	d.editRule(prefix, func(fields *Rule) {
+		fields.Staleness, fields.IsImmutable = "", rule != nil && rule.IsImmutable
+		if rule != nil && !rule.IsImmutable {
+			fields.Staleness = rule.Staleness.String()
+		}
+	})
+}
