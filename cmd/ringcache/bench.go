@@ -24,7 +24,7 @@ func newBenchCommand() *cobra.Command {
 	for _, scenario := range bench.Scenarios {
 		command.AddCommand(newScenarioCommand(scenario))
 	}
-	command.AddCommand(newMergeCommand(), newCompareCommand())
+	command.AddCommand(newMergeCommand(), newCompareCommand(), newTrainingCommand())
 	return command
 }
 

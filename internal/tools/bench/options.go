@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
@@ -112,6 +114,16 @@ func (o *Options) validate() error {
 }
 
 const maxRate = 1e9
+
+// CheckNames returns an error unless each of names, the value of the flag flagName, is one of known.
+func CheckNames(flagName string, names, known []string) error {
+	for _, name := range names {
+		if !slices.Contains(known, name) {
+			return fmt.Errorf("%s has %q, expected some of %s", flagName, name, strings.Join(known, ","))
+		}
+	}
+	return nil
+}
 
 func (e *Environment) validate(protocol string) error {
 	const advice = "is not set: name it, or source the cluster.env that `ringcache up` wrote"

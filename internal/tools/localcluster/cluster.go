@@ -58,8 +58,8 @@ type ExternalStore struct {
 // Worker is one worker process. Its addresses stay the same across restarts.
 type Worker struct {
 	*Process
-	Index         int
-	DataDirectory string
+	Index, ZoneIndex int
+	DataDirectory    string
 	// NativeAddress is a host:port. S3Endpoint and AdminEndpoint are URLs.
 	NativeAddress, S3Endpoint, AdminEndpoint string
 }
@@ -174,6 +174,7 @@ func (c *Cluster) AddWorker() (*Worker, error) {
 	name := fmt.Sprintf("worker-%d", index)
 	worker := &Worker{
 		Index:         index,
+		ZoneIndex:     index % max(c.options.ZoneCount, 1),
 		DataDirectory: filepath.Join(c.options.DataDirectory, name),
 		S3Endpoint:    "http://" + formatAddress(port),
 		NativeAddress: formatAddress(port + 1),
@@ -184,7 +185,7 @@ func (c *Cluster) AddWorker() (*Worker, error) {
 		"--s3-listen", formatAddress(port), "--native-listen", worker.NativeAddress, "--admin-listen", formatAddress(port + 2),
 	}, c.options.WorkerArguments)...)
 	if c.options.ZoneCount > 1 {
-		worker.Environment = append(worker.Environment, fmt.Sprintf("RINGCACHE_ZONE=zone-%d", index%c.options.ZoneCount))
+		worker.Environment = append(worker.Environment, "RINGCACHE_ZONE="+GetZoneName(worker.ZoneIndex))
 	}
 	worker.ReadyURL = worker.AdminEndpoint + "/readyz"
 	if c.options.ConfigureWorker != nil {
@@ -196,6 +197,9 @@ func (c *Cluster) AddWorker() (*Worker, error) {
 	c.Workers = append(c.Workers, worker)
 	return worker, worker.Start()
 }
+
+// GetZoneName returns the name of a zone of a cluster that has several.
+func GetZoneName(zoneIndex int) string { return fmt.Sprintf("zone-%d", zoneIndex) }
 
 // WaitUntilReady waits until every worker is ready, and fails if one is not running.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
@@ -222,6 +226,11 @@ func (c *Cluster) NativeAddresses() []string {
 // S3Endpoints returns the S3 URL of every worker.
 func (c *Cluster) S3Endpoints() []string {
 	return c.mapWorkers(func(w *Worker) string { return w.S3Endpoint })
+}
+
+// AdminEndpoints returns the admin URL of every worker.
+func (c *Cluster) AdminEndpoints() []string {
+	return c.mapWorkers(func(w *Worker) string { return w.AdminEndpoint })
 }
 
 // Processes returns the workers' processes, then the emulator's.

@@ -89,7 +89,7 @@ func (c *Cluster) Environment() []string {
 		"AWS_ENDPOINT_URL="+c.Workers[0].S3Endpoint,
 		"RINGCACHE_S3_ENDPOINTS="+strings.Join(c.S3Endpoints(), ","),
 		"RINGCACHE_ENDPOINTS="+strings.Join(c.NativeAddresses(), ","),
-		"RINGCACHE_ADMIN_ENDPOINTS="+join(func(w *Worker) string { return w.AdminEndpoint }),
+		"RINGCACHE_ADMIN_ENDPOINTS="+strings.Join(c.AdminEndpoints(), ","),
 		"RINGCACHE_STORE_ENDPOINT="+c.StoreEndpoint,
 		"RINGCACHE_BUCKET="+c.Bucket,
 		"RINGCACHE_WORKER_PIDS="+join(func(w *Worker) string { return strconv.Itoa(w.PID()) }),

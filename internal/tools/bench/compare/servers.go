@@ -97,18 +97,14 @@ func (c *comparison) startServer(ctx context.Context, name string) (*server, err
 	return s, nil
 }
 
-// pinToServerCores makes process run under taskset.
-func (c *comparison) pinToServerCores(process *localcluster.Process) {
-	process.Arguments = append([]string{"--cpu-list", formatCores(c.ServerCores), process.Binary}, process.Arguments...)
-	process.Binary = "taskset"
-}
-
 func (c *comparison) startCluster(ctx context.Context, s *server, directory string) error {
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
 		Binary: c.Binary, WorkerCount: c.WorkerCount, DataDirectory: directory,
 		WorkerArguments: append([]string{fmt.Sprintf("--memory-limit=%d", c.CacheSize/int64(c.WorkerCount))},
 			c.WorkerArguments...),
-		ConfigureWorker: func(_ *localcluster.Cluster, worker *localcluster.Worker) { c.pinToServerCores(worker.Process) },
+		ConfigureWorker: func(_ *localcluster.Cluster, worker *localcluster.Worker) {
+			worker.PinToCores(formatCores(c.ServerCores))
+		},
 	})
 	if err != nil {
 		return err
@@ -228,7 +224,7 @@ func (c *comparison) startPeer(ctx context.Context, s *server, name, logDirector
 	if err := os.WriteFile(configPath, []byte(config.String()), 0o600); err != nil {
 		return err
 	}
-	c.pinToServerCores(process)
+	process.PinToCores(formatCores(c.ServerCores))
 	err = s.startProcess(ctx, process)
 	e := &s.environment
 	e.S3Endpoints, e.WorkerPIDs, e.IsTTLCache = []string{"http://" + settings.Address}, []int{process.PID()}, true
