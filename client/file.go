@@ -13,15 +13,14 @@ import (
 )
 
 // File reads one version of an object. After an overwrite, a read returns bytes of that version or ErrVersionChanged.
-// It is safe for concurrent use. Read and WriteTo buffer blocks ahead. Consecutive calls of ReadAt buffer nothing, but
-// make the workers fetch ahead.
+// It is safe for concurrent use. Read and WriteTo buffer blocks ahead. ReadAt buffers nothing, but makes
+// the workers fetch ahead of consecutive reads.
 type File struct {
 	router   *router.Router
 	ctx      context.Context
 	path     Path
 	version  Version
 	isClosed atomic.Bool
-	sequence router.Sequence
 
 	mutex  sync.Mutex
 	offset int64
@@ -60,7 +59,7 @@ func (f *File) ReadAtContext(ctx context.Context, buffer []byte, offset int64) (
 	if f.isClosed.Load() {
 		return 0, fs.ErrClosed
 	}
-	return f.router.ReadAt(ctx, f.path, f.version, buffer, offset, &f.sequence)
+	return f.router.ReadAt(ctx, f.path, f.version, buffer, offset)
 }
 
 // Read implements io.Reader. After an error, the next call tries again at the same offset.

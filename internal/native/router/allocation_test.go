@@ -42,7 +42,7 @@ func TestRemoteHitDoesNotAllocate(t *testing.T) {
 		check(t, err)
 		_, _, err = routes.ReadInto(ctx, testPath, buffer, 0)
 		check(t, err)
-		_, err = routes.ReadAt(ctx, testPath, version, buffer[:100], 5, nil)
+		_, err = routes.ReadAt(ctx, testPath, version, buffer[:100], 5)
 		check(t, err)
 		result, err := routes.Get(ctx, testPath, object.GetOptions{})
 		check(t, err)

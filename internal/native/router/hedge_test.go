@@ -50,7 +50,7 @@ func startSlowBlockOwnerTest(t *testing.T, configure ...func(*nativetest.Worker,
 	check(t, err)
 	test.readBlock = func() {
 		buffer := make([]byte, 100)
-		_, err := routes.ReadAt(t.Context(), testPath, version, buffer, 7, nil)
+		_, err := routes.ReadAt(t.Context(), testPath, version, buffer, 7)
 		check(t, err)
 		check(t, dataset.Verify(buffer, 1, 7))
 	}

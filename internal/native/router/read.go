@@ -95,8 +95,9 @@ func (r *Router) getOnce(ctx context.Context, path object.Path, options *object.
 		return result, err
 	}
 	selected := span{path: path, version: first.Fingerprint, start: result.Offset, end: result.Offset + result.Length}
+	read := r.predictReads(&selected)
 	if block := selected.newRequest(selected.start, native.BlockSize); len(first.Data.Bytes) == 0 &&
-		block.Length > 0 && block.ReadAhead == 0 {
+		block.Length > 0 && block.Length == result.Length {
 		first.Data.Release()
 		if first.Data, err = r.readBlockSpread(ctx, &block, nil); err != nil {
 			return object.GetResult{}, err
@@ -104,18 +105,14 @@ func (r *Router) getOnce(ctx context.Context, path object.Path, options *object.
 	}
 	data, cost := r.reserveReceived(first.Data)
 	if int64(len(data.Bytes)) == result.Length {
+		r.finishRead(read, &selected)
 		result.Body = r.newBufferBody(data, cost)
 		return result, nil
 	}
-	stream := r.newStream(ctx, selected, data, true)
-	stream.currentCost = cost
-	if result.Length <= maxAwaitedSize {
-		err = stream.awaitWindow()
-	} else {
-		stream.requestBlocks() // They arrive while the caller sends the first block on.
-		err = stream.fillCurrent()
-	}
-	if err != nil {
+	stream := r.newStream(ctx, selected, selected.end)
+	stream.read, stream.current, stream.currentCost = read, data, cost
+	stream.requestedTo += int64(len(data.Bytes))
+	if err = stream.start(result.Length <= maxAwaitedSize); err != nil {
 		stream.Close()
 		return object.GetResult{}, err
 	}
@@ -189,8 +186,24 @@ func moveData(destination []byte, data native.Buffer) int {
 	return count
 }
 
+// ReadAt reads version into buffer as io.ReaderAt does. It returns object.ErrVersionChanged if version is gone.
+func (r *Router) ReadAt(ctx context.Context, path object.Path, version object.Fingerprint, buffer []byte, offset int64) (int, error) {
+	if offset < 0 {
+		return 0, object.ErrInvalidArgument.Withf("offset %d is negative", offset)
+	}
+	length := max(min(int64(len(buffer)), version.Size-offset), 0)
+	if err := r.readSpan(ctx, span{path: path, version: version, start: offset, end: offset + length}, 0, buffer); err != nil {
+		return 0, err
+	}
+	if int(length) < len(buffer) {
+		return int(length), io.EOF
+	}
+	return int(length), nil
+}
+
 // readSpan reads selected into buffer, except its first skippedBytes.
 func (r *Router) readSpan(ctx context.Context, selected span, skippedBytes int64, buffer []byte) error {
+	defer r.finishRead(r.predictReads(&selected), &selected)
 	start := selected.start + skippedBytes
 	if start >= selected.end {
 		return nil

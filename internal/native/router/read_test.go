@@ -129,7 +129,7 @@ func TestStalledStreamsShareOneBudget(t *testing.T) {
 	if limit := int64(2*budget + streamCount*128<<10); requestedBytes.Load() > limit {
 		t.Errorf("%d stalled streams requested %d bytes, expected at most %d", streamCount, requestedBytes.Load(), limit)
 	}
-	waitUntil(t, "idle streams hold one buffer each", func() bool { return worker.OpenBuffers.Load() == streamCount })
+	waitUntil(t, "idle streams hold no buffer", func() bool { return worker.OpenBuffers.Load() == 0 && routes.GetHeldBytes() == 0 })
 	if prefetchedBytes.Load() > streamCount/2*native.RunSize {
 		t.Errorf("%d streams prefetched %d bytes, expected most of them to prefetch nothing", streamCount, prefetchedBytes.Load())
 	}
@@ -216,36 +216,6 @@ func TestRelayNeverJoinsARequestInFlight(t *testing.T) {
 	if heldCount.Load() != 2 {
 		t.Errorf("the owner got %d requests, expected 2", heldCount.Load())
 	}
-}
-
-func TestOnlyConsecutiveReadsPrefetch(t *testing.T) {
-	cluster := nativetest.Start(t, 2)
-	storeObject(t, cluster, 1, 3*native.RunSize)
-	routes := dialCluster(t, cluster, router.Config{})
-	version, err := routes.Stat(t.Context(), testPath)
-	check(t, err)
-	var hintCount, prefetchCount atomic.Int32
-	cluster.SetHook(func(_ context.Context, _ string, argument any) error {
-		if block := argument.(native.BlockRequest); block.Length == 0 {
-			prefetchCount.Add(1)
-		} else if block.ReadAhead > 0 {
-			hintCount.Add(1)
-		}
-		return nil
-	})
-	readBlocks := func(indexes ...int64) {
-		buffer, sequence := make([]byte, native.BlockSize), new(router.Sequence)
-		for _, index := range indexes {
-			_, err := routes.ReadAt(t.Context(), testPath, version, buffer, index*native.BlockSize, sequence)
-			check(t, errors.Join(err, dataset.Verify(buffer, 1, index*native.BlockSize)))
-		}
-	}
-	readBlocks(23, 0, 3, 6, 9, 12)
-	if hintCount.Load() > 0 || prefetchCount.Load() > 0 {
-		t.Errorf("sparse reads sent %d hints and %d prefetches, expected none", hintCount.Load(), prefetchCount.Load())
-	}
-	readBlocks(1, 0, 2, 4, 3, 5)
-	waitUntil(t, "both later runs are prefetched", func() bool { return prefetchCount.Load() == 2 && hintCount.Load() > 0 })
 }
 
 func TestCongestionSlowsReadersWithoutFailingThem(t *testing.T) {

@@ -75,6 +75,7 @@ type routing struct {
 	hotPaths          hotSet
 	hotBlocks         hotSet
 	combiner          combiner
+	predictor         predictor
 	heldBytes         atomic.Int64
 	parallelBudget    *semaphore.Weighted
 	hedgeBudget       *semaphore.Weighted

@@ -2,9 +2,9 @@ package router
 
 import (
 	"context"
-	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"sync"
 	"time"
 
@@ -19,7 +19,7 @@ const (
 	maxBlocksAhead = 2 * native.BlocksPerRun
 	// A window is refilled once 1/refillDivisor of it is free, so that most reads wake no other thread.
 	refillDivisor = 4
-	// idleInterval without a read makes a stream release its blocks in flight and its share of the budget.
+	// idleInterval without a read makes a stream release its blocks and its share of the budget.
 	idleInterval = 2 * time.Second
 )
 
@@ -28,20 +28,28 @@ type Stream struct {
 	router *Router
 	ctx    context.Context
 	cancel context.CancelFunc
-	span   span
-	// isEndKnown is false if the reader may stop anywhere, in which case read-ahead grows with the bytes read.
-	isEndKnown bool
 
-	current     native.Buffer // the unread bytes of the current block
+	// mutex is held by the reader, except while it writes, and keeps the idle timer out.
+	mutex sync.Mutex
+	span  span
+	// knownEnd is how far the reader is known to read. After that it may stop anywhere, so read-ahead grows with the bytes read.
+	knownEnd int64
+	// read is the last read that the predictor has recorded, and horizon is how far it expects the reader to continue.
+	read    prediction
+	horizon int64
+
+	position    int64
+	current     native.Buffer // the unread bytes of the current block, at position
 	currentCost int64
-	prefetcher  prefetcher
-	err         error
+	// isLent means that the caller of ReadSlice can still use the current block. isWriting means that WriteTo does.
+	isLent, isWriting bool
+	pending           []*blockFuture
+	requestedTo       int64
+	prefetcher        prefetcher
+	err               error
 
-	mutex       sync.Mutex // orders the idle timer and the reader
-	pending     []*blockFuture
-	requestedTo int64
-	hasRead     bool        // since the idle timer last ran
-	idleTimer   *time.Timer // nil unless the stream counts as active
+	hasRead   bool        // since the idle timer last ran
+	idleTimer *time.Timer // nil unless the stream counts as active
 }
 
 // blockFuture is a block in flight. cost is the part of the budget that it holds.
@@ -54,113 +62,108 @@ type blockFuture struct {
 
 // NewStream returns a reader of version from offset to its end. Its read-ahead starts small.
 func (r *Router) NewStream(ctx context.Context, path object.Path, version object.Fingerprint, offset int64) *Stream {
-	return r.newStream(ctx, span{path: path, version: version, start: offset, end: max(version.Size, offset)},
-		native.Buffer{}, false)
+	return r.newStream(ctx, span{path: path, version: version, start: offset, end: max(version.Size, offset)}, offset)
 }
 
 // NewRangeStream returns a reader of at most length bytes of version at offset, all of which the caller will read.
 func (r *Router) NewRangeStream(ctx context.Context, path object.Path, version object.Fingerprint, offset, length int64) *Stream {
-	end := offset + min(length, max(version.Size-offset, 0))
-	return r.newStream(ctx, span{path: path, version: version, start: offset, end: end}, native.Buffer{}, true)
+	selected := span{path: path, version: version, start: offset, end: offset + min(length, max(version.Size-offset, 0))}
+	read := r.predictReads(&selected)
+	s := r.newStream(ctx, selected, selected.end)
+	s.read = read
+	return s
 }
 
-// newStream takes ownership of first, the first bytes of selected.
-func (r *Router) newStream(ctx context.Context, selected span, first native.Buffer, isEndKnown bool) *Stream {
+func (r *Router) newStream(ctx context.Context, selected span, knownEnd int64) *Stream {
 	selected.path = selected.path.Clone()
 	s := &Stream{
-		router: r, span: selected, isEndKnown: isEndKnown, current: first,
-		requestedTo: selected.start + int64(len(first.Bytes)),
+		router: r, span: selected, knownEnd: knownEnd, horizon: knownEnd + selected.lookahead,
+		position: selected.start, requestedTo: selected.start,
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	return s
 }
 
-// fillCurrent makes current nonempty, or returns the stream's final error.
-func (s *Stream) fillCurrent() error {
-	if len(s.current.Bytes) > 0 || s.err != nil {
-		return s.err
-	}
-	s.releaseCurrent()
-	next := s.takeNextBlock()
-	if next == nil {
-		s.err = io.EOF
-		return s.err
-	}
-	select {
-	case <-next.done:
-	default:
-		s.prefetchRuns(next.offset)
-		start := time.Now()
-		<-next.done
-		s.prefetcher.recordWait(time.Since(start))
-	}
-	s.current, s.currentCost, s.err = next.data, next.cost, next.err
-	if s.err == nil {
-		s.prefetchRuns(next.offset)
-	}
-	return s.err
-}
-
-func (s *Stream) releaseCurrent() {
-	s.current.Release()
-	s.router.releaseBudget(s.currentCost)
-	s.current, s.currentCost = native.Buffer{}, 0
-}
-
-// getHorizon returns how far the stream may read ahead of position.
-func (s *Stream) getHorizon(position int64) int64 {
-	if s.isEndKnown {
-		return s.span.end
-	}
-	return getSequenceHorizon(position, position-s.span.start, s.span.end)
-}
-
-// awaitWindow waits for as many blocks as the stream may hold, and returns the first error.
-func (s *Stream) awaitWindow() error {
+// start requests the first blocks, which arrive while the caller sends the current one on. It waits for the current one or,
+// with awaitsWindow, for as many as the stream may hold, and returns the first error.
+func (s *Stream) start(awaitsWindow bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.requestBlocksLocked()
+	if !awaitsWindow {
+		return s.fillCurrentLocked(0)
+	}
 	for _, future := range s.pending {
 		<-future.done
 		if future.err != nil {
 			return future.err
 		}
 	}
+	s.router.finishRead(s.read, &s.span)
 	return nil
 }
 
-func (s *Stream) requestBlocks() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.requestBlocksLocked()
-}
-
-// takeNextBlock returns nil at the end.
-func (s *Stream) takeNextBlock() *blockFuture {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+// fillCurrentLocked makes current nonempty, or returns the stream's final error. The caller will read length more bytes.
+func (s *Stream) fillCurrentLocked(length int64) error {
+	s.hasRead, s.isLent = true, false
+	if len(s.current.Bytes) > 0 || s.err != nil {
+		return s.err
+	}
+	s.releaseCurrentLocked()
+	if end := s.position + min(max(length, 1), s.span.end-s.position); end > s.knownEnd {
+		read := span{path: s.span.path, version: s.span.version, start: s.knownEnd, end: end}
+		s.read = s.router.predictReads(&read)
+		s.knownEnd, s.horizon = end, end+read.lookahead
+	}
 	s.requestBlocksLocked()
 	if len(s.pending) == 0 {
-		return nil
+		s.err = io.EOF
+		return s.err
 	}
 	next := s.pending[0]
 	s.pending = s.pending[1:]
-	return next
+	select {
+	case <-next.done:
+	default:
+		start := time.Now()
+		<-next.done
+		wait := time.Since(start)
+		s.prefetcher.recordWait(wait)
+		s.router.recordWait(s.read, new(s.getVisibleSpan()), wait)
+	}
+	s.current, s.currentCost, s.err = next.data, next.cost, next.err
+	return s.err
 }
 
-// requestBlocksLocked requests blocks up to this stream's share of the budget.
+func (s *Stream) releaseCurrentLocked() {
+	// The garbage collector frees a lent block once its borrower has dropped it too.
+	if !s.isLent {
+		s.current.Release()
+	}
+	s.router.releaseBudget(s.currentCost)
+	s.current, s.currentCost = native.Buffer{}, 0
+}
+
+// getVisibleSpan returns the bytes that the stream may hold, with the lookahead that the workers fetch.
+func (s *Stream) getVisibleSpan() span {
+	visible, distance := s.span, max(growthFactor*(s.position-s.span.start), shortReadSize)
+	if native.HasPages(visible.path, visible.version.Size) {
+		distance = min(distance, s.horizon-s.position)
+	}
+	visible.end = max(s.knownEnd, s.position+min(distance, visible.end-s.position))
+	visible.lookahead = max(s.horizon-visible.end, 0)
+	return visible
+}
+
+// requestBlocksLocked requests blocks up to this stream's share of the budget, and prefetches the known runs after them.
 func (s *Stream) requestBlocksLocked() {
 	s.hasRead = true
-	position := s.requestedTo
-	if len(s.pending) > 0 {
-		position = s.pending[0].offset
-	}
-	visible := s.span
-	visible.end = s.getHorizon(position)
 	if s.idleTimer == nil {
-		s.idleTimer = time.AfterFunc(idleInterval, s.dropPendingIfIdle)
+		s.idleTimer = time.AfterFunc(idleInterval, s.releaseIfIdle)
 		s.router.activeStreamCount.Add(1)
 	}
+	visible := s.getVisibleSpan()
+	s.prefetcher.prefetchRuns(s.ctx, s.router, visible, s.position, s.knownEnd)
 	windowSize := int(min(max(s.router.getShareOfBudget()/native.BlockSize, 1), maxBlocksAhead))
 	if len(s.pending) > windowSize-windowSize/refillDivisor {
 		return
@@ -184,11 +187,8 @@ func (s *Stream) requestBlocksLocked() {
 	}
 }
 
-func (s *Stream) prefetchRuns(position int64) {
-	s.prefetcher.prefetchRuns(s.ctx, s.router, s.span, position, s.getHorizon(position))
-}
-
-func (s *Stream) dropPendingIfIdle() {
+// releaseIfIdle gives the blocks of a stream that is not being read back to the budget. They are requested again if it resumes.
+func (s *Stream) releaseIfIdle() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.hasRead && s.idleTimer != nil {
@@ -197,6 +197,11 @@ func (s *Stream) dropPendingIfIdle() {
 		return
 	}
 	s.dropPendingLocked()
+	// The blocks of a local worker are not the garbage collector's.
+	if isInUse := s.isWriting || (s.isLent && s.router.local != nil); !isInUse {
+		s.releaseCurrentLocked()
+		s.requestedTo = s.position
+	}
 }
 
 func (s *Stream) dropPendingLocked() {
@@ -221,26 +226,37 @@ func (s *Stream) dropPendingLocked() {
 
 // Read implements io.Reader.
 func (s *Stream) Read(destination []byte) (int, error) {
-	data, err := s.ReadSlice(len(destination))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	data, err := s.takeBytesLocked(len(destination))
 	return copy(destination, data), err
 }
 
 // ReadSlice returns at most maxLength of the next bytes. They are valid until the next call of a method of s.
 func (s *Stream) ReadSlice(maxLength int) ([]byte, error) {
-	if err := s.fillCurrent(); err != nil {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	data, err := s.takeBytesLocked(maxLength)
+	s.isLent = true
+	return data, err
+}
+
+func (s *Stream) takeBytesLocked(maxLength int) ([]byte, error) {
+	if err := s.fillCurrentLocked(int64(maxLength)); err != nil {
 		return nil, err
 	}
 	data := s.current.Bytes[:min(maxLength, len(s.current.Bytes))]
-	s.current.Bytes = s.current.Bytes[len(data):]
+	s.current.Bytes, s.position = s.current.Bytes[len(data):], s.position+int64(len(data))
 	return data, nil
 }
 
 // WriteTo implements io.WriterTo.
 func (s *Stream) WriteTo(writer io.Writer) (total int64, err error) {
-	s.isEndKnown = true
-	for s.fillCurrent() == nil {
-		count, err := writer.Write(s.current.Bytes)
-		s.current.Bytes = s.current.Bytes[count:]
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.fillCurrentLocked(math.MaxInt64) == nil {
+		count, err := s.writeCurrentLocked(writer)
+		s.current.Bytes, s.position = s.current.Bytes[count:], s.position+int64(count)
 		total += int64(count)
 		if err != nil {
 			return total, err
@@ -252,15 +268,24 @@ func (s *Stream) WriteTo(writer io.Writer) (total int64, err error) {
 	return total, s.err
 }
 
+// writeCurrentLocked unlocks the stream meanwhile, so that a stalled writer keeps only the current block.
+func (s *Stream) writeCurrentLocked(writer io.Writer) (int, error) {
+	s.isWriting = true
+	s.mutex.Unlock()
+	defer func() {
+		s.mutex.Lock()
+		s.isWriting = false
+	}()
+	return writer.Write(s.current.Bytes)
+}
+
 // Close cancels the requests in flight and releases the buffers. It returns nil.
 func (s *Stream) Close() error {
-	if !errors.Is(s.err, fs.ErrClosed) {
-		s.err = fs.ErrClosed
-		s.cancel()
-		s.releaseCurrent()
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.dropPendingLocked()
-	}
+	s.cancel()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.err, s.isLent = fs.ErrClosed, false
+	s.releaseCurrentLocked()
+	s.dropPendingLocked()
 	return nil
 }

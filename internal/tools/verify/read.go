@@ -143,7 +143,7 @@ func (c *client) readPinned(ctx context.Context, k key) error {
 	}
 	offset := rand.Int64N(served.size)
 	data := make([]byte, 1+rand.Int64N(served.size-offset))
-	count, err := c.target.router.ReadAt(ctx, k.path, fingerprint, data, offset, nil)
+	count, err := c.target.router.ReadAt(ctx, k.path, fingerprint, data, offset)
 	c.checkBytes(k, served, data[:count], offset)
 	if count == len(data) {
 		return nil

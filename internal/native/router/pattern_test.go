@@ -1,0 +1,185 @@
+package router_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/native/router"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
+)
+
+const mebibyte = 1 << 20
+
+// coldWorker has files of one version, and takes 20 ms for a read in a run that has not been prefetched. It runs in virtual time.
+type coldWorker struct {
+	native.Service
+	native.CachedService
+	t       *testing.T
+	routes  *router.Router
+	version object.Fingerprint
+
+	mutex      sync.Mutex
+	prefetched map[native.BlockRequest]bool // by path and offset
+	// missCount counts the reads that waited. furthestEnd is the highest offset that one has asked to fetch.
+	missCount   int
+	furthestEnd int64
+}
+
+var zeroBlock [native.BlockSize]byte
+
+func runWithColdWorker(t *testing.T, size int64, test func(w *coldWorker)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &coldWorker{t: t, version: object.Fingerprint{ETag: object.ParseETag(`"1"`), Size: size}, prefetched: map[native.BlockRequest]bool{}}
+		w.routes = router.NewLocal(router.Config{}, router.Local{Address: "worker", Service: w, Cached: w})
+		defer w.routes.Close()
+		w.routes.SetRing(ring.New(ring.Document{Members: []ring.Member{{ID: "worker", Address: "worker"}}}))
+		test(w)
+	})
+}
+
+func (w *coldWorker) TryReadBlock(native.BlockRequest) (native.Buffer, bool) {
+	return native.Buffer{}, false
+}
+
+func (w *coldWorker) ReadBlock(_ context.Context, request native.BlockRequest) (native.Buffer, error) {
+	run := native.BlockRequest{Path: request.Path, Offset: request.Offset / native.RunSize * native.RunSize}
+	w.mutex.Lock()
+	isMiss := request.Length > 0 && !w.prefetched[run]
+	if request.Length == 0 {
+		w.prefetched[run] = true
+	} else if isMiss {
+		w.missCount, w.furthestEnd = w.missCount+1, max(w.furthestEnd, request.Offset+request.Length+request.ReadAhead)
+	}
+	w.mutex.Unlock()
+	if isMiss {
+		time.Sleep(20 * time.Millisecond)
+	}
+	return native.Buffer{Bytes: zeroBlock[:request.Length]}, nil
+}
+
+func (w *coldWorker) countPrefetchedRuns() int {
+	synctest.Wait()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.prefetched)
+}
+
+// readAt reads length bytes at offset in calls of at most one block.
+func (w *coldWorker) readAt(path object.Path, offset, length int64) {
+	buffer := make([]byte, min(length, mebibyte))
+	for end := offset + length; offset < end; offset += mebibyte {
+		_, err := w.routes.ReadAt(w.t.Context(), path, w.version, buffer[:min(end-offset, mebibyte)], offset)
+		check(w.t, err)
+		synctest.Wait()
+	}
+}
+
+func TestOnlyConsecutiveReadsPrefetch(t *testing.T) {
+	runWithColdWorker(t, 1<<30, func(w *coldWorker) {
+		for _, index := range []int64{23, 0, 3, 6, 9, 12} {
+			w.readAt("data/sparse", index*mebibyte, mebibyte)
+		}
+		if count := w.countPrefetchedRuns(); count > 0 || w.furthestEnd != 24*mebibyte {
+			t.Errorf("sparse reads prefetched %d runs and fetched up to %d, expected only their own bytes", count, w.furthestEnd)
+		}
+		for _, index := range []int64{101, 100, 102, 104, 103, 105} {
+			w.readAt("data/reordered", index*mebibyte, mebibyte)
+		}
+		if count := w.countPrefetchedRuns(); count != 3 {
+			t.Errorf("six reordered blocks prefetched %d runs, expected 3", count)
+		}
+	})
+}
+
+func TestEachCursorOfAFileIsPrefetched(t *testing.T) {
+	runWithColdWorker(t, 1<<40, func(w *coldWorker) {
+		const cursorCount = 8
+		for offset := range int64(24) {
+			for cursor := range int64(cursorCount) {
+				w.readAt("data/file", (1+cursor)<<30+offset*mebibyte, mebibyte)
+			}
+		}
+		if expected := cursorCount * native.BlocksPerRun; w.missCount != expected {
+			t.Errorf("%d reads waited, expected only the %d of each cursor's first run", w.missCount, expected)
+		}
+	})
+}
+
+func TestShardsAreDeepAtOnceUntilReadersStopAtTheHeader(t *testing.T) {
+	runWithColdWorker(t, native.InitialWindowSize, func(w *coldWorker) {
+		readHeader := func(name string) (prefetchedCount int) {
+			initialCount := w.countPrefetchedRuns()
+			stream := w.routes.NewStream(w.t.Context(), object.NewPath("data", name), w.version, 0)
+			defer stream.Close()
+			_, err := io.ReadFull(stream, make([]byte, 512))
+			check(w.t, err)
+			return w.countPrefetchedRuns() - initialCount
+		}
+		if count := readHeader("first"); count > 0 {
+			t.Errorf("a first header prefetched %d runs, expected 0", count)
+		}
+		w.readAt("data/shard", 0, w.version.Size)
+		if count := readHeader("next-shard"); count != 7 {
+			t.Errorf("after a whole shard, a header prefetched %d runs, expected the other 7", count)
+		}
+		totalCount := 0
+		for index := range 20 {
+			totalCount += readHeader(fmt.Sprint("header-", index))
+		}
+		if totalCount > 7 {
+			t.Errorf("20 more headers prefetched %d runs, expected at most 7", totalCount)
+		}
+	})
+}
+
+func TestOnlyScatteredReadsWithoutAFooterPrefetchTheFile(t *testing.T) {
+	const size, tensorSize = 512 * mebibyte, 2 * mebibyte
+	for _, test := range []struct {
+		path                   object.Path
+		length                 int64
+		readsFooter, isFetched bool
+	}{
+		{"data/model.safetensors", tensorSize, false, true},
+		{"data/small-records", 4096, false, false},
+		{"data/table-without-extension", tensorSize, true, false},
+		{"data/table.parquet", tensorSize, false, false},
+	} {
+		runWithColdWorker(t, size, func(w *coldWorker) {
+			if test.readsFooter {
+				w.readAt(test.path, size-8, 8)
+			}
+			for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(size / native.RunSize) {
+				w.readAt(test.path, int64(index)*native.RunSize+mebibyte, test.length)
+			}
+			count := w.countPrefetchedRuns()
+			if test.isFetched && w.missCount > 32 {
+				t.Errorf("%s: %d of 128 reads waited, expected at most 32", test.path, w.missCount)
+			} else if !test.isFetched && count > 0 {
+				t.Errorf("%s: %d runs were prefetched, expected 0", test.path, count)
+			}
+		})
+	}
+}
+
+func TestColumnIsReadWithLittleExcess(t *testing.T) {
+	const offset, length = 5 * mebibyte, 3 * mebibyte
+	runWithColdWorker(t, 1<<30, func(w *coldWorker) {
+		stream := w.routes.NewStream(w.t.Context(), "data/table.parquet", w.version, offset)
+		defer stream.Close()
+		for range length / (64 << 10) {
+			_, err := io.ReadFull(stream, make([]byte, 64<<10))
+			check(w.t, err)
+		}
+		if count := w.countPrefetchedRuns(); count > 0 || w.furthestEnd > offset+length*5/4 {
+			t.Errorf("%d runs were prefetched and %d bytes fetched, expected at most a quarter more than %d", count, w.furthestEnd-offset, length)
+		}
+	})
+}
