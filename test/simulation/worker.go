@@ -23,6 +23,8 @@ type worker struct {
 	hasLowMemoryLimit bool
 	// diskDelay is the duration of disk reads that the worker reports.
 	diskDelay time.Duration
+	// busyCPUShare is the use of its processors that the worker measures. It slows no event.
+	busyCPUShare float64
 	// location is that of the next incarnation.
 	location ring.Location
 }
@@ -54,6 +56,7 @@ type process struct {
 func (s *simulation) addWorker() *worker {
 	index := len(s.workers)
 	w := &worker{index: index, id: fmt.Sprintf("w%d", index), weight: 1 + s.random.IntN(s.config.maxWeight)}
+	w.busyCPUShare = float64(s.config.clientCount % 2) // in half of the seeded runs
 	s.workers = append(s.workers, w)
 	s.assignAddress(w)
 	s.resetClock(w)
@@ -188,6 +191,8 @@ func (p *process) Compute(work, done func()) {
 		done()
 	})
 }
+
+func (p *process) GetIdleCPUShare() float64 { return 1 - p.busyCPUShare }
 
 func (p *process) CountEvent(name string) {
 	p.s.count(name)

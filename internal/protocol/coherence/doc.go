@@ -49,7 +49,8 @@
 //     view server and the revokers. A revoker stays recorded until such a round, even for a clean name, of which it can
 //     be a second source. An extent never changes.
 //   - R7 Replicate. A sharer may fetch the clean paths that it owns. It rejects those that were revoked or recalled after
-//     it sent the fetch. The view server records every recipient.
+//     it sent the fetch. The view server records every recipient. It omits the paths of the sharer's replica whose
+//     ownership no member has interrupted, and the sharer removes the others.
 //   - R8 Recall. When a replicated path changes or becomes dirty, the view server recalls it. Each reply to a fetch
 //     renews the replica, and carries the unacknowledged recalls, which are applied first.
 //   - R9 Departure. A worker has departed once an epoch without it is settled, and only then does a round stop waiting
@@ -89,6 +90,9 @@
 //   - R18 Strict. Only store requests that start after a strict lookup or page has arrived answer it. Their responses
 //     follow R2 to R5 and R14 like any other, so a strict answer binds later requests too.
 //     A response that a replica confirms, storage class included, needs no round.
+//   - R24 Restore. A replica that is revoked or recalled may be kept, and is never served. A fetch may offer its digest, and
+//     restores it only if the view has exactly its entries for the paths that it has. It is then part of that reply (R7),
+//     and has existed only since then (R15).
 //
 // Two operations that overlap always contact a common worker: the owner, or else the home orders the publication of one
 // against the registration of the other. There the later revocation either removes the earlier result or finds its watermark.

@@ -18,6 +18,8 @@ type Host interface {
 	scheduler.Store
 	// Compute runs work, which touches no shared state, without blocking other events, and then done as an event.
 	Compute(work, done func())
+	// GetIdleCPUShare returns the part, from 0 to 1, of the processors that this worker may use which has recently been idle.
+	GetIdleCPUShare() float64
 }
 
 // MissKind is the kind of request that has missed.

@@ -77,9 +77,11 @@ func (m *memoryManager) isAbovePercent(percent int64) bool {
 	return (stats.EntryBytes+stats.ViewBytes)*100 > m.config.MemoryLimit*percent
 }
 
-// hasMemoryForPartition is false while misses should ask the view server for single paths instead.
+// hasMemoryForPartition is false while misses should ask the view server for single paths instead. Retired replicas do
+// not count: a partition restores or evicts them.
 func (m *memoryManager) hasMemoryForPartition() bool {
-	return !m.isAbovePercent(policy.ReplicaMemoryPercent)
+	stats := m.getStats()
+	return (stats.EntryBytes+stats.ViewBytes-m.sharer.getRetiredBytes())*100 <= m.config.MemoryLimit*policy.ReplicaMemoryPercent
 }
 
 // maxEvictionCount is more than one operation adds.

@@ -11,17 +11,17 @@ import (
 type epoch struct {
 	*ring.Ring
 	self ring.Incarnation
+	// positions has those of the members.
+	positions map[position]bool
 	// joiners is a ring of this worker and the members that later epochs have added, or nil if there is none. Only
 	// those can have taken a hash from it.
 	joiners *ring.Ring
 	// isInterrupted means that a later epoch was skipped, or that joiners is no longer maintained.
 	isInterrupted bool
-	// missingPercent is the part of the settled epoch's partition that a replica of this epoch lacks.
-	missingPercent int
-	// transition maps the placement of transitionSource to that of this epoch.
-	transition       *ring.Transition
-	transitionSource *ring.Ring
-	replicaCount     int
+	// missingPercent is the part of the settled epoch's partition that a replica of this epoch lacks, and lostPercent the
+	// part of such a replica that joiners have taken.
+	missingPercent, lostPercent int
+	replicaCount                int
 }
 
 func (p *epoch) retainsAll() bool { return !p.isInterrupted && p.joiners == nil }
@@ -36,19 +36,31 @@ func (p *epoch) owns(hash uint64) bool {
 	return p != nil && p.retains(hash) && p.GetOwner(hash).Incarnation == p.self
 }
 
-// canExtendTo reports whether every hash that both p and a later placement give to this worker has stayed there. It has
-// not if a joiner has left again.
-func (p *epoch) canExtendTo(placement *epoch) bool {
-	isAbsent := func(joiner ring.Member) bool { return !hasPosition(placement.Members, joiner) }
-	return !p.isInterrupted && (p.joiners == nil || !slices.ContainsFunc(p.joiners.Members, isAbsent))
+// position is what decides a member's rank for every hash.
+type position struct {
+	_      struct{} `cbor:",toarray"`
+	ID     string
+	Weight int
 }
 
-// getTransitionFrom keeps its latest result.
-func (p *epoch) getTransitionFrom(source *ring.Ring) *ring.Transition {
-	if p.transitionSource != source {
-		p.transition, p.transitionSource = ring.NewTransition(source, p.Ring), source
+func getPosition(member *ring.Member) position { return position{ID: member.ID, Weight: member.Weight} }
+
+// findRivals returns the members of p and its joiners that a later placement lacks. A hash that placement gives to this
+// worker has stayed there since p exactly if none of them ranks above this worker.
+func (p *epoch) findRivals(placement *epoch) (rivals []position) {
+	if p == placement && p.joiners == nil {
+		return nil
 	}
-	return p.transition
+	members := p.Members
+	if p.joiners != nil {
+		members = slices.Concat(members, p.joiners.Members[1:])
+	}
+	for index := range members {
+		if rival := getPosition(&members[index]); !placement.positions[rival] {
+			rivals = append(rivals, rival)
+		}
+	}
+	return rivals
 }
 
 // hasPosition reports whether one of members has the same rank as member for every hash.
@@ -65,7 +77,7 @@ func (p *epoch) addJoiners(joiners []ring.Member) {
 	}
 	knownCount := len(members)
 	for _, joiner := range joiners {
-		if !hasPosition(p.Members, joiner) && !hasPosition(members, joiner) {
+		if !p.positions[getPosition(&joiner)] && !hasPosition(members, joiner) {
 			members = append(members, joiner)
 		}
 	}
@@ -107,18 +119,25 @@ func (o *ownership) adoptEpoch(current *ring.Ring, self ring.Incarnation, hasSki
 		p.addJoiners(joiners)
 		return isUnused
 	})
-	o.epochs = append(o.epochs, &epoch{Ring: current, self: self})
+	adopted := &epoch{Ring: current, self: self, positions: make(map[position]bool, len(current.Members))}
+	for index := range current.Members {
+		adopted.positions[getPosition(&current.Members[index])] = true
+	}
+	o.epochs = append(o.epochs, adopted)
 	return previous
 }
 
 func (o *ownership) settleEpoch(settled *ring.Ring) {
 	o.settled = o.findEpoch(settled.Epoch)
 	for _, p := range o.epochs {
-		if p.Epoch < settled.Epoch {
-			p.missingPercent = 100 * len(p.getTransitionFrom(o.settled.Ring).Added) / len(p.Members)
-			if p.isInterrupted {
-				p.missingPercent = 100
-			}
+		if p.Epoch >= settled.Epoch {
+			continue
+		}
+		rivalCount := len(p.findRivals(o.settled))
+		contenderCount := rivalCount + len(settled.Members)
+		p.missingPercent, p.lostPercent = 100*rivalCount/contenderCount, 100-100*len(p.Members)/contenderCount
+		if p.isInterrupted {
+			p.missingPercent = 100
 		}
 	}
 }

@@ -74,27 +74,30 @@ func (d *recoveryDriver) canFetchUnqueued() bool { return d.plan.CanFetchUnqueue
 
 // startPoll records a poll of server that fetches batch, which can be empty. finish follows its reply or failure.
 func (d *recoveryDriver) startPoll(server *watchedServer, batch recovery.Batch, sentAt clock.Time) (finish func()) {
-	if !batch.IsEmpty() {
-		d.plan.AcquireSlot()
-	}
+	d.plan.AcquireWindow(batch)
 	return func() {
 		d.queuePartitions(server)
-		d.pollQueuedServers()
-		if !batch.IsEmpty() {
-			d.network.AfterFunc(d.plan.GetPause(batch, d.network.Now().Sub(sentAt)), func() {
-				d.plan.ReleaseSlot()
-				d.pollQueuedServers()
-			})
-		}
+		d.finishBatch(batch, sentAt)
 	}
 }
 
-// reserveMissFetch reports whether a miss also fetches its partition of entryCount entries. release follows the reply.
-func (d *recoveryDriver) reserveMissFetch(entryCount int) (release func(), ok bool) {
-	if !d.plan.ReserveMissFetch(entryCount) {
-		return func() {}, false
+// finishBatch follows the reply to a fetch of batch, or its failure.
+func (d *recoveryDriver) finishBatch(batch recovery.Batch, sentAt clock.Time) {
+	d.pollQueuedServers()
+	if batch.IsEmpty() {
+		return
 	}
-	return func() { d.plan.ReleaseMissFetch(entryCount) }, true
+	load := recovery.Load{RoundTrip: d.network.Now().Sub(sentAt), IdleCPUShare: d.host.GetIdleCPUShare(), OwnedEntryCount: d.sharer.estimateOwnedEntries()}
+	d.network.AfterFunc(d.plan.GetPause(batch, load), func() {
+		d.plan.ReleaseWindow(batch)
+		d.pollQueuedServers()
+	})
+}
+
+// reserveMissFetch reports whether a miss also fetches its partition. release follows the reply.
+func (d *recoveryDriver) reserveMissFetch(missing recovery.MissingReplica) (release func(), ok bool) {
+	batch, sentAt := d.plan.ReserveMissFetch(missing), d.network.Now()
+	return func() { d.finishBatch(batch, sentAt) }, !batch.IsEmpty()
 }
 
 // describeOrphan returns ok if w has all that a reopening needs, and its server has left.

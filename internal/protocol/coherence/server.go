@@ -37,6 +37,8 @@ type viewServer struct {
 	refreshSchedule policy.RefreshSchedule
 	// slowRoundCount is the first rounds of views that have run for long, which shows that a worker is overloaded.
 	slowRoundCount int
+	// queuedGrants starts with the one that is being computed.
+	queuedGrants []func()
 }
 
 func (vs *viewServer) initialize(e *Engine) {

@@ -1,9 +1,7 @@
 package coherence
 
 import (
-	"slices"
 	"time"
-	"unsafe"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -11,7 +9,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/protocol/span"
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
-	"github.com/loxbridge/ringcache/internal/system/cpucache"
 )
 
 // This file is the view server's side of R7 and R8.
@@ -23,6 +20,8 @@ type fetchRequest struct {
 	Views []viewRequest
 	Uses  []viewUse
 	Miss  *viewMiss
+	// Rivals has, for each epoch of the sender's replicas, the former members whose paths those lack.
+	Rivals [][]position
 }
 
 type viewRequest struct {
@@ -30,8 +29,10 @@ type viewRequest struct {
 	Sequence                                uint64
 	NeedsExtent, NeedsSplitKeys, HasReplica bool
 	Names                                   span.Set
-	// HeldEpoch, if it is not 0, is an epoch whose partition the sender has already.
-	HeldEpoch uint64
+	// RivalsNumber, if it is not 0, counts from 1 in Rivals. The sender has its partition except for the paths of those.
+	RivalsNumber int
+	// Offer, if it is not nil, means that it has them only in a retired replica (R24).
+	Offer *replicaOffer
 }
 
 // viewUse reports hits in a replica, of which MissCount would have been misses without it.
@@ -70,6 +71,8 @@ type viewStatus struct {
 	Granted    span.Set
 	Entries    object.Entries
 	EntryCount int
+	// IsOfferAccepted means that the view has exactly the offered entries, which Entries then omits (R24).
+	IsOfferAccepted bool
 	// IsProven is false while read-ahead waits for reports of demand. IsPrefetched means that so many owners use the view
 	// that the others should fetch their partitions before a miss does.
 	IsProven, IsPrefetched bool
@@ -100,7 +103,10 @@ func (vs *viewServer) handleFetch(from peer.Worker, request *fetchRequest, reply
 			vs.recordUse(v, float64(use.MissCount))
 		}
 	}
-	sendReply := func() { reply(vs.buildFetchReply(from.Incarnation, request), nil) }
+	sendReply := func() {
+		built, grants := vs.buildFetchReply(from.Incarnation, request)
+		vs.fillGrants(grants, func() { reply(built, nil) })
+	}
 	var v *view
 	if request.Miss != nil {
 		v, _ = vs.views.Get(request.Miss.Sequence)
@@ -137,11 +143,12 @@ func (vs *viewServer) canServe(v *view, now clock.Time) bool {
 	return v != nil && now < v.expiresAt && vs.network.HoldsLeases(now)
 }
 
-func (vs *viewServer) buildFetchReply(owner ring.Incarnation, request *fetchRequest) *fetchReply {
+// buildFetchReply decides everything in a reply but its entries, which fillGrants adds.
+func (vs *viewServer) buildFetchReply(owner ring.Incarnation, request *fetchRequest) (*fetchReply, *grantSet) {
 	now, placement := vs.network.Now(), vs.ownership.findEpoch(request.Epoch)
 	reply := &fetchReply{Views: make([]viewStatus, len(request.Views))}
 	var renewed span.Set
-	budget := maxPartBytes
+	budget, grants := maxPartBytes, &grantSet{rivals: request.Rivals}
 	for index, requested := range request.Views {
 		status := &reply.Views[index]
 		v, ok := vs.views.Get(requested.Sequence)
@@ -165,10 +172,7 @@ func (vs *viewServer) buildFetchReply(owner ring.Incarnation, request *fetchRequ
 		status.IsPrefetched = vs.isPrefetched(v)
 		if placement != nil && (requested.HasReplica || len(requested.Names) > 0) {
 			v.recordRecipient(owner, placement.Ring) // R7
-			indexedCount := len(v.owners.hashes)
-			budget -= v.grantPartition(status, requested.Names, owner, placement.Ring, vs.ownership.findEpoch(requested.HeldEpoch), budget)
-			addedBytes := ownerIndexEntryBytes * int64(len(v.owners.hashes)-indexedCount)
-			v.bytes, vs.viewBytes = v.bytes+addedBytes, vs.viewBytes+addedBytes
+			grants.add(v, &request.Views[index], status, owner, placement.Ring)
 		}
 	}
 	reply.Recalls = vs.getUnacknowledgedRecalls(owner, renewed) // R8
@@ -180,52 +184,6 @@ func (vs *viewServer) buildFetchReply(owner ring.Incarnation, request *fetchRequ
 			}
 		}
 	}
-	return reply
-}
-
-// grantPartition adds to status the clean paths in names that placement gives to owner, until they take budget bytes. It
-// returns their size. The owner asks for the rest in its next fetch. Its paths in held, which can be nil, are omitted.
-func (v *view) grantPartition(status *viewStatus, names span.Set, owner ring.Incarnation, placement *ring.Ring, held *epoch, budget int) (size int) {
-	ownerIndex := placement.FindMemberIndex(owner)
-	// Other owners' dirty paths would only lengthen the reply.
-	dirty := slices.DeleteFunc(v.dirty.Intersect(names...), func(part span.Span) bool {
-		return part.IsPath() && placement.GetOwnerIndex(part.Start.Hash()) != ownerIndex
-	})
-	for _, part := range names.Intersect(v.extent...).Subtract(dirty) {
-		if size+len(status.Entries) >= budget {
-			break
-		}
-		v.owners = v.owners.moveTo(placement, v.snapshot)
-		first, end := v.snapshot.findEntries(part)
-		indexes := v.findGrantedEntries(ownerIndex, first, end, held)
-		status.Entries = slices.Grow(status.Entries, len(v.snapshot.getEntries(first, end))/max(end-first, 1)*len(indexes)*9/8)
-		for _, index := range indexes {
-			status.Entries = append(status.Entries, v.snapshot.getEntries(index, index+1)...)
-			status.EntryCount++
-			if size+len(status.Entries) >= budget {
-				part.End = span.OfPath(v.GetPath(v.snapshot.getKey(index))).End
-				break
-			}
-		}
-		status.Granted, size = append(status.Granted, part), size+span.Set{part}.CountBytes()
-	}
-	return size + len(status.Entries)
-}
-
-// findGrantedEntries returns the indexes from first to end that v.owners gives to one member, and held, which can be nil,
-// does not. In a large ring each entry is a CPU cache miss, so it starts loading them together.
-func (v *view) findGrantedEntries(ownerIndex, first, end int, held *epoch) []int {
-	indexes := v.owners.findEntries(ownerIndex, first, end)
-	if held != nil {
-		transition := held.getTransitionFrom(v.owners.ring)
-		heldIndex := held.FindMemberIndex(v.owners.ring.Members[ownerIndex].Incarnation)
-		indexes = slices.DeleteFunc(indexes, func(index int) bool {
-			return transition.GetOwnerIndex(ownerIndex, v.owners.hashes[index]) == heldIndex
-		})
-	}
-	for _, index := range indexes {
-		listed := v.snapshot.getEntries(index, index+1)
-		cpucache.Prefetch(unsafe.Pointer(&listed[0]), len(listed))
-	}
-	return indexes
+	grants.budget = budget
+	return reply, grants
 }

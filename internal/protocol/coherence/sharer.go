@@ -41,12 +41,19 @@ type sharer struct {
 
 	// replicas has at most one replica for each open watch. The view's server has recorded this worker as its recipient (R7).
 	replicas replicaTable
+	retired  retiredReplicas
+	// watchedEntryCount is the entries of the views of all open watches.
+	watchedEntryCount int
 }
 
 func (s *sharer) initialize(e *Engine) {
 	*s = sharer{environment: e.environment, owner: &e.owner, memory: &e.memory, recovery: &e.recovery, watches: map[viewID]*watch{}}
 	s.idleRegistrations = newExpiryQueue(s.network, s.getRetention()/2, s.expireRegistration)
 	s.endedWatches = newExpiryQueue(s.network, s.getRetention(), func(w *watch) bool { s.removeWatch(w); return true })
+	s.retired = retiredReplicas{
+		byBounds: map[span.Span]*retiredReplica{},
+		expiry:   newExpiryQueue(s.network, s.timing.Staleness/2, func(retired *retiredReplica) bool { s.discardRetiredReplica(retired); return true }),
+	}
 	reportMethod.Handle(s.network, s.handleReport)
 	recallMethod.Handle(s.network, s.handleRecall)
 }
@@ -55,8 +62,13 @@ func (s *sharer) addStats(stats *Stats) {
 	stats.EntryCount += s.replicas.recordCount
 	stats.WatchCount += len(s.watches)
 	stats.DirectoryCount += s.registrations.Len()
-	stats.EntryBytes += int64(s.replicas.recordCount)*recordIndexBytes + s.replicas.bytes +
+	stats.EntryBytes += int64(s.replicas.recordCount)*recordIndexBytes + s.replicas.bytes + s.retired.bytes +
 		int64(len(s.watches))*watchBytes + int64(s.splitKeyBytes) + s.extentBytes + s.registrationBytes
 }
 
 func (s *sharer) getRegistrationBytes() int64 { return s.registrationBytes }
+
+func (s *sharer) getRetiredBytes() int64 { return s.retired.bytes }
+
+// estimateOwnedEntries returns the size of all partitions that this worker can fetch.
+func (s *sharer) estimateOwnedEntries() int { return s.watchedEntryCount / len(s.network.Ring.Members) }

@@ -1,11 +1,13 @@
 package coherence
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/peer"
+	"github.com/loxbridge/ringcache/internal/protocol/recovery"
 	"github.com/loxbridge/ringcache/internal/protocol/span"
 )
 
@@ -18,6 +20,8 @@ type fetch struct {
 	replica *replica
 	// isExtension means that names is the whole view, of which replica lacks the paths that this worker has gained.
 	isExtension bool
+	// offered, if it is not nil, is extended instead of replica if the view server confirms its digest (R24).
+	offered *retiredReplica
 	// isForMiss is false for a poll, which both ends can defer.
 	isForMiss bool
 	// superseded is the paths that were revoked or recalled here since the request was sent.
@@ -27,8 +31,33 @@ type fetch struct {
 
 func (s *sharer) estimatePartition(w *watch) int { return w.EntryCount/len(s.network.Ring.Members) + 1 }
 
+// getMissingReplica describes how the replica of w differs from this worker's partition. ok is false if it does not, or
+// if the partition cannot be fetched now.
+func (s *sharer) getMissingReplica(w *watch) (missing recovery.MissingReplica, ok bool) {
+	missing = recovery.MissingReplica{MissingPercent: 100, IsPrefetched: w.isPrefetched, FetchableAt: w.partitionAt}
+	if r := w.replica; r != nil {
+		missing.MissingPercent, missing.LostPercent = r.epoch.missingPercent, r.epoch.lostPercent
+	}
+	if missing.MissingPercent+missing.LostPercent == 0 || w.isWidened || w.closedAt != 0 || w.fetch != nil {
+		return missing, false
+	}
+	missing.EntryCount = s.estimatePartition(w)
+	return missing, true
+}
+
+// findMissingReplicas iterates over the partitions of the views of server that can be fetched now.
+func (s *sharer) findMissingReplicas(server *watchedServer) iter.Seq[recovery.MissingReplica] {
+	return func(yield func(recovery.MissingReplica) bool) {
+		for _, w := range server.watches {
+			if missing, ok := s.getMissingReplica(w); ok && !yield(missing) {
+				return
+			}
+		}
+	}
+}
+
 // startFetch asks for the missing paths of the replica of w, or with needsPartition for the whole partition if memory allows.
-// An existing replica is extended if it can be, so a removal costs only the paths that move.
+// An existing or retired replica is extended, so a removal costs only the paths that move.
 func (s *sharer) startFetch(w *watch, needsPartition bool) viewRequest {
 	w.fetch = &fetch{replica: w.replica}
 	request := viewRequest{Sequence: w.Sequence, NeedsExtent: !w.HasExtent, NeedsSplitKeys: s.needsSplitKeys(w), HasReplica: w.replica != nil}
@@ -36,8 +65,10 @@ func (s *sharer) startFetch(w *watch, needsPartition bool) viewRequest {
 	case !w.registration.isActive() || s.ownership.settled == nil: // R7
 	case needsPartition && !w.isWidened && s.memory.hasMemoryForPartition():
 		w.fetch = &fetch{names: span.Set{w.bounds}}
-		if r := w.replica; r != nil && !r.isMostlyGarbage() && r.epoch.canExtendTo(s.ownership.settled) {
-			w.fetch.replica, w.fetch.isExtension, request.HeldEpoch = r, true, r.epoch.Epoch
+		if r := w.replica; r != nil && !r.epoch.isInterrupted {
+			w.fetch.replica, w.fetch.isExtension = r, true
+		} else {
+			w.fetch.offered, request.Offer = s.offerRetiredReplica(w)
 		}
 	case w.replica != nil:
 		w.fetch.names = slices.Clone(w.replica.missing.Truncate(maxPartBytes))
@@ -46,11 +77,38 @@ func (s *sharer) startFetch(w *watch, needsPartition bool) viewRequest {
 	return request
 }
 
+// getHeldEpoch returns the epoch of the replica that f extends, or nil.
+func (f *fetch) getHeldEpoch() *epoch {
+	switch {
+	case f.isExtension:
+		return f.replica.epoch
+	case f.offered != nil:
+		return f.offered.epoch
+	}
+	return nil
+}
+
+// addRivals tells the view server which paths of placement the extended replicas of watches lack (R7).
+func (request *fetchRequest) addRivals(watches []*watch, placement *epoch) {
+	var heldEpochs []*epoch
+	for index, w := range watches {
+		held := w.fetch.getHeldEpoch()
+		if held == nil {
+			continue
+		}
+		if !slices.Contains(heldEpochs, held) {
+			heldEpochs, request.Rivals = append(heldEpochs, held), append(request.Rivals, held.findRivals(placement))
+		}
+		request.Views[index].RivalsNumber = 1 + slices.Index(heldEpochs, held)
+	}
+}
+
 // sendFetch applies the reply to watches, which match request.Views. done receives nil if the call has failed.
 func (s *sharer) sendFetch(method peer.Method[fetchRequest, fetchReply], server peer.Worker, request *fetchRequest, watches []*watch, done func(*fetchReply)) {
 	sentAt, placement := s.network.Now(), s.ownership.settled
 	if placement != nil {
 		request.Epoch = placement.Epoch
+		request.addRivals(watches, placement)
 	}
 	method.Call(s.network, server, request, s.network.NewDeadline(), func(reply *fetchReply, err error) {
 		if err == nil {
@@ -87,8 +145,13 @@ func (s *sharer) applyStatus(w *watch, f *fetch, status *viewStatus, sentAt cloc
 		w.splitKeys, s.splitKeyBytes = status.SplitKeys, s.splitKeyBytes+countKeyBytes(status.SplitKeys)
 	}
 	accepted = status.Granted.Subtract(f.superseded) // R7
-	if f.replica == nil && len(accepted) > 0 && !w.isWidened {
+	switch {
+	case f.replica != nil || len(accepted) == 0 || w.isWidened:
+	case status.IsOfferAccepted: // R24
+		f.replica, f.isExtension = s.restoreReplica(w, f.offered), true
+	default:
 		s.network.CountEvent("share_fetched")
+		s.discardRetiredReplica(f.offered)
 		s.createReplica(w, placement)
 		f.replica = w.replica
 	}
@@ -119,7 +182,7 @@ func (s *sharer) applyStatus(w *watch, f *fetch, status *viewStatus, sentAt cloc
 }
 
 // fetchPath asks the server of w for the path of f, together with this worker's partition unless another fetch is in progress
-// or the misses already wait for many entries. done receives the version that the view server could serve after the call, if
+// or partitions are being paced. done receives the version that the view server could serve after the call, if
 // that is present.
 func (s *sharer) fetchPath(w *watch, f *flight, done func(*version)) {
 	isLatencyBound := f.hint != nil && f.hint.IsLatencyBound && !f.isCold()
@@ -128,9 +191,11 @@ func (s *sharer) fetchPath(w *watch, f *flight, done func(*version)) {
 	var watches []*watch
 	method, release := fetchMethod, func() {}
 	if w.fetch == nil {
+		missing, _ := s.getMissingReplica(w)
 		needsPartition := w.replica == nil || !w.replica.epoch.owns(f.hash)
 		if needsPartition {
-			release, needsPartition = s.recovery.reserveMissFetch(s.estimatePartition(w))
+			missing.EntryCount = s.estimatePartition(w)
+			release, needsPartition = s.recovery.reserveMissFetch(missing)
 		}
 		watches, request.Views = []*watch{w}, []viewRequest{s.startFetch(w, needsPartition)}
 		w.fetch.isForMiss, method.IsBulk = true, len(w.fetch.names) > 0

@@ -1,7 +1,6 @@
 package coherence
 
 import (
-	"iter"
 	"slices"
 	"time"
 
@@ -43,30 +42,6 @@ func (s *sharer) pollPeriodically(server *watchedServer) {
 	}
 	s.network.AfterFunc(s.getPollInterval(), func() { s.pollPeriodically(server) })
 	s.pollServer(server, s.recovery.canFetchUnqueued())
-}
-
-// getMissingReplica describes what this worker lacks of its partition of w. ok is false if that cannot be fetched now.
-func (s *sharer) getMissingReplica(w *watch) (missing recovery.MissingReplica, ok bool) {
-	missing = recovery.MissingReplica{MissingPercent: 100, IsPrefetched: w.isPrefetched, FetchableAt: w.partitionAt}
-	if w.replica != nil {
-		missing.MissingPercent = w.replica.epoch.missingPercent
-	}
-	if missing.MissingPercent == 0 || w.isWidened || w.closedAt != 0 || w.fetch != nil {
-		return missing, false
-	}
-	missing.EntryCount = s.estimatePartition(w)
-	return missing, true
-}
-
-// findMissingReplicas iterates over the partitions of the views of server that can be fetched now.
-func (s *sharer) findMissingReplicas(server *watchedServer) iter.Seq[recovery.MissingReplica] {
-	return func(yield func(recovery.MissingReplica) bool) {
-		for _, w := range server.watches {
-			if missing, ok := s.getMissingReplica(w); ok && !yield(missing) {
-				return
-			}
-		}
-	}
 }
 
 // getWatchedServers returns the servers of the open watches, by incarnation.

@@ -12,7 +12,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/span"
 	"github.com/loxbridge/ringcache/internal/system/cpucache"
-	"github.com/loxbridge/ringcache/internal/system/hashtable"
 )
 
 // replica is an owner's partition of one view: the clean paths that epoch places on it. Such a path is absent if it has no
@@ -50,6 +49,21 @@ func (r *replica) decodeRecord(offset uint32, decoded *object.Entry) *atomic.Uin
 	return (*atomic.Uint32)(unsafe.Pointer(&r.records[offset]))
 }
 
+func alignRecord(offset int) int { return (offset + tickSize - 1) &^ (tickSize - 1) }
+
+// countRecordBytes returns an upper bound on the size of the entries of status as records.
+func (status *viewStatus) countRecordBytes() int {
+	return len(status.Entries) + status.EntryCount*(2*tickSize-1)
+}
+
+// getEntry returns the encoded entry of the record at offset.
+func (r *replica) getEntry(offset uint32) object.Entries {
+	var decoded object.Entry
+	entries := object.Entries(r.records[offset+tickSize:])
+	rest, _ := entries.DecodeFirst(&decoded)
+	return entries[:len(entries)-len(rest)]
+}
+
 func (r *replica) getKey(offset uint32) string {
 	return object.Entries(r.records[offset+tickSize:]).GetFirstKey()
 }
@@ -72,8 +86,6 @@ func (r *replica) countBytes() int64 {
 	return int64(cap(r.records) + 4*cap(r.offsets) + 16*cap(r.additions))
 }
 
-func (r *replica) isMostlyGarbage() bool { return 2*r.removedCount > len(r.offsets) }
-
 // pathBuilder joins a bucket's root and keys without allocating.
 type pathBuilder []byte
 
@@ -89,48 +101,6 @@ func (b *pathBuilder) hash(root object.Path, key string) uint64 {
 }
 
 func getRoot(path object.Path) object.Path { return path[:len(path.Bucket())+1] }
-
-// recordID addresses a record.
-type recordID struct {
-	replica, offset uint32
-}
-
-type recordShard = hashtable.Table[recordID]
-
-// replicaTable indexes the records of all replicas by the hash of their paths. Its shards resize one at a time, so a
-// resize never stalls hits for long.
-type replicaTable struct {
-	shards      [256]recordShard
-	byIndex     []*replica
-	freeIndexes []uint32
-	// dropped has the replicas whose records are still indexed.
-	dropped []*replica
-	// recordCount and bytes leave out the dropped replicas.
-	recordCount   int
-	bytes         int64
-	evictionStart int
-	paths         pathBuilder
-}
-
-func (t *replicaTable) getShard(hash uint64) *recordShard {
-	return &t.shards[uint8(hash)]
-}
-
-// updateIndex inserts or removes records of r. Each slot is a CPU cache miss, so those of a batch are loaded together.
-func (t *replicaTable) updateIndex(r *replica, offsets []uint32, update func(*recordShard, uint64, recordID)) {
-	var hashes [32]uint64
-	for batch := range slices.Chunk(offsets, len(hashes)) {
-		for index, offset := range batch {
-			hashes[index] = t.paths.hash(r.root, r.getKey(offset))
-		}
-		for _, hash := range hashes[:len(batch)] {
-			t.getShard(hash).Prefetch(hash)
-		}
-		for index, offset := range batch {
-			update(t.getShard(hashes[index]), hashes[index], recordID{r.index, offset})
-		}
-	}
-}
 
 // createReplica replaces the replica of w by one in which every path is missing.
 func (s *sharer) createReplica(w *watch, placement *epoch) {
@@ -156,29 +126,14 @@ func (s *sharer) extendReplica(w *watch, names span.Set, status *viewStatus, pla
 		return
 	}
 	s.network.CountEvent("replica_extended")
-	if !previous.retainsAll() {
-		s.replicas.removeLost(r) // R1
-	}
+	s.replicas.bytes, s.replicas.recordCount = s.replicas.bytes-r.countBytes(), s.replicas.recordCount-len(r.offsets)
+	s.replicas.removeLost(r) // R1
+	s.replicas.compact(r, status)
+	s.replicas.bytes, s.replicas.recordCount = s.replicas.bytes+r.countBytes(), s.replicas.recordCount+len(r.offsets)
 	r.epoch = placement
 	previous.replicaCount--
 	placement.replicaCount++
-	s.addToReplica(r, names.Subtract(r.missing), status, func(path object.Path) bool {
-		return previous.GetOwner(path.Hash()).Incarnation != previous.self
-	})
-}
-
-// removeLost removes the records of the paths that joiners have taken.
-func (t *replicaTable) removeLost(r *replica) {
-	var lost []uint32
-	r.offsets = slices.DeleteFunc(r.offsets, func(offset uint32) bool {
-		isLost := !r.epoch.retains(t.paths.hash(r.root, r.getKey(offset)))
-		if isLost {
-			lost = append(lost, offset)
-		}
-		return isLost
-	})
-	t.updateIndex(r, lost, (*recordShard).Remove)
-	t.recordCount, r.removedCount = t.recordCount-len(lost), r.removedCount+len(lost)
+	s.addToReplica(r, names.Subtract(r.missing), status, func(object.Path) bool { return true })
 }
 
 // addToReplica accepts the paths in names, with those entries of status that pass isAccepted. r has none of them.
@@ -186,7 +141,7 @@ func (s *sharer) addToReplica(r *replica, names span.Set, status *viewStatus, is
 	entries, entryCount := status.Entries, status.EntryCount
 	t, previousCount := &s.replicas, len(r.offsets)
 	t.bytes -= r.countBytes()
-	if size := len(r.records) + len(entries) + entryCount*(2*tickSize-1); size > cap(r.records) {
+	if size := len(r.records) + status.countRecordBytes(); size > cap(r.records) {
 		r.records = append(make([]byte, 0, size+len(r.records)/16), r.records...)
 	}
 	added := make([]uint32, 0, entryCount)
@@ -194,7 +149,7 @@ func (s *sharer) addToReplica(r *replica, names span.Set, status *viewStatus, is
 	for rest, ok := entries.DecodeFirst(&decoded); ok; rest, ok = entries.DecodeFirst(&decoded) {
 		path := t.paths.join(r.root, decoded.Key)
 		if names.Contains(path) && isAccepted(path) {
-			offset := (len(r.records) + tickSize - 1) &^ (tickSize - 1)
+			offset := alignRecord(len(r.records))
 			r.records = append(r.records[:offset+tickSize], entries[:len(entries)-len(rest)]...)
 			added = append(added, uint32(offset))
 		}
@@ -222,16 +177,16 @@ func (r *replica) insertOffsets(added []uint32) {
 	}
 }
 
-// removeFromReplica makes names missing. It drops a replica that would be mostly garbage.
+// removeFromReplica makes names missing. It retires a replica that would be mostly garbage.
 func (s *sharer) removeFromReplica(w *watch, names span.Set) {
 	r := w.replica
 	for _, part := range names {
 		first, end := r.findRecords(part)
-		r.removedCount += end - first
-		if r.isMostlyGarbage() {
-			s.dropReplica(w)
+		if 2*(r.removedCount+end-first) > len(r.offsets) {
+			s.retireReplica(w)
 			return
 		}
+		r.removedCount += end - first
 		s.replicas.updateIndex(r, r.offsets[first:end], (*recordShard).Remove)
 		s.replicas.recordCount -= end - first
 		r.offsets = slices.Delete(r.offsets, first, end)
@@ -239,17 +194,26 @@ func (s *sharer) removeFromReplica(w *watch, names span.Set) {
 	}
 }
 
-// dropReplica takes effect at once. The records leave the index later, one replica per event, because a prefix sync can
-// drop millions.
-func (s *sharer) dropReplica(w *watch) {
+// detachReplica stops serving the replica of w, which has one, and returns it. Its records are still indexed.
+func (s *sharer) detachReplica(w *watch) *replica {
 	r, t := w.replica, &s.replicas
-	if r == nil {
-		return
-	}
 	w.replica, r.watch, r.expiresAt = nil, nil, 0
-	w.unreportedCount += int(r.missCount.Load())
-	r.epoch.replicaCount--
+	w.unreportedCount += int(r.missCount.Swap(0))
 	t.bytes, t.recordCount = t.bytes-r.countBytes(), t.recordCount-len(r.offsets)
+	return r
+}
+
+func (s *sharer) dropReplica(w *watch) {
+	if w.replica != nil {
+		s.freeReplica(s.detachReplica(w))
+	}
+}
+
+// freeReplica removes the records of a detached replica from the index, one replica per event, because a prefix sync can
+// drop millions.
+func (s *sharer) freeReplica(r *replica) {
+	t := &s.replicas
+	r.epoch.replicaCount--
 	t.dropped = append(t.dropped, r)
 	if len(t.dropped) == 1 {
 		s.network.AfterFunc(0, s.unindexDroppedReplica)
@@ -334,8 +298,11 @@ func (s *sharer) prefetch(pathHashes []uint64) {
 	}
 }
 
-// evictReplica drops the next replica in rotation, unless no replica has a record (R11).
+// evictReplica drops a retired replica or the next one in rotation, unless no replica has a record (R11).
 func (s *sharer) evictReplica() bool {
+	if s.evictRetiredReplica() {
+		return true
+	}
 	t := &s.replicas
 	for t.recordCount > 0 {
 		t.evictionStart = (t.evictionStart + 1) % len(t.byIndex)

@@ -74,7 +74,7 @@ func (s *sharer) recordWatch(info *ViewInfo) *watch {
 	}
 	w.ListedPrefixes, w.node = nil, s.watchTree.Insert(w.bounds, w)
 	if w.closedAt == 0 {
-		w.openNode = s.openWatchTree.Insert(w.bounds, w)
+		w.openNode, s.watchedEntryCount = s.openWatchTree.Insert(w.bounds, w), s.watchedEntryCount+w.EntryCount
 	}
 	return w
 }
@@ -82,7 +82,7 @@ func (s *sharer) recordWatch(info *ViewInfo) *watch {
 func (s *sharer) removeOpenNode(w *watch) {
 	if w.openNode != nil {
 		s.openWatchTree.Remove(w.openNode)
-		w.openNode = nil
+		w.openNode, s.watchedEntryCount = nil, s.watchedEntryCount-w.EntryCount
 	}
 }
 

@@ -93,12 +93,14 @@ const (
 	MarkerRetention = time.Hour
 	// MaxFlightCount bounds the paths that wait for the store.
 	MaxFlightCount = 1 << 16
-	// An owner has up to MaxPartitionPollCount polls for partitions in progress. Each asks for about PartitionPollSize entries, which
-	// one event installs. Its misses fetch partitions while those have under MaxMissPartitionSize entries together.
-	MaxPartitionPollCount, PartitionPollSize, MaxMissPartitionSize = 4, 1 << 12, 1 << 11
+	// An owner fetches partitions of about PartitionWindow entries at a time. Each poll asks for about PartitionPollSize, which
+	// one event installs. They follow each other without a pause while UnpacedIdleCPUShare of the processors is idle.
+	PartitionWindow, PartitionPollSize, UnpacedIdleCPUShare = 1 << 14, 1 << 12, 0.4
 	// OutdatedReplicaPercent is the part of a partition that must be missing after removals before polls fetch it. Extending a
 	// replica takes a pass over the partition, so below that it is better left to the misses, which spread the work over time.
 	OutdatedReplicaPercent = 15
+	// LostReplicaPercent is the part of a replica that joiners must have taken before a poll frees it.
+	LostReplicaPercent = 8
 	// MaxWatermarkCount bounds the revocation watermarks. Older ones merge into one watermark for all paths.
 	MaxWatermarkCount = 1 << 15
 	// BatchSize bounds the records that one event expires, and the views in one poll.

@@ -9,14 +9,17 @@ import (
 	"github.com/loxbridge/ringcache/internal/protocol/policy"
 )
 
-// This file decides which partitions an owner fetches without a miss, as fast as the replies arrive. Partitions that only
-// misses fetched would stop arriving when the callers are stalled.
+// This file decides which partitions an owner fetches, and at which pace. Partitions that only misses fetched would stop
+// arriving when the callers are stalled, and those that polls fetched at full speed would take the callers' CPU time. A path
+// without a replica costs only a call to its view server meanwhile.
 
-// MissingReplica is this worker's partition of a view, of which it lacks all or a part.
+// MissingReplica is this worker's partition of a view, from which its replica differs.
 type MissingReplica struct {
 	// EntryCount is the expected size of the whole partition.
-	EntryCount     int
-	MissingPercent int
+	EntryCount int
+	// MissingPercent is the part of the partition that the replica lacks. LostPercent is the part of the replica that
+	// joiners have taken, which a fetch frees.
+	MissingPercent, LostPercent int
 	// IsPrefetched means that so many owners use the view that the others should not wait for a miss.
 	IsPrefetched bool
 	// FetchableAt is the earliest time of the next fetch.
@@ -24,7 +27,8 @@ type MissingReplica struct {
 }
 
 func (r MissingReplica) isDue(now clock.Time) bool {
-	return r.IsPrefetched && now >= r.FetchableAt && r.MissingPercent >= policy.OutdatedReplicaPercent
+	isOutdated := r.IsPrefetched && r.MissingPercent >= policy.OutdatedReplicaPercent
+	return now >= r.FetchableAt && (isOutdated || r.LostPercent >= policy.LostReplicaPercent)
 }
 
 // OrderServers returns servers in the order in which to queue them after a settlement. Each workerSeed starts at another
@@ -50,9 +54,9 @@ func (p *Planner[Server]) QueueFetch(server Server, replicas iter.Seq[MissingRep
 	}
 }
 
-// TakeNextFetch removes the server to fetch from now. ok is false if none is queued, or no slot is free.
+// TakeNextFetch removes the server to fetch from now. ok is false if none is queued, or the window is full.
 func (p *Planner[Server]) TakeNextFetch() (server Server, ok bool) {
-	if len(p.queue) == 0 || p.usedSlotCount >= policy.MaxPartitionPollCount {
+	if len(p.queue) == 0 || p.usedWindow >= policy.PartitionWindow {
 		return server, false
 	}
 	var zero Server
@@ -63,12 +67,12 @@ func (p *Planner[Server]) TakeNextFetch() (server Server, ok bool) {
 
 // CanFetchUnqueued reports whether a fetch can start without overtaking a queued one.
 func (p *Planner[Server]) CanFetchUnqueued() bool {
-	return len(p.queue) == 0 && p.usedSlotCount < policy.MaxPartitionPollCount
+	return len(p.queue) == 0 && p.usedWindow < policy.PartitionWindow
 }
 
-// Batch is the partitions that one poll fetches. The zero value is empty.
+// Batch is the partitions that one call fetches. The zero value is empty.
 type Batch struct {
-	// The work of a poll follows entryCount, and the misses that it saves follow gainedCount.
+	// The work of a call follows entryCount, and the misses that it saves follow gainedCount.
 	entryCount, gainedCount int
 }
 
@@ -80,33 +84,57 @@ func (b *Batch) TryAdd(replica MissingReplica, now clock.Time) bool {
 	if b.entryCount >= policy.PartitionPollSize || !replica.isDue(now) {
 		return false
 	}
+	b.add(replica)
+	return true
+}
+
+func (b *Batch) add(replica MissingReplica) {
 	b.entryCount += replica.EntryCount
 	b.gainedCount += replica.EntryCount * replica.MissingPercent / 100
-	return true
 }
 
-// AcquireSlot records the start of a batch that is not empty.
-func (p *Planner[Server]) AcquireSlot() { p.usedSlotCount++ }
-
-// GetPause returns the time from the reply to batch until ReleaseSlot. It keeps the work in proportion to the saved
-// misses, and grows with roundTrip while the workers are busy.
-func (p *Planner[Server]) GetPause(batch Batch, roundTrip time.Duration) time.Duration {
-	pause := roundTrip * time.Duration(batch.entryCount-batch.gainedCount) / time.Duration(max(batch.gainedCount, 1))
-	return min(pause, p.timing.Margin)
-}
-
-// ReleaseSlot lets the next batch start.
-func (p *Planner[Server]) ReleaseSlot() { p.usedSlotCount-- }
-
-// ReserveMissFetch reports whether a miss also fetches its partition of entryCount entries. It does not while the misses
-// already wait for many entries.
-func (p *Planner[Server]) ReserveMissFetch(entryCount int) bool {
-	if p.missFetchSize >= policy.MaxMissPartitionSize {
-		return false
+// getCost returns the part of the window that b takes. Its messages cost as much as callCost entries.
+func (b *Batch) getCost() int {
+	const callCost = 128
+	if b.IsEmpty() {
+		return 0
 	}
-	p.missFetchSize += entryCount
-	return true
+	return callCost + b.entryCount
 }
 
-// ReleaseMissFetch follows the reply to a fetch for which ReserveMissFetch has returned true.
-func (p *Planner[Server]) ReleaseMissFetch(entryCount int) { p.missFetchSize -= entryCount }
+// AcquireWindow records the start of batch.
+func (p *Planner[Server]) AcquireWindow(batch Batch) { p.usedWindow += batch.getCost() }
+
+// ReleaseWindow lets the next batches start.
+func (p *Planner[Server]) ReleaseWindow(batch Batch) { p.usedWindow -= batch.getCost() }
+
+// ReserveMissFetch returns the batch of a miss, for which it has called AcquireWindow. That is empty unless the partition
+// would overtake none, and the miss would wait for few entries.
+func (p *Planner[Server]) ReserveMissFetch(replica MissingReplica) (batch Batch) {
+	if len(p.queue) == 0 && p.usedWindow < policy.PartitionPollSize {
+		batch.add(replica)
+		p.AcquireWindow(batch)
+	}
+	return batch
+}
+
+// Load is the state of a worker when a batch ends.
+type Load struct {
+	RoundTrip time.Duration
+	// IdleCPUShare is from 0 to 1.
+	IdleCPUShare float64
+	// OwnedEntryCount is the size of all the worker's partitions.
+	OwnedEntryCount int
+}
+
+// GetPause returns the time from the reply to batch until ReleaseWindow. Without idle CPU time, a pass over all partitions
+// takes about as long as it takes the saved misses to repay it, and it speeds up until little is idle. The round trip stands
+// in for a limit that idle processors do not show, such as a quota.
+func (p *Planner[Server]) GetPause(batch Batch, load Load) time.Duration {
+	const maxHeldRatio, heldCost = 16, 0.25 // An entry that a replica has already costs a quarter of a new one.
+	heldRatio := min(float64(batch.entryCount-batch.gainedCount)/float64(max(batch.gainedCount, 1)), maxHeldRatio)
+	passTime := float64(p.timing.Lead) * (1 + heldCost*heldRatio)
+	slowestPause := min(passTime*policy.PartitionWindow/float64(max(load.OwnedEntryCount, 1)), float64(p.timing.Margin))
+	busyPause := slowestPause*max(1-load.IdleCPUShare/policy.UnpacedIdleCPUShare, 0) - float64(load.RoundTrip)
+	return time.Duration(max(busyPause, min(float64(load.RoundTrip)*heldRatio, slowestPause)))
+}

@@ -25,13 +25,11 @@ type Planner[Server comparable] struct {
 	nextReopenAt          clock.Time
 	pendingReopeningCount int
 
-	// queue has the servers whose partitions wait for a slot, in order, and isQueued has exactly those.
+	// queue has the servers whose partitions wait for the window, in order, and isQueued has exactly those.
 	queue    []Server
 	isQueued map[Server]bool
-	// usedSlotCount counts the batches that are running or pausing. It is at most policy.MaxPartitionPollCount.
-	usedSlotCount int
-	// missFetchSize is the expected number of entries in the partitions that misses are fetching.
-	missFetchSize int
+	// usedWindow is the cost of the batches that are running or pausing. None starts from policy.PartitionWindow on.
+	usedWindow int
 }
 
 // NewPlanner returns a Planner without work.
@@ -95,9 +93,9 @@ type Progress struct {
 // Status is the recovery that a worker has yet to do. It is the zero value when there is none.
 type Status struct {
 	Progress
-	// QueuedServerCount counts the view servers whose partitions wait for a fetch, and ActiveFetchCount the fetches that
-	// are running or pausing.
-	QueuedServerCount, ActiveFetchCount int
+	// QueuedServerCount counts the view servers whose partitions wait for a fetch, and ActiveEntryCount the entries of
+	// the fetches that are running or pausing.
+	QueuedServerCount, ActiveEntryCount int
 	// PendingReopeningCount counts the views of departed servers that this worker has yet to open again.
 	PendingReopeningCount int
 }
@@ -105,7 +103,7 @@ type Status struct {
 // GetStatus returns progress together with the planned work.
 func (p *Planner[Server]) GetStatus(progress Progress) Status {
 	return Status{
-		Progress: progress, QueuedServerCount: len(p.queue), ActiveFetchCount: p.usedSlotCount,
+		Progress: progress, QueuedServerCount: len(p.queue), ActiveEntryCount: p.usedWindow,
 		PendingReopeningCount: p.pendingReopeningCount,
 	}
 }

@@ -24,6 +24,7 @@ func TestOnlyDueReplicasAreQueued(t *testing.T) {
 		"due":             {dueReplica, 1},
 		"left to misses":  {MissingReplica{EntryCount: 1000, MissingPercent: 100}, 0},
 		"nearly complete": {MissingReplica{EntryCount: 1000, MissingPercent: policy.OutdatedReplicaPercent - 1, IsPrefetched: true}, 0},
+		"partly lost":     {MissingReplica{EntryCount: 1000, LostPercent: policy.LostReplicaPercent}, 1},
 		"just fetched":    {MissingReplica{EntryCount: 1000, MissingPercent: 100, IsPrefetched: true, FetchableAt: startTime + 1}, 0},
 	} {
 		planner := NewPlanner[int](timing)
@@ -36,8 +37,14 @@ func TestOnlyDueReplicasAreQueued(t *testing.T) {
 	}
 }
 
-func TestFetchesStartInOrderWithinTheirSlots(t *testing.T) {
-	planner := NewPlanner[int](timing)
+func newFullBatch(missingPercent int) (batch Batch) {
+	for batch.TryAdd(MissingReplica{EntryCount: 1000, MissingPercent: missingPercent, IsPrefetched: true}, startTime) {
+	}
+	return batch
+}
+
+func TestFetchesStartInOrderWithinTheWindow(t *testing.T) {
+	planner, batch := NewPlanner[int](timing), newFullBatch(100)
 	for _, server := range OrderServers([]int{0, 1, 2, 3, 4, 5}, 8) {
 		planner.QueueFetch(server, slices.Values([]MissingReplica{dueReplica}), startTime)
 	}
@@ -45,7 +52,7 @@ func TestFetchesStartInOrderWithinTheirSlots(t *testing.T) {
 	startFetches := func(expected ...int) {
 		t.Helper()
 		for server, ok := planner.TakeNextFetch(); ok; server, ok = planner.TakeNextFetch() {
-			planner.AcquireSlot()
+			planner.AcquireWindow(batch)
 			started = append(started, server)
 		}
 		if !slices.Equal(started, expected) {
@@ -54,25 +61,32 @@ func TestFetchesStartInOrderWithinTheirSlots(t *testing.T) {
 	}
 	startFetches(2, 3, 4, 5)
 	for range started {
-		planner.ReleaseSlot()
+		planner.ReleaseWindow(batch)
 	}
-	if planner.CanFetchUnqueued() {
-		t.Error("a server that is not queued may overtake two that are")
+	if missBatch := planner.ReserveMissFetch(dueReplica); planner.CanFetchUnqueued() || !missBatch.IsEmpty() {
+		t.Error("a miss or a server that is not queued may overtake two that are")
 	}
 	startFetches(2, 3, 4, 5, 0, 1)
-	if status := planner.GetStatus(Progress{}); status != (Status{ActiveFetchCount: 2}) || !planner.CanFetchUnqueued() {
-		t.Errorf("the status is %+v, expected two active fetches and a free slot", status)
+	if status := planner.GetStatus(Progress{}); status != (Status{ActiveEntryCount: 2 * batch.getCost()}) || !planner.CanFetchUnqueued() {
+		t.Errorf("the status is %+v, expected two active batches and a window that is not full", status)
 	}
 }
 
-func TestPauseGrowsWithTheEntriesThatABatchDoesNotGain(t *testing.T) {
-	const roundTrip = 10 * time.Millisecond
-	for missingPercent, expected := range map[int]time.Duration{100: 0, 50: roundTrip, 20: 4 * roundTrip} {
-		var batch Batch
-		for batch.TryAdd(MissingReplica{EntryCount: 1000, MissingPercent: missingPercent, IsPrefetched: true}, startTime) {
-		}
-		if pause := NewPlanner[int](timing).GetPause(batch, roundTrip); pause != expected || batch.entryCount != 5000 {
-			t.Errorf("with %d%% missing, %d entries are followed by a pause of %v, expected 5000 and %v", missingPercent, batch.entryCount, pause, expected)
+func TestPauseGrowsWithCPUUseAndWithTheEntriesThatABatchDoesNotGain(t *testing.T) {
+	const roundTrip, ownedCount = 10 * time.Millisecond, 100 * policy.PartitionWindow
+	slowestCycle := timing.Lead / 100
+	for _, test := range []struct {
+		missingPercent int
+		idleShare      float64
+		expected       time.Duration
+	}{
+		{100, 1, 0}, {50, 1, roundTrip}, {20, 1, 4 * roundTrip},
+		{100, policy.UnpacedIdleCPUShare / 2, slowestCycle/2 - roundTrip}, {100, 0, slowestCycle - roundTrip},
+		{20, 0, 2*slowestCycle - roundTrip},
+	} {
+		pause := NewPlanner[int](timing).GetPause(newFullBatch(test.missingPercent), Load{roundTrip, test.idleShare, ownedCount})
+		if pause != test.expected {
+			t.Errorf("with %d%% missing and an idle share of %v, the pause is %v, expected %v", test.missingPercent, test.idleShare, pause, test.expected)
 		}
 	}
 }

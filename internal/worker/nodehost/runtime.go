@@ -24,6 +24,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
+	"github.com/loxbridge/ringcache/internal/system/cpulimit"
 	"github.com/loxbridge/ringcache/internal/worker/admission"
 )
 
@@ -60,6 +61,7 @@ type Runtime struct {
 	queue                    eventQueue
 	timers, membershipTimers timerSet
 	hedger                   hedger
+	idleMeter                *cpulimit.IdleMeter
 	// stopped is closed after the last event, and *unlocked when the latest exclusive hold of the lock ends.
 	stopped  chan struct{}
 	unlocked atomic.Pointer[chan struct{}]
@@ -99,6 +101,8 @@ func New(config Config) *Runtime {
 	r.timers = timerSet{level: urgent, callbacks: map[clock.Time][]func(){}}
 	r.membershipTimers = timerSet{level: heartbeat, callbacks: map[clock.Time][]func(){}}
 	r.createNode()
+	r.idleMeter = cpulimit.NewIdleMeter()
+	r.group.Go(func() { r.idleMeter.Run(r.ctx) })
 	r.group.Go(r.runEvents)
 	return r
 }
@@ -124,6 +128,8 @@ func (r *Runtime) createNode() {
 	}
 	r.node = node.New(config, (*host)(r))
 }
+
+func (h *host) GetIdleCPUShare() float64 { return h.idleMeter.GetIdleShare() }
 
 // Start joins the ring.
 func (r *Runtime) Start() { r.queue.push(urgent, func() { r.node.Membership.Start() }) }
