@@ -65,7 +65,7 @@ func ServeAtOwner[Response any](
 	if caller.IsPeer && !IsRelayed(ctx) {
 		return response, object.ErrNotOwner
 	}
-	ctx = markRelayed(ctx)
+	ctx = MarkRelayed(ctx)
 	err = relay.BindRelay(caller.GetCaller()).CallOwner(ctx, path, func(owner *Remote) (err error) {
 		if owner == nil {
 			response, err = serve()

@@ -8,8 +8,8 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// The methods. Those from methodGetRing to methodDeleteBucket, and from methodListTags on, use CBOR, and the others have
-// hand-written encodings. The numbers and encodings are part of rpc.FormatVersion.
+// The methods. Those from methodGetRing to methodDeleteBucket, and from methodListTags to before methodStatInViews, use
+// CBOR, and the others have hand-written encodings. The numbers and encodings are part of rpc.FormatVersion.
 const (
 	methodStat uint8 = iota
 	methodRead
@@ -40,6 +40,7 @@ const (
 	methodGetVersioning
 	methodReadChecksum
 	methodCheckChangeInPlace
+	methodStatInViews
 	methodCount
 )
 
@@ -54,7 +55,7 @@ var methodNames = [methodCount]string{
 	"HeadBucket", "ListUploads",
 	"ListParts", "Admin", "Put", "Copy", "Delete", "CreateUpload", "UploadPart", "UploadPartCopy", "CompleteUpload",
 	"AbortUpload", "CreateBucket", "DeleteBucket", "ReadHits", "ListTags", "GetVersioning", "ReadChecksum",
-	"CheckChangeInPlace",
+	"CheckChangeInPlace", "StatInViews",
 }
 
 // MaxListKeys is the most entries in one page. A server lowers a larger ListRequest.MaxKeys to it.
@@ -246,7 +247,7 @@ func appendListRequest(buffer []byte, request *object.ListRequest) []byte {
 	}
 	bits := setIf(request.NeedsStorageClasses, flagNeedsStorageClasses) | setIf(request.IsInternal, flagIsInternalListing) |
 		setIf(request.Caller.IsStrict, flagIsStrictListing)
-	return append(appendInt(buffer, int64(request.MaxKeys)), byte(bits))
+	return append(appendInt(buffer, int64(request.MaxKeys)), byte(bits), byte(request.Routing))
 }
 
 func decodeListRequest(payload []byte) (object.ListRequest, error) {
@@ -257,7 +258,7 @@ func decodeListRequest(payload []byte) (object.ListRequest, error) {
 	}
 	bits := d.readFlags()
 	request.NeedsStorageClasses, request.IsInternal = bits.has(flagNeedsStorageClasses), bits.has(flagIsInternalListing)
-	request.Caller.IsStrict = bits.has(flagIsStrictListing)
+	request.Caller.IsStrict, request.Routing = bits.has(flagIsStrictListing), object.ListRouting(d.readFlags())
 	if err := d.finish(); err != nil {
 		return request, err
 	}
@@ -268,12 +269,16 @@ func decodeListRequest(payload []byte) (object.ListRequest, error) {
 }
 
 // appendPageHead encodes the head of a page. Its entries are the data of the response.
-func appendPageHead(buffer []byte, page *object.ListPage) []byte {
-	return append(appendInt(buffer, int64(page.Count)), page.NextToken...)
+func appendPageHead(buffer []byte, page *object.ListPage, level LoadLevel) []byte {
+	return append(appendInt(append(buffer, byte(level)), int64(page.Count)), page.NextToken...)
 }
 
-func decodePage(head, data []byte) (object.ListPage, error) {
+func decodePage(head, data []byte) (ListResult, error) {
 	d := decoder{data: head}
+	bits := d.readFlags()
+	if bits.has(flagIsRedirect) {
+		return ListResult{}, d.readRedirect()
+	}
 	page := object.ListPage{Entries: data, Count: int(d.readInt()), NextToken: string(d.readBytes(len(d.data)))}
-	return page, d.finish()
+	return ListResult{page, LoadLevel(bits & loadLevelMask)}, d.finish()
 }

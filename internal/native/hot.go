@@ -42,7 +42,7 @@ const (
 	Heavy
 )
 
-// hotPathDetector finds the one path, if any, that makes up much of the cost of a worker's lookups.
+// hotPathDetector finds the one path or listing, if any, that makes up much of the cost of a worker's lookups and pages.
 type hotPathDetector struct {
 	classification atomic.Pointer[hotClassification]
 
@@ -60,17 +60,29 @@ type hotClassification struct {
 
 // recordLookup counts a lookup of path and returns its load level.
 func (d *hotPathDetector) recordLookup(path object.Path, request *rpc.Request) LoadLevel {
+	return d.recordRequest(path.Hash, request)
+}
+
+// recordListing is recordLookup for a page.
+func (d *hotPathDetector) recordListing(listing *object.ListRequest, request *rpc.Request) LoadLevel {
+	return d.recordRequest(func() uint64 {
+		hash, _ := listing.Hash() // A malformed token fails the request.
+		return hash
+	}, request)
+}
+
+func (d *hotPathDetector) recordRequest(getHash func() uint64, request *rpc.Request) LoadLevel {
 	now := request.Now
 	if unit := rand.Uint32() % samplingPeriod; (unit == 0 || (request.IsFirst && unit <= batchCost)) && d.mutex.TryLock() {
 		if unit == 0 || request.IsLast {
-			d.addSample(path.Hash(), now)
+			d.addSample(getHash(), now)
 		} else {
 			d.addSample(rand.Uint64(), now) // the cost of a shared batch, which matches no path
 		}
 		d.mutex.Unlock()
 	}
 	if classification := d.classification.Load(); classification != nil && now < classification.expiresAt &&
-		classification.hash == path.Hash() {
+		classification.hash == getHash() {
 		return classification.loadLevel
 	}
 	return NotHot

@@ -26,7 +26,8 @@ type Relay interface {
 
 type relayedKey struct{}
 
-func markRelayed(ctx context.Context) context.Context {
+// MarkRelayed returns the context of a call that was relayed.
+func MarkRelayed(ctx context.Context) context.Context {
 	return context.WithValue(ctx, relayedKey{}, true)
 }
 

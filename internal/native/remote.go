@@ -11,9 +11,6 @@ import (
 // largeReadStreak is how many large reads in a row send the next read of unknown size straight to the bulk connection class.
 const largeReadStreak = 4
 
-// maxSmallPageKeys keeps a page on the small connection class within MaxSmallSize, even with the longest keys.
-const maxSmallPageKeys = 100
-
 // Remote is the Service of another process. It connects on demand. Its errors are the worker's, ctx.Err(),
 // rpc.ErrDisconnected or rpc.ErrOverloaded. A mutation returns object.ErrInternal if its outcome is unknown.
 type Remote struct {
@@ -152,17 +149,6 @@ func (r *Remote) ReadBlockInto(ctx context.Context, request *BlockRequest, desti
 	}
 	d := decoder{data: call.Head}
 	return takeData(call, d.readFlags(), request.Length)
-}
-
-// List implements MetadataService.
-func (r *Remote) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
-	call := rpc.NewCall(methodList | r.methodBits)
-	defer call.Release()
-	call.Request, call.KeyID = appendListRequest(call.Request, &request), request.Caller.KeyID
-	if err := r.client.Call(ctx, selectClass(request.MaxKeys > maxSmallPageKeys), call); err != nil {
-		return object.ListPage{}, err
-	}
-	return decodePage(call.Head, call.Data)
 }
 
 func selectClass(isLarge bool) rpc.ConnectionClass {

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"github.com/loxbridge/ringcache/internal/auth"
-	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/system/overload"
@@ -26,8 +25,8 @@ var ErrDraining = &object.Error{Code: "Draining", Status: 503, Message: "the wor
 type ServerConfig struct {
 	Service Service
 	Cached  CachedService
-	// TryList, if it is not nil, answers a page in the read loop, as Cached does a lookup.
-	TryList func(request object.ListRequest, now clock.Time) (page object.ListPage, ok bool)
+	// Views can be nil.
+	Views ViewService
 	// Relay is the worker's router. If it is nil, relayed calls are served like others.
 	Relay Relay
 	Keys  auth.KeySource
@@ -66,7 +65,7 @@ func NewServer(config ServerConfig) *Server {
 	s := &Server{config: config, adminHandlers: map[string]adminHandler{}}
 	s.transport = rpc.NewServer(rpc.ServerConfig{
 		Keys: config.Keys, PeerSecret: config.PeerSecret, TLS: config.TLS, OnPeerMessage: config.OnPeerMessage,
-		Overload: config.Overload, SheddableMethods: []uint8{methodStat, methodRead, methodReadHits},
+		Overload: config.Overload, SheddableMethods: []uint8{methodStat, methodRead, methodReadHits, methodStatInViews},
 		AcceptsCluster: s.acceptsCluster, WorkerIdentity: config.Cluster.Narrow(config.DirectoryID),
 		Limits: config.Limits, Logger: config.Logger,
 	}, (*handler)(s))

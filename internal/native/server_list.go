@@ -8,14 +8,43 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
+// maxSmallPageKeys keeps a page on the small connection class within MaxSmallSize, even with the longest keys.
+const maxSmallPageKeys = 100
+
+// ListResult is a page with the load that its listing causes at the worker that has answered.
+type ListResult struct {
+	object.ListPage
+	LoadLevel LoadLevel
+}
+
+// List implements MetadataService.
+func (r *Remote) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
+	result, err := r.ReadPage(ctx, &request)
+	return result.ListPage, err
+}
+
+// ReadPage is List. Its error is an *object.Redirect only if request.Routing permits that.
+func (r *Remote) ReadPage(ctx context.Context, request *object.ListRequest) (ListResult, error) {
+	call := rpc.NewCall(methodList | r.methodBits)
+	defer call.Release()
+	call.Request, call.KeyID = appendListRequest(call.Request, request), request.Caller.KeyID
+	if err := r.client.Call(ctx, selectClass(request.MaxKeys > maxSmallPageKeys), call); err != nil {
+		return ListResult{}, err
+	}
+	return decodePage(call.Head, call.Data)
+}
+
 func (h *handler) tryServeList(request *rpc.Request, reply *rpc.Reply) bool {
 	listRequest, err := parseListRequest(request)
-	if err != nil || h.config.TryList == nil {
+	if err != nil || h.config.Views == nil {
 		return false
 	}
-	page, ok := h.config.TryList(listRequest, request.Now)
+	page, ok, err := h.config.Views.TryList(listRequest, request.Now)
+	if err != nil {
+		return setRedirectReply(reply, err) == nil
+	}
 	if ok {
-		setPageReply(reply, &listRequest, &page)
+		setPageReply(reply, &listRequest, &page, h.hotPaths.recordListing(&listRequest, request))
 	}
 	return ok
 }
@@ -25,9 +54,16 @@ func (h *handler) serveList(ctx context.Context, request *rpc.Request, reply *rp
 	if err != nil {
 		return err
 	}
+	level := NotHot
+	if !IsRelayed(ctx) {
+		level = h.hotPaths.recordListing(&listRequest, request)
+	}
 	page, err := h.getService(ctx, listRequest.Caller).List(ctx, listRequest)
-	setPageReply(reply, &listRequest, &page)
-	return err
+	if err != nil {
+		return setRedirectReply(reply, err)
+	}
+	setPageReply(reply, &listRequest, &page, level)
+	return nil
 }
 
 func parseListRequest(request *rpc.Request) (object.ListRequest, error) {
@@ -39,9 +75,9 @@ func parseListRequest(request *rpc.Request) (object.ListRequest, error) {
 	return listRequest, AuthorizePrefix(request.Caller, auth.Read, listRequest.Prefix)
 }
 
-func setPageReply(reply *rpc.Reply, request *object.ListRequest, page *object.ListPage) {
+func setPageReply(reply *rpc.Reply, request *object.ListRequest, page *object.ListPage, level LoadLevel) {
 	if !request.NeedsStorageClasses {
 		page.Entries = page.Entries.RemoveStorageClasses()
 	}
-	reply.Head, reply.Data = appendPageHead(reply.Head, page), page.Entries
+	reply.Head, reply.Data = appendPageHead(reply.Head, page, level), page.Entries
 }

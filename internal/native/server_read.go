@@ -80,7 +80,7 @@ func (h *handler) TryServe(request *rpc.Request, reply *rpc.Reply) bool {
 // Serve answers everything else.
 func (h *handler) Serve(ctx context.Context, request *rpc.Request, reply *rpc.Reply) (err error) {
 	if request.Method&relayBit != 0 && h.config.Relay != nil {
-		ctx = markRelayed(ctx)
+		ctx = MarkRelayed(ctx)
 	}
 	switch request.Method &^= relayBit; {
 	case request.Method >= methodCount:
@@ -88,6 +88,8 @@ func (h *handler) Serve(ctx context.Context, request *rpc.Request, reply *rpc.Re
 	case isMutation(request.Method) != (request.Body != nil):
 		err = errMalformed.Withf("method %s has the wrong frame type", methodNames[request.Method])
 	case request.Method == methodStatHits, request.Method == methodReadHits: // too large for the read loop: no path is a hit
+	case request.Method == methodStatInViews:
+		err = h.serveStatInViews(request, reply)
 	case request.Method < methodGetRing:
 		err = h.serveRead(ctx, request, reply)
 	case request.Method == methodAdmin:
@@ -125,7 +127,7 @@ func (h *handler) serveRead(ctx context.Context, request *rpc.Request, reply *rp
 		result.ReadResult, err = lookup.CallOn(ctx, h.config.Service)
 	}
 	if err == nil {
-		setLookupReply(reply, &result.ReadResult, flags(result.LoadLevel))
+		setLookupReply(reply, &result.ReadResult, flags(result.LoadLevel)|flagWasFetched)
 	}
 	return err
 }

@@ -20,6 +20,7 @@ type ListRequest struct {
 	NeedsStorageClasses bool
 	// IsInternal marks a worker's own listing, after which a client's listing is still the first.
 	IsInternal bool
+	Routing    ListRouting `cbor:"-"`
 	// Caller is ignored by a store.
 	Caller Caller `cbor:"-"`
 	// Known, if it is not nil, asks the store client for ListPage.Runs. It has the Entries and some Runs of an earlier listing

@@ -250,7 +250,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 		worker: w, writer: writer,
 	}
 	w.nativeServer = native.NewServer(native.ServerConfig{
-		Service: local, Cached: local, TryList: w.runtime.TryList, Relay: w.router, Keys: config.Keys,
+		Service: local, Cached: local, Views: w.runtime, Relay: w.router, Keys: config.Keys,
 		PeerSecret: dial.Secret, Cluster: identity, DirectoryID: w.self.DirectoryID, TLS: config.ServerTLS,
 		OnPeerMessage: w.runtime.HandleMessage, Overload: overloadController, Logger: config.Logger,
 		Limits: rpc.Limits{MaxInFlight: w.budget.getMaxWaitingRequests(), MaxBufferedBytes: w.budget.total / 8},

@@ -23,6 +23,7 @@ var observedBranches = []string{
 	"ended: the ring document was deleted", "ended: the ring document has another cluster id",
 	"ended: the store is unreachable from this worker",
 	"write_published_by_marker", "restore_published", "first_listing_checked", "strict_checked", "attributes_outlasted_record",
+	"page_at_view_server", "request_redirected", "stat_at_view_server",
 	"page_hit", "mutation_rejected", "delete_skipped", "trash_copied", "trash_source_changed", "write_applied_late",
 	"fault_pause_within_event", "fault_one_way", "fault_loss", "fault_delay", "fault_duplication",
 	"fault_store_throttling", "fault_store_lost_responses", "fault_store_outage",

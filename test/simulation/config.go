@@ -28,6 +28,8 @@ type config struct {
 	probeChance float64
 	// strictChance is the probability that a client's stat or listing is strict.
 	strictChance float64
+	// asksViewServers makes clients and probes also send stats and listings to other workers than the owner.
+	asksViewServers bool
 	// hasEpochReader adds a client that only scans keys, which keeps range sync going.
 	hasEpochReader bool
 	// keyRoot starts every key.
@@ -133,6 +135,7 @@ func drawConfig(random *rand.Rand) config {
 	// The third of the runs with the most clients has strict requests, since their races need concurrent ones.
 	c.strictChance = map[int]float64{6: 0.1, 7: 0.5}[c.clientCount]
 	c.hasNewStore = c.queryCount == 1 // a quarter of the runs
+	c.asksViewServers = c.clientCount%2 == 1
 	// The slowest recovery: a worker backs off for as long as it has flapped, detects a dead ring, settles by timeout,
 	// and waits for the ring's views to expire.
 	c.recoveryBound, c.healthyRequestBound = max(c.node.RequestTimeout, c.faultDuration)+3*storeLease+staleness, 10*time.Second

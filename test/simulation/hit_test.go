@@ -51,7 +51,7 @@ func TestHitsRunConcurrently(t *testing.T) {
 				owner.Prefetch([]uint64{k.path.Hash()})
 				owner.CanServeResponse(k.path, now.Add(-10*time.Second), true, now)
 				served, _, isHit := owner.TryLookup(k.path, now)
-				_, _, isPageHit := viewServer.TryList(newQuery(s.directory, ""), viewServerTime)
+				_, isPageHit := viewServer.TryList(newQuery(s.directory, ""), viewServerTime)
 				if !isHit || !isPageHit || served != k.getLatest() || owner.Peek(k.path, now).Version != served {
 					t.Errorf("%q is served as %s, with hit %t and page hit %t%s", k.key, describeVersion(served), isHit, isPageHit, k.describe())
 					return

@@ -15,7 +15,7 @@ func (s *script) expectPageHitsToEnd(viewServer *worker, fault func(), isUnsafe 
 	s.list(query)
 	s.list(query)
 	isHit := func() bool {
-		_, _, ok := viewServer.process.node.Coherence.TryList(query, viewServer.clock.read(s.now))
+		_, ok := viewServer.process.node.Coherence.TryList(query, viewServer.clock.read(s.now))
 		return ok
 	}
 	fault()

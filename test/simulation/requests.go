@@ -30,6 +30,8 @@ type operation struct {
 	serve serveFunc
 	// reply is the latest successful reply to a stat or a listing.
 	reply *readReply
+	// withRouting returns the operation for a worker that can redirect it. It is nil unless that is a stat or a listing.
+	withRouting func(object.ListRouting) operation
 }
 
 type readReply struct {
@@ -102,8 +104,14 @@ func (s *simulation) newStat(k *keyHistory, isRead bool) operation {
 
 // newLookup is newStat for a strict request too.
 func (s *simulation) newLookup(k *keyHistory, isRead, isStrict bool) operation {
-	result := new(readReply)
-	return operation{name: "stat", path: k.path, hash: k.path.Hash(), reply: result, serve: func(p *process, reply func(error, func(time.Duration))) {
+	return s.newRoutedLookup(k, isRead, isStrict, object.ViaOwner, new(readReply))
+}
+
+func (s *simulation) newRoutedLookup(k *keyHistory, isRead, isStrict bool, routing object.ListRouting, result *readReply) operation {
+	withRouting := func(routing object.ListRouting) operation {
+		return s.newRoutedLookup(k, isRead, isStrict, routing, result)
+	}
+	return operation{name: "stat", path: k.path, hash: k.path.Hash(), reply: result, withRouting: withRouting, serve: func(p *process, reply func(error, func(time.Duration))) {
 		syncedSince := k.explicitlySyncedSince
 		finish := func(served object.Fingerprint, _ object.StorageClass, payload storescheduler.Payload, err error) {
 			reply(err, func(arrivedAt time.Duration) {
@@ -115,7 +123,7 @@ func (s *simulation) newLookup(k *keyHistory, isRead, isStrict bool) operation {
 					s.failf("P4: a read of %q returns %s with the body of %+v", k.key, describeVersion(served), payload)
 				}
 				s.checkLookupOrder(k, served, arrivedAt)
-				if s.config.checksAttributes {
+				if s.config.checksAttributes && routing != object.ViaViewServer {
 					p.checkAttributes(k)
 					p.checkFinalAttributes(k, syncedSince)
 				}
@@ -129,7 +137,10 @@ func (s *simulation) newLookup(k *keyHistory, isRead, isStrict bool) operation {
 		if isRead {
 			hint = &storescheduler.ObserveHint{NeedsData: true}
 		}
-		if isStrict {
+		if routing == object.ViaViewServer {
+			served, redirect := p.node.Coherence.LookUpInViews(k.path, object.Caller{IsStrict: isStrict}, p.clock.read(s.now))
+			finish(served, 0, nil, s.countViewAnswer("stat_at_view_server", redirect))
+		} else if isStrict {
 			p.node.Coherence.LookupStrictly(k.path, hint, storescheduler.Priority{}, finish)
 		} else if served, class, ok := p.node.Coherence.TryLookup(k.path, p.clock.read(s.now)); ok {
 			finish(served, class, nil, nil)
@@ -167,16 +178,21 @@ func (s *simulation) newPrefixSync(prefix string) operation {
 
 // newPageRead returns the request for the page after position.
 func (s *simulation) newPageRead(position listingPosition) operation {
+	return s.newRoutedPageRead(position, object.ViaOwner, new(readReply))
+}
+
+func (s *simulation) newRoutedPageRead(position listingPosition, routing object.ListRouting, result *readReply) operation {
+	withRouting := func(routing object.ListRouting) operation { return s.newRoutedPageRead(position, routing, result) }
 	hash, err := position.request.Hash()
 	if err != nil {
 		s.failf("P5: the continuation token of %+v is rejected: %v", position.request, err)
 	}
-	result := new(readReply)
-	name := "listing"
+	request, name := position.request, "listing"
+	request.Routing = routing
 	if position.request.IsInternal {
 		name = "internal listing" // The oracle does not count it as a client's.
 	}
-	return operation{name: name, path: position.request.Prefix, hash: hash, reply: result, serve: func(p *process, reply func(error, func(time.Duration))) {
+	return operation{name: name, path: position.request.Prefix, hash: hash, reply: result, withRouting: withRouting, serve: func(p *process, reply func(error, func(time.Duration))) {
 		finish := func(page object.ListPage, err error) {
 			reply(err, func(arrivedAt time.Duration) {
 				if s.trace != nil {
@@ -186,14 +202,17 @@ func (s *simulation) newPageRead(position listingPosition) operation {
 				s.checkPage(&result.next, page, arrivedAt)
 			})
 		}
-		if page, recordUse, ok := p.node.Coherence.TryList(position.request, p.clock.read(s.now)); ok {
-			s.count("page_hit")
-			if recordUse != nil {
-				s.schedule(p, s.drawLatency(), recordUse)
-			}
-			finish(page, nil)
-		} else {
-			p.node.Coherence.List(position.request, storescheduler.Priority{}, finish)
+		hit, ok := p.node.Coherence.TryList(request, p.clock.read(s.now))
+		if hit.RecordUse != nil {
+			s.schedule(p, s.drawLatency(), hit.RecordUse)
+		}
+		switch {
+		case !ok:
+			p.node.Coherence.List(request, storescheduler.Priority{}, finish)
+		case routing == object.ViaViewServer:
+			finish(hit.Page, s.countViewAnswer("page_at_view_server", hit.Redirect))
+		default:
+			finish(hit.Page, s.countViewAnswer("page_hit", hit.Redirect))
 		}
 	}}
 }

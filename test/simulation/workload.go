@@ -137,7 +137,7 @@ func (c *client) send(o operation, done func(hasSucceeded bool)) {
 	} else if mustSucceed {
 		deadline = max(s.now+s.config.healthyRequestBound, s.faultsEndAt+s.config.recoveryBound)
 	}
-	c.route(o, deadline, func(err error) {
+	c.routeAroundOwner(o, deadline, func(err error) {
 		if mustSucceed && s.now >= deadline {
 			s.failf("no progress: a %s of %q that started at %v has not succeeded; the last error is %v",
 				o.name, o.path, startedAt, err)
@@ -255,7 +255,7 @@ func (c *client) readPages(position listingPosition, pageLimit int, record *hist
 	})
 }
 
-// probeKey asks for k, by stat or by listing, at every worker that owns it in its own ring. It awaits no reply.
+// probeKey asks for k, by stat or by listing, at every worker that owns it in its own ring, and at the views of the others. It awaits no reply.
 func (s *simulation) probeKey(k *keyHistory) {
 	if s.areClientsStopped {
 		return
@@ -268,8 +268,12 @@ func (s *simulation) probeKey(k *keyHistory) {
 	delay := pick(s.random, 0, 0, s.drawScaledDuration(time.Second))
 	s.schedule(nil, delay, func() {
 		for _, w := range s.workers {
-			if w.process != nil && !s.areClientsStopped && !w.process.node.Network.IsOwnedElsewhere(o.hash) {
+			switch {
+			case w.process == nil || s.areClientsStopped:
+			case !w.process.node.Network.IsOwnedElsewhere(o.hash):
 				s.callWorker(w, o, func(error) {})
+			case s.config.asksViewServers:
+				s.callWorker(w, o.withRouting(object.ViaViewServer), func(error) {})
 			}
 		}
 	})

@@ -2,9 +2,9 @@ package router
 
 // CountRelayWaiters returns the number of callers whose shared request has not been sent.
 func (r *Router) CountRelayWaiters() (count int) {
-	r.combiner.mutex.Lock()
-	defer r.combiner.mutex.Unlock()
-	for _, shared := range r.combiner.waiting {
+	r.lookupCombiner.mutex.Lock()
+	defer r.lookupCombiner.mutex.Unlock()
+	for _, shared := range r.lookupCombiner.waiting {
 		if shared != nil {
 			count += int(shared.references.Load()) - 1
 		}

@@ -2,7 +2,7 @@ package router
 
 import (
 	"context"
-	"sync"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -10,14 +10,68 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
+// A hot path or listing goes to its relays, each of which combines its callers. See journal/hot-paths.md.
+
 const (
+	// A relayed request costs the cluster several direct ones, so it is relayed only where its worker would otherwise
+	// have twice the mean load. With a fifth of all requests on one path, that takes 5 workers if the path is heavy,
+	// and 10 at lower rates, where every worker's CPU time is mostly thread wake-ups.
+	minMembersToRelayHeavy = 5
+	minMembersToRelayHot   = 10
 	// hotPeriod is how long a hash stays hot. Requests then go to the owner again, which marks it anew if it still is.
 	hotPeriod  = 5 * time.Second
 	hotSetSize = 256
-	// combineInterval is the shortest time between two requests to the owner for a path that has concurrent callers.
-	// Without it, requests combine only at rates above one per round trip on each worker.
-	combineInterval = time.Millisecond
+	// A hash has relayFactor times the square root of the member count as relays. Fewer would each get too many requests,
+	// and more would each have to hold their callers for longer.
+	relayFactor = 4
+	// All relays together send at most maxCombinedRate requests a second for a key that has concurrent callers, and each
+	// at most one per minCombineInterval.
+	maxCombinedRate, minCombineInterval = 8000, time.Millisecond
 )
+
+func countRelays(memberCount int) int {
+	return min(memberCount, int(relayFactor*math.Sqrt(float64(memberCount))))
+}
+
+func getCombineInterval(memberCount int) time.Duration {
+	return max(minCombineInterval, time.Duration(countRelays(memberCount))*time.Second/maxCombinedRate)
+}
+
+// getRelays returns the members that relay hash: count of them from the index first on, cyclically.
+func (t *table) getRelays(hash uint64) (first, count int) {
+	return int(hash % uint64(max(len(t.targets), 1))), countRelays(len(t.targets))
+}
+
+// selectRelay returns a relay of hash that is in good health, or nil.
+func (r *Router) selectRelay(hash uint64) *target {
+	routes := r.table.Load()
+	first, count := routes.getRelays(hash)
+	if worker := r.drawHealthyTarget(routes, first, count, routes.getOwner(hash)); worker != nil {
+		return worker.relay
+	}
+	return nil
+}
+
+// needsRelay reports whether the local worker's combined requests for hash should pass a relay. Those of relayed calls
+// never do, so that two workers with different rings cannot wait for each other.
+func (r *Router) needsRelay(ctx context.Context, hash uint64) bool {
+	if native.IsRelayed(ctx) {
+		return false
+	}
+	routes := r.table.Load()
+	first, count := routes.getRelays(hash)
+	for offset := range count {
+		if routes.targets[(first+offset)%len(routes.targets)].remote == nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Router) shouldRelay(level native.LoadLevel) bool {
+	memberCount := len(r.table.Load().targets)
+	return (level == native.Heavy && memberCount >= minMembersToRelayHeavy) || (level == native.Hot && memberCount >= minMembersToRelayHot)
+}
 
 // hotSet is a lossy set of hashes: a hash whose slot is taken is not added.
 type hotSet [hotSetSize]atomic.Uint64
@@ -30,52 +84,49 @@ func (s *hotSet) add(hash uint64) {
 	}
 }
 
-// combiner holds, for each lookup that has a request in flight, the callers that arrived since it was sent.
-// They share the next request, never the one in flight: its answer may predate a write acknowledged before they arrived.
-type combiner struct {
-	mutex   sync.Mutex
-	waiting map[native.Lookup]*round // nil value: a request is in flight, and nobody waits
+// combinedLookup is the key of the lookups that can share a request.
+type combinedLookup struct {
+	native.Lookup
+	needsRelay bool
 }
 
-// round is one request to the owner with the callers that share it.
-type round struct {
-	done   chan struct{}
-	result native.LookupResult
-	err    error
-	// references counts the callers and the sender. The last to leave releases the data.
-	references atomic.Int32
+func (k combinedLookup) clone() combinedLookup {
+	k.Path = k.Path.Clone()
+	return k
 }
 
-// Release implements the owner of the shared data.
-func (s *round) Release() {
-	if s.references.Add(-1) == 0 {
-		s.result.Data.Release()
+func (combinedLookup) release(result *native.LookupResult) { result.Data.Release() }
+
+// send makes one attempt.
+func (k combinedLookup) send(r *Router) (result native.LookupResult, err error) {
+	hash := k.Path.Hash()
+	if k.needsRelay && r.lookupAtRelay(r.ctx, hash, k.Lookup, nil, &result) {
+		return result, nil
 	}
+	owner, mayDetour := r.table.Load().getOwner(hash), k.IsStat && canDetour(&k.Lookup)
+	if owner == nil || owner.remote == nil {
+		return result, object.ErrNotOwner
+	}
+	isReachable := r.isReachable(owner)
+	if shouldAvoid := !isReachable || r.shouldAvoid(owner, nil); mayDetour && shouldAvoid && r.lookupByDetour(r.ctx, hash, &k.Lookup, &result) {
+		return result, nil
+	}
+	if !isReachable {
+		return result, object.ErrNotOwner
+	}
+	err = r.lookupHedged(r.ctx, owner, hash, &k.Lookup, mayDetour, nil, &result)
+	return result, err
 }
 
-func newRound() *round {
-	next := &round{done: make(chan struct{})}
-	next.references.Store(1)
-	return next
-}
-
-// RelayLookup implements native.Relay. A shared request is one attempt: if it fails, each caller retries by itself.
+// RelayLookup implements native.Relay. If a shared request fails, each caller retries by itself.
 func (r *Router) RelayLookup(ctx context.Context, lookup native.Lookup) (result native.LookupResult, err error) {
 	hash := lookup.Path.Hash()
-	var shared *round
+	var shared *round[native.LookupResult]
 	// A round has no Reader, and only for a hot path may the owner miss one.
-	if (lookup.Reader.EndpointID == 0 || r.hotPaths.contains(hash)) && r.getRemoteOwner(hash) != nil {
-		shared = r.joinRound(lookup)
-		select {
-		case <-shared.done:
-		case <-ctx.Done():
-			shared.Release()
-			return result, ctx.Err()
-		}
-		if shared.err != nil {
-			shared.Release()
-			shared = nil
-		}
+	if (lookup.Reader.EndpointID == 0 || r.hotPaths.contains(hash)) && !r.IsOwner(lookup.Path) {
+		key := combinedLookup{lookup, r.needsRelay(ctx, hash)}
+		key.Reader, key.Caller.KeyID = native.Reader{}, "" // A round is for many clients.
+		shared = r.lookupCombiner.share(ctx, r, key)
 	}
 	if shared == nil {
 		err = r.lookupAtOwner(ctx, hash, &lookup, nil, &result)
@@ -99,64 +150,38 @@ func (r *Router) getRemoteOwner(hash uint64) *native.Remote {
 	return nil
 }
 
-func (r *Router) joinRound(lookup native.Lookup) *round {
-	c := &r.combiner
-	lookup.Reader, lookup.Caller.KeyID = native.Reader{}, "" // A round is for many clients.
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	shared, isInFlight := c.waiting[lookup]
-	if shared == nil {
-		if c.waiting == nil {
-			c.waiting = map[native.Lookup]*round{}
-		}
-		// Assigning to a map replaces its key, so the key is cloned each time.
-		lookup.Path, shared = lookup.Path.Clone(), newRound()
-		c.waiting[lookup] = shared
-	}
-	shared.references.Add(1)
-	if !isInFlight {
-		go r.sendRounds(lookup)
-	}
-	return shared
+// combinedListing is the key of the page requests that can share a request.
+type combinedListing struct {
+	object.ListRequest
+	hash       uint64
+	needsRelay bool
 }
 
-// sendRounds sends one request after another until nobody waits. A lone sequential caller is never delayed.
-func (r *Router) sendRounds(lookup native.Lookup) {
-	for shared := r.combiner.takeRound(lookup); shared != nil; shared = r.combiner.takeRound(lookup) {
-		sentAt := time.Now()
-		if owner := r.getRemoteOwner(lookup.Path.Hash()); owner == nil {
-			shared.err = object.ErrNotOwner
-		} else {
-			shared.err = owner.Lookup(r.ctx, &lookup, nil, &shared.result)
-		}
-		isFinished := shared.references.Load() <= 2 && r.combiner.removeIfIdle(lookup)
-		close(shared.done)
-		shared.Release()
-		if isFinished {
-			return
-		}
-		time.Sleep(combineInterval - time.Since(sentAt))
-	}
+func (k combinedListing) clone() combinedListing {
+	k.ListRequest = cloneListRequest(k.ListRequest)
+	return k
 }
 
-// takeRound closes the waiting round to further callers and returns it. If there is none, it removes lookup.
-func (c *combiner) takeRound(lookup native.Lookup) *round {
-	if c.removeIfIdle(lookup) {
-		return nil
+func (combinedListing) release(*object.ListPage) {}
+
+func (k combinedListing) send(r *Router) (object.ListPage, error) {
+	ctx, cancel := context.WithTimeout(native.MarkRelayed(r.ctx), native.ReadTimeout)
+	defer cancel()
+	if k.needsRelay {
+		if page, ok := r.listAtRelay(ctx, k.hash, k.ListRequest); ok {
+			return page, nil
+		}
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	shared := c.waiting[lookup]
-	c.waiting[lookup] = nil
-	return shared
+	return r.routePage(ctx, k.hash, k.ListRequest)
 }
 
-func (c *combiner) removeIfIdle(lookup native.Lookup) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	isIdle := c.waiting[lookup] == nil
-	if isIdle {
-		delete(c.waiting, lookup)
+// combineListing is RelayLookup for a page.
+func (r *Router) combineListing(ctx context.Context, hash uint64, request object.ListRequest) (object.ListPage, error) {
+	if r.getRemoteOwner(hash) != nil {
+		if shared := r.listingCombiner.share(ctx, r, combinedListing{request, hash, r.needsRelay(ctx, hash)}); shared != nil {
+			defer shared.Release()
+			return shared.result, nil
+		}
 	}
-	return isIdle
+	return r.routePage(ctx, hash, request)
 }

@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"math/rand/v2"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
@@ -10,15 +9,8 @@ import (
 	"github.com/loxbridge/ringcache/internal/ring"
 )
 
-const (
-	// A relayed lookup costs the cluster several direct ones, so a path is relayed only where its owner would otherwise
-	// have twice the mean load. With a fifth of all requests on one path, that takes 5 workers if the path is heavy,
-	// and 10 at lower rates, where every worker's CPU time is mostly thread wake-ups. See journal/hot-paths.md.
-	minMembersToRelayHeavy = 5
-	minMembersToRelayHot   = 10
-	// minSpreadSize is the smallest read of a hot block 0 that is worth a second round trip to offload its owner.
-	minSpreadSize = 32 << 10
-)
+// minSpreadSize is the smallest read of a hot block 0 that is worth a second round trip to offload its owner.
+const minSpreadSize = 32 << 10
 
 // lookup makes a stat or a read. The data may or may not be in destination.
 func (r *Router) lookup(ctx context.Context, lookup *native.Lookup, destination []byte, result *native.LookupResult) (err error) {
@@ -34,50 +26,96 @@ func (r *Router) lookup(ctx context.Context, lookup *native.Lookup, destination 
 		*result, err = r.RelayLookup(ctx, *lookup)
 		return err
 	}
-	if worker := r.selectRandomTarget(); worker != nil {
-		relayed := *lookup
-		if worker != r.table.Load().getOwner(hash) {
-			relayed.Reader = native.Reader{} // A relay combines the lookups that have none.
-		}
-		if worker.relay.remote.Lookup(ctx, &relayed, destination, result) == nil {
-			return nil
-		}
+	if r.lookupAtRelay(ctx, hash, *lookup, destination, result) {
+		return nil
 	}
 	return r.lookupAtOwner(ctx, hash, lookup, destination, result)
 }
 
-// selectRandomTarget returns nil if it drew an unreachable or suspected worker.
-func (r *Router) selectRandomTarget() *target {
-	if targets := r.table.Load().targets; len(targets) > 0 {
-		if worker := targets[rand.N(len(targets))]; r.isReachable(worker) &&
-			(worker.suspectedAt.Load() == 0 || !worker.isSuspected()) {
-			return worker
-		}
+// lookupAtRelay makes one attempt.
+func (r *Router) lookupAtRelay(ctx context.Context, hash uint64, lookup native.Lookup, destination []byte, result *native.LookupResult) bool {
+	relay := r.selectRelay(hash)
+	if relay == nil {
+		return false
 	}
-	return nil
+	lookup.Reader = native.Reader{} // A relay combines the lookups that have none.
+	err := r.lookupHedged(ctx, relay, hash, &lookup, lookup.IsStat && canDetour(&lookup), destination, result)
+	r.recordDisconnect(relay.direct, err)
+	return err == nil
+}
+
+// selectRandomTarget returns nil if it drew only workers in bad health.
+func (r *Router) selectRandomTarget() *target {
+	routes := r.table.Load()
+	return r.drawHealthyTarget(routes, 0, len(routes.targets), nil)
+}
+
+// canDetour reports whether a view server may answer lookup. A read then gets only its version.
+func canDetour(lookup *native.Lookup) bool { return !lookup.Caller.IsStrict && !lookup.NeedsAttributes }
+
+func setVersion(result *native.LookupResult, version object.Fingerprint) {
+	*result = native.LookupResult{}
+	result.Fingerprint = version
+}
+
+func (r *Router) lookupByDetour(ctx context.Context, hash uint64, lookup *native.Lookup, result *native.LookupResult) bool {
+	answer, ok := r.takeDetour(ctx, hash, &viewQuery{path: lookup.Path, caller: lookup.Caller})
+	if ok {
+		setVersion(result, answer.version)
+	}
+	return ok
+}
+
+// lookupHedged calls another worker, with a hedge if mayHedge. A late read is usually a miss, whose GET a second route would
+// repeat, so its hedge only finds out whether the owner is slow.
+func (r *Router) lookupHedged(
+	ctx context.Context, called *target, hash uint64, lookup *native.Lookup, mayHedge bool, destination []byte, result *native.LookupResult,
+) error {
+	if !mayHedge || !canHedge(ctx, called) {
+		return called.remote.Lookup(ctx, lookup, destination, result)
+	}
+	call := r.startHedgedCall(ctx, called, hash, viewQuery{path: lookup.Path, caller: lookup.Caller}, !lookup.IsStat)
+	err := called.remote.Lookup(call, lookup, destination, result)
+	isSmallHit := err == nil && !result.Data.WasFetched && len(result.Data.Bytes) <= native.MaxSmallSize
+	if answer := call.finish(err, !lookup.IsStat && !isSmallHit); answer != nil && err != nil {
+		setVersion(result, answer.version)
+		return nil
+	}
+	return err
+}
+
+func (r *Router) lookupLocally(ctx context.Context, local *target, lookup *native.Lookup, result *native.LookupResult) (err error) {
+	var ok bool
+	if result.ReadResult, ok = lookup.TryOn(r.local.Cached, clock.Now()); !ok {
+		ctx, cancel := local.limitLocalWait(ctx)
+		defer cancel()
+		result.ReadResult, err = lookup.CallOn(ctx, local.service)
+	}
+	return err
 }
 
 func (r *Router) lookupAtOwner(
 	ctx context.Context, hash uint64, lookup *native.Lookup, destination []byte, result *native.LookupResult,
 ) error {
-	err := r.callOwner(ctx, hash, func(worker *target) (err error) {
-		if worker.remote != nil {
-			return worker.remote.Lookup(ctx, lookup, destination, result)
+	mayDetour := canDetour(lookup) && !native.IsRelayed(ctx)
+	var attemptErr error
+	err := r.callOwner(ctx, hash, func(called *target) error {
+		if mayDetour && r.shouldAvoid(called, attemptErr) {
+			if mayDetour = false; r.lookupByDetour(ctx, hash, lookup, result) {
+				return nil
+			}
 		}
-		var ok bool
-		if result.ReadResult, ok = lookup.TryOn(r.local.Cached, clock.Now()); !ok {
-			ctx, cancel := worker.limitLocalWait(ctx)
-			defer cancel()
-			result.ReadResult, err = lookup.CallOn(ctx, worker.service)
+		if called.remote == nil {
+			attemptErr = r.lookupLocally(ctx, called, lookup, result)
+		} else {
+			attemptErr = r.lookupHedged(ctx, called, hash, lookup, mayDetour, destination, result)
 		}
-		return err
+		return attemptErr
 	})
-	memberCount := len(r.table.Load().targets)
-	if (result.LoadLevel == native.Heavy && memberCount >= minMembersToRelayHeavy) ||
-		(result.LoadLevel == native.Hot && memberCount >= minMembersToRelayHot) {
+	if r.shouldRelay(result.LoadLevel) {
 		r.hotPaths.add(hash)
 	}
-	if result.Data.IsHot && len(result.Data.Bytes) >= minSpreadSize && memberCount > 1 {
+	if result.Data.IsHot && len(result.Data.Bytes) >= minSpreadSize && len(r.table.Load().targets) > 1 {
 		r.hotBlocks.add(hash)
 	}
 	return err

@@ -30,24 +30,6 @@ func (r *Router) statExisting(ctx context.Context, request native.StatRequest) (
 	return result.Info, nil
 }
 
-// List implements object.Reader. A page has at most native.MaxListKeys entries.
-func (r *Router) List(ctx context.Context, request object.ListRequest) (page object.ListPage, err error) {
-	r.recordStart()
-	defer r.recordFinish()
-	r.applyCaller(&request.Caller)
-	hash, err := request.Hash()
-	if err != nil {
-		return page, err
-	}
-	err = r.callOwner(ctx, hash, func(worker *target) (err error) {
-		ctx, cancel := worker.limitLocalWait(ctx)
-		defer cancel()
-		page, err = worker.service.List(ctx, request)
-		return err
-	})
-	return page, err
-}
-
 // Sync implements object.Syncer.
 func (r *Router) Sync(ctx context.Context, path object.Path) error {
 	return r.SyncPath(ctx, path, true)

@@ -39,6 +39,14 @@ func isRoutingError(err error) bool {
 	return errors.Is(err, rpc.ErrDisconnected) || errors.Is(err, object.ErrNotOwner) || errors.Is(err, native.ErrDraining)
 }
 
+// recordDisconnect makes worker unreachable if err, which is that of a call to it, is a disconnect.
+func (r *Router) recordDisconnect(worker *target, err error) {
+	if errors.Is(err, rpc.ErrDisconnected) {
+		worker.isUnreachable.Store(worker.remote != nil)
+		r.markSuspected(worker)
+	}
+}
+
 // waitToRetry returns nil once the attempt that failed with err may be repeated, or else the request's final error.
 func (r *Router) waitToRetry(ctx context.Context, state *retrier, routes *table, worker *target, err error) error {
 	timeout, backoff := r.config.RetryTimeout, min(minBackoff<<min(state.failureCount, 16), maxBackoff)
@@ -51,8 +59,7 @@ func (r *Router) waitToRetry(ctx context.Context, state *retrier, routes *table,
 			timeout = min(timeout, overloadTimeout)
 		}
 	case errors.Is(err, rpc.ErrDisconnected):
-		worker.isUnreachable.Store(worker.remote != nil)
-		r.markSuspected(worker)
+		r.recordDisconnect(worker, err)
 	case isRoutingError(err):
 		r.RequestRefresh()
 	default:

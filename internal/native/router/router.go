@@ -1,5 +1,5 @@
 // Package router turns a ring of workers into one object.Backend. The Go client, the gateway and each worker's own S3
-// endpoint use it. It caches the ring and nothing else: every answer comes from a worker.
+// endpoint use it. It caches only the ring and hints for routing: every answer comes from a worker.
 //
 // A read is sent again until it succeeds, so a takeover delays it and does not fail it. A mutation is sent again only
 // when it is proven not applied.
@@ -73,9 +73,14 @@ type routing struct {
 
 	refreshRequests   chan struct{}
 	hotPaths          hotSet
+	hotListings       hotSet
 	hotBlocks         hotSet
-	combiner          combiner
 	predictor         predictor
+	lookupCombiner    combiner[combinedLookup, native.LookupResult]
+	listingCombiner   combiner[combinedListing, object.ListPage]
+	viewHints         hintTable
+	refusedPages      refusalSet
+	hedgeDebt         hedgeDebt
 	heldBytes         atomic.Int64
 	parallelBudget    *semaphore.Weighted
 	hedgeBudget       *semaphore.Weighted
@@ -116,7 +121,11 @@ type target struct {
 	probeSucceeded atomic.Pointer[chan struct{}]
 	// relay is the same worker as a relay, for calls that other workers own. It is nil for the local worker.
 	relay *target
-	hits  hitLatency
+	// direct is the target whose relay this one is, or nil.
+	direct *target
+	hits   hitLatency
+	// answerCount counts the answers to hedged calls.
+	answerCount atomic.Uint32
 }
 
 // table is an immutable ring with a target for each member.
@@ -242,7 +251,7 @@ func (r *Router) getTargetLocked(address string, identity rpc.ClusterIdentity) *
 		dial.Cluster = identity
 		worker.remote = native.WrapClient(rpc.NewClient(address, dial, func() { r.markSuspected(worker) }))
 		relayed := worker.remote.NewRelayed()
-		worker.service, worker.relay = worker.remote, &target{service: relayed, remote: relayed}
+		worker.service, worker.relay = worker.remote, &target{service: relayed, remote: relayed, direct: worker}
 	}
 	r.targets[address] = worker
 	if r.ctx.Err() != nil {

@@ -86,10 +86,16 @@ func (e *Engine) List(request object.ListRequest, priority scheduler.Priority, d
 	return e.pages.readPage(request, priority, done)
 }
 
-// TryList returns the page that List would, if one view of this worker has all of it. now is as for TryLookup. The
-// caller runs recordUse, unless it is nil, as a later event.
-func (e *Engine) TryList(request object.ListRequest, now clock.Time) (page object.ListPage, recordUse func(), ok bool) {
+// TryList returns the page that List would, if one view of this worker has all of it, or a redirect that request.Routing
+// permits. now is as for TryLookup.
+func (e *Engine) TryList(request object.ListRequest, now clock.Time) (hit PageHit, ok bool) {
 	return e.pages.tryReadPage(request, now)
+}
+
+// LookUpInViews returns the version of an existing path at any worker whose view may serve it in place of the owner, or
+// else a redirect (R20). now is as for TryLookup.
+func (e *Engine) LookUpInViews(path object.Path, caller object.Caller, now clock.Time) (object.Fingerprint, *object.Redirect) {
+	return e.viewServer.lookUpInViews(path, caller.IsStrict, now)
 }
 
 // SyncPrefix is Sync for every path that starts with prefix, and also ends their final attributes. Any worker can run it.

@@ -49,6 +49,8 @@ type pageRead struct {
 	isClient bool
 	// isInternal is that of the request, which leaves no record in listedPages (R13).
 	isInternal bool
+	// isSample is true for object.ViaOwnerAsSample.
+	isSample bool
 	// A response answers the request only if its LISTs started after readSince (R4).
 	arrivedAt, readSince, deadline clock.Time
 	registration                   *registration
@@ -84,7 +86,7 @@ func (pr *pageReader) readPage(request object.ListRequest, priority scheduler.Pr
 		err = object.ErrNotOwner
 	}
 	r := &pageRead{pageBuilder: b, start: b, priority: priority, isClient: true, isRepeated: !b.hasToken && b.cursor.After != "", readSince: pr.network.Now(), deadline: pr.network.NewDeadline(), done: done}
-	r.isInternal = request.IsInternal
+	r.isInternal, r.isSample = request.IsInternal, request.Routing == object.ViaOwnerAsSample
 	pr.lastPageNumber++
 	r.number, r.arrivedAt = pr.lastPageNumber, r.readSince
 	pr.pageReads.Set(r.number, r)
@@ -243,7 +245,7 @@ func (pr *pageReader) readSliceAtServer(r *pageRead, w *watch, now clock.Time) {
 		}
 		return
 	}
-	if r.isClient && r.position == r.query.Prefix && pr.recordForward(r.query, now) {
+	if r.isClient && r.position == r.query.Prefix && pr.recordForward(r, now) {
 		pr.network.CountEvent("hot_listing_moved")
 		r.needsStore = true
 		pr.continuePage(r)
@@ -252,17 +254,6 @@ func (pr *pageReader) readSliceAtServer(r *pageRead, w *watch, now clock.Time) {
 	pr.network.CountEvent("page_forwarded")
 	request.MaxKeys = min(request.MaxKeys, maxForwardedKeys)
 	sliceMethod.Call(pr.network, w.Server, request, r.deadline, handleSlice)
-}
-
-// recordForward counts a forwarded listing, and returns true for one of them if there are many.
-func (pr *pageReader) recordForward(query object.Query, now clock.Time) (isHot bool) {
-	count, ok := pr.forwardCounts.get(query, now)
-	if !ok {
-		count = new(int)
-		pr.forwardCounts.set(query, count, now)
-	}
-	*count++
-	return *count == min(policy.HotForwardCount, 4*pr.config.PageSize)
 }
 
 // findOwnView returns the view of r's listing whose update would answer r, if that is running or worth starting.

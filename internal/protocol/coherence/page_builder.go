@@ -3,9 +3,7 @@ package coherence
 import (
 	"cmp"
 	"slices"
-	"strings"
 
-	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/span"
 )
@@ -109,47 +107,4 @@ func (pr *pageReader) findSource(b *pageBuilder, excluded []*watch) (best *watch
 		}
 	}
 	return best
-}
-
-func (pr *pageReader) tryReadPage(request object.ListRequest, now clock.Time) (page object.ListPage, recordUse func(), ok bool) {
-	if request.Caller.IsStrict { // R18
-		return page, nil, false
-	}
-	b, err := pr.newPageBuilder(&request)
-	if err != nil || pr.network.IsOwnedElsewhere(b.query.HashSection(b.cursor.SectionStart)) {
-		return page, nil, false
-	}
-	w := pr.findSource(&b, nil)
-	if w == nil || w.Server.Incarnation != pr.network.Self.Incarnation || b.isLast() {
-		return page, nil, false
-	}
-	v := pr.viewServer.findView(w.Sequence)
-	if v == nil {
-		return page, nil, false
-	}
-	key := b.getKey()
-	_, isRepeated := pr.listedPages.get(key, now)
-	requested := b.newSliceRequest(v.Sequence, isRepeated || b.continuesIn(w))
-	found := pr.viewServer.readCachedSlice(v, &requested, now)
-	if found.Outcome != sliceFound || len(found.DirtyKeys)+len(found.DirtyPrefixes) > 0 {
-		return page, nil, false
-	}
-	b.addSlice(&found)
-	if !b.isComplete() {
-		return page, nil, false
-	}
-	if pr.viewServer.needsRecord(v, key, now) {
-		used := &sliceRequest{
-			Query:    object.Query{Prefix: key.prefix.Clone(), Delimiter: strings.Clone(request.Delimiter)},
-			Position: key.position.Clone(),
-		}
-		renewsRecord := isRepeated && !request.IsInternal
-		recordUse = func() {
-			if renewsRecord {
-				pr.listedPages.set(pageKey{used.Query.Prefix, used.Position}, struct{}{}, now)
-			}
-			pr.viewServer.recordPageUse(v, used, false)
-		}
-	}
-	return b.getPage(), recordUse, true
 }

@@ -2,7 +2,6 @@ package nodehost
 
 import (
 	"context"
-	"strings"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -139,37 +138,6 @@ func (r *Runtime) GuessVersion(ctx context.Context, caller object.Caller, path o
 		return r.node.Coherence.GuessVersion(owned, getPriority(caller), func(version object.Fingerprint, _ object.StorageClass, _ scheduler.Payload, err error) {
 			done(version, err)
 		})
-	})
-}
-
-// TryList returns a page that needs no wait and no other worker. now is as for TryLookup.
-func (r *Runtime) TryList(request object.ListRequest, now clock.Time) (page object.ListPage, ok bool) {
-	if !r.tryLockShared() {
-		return page, false
-	}
-	defer r.mutex.RUnlock()
-	return r.listCached(request, max(now, r.unlockedAt))
-}
-
-func (r *Runtime) listCached(request object.ListRequest, now clock.Time) (object.ListPage, bool) {
-	page, recordUse, ok := r.node.Coherence.TryList(request, now)
-	if recordUse != nil {
-		r.queue.push(routine, recordUse)
-	}
-	return page, ok
-}
-
-// List implements native.MetadataService.
-func (r *Runtime) List(ctx context.Context, request object.ListRequest) (page object.ListPage, _ error) {
-	isHit := false
-	r.readNode(r.tryLockForPage, func(now clock.Time) { page, isHit = r.listCached(request, now) })
-	if isHit {
-		return page, nil
-	}
-	request.Prefix, request.Delimiter = request.Prefix.Clone(), strings.Clone(request.Delimiter)
-	request.StartAfter, request.Token = strings.Clone(request.StartAfter), strings.Clone(request.Token)
-	return awaitAdmitted(ctx, r, request.Caller, admission.KindList, request.Prefix, func(done func(object.ListPage, error)) func() {
-		return r.node.Coherence.List(request, getPriority(request.Caller), done)
 	})
 }
 

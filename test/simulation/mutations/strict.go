@@ -10,7 +10,7 @@ var strictMutations = []mutation{
 		"f.isStrict || l.isStrict", "f.isStrict"),
 	removeRule("R18 No earlier store request answers a strict lookup", "protocol/coherence/owner_flight.go",
 		"l.arrivedAt < startedAt {", "(l.isStrict || l.arrivedAt < startedAt) {"),
-	removeRule("R18 A strict page is no hit", "protocol/coherence/page_builder.go",
+	removeRule("R18 A strict page is no hit", "protocol/coherence/page_hit.go",
 		"if request.Caller.IsStrict {", "if false {"),
 	removeRule("R18 No view answers a strict page", "protocol/coherence/page.go",
 		"return r.needsStore || r.isStrict", "return r.needsStore"),

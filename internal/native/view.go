@@ -1,0 +1,75 @@
+package native
+
+import (
+	"context"
+	"errors"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/native/rpc"
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// ViewService answers from a worker's views, without a store request or another worker. Its errors are *object.Redirect.
+type ViewService interface {
+	// TryList answers a page in the read loop, as CachedService does a lookup.
+	TryList(request object.ListRequest, now clock.Time) (page object.ListPage, ok bool, err error)
+	// StatInViews returns the version of an existing path in place of its owner.
+	StatInViews(path object.Path, caller object.Caller) (object.Fingerprint, error)
+}
+
+// flagIsRedirect starts the head of a response to a listing or to StatInViews that is a redirect.
+const flagIsRedirect flags = 128
+
+// StatInViews is ViewService.StatInViews at the worker. Its response has no attributes, which only an owner may serve.
+func (r *Remote) StatInViews(ctx context.Context, path object.Path, caller object.Caller) (version object.Fingerprint, err error) {
+	call := rpc.NewCall(methodStatInViews)
+	defer call.Release()
+	lookup := Lookup{ReadRequest: ReadRequest{StatRequest: StatRequest{Path: path, Caller: caller}}}
+	call.Request, call.KeyID = appendReader(appendLookup(call.Request, &lookup, 0), &lookup.Reader), caller.KeyID
+	if err := r.client.Call(ctx, rpc.SmallClass, call); err != nil {
+		return version, err
+	}
+	d := decoder{data: call.Head}
+	if d.readFlags().has(flagIsRedirect) {
+		return version, d.readRedirect()
+	}
+	d.readFingerprint(&version)
+	return version, d.finish()
+}
+
+func (h *handler) serveStatInViews(request *rpc.Request, reply *rpc.Reply) error {
+	var lookup Lookup
+	if _, err := parseLookup(request, &lookup); err != nil {
+		return err
+	}
+	if h.config.Views == nil {
+		return setRedirectReply(reply, new(object.Redirect))
+	}
+	version, err := h.config.Views.StatInViews(lookup.Path, lookup.Caller)
+	if err != nil {
+		return setRedirectReply(reply, err)
+	}
+	reply.Head = object.AppendFingerprint(append(reply.Head, 0), version)
+	return nil
+}
+
+// setRedirectReply returns err unless that is a redirect, which it encodes.
+func setRedirectReply(reply *rpc.Reply, err error) error {
+	redirect, ok := errors.AsType[*object.Redirect](err)
+	if !ok {
+		return err
+	}
+	reply.Head = appendInt(append(reply.Head, byte(flagIsRedirect)), int64(redirect.Server))
+	reply.Head = appendString(appendString(reply.Head, string(redirect.Start)), string(redirect.End))
+	return nil
+}
+
+// readRedirect returns an *object.Redirect, unless the payload is malformed.
+func (d *decoder) readRedirect() error {
+	redirect := &object.Redirect{Server: uint64(d.readInt())}
+	redirect.Start, redirect.End = object.Path(d.readString()).Clone(), object.Path(d.readString()).Clone()
+	if err := d.finish(); err != nil {
+		return err
+	}
+	return redirect
+}
