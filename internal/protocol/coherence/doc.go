@@ -93,12 +93,16 @@
 //   - R24 Restore. A replica that is revoked or recalled may be kept, and is never served. A fetch may offer its digest, and
 //     restores it only if the view has exactly its entries for the paths that it has. It is then part of that reply (R7),
 //     and has existed only since then (R15).
+//   - R20 Detour. Any worker may answer a request that is not strict from its own views, under R1 and at once: a page
+//     without dirty names, which is a first listing unless that worker has a record of it, and the lookup of a clean,
+//     present path that is no commit marker. An absence and attributes come only from the owner. A redirect names the
+//     server of a watch, and is only a hint.
 //
 // Two operations that overlap always contact a common worker: the owner, or else the home orders the publication of one
 // against the registration of the other. There the later revocation either removes the earlier result or finds its watermark.
 //
 // # Concurrency
 //
-// Each call of a method or a callback is one event, and events do not overlap. Between events, TryLookup, TryList, Peek,
-// CanServeResponse, CanServeFinalAttributes and Prefetch may run concurrently with each other.
+// Each call of a method or a callback is one event, and events do not overlap. Between events, TryLookup, TryList, LookUpInViews,
+// Peek, CanServeResponse, CanServeFinalAttributes and Prefetch may run concurrently with each other.
 package coherence
