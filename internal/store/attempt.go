@@ -185,6 +185,6 @@ func (c *Client) recordOutcome(current *attempt) {
 	c.counters.connectivity.recordAttempt(current)
 	response.IsNewConnection, response.IsRefused = !current.isConnectionReused.Load(), current.hasFailedToConnect()
 	if c.scheduler.RecordResponse(&current.call.Request, response) {
-		c.transport.CloseIdleConnections()
+		c.Close()
 	}
 }

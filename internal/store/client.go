@@ -73,9 +73,12 @@ type Client struct {
 
 // clientState is what the Clients of all callers and handles share.
 type clientState struct {
-	config      Config
-	sdk         *s3.Client
-	direct      directSender
+	config Config
+	sdk    *s3.Client
+	direct directSender
+	// lister is direct, on the connections of listPool.
+	lister      directSender
+	listPool    connectionPool
 	regions     *regionResolver
 	signer      *skewSigner
 	credentials *credentialsProvider
@@ -147,7 +150,10 @@ func New(ctx context.Context, settings Config) (*Client, error) {
 	if settings.TLS != nil {
 		transport.TLSClientConfig = settings.TLS.Clone()
 	}
-	return newClient(settings, options, configureTransport(transport), transport), nil
+	client := newClient(settings, options, configureTransport(transport), transport)
+	client.listPool = &listTransport{template: transport}
+	client.lister.transport = settings.wrapPool(client.listPool)
+	return client, nil
 }
 
 // configureTransport selects HTTP/1.1, on which net/http resends a mutation only if it has written none of it.
@@ -167,15 +173,20 @@ func configureTransport(transport *http.Transport) *http.Transport {
 	return transport
 }
 
+func (c *Config) wrapPool(pool connectionPool) http.RoundTripper {
+	if c.IsStrict {
+		return headerValidator{strictTransport{pool}}
+	}
+	return headerValidator{pool}
+}
+
 func newClient(settings Config, options s3.Options, transport *http.Transport, pool connectionPool) *Client {
 	settings.ReadTimeout = cmp.Or(settings.ReadTimeout, defaultReadTimeout)
-	validated := headerValidator{pool}
-	if settings.IsStrict {
-		validated.next = strictTransport{pool}
-	}
+	validated := settings.wrapPool(pool)
 	options.HTTPClient = smithyhttp.ClientDoFunc(validated.RoundTrip) // follows no redirect
 	return &Client{clientState: &clientState{
 		config: settings, sdk: s3.New(options), direct: directSender{options, validated}, pool: pool,
+		lister: directSender{options, validated}, listPool: pool,
 		regions: options.EndpointResolverV2.(*regionResolver), signer: options.HTTPSignerV4.(*skewSigner), transport: transport,
 		credentials: options.Credentials.(*credentialsProvider), retryBudget: newRetryBudget(), unquotesETags: new(atomic.Bool),
 		scheduler: scheduler.New(systemHost{}, settings.MaxQueueLength),
@@ -214,7 +225,10 @@ func (c *Client) GetEstimate(path object.Path) scheduler.Estimate {
 }
 
 // Close closes the idle connections.
-func (c *Client) Close() { c.pool.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.pool.CloseIdleConnections()
+	c.listPool.CloseIdleConnections()
+}
 
 // bucketPattern excludes ARNs, which the SDK would send to another host, and "..", which a store might resolve.
 var bucketPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)

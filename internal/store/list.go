@@ -45,7 +45,7 @@ func (c *Client) sendList(ctx context.Context, request object.ListRequest) (page
 	timing.StartedAt, err = c.sendRead(ctx, operationList, request.Prefix, func(current *attempt) error {
 		httpRequest := newRequest(http.MethodGet, object.WriteConditions{})
 		httpRequest.URL.RawQuery = query
-		response, err := c.direct.open(current.ctx, object.NewPath(request.Prefix.Bucket(), ""), httpRequest)
+		response, err := c.lister.open(current.ctx, object.NewPath(request.Prefix.Bucket(), ""), httpRequest)
 		if err != nil {
 			return err
 		}
@@ -86,7 +86,12 @@ func readListPage(
 		return object.ListPage{}, err
 	}
 	receivedAt := time.Now()
-	cpulimit.Run(func() { page, err = parseListPage(buffer.Bytes(), request) })
+	parse := func() { page, err = parseListPage(buffer.Bytes(), request) }
+	if request.Known != nil && len(request.Known.Runs) > 0 {
+		parse() // This probably takes less time than a turn at the limit.
+	} else {
+		cpulimit.Run(parse)
+	}
 	feedback.EntryCount, feedback.IsFullPage = page.Count, page.Count >= object.StorePageSize
 	feedback.LocalDuration = time.Since(receivedAt)
 	return page, markInvalid(err)

@@ -82,6 +82,15 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+// DiscardInput reports, without waiting, whether input, its end or an error has arrived. It consumes up to one byte.
+func (c *Conn) DiscardInput() (hasInput bool) {
+	err := c.raw.Control(func(descriptor uintptr) {
+		_, errno := Receive(int(descriptor), make([]byte, 1))
+		hasInput = errno != syscall.EAGAIN
+	})
+	return hasInput || err != nil
+}
+
 func (c *Conn) Write(buffer []byte) (int, error) { return c.WritePair(nil, buffer, false) }
 
 // TryWrite writes as much of buffer as the socket takes at once. The next Write reports any error.
