@@ -101,13 +101,13 @@ func updateHeapLimit(previous, limit int64) int64 {
 // balanceMemory shrinks the memory tier, which is outside the Go heap, as metadata and requests in progress grow, and
 // gives the heap the rest.
 func (w *worker) balanceMemory(ctx context.Context) {
-	// Most of the heap is buffers of fetches. The memory limit, not the live heap, should decide when they are collected.
-	debug.SetGCPercent(400)
+	var pacer gcPacer
 	// The executable is resident too, and the heap can overshoot its limit during a collection.
 	unmanagedBytes := min(w.budget.total/16, executableSize) + w.budget.total/32
 	ticker := time.NewTicker(balanceInterval)
 	defer ticker.Stop()
 	for heapLimit := int64(0); ; {
+		pacer.update()
 		var metadataBytes int64
 		minBlockLimit, metadataLimit := w.budget.divideCacheable(w.cache.GetPinnedMemory())
 		w.runtime.Inspect(func(n *node.Node) {
