@@ -60,6 +60,8 @@ type connection struct {
 	// isContinued is true from the continue frame of a stream until the connection is reused.
 	isContinued bool
 
+	// staysOpen exempts the connection from idleTimeout.
+	staysOpen          bool
 	watchdog           *time.Timer
 	isTicking, wasUsed bool
 	tick, lastReadTick uint32
@@ -246,7 +248,7 @@ func (c *connection) checkProgress() {
 	case c.isTicking || c.wasUsed:
 		c.isTicking = false
 		c.watchdog.Reset(idleTimeout)
-	default:
+	case !c.staysOpen:
 		cause = errIdle
 	}
 	c.wasUsed = false

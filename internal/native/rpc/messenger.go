@@ -76,6 +76,10 @@ func (m *Messenger) getConnection(key classKey) *connection {
 				m.onRefused(key.address)
 			}
 		})}
+		// Most links are idle until a ring change, which is the worst time for every pair of workers to connect.
+		class.mutex.Lock()
+		class.staysOpen = true
+		class.mutex.Unlock()
 		m.classes[key] = class
 	}
 	return class.connection

@@ -20,7 +20,7 @@ type sweeper struct {
 	wake        chan struct{}
 }
 
-// add follows the start of a write, of a call or of a payload's read.
+// add follows the start of a write that can block, of a call or of a payload's read.
 func (s *sweeper) add(c *serverConnection) {
 	if c.isSwept.Load() {
 		return

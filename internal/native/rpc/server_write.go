@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/system/rawsocket"
 )
 
 // appendFrame appends the header, head and, if it is small, data. It returns the data that it did not append.
@@ -114,10 +115,18 @@ func (c *serverConnection) send(frame header, head, data []byte) {
 // writeLocked writes frames and data, and closes the connection if that fails.
 func (c *serverConnection) writeLocked(frames, data []byte) {
 	c.writeSequence.Add(1)
-	c.server.sweeper.add(c)
-	err := writeFrames(c.stream, frames, data, c.server.recordWrite(len(data) > 0))
+	size, canHandOff := len(frames)+len(data), c.server.recordWrite(len(data) > 0)
+	// Only a write that blocks needs the sweeper. With many clients, each hit would add its connection there.
+	if socket, isPlain := c.stream.(*rawsocket.Conn); isPlain && len(data) == 0 {
+		frames = frames[socket.TryWrite(frames):]
+	}
+	var err error
+	if len(frames) > 0 {
+		c.server.sweeper.add(c)
+		err = writeFrames(c.stream, frames, data, canHandOff)
+	}
 	c.writeSequence.Add(1)
-	c.sentBytes.Add(int64(len(frames) + len(data)))
+	c.sentBytes.Add(int64(size))
 	if err != nil {
 		c.close()
 	}

@@ -20,9 +20,11 @@ type Conn struct {
 	*net.TCPConn
 	raw         syscall.RawConn
 	read, write transfer
-	writeMutex  sync.Mutex
-	isClosed    atomic.Bool
-	zeroCopy    zerocopy.Writer
+	// sendOnce is the callback of TryWrite.
+	sendOnce   func(descriptor uintptr) bool
+	writeMutex sync.Mutex
+	isClosed   atomic.Bool
+	zeroCopy   zerocopy.Writer
 }
 
 // transfer holds the arguments and results of a callback of syscall.RawConn, so that calling it allocates no closure.
@@ -44,6 +46,10 @@ func Wrap(socket *net.TCPConn) *Conn {
 		return c.read.errno != syscall.EAGAIN
 	}
 	c.write.callback = c.write.sendRest
+	c.sendOnce = func(descriptor uintptr) bool {
+		c.write.count, _ = Send(int(descriptor), c.write.buffer)
+		return true
+	}
 	return c
 }
 
@@ -97,10 +103,8 @@ func (c *Conn) Write(buffer []byte) (int, error) { return c.WritePair(nil, buffe
 func (c *Conn) TryWrite(buffer []byte) (count int) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	_ = c.raw.Write(func(descriptor uintptr) bool {
-		count, _ = Send(int(descriptor), buffer)
-		return true
-	})
+	c.write.buffer = buffer
+	count, _ = c.write.finish("write", c.raw.Write(c.sendOnce))
 	return count
 }
 
