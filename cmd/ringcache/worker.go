@@ -56,6 +56,8 @@ func newWorkerCommand() *cobra.Command {
 	flags.BoolVar(&f.config.AllowsUnconditionalWrites, "allow-unconditional-writes", false,
 		"send the mutations whose conditions the store ignores, although one that arrives late can undo a later write")
 	flags.StringVar(&f.config.DataDirectory, "data-dir", "", "`directory` of the disk tier and the worker's ID (required)")
+	flags.Var(config.NewStringList(&f.config.CacheDirectories), "cache-dir",
+		"`directory` on one disk of the disk tier; repeat it for each disk (default: --data-dir)")
 	flags.StringVar(&f.config.ID, "id", "",
 		"stable `name` that fixes the ring position (default: generated and kept in --data-dir)")
 	flags.IntVar(&f.config.Weight, "weight", 1, fmt.Sprintf("relative share of the ring, 1 to %d", ring.MaxWeight))
@@ -68,7 +70,7 @@ func newWorkerCommand() *cobra.Command {
 		"`host` at which peers and clients reach this worker (default: that of --native-listen)")
 	flags.Var(&f.memoryLimit, "memory-limit",
 		"memory for metadata, blocks and buffers (default: half the machine's or the cgroup's)")
-	flags.Var(&f.diskLimit, "disk-limit", "size of the disk tier; 0 disables it")
+	flags.Var(&f.diskLimit, "disk-limit", "size of the disk tier on each disk; 0 disables it")
 	flags.DurationVar(&f.config.StalenessBound, "staleness-bound", defaultStalenessBound,
 		"longest time that a direct write to the store stays invisible, equal on every worker")
 	flags.Var(config.NewStringList(&f.markerPatterns, "default"), "commit-markers",

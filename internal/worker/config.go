@@ -39,7 +39,9 @@ type Config struct {
 	S3Domains []string
 
 	DataDirectory string
-	// MemoryLimit covers entries, views, blocks and buffers. A DiskLimit of 0 disables the disk tier.
+	// CacheDirectories has one directory for each disk of the disk tier. Without any, the tier is in DataDirectory.
+	CacheDirectories []string
+	// MemoryLimit covers entries, views, blocks and buffers. DiskLimit is for each disk, and 0 disables the disk tier.
 	MemoryLimit, DiskLimit int64
 	// StalenessBound is the longest that a direct write stays invisible. It is equal on every worker.
 	StalenessBound time.Duration

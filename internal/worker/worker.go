@@ -163,9 +163,13 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	directory := w.claimDirectory(ctx, identity)
 	w.self.DirectoryID = directory.owner.DirectoryID
 	pins := preload.LoadPins(ctx, w.document, directory.pinsPath, config.Logger)
+	blockDirectories, err := w.lockCacheDirectories(ctx)
+	if err != nil {
+		return err
+	}
 	w.cache, err = blockcache.Open(blockcache.Config{
 		MemoryLimit: w.budget.cacheable, DiskLimit: config.DiskLimit,
-		Directory: filepath.Join(config.DataDirectory, "blocks"), Logger: config.Logger,
+		Directories: blockDirectories, Logger: config.Logger,
 		PinnedPrefixes: pins.GetPrefixes(),
 	})
 	if err != nil {

@@ -28,6 +28,8 @@ func (a *arena) discard(offset, length int) {
 
 func populatePages([]byte) {}
 
+func requestHugePages([]byte) {}
+
 func (a *arena) close() {
 	_ = unix.Munmap(a.bytes) // fails only for a range that is not mapped
 }

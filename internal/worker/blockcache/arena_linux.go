@@ -53,6 +53,9 @@ func (a *arena) discard(offset, length int) {
 // populatePages replaces a fault for each page with one call. If the kernel lacks that call, the pages fault as usual.
 func populatePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_POPULATE_WRITE) }
 
+// requestHugePages does nothing if the kernel has none.
+func requestHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
+
 func (a *arena) close() {
 	a.unregister()
 	_ = unix.Munmap(a.bytes) // fails only for a range that is not mapped

@@ -38,14 +38,14 @@ func (c *Cache) EndAttributes(key Key, requestedBy clock.Time) {
 		previous = slot.Load()
 	}
 	// The disk tier is first, because readFromDisk copies its flag to the memory tier.
-	for _, t := range [...]*tier{c.disk, c.memory} {
-		if t != nil {
-			t.updateEntry(key.hash(), func(e *entry) bool {
-				e.hasAttributes = false
-				return true
-			})
-		}
+	clearFlag := func(e *entry) bool {
+		e.hasAttributes = false
+		return true
 	}
+	for _, d := range c.disks {
+		d.updateEntry(key.hash(), clearFlag)
+	}
+	c.memory.updateEntry(key.hash(), clearFlag)
 }
 
 // ContradictsAttributes reports whether the block for key has the fingerprint of info with other attributes, or has
@@ -61,10 +61,7 @@ func (c *Cache) ContradictsAttributes(key Key, info object.Info) bool {
 			return isContradicted(Hit{header: c.memory.medium.readRecord(s, e), hasAttributes: true})
 		}
 	}
-	if c.disk == nil {
-		return false
-	}
-	if e, _ := c.disk.find(key.hash()); !e.hasAttributes {
+	if _, e := c.findOnDisk(key.hash()); !e.hasAttributes {
 		return false
 	}
 	hit, ok := c.readFromDisk(key, 0, 0, false, func(record) bool { return true })

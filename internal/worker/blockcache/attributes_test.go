@@ -46,7 +46,7 @@ func TestHungWriteDoesNotRestoreEndedAttributes(t *testing.T) {
 	block := newBlockWithAttributes()
 	cache := openWithBlockOnDisk(t, newBlock(newKey("other", 0), newVersion(1, 100)))
 	hasStarted, isReleased := make(chan struct{}), make(chan struct{})
-	s := cache.disk.segments[0]
+	s := cache.disks[0].segments[0]
 	s.file = hangingWriter{s.file, isReleased, sync.OnceFunc(func() { close(hasStarted) })}
 	var writer sync.WaitGroup
 	writer.Go(func() { cache.Put(block, AdmitByPolicy, nil) })

@@ -1,9 +1,12 @@
 package blockcache
 
-// ioAlignment is the alignment of offsets, lengths and memory for direct I/O.
-const ioAlignment = 4096
+import (
+	"errors"
+	"io"
+)
 
-func alignUp(size int) int { return (size + ioAlignment - 1) &^ (ioAlignment - 1) }
+// maxReadSize keeps the bytes of a read in the CPU cache until their checksums are computed.
+const maxReadSize = 256 << 10
 
 // Buffer receives a block. A large one is a slot of the arena, which the memory tier adopts and from which the disk tier
 // writes, so that the block is neither zeroed nor copied.
@@ -13,6 +16,8 @@ type Buffer struct {
 	// header and segment are nil if block.Data is in the Go heap.
 	header  record
 	segment *segment
+	// checkedLength bytes of block.Data have their checksums in header.
+	checkedLength int
 }
 
 // NewBuffer sets block.Data to length bytes of undefined content, which are valid until Release.
@@ -33,13 +38,32 @@ func (c *Cache) NewBuffer(block *Block, length int) *Buffer {
 	return b
 }
 
+// Fill reads block.Data from source.
+func (b *Buffer) Fill(source io.Reader) error {
+	for data, length := b.block.Data, 0; length < len(data); {
+		count, err := io.ReadAtLeast(source, data[length:min(length+maxReadSize, len(data))], 1)
+		if errors.Is(err, io.EOF) {
+			return io.ErrUnexpectedEOF
+		} else if err != nil {
+			return err
+		}
+		if length += count; b.segment != nil {
+			end := length / chunkSize * chunkSize
+			b.header.setChunkChecksums(data[b.checkedLength:end], b.checkedLength)
+			b.checkedLength = end
+		}
+	}
+	return nil
+}
+
 // Put is Cache.Put for the block of b, which must stay unchanged afterwards. It is called at most once.
 func (b *Buffer) Put(admission Admission, onReadable func()) {
 	if b.segment == nil {
 		b.cache.Put(b.block, admission, onReadable)
 		return
 	}
-	b.header.setChecksums(b.block.Data)
+	b.header.setChunkChecksums(b.block.Data[b.checkedLength:], b.checkedLength)
+	b.header.setHeaderChecksum()
 	b.cache.putInTiers(content{b.header, b.block.Data, b.segment}, admission, onReadable)
 }
 

@@ -5,38 +5,27 @@
 package blockcache
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-const (
-	// Each disk operation in progress takes a thread, and a read takes a buffer.
-	maxDiskWriters, maxDiskReaders = 8, 64
-	// diskQueueTimeout is how long an operation waits for its turn before it counts as a miss or is left out.
-	diskQueueTimeout = time.Second
-	// diskReadTimeout is how long a request waits for a read that has started, before it counts as a miss.
-	diskReadTimeout = 2 * time.Second
-	// maxHistoryBytesPerEntry is the memory of the eviction policy for each block of the disk tier.
-	maxHistoryBytesPerEntry = 48
-)
+// maxHistoryBytesPerEntry is the memory of the eviction policy for each block of the disk tier.
+const maxHistoryBytesPerEntry = 48
 
 // Config is the configuration of a Cache.
 type Config struct {
 	// MemoryLimit covers the memory tier and the indexes of both tiers. SetMemoryLimit cannot exceed it.
 	MemoryLimit int64
-	// DiskLimit covers the files in Directory. 0 disables the disk tier.
+	// DiskLimit covers the files in each of Directories. 0 disables the disk tier.
 	DiskLimit int64
-	Directory string
+	// Directories has one directory for each disk.
+	Directories []string
 	// PinnedPrefixes is the initial argument of SetPinnedPrefixes.
 	PinnedPrefixes []object.Path
 	Logger         *slog.Logger
@@ -50,24 +39,30 @@ type Cache struct {
 	arena    *arena
 	slotPool *memoryMedium
 	memory   *tier
-	disk     *tier // nil if disabled
+	disks    []*disk
+	// lowestTiers has the tier of each disk, or else the memory tier.
+	lowestTiers []*tier
 
-	pinnedPrefixes           atomic.Pointer[PrefixSet]
-	isHeld                   atomic.Pointer[func(Key) bool]
-	diskWriters, diskReaders diskSlots
-	diskDelays               delayMeter
-	diskTrimMutex            sync.Mutex
-	refusedPinCount          atomic.Int64
-	diskErrorCount           atomic.Int64
-	diskErrorLog             rate.Sometimes
-	recentPartialReads       [4096]atomic.Uint64
+	// ctx ends with Close, which then waits for background.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+	// repairRequests has room for one request to repairPinsOnRequest.
+	repairRequests chan struct{}
+
+	pinnedPrefixes  atomic.Pointer[PrefixSet]
+	isHeld          atomic.Pointer[func(Key) bool]
+	refusedPinCount atomic.Int64
+	diskErrorCount  atomic.Int64
+	partialReads    partialReadTable
+	hugeBuffers     *hugeBufferPool
 	// internedAttributes lets a hit return attributes that outlive its buffer without an allocation.
 	internedAttributes [1024]atomic.Pointer[object.Attributes]
 	// attributeEndTimes has the result of GetAttributesEndTime for each remainder of a path's hash.
 	attributeEndTimes [16384]atomic.Int64
 }
 
-// Open loads the disk tier. If the directory is unusable, it logs the error and tries again with each write.
+// Open loads the disk tier. If a directory is unusable, it logs the error and tries again with each write.
 func Open(config Config) (*Cache, error) {
 	if config.MemoryLimit <= 0 || config.DiskLimit < 0 {
 		return nil, fmt.Errorf("block cache: memory limit %d must be positive and disk limit %d must not be negative",
@@ -80,21 +75,15 @@ func Open(config Config) (*Cache, error) {
 	if err != nil {
 		return nil, fmt.Errorf("block cache: %w", err)
 	}
-	c := &Cache{
-		config: config, id: rand.Uint64(), arena: memory.arena, slotPool: memory, diskWriters: diskSlots{tokens: make(chan struct{}, maxDiskWriters)},
-		diskReaders: diskSlots{tokens: make(chan struct{}, maxDiskReaders)},
-	}
+	c := &Cache{config: config, id: rand.Uint64(), arena: memory.arena, slotPool: memory, repairRequests: make(chan struct{}, 1)}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.pinnedPrefixes.Store(new(NewPrefixSet(config.PinnedPrefixes)))
-	c.diskErrorLog.Interval = 10 * time.Second
 	c.memory = newTier(memory, config.MemoryLimit, memorySegmentCapacity, memorySegmentCapacity/4)
 	c.memory.getExternalBytes = func() int64 { return c.getIndexBytes() + int64(memory.spareLimit)*memorySegmentCapacity }
-	if config.DiskLimit > 0 {
-		medium := &diskMedium{directory: config.Directory}
-		c.disk = newTier(medium, config.DiskLimit, getDiskSegmentCapacity(config.DiskLimit), maxRecordSize)
-		c.SetMemoryLimit(config.MemoryLimit)
-		if err := medium.loadSegments(c.disk, c.shouldPin); err != nil {
-			c.reportDiskError(err)
-		}
+	c.hugeBuffers = newHugeBufferPool(config.MemoryLimit / 4)
+	c.lowestTiers = []*tier{c.memory}
+	if config.DiskLimit > 0 && len(config.Directories) > 0 {
+		c.openDisks()
 	}
 	return c, nil
 }
@@ -102,10 +91,11 @@ func Open(config Config) (*Cache, error) {
 // Close frees the memory tier and keeps the files. No other call may run during or after it.
 // If a Hit is not yet released, the memory stays mapped.
 func (c *Cache) Close() {
-	c.diskTrimMutex.Lock()
-	defer c.diskTrimMutex.Unlock()
-	if c.disk != nil {
-		for _, s := range c.disk.segments {
+	c.cancel()
+	c.background.Wait()
+	c.hugeBuffers.close()
+	for _, d := range c.disks {
+		for _, s := range d.segments {
 			s.file.Close()
 		}
 	}
@@ -120,8 +110,8 @@ func (c *Cache) Close() {
 // getIndexBytes returns the memory in use besides the memory tier's segments and their entries.
 func (c *Cache) getIndexBytes() int64 {
 	byteCount := c.memory.history.memoryBytes.Load()
-	if c.disk != nil {
-		byteCount += c.disk.entryCount.Load()*indexEntryMemory + c.disk.history.memoryBytes.Load()
+	for _, d := range c.disks {
+		byteCount += d.entryCount.Load()*indexEntryMemory + d.history.memoryBytes.Load()
 	}
 	return byteCount
 }
@@ -131,31 +121,10 @@ func (c *Cache) getIndexBytes() int64 {
 func (c *Cache) SetMemoryLimit(limit int64) {
 	limit = min(limit, c.config.MemoryLimit)
 	c.memory.limit.Store(limit)
-	if c.disk != nil {
-		c.disk.entryLimit.Store(max(limit, 0) / 4 * 3 / (indexEntryMemory + maxHistoryBytesPerEntry))
-		if c.disk.entryCount.Load() > c.disk.entryLimit.Load() {
-			c.trimDisk()
-		}
-	}
+	c.setDiskEntryLimit(max(limit, 0) / 4 * 3 / (indexEntryMemory + maxHistoryBytesPerEntry))
 	c.memory.trim()
 	c.slotPool.decayBuffers()
-}
-
-// trimDisk starts a trim unless one is running, and waits for it for at most diskQueueTimeout.
-func (c *Cache) trimDisk() {
-	if !c.diskTrimMutex.TryLock() {
-		return
-	}
-	isDone := make(chan struct{})
-	go func() {
-		defer close(isDone)
-		defer c.diskTrimMutex.Unlock()
-		c.disk.trim()
-	}()
-	select {
-	case <-isDone:
-	case <-time.After(diskQueueTimeout):
-	}
+	c.hugeBuffers.decay()
 }
 
 // Hit is a range of a cached block. Data is read-only, and valid until Owner.Release is called.
@@ -180,12 +149,8 @@ func (c *Cache) TryGet(key Key, version object.Fingerprint, offset, length int) 
 		s.Release()
 		return Hit{}, false
 	}
-	if hasAged && c.disk != nil {
-		// Otherwise the disk tier would see the busiest blocks as idle, and a restart would lose them.
-		c.disk.updateEntry(hash, func(e *entry) bool {
-			e.tick, e.hitCount = c.disk.tick.Load(), min(e.hitCount+1, maxHitCount)
-			return true
-		})
+	if hasAged {
+		c.recordHitOnDisk(hash)
 	}
 	data := whole[whole.headerSize():]
 	end := min(offset+length, len(data))
@@ -226,44 +191,17 @@ func (c *Cache) putInTiers(stored content, admission Admission, onReadable func(
 	if onReadable != nil {
 		onReadable()
 	}
-	if stored.header != nil && c.disk != nil {
+	if stored.header != nil && c.hasDisks() {
 		c.putOnDisk(stored, admission, c.checkRequestTime(stored.header))
 	}
 }
 
 func (c *Cache) putInMemory(stored content, admission Admission, check attributeCheck) {
 	key := stored.header.key()
-	if c.disk != nil && admission == AdmitAlways {
+	if c.hasDisks() && admission == AdmitAlways {
 		admission = AdmitByPolicy
 	}
 	if c.putAndPin(c.memory, stored, admission, check) != nil {
 		c.memory.updateEntry(key.hash(), func(*entry) bool { return false }) // Peek must not find an older version
 	}
-}
-
-func (c *Cache) putOnDisk(stored content, admission Admission, check attributeCheck) {
-	slot, err := c.diskWriters.acquire()
-	if err != nil {
-		c.reportDiskError(err)
-		return
-	}
-	defer c.diskWriters.release(slot)
-	err = c.putAndPin(c.disk, stored, admission, check)
-	if err == nil || errors.Is(err, errNoSpace) {
-		return
-	}
-	c.reportDiskError(err)
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EMFILE) {
-		c.disk.mu.Lock()
-		defer c.disk.mu.Unlock()
-		c.disk.evictOneLocked(false)
-	}
-}
-
-func (c *Cache) reportDiskError(err error) {
-	c.diskErrorCount.Add(1)
-	c.diskErrorLog.Do(func() {
-		c.config.Logger.Warn("disk tier error; the affected blocks are fetched again", "directory", c.config.Directory,
-			"error", err)
-	})
 }

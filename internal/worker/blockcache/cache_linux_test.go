@@ -85,7 +85,7 @@ func BenchmarkColdDiskRead(b *testing.B) {
 			b.SetBytes(int64(test.count * test.size))
 			for b.Loop() {
 				b.StopTimer()
-				for _, s := range cache.disk.segments {
+				for _, s := range cache.disks[0].segments {
 					if file := s.file.(*os.File); file.Sync() != nil || unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) != nil {
 						b.Fatal("cannot drop a segment from the page cache")
 					}

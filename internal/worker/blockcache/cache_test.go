@@ -20,8 +20,8 @@ const (
 func openCache(t testing.TB, config Config) *Cache {
 	t.Helper()
 	config.Logger = slog.New(slog.DiscardHandler)
-	if config.DiskLimit > 0 && config.Directory == "" {
-		config.Directory = t.TempDir()
+	if config.DiskLimit > 0 && config.Directories == nil {
+		config.Directories = []string{t.TempDir()}
 	}
 	cache, err := Open(config)
 	if err != nil {
@@ -86,7 +86,7 @@ func TestLookupNeedsTheExactKeyAndContent(t *testing.T) {
 	key, other, version := newKey("a", 1), newKey("a", 2), newVersion(1, 100)
 	block := newBlock(key, version)
 	// Storing the record under the hash of another key is what a collision does.
-	for _, tier := range []*tier{cache.memory, cache.disk} {
+	for _, tier := range []*tier{cache.memory, cache.disks[0].tier} {
 		if err := tier.put(other.hash(), content{header: cache.encodeHeader(block), data: block.Data}, AdmitAlways, false, nil); err != nil {
 			t.Fatal(err)
 		}
@@ -186,7 +186,7 @@ func TestConcurrentUseReturnsOnlyCorrectBytes(t *testing.T) {
 	if err := cache.Evict(t.Context(), func(Key) bool { return true }, func(Residence) {}); err != nil {
 		t.Fatal(err)
 	}
-	for _, tier := range []*tier{cache.memory, cache.disk} {
+	for _, tier := range []*tier{cache.memory, cache.disks[0].tier} {
 		if tier.entryCount.Load() != 0 || tier.frequentBytes.Load() != 0 {
 			t.Errorf("an empty tier has %d entries and %d frequent bytes", tier.entryCount.Load(), tier.frequentBytes.Load())
 		}
@@ -195,7 +195,7 @@ func TestConcurrentUseReturnsOnlyCorrectBytes(t *testing.T) {
 
 func TestPinnedBlocksOutliveOtherTrafficAndRestart(t *testing.T) {
 	for _, diskLimit := range []int64{0, 32 * mebibyte} {
-		config := Config{MemoryLimit: 32 * mebibyte, DiskLimit: diskLimit, Directory: t.TempDir()}
+		config := Config{MemoryLimit: 32 * mebibyte, DiskLimit: diskLimit, Directories: []string{t.TempDir()}}
 		cache := openCache(t, config)
 		const count, size = 200, 32 * kibibyte
 		for number := range count / 2 { // cached before the pin, and interleaved with other blocks

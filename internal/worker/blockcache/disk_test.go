@@ -23,7 +23,7 @@ func listFiles(t testing.TB, directory, suffix string) []string {
 
 // Opening a second cache on a directory without closing the first is what a restart after kill -9 sees.
 func TestDiskTierSurvivesRestartWithinItsLimit(t *testing.T) {
-	config := Config{MemoryLimit: withoutMemoryTier, DiskLimit: 32 * mebibyte, Directory: t.TempDir()}
+	config := Config{MemoryLimit: withoutMemoryTier, DiskLimit: 32 * mebibyte, Directories: []string{t.TempDir()}}
 	cache := openCache(t, config)
 	putBlocks(cache, "old", 60, mebibyte)
 	putBlocks(cache, "small", 1000, 4096)
@@ -37,7 +37,7 @@ func TestDiskTierSurvivesRestartWithinItsLimit(t *testing.T) {
 			t.Errorf("%d small and %d evicted blocks hit, expected 1000 and 0", small, evicted)
 		}
 		var totalSize int64
-		names := listFiles(t, config.Directory, "")
+		names := listFiles(t, config.Directories[0], "")
 		for _, name := range names {
 			status, err := os.Stat(name)
 			if err != nil {
@@ -70,13 +70,13 @@ func TestDamagedFilesCostOnlyMisses(t *testing.T) {
 	for name, damage := range damages {
 		for _, suffix := range []string{dataSuffix, indexSuffix} {
 			t.Run(name+suffix, func(t *testing.T) {
-				config := Config{MemoryLimit: withoutMemoryTier, DiskLimit: 64 * mebibyte, Directory: t.TempDir()}
+				config := Config{MemoryLimit: withoutMemoryTier, DiskLimit: 64 * mebibyte, Directories: []string{t.TempDir()}}
 				running := openCache(t, config)
 				sizes := map[string]int{"small": 3000, "large": 200_000}
 				for prefix, size := range sizes {
 					putBlocks(running, prefix, 20, size)
 				}
-				for _, file := range listFiles(t, config.Directory, suffix) {
+				for _, file := range listFiles(t, config.Directories[0], suffix) {
 					content, err := os.ReadFile(file)
 					content = damage(content)
 					if err == nil && content == nil {
@@ -107,10 +107,10 @@ func TestDamagedFilesCostOnlyMisses(t *testing.T) {
 }
 
 func TestWritesResumeAfterTheDirectoryIsDeleted(t *testing.T) {
-	config := Config{MemoryLimit: withoutMemoryTier, DiskLimit: 16 * mebibyte, Directory: filepath.Join(t.TempDir(), "blocks")}
+	config := Config{MemoryLimit: withoutMemoryTier, DiskLimit: 16 * mebibyte, Directories: []string{filepath.Join(t.TempDir(), "blocks")}}
 	cache := openCache(t, config)
 	putBlocks(cache, "before", 10, 4096)
-	if err := os.RemoveAll(config.Directory); err != nil {
+	if err := os.RemoveAll(config.Directories[0]); err != nil {
 		t.Fatal(err)
 	}
 	putBlocks(cache, "after", 10, 4096)
@@ -134,7 +134,7 @@ func (m fullMedium) writeRecord(s *segment, offset int, stored content) error {
 
 func TestFullDiskKeepsCachingRecentBlocks(t *testing.T) {
 	cache := openCache(t, Config{MemoryLimit: withoutMemoryTier, DiskLimit: 1 << 30})
-	cache.disk.medium = fullMedium{cache.disk.medium, 12 * mebibyte}
+	cache.disks[0].medium = fullMedium{cache.disks[0].medium, 12 * mebibyte}
 	putBlocks(cache, "old", 400, 64*kibibyte)
 	putBlocks(cache, "new", 50, 64*kibibyte)
 	if hitCount := countHits(t, cache, "new", 50, 64*kibibyte); hitCount < 45 || cache.GetStats().DiskErrorCount == 0 {
@@ -143,10 +143,10 @@ func TestFullDiskKeepsCachingRecentBlocks(t *testing.T) {
 }
 
 func TestSmallRangeReadsOnlyItsChunks(t *testing.T) {
-	config := Config{MemoryLimit: withoutMemoryTier, DiskLimit: 16 * mebibyte, Directory: t.TempDir()}
+	config := Config{MemoryLimit: withoutMemoryTier, DiskLimit: 16 * mebibyte, Directories: []string{t.TempDir()}}
 	cache := openCache(t, config)
 	putBlocks(cache, "large", 1, mebibyte)
-	if err := os.Truncate(listFiles(t, config.Directory, dataSuffix)[0], mebibyte/2); err != nil {
+	if err := os.Truncate(listFiles(t, config.Directories[0], dataSuffix)[0], mebibyte/2); err != nil {
 		t.Fatal(err)
 	}
 	if !readRangeAndVerify(t, cache, newKey("large", 0), newVersion(1, mebibyte), 5*chunkSize-10, 20) {
@@ -157,7 +157,7 @@ func TestSmallRangeReadsOnlyItsChunks(t *testing.T) {
 func FuzzSegmentFiles(f *testing.F) {
 	sizes := []int{10, 300, chunkSize + 1}
 	directory := f.TempDir()
-	seedCache := openCache(f, Config{MemoryLimit: withoutMemoryTier, DiskLimit: 16 * mebibyte, Directory: directory})
+	seedCache := openCache(f, Config{MemoryLimit: withoutMemoryTier, DiskLimit: 16 * mebibyte, Directories: []string{directory}})
 	for number, size := range sizes {
 		seedCache.Put(newBlock(newKey("fuzz", number), newVersion(1, size)), AdmitByPolicy, nil)
 	}
@@ -170,8 +170,8 @@ func FuzzSegmentFiles(f *testing.F) {
 	f.Add(data[:1000], index, uint8(0), uint32(0), uint32(100))
 	f.Add(data, index, uint8(1), uint32(0), uint32(maxRecordSize))
 	f.Fuzz(func(t *testing.T, data, index []byte, number uint8, offset, size uint32) {
-		config := Config{MemoryLimit: 4 * mebibyte, DiskLimit: 16 * mebibyte, Directory: t.TempDir(), Logger: seedCache.config.Logger}
-		name := filepath.Join(config.Directory, "0000000000000001")
+		config := Config{MemoryLimit: 4 * mebibyte, DiskLimit: 16 * mebibyte, Directories: []string{t.TempDir()}, Logger: seedCache.config.Logger}
+		name := filepath.Join(config.Directories[0], "0000000000000001")
 		index = encodeRow(bytes.Clone(index), newKey("fuzz", int(number%4)), entry{offset: offset, size: size}, 0)
 		if os.WriteFile(name+dataSuffix, data, 0o600) != nil || os.WriteFile(name+indexSuffix, index, 0o600) != nil {
 			t.Fatal("cannot write the segment")
@@ -189,7 +189,7 @@ func FuzzSegmentFiles(f *testing.F) {
 
 func TestReplacedVersionsStayRemovedAfterARestart(t *testing.T) {
 	const count, size = 20, 4096
-	config := Config{MemoryLimit: withoutMemoryTier, DiskLimit: 32 * mebibyte, Directory: t.TempDir()}
+	config := Config{MemoryLimit: withoutMemoryTier, DiskLimit: 32 * mebibyte, Directories: []string{t.TempDir()}}
 	cache := openCache(t, config)
 	putBlocks(cache, "kept", count, size)
 	putBlocks(cache, "evicted", count, size)

@@ -15,9 +15,24 @@ func (m *delayMeter) recordSince(startedAt time.Time) {
 
 // MeasureDiskDelay returns the mean duration of the disk reads that have ended since its last call, or 0. While a read or a
 // write hangs, it returns at least that one's age. Shorter writes do not count: the kernel slows those of any busy disk.
-func (c *Cache) MeasureDiskDelay() time.Duration {
-	delay := time.Duration(c.diskDelays.total.Swap(0) / max(c.diskDelays.count.Swap(0), 1))
-	for _, slots := range [...]*diskSlots{&c.diskReaders, &c.diskWriters} {
+// Of several disks it describes the fastest, because a worker remains useful with one.
+func (c *Cache) MeasureDiskDelay() time.Duration { return c.getLeastOfDisks((*disk).measureDelay) }
+
+// GetDiskStallTime returns for how long every disk has had a read, write or step of a walk in progress, or 0.
+func (c *Cache) GetDiskStallTime() time.Duration { return c.getLeastOfDisks((*disk).getStallTime) }
+
+func (c *Cache) getLeastOfDisks(measure func(*disk) time.Duration) (least time.Duration) {
+	for i, d := range c.disks {
+		if value := measure(d); i == 0 || value < least {
+			least = value
+		}
+	}
+	return least
+}
+
+func (d *disk) measureDelay() time.Duration {
+	delay := time.Duration(d.delays.total.Swap(0) / max(d.delays.count.Swap(0), 1))
+	for _, slots := range [...]*diskSlots{&d.readers, &d.writers} {
 		if age, _ := slots.getAges(); age >= diskQueueTimeout {
 			delay = max(delay, age)
 		}
@@ -25,10 +40,9 @@ func (c *Cache) MeasureDiskDelay() time.Duration {
 	return delay
 }
 
-// GetDiskStallTime returns the age of the oldest read, write or walk of one segment that is in progress, or 0.
-func (c *Cache) GetDiskStallTime() time.Duration {
-	readAge, _ := c.diskReaders.getAges()
-	writeAge, _ := c.diskWriters.getAges()
-	maintenanceAge, _ := c.getLowestTier().maintenance.getAges()
+func (d *disk) getStallTime() time.Duration {
+	readAge, _ := d.readers.getAges()
+	writeAge, _ := d.writers.getAges()
+	maintenanceAge, _ := d.maintenance.getAges()
 	return max(readAge, writeAge, maintenanceAge)
 }

@@ -8,12 +8,12 @@ import (
 
 func TestDiskDelayIncludesTheWaitForASlot(t *testing.T) {
 	const delay = 50 * time.Millisecond
-	cache := openCache(t, Config{MemoryLimit: withoutMemoryTier, DiskLimit: 32 * mebibyte, Directory: t.TempDir()})
+	cache := openCache(t, Config{MemoryLimit: withoutMemoryTier, DiskLimit: 32 * mebibyte, Directories: []string{t.TempDir()}})
 	putBlocks(cache, "block", 1, 4096)
-	for range cap(cache.diskReaders.tokens) {
-		cache.diskReaders.tokens <- struct{}{}
+	for range cap(cache.disks[0].readers.tokens) {
+		cache.disks[0].readers.tokens <- struct{}{}
 	}
-	time.AfterFunc(4*delay, func() { <-cache.diskReaders.tokens })
+	time.AfterFunc(4*delay, func() { <-cache.disks[0].readers.tokens })
 	countHits(t, cache, "block", 1, 4096)
 	first, second := cache.MeasureDiskDelay(), cache.MeasureDiskDelay()
 	if first < delay || second != 0 {
@@ -35,8 +35,8 @@ func (m hangingMedium) writeRecord(s *segment, offset int, stored content) error
 
 func TestHungWritesCountAsDelayAndBlockNoPut(t *testing.T) {
 	cache := openCache(t, Config{MemoryLimit: 32 * mebibyte, DiskLimit: 32 * mebibyte})
-	hanging := hangingMedium{cache.disk.medium, make(chan struct{}, maxDiskWriters), make(chan struct{})}
-	cache.disk.medium = hanging
+	hanging := hangingMedium{cache.disks[0].medium, make(chan struct{}, maxDiskWriters), make(chan struct{})}
+	cache.disks[0].medium = hanging
 	var writers sync.WaitGroup
 	for number := range maxDiskWriters {
 		writers.Go(func() { cache.Put(newBlock(newKey("hung", number), newVersion(1, 4096)), AdmitByPolicy, nil) })

@@ -32,8 +32,8 @@ func (m frozenMedium) destroySegment(s *segment) {
 }
 
 func freezeDisk(cache *Cache) frozenMedium {
-	frozen := frozenMedium{cache.disk.medium, make(chan struct{}, 1), make(chan struct{})}
-	cache.disk.medium = frozen
+	frozen := frozenMedium{cache.disks[0].medium, make(chan struct{}, 1), make(chan struct{})}
+	cache.disks[0].medium = frozen
 	return frozen
 }
 
@@ -100,11 +100,11 @@ func TestLastReaderOfEvictedSegmentDoesNotWaitForFrozenDisk(t *testing.T) {
 	t.Parallel()
 	cache := openCache(t, Config{MemoryLimit: withoutMemoryTier, DiskLimit: 32 * mebibyte})
 	putBlocks(cache, "block", 1, 4096)
-	s, frozen := cache.disk.segments[0], freezeDisk(cache)
+	s, frozen := cache.disks[0].segments[0], freezeDisk(cache)
 	s.file = evictingFile{s.file, func() {
-		cache.disk.mu.Lock()
-		defer cache.disk.mu.Unlock()
-		cache.disk.evictLocked(s, nil)
+		cache.disks[0].mu.Lock()
+		defer cache.disks[0].mu.Unlock()
+		cache.disks[0].evictLocked(s, nil)
 	}}
 	frozen.expectReturn(t, func() {
 		if count := countHits(t, cache, "block", 1, 4096); count != 1 {

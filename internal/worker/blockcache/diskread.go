@@ -3,173 +3,202 @@ package blockcache
 import (
 	"errors"
 	"fmt"
-	"math/bits"
-	"sync"
 	"time"
 )
 
 const (
-	// A record of at most wholeReadSize bytes is always read whole.
-	wholeReadSize = 64 << 10
 	// headerReadSize covers most headers.
 	headerReadSize = 1 << 10
-	// A pooled buffer has a power of two bytes, plus bufferSlack for a header.
-	bufferSlack, minBufferShift = 2 << 10, 12
+	// maxSkippedBytes is the most unneeded bytes that a read takes to save a second one.
+	maxSkippedBytes = 2 * chunkSize
 )
-
-// pooledBuffer receives disk reads.
-type pooledBuffer struct {
-	bytes []byte
-	pool  *sync.Pool
-}
-
-var bufferPools [10]sync.Pool
-
-func getBuffer(size int) *pooledBuffer {
-	class := bits.Len(uint(max(size-bufferSlack-1, 0) >> minBufferShift))
-	if buffer, ok := bufferPools[class].Get().(*pooledBuffer); ok {
-		return buffer
-	}
-	return &pooledBuffer{make([]byte, min(1<<(class+minBufferShift)+bufferSlack, maxRecordSize)), &bufferPools[class]}
-}
-
-// Release returns the buffer to its pool.
-func (b *pooledBuffer) Release() { b.pool.Put(b) }
-
-// readFromDisk returns the verified header of the record for key, and length bytes of its data at offset, clamped to
-// the data. It returns false for a record that accept refuses. It removes a record that is damaged.
-// While any read hangs, every record is a miss.
-func (c *Cache) readFromDisk(key Key, offset, length int, isAccess bool, accept func(record) bool) (Hit, bool) {
-	if c.disk == nil {
-		return Hit{}, false
-	}
-	hash := key.hash()
-	e, s, _ := c.disk.acquire(hash, isAccess)
-	if s == nil {
-		return Hit{}, false
-	}
-	reader := timedReader{file: s.file}
-	defer reader.runAfterReads(s.releaseInBackground)
-	defer c.diskDelays.recordSince(time.Now())
-	if age, _ := c.diskReaders.getAges(); age >= diskReadTimeout {
-		c.reportDiskError(errReadTimeout)
-		return Hit{}, false
-	}
-	slot, err := c.diskReaders.acquire()
-	if err != nil {
-		c.reportDiskError(err)
-		return Hit{}, false
-	}
-	defer reader.runAfterReads(func() { c.diskReaders.release(slot) })
-	// A block that is read in pieces is read whole, and offered to the memory tier, on the second piece.
-	isWhole := isAccess && (e.size <= wholeReadSize || length > int(e.size)/2 ||
-		(c.recentPartialReads[hash%uint64(len(c.recentPartialReads))].Swap(hash) == hash &&
-			c.memory.checkAdmission(hash, int(e.size))))
-	bufferSize := int(e.size)
-	if !isWhole {
-		bufferSize = min(bufferSize, maxHeaderSize+length+2*chunkSize)
-	}
-	buffer := getBuffer(bufferSize)
-	hit, err := readRange(&reader, e, buffer.bytes[:bufferSize], offset, length, isWhole, func(r record) bool {
-		return r.key() == key && accept(r)
-	})
-	if err != nil {
-		c.reportDiskError(err)
-		if !errors.Is(err, errReadTimeout) {
-			c.disk.remove(hash, e)
-		}
-	}
-	if hit.header == nil {
-		reader.runAfterReads(buffer.Release)
-		return Hit{}, false
-	}
-	hit.hasAttributes = e.hasAttributes
-	// A record that was replaced or removed during the read must not return to the cache.
-	if current, ok := c.disk.find(hash); isWhole && ok && current.hasLocation(e) {
-		c.putInMemory(content{header: hit.header, data: buffer.bytes[len(hit.header):e.size]}, admitOrSkip, func() bool {
-			current, _ := c.disk.find(hash)
-			return current.hasAttributes && current.hasLocation(e)
-		})
-	}
-	hit.Owner = buffer
-	return hit, true
-}
 
 var errReadTimeout = fmt.Errorf("a read has not ended within %v", diskReadTimeout)
 
-// timedReader bounds the wait for reads, which cannot be interrupted.
-type timedReader struct {
-	file segmentFile
-	// abandoned is not nil after a timeout, and is closed once that read has ended.
-	abandoned chan struct{}
+// diskRead is a read of length bytes at offset of the data of a record, or of all of it.
+type diskRead struct {
+	segment        *segment
+	entry          entry
+	offset, length int
+	isWhole        bool
+	// buffer is aligned, and belongs to owner.
+	buffer []byte
+	owner  interface{ Release() }
+
+	// The results are verified. chunks is the data from chunksOffset on.
+	header       record
+	chunks       []byte
+	chunksOffset int
 }
 
-// readAt may not be called again after errReadTimeout, and then goes on using buffer.
-func (r *timedReader) readAt(buffer []byte, offset int64) error {
-	var err error
-	file, isDone, timer := r.file, make(chan struct{}), time.NewTimer(diskReadTimeout)
+// readFromDisk returns the verified header of the record for key, and length bytes of its data at offset, clamped to
+// the data. It returns false for a record that accept refuses. It removes a record that is damaged.
+// While any read of a disk hangs, every record of that disk is a miss.
+func (c *Cache) readFromDisk(key Key, offset, length int, isAccess bool, accept func(record) bool) (Hit, bool) {
+	hash := key.hash()
+	for _, d := range c.disks {
+		if e, s, _ := d.acquire(hash, isAccess); s != nil {
+			return c.readEntry(d, &diskRead{segment: s, entry: e, offset: offset, length: length}, key, isAccess, accept)
+		}
+	}
+	return Hit{}, false
+}
+
+// readEntry takes the reference to r.segment.
+func (c *Cache) readEntry(d *disk, r *diskRead, key Key, isAccess bool, accept func(record) bool) (Hit, bool) {
+	hash, e := key.hash(), r.entry
+	defer d.delays.recordSince(time.Now())
+	slot, err := d.acquireReader()
+	if err != nil {
+		r.segment.releaseInBackground()
+		c.reportDiskError(d, err)
+		return Hit{}, false
+	}
+	isAdmitted := isAccess && c.selectExtent(r, hash)
+	adoptable := c.allocateReadBuffer(r, isAdmitted)
+	err = r.runWithTimeout(func() { d.readers.release(slot) })
+	// A record that was replaced or removed during the read can have been erased, and must not return to the cache.
+	current, ok := d.find(hash)
+	isCurrent := ok && current.hasLocation(e)
+	if errors.Is(err, errReadTimeout) {
+		c.reportDiskError(d, err)
+		return Hit{}, false
+	}
+	if err != nil && isCurrent {
+		c.reportDiskError(d, err)
+		d.remove(hash, e)
+	}
+	if err != nil || r.header.key() != key || !accept(r.header) {
+		r.owner.Release()
+		return Hit{}, false
+	}
+	if isAdmitted && isCurrent {
+		c.putInMemory(content{r.header, r.chunks, adoptable}, admitOrSkip, func() bool {
+			current, _ := d.find(hash)
+			return current.hasAttributes && current.hasLocation(e)
+		})
+	}
+	hit := Hit{Owner: r.owner, header: r.header, hasAttributes: e.hasAttributes}
+	if start, end := r.clampRange(); start < end {
+		hit.Data = r.chunks[start-r.chunksOffset : end-r.chunksOffset]
+	}
+	return hit, true
+}
+
+// selectExtent sets r.isWhole for an access, and reports whether the memory tier admits the block.
+func (c *Cache) selectExtent(r *diskRead, hash uint64) (isAdmitted bool) {
+	size := int(r.entry.size)
+	r.isWhole = size-r.length <= minReadCost
+	if r.isWhole || c.partialReads.recordRead(hash, c.memory.tick.Load(), r.offset, r.length, size) {
+		isAdmitted = c.memory.checkAdmission(hash, size)
+	}
+	r.isWhole = r.isWhole || isAdmitted
+	return isAdmitted
+}
+
+// allocateReadBuffer returns the segment that the memory tier can adopt after the read, or nil.
+func (c *Cache) allocateReadBuffer(r *diskRead, isAdmitted bool) *segment {
+	size := int(r.entry.size)
+	if isAdmitted && size > c.memory.largeRecordSize && r.entry.offset%ioAlignment == 0 {
+		if s := c.allocateDetached(size); s != nil {
+			r.buffer, r.owner = s.memory, s
+			return s
+		}
+	}
+	bufferSize := size
+	if !r.isWhole {
+		bufferSize = getSpanSize(min(size, maxHeaderSize+maxSkippedBytes)) + min(size, r.length+2*chunkSize)
+	}
+	if r.segment.isDirect {
+		bufferSize = getSpanSize(bufferSize)
+	}
+	if r.segment.isDirect && bufferSize > maxBufferedRecordSize && bufferSize <= memorySegmentCapacity {
+		if buffer := c.hugeBuffers.tryAcquire(); buffer != nil {
+			r.buffer, r.owner = buffer.bytes, buffer
+			return nil
+		}
+	}
+	buffer := getBuffer(bufferSize)
+	r.buffer, r.owner = buffer.bytes, buffer
+	return nil
+}
+
+// runWithTimeout bounds the wait for the read, which cannot be interrupted. onEnd runs once it has ended.
+// After errReadTimeout, r still belongs to the read, which then releases r.owner.
+func (r *diskRead) runWithTimeout(onEnd func()) error {
+	result, timer := make(chan error, 1), time.NewTimer(diskReadTimeout)
 	defer timer.Stop()
 	go func() {
-		defer close(isDone)
-		_, err = file.ReadAt(buffer, offset)
+		err := r.run()
+		r.segment.releaseInBackground()
+		onEnd()
+		result <- err
 	}()
 	select {
-	case <-isDone:
+	case err := <-result:
 		return err
 	case <-timer.C:
-		r.abandoned = isDone
+		go func() {
+			_ = <-result // The timeout has been reported.
+			r.owner.Release()
+		}()
 		return errReadTimeout
 	}
 }
 
-// runAfterReads calls release at once, or in the background when the abandoned read has ended.
-func (r *timedReader) runAfterReads(release func()) {
-	abandoned := r.abandoned
-	if abandoned == nil {
-		release()
-		return
-	}
-	go func() {
-		<-abandoned
-		release()
-	}()
+func (r *diskRead) clampRange() (start, end int) {
+	return min(r.offset, r.header.dataLength()), min(r.offset+r.length, r.header.dataLength())
 }
 
-// readRange returns the zero Hit if accept refuses the header.
-func readRange(reader *timedReader, e entry, buffer []byte, offset, length int, isWhole bool, accept func(record) bool) (Hit, error) {
-	header := record(buffer)
-	if !isWhole {
-		header = header[:min(len(header), headerReadSize)]
+func (r *diskRead) run() error {
+	recordOffset, size := int(r.entry.offset), int(r.entry.size)
+	headSize := headerReadSize
+	if r.isWhole {
+		headSize = size
+	} else if r.length > 0 && r.offset < maxSkippedBytes {
+		headSize += countChunks(r.offset+r.length) * chunkSize
 	}
-	err := reader.readAt(header, int64(e.offset))
-	if err == nil && len(header) >= fixedHeaderSize && header.headerSize() > len(header) {
-		header = buffer[:min(len(buffer), maxHeaderSize)]
-		err = reader.readAt(header, int64(e.offset))
+	head, err := readSpan(r.segment, r.buffer, recordOffset, min(headSize, size))
+	if err == nil && len(head) >= fixedHeaderSize && record(head).headerSize() > len(head) {
+		head, err = readSpan(r.segment, r.buffer, recordOffset, min(maxHeaderSize, size))
 	}
 	if err != nil {
-		return Hit{}, err
+		return err
 	}
-	if !header.verifyHeader(int(e.size)) || header.headerSize() > maxHeaderSize {
-		return Hit{}, fmt.Errorf("record header at offset %d of %s is damaged", e.offset, reader.file.Name())
+	if !record(head).verifyHeader(size) || record(head).headerSize() > maxHeaderSize {
+		return fmt.Errorf("record header at offset %d of %s is damaged", recordOffset, r.segment.file.Name())
 	}
-	header = header[:header.headerSize()]
-	if !accept(header) {
-		return Hit{}, nil
-	}
-	offset, end := min(offset, header.dataLength()), min(offset+length, header.dataLength())
-	chunksOffset, chunks := 0, buffer[len(header):]
-	if !isWhole {
-		if offset == end {
-			return Hit{header: header}, nil
+	r.header = head[:record(head).headerSize()]
+	r.chunks = head[len(r.header):]
+	if !r.isWhole {
+		start, end := r.clampRange()
+		if start == end {
+			return nil
 		}
-		chunksOffset = offset / chunkSize * chunkSize
-		chunks = chunks[:min(countChunks(end)*chunkSize, header.dataLength())-chunksOffset]
-		if err := reader.readAt(chunks, int64(e.offset)+int64(len(header)+chunksOffset)); err != nil {
-			return Hit{}, err
+		r.chunksOffset, end = start/chunkSize*chunkSize, min(countChunks(end)*chunkSize, r.header.dataLength())
+		if end <= len(r.chunks) {
+			r.chunks = r.chunks[r.chunksOffset:end]
+		} else if r.chunks, err = readSpan(r.segment, r.buffer[getSpanSize(len(r.header)):],
+			recordOffset+len(r.header)+r.chunksOffset, end-r.chunksOffset); err != nil {
+			return err
 		}
 	}
-	if !header.verifyChunks(chunks, chunksOffset) {
-		return Hit{}, fmt.Errorf("record data at offset %d of %s is damaged", e.offset, reader.file.Name())
+	if !r.header.verifyChunks(r.chunks, r.chunksOffset) {
+		return fmt.Errorf("record data at offset %d of %s is damaged", recordOffset, r.segment.file.Name())
 	}
-	return Hit{Data: chunks[offset-chunksOffset : end-chunksOffset], header: header}, nil
+	return nil
+}
+
+// readSpan returns length bytes at offset of s. For a direct segment, buffer is aligned and has getSpanSize(length) bytes.
+func readSpan(s *segment, buffer []byte, offset, length int) ([]byte, error) {
+	skippedLength, spanLength := 0, length
+	if s.isDirect {
+		skippedLength = offset % ioAlignment
+		spanLength = alignUp(skippedLength + length)
+	}
+	// The last record of a segment from an earlier release has no padding.
+	if count, err := s.file.ReadAt(buffer[:spanLength], int64(offset-skippedLength)); count < skippedLength+length {
+		return nil, err
+	}
+	return buffer[skippedLength:][:length], nil
 }

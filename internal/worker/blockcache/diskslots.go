@@ -59,6 +59,13 @@ func (d *diskSlots) acquire() (*list.Element, error) {
 	return d.startOperation(), nil
 }
 
+func (d *disk) acquireReader() (*list.Element, error) {
+	if age, _ := d.readers.getAges(); age >= diskReadTimeout {
+		return nil, errReadTimeout
+	}
+	return d.readers.acquire()
+}
+
 func (d *diskSlots) release(slot *list.Element) {
 	d.endOperation(slot)
 	<-d.tokens

@@ -1,6 +1,7 @@
 package blockcache
 
 import (
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -120,25 +121,29 @@ func (m *memoryMedium) readRecord(s *segment, e entry) record {
 	return s.memory[e.offset : e.offset+e.size : e.offset+e.size]
 }
 
-// visitRecords goes through the index, because a record that is not in it may be incomplete.
-func (m *memoryMedium) visitRecords(s *segment, visit func(key Key, e entry, dataLength int)) {
+// listRecords goes through the index, because a record that is not in it may be incomplete.
+func (m *memoryMedium) listRecords(s *segment) (iter.Seq[listedRecord], error) {
 	s.tier.mu.Lock()
 	hashes := s.hashes
 	s.tier.mu.Unlock()
-	visited := make(map[uint32]bool, len(hashes))
-	for _, hash := range hashes {
-		e, owner, _ := s.tier.acquire(hash, false)
-		if owner == nil {
-			continue
+	return func(yield func(listedRecord) bool) {
+		visited := make(map[uint32]bool, len(hashes))
+		for i, needsMore := 0, true; i < len(hashes) && needsMore; i++ {
+			e, owner, _ := s.tier.acquire(hashes[i], false)
+			if owner == nil {
+				continue
+			}
+			if owner == s && !visited[e.offset] {
+				visited[e.offset] = true
+				whole := m.readRecord(s, e)
+				needsMore = yield(listedRecord{whole.key(), e, whole.dataLength()})
+			}
+			owner.Release()
 		}
-		if owner == s && !visited[e.offset] {
-			visited[e.offset] = true
-			whole := m.readRecord(s, e)
-			visit(whole.key(), e, whole.dataLength())
-		}
-		owner.Release()
-	}
+	}, nil
 }
+
+func (m *memoryMedium) eraseDeadRecords(*segment) error { return nil }
 
 func (m *memoryMedium) removeRecord(*segment, Key, entry) {}
 

@@ -2,6 +2,7 @@ package blockcache
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/loxbridge/ringcache/internal/object"
@@ -15,12 +16,7 @@ const (
 	pinnedEntryOverhead = 256
 )
 
-func (c *Cache) getLowestTier() *tier {
-	if c.disk != nil {
-		return c.disk
-	}
-	return c.memory
-}
+func (c *Cache) isLowestTier(t *tier) bool { return t != c.memory || !c.hasDisks() }
 
 // PrefixSet is a sorted list in which no prefix starts with another, so that a search finds the only possible match.
 type PrefixSet []object.Path
@@ -60,7 +56,7 @@ func (c *Cache) RefreshPins(ctx context.Context) error {
 // shouldPin reports whether a record of size bytes for key is to be pinned in t.
 func (c *Cache) shouldPin(t *tier, key Key, size int) bool {
 	pinnedCount := t.pinnedCount.Load()
-	return t == c.getLowestTier() && c.isPinned(key) && pinnedCount < t.entryLimit.Load()*MaxPinnedPercent/100 &&
+	return c.isLowestTier(t) && c.isPinned(key) && pinnedCount < t.entryLimit.Load()*MaxPinnedPercent/100 &&
 		t.pinnedBytes.Load()+pinnedCount*pinnedEntryOverhead+int64(size) <= t.limit.Load()/100*MaxPinnedPercent
 }
 
@@ -69,7 +65,7 @@ func (c *Cache) putAndPin(t *tier, stored content, admission Admission, check at
 	key, prefixes, isHeld := stored.header.key(), c.pinnedPrefixes.Load(), c.isHeld.Load()
 	isPinned := c.shouldPin(t, key, stored.getSize())
 	err := t.put(key.hash(), stored, admission, isPinned, check)
-	if !isPinned && t == c.getLowestTier() && c.isPinned(key) {
+	if !isPinned && c.isLowestTier(t) && c.isPinned(key) {
 		c.refusedPinCount.Add(1)
 	}
 	if prefixes != c.pinnedPrefixes.Load() || isHeld != c.isHeld.Load() {
@@ -89,8 +85,23 @@ func (c *Cache) SetPinnedPrefixes(ctx context.Context, prefixes []object.Path) e
 }
 
 func (c *Cache) updatePins(ctx context.Context) error {
-	t := c.getLowestTier()
-	return t.walk(ctx, func(Key) bool { return true }, func(key Key, _ entry, _ int) { c.updatePin(t, key, false) }, nil)
+	for _, t := range c.lowestTiers {
+		if err := c.updatePinsOfTier(ctx, t); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// updatePinsOfTier leaves a disk that hangs to repairPins.
+func (c *Cache) updatePinsOfTier(ctx context.Context, t *tier) error {
+	err := t.walk(ctx, func(Key) bool { return true }, func(found listedRecord) { c.updatePin(t, found.Key, false) })
+	if !errors.Is(err, errDiskHangs) {
+		return err
+	}
+	t.hasOutdatedPins.Store(true)
+	c.requestRepair()
+	return nil
 }
 
 func (c *Cache) updatePin(t *tier, key Key, isAccess bool) {
@@ -106,9 +117,10 @@ func (c *Cache) updatePin(t *tier, key Key, isAccess bool) {
 // Retain makes a cached block a recently used resident of the lowest tier, whatever the admission policy decided.
 // It reports whether the block is cached.
 func (c *Cache) Retain(key Key, version object.Fingerprint) bool {
-	t := c.getLowestTier()
 	if isResident, _ := c.CheckResident(key, version); isResident {
-		c.updatePin(t, key, true)
+		for _, t := range c.lowestTiers {
+			c.updatePin(t, key, true)
+		}
 		return true
 	}
 	hit, ok := c.TryGet(key, version, 0, MaxBlockSize)
@@ -118,26 +130,33 @@ func (c *Cache) Retain(key Key, version object.Fingerprint) bool {
 		}
 	}
 	defer hit.Owner.Release()
-	header := hit.header[:hit.header.headerSize()]
-	isRecent := c.checkRequestTime(header)
-	check := func() bool { return hit.hasAttributes && isRecent() }
-	if t == c.disk {
-		c.putOnDisk(content{header: header, data: hit.Data}, AdmitAlways, check)
+	if stored, check := c.getContent(hit); c.hasDisks() {
+		c.putOnDisk(stored, AdmitAlways, check)
 	} else {
-		c.putInMemory(content{header: header, data: hit.Data}, AdmitAlways, check)
+		c.putInMemory(stored, AdmitAlways, check)
 	}
 	return true
+}
+
+// getContent returns what stores hit, a whole block, again.
+func (c *Cache) getContent(hit Hit) (content, attributeCheck) {
+	header := hit.header[:hit.header.headerSize()]
+	isRecent := c.checkRequestTime(header)
+	return content{header: header, data: hit.Data}, func() bool { return hit.hasAttributes && isRecent() }
 }
 
 // CheckResident reports whether the lowest tier has admitted a block, and whether the block is under a pinned prefix
 // but exceeds the limit on pinned bytes. It does not count as an access.
 func (c *Cache) CheckResident(key Key, version object.Fingerprint) (isResident, isPinRefused bool) {
-	t := c.getLowestTier()
+	t := c.lowestTiers[0]
+	if d, _ := c.findOnDisk(key.hash()); d != nil {
+		t = d.tier
+	}
 	e, s, _ := t.acquire(key.hash(), false)
 	if s == nil {
 		return false, false
 	}
-	defer s.Release()
+	defer s.releaseInBackground()
 	if s.stream == windowStream {
 		return false, false
 	}
@@ -155,14 +174,16 @@ func (c *Cache) CheckResident(key Key, version object.Fingerprint) (isResident, 
 
 // GetPinnedMemory returns the lowest argument of SetMemoryLimit that evicts no pinned block.
 func (c *Cache) GetPinnedMemory() int64 {
-	t := c.getLowestTier()
-	pinnedCount := t.pinnedCount.Load()
+	var pinnedCount int64 // Each disk gets an equal part of the memory.
+	for _, t := range c.lowestTiers {
+		pinnedCount = max(pinnedCount, t.pinnedCount.Load()*int64(len(c.lowestTiers)))
+	}
 	if pinnedCount == 0 {
 		return 0
 	}
 	// A segment of pinned blocks can have an eighth of other records.
-	if t == c.disk {
+	if c.hasDisks() {
 		return pinnedCount*8/7*(indexEntryMemory+maxHistoryBytesPerEntry)*4/3 + memorySegmentCapacity
 	}
-	return (t.pinnedBytes.Load()+pinnedCount*pinnedEntryOverhead)*8/7 + t.getExternalBytes() + 3*memorySegmentCapacity
+	return (c.memory.pinnedBytes.Load()+pinnedCount*pinnedEntryOverhead)*8/7 + c.memory.getExternalBytes() + 3*memorySegmentCapacity
 }

@@ -61,8 +61,14 @@ func (t *tier) getWindowLimit() int64 {
 // GrowWindow gives the blocks that the policy rejected more time in the lowest tier. Call it when one was evicted before
 // its first read. It returns false if the window cannot grow, or is not in use and so was not the cause.
 // It takes no lock, since a hung disk can hold tier.mu.
-func (c *Cache) GrowWindow() bool {
-	t := c.getLowestTier()
+func (c *Cache) GrowWindow() (canGrow bool) {
+	for _, t := range c.lowestTiers {
+		canGrow = t.growWindow() || canGrow
+	}
+	return canGrow
+}
+
+func (t *tier) growWindow() bool {
 	if t.tick.Load() >= t.largeWindowEnd.Load() || t.getWindowLimit() >= t.limit.Load()/maxWindowDivisor {
 		return false
 	}
@@ -150,8 +156,7 @@ func (t *tier) sampleVictimLocked(isProtecting bool) (victim *segment) {
 		}
 		idleTicks := max(now-s.getMeanTick(), 0)
 		score := (idleTicks + 2 - frequentBytes/length) * length / float64(max(s.liveBytes.Load(), 1))
-		isBeingWritten := t.open[s.stream] == s || (s.liveBytes.Load() == 0 && s.referenceCount.Load() > 1)
-		if isBeingWritten || (isProtecting && frequentBytes > length/2 && idleTicks < protectionTicks) {
+		if t.isBeingWrittenLocked(s) || (isProtecting && frequentBytes > length/2 && idleTicks < protectionTicks) {
 			score = min(score/protectionTicks/2, 0.5) // below the score of any other segment
 		}
 		if score > bestScore {

@@ -140,7 +140,7 @@ func TestZipfTrafficIsNearLRUAndSurvivesAScan(t *testing.T) {
 
 func TestWindowGrowsUntilItHoldsTheReadAhead(t *testing.T) {
 	r := newTrace(1024, mebibyte)
-	cache, distance, lostCount := &Cache{memory: r.tier}, r.capacity/8, 0
+	cache, distance, lostCount := &Cache{lowestTiers: []*tier{r.tier}}, r.capacity/8, 0
 	if cache.GrowWindow() {
 		t.Error("a window that is not in use grew")
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/system/cpucache"
 )
 
 // Both tiers store a block as one record. Integers are little-endian.
@@ -43,6 +44,19 @@ const MaxBlockSize = 1 << 20
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+// computeChunkChecksum is computeChecksum for bytes that are not in the CPU cache, such as those that a disk has written.
+// The CRC reads three interleaved streams, which the hardware prefetcher does not follow.
+func computeChunkChecksum(chunk []byte) (checksum uint32) {
+	const stepSize = 4096
+	for start := 0; start < len(chunk); start += stepSize {
+		if ahead := chunk[:cap(chunk)]; start+3*stepSize <= len(ahead) {
+			cpucache.Prefetch(unsafe.Pointer(&ahead[start+2*stepSize]), stepSize)
+		}
+		checksum = crc32.Update(checksum, castagnoli, chunk[start:min(start+stepSize, len(chunk))])
+	}
+	return checksum
+}
 
 // Key names a block. The cache holds at most one version for each key.
 type Key struct {
@@ -83,7 +97,8 @@ func countChunks(dataLength int) int { return (dataLength + chunkSize - 1) / chu
 func (c *Cache) encodeHeader(block *Block) record {
 	header := c.encodeHeaderFields(block, len(block.Data))
 	if header != nil {
-		header.setChecksums(block.Data)
+		header.setChunkChecksums(block.Data, 0)
+		header.setHeaderChecksum()
 	}
 	return header
 }
@@ -113,12 +128,16 @@ func (c *Cache) encodeHeaderFields(block *Block, dataLength int) record {
 	return header[:size+len(attributes)]
 }
 
-func (r record) setChecksums(data []byte) {
-	header := r[:r.attributesEnd()]
-	for chunk := range slices.Chunk(data, chunkSize) {
-		header = binary.LittleEndian.AppendUint32(header, computeChecksum(chunk))
+// setChunkChecksums sets the checksums of chunks, which starts at the chunk-aligned dataOffset.
+func (r record) setChunkChecksums(chunks []byte, dataOffset int) {
+	checksums := r[:r.attributesEnd()+dataOffset/chunkSize*4]
+	for chunk := range slices.Chunk(chunks, chunkSize) {
+		checksums = binary.LittleEndian.AppendUint32(checksums, computeChecksum(chunk))
 	}
-	binary.LittleEndian.PutUint32(header, computeChecksum(header[4:]))
+}
+
+func (r record) setHeaderChecksum() {
+	binary.LittleEndian.PutUint32(r, computeChecksum(r[4:r.headerSize()]))
 }
 
 // content is a record that is to be stored.
@@ -201,7 +220,7 @@ func (r record) verifyHeader(recordSize int) bool {
 func (r record) verifyChunks(chunks []byte, dataOffset int) bool {
 	checksums := r[r.attributesEnd()+dataOffset/chunkSize*4:]
 	for start := 0; start < len(chunks); start, checksums = start+chunkSize, checksums[4:] {
-		if binary.LittleEndian.Uint32(checksums) != computeChecksum(chunks[start:min(start+chunkSize, len(chunks))]) {
+		if binary.LittleEndian.Uint32(checksums) != computeChunkChecksum(chunks[start:min(start+chunkSize, len(chunks))]) {
 			return false
 		}
 	}

@@ -35,13 +35,13 @@ func expectBytesWithoutAttributes(t *testing.T, cache *Cache, expected *Block) {
 
 func TestRecordOfFormatOneHasBytesAndNoAttributes(t *testing.T) {
 	for _, marker := range []int64{0, 1 << 61, 1 << 62} {
-		config, block := Config{MemoryLimit: 16 * mebibyte, DiskLimit: 32 * mebibyte, Directory: t.TempDir()}, newBlockWithAttributes()
+		config, block := Config{MemoryLimit: 16 * mebibyte, DiskLimit: 32 * mebibyte, Directories: []string{t.TempDir()}}, newBlockWithAttributes()
 		cache := openCache(t, config)
 		header := cache.encodeHeader(block)
 		copy(header[header.contentIDEnd():], "x-amz-meta-a: \r\n") // in place of the stamp
 		binary.LittleEndian.PutUint64(header[18:], uint64(block.Info.LastModified+marker))
 		binary.LittleEndian.PutUint32(header, computeChecksum(header[4:]))
-		if err := cache.disk.put(block.hash(), content{header: header, data: block.Data}, AdmitAlways, false, cache.checkRequestTime(header)); err != nil {
+		if err := cache.disks[0].put(block.hash(), content{header: header, data: block.Data}, AdmitAlways, false, cache.checkRequestTime(header)); err != nil {
 			t.Fatal(err)
 		}
 		expectBytesWithoutAttributes(t, openCache(t, config), block)
@@ -60,7 +60,7 @@ func TestBlockFromAnotherWorkerHasNoAttributes(t *testing.T) {
 }
 
 func TestAttributesOnDiskEndWithARestartOrTheirRemoval(t *testing.T) {
-	config, block := Config{MemoryLimit: 16 * mebibyte, DiskLimit: 32 * mebibyte, Directory: t.TempDir()}, newBlockWithAttributes()
+	config, block := Config{MemoryLimit: 16 * mebibyte, DiskLimit: 32 * mebibyte, Directories: []string{t.TempDir()}}, newBlockWithAttributes()
 	cache := openCache(t, config)
 	cache.Put(block, AdmitByPolicy, nil)
 	if attributes := readAttributesFromDisk(cache, block); attributes != block.Info.Attributes {

@@ -18,24 +18,28 @@ type Stats struct {
 	DiskErrorCount int64     `json:"disk_error_count"`
 	// HeapBytes is the part of Memory.UsedBytes that is in the Go heap.
 	HeapBytes int64 `json:"heap_bytes"`
-	// BufferBytes is the memory of Buffers, in use or kept for reuse. It is outside both the Go heap and Memory.UsedBytes.
+	// BufferBytes is the memory for fetches and disk reads that is outside both the Go heap and Memory.UsedBytes.
 	BufferBytes int64 `json:"buffer_bytes"`
 }
 
 // GetStats returns current sizes, and counts since Open.
 func (c *Cache) GetStats() Stats {
-	return Stats{
-		Memory: c.memory.getStats(), Disk: c.disk.getStats(), DiskErrorCount: c.diskErrorCount.Load(),
-		HeapBytes: c.getIndexBytes() + c.memory.entryCount.Load()*indexEntryMemory, BufferBytes: c.slotPool.getBufferBytes(),
+	stats := Stats{
+		DiskErrorCount: c.diskErrorCount.Load(), BufferBytes: c.slotPool.getBufferBytes() + c.hugeBuffers.getResidentBytes(),
+		HeapBytes: c.getIndexBytes() + c.memory.entryCount.Load()*indexEntryMemory,
 	}
+	stats.Memory.add(c.memory)
+	for _, d := range c.disks {
+		stats.Disk.add(d.tier)
+	}
+	return stats
 }
 
-func (t *tier) getStats() TierStats {
-	if t == nil {
-		return TierStats{}
-	}
-	return TierStats{
-		UsedBytes: t.chargedBytes.Load() + t.getExternalBytes(), LimitBytes: t.limit.Load(), PinnedBytes: t.pinnedBytes.Load(),
-		BlockCount: t.entryCount.Load(), EvictionCount: t.evictionCount.Load(), RejectionCount: t.rejectionCount.Load(),
-	}
+func (s *TierStats) add(t *tier) {
+	s.UsedBytes += t.chargedBytes.Load() + t.getExternalBytes()
+	s.LimitBytes += t.limit.Load()
+	s.PinnedBytes += t.pinnedBytes.Load()
+	s.BlockCount += t.entryCount.Load()
+	s.EvictionCount += t.evictionCount.Load()
+	s.RejectionCount += t.rejectionCount.Load()
 }

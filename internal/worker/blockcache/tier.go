@@ -1,8 +1,7 @@
 package blockcache
 
 import (
-	"errors"
-	"io"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +25,8 @@ type tier struct {
 	segmentCapacity int
 	// A record above largeRecordSize, at least a quarter of segmentCapacity, gets a segment of its own.
 	largeRecordSize int
+	// usesDirectIO puts the records above maxBufferedRecordSize in segments that bypass the page cache.
+	usesDirectIO bool
 	// getExternalBytes returns what counts toward limit besides the segments.
 	getExternalBytes func() int64
 	limit            atomic.Int64
@@ -39,6 +40,12 @@ type tier struct {
 
 	// maintenance times each step of a walk.
 	maintenance operationTimer
+	// runStep runs each part of a walk that can hang. If it returns errDiskHangs, step can still be running.
+	runStep func(step func() error) error
+	// hasOutdatedPins means that an update of the pins has skipped this tier.
+	hasOutdatedPins atomic.Bool
+	// removals has a *func(Key) bool for each removal in progress, which accepts the keys that it removes.
+	removals sync.Map
 
 	slotsMu   sync.Mutex
 	freeSlots []uint32
@@ -46,7 +53,8 @@ type tier struct {
 
 	mu       sync.Mutex
 	segments []*segment
-	open     [streamCount]*segment
+	// open has the segments that take appends, oldest first.
+	open []*segment
 	// window holds the segments of windowStream, oldest first.
 	window      []*segment
 	windowBytes atomic.Int64
@@ -65,6 +73,13 @@ const (
 	streamCount
 )
 
+// listedRecord has the location of a record in its entry. Key is valid only during the iteration.
+type listedRecord struct {
+	Key
+	entry
+	dataLength int
+}
+
 // medium stores the bytes of segments.
 type medium interface {
 	createSegment(s *segment, firstRecordSize int) error
@@ -72,8 +87,11 @@ type medium interface {
 	writeRecord(s *segment, offset int, stored content) error
 	// readRecord returns a whole record with an intact header, or nil.
 	readRecord(s *segment, e entry) record
-	// visitRecords calls visit for each record that was written to s, unless its key was lost.
-	visitRecords(s *segment, visit func(key Key, e entry, dataLength int))
+	// listRecords returns the records that were written to s, or an error if their keys are lost. The iteration needs
+	// neither a reference to s nor the disk.
+	listRecords(s *segment) (iter.Seq[listedRecord], error)
+	// eraseDeadRecords erases all of s but the records in the index. s has no writer and is closed.
+	eraseDeadRecords(s *segment) error
 	// removeRecord keeps a restart from finding a replaced record, once its replacement has been evicted.
 	removeRecord(s *segment, key Key, e entry)
 	destroySegment(s *segment)
@@ -81,161 +99,17 @@ type medium interface {
 	getRecordOverhead(header record) int64
 }
 
-// segmentOverhead is charged for each segment: rounding to pages, and the segment's own state.
-const segmentOverhead = 8 << 10
-
-var errNoSpace = errors.New("blockcache: every segment is pinned or referenced")
-
-// segmentFile is the part of os.File that a segment uses.
-type segmentFile interface {
-	io.ReaderAt
-	io.WriterAt
-	io.Closer
-	Name() string
-}
-
-type segment struct {
-	tier   *tier
-	slot   uint32
-	stream stream
-	// memory is set in the memory tier. file and name are set in the disk tier.
-	memory []byte
-	// isDetached is guarded by memoryMedium.mu.
-	isDetached bool
-	file       segmentFile
-	name       string
-
-	referenceCount atomic.Int32
-	isEvicted      atomic.Bool
-	// Totals over the entries that point here. tickSum is weighted by size.
-	liveBytes, tickSum, frequentBytes, pinnedBytes atomic.Int64
-
-	// Guarded by tier.mu.
-	position     int // in tier.segments
-	length       int
-	chargedBytes int64
-	hashes       []uint64
-}
-
-// Release drops one reference. The last one frees the segment.
-func (s *segment) Release() {
-	if s.referenceCount.Add(-1) == 0 {
-		s.free()
-	}
-}
-
-// releaseInBackground is Release for a reader of the disk tier, where deleting a file can hang.
-func (s *segment) releaseInBackground() {
-	if s.referenceCount.Add(-1) == 0 {
-		go s.free()
-	}
-}
-
-func (s *segment) free() {
-	t := s.tier
-	t.medium.destroySegment(s)
-	t.chargedBytes.Add(-s.chargedBytes)
-	t.freeSlot(s.slot)
-}
-
 func newTier(medium medium, limit int64, segmentCapacity, largeRecordSize int) *tier {
 	t := &tier{
 		medium: medium, segmentCapacity: segmentCapacity, largeRecordSize: largeRecordSize,
 		getExternalBytes: func() int64 { return 0 },
+		runStep:          func(step func() error) error { return step() },
 	}
 	t.slots = make([]atomic.Pointer[segment], countSlots(limit, segmentCapacity))
 	t.limit.Store(limit)
 	t.entryLimit.Store(limit)
 	t.tick.Store(1)
 	return t
-}
-
-// countSlots relies on reserveLocked, which fills segments to at least a quarter on average.
-func countSlots(limit int64, segmentCapacity int) int {
-	return int(limit/int64(segmentCapacity/4)) + 2*int(streamCount)
-}
-
-func (t *tier) allocateSlot() (slot uint32, ok bool) {
-	t.slotsMu.Lock()
-	defer t.slotsMu.Unlock()
-	if last := len(t.freeSlots) - 1; last >= 0 {
-		slot, t.freeSlots = t.freeSlots[last], t.freeSlots[:last]
-		return slot, true
-	}
-	if int(t.slotCount) == len(t.slots) {
-		return 0, false
-	}
-	t.slotCount++
-	return t.slotCount - 1, true
-}
-
-func (t *tier) freeSlot(slot uint32) {
-	t.slotsMu.Lock()
-	defer t.slotsMu.Unlock()
-	t.slots[slot].Store(nil)
-	t.freeSlots = append(t.freeSlots, slot)
-}
-
-// addSegmentLocked adds an empty segment, whose storage is set up by create.
-func (t *tier) addSegmentLocked(stream stream, create func(*segment) error) (*segment, error) {
-	slot, ok := t.allocateSlot()
-	if !ok {
-		t.evictOneLocked(false)
-		if slot, ok = t.allocateSlot(); !ok {
-			return nil, errNoSpace
-		}
-	}
-	s := &segment{tier: t, slot: slot}
-	if err := create(s); err != nil {
-		t.freeSlot(slot)
-		return nil, err
-	}
-	t.attachLocked(s, stream)
-	return s, nil
-}
-
-func (t *tier) attachLocked(s *segment, stream stream) {
-	s.stream, s.position = stream, len(t.segments)
-	s.referenceCount.Add(1)
-	t.slots[s.slot].Store(s)
-	t.segments = append(t.segments, s)
-	if stream == windowStream {
-		t.window = append(t.window, s)
-	}
-	t.chargeLocked(s, segmentOverhead)
-}
-
-func (t *tier) chargeLocked(s *segment, byteCount int64) {
-	s.chargedBytes += byteCount
-	t.chargedBytes.Add(byteCount)
-	if s.stream == windowStream {
-		t.windowBytes.Add(byteCount)
-	}
-}
-
-// reserveLocked returns space for a record, and a reference to its segment.
-func (t *tier) reserveLocked(stream stream, hash uint64, stored content) (s *segment, offset int, err error) {
-	size := stored.getSize()
-	isLarge := size > t.largeRecordSize
-	s = t.open[stream]
-	if stored.buffer != nil && stored.buffer.tier == t {
-		s = stored.buffer
-		s.length = 0
-		t.attachLocked(s, stream)
-	} else if isLarge || s == nil || s.length+size > t.segmentCapacity {
-		if s, err = t.addSegmentLocked(stream, func(s *segment) error { return t.medium.createSegment(s, size) }); err != nil {
-			return nil, 0, err
-		}
-		if !isLarge {
-			t.open[stream] = s
-		}
-	}
-	offset = s.length
-	s.length += size
-	s.hashes = append(s.hashes, hash)
-	s.referenceCount.Add(1)
-	t.chargeLocked(s, int64(size)+t.medium.getRecordOverhead(stored.header))
-	return s, offset, nil
 }
 
 // put stores a record, unless the admission policy rejects it.
@@ -253,7 +127,7 @@ func (t *tier) put(hash uint64, stored content, admission Admission, isPinned bo
 			return nil
 		}
 	}
-	if !t.evictUntilFitsLocked(int64(size)+t.medium.getRecordOverhead(header)+segmentOverhead, isProven) {
+	if !t.evictUntilFitsLocked(int64(t.getStoredSize(size))+t.medium.getRecordOverhead(header)+segmentOverhead, isProven) {
 		t.mu.Unlock()
 		return errNoSpace
 	}
@@ -264,27 +138,34 @@ func (t *tier) put(hash uint64, stored content, admission Admission, isPinned bo
 	}
 	defer s.Release()
 	if err := t.medium.writeRecord(s, offset, stored); err != nil {
+		s.hasUnlistedBytes.Store(true)
+		s.endWrite()
 		t.retire(s)
 		return err
 	}
 	written := entry{slot: s.slot, offset: uint32(offset), size: uint32(size), tick: t.tick.Load(), isPinned: isPinned}
-	if previous, replaced := t.publish(hash, written, s, check); replaced != nil {
-		t.medium.removeRecord(replaced, header.key(), previous)
-		if replaced.liveBytes.Load() == 0 {
-			t.retire(replaced)
-		}
+	previous, replaced := t.publish(hash, written, s, check)
+	s.endWrite()
+	if replaced != nil {
+		t.removeReplaced(replaced, header.key(), previous)
 	}
 	return nil
+}
+
+// removeReplaced follows the removal of e, the entry of a record in s, from the index.
+func (t *tier) removeReplaced(s *segment, key Key, e entry) {
+	t.medium.removeRecord(s, key, e)
+	if s.liveBytes.Load() == 0 {
+		t.retire(s)
+	}
 }
 
 // retire ends appends to s, and frees it if it has no entry.
 func (t *tier) retire(s *segment) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.open[s.stream] == s {
-		t.open[s.stream] = nil
-	}
-	if !s.isEvicted.Load() && s.liveBytes.Load() == 0 {
+	t.closeLocked(s)
+	if !s.isEvicted.Load() && s.writerCount.Load() == 0 && s.liveBytes.Load() == 0 {
 		t.evictLocked(s, nil)
 	}
 }
@@ -331,9 +212,7 @@ func (t *tier) evictLocked(s *segment, selectSurvivors func([]hashedEntry) []has
 	last := t.segments[len(t.segments)-1]
 	t.segments[s.position], last.position = last, s.position
 	t.segments = slices.Delete(t.segments, len(t.segments)-1, len(t.segments))
-	if t.open[s.stream] == s {
-		t.open[s.stream] = nil
-	}
+	t.closeLocked(s)
 	if s.stream == windowStream {
 		position := slices.Index(t.window, s)
 		t.window = slices.Delete(t.window, position, position+1)
@@ -372,7 +251,7 @@ func (t *tier) moveLocked(source *segment, survivor hashedEntry) {
 		stream = pinnedStream
 	}
 	whole := t.medium.readRecord(source, survivor.entry)
-	if whole == nil {
+	if whole == nil || t.isBeingRemoved(whole.key()) {
 		return
 	}
 	stored := content{header: whole[:whole.headerSize()], data: whole[whole.headerSize():]}
@@ -381,7 +260,9 @@ func (t *tier) moveLocked(source *segment, survivor hashedEntry) {
 		return
 	}
 	defer target.Release()
+	defer target.endWrite()
 	if t.medium.writeRecord(target, offset, stored) != nil {
+		target.hasUnlistedBytes.Store(true)
 		return
 	}
 	t.updateEntry(survivor.hash, func(e *entry) bool {

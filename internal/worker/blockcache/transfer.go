@@ -33,13 +33,13 @@ func (c *Cache) findWhole(key Key, accept func(record) bool) (Hit, bool) {
 		s.Release()
 		return Hit{}, false
 	}
-	return Hit{Data: whole[whole.headerSize():], Owner: s, header: whole}, true
+	return Hit{Data: whole[whole.headerSize():], Owner: s, header: whole, hasAttributes: e.hasAttributes}, true
 }
 
 // Import caches a block that another worker has exported. One that is not isHot stays out of the memory tier, unless
 // there is no other tier.
 func (c *Cache) Import(block *Block, isHot bool) {
-	if isHot || c.disk == nil {
+	if isHot || !c.hasDisks() {
 		c.Put(block, AdmitByPolicy, nil)
 	} else if header := c.encodeHeader(block); header != nil {
 		c.memory.updateEntry(block.hash(), func(*entry) bool { return false }) // Peek must not find an older version

@@ -9,7 +9,7 @@ import (
 )
 
 func openTransferCache(t *testing.T) *Cache {
-	cache, err := Open(Config{MemoryLimit: 64 << 20, DiskLimit: 64 << 20, Directory: t.TempDir(), PinnedPrefixes: []object.Path{"b/"}})
+	cache, err := Open(Config{MemoryLimit: 64 << 20, DiskLimit: 64 << 20, Directories: []string{t.TempDir()}, PinnedPrefixes: []object.Path{"b/"}})
 	if err != nil {
 		t.Fatal(err)
 	}

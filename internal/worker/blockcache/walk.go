@@ -2,6 +2,8 @@ package blockcache
 
 import (
 	"context"
+	"errors"
+	"iter"
 	"slices"
 )
 
@@ -13,38 +15,47 @@ type Residence struct {
 	IsInMemory, IsOnDisk, IsPinned bool
 }
 
-// walk calls visit for each record that is in the index. finish, if not nil, runs after the records of each segment.
-func (t *tier) walk(
-	ctx context.Context, match func(Key) bool, visit func(key Key, e entry, dataLength int), finish func(*segment),
-) error {
-	step := t.maintenance.startOperation()
-	defer func() { t.maintenance.endOperation(step) }()
-	t.mu.Lock()
-	segments := slices.Clone(t.segments)
-	t.mu.Unlock()
+// walkSegments calls visit for each segment, with the records that were written to it, and the error that has cost any
+// keys. The segment can have been evicted by then.
+func (t *tier) walkSegments(ctx context.Context, visit func(s *segment, records iter.Seq[listedRecord], listErr error) error) error {
+	var segments []*segment
+	if err := t.runStep(func() error {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		segments = slices.Clone(t.segments)
+		return nil
+	}); err != nil {
+		return err
+	}
 	for _, s := range segments {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		t.maintenance.endOperation(step)
-		step = t.maintenance.startOperation()
-		if !t.acquireSegment(s) {
-			continue
-		}
-		t.medium.visitRecords(s, func(key Key, written entry, dataLength int) {
-			if !match(key) {
-				return
-			}
-			if e, ok := t.find(key.hash()); ok && e.hasLocation(written) {
-				visit(key, e, dataLength)
-			}
+		var records iter.Seq[listedRecord]
+		var listErr error
+		err := t.runOnSegment(s, func() error {
+			records, listErr = t.medium.listRecords(s)
+			return nil
 		})
-		if finish != nil {
-			finish(s)
+		if err == nil && records != nil {
+			err = visit(s, records, listErr)
 		}
-		s.Release()
+		if err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// runOnSegment is runStep with a reference to s. It does nothing if s is evicted.
+func (t *tier) runOnSegment(s *segment, step func() error) error {
+	return t.runStep(func() error {
+		if !t.acquireSegment(s) {
+			return nil
+		}
+		defer s.Release()
+		return step()
+	})
 }
 
 func (t *tier) acquireSegment(s *segment) bool {
@@ -57,73 +68,52 @@ func (t *tier) acquireSegment(s *segment) bool {
 	return true
 }
 
+// findLive returns written with its entry, if it is in the index.
+func (t *tier) findLive(written listedRecord) (_ listedRecord, isLive bool) {
+	e, ok := t.find(written.hash())
+	return listedRecord{written.Key, e, written.dataLength}, ok && e.hasLocation(written.entry)
+}
+
+// walk calls visit for each record in the index that match accepts.
+func (t *tier) walk(ctx context.Context, match func(Key) bool, visit func(listedRecord)) error {
+	return t.walkSegments(ctx, func(_ *segment, records iter.Seq[listedRecord], _ error) error {
+		for written := range records {
+			if !match(written.Key) {
+				continue
+			}
+			if found, isLive := t.findLive(written); isLive {
+				visit(found)
+			}
+		}
+		return nil
+	})
+}
+
 // Walk calls visit once for each cached block that match accepts. It takes time in proportion to the whole cache, and
-// can miss a block that is written or moved meanwhile.
+// can miss a block that is written or moved meanwhile. Of several disks, it skips those that hang.
 func (c *Cache) Walk(ctx context.Context, match func(Key) bool, visit func(Residence)) error {
-	if c.disk != nil {
-		err := c.disk.walk(ctx, match, func(key Key, e entry, dataLength int) {
-			_, isInMemory := c.memory.find(key.hash())
-			visit(Residence{Key: key, DataLength: dataLength, IsInMemory: isInMemory, IsOnDisk: true, IsPinned: e.isPinned})
-		}, nil)
-		if err != nil {
-			return err
-		}
-	}
-	return c.memory.walk(ctx, match, func(key Key, e entry, dataLength int) {
-		if c.disk != nil {
-			if _, isOnDisk := c.disk.find(key.hash()); isOnDisk {
-				return
-			}
-		}
-		visit(Residence{Key: key, DataLength: dataLength, IsInMemory: true, IsPinned: e.isPinned})
-	}, nil)
-}
-
-// Evict removes the blocks that match accepts from both tiers, unless they are under a pinned prefix. It calls visit
-// once for each, with IsPinned set if it stays.
-func (c *Cache) Evict(ctx context.Context, match func(Key) bool, visit func(Residence)) error {
-	return c.evictUnlessKept(ctx, match, c.isPinned, visit)
-}
-
-// Remove is Evict for pinned blocks too.
-func (c *Cache) Remove(ctx context.Context, match func(Key) bool, visit func(Residence)) error {
-	return c.evictUnlessKept(ctx, match, func(Key) bool { return false }, visit)
-}
-
-func (c *Cache) evictUnlessKept(ctx context.Context, match, isKept func(Key) bool, visit func(Residence)) error {
-	for _, t := range []*tier{c.disk, c.memory} {
-		if t == nil {
-			continue
-		}
-		var rows []byte
-		hasRemoved := false
-		err := t.walk(ctx, match, func(key Key, e entry, dataLength int) {
-			hash, isPinned := key.hash(), isKept(key)
-			if !isPinned {
-				t.remove(hash, e)
-				hasRemoved = true
-				if t == c.disk {
-					rows = encodeRow(rows, key, entry{offset: e.offset}, 0)
-				}
-			}
-			// A block that both tiers have is reported with the memory tier.
-			if _, isInMemory := c.memory.find(hash); t == c.memory || !isInMemory {
-				visit(Residence{Key: key, DataLength: dataLength, IsPinned: isPinned})
-			}
-		}, func(s *segment) {
-			if len(rows) > 0 {
-				if err := appendRows(s, rows); err != nil {
-					c.reportDiskError(err)
-				}
-			}
-			if hasRemoved {
-				t.retire(s)
-			}
-			rows, hasRemoved = rows[:0], false
+	var walked []*disk
+	isReported := func(key Key) bool {
+		return slices.ContainsFunc(walked, func(d *disk) bool {
+			_, ok := d.find(key.hash())
+			return ok
 		})
-		if err != nil {
+	}
+	for _, d := range c.disks {
+		err := d.walk(ctx, match, func(found listedRecord) {
+			if _, isInMemory := c.memory.find(found.hash()); !isReported(found.Key) {
+				visit(Residence{Key: found.Key, DataLength: found.dataLength, IsInMemory: isInMemory, IsOnDisk: true, IsPinned: found.isPinned})
+			}
+		})
+		if err == nil {
+			walked = append(walked, d)
+		} else if !errors.Is(err, errDiskHangs) {
 			return err
 		}
 	}
-	return nil
+	return c.memory.walk(ctx, match, func(found listedRecord) {
+		if !isReported(found.Key) {
+			visit(Residence{Key: found.Key, DataLength: found.dataLength, IsInMemory: true, IsPinned: found.isPinned})
+		}
+	})
 }

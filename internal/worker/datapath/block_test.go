@@ -17,7 +17,7 @@ import (
 // useHungDisk gives service a cache whose disk writes hang until the test ends.
 func useHungDisk(t *testing.T, service *Service) {
 	directory := t.TempDir()
-	cache, err := blockcache.Open(blockcache.Config{MemoryLimit: 64 << 20, DiskLimit: 64 << 20, Directory: directory})
+	cache, err := blockcache.Open(blockcache.Config{MemoryLimit: 64 << 20, DiskLimit: 64 << 20, Directories: []string{directory}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -5,16 +5,18 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 )
 
-// A disk segment is two append-only files: NUMBER.data has the records, and NUMBER.index has indexMagic, then one row
-// for each record, so that a restart reads no data. Nothing is synced: a record is verified whenever it is read, and
-// whatever a crash loses is fetched again. A row is:
+// A disk segment is two files: NUMBER.data has the records, with any gaps between them, and NUMBER.index has indexMagic,
+// then one row for each record, so that a restart reads no data. Both are only appended to, except by an erasure. Nothing
+// is synced: a record is verified whenever it is read, and whatever a crash loses is fetched again. A row is:
 //
 //	 0  uint32  CRC32C of the rest of the row
 //	 4  uint32  offset of the record
@@ -29,6 +31,11 @@ const (
 	fixedRowSize                    = 22
 
 	dataSuffix, indexSuffix = ".data", ".index"
+	// rewriteSuffix is that of an index file before it replaces the present one.
+	rewriteSuffix = ".rewrite"
+
+	// A larger record bypasses the page cache, which costs more to fill than it saves (journal/disk-tier-direct-io.md).
+	maxBufferedRecordSize = 272 << 10
 )
 
 // diskMedium keeps segments in the files of one directory.
@@ -51,11 +58,20 @@ func (d *diskMedium) createSegment(s *segment, _ int) (err error) {
 	if err = os.MkdirAll(d.directory, 0o700); err != nil {
 		return err
 	}
-	if s.file, err = os.OpenFile(s.name+dataSuffix, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+	if err = openDataFile(s, os.O_RDWR|os.O_CREATE|os.O_EXCL); err != nil {
 		return err
 	}
 	if err = os.WriteFile(s.name+indexSuffix, []byte(indexMagic), 0o600); err != nil {
 		d.destroySegment(s)
+	}
+	return err
+}
+
+func openDataFile(s *segment, flags int) error {
+	file, err := os.OpenFile(s.name+dataSuffix, flags, 0o600)
+	if err == nil {
+		setCachePolicy(file, s.isDirect)
+		s.file = file
 	}
 	return err
 }
@@ -68,6 +84,7 @@ func (d *diskMedium) destroySegment(s *segment) {
 // removeSegmentFiles ignores errors: the next start deletes what is left.
 func removeSegmentFiles(name string) {
 	os.Remove(name + indexSuffix)
+	os.Remove(name + rewriteSuffix)
 	os.Remove(name + dataSuffix)
 }
 
@@ -77,15 +94,21 @@ func (d *diskMedium) getRecordOverhead(header record) int64 { return getRowOverh
 func getRowOverhead(key Key) int64 { return 2 * int64(fixedRowSize+len(key.Path)) }
 
 func (d *diskMedium) writeRecord(s *segment, offset int, stored content) error {
-	header, data := stored.header, stored.data
-	if _, err := s.file.WriteAt(header, int64(offset)); err != nil {
+	size := stored.getSize()
+	var padded []byte
+	if storedSize := s.tier.getStoredSize(size); stored.buffer != nil {
+		padded = stored.buffer.memory[:storedSize]
+	} else {
+		buffer := getBuffer(storedSize)
+		defer buffer.Release()
+		padded = buffer.bytes[:storedSize]
+		copy(padded[copy(padded, stored.header):], stored.data)
+		clear(padded[size:])
+	}
+	if _, err := s.file.WriteAt(padded, int64(offset)); err != nil {
 		return err
 	}
-	if _, err := s.file.WriteAt(data, int64(offset+len(header))); err != nil {
-		return err
-	}
-	return appendRows(s, encodeRow(nil, header.key(),
-		entry{offset: uint32(offset), size: uint32(len(header) + len(data))}, len(data)))
+	return appendRows(s, encodeRow(nil, stored.header.key(), entry{offset: uint32(offset), size: uint32(size)}, len(stored.data)))
 }
 
 func (d *diskMedium) removeRecord(s *segment, key Key, e entry) {
@@ -104,6 +127,8 @@ func encodeRow(rows []byte, key Key, e entry, dataLength int) []byte {
 
 // appendRows opens the file for each call, which saves a descriptor for each segment and detects a deleted file.
 func appendRows(s *segment, rows []byte) error {
+	s.indexMutex.Lock()
+	defer s.indexMutex.Unlock()
 	file, err := os.OpenFile(s.name+indexSuffix, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
@@ -135,19 +160,33 @@ func decodeRows(index []byte, visit func(key Key, e entry, dataLength int)) (int
 	return len(index) - len(rows)
 }
 
-func (d *diskMedium) visitRecords(s *segment, visit func(key Key, e entry, dataLength int)) {
-	index, _ := os.ReadFile(s.name + indexSuffix) // an unreadable index has no rows
-	decodeRows(index, func(key Key, e entry, dataLength int) {
-		e.slot = s.slot
-		if e.size != 0 {
-			visit(key, e, dataLength)
+// readRowsLocked returns the rows of s that add a record. The caller holds s.indexMutex.
+func readRowsLocked(s *segment) (records []listedRecord, _ error) {
+	index, err := os.ReadFile(s.name + indexSuffix)
+	if err != nil {
+		return nil, err
+	}
+	intactLength := decodeRows(index, func(key Key, e entry, dataLength int) {
+		if e.slot = s.slot; e.size != 0 {
+			records = append(records, listedRecord{key, e, dataLength})
 		}
 	})
+	if intactLength == 0 || intactLength < len(index) {
+		err = fmt.Errorf("the row at offset %d of %s is damaged", intactLength, s.name+indexSuffix)
+	}
+	return records, err
+}
+
+func (d *diskMedium) listRecords(s *segment) (iter.Seq[listedRecord], error) {
+	s.indexMutex.Lock()
+	defer s.indexMutex.Unlock()
+	records, err := readRowsLocked(s)
+	return slices.Values(records), err
 }
 
 func (d *diskMedium) readRecord(s *segment, e entry) record {
-	whole := make(record, e.size)
-	if _, err := s.file.ReadAt(whole, int64(e.offset)); err != nil || !whole.verifyHeader(int(e.size)) {
+	whole, err := readSpan(s, allocateAligned(getSpanSize(int(e.size))), int(e.offset), int(e.size))
+	if err != nil || !record(whole).verifyHeader(int(e.size)) {
 		return nil
 	}
 	return whole
@@ -155,6 +194,8 @@ func (d *diskMedium) readRecord(s *segment, e entry) record {
 
 // loadSegments adds the segments in the directory to t, oldest first, and deletes those that it cannot use.
 func (d *diskMedium) loadSegments(t *tier, shouldPin func(t *tier, key Key, size int) bool) error {
+	step := t.maintenance.startOperation()
+	defer func() { t.maintenance.endOperation(step) }()
 	if err := os.MkdirAll(d.directory, 0o700); err != nil {
 		return err
 	}
@@ -165,6 +206,11 @@ func (d *diskMedium) loadSegments(t *tier, shouldPin func(t *tier, key Key, size
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, file := range files {
+		t.maintenance.endOperation(step)
+		step = t.maintenance.startOperation()
+		if strings.HasSuffix(file.Name(), rewriteSuffix) {
+			os.Remove(filepath.Join(d.directory, file.Name()))
+		}
 		digits := strings.TrimSuffix(strings.TrimSuffix(file.Name(), dataSuffix), indexSuffix)
 		number, err := strconv.ParseUint(digits, 16, 63)
 		if err != nil || len(digits) != 16 || digits == file.Name() || number <= d.lastNumber.Load() {
@@ -179,6 +225,14 @@ func (d *diskMedium) loadSegments(t *tier, shouldPin func(t *tier, key Key, size
 	return nil
 }
 
+func getMeanRecordSize(index []byte) int {
+	totalSize, recordCount := 0, 0
+	decodeRows(index, func(_ Key, e entry, _ int) {
+		totalSize, recordCount = totalSize+int(e.size), recordCount+min(int(e.size), 1)
+	})
+	return totalSize / max(recordCount, 1)
+}
+
 func (d *diskMedium) loadSegmentLocked(t *tier, name string, shouldPin func(t *tier, key Key, size int) bool) error {
 	index, err := os.ReadFile(name + indexSuffix)
 	if err != nil {
@@ -188,10 +242,10 @@ func (d *diskMedium) loadSegmentLocked(t *tier, name string, shouldPin func(t *t
 	if err != nil {
 		return err
 	}
-	s, err := t.addSegmentLocked(mainStream, func(s *segment) (err error) {
-		s.name, s.length = name, int(status.Size())
-		s.file, err = os.Open(name + dataSuffix)
-		return err
+	s, err := t.addSegmentLocked(mainStream, func(s *segment) error {
+		s.name, s.length, s.isDirect = name, int(status.Size()), t.isDirect(getMeanRecordSize(index))
+		s.hasUnlistedBytes.Store(true)
+		return openDataFile(s, os.O_RDONLY)
 	})
 	if err != nil {
 		return err

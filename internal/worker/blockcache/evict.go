@@ -1,0 +1,154 @@
+package blockcache
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"os"
+	"slices"
+)
+
+// Evict removes the blocks that match accepts from both tiers, unless they are under a pinned prefix, and erases all their
+// versions and their keys from the disks. It calls visit once for each, with IsPinned set if it stays. A disk that fails
+// does not stop it, and causes an error. match must be safe for concurrent use.
+func (c *Cache) Evict(ctx context.Context, match func(Key) bool, visit func(Residence)) error {
+	return c.evictUnlessKept(ctx, match, c.isPinned, visit)
+}
+
+// Remove is Evict for pinned blocks too.
+func (c *Cache) Remove(ctx context.Context, match func(Key) bool, visit func(Residence)) error {
+	return c.evictUnlessKept(ctx, match, func(Key) bool { return false }, visit)
+}
+
+func (c *Cache) evictUnlessKept(ctx context.Context, match, isKept func(Key) bool, visit func(Residence)) (firstErr error) {
+	for _, d := range c.disks {
+		err := d.removeMatching(ctx, match, isKept, func(block Residence) {
+			// A block that both tiers have is reported with the memory tier.
+			if _, isInMemory := c.memory.find(block.hash()); !isInMemory {
+				visit(block)
+			}
+		})
+		if err != nil && ctx.Err() == nil {
+			c.reportDiskError(d, err)
+			firstErr = cmp.Or(firstErr, fmt.Errorf("erase blocks in %s: %w", d.directory, err))
+		}
+	}
+	return cmp.Or(c.memory.removeMatching(ctx, match, isKept, visit), ctx.Err(), firstErr)
+}
+
+func (t *tier) removeMatching(ctx context.Context, match, isKept func(Key) bool, visit func(Residence)) error {
+	isRemoved := func(key Key) bool { return match(key) && !isKept(key) }
+	t.removals.Store(&isRemoved, nil)
+	defer t.removals.Delete(&isRemoved)
+	var eraseErr error
+	err := t.walkSegments(ctx, func(s *segment, records iter.Seq[listedRecord], listErr error) error {
+		needsErasure := s.hasUnlistedBytes.Load() || listErr != nil
+		for written := range records {
+			if !match(written.Key) {
+				continue
+			}
+			found, isLive := t.findLive(written)
+			isPinned := isLive && isKept(found.Key)
+			needsErasure = needsErasure || !isPinned
+			if isLive && !isPinned {
+				t.remove(found.hash(), found.entry)
+			}
+			if isLive {
+				visit(Residence{Key: found.Key, DataLength: found.dataLength, IsPinned: isPinned})
+			}
+		}
+		if !needsErasure {
+			return nil
+		}
+		err := t.runOnSegment(s, func() error { return t.erase(s, listErr != nil) })
+		if errors.Is(err, errDiskHangs) {
+			return err
+		}
+		eraseErr = cmp.Or(eraseErr, err)
+		return nil
+	})
+	return cmp.Or(err, eraseErr)
+}
+
+// isBeingRemoved keeps a record from moving to a segment that a removal does not visit.
+func (t *tier) isBeingRemoved(key Key) bool {
+	for isRemoved := range t.removals.Range {
+		if (*isRemoved.(*func(Key) bool))(key) {
+			return true
+		}
+	}
+	return false
+}
+
+// erase ends appends to s and erases its dead records. If it has lost keys, any record can be one to remove, so all go.
+func (t *tier) erase(s *segment, hasLostKeys bool) error {
+	t.mu.Lock()
+	t.closeLocked(s)
+	if hasLostKeys && !s.isEvicted.Load() {
+		t.evictLocked(s, nil)
+	}
+	t.mu.Unlock()
+	s.writers.Wait()
+	err := t.medium.eraseDeadRecords(s)
+	s.hasUnlistedBytes.Store(err != nil)
+	t.retire(s)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (d *diskMedium) eraseDeadRecords(s *segment) error {
+	s.indexMutex.Lock()
+	defer s.indexMutex.Unlock()
+	records, listErr := readRowsLocked(s)
+	slices.SortFunc(records, func(a, b listedRecord) int { return cmp.Compare(a.offset, b.offset) })
+	file, err := os.OpenFile(s.name+dataSuffix, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	index, gapStart, hasDeadRecords := []byte(indexMagic), 0, false
+	for i, written := range records {
+		if _, isLive := s.tier.findLive(written); !isLive {
+			hasDeadRecords = true
+			continue
+		}
+		if err := eraseRange(file, gapStart, int(written.offset)); err != nil {
+			return err
+		}
+		index, gapStart = encodeRow(index, written.Key, written.entry, written.dataLength), int(written.offset+written.size)
+		// Erasing padding would cost a write for each record. A segment of an earlier release has another record there.
+		paddedEnd := int(written.offset) + s.tier.getStoredSize(int(written.size))
+		if written.offset%ioAlignment == 0 && (i+1 == len(records) || int(records[i+1].offset) >= paddedEnd) {
+			gapStart = paddedEnd
+		}
+	}
+	if err := eraseRange(file, gapStart, s.length); err != nil || (!hasDeadRecords && listErr == nil) {
+		return err
+	}
+	if err := os.WriteFile(s.name+rewriteSuffix, index, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(s.name+rewriteSuffix, s.name+indexSuffix)
+}
+
+// eraseRange makes the bytes from start to end read as zeros, and frees them if the file system can.
+func eraseRange(file *os.File, start, end int) error {
+	if start >= end || punchHole(file, start, end-start) == nil {
+		return nil
+	}
+	return writeZeros(file, start, end)
+}
+
+func writeZeros(file *os.File, start, end int) error {
+	for zeros := make([]byte, min(end-start, MaxBlockSize)); start < end; start += len(zeros) {
+		if _, err := file.WriteAt(zeros[:min(end-start, len(zeros))], int64(start)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
