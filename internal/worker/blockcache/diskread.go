@@ -126,20 +126,21 @@ func (c *Cache) allocateReadBuffer(r *diskRead, isAdmitted bool) *segment {
 // runWithTimeout bounds the wait for the read, which cannot be interrupted. onEnd runs once it has ended.
 // After errReadTimeout, r still belongs to the read, which then releases r.owner.
 func (r *diskRead) runWithTimeout(onEnd func()) error {
-	result, timer := make(chan error, 1), time.NewTimer(diskReadTimeout)
+	var err error
+	isDone, timer := make(chan struct{}), time.NewTimer(diskReadTimeout)
 	defer timer.Stop()
 	go func() {
-		err := r.run()
+		defer close(isDone)
+		err = r.run()
 		r.segment.releaseInBackground()
 		onEnd()
-		result <- err
 	}()
 	select {
-	case err := <-result:
+	case <-isDone:
 		return err
 	case <-timer.C:
 		go func() {
-			_ = <-result // The timeout has been reported.
+			<-isDone
 			r.owner.Release()
 		}()
 		return errReadTimeout
