@@ -20,6 +20,8 @@ type Relay interface {
 	// HoldsLeases returns false if the worker may have left the ring by which IsOwner answers.
 	HoldsLeases() bool
 	IsOwner(path object.Path) bool
+	// WaitForRingChange returns true once the worker has another epoch than epoch, or false when ctx ends.
+	WaitForRingChange(ctx context.Context, epoch uint64) bool
 	// CallOwner passes nil for the local worker.
 	CallOwner(ctx context.Context, path object.Path, call func(remote *Remote) error) error
 }

@@ -69,6 +69,9 @@ func NewServer(config ServerConfig) *Server {
 		AcceptsCluster: s.acceptsCluster, WorkerIdentity: config.Cluster.Narrow(config.DirectoryID),
 		Limits: config.Limits, Logger: config.Logger,
 	}, (*handler)(s))
+	if config.Relay != nil {
+		s.registerRingWatch()
+	}
 	return s
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -14,7 +15,8 @@ import (
 )
 
 // A client asks for the ring while one of its requests is failing or stalled. All requests share that question, and an
-// unchanged ring is answered without its members.
+// unchanged ring is answered without its members. A member that has given that answer then holds a watch, which it
+// answers when its ring changes. While watcherCount members do, the client asks nobody.
 const (
 	// defaultRingPollInterval keeps the known data directories current. No request need fail while workers are replaced one at
 	// a time, and a client that had missed all those changes would take the next restart of the ring for another cluster.
@@ -24,6 +26,9 @@ const (
 	refreshTimeout  = 2 * time.Second
 	// Each request asks refreshSourceCount random members in turn, since a third of them can be silent or have an old ring.
 	refreshSourceCount = 2
+	watcherCount       = 2
+	// refusedWatchDelay is how long a worker that has too many watches counts as holding this one.
+	refusedWatchDelay = time.Second
 	// suspicionPeriod is how long a worker is not asked for the ring after a disconnect or a stalled call.
 	suspicionPeriod = time.Second
 )
@@ -57,8 +62,8 @@ func (r *Router) refreshOnRequest() {
 			return
 		}
 		for range sourceCount {
-			if !r.isMember() {
-				r.tasks.Go(r.refreshRing)
+			if !r.isMember() && !r.table.Load().isWatched() {
+				r.tasks.Go(func() { r.refreshRing(sourceCount > 1) })
 			}
 			_ = clock.Sleep(r.ctx, refreshInterval)
 		}
@@ -67,7 +72,7 @@ func (r *Router) refreshOnRequest() {
 
 // refreshRing asks a member, and a seed if that member is suspected or gives no ring. Seeds find a cluster whose addresses
 // have all changed.
-func (r *Router) refreshRing() {
+func (r *Router) refreshRing(shouldWatch bool) {
 	known, source := r.table.Load(), r.selectRingSource()
 	if source == nil {
 		return
@@ -84,12 +89,67 @@ func (r *Router) refreshRing() {
 	case err == nil:
 		r.expireDepartures()
 		r.applyUpdate(known, &update, true)
+		if shouldWatch && len(update.Members) == 0 && update.Epoch == known.Epoch {
+			r.watchRing(known, source)
+		}
 	case errors.Is(err, rpc.ErrOtherCluster): // After a restart of all workers, the address has a ring of another branch.
 		r.refreshFromAddress(known, source.address)
 	}
 	if err != nil && !isSuspected && !errors.Is(err, rpc.ErrOverloaded) {
 		r.refreshFromSeed(known)
 	}
+}
+
+// isWatched reports whether as many members as are needed will report the successor of t.
+func (t *table) isWatched() bool {
+	for index := range min(watcherCount, len(t.targets)) {
+		if t.watchers[index].Load() == nil {
+			return false
+		}
+	}
+	return len(t.targets) > 0
+}
+
+// watchRing has source hold a watch of known, unless it or enough other members do.
+func (r *Router) watchRing(known *table, source *target) {
+	var slot *atomic.Pointer[target]
+	for index := range known.watchers {
+		if known.watchers[index].Load() == source {
+			return
+		}
+	}
+	for index := 0; slot == nil; index++ {
+		if index == watcherCount {
+			return
+		}
+		if known.watchers[index].CompareAndSwap(nil, source) {
+			slot = &known.watchers[index]
+		}
+	}
+	defer slot.Store(nil)
+	ctx, cancel := context.WithTimeout(r.ctx, native.RingWatchTimeout+refreshTimeout)
+	defer cancel()
+	hasChanged, err := source.remote.WatchRing(ctx, &known.Document)
+	switch {
+	case errors.Is(err, rpc.ErrOverloaded):
+		_ = clock.Sleep(ctx, refusedWatchDelay)
+	case hasChanged && r.table.Load() == known:
+		if update, err := queryMember(ctx, source, known); err == nil {
+			r.applyUpdate(known, &update, true)
+		}
+	}
+}
+
+// WaitForRingChange implements native.Relay.
+func (r *Router) WaitForRingChange(ctx context.Context, epoch uint64) bool {
+	for routes := r.table.Load(); routes.Epoch == epoch; routes = r.table.Load() {
+		select {
+		case <-routes.replaced:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
 func (r *Router) refreshFromSeed(known *table) {

@@ -136,6 +136,8 @@ type table struct {
 	replaced chan struct{}
 	// refusal names the last ring of another cluster that a seed or a member's address has offered, or is nil.
 	refusal atomic.Pointer[string]
+	// watchers are the members that hold a watch of this ring.
+	watchers [watcherCount]atomic.Pointer[target]
 }
 
 // getIdentity returns what every connection under this ring expects.

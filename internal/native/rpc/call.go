@@ -13,6 +13,8 @@ type Call struct {
 	Destination []byte
 	// IsDataPooled puts data that is not in Destination in a Buffer. Otherwise the garbage collector owns it.
 	IsDataPooled bool
+	// IsLongPoll means that the server holds the call by design, so that it never counts as stalled.
+	IsLongPoll bool
 
 	// Head is valid until Release.
 	Head []byte

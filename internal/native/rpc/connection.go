@@ -233,7 +233,7 @@ func (c *connection) checkProgress() {
 	}
 	hasStalled := c.isReceiving.Load() && c.tick-c.lastReadTick >= stallTicks
 	for _, call := range c.calls {
-		hasStalled = hasStalled || (c.tick-call.startTick >= stallTicks && !c.isContinued)
+		hasStalled = hasStalled || (c.tick-call.startTick >= stallTicks && !c.isContinued && !call.IsLongPoll)
 	}
 	var cause error
 	switch {

@@ -1,0 +1,83 @@
+package router_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/native/router"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
+)
+
+func TestStalledClientWatchesTheRingInsteadOfPolling(t *testing.T) {
+	t.Parallel()
+	var relays []*router.Router
+	cluster := nativetest.Start(t, 4, func(worker *nativetest.Worker, config *native.ServerConfig) {
+		relay := newLocalRouter(t, worker)
+		relays, config.Relay = append(relays, relay), relay
+	})
+	publishRing := func() {
+		for _, relay := range relays {
+			relay.SetRing(cluster.Ring())
+		}
+	}
+	countRingRequests := func() (count int64) {
+		for _, worker := range cluster.Workers {
+			count += worker.Server.GetStats().Calls["GetRing"]
+		}
+		return count
+	}
+	publishRing()
+	storeObject(t, cluster, 1, 100)
+	routes, owner := dialCluster(t, cluster, router.Config{}), cluster.GetOwner(testPath.Hash())
+	owner.SetHook(func(context.Context, string, any) error { return object.ErrNotOwner })
+	done := runInBackground(func() error { _, err := routes.Head(t.Context(), testPath); return err })
+
+	// Polling asks every 100 ms. A watch is held for longer than this period.
+	waitUntil(t, "the client has asked for no ring during a second", func() bool {
+		count := countRingRequests()
+		time.Sleep(time.Second)
+		return countRingRequests() == count
+	})
+	count := countRingRequests()
+	cluster.SetMembership(owner, false)
+	publishRing()
+	check(t, <-done)
+	var watchCount int64
+	for _, worker := range cluster.Workers {
+		watchCount += worker.Server.GetStats().Calls["Admin"]
+	}
+	if count = countRingRequests() - count; watchCount == 0 || count > 4 {
+		t.Errorf("the new ring took %d watches and %d further requests, expected a watch and at most 4 requests", watchCount, count)
+	}
+}
+
+func TestRingWatchEndsWithTheEpochOrTheLeases(t *testing.T) {
+	t.Parallel()
+	var relay *router.Router
+	cluster := nativetest.Start(t, 1, func(worker *nativetest.Worker, config *native.ServerConfig) {
+		relay = router.NewLocal(router.Config{Dial: nativetest.Peer},
+			router.Local{Address: worker.Member.Address, Service: worker, HoldsLeases: func() bool { return false }})
+		t.Cleanup(relay.Close)
+		config.Relay = relay
+	})
+	relay.SetRing(cluster.Ring())
+	remote := native.NewRemote(cluster.GetAddresses()[0], nativetest.Unrestricted)
+	defer remote.Close()
+	known := cluster.Ring().Document
+	ctx, cancel := context.WithTimeout(t.Context(), native.RingWatchTimeout)
+	defer cancel()
+	if hasChanged, err := remote.WatchRing(ctx, &known); hasChanged || err != nil {
+		t.Errorf("a watch at a worker without leases returned %t and %v, expected false before its timeout", hasChanged, err)
+	}
+	time.AfterFunc(20*time.Millisecond, func() {
+		editRing(cluster, func(document *ring.Document) { document.Epoch++ })
+		relay.SetRing(cluster.Ring())
+	})
+	if hasChanged, err := remote.WatchRing(t.Context(), &known); !hasChanged || err != nil {
+		t.Errorf("a watch across a new epoch returned %t and %v, expected true", hasChanged, err)
+	}
+}
