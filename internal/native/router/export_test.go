@@ -1,16 +1,23 @@
 package router
 
 // CountRelayWaiters returns the number of callers whose shared request has not been sent.
-func (r *Router) CountRelayWaiters() (count int) {
-	r.lookupCombiner.mutex.Lock()
-	defer r.lookupCombiner.mutex.Unlock()
-	for _, shared := range r.lookupCombiner.waiting {
+func (r *Router) CountRelayWaiters() int {
+	return r.lookupCombiner.countWaiters() + r.listingCombiner.countWaiters()
+}
+
+func (c *combiner[Key, Result]) countWaiters() (count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, shared := range c.waiting {
 		if shared != nil {
 			count += int(shared.references.Load()) - 1
 		}
 	}
 	return count
 }
+
+// MarkListingHot does what the load level of a page does.
+func (r *Router) MarkListingHot(hash uint64) { r.hotListings.add(hash) }
 
 // MaxParallelGoroutines is the limit that all batches of a router share.
 const MaxParallelGoroutines = maxParallelGoroutines
