@@ -41,6 +41,13 @@ type peakScript struct {
 
 func startPeakScript(t *testing.T) *peakScript {
 	t.Helper()
+	s := startColdPeakScript(t)
+	s.measureRequests("cold start", 90*time.Second)
+	return s
+}
+
+func startColdPeakScript(t *testing.T) *peakScript {
+	t.Helper()
 	skipIfShort(t)
 	t.Parallel()
 	c := newProductionConfig(*peakWorkerCount)
@@ -71,7 +78,6 @@ func startPeakScript(t *testing.T) *peakScript {
 		return false
 	})
 	s.sendRequests(time.Duration(float64(time.Second) / (peakRequestsPerPage * float64(pageCount))))
-	s.measureRequests("cold start", 90*time.Second)
 	return s
 }
 
@@ -142,6 +148,26 @@ func (s *peakScript) expectHits(name string) {
 	}
 }
 
+func TestPeakColdStartListsEachPageAboutOnce(t *testing.T) {
+	s := startColdPeakScript(t)
+	pageCount, first, seconds := float64(len(s.files)/peakPageSize), s.traffic, 0
+	revocationCount := 0
+	for headShare := 1.0; headShare > 0.05 && seconds < 30; seconds++ {
+		headShare = s.measureRequests("cold start", time.Second).headCount
+		revocationCount += s.messageCounts["revoke"] / 2
+	}
+	viewCount := 0
+	for _, w := range s.workers {
+		viewCount += w.process.node.Coherence.GetStats().ViewCount
+	}
+	listCount := float64(s.traffic.storeRequests[storeList]-first.storeRequests[storeList]) / pageCount
+	t.Logf("after %d s: %d views; per page %.2f LISTs and %.2f HEADs, and %.3f revocations at each worker", seconds, viewCount, listCount,
+		float64(s.traffic.storeRequests[storeHead]-first.storeRequests[storeHead])/pageCount, float64(revocationCount)/pageCount/float64(len(s.workers)))
+	if seconds > 10 || listCount > 1.4 {
+		t.Error("expected at most 10 s and 1.4 LISTs per page")
+	}
+}
+
 // The callers of an overloaded cluster are stalled, so a recovery that their misses drove would be slow when it matters.
 func TestPeakRecoveryNeedsNoMisses(t *testing.T) {
 	s := startPeakScript(t)
@@ -166,9 +192,8 @@ func TestPeakViewsOutlastStalledCallers(t *testing.T) {
 	s.expectHits("they resume")
 }
 
-func TestPeakListingsWaitForReopenedViews(t *testing.T) {
-	s := startPeakScript(t)
-	var viewServer *worker
+// findTableServer returns a worker to which listings are forwarded.
+func (s *peakScript) findTableServer() (viewServer *worker) {
 	s.applyEffect(effectDrop, func(message *transit) bool {
 		if message.envelope != nil && message.envelope.Method == "slice" && message.envelope.Kind == peer.KindRequest {
 			viewServer = message.to
@@ -176,11 +201,26 @@ func TestPeakListingsWaitForReopenedViews(t *testing.T) {
 		return false
 	})
 	s.wait(time.Second)
-	s.crash(false, viewServer)
+	return viewServer
+}
+
+func TestPeakListingsWaitForReopenedViews(t *testing.T) {
+	s := startPeakScript(t)
+	s.crash(false, s.findTableServer())
 	if cost := s.measureRequests("the view server of a table crashes", 5*time.Second); cost.messageCounts["recall"] > 0.05 {
 		t.Error("expected at most 0.05 recall messages per request")
 	}
 	s.expectBranch("reopening_awaited")
+}
+
+func TestPeakListingsDoNotWaitForADrain(t *testing.T) {
+	s := startPeakScript(t)
+	drained := s.findTableServer()
+	drained.process.node.Coherence.HandOverViews(drained.process.drain)
+	s.measureRequests("the view server of a table drains", 5*time.Second)
+	if count := s.branchCounts["reopening_awaited"]; count > 0 || s.isMember(drained) {
+		t.Errorf("%d listings waited for a reopening, and the server is a member: %t, expected 0 and false", count, s.isMember(drained))
+	}
 }
 
 func TestPeakViewsMoveAfterJoinersHaveTheirPartitions(t *testing.T) {

@@ -79,7 +79,7 @@ type Engine struct {
 // Methods lists this package's calls, for decoding.
 var Methods = []peer.Descriptor{
 	registerMethod, publishMethod, reportMethod, revokeMethod, recallMethod, fetchMethod, pollMethod, OpenMethod,
-	sliceMethod, statMethod, announceSyncMethod, watermarkMethod, confirmMethod,
+	sliceMethod, statMethod, announceSyncMethod, watermarkMethod, confirmMethod, standbyMethod,
 }
 
 // New returns an Engine without state, and registers its calls on network.
@@ -121,6 +121,9 @@ func (e *Engine) SettleEpoch(settled *ring.Ring) {
 	e.sharer.endDepartedWatches()
 	e.recovery.extendOutdatedReplicas()
 }
+
+// HandOverViews precedes a drain. It calls done, which can be at once, when other workers answer the listings of this one's views.
+func (e *Engine) HandOverViews(done func()) { e.viewServer.handOverViews(done) }
 
 // Stop fails the waiting requests. The network is already stopped.
 func (e *Engine) Stop() {

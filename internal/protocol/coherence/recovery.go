@@ -123,6 +123,10 @@ func (d *recoveryDriver) reopenOrphanedView(w *watch) {
 	d.network.CountEvent("view_reopened")
 	request := &OpenRequest{Plan: d.sharer.planRelisting(w), Kind: w.Kind, IsReplacement: true, IsPrefetched: reopening.IsPrefetched}
 	d.network.AfterFunc(reopening.Delay, func() {
+		if d.sharer.hasReplacement(w) { // as after a drain
+			d.plan.FinishReopening()
+			return
+		}
 		d.viewServer.requestView(request, func(*OpenReply, error) { d.plan.FinishReopening() })
 	})
 }
@@ -135,7 +139,7 @@ func (d *recoveryDriver) waitForReopening(prefix, position object.Path, now cloc
 		if !ok || !prefix.HasPrefix(w.Prefix) {
 			continue
 		}
-		if timeout := d.plan.GetReopeningTimeout(orphan, d.sharer.getPollInterval(), now); timeout > 0 {
+		if timeout := d.plan.GetReopeningTimeout(orphan, d.sharer.getPollInterval(), now); timeout > 0 && !d.sharer.hasReplacement(w) {
 			d.network.CountEvent("reopening_awaited")
 			w.reopeningWaiters = append(w.reopeningWaiters, resume)
 			d.network.AfterFunc(timeout, resume)

@@ -25,6 +25,7 @@ type roundRunner struct {
 	prefixSyncs map[object.Path]*prefixSync
 	// batchedRounds is not empty exactly while its timer is set.
 	batchedRounds []func()
+	nextBatchAt   clock.Time
 }
 
 func (rr *roundRunner) initialize(e *Engine) {
@@ -197,15 +198,16 @@ func (rr *roundRunner) sendRevocation(r *round, t target, done func(error)) {
 	})
 }
 
-// batchRound delays a step that sends to every member, so that the messages of many such steps travel together.
+// batchRound runs a step that sends to every member. One that closely follows another is delayed, so that the messages of
+// many such steps travel together.
 func (rr *roundRunner) batchRound(start func()) {
 	rr.batchedRounds = append(rr.batchedRounds, start)
 	if len(rr.batchedRounds) > 1 {
 		return
 	}
-	rr.network.AfterFunc(rr.sharer.getPollInterval()/2, func() {
+	rr.network.AfterFunc(max(rr.nextBatchAt.Sub(rr.network.Now()), 0), func() {
 		starts := rr.batchedRounds
-		rr.batchedRounds = nil
+		rr.batchedRounds, rr.nextBatchAt = nil, rr.network.Now().Add(rr.sharer.getPollInterval()/2)
 		for _, start := range starts {
 			start()
 		}

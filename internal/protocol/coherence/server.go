@@ -37,6 +37,8 @@ type viewServer struct {
 	refreshSchedule policy.RefreshSchedule
 	// slowRoundCount is the first rounds of views that have run for long, which shows that a worker is overloaded.
 	slowRoundCount int
+	// standbyStates has one for each range-sync view that is not closed.
+	standbyStates expiryQueue[*standbyState]
 	// queuedGrants starts with the one that is being computed.
 	queuedGrants []func()
 }
@@ -48,6 +50,7 @@ func (vs *viewServer) initialize(e *Engine) {
 		refreshSchedule: policy.NewRefreshSchedule(e.timing),
 	}
 	vs.idleViews = newExpiryQueue(vs.network, vs.getRetention()/2, vs.expireView)
+	vs.standbyStates = newExpiryQueue(vs.network, vs.timing.Lead, vs.updateSuccessors)
 	fetchMethod.Handle(vs.network, vs.handleFetch)
 	pollMethod.Handle(vs.network, vs.handleFetch)
 	OpenMethod.Handle(vs.network, vs.handleOpen)

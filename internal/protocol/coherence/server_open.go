@@ -105,6 +105,9 @@ func (vs *viewServer) handleOpen(from peer.Worker, request *OpenRequest, reply f
 			limited.End = vs.findSectionEnd(request.Section, request.Kind)
 		}
 		v = vs.openView(&limited, priority)
+		if viewPolicy.IsAwaitedByListings {
+			vs.standbyStates.push(&standbyState{view: v})
+		}
 	case v.update != nil:
 	case vs.timing.Staleness-v.expiresAt.Sub(now) >= vs.getReadAheadLifetime(), slices.Equal(v.dirty, span.Set{v.bounds}):
 		vs.refreshView(v, priority)

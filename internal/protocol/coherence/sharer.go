@@ -55,6 +55,7 @@ func (s *sharer) initialize(e *Engine) {
 		expiry:   newExpiryQueue(s.network, s.timing.Staleness/2, func(retired *retiredReplica) bool { s.discardRetiredReplica(retired); return true }),
 	}
 	reportMethod.Handle(s.network, s.handleReport)
+	standbyMethod.Handle(s.network, s.handleStandby)
 	recallMethod.Handle(s.network, s.handleRecall)
 }
 

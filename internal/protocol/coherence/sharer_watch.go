@@ -5,6 +5,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/peer"
 	"github.com/loxbridge/ringcache/internal/protocol/policy"
 	"github.com/loxbridge/ringcache/internal/protocol/span"
 )
@@ -24,9 +25,9 @@ type watch struct {
 	expiresAt, pollAt, partitionAt clock.Time
 	// usedAt is the latest forwarded listing or report of hits.
 	usedAt clock.Time
-	// hasListings means that a listing has been forwarded, which no replica can answer.
+	// hasListings means that the view answers listings, which no replica can.
 	hasListings bool
-	// splitKeys are those of a range-sync view with listings, or nil. Without any, it would be reopened page after page.
+	// splitKeys are those of a range-sync view whose successor this worker is, or nil. Without any, it would be reopened page after page.
 	splitKeys []string
 	// extentBytes is this watch's part of the sharer's.
 	extentBytes int64
@@ -173,7 +174,8 @@ func (s *sharer) findListedPrefixes(query object.Query, key string, count int) (
 
 // isBeingReopened reports whether the view of w, whose server departed at departedAt, can still get a replacement.
 func (s *sharer) isBeingReopened(w *watch, departedAt clock.Time) bool {
-	return s.network.Now().Sub(departedAt) < 2*s.timing.Lead || (w.replica != nil && s.network.Now() < w.expiresAt)
+	isReopened := w.replica != nil || w.getPolicy().ExpectsLookups
+	return s.network.Now().Sub(departedAt) < 2*s.timing.Lead || (isReopened && s.network.Now() < w.expiresAt)
 }
 
 // findWatchesAt iterates over the watches whose bounds contain path, closed ones included.
@@ -204,6 +206,25 @@ func (s *sharer) recordOpening(opening *ViewInfo) {
 	}
 	s.owner.fetchForWaitingFlights(w)
 	s.recovery.resumeReopeningWaiters(w)
+}
+
+func (s *sharer) handleStandby(from peer.Worker, request *standbyRequest, reply func(*standbyReply, error)) {
+	w := s.watches[viewID{from.Incarnation, request.Sequence}]
+	if w != nil {
+		s.splitKeyBytes += countKeyBytes(request.SplitKeys) - countKeyBytes(w.splitKeys)
+		w.splitKeys, w.hasListings = request.SplitKeys, w.hasListings || request.HasListings
+	}
+	reply(&standbyReply{IsWatched: w != nil}, nil)
+}
+
+// hasReplacement reports whether another open view has the section of w.
+func (s *sharer) hasReplacement(w *watch) bool {
+	for other := range s.openWatchTree.Containing(w.bounds.Start) {
+		if other.Section == w.Section && other.Kind == w.Kind && other.HasExtent && s.isLive(other) {
+			return true
+		}
+	}
+	return false
 }
 
 // recordListing records that the view of w has answered a forwarded listing.

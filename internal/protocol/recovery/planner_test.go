@@ -1,12 +1,14 @@
 package recovery
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/protocol/policy"
+	"github.com/loxbridge/ringcache/internal/ring"
 )
 
 const startTime = clock.Time(time.Hour)
@@ -123,5 +125,23 @@ func TestViewsMoveOneAtATimeAfterTheJoinerHasItsPartitions(t *testing.T) {
 	actual := []bool{planner.ReserveMove(firstMoveAt - 1), planner.ReserveMove(firstMoveAt), planner.ReserveMove(firstMoveAt + 1)}
 	if expected := []bool{false, true, false}; !slices.Equal(actual, expected) {
 		t.Errorf("ReserveMove returns %v, expected %v", actual, expected)
+	}
+}
+
+func TestSuccessorsIncludeTheOwnersAfterACrashAndAfterTheLossOfAZone(t *testing.T) {
+	var members []ring.Member
+	for index := range 30 {
+		members = append(members, ring.Member{ID: fmt.Sprint(index), Incarnation: ring.Incarnation(index + 1), Zone: fmt.Sprint(index % 3)})
+	}
+	current := ring.New(ring.Document{Members: members})
+	withoutSelf := ring.New(ring.Document{Members: members[1:]})
+	withoutZone := ring.New(ring.Document{Members: slices.DeleteFunc(slices.Clone(members), func(m ring.Member) bool { return m.Zone == "0" })})
+	for hash := range uint64(100) {
+		successors := SelectSuccessors(current, hash, &members[0])
+		for _, later := range []*ring.Ring{withoutSelf, withoutZone} {
+			if owner := current.FindMemberIndex(later.GetOwner(hash).Incarnation); len(successors) > 3 || !slices.Contains(successors, owner) {
+				t.Fatalf("the successors for hash %d are %v, expected at most 3, with %d", hash, successors, owner)
+			}
+		}
 	}
 }

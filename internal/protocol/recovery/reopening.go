@@ -5,6 +5,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/protocol/policy"
+	"github.com/loxbridge/ringcache/internal/ring"
 )
 
 // OrphanedView is what a sharer knows of a view whose server has left the ring.
@@ -13,7 +14,7 @@ type OrphanedView struct {
 	// ExpiresAt is the view's expiry. UsedAt is its latest use by this worker, or 0. DepartedAt is 0 until the removal of
 	// its server is settled.
 	ExpiresAt, UsedAt, DepartedAt clock.Time
-	// HasListings means that this worker has forwarded a listing to the view, which no replica can answer.
+	// HasListings means that the view answers listings, which no replica can.
 	HasReplica, HasListings, IsPrefetched bool
 }
 
@@ -59,4 +60,19 @@ func (p *Planner[Server]) GetReopeningTimeout(view OrphanedView, pollInterval ti
 		return 0
 	}
 	return p.timing.MaxWait
+}
+
+// SelectSuccessors returns the indexes of the members that get hash if self departs: alone, with the first of them, or with
+// its zone.
+func SelectSuccessors(current *ring.Ring, hash uint64, self *ring.Member) (indexes []int) {
+	const minCount = 2
+	hasOtherZone := false
+	for _, index := range current.RankMembers(hash) {
+		member := &current.Members[index]
+		isInOtherZone := member.Zone != self.Zone
+		if member.Incarnation != self.Incarnation && (len(indexes) < minCount || (isInOtherZone && !hasOtherZone)) {
+			indexes, hasOtherZone = append(indexes, index), hasOtherZone || isInOtherZone
+		}
+	}
+	return indexes
 }
