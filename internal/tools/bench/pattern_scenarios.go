@@ -26,14 +26,9 @@ func withManyPrefixes(o *Options) { o.PrefixCount, o.FanOut = 400, 1000 }
 
 // patternScenarios measure the store requests of access patterns against their floor.
 var patternScenarios = []*Scenario{
-	{
-		Name: "peak", Summary: "Skewed stats of 2 billion files, listings of a million directories, and writes",
-		IsShardable: true, usesBothClasses: true,
-		Defaults: newPatternDefaults(dataset.MaxCount, 1_200_000, 120, 300, withManyPrefixes, func(o *Options) {
-			o.Clients, o.CallersPerConnection, o.WriteRate = 15_000, 8, 500
-		}),
-		run: runPeak,
-	},
+	newPeakScenario("peak", "Skewed stats of 2 billion files, listings of a million directories, and writes", noHotSpot),
+	newPeakScenario("peak-hot-path", "The same, with 30% of the operations on one path", hotPath),
+	newPeakScenario("peak-hot-listing", "The same, with 30% of the operations on one directory's listing", hotListing),
 	{
 		Name: "directories", Summary: "Zipf listings of ten-file directories", IsShardable: true,
 		Defaults: newPatternDefaults(1_000_000, 5000, 35, 60), run: directoriesPattern.run,

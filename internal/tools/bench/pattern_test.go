@@ -66,7 +66,8 @@ func TestPatternsDetectAnOmittedEntry(t *testing.T) {
 	secondFile := regexp.MustCompile(`<Contents><Key>[^<]*1</Key>.*?</Contents>`)
 	for name, omitted := range map[string]*regexp.Regexp{
 		"walk": regexp.MustCompile(`<CommonPrefixes><Prefix>[^<]*9/</Prefix></CommonPrefixes>`),
-		"peak": secondFile, "directories": secondFile, "cold-listings": secondFile, "probes": secondFile, "first-keys": secondFile,
+		"peak": secondFile, "peak-hot-path": secondFile, "peak-hot-listing": secondFile,
+		"directories": secondFile, "cold-listings": secondFile, "probes": secondFile, "first-keys": secondFile,
 		"replace": secondFile, "sliding-window": secondFile, "globs": secondFile, "log-tail": secondFile,
 	} {
 		t.Run(name, func(t *testing.T) {
