@@ -108,10 +108,10 @@ func (p *Planner[Server]) AcquireWindow(batch Batch) { p.usedWindow += batch.get
 // ReleaseWindow lets the next batches start.
 func (p *Planner[Server]) ReleaseWindow(batch Batch) { p.usedWindow -= batch.getCost() }
 
-// ReserveMissFetch returns the batch of a miss, for which it has called AcquireWindow. That is empty unless the partition
-// would overtake none, and the miss would wait for few entries.
+// ReserveMissFetch returns the batch of a miss, for which it has called AcquireWindow. That is empty while partitions
+// wait for the window, so the miss asks only for its path.
 func (p *Planner[Server]) ReserveMissFetch(replica MissingReplica) (batch Batch) {
-	if len(p.queue) == 0 && p.usedWindow < policy.PartitionPollSize {
+	if p.CanFetchUnqueued() {
 		batch.add(replica)
 		p.AcquireWindow(batch)
 	}
@@ -133,8 +133,8 @@ type Load struct {
 func (p *Planner[Server]) GetPause(batch Batch, load Load) time.Duration {
 	const maxHeldRatio, heldCost = 16, 0.25 // An entry that a replica has already costs a quarter of a new one.
 	heldRatio := min(float64(batch.entryCount-batch.gainedCount)/float64(max(batch.gainedCount, 1)), maxHeldRatio)
-	passTime := float64(p.timing.Lead) * (1 + heldCost*heldRatio)
-	slowestPause := min(passTime*policy.PartitionWindow/float64(max(load.OwnedEntryCount, 1)), float64(p.timing.Margin))
+	windowTime := min(p.timing.Lead*policy.PartitionWindow/time.Duration(max(load.OwnedEntryCount, 1)), p.timing.Margin/8)
+	slowestPause := float64(windowTime) * (1 + heldCost*heldRatio)
 	busyPause := slowestPause*max(1-load.IdleCPUShare/policy.UnpacedIdleCPUShare, 0) - float64(load.RoundTrip)
 	return time.Duration(max(busyPause, min(float64(load.RoundTrip)*heldRatio, slowestPause)))
 }
