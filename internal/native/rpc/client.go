@@ -27,8 +27,9 @@ const (
 	maxIdleStreams   = 64
 )
 
-// spillThresholds holds, for each connection class, the number of calls in flight at which the next connection is used.
-var spillThresholds = [classCount]int32{SmallClass: 128, BulkClass: 1}
+// A call of the small class takes the next connection once spillCallCount calls are in flight, or responses of about spillSize
+// bytes. Sharing a connection saves system calls, but one core of the server writes all of its hits.
+const spillCallCount, spillSize = 128, 512 << 10
 
 var errClientClosed = errors.New("the client is closed")
 
@@ -40,6 +41,8 @@ type Client struct {
 	classes [classCount][connectionsPerClass]atomic.Pointer[connection]
 	// permits holds one value for each call in flight.
 	permits [classCount]chan struct{}
+	// averageDataSize is a moving average over the responses of the small class. Concurrent updates can be lost.
+	averageDataSize atomic.Int32
 
 	mutex         sync.Mutex
 	isClosed      bool
@@ -87,6 +90,7 @@ func (c *Client) CallAhead(ctx context.Context, class ConnectionClass, call *Cal
 		call.KeyID = ""
 	}
 	var best *connection
+	spillThreshold := c.getSpillThreshold(class)
 	for index := range c.classes[class] {
 		slot := &c.classes[class][index]
 		candidate := slot.Load()
@@ -99,11 +103,27 @@ func (c *Client) CallAhead(ctx context.Context, class ConnectionClass, call *Cal
 		if best == nil || candidate.callCount.Load() < best.callCount.Load() {
 			best = candidate
 		}
-		if best.callCount.Load() < spillThresholds[class] {
+		if best.callCount.Load() < spillThreshold {
 			break
 		}
 	}
-	return best.roundTrip(ctx, call)
+	err := best.roundTrip(ctx, call)
+	if err == nil && class == SmallClass {
+		// An unchanged average is not stored, so that cores do not contend for it.
+		average := c.averageDataSize.Load()
+		if change := (int32(min(len(call.Data), spillSize)) - average) / 16; change != 0 {
+			c.averageDataSize.Store(average + change)
+		}
+	}
+	return err
+}
+
+// getSpillThreshold returns the number of calls in flight at which the next connection of class is used.
+func (c *Client) getSpillThreshold(class ConnectionClass) int32 {
+	if class == BulkClass {
+		return 1
+	}
+	return spillSize / max(c.averageDataSize.Load(), spillSize/spillCallCount)
 }
 
 // replaceConnection returns nil if c is closed.
