@@ -67,6 +67,10 @@ func (c *Client) ReadBatch(ctx context.Context, reads []PathRange, maxBytes int6
 	}
 }
 
+// Prefetch makes the workers fetch files that the caller will read soon, up to 256 MiB in all or the first 8 MiB of each. It
+// returns at once and reports no errors. It is not a lookup or a read, so a later first lookup still asks the store.
+func (c *Client) Prefetch(paths ...Path) { c.router.Prefetch(paths) }
+
 // findMixedReads returns the indexes of all reads of each path whose results have several versions, "absent" included.
 func findMixedReads(reads []PathRange, results []BatchResult) (indexes []int) {
 	firstIndexes, isMixed := make(map[Path]int, len(reads)), map[Path]bool{}

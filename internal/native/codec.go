@@ -80,6 +80,7 @@ const (
 const (
 	flagIsForwarded flags = 1 << iota
 	flagIsCachedOnly
+	flagIsEarly
 )
 
 // The flags of a listing.
@@ -217,7 +218,7 @@ func decodeInfo(head []byte, info *object.Info, recent *atomic.Pointer[object.At
 }
 
 func appendBlockRequest(buffer []byte, request *BlockRequest) []byte {
-	bits := setIf(request.IsForwarded, flagIsForwarded) | setIf(request.IsCachedOnly, flagIsCachedOnly)
+	bits := setIf(request.IsForwarded, flagIsForwarded) | setIf(request.IsCachedOnly, flagIsCachedOnly) | setIf(request.IsEarly, flagIsEarly)
 	buffer = appendString(append(buffer, byte(bits)), string(request.Path))
 	buffer = appendInt(appendInt(object.AppendFingerprint(buffer, request.Version), request.Offset), request.Length)
 	return appendInt(appendInt(buffer, request.ReadBehind), request.ReadAhead)
@@ -227,6 +228,7 @@ func decodeBlockRequest(payload []byte, request *BlockRequest) error {
 	d := decoder{data: payload}
 	bits := d.readFlags()
 	request.IsForwarded, request.IsCachedOnly, request.Path = bits.has(flagIsForwarded), bits.has(flagIsCachedOnly), object.Path(d.readString())
+	request.IsEarly = bits.has(flagIsEarly)
 	d.readFingerprint(&request.Version)
 	request.Offset, request.Length, request.ReadBehind, request.ReadAhead = d.readInt(), d.readInt(), d.readInt(), d.readInt()
 	if err := d.finish(); err != nil {

@@ -127,6 +127,8 @@ type BlockRequest struct {
 	// block owner fetches those that lie in the same run with the same store request. A Length of 0 starts that fetch and
 	// returns at once. The fetch is urgent if ReadBehind is below InitialWindowSize.
 	ReadBehind, ReadAhead int64
+	// IsEarly marks a prefetch that is never urgent, because no sequence leads to it yet.
+	IsEarly bool
 	// IsForwarded makes a worker that misses ask the store, even if it is not the block owner.
 	IsForwarded bool
 	// IsCachedOnly makes a miss return ErrBlockNotCached.
@@ -134,6 +136,10 @@ type BlockRequest struct {
 	// Caller.IsStrict has no effect, because the request names its version.
 	Caller object.Caller
 }
+
+// GuessVersionCall names the call that returns the version of a path to prefetch, or zero. It is not a lookup: its result can
+// be outdated, and is never served.
+const GuessVersionCall = "guess-version"
 
 // ErrBlockNotCached is the result of a miss with BlockRequest.IsCachedOnly.
 var ErrBlockNotCached = &object.Error{Code: "BlockNotCached", Status: 503, Message: "the block is not cached"}

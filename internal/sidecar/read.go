@@ -2,6 +2,7 @@ package sidecar
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"github.com/loxbridge/ringcache/client"
@@ -14,6 +15,9 @@ const (
 	maxBatchBytes        = 256 << 20
 	maxBatchBytesPerRead = 8 << 20
 )
+
+// prefetchedFileCount is how many of those are prefetched at once, while the caller can still be using its previous batch.
+const prefetchedFileCount = 4
 
 // statPaths takes paths. It returns the error of each, and then the version of each.
 func (s *session) statPaths(a *arguments) (message, error) {
@@ -43,6 +47,14 @@ func (s *session) openVersion(a *arguments) (_ message, err error) {
 	return message{formatVersion(version)}, err
 }
 
+// prefetchFiles takes paths.
+func (s *session) prefetchFiles(a *arguments) (message, error) {
+	if paths := a.takePaths(); a.err == nil {
+		s.cache.Prefetch(paths...)
+	}
+	return nil, a.err
+}
+
 // readRanges takes pairs of a path and a range. It returns the error of each, then the bytes of each, and then the
 // version of each, which a read with client.ErrBatchFull has too.
 func (s *session) readRanges(a *arguments) (message, error) {
@@ -56,13 +68,18 @@ func (s *session) readRanges(a *arguments) (message, error) {
 	lookupStartedAt := readhistory.Now()
 	results, err := s.cache.ReadBatch(s.ctx, reads, min(maxBatchBytes, maxBatchBytesPerRead*int64(len(reads))))
 	fields := make(message, 3*len(results))
+	var streamed []client.Path
 	for index, result := range results {
+		if errors.Is(result.Err, client.ErrBatchFull) && !reads[index].Range.IsSet && len(streamed) < prefetchedFileCount {
+			streamed = append(streamed, reads[index].Path)
+		}
 		fields[index], fields[len(results)+index] = formatError(result.Err), result.Data
 		fields[2*len(results)+index] = formatVersion(result.Version)
 		if result.Err == nil {
 			s.server.history.RecordRead(reads[index].Path, result.Version.ETag, lookupStartedAt)
 		}
 	}
+	s.cache.Prefetch(streamed...)
 	return fields, err
 }
 

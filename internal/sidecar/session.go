@@ -45,6 +45,7 @@ var operations = map[string]func(*session, *arguments) (message, error){
 	"open":              (*session).openVersion,
 	"read":              (*session).readRanges,
 	"read_version":      (*session).streamVersion,
+	"prefetch":          (*session).prefetchFiles,
 	"list":              (*session).streamEntries,
 	"list_buckets":      (*session).listBuckets,
 	"sync":              callWithPath((*client.Client).Sync),

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/native"
@@ -69,8 +70,11 @@ type patternShard struct {
 
 // predictor is the state of a router's predictions.
 type predictor struct {
-	shards     [patternShardCount]patternShard
-	wholeFiles wholeFileCredit
+	shards       [patternShardCount]patternShard
+	wholeFiles   wholeFileCredit
+	series       seriesTable
+	guessCount   atomic.Int32
+	localGuesser atomic.Pointer[Guesser]
 }
 
 func (p *predictor) getPattern(selected *span, now time.Time) *accessPattern {
@@ -128,6 +132,9 @@ type prediction struct {
 // predictReads records the read of selected, sets its lookahead, and prefetches the runs that are expected to follow.
 func (r *Router) predictReads(selected *span) prediction {
 	size, length := selected.version.Size, selected.end-selected.start
+	if length == size {
+		r.prefetchSuccessors(selected.path, size)
+	}
 	if size <= native.BlockSize || length <= 0 || length == size {
 		return prediction{}
 	}
@@ -151,8 +158,12 @@ func (r *Router) predictReads(selected *span) prediction {
 	case isColumnar, earlierCount >= minSequenceSize:
 		distance = earlierCount * growthFactor
 	}
+	wasWholeFile := c.isWholeFile
 	if startsFile && !isColumnar && r.predictor.wholeFiles.predictWholeFile(c, earlierCount, size) {
 		distance = max(distance, native.InitialWindowSize)
+		if !wasWholeFile {
+			r.prefetchSuccessors(selected.path, size)
+		}
 	}
 	if distance > 0 {
 		sequence := span{path: selected.path, version: selected.version, start: c.start, end: min(size, c.end+distance)}
@@ -198,7 +209,9 @@ func (r *Router) recordWait(read prediction, selected *span, wait time.Duration)
 	for run := read.cursor.end / native.RunSize; remaining > 0 && int64(len(pattern.scatteredRuns)) < runCount; run++ {
 		if run %= runCount; !pattern.scatteredRuns[run] {
 			pattern.scatteredRuns[run] = true
-			r.startPrefetch(r.ctx, file.newRequest(run*native.RunSize, 0))
+			request := file.newRequest(run*native.RunSize, 0)
+			request.IsEarly = true
+			r.startPrefetch(r.ctx, request)
 			remaining--
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -182,4 +183,30 @@ func TestColumnIsReadWithLittleExcess(t *testing.T) {
 			t.Errorf("%d runs were prefetched and %d bytes fetched, expected at most a quarter more than %d", count, w.furthestEnd-offset, length)
 		}
 	})
+}
+
+func TestNumberedFilesArePrefetched(t *testing.T) {
+	for _, test := range []struct{ read, expected []string }{
+		{[]string{"8", "9"}, []string{"10", "11"}},
+		{[]string{"m-08-of-20.pt", "m-09-of-20.pt", "m-10-of-20.pt"}, []string{"m-10-of-20.pt", "m-11-of-20.pt", "m-12-of-20.pt", "m-13-of-20.pt", "m-14-of-20.pt"}},
+		{[]string{"003.tar", "011.tar", "019.tar"}, []string{"027.tar", "035.tar"}},
+		{[]string{"7.tar", "2.tar", "9.tar", "9.tar", "4.tar"}, nil},
+		{[]string{"1-a.tar", "2-b.tar", "2", "", "99999999999999999999", "3"}, nil},
+	} {
+		runWithColdWorker(t, native.RunSize, func(w *coldWorker) {
+			w.routes.SetLocalGuesser(func(context.Context, object.Caller, object.Path) (object.Fingerprint, error) { return w.version, nil })
+			for _, name := range test.read {
+				_, err := w.routes.ReadAt(w.t.Context(), object.NewPath("data", name), w.version, make([]byte, native.RunSize), 0)
+				check(w.t, err)
+			}
+			synctest.Wait()
+			var names []string
+			for run := range w.prefetched {
+				names = append(names, run.Path.Key())
+			}
+			if slices.Sort(names); !slices.Equal(names, test.expected) {
+				t.Errorf("reads of %q prefetched %q, expected %q", test.read, names, test.expected)
+			}
+		})
+	}
 }

@@ -43,8 +43,12 @@ func (c routedCluster) SendBlock(ctx context.Context, member ring.Member, block 
 	return err
 }
 
-// Register adds the calls of s to server.
+// Register adds the calls of s to server, and to the router of its worker.
 func (s *Service) Register(server *native.Server) {
+	native.RegisterMethod(server, native.GuessVersionCall, auth.Read, s.serveGuess)
+	if routed, ok := s.cluster.(routedCluster); ok {
+		routed.SetLocalGuesser(s.guessVersion)
+	}
 	native.RegisterMethod(server, copyBlockCall, native.PeerOnly, func(_ context.Context, _ *auth.Key, block BlockCopy) (struct{}, error) {
 		return struct{}{}, s.AcceptBlock(block)
 	})

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
@@ -114,6 +115,7 @@ type Service struct {
 	splitter    splitter
 	provisional provisionalTable
 	counters    counters
+	guesses     singleflight.Group
 
 	// ctx ends with Close, which then waits for background.
 	ctx        context.Context

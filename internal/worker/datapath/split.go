@@ -47,7 +47,7 @@ func (s *Service) canSplitLocked() bool {
 // isAwaited reports whether a reader needs the run of request before one response could deliver it. Later runs of a sequence
 // are requested early enough.
 func isAwaited(request *native.BlockRequest) bool {
-	return request.ReadBehind < native.InitialWindowSize
+	return !request.IsEarly && request.ReadBehind < native.InitialWindowSize
 }
 
 // getFetchPlanLocked returns a function that gives each of the consecutive blocks of request its store request.

@@ -4,7 +4,7 @@ import itertools
 import os
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
-from ._batches import collect_batch, split_batches
+from ._batches import collect_batch, look_ahead, split_batches
 from ._errors import decode_error, unwrap_result
 from ._reader import FileReader
 from ._sidecar import Session, get_sidecar
@@ -117,6 +117,10 @@ class Client:
         if pending:
             yield self._receive_batch(*pending.popleft())
 
+    def prefetch(self, paths: Iterable[str]) -> None:
+        """Make the workers fetch large files that will be read soon. This does not wait, and is no stat or read."""
+        self._sidecar.call([b"prefetch", *map(encode_path, collect_batch(paths))])
+
     def _send_batch(self, batch: list[str | Range], *, strict: bool = False) -> Session:
         request = [*_encode_operation(b"read", strict), *itertools.chain.from_iterable(map(encode_read, batch))]
         session = self._sidecar.acquire_session()
@@ -133,10 +137,16 @@ class Client:
         with session:
             fields = session.receive_fields()
         errors, contents, versions = (fields[index * len(batch) : (index + 1) * len(batch)] for index in range(3))
-        return [
-            self._resolve_read_error(read, error, version) if error else data
-            for read, error, data, version in zip(batch, errors, contents, versions, strict=True)
-        ], versions
+        results: list[bytes | OSError] = [*contents]
+
+        def prefetch_streamed_file(index: int) -> None:
+            if versions[index] and isinstance(read := batch[index], str):
+                with contextlib.suppress(OSError):  # Each read has its own error.
+                    self.prefetch([read])
+
+        for index in look_ahead(itertools.compress(range(len(batch)), errors), prefetch_streamed_file):
+            results[index] = self._resolve_read_error(batch[index], errors[index], versions[index])
+        return results, versions
 
     def _read_with_versions(self, reads: list[Range]) -> list[tuple[bytes, Version] | OSError]:
         batch: list[str | Range] = [*reads]

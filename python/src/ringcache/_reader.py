@@ -24,6 +24,7 @@ class _RawReader(io.RawIOBase):
         self._session: Session | None = None  # has the bytes from _offset to _response_end
         self._response_end = 0
         self._first_read_end: int | None = None  # of the first read since the last seek
+        self.expected_end = 0  # of the caller's read, which a BufferedReader divides and rounds up
 
     def readable(self) -> bool:
         return True
@@ -53,6 +54,8 @@ class _RawReader(io.RawIOBase):
         remaining = memoryview(buffer).cast("B")[: max(self._size - start, 0)]
         while remaining:
             remaining = remaining[self._read_from_response(remaining) :]
+            if self._session is None and self._offset >= self.expected_end:
+                break
         return self._offset - start
 
     def _read_from_response(self, buffer: memoryview) -> int:
@@ -69,6 +72,7 @@ class _RawReader(io.RawIOBase):
 
     def _request_bytes(self, length: int) -> Session:
         """Request `length` bytes or, in a long sequence of reads, more, which arrive while the caller works."""
+        length = max(length, self.expected_end - self._offset)
         self._first_read_end = self._first_read_end or self._offset + length
         length = min(max(length, (self._offset - self._first_read_end) // 4), self._size - self._offset)
         self._response_end = self._offset + length
@@ -100,7 +104,7 @@ class FileReader(io.BufferedIOBase):
         self._lock = threading.RLock()
         # This is at _offset. A call takes it, and puts it back only after a success: a BufferedReader that raises has
         # consumed bytes, and one that another thread uses during a fork stays locked.
-        self._buffered: io.BufferedReader | None = None
+        self._buffered: io.BufferedReader[_RawReader] | None = None
         self._is_wrapped = self._needs_seek = False
         self._check_first_read: Callable[[Range], None] | None = None
         _readers.add(self)
@@ -115,7 +119,7 @@ class FileReader(io.BufferedIOBase):
         if self.closed:
             raise ValueError(f"I/O operation on closed file {self.path!r}")
 
-    def _take_buffered(self) -> io.BufferedReader:
+    def _take_buffered(self) -> "io.BufferedReader[_RawReader]":
         buffered, self._buffered = self._buffered, None
         if buffered is None:
             buffered = io.BufferedReader(
@@ -133,6 +137,7 @@ class FileReader(io.BufferedIOBase):
                 self._check_first_read(Range(self.path, start, None if length is None or length < 0 else length))
                 self._check_first_read = None
             buffered = self._take_buffered()
+            buffered.raw.expected_end = self.size if length is None or length < 0 else start + length
             result = getattr(buffered, method_name)(argument)
             self._offset, self._buffered, self._needs_seek = start + count_bytes(result), buffered, False
             return result
