@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"log/slog"
 	"net"
 	"strings"
 
@@ -85,13 +86,26 @@ func addServerFlags(command *cobra.Command) *serverFlags {
 	return f
 }
 
-func (f *serverFlags) load(ctx context.Context) (auth.Keyring, *tls.Config, error) {
-	keys, err := config.LoadKeyring(ctx, f.keysPath)
+func (f *serverFlags) load(ctx context.Context) (auth.KeySource, *tls.Config, error) {
+	keys, err := f.loadKeys(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
 	serverTLS, err := config.LoadServerTLS(f.certificatePath, f.privateKeyPath)
 	return keys, serverTLS, err
+}
+
+// loadKeys follows --keys-file until the process exits, since it still serves requests after ctx has ended.
+func (f *serverFlags) loadKeys(ctx context.Context) (auth.KeySource, error) {
+	if f.keysPath == "" {
+		own, err := config.LoadKeyring(ctx, "")
+		return auth.NewKeySet(own), err
+	}
+	file, err := config.OpenKeysFile(ctx, f.keysPath)
+	if err == nil {
+		go file.Watch(context.WithoutCancel(ctx), slog.Default())
+	}
+	return file, err
 }
 
 // isWildcardAddress reports whether the host:port listens on every interface.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/config"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
@@ -128,16 +127,8 @@ func (f *workerFlags) completeConfig(ctx context.Context) (err error) {
 	c.Control = config.ToDirectory(c.Control)
 	c.MemoryLimit, c.DiskLimit, c.Logger = int64(f.memoryLimit), int64(f.diskLimit), slog.Default()
 	c.S3Domains, c.Version = f.server.domains, releaseVersion
-	var keys auth.Keyring
-	if keys, c.ServerTLS, err = f.server.load(ctx); err != nil {
+	if c.Keys, c.ServerTLS, err = f.server.load(ctx); err != nil {
 		return err
-	}
-	if c.Keys = keys; f.server.keysPath == "" {
-		rotating := &auth.RotatingKey{}
-		for _, own := range keys {
-			rotating.Set(own.ID, own.Secret)
-		}
-		c.Keys = rotating
 	}
 	if c.ServerTLS == nil {
 		return nil

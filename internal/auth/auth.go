@@ -29,7 +29,7 @@ func (g Grant) covers(path object.Path) bool {
 		object.Path(slashpath.Clean(string(path))+"/").HasPrefix(g.Prefix))
 }
 
-// Key is one access key.
+// Key is one access key. Its methods follow a KeySet that has replaced it, and its fields do not.
 type Key struct {
 	ID     string
 	Secret string
@@ -38,8 +38,9 @@ type Key struct {
 	IsStrict bool
 	// IsPeer means that another worker calls, with the peer secret. ID is then that of the client for which it calls, or empty.
 	IsPeer bool
-	// source is nil unless a RotatingKey can revoke the key.
-	source *RotatingKey
+	// source is nil unless the key can be replaced. keyring is the version of source that has it.
+	source  *KeySet
+	keyring *Keyring
 }
 
 // NewUnrestrictedKey returns a key with write access to every bucket.
@@ -48,13 +49,15 @@ func NewUnrestrictedKey(id, secret string) *Key {
 }
 
 // GetCaller returns the caller of a request that k has signed.
-func (k *Key) GetCaller() object.Caller { return object.Caller{KeyID: k.ID, IsStrict: k.IsStrict} }
+func (k *Key) GetCaller() object.Caller {
+	return object.Caller{KeyID: k.ID, IsStrict: k.GetCurrent().IsStrict}
+}
 
 // Allows reports whether k has the given access to path. For a prefix, it reports access to everything under it.
 func (k *Key) Allows(access Access, path object.Path) bool {
-	for _, grant := range k.Grants {
+	for _, grant := range k.GetCurrent().Grants {
 		if grant.Access >= access && grant.covers(path) {
-			return !k.IsRevoked()
+			return true
 		}
 	}
 	return false
@@ -70,9 +73,9 @@ func (k *Key) IsGrantedDirectory(path object.Path) bool {
 // AllowsBucket reports whether k has access to any path in bucket, and so may learn that the bucket exists.
 func (k *Key) AllowsBucket(bucket string) bool {
 	root := object.NewPath(bucket, "")
-	for _, grant := range k.Grants {
+	for _, grant := range k.GetCurrent().Grants {
 		if grant.Prefix.HasPrefix(root) || root.HasPrefix(grant.Prefix) {
-			return !k.IsRevoked()
+			return true
 		}
 	}
 	return false

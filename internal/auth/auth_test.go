@@ -23,21 +23,44 @@ func TestParentSegmentsDoNotLeaveAGrant(t *testing.T) {
 }
 
 func TestKeyIsRevokedOnlyWhileAnotherPairIsCurrent(t *testing.T) {
-	var rotating RotatingKey
-	rotating.Set("id", "secret")
+	rotating := NewKeySet(nil)
+	set := func(id, secret string) { rotating.Replace(Keyring{id: NewUnrestrictedKey(id, secret)}) }
+	set("id", "secret")
 	cached := rotating.FindKey("id") // An open connection keeps this pointer.
 	for _, pair := range [][2]string{{"id", "mistyped"}, {"other", "secret"}, {"", ""}} {
-		rotating.Set(pair[0], pair[1])
+		set(pair[0], pair[1])
 		if !cached.IsRevoked() || cached.Allows(Read, "bucket/key") || cached.AllowsBucket("bucket") {
 			t.Errorf("the key has access while %q is current, expected none", pair)
 		}
 		replaced := rotating.FindKey(pair[0])
-		rotating.Set("id", "secret")
+		set("id", "secret")
 		if cached.IsRevoked() || !cached.Allows(Write, "bucket/key") || !cached.AllowsBucket("bucket") {
 			t.Errorf("the key is denied after it has replaced %q, expected access", pair)
 		}
 		if replaced != nil && replaced.Allows(Read, "bucket/key") {
 			t.Errorf("%q has access after its replacement, expected none", pair)
+		}
+	}
+}
+
+func TestSharesLimitKeysThatAreAddedLater(t *testing.T) {
+	keys := NewKeySet(Keyring{"first": NewUnrestrictedKey("first", "secret")})
+	shares := NewShares(keys)
+	countUnits := func(keyID string) (count int) {
+		for ; count < 100; count++ {
+			if _, ok := shares.TryAcquire(keyID, 1); !ok {
+				break
+			}
+		}
+		return count
+	}
+	if count := countUnits("first"); count != 100 {
+		t.Errorf("the only key got %d units, expected all 100", count)
+	}
+	keys.Replace(Keyring{"first": NewUnrestrictedKey("first", "secret"), "second": NewUnrestrictedKey("second", "secret")})
+	for _, keyID := range []string{"first", "second", "unknown"} {
+		if count := countUnits(keyID); count != maxHeldPerFree {
+			t.Errorf("%s got %d units, expected %d", keyID, count, maxHeldPerFree)
 		}
 	}
 }

@@ -1,11 +1,15 @@
 package auth
 
-import "sync/atomic"
+import (
+	"slices"
+	"sync/atomic"
+)
 
 // KeySource holds the access keys of a server.
 type KeySource interface {
 	// FindKey returns nil if no key has that ID.
 	FindKey(id string) *Key
+	CountKeys() int
 }
 
 // Keyring maps access key IDs to keys. It is immutable once in use.
@@ -14,33 +18,60 @@ type Keyring map[string]*Key
 // FindKey implements KeySource.
 func (k Keyring) FindKey(id string) *Key { return k[id] }
 
-// RotatingKey is a KeySource of at most one key, which is unrestricted.
-type RotatingKey struct{ current atomic.Pointer[Key] }
+// CountKeys implements KeySource.
+func (k Keyring) CountKeys() int { return len(k) }
+
+// KeySet is a KeySource whose keys can be replaced while connections hold them. It is safe for concurrent use, with one writer.
+type KeySet struct{ current atomic.Pointer[Keyring] }
+
+// NewKeySet returns a set of copies of keys.
+func NewKeySet(keys Keyring) *KeySet {
+	s := &KeySet{}
+	s.current.Store(&Keyring{})
+	s.Replace(keys)
+	return s
+}
 
 // FindKey implements KeySource.
-func (r *RotatingKey) FindKey(id string) *Key {
-	if key := r.current.Load(); key != nil && key.ID == id && key.Secret != "" {
-		return key
+func (s *KeySet) FindKey(id string) *Key { return (*s.current.Load())[id] }
+
+// CountKeys implements KeySource.
+func (s *KeySet) CountKeys() int { return len(*s.current.Load()) }
+
+// Replace makes copies of keys the only keys of s, and reports whether that has changed anything.
+func (s *KeySet) Replace(keys Keyring) (hasChanged bool) {
+	next := make(Keyring, len(keys))
+	hasChanged = len(keys) != s.CountKeys()
+	for id, key := range keys {
+		copied := *key
+		copied.source, copied.keyring = s, &next
+		next[id] = &copied
+		hasChanged = hasChanged || !key.isEqual(s.FindKey(id))
 	}
-	return nil
-}
-
-// Set replaces the key and revokes the previous one, unless they are equal. An empty secret leaves no key.
-func (r *RotatingKey) Set(id, secret string) (hasChanged bool) {
-	if r.hasPair(id, secret) {
-		return false
+	if hasChanged {
+		s.current.Store(&next)
 	}
-	key := NewUnrestrictedKey(id, secret)
-	key.source = r
-	r.current.Store(key)
-	return true
+	return hasChanged
 }
 
-func (r *RotatingKey) hasPair(id, secret string) bool {
-	key := r.current.Load()
-	return key != nil && key.ID == id && key.Secret == secret
+func (k *Key) isEqual(other *Key) bool {
+	return other != nil && k.Secret == other.Secret && k.IsStrict == other.IsStrict && slices.Equal(k.Grants, other.Grants)
 }
 
-// IsRevoked reports whether another pair has replaced k, which suspends its grants on the connections that have authenticated
-// with it. The result is false again if the ID and secret of k are restored.
-func (k *Key) IsRevoked() bool { return k.source != nil && !k.source.hasPair(k.ID, k.Secret) }
+// revokedKey has no grant. It is strict so that a call which was authorized just before a revocation is no less strict than its key.
+var revokedKey = &Key{IsStrict: true}
+
+// GetCurrent returns the key whose grants and strictness now apply to a connection that has authenticated with k. While
+// the source of k lacks its ID or has another secret for it, the result has no grant.
+func (k *Key) GetCurrent() *Key {
+	if k.source == nil || k.source.current.Load() == k.keyring {
+		return k
+	}
+	if current := k.source.FindKey(k.ID); current != nil && current.Secret == k.Secret {
+		return current
+	}
+	return revokedKey
+}
+
+// IsRevoked reports whether the ID and secret of k are no longer valid. The result is false again if they are restored.
+func (k *Key) IsRevoked() bool { return k.GetCurrent() == revokedKey }

@@ -1,6 +1,10 @@
 package auth
 
-import "sync/atomic"
+import (
+	"strings"
+	"sync"
+	"sync/atomic"
+)
 
 // maxHeldPerFree is the ratio of an access key's units to the free ones at which it gets no more. So one key gets seven
 // eighths of a resource, a second seven eighths of the rest, and busy keys tend toward equal shares as units are released.
@@ -9,8 +13,8 @@ const maxHeldPerFree = 7
 // Shares keeps any access key from taking all units of one resource, such as connections. It is safe for concurrent use.
 type Shares struct {
 	keys KeySource
-	// byKeyID is empty if keys has only one key, which is not limited.
-	byKeyID map[string]*Share
+	// byKeyID has the *Share of each key that has been valid and in use.
+	byKeyID sync.Map
 	// unknown counts every other ID, including the empty one.
 	unknown Share
 }
@@ -19,22 +23,26 @@ type Shares struct {
 type Share struct{ heldCount atomic.Int64 }
 
 // NewShares returns the shares of keys.
-func NewShares(keys KeySource) *Shares {
-	s := &Shares{keys: keys, byKeyID: map[string]*Share{}}
-	if keyring, _ := keys.(Keyring); len(keyring) > 1 {
-		for keyID := range keyring {
-			s.byKeyID[keyID] = new(Share)
-		}
+func NewShares(keys KeySource) *Shares { return &Shares{keys: keys} }
+
+// findShare returns nil for the only key, which is not limited.
+func (s *Shares) findShare(keyID string) *Share {
+	switch {
+	case s.keys == nil || s.keys.FindKey(keyID) == nil:
+		return &s.unknown
+	case s.keys.CountKeys() == 1:
+		return nil
 	}
-	return s
+	share, isKnown := s.byKeyID.Load(keyID)
+	if !isKnown {
+		share, _ = s.byKeyID.LoadOrStore(strings.Clone(keyID), new(Share))
+	}
+	return share.(*Share)
 }
 
 // TryAcquire takes a unit for keyID unless that has its share. freeCount includes the unit. The caller enforces the total.
 func (s *Shares) TryAcquire(keyID string, freeCount int) (_ *Share, ok bool) {
-	share, isKnown := s.byKeyID[keyID]
-	if !isKnown && (s.keys == nil || s.keys.FindKey(keyID) == nil) {
-		share = &s.unknown
-	}
+	share := s.findShare(keyID)
 	if share != nil && (share.heldCount.Add(1)-1)/maxHeldPerFree >= int64(max(freeCount, 1)) {
 		share.Release()
 		return nil, false

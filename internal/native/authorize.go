@@ -8,7 +8,7 @@ import (
 
 // identifyCaller completes caller, which has been decoded from the payload of request.
 func identifyCaller(request *rpc.Request, caller *object.Caller) {
-	caller.KeyID, caller.IsStrict = request.Caller.ID, caller.IsStrict || request.Caller.IsStrict
+	caller.KeyID, caller.IsStrict = request.Caller.ID, caller.IsStrict || request.Caller.GetCurrent().IsStrict
 }
 
 // AuthorizeObject returns an error unless path can name an object and caller has access to it.

@@ -62,6 +62,7 @@ func (w *worker) registerOperator(moveContext context.Context) *admin.Worker {
 	operator.Drain = func(ctx context.Context) error { return cmp.Or(leave(), w.waitForRequests(ctx, finished)) }
 	operator.Register()
 	(&storeprobe.Prober{ListStore: hiddenStore{w.store, w.config.Control}.List}).Register(w.nativeServer)
-	w.admin.handler.Store(&admin.NewHTTPServer(operator.IsReady, operator, w.store, w.reads, w.s3Server, w.runtime, w.admission, w.trash).Handler)
+	w.admin.handler.Store(&admin.NewHTTPServer(operator.IsReady, operator, w.store, w.reads, w.s3Server, w.runtime, w.admission, w.trash,
+		admin.NewKeysCollector(w.config.Keys)).Handler)
 	return operator
 }

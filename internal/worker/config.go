@@ -48,7 +48,7 @@ type Config struct {
 	// Markers recognizes commit markers. It is equal on every worker.
 	Markers *object.Markers
 
-	// Keys are those of the clients. An *auth.RotatingKey follows the key with which the worker reaches the store.
+	// Keys are those of the clients. An *auth.KeySet follows the key with which the worker reaches the store.
 	Keys auth.KeySource
 	// ServerTLS, if it is not nil, protects the S3, native and peer listeners. ClientTLS dials peers.
 	ServerTLS, ClientTLS *tls.Config

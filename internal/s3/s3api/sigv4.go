@@ -199,7 +199,7 @@ func (v *Verifier) verifyV4(request *Request, fields *signatureV4, now time.Time
 			scope, fields.timestamp[:8])
 	}
 	key, isCached := v.signingKeys[fields.credential]
-	if isCached = isCached && !key.owner.IsRevoked(); !isCached {
+	if isCached = isCached && key.owner.GetCurrent() == key.owner; !isCached {
 		owner := v.Keys.FindKey(keyID)
 		if owner == nil {
 			return Identity{}, ErrInvalidAccessKeyID

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/loxbridge/ringcache/internal/auth"
 )
 
 const servingHelp = "1 while the worker holds its leases and is not draining."
@@ -18,6 +20,18 @@ func NewExpiryCollector(expiry time.Time) prometheus.Collector {
 	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ringcache_tls_certificate_expiry_timestamp_seconds", Help: "Unix time at which the certificate, or one in its chain, expires.",
 	}, func() float64 { return float64(expiry.Unix()) })
+}
+
+// NewKeysCollector returns the metric of a worker or gateway with keys.
+func NewKeysCollector(keys auth.KeySource) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "ringcache_keys_file_broken", Help: "1 while --keys-file is invalid or unreadable, and the previous keys are in use.",
+	}, func() float64 {
+		if file, isFile := keys.(interface{ IsBroken() bool }); isFile && file.IsBroken() {
+			return 1
+		}
+		return 0
+	})
 }
 
 // Describe implements prometheus.Collector.

@@ -1,0 +1,78 @@
+package security
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
+	"github.com/loxbridge/ringcache/internal/tools/localcluster"
+)
+
+func TestChangedKeysFileAppliesToOpenConnections(t *testing.T) {
+	longtest.Require(t)
+	keysPath := clustertest.WriteTemporaryFile(t, []byte(testKeys))
+	arguments := []string{"--keys-file", keysPath}
+	cluster := clustertest.Start(t, localcluster.Options{WorkerArguments: arguments, EmulatorArguments: clustertest.FastStoreArguments})
+	direct := clustertest.NewS3Client(t, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
+	cluster.AccessKeyID, cluster.Secret = "operator", "operator-secret"
+	gatewayEndpoint := "http://" + clustertest.StartGateway(t, cluster, arguments...)
+	cluster.AccessKeyID, cluster.Secret = "trainer", "trainer-secret"
+	nativeClient := clustertest.Dial(t, cluster)
+	stats := map[string]func(object.Path) (int64, error){"native": func(path object.Path) (int64, error) {
+		info, err := nativeClient.Stat(t.Context(), path)
+		return info.Size, err
+	}}
+	for name, endpoint := range map[string]string{"worker": cluster.Workers[0].S3Endpoint, "gateway": gatewayEndpoint} {
+		s3Client := clustertest.NewS3Client(t, endpoint, "trainer", "trainer-secret")
+		stats[name] = func(path object.Path) (int64, error) {
+			info, err := s3Client.Head(t.Context(), path)
+			return info.Size, err
+		}
+	}
+	waitUntil := func(description string, isTrue func() bool) {
+		t.Helper()
+		for deadline := time.Now().Add(time.Minute); !isTrue(); time.Sleep(50 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("timed out waiting until %s", description)
+			}
+		}
+	}
+	// The grant of marker tells that a server has read the file.
+	applyKeys := func(text string, marker object.Path, expected error) {
+		t.Helper()
+		clustertest.RequireNoError(t, os.WriteFile(keysPath, []byte(text), 0o600))
+		for name, stat := range stats {
+			waitUntil(name+" applies the grant of "+string(marker), func() bool { _, err := stat(marker); return errors.Is(err, expected) })
+		}
+	}
+	applyKeys(testKeys, "sample/data/file", object.ErrNotFound)
+	moved := strings.Replace(testKeys, "sample/data/", "sample/other/", 1)
+	applyKeys(moved, "sample/data/file", object.ErrAccessDenied)
+	applyKeys(moved, "sample/other/file", object.ErrNotFound)
+
+	applyKeys("[[key", "sample/other/file", object.ErrNotFound)
+	for _, worker := range cluster.Workers {
+		waitUntil("the metric reports the file", func() bool { return clustertest.GetMetric(t, worker, "ringcache_keys_file_broken") == 1 })
+		clustertest.WaitForLog(t, worker.Process, "the previous keys stay in use")
+	}
+	applyKeys("[[key", "sample/other/file", object.ErrNotFound)
+
+	applyKeys(testKeys+"strict = true\n", "sample/data/file", object.ErrNotFound)
+	content := ""
+	for name, stat := range stats {
+		content += "x"
+		clustertest.RequireNoError(t, clustertest.PutObject(t, direct, "sample/data/file", content))
+		if size, err := stat("sample/data/file"); err != nil || size != int64(len(content)) {
+			t.Errorf("%s: a key that has become strict got the size %d (%v), expected %d", name, size, err, len(content))
+		}
+	}
+
+	applyKeys(strings.Replace(testKeys, "trainer-secret", "new-secret", 1), "sample/data/file", object.ErrAccessDenied)
+	_, err := clustertest.NewS3Client(t, gatewayEndpoint, "trainer", "new-secret").Head(t.Context(), "sample/data/file")
+	clustertest.RequireNoError(t, err)
+}
