@@ -50,7 +50,7 @@ func newRootCommand() *cobra.Command {
 		newUpCommand(), newWorkerCommand(), newGatewayCommand(), newEmulatorCommand(), newSidecarCommand(),
 		newMountCommand(), newMountWriteBackCommand(),
 		newLsCommand(), newStatCommand(), newCatCommand(), newCpCommand(), newRmCommand(), newTrashCommand(), newSyncCommand(),
-		newPreloadCommand(), newPinCommand(), newUnpinCommand(), newEvictCommand(),
+		newPreloadCommand(), newPinCommand(), newUnpinCommand(), newEvictCommand(), newPolicyCommand(),
 		newStatusCommand(), newDrainCommand(), newBenchCommand(), newVerifyCommand(), newVersionCommand(),
 	)
 	return root

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/worker/admin"
@@ -20,14 +21,20 @@ func printPrefixStatus(command *cobra.Command, cluster *router.Router, prefix ob
 	if err != nil {
 		return err
 	}
+	rules, err := preload.ListFreshness(command.Context(), cluster)
+	if err != nil {
+		return err
+	}
+	rule := (&freshness.Policy{Rules: rules}).FindRule(prefix)
 	record := struct {
 		Prefix string `json:"prefix"`
 		preload.Usage
-	}{config.FormatRemotePath(prefix), usage}
-	return printResult(command, record, "%s: %s cached; in memory %s, on disk %s, pinned %s",
+		Rule *ruleRecord `json:"rule,omitempty"`
+	}{config.FormatRemotePath(prefix), usage, newRuleRecord(rule)}
+	return printResult(command, record, "%s: %s cached; in memory %s, on disk %s, pinned %s\n  rule: %s",
 		formatPath(prefix), formatAmount(usage.ObjectCount, usage.Bytes),
 		humanize.IBytes(uint64(usage.MemoryBytes)), humanize.IBytes(uint64(usage.DiskBytes)),
-		humanize.IBytes(uint64(usage.PinnedBytes)))
+		humanize.IBytes(uint64(usage.PinnedBytes)), describeRule(rule))
 }
 
 func printPathStatus(command *cobra.Command, cluster *router.Router, path object.Path) error {
@@ -48,11 +55,14 @@ func printPathStatus(command *cobra.Command, cluster *router.Router, path object
 		record["state"], record["sync_age_seconds"] = "absent", status.Age.Seconds()
 		fingerprint, age = "absent", status.Age.Round(time.Millisecond).String()
 	}
+	if status.Rule != nil {
+		record["rule"] = newRuleRecord(status.Rule)
+	}
 	if version.Exists() {
 		record["state"], record["etag"], record["size"], record["last_modified"] = "present", version.ETag.String(), version.Size, formatTime(version.LastModified)
 		fingerprint = fmt.Sprintf("etag %s, %d bytes, modified %s",
 			quoteIfUnsafe(version.ETag.String()), version.Size, formatTime(version.LastModified))
 	}
-	return printResult(command, record, "%s\n  owner: %s (%s)\n  fingerprint: %s\n  sync age: %s",
-		formatPath(path), quoteIfUnsafe(owner.ID), owner.Address, fingerprint, age)
+	return printResult(command, record, "%s\n  owner: %s (%s)\n  fingerprint: %s\n  sync age: %s\n  rule: %s",
+		formatPath(path), quoteIfUnsafe(owner.ID), owner.Address, fingerprint, age, describeRule(status.Rule))
 }

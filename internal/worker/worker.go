@@ -194,7 +194,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 		Capabilities:   w.capabilities,
 		SpoolDirectory: filepath.Join(config.DataDirectory, "spool"), SpoolMemoryLimit: w.budget.spool,
 		AllowsUnconditionalWrites: config.AllowsUnconditionalWrites, Trash: w.trash, ProofMemoryLimit: w.budget.proofs,
-		Bind: w.bindWriter,
+		Bind: w.bindWriter, IsImmutable: pins.NewImmutabilityCheck(config.Markers),
 	}
 	w.bindWriter(&writerConfig, object.Caller{})
 	writer, err := writethrough.New(writerConfig)
@@ -264,6 +264,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	w.trash.Register(w.nativeServer, writer)
 	guarded.Register(w.nativeServer)
 	w.mover.Register(w.nativeServer)
+	pins.Connect(w.runtime)
 	preloader := preload.StartService(w.nativeServer, w.reads, w.cache, w.router, pins)
 	w.closers = append(w.closers, preloader.Close)
 	w.s3Server = s3server.New(s3server.Config{

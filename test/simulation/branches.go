@@ -14,6 +14,7 @@ var protocolBranches = []string{
 	"reopening_awaited", "revocation_repeated", "ring_recalled", "section_read_ahead", "share_fetched", "sharer_forgotten",
 	"target_departed", "unread_view_repaired", "view_evicted", "view_moved", "view_outgrown", "view_postponed", "view_refreshed",
 	"view_refused", "view_reopened", "view_superseded", "view_too_dirty", "views_merged", "watch_reported",
+	"immutable_file_changed", "miss_answered_by_extension", "pinned_view_opened", "pinned_view_repaired", "view_audited",
 }
 
 // observedBranches are the outcomes that the simulator counts itself.
@@ -25,6 +26,7 @@ var observedBranches = []string{
 	"write_published_by_marker", "restore_published", "first_listing_checked", "strict_checked", "attributes_outlasted_record",
 	"page_at_view_server", "request_redirected", "stat_at_view_server",
 	"page_hit", "mutation_rejected", "delete_skipped", "trash_copied", "trash_source_changed", "write_applied_late",
+	"policy_changed", "served_beyond_default_bound", "immutable_write_refused",
 	"fault_pause_within_event", "fault_one_way", "fault_loss", "fault_delay", "fault_duplication",
 	"fault_store_throttling", "fault_store_lost_responses", "fault_store_outage",
 }

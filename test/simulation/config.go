@@ -30,6 +30,8 @@ type config struct {
 	strictChance float64
 	// asksViewServers makes clients and probes also send stats and listings to other workers than the owner.
 	asksViewServers bool
+	// hasPolicies means that prefixes can have freshness rules. A seed keeps changing them.
+	hasPolicies bool
 	// hasEpochReader adds a client that only scans keys, which keeps range sync going.
 	hasEpochReader bool
 	// keyRoot starts every key.
@@ -136,6 +138,10 @@ func drawConfig(random *rand.Rand) config {
 	c.strictChance = map[int]float64{6: 0.1, 7: 0.5}[c.clientCount]
 	c.hasNewStore = c.queryCount == 1 // a quarter of the runs
 	c.asksViewServers = c.clientCount%2 == 1
+	// A third of the runs has rules, and lasts for several of their lifetimes.
+	if c.hasPolicies = c.clientCount%3 == 0; c.hasPolicies {
+		c.faultDuration += 4 * c.node.StalenessBound
+	}
 	// The slowest recovery: a worker backs off for as long as it has flapped, detects a dead ring, settles by timeout,
 	// and waits for the ring's views to expire.
 	c.recoveryBound, c.healthyRequestBound = max(c.node.RequestTimeout, c.faultDuration)+3*storeLease+staleness, 10*time.Second

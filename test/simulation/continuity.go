@@ -42,7 +42,7 @@ func (p *process) checkAttributes(k *keyHistory) {
 	if hasRecord, _ := engine.CanServeResponse(k.path, response.clockTime, false, now); !hasRecord {
 		s.count("attributes_outlasted_record")
 	}
-	if response.startedAt < k.syncedSince || s.now-response.startedAt > s.config.node.StalenessBound {
+	if response.startedAt < k.syncedSince || s.now-response.startedAt > s.getStaleness(k, response.startedAt, s.now, true) {
 		s.failf("P3: %s returns the attributes of %q from %v, and an acknowledged sync arrived at %v", p.id, k.key, response.startedAt, k.syncedSince)
 	}
 }

@@ -85,5 +85,6 @@ func (s *simulation) restoreControlPrefix(backup *controlPrefix) {
 		s.count("earlier_epoch_restored")
 	}
 	s.store.controlPrefix = *backup
+	s.recordPolicy(backup.document)
 	s.tracef("store: %s is restored", describeDocument(backup.document))
 }

@@ -60,6 +60,7 @@ func (m *mutation) toOperation() operation {
 	}
 	return operation{name: name, path: path, hash: path.Hash(), serve: func(p *process, reply func(error, func(time.Duration))) {
 		m.process, m.reply, m.startedAt = p, reply, m.s.now
+		m.IsImmutable = m.s.isImmutableAt(p, m.k)
 		m.perform(m.Start())
 	}}
 }
@@ -145,6 +146,8 @@ func (m *mutation) apply(conditions object.WriteConditions) error {
 	switch {
 	case m.appliedIndex != 0:
 		s.failf("P1: one write of %q is applied twice%s", m.k.key, m.k.describe())
+	case m.IsImmutable && latest.Exists():
+		s.failf("R23: a write replaces the immutable %q%s", m.k.key, m.k.describe())
 	case m.hasFailed:
 		s.failf("P1: a write of %q is applied after an error that excludes that%s", m.k.key, m.k.describe())
 	case m.Conditions.IfMatch != "" && (!latest.Exists() || !object.MatchETag(m.Conditions.IfMatch, latest.ETag)):

@@ -55,22 +55,33 @@ func (k *keyHistory) findOldest(arrivedAt time.Duration, getTime func(*version) 
 	return index
 }
 
-func getWrittenAt(v *version) time.Duration  { return v.writtenAt }
-func getRequiredAt(v *version) time.Duration { return v.requiredAt }
-func getSyncedAt(v *version) time.Duration   { return v.syncedAt }
+func getWrittenAt(v *version) time.Duration { return v.writtenAt }
+func getSyncedAt(v *version) time.Duration  { return v.syncedAt }
+
+// prefixListing is the operation that omits a common prefix, to which no rule below that applies.
+const prefixListing = "listing of a common prefix"
 
 // checkServed checks P2, P3 and P5 for a reply in which k has the version served. Of equal versions it assumes the oldest allowed.
 func (s *simulation) checkServed(k *keyHistory, served object.Fingerprint, arrivedAt time.Duration, operation string) {
-	oldest := k.findOldest(arrivedAt, getRequiredAt)
+	getStaleAt := func(v *version) time.Duration {
+		if operation == prefixListing {
+			return v.writtenAt + s.config.node.StalenessBound
+		}
+		return v.writtenAt + s.getStaleness(k, v.writtenAt, arrivedAt, operation == "stat" && served.Exists())
+	}
+	oldest := k.findOldest(arrivedAt, func(v *version) time.Duration { return min(v.requiredAt, getStaleAt(v)) })
 	for index := oldest; index < len(k.versions); index++ {
 		if v := &k.versions[index]; v.Fingerprint == served {
+			if index+1 < len(k.versions) && k.versions[index+1].writtenAt+s.config.node.StalenessBound < arrivedAt {
+				s.count("served_beyond_default_bound")
+			}
 			v.requestedAt = max(v.requestedAt, arrivedAt)
 			s.requireVersion(k, v)
 			return
 		}
 	}
 	promise := "P2"
-	if v := k.versions[oldest]; v.requiredAt == v.writtenAt+s.config.node.StalenessBound {
+	if v := k.versions[oldest]; v.requiredAt >= getStaleAt(&v) {
 		promise = "P3"
 	} else if v.marker != nil {
 		promise = fmt.Sprintf("P6, after the marker %q", v.marker.key)
@@ -140,10 +151,14 @@ func (s *simulation) checkPage(position *listingPosition, page object.ListPage, 
 	}
 	order := s.recordPageOrder(request, entries, arrivedAt)
 	checkListed := func(k *keyHistory, served object.Fingerprint, since time.Duration) {
-		if request.Caller.IsStrict {
-			s.checkStrict(k, served, since, "listing")
+		operation := "listing"
+		if _, isPrefix := getListedName(k.key, prefix, request.Delimiter); isPrefix {
+			operation = prefixListing
 		}
-		s.checkServed(k, served, since, "listing")
+		if request.Caller.IsStrict {
+			s.checkStrict(k, served, since, operation)
+		}
+		s.checkServed(k, served, since, operation)
 	}
 	for keys := s.store.getKeysUnder(prefix); len(keys) > 0 && (len(entries) > 0 || page.NextToken == ""); {
 		name, isPrefix := getListedName(keys[0].key, prefix, request.Delimiter)

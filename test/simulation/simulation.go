@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/coherence"
 	"github.com/loxbridge/ringcache/internal/protocol/membership"
@@ -66,6 +67,7 @@ type simulation struct {
 	// hasRecovered is true once the cluster has recovered from the faults.
 	hasRecovered, areClientsStopped bool
 
+	policies
 	settledRank  epochRank
 	history      *history.Checker
 	traffic      traffic
@@ -82,6 +84,9 @@ func newSimulation(random *rand.Rand, c config, trace io.Writer) *simulation {
 	}
 	s.random, s.store.joinTokens = random, map[string]ring.Incarnation{}
 	checks := history.Config{StalenessBound: c.node.StalenessBound, Now: func() time.Duration { return s.now }}
+	if c.hasPolicies { // The checker has one bound for all paths.
+		checks.StalenessBound = 2 * freshness.MaxStaleness
+	}
 	if !c.hasFault("wall_clock_step") {
 		checks.Markers = c.node.Markers
 	}
@@ -141,6 +146,9 @@ func (s *simulation) runFaults() {
 	s.faultsEndAt = s.now + s.config.faultDuration
 	s.startClients()
 	s.injectFaults()
+	if s.config.hasPolicies {
+		s.changePolicies()
+	}
 	s.runUntil(s.faultsEndAt, nil)
 }
 
@@ -211,6 +219,9 @@ const idlePeriodCount = 8
 
 func (s *simulation) checkIdleState() {
 	staleness := s.config.node.StalenessBound
+	if s.config.hasPolicies {
+		s.removePolicies()
+	}
 	if len(s.config.markerPatterns) > 0 { // The records of markers expire first, and are checked twice per retention.
 		s.runUntil(s.now+s.config.node.MarkerRetention*3/2, nil)
 	}

@@ -104,8 +104,11 @@ func (s *simulation) writeObject(k *keyHistory, content object.ETag) {
 	}
 	staleAt := s.now + s.config.node.StalenessBound
 	k.versions = append(k.versions, version{Fingerprint: fingerprint, writtenAt: s.now, requiredAt: staleAt, syncedAt: staleAt})
+	if s.config.hasPolicies {
+		k.versions[len(k.versions)-1].requiredAt = never
+	}
 	if len(s.clients) > 0 && s.drawChance(s.config.probeChance/2) {
-		s.schedule(nil, s.config.node.StalenessBound, func() { s.probeKey(k) })
+		s.schedule(nil, min(s.getStaleness(k, s.now, s.now, true), 4*s.config.node.StalenessBound), func() { s.probeKey(k) })
 	}
 	if s.trace != nil {
 		s.tracef("store: %q becomes %s", k.key, describeVersion(fingerprint))
@@ -246,6 +249,7 @@ func (s *simulation) writeDocument(writer *process, document ring.Document, etag
 		s.store.ranks[document.EpochID], s.store.latestRank, s.store.epochTimes[rank] = rank, rank, s.now
 	}
 	s.store.document, s.store.documentETag = &document, etag
+	s.recordPolicy(&document)
 	if s.trace != nil {
 		s.tracef("store: %s writes %s", writer.id, describeDocument(&document))
 	}

@@ -102,6 +102,9 @@ func (p *process) startIncarnation() {
 	}
 	config.Membership.Settings.Location = p.location
 	config.Membership.Seed = s.random.Uint64()
+	if s.config.hasPolicies {
+		config.Membership.ReadPolicy = p.readPolicy
+	}
 	if p.hasLowMemoryLimit {
 		config.MemoryLimit = 2<<10 + s.random.Int64N(24<<10)
 	}
@@ -111,6 +114,9 @@ func (p *process) startIncarnation() {
 	p.node, p.incarnation, p.leases = node.New(config, p), config.Membership.Self.Incarnation, leaseRecord{}
 	s.tracef("%s starts incarnation %x", p.id, config.Membership.Self.Incarnation)
 	s.schedule(p, 0, p.node.Membership.Start)
+	if s.config.hasPolicies {
+		s.schedule(p, 0, func() { p.node.SetPinnedPrefixes(s.pins) })
+	}
 }
 
 // exit ends the process at once, and resets the connections of its clients.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/tools/history"
+	"github.com/loxbridge/ringcache/internal/worker/writethrough"
 )
 
 // keySegments make keys whose byte order differs from their directory order ("d-" < "d/" < "d0"), directory markers,
@@ -346,7 +347,9 @@ func (c *client) sendWrite(k *keyHistory, content object.ETag) {
 		isRejected := conditions != object.WriteConditions{} &&
 			(errors.Is(err, object.ErrPreconditionFailed) || errors.Is(err, object.ErrNotFound))
 		isFinished = true
-		if mustSucceed && err != nil && !isRejected {
+		if errors.Is(err, writethrough.ErrImmutable) && s.config.hasPolicies {
+			s.count("immutable_write_refused")
+		} else if mustSucceed && err != nil && !isRejected {
 			s.failf("no progress: a write of %q failed in a healthy cluster: %v", k.key, err)
 		}
 		c.finishAction()

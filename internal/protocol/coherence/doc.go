@@ -29,7 +29,7 @@
 // The code cites each rule where it checks it. Every other decision is policy, and is in package policy or recovery, or has its values there.
 //
 //   - R1 Serve. Answer clients, finish rounds and replicate only under the membership leases, and serve a cached version
-//     only within the staleness of its store request's start. Entries, replicas and operations on one path need
+//     only within the staleness of its store request's start (R19). Entries, replicas and operations on one path need
 //     uninterrupted ownership since a settled epoch.
 //   - R2 Register. Before a store read or a sync starts, its worker shares its directory and every ancestor. The home's
 //     reply lists the directory's views, which become watches. A registration outlives all that needs it.
@@ -97,6 +97,17 @@
 //     without dirty names, which is a first listing unless that worker has a record of it, and the lookup of a clean,
 //     present path that is no commit marker. An absence and attributes come only from the owner. A redirect names the
 //     server of a watch, and is only a hint.
+//   - R19 Lifetime. Whoever serves a version checks the age of its source against the path's rule in its own epoch. A short
+//     rule replaces the staleness everywhere, and in a slice unless it is wholly below a common prefix. A long rule extends
+//     only a client's lookup of an existing path that is no commit marker. An extended source is revoked like any other, and
+//     an extended entry keeps its registration. R15 and R17 use the path's lifetime.
+//   - R21 Extension. A renewal extends a replica by at most the default staleness, so R9 and R11 keep their times. A view
+//     that closes recalls its replicas unless every extension has ended.
+//   - R22 Change. A rule extends no source whose store request started before this worker adopted the path's latest change of
+//     rule, or skipped an epoch with any change. A change ends the extensions of the replicas there, and an owner accepts an
+//     extension only from a view server with its own version of the rules.
+//   - R23 Immutable. A write under an immutable rule can only create its path, unless that is a commit marker. No other rule
+//     relies on that promise. Package writethrough checks this one.
 //
 // Two operations that overlap always contact a common worker: the owner, or else the home orders the publication of one
 // against the registration of the other. There the later revocation either removes the earlier result or finds its watermark.

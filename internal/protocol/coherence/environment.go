@@ -19,6 +19,8 @@ type environment struct {
 	planner Planner
 	// ownership follows the Engine's AdoptEpoch and SettleEpoch. Only the home sets its rebuilt epoch.
 	ownership ownership
+	ruleSet
+	pinSet
 }
 
 // getRetention returns the longest that a staleness on any worker's clock lasts on this one.

@@ -90,6 +90,12 @@ const maxEvictionCount = maxDirectoryDepth
 // enforceMemoryLimit evicts replicas, which cost no store request to replace, and then the oldest entries and
 // registrations (R11).
 func (m *memoryManager) enforceMemoryLimit() {
+	// What only a long rule keeps leaves room for the replicas in demand.
+	for count := 0; m.rules != nil && count < maxEvictionCount && !m.hasMemoryForPartition(); count++ {
+		if !m.owner.evictExtendedEntry() && !m.viewServer.evictIdleView() {
+			break
+		}
+	}
 	for m.isAbovePercent(100) && m.sharer.evictReplica() {
 	}
 	for count := 0; count < maxEvictionCount && m.isAbovePercent(100); count++ {
@@ -112,6 +118,7 @@ func (m *memoryManager) evictDirectories() {
 	// A record leaves the queue at the check after the one that asks, and some of the oldest are still needed.
 	const checkCount = 4
 	for count := 0; count < checkCount && m.hasTooManyDirectories(); count++ {
+		m.owner.evictExtendedEntry()
 		m.sharer.evictRegistration(0)
 		m.home.checkOldestRecord()
 	}

@@ -4,6 +4,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/policy"
 	"github.com/loxbridge/ringcache/internal/protocol/span"
 	"github.com/loxbridge/ringcache/internal/ring"
 )
@@ -28,6 +29,8 @@ type owner struct {
 func (o *owner) initialize(e *Engine) {
 	*o = owner{environment: e.environment, sharer: &e.sharer, rounds: &e.rounds, memory: &e.memory}
 	o.entries = entryTable{byPath: map[object.Path]*entry{}, expiry: newExpiryQueue(o.network, o.getRetention(), o.expireEntry)}
+	o.entries.extended = newExpiryQueue(o.network, policy.ExtendedCheckPeriods*o.timing.Staleness, o.expireExtendedEntry)
+	o.entries.onRemove = o.releaseDirectory
 	statMethod.Handle(o.network, o.handleStat)
 	announceSyncMethod.Handle(o.network, o.handleAnnounceSync)
 }
@@ -56,7 +59,7 @@ func (o *owner) addStats(stats *Stats) {
 
 // evictEntry removes the oldest entry, if there is one (R11).
 func (o *owner) evictEntry() {
-	if len(o.entries.expiry.items) > 0 {
+	if !o.evictExtendedEntry() && len(o.entries.expiry.items) > 0 {
 		o.network.CountEvent("entry_evicted")
 		o.entries.remove(o.entries.expiry.pop())
 	}

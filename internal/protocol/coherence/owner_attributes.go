@@ -6,14 +6,14 @@ import (
 )
 
 func (o *owner) canServeResponse(path object.Path, startedAt clock.Time, isLastWrite bool, now clock.Time) (canServe, needsRefresh bool) {
-	remaining, hash := o.timing.Staleness-now.Sub(startedAt), path.Hash()
+	remaining, hash := o.getResponseLifetime(path, startedAt)-now.Sub(startedAt), path.Hash()
 	if remaining <= 0 || !o.network.HoldsLeases(now) { // R1
 		return false, false
 	}
 	if r, tick := o.sharer.findRecord(path, hash, now, new(object.Entry)); r != nil {
 		canServe, needsRefresh = r.getAdditionTime(tick) <= startedAt, remaining < o.timing.MinRefreshLead+o.timing.Lead
 	} else if cached := o.entries.byPath[path]; cached != nil {
-		canServe = now < cached.expiresAt && cached.expiresAt <= startedAt.Add(o.timing.Staleness)
+		canServe = (now < cached.expiresAt || o.isExtendedEntry(cached, now)) && cached.startedAt <= startedAt
 	}
 	return canServe || (isLastWrite && o.isUnsyncedSince(path, hash, startedAt)), needsRefresh
 }

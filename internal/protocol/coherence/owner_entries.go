@@ -21,18 +21,23 @@ type version struct {
 type entry struct {
 	path object.Path
 	version
-	expiresAt clock.Time
+	// expiresAt is 0 once the entry is revoked. startedAt is the start of its store request.
+	expiresAt, startedAt clock.Time
 	// servedAt is when a client was last served the version, or 0. Concurrent hits write it.
 	servedAt     atomic.Int64
 	isRefreshing bool
+	// isRetained means that the entry was cached under a long rule, and holds a reference to its registration.
+	isRetained bool
 }
 
 type entryTable struct {
 	byPath map[object.Path]*entry
 	// unrevoked orders the entries that a revocation has to find.
 	unrevoked btree.Map[object.Path, *entry]
-	expiry    expiryQueue[*entry]
-	pathBytes int64
+	// Each entry is in one queue. extended has those that have outlasted the default staleness.
+	expiry, extended expiryQueue[*entry]
+	onRemove         func(*entry)
+	pathBytes        int64
 }
 
 // set returns the entry of path, with the given version and without a change of its expiry.
@@ -45,7 +50,7 @@ func (t *entryTable) set(path object.Path, served version) *entry {
 		t.expiry.push(cached)
 	}
 	if cached.Fingerprint != served.Fingerprint {
-		cached.expiresAt = 0
+		cached.expiresAt, cached.startedAt = 0, 0
 		cached.servedAt.Store(0)
 	}
 	cached.version = served
@@ -53,10 +58,11 @@ func (t *entryTable) set(path object.Path, served version) *entry {
 }
 
 // cache makes an entry the source of path until expiresAt.
-func (t *entryTable) cache(path object.Path, served version, expiresAt clock.Time) {
+func (t *entryTable) cache(path object.Path, served version, startedAt, expiresAt clock.Time) *entry {
 	cached := t.set(path, served)
-	cached.expiresAt, cached.isRefreshing = expiresAt, false
+	cached.startedAt, cached.expiresAt, cached.isRefreshing = startedAt, expiresAt, false
 	t.unrevoked.Set(cached.path, cached)
+	return cached
 }
 
 func (t *entryTable) remove(cached *entry) {
@@ -64,6 +70,7 @@ func (t *entryTable) remove(cached *entry) {
 		delete(t.byPath, cached.path)
 		t.unrevoked.Delete(cached.path)
 		t.pathBytes -= int64(len(cached.path))
+		t.onRemove(cached)
 	}
 }
 
@@ -110,6 +117,10 @@ func (o *owner) expireEntry(cached *entry) bool {
 	if o.entries.byPath[cached.path] == cached && (now < cached.expiresAt || o.isTombstone(cached, now)) { // R13
 		return false
 	}
-	o.entries.remove(cached)
+	if o.entries.byPath[cached.path] == cached && o.isExtendedEntry(cached, now) {
+		o.entries.extended.push(cached)
+	} else {
+		o.entries.remove(cached)
+	}
 	return true
 }

@@ -79,7 +79,7 @@ func (o *owner) isAnsweredByReplica(f *flight) bool {
 	now := o.network.Now()
 	found, r := o.sharer.findInReplicas(f.path, f.hash, now)
 	mayBeAbsent := !o.config.ListingsOmitKeys && o.isTombstone(o.entries.byPath[f.path], now)
-	return !f.isStrict && r != nil && (found.Exists() || mayBeAbsent)
+	return !f.isStrict && r != nil && (now < r.expiresAt || f.hasOnlyClients()) && (found.Exists() || mayBeAbsent)
 }
 
 func (o *owner) readStore(f *flight) {
@@ -119,6 +119,9 @@ func (o *owner) submitObservation(f *flight) {
 func (o *owner) handleResponse(f *flight, result *scheduler.ObserveResult, isOrdered bool) {
 	now := o.network.Now()
 	found, r := o.sharer.findInReplicas(f.path, f.hash, now)
+	if r != nil && now < r.extendedUntil {
+		o.checkPromise(f.path, found.Fingerprint, result.Version, now)
+	}
 	hasOutdatedClass := f.isStrict && found.StorageClass != result.StorageClass // R18
 	if r != nil && found.Fingerprint == result.Version && !hasOutdatedClass && o.network.HoldsLeases(now) {
 		if !isOrdered {
@@ -158,8 +161,9 @@ func (o *owner) runFlightRound(f *flight, result *scheduler.ObserveResult) {
 			o.failFlight(f, err)
 			return
 		}
+		o.checkEntryPromise(f.path, served)
 		if len(r.conflicts) == 0 { // R4
-			o.entries.cache(f.path, served, result.StartedAt.Add(o.timing.Staleness))
+			o.retainDirectory(o.entries.cache(f.path, served, result.StartedAt, result.StartedAt.Add(o.timing.Staleness)))
 		}
 		o.finishFlight(f, result.StartedAt, served, result.Payload)
 		o.memory.enforceMemoryLimit()
@@ -191,6 +195,7 @@ func (o *owner) endFlight(f *flight, startedAt clock.Time, answer func(*lookup))
 
 // finishFlight serves a version that was current at some time after startedAt.
 func (o *owner) finishFlight(f *flight, startedAt clock.Time, served version, payload scheduler.Payload) {
+	o.checkEntryPromise(f.path, served)
 	o.endFlight(f, startedAt, func(l *lookup) {
 		if l.isClient && !served.Exists() {
 			o.entries.set(f.path, served).servedAt.Store(int64(o.network.Now())) // R13
@@ -204,7 +209,14 @@ func (o *owner) failFlight(f *flight, err error) {
 	o.endFlight(f, f.createdAt, func(l *lookup) { l.finish(version{}, nil, err) })
 }
 
-func (o *owner) abortFlight(f *flight) { o.endFlight(f, 0, nil) }
+func (o *owner) abortFlight(f *flight) {
+	if o.rules != nil {
+		if found, r := o.sharer.findInReplicas(f.path, f.hash, o.network.Now()); r != nil {
+			o.checkEntryPromise(f.path, found)
+		}
+	}
+	o.endFlight(f, 0, nil)
+}
 
 // abortLostFlights keeps every flight's path owned since before the flight started (R1).
 func (o *owner) abortLostFlights() {

@@ -12,21 +12,30 @@ import (
 func (o *owner) serveCached(path object.Path, hash uint64, isClient bool, now clock.Time) (served version, needsRefresh, ok bool) {
 	var found object.Entry
 	if r, tick := o.sharer.findRecord(path, hash, now, &found); r != nil {
+		if !isClient && now >= r.expiresAt { // R19
+			return served, false, false
+		}
 		last, current := tick.Load(), uint32(now>>tickShift)|1
 		savesMiss := last == 0 || int32(current-last) >= int32(o.timing.Staleness>>tickShift)
 		if savesMiss {
 			tick.Store(current)
 		}
+		if savesMiss && o.findLongRule(path) != nil {
+			savesMiss = false
+			r.extendedMissCount.Add(1)
+		}
 		r.recordHit(savesMiss)
 		return version{found.Fingerprint, found.StorageClass}, false, true
 	}
 	cached := o.entries.byPath[path]
-	isFresh, mayBeAbsent := cached != nil && now < cached.expiresAt, !isClient || o.isTombstone(cached, now) // R1, R13
+	isFresh, mayBeAbsent := cached != nil && o.isFresh(path, cached.expiresAt, now), !isClient || o.isTombstone(cached, now) // R1, R13
 	var servedAt clock.Time
 	if cached != nil {
 		servedAt = clock.Time(cached.servedAt.Load())
 	}
 	switch {
+	case isClient && o.isExtendedEntry(cached, now): // R19
+		served, needsRefresh = cached.version, o.needsAudit(cached, now)
 	case isFresh && (cached.Exists() || mayBeAbsent):
 		// A path that is read once per epoch is never refreshed. The hash spreads the refreshes of the others.
 		lead := o.timing.Margin + o.timing.Margin*time.Duration(hash>>8%256)/256
@@ -70,10 +79,13 @@ type PathStatus struct {
 
 func (o *owner) peek(path object.Path, now clock.Time) PathStatus {
 	if found, r := o.sharer.findInReplicas(path, path.Hash(), now); r != nil {
-		return PathStatus{found.Fingerprint, true, o.timing.Staleness - r.expiresAt.Sub(now)}
+		if now >= r.expiresAt {
+			return PathStatus{found.Fingerprint, true, now.Sub(r.listedAt)}
+		}
+		return PathStatus{found.Fingerprint, true, now.Sub(o.getStartTime(r.expiresAt))}
 	}
 	if cached := o.entries.byPath[path]; cached != nil && cached.expiresAt != 0 {
-		return PathStatus{cached.Fingerprint, true, o.timing.Staleness - cached.expiresAt.Sub(now)}
+		return PathStatus{cached.Fingerprint, true, now.Sub(cached.startedAt)}
 	}
 	return PathStatus{}
 }

@@ -72,6 +72,7 @@ func (o *owner) serveLookup(l *lookup) {
 		f, hasFlight := o.flights.Get(l.path)
 		var served version
 		var needsRefresh, isHit bool
+		l.isStrict = l.isStrict || o.rules.FindRule(l.path).IsStrict()
 		if !l.isStrict { // R18
 			served, needsRefresh, isHit = o.serveCached(l.path, hash, l.isClient, now)
 		}

@@ -13,13 +13,13 @@ import (
 
 // canFollowSource reports whether a source that is still fresh can be older than the write that result describes.
 // The Last-Modified of a multipart upload is its start.
-func (o *owner) canFollowSource(result *scheduler.ObserveResult) bool {
-	maxSourceAge := o.config.StalenessBound + clock.AddDrift(o.network.Now().Sub(result.StartedAt))
+func (o *owner) canFollowSource(path object.Path, result *scheduler.ObserveResult) bool {
+	maxSourceAge := max(o.config.StalenessBound, o.rules.FindRule(path).GetStaleness(o.config.StalenessBound)) + clock.AddDrift(o.network.Now().Sub(result.StartedAt))
 	return result.Version.Exists() && (!result.Version.ETag.IsSinglePart() || result.Version.IsModifiedWithin(maxSourceAge, result.Date))
 }
 
 func (o *owner) setWatermarks(path object.Path, result *scheduler.ObserveResult, done func(error)) {
-	if !o.canFollowSource(result) {
+	if !o.canFollowSource(path, result) {
 		done(nil)
 		return
 	}

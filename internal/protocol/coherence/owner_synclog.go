@@ -73,5 +73,5 @@ func (o *owner) handleAnnounceSync(_ peer.Worker, request *announceSyncRequest, 
 }
 
 func (o *owner) canServeFinalAttributes(path object.Path, startedAt clock.Time) bool {
-	return o.syncLog.getSyncTime(path) < startedAt && o.membershipInterval.hasLastedSince(path.Hash(), startedAt)
+	return !o.rules.FindRule(path).IsStrict() && o.syncLog.getSyncTime(path) < startedAt && o.membershipInterval.hasLastedSince(path.Hash(), startedAt)
 }

@@ -13,7 +13,7 @@ func (vs *viewServer) lookUpInViews(path object.Path, isStrict bool, now clock.T
 		return object.Fingerprint{}, new(object.Redirect)
 	}
 	for v := range vs.viewTree.Containing(path) {
-		if !vs.canServe(v, now) || v.dirty.Contains(path) { // R1, R5
+		if !vs.canServePath(v, path, now) || v.dirty.Contains(path) { // R1, R5, R19
 			continue
 		}
 		if found := v.snapshot.findVersion(path); found.Exists() { // R13

@@ -51,7 +51,7 @@ func (vs *viewServer) evictForView(bytes int64, isAwaited bool) bool {
 				continue
 			}
 			isNeeded := !isFinished && now < v.expiresAt && (v.missRate.UsedAt == 0 || v.missRate.PredictMisses(now) > 0)
-			if v.node == nil || v.update != nil || (isNeeded && !closesAny) {
+			if v.node == nil || v.update != nil || ((isNeeded || vs.isExtendedAndInUse(v, now)) && !closesAny) {
 				continue
 			}
 			vs.network.CountEvent("view_evicted")

@@ -40,6 +40,8 @@ type viewUse struct {
 	_         struct{} `cbor:",toarray"`
 	Sequence  uint64
 	MissCount int
+	// ExtendedCount is the same for the paths under long rules, which MissCount omits.
+	ExtendedCount int
 }
 
 // viewMiss is a path for which a lookup waits.
@@ -49,6 +51,8 @@ type viewMiss struct {
 	Path     object.Path
 	// IsLatencyBound is true for a LatencyBoundMiss.
 	IsLatencyBound bool
+	// NeedsFreshView means that no long rule extends the view for it (R19).
+	NeedsFreshView bool
 }
 
 type fetchReply struct {
@@ -67,6 +71,8 @@ type viewStatus struct {
 	SplitKeys []string
 	// Life is the time for which the view can still be served.
 	Life time.Duration
+	// Extension is nil unless a long rule extends the view.
+	Extension *lifeExtension
 	// Entries has the sender's present paths in Granted.
 	Granted    span.Set
 	Entries    object.Entries
@@ -100,7 +106,7 @@ func (vs *viewServer) isPrefetched(v *view) bool {
 func (vs *viewServer) handleFetch(from peer.Worker, request *fetchRequest, reply func(*fetchReply, error)) {
 	for _, use := range request.Uses {
 		if v, ok := vs.views.Get(use.Sequence); ok {
-			vs.recordUse(v, float64(use.MissCount))
+			vs.recordReplicaUse(v, use)
 		}
 	}
 	sendReply := func() {
@@ -111,7 +117,7 @@ func (vs *viewServer) handleFetch(from peer.Worker, request *fetchRequest, reply
 	if request.Miss != nil {
 		v, _ = vs.views.Get(request.Miss.Sequence)
 	}
-	if v == nil || !v.HasExtent {
+	if v == nil || !v.HasExtent || vs.recordMissByRule(v, request.Miss.Path) {
 		sendReply()
 		return
 	}
@@ -159,7 +165,7 @@ func (vs *viewServer) buildFetchReply(owner ring.Incarnation, request *fetchRequ
 			}
 			status.Info, budget = new(v.ViewInfo), budget-v.extent.CountBytes()
 		}
-		if !vs.canServe(v, now) {
+		if !vs.canReplicate(v, now) {
 			continue
 		}
 		if requested.NeedsSplitKeys && budget > 0 {
@@ -168,8 +174,9 @@ func (vs *viewServer) buildFetchReply(owner ring.Incarnation, request *fetchRequ
 			budget -= countKeyBytes(status.SplitKeys)
 		}
 		renewed.Add(v.bounds)
-		status.Life = v.expiresAt.Sub(now)
+		status.Life = max(v.expiresAt.Sub(now), 0)
 		status.IsPrefetched = vs.isPrefetched(v)
+		vs.grantExtension(v, status, now)
 		if placement != nil && (requested.HasReplica || len(requested.Names) > 0) {
 			v.recordRecipient(owner, placement.Ring) // R7
 			grants.add(v, &request.Views[index], status, owner, placement.Ring)
@@ -178,7 +185,7 @@ func (vs *viewServer) buildFetchReply(owner ring.Incarnation, request *fetchRequ
 	reply.Recalls = vs.getUnacknowledgedRecalls(owner, renewed) // R8
 	if miss := request.Miss; miss != nil {
 		v, _ := vs.views.Get(miss.Sequence)
-		if vs.canServe(v, now) && !v.dirty.Contains(miss.Path) {
+		if vs.canServePath(v, miss.Path, now) && (!miss.NeedsFreshView || now < v.expiresAt) && !v.dirty.Contains(miss.Path) {
 			if found := v.snapshot.findVersion(miss.Path); found.Exists() {
 				reply.Version = &found
 			}

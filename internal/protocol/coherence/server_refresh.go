@@ -294,7 +294,7 @@ func (v *view) mergeDirtyPrefixes() {
 // expireView closes a view that has been expired and unused for long enough.
 func (vs *viewServer) expireView(v *view) (isClosed bool) {
 	now := vs.network.Now()
-	if v.update == nil && now >= v.expiresAt &&
+	if !vs.retainView(v, now) && v.update == nil && now >= v.expiresAt &&
 		(v.isRetired || v.missRate.UsedAt == 0 || now.Sub(v.expiresAt) > vs.timing.Retention-vs.timing.Staleness) {
 		vs.closeView(v, nil)
 	}

@@ -135,7 +135,8 @@ func (vs *viewServer) readCachedSlice(v *view, request *sliceRequest, now clock.
 		return slice{Outcome: sliceStale}
 	}
 	found := v.cutSlice(request, v.snapshot, v.dirty)
-	if float64(len(found.DirtyKeys))+policy.ListCost*float64(len(found.DirtyPrefixes)) > policy.MaxDirtyCost {
+	if float64(len(found.DirtyKeys))+policy.ListCost*float64(len(found.DirtyPrefixes)) > policy.MaxDirtyCost ||
+		vs.exceedsShortRule(v, request.Query, span.New(request.Position, found.End), now) { // R19
 		return slice{Outcome: sliceStale}
 	}
 	if found.End == request.Position {

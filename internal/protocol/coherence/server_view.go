@@ -34,6 +34,7 @@ type view struct {
 	isOpened bool
 
 	viewUsage
+	viewLifetime
 }
 
 // viewStart finds the view that continues a listing, or a range sync, at a key.
@@ -200,6 +201,7 @@ func (vs *viewServer) runRefresh(v *view) {
 	u := v.update
 	vs.listView(v, func(next *snapshot, changed span.Set) {
 		vs.forgetDepartedRecipients(v)
+		vs.checkPromises(v, next, changed)
 		vs.markDirty(v, changed)
 		// An empty range that another view has taken stays there, or the two would revoke each other at every refresh.
 		// A listing would need a LIST for that range, so it is reclaimed if one is waiting or about to arrive.
@@ -312,7 +314,7 @@ func (vs *viewServer) closeView(v *view, err error) {
 		return
 	}
 	// A replica expires on its owner's clock, which can be slower.
-	if vs.network.Now().Sub(v.expiresAt) < vs.getRetention()-vs.timing.Staleness {
+	if vs.network.Now().Sub(max(v.expiresAt, v.replicatedUntil)) < vs.getRetention()-vs.timing.Staleness {
 		vs.markDirty(v, v.extent)
 	}
 	vs.viewTree.Remove(v.node)

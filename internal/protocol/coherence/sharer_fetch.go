@@ -168,10 +168,11 @@ func (s *sharer) applyStatus(w *watch, f *fetch, status *viewStatus, sentAt cloc
 	if r := w.replica; r != nil {
 		r.expiresAt = max(r.expiresAt, w.expiresAt) // R8
 	}
+	s.applyExtension(w, status.Extension, sentAt)
 	switch {
 	case !w.HasExtent:
 		w.pollAt = sentAt.Add(s.timing.MaxWait)
-	case status.Life == 0:
+	case w.expiresAt == sentAt:
 		w.pollAt = sentAt.Add(s.timing.Staleness / 2)
 	case w.replica != nil:
 		w.pollAt = w.expiresAt.Add(-s.getPollInterval() - s.timing.Margin)
@@ -186,7 +187,7 @@ func (s *sharer) applyStatus(w *watch, f *fetch, status *viewStatus, sentAt cloc
 // that is present.
 func (s *sharer) fetchPath(w *watch, f *flight, done func(*version)) {
 	isLatencyBound := f.hint != nil && f.hint.IsLatencyBound && !f.isCold()
-	miss := &viewMiss{Sequence: w.Sequence, Path: f.path, IsLatencyBound: isLatencyBound}
+	miss := &viewMiss{Sequence: w.Sequence, Path: f.path, IsLatencyBound: isLatencyBound, NeedsFreshView: !f.hasOnlyClients()}
 	request := &fetchRequest{Miss: miss}
 	var watches []*watch
 	method, release := fetchMethod, func() {}

@@ -86,11 +86,13 @@ func (s *sharer) pollServer(server *watchedServer, mayFetchPartitions bool) {
 		return
 	}
 	for _, w := range used {
+		extendedCount := 0
 		if r := w.replica; r != nil {
 			r.isUsed.Store(false)
+			extendedCount = int(r.extendedMissCount.Swap(0))
 			w.unreportedCount += int(r.missCount.Swap(0))
 		}
-		request.Uses = append(request.Uses, viewUse{Sequence: w.Sequence, MissCount: w.unreportedCount})
+		request.Uses = append(request.Uses, viewUse{Sequence: w.Sequence, MissCount: w.unreportedCount, ExtendedCount: extendedCount})
 		w.usedAt, w.registration.usedAt, w.unreportedCount = now, now, 0
 	}
 	server.isPolling = true

@@ -27,6 +27,7 @@ type replica struct {
 	// isUsed and missCount are the hits since the last report to the view server. Concurrent hits write them.
 	isUsed    atomic.Bool
 	missCount atomic.Int32
+	replicaExtension
 
 	index   uint32
 	offsets []uint32 // of the current records, by key
@@ -197,7 +198,7 @@ func (s *sharer) removeFromReplica(w *watch, names span.Set) {
 // detachReplica stops serving the replica of w, which has one, and returns it. Its records are still indexed.
 func (s *sharer) detachReplica(w *watch) *replica {
 	r, t := w.replica, &s.replicas
-	w.replica, r.watch, r.expiresAt = nil, nil, 0
+	w.replica, r.watch, r.expiresAt, r.extendedUntil = nil, nil, 0, 0
 	w.unreportedCount += int(r.missCount.Swap(0))
 	t.bytes, t.recordCount = t.bytes-r.countBytes(), t.recordCount-len(r.offsets)
 	return r
@@ -247,7 +248,7 @@ func (r *replica) getAdditionTime(tick *atomic.Uint32) clock.Time {
 func (s *sharer) findRecord(path object.Path, hash uint64, now clock.Time, found *object.Entry) (*replica, *atomic.Uint32) {
 	for id := range s.replicas.getShard(hash).GetCandidates(hash) {
 		r := s.replicas.byIndex[id.replica]
-		if now >= r.expiresAt { // R1
+		if !s.canServeRecord(r, path, now) { // R1
 			continue
 		}
 		tick := r.decodeRecord(id.offset, found)
@@ -270,7 +271,7 @@ func (s *sharer) findInReplicas(path object.Path, hash uint64, now clock.Time) (
 		return version{found.Fingerprint, found.StorageClass}, r
 	}
 	for w := range s.openWatchTree.Containing(path) {
-		if w.replica.hasPath(path, hash, now) && w.extent.Contains(path) {
+		if w.replica.hasPath(path, hash, now) && s.isFresh(path, w.replica.expiresAt, now) && w.extent.Contains(path) {
 			return version{}, w.replica
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/coherence"
 	"github.com/loxbridge/ringcache/internal/protocol/membership"
@@ -46,6 +47,8 @@ type Config struct {
 	StorePageSize int
 	// ListingsOmitKeys means that the store's listings can lack existing keys.
 	ListingsOmitKeys bool
+	// OnImmutableChange is as in coherence.Engine.
+	OnImmutableChange func(path object.Path, earlier, current object.Fingerprint)
 }
 
 // Node is one incarnation. Requests go to Coherence, and
@@ -54,6 +57,7 @@ type Node struct {
 	Membership *membership.Machine
 	Network    *peer.Network
 	Coherence  *coherence.Engine
+	planner    *rangesync.Syncer
 	host       Host
 }
 
@@ -74,8 +78,35 @@ func New(config Config, host Host) *Node {
 		StalenessBound: config.StalenessBound, PageSize: config.StorePageSize, MemoryLimit: config.MemoryLimit, Markers: config.Markers,
 		MarkerRetention: config.MarkerRetention, ListingsOmitKeys: config.ListingsOmitKeys,
 	}, n.Network, host, planner)
+	n.planner, n.Coherence.OnImmutableChange = planner, config.OnImmutableChange
 	planner.Start(n.Coherence)
 	return n
+}
+
+// ApplyPolicy proposes policy, and calls done, possibly at once, when no worker can answer under an earlier version (S14).
+func (n *Node) ApplyPolicy(policy *freshness.Policy, done func(error)) {
+	n.Membership.ProposePolicy(policy)
+	deadline := n.Network.NewDeadline()
+	var check func()
+	check = func() {
+		switch {
+		case n.Membership.HasSettledPolicy(policy.GetVersion()):
+			done(nil)
+		case n.Network.IsStopped():
+			done(object.ErrNotOwner)
+		case n.Network.Now() >= deadline:
+			done(peer.ErrTimeout)
+		default:
+			n.Network.WaitForChange(check)
+		}
+	}
+	check()
+}
+
+// SetPinnedPrefixes replaces the pinned prefixes, which are in order. Under a long rule, their views stay open without demand.
+func (n *Node) SetPinnedPrefixes(prefixes []object.Path) {
+	n.Coherence.SetPinnedPrefixes(prefixes)
+	n.planner.KeepPinnedViews()
 }
 
 type membershipHost struct{ Host }
@@ -90,7 +121,9 @@ type listener Node
 func (n *listener) HandleEpoch(current *ring.Ring, hasSkipped bool) {
 	n.Network.AdoptEpoch(current)
 	n.host.HandleRing(current)
+	n.Coherence.AdoptPolicy(current.Policy, hasSkipped)
 	n.Coherence.AdoptEpoch(current, hasSkipped)
+	n.planner.KeepPinnedViews()
 	n.Network.NotifyChange()
 }
 

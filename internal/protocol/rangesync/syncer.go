@@ -53,6 +53,7 @@ type Syncer struct {
 	walks        map[object.Path]*walk
 	// nonWalkCount is the recent calls of walkMethod that found no walk.
 	nonWalkCount policy.DecayingSum
+	pinKeeper
 }
 
 // New returns a Syncer that does nothing until Start.
@@ -76,14 +77,14 @@ func (s *Syncer) Start(engine *coherence.Engine) {
 
 // RecordMiss implements coherence.Planner.
 func (s *Syncer) RecordMiss(path object.Path, kind coherence.MissKind) {
-	query, cost := object.Query{Prefix: path.TopPrefix()}, 1.0
+	query, cost := object.Query{Prefix: path.TopPrefix()}, s.engine.GetMissWeight(path, kind)
 	if query.Prefix.Key() == "" {
 		query.Delimiter = "/" // keys with a slash belong to other top-level prefixes
 	}
 	if kind == coherence.ListingMiss {
-		cost = policy.ListCost
+		cost *= policy.ListCost
 	}
-	if path.Key() == "" {
+	if path.Key() == "" || cost == 0 {
 		return
 	}
 	s.addSample(query, path.Key(), cost)

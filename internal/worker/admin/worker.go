@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/membership"
@@ -73,6 +74,8 @@ type PathStatus struct {
 	Version []byte
 	// Age is the time since the store last confirmed the version.
 	Age time.Duration
+	// Rule is nil if the staleness bound applies.
+	Rule *freshness.Rule
 }
 
 // Register adds the calls to w.Server.
@@ -134,6 +137,7 @@ func (w *Worker) getPathStatus(_ context.Context, caller *auth.Key, key []byte) 
 		known := n.Coherence.Peek(path, n.Network.Now())
 		status = PathStatus{IsKnown: known.IsKnown, Version: object.AppendFingerprint(nil, known.Version), Age: known.Age}
 	})
+	status.Rule = w.Runtime.GetPolicy().FindRule(path)
 	return status, nil
 }
 

@@ -2,10 +2,10 @@ package nodehost
 
 import (
 	"context"
+	"slices"
 
 	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/protocol/peer"
 	"github.com/loxbridge/ringcache/internal/worker/prefixpolicy"
 )
 
@@ -20,25 +20,29 @@ func (r *Runtime) ProposePolicy(policy *freshness.Policy) {
 
 // ApplyPolicy is ProposePolicy, and returns once no worker can answer under an earlier version.
 func (r *Runtime) ApplyPolicy(ctx context.Context, policy *freshness.Policy) error {
-	_, err := awaitResult(ctx, r, urgent, wrapSync(func(done func(error)) {
-		n, deadline := r.node, r.node.Network.NewDeadline()
-		n.Membership.ProposePolicy(policy)
-		var check func()
-		check = func() {
-			switch {
-			case n.Membership.HasSettledPolicy(policy.GetVersion()):
-				done(nil)
-			case n.Network.IsStopped():
-				done(object.ErrNotOwner)
-			case n.Network.Now() >= deadline:
-				done(peer.ErrTimeout)
-			default:
-				n.Network.WaitForChange(check)
-			}
-		}
-		check()
-	}))
+	_, err := awaitResult(ctx, r, urgent, wrapSync(func(done func(error)) { r.node.ApplyPolicy(policy, done) }))
 	return err
+}
+
+// SetPinnedPrefixes is node.Node.SetPinnedPrefixes, for later incarnations too.
+func (r *Runtime) SetPinnedPrefixes(prefixes []object.Path) {
+	r.queue.push(urgent, func() {
+		if !slices.Equal(prefixes, r.pinnedPrefixes) {
+			r.pinnedPrefixes = prefixes
+			r.node.SetPinnedPrefixes(prefixes)
+		}
+	})
+}
+
+// logImmutableChange logs a few changes per second. The event immutable_file_changed counts all.
+func (h *host) logImmutableChange(path object.Path, earlier, current object.Fingerprint) {
+	if !h.changeLogLimit.Allow() {
+		return
+	}
+	h.group.Go(func() {
+		h.config.Logger.Warn("a file under an immutable rule has changed in the store; clients can have read its earlier version",
+			"path", path, "earlier_etag", earlier.ETag.String(), "current_etag", current.ETag.String(), "is_deleted", !current.Exists())
+	})
 }
 
 func (h *host) readPolicy(done func(*freshness.Policy, error)) {

@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -90,6 +92,8 @@ type Runtime struct {
 	outbox                     []outgoingMessage
 	eventCounts, messageCounts map[string]uint64
 	isDraining                 bool
+	pinnedPrefixes             []object.Path
+	changeLogLimit             *rate.Limiter
 	encoded                    bytes.Buffer // of the message being sent
 }
 
@@ -97,6 +101,7 @@ type Runtime struct {
 func New(config Config) *Runtime {
 	r := &Runtime{config: config, drained: make(chan struct{}), stopped: make(chan struct{}), eventCounts: map[string]uint64{}, messageCounts: map[string]uint64{}}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.changeLogLimit = rate.NewLimiter(10, 100)
 	r.queue.ready = make(chan struct{}, 1)
 	r.timers = timerSet{level: urgent, callbacks: map[clock.Time][]func(){}}
 	r.membershipTimers = timerSet{level: heartbeat, callbacks: map[clock.Time][]func(){}}
@@ -126,7 +131,9 @@ func (r *Runtime) createNode() {
 		}
 		return backlog
 	}
+	config.OnImmutableChange = (*host)(r).logImmutableChange
 	r.node = node.New(config, (*host)(r))
+	r.node.SetPinnedPrefixes(r.pinnedPrefixes)
 }
 
 func (h *host) GetIdleCPUShare() float64 { return h.idleMeter.GetIdleShare() }

@@ -23,6 +23,8 @@ type Pins struct {
 	logger *slog.Logger
 	// importPath is the pins file of an earlier release until it has been imported, and then "".
 	importPath string
+	// protocol is nil until Connect.
+	protocol Protocol
 }
 
 // LoadPins imports the file at importPath, if there is one, and reads the policy. It logs a failure, which the polls of the
@@ -65,6 +67,7 @@ func (s *Service) applyPins(ctx context.Context) error {
 		return err
 	}
 	defer s.walkSlot.Release(1)
+	s.pins.updateProtocol()
 	prefixes := s.pins.GetPrefixes()
 	if slices.Equal(prefixes, s.appliedPrefixes) {
 		return nil

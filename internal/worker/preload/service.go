@@ -1,5 +1,5 @@
-// Package preload lets operators load, evict, pin and measure cached data. Service runs on each worker, and the other
-// functions drive every worker from a client. Object bytes never pass through that client.
+// Package preload lets operators load, evict, pin and measure cached data, and set its freshness rules. Service runs on
+// each worker, and the other functions drive every worker from a client. Object bytes never pass through that client.
 package preload
 
 import (
@@ -64,6 +64,7 @@ func StartService(
 	native.RegisterMethod(server, pinCall, auth.Read, withDiskTimeout(s, s.servePin))
 	native.RegisterMethod(server, listPinsCall, auth.Read, s.serveListPins)
 	native.RegisterMethod(server, refreshPinsCall, native.PeerOnly, withDiskTimeout(s, s.serveRefreshPins))
+	s.registerFreshnessCalls(server)
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(context.Background())
 	s.background.Go(func() { s.pollPinsPeriodically(ctx) })

@@ -62,6 +62,9 @@ const (
 	maxRejectionBackoff = 3
 )
 
+// ErrImmutable refuses an overwrite or a delete.
+var ErrImmutable = object.ErrAccessDenied.Withf("the file exists and is under an immutable rule; `ringcache policy ls` lists the rules")
+
 // Machine decides the requests of one write-through. It does no I/O.
 //
 // Every mutation carries a condition that was chosen while its client still waited. So however late it reaches the store,
@@ -76,6 +79,8 @@ type Machine struct {
 	Conditions object.WriteConditions
 	// IsUnconditional says that the store ignores conditions on this kind of mutation.
 	IsUnconditional bool
+	// IsImmutable says that the mutation may only create the path (R23).
+	IsImmutable bool
 	// PrefersHead makes an unknown version cost a HEAD instead of a possibly wasted upload.
 	PrefersHead bool
 	// HasTrash says that a version with NeedsCopy is copied before it is destroyed.
@@ -103,12 +108,20 @@ func (m *Machine) Start() Action {
 		return Action{Step: StepReply, Err: object.ErrNotImplemented.Withf("the store does not enforce conditions on this operation")}
 	case m.HasTrash && m.Conditions.IfNoneMatch != "" && m.Conditions.IfNoneMatch != "*":
 		return Action{Step: StepReply, Err: object.ErrNotImplemented.Withf("If-None-Match is %q, expected *", m.Conditions.IfNoneMatch)}
+	case m.IsImmutable && !m.canOnlyCreate():
+		return Action{Step: StepHead}
 	case m.HasTrash && m.Conditions.IfNoneMatch == "" && (m.Kind == KindDelete || m.IsUnconditional):
 		return Action{Step: StepHead}
 	case m.choosesCondition():
 		return Action{Step: StepGuess}
 	}
 	return m.send(m.Conditions)
+}
+
+// canOnlyCreate reports whether the store refuses m at an existing path, if its guess is an absence.
+func (m *Machine) canOnlyCreate() bool {
+	isUnconditionalPut := m.Conditions == object.WriteConditions{}
+	return m.Kind != KindDelete && !m.IsUnconditional && (isUnconditionalPut || m.Conditions == object.WriteConditions{IfNoneMatch: "*"})
 }
 
 // choosesCondition reports whether the condition sent is the cache's own. If-Match: * would replace any later version,
@@ -141,7 +154,8 @@ func (m *Machine) sendIfVersion(etag object.ETag) Action {
 // HandleGuess takes the last known version.
 func (m *Machine) HandleGuess(guess Version, isKnown bool) Action {
 	couldSkipDelete := m.Kind == KindDelete && guess.ETag.IsZero()
-	if couldSkipDelete || !m.matchesClient(guess.ETag) || (m.PrefersHead && !isKnown) || (m.HasTrash && guess.NeedsCopy) {
+	couldOverwrite := m.IsImmutable && !guess.ETag.IsZero() // R23
+	if couldSkipDelete || couldOverwrite || !m.matchesClient(guess.ETag) || (m.PrefersHead && !isKnown) || (m.HasTrash && guess.NeedsCopy) {
 		return Action{Step: StepHead}
 	}
 	return m.sendIfVersion(guess.ETag)
@@ -163,6 +177,8 @@ func (m *Machine) HandleHead(found Version, err error) Action {
 		return m.finish(err)
 	case !m.matchesClient(found.ETag):
 		return m.finish(object.ErrPreconditionFailed)
+	case m.IsImmutable: // R23
+		return m.finish(ErrImmutable)
 	case m.mustRetain(found):
 		return Action{Step: StepRetain}
 	}

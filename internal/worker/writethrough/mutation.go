@@ -49,6 +49,12 @@ func (w *Writer) run(ctx context.Context, m *mutation) (object.ETag, error) {
 	m.path = m.path.Clone()
 	m.startedAt = clock.Now()
 	m.deadline = m.startedAt.Add(sendWindow)
+	if w.config.IsImmutable != nil {
+		var err error
+		if m.IsImmutable, err = w.config.IsImmutable(ctx, m.path); err != nil {
+			return object.ETag{}, object.ErrUnavailable.Withf("the worker cannot tell whether the path is immutable: %v", err)
+		}
+	}
 	w.configureRetention(m)
 	defer m.unlockPath()
 	for action := m.Start(); ; {

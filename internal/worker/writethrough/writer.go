@@ -82,6 +82,8 @@ type Config struct {
 	Admit func(ctx context.Context, path object.Path, run func(context.Context) (object.ETag, error)) (object.ETag, error)
 	// Bind, unless it is nil, gives a copy of the Config the Store, Metadata and Admit that charge caller.
 	Bind func(config *Config, caller object.Caller)
+	// IsImmutable, unless it is nil, reports whether a rule that was acknowledged before the call forbids replacing path.
+	IsImmutable func(ctx context.Context, path object.Path) (bool, error)
 	// SpoolDirectory holds the bodies that exceed SpoolMemoryLimit bytes in total.
 	SpoolDirectory   string
 	SpoolMemoryLimit int64

@@ -7,7 +7,7 @@ var routingMutations = []mutation{
 	removeRule("R20 A view server answers no lookup of a marker", "protocol/coherence/server_lookup.go",
 		" || vs.isMarkerKey(path.Key())", ""),
 	removeRule("R20 A view server answers a lookup only within the staleness and the leases", "protocol/coherence/server_lookup.go",
-		"!vs.canServe(v, now)", "v.snapshot == nil"),
+		"!vs.canServePath(v, path, now)", "v.snapshot == nil"),
 	removeRule("R20 A view server answers no lookup of a dirty path", "protocol/coherence/server_lookup.go",
 		" || v.dirty.Contains(path)", ""),
 	removeRule("R20 A view server reports no absence", "protocol/coherence/server_lookup.go",

@@ -1,0 +1,112 @@
+package preload
+
+import (
+	"context"
+	"slices"
+
+	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/freshness"
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/native/router"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/worker/prefixpolicy"
+)
+
+// This file has the calls for the freshness rules, which share the policy object with the pins.
+
+const setFreshnessCall, listFreshnessCall = "set-freshness", "list-freshness"
+
+// Protocol is the part of nodehost.Runtime that brings the policy into force.
+type Protocol interface {
+	GetPolicy() *freshness.Policy
+	HoldsLeases() bool
+	ProposePolicy(policy *freshness.Policy)
+	ApplyPolicy(ctx context.Context, policy *freshness.Policy) error
+	SetPinnedPrefixes(prefixes []object.Path)
+}
+
+// Connect passes the policy to protocol, now and after each poll, which completes a change whose command has failed.
+// It must precede StartService.
+func (p *Pins) Connect(protocol Protocol) {
+	p.protocol = protocol
+	p.updateProtocol()
+}
+
+func (p *Pins) updateProtocol() {
+	if p.protocol != nil {
+		p.protocol.ProposePolicy(p.policy.GetLatest().GetFreshness())
+		p.protocol.SetPinnedPrefixes(p.GetPrefixes())
+	}
+}
+
+// NewImmutabilityCheck returns a writethrough.Config.IsImmutable. Commit markers are exempt, because writers replace some.
+func (p *Pins) NewImmutabilityCheck(markers *object.Markers) func(context.Context, object.Path) (bool, error) {
+	return func(ctx context.Context, path object.Path) (isImmutable bool, err error) {
+		holdsLeases, policy := p.protocol.HoldsLeases(), p.protocol.GetPolicy()
+		if !holdsLeases { // This worker can have missed an epoch.
+			policy, err = p.readFreshness(ctx)
+		}
+		if rule := policy.FindRule(path); rule == nil || !rule.IsImmutable {
+			return false, err
+		}
+		_, isMarker := markers.MatchKey(path.Key())
+		return !isMarker, err
+	}
+}
+
+func (p *Pins) readFreshness(ctx context.Context) (*freshness.Policy, error) {
+	err := p.policy.Refresh(ctx)
+	return p.protocol.GetPolicy().SelectNewer(p.policy.GetLatest().GetFreshness()), err
+}
+
+type freshnessRequest struct {
+	Prefix object.Path
+	// Rule is nil for a removal.
+	Rule *freshness.Rule
+}
+
+func (s *Service) serveSetFreshness(ctx context.Context, caller *auth.Key, request freshnessRequest) (struct{}, error) {
+	if !caller.Allows(auth.Write, "") {
+		return struct{}{}, object.ErrAccessDenied.Withf("access key ID %q has no read-write grant for every bucket, which a change of a rule needs", caller.ID)
+	}
+	err := request.Prefix.ValidatePrefix()
+	if err == nil && request.Rule != nil {
+		request.Rule.Prefix = request.Prefix
+		err = request.Rule.Validate()
+	}
+	if err == nil {
+		err = s.pins.policy.Update(ctx, func(document *prefixpolicy.Document) error {
+			return document.SetFreshness(request.Prefix, request.Rule, s.pins.protocol.GetPolicy())
+		})
+	}
+	if err == nil {
+		err = s.pins.protocol.ApplyPolicy(ctx, s.pins.policy.GetLatest().GetFreshness()) // S14
+	}
+	return struct{}{}, err
+}
+
+// serveListFreshness returns the rules that apply to a path which the caller may read.
+func (s *Service) serveListFreshness(ctx context.Context, caller *auth.Key, _ struct{}) ([]freshness.Rule, error) {
+	policy, err := s.pins.readFreshness(ctx)
+	return slices.DeleteFunc(slices.Clone(policy.GetRules()), func(rule freshness.Rule) bool {
+		containsGrant := slices.ContainsFunc(caller.Grants, func(grant auth.Grant) bool { return grant.Prefix.HasPrefix(rule.Prefix) })
+		return !containsGrant && !caller.Allows(auth.Read, rule.Prefix)
+	}), err
+}
+
+func (s *Service) registerFreshnessCalls(server *native.Server) {
+	native.RegisterMethod(server, setFreshnessCall, auth.Read, s.serveSetFreshness)
+	native.RegisterMethod(server, listFreshnessCall, auth.Read, s.serveListFreshness)
+}
+
+// SetFreshness gives prefix the rule, or removes its rule if that is nil. It returns once no worker can answer under the
+// earlier rules, and needs write access to every bucket.
+func SetFreshness(ctx context.Context, workers *router.Router, prefix object.Path, rule *freshness.Rule) error {
+	_, err := callAnyWorker[struct{}](ctx, workers, setFreshnessCall, freshnessRequest{prefix, rule})
+	return err
+}
+
+// ListFreshness returns the rules that concern the caller, in the order of their prefixes.
+func ListFreshness(ctx context.Context, workers *router.Router) ([]freshness.Rule, error) {
+	return callAnyWorker[[]freshness.Rule](ctx, workers, listFreshnessCall, struct{}{})
+}

@@ -1,0 +1,61 @@
+package main
+
+const (
+	lifetimeFile       = "protocol/coherence/lifetime.go"
+	serverLifetimeFile = "protocol/coherence/server_lifetime.go"
+	sharerLifetimeFile = "protocol/coherence/sharer_lifetime.go"
+)
+
+// lifetimeMutations remove one clause each of the rules for freshness per prefix.
+var lifetimeMutations = []mutation{
+	removeRule("S14 A change is acknowledged once it is settled", "protocol/membership/freshness.go",
+		"m.settledPolicyVersion >= version", "m.current != nil && m.current.Policy.GetVersion() >= version"),
+	removeRule("S14 A first epoch has the stored rules", "protocol/membership/proposal.go",
+		"previous.Policy.SelectNewer(policy)", "previous.Policy"),
+	removeRule("S14 An epoch keeps the rules of its predecessor", "protocol/membership/proposal.go",
+		"m.current.Policy.SelectNewer(m.proposedPolicy)", "m.proposedPolicy"),
+	removeRule("R19 A short rule ends an entry", "protocol/coherence/owner_hit.go",
+		"o.isFresh(path, cached.expiresAt, now)", "now < cached.expiresAt"),
+	removeRule("R19 A short rule ends a record of a replica", sharerLifetimeFile,
+		"return s.isWithinRule(path, r.expiresAt, now)", "return true"),
+	removeRule("R19 A short rule ends an absence in a replica", "protocol/coherence/sharer_replica.go",
+		" && s.isFresh(path, w.replica.expiresAt, now)", ""),
+	removeRule("R19 A short rule binds a view server", serverLifetimeFile,
+		"vs.isFresh(path, v.expiresAt, now)", "now < v.expiresAt"),
+	removeRule("R19 Every rule in a slice applies", serverLifetimeFile,
+		"getRuleRanges(vs.rules, names)", "getRuleRanges(vs.rules, span.OfPath(names.Start))"),
+	removeRule("R19 A strict rule ends final attributes", "protocol/coherence/owner_synclog.go",
+		"!o.rules.FindRule(path).IsStrict() && ", ""),
+	removeRule("R19 A short rule ends provisional attributes", lifetimeFile,
+		"min(e.getStaleness(e.rules.FindRule(path)), e.timing.Staleness)", "e.timing.Staleness"),
+	removeRule("R19 No absence is extended", "protocol/coherence/sharer_replica.go",
+		"w.replica.hasPath(path, hash, now) && s.isFresh(path, w.replica.expiresAt, now)",
+		"w.replica.hasPath(path, hash, 1) && (s.isFresh(path, w.replica.expiresAt, now) || now < w.replica.extendedUntil)"),
+	removeRule("R19 No listing is extended", "protocol/coherence/server_slice.go",
+		"!vs.canServe(v, now)", "!vs.canReplicate(v, now)"),
+	removeRule("R19 No marker is extended", lifetimeFile, " && !e.isMarkerKey(path.Key())", ""),
+	removeRule("R19 No entry is extended for a page", "protocol/coherence/owner_hit.go",
+		"isClient && o.isExtendedEntry", "o.isExtendedEntry"),
+	removeRule("R19 No replica is extended for a page", "protocol/coherence/owner_hit.go",
+		"!isClient && now >= r.expiresAt", "false"),
+	removeRule("R19 No view is extended for a page", "protocol/coherence/sharer_fetch.go",
+		"!f.hasOnlyClients()", "false"),
+	removeRule("R19 A long rule ends an entry", lifetimeFile, " && now.Sub(startedAt) < e.getStaleness(rule)", ""),
+	removeRule("R19 A long rule ends a record of a replica", sharerLifetimeFile, " && now.Sub(r.listedAt) < s.getStaleness(rule)", ""),
+	removeRule("R21 An extension lasts at most a staleness", serverLifetimeFile,
+		"min(expiry.Sub(now), vs.timing.Staleness)", "expiry.Sub(now)"),
+	removeRule("R21 A closing view recalls extended replicas", "protocol/coherence/server_view.go",
+		"max(v.expiresAt, v.replicatedUntil)", "v.expiresAt"),
+	removeRule("R22 No earlier entry is extended", lifetimeFile, " && startedAt > e.ruleChanges.getSyncTime(path)", ""),
+	removeRule("R22 No earlier view is extended", serverLifetimeFile, " && startedAt > vs.getLatestChange(v.bounds)", ""),
+	removeRule("R22 A change ends the extensions of replicas", sharerLifetimeFile, "w.replica.extendedUntil, w.pollAt = 0, 0", "w.pollAt = 0"),
+	removeRule("R22 An extension under other rules is ignored", sharerLifetimeFile, " || granted.PolicyVersion != s.policyVersion", ""),
+	removeRule("R22 A skipped epoch changes every rule", lifetimeFile, "hasSkipped || e.getStaleness", "e.getStaleness"),
+	removeRule("R17 A source can be as old as its rule allows", "protocol/coherence/owner_recurrence.go",
+		"max(o.config.StalenessBound, o.rules.FindRule(path).GetStaleness(o.config.StalenessBound))", "o.config.StalenessBound"),
+	removeRule("R23 An immutable file that a HEAD finds is not replaced", "worker/writethrough/machine.go", "case m.IsImmutable: // R23", "case false:"),
+	removeRule("R23 A guess does not replace an immutable file", "worker/writethrough/machine.go",
+		"m.IsImmutable && !guess.ETag.IsZero()", "false"),
+	removeRule("R23 The client's condition does not replace an immutable file", "worker/writethrough/machine.go",
+		"m.IsImmutable && !m.canOnlyCreate()", "false"),
+}
