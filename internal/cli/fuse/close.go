@@ -142,15 +142,7 @@ func (f *fileSystem) storeForNonWriterLocked(s *sharedFile, callerID uint32) err
 	if isAbandoned && s != s.owner.file {
 		return nil
 	}
-	// The mount would not have noticed the kill of a job that /proc does not show.
-	mayBeUnfinished := func(h *handle) bool {
-		return h.state.change != changeNone && (h.description.opener.state == processUnknown || h.state.job >= jobLostWriter)
-	}
-	cause := causeRequest
-	if slices.ContainsFunc(s.handles, mayBeUnfinished) {
-		cause = causeInDoubt
-	}
-	err := f.storeLocked(s, cause)
+	err := f.storeLocked(s, causeInDoubt) // The caller cannot know that the writer has finished.
 	if isAbandoned && (errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.EEXIST)) {
 		return nil
 	}

@@ -131,6 +131,18 @@ func testCopiesToTrash(f fixture) {
 	f.checkCopyCount("closed-once", 1)
 }
 
+// Another process, such as `sync FILE` or a backup's rename, stores an overwrite whose writer is then killed.
+func testKillAfterStoreByAnotherProcess(f fixture) {
+	for key, command := range map[string]string{"synced": "sync synced", "renamed": "mv renamed destination"} {
+		f.put(key, []byte("old"))
+		job := f.newAgent()
+		f.writeInAgent(job, f.openInAgent(job, key, unix.O_WRONLY|unix.O_TRUNC), "half")
+		f.runShell(command)
+		f.check(job.kill())
+		f.checkRetained(key, "old")
+	}
+}
+
 // The first part is stored by the close of a duplicate, as in numpy.save, or by the exit of a script's first command.
 func testKillAfterEarlyClose(f fixture) {
 	for key, writeFirstPart := range map[string]func(job *agent, descriptor int){

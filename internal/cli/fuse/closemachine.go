@@ -251,7 +251,7 @@ func (o openState) chooseActionAfterKill(file fileState, event closeEvent) (open
 type uploadCause uint8
 
 const (
-	// causeRequest is a call that asks for the upload, such as fsync.
+	// causeRequest is a call by which a writer asks for the upload, such as fsync.
 	causeRequest uploadCause = iota
 	// causeInDoubt is any other call that returns the result. That includes every close: more content can follow through a
 	// duplicate, a child, a mapping or a descriptor on its way through a socket, and no search of /proc finds them all.

@@ -37,6 +37,7 @@ func TestWritePath(t *testing.T) {
 		f.runInDirectory("job-killed-after-rerun", testJobKilledAfterRerun)
 		f.runInDirectory("kill-after-early-close", testKillAfterEarlyClose)
 		f.runInDirectory("kill-after-openers-last-close", testKillAfterOpenersLastClose)
+		f.runInDirectory("kill-after-store-by-another-process", testKillAfterStoreByAnotherProcess)
 		f.runInDirectory("copies-to-trash", testCopiesToTrash)
 		f.runInDirectory("failed-truncation", testFailedTruncation)
 		f.runInDirectory("truncation-in-doubt", testTruncationInDoubt)
