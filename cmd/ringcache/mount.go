@@ -20,7 +20,7 @@ func newMountCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(2),
 	}
 	var mount fuse.Config
-	directReadSize := config.ByteSize(64 << 20)
+	var directReadSize config.ByteSize
 	flags := command.Flags()
 	flags.StringVar(&mount.SpoolDirectory, "spool-dir", os.TempDir(),
 		"`directory` that holds files while they are open for writing")

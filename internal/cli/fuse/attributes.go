@@ -18,7 +18,8 @@ func computeInodeNumber(path object.Path, version object.Fingerprint) uint64 {
 
 // Access agrees with the modes. Without it, the kernel would report every file as executable.
 func (f *fileSystem) Access(_ <-chan struct{}, in *gofuse.AccessIn) gofuse.Status {
-	if n, _ := f.nodes.get(in.NodeId); n.kind != directoryNode && in.Mask&gofuse.X_OK != 0 {
+	n, _ := f.nodes.get(in.NodeId)
+	if isFile := n == nil || n.kind != directoryNode; isFile && in.Mask&gofuse.X_OK != 0 {
 		return gofuse.EACCES
 	}
 	return gofuse.OK

@@ -56,6 +56,10 @@ type fileSystem struct {
 	history      *readhistory.History
 	handles      handleTable[handle]
 	directories  handleTable[directoryStream]
+	blocks       blockTable
+	// readCredits has the credits of threads for lookups that fetch a first block.
+	readCredits creditTable
+	missCredits missCredits
 	// releases is locked for reading during each RELEASE of a shared file.
 	releases sync.RWMutex
 	// device is the mount's device number, which is known once it serves.

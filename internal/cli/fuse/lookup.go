@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"syscall"
 	"time"
 
@@ -89,7 +90,9 @@ func (f *fileSystem) hasStoredKey(ctx context.Context, n *node, directory object
 
 // resolve returns what path names in the store: an object, else a directory, else object.ErrNotFound. A name that was
 // just listed as a directory is tried as one first, since the stat of an absent key costs a store request.
-func (f *fileSystem) resolve(path object.Path, timeout time.Duration) (nodeKey, error) {
+func (f *fileSystem) resolve(
+	path object.Path, timeout time.Duration, stat func(context.Context, object.Path) (object.Fingerprint, error),
+) (nodeKey, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	directory := nodeKey{path: path + "/"}
@@ -100,7 +103,17 @@ func (f *fileSystem) resolve(path object.Path, timeout time.Duration) (nodeKey, 
 			return directory, err
 		}
 	}
-	version, statErr := f.statFileContext(ctx, path)
+	search := sync.OnceValue(func() directorySearch { return f.newDirectorySearch(ctx, directory.path) })
+	parentHash, isNew := getParent(path).Hash(), !isListed && f.nodes.findDirectory(directory.path) == nil
+	if isNew && f.missCredits.search.canSpend(parentHash) {
+		defer search().cancel()
+		defer time.AfterFunc(earlySearchDelay, func() {
+			if f.missCredits.search.trySpend(parentHash) {
+				search().runBoth()
+			}
+		}).Stop()
+	}
+	version, statErr := stat(ctx, path)
 	if version.Exists() {
 		return nodeKey{path, version}, nil
 	}
@@ -108,15 +121,19 @@ func (f *fileSystem) resolve(path object.Path, timeout time.Duration) (nodeKey, 
 	if statErr != nil && !errors.Is(statErr, object.ErrAccessDenied) {
 		return nodeKey{}, statErr
 	}
+	defer search().cancel()
+	if isNew && f.missCredits.probe.trySpend(parentHash) {
+		search().startProbe()
+	}
 	if !isListed {
-		exists, err := f.hasDirectory(ctx, directory.path)
-		if exists || err != nil {
+		if exists, err := search().list(); exists || err != nil {
 			return directory, err
 		}
 	}
-	if exists, err := f.discoverDirectory(directory.path); exists || err != nil {
+	if exists, err := f.discoverDirectory(directory.path, search()); exists || err != nil {
 		return directory, err
 	}
+	f.missCredits.recordMiss(getParent(path))
 	return nodeKey{}, cmp.Or[error](statErr, object.ErrNotFound)
 }
 
@@ -129,7 +146,7 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, header *gofuse.InHeader, name str
 		if s != nil {
 			f.fillEntry(f.nodes.referenceShared(s), path, out)
 		} else if err == nil {
-			err = f.lookUpStored(path, out)
+			err = f.lookUpStored(path, header.Pid, out)
 		}
 		return err
 	})
@@ -174,7 +191,7 @@ func (f *fileSystem) findSharedFile(key reservationKey) (*sharedFile, error) {
 	return s, nil
 }
 
-func (f *fileSystem) lookUpStored(path object.Path, out *gofuse.EntryOut) error {
+func (f *fileSystem) lookUpStored(path object.Path, callerID uint32, out *gofuse.EntryOut) error {
 	timeout, startedAt := f.Timeout, time.Now()
 	isKnownDirectory := f.nodes.findDirectory(path+"/") != nil
 	// A strict mount asks the store about each directory of a path, and the kernel caches none.
@@ -182,7 +199,13 @@ func (f *fileSystem) lookUpStored(path object.Path, out *gofuse.EntryOut) error 
 	if isKnownDirectory && !isStrict {
 		timeout = revalidationTimeout
 	}
-	key, err := f.resolve(path, timeout)
+	stat := f.statFileContext
+	if !isKnownDirectory {
+		stat = func(ctx context.Context, path object.Path) (object.Fingerprint, error) {
+			return f.statWithFirstBlock(ctx, path, callerID)
+		}
+	}
+	key, err := f.resolve(path, timeout, stat)
 	// A directory is only a step towards a key, whose own lookup decides. A cached one is checked by stat and opendir.
 	isUnchecked := isKnownDirectory && !isStrict && err != nil && isTransient(object.ToError(err))
 	if isUnchecked {
@@ -210,7 +233,7 @@ func (f *fileSystem) lookUpStored(path object.Path, out *gofuse.EntryOut) error 
 }
 
 func (f *fileSystem) fillEntry(n *node, path object.Path, out *gofuse.EntryOut) {
-	*out = gofuse.EntryOut{NodeId: n.id}
+	*out = gofuse.EntryOut{NodeId: n.id, Generation: uint64(n.generation)}
 	f.fillAttributes(n, path, &out.Attr)
 	// A lookup does not compare a directory's entries, so a stat must send GETATTR.
 	if n.kind == versionNode {
@@ -226,7 +249,7 @@ func (f *fileSystem) checkCachedDirectory(n *node) gofuse.Status {
 		return gofuse.OK
 	}
 	return f.serveInDirectory("stat", n.id, "", func(directory object.Path) error {
-		key, err := f.resolve(directory[:len(directory)-1], f.Timeout)
+		key, err := f.resolve(directory[:len(directory)-1], f.Timeout, f.statFileContext)
 		if key.version.Exists() || errors.Is(err, object.ErrNotFound) {
 			f.nodes.unlinkDirectory(directory)
 			return syscall.ESTALE
@@ -237,6 +260,9 @@ func (f *fileSystem) checkCachedDirectory(n *node) gofuse.Status {
 
 func (f *fileSystem) GetAttr(_ <-chan struct{}, in *gofuse.GetAttrIn, out *gofuse.AttrOut) gofuse.Status {
 	n, path := f.nodes.get(in.NodeId)
+	if n == nil {
+		return statusStale
+	}
 	status := f.checkCachedDirectory(n)
 	if !status.Ok() {
 		return status

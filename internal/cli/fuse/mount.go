@@ -20,9 +20,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/readhistory"
 )
 
-// readAheadSize is how far the kernel reads ahead of a sequential reader, in parallel requests.
-const readAheadSize = 8 << 20
-
 var errOpenWriters = errors.New("unmounted with files open for writing: their content since the last close or fsync is not stored")
 
 // Config is the configuration of a mount.
@@ -233,10 +230,4 @@ func detachMount(mountPoint string) error {
 		return fmt.Errorf("unmount %s: %w: %s", mountPoint, err, output)
 	}
 	return nil
-}
-
-// setReadAhead raises this mount's read-ahead, which FUSE itself cannot negotiate above 128 KiB.
-func setReadAhead(device uint64) error {
-	setting := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(device), unix.Minor(device))
-	return os.WriteFile(setting, fmt.Append(nil, readAheadSize>>10), 0)
 }

@@ -34,6 +34,7 @@ func (f *fileSystem) Mkdir(_ <-chan struct{}, in *gofuse.MkdirIn, name string, o
 		}
 		if err == nil {
 			f.nodes.recordKey(path)
+			f.missCredits.recordMiss(path) // Its files are about to be created.
 			f.directoryTimes.recordChange(getParent(path), path)
 			f.fillEntry(f.nodes.reference(nodeKey{path: path}), path, out)
 		}

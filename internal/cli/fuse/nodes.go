@@ -1,6 +1,8 @@
 package fuse
 
 import (
+	"container/list"
+	"hash/maphash"
 	"sync"
 	"sync/atomic"
 
@@ -22,10 +24,12 @@ const (
 
 // node is one kernel inode.
 type node struct {
-	id      uint64
-	kind    nodeKind
-	version object.Fingerprint // of a versionNode
-	file    *sharedFile        // of a sharedNode
+	id uint64
+	// generation is set for a versionNode. See deriveIDLocked.
+	generation uint32
+	kind       nodeKind
+	version    object.Fingerprint // of a versionNode
+	file       *sharedFile        // of a sharedNode
 	// lookupStartedAt is the start of the last lookup that has found the version of a versionNode, or the base of a
 	// sharedNode, in Unix nanoseconds.
 	lookupStartedAt atomic.Int64
@@ -41,8 +45,12 @@ type node struct {
 	descendant atomic.Pointer[object.Path]
 
 	// The fields below are guarded by nodeTable.mu.
-	path        object.Path
+	path object.Path
+	// lookupCount is the kernel's reference count of a directory.
 	lookupCount uint64
+	// openCount handles keep a file from eviction. While it is 0, closedElement is the file's element of closedFiles.
+	openCount     int
+	closedElement *list.Element
 }
 
 // nodeKey names a directory, with the zero version, or one version of an object.
@@ -51,7 +59,7 @@ type nodeKey struct {
 	version object.Fingerprint
 }
 
-// nodeTable holds the inodes that the kernel references.
+// nodeTable holds the directories that the kernel references, the open files, and the files that were used last.
 type nodeTable struct {
 	mu     sync.RWMutex
 	lastID uint64
@@ -59,23 +67,32 @@ type nodeTable struct {
 	// byKey holds the nodes that lookups return. It lacks those that were removed while the kernel references them.
 	byKey    map[nodeKey]*node
 	barriers []*renameBarrier
+	// closedFiles has the least recently used file at its front, and at most maxClosedFileCount.
+	closedFiles        list.List
+	maxClosedFileCount int
+	seeds              [2]maphash.Seed
 }
 
 func newNodeTable(root object.Path) *nodeTable {
-	t := &nodeTable{lastID: gofuse.FUSE_ROOT_ID - 1, byID: map[uint64]*node{}, byKey: map[nodeKey]*node{}}
+	t := &nodeTable{
+		lastID: gofuse.FUSE_ROOT_ID - 1, byID: map[uint64]*node{}, byKey: map[nodeKey]*node{},
+		maxClosedFileCount: defaultMaxClosedFileCount, seeds: [...]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()},
+	}
 	t.reference(nodeKey{path: root})
 	return t
 }
 
-// get returns the node and its current path.
+// get returns the node and its current path, or nil for a file that has been evicted.
 func (t *nodeTable) get(id uint64) (*node, object.Path) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	n := t.byID[id]
-	return n, n.path
+	if n := t.byID[id]; n != nil {
+		return n, n.path
+	}
+	return nil, ""
 }
 
-// reference counts one lookup of the directory or version, and adds its node if the kernel has none.
+// reference records one lookup of the directory or version, and adds its node if the table has none.
 func (t *nodeTable) reference(key nodeKey) *node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -84,6 +101,7 @@ func (t *nodeTable) reference(key nodeKey) *node {
 		n = &node{path: key.path, version: key.version}
 		if key.version.Exists() {
 			n.kind = versionNode
+			n.id, n.generation = t.deriveIDLocked(key)
 		}
 		t.byKey[key] = n
 	}
@@ -91,7 +109,7 @@ func (t *nodeTable) reference(key nodeKey) *node {
 	return n
 }
 
-// referenceShared counts one lookup of the file's node.
+// referenceShared records one lookup of the file's node.
 func (t *nodeTable) referenceShared(s *sharedFile) *node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -104,24 +122,31 @@ func (t *nodeTable) referenceLocked(n *node) {
 		t.lastID++
 		n.id = t.lastID
 	}
-	n.lookupCount++
-	if n.lookupCount == 1 {
-		t.byID[n.id] = n
+	t.byID[n.id] = n
+	if n.kind == directoryNode {
+		n.lookupCount++
+	} else {
+		t.recordUseLocked(n)
 	}
 }
 
+// forget ignores files, which leave by eviction.
 func (t *nodeTable) forget(id, lookupCount uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n := t.byID[id]
-	if n == nil || id == gofuse.FUSE_ROOT_ID {
+	if n == nil || n.kind != directoryNode || id == gofuse.FUSE_ROOT_ID {
 		return
 	}
 	n.lookupCount -= min(lookupCount, n.lookupCount)
 	if n.lookupCount == 0 {
-		delete(t.byID, id)
-		t.unlinkLocked(n)
+		t.removeLocked(n)
 	}
+}
+
+func (t *nodeTable) removeLocked(n *node) {
+	delete(t.byID, n.id)
+	t.unlinkLocked(n)
 }
 
 // unlinkLocked reports whether lookups have returned n until now.
@@ -144,7 +169,7 @@ func (t *nodeTable) unlink(key nodeKey) {
 
 func (t *nodeTable) unlinkDirectory(path object.Path) { t.unlink(nodeKey{path: path}) }
 
-// find returns nil if the kernel does not know the directory or version.
+// find returns nil if the table lacks the directory or version.
 func (t *nodeTable) find(key nodeKey) *node {
 	t.mu.RLock()
 	defer t.mu.RUnlock()

@@ -18,6 +18,8 @@ import (
 // handle is one open of a file. Duplicated and inherited descriptors share it.
 type handle struct {
 	path *openPath
+	// node is pinned until the RELEASE.
+	node *node
 	// A handle has either a reader of one stored version or the shared file.
 	reader *reader
 	file   *sharedFile
@@ -55,15 +57,19 @@ func (f *fileSystem) createFile(path object.Path, in *gofuse.CreateIn, out *gofu
 	}
 	f.paths.retain(p)
 	s.isExclusive = s.isExclusive || in.Flags&syscall.O_EXCL != 0
+	n := f.nodes.referenceShared(s)
 	s.markChanged(f.openSharedLocked(s, in.Pid, in.Flags, true, &out.OpenOut), 0)
 	f.directoryTimes.recordChange(getParent(path))
-	f.fillEntry(f.nodes.referenceShared(s), path, &out.EntryOut)
+	f.fillEntry(n, path, &out.EntryOut)
 	return nil
 }
 
 // Open never lets a writer use the inode of a version, whose size and pages the kernel would change under its readers.
 func (f *fileSystem) Open(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.OpenOut) gofuse.Status {
 	n, path := f.nodes.get(in.NodeId)
+	if n == nil {
+		return statusStale
+	}
 	isWriter := in.Flags&(syscall.O_WRONLY|syscall.O_RDWR|syscall.O_TRUNC) != 0
 	if n.kind == sharedNode {
 		path = f.paths.getPath(n.file.owner)
@@ -72,7 +78,7 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Open
 	switch {
 	case n.kind == versionNode && !isWriter:
 		f.history.RecordRead(path, n.version.ETag, readhistory.Time(n.lookupStartedAt.Load()))
-		f.openVersion(path, n.version, out)
+		f.openVersion(n, path, out)
 		return gofuse.OK
 	case n.kind == sharedNode && f.joinShared(n.file, key, in.Flags, isWriter, out):
 		return gofuse.OK
@@ -145,7 +151,8 @@ func (f *fileSystem) reopenForReading(s *sharedFile, key reservationKey, out *go
 
 // openSharedLocked adds a handle, which takes over the caller's reference to s.owner.
 func (f *fileSystem) openSharedLocked(s *sharedFile, pid, flags uint32, isWriter bool, out *gofuse.OpenOut) *handle {
-	h := &handle{path: s.owner, file: s, isWriter: isWriter}
+	h := &handle{path: s.owner, node: &s.node, file: s, isWriter: isWriter}
+	f.nodes.pin(h.node)
 	if isWriter {
 		h.description = openDescription{
 			opener: f.processes.find(pid), openedAt: clock.Now(),

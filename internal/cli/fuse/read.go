@@ -19,8 +19,13 @@ import (
 type reader struct {
 	// file changes with path, under mu.
 	file atomic.Pointer[client.File]
-	// version is the one that was opened.
-	version object.Fingerprint
+	// openedPath and version are those of the open.
+	openedPath object.Path
+	version    object.Fingerprint
+	// needsBlocksAhead is set if the mount reads ahead for the kernel.
+	needsBlocksAhead bool
+	// fillEnd is where the last READ for the page cache ended, and sequenceLength the bytes of the consecutive ones up to there.
+	fillEnd, sequenceLength atomic.Int64
 
 	mu   sync.Mutex
 	path object.Path
@@ -35,29 +40,33 @@ type reader struct {
 	cancelStream context.CancelFunc
 }
 
-func (f *fileSystem) openVersion(path object.Path, version object.Fingerprint, out *gofuse.OpenOut) {
-	r := &reader{version: version, path: path, nextOffset: -1}
+func (f *fileSystem) openVersion(n *node, path object.Path, out *gofuse.OpenOut) {
+	version := n.version
+	f.nodes.pin(n)
+	r := &reader{openedPath: path, version: version, path: path, nextOffset: -1}
+	r.needsBlocksAhead = version.Size > blockSize && !hasLargeReadAhead(f.device.Load())
 	r.file.Store(f.Client.OpenVersion(context.Background(), path, version))
-	h := &handle{path: f.paths.acquire(path), reader: r}
+	h := &handle{path: f.paths.acquire(path), node: n, reader: r}
 	*out = gofuse.OpenOut{Fh: f.handles.add(h), OpenFlags: gofuse.FOPEN_KEEP_CACHE | gofuse.FOPEN_NOFLUSH}
 	if f.DirectReadSize > 0 && version.Size >= f.DirectReadSize && f.canMapDirectFiles {
 		out.OpenFlags |= gofuse.FOPEN_DIRECT_IO
 	}
 }
 
+// isDirectRead relies on the fact that only a direct read names its process. The others fill pages, for mmap too.
+func isDirectRead(in *gofuse.ReadIn) bool { return in.ReadFlags&gofuse.READ_LOCKOWNER != 0 }
+
 func (f *fileSystem) Read(_ <-chan struct{}, in *gofuse.ReadIn, buffer []byte) (gofuse.ReadResult, gofuse.Status) {
 	h := f.handles.get(in.Fh)
 	var result gofuse.ReadResult
 	var err error
-	// Only a direct read names its process. The others fill pages, for mmap too.
-	isDirect := in.ReadFlags&gofuse.READ_LOCKOWNER != 0
 	if h.file != nil {
-		buffer, err = f.readShared(h, buffer[:in.Size], int64(in.Offset), isDirect)
+		buffer, err = f.readShared(h, buffer[:in.Size], int64(in.Offset), isDirectRead(in))
 		result = gofuse.ReadResultData(buffer)
 	} else {
 		for canRetry := true; canRetry; {
 			file := h.reader.file.Load()
-			result, err = f.readVersion(h.reader, buffer[:in.Size], int64(in.Offset), isDirect)
+			result, err = f.readVersion(h.reader, in, buffer[:in.Size])
 			canRetry = errors.Is(err, object.ErrVersionChanged) && f.followRenames(h) != file
 		}
 	}
@@ -87,32 +96,34 @@ func (f *fileSystem) followRenames(h *handle) *client.File {
 }
 
 // readVersion returns len(buffer) bytes, or those up to the end of the version, or an error.
-func (f *fileSystem) readVersion(r *reader, buffer []byte, offset int64, isDirect bool) (gofuse.ReadResult, error) {
+func (f *fileSystem) readVersion(r *reader, in *gofuse.ReadIn, buffer []byte) (gofuse.ReadResult, error) {
+	offset := int64(in.Offset)
 	buffer = buffer[:max(0, min(int64(len(buffer)), r.version.Size-offset))]
 	if len(buffer) == 0 {
 		return gofuse.ReadResultData(nil), nil
 	}
-	if isDirect {
-		r.mu.Lock()
-		isContiguous := offset == r.nextOffset
-		r.nextOffset = offset + int64(len(buffer))
-		if isContiguous {
-			result := &streamResult{reader: r}
-			if time.Since(r.repliedAt) < maxPollTime {
-				result.poller = &f.poller
-			}
-			data, err := f.readStreamLocked(r, buffer, offset)
-			if err == nil {
-				result.ReadResult, result.data = gofuse.ReadResultData(data), data
-				return result, nil
-			}
-			r.closeStreamLocked()
-			r.mu.Unlock()
-			return nil, err
+	if !isDirectRead(in) {
+		return gofuse.ReadResultData(buffer), f.fillPages(r, in.Pid, buffer, offset)
+	}
+	r.mu.Lock()
+	isContiguous := offset == r.nextOffset
+	r.nextOffset = offset + int64(len(buffer))
+	if isContiguous {
+		result := &streamResult{reader: r}
+		if time.Since(r.repliedAt) < maxPollTime {
+			result.poller = &f.poller
+		}
+		data, err := f.readStreamLocked(r, buffer, offset)
+		if err == nil {
+			result.ReadResult, result.data = gofuse.ReadResultData(data), data
+			return result, nil
 		}
 		r.closeStreamLocked()
 		r.mu.Unlock()
+		return nil, err
 	}
+	r.closeStreamLocked()
+	r.mu.Unlock()
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
 	_, err := r.file.Load().ReadAtContext(ctx, buffer, offset)

@@ -22,6 +22,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {
 	removeHandle := func() {
 		h.path.locks.removeFunc(func(lock fileLock) bool { return lock.handle == h })
 		f.paths.release(h.path)
+		f.nodes.unpin(h.node)
 		f.handles.remove(id)
 	}
 	if h.reader != nil {

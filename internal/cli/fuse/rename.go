@@ -48,7 +48,7 @@ func (f *fileSystem) Rename(_ <-chan struct{}, in *gofuse.RenameIn, sourceName, 
 
 func (f *fileSystem) renamePath(source, destination object.Path, callerID uint32) error {
 	isOpen := f.paths.findVisible(source) != nil
-	key, err := f.resolve(source, f.Timeout)
+	key, err := f.resolve(source, f.Timeout, f.statFileContext)
 	switch {
 	case source == destination:
 		return nil

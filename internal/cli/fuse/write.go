@@ -68,6 +68,9 @@ func (f *fileSystem) prepareChangeLocked(h *handle, callerID uint32, lockOwner u
 // SetAttr changes the size. It accepts and discards modes, owners and times, which checkpoint writers set.
 func (f *fileSystem) SetAttr(_ <-chan struct{}, in *gofuse.SetAttrIn, out *gofuse.AttrOut) gofuse.Status {
 	n, path := f.nodes.get(in.NodeId)
+	if n == nil {
+		return statusStale
+	}
 	if n.kind == sharedNode {
 		path = f.paths.getPath(n.file.owner)
 	}
