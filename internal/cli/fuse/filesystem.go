@@ -60,6 +60,7 @@ type fileSystem struct {
 	// readCredits has the credits of threads for lookups that fetch a first block.
 	readCredits creditTable
 	missCredits missCredits
+	streams     streamGroup
 	// releases is locked for reading during each RELEASE of a shared file.
 	releases sync.RWMutex
 	// device is the mount's device number, which is known once it serves.

@@ -63,6 +63,8 @@ func Serve(ctx context.Context, config Config, onMounted func()) (err error) {
 		history:        readhistory.New(),
 		reservations:   reservationTable{paths: paths, nodes: nodes, timeout: config.Timeout, byKey: map[reservationKey]*reservation{}},
 	}
+	f.streams.ctx, f.streams.cancel = context.WithCancel(context.Background())
+	defer f.streams.stop()
 	server, err := gofuse.NewServer(f, config.MountPoint, newMountOptions(config))
 	if err != nil {
 		return fmt.Errorf("mount on %s (it needs /dev/fuse, and root or fusermount3): %w", config.MountPoint, err)

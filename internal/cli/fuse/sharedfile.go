@@ -30,6 +30,9 @@ type sharedFile struct {
 	isBaseReplaced bool
 	// spool holds the content. While it is nil, the content is that of base, or empty if size is 0.
 	spool *os.File
+	// stream sends the spool's parts before the next upload, or is nil. unstreamedCount bytes were written while it was.
+	stream          *uploadStream
+	unstreamedCount int64
 	// attributes are those of the version that was changed in place. If empty, the key's extension decides.
 	attributes      object.Attributes
 	keepsAttributes bool
@@ -145,6 +148,7 @@ func (s *sharedFile) revert() {
 }
 
 func (s *sharedFile) discardSpool() {
+	s.dropStream()
 	if s.spool != nil {
 		_ = s.spool.Close()
 	}
@@ -153,6 +157,7 @@ func (s *sharedFile) discardSpool() {
 }
 
 func (s *sharedFile) markStored() {
+	s.dropStream()
 	s.isDirty.Store(false)
 	s.truncation, s.uncertain = truncationNone, uncertainUploads{}
 	s.isBaseReplaced, s.isExclusive, s.hasAppend = false, false, false

@@ -103,6 +103,9 @@ func (f *fileSystem) changeLocked(s *sharedFile, keptSize int64, change func() e
 func (f *fileSystem) truncateLocked(h *handle, lockOwner uint64, size int64) error {
 	defer h.file.markChanged(h, lockOwner)
 	return f.changeLocked(h.file, size, func() error {
+		if h.file.stream != nil {
+			h.file.stream.recordTruncation(size)
+		}
 		err := h.file.spool.Truncate(size)
 		if err == nil {
 			h.file.size.Store(size)

@@ -142,7 +142,7 @@ func (f *fileSystem) uploadLocked(s *sharedFile, plan uploadPlan) error {
 	var unknownOutcome error
 	unknownCount := 0
 	for attempt, deadline := 0, time.Now().Add(f.Timeout); ; attempt++ {
-		etag, err := transfer.Upload(context.Background(), f.Client, s.owner.path, s.newSpoolReader(), options)
+		etag, err := f.sendContentLocked(s, options)
 		if err == nil {
 			f.setBaseLocked(s, object.Fingerprint{ETag: etag, Size: s.size.Load(), LastModified: time.Now().Unix()})
 			if unknownOutcome != nil {

@@ -48,6 +48,11 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (
 	} else {
 		s.markChanged(h, in.LockOwner)
 	}
+	if err == nil {
+		f.streamWriteLocked(s, offset, len(data))
+	} else {
+		s.dropStream()
+	}
 	// The kernel sends no FSYNC for a synchronous write that bypasses the page cache. O_SYNC includes O_DSYNC.
 	if err == nil && in.Flags&syscall.O_DSYNC != 0 {
 		err = f.storeLocked(s, causeRequest)

@@ -109,8 +109,14 @@ func (r *Router) Delete(ctx context.Context, path object.Path, options object.Mu
 
 // CreateUpload implements object.Writer.
 func (r *Router) CreateUpload(ctx context.Context, path object.Path, options object.PutOptions) (string, error) {
-	uploadID, err := callAnywhere(ctx, r, nil, func(service native.Service) (string, error) {
-		return service.CreateUpload(ctx, path, options)
+	var uploadID string
+	hash, startsCopy := rand.Uint64(), options.Retention.IsRequested()
+	if startsCopy { // Only the worker that completes the upload can reuse its copy to the trash.
+		hash = path.Hash()
+	}
+	err := r.callAny(ctx, hash, !startsCopy, nil, func(service native.Service) (err error) {
+		uploadID, err = service.CreateUpload(ctx, path, options)
+		return err
 	})
 	if options.KeepsMetadata {
 		replaced := object.CopySource{Path: path, Conditions: object.ReadConditions{IfMatch: options.Conditions.IfMatch}}

@@ -66,6 +66,9 @@ func (t *Trash) Retain(ctx context.Context, request writethrough.RetainRequest) 
 	if err != nil {
 		return explainFailure(request.Path, err)
 	}
+	if request.IsEarly {
+		return nil
+	}
 	select {
 	case <-task.done:
 		return task.err

@@ -35,6 +35,7 @@ func (w *Writer) CreateUpload(ctx context.Context, path object.Path, options obj
 	if err := w.checkFencing(&completion, false); err != nil {
 		return "", err
 	}
+	w.startRequestedCopy(ctx, path, options.Retention)
 	options.Checksum = w.filterChecksum(options.Checksum)
 	return retryThrottled(ctx, func() (string, error) { return w.config.Store.CreateUpload(ctx, path, options) })
 }

@@ -48,6 +48,8 @@ type RetainRequest struct {
 	Reason string
 	// IsRedundant says that the version is exempt, and only the client's doubt about its own write asks for the copy.
 	IsRedundant bool
+	// IsEarly says that no mutation waits for the copy yet, so Retain returns once it has started.
+	IsEarly bool
 }
 
 // proof describes a write by this worker.
@@ -142,6 +144,32 @@ func (w *Writer) retainVersion(ctx context.Context, m *mutation) error {
 	if clock.Now() > m.deadline {
 		return errSendWindowEnded
 	}
+	admission.ReleaseSlot(ctx) // The time of a copy says nothing about the worker's load.
+	err := w.config.Trash.Retain(ctx, w.newRetainRequest(m))
+	if m.rejectionCount <= 1 { // A wrong guess precedes the first copy. Later copies must not prolong a contended mutation.
+		m.deadline = clock.Now().Add(sendWindow)
+	}
+	return err
+}
+
+// startRequestedCopy lets the copy that the completion of an upload will need overlap its parts. That completion still
+// judges the version that it finds, and reuses the copy only if that is of the same one. So a failure here costs only time.
+func (w *Writer) startRequestedCopy(ctx context.Context, path object.Path, retention object.Retention) {
+	if !retention.IsRequested() || w.config.Trash == nil || !w.config.Trash.Covers(path) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, optionalReadTimeout)
+	defer cancel()
+	found, err := w.config.Store.Inspect(ctx, path)
+	m := &mutation{Machine: Machine{Kind: KindComplete}, path: path.Clone(), options: object.MutationOptions{Retention: retention}, found: found}
+	if err == nil && w.needsCopy(m) {
+		request := w.newRetainRequest(m)
+		request.IsEarly = true
+		_ = w.config.Trash.Retain(ctx, request)
+	}
+}
+
+func (w *Writer) newRetainRequest(m *mutation) RetainRequest {
 	request := RetainRequest{Path: m.path, Version: m.found, Reason: ReasonOverwritten, Caller: w.caller}
 	switch retention := m.options.Retention; {
 	case retention.IsRequested():
@@ -150,10 +178,5 @@ func (w *Writer) retainVersion(ctx context.Context, m *mutation) error {
 	case m.Kind == KindDelete:
 		request.Reason = ReasonDeleted
 	}
-	admission.ReleaseSlot(ctx) // The time of a copy says nothing about the worker's load.
-	err := w.config.Trash.Retain(ctx, request)
-	if m.rejectionCount <= 1 { // A wrong guess precedes the first copy. Later copies must not prolong a contended mutation.
-		m.deadline = clock.Now().Add(sendWindow)
-	}
-	return err
+	return request
 }
