@@ -74,6 +74,7 @@ const (
 	flagOnSmallClass
 	flagIsLatencyBound
 	flagIsStrictLookup
+	flagMayRedirect
 )
 
 // The flags of a BlockRequest.
@@ -175,7 +176,7 @@ func (d *decoder) readRange(bits flags) object.Range {
 
 func appendLookup(buffer []byte, lookup *Lookup, extra flags) []byte {
 	bits := extra | setIf(lookup.NeedsAttributes, flagNeedsAttributes) | setIf(lookup.IsLatencyBound, flagIsLatencyBound) |
-		setIf(lookup.Caller.IsStrict, flagIsStrictLookup) | getRangeFlags(&lookup.Range)
+		setIf(lookup.Caller.IsStrict, flagIsStrictLookup) | setIf(lookup.MayRedirect, flagMayRedirect) | getRangeFlags(&lookup.Range)
 	return appendRange(appendString(append(buffer, byte(bits)), string(lookup.Path)), &lookup.Range)
 }
 
@@ -191,7 +192,7 @@ func (d *decoder) readLookup(lookup *Lookup) flags {
 	bits := d.readFlags()
 	lookup.Path, lookup.NeedsAttributes = object.Path(d.readString()), bits.has(flagNeedsAttributes)
 	lookup.IsLatencyBound, lookup.Range = bits.has(flagIsLatencyBound), d.readRange(bits)
-	lookup.Caller.IsStrict = bits.has(flagIsStrictLookup)
+	lookup.Caller.IsStrict, lookup.MayRedirect = bits.has(flagIsStrictLookup), bits.has(flagMayRedirect)
 	return bits
 }
 

@@ -13,6 +13,8 @@ import (
 type Lookup struct {
 	ReadRequest
 	IsStat bool
+	// MayRedirect lets the owner answer a stat as ViewService.StatInViews does, while it waits for the path's replica.
+	MayRedirect bool
 }
 
 // LookupResult is the result of a Lookup. An absent path has a fingerprint that does not exist.

@@ -86,6 +86,9 @@ func (r *Remote) lookupOnClass(
 	if err := r.client.Call(ctx, class, call); err != nil {
 		return false, err
 	}
+	if d := (decoder{data: call.Head}); lookup.MayRedirect && d.readFlags().has(flagIsRedirect) {
+		return false, d.readRedirect()
+	}
 	bits, err := decodeInfo(call.Head, &result.Info, &r.recentAttributes)
 	if err != nil || (bits.has(flagNeedsBulkClass) && class == rpc.SmallClass) {
 		return err == nil, err

@@ -46,7 +46,7 @@ func (h *handler) TryServe(request *rpc.Request, reply *rpc.Reply) bool {
 		}
 		result, ok := lookup.tryOn(h.config.Cached, request.Now)
 		if !ok {
-			return false
+			return lookup.MayRedirect && lookup.IsStat && !lookup.NeedsAttributes && h.tryStatInViews(request, &lookup, reply)
 		}
 		responseBits := flags(h.hotPaths.recordLookup(lookup.Path, request))
 		if bits.has(flagOnSmallClass) && len(result.Data.Bytes) > MaxSmallSize {
@@ -55,6 +55,10 @@ func (h *handler) TryServe(request *rpc.Request, reply *rpc.Reply) bool {
 		}
 		setLookupReply(reply, &result, responseBits)
 		return true
+	case methodStatInViews:
+		var lookup Lookup
+		_, err := parseLookup(request, &lookup)
+		return err == nil && h.tryStatInViews(request, &lookup, reply)
 	case methodList:
 		return h.tryServeList(request, reply)
 	case methodStatHits:

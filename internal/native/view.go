@@ -15,9 +15,11 @@ type ViewService interface {
 	TryList(request object.ListRequest, now clock.Time) (page object.ListPage, ok bool, err error)
 	// StatInViews returns the version of an existing path in place of its owner.
 	StatInViews(path object.Path, caller object.Caller) (object.Fingerprint, error)
+	// TryStatInViews is StatInViews in the read loop. With isOwner, ok is false unless this worker waits for the path's replica.
+	TryStatInViews(path object.Path, caller object.Caller, isOwner bool, now clock.Time) (_ object.Fingerprint, ok bool, err error)
 }
 
-// flagIsRedirect starts the head of a response to a listing or to StatInViews that is a redirect.
+// flagIsRedirect starts the head of a response to a listing or a stat that is a redirect.
 const flagIsRedirect flags = 128
 
 // StatInViews is ViewService.StatInViews at the worker. Its response has no attributes, which only an owner may serve.
@@ -46,6 +48,18 @@ func (h *handler) serveStatInViews(request *rpc.Request, reply *rpc.Reply) error
 		return setRedirectReply(reply, new(object.Redirect))
 	}
 	version, err := h.config.Views.StatInViews(lookup.Path, lookup.Caller)
+	return setViewReply(reply, version, err)
+}
+
+func (h *handler) tryStatInViews(request *rpc.Request, lookup *Lookup, reply *rpc.Reply) bool {
+	if h.config.Views == nil {
+		return false
+	}
+	version, ok, err := h.config.Views.TryStatInViews(lookup.Path, lookup.Caller, lookup.MayRedirect, request.Now)
+	return ok && setViewReply(reply, version, err) == nil
+}
+
+func setViewReply(reply *rpc.Reply, version object.Fingerprint, err error) error {
 	if err != nil {
 		return setRedirectReply(reply, err)
 	}

@@ -24,6 +24,8 @@ type viewCluster struct {
 	owner, pageOwner, server *nativetest.Worker
 	// isDirty makes the view server refuse every request.
 	isDirty atomic.Bool
+	// isAwaitingReplica makes the owner redirect stats.
+	isAwaitingReplica atomic.Bool
 	// callCount counts the calls that only a view may answer, and redirectCount the redirects of the page's owner.
 	callCount, redirectCount, answerCount atomic.Int32
 }
@@ -70,6 +72,14 @@ func (v workerViews) StatInViews(path object.Path, _ object.Caller) (object.Fing
 	return info.Fingerprint, err
 }
 
+func (v workerViews) TryStatInViews(path object.Path, caller object.Caller, isOwner bool, _ clock.Time) (_ object.Fingerprint, ok bool, err error) {
+	if isOwner && !v.isAwaitingReplica.Load() {
+		return object.Fingerprint{}, false, nil
+	}
+	version, err := v.StatInViews(path, caller)
+	return version, true, err
+}
+
 func startViewCluster(t *testing.T, configure ...func(*nativetest.Worker, *native.ServerConfig)) *viewCluster {
 	c := new(viewCluster)
 	c.Cluster = nativetest.Start(t, 4, append(configure, func(worker *nativetest.Worker, config *native.ServerConfig) {
@@ -114,6 +124,20 @@ func TestListingsGoStraightToTheViewServer(t *testing.T) {
 	}
 }
 
+func TestStatFollowsTheRedirectOfAnOwnerWithoutItsReplica(t *testing.T) {
+	for _, isDirty := range []bool{false, true} {
+		c := startViewCluster(t)
+		c.isAwaitingReplica.Store(true)
+		c.isDirty.Store(isDirty)
+		if version, err := c.routes.Stat(t.Context(), testPath); err != nil || version.Size != 100 {
+			t.Errorf("Stat returned %+v and %v, expected 100 bytes", version, err)
+		}
+		if isAnswered := c.answerCount.Load() > 0; c.callCount.Load() < 2 || isAnswered == isDirty {
+			t.Errorf("after %d calls, a view that is dirty (%t) has answered: %t, expected 2 calls and the opposite", c.callCount.Load(), isDirty, isAnswered)
+		}
+	}
+}
+
 // The owner stays in the ring, so only a detour can answer.
 func TestRequestsTakeADetourAroundTheirOwner(t *testing.T) {
 	for name, fault := range map[string]func(*nativetest.Worker){
@@ -137,6 +161,7 @@ func TestRequestsTakeADetourAroundTheirOwner(t *testing.T) {
 func TestStrictRequestsAndAttributesTakeNoDetour(t *testing.T) {
 	t.Parallel()
 	c := startViewCluster(t)
+	c.isAwaitingReplica.Store(true)
 	c.SetHook(func(ctx context.Context, _ string, _ any) error { return clock.Sleep(ctx, 100*time.Millisecond) })
 	strict := c.routes.ForCaller(object.Caller{IsStrict: true})
 	_, statErr := strict.Stat(t.Context(), testPath)

@@ -2,6 +2,8 @@ package router
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
@@ -11,6 +13,9 @@ import (
 
 // minSpreadSize is the smallest read of a hot block 0 that is worth a second round trip to offload its owner.
 const minSpreadSize = 32 << 10
+
+// redirectTimeout is about as long as an owner waits for a view server before it asks the store.
+const redirectTimeout = time.Second
 
 // lookup makes a stat or a read. The data may or may not be in destination.
 func (r *Router) lookup(ctx context.Context, lookup *native.Lookup, destination []byte, result *native.LookupResult) (err error) {
@@ -84,6 +89,29 @@ func (r *Router) lookupHedged(
 	return err
 }
 
+// lookupAtRemoteOwner follows the redirect of a stat, and asks the owner again if the view server has no answer.
+func (r *Router) lookupAtRemoteOwner(
+	ctx context.Context, called *target, hash uint64, lookup *native.Lookup, mayDetour bool, destination []byte, result *native.LookupResult,
+) error {
+	lookup.MayRedirect = mayDetour && lookup.IsStat && called.direct == nil
+	err := r.lookupHedged(ctx, called, hash, lookup, mayDetour, destination, result)
+	lookup.MayRedirect = false
+	redirect, isRedirect := errors.AsType[*object.Redirect](err)
+	if !isRedirect {
+		return err
+	}
+	if server := r.findViewServer(redirect.Server); server != nil && server.remote != nil && !server.isSlow() {
+		callCtx, cancel := context.WithTimeout(ctx, redirectTimeout)
+		answer, err := r.askViewServer(callCtx, server, &viewQuery{path: lookup.Path, caller: lookup.Caller})
+		cancel()
+		if err == nil {
+			setVersion(result, answer.version)
+			return nil
+		}
+	}
+	return r.lookupHedged(ctx, called, hash, lookup, false, destination, result)
+}
+
 func (r *Router) lookupLocally(ctx context.Context, local *target, lookup *native.Lookup, result *native.LookupResult) (err error) {
 	var ok bool
 	if result.ReadResult, ok = lookup.TryOn(r.local.Cached, clock.Now()); !ok {
@@ -108,7 +136,7 @@ func (r *Router) lookupAtOwner(
 		if called.remote == nil {
 			attemptErr = r.lookupLocally(ctx, called, lookup, result)
 		} else {
-			attemptErr = r.lookupHedged(ctx, called, hash, lookup, mayDetour, destination, result)
+			attemptErr = r.lookupAtRemoteOwner(ctx, called, hash, lookup, mayDetour, destination, result)
 		}
 		return attemptErr
 	})

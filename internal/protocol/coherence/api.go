@@ -139,3 +139,9 @@ func (e *Engine) FindViews(query object.Query, bounds span.Span, isBackward bool
 func (e *Engine) FindListedPrefixes(query object.Query, key string, count int) (prefixes []string) {
 	return e.sharer.findListedPrefixes(query, key, count)
 }
+
+// IsAwaitingReplica reports whether a lookup of path at its owner would only ask a view server, or wait for a takeover. Its
+// client asks that server at a third of the cost. It may run concurrently with hits.
+func (e *Engine) IsAwaitingReplica(path object.Path, now clock.Time) bool {
+	return e.recovery.isAwaitingReplica(path, now)
+}

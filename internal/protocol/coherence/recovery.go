@@ -100,6 +100,21 @@ func (d *recoveryDriver) reserveMissFetch(missing recovery.MissingReplica) (rele
 	return func() { d.finishBatch(batch, sentAt) }, !batch.IsEmpty()
 }
 
+// isAwaitingReplica is false while a miss would fetch the partition. It changes no state.
+func (d *recoveryDriver) isAwaitingReplica(path object.Path, now clock.Time) bool {
+	hash := path.Hash()
+	if d.network.Ring == nil || (d.plan.CanFetchUnqueued() && d.network.IsSettled()) {
+		return false
+	}
+	for w := range d.sharer.findOpenWatchesAt(path) {
+		isServing := d.isLive(w) && w.isPrefetched && now < w.expiresAt && w.extent.Contains(path)
+		if isServing && (w.replica == nil || !w.replica.epoch.owns(hash)) {
+			return true
+		}
+	}
+	return false
+}
+
 // describeOrphan returns ok if w has all that a reopening needs, and its server has left.
 func (d *recoveryDriver) describeOrphan(w *watch) (orphan recovery.OrphanedView, ok bool) {
 	orphan = recovery.OrphanedView{

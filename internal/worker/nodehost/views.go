@@ -52,3 +52,19 @@ func (r *Runtime) StatInViews(path object.Path, caller object.Caller) (version o
 	}
 	return version, nil
 }
+
+// TryStatInViews implements native.ViewService.
+func (r *Runtime) TryStatInViews(path object.Path, caller object.Caller, isOwner bool, now clock.Time) (version object.Fingerprint, ok bool, err error) {
+	if !r.tryLockShared() {
+		return version, false, nil
+	}
+	defer r.mutex.RUnlock()
+	if now = max(now, r.unlockedAt); isOwner && !r.node.Coherence.IsAwaitingReplica(path, now) {
+		return version, false, nil
+	}
+	version, redirect := r.node.Coherence.LookUpInViews(path, caller, now)
+	if redirect != nil {
+		return version, !isOwner || redirect.Server != 0, redirect
+	}
+	return version, true, nil
+}
