@@ -38,7 +38,7 @@ func withDiskTimeout[Request, Response any](
 			}
 			stallTime := s.getDiskStallTime()
 			if wasStalled && stallTime >= diskTimeout {
-				return noResponse, object.ErrUnavailable.Withf("an operation on the disk of a worker's --data-dir has not ended "+
+				return noResponse, object.ErrUnavailable.Withf("an operation on the disk of a worker's --cache-dir or --data-dir has not ended "+
 					"within %v; the call may still take effect when that disk responds", stallTime.Truncate(time.Second))
 			}
 			wasStalled = stallTime >= diskTimeout
