@@ -120,7 +120,7 @@ func (w *Writer) findLastKnownVersion(ctx context.Context, m *mutation) (known o
 		m.PrefersHead = true // Only the store can tell whether this is an overwrite, which is refused.
 		return known, false
 	}
-	if m.isStreaming() && (m.body.storageErr != nil || w.hasLostStream.Load()) {
+	if m.isStreaming() && (m.body.storageErr != nil || m.body.isDiskNearlyFull || w.hasLostStream.Load()) {
 		m.PrefersHead = true // With a full disk, the body could not be resent after a wrong guess.
 		return known, false
 	}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/valyala/bytebufferpool"
@@ -24,6 +25,8 @@ const (
 	// One in smallSpoolShare bytes of that budget is kept for small bodies, so that they do not depend on the disk.
 	smallSpoolShare = 8
 	spoolChunkSize  = 64 << 10
+	// defaultSpoolDiskMargin is the free space that other uploads and the disk tier can take during one upload.
+	defaultSpoolDiskMargin = 1 << 30
 )
 
 // spool keeps the body of an upload as it arrives, so that the upload can be resent, and a slow client holds nothing that
@@ -34,6 +37,8 @@ type spool struct {
 	destination io.Writer
 	content     io.ReaderAt
 	release     func()
+	// isDiskNearlyFull means that the file may not get room for the whole body.
+	isDiskNearlyFull bool
 	// evictIfOverLimit is set for a stream. If it returns true, the stream must end, and the body is spooled whole.
 	evictIfOverLimit func() bool
 	// clientWaitDuration is how long the stream has waited for the source.
@@ -81,6 +86,9 @@ func (w *Writer) newSpool(body object.Body, hasTrailer bool) (*spool, error) {
 		s.release = func() { spoolBuffers.Put(memory); budget.Release(body.Size) }
 	} else if file, err := createSpoolFile(w.config.SpoolDirectory); err == nil {
 		s.destination, s.content, s.release = file, file, func() { _ = file.Close() }
+		var status syscall.Statfs_t
+		s.isDiskNearlyFull = syscall.Fstatfs(int(file.Fd()), &status) != nil ||
+			status.Bavail*uint64(status.Bsize) < uint64(body.Size+w.spoolDiskMargin)
 	} else {
 		s.storageErr, s.release = newSpoolError(err), func() {}
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -71,6 +72,17 @@ func TestLargeUploadNeedsNoDisk(t *testing.T) {
 	f.config.Store = &racingStore{Store: resendingStore{localStore{f.server.Store}}}
 	if err := f.put(string(streamedData)); !errors.Is(err, object.ErrUnavailable) || len(f.readStored()) > 1 {
 		t.Errorf("a PUT that must be resent returned %v and stored %d bytes, expected ErrUnavailable and no change", err, len(f.readStored()))
+	}
+}
+
+func TestUploadOnNearlyFullDiskIsNotResentAfterAGuess(t *testing.T) {
+	f, putCount := newFixture(t, emulatortest.Start(t)), 0
+	f.spoolDiskMargin = math.MaxInt64 / 2
+	_ = f.put("known to the writer")
+	_ = f.putDirectly("unknown to the writer")
+	f.config.Store = observingStore{f.config.Store, func() { putCount++ }, func(error) {}}
+	if err := f.put(string(streamedData)); err != nil || putCount != 1 || f.readStored() != string(streamedData) {
+		t.Errorf("PUT returned %v after %d attempts, expected one, because the disk can fill up during it", err, putCount)
 	}
 }
 

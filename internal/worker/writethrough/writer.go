@@ -106,6 +106,8 @@ type writerState struct {
 	streamCount                   atomic.Int64
 	// hasLostStream is true once the spool has failed during a stream.
 	hasLostStream atomic.Bool
+	// spoolDiskMargin is defaultSpoolDiskMargin, except in tests.
+	spoolDiskMargin int64
 }
 
 var _ object.Writer = (*Writer)(nil)
@@ -119,6 +121,7 @@ func New(config Config) (*Writer, error) {
 	return &Writer{config: config, writerState: &writerState{
 		spoolMemory:      semaphore.NewWeighted(config.SpoolMemoryLimit - smallSpoolLimit),
 		smallSpoolMemory: semaphore.NewWeighted(smallSpoolLimit),
+		spoolDiskMargin:  defaultSpoolDiskMargin,
 		keys: keyTable{
 			locks: map[object.Path]*keyLock{}, largePutCounts: map[object.Path]int{},
 			etags: recentmap.New[object.Path, object.ETag](recentWriteCount),
