@@ -23,6 +23,8 @@ METADATA = {
     "ServerSideEncryption": "aws:kms",
     "SSEKMSKeyId": "own-key",
 }
+# A first read of a file of this size does not prefetch its end.
+BEYOND_READ_AHEAD_SIZE = 80 << 20
 
 
 def wait_until(condition, timeout=120):

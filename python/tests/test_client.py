@@ -8,7 +8,7 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from local_cluster import wait_until
+from local_cluster import BEYOND_READ_AHEAD_SIZE, wait_until
 
 import ringcache
 from ringcache import Range
@@ -156,7 +156,10 @@ def test_failed_commit_stays_a_failure(cluster, client, directory):
 
 @pytest.mark.parametrize("method", ["read", "readinto", "readline", "readlines"])
 def test_failed_read_consumes_nothing(cluster, client, directory, method):
-    path, data = f"{directory}/file", b"first\n" + random.Random(2).randbytes(40 * MIB).replace(b"\n", b" ")
+    path, data = (
+        f"{directory}/file",
+        b"first\n" + random.Random(2).randbytes(BEYOND_READ_AHEAD_SIZE).replace(b"\n", b" "),
+    )
     cluster.write_to_store(path, data)
     client.sync(path)
     with client.open(path) as file:

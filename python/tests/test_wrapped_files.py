@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import pytest
-from local_cluster import read_retained_copies
+from local_cluster import BEYOND_READ_AHEAD_SIZE, read_retained_copies
 
 WRAPPINGS = [("wb", None), ("wt", None), ("wb", "gzip"), ("wt", "gzip"), ("wb", "bz2"), ("wb", "xz"), ("wb", "zip")]
 
@@ -96,7 +96,7 @@ def test_close_at_the_start_of_a_write_is_refused(file_system, directory, compre
 
 def test_text_read_does_not_continue_after_a_failure(cluster, client, open_file, directory):
     path = f"{directory}/file"
-    cluster.write_to_store(path, b"first\n" + b"x" * (40 << 20))
+    cluster.write_to_store(path, b"first\n" + b"x" * BEYOND_READ_AHEAD_SIZE)
     client.sync(path)
     with open_file(path, "r") as file:
         assert file.readline() == "first\n"
@@ -110,7 +110,7 @@ def test_text_read_does_not_continue_after_a_failure(cluster, client, open_file,
 
 @pytest.mark.parametrize("name", ["file.gz", "file"])
 def test_decompressing_read_does_not_skip_bytes_after_a_failure(cluster, client, open_file, directory, name):
-    path, data = f"{directory}/{name}", random.Random(3).randbytes(40 << 20)
+    path, data = f"{directory}/{name}", random.Random(3).randbytes(BEYOND_READ_AHEAD_SIZE)
     cluster.write_to_store(path, gzip.compress(data, 0))
     client.sync(path)
     with open_file(path, "rb", compression="gzip") as file:

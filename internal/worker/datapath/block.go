@@ -30,13 +30,30 @@ func (s *Service) ReadBlock(ctx context.Context, request native.BlockRequest) (n
 
 // startPrefetch does nothing if too many prefetches are in progress, or if their blocks are being evicted unread.
 func (s *Service) startPrefetch(request *native.BlockRequest) {
-	if s.speculation.isPaused() || !s.speculation.prefetchSlots.TryAcquire(1) {
+	if s.speculation.isPaused() || !s.skipPresentBlocks(request) || !s.speculation.prefetchSlots.TryAcquire(1) {
 		return
 	}
 	release := func() { s.speculation.prefetchSlots.Release(1) }
 	if _, isStarted, _ := s.joinFlight(request, blockcache.AdmitByPolicy, release); !isStarted {
 		release()
 	}
+}
+
+// skipPresentBlocks moves a prefetch to the first of its blocks that is neither cached nor in flight, if there is one.
+func (s *Service) skipPresentBlocks(request *native.BlockRequest) bool {
+	first := request.Offset / native.BlockSize
+	_, end := getReadExtent(request)
+	for index := first; index < min(getRunEnd(first), countBlocks(end)); index++ {
+		s.mu.Lock()
+		isInFlight := s.flights[newBlockKey(request.Path, request.Version, index)] != nil
+		s.mu.Unlock()
+		if !isInFlight && !s.isCached(request.Path, request.Version, index) {
+			distance := max(index*native.BlockSize-request.Offset, 0)
+			request.Offset, request.ReadBehind, request.ReadAhead = request.Offset+distance, request.ReadBehind+distance, request.ReadAhead-distance
+			return true
+		}
+	}
+	return false
 }
 
 // readBlock calls onHit if the bytes are cached, and otherwise returns the flight that fetched them.

@@ -81,3 +81,15 @@ func TestLongColdReadReturnsBeforeItsFirstBlock(t *testing.T) {
 		t.Errorf("the store served %d bytes, expected %d", bytesServed, version.Size)
 	}
 }
+
+func TestPrefetchCompletesARunWhoseStartIsCached(t *testing.T) {
+	c := startCluster(t, 1)
+	path, version := c.put("object", 1, native.RunSize)
+	c.expectRead(path, newRange(0, 10), 1)
+	service := c.getBlockOwner(path, 0)
+	_, err := service.ReadBlock(t.Context(), native.BlockRequest{Path: path, Version: version, ReadAhead: native.RunSize})
+	service.waitForFlights(t)
+	if fetchedBytes := service.GetStats().FetchedBytes; err != nil || fetchedBytes != native.RunSize {
+		t.Errorf("the prefetch returned %v and %d bytes have been fetched, expected the whole run", err, fetchedBytes)
+	}
+}
