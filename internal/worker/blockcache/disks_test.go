@@ -38,7 +38,7 @@ func TestAddingOrRemovingADiskKeepsTheOtherBlocks(t *testing.T) {
 		t.Errorf("%d blocks hit without the first disk, expected %d", hitCount, count-firstCount)
 	}
 	putBlocks(cache, "block", count, size)
-	config.Directories = append([]string{t.TempDir()}, all...)
+	config.Directories = append(all, t.TempDir())
 	cache = openCache(t, config)
 	if hitCount, walkedCount := countHits(t, cache, "block", count, size), countWalked(t, cache); hitCount != count || walkedCount != count {
 		t.Errorf("with 4 disks, %d blocks hit and Walk found %d, expected %d", hitCount, walkedCount, count)
