@@ -47,6 +47,7 @@ func (w *worker) leaveRing(finished chan struct{}) error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
+	w.runtime.HandOverViews(ctx)
 	if err := w.runtime.Drain(ctx); err != nil {
 		w.config.Logger.Warn("cannot leave the ring", "error", err)
 		return err

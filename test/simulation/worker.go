@@ -134,7 +134,7 @@ func (p *process) exit() {
 func (p *process) drain() {
 	p.s.schedule(p, 0, func() {
 		p.isDraining = true
-		p.node.Membership.Drain()
+		p.node.Coherence.HandOverViews(p.node.Membership.Drain)
 	})
 }
 

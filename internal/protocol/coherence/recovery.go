@@ -100,6 +100,19 @@ func (d *recoveryDriver) reserveMissFetch(missing recovery.MissingReplica) (rele
 	return func() { d.finishBatch(batch, sentAt) }, !batch.IsEmpty()
 }
 
+// startOpening returns the plan with which to list a new range-sync view. finish follows its first update.
+func (d *recoveryDriver) startOpening(plan Plan) (_ Plan, finish func()) {
+	estimate := d.host.GetEstimate(plan.Prefix)
+	factor := d.plan.SelectJoinFactor(estimate.QueueDelay > estimate.PageLatency, d.host.GetIdleCPUShare())
+	var keys []string
+	for index := factor - 1; index < len(plan.SplitKeys); index += factor {
+		keys = append(keys, plan.SplitKeys[index])
+	}
+	plan.LastLimit += len(plan.SplitKeys) % factor * plan.InnerLimit
+	plan.SplitKeys, plan.InnerLimit = keys, factor*plan.InnerLimit
+	return plan, d.plan.StartOpening(len(keys) + 1)
+}
+
 // isAwaitingReplica is false while a miss would fetch the partition. It changes no state.
 func (d *recoveryDriver) isAwaitingReplica(path object.Path, now clock.Time) bool {
 	hash := path.Hash()

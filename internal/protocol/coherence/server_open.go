@@ -104,7 +104,13 @@ func (vs *viewServer) handleOpen(from peer.Worker, request *OpenRequest, reply f
 		if !request.IsReplacement {
 			limited.End = vs.findSectionEnd(request.Section, request.Kind)
 		}
+		isBulk := viewPolicy.IsSpeculative && !request.IsReplacement && request.ReadAheadPages == 0
+		finishOpening := func() {}
+		if isBulk {
+			limited.Plan, finishOpening = vs.recovery.startOpening(limited.Plan)
+		}
 		v = vs.openView(&limited, priority)
+		v.update.waiters = append(v.update.waiters, func(error) { finishOpening() })
 		if viewPolicy.IsAwaitedByListings {
 			vs.standbyStates.push(&standbyState{view: v})
 		}

@@ -24,6 +24,8 @@ type Planner[Server comparable] struct {
 	// nextReopenAt is the latest time that a gradual reopening has reserved.
 	nextReopenAt          clock.Time
 	pendingReopeningCount int
+	// openingSubrangeCount is the subranges of the new range-sync views whose first updates are running.
+	openingSubrangeCount int
 
 	// queue has the servers whose partitions wait for the window, in order, and isQueued has exactly those.
 	queue    []Server

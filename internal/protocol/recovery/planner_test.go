@@ -145,3 +145,15 @@ func TestSuccessorsIncludeTheOwnersAfterACrashAndAfterTheLossOfAZone(t *testing.
 		}
 	}
 }
+
+func TestSubrangesAreJoinedOnlyWhileManyWait(t *testing.T) {
+	planner := NewPlanner[int](timing)
+	factors := []int{planner.SelectJoinFactor(true, 0)}
+	finish := planner.StartOpening(100 * parallelSubrangeCount)
+	factors = append(factors, planner.SelectJoinFactor(false, 1), planner.SelectJoinFactor(true, 1), planner.SelectJoinFactor(false, 0))
+	finish()
+	factors = append(factors, planner.SelectJoinFactor(true, 0))
+	if expected := []int{1, 1, maxJoinFactor, maxJoinFactor, 1}; !slices.Equal(factors, expected) {
+		t.Errorf("the factors are %v, expected %v", factors, expected)
+	}
+}

@@ -68,3 +68,9 @@ func (r *Runtime) TryStatInViews(path object.Path, caller object.Caller, isOwner
 	}
 	return version, true, nil
 }
+
+// HandOverViews waits for coherence.Engine.HandOverViews, or until ctx ends.
+func (r *Runtime) HandOverViews(ctx context.Context) {
+	start := wrapSync(func(done func(error)) { r.node.Coherence.HandOverViews(func() { done(nil) }) })
+	_, _ = awaitResult(ctx, r, shared, start) // Without it, the successors open the views after the drain.
+}
