@@ -25,7 +25,7 @@ func (h *host) AfterFunc(delay time.Duration, callback func()) {
 	if delay <= 0 {
 		h.queue.push(shared, callback)
 	} else {
-		h.timers.schedule(&h.queue, delay, callback)
+		h.timers.schedule(delay, callback)
 	}
 }
 
@@ -33,7 +33,7 @@ func (h *host) StartMembershipTimer(delay time.Duration, callback func()) {
 	if delay <= 0 {
 		h.queue.push(heartbeat, callback)
 	} else {
-		h.membershipTimers.schedule(&h.queue, delay, callback)
+		h.membershipTimers.schedule(delay, callback)
 	}
 }
 
@@ -47,7 +47,7 @@ func (h *host) startTask(level priority, work func(context.Context) (done func()
 	ctx, cancel := context.WithTimeout(h.ctx, storeTimeout)
 	h.group.Go(func() {
 		defer cancel()
-		h.queue.push(level, work(ctx))
+		(*Runtime)(h).runOrQueue(level, work(ctx))
 	})
 }
 
@@ -99,7 +99,7 @@ func (h *host) GetEstimate(path object.Path) scheduler.Estimate { return h.confi
 func (h *host) Compute(work, done func()) {
 	h.group.Go(func() {
 		cpulimit.Run(work)
-		h.queue.push(shared, done)
+		(*Runtime)(h).runOrQueue(shared, done)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -48,6 +49,20 @@ func (h *host) SendPeer(to ring.Member, envelope *peer.Envelope) {
 	h.outbox = append(h.outbox, message)
 }
 
+// maxLoneMessageCount messages, such as the heartbeats of a tick, are written by the consumer. More would keep events waiting.
+const maxLoneMessageCount = 24
+
+// sendOutbox sends the messages of a batch. If there are many, those to one worker share a write.
+func (r *Runtime) sendOutbox() {
+	writesItself := len(r.outbox) <= maxLoneMessageCount && r.queue.getLength() == 0
+	slices.SortStableFunc(r.outbox, func(a, b outgoingMessage) int { return strings.Compare(a.address, b.address) })
+	for _, message := range r.outbox {
+		r.sendMessage(message, writesItself)
+	}
+	clear(r.outbox)
+	r.outbox = r.outbox[:0]
+}
+
 func (r *Runtime) sendMessage(message outgoingMessage, isAlone bool) {
 	payload := &r.encoded
 	payload.Reset()
@@ -88,7 +103,7 @@ const maxQueuedEnvelopeBytes, envelopeOverhead = 16 << 20, 1 << 10
 
 // submitEnvelope blocks until handle has run if too many envelopes are queued. That stops the reads of one connection,
 // whose sender's queue is bounded too. Membership messages have another connection.
-func (r *Runtime) submitEnvelope(submit func(priority, func()), level priority, payloadSize int, handle func()) {
+func (r *Runtime) submitEnvelope(submit func(priority, ...func()), level priority, payloadSize int, handle func()) {
 	size := int64(payloadSize + envelopeOverhead)
 	var handled chan struct{}
 	if r.queue.envelopeBytes.Add(size) > maxQueuedEnvelopeBytes {

@@ -29,6 +29,10 @@ type eventQueue struct {
 	events [priorityCount][]func()
 	// ready has an element if an event was pushed since the consumer last received from it.
 	ready chan struct{}
+	// isInline is true while a goroutine other than the event goroutine runs a batch. A push then wakes nobody.
+	isInline bool
+	// deferred has routine events that wait for the next batch, and do not cause one.
+	deferred []func()
 	// routineCredit is how much longer shared events have run than routine ones, within maxCredit. The two share time,
 	// not turns: installing a partition takes a thousand times as long as a lookup. Only the consumer uses it.
 	routineCredit time.Duration
@@ -39,19 +43,63 @@ type eventQueue struct {
 	envelopeBytes atomic.Int64
 }
 
-func (q *eventQueue) push(level priority, event func()) {
+func (q *eventQueue) push(level priority, events ...func()) {
 	q.mutex.Lock()
-	q.events[level] = append(q.events[level], event)
+	q.events[level] = append(q.events[level], events...)
+	isInline := q.isInline
 	q.mutex.Unlock()
+	if !isInline {
+		q.signal()
+	}
+}
+
+func (q *eventQueue) signal() {
 	select {
 	case q.ready <- struct{}{}:
 	default:
 	}
 }
 
+// maxDeferredCount deferred events are worth a wake-up.
+const maxDeferredCount = 16
+
+// pushDeferred queues a routine event that can wait for the next tick of membership.
+func (q *eventQueue) pushDeferred(event func()) {
+	q.mutex.Lock()
+	q.deferred = append(q.deferred, event)
+	isFull := len(q.deferred) == maxDeferredCount
+	q.mutex.Unlock()
+	if isFull {
+		q.signal()
+	}
+}
+
+// startInline queues events and returns true, unless others are waiting. finishInline follows the caller's batch.
+func (q *eventQueue) startInline(level priority, events []func()) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isInline = q.getLengthLocked() == 0; q.isInline {
+		q.events[level] = append(q.events[level], events...)
+	}
+	return q.isInline
+}
+
+func (q *eventQueue) finishInline() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isInline = false
+	if q.getLengthLocked() > 0 {
+		q.signal()
+	}
+}
+
 func (q *eventQueue) getLength() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	return q.getLengthLocked()
+}
+
+func (q *eventQueue) getLengthLocked() int {
 	return len(q.events[heartbeat]) + len(q.events[urgent]) + len(q.events[shared]) + len(q.events[routine]) + len(q.events[background])
 }
 
@@ -75,6 +123,9 @@ func (q *eventQueue) recordRunTime(level priority, duration time.Duration) {
 func (q *eventQueue) pop() (func(), priority) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.events[routine] = append(q.events[routine], q.deferred...)
+	clear(q.deferred)
+	q.deferred = q.deferred[:0]
 	order := [...]priority{heartbeat, urgent, shared, routine, background}
 	if q.routineCredit > 0 {
 		order[2], order[3] = routine, shared
@@ -86,8 +137,25 @@ func (q *eventQueue) pop() (func(), priority) {
 		if events := q.events[level]; len(events) > 0 {
 			event := events[0]
 			events[0], q.events[level] = nil, events[1:]
+			if len(events) == 1 {
+				q.events[level] = events[:0] // so that the next push does not allocate
+			}
 			return event, level
 		}
 	}
 	return nil, routine
+}
+
+// runOrQueue runs a batch with events on the caller's goroutine if no other runs or waits. Waking the event goroutine would
+// also wake a thread, which costs more than most events do.
+func (r *Runtime) runOrQueue(level priority, events ...func()) {
+	if r.consumer.TryLock() {
+		defer r.consumer.Unlock()
+		if r.queue.startInline(level, events) {
+			defer r.queue.finishInline()
+			r.runBatch(r.queue.pop())
+			return
+		}
+	}
+	r.queue.push(level, events...)
 }

@@ -43,3 +43,33 @@ func TestPartitionsAndMissesEachGetHalfOfTheTime(t *testing.T) {
 		}
 	}
 }
+
+func TestEventGoroutineWakesOnlyForEventsThatNobodyRuns(t *testing.T) {
+	queue, event := eventQueue{ready: make(chan struct{}, 1)}, func() {}
+	expectSignal := func(step string, expected bool) {
+		t.Helper()
+		if isSignalled := len(queue.ready) > 0; isSignalled != expected {
+			t.Fatalf("after %s, the signal is %v, expected %v", step, isSignalled, expected)
+		}
+		if expected {
+			<-queue.ready
+		}
+	}
+	queue.pushDeferred(event)
+	if !queue.startInline(urgent, []func(){event}) {
+		t.Fatal("a deferred event prevents an inline batch")
+	}
+	queue.push(shared, event)
+	expectSignal("a push during an inline batch", false)
+	queue.pop()
+	queue.finishInline()
+	expectSignal("a batch that has left events", true)
+	if queue.startInline(urgent, []func(){event}) || queue.getLength() != 2 {
+		t.Fatalf("an inline batch has overtaken others, or %d events wait, expected 2", queue.getLength())
+	}
+	for range maxDeferredCount {
+		expectSignal("a few deferred events", false)
+		queue.pushDeferred(event)
+	}
+	expectSignal("many deferred events", true)
+}

@@ -63,7 +63,7 @@ func awaitResult[Result any](ctx context.Context, r *Runtime, level priority, st
 	}
 	outcomes := make(chan outcome, 1)
 	var cancel func() // stays nil if the client leaves before the event runs
-	r.queue.push(level, func() {
+	r.runOrQueue(level, func() {
 		if ctx.Err() == nil {
 			cancel = start(func(result Result, err error) { outcomes <- outcome{result, err} })
 		}

@@ -2,7 +2,7 @@
 //
 // One goroutine runs the node's events, in batches under a lock that hits take shared. If each request took the lock
 // itself, a heartbeat would wait behind thousands of misses, each of which must be scheduled before it can release it.
-// While that goroutine is idle, a small peer message runs on the goroutine that has read it.
+// While that goroutine is idle, an event runs on the goroutine that has caused it, unless it is a large peer message.
 // Nothing blocks while the lock is held: store requests run on their own goroutines, and messages are encoded afterwards.
 package nodehost
 
@@ -11,8 +11,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -103,8 +101,8 @@ func New(config Config) *Runtime {
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.changeLogLimit = rate.NewLimiter(10, 100)
 	r.queue.ready = make(chan struct{}, 1)
-	r.timers = timerSet{level: urgent, callbacks: map[clock.Time][]func(){}}
-	r.membershipTimers = timerSet{level: heartbeat, callbacks: map[clock.Time][]func(){}}
+	r.timers = timerSet{level: urgent, submit: r.runOrQueue, callbacks: map[clock.Time][]func(){}}
+	r.membershipTimers = timerSet{level: heartbeat, submit: r.runOrQueue, callbacks: map[clock.Time][]func(){}}
 	r.createNode()
 	r.idleMeter = cpulimit.NewIdleMeter()
 	r.group.Go(func() { r.idleMeter.Run(r.ctx) })
@@ -190,22 +188,6 @@ func (r *Runtime) waitForPages() {
 	}
 }
 
-// runOrQueue runs a short event on the caller's goroutine if no other runs or waits. Waking the event goroutine would
-// also wake a thread, which costs more than the event does.
-func (r *Runtime) runOrQueue(level priority, event func()) {
-	if r.consumer.TryLock() {
-		defer r.consumer.Unlock()
-		if r.queue.getLength() == 0 {
-			r.runBatch(event, level)
-			return
-		}
-	}
-	r.queue.push(level, event)
-}
-
-// maxLoneMessageCount messages, such as the heartbeats of a tick, are written one by one. More would keep events waiting.
-const maxLoneMessageCount = 4
-
 func (r *Runtime) runBatch(event func(), level priority) {
 	r.lockExclusive()
 	clock.Now() // counts a step of the wall clock, after which no event may use the node's timestamps
@@ -220,14 +202,7 @@ func (r *Runtime) runBatch(event func(), level priority) {
 		}
 	}
 	r.unlockExclusive()
-	isAlone := len(r.outbox) <= maxLoneMessageCount && r.queue.getLength() == 0
-	// The messages to one worker share a write.
-	slices.SortStableFunc(r.outbox, func(a, b outgoingMessage) int { return strings.Compare(a.address, b.address) })
-	for _, message := range r.outbox {
-		r.sendMessage(message, isAlone)
-	}
-	clear(r.outbox)
-	r.outbox = r.outbox[:0]
+	r.sendOutbox()
 }
 
 func (r *Runtime) lockExclusive() {
@@ -265,7 +240,7 @@ func (r *Runtime) tryLockForPage() bool {
 // Inspect calls read with the current node, as one event, unless the Runtime is closed. read must not block or keep the node.
 func (r *Runtime) Inspect(read func(*node.Node)) {
 	done := make(chan struct{})
-	r.queue.push(urgent, func() {
+	r.runOrQueue(urgent, func() {
 		read(r.node)
 		close(done)
 	})

@@ -15,12 +15,13 @@ const timerSlackDivisor = 128
 // retransmission timer for each target.
 type timerSet struct {
 	level     priority
+	submit    func(priority, ...func())
 	mutex     sync.Mutex
 	callbacks map[clock.Time][]func() // by due time
 }
 
-// schedule pushes callback to queue once delay, which is positive, has passed.
-func (s *timerSet) schedule(queue *eventQueue, delay time.Duration, callback func()) {
+// schedule submits callback once delay, which is positive, has passed.
+func (s *timerSet) schedule(delay time.Duration, callback func()) {
 	now := clock.Now()
 	dueAt := roundDueTime(now, delay)
 	s.mutex.Lock()
@@ -31,11 +32,10 @@ func (s *timerSet) schedule(queue *eventQueue, delay time.Duration, callback fun
 	}
 	time.AfterFunc(dueAt.Sub(now), func() {
 		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		for _, callback := range s.callbacks[dueAt] {
-			queue.push(s.level, callback)
-		}
+		callbacks := s.callbacks[dueAt]
 		delete(s.callbacks, dueAt)
+		s.mutex.Unlock()
+		s.submit(s.level, callbacks...)
 	})
 }
 

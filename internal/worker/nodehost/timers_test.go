@@ -23,11 +23,12 @@ func TestDueTimeIsNeverEarlyAndLateWithinSlack(t *testing.T) {
 
 func TestEveryCallbackRunsOnceAfterItsDelay(t *testing.T) {
 	const callbackCount, delay = 1000, 50 * time.Millisecond
-	timers, queue := timerSet{callbacks: map[clock.Time][]func(){}}, eventQueue{ready: make(chan struct{}, 1)}
+	queue := eventQueue{ready: make(chan struct{}, 1)}
+	timers := timerSet{submit: queue.push, callbacks: map[clock.Time][]func(){}}
 	runCounts := make([]int, callbackCount)
 	for index := range runCounts {
 		scheduledAt := clock.Now()
-		timers.schedule(&queue, delay, func() {
+		timers.schedule(delay, func() {
 			runCounts[index]++
 			if runCounts[index] > 1 || clock.Now().Sub(scheduledAt) < delay {
 				t.Errorf("run %d of callback %d is after %v, expected one after %v", runCounts[index], index, clock.Now().Sub(scheduledAt), delay)
