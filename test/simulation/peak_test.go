@@ -131,8 +131,9 @@ func (s *peakScript) measureRequests(name string, duration time.Duration) peakCo
 	for method := range cost.messageCounts {
 		cost.messageCounts[method] /= float64(requestCount)
 	}
-	s.t.Logf("%s: mean latency %v; per request %.3f HEADs, and %.3f fetch, %.3f poll and %.3f recall messages", name,
-		latency/time.Duration(requestCount), cost.headCount, cost.messageCounts["fetch"], cost.messageCounts["poll"], cost.messageCounts["recall"])
+	s.t.Logf("%s: mean latency %v; per request %.3f HEADs, and %.3f fetch, %.3f poll, %.3f relay and %.3f recall messages", name,
+		latency/time.Duration(requestCount), cost.headCount, cost.messageCounts["fetch"], cost.messageCounts["poll"],
+		cost.messageCounts["relay"], cost.messageCounts["recall"])
 	if s.failedCount > 0 {
 		s.t.Errorf("%s: %d requests failed, expected 0", name, s.failedCount)
 	}

@@ -18,6 +18,7 @@
 //   - owner: entries, flights, syncs of one path, and the conditions on attributes.
 //   - sharer: registrations, watches, and replicas of this worker's partition of each view.
 //   - viewServer (server_*.go): views, their refreshes, and the recalls of their replicas.
+//   - renewalRelay (relay.go): the bulletins with which view servers renew replicas in a large ring.
 //   - home: the sharers and views of directories, and the confirmed versions of their commit markers.
 //   - pageReader (page*.go): listings.
 //   - roundRunner (round*.go): rounds, prefix syncs and watermarks.
@@ -52,7 +53,8 @@
 //     it sent the fetch. The view server records every recipient. It omits the paths of the sharer's replica whose
 //     ownership no member has interrupted, and the sharer removes the others.
 //   - R8 Recall. When a replicated path changes or becomes dirty, the view server recalls it. Each reply to a fetch
-//     renews the replica, and carries the unacknowledged recalls, which are applied first.
+//     renews the replica, and carries the unacknowledged recalls, which are applied first. A bulletin also renews the
+//     replicas of every owner that had no unacknowledged recall at its creation. Each relay adds to its age, under its leases.
 //   - R9 Departure. A worker has departed once an epoch without it is settled, and only then does a round stop waiting
 //     for it. It conflicts on everything unless the store request started later, and the sender recalls the names in its
 //     place. It need not if the first round of a view has revoked them, and that view was published after the departure

@@ -69,6 +69,7 @@ type Engine struct {
 	owner      owner
 	sharer     sharer
 	viewServer viewServer
+	relay      renewalRelay
 	home       home
 	pages      pageReader
 	rounds     roundRunner
@@ -79,7 +80,7 @@ type Engine struct {
 // Methods lists this package's calls, for decoding.
 var Methods = []peer.Descriptor{
 	registerMethod, publishMethod, reportMethod, revokeMethod, recallMethod, fetchMethod, pollMethod, OpenMethod,
-	sliceMethod, statMethod, announceSyncMethod, watermarkMethod, confirmMethod, standbyMethod,
+	sliceMethod, statMethod, announceSyncMethod, watermarkMethod, confirmMethod, standbyMethod, relayMethod,
 }
 
 // New returns an Engine without state, and registers its calls on network.
@@ -92,6 +93,7 @@ func New(config Config, network *peer.Network, host Host, planner Planner) *Engi
 	e.owner.initialize(e)
 	e.sharer.initialize(e)
 	e.viewServer.initialize(e)
+	e.relay.initialize(e)
 	e.home.initialize(e)
 	e.pages.initialize(e)
 	e.rounds.initialize(e)

@@ -106,7 +106,15 @@ func (vs *viewServer) planRefresh(section object.Section, s *snapshot, hasGrown 
 func (vs *viewServer) scheduleRefresh(v *view) {
 	expiresAt := v.expiresAt
 	v.refreshAt, v.stallCount = expiresAt, 0
-	vs.network.AfterFunc(expiresAt.Sub(vs.network.Now())-vs.timing.Staleness/2, func() {
+	if v.isRefreshed {
+		vs.logRefresh(v)
+	}
+	// A refresh can only move to an earlier time, so spreading the views of a cold start takes most of their first period.
+	isSpread, decisionLead := !v.isRefreshed && v.IsPrefetched && vs.heldPageCount >= policy.MinSpreadPageCount, vs.timing.Staleness/2
+	if isSpread {
+		decisionLead += vs.timing.Staleness / 4
+	}
+	vs.network.AfterFunc(expiresAt.Sub(vs.network.Now())-decisionLead, func() {
 		if v.expiresAt != expiresAt {
 			return
 		}
@@ -117,6 +125,9 @@ func (vs *viewServer) scheduleRefresh(v *view) {
 		}
 		v.refreshAt = expiresAt.Add(-lead)
 		if v.missRate.JustifiesList(vs.getRefreshCost(v), vs.timing.Staleness, now) && v.pageCount > 1 {
+			if isSpread {
+				v.refreshAt = vs.refreshSchedule.SpreadFirstRefresh(now.Add(vs.timing.MaxWait), v.refreshAt)
+			}
 			v.refreshAt = vs.refreshSchedule.Reserve(v.pageCount, vs.heldPageCount, now.Add(vs.timing.MaxWait), v.refreshAt)
 		}
 		if v.getPolicy().IsSpeculative && !v.isRetired && v.missRate.PredictMisses(now) > 0 {

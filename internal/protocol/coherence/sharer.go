@@ -13,6 +13,7 @@ import (
 type sharer struct {
 	*environment
 	owner    *owner
+	relay    *renewalRelay
 	memory   *memoryManager
 	recovery *recoveryDriver
 
@@ -47,7 +48,7 @@ type sharer struct {
 }
 
 func (s *sharer) initialize(e *Engine) {
-	*s = sharer{environment: e.environment, owner: &e.owner, memory: &e.memory, recovery: &e.recovery, watches: map[viewID]*watch{}}
+	*s = sharer{environment: e.environment, owner: &e.owner, relay: &e.relay, memory: &e.memory, recovery: &e.recovery, watches: map[viewID]*watch{}}
 	s.idleRegistrations = newExpiryQueue(s.network, s.getRetention()/2, s.expireRegistration)
 	s.endedWatches = newExpiryQueue(s.network, s.getRetention(), func(w *watch) bool { s.removeWatch(w); return true })
 	s.retired = retiredReplicas{

@@ -174,10 +174,8 @@ func (s *sharer) applyStatus(w *watch, f *fetch, status *viewStatus, sentAt cloc
 		w.pollAt = sentAt.Add(s.timing.MaxWait)
 	case w.expiresAt == sentAt:
 		w.pollAt = sentAt.Add(s.timing.Staleness / 2)
-	case w.replica != nil:
-		w.pollAt = w.expiresAt.Add(-s.getPollInterval() - s.timing.Margin)
 	default:
-		w.pollAt = w.expiresAt.Add(s.timing.Margin)
+		w.pollAt = s.getRenewalTime(w)
 	}
 	return accepted
 }

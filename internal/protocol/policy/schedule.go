@@ -18,11 +18,24 @@ func (t Timing) GetBusyRefreshLead() time.Duration { return t.Staleness * 3 / 16
 type RefreshSchedule struct {
 	slotLength time.Duration
 	pageCounts map[clock.Time]int // by slot number
+	// phase is the latest of the evenly distributed fractions that SpreadFirstRefresh uses, in units of 2^-16.
+	phase uint16
 }
 
 // NewRefreshSchedule returns an empty schedule.
 func NewRefreshSchedule(timing Timing) RefreshSchedule {
-	return RefreshSchedule{timing.Staleness / refreshSlotCount, map[clock.Time]int{}}
+	return RefreshSchedule{slotLength: timing.Staleness / refreshSlotCount, pageCounts: map[clock.Time]int{}}
+}
+
+// MinSpreadPageCount is the pages of a view server from which a burst of first refreshes would delay its other work.
+const MinSpreadPageCount = 8 * MaxViewPages
+
+// SpreadFirstRefresh returns a time from now to dueAt. Any number of consecutive results are evenly distributed. Reserve
+// alone moves a refresh only to the nearest free slot, so the burst of a cold start would last for many periods.
+func (s *RefreshSchedule) SpreadFirstRefresh(now, dueAt clock.Time) clock.Time {
+	const goldenRatio = 40503
+	s.phase += goldenRatio
+	return dueAt - max(dueAt-now, 0)>>16*clock.Time(s.phase)
 }
 
 // Reserve returns the latest time from now to dueAt at which the view server, which has heldPageCount pages in all, is not

@@ -101,6 +101,8 @@ const (
 	OutdatedReplicaPercent = 15
 	// LostReplicaPercent is the part of a replica that joiners must have taken before a poll frees it.
 	LostReplicaPercent = 8
+	// MinRelayedServerCount is the watched view servers from which relayed renewals take fewer messages than polls.
+	MinRelayedServerCount = 8
 	// MaxWatermarkCount bounds the revocation watermarks. Older ones merge into one watermark for all paths.
 	MaxWatermarkCount = 1 << 15
 	// BatchSize bounds the records that one event expires, and the views in one poll.
@@ -150,6 +152,12 @@ func (t Timing) GetPollInterval(memberCount, watchCount int) time.Duration {
 	return min(max(minMessageInterval, time.Duration(memberCount)*pollSpacing,
 		time.Duration(watchCount)*watchScanSpacing), t.MaxWait)
 }
+
+// GetRelayInterval returns the time between two calls for bulletins. Three of them and a LIST fit in the refresh lead.
+func (t Timing) GetRelayInterval() time.Duration { return max(t.MinRefreshLead/6, minMessageInterval) }
+
+// GetBulletinLifetime returns how long a refresh stays in its server's bulletins, and a bulletin at a relay.
+func (t Timing) GetBulletinLifetime() time.Duration { return 4 * t.GetRelayInterval() }
 
 // GetReportInterval returns the time for which a worker collects misses before it reports them.
 func GetReportInterval(memberCount int) time.Duration {

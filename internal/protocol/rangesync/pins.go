@@ -80,7 +80,10 @@ func (s *Syncer) fillPinnedSection(p *pinnedSection) {
 	gaps := map[string]string{}
 	rest, isCovered := p.Section, false
 	for info := range s.engine.FindViews(p.Query, span.OfSection(p.Section), false) {
-		if !info.HasExtent || !s.engine.IsExtensible(info) {
+		// No miss brings back the view of a departed server, so its range does not wait until the replicas have expired.
+		departedAt := s.network.GetDepartureTime(info.Server)
+		isOrphaned := departedAt != 0 && s.network.Now().Sub(departedAt) > 2*s.timing.Lead
+		if !info.HasExtent || !s.engine.IsExtensible(info) || isOrphaned {
 			continue
 		}
 		if span.OfSection(info.Section).Start > span.OfSection(rest).Start {
