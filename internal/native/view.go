@@ -56,6 +56,10 @@ func (h *handler) tryStatInViews(request *rpc.Request, lookup *Lookup, reply *rp
 		return false
 	}
 	version, ok, err := h.config.Views.TryStatInViews(lookup.Path, lookup.Caller, lookup.MayRedirect, request.Now)
+	// Only the owner's own answers spread a hot path over relays.
+	if ok && lookup.MayRedirect && h.hotPaths.recordLookup(lookup.Path, request) != NotHot {
+		return false
+	}
 	return ok && setViewReply(reply, version, err) == nil
 }
 

@@ -11,7 +11,7 @@ var protocolBranches = []string{
 	"page_hedged", "page_kept_markers", "page_read_again", "page_resolution_refused", "page_resolved",
 	"range_denied", "range_dense", "range_probed", "range_read_ahead", "range_widened",
 	"readers_overtaken", "registration_evicted", "registration_merged", "replica_confirmed", "replica_evicted", "replica_extended",
-	"renewal_relayed", "reopening_awaited", "revocation_repeated", "ring_recalled", "section_read_ahead", "share_fetched", "sharer_forgotten",
+	"renewal_relayed", "reopening_awaited", "partition_computed", "replica_restored", "revocation_repeated", "ring_recalled", "section_read_ahead", "share_fetched", "sharer_forgotten",
 	"target_departed", "unread_view_repaired", "view_evicted", "view_moved", "view_outgrown", "view_postponed", "view_refreshed",
 	"view_refused", "view_reopened", "view_superseded", "view_too_dirty", "views_merged", "watch_reported",
 	"immutable_file_changed", "miss_answered_by_extension", "pinned_view_opened", "pinned_view_repaired", "view_audited",

@@ -105,7 +105,7 @@ func TestScriptEqualReplicaIsRestoredForANewView(t *testing.T) {
 	startedAt := s.owner.clock.read(s.now)
 	s.reopenView()
 	s.expectStoreRequests(0, s.key)
-	s.expectBranchCount("replica_extended", 1)
+	s.expectBranchCount("replica_restored", 1)
 	s.expectBranchCount("share_fetched", 1)
 	if canServe, _ := s.checkResponse(s.key, startedAt); canServe {
 		t.Error("a response from before the revocation of a replica can be served after its restoration")
@@ -127,7 +127,7 @@ func TestScriptChangedReplicaIsNotRestored(t *testing.T) {
 			s.wait(settleTime)
 			s.reopenView()
 			s.stat(stable, changed)
-			s.expectBranchCount("replica_extended", 0)
+			s.expectBranchCount("replica_restored", 0)
 		})
 	}
 }
@@ -149,7 +149,7 @@ func TestScriptRestoredReplicaLacksLaterWrites(t *testing.T) {
 			s.putThrough(s.key)
 		}
 		s.stat(stable, s.key)
-		s.expectBranch("replica_extended")
+		s.expectBranch("replica_restored")
 	}
 }
 
@@ -171,6 +171,6 @@ func TestScriptRestoredReplicaGetsThePathsOfAFormerJoiner(t *testing.T) {
 	s.waitUntilSettledWithout()
 	s.reopenView()
 	s.expectStoreRequests(0, stable, s.key)
-	s.expectBranch("replica_extended")
+	s.expectBranch("replica_restored")
 	s.expectPresentAtOwner(s.key)
 }

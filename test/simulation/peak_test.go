@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -184,6 +185,35 @@ func TestPeakRecoveryNeedsNoMisses(t *testing.T) {
 	s.expectHits("after it has restarted")
 }
 
+func TestPeakStatsOfARestartingWorkerAreRedirected(t *testing.T) {
+	s := startPeakScript(t)
+	restarted, original := s.workers[1], s.getRing()
+	moved := slices.DeleteFunc(slices.Clone(s.files), func(k *keyHistory) bool {
+		return original.GetOwner(k.path.Hash()).Address != restarted.address
+	})
+	expectRedirects := func(name string, minPercent, maxPercent int) {
+		t.Helper()
+		count, current := 0, s.getRing()
+		for _, k := range moved {
+			owner := s.workersByAddress[current.GetOwner(k.path.Hash()).Address]
+			if owner.process.node.Coherence.IsAwaitingReplica(k.path, owner.clock.read(s.now)) {
+				count++
+			}
+		}
+		if percent := 100 * count / len(moved); percent < minPercent || percent > maxPercent {
+			t.Errorf("%s, %d%% of the moved paths are redirected, expected %d to %d", name, percent, minPercent, maxPercent)
+		}
+	}
+	s.sentPercent = 0
+	expectRedirects("before the crash", 0, 0)
+	s.crashAndSettle(restarted)
+	expectRedirects("after the crash", 80, 100)
+	s.startProcess(restarted)
+	s.wait(5 * time.Second)
+	expectRedirects("after the restart", 0, 0)
+	s.expectBranchCount("replica_extended", s.branchCounts["replica_restored"])
+}
+
 func TestPeakViewsOutlastStalledCallers(t *testing.T) {
 	s := startPeakScript(t)
 	s.measureRequests("steady", time.Minute)
@@ -217,7 +247,7 @@ func TestPeakListingsWaitForReopenedViews(t *testing.T) {
 func TestPeakListingsDoNotWaitForADrain(t *testing.T) {
 	s := startPeakScript(t)
 	drained := s.findTableServer()
-	drained.process.node.Coherence.HandOverViews(drained.process.drain)
+	drained.process.drain()
 	s.measureRequests("the view server of a table drains", 5*time.Second)
 	if count := s.branchCounts["reopening_awaited"]; count > 0 || s.isMember(drained) {
 		t.Errorf("%d listings waited for a reopening, and the server is a member: %t, expected 0 and false", count, s.isMember(drained))

@@ -113,15 +113,17 @@ func (d *recoveryDriver) startOpening(plan Plan) (_ Plan, finish func()) {
 	return plan, d.plan.StartOpening(len(keys) + 1)
 }
 
-// isAwaitingReplica is false while a miss would fetch the partition. It changes no state.
+// isAwaitingReplica is false while a miss should fetch the partition. It changes no state.
 func (d *recoveryDriver) isAwaitingReplica(path object.Path, now clock.Time) bool {
-	hash := path.Hash()
-	if d.network.Ring == nil || (d.plan.CanFetchUnqueued() && d.network.IsSettled()) {
+	isBusy := !d.plan.CanFetchUnqueued() || !d.network.IsSettled()
+	if d.network.Ring == nil || (!isBusy && !d.plan.IsRestartLikely(now)) {
 		return false
 	}
 	for w := range d.sharer.findOpenWatchesAt(path) {
-		isServing := d.isLive(w) && w.isPrefetched && now < w.expiresAt && w.extent.Contains(path)
-		if isServing && (w.replica == nil || !w.replica.epoch.owns(hash)) {
+		if !d.isLive(w) || !w.isPrefetched || now >= w.expiresAt || !w.extent.Contains(path) {
+			continue
+		}
+		if r := w.replica; (r == nil && isBusy) || (r != nil && !r.epoch.owns(path.Hash())) {
 			return true
 		}
 	}

@@ -159,5 +159,5 @@ const maxRelayedMissingCount = 16
 // canRenewByRelay reports whether a poll for w would bring nothing but its life.
 func (s *sharer) canRenewByRelay(w *watch) bool {
 	isNearlyComplete := w.replica == nil || len(w.replica.missing) <= maxRelayedMissingCount
-	return w.closedAt == 0 && w.HasExtent && !s.needsSplitKeys(w) && !w.isExtended() && isNearlyComplete
+	return w.closedAt == 0 && w.HasExtent && !w.isExtended() && isNearlyComplete
 }

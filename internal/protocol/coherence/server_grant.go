@@ -77,6 +77,7 @@ func (vs *viewServer) fillGrants(set *grantSet, done func()) {
 		return
 	}
 	vs.queuedGrants = append(vs.queuedGrants, func() {
+		vs.network.CountEvent("partition_computed")
 		for _, g := range set.grants {
 			if g.view.snapshot == g.snapshot {
 				g.owners = g.view.owners

@@ -25,10 +25,10 @@ type fetchRequest struct {
 }
 
 type viewRequest struct {
-	_                                       struct{} `cbor:",toarray"`
-	Sequence                                uint64
-	NeedsExtent, NeedsSplitKeys, HasReplica bool
-	Names                                   span.Set
+	_                       struct{} `cbor:",toarray"`
+	Sequence                uint64
+	NeedsExtent, HasReplica bool
+	Names                   span.Set
 	// RivalsNumber, if it is not 0, counts from 1 in Rivals. The sender has its partition except for the paths of those.
 	RivalsNumber int
 	// Offer, if it is not nil, means that it has them only in a retired replica (R24).
@@ -67,8 +67,6 @@ type viewStatus struct {
 	_           struct{} `cbor:",toarray"`
 	IsWithdrawn bool
 	Info        *ViewInfo
-	// SplitKeys divide the view for the worker that may have to open it again.
-	SplitKeys []string
 	// Life is the time for which the view can still be served.
 	Life time.Duration
 	// Extension is nil unless a long rule extends the view.
@@ -167,11 +165,6 @@ func (vs *viewServer) buildFetchReply(owner ring.Incarnation, request *fetchRequ
 		}
 		if !vs.canReplicate(v, now) {
 			continue
-		}
-		if requested.NeedsSplitKeys && budget > 0 {
-			count := v.snapshot.countEntries()
-			status.SplitKeys = selectKeys(count, vs.countReopeningParts(count), v.snapshot.getKey)
-			budget -= countKeyBytes(status.SplitKeys)
 		}
 		renewed.Add(v.bounds)
 		status.Life = max(v.expiresAt.Sub(now), 0)

@@ -60,7 +60,7 @@ func (s *sharer) findMissingReplicas(server *watchedServer) iter.Seq[recovery.Mi
 // An existing or retired replica is extended, so a removal costs only the paths that move.
 func (s *sharer) startFetch(w *watch, needsPartition bool) viewRequest {
 	w.fetch = &fetch{replica: w.replica}
-	request := viewRequest{Sequence: w.Sequence, NeedsExtent: !w.HasExtent, NeedsSplitKeys: s.needsSplitKeys(w), HasReplica: w.replica != nil}
+	request := viewRequest{Sequence: w.Sequence, NeedsExtent: !w.HasExtent, HasReplica: w.replica != nil}
 	switch {
 	case !w.registration.isActive() || s.ownership.settled == nil: // R7
 	case needsPartition && !w.isWidened && s.memory.hasMemoryForPartition():
@@ -140,9 +140,6 @@ func (s *sharer) applyStatus(w *watch, f *fetch, status *viewStatus, sentAt cloc
 	}
 	if status.Info != nil {
 		s.recordWatch(status.Info)
-	}
-	if len(status.SplitKeys) > 0 {
-		w.splitKeys, s.splitKeyBytes = status.SplitKeys, s.splitKeyBytes+countKeyBytes(status.SplitKeys)
 	}
 	accepted = status.Granted.Subtract(f.superseded) // R7
 	switch {

@@ -172,7 +172,14 @@ func (r *replica) insertOffsets(added []uint32) {
 	r.offsets = append(r.offsets, added...)
 	for remaining := len(added); remaining > 0; remaining-- {
 		key := r.getKey(added[remaining-1])
-		first := sort.Search(end, func(index int) bool { return r.getKey(r.offsets[index]) > key })
+		// An extension adds a record after every few, so the search starts near the previous one.
+		isLater := func(index int) bool { return r.getKey(r.offsets[index]) > key }
+		low, high := end-1, end
+		for step := 1; low >= 0 && isLater(low); step *= 2 {
+			low, high = low-step, low
+		}
+		low = max(low+1, 0)
+		first := low + sort.Search(high-low, func(index int) bool { return isLater(low + index) })
 		copy(r.offsets[first+remaining:], r.offsets[first:end])
 		r.offsets[first+remaining-1], end = added[remaining-1], first
 	}

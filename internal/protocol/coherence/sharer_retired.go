@@ -91,6 +91,7 @@ func (s *sharer) restoreReplica(w *watch, retired *retiredReplica) *replica {
 	if r == nil {
 		return nil
 	}
+	s.network.CountEvent("replica_restored")
 	s.dropReplica(w)
 	w.replica, r.watch, r.missing = r, w, r.missing.Intersect(w.extent...)
 	r.additions = []addition{{0, s.network.Now()}} // R15

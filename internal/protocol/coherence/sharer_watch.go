@@ -44,10 +44,6 @@ type watch struct {
 	reopeningWaiters []func()
 }
 
-func (s *sharer) needsSplitKeys(w *watch) bool {
-	return w.hasListings && w.getPolicy().IsAwaitedByListings && w.splitKeys == nil && w.EntryCount > s.config.PageSize
-}
-
 // recordWatch adds a watch, or narrows it to the view's extent. It returns nil if this worker does not share the directory.
 func (s *sharer) recordWatch(info *ViewInfo) *watch {
 	id := info.getID()
@@ -229,9 +225,6 @@ func (s *sharer) hasReplacement(w *watch) bool {
 
 // recordListing records that the view of w has answered a forwarded listing.
 func (w *watch) recordListing(now clock.Time) {
-	if !w.hasListings && w.getPolicy().IsAwaitedByListings {
-		w.pollAt = now // for the split keys
-	}
 	w.hasListings, w.usedAt, w.registration.usedAt = true, now, max(w.registration.usedAt, now)
 }
 

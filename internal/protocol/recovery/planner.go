@@ -72,6 +72,12 @@ func (p *Planner[Server]) IsWarmingUp(now clock.Time) bool {
 	return p.removedAt != 0 && now.Sub(p.removedAt) < policy.WarmUpPeriodCount*p.timing.Staleness
 }
 
+// IsRestartLikely reports whether a removal is so recent that its member can be about to return. The replicas that were not
+// extended meanwhile are then complete again, and have nothing to free.
+func (p *Planner[Server]) IsRestartLikely(now clock.Time) bool {
+	return p.removedAt != 0 && now.Sub(p.removedAt) < p.timing.Staleness
+}
+
 // ReserveMove reports whether a view may now move to the joiner that owns its hash. Views move one at a time.
 func (p *Planner[Server]) ReserveMove(now clock.Time) bool {
 	if now < p.nextMoveAt {

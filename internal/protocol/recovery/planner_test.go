@@ -75,8 +75,8 @@ func TestFetchesStartInOrderWithinTheWindow(t *testing.T) {
 }
 
 func TestPauseGrowsWithCPUUseAndWithTheEntriesThatABatchDoesNotGain(t *testing.T) {
-	const roundTrip, ownedCount = 10 * time.Millisecond, 100 * policy.PartitionWindow
-	slowestCycle := timing.Lead / 100
+	const roundTrip, ownedCount = 10 * time.Millisecond, 200 * policy.PartitionWindow
+	slowestCycle := 2 * timing.Lead / 200
 	for _, test := range []struct {
 		missingPercent int
 		idleShare      float64
