@@ -17,6 +17,8 @@ import (
 // batches with others is cheap for its owner, and relaying it would cost the cluster more than it saves.
 const (
 	batchCost = 8
+	// A page costs pageCost if the read loop answers it, and otherwise slowPageCost.
+	pageCost, slowPageCost = 4, 32
 	// One unit in samplingPeriod is sampled, and a classification takes windowSize samples.
 	samplingPeriod = 128
 	windowSize     = 128
@@ -60,21 +62,21 @@ type hotClassification struct {
 
 // recordLookup counts a lookup of path and returns its load level.
 func (d *hotPathDetector) recordLookup(path object.Path, request *rpc.Request) LoadLevel {
-	return d.recordRequest(path.Hash, request)
+	return d.recordRequest(path.Hash, 1, request)
 }
 
 // recordListing is recordLookup for a page.
-func (d *hotPathDetector) recordListing(listing *object.ListRequest, request *rpc.Request) LoadLevel {
+func (d *hotPathDetector) recordListing(listing *object.ListRequest, cost uint32, request *rpc.Request) LoadLevel {
 	return d.recordRequest(func() uint64 {
 		hash, _ := listing.Hash() // A malformed token fails the request.
 		return hash
-	}, request)
+	}, cost, request)
 }
 
-func (d *hotPathDetector) recordRequest(getHash func() uint64, request *rpc.Request) LoadLevel {
+func (d *hotPathDetector) recordRequest(getHash func() uint64, cost uint32, request *rpc.Request) LoadLevel {
 	now := request.Now
-	if unit := rand.Uint32() % samplingPeriod; (unit == 0 || (request.IsFirst && unit <= batchCost)) && d.mutex.TryLock() {
-		if unit == 0 || request.IsLast {
+	if unit := rand.Uint32() % samplingPeriod; (unit < cost || (request.IsFirst && unit < cost+batchCost)) && d.mutex.TryLock() {
+		if unit < cost || request.IsLast {
 			d.addSample(getHash(), now)
 		} else {
 			d.addSample(rand.Uint64(), now) // the cost of a shared batch, which matches no path

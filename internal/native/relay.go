@@ -3,6 +3,7 @@ package native
 import (
 	"context"
 
+	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -26,15 +27,26 @@ type Relay interface {
 	CallOwner(ctx context.Context, path object.Path, call func(remote *Remote) error) error
 }
 
+// The value of relayedKey is true if a client has sent the call.
 type relayedKey struct{}
 
 // MarkRelayed returns the context of a call that was relayed.
 func MarkRelayed(ctx context.Context) context.Context {
-	return context.WithValue(ctx, relayedKey{}, true)
+	return context.WithValue(ctx, relayedKey{}, false)
 }
 
-// IsRelayed reports whether ctx belongs to a call that was relayed. Such a call is not relayed again.
+func markRelayedRequest(ctx context.Context, request *rpc.Request) context.Context {
+	return context.WithValue(ctx, relayedKey{}, !request.IsFromPeer())
+}
+
+// IsRelayed reports whether ctx belongs to a call that was relayed. Such a call is not relayed around a broken link again.
 func IsRelayed(ctx context.Context) bool { return ctx.Value(relayedKey{}) != nil }
+
+// IsAtFirstWorker reports whether the call of ctx has passed no other worker.
+func IsAtFirstWorker(ctx context.Context) bool {
+	isFromClient, isRelayed := ctx.Value(relayedKey{}).(bool)
+	return isFromClient || !isRelayed
+}
 
 // relayedService is a worker whose calls to an owner go through its Relay.
 type relayedService struct {

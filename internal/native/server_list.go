@@ -44,7 +44,7 @@ func (h *handler) tryServeList(request *rpc.Request, reply *rpc.Reply) bool {
 		return setRedirectReply(reply, err) == nil
 	}
 	if ok {
-		setPageReply(reply, &listRequest, &page, h.hotPaths.recordListing(&listRequest, request))
+		setPageReply(reply, &listRequest, &page, h.hotPaths.recordListing(&listRequest, pageCost, request))
 	}
 	return ok
 }
@@ -56,7 +56,7 @@ func (h *handler) serveList(ctx context.Context, request *rpc.Request, reply *rp
 	}
 	level := NotHot
 	if !IsRelayed(ctx) {
-		level = h.hotPaths.recordListing(&listRequest, request)
+		level = h.hotPaths.recordListing(&listRequest, slowPageCost, request)
 	}
 	page, err := h.getService(ctx, listRequest.Caller).List(ctx, listRequest)
 	if err != nil {

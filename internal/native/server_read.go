@@ -84,7 +84,7 @@ func (h *handler) TryServe(request *rpc.Request, reply *rpc.Reply) bool {
 // Serve answers everything else.
 func (h *handler) Serve(ctx context.Context, request *rpc.Request, reply *rpc.Reply) (err error) {
 	if request.Method&relayBit != 0 && h.config.Relay != nil {
-		ctx = MarkRelayed(ctx)
+		ctx = markRelayedRequest(ctx, request)
 	}
 	switch request.Method &^= relayBit; {
 	case request.Method >= methodCount:

@@ -86,7 +86,7 @@ func (c *combiner[Key, Result]) sendRounds(r *Router, key Key) {
 		if isFinished {
 			return
 		}
-		time.Sleep(getCombineInterval(len(r.table.Load().targets)) - time.Since(sentAt))
+		time.Sleep(r.table.Load().getCombineInterval() - time.Since(sentAt))
 	}
 }
 

@@ -186,10 +186,18 @@ type hedgedCall struct {
 
 var hedgedCallPool = sync.Pool{New: func() any { return &hedgedCall{done: make(chan struct{})} }}
 
+// getHedgeDelay allows for the time that relays hold a request.
+func (r *Router) getHedgeDelay(called *target) time.Duration {
+	if called.direct == nil {
+		return hedgeDelay
+	}
+	return hedgeDelay + 3*r.table.Load().getCombineInterval()
+}
+
 // canHedge reports whether a call to called can use a hedgedCall.
-func canHedge(ctx context.Context, called *target) bool {
+func (r *Router) canHedge(ctx context.Context, called *target) bool {
 	deadline, hasDeadline := ctx.Deadline()
-	return called.remote != nil && (!hasDeadline || time.Until(deadline) > hedgeDelay)
+	return called.remote != nil && (!hasDeadline || time.Until(deadline) > r.getHedgeDelay(called))
 }
 
 // startHedgedCall returns the context for one call to called. finish follows the call.
@@ -197,10 +205,10 @@ func (r *Router) startHedgedCall(ctx context.Context, called *target, hash uint6
 	c := hedgedCallPool.Get().(*hedgedCall)
 	c.Context, c.router, c.called, c.hash, c.query, c.isProbe = ctx, r, cmp.Or(called.direct, called), hash, query, isProbe
 	c.answerCount = c.called.answerCount.Load()
-	if c.timer == nil {
-		c.timer = time.AfterFunc(hedgeDelay, c.runHedge)
+	if delay := r.getHedgeDelay(called); c.timer == nil {
+		c.timer = time.AfterFunc(delay, c.runHedge)
 	} else {
-		c.timer.Reset(hedgeDelay)
+		c.timer.Reset(delay)
 	}
 	return c
 }

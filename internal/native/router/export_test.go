@@ -16,9 +16,6 @@ func (c *combiner[Key, Result]) countWaiters() (count int) {
 	return count
 }
 
-// MarkListingHot does what the load level of a page does.
-func (r *Router) MarkListingHot(hash uint64) { r.hotListings.add(hash) }
-
 // MaxParallelGoroutines is the limit that all batches of a router share.
 const MaxParallelGoroutines = maxParallelGoroutines
 

@@ -10,7 +10,9 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// A hot path or listing goes to its relays, each of which combines its callers. See journal/hot-paths.md.
+// A request for a hot path or listing goes to any worker, which combines its callers. That worker asks one of the key's
+// √N relays, which combines its callers in turn. So each relay and the owner get at most maxCombinedRate requests a
+// second, in a ring of any size. See journal/hot-paths.md.
 
 const (
 	// A relayed request costs the cluster several direct ones, so it is relayed only where its worker would otherwise
@@ -19,22 +21,16 @@ const (
 	minMembersToRelayHeavy = 5
 	minMembersToRelayHot   = 10
 	// hotPeriod is how long a hash stays hot. Requests then go to the owner again, which marks it anew if it still is.
-	hotPeriod  = 5 * time.Second
-	hotSetSize = 256
-	// A hash has relayFactor times the square root of the member count as relays. Fewer would each get too many requests,
-	// and more would each have to hold their callers for longer.
-	relayFactor = 4
-	// All relays together send at most maxCombinedRate requests a second for a key that has concurrent callers, and each
-	// at most one per minCombineInterval.
-	maxCombinedRate, minCombineInterval = 8000, time.Millisecond
+	hotPeriod       = 5 * time.Second
+	hotSetSize      = 256
+	maxCombinedRate = 2000
 )
 
-func countRelays(memberCount int) int {
-	return min(memberCount, int(relayFactor*math.Sqrt(float64(memberCount))))
-}
+func countRelays(memberCount int) int { return int(math.Sqrt(float64(memberCount))) }
 
-func getCombineInterval(memberCount int) time.Duration {
-	return max(minCombineInterval, time.Duration(countRelays(memberCount))*time.Second/maxCombinedRate)
+// getCombineInterval returns the shortest time between two requests of a worker for a key that has concurrent callers.
+func (t *table) getCombineInterval() time.Duration {
+	return time.Duration(countRelays(len(t.targets))) * time.Second / maxCombinedRate
 }
 
 // getRelays returns the members that relay hash: count of them from the index first on, cyclically.
@@ -42,20 +38,23 @@ func (t *table) getRelays(hash uint64) (first, count int) {
 	return int(hash % uint64(max(len(t.targets), 1))), countRelays(len(t.targets))
 }
 
-// selectRelay returns a relay of hash that is in good health, or nil.
+// selectRelay returns the next worker for a hot hash, as a relay, or nil if it finds none in good health.
 func (r *Router) selectRelay(hash uint64) *target {
 	routes := r.table.Load()
-	first, count := routes.getRelays(hash)
+	first, count := 0, len(routes.targets)
+	if r.local != nil {
+		first, count = routes.getRelays(hash)
+	}
 	if worker := r.drawHealthyTarget(routes, first, count, routes.getOwner(hash)); worker != nil {
 		return worker.relay
 	}
 	return nil
 }
 
-// needsRelay reports whether the local worker's combined requests for hash should pass a relay. Those of relayed calls
-// never do, so that two workers with different rings cannot wait for each other.
-func (r *Router) needsRelay(ctx context.Context, hash uint64) bool {
-	if native.IsRelayed(ctx) {
+// needsRelay reports whether the local worker's combined request for hash should pass a relay. That of another worker's
+// call never does, so that two workers with different rings cannot wait for each other.
+func (r *Router) needsRelay(ctx context.Context, hot *hotSet, hash uint64) bool {
+	if !hot.contains(hash) || !native.IsAtFirstWorker(ctx) {
 		return false
 	}
 	routes := r.table.Load()
@@ -115,6 +114,9 @@ func (k combinedLookup) send(r *Router) (result native.LookupResult, err error) 
 		return result, object.ErrNotOwner
 	}
 	err = r.lookupHedged(r.ctx, owner, hash, &k.Lookup, mayDetour, nil, &result)
+	if r.shouldRelay(result.LoadLevel) {
+		r.hotPaths.add(hash)
+	}
 	return result, err
 }
 
@@ -124,7 +126,7 @@ func (r *Router) RelayLookup(ctx context.Context, lookup native.Lookup) (result 
 	var shared *round[native.LookupResult]
 	// A round has no Reader, and only for a hot path may the owner miss one.
 	if (lookup.Reader.EndpointID == 0 || r.hotPaths.contains(hash)) && !r.IsOwner(lookup.Path) {
-		key := combinedLookup{lookup, r.needsRelay(ctx, hash)}
+		key := combinedLookup{lookup, r.needsRelay(ctx, &r.hotPaths, hash)}
 		key.Reader, key.Caller.KeyID = native.Reader{}, "" // A round is for many clients.
 		shared = r.lookupCombiner.share(ctx, r, key)
 	}
@@ -178,7 +180,7 @@ func (k combinedListing) send(r *Router) (object.ListPage, error) {
 // combineListing is RelayLookup for a page.
 func (r *Router) combineListing(ctx context.Context, hash uint64, request object.ListRequest) (object.ListPage, error) {
 	if r.getRemoteOwner(hash) != nil {
-		if shared := r.listingCombiner.share(ctx, r, combinedListing{request, hash, r.needsRelay(ctx, hash)}); shared != nil {
+		if shared := r.listingCombiner.share(ctx, r, combinedListing{request, hash, r.needsRelay(ctx, &r.hotListings, hash)}); shared != nil {
 			defer shared.Release()
 			return shared.result, nil
 		}

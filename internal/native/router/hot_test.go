@@ -56,26 +56,56 @@ func TestRelayCombinesListingsByStrictnessAndNeverJoinsOneInFlight(t *testing.T)
 	}
 }
 
-func TestHotListingGoesToItsRelaysOnly(t *testing.T) {
-	const workerCount, expectedRelayCount = 25, 20
-	cluster := startRelayingCluster(t, workerCount)
+func TestHotListingPassesAnyWorkerAndThenARelay(t *testing.T) {
+	t.Parallel()
+	const workerCount, expectedRelayCount = 16, 4
+	var ownerCount atomic.Int64
+	var mutex sync.Mutex
+	// The workers that have passed on the request of a client, and that of another worker.
+	firstWorkers, relays := map[*nativetest.Worker]bool{}, map[*nativetest.Worker]bool{}
+	cluster := startRelayingCluster(t, workerCount, func(worker *nativetest.Worker, config *native.ServerConfig) {
+		config.Relay = observedRelay{config.Relay, func(ctx context.Context) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if native.IsAtFirstWorker(ctx) {
+				firstWorkers[worker] = true
+			} else {
+				relays[worker] = true
+			}
+		}}
+	})
+	cluster.SetHook(func(context.Context, string, any) error { ownerCount.Add(1); return nil })
 	routes := dialCluster(t, cluster, router.Config{}).ForCaller(object.Caller{IsStrict: true}) // It has no hedges.
-	hash, err := testListing.Hash()
-	check(t, err)
-	routes.MarkListingHot(hash)
-	var callers errgroup.Group
-	callers.SetLimit(200)
-	for range 1000 {
-		callers.Go(func() error { _, err := routes.List(t.Context(), testListing); return err })
-	}
-	check(t, callers.Wait())
-	usedCount := 0
-	for _, worker := range cluster.Workers {
-		if worker.Server.GetStats().Calls["List"] > 0 {
-			usedCount++
+	waitUntil(t, "the owner gets under half of the listings", func() bool {
+		const callerCount = 1000
+		ownerCount.Store(0)
+		var callers errgroup.Group
+		for range callerCount {
+			callers.Go(func() error { _, err := routes.List(t.Context(), testListing); return err })
 		}
+		check(t, callers.Wait())
+		mutex.Lock()
+		defer mutex.Unlock()
+		return ownerCount.Load() < callerCount/2 && len(firstWorkers) == workerCount-1 && len(relays) > 1
+	})
+	mutex.Lock()
+	defer mutex.Unlock()
+	if len(relays) > expectedRelayCount {
+		t.Errorf("%d workers got the requests of others, expected at most %d", len(relays), expectedRelayCount)
 	}
-	if usedCount < expectedRelayCount/2 || usedCount > expectedRelayCount+1 {
-		t.Errorf("%d of %d workers got the listing, expected its owner and about %d relays", usedCount, workerCount, expectedRelayCount)
-	}
+}
+
+// observedRelay calls onList for each listing that it relays.
+type observedRelay struct {
+	native.Relay
+	onList func(context.Context)
+}
+
+func (r observedRelay) BindRelay(caller object.Caller) native.Relay {
+	return observedRelay{r.Relay.BindRelay(caller), r.onList}
+}
+
+func (r observedRelay) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
+	r.onList(ctx)
+	return r.Relay.List(ctx, request)
 }

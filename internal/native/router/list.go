@@ -131,7 +131,7 @@ func (r *Router) listAtOwner(ctx context.Context, p *pageRoute) error {
 func (r *Router) listHedged(
 	ctx context.Context, hash uint64, called *target, request object.ListRequest, routing object.ListRouting,
 ) (native.ListResult, error) {
-	if request.Caller.IsStrict || !canHedge(ctx, called) {
+	if request.Caller.IsStrict || !r.canHedge(ctx, called) {
 		return r.listAt(ctx, called, request, routing)
 	}
 	call := r.startHedgedCall(ctx, called, hash, viewQuery{listing: request}, false)

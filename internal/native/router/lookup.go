@@ -76,7 +76,7 @@ func (r *Router) lookupByDetour(ctx context.Context, hash uint64, lookup *native
 func (r *Router) lookupHedged(
 	ctx context.Context, called *target, hash uint64, lookup *native.Lookup, mayHedge bool, destination []byte, result *native.LookupResult,
 ) error {
-	if !mayHedge || !canHedge(ctx, called) {
+	if !mayHedge || !r.canHedge(ctx, called) {
 		return called.remote.Lookup(ctx, lookup, destination, result)
 	}
 	call := r.startHedgedCall(ctx, called, hash, viewQuery{path: lookup.Path, caller: lookup.Caller}, !lookup.IsStat)

@@ -18,12 +18,15 @@ import (
 )
 
 // startRelayingCluster gives each worker a router that reaches the others without their proxies.
-func startRelayingCluster(t *testing.T, workerCount int) *nativetest.Cluster {
+func startRelayingCluster(t *testing.T, workerCount int, configure ...func(*nativetest.Worker, *native.ServerConfig)) *nativetest.Cluster {
 	var relays []*router.Router
 	cluster := nativetest.Start(t, workerCount, func(worker *nativetest.Worker, config *native.ServerConfig) {
 		relay := router.NewLocal(router.Config{Dial: nativetest.Peer}, router.Local{Address: worker.Proxy.Upstream, Service: worker, Cached: worker})
 		t.Cleanup(relay.Close)
 		relays, config.Relay = append(relays, relay), relay
+		for _, apply := range configure {
+			apply(worker, config)
+		}
 	})
 	document := cluster.Ring().Document
 	document.Members = slices.Clone(document.Members)
