@@ -162,3 +162,20 @@ func TestAtMostOneWorkerInSevenOfLargeRingIsOutForSlowness(t *testing.T) {
 		t.Fatalf("%d workers were drained, expected 8 of the 9 slow ones", count)
 	}
 }
+
+// A CPU quota stops a process for less than its period of 100 ms, so no single delay of such a worker is longer.
+func TestWorkerThatIsStoppedForMostOfEachQuotaPeriodIsDrained(t *testing.T) {
+	runScenario(t, []int{3, 16}, func(s *script) time.Duration {
+		faultTarget := s.drawFaultTarget()
+		var throttle func()
+		throttle = func() {
+			s.pauseWorker(faultTarget, 96*time.Millisecond)
+			s.schedule(nil, 101*time.Millisecond, throttle)
+		}
+		throttle()
+		elapsed := s.waitForTakeover("a slow worker", 10*time.Second, faultTarget)
+		s.waitWithoutEpoch(time.Minute)
+		s.expectBranch(slowDrainBranch)
+		return elapsed
+	})
+}

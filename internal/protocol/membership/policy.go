@@ -97,8 +97,9 @@ const (
 	delayPeriod      = time.Second
 	delayPeriodCount = 12
 	// It is slow if its delay in slowPeriodCount periods is over slowDelay, and over slowFactor times the delay that
-	// a quarter of its witnesses have had in referencePeriodCount periods.
-	slowDelay                             = 100 * time.Millisecond
+	// a quarter of its witnesses have had in referencePeriodCount periods. slowDelay is under the 100 ms period of a CPU
+	// quota, which bounds each delay of a worker that exceeds one.
+	slowDelay                             = 75 * time.Millisecond
 	slowFactor                            = 5
 	slowPeriodCount, referencePeriodCount = 7, 2
 	// One in membersPerSlowWorker members, or one, may be out of the ring for being slow. Any slow member delays all, so

@@ -68,7 +68,7 @@ func (m *Machine) recordDelay(witness *contact, heartbeat *Message, now clock.Ti
 
 // sampleDelays lets a small ring that has seen a long round trip send as many heartbeats as a large one.
 func (m *Machine) sampleDelays() {
-	if !slices.ContainsFunc(m.witnesses, func(witness *contact) bool { return witness.delays.getDelay(1) > slowDelay }) {
+	if !m.hasSlowLink() {
 		return
 	}
 	roundCount := (2*witnessRadius-1)/len(m.witnesses) + 1
@@ -83,9 +83,29 @@ func (m *Machine) sampleDelays() {
 	}
 }
 
+// sampleTimerDelays measures whether the process is stopped periodically. Its ticks can keep in step with the periods in
+// which it runs, and replies arrive within those.
+func (m *Machine) sampleTimerDelays(now clock.Time) {
+	const sampleCount, phaseCount = 4, 5
+	wasSlow := m.phase == PhaseJoining && m.config.Previous.SlowCount > 0
+	if !wasSlow && !m.hasSlowLink() {
+		return
+	}
+	index := m.periodCount % delayPeriodCount
+	for sample := range sampleCount {
+		offset := tickInterval * time.Duration(sample*phaseCount+m.tickCount%phaseCount) / (sampleCount * phaseCount)
+		m.host.AfterFunc(offset, func() { m.localDelays[index] = max(m.localDelays[index], m.host.Now().Sub(now)-offset) })
+	}
+}
+
+func (m *Machine) hasSlowLink() bool {
+	return slices.ContainsFunc(m.witnesses, func(witness *contact) bool { return witness.delays.getDelay(1) > slowDelay })
+}
+
 // assessDelay runs in each tick, and ends the current period if it is over.
 func (m *Machine) assessDelay(now clock.Time, tickLateness time.Duration) {
 	m.sampleDelays()
+	m.sampleTimerDelays(now)
 	index := m.periodCount % delayPeriodCount
 	m.localDelays[index] = max(m.localDelays[index], tickLateness)
 	if now.Sub(m.periodStartedAt) < delayPeriod-tickInterval/2 {
