@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/system/recentmap"
 )
 
 // A router predicts the next reads of a version from the earlier ones. It keeps them by version, not by open file, because an
@@ -62,10 +63,9 @@ type accessPattern struct {
 	scatteredRuns map[int64]bool
 }
 
-// patternShard keeps the patterns that were used since the start of the previous generation.
 type patternShard struct {
-	mutex             sync.Mutex
-	current, previous map[uint64]*accessPattern
+	mutex    sync.Mutex
+	patterns *recentmap.Map[uint64, *accessPattern]
 }
 
 // predictor is the state of a router's predictions.
@@ -73,26 +73,30 @@ type predictor struct {
 	shards       [patternShardCount]patternShard
 	wholeFiles   wholeFileCredit
 	series       seriesTable
+	columns      columnPredictor
 	guessCount   atomic.Int32
 	localGuesser atomic.Pointer[Guesser]
 }
 
+// hashVersion returns the key of the predictions for s. A collision only confuses them.
+func (s *span) hashVersion() uint64 {
+	return s.path.Hash() + binary.LittleEndian.Uint64(s.version.ETag.Digest[:])
+}
+
 func (p *predictor) getPattern(selected *span, now time.Time) *accessPattern {
-	key := selected.path.Hash() + binary.LittleEndian.Uint64(selected.version.ETag.Digest[:])
+	key := selected.hashVersion()
 	shard := &p.shards[key%patternShardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	pattern := shard.current[key]
-	if pattern == nil {
-		pattern = shard.previous[key]
-		if shard.current == nil || len(shard.current) == patternsPerGeneration {
-			shard.current, shard.previous = map[uint64]*accessPattern{}, shard.current
-		}
+	if shard.patterns == nil {
+		shard.patterns = recentmap.New[uint64, *accessPattern](patternsPerGeneration)
 	}
+	pattern := shard.patterns.Get(key)
 	if pattern == nil || now.Sub(pattern.usedAt) > patternLifetime {
 		pattern = new(accessPattern)
 	}
-	shard.current[key], pattern.usedAt = pattern, now
+	pattern.usedAt = now
+	shard.patterns.Set(key, pattern)
 	return pattern
 }
 
@@ -151,6 +155,9 @@ func (r *Router) predictReads(selected *span) prediction {
 	c.readCount, pattern.readCount = c.readCount+length, pattern.readCount+length
 
 	isColumnar, startsFile := native.HasPages(selected.path, size), c.start == 0 && !pattern.hasFooter
+	if isColumnar {
+		r.followColumns(selected, now)
+	}
 	var distance int64
 	switch {
 	case isColumnar && !startsFile:
@@ -198,7 +205,11 @@ func (r *Router) recordWait(read prediction, selected *span, wait time.Duration)
 	if selected.lookahead > 0 {
 		read.cursor.prefetcher.recordWait(wait)
 	}
-	if !pattern.isScattered(size) || native.IsColumnar(selected.path) {
+	if native.IsColumnar(selected.path) {
+		r.predictor.columns.coldUntil.Store(time.Now().Add(coldPeriod).UnixNano())
+		return
+	}
+	if !pattern.isScattered(size) {
 		return
 	}
 	if pattern.scatteredRuns == nil {

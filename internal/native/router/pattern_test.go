@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/native/parquet"
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
@@ -26,9 +27,12 @@ type coldWorker struct {
 	t       *testing.T
 	routes  *router.Router
 	version object.Fingerprint
+	// tail is the last bytes of every file, which are otherwise zero.
+	tail []byte
 
-	mutex      sync.Mutex
-	prefetched map[native.BlockRequest]bool // by path and offset
+	mutex           sync.Mutex
+	prefetched      map[native.BlockRequest]bool // by path and offset
+	prefetchedSpans map[object.Path][]parquet.Chunk
 	// missCount counts the reads that waited. furthestEnd is the highest offset that one has asked to fetch.
 	missCount   int
 	furthestEnd int64
@@ -39,6 +43,7 @@ var zeroBlock [native.BlockSize]byte
 func runWithColdWorker(t *testing.T, size int64, test func(w *coldWorker)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &coldWorker{t: t, version: object.Fingerprint{ETag: object.ParseETag(`"1"`), Size: size}, prefetched: map[native.BlockRequest]bool{}}
+		w.prefetchedSpans = map[object.Path][]parquet.Chunk{}
 		w.routes = router.NewLocal(router.Config{}, router.Local{Address: "worker", Service: w, Cached: w})
 		defer w.routes.Close()
 		w.routes.SetRing(ring.New(ring.Document{Members: []ring.Member{{ID: "worker", Address: "worker"}}}))
@@ -51,11 +56,16 @@ func (w *coldWorker) TryReadBlock(native.BlockRequest) (native.Buffer, bool) {
 }
 
 func (w *coldWorker) ReadBlock(_ context.Context, request native.BlockRequest) (native.Buffer, error) {
+	if position := request.Offset - w.version.Size + int64(len(w.tail)); position > 0 || (position == 0 && request.Length < int64(len(w.tail))) {
+		return native.Buffer{Bytes: w.tail[position:][:request.Length]}, nil // as a hit, after the reader has read all of it
+	}
 	run := native.BlockRequest{Path: request.Path, Offset: request.Offset / native.RunSize * native.RunSize}
 	w.mutex.Lock()
 	isMiss := request.Length > 0 && !w.prefetched[run]
 	if request.Length == 0 {
 		w.prefetched[run] = true
+		extent := parquet.Chunk{Start: request.Offset - request.ReadBehind, End: request.Offset + request.ReadAhead}
+		w.prefetchedSpans[request.Path] = append(w.prefetchedSpans[request.Path], extent)
 	} else if isMiss {
 		w.missCount, w.furthestEnd = w.missCount+1, max(w.furthestEnd, request.Offset+request.Length+request.ReadAhead)
 	}
@@ -173,6 +183,7 @@ func TestOnlyScatteredReadsWithoutAFooterPrefetchTheFile(t *testing.T) {
 func TestColumnIsReadWithLittleExcess(t *testing.T) {
 	const offset, length = 5 * mebibyte, 3 * mebibyte
 	runWithColdWorker(t, 1<<30, func(w *coldWorker) {
+		w.tail = make([]byte, 100)
 		stream := w.routes.NewStream(w.t.Context(), "data/table.parquet", w.version, offset)
 		defer stream.Close()
 		for range length / (64 << 10) {

@@ -21,7 +21,7 @@ func (s *Service) ReadBlock(ctx context.Context, request native.BlockRequest) (n
 			request.Length, request.Offset, request.Version.Size)
 	}
 	if request.Length == 0 {
-		s.startPrefetch(&request)
+		s.startPrefetch(ctx, &request)
 		return native.Buffer{}, nil
 	}
 	data, _, err := s.readBlock(ctx, &request, func(blockcache.Hit) {})
@@ -29,7 +29,14 @@ func (s *Service) ReadBlock(ctx context.Context, request native.BlockRequest) (n
 }
 
 // startPrefetch does nothing if too many prefetches are in progress, or if their blocks are being evicted unread.
-func (s *Service) startPrefetch(request *native.BlockRequest) {
+func (s *Service) startPrefetch(ctx context.Context, request *native.BlockRequest) {
+	if native.HasPages(request.Path, request.Version.Size) {
+		if first, end, ok := s.selectPages(request); ok {
+			s.prefetchPages(ctx, request, first, end)
+			return
+		}
+		trimToWholeBlocks(request)
+	}
 	if s.speculation.isPaused() || !s.skipPresentBlocks(request) || !s.speculation.prefetchSlots.TryAcquire(1) {
 		return
 	}
@@ -73,7 +80,9 @@ func (s *Service) readBlock(
 			if errors.Is(err, errRetryLookup) {
 				continue
 			}
-			return data, nil, err
+			if !errors.Is(err, errTooManyPages) {
+				return data, nil, err
+			}
 		}
 		if request.IsCachedOnly {
 			return native.Buffer{}, nil, native.ErrBlockNotCached

@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 
@@ -17,7 +18,11 @@ const (
 	footerSize = 64 << 10
 	// maxSparseSize is the most bytes of one block that are fetched as pages.
 	maxSparseSize = native.BlockSize / 8 * 7
+	// A page takes as many flights as a block. Above maxPagedFlights, a read fetches its whole block, and a prefetch nothing.
+	maxPagedFlights = maxFlightCount / 2
 )
+
+var errTooManyPages = errors.New("datapath: too many flights for pages")
 
 // isColumnRange reports whether a lookup is for a range whose pages are unknown until the size is.
 func isColumnRange(path object.Path, selected object.Range) bool {
@@ -45,8 +50,9 @@ func (s *Service) selectPages(request *native.BlockRequest) (first, end int64, o
 
 // getReadExtent returns the bytes [start, end) that the caller of request reads.
 func getReadExtent(request *native.BlockRequest) (start, end int64) {
-	end = request.Offset + max(request.Length, 1)
-	return request.Offset - min(max(request.ReadBehind, 0), request.Offset), end + min(max(request.ReadAhead, 0), request.Version.Size-end)
+	end = request.Offset + request.Length
+	end = max(end+min(max(request.ReadAhead, 0), request.Version.Size-end), request.Offset+1)
+	return request.Offset - min(max(request.ReadBehind, 0), request.Offset), end
 }
 
 // trimToWholeBlocks keeps the fetch of a block from including a neighbor that selectPages would not fetch whole.
@@ -82,6 +88,12 @@ func (s *Service) readPages(ctx context.Context, request *native.BlockRequest, f
 		return data, nil
 	}
 	return native.Buffer{}, errRetryLookup
+}
+
+func (s *Service) prefetchPages(ctx context.Context, request *native.BlockRequest, first, end int64) {
+	if !s.speculation.isPaused() && !s.isCached(request.Path, request.Version, request.Offset/native.BlockSize) {
+		_, _ = s.joinPageFlights(ctx, request, first, end) // The read reports any failure.
+	}
 }
 
 // assemblePages copies the bytes of request from completed flights and from the cache. It returns false if a page is in neither.
@@ -133,8 +145,8 @@ func (s *Service) joinPageFlights(ctx context.Context, request *native.BlockRequ
 	if s.ctx.Err() != nil {
 		return nil, errClosed
 	}
-	if len(s.flights) >= maxFlightCount {
-		return nil, errTooManyFlights
+	if len(s.flights) >= maxPagedFlights {
+		return nil, errTooManyPages
 	}
 	flights := make(map[int64]*flight, len(missing))
 	var parts [][]*flight
@@ -148,7 +160,7 @@ func (s *Service) joinPageFlights(ctx context.Context, request *native.BlockRequ
 		if last >= 0 && parts[last][len(parts[last])-1].key.blockIndex == index-1 {
 			f.fetch, parts[last] = parts[last][0].fetch, append(parts[last], f)
 		} else {
-			f.fetch, parts = newFetch(request.Caller, false), append(parts, []*flight{f})
+			f.fetch, parts = newFetch(request.Caller, request.Length == 0), append(parts, []*flight{f})
 		}
 	}
 	for _, part := range parts {

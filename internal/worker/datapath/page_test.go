@@ -95,3 +95,35 @@ func TestPageMovesWithItsBlock(t *testing.T) {
 	c.expectRead(path, newRange(offset, 100), 1)
 	c.expectRequests("a read of the moved page", 0, 1)
 }
+
+func TestColumnPrefetchFetchesOnlyItsPages(t *testing.T) {
+	const start, length = block - native.PageSize, block + 3*native.PageSize
+	c := startCluster(t, 1)
+	path, version := c.put("part.parquet", 1, native.RunSize)
+	service := c.getBlockOwner(path, 0)
+	for _, offset := range []int64{start, block, 2 * block, block} {
+		request := native.BlockRequest{Path: path, Version: version, Offset: offset, ReadBehind: offset - start, ReadAhead: start + length - offset}
+		if _, err := service.ReadBlock(t.Context(), request); err != nil {
+			t.Fatal(err)
+		}
+		service.waitForFlights(t)
+	}
+	c.expectRead(path, newRange(start, length), 1)
+	c.expectRequests("three prefetches and a read", 3, 1)
+	if fetchedBytes := service.GetStats().FetchedBytes; fetchedBytes != length {
+		t.Errorf("%d bytes were fetched, expected %d", fetchedBytes, length)
+	}
+}
+
+func TestBusyWorkerFetchesABlockInsteadOfPages(t *testing.T) {
+	c := startCluster(t, 1)
+	path, version := c.put("part.parquet", 1, 3*block)
+	service := c.getBlockOwner(path, 0)
+	for index := range int64(maxPagedFlights) {
+		service.addFlightLocked(newBlockKey("other", version, index))
+	}
+	c.expectRead(path, newRange(block, 10), 1)
+	if fetchedBytes := service.GetStats().FetchedBytes; fetchedBytes != block {
+		t.Errorf("%d bytes were fetched, expected one block", fetchedBytes)
+	}
+}
