@@ -128,8 +128,10 @@ func (s *sharer) pollServer(server *watchedServer, mayFetchPartitions bool) {
 			continue
 		}
 		isUsed := w.unreportedCount > 0 || (w.replica != nil && w.replica.isUsed.Load())
-		switch isReportDue := !w.isProven || now.Sub(w.usedAt) >= s.timing.Lead; {
-		case isUsed && isReportDue && w.isProven && now < min(server.relayedUntil, w.expiresAt):
+		// Read-ahead waits for the proof of a new view. One that is only just worth its LISTs is never proven.
+		awaitsProof := !w.isProven && now.Sub(w.recordedAt) < s.timing.Staleness
+		switch isReportDue := awaitsProof || now.Sub(w.usedAt) >= s.timing.Lead; {
+		case isUsed && isReportDue && !awaitsProof && now < min(server.relayedUntil, w.expiresAt):
 			relayedUses = relayedUses.appendUse(w.takeUse(now))
 		case isUsed:
 			used, isDue = append(used, w), isDue || isReportDue
@@ -139,7 +141,7 @@ func (s *sharer) pollServer(server *watchedServer, mayFetchPartitions bool) {
 		}
 		missing, canFetch := s.getMissingReplica(w)
 		needsPartition := mayFetchPartitions && canFetch && batch.TryAdd(missing, now)
-		needsStatus := (now >= w.pollAt && now >= s.getPollTime(w, now)) || (isUsed && !w.isProven)
+		needsStatus := (now >= w.pollAt && now >= s.getPollTime(w, now)) || (isUsed && awaitsProof)
 		if needsPartition {
 			w.partitionAt = now.Add(s.timing.Margin)
 		} else if w.fetch != nil || !needsStatus {

@@ -1,0 +1,22 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+// With -peak-workers, this shows that the messages of a worker do not depend on the size of the ring.
+func TestPeakMessagesPerWorkerAreBounded(t *testing.T) {
+	const duration, maxRenewalRate = 50 * time.Second, 12
+	s := startPeakScript(t)
+	var counts peakCost
+	c := s.measure(func() { counts = s.measureRequests("steady", duration) })
+	workerSeconds := float64(len(s.workers)) * duration.Seconds()
+	renewalRate := (counts.messageCounts["poll"] + counts.messageCounts["relay"]) * peakRequestsPerPage * float64(*peakPageCount)
+	t.Logf("a worker sends %.1f peer messages a second, of which %.1f are for renewals, and %.1f membership messages",
+		float64(c.peerCount)/workerSeconds, renewalRate, float64(c.membershipCount)/workerSeconds)
+	t.Logf("per request: %.4v", counts.messageCounts)
+	if renewalRate > maxRenewalRate {
+		t.Errorf("expected at most %d messages for renewals", maxRenewalRate)
+	}
+}
