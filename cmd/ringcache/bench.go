@@ -24,7 +24,7 @@ func newBenchCommand() *cobra.Command {
 	for _, scenario := range bench.Scenarios {
 		command.AddCommand(newScenarioCommand(scenario))
 	}
-	command.AddCommand(newMergeCommand(), newCompareCommand(), newTrainingCommand())
+	command.AddCommand(newMergeCommand(), newCompareCommand(), newTrainingCommand(), newFaultsCommand())
 	return command
 }
 
@@ -54,10 +54,6 @@ func newScenarioCommand(scenario *bench.Scenario) *cobra.Command {
 			"number of generator processes, which share --files, --rate and --clients")
 		flags.TimeVar(&options.StartAt, "start-at", time.Time{}, []string{time.RFC3339},
 			"RFC 3339 `time` at which the ramp starts, after every warm-up")
-	}
-	if options.Fault != "" {
-		flags.StringVar(&options.Fault, "fault", options.Fault,
-			"what to do to the last worker: kill, pause, or a shell `command`")
 	}
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		environment.NativeEndpoints, environment.Region = connection.endpoints, cmp.Or(os.Getenv("AWS_REGION"),

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/loxbridge/ringcache/internal/config"
 	"github.com/loxbridge/ringcache/internal/tools/bench/meter"
 )
 
@@ -20,9 +22,16 @@ func newMergeCommand() *cobra.Command {
 	}
 	plotPath := command.Flags().String("plot", "", "SVG `file` for a plot of the run by second")
 	hasTimeline := command.Flags().Bool("timeline", false, "print a table of the run over time, on standard error")
+	var phaseTexts []string
+	command.Flags().Var(config.NewStringList(&phaseTexts), "phases",
+		"`list` of NAME:DURATION from the start of the ramp; prints the figures of bench faults for each")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		if *plotPath != "" && !strings.EqualFold(filepath.Ext(*plotPath), ".svg") {
 			return fmt.Errorf("--plot is %q, expected a name that ends in .svg", *plotPath)
+		}
+		phases, err := meter.ParsePhases(phaseTexts)
+		if err != nil {
+			return err
 		}
 		merged, err := meter.MergeFiles(paths)
 		if err != nil {
@@ -39,6 +48,10 @@ func newMergeCommand() *cobra.Command {
 			err = errors.Join(err, printReport(command, report))
 		}
 		timeline := meter.NewTimeline(merged)
+		if len(phases) > 0 {
+			slices.SortFunc(merged, func(a, b *meter.Report) int { return a.StartedAt.Compare(b.StartedAt) })
+			err = errors.Join(err, printPhases(command, meter.SummarizePhases(merged, timeline.StartedAt, phases)))
+		}
 		if *hasTimeline {
 			command.PrintErr(timeline.FormatTable())
 		}

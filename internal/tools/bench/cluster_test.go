@@ -41,7 +41,7 @@ func TestEveryScenarioRunsOnAClusterWithoutAWrongAnswer(t *testing.T) {
 		}
 		t.Run(scenario.Name, func(t *testing.T) {
 			options := getSmallOptions(scenario)
-			options.Protocol, options.Duration, options.Fault = ProtocolBoth, 500*time.Millisecond, "true"
+			options.Protocol, options.Duration = ProtocolBoth, 500*time.Millisecond
 			if slices.Contains(patternScenarios, scenario) {
 				options.Duration = 200 * time.Millisecond
 			}

@@ -80,9 +80,6 @@ type Options struct {
 	StartAt time.Time
 	// HasTimeline adds a report of the ramp, and the workers' CPU time and ring epoch to every second.
 	HasTimeline bool
-
-	// Fault is what the worker-death scenario does to the last worker: FaultKill, FaultPause or a shell command.
-	Fault string
 }
 
 func (o *Options) validate() error {

@@ -139,13 +139,6 @@ var coreScenarios = []*Scenario{
 		run: runStampede,
 	},
 	{
-		Name: "worker-death", Summary: "The last worker is killed, paused or cut off under load", NeedsCluster: true,
-		Defaults: newDefaults(func(o *Options) {
-			o.Files, o.Rate, o.Clients, o.Duration, o.Fault = 21_000_000, 100_000, 8192, time.Minute, FaultKill
-		}),
-		run: runWorkerDeath,
-	},
-	{
 		Name: "write-overlap", Summary: "Write-throughs are acknowledged while a store LIST of their directory is held", NeedsCluster: true,
 		Defaults: newDefaults(func(o *Options) { o.Files, o.Clients, o.Duration = 100_000, 128, 10*time.Minute }),
 		run:      runWriteOverlap,

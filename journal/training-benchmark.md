@@ -1,0 +1,114 @@
+# The training benchmark, and where the time goes for bytes
+
+Users wait for stalled steps, model loads and checkpoints. The existing scenarios measured request rates and single streams through two of the four
+interfaces, so none of those waits had a figure. `ringcache bench training` measures them. Its workloads were written down before its first run, and have not changed since.
+
+## The workloads and their scaling
+
+The shapes are MLPerf Storage's. Its rule, 500 steps and five times the clients' memory, needs terabytes. Here each dataset has about 2 GB, so that it fits
+the memory of one zone's two workers. File sizes, reader counts and the rate per accelerator are kept, and steps are cut. `--scale` multiplies the steps.
+
+| Workload | Published | Here | Changed |
+|---|---|---|---|
+| `unet3d` (H100) | 146.6 MB ± 68.3; 7 per 323 ms; 4 readers | 2 ranks, 8 steps of 1 file per 46 ms | A batch of 7 is 1 GB. Sizes are uniform with that mean and deviation |
+| `retinanet` (B200) | 322,957 B; 24 per 47.55 ms; 8 readers | 8 ranks, 32 steps | |
+| `cosmoflow` (H100) | 2.83 MB ± 0.07; 1 per 3.5 ms; 4 readers | 4 ranks, 128 steps | |
+| `resnet50` (H100) | 1,251 records of 114,660 B; 400 per 224 ms; 8 readers | 2 ranks, 25 steps per 28 ms, in calls of 256 KiB | Each rank has the rate of eight accelerators; else one file per reader would last 5.6 s |
+| `checkpoint` | 105 GB from 8 processes, with `fsync` | 8 ranks, 205 MB each, in calls of 8 MiB | 1/64 of the size, and one checkpoint instead of ten |
+| `model`, `model-tensors` | Not in MLPerf | 8 ranks each read 0.97 GB: 8 layers with the tensors of Llama 3.2 1B | In file order, or by module, which jumps within each layer. The mount maps the file, as safetensors does |
+
+A DataLoader's readers run two batches ahead each, and `resnet50` two in all. With 8 steps, `unet3d` requests everything at once, so its stall is the time to deliver.
+MLPerf's utilization omits the first step. In so short a run that rewards a client that is slow to start (`resnet50` straight from the store has 100%), so the **stall**,
+which includes the first wait, is the figure to compare.
+
+## Design
+
+| Choice | Why, and what was rejected |
+|---|---|
+| Each rank is a process that only executes requests and returns CRC-32s. One coordinator has the schedule, the barrier and the verification | With goroutines for ranks, they would share one client, and hide what several copies per host cost. A schedule inside each rank would be written twice, in Go and Python |
+| Checksums are verified after the phase | Python has no fast generator of the expected bytes. The cost is in the clients' CPU time: `zlib.crc32` ran at 1.9 GB/s, so 0.5 s per GB in Python, and far less in Go |
+| A new cluster for each workload and interface, and new clients for each phase | No result depends on an earlier one's eviction, and a warm phase cannot come from the client's page cache. The price: a cold phase includes the workers' first touch of their memory |
+| All clients are on one host in one zone | The workers' counter of sent bytes then gives the bytes from other zones. It also counts bytes between workers, so it is an upper bound. Simulated hosts on one machine could share memory that real ones cannot |
+| The direct client is the AWS SDK with 32 ranges of 4 MiB and 32 parts of 8 MiB per file, read-ahead, `If-Match` and unsigned payloads | The gateway gets the same client, since a user changes only the URL |
+| Python uses `Client.read_batch`, `open` and `create` in forked readers | These are the calls of the datasets and of fsspec, without an import of PyTorch in each rank of each phase. A prefetch that exists only in a dataset class does not show here |
+| The rank's package imports only the public client | `scripts/build-for-bench.sh` compiles it in another release's tree, whose protocol this build refuses. The first try failed on `Writer.Commit`, which e32fee3 lacks |
+| The clusters of one workload start together | e32fee3 waits 12 s for its first ring. The waiting clusters' idle workers share the cores, equally for every build |
+
+With `--tls`, every connection to a worker is encrypted. The emulator has no TLS, and neither has the hop to a gateway on the same host.
+
+## Baseline
+
+An idle 32-core machine, loopback with BBR. Three runs at a time, each with four cores for the six workers, four for the clients and two for the emulator.
+The builds alternated. The time allowed only two rounds, and one with TLS for four workloads. Every byte was right.
+
+**Stall in seconds.** The two builds have the same data path, so their differences show the noise: about 20%, and up to 3 times in a few runs of the first round.
+
+| Workload | Interface | Cold: e32fee3 | 8dba8e2 | With TLS | Warm: e32fee3 | 8dba8e2 | With TLS |
+|---|---|---|---|---|---|---|---|
+| `unet3d` | Store | | 0.62, 0.69 | | | | |
+| | Native | 6.52, 2.13 | 2.26, 2.02 | 2.43 | 0.29, 0.29 | 0.28, 0.28 | 0.58 |
+| | Gateway | 2.41, 2.06 | 2.38, 2.15 | 2.57 | 0.61, 0.68 | 0.83, 0.77 | 0.92 |
+| | Mount | 2.06, 2.43 | 2.59, 2.26 | 2.29 | 0.71, 0.70 | 0.97, 0.80 | 1.00 |
+| | Python | 2.97, 2.71 | 2.68, 2.97 | 2.59 | 1.67, 1.80 | 1.34, 1.55 | 1.32 |
+| `retinanet` | Store | | 1.80, 1.60 | | | | |
+| | Native | 2.12, 2.11 | 2.16, 2.10 | 2.21 | 0.19, 0.19 | 0.14, 0.17 | 0.37 |
+| | Gateway | 2.35, 2.29 | 3.17, 2.07 | 2.27 | 0.41, 0.40 | 0.52, 0.46 | 0.48 |
+| | Mount | 3.42, 2.97 | 2.81, 2.77 | 3.21 | 0.56, 0.45 | 0.63, 0.66 | 0.57 |
+| | Python | 5.05, 1.56 | 2.02, 1.45 | 1.63 | 0.64, 0.69 | 3.11, 0.70 | 0.92 |
+| `cosmoflow` | Store | | 1.51, 1.46 | | | | |
+| | Native | 1.76, 2.00 | 1.74, 1.80 | | 0.01, 0.01 | 0.01, 0.02 | |
+| | Gateway | 1.96, 1.70 | 1.83, 1.81 | | 0.12, 0.12 | 0.07, 0.14 | |
+| | Mount | 2.20, 1.97 | 1.71, 1.78 | | 0.31, 0.22 | 0.16, 0.29 | |
+| | Python | 2.23, 1.94 | 1.76, 2.04 | | 0.51, 0.28 | 0.41, 0.35 | |
+| `resnet50` | Store | | 0.85, 0.85 | | | | |
+| | Native | 2.29, 1.96 | 1.79, 1.57 | | 0.14, 0.10 | 0.09, 0.11 | |
+| | Gateway | 2.97, 2.52 | 2.37, 2.07 | | 1.26, 1.34 | 1.16, 0.96 | |
+| | Mount | 1.54, 1.87 | 1.93, 1.60 | | 0.39, 0.25 | 0.29, 0.26 | |
+| | Python | 1.85, 1.51 | 1.94, 1.86 | | 0.60, 0.31 | 0.47, 0.50 | |
+| `model` | Store | | 2.96, 2.38 | | | | |
+| | Native | 4.83, 2.18 | 3.39, 2.06 | 3.06 | 1.93, 1.31 | 2.03, 1.33 | 2.51 |
+| | Gateway | 3.77, 3.16 | 3.55, 3.20 | 3.92 | 3.33, 3.12 | 3.11, 2.85 | 3.59 |
+| | Mount | 4.00, 2.70 | 2.73, 2.58 | 3.76 | 3.07, 2.42 | 2.40, 2.30 | 3.61 |
+| | Python | 3.71, 4.11 | 3.71, 3.79 | 4.50 | 3.66, 3.07 | 3.59, 3.31 | 4.64 |
+| `model-tensors` | Store | | 5.09, 4.88 | | | | |
+| | Native | 7.90, 5.85 | 8.07, 5.81 | 6.34 | 1.79, 1.19 | 1.66, 1.24 | 2.33 |
+| | Gateway | 7.19, 5.87 | 7.27, 5.75 | 6.75 | 3.68, 2.89 | 3.83, 2.96 | 3.62 |
+| | Mount | 6.07, 6.05 | 6.70, 6.32 | 5.35 | 1.50, 1.52 | 1.74, 1.26 | 1.69 |
+| | Python | 8.48, 7.62 | 8.18, 7.97 | 8.58 | 7.21, 6.36 | 8.21, 6.45 | 5.96 |
+| `checkpoint`: save; reload | Store | | 3.16, 2.42 | | | 0.76, 0.76 | |
+| | Native | 2.94, 2.62 | 2.70, 2.77 | | 1.61, 1.91 | 1.78, 1.61 | |
+| | Gateway | 2.95, 2.48 | 2.74, 2.72 | | 1.91, 1.77 | 1.72, 1.64 | |
+| | Mount | 3.44, 3.24 | 3.65, 3.40 | | 1.96, 1.54 | 1.88, 1.57 | |
+| | Python | 2.63, 2.42 | 2.65, 2.62 | | 2.11, 1.76 | 1.73, 1.79 | |
+
+No cold phase is reliably faster than the store alone. Between 58% and 79% of the workers' bytes come from other zones.
+
+## Where the time goes
+
+8dba8e2, medians. The **limit** is the longest of the accelerators' computation, the store's latency for the workload's readers (20 ms, and 90 MB/s per request),
+and the CPU time at the measured rooflines: 2.9 GB per CPU-second to send, 1.5 to fill, 8.1 to receive, 18 to copy on one host, and the emulator's own time.
+The **busy** columns are CPU time over the cores' time, so the rest is waiting. In parentheses is the kernel's part of the CPU time: sockets, copies, page faults and file writes.
+
+| Phase | Seconds | Limit | Half, 90%, all ranks done | Workers busy | Clients busy | Emulator busy | To disk, GB | Bound by |
+|---|---|---|---|---|---|---|---|---|
+| `unet3d` cold, native | 2.51 | 0.64 | 2.37, 2.38, 2.38 | 88% (85%) | 15% (60%) | 26% | 2.5 | The fill: 3.5 CPU-seconds per GB |
+| `unet3d` warm, native | 0.65 | 0.37 | 0.34, 0.41, 0.41 | 50% (92%) | 50% (62%) | | | The first file shares the cores with the prefetched ones |
+| `unet3d` warm, Python | 1.81 | 0.41 | 1.33, 1.64, 1.64 | 25% (83%) | 80% (71%) | | | Copies and new memory in the clients |
+| `retinanet` cold, native | 3.65 | 2.3 | 3.20, 3.38, 3.38 | 73% (63%) | 18% (58%) | 25% | 2.0 | The store's latency, and 1.7 ms of worker CPU per file |
+| `retinanet` warm, mount | 2.17 | 1.52 | 1.74, 1.76, 1.76 | 24% (76%) | 73% (71%) | | | 1 ms of client CPU per file |
+| `cosmoflow` cold, native | 2.22 | 1.65, with one request per file | 2.18, 2.21, 2.21 | 60% (81%) | 12% (64%) | 20% | 1.4 | Waiting for 16 requests at 90 MB/s |
+| `resnet50` cold, native | 2.38 | 0.70 | 2.30, 2.31, 2.31 | 84% (83%) | 19% (56%) | 29% | 2.3 | The fill |
+| `resnet50` warm, gateway | 1.76 | 0.70 | 1.68, 1.68, 1.68 | 21% (80%) | 65% (76%) | | | The client's read-ahead of 2 GB precedes the first step |
+| `model` cold, native | 2.73 | 0.83; 0.35 with one copy per host | 2.68, 2.73, 2.73 | 77% (87%) | 56% (51%) | 13% | 1.0 | Eight copies, and the fill |
+| `model` warm, mount | 2.35 | 0.67; 0.14 with one copy | 2.33, 2.35, 2.35 | 50% (87%) | 83% (71%) | | | Eight copies through FUSE |
+| `model-tensors` cold, native | 6.94 | As `model` | 6.93, 6.94, 6.94 | 47% (92%) | 17% (63%) | 6% | 1.0 | Waiting: 56 large tensors in turn, 120 ms each |
+| `model-tensors` warm, Python | 7.33 | 1.3, of which 1.0 is the checksum | 7.02, 7.33, 7.33 | 27% (85%) | 89% (67%) | | | 3.4 CPU-seconds per GB in the clients |
+| `checkpoint` save, native | 2.74 | 2.4 | 2.66, 2.74, 2.74 | 52% (75%) | 26% (79%) | 89% | 0.8 | **The emulator's two cores** |
+| `checkpoint` save, mount | 3.53 | 2.4 | 3.02, 3.53, 3.53 | 38% (70%) | 25% (86%) | 69% | 0.1 | The same, after the spool |
+| `checkpoint` reload, native | 1.69 | 0.14 if cached | 1.63, 1.69, 1.69 | 89% (87%) | 22% (53%) | 33% | 1.6 | A fill of all bytes from the store |
+
+No phase read from disk. The ranks finish within 6% of each other except in the warm `unet3d` and the mount's save, so the losses are in the mean and not in a tail.
+A fill costs twice what the earlier measurement on a running worker gave (1.7 CPU-seconds per GB), and most of it is the kernel's. The first touch of a new worker's memory is the likely reason; it was not profiled.
+
+**A mistake in this setup:** the emulator needs 3 CPU-seconds for each GB that it stores, so on two cores it set the time of every save, and of the direct model loads.
+A comparison of saves needs about twelve cores for it: leave the command unpinned, and give only `--worker-cores` and `--client-cores`.
