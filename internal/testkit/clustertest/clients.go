@@ -5,9 +5,7 @@ import (
 	"errors"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/native"
@@ -89,12 +87,7 @@ func StartMount(
 // WaitForMount waits until directory is on another device than its parent.
 func WaitForMount(t testing.TB, mount *localcluster.Process, directory string) {
 	t.Helper()
-	for ; mount.IsRunning(); time.Sleep(10 * time.Millisecond) {
-		var status, parentStatus syscall.Stat_t
-		if syscall.Stat(directory, &status) == nil && syscall.Stat(filepath.Dir(directory), &parentStatus) == nil &&
-			status.Dev != parentStatus.Dev {
-			return
-		}
+	if err := mount.WaitUntilMounted(t.Context(), directory); err != nil {
+		t.Fatal(err)
 	}
-	t.Fatalf("the mount exited: %v", mount.Wait())
 }
