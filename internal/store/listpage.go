@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/system/cpulimit"
@@ -30,6 +29,7 @@ type listParser struct {
 	nextToken             string
 	isURLEncoded          bool
 	decodedNames          []byte
+	times                 timeParser
 	// parsed has the encoded entries of keys and prefixes.
 	parsed object.Entries
 }
@@ -153,8 +153,8 @@ func (p *listParser) readObjects(first element) {
 func (p *listParser) readObject(parent element) {
 	var class object.StorageClass
 	// Most stores send exactly these fields in this order, which is faster to match than to tokenize.
-	key, lastModified := p.readField("<Key>", "</Key>"), p.readField("<LastModified>", "</LastModified>")
-	etag, size := p.readField("<ETag>", "</ETag>"), p.readField("<Size>", "</Size>")
+	key, lastModified, etag := p.readLeadingFields()
+	size := p.readField("<Size>", "</Size>")
 	if size == "" {
 		// Amazon S3 gives every new object a checksum.
 		p.readField("<ChecksumAlgorithm>", "</ChecksumAlgorithm>")
@@ -181,12 +181,39 @@ func (p *listParser) readObject(parent element) {
 	}
 	p.keys = append(p.keys, object.Entry{Key: key, StorageClass: class})
 	entry := &p.keys[len(p.keys)-1]
-	parsedTime, timeErr := time.Parse(time.RFC3339, lastModified)
+	parsedTime, timeErr := p.times.parse(lastModified)
 	parsedSize, sizeErr := strconv.Atoi(size)
-	entry.ETag, entry.Size, entry.LastModified = p.parseETag(etag), int64(parsedSize), parsedTime.Unix()
+	entry.ETag, entry.Size, entry.LastModified = p.parseETag(etag), int64(parsedSize), parsedTime
 	if !entry.Exists() || len(entry.ETag.Opaque) > object.MaxKeyLength || entry.Size < 0 || sizeErr != nil || timeErr != nil {
 		p.failf("key %q lacks a valid ETag, Size or LastModified", key)
 	}
+}
+
+// readLeadingFields consumes an object's Key, LastModified and ETag if they follow each other directly, and otherwise nothing.
+// Its tags are constants, whose comparisons are inlined.
+func (p *listParser) readLeadingFields() (key, lastModified, etag string) {
+	const start, afterKey, afterTime, end = "<Key>", "</Key><LastModified>", "</LastModified><ETag>", "</ETag>"
+	rest := p.rest
+	if len(rest) < len(start) || rest[:len(start)] != start {
+		return "", "", ""
+	}
+	if key, rest = cutText(rest[len(start):]); len(rest) < len(afterKey) || rest[:len(afterKey)] != afterKey {
+		return "", "", ""
+	}
+	if lastModified, rest = cutText(rest[len(afterKey):]); len(rest) < len(afterTime) || rest[:len(afterTime)] != afterTime {
+		return "", "", ""
+	}
+	if etag, rest = cutText(rest[len(afterTime):]); len(rest) < len(end) || rest[:len(end)] != end {
+		return "", "", ""
+	}
+	p.rest = rest[len(end):]
+	return key, lastModified, etag
+}
+
+// cutText cuts text before its first tag.
+func cutText(text string) (before, rest string) {
+	end := max(strings.IndexByte(text, '<'), 0)
+	return text[:end], text[end:]
 }
 
 func (p *listParser) parseETag(text string) object.ETag {
@@ -217,19 +244,22 @@ func (p *listParser) decodeNames(entries []object.Entry) {
 // decodeURL is url.QueryUnescape without an allocation for each name.
 func (p *listParser) decodeURL(name string) string {
 	start := len(p.decodedNames)
-	for i := 0; i < len(name); i++ {
-		character := [1]byte{name[i]}
-		switch name[i] {
+	decoded := append(p.decodedNames, name...) // It is decoded in place.
+	end := start
+	for i := 0; i < len(name); i, end = i+1, end+1 {
+		switch character := name[i]; character {
 		case '+':
-			character[0] = ' '
+			decoded[end] = ' '
 		case '%':
-			if count, _ := hex.Decode(character[:], []byte(name[i+1:min(i+3, len(name))])); count != 1 {
+			if count, _ := hex.Decode(decoded[end:end+1], []byte(name[i+1:min(i+3, len(name))])); count != 1 {
 				p.failf("name %q has an invalid URL escape", name)
 			}
 			i += 2
+		default:
+			decoded[end] = character
 		}
-		p.decodedNames = append(p.decodedNames, character[0])
 	}
+	p.decodedNames = decoded[:end]
 	return asString(p.decodedNames[start:])
 }
 

@@ -187,3 +187,19 @@ func BenchmarkParseListPage(b *testing.B) {
 		}
 	})
 }
+
+func TestTimeParserAgreesWithTheStandardLibrary(t *testing.T) {
+	const valid = "2024-02-29T13:59:07.120Z"
+	for index := range len(valid) {
+		for _, character := range "012569:-.TZ/a" {
+			text, parser := valid[:index]+string(character)+valid[index+1:], new(timeParser)
+			if _, err := parser.parse(valid); err != nil {
+				t.Fatal(err)
+			}
+			expected, expectedErr := time.Parse(time.RFC3339, text)
+			if actual, err := parser.parse(text); (err == nil) != (expectedErr == nil) || (err == nil && actual != expected.Unix()) {
+				t.Errorf("%q is parsed as %d with %v, expected %d with %v", text, actual, err, expected.Unix(), expectedErr)
+			}
+		}
+	}
+}
