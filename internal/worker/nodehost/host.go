@@ -47,6 +47,7 @@ func (h *host) startTask(level priority, work func(context.Context) (done func()
 	ctx, cancel := context.WithTimeout(h.ctx, storeTimeout)
 	h.group.Go(func() {
 		defer cancel()
+		growStack(false)
 		(*Runtime)(h).runOrQueue(level, work(ctx))
 	})
 }

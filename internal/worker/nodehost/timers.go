@@ -31,6 +31,7 @@ func (s *timerSet) schedule(delay time.Duration, callback func()) {
 		return
 	}
 	time.AfterFunc(dueAt.Sub(now), func() {
+		growStack(false)
 		s.mutex.Lock()
 		callbacks := s.callbacks[dueAt]
 		delete(s.callbacks, dueAt)

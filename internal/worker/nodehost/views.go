@@ -20,7 +20,11 @@ func (r *Runtime) TryList(request object.ListRequest, now clock.Time) (page obje
 
 func (r *Runtime) listCached(request object.ListRequest, now clock.Time) (page object.ListPage, ok bool, err error) {
 	hit, ok := r.node.Coherence.TryList(request, now)
-	if hit.RecordUse != nil {
+	switch {
+	case hit.RecordUse == nil:
+	case request.Token == "" && hit.Page.NextToken == "":
+		r.queue.pushDeferred(hit.RecordUse)
+	default: // The read-ahead of later pages waits for it.
 		r.queue.push(routine, hit.RecordUse)
 	}
 	if hit.Redirect != nil {
