@@ -68,7 +68,7 @@ func (m *Machine) recordDelay(witness *contact, heartbeat *Message, now clock.Ti
 
 // sampleDelays lets a small ring that has seen a long round trip send as many heartbeats as a large one.
 func (m *Machine) sampleDelays() {
-	if !m.hasSlowLink() {
+	if !m.hasRoundTripOver(slowDelay) {
 		return
 	}
 	roundCount := (2*witnessRadius-1)/len(m.witnesses) + 1
@@ -88,7 +88,7 @@ func (m *Machine) sampleDelays() {
 func (m *Machine) sampleTimerDelays(now clock.Time) {
 	const sampleCount, phaseCount = 4, 5
 	wasSlow := m.phase == PhaseJoining && m.config.Previous.SlowCount > 0
-	if !wasSlow && !m.hasSlowLink() {
+	if !wasSlow && !m.hasRoundTripOver(slowDelay/8) {
 		return
 	}
 	index := m.periodCount % delayPeriodCount
@@ -98,8 +98,8 @@ func (m *Machine) sampleTimerDelays(now clock.Time) {
 	}
 }
 
-func (m *Machine) hasSlowLink() bool {
-	return slices.ContainsFunc(m.witnesses, func(witness *contact) bool { return witness.delays.getDelay(1) > slowDelay })
+func (m *Machine) hasRoundTripOver(limit time.Duration) bool {
+	return slices.ContainsFunc(m.witnesses, func(witness *contact) bool { return slices.Max(witness.delays[:]) > limit })
 }
 
 // assessDelay runs in each tick, and ends the current period if it is over.
