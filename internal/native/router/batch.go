@@ -61,7 +61,7 @@ func (r *Router) statPaths(ctx context.Context, paths []object.Path, onResult fu
 	defer r.recordFinish()
 	isHit := make([]bool, len(paths))
 	r.callGroups(ctx, paths, native.CountStatHitsPaths, func(ctx context.Context, group *pathGroup) {
-		_ = group.owner.StatHits(ctx, group.paths, func(index int, version object.Fingerprint) {
+		r.statHits(ctx, group, func(index int, version object.Fingerprint) {
 			isHit[group.indexes[index]] = onResult(group.indexes[index], version, nil) == nil
 		})
 	})
@@ -71,6 +71,17 @@ func (r *Router) statPaths(ctx context.Context, paths []object.Path, onResult fu
 		err := batch.lookup(ctx, &lookup, nil, &result)
 		return onResult(index, result.Fingerprint, err)
 	})
+}
+
+// statHits gives up a call that a silent owner holds, so that its paths take their detours.
+func (r *Router) statHits(ctx context.Context, group *pathGroup, onHit func(int, object.Fingerprint)) {
+	if !r.canHedge(ctx, group.owner) {
+		_ = group.owner.remote.StatHits(ctx, group.paths, onHit)
+		return
+	}
+	first := group.paths[0]
+	call := r.startHedgedCall(ctx, group.owner, first.Hash(), viewQuery{path: first, caller: r.caller}, endsSilentCall)
+	call.finish(group.owner.remote.StatHits(call, group.paths, onHit), false)
 }
 
 // ReadBatch reads each range from the current version of its path. The results hold at most maxBytes together.
@@ -90,7 +101,7 @@ func (r *Router) ReadBatch(ctx context.Context, reads []native.PathRange, maxByt
 		for index, batchIndex := range group.indexes {
 			selected[index] = reads[batchIndex]
 		}
-		_ = group.owner.ReadHits(ctx, selected, func(index int, version object.Fingerprint, data []byte) {
+		_ = group.owner.remote.ReadHits(ctx, selected, func(index int, version object.Fingerprint, data []byte) {
 			if quota.tryCharge(int64(len(data))) {
 				results[group.indexes[index]], isHit[group.indexes[index]] = newBatchResult(data, version, nil), true
 			}
@@ -124,22 +135,22 @@ func (q *byteQuota) refund(size int64) {
 
 // pathGroup is paths of one owner, with their indexes in a batch.
 type pathGroup struct {
-	owner   *native.Remote
+	owner   *target
 	paths   []object.Path
 	indexes []int
 }
 
 // callGroups divides each owner's paths into groups of the size that countPaths returns, and runs call on them in
-// parallel. It leaves out the paths of local and unreachable owners.
+// parallel. It leaves out the paths of local, unreachable and slow owners.
 func (r *Router) callGroups(
 	ctx context.Context, paths []object.Path, countPaths func([]object.Path) int, call func(context.Context, *pathGroup),
 ) {
 	if r.IsStrict() {
 		return // No path is a hit.
 	}
-	byOwner := map[*native.Remote]*pathGroup{}
+	byOwner := map[*target]*pathGroup{}
 	for index, path := range paths {
-		if owner := r.getRemoteOwner(path.Hash()); owner != nil {
+		if owner := r.getRemoteOwner(path.Hash()); owner != nil && !owner.isSlow() {
 			group := byOwner[owner]
 			if group == nil {
 				group = new(pathGroup)

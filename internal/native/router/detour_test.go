@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -249,5 +250,23 @@ func TestLateReadsThatMissStayAtTheirOwner(t *testing.T) {
 	}
 	if readCount := c.owner.Server.GetStats().Calls["Read"]; readCount != count || c.answerCount.Load() == 0 {
 		t.Errorf("the owner got %d of %d reads and the view server %d hedges, expected all and some", readCount, count, c.answerCount.Load())
+	}
+}
+
+// The paths of the silent owner are many times the hedges that a router may have at once.
+func TestBatchTakesADetourAroundAPausedOwner(t *testing.T) {
+	t.Parallel()
+	c := startViewCluster(t)
+	paths := slices.Repeat([]object.Path{testPath}, 500)
+	_, err := c.routes.StatBatch(t.Context(), paths[:1])
+	check(t, err)
+	c.owner.Proxy.SetSilent(true)
+	versions, err := c.routes.StatBatch(t.Context(), paths)
+	check(t, err)
+	if slices.ContainsFunc(versions, func(version object.Fingerprint) bool { return version.Size != 100 }) {
+		t.Error("a version has another size than 100 bytes")
+	}
+	if c.routes.IsUnreachable(c.owner.Member.Address) {
+		t.Error("the batch has waited until the connection to its owner timed out")
 	}
 }

@@ -21,3 +21,6 @@ const MaxParallelGoroutines = maxParallelGoroutines
 
 // GetHeldBytes returns the part of Config.ReadAheadBytes that is in use.
 func (r *Router) GetHeldBytes() int64 { return r.heldBytes.Load() }
+
+// IsUnreachable reports whether a call to the worker at address has ended in a disconnect.
+func (r *Router) IsUnreachable(address string) bool { return r.getTarget(address).isUnreachable.Load() }

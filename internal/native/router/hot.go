@@ -145,9 +145,9 @@ func (r *Router) RelayLookup(ctx context.Context, lookup native.Lookup) (result 
 }
 
 // getRemoteOwner returns nil unless the owner of hash is another, reachable worker.
-func (r *Router) getRemoteOwner(hash uint64) *native.Remote {
-	if owner := r.table.Load().getOwner(hash); owner != nil && r.isReachable(owner) {
-		return owner.remote
+func (r *Router) getRemoteOwner(hash uint64) *target {
+	if owner := r.table.Load().getOwner(hash); owner != nil && owner.remote != nil && r.isReachable(owner) {
+		return owner
 	}
 	return nil
 }

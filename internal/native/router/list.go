@@ -134,7 +134,7 @@ func (r *Router) listHedged(
 	if request.Caller.IsStrict || !r.canHedge(ctx, called) {
 		return r.listAt(ctx, called, request, routing)
 	}
-	call := r.startHedgedCall(ctx, called, hash, viewQuery{listing: request}, false)
+	call := r.startHedgedCall(ctx, called, hash, viewQuery{listing: request}, endsCall)
 	result, err := r.listAt(call, called, request, routing)
 	if answer := call.finish(err, false); answer != nil && err != nil {
 		return answer.page, nil

@@ -79,7 +79,11 @@ func (r *Router) lookupHedged(
 	if !mayHedge || !r.canHedge(ctx, called) {
 		return called.remote.Lookup(ctx, lookup, destination, result)
 	}
-	call := r.startHedgedCall(ctx, called, hash, viewQuery{path: lookup.Path, caller: lookup.Caller}, !lookup.IsStat)
+	effect := keepsCall
+	if lookup.IsStat {
+		effect = endsCall
+	}
+	call := r.startHedgedCall(ctx, called, hash, viewQuery{path: lookup.Path, caller: lookup.Caller}, effect)
 	err := called.remote.Lookup(call, lookup, destination, result)
 	isSmallHit := err == nil && !result.Data.WasFetched && len(result.Data.Bytes) <= native.MaxSmallSize
 	if answer := call.finish(err, !lookup.IsStat && !isSmallHit); answer != nil && err != nil {
