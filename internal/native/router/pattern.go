@@ -151,8 +151,9 @@ func (r *Router) predictReads(selected *span) prediction {
 		pattern.hasFooter = true
 	}
 	c.start, c.end = min(c.start, selected.start), max(c.end, selected.end)
-	earlierCount := min(c.readCount, c.end-c.start)
-	c.readCount, pattern.readCount = c.readCount+length, pattern.readCount+length
+	earlierCount := c.readCount
+	c.readCount = min(c.readCount+length, c.end-c.start) // A repeated read must not make up for a gap.
+	pattern.readCount += c.readCount - earlierCount
 
 	isColumnar, startsFile := native.HasPages(selected.path, size), c.start == 0 && !pattern.hasFooter
 	if isColumnar {

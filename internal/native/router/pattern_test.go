@@ -95,7 +95,7 @@ func (w *coldWorker) readAt(path object.Path, offset, length int64) {
 
 func TestOnlyConsecutiveReadsPrefetch(t *testing.T) {
 	runWithColdWorker(t, 1<<30, func(w *coldWorker) {
-		for _, index := range []int64{23, 0, 3, 6, 9, 12} {
+		for _, index := range slices.Repeat([]int64{23, 0, 3, 6, 9, 12}, 5) {
 			w.readAt("data/sparse", index*mebibyte, mebibyte)
 		}
 		if count := w.countPrefetchedRuns(); count > 0 || w.furthestEnd != 24*mebibyte {
