@@ -103,7 +103,7 @@ func (d *recoveryDriver) reserveMissFetch(missing recovery.MissingReplica) (rele
 // startOpening returns the plan with which to list a new range-sync view. finish follows its first update.
 func (d *recoveryDriver) startOpening(plan Plan) (_ Plan, finish func()) {
 	estimate := d.host.GetEstimate(plan.Prefix)
-	factor := d.plan.SelectJoinFactor(estimate.QueueDelay > estimate.PageLatency, d.host.GetIdleCPUShare())
+	factor := d.plan.SelectJoinFactor(float64(estimate.QueueDelay)/float64(max(estimate.PageLatency, 1)), d.host.GetIdleCPUShare())
 	var keys []string
 	for index := factor - 1; index < len(plan.SplitKeys); index += factor {
 		keys = append(keys, plan.SplitKeys[index])

@@ -10,9 +10,10 @@ import (
 const maxJoinFactor, parallelSubrangeCount = 4, 16
 
 // SelectJoinFactor returns how many subranges of a new view are listed as one. The last page of each is half wasted, which
-// buys nothing while the worker's LISTs already wait for the store or for a processor.
-func (p *Planner[Server]) SelectJoinFactor(hasStoreBacklog bool, idleCPUShare float64) int {
-	if !hasStoreBacklog && idleCPUShare > policy.UnpacedIdleCPUShare/2 {
+// buys nothing while the worker's LISTs already wait for a processor, or for longer than the joined subrange takes.
+// backlogPageCount is their wait for the store, in latencies of a page.
+func (p *Planner[Server]) SelectJoinFactor(backlogPageCount, idleCPUShare float64) int {
+	if backlogPageCount < maxJoinFactor*policy.SubrangePages && idleCPUShare > policy.UnpacedIdleCPUShare/2 {
 		return 1
 	}
 	return min(1+p.openingSubrangeCount/parallelSubrangeCount, maxJoinFactor)

@@ -148,11 +148,11 @@ func TestSuccessorsIncludeTheOwnersAfterACrashAndAfterTheLossOfAZone(t *testing.
 
 func TestSubrangesAreJoinedOnlyWhileManyWait(t *testing.T) {
 	planner := NewPlanner[int](timing)
-	factors := []int{planner.SelectJoinFactor(true, 0)}
+	factors := []int{planner.SelectJoinFactor(10, 0)}
 	finish := planner.StartOpening(100 * parallelSubrangeCount)
-	factors = append(factors, planner.SelectJoinFactor(false, 1), planner.SelectJoinFactor(true, 1), planner.SelectJoinFactor(false, 0))
+	factors = append(factors, planner.SelectJoinFactor(2, 1), planner.SelectJoinFactor(10, 1), planner.SelectJoinFactor(2, 0))
 	finish()
-	factors = append(factors, planner.SelectJoinFactor(true, 0))
+	factors = append(factors, planner.SelectJoinFactor(10, 0))
 	if expected := []int{1, 1, maxJoinFactor, maxJoinFactor, 1}; !slices.Equal(factors, expected) {
 		t.Errorf("the factors are %v, expected %v", factors, expected)
 	}
