@@ -54,6 +54,43 @@ func TestShortRuleStartsNoRangeSync(t *testing.T) {
 	}
 }
 
+func TestBusyFileUnderShortRuleNeverWaits(t *testing.T) {
+	s := newPagedScript(t, costPageSize)
+	k := s.addObjects("data/", 1)[0]
+	s.setRules(newRule("data/", 2*time.Second))
+	s.stat(k)
+	for range 200 {
+		s.wait(50 * time.Millisecond)
+		if elapsed := s.finish(s.start(s.newStat(k, false))); elapsed > 5*time.Millisecond {
+			t.Fatalf("a stat took %v, expected a hit", elapsed)
+		}
+	}
+}
+
+func TestListingUnderStrictRuleTakesOneListPerPage(t *testing.T) {
+	s := newPagedScript(t, costPageSize)
+	s.addObjects("data/", 20*costPageSize)
+	s.setRules(newRule("data/", 0))
+	s.list(newQuery("data/", ""))
+	if count := s.traffic.storeRequests[storeList]; count > 20 {
+		t.Errorf("20 pages took %d LISTs, expected at most 20", count)
+	}
+}
+
+func TestAuditMovesViewsToJoinerWithoutAMiss(t *testing.T) {
+	s := newPagedScript(t, 5)
+	keys := s.addObjects("data/", 2000)
+	s.setPins(object.NewPath(bucket, "data/"))
+	s.setRules(newRule("data/", 5*time.Minute))
+	s.wait(2 * time.Minute)
+	joiners := []*worker{s.addWorker(), s.addWorker(), s.addWorker()}
+	s.startWorkers(joiners)
+	if headCount, _ := s.readShuffled(keys, 50*time.Millisecond, 4*time.Minute); headCount > 0 {
+		t.Errorf("the reads took %d HEADs, expected none", headCount)
+	}
+	s.expectBranch("view_moved")
+}
+
 func TestPinnedImmutableFilesTakeNoStoreRequest(t *testing.T) {
 	s := newPagedScript(t, 5)
 	keys := s.addObjects("data/a", 200)

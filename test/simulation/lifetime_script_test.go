@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"reflect"
 	"testing"
 	"time"
@@ -146,6 +147,7 @@ func TestScriptShortRuleInsideAPageEndsIt(t *testing.T) {
 func TestScriptStrictRuleBypassesAttributes(t *testing.T) {
 	s := newRuleScript(t)
 	s.setRules(newRule(s.directory, 0))
+	s.stat(s.key)
 	s.wait(time.Second)
 	startedAt := s.owner.clock.read(s.now)
 	s.expectStoreRequests(2, s.key, s.key)
@@ -164,13 +166,22 @@ func TestScriptLongRuleExtendsNoAbsenceOrListing(t *testing.T) {
 	s.list(s.query)
 }
 
+func TestScriptLongRuleExtendsNoRepeatedListing(t *testing.T) {
+	s := newLongReplicaScript(t)
+	s.list(s.query)
+	s.applyEffect(effectDrop, matchResponse(storeList))
+	s.putDirectly(s.key)
+	s.wait(defaultBound + time.Second)
+	s.expectWaiting(s.start(s.newFirstPage(s.query)), time.Second)
+}
+
 func TestScriptLongRuleExtendsNoMarker(t *testing.T) {
 	s := newMarkerScript(t, 1000)
 	s.setRules(newImmutableRule("d/"))
 	marker := s.addKey("d/m.done")
 	s.putDirectly(marker)
 	s.wait(5 * time.Second)
-	s.stat(marker, marker)
+	s.statThroughout(3*time.Second, marker)
 	s.putDirectly(marker)
 	s.wait(defaultBound + time.Second)
 	s.stat(marker)
@@ -334,6 +345,46 @@ func TestScriptImmutableFileIsNotReplaced(t *testing.T) {
 	s.deleteThrough(s.addKey(s.directory + "absent"))
 	s.putThrough(s.addKey(s.directory + "new"))
 	s.expectBranchCount("immutable_file_changed", 0)
+}
+
+func TestScriptEveryResponseRevealsABrokenPromiseOnce(t *testing.T) {
+	reveal := map[string]func(*ruleScript){
+		"listing":       func(s *ruleScript) { s.wait(defaultBound); s.list(s.query) },
+		"other listing": func(s *ruleScript) { s.wait(defaultBound); s.list(newQuery(s.directory, "/")) },
+		"strict stat":   func(s *ruleScript) { s.finish(s.start(s.newStrictStat(s.key))) },
+		"sync":          func(s *ruleScript) { s.finish(s.start(s.newSync(s.key, true))) },
+	}
+	for name, run := range reveal {
+		for _, isListed := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", isListed), func(t *testing.T) {
+				s := newRuleScript(t)
+				for _, name := range []string{"b", "c", "d"} {
+					s.addStoredKey(name)
+				}
+				s.setRules(newImmutableRule(s.directory))
+				if isListed {
+					s.list(s.query)
+				}
+				s.stat(s.key)
+				s.putDirectly(s.key, s.addKey(s.directory+"new"))
+				run(s)
+				s.stat(s.key)
+				s.finish(s.start(s.newStrictStat(s.key)))
+				s.expectBranchCount("immutable_file_changed", 1)
+			})
+		}
+	}
+}
+
+func TestScriptEndOfImmutableRuleEndsFinalAttributes(t *testing.T) {
+	s := newRuleScript(t)
+	s.setRules(newImmutableRule(s.directory))
+	s.wait(time.Second)
+	startedAt := s.owner.clock.read(s.now)
+	s.setRules(newImmutableRule(s.directory), newRule(s.directory+"nested/", time.Hour))
+	if s.canServeFinalAttributes(s.owner, s.nested, startedAt) || !s.canServeFinalAttributes(s.owner, s.key, startedAt) {
+		t.Error("expected that exactly the path that is still immutable keeps its final attributes")
+	}
 }
 
 func TestScriptAuditFindsChangedImmutableFiles(t *testing.T) {

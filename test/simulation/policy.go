@@ -82,6 +82,15 @@ func (s *simulation) isImmutableAt(p *process, k *keyHistory) bool {
 	return p.node.Network.Ring != nil && !isMarker && s.findRule(p.node.Network.Ring.Policy, k).IsImmutable
 }
 
+// checkImmutableChange checks that a worker reports only what has happened: the store had earlier, and then current.
+func (s *simulation) checkImmutableChange(path object.Path, earlier, current object.Fingerprint) {
+	k := s.store.searchKeys(path.Key())[0]
+	first := slices.IndexFunc(k.versions, func(v version) bool { return v.Fingerprint == earlier })
+	if first < 1 || !slices.ContainsFunc(k.versions[first+1:], func(v version) bool { return v.Fingerprint == current }) {
+		s.failf("a worker reports that %q has changed from %s to %s%s", k.key, describeVersion(earlier), describeVersion(current), k.describe())
+	}
+}
+
 // readPolicy is the membership.Config.ReadPolicy of p.
 func (p *process) readPolicy(done func(*freshness.Policy, error)) {
 	var policy *freshness.Policy

@@ -103,7 +103,7 @@ func (p *process) startIncarnation() {
 	config.Membership.Settings.Location = p.location
 	config.Membership.Seed = s.random.Uint64()
 	if s.config.hasPolicies {
-		config.Membership.ReadPolicy = p.readPolicy
+		config.Membership.ReadPolicy, config.OnImmutableChange = p.readPolicy, s.checkImmutableChange
 	}
 	if p.hasLowMemoryLimit {
 		config.MemoryLimit = 2<<10 + s.random.Int64N(24<<10)

@@ -47,6 +47,7 @@ func getRuleRanges(rules *freshness.Policy, names span.Span) iter.Seq2[span.Span
 // AdoptPolicy makes next the rules, before AdoptEpoch.
 func (e *Engine) AdoptPolicy(next *freshness.Policy, hasSkipped bool) {
 	if next.GetVersion() != e.policyVersion {
+		e.owner.endPromisedAttributes(next)
 		e.sharer.endExtensions(e.replaceRules(next, hasSkipped))
 		e.SetPinnedPrefixes(e.pinnedPrefixes)
 	}
@@ -98,19 +99,24 @@ func (e *environment) getStartTime(expiresAt clock.Time) clock.Time {
 
 // isFresh reports whether a source that expires at expiresAt may serve path, present or absent, to any request (R1, R19).
 func (e *environment) isFresh(path object.Path, expiresAt, now clock.Time) bool {
-	return now < expiresAt && (e.rules == nil || e.isWithinRule(path, expiresAt, now))
+	return now < expiresAt && (e.rules == nil || e.isWithinRule(e.rules.FindRule(path), expiresAt, now))
 }
 
-func (e *environment) isWithinRule(path object.Path, expiresAt, now clock.Time) bool {
-	return now.Sub(e.getStartTime(expiresAt)) < e.getStaleness(e.rules.FindRule(path))
+func (e *environment) isWithinRule(rule *freshness.Rule, expiresAt, now clock.Time) bool {
+	return now.Sub(e.getStartTime(expiresAt)) < e.getStaleness(rule)
 }
 
-// findLongRule returns the rule of path if that extends it, or nil (R19).
+// isExtendedBy reports whether rule, which is that of path, extends it (R19).
+func (e *environment) isExtendedBy(rule *freshness.Rule, path object.Path) bool {
+	return rule != nil && e.isLong(rule) && !e.isMarkerKey(path.Key())
+}
+
+// findLongRule returns the rule of path if that extends it, or nil.
 func (e *environment) findLongRule(path object.Path) *freshness.Rule {
 	if e.rules == nil {
 		return nil
 	}
-	if rule := e.rules.FindRule(path); rule != nil && e.isLong(rule) && !e.isMarkerKey(path.Key()) {
+	if rule := e.rules.FindRule(path); e.isExtendedBy(rule, path) {
 		return rule
 	}
 	return nil
@@ -155,20 +161,6 @@ func (e *environment) getLatestChange(names span.Span) (changedAt clock.Time) {
 // getAuditAge returns the age from which a source in use is read again under a long rule.
 func (e *environment) getAuditAge(rule *freshness.Rule) time.Duration {
 	return e.timing.GetAuditAge(e.getStaleness(rule), rule.IsImmutable)
-}
-
-// checkPromise reports path if its rule is immutable, and current replaces an earlier version that a store request of this
-// worker has returned under that rule. The response's round corrects it like any other change.
-func (e *environment) checkPromise(path object.Path, earlier, current object.Fingerprint, startedAt clock.Time) {
-	if e.rules == nil || !earlier.Exists() || earlier == current {
-		return
-	}
-	if rule := e.findExtendingRule(path, startedAt); rule != nil && rule.IsImmutable {
-		e.network.CountEvent("immutable_file_changed")
-		if e.OnImmutableChange != nil {
-			e.OnImmutableChange(path.Clone(), earlier, current)
-		}
-	}
 }
 
 // GetMissWeight returns the demand for a view that one miss of path stands for. It is 0 if no view could be kept fresh enough.

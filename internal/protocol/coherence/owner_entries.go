@@ -28,6 +28,8 @@ type entry struct {
 	isRefreshing bool
 	// isRetained means that the entry was cached under a long rule, and holds a reference to its registration.
 	isRetained bool
+	// isPromiseTaken means that the version has been compared with a later one, or is about to be.
+	isPromiseTaken bool
 }
 
 type entryTable struct {
@@ -61,6 +63,7 @@ func (t *entryTable) set(path object.Path, served version) *entry {
 func (t *entryTable) cache(path object.Path, served version, startedAt, expiresAt clock.Time) *entry {
 	cached := t.set(path, served)
 	cached.startedAt, cached.expiresAt, cached.isRefreshing = startedAt, expiresAt, false
+	cached.isPromiseTaken = false
 	t.unrevoked.Set(cached.path, cached)
 	return cached
 }

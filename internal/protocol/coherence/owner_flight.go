@@ -119,9 +119,6 @@ func (o *owner) submitObservation(f *flight) {
 func (o *owner) handleResponse(f *flight, result *scheduler.ObserveResult, isOrdered bool) {
 	now := o.network.Now()
 	found, r := o.sharer.findInReplicas(f.path, f.hash, now)
-	if r != nil && now < r.extendedUntil {
-		o.checkPromise(f.path, found.Fingerprint, result.Version, now)
-	}
 	hasOutdatedClass := f.isStrict && found.StorageClass != result.StorageClass // R18
 	if r != nil && found.Fingerprint == result.Version && !hasOutdatedClass && o.network.HoldsLeases(now) {
 		if !isOrdered {
@@ -161,7 +158,7 @@ func (o *owner) runFlightRound(f *flight, result *scheduler.ObserveResult) {
 			o.failFlight(f, err)
 			return
 		}
-		o.checkEntryPromise(f.path, served)
+		o.checkRevokedEntry(f.path, served)
 		if len(r.conflicts) == 0 { // R4
 			o.retainDirectory(o.entries.cache(f.path, served, result.StartedAt, result.StartedAt.Add(o.timing.Staleness)))
 		}
@@ -195,7 +192,7 @@ func (o *owner) endFlight(f *flight, startedAt clock.Time, answer func(*lookup))
 
 // finishFlight serves a version that was current at some time after startedAt.
 func (o *owner) finishFlight(f *flight, startedAt clock.Time, served version, payload scheduler.Payload) {
-	o.checkEntryPromise(f.path, served)
+	o.checkRevokedEntry(f.path, served)
 	o.endFlight(f, startedAt, func(l *lookup) {
 		if l.isClient && !served.Exists() {
 			o.entries.set(f.path, served).servedAt.Store(int64(o.network.Now())) // R13
@@ -212,7 +209,7 @@ func (o *owner) failFlight(f *flight, err error) {
 func (o *owner) abortFlight(f *flight) {
 	if o.rules != nil {
 		if found, r := o.sharer.findInReplicas(f.path, f.hash, o.network.Now()); r != nil {
-			o.checkEntryPromise(f.path, found)
+			o.checkRevokedEntry(f.path, found)
 		}
 	}
 	o.endFlight(f, 0, nil)

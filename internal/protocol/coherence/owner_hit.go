@@ -20,7 +20,7 @@ func (o *owner) serveCached(path object.Path, hash uint64, isClient bool, now cl
 		if savesMiss {
 			tick.Store(current)
 		}
-		if savesMiss && o.findLongRule(path) != nil {
+		if savesMiss && o.rules != nil && o.findLongRule(path) != nil {
 			savesMiss = false
 			r.extendedMissCount.Add(1)
 		}
@@ -36,6 +36,8 @@ func (o *owner) serveCached(path object.Path, hash uint64, isClient bool, now cl
 	switch {
 	case isClient && o.isExtendedEntry(cached, now): // R19
 		served, needsRefresh = cached.version, o.needsAudit(cached, now)
+	case isFresh && (cached.Exists() || mayBeAbsent) && o.rules != nil && o.isShort(o.rules.FindRule(path)):
+		served, needsRefresh = cached.version, o.needsEarlyRefresh(cached, now)
 	case isFresh && (cached.Exists() || mayBeAbsent):
 		// A path that is read once per epoch is never refreshed. The hash spreads the refreshes of the others.
 		lead := o.timing.Margin + o.timing.Margin*time.Duration(hash>>8%256)/256

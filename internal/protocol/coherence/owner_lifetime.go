@@ -2,7 +2,9 @@ package coherence
 
 import (
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/span"
 )
 
 // This file is the owner's side of R19: the entries that a long rule extends.
@@ -15,6 +17,13 @@ func (o *owner) isExtendedEntry(cached *entry, now clock.Time) bool {
 // needsAudit reports whether a hit of an extended entry has it read again.
 func (o *owner) needsAudit(cached *entry, now clock.Time) bool {
 	return !cached.isRefreshing && now.Sub(cached.startedAt) >= o.getAuditAge(o.rules.FindRule(cached.path))
+}
+
+// needsEarlyRefresh reports whether a repeated hit under a short rule has the entry read again, so that no later one waits.
+func (o *owner) needsEarlyRefresh(cached *entry, now clock.Time) bool {
+	staleness := o.getStaleness(o.rules.FindRule(cached.path))
+	isRepeated := clock.Time(cached.servedAt.Load()) > cached.startedAt.Add(-o.timing.Margin)
+	return !cached.isRefreshing && isRepeated && now.Sub(cached.startedAt) > staleness*3/4
 }
 
 // retainDirectory keeps the registration of an entry under a long rule until the entry is removed (R2).
@@ -50,11 +59,42 @@ func (o *owner) evictExtendedEntry() bool {
 	return true
 }
 
-// checkEntryPromise compares the answer of a flight with the entry of its path, revoked or not.
-func (o *owner) checkEntryPromise(path object.Path, served version) {
-	if cached := o.entries.byPath[path]; cached != nil && cached.isRetained && cached.Fingerprint != served.Fingerprint {
-		o.checkPromise(path, cached.Fingerprint, served.Fingerprint, cached.startedAt)
-		cached.startedAt = 0 // One change is reported once.
+// takePromise reports whether cached, which can be nil or revoked, has a promised version. It does so once.
+func (o *owner) takePromise(cached *entry) bool {
+	if cached == nil || !cached.isRetained || cached.isPromiseTaken || !cached.Exists() {
+		return false
+	}
+	cached.isPromiseTaken = true
+	return o.IsPromised(cached.path, cached.startedAt)
+}
+
+// takePromises adds those of the entries in names, which a round is about to revoke.
+func (o *owner) takePromises(names span.Set, report *promiseReport) {
+	for _, cached := range collectValues(&o.entries.unrevoked, names) {
+		if o.takePromise(cached) {
+			report.add(cached.path, cached.Fingerprint)
+		}
+	}
+}
+
+// checkRevokedEntry compares the answer of a flight with an entry that a sync has revoked.
+func (o *owner) checkRevokedEntry(path object.Path, served version) {
+	if cached := o.entries.byPath[path]; cached != nil && cached.expiresAt == 0 && o.takePromise(cached) {
+		o.checkPromise(path, cached.Fingerprint, served.Fingerprint)
+	}
+}
+
+// endPromisedAttributes ends the final attributes of the paths that are not immutable in next. Those of a new file are final
+// only by that rule (R16).
+func (o *owner) endPromisedAttributes(next *freshness.Policy) {
+	for _, earlier := range o.rules.GetRules() {
+		for _, immutable := range o.selectImmutable(span.Set{span.OfPrefix(earlier.Prefix)}) {
+			for names, rule := range getRuleRanges(next, immutable) {
+				if rule == nil || !rule.IsImmutable {
+					o.syncLog.recordSync(names, o.network.Now())
+				}
+			}
+		}
 	}
 }
 

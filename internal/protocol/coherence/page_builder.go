@@ -33,7 +33,7 @@ func (pr *pageReader) newPageBuilder(request *object.ListRequest) (pageBuilder, 
 	position := span.GetPositionAfter(query, cursor.After)
 	b := pageBuilder{
 		query: query, maxKeys: max(request.MaxKeys, 1), minCount: 1, hasToken: request.Token != "", position: position,
-		cursor: cursor, isStrict: request.Caller.IsStrict,
+		cursor: cursor, isStrict: request.Caller.IsStrict || pr.rules.FindRule(query.Prefix).IsStrict(),
 	}
 	if !b.hasToken {
 		b.minCount = min(b.maxKeys, pr.config.PageSize)

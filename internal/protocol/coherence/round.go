@@ -66,6 +66,8 @@ type round struct {
 	publications []publication
 	// markerReports has the records of the homes among the targets of a view's round, this worker included (R14).
 	markerReports []homeReport
+	// promises has the versions under immutable rules that the round replaces.
+	promises []promisedVersion
 }
 
 // homeReport is the markers that one home has in the names of a round.
@@ -118,6 +120,8 @@ func (rr *roundRunner) runRound(r *round, done func(now clock.Time, err error)) 
 	rr.setOwnWatermark(r)
 	if r.startedAt == 0 {
 		rr.sharer.recordSync(r.names)
+	} else {
+		r.promises = rr.takePromises(r.names, r.view)
 	}
 	rr.revokeNames(self, r.names, r.isRemoval, r.view, r.getOpening())
 	if r.view != nil {
@@ -131,6 +135,7 @@ func (rr *roundRunner) runRound(r *round, done func(now clock.Time, err error)) 
 		rr.waitForLeases(r.deadline, func(now clock.Time, err error) {
 			if r.startedAt != 0 {
 				rr.findConflicts(r)
+				rr.checkPromises(r)
 			}
 			done(now, err)
 		})
@@ -184,6 +189,7 @@ func (rr *roundRunner) sendRevocation(r *round, t target, done func(error)) {
 			done(err)
 			return
 		}
+		r.promises = append(r.promises, reply.Promises...)
 		elapsed := rr.network.Now().Sub(r.startedAt)
 		canFollowStart := func(age time.Duration) bool { return clock.SubtractDrift(age+reply.Delay) <= elapsed }
 		if canFollowStart(request.MaxAge) {

@@ -32,6 +32,8 @@ type revokeReply struct {
 	Publications []publication
 	// Markers are those in the names whose home the target is (R14).
 	Markers []markerReport
+	// Promises are the versions under immutable rules that the target's sources have had.
+	Promises []promisedVersion
 }
 
 var revokeMethod = peer.Method[revokeRequest, revokeReply]{
@@ -57,6 +59,7 @@ func (rr *roundRunner) handleRevoke(from peer.Worker, request *revokeRequest, re
 	if request.MaxAge > 0 {
 		watermarks := rr.watermarks.findSince(rr.network.Now().Add(-request.MaxAge), names, removalScope, from.Incarnation)
 		result.Watermarks = mergeOldReports(rr.reportWatermarks(watermarks))
+		result.Promises = rr.takePromises(names, nil)
 	} else {
 		rr.sharer.recordSync(names)
 	}

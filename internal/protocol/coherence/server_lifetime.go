@@ -1,6 +1,7 @@
 package coherence
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -30,6 +31,10 @@ type viewLifetime struct {
 	// time of the latest.
 	extendedMissCount int
 	extendedUsedAt    clock.Time
+	// takenPromises is the names whose versions other rounds have compared since the last refresh.
+	takenPromises span.Set
+	// retiredAt is when retainView first found the view retired, or 0.
+	retiredAt clock.Time
 	// repairedAt is the latest refresh of a pinned view for its dirty ranges, and repairDelay the pause after it.
 	repairedAt  clock.Time
 	repairDelay time.Duration
@@ -111,14 +116,35 @@ func (vs *viewServer) exceedsShortRule(v *view, query object.Query, names span.S
 	return false
 }
 
-// checkPromises compares next, the response of a refresh of v, with the versions that v has had at the changed paths.
-func (vs *viewServer) checkPromises(v *view, next *snapshot, changed span.Set) {
-	for index := 0; vs.rules != nil && index < len(changed); index++ {
-		for listed := range v.snapshot.getEntries(v.snapshot.findEntries(changed[index])).All() {
-			path := v.GetPath(listed.Key)
-			vs.checkPromise(path, listed.Fingerprint, next.findVersion(path).Fingerprint, vs.getStartTime(v.expiresAt))
+// takePromises adds the promised versions in names of every view but except.
+func (vs *viewServer) takePromises(names span.Set, except *view, report *promiseReport) {
+	for v := range vs.viewTree.OverlappingSet(names) {
+		if v != except && v.snapshot != nil {
+			vs.visitPromises(v, names, report.add)
+			v.takenPromises.AddAll(names.Intersect(v.extent...))
 		}
 	}
+}
+
+// visitPromises passes the promised versions of v in names to visit, unless a round has taken them.
+func (vs *viewServer) visitPromises(v *view, names span.Set, visit func(object.Path, object.Fingerprint)) {
+	for _, part := range names.Intersect(v.extent...).Subtract(v.takenPromises) {
+		for listed := range v.snapshot.getEntries(v.snapshot.findEntries(part)).All() {
+			if path := v.GetPath(listed.Key); listed.Exists() && vs.IsPromised(path, vs.getStartTime(v.expiresAt)) {
+				visit(path, listed.Fingerprint)
+			}
+		}
+	}
+}
+
+// checkPromises compares next, the response of a refresh of v, with the versions that v has had at the changed paths.
+func (vs *viewServer) checkPromises(v *view, next *snapshot, changed span.Set) {
+	vs.visitPromises(v, vs.selectImmutable(changed), func(path object.Path, promised object.Fingerprint) {
+		if current := next.findVersion(path); current.Exists() || !vs.config.ListingsOmitKeys {
+			vs.checkPromise(path, promised, current.Fingerprint)
+		}
+	})
+	v.takenPromises = nil
 }
 
 // recordReplicaUse records the hits that an owner has reported.
@@ -158,14 +184,22 @@ func (vs *viewServer) recordExtendedUse(v *view, missCount int) {
 // retainView runs twice per staleness. It audits or repairs a view under a long rule, and reports whether that stays open.
 func (vs *viewServer) retainView(v *view, now clock.Time) bool {
 	staleness, auditAge := vs.getLongLifetime(v)
-	if staleness == 0 || v.isRetired {
+	if staleness == 0 {
 		return false
 	}
 	expiry, isPinned := vs.getExtendedExpiry(v), vs.isPinned(v)
+	if v.isRetired { // Its replacement has a staleness to open.
+		v.retiredAt = cmp.Or(v.retiredAt, now)
+		return now < min(expiry, v.retiredAt.Add(vs.timing.Staleness))
+	}
+	v.retiredAt = 0
 	isDue := expiry == 0 || now.Sub(vs.getStartTime(v.expiresAt)) >= auditAge
 	isJustified := isPinned || policy.JustifiesAudit(v.extendedMissCount, v.pageCount, staleness)
 	switch {
 	case v.update != nil || now < v.retryAt:
+	case isDue && isJustified && now < expiry && vs.recovery.reserveMove(v, now): // A joiner gets its part of the views.
+		vs.network.CountEvent("view_moved")
+		vs.replaceView(v, v.snapshot)
 	case isDue && isJustified:
 		vs.network.CountEvent("view_audited")
 		vs.refreshView(v, newRefreshPriority(0, now.Add(vs.timing.Staleness/2)))

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/span"
 )
@@ -17,6 +18,9 @@ type replicaExtension struct {
 	listedAt clock.Time
 	// extendedMissCount is the replica's missCount for the paths under long rules.
 	extendedMissCount atomic.Int32
+	// Under the rules uniformRules, every path of the view has uniformRule, so a hit need not search for it.
+	uniformRules *freshness.Policy
+	uniformRule  *freshness.Rule
 }
 
 // canServeRecord reports whether r may serve its record of path to a client's lookup (R1, R19).
@@ -28,16 +32,31 @@ func (s *sharer) canServeRecord(r *replica, path object.Path, now clock.Time) bo
 }
 
 func (s *sharer) canServeRecordByRule(r *replica, path object.Path, now clock.Time) bool {
-	if now < r.expiresAt {
-		return s.isWithinRule(path, r.expiresAt, now)
+	rule := r.uniformRule
+	if r.uniformRules != s.rules {
+		rule = s.rules.FindRule(path)
 	}
-	rule := s.findLongRule(path)
-	return now < r.extendedUntil && rule != nil && now.Sub(r.listedAt) < s.getStaleness(rule) // R21
+	if now < r.expiresAt {
+		return s.isWithinRule(rule, r.expiresAt, now)
+	}
+	return now < r.extendedUntil && s.isExtendedBy(rule, path) && now.Sub(r.listedAt) < s.getStaleness(rule) // R21
+}
+
+func (s *sharer) findUniformRule(w *watch) {
+	if r := w.replica; r != nil && r.uniformRules != s.rules {
+		for names, rule := range getRuleRanges(s.rules, w.bounds) {
+			if names.End == w.bounds.End {
+				r.uniformRules, r.uniformRule = s.rules, rule
+			}
+			return
+		}
+	}
 }
 
 // applyExtension follows the renewal of w by a fetch that was sent at sentAt. The view server has applied R22 to its own
 // rules, so those must be this worker's.
 func (s *sharer) applyExtension(w *watch, granted *lifeExtension, sentAt clock.Time) {
+	s.findUniformRule(w)
 	if granted == nil || granted.PolicyVersion != s.policyVersion { // R22
 		return
 	}

@@ -32,12 +32,15 @@ func hasArchiveStatus(class object.StorageClass) bool {
 func (s *Service) areAttributesFinal(path object.Path, info object.Info, timing store.Timing) bool {
 	// The store can have read the object at the start of the request, and dated the response at its end.
 	age := time.Duration(timing.Date-info.LastModified)*time.Second - clock.Now().Sub(timing.StartedAt)
-	if !s.selfCopyChangesVersion || age < minFinalAge || info.Attributes.AreVolatile() ||
+	if !s.selfCopyChangesVersion || age < quickWritePeriod || info.Attributes.AreVolatile() ||
 		hasArchiveStatus(info.Attributes.GetStorageClass()) {
 		return false
 	}
-	if info.ETag.IsSinglePart() {
+	if age >= minFinalAge && info.ETag.IsSinglePart() {
 		return true
+	}
+	if isPromised := s.owner.IsPromised(path, timing.StartedAt); isPromised || age < minFinalAge {
+		return isPromised // No second write completes under an immutable rule.
 	}
 	// The Last-Modified of a multipart upload is its start, so another that started with it can complete at any time.
 	listing := s.getUploadListing(path)

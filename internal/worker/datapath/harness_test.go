@@ -118,6 +118,8 @@ func (c *testCluster) CanServeResponse(path object.Path, startedAt clock.Time, _
 	return entry != nil && entry.createdAt <= startedAt, int64(startedAt) < c.refreshBefore.Load()
 }
 
+func (*testCluster) IsPromised(object.Path, clock.Time) bool { return false }
+
 func (c *testCluster) CanServeFinalAttributes(_ object.Path, startedAt clock.Time) bool {
 	return int64(startedAt) > c.prefixSyncedAt.Load()
 }

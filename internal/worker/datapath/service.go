@@ -62,6 +62,9 @@ type Owner interface {
 	// CanServeFinalAttributes reports whether no prefix sync, and no sync of path at another owner, can have followed the
 	// start of a store request at startedAt.
 	CanServeFinalAttributes(path object.Path, startedAt clock.Time) bool
+	// IsPromised reports whether a store request that started at startedAt has read path under an immutable rule, whose end
+	// makes CanServeFinalAttributes false.
+	IsPromised(path object.Path, startedAt clock.Time) bool
 	// SetWatermarks returns once no store response that is older than result, and differs from it, can replace the version of path.
 	SetWatermarks(ctx context.Context, path object.Path, result *scheduler.ObserveResult) error
 	// ExpectResponses lets later responses for path outlast a change of its version's source. It does not block.

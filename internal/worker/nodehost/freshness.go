@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/coherence"
 	"github.com/loxbridge/ringcache/internal/worker/prefixpolicy"
 )
 
@@ -22,6 +24,14 @@ func (r *Runtime) ProposePolicy(policy *freshness.Policy) {
 func (r *Runtime) ApplyPolicy(ctx context.Context, policy *freshness.Policy) error {
 	_, err := awaitResult(ctx, r, urgent, wrapSync(func(done func(error)) { r.node.ApplyPolicy(policy, done) }))
 	return err
+}
+
+// IsPromised is coherence.Engine.IsPromised. It waits for no event unless path has an immutable rule.
+func (r *Runtime) IsPromised(path object.Path, startedAt clock.Time) (isPromised bool) {
+	if rule := r.GetPolicy().FindRule(path); rule != nil && rule.IsImmutable {
+		r.readState(func(engine *coherence.Engine, _ clock.Time) { isPromised = engine.IsPromised(path, startedAt) })
+	}
+	return isPromised
 }
 
 // SetPinnedPrefixes is node.Node.SetPinnedPrefixes, for later incarnations too.
