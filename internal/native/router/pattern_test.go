@@ -196,6 +196,17 @@ func TestColumnIsReadWithLittleExcess(t *testing.T) {
 	})
 }
 
+func TestLongReadBuffersOnlyItsOwnBytes(t *testing.T) {
+	runWithColdWorker(t, 1<<30, func(w *coldWorker) {
+		stream := w.routes.NewStream(w.t.Context(), "data/model", w.version, 100*mebibyte)
+		defer stream.Close()
+		_, err := io.ReadFull(stream, make([]byte, 2*native.RunSize))
+		if heldBytes := w.routes.GetHeldBytes(); err != nil || heldBytes > native.BlockSize {
+			t.Errorf("the read returned %v and left %d bytes held, expected at most its last block", err, heldBytes)
+		}
+	})
+}
+
 func TestNumberedFilesArePrefetched(t *testing.T) {
 	for _, test := range []struct{ read, expected []string }{
 		{[]string{"8", "9"}, []string{"10", "11"}},

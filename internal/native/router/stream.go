@@ -34,6 +34,8 @@ type Stream struct {
 	span  span
 	// knownEnd is how far the reader is known to read. After that it may stop anywhere, so read-ahead grows with the bytes read.
 	knownEnd int64
+	// The blocks held grow with the bytes since shortReadsStart. A read of a run has its own in flight, and a seek often follows it.
+	shortReadsStart int64
 	// read is the last read that the predictor has recorded, and horizon is how far it expects the reader to continue.
 	read    prediction
 	horizon int64
@@ -78,7 +80,7 @@ func (r *Router) newStream(ctx context.Context, selected span, knownEnd int64) *
 	selected.path = selected.path.Clone()
 	s := &Stream{
 		router: r, span: selected, knownEnd: knownEnd, horizon: knownEnd + selected.lookahead,
-		position: selected.start, requestedTo: selected.start,
+		position: selected.start, shortReadsStart: selected.start, requestedTo: selected.start,
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	return s
@@ -114,6 +116,9 @@ func (s *Stream) fillCurrentLocked(length int64) error {
 		read := span{path: s.span.path, version: s.span.version, start: s.knownEnd, end: end}
 		s.read = s.router.predictReads(&read)
 		s.knownEnd, s.horizon = end, end+read.lookahead
+		if length >= native.RunSize {
+			s.shortReadsStart = end
+		}
 	}
 	s.requestBlocksLocked()
 	if len(s.pending) == 0 {
@@ -146,7 +151,7 @@ func (s *Stream) releaseCurrentLocked() {
 
 // getVisibleSpan returns the bytes that the stream may hold, with the lookahead that the workers fetch.
 func (s *Stream) getVisibleSpan() span {
-	visible, distance := s.span, max(growthFactor*(s.position-s.span.start), shortReadSize)
+	visible, distance := s.span, max(growthFactor*(s.position-s.shortReadsStart), shortReadSize)
 	if native.HasPages(visible.path, visible.version.Size) {
 		distance = min(distance, s.horizon-s.position)
 	}

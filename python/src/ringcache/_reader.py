@@ -8,6 +8,7 @@ import weakref
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
+from ._huge_pages import advise_huge_pages
 from ._sidecar import Session, Sidecar
 from ._types import Range, Version, encode_path, encode_version
 
@@ -15,6 +16,7 @@ if TYPE_CHECKING:
     from _typeshed import WriteableBuffer
 
 _READ_BUFFER_SIZE = 64 << 10
+_LONG_READ_SIZE = 8 << 20
 
 
 class _RawReader(io.RawIOBase):
@@ -23,8 +25,9 @@ class _RawReader(io.RawIOBase):
         self._request_prefix = (b"read_version", encode_path(path), encode_version(version))
         self._session: Session | None = None  # has the bytes from _offset to _response_end
         self._response_end = 0
-        self._first_read_end: int | None = None  # of the first read since the last seek
+        self._first_read_end: int | None = None  # of the first read since the last seek, or the last long one
         self.expected_end = 0  # of the caller's read, which a BufferedReader divides and rounds up
+        self.fills_new_memory = False
 
     def readable(self) -> bool:
         return True
@@ -52,6 +55,8 @@ class _RawReader(io.RawIOBase):
     def readinto(self, buffer: "WriteableBuffer") -> int:
         start = self._offset
         remaining = memoryview(buffer).cast("B")[: max(self._size - start, 0)]
+        if self.fills_new_memory:
+            advise_huge_pages(remaining)
         while remaining:
             remaining = remaining[self._read_from_response(remaining) :]
             if self._session is None and self._offset >= self.expected_end:
@@ -71,9 +76,10 @@ class _RawReader(io.RawIOBase):
         return size
 
     def _request_bytes(self, length: int) -> Session:
-        """Request `length` bytes or, in a long sequence of reads, more, which arrive while the caller works."""
+        """Request `length` bytes or, in a long sequence of short reads, more, which arrive meanwhile."""
         length = max(length, self.expected_end - self._offset)
-        self._first_read_end = self._first_read_end or self._offset + length
+        if self._first_read_end is None or length >= _LONG_READ_SIZE:
+            self._first_read_end = self._offset + length
         length = min(max(length, (self._offset - self._first_read_end) // 4), self._size - self._offset)
         self._response_end = self._offset + length
         session = self._sidecar.acquire_session()
@@ -138,6 +144,7 @@ class FileReader(io.BufferedIOBase):
                 self._check_first_read = None
             buffered = self._take_buffered()
             buffered.raw.expected_end = self.size if length is None or length < 0 else start + length
+            buffered.raw.fills_new_memory = method_name == "read"
             result = getattr(buffered, method_name)(argument)
             self._offset, self._buffered, self._needs_seek = start + count_bytes(result), buffered, False
             return result
