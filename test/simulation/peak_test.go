@@ -156,7 +156,7 @@ func TestPeakColdStartListsEachPageAboutOnce(t *testing.T) {
 	revocationCount := 0
 	for headShare := 1.0; headShare > 0.05 && seconds < 30; seconds++ {
 		headShare = s.measureRequests("cold start", time.Second).headCount
-		revocationCount += s.messageCounts["revoke"] / 2
+		revocationCount += (s.messageCounts["revoke"] + s.messageCounts["revoke_batch"]) / 2
 	}
 	viewCount := 0
 	for _, w := range s.workers {

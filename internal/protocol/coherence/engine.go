@@ -80,7 +80,7 @@ type Engine struct {
 // Methods lists this package's calls, for decoding.
 var Methods = []peer.Descriptor{
 	registerMethod, publishMethod, reportMethod, revokeMethod, recallMethod, fetchMethod, pollMethod, OpenMethod,
-	sliceMethod, statMethod, announceSyncMethod, watermarkMethod, confirmMethod, standbyMethod, relayMethod,
+	sliceMethod, statMethod, announceSyncMethod, watermarkMethod, confirmMethod, standbyMethod, revokeBatchMethod, relayMethod,
 }
 
 // New returns an Engine without state, and registers its calls on network.

@@ -23,9 +23,7 @@ type roundRunner struct {
 	watermarks watermarkLog
 	// prefixSyncs has a key for each prefix whose round is running. Its value is the next round, or nil.
 	prefixSyncs map[object.Path]*prefixSync
-	// batchedRounds is not empty exactly while its timer is set.
-	batchedRounds []func()
-	nextBatchAt   clock.Time
+	batch       roundBatch
 }
 
 func (rr *roundRunner) initialize(e *Engine) {
@@ -34,6 +32,7 @@ func (rr *roundRunner) initialize(e *Engine) {
 		prefixSyncs: map[object.Path]*prefixSync{},
 	}
 	revokeMethod.Handle(rr.network, rr.handleRevoke)
+	revokeBatchMethod.Handle(rr.network, rr.handleRevokeBatch)
 	watermarkMethod.Handle(rr.network, rr.handleWatermark)
 }
 
@@ -176,7 +175,7 @@ func (rr *roundRunner) sendRevocation(r *round, t target, done func(error)) {
 	if r.startedAt != 0 {
 		request.MaxAge = 2*rr.network.Now().Sub(r.startedAt) + rr.network.ScaleTimeout(rr.timing.Margin/4)
 	}
-	revokeMethod.Call(rr.network, t.Worker, request, r.deadline, func(reply *revokeReply, err error) {
+	rr.callRevoke(t.Worker, request, r.deadline, func(reply *revokeReply, err error) {
 		if departedAt := rr.network.GetDepartureTime(t.Worker); err != nil && departedAt != 0 {
 			rr.replaceDepartedTarget(r, t, departedAt)
 			done(nil)
@@ -201,21 +200,5 @@ func (rr *roundRunner) sendRevocation(r *round, t target, done func(error)) {
 		r.addMarkerReports(t.Worker, reply.Markers)
 		r.replies[t.Incarnation] = targetReply{t.names, reply.RoundCount, watermarks}
 		done(nil)
-	})
-}
-
-// batchRound runs a step that sends to every member. One that closely follows another is delayed, so that the messages of
-// many such steps travel together.
-func (rr *roundRunner) batchRound(start func()) {
-	rr.batchedRounds = append(rr.batchedRounds, start)
-	if len(rr.batchedRounds) > 1 {
-		return
-	}
-	rr.network.AfterFunc(max(rr.nextBatchAt.Sub(rr.network.Now()), 0), func() {
-		starts := rr.batchedRounds
-		rr.batchedRounds, rr.nextBatchAt = nil, rr.network.Now().Add(rr.sharer.getPollInterval()/2)
-		for _, start := range starts {
-			start()
-		}
 	})
 }

@@ -158,6 +158,8 @@ var coherenceMutations = []mutation{
 		"r.additions = []addition{{0, s.network.Now()}}", ""),
 	removeRule("R15 A compacted replica has existed only since its last addition", "protocol/coherence/sharer_index.go",
 		"r.additions[len(r.additions)-1].time", "r.additions[0].time"),
+	removeRule("R4 Each revocation of a batch gets its own reply", "protocol/coherence/round_batch.go",
+		"done(reply.Replies[index], nil)", "done(new(revokeReply), nil)"),
 	removeRule("R8 A dirty path is recalled", "protocol/coherence/sharer_fetch.go",
 		"s.applyRecall(request.Names)", ""),
 	removeRule("R8 A renewal carries the recalls", "protocol/coherence/sharer_fetch.go",
