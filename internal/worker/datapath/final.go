@@ -119,6 +119,7 @@ type attributeSyncer struct {
 
 func (a attributeSyncer) Sync(ctx context.Context, path object.Path, isRemoval bool) error {
 	a.service.endFinalAttributes(path)
+	a.service.synced.add(path)
 	return a.MetadataService.Sync(ctx, path, isRemoval)
 }
 

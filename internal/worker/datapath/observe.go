@@ -59,7 +59,7 @@ func (s *Service) Observe(ctx context.Context, handle *store.RequestHandle, path
 	var observed *response
 	path = path.Clone()
 	if contended != nil && needed.NeedsData {
-		observed, err = s.observeByGet(ctx, handle, path, needed)
+		observed, err = s.observeByGet(ctx, handle, path, needed, object.ReadConditions{})
 	} else {
 		observed, err = s.observePath(ctx, handle, path, needed)
 	}
@@ -87,11 +87,19 @@ func (r *response) describe() scheduler.ObserveResult {
 
 // observePath makes the one request that is most likely to supply everything that is needed and not cached.
 // It revalidates cached bytes with a HEAD, because a 304 has neither the attributes, the storage class nor the size.
+// After a sync of the path they are probably outdated, so the HEAD only follows a 304.
 func (s *Service) observePath(ctx context.Context, handle *store.RequestHandle, path object.Path, needed *readOptions) (*response, error) {
-	if !s.needsBytesWithVersion(path, needed) {
+	var conditions object.ReadConditions
+	switch isSynced := s.synced.remove(path); {
+	case s.needsBytesWithVersion(path, needed):
+	case isSynced && needed.NeedsData && !isColumnRange(path, needed.Range):
+		if cached := s.findCachedVersion(path, needed.Range); cached.Exists() {
+			conditions.IfNoneMatch = cached.ETag.Quoted()
+		}
+	default:
 		return s.observeByHead(ctx, handle, path)
 	}
-	return s.observeByGet(ctx, handle, path, needed)
+	return s.observeByGet(ctx, handle, path, needed, conditions)
 }
 
 // needsBytesWithVersion reports whether the request that finds the version of path should be a GET.
@@ -169,7 +177,9 @@ func (s *Service) selectObservedRange(path object.Path, selected object.Range) (
 }
 
 // observeByGet fetches the needed blocks.
-func (s *Service) observeByGet(ctx context.Context, handle *store.RequestHandle, path object.Path, needed *readOptions) (*response, error) {
+func (s *Service) observeByGet(
+	ctx context.Context, handle *store.RequestHandle, path object.Path, needed *readOptions, conditions object.ReadConditions,
+) (*response, error) {
 	blocks, ok := s.selectObservedRange(path, needed.Range)
 	if !ok {
 		return s.observeByHead(ctx, handle, path)
@@ -178,7 +188,7 @@ func (s *Service) observeByGet(ctx context.Context, handle *store.RequestHandle,
 	bodyCtx, cancelBody := context.WithTimeout(s.ctx, fetchTimeout)
 	detach := context.AfterFunc(ctx, cancelBody)
 	submittedAt := clock.Now()
-	result, timing, err := s.store.ObserveGet(bodyCtx, handle, path, object.GetOptions{Range: blocks})
+	result, timing, err := s.store.ObserveGet(bodyCtx, handle, path, object.GetOptions{Range: blocks, Conditions: conditions})
 	s.splitter.recordQueueDelay(submittedAt, timing.StartedAt)
 	if !detach() && err == nil {
 		result.Body.Close()
@@ -191,7 +201,7 @@ func (s *Service) observeByGet(ctx context.Context, handle *store.RequestHandle,
 	switch {
 	case errors.Is(err, object.ErrNotFound):
 		return &response{timing: timing}, nil
-	case errors.Is(err, object.ErrInvalidRange):
+	case errors.Is(err, object.ErrInvalidRange), errors.Is(err, object.ErrNotModified):
 		return s.observeByHead(ctx, handle, path)
 	}
 	return nil, err

@@ -117,6 +117,7 @@ type Service struct {
 	speculation speculation
 	splitter    splitter
 	provisional provisionalTable
+	synced      syncedPaths
 	counters    counters
 	guesses     singleflight.Group
 
