@@ -161,6 +161,7 @@ func (r *Router) predictReads(selected *span) prediction {
 	}
 	var distance int64
 	switch {
+	case isColumnar && c.readCount == earlierCount: // A repeated query finds all of its pages cached.
 	case isColumnar && !startsFile:
 		distance = earlierCount / growthFactor
 	case isColumnar, earlierCount >= minSequenceSize:

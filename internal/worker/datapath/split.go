@@ -16,6 +16,8 @@ import (
 // That multiplies the store requests, and gains nothing once the worker or the store is busy. See journal/read-ahead.md.
 const (
 	blocksPerPart = native.PartSize / native.BlockSize
+	// maxUnsplitBlocks arrive in one response as soon as a part does whose request follows that response's headers.
+	maxUnsplitBlocks = 2 * blocksPerPart
 	// maxSplitFlights is the most blocks in flight on a worker that splits another run.
 	maxSplitFlights = 128
 	// A GET that has waited maxQueueDelay for the store's scheduler stops all splitting for splitPause.
@@ -53,7 +55,8 @@ func isAwaited(request *native.BlockRequest) bool {
 // getFetchPlanLocked returns a function that gives each of the consecutive blocks of request its store request.
 func (s *Service) getFetchPlanLocked(request *native.BlockRequest, admission blockcache.Admission) (getNextFetch func() *fetch) {
 	partBlockCount := native.BlocksPerRun
-	if admission == blockcache.AdmitByPolicy && isAwaited(request) && s.canSplitLocked() {
+	start, end := getReadExtent(request)
+	if end-start > maxUnsplitBlocks*native.BlockSize && admission == blockcache.AdmitByPolicy && isAwaited(request) && s.canSplitLocked() {
 		partBlockCount = blocksPerPart
 	}
 	var current *fetch
@@ -83,11 +86,11 @@ func (s *Service) fetchParts(ctx context.Context, request *native.BlockRequest, 
 }
 
 // getObservedBlockLimit returns the most blocks for the GET that also finds the size of an object. If the range can be longer
-// than a run, that GET is one part, and the reader requests the others once it has the headers.
+// than a run, that GET is short, and the reader requests the others once it has the headers.
 func (s *Service) getObservedBlockLimit(selected object.Range) int64 {
 	isLong := !selected.IsSet || selected.Length < 0 || selected.Length > native.RunSize
 	if isLong && s.canSplit() {
-		return blocksPerPart
+		return min(maxUnsplitBlocks, s.speculation.getFetchBlockLimit())
 	}
 	return s.speculation.getFetchBlockLimit()
 }

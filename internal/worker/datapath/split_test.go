@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -91,5 +92,18 @@ func TestPrefetchCompletesARunWhoseStartIsCached(t *testing.T) {
 	service.waitForFlights(t)
 	if fetchedBytes := service.GetStats().FetchedBytes; err != nil || fetchedBytes != native.RunSize {
 		t.Errorf("the prefetch returned %v and %d bytes have been fetched, expected the whole run", err, fetchedBytes)
+	}
+}
+
+func TestFileOfAFewBlocksIsOneRequest(t *testing.T) {
+	c := startCluster(t, 1)
+	for index, isListed := range []bool{false, true} {
+		path, version := c.put(fmt.Sprint("object-", index), 1, maxUnsplitBlocks*block)
+		c.getBlockOwner(path, 0).splitter.flightLimit = maxSplitFlights
+		if isListed {
+			c.setVersion(path, version)
+		}
+		c.expectRead(path, object.Range{}, 1)
+		c.expectRequests(fmt.Sprint("listed: ", isListed), 1, 0)
 	}
 }
