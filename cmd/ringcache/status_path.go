@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/loxbridge/ringcache/internal/config"
-	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/worker/admin"
@@ -21,11 +20,10 @@ func printPrefixStatus(command *cobra.Command, cluster *router.Router, prefix ob
 	if err != nil {
 		return err
 	}
-	rules, err := preload.ListFreshness(command.Context(), cluster)
+	rule, err := preload.FindFreshness(command.Context(), cluster, prefix)
 	if err != nil {
 		return err
 	}
-	rule := (&freshness.Policy{Rules: rules}).FindRule(prefix)
 	record := struct {
 		Prefix string `json:"prefix"`
 		preload.Usage

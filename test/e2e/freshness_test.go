@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -160,6 +161,54 @@ func TestImmutablePrefix(t *testing.T) {
 		}
 		return false
 	})
+}
+
+// The worker resumes with the earlier rules and without its leases, and cannot read the ring document.
+func TestWorkerThatHasMissedAnImmutableRuleOverwritesNothing(t *testing.T) {
+	f := startPolicyFixture(t)
+	const fileCount = 12
+	for index := range fileCount {
+		f.direct.Put(fmt.Sprint("data/", index), "original")
+	}
+	f.cluster.Workers[0].Pause()
+	storetest.WaitUntil(t, "the worker is removed", func() bool { return clustertest.GetMetric(t, f.cluster.Workers[1], "ringcache_ring_members") == 2 })
+	f.run("policy", "set", f.formatURL("data/"), "--immutable", "--endpoints", f.cluster.NativeAddresses()[1])
+	control := storetest.Control{T: t, Client: emulator.NewClient(f.cluster.StoreEndpoint, f.cluster.AccessKeyID, f.cluster.Secret)}
+	var writers sync.WaitGroup
+	for index := range fileCount {
+		writers.Go(func() { _, _ = f.cached.TryPut(fmt.Sprint("data/", index), "other", object.WriteConditions{}) })
+	}
+	fault := control.Inject(emulator.Fault{Kind: emulator.FaultError, Operations: []string{"GetObject"}, Prefix: localcluster.ControlBucket + "/ring.json"})
+	f.cluster.Workers[0].Resume()
+	time.Sleep(time.Second)
+	fault.Remove()
+	writers.Wait()
+	for index := range fileCount {
+		f.direct.ExpectContent(fmt.Sprint("data/", index), "original")
+	}
+}
+
+func TestRulesOutlastTheRingDocument(t *testing.T) {
+	f := startPolicyFixture(t)
+	f.run("policy", "set", f.formatURL("data/"), "--staleness=0")
+	control := f.direct
+	control.Bucket = localcluster.ControlBucket
+	_, stored, err := control.TryGet("policy.json", object.GetOptions{})
+	clustertest.RequireNoError(t, err)
+	for _, worker := range f.cluster.Workers {
+		worker.Kill()
+	}
+	control.Delete("ring.json")
+	control.Put("policy.json", stored[:len(stored)/2])
+	worker := f.cluster.Workers[0]
+	clustertest.RequireNoError(t, worker.Start())
+	clustertest.WaitForLog(t, worker.Process, "cannot start a ring without its freshness rules")
+	control.Put("policy.json", stored)
+	clustertest.RequireNoError(t, worker.WaitUntilReady(t.Context()))
+	for _, content := range []string{"first", "second"} {
+		f.direct.Put("data/file", content)
+		f.cached.ExpectContent("data/file", content)
+	}
 }
 
 func TestRestrictedKeyNeitherChangesNorSeesOtherRules(t *testing.T) {

@@ -143,7 +143,10 @@ func (s *simulation) changePolicies() {
 	if s.now >= s.faultsEndAt {
 		return
 	}
-	rules := slices.DeleteFunc(slices.Clone(s.storedPolicy.GetRules()), func(freshness.Rule) bool { return s.drawChance(0.3) })
+	rules := slices.DeleteFunc(slices.Clone(s.storedPolicy.GetRules()), func(freshness.Rule) bool { return s.drawChance(0.2) })
+	if len(rules) == 0 && s.drawChance(0.7) { // The others are nested in a long one.
+		rules = append(rules, freshness.Rule{Prefix: bucket + "/", Staleness: pick(s.random, 3*s.config.node.StalenessBound, time.Hour)})
+	}
 	for range s.random.IntN(3) {
 		rules = slices.Insert(rules, 0, s.drawRule())
 	}
@@ -152,7 +155,7 @@ func (s *simulation) changePolicies() {
 		s.setPins(object.NewPath(bucket, s.drawPrefix()))
 	}
 	(&router{s: s}).route(s.newPolicyChange(), min(s.now+5*time.Second, s.faultsEndAt), func(error) {})
-	s.schedule(nil, s.drawDuration(0, pick(s.random, s.config.faultDuration/8, s.config.faultDuration)), s.changePolicies)
+	s.schedule(nil, s.drawDuration(0, pick(s.random, s.config.faultDuration/8, s.config.faultDuration, 2*s.config.faultDuration)), s.changePolicies)
 }
 
 func (s *simulation) setPins(pins ...object.Path) {

@@ -6,12 +6,13 @@ import (
 )
 
 func (o *owner) canServeResponse(path object.Path, startedAt clock.Time, isLastWrite bool, now clock.Time) (canServe, needsRefresh bool) {
-	remaining, hash := o.getResponseLifetime(path, startedAt)-now.Sub(startedAt), path.Hash()
+	lifetime := o.getResponseLifetime(path, startedAt)
+	remaining, hash := lifetime-now.Sub(startedAt), path.Hash()
 	if remaining <= 0 || !o.network.HoldsLeases(now) { // R1
 		return false, false
 	}
 	if r, tick := o.sharer.findRecord(path, hash, now, new(object.Entry)); r != nil {
-		canServe, needsRefresh = r.getAdditionTime(tick) <= startedAt, remaining < o.timing.MinRefreshLead+o.timing.Lead
+		canServe, needsRefresh = r.getAdditionTime(tick) <= startedAt, remaining < min(o.timing.MinRefreshLead+o.timing.Lead, lifetime/4)
 	} else if cached := o.entries.byPath[path]; cached != nil {
 		canServe = (now < cached.expiresAt || o.isExtendedEntry(cached, now)) && cached.startedAt <= startedAt
 	}

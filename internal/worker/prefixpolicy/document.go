@@ -83,8 +83,10 @@ func decodeDocument(data []byte) (document Document, err error) {
 		if err != nil || escapePrefix(prefix) != escaped || prefix.ValidatePrefix() != nil {
 			return document, fmt.Errorf("rule %q has no valid prefix, expected BUCKET/PREFIX with the escapes of a URL", escaped)
 		}
-		if _, err := rule.parseFreshness(prefix); err != nil {
+		if parsed, err := rule.parseFreshness(prefix); err != nil {
 			return document, fmt.Errorf("rule %q: %w", escaped, err)
+		} else if parsed != nil { // A document that was written by hand can lack the version.
+			document.FreshnessVersion = max(document.FreshnessVersion, 1)
 		}
 	}
 	return document, nil

@@ -60,7 +60,7 @@ func (d *Document) SetFreshness(prefix object.Path, rule *freshness.Rule, inForc
 	d.setFreshnessField(escaped, rule)
 	// An edit by hand changes the rules without their version.
 	isEdited := d.FreshnessVersion == inForce.GetVersion() && !slices.Equal(d.GetFreshness().GetRules(), inForce.GetRules())
-	if d.Rules[escaped] != previous || isEdited || (rule != nil && d.FreshnessVersion == 0) {
+	if d.Rules[escaped] != previous || isEdited {
 		d.FreshnessVersion++
 	}
 	rules, size := d.GetFreshness().GetRules(), 0

@@ -1,9 +1,12 @@
 package prefixpolicy
 
 import (
+	"context"
 	"errors"
 	"reflect"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/freshness"
@@ -34,6 +37,42 @@ func TestFreshnessIsIndependentOfPinsAndOutlivesTheObject(t *testing.T) {
 	objects.data, objects.etag = nil, object.ETag{}
 	hourly := freshness.Rule{Prefix: "bucket/\xff", Staleness: time.Hour}
 	apply(hourly.Prefix, &hourly, 4, immutable, hourly)
+}
+
+func TestRuleWithoutAVersionApplies(t *testing.T) {
+	document, err := decodeDocument([]byte(`{"format_version":2,"rules":{"bucket/a/":{"staleness":"0"}}}`))
+	if check(t, err); !document.GetFreshness().FindRule("bucket/a/b").IsStrict() {
+		t.Errorf("the policy is %v, expected a strict rule", document.GetFreshness())
+	}
+}
+
+// slowObject answers each read a second after it has taken effect.
+type slowObject struct{ controlObject }
+
+func (s *slowObject) ReadObject(ctx context.Context, name object.Path, knownETag object.ETag) ([]byte, object.ETag, error) {
+	defer time.Sleep(time.Second)
+	return s.controlObject.ReadObject(ctx, name, knownETag)
+}
+
+func TestConcurrentRefreshesShareALaterRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		objects, startedAt := new(slowObject), time.Now()
+		store := NewStore(objects)
+		var group sync.WaitGroup
+		group.Go(func() { _ = store.Refresh(t.Context()) })
+		synctest.Wait()
+		check(t, setPinned(t, &objects.controlObject, true, "bucket/a/"))
+		for range 10 {
+			group.Go(func() {
+				if err := store.Refresh(t.Context()); err != nil || len(store.GetLatest().Rules) != 1 {
+					t.Errorf("a refresh returned %v with the rules %v, expected the earlier pin", err, store.GetLatest().Rules)
+				}
+			})
+		}
+		if group.Wait(); time.Since(startedAt) != 2*time.Second {
+			t.Errorf("the refreshes took %v, expected the 2s of two reads", time.Since(startedAt))
+		}
+	})
 }
 
 func TestFreshnessRulesHaveALimit(t *testing.T) {

@@ -32,6 +32,9 @@ type Store struct {
 	// requestSlot lets one request run at a time, so latest never returns to an earlier answer of the store.
 	requestSlot *semaphore.Weighted
 	latest      atomic.Pointer[storedDocument]
+	// readCount counts the reads that have started. latestReadNumber is the last that succeeded, and requestSlot guards it.
+	readCount        atomic.Uint64
+	latestReadNumber uint64
 }
 
 type storedDocument struct {
@@ -49,14 +52,24 @@ func NewStore(objects ControlObjects) *Store {
 // GetLatest returns the Document that was last read or written. The caller must not modify it.
 func (s *Store) GetLatest() Document { return s.latest.Load().Document }
 
-// Refresh makes GetLatest return a Document that the store has held since the call.
+// Refresh makes GetLatest return a Document that the store has held since the call. Concurrent calls share a read.
 func (s *Store) Refresh(ctx context.Context) error {
-	return s.Update(ctx, func(*Document) error { return nil })
+	earlierCount := s.readCount.Load()
+	return s.runWithRetries(ctx, func(ctx context.Context) error {
+		if s.latestReadNumber > earlierCount {
+			return nil
+		}
+		return s.read(ctx)
+	})
 }
 
 // Update applies edit to the store's Document, and writes the result if it differs. It can call edit several times, also on
 // a Document that an earlier attempt has written, so edit must be idempotent. Its timeout includes the wait for other calls.
 func (s *Store) Update(ctx context.Context, edit func(*Document) error) error {
+	return s.runWithRetries(ctx, func(ctx context.Context) error { return s.tryUpdate(ctx, edit) })
+}
+
+func (s *Store) runWithRetries(ctx context.Context, run func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
 	defer cancel()
 	if err := s.requestSlot.Acquire(ctx, 1); err != nil {
@@ -64,7 +77,7 @@ func (s *Store) Update(ctx context.Context, edit func(*Document) error) error {
 	}
 	defer s.requestSlot.Release(1)
 	for attempt := 1; ; attempt++ {
-		err := s.tryUpdate(ctx, edit)
+		err := run(ctx)
 		if err == nil || (!isTransient(err) && ctx.Err() == nil) {
 			return err
 		}
@@ -110,6 +123,15 @@ func (s *Store) tryUpdate(ctx context.Context, edit func(*Document) error) error
 }
 
 func (s *Store) read(ctx context.Context) error {
+	number := s.readCount.Add(1)
+	err := s.readDocument(ctx)
+	if err == nil {
+		s.latestReadNumber = number
+	}
+	return err
+}
+
+func (s *Store) readDocument(ctx context.Context) error {
 	data, etag, err := s.objects.ReadObject(ctx, ObjectName, s.latest.Load().etag)
 	switch {
 	case errors.Is(err, object.ErrNotModified):

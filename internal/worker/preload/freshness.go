@@ -86,8 +86,11 @@ func (s *Service) serveSetFreshness(ctx context.Context, caller *auth.Key, reque
 }
 
 // serveListFreshness returns the rules that apply to a path which the caller may read.
-func (s *Service) serveListFreshness(ctx context.Context, caller *auth.Key, _ struct{}) ([]freshness.Rule, error) {
-	policy, err := s.pins.readFreshness(ctx)
+func (s *Service) serveListFreshness(ctx context.Context, caller *auth.Key, readsStore bool) (_ []freshness.Rule, err error) {
+	policy := s.pins.protocol.GetPolicy()
+	if readsStore {
+		policy, err = s.pins.readFreshness(ctx)
+	}
 	return slices.DeleteFunc(slices.Clone(policy.GetRules()), func(rule freshness.Rule) bool {
 		containsGrant := slices.ContainsFunc(caller.Grants, func(grant auth.Grant) bool { return grant.Prefix.HasPrefix(rule.Prefix) })
 		return !containsGrant && !caller.Allows(auth.Read, rule.Prefix)
@@ -108,5 +111,11 @@ func SetFreshness(ctx context.Context, workers *router.Router, prefix object.Pat
 
 // ListFreshness returns the rules that concern the caller, in the order of their prefixes.
 func ListFreshness(ctx context.Context, workers *router.Router) ([]freshness.Rule, error) {
-	return callAnyWorker[[]freshness.Rule](ctx, workers, listFreshnessCall, struct{}{})
+	return callAnyWorker[[]freshness.Rule](ctx, workers, listFreshnessCall, true)
+}
+
+// FindFreshness returns the rule that a worker applies to prefix, or nil. It needs no store.
+func FindFreshness(ctx context.Context, workers *router.Router, prefix object.Path) (*freshness.Rule, error) {
+	rules, err := callAnyWorker[[]freshness.Rule](ctx, workers, listFreshnessCall, false)
+	return (&freshness.Policy{Rules: rules}).FindRule(prefix), err
 }
