@@ -38,7 +38,35 @@ Two changes followed:
 2. The verdict has two levels. Above about 10,000 unbatched requests a second, rings of 5 or more relay. Below that, only
    rings of 10 or more do, because up to 8 workers the direct figure stayed under 2. The third row is this final rule.
 
+## Listings, and large rings
+
+The sections above describe one level of relays with a pause of 1 ms. At 300 workers each relay gets 1,200 requests a
+second of a key with 30% of the load, so it hardly combines, and the owner would get 150,000. Listings were not relayed.
+
+Calculated for 300 workers and 360,000 hot requests a second. A worker's other load is 2,800 requests a second.
+
+| Design | Requests a second at a relay | At the owner | Longest pause |
+|---|---|---|---|
+| All workers, 1 ms | 1,200 | 150,000 | 1 ms |
+| √N relays, 1 ms | 21,000 | 17,000 | 1 ms |
+| 4√N relays, 8,000 a second together (built first, 358f7eb) | 5,200 | 8,000 | 9 ms |
+| The same, 2,400 a second together | 5,200 | 2,400 | 29 ms |
+| A tree with fan-in 4 and 3 ms | 2,500 | 1,300 | 12 ms |
+| **All workers, then √N relays, each pausing √N / 2,000 s** | **1,200, and 2,000 more at a relay** | **2,000** | **17 ms** |
+
+One level cannot keep both the relays and the owner near a worker's usual load without long pauses. The deeper tree can
+deadlock while two workers have different rings. Two levels cannot, because only the call of a client passes a second
+relay. The rates at the relays and the owner do not depend on the ring's size; the pause grows with √N.
+
+**The first version failed its measurement.** With 30% of the load on one listing, 10 workers had a busiest worker of
+8 times the median. The directory had a dirty name, so each listing was resolved at that name's owner, at about 100 µs. The
+detector counted it as one lookup and seldom found it hot, and 8,000 of them a second would have been too many anyway. A
+page now counts 4 units, or 32 outside the read loop.
+
+A combined request has its callers' strictness in its key. Making it strict if any caller is would also be safe, but would
+make the others wait for the store, and fail with it.
+
 ## Left open
 
-The detector reports one path per worker. The pause is 1 ms at any ring size, so in a ring of 300 the owner of a key
-that is hot everywhere can still get 300,000 requests a second. That size was not measured.
+The detector reports one key per worker. A table whose many partitions are each under 100 listings a second, and lie in
+one view, loads that view's server.
