@@ -115,15 +115,14 @@ func (d *recoveryDriver) startOpening(plan Plan) (_ Plan, finish func()) {
 
 // isAwaitingReplica is false while a miss should fetch the partition. It changes no state.
 func (d *recoveryDriver) isAwaitingReplica(path object.Path, now clock.Time) bool {
-	isBusy := !d.plan.CanFetchUnqueued() || !d.network.IsSettled()
-	if d.network.Ring == nil || (!isBusy && !d.plan.IsRestartLikely(now)) {
-		return false
-	}
+	isPaced := !d.plan.CanFetchUnqueued() || !d.network.IsSettled()
 	for w := range d.sharer.findOpenWatchesAt(path) {
-		if !d.isLive(w) || !w.isPrefetched || now >= w.expiresAt || !w.extent.Contains(path) {
+		isServing := d.isLive(w) && now < w.expiresAt && w.extent.Contains(path)
+		if !isServing || (w.replica != nil && w.replica.epoch.owns(path.Hash())) {
 			continue
 		}
-		if r := w.replica; (r == nil && isBusy) || (r != nil && !r.epoch.owns(path.Hash())) {
+		isFetching := w.fetch != nil && len(w.fetch.names) > 0
+		if isPaced || isFetching || (w.replica != nil && d.plan.IsRestartLikely(now)) {
 			return true
 		}
 	}
