@@ -8,6 +8,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 )
@@ -49,4 +50,26 @@ func TestUnreadBodiesStayWithinTheBudget(t *testing.T) {
 		waitUntil(t, "the budget is free", func() bool { return routes.GetHeldBytes() == 0 })
 	}
 	waitForBuffers(t, cluster)
+}
+
+func TestIdleStreamReleasesItsBudgetButNotALentSlice(t *testing.T) {
+	longtest.Require(t)
+	const size = 4 * native.BlockSize
+	cluster := nativetest.Start(t, 1)
+	storeObject(t, cluster, 1, size)
+	routes := dialCluster(t, cluster, router.Config{})
+	version, err := routes.Stat(t.Context(), testPath)
+	check(t, err)
+	stream := routes.NewRangeStream(t.Context(), testPath, version, 0, size)
+	defer stream.Close()
+	lent, err := stream.ReadSlice(1000)
+	check(t, err)
+	waitUntil(t, "the budget is free", func() bool { return routes.GetHeldBytes() == 0 })
+	if count, err := routes.NewRangeStream(t.Context(), testPath, version, native.BlockSize, size).WriteTo(io.Discard); err != nil {
+		t.Fatalf("another stream, which reuses the released buffers, returned %d bytes and %v", count, err)
+	}
+	check(t, dataset.Verify(lent, 1, 0))
+	if count, err := stream.WriteTo(&dataset.Verifier{Seed: 1, Offset: 1000}); err != nil || count != size-1000 {
+		t.Errorf("the resumed stream returned %d bytes and %v, expected the other %d", count, err, size-1000)
+	}
 }

@@ -20,6 +20,8 @@ const (
 	coldPeriod                   = 2 * time.Second
 	maxFooterSize, maxChunkCount = 2 << 20, 8 << 10
 	tablesPerGeneration          = 32
+	// maxFooterLoads is the most footers in memory.
+	maxFooterLoads = 8
 	// maxEarlyReads is the number of reads of a file that are kept until its footer has been parsed.
 	maxEarlyReads  = 64
 	maxGroupsAhead = 4
@@ -55,7 +57,7 @@ type projection struct {
 
 type columnPredictor struct {
 	coldUntil atomic.Int64 // in Unix nanoseconds
-	loadCount atomic.Int32
+	loads     taskCounter
 
 	mutex       sync.Mutex
 	files       *recentmap.Map[uint64, *tableFile]
@@ -75,11 +77,10 @@ func (r *Router) followColumns(selected *span, now time.Time) {
 	}
 	file, read := p.files.Get(selected.hashVersion()), parquet.Chunk{Start: selected.start, End: selected.end}
 	if file == nil {
-		if p.loadCount.Load() >= tablesPerGeneration {
+		if !p.loads.tryEnter(maxFooterLoads) {
 			return
 		}
 		file = new(tableFile)
-		p.loadCount.Add(1)
 		go r.loadTableFile(span{path: selected.path.Clone(), version: selected.version}, file)
 	}
 	p.files.Set(selected.hashVersion(), file)
@@ -92,7 +93,7 @@ func (r *Router) followColumns(selected *span, now time.Time) {
 
 func (r *Router) loadTableFile(whole span, file *tableFile) {
 	p := &r.predictor.columns
-	defer p.loadCount.Add(-1)
+	defer p.loads.leave()
 	layout := r.readLayout(whole)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

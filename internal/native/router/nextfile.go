@@ -39,14 +39,12 @@ func (r *Router) Prefetch(paths []object.Path) {
 }
 
 func (r *Router) prefetchFile(path object.Path, maxLength int64) {
-	guessCount := &r.predictor.guessCount
-	if guessCount.Add(1) > maxGuessCount {
-		guessCount.Add(-1)
+	if !r.predictor.guesses.tryEnter(maxGuessCount) {
 		return
 	}
 	path = path.Clone()
 	go func() {
-		defer guessCount.Add(-1)
+		defer r.predictor.guesses.leave()
 		version, err := r.guessVersion(path)
 		if err != nil {
 			return // The read reports it.

@@ -70,12 +70,12 @@ type patternShard struct {
 
 // predictor is the state of a router's predictions.
 type predictor struct {
-	shards       [patternShardCount]patternShard
-	wholeFiles   wholeFileCredit
-	series       seriesTable
-	columns      columnPredictor
-	guessCount   atomic.Int32
-	localGuesser atomic.Pointer[Guesser]
+	shards                 [patternShardCount]patternShard
+	wholeFiles             wholeFileCredit
+	series                 seriesTable
+	columns                columnPredictor
+	guesses, prefetchCalls taskCounter
+	localGuesser           atomic.Pointer[Guesser]
 }
 
 // hashVersion returns the key of the predictions for s. A collision only confuses them.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/native"
@@ -13,6 +14,8 @@ const (
 	// Prefetched runs take space in the workers' caches, where they would evict each other unread if every stream had
 	// its full window. All streams together prefetch at most prefetchFactor times Config.ReadAheadBytes.
 	prefetchFactor = 4
+	// maxPrefetchCalls bounds the goroutines of prefetches, which pile up while a worker hangs.
+	maxPrefetchCalls = 4096
 	// slowWait is the wait for one block that is taken for a store request, and doubles the runs ahead.
 	slowWait = 5 * time.Millisecond
 )
@@ -40,10 +43,27 @@ func (p *prefetcher) prefetchRuns(ctx context.Context, r *Router, selected span,
 	}
 }
 
+// taskCounter limits optional background tasks.
+type taskCounter struct{ count atomic.Int32 }
+
+func (c *taskCounter) tryEnter(limit int32) bool {
+	if c.count.Add(1) > limit {
+		c.leave()
+		return false
+	}
+	return true
+}
+
+func (c *taskCounter) leave() { c.count.Add(-1) }
+
 // startPrefetch sends a request of no bytes in the background.
 func (r *Router) startPrefetch(ctx context.Context, request native.BlockRequest) {
+	if !r.predictor.prefetchCalls.tryEnter(maxPrefetchCalls) {
+		return
+	}
 	request.Path = request.Path.Clone() // It can alias the buffer of a request that ends first.
 	go func() {
+		defer r.predictor.prefetchCalls.leave()
 		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 		defer cancel()
 		// A failure costs only time: the read of the block itself reports it.

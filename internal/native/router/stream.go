@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -202,8 +203,8 @@ func (s *Stream) releaseIfIdle() {
 		return
 	}
 	s.dropPendingLocked()
-	// The blocks of a local worker are not the garbage collector's.
-	if isInUse := s.isWriting || (s.isLent && s.router.local != nil); !isInUse {
+	_, isInHeap := s.current.Owner.(*rpc.Buffer)
+	if isInUse := s.isWriting || (s.isLent && !isInHeap); !isInUse {
 		s.releaseCurrentLocked()
 		s.requestedTo = s.position
 	}

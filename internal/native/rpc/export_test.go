@@ -54,3 +54,13 @@ func (s *Server) CountSweptConnections() int {
 	defer s.sweeper.mutex.Unlock()
 	return len(s.sweeper.connections)
 }
+
+// CountSmallClass returns the connections of the small class, and their calls in flight.
+func (c *Client) CountSmallClass() (connectionCount, callCount int) {
+	for index := range c.classes[SmallClass] {
+		if open := c.classes[SmallClass][index].Load(); open != nil {
+			connectionCount, callCount = connectionCount+1, callCount+int(open.callCount.Load())
+		}
+	}
+	return connectionCount, callCount
+}
