@@ -65,16 +65,7 @@ func runWithPrefixes(command *cobra.Command, run func(cluster *router.Router, pr
 		if err != nil {
 			return err
 		}
-		settings, err := flags.loadSettings(command.Context())
-		if err != nil {
-			return err
-		}
-		cluster, err := settings.dialRouter(command.Context(), 0)
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
-		return run(cluster, prefixes)
+		return flags.runWithRouter(command.Context(), func(cluster *router.Router) error { return run(cluster, prefixes) })
 	}
 	return command
 }

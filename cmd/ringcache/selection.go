@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"strings"
 
@@ -43,16 +44,20 @@ func runWithSelection(
 				selection.Paths = append(selection.Paths, path)
 			}
 		}
-		settings, err := flags.loadSettings(command.Context())
-		if err != nil {
-			return err
-		}
-		cluster, err := settings.dialRouter(command.Context(), 0)
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
-		return run(cluster, selection)
+		return flags.runWithRouter(command.Context(), func(cluster *router.Router) error { return run(cluster, selection) })
 	}
 	return command
+}
+
+func (f *clientFlags) runWithRouter(ctx context.Context, run func(*router.Router) error) error {
+	settings, err := f.loadSettings(ctx)
+	if err != nil {
+		return err
+	}
+	cluster, err := settings.dialRouter(ctx, 0)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	return run(cluster)
 }

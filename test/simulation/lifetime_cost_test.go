@@ -45,6 +45,19 @@ func TestBusyViewIsRefreshedOncePerLongStaleness(t *testing.T) {
 	}
 }
 
+func TestChangeOfLongRuleUnderLoadTakesFewHeads(t *testing.T) {
+	s := newPagedScript(t, costPageSize)
+	keys := s.addObjects("data/", 4000)
+	s.setRules(newImmutableRule("data/"))
+	for _, rules := range [][]freshness.Rule{{newRule("data/", time.Hour)}, nil} {
+		s.readShuffled(keys, 10*time.Millisecond, 2*defaultBound)
+		s.setRules(rules...)
+		if headCount, _ := s.readShuffled(keys, 10*time.Millisecond, 2*defaultBound); headCount > 20 {
+			t.Errorf("the change to %v took %d HEADs, expected at most 20", rules, headCount)
+		}
+	}
+}
+
 func TestShortRuleStartsNoRangeSync(t *testing.T) {
 	s := newPagedScript(t, costPageSize)
 	keys := s.addObjects("data/", 200)

@@ -48,8 +48,10 @@ func getRuleRanges(rules *freshness.Policy, names span.Span) iter.Seq2[span.Span
 func (e *Engine) AdoptPolicy(next *freshness.Policy, hasSkipped bool) {
 	if next.GetVersion() != e.policyVersion {
 		e.owner.endPromisedAttributes(next)
-		e.sharer.endExtensions(e.replaceRules(next, hasSkipped))
+		changed := e.replaceRules(next, hasSkipped)
 		e.SetPinnedPrefixes(e.pinnedPrefixes)
+		e.sharer.endExtensions(changed)
+		e.viewServer.refreshChangedViews(changed)
 	}
 }
 

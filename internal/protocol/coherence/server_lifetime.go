@@ -214,6 +214,20 @@ func (vs *viewServer) retainView(v *view, now clock.Time) bool {
 	return isPinned || now < expiry
 }
 
+// refreshChangedViews lists the views in use that a change of the rules of names has expired. Their misses then wait for that,
+// instead of each asking the store until they have justified it.
+func (vs *viewServer) refreshChangedViews(names span.Set) {
+	now := vs.network.Now()
+	for _, v := range slices.Collect(vs.viewTree.OverlappingSet(names)) {
+		isInUse := now.Sub(v.extendedUsedAt) < vs.timing.Staleness && policy.JustifiesAudit(v.extendedMissCount, v.pageCount, 0)
+		isIdle := v.snapshot != nil && v.update == nil && !v.isRetired
+		rule := vs.rules.FindRule(names.Intersect(v.bounds).GetBounds().Start)
+		if isIdle && (isInUse || vs.isPinned(v)) && !vs.isShort(rule) {
+			vs.refreshView(v, newRefreshPriority(0, now))
+		}
+	}
+}
+
 // repairPinnedView lists v again if it has a dirty range with files. The pause doubles while that recurs, because two views
 // that overlap would keep taking the range from each other.
 func (vs *viewServer) repairPinnedView(v *view, now clock.Time) {
