@@ -21,6 +21,8 @@ const (
 	membershipClass uint8 = iota
 	controlClass
 	bulkClass
+	// heartbeatTag replaces membershipClass in a payload from appendHeartbeat.
+	heartbeatTag
 )
 
 // decoding accepts any bytes in a string, because keys are opaque.
@@ -66,6 +68,13 @@ func (r *Runtime) sendOutbox() {
 func (r *Runtime) sendMessage(message outgoingMessage, isAlone bool) {
 	payload := &r.encoded
 	payload.Reset()
+	if heartbeat, ok := message.values[0].(*membership.Message); ok {
+		if encoded, ok := appendHeartbeat(append(payload.AvailableBuffer(), heartbeatTag), *heartbeat); ok {
+			payload.Write(encoded) // keeps the capacity
+			r.config.Send(message.address, message.class, payload.Bytes(), isAlone)
+			return
+		}
+	}
 	payload.WriteByte(message.class)
 	for _, value := range message.values {
 		if err := cbor.MarshalToBuffer(value, payload); err != nil {
@@ -137,6 +146,13 @@ func findMethod(name string) peer.Descriptor {
 func decodeMessage(payload []byte) (any, error) {
 	if len(payload) == 0 {
 		return nil, errors.New("the payload is empty")
+	}
+	if payload[0] == heartbeatTag {
+		message, err := decodeHeartbeat(payload[1:])
+		if err != nil {
+			return nil, err
+		}
+		return message, nil
 	}
 	if payload[0] == membershipClass {
 		message := new(membership.Message)
