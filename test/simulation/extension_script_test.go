@@ -174,3 +174,15 @@ func TestScriptRestoredReplicaGetsThePathsOfAFormerJoiner(t *testing.T) {
 	s.expectBranch("replica_restored")
 	s.expectPresentAtOwner(s.key)
 }
+
+func TestScriptReplicaOfAMostlyDirtyViewIsRestoredOnce(t *testing.T) {
+	s := newReplicaScript(t)
+	s.addStableKeys(20)
+	s.replicate()
+	s.finish(s.start(s.newPrefixSync(s.directory + "stable")))
+	for range 3 {
+		s.expectStoreRequests(0, s.key)
+	}
+	s.expectBranchCount("replica_restored", 1)
+	s.expectPresentAtOwner(s.key)
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/loxbridge/ringcache/internal/protocol/policy"
+	"github.com/loxbridge/ringcache/internal/protocol/span"
 	"github.com/loxbridge/ringcache/internal/system/hashtable"
 )
 
@@ -47,6 +48,15 @@ func (t *replicaTable) updateIndex(r *replica, offsets []uint32, update func(*re
 			update(t.getShard(hashes[index]), hashes[index], recordID{r.index, offset})
 		}
 	}
+}
+
+// removeRecords makes the paths in part missing in r.
+func (t *replicaTable) removeRecords(r *replica, part span.Span) {
+	first, end := r.findRecords(part)
+	t.updateIndex(r, r.offsets[first:end], (*recordShard).Remove)
+	t.recordCount, r.removedCount = t.recordCount-(end-first), r.removedCount+end-first
+	r.offsets = slices.Delete(r.offsets, first, end)
+	r.missing.Add(part)
 }
 
 // removeLost removes the records of the paths that joiners have taken.

@@ -122,9 +122,8 @@ func (s *sharer) createReplica(w *watch, placement *epoch) {
 // extendReplica moves the replica of w to a later placement. status has the entries in names that this worker has gained.
 func (s *sharer) extendReplica(w *watch, names span.Set, status *viewStatus, placement *epoch) {
 	r, previous := w.replica, w.replica.epoch
-	s.removeFromReplica(w, w.extent.Subtract(names)) // R7
-	if w.replica == nil {
-		return
+	for _, part := range w.extent.Subtract(names) {
+		s.replicas.removeRecords(r, part) // R7
 	}
 	s.network.CountEvent("replica_extended")
 	s.replicas.bytes, s.replicas.recordCount = s.replicas.bytes-r.countBytes(), s.replicas.recordCount-len(r.offsets)
@@ -189,16 +188,11 @@ func (r *replica) insertOffsets(added []uint32) {
 func (s *sharer) removeFromReplica(w *watch, names span.Set) {
 	r := w.replica
 	for _, part := range names {
-		first, end := r.findRecords(part)
-		if 2*(r.removedCount+end-first) > len(r.offsets) {
+		if first, end := r.findRecords(part); 2*(r.removedCount+end-first) > len(r.offsets) {
 			s.retireReplica(w)
 			return
 		}
-		r.removedCount += end - first
-		s.replicas.updateIndex(r, r.offsets[first:end], (*recordShard).Remove)
-		s.replicas.recordCount -= end - first
-		r.offsets = slices.Delete(r.offsets, first, end)
-		r.missing.Add(part)
+		s.replicas.removeRecords(r, part)
 	}
 }
 

@@ -143,7 +143,7 @@ var coherenceMutations = []mutation{
 	removeRule("R7 A fetch loses the paths that were revoked since", "protocol/coherence/sharer_fetch.go",
 		"status.Granted.Subtract(f.superseded)", "status.Granted"),
 	removeRule("R7 An extended replica lacks the paths that were not granted", "protocol/coherence/sharer_replica.go",
-		"s.removeFromReplica(w, w.extent.Subtract(names))", ""),
+		"s.replicas.removeRecords(r, part) // R7", "_ = part"),
 	removeRule("R7 A recipient is recorded for its latest epoch", "protocol/coherence/server_recall.go",
 		"group.ring.Epoch >= placement.Epoch", "true"),
 	removeRule("R24 A retired replica is not served", "protocol/coherence/sharer_retired.go",
