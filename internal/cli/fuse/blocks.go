@@ -2,7 +2,6 @@ package fuse
 
 import (
 	"container/list"
-	"context"
 	"sync"
 	"time"
 
@@ -117,31 +116,11 @@ func (b *block) releaseLocked() {
 	}
 }
 
-// read copies the bytes of version from offset on into buffer, up to the first block that the table lacks, and returns their
-// count. buffer ends within the version.
-func (t *blockTable) read(ctx context.Context, path object.Path, version object.Fingerprint, buffer []byte, offset int64) (total int) {
-	for total < len(buffer) {
-		position := offset + int64(total)
-		b := t.acquire(blockKey{path, position / blockSize}, version)
-		if b == nil {
-			break
-		}
-		if !b.waitForBytes(ctx) {
-			t.release(b, blockSize)
-			break
-		}
-		count := copy(buffer[total:], b.buffer[position%blockSize:b.getLength()])
-		t.release(b, count)
-		total += count
-	}
-	return total
-}
-
-func (b *block) waitForBytes(ctx context.Context) (hasBytes bool) {
+func (b *block) waitForBytes(deadline time.Time) (hasBytes bool) {
 	if b.fetched != nil {
 		select {
 		case <-b.fetched:
-		case <-ctx.Done():
+		case <-time.After(time.Until(deadline)):
 			return false
 		}
 	}

@@ -47,7 +47,6 @@ type fileSystem struct {
 	owner             gofuse.Owner
 	directoryTimes    *directoryTimes
 	canMapDirectFiles bool
-	poller            requestPoller
 	processes         processTable
 
 	nodes        *nodeTable

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -65,13 +64,21 @@ func Serve(ctx context.Context, config Config, onMounted func()) (err error) {
 	}
 	f.streams.ctx, f.streams.cancel = context.WithCancel(context.Background())
 	defer f.streams.stop()
-	server, err := gofuse.NewServer(f, config.MountPoint, newMountOptions(config))
+	options := newMountOptions(config)
+	server, err := gofuse.NewServer(f, config.MountPoint, options)
 	if err != nil {
 		return fmt.Errorf("mount on %s (it needs /dev/fuse, and root or fusermount3): %w", config.MountPoint, err)
 	}
+	f.canMapDirectFiles = server.KernelSettings().Flags64()&gofuse.CAP_DIRECT_IO_ALLOW_MMAP != 0 // from Linux 6.6
+	serve := server.Serve
+	if loop, err := newRequestLoop(f, options); err == nil {
+		serve = loop.serve
+	} else {
+		config.Logger.Info("requests are served by blocking reads, which slows small files", "error", err)
+	}
 	unmounted := make(chan struct{})
 	go func() {
-		server.Serve()
+		serve()
 		close(unmounted)
 	}()
 	if err := server.WaitMount(); err != nil {
@@ -107,21 +114,6 @@ func Serve(ctx context.Context, config Config, onMounted func()) (err error) {
 		}
 	}
 	return f.waitForWriters(unmounted)
-}
-
-// Init finds the descriptor of the process's one mount, which go-fuse does not expose. It also notes whether the kernel
-// allows mmap of a file whose reads bypass the page cache, as Linux does from 6.6.
-func (f *fileSystem) Init(server *gofuse.Server) {
-	links, _ := filepath.Glob("/proc/self/fd/*")
-	for _, link := range links {
-		if target, _ := os.Readlink(link); target == "/dev/fuse" {
-			descriptor, _ := strconv.Atoi(filepath.Base(link))
-			// A direct mount of go-fuse omits this. A child with the descriptor would keep a killed mount's requests waiting.
-			unix.CloseOnExec(descriptor)
-			f.poller.enable(descriptor)
-		}
-	}
-	f.canMapDirectFiles = server.KernelSettings().Flags64()&gofuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 }
 
 // waitForWriters serves for up to Timeout while any file is open for writing, so that a checkpoint in progress can finish.

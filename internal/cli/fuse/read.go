@@ -33,8 +33,6 @@ type reader struct {
 	renameCount int
 	// nextOffset is where the last direct read ended.
 	nextOffset int64
-	// repliedAt is when the last read of the stream was answered.
-	repliedAt time.Time
 	// stream reads ahead of nextOffset. It is nil until two reads are contiguous.
 	stream       *client.File
 	cancelStream context.CancelFunc
@@ -103,20 +101,15 @@ func (f *fileSystem) readVersion(r *reader, in *gofuse.ReadIn, buffer []byte) (g
 		return gofuse.ReadResultData(nil), nil
 	}
 	if !isDirectRead(in) {
-		return gofuse.ReadResultData(buffer), f.fillPages(r, in.Pid, buffer, offset)
+		return f.fillPages(r, in.Pid, buffer, offset)
 	}
 	r.mu.Lock()
 	isContiguous := offset == r.nextOffset
 	r.nextOffset = offset + int64(len(buffer))
 	if isContiguous {
-		result := &streamResult{reader: r}
-		if time.Since(r.repliedAt) < maxPollTime {
-			result.poller = &f.poller
-		}
 		data, err := f.readStreamLocked(r, buffer, offset)
 		if err == nil {
-			result.ReadResult, result.data = gofuse.ReadResultData(data), data
-			return result, nil
+			return &borrowedResult{data, r.mu.Unlock}, nil
 		}
 		r.closeStreamLocked()
 		r.mu.Unlock()
@@ -149,25 +142,18 @@ func (f *fileSystem) readStreamLocked(r *reader, buffer []byte, offset int64) ([
 	return buffer, err
 }
 
-// streamResult holds the reader's lock until the kernel has copied the stream's bytes.
-type streamResult struct {
-	gofuse.ReadResult
-	data   []byte
-	reader *reader
-	// poller is nil unless the reader is expected to return at once.
-	poller *requestPoller
+// borrowedResult has bytes that stay valid until the kernel has copied them, and release has been called.
+type borrowedResult struct {
+	data    []byte
+	release func()
 }
 
-// Slices makes go-fuse call Done after it has written the reply rather than before.
-func (s *streamResult) Slices() ([][]byte, gofuse.Status) { return [][]byte{s.data}, gofuse.OK }
+func (b *borrowedResult) Bytes([]byte) ([]byte, gofuse.Status) { return b.data, gofuse.OK }
+func (b *borrowedResult) Size() int                            { return len(b.data) }
+func (b *borrowedResult) Done()                                { b.release() }
 
-func (s *streamResult) Done() {
-	s.reader.repliedAt = time.Now()
-	s.reader.mu.Unlock()
-	if s.poller != nil {
-		s.poller.waitForRequest()
-	}
-}
+// Slices makes go-fuse's own loop call Done after it has written the reply rather than before.
+func (b *borrowedResult) Slices() ([][]byte, gofuse.Status) { return [][]byte{b.data}, gofuse.OK }
 
 func (r *reader) closeStreamLocked() {
 	if r.stream != nil {

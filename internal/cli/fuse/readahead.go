@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/loxbridge/ringcache/internal/object"
@@ -75,21 +76,35 @@ func (f *fileSystem) statWithFirstBlock(ctx context.Context, path object.Path, c
 }
 
 // fillPages serves a READ of the thread callerID for the page cache. buffer ends within the version.
-func (f *fileSystem) fillPages(r *reader, callerID uint32, buffer []byte, offset int64) error {
-	ctx, cancel := f.newRequestContext()
-	defer cancel()
+func (f *fileSystem) fillPages(r *reader, callerID uint32, buffer []byte, offset int64) (gofuse.ReadResult, error) {
 	if offset == 0 && r.version.Size <= blockSize {
 		f.readCredits.addReward(uint64(callerID))
 	}
-	heldCount := f.blocks.read(ctx, r.openedPath, r.version, buffer, offset)
-	if r.needsBlocksAhead {
-		f.fetchBlocksAhead(r, offset, int64(len(buffer)), heldCount > 0)
+	for filledCount, deadline := 0, time.Now().Add(f.Timeout); ; {
+		position := offset + int64(filledCount)
+		b := f.blocks.acquire(blockKey{r.openedPath, position / blockSize}, r.version)
+		if r.needsBlocksAhead && filledCount == 0 {
+			f.fetchBlocksAhead(r, offset, int64(len(buffer)), b != nil)
+		}
+		if b != nil && !b.waitForBytes(deadline) {
+			f.blocks.release(b, blockSize)
+			b = nil
+		}
+		if b == nil {
+			ctx, cancel := context.WithDeadline(context.Background(), deadline)
+			_, err := r.file.Load().ReadAtContext(ctx, buffer[filledCount:], position)
+			cancel()
+			return gofuse.ReadResultData(buffer), err
+		}
+		data := b.buffer[position%blockSize : b.getLength()]
+		if data = data[:min(len(data), len(buffer)-filledCount)]; len(data) == len(buffer) {
+			return &borrowedResult{data, func() { f.blocks.release(b, len(data)) }}, nil
+		}
+		filledCount += copy(buffer[filledCount:], data)
+		if f.blocks.release(b, len(data)); filledCount == len(buffer) {
+			return gofuse.ReadResultData(buffer), nil
+		}
 	}
-	if heldCount == len(buffer) {
-		return nil
-	}
-	_, err := r.file.Load().ReadAtContext(ctx, buffer[heldCount:], offset+int64(heldCount))
-	return err
 }
 
 // fetchBlocksAhead follows a READ on a mount whose kernel reads only 128 KiB ahead. A sequence starts after a block of
