@@ -11,73 +11,81 @@ import (
 
 const (
 	discoveryRetryDelay = 250 * time.Millisecond
-	// earlySearchDelay is how long a stat takes before it is assumed to wait for the store.
-	earlySearchDelay = time.Millisecond
+	// earlyListingDelay is how long a stat takes before it is assumed to wait for the store.
+	earlyListingDelay = time.Millisecond
+	// maxStrictListingWait keeps the directories that the cache holds available in a store outage.
+	maxStrictListingWait = 500 * time.Millisecond
 )
 
 // A name is absent only if its stat, the cache's listing under it and a probe of the store all find nothing. Each can take a
-// store request, while the kernel locks the directory of a new file. So in a directory with recent misses they run concurrently.
+// store request, while the kernel locks the directory of a new file. So in a directory with recent misses, one strict listing
+// replaces the last two, and runs beside the stat.
 
-// missCredits has the credits of directories, by the hash of their path.
-type missCredits struct {
-	// search pays for a listing and a probe beside a slow stat, and probe for a probe beside the listing.
-	search, probe creditTable
-}
+// missCredits has the credits of directories for such listings, by the hash of their path. Stats of existing files can use
+// up only the first kind.
+type missCredits struct{ besideStat, afterStat creditTable }
 
 func (c *missCredits) recordMiss(directory object.Path) {
-	c.search.addReward(directory.Hash())
-	c.probe.addReward(directory.Hash())
+	c.besideStat.addReward(directory.Hash())
+	c.afterStat.addReward(directory.Hash())
 }
 
-// directorySearch finds out whether a name is a directory. Each of its two requests is made at most once.
-type directorySearch struct {
-	list, probe func() (exists bool, _ error)
-	// cancel ends a probe whose result is not needed.
-	cancel context.CancelFunc
+// absenceCheck is the strict listing under one name.
+type absenceCheck struct {
+	start func()
+	// isEmpty receives false after an error too.
+	isEmpty chan bool
+	timer   *time.Timer
 }
 
-func (f *fileSystem) newDirectorySearch(ctx context.Context, directory object.Path) directorySearch {
-	probeCtx, cancel := context.WithCancel(context.Background())
-	return directorySearch{
-		list:   sync.OnceValues(func() (bool, error) { return f.hasDirectory(ctx, directory) }),
-		probe:  sync.OnceValues(func() (bool, error) { return f.probeDirectory(probeCtx, directory) }),
-		cancel: cancel,
+// newAbsenceCheck precedes the stat of the name of directory. It returns nil unless a miss is likely.
+func (f *fileSystem) newAbsenceCheck(ctx context.Context, directory object.Path) *absenceCheck {
+	parentHash := getParent(directory).Hash()
+	if !f.missCredits.afterStat.canSpend(parentHash) || f.nodes.findDirectory(directory) != nil {
+		return nil
 	}
-}
-
-func (s directorySearch) startProbe() {
-	go func() { _, _ = s.probe() }()
-}
-
-func (s directorySearch) runBoth() {
-	s.startProbe()
-	_, _ = s.list()
-}
-
-// probeDirectory reports whether the store has a key under directory.
-// A LOOKUP does not carry the rest of its path, so any may be part of the first lookup of a file that was written directly.
-// Only the store can answer that, so the call waits for it, with a Timeout of its own. A strict mount has already asked.
-func (f *fileSystem) probeDirectory(ctx context.Context, directory object.Path) (bool, error) {
-	if len(directory.Key()) > object.MaxKeyLength || f.Client.IsStrict() {
-		return false, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
-	defer cancel()
-	for {
-		probe, err := f.Client.ProbePrefix(ctx, directory)
-		if !isTransient(err) || clock.Sleep(ctx, discoveryRetryDelay) != nil {
-			return err == nil && probe.HasKey, err
+	c := &absenceCheck{isEmpty: make(chan bool, 1)}
+	c.start = sync.OnceFunc(func() {
+		go func() {
+			exists, err := f.hasDirectory(ctx, f.Client.Strict(), directory)
+			c.isEmpty <- !exists && err == nil
+		}()
+	})
+	c.timer = time.AfterFunc(earlyListingDelay, func() {
+		if f.missCredits.besideStat.trySpend(parentHash) {
+			c.start()
 		}
+	})
+	return c
+}
+
+// provesAbsence follows a stat that has found no object.
+func (c *absenceCheck) provesAbsence() bool {
+	c.start()
+	select {
+	case isEmpty := <-c.isEmpty:
+		return isEmpty
+	case <-time.After(maxStrictListingWait):
+		return false
 	}
 }
 
 // discoverDirectory reports whether the store has a key under a directory that the cache lacks, and if so syncs it.
-func (f *fileSystem) discoverDirectory(directory object.Path, search directorySearch) (bool, error) {
-	exists, err := search.probe()
-	if exists {
-		ctx, cancel := f.newRequestContext()
-		defer cancel()
-		err = f.Client.SyncPrefix(ctx, directory)
+// A LOOKUP does not carry the rest of its path, so any may be part of the first lookup of a file that was written directly.
+// Only the store can answer that, so the call waits for it, with a Timeout of its own. A strict mount has already asked.
+func (f *fileSystem) discoverDirectory(directory object.Path) (bool, error) {
+	if len(directory.Key()) > object.MaxKeyLength || f.Client.IsStrict() {
+		return false, nil
 	}
-	return exists, err
+	ctx, cancel := f.newRequestContext()
+	defer cancel()
+	for {
+		probe, err := f.Client.ProbePrefix(ctx, directory)
+		if err == nil && probe.HasKey {
+			return true, f.Client.SyncPrefix(ctx, directory)
+		}
+		if !isTransient(err) || clock.Sleep(ctx, discoveryRetryDelay) != nil {
+			return false, err
+		}
+	}
 }

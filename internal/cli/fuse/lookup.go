@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"syscall"
 	"time"
 
@@ -51,16 +50,16 @@ func (f *fileSystem) statFileContext(ctx context.Context, path object.Path) (obj
 }
 
 // hasDirectory reports whether anything lies under directory, in the store or on this mount.
-func (f *fileSystem) hasDirectory(ctx context.Context, directory object.Path) (bool, error) {
+func (f *fileSystem) hasDirectory(ctx context.Context, lister *client.Client, directory object.Path) (bool, error) {
 	if len(f.paths.listUnstored(directory)) > 0 {
 		return true, nil
 	}
 	n := f.nodes.findDirectory(directory)
 	if n == nil {
-		return f.hasStoredKey(ctx, nil, directory)
+		return f.hasStoredKey(ctx, lister, nil, directory)
 	}
 	emptiedAt := n.emptiedAt.Load()
-	hasKey, err := f.hasStoredKey(ctx, n, directory)
+	hasKey, err := f.hasStoredKey(ctx, lister, n, directory)
 	if hasKey {
 		n.emptiedAt.CompareAndSwap(emptiedAt, 0)
 	} else if n.removalCount.Load() > 0 || n.emptiedAt.Load() != 0 {
@@ -69,8 +68,8 @@ func (f *fileSystem) hasDirectory(ctx context.Context, directory object.Path) (b
 	return hasKey, err
 }
 
-// hasStoredKey reports whether the cache serves a key under directory, whose node is n or nil.
-func (f *fileSystem) hasStoredKey(ctx context.Context, n *node, directory object.Path) (bool, error) {
+// hasStoredKey reports whether lister is served a key under directory, whose node is n or nil.
+func (f *fileSystem) hasStoredKey(ctx context.Context, lister *client.Client, n *node, directory object.Path) (bool, error) {
 	if n != nil {
 		if descendant := n.descendant.Load(); descendant != nil {
 			version, err := f.statFileContext(ctx, directory+*descendant)
@@ -81,7 +80,7 @@ func (f *fileSystem) hasStoredKey(ctx context.Context, n *node, directory object
 		}
 	}
 	if len(directory.Key()) <= object.MaxKeyLength {
-		for _, err := range f.Client.List(ctx, directory, client.ListOptions{Delimiter: "/", PageSize: 1}) {
+		for _, err := range lister.List(ctx, directory, client.ListOptions{Delimiter: "/", PageSize: 1}) {
 			return err == nil, err
 		}
 	}
@@ -98,22 +97,16 @@ func (f *fileSystem) resolve(
 	directory := nodeKey{path: path + "/"}
 	isListed := !f.Client.IsStrict() && f.isListedDirectory(directory.path)
 	if isListed {
-		exists, err := f.hasDirectory(ctx, directory.path)
+		exists, err := f.hasDirectory(ctx, f.Client, directory.path)
 		if exists || err != nil {
 			return directory, err
 		}
 	}
-	search := sync.OnceValue(func() directorySearch { return f.newDirectorySearch(ctx, directory.path) })
-	parentHash, isNew := getParent(path).Hash(), !isListed && f.nodes.findDirectory(directory.path) == nil
-	if isNew && f.missCredits.search.canSpend(parentHash) {
-		defer search().cancel()
-		defer time.AfterFunc(earlySearchDelay, func() {
-			if f.missCredits.search.trySpend(parentHash) {
-				search().runBoth()
-			}
-		}).Stop()
-	}
+	check := f.newAbsenceCheck(ctx, directory.path)
 	version, statErr := stat(ctx, path)
+	if check != nil {
+		check.timer.Stop()
+	}
 	if version.Exists() {
 		return nodeKey{path, version}, nil
 	}
@@ -121,19 +114,19 @@ func (f *fileSystem) resolve(
 	if statErr != nil && !errors.Is(statErr, object.ErrAccessDenied) {
 		return nodeKey{}, statErr
 	}
-	defer search().cancel()
-	if isNew && f.missCredits.probe.trySpend(parentHash) {
-		search().startProbe()
-	}
-	if !isListed {
-		if exists, err := search().list(); exists || err != nil {
+	parent := getParent(path)
+	if isAbsent := check != nil && f.missCredits.afterStat.trySpend(parent.Hash()) && check.provesAbsence(); !isAbsent {
+		if !isListed {
+			exists, err := f.hasDirectory(ctx, f.Client, directory.path)
+			if exists || err != nil {
+				return directory, err
+			}
+		}
+		if exists, err := f.discoverDirectory(directory.path); exists || err != nil {
 			return directory, err
 		}
 	}
-	if exists, err := f.discoverDirectory(directory.path, search()); exists || err != nil {
-		return directory, err
-	}
-	f.missCredits.recordMiss(getParent(path))
+	f.missCredits.recordMiss(parent)
 	return nodeKey{}, cmp.Or[error](statErr, object.ErrNotFound)
 }
 

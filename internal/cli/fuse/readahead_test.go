@@ -172,7 +172,7 @@ func testFailedFirstBlock(f fixture) {
 	}
 }
 
-// The listing and the probe under a name reach the store while its HEAD is unanswered.
+// The one listing under a name reaches the store while its HEAD is unanswered.
 func testConcurrentSearch(f fixture) {
 	f.checkAbsent("first")
 	head, getListCount := f.delayRequests("second", "HeadObject", 0), f.countRequests("second/", "ListObjectsV2")
@@ -181,6 +181,14 @@ func testConcurrentSearch(f fixture) {
 	f.waitUntil("the store has a listing", func() bool { return getListCount() > 0 })
 	f.check(f.control.RemoveFault(f.Context(), head))
 	f.check(group.Wait())
+
+	f.checkEqual("the listing count", fmt.Sprint(getListCount()), "1")
+
+	// That listing finds a direct write under a name that the cache holds as absent.
+	f.checkAbsent("new")
+	f.checkAbsent("other")
+	f.putDirectly("new/f", "x")
+	f.checkMounted("new/f", "x")
 
 	// An object that is found late still hides the directory.
 	f.putDirectly("both", "file")
