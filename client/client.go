@@ -35,12 +35,15 @@ type Config struct {
 	RetryTimeout time.Duration
 	// Strict makes every stat, read and listing strict. See Client.Strict.
 	Strict bool
+	// Zone is the --zone of the workers from which objects over 64 KiB are read. If no worker has it, they are read from all.
+	Zone string
 }
 
-// ConfigFromEnvironment reads RINGCACHE_ENDPOINTS (comma-separated), AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+// ConfigFromEnvironment reads RINGCACHE_ENDPOINTS (comma-separated), RINGCACHE_ZONE, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
 func ConfigFromEnvironment() Config {
 	return Config{
 		Endpoints:       strings.Fields(strings.ReplaceAll(os.Getenv("RINGCACHE_ENDPOINTS"), ",", " ")),
+		Zone:            strings.TrimSpace(os.Getenv("RINGCACHE_ZONE")),
 		AccessKeyID:     strings.TrimSpace(os.Getenv("AWS_ACCESS_KEY_ID")),
 		SecretAccessKey: strings.TrimSpace(os.Getenv("AWS_SECRET_ACCESS_KEY")),
 	}
@@ -77,7 +80,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	}
 	routes, err := router.Dial(ctx, config.Endpoints, router.Config{
 		Dial:           rpc.DialConfig{KeyID: config.AccessKeyID, Secret: config.SecretAccessKey, TLS: config.TLS},
-		ReadAheadBytes: config.ReadAheadBytes, RetryTimeout: config.RetryTimeout,
+		ReadAheadBytes: config.ReadAheadBytes, RetryTimeout: config.RetryTimeout, Zone: config.Zone,
 	})
 	if err != nil {
 		return nil, err
@@ -116,7 +119,7 @@ func (c *Client) Head(ctx context.Context, path Path) (Info, error) { return c.r
 // offset counts from the end, or starts at byte 0 of a shorter object. The count is less than len(buffer) only at the
 // end of the object, which is not an error.
 //
-// Bytes within the first MiB take one round trip and no allocation.
+// Bytes within the first MiB take one round trip, and without Config.Zone no allocation.
 func (c *Client) ReadInto(ctx context.Context, path Path, buffer []byte, offset int64) (int, Version, error) {
 	return c.router.ReadInto(ctx, path, buffer, offset)
 }

@@ -19,7 +19,7 @@ func (f *clientFlags) connect(ctx context.Context) (*client.Client, error) {
 	}
 	return client.Dial(ctx, client.Config{
 		Endpoints: settings.endpoints, AccessKeyID: settings.accessKeyID, SecretAccessKey: settings.secret, TLS: settings.tls,
-		Strict: settings.isStrict,
+		Strict: settings.isStrict, Zone: settings.zone,
 	})
 }
 
@@ -64,7 +64,7 @@ func (s clientSettings) getDialConfig() rpc.DialConfig {
 
 // dialRouter connects below the public client. A readAheadBytes of 0 selects the default.
 func (s clientSettings) dialRouter(ctx context.Context, readAheadBytes int64) (*router.Router, error) {
-	cluster, err := router.Dial(ctx, s.endpoints, router.Config{Dial: s.getDialConfig(), ReadAheadBytes: readAheadBytes})
+	cluster, err := router.Dial(ctx, s.endpoints, router.Config{Dial: s.getDialConfig(), ReadAheadBytes: readAheadBytes, Zone: s.zone})
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ func newEvictCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		evictedBytes := usage.Bytes - usage.PinnedBytes
+		evictedBytes := usage.Bytes + usage.CopyBytes - usage.PinnedBytes
 		err = printResult(command, map[string]int64{"bytes": evictedBytes, "pinned_bytes": usage.PinnedBytes},
 			"evicted %s", humanize.IBytes(uint64(evictedBytes)))
 		if err == nil && usage.PinnedBytes > 0 {

@@ -16,9 +16,9 @@ import (
 
 // clientFlags holds the flags of every subcommand that talks to workers over the native protocol.
 type clientFlags struct {
-	endpoints         []string
-	usesTLS, isStrict bool
-	authorityPath     string
+	endpoints           []string
+	usesTLS, isStrict   bool
+	authorityPath, zone string
 }
 
 // clientSettings is what a native connection needs.
@@ -27,6 +27,7 @@ type clientSettings struct {
 	accessKeyID, secret string
 	tls                 *tls.Config // nil for plain TCP
 	isStrict            bool
+	zone                string
 }
 
 func addClientFlags(command *cobra.Command) *clientFlags {
@@ -35,6 +36,7 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 	flags.Var(config.NewStringList(&f.endpoints), "endpoints", "native `host:port` addresses of one or more workers")
 	flags.BoolVar(&f.usesTLS, "tls", false, "connect to workers with TLS (implied by --tls-ca)")
 	flags.StringVar(&f.authorityPath, "tls-ca", "", "PEM `file` of the authorities that signed the workers' certificates")
+	flags.StringVar(&f.zone, "zone", "", "`name` of this client's zone, from whose workers it reads objects over 64 KiB")
 	return f
 }
 
@@ -47,7 +49,7 @@ func addReaderFlags(command *cobra.Command) *clientFlags {
 }
 
 func (f *clientFlags) loadSettings(ctx context.Context) (settings clientSettings, err error) {
-	settings.isStrict = f.isStrict
+	settings.isStrict, settings.zone = f.isStrict, strings.TrimSpace(f.zone)
 	settings.endpoints = strings.Fields(strings.Join(f.endpoints, " "))
 	if len(settings.endpoints) == 0 {
 		return settings, errors.New("--endpoints is not set: name a worker in it or in RINGCACHE_ENDPOINTS, " +

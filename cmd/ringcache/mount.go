@@ -40,7 +40,7 @@ func newMountCommand() *cobra.Command {
 		}
 		c, err := client.Dial(command.Context(), client.Config{
 			Endpoints: settings.endpoints, AccessKeyID: settings.accessKeyID, SecretAccessKey: settings.secret, TLS: settings.tls,
-			Strict:       settings.isStrict,
+			Strict: settings.isStrict, Zone: settings.zone,
 			RetryTimeout: max(mount.Timeout, 0), // Serve reports a negative one by the flag's name.
 		})
 		if err != nil {

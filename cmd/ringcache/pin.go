@@ -31,7 +31,8 @@ func newPinCommand() *cobra.Command {
 		if *skipsPreload {
 			return printPrefixes(command, selection.Prefixes, "pinned ")
 		}
-		return runPreload(command, cluster, selection, "pinned")
+		// Only the owners in the whole ring pin blocks, and each zone copies them from there.
+		return runPreload(command, cluster, selection, "", "pinned")
 	})
 }
 

@@ -21,7 +21,7 @@ func newPreloadCommand() *cobra.Command {
 			"when it ends. Running it again fetches only what is missing.",
 	}
 	return runWithSelection(command, false, func(cluster *router.Router, selection preload.Selection) error {
-		return runPreload(command, cluster, selection, "cached")
+		return runPreload(command, cluster, selection, cluster.Zone(), "cached")
 	})
 }
 
@@ -30,8 +30,8 @@ type failureRecord struct {
 	Error string `json:"error"`
 }
 
-func runPreload(command *cobra.Command, cluster *router.Router, selection preload.Selection, verb string) error {
-	startedAt, loader, failures := time.Now(), &preload.Loader{Workers: cluster}, []failureRecord{}
+func runPreload(command *cobra.Command, cluster *router.Router, selection preload.Selection, zone, verb string) error {
+	startedAt, loader, failures := time.Now(), &preload.Loader{Workers: cluster, Zone: zone}, []failureRecord{}
 	errorOutput, stopProgress := startProgress(command, func() transfer.Totals { return transfer.Totals(loader.GetProgress()) })
 	loader.OnFailure = func(path object.Path, err error) {
 		printError(errorOutput, wrapPathError(path, err))

@@ -24,15 +24,19 @@ func printPrefixStatus(command *cobra.Command, cluster *router.Router, prefix ob
 	if err != nil {
 		return err
 	}
+	var copies string
+	if usage.CopyBytes > 0 {
+		copies = "; zone copies " + humanize.IBytes(uint64(usage.CopyBytes))
+	}
 	record := struct {
 		Prefix string `json:"prefix"`
 		preload.Usage
 		Rule *ruleRecord `json:"rule,omitempty"`
 	}{config.FormatRemotePath(prefix), usage, newRuleRecord(rule)}
-	return printResult(command, record, "%s: %s cached; in memory %s, on disk %s, pinned %s\n  rule: %s",
+	return printResult(command, record, "%s: %s cached; in memory %s, on disk %s, pinned %s%s\n  rule: %s",
 		formatPath(prefix), formatAmount(usage.ObjectCount, usage.Bytes),
 		humanize.IBytes(uint64(usage.MemoryBytes)), humanize.IBytes(uint64(usage.DiskBytes)),
-		humanize.IBytes(uint64(usage.PinnedBytes)), describeRule(rule))
+		humanize.IBytes(uint64(usage.PinnedBytes)), copies, describeRule(rule))
 }
 
 func printPathStatus(command *cobra.Command, cluster *router.Router, path object.Path) error {

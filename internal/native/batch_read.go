@@ -17,7 +17,7 @@ const (
 )
 
 // maxLookupOverhead is the most bytes that appendLookup adds to a path: flags, the path's length and a range.
-const maxLookupOverhead = 1 + 4 + 16
+const maxLookupOverhead = 2 + 4 + 16
 
 // PathRange is one read of a batch. A zero Range selects the whole object.
 type PathRange struct {
@@ -37,13 +37,16 @@ func CountReadHitsPaths(paths []object.Path) int {
 
 // ReadHits calls onHit with the index, version and bytes of each read of at most MaxSmallSize bytes that the worker
 // answers from memory, until the response is full. The caller may keep data. It sends the other reads one by one.
+// omitsCopiedData is that of each ReadRequest.
 func (r *Remote) ReadHits(
-	ctx context.Context, reads []PathRange, onHit func(index int, version object.Fingerprint, data []byte),
+	ctx context.Context, reads []PathRange, omitsCopiedData bool, onHit func(index int, version object.Fingerprint, data []byte),
 ) error {
 	call := rpc.NewCall(methodReadHits)
 	defer call.Release()
 	for _, read := range reads {
-		call.Request = appendLookup(call.Request, &Lookup{ReadRequest: read.ToRequest()}, 0)
+		lookup := Lookup{ReadRequest: read.ToRequest()}
+		lookup.OmitsCopiedData = omitsCopiedData
+		call.Request = appendLookup(call.Request, &lookup, 0)
 	}
 	if err := r.client.Call(ctx, rpc.BulkClass, call); err != nil {
 		return err

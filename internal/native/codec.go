@@ -41,6 +41,7 @@ const (
 	methodReadChecksum
 	methodCheckChangeInPlace
 	methodStatInViews
+	methodReadCopy
 	methodCount
 )
 
@@ -55,7 +56,7 @@ var methodNames = [methodCount]string{
 	"HeadBucket", "ListUploads",
 	"ListParts", "Admin", "Put", "Copy", "Delete", "CreateUpload", "UploadPart", "UploadPartCopy", "CompleteUpload",
 	"AbortUpload", "CreateBucket", "DeleteBucket", "ReadHits", "ListTags", "GetVersioning", "ReadChecksum",
-	"CheckChangeInPlace", "StatInViews",
+	"CheckChangeInPlace", "StatInViews", "ReadCopy",
 }
 
 // MaxListKeys is the most entries in one page. A server lowers a larger ListRequest.MaxKeys to it.
@@ -75,6 +76,13 @@ const (
 	flagIsLatencyBound
 	flagIsStrictLookup
 	flagMayRedirect
+	// flagHasZoneFlags announces a byte with the next flags.
+	flagHasZoneFlags
+)
+
+const (
+	flagOmitsCopiedData flags = 1 << iota
+	flagIsHitOnly
 )
 
 // The flags of a BlockRequest.
@@ -82,6 +90,7 @@ const (
 	flagIsForwarded flags = 1 << iota
 	flagIsCachedOnly
 	flagIsEarly
+	flagIsZoneLocal
 )
 
 // The flags of a listing.
@@ -97,6 +106,7 @@ const (
 	flagIsDataHot      flags = 4
 	flagNeedsBulkClass flags = 8
 	flagWasFetched     flags = 16
+	flagIsShared       flags = 32
 )
 
 func (f flags) has(flag flags) bool { return f&flag != 0 }
@@ -177,7 +187,11 @@ func (d *decoder) readRange(bits flags) object.Range {
 func appendLookup(buffer []byte, lookup *Lookup, extra flags) []byte {
 	bits := extra | setIf(lookup.NeedsAttributes, flagNeedsAttributes) | setIf(lookup.IsLatencyBound, flagIsLatencyBound) |
 		setIf(lookup.Caller.IsStrict, flagIsStrictLookup) | setIf(lookup.MayRedirect, flagMayRedirect) | getRangeFlags(&lookup.Range)
-	return appendRange(appendString(append(buffer, byte(bits)), string(lookup.Path)), &lookup.Range)
+	zoneBits := setIf(lookup.OmitsCopiedData, flagOmitsCopiedData) | setIf(lookup.IsHitOnly, flagIsHitOnly)
+	if buffer = append(buffer, byte(bits|setIf(zoneBits != 0, flagHasZoneFlags))); zoneBits != 0 {
+		buffer = append(buffer, byte(zoneBits))
+	}
+	return appendRange(appendString(buffer, string(lookup.Path)), &lookup.Range)
 }
 
 func decodeLookup(method uint8, payload []byte, lookup *Lookup) (flags, error) {
@@ -190,6 +204,10 @@ func decodeLookup(method uint8, payload []byte, lookup *Lookup) (flags, error) {
 
 func (d *decoder) readLookup(lookup *Lookup) flags {
 	bits := d.readFlags()
+	if bits.has(flagHasZoneFlags) {
+		zoneBits := d.readFlags()
+		lookup.OmitsCopiedData, lookup.IsHitOnly = zoneBits.has(flagOmitsCopiedData), zoneBits.has(flagIsHitOnly)
+	}
 	lookup.Path, lookup.NeedsAttributes = object.Path(d.readString()), bits.has(flagNeedsAttributes)
 	lookup.IsLatencyBound, lookup.Range = bits.has(flagIsLatencyBound), d.readRange(bits)
 	lookup.Caller.IsStrict, lookup.MayRedirect = bits.has(flagIsStrictLookup), bits.has(flagMayRedirect)
@@ -219,7 +237,8 @@ func decodeInfo(head []byte, info *object.Info, recent *atomic.Pointer[object.At
 }
 
 func appendBlockRequest(buffer []byte, request *BlockRequest) []byte {
-	bits := setIf(request.IsForwarded, flagIsForwarded) | setIf(request.IsCachedOnly, flagIsCachedOnly) | setIf(request.IsEarly, flagIsEarly)
+	bits := setIf(request.IsForwarded, flagIsForwarded) | setIf(request.IsCachedOnly, flagIsCachedOnly) | setIf(request.IsEarly, flagIsEarly) |
+		setIf(request.IsZoneLocal, flagIsZoneLocal)
 	buffer = appendString(append(buffer, byte(bits)), string(request.Path))
 	buffer = appendInt(appendInt(object.AppendFingerprint(buffer, request.Version), request.Offset), request.Length)
 	return appendInt(appendInt(buffer, request.ReadBehind), request.ReadAhead)
@@ -229,7 +248,7 @@ func decodeBlockRequest(payload []byte, request *BlockRequest) error {
 	d := decoder{data: payload}
 	bits := d.readFlags()
 	request.IsForwarded, request.IsCachedOnly, request.Path = bits.has(flagIsForwarded), bits.has(flagIsCachedOnly), object.Path(d.readString())
-	request.IsEarly = bits.has(flagIsEarly)
+	request.IsEarly, request.IsZoneLocal = bits.has(flagIsEarly), bits.has(flagIsZoneLocal)
 	d.readFingerprint(&request.Version)
 	request.Offset, request.Length, request.ReadBehind, request.ReadAhead = d.readInt(), d.readInt(), d.readInt(), d.readInt()
 	if err := d.finish(); err != nil {

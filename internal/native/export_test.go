@@ -7,7 +7,7 @@ func IsMutation(method uint8) bool { return isMutation(method &^ relayBit) }
 
 // EncodeSampleRequests returns a well-formed payload for each method.
 func EncodeSampleRequests(path object.Path, version object.Fingerprint) map[uint8][]byte {
-	lookup := Lookup{ReadRequest: ReadRequest{StatRequest{Path: path}, object.Range{IsSet: true, Offset: 1, Length: 100}}}
+	lookup := Lookup{ReadRequest: ReadRequest{StatRequest: StatRequest{Path: path}, Range: object.Range{IsSet: true, Offset: 1, Length: 100}}}
 	payloads := map[uint8][]byte{
 		methodStat:      appendLookup(nil, &lookup, 0),
 		methodRead:      appendLookup(nil, &lookup, flagOnSmallClass),

@@ -15,6 +15,8 @@ type Lookup struct {
 	IsStat bool
 	// MayRedirect lets the owner answer a stat as ViewService.StatInViews does, while it waits for the path's replica.
 	MayRedirect bool
+	// IsHitOnly makes a miss return ErrLookupMissed.
+	IsHitOnly bool
 }
 
 // LookupResult is the result of a Lookup. An absent path has a fingerprint that does not exist.
@@ -56,6 +58,9 @@ func (l *Lookup) tryOn(cached CachedService, now clock.Time) (result ReadResult,
 
 // CallOn answers l from service. An absent path is not an error.
 func (l *Lookup) CallOn(ctx context.Context, service ReadService) (result ReadResult, err error) {
+	if l.IsHitOnly {
+		return result, ErrLookupMissed
+	}
 	if l.IsStat {
 		result.Info, err = service.Stat(ctx, l.StatRequest)
 	} else {

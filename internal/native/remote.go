@@ -51,8 +51,7 @@ func (r *Remote) Close() { r.client.Close() }
 // The size of the data is usually unknown, so a read starts on the small connection class and the worker redirects a large hit to
 // the bulk connection class.
 func (r *Remote) Lookup(ctx context.Context, lookup *Lookup, destination []byte, result *LookupResult) error {
-	mayBeLarge := !lookup.IsStat && (!lookup.Range.IsSet || lookup.Range.Length < 0 || lookup.Range.Length > MaxSmallSize)
-	if !mayBeLarge {
+	if lookup.IsStat || lookup.OmitsCopiedData || !mayBeLarge(lookup.Range) {
 		_, err := r.lookupOnClass(ctx, rpc.SmallClass, lookup, destination, result)
 		return err
 	}
@@ -70,6 +69,10 @@ func (r *Remote) Lookup(ctx context.Context, lookup *Lookup, destination []byte,
 		r.largeReadCount.Store(0)
 	}
 	return err
+}
+
+func mayBeLarge(selected object.Range) bool {
+	return !selected.IsSet || selected.Length < 0 || selected.Length > MaxSmallSize
 }
 
 func (r *Remote) lookupOnClass(
@@ -95,7 +98,7 @@ func (r *Remote) lookupOnClass(
 	}
 	var expectedSize int64
 	if !lookup.IsStat && (len(call.Data) > 0 || !CanOmitData(lookup.Range, result.Size)) {
-		_, expectedSize = ResolveInFirstBlock(lookup.Range, result.Size)
+		_, expectedSize = lookup.ResolveData(result.Size)
 	}
 	result.LoadLevel = LoadLevel(bits & loadLevelMask)
 	result.Data, err = takeData(call, bits, expectedSize)
@@ -107,7 +110,7 @@ func takeData(call *rpc.Call, bits flags, expectedSize int64) (Buffer, error) {
 		return Buffer{}, object.ErrInternal.Withf("the worker returned %d bytes, expected %d: method %s, request %x, response head %.64x",
 			len(call.Data), expectedSize, methodNames[call.Method&^relayBit], call.Request, call.Head)
 	}
-	data := Buffer{Bytes: call.Data, IsHot: bits.has(flagIsDataHot), WasFetched: bits.has(flagWasFetched)}
+	data := Buffer{Bytes: call.Data, IsHot: bits.has(flagIsDataHot), IsShared: bits.has(flagIsShared), WasFetched: bits.has(flagWasFetched)}
 	if call.Buffer != nil {
 		data.Owner = call.Buffer
 	}

@@ -25,8 +25,9 @@ var ErrDraining = &object.Error{Code: "Draining", Status: 503, Message: "the wor
 type ServerConfig struct {
 	Service Service
 	Cached  CachedService
-	// Views can be nil.
-	Views ViewService
+	// Views and Copies can be nil.
+	Views  ViewService
+	Copies CopyService
 	// Relay is the worker's router. If it is nil, relayed calls are served like others.
 	Relay Relay
 	Keys  auth.KeySource

@@ -59,6 +59,9 @@ func (h *handler) TryServe(request *rpc.Request, reply *rpc.Reply) bool {
 		var lookup Lookup
 		_, err := parseLookup(request, &lookup)
 		return err == nil && h.tryStatInViews(request, &lookup, reply)
+	case methodReadCopy:
+		ok, _ := h.serveCopy(request, reply, false)
+		return ok
 	case methodList:
 		return h.tryServeList(request, reply)
 	case methodStatHits:
@@ -94,6 +97,8 @@ func (h *handler) Serve(ctx context.Context, request *rpc.Request, reply *rpc.Re
 	case request.Method == methodStatHits, request.Method == methodReadHits: // too large for the read loop: no path is a hit
 	case request.Method == methodStatInViews:
 		err = h.serveStatInViews(request, reply)
+	case request.Method == methodReadCopy:
+		_, err = h.serveCopy(request, reply, true)
 	case request.Method < methodGetRing:
 		err = h.serveRead(ctx, request, reply)
 	case request.Method == methodAdmin:
@@ -102,7 +107,7 @@ func (h *handler) Serve(ctx context.Context, request *rpc.Request, reply *rpc.Re
 		err = h.serveCBOR(ctx, request, reply)
 	}
 	h.callCounts[request.Method].Add(1)
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrLookupMissed) {
 		h.errorCounts[request.Method].Add(1)
 	}
 	return err
@@ -171,6 +176,6 @@ func setLookupReply(reply *rpc.Reply, result *ReadResult, bits flags) {
 }
 
 func setBlockReply(reply *rpc.Reply, data Buffer) {
-	bits := setIf(data.IsHot, flagIsDataHot) | setIf(data.WasFetched, flagWasFetched)
+	bits := setIf(data.IsHot, flagIsDataHot) | setIf(data.IsShared, flagIsShared) | setIf(data.WasFetched, flagWasFetched)
 	reply.Head, reply.Data, reply.Owner = append(reply.Head, byte(bits)), data.Bytes, data.Owner
 }

@@ -43,7 +43,7 @@ func TestEveryCallIsAuthorized(t *testing.T) {
 			t.Errorf("StatHits of %q with access level %d: hit is %v", path, granted, isHit)
 		}
 		isHit = false
-		check(t, remote.ReadHits(ctx, []native.PathRange{{Path: path}}, func(int, object.Fingerprint, []byte) { isHit = true }))
+		check(t, remote.ReadHits(ctx, []native.PathRange{{Path: path}}, false, func(int, object.Fingerprint, []byte) { isHit = true }))
 		if isHit != (granted >= auth.Read) {
 			t.Errorf("ReadHits of %q with access level %d: hit is %v", path, granted, isHit)
 		}

@@ -109,6 +109,17 @@ type StatRequest struct {
 type ReadRequest struct {
 	StatRequest
 	Range object.Range
+	// OmitsCopiedData means that the caller reads an object over MaxUncopiedSize in its own zone. A store request for the
+	// version still fetches the bytes, for the zone to copy.
+	OmitsCopiedData bool
+}
+
+// ResolveData returns the bytes that the result has for an object of the given size, unless CanOmitData.
+func (r *ReadRequest) ResolveData(size int64) (offset, length int64) {
+	if r.OmitsCopiedData && size > MaxUncopiedSize {
+		return 0, 0
+	}
+	return ResolveInFirstBlock(r.Range, size)
 }
 
 // ReadResult is the current version with the bytes of the requested range that lie in block 0. Data is empty if the
@@ -131,6 +142,8 @@ type BlockRequest struct {
 	IsEarly bool
 	// IsForwarded makes a worker that misses ask the store, even if it is not the block owner.
 	IsForwarded bool
+	// IsZoneLocal makes the block owner that of the worker's zone.
+	IsZoneLocal bool
 	// IsCachedOnly makes a miss return ErrBlockNotCached.
 	IsCachedOnly bool
 	// Caller.IsStrict has no effect, because the request names its version.
@@ -169,6 +182,8 @@ type Buffer struct {
 	Bytes []byte
 	// IsHot tells the caller to spread further requests for these bytes over the workers.
 	IsHot bool
+	// IsShared tells it that many callers are reading this large object in lockstep.
+	IsShared bool
 	// WasFetched says that ReadBlock waited for the store or for another worker.
 	WasFetched bool
 	// Owner is nil if the garbage collector owns Bytes.

@@ -34,7 +34,7 @@ type Member struct {
 	Address   string `json:"address"`
 	S3Address string `json:"s3_address"`
 	Weight    int    `json:"weight"`
-	// Zone names the workers that can fail together. It does not affect placement.
+	// Zone names the workers that can fail together. See Zone.
 	Zone string `json:"zone,omitempty"`
 	// DirectoryID is random, and names the worker's data directory for as long as that serves one cluster. Clients tell a
 	// restart of their cluster from a cluster on a copy of its store by it.
@@ -87,6 +87,7 @@ type Ring struct {
 	memberBySeed  []int32
 	firstSeeds    []int // by member index, and then len(seeds)
 	byIncarnation map[Incarnation]int
+	zones         map[string]*Zone
 }
 
 // New builds the placement of document.
@@ -100,6 +101,7 @@ func New(document Document) *Ring {
 		}
 		r.firstSeeds = append(r.firstSeeds, len(r.seeds))
 	}
+	r.zones = r.buildZones()
 	return r
 }
 

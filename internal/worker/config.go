@@ -16,8 +16,10 @@ type Config struct {
 	// ID fixes the ring position. If it is empty, the worker generates one and keeps it in DataDirectory.
 	ID     string
 	Weight int
-	// Zone names the workers that can fail together.
+	// Zone names the workers that can fail together, and those from which the S3 endpoint reads blocks.
 	Zone string
+	// FillsZoneFromStore is that of datapath.Config.
+	FillsZoneFromStore bool
 	// Version is the program's version, for status and metrics.
 	Version string
 

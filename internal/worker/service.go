@@ -14,6 +14,7 @@ import (
 type service struct {
 	native.ReadService
 	native.CachedService
+	native.CopyService
 	native.MetadataService
 	object.Writer
 	object.Catalog

@@ -176,8 +176,8 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 		return err
 	}
 	local, dial := &service{}, rpc.DialConfig{Secret: w.document.PeerSecret(), TLS: config.ClientTLS}
-	w.router = router.NewLocal(router.Config{Dial: dial, ReadAheadBytes: w.budget.readAhead}, router.Local{
-		Address: w.self.Address, Cluster: identity, Service: local, Cached: local,
+	w.router = router.NewLocal(router.Config{Dial: dial, Zone: config.Zone, ReadAheadBytes: w.budget.readAhead}, router.Local{
+		Address: w.self.Address, Cluster: identity, Service: local, Cached: local, Copies: local,
 		HoldsLeases: func() bool { return w.runtime.HoldsLeases() },
 	})
 	w.document.Dial = dial
@@ -244,17 +244,17 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	w.reads = datapath.New(datapath.Config{
 		Cache: w.cache, Store: visible, Owner: w.runtime,
 		Cluster: datapath.NewCluster(w.router, w.mover, w.self.Address), FetchMemoryLimit: w.budget.fetches,
-		SelfCopyChangesVersion: w.selfCopyChangesVersion,
+		SelfCopyChangesVersion: w.selfCopyChangesVersion, Zone: config.Zone, FillsZoneFromStore: config.FillsZoneFromStore,
 	})
 	w.closers = append(w.closers, w.cache.Close, w.router.Close, w.mover.Close, messenger.Close, w.reads.Close, w.runtime.Close)
 	cluster := writethrough.Cluster{Router: w.router, Local: writer}
 	guarded := readguard.NewOwner(cluster, w.reads, w.budget.guard/2)
 	*local = service{
-		ReadService: guarded, CachedService: guarded, MetadataService: w.reads.WrapMetadata(w.runtime), Writer: writer, Catalog: visible,
+		ReadService: guarded, CachedService: guarded, CopyService: w.reads, MetadataService: w.reads.WrapMetadata(w.runtime), Writer: writer, Catalog: visible,
 		worker: w, writer: writer,
 	}
 	w.nativeServer = native.NewServer(native.ServerConfig{
-		Service: local, Cached: local, Views: w.runtime, Relay: w.router, Keys: config.Keys,
+		Service: local, Cached: local, Copies: local, Views: w.runtime, Relay: w.router, Keys: config.Keys,
 		PeerSecret: dial.Secret, Cluster: identity, DirectoryID: w.self.DirectoryID, TLS: config.ServerTLS,
 		OnPeerMessage: w.runtime.HandleMessage, Overload: overloadController, Logger: config.Logger,
 		Limits: rpc.Limits{MaxInFlight: w.budget.getMaxWaitingRequests(), MaxBufferedBytes: w.budget.total / 8},

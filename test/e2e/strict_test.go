@@ -300,7 +300,7 @@ func TestStrictAccessKey(t *testing.T) {
 	}
 	must.Get(remote.Read(ctx, native.ReadRequest{StatRequest: native.StatRequest{Path: path}})).Data.Release()
 	must.Get(0, remote.StatHits(ctx, []object.Path{path}, func(int, object.Fingerprint) { t.Error("a stat of a batch was a hit") }))
-	must.Get(0, remote.ReadHits(ctx, []native.PathRange{{Path: path}}, func(int, object.Fingerprint, []byte) { t.Error("a read of a batch was a hit") }))
+	must.Get(0, remote.ReadHits(ctx, []native.PathRange{{Path: path}}, false, func(int, object.Fingerprint, []byte) { t.Error("a read of a batch was a hit") }))
 	c := must.Get(client.Dial(ctx, client.Config{Endpoints: cluster.NativeAddresses(), AccessKeyID: strictKeyID, SecretAccessKey: strictSecret}))
 	defer c.Close()
 	if !c.IsStrict() {

@@ -101,7 +101,7 @@ func (r *Router) ReadBatch(ctx context.Context, reads []native.PathRange, maxByt
 		for index, batchIndex := range group.indexes {
 			selected[index] = reads[batchIndex]
 		}
-		_ = group.owner.remote.ReadHits(ctx, selected, func(index int, version object.Fingerprint, data []byte) {
+		_ = group.owner.remote.ReadHits(ctx, selected, r.isOutsideZone(group.owner), func(index int, version object.Fingerprint, data []byte) {
 			if quota.tryCharge(int64(len(data))) {
 				results[group.indexes[index]], isHit[group.indexes[index]] = newBatchResult(data, version, nil), true
 			}

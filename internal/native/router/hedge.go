@@ -56,14 +56,23 @@ func (l *hitLatency) recordSlowHit(startedAt, now clock.Time) {
 	l.creditEnd.Store(int64(min(max(clock.Time(l.creditEnd.Load()), now).Add(slowHitCredit), now.Add(maxSlowCredit))))
 }
 
-// getSecondary returns the second choice for hash, or nil unless that is reachable and blockOwner is the first.
-func (r *Router) getSecondary(hash uint64, blockOwner *target) *target {
+// getSecondary returns the best choice for hash other than blockOwner, or nil unless that is reachable. With isZoneLocal, the
+// router's zone comes first.
+func (r *Router) getSecondary(hash uint64, blockOwner *target, isZoneLocal bool) *target {
 	routes := r.table.Load()
 	if len(routes.targets) < 2 {
 		return nil
 	}
-	ranks := routes.RankMembers(hash)
-	if secondary := routes.targets[ranks[1]]; routes.targets[ranks[0]] == blockOwner && r.isReachable(secondary) {
+	var zoneName string
+	if isZoneLocal {
+		zoneName = r.config.Zone
+	}
+	ranks := routes.RankMembersFrom(zoneName, hash)
+	secondary := routes.targets[ranks[0]]
+	if secondary == blockOwner {
+		secondary = routes.targets[ranks[1]]
+	}
+	if blockOwner.direct == nil && r.isReachable(secondary) {
 		return secondary
 	}
 	return nil
@@ -76,7 +85,7 @@ func (r *Router) readHedged(
 	startedAt := clock.Now()
 	if blockOwner.hits.isSlow(startedAt) && request.Length > 0 {
 		r.checkForDeparture(blockOwner, startedAt)
-		if secondary := r.getSecondary(hash, blockOwner); secondary != nil && !secondary.hits.isSlow(startedAt) {
+		if secondary := r.getSecondary(hash, blockOwner, request.IsZoneLocal); secondary != nil && !secondary.hits.isSlow(startedAt) {
 			data, err := r.raceReads(ctx, hash, blockOwner, secondary, *request)
 			if !errors.Is(err, native.ErrBlockNotCached) {
 				return data, err
@@ -104,13 +113,18 @@ func (r *Router) readAndMeasure(
 	data, err := r.readFromTarget(ctx, blockOwner, request, destination)
 	concurrentBytes := hits.receivedBytes.Add(int64(len(data.Bytes))) - earlierBytes
 	isHit := len(data.Bytes) > 0 && !data.WasFetched
-	if !isHit && (!request.IsCachedOnly || ctx.Err() == nil) {
-		return data, err
+	if isHit || (request.IsCachedOnly && ctx.Err() != nil) {
+		r.recordHitLatency(hash, blockOwner, request.IsZoneLocal, startedAt, concurrentBytes)
 	}
-	now := clock.Now()
+	return data, err
+}
+
+// recordHitLatency is called at the end of a hit, during which blockOwner has sent concurrentBytes to this router.
+func (r *Router) recordHitLatency(hash uint64, blockOwner *target, isZoneLocal bool, startedAt clock.Time, concurrentBytes int64) {
+	hits, now := &blockOwner.hits, clock.Now()
 	latency := now.Sub(startedAt)
 	if latency > minSlowHit+time.Duration(concurrentBytes)*timePerByte {
-		if secondary := r.getSecondary(hash, blockOwner); secondary != nil && latency > slowHitFactor*secondary.hits.getAverage() {
+		if secondary := r.getSecondary(hash, blockOwner, isZoneLocal); secondary != nil && latency > slowHitFactor*secondary.hits.getAverage() {
 			hits.recordSlowHit(startedAt, now)
 		}
 	}
@@ -119,7 +133,6 @@ func (r *Router) readAndMeasure(
 	} else if rand.Uint32()%latencySampleInterval == 0 {
 		hits.average.Store(int64(average + (latency-average)/8))
 	}
-	return data, err
 }
 
 // raceReads asks blockOwner for a cached block, and after a delay also secondary. It returns the first data, or blockOwner's error.

@@ -49,12 +49,6 @@ func (r *Router) lookupAtRelay(ctx context.Context, hash uint64, lookup native.L
 	return err == nil
 }
 
-// selectRandomTarget returns nil if it drew only workers in bad health.
-func (r *Router) selectRandomTarget() *target {
-	routes := r.table.Load()
-	return r.drawHealthyTarget(routes, 0, len(routes.targets), nil)
-}
-
 // canDetour reports whether a view server may answer lookup. A read then gets only its version.
 func canDetour(lookup *native.Lookup) bool { return !lookup.Caller.IsStrict && !lookup.NeedsAttributes }
 
@@ -158,9 +152,15 @@ func (r *Router) ReadBlock(ctx context.Context, request native.BlockRequest) (na
 	return r.readAtBlockOwner(ctx, &request, nil)
 }
 
-// ReadBlockFrom makes one attempt on member.
-func (r *Router) ReadBlockFrom(ctx context.Context, member ring.Member, request native.BlockRequest) (native.Buffer, error) {
-	return r.readFromTarget(ctx, r.getTarget(member.Address), &request, nil)
+// ReadBlockInto makes one attempt on member to fill destination, whose length is that of request.
+func (r *Router) ReadBlockInto(ctx context.Context, member ring.Member, request native.BlockRequest, destination []byte) error {
+	worker := r.getTarget(member.Address)
+	data, err := r.readFromTarget(ctx, worker, &request, destination)
+	r.recordDisconnect(worker, err)
+	if err == nil {
+		moveData(destination, data)
+	}
+	return err
 }
 
 func (r *Router) readAtBlockOwner(
@@ -168,6 +168,11 @@ func (r *Router) readAtBlockOwner(
 ) (data native.Buffer, err error) {
 	r.applyCaller(&request.Caller)
 	hash := native.HashBlock(request.Path, request.Offset/native.BlockSize)
+	if r.config.Zone != "" {
+		if data, ok, err := r.readInZone(ctx, hash, *request, destination); ok {
+			return data, err
+		}
+	}
 	err = r.callOwner(ctx, hash, func(worker *target) (err error) {
 		data, err = r.readHedged(ctx, hash, worker, request, destination)
 		return err
@@ -189,32 +194,4 @@ func (r *Router) readFromTarget(
 	ctx, cancel := worker.limitLocalWait(ctx)
 	defer cancel()
 	return worker.service.ReadBlock(ctx, *request)
-}
-
-// hashHotBlock returns the key of a block in Router.hotBlocks. That of block 0 is the path's hash.
-func hashHotBlock(path object.Path, offset int64) uint64 {
-	return path.Hash() + uint64(offset/native.BlockSize)*0x9e3779b97f4a7c15
-}
-
-// readBlockSpread reads a hot block from the local or a random worker, which keeps a copy, and others from their owner.
-// The data may or may not be in destination.
-func (r *Router) readBlockSpread(ctx context.Context, request *native.BlockRequest, destination []byte) (native.Buffer, error) {
-	r.applyCaller(&request.Caller)
-	hash := hashHotBlock(request.Path, request.Offset)
-	if r.hotBlocks.contains(hash) {
-		worker := r.selectRandomTarget()
-		if r.local != nil {
-			worker = &target{service: r.local.Service}
-		}
-		if worker != nil {
-			if data, err := r.readFromTarget(ctx, worker, request, destination); err == nil {
-				return data, nil
-			}
-		}
-	}
-	data, err := r.readAtBlockOwner(ctx, request, destination)
-	if data.IsHot {
-		r.hotBlocks.add(hash)
-	}
-	return data, err
 }

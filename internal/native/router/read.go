@@ -40,22 +40,24 @@ func (s *span) newRequest(offset, maxLength int64) native.BlockRequest {
 	}
 }
 
-// lookupForRead returns the current version and at most the bytes of the range that lie in block 0. While block 0 is
+// lookupForRead returns the current version and at most the bytes of the range that lie in its first block. While block 0 is
 // hot it returns no bytes, so that the caller reads them from a copy.
 func (r *Router) lookupForRead(
 	ctx context.Context, request native.ReadRequest, destination []byte, result *native.LookupResult,
-) error {
+) (err error) {
 	lookup := native.Lookup{ReadRequest: request}
 	if r.hotBlocks.contains(request.Path.Hash()) {
 		lookup.IsStat, lookup.Range = true, object.Range{}
 	}
-	if err := r.lookup(ctx, &lookup, destination, result); err != nil {
-		return err
+	if holder, hash := r.findCopyHolder(&request); holder != nil && !lookup.IsStat {
+		err = r.lookupInZone(ctx, holder, hash, &lookup, destination, result)
+	} else {
+		err = r.lookup(ctx, &lookup, destination, result)
 	}
-	if !result.Exists() {
+	if err == nil && !result.Exists() {
 		return object.ErrNotFound
 	}
-	return nil
+	return err
 }
 
 // Get implements object.Reader. The first bytes have been read when it returns. If the version changes later, the body

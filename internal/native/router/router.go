@@ -8,6 +8,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,8 @@ const (
 // Config is the configuration of a Router.
 type Config struct {
 	Dial rpc.DialConfig
+	// Zone names the workers from which blocks are read. If no worker is in it, they are read from all.
+	Zone string
 	// ReadAheadBytes is the memory for blocks that all sequential reads together hold ahead of their readers.
 	ReadAheadBytes int64
 	// RetryTimeout is how long a request is sent again while its worker is unreachable or is not the owner.
@@ -46,6 +49,8 @@ type Local struct {
 	Cluster rpc.ClusterIdentity
 	Service native.Service
 	Cached  native.CachedService
+	// Copies can be nil without Config.Zone.
+	Copies native.CopyService
 	// HoldsLeases returns false while other workers may have taken over the worker's paths. It is nil for a worker without leases.
 	HoldsLeases func() bool
 }
@@ -75,6 +80,8 @@ type routing struct {
 	hotPaths          hotSet
 	hotListings       hotSet
 	hotBlocks         hotSet
+	sharedObjects     hotSet
+	sizeHints         sizeHints
 	predictor         predictor
 	lookupCombiner    combiner[combinedLookup, native.LookupResult]
 	listingCombiner   combiner[combinedListing, object.ListPage]
@@ -87,6 +94,8 @@ type routing struct {
 	activeStreamCount atomic.Int64
 	createdAt         time.Time
 	loop              loopDetector
+	// lane is random, and selects among the copies of a shared object.
+	lane uint32
 
 	// replacementMutex is held during replaceRing.
 	replacementMutex sync.Mutex
@@ -156,7 +165,7 @@ func newRouter(config Config, local *Local) *Router {
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
 	config.RingPollInterval = cmp.Or(config.RingPollInterval, defaultRingPollInterval)
 	r := &Router{routing: &routing{
-		config: config, local: local, targets: map[string]*target{}, createdAt: time.Now(),
+		config: config, local: local, targets: map[string]*target{}, createdAt: time.Now(), lane: rand.Uint32(),
 		refreshRequests: make(chan struct{}, 1), departures: map[uint64]time.Time{},
 		parallelBudget: semaphore.NewWeighted(maxParallelGoroutines), hedgeBudget: semaphore.NewWeighted(maxHedgeCount),
 	}}

@@ -46,6 +46,7 @@ func Dial(ctx context.Context, seeds []string, config Config) (*Router, error) {
 	defer r.mutex.Unlock()
 	r.caller.IsStrict = first.IsStrictKey
 	r.setRingLocked(ring.New(first.Document), first.Cluster)
+	r.warnOfUnknownZone()
 	r.tasks.Go(r.refreshOnRequest)
 	return r, nil
 }

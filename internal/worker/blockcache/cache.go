@@ -164,11 +164,8 @@ func (c *Cache) GetFromDisk(key Key, version object.Fingerprint, offset, length 
 
 // Peek returns the version that either tier holds for key. It does not count as an access.
 func (c *Cache) Peek(key Key) (version object.Fingerprint, ok bool) {
-	if e, s, _ := c.memory.acquire(key.hash(), false); s != nil {
-		defer s.Release()
-		if whole := c.memory.medium.readRecord(s, e); whole.key() == key {
-			return whole.decodeVersion()
-		}
+	if version, ok = c.PeekInMemory(key); ok {
+		return version, true
 	}
 	hit, ok := c.readFromDisk(key, 0, 0, false, func(record) bool { return true })
 	if !ok {

@@ -25,6 +25,7 @@ func (s *Service) ReadBlock(ctx context.Context, request native.BlockRequest) (n
 		return native.Buffer{}, nil
 	}
 	data, _, err := s.readBlock(ctx, &request, func(blockcache.Hit) {})
+	data.IsShared = err == nil && s.sharing.recordRead(&request)
 	return data, err
 }
 
@@ -80,7 +81,7 @@ func (s *Service) readBlock(
 			if errors.Is(err, errRetryLookup) {
 				continue
 			}
-			if !errors.Is(err, errTooManyPages) {
+			if !errors.Is(err, errNeedsWholeBlock) {
 				return data, nil, err
 			}
 		}
@@ -119,7 +120,7 @@ func (s *Service) waitForData(ctx context.Context, f *flight, arrivedAt clock.Ti
 // serveFetched needs a reference to f, unless f has no buffer.
 func (s *Service) serveFetched(f *flight, offset, length int64) native.Buffer {
 	from := sourceStore
-	if f.key.isFromPeer {
+	if f.key.isFromPeer || f.isFromOtherZone {
 		from = sourcePeer
 	}
 	s.counters.countRead(from, int(length))
@@ -145,7 +146,7 @@ func (s *Service) joinFlight(
 	key := newBlockKey(request.Path, request.Version, index)
 	var blockOwner *ring.Member
 	if !request.IsForwarded && request.Length > 0 {
-		blockOwner = s.getRemoteBlockOwner(request.Path, index)
+		blockOwner = s.getRemoteOwnerIn(request.Path, index, request.IsZoneLocal)
 		key.isFromPeer = blockOwner != nil
 	}
 	s.mu.Lock()
@@ -189,7 +190,7 @@ func (s *Service) joinFlight(
 	return requested, true, s.startTaskLocked(func(ctx context.Context) {
 		defer onEnd()
 		s.pullForFlights(ctx, claimed)
-		s.fetchParts(ctx, &owned, s.releaseUnneeded(ctx, &owned, claimed, admission), admission)
+		s.fillFlights(ctx, &owned, s.releaseUnneeded(ctx, &owned, claimed, admission), admission)
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 )
 
-const copyBlockCall = "copy-block"
+const copyBlockCall, countBlocksCall = "copy-block", "count-blocks"
 
 // TransferSources reaches the workers whose blocks are moving to this one after a ring change.
 type TransferSources interface {
@@ -43,9 +43,17 @@ func (c routedCluster) SendBlock(ctx context.Context, member ring.Member, block 
 	return err
 }
 
+func (c routedCluster) CountBlocks(ctx context.Context, member ring.Member, query BlockQuery) (count int64) {
+	if remote := c.FindResponsiveRemote(member); remote != nil {
+		count, _ = native.CallMethod[int64](ctx, remote, countBlocksCall, query) // After a failure, the caller asks the store.
+	}
+	return count
+}
+
 // Register adds the calls of s to server, and to the router of its worker.
 func (s *Service) Register(server *native.Server) {
 	native.RegisterMethod(server, native.GuessVersionCall, auth.Read, s.serveGuess)
+	native.RegisterMethod(server, countBlocksCall, native.PeerOnly, s.serveBlockQuery)
 	if routed, ok := s.cluster.(routedCluster); ok {
 		routed.SetLocalGuesser(s.guessVersion)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -69,19 +68,15 @@ func (s *Service) copyFromBlockOwner(ctx context.Context, blockOwner ring.Member
 		return
 	}
 	defer s.copyMemory.Release(length)
+	f.data = make([]byte, length)
 	peerCtx, cancel := context.WithTimeout(ctx, peerTimeout)
-	data, err := s.cluster.ReadBlockFrom(peerCtx, blockOwner, request)
+	err := s.cluster.ReadBlockInto(peerCtx, blockOwner, request, f.data)
 	cancel()
 	isFromBlockOwner := err == nil
 	if err != nil && !errors.Is(err, object.ErrVersionChanged) {
+		var data native.Buffer
 		data, _, err = s.readBlock(ctx, &request, func(blockcache.Hit) {})
-	}
-	if err == nil {
-		f.data = slices.Clone(data.Bytes)
-		if int64(len(f.data)) != length {
-			err = object.ErrInternal.Withf("worker %s returned %d bytes of a block, expected %d",
-				blockOwner.ID, len(f.data), length)
-		}
+		copy(f.data, data.Bytes)
 		data.Release()
 	}
 	if err != nil {

@@ -19,10 +19,10 @@ type stalledBlockOwners struct {
 	release      chan struct{}
 }
 
-func (h stalledBlockOwners) ReadBlockFrom(context.Context, ring.Member, native.BlockRequest) (native.Buffer, error) {
+func (h stalledBlockOwners) ReadBlockInto(context.Context, ring.Member, native.BlockRequest, []byte) error {
 	h.requestCount.Add(1)
 	<-h.release
-	return native.Buffer{Bytes: make([]byte, native.BlockSize)}, nil
+	return nil
 }
 
 func TestBlocksFromBlockOwnersStayWithinTheirBudget(t *testing.T) {

@@ -48,6 +48,9 @@ type flight struct {
 	data     []byte
 	response *response // nil for a copy from a peer
 	err      error
+	// isFromStore is set once no other zone is asked for a flight with a fetch.
+	isFromStore     atomic.Bool
+	isFromOtherZone bool
 	// buffer, if not nil, owns data, which is then valid only with a reference. The flight has one until its removal.
 	buffer         *blockcache.Buffer
 	referenceCount atomic.Int32

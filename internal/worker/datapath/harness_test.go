@@ -189,9 +189,17 @@ func (m testMember) Sync(_ context.Context, path object.Path) error { m.expireEn
 func (m testMember) Ring() *ring.Ring                               { return m.ring.Load() }
 func (m testMember) IsSelf(member ring.Member) bool                 { return member.ID == m.id }
 
-// ReadBlockFrom ignores peerTimeout, after which a slow machine would fetch the block from the store again.
-func (m testMember) ReadBlockFrom(ctx context.Context, member ring.Member, request native.BlockRequest) (native.Buffer, error) {
-	return m.services[member.ID].ReadBlock(context.WithoutCancel(ctx), request)
+// ReadBlockInto ignores peerTimeout, after which a slow machine would fetch the block from the store again.
+func (m testMember) ReadBlockInto(ctx context.Context, member ring.Member, request native.BlockRequest, destination []byte) error {
+	data, err := m.services[member.ID].ReadBlock(context.WithoutCancel(ctx), request)
+	copy(destination, data.Bytes)
+	data.Release()
+	return err
+}
+
+func (m testMember) CountBlocks(ctx context.Context, member ring.Member, query BlockQuery) int64 {
+	count, _ := m.services[member.ID].serveBlockQuery(ctx, nil, query)
+	return count
 }
 
 func (m testMember) SendBlock(_ context.Context, member ring.Member, block BlockCopy) error {

@@ -43,7 +43,7 @@ func (s *Service) TryRead(request native.ReadRequest, now clock.Time) (result na
 	if result.Fingerprint, class, ok = s.owner.TryLookup(request.Path, now); !ok || !result.Exists() {
 		return result, ok
 	}
-	offset, length := native.ResolveInFirstBlock(request.Range, result.Size)
+	offset, length := request.ResolveData(result.Size)
 	if length == 0 {
 		if request.NeedsAttributes {
 			if result.Attributes, ok = s.tryAttributes(request.Path, result.Fingerprint, class, nil, now); !ok {
@@ -99,7 +99,9 @@ func (s *Service) TryReadBlock(request native.BlockRequest) (native.Buffer, bool
 	if !ok {
 		return native.Buffer{}, false
 	}
-	return s.serveHit(hit, sourceMemory, request.Path, request.Version, key.Index), true
+	data := s.serveHit(hit, sourceMemory, request.Path, request.Version, key.Index)
+	data.IsShared = s.sharing.recordRead(&request)
+	return data, true
 }
 
 func (s *Service) serveHit(

@@ -22,7 +22,7 @@ const (
 	maxPagedFlights = maxFlightCount / 2
 )
 
-var errTooManyPages = errors.New("datapath: too many flights for pages")
+var errNeedsWholeBlock = errors.New("datapath: the block is fetched whole")
 
 // isColumnRange reports whether a lookup is for a range whose pages are unknown until the size is.
 func isColumnRange(path object.Path, selected object.Range) bool {
@@ -45,7 +45,7 @@ func (s *Service) selectPages(request *native.BlockRequest) (first, end int64, o
 	first, end = getPageIndex(max(start, blockOffset)), getPageIndex(min(stop, blockOffset+blockLength)-1)+1
 	isWhole := (end-first)*native.PageSize > min(maxSparseSize, blockLength-1)
 	// Another worker is asked only for a hot block, and copies all of it.
-	return first, end, !isWhole && (request.IsForwarded || s.getRemoteBlockOwner(request.Path, blockIndex) == nil)
+	return first, end, !isWhole && (request.IsForwarded || s.getRemoteOwnerIn(request.Path, blockIndex, request.IsZoneLocal) == nil)
 }
 
 // getReadExtent returns the bytes [start, end) that the caller of request reads.
@@ -140,13 +140,18 @@ func (s *Service) joinPageFlights(ctx context.Context, request *native.BlockRequ
 			missing = append(missing, index)
 		}
 	}
+	if len(missing) > 0 && request.IsZoneLocal {
+		if _, count := s.findZoneSource(ctx, request, blockIndex, 1); count > 0 {
+			return nil, errNeedsWholeBlock
+		}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ctx.Err() != nil {
 		return nil, errClosed
 	}
 	if len(s.flights) >= maxPagedFlights {
-		return nil, errTooManyPages
+		return nil, errNeedsWholeBlock
 	}
 	flights := make(map[int64]*flight, len(missing))
 	var parts [][]*flight

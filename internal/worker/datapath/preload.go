@@ -24,6 +24,8 @@ type Run struct {
 	Path    object.Path
 	Version object.Fingerprint
 	Index   int64
+	// IsZoneLocal means that the run is for its owner in the zone of the worker that gets it.
+	IsZoneLocal bool `cbor:",omitempty"`
 	// Caller is set by the worker that serves the run.
 	Caller object.Caller `cbor:"-"`
 }
@@ -43,15 +45,15 @@ func (s *Service) getBlocks(run *Run) (first, end int64, err error) {
 		return 0, 0, object.ErrInvalidArgument.Withf("an object of %d bytes has no run %d", run.Version.Size, run.Index)
 	}
 	first = run.Index * native.BlocksPerRun
-	if !s.IsBlockOwner(blockcache.Key{Path: run.Path, Index: first}) {
+	if !s.IsBlockOwner(blockcache.Key{Path: run.Path, Index: first}, run.IsZoneLocal) {
 		return 0, 0, object.ErrNotOwner
 	}
 	return first, min(getRunEnd(first), countBlocks(run.Version.Size)), nil
 }
 
-// IsBlockOwner reports whether reads of a block go to this worker.
-func (s *Service) IsBlockOwner(key blockcache.Key) bool {
-	return s.getRemoteBlockOwner(key.Path, key.Index) == nil
+// IsBlockOwner reports whether reads of a block go to this worker: those from its zone if isZoneLocal, else those from none.
+func (s *Service) IsBlockOwner(key blockcache.Key, isZoneLocal bool) bool {
+	return s.getRemoteOwnerIn(key.Path, key.Index, isZoneLocal) == nil
 }
 
 // LoadRun caches run whatever the admission policy says, with the final attributes if it is the first. It makes no
@@ -73,7 +75,7 @@ func (s *Service) LoadRun(ctx context.Context, run *Run) error {
 		err = s.loadBlock(ctx, run, index)
 	}
 	// Provisional attributes would expire long before the blocks.
-	if err != nil || run.Index > 0 || !s.selfCopyChangesVersion || time.Since(time.Unix(run.Version.LastModified, 0)) < minFinalAge {
+	if err != nil || run.Index > 0 || run.IsZoneLocal || !s.selfCopyChangesVersion || time.Since(time.Unix(run.Version.LastModified, 0)) < minFinalAge {
 		return err
 	}
 	r := reader{Service: s, readOptions: &readOptions{NeedsAttributes: true}, caller: run.Caller, path: run.Path, arrivedAt: clock.Now()}
@@ -86,6 +88,7 @@ func (s *Service) loadBlock(ctx context.Context, run *Run, index int64) error {
 	// A Length of 0 gives the fetch the priority of a prefetch, below that of reads.
 	request := native.BlockRequest{
 		Path: run.Path, Version: run.Version, Offset: index * native.BlockSize, ReadAhead: native.RunSize, Caller: run.Caller,
+		IsZoneLocal: run.IsZoneLocal,
 	}
 	arrivedAt := clock.Now()
 	s.mu.Lock()

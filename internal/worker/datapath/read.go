@@ -20,13 +20,13 @@ type readOptions = scheduler.ObserveHint
 
 // Stat implements native.ReadService.
 func (s *Service) Stat(ctx context.Context, request native.StatRequest) (object.Info, error) {
-	result, err := s.serveLookup(ctx, request, &readOptions{NeedsAttributes: request.NeedsAttributes})
+	result, err := s.serveLookup(ctx, native.ReadRequest{StatRequest: request}, &readOptions{NeedsAttributes: request.NeedsAttributes})
 	return result.Info, err
 }
 
 // Read implements native.ReadService.
 func (s *Service) Read(ctx context.Context, request native.ReadRequest) (native.ReadResult, error) {
-	return s.serveLookup(ctx, request.StatRequest,
+	return s.serveLookup(ctx, request,
 		&readOptions{NeedsAttributes: request.NeedsAttributes, NeedsData: true, Range: request.Range})
 }
 
@@ -34,9 +34,10 @@ func (s *Service) Read(ctx context.Context, request native.ReadRequest) (native.
 type reader struct {
 	*Service
 	*readOptions
-	caller    object.Caller
-	path      object.Path
-	arrivedAt clock.Time
+	caller          object.Caller
+	path            object.Path
+	arrivedAt       clock.Time
+	omitsCopiedData bool
 	// class is the owner's. A lifecycle rule can have changed it since the version's attributes were cached.
 	class object.StorageClass
 	// contention is set once the path has changed under this request.
@@ -44,10 +45,10 @@ type reader struct {
 }
 
 func (s *Service) serveLookup(
-	ctx context.Context, request native.StatRequest, needed *readOptions,
+	ctx context.Context, request native.ReadRequest, needed *readOptions,
 ) (result native.ReadResult, err error) {
 	path := request.Path
-	r := reader{Service: s, readOptions: needed, caller: request.Caller, path: path, arrivedAt: clock.Now()}
+	r := reader{Service: s, readOptions: needed, caller: request.Caller, path: path, arrivedAt: clock.Now(), omitsCopiedData: request.OmitsCopiedData}
 	s.pullForLookup(ctx, path, needed)
 	for attempt := range maxReadAttempts {
 		if result, err = r.attemptRead(ctx, attempt == 0, request.IsLatencyBound); !errors.Is(err, object.ErrVersionChanged) {
@@ -156,7 +157,7 @@ func (r *reader) confirmVersion(ctx context.Context, version object.Fingerprint,
 func (r *reader) readFirstBlock(
 	ctx context.Context, result *native.ReadResult, observed *response,
 ) (hasAttributes bool, _ *response, err error) {
-	offset, length := native.ResolveInFirstBlock(r.Range, result.Size)
+	offset, length := (&native.ReadRequest{Range: r.Range, OmitsCopiedData: r.omitsCopiedData}).ResolveData(result.Size)
 	if length == 0 || r.shouldOmitData(result.Fingerprint, observed) {
 		return false, observed, nil
 	}

@@ -55,13 +55,18 @@ func (s *Service) receiveBlock(
 	case f.buffer == nil:
 		s.putBlock(block, admission, onReadable)
 	default:
-		f.referenceCount.Add(1)
-		s.runDiskWrite(func() {
-			defer f.Release()
-			f.buffer.Put(admission, onReadable)
-		})
+		s.putBuffer(f, admission)
 	}
 	return nil
+}
+
+// putBuffer caches the buffer of f, and completes f.
+func (s *Service) putBuffer(f *flight, admission blockcache.Admission) {
+	f.referenceCount.Add(1)
+	s.runDiskWrite(func() {
+		defer f.Release()
+		f.buffer.Put(admission, func() { close(f.done) })
+	})
 }
 
 // putBlock is Cache.Put under runDiskWrite. block must stay unchanged.

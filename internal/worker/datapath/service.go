@@ -8,6 +8,7 @@ import (
 	"context"
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -79,7 +80,10 @@ type Cluster interface {
 	IsSelf(member ring.Member) bool
 	// Sync is routed to the owner of path.
 	Sync(ctx context.Context, path object.Path) error
-	ReadBlockFrom(ctx context.Context, member ring.Member, request native.BlockRequest) (native.Buffer, error)
+	// ReadBlockInto fills destination, whose length is that of request.
+	ReadBlockInto(ctx context.Context, member ring.Member, request native.BlockRequest, destination []byte) error
+	// CountBlocks returns the answer of member to query, or 0 if it gives none.
+	CountBlocks(ctx context.Context, member ring.Member, query BlockQuery) int64
 	// SendBlock calls AcceptBlock on member.
 	SendBlock(ctx context.Context, member ring.Member, block BlockCopy) error
 }
@@ -94,6 +98,12 @@ type Config struct {
 	FetchMemoryLimit int64
 	// SelfCopyChangesVersion is the result of store.ProbeSelfCopy. Without it, no attributes are final.
 	SelfCopyChangesVersion bool
+	// Zone is that of this worker.
+	Zone string
+	// FillsZoneFromStore keeps this worker from copying blocks after an object's first run from other zones. That saves their
+	// transfer fee, but preloaded data is fetched again by each zone. Turn it on where those fees matter more than the first
+	// read's time. See journal/zone-local-blocks.md.
+	FillsZoneFromStore bool
 }
 
 // Service implements native.ReadService and native.CachedService.
@@ -106,14 +116,22 @@ type Service struct {
 	selfCopyChangesVersion bool
 	uploads                uploadListings
 
+	zone               string
+	fillsZoneFromStore bool
+	// hasZoneReaders is true once a worker in another zone has searched for a block.
+	hasZoneReaders atomic.Bool
+
 	fetchMemory *semaphore.Weighted
 	// copyMemory is for blocks from their owners. It is apart from fetchMemory, which a block owner may need to answer, because
 	// two workers can copy from each other.
 	copyMemory *semaphore.Weighted
+	// zoneCopyMemory is for blocks from other zones, for which a holder of copyMemory can wait.
+	zoneCopyMemory *semaphore.Weighted
 	// streamSlots bounds the observations that receive several blocks, whose size was not known when memory was reserved.
 	streamSlots *semaphore.Weighted
 	copySlots   *semaphore.Weighted
 	load        loadTable
+	sharing     sharingTable
 	speculation speculation
 	splitter    splitter
 	provisional provisionalTable
@@ -136,16 +154,18 @@ func New(config Config) *Service {
 	streamCount := max(config.FetchMemoryLimit/native.BlockSize, minStreamSlots)
 	s := &Service{
 		cache: config.Cache, store: config.Store, owner: config.Owner, cluster: config.Cluster,
-		fetchMemory: semaphore.NewWeighted(max(config.FetchMemoryLimit, native.BlockSize)),
-		copyMemory:  semaphore.NewWeighted(max(config.FetchMemoryLimit, native.BlockSize)),
-		streamSlots: semaphore.NewWeighted(streamCount),
-		copySlots:   semaphore.NewWeighted(maxConcurrentCopies),
-		flights:     make(map[flightKey]*flight),
-		contentions: make(map[object.Path]*contention),
-		provisional: provisionalTable{byteLimit: max(config.FetchMemoryLimit/4, minProvisionalBytes)},
-		uploads:     uploadListings{byBucket: make(map[string]uploadListing)},
+		fetchMemory:    semaphore.NewWeighted(max(config.FetchMemoryLimit, native.BlockSize)),
+		copyMemory:     semaphore.NewWeighted(max(config.FetchMemoryLimit, native.BlockSize)),
+		zoneCopyMemory: semaphore.NewWeighted(max(config.FetchMemoryLimit/2, native.BlockSize)),
+		streamSlots:    semaphore.NewWeighted(streamCount),
+		copySlots:      semaphore.NewWeighted(maxConcurrentCopies),
+		flights:        make(map[flightKey]*flight),
+		contentions:    make(map[object.Path]*contention),
+		provisional:    provisionalTable{byteLimit: max(config.FetchMemoryLimit/4, minProvisionalBytes)},
+		uploads:        uploadListings{byBucket: make(map[string]uploadListing)},
 
 		selfCopyChangesVersion: config.SelfCopyChangesVersion,
+		zone:                   config.Zone, fillsZoneFromStore: config.FillsZoneFromStore,
 	}
 	s.speculation.prefetchSlots = semaphore.NewWeighted(streamCount / 2)
 	s.splitter.flightLimit = int(min(config.FetchMemoryLimit/native.BlockSize, maxSplitFlights))
@@ -184,12 +204,20 @@ func (s *Service) startTaskLocked(task func(ctx context.Context)) error {
 
 // getRemoteBlockOwner returns the owner of a block, or nil if that is this worker.
 func (s *Service) getRemoteBlockOwner(path object.Path, blockIndex int64) *ring.Member {
-	current := s.cluster.Ring()
+	return s.getRemoteOwnerIn(path, blockIndex, false)
+}
+
+// getRemoteOwnerIn is getRemoteBlockOwner, in this worker's zone if isZoneLocal.
+func (s *Service) getRemoteOwnerIn(path object.Path, blockIndex int64, isZoneLocal bool) *ring.Member {
+	current, zoneName := s.cluster.Ring(), ""
 	if current == nil {
 		return nil
 	}
-	if blockOwner := current.GetOwner(native.HashBlock(path, blockIndex)); blockOwner != nil && !s.cluster.IsSelf(*blockOwner) {
-		return blockOwner
+	if isZoneLocal {
+		zoneName = s.zone
+	}
+	if index := current.GetZoneOwnerIndex(zoneName, native.HashBlock(path, blockIndex)); index >= 0 && !s.cluster.IsSelf(current.Members[index]) {
+		return &current.Members[index]
 	}
 	return nil
 }

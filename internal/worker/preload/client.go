@@ -81,7 +81,7 @@ func splitSelection(selection Selection) (parts []Selection) {
 	for index, path := range slices.Concat(selection.Prefixes, selection.Paths) {
 		size += len(path) + selectionEntrySize
 		if size > maxSelectionSize {
-			parts, size = append(parts, Selection{}), len(path)
+			parts, size = append(parts, Selection{Zone: selection.Zone}), len(path)
 		}
 		if part := &parts[len(parts)-1]; index < len(selection.Prefixes) {
 			part.Prefixes = append(part.Prefixes, path)
@@ -112,9 +112,9 @@ func sumOverWorkers(ctx context.Context, workers *router.Router, name string, se
 	return total, nil
 }
 
-// GetUsage returns what the cluster caches under prefix. It needs read access, and makes no store request.
+// GetUsage returns what the cluster caches under prefix, for the zone of workers. It needs read access, and makes no store request.
 func GetUsage(ctx context.Context, workers *router.Router, prefix object.Path) (Usage, error) {
-	return sumOverWorkers(ctx, workers, usageCall, Selection{Prefixes: []object.Path{prefix}})
+	return sumOverWorkers(ctx, workers, usageCall, Selection{Prefixes: []object.Path{prefix}, Zone: workers.Zone()})
 }
 
 // Evict removes selection from every worker's cache, and needs write access. It returns what was cached, of which

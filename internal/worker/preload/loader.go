@@ -41,6 +41,8 @@ type Progress struct {
 // checks that everything is still cached, since a selection that does not fit evicts its own start.
 type Loader struct {
 	Workers *router.Router
+	// Zone names the workers that get the blocks. If it is empty or has no worker, the owners in the whole ring do.
+	Zone string
 	// OnFailure is called once for each object or prefix that is not cached, one call at a time.
 	OnFailure func(path object.Path, err error)
 
@@ -53,8 +55,9 @@ type Loader struct {
 
 type pass struct {
 	*Loader
-	isChecking bool
-	abort      context.CancelCauseFunc
+	isChecking  bool
+	isZoneLocal bool
+	abort       context.CancelCauseFunc
 
 	foundCount, foundBytes, doneCount, doneBytes, consecutiveFailures atomic.Int64
 }
@@ -100,7 +103,7 @@ func (l *Loader) Load(ctx context.Context, selection Selection) error {
 func (l *Loader) runPass(ctx context.Context, selection Selection, isChecking bool) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	p := &pass{Loader: l, isChecking: isChecking, abort: abort}
+	p := &pass{Loader: l, isChecking: isChecking, isZoneLocal: l.Workers.Ring().FindZone(l.Zone) != nil, abort: abort}
 	l.current.Store(p)
 	queue := p.newQueue(ctx)
 	for _, prefix := range selection.Prefixes {
@@ -160,15 +163,20 @@ func (q *queue) addObject(j *job, version object.Fingerprint, firstRun int64) {
 	if q.ctx.Err() != nil || q.hasFailed(j.path) {
 		return
 	}
-	runCount, workerCount := datapath.CountRuns(version.Size), len(q.Workers.Ring().Members)
+	runCount := datapath.CountRuns(version.Size)
 	j.remainingRuns.Add(runCount - firstRun)
 	for index := firstRun; index < runCount && q.ctx.Err() == nil; index++ {
-		run := datapath.Run{Path: j.path, Version: version, Index: index}
-		q.tasks, q.batchBytes = append(q.tasks, task{j, run}), q.batchBytes+run.Length()
-		if len(q.tasks) >= batchRunsPerWorker*workerCount ||
-			(!q.isChecking && q.batchBytes >= batchBytesPerWorker*int64(workerCount)) {
-			q.flush()
-		}
+		isZoneLocal := q.isZoneLocal && index > 0 // finishTask copies the first run, once the path's owner has it.
+		q.addTask(task{j, datapath.Run{Path: j.path, Version: version, Index: index, IsZoneLocal: isZoneLocal}})
+	}
+}
+
+func (q *queue) addTask(t task) {
+	workerCount := len(q.Workers.Ring().Members)
+	q.tasks, q.batchBytes = append(q.tasks, t), q.batchBytes+t.run.Length()
+	if len(q.tasks) >= batchRunsPerWorker*workerCount ||
+		(!q.isChecking && q.batchBytes >= batchBytesPerWorker*int64(workerCount)) {
+		q.flush()
 	}
 }
 
@@ -209,7 +217,11 @@ func (p *pass) sendTasks(ctx context.Context, tasks []task) []loadResult {
 	current, results := p.Workers.Ring(), make([]loadResult, len(tasks))
 	positions := make([][]int, len(current.Members))
 	for position := range tasks {
-		blockOwner := current.GetOwnerIndex(tasks[position].run.Hash())
+		run := &tasks[position].run
+		blockOwner := current.GetOwnerIndex(run.Hash())
+		if zone := current.FindZone(p.Zone); zone != nil && run.IsZoneLocal {
+			blockOwner = zone.GetOwnerIndex(run.Hash())
+		}
 		positions[blockOwner] = append(positions[blockOwner], position)
 	}
 	_ = callMembers(ctx, current.Members, func(ctx context.Context, blockOwner int, address string) error {
@@ -245,6 +257,11 @@ func (p *pass) finishTask(t task, result loadResult, nextTasks *queue) {
 				p.foundBytes.Add(result.Version.Size)
 			}
 			nextTasks.addObject(t.job, result.Version, 1)
+		}
+		if p.isZoneLocal && !t.run.IsZoneLocal && t.run.Version.Size > native.MaxUncopiedSize {
+			t.run.IsZoneLocal = true
+			nextTasks.addTask(t)
+			return
 		}
 		p.doneBytes.Add(t.run.Length())
 		if t.remainingRuns.Add(-1) == 0 {

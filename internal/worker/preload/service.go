@@ -124,6 +124,8 @@ func (s *Service) serveLoad(ctx context.Context, caller *auth.Key, request loadR
 // Selection is every object under one of Prefixes, and the objects at Paths.
 type Selection struct {
 	Prefixes, Paths []object.Path
+	// Zone makes a Usage count the blocks at the owners that a client in that zone reads from.
+	Zone string `cbor:",omitempty"`
 }
 
 // newMatcher checks that caller has access to all of selection.
@@ -141,7 +143,7 @@ func newMatcher(caller *auth.Key, access auth.Access, selection Selection) (func
 	return func(key blockcache.Key) bool { return paths[key.Path] || prefixes.Matches(key.Path) }, nil
 }
 
-// Usage is the cached part of a selection. It counts each block at its owner only, whatever its version.
+// Usage is the cached part of a selection. It counts each block at its owner only, whatever its version, except in CopyBytes.
 type Usage struct {
 	// ObjectCount is the number of objects whose first block is cached.
 	ObjectCount int64 `json:"objects"`
@@ -149,6 +151,8 @@ type Usage struct {
 	MemoryBytes int64 `json:"memory_bytes"`
 	DiskBytes   int64 `json:"disk_bytes"`
 	PinnedBytes int64 `json:"pinned_bytes"`
+	// CopyBytes counts the blocks at the other zones' owners.
+	CopyBytes int64 `json:"zone_copy_bytes"`
 }
 
 func (u *Usage) add(other Usage) {
@@ -157,6 +161,7 @@ func (u *Usage) add(other Usage) {
 	u.MemoryBytes += other.MemoryBytes
 	u.DiskBytes += other.DiskBytes
 	u.PinnedBytes += other.PinnedBytes
+	u.CopyBytes += other.CopyBytes
 }
 
 type walkFunction func(ctx context.Context, match func(blockcache.Key) bool, visit func(blockcache.Residence)) error
@@ -172,11 +177,19 @@ func (s *Service) sumUsage(
 		return usage, err
 	}
 	defer s.walkSlot.Release(1)
+	hasZone := s.workers.Ring().FindZone(selection.Zone) != nil
 	err = walk(ctx, match, func(block blockcache.Residence) {
-		if !s.reads.IsBlockOwner(block.Key) {
+		length, isOwner := int64(block.DataLength), s.reads.IsBlockOwner(block.Key, false)
+		isZoneOwner := isOwner || s.reads.IsBlockOwner(block.Key, true)
+		if isSmall := block.Index == 0 && length <= native.MaxUncopiedSize; hasZone && !isSmall {
+			isOwner = isZoneOwner && selection.Zone == s.workers.Zone()
+		}
+		if !isOwner {
+			if isZoneOwner {
+				usage.CopyBytes += length
+			}
 			return
 		}
-		length := int64(block.DataLength)
 		usage.Bytes += length
 		if block.Index == 0 {
 			usage.ObjectCount++

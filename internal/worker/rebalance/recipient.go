@@ -47,16 +47,18 @@ type transferSource struct {
 	expiresAt clock.Time
 }
 
-// find returns the active transfer source of the run with the given placement hash, or nil.
-func (d *transferSourceSet) find(hash uint64) *ring.Member {
+// find returns the active transfer sources of the run with the given placement hash: its previous owners in a zone and in the ring.
+func (d *transferSourceSet) find(zoneName string, hash uint64) (members []*ring.Member) {
 	now := clock.Now()
 	if now > d.expiresAt {
 		return nil
 	}
-	if member := d.placement.GetOwner(hash); now < d.byID[member.ID].expiresAt {
-		return member
+	for _, index := range slices.Compact([]int{d.placement.GetZoneOwnerIndex(zoneName, hash), d.placement.GetOwnerIndex(hash)}) {
+		if member := &d.placement.Members[index]; now < d.byID[member.ID].expiresAt {
+			members = append(members, member)
+		}
 	}
-	return nil
+	return members
 }
 
 func (s *Service) setTransferSourceLease(member *ring.Member, duration time.Duration) {
@@ -101,13 +103,18 @@ func (s *Service) serveOffer(ctx context.Context, _ *auth.Key, batch offer) (int
 func (s *Service) forwardStrayBlocks(batch *offer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isMemberOf(s.members) {
+	if !s.isMemberOf(s.members) || batch.TransferSource.ID == s.Self.ID {
 		return
 	}
 	placement := newPlacement(excludeMembers(s.members, batch.TransferSource.ID))
+	var zoneName string
+	if batch.TransferSource.Zone == s.Self.Zone { // It also offers the zone's copies.
+		zoneName = s.Self.Zone
+	}
 	for _, key := range batch.Keys {
-		blockOwner := placement.GetOwner(native.HashBlock(key.Path, key.Index))
-		if blockOwner != nil && blockOwner.ID != s.Self.ID && !slices.Contains(s.joinerIDs[s.passJoinerCount:], blockOwner.ID) {
+		index := placement.GetZoneOwnerIndex(zoneName, native.HashBlock(key.Path, key.Index))
+		blockOwner := &placement.Members[index]
+		if blockOwner.ID != s.Self.ID && !slices.Contains(s.joinerIDs[s.passJoinerCount:], blockOwner.ID) {
 			s.joinerIDs = append(s.joinerIDs, blockOwner.ID)
 			s.requestPass()
 		}
@@ -133,7 +140,7 @@ func (s *Service) pullBatch(ctx context.Context, batch *offer, timeout time.Dura
 
 // HasTransferSource implements datapath.TransferSources.
 func (s *Service) HasTransferSource(key blockcache.Key) bool {
-	return s.transferSources.Load().find(native.HashBlock(key.Path, key.Index)) != nil
+	return s.transferSources.Load().find(s.Self.Zone, native.HashBlock(key.Path, key.Index)) != nil
 }
 
 // PullBlocks implements datapath.TransferSources.
@@ -150,11 +157,15 @@ func (s *Service) pullForMiss(ctx context.Context, path object.Path, indexes []i
 		return err
 	}
 	defer s.missSlots.Release(1)
+	var failures []error
+	for _, member := range s.transferSources.Load().find(s.Self.Zone, native.HashBlock(path, indexes[0])) {
+		failures = append(failures, s.pullFromSource(ctx, member, path, indexes))
+	}
+	return errors.Join(failures...)
+}
+
+func (s *Service) pullFromSource(ctx context.Context, member *ring.Member, path object.Path, indexes []int64) error {
 	for chunk := range slices.Chunk(indexes, batchSize/native.BlockSize) {
-		member := s.transferSources.Load().find(native.HashBlock(path, chunk[0]))
-		if member == nil {
-			break
-		}
 		batch := offer{TransferSource: *member, IsHot: true}
 		for _, index := range chunk {
 			batch.Keys = append(batch.Keys, blockcache.Key{Path: path, Index: index})

@@ -117,8 +117,12 @@ func (p *pass) getRecipients() []*recipient {
 // findRecipient returns nil for a block that does not move from this worker.
 func (p *pass) findRecipient(key blockcache.Key) *recipient {
 	hash := native.HashBlock(key.Path, key.Index)
-	if r := p.recipients[p.target.GetOwnerIndex(hash)]; r != nil && p.isBlockOwnerIn(p.source, hash) {
-		return r
+	// A block has one recipient. If that is in another zone, this zone copies it from there when it is read.
+	if p.isBlockOwnerIn(p.source, hash) {
+		return p.recipients[p.target.GetOwnerIndex(hash)]
+	}
+	if zone := p.target.FindZone(p.Self.Zone); zone != nil && p.source.Members[p.source.GetZoneOwnerIndex(p.Self.Zone, hash)].ID == p.Self.ID {
+		return p.recipients[zone.GetOwnerIndex(hash)]
 	}
 	return nil
 }

@@ -45,11 +45,13 @@ class Client:
     """A client of a cluster. It caches nothing, is thread-safe, and can be forked and pickled.
 
     A path is "bucket/key", optionally after "ringcache://" or "s3://". An argument that is None is read as the
-    `ringcache` command reads it: from RINGCACHE_ENDPOINTS, RINGCACHE_TLS, RINGCACHE_TLS_CA, RINGCACHE_STRICT or
-    RINGCACHE_CONFIG, and from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or the AWS profile.
+    `ringcache` command reads it: from RINGCACHE_ENDPOINTS, RINGCACHE_TLS, RINGCACHE_TLS_CA, RINGCACHE_STRICT,
+    RINGCACHE_ZONE or RINGCACHE_CONFIG, and from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or the AWS profile.
 
     With `strict`, on the client or on one call, a stat, read or listing is answered by a store request that starts
     after the call, so it sees every direct write. The bytes of that version still come from the cache.
+
+    With `zone`, objects over 64 KiB are read from the workers that have that --zone.
     """
 
     def __init__(
@@ -61,6 +63,7 @@ class Client:
         tls: bool | None = None,
         tls_ca: str | os.PathLike[str] | None = None,
         strict: bool | None = None,
+        zone: str | None = None,
     ) -> None:
         if (access_key_id, secret_access_key) != (None, None) and not (access_key_id and secret_access_key):
             raise ValueError("access_key_id and secret_access_key must both be nonempty, or both be None")
@@ -69,6 +72,7 @@ class Client:
             "AWS_ACCESS_KEY_ID": access_key_id,
             "AWS_SECRET_ACCESS_KEY": secret_access_key,
             "RINGCACHE_STRICT": strict,
+            "RINGCACHE_ZONE": zone,
             "RINGCACHE_TLS": tls,
             "RINGCACHE_TLS_CA": "" if tls is False and tls_ca is None else tls_ca,  # An authority implies TLS.
         }

@@ -1,0 +1,210 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
+)
+
+// A router with a zone reads the bytes of objects over native.MaxUncopiedSize from their zone owners. The version still comes
+// only from the path's owner. See journal/zone-local-blocks.md.
+
+const (
+	// After smallReadStreak reads of small objects in a directory, the next read there asks only the path's owner.
+	smallReadStreak = 4
+	// maxZoneAttempts is how many workers of the zone can fail to answer before a read leaves the zone.
+	maxZoneAttempts = 2
+)
+
+// sizeHints counts the consecutive reads of small objects by the hash of their directory. Concurrent updates can be lost.
+type sizeHints [1024]atomic.Int32
+
+func (h *sizeHints) findStreak(path object.Path) *atomic.Int32 {
+	return &h[path[:strings.LastIndexByte(string(path), '/')+1].Hash()%uint64(len(h))]
+}
+
+func recordSize(streak *atomic.Int32, size int64) {
+	switch count := streak.Load(); {
+	case size > native.MaxUncopiedSize && count > 0:
+		streak.Store(0)
+	case size <= native.MaxUncopiedSize && count < smallReadStreak:
+		streak.Store(count + 1)
+	}
+}
+
+// Zone returns Config.Zone.
+func (r *Router) Zone() string { return r.config.Zone }
+
+// warnOfUnknownZone logs if no member is in the router's zone.
+func (r *Router) warnOfUnknownZone() {
+	if names := r.Ring().ListZoneNames(); r.config.Zone != "" && !slices.Contains(names, r.config.Zone) {
+		slog.Warn("no worker is in the client's zone, so it reads from all zones", "zone", r.config.Zone, "known_zones", strings.Join(names, ","))
+	}
+}
+
+// findZone returns nil if the router reads an object of the given size from the owners in the whole ring.
+func (r *Router) findZone(routes *table, size int64) *ring.Zone {
+	if size <= native.MaxUncopiedSize {
+		return nil
+	}
+	return routes.FindZone(r.config.Zone)
+}
+
+// isOutsideZone reports whether the router has workers in its zone, and worker is not one of them.
+func (r *Router) isOutsideZone(worker *target) bool {
+	routes := r.table.Load()
+	zone := routes.FindZone(r.config.Zone)
+	return zone != nil && !slices.ContainsFunc(zone.Indexes, func(index int) bool { return routes.targets[index] == worker })
+}
+
+// findCopyHolder returns the zone owner of the first block of request, or nil if that is the path's owner or there is no zone.
+func (r *Router) findCopyHolder(request *native.ReadRequest) (_ *target, hash uint64) {
+	routes := r.table.Load()
+	zone := routes.FindZone(r.config.Zone)
+	if zone == nil {
+		return nil, 0
+	}
+	hash = native.HashBlock(request.Path, getStartOffset(request.Range)/native.BlockSize)
+	if holder := routes.targets[zone.GetOwnerIndex(hash)]; holder != routes.getOwner(request.Path.Hash()) {
+		return holder, hash
+	}
+	return nil, 0
+}
+
+// getStartOffset returns 0 for a suffix.
+func getStartOffset(selected object.Range) int64 {
+	if !selected.IsSet || selected.IsSuffix {
+		return 0
+	}
+	return max(selected.Offset, 0)
+}
+
+// lookupInZone is lookup for a read whose first block has holder as its zone owner. The data starts at the range's first byte.
+func (r *Router) lookupInZone(
+	ctx context.Context, holder *target, hash uint64, lookup *native.Lookup, destination []byte, result *native.LookupResult,
+) (err error) {
+	lookup.OmitsCopiedData = true
+	streak, hotHash := r.sizeHints.findStreak(lookup.Path), hashHotBlock(lookup.Path, getStartOffset(lookup.Range))
+	if streak.Load() >= smallReadStreak || lookup.Range.IsSuffix || r.hotBlocks.contains(hotHash) || holder.isSlow() || !r.isReachable(holder) {
+		err = r.lookup(ctx, lookup, destination, result)
+	} else {
+		err = r.lookupWithCopy(ctx, holder, hash, *lookup, destination, result)
+		if result.Data.IsHot && len(result.Data.Bytes) >= minSpreadSize {
+			r.hotBlocks.add(hotHash)
+		}
+	}
+	if err == nil && result.Exists() {
+		recordSize(streak, result.Size)
+	}
+	return err
+}
+
+// lookupWithCopy asks the path's owner for the version and holder for its bytes at once. If the owner has to ask the store, it
+// sends a HEAD for an object that holder has, and a GET for any other.
+func (r *Router) lookupWithCopy(
+	ctx context.Context, holder *target, hash uint64, lookup native.Lookup, destination []byte, result *native.LookupResult,
+) error {
+	r.applyCaller(&lookup.Caller)
+	var found native.BlockCopy
+	request, isDone := lookup.ReadRequest, make(chan struct{})
+	readCopy := func() {
+		defer close(isDone)
+		found = r.readCopy(ctx, holder, hash, &request, destination)
+	}
+	if holder.remote == nil {
+		readCopy()
+	} else {
+		go readCopy()
+	}
+	var err error = native.ErrLookupMissed
+	if lookup.IsHitOnly = !lookup.Caller.IsStrict; lookup.IsHitOnly {
+		err = r.lookup(ctx, &lookup, nil, result)
+	}
+	<-isDone
+	if errors.Is(err, native.ErrLookupMissed) {
+		if lookup.IsHitOnly = false; found.Version.Exists() {
+			lookup.IsStat, lookup.Range = true, object.Range{}
+		}
+		err = r.lookup(ctx, &lookup, nil, result)
+	}
+	if err != nil || !result.Exists() || result.ETag != found.Version.ETag || result.Size != found.Version.Size {
+		found.Data.Release()
+		return err
+	}
+	result.Data.Release()
+	result.Data = found.Data
+	return nil
+}
+
+// readCopy reports a failure as a miss, after which the read of the block finds another route.
+func (r *Router) readCopy(ctx context.Context, holder *target, hash uint64, request *native.ReadRequest, destination []byte) native.BlockCopy {
+	if holder.remote == nil {
+		return r.local.Copies.ReadCopy(request.Path, request.Range, true)
+	}
+	startedAt, earlierBytes := clock.Now(), holder.hits.receivedBytes.Load()
+	found, err := holder.remote.ReadCopy(ctx, request, destination)
+	r.recordDisconnect(holder, err)
+	if byteCount := int64(len(found.Data.Bytes)); byteCount > 0 {
+		r.recordHitLatency(hash, holder, true, startedAt, holder.hits.receivedBytes.Add(byteCount)-earlierBytes)
+	}
+	return found
+}
+
+// readInZone reads a block from its zone owner, or from the next choice in the zone while that is unreachable. ok is false if
+// the caller must ask the owner in the whole ring.
+func (r *Router) readInZone(
+	ctx context.Context, hash uint64, request native.BlockRequest, destination []byte,
+) (data native.Buffer, ok bool, err error) {
+	// The worker fetches the block even if its ring names another zone owner.
+	request.IsZoneLocal, request.IsForwarded = true, true
+	for state, failureCount := (retrier{}), 0; failureCount < maxZoneAttempts; {
+		routes := r.table.Load()
+		worker := r.selectZoneWorker(routes, hash, request.Version.Size)
+		if worker == nil {
+			break
+		}
+		if data, err = r.readHedged(ctx, hash, worker, &request, destination); err == nil {
+			return data, true, nil
+		}
+		if isRoutingError(err) {
+			r.recordDisconnect(worker, err)
+			failureCount++
+		} else if err = r.waitToRetry(ctx, &state, routes, worker, err); err != nil {
+			return data, true, err
+		}
+	}
+	return native.Buffer{}, false, nil
+}
+
+// selectZoneWorker returns the first reachable choice for hash in the router's zone, or nil.
+func (r *Router) selectZoneWorker(routes *table, hash uint64, size int64) *target {
+	zone := r.findZone(routes, size)
+	if zone == nil {
+		return nil
+	}
+	if worker := routes.targets[zone.GetOwnerIndex(hash)]; r.isReachable(worker) {
+		return worker
+	}
+	for _, index := range routes.RankMembersFrom(r.config.Zone, hash)[:len(zone.Indexes)] {
+		if r.isReachable(routes.targets[index]) {
+			return routes.targets[index]
+		}
+	}
+	return nil
+}
+
+// FindResponsiveRemote returns the connection to member, or nil if that is the local worker, unreachable or slow.
+func (r *Router) FindResponsiveRemote(member ring.Member) *native.Remote {
+	if worker := r.getTarget(member.Address); r.isReachable(worker) && !worker.isSlow() {
+		return worker.remote
+	}
+	return nil
+}
