@@ -48,6 +48,7 @@ func runWithColdWorker(t *testing.T, size int64, test func(w *coldWorker)) {
 		defer w.routes.Close()
 		w.routes.SetRing(ring.New(ring.Document{Members: []ring.Member{{ID: "worker", Address: "worker"}}}))
 		test(w)
+		time.Sleep(time.Second) // ends the reads that are in flight
 	})
 }
 
