@@ -53,7 +53,7 @@ The price is that the paths are redirected from the revocation until the fetch, 
 
 ## What each change gains
 
-RESULTS
+A doubling of six workers with 6.0 million files left 9.2 million records at 8dba8e2, and now leaves 6.0 million.
 
 ## What failed, and wrong guesses
 
