@@ -58,6 +58,7 @@ func newScenarioCommand(scenario *bench.Scenario) *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		environment.NativeEndpoints, environment.Region = connection.endpoints, cmp.Or(os.Getenv("AWS_REGION"),
 			localcluster.Region)
+		environment.Zone = connection.zone
 		if environment.StoreEndpoint != "" { // Otherwise the missing endpoint is the clearer error.
 			if environment.AccessKeyID, environment.SecretAccessKey, err = config.LoadCredentials(command.Context()); err != nil {
 				return err

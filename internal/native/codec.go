@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
 )
 
 // The methods. Those from methodGetRing to methodDeleteBucket, and from methodListTags to before methodStatInViews, use
@@ -83,6 +84,7 @@ const (
 const (
 	flagOmitsCopiedData flags = 1 << iota
 	flagIsHitOnly
+	flagHasCopyHolder
 )
 
 // The flags of a BlockRequest.
@@ -187,9 +189,13 @@ func (d *decoder) readRange(bits flags) object.Range {
 func appendLookup(buffer []byte, lookup *Lookup, extra flags) []byte {
 	bits := extra | setIf(lookup.NeedsAttributes, flagNeedsAttributes) | setIf(lookup.IsLatencyBound, flagIsLatencyBound) |
 		setIf(lookup.Caller.IsStrict, flagIsStrictLookup) | setIf(lookup.MayRedirect, flagMayRedirect) | getRangeFlags(&lookup.Range)
-	zoneBits := setIf(lookup.OmitsCopiedData, flagOmitsCopiedData) | setIf(lookup.IsHitOnly, flagIsHitOnly)
+	zoneBits := setIf(lookup.OmitsCopiedData, flagOmitsCopiedData) | setIf(lookup.IsHitOnly, flagIsHitOnly) |
+		setIf(lookup.CopyHolder != 0, flagHasCopyHolder)
 	if buffer = append(buffer, byte(bits|setIf(zoneBits != 0, flagHasZoneFlags))); zoneBits != 0 {
 		buffer = append(buffer, byte(zoneBits))
+	}
+	if lookup.CopyHolder != 0 {
+		buffer = appendInt(buffer, int64(lookup.CopyHolder))
 	}
 	return appendRange(appendString(buffer, string(lookup.Path)), &lookup.Range)
 }
@@ -207,6 +213,9 @@ func (d *decoder) readLookup(lookup *Lookup) flags {
 	if bits.has(flagHasZoneFlags) {
 		zoneBits := d.readFlags()
 		lookup.OmitsCopiedData, lookup.IsHitOnly = zoneBits.has(flagOmitsCopiedData), zoneBits.has(flagIsHitOnly)
+		if zoneBits.has(flagHasCopyHolder) {
+			lookup.CopyHolder = ring.Incarnation(d.readInt())
+		}
 	}
 	lookup.Path, lookup.NeedsAttributes = object.Path(d.readString()), bits.has(flagNeedsAttributes)
 	lookup.IsLatencyBound, lookup.Range = bits.has(flagIsLatencyBound), d.readRange(bits)

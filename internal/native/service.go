@@ -109,9 +109,10 @@ type StatRequest struct {
 type ReadRequest struct {
 	StatRequest
 	Range object.Range
-	// OmitsCopiedData means that the caller reads an object over MaxUncopiedSize in its own zone. A store request for the
-	// version still fetches the bytes, for the zone to copy.
+	// OmitsCopiedData means that the caller reads an object over MaxUncopiedSize in its own zone.
 	OmitsCopiedData bool
+	// CopyHolder, unless 0, is the worker there that lacks the first block of Range. If the owner needs a GET, that worker sends it.
+	CopyHolder ring.Incarnation
 }
 
 // ResolveData returns the bytes that the result has for an object of the given size, unless CanOmitData.

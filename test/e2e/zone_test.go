@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"sync"
 	"testing"
 	"time"
 
@@ -28,11 +29,13 @@ func startZonedCluster(t *testing.T, workerCount int, workerArguments ...string)
 	})
 }
 
-// dialInZone returns a native client in a zone, also as a session.
+// dialInZone returns a native client in a zone, or in none if zoneIndex is negative, also as a session.
 func (f *fixture) dialInZone(zoneIndex int) (*router.Router, storetest.Session) {
-	routes, err := router.Dial(f.ctx, f.cluster.NativeAddresses(), router.Config{
-		Dial: rpc.DialConfig{KeyID: f.cluster.AccessKeyID, Secret: f.cluster.Secret}, Zone: localcluster.GetZoneName(zoneIndex),
-	})
+	config := router.Config{Dial: rpc.DialConfig{KeyID: f.cluster.AccessKeyID, Secret: f.cluster.Secret}}
+	if zoneIndex >= 0 {
+		config.Zone = localcluster.GetZoneName(zoneIndex)
+	}
+	routes, err := router.Dial(f.ctx, f.cluster.NativeAddresses(), config)
 	f.check(err)
 	f.T.Cleanup(routes.Close)
 	session := f.native
@@ -106,6 +109,7 @@ func TestZoneLocalReads(t *testing.T) {
 		testCase{"a cold small file takes one store request", testColdSmallFilesInZone},
 		testCase{"an outdated copy is not served", testOutdatedZoneCopy},
 		testCase{"preload, status and evict", testCommandsWithZoneCopies},
+		testCase{"readers in lockstep use every worker", testReadersInLockstep},
 		testCase{"pins", testPinsWithZoneCopies},
 		testCase{"an unknown zone", func(f *fixture) {
 			f.store.Put("a", "content")
@@ -119,8 +123,8 @@ func TestZoneLocalReads(t *testing.T) {
 func testEveryReadStaysInZone(f *fixture) {
 	data := f.addZoneData()
 	routes, session := f.dialInZone(0)
-	if cold := f.measureTraffic(func() { data.read(session) }); cold.storeBytes != data.byteCount {
-		f.T.Errorf("the store served %d bytes, expected %d", cold.storeBytes, data.byteCount)
+	if cold := f.measureTraffic(func() { data.read(session) }); cold.storeBytes != data.byteCount || cold.otherZoneBytes*100 > data.byteCount {
+		f.T.Errorf("the cold read caused %+v, expected %d store bytes and under 1%% of that from other zones", cold, data.byteCount)
 	}
 	for _, d := range data.datasets {
 		size := d.Fingerprint(0).Size
@@ -209,9 +213,10 @@ func testCommandsWithZoneCopies(f *fixture) {
 	data := f.addZoneData()
 	_, session := f.dialInZone(0)
 	f.runOnData("preload", "--zone=zone-0")
+	f.expectZoneLocal("a second preload", data.byteCount, func() { f.runOnData("preload", "--zone=zone-0") })
 	f.expectZoneLocal("the read after a preload in the zone", data.byteCount, func() { data.read(session) })
-	if usage := f.getUsage("--zone=zone-0"); usage.Bytes != data.byteCount || usage.CopyBytes == 0 {
-		f.T.Errorf("the zone's status is %+v, expected %d bytes and some copies", usage, data.byteCount)
+	if usage := f.getUsage("--zone=zone-0"); usage.Bytes != data.byteCount || usage.CopyBytes > 0 {
+		f.T.Errorf("the zone's status is %+v, expected %d bytes and no copy", usage, data.byteCount)
 	}
 	f.runOnData("evict", "--zone=zone-1")
 	if usage := f.getUsage(); usage != (preload.Usage{}) {
@@ -225,6 +230,45 @@ func testCommandsWithZoneCopies(f *fixture) {
 	}
 	if usage := f.getUsage(); usage.Bytes != data.byteCount || usage.CopyBytes == 0 {
 		f.T.Errorf("the status is %+v, expected %d bytes and some copies", usage, data.byteCount)
+	}
+}
+
+// Its readers have no zone, so that they have six workers. They share one run, which has one owner.
+func testReadersInLockstep(f *fixture) {
+	const readerCount = 48
+	d := f.addDataset("prefix=d/,count=1,size=32MiB")
+	expectObject(f.native, d, 0)
+	getSentBytes := func() (sentBytes []float64) {
+		for _, worker := range f.cluster.Workers {
+			sentBytes = append(sentBytes, clustertest.GetMetric(f.T, worker, "ringcache_native_sent_bytes_total"))
+		}
+		return sentBytes
+	}
+	var readers []storetest.Session
+	for range readerCount {
+		_, session := f.dialInZone(-1)
+		readers = append(readers, session)
+	}
+	readRun := func(index int64) {
+		var group sync.WaitGroup
+		for _, session := range readers {
+			group.Go(func() {
+				selected := object.Range{IsSet: true, Offset: index * native.RunSize, Length: native.RunSize}
+				body, err := openStream(session, d.Key(0), object.GetOptions{Range: selected})
+				if err != nil || body.finish(f.T) != nil {
+					f.T.Errorf("the read of run %d failed: %v", index, err)
+				}
+			})
+		}
+		group.Wait()
+	}
+	readRun(1)
+	before := getSentBytes()
+	readRun(2)
+	for index, sentBytes := range getSentBytes() {
+		if share := (sentBytes - before[index]) / (readerCount * native.RunSize); share > 0.6 {
+			f.T.Errorf("worker %d sent %.2f of the bytes of one run, expected at most 0.6", index, share)
+		}
 	}
 }
 
@@ -281,7 +325,7 @@ func TestZoneFillFromStore(t *testing.T) {
 	d := f.addDataset("prefix=d/,count=1,size=160MiB")
 	f.runOnData("preload")
 	_, session := f.dialInZone(0)
-	if actual := f.measureTraffic(func() { expectObject(session, d, 0) }); actual.otherZoneBytes > 2*native.RunSize {
-		t.Errorf("the read caused %+v, expected at most the first run from other zones", actual)
+	if actual := f.measureTraffic(func() { expectObject(session, d, 0) }); actual.otherZoneBytes > native.BlockSize {
+		t.Errorf("the read caused %+v, expected no block from other zones", actual)
 	}
 }

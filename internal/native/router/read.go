@@ -49,8 +49,8 @@ func (r *Router) lookupForRead(
 	if r.hotBlocks.contains(request.Path.Hash()) {
 		lookup.IsStat, lookup.Range = true, object.Range{}
 	}
-	if holder, hash := r.findCopyHolder(&request); holder != nil && !lookup.IsStat {
-		err = r.lookupInZone(ctx, holder, hash, &lookup, destination, result)
+	if holder, ok := r.findCopyHolder(&request); ok && !lookup.IsStat {
+		err = r.lookupInZone(ctx, holder, &lookup, destination, result)
 	} else {
 		err = r.lookup(ctx, &lookup, destination, result)
 	}

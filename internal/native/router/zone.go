@@ -65,18 +65,23 @@ func (r *Router) isOutsideZone(worker *target) bool {
 	return zone != nil && !slices.ContainsFunc(zone.Indexes, func(index int) bool { return routes.targets[index] == worker })
 }
 
-// findCopyHolder returns the zone owner of the first block of request, or nil if that is the path's owner or there is no zone.
-func (r *Router) findCopyHolder(request *native.ReadRequest) (_ *target, hash uint64) {
+// copyHolder is the zone owner of the first block of a read, whose placement hash is hash.
+type copyHolder struct {
+	*target
+	incarnation ring.Incarnation
+	hash        uint64
+}
+
+// findCopyHolder returns false if the router has no zone, or the zone owner is the path's owner.
+func (r *Router) findCopyHolder(request *native.ReadRequest) (_ copyHolder, ok bool) {
 	routes := r.table.Load()
 	zone := routes.FindZone(r.config.Zone)
 	if zone == nil {
-		return nil, 0
+		return copyHolder{}, false
 	}
-	hash = native.HashBlock(request.Path, getStartOffset(request.Range)/native.BlockSize)
-	if holder := routes.targets[zone.GetOwnerIndex(hash)]; holder != routes.getOwner(request.Path.Hash()) {
-		return holder, hash
-	}
-	return nil, 0
+	hash := native.HashBlock(request.Path, getStartOffset(request.Range)/native.BlockSize)
+	index := zone.GetOwnerIndex(hash)
+	return copyHolder{routes.targets[index], routes.Members[index].Incarnation, hash}, index != routes.GetOwnerIndex(request.Path.Hash())
 }
 
 // getStartOffset returns 0 for a suffix.
@@ -89,14 +94,14 @@ func getStartOffset(selected object.Range) int64 {
 
 // lookupInZone is lookup for a read whose first block has holder as its zone owner. The data starts at the range's first byte.
 func (r *Router) lookupInZone(
-	ctx context.Context, holder *target, hash uint64, lookup *native.Lookup, destination []byte, result *native.LookupResult,
+	ctx context.Context, holder copyHolder, lookup *native.Lookup, destination []byte, result *native.LookupResult,
 ) (err error) {
 	lookup.OmitsCopiedData = true
 	streak, hotHash := r.sizeHints.findStreak(lookup.Path), hashHotBlock(lookup.Path, getStartOffset(lookup.Range))
-	if streak.Load() >= smallReadStreak || lookup.Range.IsSuffix || r.hotBlocks.contains(hotHash) || holder.isSlow() || !r.isReachable(holder) {
+	if streak.Load() >= smallReadStreak || lookup.Range.IsSuffix || r.hotBlocks.contains(hotHash) || holder.isSlow() || !r.isReachable(holder.target) {
 		err = r.lookup(ctx, lookup, destination, result)
 	} else {
-		err = r.lookupWithCopy(ctx, holder, hash, *lookup, destination, result)
+		err = r.lookupWithCopy(ctx, holder, *lookup, destination, result)
 		if result.Data.IsHot && len(result.Data.Bytes) >= minSpreadSize {
 			r.hotBlocks.add(hotHash)
 		}
@@ -108,16 +113,16 @@ func (r *Router) lookupInZone(
 }
 
 // lookupWithCopy asks the path's owner for the version and holder for its bytes at once. If the owner has to ask the store, it
-// sends a HEAD for an object that holder has, and a GET for any other.
+// sends a HEAD for an object that holder has, and has holder send the GET for any other.
 func (r *Router) lookupWithCopy(
-	ctx context.Context, holder *target, hash uint64, lookup native.Lookup, destination []byte, result *native.LookupResult,
+	ctx context.Context, holder copyHolder, lookup native.Lookup, destination []byte, result *native.LookupResult,
 ) error {
 	r.applyCaller(&lookup.Caller)
 	var found native.BlockCopy
 	request, isDone := lookup.ReadRequest, make(chan struct{})
 	readCopy := func() {
 		defer close(isDone)
-		found = r.readCopy(ctx, holder, hash, &request, destination)
+		found = r.readCopy(ctx, holder, &request, destination)
 	}
 	if holder.remote == nil {
 		readCopy()
@@ -132,6 +137,8 @@ func (r *Router) lookupWithCopy(
 	if errors.Is(err, native.ErrLookupMissed) {
 		if lookup.IsHitOnly = false; found.Version.Exists() {
 			lookup.IsStat, lookup.Range = true, object.Range{}
+		} else {
+			lookup.CopyHolder = holder.incarnation
 		}
 		err = r.lookup(ctx, &lookup, nil, result)
 	}
@@ -145,15 +152,15 @@ func (r *Router) lookupWithCopy(
 }
 
 // readCopy reports a failure as a miss, after which the read of the block finds another route.
-func (r *Router) readCopy(ctx context.Context, holder *target, hash uint64, request *native.ReadRequest, destination []byte) native.BlockCopy {
+func (r *Router) readCopy(ctx context.Context, holder copyHolder, request *native.ReadRequest, destination []byte) native.BlockCopy {
 	if holder.remote == nil {
 		return r.local.Copies.ReadCopy(request.Path, request.Range, true)
 	}
 	startedAt, earlierBytes := clock.Now(), holder.hits.receivedBytes.Load()
 	found, err := holder.remote.ReadCopy(ctx, request, destination)
-	r.recordDisconnect(holder, err)
+	r.recordDisconnect(holder.target, err)
 	if byteCount := int64(len(found.Data.Bytes)); byteCount > 0 {
-		r.recordHitLatency(hash, holder, true, startedAt, holder.hits.receivedBytes.Add(byteCount)-earlierBytes)
+		r.recordHitLatency(holder.hash, holder.target, true, startedAt, holder.hits.receivedBytes.Add(byteCount)-earlierBytes)
 	}
 	return found
 }

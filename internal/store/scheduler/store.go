@@ -65,6 +65,9 @@ type ObserveHint struct {
 	IsCold bool
 	// IsLatencyBound means that the caller sends its next request as soon as this one has finished.
 	IsLatencyBound bool
+	// CopyHolder, unless 0, is the incarnation of the worker that should send a GET, on behalf of the access key KeyID.
+	CopyHolder uint64
+	KeyID      string
 }
 
 // ListResult is the response to a LIST.

@@ -29,6 +29,8 @@ type Environment struct {
 
 	AccessKeyID, SecretAccessKey, Region string
 	TLS                                  *tls.Config
+	// Zone is that of the native clients.
+	Zone string
 
 	// Worker usage comes from WorkerPIDs, children included, or else from the metrics at AdminEndpoints.
 	WorkerPIDs     []int

@@ -156,7 +156,7 @@ func (r *run) newStoreSession() target.Session { return r.newS3Session(r.storeUR
 
 func (r *run) dialNative(ctx context.Context) (*client.Client, error) {
 	shared, err := client.Dial(ctx, client.Config{
-		Endpoints: r.NativeEndpoints, AccessKeyID: r.AccessKeyID, SecretAccessKey: r.SecretAccessKey, TLS: r.TLS,
+		Endpoints: r.NativeEndpoints, AccessKeyID: r.AccessKeyID, SecretAccessKey: r.SecretAccessKey, TLS: r.TLS, Zone: r.Zone,
 	})
 	if err == nil {
 		r.closers = append(r.closers, func() { shared.Close() })

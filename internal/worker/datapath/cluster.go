@@ -11,7 +11,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 )
 
-const copyBlockCall, countBlocksCall = "copy-block", "count-blocks"
+const copyBlockCall, countBlocksCall, delegateGetCall = "copy-block", "count-blocks", "delegate-get"
 
 // TransferSources reaches the workers whose blocks are moving to this one after a ring change.
 type TransferSources interface {
@@ -50,10 +50,19 @@ func (c routedCluster) CountBlocks(ctx context.Context, member ring.Member, quer
 	return count
 }
 
+func (c routedCluster) DelegateGet(ctx context.Context, member ring.Member, request DelegatedGet) (DelegatedResponse, error) {
+	remote := c.FindResponsiveRemote(member)
+	if remote == nil {
+		return DelegatedResponse{}, object.ErrUnavailable
+	}
+	return native.CallMethod[DelegatedResponse](ctx, remote, delegateGetCall, request)
+}
+
 // Register adds the calls of s to server, and to the router of its worker.
 func (s *Service) Register(server *native.Server) {
 	native.RegisterMethod(server, native.GuessVersionCall, auth.Read, s.serveGuess)
 	native.RegisterMethod(server, countBlocksCall, native.PeerOnly, s.serveBlockQuery)
+	native.RegisterMethod(server, delegateGetCall, native.PeerOnly, s.serveDelegatedGet)
 	if routed, ok := s.cluster.(routedCluster); ok {
 		routed.SetLocalGuesser(s.guessVersion)
 	}

@@ -202,6 +202,10 @@ func (m testMember) CountBlocks(ctx context.Context, member ring.Member, query B
 	return count
 }
 
+func (m testMember) DelegateGet(ctx context.Context, member ring.Member, request DelegatedGet) (DelegatedResponse, error) {
+	return m.services[member.ID].serveDelegatedGet(ctx, nil, request)
+}
+
 func (m testMember) SendBlock(_ context.Context, member ring.Member, block BlockCopy) error {
 	return m.services[member.ID].AcceptBlock(block)
 }

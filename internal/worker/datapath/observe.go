@@ -92,6 +92,9 @@ func (s *Service) observePath(ctx context.Context, handle *store.RequestHandle, 
 	var conditions object.ReadConditions
 	switch isSynced := s.synced.remove(path); {
 	case s.needsBytesWithVersion(path, needed):
+		if observed, err := s.observeInZone(ctx, handle, path, needed); observed != nil || err != nil {
+			return observed, err
+		}
 	case isSynced && needed.NeedsData && !isColumnRange(path, needed.Range):
 		if cached := s.findCachedVersion(path, needed.Range); cached.Exists() {
 			conditions.IfNoneMatch = cached.ETag.Quoted()
@@ -148,15 +151,20 @@ func (s *Service) observeByHead(ctx context.Context, handle *store.RequestHandle
 	if err != nil {
 		return nil, err
 	}
+	return s.recordHeaders(path, info, timing), nil
+}
+
+// recordHeaders is recordResponse for an observation whose body, if it has one, this worker does not receive.
+func (s *Service) recordHeaders(path object.Path, info object.Info, timing store.Timing) *response {
 	observed := s.recordResponse(path, info, timing)
 	if observed.isFinal {
 		s.keepAttributes(path, observed)
 	}
-	return observed, nil
+	return observed
 }
 
 // selectObservedRange returns the whole blocks to GET when the size is unknown, or false if a HEAD is better.
-func (s *Service) selectObservedRange(path object.Path, selected object.Range) (object.Range, bool) {
+func (s *Service) selectObservedRange(path object.Path, selected object.Range, isDelegated bool) (object.Range, bool) {
 	if !selected.IsSet {
 		return object.Range{IsSet: true, Length: s.getObservedBlockLimit(selected) * native.BlockSize}, true
 	}
@@ -173,32 +181,22 @@ func (s *Service) selectObservedRange(path object.Path, selected object.Range) (
 		end = min(end, countBlocks(selected.Offset+min(selected.Length, native.RunSize)))
 	}
 	blocks := object.Range{IsSet: true, Offset: first * native.BlockSize, Length: (end - first) * native.BlockSize}
-	return blocks, end-first <= maxHandoverBlocks || s.getRemoteBlockOwner(path, first) == nil
+	return blocks, isDelegated || end-first <= maxHandoverBlocks || s.getRemoteBlockOwner(path, first) == nil
 }
 
 // observeByGet fetches the needed blocks.
 func (s *Service) observeByGet(
 	ctx context.Context, handle *store.RequestHandle, path object.Path, needed *readOptions, conditions object.ReadConditions,
 ) (*response, error) {
-	blocks, ok := s.selectObservedRange(path, needed.Range)
+	blocks, ok := s.selectObservedRange(path, needed.Range, false)
 	if !ok {
 		return s.observeByHead(ctx, handle, path)
 	}
-	// ctx cancels the request only until the headers have arrived.
 	bodyCtx, cancelBody := context.WithTimeout(s.ctx, fetchTimeout)
-	detach := context.AfterFunc(ctx, cancelBody)
-	submittedAt := clock.Now()
-	result, timing, err := s.store.ObserveGet(bodyCtx, handle, path, object.GetOptions{Range: blocks, Conditions: conditions})
-	s.splitter.recordQueueDelay(submittedAt, timing.StartedAt)
-	if !detach() && err == nil {
-		result.Body.Close()
-		err = ctx.Err()
-	}
-	if err == nil {
-		return s.receiveObservedBody(bodyCtx, cancelBody, path, result, timing)
-	}
-	cancelBody()
+	result, timing, err := s.openObservedBody(ctx, bodyCtx, cancelBody, handle, path, object.GetOptions{Range: blocks, Conditions: conditions})
 	switch {
+	case err == nil:
+		return s.receiveObservedBody(bodyCtx, cancelBody, path, result, timing, false)
 	case errors.Is(err, object.ErrNotFound):
 		return &response{timing: timing}, nil
 	case errors.Is(err, object.ErrInvalidRange), errors.Is(err, object.ErrNotModified):
@@ -207,9 +205,28 @@ func (s *Service) observeByGet(
 	return nil, err
 }
 
-// receiveObservedBody registers a flight for each whole block in the body, and receives them in the background.
+// openObservedBody sends a GET under bodyCtx, which ctx cancels only until the headers have arrived. An error cancels it too.
+func (s *Service) openObservedBody(
+	ctx, bodyCtx context.Context, cancelBody context.CancelFunc, handle *store.RequestHandle, path object.Path, options object.GetOptions,
+) (object.GetResult, store.Timing, error) {
+	detach := context.AfterFunc(ctx, cancelBody)
+	submittedAt := clock.Now()
+	result, timing, err := s.store.ObserveGet(bodyCtx, handle, path, options)
+	s.splitter.recordQueueDelay(submittedAt, timing.StartedAt)
+	if !detach() && err == nil {
+		result.Body.Close()
+		err = ctx.Err()
+	}
+	if err != nil {
+		cancelBody()
+	}
+	return result, timing, err
+}
+
+// receiveObservedBody registers a flight for each whole block in the body, and receives them in the background. With isDelegated,
+// this worker keeps all of them, and is not the path's owner.
 func (s *Service) receiveObservedBody(
-	ctx context.Context, cancel context.CancelFunc, path object.Path, result object.GetResult, timing store.Timing,
+	ctx context.Context, cancel context.CancelFunc, path object.Path, result object.GetResult, timing store.Timing, isDelegated bool,
 ) (*response, error) {
 	observed := s.recordResponse(path, result.Info, timing)
 	// A flight's response must not refer back to block 0, or it would keep those bytes from the garbage collector.
@@ -219,10 +236,10 @@ func (s *Service) receiveObservedBody(
 	if !hasStreamSlot {
 		end = min(end, first+1) // the other blocks are fetched when they are requested
 	}
-	if first > 0 || end == 0 {
+	if !isDelegated && (first > 0 || end == 0) {
 		s.keepAttributes(path, observed)
 	}
-	if first > 0 && first < end && (s.getRemoteBlockOwner(path, first) != nil || s.getRemoteBlockOwner(path, end-1) != nil) {
+	if !isDelegated && first > 0 && first < end && (s.getRemoteBlockOwner(path, first) != nil || s.getRemoteBlockOwner(path, end-1) != nil) {
 		observed.handover = make(chan struct{})
 	}
 	var flights []*flight

@@ -8,6 +8,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 )
 
@@ -26,6 +27,9 @@ type Run struct {
 	Index   int64
 	// IsZoneLocal means that the run is for its owner in the zone of the worker that gets it.
 	IsZoneLocal bool `cbor:",omitempty"`
+	// CopyHolder, unless 0, is the zone owner that gets this first run next. The path's owner then caches only the attributes,
+	// or an object of at most native.MaxUncopiedSize.
+	CopyHolder ring.Incarnation `cbor:",omitempty"`
 	// Caller is set by the worker that serves the run.
 	Caller object.Caller `cbor:"-"`
 }
@@ -39,6 +43,9 @@ func (r *Run) Hash() uint64 { return native.HashBlock(r.Path, r.Index*native.Blo
 // Length returns the number of bytes.
 func (r *Run) Length() int64 { return min(native.RunSize, r.Version.Size-r.Index*native.RunSize) }
 
+// isCopied reports whether r, which has a version, is only cached at its CopyHolder.
+func (r *Run) isCopied() bool { return r.CopyHolder != 0 && r.Version.Size > native.MaxUncopiedSize }
+
 // getBlocks returns the block indexes [first, end) of run, or object.ErrNotOwner if another worker holds it.
 func (s *Service) getBlocks(run *Run) (first, end int64, err error) {
 	if run.Version.Size < 0 || run.Version.Size > maxObjectSize || run.Index < 0 || run.Index >= CountRuns(run.Version.Size) {
@@ -47,6 +54,9 @@ func (s *Service) getBlocks(run *Run) (first, end int64, err error) {
 	first = run.Index * native.BlocksPerRun
 	if !s.IsBlockOwner(blockcache.Key{Path: run.Path, Index: first}, run.IsZoneLocal) {
 		return 0, 0, object.ErrNotOwner
+	}
+	if run.isCopied() {
+		return 0, 0, nil
 	}
 	return first, min(getRunEnd(first), countBlocks(run.Version.Size)), nil
 }
@@ -63,6 +73,7 @@ func (s *Service) LoadRun(ctx context.Context, run *Run) error {
 		// A read, not a stat, so that the request that finds the version also fetches the run.
 		result, err := s.Read(ctx, native.ReadRequest{
 			StatRequest: native.StatRequest{Path: run.Path, Caller: run.Caller}, Range: object.Range{IsSet: true, Length: native.RunSize},
+			OmitsCopiedData: run.CopyHolder != 0, CopyHolder: run.CopyHolder,
 		})
 		if err != nil {
 			return err
@@ -79,6 +90,10 @@ func (s *Service) LoadRun(ctx context.Context, run *Run) error {
 		return err
 	}
 	r := reader{Service: s, readOptions: &readOptions{NeedsAttributes: true}, caller: run.Caller, path: run.Path, arrivedAt: clock.Now()}
+	if run.isCopied() { // One GET gives this worker the attributes, and the zone owner the run.
+		r.NeedsData, r.Range = true, object.Range{IsSet: true, Length: native.RunSize}
+		r.CopyHolder, r.KeyID = uint64(run.CopyHolder), run.Caller.KeyID
+	}
 	_, _, _, err = r.getAttributes(ctx, run.Version, nil)
 	s.cache.Retain(blockcache.Key{Path: run.Path, Index: attributesIndex}, run.Version)
 	return err

@@ -3,6 +3,7 @@ package datapath
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
@@ -26,8 +27,11 @@ func (s *Service) Stat(ctx context.Context, request native.StatRequest) (object.
 
 // Read implements native.ReadService.
 func (s *Service) Read(ctx context.Context, request native.ReadRequest) (native.ReadResult, error) {
-	return s.serveLookup(ctx, request,
-		&readOptions{NeedsAttributes: request.NeedsAttributes, NeedsData: true, Range: request.Range})
+	needed := &readOptions{NeedsAttributes: request.NeedsAttributes, NeedsData: true, Range: request.Range}
+	if request.CopyHolder != 0 {
+		needed.CopyHolder, needed.KeyID = uint64(request.CopyHolder), strings.Clone(request.Caller.KeyID)
+	}
+	return s.serveLookup(ctx, request, needed)
 }
 
 // reader is the state of one Stat or Read.

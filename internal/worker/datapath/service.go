@@ -84,6 +84,8 @@ type Cluster interface {
 	ReadBlockInto(ctx context.Context, member ring.Member, request native.BlockRequest, destination []byte) error
 	// CountBlocks returns the answer of member to query, or 0 if it gives none.
 	CountBlocks(ctx context.Context, member ring.Member, query BlockQuery) int64
+	// DelegateGet fails at once if member is this worker, or does not respond.
+	DelegateGet(ctx context.Context, member ring.Member, request DelegatedGet) (DelegatedResponse, error)
 	// SendBlock calls AcceptBlock on member.
 	SendBlock(ctx context.Context, member ring.Member, block BlockCopy) error
 }
@@ -100,7 +102,7 @@ type Config struct {
 	SelfCopyChangesVersion bool
 	// Zone is that of this worker.
 	Zone string
-	// FillsZoneFromStore keeps this worker from copying blocks after an object's first run from other zones. That saves their
+	// FillsZoneFromStore keeps this worker from copying blocks from other zones. That saves their
 	// transfer fee, but preloaded data is fetched again by each zone. Turn it on where those fees matter more than the first
 	// read's time. See journal/zone-local-blocks.md.
 	FillsZoneFromStore bool
@@ -118,7 +120,7 @@ type Service struct {
 
 	zone               string
 	fillsZoneFromStore bool
-	// hasZoneReaders is true once a worker in another zone has searched for a block.
+	// hasZoneReaders is true once a worker in another zone has searched for a block, or has been asked to fetch one.
 	hasZoneReaders atomic.Bool
 
 	fetchMemory *semaphore.Weighted

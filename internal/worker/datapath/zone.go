@@ -14,7 +14,7 @@ import (
 )
 
 // A zone owner copies a missing block from another zone that has it, and otherwise fetches it from the store. So data that one
-// zone reads takes no space in the others, except for the first run, which a lookup fetches. See journal/zone-local-blocks.md.
+// zone reads takes no space in the others. See journal/zone-local-blocks.md.
 
 // searchTimeout is how long a miss waits for other zones to say which blocks they have.
 const searchTimeout = 500 * time.Millisecond
@@ -76,7 +76,7 @@ func (s *Service) findZoneSource(ctx context.Context, request *native.BlockReque
 	if owner := s.getRemoteBlockOwner(request.Path, index); owner != nil && request.IsZoneLocal && s.cache.IsPrefixPinned(request.Path) {
 		return *owner, blockCount
 	}
-	if s.fillsZoneFromStore && index >= native.BlocksPerRun {
+	if s.fillsZoneFromStore {
 		return source, 0
 	}
 	type answer struct {

@@ -166,7 +166,7 @@ func (q *queue) addObject(j *job, version object.Fingerprint, firstRun int64) {
 	runCount := datapath.CountRuns(version.Size)
 	j.remainingRuns.Add(runCount - firstRun)
 	for index := firstRun; index < runCount && q.ctx.Err() == nil; index++ {
-		isZoneLocal := q.isZoneLocal && index > 0 // finishTask copies the first run, once the path's owner has it.
+		isZoneLocal := q.isZoneLocal && index > 0 // The first run goes to the path's owner, and then finishTask sends it to the zone.
 		q.addTask(task{j, datapath.Run{Path: j.path, Version: version, Index: index, IsZoneLocal: isZoneLocal}})
 	}
 }
@@ -219,8 +219,11 @@ func (p *pass) sendTasks(ctx context.Context, tasks []task) []loadResult {
 	for position := range tasks {
 		run := &tasks[position].run
 		blockOwner := current.GetOwnerIndex(run.Hash())
-		if zone := current.FindZone(p.Zone); zone != nil && run.IsZoneLocal {
-			blockOwner = zone.GetOwnerIndex(run.Hash())
+		run.CopyHolder = 0
+		if zoneOwner := current.GetZoneOwnerIndex(p.Zone, run.Hash()); run.IsZoneLocal {
+			blockOwner = zoneOwner
+		} else if p.isZoneLocal && zoneOwner != blockOwner {
+			run.CopyHolder = current.Members[zoneOwner].Incarnation
 		}
 		positions[blockOwner] = append(positions[blockOwner], position)
 	}
