@@ -14,7 +14,9 @@ const (
 	// earlyListingDelay is how long a stat takes before it is assumed to wait for the store.
 	earlyListingDelay = time.Millisecond
 	// maxStrictListingWait keeps the directories that the cache holds available in a store outage.
-	maxStrictListingWait = 500 * time.Millisecond
+	maxStrictListingWait = time.Second
+	// listingHedgeDelay keeps one slow listing from holding up the creates of a directory.
+	listingHedgeDelay = 60 * time.Millisecond
 )
 
 // A name is absent only if its stat, the cache's listing under it and a probe of the store all find nothing. Each can take a
@@ -32,7 +34,7 @@ func (c *missCredits) recordMiss(directory object.Path) {
 
 // absenceCheck is the strict listing under one name.
 type absenceCheck struct {
-	start func()
+	start, hedge func()
 	// isEmpty receives false after an error too.
 	isEmpty chan bool
 	timer   *time.Timer
@@ -44,13 +46,14 @@ func (f *fileSystem) newAbsenceCheck(ctx context.Context, directory object.Path)
 	if !f.missCredits.afterStat.canSpend(parentHash) || f.nodes.findDirectory(directory) != nil {
 		return nil
 	}
-	c := &absenceCheck{isEmpty: make(chan bool, 1)}
-	c.start = sync.OnceFunc(func() {
-		go func() {
-			exists, err := f.hasDirectory(ctx, f.Client.Strict(), directory)
-			c.isEmpty <- !exists && err == nil
-		}()
-	})
+	c := &absenceCheck{isEmpty: make(chan bool, 2)}
+	list := func(delimiter string) {
+		isUnstored := len(f.paths.listUnstored(directory)) > 0
+		hasKey, err := hasListedKey(ctx, f.Client.Strict(), directory, delimiter)
+		c.isEmpty <- !isUnstored && !hasKey && err == nil
+	}
+	c.start = sync.OnceFunc(func() { go list("/") })
+	c.hedge = func() { list("") } // With the same delimiter, it would wait for the first listing.
 	c.timer = time.AfterFunc(earlyListingDelay, func() {
 		if f.missCredits.besideStat.trySpend(parentHash) {
 			c.start()
@@ -62,6 +65,7 @@ func (f *fileSystem) newAbsenceCheck(ctx context.Context, directory object.Path)
 // provesAbsence follows a stat that has found no object.
 func (c *absenceCheck) provesAbsence() bool {
 	c.start()
+	defer time.AfterFunc(listingHedgeDelay, c.hedge).Stop()
 	select {
 	case isEmpty := <-c.isEmpty:
 		return isEmpty

@@ -50,16 +50,16 @@ func (f *fileSystem) statFileContext(ctx context.Context, path object.Path) (obj
 }
 
 // hasDirectory reports whether anything lies under directory, in the store or on this mount.
-func (f *fileSystem) hasDirectory(ctx context.Context, lister *client.Client, directory object.Path) (bool, error) {
+func (f *fileSystem) hasDirectory(ctx context.Context, directory object.Path) (bool, error) {
 	if len(f.paths.listUnstored(directory)) > 0 {
 		return true, nil
 	}
 	n := f.nodes.findDirectory(directory)
 	if n == nil {
-		return f.hasStoredKey(ctx, lister, nil, directory)
+		return f.hasStoredKey(ctx, nil, directory)
 	}
 	emptiedAt := n.emptiedAt.Load()
-	hasKey, err := f.hasStoredKey(ctx, lister, n, directory)
+	hasKey, err := f.hasStoredKey(ctx, n, directory)
 	if hasKey {
 		n.emptiedAt.CompareAndSwap(emptiedAt, 0)
 	} else if n.removalCount.Load() > 0 || n.emptiedAt.Load() != 0 {
@@ -68,8 +68,8 @@ func (f *fileSystem) hasDirectory(ctx context.Context, lister *client.Client, di
 	return hasKey, err
 }
 
-// hasStoredKey reports whether lister is served a key under directory, whose node is n or nil.
-func (f *fileSystem) hasStoredKey(ctx context.Context, lister *client.Client, n *node, directory object.Path) (bool, error) {
+// hasStoredKey reports whether the cache serves a key under directory, whose node is n or nil.
+func (f *fileSystem) hasStoredKey(ctx context.Context, n *node, directory object.Path) (bool, error) {
 	if n != nil {
 		if descendant := n.descendant.Load(); descendant != nil {
 			version, err := f.statFileContext(ctx, directory+*descendant)
@@ -79,8 +79,12 @@ func (f *fileSystem) hasStoredKey(ctx context.Context, lister *client.Client, n 
 			n.descendant.Store(nil)
 		}
 	}
+	return hasListedKey(ctx, f.Client, directory, "/")
+}
+
+func hasListedKey(ctx context.Context, lister *client.Client, directory object.Path, delimiter string) (bool, error) {
 	if len(directory.Key()) <= object.MaxKeyLength {
-		for _, err := range lister.List(ctx, directory, client.ListOptions{Delimiter: "/", PageSize: 1}) {
+		for _, err := range lister.List(ctx, directory, client.ListOptions{Delimiter: delimiter, PageSize: 1}) {
 			return err == nil, err
 		}
 	}
@@ -97,7 +101,7 @@ func (f *fileSystem) resolve(
 	directory := nodeKey{path: path + "/"}
 	isListed := !f.Client.IsStrict() && f.isListedDirectory(directory.path)
 	if isListed {
-		exists, err := f.hasDirectory(ctx, f.Client, directory.path)
+		exists, err := f.hasDirectory(ctx, directory.path)
 		if exists || err != nil {
 			return directory, err
 		}
@@ -117,7 +121,7 @@ func (f *fileSystem) resolve(
 	parent := getParent(path)
 	if isAbsent := check != nil && f.missCredits.afterStat.trySpend(parent.Hash()) && check.provesAbsence(); !isAbsent {
 		if !isListed {
-			exists, err := f.hasDirectory(ctx, f.Client, directory.path)
+			exists, err := f.hasDirectory(ctx, directory.path)
 			if exists || err != nil {
 				return directory, err
 			}

@@ -68,7 +68,7 @@ func (f *fileSystem) runRemoval(source, destination object.Path, remove func() e
 	for _, n := range ancestors {
 		// After an error the directory remains too, until the next lookup finds a key under it.
 		directory = getParent(directory)
-		if hasKey, _ := f.hasStoredKey(ctx, f.Client, n, directory); hasKey {
+		if hasKey, _ := f.hasStoredKey(ctx, n, directory); hasKey {
 			break
 		}
 		n.emptiedAt.Store(time.Now().UnixNano())

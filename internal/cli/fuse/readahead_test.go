@@ -182,7 +182,16 @@ func testConcurrentSearch(f fixture) {
 	f.check(f.control.RemoveFault(f.Context(), head))
 	f.check(group.Wait())
 
-	f.checkEqual("the listing count", fmt.Sprint(getListCount()), "1")
+	if count := getListCount(); count > 2 {
+		f.Fatalf("the lookup has taken %d listings, expected one and at most its hedge", count)
+	}
+
+	// A listing that the store holds up is hedged.
+	_, err := f.control.AddFault(f.Context(), emulator.Fault{
+		Kind: emulator.FaultHoldResponse, Count: 1, Prefix: f.getObjectPath("hedged/"), Operations: []string{"ListObjectsV2"},
+	})
+	f.check(err)
+	f.checkMounted("hedged", absent)
 
 	// That listing finds a direct write under a name that the cache holds as absent.
 	f.checkAbsent("new")
