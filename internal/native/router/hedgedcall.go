@@ -14,8 +14,8 @@ import (
 const (
 	// hedgeDelay is also the latency up to which an answer counts as prompt.
 	hedgeDelay = 25 * time.Millisecond
-	// A hedge that is not answered promptly takes hedgeCost prompt answers of owners to repay. An overloaded ring and a
-	// cold dataset have few of those, and so get few hedges.
+	// A hedge that does not end its call takes hedgeCost prompt answers of owners to repay. An overloaded ring and a cold
+	// dataset have few of those, and two round trips seldom overtake one there, so they get few hedges.
 	hedgeCost, maxHedgeDebt = 20, 32 * hedgeCost
 )
 
@@ -146,9 +146,7 @@ func (c *hedgedCall) runHedge(retryDelay time.Duration) {
 	if c.effect == endsCall || (c.effect == endsSilentCall && c.slowSince != 0) {
 		c.answer = &answer
 		c.cancelLocked(context.Canceled)
-		if isPrompt {
-			r.hedgeDebt.repay(hedgeCost)
-		}
+		r.hedgeDebt.repay(hedgeCost)
 	}
 }
 
