@@ -51,8 +51,9 @@ trip on every listing.
   worker helps it. The timer is pooled with a context that stands for the call, and a prompt call allocates nothing. The
   price is that the caller's cancellation is noticed up to 25 ms late. A call with an earlier deadline is not hedged.
 - **Hedges cannot amplify an overload.** A hedge costs 20 credits, a prompt answer of an owner earns one, and a hedge that
-  wins within 25 ms is refunded. In an overloaded ring or a cold dataset little is prompt, so after 32 hedges there are at
-  most 5% of the prompt answers. With one slow worker every hedge is refunded.
+  overtakes its call is refunded. In an overloaded ring or a cold dataset little is prompt, so after 32 hedges there are at
+  most 5% of the prompt answers. With one slow worker every hedge is refunded. At first only a win within 25 ms was,
+  which would stop the hedges of a busy ring when it needs them. That change was not measured by itself.
 - **A late read is usually a miss.** A second route would repeat its GET. So its owner counts as slow only if the hedge was
   prompt and the late answer then turns out to have been a hit.
 - **Wrong guess: a hedge that wins shows a slow owner.** During a takeover every survivor holds the requests for its new
@@ -79,3 +80,44 @@ answers it when its epoch changes. While two members do, the client asks nobody.
 ten, and the ring arrives within two round trips in place of up to 100 ms. A member without leases, which may be cut off
 from the next epoch, ends the poll within a second. A worker gives polls at most a quarter of its calls in flight.
 
+## Measurements
+
+`peak` on 10 workers that share two cores, 6,000 operations a second, 3 million files. One build, with the hints, detours,
+relays and the lower threshold switched off and on, alternately. The machine had a load average of 47 to 94 on 32 cores,
+so the stopped worker often could not use its 4 ms. No run had an error or a wrong answer.
+
+| | Off | On |
+|---|---|---|
+| One worker killed: worst second, % of the rate | 54, 99, 99 | 100, 98, 99 |
+| The same: p99 of six seconds, ms | 721, 344, 37 | 35, 37, 47 |
+| The same: slowest request, s | 0.95, 0.98, 0.89 | 0.85, 0.89, 0.92 |
+| One worker stopped 96% of the time: worst five seconds, % | 100, 68, 86 | 99, 100, 100 |
+| The same: worst second, % | 94, 32, 45 | 97, 98, 99 |
+| The same: slowest request, s | 0.41, 2.10, 1.18 | **1.90**, 0.43, **1.77** |
+| Steady worker CPU per operation, µs | 136, 155, 168 | 134, 137, 130 |
+
+All but the first CPU figure include one second for which the script counted no operations, so they are an eighth too high.
+
+At 18,000 operations a second with 30% on one key, the busiest and the median worker used these cores, one run each:
+
+| Hot key | Before | Two levels |
+|---|---|---|
+| A listing with a dirty name | 0.605, 0.127 | 0.198, 0.158 |
+| A path (one level of relays before) | 0.202, 0.142 | 0.104, 0.077 |
+
+The timer of a hedged call is within the noise for concurrent callers (about 3 µs of CPU per stat, client and server
+together). A lone caller's round trip took 45.5, 48.0 and 49.1 µs with it, and 43.1, 44.6 and 50.6 without.
+
+**The reference run gave no usable figure.** On 72 workers at 96,000 a second, the 32-core machine's CPUs waited 250 to
+1,030 s for their host in each run of 90 s, and five of six runs never worked off the cold start's backlog. The least
+disturbed one had the routing on, before the refund of late wins, and missed both goals: 82% and 3.7 s with a tenth killed,
+76% and 7.3 s with the stopped worker. The cause was not separated from the host's. None had a wrong answer.
+
+## What stands in the way
+
+- **The slowest request.** A listing whose view server is the slow or dead worker has no other route, nor has a stat
+  whose owner and view server both are. A new view needs a round that includes that worker (R4, R9). So these wait for the
+  takeover or the drain: about 1 s after a crash, and up to the worker's backlog for the 7 to 9 s before it drains.
+  With a tenth dead they are about 2% of the requests (calculated).
+- **S3 requests** need attributes, so only their listings take a detour.
+- **A read whose owner is paused** waits 1.4 s for the connection's timeout, unless stats have marked that owner slow.
