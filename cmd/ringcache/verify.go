@@ -14,6 +14,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/tools/verify"
+	"github.com/loxbridge/ringcache/internal/worker/preload"
 )
 
 // sessionBoundCount is the length of a session in staleness bounds. A long run takes new keys for each session,
@@ -70,7 +71,7 @@ func newVerifyCommand() *cobra.Command {
 	flags.DurationVar(&f.duration, "duration", 75*time.Second,
 		"length of the run; it must exceed --staleness-bound to test that bound")
 	flags.DurationVar(&f.config.StalenessBound, "staleness-bound", defaultStalenessBound,
-		"age from which an invisible direct write is a violation")
+		"age from which an invisible direct write is a violation, unless its path has a freshness rule")
 	flags.StringVar(&f.config.MarkerName, "marker-name", verify.DefaultMarkerName,
 		"file `name` that the workers' --commit-markers match, or none")
 	flags.IntVar(&f.config.ReaderCount, "readers", 16,
@@ -78,6 +79,8 @@ func newVerifyCommand() *cobra.Command {
 	flags.IntVar(&f.config.StrictReaderCount, "strict-readers", 2, "concurrent strict readers of each S3 endpoint and of the native client")
 	flags.IntVar(&f.config.WriterCount, "writers", 2,
 		"concurrent writers of each S3 endpoint, of the native client, of the mount and of the store")
+	flags.BoolVar(&f.config.ChangesRules, "change-rules", false,
+		"keep changing freshness rules in the run's directory; this needs a read-write grant for every bucket")
 	flags.BoolVar(&f.allowsErrors, "allow-errors", false,
 		"exit with 0 although requests failed, as they may under faults, and wait up to 10 minutes for an outage outside the workload")
 	return command
@@ -114,7 +117,7 @@ func (f *verifyFlags) completeConfig(ctx context.Context, arguments []string) (e
 	if err != nil {
 		return err
 	}
-	c.Targets = []verify.Target{verify.NewNativeTarget(routes)}
+	c.Targets, c.Rules = []verify.Target{verify.NewNativeTarget(routes)}, preload.RuleClient{Workers: routes}
 	for _, endpoint := range f.s3Endpoints {
 		target, err := verify.NewS3Target(ctx, store.Config{
 			Endpoint: endpoint, AccessKeyID: settings.accessKeyID, SecretAccessKey: settings.secret, TLS: settings.tls,

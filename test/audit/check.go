@@ -65,6 +65,8 @@ type history struct {
 	// lostPythonReads are the periods in which the Python package can have read a version that the audit did not get.
 	lostPythonReads []interval
 	refusedDeletes  []refusedDelete
+	// rules is nil if the key has always had the staleness bound.
+	rules []rulePeriod
 }
 
 type violation struct{ promise, detail string }
@@ -80,6 +82,9 @@ func (h *history) getVisibleTime(w *write, isFromStore bool, stalenessBound time
 		return w.end, "P2"
 	}
 	visibleAt := w.end + stalenessBound
+	if h.rules != nil { // The time depends on the request, so applyRules finds it.
+		visibleAt = never
+	}
 	for _, sync := range h.syncs {
 		if sync.start > w.end {
 			visibleAt = min(visibleAt, sync.end)
@@ -149,7 +154,7 @@ func (h *history) findViolations(stalenessBound time.Duration) (violations []vio
 	slices.SortFunc(h.observations, func(a, b observation) int { return cmp.Compare(a.start, b.start) })
 	for i := range h.observations {
 		o := &h.observations[i]
-		required, previous := visible.find(o.start), served.find(o.start)
+		required, previous := h.applyRules(visible.find(o.start), o, stalenessBound), served.find(o.start)
 		if o.isFromStore {
 			required = stored.find(o.start)
 		} else if latest := stored.find(o.start); isStrictSource(*o.source) && latest.index > required.index {

@@ -10,6 +10,7 @@
 //	go run ./test/audit -scenario pipelines
 //	go run ./test/audit -scenario overload
 //	go run ./test/audit -strict
+//	go run ./test/audit -rules
 //	go run ./test/audit -all-interfaces -partitions -base-port 19400
 package main
 
@@ -165,7 +166,7 @@ func reportResults(w *workload, c *cluster, requiredEvents []string) error {
 			for _, record := range k.writes[1:] {
 				totals["writes "+[]string{"with an unknown outcome", "applied", "rejected"}[record.outcome]]++
 			}
-			for _, v := range append(k.findViolations(*stalenessBound), k.findNeedlessRefusals()...) {
+			for _, v := range slices.Concat(k.findViolations(*stalenessBound), k.findNeedlessRefusals(), k.findReplacedImmutableFiles()) {
 				w.addViolation(v.promise, "%s: %s", k.name, v.detail)
 			}
 			// The same record against a bound that is too short shows that it can reveal a stale answer.

@@ -152,6 +152,9 @@ func (w *workload) runClients(ctx context.Context) {
 	}
 	operations := []string{"put", "put", "put", "delete", "delete", "copy", "multipart"}
 	for _, g := range w.groups {
+		if *changesRules {
+			clients.Go(func() { w.changeRules(ctx, g, &cliEndpoint{w.cluster.command.Path, w.cluster.getClientEnvironment()}) })
+		}
 		if g.runJob != nil {
 			clients.Go(func() { g.runJob(&job{workload: w, group: g}, ctx) })
 			continue

@@ -19,6 +19,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 	"github.com/loxbridge/ringcache/internal/tools/verify"
+	"github.com/loxbridge/ringcache/internal/worker/preload"
 )
 
 const (
@@ -120,7 +121,7 @@ func (h *harness) connect(options harnessOptions, s3Workers []*localcluster.Work
 	t.Cleanup(routes.Close)
 	h.workload = verify.Config{
 		Store: direct, Targets: []verify.Target{verify.NewNativeTarget(routes)}, Prefix: object.NewPath(h.Bucket, "verify/"),
-		StalenessBound: options.stalenessBound, ReaderCount: options.readerCount, WriterCount: 2,
+		StalenessBound: options.stalenessBound, ReaderCount: options.readerCount, WriterCount: 2, Rules: preload.RuleClient{Workers: routes},
 		OnResult: func(result verify.Result) { h.recordResult(result); time.Sleep(options.readInterval) },
 	}
 	for _, worker := range s3Workers {

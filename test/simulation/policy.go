@@ -76,10 +76,17 @@ func (s *simulation) getStaleness(k *keyHistory, writtenAt, arrivedAt time.Durat
 	return staleness
 }
 
-// isImmutableAt reports whether the current epoch of p refuses overwrites and deletes of k.
+// isImmutableAt reports whether p refuses overwrites and deletes of k. Without its leases it reads the policy object, here at once.
 func (s *simulation) isImmutableAt(p *process, k *keyHistory) bool {
 	_, isMarker := s.config.node.Markers.MatchKey(k.key)
-	return p.node.Network.Ring != nil && !isMarker && s.findRule(p.node.Network.Ring.Policy, k).IsImmutable
+	var policy *freshness.Policy
+	if document := p.node.Network.Ring; document != nil {
+		policy = document.Policy
+	}
+	if !p.node.Network.HoldsLeases(p.Now()) {
+		policy = policy.SelectNewer(s.storedPolicy)
+	}
+	return !isMarker && s.findRule(policy, k).IsImmutable
 }
 
 // checkImmutableChange checks that a worker reports only what has happened: the store had earlier, and then current.
@@ -102,6 +109,7 @@ func (s *simulation) storeRules(rules ...freshness.Rule) {
 	slices.SortStableFunc(rules, func(a, b freshness.Rule) int { return cmp.Compare(a.Prefix, b.Prefix) })
 	rules = slices.CompactFunc(rules, func(a, b freshness.Rule) bool { return a.Prefix == b.Prefix })
 	s.storedPolicy = &freshness.Policy{Version: s.storedPolicy.GetVersion() + 1, Rules: rules}
+	s.history.BeginPolicy(s.storedPolicy)
 	s.tracef("the policy object becomes %+v", *s.storedPolicy)
 }
 
@@ -113,6 +121,7 @@ func (s *simulation) newPolicyChange() operation {
 			reply(err, func(time.Duration) {
 				s.count("policy_changed")
 				s.endEarlierPolicies(policy.Version)
+				s.history.EndPolicy(policy)
 			})
 		})
 	}}

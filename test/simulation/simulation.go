@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/coherence"
 	"github.com/loxbridge/ringcache/internal/protocol/membership"
@@ -83,14 +82,10 @@ func newSimulation(random *rand.Rand, c config, trace io.Writer) *simulation {
 		store: store{ranks: map[uint64]epochRank{}, epochTimes: map[epochRank]time.Duration{}},
 	}
 	s.random, s.store.joinTokens = random, map[string]ring.Incarnation{}
-	checks := history.Config{StalenessBound: c.node.StalenessBound, Now: func() time.Duration { return s.now }}
-	if c.hasPolicies { // The checker has one bound for all paths.
-		checks.StalenessBound = 2 * freshness.MaxStaleness
-	}
-	if !c.hasFault("wall_clock_step") {
-		checks.Markers = c.node.Markers
-	}
-	s.history = history.NewChecker(checks)
+	s.history = history.NewChecker(history.Config{
+		StalenessBound: c.node.StalenessBound, Markers: c.node.Markers, SkipsPublication: c.hasFault("wall_clock_step"),
+		Now: func() time.Duration { return s.now },
+	})
 	for range c.workerCount {
 		s.addWorker()
 	}

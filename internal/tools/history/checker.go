@@ -40,10 +40,12 @@ func (v Version) String() string {
 
 // Config is the configuration of a Checker.
 type Config struct {
-	// StalenessBound is the longest that a direct write may stay invisible.
+	// StalenessBound is the longest that a direct write may stay invisible, unless the path has a rule.
 	StalenessBound time.Duration
 	// Markers recognizes the commit markers. If it is nil, no path is one.
 	Markers *object.Markers
+	// SkipsPublication leaves out the check that a commit marker publishes its directory.
+	SkipsPublication bool
 	// Now returns the time since the start of the run, real or simulated. Calls with equal times are ordered as made.
 	Now func() time.Duration
 }
@@ -54,6 +56,7 @@ type Checker struct {
 
 	mutex    sync.Mutex
 	lastTime time.Duration
+	policies policyHistory
 	paths    map[object.Path]*pathHistory
 	// sortedPaths is the keys of paths, in byte order.
 	sortedPaths []object.Path
@@ -64,9 +67,10 @@ type Checker struct {
 	checkedCount   int64
 }
 
-// NewChecker returns a checker for a history in which every path starts absent.
+// NewChecker returns a checker for a history in which every path starts absent and without a rule.
 func NewChecker(config Config) *Checker {
-	return &Checker{config: config, paths: map[object.Path]*pathHistory{}}
+	policies := policyHistory{stalenessBound: config.StalenessBound, periods: []policyPeriod{{end: never}}}
+	return &Checker{config: config, policies: policies, paths: map[object.Path]*pathHistory{}}
 }
 
 // Violations returns the first violations, and the count of all.
@@ -106,7 +110,8 @@ func (c *Checker) tickLocked() time.Duration {
 func (c *Checker) getPathLocked(path object.Path) *pathHistory {
 	history := c.paths[path]
 	if history == nil {
-		history = newPathHistory(path.Clone(), c.config.StalenessBound)
+		history = newPathHistory(path.Clone(), &c.policies)
+		_, history.isMarker = c.config.Markers.MatchKey(path.Key())
 		index, _ := slices.BinarySearch(c.sortedPaths, path)
 		c.paths[history.path], c.sortedPaths = history, slices.Insert(c.sortedPaths, index, history.path)
 	}
@@ -251,6 +256,9 @@ func (w Write) End(outcome Outcome) {
 	if outcome == Acknowledged {
 		w.history.acknowledge(w.state)
 		if w.state.write.Kind == KindWrite {
+			if violation := w.history.checkImmutability(w.state); violation != nil {
+				w.checker.reportLocked(*violation)
+			}
 			w.checker.publishLocked(w.history.path, w.state.write)
 		}
 	} else if violation := w.history.reject(w.state); violation != nil {

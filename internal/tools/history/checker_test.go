@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -22,6 +23,7 @@ func parseVersion(text string) Version {
 // runScript runs commands separated by semicolons. Keys are in the bucket b, version 0 is absent, and * is Present.
 //
 //	put|direct|read|firstread|strictread|store KEY VERSION, sync KEY, syncprefix PREFIX, wait SECONDS: one whole request
+//	rule|beginrule PREFIX SECONDS|immutable|none; endrule: a change of the freshness rules
 //	begin|beginstrict; end KEY VERSION: a read that overlaps other requests
 //	beginput KEY VERSION; ack|reject VERSION: a write-through that overlaps other requests
 //	list|firstlist|strictlist PREFIX DELIMITER START_AFTER ("-" is empty); next; page|last NAME[=VERSION]...: a listing
@@ -31,6 +33,7 @@ func runScript(script string) *Checker {
 	checker := NewChecker(Config{StalenessBound: stalenessBound, Markers: markers, Now: func() time.Duration { return now }})
 	var request Request
 	var listing *Listing
+	var policy *freshness.Policy
 	writes := map[string]Write{}
 	for command := range strings.SplitSeq(script, ";") {
 		now += time.Millisecond
@@ -48,6 +51,13 @@ func runScript(script string) *Checker {
 			checker.Begin("reader").MarkStrict().EndRead(path, version)
 		case "beginstrict":
 			request = checker.Begin("slow").MarkStrict()
+		case "rule", "beginrule":
+			policy = changeRule(policy, path, arguments[1])
+			if checker.BeginPolicy(policy); fields[0] == "rule" {
+				checker.EndPolicy(policy)
+			}
+		case "endrule":
+			checker.EndPolicy(policy)
 		case "store":
 			checker.Begin("auditor").EndStoreRead(path, version)
 		case "sync":

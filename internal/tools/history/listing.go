@@ -133,7 +133,7 @@ func (l *Listing) checkOmittedPathsLocked(entries []Entry, isLast bool, page Eve
 		omitted.Start = l.previous.event.Start
 	}
 	for _, path := range l.checker.getPathsUnderLocked(l.prefix, object.NewPath(l.prefix.Bucket(), l.lastName)) {
-		name, _ := l.getListedName(path.Key())
+		name, isPrefix := l.getListedName(path.Key())
 		for len(entries) > 0 && entries[0].Name < name {
 			entries, omitted = entries[1:], page
 		}
@@ -144,7 +144,11 @@ func (l *Listing) checkOmittedPathsLocked(entries []Entry, isLast bool, page Eve
 			if omitted == page {
 				l.checkOrderLocked(path, omitted)
 			}
-			l.checker.recordServedLocked(path, omitted)
+			served := omitted
+			if isPrefix {
+				served.commonPrefix = object.NewPath(path.Bucket(), name)
+			}
+			l.checker.recordServedLocked(path, served)
 		}
 	}
 }
@@ -153,7 +157,8 @@ func (l *Listing) checkOmittedPathsLocked(entries []Entry, isLast bool, page Eve
 func (l *Listing) checkDirectoryLocked(directory object.Path, page Event) {
 	c := l.checker
 	paths := c.getPathsUnderLocked(directory, "")
-	if slices.ContainsFunc(paths, func(path object.Path) bool { return c.paths[path].canExist(page.Start) }) {
+	page.commonPrefix = directory
+	if slices.ContainsFunc(paths, func(path object.Path) bool { return c.paths[path].canExist(page) }) {
 		if page.IsStrict {
 			c.checkStrictDirectoryLocked(directory, page)
 		}
@@ -166,7 +171,7 @@ func (l *Listing) checkDirectoryLocked(directory object.Path, page Event) {
 	for _, path := range paths {
 		history := c.paths[path]
 		for _, state := range history.versions {
-			if state.write.Version != Absent && (last == nil || history.getExpiry(state) > history.getExpiry(last)) {
+			if state.write.Version != Absent && (last == nil || history.getExpiry(state, page) > history.getExpiry(last, page)) {
 				last, violation.Summary = state, fmt.Sprintf("the directory was listed after its last file, %q, was removed", path)
 			}
 		}

@@ -38,7 +38,7 @@ type versionState struct {
 	appliedAt, visibleAt time.Duration
 	// firstServed is the first request that can only have served this write.
 	firstServed Event
-	// overwritten binds the store, and the cache one staleness bound later. superseded binds the cache.
+	// overwritten binds the store, and the cache one staleness later. superseded binds the cache.
 	overwritten, superseded deadline
 	// retired is superseded by an acknowledgment or a sync only. It binds directories, which have no version to serve.
 	retired deadline
@@ -52,13 +52,14 @@ type versionState struct {
 // started. Once B is known to be visible, no request that starts later may serve A.
 type pathHistory struct {
 	path           object.Path
-	stalenessBound time.Duration
+	policies       *policyHistory
+	isMarker       bool
 	versions       []*versionState
 	pruneThreshold int
 }
 
-func newPathHistory(path object.Path, stalenessBound time.Duration) *pathHistory {
-	h := &pathHistory{path: path, stalenessBound: stalenessBound, pruneThreshold: 2 * retainedVersionCount}
+func newPathHistory(path object.Path, policies *policyHistory) *pathHistory {
+	h := &pathHistory{path: path, policies: policies, pruneThreshold: 2 * retainedVersionCount}
 	initial := h.addVersion(Event{Kind: KindInitial})
 	initial.appliedAt, initial.visibleAt = 0, 0
 	return h
@@ -71,9 +72,16 @@ func (h *pathHistory) addVersion(write Event) *versionState {
 	return state
 }
 
-// getExpiry returns the time after which a request that starts may not serve state, not even as a directory.
-func (h *pathHistory) getExpiry(state *versionState) time.Duration {
-	return min(state.retired.at, state.overwritten.at+h.stalenessBound)
+// getExpiry returns the time after which a request like served may not start and serve state, not even as a directory.
+func (h *pathHistory) getExpiry(state *versionState, served Event) time.Duration {
+	served.Version = state.write.Version
+	return min(state.retired.at, state.overwritten.at+h.getStaleness(served, state.overwritten.at))
+}
+
+// isObsolete reports whether no request that starts at start or later may serve state, under any later rule.
+func (h *pathHistory) isObsolete(state *versionState, start time.Duration) bool {
+	listableUntil := min(state.retired.at, state.overwritten.at+h.policies.stalenessBound)
+	return listableUntil < start && !h.canServe(state, Event{Kind: KindRead, Version: state.write.Version, Start: start})
 }
 
 // prune drops the versions that no request that started at oldestStart or later may serve.
@@ -83,7 +91,7 @@ func (h *pathHistory) prune(oldestStart time.Duration) {
 	}
 	firstRetained := h.versions[max(len(h.versions)-retainedVersionCount, 0)].write.Start
 	h.versions = slices.DeleteFunc(h.versions, func(state *versionState) bool {
-		return state.write.Start < firstRetained && h.getExpiry(state) < oldestStart
+		return state.write.Start < firstRetained && h.isObsolete(state, oldestStart)
 	})
 	h.pruneThreshold = len(h.versions) + retainedVersionCount
 }
@@ -131,7 +139,12 @@ func (h *pathHistory) canServe(state *versionState, served Event) bool {
 	if served.Kind == KindStoreRead {
 		return state.write.Version == served.Version && served.Start < state.overwritten.at
 	}
-	return state.write.Version == served.Version && served.Start < min(state.superseded.at, h.getExpiry(state))
+	return state.write.Version == served.Version && served.Start < state.superseded.at && served.Start < h.getExpiry(state, served)
+}
+
+// isDue reports whether the request served had to see the write of state, or a later one.
+func (h *pathHistory) isDue(state *versionState, served Event) bool {
+	return state.visibleAt < served.Start || state.appliedAt+h.getStaleness(served, state.appliedAt) < served.Start
 }
 
 // recordServed handles a request that served a version. Several writes can have that version, as every delete does.
@@ -166,7 +179,7 @@ func (h *pathHistory) recordServed(served Event) *Violation {
 			if other.appliedAt < served.Start {
 				other.overwritten.lower(appliedAt, served)
 			}
-		case other.appliedAt < first.write.Start, min(other.visibleAt, other.appliedAt+h.stalenessBound) < served.Start:
+		case other.appliedAt < first.write.Start, h.isDue(other, served):
 			other.overwritten.lower(appliedAt, served)
 			other.superseded.lower(visibleAt, served)
 		}
@@ -188,10 +201,10 @@ func (h *pathHistory) checkPresence(served Event) *Violation {
 	return h.explain(lastWritten)
 }
 
-// canExist reports whether a request that started at start may list a directory because of this path.
-func (h *pathHistory) canExist(start time.Duration) bool {
+// canExist reports whether page may list a directory because of this path.
+func (h *pathHistory) canExist(page Event) bool {
 	return slices.ContainsFunc(h.versions, func(state *versionState) bool {
-		return state.write.Version != Absent && start < h.getExpiry(state)
+		return state.write.Version != Absent && page.Start < h.getExpiry(state, page)
 	})
 }
 

@@ -19,7 +19,7 @@ type publication struct {
 // the first write that can have produced it. ok is false for any other path.
 func (c *Checker) publishLocked(path object.Path, served Event) (published publication, ok bool) {
 	directory, isMarker := c.config.Markers.MatchPath(path)
-	if !isMarker || served.Version == Absent {
+	if !isMarker || served.Version == Absent || c.config.SkipsPublication {
 		return published, false
 	}
 	history := c.getPathLocked(path)

@@ -15,10 +15,12 @@ type Promise string
 const (
 	P1 Promise = "P1" // an acknowledged write is in the store
 	P2 Promise = "P2" // no path goes back to a version older than one acknowledged or served
-	P3 Promise = "P3" // a direct write is visible within the staleness bound, after a sync, or to a strict read
+	P3 Promise = "P3" // a direct write is visible within its path's staleness, after a sync, or to a strict read
 	P4 Promise = "P4" // a read returns the bytes of the version that its metadata names
 	P5 Promise = "P5" // no answer is guessed or mixed
 	P6 Promise = "P6" // a first lookup finds a new path, and a commit marker publishes its directory
+
+	Immutability Promise = "immutability" // no write through the cache replaces a file under an immutable rule
 )
 
 // Kind is the kind of an Event.
@@ -50,6 +52,9 @@ type Event struct {
 	IsStrict bool          `json:"is_strict,omitempty"`
 	// Marker is the path of a KindMarker.
 	Marker object.Path `json:"marker,omitempty"`
+
+	// commonPrefix is the name under which a listing has or omits the path, unless that is the path itself.
+	commonPrefix object.Path
 }
 
 func (e Event) String() string {

@@ -170,7 +170,10 @@ func (c *client) renameFile(k key) error {
 	if err := writeFile(temporaryName, os.O_CREATE|os.O_EXCL, written); err != nil {
 		return err
 	}
-	return c.changeFile(k, written.version, func(name string) error { return syscall.Rename(temporaryName, name) })
+	request := c.checker.Begin(c.name)
+	defer request.Abandon()
+	err := c.changeFile(k, written.version, func(name string) error { return syscall.Rename(temporaryName, name) })
+	return classifyRefusal(request, c.root+"temporary/", err) // A rename also deletes its source.
 }
 
 func (c *client) unlinkFile(k key) error { return c.changeFile(k, history.Absent, syscall.Unlink) }

@@ -29,6 +29,7 @@ func (r currentReader) List(ctx context.Context, request object.ListRequest) (ob
 // CheckStore runs the workload with the store in the position of each target, for duration or until the first violation.
 // A store that behaves as Amazon S3 does keeps every promise, so each violation in the report is the store's.
 func CheckStore(ctx context.Context, config Config, duration time.Duration) (Report, error) {
+	config.Rules, config.ChangesRules = nil, false
 	config.Targets = make([]Target, len(config.Targets))
 	for index := range config.Targets {
 		config.Targets[index] = Target{

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/tools/history"
@@ -39,6 +40,9 @@ type Config struct {
 	// Prefix gets a new, randomly named directory. A session writes and deletes nothing outside that.
 	Prefix         object.Path
 	StalenessBound time.Duration
+	// Rules is nil if Prefix has no freshness rule. With ChangesRules, the session keeps changing rules in its directory.
+	Rules        RuleClient
+	ChangesRules bool
 	// MarkerName is the name of one of the cluster's commit markers, or "none". It defaults to DefaultMarkerName.
 	MarkerName string
 	// ReaderCount and WriterCount are the concurrent clients of each target, beside one that reads only stable keys
@@ -60,6 +64,10 @@ type Session struct {
 	direct   Target
 	checker  *history.Checker
 	contents contentTable
+	// outerRule applied to root at the start. policy has it and the session's own rules, which changedPrefixes can have.
+	outerRule       *freshness.Rule
+	policy          *freshness.Policy
+	changedPrefixes []object.Path
 
 	stopClients context.CancelFunc
 	clients     sync.WaitGroup
@@ -85,6 +93,9 @@ func Start(ctx context.Context, config Config) (*Session, error) {
 		checker: history.NewChecker(history.Config{StalenessBound: config.StalenessBound, Markers: markers, Now: getTime}),
 	}
 	s.keys = newKeyspace(s.root + keysDirectory)
+	if err := s.adoptOuterRule(ctx); err != nil {
+		return nil, err
+	}
 	if err := s.populate(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("create the keys under s3://%s: %w", s.root, err), s.deleteKeys(ctx))
 	}
@@ -114,6 +125,9 @@ func Start(ctx context.Context, config Config) (*Session, error) {
 	startClients(s.direct, min(config.WriterCount, len(config.Targets)), "c", (*client).commitDirectory)
 	for _, class := range []KeyClass{ClassQuiet, ClassUnlisted, ClassListed} {
 		s.clients.Go(func() { s.writeQuietKeys(ctx, running, class) })
+	}
+	if config.ChangesRules {
+		s.clients.Go(func() { s.changeRules(ctx, running) })
 	}
 	return s, nil
 }
@@ -193,14 +207,18 @@ func (s *Session) Stop(ctx context.Context) (Report, error) {
 	}
 	s.report.CheckedCount = s.checker.CheckedCount()
 	s.report.Violations, s.report.ViolationCount = s.checker.Violations()
+	if s.report.ViolationCount > 0 {
+		errs = append(errs, s.checkOuterRule(ctx))
+	}
 	return s.report, errors.Join(append(errs, s.deleteKeys(ctx))...)
 }
 
-// deleteKeys deletes the session's objects and uploads. It continues for requestTimeout after parent has ended.
+// deleteKeys deletes the session's rules, objects and uploads. It continues for requestTimeout after parent has ended.
 func (s *Session) deleteKeys(parent context.Context) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
 	defer cancel()
 	defer context.AfterFunc(parent, func() { time.AfterFunc(requestTimeout, cancel) })()
+	ruleErr := s.removeRules(ctx)
 	var uploads []object.PendingUpload
 	var paths []object.Path
 	err := s.retry(ctx, func(ctx context.Context) (err error) {
@@ -226,7 +244,7 @@ func (s *Session) deleteKeys(parent context.Context) error {
 			return nil
 		}))
 	if err != nil {
-		return fmt.Errorf("delete s3://%s: %w", s.root, err)
+		err = fmt.Errorf("delete s3://%s: %w", s.root, err)
 	}
-	return nil
+	return errors.Join(ruleErr, err)
 }

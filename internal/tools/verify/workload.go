@@ -137,6 +137,9 @@ func (c *client) runSteps(ctx, running context.Context, step func(*client, conte
 		start := time.Now()
 		result := step(c, requestCtx)
 		cancel()
+		if result.Err == errImmutable { //nolint:errorlint // errors.Is would match every AccessDenied.
+			result.Operation, result.Err = "write refused as immutable", nil
+		}
 		result.Target, result.Client, result.Start = c.target.Name, c.name, start
 		if result.Duration == 0 {
 			result.Duration = time.Since(start)

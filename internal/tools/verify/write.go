@@ -10,8 +10,10 @@ import (
 
 // write records the mutation that send makes. A false condition is not an error.
 func (c *client) write(k key, version history.Version, send func() error) error {
+	request := c.checker.Begin(c.name)
+	defer request.Abandon()
 	write := c.checker.BeginWrite(c.name, k.path, version, c.target.isStore)
-	err := send()
+	err := classifyRefusal(request, k.path, send())
 	failure, isTyped := errors.AsType[*object.Error](err)
 	switch {
 	case err == nil:

@@ -119,3 +119,16 @@ func FindFreshness(ctx context.Context, workers *router.Router, prefix object.Pa
 	rules, err := callAnyWorker[[]freshness.Rule](ctx, workers, listFreshnessCall, false)
 	return (&freshness.Policy{Rules: rules}).FindRule(prefix), err
 }
+
+// RuleClient has ListFreshness and SetFreshness as methods.
+type RuleClient struct{ Workers *router.Router }
+
+// ListRules is ListFreshness.
+func (c RuleClient) ListRules(ctx context.Context) ([]freshness.Rule, error) {
+	return ListFreshness(ctx, c.Workers)
+}
+
+// SetRule is SetFreshness.
+func (c RuleClient) SetRule(ctx context.Context, prefix object.Path, rule *freshness.Rule) error {
+	return SetFreshness(ctx, c.Workers, prefix, rule)
+}
