@@ -32,6 +32,7 @@ A server has only two to three views here, against 100 at the target, so the old
 |---|---|---|---|---|
 | 30 | 71.3 | 6.6 | 84.1 | 19.3 |
 | 300 | 115.1 | 17.3, of which 7.8 are the relays' | 131.2 | 35.3 |
+| 1,000, with 64 pages and 38 requests each | Not run | 13.3, of which 8.2 are the relays' | Not run | 23.8 |
 
 On real processes, with 1.3 million files and 1,333 operations/s each, a worker of 12 sent 55 poll messages a second before. One of 10 sent 5.5 relay and 0.9 poll messages after.
 
@@ -46,6 +47,6 @@ On real processes, with 1.3 million files and 1,333 operations/s each, a worker 
 ## What still grows
 
 - A new or withdrawn view costs each sharer a revocation, a recall and a few polls. Those are the other 9.5 messages at 300 workers, where 26 views were still opened in the 50 s.
-- A home asks each sharer of its directories twice a period: 0.2 messages a second at 30 workers, and 1.2 at 300.
+- A home asks each sharer of its directories twice a period: 0.2 messages a second at 30 workers, 1.2 at 300 and 1.8 at 1,000.
 - A replica under a long rule is renewed by a poll, once a period for each pair of workers.
 - The bytes of the bulletins, and the scan of the watches, are proportional to the views of the whole ring.
