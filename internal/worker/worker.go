@@ -201,17 +201,12 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	cpuProbe := &admission.CPUProbe{RunEvent: func() { w.runtime.RunEmptyEvent() }}
 	w.admission = admission.New(admission.Config{
-		MaxWaiting:    w.budget.getMaxQueueLength(),
-		OnExcess:      w.store.RecordExcess,
-		IsRingSettled: func() bool { return w.runtime.IsSettled() },
-		GetStoreLatency: func(kind admission.Kind, path object.Path) time.Duration {
-			estimate := w.store.GetEstimate(path)
-			if kind == admission.KindList {
-				return max(estimate.HeadLatency, estimate.PageLatency/2)
-			}
-			return estimate.HeadLatency
-		},
+		MaxWaiting:       w.budget.getMaxQueueLength(),
+		OnExcess:         w.store.RecordExcess,
+		IsRingSettled:    func() bool { return w.runtime.IsSettled() },
+		GetStoreEstimate: w.store.GetEstimate, GetCPUDelay: cpuProbe.GetDelay,
 	})
 	w.runtime = nodehost.New(nodehost.Config{
 		Node: node.Config{

@@ -1,8 +1,9 @@
-// Package admission decides when an overloaded worker starts a client's miss, listing, prefix sync or small write.
+// Package admission decides when a worker starts a client's miss, listing, prefix sync or small write.
 //
-// A started call costs peer messages, protocol events and memory, even if its client leaves or the store scheduler
-// sheds it. Once that happens, the worker starts only as many calls as it finishes promptly. The others wait here,
-// where a refusal wastes no work. journal/admission.md has the measurements behind the constants.
+// A started call costs peer messages, protocol events and memory, even if its client leaves. So there is one rule:
+// the worker starts only as many calls as keep its queues for the CPU and the store short (limit.go). The others wait
+// here, in fair order (flow.go), where a timeout or a refusal wastes no work. A call that is slow for another reason,
+// such as a takeover or a slow store, limits nothing. journal/admission-by-queueing.md has the measurements.
 package admission
 
 import (
@@ -15,26 +16,8 @@ import (
 )
 
 const (
-	// An overload lasts for overloadPeriod after a call was shed, or abandoned after at least minClientTimeout.
-	overloadPeriod, minClientTimeout = 4 * time.Second, 250 * time.Millisecond
-	// The limit keeps the run time of calls near minTargetRunTime, or storeLatencyFactor times the store's latency if
-	// that is longer. It starts at minLimit, and at most doubles in one target run time.
-	minTargetRunTime, storeLatencyFactor, minLimit = 400 * time.Millisecond, 3, 64
-	// A call loses its slot after slotTimeFactor times the target. Calls that wait for a takeover, a hanging prefix or a
-	// slow client would otherwise come to hold every slot.
-	slotTimeFactor = 2
-	// maxDecrease is the part of the limit that late calls remove in one target run time. It is under 1, so that a
-	// hanging prefix with half of the slots does not stop the limit from growing for the other half.
-	maxDecrease = 0.5
-	// After an overload, each call raises the limit by at least releaseStep until none waits. If all were started at once,
-	// every access key's calls would run long, and their timeouts would start the next overload.
-	releaseStep = 0.125
-	// A limit under minEffectiveLimit has not brought calls to their target, and ends with the overload. Otherwise calls that
-	// are slow at any concurrency would time out during its release, and renew it without end.
-	minEffectiveLimit = minLimit * 9 / 8
-	// maxLIFOCredit is the number of calls that can pass older ones after one was refused, or started too late. It delays
-	// the queue by less than a run time, so a fixed number of clients returns to being served in order.
-	maxLIFOCredit = minLimit / 2
+	// A queue that has not been empty for maxBurstDuration is an excess if it overflows. Its calls then wait no longer.
+	maxBurstDuration = 4 * time.Second
 	// An access key is no part of an excess if another has over minorKeyRatio times as many waiting calls.
 	minorKeyRatio = 8
 )
@@ -58,11 +41,12 @@ type Config struct {
 	MaxWaiting int
 	// OnExcess receives the access key and path of each such call. It must not call the Controller.
 	OnExcess func(accessKeyID string, path object.Path)
-	// IsRingSettled is false while calls can wait for a takeover or a lease. They then take long and are abandoned without
-	// any excess, and must not be refused, so every call is started.
+	// IsRingSettled is false while calls can wait for a takeover or a lease. They must not be refused, so all are started.
 	IsRingSettled func() bool
-	// GetStoreLatency returns the latency of a typical store request of a call, without the worker's queueing.
-	GetStoreLatency func(kind Kind, path object.Path) time.Duration
+	// GetStoreEstimate returns the store's latencies, and how long requests for path wait in the store scheduler.
+	GetStoreEstimate func(path object.Path) scheduler.Estimate
+	// GetCPUDelay returns how long one step of a call waits for the CPU and the event loop. It must not block.
+	GetCPUDelay func() time.Duration
 }
 
 // Controller admits the calls of one worker. It is safe for concurrent use.
@@ -70,15 +54,17 @@ type Controller struct {
 	config Config
 
 	mutex sync.Mutex
+	limit slotLimit
 	root  flow
 	// busiestKey is the access key that had the most waiting calls when the latest arrived.
 	busiestKey *flow
-	// limit is the number of slots.
-	limit float64
-	// memoryFullAt is the latest call of RecordFullMemory.
-	memoryFullAt time.Time
+	// deferredCount calls are in no queue until their client's timeout has passed (timeout.go).
+	deferredCount int
+	// emptyAt is the latest time at which a call arrived and found none waiting.
+	emptyAt time.Time
+	trend   queueTrend
 	// shedAt is the latest time at which a call was shed for lack of capacity, here or after its start.
-	shedAt, overloadedUntil time.Time
+	shedAt time.Time
 	// shedBacklog is the number of waiting calls of busiestKey at shedAt.
 	shedBacklog  int
 	refusedCount int64
@@ -97,29 +83,25 @@ func Run[Result any](
 	if ctx.Value(admittedKey{}) != nil {
 		return serve(ctx)
 	}
-	arrivedAt := time.Now()
-	queued := c.submitCall(caller, kind, path)
-	defer func() { c.recordWaste(ctx, arrivedAt, queued, err) }()
-	if queued != nil {
-		defer func() {
-			if err != nil && ctx.Err() != nil {
-				c.recordLateStart(queued)
-			}
-			c.endCall(queued, err != nil)
-		}()
-		select {
-		case err = <-queued.decision:
-		case <-ctx.Done():
-			err = ctx.Err()
-		}
-		if err != nil {
-			return result, err
-		}
-		releaseSlot := func() { c.endCall(queued, true) }
-		defer time.AfterFunc(slotTimeFactor*queued.targetRunTime, releaseSlot).Stop()
-		ctx = context.WithValue(ctx, admittedKey{}, releaseSlot)
+	if !c.isOverloaded() {
+		startedAt := time.Now()
+		result, err = serve(ctx)
+		c.detectOverload(kind, path, time.Since(startedAt), err)
+		return result, err
 	}
-	return serve(ctx)
+	queued := c.submitCall(caller, kind, path)
+	defer func() { c.finishCall(queued, err, ctx.Err() != nil) }()
+	select {
+	case err = <-queued.decision:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if err != nil {
+		return result, err
+	}
+	releaseSlot := func() { c.releaseSlot(queued, true) }
+	defer time.AfterFunc(slotTimeFactor*queued.targetDelay, releaseSlot).Stop()
+	return serve(context.WithValue(ctx, admittedKey{}, releaseSlot))
 }
 
 // ReleaseSlot frees the slot of the call of ctx, if it has one, before a wait whose length does not depend on the load.
@@ -136,36 +118,80 @@ func (c *Controller) isOverloaded() bool {
 }
 
 func (c *Controller) isLimiting(now time.Time) bool {
-	isReleasing := c.root.waiting.Len() > 0 && c.limit >= minEffectiveLimit
-	return (!now.After(c.overloadedUntil) || isReleasing) && c.config.IsRingSettled()
+	return c.hasLimit(now) && c.config.IsRingSettled()
 }
 
-// submitCall returns nil outside an overload.
-func (c *Controller) submitCall(caller object.Caller, kind Kind, path object.Path) *call {
-	if !c.isOverloaded() {
-		return nil
-	}
-	// An allocation can wait for the garbage collector, so the first ones are made without the mutex.
-	submitted := &call{
-		path:          path,
-		decision:      make(chan error, 1),
-		targetRunTime: max(minTargetRunTime, storeLatencyFactor*c.config.GetStoreLatency(kind, path)),
+func (c *Controller) hasLimit(now time.Time) bool {
+	return now.Sub(c.limit.queuedAt) < overloadPeriod || c.getWaitingCount() > 0
+}
+
+func (c *Controller) getWaitingCount() int { return c.root.waiting.Len() + c.deferredCount }
+
+// getQueueDelay returns how long a call for path would wait in the queues behind admission.
+func (c *Controller) getQueueDelay(path object.Path) time.Duration {
+	return stepsPerCall*c.config.GetCPUDelay() + c.config.GetStoreEstimate(path).QueueDelay
+}
+
+// detectOverload starts an overload if a call that had no slot was shed, or has queued for longer than its target.
+func (c *Controller) detectOverload(kind Kind, path object.Path, runTime time.Duration, err error) {
+	isShed := scheduler.IsShed(err)
+	hasQueued := runTime > minTargetDelay &&
+		min(runTime, c.getQueueDelay(path)) > getTargetDelay(kind, c.config.GetStoreEstimate(path))
+	if (!isShed && !hasQueued) || !c.config.IsRingSettled() {
+		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
+	c.extendOverload(now)
+	if isShed {
+		c.recordShed(now)
+	}
+}
+
+func (c *Controller) extendOverload(now time.Time) {
+	if !c.hasLimit(now) {
+		c.limit.slotCount, c.root.timeout = initialLimit, timeoutEstimate{}
+	}
+	c.limit.queuedAt = now
+}
+
+// RecordFullMemory starts or extends an overload, and halves the limit. A call that waits takes a fraction of the memory
+// of one that has started.
+func (c *Controller) RecordFullMemory() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	c.extendOverload(now)
+	c.limit.recordFullMemory(now)
+}
+
+func (c *Controller) submitCall(caller object.Caller, kind Kind, path object.Path) *call {
+	// An allocation can wait for the garbage collector, so the first ones are made without the mutex.
+	submitted := &call{
+		// The slot's timer can run after the caller has reused its buffer.
+		path:        path.Clone(),
+		decision:    make(chan error, 1),
+		targetDelay: getTargetDelay(kind, c.config.GetStoreEstimate(path)),
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	if c.getWaitingCount() == 0 {
+		c.emptyAt = now
+	}
+	c.trend.arrivedCount++
 	submitted.arrivedAt = now
 	submitted.joinFlows(&c.root, getFlowNames(caller.KeyID, kind, path))
 	if key := submitted.getKey(); key.waiting.Len() > c.busiestKey.waiting.Len() {
 		c.busiestKey = key
 	}
 	c.startWaitingCalls(now)
-	if c.root.waiting.Len() > c.config.MaxWaiting {
+	if c.getWaitingCount() > c.config.MaxWaiting && c.root.waiting.Len() > 0 && now.Sub(c.emptyAt) > maxBurstDuration {
 		oldest := c.getOldestOfExcess()
 		c.config.OnExcess(oldest.getKey().name, oldest.path)
 		c.refuseCall(oldest)
 		c.recordShed(now)
-		c.extendOverload(now)
 	}
 	return submitted
 }
@@ -179,72 +205,35 @@ func (c *Controller) getOldestOfExcess() *call {
 	return oldest
 }
 
-// recordWaste starts or extends an overload if the call that ended with err was abandoned, or shed after its start.
-// queued is nil if it arrived outside an overload.
-func (c *Controller) recordWaste(ctx context.Context, arrivedAt time.Time, queued *call, err error) {
-	now := time.Now()
-	isAbandoned := err != nil && ctx.Err() != nil && now.Sub(arrivedAt) >= minClientTimeout
-	if (!isAbandoned && !scheduler.IsShed(err)) || !c.config.IsRingSettled() {
-		return
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	// The last calls of a release add their wait to a run time without a limit. If their timeouts began an overload, its
-	// release would cause the next ones.
-	if isAbandoned && queued != nil && queued.startedAt.After(c.overloadedUntil) && queued.wasStartedLate(now) {
-		return
-	}
-	c.extendOverload(now)
-	if !isAbandoned {
-		c.recordShed(now)
-	}
-}
-
 func (c *Controller) recordShed(now time.Time) {
 	c.shedAt, c.shedBacklog = now, c.busiestKey.waiting.Len()
 }
 
-// recordLateStart lets new calls go first if abandoned was started after a long wait. A call that
-// is abandoned in the queue does not count: that order causes those, and would sustain itself.
-func (c *Controller) recordLateStart(abandoned *call) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	now := time.Now()
-	if age := now.Sub(abandoned.arrivedAt); age >= minClientTimeout && abandoned.wasStartedLate(now) {
-		for _, f := range abandoned.getCreditedFlows() {
-			f.clientTimeout, f.lifoCredit = age, maxLIFOCredit
-		}
-	}
-}
-
-// RecordFullMemory starts or extends an overload, and halves the limit. A call that waits takes a fraction of the memory
-// of one that has started.
-func (c *Controller) RecordFullMemory() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	now := time.Now()
-	c.extendOverload(now)
-	c.limit, c.memoryFullAt = max(c.limit/2, minLimit), now
-}
-
-func (c *Controller) extendOverload(now time.Time) {
-	if now.After(c.overloadedUntil) && c.root.waiting.Len() == 0 {
-		c.limit = minLimit
-	}
-	c.overloadedUntil = now.Add(overloadPeriod)
-}
-
 func (c *Controller) refuseCall(refused *call) {
 	refused.leaveQueues()
-	for _, f := range refused.getCreditedFlows() {
-		f.lifoCredit = maxLIFOCredit
-	}
 	c.refusedCount++
 	refused.decision <- ErrRefused
 }
 
-// endCall frees the slot or the queue position of ended, unless an earlier call of it has done so.
-func (c *Controller) endCall(ended *call, hasFailed bool) {
+// finishCall records the result of a call that arrived during an overload. hasClientLeft is true if its context has ended.
+func (c *Controller) finishCall(finished *call, err error, hasClientLeft bool) {
+	c.releaseSlot(finished, err != nil && hasClientLeft)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch now := time.Now(); {
+	case finished.startedAt.IsZero():
+	case scheduler.IsShed(err):
+		c.extendOverload(now)
+		c.recordShed(now)
+	default:
+		finished.updateTimeouts(now, err != nil && hasClientLeft)
+	}
+}
+
+// releaseSlot frees the slot or the queue position of ended, unless an earlier call of it has done so. isUnfinished
+// means that the call would have run for longer.
+func (c *Controller) releaseSlot(ended *call, isUnfinished bool) {
+	queueDelay := c.getQueueDelay(ended.path)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if ended.hasEnded {
@@ -252,23 +241,15 @@ func (c *Controller) endCall(ended *call, hasFailed bool) {
 	}
 	now := time.Now()
 	if !ended.startedAt.IsZero() {
-		c.resizeLimit(ended, hasFailed, now)
+		runTime := now.Sub(ended.startedAt)
+		if !isUnfinished {
+			queueDelay = min(queueDelay, runTime)
+		}
+		c.limit.resize(now, runTime, queueDelay, ended.targetDelay, c.root.waiting.Len() > 0)
 	}
+	c.stopDeferral(ended)
 	ended.leaveFlows()
 	c.startWaitingCalls(now)
-}
-
-// resizeLimit weights each call by the time for which it held its slot. Some calls are fast however long the store's queue
-// is, such as syncs and those that the scheduler serves first. By count they would outweigh the late ones. A failed call
-// shows only that it would have taken at least as long.
-func (c *Controller) resizeLimit(sample *call, hasFailed bool, now time.Time) {
-	runTimeRatio := min(float64(now.Sub(sample.startedAt))/float64(sample.targetRunTime), slotTimeFactor)
-	change := runTimeRatio * max(1-runTimeRatio, -maxDecrease)
-	if now.After(c.overloadedUntil) {
-		c.limit += max(change, releaseStep)
-	} else if change < 0 || (!hasFailed && c.root.waiting.Len() > 0 && now.Sub(c.memoryFullAt) > overloadPeriod) {
-		c.limit = max(c.limit+change, minLimit)
-	}
 }
 
 // findExpiredCall returns a call that has waited too long, or nil. The backlog of an excess would keep the store saturated
@@ -280,7 +261,7 @@ func (c *Controller) findExpiredCall(now time.Time) *call {
 		}
 		oldest := f.getOldest()
 		isExcess := !oldest.arrivedAt.After(c.shedAt) && minorKeyRatio*oldest.getKey().maxWaitingCount >= c.shedBacklog
-		if age := now.Sub(oldest.arrivedAt); age > scheduler.MaxQueueDelay || (age > overloadPeriod && isExcess) {
+		if age := now.Sub(oldest.arrivedAt); age > scheduler.MaxQueueDelay || (age > maxBurstDuration && isExcess) {
 			return oldest
 		}
 	}
@@ -288,15 +269,21 @@ func (c *Controller) findExpiredCall(now time.Time) *call {
 }
 
 func (c *Controller) startWaitingCalls(now time.Time) {
+	c.trend.update(now)
 	for c.root.waiting.Len() > 0 {
 		if expired := c.findExpiredCall(now); expired != nil {
 			c.refuseCall(expired)
 			continue
 		}
-		if c.root.runningCount >= int(c.limit) && c.isLimiting(now) {
+		isLimiting := c.isLimiting(now)
+		if isLimiting && c.root.runningCount >= int(c.limit.slotCount) {
 			return
 		}
-		next := c.root.selectCall(now)
+		next := c.root.selectCall(c.trend.shouldPassBacklog(now, &c.root))
+		if isLimiting && c.root.waiting.Len() > 1 && c.deferCall(next, now) {
+			continue
+		}
+		c.trend.startedCount++
 		next.markStarted(now)
 		next.decision <- nil
 	}

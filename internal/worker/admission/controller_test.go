@@ -21,6 +21,7 @@ import (
 const (
 	// The model's event loop completes capacity calls a second, each of which takes eventsPerCall events in series.
 	capacity, eventsPerCall = 200, 4
+	eventDuration           = time.Second / capacity / eventsPerCall
 	noTimeout               = time.Hour
 )
 
@@ -34,6 +35,9 @@ type model struct {
 	// The calls rotate through directoryCount directories.
 	directoryCount         int64
 	callCount, excessCount atomic.Int64
+	// queuedEventCount is the number of calls in runEvents.
+	queuedEventCount atomic.Int64
+	storeQueueDelay  time.Duration
 }
 
 func runModel(t *testing.T, test func(*testing.T, *model)) {
@@ -42,21 +46,29 @@ func runModel(t *testing.T, test func(*testing.T, *model)) {
 		m.Controller = New(Config{
 			OnExcess:      func(string, object.Path) { m.excessCount.Add(1) },
 			IsRingSettled: func() bool { return !m.isInTakeover.Load() },
-			MaxWaiting:    4096, GetStoreLatency: func(Kind, object.Path) time.Duration { return 20 * time.Millisecond },
+			MaxWaiting:    4096,
+			GetStoreEstimate: func(object.Path) scheduler.Estimate {
+				return scheduler.Estimate{HeadLatency: 20 * time.Millisecond, QueueDelay: m.storeQueueDelay}
+			},
+			GetCPUDelay: func() time.Duration {
+				return min(time.Duration(m.queuedEventCount.Load())*eventDuration, maxProbeSample)
+			},
 		})
 		test(t, m)
 		m.clients.Wait()
-		if m.root.runningCount != 0 || m.root.waiting.Len() != 0 || len(m.root.children) != 0 {
+		if m.root.runningCount != 0 || m.getWaitingCount() != 0 || len(m.root.children) != 0 {
 			t.Errorf("the root flow is %+v after the last call, expected it to be empty", m.root)
 		}
 	})
 }
 
 func (m *model) runEvents(ctx context.Context) error {
+	m.queuedEventCount.Add(1)
+	defer m.queuedEventCount.Add(-1)
 	for range eventsPerCall {
 		select {
 		case m.eventLoop <- struct{}{}:
-			time.Sleep(time.Second / capacity / eventsPerCall)
+			time.Sleep(eventDuration)
 			<-m.eventLoop
 		case <-ctx.Done():
 			return ctx.Err()
@@ -144,7 +156,7 @@ func TestNoCallWaitsOutsideAnOverload(t *testing.T) {
 		time.Sleep(overloadPeriod)
 		_, _ = m.runCall("busy", minClientTimeout/2, hang)
 		var runningCount atomic.Int64
-		for range 10 * minLimit {
+		for range 10 * initialLimit {
 			m.clients.Go(func() {
 				_, _ = m.runCall("busy", time.Minute, func(ctx context.Context) error {
 					runningCount.Add(1)
@@ -153,8 +165,8 @@ func TestNoCallWaitsOutsideAnOverload(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		if count := runningCount.Load(); count != 10*minLimit {
-			t.Errorf("%d calls run, expected %d", count, 10*minLimit)
+		if count := runningCount.Load(); count != 10*initialLimit {
+			t.Errorf("%d calls run, expected %d", count, 10*initialLimit)
 		}
 	})
 }
@@ -221,7 +233,7 @@ func TestOtherAccessKeyIsServedDuringAnOverload(t *testing.T) {
 			for range 8 {
 				time.Sleep(500 * time.Millisecond)
 				latency, err := m.runCall("other", noTimeout, m.runEvents)
-				if limit := (slotTimeFactor + 1) * minTargetRunTime; err != nil || latency > limit {
+				if limit := (slotTimeFactor + 1) * minTargetDelay; err != nil || latency > limit {
 					t.Errorf("%s: the call took %v with error %v, expected success within %v", name, latency, err, limit)
 				}
 			}
@@ -257,7 +269,7 @@ func TestLimitEndsForCallsThatAreAlwaysSlow(t *testing.T) {
 		m.shedCall()
 		time.Sleep(time.Millisecond)
 		endAt := time.Now().Add(30 * time.Second)
-		for range 10 * minLimit {
+		for range 10 * initialLimit {
 			m.clients.Go(func() {
 				for time.Now().Before(endAt) {
 					_, _ = m.runCall("busy", 6*time.Second, func(ctx context.Context) error { return clock.Sleep(ctx, time.Second) })
@@ -289,12 +301,12 @@ func TestFullMemoryBoundsStartedCallsAndRefusesNone(t *testing.T) {
 	runModel(t, func(t *testing.T, m *model) {
 		m.RecordFullMemory()
 		var runningCount atomic.Int64
-		for range 10 * minLimit {
+		for range 10 * initialLimit {
 			m.clients.Go(func() {
 				_, err := m.runCall("busy", noTimeout, func(context.Context) error {
 					defer runningCount.Add(-1)
-					if count := runningCount.Add(1); count > 2*minLimit {
-						t.Errorf("%d calls run, expected at most %d", count, 2*minLimit)
+					if count := runningCount.Add(1); count > 2*initialLimit {
+						t.Errorf("%d calls run, expected at most %d", count, 2*initialLimit)
 					}
 					time.Sleep(20 * time.Millisecond)
 					m.RecordFullMemory()
@@ -310,6 +322,7 @@ func TestFullMemoryBoundsStartedCallsAndRefusesNone(t *testing.T) {
 
 func TestLimitIgnoresCallsThatPassTheQueue(t *testing.T) {
 	runModel(t, func(t *testing.T, m *model) {
+		m.storeQueueDelay = 2 * time.Second
 		m.shedCall()
 		var callCount atomic.Int64
 		m.offerLoad(10*capacity, 10*time.Second, 2*time.Second, func(ctx context.Context) error {
@@ -320,8 +333,8 @@ func TestLimitIgnoresCallsThatPassTheQueue(t *testing.T) {
 		})
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		if m.limit > 2*minLimit {
-			t.Errorf("the limit is %.0f while a third of the calls time out, expected at most %d", m.limit, 2*minLimit)
+		if m.limit.slotCount > 2*initialLimit {
+			t.Errorf("the limit is %.0f while a third of the calls time out, expected at most %d", m.limit.slotCount, 2*initialLimit)
 		}
 	})
 }
@@ -336,8 +349,8 @@ func TestFastCallsDoNotLengthenTheQueueOfSlowOnes(t *testing.T) {
 			}
 			return nil
 		})
-		if latency, err := m.runCall("other", noTimeout, m.runEvents); err != nil || latency > minTargetRunTime*5/4 {
-			t.Errorf("the call took %v with error %v, expected success within %v", latency, err, minTargetRunTime*5/4)
+		if latency, err := m.runCall("other", noTimeout, m.runEvents); err != nil || latency > minTargetDelay*5/4 {
+			t.Errorf("the call took %v with error %v, expected success within %v", latency, err, minTargetDelay*5/4)
 		}
 	})
 }
@@ -363,7 +376,7 @@ func TestTakeoverRefusesNoCall(t *testing.T) {
 func TestNestedCallNeedsNoSlot(t *testing.T) {
 	runModel(t, func(t *testing.T, m *model) {
 		m.shedCall()
-		for range 2 * minLimit {
+		for range 2 * initialLimit {
 			m.clients.Go(func() {
 				latency, err := m.runCall("busy", noTimeout, func(ctx context.Context) error {
 					time.Sleep(time.Millisecond)

@@ -11,8 +11,6 @@ import (
 const (
 	// Below the root, the levels of flows are the access key, the kind, and three directories of the path.
 	flowDepth = 5
-	// The root's credit orders the access keys. Each key's own credit orders all levels below it.
-	creditLevelCount = 2
 	// maxComparedFlows bounds the work of one selection. Of more siblings, a random sample is compared.
 	maxComparedFlows = 64
 )
@@ -27,10 +25,10 @@ type flow struct {
 	waiting list.List
 	// maxWaitingCount is the greatest length of waiting so far.
 	maxWaitingCount int
-	// Only the root and the access keys have these. clientTimeout is the age at which its latest call that was started too
-	// late was abandoned, or 0. lifoCredit is the number of its next starts that can pass older calls.
-	clientTimeout time.Duration
-	lifoCredit    int
+	// lastRejoined is the element of the latest call that has returned to waiting after a deferral.
+	lastRejoined *list.Element
+	// Only the root and the access keys have a timeout.
+	timeout timeoutEstimate
 }
 
 // call is one that arrived during an overload.
@@ -39,11 +37,12 @@ type call struct {
 	flows    [flowDepth + 1]*flow
 	elements [flowDepth + 1]*list.Element
 
-	// path is valid only while the call waits.
 	path                 object.Path
 	arrivedAt, startedAt time.Time
-	targetRunTime        time.Duration
-	hasEnded             bool
+	targetDelay          time.Duration
+	hasEnded, isDeferred bool
+	// deferral is nil unless the call has been deferred.
+	deferral *time.Timer
 	// decision receives nil when the call is started, or ErrRefused.
 	decision chan error
 }
@@ -62,26 +61,14 @@ func (f *flow) getOldest() *call { return f.waiting.Front().Value.(*call) }
 func (f *flow) getNewest() *call { return f.waiting.Back().Value.(*call) }
 
 // selectCall descends from the root f, which has a queued call, to the child with the fewest running calls. Among equals
-// it takes the oldest queued call, or the newest if the access key has credit and the oldest is likely to time out. That
-// order must apply at every level, because sparse calls each have a directory of their own.
-func (f *flow) selectCall(now time.Time) *call {
-	var clientTimeout time.Duration
-	for level := 0; ; level++ {
-		if level < creditLevelCount {
-			clientTimeout = 0
-		}
-		if f.lifoCredit > 0 {
-			f.lifoCredit--
-			clientTimeout = f.clientTimeout
-		}
-		getNext, order := (*flow).getOldest, -1
-		// A client that has outlasted clientTimeout has a longer one.
-		if age := now.Sub(f.getOldest().arrivedAt); age > clientTimeout/4 && age < clientTimeout*5/4 {
-			getNext, order = (*flow).getNewest, 1
-		}
-		if level == flowDepth {
-			return getNext(f)
-		}
+// it takes the oldest queued call, or the newest. That order must apply at every level, because sparse calls each have a
+// directory of their own.
+func (f *flow) selectCall(isNewestFirst bool) *call {
+	getNext, order := (*flow).getOldest, -1
+	if isNewestFirst {
+		getNext, order = (*flow).getNewest, 1
+	}
+	for level := range flowDepth {
 		best, comparedCount := getNext(f).flows[level+1], 0
 		for _, child := range f.children {
 			if child.waiting.Len() > 0 && (child.runningCount < best.runningCount ||
@@ -95,23 +82,10 @@ func (f *flow) selectCall(now time.Time) *call {
 		}
 		f = best
 	}
-}
-
-// getCreditedFlows returns the flows whose order has delayed c. The root is not one if the backlog is its key's own,
-// which is twice the mean of the other keys or more.
-func (c *call) getCreditedFlows() []*flow {
-	if root, key := c.flows[0], c.getKey(); key.waiting.Len()*(len(root.children)-1) >= 2*(root.waiting.Len()-key.waiting.Len()) {
-		return c.flows[1:creditLevelCount]
-	}
-	return c.flows[:creditLevelCount]
+	return getNext(f)
 }
 
 func (c *call) getKey() *flow { return c.flows[1] }
-
-// wasStartedLate reports whether c has been started, and had then waited for over a quarter of its age at now.
-func (c *call) wasStartedLate(now time.Time) bool {
-	return c.startedAt.Sub(c.arrivedAt) > now.Sub(c.arrivedAt)/4
-}
 
 func (c *call) joinFlows(root *flow, names [flowDepth]string) {
 	c.flows[0] = root
@@ -132,6 +106,19 @@ func (c *call) joinFlows(root *flow, names [flowDepth]string) {
 	for level, f := range c.flows {
 		c.elements[level] = f.waiting.PushBack(c)
 		f.maxWaitingCount = max(f.maxWaitingCount, f.waiting.Len())
+	}
+}
+
+// rejoinQueues puts c ahead of all calls but those that have rejoined before it.
+func (c *call) rejoinQueues() {
+	for level, f := range c.flows {
+		if f.lastRejoined != nil {
+			f.lastRejoined = f.waiting.InsertAfter(c, f.lastRejoined) // nil if that element has left the list
+		}
+		if f.lastRejoined == nil {
+			f.lastRejoined = f.waiting.PushFront(c)
+		}
+		c.elements[level] = f.lastRejoined
 	}
 }
 

@@ -17,7 +17,7 @@ func (c *Controller) Describe(descriptions chan<- *prometheus.Desc) {
 // Collect implements prometheus.Collector.
 func (c *Controller) Collect(metrics chan<- prometheus.Metric) {
 	c.mutex.Lock()
-	limit, runningCount, waitingCount, refusedCount := int(c.limit), c.root.runningCount, c.root.waiting.Len(), c.refusedCount
+	limit, runningCount, waitingCount, refusedCount := int(c.limit.slotCount), c.root.runningCount, c.getWaitingCount(), c.refusedCount
 	c.mutex.Unlock()
 	metrics <- prometheus.MustNewConstMetric(limitDescription, prometheus.GaugeValue, float64(limit))
 	metrics <- prometheus.MustNewConstMetric(runningDescription, prometheus.GaugeValue, float64(runningCount))

@@ -41,20 +41,6 @@ func TestExcessOfOneAccessKeyRefusesNoCallOfOthers(t *testing.T) {
 	})
 }
 
-func TestBacklogOfOneOfTwoAccessKeysDoesNotReorderTheKeys(t *testing.T) {
-	var root flow
-	var calls [10]call
-	for index := range calls {
-		calls[index].joinFlows(&root, [flowDepth]string{strconv.Itoa(min(index, 1))})
-	}
-	if flows := calls[1].getCreditedFlows(); flows[0] == &root {
-		t.Error("a call of the key with 9 of 10 waiting calls credits the root, expected only its key")
-	}
-	if flows := calls[0].getCreditedFlows(); flows[0] != &root {
-		t.Error("the only call of the other key credits only its key, expected the root too")
-	}
-}
-
 // The calls take runTime at any concurrency, which is 18% of the clients' timeout.
 func TestAbandonedCallsOfAnotherKeyFailNoSlowCall(t *testing.T) {
 	const clientCount, runTime, timeout = 1000, 1800 * time.Millisecond, 10 * time.Second
@@ -83,7 +69,7 @@ func TestAbandonedCallsOfAnotherKeyFailNoSlowCall(t *testing.T) {
 }
 
 func TestHangingCallsHoldSlotsBrieflyAfterSlowCalls(t *testing.T) {
-	const maxWait = slotTimeFactor * minTargetRunTime
+	const maxWait = slotTimeFactor * minTargetDelay
 	runModel(t, func(t *testing.T, m *model) {
 		m.shedCall()
 		m.offerLoad(1500, 8*time.Second, time.Minute, func(ctx context.Context) error { return clock.Sleep(ctx, 2*time.Second) })

@@ -4,8 +4,6 @@ import (
 	"context"
 	"testing"
 	"time"
-
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 // measureSaturation halves the model's capacity, so its calls exceed the target at the minimum limit because they queue.
@@ -22,19 +20,15 @@ func measureSaturation(t *testing.T, timeout time.Duration) (usefulShare, limit 
 		m.offerLoad(5*capacity, seconds*time.Second, timeout, serve)
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		usefulShare, limit = float64(m.successCount.Load())/seconds/(capacity/2), m.limit
+		usefulShare, limit = float64(m.successCount.Load())/seconds/(capacity/2), m.limit.slotCount
 	})
 	return usefulShare, limit
 }
 
 func TestSaturatedWorkerKeepsItsLimitAndStaysUseful(t *testing.T) {
-	if share, limit := measureSaturation(t, time.Second); share < 0.9 || limit > 2*minLimit {
-		t.Errorf("%.2f of the capacity is useful at a limit of %.0f, expected 0.9 and at most %d", share, limit, 2*minLimit)
+	for _, timeout := range []time.Duration{time.Second, noTimeout} {
+		if share, limit := measureSaturation(t, timeout); share < 0.9 || limit > 2*initialLimit {
+			t.Errorf("with timeout %v, %.2f of the capacity is useful at a limit of %.0f, expected 0.9 and at most %d", timeout, share, limit, 2*initialLimit)
+		}
 	}
-}
-
-// The overload ends before the queue overflows, and no call is abandoned or shed that would start the next.
-func TestKnownIssueSaturatedWorkerWithoutTimeoutsLosesItsLimit(t *testing.T) {
-	share, limit := measureSaturation(t, noTimeout)
-	knownissue.Check(t, share >= 0.9 && limit <= 2*minLimit, "90% of a saturated worker's capacity is useful to clients without a timeout")
 }

@@ -92,6 +92,11 @@ func awaitAdmitted[Result any](
 	})
 }
 
+// RunEmptyEvent returns once an event has waited as long as the start of a request would.
+func (r *Runtime) RunEmptyEvent() {
+	_, _ = awaitResult(r.ctx, r, routine, wrapSync(func(done func(error)) { done(nil) }))
+}
+
 // wrapSync adapts a request that has no result and cannot be cancelled.
 func wrapSync(start func(done func(error))) startFunc[struct{}] {
 	return func(done func(struct{}, error)) func() {

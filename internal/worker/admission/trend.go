@@ -1,0 +1,25 @@
+package admission
+
+import "time"
+
+// A backlog is draining if the arrivals of the latest trendPeriod were under drainingLoad of its starts.
+const trendPeriod, drainingLoad = time.Second, 0.75
+
+// queueTrend tells the remainder of an overload that has ended from the queue of a fixed number of clients.
+type queueTrend struct {
+	// The counts are since countedAt.
+	arrivedCount, startedCount int
+	countedAt                  time.Time
+	isDraining                 bool
+}
+
+func (t *queueTrend) update(now time.Time) {
+	if now.Sub(t.countedAt) >= trendPeriod {
+		*t = queueTrend{countedAt: now, isDraining: float64(t.arrivedCount) < drainingLoad*float64(t.startedCount)}
+	}
+}
+
+// shouldPassBacklog reports whether the newest call of root goes first. Spare capacity then serves the older ones.
+func (t *queueTrend) shouldPassBacklog(now time.Time, root *flow) bool {
+	return t.isDraining && now.Sub(root.getOldest().arrivedAt) > 2*trendPeriod && now.Sub(root.getNewest().arrivedAt) < trendPeriod
+}
