@@ -77,6 +77,32 @@ func TestScriptJoinFreesTheRecordsThatItTakes(t *testing.T) {
 	s.expectStoreRequests(0, stable...)
 }
 
+func TestScriptJoinSoonAfterARemovalFreesRecordsLater(t *testing.T) {
+	s := newReplicaScript(t)
+	stable := s.addStableKeys(4)
+	s.crashAndSettle(s.successor)
+	s.listDirectory()
+	s.stat(stable...)
+	engine := s.owner.process.node.Coherence
+	before := engine.GetStats().EntryCount
+	s.startVisitor()
+	for range 4 {
+		s.wait(5 * time.Second)
+		s.listDirectory()
+		s.stat(stable...)
+	}
+	if count := engine.GetStats().EntryCount; count != before || before <= len(stable) {
+		t.Fatalf("the owner has %d of %d records while the removed worker can return, expected all", count, before)
+	}
+	s.waitUntil("the lost records are freed", 15*time.Second, func() bool {
+		s.listDirectory()
+		s.stat(stable...)
+		s.wait(100 * time.Millisecond)
+		return engine.GetStats().EntryCount == len(stable)
+	})
+	s.expectBranchCount("share_fetched", 1)
+}
+
 func TestScriptCompactedReplicaEndsEarlierResponses(t *testing.T) {
 	s := newReplicaScript(t)
 	written := s.addStableKeys(8)[0]

@@ -41,6 +41,8 @@ func (d *recoveryDriver) handleTransition(transition recovery.Transition) {
 
 func (d *recoveryDriver) isWarmingUp(now clock.Time) bool { return d.plan.IsWarmingUp(now) }
 
+func (d *recoveryDriver) isRestartLikely() bool { return d.plan.IsRestartLikely(d.network.Now()) }
+
 // reserveMove reports whether v should now move to the joiner that owns its hash.
 func (d *recoveryDriver) reserveMove(v *view, now clock.Time) bool {
 	return d.network.IsOwnedElsewhere(v.HashSection(v.Start)) && d.plan.ReserveMove(now)

@@ -131,10 +131,10 @@ type Load struct {
 // takes about as long as it takes the saved misses to repay it, and it speeds up until little is idle. The round trip stands
 // in for a limit that idle processors do not show, such as a quota.
 func (p *Planner[Server]) GetPause(batch Batch, load Load) time.Duration {
-	const maxHeldRatio, heldCost = 16, 0.25 // An entry that a replica has already costs a quarter of a new one.
+	const maxHeldRatio, maxRoundTripCount, heldCost = 64, 16, 0.25 // An entry that a replica has already costs a quarter of a new one.
 	heldRatio := min(float64(batch.entryCount-batch.gainedCount)/float64(max(batch.gainedCount, 1)), maxHeldRatio)
 	windowTime := min(2*p.timing.Lead*policy.PartitionWindow/time.Duration(max(load.OwnedEntryCount, 1)), p.timing.Margin/8)
 	slowestPause := float64(windowTime) * (1 + heldCost*heldRatio)
 	busyPause := slowestPause*max(1-load.IdleCPUShare/policy.UnpacedIdleCPUShare, 0) - float64(load.RoundTrip)
-	return time.Duration(max(busyPause, min(float64(load.RoundTrip)*heldRatio, slowestPause)))
+	return time.Duration(max(busyPause, min(float64(load.RoundTrip)*min(heldRatio, maxRoundTripCount), slowestPause)))
 }
