@@ -8,12 +8,17 @@ import (
 // The zone owner of a hash is the member of a zone that ranks first for it. So the owner in the whole ring is the zone owner in
 // its own zone, and a change in one zone moves nothing in another. See journal/zone-local-blocks.md.
 
+// A zone with less than 1/maxZoneRatio of the largest zone's weight has no readers of its own. Otherwise the first worker to
+// return after a zone's loss would get the load of all.
+const maxZoneRatio = 4
+
 // Zone is the members that have one Member.Zone.
 type Zone struct {
 	// Indexes are those in Ring.Members.
 	Indexes      []int
 	seeds        []uint64
 	memberBySeed []int32
+	isTooSmall   bool
 }
 
 // buildZones returns nil if all members are in one zone.
@@ -21,7 +26,7 @@ func (r *Ring) buildZones() map[string]*Zone {
 	if !slices.ContainsFunc(r.Members, func(member Member) bool { return member.Zone != r.Members[0].Zone }) {
 		return nil
 	}
-	zones := map[string]*Zone{}
+	zones, maxWeight := map[string]*Zone{}, 0
 	for index, member := range r.Members {
 		if zones[member.Zone] == nil {
 			zones[member.Zone] = new(Zone)
@@ -29,16 +34,20 @@ func (r *Ring) buildZones() map[string]*Zone {
 		zone, first, end := zones[member.Zone], r.firstSeeds[index], r.firstSeeds[index+1]
 		zone.Indexes = append(zone.Indexes, index)
 		zone.seeds, zone.memberBySeed = append(zone.seeds, r.seeds[first:end]...), append(zone.memberBySeed, r.memberBySeed[first:end]...)
+		maxWeight = max(maxWeight, len(zone.seeds))
+	}
+	for _, zone := range zones {
+		zone.isTooSmall = len(zone.seeds)*maxZoneRatio < maxWeight
 	}
 	return zones
 }
 
-// FindZone returns nil if name is empty, or is the zone of no member or of all.
+// FindZone returns nil if name is empty, or is the zone of too few members or of all.
 func (r *Ring) FindZone(name string) *Zone {
-	if name == "" {
-		return nil
+	if zone := r.zones[name]; name != "" && zone != nil && !zone.isTooSmall {
+		return zone
 	}
-	return r.zones[name]
+	return nil
 }
 
 // ListZoneNames returns the sorted zones of the members that have one.

@@ -30,3 +30,13 @@ func TestZoneOwnerIsFirstOfItsZoneInRank(t *testing.T) {
 		}
 	}
 }
+
+func TestZoneWithFewMembersHasNoReaders(t *testing.T) {
+	for largeCount, isExpected := range map[int]bool{0: false, 1: true, maxZoneRatio: true, maxZoneRatio + 1: false} {
+		document := makeRing(slices.Repeat([]int{1}, 1+largeCount)...).Document
+		document.Members[0].Zone = "small"
+		if isFound := New(document).FindZone("small") != nil; isFound != isExpected {
+			t.Errorf("a zone of 1 member beside %d others is used: %t, expected %t", largeCount, isFound, isExpected)
+		}
+	}
+}

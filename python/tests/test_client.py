@@ -223,3 +223,9 @@ def test_pickle_omits_credentials_from_the_environment(client):
     pickled = pickle.dumps(client)
     assert os.environ["AWS_SECRET_ACCESS_KEY"].encode() not in pickled
     assert "sample" in pickle.loads(pickled).list_buckets()
+
+
+@pytest.mark.usefixtures("client")
+def test_unknown_zone_is_reported(capfd):
+    assert "sample" in ringcache.Client(zone="elsewhere").list_buckets()
+    assert "zone=elsewhere" in capfd.readouterr().err

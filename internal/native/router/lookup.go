@@ -74,13 +74,13 @@ func (r *Router) lookupHedged(
 		return called.remote.Lookup(ctx, lookup, destination, result)
 	}
 	effect := keepsCall
-	if lookup.IsStat {
+	if lookup.IsStat || lookup.IsHitOnly {
 		effect = endsCall
 	}
 	call := r.startHedgedCall(ctx, called, hash, viewQuery{path: lookup.Path, caller: lookup.Caller}, effect)
 	err := called.remote.Lookup(call, lookup, destination, result)
 	isSmallHit := err == nil && !result.Data.WasFetched && len(result.Data.Bytes) <= native.MaxSmallSize
-	if answer := call.finish(err, !lookup.IsStat && !isSmallHit); answer != nil && err != nil {
+	if answer := call.finish(err, effect == keepsCall && !isSmallHit); answer != nil && err != nil {
 		setVersion(result, answer.version)
 		return nil
 	}
