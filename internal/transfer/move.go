@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/clientrouter"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -107,6 +108,9 @@ func (m *Mover) Delete(ctx context.Context, deletions []Deletion) ([]*Result, er
 func (m *Mover) Move(ctx context.Context, pairs []Pair) ([]*Result, error) {
 	results, order := newResults(pairs), NewMarkerOrder(m.Client)
 	err := CheckPairs(pairs)
+	if err == nil {
+		err = m.checkSourcesAreMutable(ctx, pairs)
+	}
 	if err == nil && len(pairs) > 0 && !m.AllowUnconditionalDelete {
 		err = m.checkDeletion(ctx, pairs[0].Source)
 	}
@@ -137,6 +141,24 @@ func (m *Mover) Move(ctx context.Context, pairs []Pair) ([]*Result, error) {
 		err = watch.checkAll(ctx)
 	}
 	return results, err
+}
+
+// checkSourcesAreMutable keeps a move from leaving a copy whose source an immutable rule then retains.
+func (m *Mover) checkSourcesAreMutable(ctx context.Context, pairs []Pair) error {
+	sources := make([]object.Path, len(pairs))
+	for index, pair := range pairs {
+		sources[index] = pair.Source
+	}
+	if m.RequestTimeout != 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, m.RequestTimeout)
+		defer cancel()
+	}
+	found, err := clientrouter.Get(m.Client).FindImmutablePath(ctx, sources...)
+	if found != "" {
+		return object.ErrAccessDenied.Withf("s3://%s is under an immutable rule, so nothing has been moved", found)
+	}
+	return err
 }
 
 func runDeletions(order MarkerOrder, results []*Result, step func(*Result) error) error {

@@ -14,6 +14,8 @@ import "slices"
 //  3. A closer that /proc shows to be killed stores no unfinished overwrite. Once a writer has been killed, every upload of
 //     the open requires the base, so that the job cannot replace the output of its rerun.
 //  4. No close proves that the content is complete, so the version that it drops is copied to the trash. See planUpload.
+//  5. An immutable file has only one upload. It counts as an unfinished overwrite, and waits for any close that is certain to
+//     follow, unless its opener has written it and keeps no descriptor. If it is empty and /proc shows nothing, the RELEASE stores it.
 
 // changeKind is what the store lacks of the changes that were made through an open.
 type changeKind uint8
@@ -111,6 +113,7 @@ type fileState struct {
 	mayReplaceAnyVersion bool
 	// needsRetry is set from a failed close until the content is stored.
 	needsRetry   bool
+	isImmutable  bool
 	isUnlinked   bool
 	isMapped     bool
 	hasOtherOpen bool
@@ -212,6 +215,8 @@ func (o openState) chooseAction(file fileState, event closeEvent, isOwner bool) 
 			o.phase = phaseAbandoned
 		}
 		return o.chooseActionAfterKill(file, event)
+	case file.isImmutable:
+		return o.chooseActionIfImmutable(file, event)
 	case event.closer == processUnknown, !isInheritedAfterKill && !file.wouldEmpty():
 		o.phase = phasePending
 		return o, actionStore
@@ -230,10 +235,30 @@ func (o openState) chooseAction(file fileState, event closeEvent, isOwner bool) 
 	return o, actionSkip
 }
 
+// chooseActionIfImmutable is rule 5.
+func (o openState) chooseActionIfImmutable(file fileState, event closeEvent) (openState, closeAction) {
+	found := openingProcesses{undetermined, undetermined, undetermined}
+	if event.closer != processUnknown {
+		if event.openingProcesses == nil {
+			return o, actionSearch
+		}
+		found = *event.openingProcesses
+	}
+	isFinishedByOpener := event.isOpener && found.closer != present && !file.isEmpty
+	if found.anyProcess == present && !isFinishedByOpener {
+		return o, actionSkip
+	}
+	o.phase = phasePending
+	if file.isEmpty && found.anyProcess == undetermined {
+		return o, actionSkip
+	}
+	return o, actionStore
+}
+
 // chooseActionAfterKill serves a close that is no evidence of complete content.
 func (o openState) chooseActionAfterKill(file fileState, event closeEvent) (openState, closeAction) {
 	switch {
-	case file.truncation != truncationUnclosed && !file.wouldEmpty():
+	case file.truncation != truncationUnclosed && !file.wouldEmpty() && !file.isImmutable:
 		return o, actionStoreAfterKill
 	case len(o.writers) > 0, file.hasOtherOpen:
 		return o, actionRefuse

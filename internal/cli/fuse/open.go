@@ -49,12 +49,17 @@ func (f *fileSystem) createFile(path object.Path, in *gofuse.CreateIn, out *gofu
 	if err := path.Validate(); err != nil {
 		return err
 	}
+	isImmutable, err := f.isImmutable(path)
+	if err != nil {
+		return err
+	}
 	p, unlock := f.paths.lock(path)
 	defer unlock()
 	s := p.getCurrentFileLocked(object.Fingerprint{})
 	if in.Flags&syscall.O_EXCL != 0 && s.hasWriter() {
 		return syscall.EEXIST
 	}
+	s.isImmutable.Store(isImmutable)
 	f.paths.retain(p)
 	s.isExclusive = s.isExclusive || in.Flags&syscall.O_EXCL != 0
 	n := f.nodes.referenceShared(s)
@@ -75,6 +80,12 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Open
 		path = f.paths.getPath(n.file.owner)
 	}
 	key := reservationKey{path, in.Pid}
+	if isWriter {
+		if err := f.checkOpenForWriting(n, path); err != nil {
+			f.reservations.complete(key)
+			return f.toStatus("open", path, err)
+		}
+	}
 	switch {
 	case n.kind == versionNode && !isWriter:
 		f.history.RecordRead(path, n.version.ETag, readhistory.Time(n.lookupStartedAt.Load()))

@@ -116,4 +116,7 @@ func (f *fileSystem) leaveSharedLocked(h *handle) {
 	} else if len(s.handles) == 0 {
 		s.discardSpool()
 	}
+	if len(s.handles) == 0 {
+		s.isImmutable.Store(false)
+	}
 }

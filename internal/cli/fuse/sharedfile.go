@@ -19,6 +19,8 @@ type sharedFile struct {
 	modifiedAt  atomic.Int64 // Unix nanoseconds
 	// isDirty is set while the store lacks the content.
 	isDirty atomic.Bool
+	// isImmutable is set from a creation under an immutable rule until the file has no handle.
+	isImmutable atomic.Bool
 
 	// base is the version that the file was opened on, or has stored last. It is absent for a new file.
 	base object.Fingerprint
@@ -58,6 +60,7 @@ func (s *sharedFile) describe(h *handle) fileState {
 		mayReplaceAnyVersion: s.mayReplaceAnyVersion(),
 		needsRetry:           s.needsRetry,
 		isUnlinked:           isUnlinked,
+		isImmutable:          s.isImmutable.Load(),
 		isMapped:             s.pages.isMapped(),
 		hasOtherOpen:         slices.ContainsFunc(s.handles, func(other *handle) bool { return other != h && other.isWriter }),
 	}

@@ -62,6 +62,9 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (
 
 // prepareChangeLocked precedes a write or a truncation through h by the thread callerID of the process lockOwner.
 func (f *fileSystem) prepareChangeLocked(h *handle, callerID uint32, lockOwner uint64) error {
+	if h.file.isFinal() && h.path.path != "" {
+		return syscall.EACCES
+	}
 	if h.isOverwrite && !h.file.wasBaseSynced && !slices.Contains(h.state.writers, lockOwner) {
 		if caller := f.processes.find(callerID); caller.state != processUnknown && !caller.isSame(h.description.opener) {
 			f.refreshBaseLocked(h.file)

@@ -39,19 +39,36 @@ func (p *Pins) updateProtocol() {
 	}
 }
 
-// NewImmutabilityCheck returns a writethrough.Config.IsImmutable. Commit markers are exempt, because writers replace some.
+// NewImmutabilityCheck returns a writethrough.Config.IsImmutable. It must precede StartService.
 func (p *Pins) NewImmutabilityCheck(markers *object.Markers) func(context.Context, object.Path) (bool, error) {
-	return func(ctx context.Context, path object.Path) (isImmutable bool, err error) {
-		holdsLeases, policy := p.protocol.HoldsLeases(), p.protocol.GetPolicy()
-		if !holdsLeases { // This worker can have missed an epoch.
-			policy, err = p.readFreshness(ctx)
-		}
-		if rule := policy.FindRule(path); rule == nil || !rule.IsImmutable {
-			return false, err
-		}
-		_, isMarker := markers.MatchKey(path.Key())
-		return !isMarker, err
+	p.markers = markers
+	return func(ctx context.Context, path object.Path) (bool, error) {
+		found, err := p.findImmutablePath(ctx, path)
+		return found != "", err
 	}
+}
+
+// findImmutablePath returns the first of paths that is immutable, or "". Commit markers are exempt, because writers replace some.
+func (p *Pins) findImmutablePath(ctx context.Context, paths ...object.Path) (_ object.Path, err error) {
+	holdsLeases, policy := p.protocol.HoldsLeases(), p.protocol.GetPolicy()
+	if !holdsLeases { // This worker can have missed an epoch.
+		if policy, err = p.readFreshness(ctx); err != nil {
+			return "", err
+		}
+	}
+	for _, path := range paths {
+		if rule := policy.FindRule(path); rule != nil && rule.IsImmutable {
+			if _, isMarker := p.markers.MatchKey(path.Key()); !isMarker {
+				return path, nil
+			}
+		}
+	}
+	return "", nil
+}
+
+func (s *Service) serveFindImmutablePath(ctx context.Context, caller *auth.Key, paths []object.Path) (object.Path, error) {
+	isHidden := func(path object.Path) bool { return !caller.Allows(auth.Read, path) }
+	return s.pins.findImmutablePath(ctx, slices.DeleteFunc(paths, isHidden)...)
 }
 
 func (p *Pins) readFreshness(ctx context.Context) (*freshness.Policy, error) {
@@ -100,6 +117,7 @@ func (s *Service) serveListFreshness(ctx context.Context, caller *auth.Key, read
 func (s *Service) registerFreshnessCalls(server *native.Server) {
 	native.RegisterMethod(server, setFreshnessCall, auth.Read, s.serveSetFreshness)
 	native.RegisterMethod(server, listFreshnessCall, auth.Read, s.serveListFreshness)
+	native.RegisterMethod(server, native.FindImmutablePathCall, auth.Read, s.serveFindImmutablePath)
 }
 
 // SetFreshness gives prefix the rule, or removes its rule if that is nil. It returns once no worker can answer under the

@@ -25,6 +25,7 @@ type Pins struct {
 	importPath string
 	// protocol is nil until Connect.
 	protocol Protocol
+	markers  *object.Markers
 }
 
 // LoadPins imports the file at importPath, if there is one, and reads the policy. It logs a failure, which the polls of the

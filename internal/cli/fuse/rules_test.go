@@ -1,0 +1,88 @@
+//go:build fuse
+
+package fuse_test
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/storetest"
+)
+
+func (f fixture) setRule(key, rule string) {
+	clustertest.RunCommand(f.T, f.cluster, "policy", "set", "s3://"+string(f.getObjectPath(key)), rule)
+}
+
+func TestFreshnessRules(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t).startMount()
+	f.runInDirectory("immutable", testImmutablePrefix)
+	f.startSidecar().runInDirectory("immutable in a sidecar", testImmutablePrefix)
+	f.runInDirectory("strict", testStrictPrefix)
+}
+
+func testImmutablePrefix(f fixture) {
+	f.runShell("mkdir data; echo moved > outside")
+	f.setRule("data/", "--immutable")
+	f.runShell("cd data; echo builtin > a; /bin/echo command > b; sh -c 'exec /bin/echo child > c'; touch empty; mv ../outside d")
+	for key, expected := range map[string]string{"a": "builtin\n", "b": "command\n", "c": "child\n", "d": "moved\n"} {
+		f.checkStored("data/"+key, expected)
+	}
+	storetest.WaitUntil(f.T, "the empty file is stored", func() bool {
+		_, err := f.client.Stat(f.Context(), f.getObjectPath("data/empty"))
+		return err == nil
+	})
+
+	for _, flag := range []int{os.O_TRUNC, os.O_APPEND} {
+		_, err := os.OpenFile(f.getPath("data/a"), os.O_WRONLY|flag, 0)
+		f.checkError(err, syscall.EACCES)
+	}
+	f.checkError(os.Rename(f.getPath("data/a"), f.getPath("data/renamed")), syscall.EACCES)
+	f.checkAbsent("data/renamed")
+	f.runShell("echo 1 > data/latest; echo 2 > data/latest")
+	f.checkStored("data/latest", "2\n")
+
+	file := f.open("data/synced", os.O_WRONLY|os.O_CREATE)
+	f.write(file, "first")
+	f.check(file.Sync())
+	_, err := file.WriteString("second")
+	f.checkError(err, syscall.EACCES)
+	f.check(file.Close())
+
+	script := exec.Command("sh", "-c", "{ /bin/echo 1; /bin/echo 2; } > script")
+	script.Dir = f.getPath("data")
+	if err := script.Run(); f.isSidecar && err == nil {
+		f.Error("the second command succeeded, although the first one's close had to store the file")
+	} else if !f.isSidecar {
+		f.checkStored("data/script", "1\n2\n")
+		f.runShell(`sh -c 'exec > data/killed; printf partial; kill -9 $$' || true`)
+		_, err = f.client.Stat(f.Context(), f.getObjectPath("data/killed"))
+		f.checkError(err, object.ErrNotFound)
+	}
+}
+
+// The loop makes more lookups than those after which the kernel caches a directory.
+func testStrictPrefix(f fixture) {
+	f.setRule("", "--staleness=0")
+	for version := range 50 {
+		content := fmt.Sprintf("version %02d", version)
+		f.putDirectly("a/b/file", content)
+		f.checkEqual("the file", f.readFile(f.getPath("a/b/file")), content)
+	}
+	f.checkNames("a/b", "file")
+	f.checkEqual("an absent file", f.readFile(f.getPath("a/b/new")), absent)
+	f.putDirectly("a/b/new", "new")
+	f.check(f.direct.Delete(f.Context(), f.getObjectPath("a/b/file"), object.MutationOptions{}))
+	f.checkNames("a/b", "new")
+	f.checkEqual("the deleted file", f.readFile(f.getPath("a/b/file")), absent)
+	f.checkNames("a", "b/")
+	f.check(f.direct.Delete(f.Context(), f.getObjectPath("a/b/new"), object.MutationOptions{}))
+	_, err := os.Stat(f.getPath("a/b"))
+	f.checkError(err, fs.ErrNotExist)
+}
