@@ -55,6 +55,8 @@ type Settings struct {
 	StalenessBound time.Duration `json:"staleness_bound_ns"`
 	// CommitMarkers are sorted patterns.
 	CommitMarkers []string `json:"commit_markers"`
+	// OutageLease is how long all members together may serve without the store, if that exceeds the store lease.
+	OutageLease time.Duration `json:"outage_lease_ns,omitempty"`
 }
 
 // Document is the ring document. It changes only by conditional put, and each change of Members or Policy increments Epoch.
@@ -74,6 +76,8 @@ type Document struct {
 	Settings Settings `json:"settings"`
 	// Policy has the freshness rules in force. Clients do not receive it.
 	Policy *freshness.Policy `json:"policy,omitempty"`
+	// EarlierOutageLease is the longest outage lease under an earlier epoch that the writer of this one has not ended.
+	EarlierOutageLease time.Duration `json:"earlier_outage_lease_ns,omitempty"`
 	// LivenessProbe is odd while a joiner that reaches no member asks, through the store, whether any is alive.
 	LivenessProbe uint64 `json:"liveness_probe,omitempty"`
 	// BackoffSeconds is how long after this epoch failure detection stays slower, because it has removed live workers.

@@ -142,9 +142,13 @@ func drawConfig(random *rand.Rand) config {
 	if c.hasPolicies = c.clientCount%3 == 0; c.hasPolicies {
 		c.faultDuration += 4 * c.node.StalenessBound
 	}
+	if c.queryCount == 2 { // A quarter of the runs has an outage lease.
+		c.node.Membership.Settings.OutageLease = storeLease * time.Duration(2+c.clientCount%3)
+	}
 	// The slowest recovery: a worker backs off for as long as it has flapped, detects a dead ring, settles by timeout,
 	// and waits for the ring's views to expire.
 	c.recoveryBound, c.healthyRequestBound = max(c.node.RequestTimeout, c.faultDuration)+3*storeLease+staleness, 10*time.Second
+	c.recoveryBound += c.node.Membership.Settings.OutageLease
 	return c
 }
 

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/ring"
 )
 
 // membershipBranches are the rare outcomes of membership that some seed must reach.
-var membershipBranches = []string{"document_from_peer", "epoch_settled_by_fencing", "earlier_epoch_restored"}
+var membershipBranches = []string{"document_from_peer", "epoch_settled_by_fencing", "earlier_epoch_restored", "outage_lease_used"}
 
 // failSeveralWorkers kills, pauses or isolates two workers, or one zone, at once.
 func (s *simulation) failSeveralWorkers(duration time.Duration) {
@@ -26,6 +27,43 @@ func (s *simulation) failSeveralWorkers(duration time.Duration) {
 	if side != 0 {
 		s.cutBetween(side, s.drawChance(0.5), duration)
 	}
+}
+
+func (c *config) getLongestLease() time.Duration {
+	return max(c.node.Membership.StoreLease, c.node.Membership.Settings.OutageLease)
+}
+
+// injectOutages keeps cutting the running workers off from the store, for up to more than an outage lease. Workers that start
+// later can still reach it, so they replace a ring that goes on serving.
+func (s *simulation) injectOutages() {
+	longest := s.config.node.Membership.Settings.OutageLease * 3 / 2
+	s.schedule(nil, s.drawDuration(0, longest), func() {
+		if s.now >= s.faultsEndAt {
+			return
+		}
+		var side uint64
+		for _, w := range s.workers {
+			if w.process != nil && s.drawChance(0.95) {
+				side |= 1 << w.index
+			}
+		}
+		duration, isInside := s.drawDuration(0, longest), func(w *worker) bool { return w != nil && side>>w.index&1 != 0 }
+		if s.drawChance(0.5) {
+			s.cutBetween(side, true, duration)
+			s.endFaultAfter(s.drawDuration(0, duration), func() { s.joinWorker() })
+		} else {
+			s.injectLinkFault(duration, s.drawCutEffect(), func(t *transit) bool {
+				return t.storeOperation != storeNone && (isInside(t.from) || isInside(t.to))
+			})
+		}
+		s.schedule(nil, duration*9/10, func() {
+			holdsLeases := func(w *worker) bool { return isInside(w) && w.process != nil && w.process.holdsLeases() }
+			if isLong := duration > 2*s.config.node.Membership.StoreLease; isLong && s.now < s.faultsEndAt && slices.ContainsFunc(s.workers, holdsLeases) {
+				s.count("outage_lease_used")
+			}
+			s.injectOutages()
+		})
+	})
 }
 
 // restoreDocumentLater takes a backup of the control prefix, and hides the later epochs from some workers until it has restored
@@ -69,7 +107,7 @@ func (s *simulation) restoreDocumentLater(delay time.Duration) {
 
 // canRestore reports whether a restore of backup is within the assumption of docs/consistency.md.
 func (s *simulation) canRestore(backup *ring.Document) bool {
-	if s.now-s.store.epochTimes[s.store.latestRank] < clock.AddDrift(s.config.node.Membership.StoreLease) {
+	if s.now-s.store.epochTimes[s.store.latestRank] < clock.AddDrift(s.config.getLongestLease()) {
 		return false
 	}
 	hasMovedOn := func(member ring.Member) bool {
@@ -86,5 +124,8 @@ func (s *simulation) restoreControlPrefix(backup *controlPrefix) {
 	}
 	s.store.controlPrefix = *backup
 	s.recordPolicy(backup.document)
+	if restored := backup.document.Policy; restored.GetVersion() < s.storedPolicy.GetVersion() { // Its rules can return.
+		s.history.BeginPolicy(&freshness.Policy{Version: s.storedPolicy.Version, Rules: restored.GetRules()})
+	}
 	s.tracef("store: %s is restored", describeDocument(backup.document))
 }

@@ -136,11 +136,14 @@ func (s *simulation) runFaults() {
 	}
 	// A new ring serves after one store lease. A few seeds have faults and clients during that wait.
 	if !s.drawChance(0.1) {
-		s.runUntil(s.config.node.Membership.StoreLease, nil)
+		s.runUntil(s.config.getLongestLease(), nil)
 	}
 	s.faultsEndAt = s.now + s.config.faultDuration
 	s.startClients()
 	s.injectFaults()
+	if s.config.node.Membership.Settings.OutageLease > 0 {
+		s.injectOutages()
+	}
 	if s.config.hasPolicies {
 		s.changePolicies()
 	}

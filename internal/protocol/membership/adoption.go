@@ -139,6 +139,7 @@ func (m *Machine) adoptAsMember(previous *ring.Ring, isConsecutive bool) {
 	current, hasSkipped := m.current, isLatePutPossible || m.phase == PhaseJoining || !isConsecutive // S6
 	if m.phase == PhaseJoining {
 		m.phase, m.joinedAt, m.contacts, m.witnesses = PhaseMember, m.adoptedAt, nil, nil
+		m.joinedEpoch = current.Epoch
 		m.startProof()
 	}
 	m.acceptBranch()

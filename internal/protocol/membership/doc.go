@@ -66,11 +66,17 @@
 // written to the store's policy object, then to an epoch, and is acknowledged once that is settled. A first epoch has the
 // rules that the policy object has held since the document was found missing, restored or of an earlier format.
 //
+// S15, outage lease. For the OutageLease after its last read, a member may replace its store lease by grants from every other
+// member of its epoch. A grant is the answer to a heartbeat, by a worker that has no later epoch and has proposed none, and lasts
+// a store lease from that heartbeat's sending. A worker that has proposed an epoch has no outage lease itself.
+// So an epoch's writer ends the outage leases of its own epochs within a store lease. The document has the longest outage
+// lease of the other unsettled epochs, and a worker that was no member of all those waits for it in the timeout of S5.
+//
 // Why a fenced member has no lease under e: a store request that returned e started before f was written, so its
 // arbitration lease has ended. And k+1 of its witnesses never grant under e again, and their last grants have ended.
 //
 // witness.go, lease.go, poll.go, adoption.go, settlement.go, jointoken.go, history.go, proposal.go, settings.go,
-// proof.go and freshness.go check these rules.
+// proof.go, freshness.go and outage.go check these rules.
 //
 // # Policy
 //

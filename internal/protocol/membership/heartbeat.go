@@ -21,6 +21,8 @@ type contact struct {
 	grantExpiry clock.Time
 	// confirmedAt is the SentAt of the latest heartbeat that the contact has answered without a later epoch (S13).
 	confirmedAt clock.Time
+	// outageGrantedAt is the same for an answer with GrantsOutageLease (S15).
+	outageGrantedAt clock.Time
 	// echoOffset is the SentAt of a heartbeat from the contact, less its arrival time here. That heartbeat is the
 	// oldest unanswered one, if there is any. unansweredSentAt is the SentAt of the latest, or 0.
 	echoOffset       time.Duration
@@ -99,7 +101,7 @@ func (m *Machine) sendHeartbeat(peer *contact, via *Endpoint, needsReply bool) {
 	heartbeat := Message{
 		Kind: KindHeartbeat, SentAt: now, NeedsReply: needsReply, HoldsLease: m.LeaseExpiry() > now,
 		LacksStore: m.lacksStore(now), ReadAge: now.Sub(m.storedReadAt), Delay: m.referenceDelay,
-		LacksConnections: m.lacksConnections, CanConnect: m.canConnect(),
+		LacksConnections: m.lacksConnections, CanConnect: m.canConnect(), GrantsOutageLease: m.grantsOutageLease(),
 	}
 	// A grant from a suspect would probably not arrive, and would delay the takeover if this worker is the one cut off.
 	if m.phase == PhaseMember && peer.isWitness && peer.silentTicks <= suspicionTicks {
@@ -158,6 +160,7 @@ func (m *Machine) handleHeartbeat(heartbeat *Message) {
 	}
 	m.acceptGrant(peer, heartbeat)
 	if m.contacts[peer.Incarnation] != nil { // S13
+		m.acceptOutageGrant(peer, heartbeat) // S15
 		m.acceptConfirmation(peer, heartbeat)
 	}
 }

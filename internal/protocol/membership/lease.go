@@ -78,7 +78,7 @@ func (m *Machine) computeLeaseExpiry() clock.Time {
 	if m.readAt < m.arbitrationStartsAt { // S13
 		confirmationExpiry = m.getWitnessExpiry()
 	}
-	return min(m.readAt.Add(m.config.StoreLease), confirmationExpiry)
+	return min(m.getStoreLeaseExpiry(), confirmationExpiry)
 }
 
 // getConfirmationExpiry returns the time until which the witnesses or the arbitration lease confirm the current epoch.

@@ -200,7 +200,7 @@ func (m *Machine) GetStatus() Status {
 	}
 	if m.current != nil {
 		status.Epoch, status.MemberCount, status.BackoffLevel = m.current.Epoch, len(m.current.Members), m.backoffLevel
-		status.StoreLeaseRemaining = max(m.readAt.Add(m.config.StoreLease).Sub(now), 0)
+		status.StoreLeaseRemaining = max(m.getStoreLeaseExpiry().Sub(now), 0)
 	}
 	if m.phase == PhaseMember && len(m.witnesses) > 0 {
 		status.PeerLeaseRemaining = max(m.getConfirmationExpiry().Sub(now), 0)
@@ -249,6 +249,7 @@ func (m *Machine) runTick() {
 		m.reportIfDue()
 		m.investigate()
 		m.collectIfOverdue(now)
+		m.requestOutageGrants(now)
 		m.awaitProof(now)
 	case PhaseDeparted, PhaseEnded:
 	}

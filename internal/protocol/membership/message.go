@@ -94,6 +94,8 @@ type Message struct {
 	NeedsReply     bool       `cbor:"24,keyasint,omitempty"`
 	// HoldsLease is set if the sender holds its lease, which proves that no epoch after its own is settled.
 	HoldsLease bool `cbor:"41,keyasint,omitempty"`
+	// GrantsOutageLease makes the answer to the heartbeat of AnsweredSentAt a grant of S15.
+	GrantsOutageLease bool `cbor:"42,keyasint,omitempty"`
 	// LacksStore is set while the sender's polls fail. ReadAge is the time since the start of the last that succeeded.
 	LacksStore bool          `cbor:"25,keyasint,omitempty"`
 	ReadAge    time.Duration `cbor:"26,keyasint,omitempty"`

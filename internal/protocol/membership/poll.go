@@ -88,7 +88,7 @@ func (m *Machine) poll() {
 func (m *Machine) handleMissingDocument() {
 	m.missingCount++
 	if m.current == nil {
-		m.startNewCluster(object.ETag{})
+		m.startNewCluster(ring.Document{}, object.ETag{})
 	} else if m.missingCount >= missingLimit {
 		m.end("the ring document was deleted")
 	}
@@ -102,7 +102,7 @@ func (m *Machine) applyRead(document ring.Document, etag, knownETag object.ETag,
 		m.writeFirstEpoch(document, etag)
 		return
 	case m.current == nil && m.isRestored(document): // S9
-		m.startNewCluster(etag)
+		m.startNewCluster(document, etag)
 		return
 	case m.current == nil:
 	case document.ClusterID != m.current.ClusterID: // S1

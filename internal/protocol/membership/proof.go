@@ -66,7 +66,7 @@ func (m *Machine) detectLapse() {
 		return
 	}
 	switch now := m.host.Now(); {
-	case now > m.readAt.Add(m.config.StoreLease):
+	case now > m.getStoreLeaseExpiry():
 		m.markUnproven(now, true)
 	case m.settledEpoch < m.foundedEpoch:
 	case now > m.getConfirmationExpiry() && !m.hasMajority(now):

@@ -41,18 +41,22 @@ func (m *Machine) canWrite(now clock.Time) bool {
 // propose writes one epoch with all the pending joins, removals and rules, if it is time for one.
 func (m *Machine) propose() {
 	isProbeOpen := m.stored.LivenessProbe%2 == 1 && !m.isUnreachable
-	if m.phase != PhaseMember || (len(m.joiners) == 0 && !m.isInvestigating() && !isProbeOpen && !m.hasProposedPolicy()) {
+	if m.phase != PhaseMember {
+		return
+	}
+	needsEpoch := m.hasProposedPolicy() || m.hasUnfinishedProposal()
+	if len(m.joiners) == 0 && !m.isInvestigating() && !isProbeOpen && !needsEpoch {
 		return
 	}
 	now := m.host.Now()
-	if !m.canWrite(now) {
+	if !m.canWrite(now) || m.wouldEndOutageLease(now) {
 		return
 	}
 	var failed, leaving []ring.Incarnation
 	if m.isInvestigating() {
 		failed, leaving = m.findFailedMembers(now), m.findLeavingMembers(now)
 	}
-	hasChange := len(failed)+len(leaving) > 0 || m.hasProposedPolicy() || (len(m.joiners) > 0 && now >= m.getJoinTime())
+	hasChange := len(failed)+len(leaving) > 0 || needsEpoch || (len(m.joiners) > 0 && now >= m.getJoinTime())
 	if hasChange && now.Sub(m.adoptedAt) >= time.Duration(len(m.order))*spacingPerMember {
 		m.writeEpoch(m.joiners, failed, leaving)
 	} else if isProbeOpen {
@@ -75,6 +79,7 @@ func (m *Machine) getJoinTime() clock.Time {
 // its ID.
 func (m *Machine) writeEpoch(joiners []ring.Member, failed, leaving []ring.Incarnation) {
 	m.proposal = &proposal{}
+	m.updateLease() // S15
 	isOmitted := map[string]bool{}
 	for _, joiner := range joiners {
 		isOmitted[joiner.ID] = true
@@ -91,6 +96,8 @@ func (m *Machine) writeEpoch(joiners []ring.Member, failed, leaving []ring.Incar
 		EpochID: m.random.Uint64(), PreviousEpochID: m.current.EpochID, Settings: m.config.Settings,
 		Members: append(members, joiners...), BackoffSeconds: m.getNextBackoffSeconds(), BranchID: m.current.BranchID,
 		Policy: m.current.Policy.SelectNewer(m.proposedPolicy), // S14
+
+		EarlierOutageLease: m.getEarlierOutageLease(), // S15
 	}
 	if m.phase == PhaseJoining { // S12
 		m.proposal.document.BranchID = m.proposal.document.EpochID
@@ -105,8 +112,9 @@ func (m *Machine) advanceLivenessProbe() {
 }
 
 // startNewCluster replaces a missing or restored document.
-func (m *Machine) startNewCluster(expectedETag object.ETag) {
-	m.writeFirstEpoch(ring.Document{ClusterID: fmt.Sprintf("%016x%016x", m.random.Uint64(), m.random.Uint64())}, expectedETag)
+func (m *Machine) startNewCluster(restored ring.Document, expectedETag object.ETag) {
+	clusterID := fmt.Sprintf("%016x%016x", m.random.Uint64(), m.random.Uint64())
+	m.writeFirstEpoch(ring.Document{ClusterID: clusterID, EarlierOutageLease: m.getFirstOutageLease(restored)}, expectedETag)
 }
 
 // writeFirstEpoch starts a ring of this worker alone, in place of a document that it must not adopt (S7, S9).
@@ -119,6 +127,7 @@ func (m *Machine) writeFirstEpoch(previous ring.Document, expectedETag object.ET
 				FormatVersion: ring.FormatVersion, ClusterID: previous.ClusterID, Epoch: previous.Epoch + 1,
 				EpochID: epochID, PreviousEpochID: previous.EpochID, BranchID: epochID,
 				Members: []ring.Member{m.config.Self}, Settings: m.config.Settings, Policy: previous.Policy.SelectNewer(policy),
+				EarlierOutageLease: m.getFirstOutageLease(previous), // S15
 			}, expectedETag)
 		})
 	}

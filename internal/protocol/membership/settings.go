@@ -26,6 +26,8 @@ func findSettingsDifference(own, members ring.Settings) string {
 		return fmt.Sprintf("--control is s3://%s, but s3://%s on the ring's workers", own.Location.Control, members.Location.Control)
 	case own.StalenessBound != members.StalenessBound:
 		return fmt.Sprintf("--staleness-bound is %v, but %v on the ring's workers", own.StalenessBound, members.StalenessBound)
+	case own.OutageLease != members.OutageLease:
+		return fmt.Sprintf("--outage-lease is %v, but %v on the ring's workers", own.OutageLease, members.OutageLease)
 	case !slices.Equal(own.CommitMarkers, members.CommitMarkers):
 		return fmt.Sprintf("--commit-markers has %q only on this worker, and %q only on the ring's workers",
 			subtractPatterns(own.CommitMarkers, members.CommitMarkers), subtractPatterns(members.CommitMarkers, own.CommitMarkers))

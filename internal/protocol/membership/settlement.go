@@ -3,6 +3,7 @@ package membership
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/ring"
@@ -35,6 +36,8 @@ type settlementState struct {
 	settledAt clock.Time
 	// settledPolicyVersion is that of the same epoch.
 	settledPolicyVersion uint64
+	// joinedEpoch is the first epoch that this worker has adopted as a member.
+	joinedEpoch uint64
 	// removalEpoch is an epoch without this incarnation, once it has departed.
 	removalEpoch uint64
 	// unsettledRings have been adopted and not yet reported as settled, oldest first.
@@ -49,11 +52,16 @@ type settlementState struct {
 
 // startSettlementTimeout settles the current epoch once every store lease on an earlier one has expired (S5).
 func (m *Machine) startSettlementTimeout() {
-	epoch, timeout := m.current.Epoch, clock.AddDrift(m.config.StoreLease)
+	epoch, timeout := m.current.Epoch, m.getSettlementTimeout()            // S15
 	if epoch == 1 && m.config.IsStoreNew != nil && m.config.IsStoreNew() { // There has been no earlier epoch.
 		timeout = 0
 	}
-	m.host.AfterFunc(timeout, func() {
+	m.settleAfter(timeout)
+}
+
+func (m *Machine) settleAfter(timeout time.Duration) {
+	epoch := m.current.Epoch
+	m.host.AfterFunc(clock.AddDrift(timeout), func() {
 		if m.phase != PhaseEnded {
 			m.markSettled(epoch)
 		}

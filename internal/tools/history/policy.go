@@ -23,7 +23,7 @@ type policyHistory struct {
 }
 
 // BeginPolicy starts a change of the freshness rules. Until EndPolicy, a request has the loosest of the rules that can be in force.
-// The version of policy must exceed the earlier ones.
+// The version of policy must not be below an earlier one.
 func (c *Checker) BeginPolicy(policy *freshness.Policy) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
