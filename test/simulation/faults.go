@@ -182,10 +182,11 @@ func (s *simulation) hideEpochs(duration time.Duration) {
 	target, storeLease := s.drawWorker(), s.config.node.Membership.StoreLease
 	membershipDuration := storeLease + s.drawDuration(time.Second/4, 2*time.Second)
 	hiddenKinds := []membership.Kind{membership.KindReport, membership.KindDocumentRequest}[:1+s.random.IntN(2)]
-	s.injectLinkFault(membershipDuration+s.drawDuration(0, 1500*time.Millisecond), pick(s.random, effectDrop,
-		effectHold), func(t *transit) bool {
-		return t.from == target &&
-			(t.storeOperation == storeGetDocument || (t.message != nil && slices.Contains(hiddenKinds, t.message.Kind)))
+	hiddenDuration, effect := membershipDuration+s.drawDuration(0, 1500*time.Millisecond), pick(s.random, effectDrop, effectHold)
+	s.injectLinkFault(hiddenDuration, effect, func(t *transit) bool { return t.from == target && t.storeOperation == storeGetDocument })
+	// The target skips the epochs only if no peer supplies them once it polls again.
+	s.injectLinkFault(hiddenDuration+pick(s.random, 0, 2*time.Second), effect, func(t *transit) bool {
+		return t.from == target && t.message != nil && slices.Contains(hiddenKinds, t.message.Kind)
 	})
 	joiner := s.joinWorker()
 	s.schedule(nil, membershipDuration, func() {
