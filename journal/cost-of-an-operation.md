@@ -18,6 +18,21 @@ at the same time on the same cores. No run had a wrong answer.
 
 That includes the routing of listings to their views' servers. Four workers use no relays, and had few polls to save.
 
+On an idle 32-core machine, 48 workers shared 22 cores, with 67 million files and 64,000 operations/s. The commits alternated, and the figures cover 35 to 55 s after a cold start.
+The vCPUs waited 41 to 79 s for the host in the old runs, and 9 to 28 s in the new ones, which favors the new. The new commit has the other changes of its day too.
+
+| | 8dba8e2 | 7bf49d0 | Goal |
+|---|---|---|---|
+| µs per operation | 186, 180, 184 | 105, 113, 112 | 55 |
+| p99, ms | 7.2, 9.7, 10.2 | 6.4, 6.7, 6.9 | 5 |
+| Resident bytes per file | 506, 505, 508 | 350, 353, 348 | 300 |
+| Poll and relay messages per worker and second | 158, 157, 157 | 17, 18, 19 | |
+| Store requests in the busiest second; the mean is about 2,700 | 4,806, 6,347, 6,065 | 4,554, 4,767, 4,629 | |
+
+**All three goals are missed at this size.** Seconds with almost no LIST still took 85 to 100 µs per operation, so the refreshes are no longer the main cost. No profile was taken there.
+The p99 follows the LISTs: it is 2 to 4 ms without them, and about 7 ms at 4,000 a second. The emulator builds those pages on the generator's cores, and that was not separated from the workers' part.
+The 65 bytes per file above the figure of four workers were not traced. The connections' buffers, and the garbage that a larger scanned heap is allowed, are the suspects.
+
 ## Each change by itself
 
 One pair each, of a commit and its parent. A difference under about 3 µs is noise.

@@ -35,6 +35,7 @@ A server has only two to three views here, against 100 at the target, so the old
 | 1,000, with 64 pages and 38 requests each | Not run | 13.3, of which 8.2 are the relays' | Not run | 23.8 |
 
 On real processes, with 1.3 million files and 1,333 operations/s each, a worker of 12 sent 55 poll messages a second before. One of 10 sent 5.5 relay and 0.9 poll messages after.
+One of 48 sent 157 before, and 7.2 relay and 9 to 12 poll messages after, from 35 to 55 s after a cold start.
 
 ## What went wrong
 
