@@ -17,18 +17,28 @@ import (
 // While pins are refused, the interval between two searches doubles after each that has freed nothing.
 const minSearchInterval, maxSearchInterval = time.Second, 10 * time.Minute
 
+// blockID is a blockcache.Key that does not alias the cache's memory.
+type blockID struct {
+	pathHash uint64
+	index    int64
+}
+
 // removeDeletedBlocks removes the pinned blocks under prefixes that no object has, and pins others in their place.
+// It also removes the pages of each pinned block, which no new version replaces.
 // The caller holds walkSlot.
 func (s *Service) removeDeletedBlocks(ctx context.Context, prefixes blockcache.PrefixSet) (hasRemoved bool, _ error) {
 	if len(prefixes) == 0 {
 		return false, nil
 	}
 	// The walk precedes the listing, so that an object which is written meanwhile does not count as deleted.
-	sizeByPathHash := map[uint64]int64{}
+	sizeByPathHash, isColumnarBlock := map[uint64]int64{}, map[blockID]bool{}
 	isSelected := func(key blockcache.Key) bool { return prefixes.Matches(key.Path) }
 	if err := s.cache.Walk(ctx, isSelected, func(block blockcache.Residence) {
 		if block.IsPinned {
 			sizeByPathHash[block.Path.Hash()] = -1
+		}
+		if block.IsPinned && block.Index < native.FirstPageIndex && native.IsColumnar(block.Path) {
+			isColumnarBlock[blockID{block.Path.Hash(), block.Index}] = true
 		}
 	}); err != nil || len(sizeByPathHash) == 0 {
 		return false, err
@@ -46,7 +56,9 @@ func (s *Service) removeDeletedBlocks(ctx context.Context, prefixes blockcache.P
 	}
 	err := s.cache.Remove(ctx, func(key blockcache.Key) bool {
 		size, wasPinned := sizeByPathHash[key.Path.Hash()]
-		return wasPinned && (size < 0 || key.Index*native.BlockSize >= size)
+		offset, _ := native.GetBlockExtent(size, key.Index)
+		isRedundantPage := key.Index >= native.FirstPageIndex && isColumnarBlock[blockID{key.Path.Hash(), offset / native.BlockSize}]
+		return wasPinned && (size < 0 || offset >= size || isRedundantPage)
 	}, func(blockcache.Residence) { hasRemoved = true })
 	if err == nil && hasRemoved {
 		err = s.cache.RefreshPins(ctx)
