@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 )
@@ -81,7 +80,7 @@ func (d *diskMedium) destroySegment(s *segment) {
 	removeSegmentFiles(s.name)
 }
 
-// removeSegmentFiles ignores errors: the next start deletes what is left.
+// removeSegmentFiles ignores errors: the next start or Evict deletes what is left.
 func removeSegmentFiles(name string) {
 	os.Remove(name + indexSuffix)
 	os.Remove(name + rewriteSuffix)
@@ -211,9 +210,8 @@ func (d *diskMedium) loadSegments(t *tier, shouldPin func(t *tier, key Key, size
 		if strings.HasSuffix(file.Name(), rewriteSuffix) {
 			os.Remove(filepath.Join(d.directory, file.Name()))
 		}
-		digits := strings.TrimSuffix(strings.TrimSuffix(file.Name(), dataSuffix), indexSuffix)
-		number, err := strconv.ParseUint(digits, 16, 63)
-		if err != nil || len(digits) != 16 || digits == file.Name() || number <= d.lastNumber.Load() {
+		number, ok := parseSegmentNumber(file.Name())
+		if !ok || number <= d.lastNumber.Load() {
 			continue
 		}
 		d.lastNumber.Store(number)

@@ -31,6 +31,9 @@ func (c *Cache) evictUnlessKept(ctx context.Context, match, isKept func(Key) boo
 				visit(block)
 			}
 		})
+		if err == nil {
+			err = d.runStep(func() error { return removeStrayFiles(d.directory, d.listSegmentNumbers) })
+		}
 		if err != nil && ctx.Err() == nil {
 			c.reportDiskError(d, err)
 			firstErr = cmp.Or(firstErr, fmt.Errorf("erase blocks in %s: %w", d.directory, err))

@@ -1,0 +1,57 @@
+package blockcache
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestEvictErasesDiskThatWasUnusableAtTheStart(t *testing.T) {
+	parent := t.TempDir()
+	directory, unmounted := filepath.Join(parent, "disk"), filepath.Join(parent, "unmounted")
+	config := Config{MemoryLimit: withoutMemoryTier, DiskLimit: 32 * mebibyte, Directories: []string{directory}}
+	putText(openCache(t, config), newKey("erased", 0), 1, 300)
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "notes.data"), []byte("foreign"), 0o600))
+	requireNoError(t, os.Rename(directory, unmounted))
+	requireNoError(t, os.WriteFile(directory, nil, 0o600))
+	cache := openCache(t, config)
+	requireNoError(t, os.Remove(directory))
+	requireNoError(t, os.Rename(unmounted, directory))
+	expectErased(t, cache, "bucket/erased/")
+	if len(findText(t, directory, "foreign")) != 1 {
+		t.Error("Evict has deleted a file that the cache did not create")
+	}
+}
+
+func TestEvictErasesEvictedSegmentThatAReaderReferences(t *testing.T) {
+	cache, key := openCache(t, Config{MemoryLimit: withoutMemoryTier, DiskLimit: 32 * mebibyte}), newKey("erased", 0)
+	putText(cache, key, 1, 300)
+	d := cache.disks[0]
+	_, s, _ := d.acquire(key.hash(), false)
+	defer s.Release()
+	d.mu.Lock()
+	d.evictLocked(s, nil)
+	d.mu.Unlock()
+	expectErased(t, cache, "bucket/erased/")
+}
+
+func TestEvictFailsUntilAFileCanBeDeleted(t *testing.T) {
+	cache := openCache(t, Config{MemoryLimit: withoutMemoryTier, DiskLimit: 32 * mebibyte})
+	putText(cache, newKey("erased", 0), 1, 300)
+	// Permissions do not stop root. A directory with a file can be neither written nor removed, like a file on a read-only disk.
+	directory := cache.disks[0].directory
+	name := listFiles(t, directory, dataSuffix)[0]
+	requireNoError(t, os.Remove(name))
+	requireNoError(t, os.MkdirAll(filepath.Join(name, "child"), 0o700))
+	for attempt := range 2 {
+		if err := evictPrefix(t, cache, "bucket/erased/"); err == nil || !strings.Contains(err.Error(), directory) {
+			t.Errorf("attempt %d returned %v, expected an error that names %s", attempt, err, directory)
+		}
+	}
+	requireNoError(t, os.Remove(filepath.Join(name, "child")))
+	requireNoError(t, evictPrefix(t, cache, "bucket/erased/"))
+	if files, _ := os.ReadDir(directory); len(files) > 0 {
+		t.Errorf("%v remain, expected no file", files)
+	}
+}
