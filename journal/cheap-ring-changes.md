@@ -32,7 +32,7 @@ The design follows from the last column: **make a path without a replica cheap, 
 |---|---|
 | A. Every replica is extended | The fetch names its *rivals*: all former members whose paths the replica lacks. That replaces the number of the replica's epoch, which a young view server did not know, and then sent everything. |
 | A join frees what it takes | The same fetch with no rivals. The owner removes the lost records and compacts the rest, from 8% on. |
-| B. One window for all partitions | Polls and misses share 16,384 entries. A reply holds its part for a pause that is 0 while 40% of the processors are idle. Without idle time, a pass takes 6 to 30 s, which is about when the saved misses repay it. |
+| B. One window for all partitions | Polls and misses share 16,384 entries. A reply holds its part for a pause that is 0 while 40% of the processors are idle. Without idle time, a pass takes from 6 s for a joiner to 100 s for one that only frees, which is about when the saved misses repay it. |
 | Grants outside the lock | The event decides the reply and records the recipient. The entries are selected afterwards from the immutable snapshot, which is only a delayed message. |
 | Redirected stats | While its partition is on the way, the owner names the view server from its read loop, and the client asks there (R20). A forwarded stat took a task, a flight and two peer messages. A hot path is not redirected, so that it still gets relays. |
 | No extension for a restart | For a staleness after a removal of under 15%, stats are redirected and fetch nothing. Reads and S3 requests still extend, because attributes need a record (R15). |
@@ -53,7 +53,43 @@ The price is that the paths are redirected from the revocation until the fetch, 
 
 ## What each change gains
 
-A doubling of six workers with 6.0 million files left 9.2 million records at 8dba8e2, and now leaves 6.0 million.
+**No quiet machine was available, so the goals are not shown, and most changes have only a count.** Every run was verified, and none had a wrong answer.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| A and C | Whole partitions fetched in a zone's loss, 12 workers | 4,000 | 185 |
+| C | Replicas restored in a zone's loss, 72 workers | 0 | About 31,000, for about 700 reopened views and 48 owners |
+| Redirect, with the window | Forwarded stats in a zone's loss and in its rejoin, 12 workers | 6,400 and 4,100; 22,000 and 14,600 with the window alone | 2,000 and 900 |
+| Successors | Recall messages per request after a table's server crashed (simulator) | 0.006 or 0.17, by the successor | 0.000 |
+| D | Listings that wait for a reopening in a drain (simulator) | 83, and a mean latency of 3.4 ms | 0, and 0.7 ms |
+| A join frees records | Records after six workers with 6.0 million files became twelve | 9.2 million | 6.0 million |
+| | Resident bytes then | 2.9 to 4.2 GB | 2.5 GB, unchanged |
+
+The timelines have the worst five seconds, the seconds under 95%, and the slowest request. They include that day's changes to the steady cost and to routing.
+The small ring had 12 workers on three cores, 13 million files and 15,000 operations/s, in the order new, old, new, at a load average of 150 to 600 from other jobs.
+The large one is one run of 70687dd with 72 workers at 96,000 operations/s, in which the virtual processors waited 204 s for their host.
+
+| | Small, 8dba8e2 | Small, new | Large, e32fee3 on a quiet day | Large, new |
+|---|---|---|---|---|
+| A tenth killed | 48%, 7, 6.0 s | 74%, 5; 83%, 3 (both with the cold start's backlog) | 41 to 60%, 4 to 12, 2.9 to 7.9 s | 100%, 1, 3.0 s |
+| Its rejoin | 82%, 4, 2.5 s | 99%, 0, 0.5 s; 99%, 0, 0.3 s | | 93%, 1, 0.8 s |
+| A zone killed | 13%, 11, 13.6 s | 46%, 12, 5.5 s; 44%, 11, 7.9 s | 15%, 12 to 15, 9 to 14 s | 42%, 9, 5.8 s |
+| Its rejoin | 48%, 5, 9.4 s | 57%, 5, 3.4 s; 100%, 0, 1.8 s | 31 to 42%, 5, 5 s | 73%, 7, 2.9 s |
+| Rolling restart | 34%, 20, 19.9 s | 60%, 16, 8.4 s; 67%, 15, 5.5 s | 93 to 99%, 1 to 4, 1.4 to 2.1 s | 90%, 4, 2.8 s |
+
+A second large run, at two thirds of that load, served 20, 28, 91, 139 and 142% in the seconds after the zone's loss, which is the roofline's shape. It then fell to 6 to 70% for the rest of the run,
+with half of the cores unused, while the processors waited 703 s for their host. The host is the likely cause, but that was not separated. Runs without C, the redirect, the pacing or D, one at a time,
+never left their cold starts (1,358 s of waiting), and show nothing.
+
+## What stands in the way
+
+- **CPU time.** In the large run the steady load took 10 to 15 of 22 cores, and the zone's bad seconds all of them. In the profile of a zone's loss, grants are 12%, extensions 8%, LISTs 12% and HEADs 5%.
+  An extension costs about 1 µs per gained record, against 0.2: the server scores the rivals for each entry of the partition, and the owner copies the whole replica to grow it.
+  Keeping the previous owner index, and replicas of several segments, would remove both.
+- **The first 1.1 s.** A third of the listings, and the stats that have lost both copies, wait for the takeover.
+- **Freeing after a rejoin took 23% of the survivors' profile** in the rolling restart that followed. It now waits while a removed member can return, and is slower without idle time. The large runs precede that change.
+- **Many small listed directories.** `TestKnownIssueRingChangesAtPeakLoadCostThroughput` served 100% in its rolling restart, but 71% after its zone (one run on busy cores), against a limit of 80%. Each moved listing is a first
+  listing, whose new view costs a round, a recall from every member and a fetch by each: 250 such views in ten seconds.
 
 ## What failed, and wrong guesses
 

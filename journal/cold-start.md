@@ -36,6 +36,7 @@ Six workers and 15 million files on one core are as short of CPU time as the 300
 | Installations competed with the LISTs | 20% | Partitions [wait for idle time](cheap-ring-changes.md), and stats are redirected meanwhile | |
 
 Together, and with the other changes of that day, the six workers on one core went from 49 to 38 s under 95% (one run each, side by side).
+**The goal of 8 s is not met.** On a contended host, 72 workers took 25 s for 100 million files, and 13 s for 66 million. Twelve workers on three busy cores took 17 and 20 s, against 16 s at 8dba8e2, so no gain shows there.
 
 
 ## Wrong guesses

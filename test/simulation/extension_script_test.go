@@ -212,3 +212,17 @@ func TestScriptReplicaOfAMostlyDirtyViewIsRestoredOnce(t *testing.T) {
 	s.expectBranchCount("replica_restored", 1)
 	s.expectPresentAtOwner(s.key)
 }
+
+// The owner cannot name the visitor, whose epochs it has skipped. So it cannot ask only for the paths that it lacks.
+func TestScriptReplicaFromBeforeASkippedEpochIsFetchedAgain(t *testing.T) {
+	s := newReplicaScript(t)
+	stable := s.addStableKeys(1)[0]
+	s.replicate()
+	release := s.holdPolls(s.owner)
+	s.visit(s.visitor, s.addKeyOwnedBy("", s.visitor))
+	release()
+	s.waitUntilSettledWithout()
+	s.stat(stable)
+	s.expectBranch("epoch_skipped")
+	s.expectPresentAtOwner(s.key)
+}
