@@ -23,7 +23,9 @@ func TestBatch(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1})
 	// copyAroundRun publishes a second run while the store holds the response to the copy's operation on key.
 	copyAroundRun := func(f *fixture, destination, operation string, key object.Path, marker string) {
-		f.putObject("a/part-1", strings.Repeat("1", 8<<20), "")
+		// A write through the cache would leave the bytes cached, and the download would send no request to hold.
+		store := clustertest.NewS3Client(f.T, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
+		f.expectError(clustertest.PutObject(f.T, store, f.prefix+"a/part-1", strings.Repeat("1", 8<<20)), nil)
 		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) // Without a wait, both markers are of this second.
 		f.putObject("a/_SUCCESS", "1", "")
 		f.expectError(f.cache.SyncPrefix(f.Context(), f.prefix), nil)

@@ -32,6 +32,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/worker/preload"
 	"github.com/loxbridge/ringcache/internal/worker/rebalance"
 	"github.com/loxbridge/ringcache/internal/worker/trash"
+	"github.com/loxbridge/ringcache/internal/worker/writecache"
 	"github.com/loxbridge/ringcache/internal/worker/writethrough"
 )
 
@@ -190,9 +191,14 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 		IsOwner: w.router.IsOwner, Logger: config.Logger,
 	})
 	w.closers = append(w.closers, w.trash.Close)
+	spoolDirectory := filepath.Join(config.DataDirectory, "spool")
+	written := writecache.New(writecache.Config{
+		Cache: w.cache, Workers: w.router, Address: w.self.Address, Zone: config.Zone, Head: visible.Head, Directory: spoolDirectory,
+		StagingLimit: max(config.DiskLimit*int64(len(blockDirectories)), w.budget.cacheable), MemoryLimit: w.budget.spool / 2,
+	})
 	writerConfig := writethrough.Config{
-		Capabilities:   w.capabilities,
-		SpoolDirectory: filepath.Join(config.DataDirectory, "spool"), SpoolMemoryLimit: w.budget.spool,
+		Capabilities: w.capabilities,
+		Cache:        written, SpoolDirectory: spoolDirectory, SpoolMemoryLimit: w.budget.spool,
 		AllowsUnconditionalWrites: config.AllowsUnconditionalWrites, Trash: w.trash, ProofMemoryLimit: w.budget.proofs,
 		Bind: w.bindWriter, IsImmutable: pins.NewImmutabilityCheck(config.Markers),
 	}
@@ -237,11 +243,11 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 		Logger: config.Logger,
 	})
 	w.reads = datapath.New(datapath.Config{
-		Cache: w.cache, Store: visible, Owner: w.runtime,
+		Cache: w.cache, Store: visible, Owner: w.runtime, Written: written,
 		Cluster: datapath.NewCluster(w.router, w.mover, w.self.Address), FetchMemoryLimit: w.budget.fetches,
 		SelfCopyChangesVersion: w.selfCopyChangesVersion, Zone: config.Zone, FillsZoneFromStore: config.FillsZoneFromStore,
 	})
-	w.closers = append(w.closers, w.cache.Close, w.router.Close, w.mover.Close, messenger.Close, w.reads.Close, w.runtime.Close)
+	w.closers = append(w.closers, w.cache.Close, w.router.Close, w.mover.Close, messenger.Close, w.reads.Close, written.Close, w.runtime.Close)
 	cluster := writethrough.Cluster{Router: w.router, Local: writer}
 	guarded := readguard.NewOwner(cluster, w.reads, w.budget.guard/2)
 	*local = service{
@@ -256,6 +262,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	})
 	w.reads.Register(w.nativeServer)
 	writer.Register(w.nativeServer)
+	written.Register(w.nativeServer)
 	w.trash.Register(w.nativeServer, writer)
 	guarded.Register(w.nativeServer)
 	w.mover.Register(w.nativeServer)

@@ -124,6 +124,8 @@ type target struct {
 	identity rpc.ClusterIdentity
 	// suspectedAt is the time, in Unix nanoseconds, of the last disconnect or stalled call.
 	suspectedAt atomic.Int64
+	// partFailedAt is the time, in Unix nanoseconds, of the last failed part that went to it as the owner of its blocks.
+	partFailedAt atomic.Int64
 	// isUnreachable is true from a disconnect until a probe succeeds.
 	isUnreachable, isProbing atomic.Bool
 	// *probeSucceeded is closed and replaced when isUnreachable becomes false.

@@ -125,15 +125,6 @@ func (r *Router) CreateUpload(ctx context.Context, path object.Path, options obj
 	return uploadID, err
 }
 
-// UploadPart implements object.Writer.
-func (r *Router) UploadPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
-	reader := &trackedReader{source: body.Reader}
-	body.Reader = reader
-	return callAnywhere(ctx, r, reader.rewind, func(service native.Service) (object.ETag, error) {
-		return service.UploadPart(ctx, upload, partNumber, body)
-	})
-}
-
 // UploadPartCopy implements object.Writer.
 func (r *Router) UploadPartCopy(
 	ctx context.Context, upload object.Upload, partNumber int, source object.CopySource,

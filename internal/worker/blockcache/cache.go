@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -54,6 +55,8 @@ type Cache struct {
 	isHeld          atomic.Pointer[func(Key) bool]
 	refusedPinCount atomic.Int64
 	diskErrorCount  atomic.Int64
+	// idlePeriodStart is in Unix seconds.
+	idlePeriodStart atomic.Int64
 	partialReads    partialReadTable
 	hugeBuffers     *hugeBufferPool
 	// internedAttributes lets a hit return attributes that outlive its buffer without an allocation.
@@ -76,6 +79,7 @@ func Open(config Config) (*Cache, error) {
 		return nil, fmt.Errorf("block cache: %w", err)
 	}
 	c := &Cache{config: config, id: rand.Uint64(), arena: memory.arena, slotPool: memory, repairRequests: make(chan struct{}, 1)}
+	c.idlePeriodStart.Store(time.Now().Unix())
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.pinnedPrefixes.Store(new(NewPrefixSet(config.PinnedPrefixes)))
 	c.memory = newTier(memory, config.MemoryLimit, memorySegmentCapacity, memorySegmentCapacity/4)
@@ -122,6 +126,7 @@ func (c *Cache) SetMemoryLimit(limit int64) {
 	limit = min(limit, c.config.MemoryLimit)
 	c.memory.limit.Store(limit)
 	c.setDiskEntryLimit(max(limit, 0) / 4 * 3 / (indexEntryMemory + maxHistoryBytesPerEntry))
+	c.markIdlePeriod(time.Now())
 	c.memory.trim()
 	c.slotPool.decayBuffers()
 	c.hugeBuffers.decay()

@@ -2,6 +2,7 @@ package blockcache
 
 import (
 	"cmp"
+	"container/list"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -36,6 +37,8 @@ const (
 	AdmitByPolicy Admission = iota
 	// AdmitAlways bypasses the policy.
 	AdmitAlways
+	// AdmitIfUnused is for a written block, which is skipped unless it can replace blocks that are not in use.
+	AdmitIfUnused
 	// admitOrSkip does not store a block that the policy rejects.
 	admitOrSkip
 )
@@ -49,6 +52,11 @@ type policy struct {
 	windowGrowth   atomic.Int64
 	// victimTick is the last access of the least recently used segment, as sampled in the current tick.
 	victimTick uint32
+	// periodTick began with the current idlePeriod, and idleTick with the previous one.
+	periodTick, idleTick atomic.Uint32
+	// written lists the segments of writtenStream that are not known to have had a hit, oldest first.
+	written      list.List
+	writtenBytes int64
 }
 
 func (t *tier) getWindowLimit() int64 {
@@ -94,6 +102,9 @@ func (t *tier) advanceClockLocked(size int) {
 
 // admitLocked selects the stream of a missed block. isProven means that the block may displace frequent entries.
 func (t *tier) admitLocked(hash uint64, size int, admission Admission) (selected stream, isProven bool) {
+	if admission == AdmitIfUnused {
+		return writtenStream, false
+	}
 	t.advanceClockLocked(size)
 	if admission == AdmitAlways {
 		return mainStream, true
@@ -171,6 +182,12 @@ func (t *tier) evictOneLocked(isProven bool) bool {
 	t.history.resize(t.entryCount.Load(), t.limit.Load(), t.entryLimit.Load())
 	isProtecting := !isProven && t.frequentBytes.Load() <= t.limit.Load()/4
 	var victim *segment
+	if t.writtenBytes > t.limit.Load()/writtenDivisor {
+		if victim = t.findUnreadLocked(); victim != nil {
+			t.evictLocked(victim, nil)
+			return true
+		}
+	}
 	if len(t.window) > 1 && t.windowBytes.Load() > t.getWindowLimit() && t.window[0].pinnedBytes.Load() == 0 {
 		victim = t.window[0]
 	} else if victim = t.sampleVictimLocked(isProtecting); victim == nil {

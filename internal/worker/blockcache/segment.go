@@ -1,6 +1,7 @@
 package blockcache
 
 import (
+	"container/list"
 	"errors"
 	"io"
 	"slices"
@@ -52,6 +53,8 @@ type segment struct {
 	length       int
 	chargedBytes int64
 	hashes       []uint64
+	// writtenElement is nil unless the segment is in tier.written.
+	writtenElement *list.Element
 }
 
 // Release drops one reference. The last one frees the segment.
@@ -134,6 +137,9 @@ func (t *tier) attachLocked(s *segment, stream stream) {
 	if stream == windowStream {
 		t.window = append(t.window, s)
 	}
+	if stream == writtenStream {
+		s.writtenElement = t.written.PushBack(s)
+	}
 	t.chargeLocked(s, segmentOverhead)
 }
 
@@ -142,6 +148,9 @@ func (t *tier) chargeLocked(s *segment, byteCount int64) {
 	t.chargedBytes.Add(byteCount)
 	if s.stream == windowStream {
 		t.windowBytes.Add(byteCount)
+	}
+	if s.writtenElement != nil {
+		t.writtenBytes += byteCount
 	}
 }
 

@@ -70,6 +70,7 @@ const (
 	windowStream
 	survivorStream
 	pinnedStream
+	writtenStream
 	streamCount
 )
 
@@ -127,7 +128,8 @@ func (t *tier) put(hash uint64, stored content, admission Admission, isPinned bo
 			return nil
 		}
 	}
-	if !t.evictUntilFitsLocked(int64(t.getStoredSize(size))+t.medium.getRecordOverhead(header)+segmentOverhead, isProven) {
+	byteCount := int64(t.getStoredSize(size)) + t.medium.getRecordOverhead(header) + segmentOverhead
+	if (stream == writtenStream && !t.evictUnusedLocked(byteCount)) || !t.evictUntilFitsLocked(byteCount, isProven) {
 		t.mu.Unlock()
 		return errNoSpace
 	}
@@ -175,11 +177,14 @@ func (t *tier) getUsableBytes() int64 {
 	return t.limit.Load() - t.getExternalBytes() - int64(t.segmentCapacity)
 }
 
+func (t *tier) isFull(addedBytes int64) bool {
+	return t.chargedBytes.Load()+addedBytes > t.getUsableBytes() || t.entryCount.Load() > t.entryLimit.Load()
+}
+
 func (t *tier) evictUntilFitsLocked(byteCount int64, isProven bool) bool {
 	// An evicted segment that a reader references frees nothing yet, so one insertion evicts only a few.
 	const maxIneffectiveEvictions = 8
-	for ineffectiveCount := 0; t.chargedBytes.Load()+byteCount > t.getUsableBytes() ||
-		t.entryCount.Load() > t.entryLimit.Load(); {
+	for ineffectiveCount := 0; t.isFull(byteCount); {
 		before := t.chargedBytes.Load()
 		if ineffectiveCount == maxIneffectiveEvictions || !t.evictOneLocked(isProven) {
 			return false
@@ -213,6 +218,7 @@ func (t *tier) evictLocked(s *segment, selectSurvivors func([]hashedEntry) []has
 	t.segments[s.position], last.position = last, s.position
 	t.segments = slices.Delete(t.segments, len(t.segments)-1, len(t.segments))
 	t.closeLocked(s)
+	t.unlistWrittenLocked(s)
 	if s.stream == windowStream {
 		position := slices.Index(t.window, s)
 		t.window = slices.Delete(t.window, position, position+1)

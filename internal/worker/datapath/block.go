@@ -31,6 +31,9 @@ func (s *Service) ReadBlock(ctx context.Context, request native.BlockRequest) (n
 
 // startPrefetch does nothing if too many prefetches are in progress, or if their blocks are being evicted unread.
 func (s *Service) startPrefetch(ctx context.Context, request *native.BlockRequest) {
+	if s.written.IsPending(blockcache.Key{Path: request.Path, Index: request.Offset / native.BlockSize}, request.Version) {
+		return
+	}
 	if native.HasPages(request.Path, request.Version.Size) {
 		if first, end, ok := s.selectPages(request); ok {
 			s.prefetchPages(ctx, request, first, end)
@@ -55,7 +58,7 @@ func (s *Service) skipPresentBlocks(request *native.BlockRequest) bool {
 		s.mu.Lock()
 		isInFlight := s.flights[newBlockKey(request.Path, request.Version, index)] != nil
 		s.mu.Unlock()
-		if !isInFlight && !s.isCached(request.Path, request.Version, index) {
+		if !isInFlight && !s.isCachedOrPending(request.Path, request.Version, index) {
 			distance := max(index*native.BlockSize-request.Offset, 0)
 			request.Offset, request.ReadBehind, request.ReadAhead = request.Offset+distance, request.ReadBehind+distance, request.ReadAhead-distance
 			return true
@@ -69,6 +72,7 @@ func (s *Service) readBlock(
 	ctx context.Context, request *native.BlockRequest, onHit func(blockcache.Hit),
 ) (native.Buffer, *flight, error) {
 	key, offset := blockcache.Key{Path: request.Path, Index: request.Offset / native.BlockSize}, request.Offset%native.BlockSize
+	s.written.WaitForBlock(ctx, key, request.Version)
 	for arrivedAt, hasWaited := clock.Now(), false; ; hasWaited = true {
 		if hit, from, ok := s.findBlock(key, request.Version, offset, request.Length); ok {
 			onHit(hit)
@@ -209,7 +213,7 @@ func (s *Service) releaseUnneeded(
 	}
 	var isCached [native.BlocksPerRun]bool
 	for other := runStart; other < runEnd; other++ {
-		isCached[other-runStart] = other != index && s.isCached(request.Path, request.Version, other)
+		isCached[other-runStart] = other != index && s.isCachedOrPending(request.Path, request.Version, other)
 		if isCached[other-runStart] && !native.HasPages(request.Path, request.Version.Size) {
 			limit = runEnd // the second miss in a run predicts more
 		}

@@ -95,7 +95,7 @@ func (s *Service) observePath(ctx context.Context, handle *store.RequestHandle, 
 		if observed, err := s.observeInZone(ctx, handle, path, needed); observed != nil || err != nil {
 			return observed, err
 		}
-	case isSynced && needed.NeedsData && !isColumnRange(path, needed.Range):
+	case isSynced && needed.NeedsData && !isColumnRange(path, needed.Range) && !s.written.WasWritten(path):
 		if cached := s.findCachedVersion(path, needed.Range); cached.Exists() {
 			conditions.IfNoneMatch = cached.ETag.Quoted()
 		}
@@ -107,7 +107,8 @@ func (s *Service) observePath(ctx context.Context, handle *store.RequestHandle, 
 
 // needsBytesWithVersion reports whether the request that finds the version of path should be a GET.
 func (s *Service) needsBytesWithVersion(path object.Path, needed *readOptions) bool {
-	return needed.NeedsData && !isColumnRange(path, needed.Range) && !s.findCachedVersion(path, needed.Range).Exists()
+	return needed.NeedsData && !isColumnRange(path, needed.Range) && !s.findCachedVersion(path, needed.Range).Exists() &&
+		!s.written.WasWritten(path)
 }
 
 func (s *Service) hasCachedAttributes(path object.Path, version object.Fingerprint) bool {

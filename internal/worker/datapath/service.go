@@ -5,6 +5,7 @@
 package datapath
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"sync"
@@ -96,6 +97,8 @@ type Config struct {
 	Store   Store
 	Owner   Owner
 	Cluster Cluster
+	// Written is nil if no written block is cached.
+	Written WrittenBlocks
 	// FetchMemoryLimit bounds the bytes of blocks that are being received. It is at least one block.
 	FetchMemoryLimit int64
 	// SelfCopyChangesVersion is the result of store.ProbeSelfCopy. Without it, no attributes are final.
@@ -114,6 +117,7 @@ type Service struct {
 	store   Store
 	owner   Owner
 	cluster Cluster
+	written WrittenBlocks
 
 	selfCopyChangesVersion bool
 	uploads                uploadListings
@@ -156,6 +160,7 @@ func New(config Config) *Service {
 	streamCount := max(config.FetchMemoryLimit/native.BlockSize, minStreamSlots)
 	s := &Service{
 		cache: config.Cache, store: config.Store, owner: config.Owner, cluster: config.Cluster,
+		written:        cmp.Or[WrittenBlocks](config.Written, noWrittenBlocks{}),
 		fetchMemory:    semaphore.NewWeighted(max(config.FetchMemoryLimit, native.BlockSize)),
 		copyMemory:     semaphore.NewWeighted(max(config.FetchMemoryLimit, native.BlockSize)),
 		zoneCopyMemory: semaphore.NewWeighted(max(config.FetchMemoryLimit/2, native.BlockSize)),

@@ -58,7 +58,7 @@ func (s *Service) serveBlockQuery(_ context.Context, _ *auth.Key, query BlockQue
 		s.mu.Lock()
 		f := s.flights[newBlockKey(query.Path, query.Version, query.Index+count)]
 		s.mu.Unlock()
-		if isFetching := f != nil && (f.fetch == nil || f.isFromStore.Load()); !isFetching && !s.isCached(query.Path, query.Version, query.Index+count) {
+		if isFetching := f != nil && (f.fetch == nil || f.isFromStore.Load()); !isFetching && !s.isCachedOrPending(query.Path, query.Version, query.Index+count) {
 			break
 		}
 	}
@@ -69,7 +69,8 @@ func (s *Service) serveBlockQuery(_ context.Context, _ *auth.Key, query BlockQue
 func (s *Service) findZoneSource(ctx context.Context, request *native.BlockRequest, index, blockCount int64) (source ring.Member, count int64) {
 	current := s.cluster.Ring()
 	// A miss of a reader without a zone searches only in a cluster that has copies.
-	if current == nil || request.Version.Size <= native.MaxUncopiedSize || (!request.IsZoneLocal && !s.hasZoneReaders.Load()) {
+	hasCopies := s.hasZoneReaders.Load() || s.written.HasZoneLayout()
+	if current == nil || request.Version.Size <= native.MaxUncopiedSize || (!request.IsZoneLocal && !hasCopies) {
 		return source, 0
 	}
 	// Only the owner in the whole ring pins a block.

@@ -216,6 +216,7 @@ func (s *Service) serveEvict(ctx context.Context, caller *auth.Key, selection Se
 		ctx context.Context, match func(blockcache.Key) bool, visit func(blockcache.Residence),
 	) error {
 		_, _ = s.removeDeletedBlocks(ctx, s.selectPinned(selection)) // After a failure, they are reported as pinned.
+		s.reads.WaitForWrittenBlocks(ctx)
 		return s.cache.Evict(ctx, match, visit)
 	})
 }

@@ -55,6 +55,7 @@ func (w *Writer) run(ctx context.Context, m *mutation) (object.ETag, error) {
 			return object.ETag{}, object.ErrUnavailable.Withf("the worker cannot tell whether the path is immutable: %v", err)
 		}
 	}
+	w.config.Cache.ForgetWrite(m.path)
 	w.configureRetention(m)
 	defer m.unlockPath()
 	for action := m.Start(); ; {

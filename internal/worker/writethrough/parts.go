@@ -8,6 +8,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
+	"github.com/loxbridge/ringcache/internal/worker/writecache"
 )
 
 // retryThrottled repeats a request that changes no visible object while the store throttles it.
@@ -42,7 +43,10 @@ func (w *Writer) CreateUpload(ctx context.Context, path object.Path, options obj
 
 // UploadPart implements object.Writer.
 func (w *Writer) UploadPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
-	return w.sendUpload(upload.Path, body, true, func(spooled *spool) (object.ETag, error) {
+	onStored := func(etag object.ETag, stored writecache.Body) {
+		w.config.Cache.RecordPart(ctx, upload, partNumber, etag, stored)
+	}
+	return w.sendUpload(upload.Path, body, true, onStored, func(spooled *spool) (object.ETag, error) {
 		sendPart := func() (object.ETag, error) {
 			return w.config.Store.UploadPart(ctx, upload, partNumber, spooled.open(ctx, nil))
 		}
@@ -108,13 +112,20 @@ func (w *Writer) addMissingChecksums(ctx context.Context, upload object.Upload, 
 func (w *Writer) UploadPartCopy(
 	ctx context.Context, upload object.Upload, partNumber int, source object.CopySource,
 ) (object.Fingerprint, error) {
-	return retryThrottled(ctx, func() (object.Fingerprint, error) {
+	version, err := retryThrottled(ctx, func() (object.Fingerprint, error) {
 		return w.config.Store.UploadPartCopy(ctx, upload, partNumber, source)
 	})
+	if err == nil {
+		w.config.Cache.RecordPartCopy(ctx, upload, partNumber, version.ETag, source)
+	}
+	return version, err
 }
 
 // AbortUpload implements object.Writer.
 func (w *Writer) AbortUpload(ctx context.Context, upload object.Upload) error {
 	_, err := retryThrottled(ctx, func() (struct{}, error) { return struct{}{}, w.config.Store.AbortUpload(ctx, upload) })
+	if err == nil {
+		w.config.Cache.RecordAbort(ctx, upload)
+	}
 	return err
 }

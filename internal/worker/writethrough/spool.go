@@ -7,7 +7,6 @@ import (
 	"crypto/md5"
 	"hash"
 	"io"
-	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/worker/writecache"
 )
 
 const (
@@ -84,7 +84,7 @@ func (w *Writer) newSpool(body object.Body, hasTrailer bool) (*spool, error) {
 		memory.B = slices.Grow(memory.B, int(body.Size))
 		s.destination, s.content = memory, bytes.NewReader(memory.B[:body.Size])
 		s.release = func() { spoolBuffers.Put(memory); budget.Release(body.Size) }
-	} else if file, err := createSpoolFile(w.config.SpoolDirectory); err == nil {
+	} else if file, err := writecache.CreateUnnamedFile(w.config.SpoolDirectory); err == nil {
 		s.destination, s.content, s.release = file, file, func() { _ = file.Close() }
 		var status syscall.Statfs_t
 		s.isDiskNearlyFull = syscall.Fstatfs(int(file.Fd()), &status) != nil ||
@@ -106,25 +106,18 @@ func (w *Writer) acquireSpoolMemory(size int64) *semaphore.Weighted {
 	return nil
 }
 
-// createSpoolFile returns a file without a name, so that a crash leaves nothing behind. A cleaner of temporary files can
-// have removed the directory, which is always empty.
-func createSpoolFile(directory string) (*os.File, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	file, err := os.CreateTemp(directory, "upload-")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		_ = file.Close()
-		return nil, err
-	}
-	return file, nil
-}
-
 func newSpoolError(cause error) error {
 	return object.ErrUnavailable.Withf("the upload could not be spooled in the worker's --data-dir: %v", cause)
+}
+
+// detachBody returns the body of an upload that has succeeded. The caller releases it.
+func (s *spool) detachBody() writecache.Body {
+	body := writecache.Body{Size: s.size, Release: func() {}}
+	if s.pending == nil && s.storageErr == nil && s.isComplete() {
+		_, body.IsInMemory = s.content.(*bytes.Reader)
+		body.Content, body.Release, s.release = s.content, s.release, body.Release
+	}
+	return body
 }
 
 func (s *spool) isComplete() bool { return s.receivedSize == s.size }

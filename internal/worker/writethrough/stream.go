@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/worker/writecache"
 )
 
 // A large body is streamed: it goes to the store while it arrives, with a trailing checksum. Its client then sees the
@@ -25,13 +26,21 @@ var (
 
 // sendUpload calls send with the spool of body. It calls it a second time if it has had to end a stream, which the store
 // then has not applied. canStream says that the request permits the aws-chunked encoding.
-func (w *Writer) sendUpload(path object.Path, body object.Body, canStream bool, send func(*spool) (object.ETag, error)) (object.ETag, error) {
+// After a success, it gives the body to onStored.
+func (w *Writer) sendUpload(
+	path object.Path, body object.Body, canStream bool, onStored func(object.ETag, writecache.Body), send func(*spool) (object.ETag, error),
+) (storedETag object.ETag, err error) {
 	canStream = canStream && body.Size > maxAdmittedBodySize && !w.config.Capabilities.IgnoresTrailingChecksum
 	s, err := w.newSpool(body, canStream)
 	if err != nil {
 		return object.ETag{}, err
 	}
-	defer s.release()
+	defer func() {
+		if err == nil {
+			onStored(storedETag, s.detachBody())
+		}
+		s.release()
+	}()
 	if canStream && s.receiveChunkInTime() == nil && w.startStream() {
 		isEvicted, startedAt := false, time.Now()
 		s.evictIfOverLimit = func() bool {

@@ -20,6 +20,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
+	"github.com/loxbridge/ringcache/internal/worker/writecache"
 )
 
 var streamedData = dataset.Generate(1, 2<<20+1)
@@ -199,7 +200,7 @@ func TestStreamDoesNotDelayOtherWritersOfItsKey(t *testing.T) {
 
 func TestSendWindowRestartsAfterEachStreamedAttempt(t *testing.T) {
 	f := newFixture(t, emulatortest.Start(t))
-	_, _ = f.sendUpload(testPath, newBody(streamedData), true, func(spooled *spool) (object.ETag, error) {
+	_, _ = f.sendUpload(testPath, newBody(streamedData), true, func(object.ETag, writecache.Body) {}, func(spooled *spool) (object.ETag, error) {
 		deadline := clock.Now().Add(sendWindow / 2)
 		m := &mutation{Machine: Machine{rejectionCount: 1}, path: testPath, bodySize: spooled.size, body: spooled, deadline: deadline}
 		m.send = func(context.Context, object.WriteConditions) (object.ETag, error) {

@@ -18,6 +18,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/system/recentmap"
 	"github.com/loxbridge/ringcache/internal/timeouts"
+	"github.com/loxbridge/ringcache/internal/worker/writecache"
 )
 
 const (
@@ -84,6 +85,8 @@ type Config struct {
 	Bind func(config *Config, caller object.Caller)
 	// IsImmutable, unless it is nil, reports whether a rule that was acknowledged before the call forbids replacing path.
 	IsImmutable func(ctx context.Context, path object.Path) (bool, error)
+	// Cache is nil if written bytes are not cached.
+	Cache *writecache.Service
 	// SpoolDirectory holds the bodies that exceed SpoolMemoryLimit bytes in total.
 	SpoolDirectory   string
 	SpoolMemoryLimit int64
@@ -152,7 +155,8 @@ func (w *Writer) Put(ctx context.Context, path object.Path, body object.Body, op
 		defer finish()
 		canStream = canStream && isAlone
 	}
-	return w.sendUpload(path, body, canStream, func(spooled *spool) (object.ETag, error) {
+	onStored := func(etag object.ETag, stored writecache.Body) { w.config.Cache.RecordPut(ctx, path, etag, stored) }
+	return w.sendUpload(path, body, canStream, onStored, func(spooled *spool) (object.ETag, error) {
 		m := &mutation{
 			Machine: Machine{Kind: KindPut, Conditions: options.Conditions},
 			path:    path, options: options.GetMutationOptions(), bodySize: body.Size, body: spooled,
@@ -213,6 +217,9 @@ func (w *Writer) Copy(
 	if failure, ok := errors.AsType[sourceError](err); ok {
 		err = failure.cause
 	}
+	if err == nil {
+		w.config.Cache.RecordCopy(ctx, path, version.ETag, source)
+	}
 	return version, err
 }
 
@@ -240,7 +247,10 @@ func (w *Writer) CompleteUpload(
 	}
 	etag, err := w.Commit(ctx, upload.Path, OperationComplete, options, complete)
 	if isBadRequest(err) && w.addMissingChecksums(ctx, upload, parts) {
-		return w.Commit(ctx, upload.Path, OperationComplete, options, complete)
+		etag, err = w.Commit(ctx, upload.Path, OperationComplete, options, complete)
+	}
+	if err == nil {
+		w.config.Cache.RecordCompletion(ctx, upload, parts, etag)
 	}
 	return etag, err
 }
