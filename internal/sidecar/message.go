@@ -15,19 +15,42 @@ import (
 // fields. Integers in fields are decimal text.
 type message [][]byte
 
-func readMessage(reader io.Reader) (message, error) {
+// request is a message from Python. The last field of a write stays in the socket, so that it can be read straight into a part.
+type request struct {
+	fields message
+	// body is nil except for a write. The session closes bodyDone once it has read all of it.
+	body     *io.LimitedReader
+	bodyDone chan struct{}
+}
+
+func readRequest(reader io.Reader) (request, error) {
 	var fieldCount uint32
 	if err := binary.Read(reader, binary.LittleEndian, &fieldCount); err != nil {
-		return nil, err
+		return request{}, err
 	}
-	lengths, totalLength := make([]uint32, fieldCount), 0
+	lengths := make([]uint32, fieldCount)
 	if err := binary.Read(reader, binary.LittleEndian, lengths); err != nil {
-		return nil, err
+		return request{}, err
 	}
+	const writeFieldCount = 3 // the protocol version, the operation and the bytes
+	if fieldCount != writeFieldCount {
+		fields, err := readFields(reader, lengths)
+		return request{fields: fields}, err
+	}
+	head, err := readFields(reader, lengths[:2])
+	if err != nil || string(head[1]) == writeOperation {
+		return request{head, &io.LimitedReader{R: reader, N: int64(lengths[2])}, make(chan struct{})}, err
+	}
+	last, err := readFields(reader, lengths[2:])
+	return request{fields: append(head, last...)}, err
+}
+
+func readFields(reader io.Reader, lengths []uint32) (message, error) {
+	totalLength := 0
 	for _, length := range lengths {
 		totalLength += int(length)
 	}
-	fields, data := make(message, fieldCount), make([]byte, totalLength)
+	fields, data := make(message, len(lengths)), make([]byte, totalLength)
 	_, err := io.ReadFull(reader, data)
 	for index, length := range lengths {
 		fields[index], data = data[:length], data[length:]
@@ -66,7 +89,9 @@ func formatVersion(version client.Version) []byte {
 // arguments decodes the fields of a request in order. After a missing or malformed field, err is not nil.
 type arguments struct {
 	fields message
-	err    error
+	// body is that of the request.
+	body *io.LimitedReader
+	err  error
 }
 
 func (a *arguments) takeBytes() []byte {

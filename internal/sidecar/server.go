@@ -95,21 +95,24 @@ func (s *server) getClient() (*client.Client, error) {
 	return s.client.Load(), err
 }
 
-// serveSession reads on while a request runs, so that a disconnect cancels the request and aborts an open write.
+// serveSession reads on once a request has arrived in full, so that a disconnect cancels the request and aborts an open write.
 func (s *server) serveSession(ctx context.Context, socket net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { socket.Close() })
-	requests := make(chan message)
+	requests := make(chan request)
 	go func() {
 		defer close(requests)
 		defer cancel()
 		for reader := bufio.NewReader(socket); ; {
-			request, err := readMessage(reader)
+			request, err := readRequest(reader)
 			if err != nil {
 				return
 			}
 			requests <- request
+			if request.body != nil {
+				<-request.bodyDone
+			}
 		}
 	}()
 	current := &session{server: s, ctx: ctx, socket: socket}

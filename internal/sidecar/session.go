@@ -2,6 +2,7 @@ package sidecar
 
 import (
 	"context"
+	"io"
 	"net"
 	"strconv"
 
@@ -38,6 +39,8 @@ func checkProtocolVersion(callerVersion string) error {
 // strictPrefix is a field before the name of an operation, which makes the stats, reads and listings of that request strict.
 const strictPrefix = "strict"
 
+const writeOperation = "write"
+
 // operations return the fields of the last message of their response. Those that stream send the others themselves,
 // and end with no fields. A change of their fields needs a new protocolVersion.
 var operations = map[string]func(*session, *arguments) (message, error){
@@ -60,7 +63,7 @@ var operations = map[string]func(*session, *arguments) (message, error){
 	"restore":           (*session).restoreCopy,
 	"create":            (*session).startWrite,
 	"update":            (*session).startUpdate,
-	"write":             (*session).appendBytes,
+	writeOperation:      (*session).appendBytes,
 	"commit":            (*session).commitWrite,
 }
 
@@ -69,8 +72,12 @@ func callWithPath(method func(*client.Client, context.Context, client.Path) erro
 }
 
 // serveRequest returns only errors of the socket.
-func (s *session) serveRequest(request message) error {
-	fields, err := s.runOperation(&arguments{fields: request})
+func (s *session) serveRequest(received request) error {
+	fields, err := s.runOperation(&arguments{fields: received.fields, body: received.body})
+	if received.body != nil {
+		_, _ = io.Copy(io.Discard, received.body) // what a failed write has left; the next read repeats an error
+		close(received.bodyDone)
+	}
 	if err != nil {
 		return writeMessage(s.socket, message{formatError(err)})
 	}

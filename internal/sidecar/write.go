@@ -1,6 +1,8 @@
 package sidecar
 
 import (
+	"io"
+
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -53,7 +55,14 @@ func (s *session) appendBytes(a *arguments) (message, error) {
 	if s.writer == nil {
 		return nil, errNoOpenWrite
 	}
-	_, err := s.writer.Write(a.takeBytes())
+	if a.body == nil {
+		return nil, object.ErrInvalidArgument.Withf("a write has %d fields, expected 1", len(a.fields))
+	}
+	_, err := s.writer.ReadFrom(a.body)
+	if err == nil && a.body.N > 0 {
+		s.abortWrite()
+		err = io.ErrUnexpectedEOF
+	}
 	return nil, err
 }
 

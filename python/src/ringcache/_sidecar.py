@@ -18,6 +18,7 @@ from ._errors import InternalError, decode_error
 _BINARY = Path(__file__).parent / "bin" / "ringcache"
 _PROTOCOL_VERSION = b"2"  # protocolVersion in Go package `sidecar`
 _READ_BUFFER_SIZE = 64 << 10
+_SEND_BUFFER_SIZE = 4 << 20  # sendBufferSize in Go package `sidecar`
 _EXIT_TIMEOUT_MILLISECONDS = 5000
 
 
@@ -67,12 +68,16 @@ class Session:
         if self.is_closed:
             raise ValueError("the operation has failed earlier, or was started before a fork")
 
-    def send_request(self, fields: Sequence[bytes | bytearray]) -> None:
+    def send_request(self, fields: Sequence[bytes | bytearray | memoryview]) -> None:
+        """A last field that is a memoryview is sent without a copy."""
         self._check_open()
         fields = [_PROTOCOL_VERSION, *fields]
         header = struct.pack(f"<{1 + len(fields)}I", len(fields), *map(len, fields))
+        view = fields.pop() if isinstance(fields[-1], memoryview) else None
         try:
             self._socket.sendall(b"".join([header, *fields]), socket.MSG_NOSIGNAL)
+            if view:
+                self._socket.sendall(view, socket.MSG_NOSIGNAL)
         except ConnectionError as error:
             raise _wait_for_disconnect_error(self._control) from error
 
@@ -98,7 +103,7 @@ class Session:
         """Return the next message. `path` is the file name for its error."""
         return self._read_fields(self._receive_lengths(path))
 
-    def call(self, fields: Sequence[bytes | bytearray], path: str | None) -> list[bytes]:
+    def call(self, fields: Sequence[bytes | bytearray | memoryview], path: str | None) -> list[bytes]:
         self.send_request(fields)
         return self.receive_fields(path)
 
@@ -133,6 +138,7 @@ class Sidecar:
                 return self._pool.pop()
             local, remote = _create_socket_pair()
             _close_on_fork.add(local)
+            local.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_SIZE)
             with remote:
                 try:
                     socket.send_fds(self._control, [b"\0"], [remote.fileno()])

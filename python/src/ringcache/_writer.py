@@ -23,6 +23,9 @@ if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
 
 WRITE_CHUNK_SIZE = 1 << 20
+# A write of at least this size goes from the caller's buffer to the socket. The sidecar uploads while it arrives.
+_MIN_UNBUFFERED_SIZE = WRITE_CHUNK_SIZE
+_MAX_MESSAGE_SIZE = 64 << 20
 
 
 class _Upload(Protocol):
@@ -281,10 +284,15 @@ class FileWriter(AtomicWriter[Session]):
         super().__init__(session, path, autocommit=autocommit)
 
     def _write_bytes(self, session: Session, view: memoryview) -> None:
-        for offset in range(0, len(view), WRITE_CHUNK_SIZE):
-            self._buffer += view[offset : offset + WRITE_CHUNK_SIZE]
+        if len(view) < _MIN_UNBUFFERED_SIZE:
+            self._buffer += view
             if len(self._buffer) >= WRITE_CHUNK_SIZE:
                 self._send_buffer(session)
+            return
+        if self._buffer:
+            self._send_buffer(session)
+        for offset in range(0, len(view), _MAX_MESSAGE_SIZE):
+            session.call([b"write", view[offset : offset + _MAX_MESSAGE_SIZE]], self.path)
 
     def _send_buffer(self, session: Session) -> None:
         session.call([b"write", self._buffer], self.path)
