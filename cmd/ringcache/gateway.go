@@ -47,7 +47,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&f.address, "listen", "127.0.0.1:9390", "`host:port` of the S3 endpoint")
 	flags.StringVar(&f.adminAddress, "admin-listen", "",
 		"`host:port` of /healthz, /readyz, /metrics and /debug/pprof (default: none)")
-	flags.Var(&f.readAheadLimit, "read-ahead-limit", "memory for the read-ahead of all responses")
+	flags.Var(&f.readAheadLimit, "read-ahead-limit", "memory for the read-ahead of all responses, and as much again for blocks that several readers share")
 	return command
 }
 
@@ -65,6 +65,7 @@ func (f *gatewayFlags) run(ctx context.Context) error {
 		return err
 	}
 	defer backend.Close()
+	backend.EnableHostCopy(int64(f.readAheadLimit))
 	listener, err := net.Listen("tcp", f.address)
 	if err != nil {
 		return err
@@ -78,7 +79,7 @@ func (f *gatewayFlags) run(ctx context.Context) error {
 		Guard:          readguard.New(writethrough.Cluster{Router: backend}, nil, gatewayGuardBytes),
 	})
 	defer server.Close()
-	go worker.LimitHeap(ctx, int64(f.readAheadLimit+f.readAheadLimit/8)+gatewayGuardBytes+gatewayRequestBytes)
+	go worker.LimitHeap(ctx, int64(2*f.readAheadLimit+f.readAheadLimit/8)+gatewayGuardBytes+gatewayRequestBytes)
 	failures, metrics := make(chan error, 3), []prometheus.Collector{server, admin.NewKeysCollector(keys)}
 	if serverTLS != nil {
 		chainExpiry, err := config.GetServedChainExpiry(serverTLS)

@@ -41,12 +41,12 @@ func (s *span) newRequest(offset, maxLength int64) native.BlockRequest {
 }
 
 // lookupForRead returns the current version and at most the bytes of the range that lie in its first block. While block 0 is
-// hot it returns no bytes, so that the caller reads them from a copy.
+// hot, or the object is shared on this host, it returns no bytes, so that the caller reads them from a copy.
 func (r *Router) lookupForRead(
 	ctx context.Context, request native.ReadRequest, destination []byte, result *native.LookupResult,
 ) (err error) {
 	lookup := native.Lookup{ReadRequest: request}
-	if r.hotBlocks.contains(request.Path.Hash()) {
+	if r.hotBlocks.contains(request.Path.Hash()) || r.hostCopy.isShared(request.Path) {
 		lookup.IsStat, lookup.Range = true, object.Range{}
 	}
 	if holder, ok := r.findCopyHolder(&request); ok && !lookup.IsStat {
@@ -101,7 +101,7 @@ func (r *Router) getOnce(ctx context.Context, path object.Path, options *object.
 	if block := selected.newRequest(selected.start, native.BlockSize); len(first.Data.Bytes) == 0 &&
 		block.Length > 0 && block.Length == result.Length {
 		first.Data.Release()
-		if first.Data, err = r.readBlockSpread(ctx, &block, nil); err != nil {
+		if first.Data, err = r.readBlockShared(ctx, &block); err != nil {
 			return object.GetResult{}, err
 		}
 	}

@@ -94,6 +94,8 @@ type routing struct {
 	activeStreamCount atomic.Int64
 	createdAt         time.Time
 	loop              loopDetector
+	// hostCopy is nil without EnableHostCopy.
+	hostCopy *hostCopy
 	// lane is random, and selects among the copies of a shared object.
 	lane uint32
 

@@ -188,7 +188,7 @@ func (s *Stream) requestBlocksLocked() {
 		s.pending, s.requestedTo = append(s.pending, future), request.Offset+request.Length
 		go func() {
 			defer close(future.done)
-			future.data, future.err = s.router.readBlockSpread(s.ctx, &request, nil)
+			future.data, future.err = s.router.readBlockShared(s.ctx, &request)
 		}()
 	}
 }
