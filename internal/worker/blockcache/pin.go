@@ -64,6 +64,9 @@ func (c *Cache) shouldPin(t *tier, key Key, size int) bool {
 func (c *Cache) putAndPin(t *tier, stored content, admission Admission, check attributeCheck) error {
 	key, prefixes, isHeld := stored.header.key(), c.pinnedPrefixes.Load(), c.isHeld.Load()
 	isPinned := c.shouldPin(t, key, stored.getSize())
+	if admission == AdmitIfUnused && c.isLowestTier(t) && c.isPinned(key) { // It gets its pin once other pins end.
+		admission = AdmitByPolicy
+	}
 	err := t.put(key.hash(), stored, admission, isPinned, check)
 	if !isPinned && c.isLowestTier(t) && c.isPinned(key) {
 		c.refusedPinCount.Add(1)
