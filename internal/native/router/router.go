@@ -80,7 +80,7 @@ type routing struct {
 	hotPaths          hotSet
 	hotListings       hotSet
 	hotBlocks         hotSet
-	sharedObjects     hotSet
+	sharedObjects     sharedObjectSet
 	sizeHints         sizeHints
 	predictor         predictor
 	lookupCombiner    combiner[combinedLookup, native.LookupResult]

@@ -3,7 +3,9 @@ package router
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
@@ -19,6 +21,24 @@ const (
 	maxLaneCount = 8
 )
 
+// sharedObjectSet is a lossy set of path hashes. Unlike in a hotSet, each addition renews a hash, because readers that all
+// returned to the owners would wait there for a window of blocks.
+type sharedObjectSet [64]struct {
+	hash      atomic.Uint64
+	expiresAt atomic.Int64
+}
+
+func (s *sharedObjectSet) contains(hash uint64) bool {
+	slot := &s[hash%uint64(len(s))]
+	return slot.hash.Load() == hash && clock.Now() < clock.Time(slot.expiresAt.Load())
+}
+
+func (s *sharedObjectSet) add(hash uint64) {
+	slot := &s[hash%uint64(len(s))]
+	slot.expiresAt.Store(int64(clock.Now().Add(hotPeriod)))
+	slot.hash.Store(hash)
+}
+
 // hashHotBlock returns the key of a block in Router.hotBlocks. That of block 0 is the path's hash.
 func hashHotBlock(path object.Path, offset int64) uint64 {
 	return path.Hash() + uint64(offset/native.BlockSize)*0x9e3779b97f4a7c15
@@ -26,17 +46,17 @@ func hashHotBlock(path object.Path, offset int64) uint64 {
 
 // readBlockSpread reads a hot block or one of a shared object from a copy, and others from their owner.
 // The data may or may not be in destination.
-func (r *Router) readBlockSpread(ctx context.Context, request *native.BlockRequest, destination []byte) (native.Buffer, error) {
+func (r *Router) readBlockSpread(ctx context.Context, request *native.BlockRequest, destination []byte) (data native.Buffer, err error) {
 	r.applyCaller(&request.Caller)
 	routes, hash := r.table.Load(), hashHotBlock(request.Path, request.Offset)
+	isFromCopy := false
 	if isHot := r.hotBlocks.contains(hash); isHot || r.sharedObjects.contains(request.Path.Hash()) {
-		if data, ok := r.readFromCopy(ctx, routes, isHot, *request, destination); ok {
-			return data, nil
-		}
+		data, isFromCopy = r.readFromCopy(ctx, routes, isHot, *request, destination)
 	}
-	data, err := r.readAtBlockOwner(ctx, request, destination)
-	if data.IsHot {
-		r.hotBlocks.add(hash)
+	if !isFromCopy {
+		if data, err = r.readAtBlockOwner(ctx, request, destination); data.IsHot {
+			r.hotBlocks.add(hash)
+		}
 	}
 	if data.IsShared {
 		r.sharedObjects.add(request.Path.Hash())
