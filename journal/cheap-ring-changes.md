@@ -77,7 +77,9 @@ The large one is one run of 70687dd with 72 workers at 96,000 operations/s, in w
 | Its rejoin | 48%, 5, 9.4 s | 57%, 5, 3.4 s; 100%, 0, 1.8 s | 31 to 42%, 5, 5 s | 73%, 7, 2.9 s |
 | Rolling restart | 34%, 20, 19.9 s | 60%, 16, 8.4 s; 67%, 15, 5.5 s | 93 to 99%, 1 to 4, 1.4 to 2.1 s | 90%, 4, 2.8 s |
 
-A second large run, at two thirds of that load, served 20, 28, 91, 139 and 142% in the seconds after the zone's loss, which is the roofline's shape. It then fell to 6 to 70% for the rest of the run,
+A later run of ca38906 at the full load, with 257 s of waiting for the host: a tenth 72%, 4, 4.7 s; its rejoin 97%, 2, 0.6 s; a zone 24%, 9, 6.0 s; its rejoin 71%, 5, 3.1 s; a rolling restart 99%, 1, 0.9 s.
+
+Another large run, at two thirds of that load, served 20, 28, 91, 139 and 142% in the seconds after the zone's loss, which is the roofline's shape. It then fell to 6 to 70% for the rest of the run,
 with half of the cores unused, while the processors waited 703 s for their host. The host is the likely cause, but that was not separated. Runs without C, the redirect, the pacing or D, one at a time,
 never left their cold starts (1,358 s of waiting), and show nothing.
 
@@ -87,7 +89,7 @@ never left their cold starts (1,358 s of waiting), and show nothing.
   An extension costs about 1 µs per gained record, against 0.2: the server scores the rivals for each entry of the partition, and the owner copies the whole replica to grow it.
   Keeping the previous owner index, and replicas of several segments, would remove both.
 - **The first 1.1 s.** A third of the listings, and the stats that have lost both copies, wait for the takeover.
-- **Freeing after a rejoin took 23% of the survivors' profile** in the rolling restart that followed. It now waits while a removed member can return, and is slower without idle time. The large runs precede that change.
+- **Freeing after a rejoin took 23% of the survivors' profile** in the rolling restart that followed. It now waits while a removed member can return, and is slower without idle time. Only the run of ca38906 has that change.
 - **Many small listed directories.** `TestKnownIssueRingChangesAtPeakLoadCostThroughput` served 100% in its rolling restart, but 71% after its zone (one run on busy cores), against a limit of 80%. Each moved listing is a first
   listing, whose new view costs a round, a recall from every member and a fetch by each: 250 such views in ten seconds.
 
