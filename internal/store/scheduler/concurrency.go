@@ -22,6 +22,11 @@ type concurrencyLimit struct {
 	window, connectionLimit        float64
 	awaitingCount, connectionCount int
 
+	// answeredSentAt is the latest time at which an answered request was sent.
+	answeredSentAt clock.Time
+	// Until cautiousUntil, a baseline that has followed the store's queue cannot raise the target toward the timeout.
+	cautiousUntil clock.Time
+
 	dials     dialHistory
 	latencies [latencyClassCount]latencyEstimate
 	// roundTrip is the smoothed latency of all classes, and queueing the part of it that is above the baselines.
@@ -85,7 +90,14 @@ func (l *concurrencyLimit) acquire(r *Request) {
 
 func (l *concurrencyLimit) recordResponse(s *Scheduler, r *Request, response Response) {
 	l.updateConnectionLimit(s, r, response)
+	if response.Outcome != OutcomeUnanswered {
+		l.answeredSentAt = max(l.answeredSentAt, r.sentAt)
+	}
 	switch {
+	case response.isTimeout(s.now.Sub(r.sentAt)) && !l.hasAnsweredAfter(r.sentAt):
+		// No later request has been answered either, so the store's queue exceeds the timeout. A replacement would lengthen it.
+		l.window, l.cautiousUntil = min(l.window, float64(l.awaitingCount)), s.now.Add(cautionPeriod)
+		l.resizeWindow(s, -decreasePerError)
 	case response.Outcome == OutcomeUnanswered && response.IsNewConnection:
 	case response.Outcome == OutcomeUnanswered, response.Outcome == OutcomeServerError:
 		l.resizeWindow(s, -decreasePerError)
@@ -97,9 +109,17 @@ func (l *concurrencyLimit) recordResponse(s *Scheduler, r *Request, response Res
 		}
 		l.roundTrip += (latency - l.roundTrip) / latencySmoothing
 		target := l.getTargetLatency(s.now, estimate.baseline)
+		if s.now < l.cautiousUntil {
+			target = min(target, max(minAttemptTimeout, 2*estimate.lowestBaseline))
+		}
 		l.queueing += (min(latency, 2*target) - estimate.baseline - l.queueing) / latencySmoothing
 		l.resizeWindow(s, max(1-float64(latency)/float64(target), -maxDecreasePerResponse)+l.getUrgency()/l.window)
 	}
+}
+
+// hasAnsweredAfter reports whether the store has answered a request that was sent clearly later than sentAt.
+func (l *concurrencyLimit) hasAnsweredAfter(sentAt clock.Time) bool {
+	return l.answeredSentAt.Sub(sentAt) >= minAttemptTimeout/2
 }
 
 // getLatencies returns the smoothed latencies of a full LIST page and of a HEAD.

@@ -5,7 +5,7 @@
 //
 //  1. the request rate of its top-level prefix, learned from 503s (rate.go);
 //  2. the request rate that prefixes of its bucket share, if they do (limits.go);
-//  3. if its prefix hangs, one of half of the requests that may await a response (quota.go);
+//  3. if its part of the store hangs, a probe's turn (hang.go), and one of half of the requests that may await a response;
 //  4. for a GET, memory for its body, and for a long transfer, one of half of the connections (quota.go);
 //  5. the store's concurrency, learned from latency and errors (concurrency.go, connections.go).
 //

@@ -21,8 +21,8 @@ func getLatencyClass(kind Kind, response Response) int {
 
 // latencyEstimate is the latency of one class. baseline is that of a store without a queue.
 type latencyEstimate struct {
-	smoothed, baseline time.Duration
-	sampleCount        int
+	smoothed, baseline, lowestBaseline time.Duration
+	sampleCount                        int
 	// atProbeStart is smoothed at the start of the latest probe.
 	atProbeStart time.Duration
 	probe        probeSamples
@@ -63,6 +63,9 @@ func (e *latencyEstimate) record(latency time.Duration, periodIndex int64, isPro
 	e.smoothed += (latency - e.smoothed) / time.Duration(e.sampleCount)
 	if e.sampleCount < latencySmoothing || e.smoothed < e.baseline {
 		e.baseline = e.smoothed
+	}
+	if e.sampleCount < latencySmoothing || e.baseline < e.lowestBaseline {
+		e.lowestBaseline = e.baseline
 	}
 	return hasChanged
 }

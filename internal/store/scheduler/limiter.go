@@ -47,6 +47,7 @@ type stage int
 const (
 	stagePrefixRate stage = iota
 	stageSharedRate
+	stageHang
 	stageUnanswered
 	stageQuota
 	stageConcurrency
@@ -61,7 +62,9 @@ func (s *Scheduler) getLimiter(r *Request) *limiter {
 	case r.stage == stageSharedRate && r.usesSharedLimit():
 		return &r.sharedLimit.limiter
 	case r.IsResumption:
-	case r.stage == stageUnanswered && r.prefixLimit.unansweredCount >= minHangingCount:
+	case r.stage == stageHang && r.prefixLimit.hang.isLimiting(s.now) && r.prefixLimit.hang.covers(r, s.now):
+		return &r.prefixLimit.hang.limiter
+	case r.stage == stageUnanswered && r.prefixLimit.hang.isSilentFor(0, s.now) && r.prefixLimit.hang.covers(r, s.now):
 		return &s.unanswered.limiter
 	case r.stage == stageQuota && r.Kind == KindTransfer:
 		return &s.transfers.limiter

@@ -24,8 +24,7 @@ type rateLimit struct {
 	remainingTrial, trialLength int
 	// waitingCount, of a prefix, is the number of its requests at any limiter.
 	waitingCount int
-	// unansweredCount, of a prefix, is the number of its attempts without an answer since the last that had one.
-	unansweredCount int
+	hang         hangLimit
 	// excessAt, of a prefix, has its latest call of RecordExcess by access key ID. The empty ID has the latest of all.
 	excessAt map[string]clock.Time
 }
@@ -38,6 +37,7 @@ type prefixThrottle struct {
 // limitTable has two generations of limits: one that is unused for a whole generation is dropped.
 type limitTable struct {
 	current, previous map[object.Path]*rateLimit
+	probes            probeBudget
 }
 
 // getSharedName returns the name of the shared limit of path's bucket. Unlike a prefix, it has no slash.
@@ -58,6 +58,7 @@ func (t *limitTable) findOrCreate(name object.Path, now clock.Time) *rateLimit {
 	limit = t.previous[name]
 	if limit == nil {
 		limit = &rateLimit{controller: newRateController(toSeconds(now)), isShared: name == getSharedName(name)}
+		limit.hang.resource, limit.hang.probes = &limit.hang, &t.probes
 		limit.resource, limit.remainingTrial, limit.trialLength = limit, minTrialLength, minTrialLength
 	}
 	if t.current == nil || len(t.current) >= maxLimitCount/2 {

@@ -63,6 +63,11 @@ type Response struct {
 	LocalDuration time.Duration
 }
 
+// isTimeout tells a timeout from a connection that failed at once.
+func (r Response) isTimeout(latency time.Duration) bool {
+	return r.Outcome == OutcomeUnanswered && !r.IsRefused && latency >= minAttemptTimeout
+}
+
 // Request is one store request. It is submitted once for each attempt, and keeps its position across them.
 type Request struct {
 	Path object.Path
@@ -313,14 +318,10 @@ func (s *Scheduler) RecordResponse(r *Request, response Response) (shouldCloseId
 	if response.Outcome == OutcomeAnswered && r.Kind == KindList {
 		s.pacer.recordParse(response.LocalDuration)
 	}
-	if response.Outcome == OutcomeUnanswered {
-		r.prefixLimit.unansweredCount++
-	} else {
-		r.prefixLimit.unansweredCount = 0
-	}
 	s.unanswered.resize(&r.heldUnanswered, 0)
 	s.concurrency.recordResponse(s, r, response)
 	releaseUnit(&r.isAwaiting, &s.concurrency.awaitingCount)
+	r.prefixLimit.hang.recordResponse(s, r, response)
 	return s.concurrency.dials.takeIdleClosing(s.now, response)
 }
 

@@ -81,6 +81,22 @@ const (
 	maxParseDuration = 5 * time.Millisecond
 )
 
+// Parts of the store that do not answer.
+const (
+	// minAttemptTimeout is below the store client's shortest timeout.
+	minAttemptTimeout = time.Second
+	// A part hangs if its latest minHangingCount attempts have timed out, the last of them within hangMemory.
+	minHangingCount, hangMemory = 2, time.Minute
+	// Its requests are limited after hangLimitDelay, in which a retry with a doubled timeout has failed too. After
+	// hangFailureDelay, which is as long as they wait for an outage, they fail.
+	hangLimitDelay, hangFailureDelay = 5 * time.Second, 12 * time.Second
+	// A worker sends probeRate requests per second to all hanging parts together.
+	probeRate, probeBurst = 2, 4
+	// An answer is prompt within promptLatency or twice the baseline. The limit ends at maxHangTokens unused tokens.
+	promptLatency                                             = 500 * time.Millisecond
+	tokensPerPromptAnswer, tokensPerLateAnswer, maxHangTokens = 2, 0.5, 256
+)
+
 // Concurrency.
 const (
 	// MaxConnections bounds a worker's connections to the store. Long transfers get at most half.
@@ -94,8 +110,6 @@ const (
 	// response on a new connection, and doubles once per recoveryInterval unless short requests wait for it.
 	recoveryGrowthPerDial           = 1.5
 	recoveryDelay, recoveryInterval = 5 * time.Second, 500 * time.Millisecond
-	// A prefix hangs if its latest minHangingCount attempts had no answer.
-	minHangingCount = 4
 	// For scarcityDuration after a shortage of connections, idle ones are closed once per idleClosingInterval.
 	scarcityDuration, idleClosingInterval = 30 * time.Second, 500 * time.Millisecond
 	// A failed new connection removes at most this fraction of the limit, so that a few hanging paths do not lower it.
@@ -113,6 +127,8 @@ const (
 	urgentBacklog, maxUrgency = 2 * time.Second, 3
 	// maxDecreasePerResponse halves the window in one round trip. An error removes decreasePerError.
 	maxDecreasePerResponse, decreasePerError = 0.5, 1
+	// cautionPeriod follows a timeout in the store's queue.
+	cautionPeriod = 5 * time.Minute
 	// Baselines are measured in the first probeRoundTrips of every probePeriod.
 	probePeriod      = 2 * time.Second
 	probeRoundTrips  = 2
