@@ -18,6 +18,9 @@ const (
 	phaseSaturated      = "saturated"
 	phaseSlow           = "slow"
 	phaseFewConnections = "few-connections"
+	// The store of these has no limit, and the load is twice the workers' capacity. It has only reads: in a mix,
+	// the kinds' equal shares favor the rare and expensive operations, so the rate would fall although no work is lost.
+	phaseCPU, phaseCPUWithTimeout = "cpu", "cpu-timeout"
 )
 
 const (
@@ -31,7 +34,7 @@ var overloadSuite = &Scenario{
 	Name: "overload", Summary: "Seeded mixes at up to 10 times the capacity of a limited store, and the recovery from them",
 	NeedsCluster: true, usesBothClasses: true, run: overloadPattern.run,
 	Defaults: newPatternDefaults(dataset.MaxCount, 0, 0, 20, withoutWrites, func(o *Options) {
-		o.Phases = []string{phaseThrottled, phaseSaturated, phaseSlow, phaseFewConnections}
+		o.Phases = []string{phaseThrottled, phaseSaturated, phaseSlow, phaseFewConnections, phaseCPU, phaseCPUWithTimeout}
 		o.PrefixCount, o.Clients = 20, 32_768
 	}),
 }
@@ -73,8 +76,13 @@ func drawOverload(p *phase) *overload {
 		listShare:     0.4 * random.nextFraction(), syncShare: 0.1 * random.nextFraction(),
 		writeShare: 0.3 * random.nextFraction(),
 	}
-	if p.name == phaseSlow {
+	switch p.name {
+	case phaseSlow:
 		o.storeLatency = time.Duration(random.nextLogUniform(100, 250)) * time.Millisecond
+	case phaseCPU:
+		return &overload{phase: p, storeRate: 2000, loadFactor: 2, storeLatency: o.storeLatency}
+	case phaseCPUWithTimeout:
+		return &overload{phase: p, storeRate: 2000, loadFactor: 2, storeLatency: o.storeLatency, clientTimeout: 2 * time.Second}
 	}
 	return o
 }
@@ -85,6 +93,7 @@ func (o *overload) limitStore(s *emulator.Settings) {
 	switch o.name {
 	case phaseThrottled:
 		s.RequestRate, s.SharedPrefixes = int(o.storeRate), emulator.PrefixList(o.Bucket+"/")
+	case phaseCPU, phaseCPUWithTimeout:
 	case phaseFewConnections:
 		const connectionsPerWorker = 8
 		s.MaxConnections = slotCount + connectionsPerWorker*max(len(o.NativeEndpoints), len(o.S3Endpoints))

@@ -20,6 +20,7 @@ func TestOverloadChangesNoRingAndLeavesNoWork(t *testing.T) {
 	environment := startCluster(t, localcluster.Options{WorkerArguments: []string{"--memory-limit=256MiB"}, WaitsForStoreLease: true})
 	options := overloadSuite.Defaults
 	options.Duration, options.Clients = 1500*time.Millisecond, 2048
+	options.Phases = []string{phaseThrottled, phaseSaturated, phaseSlow, phaseFewConnections}
 	reports, err := runAndCollect(t, overloadSuite, environment, options)
 	if err != nil {
 		t.Fatal(err)
