@@ -20,6 +20,8 @@ const (
 	maxBurstDuration = 4 * time.Second
 	// An access key is no part of an excess if another has over minorKeyRatio times as many waiting calls.
 	minorKeyRatio = 8
+	// reserveShare is the part of the limit by which access keys without another call can exceed it.
+	reserveShare = 0.125
 )
 
 // ErrRefused is the error of a call that was never started. Unlike after rpc.ErrOverloaded, a router does not retry.
@@ -151,7 +153,7 @@ func (c *Controller) detectOverload(kind Kind, path object.Path, runTime time.Du
 
 func (c *Controller) extendOverload(now time.Time) {
 	if !c.hasLimit(now) {
-		c.limit.slotCount, c.root.timeout = initialLimit, timeoutEstimate{}
+		c.limit.slotCount, c.root.clientTimeout = initialLimit, 0
 	}
 	c.limit.queuedAt = now
 }
@@ -185,6 +187,9 @@ func (c *Controller) submitCall(caller object.Caller, kind Kind, path object.Pat
 	submitted.joinFlows(&c.root, getFlowNames(caller.KeyID, kind, path))
 	if key := submitted.getKey(); key.waiting.Len() > c.busiestKey.waiting.Len() {
 		c.busiestKey = key
+	}
+	if c.canUseReserve(submitted.getKey()) {
+		c.startCall(submitted, now)
 	}
 	c.startWaitingCalls(now)
 	if c.getWaitingCount() > c.config.MaxWaiting && c.root.waiting.Len() > 0 && now.Sub(c.emptyAt) > maxBurstDuration {
@@ -225,8 +230,10 @@ func (c *Controller) finishCall(finished *call, err error, hasClientLeft bool) {
 	case scheduler.IsShed(err):
 		c.extendOverload(now)
 		c.recordShed(now)
+	case err != nil && hasClientLeft:
+		finished.recordTimeout(now)
 	default:
-		finished.updateTimeouts(now, err != nil && hasClientLeft)
+		c.trend.finishedCount++
 	}
 }
 
@@ -283,8 +290,18 @@ func (c *Controller) startWaitingCalls(now time.Time) {
 		if isLimiting && c.root.waiting.Len() > 1 && c.deferCall(next, now) {
 			continue
 		}
-		c.trend.startedCount++
-		next.markStarted(now)
-		next.decision <- nil
+		c.startCall(next, now)
 	}
+}
+
+func (c *Controller) startCall(started *call, now time.Time) {
+	c.trend.startedCount++
+	started.markStarted(now)
+	started.decision <- nil
+}
+
+// canUseReserve reports whether the only call of key can start beyond the limit, because another key has most slots.
+func (c *Controller) canUseReserve(key *flow) bool {
+	return key.callCount == 1 && 2*c.busiestKey.runningCount > c.root.runningCount &&
+		float64(c.root.runningCount) < (1+reserveShare)*c.limit.slotCount
 }

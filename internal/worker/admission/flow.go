@@ -27,8 +27,8 @@ type flow struct {
 	maxWaitingCount int
 	// lastRejoined is the element of the latest call that has returned to waiting after a deferral.
 	lastRejoined *list.Element
-	// Only the root and the access keys have a timeout.
-	timeout timeoutEstimate
+	// Only the root and the access keys have a clientTimeout. It is 0 until a call has been started too late.
+	clientTimeout time.Duration
 }
 
 // call is one that arrived during an overload.
@@ -71,6 +71,9 @@ func (f *flow) selectCall(isNewestFirst bool) *call {
 	for level := range flowDepth {
 		best, comparedCount := getNext(f).flows[level+1], 0
 		for _, child := range f.children {
+			if best.runningCount == 0 && comparedCount == 0 {
+				break // It has the next call in order, and no sibling has fewer running calls.
+			}
 			if child.waiting.Len() > 0 && (child.runningCount < best.runningCount ||
 				(child.runningCount == best.runningCount && getNext(child).arrivedAt.Compare(getNext(best).arrivedAt) == order)) {
 				best = child

@@ -1,36 +1,27 @@
 package admission
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// A client that leaves before minClientTimeout has cancelled its call.
 	minClientTimeout = 250 * time.Millisecond
-	// The bounds of timeoutEstimate.waitShare, and its changes. Their ratio leaves about 3% of the started calls late.
-	minWaitShare, initialWaitShare         = 0.25, 0.75
-	waitShareDecrease, waitShareIncrease   = 1.0 / 64, 1.0 / 2048
-	safeTimeoutShare, deferredTimeoutShare = 0.9, 1.1
+	// One late call lowers the estimate of a timeout to at least timeoutDecay of it. A call's age lacks its time in
+	// the client and in socket buffers, so many samples are too short.
+	timeoutDecay = 0.98
+	// Calls are deferred only if serving all in order would take over safeTimeoutShare of the timeout.
+	safeTimeoutShare = 0.92
+	// maxTimeoutError bounds the time for which a call stays deferred beyond the estimate.
+	maxTimeoutError = time.Second
 )
 
-// timeoutEstimate is the timeout of clients, which they do not send. It is learned from those that leave.
-type timeoutEstimate struct {
-	// duration is the age at which the latest call that was started too late was abandoned, or 0.
-	duration time.Duration
-	// waitShare is the part of duration for which a call can wait and still finish in time.
-	waitShare float64
-}
-
-// updateTimeouts records the end of the started call c in the estimates of its access key and of all keys.
-func (c *call) updateTimeouts(now time.Time, isAbandoned bool) {
-	age := now.Sub(c.arrivedAt)
-	wasStartedLate := age >= minClientTimeout && float64(c.startedAt.Sub(c.arrivedAt)) > minWaitShare*float64(age)
-	for _, estimate := range [...]*timeoutEstimate{&c.flows[0].timeout, &c.getKey().timeout} {
-		switch {
-		case isAbandoned && wasStartedLate && estimate.duration == 0:
-			*estimate = timeoutEstimate{age, initialWaitShare}
-		case isAbandoned && wasStartedLate:
-			*estimate = timeoutEstimate{age, max(estimate.waitShare-waitShareDecrease, minWaitShare)}
-		case !isAbandoned && float64(age) < safeTimeoutShare*float64(estimate.duration):
-			estimate.waitShare = min(estimate.waitShare+waitShareIncrease, 1)
+// recordTimeout learns the timeout of c's client, which clients do not send, if c was started and has been abandoned.
+func (c *call) recordTimeout(now time.Time) {
+	if age := now.Sub(c.arrivedAt); age >= minClientTimeout && c.startedAt.Sub(c.arrivedAt) > age/4 {
+		for _, f := range [...]*flow{c.flows[0], c.getKey()} {
+			f.clientTimeout = max(age, time.Duration(timeoutDecay*float64(f.clientTimeout)))
 		}
 	}
 }
@@ -40,18 +31,16 @@ func (c *call) updateTimeouts(now time.Time, isAbandoned bool) {
 //
 // Starting the newest call instead would delay all others, whose timeouts would then keep that order in force.
 func (c *Controller) deferCall(waiting *call, now time.Time) bool {
-	estimate := waiting.getKey().timeout
-	if estimate.duration == 0 {
-		estimate = c.root.timeout
-	}
-	age, timeout := float64(now.Sub(waiting.arrivedAt)), float64(estimate.duration)
-	if waiting.deferral != nil || age <= estimate.waitShare*timeout || age >= deferredTimeoutShare*timeout {
+	timeout, age := cmp.Or(waiting.getKey().clientTimeout, c.root.clientTimeout), now.Sub(waiting.arrivedAt)
+	maxWait, maxTimeout := max(timeout/4, timeout/2-waiting.targetDelay), timeout+min(timeout/4, maxTimeoutError)
+	canServeAll := float64(c.root.runningCount+c.getWaitingCount()) < safeTimeoutShare*timeout.Seconds()*c.trend.finishRate
+	if waiting.deferral != nil || age <= maxWait || age >= maxTimeout || (canServeAll && age < timeout-waiting.targetDelay) {
 		return false
 	}
 	waiting.leaveQueues()
 	waiting.isDeferred = true
 	c.deferredCount++
-	waiting.deferral = time.AfterFunc(time.Duration(deferredTimeoutShare*timeout-age), func() {
+	waiting.deferral = time.AfterFunc(maxTimeout-age, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if waiting.isDeferred {

@@ -8,14 +8,19 @@ const trendPeriod, drainingLoad = time.Second, 0.75
 // queueTrend tells the remainder of an overload that has ended from the queue of a fixed number of clients.
 type queueTrend struct {
 	// The counts are since countedAt.
-	arrivedCount, startedCount int
-	countedAt                  time.Time
-	isDraining                 bool
+	arrivedCount, startedCount, finishedCount int
+	countedAt                                 time.Time
+	// These describe the period before that. finishRate is the calls per second whose clients were still waiting.
+	isDraining bool
+	finishRate float64
 }
 
 func (t *queueTrend) update(now time.Time) {
-	if now.Sub(t.countedAt) >= trendPeriod {
-		*t = queueTrend{countedAt: now, isDraining: float64(t.arrivedCount) < drainingLoad*float64(t.startedCount)}
+	if elapsed := now.Sub(t.countedAt); elapsed >= trendPeriod {
+		*t = queueTrend{
+			countedAt: now, isDraining: float64(t.arrivedCount) < drainingLoad*float64(t.startedCount),
+			finishRate: float64(t.finishedCount) / elapsed.Seconds(),
+		}
 	}
 }
 
