@@ -31,7 +31,7 @@ const (
 const (
 	// Relay is how long a relay tries to reach an owner.
 	Relay = UsualTakeover
-	// OverloadRetry is how long a client repeats a request that has had nothing but refusals. During a takeover, held
+	// OverloadRetry is how long a client repeats a request that has had nothing but refusals. Until a takeover begins, held
 	// requests can fill a worker's limit on calls in flight.
 	OverloadRetry = UsualTakeover
 	// SuccessorVerdict outlasts the removal of a paused successor, so that the read guard does not take a busy one for failed.

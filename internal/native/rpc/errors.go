@@ -22,8 +22,8 @@ func (overloadError) Unwrap() error { return errOverloadCause }
 var ErrOverloaded error = overloadError{}
 
 // ErrCongested is the ErrOverloaded of a response that was dropped because the caller has asked for more bytes than its
-// connection has carried yet. The caller is making progress, and only has to slow down.
-var ErrCongested = fmt.Errorf("responses are queued on the connection: %w", ErrOverloaded)
+// connection has carried yet, or of a call that finds no room during a takeover. The caller only has to wait.
+var ErrCongested = fmt.Errorf("earlier calls are still in progress: %w", ErrOverloaded)
 
 // ErrDisconnected means that a call got no response, or that a stream failed before its end frame. Errors that match it
 // also match object.ErrUnavailable.

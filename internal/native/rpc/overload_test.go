@@ -32,3 +32,17 @@ func TestOverloadRefusesOnlySheddableMethods(t *testing.T) {
 		}
 	}
 }
+
+func TestCallBeyondTheLimitIsToldToWaitDuringATakeover(t *testing.T) {
+	controller := overload.NewController(overload.DefaultMaxDelay)
+	server, address := startServer(t, rpc.ServerConfig{Overload: controller, Limits: rpc.Limits{MaxInFlight: 1}})
+	client := newClient(t, address, user)
+	go func() { _ = callMethod(t.Context(), client, methodHold, nil) }()
+	waitUntil(t, "a call is in flight", func() bool { return server.GetStats().InFlight == 1 })
+	for _, isInTakeover := range []bool{false, true} {
+		if err := callMethod(t.Context(), client, methodEcho, nil); !errors.Is(err, rpc.ErrOverloaded) || errors.Is(err, rpc.ErrCongested) != isInTakeover {
+			t.Errorf("the call returned %v with isInTakeover %t, expected ErrOverloaded, and ErrCongested only in a takeover", err, isInTakeover)
+		}
+		controller.HandleRingChange()
+	}
+}

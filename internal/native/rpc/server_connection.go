@@ -190,7 +190,7 @@ func (c *serverConnection) serveRequest(frame header, content []byte) {
 			time.Now())
 	}
 	if c.isRefusing && slices.Contains(c.server.config.SheddableMethods, frame.method) {
-		c.shedCall(frame)
+		c.shedCall(frame, frameOverloaded)
 		return
 	}
 	c.request.IsFirst = c.request.Now == 0
@@ -214,7 +214,7 @@ func (c *serverConnection) serveLargeRequest(frame header) error {
 	size := int64(frame.dataSize)
 	if c.server.bufferedBytes.Add(size) > c.server.config.MaxBufferedBytes && size > MaxInlineRequestSize {
 		c.server.bufferedBytes.Add(-size)
-		c.shedCall(frame)
+		c.shedCall(frame, frameOverloaded)
 		return c.reader.discard(int(size))
 	}
 	payload, err := c.readPayload(int(size))
@@ -237,9 +237,9 @@ func (c *serverConnection) serveLargeRequest(frame header) error {
 	return body.finish()
 }
 
-func (c *serverConnection) shedCall(frame header) {
+func (c *serverConnection) shedCall(frame header, refusal frameType) {
 	c.server.shedCalls.Add(1)
-	c.appendToBatch(header{frameType: frameOverloaded, callID: frame.callID}, nil, nil)
+	c.appendToBatch(header{frameType: refusal, callID: frame.callID}, nil, nil)
 }
 
 // startCall runs Handler.Serve on a new goroutine, or sheds the call. Either way it refunds chargedBytes.
@@ -261,7 +261,11 @@ func (c *serverConnection) startCall(frame header, head, payload []byte, body *r
 	if !hasCapacity || c.cancels == nil || len(c.cancels) >= maxCallsPerConnection || c.cancels[frame.callID] != nil {
 		c.mutex.Unlock()
 		refund()
-		c.shedCall(frame)
+		refusal := frameOverloaded
+		if server.config.Overload.IsInTakeover() { // Calls that wait for it fill the limit at any load.
+			refusal = frameCongested
+		}
+		c.shedCall(frame, refusal)
 		return false
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -278,8 +282,13 @@ func (c *serverConnection) startCall(frame header, head, payload []byte, body *r
 		defer refund()
 		var reply Reply
 		err := server.handler.Serve(ctx, request, &reply)
+		isAbandoned := ctx.Err() != nil && frame.frameType == frameRequest
 		cancel()
-		c.sendResult(frame, &reply, err)
+		if isAbandoned { // The client would discard the response, which costs a system call.
+			reply.release()
+		} else {
+			c.sendResult(frame, &reply, err)
+		}
 		if request.AfterReply != nil {
 			request.AfterReply()
 		}

@@ -66,6 +66,11 @@ func (c *Controller) ShouldRefuse(socket syscall.RawConn, idleSince, now time.Ti
 // HandleRingChange lets the server work off the backlog of the takeover. It does not affect an established overload.
 func (c *Controller) HandleRingChange() { c.recordRingChange(time.Since(c.startedAt)) }
 
+// IsInTakeover reports whether requests can still be waiting for the latest ring change.
+func (c *Controller) IsInTakeover() bool {
+	return c != nil && int64(time.Since(c.startedAt)) < c.takeoverUntil.Load()
+}
+
 func (c *Controller) recordRingChange(now time.Duration) {
 	c.takeoverUntil.Store(int64(now + takeoverPeriod))
 	if c.getOverloadAge(now) < detectionPeriod {
