@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"io"
@@ -110,6 +111,7 @@ func TestZoneLocalReads(t *testing.T) {
 		testCase{"an outdated copy is not served", testOutdatedZoneCopy},
 		testCase{"preload, status and evict", testCommandsWithZoneCopies},
 		testCase{"readers in lockstep use every worker", testReadersInLockstep},
+		testCase{"ranges of a columnar file", testColumnRangesInZone},
 		testCase{"pins", testPinsWithZoneCopies},
 		testCase{"an unknown zone", func(f *fixture) {
 			f.store.Put("a", "content")
@@ -269,6 +271,27 @@ func testReadersInLockstep(f *fixture) {
 		if share := (sentBytes - before[index]) / (readerCount * native.RunSize); share > 0.6 {
 			f.T.Errorf("worker %d sent %.2f of the bytes of one run, expected at most 0.6", index, share)
 		}
+	}
+}
+
+func testColumnRangesInZone(f *fixture) {
+	const size, rangeLength, rangeCount = 40 << 20, 100_000, 20
+	content := make([]byte, size)
+	_, _ = rand.Read(content) // It never fails.
+	f.store.Put("d/a.parquet", string(content))
+	routes, _ := f.dialInZone(0)
+	readRanges := func(firstOffset int64) {
+		for offset, buffer := firstOffset, make([]byte, rangeLength); offset < size; offset += size / rangeCount {
+			if _, _, err := routes.ReadInto(f.ctx, f.store.Path("d/a.parquet"), buffer, offset); err != nil || !bytes.Equal(buffer, content[offset:][:rangeLength]) {
+				f.T.Fatalf("the read at offset %d returned other bytes, or error %v", offset, err)
+			}
+		}
+	}
+	readRanges(5000)
+	f.expectZoneLocal("a second read of the ranges", rangeCount*rangeLength, func() { readRanges(5000) })
+	f.runOnData("preload")
+	if actual := f.measureTraffic(func() { readRanges(1_500_000) }); actual.storeBytes > 0 {
+		f.T.Errorf("the store served %d bytes of other ranges after a preload, expected none", actual.storeBytes)
 	}
 }
 
