@@ -29,18 +29,17 @@ func hasArchiveStatus(class object.StorageClass) bool {
 }
 
 // areAttributesFinal judges a store response that has just arrived.
-func (s *Service) areAttributesFinal(path object.Path, info object.Info, timing store.Timing) bool {
+func (s *Service) areAttributesFinal(path object.Path, info object.Info, timing store.Timing) (isFinal, isPromised bool) {
 	// The store can have read the object at the start of the request, and dated the response at its end.
 	age := time.Duration(timing.Date-info.LastModified)*time.Second - clock.Now().Sub(timing.StartedAt)
 	if !s.selfCopyChangesVersion || age < quickWritePeriod || info.Attributes.AreVolatile() ||
 		hasArchiveStatus(info.Attributes.GetStorageClass()) {
-		return false
+		return false, false
 	}
-	if age >= minFinalAge && info.ETag.IsSinglePart() {
-		return true
-	}
-	if isPromised := s.owner.IsPromised(path, timing.StartedAt); isPromised || age < minFinalAge {
-		return isPromised // No second write completes under an immutable rule.
+	// The response to an earlier request can still arrive, from a time when only the promise made the attributes final.
+	isPromised = (age < 2*minFinalAge || !info.ETag.IsSinglePart()) && s.owner.IsPromised(path, timing.StartedAt)
+	if isPromised || age < minFinalAge || info.ETag.IsSinglePart() {
+		return isPromised || age >= minFinalAge, isPromised
 	}
 	// The Last-Modified of a multipart upload is its start, so another that started with it can complete at any time.
 	listing := s.getUploadListing(path)
@@ -49,7 +48,7 @@ func (s *Service) areAttributesFinal(path object.Path, info object.Info, timing 
 	if !isCovered {
 		s.renewUploadListing(path)
 	}
-	return isCovered
+	return isCovered, false
 }
 
 // uploadListing is the multipart uploads that were in progress in one bucket.

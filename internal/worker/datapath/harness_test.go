@@ -37,6 +37,8 @@ type testCluster struct {
 	refreshBefore atomic.Int64
 	// prefixSyncedAt is the latest sync of a prefix of every path.
 	prefixSyncedAt atomic.Int64
+	// isPromised puts every path under an immutable rule.
+	isPromised atomic.Bool
 	// beforeWatermarks, unless nil, runs before SetWatermarks returns.
 	beforeWatermarks     atomic.Pointer[func()]
 	ring                 atomic.Pointer[ring.Ring]
@@ -118,7 +120,7 @@ func (c *testCluster) CanServeResponse(path object.Path, startedAt clock.Time, _
 	return entry != nil && entry.createdAt <= startedAt, int64(startedAt) < c.refreshBefore.Load()
 }
 
-func (*testCluster) IsPromised(object.Path, clock.Time) bool { return false }
+func (c *testCluster) IsPromised(object.Path, clock.Time) bool { return c.isPromised.Load() }
 
 func (c *testCluster) CanServeFinalAttributes(_ object.Path, startedAt clock.Time) bool {
 	return int64(startedAt) > c.prefixSyncedAt.Load()

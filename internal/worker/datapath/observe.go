@@ -22,6 +22,8 @@ type response struct {
 	timing store.Timing
 	// isFinal means that the attributes can no longer change under this fingerprint.
 	isFinal bool
+	// isPromised means that a write which breaks an immutable rule could change them all the same.
+	isPromised bool
 	// confirmation is nil unless they are provisional.
 	confirmation *confirmation
 	// firstBlock is set if an observation fetches block 0.
@@ -35,11 +37,14 @@ type response struct {
 // recordResponse returns the response for a path that exists. It ends the cached attributes that differ from those of
 // info, and keeps these if they are provisional.
 func (s *Service) recordResponse(path object.Path, info object.Info, timing store.Timing) *response {
-	observed := &response{info: info, timing: timing, isFinal: s.areAttributesFinal(path, info, timing)}
+	observed := &response{info: info, timing: timing}
+	observed.isFinal, observed.isPromised = s.areAttributesFinal(path, info, timing)
 	if observed.isFinal {
 		observed.info.Attributes = info.Attributes.WithoutMutableEncryption()
 	}
-	s.provisional.recordResponse(path, observed)
+	if hasChanged := s.provisional.recordResponse(path, observed); hasChanged && s.owner.IsPromised(path, timing.StartedAt) {
+		s.endFinalAttributes(path) // A block with the other attributes can still be on its way to the cache.
+	}
 	s.removeContradictedAttributes(path, observed)
 	return observed
 }

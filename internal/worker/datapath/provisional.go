@@ -77,15 +77,17 @@ func (t *provisionalTable) findLocked(key provisionalKey) *provisionalAttributes
 	return t.previous[key]
 }
 
-// recordResponse must see every response with attributes before a client does. It sets the confirmation of observed.
-func (t *provisionalTable) recordResponse(path object.Path, observed *response) {
+// recordResponse must see every response with attributes before a client does. It sets the confirmation of observed, and
+// reports whether the previous response had other attributes. Those that a promise makes final have a record too, and
+// become provisional if overlapping requests disagree.
+func (t *provisionalTable) recordResponse(path object.Path, observed *response) (hasChanged bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	key, now := provisionalKey{path, observed.info.Fingerprint}, clock.Now()
-	if observed.isFinal {
+	if observed.isFinal && !observed.isPromised {
 		delete(t.current, key)
 		delete(t.previous, key)
-		return
+		return false
 	}
 	latest := &provisionalAttributes{
 		attributes: observed.info.Attributes, startedAt: observed.timing.StartedAt, receivedAt: now,
@@ -119,6 +121,10 @@ func (t *provisionalTable) recordResponse(path object.Path, observed *response) 
 		t.currentBytes += int64(provisionalOverhead + len(path) + len(latest.attributes))
 	}
 	t.current[key] = latest
+	if observed.isFinal = observed.isFinal && !latest.isAmbiguous; observed.isFinal {
+		observed.confirmation = nil
+	}
+	return earlier != nil && earlier.attributes != latest.attributes
 }
 
 // findAttributes returns the record of a version, or nil if it cannot be served.
