@@ -174,9 +174,9 @@ func (w *Writer) Put(ctx context.Context, path object.Path, body object.Body, op
 			return w.config.Store.Put(ctx, path, attemptBody, options)
 		}
 		if body.Size > maxAdmittedBodySize {
-			return w.run(ctx, m)
+			return w.runPut(ctx, m, options)
 		}
-		return w.config.Admit(ctx, path, func(ctx context.Context) (object.ETag, error) { return w.run(ctx, m) })
+		return w.config.Admit(ctx, path, func(ctx context.Context) (object.ETag, error) { return w.runPut(ctx, m, options) })
 	})
 }
 
@@ -200,7 +200,8 @@ func (e sourceError) Error() string { return e.cause.Error() }
 func (w *Writer) Copy(
 	ctx context.Context, path object.Path, source object.CopySource, options object.CopyOptions,
 ) (version object.Fingerprint, err error) {
-	_, err = w.Commit(ctx, path, OperationCopy, options.GetMutationOptions(), func(ctx context.Context, conditions object.WriteConditions) (_ object.ETag, err error) {
+	requested := options.GetMutationOptions()
+	_, err = w.Commit(ctx, path, OperationCopy, requested, func(ctx context.Context, conditions object.WriteConditions) (_ object.ETag, err error) {
 		options.Conditions = conditions
 		version, err = w.config.Store.Copy(ctx, path, source, options)
 		mayHaveFailedSourceCondition := errors.Is(err, object.ErrPreconditionFailed) && source.Conditions != (object.ReadConditions{})
@@ -216,6 +217,8 @@ func (w *Writer) Copy(
 	})
 	if failure, ok := errors.AsType[sourceError](err); ok {
 		err = failure.cause
+	} else if isImmutableRefusal(err) {
+		return w.acceptRepeatedCopy(ctx, path, source, options, requested.Conditions, err)
 	}
 	if err == nil {
 		w.config.Cache.RecordCopy(ctx, path, version.ETag, source)
@@ -246,6 +249,9 @@ func (w *Writer) CompleteUpload(
 		return w.config.Store.CompleteUpload(ctx, upload, parts, object.MutationOptions{Conditions: conditions, Checksum: checksum})
 	}
 	etag, err := w.Commit(ctx, upload.Path, OperationComplete, options, complete)
+	if isImmutableRefusal(err) {
+		return w.acceptRepeatedCompletion(ctx, upload, parts, options.Conditions, err)
+	}
 	if isBadRequest(err) && w.addMissingChecksums(ctx, upload, parts) {
 		etag, err = w.Commit(ctx, upload.Path, OperationComplete, options, complete)
 	}
