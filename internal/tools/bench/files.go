@@ -29,9 +29,9 @@ type fileSet struct {
 	// windowGap is the number of unused files after each window.
 	windowGap int64
 
-	// The file at every multiple of mutableStride is mutable.
-	mutableStride int64
-	mutables      []*mutableFile
+	// The file at every multiple of mutableStride is mutable, unless it is among the last immutableCount.
+	mutableStride, immutableCount int64
+	mutables                      []*mutableFile
 	// lastReadAt holds 1 plus the milliseconds from the start of the process, or 0.
 	lastReadAt []atomic.Uint32
 }
@@ -121,7 +121,7 @@ func getReadStamp(elapsed time.Duration) uint32 { return uint32(elapsed.Millisec
 // addMutables makes every stride-th file mutable. If every shard uses all of files, they take turns as the writer.
 func (r *run) addMutables(files *fileSet, stride int64) {
 	isShared := files.count == files.dataset.Count
-	for position := int64(0); position < files.count; position += stride {
+	for position := int64(0); position < files.count-files.immutableCount; position += stride {
 		initial := files.getFile(position)
 		isForeign := isShared && len(files.mutables)%r.ShardCount != r.ShardIndex
 		mutable := newMutableFile(initial.path, initial.expected, isForeign, !r.IsTTLCache)
@@ -142,7 +142,7 @@ func (f *fileSet) getFile(position int64) file {
 	var buffer [128]byte
 	path := f.dataset.AppendKey(append(append(buffer[:0], f.dataset.Bucket...), '/'), index)
 	result := file{path: object.Path(path), expected: f.dataset.Fingerprint(index), keyNumber: f.firstKeyNumber + uint64(index)}
-	if f.mutableStride != 0 && position%f.mutableStride == 0 {
+	if f.mutableStride != 0 && position%f.mutableStride == 0 && position < f.count-f.immutableCount {
 		result.mutable = f.mutables[position/f.mutableStride]
 	}
 	if f.lastReadAt != nil {

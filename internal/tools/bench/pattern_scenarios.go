@@ -29,6 +29,7 @@ var patternScenarios = []*Scenario{
 	newPeakScenario("peak", "Skewed stats of 2 billion files, listings of a million directories, and writes", noHotSpot),
 	newPeakScenario("peak-hot-path", "The same, with 30% of the operations on one path", hotPath),
 	newPeakScenario("peak-hot-listing", "The same, with 30% of the operations on one directory's listing", hotListing),
+	newPeakScenario("peak-immutable", "The peak load, with nine tenths of its files under an immutable rule", mostlyImmutable),
 	{
 		Name: "directories", Summary: "Zipf listings of ten-file directories", IsShardable: true,
 		Defaults: newPatternDefaults(1_000_000, 5000, 35, 60), run: directoriesPattern.run,

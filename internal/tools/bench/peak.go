@@ -2,10 +2,16 @@ package bench
 
 import (
 	"context"
+	"log/slog"
 	"slices"
+	"strings"
 
+	"github.com/loxbridge/ringcache/internal/clientrouter"
+	"github.com/loxbridge/ringcache/internal/freshness"
+	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/tools/bench/meter"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
+	"github.com/loxbridge/ringcache/internal/worker/preload"
 )
 
 const (
@@ -26,6 +32,8 @@ const (
 	noHotSpot peakSkew = iota
 	hotPath
 	hotListing
+	// mostlyImmutable has no hot spot, and an immutable rule on nine tenths of the prefixes of the files.
+	mostlyImmutable
 )
 
 const peakHotShare = 0.3
@@ -38,6 +46,32 @@ func newPeakScenario(name, summary string, skew peakSkew) *Scenario {
 		}),
 		run: skew.runPeak,
 	}
+}
+
+// setImmutableRules makes all but the first tenth of the groups of files immutable. Shard 0 sets the rules and removes them.
+func (r *run) setImmutableRules(ctx context.Context, files *fileSet) (removeRules func(), err error) {
+	groupCount := max(r.PrefixCount, 1)
+	groupSize, mutableGroupCount := files.count/groupCount, (groupCount+9)/10
+	files.immutableCount = files.count - mutableGroupCount*groupSize
+	if r.ShardIndex != 0 {
+		return func() {}, nil
+	}
+	shared, err := r.dialNative(ctx)
+	if err != nil {
+		return func() {}, err
+	}
+	setRules := func(ctx context.Context, rule *freshness.Rule) (err error) {
+		for group := mutableGroupCount; group < groupCount && err == nil; group++ {
+			directory, _, _ := strings.Cut(files.getFile(group*groupSize).path.Key(), "/")
+			err = preload.SetFreshness(ctx, clientrouter.Get(shared), object.NewPath(r.Bucket, directory+"/"), rule)
+		}
+		return err
+	}
+	return func() {
+		if err := setRules(context.WithoutCancel(ctx), nil); err != nil {
+			slog.Warn("cannot remove the benchmark's rules; `ringcache policy ls` lists them", "error", err)
+		}
+	}, setRules(ctx, &freshness.Rule{IsImmutable: true})
 }
 
 // runPeak is the metadata load of a whole cluster. Every shard uses all files, and writes its own share of a few.
@@ -55,8 +89,16 @@ func (skew peakSkew) runPeak(ctx context.Context, r *run) error {
 	if err != nil {
 		return err
 	}
+	if skew == mostlyImmutable {
+		removeRules, err := r.setImmutableRules(ctx, files)
+		defer removeRules()
+		if err != nil {
+			return err
+		}
+	}
 	for _, set := range []*fileSet{files, tables} {
-		r.addMutables(set, max(set.count/peakMutableCount, 100))
+		mutableRange := set.count - set.immutableCount
+		r.addMutables(set, max(mutableRange/peakMutableCount, 100*mutableRange/set.count))
 	}
 	if err := r.waitForStart(ctx); err != nil {
 		return err
@@ -65,7 +107,7 @@ func (skew peakSkew) runPeak(ctx context.Context, r *run) error {
 	statNext := r.statEpochs(files)
 	_, err = r.runSteadyLoad(ctx, func(c *caller, sequence int64) meter.Outcome {
 		random := newDraw(r.shardSeed+1, sequence)
-		isHot := skew != noHotSpot && random.nextFraction() < peakHotShare
+		isHot := (skew == hotPath || skew == hotListing) && random.nextFraction() < peakHotShare
 		switch step := sequence % peakCycleLength; {
 		case isHot && skew == hotPath:
 			return c.statFile(files.getFile(files.count/2 + 1))
