@@ -170,7 +170,7 @@ func reportResults(w *workload, c *cluster, requiredEvents []string) error {
 				w.addViolation(v.promise, "%s: %s", k.name, v.detail)
 			}
 			// The same record against a bound that is too short shows that it can reveal a stale answer.
-			totals["answers that would violate 3/4 of the staleness bound"] += len(k.findViolations(*stalenessBound * 3 / 4))
+			totals["answers that would violate 3/4 of the staleness bound"] += len(k.shortenRules().findViolations(*stalenessBound * 3 / 4))
 		}
 	}
 	printCounts("Protocol events", eventCounts)

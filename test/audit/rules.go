@@ -51,6 +51,16 @@ func (h *history) applyRules(required bound, o *observation, stalenessBound time
 	return required
 }
 
+// shortenRules returns a copy of h in which each rule has 3/4 of its staleness.
+func (h *history) shortenRules() *history {
+	shortened := *h
+	shortened.rules = slices.Clone(h.rules)
+	for index := range shortened.rules {
+		shortened.rules[index].staleness = h.rules[index].staleness * 3 / 4
+	}
+	return &shortened
+}
+
 // findReplacedImmutableFiles reports each write through the cache that replaced a file while only an immutable rule was in force.
 func (h *history) findReplacedImmutableFiles() (violations []violation) {
 	var previous write
