@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/worker"
@@ -74,6 +75,8 @@ func newWorkerCommand() *cobra.Command {
 	flags.Var(&f.diskLimit, "disk-limit", "size of the disk tier on each disk; 0 disables it")
 	flags.DurationVar(&f.config.StalenessBound, "staleness-bound", defaultStalenessBound,
 		"longest time that a direct write to the store stays invisible, equal on every worker")
+	flags.DurationVar(&f.config.OutageLease, "outage-lease", 0,
+		"how long a complete ring serves cached files without the store, and a new ring waits for it; equal on every worker")
 	flags.Var(config.NewStringList(&f.markerPatterns, "default"), "commit-markers",
 		"`patterns` of the file names that publish their directory, such as default,READY,*.ok; equal on every worker")
 	f.trash.add(flags)
@@ -105,6 +108,8 @@ func (f *workerFlags) completeConfig(ctx context.Context) (err error) {
 		return fmt.Errorf("--disk-limit is %s, expected at most %s", f.diskLimit, config.ByteSize(maxDiskLimit))
 	case c.StalenessBound < minStalenessBound:
 		return fmt.Errorf("--staleness-bound is %s, expected at least %s", c.StalenessBound, minStalenessBound)
+	case c.OutageLease < 0 || c.OutageLease > freshness.MaxStaleness:
+		return fmt.Errorf("--outage-lease is %s, expected 0 to %s", c.OutageLease, freshness.MaxStaleness)
 	case strings.ContainsFunc(f.control, unicode.IsControl) || strings.TrimSpace(f.control) != f.control:
 		return fmt.Errorf("--control is %q, expected no control character and no white space at its ends", f.control)
 	case !utf8.ValidString(c.ID):

@@ -47,6 +47,8 @@ type Config struct {
 	MemoryLimit, DiskLimit int64
 	// StalenessBound is the longest that a direct write stays invisible. It is equal on every worker.
 	StalenessBound time.Duration
+	// OutageLease is ring.Settings.OutageLease.
+	OutageLease time.Duration
 	// Markers recognizes commit markers. It is equal on every worker.
 	Markers *object.Markers
 

@@ -218,7 +218,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 		Node: node.Config{
 			Membership: membership.Config{
 				Self: w.self, OnStoreUnreachable: writer.HandleStoreUnreachable, MeasureLoadDelay: w.cache.MeasureDiskDelay,
-				Settings:    ring.Settings{Location: w.getLocation()},
+				Settings:    ring.Settings{Location: w.getLocation(), OutageLease: config.OutageLease},
 				IsStoreNew:  findNewStoreProof(config.DataDirectory),
 				OnBranch:    func(document *ring.Document) { w.nativeServer.AcceptBranch(document) },
 				OnJoinError: func(err error) { config.Logger.Error("cannot join the ring", "error", err) },

@@ -85,6 +85,15 @@ func (w *Worker) Register() {
 	})
 	w.Server.RegisterHolds(w.CertificateExpiry)
 	native.RegisterMethod(w.Server, pathStatusCall, auth.Read, w.getPathStatus)
+	native.RegisterMethod(w.Server, confirmStoppedCall, auth.Write, func(context.Context, *auth.Key, struct{}) (_ struct{}, err error) {
+		err = object.ErrUnavailable.Withf("worker %s is not in the ring", w.ID)
+		w.Runtime.Inspect(func(n *node.Node) {
+			if n.Membership.ConfirmStopped() {
+				err = nil
+			}
+		})
+		return struct{}{}, err
+	})
 	native.RegisterMethod(w.Server, drainCall, auth.Write, func(ctx context.Context, _ *auth.Key, _ struct{}) (result DrainResult, err error) {
 		if err = w.Drain(ctx); err == nil {
 			w.Runtime.Inspect(func(n *node.Node) {
@@ -149,6 +158,14 @@ func GetStatus(ctx context.Context, worker *native.Remote) (Status, error) {
 // GetPathStatus asks the owner of path what it knows, which causes no store request.
 func GetPathStatus(ctx context.Context, owner *native.Remote, path object.Path) (PathStatus, error) {
 	return native.CallMethod[PathStatus](ctx, owner, pathStatusCall, []byte(path))
+}
+
+const confirmStoppedCall = "confirm-stopped"
+
+// ConfirmStopped is membership.Machine.ConfirmStopped. It needs write access to every bucket.
+func ConfirmStopped(ctx context.Context, worker *native.Remote) error {
+	_, err := native.CallMethod[struct{}](ctx, worker, confirmStoppedCall, struct{}{})
+	return err
 }
 
 // DrainResult describes a worker that has stopped serving.

@@ -1,0 +1,38 @@
+# The outage lease
+
+A file under a long rule needs no store request for hours, but every worker stopped answering 10 s into an outage of the store, when its
+store lease ended. `--outage-lease L` lets a complete ring go on for L. The rule is S15 in `membership/doc.go`.
+
+## Why it is off by default
+
+A ring that serves without the store cannot be told from one that has crashed, by a worker that reaches the store and none of its members.
+That worker must wait L instead of 10 s. This follows a crash of all workers, a deleted ring document, and the very first start, since a
+missing document can be a deleted one. `ringcache confirm-stopped` ends the wait on an operator's word. A flag for that was rejected: it would stay
+in a deployment's configuration, and make every later start unsafe.
+
+## Where it differs from the first design
+
+| First design | Built | Why |
+|---|---|---|
+| The timeout starts when a member of each unsettled epoch has acknowledged | A member stops granting before its put, and the document says what remains (`EarlierOutageLease`) | Every adopter can then use its own timer, without messages. The field also carries the wait when L changes to 0, and past a joiner that never saw the earlier epoch. |
+| Separate grants | The answers to heartbeats, as for S13 | Members that are not witnesses are asked only once the last read is a third of a store lease old. |
+
+A put can be applied at any later time, so a proposer grants nothing until it has adopted that epoch. Two rules keep this from disabling the lease.
+A member writes no epoch while its polls fail, or a pause of one worker in the outage would end the lease of all. And a proposal that was never
+concluded is written again once the store answers, even if it no longer changes anything.
+
+A ring that was drained restarts without the wait, because its last member wrote the last epoch.
+
+## Limits
+
+- One worker that stops for over 10 s ends the lease for all, until it answers again. After a crash that is the end of the outage.
+- A restore of the ring document must come L, not 11 s, after the last ring change. Otherwise the backup's ring can have had no lapse, and S13 does not apply.
+- In an outage, each worker asks every other about three times per store lease: calculated, 90 heartbeats a second and as many replies in a ring of 300. Rings above 16 were not run.
+- Absences, listings and commit markers end at the staleness bound as before. A mount needs listings for the directories that it does not know.
+
+## Checks
+
+A quarter of the simulator's seeds have an outage lease of 2 to 4 store leases, and repeatedly cut the running workers off from the store, while new ones reach it.
+Each of the 12 mutations is caught by a script; 10 break the lease invariant there, and the two of the proposer fail an assertion on the lease's end.
+
+`TestOutageLease` pauses the store of three real workers for 15 s, kills them all, and confirms that they have stopped.
