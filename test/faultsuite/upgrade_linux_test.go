@@ -116,7 +116,7 @@ func TestUpgrade(t *testing.T) {
 	if err != nil || after.FormatVersion != ring.FormatVersion || after.ClusterID != before.ClusterID {
 		t.Fatalf("the ring is %+v (%v), expected format %d and the cluster ID %s", after, err, ring.FormatVersion, before.ClusterID)
 	}
-	expectRefusal(*previousBinary, "has protocol version 3, expected 2")
+	expectRefusal(*previousBinary, "has protocol version 4, expected 2")
 	ctx, cancel = context.WithTimeout(t.Context(), 3*time.Second) // The gateway can retry for longer.
 	defer cancel()
 	if _, err := previousGateway.Put(ctx, path, storetest.NewBody("refused"), object.PutOptions{}); err == nil {
