@@ -41,12 +41,24 @@ func (w *worker) lockCacheDirectories(ctx context.Context) (directories []string
 			directories = append(directories, directory)
 		}
 	}
-	defaultDirectory := filepath.Join(w.config.DataDirectory, blocksDirectory)
-	if segments, _ := os.ReadDir(defaultDirectory); len(segments) > 0 && !slices.Contains(directories, defaultDirectory) {
-		w.config.Logger.Warn("blocks in --data-dir are neither used nor erased: delete them, or name it as a --cache-dir",
-			"directory", defaultDirectory)
-	}
 	return directories, ctx.Err()
+}
+
+// listUnusedDirectories returns the directories besides used in which an earlier start can have left blocks.
+func (w *worker) listUnusedDirectories(ctx context.Context, used []string) (unused []string) {
+	for _, parent := range w.config.CacheDirectories {
+		if directory := filepath.Join(parent, blocksDirectory); !slices.Contains(used, directory) {
+			unused = append(unused, directory)
+		}
+	}
+	// The lock fails for any name of a directory that is in use.
+	directory := filepath.Join(w.config.DataDirectory, blocksDirectory)
+	if files, _ := os.ReadDir(directory); len(files) > 0 && !slices.Contains(used, directory) &&
+		!errors.Is(w.lockWithTimeout(ctx, directory), errDirectoryInUse) {
+		w.config.Logger.Warn("blocks in --data-dir are not used, and the next evict deletes them", "directory", directory)
+		unused = append(unused, directory)
+	}
+	return unused
 }
 
 // lockWithTimeout creates directory, and locks it until the worker stops.

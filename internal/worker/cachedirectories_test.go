@@ -30,3 +30,28 @@ func TestCacheDirectoryHasOneUser(t *testing.T) {
 		}
 	}
 }
+
+func TestDataDirectoryIsUnusedUnlessItIsACacheDirectory(t *testing.T) {
+	data, alias, other := t.TempDir(), filepath.Join(t.TempDir(), "alias"), t.TempDir()
+	if err := errors.Join(os.MkdirAll(data+"/blocks/segment", 0o700), os.Symlink(data, alias)); err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		diskLimit                  int64
+		cacheDirectories, expected []string
+	}{
+		{1, nil, nil},
+		{1, []string{alias}, nil},
+		{1, []string{other}, []string{data + "/blocks"}},
+		{0, []string{other}, []string{other + "/blocks", data + "/blocks"}},
+	} {
+		w := &worker{config: Config{
+			DataDirectory: data, CacheDirectories: test.cacheDirectories, DiskLimit: test.diskLimit, Logger: slog.New(slog.DiscardHandler),
+		}}
+		used, err := w.lockCacheDirectories(t.Context())
+		if actual := w.listUnusedDirectories(t.Context(), used); err != nil || !slices.Equal(actual, test.expected) {
+			t.Errorf("%+v: the unused directories are %q (%v)", test, actual, err)
+		}
+		w.close()
+	}
+}

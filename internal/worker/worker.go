@@ -170,7 +170,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	}
 	w.cache, err = blockcache.Open(blockcache.Config{
 		MemoryLimit: w.budget.cacheable, DiskLimit: config.DiskLimit,
-		Directories: blockDirectories, Logger: config.Logger,
+		Directories: blockDirectories, UnusedDirectories: w.listUnusedDirectories(ctx, blockDirectories), Logger: config.Logger,
 		PinnedPrefixes: pins.GetPrefixes(),
 	})
 	if err != nil {

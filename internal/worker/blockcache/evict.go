@@ -15,7 +15,7 @@ import (
 // versions and their keys from the disks. It calls visit once for each, with IsPinned set if it stays. A disk that fails
 // does not stop it, and causes an error. match must be safe for concurrent use.
 func (c *Cache) Evict(ctx context.Context, match func(Key) bool, visit func(Residence)) error {
-	return c.evictUnlessKept(ctx, match, c.isPinned, visit)
+	return cmp.Or(c.evictUnlessKept(ctx, match, c.isPinned, visit), c.clearUnusedDirectories(ctx))
 }
 
 // Remove is Evict for pinned blocks too.

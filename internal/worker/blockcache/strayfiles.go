@@ -2,12 +2,15 @@ package blockcache
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
 	"syscall"
+	"time"
 )
 
 // A stray file belongs to no segment of a tier: its deletion has failed, a reader still references its evicted segment, or its
@@ -49,4 +52,25 @@ func (d *disk) listSegmentNumbers() map[uint64]bool {
 		numbers[number] = true
 	}
 	return numbers
+}
+
+// clearUnusedDirectories leaves a removal that hangs running, and the next call waits for the same one.
+func (c *Cache) clearUnusedDirectories(ctx context.Context) (firstErr error) {
+	for _, directory := range c.config.UnusedDirectories {
+		var err error
+		select {
+		case result := <-c.unusedDirectoryRemovals.DoChan(directory, func() (any, error) {
+			return nil, removeStrayFiles(directory, func() map[uint64]bool { return nil })
+		}):
+			err = result.Err
+		case <-time.After(diskHangTimeout):
+			err = errDiskHangs
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if err != nil {
+			firstErr = cmp.Or(firstErr, fmt.Errorf("erase blocks in %s: %w", directory, err))
+		}
+	}
+	return firstErr
 }

@@ -55,3 +55,10 @@ func TestEvictFailsUntilAFileCanBeDeleted(t *testing.T) {
 		t.Errorf("%v remain, expected no file", files)
 	}
 }
+
+func TestEvictErasesUnusedDirectory(t *testing.T) {
+	directories := []string{t.TempDir()}
+	putText(openCache(t, Config{MemoryLimit: withoutMemoryTier, DiskLimit: 32 * mebibyte, Directories: directories}), newKey("erased", 0), 1, 300)
+	cache := openCache(t, Config{MemoryLimit: withoutMemoryTier, Directories: directories, UnusedDirectories: directories})
+	expectErased(t, cache, "bucket/erased/")
+}
