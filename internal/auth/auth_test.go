@@ -43,6 +43,15 @@ func TestKeyIsRevokedOnlyWhileAnotherPairIsCurrent(t *testing.T) {
 	}
 }
 
+// A credentials endpoint can answer with empty fields, and anyone could sign with that secret.
+func TestKeyWithoutSecretIsIgnored(t *testing.T) {
+	keys := NewKeySet(Keyring{"id": NewUnrestrictedKey("id", "secret")})
+	empty := Keyring{"id": NewUnrestrictedKey("id", "")}
+	if keys.Replace(empty); keys.FindKey("id") != nil || keys.Replace(empty) {
+		t.Errorf("the set has %d keys, expected none and no further change", keys.CountKeys())
+	}
+}
+
 func TestSharesLimitKeysThatAreAddedLater(t *testing.T) {
 	keys := NewKeySet(Keyring{"first": NewUnrestrictedKey("first", "secret")})
 	shares := NewShares(keys)

@@ -38,17 +38,19 @@ func (s *KeySet) FindKey(id string) *Key { return (*s.current.Load())[id] }
 // CountKeys implements KeySource.
 func (s *KeySet) CountKeys() int { return len(*s.current.Load()) }
 
-// Replace makes copies of keys the only keys of s, and reports whether that has changed anything.
+// Replace makes copies of those keys that have a secret the only keys of s, and reports whether that has changed anything.
 func (s *KeySet) Replace(keys Keyring) (hasChanged bool) {
 	next := make(Keyring, len(keys))
-	hasChanged = len(keys) != s.CountKeys()
 	for id, key := range keys {
+		if key.Secret == "" {
+			continue
+		}
 		copied := *key
 		copied.source, copied.keyring = s, &next
 		next[id] = &copied
 		hasChanged = hasChanged || !key.isEqual(s.FindKey(id))
 	}
-	if hasChanged {
+	if hasChanged = hasChanged || len(next) != s.CountKeys(); hasChanged {
 		s.current.Store(&next)
 	}
 	return hasChanged

@@ -9,7 +9,7 @@ import (
 
 // ForCaller returns a Router for caller that shares the ring and the connections of r. It is strict if either is.
 func (r *Router) ForCaller(caller object.Caller) *Router {
-	r.applyCaller(&caller)
+	r.inheritCaller(&caller)
 	return &Router{routing: r.routing, caller: caller}
 }
 
@@ -29,10 +29,16 @@ func (r *Router) bindService(worker *target) native.Service {
 }
 
 // IsStrict reports whether the lookups and listings of r are strict, by its caller or by its access key.
-func (r *Router) IsStrict() bool { return r.caller.IsStrict }
+func (r *Router) IsStrict() bool { return r.caller.IsStrict || r.isStrictKey.Load() }
 
 // applyCaller completes the caller of a request with that of r.
 func (r *Router) applyCaller(caller *object.Caller) {
+	r.inheritCaller(caller)
+	caller.IsStrict = caller.IsStrict || r.isStrictKey.Load()
+}
+
+// inheritCaller is applyCaller without the strictness of the access key, which can change.
+func (r *Router) inheritCaller(caller *object.Caller) {
 	caller.KeyID, caller.IsStrict = cmp.Or(caller.KeyID, r.caller.KeyID), caller.IsStrict || r.caller.IsStrict
 }
 

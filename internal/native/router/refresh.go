@@ -87,6 +87,7 @@ func (r *Router) refreshRing(shouldWatch bool) {
 	}
 	switch {
 	case err == nil:
+		r.isStrictKey.Store(update.IsStrictKey)
 		r.expireDepartures()
 		r.applyUpdate(known, &update, true)
 		if shouldWatch && len(update.Members) == 0 && update.Epoch == known.Epoch {

@@ -71,6 +71,8 @@ type routing struct {
 	local  *Local // nil outside a worker
 	seeds  []string
 	table  atomic.Pointer[table]
+	// isStrictKey is that of the latest answer about the ring. Workers enforce it meanwhile.
+	isStrictKey atomic.Bool
 
 	ctx    context.Context
 	cancel context.CancelFunc

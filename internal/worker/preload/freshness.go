@@ -109,7 +109,7 @@ func (s *Service) serveListFreshness(ctx context.Context, caller *auth.Key, read
 		policy, err = s.pins.readFreshness(ctx)
 	}
 	return slices.DeleteFunc(slices.Clone(policy.GetRules()), func(rule freshness.Rule) bool {
-		containsGrant := slices.ContainsFunc(caller.Grants, func(grant auth.Grant) bool { return grant.Prefix.HasPrefix(rule.Prefix) })
+		containsGrant := slices.ContainsFunc(caller.GetCurrent().Grants, func(grant auth.Grant) bool { return grant.Prefix.HasPrefix(rule.Prefix) })
 		return !containsGrant && !caller.Allows(auth.Read, rule.Prefix)
 	}), err
 }

@@ -7,10 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/freshness"
+	"github.com/loxbridge/ringcache/internal/native/router"
+	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/longtest"
+	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
+	"github.com/loxbridge/ringcache/internal/worker/preload"
 )
 
 func TestChangedKeysFileAppliesToOpenConnections(t *testing.T) {
@@ -75,4 +80,37 @@ func TestChangedKeysFileAppliesToOpenConnections(t *testing.T) {
 	applyKeys(strings.Replace(testKeys, "trainer-secret", "new-secret", 1), "sample/data/file", object.ErrAccessDenied)
 	_, err := clustertest.NewS3Client(t, gatewayEndpoint, "trainer", "new-secret").Head(t.Context(), "sample/data/file")
 	clustertest.RequireNoError(t, err)
+}
+
+func TestOpenClientFollowsItsKeysGrantsAndStrictness(t *testing.T) {
+	longtest.Require(t)
+	keysPath := clustertest.WriteTemporaryFile(t, []byte(testKeys))
+	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, WorkerArguments: []string{"--keys-file", keysPath}})
+	dial := func(keyID string) *router.Router {
+		workers, err := router.Dial(t.Context(), cluster.NativeAddresses(), router.Config{
+			Dial: rpc.DialConfig{KeyID: keyID, Secret: keyID + "-secret"}, RingPollInterval: 50 * time.Millisecond,
+		})
+		clustertest.RequireNoError(t, err)
+		t.Cleanup(workers.Close)
+		return workers.ForCaller(object.Caller{})
+	}
+	operator, trainer := dial("operator"), dial("trainer")
+	for _, prefix := range []object.Path{"sample/data/", "sample/other/"} {
+		clustertest.RequireNoError(t, preload.SetFreshness(t.Context(), operator, prefix, &freshness.Rule{IsImmutable: true}))
+	}
+	checkRules := func(granted object.Path) {
+		if rules, err := preload.ListFreshness(t.Context(), trainer); err != nil || len(rules) != 1 || rules[0].Prefix != granted {
+			t.Fatalf("the key lists %v (%v), expected only the rule of %s", rules, err, granted)
+		}
+	}
+	checkRules("sample/data/")
+	moved := strings.Replace(testKeys, "sample/data/", "sample/other/", 1)
+	clustertest.RequireNoError(t, os.WriteFile(keysPath, []byte(moved+"strict = true\n"), 0o600))
+	clustertest.WaitForLog(t, cluster.Workers[0].Process, "reloaded --keys-file")
+	checkRules("sample/other/")
+	// A mount asks IsStrict whether it may cache directories.
+	storetest.WaitUntil(t, "the client is strict", trainer.IsStrict)
+	strictTrainer := dial("trainer")
+	clustertest.RequireNoError(t, os.WriteFile(keysPath, []byte(moved), 0o600))
+	storetest.WaitUntil(t, "no client is strict", func() bool { return !trainer.IsStrict() && !strictTrainer.IsStrict() })
 }
