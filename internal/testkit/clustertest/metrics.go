@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/common/expfmt"
@@ -10,8 +11,8 @@ import (
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
-// GetMetric returns the value of a worker's gauge or counter, summed over its labels.
-func GetMetric(t testing.TB, worker *localcluster.Worker, name string) (sum float64) {
+// GetMetric returns the value of a worker's gauge or counter, summed over the series whose first label has one of labelValues, or over all.
+func GetMetric(t testing.TB, worker *localcluster.Worker, name string, labelValues ...string) (sum float64) {
 	t.Helper()
 	response, err := http.Get(worker.AdminEndpoint + "/metrics")
 	if err != nil {
@@ -24,7 +25,9 @@ func GetMetric(t testing.TB, worker *localcluster.Worker, name string) (sum floa
 		t.Fatalf("%s has no metric %s: %v", worker.Name, name, err)
 	}
 	for _, metric := range families[name].Metric {
-		sum += metric.GetGauge().GetValue() + metric.GetCounter().GetValue()
+		if len(labelValues) == 0 || slices.Contains(labelValues, metric.Label[0].GetValue()) {
+			sum += metric.GetGauge().GetValue() + metric.GetCounter().GetValue()
+		}
 	}
 	return sum
 }
