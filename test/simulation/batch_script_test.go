@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -37,5 +38,30 @@ func TestScriptBatchedRoundsRevokeAndConflictSeparately(t *testing.T) {
 	s.stat(keys...)
 	if batchCount == 0 {
 		t.Error("the owner received no batch of revocations, expected one")
+	}
+}
+
+// The former server of views under an immutable rule reports their versions to each round that replaces one, as after a drain.
+func TestScriptBatchedRepliesWithPromisesFitAMessage(t *testing.T) {
+	const viewCount = 11
+	s := newSizeScript(t, 2)
+	s.setRules(newImmutableRule("d/"))
+	for index := range viewCount {
+		s.addObjects(fmt.Sprintf("d/%02d/%s", index, longName), 2000)
+	}
+	s.wait(time.Second)
+	for _, viewServer := range s.workers {
+		release := s.hold(matchResponse(storeList))
+		var calls []*call
+		for index := range viewCount {
+			request := newOpenRequest(newQuery(fmt.Sprintf("d/%02d/", index), ""))
+			request.IsPrefetched, request.IsReplacement = true, true
+			calls = append(calls, s.startOpen(viewServer, request))
+		}
+		s.wait(100 * time.Millisecond)
+		release()
+		if elapsed := s.finish(calls...); elapsed > time.Second {
+			t.Errorf("the views of %s opened after %v, expected at most 1s", viewServer.id, elapsed)
+		}
 	}
 }

@@ -131,6 +131,9 @@ func (reply *revokeReply) countBytes() (size int) {
 	for _, report := range reply.Markers {
 		size += fieldBytes + len(report.Path) + len(report.Version.ETag.Opaque)
 	}
+	for _, promised := range reply.Promises {
+		size += fieldBytes + len(promised.Path) + len(promised.Version.ETag.Opaque)
+	}
 	for _, p := range reply.Publications {
 		size += fieldBytes + len(p.Directory)
 	}
