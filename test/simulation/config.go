@@ -132,7 +132,7 @@ func drawConfig(random *rand.Rand) config {
 	if random.IntN(16) == 0 {
 		c.minListableLength = 3
 	}
-	c.hasMemoryPressure, c.checksIdleState = random.IntN(10) == 0, random.IntN(16) == 0
+	c.hasMemoryPressure, c.checksIdleState = random.IntN(6) == 0, random.IntN(16) == 0
 	c.refusesReads, c.checksAttributes = random.IntN(16) == 0, random.IntN(4) == 0
 	// The third of the runs with the most clients has strict requests, since their races need concurrent ones.
 	c.strictChance = map[int]float64{6: 0.1, 7: 0.5}[c.clientCount]

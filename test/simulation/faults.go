@@ -252,7 +252,7 @@ func (s *simulation) injectMessageFault(duration time.Duration) {
 // injectMethodFault holds back one kind of message while the workers stay healthy, which opens the narrowest races.
 func (s *simulation) injectMethodFault(duration time.Duration) {
 	method := pick(s.random, "revoke", "revoke", "recall", "recall", "fetch", "poll", "register", "publish", "report",
-		"slice", "")
+		"slice", "relay", "revoke_batch", "")
 	kind, target := s.random.IntN(int(membership.KindSettlement)+1), pick(s.random, nil, s.drawWorker())
 	s.tracef("  of method %q or membership kind %d", method, kind)
 	s.injectLinkFault(duration, pick(s.random, effectDrop, effectHold, effectDelay), func(t *transit) bool {

@@ -106,7 +106,7 @@ func (p *process) startIncarnation() {
 		config.Membership.ReadPolicy, config.OnImmutableChange = p.readPolicy, s.checkImmutableChange
 	}
 	if p.hasLowMemoryLimit {
-		config.MemoryLimit = 2<<10 + s.random.Int64N(24<<10)
+		config.MemoryLimit = 2<<10 + s.random.Int64N(pick[int64](s.random, 2<<10, 24<<10)) // Under 4 KiB, a home keeps one marker.
 	}
 	if p.node != nil {
 		config.Membership.Previous = p.node.Membership.GetStatus()

@@ -58,7 +58,7 @@ var membershipMutations = []mutation{
 	removeRule("S5: only a new store skips the timeout", membershipDirectory+"settlement.go",
 		" && m.config.IsStoreNew()", ""),
 	removeRule("S5: only epoch 1 skips the timeout", membershipDirectory+"settlement.go",
-		"epoch == 1 && ", ""),
+		"epoch == 1 && ", "epoch > 0 && "),
 	removeRule("S5: every epoch from a settled one counts", membershipDirectory+"settlement.go",
 		"for epoch := m.settledEpoch; epoch < r.target.Epoch;", "for epoch := r.target.Epoch - 1; epoch < r.target.Epoch;"),
 	removeRule("S5: a missing document leaves only the timeout", membershipDirectory+"settlement.go",
