@@ -1,9 +1,10 @@
 package fuse
 
 import (
-	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -20,6 +21,7 @@ const (
 	opcodeListXattr = 23
 	opcodeReadDir   = 28
 	opcodeWaitLock  = 33
+	opcodeInterrupt = 36
 	opcodeIoctl     = 39
 )
 
@@ -54,19 +56,24 @@ type requestLoop struct {
 	mu         sync.Mutex
 	// idle has the channels of the handlers without a request.
 	idle []chan *request
+	// lockWaits has the IDs of the waits for a lock, which are the only requests that a signal ends.
+	lockWaits map[uint64]bool
 	// active counts the requests in progress, except waits for a lock, which can outlast the mount.
 	active sync.WaitGroup
 }
 
-// findDevice returns the descriptor of the process's one mount, which go-fuse does not expose.
+// findDevice returns the descriptor of the process's one mount, which go-fuse does not expose. It fails if the process has also
+// inherited one, which can belong to another file system.
 func findDevice() (int, error) {
 	links, _ := filepath.Glob("/proc/self/fd/*")
-	for _, link := range links {
-		if target, _ := os.Readlink(link); target == "/dev/fuse" {
-			return strconv.Atoi(filepath.Base(link))
-		}
+	links = slices.DeleteFunc(links, func(link string) bool {
+		target, _ := os.Readlink(link)
+		return target != "/dev/fuse"
+	})
+	if len(links) != 1 {
+		return 0, fmt.Errorf("/proc/self/fd has %d descriptors of /dev/fuse, expected 1", len(links))
 	}
-	return 0, errors.New("/proc/self/fd has no descriptor of /dev/fuse")
+	return strconv.Atoi(filepath.Base(links[0]))
 }
 
 // newRequestLoop follows the INIT, which go-fuse's server has answered.
@@ -86,7 +93,7 @@ func newRequestLoop(fileSystem gofuse.RawFileSystem, options *gofuse.MountOption
 	}
 	return &requestLoop{
 		device: os.NewFile(uintptr(duplicate), "/dev/fuse"), descriptor: uintptr(duplicate),
-		fileSystem: fileSystem, protocol: gofuse.NewProtocolServer(fileSystem, options),
+		fileSystem: fileSystem, protocol: gofuse.NewProtocolServer(fileSystem, options), lockWaits: map[uint64]bool{},
 	}, nil
 }
 
@@ -120,11 +127,18 @@ func (r *request) getHeader() *gofuse.InHeader {
 }
 
 func (l *requestLoop) dispatch(r *request) {
-	if r.getHeader().Opcode != opcodeWaitLock {
-		l.active.Add(1)
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	switch header := r.getHeader(); {
+	case header.Opcode == opcodeWaitLock:
+		l.lockWaits[header.Unique] = true
+	case header.Opcode == opcodeInterrupt && !l.lockWaits[(*gofuse.InterruptIn)(unsafe.Pointer(header)).Unique]:
+		// The protocol server does not know a READ, and would have the kernel repeat the INTERRUPT until that ends.
+		r.release()
+		return
+	default:
+		l.active.Add(1)
+	}
 	if last := len(l.idle) - 1; last >= 0 {
 		l.idle[last] <- r
 		l.idle = l.idle[:last]
@@ -135,8 +149,10 @@ func (l *requestLoop) dispatch(r *request) {
 
 func (l *requestLoop) runHandler(r *request) {
 	for next := make(chan *request, 1); ; r = <-next {
+		id := r.getHeader().Unique
 		l.handle(r)
 		l.mu.Lock()
+		delete(l.lockWaits, id)
 		isNeeded := len(l.idle) < maxIdleHandlers
 		if isNeeded {
 			l.idle = append(l.idle, next)
