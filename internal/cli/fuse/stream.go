@@ -14,8 +14,12 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// maxStreamedBytes limits the parts of one file that are being sent. A larger part is sent alone.
-const maxStreamedBytes = 256 << 20
+const (
+	// maxStreamedBytes limits the parts of one file that are being sent. A larger part is sent alone.
+	maxStreamedBytes = 256 << 20
+	// creationGracePeriod is how long the creation of an upload outlives its stream. Only its response has the ID for an abort.
+	creationGracePeriod = 5 * time.Second
+)
 
 // uploadStream sends the parts of a spool while that is written. The spool stays the only source of bytes, so a stream can be
 // dropped at any time, and a failure before the commit costs only speed.
@@ -79,17 +83,21 @@ func (f *fileSystem) newUploadStream(s *sharedFile, options client.PutOptions) *
 	}
 	u.ctx, u.cancel = context.WithCancel(f.streams.ctx)
 	u.getWriter = sync.OnceValues(func() (*client.PartWriter, error) {
-		writer, err := f.Client.CreateInParts(u.ctx, u.path, options)
-		if err == nil {
-			f.streams.streams.Go(func() { u.abortAtEnd(writer) })
-		}
-		return writer, err
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		f.streams.streams.Go(func() { u.abortAtEnd(cancel) })
+		return f.Client.CreateInParts(ctx, u.path, options)
 	})
 	return u
 }
 
-func (u *uploadStream) abortAtEnd(writer *client.PartWriter) {
+func (u *uploadStream) abortAtEnd(cancelCreation context.CancelFunc) {
 	<-u.ctx.Done()
+	defer time.AfterFunc(creationGracePeriod, cancelCreation).Stop()
+	writer, err := u.getWriter()
+	if err != nil {
+		return
+	}
 	// A part that is still on its way could outlive the abort.
 	_ = u.budget.Acquire(context.Background(), maxStreamedBytes)
 	u.mu.Lock()

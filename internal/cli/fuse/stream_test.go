@@ -201,6 +201,18 @@ func testAbortedStream(f fixture) {
 	file.content = []byte("short")
 	f.closeStream("truncated", file)
 
+	id, err := f.control.AddFault(f.Context(), emulator.Fault{
+		Kind: emulator.FaultHoldResponse, Prefix: f.prefix, Operations: []string{"CreateMultipartUpload"},
+	})
+	f.check(err)
+	creating := f.open("creating", os.O_CREATE|os.O_WRONLY)
+	f.write(creating, string(make([]byte, partSize+1)))
+	f.check(f.control.WaitForFault(f.Context(), id, 1))
+	f.check(creating.Truncate(1))
+	f.check(creating.Close())
+	f.clearFaults()
+	f.waitForNoUpload("creating")
+
 	f.put("killed", []byte("old"))
 	job := f.newAgent()
 	f.writeInAgent(job, f.openInAgent(job, "killed", os.O_WRONLY|os.O_TRUNC), string(make([]byte, partSize+1)))
