@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -172,18 +173,26 @@ func testFailedFirstBlock(f fixture) {
 	}
 }
 
-// The one listing under a name reaches the store while its HEAD is unanswered.
-func testConcurrentSearch(f fixture) {
-	f.checkAbsent("first")
-	head, getListCount := f.delayRequests("second", "HeadObject", 0), f.countRequests("second/", "ListObjectsV2")
+// countListingsOfCreate creates key, whose HEAD is unanswered until a listing under it has reached the store.
+func (f fixture) countListingsOfCreate(key string) int64 {
+	head, getListCount := f.delayRequests(key, "HeadObject", 0), f.countRequests(key+"/", "ListObjectsV2")
 	var group errgroup.Group
-	group.Go(func() error { return os.WriteFile(f.getPath("second"), nil, 0o644) })
+	group.Go(func() error { return os.WriteFile(f.getPath(key), nil, 0o644) })
 	f.waitUntil("the store has a listing", func() bool { return getListCount() > 0 })
 	f.check(f.control.RemoveFault(f.Context(), head))
 	f.check(group.Wait())
+	return getListCount()
+}
 
-	if count := getListCount(); count > 2 {
-		f.Fatalf("the lookup has taken %d listings, expected one and at most its hedge", count)
+func testConcurrentSearch(f fixture) {
+	f.checkAbsent("first")
+	// A busy machine can delay one listing until it is hedged, but not all.
+	var counts []int64
+	for index := range 5 {
+		counts = append(counts, f.countListingsOfCreate(fmt.Sprint("created-", index)))
+	}
+	if slices.Min(counts) != 1 || slices.Max(counts) > 2 {
+		f.Fatalf("the lookups have taken %v listings, expected one each, and a hedge for only some", counts)
 	}
 
 	// A listing that the store holds up is hedged.
@@ -191,7 +200,9 @@ func testConcurrentSearch(f fixture) {
 		Kind: emulator.FaultHoldResponse, Count: 1, Prefix: f.getObjectPath("hedged/"), Operations: []string{"ListObjectsV2"},
 	})
 	f.check(err)
+	getListCount := f.countRequests("hedged/", "ListObjectsV2")
 	f.checkMounted("hedged", absent)
+	f.checkEqual("the count of listings with a hedge", fmt.Sprint(getListCount()), "2")
 
 	// That listing finds a direct write under a name that the cache holds as absent.
 	f.checkAbsent("new")
