@@ -20,6 +20,12 @@ func (r statRecord) isRecent(now time.Time) bool {
 	return r.statAt != 0 && now.Sub(time.Unix(0, r.statAt)) < misorderingTimeout
 }
 
+// mayFollow reports whether the change of r can be later than that of other. Last-Modified is in seconds, so changes within
+// one second have no known order.
+func (r statRecord) mayFollow(other statRecord) bool {
+	return r.changedAt > other.changedAt-int64(time.Second)
+}
+
 // recordStat notes that a program gets the time of directory. Unless isExact, that time rests on a sample.
 func (t *directoryTimes) recordStat(directory object.Path, isExact bool, now time.Time) {
 	stat := statRecord{statAt: now.UnixNano()}
@@ -29,6 +35,7 @@ func (t *directoryTimes) recordStat(directory object.Path, isExact bool, now tim
 			record.exactStat = stat
 		}
 	})
+	t.markMisordered(directory, isExact, stat)
 	if isExact {
 		return
 	}
@@ -41,7 +48,7 @@ func (t *directoryTimes) recordStat(directory object.Path, isExact bool, now tim
 }
 
 // recordRemoval reports whether file, which dates from modifiedAt, or a directory above it can have seemed older than a sampled
-// sibling that it has followed.
+// directory that it has followed.
 func (t *directoryTimes) recordRemoval(file object.Path, modifiedAt, now time.Time) (isMisordered bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -49,9 +56,7 @@ func (t *directoryTimes) recordRemoval(file object.Path, modifiedAt, now time.Ti
 	child := directoryTime{exactStat: statRecord{now.UnixNano(), modifiedAt.UnixNano()}}
 	for path, directory := file, getParent(file); directory != ""; path, directory = directory, getParent(directory) {
 		parent := t.getLocked(directory)
-		// Last-Modified is in seconds, so changes within one second have no known order.
-		isLater := child.exactStat.changedAt > parent.sampledStat.changedAt-int64(time.Second)
-		if isLater && child.exactStat.isRecent(now) && parent.sampledStat.isRecent(now) {
+		if child.exactStat.mayFollow(parent.sampledStat) && child.exactStat.isRecent(now) && parent.sampledStat.isRecent(now) {
 			child.exactStat.statAt, parent.sampledStat.statAt = now.UnixNano(), now.UnixNano()
 			t.byHash.Set(directory.Hash(), parent)
 			if path != file {
@@ -61,5 +66,5 @@ func (t *directoryTimes) recordRemoval(file object.Path, modifiedAt, now time.Ti
 		}
 		child = parent
 	}
-	return false
+	return t.renewMarkLocked(file, now)
 }
