@@ -43,6 +43,9 @@ func (f *fileSystem) Rename(_ <-chan struct{}, in *gofuse.RenameIn, sourceName, 
 		defer leave()
 		err = f.runRemoval(source, destination, func() error { return f.renamePath(source, destination, in.Pid) })
 	}
+	if errors.Is(err, object.ErrAccessDenied) { // Only the message names the missing permission or the Object Lock.
+		f.Logger.Error("refused a rename", "path", source, "error", err)
+	}
 	return f.toStatus("rename", source, err)
 }
 
