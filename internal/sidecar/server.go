@@ -3,7 +3,7 @@
 // The parent holds the other end of a control socket. To open a session, it or a fork passes one end of a new socket
 // pair over that. So the sidecar has no address, and only holders of the control socket can use its credentials.
 //
-// A session carries one request at a time: a message that starts with the protocol version and an operation's name.
+// A session runs one request at a time: a message that starts with the protocol version and an operation's name.
 // The first field of each response message is an error, which ends the response, or is empty.
 package sidecar
 

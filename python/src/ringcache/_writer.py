@@ -280,7 +280,7 @@ class FileWriter(AtomicWriter[Session]):
     """
 
     def __init__(self, session: Session, path: str, *, autocommit: bool) -> None:
-        self._buffer = bytearray()
+        self._buffer, self._has_unread_response = bytearray(), False
         super().__init__(session, path, autocommit=autocommit)
 
     def _write_bytes(self, session: Session, view: memoryview) -> None:
@@ -292,14 +292,22 @@ class FileWriter(AtomicWriter[Session]):
         if self._buffer:
             self._send_buffer(session)
         for offset in range(0, len(view), _MAX_MESSAGE_SIZE):
-            session.call([b"write", view[offset : offset + _MAX_MESSAGE_SIZE]], self.path)
+            self._send_chunk(session, view[offset : offset + _MAX_MESSAGE_SIZE])
+
+    def _send_chunk(self, session: Session, chunk: bytearray | memoryview) -> None:
+        """The response is read after the next chunk has been sent, so that the sidecar never waits for one."""
+        session.send_request([b"write", chunk])
+        if self._has_unread_response:
+            session.receive_fields(self.path)
+        self._has_unread_response = True
 
     def _send_buffer(self, session: Session) -> None:
-        session.call([b"write", self._buffer], self.path)
+        self._send_chunk(session, self._buffer)
         self._buffer.clear()
 
     def _store_object(self, session: Session) -> None:
         self._send_buffer(session)
+        session.receive_fields(self.path)
         session.call([b"commit", encode_flag(self._retains_replaced)], self.path)
         self._session, self._is_stored = None, True  # An interrupt must not close a session that is in the pool.
         session.release()
