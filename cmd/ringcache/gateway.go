@@ -79,7 +79,7 @@ func (f *gatewayFlags) run(ctx context.Context) error {
 		Guard:          readguard.New(writethrough.Cluster{Router: backend}, nil, gatewayGuardBytes),
 	})
 	defer server.Close()
-	go worker.LimitHeap(ctx, int64(2*f.readAheadLimit+f.readAheadLimit/8)+gatewayGuardBytes+gatewayRequestBytes)
+	go worker.LimitHeap(ctx, int64(f.readAheadLimit+f.readAheadLimit/8)+gatewayGuardBytes+gatewayRequestBytes)
 	failures, metrics := make(chan error, 3), []prometheus.Collector{server, admin.NewKeysCollector(keys)}
 	if serverTLS != nil {
 		chainExpiry, err := config.GetServedChainExpiry(serverTLS)
