@@ -58,11 +58,12 @@ caller's memory to the socket, and from there into the part. One file of 4 GiB o
 | Calls of 64 MiB | 0.67 to 0.74 | 1.89 to 1.90 (89%) | 2.10 to 2.15 |
 | Calls of 1 MiB | 0.46 to 0.51 | 1.30 to 1.34 (62%) | |
 
-Small calls still waited for each response, which is now read one chunk later. That step was not measured on the idle machine.
+Small calls still waited for each response, which after the first 8 MiB is now read one chunk later. That step was not measured on the idle machine.
 
 ## What failed
 
 - A written block under a pin that was at its limit could stay in memory only, and so never got its pin. It now follows the ordinary policy.
+- Eight blocks that were written at once all passed the check of the pin limit, and exceeded it. Fetches had the same race, less often.
 - A test of `cp` held the store's GET of a file that it had written through the cache, and waited forever. It now writes straight to the store.
 
 ## Left

@@ -26,6 +26,8 @@ WRITE_CHUNK_SIZE = 1 << 20
 # A write of at least this size goes from the caller's buffer to the socket. The sidecar uploads while it arrives.
 _MIN_UNBUFFERED_SIZE = WRITE_CHUNK_SIZE
 _MAX_MESSAGE_SIZE = 64 << 20
+# From the second part on, the failure of an upload is reported by a later call anyway.
+_MIN_PIPELINED_OFFSET = 8 << 20
 
 
 class _Upload(Protocol):
@@ -280,7 +282,7 @@ class FileWriter(AtomicWriter[Session]):
     """
 
     def __init__(self, session: Session, path: str, *, autocommit: bool) -> None:
-        self._buffer, self._has_unread_response = bytearray(), False
+        self._buffer, self._unread_response_count = bytearray(), 0
         super().__init__(session, path, autocommit=autocommit)
 
     def _write_bytes(self, session: Session, view: memoryview) -> None:
@@ -295,11 +297,15 @@ class FileWriter(AtomicWriter[Session]):
             self._send_chunk(session, view[offset : offset + _MAX_MESSAGE_SIZE])
 
     def _send_chunk(self, session: Session, chunk: bytearray | memoryview) -> None:
-        """The response is read after the next chunk has been sent, so that the sidecar never waits for one."""
+        """In a large file, one response stays unread, so that the sidecar does not wait for the next chunk."""
         session.send_request([b"write", chunk])
-        if self._has_unread_response:
+        self._unread_response_count += 1
+        self._receive_responses(session, kept_count=int(self._offset >= _MIN_PIPELINED_OFFSET))
+
+    def _receive_responses(self, session: Session, *, kept_count: int) -> None:
+        while self._unread_response_count > kept_count:
             session.receive_fields(self.path)
-        self._has_unread_response = True
+            self._unread_response_count -= 1
 
     def _send_buffer(self, session: Session) -> None:
         self._send_chunk(session, self._buffer)
@@ -307,7 +313,7 @@ class FileWriter(AtomicWriter[Session]):
 
     def _store_object(self, session: Session) -> None:
         self._send_buffer(session)
-        session.receive_fields(self.path)
+        self._receive_responses(session, kept_count=0)
         session.call([b"commit", encode_flag(self._retains_replaced)], self.path)
         self._session, self._is_stored = None, True  # An interrupt must not close a session that is in the pool.
         session.release()
