@@ -59,7 +59,9 @@ type pass struct {
 	isZoneLocal bool
 	abort       context.CancelCauseFunc
 
-	foundCount, foundBytes, doneCount, doneBytes, consecutiveFailures atomic.Int64
+	foundCount, foundBytes, doneCount, doneBytes, consecutiveFailures, finishedRunCount atomic.Int64
+
+	evicted evictedRuns
 }
 
 // job is one object in one pass.
@@ -88,10 +90,19 @@ func (l *Loader) GetProgress() (progress Progress) {
 
 // Load returns nil only if all of selection is cached.
 func (l *Loader) Load(ctx context.Context, selection Selection) error {
-	for _, isChecking := range []bool{false, true} {
-		if err := l.runPass(ctx, selection, isChecking); err != nil {
-			return err
-		}
+	if err := l.runPass(ctx, selection, false); err != nil {
+		return err
+	}
+	err := l.runPass(ctx, selection, true)
+	for count := 0; count < maxReloads && err == nil && l.current.Load().hasFewEvictedRuns(); count++ {
+		l.reloadEvictedRuns(ctx, l.current.Load())
+		err = l.runPass(ctx, selection, true)
+	}
+	for _, t := range l.current.Load().evicted.tasks {
+		l.reportFailure(t.path, datapath.ErrNotCached)
+	}
+	if err != nil {
+		return err
 	}
 	if progress := l.GetProgress(); progress.FailureCount > 0 {
 		return fmt.Errorf("%d of %d objects are not cached",
@@ -251,6 +262,7 @@ func (p *pass) sendTasks(ctx context.Context, tasks []task) []loadResult {
 }
 
 func (p *pass) finishTask(t task, result loadResult, nextTasks *queue) {
+	p.finishedRunCount.Add(1)
 	switch err := result.Error; {
 	case err == nil:
 		p.consecutiveFailures.Store(0)
@@ -276,6 +288,7 @@ func (p *pass) finishTask(t task, result loadResult, nextTasks *queue) {
 				object.Fingerprint{}, 0)
 		}
 	case errors.Is(err, object.ErrNotFound) && t.isFromPrefix: // deleted since it was listed
+	case errors.Is(err, datapath.ErrNotCached) && p.isChecking && p.evicted.tryAdd(t): // Load reloads or reports it.
 	default:
 		p.reportFailure(t.path, err)
 		if err.Status >= 500 && !p.isChecking && p.consecutiveFailures.Add(1) == maxConsecutiveFailures {
