@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 	"github.com/loxbridge/ringcache/internal/tools/history"
@@ -17,6 +18,8 @@ import (
 const (
 	// Half of the small objects have commonSize, so that an overwrite changes nothing but the ETag.
 	minSmallSize, commonSize, maxSmallSize = 32, 1024, 16 << 10
+	// A client with a zone reads an object from that zone's copy only above native.MaxUncopiedSize.
+	copiedSizeOffset = native.MaxUncopiedSize
 	// Large objects span several blocks, and some two block owners.
 	minLargeSize, maxLargeSize = 1<<20 + 1, 10 << 20
 	// unknownVersion stands for a fingerprint that no write of the session has.
@@ -64,7 +67,9 @@ func (c content) getAttributes() object.Attributes {
 type contentTable struct {
 	// hasOpaqueETags is true if ETags are not MD5 digests, as under SSE-KMS. The size is then the version.
 	hasOpaqueETags bool
-	lastVersion    atomic.Uint64
+	// hasZoneCopies adds copiedSizeOffset to the size of half of the small objects.
+	hasZoneCopies bool
+	lastVersion   atomic.Uint64
 	// byETag maps an object.ETag to its content.
 	byETag sync.Map
 }
@@ -85,14 +90,16 @@ func (t *contentTable) createWithParity(class KeyClass, parity int64) content {
 	created := content{size: minSmallSize + rand.Int64N(maxSmallSize-minSmallSize)}
 	if class == ClassLarge {
 		created.size = minLargeSize + rand.Int64N(maxLargeSize-minLargeSize)
+	} else if !t.hasOpaqueETags && rand.IntN(2) == 0 {
+		created.size = commonSize
+	}
+	if class != ClassLarge && t.hasZoneCopies && rand.IntN(2) == 0 {
+		created.size += copiedSizeOffset
 	}
 	if t.hasOpaqueETags {
 		created.size += (created.size + parity) % 2
 		created.version = history.Version(created.size)
 		return created
-	}
-	if class != ClassLarge && rand.IntN(2) == 0 {
-		created.size = commonSize
 	}
 	created.version = history.Version(t.lastVersion.Add(2)) + history.Version(parity)
 	etag := dataset.ComputeETag(uint64(created.version), created.size)

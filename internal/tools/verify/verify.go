@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -92,6 +93,7 @@ func Start(ctx context.Context, config Config) (*Session, error) {
 		direct:  Target{Name: "store", Reader: config.Store, Writer: config.Store, isStore: true},
 		checker: history.NewChecker(history.Config{StalenessBound: config.StalenessBound, Markers: markers, Now: getTime}),
 	}
+	s.contents.hasZoneCopies = slices.ContainsFunc(config.Targets, func(t Target) bool { return t.router != nil && t.router.Zone() != "" })
 	s.keys = newKeyspace(s.root + keysDirectory)
 	if err := s.adoptOuterRule(ctx); err != nil {
 		return nil, err
