@@ -3,6 +3,7 @@ package native
 import (
 	"encoding/binary"
 
+	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -21,7 +22,8 @@ type Reader struct {
 // A CallerBinder is a Backend with a cache. An S3 endpoint binds it to the caller of each request.
 type CallerBinder interface {
 	// BindCaller returns the backend for the requests of caller. Its Head and Get send the value that reader has during the call.
-	BindCaller(caller object.Caller, reader *Reader) object.Backend
+	// It prefetches only what key may read.
+	BindCaller(caller object.Caller, key *auth.Key, reader *Reader) object.Backend
 }
 
 const flagIsNew flags = 1

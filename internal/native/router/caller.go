@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 
+	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -14,9 +15,9 @@ func (r *Router) ForCaller(caller object.Caller) *Router {
 }
 
 // BindCaller implements native.CallerBinder.
-func (r *Router) BindCaller(caller object.Caller, reader *native.Reader) object.Backend {
+func (r *Router) BindCaller(caller object.Caller, key *auth.Key, reader *native.Reader) object.Backend {
 	bound := r.ForCaller(caller)
-	bound.reader = reader
+	bound.key, bound.reader = key, reader
 	return bound
 }
 

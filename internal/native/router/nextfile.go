@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -39,7 +40,9 @@ func (r *Router) Prefetch(paths []object.Path) {
 }
 
 func (r *Router) prefetchFile(path object.Path, maxLength int64) {
-	if !r.predictor.guesses.tryEnter(maxGuessCount) {
+	// An S3 endpoint calls the workers with more grants than its client has.
+	isDenied := r.key != nil && !r.key.Allows(auth.Read, path)
+	if isDenied || !r.predictor.guesses.tryEnter(maxGuessCount) {
 		return
 	}
 	path = path.Clone()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/parquet"
 	"github.com/loxbridge/ringcache/internal/native/router"
@@ -232,4 +234,20 @@ func TestNumberedFilesArePrefetched(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyFilesThatTheKeyMayReadArePrefetched(t *testing.T) {
+	runWithColdWorker(t, native.RunSize, func(w *coldWorker) {
+		w.routes.SetLocalGuesser(func(context.Context, object.Caller, object.Path) (object.Fingerprint, error) { return w.version, nil })
+		key := &auth.Key{ID: "trainer", Grants: []auth.Grant{{Prefix: "data/shard-1", Access: auth.Read}}}
+		bound := w.routes.BindCaller(key.GetCaller(), key, nil).(*router.Router)
+		for _, path := range []object.Path{"data/shard-17", "data/shard-18"} {
+			_, err := bound.ReadAt(w.t.Context(), path, w.version, make([]byte, native.RunSize), 0)
+			check(w.t, err)
+		}
+		synctest.Wait()
+		if paths := slices.Collect(maps.Keys(w.prefetched)); len(paths) != 1 || paths[0].Path != "data/shard-19" {
+			t.Errorf("%v were prefetched, expected only data/shard-19", paths)
+		}
+	})
 }

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -59,7 +60,8 @@ type Local struct {
 type Router struct {
 	*routing
 	caller object.Caller
-	// reader is nil unless the caller is an S3 client.
+	// key and reader are nil unless the caller is an S3 client.
+	key    *auth.Key
 	reader *native.Reader
 	// isInBatch is true for the lookups of a batch, which counts as one request.
 	isInBatch bool

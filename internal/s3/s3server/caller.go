@@ -3,6 +3,7 @@ package s3server
 import (
 	"strings"
 
+	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/s3/readguard"
@@ -20,7 +21,7 @@ type binding struct {
 }
 
 // bindCaller allocates only for the first request of caller on the connection.
-func (h *handler) bindCaller(caller object.Caller) *binding {
+func (h *handler) bindCaller(caller object.Caller, key *auth.Key) *binding {
 	slot := &h.bindings[0]
 	if caller.IsStrict {
 		slot = &h.bindings[1]
@@ -29,7 +30,7 @@ func (h *handler) bindCaller(caller object.Caller) *binding {
 		config := &h.server.config
 		bound := &binding{keyID: caller.KeyID, backend: config.Backend, guard: config.Guard.ForCaller(caller)}
 		if binder, hasCache := config.Backend.(native.CallerBinder); hasCache {
-			bound.backend = binder.BindCaller(caller, &h.info.reader)
+			bound.backend = binder.BindCaller(caller, key, &h.info.reader)
 		}
 		bound.syncer, _ = bound.backend.(object.Syncer)
 		if caller.IsStrict {

@@ -16,7 +16,7 @@ type callerEchoingBackend struct {
 	caller object.Caller
 }
 
-func (callerEchoingBackend) BindCaller(caller object.Caller, _ *native.Reader) object.Backend {
+func (callerEchoingBackend) BindCaller(caller object.Caller, _ *auth.Key, _ *native.Reader) object.Backend {
 	return callerEchoingBackend{caller: caller}
 }
 

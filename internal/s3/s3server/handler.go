@@ -223,7 +223,7 @@ func (h *handler) runCall(c *call) (err error) {
 	if h.contexts[c.operation] == nil {
 		h.contexts[c.operation] = &operationContext{h.connection.Context(), h.connection, c.operation}
 	}
-	c.binding = h.bindCaller(c.getCaller())
+	c.binding = h.bindCaller(c.getCaller(), c.identity.Key)
 	c.ctx = h.contexts[c.operation]
 	if definition.access == auth.Write {
 		if !descriptors.CanStartWrite(h.connection.GetRaw()) {

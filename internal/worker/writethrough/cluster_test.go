@@ -110,7 +110,7 @@ func (c *brokenLinkCluster) dialGateway(t *testing.T, key rpc.DialConfig) Cluste
 // sendHead makes the lookup of an S3 client's HEAD, at an endpoint that keeps no record of it.
 func sendHead(t *testing.T, endpoint Cluster) {
 	reader := readguard.New(endpoint, nil, guardMemoryLimit).NewReader(&readguard.Request{Path: guardedPath}, readguard.Head, object.Range{})
-	_, err := endpoint.BindCaller(object.Caller{}, &reader).Head(t.Context(), guardedPath)
+	_, err := endpoint.BindCaller(object.Caller{}, nil, &reader).Head(t.Context(), guardedPath)
 	nativetest.Check(t, err)
 }
 

@@ -41,10 +41,10 @@ func TestDrainedWorkerAdmitsNoDelete(t *testing.T) {
 	readerRouter, readerGuard := dialEndpoint(t, cluster)
 	clustertest.RequireNoError(t, clustertest.PutObject(t, store, path, "old"))
 	reader := readerGuard.NewReader(&readguard.Request{Path: path}, readguard.Head, object.Range{})
-	_, err := readerRouter.BindCaller(object.Caller{}, &reader).Head(t.Context(), path)
+	_, err := readerRouter.BindCaller(object.Caller{}, nil, &reader).Head(t.Context(), path)
 	clustertest.RequireNoError(t, err)
 	clustertest.RequireNoError(t, clustertest.PutObject(t, store, path, "unread"))
-	_, err = readerRouter.BindCaller(object.Caller{}, &reader).Head(t.Context(), path)
+	_, err = readerRouter.BindCaller(object.Caller{}, nil, &reader).Head(t.Context(), path)
 	clustertest.RequireNoError(t, err)
 
 	if _, err := idleGuard.AdmitDelete(t.Context(), &readguard.Request{Path: path}); !errors.Is(err, readguard.ErrObjectChanged) {
