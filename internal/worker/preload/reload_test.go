@@ -2,6 +2,7 @@ package preload_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -13,20 +14,20 @@ import (
 
 func TestPreloadThatFitsCompletesInAFullTier(t *testing.T) {
 	longtest.Require(t)
-	const objectCount = 1600
 	cluster := clustertest.Start(t, localcluster.Options{
 		WorkerCount: 1, WorkerArguments: []string{"--disk-limit=256MiB"}, EmulatorArguments: emulator.Settings{}.Arguments(),
-		Datasets: []string{"prefix=fits/,count=1600,size=100KiB", "prefix=other/,count=4800,size=100KiB"},
+		Datasets: []string{"prefix=0/,count=1000,size=100KiB", "prefix=1/,count=1800,size=100KiB", "prefix=2/,count=4000,size=100KiB"},
 	})
-	// Both prefixes share each segment, so loading the rest of the first evicts blocks that the load has passed.
+	// The prefixes share each segment, so loading the rest of one evicts blocks that the load has passed.
 	var paths []string
-	for number := range 3 * objectCount {
-		paths = append(paths, fmt.Sprintf("s3://sample/other/%d", number))
-		if number%3 == 0 {
-			paths = append(paths, fmt.Sprintf("s3://sample/fits/%d", number/3*7%objectCount))
+	for prefix, count := range []int{1000, 1800, 4000} {
+		for number := range count {
+			paths = append(paths, fmt.Sprintf("s3://sample/%d/%d", prefix, number))
 		}
 	}
+	rand.New(rand.NewPCG(1, 1)).Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
 	list := clustertest.WriteTemporaryFile(t, []byte(strings.Join(paths, "\n")))
-	clustertest.RequireContains(t, clustertest.RunFailingCommand(t, cluster, "preload", "--from-file", list), "NotCached", "of 6400 objects are not cached")
-	clustertest.RequireContains(t, clustertest.RunCommand(t, cluster, "preload", "s3://sample/fits/"), "cached 1,600 objects")
+	clustertest.RequireContains(t, clustertest.RunFailingCommand(t, cluster, "preload", "--from-file", list), "NotCached", "of 6800 objects are not cached")
+	clustertest.RequireContains(t, clustertest.RunCommand(t, cluster, "preload", "s3://sample/0/"), "cached 1,000 objects")
+	clustertest.RequireContains(t, clustertest.RunCommand(t, cluster, "preload", "s3://sample/1/"), "cached 1,800 objects")
 }
