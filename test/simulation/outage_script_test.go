@@ -161,3 +161,28 @@ func TestScriptLostPutDoesNotDisableTheOutageLease(t *testing.T) {
 	s.wait(30 * time.Second)
 	s.expectLeases(true, s.workers...)
 }
+
+// A put from before their removal gives the removed workers a new epoch on the restored document. They are enough to fence the
+// others in it, whose ring cannot read that document and still holds its leases.
+func TestScriptWorkerWithALapseSettlesNothing(t *testing.T) {
+	for _, lease := range []time.Duration{0, outageLease} {
+		h := newOutageScript(t, 5, lease).prepareLostHistory(2)
+		proposer := h.removed[0]
+		releasePut := h.hold(func(t *transit) bool { return t.from == proposer && t.storeOperation == storePutDocument })
+		h.startRuleChange(proposer, newRule("d/", time.Hour))
+		h.wait(100 * time.Millisecond)
+		h.pauseRemoved()
+		h.overwriteKey()
+		h.wait(11*time.Second + lease)
+		h.applyEffect(effectDrop, matchStore(h.others...))
+		h.store.controlPrefix = *h.backup
+		releasePut()
+		h.wait(100 * time.Millisecond)
+		h.repair()
+		h.wait(1500 * time.Millisecond)
+		h.applyEffect(effectDrop, matchStore(h.removed...)) // With the store, they would soon give up their epoch.
+		h.wait(3 * time.Second)
+		h.expectLeases(true, h.others...)
+		h.wait(15 * time.Second)
+	}
+}

@@ -55,6 +55,7 @@
 // S13, proof. A member's lease has lapsed if its store lease has ended, or if it has had neither the rest of its lease nor
 // fresh confirmations from a majority. Another member confirms by answering a heartbeat without having a later epoch. After a
 // lapse, the worker holds no lease and writes no epoch until a member that holds a lease has confirmed, or all members have.
+// Nor, after the end of its store lease, does it settle an epoch by acknowledgments, or by timeout in a ring with outage leases.
 // If its store lease has lasted, the grants of S2 or a majority suffice. It ends if it gets no proof, or finds another branch,
 // or finds a removal after the end of its store lease. After a long time with neither grants nor reads, it serves under no
 // arbitration lease until the others have had time to replace a restored document. A joiner that has been without the store

@@ -95,7 +95,7 @@ func (m *Machine) getSettlementTimeout() time.Duration {
 // It reports whether this worker is a member.
 func (m *Machine) ConfirmStopped() (isMember bool) {
 	if m.phase == PhaseMember {
-		m.settleAfter(m.config.StoreLease)
+		m.settleAfter(m.current.Epoch, m.config.StoreLease)
 	}
 	return m.phase == PhaseMember
 }

@@ -46,6 +46,8 @@ type settlementState struct {
 	announcements []*Message
 	// rounds are in the order of their epochs.
 	rounds []*round
+	// hasDeferredRounds is true if they await the proof of this worker's epoch.
+	hasDeferredRounds bool
 	// isLingering is true once this worker has settled its own removal.
 	isLingering bool
 }
@@ -56,13 +58,16 @@ func (m *Machine) startSettlementTimeout() {
 	if epoch == 1 && m.config.IsStoreNew != nil && m.config.IsStoreNew() { // There has been no earlier epoch.
 		timeout = 0
 	}
-	m.settleAfter(timeout)
+	m.settleAfter(epoch, timeout)
 }
 
-func (m *Machine) settleAfter(timeout time.Duration) {
-	epoch := m.current.Epoch
+func (m *Machine) settleAfter(epoch uint64, timeout time.Duration) {
 	m.host.AfterFunc(clock.AddDrift(timeout), func() {
-		if m.phase != PhaseEnded {
+		switch {
+		case m.phase == PhaseEnded:
+		case m.hasStoreLapsed && m.config.Settings.OutageLease > 0: // S13: an epoch that a restore has undone can have one.
+			m.settleAfter(epoch, tickInterval)
+		default:
 			m.markSettled(epoch)
 		}
 	})
@@ -132,6 +137,9 @@ func (m *Machine) announce(r *round, send func(Endpoint, Message)) {
 
 // repeatAnnouncements announces only the latest round, whose acknowledgments count for the earlier ones too.
 func (m *Machine) repeatAnnouncements() {
+	if m.hasDeferredRounds {
+		m.checkRounds()
+	}
 	if len(m.rounds) == 0 || m.phase == PhaseEnded {
 		return
 	}
@@ -193,6 +201,9 @@ func (r *round) hasAcknowledged(incarnation ring.Incarnation) bool {
 // checkRounds settles the latest epoch that S5 allows, and schedules a check for those that need only time to pass.
 func (m *Machine) checkRounds() {
 	if m.phase == PhaseEnded || len(m.rounds) == 0 {
+		return
+	}
+	if m.hasDeferredRounds = m.hasStoreLapsed; m.hasDeferredRounds { // S13
 		return
 	}
 	now := m.host.Now()

@@ -15,5 +15,7 @@ var outageMutations = []mutation{
 	removeRule("S15 The earlier ring's setting counts", outageFile, "max(earlier, m.current.Settings.OutageLease)", "max(earlier, m.config.Settings.OutageLease)"),
 	removeRule("S15 An epoch keeps the wait of an unsettled one", outageFile, "m.settledEpoch >= m.current.Epoch || m.wasMemberSinceSettlement()", "true"),
 	removeRule("S15 A new member has ended no earlier outage lease", outageFile, " && m.settledEpoch >= m.joinedEpoch", ""),
+	removeRule("S13: a worker with a lapse settles no round", membershipDirectory+"settlement.go", "= m.hasStoreLapsed;", "= false;"),
+	removeRule("S13: a worker with a lapse outwaits no outage lease", membershipDirectory+"settlement.go", "m.hasStoreLapsed && m.config", "false && m.config"),
 	removeRule("S15 A first epoch waits for the outage lease", outageFile, "max(m.config.Settings.OutageLease, previous", "max(previous"),
 }
