@@ -60,10 +60,27 @@ func (c *Cache) shouldPin(t *tier, key Key, size int) bool {
 		t.pinnedBytes.Load()+pinnedCount*pinnedEntryOverhead+int64(size) <= t.limit.Load()/100*MaxPinnedPercent
 }
 
+// reservePin is shouldPin for a record that is about to be written. It counts the other writes in progress, which would
+// otherwise exceed the limit together. After true, the caller subtracts size from t.reservedPinBytes.
+func (c *Cache) reservePin(t *tier, key Key, size int) bool {
+	for {
+		reservedBytes := t.reservedPinBytes.Load()
+		if !c.shouldPin(t, key, size+int(reservedBytes)) {
+			return false
+		}
+		if t.reservedPinBytes.CompareAndSwap(reservedBytes, reservedBytes+int64(size)) {
+			return true
+		}
+	}
+}
+
 // putAndPin stores a record in t. If the rules change meanwhile, their walk can miss the record, so it is updated here.
 func (c *Cache) putAndPin(t *tier, stored content, admission Admission, check attributeCheck) error {
 	key, prefixes, isHeld := stored.header.key(), c.pinnedPrefixes.Load(), c.isHeld.Load()
-	isPinned := c.shouldPin(t, key, stored.getSize())
+	isPinned := c.reservePin(t, key, stored.getSize())
+	if isPinned {
+		defer t.reservedPinBytes.Add(-int64(stored.getSize()))
+	}
 	if admission == AdmitIfUnused && c.isLowestTier(t) && c.isPinned(key) { // It gets its pin once other pins end.
 		admission = AdmitByPolicy
 	}

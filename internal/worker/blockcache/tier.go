@@ -38,6 +38,9 @@ type tier struct {
 	pinnedCount, pinnedBytes      atomic.Int64
 	evictionCount, rejectionCount atomic.Int64
 
+	// reservedPinBytes counts the pinned records that are being written.
+	reservedPinBytes atomic.Int64
+
 	// maintenance times each step of a walk.
 	maintenance operationTimer
 	// runStep runs each part of a walk that can hang. If it returns errDiskHangs, step can still be running.

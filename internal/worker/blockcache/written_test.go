@@ -1,8 +1,11 @@
 package blockcache
 
 import (
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
 )
 
 func putWrittenBlocks(cache *Cache, prefix string, count int) {
@@ -46,5 +49,24 @@ func TestReadsEvictUnreadWrittenBlocksFirst(t *testing.T) {
 	putBlocks(cache, "more", 12, MaxBlockSize)
 	if hitCount := countHits(t, cache, "dataset", 12, MaxBlockSize); hitCount != 12 {
 		t.Errorf("%d blocks of the dataset are cached, expected 12", hitCount)
+	}
+}
+
+func TestConcurrentWritesStayWithinThePinLimit(t *testing.T) {
+	const limit = 32 << 20
+	cache := openCache(t, Config{MemoryLimit: 64 << 20, DiskLimit: limit, PinnedPrefixes: []object.Path{"bucket/"}})
+	putBlocks(cache, "earlier", 20, MaxBlockSize)
+	var writes sync.WaitGroup
+	cache.disks[0].mu.Lock() // Each write decides on its pin, and then waits here.
+	for number := range maxDiskWriters {
+		writes.Go(func() { cache.Put(newBlock(newKey("pinned", number), newVersion(1, MaxBlockSize)), AdmitIfUnused, nil) })
+	}
+	for len(cache.disks[0].writers.tokens) < maxDiskWriters {
+		time.Sleep(time.Millisecond)
+	}
+	cache.disks[0].mu.Unlock()
+	writes.Wait()
+	if pinnedBytes := cache.GetStats().Disk.PinnedBytes; pinnedBytes > limit/100*MaxPinnedPercent {
+		t.Errorf("%d bytes are pinned, expected at most %d%% of %d", pinnedBytes, MaxPinnedPercent, limit)
 	}
 }
