@@ -265,6 +265,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	written.Register(w.nativeServer)
 	w.trash.Register(w.nativeServer, writer)
 	guarded.Register(w.nativeServer)
+	w.mover.Connect(w.runtime, w.reads)
 	w.mover.Register(w.nativeServer)
 	pins.Connect(w.runtime)
 	preloader := preload.StartService(w.nativeServer, w.reads, w.cache, w.router, pins)

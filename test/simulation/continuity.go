@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -12,16 +13,17 @@ type attributeResponse struct {
 	clockTime clock.Time
 }
 
-// checkFinalAttributes is checkAttributes for R16. It leaves out the syncs of the path at p itself, which the data path handles.
+// checkFinalAttributes is checkAttributes for R16 and R25. It leaves out the syncs of the path at p itself, which the data path handles.
 // syncedSince is the key's explicitlySyncedSince at the arrival of the stat, which may ignore the syncs that overlap it.
 func (p *process) checkFinalAttributes(k *keyHistory, syncedSince time.Duration) {
 	response, ok := k.finalResponses[p]
 	if !ok || !p.node.Coherence.CanServeFinalAttributes(k.path, response.clockTime) {
-		if k.finalResponses == nil {
-			k.finalResponses = map[*process]attributeResponse{}
+		if !slices.ContainsFunc(k.finalHolders, func(source *process) bool { return p.pullFinalAttributes(k, source) }) {
+			p.keepFinalAttributes(k, attributeResponse{p.s.now, p.clock.read(p.s.now)})
 		}
-		k.finalResponses[p] = attributeResponse{p.s.now, p.clock.read(p.s.now)}
-	} else if response.startedAt < syncedSince {
+		response = k.finalResponses[p]
+	}
+	if response.startedAt < syncedSince {
 		p.s.failf("P3: %s returns the final attributes of %q from %v, and an acknowledged sync arrived at %v",
 			p.id, k.key, response.startedAt, syncedSince)
 	}

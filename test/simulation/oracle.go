@@ -42,6 +42,9 @@ type keyHistory struct {
 	explicitlySyncedSince time.Duration
 	// finalResponses outlive an incarnation, as the block cache does.
 	finalResponses map[*process]attributeResponse
+	// finalHolders has every process that has had one, in the order of their first.
+	finalHolders []*process
+	pathSyncs    map[*process]pathSyncs
 }
 
 func (k *keyHistory) getLatest() object.Fingerprint { return k.versions[len(k.versions)-1].Fingerprint }

@@ -152,8 +152,9 @@ func (s *simulation) newRoutedLookup(k *keyHistory, isRead, isStrict bool, routi
 
 func (s *simulation) newSync(k *keyHistory, isRemoval bool) operation {
 	return operation{name: "sync", path: k.path, hash: k.path.Hash(), serve: func(p *process, reply func(error, func(time.Duration))) {
-		delete(k.finalResponses, p)
+		finish := p.startPathSync(k)
 		p.node.Coherence.Sync(k.path, isRemoval, func(err error) {
+			finish()
 			reply(err, func(arrivedAt time.Duration) {
 				s.recordSync(k, arrivedAt, isRemoval)
 				k.explicitlySyncedSince = max(k.explicitlySyncedSince, arrivedAt)

@@ -85,6 +85,11 @@
 //   - R16 Final attributes. They have no staleness, so a client's prefix sync is also announced to every member of a
 //     settled epoch, under its leases. An owner serves them only if their request started after the last announcement for
 //     the path, after its own first settled epoch, and after the departure of every member that can have owned the path.
+//   - R25 Handover. An owner may take final attributes from a worker for which R16 holds, as if it had requested them when it
+//     asked. Both were members of that worker's last epoch, and have the same rules. In it no third member ranks above that
+//     worker, and in the later ones, none of which the owner has skipped, none ranks above the owner. The owner has logged no
+//     announcement for the path and has run no sync of it, other than before it adopted a removal of that worker which gave it
+//     the path. An announcement is repeated until it ends in the epoch in which it started.
 //   - R17 Recurrence. Attributes from a response without a round can be those of a later write with the source's
 //     fingerprint. Before an owner first serves them, it sets the path's watermark here and at the servers of its
 //     watches, and then finds that fingerprint in the source. It need not for a single-part version that is older than

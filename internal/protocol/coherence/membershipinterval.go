@@ -15,7 +15,7 @@ const (
 	maxDepartureCount = 1024
 )
 
-// membershipInterval tells since when no other worker can have acknowledged a sync without this one (R15, R16).
+// membershipInterval tells since when no other worker can have acknowledged a sync without this one (R15, R16, R25).
 type membershipInterval struct {
 	// startedAt is when the first epoch settled from which on this worker has adopted every one.
 	startedAt    clock.Time
@@ -27,13 +27,13 @@ type membershipInterval struct {
 // departure is the latest removal of another member.
 type departure struct {
 	// pair is a ring of this worker and that member.
-	pair      *ring.Ring
-	epoch     uint64
-	settledAt clock.Time
+	pair                 *ring.Ring
+	epoch                uint64
+	adoptedAt, settledAt clock.Time
 }
 
 // adoptEpoch records the members of previous that current lacks. previous is nil for the first epoch.
-func (t *membershipInterval) adoptEpoch(previous *epoch, current *ring.Ring, hasSkipped bool) {
+func (t *membershipInterval) adoptEpoch(previous *epoch, current *ring.Ring, hasSkipped bool, now clock.Time) {
 	if previous == nil || hasSkipped {
 		*t = membershipInterval{startedAt: notSettled, startedEpoch: current.Epoch}
 		return
@@ -44,7 +44,7 @@ func (t *membershipInterval) adoptEpoch(previous *epoch, current *ring.Ring, has
 			continue
 		}
 		t.departures = slices.DeleteFunc(t.departures, func(d departure) bool { return hasPosition(d.pair.Members[1:], member) })
-		t.departures = append(t.departures, departure{ring.New(ring.Document{Members: []ring.Member{self, member}}), current.Epoch, notSettled})
+		t.departures = append(t.departures, departure{ring.New(ring.Document{Members: []ring.Member{self, member}}), current.Epoch, now, notSettled})
 	}
 }
 
@@ -58,7 +58,8 @@ func (t *membershipInterval) settleEpoch(number uint64, now clock.Time) {
 		}
 	}
 	for len(t.departures) > maxDepartureCount && t.departures[0].settledAt != notSettled {
-		t.startedAt, t.departures = max(t.startedAt, t.departures[0].settledAt), t.departures[1:]
+		t.startedAt, t.startedEpoch = max(t.startedAt, t.departures[0].settledAt), max(t.startedEpoch, t.departures[0].epoch)
+		t.departures = t.departures[1:]
 	}
 }
 
@@ -74,4 +75,19 @@ func (t *membershipInterval) hasLastedSince(hash uint64, since clock.Time) bool 
 		}
 	}
 	return true
+}
+
+// findTakeover reports whether this worker has adopted every epoch from that of handover on, and no former member but its
+// sender can have owned hash in those. takenOverAt is the adoption of the sender's removal if that has moved hash, or else 0.
+func (t *membershipInterval) findTakeover(hash uint64, handover Handover) (takenOverAt clock.Time, isDirect bool) {
+	for index := len(t.departures) - 1; index >= 0 && t.departures[index].epoch > handover.Epoch; index-- {
+		d := &t.departures[index]
+		if rival := d.pair.GetOwnerIndex(hash); rival != 0 {
+			if d.pair.Members[rival].Incarnation != handover.From {
+				return 0, false
+			}
+			takenOverAt = d.adoptedAt
+		}
+	}
+	return takenOverAt, t.startedEpoch <= handover.Epoch
 }

@@ -24,6 +24,8 @@ type owner struct {
 	// membershipInterval and syncLog bound the time of the latest sync that this worker can have missed (R15, R16).
 	membershipInterval membershipInterval
 	syncLog            syncLog
+	// earlySyncEpoch is the latest epoch of an announcement that arrived before this worker had adopted it (R25).
+	earlySyncEpoch uint64
 }
 
 func (o *owner) initialize(e *Engine) {
@@ -37,7 +39,7 @@ func (o *owner) initialize(e *Engine) {
 
 // adoptEpoch drops the entries and flights of the paths that were lost after previous, which is nil for the first epoch (R1).
 func (o *owner) adoptEpoch(previous *epoch, current *ring.Ring, hasSkipped bool) {
-	o.membershipInterval.adoptEpoch(previous, current, hasSkipped)
+	o.membershipInterval.adoptEpoch(previous, current, hasSkipped, o.network.Now())
 	if previous != nil && !previous.retainsAll() {
 		o.entries.removeLost(previous)
 		o.abortLostFlights()

@@ -63,12 +63,16 @@ func (l *syncLog) mergeNarrowestRanges() {
 
 type announceSyncRequest struct {
 	Prefix object.Path
+	Epoch  uint64
 }
 
 var announceSyncMethod = peer.Method[announceSyncRequest, peer.Empty]{Name: "announce_sync", AwaitsDeparture: true}
 
 func (o *owner) handleAnnounceSync(_ peer.Worker, request *announceSyncRequest, reply func(*peer.Empty, error)) {
 	o.syncLog.recordSync(span.OfPrefix(request.Prefix.Clone()), o.network.Now())
+	if o.network.Ring == nil || o.network.Ring.Epoch < request.Epoch {
+		o.earlySyncEpoch = max(o.earlySyncEpoch, request.Epoch)
+	}
 	reply(new(peer.Empty), nil)
 }
 

@@ -62,7 +62,7 @@ func (rr *roundRunner) runPrefixSync(prefix object.Path) {
 			join := peer.Join(2, func(err error) { finish(0, err) })
 			rr.runRound(r, func(_ clock.Time, err error) { join(err) })
 			if current.isAnnounced {
-				rr.announceSync(prefix, r.deadline, join) // R16
+				rr.announceSync(prefix, 0, r.deadline, join) // R16
 			} else {
 				join(nil)
 			}
@@ -70,20 +70,29 @@ func (rr *roundRunner) runPrefixSync(prefix object.Path) {
 	})
 }
 
-// announceSync calls done once every member has logged a sync of prefix, or has departed. Under the leases of a settled
-// epoch, no former member can still answer, and the membershipInterval of any later one has yet to start.
-func (rr *roundRunner) announceSync(prefix object.Path, deadline clock.Time, done func(error)) {
+// announceSync calls done once every member of the current epoch has logged a sync of prefix, as those of announcedEpoch have.
+// Under the leases of a settled epoch, no former member can still answer, and the membershipInterval of any later one has yet
+// to start. A ring change repeats it, because attributes can have moved from a member that had not logged it yet (R25).
+func (rr *roundRunner) announceSync(prefix object.Path, announcedEpoch uint64, deadline clock.Time, done func(error)) {
 	rr.waitForLeases(deadline, func(_ clock.Time, err error) {
 		switch {
 		case err != nil:
 			done(err)
+		case rr.network.Ring.Epoch == announcedEpoch:
+			done(nil)
 		case !rr.network.IsSettled():
-			rr.network.WaitForChange(func() { rr.announceSync(prefix, deadline, done) })
+			rr.network.WaitForChange(func() { rr.announceSync(prefix, announcedEpoch, deadline, done) })
 		default:
-			members := peer.GetWorkers(rr.network.Ring)
-			finish := peer.Join(len(members), done)
+			members, request := peer.GetWorkers(rr.network.Ring), &announceSyncRequest{prefix, rr.network.Ring.Epoch}
+			finish := peer.Join(len(members), func(err error) {
+				if err != nil {
+					done(err)
+					return
+				}
+				rr.announceSync(prefix, request.Epoch, deadline, done)
+			})
 			for _, member := range members {
-				announceSyncMethod.Call(rr.network, member, &announceSyncRequest{prefix}, deadline, func(_ *peer.Empty, err error) {
+				announceSyncMethod.Call(rr.network, member, request, deadline, func(_ *peer.Empty, err error) {
 					finish(rr.ignoreIfDeparted(member, err))
 				})
 			}

@@ -12,6 +12,9 @@ import (
 // The attributes in a record count only while its index entry has hasAttributes, so ending them takes no disk operation.
 // A record that is still being written has no entry. It gets the flag from an attributeCheck.
 
+// AttributesIndex is the block index of a record with attributes and no data.
+const AttributesIndex = -1
+
 // attributeCheck returns entry.hasAttributes for a record that has been written. It runs under the lock of the entry's shard.
 type attributeCheck func() bool
 
@@ -51,25 +54,39 @@ func (c *Cache) EndAttributes(key Key, requestedBy clock.Time) {
 // ContradictsAttributes reports whether the block for key has the fingerprint of info with other attributes, or has
 // attributes that the disk is too busy to read.
 func (c *Cache) ContradictsAttributes(key Key, info object.Info) bool {
-	isContradicted := func(hit Hit) bool {
-		attributes, requestedAt := c.GetAttributes(hit, info.Fingerprint)
-		return requestedAt != 0 && attributes != info.Attributes && hit.header.key() == key && hit.header.hasContent(info.Fingerprint)
+	attributes, requestedAt, isRead := c.readAttributes(key, info.Fingerprint)
+	return !isRead || (requestedAt != 0 && attributes != info.Attributes)
+}
+
+// PeekAttributes is GetAttributes for the block for key in either tier. It does not count as an access.
+func (c *Cache) PeekAttributes(key Key, version object.Fingerprint) (_ object.Attributes, requestedAt clock.Time) {
+	attributes, requestedAt, _ := c.readAttributes(key, version)
+	return attributes, requestedAt
+}
+
+func (c *Cache) readAttributes(key Key, version object.Fingerprint) (_ object.Attributes, requestedAt clock.Time, isRead bool) {
+	decode := func(hit Hit) (object.Attributes, clock.Time, bool) {
+		if hit.header.key() != key || !hit.header.hasContent(version) {
+			return "", 0, true
+		}
+		attributes, requestedAt := c.GetAttributes(hit, version)
+		return attributes, requestedAt, true
 	}
 	if e, s, _ := c.memory.acquire(key.hash(), false); s != nil {
 		defer s.Release()
 		if e.hasAttributes {
-			return isContradicted(Hit{header: c.memory.medium.readRecord(s, e), hasAttributes: true})
+			return decode(Hit{header: c.memory.medium.readRecord(s, e), hasAttributes: true})
 		}
 	}
 	if _, e := c.findOnDisk(key.hash()); !e.hasAttributes {
-		return false
+		return "", 0, true
 	}
 	hit, ok := c.readFromDisk(key, 0, 0, false, func(record) bool { return true })
 	if !ok {
-		return true
+		return "", 0, false
 	}
 	defer hit.Owner.Release()
-	return isContradicted(hit)
+	return decode(hit)
 }
 
 // GetAttributes returns the attributes stored with hit, which outlive it, and their Block.RequestedAt. That is 0 unless they

@@ -74,7 +74,7 @@ func TestHungDiskWriteDoesNotBlockASyncOrABlockFromAPeer(t *testing.T) {
 		})
 	}
 	storetest.WaitUntil(t, "both operations have returned", func() bool { return finishedCount.Load() == 2 })
-	if service.hasCachedAttributes(path, version) {
+	if service.HasFinalAttributes(path, version) {
 		t.Error("the final attributes are still cached after the sync")
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 // Attributes are final if no write can give their fingerprint other ones. They are cached with the blocks, and need no
 // store request of their own while the owner has that fingerprint. A store can still change them without a write, so a sync
-// ends them, and so does a restart or a change of owner, which can hide a sync.
+// ends them, and so does a crash, which can hide a sync. Package rebalance moves them to a new owner.
 
 const (
 	// minFinalAge outlasts any other write with the same Last-Modified, which a store can set when a request starts.
@@ -117,6 +117,7 @@ type attributeSyncer struct {
 }
 
 func (a attributeSyncer) Sync(ctx context.Context, path object.Path, isRemoval bool) error {
+	defer a.service.syncEnds.startSync(path)()
 	a.service.endFinalAttributes(path)
 	a.service.synced.add(path)
 	return a.MetadataService.Sync(ctx, path, isRemoval)
@@ -154,7 +155,7 @@ func (s *Service) newBlock(observed *response, key blockcache.Key, data []byte) 
 
 // keepAttributes caches the version of a response without block 0, with its attributes if they are final.
 func (s *Service) keepAttributes(path object.Path, observed *response) {
-	if (observed.isFinal && s.hasCachedAttributes(path, observed.info.Fingerprint)) ||
+	if (observed.isFinal && s.HasFinalAttributes(path, observed.info.Fingerprint)) ||
 		(!observed.isFinal && s.isCached(path, observed.info.Fingerprint, attributesIndex)) {
 		return
 	}

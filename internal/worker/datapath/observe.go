@@ -116,7 +116,8 @@ func (s *Service) needsBytesWithVersion(path object.Path, needed *readOptions) b
 		!s.written.WasWritten(path)
 }
 
-func (s *Service) hasCachedAttributes(path object.Path, version object.Fingerprint) bool {
+// HasFinalAttributes implements rebalance.DataPath.
+func (s *Service) HasFinalAttributes(path object.Path, version object.Fingerprint) bool {
 	_, ok := s.findAttributes(path, version, true)
 	return ok
 }

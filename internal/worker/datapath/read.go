@@ -79,7 +79,7 @@ func (r *reader) attemptRead(ctx context.Context, isFirst, isLatencyBound bool) 
 		hint := *r.readOptions
 		hint.IsLatencyBound = isLatencyBound
 		hint.IsCold = r.needsBytesWithVersion(r.path, &hint) ||
-			(hint.NeedsAttributes && !r.hasCachedAttributes(r.path, r.findSeenVersion(r.path)))
+			(hint.NeedsAttributes && !r.HasFinalAttributes(r.path, r.findSeenVersion(r.path)))
 		if result.Fingerprint, r.class, payload, err = r.owner.Lookup(ctx, r.caller, r.path, &hint); err != nil {
 			return native.ReadResult{}, err
 		}

@@ -148,7 +148,7 @@ func TestAttributesOfARecentWriteAreNotKeptOrSharedWithLaterRequests(t *testing.
 		if earlyErr != nil || lateErr != nil || early.Attributes != newAttributes(1) || late.Attributes != newAttributes(2) {
 			t.Errorf("attributes before the write %q (%v), and after it %q (%v)", early.Attributes, earlyErr, late.Attributes, lateErr)
 		}
-		if c.getBlockOwner(r.path, 0).hasCachedAttributes(r.path, late.Fingerprint) {
+		if c.getBlockOwner(r.path, 0).HasFinalAttributes(r.path, late.Fingerprint) {
 			t.Error("attributes that can still change were cached as final")
 		}
 		if hit, ok := c.getBlockOwner(r.path, 0).TryStat(native.StatRequest{Path: r.path, NeedsAttributes: true}, clock.Now()); ok && hit.Attributes != newAttributes(2) {

@@ -28,7 +28,7 @@ import (
 const (
 	// attributesIndex is the block index of a record with attributes and no data. It is used when the attributes did
 	// not arrive with block 0.
-	attributesIndex = -1
+	attributesIndex = blockcache.AttributesIndex
 	// fetchTimeout limits a shared fetch, which does not end with the request that started it.
 	fetchTimeout = time.Minute
 	// peerTimeout limits a call to another worker for which the store is an alternative.
@@ -121,6 +121,7 @@ type Service struct {
 
 	selfCopyChangesVersion bool
 	uploads                uploadListings
+	syncEnds               syncEndTable
 
 	zone               string
 	fillsZoneFromStore bool

@@ -27,6 +27,12 @@ type offer struct {
 	IsHot bool
 }
 
+// pullRequest names the incarnation that also asks for attributes, or 0.
+type pullRequest struct {
+	Blocks    []blockRequest
+	Recipient ring.Incarnation
+}
+
 // blockRequest asks a transfer source for a block, of which the caller has the version Cached, or none.
 type blockRequest struct {
 	Key    blockcache.Key
@@ -128,11 +134,13 @@ func (s *Service) pullBatch(ctx context.Context, batch *offer, timeout time.Dura
 		requests[index].Key = key
 		requests[index].Cached, _ = s.Cache.Peek(key)
 	}
+	recipient := s.prepareImport(ctx, batch.Keys)
+	askedAt := clock.Now()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	blocks, err := callMember[[]blockcache.Block](ctx, s, &batch.TransferSource, pullCall, requests)
+	blocks, err := callMember[[]movedBlock](ctx, s, &batch.TransferSource, pullCall, pullRequest{requests, recipient})
 	for _, block := range blocks {
-		s.Cache.Import(&block, batch.IsHot)
+		s.importBlock(&block, askedAt, batch.IsHot)
 		byteCount += int64(len(block.Data))
 	}
 	return byteCount, err

@@ -3,7 +3,7 @@
 //
 // The previous owner, the transfer source, walks its cache and offers keys. The new owner pulls the blocks that it lacks, at its
 // own pace. While a transfer source is active, a miss also pulls from it first. Blocks are immutable and name their version, so a
-// failed or repeated move costs only store requests.
+// failed or repeated move costs only store requests. Final attributes move too.
 package rebalance
 
 import (
@@ -49,6 +49,9 @@ type Config struct {
 // Service is a worker's part in moving blocks.
 type Service struct {
 	Config
+	// owner and dataPath are nil without Connect.
+	owner    Owner
+	dataPath DataPath
 
 	offerSlots, missSlots, exportSlots *semaphore.Weighted
 	missPulls                          singleflight.Group

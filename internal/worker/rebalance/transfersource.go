@@ -213,18 +213,25 @@ func (p *pass) sendOffer(ctx context.Context, r *recipient, batch offer) {
 	}
 }
 
-// servePull returns the cached blocks that improve on what the caller has.
-func (s *Service) servePull(ctx context.Context, _ *auth.Key, requests []blockRequest) (blocks []blockcache.Block, _ error) {
+// servePull returns the cached blocks and attributes that improve on what the caller has.
+func (s *Service) servePull(ctx context.Context, _ *auth.Key, pull pullRequest) (blocks []movedBlock, _ error) {
 	if err := s.exportSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.exportSlots.Release(1)
-	for _, request := range requests {
+	attributeBytes := 0
+	for _, request := range pull.Blocks {
 		isNewer := func(version object.Fingerprint) bool {
 			return version != request.Cached && version.LastModified >= request.Cached.LastModified
 		}
-		if block, ok := s.Cache.Export(request.Key, isNewer); ok {
-			blocks = append(blocks, block)
+		var moved movedBlock
+		moved.Block, _ = s.Cache.Export(request.Key, isNewer)
+		if attributeBytes < maxBatchAttributeBytes {
+			s.addAttributes(&moved, &request, pull.Recipient)
+			attributeBytes += len(moved.Info.Attributes)
+		}
+		if moved.Path != "" {
+			blocks = append(blocks, moved)
 		}
 	}
 	return blocks, nil
