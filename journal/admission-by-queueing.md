@@ -36,7 +36,49 @@ Newest-first with credit sustained itself: it delayed the older calls, whose tim
 old to finish within its client's timeout is set aside. That shortens the others' wait, so a fixed number of clients stops failing by itself.
 The timeout is learned from calls that were started and then abandoned. A call that outlasts it returns to the front.
 
-The cost: in a lasting overload the served calls have waited for most of their timeout, where newest-first served some at once.
+My first version adapted the permitted wait until 3% of the started calls were late. That passed in the model. On real processes an eighth were late,
+because a call's age lacks its time in the client, so the learned timeout ranged from 1.5 to 2.2 s for a true 2 s. Calls are now set aside early, but only while
+the calls present exceed what can finish within the timeout (Little's law). Under 1% were then late.
 
 A backlog without timeouts cannot be told from a batch that a client has sent at once, so it is not refused unless the queue overflowed.
 New calls pass it instead, while arrivals are under three quarters of the starts.
+
+## On real processes
+
+`bench overload --phases cpu,cpu-timeout --duration 16s`: cold reads at twice the capacity that a closed loop has just measured. Three workers of 1 GiB share one core of an idle
+32-core machine. Three alternating runs of 7bf49d0 and 15e59b6:
+
+| | Before | After |
+|---|---|---|
+| Timeout of 2 s: useful share | 75, 50, 54% | 86, 97, 94% |
+| The same in reads/s | 1,599, 1,491, 1,511 | 2,096, 2,349, 2,081 |
+| No timeout: useful share | 59, 69, 69% | **58, 74, 49%** |
+| The same in reads/s | 1,427, 1,793, 1,883 | 1,877, 2,042, 1,516 |
+| No timeout: p90 from 8 s after the excess, over the normal one | 10.6, 14.3, 49 | 1.2, 1.2, 1.2 |
+| No timeout: the largest worker's peak memory, MiB | 437, 506, 472 | 361, 365, 361 |
+| `bench faults`, 18 workers on 6 cores: cold start, seconds under 95% | 13, 9, 9 | 9, 9, 9 |
+| The same, a zone killed: slowest request, s | 1.11, 0.98, 1.02 | 0.95, 0.25, 0.98 |
+
+The measured capacity itself ranged from 2,135 to 3,211 reads/s. No run had a ring change or a wrong answer in the `cpu` phases. The recovery at 5 s was not measured.
+On three busy, shared cores, seed 907 had 66% against 81% before on the throttled store, in one run each.
+
+**So 90% is reached with timeouts in two runs of three, and not without them.** A call that waits here already has a goroutine with a deep stack.
+In a profile at twice the capacity, collection took 13% of the worker's time instead of 4%, admission 15% instead of 5%, and responses 7% instead of 2%. Skipping needless comparisons of flows, and the
+responses to cancelled calls, followed that profile and were not timed apart. The next step is to keep the excess as bytes, or refuse it, in the connection's read loop.
+
+A mix of reads, listings and writes shows a lower share although no more work is lost: the kinds have equal slots, so the expensive ones double while reads fall.
+
+## What remains
+
+| Case | State | What stands in the way |
+|---|---|---|
+| Hits at twice the capacity | Not changed, and not measured again | They never reach admission. `system/overload` stays, because a refusal of a hit has to come before its goroutine. |
+| 30 workers on three cores, offered 20 times their normal load | 936 of 1,505 calls/s | The cost of the excess calls, as above. |
+| A worker of 64 MiB | 110 MiB resident | The [fixed costs](bugs/small-workers-exceed-their-limit.md) are unchanged. |
+| A closed loop with a 2 s timeout on a store of 225 ms | 405 errors in 7,952 operations, and one at a quarter of the load | One request in 1,000 takes the store over 2 s by itself, so no order reaches zero. The 405 were not traced. |
+
+## The audit's `rolling`
+
+It had two causes. One 250 ms timeout started an overload, which no longer happens. And while every worker had just restarted and waited for its store lease,
+the waiting calls filled a worker's 2,048, and clients gave up on its refusals after 2 s. Within 15 s of a ring change, such a refusal now tells the client to keep retrying.
+The scenario then passed on three cores, in its one run.

@@ -1,6 +1,6 @@
 # Admission stays at its minimum for calls that are always slow
 
-**Found by** a review of admission, in the unit tests' model. The tester of stress then showed it on a real worker with slow request bodies, which are now spooled before admission. **Open.**
+**Found by** a review of admission, in the unit tests' model. The tester of stress then showed it on a real worker with slow request bodies, which are now spooled before admission. **Fixed** since by [admission by queueing](../admission-by-queueing.md), as is the case of a very low capacity.
 
 **How it showed.** 1,500 calls a second took 1 s each at any concurrency. After one abandoned call, about 80 a second succeeded for as long as the load lasted.
 

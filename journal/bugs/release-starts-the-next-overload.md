@@ -1,6 +1,6 @@
 # The end of one overload starts the next
 
-**Found by** a review of admission, in the unit tests' model. Partly fixed.
+**Found by** a review of admission, in the unit tests' model. Its open part has since been fixed by [admission by queueing](../admission-by-queueing.md).
 
 **How it showed.** After one abandoned call, a fixed number of clients kept failing about 1% of their calls: 13 in every 10 s for 400 clients with a timeout of 3 s.
 

@@ -1,4 +1,6 @@
-# Admission lets go of a saturated worker whose clients never time out (open)
+# Admission lets go of a saturated worker whose clients never time out
+
+**Fixed** by [admission by queueing](../admission-by-queueing.md). The rest describes the earlier rule.
 
 **Found by** the restoration of a test that was deleted with the [learned baseline](admission-baseline-collapse.md). It was seen only in the model.
 
