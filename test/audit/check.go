@@ -32,6 +32,8 @@ type write struct {
 	// lacksSeedHeader is true for the interfaces that cannot set user metadata.
 	lacksSeedHeader bool
 	isFromPython    bool
+	// isRefusedAsImmutable needs an immutable rule as its explanation.
+	isRefusedAsImmutable bool
 }
 
 // An observation's version is the index of a write, or one of these.

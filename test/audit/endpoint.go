@@ -45,7 +45,7 @@ func classifyOutcome(err error) outcome {
 		return applied
 	case errors.As(err, &dialError) && dialError.Op == "dial", status/100 == 4, status == 501, status == 503,
 		errors.Is(err, client.ErrThrottled), errors.Is(err, client.ErrUnavailable), errors.Is(err, errNotApplied),
-		errors.Is(err, errPythonDeleteRefused), hasMessage(err, "under an immutable rule"):
+		errors.Is(err, errPythonDeleteRefused), isImmutableRefusal(err):
 		return rejected
 	}
 	return unknown

@@ -166,7 +166,7 @@ func reportResults(w *workload, c *cluster, requiredEvents []string) error {
 			for _, record := range k.writes[1:] {
 				totals["writes "+[]string{"with an unknown outcome", "applied", "rejected"}[record.outcome]]++
 			}
-			for _, v := range slices.Concat(k.findViolations(*stalenessBound), k.findNeedlessRefusals(), k.findReplacedImmutableFiles()) {
+			for _, v := range slices.Concat(k.findViolations(*stalenessBound), k.findNeedlessRefusals(), k.findImmutabilityViolations()) {
 				w.addViolation(v.promise, "%s: %s", k.name, v.detail)
 			}
 			// The same record against a bound that is too short shows that it can reveal a stale answer.

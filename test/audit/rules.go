@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -51,6 +53,11 @@ func (h *history) applyRules(required bound, o *observation, stalenessBound time
 	return required
 }
 
+// isImmutableRefusal also recognizes the EACCES of a mount.
+func isImmutableRefusal(err error) bool {
+	return *changesRules && (hasMessage(err, "under an immutable rule") || hasMessage(err, "Permission denied") || errors.Is(err, syscall.EACCES))
+}
+
 // shortenRules returns a copy of h in which each rule has 3/4 of its staleness.
 func (h *history) shortenRules() *history {
 	shortened := *h
@@ -61,16 +68,23 @@ func (h *history) shortenRules() *history {
 	return &shortened
 }
 
-// findReplacedImmutableFiles reports each write through the cache that replaced a file while only an immutable rule was in force.
-func (h *history) findReplacedImmutableFiles() (violations []violation) {
+// findImmutabilityViolations reports each write through the cache that replaced a file while only an immutable rule was in force,
+// or that was refused while none was.
+func (h *history) findImmutabilityViolations() (violations []violation) {
 	var previous write
 	for index, w := range h.writes {
+		hasRule := func(isImmutable bool) bool {
+			return slices.ContainsFunc(h.rules, func(rule rulePeriod) bool {
+				return (rule.staleness == immutable) == isImmutable && rule.start <= w.end && rule.end >= w.start
+			})
+		}
+		if w.isRefusedAsImmutable && !hasRule(true) {
+			violations = append(violations, violation{"immutability", fmt.Sprintf("version %d (%+v) was refused without that rule", index, w)})
+		}
 		if w.outcome == rejected {
 			continue
 		}
-		isMutable := h.rules == nil || slices.ContainsFunc(h.rules, func(rule rulePeriod) bool {
-			return rule.staleness != immutable && rule.start <= w.end && rule.end >= w.start
-		})
+		isMutable := h.rules == nil || hasRule(false)
 		if !isMutable && !w.isDirect && w.outcome == applied && previous.outcome == applied && previous.etag != "" {
 			violations = append(violations, violation{"immutability", fmt.Sprintf("version %d (%+v) replaced a file", index, w)})
 		}

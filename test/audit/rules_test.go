@@ -33,10 +33,17 @@ func TestRulesReplaceTheStalenessBound(t *testing.T) {
 			t.Errorf("%s: violations are %v, expected %v", name, violations, c.expected)
 		}
 	}
+	refused := write{interval: interval{10, 20}, outcome: rejected, isRefusedAsImmutable: true}
+	for changedAt, expectedCount := range map[time.Duration]int{5: 1, 9: 0} {
+		h := history{writes: []write{refused}, rules: newRules(immutable, changedAt, testBound)}
+		if violations := h.findImmutabilityViolations(); len(violations) != expectedCount {
+			t.Errorf("immutable until %v: violations are %v, expected %d", changedAt, violations, expectedCount)
+		}
+	}
 	for changedAt, expectedCount := range map[time.Duration]int{5: 1, 9: 0} {
 		writes := []write{{outcome: applied}, newWrite(1, 2, "a", false, applied), newWrite(10, 20, "b", false, applied)}
 		h := history{writes: writes, rules: newRules(testBound, changedAt, immutable)}
-		if violations := h.findReplacedImmutableFiles(); len(violations) != expectedCount {
+		if violations := h.findImmutabilityViolations(); len(violations) != expectedCount {
 			t.Errorf("immutable from %v: violations are %v, expected %d", changedAt, violations, expectedCount)
 		}
 	}

@@ -316,6 +316,9 @@ func (w *workload) writeKey(ctx context.Context, g *group, k *key, endpointName 
 	} else if operation == "delete" {
 		recordLostResponse(endpointName, record.start, err, k)
 	}
+	if record.isRefusedAsImmutable = isImmutableRefusal(err); record.isRefusedAsImmutable {
+		failure = nil // findImmutabilityViolations checks it
+	}
 	if timeout == requestTimeout { // otherwise the write is abandoned on purpose
 		w.recordLatency(g, getInterfaceName(endpointName)+"write", record.start, failure)
 	}

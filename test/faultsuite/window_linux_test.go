@@ -88,7 +88,11 @@ func (w *window) hasProgressSince(since time.Time, workload verify.Config) bool 
 			count++
 		}
 	}
-	return count == len(workload.Targets)*(workload.ReaderCount+workload.StrictReaderCount+2+workload.WriterCount)
+	clientCount := len(workload.Targets) * (workload.ReaderCount + workload.StrictReaderCount + 2 + workload.WriterCount)
+	if workload.ChangesRules {
+		clientCount++
+	}
+	return count == clientCount
 }
 
 func (w *window) close(before, after map[string]ring.Incarnation) {
