@@ -30,7 +30,7 @@ The depth also keeps `rm -r` from copying a sampled directory because of its par
 | A lookup that fetches the first block | It finds a direct write, and `unlink` still gets `EBUSY` for the unread version |
 | Interrupted lock waits, and SIGTERM with blocked ones | As before the loop |
 | Appends and moves on MinIO and versitygw: no versioning, enabled, suspended, Object Lock | None is refused for root, or for a user with the documented permissions. Without the two for Object Lock, moves in the last three kinds are, as the upgrade steps say. |
-| The audit's `ordered` with `-all-interfaces`, on eight cores | Passes with its limits unchanged: 573,759 observations. The slowest write on the mount took 1.7 s under held listings. |
+| The audit's `ordered` with `-all-interfaces`, on eight cores | Passed twice with its limits unchanged (573,759 and 577,137 observations), the second time after all these fixes. |
 
 ## Changed tests
 
