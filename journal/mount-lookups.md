@@ -88,3 +88,6 @@ delete it, and a recent one lets a rotation delete its newer sibling.
 A delete keeps a copy, with the reason `misordered`, if the file or a directory above it changed after all that the sample of a sibling shows, and the mount has reported both times in the last 15 minutes.
 Each such delete renews that period. A rotation among checkpoints of one size, sampled or not, takes no copy. The cost falls on a program that examines a large dataset and a newer directory
 beside it, and then deletes in the latter. The order itself stays wrong, and is a known issue. Two sampled siblings are still ordered by their samples, without a copy.
+
+[A check](bugs/check-of-the-streaming-mount.md) widened the copy to directories of one depth, and to a victim that is renamed first. A sort across depths still gets none. One rule for the whole mount would close that, and
+be shorter: copy whatever follows any recently sampled directory. But `rm -r` examines each directory, so a job that examines its dataset once per epoch would keep every rotated checkpoint for 7 days. That was not built.
