@@ -82,3 +82,9 @@ A mix of reads, listings and writes shows a lower share although no more work is
 It had two causes. One 250 ms timeout started an overload, which no longer happens. And while every worker had just restarted and waited for its store lease,
 the waiting calls filled a worker's 2,048, and clients gave up on its refusals after 2 s. Within 15 s of a ring change, such a refusal now tells the client to keep retrying.
 The scenario then passed on three cores, in its one run.
+
+## The audit's `overload` still fails
+
+Only its first 10 s, before any throttling, must have no failure. On three cores of a busy machine, that load exceeds the CPU: 1,000 requests failed before
+this change and 2,270 after it, in one run each. Neither had a wrong answer. On 12 idle cores that phase had no native failure in three runs of either build.
+Those runs are no pass: they were cut to 26 s, and their Python driver exited at its start, for a reason that I did not find.
