@@ -4,13 +4,12 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/coherence"
-	"github.com/loxbridge/ringcache/internal/protocol/node"
 	"github.com/loxbridge/ringcache/internal/ring"
 )
 
-// GetIncarnation returns the current incarnation, or 0 if the Runtime is closed.
+// GetIncarnation returns the current incarnation.
 func (r *Runtime) GetIncarnation() (incarnation ring.Incarnation) {
-	r.Inspect(func(n *node.Node) { incarnation = n.Network.Self.Incarnation })
+	r.readState(func(*coherence.Engine, clock.Time) { incarnation = r.node.Network.Self.Incarnation })
 	return incarnation
 }
 

@@ -46,22 +46,17 @@ type movedBlock struct {
 	Handover *coherence.Handover `cbor:",omitempty"`
 }
 
-// prepareImport returns the incarnation that asks for the attributes of keys, or 0 if none of them can have any.
-// Only the attributes that it asks for as their owner are valid.
-func (s *Service) prepareImport(ctx context.Context, keys []blockcache.Key) (recipient ring.Incarnation) {
+// waitForOwnership precedes a pull of keys, because only the attributes that a worker asks for as their owner are valid.
+func (s *Service) waitForOwnership(ctx context.Context, keys ...blockcache.Key) {
 	ctx, cancel := context.WithTimeout(ctx, ownershipTimeout)
 	defer cancel()
 	for _, key := range keys {
-		if s.owner == nil || key.Index > 0 {
-			continue
-		}
-		for s.owner.IsAwaitingOwnership(key.Path) && clock.Sleep(ctx, ownershipPollInterval) == nil {
-		}
-		if recipient == 0 {
-			recipient = s.owner.GetIncarnation()
+		for s.owner != nil && key.Index <= 0 && s.owner.IsAwaitingOwnership(key.Path) {
+			if clock.Sleep(ctx, ownershipPollInterval) != nil {
+				return
+			}
 		}
 	}
-	return recipient
 }
 
 // addAttributes gives moved the final attributes in the record that request names. A moved without a path stands for bytes
@@ -71,7 +66,7 @@ func (s *Service) addAttributes(moved *movedBlock, request *blockRequest, recipi
 	if moved.Path == "" {
 		version = request.Cached
 	}
-	if s.owner == nil || recipient == 0 || request.Key.Index > 0 || !version.Exists() {
+	if s.owner == nil || request.Key.Index > 0 || !version.Exists() {
 		return
 	}
 	attributes, requestedAt := s.Cache.PeekAttributes(request.Key, version)

@@ -27,7 +27,7 @@ type offer struct {
 	IsHot bool
 }
 
-// pullRequest names the incarnation that also asks for attributes, or 0.
+// pullRequest names the incarnation that asks.
 type pullRequest struct {
 	Blocks    []blockRequest
 	Recipient ring.Incarnation
@@ -96,6 +96,7 @@ func (s *Service) serveOffer(ctx context.Context, _ *auth.Key, batch offer) (int
 		s.setTransferSourceLease(&batch.TransferSource, transferSourceLease)
 		return 0, nil
 	}
+	s.waitForOwnership(ctx, batch.Keys...)
 	if err := s.offerSlots.Acquire(ctx, 1); err != nil {
 		return 0, err
 	}
@@ -134,11 +135,13 @@ func (s *Service) pullBatch(ctx context.Context, batch *offer, timeout time.Dura
 		requests[index].Key = key
 		requests[index].Cached, _ = s.Cache.Peek(key)
 	}
-	recipient := s.prepareImport(ctx, batch.Keys)
-	askedAt := clock.Now()
+	pull, askedAt := pullRequest{Blocks: requests}, clock.Now()
+	if s.owner != nil {
+		pull.Recipient = s.owner.GetIncarnation()
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	blocks, err := callMember[[]movedBlock](ctx, s, &batch.TransferSource, pullCall, pullRequest{requests, recipient})
+	blocks, err := callMember[[]movedBlock](ctx, s, &batch.TransferSource, pullCall, pull)
 	for _, block := range blocks {
 		s.importBlock(&block, askedAt, batch.IsHot)
 		byteCount += int64(len(block.Data))
@@ -159,6 +162,9 @@ func (s *Service) PullBlocks(ctx context.Context, path object.Path, indexes []in
 }
 
 func (s *Service) pullForMiss(ctx context.Context, path object.Path, indexes []int64) error {
+	if indexes[0] == blockcache.AttributesIndex { // A lookup follows, which would wait too.
+		s.waitForOwnership(ctx, blockcache.Key{Path: path})
+	}
 	queueCtx, cancel := context.WithTimeout(ctx, missTimeout)
 	defer cancel()
 	if err := s.missSlots.Acquire(queueCtx, 1); err != nil {
