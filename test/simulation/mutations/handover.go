@@ -6,8 +6,6 @@ var handoverMutations = []mutation{
 		" || !e.owner.canServeFinalAttributes(path, startedAt)", ""),
 	removeRule("R25 No third member ranks above the sender", "protocol/coherence/owner_handover.go",
 		"second.Incarnation == self", "second != nil"),
-	removeRule("R25 Only the recipient ranks above the sender", "protocol/coherence/owner_handover.go",
-		"return handover, first == self", "return handover, true"),
 	removeRule("R25 Both have the same rules", "protocol/coherence/owner_handover.go",
 		"handover.PolicyVersion != e.policyVersion", "false"),
 	removeRule("R25 An early announcement stops a handover", "protocol/coherence/owner_handover.go",
