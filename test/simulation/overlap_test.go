@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 // overlapScript runs the workload of `ringcache verify`: stats, writes, prefix syncs, and listings with many prefixes,
@@ -152,12 +151,16 @@ func TestLoadOfOverlappingListingsWithFaults(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOverlappingListingsLeaveAKeyUncached(t *testing.T) {
+// A view that is superseded at once still has a watermark, with which the LISTs in progress compare their responses.
+func TestOverlappingListingsLeaveNoKeyUncached(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
-	var slowest time.Duration
-	for seed := uint64(1); seed <= 20 && slowest <= 500*time.Millisecond; seed++ {
-		slowest = startOverlapScript(t, seed).measureStorePause().slowestStableStat
+	for seed := uint64(1); seed <= 20; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if slowest := startOverlapScript(t, seed).measureStorePause().slowestStableStat; slowest > 500*time.Millisecond {
+				t.Errorf("a stat of an unchanged key took %v in a store pause, expected at most 500ms", slowest)
+			}
+		})
 	}
-	knownissue.Check(t, slowest <= 500*time.Millisecond, "a stat of an unchanged key does not wait for a paused store")
 }

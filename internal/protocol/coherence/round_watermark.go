@@ -3,6 +3,7 @@ package coherence
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -49,7 +50,7 @@ type watermarkLog struct {
 	isScheduled bool
 	// roundCount is the rounds that this worker has started.
 	roundCount uint64
-	// keptBytes is the memory of the snapshots that expireWatermarkResponse has kept.
+	// keptBytes is the memory of the snapshots that releaseResponse has kept.
 	keptBytes int64
 }
 
@@ -162,26 +163,33 @@ func (rr *roundRunner) setOwnWatermark(r *round) {
 	rr.setWatermark(own)
 	if r.view != nil {
 		own.viewSequence = r.view.Sequence
-		rr.network.AfterFunc(rr.network.ScaleTimeout(rr.timing.Lead), func() { rr.expireWatermarkResponse(own) })
+		rr.network.AfterFunc(rr.network.ScaleTimeout(rr.timing.Lead), func() {
+			rr.releaseResponse(own, rr.timing.Staleness/2-rr.timing.Lead, func() { own.response = nil })
+		})
 	}
 }
 
 // keptResponseDivisor gives the part of the memory limit that the snapshots of old watermarks may take in addition.
 const keptResponseDivisor = 64
 
-// expireWatermarkResponse drops the snapshot of f, which the memory limit does not count once its view has dropped it. Without
-// it, a slow LIST conflicts on unchanged names and leaves them in no view. So small ones last as long as their watermarks.
-func (rr *roundRunner) expireWatermarkResponse(f *revocationWatermark) {
-	if f.response == nil {
+// releaseResponse calls release, which drops the snapshot of f. The memory limit does not count that once its view has dropped
+// it. Without it, an overlapping LIST conflicts on unchanged names and leaves them in no view. So for a small one, release
+// runs after remainingTime, which is the rest of the watermark's lifetime.
+func (rr *roundRunner) releaseResponse(f *revocationWatermark, remainingTime time.Duration, release func()) {
+	if f.response == nil || f.node == nil {
+		release()
 		return
 	}
 	size := f.response.countBytes()
-	if f.node == nil || size > maxComparedBytes || rr.watermarks.keptBytes+size > rr.config.MemoryLimit/keptResponseDivisor {
-		f.response = nil
+	if size > maxComparedBytes || rr.watermarks.keptBytes+size > rr.config.MemoryLimit/keptResponseDivisor {
+		release()
 		return
 	}
 	rr.watermarks.keptBytes += size
-	rr.network.AfterFunc(rr.timing.Staleness/2-rr.timing.Lead, func() { rr.watermarks.keptBytes, f.response = rr.watermarks.keptBytes-size, nil })
+	rr.network.AfterFunc(remainingTime, func() {
+		rr.watermarks.keptBytes -= size
+		release()
+	})
 }
 
 // findRevokedSince returns the part of names that can have been revoked at this worker from since on.
@@ -196,7 +204,8 @@ func (rr *roundRunner) findRevokedSince(since clock.Time, names span.Set) (revok
 func (rr *roundRunner) widenWatermarks(v *view) {
 	for f := range rr.watermarks.tree.Overlapping(v.bounds) {
 		if f.viewSequence == v.Sequence {
-			f.names, f.response = span.Set{f.names.GetBounds()}, nil
+			remainingTime := f.time.Add(rr.timing.Staleness / 2).Sub(rr.network.Now())
+			rr.releaseResponse(f, max(remainingTime, 0), func() { f.names, f.response = span.Set{f.names.GetBounds()}, nil })
 		}
 	}
 }
