@@ -14,8 +14,8 @@ type WrittenBlocks interface {
 	// IsPending reports whether this worker is about to cache the block, and WaitForBlock has it do so at once.
 	IsPending(key blockcache.Key, version object.Fingerprint) bool
 	WaitForBlock(ctx context.Context, key blockcache.Key, version object.Fingerprint)
-	// WaitForAssemblies returns once earlier writes add no more blocks.
-	WaitForAssemblies(ctx context.Context)
+	// Erase returns once earlier writes of the paths that match add no more blocks, and their staged bytes are freed.
+	Erase(ctx context.Context, matches func(object.Path) bool)
 	// HasZoneLayout reports whether written blocks of this worker can be in another zone.
 	HasZoneLayout() bool
 }
@@ -25,7 +25,7 @@ type noWrittenBlocks struct{}
 func (noWrittenBlocks) WasWritten(object.Path) bool                                      { return false }
 func (noWrittenBlocks) IsPending(blockcache.Key, object.Fingerprint) bool                { return false }
 func (noWrittenBlocks) WaitForBlock(context.Context, blockcache.Key, object.Fingerprint) {}
-func (noWrittenBlocks) WaitForAssemblies(context.Context)                                {}
+func (noWrittenBlocks) Erase(context.Context, func(object.Path) bool)                    {}
 func (noWrittenBlocks) HasZoneLayout() bool                                              { return false }
 
 // isCachedOrPending reports whether a read of the block is unlikely to need the store.
@@ -33,5 +33,7 @@ func (s *Service) isCachedOrPending(path object.Path, version object.Fingerprint
 	return s.written.IsPending(blockcache.Key{Path: path, Index: blockIndex}, version) || s.isCached(path, version, blockIndex)
 }
 
-// WaitForWrittenBlocks returns once the writes that were acknowledged before the call add no more blocks, or ctx has ended.
-func (s *Service) WaitForWrittenBlocks(ctx context.Context) { s.written.WaitForAssemblies(ctx) }
+// EraseStagedBytes precedes an eviction of the keys that match, which selects them by path. It returns early if ctx ends.
+func (s *Service) EraseStagedBytes(ctx context.Context, match func(blockcache.Key) bool) {
+	s.written.Erase(ctx, func(path object.Path) bool { return match(blockcache.Key{Path: path}) })
+}

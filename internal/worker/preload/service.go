@@ -215,8 +215,8 @@ func (s *Service) serveEvict(ctx context.Context, caller *auth.Key, selection Se
 	return s.sumUsage(ctx, caller, auth.Write, selection, func(
 		ctx context.Context, match func(blockcache.Key) bool, visit func(blockcache.Residence),
 	) error {
+		s.reads.EraseStagedBytes(ctx, match)
 		_, _ = s.removeDeletedBlocks(ctx, s.selectPinned(selection)) // After a failure, they are reported as pinned.
-		s.reads.WaitForWrittenBlocks(ctx)
 		return s.cache.Evict(ctx, match, visit)
 	})
 }

@@ -126,7 +126,14 @@ func (s *Service) startBlock(a *assembly, index int64, admission blockcache.Admi
 		delete(a.pending, index)
 		close(done)
 	})
-	if !s.startTask(func() { defer onEnd(); defer finish(); s.assembleBlock(a, index, admission, finish) }) {
+	finishTask := s.blockTasks.add(a.Write.Path)
+	if !s.startTask(func() {
+		defer finishTask()
+		defer onEnd()
+		defer finish()
+		s.assembleBlock(a, index, admission, finish)
+	}) {
+		finishTask()
 		onEnd()
 		return nil
 	}
@@ -244,19 +251,6 @@ func (s *Service) waitForBlock(ctx context.Context, key blockcache.Key, version 
 		case <-a.ctx.Done():
 		case <-time.After(readTimeout): // A disk hangs.
 			a.cancel()
-		}
-	}
-}
-
-// WaitForAssemblies returns once the writes that were acknowledged before the call add no more blocks, or ctx has ended.
-func (s *Service) WaitForAssemblies(ctx context.Context) {
-	s.mutex.Lock()
-	assemblies := slices.Collect(maps.Values(s.assemblies))
-	s.mutex.Unlock()
-	for _, a := range assemblies {
-		select {
-		case <-a.ctx.Done():
-		case <-ctx.Done():
 		}
 	}
 }

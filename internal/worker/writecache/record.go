@@ -76,7 +76,7 @@ func (s *Service) RecordPut(ctx context.Context, path object.Path, etag object.E
 		body.Release()
 		return
 	}
-	if id := s.staging.add(ctx, body, 0); id != 0 {
+	if id := s.staging.add(ctx, path, body, 0); id != 0 {
 		s.publish(ctx, path, etag, "", []extent{{Length: body.Size, Address: s.config.Address, StagingID: id}})
 	}
 }
@@ -87,7 +87,7 @@ func (s *Service) RecordPart(ctx context.Context, upload object.Upload, number i
 		body.Release()
 		return
 	}
-	staged := extent{Length: body.Size, Address: s.config.Address, StagingID: s.staging.add(ctx, body, hashUpload(upload))}
+	staged := extent{Length: body.Size, Address: s.config.Address, StagingID: s.staging.add(ctx, upload.Path, body, hashUpload(upload))}
 	s.reportPart(ctx, partRecord{upload, number, etag, staged, s.config.Zone})
 }
 

@@ -13,6 +13,7 @@
 //   - A part is used only if the list has its number and ETag, and the object's ETag is the one that S3 derives from the list.
 //     Other bytes under that ETag would contradict the assumption that different bytes have different ETags.
 //   - A staged body has a random ID and never changes, so a replaced part or a restarted worker cannot supply other bytes.
+//     Each read of its file verifies checksums.
 //   - The size is part of the version. If the store has changed it, no lookup ever names these blocks.
 //   - A copy's source is named by its ETag, which the store still returns after the copy.
 //
@@ -76,6 +77,8 @@ type Service struct {
 	// assemblyCount is the length of assemblies, for reads that take no lock.
 	assemblyCount atomic.Int32
 	hasZoneLayout atomic.Bool
+	// blockTasks outlast their assembly, because a block is readable before a disk has it.
+	blockTasks taskSet
 
 	// ctx ends with Close, which then waits for background.
 	ctx        context.Context
@@ -108,7 +111,7 @@ func (s *Service) Close() {
 	s.cancel()
 	s.mutex.Unlock()
 	s.background.Wait()
-	s.staging.discardMatching(func(*stagedBody) bool { return true })
+	s.FreeDiskSpace()
 }
 
 // startTask returns false after Close.

@@ -68,7 +68,7 @@ func (f *fixture) recordPart(number int, etag object.ETag, seed byte) object.Par
 // expectCached checks the blocks of path under any version.
 func (f *fixture) expectCached(path object.Path, expected []byte) {
 	f.t.Helper()
-	f.WaitForAssemblies(f.t.Context())
+	f.waitForAssemblies(f.t.Context(), func(object.Path) bool { return true })
 	var actual []byte
 	for index := range int64(4) {
 		block, _ := f.config.Cache.Export(blockcache.Key{Path: path, Index: index}, func(object.Fingerprint) bool { return true })

@@ -5,18 +5,21 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
-	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/loxbridge/ringcache/internal/object"
 )
 
 const (
 	// memoryTimeout is how long a write waits for earlier bodies to leave memory, before its own is left uncached.
 	memoryTimeout = 200 * time.Millisecond
+	// memoryRetention is how long the body of a PUT waits in memory for the owners of its blocks, which may never read it.
+	memoryRetention = time.Second
 	// diskMargin is the free space that staged bodies leave to uploads, besides as much again as they take.
 	diskMargin = 1 << 30
 	// Staged bodies take at most one in descriptorShare file descriptors.
@@ -25,7 +28,7 @@ const (
 
 // Body is the complete, unchanging body of a request that the store has acknowledged.
 type Body struct {
-	// Content is nil if the bytes were not kept.
+	// Content is nil if the bytes were not kept, and is a SpoolFile unless they are in memory.
 	Content    io.ReaderAt
 	Size       int64
 	IsInMemory bool
@@ -37,7 +40,8 @@ type Body struct {
 type stagingID uint64
 
 type stagedBody struct {
-	id stagingID
+	id   stagingID
+	path object.Path
 	// uploadHash is 0 for the body of a PUT.
 	uploadHash uint64
 	size       int64
@@ -58,6 +62,9 @@ type staging struct {
 	countLimit  int
 	memory      *semaphore.Weighted
 	memoryLimit int64
+	// isMemoryStalled is true from a timeout until the next reservation, so that a hung disk does not delay every write.
+	isMemoryStalled atomic.Bool
+	releases        taskSet
 
 	mutex     sync.Mutex
 	byID      map[stagingID]*stagedBody
@@ -75,7 +82,7 @@ func newStaging(config *Config) *staging {
 }
 
 // add takes over body, and returns 0 if it does not keep it. A part waits for long, so it moves from memory to a file.
-func (s *staging) add(ctx context.Context, body Body, uploadHash uint64) stagingID {
+func (s *staging) add(ctx context.Context, path object.Path, body Body, uploadHash uint64) stagingID {
 	if body.Content == nil {
 		return 0
 	}
@@ -83,7 +90,7 @@ func (s *staging) add(ctx context.Context, body Body, uploadHash uint64) staging
 		body.Release()
 		return 0
 	}
-	staged := &stagedBody{id: stagingID(rand.Uint64() | 1), uploadHash: uploadHash, size: body.Size, body: body}
+	staged := &stagedBody{id: stagingID(rand.Uint64() | 1), path: path.Clone(), uploadHash: uploadHash, size: body.Size, body: body}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for s.byAge.Len() > 0 && (s.byteCount+body.Size > s.byteLimit || s.byAge.Len() >= s.countLimit) {
@@ -92,7 +99,9 @@ func (s *staging) add(ctx context.Context, body Body, uploadHash uint64) staging
 	s.byID[staged.id], s.byteCount, staged.element = staged, s.byteCount+body.Size, s.byAge.PushBack(staged)
 	staged.expiry = time.AfterFunc(retention, func() { s.discard(staged) })
 	if needsFile := uploadHash != 0 || !body.IsInMemory; needsFile {
-		go s.keepInFile(staged, s.byteCount)
+		go s.keepInFile(staged)
+	} else {
+		time.AfterFunc(memoryRetention, func() { s.keepInFile(staged) })
 	}
 	return staged.id
 }
@@ -105,15 +114,23 @@ func (s *staging) reserveMemory(ctx context.Context, body *Body) bool {
 	ctx, cancel := context.WithTimeout(ctx, memoryTimeout)
 	defer cancel()
 	size, release := min(body.Size, s.memoryLimit), body.Release
-	if s.memory.Acquire(ctx, size) != nil {
+	if !s.memory.TryAcquire(size) && (s.isMemoryStalled.Load() || s.memory.Acquire(ctx, size) != nil) {
+		s.isMemoryStalled.Store(true)
 		return false
 	}
+	s.isMemoryStalled.Store(false)
 	body.Release = func() { release(); s.memory.Release(size) }
 	return true
 }
 
-// keepInFile discards staged if the disk is too full for totalBytes of staged bodies, or fails.
-func (s *staging) keepInFile(staged *stagedBody, totalBytes int64) {
+// keepInFile discards staged if the disk is too full for the staged bodies, or fails.
+func (s *staging) keepInFile(staged *stagedBody) {
+	s.mutex.Lock()
+	totalBytes, isStaged := s.byteCount, s.byID[staged.id] == staged
+	s.mutex.Unlock()
+	if !isStaged {
+		return
+	}
 	var status syscall.Statfs_t
 	hasRoom := syscall.Statfs(s.directory, &status) == nil && status.Bavail*uint64(status.Bsize) > uint64(totalBytes+diskMargin)
 	if !hasRoom || staged.moveToFile(s.directory) != nil {
@@ -128,34 +145,17 @@ func (b *stagedBody) moveToFile(directory string) error {
 	if !isInMemory || !b.body.IsInMemory {
 		return nil
 	}
-	file, err := CreateUnnamedFile(directory)
+	file, err := CreateSpoolFile(directory)
 	if err != nil {
 		return err
 	}
 	if _, err := source.WriteTo(file); err != nil {
-		_ = file.Close()
+		file.Release()
 		return err
 	}
 	b.body.Release()
-	b.body = Body{Content: file, Size: b.size, Release: func() { _ = file.Close() }}
+	b.body = Body{Content: file, Size: b.size, Release: file.Release}
 	return nil
-}
-
-// CreateUnnamedFile returns a file without a name, so that a crash leaves nothing behind. A cleaner of temporary files can
-// have removed the directory, which is always empty.
-func CreateUnnamedFile(directory string) (*os.File, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	file, err := os.CreateTemp(directory, "upload-")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		_ = file.Close()
-		return nil, err
-	}
-	return file, nil
 }
 
 // read fills destination, and discards the body after its last byte.
@@ -206,7 +206,9 @@ func (s *staging) discardLocked(staged *stagedBody) {
 	s.byAge.Remove(staged.element)
 	s.byteCount -= staged.size
 	staged.expiry.Stop()
+	finish := s.releases.add(staged.path)
 	go func() {
+		defer finish()
 		staged.mutex.Lock()
 		defer staged.mutex.Unlock()
 		staged.body.Release()

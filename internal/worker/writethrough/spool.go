@@ -84,11 +84,14 @@ func (w *Writer) newSpool(body object.Body, hasTrailer bool) (*spool, error) {
 		memory.B = slices.Grow(memory.B, int(body.Size))
 		s.destination, s.content = memory, bytes.NewReader(memory.B[:body.Size])
 		s.release = func() { spoolBuffers.Put(memory); budget.Release(body.Size) }
-	} else if file, err := writecache.CreateUnnamedFile(w.config.SpoolDirectory); err == nil {
-		s.destination, s.content, s.release = file, file, func() { _ = file.Close() }
+	} else if file, err := writecache.CreateSpoolFile(w.config.SpoolDirectory); err == nil {
+		s.destination, s.content, s.release = file, file.Raw, file.Release
 		var status syscall.Statfs_t
-		s.isDiskNearlyFull = syscall.Fstatfs(int(file.Fd()), &status) != nil ||
+		s.isDiskNearlyFull = syscall.Fstatfs(int(file.Raw.Fd()), &status) != nil ||
 			status.Bavail*uint64(status.Bsize) < uint64(body.Size+w.spoolDiskMargin)
+		if s.isDiskNearlyFull {
+			w.config.Cache.FreeDiskSpace()
+		}
 	} else {
 		s.storageErr, s.release = newSpoolError(err), func() {}
 	}
@@ -115,9 +118,17 @@ func (s *spool) detachBody() writecache.Body {
 	body := writecache.Body{Size: s.size, Release: func() {}}
 	if s.pending == nil && s.storageErr == nil && s.isComplete() {
 		_, body.IsInMemory = s.content.(*bytes.Reader)
-		body.Content, body.Release, s.release = s.content, s.release, body.Release
+		body.Content, body.Release, s.release = s.getVerifiedContent(), s.release, body.Release
 	}
 	return body
+}
+
+// getVerifiedContent is for readers whose bytes the store does not compare with a checksum from their arrival.
+func (s *spool) getVerifiedContent() io.ReaderAt {
+	if file, ok := s.destination.(*writecache.SpoolFile); ok {
+		return file
+	}
+	return s.content
 }
 
 func (s *spool) isComplete() bool { return s.receivedSize == s.size }
@@ -171,7 +182,7 @@ func (s *spool) replaceTrailerWithMD5() error {
 		return err
 	}
 	digest := md5.New()
-	if _, err := io.Copy(digest, io.NewSectionReader(s.content, 0, s.size)); err != nil {
+	if _, err := io.Copy(digest, io.NewSectionReader(s.getVerifiedContent(), 0, s.size)); err != nil {
 		return newSpoolError(err)
 	}
 	s.contentMD5, s.checksum, s.algorithm = digest, nil, 0
