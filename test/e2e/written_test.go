@@ -8,6 +8,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/must"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
@@ -146,6 +147,15 @@ func TestWrittenBytesAreCached(t *testing.T) {
 			f.check(f.router.Delete(f.ctx, path, object.MutationOptions{Confirmer: object.LocalCaller}))
 			f.expectCachedReload(renamed, content)
 			f.expectCachedReload(upload.Path, slices.Concat(third, first))
+		}},
+		testCase{"evict erases staged parts", func(f *fixture) {
+			upload := f.createUpload("file")
+			part := f.uploadPart(f.router, upload, 1, first)
+			clustertest.RunCommand(f.T, f.cluster, "evict", "s3://"+string(upload.Path))
+			f.completeUpload(upload, part)
+			if storeBytes := f.reload(upload.Path, first); storeBytes < oddPartSize {
+				f.T.Errorf("the reload took %d bytes from the store, expected %d or more", storeBytes, oddPartSize)
+			}
 		}},
 		testCase{"a crash before the completion", func(f *fixture) {
 			upload := f.createUpload("file")
