@@ -35,4 +35,7 @@ A ring that was drained restarts without the wait, because its last member wrote
 A quarter of the simulator's seeds have an outage lease of 2 to 4 store leases, and repeatedly cut the running workers off from the store, while new ones reach it.
 Each of the 12 mutations is caught by a script; 10 break the lease invariant there, and the two of the proposer fail an assertion on the lease's end.
 
-`TestOutageLease` pauses the store of three real workers for 15 s, kills them all, and confirms that they have stopped.
+One seed in the first 5,000 broke the invariant, through a gap in S13 that is older than this rule: see `bugs/check-of-the-freshness-rules.md`. After that fix, 7,000 seeds passed.
+
+Four real workers had `--outage-lease 15m` and 5,000 pinned immutable files, and the emulator was stopped for ten minutes. All 5,808 native and 5,408 S3 reads in that time
+were right, the slowest in 0.1 s. That was one run. `TestOutageLease` pauses the store of three real workers for 15 s, kills them all, and confirms that they have stopped.
