@@ -15,6 +15,11 @@ Each was made by a model that had not written the change, and has the bugs that 
 - [Cluster identity, pins and upgrades](check-of-identity-and-pins.md)
 - [Checksums, and the promises under faults](check-of-checksums-and-promises.md)
 - [The late fixes of the protocol](check-of-the-late-protocol-fixes.md)
+- [The late fixes of the mount](check-of-the-late-mount-fixes.md)
+- [The mount's streamed writes and page cache](check-of-the-streaming-mount.md)
+- [The disk tier, read-ahead and zones](check-of-the-read-path.md)
+- [The freshness rules](check-of-the-freshness-rules.md)
+- [The protocol's changes together](check-of-combined-protocol-changes.md)
 
 ## Coherence and listings
 
@@ -131,7 +136,7 @@ Each was made by a model that had not written the change, and has the bugs that 
 - [Huge memory and disk limits crashed a worker](huge-limits-crashed-a-worker.md)
 - [Two abandoned requests put admission into a lasting collapse](admission-baseline-collapse.md)
 - [Admission stays at its minimum for calls that are always slow](admission-stays-at-its-minimum.md)
-- [Admission lets go of a saturated worker whose clients never time out (open)](saturated-worker-without-timeouts.md)
+- [Admission lets go of a saturated worker whose clients never time out](saturated-worker-without-timeouts.md)
 - [Reads failed while a proxy closed one worker's store connections](proxy-closes-store-connections.md)
 - [Reads were refused long after an audit's throttling (no stuck state)](refusals-after-audit-overload.md)
 - [A ring that is short of CPU collapsed after a cold start or a prefix sync](congested-ring-collapses.md)
