@@ -62,7 +62,7 @@ func newWorkerCommand() *cobra.Command {
 		"stable `name` that fixes the ring position (default: generated and kept in --data-dir)")
 	flags.IntVar(&f.config.Weight, "weight", 1, fmt.Sprintf("relative share of the ring, 1 to %d", ring.MaxWeight))
 	flags.BoolVar(&f.config.FillsZoneFromStore, "zone-fill-from-store", false,
-		"fetch the blocks that this zone lacks from the store, even if another zone has them")
+		"fetch the blocks that this zone lacks from the store, even if another zone has them, unless they are pinned")
 	flags.StringVar(&f.config.Zone, "zone", "", "`name` of the availability zone or rack whose workers can fail together")
 	flags.StringVar(&f.config.S3Address, "s3-listen", "127.0.0.1:9410", "`host:port` of the S3 endpoint")
 	flags.StringVar(&f.config.NativeAddress, "native-listen", "127.0.0.1:9411", "`host:port` of the native and peer protocols")
