@@ -30,16 +30,18 @@ This is a model's review of their interactions. It found no wrong answer about a
 
 ## Runs
 
-All were on a machine with a load average of 60 to 400.
+All were on a machine with a load average of 60 to 600.
 
 | Run | Result |
 |---|---|
-| 30,000 seeds | No failure in 18.6 million replies |
+| 30,000 seeds before the fixes, and 10,000 others after them | No failure in 18.6 and 6.0 million replies |
+| All 324 mutations, at several commits | Each is caught. Most ran with 40 seeds, so a script's own assertion counted sooner than by default. "R14 The last pass ends where the one before did" needs seed 1768, and still has no script. |
 | 2,000 seeds forced to ask view servers, with pages of 1 to 3 keys, rules in half, and more faults of relays and rings | No failure. 1,883 relayed a renewal, 1,838 restored a replica, and 272 served beyond the default bound. Seeds now also hold back `relay` and `revoke_batch`. |
 | `TestHotKeysUnderFaults`, 11 workers, 10 faults | No violation. Its 830 reads a second were too few to be relayed. |
 | The same with lowered thresholds: 15 faults, and 5 under the race detector | No violation and no race, and no healthy worker was removed. Both levels of relays were in use, except the second for listings under the race detector. With a combiner that shares the request in flight, it fails in its first fault. |
 | `verify` on MinIO and on versitygw, over TLS, with the race detector and a restart of the store | No violation in 21,000 and 25,000 requests, no failed listing and no race |
 | The audit: `-scenario overlap -rules -partitions`, 6 workers | No violation in 3.6 million observations |
+| The audit after the fixes: `-scenario rolling -strict -all-interfaces`, 5 workers on 4 cores | No violation in 1.2 million observations. At a load average of up to 600, a read on the mount took up to 80 s and a write 143 s, against 12 s and 11 s through the other interfaces. The cause was not traced. |
 
 ## Verdicts
 
