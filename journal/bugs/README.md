@@ -24,7 +24,7 @@ Each was made by a model that had not written the change, and has the bugs that 
 ## Coherence and listings
 
 - [A cached read waited for a paused store](cached-read-waits-for-paused-store.md)
-- [Overlapping listings can leave an unchanged key uncached (open)](overlapping-listings-leave-key-uncached.md)
+- [Overlapping listings can leave an unchanged key uncached](overlapping-listings-leave-key-uncached.md)
 - [Store requests stayed queued after a latency probe had ended](requests-stay-behind-ended-probe.md)
 - [A replica that followed a new file's first read cost two HEADs](late-replica-costs-two-heads.md)
 - [A crash behind a TCP proxy was detected only by silence](crash-behind-a-proxy.md)

@@ -40,7 +40,7 @@ const peakHotShare = 0.3
 
 func newPeakScenario(name, summary string, skew peakSkew) *Scenario {
 	return &Scenario{
-		Name: name, Summary: summary, IsShardable: true, usesBothClasses: true,
+		Name: name, Summary: summary, IsShardable: true, usesBothClasses: true, NeedsCluster: skew == mostlyImmutable,
 		Defaults: newPatternDefaults(dataset.MaxCount, 1_200_000, 120, 300, withManyPrefixes, func(o *Options) {
 			o.Clients, o.CallersPerConnection, o.WriteRate = 15_000, 8, 500
 		}),
