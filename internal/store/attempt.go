@@ -120,7 +120,7 @@ func (c *Client) sendOnce(
 	if err := pending.waitForAdmission(ctx); err != nil {
 		return nil, object.ToError(err)
 	}
-	current := startAttempt(ctx, pending, timeout)
+	current := startAttempt(ctx, pending, max(timeout, pending.MinTimeout))
 	c.counters.requests[pending.operation].Add(1)
 	current.err = send(current)
 	current.watchdog.Stop()

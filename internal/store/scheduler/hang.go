@@ -15,6 +15,9 @@ var ErrHanging = object.ErrUnavailable.Withf("the store has answered no request 
 //
 // Without it, retries keep an overloaded shard of the store from recovering, and each caller soon waits for that shard.
 // It lets a few probes pass, and each prompt answer pays for two more requests.
+//
+// A slow part looks the same to attempts with a short timeout. So only the timeout of a long attempt confirms a hang,
+// and a slow answer ends the limit and gives all covered attempts that timeout.
 type hangLimit struct {
 	limiter
 	commonPrefix object.Path
@@ -26,6 +29,9 @@ type hangLimit struct {
 	isIsolated bool
 	// othersAnsweredAt is when such an answer was first seen, or 0.
 	othersAnsweredAt clock.Time
+	// longAttemptAt is when the latest attempt of this silence was given a long timeout, or 0.
+	longAttemptAt       clock.Time
+	isConfirmed, isSlow bool
 
 	// isRecovering is true from the first answer after a limited hang until tokens reaches maxHangTokens.
 	isRecovering, hasTimer bool
@@ -55,6 +61,16 @@ func (l *hangLimit) isLimiting(now clock.Time) bool {
 	return l.isRecovering || l.isSilentFor(hangLimitDelay, now)
 }
 
+// selectMinTimeout returns the Request.MinTimeout of an attempt of r that is sent at now.
+func (l *hangLimit) selectMinTimeout(r *Request, now clock.Time) time.Duration {
+	needsLongAttempt := l.isSilentFor(0, now) && (l.longAttemptAt == 0 || now.Sub(l.longAttemptAt) >= longAttemptInterval)
+	if (!l.isSlow && !needsLongAttempt) || !l.covers(r, now) {
+		return 0
+	}
+	l.longAttemptAt = now
+	return hangFailureDelay
+}
+
 func (l *hangLimit) recordResponse(s *Scheduler, r *Request, response Response) {
 	latency := s.now.Sub(r.sentAt)
 	// Unless a later one was answered, a new connection may only have waited to be accepted (connections.go).
@@ -73,17 +89,21 @@ func (l *hangLimit) recordResponse(s *Scheduler, r *Request, response Response) 
 			l.probes.tokens += tokensPerPromptAnswer
 		}
 	}
-	l.isRecovering, l.timeoutCount = l.isLimiting(s.now) && l.tokens < maxHangTokens, 0
+	if l.isSlow = latency > slowLatency && (l.isSlow || l.isSilentFor(0, s.now)); l.isSlow {
+		l.timedOutAt = s.now // It would have timed out.
+	}
+	l.isRecovering, l.timeoutCount = l.isLimiting(s.now) && l.tokens < maxHangTokens && !l.isSlow, 0
 	s.dispatch(&l.limiter)
 }
 
 func (l *hangLimit) recordTimeout(s *Scheduler, r *Request) {
 	if s.now.Sub(l.timedOutAt) >= hangMemory {
-		l.timeoutCount, l.isRecovering = 0, false
+		l.timeoutCount, l.isRecovering, l.isSlow = 0, false, false
 	}
 	if l.timeoutCount == 0 {
 		l.silentSince, l.othersAnsweredAt, l.isIsolated = r.sentAt, 0, false
-		if !l.isRecovering {
+		l.longAttemptAt, l.isConfirmed = 0, false
+		if !l.isRecovering && !l.isSlow {
 			l.commonPrefix, l.kindMask, l.tokens = r.Path.Clone(), 0, 0
 		}
 	}
@@ -92,6 +112,9 @@ func (l *hangLimit) recordTimeout(s *Scheduler, r *Request) {
 	}
 	l.kindMask |= 1 << r.Kind
 	l.timeoutCount++
+	if s.now.Sub(r.sentAt) >= hangFailureDelay {
+		l.isConfirmed, l.isSlow = true, false
+	}
 	l.timedOutAt = s.now
 	if l.othersAnsweredAt != 0 {
 		l.isIsolated = l.isIsolated || r.sentAt > l.othersAnsweredAt
@@ -144,7 +167,7 @@ func (s *Scheduler) failHangingRequests() {
 		r := element.Value.(*Request)
 		element = element.Next()
 		hang := &r.prefixLimit.hang
-		isHanging := hang.isIsolated && hang.isSilentFor(hangFailureDelay, s.now) && hang.covers(r, s.now)
+		isHanging := hang.isIsolated && hang.isConfirmed && hang.isSilentFor(hangFailureDelay, s.now) && hang.covers(r, s.now)
 		if isHanging && r.Priority.Class == ClassForeground && s.now.Sub(r.submittedAt) >= maxTimerDelay {
 			s.shedCount++
 			s.reject(r, ErrHanging)

@@ -76,3 +76,20 @@ func TestPauseOfTheWholeStoreFailsNoRequestEarly(t *testing.T) {
 		t.Errorf("%d requests failed, expected none", load.failedCount)
 	}
 }
+
+// Each first attempt times out, as in a hang.
+func TestSlowPrefixIsNotRefused(t *testing.T) {
+	for _, delay := range []time.Duration{3 * time.Second, 10 * time.Second} {
+		m := newModel(3)
+		m.slowPrefix, m.slowPrefixDelay = "b/slow/", delay
+		m.newLoad("b/other/key").startOpenLoop(30, time.Minute)
+		m.runFor(time.Second)
+		load := m.newLoad("").spreadOver("b/slow/%d", 1000)
+		load.startOpenLoop(5, time.Minute)
+		m.runFor(2 * time.Minute)
+		if load.failedCount > 0 || load.getQuantile(0.5) > 2*delay {
+			t.Errorf("with a delay of %v, %d requests failed and %d succeeded, expected no failure and a median within %v",
+				delay, load.failedCount, len(load.latencies), 2*delay)
+		}
+	}
+}

@@ -36,6 +36,9 @@ type model struct {
 	// The store never answers for hangingPrefix. isDown refuses every request, and refusesDials those that need a dial.
 	hangingPrefix        object.Path
 	isDown, refusesDials bool
+	// A request for slowPrefix takes slowPrefixDelay longer.
+	slowPrefix      object.Path
+	slowPrefixDelay time.Duration
 	// pendingDials are the connections that the store has not accepted.
 	pendingDials []func()
 
@@ -106,6 +109,9 @@ func (m *model) serve(r *Request, respond func(Outcome)) {
 	} else if m.random.IntN(100) == 0 {
 		latency *= 6
 	}
+	if r.Path.HasPrefix(m.slowPrefix) {
+		latency += m.slowPrefixDelay
+	}
 	m.backlog = append(m.backlog, func() {
 		m.AfterFunc(latency, func() {
 			m.servingCount--
@@ -156,7 +162,7 @@ func (m *model) sendAttempt(w *modelWorker, r *Request, done func(Outcome)) {
 		m.AfterFunc(time.Millisecond, func() { finish(OutcomeUnanswered) })
 		return
 	}
-	m.AfterFunc(modelTimeout, func() {
+	m.AfterFunc(max(modelTimeout, r.MinTimeout), func() {
 		if !isFinished {
 			m.timeoutCount++
 			finish(OutcomeUnanswered)

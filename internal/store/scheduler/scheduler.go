@@ -82,6 +82,8 @@ type Request struct {
 	// OnAdmit is called once per submission, possibly within Submit. It must not block or call the Scheduler.
 	// After a nil error, the caller sends one attempt and calls Release.
 	OnAdmit func(error)
+	// MinTimeout is set before each admission. The attempt must not time out sooner (hang.go).
+	MinTimeout time.Duration
 
 	prefixLimit, sharedLimit                                *rateLimit
 	firstSubmittedAt, submittedAt, enteredLimiterAt, sentAt clock.Time
@@ -251,7 +253,7 @@ func (s *Scheduler) admit(r *Request) {
 			r.prefixLimit.remainingTrial--
 		}
 	}
-	r.sentAt = s.now
+	r.sentAt, r.MinTimeout = s.now, r.prefixLimit.hang.selectMinTimeout(r, s.now)
 	s.endWait(r, nil)
 }
 

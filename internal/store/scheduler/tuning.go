@@ -87,9 +87,13 @@ const (
 	minAttemptTimeout = time.Second
 	// A part hangs if its latest minHangingCount attempts have timed out, the last of them within hangMemory.
 	minHangingCount, hangMemory = 2, time.Minute
-	// Its requests are limited after hangLimitDelay, in which a retry with a doubled timeout has failed too. After
-	// hangFailureDelay, which is as long as they wait for an outage, they fail.
+	// Its requests are limited after hangLimitDelay, in which a retry with a doubled timeout has failed too. They fail
+	// once one attempt has had no answer for hangFailureDelay, which is as long as they wait for an outage.
 	hangLimitDelay, hangFailureDelay = 5 * time.Second, 12 * time.Second
+	// One attempt in each longAttemptInterval gets that timeout.
+	longAttemptInterval = 2 * hangFailureDelay
+	// An answer after slowLatency would have missed the timeout of a first attempt.
+	slowLatency = 2 * time.Second
 	// A worker sends probeRate requests per second to all hanging parts together.
 	probeRate, probeBurst = 2, 4
 	// An answer is prompt within promptLatency or twice the baseline. The limit ends at maxHangTokens unused tokens.
