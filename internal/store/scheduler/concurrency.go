@@ -26,6 +26,8 @@ type concurrencyLimit struct {
 	answeredSentAt clock.Time
 	// Until cautiousUntil, a baseline that has followed the store's queue cannot raise the target toward the timeout.
 	cautiousUntil clock.Time
+	// smallWindowSince is the first of the latest consecutive answers that found the window near its minimum, or 0.
+	smallWindowSince clock.Time
 
 	dials     dialHistory
 	latencies [latencyClassCount]latencyEstimate
@@ -97,6 +99,7 @@ func (l *concurrencyLimit) recordResponse(s *Scheduler, r *Request, response Res
 	case response.isTimeout(s.now.Sub(r.sentAt)) && !l.hasAnsweredAfter(r.sentAt):
 		// No later request has been answered either, so the store's queue exceeds the timeout. A replacement would lengthen it.
 		l.window, l.cautiousUntil = min(l.window, float64(l.awaitingCount)), s.now.Add(cautionPeriod)
+		l.smallWindowSince = 0
 		l.resizeWindow(s, -decreasePerError)
 	case response.Outcome == OutcomeUnanswered && response.IsNewConnection:
 	case response.Outcome == OutcomeUnanswered, response.Outcome == OutcomeServerError:
@@ -108,12 +111,28 @@ func (l *concurrencyLimit) recordResponse(s *Scheduler, r *Request, response Res
 			l.owedProbeCount = confirmingProbeCount + 1
 		}
 		l.roundTrip += (latency - l.roundTrip) / latencySmoothing
+		l.detectSlowStore(s, estimate)
 		target := l.getTargetLatency(s.now, estimate.baseline)
 		if s.now < l.cautiousUntil {
 			target = min(target, max(minAttemptTimeout, 2*estimate.lowestBaseline))
 		}
 		l.queueing += (min(latency, 2*target) - estimate.baseline - l.queueing) / latencySmoothing
 		l.resizeWindow(s, max(1-float64(latency)/float64(target), -maxDecreasePerResponse)+l.getUrgency()/l.window)
+	}
+}
+
+// detectSlowStore accepts a latency that the smallest window has not lowered: the store is slow without a queue.
+func (l *concurrencyLimit) detectSlowStore(s *Scheduler, estimate *latencyEstimate) {
+	switch {
+	case l.window >= 2*s.getMinWindow():
+		l.smallWindowSince = 0
+	case l.smallWindowSince == 0:
+		l.smallWindowSince = s.now
+	case s.now.Sub(l.smallWindowSince) > maxSmallWindowDuration:
+		l.cautiousUntil = 0
+		if estimate.smoothed > probePeriod { // The requests in flight outlast a probe, so it may never take a sample.
+			estimate.baseline = estimate.smoothed
+		}
 	}
 }
 

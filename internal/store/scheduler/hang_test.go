@@ -6,6 +6,8 @@ package scheduler
 import (
 	"testing"
 	"time"
+
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 // The store goes on working on the requests that have timed out.
@@ -92,4 +94,32 @@ func TestSlowPrefixIsNotRefused(t *testing.T) {
 				delay, load.failedCount, len(load.latencies), 2*delay)
 		}
 	}
+}
+
+func TestStoreThatIsSlowAfterAPauseRegainsItsRate(t *testing.T) {
+	const requestRate = 60
+	for _, delay := range []time.Duration{1500 * time.Millisecond, 5 * time.Second} {
+		m := newModel(3)
+		load := m.newLoad("").spreadOver("b/%d/key", 2)
+		load.startOpenLoop(requestRate, time.Hour)
+		m.runFor(5 * time.Second)
+		m.hangingPrefix = "b/"
+		m.runFor(3 * time.Second)
+		m.hangingPrefix, m.slowPrefixDelay = "", delay
+		m.runFor(30 * delay)
+		if served := load.measureRate(30 * time.Second); served < 0.9*requestRate {
+			t.Errorf("%.0f requests/s succeeded with a delay of %v, expected %d", served, delay, requestRate)
+		}
+	}
+}
+
+// The window falls to its minimum, as it must for a store with a queue, and gains little in each round trip.
+func TestKnownIssueWholeStoreBecomesVerySlow(t *testing.T) {
+	m := newModel(3)
+	load := m.newLoad("").spreadOver("b/%d/key", 2)
+	load.startOpenLoop(60, time.Hour)
+	m.runFor(5 * time.Second)
+	m.slowPrefixDelay = 5 * time.Second
+	m.runFor(time.Minute)
+	knownissue.Check(t, load.failedCount == 0, "no request fails when the whole store starts to take 5 s for each")
 }

@@ -131,8 +131,8 @@ const (
 	urgentBacklog, maxUrgency = 2 * time.Second, 3
 	// maxDecreasePerResponse halves the window in one round trip. An error removes decreasePerError.
 	maxDecreasePerResponse, decreasePerError = 0.5, 1
-	// cautionPeriod follows a timeout in the store's queue.
-	cautionPeriod = 5 * time.Minute
+	// cautionPeriod follows a timeout in the store's queue. It ends early after maxSmallWindowDuration at the smallest window.
+	cautionPeriod, maxSmallWindowDuration = 5 * time.Minute, 20 * time.Second
 	// Baselines are measured in the first probeRoundTrips of every probePeriod.
 	probePeriod      = 2 * time.Second
 	probeRoundTrips  = 2
