@@ -9,10 +9,12 @@ import (
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
 )
 
 func TestStalledClientWatchesTheRingInsteadOfPolling(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	var relays []*router.Router
 	cluster := nativetest.Start(t, 4, func(worker *nativetest.Worker, config *native.ServerConfig) {
