@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/freshness"
-	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 )
 
 // These scripts are for S15. The lease invariant checks each of them.
@@ -50,7 +49,6 @@ func (s *script) expectTakeover(minDuration, maxDuration time.Duration, excluded
 
 // A ring of 14 has members that are not witnesses of each other.
 func TestScriptCachedFilesOutlastAStoreOutage(t *testing.T) {
-	longtest.Require(t)
 	for _, workerCount := range []int{1, 3, 14} {
 		const outage = 10 * time.Minute
 		s := newOutageScript(t, workerCount, outage+time.Minute)
