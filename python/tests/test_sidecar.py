@@ -277,3 +277,55 @@ def test_other_protocol_version_is_refused(client, directory, monkeypatch, first
         with pytest.raises(ringcache.RingcacheError, match=message):
             client.delete(path)
     assert client.read(path) == b"data"
+
+
+PIPELINED_WRITE = """
+        buffer, writer = bytearray(1 << 20), client.create(path)
+        for index in range(20):  # The last response is still unread.
+            buffer[:] = bytes([index]) * ((1 << 20) + index % 3 - 1)
+            writer.write(buffer)
+        buffer.clear()
+"""
+
+
+def test_pipelined_write_survives_reuse_of_its_buffer_and_a_fork(run_program):
+    ending = """
+        if os.fork() == 0:
+            with pytest.raises(ValueError, match="fork"):
+                writer.write(bytes(1 << 20))
+            sys.exit()
+        assert os.wait()[1] == 0
+        writer.close()
+    """
+    expected = b"".join(bytes([index]) * ((1 << 20) + index % 3 - 1) for index in range(20))
+    assert run_program(PIPELINED_WRITE + ending) == expected
+
+
+@pytest.mark.parametrize(
+    "failure",
+    [
+        "sidecar.kill(); writer.close()",
+        # The alarm interrupts a message that the stopped sidecar cannot take.
+        "sidecar.suspend(); signal.setitimer(signal.ITIMER_REAL, 0.2); writer.write(bytes(32 << 20))",
+    ],
+)
+def test_failed_pipelined_write_stores_nothing(run_program, failure):
+    ending = f"""
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        with pytest.raises((ringcache.InternalError, KeyboardInterrupt)):
+            {failure}
+        sidecar.resume()
+        with pytest.raises(ValueError, match="failed earlier"):
+            writer.commit()
+    """
+    assert run_program(PIPELINED_WRITE + ending) == b"first"
+
+
+def test_refused_part_fails_a_pipelined_write(cluster, client, directory):
+    with (
+        cluster.inject_store_fault(kind="error", status=403, operations=["UploadPart"], prefix=directory, skip=1),
+        pytest.raises(PermissionError),
+        client.create(f"{directory}/file") as writer,
+    ):
+        writer.writelines([bytes(1 << 20)] * 20)
+    assert "Contents" not in cluster.store.list_objects_v2(Bucket="sample", Prefix=directory.split("/")[1])

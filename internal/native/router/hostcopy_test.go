@@ -3,8 +3,10 @@ package router_test
 import (
 	"context"
 	"errors"
+	"io"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/router"
@@ -56,4 +58,43 @@ func TestHostCopy(t *testing.T) {
 	deniesLookups.Store(false)
 	storeObject(t, cluster, 2, blockCount*native.BlockSize)
 	countReads(roomy, 2)
+}
+
+func TestHostCopyOutlastsStalledAndCancelledReaders(t *testing.T) {
+	const blockCount = 12
+	cluster := nativetest.Start(t, 2)
+	storeObject(t, cluster, 1, blockCount*native.BlockSize)
+	routes := dialCluster(t, cluster, router.Config{})
+	routes.EnableHostCopy(blockCount * native.BlockSize)
+	read := func(ctx context.Context, offset int64) error {
+		content, err := getAll(ctx, routes, object.GetOptions{Range: object.Range{IsSet: true, Offset: offset, Length: native.BlockSize}})
+		if err == nil && len(content) != native.BlockSize {
+			err = io.ErrUnexpectedEOF
+		}
+		return errors.Join(err, dataset.Verify(content, 1, offset))
+	}
+	stalled, err := routes.Get(t.Context(), testPath, object.GetOptions{Range: object.Range{IsSet: true, Length: 4 * native.BlockSize}})
+	check(t, err)
+	defer stalled.Body.Close()
+	for range 2 { // The path becomes shared.
+		_, err = getAll(t.Context(), routes, object.GetOptions{Range: object.Range{IsSet: true, Length: 4 * native.BlockSize}})
+		check(t, err)
+	}
+
+	const offset = 10 * native.BlockSize
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var isHeld atomic.Bool
+	results := make(chan error, 1)
+	cluster.SetHook(func(_ context.Context, _ string, argument any) error {
+		if request, ok := argument.(native.BlockRequest); ok && request.Offset == offset && request.Length > 0 && !isHeld.Swap(true) {
+			go func() { results <- read(t.Context(), offset) }()
+			time.Sleep(20 * time.Millisecond) // The second reader waits for this request.
+			cancel()
+			<-t.Context().Done()
+		}
+		return nil
+	})
+	_ = read(ctx, offset) // It is cancelled, unless a hedged request answers first.
+	check(t, <-results)
 }
