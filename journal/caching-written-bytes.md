@@ -70,4 +70,4 @@ Small calls still waited for each response, which after the first 8 MiB is now r
 
 - The save takes twice the store's time. Workers spend 3 CPU-seconds per GB on it, of which staging is about a tenth.
 - The loss of the path's owner during an upload, or one part sent straight to the store, leaves the whole file uncached.
-- No metric counts staged bytes, and `evict` does not erase the staged parts of an unfinished upload.
+- No metric counts staged bytes. [A later check](bugs/staged-bytes.md) added checksums and erasure.

@@ -32,7 +32,7 @@ func (w *randomWriter) drawWriter() object.Backend { return w.writers[w.random.I
 
 // drawBody has few sizes, so that versions often differ only in their bytes.
 func (w *randomWriter) drawBody() object.Body {
-	size := oddPartSize + w.random.IntN(2)*native.BlockSize/2
+	size := oddPartSize + w.random.IntN(4)/3*native.BlockSize/2
 	return newBytesBody(w.source[w.random.IntN(native.BlockSize):][:size])
 }
 
@@ -65,6 +65,10 @@ func (w *randomWriter) sendPart(upload object.Upload, number int) []object.Part 
 		}
 	}
 	group.Wait()
+	if w.random.IntN(6) == 0 { // No worker learns of this replacement.
+		parts = parts[:1]
+		parts[0].ETag, _ = w.store.Backend.UploadPart(w.ctx, upload, number, w.drawBody())
+	}
 	return slices.DeleteFunc(parts, func(part object.Part) bool { return part.ETag.IsZero() })
 }
 

@@ -15,7 +15,9 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
@@ -85,6 +87,25 @@ func TestUploadOnNearlyFullDiskIsNotResentAfterAGuess(t *testing.T) {
 	if err := f.put(string(streamedData)); err != nil || putCount != 1 || f.readStored() != string(streamedData) {
 		t.Errorf("PUT returned %v after %d attempts, expected one, because the disk can fill up during it", err, putCount)
 	}
+}
+
+// ringlessWorkers leaves each staged part where it is.
+type ringlessWorkers struct{}
+
+func (ringlessWorkers) Ring() *ring.Ring                { return nil }
+func (ringlessWorkers) GetRemote(string) *native.Remote { return nil }
+
+func TestUploadOnNearlyFullDiskDiscardsStagedParts(t *testing.T) {
+	f, released := newFixture(t, emulatortest.Start(t)), make(chan struct{})
+	f.config.Cache = writecache.New(writecache.Config{Workers: ringlessWorkers{}, Address: "self", Directory: t.TempDir(), StagingLimit: 1})
+	defer f.config.Cache.Close()
+	staged := writecache.Body{Content: bytes.NewReader([]byte{1}), Size: 1, Release: func() { close(released) }}
+	f.config.Cache.RecordPart(t.Context(), object.Upload{Path: "bucket/other"}, 1, object.ETag{}, staged)
+	f.spoolDiskMargin = math.MaxInt64 / 2
+	if err := f.put(string(streamedData)); err != nil {
+		t.Fatal(err)
+	}
+	<-released
 }
 
 // resendingStore reads a whole body before it evaluates the conditions.
