@@ -61,9 +61,18 @@ func (m *Machine) wouldEndOutageLease(now clock.Time) bool {
 	return m.config.Settings.OutageLease > 0 && m.lacksStore(now)
 }
 
-// wasMemberSinceSettlement reports whether this worker is a member of every epoch up to the current one that can have a lease.
+// wasMemberSinceSettlement reports whether this worker is a member of every epoch up to the current one whose outage lease can last.
 func (m *Machine) wasMemberSinceSettlement() bool {
-	return m.phase == PhaseMember && m.settledEpoch >= m.joinedEpoch
+	return m.phase == PhaseMember && (m.settledEpoch >= m.joinedEpoch || m.isStopConfirmed)
+}
+
+// getUnrecordedOutageLease returns this worker's outage lease if the current epoch has a shorter one, or else 0. That epoch can be
+// a restored one, from before the start of a ring that has this worker's settings and still serves.
+func (m *Machine) getUnrecordedOutageLease() time.Duration {
+	if own := m.config.Settings.OutageLease; own > m.current.Settings.OutageLease {
+		return own
+	}
+	return 0
 }
 
 // getEarlierOutageLease returns the Document.EarlierOutageLease of the epoch after the current one.
@@ -73,9 +82,9 @@ func (m *Machine) getEarlierOutageLease() time.Duration {
 		earlier = 0
 	}
 	if m.phase != PhaseMember && len(m.current.Members) > 0 {
-		return max(earlier, m.current.Settings.OutageLease)
+		earlier = max(earlier, m.current.Settings.OutageLease)
 	}
-	return earlier
+	return max(earlier, m.getUnrecordedOutageLease())
 }
 
 // getFirstOutageLease returns the Document.EarlierOutageLease of a first epoch. A lost document counts as one with these settings.
@@ -88,13 +97,14 @@ func (m *Machine) getSettlementTimeout() time.Duration {
 	if m.wasMemberSinceSettlement() {
 		return m.config.StoreLease
 	}
-	return max(m.config.StoreLease, m.current.EarlierOutageLease)
+	return max(m.config.StoreLease, m.current.EarlierOutageLease, m.getUnrecordedOutageLease())
 }
 
 // ConfirmStopped takes an operator's word that the members of earlier epochs have stopped, unless they are in the current one.
 // It reports whether this worker is a member.
 func (m *Machine) ConfirmStopped() (isMember bool) {
 	if m.phase == PhaseMember {
+		m.isStopConfirmed = true // The current epoch can have dead members, so a later one can need the timeout too.
 		m.settleAfter(m.current.Epoch, m.config.StoreLease)
 	}
 	return m.phase == PhaseMember

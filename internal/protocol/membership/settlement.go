@@ -38,6 +38,8 @@ type settlementState struct {
 	settledPolicyVersion uint64
 	// joinedEpoch is the first epoch that this worker has adopted as a member.
 	joinedEpoch uint64
+	// isStopConfirmed is true once ConfirmStopped has succeeded.
+	isStopConfirmed bool
 	// removalEpoch is an epoch without this incarnation, once it has departed.
 	removalEpoch uint64
 	// unsettledRings have been adopted and not yet reported as settled, oldest first.
