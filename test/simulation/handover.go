@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/protocol/coherence"
 )
 
 // pathSyncs is what the data path of one process knows of its syncs of one key.
@@ -34,21 +35,43 @@ func (p *process) keepFinalAttributes(k *keyHistory, response attributeResponse)
 	}
 }
 
-// pullFinalAttributes is the handover of R25 from source, which can have exited. The response keeps its real start.
-func (p *process) pullFinalAttributes(k *keyHistory, source *process) (isImported bool) {
-	response, ok := k.finalResponses[source]
-	if !ok || source == p {
+// attributePull is the handover of R25 from source, which can have exited. The response keeps its real start.
+type attributePull struct {
+	key               *keyHistory
+	source, recipient *process
+	askedAt           clock.Time
+	response          attributeResponse
+	handover          coherence.Handover
+}
+
+func (p *process) startPull(k *keyHistory, source *process) *attributePull {
+	return &attributePull{key: k, source: source, recipient: p, askedAt: p.clock.read(p.s.now)}
+}
+
+func (pull *attributePull) exportAttributes() (ok bool) {
+	if pull.response, ok = pull.key.finalResponses[pull.source]; !ok || pull.source == pull.recipient {
 		return false
 	}
-	askedAt, syncedAt := p.clock.read(p.s.now), k.pathSyncs[p].endedAt
+	pull.handover, ok = pull.source.node.Coherence.ExportAttributes(pull.key.path, pull.response.clockTime, pull.recipient.incarnation)
+	return ok
+}
+
+func (pull *attributePull) importAttributes() (isImported bool) {
+	p, k := pull.recipient, pull.key
+	syncedAt := k.pathSyncs[p].endedAt
 	if k.pathSyncs[p].pendingCount > 0 {
 		syncedAt = math.MaxInt64
 	}
-	handover, ok := source.node.Coherence.ExportAttributes(k.path, response.clockTime, p.incarnation)
-	if !ok || !p.node.Coherence.CanImportAttributes(k.path, handover, askedAt, syncedAt) {
+	if !p.node.Coherence.CanImportAttributes(k.path, pull.handover, pull.askedAt, syncedAt) {
 		return false
 	}
 	p.s.count("attributes_handed_over")
-	p.keepFinalAttributes(k, attributeResponse{response.startedAt, askedAt})
+	p.keepFinalAttributes(k, attributeResponse{pull.response.startedAt, pull.askedAt})
 	return true
+}
+
+// pullFinalAttributes is a handover without delay.
+func (p *process) pullFinalAttributes(k *keyHistory, source *process) (isImported bool) {
+	pull := p.startPull(k, source)
+	return pull.exportAttributes() && pull.importAttributes()
 }
