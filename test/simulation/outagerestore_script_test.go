@@ -3,6 +3,8 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 // restartWithOutageLease stops every worker by stop, takes a backup of the control prefix, and starts them with outageLease.
@@ -49,5 +51,27 @@ func TestScriptConfirmationCoversTheLaterEpochs(t *testing.T) {
 		s.waitUntil("the worker is a member", 10*time.Second, s.workers[0].process.node.Membership.ConfirmStopped)
 		s.startWorkers(s.workers[1:restartedCount])
 		s.expectTakeover(10*time.Second, 16*time.Second)
+	}
+}
+
+// The store shows the new worker what it would show after an orderly restart, or at a first start with the shorter lease.
+func TestKnownIssueLostDocumentHidesTheOutageLease(t *testing.T) {
+	for name, loseDocument := range map[string]func(*script, *controlPrefix){
+		"backup of a drained ring": func(s *script, backup *controlPrefix) { s.restoreControlPrefix(backup) },
+		"deletion and no lease": func(s *script, _ *controlPrefix) {
+			s.deleteDocument()
+			s.config.node.Membership.Settings.OutageLease = 0
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newOutageScript(t, 2, outageLease)
+			backup := s.restartWithOutageLease(func(w *worker) { w.process.drain() })
+			s.cutOff(s.workers...)
+			loseDocument(s, backup)
+			s.startNewWorker()
+			s.runUntil(s.now+outageLease, nil)
+			t.Log(s.failure)
+			knownissue.Check(t, s.failure == nil, "no worker holds a lease under an epoch before a settled one")
+		})
 	}
 }
