@@ -35,6 +35,7 @@ A write through the cache cannot outdate final attributes, because it has a late
 | Four real workers behind proxies that change a header of single keys. Twelve S3 readers, path syncs, prefix syncs and rewrites of equal bytes ran during drains, double drains, pauses within a drain or join, crashes, and removals with a return. | Two runs of 130 s: 95 faults, 409,286 reads, 19,150 path syncs, 1,414 prefix syncs, 1,268 rewrites. No read missed an acknowledged sync or write, and none went back. Each run had 5 failed reads, which were not classified and include those cancelled at its end. |
 | `TestDelayedHandoversMissNoSync`, which is new: the request, the export and the import are apart, with syncs and ring changes between them. | 300 seeds and 12,182 imports had no outdated attributes. It keeps 100 seeds. Without the recipient's check of path syncs 234 of 300 fail, without that of third owners 211, and without the repeated announcement 2. |
 
+Without the recipient's two checks of syncs, the same real run had 1,232 outdated reads in 285,451. That harness is not in the repository.
 In the first real run the writer stopped after 53 rewrites: the test's header was no valid encryption method, so a copy to the trash failed. The second run changed user metadata instead.
 
 Removing the recipient's check of ownership, or of R16 at `askedAt`, fails nothing. The check of R16 at each read repeats the second, and the sender's ranking covers the first.
