@@ -29,6 +29,8 @@
 
 ## Left
 
+- **`TestWrittenBytesMatchTheStoreUnderFaults` failed once, and the cause is unknown.** An output filter dropped the message. It would have kept a report of wrong bytes, so the failure was
+  in the cluster's setup, or was a crash that the check of the logs found. The run took 8 s, as a complete one can, which suggests a crash. 56 further runs, and 6 with the race detector, did not reproduce it. Keep the output of the next failure.
 - No real hung disk was tried. By the code, a hung read of a staged file blocks a worker's orderly exit, and `evict` of that path fails.
 - A paused owner delays the acknowledgment of a part or of a PUT over 1 MiB by up to 1 s, until it leaves the ring.
 - A store that ignores the condition on a copy's source can still cause wrong blocks, if direct writes replace the source before the copy and restore its ETag before the following HEAD.
