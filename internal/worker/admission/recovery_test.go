@@ -98,3 +98,18 @@ func TestReleaseDoesNotStartTheNextOverload(t *testing.T) {
 		})
 	}
 }
+
+// Without a queue, the limit would grow quickly enough even if it applied in a takeover.
+func TestTakeoverWithAStoreQueueRefusesNoCall(t *testing.T) {
+	const rate, seconds = 1000, 10
+	runModel(t, func(t *testing.T, m *model) {
+		m.storeQueueDelay = 2 * time.Second
+		m.shedCall()
+		m.isInTakeover.Store(true)
+		m.offerLoad(rate, seconds*time.Second, noTimeout, func(ctx context.Context) error { return clock.Sleep(ctx, 5*time.Second) })
+		m.clients.Wait()
+		if count := m.successCount.Load(); count != rate*seconds {
+			t.Errorf("%d calls succeeded, expected %d", count, rate*seconds)
+		}
+	})
+}

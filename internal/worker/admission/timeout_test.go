@@ -55,6 +55,7 @@ func TestCallsThatAreAlwaysSlowAreNotLimited(t *testing.T) {
 		runModel(t, func(_ *testing.T, m *model) {
 			serve := func(ctx context.Context) error { return clock.Sleep(ctx, runTime) }
 			_, _ = m.runCall("busy", minClientTimeout, hang)
+			m.shedCall() // An abandoned call alone starts no overload.
 			m.offerLoad(rate, 30*time.Second, time.Minute, serve)
 			m.successCount.Store(0)
 			m.offerLoad(rate, seconds*time.Second, time.Minute, serve)
@@ -62,7 +63,7 @@ func TestCallsThatAreAlwaysSlowAreNotLimited(t *testing.T) {
 		})
 	}
 	if !hasRecovered {
-		t.Error("slow calls are limited 30 s after one call was abandoned, expected all to succeed")
+		t.Error("slow calls are limited 30 s after one call was abandoned and one was shed, expected all to succeed")
 	}
 }
 
