@@ -21,7 +21,8 @@ A put can be applied at any later time, so a proposer grants nothing until it ha
 A member writes no epoch while its polls fail, or a pause of one worker in the outage would end the lease of all. And a proposal that was never
 concluded is written again once the store answers, even if it no longer changes anything.
 
-A ring that was drained restarts without the wait, because its last member wrote the last epoch, unless its lease is now longer. [The check](bugs/check-of-the-handover-and-the-outage-lease.md) has the reason, and what that shortcut costs.
+A drained ring first restarted without the wait, because its last member had written the last epoch. [The check](bugs/check-of-the-handover-and-the-outage-lease.md) showed that a restored backup of such a document
+looks the same, and lets two rings serve. The shortcut was removed: an orderly restart of all workers now takes the lease, or `confirm-stopped`.
 
 ## Limits
 

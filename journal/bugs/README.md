@@ -20,6 +20,7 @@ Each was made by a model that had not written the change, and has the bugs that 
 - [The disk tier, read-ahead and zones](check-of-the-read-path.md)
 - [The freshness rules](check-of-the-freshness-rules.md)
 - [The protocol's changes together](check-of-combined-protocol-changes.md)
+- [The attribute handover and the outage lease](check-of-the-handover-and-the-outage-lease.md)
 
 ## Coherence and listings
 

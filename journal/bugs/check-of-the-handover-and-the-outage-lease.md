@@ -60,3 +60,5 @@ changes under one fingerprint without a sync, or a write outside the assumptions
 | `isImmutableAt`, and the rules of a restored document in the history check | Accepted: they change the model of the worker and of the rules in force, and only in runs with rules. |
 | `hasProgressSince` counts the client that changes rules | As strict: one more client must progress, and only in the new test. |
 | The audit accepts a refusal under an immutable rule | Accepted: only with `-rules`, and a refusal without that rule is a new violation. It takes every `EACCES` for such a refusal. |
+
+The backup of a drained ring was closed afterwards, by the condition above: [outage lease](../outage-lease.md).

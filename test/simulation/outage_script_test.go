@@ -113,14 +113,17 @@ func TestScriptOperatorEndsTheWaitForStoppedWorkers(t *testing.T) {
 	s.expectTakeover(10*time.Second, 11*time.Second)
 }
 
-func TestScriptDrainedRingRestartsWithoutTheOutageLease(t *testing.T) {
+func TestScriptConfirmedDrainedRingRestartsWithoutTheOutageLease(t *testing.T) {
 	s := newOutageScript(t, 3, outageLease)
 	for _, w := range s.workers {
 		w.process.drain()
 	}
 	s.wait(6 * time.Second)
 	s.startWorkers(s.workers)
-	s.expectTakeover(0, 15*time.Second)
+	elapsed := s.waitUntil("every worker is a member", 5*time.Second, func() bool {
+		return !slices.ContainsFunc(s.workers, func(w *worker) bool { return !w.process.node.Membership.ConfirmStopped() })
+	})
+	s.expectTakeover(0, 15*time.Second-elapsed)
 }
 
 // The writer never learns that its put has been applied, and a joiner adopts that epoch and waits only a store lease.

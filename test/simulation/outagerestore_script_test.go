@@ -54,24 +54,27 @@ func TestScriptConfirmationCoversTheLaterEpochs(t *testing.T) {
 	}
 }
 
-// The store shows the new worker what it would show after an orderly restart, or at a first start with the shorter lease.
+// The store shows the new worker what it would show after an orderly stop.
+func TestScriptRestoreOfDrainedRingWaitsForTheOutageLease(t *testing.T) {
+	s := newOutageScript(t, 2, outageLease)
+	backup := s.restartWithOutageLease(func(w *worker) { w.process.drain() })
+	old := s.cutOff(s.workers...)
+	s.restoreControlPrefix(backup)
+	s.startNewWorker()
+	s.wait(45 * time.Second)
+	s.expectLeases(true, old...)
+	s.expectTakeover(15*time.Second, 35*time.Second, old...)
+}
+
+// The store shows the new worker what it would show at a first start with the shorter lease.
 func TestKnownIssueLostDocumentHidesTheOutageLease(t *testing.T) {
-	for name, loseDocument := range map[string]func(*script, *controlPrefix){
-		"backup of a drained ring": func(s *script, backup *controlPrefix) { s.restoreControlPrefix(backup) },
-		"deletion and no lease": func(s *script, _ *controlPrefix) {
-			s.deleteDocument()
-			s.config.node.Membership.Settings.OutageLease = 0
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newOutageScript(t, 2, outageLease)
-			backup := s.restartWithOutageLease(func(w *worker) { w.process.drain() })
-			s.cutOff(s.workers...)
-			loseDocument(s, backup)
-			s.startNewWorker()
-			s.runUntil(s.now+outageLease, nil)
-			t.Log(s.failure)
-			knownissue.Check(t, s.failure == nil, "no worker holds a lease under an epoch before a settled one")
-		})
-	}
+	s := newOutageScript(t, 2, outageLease)
+	s.restartWithOutageLease(func(w *worker) { w.process.drain() })
+	s.cutOff(s.workers...)
+	s.deleteDocument()
+	s.config.node.Membership.Settings.OutageLease = 0
+	s.startNewWorker()
+	s.runUntil(s.now+outageLease, nil)
+	t.Log(s.failure)
+	knownissue.Check(t, s.failure == nil, "no worker holds a lease under an epoch before a settled one")
 }

@@ -66,10 +66,10 @@ func (m *Machine) wasMemberSinceSettlement() bool {
 	return m.phase == PhaseMember && (m.settledEpoch >= m.joinedEpoch || m.isStopConfirmed)
 }
 
-// getUnrecordedOutageLease returns this worker's outage lease if the current epoch has a shorter one, or else 0. That epoch can be
-// a restored one, from before the start of a ring that has this worker's settings and still serves.
+// getUnrecordedOutageLease returns this worker's outage lease if the current epoch has a shorter one or no member, or else 0. That
+// epoch can be a restored one, from before the start of a ring that has this worker's settings and still serves.
 func (m *Machine) getUnrecordedOutageLease() time.Duration {
-	if own := m.config.Settings.OutageLease; own > m.current.Settings.OutageLease {
+	if own := m.config.Settings.OutageLease; own > m.current.Settings.OutageLease || len(m.current.Members) == 0 {
 		return own
 	}
 	return 0

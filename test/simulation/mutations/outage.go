@@ -13,6 +13,7 @@ var outageMutations = []mutation{
 	removeRule("S15 The timeout outlasts the earlier outage leases", outageFile, "m.config.StoreLease, m.current.EarlierOutageLease,", "m.config.StoreLease,"),
 	removeRule("S15 A joiner with a longer lease waits for it", outageFile, "EarlierOutageLease, m.getUnrecordedOutageLease())", "EarlierOutageLease)"),
 	removeRule("S15 The first epoch with a longer lease waits for it", outageFile, "max(earlier, m.getUnrecordedOutageLease())", "earlier"),
+	removeRule("S15 A drained ring can be a restored one", outageFile, " || len(m.current.Members) == 0", ""),
 	removeRule("S15 A joiner ends no outage lease", outageFile, "max(earlier, m.current.Settings.OutageLease)", "earlier"),
 	removeRule("S15 The earlier ring's setting counts", outageFile, "max(earlier, m.current.Settings.OutageLease)", "max(earlier, m.config.Settings.OutageLease)"),
 	removeRule("S15 An epoch keeps the wait of an unsettled one", outageFile, "m.settledEpoch >= m.current.Epoch || m.wasMemberSinceSettlement()", "true"),
