@@ -37,7 +37,7 @@ Six workers and 15 million files on one core are as short of CPU time as the 300
 
 Together, and with the other changes of that day, the six workers on one core went from 49 to 38 s under 95% (one run each, side by side).
 **The goal of 8 s is not met.** On a contended host, 72 workers took 25 s for 100 million files in two runs, and 13 s for 66 million. Twelve workers on three busy cores took 17 and 20 s, against 16 s at 8dba8e2, so no gain shows there.
-The earlier release did not run beside the large runs, so a regression from its 15 to 20 s is not excluded.
+[Later runs side by side](where-the-time-goes.md) took 17 to 18 s at 72 workers, against 16 s for the earlier release, and 13 to 14 s against 14 to 21 at 48.
 
 
 ## Wrong guesses

@@ -86,3 +86,78 @@ until its timeout. 109,000 reads failed. That is a fault of the test's store, so
 - The run of 27 workers (e32fee3; 9 core-hours) suggested that twice the callers would cover the network's delay. It had the full rate after 35 s, and 30 s after a zone's loss, with no error.
   Its machines were 48% idle in the steady load. Neither its round trip nor its recovery carried over to 300.
 - A next run needs about 60,000 callers or more generators, and a store that does not depend on its slowest machine: choose the shards' machines by their stolen CPU time under load.
+
+## On one machine, after the changes to recovery and routing
+
+Earlier runs of those changes had a contended host and no baseline, so neither a slower cold start nor a self-sustaining overload was excluded.
+
+### Method
+
+- 48 workers (`GOMAXPROCS=3`) on 18 cores of a 32-core virtual machine, and the emulator and the generator on 10. `bench peak` with 67 million files, 64,000 operations/s and 800 callers.
+- e32fee3 and 64775de ran alternately, three times each. The phases of [the fault timeline](fault-timeline.md) were short: cold 27 s, steady 5, tenth 7, rejoin 6, zone 13, rejoin 9, rolling 12 (three or four restarts), slow 13.
+- A script scraped two zones' workers every second, took goroutine stacks of four, and profiled three. Its cost is in the CPU figures of both builds.
+- **The first pair had a contended host:** its processors waited 220 to 390 s, against 4 to 52 s. No run had an error or a wrong answer.
+
+### Side by side
+
+Each cell has the three runs' worst five seconds in percent of the rate; seconds under 95%; slowest request in seconds.
+
+| | e32fee3 | 64775de | Goal, for 72 workers |
+|---|---|---|---|
+| Cold start | 3, 5, 5; 21, 14, 15; 19.9, 13.1, 13.1 | 13, 19, 17; 14, 13, 13; 11.0, 9.4, 9.4 | 8 s under 95% |
+| A tenth killed | 85, 62, 64; 2, 4, 4; 2.1, 2.8, 3.0 | 100, 100, 100; 0, 0, 0; 1.5, 1.3, 1.2 | 95%; 1.5 s |
+| A zone killed | 38, 40, 33; 10, 9, 9; 6.3, 5.5, 5.5 | 50, 92, 88; 7, 2, 2; 3.1, 2.2, 2.1 | 4 s under 95%; 3 s |
+| Its rejoin | 39, 71, 82; 5, 4, 3; 7.9, 5.2, 5.0 | 100, 100, 100; 1, 1, 1; 1.2, 1.2, 1.0 | 95%; 0.5 s |
+| Rolling restart | 100, 100, 95; 0, 0, 1; 7.1, 2.5, 3.0 | 100, 100, 100; 0, 0, 0; 3.7, 0.46, 0.31 | 99%; 0.5 s |
+| One worker stopped 96% of the time | 78, 93, 83; 3, 5, 4; 3.1, 3.8, 2.4 | 100, 100, 100; 0, 0, 0; 0.41, 0.38, 1.8 | 95%; 0.5 s |
+| Steady: µs per operation; p99 in ms | 208, 245, 264; 6,029 (backlog), 29, 86 | 154, 141, 137; 9, 6, 7 | 55; 5 |
+| Cold start of 72 workers, 22 cores, 100 million files, 96,000/s | 2, 4, 4; over 23, 16, 16; over 24, 14.2, 14.7 | 8, 10, 11; 18, 17, 17; 14.7, 13.6, 13.6 | 8 s under 95% |
+
+No overload sustained itself. **At 72 workers the cold start is about a second longer than that of e32fee3,** and serves over twice as much in its worst seconds. The first run of e32fee3 there
+was the machine's first use of its memory: clearing it took 25% of the CPU time, against 4 to 5%. The faults were not run at 72 workers.
+
+### The table
+
+This is 64775de with 48 workers. A worker has finished when it has 90% of an even share of the records, sampled once a second. The shares of CPU time are of the first seven or eight seconds.
+
+| | Cold start | A zone killed | Its rejoin |
+|---|---|---|---|
+| Took, in seconds under 95% | 13 to 14 | 2 (7 with the contended host) | 1 |
+| Limit (calculated) | 4.5 s for the workers; 6.5 s for this emulator | 1.1 s | 0 |
+| Half, 90% and the last of the workers had finished | 14, 14, 15 s (contended: 15, 16, 16) | 9, 9, 9 s (contended: 11, 11, 11) | Not measured |
+| Workers' cores: computing | 68% | 63% | 57% |
+| In the kernel: sockets and page faults | 26% | 25% | 31% |
+| Idle | 3% | 10%, nearly all in the first second | 10% |
+| Profile | Parsing 19%, events 24%, serving connections 17% | Grants 10%, extensions 10%, parsing 8%, serving connections 28% | Grants 14%, serving connections 38% |
+| Callers that wait in a worker, of 800 | 660 for stats, half of those at the store; 50 for listings | 330 for stats, 140 of those at the store; 80 for listings | 30 |
+| What limits the rate | CPU time | First the callers, then CPU time | Not traced: one second at 68 to 73%, with 17 of 18 cores busy |
+| Why the last were last | No tail: they share the cores | No tail | |
+
+The limits follow [cold-start](cold-start.md) and [cheap-ring-changes](cheap-ring-changes.md): 67,000 pages at 0.8 ms on 18 cores, or 1.3 LISTs of 0.6 ms for each on the emulator's ten, after 1.5 s of probing.
+The profile's parts overlap, since events also run on connections' goroutines.
+
+**The closed pool is a limit of its own.** In the first second after the zone's loss, the ring served 3 to 9% on 5 of 18 cores, and sent no HEAD. By calculation, a seventh of the requests have neither an owner nor a view server,
+so every caller is blocked within 0.1 s, until the takeover. More or faster cores would change nothing there. The next second served 45% on 16 cores, and the third over 100%.
+The cold start has both limits: the callers all wait for misses, and the cores are full for all but its first two seconds.
+
+### What was tried, and not kept
+
+No change was a gain beyond the noise, so none is in the product.
+
+| Change | Reason for it | Result |
+|---|---|---|
+| Up to 16 times the pause between partitions on a saturated host | A redirect is so cheap that a record repays its installation only after about 40 s (calculated) | 12 workers on three busy cores, one run: cold start 16 s against 18, but the zone 11 s against 5. The replicas were still incomplete, so more paths lost their only copy. |
+| First refreshes are spread only with idle CPU time | They start 9.5 s after a view opens, within a long cold start | 72 workers: 6 to 10% fewer LISTs in 18 s, but 21, 20 and 19 s against 18, 17 and 17. These runs always came second, and the host took 20% of the generator's cores against 1 to 5%, so this is no fair comparison either way. |
+| That, and subranges are joined only for a backlog at the store, and refreshes have a weight of 2 | Joined subranges halve the LISTs in progress (35 against 74 a worker), and misses take the CPU time that this frees. With a saturated store, half of the waiting stats were queued behind LISTs. | 48 workers: cold start 13, 10 and 14 s against 14, 13 and 13, with half the rate in its worst seconds; zone 6, 4 and 2 s against 7, 2 and 2. |
+
+The wrong guess was that the order of the work decides the cold start. It is bound by its total CPU time.
+
+### What stands in the way, largest first
+
+1. **Cold start, 13 s against 8:** it takes 3.4 ms of CPU time a page, against 0.8. No step is over a fifth. In a small ring's profile, misses with their registrations (about two for each HEAD) are about a quarter, and grants and installations about a sixth.
+   Even with unlimited CPU time the simulator needs 8 s at 72 workers, of which the first three list under a quarter of the pages. So the goal needs fewer copies, cheaper misses **and** faster probing.
+2. **An operation, 120 to 154 µs against 55, and p99 of 6 to 9 ms against 5:** in the phase with the slow worker, which had the full rate, half of the workers' CPU time is in the kernel, and the Go scheduler has 24% of the profile. Parsing has 3%.
+3. **A zone's loss has no slack:** it fills the cores from the second second on, so a contended host turned 2 s into 7, and 72 workers on 22 cores have a fifth less CPU time each. Grants and extensions are 20% of it.
+4. **The slowest request of a rejoin, 1.0 to 1.2 s against 0.5:** not traced. Sixteen workers start at once on full cores, and a rejoin of five took 0.3 to 0.4 s.
+5. **The slowest request with a nearly stopped worker, 1.8 s in one run of three:** probably a request whose view server is that worker ([routing-around-owners](routing-around-owners.md)). Not traced, nor is the 3.7 s of the contended rolling restart.
+6. **The takeover:** the 1.2 to 1.5 s after a tenth's loss are at their goal's edge. Shortening them needs a third source for listings and stats, or shorter leases. Both are safety rules, and neither was designed here.
