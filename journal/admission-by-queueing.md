@@ -19,7 +19,7 @@ The first two are the same observation, a long run time at the lowest limit, and
 ## The rule
 
 **A worker starts only as many calls as keep its queues for the CPU and the store short.** A call's queueing is its run time, but at most what the
-queues explain: the store scheduler's delay for its path, and 32 times the delay of a probe that passes a timer, the Go run queue and the event loop.
+queues explain: the store scheduler's delay for its path, and 12 times ([at first 32](bugs/check-of-admission-and-the-circuit-breaker.md)) the delay of a probe that passes a timer, the Go run queue and the event loop.
 The same figure starts an overload, moves the limit, and ends it. While nothing queues, the limit doubles in each run time, which replaces the release.
 The probe runs only while calls are slow, so a steady worker pays nothing.
 

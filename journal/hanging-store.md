@@ -40,3 +40,5 @@ Treating a timeout like a 503 was not built: at 300 workers that controller need
 A timeout on a new connection first counted as a hang, which failed 1,043 requests at a store with few connections.
 
 Callers still wait for the first 12 s, as they do in an outage, so that a pause of one part fails nothing. A pause of the whole store is only limited.
+
+On a real cluster, this breaker also refused slow prefixes. [The check](bugs/check-of-admission-and-the-circuit-breaker.md) has the corrections.

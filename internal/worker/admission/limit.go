@@ -10,8 +10,8 @@ const (
 	// The limit keeps the queueing of a call near minTargetDelay, or storeLatencyFactor times the store's latency if
 	// that is longer.
 	minTargetDelay, storeLatencyFactor = 400 * time.Millisecond, 3
-	// stepsPerCall is an upper estimate of how often a call waits for a CPU, at this worker and at its peers.
-	stepsPerCall = 32
+	// stepsPerCall is an estimate of how often a call waits for a CPU, at this worker and at its peers.
+	stepsPerCall = 12
 	// An overload starts at initialLimit. It ends once no call waits and none has queued for overloadPeriod.
 	initialLimit, minLimit, overloadPeriod = 64, 32, 4 * time.Second
 	// A call loses its slot after slotTimeFactor times the target. Calls that wait for a failed worker, a hanging prefix

@@ -11,7 +11,7 @@ const (
 	// A probe stops after maxUnreadSampleCount samples that nobody has read, so that a worker without slow calls has none.
 	maxUnreadSampleCount = 100
 	// A sample has a weight of 1/probeSmoothing, and counts as at most maxProbeSample. So one pause of the process is no overload.
-	probeSmoothing, maxProbeSample = 4, 40 * time.Millisecond
+	probeSmoothing, maxProbeSample = 4, 100 * time.Millisecond
 )
 
 // CPUProbe measures how long a new task waits for the operating system, the Go scheduler and the event loop together.
