@@ -112,3 +112,80 @@ A fill costs twice what the earlier measurement on a running worker gave (1.7 CP
 
 **A mistake in this setup:** the emulator needs 3 CPU-seconds for each GB that it stores, so on two cores it set the time of every save, and of the direct model loads.
 A comparison of saves needs about twelve cores for it: leave the command unpinned, and give only `--worker-cores` and `--client-cores`.
+
+## After the work on bytes: e96c0ae against e32fee3
+
+The idle machine was not free, so this is a smaller comparison, and **its seconds cannot be compared with the baseline's**. The six workers, the clients and the emulator
+shared four cores of a busy machine, at half scale. The builds alternated, three times each, and the store alone ran with the new build. Every byte was right.
+An earlier round is discarded, because a test suite ran on the same cores. The gateway, Python, TLS, `cosmoflow`, `resnet50` and `model` were not measured.
+
+```sh
+taskset -c 23-26 ringcache bench training --workloads WORKLOAD --interfaces store,native,mount --scale 0.5 [--binary OLD --rank-binary OLD_RANK]
+```
+
+**Stall in seconds, of every run.** Ratios are of medians. A warm phase is compared with the store's only phase. CPU time is the median of all processes' sum.
+
+| Phase | Interface | e32fee3 | Now | Over e32fee3 | Over the store | CPU-seconds: e32fee3; now |
+|---|---|---|---|---|---|---|
+| `unet3d` cold | Store | | 0.32, 0.35, 0.33 | | | 1.3 |
+| | Native | 1.49, 1.65, 1.48 | 1.33, 1.38, 1.29 | 0.89 | 4.01 | 5.8; 4.9 |
+| | Mount | 1.91, 2.09, 1.65 | 1.46, 1.60, 1.79 | 0.84 | 4.85 | 7.3; 6.2 |
+| `unet3d` warm | Native | 0.28, 0.35, 0.29 | 0.27, 0.29, 0.29 | 0.98 | 0.87 | 1.2; 1.1 |
+| | Mount | 0.76, 0.69, 0.70 | 0.69, 0.71, 0.79 | 1.02 | 2.16 | 2.6; 2.7 |
+| `retinanet` cold | Store | | 1.27, 1.03, 1.00 | | | 3.6 |
+| | Native | 2.68, 1.91, 1.95 | 3.39, 2.32, 2.41 | 1.24 | 2.34 | 8.8; 10.6 |
+| | Mount | 3.40, 2.93, 2.97 | 3.29, 2.70, 2.94 | 0.99 | 2.86 | 12.4; 12.4 |
+| `retinanet` warm | Native | 0.30, 0.28, 0.31 | 0.30, 0.26, 0.25 | 0.88 | 0.26 | 1.6; 1.5 |
+| | Mount | 1.23, 0.69, 0.81 | 1.22, 0.72, 0.66 | 0.89 | 0.70 | 4.5; 4.4 |
+| `model-tensors` cold | Store | | 2.47, 2.74, 2.43 | | | 5.7 |
+| | Native | 3.29, 3.23, 3.24 | 1.95, 1.78, 1.72 | 0.55 | 0.72 | 7.9; 5.8 |
+| | Mount | 3.22, 4.45, 3.70 | 2.23, 2.40, 2.17 | 0.60 | 0.90 | 9.1; 6.1 |
+| `model-tensors` warm | Native | 1.04, 1.23, 1.09 | 1.08, 1.00, 1.05 | 0.97 | 0.43 | 4.1; 3.9 |
+| | Mount | 1.72, 2.19, 1.59 | 1.84, 1.64, 1.24 | 0.96 | 0.67 | 4.8; 4.7 |
+| `checkpoint` save | Store | | 1.13, 1.21, 1.16 | | | 3.7 |
+| | Native | 1.99, 2.33, 2.37 | 1.77, 2.10, 2.24 | 0.90 | 1.82 | 8.6; 8.0 |
+| | Mount | 3.03, 3.43, 3.39 | 3.63, 3.57, 3.50 | 1.05 | 3.09 | 10.2; 12.0 |
+| `checkpoint` reload | Store | | 0.70, 0.70, 0.77 | | | 2.5 |
+| | Native | 1.35, 1.61, 1.74 | 0.35, 0.34, 0.37 | 0.22 | 0.51 | 6.0; 1.4 |
+| | Mount | 1.68, 1.81, 1.78 | 0.62, 0.70, 0.65 | 0.37 | 0.93 | 6.5; 2.4 |
+
+The goal, half of e32fee3's stall, is met only by the reload of a checkpoint.
+The bytes from other zones fell from 65-75% to 0% in every read phase. The emulator competes for the cores, which favors the cache where the store alone sends more bytes: warm phases, model loads and the reload.
+
+**Slower than e32fee3:** `unet3d` warm on the mount (1.02, ranges overlap); `retinanet` cold natively (1.24, slower in each of the three pairs); `checkpoint` save on the mount (1.05, every run above every old one).
+
+### Where the time goes now
+
+Medians. The **limit** is the longest of the computation, the store's latency, and a quarter of the CPU time at the baseline's rooflines, with one copy per host and the emulator's own time.
+Each group's column is its share of the same four cores, with the kernel's part in parentheses. The rest is waiting, or other processes.
+The last column is inferred from these shares. Nothing was profiled.
+
+| Phase | Seconds | Limit | Half, 90%, all ranks done | Workers | Clients | Emulator | Store requests | Bound by |
+|---|---|---|---|---|---|---|---|---|
+| `unet3d` cold, native | 1.51 | 0.41 | 1.34, 1.37, 1.37 | 63% (82%) | 10% (60%) | 8% | 204 | The fill |
+| `unet3d` cold, mount | 1.79 | 0.43 | 1.57, 1.67, 1.67 | 55% (84%) | 26% (83%) | 7% | 237 | The fill |
+| `unet3d` warm, native | 0.47 | 0.18 | 0.23, 0.29, 0.29 | 30% (81%) | 27% (69%) | 0% | 0 | The first file shares the cores with prefetched ones |
+| `unet3d` warm, mount | 0.90 | 0.18 | 0.62, 0.71, 0.71 | 23% (78%) | 52% (89%) | 0% | 0 | The clients' kernel time |
+| `retinanet` cold, native | 3.17 | 1.13 | 2.81, 2.85, 2.85 | 59% (55%) | 17% (50%) | 8% | 3078 | Worker CPU: over 2 ms per file |
+| `retinanet` cold, mount | 3.70 | 1.13 | 3.29, 3.35, 3.35 | 48% (56%) | 28% (69%) | 7% | 3160 | The same, and the mount's CPU |
+| `retinanet` warm, native | 1.03 | 0.76 | 0.36, 0.37, 0.37 | 16% (77%) | 21% (57%) | 0% | 0 | The first step |
+| `retinanet` warm, mount | 1.48 | 0.76 | 1.11, 1.11, 1.11 | 14% (69%) | 59% (74%) | 0% | 0 | Client CPU: over 1 ms per file |
+| `model-tensors` cold, native | 1.78 | 0.27 | 1.74, 1.78, 1.78 | 47% (83%) | 31% (56%) | 5% | 91 | Eight copies, and the fill |
+| `model-tensors` cold, mount | 2.23 | 0.25 | 2.23, 2.23, 2.23 | 24% (73%) | 42% (64%) | 3% | 99 | Eight ranks that map the file, and the fill |
+| `model-tensors` warm, native | 1.05 | 0.11 | 1.05, 1.05, 1.05 | 44% (85%) | 49% (61%) | 0% | 0 | Eight copies |
+| `model-tensors` warm, mount | 1.64 | 0.12 | 1.64, 1.64, 1.64 | 12% (62%) | 60% (62%) | 0% | 0 | Client CPU, although the workers send one copy |
+| `checkpoint` save, native | 2.10 | 1.01 | 2.02, 2.10, 2.10 | 41% (73%) | 18% (68%) | 37% | 120 | The workers' and the emulator's CPU |
+| `checkpoint` save, mount | 3.57 | 1.07 | 3.41, 3.57, 3.57 | 40% (77%) | 21% (93%) | 23% | 169 | The same, with more worker CPU |
+| `checkpoint` reload, native | 0.35 | 0.10 | 0.34, 0.35, 0.35 | 41% (72%) | 55% (57%) | 1% | 8 | CPU of both sides |
+| `checkpoint` reload, mount | 0.65 | 0.11 | 0.63, 0.65, 0.65 | 24% (77%) | 70% (88%) | 0% | 8 | The clients' kernel time |
+
+### The remaining gaps, worst first
+
+1. **The cold fill.** `unet3d` still stalls about four times as long as with no cache. The workers take over 3.5 CPU-seconds per GB, four fifths of it in the kernel, against a roofline of 1.0 to fill and send.
+   Profile the first touch of memory and the write to the disk tier.
+2. **Cold small files.** `retinanet` stalls over twice as long as with no cache, and takes three times the CPU. The client's zone has two of the six workers, and they now do all fills.
+3. **The save.** It is slower than the store alone, and the mount's takes more worker CPU than at e32fee3. The workers now write every byte to disk, which buys the fast reload.
+   The emulator shared the cores, so measure the save with twelve cores for it first.
+4. **Warm model loads** are at about ten times their limit or more. Native ranks still take eight copies from the workers. The mount takes one, and its clients spend more CPU than the native ones.
+5. **Warm reads on the mount** take over twice the native stall, and have hardly changed.
+6. **Repeat this on an idle machine,** at full scale, with every workload and interface, and with TLS.
