@@ -189,3 +189,45 @@ The last column is inferred from these shares. Nothing was profiled.
 4. **Warm model loads** are at about ten times their limit or more. Native ranks still take eight copies from the workers. The mount takes one, and its clients spend more CPU than the native ones.
 5. **Warm reads on the mount** take over twice the native stall, and have hardly changed.
 6. **Repeat this on an idle machine,** at full scale, with every workload and interface, and with TLS.
+
+## On an idle machine, at 7ba2df6
+
+An idle 32-core machine, full scale, no TLS. The workers and the clients had four cores each, and the emulator two to four, or twelve for `checkpoint`. Up to three workloads ran at once, each on its own cores.
+The builds alternated three times. The time allowed one round of `cosmoflow` and `resnet50`. No run failed or returned a wrong byte.
+
+**Stall in seconds, e32fee3 / 7ba2df6.**
+
+| Phase | Store | Native | Gateway | Mount | Python |
+|---|---|---|---|---|---|
+| `unet3d` cold | 0.64 0.52 0.48 | 9.08 2.30 2.16 / 1.34 1.41 1.30 | 2.19 1.98 2.13 / 1.81 1.59 1.48 | 3.43 1.86 2.25 / 1.61 1.52 1.50 | 2.70 2.00 2.62 / 1.94 1.65 1.83 |
+| `unet3d` warm | | 0.28 0.21 0.23 / 0.26 0.26 0.18 | 0.72 0.94 0.64 / 0.68 0.64 0.74 | 1.18 0.53 0.68 / 0.78 0.55 0.58 | 1.59 1.25 1.32 / 1.19 0.92 1.14 |
+| `retinanet` cold | 1.65 1.72 1.59 | 8.44 1.98 1.99 / 2.32 2.16 2.25 | 2.27 2.20 2.03 / 2.15 2.59 2.40 | 3.19 2.73 2.82 / 2.77 2.20 2.17 | 1.99 1.13 1.46 / 2.05 2.07 1.99 |
+| `retinanet` warm | | 0.26 0.15 0.17 / 0.16 0.14 0.15 | 0.40 0.34 0.40 / 0.36 0.33 0.38 | 0.89 0.41 0.40 / 0.42 0.36 0.39 | 0.86 0.64 0.61 / 0.49 0.75 0.53 |
+| `cosmoflow` cold | 1.40 | 1.82 / 1.91 | 2.09 / 1.74 | 2.07 / 1.69 | 2.14 / 1.90 |
+| `cosmoflow` warm | | 0.02 / 0.02 | 0.06 / 0.17 | 0.15 / 0.09 | 0.22 / 0.34 |
+| `resnet50` cold | 0.64 | 1.23 / 1.21 | 1.85 / 1.54 | 1.34 / 1.27 | 1.47 / 1.08 |
+| `resnet50` warm | | 0.08 / 0.09 | 0.89 / 0.92 | 0.17 / 0.12 | 0.31 / 0.24 |
+| `model` cold | 1.62 1.60 1.60 | 2.10 2.11 2.00 / 2.14 1.88 1.84 | 3.03 3.04 2.66 / 2.21 2.22 2.29 | 2.45 2.44 2.23 / 1.54 1.66 1.43 | 3.15 3.34 3.23 / 3.01 3.00 2.70 |
+| `model` warm | | 1.56 1.62 1.26 / 1.33 1.28 1.19 | 2.90 2.70 2.59 / 2.10 2.23 2.10 | 1.87 2.21 2.16 / 1.00 0.86 0.86 | 2.53 2.76 2.47 / 2.90 2.60 2.54 |
+| `model-tensors` cold | 4.81 4.74 4.62 | 9.26 5.97 5.71 / 2.32 1.86 2.08 | 5.82 6.00 5.73 / 2.57 2.78 2.38 | 6.55 5.69 6.30 / 1.87 1.79 1.68 | 8.23 7.34 7.29 / 3.85 4.01 3.79 |
+| `model-tensors` warm | | 1.40 1.27 1.36 / 1.53 1.17 1.19 | 2.70 2.43 2.37 / 2.05 2.03 1.67 | 1.65 1.20 1.14 / 1.21 1.13 1.07 | 5.37 4.79 4.58 / 3.02 3.42 2.73 |
+| Save | 0.52 0.59 0.68 | 1.01 1.19 1.17 / 1.26 1.23 1.26 | 1.14 1.05 1.15 / 1.26 1.11 1.04 | 2.24 2.18 2.36 / 1.99 2.04 1.78 | 1.30 1.41 1.29 / 1.37 1.33 1.15 |
+| Reload | 0.56 0.68 0.58 | 1.35 1.57 1.71 / 0.78 0.90 0.70 | 1.72 1.45 1.51 / 0.81 0.88 0.87 | 1.55 1.68 1.58 / 0.58 0.62 0.52 | 1.78 1.88 1.69 / 0.69 0.66 0.60 |
+
+Only the cold load by tensors (0.28 to 0.52 of e32fee3) and the reload (0.37 to 0.58) are near or under half. **Slower than e32fee3:** cold `retinanet` natively and through the gateway (13% and 9%) and in Python (40%),
+and the native save (8%). At most 3% of the bytes that were read came from other zones. The store alone still wins every cold training phase, and the save.
+
+Where the time goes, in the medians. The limits are those of the baseline's table, except the save's, which is the store's own time. Busy is CPU time over the four cores' time.
+
+| Phase | Seconds | Limit | Half, 90%, all ranks done | Workers busy (kernel's part) | Clients busy | Bound by |
+|---|---|---|---|---|---|---|
+| `unet3d` cold, native | 1.71 | 0.64 | 1.59, 1.60, 1.60 | 79% (87%) | 18% | The fill: 2.2 CPU-seconds per GB, with every byte written to disk |
+| `retinanet` cold, native | 3.77 | 2.3 | 3.30, 3.39, 3.39 | 72% (61%) | 25% | The store's latency, and 1.8 ms of worker CPU per file |
+| `model` warm, native | 1.28 | 0.67 | 1.24, 1.28, 1.28 | 76% (92%) | 94% | Eight copies |
+| `model` warm, Python | 2.60 | 1.3 | 2.53, 2.60, 2.60 | 38% (92%) | 99% | Eight copies, and 1.3 CPU-seconds per GB in the clients |
+| `model` warm, mount | 0.86 | 0.14 | 0.86, 0.86, 0.86 | 17% (83%) | 96% | The ranks' own reads of the page cache |
+| Save, native | 1.26 | 0.59 | 1.22, 1.26, 1.26 | 89% (73%) | 46% | 2.7 worker CPU-seconds per GB, and 1.8 GB written to disk |
+| Save, mount | 1.99 | 0.59 | 1.95, 1.99, 1.99 | 63% (72%) | 29% | Neither side's CPU; not profiled |
+| Reload, native | 0.78 | 0.14 | 0.76, 0.78, 0.78 | 96% (83%) | 38% | The workers write 1.2 GB of the save to disk meanwhile |
+
+There is no tail. The busy side is the workers' kernel time wherever bytes go to disk, so the next step is to take that write out of the reader's and the writer's time. Cold `cosmoflow` on the mount still took 2.9 store requests per file.

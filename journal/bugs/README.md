@@ -21,6 +21,9 @@ Each was made by a model that had not written the change, and has the bugs that 
 - [The freshness rules](check-of-the-freshness-rules.md)
 - [The protocol's changes together](check-of-combined-protocol-changes.md)
 - [The attribute handover and the outage lease](check-of-the-handover-and-the-outage-lease.md)
+- [The caching of written bytes](staged-bytes.md)
+- [Admission and the circuit breaker](check-of-admission-and-the-circuit-breaker.md)
+- [The last changes](check-of-the-last-changes.md)
 
 ## Coherence and listings
 
