@@ -102,3 +102,11 @@ The heap did not grow in the first run, and the worker stayed under its limit of
 In the second run that tier had 125 of its 304 MiB after 4 minutes, and the rest of the process 177 MiB. The failed run was not repeated, and the check is unchanged.
 
 Descriptors went from 177 to 301 in the first run. In three minutes of the second, open segment files went from 2 to 36, and sockets from 98 to 112.
+
+## A restore lost its response without a fault
+
+`TestNoDirectWriteIsLostWhileWorkersCrash` failed once at `8d46578`, under the race detector in the full checks. After both killed workers had returned, one restore from the trash ended with
+"may have been restored by an attempt whose response was lost". The destination existed, so an attempt had been applied, and the repetition failed its condition. The error is the documented one, but no fault was in progress.
+
+The ends of the three workers' logs have no ring change, and no line for that restore. So the first attempt probably ended after the store's write, in its sync or by a broken connection. The cause is unknown.
+The test passed 38 more runs with the race detector, 14 processes at a time, and is unchanged. The error should name the first attempt's failure too, which would have told these causes apart.
