@@ -88,6 +88,16 @@ func (r *run) readEpochs(files *fileSet) workload {
 	}
 }
 
+// runShuffledHits reads every file equally often, so files that exceed the workers' memory come from their disks.
+func runShuffledHits(ctx context.Context, r *run) error {
+	files, err := r.addWarmFiles(ctx, (*caller).readFile, nil)
+	if err != nil {
+		return err
+	}
+	_, err = r.runSteadyLoad(ctx, r.readEpochs(files), files.getStreams())
+	return err
+}
+
 // runEpochs measures whole epochs, because the hit rate of part of one depends on which part it is.
 func runEpochs(ctx context.Context, r *run) error {
 	const epochCount = 3
@@ -163,8 +173,12 @@ func (r *run) readColdFile(ctx context.Context, phase string) error {
 	if err != nil {
 		return err
 	}
-	callers, err := r.newCallers(ctx, r.Clients, r.CallersPerConnection)
+	_, callerCount := r.getShare(int64(r.Clients))
+	callers, err := r.newCallers(ctx, int(callerCount), r.CallersPerConnection)
 	if err != nil {
+		return err
+	}
+	if err := r.waitForStart(ctx); err != nil {
 		return err
 	}
 	report, err := r.measureOnce(ctx, phase, callers, func(c *caller) meter.Outcome { return c.streamFile(files.getFile(0)) })

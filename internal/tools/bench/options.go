@@ -93,8 +93,8 @@ func (o *Options) validate() error {
 			o.ShardIndex, o.ShardCount)
 	case o.ShardCount > 1 && (o.RunID == "" || o.StartAt.IsZero() || o.SearchStep != 0):
 		return errors.New("--shard-count above 1 needs --run-id and --start-at, equal in every shard, and excludes --search-step")
-	case o.Files < int64(o.ShardCount) || o.Clients < o.ShardCount:
-		return fmt.Errorf("--files is %d and --clients is %d, expected at least --shard-count (%d) of each",
+	case o.Files < 1 || o.Clients < o.ShardCount:
+		return fmt.Errorf("--files is %d and --clients is %d, expected at least 1 file and --shard-count (%d) clients",
 			o.Files, o.Clients, o.ShardCount)
 	case o.FileSize < 1 || o.CallersPerConnection < 1 || o.Attempts < 1:
 		return fmt.Errorf("--file-size is %d, --callers-per-connection is %d and --attempts is %d, expected at least 1 for each",

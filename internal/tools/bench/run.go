@@ -64,6 +64,9 @@ func Run(ctx context.Context, scenario *Scenario, environment Environment, optio
 	if options.ShardCount > 1 && !scenario.IsShardable {
 		return fmt.Errorf("--shard-count is %d, but scenario %s runs in one process only", options.ShardCount, scenario.Name)
 	}
+	if scenario.Defaults.Files > 1 && options.Files < int64(options.ShardCount) {
+		return fmt.Errorf("--files is %d, expected at least --shard-count (%d)", options.Files, options.ShardCount)
+	}
 	if len(options.Phases) == 0 {
 		options.Phases = scenario.Defaults.Phases
 	}

@@ -264,6 +264,19 @@ func TestShardsShareTheClientsOfAStampede(t *testing.T) {
 	}
 }
 
+func TestShardsShareTheClientsOfACheckpoint(t *testing.T) {
+	longtest.Require(t)
+	t.Parallel()
+	scenario := Scenarios[slices.IndexFunc(Scenarios, func(s *Scenario) bool { return s.Name == "checkpoint" })]
+	options := getSmallOptions(scenario)
+	options.WriteRate = 0
+	for index, report := range runShards(t, scenario, options) {
+		if expected := int64(options.Clients/2) * options.FileSize; report.GetCounts(meter.ReadFirst).Bytes != expected {
+			t.Errorf("shard %d was expected to read %d bytes:\n%s", index, expected, report.FormatTable())
+		}
+	}
+}
+
 func TestShardsVerifyEachOthersWritesAndMerge(t *testing.T) {
 	longtest.Require(t)
 	t.Parallel()

@@ -83,6 +83,10 @@ var coreScenarios = []*Scenario{
 		Defaults: newClosedLoopDefaults(128, 8*mebibyte, 32), run: runReadHits,
 	},
 	{
+		Name: "read-shuffled", Summary: "Cached reads of whole 8 MiB files in shuffled epochs, in a closed loop", IsShardable: true, IsAllHits: true,
+		Defaults: newClosedLoopDefaults(1024, 8*mebibyte, 32), run: runShuffledHits,
+	},
+	{
 		Name: "list", Summary: "Cached listings of one directory, in a closed loop", IsAllHits: true, IsListing: true,
 		Defaults: newClosedLoopDefaults(20_000, kibibyte, 32), run: runListHits,
 	},
@@ -169,7 +173,7 @@ var coreScenarios = []*Scenario{
 		run: runHotKey,
 	},
 	{
-		Name: "checkpoint", Summary: "Every client reads one cold 1 GiB file at once",
+		Name: "checkpoint", Summary: "Every client reads one cold 1 GiB file at once", IsShardable: true,
 		Defaults: newDefaults(func(o *Options) { o.Files, o.FileSize, o.Clients, o.CallersPerConnection = 1, gibibyte, 64, 1 }), run: runCheckpoint,
 	},
 }
