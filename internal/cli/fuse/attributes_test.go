@@ -218,7 +218,9 @@ func testStatAboveDeniedSubdirectory(f fixture) {
 }
 
 func TestTimesOfLargeDirectories(t *testing.T) {
-	t.Parallel()
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
 	fileCounts := map[string]int{"two-pages": 1001, "too-many-files": 10001}
 	datasets := []string{"prefix=large-directory/,count=10001,size=1"}
 	for run, count := range fileCounts {

@@ -125,6 +125,9 @@ func (f fixture) runShell(script string) {
 
 // startCluster returns a fixture without a mount.
 func startCluster(t *testing.T, datasets ...string) fixture {
+	if !clustertest.HasOwnProcess(t) {
+		t.Fatal("the test must start with clustertest.DelegateToOwnProcess, in place of t.Parallel")
+	}
 	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: emulator.Settings{}.Arguments(), Datasets: datasets})
 	direct, err := store.New(t.Context(), store.Config{
 		Endpoint: cluster.StoreEndpoint, Region: localcluster.Region,

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 )
 
@@ -28,7 +29,9 @@ func (f fixture) countReadCalls() (count int) {
 
 func TestSignalDuringReadIsReceivedOnce(t *testing.T) {
 	longtest.Require(t)
-	t.Parallel()
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
 	f := startCluster(t).startMount()
 	f.putDirectly("f", "content")
 	file := f.open("f", os.O_RDONLY|syscall.O_DIRECT)
@@ -58,6 +61,9 @@ func TestSignalDuringReadIsReceivedOnce(t *testing.T) {
 // A parent that serves a file system of its own can leak that descriptor.
 func TestMountIgnoresInheritedDevice(t *testing.T) {
 	longtest.Require(t)
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
 	f := startCluster(t)
 	device, err := syscall.Open("/dev/fuse", syscall.O_RDWR|syscall.O_CLOEXEC, 0)
 	f.check(err)

@@ -22,7 +22,9 @@ import (
 )
 
 func TestMount(t *testing.T) {
-	t.Parallel()
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
 	f := startCluster(t, "prefix=many/,count=5000,size=16").startMount("--timeout=5s", "--direct-read-size=48MiB")
 	for _, test := range []struct {
 		name string

@@ -12,6 +12,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
@@ -19,7 +20,9 @@ import (
 const lookupPromise = "a paused worker delays a lookup on a mount by no more than its takeover"
 
 func TestLookupBesideUnlinkAtPausedWorker(t *testing.T) {
-	t.Parallel()
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
 	if !isLookupServedInTime(t, "d/removed", "DeleteObject", os.Remove) {
 		t.Error("this does not hold: " + lookupPromise)
 	}
@@ -27,7 +30,9 @@ func TestLookupBesideUnlinkAtPausedWorker(t *testing.T) {
 
 // The mount cannot tell the marker of its own mkdir from another's, so it must wait for the reply.
 func TestKnownIssueLookupWaitsForMkdirAtPausedWorker(t *testing.T) {
-	t.Parallel()
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
 	mkdir := func(path string) error { return os.Mkdir(path, 0o755) }
 	knownissue.Check(t, isLookupServedInTime(t, "d/created/", "PutObject", mkdir), lookupPromise)
 }
@@ -68,7 +73,9 @@ func isLookupServedInTime(t *testing.T, changedKey, operation string, change fun
 }
 
 func TestFirstLookupsBesidePausedWorker(t *testing.T) {
-	t.Parallel()
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
 	const directoryCount = 100
 	f := startCluster(t).startMount()
 	for index := range directoryCount {

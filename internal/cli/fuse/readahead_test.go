@@ -23,7 +23,9 @@ import (
 )
 
 func TestReadAhead(t *testing.T) {
-	t.Parallel()
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
 	f := startCluster(t).startMount("--timeout=4s")
 	f.runInDirectory("one-copy-per-host", testOneCopyPerHost)
 	f.runInDirectory("small-kernel-read-ahead", testSmallKernelReadAhead)
@@ -219,7 +221,9 @@ func testConcurrentSearch(f fixture) {
 
 func TestFilesOutliveTheirNodes(t *testing.T) {
 	longtest.Require(t)
-	t.Parallel()
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
 	const fileCount = 70000
 	f := startCluster(t, fmt.Sprintf("prefix=many/,count=%d,size=1", fileCount)).startMount()
 	f.put("cached", []byte("cached"))

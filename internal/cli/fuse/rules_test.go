@@ -20,7 +20,9 @@ func (f fixture) setRule(key, rule string) {
 }
 
 func TestFreshnessRules(t *testing.T) {
-	t.Parallel()
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
 	f := startCluster(t).startMount()
 	f.runInDirectory("immutable", testImmutablePrefix)
 	f.startSidecar().runInDirectory("immutable in a sidecar", testImmutablePrefix)

@@ -91,7 +91,9 @@ func testShutdownKeepsNewerMount(f fixture) {
 }
 
 func TestCloseWithPausedWorkers(t *testing.T) {
-	t.Parallel()
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
 	f := startCluster(t).startMount("--timeout=1s")
 	a := f.newAgent()
 	descriptor := f.openInAgent(a, "checkpoint", unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)

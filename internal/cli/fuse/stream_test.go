@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
@@ -20,7 +21,9 @@ const partSize = 8 << 20
 
 func TestStreaming(t *testing.T) {
 	longtest.Require(t)
-	t.Parallel()
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
 	f := startCluster(t).startMount("--timeout=5s")
 	f.runInDirectory("sequential", testStreamedOverwrite)
 	f.runInDirectory("seeks", testChangesToStreamedParts)

@@ -10,11 +10,14 @@ import (
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
 func TestStrictMount(t *testing.T) {
-	t.Parallel()
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
 	f := startCluster(t).startMount("--strict", "--timeout=2s")
 	deleteDirectly := func(key string) {
 		f.check(f.direct.Delete(f.Context(), f.getObjectPath(key), object.MutationOptions{}))

@@ -21,13 +21,17 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
 func TestWritePath(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t)
-	cluster.secondRoot = cluster.startMount().root
+	startClusterWithSecondMount := func(t *testing.T) fixture {
+		f := startCluster(t)
+		f.secondRoot = f.startMount().root
+		return f
+	}
 	runTests := func(f fixture) {
 		f.runInDirectory("failed-child-upload", testFailedUploadOfChild)
 		f.runInDirectory("lost-response", testLostResponse)
@@ -83,8 +87,10 @@ func TestWritePath(t *testing.T) {
 		f.runInDirectory("differential", testAgainstLocalFileSystem)
 	}
 	t.Run("same PID namespace", func(t *testing.T) {
-		cluster.T = t
-		f := cluster.startMount()
+		if clustertest.DelegateToOwnProcess(t) {
+			return
+		}
+		f := startClusterWithSecondMount(t).startMount()
 		runTests(f)
 		f.runInDirectory("close-after-killed-parent", testCloseAfterKilledParent)
 		f.runInDirectory("orphan-of-killed-overwriter", testOrphanOfKilledOverwriter)
@@ -93,13 +99,17 @@ func TestWritePath(t *testing.T) {
 		if os.Geteuid() != 0 {
 			t.Skip("a new PID namespace needs root")
 		}
-		cluster.T = t
-		runTests(cluster.startSidecar())
+		if clustertest.DelegateToOwnProcess(t) {
+			return
+		}
+		runTests(startClusterWithSecondMount(t).startSidecar())
 	})
 }
 
 func TestKnownIssuesOfMount(t *testing.T) {
-	t.Parallel()
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
 	f := startCluster(t).startMount("--timeout=3s")
 	f.runInDirectory("refused-mapping-after-close", testRefusedMappingAfterClose)
 	f.runInDirectory("rotation-across-sampling-limit", testRotationAcrossSamplingLimit)
@@ -107,7 +117,9 @@ func TestKnownIssuesOfMount(t *testing.T) {
 }
 
 func TestNamespace(t *testing.T) {
-	t.Parallel()
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
 	f := startCluster(t, "prefix=marker-on-later-page/tmp/1/,count=1001,size=1").startMount()
 	f.runInDirectory("rename-above-removed-directory", testRenameAboveRemovedDirectory)
 	f.runInDirectory("directory-removed-elsewhere", testDirectoryRemovedElsewhere)
