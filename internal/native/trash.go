@@ -90,4 +90,7 @@ type RestoreRequest struct {
 	// ReplacedETag is the version that Destination must have, or zero if it must be absent. The client chooses it, so a
 	// request that arrives after the client has given up cannot replace a later write.
 	ReplacedETag object.ETag
+	// IsRepeated is true if an earlier attempt may have been applied. A Destination that equals the copy is then a success,
+	// after which the caller must sync it.
+	IsRepeated bool
 }

@@ -110,3 +110,5 @@ Descriptors went from 177 to 301 in the first run. In three minutes of the secon
 
 The ends of the three workers' logs have no ring change, and no line for that restore. So the first attempt probably ended after the store's write, in its sync or by a broken connection. The cause is unknown.
 The test passed 38 more runs with the race detector, 14 processes at a time, and is unchanged. The error should name the first attempt's failure too, which would have told these causes apart.
+
+The cause has since been found and fixed: [flaky-checks.md](flaky-checks.md#a-restore-met-its-own-write).

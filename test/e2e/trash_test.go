@@ -39,7 +39,7 @@ func TestTrash(t *testing.T) {
 	runInOrder(t, cluster,
 		testCase{"a burst of deletes costs no lease", checkTrashBurstKeepsLeases},
 		testCase{"a crash during the copy destroys nothing", checkCrashDuringTrashCopy},
-		testCase{"a restore that was applied before a crash is not reported as rejected", checkCrashAfterRestore},
+		testCase{"a restore that was applied before a crash succeeds", checkCrashAfterRestore},
 	)
 }
 
@@ -172,7 +172,7 @@ func checkCrashAfterRestore(f *fixture) {
 	f.killOwner("file")
 	_, err := waitForRestore()
 	hold.Remove()
-	f.native.ExpectError("the restore at the crashed worker", err, object.ErrInternal)
+	f.check(err)
 	f.native.ExpectContent("file", "content")
 }
 
@@ -188,6 +188,32 @@ func checkCrashDuringTrashCopy(f *fixture) {
 	f.store.ExpectContent("file", "content")
 	f.native.Delete("file")
 	clustertest.RequireRetained(f.T, f.cluster, f.store.Path("file"), []byte("content"))
+}
+
+// An idle client learns of a restart late. It then closes its connections to that address, which the new process has accepted.
+func TestRestoreSurvivesTheAdoptionOfARing(t *testing.T) {
+	longtest.Require(t)
+	f := newFixture(t, startCluster(t, 3))
+	f.store.Put("file", "content")
+	f.native.Delete("file")
+	path := f.store.Path("file")
+	request := native.RestoreRequest{Path: path, ID: clustertest.ListTrash(t, f.cluster, path)[0].ID, Destination: path}
+	idle := newFixture(t, f.cluster).router
+	owner := *idle.Ring().GetOwner(path.Hash())
+	f.findWorker(owner.Address).Kill()
+	f.check(f.findWorker(owner.Address).Restart(f.ctx))
+
+	hold := f.holdResponse("CopyObject")
+	waitForRestore := storetest.Start(func() (object.ETag, error) { return idle.RestoreFromTrash(f.ctx, request) })
+	hold.Wait(1)
+	storetest.WaitUntil(t, "the client has a ring without the old process", func() bool {
+		idle.RequestRefresh()
+		return idle.Ring().FindMember(owner.Incarnation) == nil
+	})
+	hold.Remove()
+	_, err := waitForRestore()
+	f.check(err)
+	f.native.ExpectContent("file", "content")
 }
 
 // Each client writes a key directly and destroys it through the cache. Whatever the outcome, the bytes must still exist.

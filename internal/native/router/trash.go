@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -28,18 +29,26 @@ func (r *Router) VisitTrashShard(ctx context.Context, name string, request nativ
 	}
 }
 
-// RestoreFromTrash runs at the owner of the destination, as other mutations do. It is repeated after a lost response, so a
-// failure is then object.ErrInternal: the repetition can have been rejected because of the first attempt's write.
+// RestoreFromTrash runs at the owner of the destination, as other mutations do. It is repeated after a lost response, and the
+// repetition succeeds if it finds the first attempt's write. Any failure is then object.ErrInternal.
 func (r *Router) RestoreFromTrash(ctx context.Context, request native.RestoreRequest) (etag object.ETag, err error) {
-	hasLostResponse := false
+	var firstErr error
 	err = r.CallOwner(ctx, request.Destination, func(remote *native.Remote) (err error) {
 		etag, err = native.CallMethod[object.ETag](ctx, remote, native.RestoreTrashCall, request)
-		hasLostResponse = hasLostResponse || errors.Is(err, rpc.ErrDisconnected) || errors.Is(err, rpc.ErrOverloaded)
+		if errors.Is(err, rpc.ErrDisconnected) || errors.Is(err, rpc.ErrOverloaded) {
+			firstErr, request.IsRepeated = cmp.Or(firstErr, err), true
+		}
 		return err
 	})
-	if err != nil && hasLostResponse {
-		err = object.ErrInternal.Withf("s3://%s may have been restored by an attempt whose response was lost; the last attempt failed: %v",
-			request.Destination, err)
+	if firstErr == nil {
+		return etag, err
 	}
-	return etag, err
+	if err == nil { // The first attempt's worker can have failed before its sync.
+		err = r.Sync(ctx, request.Destination)
+	}
+	if err != nil {
+		return object.ETag{}, object.ErrInternal.Withf("s3://%s may have been restored by an attempt whose response was lost (%v); the repetition failed: %v",
+			request.Destination, firstErr, err)
+	}
+	return etag, nil
 }
